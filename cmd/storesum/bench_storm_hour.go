@@ -70,6 +70,8 @@ func (f *stormHourFlags) addDataFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.CellMultiplier, "cell-multiplier", o.CellMultiplier,
 		"multiplies the categories and the baskets, and so the cells")
 	flags.BoolVar(&o.IsTidy, "tidy", false, "one time zone, and no gaps, openings, closings or stalled stores")
+	flags.StringVar(&o.Mix, "mix", o.Mix, "pages (the dashboard's presets), "+
+		"explore (its custom dates and store lists, with 50 store groups in the chain file) or queries (Q1 to Q5)")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the data and the queries")
 }
 
@@ -81,7 +83,6 @@ func (f *stormHourFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.Scenario, "scenario", o.Scenario,
 		"storm, reconnect (no burst from the live stores) or steady (no stores)")
 	flags.Float64Var(&o.Rate, "rate", o.Rate, "dashboard queries per second; a page has about six")
-	flags.StringVar(&o.Mix, "mix", o.Mix, "pages (the dashboard's own batches) or queries (Q1 to Q5)")
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "duration of the untimed queries before the window")
 	flags.DurationVar(&o.Window, "window", o.Window,
 		"duration of the measured queries; extended until the storm has drained")

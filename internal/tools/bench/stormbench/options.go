@@ -33,8 +33,6 @@ const (
 type Options struct {
 	workload.Shape
 	Scenario string `json:"scenario"`
-	// Mix is workload.PageMix or workload.QueryMix.
-	Mix string `json:"mix"`
 	// Rate is the number of dashboard queries a second. At 0 there are no dashboard or long queries.
 	Rate float64 `json:"rate"`
 	// Window is the shortest duration of the measured queries. The storm starts after a quarter of it.
@@ -88,9 +86,9 @@ func GetPreset(name string) (Options, LocalOptions, error) {
 				Stores: 2400, Days: 400, Cells: workload.FoldedCells, BasketsPerStore: 16700,
 				CellMultiplier: 1, Seed: 1,
 			},
-			OfflineStores: 600, ReturnsPerRelease: 20,
+			OfflineStores: 600, ReturnsPerRelease: 20, Mix: workload.PageMix,
 		},
-		Scenario: ScenarioStorm, Mix: workload.PageMix, Rate: 200, CheckEvery: 1,
+		Scenario: ScenarioStorm, Rate: 200, CheckEvery: 1,
 		Window: 20 * time.Second, WarmUp: 2 * time.Second, ProfileDuration: 2 * time.Second, Progress: io.Discard,
 	}
 	local := LocalOptions{Aggregators: 3, Fault: FaultNone, CoresPerAggregator: 4}
@@ -113,8 +111,6 @@ func (o *Options) validate() error {
 	switch {
 	case !slices.Contains([]string{ScenarioStorm, ScenarioReconnect, ScenarioSteady}, o.Scenario):
 		return fmt.Errorf("scenario=%q must be %s, %s or %s", o.Scenario, ScenarioStorm, ScenarioReconnect, ScenarioSteady)
-	case o.Mix != workload.PageMix && o.Mix != workload.QueryMix:
-		return fmt.Errorf("mix=%q must be %s or %s", o.Mix, workload.PageMix, workload.QueryMix)
 	case !(o.Rate >= 0 && o.Rate <= maxRate):
 		return fmt.Errorf("rate=%g must be from 0 to %d", o.Rate, maxRate)
 	case o.MachineNumber < 0 || o.MachineNumber > o.StoreMachines && o.Scenario != ScenarioSteady:

@@ -55,11 +55,22 @@ func TestLocalRunWithKillAndRebuild(t *testing.T) {
 	}
 }
 
-func TestCachedHistoryIsReused(t *testing.T) {
+func TestExploreMix(t *testing.T) {
+	t.Parallel()
+	options, local := buildTestOptions(t)
+	options.Mix, options.Days, options.Rate = workload.ExploreMix, 40, 150
+	report, err := RunLocal(t.Context(), options, local)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkReport(t, options, report)
+}
+
+func TestCachedHistoryServesBothMixes(t *testing.T) {
 	t.Parallel()
 	options, localOptions := buildTestOptions(t)
 	localOptions.CacheDirectory, localOptions.WorkDirectory = t.TempDir(), ""
-	for range 2 {
+	for _, options.Mix = range []string{workload.PageMix, workload.ExploreMix} {
 		local, err := StartLocal(t.Context(), options, localOptions)
 		if err != nil {
 			t.Fatal(err)

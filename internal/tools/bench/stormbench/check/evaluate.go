@@ -5,6 +5,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 )
 
 // expectation is the oracle's answer, before any limit.
@@ -56,16 +57,9 @@ type selectedStore struct {
 	refunds []lateRefund
 }
 
-// parseRange takes a query of package workload, whose dates are valid.
-func parseRange(query *client.Query) (days cell.DayRange) {
-	days.First, _ = cell.ParseDay(query.From)
-	days.Last, _ = cell.ParseDay(query.To)
-	return days
-}
-
 // evaluateSide returns one side of the answer to query when the selected stores are at the given versions.
 func (o *Oracle) evaluateSide(query *client.Query, stores []storeVersion, s side) expectation {
-	days, e := parseRange(query), o.newEvaluation(query, s)
+	days, e := workload.ParseRange(query), o.newEvaluation(query, s)
 	groups := map[uint64][]selectedStore{}
 	for _, selected := range stores {
 		storeHash, refunds := o.hashStore(query.GroupBy, selected.store), o.listRefunds(selected, s.getSourceDay(days.First))

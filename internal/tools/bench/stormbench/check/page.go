@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 )
 
 // behindMargin exceeds the allowance after which a store that lags the median store is behind.
@@ -47,7 +48,7 @@ func (o *Oracle) checkPage(answer *Answer, maxVersion uint64) error {
 		}
 		isComplete := true
 		for _, selected := range stores {
-			isComplete = o.addCoverage(&coverage, parseRange(query), selected) && isComplete
+			isComplete = o.addCoverage(&coverage, workload.ParseRange(query), selected) && isComplete
 		}
 		if len(stores) > 0 && isComplete != (actual.Status == client.StatusComplete) {
 			return fmt.Errorf("query %d has the wrong status %s", index, actual.Status)

@@ -50,12 +50,7 @@ func (o *Oracle) FindWrongAnswers(answers []*Answer, maxVersion uint64) []error 
 }
 
 func describeFailure(answer *Answer, failure error) error {
-	query := answer.Query
-	if query.Kind == workload.Page {
-		return fmt.Errorf("page ?%s with filter %v: %w", query.View, query.Batch[0].Filter, failure)
-	}
-	return fmt.Errorf("%s from %s to %s, region %v, category %v, %d listed stores: %w",
-		query.Kind, query.From, query.To, query.Filter.Region, query.Filter.Category, len(query.Filter.Store), failure)
+	return fmt.Errorf("%s: %w", answer.Query.Describe(), failure)
 }
 
 // readVersions returns each store's version in result, or 0 for a store that it does not list.

@@ -11,15 +11,17 @@ import (
 
 const (
 	maxRegionCount = 12
-	// FormatAttribute is the stores' one attribute. Its values, StoreFormats, follow their size and so span all shards.
+	// FormatAttribute is an attribute of every store. Its values, StoreFormats, follow their size and so span all shards.
 	FormatAttribute = "format"
 	// storeGroupStride separates the members of a store group.
 	storeGroupStride = 20
+	testGroupID      = "test"
+	controlGroupID   = "control"
 )
 
 var (
 	StoreFormats  = []string{"express", "market", "hyper"}
-	storeGroupIDs = []string{"test", "control"}
+	storeGroupIDs = []string{testGroupID, controlGroupID}
 )
 
 // hourlyRetentionDays keeps all of the history, whose dates are fixed, at hourly grain.
@@ -30,7 +32,16 @@ func (h History) newSimulatedChain() *simulate.Chain {
 }
 
 // BuildChainFile returns the benchmark's chain, without aggregators. Regions hold consecutive stores.
-func (h History) BuildChainFile() *chain.File {
+func (s Shape) BuildChainFile() *chain.File {
+	file := s.buildBaseChainFile()
+	if s.Mix == ExploreMix {
+		s.addExploreDimensions(file)
+	}
+	return file
+}
+
+// buildBaseChainFile returns all of the chain that the history depends on.
+func (h History) buildBaseChainFile() *chain.File {
 	simulated := h.newSimulatedChain()
 	file := &chain.File{HourlyRetentionDays: hourlyRetentionDays}
 	for index := range min(maxRegionCount, h.Stores) {
@@ -83,8 +94,8 @@ func addStore(file *chain.File, regionIndex int, weight float64, profile Profile
 
 // CompileCatalog returns the first revision of the benchmark's chain, with a fixed ChainID and with placeholder
 // addresses for aggregators agg-0, agg-1, ...
-func (h History) CompileCatalog(aggregatorCount int) (*chain.Catalog, error) {
-	file := h.BuildChainFile()
+func (s Shape) CompileCatalog(aggregatorCount int) (*chain.Catalog, error) {
+	file := s.BuildChainFile()
 	for index := range aggregatorCount {
 		id := FormatAggregatorID(index)
 		file.Aggregators = append(file.Aggregators, chain.FileAggregator{

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -23,6 +24,7 @@ const (
 	streamTemplate
 	streamQueries
 	streamProfiles
+	streamExploreChain
 )
 
 // Template is one day of cells, ascending, with Day 0.
@@ -82,6 +84,10 @@ func NewModel(shape Shape, catalog *chain.Catalog) (*Model, error) {
 	categories, err := mapCategories(shape.History, simulated, catalog)
 	if err != nil {
 		return nil, err
+	}
+	if groupCount := len(catalog.StoreGroups); shape.Mix == ExploreMix && groupCount != exploreGroupCount {
+		return nil, fmt.Errorf("the chain has %d store groups, but mix=%s needs the %d of chain --mix %[2]s",
+			groupCount, shape.Mix, exploreGroupCount)
 	}
 	model := &Model{Shape: shape, Catalog: catalog, Categories: slices.Concat(categories...)}
 	model.Profiles = shape.buildProfiles()

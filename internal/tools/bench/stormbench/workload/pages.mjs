@@ -1,9 +1,11 @@
 // Prints a seeded sample of views, one JSON object to a line, with the batch that the dashboard's own modules build for
 // each. Standard input is a reply of GET /v1/catalog. Filter ids are placeholders, which pages.go replaces.
+// The argument is the mix: pages, or explore, whose views have custom dates that end yesterday.
 
 import { createHash } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { indexCatalog, LOCATIONS, PRODUCTS } from '../../../../../web/static/catalog.js';
+import { addDays } from '../../../../../web/static/dates.js';
 import { buildQueries, listLevels, resolveBoard } from '../../../../../web/static/queries.js';
 import { applyChanges, CHOICES, parseView, resolveView } from '../../../../../web/static/view.js';
 
@@ -26,6 +28,21 @@ const PRODUCT_DRILLS = [
   [0.19, { department: 'id', category: 'id', product_level: 'category' }],
   [0.01, { product_search: 'id' }],
 ];
+/** They replace LOCATION_DRILLS under the explore mix. The id `list` stands for a list of any length. */
+const EXPLORE_LOCATION_DRILLS = [
+  [0.2, {}],
+  [0.1, { region: 'id', location_level: 'store' }],
+  [0.05, { store: 'id', location_level: 'store' }],
+  [0.2, { store: 'list' }],
+  [0.1, { store: 'list', location_level: 'store' }],
+  [0.15, { 'attribute.format': 'id', 'attribute.banner': 'id' }],
+  [0.05, { 'attribute.format': 'id', location_level: 'attribute.banner' }],
+  [0.07, { store_group: 'test' }],
+  [0.03, { store_group: ['test', 'control'] }],
+  [0.05, { store_group: 'test', control: 'control' }],
+];
+const MAX_EXPLORE_DAYS = 366;
+const isExploreMix = process.argv[2] === 'explore';
 
 let drawCount = 0;
 const drawUniform = () => createHash('sha256').update(String(drawCount++)).digest().readUInt32LE() / 2 ** 32;
@@ -42,6 +59,16 @@ function drawDrill(drills) {
   return {};
 }
 
+/**
+ * Returns a range of log-uniform length, and any comparison. The offset of `previous` follows the length.
+ * @param {Catalog} catalog
+ */
+function drawCustomPeriods(catalog) {
+  const dayCount = Math.floor((MAX_EXPLORE_DAYS + 1) ** drawUniform());
+  const compare = drawUniform() < 0.25 ? 'previous' : drawElement(CHOICES.compare);
+  return { from: addDays(catalog.latestDay, -dayCount), to: addDays(catalog.latestDay, -1), compare };
+}
+
 /** @param {Catalog} catalog */
 function drawView(catalog) {
   const changes = {};
@@ -52,7 +79,9 @@ function drawView(catalog) {
   for (const hierarchy of [LOCATIONS, PRODUCTS]) {
     if (drawUniform() < 0.4) changes[`${hierarchy.name}_level`] = drawElement(listLevels(catalog, hierarchy).slice(1));
   }
-  let view = applyChanges('', { ...changes, ...drawDrill(LOCATION_DRILLS), ...drawDrill(PRODUCT_DRILLS) });
+  const locationDrill = drawDrill(isExploreMix ? EXPLORE_LOCATION_DRILLS : LOCATION_DRILLS);
+  let view = applyChanges('', { ...changes, ...locationDrill, ...drawDrill(PRODUCT_DRILLS) });
+  if (isExploreMix) view = applyChanges(view, drawCustomPeriods(catalog));
   for (const hierarchy of [LOCATIONS, PRODUCTS]) {
     if (drawUniform() >= DEFAULT_CHANGE_PROBABILITY) continue;
     const { columns } = resolveBoard(resolveView(parseView(view), catalog), catalog, hierarchy);
@@ -64,7 +93,9 @@ function drawView(catalog) {
 const catalog = indexCatalog(JSON.parse(readFileSync(0, 'utf8')));
 const problemStoreIDs = Array(15).fill('id');
 for (let index = 0; index < VIEW_COUNT; index++) {
-  const view = index === 0 ? '' : drawView(catalog);
+  const view = index === 0 && !isExploreMix ? '' : drawView(catalog);
   const queries = buildQueries(resolveView(parseView(view), catalog), catalog, problemStoreIDs);
-  console.log(JSON.stringify({ view, queries: Object.values(queries) }));
+  // The dates are only in the queries, where they are moved.
+  const undatedView = applyChanges(view, { from: '', to: '' });
+  console.log(JSON.stringify({ view: undatedView, queries: Object.values(queries) }));
 }

@@ -15,41 +15,49 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-var shouldUpdate = flag.Bool("update", false, "rewrite pages.jsonl.gz")
+var shouldUpdate = flag.Bool("update", false, "rewrite the page templates")
 
 func TestPagesEqualTheDashboard(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("node is not on PATH")
 	}
+	compareTemplates(t, PageMix, map[string]string{FormatAttribute: "id"})
+	compareTemplates(t, ExploreMix, map[string]string{FormatAttribute: "id", bannerAttribute: "id"})
+}
+
+func compareTemplates(t *testing.T, mix string, attributes map[string]string) {
+	t.Helper()
 	ranges := map[string]cell.DayRange{}
 	for _, name := range chain.RangeNames {
 		ranges[name], _ = new(chain.Catalog).ResolveRange(name, StormDay)
 	}
-	members := []map[string]any{{"id": "id", "attributes": map[string]string{FormatAttribute: "id"}}}
+	members := []map[string]any{{"id": "id", "attributes": attributes}}
 	reply, _ := json.Marshal(map[string]any{
 		"ranges": ranges, "stores": members, "categories": members,
 		"fiscal_periods": []cell.DayRange{{Last: cell.MaxDay}},
 	})
-	command := exec.Command("node", "pages.mjs")
+	command := exec.Command("node", "pages.mjs", mix)
 	command.Stdin, command.Stderr = bytes.NewReader(reply), os.Stderr
 	expected, err := command.Output()
 	if err != nil {
 		t.Fatal(err)
 	}
+	name := mix + templateFileSuffix
 	if *shouldUpdate {
 		var compressed bytes.Buffer
 		writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestCompression)
 		_, err := writer.Write(expected)
-		if err := errors.Join(err, writer.Close(), os.WriteFile("pages.jsonl.gz", compressed.Bytes(), 0o644)); err != nil {
+		if err := errors.Join(err, writer.Close(), os.WriteFile(name, compressed.Bytes(), 0o644)); err != nil {
 			t.Fatal(err)
 		}
-		compressedPages = compressed.Bytes()
+		return
 	}
-	reader, err := gzip.NewReader(bytes.NewReader(compressedPages))
+	compressed, _ := templateFiles.ReadFile(name) // The file is embedded.
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
 	if err != nil {
 		t.Fatal(err)
 	}
 	if actual, _ := io.ReadAll(reader); !bytes.Equal(actual, expected) {
-		t.Error("the dashboard's requests differ from pages.jsonl.gz; run this test with -update")
+		t.Errorf("the dashboard's requests differ from %s; run this test with -update", name)
 	}
 }

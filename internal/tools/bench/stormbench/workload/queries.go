@@ -57,7 +57,8 @@ var rangeLengths = map[Kind][]int{
 type Query struct {
 	Kind Kind
 	client.Query
-	// A Page has Batch instead of Query, and View is the query string of its URL.
+	// A Page has Batch instead of Query, and View is the query string of its URL, with placeholders for ids and
+	// without custom dates.
 	Batch []client.Query
 	View  string
 }

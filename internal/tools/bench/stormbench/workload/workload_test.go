@@ -1,6 +1,7 @@
 package workload_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -75,5 +76,47 @@ func TestScheduleRates(t *testing.T) {
 	}
 	if len(counts) != 7 {
 		t.Errorf("got kinds %v, expected Q1 to Q6 and the full range", counts)
+	}
+}
+
+func TestExplorePagesVary(t *testing.T) {
+	shape := workload.Shape{History: workload.History{
+		Stores: 2400, Days: 400, Cells: workload.FoldedCells, BasketsPerStore: 10, CellMultiplier: 1, Seed: 3,
+	}}
+	baseCatalog, err := shape.CompileCatalog(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	shape.Mix = workload.ExploreMix
+	if _, err := workload.NewModel(shape, baseCatalog); err == nil {
+		t.Error("the explore mix accepted a chain without its store groups")
+	}
+	model, err := workload.NewStandaloneModel(shape)
+	if err != nil {
+		t.Fatal(err)
+	}
+	schedule := model.NewSchedule(workload.ExploreMix, workload.StormDay, 1)
+	ranges, offsets, groupIDs := map[cell.DayRange]bool{}, map[int]bool{}, map[string]bool{}
+	var listLengths []int
+	var twoAttributeCount int
+	for range 3000 {
+		totals := &schedule.BuildDashboardQuery().Batch[0]
+		days := workload.ParseRange(totals)
+		if days.First < model.GetFirstDay() || days.Last > workload.StormDay {
+			t.Fatalf("range %v is outside the history", days)
+		}
+		ranges[days], offsets[totals.CompareDays] = true, true
+		for _, id := range totals.Filter.StoreGroup {
+			groupIDs[id] = true
+		}
+		listLengths = append(listLengths, len(totals.Filter.Store))
+		twoAttributeCount += len(totals.Filter.Attribute) / 2
+	}
+	if longest := slices.Max(listLengths); longest < 1100 || longest > 1200 || !slices.Contains(listLengths, 2) {
+		t.Errorf("the longest list has %d stores, expected lists of 2 to 1200", longest)
+	}
+	if len(ranges) < 2400 || len(offsets) < 30 || len(groupIDs) != 50 || twoAttributeCount < 300 {
+		t.Errorf("got %d ranges, %d comparison offsets, %d groups and %d filters of two attributes",
+			len(ranges), len(offsets), len(groupIDs), twoAttributeCount)
 	}
 }
