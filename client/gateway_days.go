@@ -24,6 +24,8 @@ type DayClose struct {
 	Version uint64 `json:"version"`
 	// HasMismatch is set if the day is a gap because its control totals differ from its transactions.
 	HasMismatch bool `json:"control_total_mismatch"`
+	// Differences holds each control total minus the recorded one. Only a caller on the store's machine gets it.
+	Differences ControlTotals `json:"differences"`
 }
 
 // CloseDay closes a business day that has ended, and accepts the POS token. totals may be nil.

@@ -67,7 +67,7 @@ paths:
   /v1/days/{date}/close:
     post:
       summary: Close a business day that has ended, and compare the tills' control totals with it
-      description: 409 if the day has not ended. It is safe to repeat; new control totals replace earlier ones.
+      description: 409 if the day has not ended. It is safe to repeat; each control total replaces the earlier value of its own field.
       security: [{posToken: []}, {adminToken: []}]
       parameters:
         - {name: date, in: path, required: true, schema: {type: string, format: date}}
@@ -92,6 +92,11 @@ paths:
                 properties:
                   version: {type: integer}
                   control_total_mismatch: {type: boolean, description: The day is a gap until the totals agree.}
+                  differing_fields: {type: array, items: {type: string, enum: [footfall, refund_cents, sales_cents]}}
+                  differences:
+                    type: object
+                    description: By differing field, the control total minus the recorded one. Local callers only.
+                    additionalProperties: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/settle:
     post:

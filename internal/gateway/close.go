@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,28 +18,44 @@ type ControlTotals struct {
 	Footfall    *int64 `json:"footfall,omitempty"`
 }
 
-// agreeWith compares the control totals with a day's transactions. Whether a void cancelled or refunded its sale
-// depends on release times, which a till cannot know, so it may also count all of the day's voids in either way.
-func (c ControlTotals) agreeWith(received dayTotals) bool {
-	isEqual := func(control *int64, recorded int64) bool { return control == nil || *control == recorded }
-	asRefunds := received.Cancellations
-	asCancellations := voidTotals{Cents: -received.RefundedVoids.Cents, Count: -received.RefundedVoids.Count}
-	return slices.ContainsFunc([]voidTotals{{}, asRefunds, asCancellations}, func(shift voidTotals) bool {
-		return isEqual(c.SalesCents, received.Sales[cell.SalesCents]+shift.Cents) &&
-			isEqual(c.RefundCents, received.Paid.Cents+shift.Cents) &&
-			isEqual(c.Footfall, received.Sales[cell.Footfall]+shift.Count)
-	})
+// findDifferences returns, for each field that differs, the control total minus the sum of the day's transactions. A
+// till cannot know how the gateway booked a void, so the result is for the way of counting voids with the fewest
+// differing fields.
+func (c ControlTotals) findDifferences(received dayTotals) (fewest map[string]int64) {
+	fields := map[string]*int64{"sales_cents": c.SalesCents, "refund_cents": c.RefundCents, "footfall": c.Footfall}
+	for _, view := range received.listTillViews() {
+		differences := map[string]int64{}
+		for name, sum := range map[string]int64{
+			"sales_cents": view.sales.Cents, "refund_cents": view.refundCents, "footfall": view.sales.Count,
+		} {
+			if control := fields[name]; control != nil && *control != sum {
+				differences[name] = *control - sum
+			}
+		}
+		if len(differences) == 0 {
+			return nil
+		}
+		if fewest == nil || len(differences) < len(fewest) {
+			fewest = differences
+		}
+	}
+	return fewest
 }
+
+func (c ControlTotals) agreeWith(received dayTotals) bool { return c.findDifferences(received) == nil }
 
 // DayClose is the result of CloseDay.
 type DayClose struct {
 	Version uint64 `json:"version"`
 	// HasMismatch is set if the day is a gap because its control totals differ from its transactions.
 	HasMismatch bool `json:"control_total_mismatch"`
+	// DifferingFields holds the sorted keys of Differences, which is the result of ControlTotals.findDifferences.
+	DifferingFields []string         `json:"differing_fields,omitempty"`
+	Differences     map[string]int64 `json:"differences,omitempty"`
 }
 
-// CloseDay closes a business day that has ended, without waiting for its late window. Unless totals is empty, it
-// replaces any earlier control totals of the day.
+// CloseDay closes a business day that has ended, without waiting for its late window. Each field of totals that is
+// set replaces that field of the day's earlier control totals.
 func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals) (result DayClose, err error) {
 	// The mismatch is listed before the close, so no version shows the day as complete.
 	if _, err := g.updateState(func(e *engine) error { return e.prepareClose(day, totals) }); err != nil {
@@ -49,6 +67,8 @@ func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals) (result DayClose,
 	err = g.readState(func(e *engine) error {
 		result.Version = e.summary.Version
 		result.HasMismatch = e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].contains(day)
+		result.Differences = e.state.ControlTotals[day].findDifferences(e.state.Received[day])
+		result.DifferingFields = slices.Sorted(maps.Keys(result.Differences))
 		return nil
 	})
 	return result, err
@@ -63,6 +83,9 @@ func (e *engine) prepareClose(day cell.Day, totals ControlTotals) error {
 	if totals == (ControlTotals{}) {
 		return nil
 	}
+	earlier := e.state.ControlTotals[day]
+	totals = ControlTotals{cmp.Or(totals.SalesCents, earlier.SalesCents),
+		cmp.Or(totals.RefundCents, earlier.RefundCents), cmp.Or(totals.Footfall, earlier.Footfall)}
 	e.state.ControlTotals[day] = totals
 	e.needsCheckpoint = true
 	if !totals.agreeWith(e.state.Received[day]) {
@@ -71,16 +94,15 @@ func (e *engine) prepareClose(day cell.Day, totals ControlTotals) error {
 	return nil
 }
 
-// checkControlTotals ends the gaps of the days whose control totals now agree. Equal sales also show that no sale went
-// to a second gateway, and that a day without transactions had none.
+// checkControlTotals lists the days whose control totals differ now, and no others. Totals that agree are kept, since
+// a later transaction can change their day. Equal sales also show that no sale went to a second gateway, and that a day
+// without transactions had none.
 func (e *engine) checkControlTotals() {
 	for day, totals := range e.state.ControlTotals {
 		if !totals.agreeWith(e.state.Received[day]) {
 			e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].add(day, day)
 			continue
 		}
-		delete(e.state.ControlTotals, day)
-		e.needsCheckpoint = true
 		e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].remove(day, day)
 		if totals.SalesCents != nil {
 			e.draft.gaps[wire.Gap_SECOND_GATEWAY].remove(day, day)

@@ -113,3 +113,51 @@ func TestListTransactionsPagesThroughTheLog(t *testing.T) {
 		t.Errorf("a cursor inside a record: %v", err)
 	}
 }
+
+func TestControlTotalsAreKeptFieldByField(t *testing.T) {
+	s := newTestStore(t)
+	s.send(newSales("a", 20, 9*time.Hour)...)
+	s.advanceTo(oneDay)
+	for _, step := range []struct {
+		totals   ControlTotals
+		expected string
+	}{
+		{ControlTotals{SalesCents: new(int64(2300))}, "true [sales_cents] map[sales_cents:300]"},
+		{ControlTotals{RefundCents: new(int64(0))}, "true [sales_cents] map[sales_cents:300]"},
+		{ControlTotals{SalesCents: new(int64(2000))}, "false [] map[]"},
+	} {
+		result, err := s.CloseDay(getTestDay(0), step.totals)
+		s.requireNoError(err)
+		if actual := fmt.Sprint(result.HasMismatch, result.DifferingFields, result.Differences); actual != step.expected {
+			t.Errorf("got %s, expected %s", actual, step.expected)
+		}
+	}
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
+	s.send(newSales("resent", 1, 9*time.Hour)...)
+	s.settle()
+	s.requireGaps("control_total_mismatch 0..0")
+}
+
+func TestControlTotalsMayCountAVoidAfterMidnightOnEitherDay(t *testing.T) {
+	for _, isReleased := range []bool{false, true} {
+		s := newTestStore(t)
+		_, midnight := s.engine.store.Calendar.GetDayBounds(getTestDay(0))
+		dayEnd := midnight.Sub(testStart)
+		s.advanceTo(dayEnd - time.Minute)
+		s.send(newSales("a", 20, dayEnd-8*time.Minute)...)
+		if isReleased {
+			s.settle()
+		}
+		s.advanceTo(dayEnd + 3*time.Minute)
+		s.send(append(newSales("b", 20, dayEnd+time.Minute), newVoid("void", "a-0", dayEnd+2*time.Minute))...)
+		if s.closeWithTotals(0, 2000, 0, 20).HasMismatch || !s.closeWithTotals(0, 2100, 0, 21).HasMismatch {
+			t.Errorf("isReleased %v: the sale's day does not agree with exactly its 20 sales", isReleased)
+		}
+		s.advanceTo(dayEnd + oneDay)
+		for refundCents, expected := range map[int64]bool{0: false, 100: false, 200: true} {
+			if result := s.closeWithTotals(1, 2000, refundCents, 20); result.HasMismatch != expected {
+				t.Errorf("isReleased %v, refund_cents %d: %+v", isReleased, refundCents, result)
+			}
+		}
+	}
+}

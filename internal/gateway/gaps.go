@@ -27,7 +27,7 @@ type coverageState struct {
 	ConfirmedDays daySet `json:"confirmed_days,omitempty"`
 	// Received sums every transaction that this disk has saved, quarantined or not.
 	Received dailyTotals `json:"received,omitempty"`
-	// ControlTotals holds those that have not agreed with Received yet.
+	// ControlTotals holds the latest value of each field that the tills have sent.
 	ControlTotals map[cell.Day]ControlTotals `json:"control_totals,omitempty"`
 }
 

@@ -99,6 +99,7 @@ func openEngine(s *session) (*engine, error) {
 	err := e.recoverState()
 	if err == nil {
 		e.spillIDs()
+		e.shoppers.startHashes = e.buffer.ListShoppers()
 		e.unrepeatedSales = e.findFirstLoggedSales()
 		e.lacksShopperIDs = e.buffer.LacksShopperIDs()
 		return e, nil

@@ -38,6 +38,9 @@ type shopperHasher struct {
 	keyTag           basket.Shopper
 	// previousHashes has the hashes under the previous key that the fold holds.
 	previousHashes map[basket.Shopper]bool
+	// startHashes has the hashes that the fold held at the start. Stored data can have an email address under the hash
+	// of a spelling with capitals; while the fold may hold that, the spelling is unknown.
+	startHashes map[basket.Shopper]bool
 	// countsAnyHash is set while the log of a format 1 directory is applied.
 	countsAnyHash bool
 	buffer        []byte
@@ -62,7 +65,14 @@ func (h *shopperHasher) isCurrent(shopper basket.Shopper) bool { return shopper&
 // hashTransaction returns transaction with the hash in place of the shopper id.
 func (h *shopperHasher) hashTransaction(transaction pos.Transaction) pos.Transaction {
 	if transaction.ShopperID != "" {
-		transaction.Shopper, transaction.ShopperID = h.hashShopper(transaction.ShopperID), ""
+		id := transaction.ShopperID
+		transaction.Shopper, transaction.ShopperID = h.hashShopper(id), ""
+		if folded := pos.FoldEmail(id); folded != id && h.isCurrent(transaction.Shopper) {
+			transaction.CasedShopper, transaction.Shopper = transaction.Shopper, h.hashShopper(folded)
+			if h.startHashes[transaction.CasedShopper] {
+				transaction.Shopper = unknownShopper
+			}
+		}
 	}
 	return transaction
 }
@@ -98,7 +108,8 @@ func (h *shopperHasher) selectCounted(shopper basket.Shopper, isAnonymousDistinc
 // is not under the store's key.
 func (h *shopperHasher) hasSameContent(existing *record, transaction pos.Transaction) bool {
 	if transaction.Shopper != basket.Anonymous && existing.Shopper != basket.Anonymous &&
-		(!h.isCurrent(transaction.Shopper) || !h.isCurrent(existing.Shopper)) &&
+		(!h.isCurrent(transaction.Shopper) || !h.isCurrent(existing.Shopper) ||
+			transaction.CasedShopper == existing.Shopper) &&
 		transaction.HashContent() != existing.contentHash {
 		transaction.Shopper = existing.Shopper
 	}

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
 )
@@ -20,6 +22,11 @@ type dayTotals struct {
 	// Cancellations are absent from Sales. RefundedVoids, of sales of the same day, are in both Sales and Paid.
 	Cancellations voidTotals `json:"cancellations,omitzero"`
 	RefundedVoids voidTotals `json:"refunded_voids,omitzero"`
+	// LaterCancellations is the part of Cancellations whose voids are dated on another day.
+	LaterCancellations voidTotals `json:"later_cancellations,omitzero"`
+	// These are the amounts of the voids of this day that cancelled, or refunded, a sale of another day.
+	CancelledEarlierCents int64 `json:"cancelled_earlier_cents,omitempty"`
+	RefundedEarlierCents  int64 `json:"refunded_earlier_cents,omitempty"`
 }
 
 type voidTotals struct {
@@ -30,6 +37,32 @@ type voidTotals struct {
 func (t *voidTotals) add(other voidTotals) {
 	t.Cents += other.Cents
 	t.Count += other.Count
+}
+
+// tillView is a day's totals as a till may report them.
+type tillView struct {
+	sales       voidTotals
+	refundCents int64
+}
+
+// listTillViews returns the totals as the gateway booked them, and then under each other way to count voids. A till
+// counts the voids of the same day's sales all as cancellations or all as refunds. Its report has a sale that was voided
+// on a later day if it was printed before the void, and counts the voids of earlier days' sales as refunds or not at all.
+func (t dayTotals) listTillViews() (views []tillView) {
+	negate := func(v voidTotals) voidTotals { return voidTotals{-v.Cents, -v.Count} }
+	sameDay := t.Cancellations
+	sameDay.add(negate(t.LaterCancellations))
+	for _, shift := range []voidTotals{{}, sameDay, negate(t.RefundedVoids)} {
+		for _, later := range []voidTotals{{}, t.LaterCancellations} {
+			for _, earlierCents := range []int64{0, t.CancelledEarlierCents, -t.RefundedEarlierCents} {
+				sales := voidTotals{t.Sales[cell.SalesCents], t.Sales[cell.Footfall]}
+				sales.add(shift)
+				sales.add(later)
+				views = append(views, tillView{sales, t.Paid.Cents + shift.Cents + earlierCents})
+			}
+		}
+	}
+	return slices.Compact(views)
 }
 
 type dailyTotals map[cell.Day]dayTotals
@@ -43,6 +76,9 @@ func (t dailyTotals) add(day cell.Day, added dayTotals) {
 	totals.IDSum += added.IDSum
 	totals.Cancellations.add(added.Cancellations)
 	totals.RefundedVoids.add(added.RefundedVoids)
+	totals.LaterCancellations.add(added.LaterCancellations)
+	totals.CancelledEarlierCents += added.CancelledEarlierCents
+	totals.RefundedEarlierCents += added.RefundedEarlierCents
 	t[day] = totals
 }
 
@@ -58,10 +94,16 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 		}
 	case kindCancellation:
 		day, added.Sales, added.Cancellations = r.saleDay, r.getEffect(), voidTotals{sum.Cents, 1}
+		if voidDay := s.getDay(r.time); voidDay != day {
+			added.LaterCancellations = added.Cancellations
+			totals.add(voidDay, dayTotals{CancelledEarlierCents: sum.Cents})
+		}
 	default:
 		added.Paid, added.FirstRefund = sum, r.time
 		if r.kind == kindVoid && r.saleDay == r.Day {
 			added.RefundedVoids = voidTotals{sum.Cents, 1}
+		} else if r.kind == kindVoid {
+			added.RefundedEarlierCents = sum.Cents
 		}
 		if r.isUndo {
 			added.RefundedVoids.Count *= -1

@@ -59,7 +59,7 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 func isSameShopper(a, b string) bool {
 	canonicalA, _ := pos.NormalizeShopper(a)
 	canonicalB, _ := pos.NormalizeShopper(b)
-	return canonicalA == canonicalB
+	return pos.FoldEmail(canonicalA) == pos.FoldEmail(canonicalB)
 }
 
 func (r *csvReader) parseLine() (line tillLine, err error) {

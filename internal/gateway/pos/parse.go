@@ -49,7 +49,9 @@ type Transaction struct {
 	// ShopperID is the id as sent. The gateway replaces it with its keyed hash, Shopper, before it saves anything.
 	ShopperID string         `json:"-"`
 	Shopper   basket.Shopper `json:"shopper_hash,omitempty"`
-	Items     []Item         `json:"lines"`
+	// CasedShopper is the hash of an email address with capitals as it was sent, which stored records can have, or 0.
+	CasedShopper basket.Shopper `json:"-"`
+	Items        []Item         `json:"lines"`
 	// itemsHash is hashItems(Items), or 0 if not computed. Parse sets it, since it runs outside the gateway's lock.
 	itemsHash uint64
 }

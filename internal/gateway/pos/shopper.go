@@ -62,3 +62,11 @@ func normalizeDigits(digits string) (canonical string, isExact bool) {
 }
 
 func isDigit(r rune) bool { return '0' <= r && r <= '9' }
+
+// FoldEmail lowers the case of an email address, which people type in either case. Other ids can be case-sensitive.
+func FoldEmail(id string) string {
+	if !strings.Contains(id, "@") {
+		return id
+	}
+	return strings.ToLower(id)
+}

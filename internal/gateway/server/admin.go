@@ -44,7 +44,11 @@ func (s *server) postClose(writer http.ResponseWriter, request *http.Request) (a
 	if err := decodeOptionalJSON(writer, request, &totals); err != nil {
 		return nil, err
 	}
-	return s.Gateway.CloseDay(day, totals)
+	result, err := s.Gateway.CloseDay(day, totals)
+	if !isLocal(request) {
+		result.Differences = nil // They would reveal the recorded totals.
+	}
+	return result, err
 }
 
 func buildClockRoute(apply func(time.Time) (uint64, error)) route {

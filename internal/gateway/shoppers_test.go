@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/pos"
+)
+
+func TestEmailAddressCountsOnceInAnyLetterCase(t *testing.T) {
+	for shopperCount, expected := range map[int]bool{5: false, 10: true} {
+		s := newTestStore(t)
+		s.send(newMilkSales("a", shopperCount, 9*time.Hour, "shopper%d@example.com")...)
+		s.send(newMilkSales("b", shopperCount, 9*time.Hour, "Shopper%d@Example.com")...)
+		s.advanceTo(oneDay)
+		s.settle()
+		if actual := s.hasHourlyCell(0); actual != expected {
+			t.Errorf("with %d shoppers, hasHourlyCell = %v", shopperCount, actual)
+		}
+	}
+}
+
+func TestStoredHashOfAnEmailAddressWithCapitals(t *testing.T) {
+	hasher, sent := newShopperHasher([]byte("key"), nil), pos.Transaction{ShopperID: "Ada@example.com"}
+	stored := pos.Transaction{Shopper: hasher.hashShopper(sent.ShopperID)}
+	existing := &record{contentHash: stored.HashContent(), Transaction: basket.Transaction{Shopper: stored.Shopper}}
+	if !hasher.hasSameContent(existing, hasher.hashTransaction(sent)) {
+		t.Error("a repeat of the stored transaction is a conflict")
+	}
+	hasher.startHashes = map[basket.Shopper]bool{stored.Shopper: true}
+	if actual := hasher.hashTransaction(sent).Shopper; actual != unknownShopper {
+		t.Errorf("a shopper whom the fold holds has the second hash %x", actual)
+	}
+}
