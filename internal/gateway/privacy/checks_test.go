@@ -1,6 +1,7 @@
 package privacy_test
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -169,6 +170,7 @@ func listAdded(lines []*rawLine, previous map[*rawLine]cell.Key) []*rawLine {
 // checkRefundIncrements checks the refund rules on the refunds that v released.
 func (c *checker) checkRefundIncrements(v *version) {
 	detailedByDay := map[cell.Day][]*rawLine{}
+	detailedBySale := map[*event]*rawLine{}
 	for key, traced := range v.cells {
 		added := listAdded(traced.refunds, c.previous.refunds)
 		if len(added) == 0 || key.View > cell.ViewBreakdownIn {
@@ -189,6 +191,9 @@ func (c *checker) checkRefundIncrements(v *version) {
 				continue
 			}
 			c.require(l.owner.kind == returnEvent, "%+v shows line %d of a void", key, l.index)
+			other := cmp.Or(detailedBySale[sale.owner], l)
+			detailedBySale[sale.owner] = l
+			c.require(other.category == l.category, "refunds %d and %d show two categories of one basket", other.index, l.index)
 			column, isInBreakdown := c.current.in[sale]
 			if isInBreakdown {
 				c.require(key == column && c.current.refunds[l] == getDayKey(key.Day),
@@ -208,9 +213,18 @@ func (c *checker) checkRefundIncrements(v *version) {
 	}
 	for _, l := range v.withheld.refunds {
 		_, isSaleReleased := c.current.sales[c.findSaleLine(l)]
-		c.require(!isSaleReleased || l.owner.kind == saleEvent || !c.isClosed(l.owner.transaction.Day),
-			"linked refund %d outlasted its day", l.index)
+		c.require(!isSaleReleased || l.owner.kind == saleEvent || !c.isClosed(l.owner.transaction.Day) ||
+			c.awaitsWholeSale(v, l), "linked refund %d outlasted its day", l.index)
 	}
+}
+
+// awaitsWholeSale reports whether the linked refund l may be part of a total, which waits for every line of its sale.
+func (c *checker) awaitsWholeSale(v *version, l *rawLine) bool {
+	sale := c.findSaleLine(l).owner
+	isOfOtherCategory := func(other *rawLine) bool {
+		return other.category != l.category && (other.owner == sale || other.owner.original == sale)
+	}
+	return slices.Contains(listOwners(v.withheld.sales), sale) && slices.ContainsFunc(v.withheld.refunds, isOfOtherCategory)
 }
 
 func (c *checker) checkDailyViews(v *version) {

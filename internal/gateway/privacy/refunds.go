@@ -59,6 +59,7 @@ func (r *run) releaseLinkedRefunds() {
 	slices.SortStableFunc(r.linkedRefunds, func(a, b linkedRefund) int {
 		return cmp.Or(cmp.Compare(a.sold.day, b.sold.day), cmp.Compare(a.saleSequence, b.saleSequence))
 	})
+	hideReturnedBaskets(r.linkedRefunds)
 	byPaidDay := map[cell.Day][]linkedRefund{}
 	for _, refund := range r.linkedRefunds {
 		byPaidDay[refund.paid.day] = append(byPaidDay[refund.paid.day], refund)
@@ -74,6 +75,22 @@ func (r *run) releaseLinkedRefunds() {
 		default:
 			r.releaseInterimBatch(refunds)
 		}
+	}
+}
+
+// hideReturnedBaskets makes the refunds of a sale totals, as those of a void are, if they span several categories.
+// They would revise cells of one hour in one version, which lists the basket. The grouping is by sale, because a till
+// may send one return per line. The refunds of each sale must be adjacent.
+func hideReturnedBaskets(refunds []linkedRefund) {
+	for len(refunds) > 0 {
+		count, hasSeveralCategories := 1, false
+		for ; count < len(refunds) && refunds[count].saleSequence == refunds[0].saleSequence; count++ {
+			hasSeveralCategories = hasSeveralCategories || refunds[count].product != refunds[0].product
+		}
+		for index := range refunds[:count] {
+			refunds[index].isTotalOnly = refunds[index].isTotalOnly || hasSeveralCategories
+		}
+		refunds = refunds[count:]
 	}
 }
 

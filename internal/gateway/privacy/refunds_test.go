@@ -1,6 +1,7 @@
 package privacy_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -106,4 +107,20 @@ func TestVoidCancelsUnreleasedSaleAndRefundsReleasedOneAsTotal(t *testing.T) {
 	s.addSales(1, "7 11:00", "d1c0")
 	s.settleStore()
 	s.expectCells(cell.ViewPartition, "7 sales=1100 refunds=1000 footfall=11")
+}
+
+func TestReturnedBasketLeavesAsOneTotal(t *testing.T) {
+	categories := []string{"d0c0", "d0c1", "d1c0"}
+	for _, linesPerReturn := range []int{1, len(categories)} {
+		s := newTestStore(t)
+		returned, other := s.addSales(5, "7 10:00", categories...), s.addSales(5, "7 10:00", categories...)
+		s.advanceClock("9 10:00")
+		for lines := range slices.Chunk(categories, linesPerReturn) {
+			s.buffer.AddReturn(s.buildTransaction("9 10:00", lines...), returned)
+		}
+		s.addReturns(10, "9 10:00", other, "d0c0")
+		s.advanceClock("10 06:05")
+		s.expectCells(cell.ViewPartition, "7 refunds=300",
+			"7T10 d0c0 sales=1000 refunds=1000", "7T10 d0c1 sales=1000 footfall=10", "7T10 d1c0 sales=1000")
+	}
 }

@@ -82,17 +82,35 @@ func (a *releaseAudit) addTransactions(transactions []simulate.Transaction) {
 		if index+1 < len(transactions) && transactions[index+1].Type == client.TypeVoid {
 			continue
 		}
-		lines, bookedAt := a.sales, transaction.Time
 		if transaction.Type == client.TypeReturn {
-			lines = a.refunds
-			bookedAt, _ = a.store.Oracle.GetBookingTime(transaction)
+			a.addReturn(transaction)
+			continue
 		}
-		bookedAt = bookedAt.In(a.store.Location)
 		for _, line := range transaction.Lines {
-			key := bucket{cell.GetDay(bookedAt), bookedAt.Hour(), a.departments[line.Category], line.Category}
-			lines[key] = append(lines[key], rawLine{transaction, basket.Amount{Cents: line.AmountCents, Units: line.Units}})
+			key, amount := a.getBucket(transaction.Time, line.Category), basket.Amount{Cents: line.AmountCents, Units: line.Units}
+			a.sales[key] = append(a.sales[key], rawLine{transaction, amount})
 		}
 	}
+}
+
+// addReturn records a return as one line, with no category if it has several. No release that shows a part of such a
+// return can then be attributed.
+func (a *releaseAudit) addReturn(transaction *simulate.Transaction) {
+	total, category := rawLine{transaction: transaction}, transaction.Lines[0].Category
+	for _, line := range transaction.Lines {
+		total.Amount = total.Add(basket.Amount{Cents: line.AmountCents, Units: line.Units})
+		if line.Category != category {
+			category = ""
+		}
+	}
+	bookedAt, _ := a.store.Oracle.GetBookingTime(transaction)
+	key := a.getBucket(bookedAt, category)
+	a.refunds[key] = append(a.refunds[key], total)
+}
+
+func (a *releaseAudit) getBucket(instant time.Time, category string) bucket {
+	instant = instant.In(a.store.Location)
+	return bucket{cell.GetDay(instant), instant.Hour(), a.departments[category], category}
 }
 
 // checkRelease audits what the store has released since the last call, which must be one run of its fold.

@@ -19,6 +19,12 @@ const (
 	duplicateRate      = 0.01
 )
 
+// Shares of the returns that have a whole basket, or its first 2 or 3 items. The others have one line.
+const (
+	wholeReturnShare   = 0.02
+	partialReturnShare = 0.15
+)
+
 const (
 	maxUploadDelay   = 6 * time.Hour
 	maxVeryLateDelay = 72 * time.Hour
@@ -65,6 +71,7 @@ func (f *Feed) ReadUntil(end time.Time) []Transaction {
 
 func (f *Feed) scheduleDay(day cell.Day) {
 	random := f.chain.newRandom(f.storeIndex, day, streamEvents)
+	lineRandom := f.chain.newRandom(f.storeIndex, day, streamReturnedLines)
 	for _, sale := range f.chain.GenerateSales(f.storeIndex, day) {
 		if sale.Time.Before(f.start) {
 			continue
@@ -81,15 +88,26 @@ func (f *Feed) scheduleDay(day cell.Day) {
 			void := client.Transaction{ID: "void-" + sale.ID, Type: client.TypeVoid, OriginalID: sale.ID, Time: sale.Time}
 			f.queueUpload(random, Transaction{void, sale.UploadTime})
 		case variate < voidRate+linkedReturnRate:
-			f.scheduleReturn(random, &sale, sale.ID)
+			f.scheduleReturn(random, &sale, sale.ID, sampleReturnedLines(lineRandom, sale.Lines))
 		case variate < voidRate+linkedReturnRate+unlinkedReturnRate:
-			f.scheduleReturn(random, &sale, "")
+			f.scheduleReturn(random, &sale, "", sampleReturnedLines(lineRandom, sale.Lines))
 		}
 	}
 }
 
-// scheduleReturn returns the first line of sale.
-func (f *Feed) scheduleReturn(random *rand.Rand, sale *Transaction, originalID string) {
+// sampleReturnedLines returns the first items of soldLines. A return has no coupon or voided line.
+func sampleReturnedLines(random *rand.Rand, soldLines []Line) []Line {
+	items := slices.DeleteFunc(slices.Clone(soldLines), func(line Line) bool { return line.Units <= 0 })
+	switch variate := random.Float64(); {
+	case variate < wholeReturnShare:
+		return items
+	case variate < wholeReturnShare+partialReturnShare:
+		return items[:min(2+random.IntN(2), len(items))]
+	}
+	return items[:1]
+}
+
+func (f *Feed) scheduleReturn(random *rand.Rand, sale *Transaction, originalID string, lines []Line) {
 	delayDays := min(cell.Day(meanReturnDelayDays*random.ExpFloat64()), maxReturnDelayDays)
 	if random.Float64() < expiredReturnShare {
 		delayDays = expiredReturnDelayDays
@@ -100,7 +118,7 @@ func (f *Feed) scheduleReturn(random *rand.Rand, sale *Transaction, originalID s
 	}
 	f.queueUpload(random, Transaction{client.Transaction{
 		ID: "return-" + sale.ID, Type: client.TypeReturn, OriginalID: originalID,
-		Time: instant, Shopper: sale.Shopper, Lines: sale.Lines[:1],
+		Time: instant, Shopper: sale.Shopper, Lines: lines,
 	}, instant})
 }
 

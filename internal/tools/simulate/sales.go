@@ -28,6 +28,7 @@ const (
 const (
 	streamSales = iota
 	streamEvents
+	streamReturnedLines
 )
 
 func (c *Chain) newRandom(storeIndex int, day cell.Day, stream uint64) *rand.Rand {

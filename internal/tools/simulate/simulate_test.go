@@ -63,6 +63,7 @@ func TestFeedContainsEveryEventKindInCausalOrder(t *testing.T) {
 			"void":            transaction.Type == client.TypeVoid,
 			"unlinked return": transaction.Type == client.TypeReturn && !hasOriginal,
 			"linked return":   transaction.Type == client.TypeReturn && hasOriginal,
+			"long return":     transaction.Type == client.TypeReturn && len(transaction.Lines) > 5,
 			"expired return":  hasOriginal && transaction.Time.Sub(original.Time) > 30*24*time.Hour,
 			"coupon":          len(transaction.Lines) > 1 && transaction.Lines[1].Units == 0,
 			"voided line":     len(transaction.Lines) > 1 && transaction.Lines[1].Units < 0,

@@ -2,7 +2,6 @@ package privacybench
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/storesum/storesum/client"
@@ -26,7 +25,7 @@ type store struct {
 	released privacy.MemoryCells
 	// recorded sums the sales and the linked refunds.
 	recorded cell.Values
-	// transactions holds, by id, each transaction with its first line, which is the only one that a feed returns.
+	// transactions holds, by id, each transaction that the tills have sent.
 	transactions map[string]*basket.Transaction
 	sequence     uint64
 }
@@ -69,9 +68,7 @@ func (s *store) readUploads(day cell.Day) (uploads []upload) {
 			continue
 		}
 		transaction := s.convertTransaction(&sent)
-		retained := *transaction
-		retained.Lines = slices.Clone(retained.Lines[:min(1, len(retained.Lines))])
-		s.transactions[sent.ID] = &retained
+		s.transactions[sent.ID] = transaction
 		switch {
 		case sent.Type == client.TypeVoid: // It directly follows its sale.
 			uploads = uploads[:len(uploads)-1]
