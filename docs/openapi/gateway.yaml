@@ -101,6 +101,9 @@ paths:
   /v1/settle:
     post:
       summary: Release everything recorded so far
+      description: >-
+        From another machine, it only closes the ended days, unless the store is past its closed date or has had no
+        transaction for 24 hours.
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}

@@ -104,8 +104,7 @@ func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
 	if hasChanged {
 		e.draft.recordedThrough = max(e.draft.recordedThrough, e.coarsenLatestTime())
 	}
-	closesEarly := options.IsSettle || options.CloseDay != nil
-	e.needsCheckpoint = e.needsCheckpoint || len(released.Cells) > 0 || closesEarly
+	e.needsCheckpoint = e.needsCheckpoint || len(released.Cells) > 0 || options.ClosesEarly()
 	e.lacksShopperIDs = e.buffer.LacksShopperIDs()
 	e.spillIDs()
 	return released.ReleasedThrough, e.ingestError

@@ -12,12 +12,26 @@ import (
 // retryInterval is the longest that RunSchedule sleeps: a failed release or a clock change waits no longer.
 const retryInterval = time.Minute
 
-// Settle releases everything recorded so far and returns the version.
-func (g *Gateway) Settle() (uint64, error) {
+// Settle releases everything recorded so far and returns the version. That can disclose the total of one basket.
+func (g *Gateway) Settle() (uint64, error) { return g.settleStore(true) }
+
+// SettleRemotely is Settle for a caller outside the store. While the store trades, it only closes the ended days, so
+// what it releases does not depend on the baskets since the last call.
+func (g *Gateway) SettleRemotely() (uint64, error) { return g.settleStore(false) }
+
+func (g *Gateway) settleStore(isCallerLocal bool) (uint64, error) {
 	return g.updateState(func(e *engine) error {
 		e.isSettled = true
-		return e.runRelease(privacy.RunOptions{IsSettle: true})
+		isForced := isCallerLocal || e.hasStoppedTrading()
+		return e.runRelease(privacy.RunOptions{IsSettle: isForced, ClosesEndedDays: !isForced})
 	})
+}
+
+// hasStoppedTrading reports whether the store is idle, or past its closed date. The remote operator sets that date, so
+// it counts only while no transaction is later.
+func (e *engine) hasStoppedTrading() bool {
+	now, closed := e.clock.readTime().now, e.store.Closed
+	return e.buffer.IsIdle(now) || closed != nil && *closed < e.getDay(now.Unix()) && e.getDay(e.state.LatestTime) <= *closed
 }
 
 // RunDueReleases runs the releases and deletions that have fallen due.

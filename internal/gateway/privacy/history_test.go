@@ -46,6 +46,8 @@ const (
 	settleEvent
 	// closeEvent closes the previous day.
 	closeEvent
+	// remoteSettleEvent closes the ended days, and forces nothing.
+	remoteSettleEvent
 )
 
 // event is one step of a history. Its transaction has no Lines: each replay chooses their amounts.
@@ -125,7 +127,8 @@ func generateHistory(t testing.TB, random *rand.Rand, p profile) *history {
 			sales = append(sales, e)
 		}
 		for random.Float64() < p.settleRate {
-			h.events = append(h.events, &event{kind: pickValue(random, settleEvent, settleEvent, closeEvent), now: now})
+			kind := pickValue(random, settleEvent, settleEvent, closeEvent, remoteSettleEvent)
+			h.events = append(h.events, &event{kind: kind, now: now})
 		}
 	}
 	h.events = append(h.events, &event{kind: runEvent, now: now.Add(23 * time.Hour)})

@@ -98,7 +98,7 @@ func checkHistory(t *testing.T, seed uint64, h *history, caseCounts map[string]i
 		run := h.events[v.eventIndex]
 		c.event = run
 		c.isForced = run.kind == settleEvent || run.now.Sub(c.lastArrival) >= privacy.IdleTimeout
-		c.isSettled = c.isSettled || run.kind == settleEvent
+		c.isSettled = c.isSettled || run.kind == settleEvent || run.kind == remoteSettleEvent
 		if c.isSettled {
 			c.earlyClosedDays = append(c.earlyClosedDays, c.getDay(run.now.Add(-5*time.Minute))-1)
 		}

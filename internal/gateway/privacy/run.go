@@ -19,11 +19,19 @@ type RunOptions struct {
 	Now time.Time
 	// IsSettle selects the forced release of a settle.
 	IsSettle bool
+	// ClosesEndedDays selects a settle that forces nothing: the ended days close now, and the current one at its end
+	// unless another transaction arrives first.
+	ClosesEndedDays bool
 	// CloseDay, if set, is an ended day that closes now, whether or not its late window has passed.
 	CloseDay *cell.Day
 	// ArrivingDay, if set, is a day whose history is still arriving. The run treats all its hours as open.
 	ArrivingDay *cell.Day
 }
+
+func (o RunOptions) endsTrading() bool { return o.IsSettle || o.ClosesEndedDays }
+
+// ClosesEarly reports whether the run changes the Buffer in a way that a later run at the same time would not.
+func (o RunOptions) ClosesEarly() bool { return o.endsTrading() || o.CloseDay != nil }
 
 // Release is the result of a run.
 type Release struct {
@@ -79,13 +87,13 @@ func (b *Buffer) getClosedDays(now time.Time) closedDays {
 func (b *Buffer) newRun(options RunOptions) *run {
 	r := &run{
 		Buffer: b, RunOptions: options, minShoppers: b.catalog.Privacy.MinShoppers,
-		isForced:         options.IsSettle || b.hasPending() && !options.Now.Before(b.getIdleDeadline()),
+		isForced:         options.IsSettle || b.hasPending() && b.IsIdle(options.Now),
 		cutoff:           options.Now.Add(-GracePeriod),
 		closed:           b.getClosedDays(options.Now),
 		previouslyClosed: b.getClosedDays(time.Unix(b.lastRunAt, 0)),
 		returners:        map[cell.Day]shopperSums{},
 	}
-	if options.IsSettle {
+	if options.endsTrading() {
 		r.cutoff = options.Now
 	}
 	if options.CloseDay != nil {
@@ -94,7 +102,7 @@ func (b *Buffer) newRun(options RunOptions) *run {
 			r.cutoff = dayEnd
 		}
 	}
-	if options.IsSettle || b.isSettled { // A settled day has no reserve, so its late window would serve nothing.
+	if options.endsTrading() || b.isSettled { // No late transaction is expected, so the late window would serve nothing.
 		today, _ := b.calendar.GetSlot(r.cutoff)
 		for day := r.closed.last + 1; day < today; day++ {
 			r.closed.add(day)
@@ -113,7 +121,7 @@ func (b *Buffer) Run(options RunOptions, released Released) (Release, error) {
 	r := b.newRun(options)
 	r.cells = newOverlay(released)
 	b.lastRunAt, b.earlyClosedDays = options.Now.Unix(), r.closed.early
-	b.isSettled = b.isSettled || options.IsSettle
+	b.isSettled = b.isSettled || options.endsTrading()
 	if r.isForced && !r.IsSettle {
 		// A missed close comes before the idle timeout, since it discloses less.
 		r.isForced = false
@@ -174,5 +182,8 @@ func (b *Buffer) IsRunDue(now time.Time) bool {
 }
 
 func (b *Buffer) hasPending() bool { return b.countPending()+len(b.unbookedRefunds) > 0 }
+
+// IsIdle reports whether IdleTimeout has passed at now since the last transaction.
+func (b *Buffer) IsIdle(now time.Time) bool { return !now.Before(b.getIdleDeadline()) }
 
 func (b *Buffer) getIdleDeadline() time.Time { return time.Unix(b.lastReceivedAt, 0).Add(IdleTimeout) }

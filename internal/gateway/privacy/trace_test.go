@@ -82,7 +82,9 @@ func traceHistory(t testing.TB, h *history) *trace {
 			case e.kind == voidEvent:
 				result.isCancelled[e.original] = voidSale(buffer, transaction, original)
 			case e.kind != runEvent || buffer.IsRunDue(e.now):
-				options := privacy.RunOptions{Now: e.now, IsSettle: e.kind == settleEvent}
+				options := privacy.RunOptions{
+					Now: e.now, IsSettle: e.kind == settleEvent, ClosesEndedDays: e.kind == remoteSettleEvent,
+				}
 				if e.kind == closeEvent {
 					options.CloseDay = new(h.getDay(e.now) - 1)
 				}

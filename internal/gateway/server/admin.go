@@ -30,8 +30,11 @@ func buildVersionReply(version uint64, err error) (any, error) {
 	return map[string]uint64{"version": version}, err
 }
 
-func (s *server) postSettle(http.ResponseWriter, *http.Request) (any, error) {
+func (s *server) postSettle(_ http.ResponseWriter, request *http.Request) (any, error) {
 	defer s.Reconnect()
+	if !isLocal(request) {
+		return buildVersionReply(s.Gateway.SettleRemotely())
+	}
 	return buildVersionReply(s.Gateway.Settle())
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/client"
 )
 
-// Settle forces a release at every store and, if waitForAck is set, waits until a majority of replicas has it.
+// Settle settles every store and, if waitForAck is set, waits until a majority of replicas has it.
 // It writes one line per store, and returns an error if any store failed.
 func (n *Nodes) Settle(ctx context.Context, writer io.Writer, waitForAck bool) error {
 	replies := callAll(ctx, n.Timeout, n.Stores, func(store Store, ctx context.Context) (string, error) {
@@ -25,7 +25,7 @@ func (n *Nodes) Settle(ctx context.Context, writer io.Writer, waitForAck bool) e
 		}
 		withheld := fmt.Sprint(totals.Withheld.SalesCents)
 		if !totals.IsAllReleased && totals.Recorded == (client.Totals{}) {
-			withheld = "an amount that only the store can read"
+			withheld = "an amount that only a caller at the store can read or release"
 		}
 		return fmt.Sprintf("settled at version %d; released sales_cents %d, withheld %s",
 			version, totals.Released.SalesCents, withheld), nil
