@@ -1,2 +1,2 @@
-// Package upgrade tests docs/upgrading.md on real processes, starting from the previous release.
+// Package upgrade tests docs/upgrading.md on real processes, starting from each released commit.
 package upgrade

@@ -2,12 +2,16 @@ package upgrade
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/client"
@@ -25,7 +29,7 @@ const (
 	storeCount        = 6
 	monitoredDayCount = 14
 	stepsPerDay       = 4
-	// smallStoreBasketCount is below the privacy threshold, so that the previous release pools several days in a cell.
+	// smallStoreBasketCount is below the privacy threshold, so that a release covers several days.
 	smallStoreBasketCount = 4
 	// testTimeout ends a test that would otherwise hang.
 	testTimeout = 4 * time.Minute
@@ -37,7 +41,7 @@ var (
 	firstDay  = cell.GetDay(startTime) + 1
 )
 
-// fixture is a chain that the previous release has created and started.
+// fixture is a chain that a released binary has created and started.
 type fixture struct {
 	*localcluster.Cluster
 	t        *testing.T
@@ -47,6 +51,8 @@ type fixture struct {
 	stores   []*store
 	readers  []reader
 	history  *history
+	// stopMonitor returns once the last query of startMonitor has ended.
+	stopMonitor func()
 }
 
 // store is one store's tills, their oracle, and its gateway.
@@ -64,9 +70,12 @@ type store struct {
 func startFixture(t *testing.T, previous release, aggregatorCount int) *fixture {
 	model := simulate.NewChain(simulate.Options{Seed: 1, StoreCount: storeCount, BasketsPerDay: 400})
 	file := model.BuildFile()
-	file.StoreGroups = nil // The previous release knows no groups or attributes.
+	file.HourlyRetentionDays = 10_000 // Retention follows the aggregators' real clock.
 	for index := range file.Stores {
-		file.Stores[index].Opened, file.Stores[index].Attributes = firstDay.String(), nil
+		file.Stores[index].Opened = firstDay.String()
+		if previous.isFirst {
+			file.StoreGroups, file.Stores[index].Attributes = nil, nil
+		}
 	}
 	cluster := clustertest.Start(t, localcluster.Options{
 		Binary: previous.binary, Chain: file, AggregatorCount: aggregatorCount, ManualClock: startTime, UseLinks: true,
@@ -83,7 +92,7 @@ func startFixture(t *testing.T, previous release, aggregatorCount int) *fixture 
 	}
 	f.stores[0].readUploads = newSmallFeed(model)
 	f.openReaders()
-	f.startMonitor(ctx)
+	f.startMonitor()
 	return f
 }
 
@@ -167,9 +176,8 @@ func (f *fixture) waitForAnswer(r reader, query client.Query) (result *answer) {
 func (f *fixture) requireAgreement() {
 	f.t.Helper()
 	categoryQuery := buildAllTimeQuery(client.DimensionCategory)
-	readers := f.listChainWideReaders()
-	categories := f.waitForAnswer(readers[0], categoryQuery)
-	for _, r := range readers {
+	categories := f.waitForAnswer(f.readers[0], categoryQuery)
+	for _, r := range f.readers {
 		result := f.waitForAnswer(r, buildAllTimeQuery(client.DimensionStore))
 		for _, s := range f.stores {
 			if totals := result.getTotals(s.ID); !s.isOffline && totals != s.totals.Released {
@@ -179,22 +187,40 @@ func (f *fixture) requireAgreement() {
 		// A push that was in flight when its store went offline can arrive between two answers.
 		result = f.waitForAnswer(r, categoryQuery)
 		if maps.Equal(result.Versions, categories.Versions) && !slices.Equal(result.Rows, categories.Rows) {
-			f.t.Fatalf("%s answers the categories %+v, and %s %+v", r.name, result.Rows, readers[0].name, categories.Rows)
+			f.t.Fatalf("%s answers the categories %+v, and %s %+v", r.name, result.Rows, f.readers[0].name, categories.Rows)
 		}
 	}
 	for _, s := range f.stores {
 		for day := firstDay; day <= cell.GetDay(f.now); day++ {
-			f.waitForAnswer(readers[int(day)%(len(readers)-1)], buildDayQuery(s.ID, day)) // The history checks it.
+			f.waitForAnswer(f.readers[int(day)%len(f.Aggregators)], buildDayQuery(s.ID, day)) // The history checks it.
 		}
 	}
 }
 
-// runCommand returns the output of a command that must succeed.
+// runCommand returns the standard output of a command that must succeed.
 func (f *fixture) runCommand(binary string, arguments ...string) string {
 	f.t.Helper()
-	output, err := exec.CommandContext(f.ctx, binary, arguments...).CombinedOutput()
+	var standardError strings.Builder
+	command := exec.CommandContext(f.ctx, binary, arguments...)
+	command.Stderr = &standardError
+	output, err := command.Output()
 	if err != nil {
-		f.t.Fatalf("%s %v: %v\n%s", binary, arguments, err, output)
+		f.t.Fatalf("%s %v: %v\n%s%s", binary, arguments, err, output, &standardError)
 	}
 	return string(output)
+}
+
+func (f *fixture) tradeAndCompare(stepCount int) {
+	f.t.Helper()
+	requireNoError(f.t, f.runSteps(stepCount))
+	f.requireAgreement()
+}
+
+// applyChainFile runs cluster apply with the current f.Chain, and returns its output.
+func (f *fixture) applyChainFile(binary string, flags ...string) string {
+	f.t.Helper()
+	content, err := yaml.Marshal(f.Chain)
+	requireNoError(f.t, errors.Join(err, os.WriteFile(f.ChainPath, content, 0o600)))
+	arguments := []string{"cluster", "apply", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory}
+	return f.runCommand(binary, append(arguments, flags...)...)
 }

@@ -8,21 +8,18 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
 const monitorInterval = 50 * time.Millisecond
 
-// reader is one aggregator's JSON API, or the previous release's Go client of all aggregators.
+// reader is one aggregator's JSON API, or the released Go client of all aggregators.
 type reader struct {
 	name     string
 	runQuery func(client.Query, *answer) error
@@ -48,24 +45,6 @@ func (f *fixture) openReaders() {
 		}})
 	}
 	f.readers = append(f.readers, f.startOldClient())
-}
-
-// listChainWideReaders returns the aggregators whose release holds every shard, and then the Go client, which must fail
-// over to them. Releases exchange no sub-queries, so the other aggregators may refuse.
-func (f *fixture) listChainWideReaders() (readers []reader) {
-	catalog, err := catalogfile.Read(filepath.Join(f.BundleDirectory, catalogfile.FileName))
-	requireNoError(f.t, err)
-	for index, aggregator := range f.Aggregators {
-		hasSameRelease := func(id string) bool { return f.findAggregator(id).Binary == aggregator.Binary }
-		isMissing := func(shard chain.Shard) bool { return !slices.ContainsFunc(shard.Replicas, hasSameRelease) }
-		if !slices.ContainsFunc(catalog.Placement.Shards, isMissing) {
-			readers = append(readers, f.readers[index])
-		}
-	}
-	if len(readers) == 0 {
-		f.t.Fatal("neither release holds every shard")
-	}
-	return append(readers, f.readers[len(f.Aggregators)])
 }
 
 func (f *fixture) findAggregator(id string) *localcluster.Node {
@@ -94,10 +73,12 @@ func (f *fixture) startOldClient() reader {
 	}}
 }
 
-// startMonitor passes each reader's answers to the history until the test ends. A node may refuse while it restarts.
-func (f *fixture) startMonitor(ctx context.Context) {
+// startMonitor passes each reader's answers to the history until stopMonitor. A node may refuse while it restarts.
+func (f *fixture) startMonitor() {
+	ctx, cancel := context.WithCancel(f.ctx)
 	var group sync.WaitGroup
-	f.t.Cleanup(group.Wait)
+	f.stopMonitor = func() { cancel(); group.Wait() }
+	f.t.Cleanup(f.stopMonitor)
 	for index, r := range f.readers {
 		random := rand.New(rand.NewPCG(1, uint64(index)))
 		group.Go(func() {

@@ -7,12 +7,18 @@ import (
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
-// release holds the paths of the previous release's storesum, and of testdata/oldclient built with its Go client.
-type release struct{ binary, clientBinary string }
+// release holds the paths of a released storesum, and of testdata/oldclient built with its Go client.
+type release struct {
+	binary, clientBinary string
+	// isFirst means that it has no store groups, attributes, day close, named tokens or backups.
+	isFirst bool
+}
 
-func buildPreviousRelease(t *testing.T) release {
-	directory := clustertest.BuildPreviousRelease(t, "testdata/oldclient")
-	return release{filepath.Join(directory, "storesum"), filepath.Join(directory, "oldclient")}
+func buildRelease(t *testing.T, commit string) release {
+	directory := clustertest.BuildRelease(t, commit, "testdata/oldclient")
+	return release{
+		filepath.Join(directory, "storesum"), filepath.Join(directory, "oldclient"), commit == clustertest.FirstCommit,
+	}
 }
 
 func requireNoError(t *testing.T, err error) {

@@ -10,22 +10,26 @@ import (
 	"testing"
 )
 
-// previousCommit is the last release.
-const previousCommit = "7c8327c8a6e85b71c58f0d5bd2b5133a9018a7a7"
+// The released commits. Data that either wrote must open in the current code, and nodes of PreviousCommit must run
+// together with current ones.
+const (
+	FirstCommit    = "7c8327c8a6e85b71c58f0d5bd2b5133a9018a7a7"
+	PreviousCommit = "c96d0c9d96d268c8acbaa81c9221d3a57b3fbb6b"
+)
 
-// BuildPreviousRelease returns a directory with the previous release's storesum, and with the main package in each of
-// programDirectories built against that release. It skips the test if the repository's history is absent.
-func BuildPreviousRelease(t testing.TB, programDirectories ...string) (outputDirectory string) {
+// BuildRelease returns a directory with the storesum of commit, and with the main package in each of
+// programDirectories built against that commit. It skips the test if the repository's history is absent.
+func BuildRelease(t testing.TB, commit string, programDirectories ...string) (outputDirectory string) {
 	t.Helper()
 	moduleFile, err := exec.CommandContext(t.Context(), "go", "env", "GOMOD").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
-	export := exec.CommandContext(t.Context(), "git", "archive", "--format=zip", previousCommit)
+	export := exec.CommandContext(t.Context(), "git", "archive", "--format=zip", commit)
 	export.Dir = filepath.Dir(string(moduleFile))
 	archive, err := export.Output()
 	if err != nil {
-		t.Skipf("git archive cannot read commit %s: %v", previousCommit, err)
+		t.Skipf("git archive cannot read commit %s: %v", commit, err)
 	}
 	files, err := zip.NewReader(bytes.NewReader(archive), int64(len(archive)))
 	if err != nil {
@@ -44,7 +48,7 @@ func BuildPreviousRelease(t testing.TB, programDirectories ...string) (outputDir
 	build := exec.CommandContext(t.Context(), "go", "build", "-trimpath", "-o", outputDirectory, "./cmd/...")
 	build.Dir = sourceDirectory
 	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build commit %s: %v\n%s", previousCommit, err, output)
+		t.Fatalf("build commit %s: %v\n%s", commit, err, output)
 	}
 	return outputDirectory
 }

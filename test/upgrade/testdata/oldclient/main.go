@@ -1,4 +1,4 @@
-// Command oldclient is built inside the previous release's module. It answers each JSON query on its standard input
+// Command oldclient is built inside a released commit's module. It answers each JSON query on its standard input
 // through that release's Go client. Its arguments are the analyst token and the aggregators' addresses.
 package main
 
@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"os"
+	"reflect"
 
 	"github.com/storesum/storesum/client"
 )
@@ -39,5 +40,9 @@ func runQuery(analyst *client.Analyst, query *client.Query) map[string]any {
 			}
 		}
 	}
-	return map[string]any{"status": result.Status, "versions": result.ListVersions(), "rows": rows}
+	reply := map[string]any{"status": result.Status, "versions": result.ListVersions(), "rows": rows}
+	if stores := reflect.ValueOf(result.Coverage).FieldByName("PostedLate"); stores.IsValid() { // Not in the first release.
+		reply["coverage"] = map[string]any{"posted_late": result.ListStoreIDs(stores.Interface().(client.StoreSet))}
+	}
+	return reply
 }

@@ -1,0 +1,91 @@
+package upgrade
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
+)
+
+func TestPreviousReleaseRunsWithCurrentNodes(t *testing.T) {
+	t.Parallel()
+	previous := buildRelease(t, clustertest.PreviousCommit)
+	// 4 aggregators have overlapping replica sets, and 6 have two disjoint ones.
+	for _, aggregatorCount := range []int{3, 4, 6} {
+		t.Run(fmt.Sprint(aggregatorCount, " aggregators"), func(t *testing.T) {
+			t.Parallel()
+			runRollingUpgrade(startFixture(t, previous, aggregatorCount))
+		})
+	}
+}
+
+func runRollingUpgrade(f *fixture) {
+	reconnectsOld, upgradedOffline, upgradedLast := f.stores[1], f.stores[2], f.stores[3]
+	f.tradeAndCompare(4 * stepsPerDay)
+	reconnectsOld.setOffline(true)
+	upgradedOffline.setOffline(true)
+	f.tradeAndCompare(stepsPerDay)
+
+	binary := clustertest.GetBinary(f.t)
+	callsOtherRelease := map[string]bool{} // By the coordinator's binary.
+	order := f.runCommand(binary, "cluster", "upgrade-order", "--output-dir", f.BundleDirectory)
+	for id := range strings.FieldsSeq(order) {
+		var traffic errgroup.Group
+		traffic.Go(func() error { return f.runSteps(1) })
+		f.upgradeNode(f.findAggregator(id))
+		requireNoError(f.t, traffic.Wait())
+		f.tradeAndCompare(1)
+		f.requireEqualReportsOnAllAggregators()
+		f.recordForcedSubqueries(callsOtherRelease)
+	}
+	if len(f.Aggregators) == 6 && (!callsOtherRelease[binary] || !callsOtherRelease[f.previous.binary]) {
+		f.t.Errorf("expected forced sub-queries in both directions, got them from %v", callsOtherRelease)
+	}
+	reconnectsOld.setOffline(false)
+	f.tradeAndCompare(1)
+
+	f.tradeUntilReleasesArePending()
+	for _, s := range f.stores {
+		if s != upgradedLast {
+			f.upgradeGateway(s)
+			f.tradeAndCompare(1)
+		}
+	}
+
+	// A gateway of the previous release must keep syncing under a catalog that the current binary wrote.
+	f.Chain.Stores[1].Region = f.Chain.Stores[0].Region
+	f.Chain.Stores[1].Name += " East"
+	f.applyChainFile(binary)
+	upgradedOffline.setOffline(false)
+	f.tradeAndCompare(stepsPerDay)
+	f.upgradeGateway(upgradedLast)
+	f.tradeAndCompare(2 * stepsPerDay)
+
+	f.requireClosedDays()
+	f.requireOldCommands()
+	backupDirectory := filepath.Join(f.t.TempDir(), "backups")
+	f.runCommand(binary, "backup", "--chain-dir", f.BundleDirectory, "--to", backupDirectory)
+	f.restoreAggregators(backupDirectory)
+	f.requireAgreement()
+	f.requireCheckedClaims()
+}
+
+// recordForcedSubqueries marks the binary of each aggregator that needs a shard which only the other release holds.
+func (f *fixture) recordForcedSubqueries(callsOtherRelease map[string]bool) {
+	catalog, err := catalogfile.Read(filepath.Join(f.BundleDirectory, catalogfile.FileName))
+	requireNoError(f.t, err)
+	for _, coordinator := range f.Aggregators {
+		hasSameRelease := func(id string) bool { return f.findAggregator(id).Binary == coordinator.Binary }
+		for _, store := range catalog.Stores {
+			if !slices.ContainsFunc(catalog.Placement.Shards[store.Shard].Replicas, hasSameRelease) {
+				callsOtherRelease[coordinator.Binary] = true
+			}
+		}
+	}
+}
