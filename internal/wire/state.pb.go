@@ -152,6 +152,8 @@ type Summary struct {
 	// Unix seconds, rounded to an hour. The store recorded nothing before this time. 0 if it has recorded nothing, and
 	// in a state that a gateway of format 1 wrote.
 	RecordingSince int64 `protobuf:"varint,11,opt,name=recording_since,json=recordingSince,proto3" json:"recording_since,omitempty"`
+	// Unix seconds, ascending: the start of each hour before released_through of which an open day's reserve holds a part.
+	ReservedHours []int64 `protobuf:"varint,14,rep,packed,name=reserved_hours,json=reservedHours,proto3" json:"reserved_hours,omitempty"`
 	// The last Conflict that the gateway has added to gaps.
 	AdoptedConflict *Conflict `protobuf:"bytes,15,opt,name=adopted_conflict,json=adoptedConflict,proto3" json:"adopted_conflict,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -263,6 +265,13 @@ func (x *Summary) GetRecordingSince() int64 {
 		return x.RecordingSince
 	}
 	return 0
+}
+
+func (x *Summary) GetReservedHours() []int64 {
+	if x != nil {
+		return x.ReservedHours
+	}
+	return nil
 }
 
 func (x *Summary) GetAdoptedConflict() *Conflict {
@@ -869,7 +878,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\x82\x04\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xa9\x04\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -883,7 +892,8 @@ const file_state_proto_rawDesc = "" +
 	"\vposted_late\x18\n" +
 	" \x01(\v2\x17.storesum.v1.PostedLateR\n" +
 	"postedLate\x12'\n" +
-	"\x0frecording_since\x18\v \x01(\x03R\x0erecordingSince\x12@\n" +
+	"\x0frecording_since\x18\v \x01(\x03R\x0erecordingSince\x12%\n" +
+	"\x0ereserved_hours\x18\x0e \x03(\x03R\rreservedHours\x12@\n" +
 	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\"L\n" +
 	"\bConflict\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
