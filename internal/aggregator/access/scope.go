@@ -1,6 +1,8 @@
 package access
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -24,17 +26,33 @@ type Scope struct {
 	// The fields below are zero for the whole chain.
 	regions   []string
 	directory *model.Directory
+	// labels holds the values that the visible stores have, by dimension of stores.
+	labels map[string]map[string]bool
 }
 
 func newScope(catalog *chain.Catalog, regions []string) *Scope {
 	s := &Scope{Catalog: catalog, regions: regions}
-	if s.isWholeChain() {
+	if s.IsWholeChain() {
 		return s
 	}
+	s.labels = map[string]map[string]bool{}
+	for _, id := range regions {
+		s.addLabel(model.DimensionRegion, id)
+	}
 	var storeIDs []string
-	for _, store := range catalog.Stores {
-		if s.HasRegion(catalog.Regions[store.Region].ID) {
-			storeIDs = append(storeIDs, store.ID)
+	for code, store := range catalog.Stores {
+		if !s.HasStore(&catalog.Stores[code]) {
+			continue
+		}
+		storeIDs = append(storeIDs, store.ID)
+		s.addLabel(model.DimensionStore, store.ID)
+		for name, value := range store.Attributes {
+			s.addLabel(model.DimensionAttributePrefix+name, value)
+		}
+	}
+	for _, group := range catalog.StoreGroups {
+		if slices.ContainsFunc(group.Stores, func(code chain.StoreCode) bool { return s.HasStore(&catalog.Stores[code]) }) {
+			s.addLabel(model.DimensionStoreGroup, group.ID)
 		}
 	}
 	s.directory = model.NewDirectory(storeIDs, make([]uint32, len(storeIDs)))
@@ -42,42 +60,95 @@ func newScope(catalog *chain.Catalog, regions []string) *Scope {
 	return s
 }
 
-func (s *Scope) isWholeChain() bool { return len(s.regions) == 0 }
+func (s *Scope) addLabel(dimension, label string) {
+	if s.labels[dimension] == nil {
+		s.labels[dimension] = map[string]bool{}
+	}
+	s.labels[dimension][label] = true
+}
+
+// IsWholeChain reports whether every store is visible.
+func (s *Scope) IsWholeChain() bool { return len(s.regions) == 0 }
 
 // HasRegion reports whether the stores of the region with id are visible.
-func (s *Scope) HasRegion(id string) bool { return s.isWholeChain() || slices.Contains(s.regions, id) }
+func (s *Scope) HasRegion(id string) bool { return s.IsWholeChain() || slices.Contains(s.regions, id) }
 
-// RestrictQuery makes request select only visible stores, and refuses one that names any other. The refusal does not
-// tell whether the store or region exists.
+// HasStore reports whether a store is visible. It may be of a later revision, since region codes never change.
+func (s *Scope) HasStore(store *chain.Store) bool {
+	regions := s.Catalog.Regions
+	return s.IsWholeChain() || int(store.Region) < len(regions) && s.HasRegion(regions[store.Region].ID)
+}
+
+// RestrictContext returns the context for the scope's queries, whose answers then depend on no other store.
+func (s *Scope) RestrictContext(ctx context.Context) context.Context {
+	if s.IsWholeChain() {
+		return ctx
+	}
+	return query.WithClockOnly(ctx)
+}
+
+// RestrictQuery makes request select only visible stores. It refuses one that names a region, store, group, attribute
+// or attribute value that no visible store has. The refusal does not tell whether that exists.
 func (s *Scope) RestrictQuery(request *model.Query) error {
-	if s.isWholeChain() {
+	if s.IsWholeChain() {
 		return nil
 	}
-	for _, id := range request.Filter.Region {
-		if !s.HasRegion(id) {
-			return s.newForbiddenError(model.DimensionRegion, id)
+	filter := &request.Filter
+	err := cmp.Or(
+		s.checkLabels(model.DimensionRegion, filter.Region),
+		s.checkLabels(model.DimensionStore, filter.Store),
+		s.checkLabels(model.DimensionStore, slices.Collect(maps.Keys(request.MinVersions))),
+		s.checkLabels(model.DimensionStoreGroup, filter.StoreGroup),
+	)
+	for name, values := range filter.Attribute {
+		err = cmp.Or(err, s.checkAttribute(name), s.checkLabels(model.DimensionAttributePrefix+name, values))
+	}
+	for _, dimension := range request.GroupBy {
+		if name, isAttribute := strings.CutPrefix(dimension, model.DimensionAttributePrefix); isAttribute && err == nil {
+			err = s.checkAttribute(name)
 		}
 	}
-	for _, id := range slices.AppendSeq(slices.Clip(request.Filter.Store), maps.Keys(request.MinVersions)) {
-		if _, isVisible := s.directory.GetStoreCode(id); !isVisible {
-			return s.newForbiddenError(model.DimensionStore, id)
+	if err == nil && filter.Region == nil {
+		filter.Region = s.regions
+	}
+	return err
+}
+
+func (s *Scope) checkLabels(dimension string, labels []string) error {
+	for _, label := range labels {
+		if !s.labels[dimension][label] {
+			return s.newForbiddenError(dimension, label)
 		}
 	}
-	if request.Filter.Region == nil {
-		request.Filter.Region = s.regions
+	return nil
+}
+
+func (s *Scope) checkAttribute(name string) error {
+	if s.labels[model.DimensionAttributePrefix+name] == nil {
+		return s.newForbiddenError("attribute", name)
 	}
 	return nil
 }
 
 func (s *Scope) newForbiddenError(dimension, id string) error {
-	return refusal.New(refusal.Forbidden, "%s %.200q is outside the token's regions %q", dimension, id, s.regions)
+	return refusal.New(refusal.Forbidden, "%.200s %.200q is outside the token's regions %q", dimension, id, s.regions)
 }
 
-// RenumberResult converts the store codes in the result of a restricted query to those of the scope.
-func (s *Scope) RenumberResult(result *model.Result) error {
-	if s.isWholeChain() {
+// removeUnusedLabels drops the dictionary entries that no row uses. They are the whole chain's, and an encoding may
+// send a dictionary as it is.
+func removeUnusedLabels(result *model.Result) {
+	for index := range result.Dimensions {
+		result.Dimensions[index] = result.Dimensions[index].Compact()
+	}
+}
+
+// RestrictResult removes from the result of a restricted query what describes other stores, and converts its store
+// codes to those of the scope.
+func (s *Scope) RestrictResult(result *model.Result) error {
+	if s.IsWholeChain() {
 		return nil
 	}
+	removeUnusedLabels(result)
 	coverage := &result.Coverage
 	err := s.renumberStores(result.ChainRevision,
 		&coverage.Behind, &coverage.Withholding, &coverage.PostedLate, &coverage.Unavailable)
@@ -103,12 +174,17 @@ func (s *Scope) RenumberResult(result *model.Result) error {
 	return nil
 }
 
-// RenumberBatch is RenumberResult for a batch.
-func (s *Scope) RenumberBatch(batch *query.Batch) error {
-	if s.isWholeChain() {
+// RestrictBatch is RestrictResult for a batch.
+func (s *Scope) RestrictBatch(batch *query.Batch) error {
+	if s.IsWholeChain() {
 		return nil
 	}
 	batch.Directory = s.directory
+	for index, result := range batch.Results {
+		if batch.Errors[index] == nil {
+			removeUnusedLabels(result)
+		}
+	}
 	for index := range batch.Gaps {
 		var stores model.StoreSet
 		for _, code := range batch.Gaps[index].Stores {

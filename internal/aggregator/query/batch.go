@@ -49,6 +49,7 @@ type batchRun struct {
 	queries     []model.Query
 	entries     []batchEntry
 	now         time.Time
+	isClockOnly bool // See WithClockOnly.
 	today       *cell.Day
 	start       time.Time
 	timing      model.Timing
@@ -80,6 +81,7 @@ func (c *Coordinator) planBatch(
 	ctx context.Context, reservation *budget.Reservation, queries []model.Query,
 ) (*batchRun, error) {
 	r := c.newBatchRun(reservation, queries)
+	r.isClockOnly = ctx.Value(clockOnlyKey{}) != nil
 	return r, r.runOnSlot(ctx, budget.Interactive, func() {
 		for index := range queries {
 			r.entries[index] = r.planEntry(&queries[index])
@@ -94,6 +96,7 @@ func (c *Coordinator) planBatch(
 func (r *batchRun) getToday() cell.Day {
 	if r.today == nil {
 		unread := batchRun{Coordinator: r.Coordinator, layout: r.layout, now: r.now, statuses: r.layout.indexStatuses(nil)}
+		unread.isClockOnly = r.isClockOnly
 		now := unread.readChainTime(context.Background()) // It waits for at most statusTimeout.
 		r.today = new(r.layout.catalog.GetToday(time.Unix(now.getLatest(), 0)))
 	}

@@ -55,14 +55,26 @@ func (t chainTime) getPlausibleRelease(released int64) int64 {
 	return max(0, released)
 }
 
+type clockOnlyKey struct{}
+
+// WithClockOnly returns a context whose queries take the time from the aggregator's clock alone. It is for a caller who
+// may not see every store: the median would show the others' outages. A median of the visible stores would let a small
+// region's wrong clock set the time, whereas a slow aggregator only makes answers partial.
+func WithClockOnly(ctx context.Context) context.Context {
+	return context.WithValue(ctx, clockOnlyKey{}, true)
+}
+
 func (r *batchRun) readChainTime(ctx context.Context) chainTime {
+	clock := r.now.Truncate(releaseAllowance).Unix()
+	if r.isClockOnly { // The median is that of a chain which releases on time.
+		return chainTime{clock, r.now.Add(-releaseAllowance).Truncate(time.Hour).Unix()}
+	}
 	var counts []releasedCount
 	for _, status := range r.listChainStatuses(ctx) {
 		if status != nil {
 			counts = append(counts, status.releasedCounts...)
 		}
 	}
-	clock := r.now.Truncate(releaseAllowance).Unix()
 	lower, upper := findMedians(counts)
 	// Of two middle stores the later one counts, unless the aggregator's clock confirms only the earlier one.
 	if upper > clock+maxLeadSeconds && max(lower-clock, clock-lower) <= maxLeadSeconds {

@@ -95,7 +95,9 @@ func checkPermission(principal *access.Principal, route route) error {
 
 // executeInScope restricts queries to the caller's regions and calls execute. It returns the scope under the revision
 // in force afterwards: a node with an old catalog learns of a revocation no later than in its read barrier.
-func (h *handler) executeInScope(e *exchange, queries []model.Query, execute func() error) (*access.Scope, error) {
+func (h *handler) executeInScope(
+	e *exchange, queries []model.Query, execute func(context.Context) error,
+) (*access.Scope, error) {
 	c := e.getCaller()
 	if len(queries) <= query.MaxBatchSize {
 		c.record.Queries = queries
@@ -105,7 +107,7 @@ func (h *handler) executeInScope(e *exchange, queries []model.Query, execute fun
 			return nil, err
 		}
 	}
-	if err := execute(); err != nil {
+	if err := execute(c.GetScope().RestrictContext(e.request.Context())); err != nil {
 		return nil, err
 	}
 	c.Principal = h.Tokens.FindPrincipal(c.token) // No revision removes a token.
@@ -118,8 +120,8 @@ func (h *handler) executeInScope(e *exchange, queries []model.Query, execute fun
 // executeQuery returns the result that the caller may see, and sets request to the query that it answers.
 func (h *handler) executeQuery(e *exchange, request *model.Query) (result *model.Result, err error) {
 	queries := []model.Query{*request}
-	scope, err := h.executeInScope(e, queries, func() (err error) {
-		result, err = h.Executor.Execute(e.request.Context(), e.reservation, &queries[0])
+	scope, err := h.executeInScope(e, queries, func(ctx context.Context) (err error) {
+		result, err = h.Executor.Execute(ctx, e.reservation, &queries[0])
 		return err
 	})
 	if err != nil {
@@ -127,7 +129,7 @@ func (h *handler) executeQuery(e *exchange, request *model.Query) (result *model
 	}
 	*request = queries[0]
 	e.getCaller().record.RowCount = result.RowCount
-	return result, scope.RenumberResult(result)
+	return result, scope.RestrictResult(result)
 }
 
 // executeBatch returns the batch that the caller may see.
@@ -136,8 +138,8 @@ func (h *handler) executeBatch(e *exchange, queries []model.Query) (batch *query
 	if knownTag != 0 {
 		knownTag ^= e.getCaller().GetScope().TagMask
 	}
-	scope, err := h.executeInScope(e, queries, func() (err error) {
-		batch, err = h.Executor.ExecuteBatch(e.request.Context(), e.reservation, queries, knownTag)
+	scope, err := h.executeInScope(e, queries, func(ctx context.Context) (err error) {
+		batch, err = h.Executor.ExecuteBatch(ctx, e.reservation, queries, knownTag)
 		return err
 	})
 	if err != nil {
@@ -152,5 +154,5 @@ func (h *handler) executeBatch(e *exchange, queries []model.Query) (batch *query
 			e.getCaller().record.RowCount += result.RowCount
 		}
 	}
-	return batch, scope.RenumberBatch(batch)
+	return batch, scope.RestrictBatch(batch)
 }

@@ -67,9 +67,24 @@ type aggregatorEndpoint struct {
 
 func (h *handler) serveDimensions(e *exchange) error {
 	snapshots, catalog := listHeldSnapshots(h.Node)
-	reply := buildDimensionsReply(catalog, listProgress(snapshots, catalog), h.Clock.GetTime())
-	reply.restrictToScope(e.getCaller().GetScope())
+	scope, now := e.getCaller().GetScope(), h.Clock.GetTime()
+	reply := buildDimensionsReply(catalog, restrictProgress(listProgress(snapshots, catalog), scope, now), now)
+	reply.restrictToScope(scope)
 	return e.writeTaggedJSON(reply)
+}
+
+// restrictProgress returns the progress of the visible stores. For a part of the chain it ends at now, so that today
+// follows the clock alone, as it does in that scope's queries.
+func restrictProgress(progress []storeProgress, scope *access.Scope, now time.Time) (visible []storeProgress) {
+	if scope.IsWholeChain() {
+		return progress
+	}
+	for _, p := range progress {
+		if scope.HasStore(p.store) {
+			visible = append(visible, storeProgress{p.store, min(p.releasedThrough, now.Unix())})
+		}
+	}
+	return visible
 }
 
 // restrictToScope removes the other regions, their stores, and the store groups that only those stores are in.
