@@ -83,6 +83,7 @@ type draft struct {
 	recordingSince    int64
 	adoptedConflict   *wire.Conflict
 	withholding       daySet
+	reservedHours     []int64
 	hasPendingReturns bool
 	postedLate        *wire.PostedLate
 	gaps              [gapReasonCount]daySet
@@ -92,7 +93,7 @@ func newDraft(summary *wire.Summary) draft {
 	d := draft{
 		releasedThrough: summary.ReleasedThrough, recordedThrough: summary.RecordedThrough,
 		recordingSince: summary.RecordingSince, adoptedConflict: summary.AdoptedConflict,
-		hasPendingReturns: summary.HasPendingReturns, postedLate: summary.PostedLate,
+		hasPendingReturns: summary.HasPendingReturns, postedLate: summary.PostedLate, reservedHours: summary.ReservedHours,
 	}
 	d.addWithholding(summary.Withholding)
 	d.addGaps(summary.Gaps)
@@ -126,7 +127,7 @@ func (e *engine) buildSummary() *wire.Summary {
 		Version: e.summary.Version, Digest: e.cells.GetDigest(), ChainRevision: e.catalog.Revision,
 		ReleasedThrough: e.draft.releasedThrough, RecordedThrough: e.draft.recordedThrough,
 		RecordingSince: e.draft.recordingSince, AdoptedConflict: e.draft.adoptedConflict,
-		HasPendingReturns: e.draft.hasPendingReturns, PostedLate: e.draft.postedLate,
+		HasPendingReturns: e.draft.hasPendingReturns, PostedLate: e.draft.postedLate, ReservedHours: e.draft.reservedHours,
 	}
 	e.draft.withholding.coalesceRanges(crdt.MaxSummaryRanges)
 	for _, days := range e.draft.withholding {

@@ -52,6 +52,7 @@ func (e *engine) runRelease(options privacy.RunOptions) error {
 	}
 	status := e.buffer.GetStatus(time.Unix(e.draft.releasedThrough, 0))
 	e.draft.withholding, e.draft.hasPendingReturns, e.draft.postedLate = nil, status.HasPendingReturns, status.PostedLate
+	e.draft.reservedHours = status.ReservedHours
 	for _, day := range status.WithheldDays {
 		e.draft.withholding.add(day, day)
 	}

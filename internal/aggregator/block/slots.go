@@ -92,28 +92,6 @@ func (r *CellReader) VisitCells(b *Block, slots SlotSet, visit CellVisitor) erro
 	})
 }
 
-// VisitCellCounts calls visit with numbers that sum to each product's CellCount, over the rows that cover one day.
-func (r *CellReader) VisitCellCounts(b *Block, visit func(product int, count int64)) error {
-	if b.rows != nil {
-		return r.VisitCells(b, AllSlots, func(product, _ int, values *Values) { visit(product, values[CellCount]) })
-	}
-	g := &r.group
-	return b.visitGroups(g, hoursRegion, getPlaneStart(refundsPaidPlane+1), func() {
-		counts := &g.columns[CellCount]
-		if g.id < planesRegion && counts.width == 0 {
-			visit(int(g.id-hoursRegion), counts.base*int64(bits.OnesCount32(g.laneMask)))
-			return
-		}
-		for rank, lanes := uint(0), g.laneMask; lanes != 0; rank, lanes = rank+1, lanes&(lanes-1) {
-			if g.id < planesRegion {
-				visit(int(g.id-hoursRegion), counts.getValue(g.data, rank))
-			} else if AllSlots.Has(getSetSlot((g.id - planesRegion) / planeStride)) {
-				visit(int(g.id%planeStride)*Lanes+bits.TrailingZeros32(lanes), counts.getValue(g.data, rank))
-			}
-		}
-	})
-}
-
 func getRank(laneMask uint32, lane int) uint { return uint(bits.OnesCount32(laneMask & (1<<lane - 1))) }
 
 // readLane sets every measure but Shoppers.
@@ -130,15 +108,4 @@ func (g *group) readLane(lane int, values *Values) {
 		values[cell.RefundCents] = columns[cell.RefundCents].getValue(data, rank)
 		values[cell.RefundUnits] = columns[cell.RefundUnits].getValue(data, rank)
 	}
-}
-
-// ListSlots returns a set that contains the slot of each row that covers one day. It reads only the page directory.
-func (b *Block) ListSlots() (slots SlotSet) {
-	if b.HasGroups(hoursRegion, productLimit) {
-		slots = allLanes
-	}
-	for plane := range b.listPlanes(refundsPaidPlane + 1) {
-		slots |= 1 << getSetSlot(plane)
-	}
-	return slots & AllSlots
 }

@@ -109,12 +109,12 @@ func (s *scanner) addUndated(destination side) {
 
 // addPairCounts adds a vector of rollup.Pairs to the counts of one comparison.
 func (s *scanner) addPairCounts(comparison int) {
-	offset := s.plan.pairCountsOffset + comparison*pairCountWidth
+	offset := s.plan.pairCountsOffset + comparison*s.plan.pairCountWidth
 	for lane, knownCount := range s.vector.Sums[rollup.KnownHours] {
 		if knownCount == 0 || s.findRecord(lane) == nil {
 			continue
 		}
-		for count := range pairCountWidth {
+		for count := range s.plan.pairCountWidth {
 			s.records[lane][offset+count] += s.vector.Sums[count][lane]
 		}
 	}

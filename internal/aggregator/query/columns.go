@@ -9,8 +9,8 @@ import (
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
-// measure is an index into measureNames. Those below accumulatedMeasureCount are summed during the scan, and their
-// values are bit positions in querypb.Spec.
+// measure is an index into measureNames. Those below accumulatedMeasureCount are summed during the scan. Their
+// values, and that of measureOwnCellRate, are bit positions in querypb.Spec.
 type measure int
 
 const (
@@ -24,6 +24,7 @@ const (
 	measureNet
 	measureAverageBasket
 	measureReturnRate
+	measureOwnCellRate
 	measureComparedCount
 
 	accumulatedMeasureCount = measureNet
@@ -33,7 +34,7 @@ const (
 var measureNames = []string{
 	model.MeasureSalesCents, model.MeasureUnits, model.MeasureRefundCents, model.MeasureRefundUnits,
 	model.MeasureFootfall, "folded_sales_cents", "own_cell_count", "net_cents", "average_basket_cents",
-	"return_rate_bp", "compared_count",
+	"return_rate_bp", "own_cell_rate_bp", "compared_count",
 }
 
 // getInputs returns the bit set of the accumulated measures that m is computed from, apart from measureSales.
@@ -43,6 +44,8 @@ func (m measure) getInputs() uint32 {
 		return 1 << measureRefundCents
 	case measureAverageBasket:
 		return 1 << measureFootfall
+	case measureOwnCellRate:
+		return 1<<measureOwnCells | 1<<measureOwnCellRate
 	case measureComparedCount:
 		return 0
 	}
@@ -50,7 +53,9 @@ func (m measure) getInputs() uint32 {
 }
 
 // describesFolding reports whether m is about the released cells themselves, so that folding cannot make it inexact.
-func (m measure) describesFolding() bool { return m == measureFoldedSales || m == measureOwnCells }
+func (m measure) describesFolding() bool {
+	return m == measureFoldedSales || m == measureOwnCells || m == measureOwnCellRate
+}
 
 // statistic is an index into statisticSuffixes. Those before statisticChange are the sum over one side.
 type statistic int
@@ -162,7 +167,14 @@ func (c outputColumn) addInputs(spec *querypb.Spec) {
 	current, previous := c.statistic.getOperands()
 	spec.Measures |= c.measure.getInputs()
 	spec.Sides |= 1<<getSide(current, c.comparison) | 1<<getSide(previous, c.comparison)
-	spec.HasBounds = spec.HasBounds || c.bound != boundNone
+	// Only the folded sums tell a side that is folded from one that sold nothing.
+	canBeFolded := len(spec.Departments)+len(spec.Categories) > 0 || spec.Hours != 0 ||
+		dimensionSet(spec.Dimensions)&(productDimensions|hourDimensions) != 0
+	spec.HasBounds = spec.HasBounds || c.bound != boundNone || canBeFolded && spec.CompareDays != 0
+	isChange := current != previous && (len(spec.Categories) > 0 || dimensionSet(spec.Dimensions).has(dimensionCategory))
+	if (isChange || c.statistic == statisticShare && len(spec.Categories) > 0) && !c.measure.describesFolding() {
+		spec.Measures, spec.HasBounds = spec.Measures|measureOwnCellRate.getInputs(), true // See hasEnoughOwnCells.
+	}
 }
 
 var selectableMeasures = strings.Join(measureNames[:measureComparedCount], ", ")
@@ -196,8 +208,9 @@ func resolveColumns(query *model.Query, spec *querypb.Spec, output *presentation
 			return newInvalidError("columns lists %q twice", name)
 		}
 		output.columns = append(output.columns, column)
+		spec.HasFoldedRows = spec.HasFoldedRows || column.bound != boundNone
 	}
-	spec.HasFoldedRows = spec.HasBounds || query.Bounds
+	spec.HasFoldedRows = spec.HasFoldedRows || query.Bounds
 	if len(query.Columns) == 0 {
 		output.columns, err = expandMeasures(query, spec)
 	}

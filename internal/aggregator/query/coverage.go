@@ -89,7 +89,10 @@ func (b *coverageBuilder) coverSelection(selected *selection) (status string, co
 	b.computeZones(selected.calendars)
 	b.firstUnreleased, b.firstRecordedDay = never, noRecordedDay
 	scope := b.newGapScope(selected)
-	b.hasListedStore = b.gaps.addScope(scope)
+	for _, days := range b.plan.listRanges() {
+		rangeScope := &gapScope{days.First, days.Last, scope.stores, scope.isWholeChain}
+		b.hasListedStore = b.gaps.addScope(rangeScope) || b.hasListedStore
+	}
 	for _, stores := range selected.shards {
 		available := b.layout.removeStores(stores, b.unavailable)
 		b.hasListedStore = b.hasListedStore || len(available.members) < len(stores.members)
@@ -184,9 +187,11 @@ func (s *storeLayout) findTradingTime(times timeRange) int64 {
 
 func (b *coverageBuilder) addWithholdingStores(stores *shardSelection, status *shardStatus) {
 	codes := b.layout.shards[stores.code].stores
-	for days := range iterateRanges(status.Withholding, withholdingWidth, b.plan.first, b.plan.last) {
-		if stores.findMember(days.storeIndex) != nil {
-			b.listStore(&b.lists.Withholding, codes[days.storeIndex])
+	for _, days := range b.plan.listRanges() {
+		for withheld := range iterateRanges(status.Withholding, withholdingWidth, days.First, days.Last) {
+			if stores.findMember(withheld.storeIndex) != nil {
+				b.listStore(&b.lists.Withholding, codes[withheld.storeIndex])
+			}
 		}
 	}
 	for _, index := range status.UndatedReturns {

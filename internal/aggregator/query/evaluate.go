@@ -6,15 +6,20 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/rollup"
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // ratioPrecision is the factor by which ratios are finer than their columns, so that rounding affects neither their
 // changes nor the order of rows.
 const ratioPrecision = 10_000
 
+// minOwnCellPercent is the share of its store-days on which a category needs a cell of its own to have a change. Below
+// it, the days on which the category happens to reach the privacy threshold outweigh any real movement.
+const minOwnCellPercent = 80
+
 // roundValue turns a result of evaluate into the value of a column.
 func (c outputColumn) roundValue(value int64) int64 {
-	isRatio := c.measure == measureAverageBasket || c.measure == measureReturnRate
+	isRatio := c.measure == measureAverageBasket || c.measure == measureReturnRate || c.measure == measureOwnCellRate
 	if !isRatio || c.statistic == statisticRelativeChange || c.statistic == statisticRelativeTotalChange {
 		return value
 	}
@@ -28,6 +33,8 @@ type rowSums struct {
 	own, hidden []int64
 	pairCounts  []int64
 	hasFootfall bool
+	// isCategory is set if the sums are those of one category.
+	isCategory bool
 	// total is nil in the total.
 	total *rowSums
 }
@@ -38,6 +45,7 @@ func newTotalSums(t *table, sum []int64) *rowSums {
 	total := &rowSums{
 		table: t, own: make([]int64, p.groupWidth), hidden: slices.Clone(t.getUnallocated()),
 		pairCounts: sum[p.pairCountsOffset:], hasFootfall: !p.hasProductFilter || p.isSingleCategory,
+		isCategory: p.isSingleCategory,
 	}
 	addVector(total.hidden, t.getUndated())
 	for group := range p.productGroups {
@@ -50,7 +58,7 @@ func (r *rowSums) loadRow(source *row) {
 	p, record := r.table.plan, r.table.resolveAddress(source.address)
 	group := &p.productGroups[source.groups[axisProduct]]
 	r.own, r.pairCounts = record[int(source.groups[axisProduct])*p.groupWidth:], record[p.pairCountsOffset:]
-	r.hasFootfall = !group.isFolded
+	r.hasFootfall, r.isCategory = !group.isFolded, p.hasCategoryRows && !group.isFolded
 	if !p.spec.HasBounds || group.isFolded {
 		clear(r.hidden)
 		return
@@ -91,6 +99,45 @@ func (r *rowSums) sumMeasure(m measure, s side) interval {
 	}
 }
 
+// getPairCount returns a measure of rollup.Pairs for an index into pairOffsets.
+func (r *rowSums) getPairCount(offsetIndex int, count cell.Measure) int64 {
+	return r.pairCounts[offsetIndex*r.table.plan.pairCountWidth+count]
+}
+
+// countStoreDays returns the divisor of measureOwnCellRate for a statistic before statisticChange.
+func (r *rowSums) countStoreDays(stat statistic, comparison int) int64 {
+	switch stat {
+	case statisticValue:
+		return r.getPairCount(len(r.table.plan.offsets), rollup.LaterDays)
+	case statisticCurrentTotal:
+		return r.getPairCount(comparison, rollup.LaterDays)
+	case statisticPreviousTotal:
+		return r.getPairCount(comparison, rollup.EarlierDays)
+	}
+	return r.getPairCount(comparison, rollup.PairedDays)
+}
+
+// hasEnoughOwnCells reports whether folding leaves enough of a category's side to compute a change or a share from it.
+func (r *rowSums) hasEnoughOwnCells(stat statistic, comparison int) bool {
+	p, s := r.table.plan, getSide(stat, comparison)
+	if !r.isCategory || !p.needsMeasure(measureOwnCellRate) || !p.needsSide(s) {
+		return true
+	}
+	offset := p.sideOffsets[s]
+	return r.hidden[offset+p.positions[measureSales]] == 0 ||
+		100*r.own[offset+p.positions[measureOwnCells]] >= minOwnCellPercent*r.countStoreDays(stat, comparison)
+}
+
+// hasEarlierRange reports whether any selected store has anything in the range that the query is compared with. If none
+// has, the only known days are those of shut and unopened stores, and their 0 would pass for that of the whole
+// selection. r must be the total.
+func (r *rowSums) hasEarlierRange(comparison int) bool {
+	p := r.table.plan
+	offset := p.sideOffsets[getSide(statisticPreviousTotal, comparison)]
+	return r.getPairCount(comparison, rollup.PairedHours) > 0 ||
+		!isZero(r.own[offset:][:p.amountWidth]) || !isZero(r.hidden[offset:][:p.amountWidth])
+}
+
 // evaluateSide returns a measure for a statistic before statisticChange.
 func (r *rowSums) evaluateSide(m measure, stat statistic, comparison int) interval {
 	p, s := r.table.plan, getSide(stat, comparison)
@@ -105,6 +152,12 @@ func (r *rowSums) evaluateSide(m measure, stat statistic, comparison int) interv
 		result = r.sumMeasure(measureSales, s).divide(r.sumMeasure(measureFootfall, s), ratioPrecision)
 	case measureReturnRate:
 		result = r.sumMeasure(measureRefundCents, s).divide(r.sumMeasure(measureSales, s), basisPoints*ratioPrecision)
+	case measureOwnCellRate:
+		if !r.isCategory || !p.needsMeasure(m) {
+			return nullInterval
+		}
+		storeDays := newInterval(r.countStoreDays(stat, comparison), 0)
+		return r.sumMeasure(measureOwnCells, s).divide(storeDays, basisPoints*ratioPrecision)
 	default:
 		result = r.sumMeasure(m, s)
 	}
@@ -113,15 +166,14 @@ func (r *rowSums) evaluateSide(m measure, stat statistic, comparison int) interv
 	}
 	// A side without cells is 0 only if the store-hours behind it have arrived in full, and nothing in them is folded.
 	var hourCount, openCount int64
-	if len(r.pairCounts) > 0 {
-		counts := r.pairCounts[max(0, int(s)-1)/sidesPerComparison*pairCountWidth:]
-		hourCount, openCount = counts[rollup.KnownHours], counts[rollup.OpenHours]
+	if len(p.offsets) > 0 {
+		hourCount, openCount = r.getPairCount(comparison, rollup.KnownHours), r.getPairCount(comparison, rollup.OpenHours)
 		if stat == statisticCurrent || stat == statisticPrevious {
-			hourCount = counts[rollup.PairedHours]
+			hourCount = r.getPairCount(comparison, rollup.PairedHours)
 		}
 	}
 	switch isFolded := !isZero(r.hidden[p.sideOffsets[s]:][:p.sideWidth]); {
-	case s != sideAll && hourCount == 0:
+	case s != sideAll && hourCount == 0, stat == statisticPreviousTotal && !cmp.Or(r.total, r).hasEarlierRange(comparison):
 		return nullInterval
 	case m.describesFolding():
 	case isFolded:
@@ -135,20 +187,29 @@ func (r *rowSums) evaluateSide(m measure, stat statistic, comparison int) interv
 // evaluateColumn returns every bound of a column.
 func (r *rowSums) evaluateColumn(c outputColumn) interval {
 	if c.measure == measureComparedCount {
-		return newInterval(r.pairCounts[c.comparison*pairCountWidth+rollup.PairedHours], 0)
+		return newInterval(r.getPairCount(c.comparison, rollup.PairedHours), 0)
 	}
-	currentStatistic, previousStatistic := c.statistic.getOperands()
-	current := r.evaluateSide(c.measure, currentStatistic, c.comparison)
+	current, previous := c.statistic.getOperands()
+	result := r.evaluateSide(c.measure, current, c.comparison)
+	// operand holds the side that the current one is compared with, or is a share of.
+	operand := r
 	switch c.statistic {
 	case statisticShare:
-		return current.divide(cmp.Or(r.total, r).evaluateSide(c.measure, statisticValue, 0), basisPoints)
+		operand = cmp.Or(r.total, r)
+		result = result.divide(operand.evaluateSide(c.measure, statisticValue, 0), basisPoints)
 	case statisticChange, statisticTotalChange:
-		return current.subtract(r.evaluateSide(c.measure, previousStatistic, c.comparison))
+		result = result.subtract(r.evaluateSide(c.measure, previous, c.comparison))
 	case statisticRelativeChange, statisticRelativeTotalChange:
-		previous := r.evaluateSide(c.measure, previousStatistic, c.comparison)
-		return current.divide(previous, basisPoints).subtract(newInterval(basisPoints, 0))
+		result = result.divide(r.evaluateSide(c.measure, previous, c.comparison), basisPoints)
+		result = result.subtract(newInterval(basisPoints, 0))
+	default:
+		return result
 	}
-	return current
+	if operand.isCategory && !c.measure.describesFolding() &&
+		(!r.hasEnoughOwnCells(current, c.comparison) || !operand.hasEnoughOwnCells(previous, c.comparison)) {
+		result[boundNone] = model.Null
+	}
+	return result
 }
 
 // describeColumn returns a column of the result without its values. r must be the total.

@@ -170,7 +170,16 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 		summary.Withholding = []*wire.DayRange{{First: day, Last: day}}
 	}
 	if day := int32(g.pickDay()); g.IntN(4) == 0 {
-		summary.Gaps = []*wire.Gap{{First: day, Last: day + 1, Reason: wire.Gap_GATEWAY_REPLACED}}
+		reason := pick(g, wire.Gap_GATEWAY_REPLACED, wire.Gap_NO_TRANSACTIONS)
+		summary.Gaps = []*wire.Gap{{First: day, Last: day + 1, Reason: reason}}
+	}
+	if day := int32(g.pickDay()); g.IntN(4) == 0 {
+		summary.PostedLate = &wire.PostedLate{FirstDay: day - 7, Days: []byte{0x80, 1}, CrossedDayEnds: []byte{0x80}}
+	}
+	if g.IntN(2) == 0 {
+		day, slot := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough-secondsPerHour*(1+g.Int64N(12)), 0))
+		start, _ := store.Calendar.GetSlotBounds(day, slot)
+		summary.ReservedHours = []int64{start.Unix()}
 	}
 	g.publish(code, summary, changes)
 }

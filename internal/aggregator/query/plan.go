@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/aggregator/rollup"
 	"github.com/storesum/storesum/internal/cell"
@@ -28,7 +30,7 @@ type plan struct {
 }
 
 // recordLayout describes a record, which holds the sums of one time bucket and store group. A record has groupWidth
-// accumulators for each product group and each hidden group, then pairCountWidth for each comparison.
+// accumulators for each product group and each hidden group, then pairCountWidth for each of pairOffsets.
 type recordLayout struct {
 	// positions gives each measure's offset within a side, and sideOffsets each side's within a group. They are -1 for
 	// what the query does not need.
@@ -37,12 +39,14 @@ type recordLayout struct {
 	sideWidth, groupWidth, recordSize int
 	// amountWidth is sideWidth without measureOwnCells, which is last.
 	amountWidth, pairCountsOffset int
+	// pairOffsets lists the offsets whose rollup.Pairs are counted: those of the comparisons and then, for
+	// measureOwnCellRate, 0. pairCountWidth is the number of their measures that the record has.
+	pairOffsets    []cell.Day
+	pairCountWidth int
 	// refundsPaidInputs lists the measures to add from the column rollup.RefundsPaid, and inputs those from the others.
 	inputs, refundsPaidInputs []input
 	inputMeasures             block.MeasureSet
 }
-
-const pairCountWidth = rollup.OpenHours + 1
 
 // input adds one measure of a rollup to the accumulator at position.
 type input struct {
@@ -65,6 +69,15 @@ func (l *layout) newPlan(spec *querypb.Spec) *plan {
 	p.planProducts()
 	p.planRecords()
 	return p
+}
+
+// listRanges returns the days that the query reads: its range, and then each range that it is compared with.
+func (p *plan) listRanges() []cell.DayRange {
+	ranges := []cell.DayRange{{First: p.first, Last: p.last}}
+	for _, offset := range p.offsets {
+		ranges = append(ranges, cell.DayRange{First: p.first - offset, Last: p.last - offset})
+	}
+	return ranges
 }
 
 func (p *plan) needsMeasure(m measure) bool { return m == measureSales || p.spec.Measures>>m&1 != 0 }
@@ -106,5 +119,9 @@ func (p *plan) planRecords() {
 		}
 	}
 	p.pairCountsOffset = (len(p.productGroups) + p.hiddenGroupCount) * p.groupWidth
-	p.recordSize = p.pairCountsOffset + len(p.offsets)*pairCountWidth
+	p.pairOffsets, p.pairCountWidth = p.offsets, rollup.OpenHours+1
+	if p.needsMeasure(measureOwnCellRate) {
+		p.pairOffsets, p.pairCountWidth = append(slices.Clip(p.offsets), 0), rollup.EarlierDays+1
+	}
+	p.recordSize = p.pairCountsOffset + len(p.pairOffsets)*p.pairCountWidth
 }

@@ -44,30 +44,34 @@ func (m *postingMarks) hasDayBetween(first, last int) bool {
 
 // findLatePostings reads inputs, whose statuses are indexed by shard.
 func (p *plan) findLatePostings(inputs []shardInput, statuses []reportedStatus) (postings latePostings, err error) {
-	for index := range inputs {
-		input := &inputs[index]
-		codes := p.layout.shards[input.stores.code].stores
-		for _, marks := range statuses[input.stores.code].postingMarks {
-			first, last := int(p.first)-int(marks.firstDay), int(p.last)-int(marks.firstDay)
-			if marks.hasDayBetween(first, last) && input.stores.findMember(marks.storeIndex) != nil {
-				postings.stores.Add(codes[marks.storeIndex])
-				postings.isAcrossRangeEnd = postings.isAcrossRangeEnd ||
-					hasBitBetween(marks.crossedDayEnds, first-1, first-1) || hasBitBetween(marks.crossedDayEnds, last, last)
-			}
-		}
-		// A multi-day cell, which only gateways without a day close release, is booked on its last day.
-		err := input.snapshot.VisitSpanCells(p.first, p.last, false, func(span *storage.SpanCell) {
-			isRead := span.View == cell.ViewPartition || p.spec.RefundsByReturnDate
-			if isRead && input.stores.findMember(int32(span.StoreIndex)) != nil {
-				postings.stores.Add(codes[span.StoreIndex])
-				postings.isAcrossRangeEnd = postings.isAcrossRangeEnd || span.Day < p.first || span.LastDay() > p.last
-			}
-		})
-		if err != nil {
-			return postings, err
+	for _, days := range p.listRanges() {
+		for index := 0; index < len(inputs) && err == nil; index++ {
+			err = p.addLatePostings(&postings, &inputs[index], statuses[inputs[index].stores.code].postingMarks, days)
 		}
 	}
-	return postings, nil
+	return postings, err
+}
+
+func (p *plan) addLatePostings(
+	postings *latePostings, input *shardInput, stores []postingMarks, days cell.DayRange,
+) error {
+	codes := p.layout.shards[input.stores.code].stores
+	for _, marks := range stores {
+		first, last := int(days.First)-int(marks.firstDay), int(days.Last)-int(marks.firstDay)
+		if marks.hasDayBetween(first, last) && input.stores.findMember(marks.storeIndex) != nil {
+			postings.stores.Add(codes[marks.storeIndex])
+			postings.isAcrossRangeEnd = postings.isAcrossRangeEnd ||
+				hasBitBetween(marks.crossedDayEnds, first-1, first-1) || hasBitBetween(marks.crossedDayEnds, last, last)
+		}
+	}
+	// A multi-day cell, which only gateways without a day close release, is booked on its last day.
+	return input.snapshot.VisitSpanCells(days.First, days.Last, false, func(span *storage.SpanCell) {
+		isRead := span.View == cell.ViewPartition || p.spec.RefundsByReturnDate
+		if isRead && input.stores.findMember(int32(span.StoreIndex)) != nil {
+			postings.stores.Add(codes[span.StoreIndex])
+			postings.isAcrossRangeEnd = postings.isAcrossRangeEnd || span.Day < days.First || span.LastDay() > days.Last
+		}
+	})
 }
 
 // hasBitBetween reports whether bitmap has a set bit from first to last. Bit i is bit i%8 of byte i/8.
@@ -81,13 +85,13 @@ func hasBitBetween(bitmap []byte, first, last int) bool {
 	return false
 }
 
-// hasSameScope reports whether both plans have the same stores, range and refund basis, and so the same coverage.
+// hasSameScope reports whether both plans have the same stores, ranges and refund basis, and so the same coverage.
 func (p *plan) hasSameScope(other *plan) bool {
 	hasSameStores := func(a, b *shardSelection) bool {
 		return a.code == b.code && (a.isWhole() && b.isWhole() ||
 			slices.EqualFunc(a.members, b.members, func(a, b storeMember) bool { return a.index == b.index }))
 	}
-	return p.first == other.first && p.last == other.last &&
+	return p.first == other.first && p.last == other.last && slices.Equal(p.offsets, other.offsets) &&
 		p.spec.RefundsByReturnDate == other.spec.RefundsByReturnDate &&
 		slices.EqualFunc(p.selection.shards, other.selection.shards, hasSameStores)
 }

@@ -37,24 +37,41 @@ func (days storeDays) isRecorded(store *chain.Store, summary *wire.Summary, day 
 	return false
 }
 
+// hasGap reports whether day is in a gap of silence or, if isSilence is false, in one of another reason.
+func hasGap(summary *wire.Summary, day cell.Day, isSilence bool) bool {
+	return slices.ContainsFunc(summary.GetGaps(), func(gap *wire.Gap) bool {
+		return cell.Day(gap.First) <= day && day <= cell.Day(gap.Last) && (gap.Reason == wire.Gap_NO_TRANSACTIONS) == isSilence
+	})
+}
+
+func listPostedLateDays(postedLate *wire.PostedLate) (days []cell.Day) {
+	for bit := range 8 * len(postedLate.GetDays()) {
+		if postedLate.Days[bit/8]&(1<<(bit%8)) != 0 {
+			days = append(days, cell.Day(int(postedLate.FirstDay)+bit))
+		}
+	}
+	return days
+}
+
 // describeDay returns which cells of a store-day are known, and whether it may still gain sales.
 func (r *reference) describeDay(store *chain.Store, days storeDays, day cell.Day) (isKnown keyFilter, isOpen bool) {
 	summary := r.cluster.stores[store.Code].summary
-	isInGap := slices.ContainsFunc(summary.GetGaps(), func(gap *wire.Gap) bool {
-		return cell.Day(gap.First) <= day && day <= cell.Day(gap.Last)
-	})
-	if !store.IsTradingDay(day) || isInGap || !days.isRecorded(store, summary, day) {
+	isPostedLate := slices.Contains(listPostedLateDays(summary.GetPostedLate()), day)
+	if !store.IsTradingDay(day) || hasGap(summary, day, false) || isPostedLate || !days.isRecorded(store, summary, day) {
 		return func(cell.Key) bool { return !store.IsTradingDay(day) }, false
 	}
 	isWithheld := slices.ContainsFunc(summary.Withholding, func(withheld *wire.DayRange) bool {
 		return cell.Day(withheld.First) <= day && day <= cell.Day(withheld.Last)
 	})
 	released := time.Unix(summary.ReleasedThrough, 0)
-	if _, end := store.Calendar.GetDayBounds(day); !released.Before(end) {
-		isClosed := !isWithheld || released.Sub(end) >= 7*time.Hour
-		return func(key cell.Key) bool {
-			return isClosed || key.View == cell.ViewPartition || key.View == cell.ViewRefundsPaid
-		}, isWithheld
+	start, end := store.Calendar.GetDayBounds(day)
+	if !released.Before(end) && (!isWithheld || released.Sub(end) >= 7*time.Hour) {
+		return func(cell.Key) bool { return true }, isWithheld
+	}
+	for _, reserved := range summary.ReservedHours {
+		if start.Unix() <= reserved && reserved < min(end.Unix(), released.Unix()) {
+			released = time.Unix(reserved, 0)
+		}
 	}
 	hours := slices.DeleteFunc(store.Calendar.ListHours(day), func(hour chain.Hour) bool {
 		return hour.End.After(released)
@@ -78,26 +95,45 @@ func (r *reference) compareDay(store *chain.Store, days storeDays, day cell.Day,
 	if len(hours) == 0 {
 		return
 	}
-	hours = slices.DeleteFunc(hours, func(hour chain.Hour) bool {
-		return !isInFilter(r.query.Filter.HourOfDay, hour.Slot.HourOfDay())
-	})
-	suffixes := []string{"_total" + suffix}
-	if store.IsTradingDay(day) && store.IsTradingDay(previous) && days.hasSales(day) && days.hasSales(previous) {
+	summary, suffixes := r.cluster.stores[store.Code].summary, []string{"_total" + suffix}
+	isLikeForLike := func(day cell.Day) bool {
+		return store.IsTradingDay(day) && days.hasSales(day) && !hasGap(summary, day, true)
+	}
+	if isLikeForLike(day) && isLikeForLike(previous) {
 		suffixes = append(suffixes, suffix)
 	}
 	for _, suffix := range suffixes {
-		r.addCells(store, day, days[day], "_current"+suffix, isKnown)
-		r.addCells(store, day, days[previous], "_previous"+suffix, isKnown)
-		for index := 0; index < len(hours) && (days.hasSales(day) || days.hasSales(previous)); index++ {
-			rowCounts := r.getHourCounts(placement{store: store, day: day, slot: hours[index].Slot})
-			for _, counts := range []referenceSums{rowCounts, r.total.hourCounts} {
-				counts[[2]string{suffix, "known"}]++
-				if isOpenNow || isOpenBefore {
-					counts[[2]string{suffix, "open"}]++
-				}
+		for side, source := range map[string]cell.Day{"_current" + suffix: day, "_previous" + suffix: previous} {
+			r.addCells(store, day, days[source], side, isKnown)
+			if days.hasSales(source) {
+				r.countStoreDay(store, day, hours, side)
+			}
+		}
+		if days.hasSales(day) || days.hasSales(previous) {
+			r.countHours(store, day, hours, [2]string{suffix, "known"})
+			if isOpenNow || isOpenBefore {
+				r.countHours(store, day, hours, [2]string{suffix, "open"})
 			}
 		}
 	}
+}
+
+// countHours adds those of hours that are inside the filter to one count of their rows, and of the total.
+func (r *reference) countHours(store *chain.Store, day cell.Day, hours []chain.Hour, key [2]string) {
+	for _, hour := range hours {
+		if isInFilter(r.query.Filter.HourOfDay, hour.Slot.HourOfDay()) {
+			r.getHourCounts(placement{store: store, day: day, slot: hour.Slot})[key]++
+			r.total.hourCounts[key]++
+		}
+	}
+}
+
+// countStoreDay counts a store-day with sales on side: once, or in an hourly query once for each of hours.
+func (r *reference) countStoreDay(store *chain.Store, day cell.Day, hours []chain.Hour, side string) {
+	if !r.isHourly() {
+		hours = hours[:1]
+	}
+	r.countHours(store, day, hours, [2]string{side, "store_days"})
 }
 
 type referenceColumn struct {
@@ -136,6 +172,7 @@ func (r *reference) parseColumns(columns []model.MeasureColumn) {
 	footfall := r.getFootfallSource(make([]string, len(r.query.GroupBy)))
 	inputs := map[string]string{
 		"net_cents": "refund_cents", "return_rate_bp": "refund_cents", "footfall": footfall, "average_basket_cents": footfall,
+		"own_cell_rate_bp": "own_cell_count",
 	}
 	if r.query.Columns == nil && !slices.Contains(r.query.Measures, "own_cell_count") &&
 		!r.isGrouped("category") && len(r.query.Filter.Category) != 1 {
@@ -157,9 +194,31 @@ func (r *reference) parseColumns(columns []model.MeasureColumn) {
 		}
 		r.columns[column.Name], r.sides, r.measures = c, append(r.sides, c.sides...), append(r.measures, input)
 		r.hasBounds = r.hasBounds || c.bound != 0
+		isChange := len(c.sides) > 1 && (r.query.Filter.Category != nil || r.isGrouped("category"))
+		if (isChange || c.statistic == "_share_bp" && r.query.Filter.Category != nil) && !describesFolding(c.measure) {
+			r.measures = append(r.measures, "own_cell_count")
+		}
 	}
 	r.sides = slices.Compact(slices.Sorted(slices.Values(r.sides)))
 	r.measures = slices.Compact(slices.Sorted(slices.Values(r.measures)))
+}
+
+func describesFolding(measure string) bool {
+	return measure == "folded_sales_cents" || strings.HasPrefix(measure, "own_cell_")
+}
+
+// isOneCategory reports whether a row, or the total, is about a single category.
+func (r *reference) isOneCategory(row *referenceRow) bool {
+	if index := slices.Index(r.query.GroupBy, "category"); index >= 0 && row != r.total {
+		return row.labels[index] != nullLabel
+	}
+	return r.isSingleCategory()
+}
+
+// isMostlyFolded reports whether a side of a category's row may have folded sales, and has under 80% own cells.
+func (r *reference) isMostlyFolded(row *referenceRow, side string) bool {
+	ownCount, dayCount := row.own[[2]string{side, "own_cell_count"}], row.hourCounts[[2]string{side, "store_days"}]
+	return r.isOneCategory(row) && row.hidden[[2]string{side, "sales_cents"}] != 0 && 5*ownCount < 4*dayCount
 }
 
 func (r *reference) hasAmounts(sums referenceSums, side string) bool {
@@ -221,16 +280,21 @@ func (r *reference) sumMeasure(row *referenceRow, side, measure string) estimate
 		return unknown
 	case measure == "baskets" && row.hidden[[2]string{side, "sales_cents"}] != 0:
 		return estimate{own, own, math.NaN()}
-	case measure == "folded_sales_cents":
+	case describesFolding(measure):
 		hidden = 0
 	}
 	return estimate{own, min(own, own+hidden), max(own, own+hidden)}
 }
 
 func (r *reference) evaluateSide(row *referenceRow, side, measure string) estimate {
+	if measure == "own_cell_rate_bp" {
+		if dayCount := float64(row.hourCounts[[2]string{side, "store_days"}]); r.isOneCategory(row) {
+			return r.sumMeasure(row, side, "own_cell_count").divide(estimate{dayCount, dayCount, dayCount}, 1e8)
+		}
+		return unknown
+	}
 	result := r.sumMeasure(row, side, measure)
-	describesFolding := measure == "folded_sales_cents" || measure == "own_cell_count"
-	if r.hasAmounts(row.own, side) || side == "" && (row == r.total || describesFolding) {
+	if r.hasAmounts(row.own, side) || side == "" && (row == r.total || describesFolding(measure)) {
 		return result
 	}
 	totalSuffix := "_total"
@@ -241,7 +305,10 @@ func (r *reference) evaluateSide(row *referenceRow, side, measure string) estima
 	switch {
 	case side != "" && row.hourCounts[[2]string{suffix, "known"}] == 0:
 		return unknown
-	case describesFolding:
+	case strings.HasPrefix(side, "_previous_total") && !r.hasAmounts(r.total.own, side) &&
+		!r.hasAmounts(r.total.hidden, side) && r.total.hourCounts[[2]string{suffix[len("_total"):], "known"}] == 0:
+		return unknown
+	case describesFolding(measure):
 	case r.hasAmounts(row.hidden, side):
 		result[0] = math.NaN()
 	case row.hourCounts[[2]string{totalSuffix, "known"}] == 0 || row.hourCounts[[2]string{totalSuffix, "open"}] > 0:
@@ -264,7 +331,14 @@ func (r *reference) evaluateColumn(row *referenceRow, name string) int64 {
 	case strings.HasSuffix(c.statistic, "_change_bp"):
 		result = result.divide(r.evaluateSide(row, c.sides[1], c.measure), 10000).subtract(estimate{10000, 10000, 10000})
 	}
-	if (c.measure == "average_basket_cents" || c.measure == "return_rate_bp") && !strings.HasSuffix(c.statistic, "_bp") {
+	isFoldedChange := len(c.sides) > 1 && (r.isMostlyFolded(row, c.sides[0]) || r.isMostlyFolded(row, c.sides[1]))
+	isFoldedShare := c.statistic == "_share_bp" && r.isSingleCategory() &&
+		(r.isMostlyFolded(row, "") || r.isMostlyFolded(r.total, ""))
+	if (isFoldedChange || isFoldedShare) && !describesFolding(c.measure) {
+		result[0] = math.NaN()
+	}
+	isRatio := c.measure == "average_basket_cents" || strings.HasSuffix(c.measure, "_rate_bp")
+	if isRatio && !strings.HasSuffix(c.statistic, "_bp") {
 		result[c.bound] = math.Round(result[c.bound] / 1e4) // So far, a ratio has had four more digits.
 	}
 	if value := result[c.bound]; math.Abs(value) < 1<<61 {

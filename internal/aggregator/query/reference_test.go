@@ -28,7 +28,8 @@ type reference struct {
 	total      *referenceRow
 	// unallocated sums the cells that only overlap the filter.
 	unallocated referenceSums
-	// hourCounts counts store-hours by row key without product dimensions, and then by side and "known" or "open".
+	// hourCounts counts store-hours by row key without product dimensions, and then by comparison and "known" or "open".
+	// Under a side and "store_days", it has the divisor of own_cell_rate_bp.
 	hourCounts map[string]referenceSums
 }
 
@@ -60,6 +61,11 @@ func (r *reference) isGrouped(names ...string) bool {
 
 func (r *reference) isHourly() bool {
 	return r.isGrouped("hour", "hour_of_day", "utc_hour") || r.query.Filter.HourOfDay != nil
+}
+
+// needsHidden reports whether the folded cells that may belong to a row can affect it. Skipping them only saves time.
+func (r *reference) needsHidden() bool {
+	return r.hasBounds || r.query.CompareDays != 0 || r.query.Filter.Category != nil
 }
 
 // findStoreGroup returns the id of the selected group that has store, or "".
@@ -138,6 +144,9 @@ func evaluateReference(cluster *testCluster, query *model.Query, columns []model
 		}
 		for day := r.first; day <= r.last; day++ {
 			r.addCells(store, day, days[day], "", func(cell.Key) bool { return true })
+			if storeDays(days).hasSales(day) {
+				r.countStoreDay(store, day, store.Calendar.ListHours(day), "")
+			}
 			r.compareDay(store, days, day, query.CompareDays, "")
 			r.compareDay(store, days, day, query.AlsoCompareDays, "_2")
 		}
@@ -164,7 +173,7 @@ func (r *reference) addCells(store *chain.Store, day cell.Day, cells []cell.Cell
 			addValues(c.Key, isKnown(c.Key), r.getMeasures(c))
 		}
 		// A category's cells count once per store-hour in an hourly query, and otherwise once per store-day.
-		if r.isCategory(c.Product) && (r.isHourly() && isKnown(c.Key) || !r.isHourly() && !isCounted[c.Product]) {
+		if r.isCategory(c.Product) && isKnown(c.Key) && (r.isHourly() || !isCounted[c.Product]) {
 			isCounted[c.Product] = true
 			addValues(c.Key, true, map[string]int64{"own_cell_count": 1})
 		}
@@ -200,7 +209,7 @@ func (r *reference) listDestinations(p placement, isKnown bool) (destinations []
 		selected = selected[:1]
 	}
 	isAdded := map[*referenceRow]bool{own: true}
-	for index := 0; index < len(slots)*len(selected) && r.hasBounds; index++ {
+	for index := 0; index < len(slots)*len(selected) && r.needsHidden(); index++ {
 		if row := r.getRow(placement{p.store, p.day, slots[index%len(slots)], selected[index/len(slots)]}); !isAdded[row] {
 			destinations, isAdded[row] = append(destinations, row.hidden), true
 		}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
@@ -27,8 +29,8 @@ type advancer struct {
 func (p *pairer) advanceTrees(old *forest, changes map[cell.Day]storage.DayChanges) {
 	a := advancer{p, old, changes, map[cell.Day][]int{}}
 	a.sortChanges()
+	a.listChangedSales()
 	if a.offset != 0 {
-		a.listChangedSales()
 		for store := range a.schema.Stores {
 			a.listChangedStates(store)
 		}
@@ -94,9 +96,9 @@ func (a *advancer) listChangedSales() {
 }
 
 // appendOtherRanges appends each of ranges that others lacks.
-func appendOtherRanges[Range crdt.WireRange](output []cell.DayRange, ranges, others []Range) []cell.DayRange {
+func appendOtherRanges(output []cell.DayRange, ranges, others []*wire.DayRange) []cell.DayRange {
 	for index, r := range ranges {
-		isEqual := func(other Range) bool { return crdt.ToDayRange(other) == crdt.ToDayRange(r) }
+		isEqual := func(other *wire.DayRange) bool { return crdt.ToDayRange(other) == crdt.ToDayRange(r) }
 		if (index >= len(others) || !isEqual(others[index])) && !slices.ContainsFunc(others, isEqual) {
 			output = append(output, crdt.ToDayRange(r))
 		}
@@ -106,7 +108,10 @@ func appendOtherRanges[Range crdt.WireRange](output []cell.DayRange, ranges, oth
 
 // listCandidateDays returns ranges outside which describeDay gives equal states for two summaries of one store.
 func (a *advancer) listCandidateDays(store int, old, summary *wire.Summary) []cell.DayRange {
+	isSameGap := func(a, b *wire.Gap) bool { return proto.Equal(a, b) }
 	if old.GetRecordingSince() != summary.GetRecordingSince() || (old == nil) != (summary == nil) ||
+		!slices.EqualFunc(old.GetGaps(), summary.GetGaps(), isSameGap) ||
+		!proto.Equal(old.GetPostedLate(), summary.GetPostedLate()) ||
 		a.old.firstSalesDays[store] != a.firstSalesDays[store] || !a.schema.hasSameDays(a.old.schema, store) {
 		return []cell.DayRange{{Last: treeDays}}
 	}
@@ -114,7 +119,6 @@ func (a *advancer) listCandidateDays(store int, old, summary *wire.Summary) []ce
 	days := a.schema.getUnsettledDays(summary.GetReleasedThrough())
 	ranges := []cell.DayRange{{First: min(oldDays.First, days.First), Last: max(oldDays.Last, days.Last)}}
 	for _, pair := range [][2]*wire.Summary{{old, summary}, {summary, old}} {
-		ranges = appendOtherRanges(ranges, pair[0].GetGaps(), pair[1].GetGaps())
 		ranges = appendOtherRanges(ranges, pair[0].GetWithholding(), pair[1].GetWithholding())
 	}
 	return ranges
@@ -158,7 +162,10 @@ func (a *advancer) updateLeaf(t tree, day cell.Day) (update leafUpdate, isChange
 	if cellChanges.IsUnknown || t.Kind == Pairs && a.changes[day-t.Offset].IsUnknown {
 		return resetLeaf()
 	}
-	stores := slices.Concat(a.restated[day], a.restated[day-t.Offset])
+	var stores []int
+	if t.Kind != Everything {
+		stores = slices.Concat(a.restated[day], a.restated[day-t.Offset])
+	}
 	if old == nil && (len(stores) == 0 || !a.hasLeaf(t.Subset, day)) {
 		return update, false
 	}

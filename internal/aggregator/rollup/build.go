@@ -2,7 +2,6 @@ package rollup
 
 import (
 	"errors"
-	"math/bits"
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -179,8 +178,7 @@ func (r *Reader) sumLeaf(builders *partBuilders, leaf *term) error {
 func (r *Reader) sumPairs(builders *partBuilders, leaf *node) {
 	stores := builders[storesPart].getVector(int(AllProducts))
 	for store, mask := range leaf.listMasks(nil, len(r.schema.Stores)) {
-		slots, values := getPairValues(r.schema.Calendars[store], leaf.first, mask)
-		stores.addValues(store, &values, int64(bits.OnesCount64(uint64(slots))))
+		stores.addValues(store, sumPairValues(getPairValues(r.schema.Calendars[store], leaf.first, mask)), 1)
 	}
 	r.sumSets(builders[totalsPart], AllProducts, stores)
 }

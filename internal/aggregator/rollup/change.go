@@ -82,9 +82,6 @@ type changeInput struct {
 func (x *forest) appendChanges(changes []change, store int, day cell.Day, input *changeInput) []change {
 	addsCells := func(b storage.StoreChange) bool {
 		rows := b.Block.GetRows()
-		if rows == nil && getDayWeight(input.mask) == 0 {
-			return b.Block.ListSlots()&input.mask != 0
-		}
 		return rows == nil || slices.ContainsFunc(rows, func(row block.Row) bool { return row.Values[block.CellCount] != 0 })
 	}
 	c := change{store: int32(store), day: day, columnFilter: allLanes, measures: block.AllMeasures}
@@ -258,8 +255,8 @@ func (r *Reader) sumChange(c *change, in *changeInput, p projection) error {
 		s.addPairs(r.schema.Calendars[c.store], c.day, in.mask, 1)
 		return nil
 	case p == ownDaysProjection:
-		source.cells = in.cells
-		return s.addOwnDays(source, in.blocks, in.sign*getDayWeight(in.oldMask), in.sign*getDayWeight(in.mask))
+		current := storeDay{in.cells, source.store, source.day}
+		return errors.Join(s.addOwnDays(source, in.oldMask, -in.sign), s.addOwnDays(current, in.mask, in.sign))
 	}
 	err := errors.Join(s.addSlots(source, in.mask&^in.oldMask, in.sign), s.addSlots(source, in.oldMask&^in.mask, -in.sign))
 	for _, b := range in.blocks {

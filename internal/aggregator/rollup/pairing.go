@@ -19,13 +19,14 @@ const (
 	Everything Kind = iota
 	// Missing has the cells whose slot is not known on both days of the pair.
 	Missing
-	// Unpaired has the other cells of a pair in which the store has no sales, or does not trade, on one day.
+	// Unpaired has the other cells of a pair in which the store has no sales, or is not comparable, on one day.
 	Unpaired
 	// Undated has the cells without an hour, in a pair of which only some hours are known.
 	Undated
 	// PairedUndated has those of them that are not in a pair of the kind Unpaired.
 	PairedUndated
-	// Pairs has no cells. Its column AllProducts counts store-hours, in the measures below.
+	// Pairs has no cells. Its column AllProducts counts store-hours and store-days, in the measures below. It is the
+	// only kind besides Everything with the offset 0, which pairs each day with itself and takes all its slots as known.
 	Pairs
 )
 
@@ -37,6 +38,12 @@ const (
 	PairedHours
 	// OpenHours counts the known store-hours that may still gain sales, on either day.
 	OpenHours
+	// PairedDays counts the store-days that are compared like for like. Like OwnCount, which they are the divisors of,
+	// this measure and the next two count store-hours instead in a sum by slot.
+	PairedDays
+	// LaterDays and EarlierDays count the known pairs that have sales on that side.
+	LaterDays
+	EarlierDays
 )
 
 // Subset selects cells by pairing each store-day with the same store's day Offset days earlier. Reads address it by the
@@ -58,7 +65,7 @@ func (s Subset) getShift() cell.Day {
 
 func listSubsets(offset cell.Day) []Subset {
 	if offset == 0 {
-		return []Subset{{Kind: Everything}}
+		return []Subset{{Kind: Everything}, {Kind: Pairs}}
 	}
 	subsets := []Subset{{Kind: Pairs, Offset: offset}}
 	for _, kind := range []Kind{Missing, Unpaired, Undated, PairedUndated} {
@@ -70,23 +77,26 @@ func listSubsets(offset cell.Day) []Subset {
 // dayState is what pairing needs to know about one store-day.
 type dayState struct {
 	// known has the slots whose cells have all arrived, apart from withheld sales.
-	known     block.SlotSet
-	isTrading bool
-	isOpen    bool
-	hasSales  bool
+	known block.SlotSet
+	// isComparable is false if the store was shut or silent, so that the day counts only in the total comparison.
+	isComparable bool
+	isOpen       bool
+	hasSales     bool
 }
 
 const (
 	undatedSlots block.SlotSet = 1<<cell.NoSlot | 1<<block.RefundsPaidSlot
-	// The masks of the kind Pairs have two flags above their slots.
-	pairedFlag block.SlotSet = 1 << 62
-	openFlag   block.SlotSet = 1 << 63
+	// The masks of the kind Pairs have flags above their slots.
+	earlierSalesFlag block.SlotSet = 1 << 60
+	laterSalesFlag   block.SlotSet = 1 << 61
+	pairedFlag       block.SlotSet = 1 << 62
+	openFlag         block.SlotSet = 1 << 63
 )
 
 // getMask returns the slots that the kind selects from either day of a pair.
 func (k Kind) getMask(later, earlier dayState) block.SlotSet {
 	known := later.known & earlier.known
-	isPaired := later.isTrading && later.hasSales && earlier.isTrading && earlier.hasSales
+	isPaired := later.isComparable && later.hasSales && earlier.isComparable && earlier.hasSales
 	switch {
 	case k == Missing:
 		return block.AllSlots &^ known
@@ -96,13 +106,15 @@ func (k Kind) getMask(later, earlier dayState) block.SlotSet {
 	case k == Undated || k == PairedUndated && isPaired:
 		return undatedSlots &^ known
 	case k == Pairs && (later.hasSales || earlier.hasSales):
-		if isPaired {
-			known |= pairedFlag
-		}
-		if later.isOpen || earlier.isOpen {
-			known |= openFlag
-		}
-		return known
+		return known | keepFlag(pairedFlag, isPaired) | keepFlag(openFlag, later.isOpen || earlier.isOpen) |
+			keepFlag(laterSalesFlag, later.hasSales) | keepFlag(earlierSalesFlag, earlier.hasSales)
+	}
+	return 0
+}
+
+func keepFlag(flag block.SlotSet, isSet bool) block.SlotSet {
+	if isSet {
+		return flag
 	}
 	return 0
 }
@@ -138,22 +150,45 @@ func (x *forest) describeDay(storeIndex int, day cell.Day, medianRelease int64) 
 		released = max(released, medianRelease) + secondsPerHour
 	}
 	unsettled := x.schema.getUnsettledDays(released)
-	if day > unsettled.Last || !x.isRecorded(storeIndex, summary, day) || containsDay(summary.Gaps, day) {
-		return dayState{isTrading: true}
+	isSilent, hasLoss := describeGaps(summary, day)
+	if day > unsettled.Last || !x.isRecorded(storeIndex, summary, day) || hasLoss || isPostedLate(summary, day) {
+		return dayState{}
 	}
-	state := dayState{known: block.AllSlots, isTrading: true, isOpen: containsDay(summary.Withholding, day)}
+	state := dayState{known: block.AllSlots, isComparable: !isSilent, isOpen: containsDay(summary.Withholding, day)}
 	if day < unsettled.First {
 		return state
 	}
-	switch end := calendar.GetDayEnd(day); {
-	case released < end:
+	end := calendar.GetDayEnd(day)
+	if released < end || state.isOpen && released < end+int64(x.schema.LateWindow.Seconds())+closeAllowance {
+		// The reserve, the day cell and the breakdown are complete only at the close. Comparing them with those of a
+		// closed day would show a fall.
+		for _, start := range summary.ReservedHours {
+			if calendar.GetDayEnd(day-1) <= start && start < end {
+				released = min(released, start)
+			}
+		}
 		state.known, state.isOpen = calendar.ListSlots(day, released), true
 		state.known |= min(state.known, 1) << block.DaySlot
-	case state.isOpen && released < end+int64(x.schema.LateWindow.Seconds())+closeAllowance:
-		// The breakdown arrives when the day closes. Using only the other day's would show folding as a change.
-		state.known &^= 1 << block.BreakdownSlot
 	}
 	return state
+}
+
+// describeGaps reports whether day is in a gap of silence, whose cells may well be all that the store sold, and whether
+// it is in a gap of any other reason, which means that sales were lost.
+func describeGaps(summary *wire.Summary, day cell.Day) (isSilent, hasLoss bool) {
+	for _, gap := range summary.GetGaps() {
+		if crdt.ToDayRange(gap).Contains(day) {
+			isSilent = isSilent || gap.Reason == wire.Gap_NO_TRANSACTIONS
+			hasLoss = hasLoss || gap.Reason != wire.Gap_NO_TRANSACTIONS
+		}
+	}
+	return isSilent, hasLoss
+}
+
+// isPostedLate reports whether day has sales that are booked on another day, or is booked with another day's.
+func isPostedLate(summary *wire.Summary, day cell.Day) bool {
+	bit, bitmap := int(day)-int(summary.GetPostedLate().GetFirstDay()), summary.GetPostedLate().GetDays()
+	return bit >= 0 && bit/8 < len(bitmap) && bitmap[bit/8]>>(bit%8)&1 != 0
 }
 
 // isRecorded reports whether a store's recording began before its sales on day did.
@@ -249,6 +284,9 @@ func (p *pairer) getState(d *pairerDay, store int) dayState {
 // getMask returns the slots that kind selects from one store's pair of days.
 func (p *pairer) getMask(kind Kind, store int, later, earlier *pairerDay) block.SlotSet {
 	laterState, earlierState := p.getState(later, store), p.getState(earlier, store)
+	if p.offset == 0 {
+		laterState.known, earlierState.known = block.AllSlots, block.AllSlots
+	}
 	if (later.isExpired || earlier.isExpired) && !(laterState.known & earlierState.known).Has(int(cell.NoSlot)) {
 		laterState.known = 0 // An expired day has no hours to select.
 	}

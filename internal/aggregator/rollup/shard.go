@@ -93,9 +93,7 @@ func deriveForest(old *forest, schema *Schema, snapshot *storage.ShardSnapshot, 
 	}
 	p.schemaTables, p.predictions = newSchemaTables(schema), new(atomic.Pointer[predictions])
 	p.predictions.Store(new(predictions))
-	if offset != 0 {
-		p.firstSalesDays = p.findFirstSalesDays()
-	}
+	p.firstSalesDays = p.findFirstSalesDays()
 	for _, subset := range listSubsets(offset) {
 		p.trees = append(p.trees, p.buildTree(subset))
 	}
@@ -107,7 +105,10 @@ func findForest(forests []*forest, offset cell.Day) int {
 }
 
 func (x *Index) findRoot(subset Subset) *node {
-	trees := x.comparisons[findForest(x.comparisons, subset.Offset)].trees
+	trees := x.trees
+	if subset.Offset != 0 {
+		trees = x.comparisons[findForest(x.comparisons, subset.Offset)].trees
+	}
 	return trees[slices.IndexFunc(trees, func(t tree) bool { return t.Subset == subset })].root
 }
 

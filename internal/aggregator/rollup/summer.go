@@ -72,7 +72,7 @@ type daySummer struct {
 	hasFineHours bool
 	// totals is indexed by column, and hours by column*chunkLanes + slot.
 	totals, hours accumulator
-	cellCounts    []cellCount
+	cellCounts    []int64
 	cellReader    block.CellReader
 	sums          block.Sums
 }
@@ -155,55 +155,36 @@ func (s *daySummer) sumDay(source storeDay, slots block.SlotSet) (err error) {
 	if slots == block.AllSlots {
 		err = s.addWholeDay(source)
 	} else {
-		err = errors.Join(s.addSlots(source, slots, 1), s.addOwnDays(source, nil, 0, getDayWeight(slots)))
+		err = errors.Join(s.addSlots(source, slots, 1), s.addOwnDays(source, slots, 1))
 	}
 	s.sumColumns()
 	return err
 }
 
-// getDayWeight returns 1 if slots counts its store-day, and otherwise 0.
-func getDayWeight(slots block.SlotSet) int64 { return int64(slots >> block.DaySlot & 1) }
-
-// addOwnDays adds newWeight to the OwnCount of each category that has a cell in source, and subtracts oldWeight from
-// that of each one that had a cell before changes. Unlike the other measures, this needs the whole day.
-func (s *daySummer) addOwnDays(source storeDay, changes []storage.StoreChange, oldWeight, newWeight int64) error {
-	if oldWeight == 0 && newWeight == 0 {
+// addOwnDays adds sign to the OwnCount of each category that has a cell in slots, if those have block.DaySlot. Otherwise
+// it adds it for those that have cells only in slots, so that the counts of a mask and its complement sum to the day's.
+func (s *daySummer) addOwnDays(source storeDay, slots block.SlotSet, sign int64) error {
+	if slots == 0 {
 		return nil
 	}
-	s.cellCounts = append(s.cellCounts[:0], make([]cellCount, len(s.columns.products))...)
-	isChanged := oldWeight != newWeight
-	for _, c := range changes {
-		err := s.cellReader.VisitCellCounts(c.Block, func(product int, count int64) {
-			if product < len(s.cellCounts) && count != 0 {
-				s.cellCounts[product].added += int16(count)
-				isChanged = true
-			}
-		})
-		if err != nil {
-			return err
-		}
+	if !slots.Has(block.DaySlot) {
+		return errors.Join(s.addOwnDays(source, block.AllSlots, sign), s.addOwnDays(source, block.AllSlots&^slots, -sign))
 	}
-	if !isChanged {
-		return nil
-	}
+	s.cellCounts = append(s.cellCounts[:0], make([]int64, len(s.columns.products))...)
 	err := source.visitBlocks(func(input *block.Block) error {
-		return s.cellReader.VisitCellCounts(input, func(product int, count int64) {
+		return s.cellReader.VisitCells(input, slots, func(product, _ int, values *block.Values) {
 			if product < len(s.cellCounts) {
-				s.cellCounts[product].current += int16(count)
+				s.cellCounts[product] += values[block.CellCount]
 			}
 		})
 	})
 	for product, count := range s.cellCounts {
-		difference := newWeight*int64(min(count.current, 1)) - oldWeight*int64(min(count.current-count.added, 1))
-		if difference != 0 && !s.columns.products[product].isFolded {
-			s.totals.add(int(s.columns.products[product].own), &block.Values{OwnCount: difference})
+		if count > 0 && !s.columns.products[product].isFolded {
+			s.totals.add(int(s.columns.products[product].own), &block.Values{OwnCount: sign})
 		}
 	}
 	return err
 }
-
-// cellCount counts one product's cells in one store-day, of which there are at most one for each slot.
-type cellCount struct{ current, added int16 }
 
 // sumColumns completes the departments and AllProducts in totals.
 func (s *daySummer) sumColumns() {
@@ -222,18 +203,32 @@ func (s *daySummer) sumColumns() {
 
 // getPairValues returns the hours of day that a mask of the kind Pairs counts, and the values of each.
 func getPairValues(calendar Calendar, day cell.Day, mask block.SlotSet) (block.SlotSet, block.Values) {
-	values := block.Values{KnownHours: 1, PairedHours: int64(mask / pairedFlag & 1), OpenHours: int64(mask / openFlag)}
-	return mask & calendar.ListSlots(day, math.MaxInt64), values
+	count := func(flag block.SlotSet) int64 { return int64(mask / flag & 1) }
+	return mask & calendar.ListSlots(day, math.MaxInt64), block.Values{
+		KnownHours: 1, PairedHours: count(pairedFlag), OpenHours: count(openFlag),
+		PairedDays: count(pairedFlag), LaterDays: count(laterSalesFlag), EarlierDays: count(earlierSalesFlag),
+	}
 }
 
-// addPairs adds the store-hours of a mask of the kind Pairs.
+// sumPairValues returns a store-day's values, given the results of getPairValues.
+func sumPairValues(slots block.SlotSet, values block.Values) *block.Values {
+	for measure := range PairedDays {
+		values[measure] *= int64(bits.OnesCount64(uint64(slots)))
+	}
+	if slots == 0 {
+		return &block.Values{}
+	}
+	return &values
+}
+
+// addPairs adds the counts of a mask of the kind Pairs.
 func (s *daySummer) addPairs(calendar Calendar, day cell.Day, mask block.SlotSet, sign int64) {
 	slots, values := getPairValues(calendar, day, mask)
 	if sign < 0 {
 		values.Negate()
 	}
+	s.totals.add(int(AllProducts), sumPairValues(slots, values))
 	for ; slots != 0; slots &= slots - 1 {
-		s.totals.add(int(AllProducts), &values)
 		s.hours.add(bits.TrailingZeros64(uint64(slots)), &values)
 	}
 }

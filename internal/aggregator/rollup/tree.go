@@ -69,7 +69,7 @@ func (n *node) toStoredMask(mask block.SlotSet) block.SlotSet {
 func (n *node) setMasks(kind Kind, masks []block.SlotSet) {
 	var common block.SlotSet
 	if kind == Pairs {
-		common = block.AllSlots | pairedFlag
+		common = block.AllSlots | pairedFlag | laterSalesFlag | earlierSalesFlag
 	}
 	n.maskList, n.storedCount, n.wholeCount = newMaskList(masks, common), 0, 0
 	for _, mask := range masks {

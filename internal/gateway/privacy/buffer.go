@@ -36,6 +36,8 @@ type Buffer struct {
 	lastReceivedAt int64  // Unix seconds.
 	lastRunAt      int64  // Unix seconds; 0 before the first run.
 	lacksIDs       bool
+	// reservedHours is Status.ReservedHours. Each run computes it anew, so no snapshot has it.
+	reservedHours []int64
 	// isSettled is set from a settle until the next transaction.
 	isSettled bool
 

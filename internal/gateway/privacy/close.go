@@ -1,7 +1,9 @@
 package privacy
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -28,7 +30,7 @@ func (c *carryover) addItems(items []item) {
 func (r *run) releaseSales() {
 	plans := r.planDays(false)
 	var carried carryover
-	r.postingDays = nil
+	r.postingDays, r.reservedHours = nil, nil
 	for _, plan := range plans {
 		switch {
 		case !r.isFinal(plan.day):
@@ -59,11 +61,30 @@ func (r *run) releaseSales() {
 }
 
 // holdReserve keeps the sales of k shoppers of an open day pending, so that the day's last shoppers, however few, can
-// join them in the day cell at the close.
+// join them in the day cell at the close. It takes the smallest part of the latest hour, because comparisons stop
+// before an hour that lacks a part.
 func (r *run) holdReserve(plan *dayPlan) {
 	r.shoppers.countItems(plan.leftover)
 	r.shoppers.addItems(plan.open)
-	_, plan.parts = r.takeSmallestParts(plan.parts)
+	reserve, others := r.takeParts(plan.parts, func(a, b *part) int {
+		return cmp.Or(r.getHourStart(b.key).Compare(r.getHourStart(a.key)), r.compareSizes(a, b))
+	})
+	plan.parts = others
+	for _, p := range slices.Backward(reserve) {
+		if p.key.Slot != cell.NoSlot {
+			r.reservedHours = append(r.reservedHours, r.getHourStart(p.key).Unix())
+		}
+	}
+}
+
+// getHourStart returns the start of a cell's hour or, for a day cell, the end of its day.
+func (r *run) getHourStart(key cell.Key) time.Time {
+	if key.Slot == cell.NoSlot {
+		_, end := r.calendar.GetDayBounds(key.Day)
+		return end
+	}
+	start, _ := r.calendar.GetSlotBounds(key.Day, key.Slot)
+	return start
 }
 
 // bookLeftover plans the day's leftover and posted for the day cell, with the day's smallest part if they have under
@@ -75,10 +96,10 @@ func (r *run) bookLeftover(plan *dayPlan, posted carryover) bool {
 	}
 	r.shoppers.countSums(posted.sums)
 	r.shoppers.addItems(plan.leftover)
-	absorbed, others := r.takeSmallestParts(plan.parts)
+	absorbed, others := r.takeParts(plan.parts, r.compareSizes)
 	switch {
 	case r.shoppers.count >= r.minShoppers:
-		items := slices.Concat(posted.items, plan.leftover, absorbed)
+		items := slices.Concat(posted.items, plan.leftover, listPartItems(absorbed))
 		plan.parts = append(others, r.newPart(getDayKey(plan.day), items))
 	case r.isForced && (len(plan.parts) > 0 || r.hasSales(plan.day)):
 		plan.forced = slices.Concat(plan.forced, posted.items, plan.leftover)

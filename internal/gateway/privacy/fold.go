@@ -103,24 +103,30 @@ func (r *run) splitHour(h hour, items []item) (parts []*part) {
 		return parts
 	}
 	rest := r.newPart(h.toKey(cell.RestOfStore), groups[cell.RestOfStore])
-	absorbed, parts := r.takeSmallestParts(parts)
-	rest.items, rest.shopperCount = append(rest.items, absorbed...), r.shoppers.count
+	absorbed, parts := r.takeParts(parts, r.compareSizes)
+	rest.items, rest.shopperCount = append(rest.items, listPartItems(absorbed)...), r.shoppers.count
 	return append(parts, rest)
 }
 
-// takeSmallestParts adds the smallest of parts to the set in r.shoppers until that has k shoppers or no part remains.
-// One part is enough unless a shopper's lines cancel out. It returns the lines taken and the other parts.
-func (r *run) takeSmallestParts(parts []*part) (taken []item, others []*part) {
+// takeParts adds parts, in the order of compare, to the set in r.shoppers until that has k shoppers or no part remains.
+// One part is enough unless a shopper's lines cancel out. It returns the parts taken and the others.
+func (r *run) takeParts(parts []*part, compare func(a, b *part) int) (taken, others []*part) {
 	if r.shoppers.count >= r.minShoppers {
 		return nil, parts
 	}
-	others = slices.SortedStableFunc(slices.Values(parts), r.compareSizes)
+	others = slices.SortedStableFunc(slices.Values(parts), compare)
 	for len(others) > 0 && r.shoppers.count < r.minShoppers {
 		r.shoppers.addItems(others[0].items)
-		taken = append(taken, others[0].items...)
-		others = others[1:]
+		taken, others = append(taken, others[0]), others[1:]
 	}
 	return taken, others
+}
+
+func listPartItems(parts []*part) (items []item) {
+	for _, p := range parts {
+		items = append(items, p.items...)
+	}
+	return items
 }
 
 // poolLeftover turns a leftover with k shoppers into a part of the day cell.

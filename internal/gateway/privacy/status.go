@@ -14,6 +14,8 @@ type Status struct {
 	// WithheldDays lists, ascending, the ended days that are still open, and the days with unreleased amounts in
 	// closed hours. Sales that await the next close are in PostedLate instead.
 	WithheldDays []cell.Day
+	// ReservedHours has, ascending, the Unix start time of each hour of which an open day's reserve holds a part.
+	ReservedHours []int64
 	// PostedLate is nil if no amount is booked, or about to be booked, on another day than its own.
 	PostedLate        *wire.PostedLate
 	HasPendingReturns bool
@@ -49,6 +51,7 @@ func (b *Buffer) GetStatus(releasedThrough time.Time) Status {
 	}
 	return Status{
 		WithheldDays:      slices.Sorted(maps.Keys(isWithheld)),
+		ReservedHours:     slices.Compact(slices.Clone(b.reservedHours)),
 		PostedLate:        b.postings.encode(slices.Sorted(maps.Keys(isAwaiting)), closed),
 		HasPendingReturns: len(refundDays) > 0,
 	}

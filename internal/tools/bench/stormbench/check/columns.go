@@ -84,6 +84,15 @@ func (p *prediction) predictMeasure(measure string, key uint64, s side) interval
 
 // predictValue takes the submatches of getColumnPattern.
 func (p *prediction) predictValue(column []string, key uint64) interval {
+	value, query := p.predictStatistic(column, key), p.query
+	// The oracle does not count own cells, so it accepts a null wherever too few of them would give one.
+	isChange, hasCategoryFilter := strings.Contains(column[2], "_change"), query.Filter.Category != nil
+	value.mayBeNull = value.mayBeNull || column[2] == "_share_bp" && hasCategoryFilter ||
+		isChange && (hasCategoryFilter || slices.Contains(query.GroupBy, client.DimensionCategory))
+	return value
+}
+
+func (p *prediction) predictStatistic(column []string, key uint64) interval {
 	measure, statistic := column[1], column[2]
 	current := side{compareDays: p.query.CompareDays}
 	if column[3] != "" {

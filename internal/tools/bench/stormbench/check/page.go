@@ -48,7 +48,12 @@ func (o *Oracle) checkPage(answer *Answer, maxVersion uint64) error {
 		}
 		isComplete := true
 		for _, selected := range stores {
-			isComplete = o.addCoverage(&coverage, workload.ParseRange(query), selected) && isComplete
+			days := workload.ParseRange(query)
+			isComplete = o.addCoverage(&coverage, days, selected) && isComplete
+			for _, offset := range []cell.Day{0, cell.Day(query.CompareDays), cell.Day(query.AlsoCompareDays)} {
+				shifted := cell.DayRange{First: days.First - offset, Last: days.Last - offset}
+				isComplete = o.addReportedDays(&coverage, shifted, selected) && isComplete
+			}
 		}
 		if len(stores) > 0 && isComplete != (actual.Status == client.StatusComplete) {
 			return fmt.Errorf("query %d has the wrong status %s", index, actual.Status)
@@ -57,24 +62,33 @@ func (o *Oracle) checkPage(answer *Answer, maxVersion uint64) error {
 	return coverage.compareAnswer(answer)
 }
 
-// addCoverage adds what one store lacks in days, and reports whether that is nothing.
-func (o *Oracle) addCoverage(c *expectedCoverage, days cell.DayRange, selected storeVersion) (isComplete bool) {
+// addReportedDays adds what one store reports about days, which are a query's range or one that it is compared with.
+// It reports whether that leaves the answer complete.
+func (o *Oracle) addReportedDays(c *expectedCoverage, days cell.DayRange, selected storeVersion) (isComplete bool) {
 	store, profile := selected.store, &o.model.Profiles[selected.store]
 	for _, day := range profile.PostedLateDays {
 		if days.Contains(day) || days.Contains(day+1) {
 			c.postedLate[store] = true
 		}
 	}
-	isComplete = max(days.First, profile.TradingDays.First) >= o.model.GetFirstDay()
+	isComplete = true
 	for _, gap := range profile.Gaps {
 		if day := cell.Day(gap.First); days.Contains(day) {
 			c.gaps[hashGap(o.model.Catalog.Stores[store].ID, day.String())], isComplete = true, false
 		}
 	}
-	openDay, releasedThrough := o.model.GetReleasedThrough(store, selected.version)
+	openDay, _ := o.model.GetReleasedThrough(store, selected.version)
 	if days.Contains(openDay) && o.model.CountReleasedHours(store, openDay, selected.version) > 0 {
-		c.withholding[store] = true
+		c.withholding[store], isComplete = true, false
 	}
+	return isComplete
+}
+
+// addCoverage adds what one store has not recorded or released of a query's range, and reports whether that is nothing.
+func (o *Oracle) addCoverage(c *expectedCoverage, days cell.DayRange, selected storeVersion) (isComplete bool) {
+	store, profile := selected.store, &o.model.Profiles[selected.store]
+	isComplete = max(days.First, profile.TradingDays.First) >= o.model.GetFirstDay()
+	openDay, releasedThrough := o.model.GetReleasedThrough(store, selected.version)
 	for day := max(days.First, openDay); day <= days.Last; day++ {
 		if !profile.IsTradingDay(day) {
 			continue

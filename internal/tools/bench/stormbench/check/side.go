@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -31,11 +33,14 @@ func (o *Oracle) countHours(s side, selected storeVersion, day cell.Day) int {
 	}
 	profile := &o.model.Profiles[selected.store]
 	for _, pairedDay := range [...]cell.Day{day, day - cell.Day(s.compareDays)} {
+		// A day with the reason NO_TRANSACTIONS has no sales, and counts in the total comparison.
+		isLeftOut := profile.GetGapReason(pairedDay) == wire.Gap_REJECTED_TRANSACTIONS ||
+			slices.Contains(profile.PostedLateDays, pairedDay) || slices.Contains(profile.PostedLateDays, pairedDay-1)
 		switch {
 		case s.isLikeForLike && !o.hasSales(selected, pairedDay):
 			return 0
 		case !profile.IsTradingDay(pairedDay):
-		case pairedDay < o.model.GetFirstDay() || profile.GetGapReason(pairedDay) != wire.Gap_REASON_UNSPECIFIED:
+		case pairedDay < o.model.GetFirstDay() || isLeftOut:
 			return 0
 		default:
 			hourCount = min(hourCount, o.model.CountClosedHours(selected.store, pairedDay, selected.version))
