@@ -38,7 +38,7 @@ func NewAnalyst(addresses []string, token string, options ...Option) *Analyst {
 	analyst.batchDirectory.Store(&revisionDirectory{})
 	analyst.probeContext, analyst.cancelProbes = context.WithCancel(context.Background())
 	for _, address := range addresses {
-		analyst.replicas = append(analyst.replicas, &replica{Endpoint: NewEndpoint(address, token, options...)})
+		analyst.replicas = append(analyst.replicas, &replica{Endpoint: NewAggregator(address, token, options...)})
 	}
 	return analyst
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -10,8 +11,11 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/storesum/storesum/internal/pki/subject"
 )
 
 const (
@@ -28,6 +32,22 @@ func WithTLS(config *tls.Config) Option {
 	return func(transport *http.Transport) { transport.TLSClientConfig = config }
 }
 
+// requireRole returns options followed by one that makes a handshake fail, before the token is sent, if the server has
+// a certificate of the chain for another role.
+func requireRole(options []Option, role string) []Option {
+	return append(slices.Clip(options), func(transport *http.Transport) {
+		config := cmp.Or(transport.TLSClientConfig, &tls.Config{}).Clone()
+		verifyConnection := config.VerifyConnection
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			if err := subject.CheckRole(state.VerifiedChains, role); err != nil || verifyConnection == nil {
+				return err
+			}
+			return verifyConnection(state)
+		}
+		transport.TLSClientConfig = config
+	})
+}
+
 // Endpoint is a keep-alive HTTP client of one node. It is safe for concurrent use.
 type Endpoint struct {
 	baseURL       string
@@ -35,8 +55,14 @@ type Endpoint struct {
 	transport     *http.Transport
 }
 
+// NewAggregator is NewEndpoint for an aggregator. It sends no token to a server with a store's certificate.
+func NewAggregator(address, token string, options ...Option) *Endpoint {
+	return NewEndpoint(address, token, requireRole(options, subject.AggregatorRole)...)
+}
+
 // NewEndpoint returns a client of the node at address: a URL, or HOST:PORT, which means plain HTTP on a
-// loopback host and TLS on any other, as the nodes serve it.
+// loopback host and TLS on any other, as the nodes serve it. It accepts either kind of node, so prefer NewAggregator
+// or NewGateway.
 func NewEndpoint(address, token string, options ...Option) *Endpoint {
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,

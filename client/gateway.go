@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/storesum/storesum/internal/pki/subject"
 )
 
 // The values of Transaction.Type.
@@ -90,7 +92,7 @@ type Gateway struct{ *Endpoint }
 
 // NewGateway returns a client of the gateway at address, which NewEndpoint describes.
 func NewGateway(address, token string, options ...Option) *Gateway {
-	return &Gateway{NewEndpoint(address, token, options...)}
+	return &Gateway{NewEndpoint(address, token, requireRole(options, subject.StoreRole)...)}
 }
 
 // SendTransactions records a batch. After an error it is safe to send the same batch again.

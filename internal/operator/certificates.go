@@ -57,7 +57,7 @@ func (o *Operator) Renew(nodes []pki.Node) error {
 	var paths []string
 	for _, node := range nodes {
 		paths = append(paths, filepath.Join(o.directory.GetBundlePath(node), pki.CertificateFile))
-		if node.IsAggregator && o.directory.NeedsIssuer(node.ID, o.directory.Catalog) {
+		if o.directory.HasIssuer(node) {
 			paths = append(paths, filepath.Join(o.directory.GetBundlePath(node), pki.IssuerFile))
 		}
 	}

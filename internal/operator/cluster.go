@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,21 +29,15 @@ var errCatalogConflict = errors.New("the aggregator does not accept the output d
 	"(is the directory a stale copy? see docs/operations.md)")
 
 // cluster calls the aggregators' HTTP endpoints.
-type cluster struct {
-	operatorToken string
-	tlsConfig     *tls.Config
-}
-
-func newCluster(directory *pki.Directory) *cluster {
-	return &cluster{operatorToken: directory.OperatorToken, tlsConfig: directory.BuildClientTLS()}
-}
+type cluster struct{ directory *pki.Directory }
 
 func (c *cluster) callEndpoint(
 	ctx context.Context, aggregator chain.Aggregator, method, path string, request, response any,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	endpoint := client.NewEndpoint(aggregator.HTTPAddress, c.operatorToken, client.WithTLS(c.tlsConfig))
+	endpoint := client.NewAggregator(aggregator.HTTPAddress, c.directory.OperatorToken,
+		client.WithTLS(c.directory.BuildClientTLS()))
 	defer endpoint.Close()
 	return endpoint.Call(ctx, method, path, request, response)
 }

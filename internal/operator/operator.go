@@ -35,7 +35,7 @@ func Open(outputDirectory string, output io.Writer) (*Operator, error) {
 		return nil, err
 	}
 	const pollInterval = 200 * time.Millisecond
-	return &Operator{directory: directory, cluster: newCluster(directory), output: output, pollInterval: pollInterval}, nil
+	return &Operator{directory: directory, cluster: &cluster{directory}, output: output, pollInterval: pollInterval}, nil
 }
 
 // Close releases the output directory.

@@ -31,6 +31,10 @@ type processFixture struct {
 }
 
 func startProcesses(t *testing.T) *processFixture {
+	return startProcessesOf(t, clustertest.GetBinary(t))
+}
+
+func startProcessesOf(t *testing.T, binary string) *processFixture {
 	file := &chain.File{
 		Regions: []chain.Named{{ID: "north"}, {ID: "south"}}, Departments: []chain.Named{{ID: "dairy"}},
 		Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
@@ -38,7 +42,7 @@ func startProcesses(t *testing.T) *processFixture {
 	for index := range 4 {
 		file.Stores = append(file.Stores, chain.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
 	}
-	cluster := clustertest.Start(t, localcluster.Options{Chain: file})
+	cluster := clustertest.Start(t, localcluster.Options{Chain: file, Binary: binary})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	return &processFixture{Cluster: cluster, t: t, ctx: ctx}

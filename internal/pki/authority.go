@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/storesum/storesum/internal/pki/subject"
 	"github.com/storesum/storesum/internal/vfs"
 )
 
@@ -44,7 +45,7 @@ func createAuthority(directory, chainID string) error {
 	if err := a.recordIssued(nil); err != nil {
 		return err
 	}
-	return a.saveRoot(&x509.Certificate{Subject: pkix.Name{CommonName: "storesum chain " + chainID}}, generateKey())
+	return a.saveRoot(&x509.Certificate{Subject: pkix.Name{CommonName: subject.RootPrefix + chainID}}, generateKey())
 }
 
 // saveRoot self-signs a root with the subject and key identifier of previous. Under the same key, either root verifies

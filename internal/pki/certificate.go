@@ -25,6 +25,8 @@ const (
 	// bundleValidity applies to a certificate from the operator, and renewedValidity to one from an aggregator.
 	bundleValidity  = 2 * 365 * oneDay
 	renewedValidity = 365 * oneDay
+	// issuerValidity covers a certificate that an aggregator issues on the last day of its own.
+	issuerValidity = bundleValidity + renewedValidity
 )
 
 var loopbackHosts = []string{"localhost", "127.0.0.1", "::1"}

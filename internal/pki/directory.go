@@ -158,16 +158,9 @@ func (d *Directory) Commit(next *chain.Catalog) error {
 	return err
 }
 
-// BuildClientTLS returns the configuration for calling an aggregator's HTTP address. It refuses a store's certificate
-// for the same host name, which a stolen issuer could produce to capture the operator token.
+// BuildClientTLS is BuildHTTPClientTLS for the directory's authority and committed catalog.
 func (d *Directory) BuildClientTLS() *tls.Config {
-	return &tls.Config{RootCAs: d.authority.roots, VerifyConnection: func(state tls.ConnectionState) error {
-		identity, err := ParseIdentity(state.PeerCertificates[0])
-		if err == nil && !identity.IsAggregator {
-			return fmt.Errorf("the server is %s; expected an aggregator", identity.GetNode())
-		}
-		return err
-	}}
+	return BuildHTTPClientTLS(d.authority.roots, d.Catalog.RevokedSerials)
 }
 
 // GetBundlePath returns the directory of a node's bundle.

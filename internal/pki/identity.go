@@ -4,16 +4,9 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
-)
 
-// The organizational unit of a certificate.
-const (
-	aggregatorRole = "aggregator"
-	storeRole      = "store"
-	tokenRole      = "enrolment"
-	issuerRole     = "issuer"
+	"github.com/storesum/storesum/internal/pki/subject"
 )
 
 // Node names a store or an aggregator. The two kinds have separate ids.
@@ -26,9 +19,9 @@ func (n Node) String() string { return fmt.Sprintf("%s %q", n.getRole(), n.ID) }
 
 func (n Node) getRole() string {
 	if n.IsAggregator {
-		return aggregatorRole
+		return subject.AggregatorRole
 	}
-	return storeRole
+	return subject.StoreRole
 }
 
 // Identity is what a certificate says about its holder.
@@ -59,23 +52,22 @@ func (i Identity) IsRevoked(revokedSerials []string) bool {
 
 // ParseIdentity reads the identity from a certificate whose chain is verified. It does not check revocation.
 func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
-	subject, issuer := certificate.Subject, certificate.Issuer
-	role := strings.Join(subject.OrganizationalUnit, ",")
-	if !slices.Contains([]string{aggregatorRole, storeRole, tokenRole}, role) || subject.CommonName == "" {
-		return Identity{}, fmt.Errorf("certificate subject %q names no store or aggregator", subject)
+	name, issuer, role := certificate.Subject, certificate.Issuer, subject.GetRole(certificate)
+	if !slices.Contains([]string{subject.AggregatorRole, subject.StoreRole, subject.TokenRole}, role) || name.CommonName == "" {
+		return Identity{}, fmt.Errorf("certificate subject %q names no store or aggregator", name)
 	}
 	identity := Identity{
-		IsAggregator: role == aggregatorRole, IsToken: role == tokenRole, ID: subject.CommonName,
+		IsAggregator: role == subject.AggregatorRole, IsToken: role == subject.TokenRole, ID: name.CommonName,
 		Serial: certificate.SerialNumber.Text(16), Expiry: certificate.NotAfter,
 	}
 	// Verification has matched the issuer name with a subject that the operator signed, so an issuer cannot omit it.
 	if issuer.SerialNumber == "" {
 		return identity, nil
 	}
-	if role != storeRole || subject.SerialNumber == "" {
-		return Identity{}, fmt.Errorf("certificate %q is from %q, which may issue only store certificates", subject, issuer)
+	if role != subject.StoreRole || name.SerialNumber == "" {
+		return Identity{}, fmt.Errorf("certificate %q is from %q, which may issue only store certificates", name, issuer)
 	}
-	identity.Serial = subject.SerialNumber
+	identity.Serial = name.SerialNumber
 	identity.IssuerID, identity.IssuerSerial = issuer.CommonName, issuer.SerialNumber
 	return identity, nil
 }

@@ -10,77 +10,33 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"net"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
-	"golang.org/x/net/publicsuffix"
-
+	"github.com/storesum/storesum/internal/pki/subject"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 // buildIssuerTemplate describes the intermediate authority with which an aggregator issues store certificates. Browsers
 // and tills that trust the root check no revocation, so name constraints confine a stolen issuer to the domains and
-// networks of hosts. They are wider than hosts, so that a new store seldom needs a new issuer.
-func (a *authority) buildIssuerTemplate(aggregatorID string, hosts []string) *x509.Certificate {
+// networks of the gateways, and exclude the aggregators. They are wider than the gateways' hosts, so that a new store
+// seldom needs a new issuer.
+func (a *authority) buildIssuerTemplate(aggregatorID string, hosts issuerHosts, now time.Time) *x509.Certificate {
 	var serialBytes [16]byte
 	rand.Read(serialBytes[:])
 	serial := new(big.Int).SetBytes(serialBytes[:])
 	template := &x509.Certificate{
 		SerialNumber: serial,
 		Subject: pkix.Name{
-			CommonName: aggregatorID, OrganizationalUnit: []string{issuerRole}, SerialNumber: serial.Text(16),
+			CommonName: aggregatorID, OrganizationalUnit: []string{subject.IssuerRole}, SerialNumber: serial.Text(16),
 		},
-		NotBefore: a.Leaf.NotBefore, NotAfter: a.Leaf.NotAfter,
+		NotBefore: a.Leaf.NotBefore, NotAfter: now.Add(issuerValidity),
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, host := range slices.Concat(loopbackHosts, hosts) {
-		switch address := net.ParseIP(host); {
-		case permitsHost(template, host):
-		case address != nil:
-			template.PermittedIPRanges = append(template.PermittedIPRanges, getEnclosingNetwork(address))
-		default:
-			template.PermittedDNSDomains = append(template.PermittedDNSDomains, getEnclosingDomain(host))
-		}
-	}
+	hosts.addConstraints(template)
 	return template
-}
-
-func permitsHost(issuer *x509.Certificate, host string) bool {
-	address := net.ParseIP(host)
-	if address == nil {
-		return slices.Contains(issuer.PermittedDNSDomains, getEnclosingDomain(host))
-	}
-	return slices.ContainsFunc(issuer.PermittedIPRanges, func(network *net.IPNet) bool {
-		return network.Contains(address)
-	})
-}
-
-// getEnclosingDomain returns the registered domain of host, or its top-level domain if that is private, like "lan".
-func getEnclosingDomain(host string) string {
-	host = strings.ToLower(host)
-	suffix, isICANN := publicsuffix.PublicSuffix(host)
-	domain, err := publicsuffix.EffectiveTLDPlusOne(host)
-	if err != nil || !isICANN && !strings.Contains(suffix, ".") {
-		return suffix
-	}
-	return domain
-}
-
-// getEnclosingNetwork returns the private range of address, or else the address alone.
-func getEnclosingNetwork(address net.IP) *net.IPNet {
-	for _, prefix := range []string{"10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "fc00::/7"} {
-		if _, network, _ := net.ParseCIDR(prefix); network.Contains(address) {
-			return network
-		}
-	}
-	if address.To4() != nil {
-		address = address.To4()
-	}
-	return &net.IPNet{IP: address, Mask: net.CIDRMask(8*len(address), 8*len(address))}
 }
 
 // IssueCertificate answers the request of a gateway that TLS has authenticated as caller, and that serves tills on
@@ -104,6 +60,10 @@ func (b *Bundle) IssueCertificate(
 		return nil, fmt.Errorf("the aggregator's issuer is revoked; %s", remedy)
 	}
 	template := buildNodeTemplate(Node{ID: caller.ID}, hosts, now, renewedValidity)
+	if template.NotAfter.After(issuer.Leaf.NotAfter) { // The store would be refused before its certificate says so.
+		return nil, fmt.Errorf("the aggregator's issuer expires on %s, within a store certificate's validity; "+
+			"run storesum cluster renew, and %s", issuer.Leaf.NotAfter.Format(time.DateOnly), remedy)
+	}
 	template.Subject.SerialNumber = caller.Serial
 	certificate, err := issuer.signKey(template, publicKey)
 	if err != nil {

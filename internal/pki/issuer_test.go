@@ -119,8 +119,15 @@ func TestRenewalKeepsTheMarginForYears(t *testing.T) {
 	output := createChain(t)
 	store, aggregator := mustLoad(t, output, "stores/S1"), mustLoad(t, output, "aggregators/agg-0")
 	origin, renewalCount := store.GetIdentity(), 0
+	directory, node := openDirectory(t, output), Node{IsAggregator: true, ID: aggregator.ID}
 	for day := range 5 * 365 {
 		now := time.Now().AddDate(0, 0, day)
+		expiry, err := directory.ReadCertificateExpiry(node)
+		requireNoError(t, err)
+		if expiry.Before(now) {
+			expectError(t, renewAt(t, store, aggregator, now), "issuer expires on")
+			requireNoError(t, directory.ReissueBundles([]Node{node}, now))
+		}
 		if store.IsRenewalDue(now, nil) {
 			requireNoError(t, renewAt(t, store, aggregator, now))
 			renewalCount++
@@ -179,12 +186,18 @@ func TestIssuerIsConfinedToStores(t *testing.T) {
 
 func TestIssuerCoversEnclosingDomainsAndNetworks(t *testing.T) {
 	a := openDirectory(t, createChain(t)).authority
-	hosts := []string{"GW.s1.Example.co.uk", "gw.s1.lan", "gateway", "-till_1", "10.1.2.3", "192.0.2.7", "fd00::1"}
-	issuer, err := a.issueCredential(a.buildIssuerTemplate("agg-0", hosts))
+	catalog := &chain.Catalog{Stores: []chain.Store{{GatewayHosts: []string{
+		"GW.s1.Example.co.uk", "gw.s1.lan", "gateway", "-till_1", "10.1.2.3", "192.0.2.7", "fd00::1",
+	}}}}
+	for _, host := range []string{"Agg.example.co.uk", "10.0.0.5", "[fd00::5]", "s1.lan", "10.1.2.3", "127.0.0.1"} {
+		catalog.Aggregators = append(catalog.Aggregators, chain.Aggregator{HTTPAddress: host + ":7500"})
+	}
+	issuer, err := a.issueCredential(a.buildIssuerTemplate("agg-0", listIssuerHosts(catalog), time.Now()))
 	requireNoError(t, err)
 	for host, expected := range map[string]bool{
 		"gw.s2.example.co.uk": true, "gw.s2.lan": true, "gateway": true, "10.9.9.9": true, "192.0.2.7": true, "fd00::2": true,
 		"other.co.uk": false, "192.0.2.8": false, "192.168.1.1": false, "gw2": false,
+		"agg.example.co.uk": false, "10.0.0.5": false, "fd00::5": false, "gw.s1.lan": true, "10.1.2.3": true,
 	} {
 		issued, err := issuer.issueCredential(buildNodeTemplate(Node{ID: "S1"}, []string{host}, time.Now(), oneDay))
 		requireNoError(t, err)
@@ -193,6 +206,10 @@ func TestIssuerCoversEnclosingDomainsAndNetworks(t *testing.T) {
 			t.Errorf("%s: verification error %v; expected permitted = %t", host, err, expected)
 		}
 	}
+	wildcard, err := issuer.issueCredential(buildNodeTemplate(Node{ID: "S1"}, []string{"*.example.co.uk"}, time.Now(), oneDay))
+	requireNoError(t, err)
+	_, err = wildcard.Leaf.Verify(x509.VerifyOptions{Roots: a.roots, Intermediates: buildPool(issuer.Leaf)})
+	expectError(t, err, "excluded")
 }
 
 // testdata/output-v1 is the output directory that the first release wrote for chainText. Its keys protect nothing.

@@ -77,6 +77,18 @@ func (b *Bundle) verifyAggregator(certificate *x509.Certificate, aggregatorID st
 	return nil
 }
 
+// BuildHTTPClientTLS returns the configuration for calling a node's HTTP address. It refuses a revoked certificate,
+// whose holder would otherwise receive the tokens that replaced its own. The client package checks the role.
+func BuildHTTPClientTLS(roots *x509.CertPool, revokedSerials []string) *tls.Config {
+	return &tls.Config{RootCAs: roots, VerifyConnection: func(state tls.ConnectionState) error {
+		identity, err := ParseIdentity(state.PeerCertificates[0]) // A proxy's certificate has no identity.
+		if err == nil && identity.IsRevoked(revokedSerials) {
+			return fmt.Errorf("certificate %s of %s is revoked", identity.Serial, identity.GetNode())
+		}
+		return nil
+	}}
+}
+
 // ListenHTTP listens on address: in plain text if it is a loopback address, and with TLS otherwise.
 func (b *Bundle) ListenHTTP(address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/encoding"
+	"github.com/storesum/storesum/internal/pki/subject"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (d *Directory) CreateEnrolmentTokens(storeIDs []string, expiry time.Time) (
 	var issued []Identity
 	for _, bundle := range bundles {
 		origin, err := d.authority.issueCredential(&x509.Certificate{
-			Subject:   pkix.Name{CommonName: bundle.node.ID, OrganizationalUnit: []string{tokenRole}},
+			Subject:   pkix.Name{CommonName: bundle.node.ID, OrganizationalUnit: []string{subject.TokenRole}},
 			NotBefore: time.Now().Add(-backdating), NotAfter: expiry,
 			ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		})

@@ -27,13 +27,21 @@ func (d *Directory) ReissueBundles(nodes []Node, now time.Time) error {
 	return d.writeBundles(nodes, now, true)
 }
 
-// ReadCertificateExpiry returns the end of the validity of the certificate in a node's bundle.
+// ReadCertificateExpiry returns the end of the validity of the certificate in a node's bundle or, if that is earlier,
+// the time from which its issuer can sign no more.
 func (d *Directory) ReadCertificateExpiry(node Node) (time.Time, error) {
 	current, err := d.readNodeCredential(node)
 	if err != nil {
 		return time.Time{}, err
 	}
-	return current.Leaf.NotAfter, nil
+	if !d.HasIssuer(node) {
+		return current.Leaf.NotAfter, nil
+	}
+	issuer, err := d.readIssuer(node)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.Unix(min(current.Leaf.NotAfter.Unix(), issuer.Leaf.NotAfter.Add(-renewedValidity).Unix()), 0).UTC(), nil
 }
 
 func (d *Directory) readNodeCredential(node Node) (*credential, error) {
@@ -92,8 +100,8 @@ func (d *Directory) issueCredentials(bundle *pendingBundle, now time.Time, shoul
 	if shouldReissue || !d.hasUsableCertificate(bundle) {
 		templates[CertificateFile] = buildNodeTemplate(bundle.node, bundle.hosts, now, bundleValidity)
 	}
-	if bundle.node.IsAggregator && d.NeedsIssuer(bundle.node.ID, d.Catalog) {
-		templates[IssuerFile] = d.authority.buildIssuerTemplate(bundle.node.ID, listGatewayHosts(d.Catalog))
+	if d.HasIssuer(bundle.node) && (len(templates) > 0 || d.NeedsIssuer(bundle.node.ID, d.Catalog)) {
+		templates[IssuerFile] = d.authority.buildIssuerTemplate(bundle.node.ID, listIssuerHosts(d.Catalog), now)
 	}
 	bundle.credentials = map[string]*credential{}
 	for name, template := range templates {
@@ -105,22 +113,24 @@ func (d *Directory) issueCredentials(bundle *pendingBundle, now time.Time, shoul
 	return nil
 }
 
-// NeedsIssuer reports whether an aggregator's bundle gets a new IssuerFile under catalog.
-func (d *Directory) NeedsIssuer(aggregatorID string, catalog *chain.Catalog) bool {
-	if !permitsIssuers(d.authority.Leaf) {
-		return false
-	}
-	issuer, err := readSigner(filepath.Join(d.GetBundlePath(Node{IsAggregator: true, ID: aggregatorID}), IssuerFile))
-	isForbidden := func(host string) bool { return !permitsHost(issuer.Leaf, host) }
-	return err != nil || slices.Contains(catalog.RevokedSerials, issuer.Leaf.Subject.SerialNumber) ||
-		slices.ContainsFunc(listGatewayHosts(catalog), isForbidden)
+// HasIssuer reports whether the bundle of node has an IssuerFile, which is renewed with its certificate.
+func (d *Directory) HasIssuer(node Node) bool {
+	return node.IsAggregator && permitsIssuers(d.authority.Leaf)
 }
 
-func listGatewayHosts(catalog *chain.Catalog) (hosts []string) {
-	for _, store := range catalog.Stores {
-		hosts = append(hosts, store.GatewayHosts...)
+// NeedsIssuer reports whether an aggregator's bundle gets a new IssuerFile under catalog.
+func (d *Directory) NeedsIssuer(aggregatorID string, catalog *chain.Catalog) bool {
+	node := Node{IsAggregator: true, ID: aggregatorID}
+	if !d.HasIssuer(node) {
+		return false
 	}
-	return hosts
+	issuer, err := d.readIssuer(node)
+	return err != nil || slices.Contains(catalog.RevokedSerials, issuer.Leaf.Subject.SerialNumber) ||
+		time.Until(issuer.Leaf.NotAfter) > issuerValidity+backdating || !listIssuerHosts(catalog).isEnforcedBy(issuer.Leaf)
+}
+
+func (d *Directory) readIssuer(node Node) (*credential, error) {
+	return readSigner(filepath.Join(d.GetBundlePath(node), IssuerFile))
 }
 
 func (d *Directory) resolveNodes(nodes []Node) ([]pendingBundle, error) {

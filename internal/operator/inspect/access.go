@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/pki"
 )
@@ -43,7 +44,7 @@ func (a *Access) OpenAnalyst() (*client.Analyst, error) {
 func (a *Access) OpenAggregators() (endpoints []*client.Endpoint, err error) {
 	addresses, token, options, err := a.resolveAggregators()
 	for _, address := range addresses {
-		endpoints = append(endpoints, client.NewEndpoint(address, token, options...))
+		endpoints = append(endpoints, client.NewAggregator(address, token, options...))
 	}
 	return endpoints, err
 }
@@ -63,11 +64,14 @@ func (a *Access) OpenNodes(includeAggregators bool, timeout time.Duration) (node
 
 func (a *Access) resolveAggregators() (addresses []string, token string, options []client.Option, err error) {
 	addresses, token = a.AggregatorAddresses, a.Token
+	catalog, err := a.ReadCatalog()
+	if err != nil {
+		return nil, "", nil, err
+	}
 	if len(addresses) == 0 {
-		catalog, err := catalogfile.Read(filepath.Join(a.Directory, catalogfile.FileName))
-		if err != nil {
-			return nil, "", nil, fmt.Errorf("no aggregator address: "+
-				"set --chain-dir to the output directory of storesum init, or set --aggregator (%w)", err)
+		if len(catalog.Aggregators) == 0 {
+			return nil, "", nil, fmt.Errorf("no aggregator address, since %s has no %s: "+
+				"set --chain-dir to the output directory of storesum init, or set --aggregator", a.Directory, catalogfile.FileName)
 		}
 		for _, aggregator := range catalog.Aggregators {
 			if !aggregator.Lost {
@@ -81,17 +85,29 @@ func (a *Access) resolveAggregators() (addresses []string, token string, options
 			return nil, "", nil, fmt.Errorf("no token: set --chain-dir, --token-file or STORESUM_TOKEN (%w)", err)
 		}
 	}
-	config, err := a.loadTLS()
+	config, err := a.loadTLS(catalog)
 	return addresses, token, []client.Option{client.WithTLS(config)}, err
 }
 
+// ReadCatalog returns the catalog in Directory. It is empty if there is none, or if StoreBundle replaces Directory.
+func (a *Access) ReadCatalog() (*chain.Catalog, error) {
+	if a.StoreBundle != "" {
+		return &chain.Catalog{}, nil
+	}
+	catalog, err := catalogfile.Read(filepath.Join(a.Directory, catalogfile.FileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return &chain.Catalog{}, nil
+	}
+	return catalog, err
+}
+
 // loadTLS returns a configuration that trusts the chain's authority or, if there is no ca.pem, the system's.
-func (a *Access) loadTLS() (*tls.Config, error) {
+func (a *Access) loadTLS(catalog *chain.Catalog) (*tls.Config, error) {
 	roots, err := pki.ReadRoots(cmp.Or(a.CAPath, filepath.Join(cmp.Or(a.StoreBundle, a.Directory), pki.AuthorityFile)))
 	if a.CAPath == "" && errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return &tls.Config{RootCAs: roots}, err
+	return pki.BuildHTTPClientTLS(roots, catalog.RevokedSerials), err
 }
 
 func (a *Access) openStores() (stores []Store, err error) {
@@ -99,7 +115,11 @@ func (a *Access) openStores() (stores []Store, err error) {
 	if err != nil || len(entries) == 0 {
 		return nil, err
 	}
-	config, err := a.loadTLS()
+	catalog, err := a.ReadCatalog()
+	if err != nil {
+		return nil, err
+	}
+	config, err := a.loadTLS(catalog)
 	if err != nil {
 		return nil, err
 	}
@@ -147,14 +167,14 @@ func (a *Access) listGatewayEntries() (entries []gatewayEntry, err error) {
 // requireStore makes config verify a gateway by its store id. A store's address is not in the chain file, so
 // its certificate names only localhost.
 func requireStore(config *tls.Config, storeID string) *tls.Config {
-	config = config.Clone()
-	config.ServerName = "localhost"
-	config.VerifyConnection = func(state tls.ConnectionState) error {
+	storeConfig := config.Clone()
+	storeConfig.ServerName = "localhost"
+	storeConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		identity, err := pki.ParseIdentity(state.PeerCertificates[0])
 		if expected := (pki.Node{ID: storeID}); err == nil && identity.GetNode() != expected {
 			return fmt.Errorf("the server is %s; expected %s", identity.GetNode(), expected)
 		}
-		return err
+		return cmp.Or(err, config.VerifyConnection(state))
 	}
-	return config
+	return storeConfig
 }
