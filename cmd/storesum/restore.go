@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/operator/backup"
 	"github.com/storesum/storesum/internal/pki"
 )
@@ -17,16 +18,26 @@ func init() {
 		Short: "Write and check one aggregator's data directory from a backup",
 		Long: "Write and check one aggregator's data directory from a backup. It contacts no node and overwrites nothing.\n" +
 			"Run it for each aggregator, and then start them. The stores send what is newer than the backup.",
-		Example: "  storesum restore --from /mnt/backups --bundle /etc/storesum/bundle --data-dir /var/lib/storesum",
-		Args:    cobra.NoArgs,
+		Example: "  storesum restore --from /mnt/backups --catalog catalog.json --bundle /etc/storesum/bundle \\\n" +
+			"    --data-dir /var/lib/storesum",
+		Args: cobra.NoArgs,
 	}
 	source := command.Flags().String("from", "", "a backup, or a directory of backups for the newest one")
+	catalogPath := command.Flags().String("catalog", "", "a fresh copy of catalog.json in the output directory (required)")
 	bundleDirectory := command.Flags().String("bundle", "", "the aggregator's bundle directory")
 	dataDirectory := command.Flags().String("data-dir", "", "the aggregator's new data directory")
 	cobra.CheckErr(errors.Join(
 		command.MarkFlagRequired("from"), command.MarkFlagRequired("bundle"), command.MarkFlagRequired("data-dir")))
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *catalogPath == "" {
+			return errors.New("set --catalog to a fresh copy of catalog.json in the output directory: " +
+				"the backup and the bundle may lack a revocation, which a restore from them alone would undo")
+		}
+		catalog, err := catalogfile.Read(*catalogPath)
+		if err != nil {
+			return err
+		}
 		nodeBundle, err := pki.Load(*bundleDirectory)
 		if err != nil {
 			return err
@@ -35,7 +46,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		stores, err := selected.Restore(nodeBundle, *dataDirectory)
+		stores, err := selected.Restore(nodeBundle, catalog, *dataDirectory)
 		if err != nil {
 			return err
 		}

@@ -35,6 +35,11 @@ func init() {
 		if err != nil {
 			return err
 		}
+		catalog, err := access.ReadCatalog()
+		if err != nil {
+			return err
+		}
+		options.ChainRevision = catalog.Revision
 		if *backupPath != "" {
 			selected, err := backup.Open(*backupPath)
 			if err != nil {

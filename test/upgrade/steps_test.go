@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -82,8 +83,8 @@ func (f *fixture) restoreAggregators(backupDirectory string) {
 	}
 	f.wipeAggregators()
 	for _, node := range f.Aggregators {
-		f.runCommand(node.Binary,
-			"restore", "--from", backupDirectory, "--bundle", node.BundleDirectory, "--data-dir", node.DataDirectory)
+		f.runCommand(node.Binary, "restore", "--from", backupDirectory, "--bundle", node.BundleDirectory,
+			"--data-dir", node.DataDirectory, "--catalog", filepath.Join(f.BundleDirectory, "catalog.json"))
 	}
 	requireNoError(f.t, f.StartAggregators(f.ctx))
 }

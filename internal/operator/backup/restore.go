@@ -23,9 +23,13 @@ const epochMargin = 1000
 
 // Restore writes and checks the shards of one aggregator in a data directory that has none, and returns their stores.
 // After a failure or a crash, the directory still has none. It only reads the backup.
-func (b *Backup) Restore(bundle *pki.Bundle, dataDirectory string) (stores []chain.StoreCode, err error) {
-	catalog, err := b.selectCatalog(bundle)
-	if err != nil {
+//
+// catalog is the output directory's. The backup's and the bundle's can both predate a revocation, and nothing in them
+// shows it.
+func (b *Backup) Restore(
+	bundle *pki.Bundle, catalog *chain.Catalog, dataDirectory string,
+) (stores []chain.StoreCode, err error) {
+	if err := b.checkCatalog(bundle, catalog); err != nil {
 		return nil, err
 	}
 	directory, err := vfs.Lock(dataDirectory)
@@ -66,22 +70,21 @@ func (b *Backup) Restore(bundle *pki.Bundle, dataDirectory string) (stores []cha
 	return stores, errors.Join(directory.Rename(incompleteName, storageName), directory.Sync())
 }
 
-// selectCatalog returns the newer of the backup's catalog and the bundle's.
-func (b *Backup) selectCatalog(bundle *pki.Bundle) (*chain.Catalog, error) {
+// checkCatalog requires that catalog descends from the backup's and the bundle's, and has the bundle's aggregator.
+func (b *Backup) checkCatalog(bundle *pki.Bundle, catalog *chain.Catalog) error {
 	if !bundle.IsAggregator {
-		return nil, fmt.Errorf("the bundle belongs to store %s and not to an aggregator", bundle.ID)
+		return fmt.Errorf("the bundle belongs to store %s and not to an aggregator", bundle.ID)
 	}
-	older, newer := b.Catalog, bundle.Catalog
-	if older.Revision > newer.Revision {
-		older, newer = newer, older
+	if err := b.Catalog.CheckSuccessor(catalog); err != nil {
+		return fmt.Errorf("--catalog does not continue the catalog of backup %s: %w", b.Path, err)
 	}
-	if err := older.CheckSuccessor(newer); err != nil {
-		return nil, fmt.Errorf("backup %s and the bundle of %s are not of one chain: %w", b.Path, bundle.ID, err)
+	if err := bundle.Catalog.CheckSuccessor(catalog); err != nil {
+		return fmt.Errorf("--catalog does not continue the catalog in the bundle of %s: %w", bundle.ID, err)
 	}
-	if aggregator := newer.GetAggregator(bundle.ID); aggregator == nil || aggregator.Lost {
-		return nil, fmt.Errorf("aggregator %s has been removed from the chain", bundle.ID)
+	if aggregator := catalog.GetAggregator(bundle.ID); aggregator == nil || aggregator.Lost {
+		return fmt.Errorf("aggregator %s has been removed from the chain", bundle.ID)
 	}
-	return newer, nil
+	return nil
 }
 
 // prepareStorage checks the copy at path against the manifest, and adds the promises and conflicts of stores.

@@ -22,6 +22,8 @@ type VerifyOptions struct {
 	MaxWait time.Duration
 	// Backup holds the versions and digests of a backup, by store id. It may be nil.
 	Backup map[string]client.StoreTotals
+	// ChainRevision is the output directory's, or 0. An aggregator with an older one may lack a revocation.
+	ChainRevision uint64
 }
 
 // storeCopy is a store's state on one node. A gateway reports no digest.
@@ -50,7 +52,7 @@ func (n *Nodes) Verify(ctx context.Context, options VerifyOptions) (VerifyReport
 	finalResults := map[string]Problem{}
 	pendingStores := slices.Clone(n.Stores)
 	for {
-		round := n.readRound(ctx, pendingStores)
+		round := n.readRound(ctx, pendingStores, options.ChainRevision)
 		results := map[string]Problem{}
 		for id := range round.copies {
 			result, isFinal := finalResults[id]
@@ -78,10 +80,10 @@ func (n *Nodes) Verify(ctx context.Context, options VerifyOptions) (VerifyReport
 	}
 }
 
-func (n *Nodes) readRound(ctx context.Context, stores []Store) *verifyRound {
+func (n *Nodes) readRound(ctx context.Context, stores []Store, chainRevision uint64) *verifyRound {
 	r := &verifyRound{copies: map[string][]storeCopy{}, gatewayFailures: map[string]error{}, isBehind: map[string]bool{}}
 	// Statuses come first: until a replica is ready, its copies look empty.
-	r.readStatuses(ctx, n)
+	r.readStatuses(ctx, n, chainRevision)
 	for index, reply := range callAll(ctx, n.Timeout, stores, Store.GetTotals) {
 		id, totals := stores[index].ID, client.StoreTotals{Version: reply.value.Version, Totals: reply.value.Released}
 		r.copies[id], r.gatewayFailures[id] = nil, reply.err
@@ -111,8 +113,9 @@ func (r *verifyRound) addFailure(aggregator *client.Endpoint, err error) {
 	}
 }
 
-// readStatuses finds the aggregators that are not ready, and the replicas that n.Aggregators omits.
-func (r *verifyRound) readStatuses(ctx context.Context, n *Nodes) {
+// readStatuses finds the aggregators that are not ready or lack chainRevision, and the replicas that n.Aggregators
+// omits.
+func (r *verifyRound) readStatuses(ctx context.Context, n *Nodes, chainRevision uint64) {
 	replicaIDs := map[string]bool{}
 	for index, reply := range callAll(ctx, n.Timeout, n.Aggregators, fetchStatus) {
 		var status aggregatorStatus
@@ -126,6 +129,11 @@ func (r *verifyRound) readStatuses(ctx context.Context, n *Nodes) {
 		r.aggregatorIDs = append(r.aggregatorIDs, status.Node)
 		if !status.IsReady {
 			r.nodeProblems = append(r.nodeProblems, Problem{status.Node, ProblemUnchecked, "has not caught up with its peers"})
+		}
+		if status.ChainRevision < chainRevision {
+			r.nodeProblems = append(r.nodeProblems, Problem{status.Node, ProblemOutdated, fmt.Sprintf(
+				"has chain revision %d, and the output directory has %d; run storesum cluster apply",
+				status.ChainRevision, chainRevision)})
 		}
 		for _, shard := range status.Shards {
 			for _, id := range shard.Replicas {

@@ -29,6 +29,8 @@ const (
 	ProblemLagging = "lagging"
 	// ProblemLost means that every copy is older than the backup.
 	ProblemLost = "lost"
+	// ProblemOutdated means that an aggregator lacks a chain revision, and so perhaps a revocation.
+	ProblemOutdated = "outdated"
 	// ProblemUnreachable means that a copy could not be read.
 	ProblemUnreachable = "unreachable"
 	// ProblemUnchecked means that the copies were read, but that their agreement would prove nothing.

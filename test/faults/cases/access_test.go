@@ -14,6 +14,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -110,10 +111,15 @@ func TestRevokedCertificateIsRefusedUntilRenewal(t *testing.T) {
 	f.runClusterCommand("renew", "--store", s.ID)
 	f.requireOracleTotals()
 	for _, aggregator := range f.Aggregators {
-		claim := &wire.GatewayMessage{Body: &wire.GatewayMessage_Claim{Claim: &wire.Claim{Claimant: 1}}}
-		if reply, err := f.sendRequest(revoked, aggregator, claim); status.Code(err) != codes.PermissionDenied {
-			t.Fatalf("%s replied %v, %v to the revoked certificate; expected PermissionDenied", aggregator.ID, reply, err)
-		}
+		f.requireRevoked(revoked, aggregator)
+	}
+}
+
+func (f *fixture) requireRevoked(store *pki.Bundle, aggregator *localcluster.Aggregator) {
+	f.t.Helper()
+	claim := &wire.GatewayMessage{Body: &wire.GatewayMessage_Claim{Claim: &wire.Claim{Claimant: 1}}}
+	if reply, err := f.sendRequest(store, aggregator, claim); status.Code(err) != codes.PermissionDenied {
+		f.t.Fatalf("%s replied %v, %v to the revoked certificate; expected PermissionDenied", aggregator.ID, reply, err)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -28,7 +29,10 @@ func (d backupDirectory) buildBackupArguments(flags ...string) []string {
 }
 
 func (d backupDirectory) buildRestoreArguments(aggregator *localcluster.Aggregator, dataDirectory string) []string {
-	return []string{"restore", "--from", d.path, "--bundle", aggregator.BundleDirectory, "--data-dir", dataDirectory}
+	return []string{
+		"restore", "--from", d.path, "--bundle", aggregator.BundleDirectory, "--data-dir", dataDirectory,
+		"--catalog", filepath.Join(d.BundleDirectory, catalogfile.FileName),
+	}
 }
 
 func (d backupDirectory) createBackup(flags ...string) (fetchedBytes int) {
