@@ -23,6 +23,7 @@ var statusByCode = map[refusal.Code]int{
 	refusal.Unavailable:       http.StatusServiceUnavailable,
 	refusal.Overloaded:        http.StatusServiceUnavailable,
 	refusal.VersionNotReached: http.StatusServiceUnavailable,
+	refusal.Internal:          http.StatusInternalServerError,
 	refusal.DiskFull:          http.StatusInsufficientStorage,
 }
 

@@ -30,6 +30,9 @@ const (
 	DiskFull          Code = "disk_full"
 )
 
+// Internal is the code of a request that hit a bug. Another node would hit it too.
+const Internal Code = "internal"
+
 // Error is a refusal. Its message is for the caller, and names the field or value at fault.
 type Error struct {
 	Code    Code

@@ -210,7 +210,7 @@ func resolveColumns(query *model.Query, spec *querypb.Spec, output *presentation
 		output.columns = append(output.columns, column)
 		spec.HasFoldedRows = spec.HasFoldedRows || column.bound != boundNone
 	}
-	spec.HasFoldedRows = spec.HasFoldedRows || query.Bounds
+	spec.HasFoldedRows, spec.HasBounds = spec.HasFoldedRows || query.Bounds, spec.HasBounds || query.Bounds
 	if len(query.Columns) == 0 {
 		output.columns, err = expandMeasures(query, spec)
 	}

@@ -156,3 +156,83 @@ func TestWeeklyReportOfTestAgainstControl(t *testing.T) {
 	_, err := c.nodes[0].Execute(t.Context(), query)
 	assertRefusal(t, err, 400, client.CodeInvalid, `store "S1" is in both "flagships" and "test"`)
 }
+
+func TestFoldedSideIsNullWithoutABoundColumn(t *testing.T) {
+	c := newSmallCluster(t, 1, nil)
+	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{
+		c.buildKey(earlierDay, 10, "milk"): buildSale(100), c.buildKey(laterDay, cell.NoSlot, ""): buildSale(90),
+	})
+	query := buildComparison("sales_cents", "sales_cents_change_bp")
+	query.GroupBy = []string{"store", "category"}
+	assertRows(t, c.execute(0, query), "[S0 milk ~ ~]", "[S0 ~ 90 ~]")
+	query.GroupBy = []string{"hour_of_day"}
+	assertRows(t, c.execute(0, query), "[10 ~ ~]", "[~ 90 ~]")
+}
+
+func TestCategoryNeedsOwnCellsOnFourFifthsOfItsStoreDays(t *testing.T) {
+	c := newSmallCluster(t, 3, nil)
+	// Every store has folded sales on both days. A category has its own cell in the first few stores.
+	storeCounts := map[string][2]int{"milk": {5, 4}, "eggs": {3, 5}, "bread": {5, 0}}
+	for code := range c.stores {
+		cells := cellMap{}
+		for side, day := range []string{earlierDay, laterDay} {
+			cells[c.buildKey(day, 10, "")] = buildSale(50)
+			for category, counts := range storeCounts {
+				if code < counts[side] {
+					cells[c.buildKey(day, 10, category)] = buildSale(100)
+				}
+			}
+		}
+		c.publish(chain.StoreCode(code), buildRecordedSummary(t, afterClose), cells)
+	}
+	query := buildComparison("sales_cents_change_bp", "sales_cents_total_change", "own_cell_rate_bp_change")
+	query.GroupBy, query.OrderBy = []string{"category"}, "own_cell_rate_bp_change"
+	assertRows(t, c.execute(0, query), "[bread ~ ~ -10000]", "[milk -2000 -100 -2000]", "[eggs ~ ~ 4000]", "[~ 0 0 ~]")
+
+	share := &model.Query{GroupBy: []string{"store"}, Columns: []string{"sales_cents_share_bp"}, Limit: 1}
+	share.From, share.To, share.Filter.Category = earlierDay, earlierDay, []string{"eggs"}
+	assertRows(t, c.execute(0, share), "[S0 ~]")
+	share.From, share.To = laterDay, laterDay
+	assertRows(t, c.execute(0, share), "[S0 2000]")
+}
+
+func TestOwnCellsOutsideTheComparedHoursDoNotCount(t *testing.T) {
+	c := newSmallCluster(t, 1, nil)
+	c.publish(0, buildRecordedSummary(t, "2027-01-07T18:00:00Z"), cellMap{
+		c.buildKey(earlierDay, 10, ""): buildSale(100), c.buildKey(laterDay, 10, ""): buildSale(100),
+		c.buildKey(earlierDay, 17, "milk"): buildSale(900),
+	})
+	query := buildComparison("own_cell_rate_bp_change")
+	query.Filter.Category = []string{"milk"}
+	assertEqual(t, formatTotals(c.execute(0, query)), "[own_cell_rate_bp_change=0/~]")
+}
+
+func TestRangeWithoutHistoryIsNotCompared(t *testing.T) {
+	c := newSmallCluster(t, 1, func(file *chain.File) { file.Stores[0].Opened = "2027-01-02" })
+	for code := range chain.StoreCode(2) {
+		summary := buildSummary(t, afterClose)
+		summary.RecordingSince = parseDay(t, "2027-01-02").Time().Unix()
+		c.publishPair(code, summary, 0, 100)
+	}
+	query := buildComparison("sales_cents_previous_total", "sales_cents_total_change")
+	assertRows(t, c.execute(0, query), "[~ ~]")
+	// Beside a store with history, the new store's sales are growth.
+	c.publishPair(2, buildRecordedSummary(t, afterClose), 70, 70)
+	assertRows(t, c.execute(0, query), "[70 100]")
+}
+
+func TestGapsOfTheEarlierRangeAreListed(t *testing.T) {
+	c := newSmallCluster(t, 1, nil)
+	day := int32(parseDay(t, earlierDay))
+	for code, reason := range []wire.Gap_Reason{wire.Gap_NO_TRANSACTIONS, wire.Gap_GATEWAY_REPLACED} {
+		summary := buildRecordedSummary(t, afterClose)
+		summary.Gaps = []*wire.Gap{{First: day, Last: day, Reason: reason}}
+		c.publishPair(chain.StoreCode(code), summary, 10, 100)
+	}
+	query := buildComparison("sales_cents_change", "sales_cents_total_change")
+	query.GroupBy, query.Filter.Store = []string{"store"}, []string{"S0", "S1"}
+	result := c.execute(0, query)
+	assertRows(t, result, "[S0 ~ 90]", "[S1 ~ ~]")
+	assertEqual(t, result.Status, model.StatusPartial)
+	assertEqual(t, len(result.Coverage.Gaps), 2)
+}

@@ -52,7 +52,9 @@ type testNode struct {
 	isDown, isPaused, isUnresponsive, isRecovering atomic.Bool
 	isBarrierBlocked                               atomic.Bool
 	unavailable                                    sync.Map // chain.StoreCode to nil.
-	barrierCount, requestCount                     atomic.Int64
+	// panicMethod names a method of Node that panics.
+	panicMethod                atomic.Value
+	barrierCount, requestCount atomic.Int64
 }
 
 func parseDay(t testing.TB, text string) cell.Day {
@@ -192,16 +194,24 @@ func (c *testCluster) getNode(id string) *testNode {
 	return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.id == id })]
 }
 
+func (n *testNode) injectPanic(method string) {
+	if n.panicMethod.Load() == method {
+		panic("injected into " + method)
+	}
+}
+
 func (n *testNode) GetID() string                    { return n.id }
 func (n *testNode) GetCatalog() *chain.Catalog       { return n.catalog.Load() }
 func (n *testNode) GetConflicts() *replica.Conflicts { return n.cluster.conflicts }
 func (n *testNode) IsReady() bool                    { return !n.isRecovering.Load() }
 
 func (n *testNode) IsPeerResponsive(id string) bool {
+	n.injectPanic("IsPeerResponsive")
 	return !n.cluster.getNode(id).isUnresponsive.Load()
 }
 
 func (n *testNode) GetSnapshot(shard chain.ShardCode) *storage.ShardSnapshot {
+	n.injectPanic("GetSnapshot")
 	return n.cluster.db.GetSnapshot(shard)
 }
 
@@ -209,6 +219,7 @@ func (n *testNode) AwaitReadBarrier(
 	ctx context.Context, _ uint64, shards []chain.ShardCode,
 ) (unavailable []chain.StoreCode, err error) {
 	n.barrierCount.Add(1)
+	n.injectPanic("AwaitReadBarrier")
 	if n.isBarrierBlocked.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -230,6 +241,7 @@ func (n *testNode) AwaitReadBarrier(
 }
 
 func (n *testNode) CallPeer(ctx context.Context, id string, request []byte) ([]byte, error) {
+	n.injectPanic("CallPeer")
 	peer := n.cluster.getNode(id)
 	peer.requestCount.Add(1)
 	if peer.isDown.Load() {

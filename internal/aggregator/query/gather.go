@@ -8,8 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sourcegraph/conc"
+
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/hedge"
+	"github.com/storesum/storesum/internal/refusal"
 )
 
 const (
@@ -41,7 +44,7 @@ func (x *execution) gatherShards(ctx context.Context, shards []chain.ShardCode, 
 		return &partial{}
 	}
 	outcomes := make([]*partial, len(assignments))
-	var group sync.WaitGroup
+	var group conc.WaitGroup
 	for index := 1; index < len(assignments); index++ {
 		group.Go(func() { outcomes[index] = x.runAssignment(ctx, assignments[index], excluded) })
 	}
@@ -72,6 +75,14 @@ func (x *execution) runAssignment(ctx context.Context, assigned assignment, excl
 	}
 	a := &attempt{execution: x, assignment: assigned, start: time.Now(), isFirst: len(excluded) == 0}
 	a.getCost = sync.OnceValue(a.estimateCost)
+	// Backup and Check run on goroutines of package hedge, so their panics end the call through its context.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	cancelOnPanic := func(work func()) {
+		if err := x.budget.CatchPanic(func() error { work(); return nil }); err != nil {
+			cancel(err)
+		}
+	}
 	var hasEnded atomic.Bool
 	call := hedge.Call[*partial]{
 		Primary: func(ctx context.Context) *partial {
@@ -80,14 +91,23 @@ func (x *execution) runAssignment(ctx context.Context, assigned assignment, excl
 		},
 		Backup: func(ctx context.Context) *partial {
 			x.metrics.countBackup(hasEnded.Load())
-			return x.gatherShards(ctx, a.shards, append(slices.Clone(excluded), a.nodeID))
+			outcome := &partial{}
+			cancelOnPanic(func() { outcome = x.gatherShards(ctx, a.shards, append(slices.Clone(excluded), a.nodeID)) })
+			return outcome
 		},
 		IsFinal: func(outcome *partial) bool { return outcome.isComplete() || outcome.refusal != nil },
 		Combine: a.combineOutcomes,
 		Delay:   x.router.getHedgeDelay(),
-		Check:   func(state hedge.State) (hedge.Action, time.Duration) { return a.checkProgress(state), hedgeInterval },
+		Check: func(state hedge.State) (action hedge.Action, _ time.Duration) {
+			cancelOnPanic(func() { action = a.checkProgress(state) })
+			return action, hedgeInterval
+		},
 	}
-	return call.Run(ctx)
+	outcome := call.Run(ctx)
+	if cause := context.Cause(ctx); refusal.GetCode(cause) == refusal.Internal {
+		return &partial{refusal: cause}
+	}
+	return outcome
 }
 
 func (a *attempt) executeOnNode(ctx context.Context) *partial {

@@ -19,6 +19,7 @@ import (
 type generator struct {
 	*rand.Rand
 	*testCluster
+	file         *chain.File
 	first, last  cell.Day
 	hasBreakdown map[[2]int]bool // By store code and day.
 }
@@ -82,6 +83,7 @@ func newGenerator(t *testing.T, seed uint64) *generator {
 	file.Categories[0].Department = file.Categories[1].Department
 	catalog, nodeCount, shardCount := compileFile(t, file, previous), pick(g, 1, 3, 6), [...]int{1, 1, 2, 6}[seed/2%4]
 	placeShards(catalog, nodeCount, shardCount, func(code int) int { return code * shardCount / len(file.Stores) })
+	g.file = file
 	g.testCluster = newTestCluster(t, t.TempDir(), catalog, nodeCount)
 	for index, node := range g.nodes {
 		if (index+int(seed))%2 == 0 {
@@ -142,7 +144,7 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 	store, changes := &g.catalog.Stores[code], map[cell.Key]cell.Values{}
 	summary := &wire.Summary{ChainRevision: g.catalog.Revision, HasPendingReturns: g.IntN(5) == 0}
 	if code == 5 {
-		summary.ChainRevision++
+		summary.ChainRevision += 100 // No edit of a test reaches the revision that defines its extra products.
 	}
 	emptiedDay := pick(g, g.first, g.pickDay(), 0, 0)
 	for _, old := range sortCells(g.stores[code].cells) {

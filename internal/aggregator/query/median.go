@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
+
+	"github.com/sourcegraph/conc"
 
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -132,8 +133,11 @@ func (r *batchRun) listChainStatuses(ctx context.Context) []*shardStatus {
 		return statuses
 	}
 	refreshed := r.statusRefresh.DoChan("", func() (any, error) {
-		r.refreshStatuses(l, staleShards)
-		return nil, nil
+		// The refresh belongs to no single query, and they all do without it if it fails.
+		return nil, r.budget.CatchPanic(func() error {
+			r.refreshStatuses(l, staleShards)
+			return nil
+		})
 	})
 	select {
 	case <-refreshed:
@@ -151,7 +155,7 @@ func (c *Coordinator) refreshStatuses(l *layout, shards []chain.ShardCode) {
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
 	x := &execution{Coordinator: c, layout: l}
-	var group sync.WaitGroup
+	var group conc.WaitGroup
 	for _, a := range c.router.assignShards(&l.catalog.Placement, shards, []string{c.node.GetID()}) {
 		group.Go(func() {
 			if a.nodeID != "" && c.node.IsPeerResponsive(a.nodeID) {

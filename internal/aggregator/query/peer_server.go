@@ -28,7 +28,11 @@ func (c *Coordinator) HandlePeerRequest(ctx context.Context, encoded []byte) ([]
 	if err := decodeMessage(encoded, request); err != nil {
 		return nil, err
 	}
-	response, err := c.answerPeer(ctx, request)
+	var response *querypb.Response
+	err := c.budget.CatchPanic(func() (err error) {
+		response, err = c.answerPeer(ctx, request)
+		return err
+	})
 	if message := encodeRefusal(err); message != nil {
 		return encodeMessage(&querypb.Response{Refusal: message})
 	}

@@ -65,7 +65,7 @@ func (r *reference) isHourly() bool {
 
 // needsHidden reports whether the folded cells that may belong to a row can affect it. Skipping them only saves time.
 func (r *reference) needsHidden() bool {
-	return r.hasBounds || r.query.CompareDays != 0 || r.query.Filter.Category != nil
+	return r.hasBounds || r.query.Bounds || r.query.CompareDays != 0 || r.query.Filter.Category != nil
 }
 
 // findStoreGroup returns the id of the selected group that has store, or "".
@@ -109,7 +109,7 @@ func (r *reference) listMembers(product cell.Product) (members []cell.Product) {
 	if r.isCategory(product) {
 		return []cell.Product{product}
 	}
-	if product != cell.RestOfStore && int(product) < len(products) {
+	if int(product) < len(products) && len(products[product].Members) > 0 {
 		return products[product].Members
 	}
 	for code := range cell.Product(len(products)) {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sourcegraph/conc"
+
 	"github.com/storesum/storesum/internal/aggregator/budget"
 )
 
@@ -46,6 +48,8 @@ func (x *execution) scanSnapshots(ctx context.Context, result *partial) error {
 	if err != nil {
 		return err
 	}
+	releaseSlot := sync.OnceFunc(slot.Release)
+	defer releaseSlot()
 	result.queueTime, result.sums = slot.QueueTime, make([]jobSums, len(x.jobs))
 	short, long := &workQueue{class: budget.Interactive}, &workQueue{class: budget.Bulk}
 	err = x.queueTasks(result, short, long)
@@ -55,7 +59,7 @@ func (x *execution) scanSnapshots(ctx context.Context, result *partial) error {
 	if err == nil {
 		err = x.runQueue(ctx, short, result.sums)
 	}
-	slot.Release()
+	releaseSlot()
 	if err != nil {
 		return err
 	}
@@ -137,7 +141,7 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 			}
 		})
 	}
-	var group sync.WaitGroup
+	var group conc.WaitGroup
 	for range min(x.budget.GetSlotCount(queue.class), len(queue.units), int(queue.cost/minWorkerCost)+1) - 1 {
 		slot, isAcquired := budget.Slot{}, true
 		if queue.class == budget.Interactive {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -133,5 +134,32 @@ func TestOnlyOpenStoresCountAsBehind(t *testing.T) {
 	}
 	if count := countBehindStores(progress, now); count != 2 {
 		t.Errorf("count = %d, expected 2", count)
+	}
+}
+
+func TestPanicInAReplyFailsOnlyItsRequest(t *testing.T) {
+	// The result lacks its column's values. Its only slot serves the later requests only if each panic releases it.
+	result := &model.Result{RowCount: 1, Measures: []model.MeasureColumn{{Name: model.MeasureSalesCents}}}
+	handler := newTestHandler(result)
+	for _, format := range []string{"json", "csv", "json", "csv"} {
+		assertStatus(t, handler, format, "{}", http.StatusInternalServerError)
+	}
+}
+
+func TestOversizedBatchIsRefusedWithoutDecodingIt(t *testing.T) {
+	entries := "[" + strings.Repeat("{},", 2_700_000) + "{}]"
+	for _, body := range []string{`{"queries":` + entries + `}`, `{"queries":` + entries + `,"queries":[{}]}`} {
+		request, recorder := httptest.NewRequest(http.MethodPost, "/v1/batch", strings.NewReader(body)), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer token")
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		newTestHandler(nil).ServeHTTP(recorder, request)
+		runtime.ReadMemStats(&after)
+		if recorder.Code != http.StatusBadRequest || !strings.Contains(recorder.Body.String(), "more than 16 entries") {
+			t.Errorf("status %d, body %.200s; expected 400 with the limit", recorder.Code, recorder.Body)
+		}
+		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > uint64(querySizeFactor*len(body)) {
+			t.Errorf("allocated %d bytes for a body of %d", allocated, len(body))
+		}
 	}
 }

@@ -3,7 +3,9 @@ package server
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -41,7 +43,7 @@ func (h *handler) admitRequests(serve func(*exchange) error) httpapi.HandlerFunc
 			return err
 		}
 		defer reservation.Release()
-		return serve(&exchange{writer: writer, request: request, reservation: reservation})
+		return serve(&exchange{writer: writer, request: request, budget: h.Budget, reservation: reservation})
 	}
 }
 
@@ -51,11 +53,13 @@ func (h *handler) admitQueries(answer func(*exchange) (outcome string, err error
 		start, outcome := time.Now(), "cancelled"
 		defer func() { h.metrics.recordOutcome(outcome, time.Since(start)) }()
 		err := h.admitRequests(func(e *exchange) error {
-			answered, err := answer(e)
-			if err == nil {
-				outcome = answered
-			}
-			return err
+			return h.Budget.CatchPanic(func() error {
+				answered, err := answer(e)
+				if err == nil {
+					outcome = answered
+				}
+				return err
+			})
 		})(writer, request)
 		if err != nil && request.Context().Err() == nil {
 			outcome = httpapi.ConvertError(err).Code
@@ -64,8 +68,28 @@ func (h *handler) admitQueries(answer func(*exchange) (outcome string, err error
 	}
 }
 
+// batchRequest is client.BatchRequest with a bound on the memory of its queries.
+type batchRequest struct {
+	client.BatchRequest
+	Queries queryList `json:"queries"`
+}
+
+// queryList stops decoding after query.MaxBatchSize entries. A decoded {} is a hundred times its size, which is far
+// beyond querySizeFactor.
+type queryList []model.Query
+
+func (l *queryList) UnmarshalJSON(data []byte) error {
+	var entries [query.MaxBatchSize + 1]json.RawMessage // Decoding skips the elements that an array has no room for.
+	if err := json.Unmarshal(data, &entries); err == nil && entries[query.MaxBatchSize] != nil {
+		return fmt.Errorf("queries has more than %d entries", query.MaxBatchSize)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode((*[]model.Query)(l))
+}
+
 func (h *handler) answerBatch(e *exchange) (outcome string, err error) {
-	var request client.BatchRequest
+	var request batchRequest
 	if err := e.decodeBody(&request); err != nil {
 		return "", err
 	}

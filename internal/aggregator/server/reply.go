@@ -55,6 +55,7 @@ type reply struct {
 type exchange struct {
 	writer          http.ResponseWriter
 	request         *http.Request
+	budget          *budget.Budget
 	reservation     *budget.Reservation
 	decodeQueueTime time.Duration
 }
@@ -76,7 +77,9 @@ func (e *exchange) writeReply(content reply) (err error) {
 	pooled := bufferPool.Get().(*[]byte)
 	w := &replyWriter{exchange: e, reply: content, buffer: (*pooled)[:0]}
 	w.isCompressed = content.mediaType == jsonMediaType && acceptsGzip(e.request)
-	content.class.RunAtPriority(func() { err = w.encodeOnSlot(e.request.Context()) })
+	content.class.RunAtPriority(func() {
+		err = e.budget.CatchPanic(func() error { return w.encodeOnSlot(e.request.Context()) })
+	})
 	if err == nil {
 		if !w.isHeaderSent {
 			e.writer.Header().Set("Content-Length", strconv.Itoa(len(w.buffer)))

@@ -1,0 +1,178 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
+)
+
+// steadyChain is a cluster whose stores sell the same on each day of January 2027, unless a test says otherwise.
+type steadyChain struct {
+	*localcluster.Cluster
+	t       *testing.T
+	ctx     context.Context
+	analyst *client.Analyst
+}
+
+// steadyShoppers has the number of shoppers in each trading hour. Each buys milk for 100 cents. The smallest hour is
+// neither the first nor the last.
+var steadyShoppers = map[int]int{7: 30, 8: 12, 9: 40, 10: 25}
+
+const steadyDayCents = 100 * (30 + 12 + 40 + 25)
+
+func startSteadyChain(t *testing.T, storeIDs ...string) *steadyChain {
+	file := &chain.File{
+		Regions: []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}, {ID: "bakery"}},
+		Categories: []chain.FileCategory{
+			{ID: "milk", Department: "dairy"}, {ID: "eggs", Department: "dairy"}, {ID: "bread", Department: "bakery"},
+		},
+	}
+	for _, id := range storeIDs {
+		file.Stores = append(file.Stores, chain.FileStore{ID: id, Region: "north", TimeZone: "UTC"})
+	}
+	start := getJanuaryTime(1, 0, 0)
+	c := &steadyChain{t: t, ctx: newContext(t)}
+	c.Cluster = clustertest.Start(t, localcluster.Options{Chain: file, ManualClock: start, AggregatorClock: start})
+	c.analyst = client.NewAnalyst(c.ListHTTPAddresses(), c.AnalystToken)
+	t.Cleanup(c.analyst.Close)
+	return c
+}
+
+// tradeHour sends an hour's sales, with or without shopper ids, and releases that hour.
+func (c *steadyChain) tradeHour(gateway *localcluster.Gateway, day, hour int, hasIDs bool) {
+	c.t.Helper()
+	sales := make([]client.Transaction, steadyShoppers[hour])
+	for index := range sales {
+		id := fmt.Sprintf("%d-%d-%d", day, hour, index)
+		sales[index] = client.Transaction{
+			ID: id, Type: client.TypeSale, Time: getJanuaryTime(day, hour, index),
+			Lines: []client.Line{{Category: "milk", Units: 1, AmountCents: 100}},
+		}
+		if hasIDs {
+			sales[index].Shopper = id
+		}
+	}
+	if len(sales) > 0 {
+		_, err := gateway.Client.SendTransactions(c.ctx, sales)
+		requireNoError(c.t, err)
+	}
+	c.releaseAt(gateway, getJanuaryTime(day, hour+1, 6))
+}
+
+func (c *steadyChain) tradeDay(gateway *localcluster.Gateway, day int, hasIDs bool) {
+	c.t.Helper()
+	for hour := 6; hour <= 10; hour++ {
+		c.tradeHour(gateway, day, hour, hasIDs)
+	}
+}
+
+func (c *steadyChain) releaseAt(gateway *localcluster.Gateway, instant time.Time) {
+	c.t.Helper()
+	version, err := gateway.SetClock(c.ctx, instant)
+	requireNoError(c.t, err)
+	requireNoError(c.t, gateway.Client.WaitUntilAcked(c.ctx, version))
+}
+
+func (c *steadyChain) compareWithLastWeek(storeID string, firstDay, lastDay int) *client.Result {
+	c.t.Helper()
+	query := &client.Query{
+		From: fmt.Sprintf("2027-01-%02d", firstDay), To: fmt.Sprintf("2027-01-%02d", lastDay), CompareDays: 7,
+		Columns: []string{"sales_cents_current", "sales_cents_change", "sales_cents_total_change"},
+		Filter:  client.Filter{Store: []string{storeID}},
+	}
+	result, err := c.analyst.Query(c.ctx, query)
+	requireNoError(c.t, err)
+	return result
+}
+
+func assertTotals(t *testing.T, label string, result *client.Result, expected ...int64) {
+	t.Helper()
+	for index, column := range result.Measures {
+		if column.Total != expected[index] {
+			t.Errorf("%s: %s is %d, expected %d", label, column.Name, column.Total, expected[index])
+		}
+	}
+}
+
+func TestEqualDaysShowNoChangeAtAnyHour(t *testing.T) {
+	t.Parallel()
+	c := startSteadyChain(t, "kiosk")
+	kiosk := c.Gateways[0]
+	for day := 1; day < 9; day++ {
+		c.tradeDay(kiosk, day, true)
+	}
+	// The comparison stops before the latest trading hour, which is the reserve until the day closes at 06:05.
+	comparedCents := map[int]int64{8: 3000, 9: 4200, 10: 8200}
+	for hour := 6; hour < 30; hour++ {
+		c.tradeHour(kiosk, 9, hour, true)
+		expected := []int64{comparedCents[min(hour, 10)], 0, 0}
+		if hour < 8 {
+			expected = []int64{client.Null, client.Null, client.Null}
+		} else if hour == 29 {
+			expected[0] = steadyDayCents
+		}
+		assertTotals(t, fmt.Sprint("after hour ", hour), c.compareWithLastWeek("kiosk", 9, 9), expected...)
+	}
+}
+
+func TestLatePostingsAndSilentDaysInComparisons(t *testing.T) {
+	t.Parallel()
+	c := startSteadyChain(t, "anonymous", "storm")
+	anonymous, storm := c.Gateways[0], c.Gateways[1]
+	for day := 1; day <= 12; day++ {
+		c.tradeDay(anonymous, day, day != 3)
+		if day != 10 {
+			c.tradeDay(storm, day, true)
+		}
+	}
+	requireNoError(t, c.SetAggregatorClock(c.ctx, getJanuaryTime(12, 11, 6)))
+
+	// The sales of January 3 are booked on January 4.
+	result := c.compareWithLastWeek("anonymous", 11, 11)
+	assertTotals(t, "against the day of the booking", result, client.Null, client.Null, client.Null)
+	if listed := result.ListStoreIDs(result.Coverage.PostedLate); !slices.Equal(listed, []string{"anonymous"}) || result.IsExact {
+		t.Errorf("posted_late is %v and is_exact %t, expected the store and false", listed, result.IsExact)
+	}
+	assertTotals(t, "against both days and another", c.compareWithLastWeek("anonymous", 9, 11), steadyDayCents, 0, 0)
+
+	result = c.compareWithLastWeek("storm", 9, 11)
+	assertTotals(t, "with a silent day", result, 2*steadyDayCents, 0, -steadyDayCents)
+	if result.Status != client.StatusPartial {
+		t.Errorf("status with a silent day is %s, expected partial", result.Status)
+	}
+}
+
+func TestCategoryInItsFormerDepartmentIsEmpty(t *testing.T) {
+	t.Parallel()
+	c := startSteadyChain(t, "store")
+	for day := 1; day < 9; day++ {
+		c.tradeDay(c.Gateways[0], day, true)
+	}
+	c.Chain.Categories[0].Department = "bakery"
+	requireNoError(t, c.RunInit(c.ctx))
+	for _, aggregator := range c.Aggregators {
+		requireNoError(t, aggregator.Restart(c.ctx))
+	}
+	query := &client.Query{
+		From: "2027-01-09", To: "2027-01-09", CompareDays: 7, Columns: []string{"sales_cents", "sales_cents_change_low"},
+		Filter: client.Filter{Department: []string{"dairy"}, Category: []string{"milk"}},
+	}
+	for hour := 6; hour < 12; hour++ {
+		c.tradeHour(c.Gateways[0], 9, hour, true)
+		for _, address := range c.ListHTTPAddresses() {
+			analyst := client.NewAnalyst([]string{address}, c.AnalystToken)
+			result, err := analyst.Query(c.ctx, query)
+			analyst.Close()
+			if err != nil || result.RowCount != 0 {
+				t.Fatalf("after hour %d on %s: result %+v, error %v; expected no rows", hour, address, result, err)
+			}
+		}
+	}
+}
