@@ -41,3 +41,25 @@ The 1.43 counts bytes that the gateway wrote and the link still had queued. A li
 - Peers first had no window, on the guess that TCP is enough. The repair then filled the link's queue, probes arrived seconds late, and the peer counted as unresponsive every 3 s.
 - The gateway first returned only to an aggregator that had reported progress. The independent fault checker reset each connection before that report, and no backlog finished.
   The gateway now also returns after a reset without a report, but not after a timeout or a refused connection.
+
+## A receiver that pauses
+
+An ack took 23.5 s on real processes. Three causes added up: the gateway returned to the silent holder three times; the first timeout allowed 16 KiB/s for a
+whole window; and the timeouts were still doubled from the outage that caused the backlog.
+
+| Change | Why it is safe |
+|---|---|
+| Return to a silent holder once for each 3 s that its fragments took | The waits cost no more than starting again. After one restart since the last ack the old rule applies, so a link with short spells of service still finishes. |
+| Count at most 24 KiB as in transit, and keep the short timeout after a report | The aggregator reports at least that often. |
+| Forget earlier timeouts at the first progress since the last ack | They can still grow afterward. |
+
+They were measured only together, apart from not dialing the silent holder again at once, which gave 0.46 s.
+
+| Time from the pause to the ack | Before | After |
+|---|---|---|
+| Real processes, loopback (1 run before, 5 after) | 23.5 s | 0.56 to 0.63 s |
+| Simulated, 100 Mbit/s, 4 ms | 28.7 s | 0.70 s |
+| The same, after 10 minutes of dropped packets | 131 s | 0.70 s |
+| Simulated, 20 Mbit/s, 20 ms, after the same outage | 130 s | 1.84 s |
+
+The ratios in the first table changed by at most 0.02. The short timeout is 50 round trips, so from about 25 ms the ack takes over 2 s.

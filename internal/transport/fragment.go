@@ -20,8 +20,8 @@ const (
 	MinWindowBytes = 24 << 10
 	// windowDuration is the transfer time, at the recent rate, that a window holds beyond MinWindowBytes.
 	windowDuration = 500 * time.Millisecond
-	// progressInterval is how often the receiver of a slow transfer shows that it is alive.
-	progressInterval = 250 * time.Millisecond
+	// ProgressInterval is how often the receiver of a slow transfer shows that it is alive.
+	ProgressInterval = 250 * time.Millisecond
 )
 
 // Outgoing is an encoded message to send as fragments.
@@ -119,7 +119,7 @@ func (a *Assembler) GetProgress() *wire.Progress {
 
 // PollProgress returns the progress to report after a fragment, or nil if it is neither isRequired nor due.
 func (a *Assembler) PollProgress(isRequired bool) *wire.Progress {
-	if !isRequired && time.Since(a.reportedAt) < progressInterval {
+	if !isRequired && time.Since(a.reportedAt) < ProgressInterval {
 		return nil
 	}
 	a.reportedAt = time.Now()

@@ -79,6 +79,8 @@ type Client struct {
 	hasProgressed bool
 	// shouldDialHolder means that the next connection goes to the holder of the transfer.
 	shouldDialHolder bool
+	// hasAbandonedHolder means that a transfer has started again elsewhere since the last ack.
+	hasAbandonedHolder bool
 
 	mutex  sync.Mutex
 	status Status
@@ -176,7 +178,7 @@ func (c *Client) Run(ctx context.Context) error {
 				failedID, isDialingHolder = "", true
 				break
 			}
-			if c.protocol.IsConfirmed() {
+			if c.protocol.IsConfirmed() || c.hasProgressed {
 				backoff, failedID = 0, aggregator.ID
 				break
 			}

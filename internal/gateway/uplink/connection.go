@@ -176,7 +176,11 @@ func (c *connection) getTimeout() time.Duration {
 	case !c.hasWelcome:
 		return c.timeouts.getConnectTimeout()
 	case a != nil:
-		return c.timeouts.getTimeout(replyTimeout, a.promisedDelay, a.sentOffset-a.confirmedOffset) + a.extraTimeout
+		byteCount := a.sentOffset - a.confirmedOffset
+		if c.acceptsFragments { // The aggregator reports progress at least once per MinWindowBytes.
+			byteCount = min(byteCount, transport.MinWindowBytes)
+		}
+		return c.timeouts.getTimeout(replyTimeout, a.promisedDelay, byteCount) + a.extraTimeout
 	case c.isAwaitingWelcome:
 		return c.timeouts.getTimeout(connectTimeout, 0, 0)
 	}
@@ -247,7 +251,7 @@ func (c *connection) handleAnswer(message *wire.AggregatorMessage) error {
 		c.config.OnConflict(message.Conflict)
 	}
 	if ack, isAck := message.Body.(*wire.AggregatorMessage_Ack); isAck {
-		c.timeouts.timeoutCount = 0
+		c.timeouts.timeoutCount, c.timeouts.hasProgressed, c.hasAbandonedHolder = 0, false, false
 		c.setStatus(c.aggregatorID, nil)
 		if c.config.OnAck != nil {
 			c.config.OnAck(ack.Ack)

@@ -30,11 +30,15 @@ type request struct {
 	// isHolderConfirmed means that the holder has shown progress, and heldBytes is how much of an upload it last had.
 	isHolderConfirmed bool
 	heldBytes         int
+	// isHolderSilent means that the last connection to the holder timed out. transferTime is how long the transfer has
+	// advanced there, and so about what starting again would cost.
+	isHolderSilent bool
+	transferTime   time.Duration
 }
 
 // attempt is one sending of a request on one connection.
 type attempt struct {
-	startedAt time.Time
+	startedAt, progressedAt time.Time
 	// The offsets in the request's encoding up to which it is sent and confirmed.
 	sentOffset, confirmedOffset int
 	window                      transport.Window
@@ -80,7 +84,7 @@ func (c *connection) advanceRequest() error {
 }
 
 func (c *connection) startAttempt() {
-	c.attempt = &attempt{startedAt: time.Now(), promisedDelay: c.timeouts.replyDelay}
+	c.attempt = &attempt{startedAt: time.Now(), progressedAt: time.Now(), promisedDelay: c.timeouts.replyDelay}
 	c.request.wasSent = true
 	if c.request.upload == nil || !c.acceptsFragments {
 		c.attempt.sentOffset, c.attempt.isSent = c.request.size, true
@@ -109,14 +113,14 @@ func (c *connection) planResumption() error {
 	if r == nil || c.attempt != nil || !r.wasSent {
 		return nil
 	}
-	// The link may have been down only while the holder was dialed.
-	if r.holderID != "" && r.holderID != c.aggregatorID && r.holderRetryCount < maxHolderRetries {
-		r.holderRetryCount++
-		c.shouldDialHolder = true
-		return errHolderPreferred
-	}
-	if r.holderID != c.aggregatorID {
-		r.holderID, r.isHolderConfirmed, r.heldBytes = "", false, 0
+	if r.holderID != "" && r.holderID != c.aggregatorID {
+		if c.isHolderWorthRetrying() {
+			r.holderRetryCount++
+			c.shouldDialHolder = true
+			return errHolderPreferred
+		}
+		r.holderID, r.isHolderConfirmed, r.heldBytes, r.transferTime = "", false, 0, 0
+		c.hasAbandonedHolder = true
 	}
 	if r.upload == nil {
 		return nil
@@ -133,12 +137,26 @@ func (c *connection) planResumption() error {
 	return nil
 }
 
+// isHolderWorthRetrying runs when another aggregator has answered. The link may have been down only while the holder
+// was dialed, but a silent holder may be paused. The waits for one cost at most the time that its fragments took. That
+// limit holds once for each ack, or a link with short spells of service would never finish a transfer.
+func (c *connection) isHolderWorthRetrying() bool {
+	r := c.request
+	isWaitCheaper := connectTimeout*time.Duration(r.holderRetryCount+1) < r.transferTime
+	return r.holderRetryCount < maxHolderRetries && (!r.isHolderSilent || isWaitCheaper || c.hasAbandonedHolder)
+}
+
 // guessHolder runs after the connection has ended with err. Fragments that were sent before a reset have probably
 // arrived, although no report says so. They are not worth a wait for an aggregator that is silent or has stopped.
 func (c *connection) guessHolder(err error) {
 	r := c.request
 	switch {
-	case r == nil || r.isHolderConfirmed:
+	case r == nil:
+	case r.isHolderConfirmed:
+		if r.holderID == c.aggregatorID {
+			r.isHolderSilent = errors.Is(err, errTimeout)
+			c.shouldDialHolder = c.shouldDialHolder && !r.isHolderSilent
+		}
 	case errors.Is(err, errTimeout) || c.isRefused.Load():
 		if r.holderID == c.aggregatorID {
 			r.holderID = ""
@@ -153,8 +171,10 @@ func (c *connection) recordProgress() {
 	c.request.holderID, c.request.holderRetryCount = c.aggregatorID, 0
 	c.request.isHolderConfirmed = true
 	c.hasProgressed, c.shouldDialHolder = true, true
-	if c.attempt != nil {
-		c.attempt.promisedDelay = 0
+	c.timeouts.recordProgress()
+	if a := c.attempt; a != nil {
+		c.request.transferTime += time.Since(a.progressedAt)
+		a.progressedAt, a.promisedDelay = time.Now(), c.timeouts.replyDelay+transport.ProgressInterval
 	}
 }
 

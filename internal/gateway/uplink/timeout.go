@@ -37,6 +37,16 @@ type timeoutPolicy struct {
 	roundTrip time.Duration
 	// replyDelay is how soon that aggregator promised to react to a request, or 0.
 	replyDelay time.Duration
+	// hasProgressed means that a transfer has advanced since the last ack.
+	hasProgressed bool
+}
+
+// recordProgress forgets the timeouts of the outage that a backlog follows. It does so once for each ack, so that they
+// can still grow on a slow link.
+func (p *timeoutPolicy) recordProgress() {
+	if !p.hasProgressed {
+		p.timeoutCount, p.hasProgressed = 0, true
+	}
 }
 
 // getTimeout returns base, scaled for a slow link that has byteCount bytes to carry. If the aggregator has promised its
