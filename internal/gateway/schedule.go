@@ -31,7 +31,8 @@ func (g *Gateway) settleStore(isCallerLocal bool) (uint64, error) {
 // it counts only while no transaction is later.
 func (e *engine) hasStoppedTrading() bool {
 	now, closed := e.clock.readTime().now, e.store.Closed
-	return e.buffer.IsIdle(now) || closed != nil && *closed < e.getDay(now.Unix()) && e.getDay(e.state.LatestTime) <= *closed
+	return e.buffer.IsIdle(now) ||
+		closed != nil && *closed < e.getDay(now.Unix()) && e.getDay(e.state.LatestTime) <= *closed
 }
 
 // RunDueReleases runs the releases and deletions that have fallen due.

@@ -14,8 +14,8 @@ import (
 // issuerHosts holds the hosts for which an issuer must be able to sign, and those for which it must not.
 type issuerHosts struct{ permitted, excluded []string }
 
-// listIssuerHosts permits the gateways' hosts and excludes the aggregators'. A name constraint covers subdomains too, so
-// it cannot exclude a host that a gateway has, or lies under.
+// listIssuerHosts permits the gateways' hosts and excludes the aggregators'. A name constraint covers subdomains too,
+// so it cannot exclude a host that a gateway has, or lies under.
 func listIssuerHosts(catalog *chain.Catalog) issuerHosts {
 	hosts := issuerHosts{permitted: slices.Clone(loopbackHosts)}
 	for _, store := range catalog.Stores {

@@ -53,7 +53,8 @@ func (i Identity) IsRevoked(revokedSerials []string) bool {
 // ParseIdentity reads the identity from a certificate whose chain is verified. It does not check revocation.
 func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	name, issuer, role := certificate.Subject, certificate.Issuer, subject.GetRole(certificate)
-	if !slices.Contains([]string{subject.AggregatorRole, subject.StoreRole, subject.TokenRole}, role) || name.CommonName == "" {
+	holderRoles := []string{subject.AggregatorRole, subject.StoreRole, subject.TokenRole}
+	if !slices.Contains(holderRoles, role) || name.CommonName == "" {
 		return Identity{}, fmt.Errorf("certificate subject %q names no store or aggregator", name)
 	}
 	identity := Identity{

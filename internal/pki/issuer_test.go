@@ -206,7 +206,8 @@ func TestIssuerCoversEnclosingDomainsAndNetworks(t *testing.T) {
 			t.Errorf("%s: verification error %v; expected permitted = %t", host, err, expected)
 		}
 	}
-	wildcard, err := issuer.issueCredential(buildNodeTemplate(Node{ID: "S1"}, []string{"*.example.co.uk"}, time.Now(), oneDay))
+	template := buildNodeTemplate(Node{ID: "S1"}, []string{"*.example.co.uk"}, time.Now(), oneDay)
+	wildcard, err := issuer.issueCredential(template)
 	requireNoError(t, err)
 	_, err = wildcard.Leaf.Verify(x509.VerifyOptions{Roots: a.roots, Intermediates: buildPool(issuer.Leaf)})
 	expectError(t, err, "excluded")

@@ -44,7 +44,9 @@ func startDisclosureStore(t *testing.T, closedDate string) *disclosureStore {
 		file.Categories = append(file.Categories, chain.FileCategory{ID: id, Department: "food"})
 		s.lines = append(s.lines, client.Line{Category: id, Units: 1, AmountCents: 100})
 	}
-	s.cluster = clustertest.Start(t, localcluster.Options{Chain: file, AggregatorCount: 1, ManualClock: getJanuaryTime(4, 0, 0)})
+	s.cluster = clustertest.Start(t, localcluster.Options{
+		Chain: file, AggregatorCount: 1, ManualClock: getJanuaryTime(4, 0, 0),
+	})
 	s.Gateway = s.cluster.Gateways[0]
 	return s
 }
@@ -64,7 +66,8 @@ func (s *disclosureStore) sendTransaction(instant time.Time, originalID string, 
 	if originalID != "" {
 		transaction.Type = client.TypeReturn
 	}
-	if report, err := s.Client.SendTransactions(s.ctx, []client.Transaction{transaction}); err != nil || report.Accepted != 1 {
+	report, err := s.Client.SendTransactions(s.ctx, []client.Transaction{transaction})
+	if err != nil || report.Accepted != 1 {
 		s.t.Fatalf("report %+v, error %v", report, err)
 	}
 	return id

@@ -14,7 +14,7 @@ import (
 
 // startPausingProxy forwards to aggregator. It calls onBacklog once a connection has carried part of a backlog,
 // and before it forwards the rest. It calls onConnect for each connection.
-func startPausingProxy(t *testing.T, aggregator *localcluster.Aggregator, onConnect, onBacklog func()) (address string) {
+func startPausingProxy(t *testing.T, aggregator *localcluster.Aggregator, onConnect, onBacklog func()) string {
 	const backlogPartBytes = 32 << 10
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
@@ -26,7 +26,7 @@ func startPausingProxy(t *testing.T, aggregator *localcluster.Aggregator, onConn
 			return
 		}
 		defer far.Close()
-		go io.Copy(near, far)
+		go func() { _, _ = io.Copy(near, far) }()
 		if _, err := io.CopyN(far, near, backlogPartBytes); err == nil {
 			onBacklog()
 			_, _ = io.Copy(far, near) // The gateway ends the connection.

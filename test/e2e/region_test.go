@@ -143,7 +143,8 @@ func TestRegionTokenLearnsNothingOfOtherRegions(t *testing.T) {
 	}
 
 	replies := map[regionRequest]regionReply{}
-	for _, request := range append(requests, regionRequest{target: "GET /v1/catalog"}, regionRequest{target: "GET /v1/stores"}) {
+	requests = append(requests, regionRequest{target: "GET /v1/catalog"}, regionRequest{target: "GET /v1/stores"})
+	for _, request := range requests {
 		replies[request] = whole.sendRequest(request)
 		if reply := replies[request]; request.body == "" && strings.Contains(reply.body, "north") {
 			t.Errorf("%s names the region north: %s", request.target, reply.body)

@@ -76,7 +76,7 @@ func (s *Scope) HasRegion(id string) bool { return s.IsWholeChain() || slices.Co
 // HasStore reports whether a store is visible. It may be of a later revision, since region codes never change.
 func (s *Scope) HasStore(store *chain.Store) bool {
 	regions := s.Catalog.Regions
-	return s.IsWholeChain() || int(store.Region) < len(regions) && s.HasRegion(regions[store.Region].ID)
+	return s.IsWholeChain() || store.Region < len(regions) && s.HasRegion(regions[store.Region].ID)
 }
 
 // RestrictContext returns the context for the scope's queries, whose answers then depend on no other store.

@@ -224,7 +224,8 @@ func (c *checker) awaitsWholeSale(v *version, l *rawLine) bool {
 	isOfOtherCategory := func(other *rawLine) bool {
 		return other.category != l.category && (other.owner == sale || other.owner.original == sale)
 	}
-	return slices.Contains(listOwners(v.withheld.sales), sale) && slices.ContainsFunc(v.withheld.refunds, isOfOtherCategory)
+	return slices.Contains(listOwners(v.withheld.sales), sale) &&
+		slices.ContainsFunc(v.withheld.refunds, isOfOtherCategory)
 }
 
 func (c *checker) checkDailyViews(v *version) {

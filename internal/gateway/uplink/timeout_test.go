@@ -26,7 +26,8 @@ func TestTimeoutCoversThePromiseAndIsShortOnlyOnce(t *testing.T) {
 
 func TestConnectTimeoutIsShortTwice(t *testing.T) {
 	for timeoutCount, expected := range []time.Duration{428, 428, 3775} {
-		policy := timeoutPolicy{timeoutCount: timeoutCount, roundTrip: 2 * time.Millisecond, replyDelay: 80 * time.Millisecond}
+		policy := timeoutPolicy{roundTrip: 2 * time.Millisecond, replyDelay: 80 * time.Millisecond}
+		policy.timeoutCount = timeoutCount
 		if timeout := policy.getConnectTimeout(); timeout != expected*time.Millisecond {
 			t.Errorf("after %d timeouts, the timeout is %s, expected %d ms", timeoutCount, timeout, expected)
 		}

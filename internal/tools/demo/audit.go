@@ -87,7 +87,8 @@ func (a *releaseAudit) addTransactions(transactions []simulate.Transaction) {
 			continue
 		}
 		for _, line := range transaction.Lines {
-			key, amount := a.getBucket(transaction.Time, line.Category), basket.Amount{Cents: line.AmountCents, Units: line.Units}
+			key := a.getBucket(transaction.Time, line.Category)
+			amount := basket.Amount{Cents: line.AmountCents, Units: line.Units}
 			a.sales[key] = append(a.sales[key], rawLine{transaction, amount})
 		}
 	}

@@ -25,7 +25,8 @@ func (f *fixture) startTokenCounter(bundleDirectory string) (url string, tokenCo
 		writer.WriteHeader(http.StatusForbidden)
 	}))
 	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
-	config := &tls.Config{GetCertificate: f.loadBundle(f.copyDirectory(bundleDirectory)).BuildSyncServerTLS().GetCertificate}
+	bundle := f.loadBundle(f.copyDirectory(bundleDirectory))
+	config := &tls.Config{GetCertificate: bundle.BuildSyncServerTLS().GetCertificate}
 	server.Listener = tls.NewListener(server.Listener, config)
 	server.Start()
 	f.t.Cleanup(server.Close)
@@ -39,13 +40,16 @@ func TestNoClientSendsATokenToAnotherRoleOrARevokedNode(t *testing.T) {
 	aggregatorURL, aggregatorCount := f.startTokenCounter(revoked.BundleDirectory)
 	requireAggregatorCommandsFail := func(url, message string) {
 		for _, command := range []string{
-			"backup --wait 0 --to " + t.TempDir(), "query --from 2027-01-01", "export --from 2027-01-01", "status", "verify --wait 0",
+			"backup --wait 0 --to " + t.TempDir(), "query --from 2027-01-01", "export --from 2027-01-01",
+			"status", "verify --wait 0",
 		} {
-			f.requireCommandFailure(message, append(strings.Fields(command), "--chain-dir", f.BundleDirectory, "--aggregator", url)...)
+			f.requireCommandFailure(message,
+				append(strings.Fields(command), "--chain-dir", f.BundleDirectory, "--aggregator", url)...)
 		}
 	}
 	requireAggregatorCommandsFail(storeURL, "the server is store")
-	f.requireCommandFailure("the server is aggregator", "settle", "--bundle", s.BundleDirectory, "--gateway", aggregatorURL)
+	f.requireCommandFailure("the server is aggregator",
+		"settle", "--bundle", s.BundleDirectory, "--gateway", aggregatorURL)
 
 	// A program passes only the roots.
 	roots, err := pki.ReadRoots(filepath.Join(f.BundleDirectory, pki.AuthorityFile))
@@ -89,8 +93,8 @@ func TestRestoreKeepsRevocationsThatFollowTheBackup(t *testing.T) {
 	f.runClusterCommand("revoke-token", "ann")
 	f.runClusterCommand("revoke", "--store", revoked.ID)
 
-	withoutCatalog := []string{"restore", "--from", backups.path, "--bundle", first.BundleDirectory, "--data-dir", t.TempDir()}
-	f.requireCommandFailure("set --catalog", withoutCatalog...)
+	f.requireCommandFailure("set --catalog",
+		"restore", "--from", backups.path, "--bundle", first.BundleDirectory, "--data-dir", t.TempDir())
 	backups.restoreAggregators(f.Aggregators...)
 	for _, aggregator := range f.Aggregators {
 		f.requireRefusal(f.callEndpoint(aggregator.Node, token, http.MethodGet, "/v1/catalog", nil, nil),

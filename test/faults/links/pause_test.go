@@ -37,7 +37,9 @@ func TestBacklogLeavesAPausedAggregator(t *testing.T) {
 					return storeLink.dial(ctx, address)
 				}
 				f.startGateway(uplink.Config{Source: source, Dial: dial})
-				f.waitUntil("a quarter of the backlog is sent", func() bool { return storeLink.nearBytes.Load() > int64(dataBytes/4) })
+				f.waitUntil("a quarter of the backlog is sent", func() bool {
+					return storeLink.nearBytes.Load() > int64(dataBytes/4)
+				})
 				if source.GetAckedVersion() > 0 {
 					f.Fatal("the backlog was acked before the pause")
 				}
