@@ -2,14 +2,11 @@ package stormbench
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 )
-
-const slowestViewCount = 5
 
 // LatencyParts divides the mean latency of some answers, in milliseconds.
 type LatencyParts struct {
@@ -51,16 +48,44 @@ func (r *Report) addBreakdown(samples []sample, duration time.Duration) {
 		}
 	}
 	r.RefusalP99Ms = SummarizeLatencies(refusalDelays).P99Ms
-	slices.SortFunc(answered, func(a, b sample) int { return cmp.Compare(b.latency, a.latency) })
+	slices.SortFunc(answered, compareSlowestFirst)
 	r.MeanParts, r.TailParts = computeLatencyParts(answered), computeLatencyParts(answered[:(len(answered)+99)/100])
 	pages := filterSamples(answered, isPage)
 	r.PageRate = roundFigure(float64(len(pages)) / duration.Seconds())
-	for rank, page := range pages {
+	for _, page := range pages {
 		r.MeanPageBytes += page.bodyBytes
-		if rank < slowestViewCount {
-			r.SlowestViews = append(r.SlowestViews, fmt.Sprintf("%g ms, scan %g ms: ?%s",
-				toMilliseconds(page.latency), toMilliseconds(page.serverTiming.Scan), page.View))
-		}
 	}
 	r.MeanPageBytes /= max(len(pages), 1)
+}
+
+func compareSlowestFirst(a, b sample) int { return cmp.Compare(b.latency, a.latency) }
+
+// SlowPage is one of the pages from the p99 up.
+type SlowPage struct {
+	// StormOffsetMs is the time from the start of the storm to the page's scheduled send time.
+	StormOffsetMs float64 `json:"storm_offset_ms"`
+	LatencyMs     float64 `json:"latency_ms"`
+	SendDelayMs   float64 `json:"send_delay_ms"`
+	LatencyParts
+	ReplyBytes int    `json:"reply_bytes"`
+	View       string `json:"view"`
+	Refusal    string `json:"refusal,omitempty"`
+}
+
+// listSlowestPages returns the pages from the p99 up, in the order of their scheduled send times.
+func listSlowestPages(samples []sample, stormStart time.Time) (slowest []SlowPage) {
+	pages := filterSamples(samples, isPage)
+	slices.SortFunc(pages, compareSlowestFirst)
+	for index, page := range pages[:min(len(pages)/100+1, len(pages))] {
+		slowest = append(slowest, SlowPage{
+			StormOffsetMs: toMilliseconds(page.scheduled.Sub(stormStart)), LatencyMs: toMilliseconds(page.latency),
+			SendDelayMs: toMilliseconds(page.sendDelay), LatencyParts: computeLatencyParts([]sample{page}),
+			ReplyBytes: page.bodyBytes, View: page.Describe(),
+		})
+		if page.refusal != nil {
+			slowest[index].Refusal = page.refusal.Error()
+		}
+	}
+	slices.SortFunc(slowest, func(a, b SlowPage) int { return cmp.Compare(a.StormOffsetMs, b.StormOffsetMs) })
+	return slowest
 }

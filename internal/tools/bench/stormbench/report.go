@@ -41,7 +41,7 @@ type Report struct {
 	Nodes        []NodeUsage                 `json:"nodes"`
 	MeanParts    LatencyParts                `json:"mean_parts_ms"`
 	TailParts    LatencyParts                `json:"tail_parts_ms"`
-	SlowestViews []string                    `json:"slowest_views,omitempty"`
+	SlowestPages []SlowPage                  `json:"slowest_pages,omitempty"`
 	RateSteps    []RateStep                  `json:"rate_steps,omitempty"`
 
 	WrongAnswers []string `json:"wrong_answers,omitempty"`
@@ -58,6 +58,7 @@ type Report struct {
 	DrainMs             float64 `json:"drain_ms"`
 	StormCPUSeconds     float64 `json:"storm_cpu_s"`
 	ResidentMB          float64 `json:"resident_mb"`
+	AnonymousMB         float64 `json:"anonymous_mb"`
 	RuntimeMB           float64 `json:"runtime_mb"`
 	MaxRate             float64 `json:"max_rate,omitempty"`
 	MaxPageRate         float64 `json:"max_page_rate,omitempty"`

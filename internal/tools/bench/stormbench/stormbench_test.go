@@ -2,10 +2,14 @@ package stormbench
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/tools/bench/stormbench/check"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
@@ -64,6 +68,46 @@ func TestExploreMix(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkReport(t, options, report)
+}
+
+// With most stores offline, the median store is 8 hours behind the live ones, whose clocks then count as wrong.
+func TestOracleAgreesOnWrongClocks(t *testing.T) {
+	t.Parallel()
+	options, local := buildTestOptions(t)
+	options.OfflineStores, options.Rate = 18, 150
+	report, err := RunLocal(t.Context(), options, local)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkReport(t, options, report)
+}
+
+func TestOracleAgreesOnAClosedStore(t *testing.T) {
+	t.Parallel()
+	options, localOptions := buildTestOptions(t)
+	options.Stores = 100
+	local, err := StartLocal(t.Context(), options, localOptions)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer local.Close()
+	closedIndex := slices.IndexFunc(local.Model.Profiles, func(profile workload.Profile) bool {
+		return profile.TradingDays.Last < workload.StormDay
+	})
+	page := &workload.Query{Kind: workload.Page}
+	for _, day := range []cell.Day{workload.StormDay - 1, workload.StormDay} {
+		page.Batch = append(page.Batch, client.Query{
+			From: day.String(), To: day.String(), Columns: []string{client.MeasureSalesCents},
+			Filter: client.Filter{Store: []string{local.Model.Catalog.Stores[closedIndex].ID}},
+		})
+	}
+	answer, err := local.RunQuery(t.Context(), page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, failure := range check.NewOracle(local.Model).FindWrongAnswers([]*check.Answer{answer}, options.GetVersion()) {
+		t.Error(failure)
+	}
 }
 
 func TestCachedHistoryServesBothMixes(t *testing.T) {
@@ -127,5 +171,28 @@ func TestRefusalsCountAsMisses(t *testing.T) {
 	if report.RefusedCount != 2 || report.DashboardP50Ms != 1 || report.DashboardP99Ms != toMilliseconds(answerTimeout) {
 		t.Errorf("got %d refusals, p50 %g ms and p99 %g ms",
 			report.RefusedCount, report.DashboardP50Ms, report.DashboardP99Ms)
+	}
+}
+
+func TestSlowestPagesStartAtTheP99(t *testing.T) {
+	stormStart := time.Now()
+	page := &workload.Query{Kind: workload.Page, View: "measure=net", Batch: []client.Query{{
+		From: "2055-01-01", To: "2055-01-03", CompareDays: 7, Filter: client.Filter{Store: []string{"S1", "S2"}},
+	}}}
+	samples := make([]sample, 200)
+	for index := range samples {
+		latency := time.Duration(index+1) * time.Millisecond
+		samples[index] = sample{Query: page, scheduled: stormStart.Add(-latency), latency: latency}
+	}
+	samples[197].reply = reply{client.Timing{Queue: 8 * time.Millisecond, Scan: 90 * time.Millisecond}, 500}
+	samples[199].refusal = errTooManyInFlight
+	expected := SlowPage{
+		StormOffsetMs: -198, LatencyMs: summarizeSamples(samples, isPage).P99Ms, ReplyBytes: 500,
+		LatencyParts: LatencyParts{Network: 100, Queue: 8, Scan: 90},
+		View:         "page of 3 days to 2055-01-03, against -7, 2 stores from S1, ?measure=net",
+	}
+	if slowest := listSlowestPages(samples, stormStart); len(slowest) != 3 || slowest[2] != expected ||
+		slowest[0].Refusal == "" {
+		t.Errorf("got %+v, expected three pages from a refusal to %+v", slowest, expected)
 	}
 }

@@ -23,21 +23,6 @@ const basisPoints = 10_000
 // totalKey stands for a result's total where a Row.Key is expected.
 const totalKey = math.MaxUint64
 
-// prediction evaluates the sides of one query on first use.
-type prediction struct {
-	*Oracle
-	query  *client.Query
-	stores []storeVersion
-	sides  map[side]expectation
-}
-
-func (p *prediction) getSide(s side) expectation {
-	if _, found := p.sides[s]; !found {
-		p.sides[s] = p.evaluateSide(p.query, p.stores, s)
-	}
-	return p.sides[s]
-}
-
 // interval is the range that a value has under any rounding. mayBeNull marks one that depends on a zero, which the
 // aggregator reports as null if it is folded, not compared or undefined.
 type interval struct {
@@ -58,10 +43,11 @@ func (i interval) divide(divisor interval, scale float64) interval {
 	return interval{math.Floor(scale * low), math.Ceil(scale * high), i.mayBeNull}
 }
 
-func (p *prediction) predictMeasure(measure string, key uint64, s side) interval {
-	figures := p.getSide(s).rows[key]
+func (e *evaluation) predictMeasure(measure string, key uint64, s side) interval {
+	expected := e.getSide(s)
+	figures := expected.rows[key]
 	if key == totalKey {
-		figures = p.getSide(s).Total
+		figures = expected.Total
 	}
 	var sums [len(figures)]interval
 	for index, sum := range figures {
@@ -83,30 +69,30 @@ func (p *prediction) predictMeasure(measure string, key uint64, s side) interval
 }
 
 // predictValue takes the submatches of getColumnPattern.
-func (p *prediction) predictValue(column []string, key uint64) interval {
-	value, query := p.predictStatistic(column, key), p.query
+func (e *evaluation) predictValue(column []string, key uint64) interval {
+	value := e.predictStatistic(column, key)
 	// The oracle does not count own cells, so it accepts a null wherever too few of them would give one.
-	isChange, hasCategoryFilter := strings.Contains(column[2], "_change"), query.Filter.Category != nil
+	isChange, hasCategoryFilter := strings.Contains(column[2], "_change"), e.query.Filter.Category != nil
 	value.mayBeNull = value.mayBeNull || column[2] == "_share_bp" && hasCategoryFilter ||
-		isChange && (hasCategoryFilter || slices.Contains(query.GroupBy, client.DimensionCategory))
+		isChange && (hasCategoryFilter || e.groupsBy(client.DimensionCategory))
 	return value
 }
 
-func (p *prediction) predictStatistic(column []string, key uint64) interval {
+func (e *evaluation) predictStatistic(column []string, key uint64) interval {
 	measure, statistic := column[1], column[2]
-	current := side{compareDays: p.query.CompareDays}
+	current := side{compareDays: e.query.CompareDays}
 	if column[3] != "" {
-		current.compareDays = p.query.AlsoCompareDays
+		current.compareDays = e.query.AlsoCompareDays
 	}
 	current.isLikeForLike = slices.Contains([]string{"_current", "_previous", "_change", "_change_bp"}, statistic)
 	previous := current
 	previous.isPrevious = true
-	predict := func(s side) interval { return p.predictMeasure(measure, key, s) }
+	predict := func(s side) interval { return e.predictMeasure(measure, key, s) }
 	switch statistic {
 	case "":
 		return predict(side{})
 	case "_share_bp":
-		return predict(side{}).divide(p.predictMeasure(measure, totalKey, side{}), basisPoints)
+		return predict(side{}).divide(e.predictMeasure(measure, totalKey, side{}), basisPoints)
 	case "_current":
 		return predict(current)
 	case "_previous", "_previous_total":
@@ -118,8 +104,8 @@ func (p *prediction) predictStatistic(column []string, key uint64) interval {
 }
 
 // compareColumns checks every value of the predicted columns, and that actual has the right rows in the right order.
-func (p *prediction) compareColumns(actual *table) error {
-	for _, name := range p.query.Columns {
+func (e *evaluation) compareColumns(actual *table) error {
+	for _, name := range e.query.Columns {
 		if actual.GetMeasure(name) == nil {
 			return fmt.Errorf("column %s is missing", name)
 		}
@@ -131,26 +117,26 @@ func (p *prediction) compareColumns(actual *table) error {
 			if index < len(actual.keys) {
 				key, value = actual.keys[index], values.Values[index]
 			}
-			expected := p.predictValue(column, key)
+			expected := e.predictValue(column, key)
 			isInRange := expected.low <= float64(value) && float64(value) <= expected.high
 			if !isInRange && (value != client.Null || !expected.mayBeNull) {
 				return fmt.Errorf("%s is %d in row %d of %d, expected %+v", values.Name, value, index, len(actual.keys), expected)
 			}
 		}
 	}
-	return p.compareRowSet(actual)
+	return e.compareRowSet(actual)
 }
 
 // compareRowSet checks that a row with figures is absent only because of the query's order, offset and limit.
-func (p *prediction) compareRowSet(actual *table) error {
+func (e *evaluation) compareRowSet(actual *table) error {
 	isPresent := map[uint64]bool{}
 	for _, key := range actual.keys {
 		isPresent[key] = true
 	}
-	if len(isPresent) != len(actual.keys) || p.query.Limit > 0 && len(actual.keys) > p.query.Limit {
-		return fmt.Errorf("got %d rows with %d distinct keys under limit=%d", len(actual.keys), len(isPresent), p.query.Limit)
+	if len(isPresent) != len(actual.keys) || e.query.Limit > 0 && len(actual.keys) > e.query.Limit {
+		return fmt.Errorf("got %d rows with %d distinct keys under limit=%d", len(actual.keys), len(isPresent), e.query.Limit)
 	}
-	orderColumn, isDescending := strings.CutPrefix(p.query.OrderBy, "-")
+	orderColumn, isDescending := strings.CutPrefix(e.query.OrderBy, "-")
 	// toRank maps the order column to an ascending scale, with null last.
 	toRank := func(value float64) float64 {
 		if value == float64(client.Null) || isDescending {
@@ -167,20 +153,20 @@ func (p *prediction) compareRowSet(actual *table) error {
 		lastRank = rank
 	}
 	column, skippedCount := getColumnPattern().FindStringSubmatch(orderColumn), 0
-	for key, figures := range p.getSide(side{}).rows {
+	for key, figures := range e.getSide(side{}).rows {
 		if isPresent[key] || figures[salesIndex] == 0 {
 			continue
 		}
-		if p.query.Limit > 0 && len(actual.keys) == p.query.Limit {
-			value := p.predictValue(column, key)
+		if e.query.Limit > 0 && len(actual.keys) == e.query.Limit {
+			value := e.predictValue(column, key)
 			if value.mayBeNull || max(toRank(value.low), toRank(value.high)) >= lastRank {
 				continue
 			}
 		}
 		skippedCount++
 	}
-	if skippedCount > p.query.Offset {
-		return fmt.Errorf("%d rows are missing under offset=%d", skippedCount, p.query.Offset)
+	if skippedCount > e.query.Offset {
+		return fmt.Errorf("%d rows are missing under offset=%d", skippedCount, e.query.Offset)
 	}
 	return nil
 }

@@ -10,8 +10,16 @@ import (
 
 // expectation is the oracle's answer, before any limit.
 type expectation struct {
-	Summary
-	rows map[uint64]Figures
+	Total, Unallocated Figures
+	rows               map[uint64]Figures
+}
+
+func (e *expectation) computeSummary() Summary {
+	summary := Summary{Total: e.Total, Unallocated: e.Unallocated}
+	for key, figures := range e.rows {
+		summary.Rows.Add(Row{key, figures})
+	}
+	return summary
 }
 
 const (
@@ -23,190 +31,239 @@ const (
 // templateUse counts the store-days that use a template, and sums their price shifts.
 type templateUse struct{ count, priceShift int64 }
 
-// evaluation holds the state of one query. It supports the dimensions and filters that package workload generates.
-type evaluation struct {
-	*Oracle
-	expectation
-	grain
-	side
-	products []productRole
-	// footfallMeasure is the measure that gives the total's footfall, or -1 if that is undefined.
-	footfallMeasure int
-	// timeHashes[slot] is the time dimensions' term of Row.Key for the days being added.
-	timeHashes [slotCount]uint64
+// amounts holds the measures of a cell that the oracle reads.
+type amounts struct{ sales, units, refunds, baskets, footfall int64 }
 
-	// uses and filtered are indexed by template*hourCountLimit + hourCount. filtered caches listCells.
-	uses     *sparseArray[templateUse]
-	filtered [][]cell.Cell
-	// refundCents is indexed by grain.packKey.
-	refundCents *sparseArray[int64]
+// term is the sum of a template's cells that have one sumIndex.
+type term struct {
+	sumIndex int
+	amounts
+}
+
+// footfallRule names the measure that gives a footfall.
+type footfallRule uint8
+
+const (
+	countsTransactions footfallRule = iota
+	countsBaskets
+	isUndefined
+)
+
+func (a *amounts) getFootfall(rule footfallRule) int64 {
+	return [...]int64{countsTransactions: a.footfall, countsBaskets: a.baskets, isUndefined: 0}[rule]
 }
 
 // productRole is what a query does with the cells of one product.
 type productRole struct {
-	// isExcluded marks a product that is outside the filter, and isUnallocated one that is partly inside.
-	isExcluded, isUnallocated bool
-	hash                      uint64
-	// footfallMeasure is the measure that gives the row's footfall, or -1 if that is undefined.
-	footfallMeasure int
+	// isUnallocated marks a product that is partly inside the filter.
+	isUnallocated bool
+	hash          uint64
+	footfallRule
 }
 
-// selectedStore is a store with its late refunds that have not been added yet.
-type selectedStore struct {
-	storeVersion
-	refunds []lateRefund
+// excludedRole is the role index of a product that is outside the filter.
+const excludedRole = -1
+
+// period is a run of days whose slots have the same time dimensions' terms of Row.Key.
+type period struct {
+	cell.DayRange
+	slotHashes [slotCount]uint64
 }
 
-// evaluateSide returns one side of the answer to query when the selected stores are at the given versions.
-func (o *Oracle) evaluateSide(query *client.Query, stores []storeVersion, s side) expectation {
-	days, e := workload.ParseRange(query), o.newEvaluation(query, s)
-	groups := map[uint64][]selectedStore{}
-	for _, selected := range stores {
-		storeHash, refunds := o.hashStore(query.GroupBy, selected.store), o.listRefunds(selected, s.getSourceDay(days.First))
-		groups[storeHash] = append(groups[storeHash], selectedStore{selected, refunds})
-	}
-	var last cell.Day
-	for first := days.First; first <= days.Last; first = last + 1 {
-		e.timeHashes, last = o.hashSlots(query.GroupBy, first), first
-		for last < days.Last && o.hashSlots(query.GroupBy, last+1) == e.timeHashes {
-			last++
-		}
-		for storeHash, group := range groups {
-			e.addTemplates(storeHash, group, first, last)
-			e.addRefunds(storeHash, group, last)
-		}
-	}
-	for key, figures := range e.rows {
-		e.Rows.Add(Row{key, figures})
-	}
-	return e.expectation
+// evaluation sums the sides of one query. It supports the dimensions and filters that package workload generates.
+type evaluation struct {
+	*Oracle
+	query *client.Query
+	grain
+	periods []period
+	// storeGroups is keyed by the store dimensions' term of Row.Key.
+	storeGroups map[uint64][]*timeline
+	// roles has the distinct roles, and roleIndexes each product's index in it.
+	roles             []productRole
+	roleIndexes       []int
+	totalFootfallRule footfallRule
+	sides             map[side]*expectation
+
+	// uses and terms are indexed by template*hourCountLimit + hourCount. terms caches listTerms.
+	uses  *sparseArray[templateUse]
+	terms [][]term
+	// sums is indexed by getSumIndex, as is termSums, which only listTerms uses.
+	sums, termSums *sparseArray[amounts]
 }
 
-func (o *Oracle) newEvaluation(query *client.Query, s side) *evaluation {
-	has := func(dimension string) bool { return slices.Contains(query.GroupBy, dimension) }
-	products, useCount, filter := o.model.Catalog.Products, len(o.model.Templates)*hourCountLimit, query.Filter
+// newEvaluation takes the timelines of the stores that query selects.
+func (o *Oracle) newEvaluation(query *client.Query, stores []*timeline) *evaluation {
+	useCount := len(o.model.Templates) * hourCountLimit
 	e := &evaluation{
-		Oracle: o, side: s, expectation: expectation{rows: map[uint64]Figures{}}, footfallMeasure: cell.Footfall,
-		uses: newSparseArray[templateUse](useCount), filtered: make([][]cell.Cell, useCount),
-		refundCents: newSparseArray[int64](len(products) * slotCount),
+		Oracle: o, query: query, storeGroups: map[uint64][]*timeline{}, sides: map[side]*expectation{},
+		uses: newSparseArray[templateUse](useCount), terms: make([][]term, useCount),
 	}
+	e.assignRoles()
+	e.hasSlot = e.groupsBy(client.DimensionHour) || e.groupsBy(client.DimensionHourOfDay)
+	e.hasRefundsPaid = query.RefundBasis == "return_date"
+	e.sums, e.termSums = newSparseArray[amounts](len(e.roles)*slotCount), newSparseArray[amounts](len(e.roles)*slotCount)
+	for _, selected := range stores {
+		hash := o.hashStore(query.GroupBy, selected.store)
+		e.storeGroups[hash] = append(e.storeGroups[hash], selected)
+	}
+	days := workload.ParseRange(query)
+	for day := days.First; day <= days.Last; day++ {
+		hashes := o.hashSlots(query.GroupBy, day)
+		if len(e.periods) == 0 || e.periods[len(e.periods)-1].slotHashes != hashes {
+			e.periods = append(e.periods, period{cell.DayRange{First: day}, hashes})
+		}
+		e.periods[len(e.periods)-1].Last = day
+	}
+	return e
+}
+
+func (e *evaluation) groupsBy(dimension string) bool {
+	return slices.Contains(e.query.GroupBy, dimension)
+}
+
+// assignRoles applies the product filter and the product dimensions to each product.
+func (e *evaluation) assignRoles() {
+	products, filter := e.model.Catalog.Products, e.query.Filter
 	departmentID := ""
 	if filter.Category != nil {
-		departmentID, e.footfallMeasure = o.getDepartmentID(o.index.Categories[filter.Category[0]]), cell.Baskets
+		departmentID, e.totalFootfallRule = e.getDepartmentID(e.index.Categories[filter.Category[0]]), countsBaskets
 	} else if filter.Department != nil {
-		departmentID, e.footfallMeasure = filter.Department[0], -1
+		departmentID, e.totalFootfallRule = filter.Department[0], isUndefined
 	}
-	byProduct := has(client.DimensionCategory) || has(client.DimensionDepartment)
+	byProduct := e.groupsBy(client.DimensionCategory) || e.groupsBy(client.DimensionDepartment)
+	e.hasProduct = byProduct || departmentID != ""
+	e.roleIndexes = slices.Repeat([]int{excludedRole}, len(products))
+	indexes := map[productRole]int{}
 	for code := range cell.Product(len(products)) {
-		role := productRole{hash: o.hashProduct(query.GroupBy, code), footfallMeasure: e.footfallMeasure}
+		role := productRole{hash: e.hashProduct(e.query.GroupBy, code), footfallRule: e.totalFootfallRule}
 		isCategory := products[code].IsCategory()
 		switch {
 		case departmentID == "":
 		case code == cell.RestOfStore:
 			role.isUnallocated = true
-		case o.getDepartmentID(code) != departmentID:
-			role.isExcluded = true
+		case e.getDepartmentID(code) != departmentID:
+			continue
 		case filter.Category != nil && filter.Category[0] != products[code].ID:
-			role.isExcluded, role.isUnallocated = isCategory, !isCategory
+			if isCategory {
+				continue
+			}
+			role.isUnallocated = true
 		}
-		if has(client.DimensionCategory) && isCategory {
-			role.footfallMeasure = cell.Baskets
+		if e.groupsBy(client.DimensionCategory) && isCategory {
+			role.footfallRule = countsBaskets
 		} else if byProduct {
-			role.footfallMeasure = -1
+			role.footfallRule = isUndefined
 		}
-		e.products = append(e.products, role)
+		if _, found := indexes[role]; !found {
+			indexes[role], e.roles = len(e.roles), append(e.roles, role)
+		}
+		e.roleIndexes[code] = indexes[role]
 	}
-	e.grain = grain{
-		hasSlot:    has(client.DimensionHour) || has(client.DimensionHourOfDay),
-		hasProduct: byProduct || departmentID != "", hasRefundsPaid: query.RefundBasis == "return_date",
-	}
-	return e
 }
 
-// addTemplates adds the cells of stores, which share storeHash, on days [first, last], which share timeHashes.
-func (e *evaluation) addTemplates(storeHash uint64, stores []selectedStore, first, last cell.Day) {
-	for _, selected := range stores {
-		for day := first; day <= last; day++ {
-			storeDay := e.model.GetStoreDay(selected.store, e.getSourceDay(day))
-			hourCount := e.countHours(e.side, selected.storeVersion, day)
-			for _, template := range storeDay.Templates[:storeDay.TemplateCount] {
-				use := e.uses.get(template*hourCountLimit + hourCount)
-				use.count++
-				use.priceShift += storeDay.PriceShift
-			}
-		}
+// getSumIndex returns one index for all cells that the query treats alike, or a negative one for an excluded cell.
+func (e *evaluation) getSumIndex(product cell.Product, slot cell.Slot) int {
+	if !e.hasSlot {
+		slot = cell.NoSlot
 	}
-	e.uses.drainElements(func(useIndex int, use templateUse) {
-		cells := e.listCells(useIndex)
-		for index := range cells {
-			source := &cells[index].Values
-			e.addCell(storeHash, cells[index].Key, &cell.Values{
-				cell.SalesCents:  use.count*source[cell.SalesCents] + use.priceShift*source[cell.Units],
-				cell.RefundCents: use.count * source[cell.RefundCents],
-				cell.Baskets:     use.count * source[cell.Baskets],
-				cell.Footfall:    use.count * source[cell.Footfall],
+	return e.roleIndexes[product]*slotCount + int(slot)
+}
+
+// getSide returns one side of the answer, which it evaluates on first use.
+func (e *evaluation) getSide(s side) *expectation {
+	if e.sides[s] != nil {
+		return e.sides[s]
+	}
+	result := &expectation{rows: map[uint64]Figures{}}
+	var refunds [][]lateRefund
+	for storeHash, stores := range e.storeGroups {
+		refunds = refunds[:0]
+		for _, store := range stores {
+			refunds = append(refunds, store.listRefunds(s.getSourceDay(e.periods[0].First)))
+		}
+		for periodIndex := range e.periods {
+			days := &e.periods[periodIndex]
+			for index, store := range stores {
+				refunds[index] = e.addStoreDays(s, store, days.DayRange, refunds[index])
+			}
+			e.addUsedTemplates()
+			e.sums.drainElements(func(sumIndex int, sum amounts) {
+				e.addSum(result, storeHash+days.slotHashes[sumIndex%slotCount], e.roles[sumIndex/slotCount], &sum)
 			})
 		}
+	}
+	e.sides[s] = result
+	return result
+}
+
+// addStoreDays counts the templates of a store's days in uses, and adds their late refunds to sums. refunds starts at
+// the source of the first day, and the result after that of the last.
+func (e *evaluation) addStoreDays(s side, store *timeline, days cell.DayRange, refunds []lateRefund) []lateRefund {
+	for day := days.First; day <= days.Last; day++ {
+		source, hourCount := s.selectHours(store, day)
+		for index := 0; hourCount > 0 && index < int(source.templateCount); index++ {
+			use := e.uses.get(int(source.templates[index])*hourCountLimit + int(hourCount))
+			use.count++
+			use.priceShift += int64(source.priceShift)
+		}
+		for ; len(refunds) > 0 && cell.Day(refunds[0].day) == s.getSourceDay(day); refunds = refunds[1:] {
+			refund := &refunds[0]
+			sumIndex := e.getSumIndex(refund.product, refund.slot)
+			if sumIndex >= 0 && uint8(refund.slot) < hourCount && !e.hasRefundsPaid {
+				e.sums.get(sumIndex).refunds += int64(refund.cents)
+			}
+		}
+	}
+	return refunds
+}
+
+// addUsedTemplates moves uses into sums.
+func (e *evaluation) addUsedTemplates() {
+	e.uses.drainElements(func(useIndex int, use templateUse) {
+		terms := e.listTerms(useIndex)
+		for index := range terms {
+			source, sum := &terms[index].amounts, e.sums.get(terms[index].sumIndex)
+			sum.sales += use.count*source.sales + use.priceShift*source.units
+			sum.refunds += use.count * source.refunds
+			sum.baskets += use.count * source.baskets
+			sum.footfall += use.count * source.footfall
+		}
 	})
 }
 
-// listCells returns the projected cells of a template that the product filter does not exclude.
-func (e *evaluation) listCells(useIndex int) []cell.Cell {
-	if e.filtered[useIndex] != nil {
-		return e.filtered[useIndex]
+// listTerms returns the released cells of a template that the query reads, summed by getSumIndex.
+func (e *evaluation) listTerms(useIndex int) []term {
+	if e.terms[useIndex] != nil {
+		return e.terms[useIndex]
 	}
+	terms := []term{}
 	cells := e.projectTemplate(projectionKey{useIndex / hourCountLimit, useIndex % hourCountLimit, e.grain})
-	if e.products[cell.RestOfStore].isUnallocated {
-		projected := cells
-		cells = []cell.Cell{}
-		for index := range projected {
-			if !e.products[projected[index].Product].isExcluded {
-				cells = append(cells, projected[index])
-			}
+	for index := range cells {
+		c := &cells[index]
+		if sumIndex := e.getSumIndex(c.Product, c.Slot); sumIndex >= 0 {
+			sum := e.termSums.get(sumIndex)
+			sum.sales += c.Values[cell.SalesCents]
+			sum.units += c.Values[cell.Units]
+			sum.refunds += c.Values[cell.RefundCents]
+			sum.baskets += c.Values[cell.Baskets]
+			sum.footfall += c.Values[cell.Footfall]
 		}
 	}
-	e.filtered[useIndex] = cells
-	return cells
+	e.termSums.drainElements(func(sumIndex int, sum amounts) { terms = append(terms, term{sumIndex, sum}) })
+	e.terms[useIndex] = terms
+	return terms
 }
 
-// addRefunds adds and consumes the late refunds of stores up to the day last.
-func (e *evaluation) addRefunds(storeHash uint64, stores []selectedStore, last cell.Day) {
-	shift := last - e.getSourceDay(last)
-	for index := 0; index < len(stores) && !e.hasRefundsPaid; index++ {
-		refunds := stores[index].refunds
-		for ; len(refunds) > 0 && cell.Day(refunds[0].day)+shift <= last; refunds = refunds[1:] {
-			refund := refunds[0]
-			hourCount := e.countHours(e.side, stores[index].storeVersion, cell.Day(refund.day)+shift)
-			if !e.products[refund.product].isExcluded && int(refund.slot) < hourCount {
-				*e.refundCents.get(e.packKey(refund.product, refund.slot)) += int64(refund.cents)
-			}
-		}
-		stores[index].refunds = refunds
-	}
-	e.refundCents.drainElements(func(packed int, cents int64) {
-		e.addCell(storeHash, unpackKey(packed), &cell.Values{cell.RefundCents: cents})
-	})
-}
-
-// addCell applies the query's rules to one cell whose product is not excluded.
-func (e *evaluation) addCell(storeHash uint64, key cell.Key, values *cell.Values) {
-	if !e.includesView(key.View) {
-		return
-	}
-	figures := Figures{salesIndex: values[cell.SalesCents], refundIndex: values[cell.RefundCents]}
-	role := &e.products[key.Product]
+// addSum applies the query's rules to the sum of one role's cells. rowKey lacks the role's term.
+func (e *evaluation) addSum(result *expectation, rowKey uint64, role productRole, sum *amounts) {
+	figures := Figures{salesIndex: sum.sales, refundIndex: sum.refunds}
 	if role.isUnallocated {
-		e.Unallocated.add(figures)
+		result.Unallocated.add(figures)
 		return
 	}
-	e.Total.add(figures)
-	if e.footfallMeasure >= 0 {
-		e.Total[footfallIndex] += values[e.footfallMeasure]
-	}
-	if role.footfallMeasure >= 0 {
-		figures[footfallIndex] = values[role.footfallMeasure]
-	}
-	rowKey := storeHash + e.timeHashes[key.Slot] + role.hash
-	figures.add(e.rows[rowKey])
-	e.rows[rowKey] = figures
+	result.Total.add(figures)
+	result.Total[footfallIndex] += sum.getFootfall(e.totalFootfallRule)
+	figures[footfallIndex] = sum.getFootfall(role.footfallRule)
+	figures.add(result.rows[rowKey+role.hash])
+	result.rows[rowKey+role.hash] = figures
 }

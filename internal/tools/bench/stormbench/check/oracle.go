@@ -1,10 +1,7 @@
 package check
 
 import (
-	"cmp"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -18,52 +15,12 @@ type Oracle struct {
 	model       *workload.Model
 	index       *chain.Index
 	projections sync.Map // projectionKey to []cell.Cell
-	refunds     sync.Map // storeVersion to []lateRefund
-	// historyEnd is the time up to which the median store has released in the history.
-	historyEnd time.Time
+	timelines   sync.Map // storeVersion to *timeline
 }
 
 // NewOracle returns the oracle of model.
 func NewOracle(model *workload.Model) *Oracle {
-	oracle := &Oracle{model: model, index: chain.NewIndex(model.Catalog)}
-	var times []time.Time
-	for store := range chain.StoreCode(model.Stores) {
-		_, releasedThrough := model.GetReleasedThrough(store, model.GetVersion())
-		times = append(times, releasedThrough)
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	oracle.historyEnd = times[len(times)/2]
-	return oracle
-}
-
-type storeVersion struct {
-	store   chain.StoreCode
-	version uint64
-}
-
-// lateRefund is the compact form of a workload.Return.
-type lateRefund struct {
-	day, cents uint16
-	product    cell.Product
-	slot       cell.Slot
-}
-
-// listRefunds returns a store's late returns for sales on or after first, ascending by day.
-func (o *Oracle) listRefunds(key storeVersion, first cell.Day) []lateRefund {
-	cached, found := o.refunds.Load(key)
-	if !found {
-		var refunds []lateRefund
-		for _, late := range o.model.ListReturns(key.store, key.version) {
-			refunds = append(refunds, lateRefund{uint16(late.Sale.Day), late.Cents, late.Sale.Product, late.Sale.Slot})
-		}
-		slices.SortFunc(refunds, func(a, b lateRefund) int { return cmp.Compare(a.day, b.day) })
-		cached, _ = o.refunds.LoadOrStore(key, refunds)
-	}
-	refunds := cached.([]lateRefund)
-	start, _ := slices.BinarySearchFunc(refunds, first, func(refund lateRefund, day cell.Day) int {
-		return cmp.Compare(cell.Day(refund.day), day)
-	})
-	return refunds[start:]
+	return &Oracle{model: model, index: chain.NewIndex(model.Catalog)}
 }
 
 // grain lists the parts of a cell's key that a query depends on.
@@ -102,15 +59,11 @@ type projectionKey struct {
 
 // projectTemplate returns the released cells of a template, summed over the parts of the key that the grain omits.
 func (o *Oracle) projectTemplate(key projectionKey) []cell.Cell {
-	released := o.model.Templates[key.template].ListReleased(key.hourCount)
-	if key.hasSlot && key.hasProduct && !key.hasRefundsPaid {
-		return released
-	}
 	if cells, found := o.projections.Load(key); found {
 		return cells.([]cell.Cell)
 	}
 	sums := newSparseArray[cell.Values](len(o.model.Catalog.Products) * slotCount)
-	for _, c := range released {
+	for _, c := range o.model.Templates[key.template].ListReleased(key.hourCount) {
 		if key.hasRefundsPaid && c.View != cell.ViewRefundsPaid {
 			c.Values[cell.RefundCents] = 0
 		}

@@ -1,11 +1,6 @@
 package check
 
-import (
-	"slices"
-
-	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/wire"
-)
+import "github.com/storesum/storesum/internal/cell"
 
 // side selects the store-hours that a sum covers. The zero value covers everything released in the range.
 type side struct {
@@ -25,31 +20,19 @@ func (s side) getSourceDay(day cell.Day) cell.Day {
 	return day
 }
 
-// countHours returns how many hours of the source day count under day. hoursPerDay includes the whole-day cells.
-func (o *Oracle) countHours(s side, selected storeVersion, day cell.Day) int {
-	hourCount := o.model.CountReleasedHours(selected.store, s.getSourceDay(day), selected.version)
-	if s.compareDays == 0 || hourCount == 0 {
-		return hourCount
+// selectHours returns the source day of day, and how many of its hours count. hoursPerDay includes the whole-day cells.
+func (s side) selectHours(store *timeline, day cell.Day) (source *storeDay, hourCount uint8) {
+	current := store.getDay(day)
+	if s.compareDays == 0 {
+		return current, current.releasedHours
 	}
-	profile := &o.model.Profiles[selected.store]
-	for _, pairedDay := range [...]cell.Day{day, day - cell.Day(s.compareDays)} {
-		// A day with the reason NO_TRANSACTIONS has no sales, and counts in the total comparison.
-		isLeftOut := profile.GetGapReason(pairedDay) == wire.Gap_REJECTED_TRANSACTIONS ||
-			slices.Contains(profile.PostedLateDays, pairedDay) || slices.Contains(profile.PostedLateDays, pairedDay-1)
-		switch {
-		case s.isLikeForLike && !o.hasSales(selected, pairedDay):
-			return 0
-		case !profile.IsTradingDay(pairedDay):
-		case pairedDay < o.model.GetFirstDay() || isLeftOut:
-			return 0
-		default:
-			hourCount = min(hourCount, o.model.CountClosedHours(selected.store, pairedDay, selected.version))
-		}
+	previous := store.getDay(day - cell.Day(s.compareDays))
+	if s.isLikeForLike && (!current.hasSales || !previous.hasSales) {
+		return current, 0
 	}
-	return hourCount
-}
-
-func (o *Oracle) hasSales(selected storeVersion, day cell.Day) bool {
-	template := o.model.Templates[o.model.GetStoreDay(selected.store, day).Templates[0]]
-	return len(template.ListReleased(o.model.CountReleasedHours(selected.store, day, selected.version))) > 0
+	source = current
+	if s.isPrevious {
+		source = previous
+	}
+	return source, min(source.releasedHours, current.knownHours, previous.knownHours)
 }

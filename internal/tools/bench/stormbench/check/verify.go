@@ -25,13 +25,14 @@ func (o *Oracle) FindWrongAnswers(answers []*Answer, maxVersion uint64) []error 
 		key := question{answer.Query, answer.Versions}
 		groups[key] = append(groups[key], answer)
 	}
+	medians := o.listObservedMedians(answers, maxVersion)
 	var mutex sync.Mutex
 	var failures []error
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for key, group := range groups {
 		workers.Go(func() error {
-			checkAnswer := func(answer *Answer) error { return o.checkPage(answer, maxVersion) }
+			checkAnswer := func(answer *Answer) error { return o.checkPage(answer, maxVersion, medians) }
 			if key.query.Kind != workload.Page {
 				checkAnswer = o.newQueryCheck(&key.query.Query, key.versions, maxVersion)
 			}
@@ -67,18 +68,21 @@ func (o *Oracle) readVersions(result *client.Result, maxVersion uint64) ([]uint6
 }
 
 // listSelectedStores returns the stores that the query's filter selects, each of which must have a version.
-func (o *Oracle) listSelectedStores(query *client.Query, versions []uint64) (stores []storeVersion, err error) {
+func (o *Oracle) listSelectedStores(query *client.Query, versions []uint64) (stores []*timeline, err error) {
 	catalog, filter := o.model.Catalog, query.Filter
-	listedStores, groupMembers := storeSet{}, storeSet{}
+	listedStores, groupMembers := o.newStoreSet(), o.newStoreSet()
 	for _, id := range filter.Store {
 		listedStores[o.index.Stores[id]] = true
 	}
 	for _, group := range catalog.StoreGroups {
-		for _, code := range group.Stores {
-			groupMembers[code] = groupMembers[code] || slices.Contains(filter.StoreGroup, group.ID)
+		if slices.Contains(filter.StoreGroup, group.ID) {
+			for _, code := range group.Stores {
+				groupMembers[code] = true
+			}
 		}
 	}
-	for _, store := range catalog.Stores {
+	for index := range catalog.Stores {
+		store := &catalog.Stores[index]
 		isSelected := (filter.Store == nil || listedStores[store.Code]) &&
 			(filter.StoreGroup == nil || groupMembers[store.Code]) &&
 			(filter.Region == nil || slices.Contains(filter.Region, catalog.Regions[store.Region].ID))
@@ -91,32 +95,33 @@ func (o *Oracle) listSelectedStores(query *client.Query, versions []uint64) (sto
 		if versions[store.Code] == 0 {
 			return nil, fmt.Errorf("store %s has no version", store.ID)
 		}
-		stores = append(stores, storeVersion{store.Code, versions[store.Code]})
+		stores = append(stores, o.getTimeline(storeVersion{store.Code, versions[store.Code]}))
 	}
 	return stores, nil
 }
 
 // newQueryCheck returns a function that checks an answer to query whose version list is that of result.
 func (o *Oracle) newQueryCheck(query *client.Query, result *client.Result, maxVersion uint64) func(*Answer) error {
-	p := &prediction{Oracle: o, query: query, sides: map[side]expectation{}}
+	var stores []*timeline
 	versions, err := o.readVersions(result, maxVersion)
 	if err == nil {
-		p.stores, err = o.listSelectedStores(query, versions)
+		stores, err = o.listSelectedStores(query, versions)
 	}
 	if err != nil {
 		return func(*Answer) error { return err }
 	}
 	listedCount := len(slices.DeleteFunc(versions, func(version uint64) bool { return version == 0 }))
+	e := o.newEvaluation(query, stores)
+	expected := e.getSide(side{}).computeSummary()
 	return func(answer *Answer) error {
-		expected := p.getSide(side{}).Summary
 		if query.Limit > 0 {
-			if err := p.compareColumns(&answer.tables[0]); err != nil {
+			if err := e.compareColumns(&answer.tables[0]); err != nil {
 				return err
 			}
 			expected.Rows = answer.Rows
 		}
-		if answer.Summary != expected || listedCount != len(p.stores) {
-			return fmt.Errorf("got %+v of %d stores, expected %+v of %d", answer.Summary, listedCount, expected, len(p.stores))
+		if answer.Summary != expected || listedCount != len(stores) {
+			return fmt.Errorf("got %+v of %d stores, expected %+v of %d", answer.Summary, listedCount, expected, len(stores))
 		}
 		return nil
 	}
