@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/procfs"
 
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -23,6 +24,10 @@ func registerMetrics(config Config) *queryMetrics {
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	factory := promauto.With(registry)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "storesum_anonymous_memory_bytes",
+		Help: "Resident memory that no file backs (RssAnon), or 0 on a system without /proc.",
+	}, readAnonymousBytes)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "storesum_stores_behind",
 		Help: "Open stores in this node's shards that have not released up to 2 hours ago.",
 	}, func() float64 {
@@ -39,6 +44,15 @@ func registerMetrics(config Config) *queryMetrics {
 			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, 1, 5},
 		}),
 	}
+}
+
+func readAnonymousBytes() float64 {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	status, _ := process.NewStatus() // The zero value reports 0.
+	return float64(status.RssAnon)
 }
 
 func (m *queryMetrics) recordOutcome(outcome string, duration time.Duration) {

@@ -2,6 +2,7 @@ package stormbench
 
 import (
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -39,6 +40,9 @@ func checkReport(t *testing.T, options Options, report *Report) {
 	if report.OfflineAcks.Count == 0 || report.OfflineAcks.Count+report.BurstAcks.Count != options.Stores-1 {
 		t.Errorf("got acks %+v and %+v, expected one for each store but the stalled one",
 			report.OfflineAcks, report.BurstAcks)
+	}
+	if runtime.GOOS == "linux" && (report.AnonymousMB <= 0 || report.AnonymousMB >= report.ResidentMB) {
+		t.Errorf("got anonymous_mb=%g, expected a part of resident_mb=%g", report.AnonymousMB, report.ResidentMB)
 	}
 	if report.VisibilityP99Ms <= 0 || report.DrainMs < report.VisibilityP99Ms {
 		t.Errorf("got visibility_p99_ms=%g and drain_ms=%g", report.VisibilityP99Ms, report.DrainMs)
