@@ -354,7 +354,9 @@ type PostedLate struct {
 	// Dates D with a sale of D or earlier that is booked after D.
 	CrossedDayEnds []byte `protobuf:"bytes,3,opt,name=crossed_day_ends,json=crossedDayEnds,proto3" json:"crossed_day_ends,omitempty"`
 	// The dates, ascending, whose late sales are marked above but not yet released. They become gaps if the disk is lost.
-	AwaitingDays  []int32 `protobuf:"varint,4,rep,packed,name=awaiting_days,json=awaitingDays,proto3" json:"awaiting_days,omitempty"`
+	AwaitingDays []int32 `protobuf:"varint,4,rep,packed,name=awaiting_days,json=awaitingDays,proto3" json:"awaiting_days,omitempty"`
+	// Those of days that only minor postings left or entered. Comparisons leave out the others.
+	MinorDays     []byte `protobuf:"bytes,5,opt,name=minor_days,json=minorDays,proto3" json:"minor_days,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +415,13 @@ func (x *PostedLate) GetCrossedDayEnds() []byte {
 func (x *PostedLate) GetAwaitingDays() []int32 {
 	if x != nil {
 		return x.AwaitingDays
+	}
+	return nil
+}
+
+func (x *PostedLate) GetMinorDays() []byte {
+	if x != nil {
+		return x.MinorDays
 	}
 	return nil
 }
@@ -898,13 +907,15 @@ const file_state_proto_rawDesc = "" +
 	"\bConflict\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x05R\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x05R\x04last\"\x8c\x01\n" +
+	"\x04last\x18\x03 \x01(\x05R\x04last\"\xab\x01\n" +
 	"\n" +
 	"PostedLate\x12\x1b\n" +
 	"\tfirst_day\x18\x01 \x01(\x05R\bfirstDay\x12\x12\n" +
 	"\x04days\x18\x02 \x01(\fR\x04days\x12(\n" +
 	"\x10crossed_day_ends\x18\x03 \x01(\fR\x0ecrossedDayEnds\x12#\n" +
-	"\rawaiting_days\x18\x04 \x03(\x05R\fawaitingDays\"4\n" +
+	"\rawaiting_days\x18\x04 \x03(\x05R\fawaitingDays\x12\x1d\n" +
+	"\n" +
+	"minor_days\x18\x05 \x01(\fR\tminorDays\"4\n" +
 	"\bDayRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\"\x8a\x02\n" +

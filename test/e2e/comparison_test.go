@@ -124,10 +124,19 @@ func TestEqualDaysShowNoChangeAtAnyHour(t *testing.T) {
 
 func TestLatePostingsAndSilentDaysInComparisons(t *testing.T) {
 	t.Parallel()
-	c := startSteadyChain(t, "anonymous", "storm")
-	anonymous, storm := c.Gateways[0], c.Gateways[1]
+	c := startSteadyChain(t, "anonymous", "storm", "upload")
+	anonymous, storm, upload := c.Gateways[0], c.Gateways[1], c.Gateways[2]
+	lateSale := client.Transaction{
+		ID: "late", Type: client.TypeSale, Time: getJanuaryTime(2, 9, 0), Shopper: "late",
+		Lines: []client.Line{{Category: "milk", Units: 1, AmountCents: 7}},
+	}
 	for day := 1; day <= 12; day++ {
 		c.tradeDay(anonymous, day, day != 3)
+		c.tradeDay(upload, day, true)
+		if day == 3 {
+			_, err := upload.Client.SendTransactions(c.ctx, []client.Transaction{lateSale})
+			requireNoError(t, err)
+		}
 		if day != 10 {
 			c.tradeDay(storm, day, true)
 		}
@@ -142,6 +151,12 @@ func TestLatePostingsAndSilentDaysInComparisons(t *testing.T) {
 	}
 	assertTotals(t, "against both days and another", c.compareWithLastWeek("anonymous", 9, 11), steadyDayCents, 0, 0)
 
+	result = c.compareWithLastWeek("upload", 9, 11)
+	assertTotals(t, "against one late sale", result, 3*steadyDayCents, -7, -7)
+	if result.Coverage.PostedLate.Count() != 1 {
+		t.Error("posted_late lacks the store with one late sale")
+	}
+
 	result = c.compareWithLastWeek("storm", 9, 11)
 	assertTotals(t, "with a silent day", result, 2*steadyDayCents, 0, -steadyDayCents)
 	if result.Status != client.StatusPartial {
@@ -151,7 +166,7 @@ func TestLatePostingsAndSilentDaysInComparisons(t *testing.T) {
 
 func TestCategoryInItsFormerDepartmentIsEmpty(t *testing.T) {
 	t.Parallel()
-	c := startSteadyChain(t, "store")
+	c := startSteadyChain(t, "store", "other")
 	for day := 1; day < 9; day++ {
 		c.tradeDay(c.Gateways[0], day, true)
 	}

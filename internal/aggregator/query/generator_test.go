@@ -177,6 +177,7 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 	}
 	if day := int32(g.pickDay()); g.IntN(4) == 0 {
 		summary.PostedLate = &wire.PostedLate{FirstDay: day - 7, Days: []byte{0x80, 1}, CrossedDayEnds: []byte{0x80}}
+		summary.PostedLate.MinorDays = pick(g, nil, []byte{0x80}, []byte{0x80, 1})
 	}
 	if g.IntN(2) == 0 {
 		day, slot := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough-secondsPerHour*(1+g.Int64N(12)), 0))

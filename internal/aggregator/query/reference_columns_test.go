@@ -44,10 +44,10 @@ func hasGap(summary *wire.Summary, day cell.Day, isSilence bool) bool {
 	})
 }
 
-func listPostedLateDays(postedLate *wire.PostedLate) (days []cell.Day) {
-	for bit := range 8 * len(postedLate.GetDays()) {
-		if postedLate.Days[bit/8]&(1<<(bit%8)) != 0 {
-			days = append(days, cell.Day(int(postedLate.FirstDay)+bit))
+func listMarkedDays(firstDay int32, bitmap []byte) (days []cell.Day) {
+	for bit := range 8 * len(bitmap) {
+		if bitmap[bit/8]&(1<<(bit%8)) != 0 {
+			days = append(days, cell.Day(int(firstDay)+bit))
 		}
 	}
 	return days
@@ -56,7 +56,9 @@ func listPostedLateDays(postedLate *wire.PostedLate) (days []cell.Day) {
 // describeDay returns which cells of a store-day are known, and whether it may still gain sales.
 func (r *reference) describeDay(store *chain.Store, days storeDays, day cell.Day) (isKnown keyFilter, isOpen bool) {
 	summary := r.cluster.stores[store.Code].summary
-	isPostedLate := slices.Contains(listPostedLateDays(summary.GetPostedLate()), day)
+	posted := summary.GetPostedLate()
+	isPostedLate := slices.Contains(listMarkedDays(posted.GetFirstDay(), posted.GetDays()), day) &&
+		!slices.Contains(listMarkedDays(posted.GetFirstDay(), posted.GetMinorDays()), day)
 	if !store.IsTradingDay(day) || hasGap(summary, day, false) || isPostedLate || !days.isRecorded(store, summary, day) {
 		return func(cell.Key) bool { return !store.IsTradingDay(day) }, false
 	}

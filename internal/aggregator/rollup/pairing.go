@@ -151,7 +151,7 @@ func (x *forest) describeDay(storeIndex int, day cell.Day, medianRelease int64) 
 	}
 	unsettled := x.schema.getUnsettledDays(released)
 	isSilent, hasLoss := describeGaps(summary, day)
-	if day > unsettled.Last || !x.isRecorded(storeIndex, summary, day) || hasLoss || isPostedLate(summary, day) {
+	if day > unsettled.Last || !x.isRecorded(storeIndex, summary, day) || hasLoss || hasMajorPosting(summary, day) {
 		return dayState{}
 	}
 	state := dayState{known: block.AllSlots, isComparable: !isSilent, isOpen: containsDay(summary.Withholding, day)}
@@ -185,10 +185,13 @@ func describeGaps(summary *wire.Summary, day cell.Day) (isSilent, hasLoss bool) 
 	return isSilent, hasLoss
 }
 
-// isPostedLate reports whether day has sales that are booked on another day, or is booked with another day's.
-func isPostedLate(summary *wire.Summary, day cell.Day) bool {
-	bit, bitmap := int(day)-int(summary.GetPostedLate().GetFirstDay()), summary.GetPostedLate().GetDays()
-	return bit >= 0 && bit/8 < len(bitmap) && bitmap[bit/8]>>(bit%8)&1 != 0
+// hasMajorPosting reports whether day has sales that are booked on another day, or is booked with another day's, unless
+// the gateway reports that they are too few to matter.
+func hasMajorPosting(summary *wire.Summary, day cell.Day) bool {
+	posted := summary.GetPostedLate()
+	bit := int(day) - int(posted.GetFirstDay())
+	hasBit := func(bitmap []byte) bool { return bit >= 0 && bit/8 < len(bitmap) && bitmap[bit/8]>>(bit%8)&1 != 0 }
+	return hasBit(posted.GetDays()) && !hasBit(posted.GetMinorDays())
 }
 
 // isRecorded reports whether a store's recording began before its sales on day did.

@@ -36,8 +36,10 @@ type Buffer struct {
 	lastReceivedAt int64  // Unix seconds.
 	lastRunAt      int64  // Unix seconds; 0 before the first run.
 	lacksIDs       bool
-	// reservedHours is Status.ReservedHours. Each run computes it anew, so no snapshot has it.
-	reservedHours []int64
+	// reservedHours is Status.ReservedHours, and minorAwaitingDays has the days whose sales that await posting are few.
+	// Each run computes both anew, so no snapshot has them.
+	reservedHours     []int64
+	minorAwaitingDays []cell.Day
 	// isSettled is set from a settle until the next transaction.
 	isSettled bool
 

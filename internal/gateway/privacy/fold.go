@@ -140,7 +140,7 @@ func (r *run) poolLeftover(plan *dayPlan) {
 func (r *run) releasePart(p *part) {
 	values := cell.Values{cell.Shoppers: int64(p.shopperCount)}
 	isCategory := r.isCategory(p.key.Product)
-	previousDay := p.key.Day
+	isPosted, postedCounts := map[*entry]bool{}, map[cell.Day]int{}
 	for _, i := range p.items {
 		lineValues := i.entry.getValues(i.line)
 		values.Add(&lineValues)
@@ -151,10 +151,13 @@ func (r *run) releasePart(p *part) {
 		} else if isCategory {
 			values[cell.Baskets]++
 		}
-		if i.entry.day != previousDay {
-			r.postings.add(i.entry.day, p.key.Day)
-			previousDay = i.entry.day
+		if i.entry.day != p.key.Day && !isPosted[i.entry] {
+			isPosted[i.entry] = true
+			postedCounts[i.entry.day]++
 		}
+	}
+	for day, count := range postedCounts {
+		r.addPosting(day, p.key.Day, count)
 	}
 	r.cells.addValues(p.key, values)
 }

@@ -18,15 +18,43 @@ const (
 	postedDay postingFlags = 1 << iota
 	// crossedDayEnd marks a day whose end an amount moved across.
 	crossedDayEnd
+	// minorDay marks a postedDay whose postings are all too small to distort a comparison.
+	minorDay
 )
 
-// add records that an amount of ownDay is booked on bookedDay.
-func (p postings) add(ownDay, bookedDay cell.Day) {
-	if ownDay == bookedDay {
-		return
+// maxMinorPercent is the largest minor posting, in transactions per 100 released baskets of their own day.
+const maxMinorPercent = 2
+
+// isMinorPosting reports whether transactionCount transactions of day are few enough.
+func (r *run) isMinorPosting(day cell.Day, transactionCount int) bool {
+	var footfall int64
+	for c := range r.cells.iterateCells(day) {
+		footfall += c.Values[cell.Footfall]
 	}
-	p[ownDay] |= postedDay
-	p[bookedDay] |= postedDay
+	return 100*int64(transactionCount) <= maxMinorPercent*footfall
+}
+
+// addPosting records that transactionCount transactions of ownDay are booked on bookedDay.
+func (r *run) addPosting(ownDay, bookedDay cell.Day, transactionCount int) {
+	if ownDay != bookedDay {
+		r.postings.add(ownDay, bookedDay, r.isMinorPosting(ownDay, transactionCount))
+	}
+}
+
+// markDay records that an amount left or entered day.
+func (p postings) markDay(day cell.Day, isMinor bool) {
+	switch {
+	case !isMinor:
+		p[day] = p[day]&^minorDay | postedDay
+	case p[day]&postedDay == 0:
+		p[day] |= postedDay | minorDay
+	}
+}
+
+// add records that an amount of ownDay is booked on bookedDay.
+func (p postings) add(ownDay, bookedDay cell.Day, isMinor bool) {
+	p.markDay(ownDay, isMinor)
+	p.markDay(bookedDay, isMinor)
 	for day := min(ownDay, bookedDay); day < max(ownDay, bookedDay); day++ {
 		p[day] |= crossedDayEnd
 	}
@@ -35,19 +63,19 @@ func (p postings) add(ownDay, bookedDay cell.Day) {
 // addRange records that an amount that may belong to any of days is booked on the last, which it returns.
 func (p postings) addRange(days cell.DayRange) cell.Day {
 	for day := days.First; day < days.Last; day++ {
-		p.add(day, day+1)
+		p.add(day, day+1, false)
 	}
 	return days.Last
 }
 
 // encode returns the wire form, which is nil for no postings. It adds the sales of awaitingDays, which will cross the
-// end of every closed day on their way to an open one.
-func (p postings) encode(awaitingDays []cell.Day, closed closedDays) *wire.PostedLate {
+// end of every closed day on their way to an open one. minorDays has those of them with few such sales.
+func (p postings) encode(awaitingDays, minorDays []cell.Day, closed closedDays) *wire.PostedLate {
 	p = maps.Clone(p)
 	encoded := &wire.PostedLate{}
 	for _, ownDay := range awaitingDays {
 		encoded.AwaitingDays = append(encoded.AwaitingDays, int32(ownDay))
-		p[ownDay] |= postedDay
+		p.markDay(ownDay, slices.Contains(minorDays, ownDay))
 		for day := ownDay; closed.contains(day); day++ {
 			p[day] |= crossedDayEnd
 		}
@@ -66,23 +94,26 @@ func (p postings) encode(awaitingDays []cell.Day, closed closedDays) *wire.Poste
 		}
 		return bitmap
 	}
-	encoded.FirstDay = int32(firstDay)
+	encoded.FirstDay, encoded.MinorDays = int32(firstDay), buildBitmap(minorDay)
 	encoded.Days, encoded.CrossedDayEnds = buildBitmap(postedDay), buildBitmap(crossedDayEnd)
 	return encoded
 }
 
 // AddPostedLate adds the postings of an adopted version, whose cells this Buffer did not release. posted may be nil.
 func (b *Buffer) AddPostedLate(posted *wire.PostedLate) {
-	addBitmap := func(bitmap []byte, flag postingFlags) {
-		for bit := range 8 * len(bitmap) {
-			day := cell.Day(posted.FirstDay) + cell.Day(bit)
-			if bitmap[bit/8]>>(bit%8)&1 == 1 && 0 <= day && day <= cell.MaxDay {
-				b.postings[day] |= flag
-			}
+	hasBit := func(bitmap []byte, bit int) bool { return bit/8 < len(bitmap) && bitmap[bit/8]>>(bit%8)&1 == 1 }
+	for bit := range 8 * max(len(posted.GetDays()), len(posted.GetCrossedDayEnds())) {
+		day := cell.Day(posted.FirstDay) + cell.Day(bit)
+		if day < 0 || day > cell.MaxDay {
+			continue
+		}
+		if hasBit(posted.Days, bit) {
+			b.postings.markDay(day, hasBit(posted.MinorDays, bit))
+		}
+		if hasBit(posted.CrossedDayEnds, bit) {
+			b.postings[day] |= crossedDayEnd
 		}
 	}
-	addBitmap(posted.GetDays(), postedDay)
-	addBitmap(posted.GetCrossedDayEnds(), crossedDayEnd)
 }
 
 // ListPostedRanges returns, ascending, each pair of successive posted days that an amount has moved between or across.

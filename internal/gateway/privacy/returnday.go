@@ -65,7 +65,7 @@ func (r *run) bookPaidRefunds() {
 		values := r.unbookedRefunds[paidDay].ToRefunds()
 		values[cell.Shoppers] = int64(shopperCount)
 		r.cells.addValues(cell.Key{Day: day, Slot: cell.NoSlot, View: cell.ViewRefundsPaid}, values)
-		r.postings.add(paidDay, day)
+		r.addPosting(paidDay, day, 1) // They are few unless paidDay itself has few shoppers.
 		delete(r.unbookedRefunds, paidDay)
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
-const snapshotVersion = 2
+const snapshotVersion = 3
 
 // ErrMalformedSnapshot reports input that AppendSnapshot cannot have produced under the catalog.
 var ErrMalformedSnapshot = errors.New("malformed fold snapshot")
@@ -254,7 +254,7 @@ func (c *snapshotCodec) codeBuffer() {
 	codeList(c, new(slices.Sorted(maps.Keys(c.postings))), func(day *cell.Day) {
 		c.codeDay(day)
 		flags := c.postings[*day]
-		codeUnsigned(c, &flags, uint64(postedDay|crossedDayEnd))
+		codeUnsigned(c, &flags, uint64(postedDay|crossedDayEnd|minorDay))
 		c.postings[*day] = flags
 	})
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/privacy"
 )
 
-const goldenPath = "testdata/fold-snapshot-v2.bin"
+const goldenPath = "testdata/fold-snapshot-v3.bin"
 
 var updateGolden = flag.Bool("update", false, "rewrite "+goldenPath)
 
@@ -55,6 +55,22 @@ func TestSnapshotMatchesGoldenFile(t *testing.T) {
 	}
 }
 
+func TestVersion2SnapshotHasNoMinorPostings(t *testing.T) {
+	snapshot, err := os.ReadFile("testdata/fold-snapshot-v2.bin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := buildGoldenStore(t)
+	buffer, err := privacy.DecodeSnapshot(snapshot, s.catalog, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	posted := buffer.GetStatus(s.now).PostedLate
+	if buffer.GetWithheld() != s.buffer.GetWithheld() || !bytes.Equal(posted.Days, []byte{3}) || posted.MinorDays[0] != 0 {
+		t.Errorf("withheld %v and postings %v, expected %v and two days", buffer.GetWithheld(), posted, s.buffer.GetWithheld())
+	}
+}
+
 func TestVersion1SnapshotReleasesAllThatItWithheld(t *testing.T) {
 	snapshot, err := os.ReadFile("testdata/fold-snapshot-v1.bin")
 	if err != nil {
@@ -82,7 +98,7 @@ func TestVersion1SnapshotReleasesAllThatItWithheld(t *testing.T) {
 func TestDecodeSnapshotRejectsMalformedInput(t *testing.T) {
 	s := buildGoldenStore(t)
 	snapshot := s.buffer.AppendSnapshot(nil)
-	inputs := [][]byte{append(bytes.Clone(snapshot), 0), append([]byte{3}, snapshot[1:]...)}
+	inputs := [][]byte{append(bytes.Clone(snapshot), 0), append([]byte{4}, snapshot[1:]...)}
 	for length := range snapshot {
 		inputs = append(inputs, snapshot[:length])
 	}

@@ -52,7 +52,7 @@ func (b *Buffer) GetStatus(releasedThrough time.Time) Status {
 	return Status{
 		WithheldDays:      slices.Sorted(maps.Keys(isWithheld)),
 		ReservedHours:     slices.Compact(slices.Clone(b.reservedHours)),
-		PostedLate:        b.postings.encode(slices.Sorted(maps.Keys(isAwaiting)), closed),
+		PostedLate:        b.postings.encode(slices.Sorted(maps.Keys(isAwaiting)), b.minorAwaitingDays, closed),
 		HasPendingReturns: len(refundDays) > 0,
 	}
 }
@@ -80,7 +80,7 @@ func (b *Buffer) LacksShopperIDs() bool { return b.lacksIDs }
 // classifyRemaining records why each entry is still pending. A late sale awaits posting until the day of its arrival
 // has closed. If even that close could not book it, nothing says when one will, so it counts as withheld.
 func (r *run) classifyRemaining() {
-	hasSales := map[cell.Day]bool{}
+	hasSales, awaitingCounts := map[cell.Day]bool{}, map[cell.Day]int{}
 	anonymousCount := 0
 	r.shoppers.reset()
 	for e := range r.iterateEntries {
@@ -101,7 +101,12 @@ func (r *run) classifyRemaining() {
 		}
 		arrivalDay, _ := r.calendar.GetSlot(time.Unix(e.receivedAt, 0))
 		e.awaitsPosting = hasSales[e.day] && !r.closed.contains(max(arrivalDay, e.day+1))
+		if e.awaitsPosting {
+			awaitingCounts[e.day]++
+		}
 	}
+	maps.DeleteFunc(awaitingCounts, func(day cell.Day, count int) bool { return !r.isMinorPosting(day, count) })
+	r.minorAwaitingDays = slices.Sorted(maps.Keys(awaitingCounts))
 	// A quiet hour with 9 shoppers and 1 anonymous basket lacks trade, not ids.
 	identifiedCount := r.shoppers.count
 	r.lacksIDs = identifiedCount < r.minShoppers && identifiedCount+anonymousCount >= r.minShoppers &&

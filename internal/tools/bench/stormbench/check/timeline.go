@@ -81,11 +81,10 @@ func (o *Oracle) buildTimeline(key storeVersion) *timeline {
 	return t
 }
 
-// isLeftOutOfComparisons reports whether day's cells lack some of its sales, or hold those of the day before. A day with
-// the reason NO_TRANSACTIONS has no sales, and counts in the total comparison.
+// isLeftOutOfComparisons reports whether day's cells lack some of its sales. A day with the reason NO_TRANSACTIONS has
+// no sales, and counts in the total comparison. The model's late postings are all minor.
 func (t *timeline) isLeftOutOfComparisons(day cell.Day) bool {
-	return t.profile.GetGapReason(day) == wire.Gap_REJECTED_TRANSACTIONS ||
-		slices.Contains(t.profile.PostedLateDays, day) || slices.Contains(t.profile.PostedLateDays, day-1)
+	return t.profile.GetGapReason(day) == wire.Gap_REJECTED_TRANSACTIONS
 }
 
 // The days outside a timeline have no cells.

@@ -163,6 +163,7 @@ func (m *Model) BuildSummary(store chain.StoreCode, version, digest uint64) *wir
 			marked[(bit+1)/8] |= 1 << ((bit + 1) % 8)
 		}
 		summary.PostedLate = &wire.PostedLate{FirstDay: int32(days[0]), Days: marked, CrossedDayEnds: crossed}
+		summary.PostedLate.MinorDays = marked // Each posting is a single sale.
 	}
 	return summary
 }
