@@ -29,6 +29,8 @@ type aggregator struct {
 	process *process // Nil while down.
 	// durable holds each store's fsynced summary, as of the last step of a process.
 	durable [storeCount]*wire.Summary
+	// savedState is the last replica state that a process has loaded or saved.
+	savedState *wire.ReplicaState
 	// hasLostData is set from a loss of fsynced data until the node is ready under the newest catalog.
 	hasLostData bool
 	pausedUntil time.Duration
@@ -69,9 +71,8 @@ func (a *aggregator) startProcess() {
 		Limits:  storage.Limits{WALFileBytes: 4096, MinSegmentBytes: 200},
 		GetTime: func() time.Time { return startTime },
 	})
-	var savedState *wire.ReplicaState
 	if err == nil {
-		savedState, err = db.LoadReplicaState()
+		a.savedState, err = db.LoadReplicaState()
 	}
 	if err != nil {
 		w.reportFailure("%s does not start: %v", a.id, err)
@@ -79,7 +80,7 @@ func (a *aggregator) startProcess() {
 	}
 	a.process, a.pausedUntil, p.db = p, 0, db
 	p.node = replica.NewNode(replica.Config{
-		ID: a.id, Disk: p, Network: p, SavedState: savedState, GetRandom: w.random.Uint64, Logger: discardLogger,
+		ID: a.id, Disk: p, Network: p, SavedState: a.savedState, GetRandom: w.random.Uint64, Logger: discardLogger,
 		GetTime: func() time.Duration { return w.now },
 	}, a.catalog, a.catalog.Revision)
 	p.dropForeignShards()
@@ -225,6 +226,9 @@ func (p *process) SavePromise(store chain.StoreCode, promise crdt.Promise, done 
 func (p *process) SaveState(state *wire.ReplicaState, done func(error)) {
 	p.scheduleStep(func() {
 		err := p.db.SaveReplicaState(state)
+		if err == nil {
+			p.savedState = state
+		}
 		p.scheduleStep(func() { done(err) })
 		if len(state.Pledges) > 0 {
 			p.world.recordEvent("exclusion saved", p.id, state.Pledges)

@@ -126,6 +126,17 @@ func (w *world) injectGatewayFault(g *gateway, until time.Duration) {
 	}
 }
 
+// runExclusion suspends one aggregator, and runs until the injectFaultAfterExclusion that follows has ended. It precedes
+// the random faults, which rarely leave the other replicas undisturbed for the 3 s that an exclusion takes.
+func (w *world) runExclusion() {
+	w.runUntil(time.Second)
+	a := w.drawAggregator()
+	a.pausedUntil = w.now + 5*time.Second
+	w.recordEvent("aggregator pause", a.id, a.pausedUntil)
+	w.runUntil(a.pausedUntil)
+	w.runUntil(w.exclusionFaultUntil)
+}
+
 // The next three functions aim at moments that faults at random times rarely hit.
 
 // injectFaultAfterWrite aims at a state that is on few replicas.
@@ -154,31 +165,59 @@ func (w *world) injectFaultAfterWrite(p *process, store chain.StoreCode) {
 	}
 }
 
-// injectFaultAfterExclusion separates a from the other survivors, lets the excluded replicas back, and then takes a
-// survivor's disk.
+// injectFaultAfterExclusion lets the excluded replicas back, and cuts one survivor off before or after the exclusion has
+// ended. It then suspends them again and restores a survivor's old disk, while no gateway can resend what is missing.
 func (w *world) injectFaultAfterExclusion(a *aggregator, inSync []string) {
-	if w.isHealed || w.isScripted || w.random.IntN(3) > 0 {
+	if w.isHealed || w.isScripted || w.now < w.exclusionFaultUntil {
 		return
 	}
+	drawSurvivor := func() *aggregator { return w.getAggregator(inSync[w.random.IntN(len(inSync))]) }
+	separated, restored, cutDelay := drawSurvivor(), drawSurvivor(), time.Duration(0)
+	if w.random.IntN(3) > 0 { // The backup of a then has an in-sync set that no longer holds.
+		for separated == a {
+			separated = drawSurvivor()
+		}
+		restored, cutDelay = a, w.drawDuration(2*time.Second)
+	}
+	restoreDelay := cutDelay + time.Second + w.drawDuration(3*time.Second)
+	restoreTime := w.now + restoreDelay
+	w.exclusionFaultUntil = restoreTime + 6*time.Second
+	w.recordEvent("survivor separated", separated.id, inSync)
 	a.takeBackup()
-	faultyNode, delay := w.getAggregator(inSync[w.random.IntN(len(inSync))]), w.drawDuration(4*time.Second)
-	w.recordEvent("survivors separated", a.id, inSync)
 	clear(w.cutUntil)
-	w.schedule(w.drawDuration(time.Second)*time.Duration(w.random.IntN(2)), func() {
-		for _, other := range w.aggregators {
-			w.cutLink(a.id, other.id, w.now+delay)
+	excluded := slices.DeleteFunc(slices.Clone(w.aggregators), func(a *aggregator) bool {
+		return slices.Contains(inSync, a.id)
+	})
+	w.schedule(0, func() {
+		for _, other := range excluded {
+			other.pausedUntil = 0
+			other.startProcess()
 		}
 	})
-	w.schedule(delay, func() {
+	w.schedule(cutDelay, func() {
 		for _, other := range w.aggregators {
-			if !slices.Contains(inSync, other.id) {
-				other.pausedUntil = w.now + 6*time.Second
-			}
+			w.cutLink(separated.id, other.id, restoreTime)
 		}
-		if !w.isHealed {
-			w.loseDisk(faultyNode, false)
-		}
+		w.cutGateways(separated, restoreTime)
 	})
+	w.schedule(restoreDelay, func() {
+		if w.isHealed {
+			return
+		}
+		for _, other := range excluded {
+			other.pausedUntil = w.exclusionFaultUntil
+		}
+		for _, id := range inSync {
+			w.cutGateways(w.getAggregator(id), w.exclusionFaultUntil)
+		}
+		w.loseDisk(restored, false)
+	})
+}
+
+func (w *world) cutGateways(a *aggregator, until time.Duration) {
+	for _, g := range w.gateways {
+		w.cutLink(a.id, g.id, until)
+	}
 }
 
 // injectFork lets the next versions of g reach only the aggregator that has just acked, and then rolls g back.

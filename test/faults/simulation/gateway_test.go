@@ -33,6 +33,8 @@ type connection struct {
 	target  *aggregator
 	process *process
 	session *replica.Session
+	// lastPush is the head of the last push that the session received.
+	lastPush crdt.Head
 }
 
 func (w *world) newEmptySource(store chain.StoreCode) source {
@@ -91,6 +93,7 @@ func (g *gateway) openConnection() {
 	}
 	c.process = c.target.process
 	c.session = replica.NewSession(g.store, func(message *wire.AggregatorMessage) {
+		w.checkConfirmation(g.store, c, message)
 		w.sendMessage(c.target.id, g.id, func() {
 			if g.connection == c {
 				g.handleMessage(message)
@@ -125,8 +128,11 @@ func (g *gateway) sendNextRequest() {
 		g.world.recordPush(g, delta)
 	}
 	g.request, g.deadline = request, g.world.now+replyTimeout
-	session := g.connection.session
-	g.callAggregator(func(node *replica.Node) { node.HandleGatewayMessage(session, request) })
+	c = g.connection
+	g.callAggregator(func(node *replica.Node) {
+		c.lastPush = crdt.GetHead(request.GetPush().GetSummary())
+		node.HandleGatewayMessage(c.session, request)
+	})
 }
 
 func (g *gateway) handleMessage(message *wire.AggregatorMessage) {

@@ -135,21 +135,6 @@ func (w *world) recordDecision(store chain.StoreCode, head crdt.Head) {
 	w.checkDurability()
 }
 
-// checkDurability requires a majority of each replica set to hold the newest decided state, or to be recovering. It
-// finds a missing copy at once; a wrong answer would need further faults.
-func (w *world) checkDurability() {
-	for store, h := range w.history {
-		shard := w.catalog.Placement.Shards[w.catalog.Stores[store].Shard]
-		holders := slices.DeleteFunc(slices.Clone(shard.Replicas), func(id string) bool {
-			a := w.getAggregator(id)
-			return !a.hasLostData && crdt.GetHead(a.durable[store]).Less(h.newest)
-		})
-		if 2*len(holders) <= len(shard.Replicas) {
-			w.reportFailure("store %d: %+v is decided, but of %v only %v hold it", store, h.newest, shard.Replicas, holders)
-		}
-	}
-}
-
 var errUnavailable = errors.New("unavailable")
 
 // startQuery reads one store through the barrier of one aggregator, and checks the answer.

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,8 +10,6 @@ import (
 	"strings"
 	"testing"
 )
-
-var plantedSeedCount = flag.Uint64("planted-seed-count", 0, "seeds within which each planted bug must be caught")
 
 // plantedBug replaces the text correct with faulty in a file of package replica, or in one relative to it.
 type plantedBug struct{ name, file, correct, faulty string }
@@ -43,24 +40,24 @@ var plantedBugs = []plantedBug{
 
 var failurePattern = regexp.MustCompile(`seed \d+: at .*`)
 
-// TestPlantedBugsAreCaught runs the random simulation on a build with each bug. Without -planted-seed-count it checks
-// only that each bug still applies to the source.
+// TestPlantedBugsAreCaught requires the seeds of TestPromisesHoldUnderFaults to fail on a build with each bug.
 func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("skipped with -short")
+	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			overlayPath, err := bug.writeOverlay(t.TempDir())
 			if err != nil {
 				t.Fatal(err)
 			}
-			if *plantedSeedCount == 0 {
-				return
-			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-timeout=0",
-				"-run", "TestPromisesHoldUnderFaults", ".", "-stop-at-failure", "-seed-count", fmt.Sprint(*plantedSeedCount),
+				"-run", "^TestPromisesHoldUnderFaults$", ".", "-stop-at-failure",
+				"-first-seed", fmt.Sprint(*firstSeed), "-seed-count", fmt.Sprint(*seedCount),
 			).CombinedOutput()
 			failure := failurePattern.Find(output)
 			if failure == nil {
-				t.Fatalf("no seed failed:\n%s", output)
+				t.Fatalf("none of %d seeds failed:\n%s", *seedCount, output)
 			}
 			t.Logf("%s", failure)
 		})

@@ -22,7 +22,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed to run")
-	seedCount = flag.Uint64("seed-count", 200, "number of seeds to run")
+	seedCount = flag.Uint64("seed-count", 300, "number of seeds to run")
 	failsFast = flag.Bool("stop-at-failure", false, "run no further seeds after a failure")
 	isTraced  = flag.Bool("print-events", false, "print faults, acks and answers")
 )
@@ -74,6 +74,7 @@ type world struct {
 	isHealed            bool
 	lossRate, delayRate float64
 	cutUntil            map[[2]string]time.Duration // By sender and receiver.
+	exclusionFaultUntil time.Duration               // The end of the last injectFaultAfterExclusion.
 	counts              map[string]int
 	failure             error
 }
@@ -204,8 +205,11 @@ func runSeed(seed uint64) (w *world) {
 	}()
 	w.lossRate = []float64{0, 0.01, 0.05, 0.15}[random.IntN(4)]
 	w.delayRate = []float64{0, 0.02, 0.1, 0.3}[random.IntN(4)]
-	w.scheduleRepeatedly(500*time.Millisecond<<w.random.IntN(4), w.injectFault)
-	w.runUntil(faultDuration)
+	if w.random.IntN(3) > 0 {
+		w.runExclusion()
+	}
+	w.scheduleRepeatedly(500*time.Millisecond<<w.random.IntN(3), w.injectFault)
+	w.runUntil(w.now + faultDuration)
 	w.healFaults()
 	w.runUntilConverged()
 	if w.failure == nil {
@@ -244,7 +248,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	for _, name := range []string{
 		"ack", "answer", "gateway restored", "gateway power loss", "conflict saved", "move finished", "diverged",
-		"exclusion saved", "damage found",
+		"exclusion saved", "survivor separated", "damage found",
 	} {
 		if *seedCount >= 100 && !t.Failed() && counts[name] == 0 {
 			t.Errorf("no seed reached event %q", name)
