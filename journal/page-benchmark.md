@@ -40,4 +40,4 @@ drained in 5.6 s. With `--mirror-shards` the nodes were not ready within 200 s o
 - In one of three runs with a paused aggregator, the last reconnecting store got its ack only when the pause ended, after 16 s. The p99 of those acks was 2.8 s. The cause is not known.
 - Q1 to Q5 are slower than in the first release: p99 31 ms against 12, nearly all of it in the scan. The rollups' change logs are the likely cause, but were not timed apart.
 - Of three storms at 24,000 stores on three aggregators, the first had not drained when the next run's restart ended it. That overlap made the other two invalid.
-- One mistimed run at 6b939c8 had 73 of 8,693 answers that the oracle rejected. The five listed were heat-map queries with `partial` where it expected `complete`. Later runs had none, but most checked a sample. Which side was wrong is not known.
+- One mistimed run at 6b939c8 had 73 of 8,693 answers that the oracle rejected. [explore-mix.md](explore-mix.md) has the cause.

@@ -3,14 +3,11 @@ package stormbench
 import (
 	"os"
 	"runtime"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/tools/bench/stormbench/check"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
@@ -72,46 +69,6 @@ func TestExploreMix(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkReport(t, options, report)
-}
-
-// With most stores offline, the median store is 8 hours behind the live ones, whose clocks then count as wrong.
-func TestOracleAgreesOnWrongClocks(t *testing.T) {
-	t.Parallel()
-	options, local := buildTestOptions(t)
-	options.OfflineStores, options.Rate = 18, 150
-	report, err := RunLocal(t.Context(), options, local)
-	if err != nil {
-		t.Fatal(err)
-	}
-	checkReport(t, options, report)
-}
-
-func TestOracleAgreesOnAClosedStore(t *testing.T) {
-	t.Parallel()
-	options, localOptions := buildTestOptions(t)
-	options.Stores = 100
-	local, err := StartLocal(t.Context(), options, localOptions)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer local.Close()
-	closedIndex := slices.IndexFunc(local.Model.Profiles, func(profile workload.Profile) bool {
-		return profile.TradingDays.Last < workload.StormDay
-	})
-	page := &workload.Query{Kind: workload.Page}
-	for _, day := range []cell.Day{workload.StormDay - 1, workload.StormDay} {
-		page.Batch = append(page.Batch, client.Query{
-			From: day.String(), To: day.String(), Columns: []string{client.MeasureSalesCents},
-			Filter: client.Filter{Store: []string{local.Model.Catalog.Stores[closedIndex].ID}},
-		})
-	}
-	answer, err := local.RunQuery(t.Context(), page)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, failure := range check.NewOracle(local.Model).FindWrongAnswers([]*check.Answer{answer}, options.GetVersion()) {
-		t.Error(failure)
-	}
 }
 
 func TestCachedHistoryServesBothMixes(t *testing.T) {

@@ -18,7 +18,11 @@ var getColumnPattern = sync.OnceValue(func() *regexp.Regexp {
 			`(|_share_bp|_current|_previous|_previous_total|_change|_change_bp|_total_change|_total_change_bp)(|_2)$`)
 })
 
-const basisPoints = 10_000
+const (
+	basisPoints = 10_000
+	// minOwnDayPercent is the share of its store-days on which a category needs a cell of its own to have a change.
+	minOwnDayPercent = 80
+)
 
 // totalKey stands for a result's total where a Row.Key is expected.
 const totalKey = math.MaxUint64
@@ -68,17 +72,14 @@ func (e *evaluation) predictMeasure(measure string, key uint64, s side) interval
 	return sums[refundIndex].divide(sums[salesIndex], basisPoints)
 }
 
-// predictValue takes the submatches of getColumnPattern.
-func (e *evaluation) predictValue(column []string, key uint64) interval {
-	value := e.predictStatistic(column, key)
-	// The oracle does not count own cells, so it accepts a null wherever too few of them would give one.
-	isChange, hasCategoryFilter := strings.Contains(column[2], "_change"), e.query.Filter.Category != nil
-	value.mayBeNull = value.mayBeNull || column[2] == "_share_bp" && hasCategoryFilter ||
-		isChange && (hasCategoryFilter || e.groupsBy(client.DimensionCategory))
-	return value
+// mayLackOwnCells reports whether a category's side may have too few cells of its own for a change or a share.
+func (e *evaluation) mayLackOwnCells(s side, key uint64) bool {
+	own := e.getSide(s).ownDays[key]
+	return own.count == 0 || 100*own.count < minOwnDayPercent*e.storeDayCounts[own.groupKey]
 }
 
-func (e *evaluation) predictStatistic(column []string, key uint64) interval {
+// predictValue takes the submatches of getColumnPattern.
+func (e *evaluation) predictValue(column []string, key uint64) interval {
 	measure, statistic := column[1], column[2]
 	current := side{compareDays: e.query.CompareDays}
 	if column[3] != "" {
@@ -88,19 +89,30 @@ func (e *evaluation) predictStatistic(column []string, key uint64) interval {
 	previous := current
 	previous.isPrevious = true
 	predict := func(s side) interval { return e.predictMeasure(measure, key, s) }
+	predictOperand := func(s side, key uint64) interval {
+		value := e.predictMeasure(measure, key, s)
+		value.mayBeNull = value.mayBeNull || e.hasCategoryRows() && e.mayLackOwnCells(s, key)
+		return value
+	}
 	switch statistic {
 	case "":
 		return predict(side{})
 	case "_share_bp":
-		return predict(side{}).divide(e.predictMeasure(measure, totalKey, side{}), basisPoints)
+		if e.query.Filter.Category == nil {
+			return predict(side{}).divide(e.predictMeasure(measure, totalKey, side{}), basisPoints)
+		}
+		total := predictOperand(side{}, totalKey)
+		share := predictOperand(side{}, key).divide(total, basisPoints)
+		share.mayBeNull = share.mayBeNull || total.mayBeNull
+		return share
 	case "_current":
 		return predict(current)
 	case "_previous", "_previous_total":
 		return predict(previous)
 	case "_change", "_total_change":
-		return predict(current).subtract(predict(previous))
+		return predictOperand(current, key).subtract(predictOperand(previous, key))
 	}
-	return predict(current).subtract(predict(previous)).divide(predict(previous), basisPoints)
+	return predictOperand(current, key).subtract(predictOperand(previous, key)).divide(predict(previous), basisPoints)
 }
 
 // compareColumns checks every value of the predicted columns, and that actual has the right rows in the right order.

@@ -12,6 +12,15 @@ import (
 type expectation struct {
 	Total, Unallocated Figures
 	rows               map[uint64]Figures
+	// ownDays is keyed like rows, and by totalKey.
+	ownDays map[uint64]ownDayCount
+}
+
+// ownDayCount is a lower bound on the store-days on which a row's category has a cell of its own. groupKey is the row's
+// key without its product term.
+type ownDayCount struct {
+	count    int64
+	groupKey uint64
 }
 
 func (e *expectation) computeSummary() Summary {
@@ -31,8 +40,8 @@ const (
 // templateUse counts the store-days that use a template, and sums their price shifts.
 type templateUse struct{ count, priceShift int64 }
 
-// amounts holds the measures of a cell that the oracle reads.
-type amounts struct{ sales, units, refunds, baskets, footfall int64 }
+// amounts holds the measures of a cell that the oracle reads. ownDays counts whole days with sales.
+type amounts struct{ sales, units, refunds, baskets, footfall, ownDays int64 }
 
 // term is the sum of a template's cells that have one sumIndex.
 type term struct {
@@ -78,6 +87,8 @@ type evaluation struct {
 	periods []period
 	// storeGroups is keyed by the store dimensions' term of Row.Key.
 	storeGroups map[uint64][]*timeline
+	// storeDayCounts is keyed by ownDayCount.groupKey. It is nil unless the query is daily and has category rows.
+	storeDayCounts map[uint64]int64
 	// roles has the distinct roles, and roleIndexes each product's index in it.
 	roles             []productRole
 	roleIndexes       []int
@@ -114,7 +125,26 @@ func (o *Oracle) newEvaluation(query *client.Query, stores []*timeline) *evaluat
 		}
 		e.periods[len(e.periods)-1].Last = day
 	}
+	if e.hasCategoryRows() && !e.hasSlot {
+		e.countStoreDays()
+	}
 	return e
+}
+
+func (e *evaluation) hasCategoryRows() bool {
+	return e.query.Filter.Category != nil || e.groupsBy(client.DimensionCategory)
+}
+
+func (e *evaluation) countStoreDays() {
+	e.storeDayCounts = map[uint64]int64{}
+	for storeHash, stores := range e.storeGroups {
+		for index := range e.periods {
+			days := &e.periods[index]
+			count := int64(len(stores)) * int64(days.Last-days.First+1)
+			e.storeDayCounts[storeHash+days.slotHashes[cell.NoSlot]] += count
+			e.storeDayCounts[totalKey] += count
+		}
+	}
 }
 
 func (e *evaluation) groupsBy(dimension string) bool {
@@ -174,7 +204,7 @@ func (e *evaluation) getSide(s side) *expectation {
 	if e.sides[s] != nil {
 		return e.sides[s]
 	}
-	result := &expectation{rows: map[uint64]Figures{}}
+	result := &expectation{rows: map[uint64]Figures{}, ownDays: map[uint64]ownDayCount{}}
 	var refunds [][]lateRefund
 	for storeHash, stores := range e.storeGroups {
 		refunds = refunds[:0]
@@ -227,6 +257,7 @@ func (e *evaluation) addUsedTemplates() {
 			sum.refunds += use.count * source.refunds
 			sum.baskets += use.count * source.baskets
 			sum.footfall += use.count * source.footfall
+			sum.ownDays += use.count * source.ownDays
 		}
 	})
 }
@@ -247,6 +278,9 @@ func (e *evaluation) listTerms(useIndex int) []term {
 			sum.refunds += c.Values[cell.RefundCents]
 			sum.baskets += c.Values[cell.Baskets]
 			sum.footfall += c.Values[cell.Footfall]
+			if useIndex%hourCountLimit == hoursPerDay && c.Values[cell.SalesCents] > 0 {
+				sum.ownDays = 1
+			}
 		}
 	}
 	e.termSums.drainElements(func(sumIndex int, sum amounts) { terms = append(terms, term{sumIndex, sum}) })
@@ -266,4 +300,8 @@ func (e *evaluation) addSum(result *expectation, rowKey uint64, role productRole
 	figures[footfallIndex] = sum.getFootfall(role.footfallRule)
 	figures.add(result.rows[rowKey+role.hash])
 	result.rows[rowKey+role.hash] = figures
+	if e.storeDayCounts != nil {
+		result.ownDays[rowKey+role.hash] = ownDayCount{result.ownDays[rowKey+role.hash].count + sum.ownDays, rowKey}
+		result.ownDays[totalKey] = ownDayCount{result.ownDays[totalKey].count + sum.ownDays, totalKey}
+	}
 }
