@@ -62,6 +62,8 @@ type store struct {
 	journal     []simulate.Transaction
 	oracle      *oracle.Store
 	isOffline   bool
+	// needsReplay means that the gateway has lost transactions of journal.
+	needsReplay bool
 	// totals is the gateway's last report.
 	totals client.GatewayTotals
 }

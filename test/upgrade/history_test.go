@@ -16,6 +16,7 @@ type answer struct {
 	Versions map[string]uint64
 	Coverage struct {
 		PostedLate []string `json:"posted_late"`
+		Gaps       []client.Gap
 	}
 	// Failure is the error of testdata/oldclient.
 	Failure string

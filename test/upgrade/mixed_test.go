@@ -67,7 +67,7 @@ func runRollingUpgrade(f *fixture) {
 	f.upgradeGateway(upgradedLast)
 	f.tradeAndCompare(2 * stepsPerDay)
 
-	f.requireClosedDays()
+	f.requireClosedDays(f.stores[1:])
 	f.requireOldCommands()
 	backupDirectory := filepath.Join(f.t.TempDir(), "backups")
 	f.runCommand(binary, "backup", "--chain-dir", f.BundleDirectory, "--to", backupDirectory)

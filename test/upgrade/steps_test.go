@@ -27,14 +27,14 @@ func (f *fixture) upgradeGateway(s *store) {
 	f.upgradeNode(s.Node)
 	requireNoError(f.t, demo.SendTransactions(f.ctx, s.Client, s.journal))
 	requireNoError(f.t, f.recordGateway(s))
-	if s.totals.Recorded != before.Recorded || s.totals.Version < before.Version {
+	if !s.needsReplay && s.totals.Recorded != before.Recorded || s.totals.Version < before.Version {
 		f.t.Fatalf("the upgrade and a replay changed store %s from %+v to %+v", s.ID, before, s.totals)
 	}
 }
 
-// requireClosedDays requires, with no settle, that each closed day is complete, except at the small store.
-func (f *fixture) requireClosedDays() {
-	for _, s := range f.stores[1:] {
+// requireClosedDays requires, with no settle, that each closed day is complete at each of stores.
+func (f *fixture) requireClosedDays(stores []*store) {
+	for _, s := range stores {
 		for day := firstDay; day < cell.GetDay(f.now)-1; day++ {
 			if result := f.waitForAnswer(f.readers[0], buildDayQuery(s.ID, day)); result.Status != client.StatusComplete {
 				f.t.Errorf("%s of store %s is %+v, expected complete", day, s.ID, result)

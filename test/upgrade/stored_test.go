@@ -27,12 +27,14 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 }
 
 func runOfflineUpgrade(f *fixture) {
-	binary, offline := clustertest.GetBinary(f.t), f.stores[1]
+	binary := clustertest.GetBinary(f.t)
+	offline, rejecting, replaced := f.stores[1], f.stores[4], f.stores[5]
 	requireTokens := func() {}
 	if !f.previous.isFirst {
 		requireTokens = f.createTokens()
 	}
-	f.writeReleasedData(offline)
+	f.writeReleasedData(offline, rejecting, replaced)
+	rejectionGaps, replacementGaps := f.listGaps(rejecting), f.listGaps(replaced)
 	reports, copies := f.readReports(f.Aggregators[0]), f.readReplicaCopies()
 	backupDirectory := filepath.Join(f.t.TempDir(), "backups")
 	backup := []string{"backup", "--chain-dir", f.BundleDirectory, "--to", backupDirectory}
@@ -47,6 +49,7 @@ func runOfflineUpgrade(f *fixture) {
 		for _, aggregator := range f.Aggregators {
 			f.requireReports(aggregator, reports)
 		}
+		f.requireGaps(slices.Concat(rejectionGaps, replacementGaps))
 		requireTokens()
 	}
 
@@ -79,7 +82,8 @@ func runOfflineUpgrade(f *fixture) {
 	f.Chain.Stores[1].Name += " East"
 	f.applyChainFile(binary)
 	f.tradeAndCompare(2 * stepsPerDay)
-	f.requireClosedDays()
+	f.requireClosedDays(f.stores[1:4])
+	f.requireGaps(rejectionGaps)
 	f.requireOldCommands()
 	f.requireAgreement()
 
@@ -92,9 +96,9 @@ func runOfflineUpgrade(f *fixture) {
 	f.requireCheckedClaims()
 }
 
-// writeReleasedData leaves checkpoints and logs on every node, an edited catalog, pending sales and returns, and an
-// unsent backlog at offline.
-func (f *fixture) writeReleasedData(offline *store) {
+// writeReleasedData leaves checkpoints and logs on every node, an edited catalog, pending sales and returns, an
+// unsent backlog at offline, and gaps at rejecting and replaced.
+func (f *fixture) writeReleasedData(offline, rejecting, replaced *store) {
 	requireNoError(f.t, f.runSteps(2*stepsPerDay))
 	f.Chain.Categories[0].Department = f.Chain.Categories[len(f.Chain.Categories)-1].Department
 	f.Chain.Stores[2].Region = f.Chain.Stores[0].Region
@@ -105,6 +109,8 @@ func (f *fixture) writeReleasedData(offline *store) {
 	}
 	requireNoError(f.t, f.Start(f.ctx))
 	requireNoError(f.t, f.runSteps(stepsPerDay))
+	f.rejectSale(rejecting)
+	f.replaceGatewayDisk(replaced)
 	offline.setOffline(true)
 	f.tradeAndCompare(stepsPerDay)
 	f.tradeUntilReleasesArePending()
