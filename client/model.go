@@ -47,6 +47,8 @@ const (
 	StatusComplete           = model.StatusComplete
 	StatusPartial            = model.StatusPartial
 	GapBeforeRecording       = model.GapBeforeRecording
+	GapCleared               = model.GapCleared
+	GapClearedSilence        = model.GapClearedSilence
 	BinaryMediaType          = model.BinaryMediaType
 	BinaryMediaTypeV2        = model.BinaryMediaTypeV2
 	DirectoryHeader          = model.DirectoryHeader

@@ -85,8 +85,14 @@ type Coverage struct {
 	PendingReturnStoreCount int
 }
 
-// GapBeforeRecording is the Gap.Reason of the days before a store's recording began.
-const GapBeforeRecording = "before_recording"
+const (
+	// GapBeforeRecording is the Gap.Reason of the days before a store's recording began.
+	GapBeforeRecording = "before_recording"
+	// GapCleared is the Gap.Reason of a gap that the operator has accepted. It makes no result partial, and none exact.
+	GapCleared = "cleared"
+	// GapClearedSilence is GapCleared for a day whose only gap was that it had no transactions.
+	GapClearedSilence = "cleared_silence"
+)
 
 // Gap is an inclusive range of business dates for which a store is known or suspected to lack sales.
 type Gap struct {

@@ -67,7 +67,9 @@ paths:
   /v1/days/{date}/close:
     post:
       summary: Close a business day that has ended, and compare the tills' control totals with it
-      description: 409 if the day has not ended. It is safe to repeat; each control total replaces the earlier value of its own field.
+      description: >-
+        It is safe to repeat; each control total replaces the earlier value of its own field. 409 if the day has not
+        ended, or if remote callers have already changed its totals 3 times in the current business day.
       security: [{posToken: []}, {adminToken: []}]
       parameters:
         - {name: date, in: path, required: true, schema: {type: string, format: date}}
@@ -163,7 +165,7 @@ paths:
                         reason:
                           type: string
                           enum: [gateway_replaced, rejected_transactions, no_transactions, damaged_log,
-                                 control_total_mismatch, second_gateway]
+                                 control_total_mismatch, second_gateway, wrong_clock, cleared, cleared_silence]
                   rejected_count: {type: integer}
                   quarantined_count: {type: integer, description: Set aside since the last restore. Local callers only.}
                   warnings: {type: array, items: {type: string}}
@@ -231,7 +233,8 @@ paths:
                         code: {$ref: "#/components/schemas/RejectionCode"}
                         message: {type: string}
                         day: {type: string, format: date, description: The business date that is listed as a gap.}
-                        other_day: {type: string, format: date, description: "The date by another clock, also a gap."}
+                        other_day: {type: string, format: date, description: "The day of arrival or the date by another clock, also a gap."}
+                        hides_no_amount: {type: boolean, description: "If true, neither day is a gap."}
                         rejected_at: {type: string, format: date-time}
                         transaction:
                           type: object
@@ -293,7 +296,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/gaps:
     delete:
-      summary: Clear the gaps and the rejected transactions of a range of business dates
+      summary: Turn the gaps of a range of business dates into cleared ones, and discard its rejected transactions
       parameters:
         - $ref: "#/components/parameters/From"
         - $ref: "#/components/parameters/To"

@@ -121,6 +121,8 @@ type Store struct {
 	Attributes map[string]string `json:"attributes,omitempty"`
 	// Closures lists the days on which the store does not trade, as ascending ranges that neither overlap nor touch.
 	Closures []cell.DayRange `json:"closures,omitempty"`
+	// WeeklyClosures needs catalog format 3.
+	WeeklyClosures []WeeklyClosure `json:"weekly_closures,omitempty"`
 	// Removed marks a store that the chain file no longer lists. If it has recorded nothing, no answer expects it.
 	Removed bool `json:"removed,omitempty"`
 	// HasHistory marks a store that had sales at its removal, so that answers still expect it after a loss of its data.
@@ -132,7 +134,35 @@ func (s *Store) IsTradingDay(day cell.Day) bool {
 	if s.Opened != nil && day < *s.Opened || s.Closed != nil && day > *s.Closed {
 		return false
 	}
-	return !slices.ContainsFunc(s.Closures, func(closure cell.DayRange) bool { return closure.Contains(day) })
+	return s.FindWeeklyClosure(day) != day &&
+		!slices.ContainsFunc(s.Closures, func(closure cell.DayRange) bool { return closure.Contains(day) })
+}
+
+// WeeklyClosure closes a store on each Weekday in a range of days.
+type WeeklyClosure struct {
+	cell.DayRange
+	Weekday time.Weekday `json:"weekday"`
+}
+
+// FindWeeklyClosure returns the first day from day on that is in a weekly closure, or one after cell.MaxDay.
+func (s *Store) FindWeeklyClosure(day cell.Day) cell.Day {
+	found := cell.MaxDay + 1
+	for _, closure := range s.WeeklyClosures {
+		first := max(day, closure.First)
+		first += cell.Day(closure.Weekday%7-first.Time().Weekday()+14) % 7
+		if first <= closure.Last {
+			found = min(found, first)
+		}
+	}
+	return found
+}
+
+// SkipWeeklyClosures returns the first day from day on that is in no weekly closure.
+func (s *Store) SkipWeeklyClosures(day cell.Day) cell.Day {
+	for day <= cell.MaxDay && s.FindWeeklyClosure(day) == day {
+		day++
+	}
+	return day
 }
 
 // Aggregator is one node of the central tier.
@@ -213,6 +243,7 @@ func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	scoped := *c
 	scoped.Stores = []Store{*c.GetStore(code)}
 	scoped.StoreGroups, scoped.AnalystTokens = nil, nil
+	scoped.Format = min(c.Format, scoped.selectFormat())
 	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone TimeZone) bool {
 		usesZone := func(rule CalendarRule) bool { return rule.TimeZone == zone.Name }
 		return !slices.ContainsFunc(scoped.Stores[0].Calendar, usesZone)

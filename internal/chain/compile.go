@@ -32,6 +32,7 @@ func compileAt(file *File, previous *Catalog, now time.Time) (*Catalog, error) {
 	c.compileStores()
 	c.compileStoreGroups()
 	c.compileClosures()
+	c.catalog.Format = c.catalog.selectFormat()
 	if err := c.compileTimeZones(); err != nil {
 		return nil, err
 	}
@@ -78,7 +79,6 @@ func (c *compiler) compileSettings() {
 	catalog.CorrectionWindowDays = cmp.Or(file.CorrectionWindowDays, defaultCorrectionWindowDays)
 	catalog.HourlyRetentionDays = cmp.Or(file.HourlyRetentionDays,
 		max(defaultHourlyRetentionDays, catalog.CorrectionWindowDays))
-	catalog.Format = CatalogFormat
 	catalog.LateWindowHours = file.LateWindowHours
 	catalog.CurrencyDecimals = file.CurrencyDecimals
 	catalog.Fiscal = FiscalCalendar{

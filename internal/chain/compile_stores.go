@@ -89,7 +89,11 @@ func (c *compiler) compileClosures() {
 	closures := slices.Clone(c.file.Closures)
 	slices.SortFunc(closures, func(a, b FileClosure) int { return strings.Compare(a.From, b.From) })
 	for _, closure := range closures {
-		first, last := *parseOptionalDay(closure.From), *parseOptionalDay(cmp.Or(closure.To, closure.From))
+		first := *cmp.Or(parseOptionalDay(closure.From), new(cell.Day))
+		last := *cmp.Or(parseOptionalDay(closure.To), &first)
+		if closure.To == "" && len(closure.Weekdays) > 0 {
+			last = cell.MaxDay
+		}
 		ids := slices.Clone(closure.Stores)
 		for _, entry := range c.file.Stores {
 			if closure.Regions == nil && closure.Stores == nil || slices.Contains(closure.Regions, entry.Region) {
@@ -98,6 +102,13 @@ func (c *compiler) compileClosures() {
 		}
 		for _, id := range ids {
 			store := &c.catalog.Stores[c.index.Stores[id]]
+			for _, name := range closure.Weekdays {
+				weekday, _ := parseWeekday(name)
+				store.WeeklyClosures = append(store.WeeklyClosures, WeeklyClosure{cell.DayRange{First: first, Last: last}, weekday})
+			}
+			if len(closure.Weekdays) > 0 {
+				continue
+			}
 			if lastIndex := len(store.Closures) - 1; lastIndex >= 0 && store.Closures[lastIndex].Last+1 >= first {
 				store.Closures[lastIndex].Last = max(store.Closures[lastIndex].Last, last)
 			} else {

@@ -23,10 +23,27 @@ closures:
 	for text, expected := range map[string]string{
 		"store_groups: [{id: a, stores: [S9]}]":          `line 13: store_groups[0].stores[0]: "S9" is not listed`,
 		"closures: [{from: 2027-01-02, to: 2027-01-01}]": "is before from",
+		"closures: [{weekdays: [sun]}]":                  `"sun" is not a weekday name`,
 		"late_window_hours: 200":                         "expected 0 to 168",
 		"privacy: {refund_detail: hour}":                 "expected cell or day",
 	} {
 		_, err := compileText(exampleFile+text, nil)
 		expectError(t, err, expected)
+	}
+}
+
+func TestWeeklyClosureNeedsFormat3OnlyInItsStores(t *testing.T) {
+	compiled := mustCompile(t, exampleFile+"closures: [{weekdays: [Sunday, monday], from: 2027-01-04, stores: [S2]}]", nil)
+	encoded, _ := EncodeCatalog(compiled)
+	catalog, err := DecodeCatalog(encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual := fmt.Sprint(catalog.Format, catalog.ForStore(0).Format, catalog.ForStore(1).Format)
+	for _, date := range []string{"2027-01-03", "2027-01-04", "2027-01-05", "2040-01-01"} {
+		actual += fmt.Sprint(" ", catalog.Stores[1].IsTradingDay(*parseOptionalDay(date)))
+	}
+	if expected := "3 2 3 true false true false"; actual != expected {
+		t.Errorf("formats and trading days are %s, expected %s", actual, expected)
 	}
 }

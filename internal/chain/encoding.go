@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// CatalogFormat is the version of the encoding in docs/formats/catalog.md. Format 1 lacks some fields.
-	CatalogFormat = 2
+	// CatalogFormat is the newest version of the encoding in docs/formats/catalog.md. Earlier ones lack some fields.
+	CatalogFormat = 3
+	// BaseCatalogFormat is the format of a compiled catalog without weekly closures.
+	BaseCatalogFormat = 2
 	// MaxCatalogBytes is the largest encoded catalog.
 	MaxCatalogBytes = 64 << 20
 
@@ -17,6 +19,15 @@ const (
 	maxListEntries = 1 << 20
 	maxProducts    = 1<<16 - productSlack
 )
+
+// selectFormat returns the lowest format that has the catalog's fields, so that nodes of the previous release keep
+// reading a catalog that uses nothing new.
+func (c *Catalog) selectFormat() int {
+	if slices.ContainsFunc(c.Stores, func(store Store) bool { return len(store.WeeklyClosures) > 0 }) {
+		return CatalogFormat
+	}
+	return BaseCatalogFormat
+}
 
 // EncodeCatalog returns the catalog as JSON. Equal catalogs have equal encodings.
 func EncodeCatalog(catalog *Catalog) ([]byte, error) { return json.Marshal(catalog) }

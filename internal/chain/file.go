@@ -65,11 +65,13 @@ type FileStoreGroup struct {
 
 // FileClosure is one entry of the closures list. Without Regions and Stores, it applies to every store.
 type FileClosure struct {
-	Name    string   `yaml:"name,omitempty"` // Only documents the file.
-	From    string   `yaml:"from"`
-	To      string   `yaml:"to,omitempty"` // Defaults to From.
-	Regions []string `yaml:"regions,omitempty"`
-	Stores  []string `yaml:"stores,omitempty"`
+	Name string `yaml:"name,omitempty"` // Only documents the file.
+	From string `yaml:"from,omitempty"`
+	To   string `yaml:"to,omitempty"` // Defaults to From.
+	// Weekdays limits the closure to those days of each week. From and To are then optional, and default to no limit.
+	Weekdays []string `yaml:"weekdays,omitempty"`
+	Regions  []string `yaml:"regions,omitempty"`
+	Stores   []string `yaml:"stores,omitempty"`
 }
 
 // FileFiscalCalendar is the fiscal_calendar section.

@@ -96,7 +96,12 @@ func (v *validator) checkStoreGroups(stores map[string]bool) {
 func (v *validator) checkClosures(regions, stores map[string]bool) {
 	for index, closure := range v.file.Closures {
 		path := keyPath{"closures", index}
-		hasFrom := v.checkDate(path.extend("from"), closure.From)
+		hasFrom := (closure.From != "" || len(closure.Weekdays) == 0) && v.checkDate(path.extend("from"), closure.From)
+		for weekdayIndex, name := range closure.Weekdays {
+			if _, isValid := parseWeekday(name); !isValid || name == "" {
+				v.reportProblem(path.extend("weekdays", weekdayIndex), "%q is not a weekday name, such as sunday", name)
+			}
+		}
 		hasTo := closure.To != "" && v.checkDate(path.extend("to"), closure.To)
 		if hasFrom && hasTo && closure.To < closure.From {
 			v.reportProblem(path.extend("to"), "%s is before from, %s", closure.To, closure.From)

@@ -16,9 +16,9 @@ func TestCentralClearingDoesNotShowLateSale(t *testing.T) {
 		s := newTestStore(t)
 		for _, offset := range []time.Duration{0, 1, 2, 3, 5} {
 			s.advanceTo(offset*oneDay + time.Hour)
-			s.send(newSales(fmt.Sprint(offset), 12, offset*oneDay+time.Hour)...)
+			s.send(newSales(fmt.Sprint(offset), 30, offset*oneDay+time.Hour)...)
 		}
-		s.advanceTo(6*oneDay + 8*time.Hour)
+		s.advanceTo(6*oneDay + time.Hour)
 		s.requireGaps("no_transactions 4..4")
 		for index := range lateSaleCount {
 			s.send(newSales(fmt.Sprint("late", index), 1, time.Duration(4-index)*oneDay+time.Hour)...)
@@ -26,7 +26,7 @@ func TestCentralClearingDoesNotShowLateSale(t *testing.T) {
 		for range 2 {
 			s.requireNoError(s.ClearListedGaps(&wire.DayRange{Last: int32(cell.MaxDay)}))
 		}
-		s.requireGaps("")
+		s.requireGaps("cleared_silence 4..4")
 		if !newDraft(s.summary).withholding.contains(getTestDay(4)) {
 			t.Error("the cleared day looks complete before the next run")
 		}

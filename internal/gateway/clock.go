@@ -5,11 +5,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
-// clockTolerance is the largest difference between two clocks that still counts as agreement.
-const clockTolerance = 10 * time.Minute
+const (
+	// clockTolerance is the largest difference between two clocks that still counts as agreement.
+	clockTolerance = 10 * time.Minute
+	// maxClockLead is how far past trustedClock.agreed a store can release before its clock counts as wrong.
+	maxClockLead = 2 * time.Hour
+	// minDowntime is the shortest step of the clock that counts as a time in which the gateway was not running.
+	minDowntime = time.Minute
+)
 
 // ClockReader returns the wall clock, which may jump, and the time elapsed since any fixed instant, which may not.
 type ClockReader func() (wall time.Time, elapsed time.Duration)
@@ -29,7 +36,12 @@ type trustedClock struct {
 	reader ClockReader
 	now    time.Time
 	// central follows the last aggregator's clock that was observed, while the wall clock disagrees with it.
-	central               time.Time
+	central time.Time
+	// agreed follows elapsed time from the last observation at which an aggregator's clock agreed with the wall clock.
+	// One wrong aggregator cannot set it. It is zero before that, and with a manual clock.
+	agreed time.Time
+	// downtimes has, ascending, the intervals that now has skipped.
+	downtimes             []privacy.Downtime
 	elapsed, startElapsed time.Duration
 	manualStart           time.Time
 	isStarted             bool
@@ -52,23 +64,33 @@ func doClocksAgree(a, b time.Time) bool { return a.Sub(b).Abs() <= clockToleranc
 
 // startFromSaved sets the clock of a new process. saved is the last trusted time on disk, or zero. It is saved every
 // hour, so a wall clock up to an hour after it is what a short restart looks like.
-func (c *trustedClock) startFromSaved(saved time.Time) {
+func (c *trustedClock) startFromSaved(saved time.Time, downtimes []privacy.Downtime) {
 	if c.isStarted { // The engine is recovering from a failed commit.
 		return
 	}
-	c.isStarted = true
+	start := c.now
+	c.isStarted, c.now, c.downtimes = true, saved, slices.Clone(downtimes)
 	if c.reader == nil {
-		if saved.After(c.now) {
-			c.now = saved
+		if start.After(saved) {
+			c.stepTo(start)
 		}
 		c.manualStart = c.now
 		return
 	}
 	wall, elapsed := c.reader()
-	c.now, c.elapsed, c.startElapsed = saved, elapsed, elapsed
+	c.elapsed, c.startElapsed = elapsed, elapsed
 	if downtime := wall.Sub(saved); saved.IsZero() || downtime >= 0 && downtime <= time.Hour+clockTolerance {
-		c.now = wall
+		c.stepTo(wall)
 	}
+}
+
+// stepTo sets the trusted time without any running time having passed.
+func (c *trustedClock) stepTo(instant time.Time) {
+	c.downtimes = slices.DeleteFunc(c.downtimes, func(d privacy.Downtime) bool { return d.Start >= instant.Unix() })
+	if !c.now.IsZero() && instant.Sub(c.now) >= minDowntime {
+		c.downtimes = append(c.downtimes, privacy.Downtime{Start: c.now.Unix(), End: instant.Unix()})
+	}
+	c.now = instant
 }
 
 func (c *trustedClock) readTime() clockReading {
@@ -80,11 +102,15 @@ func (c *trustedClock) readTime() clockReading {
 	if !c.central.IsZero() {
 		c.central = c.central.Add(elapsed - c.elapsed)
 	}
+	if !c.agreed.IsZero() {
+		c.agreed = c.agreed.Add(elapsed - c.elapsed)
+	}
 	c.elapsed = elapsed
 	if doClocksAgree(c.central, wall) {
-		c.now, c.central = wall, time.Time{}
+		c.central = time.Time{}
+		c.stepTo(wall)
 	} else if doClocksAgree(c.now, wall) {
-		c.now = wall
+		c.stepTo(wall)
 	}
 	return clockReading{c.now, wall, cmp.Or(c.central, c.now)}
 }
@@ -120,8 +146,12 @@ func (g *Gateway) ConfirmClock(reference time.Time) (uint64, error) {
 // case a disagreement moves no clock, so one wrong aggregator can neither close days early nor stop a store's releases.
 func (g *Gateway) ObserveCentralTime(central time.Time) {
 	g.mutex.Lock()
-	if now := g.clock.readTime().now; g.clock.reader != nil && g.ackedVersion == 0 && now.Sub(central) > clockTolerance {
-		g.clock.now = central
+	switch reading := g.clock.readTime(); {
+	case g.clock.reader == nil:
+	case doClocksAgree(reading.wall, central):
+		g.clock.agreed = central
+	case g.ackedVersion == 0 && reading.now.Sub(central) > clockTolerance:
+		g.clock.stepTo(central)
 	}
 	g.clock.central = central
 	g.mutex.Unlock()

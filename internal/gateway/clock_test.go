@@ -135,6 +135,7 @@ func TestWrongAggregatorClockMovesNoEstablishedClock(t *testing.T) {
 		clock.elapsed = 90 * time.Minute
 		s.ObserveCentralTime(testStart.Add(offset))
 		s.requireReleasedThrough(time.Hour)
+		s.requireGaps("")
 		s.ObserveCentralTime(testStart.Add(clock.elapsed))
 		if !s.GetStatus().IsClockConfirmed {
 			t.Errorf("offset %s: an aggregator that agrees did not confirm the clock", offset)
@@ -155,4 +156,43 @@ func TestBackupRestoredDaysLaterListsTheDaysSinceTheCentralVersion(t *testing.T)
 	s.ObserveCentralTime(testStart.Add(clock.elapsed))
 	s.syncCentral()
 	s.requireGaps("gateway_replaced 0..3")
+}
+
+func TestConfirmedWrongJumpIsAGapUntilControlTotalsAgree(t *testing.T) {
+	s, clock := newRealClockStore(t)
+	clock.elapsed = 11 * time.Hour
+	s.send(newSales("a", 20, 10*time.Hour)...)
+	s.syncCentral()
+	s.ObserveCentralTime(testStart.Add(clock.elapsed))
+	clock.offset = oneDay
+	_, err := s.ConfirmClock(testStart.Add(clock.elapsed + clock.offset))
+	s.requireNoError(err)
+	s.requireGaps("wrong_clock 0..1")
+	clock.elapsed, clock.offset = 2*oneDay+time.Hour, 0
+	s.ObserveCentralTime(testStart.Add(clock.elapsed))
+	s.closeWithTotals(1, 0, 0, 0)
+	s.requireGaps("wrong_clock 0..0")
+	s.closeWithTotals(0, 2000, 0, 20)
+	s.requireGaps("")
+}
+
+func TestLateWindowCountsOnlyRunningTime(t *testing.T) {
+	s, clock := newRealClockStore(t)
+	clock.elapsed = 12*time.Hour + 6*time.Minute
+	s.send(newSales("a", 20, 10*time.Hour)...)
+	s.requireReleasedThrough(12 * time.Hour)
+	clock.elapsed = oneDay + 8*time.Hour
+	for hour := range 8 {
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		s.ObserveCentralTime(testStart.Add(clock.elapsed))
+		clock.elapsed += 5 * time.Minute
+		s.requireReleasedThrough(oneDay + time.Duration(8+hour)*time.Hour)
+		summary := s.GetSummary()
+		if isOpen := hour < 6; (len(summary.Withholding) > 0) != isOpen || (summary.OverdueDays != nil) != isOpen {
+			t.Fatalf("%d hours after the start, the summary is %v", hour, summary)
+		}
+		clock.elapsed += 55 * time.Minute
+		s.requireNoError(s.RunDueReleases())
+		s.requireNoError(s.Rebase(0, nil)) // A version saves the clock, so that the restart adds no downtime.
+	}
 }

@@ -3,10 +3,12 @@ package gateway
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -42,7 +44,27 @@ func (c ControlTotals) findDifferences(received dayTotals) (fewest map[string]in
 	return fewest
 }
 
-func (c ControlTotals) agreeWith(received dayTotals) bool { return c.findDifferences(received) == nil }
+// maxRemoteTotalsCount is how often in one day remote callers can change the control totals of one date. Each reply
+// tells whether a guess equals the recorded total, which includes the withheld sales.
+const maxRemoteTotalsCount = 3
+
+// remoteTotalsLog counts, by date, the changes that remote callers have made to control totals on Day.
+type remoteTotalsLog struct {
+	Day    cell.Day         `json:"day"`
+	Counts map[cell.Day]int `json:"counts"`
+}
+
+func (l *remoteTotalsLog) countChange(today, day cell.Day) error {
+	if today > l.Day || l.Counts == nil {
+		*l = remoteTotalsLog{today, map[cell.Day]int{}}
+	}
+	if l.Counts[day] >= maxRemoteTotalsCount {
+		return refusal.New(refusal.Conflict, "the control totals of %s have been changed %d times today; "+
+			"send them from the store's machine, or on the next business day", day, maxRemoteTotalsCount)
+	}
+	l.Counts[day]++
+	return nil
+}
 
 // DayClose is the result of CloseDay.
 type DayClose struct {
@@ -55,58 +77,70 @@ type DayClose struct {
 }
 
 // CloseDay closes a business day that has ended, without waiting for its late window. Each field of totals that is
-// set replaces that field of the day's earlier control totals.
-func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals) (result DayClose, err error) {
-	// The mismatch is listed before the close, so no version shows the day as complete.
-	if _, err := g.updateState(func(e *engine) error { return e.prepareClose(day, totals) }); err != nil {
-		return result, err
-	}
-	if _, err := g.closeDay(day); err != nil {
-		return result, err
-	}
-	err = g.readState(func(e *engine) error {
-		result.Version = e.summary.Version
-		result.HasMismatch = e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].contains(day)
-		result.Differences = e.state.ControlTotals[day].findDifferences(e.state.Received[day])
-		result.DifferingFields = slices.Sorted(maps.Keys(result.Differences))
-		return nil
+// set replaces that field of the day's earlier control totals. The totals, the count of remote changes and the close
+// are one commit, so no version shows a mismatched day as complete, and no reply precedes its count.
+func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals, isCallerLocal bool) (result DayClose, err error) {
+	result.Version, err = g.updateState(func(e *engine) error {
+		if err := e.prepareClose(day, totals, isCallerLocal); err != nil {
+			return err
+		}
+		err := e.runRelease(privacy.RunOptions{CloseDay: &day})
+		result.Differences = e.state.ControlTotals[day].findDifferences(e.getCountedTotals(day))
+		return err
 	})
+	result.HasMismatch, result.DifferingFields = result.Differences != nil, slices.Sorted(maps.Keys(result.Differences))
+	if !isCallerLocal {
+		result.Differences = nil // They would reveal the recorded totals.
+	}
 	return result, err
 }
 
-func (e *engine) prepareClose(day cell.Day, totals ControlTotals) error {
+func (e *engine) prepareClose(day cell.Day, totals ControlTotals, isCallerLocal bool) error {
 	now := e.clock.readTime().now
 	if _, dayEnd := e.store.Calendar.GetDayBounds(day); now.Before(dayEnd) {
 		return refusal.New(refusal.Conflict, "business day %s ends at %s, and the gateway's clock shows %s",
 			day, dayEnd.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
-	if totals == (ControlTotals{}) {
-		return nil
-	}
 	earlier := e.state.ControlTotals[day]
 	totals = ControlTotals{cmp.Or(totals.SalesCents, earlier.SalesCents),
 		cmp.Or(totals.RefundCents, earlier.RefundCents), cmp.Or(totals.Footfall, earlier.Footfall)}
-	e.state.ControlTotals[day] = totals
-	e.needsCheckpoint = true
-	if !totals.agreeWith(e.state.Received[day]) {
-		e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].add(day, day)
+	if !reflect.DeepEqual(totals, earlier) {
+		if !isCallerLocal {
+			if err := e.state.RemoteTotals.countChange(e.getDay(now.Unix()), day); err != nil {
+				return err
+			}
+		}
+		e.state.ControlTotals[day] = totals
 	}
+	e.state.ExplainedDays.add(day, day)
 	return nil
 }
 
-// checkControlTotals lists the days whose control totals differ now, and no others. Totals that agree are kept, since
-// a later transaction can change their day. Equal sales also show that no sale went to a second gateway, and that a day
-// without transactions had none.
+// checkControlTotals lists the days whose control totals differ now, and no others, and finds the verified days. Totals
+// that agree are kept, since a later transaction can change their day.
 func (e *engine) checkControlTotals() {
+	var verified daySet
+	mismatched := &e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH]
 	for day, totals := range e.state.ControlTotals {
-		if !totals.agreeWith(e.state.Received[day]) {
-			e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].add(day, day)
+		if totals.findDifferences(e.getCountedTotals(day)) != nil {
+			mismatched.add(day, day)
 			continue
 		}
-		e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].remove(day, day)
-		if totals.SalesCents != nil {
-			e.draft.gaps[wire.Gap_SECOND_GATEWAY].remove(day, day)
-			e.state.ConfirmedDays.add(day, day)
+		mismatched.remove(day, day)
+		if totals.SalesCents != nil && totals.RefundCents != nil {
+			verified.add(day, day)
 		}
+	}
+	if held := e.state.Quarantine; held != nil {
+		// An unreplayed day's adopted sales can hide the excess of any day that is joined with it.
+		for _, joined := range held.JoinedDays {
+			start, end := verified.findRanges(joined.First-1, joined.First-1)
+			if start == end || verified[start].Last < joined.Last {
+				verified.remove(joined.First-1, joined.Last)
+			}
+		}
+	}
+	if !slices.Equal(verified, e.state.VerifiedDays) {
+		e.state.VerifiedDays, e.needsCheckpoint = verified, true
 	}
 }

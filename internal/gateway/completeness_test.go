@@ -40,8 +40,7 @@ func TestFailedReplayIsNoEvidence(t *testing.T) {
 	s.settle()
 	s.requireGaps("gateway_replaced 0..0")
 	s.send(lost...)
-	s.requireExact(lost)
-	s.requireGaps("")
+	s.requireVerified(lost)
 }
 
 func TestSalesOfTheOriginalAreNotMistakenForThoseOfItsClone(t *testing.T) {
@@ -71,8 +70,7 @@ func TestSalesOfTheOriginalAreNotMistakenForThoseOfItsClone(t *testing.T) {
 			s.settle()
 			s.requireGaps("gateway_replaced 0..0")
 			s.send(slices.Concat(shared, cloned)...)
-			s.requireExact(slices.Concat(shared, own, cloned))
-			s.requireGaps("")
+			s.requireVerified(slices.Concat(shared, own, cloned))
 		})
 	}
 }
@@ -123,7 +121,7 @@ func TestDateOutsideTheStoresLifeAffectsOnlyItsOwnDay(t *testing.T) {
 		t.Errorf("codes %q, summary %v", codes, s.GetSummary())
 	}
 	s.requireExact(sales)
-	s.requireGaps("rejected_transactions -9865..-9865, rejected_transactions 2..2")
+	s.requireGaps("rejected_transactions -9865..-9865, rejected_transactions 2..2, no_transactions 1..1")
 }
 
 func TestTillOutageStaysAGapAcrossClosuresClearingAndANewDisk(t *testing.T) {
@@ -132,7 +130,7 @@ func TestTillOutageStaysAGapAcrossClosuresClearingAndANewDisk(t *testing.T) {
 	s.editStore(func(store *chain.Store) { store.Closures = closures })
 	for offset := range time.Duration(5) {
 		s.advanceTo(offset*oneDay + 9*time.Hour)
-		s.send(newSales(fmt.Sprint(offset), 20, offset*oneDay+9*time.Hour)...)
+		s.send(newSales(fmt.Sprint(offset), 30, offset*oneDay+9*time.Hour)...)
 	}
 	s.advanceTo(10*oneDay + 9*time.Hour)
 	s.requireGaps("no_transactions 5..5, no_transactions 8..9")
@@ -142,9 +140,9 @@ func TestTillOutageStaysAGapAcrossClosuresClearingAndANewDisk(t *testing.T) {
 	_, err := s.ClearGaps(getTestDay(9), getTestDay(99))
 	s.requireNoError(err)
 	s.advanceTo(12*oneDay + 9*time.Hour)
-	s.requireGaps("no_transactions 5..5, no_transactions 8..8, no_transactions 11..11")
+	s.requireGaps("no_transactions 5..5, no_transactions 8..8, no_transactions 11..11, cleared 10..10, cleared_silence 9..9")
 	s.closeWithTotals(8, 0, 0, 0)
-	s.requireGaps("no_transactions 5..5, no_transactions 11..11")
+	s.requireGaps("no_transactions 5..5, no_transactions 11..11, cleared 10..10, cleared_silence 9..9")
 }
 
 func TestRecordingSince(t *testing.T) {

@@ -110,7 +110,7 @@ func TestFailureAtEveryWrite(t *testing.T) {
 				}
 				s.disk.FailWrites(0, 0)
 				s.requireExact(scenario.transactions)
-				s.requireGaps("rejected_transactions -40..-40, no_transactions 2..32")
+				s.requireGaps("rejected_transactions -40..-40, rejected_transactions 0..0, no_transactions 1..32")
 			}
 		})
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // TestDamageIsNeverSilent damages each file in each way. The gateway must keep every sale, list a gap, or refuse to
-// start and name --rebuild. A replay of the journal must then be exact.
+// start and name --rebuild. A replay of the journal must then be exact, and its control totals must end the gaps.
 func TestDamageIsNeverSilent(t *testing.T) {
 	source := newTestStore(t)
 	feed := source.newFeed(7, 3000)
@@ -68,6 +68,7 @@ func TestDamageIsNeverSilent(t *testing.T) {
 				_, err := s.Ingest(lines, false)
 				s.requireNoError(err)
 				s.requireExact(journal)
+				s.closeDaysWithTotals(journal)
 				s.requireGaps("rejected_transactions -40..-40")
 			})
 		}

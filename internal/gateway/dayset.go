@@ -21,6 +21,16 @@ func (s daySet) contains(day cell.Day) bool {
 	return start < end
 }
 
+func (s daySet) iterateDays(yield func(cell.Day) bool) {
+	for _, days := range s {
+		for day := days.First; day <= days.Last; day++ {
+			if !yield(day) {
+				return
+			}
+		}
+	}
+}
+
 func (s *daySet) add(first, last cell.Day) {
 	start, end := s.findRanges(first-1, last+1)
 	if start < end {

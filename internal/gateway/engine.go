@@ -25,7 +25,7 @@ const (
 	checkpointName                   = "checkpoint"
 	checkpointFormat encoding.Format = "SSGWCKP1"
 
-	gapReasonCount     = wire.Gap_SECOND_GATEWAY + 1
+	gapReasonCount     = wire.Gap_CLEARED_SILENCE + 1
 	maxRangesPerReason = crdt.MaxSummaryRanges / int(gapReasonCount)
 	maxSegmentBytes    = 64 << 20
 )
@@ -41,14 +41,6 @@ type engine struct {
 	shoppers *shopperHasher
 	state    checkpointState
 
-	// earliestArrivals holds, by day, the earliest transaction time received. It is the evidence of a replay, which a
-	// failed commit discards with the engine.
-	earliestArrivals map[cell.Day]int64
-	// unrepeatedSales holds, by day, the time of the first sale that the log had at the start, until a till repeats it.
-	// A replay of the day does that, and a late upload does not.
-	unrepeatedSales map[cell.Day]int64
-	// isSettled is set from a call of Settle until the next arrival. It is the operator's sign that a replay has ended.
-	isSettled bool
 	// lateDays have gained transactions in closed hours since the last run.
 	lateDays daySet
 
@@ -82,6 +74,7 @@ type draft struct {
 	recordedThrough   int64
 	recordingSince    int64
 	adoptedConflict   *wire.Conflict
+	overdueDays       *wire.DayRange
 	withholding       daySet
 	reservedHours     []int64
 	hasPendingReturns bool
@@ -92,7 +85,7 @@ type draft struct {
 func newDraft(summary *wire.Summary) draft {
 	d := draft{
 		releasedThrough: summary.ReleasedThrough, recordedThrough: summary.RecordedThrough,
-		recordingSince: summary.RecordingSince, adoptedConflict: summary.AdoptedConflict,
+		recordingSince: summary.RecordingSince, adoptedConflict: summary.AdoptedConflict, overdueDays: summary.OverdueDays,
 		hasPendingReturns: summary.HasPendingReturns, postedLate: summary.PostedLate, reservedHours: summary.ReservedHours,
 	}
 	d.addWithholding(summary.Withholding)
@@ -117,7 +110,12 @@ func (d *draft) listUnreleasedDays() daySet {
 
 func (d *draft) addGaps(gaps []*wire.Gap) {
 	for _, gap := range gaps {
-		d.gaps[min(max(gap.Reason, 0), gapReasonCount-1)].add(cell.Day(gap.First), cell.Day(gap.Last))
+		reason := gap.Reason
+		// In an adopted state, RESTORED_BACKUP means that the disk which knew the later state is lost too.
+		if reason < 0 || reason >= gapReasonCount {
+			reason = wire.Gap_GATEWAY_REPLACED
+		}
+		d.gaps[reason].add(cell.Day(gap.First), cell.Day(gap.Last))
 	}
 }
 
@@ -126,7 +124,7 @@ func (e *engine) buildSummary() *wire.Summary {
 	summary := &wire.Summary{
 		Version: e.summary.Version, Digest: e.cells.GetDigest(), ChainRevision: e.catalog.Revision,
 		ReleasedThrough: e.draft.releasedThrough, RecordedThrough: e.draft.recordedThrough,
-		RecordingSince: e.draft.recordingSince, AdoptedConflict: e.draft.adoptedConflict,
+		RecordingSince: e.draft.recordingSince, AdoptedConflict: e.draft.adoptedConflict, OverdueDays: e.draft.overdueDays,
 		HasPendingReturns: e.draft.hasPendingReturns, PostedLate: e.draft.postedLate, ReservedHours: e.draft.reservedHours,
 	}
 	e.draft.withholding.coalesceRanges(crdt.MaxSummaryRanges)

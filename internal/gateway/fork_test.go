@@ -30,8 +30,7 @@ func TestLateUploadIsNotAReplayOfABackup(t *testing.T) {
 		s.settle()
 		s.requireGaps("gateway_replaced 0..0")
 		s.send(slices.Concat(early, lost)...)
-		s.requireExact(slices.Concat(early, lost, late))
-		s.requireGaps("")
+		s.requireVerified(slices.Concat(early, lost, late))
 	}
 }
 
@@ -54,7 +53,7 @@ func TestSalesOfACloneInTheDayCellKeepAGap(t *testing.T) {
 	s.replaceDisk(originalFiles)
 	s.syncCentral()
 	s.settle()
-	s.requireGaps("gateway_replaced 0..0, gateway_replaced 2..2")
+	s.requireGaps("gateway_replaced 0..0, gateway_replaced 2..2, no_transactions 1..1")
 	s.send(slices.Concat(shared, own, cloned)...)
 	s.requireExact(slices.Concat(shared, own, cloned))
 }

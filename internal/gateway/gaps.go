@@ -1,5 +1,12 @@
 package gateway
 
+// A day is a gap for one of three kinds of evidence. See "Gaps" in docs/coverage.md.
+//
+//   - Silence (silence.go) and control total mismatches (close.go) are derived from the state at each run.
+//   - Rejections are derived from the rejected list at each change of it.
+//   - The other losses are added to the draft when they are detected, and leave it only when control totals verify
+//     their day, or the operator clears it.
+
 import (
 	"maps"
 	"time"
@@ -7,28 +14,34 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/wire"
 )
 
-const (
-	daysPerWeek = 7
-	// minTradedDayCount is how many days with transactions make a store one that normally trades.
-	minTradedDayCount = 4
-)
+// lossReasons are the reasons of the gaps that only control totals end.
+var lossReasons = []wire.Gap_Reason{
+	wire.Gap_GATEWAY_REPLACED, wire.Gap_DAMAGED_LOG, wire.Gap_SECOND_GATEWAY, wire.Gap_WRONG_CLOCK,
+}
 
 // coverageState is the part of a checkpoint that tells which days are whole.
 type coverageState struct {
 	// EarliestTime is the earliest transaction time, in Unix seconds, or 0.
-	EarliestTime int64  `json:"earliest_time,omitempty"`
-	TradedDays   daySet `json:"traded_days,omitempty"`
-	// FirstStartDay is the day on which the gateway began to run. It has earlier days only from late uploads and imports.
-	FirstStartDay cell.Day `json:"first_start_day,omitzero"`
-	// ConfirmedDays are no gap if they have no transaction, because the operator or the tills' control totals said so.
-	ConfirmedDays daySet `json:"confirmed_days,omitempty"`
+	EarliestTime int64    `json:"earliest_time,omitempty"`
+	Activity     activity `json:"activity,omitempty"`
+	// ExplainedDays are no gap for their silence: the store closed them, the operator cleared them, or an adopted version
+	// did not list them.
+	ExplainedDays daySet `json:"confirmed_days,omitempty"`
+	// AdoptedSilentDays were silent in an adopted version. They stay listed while this disk has no transaction of them.
+	AdoptedSilentDays daySet `json:"adopted_silent_days,omitempty"`
 	// Received sums every transaction that this disk has saved, quarantined or not.
-	Received dailyTotals `json:"received,omitempty"`
-	// ControlTotals holds the latest value of each field that the tills have sent.
+	Received      dailyTotals                `json:"received,omitempty"`
 	ControlTotals map[cell.Day]ControlTotals `json:"control_totals,omitempty"`
+	// VerifiedDays had control totals of sales and refunds that agreed at the last run.
+	VerifiedDays daySet          `json:"verified_days,omitempty"`
+	RemoteTotals remoteTotalsLog `json:"remote_totals,omitzero"`
+	// Downtimes has the intervals that can still extend a late window.
+	Downtimes []privacy.Downtime `json:"downtimes,omitempty"`
 }
 
 // refreshCoverage updates the parts of the summary that say which days are whole. It follows each run of the fold, so
@@ -36,11 +49,25 @@ type coverageState struct {
 func (e *engine) refreshCoverage() {
 	e.refreshPreviousHashes()
 	e.lateDays = nil
-	e.checkControlTotals()
-	if e.state.FirstStartDay == 0 && e.state.EarliestTime != 0 {
-		e.state.FirstStartDay, e.needsCheckpoint = e.getDay(e.clock.getStartTime().Unix()), true
+	if agreed := e.clock.agreed; !agreed.IsZero() && e.draft.releasedThrough > agreed.Add(maxClockLead).Unix() {
+		e.draft.gaps[wire.Gap_WRONG_CLOCK].add(e.getDay(agreed.Unix()), e.getDay(e.draft.releasedThrough-1))
 	}
-	e.flagSilentDays(e.getDay(e.draft.releasedThrough) - 1)
+	e.checkControlTotals()
+	for _, reason := range lossReasons {
+		e.draft.gaps[reason].removeAll(e.state.VerifiedDays)
+	}
+	e.listRejectedDays()
+	silentDays := e.findSilentDays()
+	for day := range e.state.AdoptedSilentDays.iterateDays {
+		if e.state.Received[day].IDSum == 0 && e.store.IsTradingDay(day) && !e.state.ExplainedDays.contains(day) {
+			silentDays.add(day, day)
+		}
+	}
+	e.draft.gaps[wire.Gap_NO_TRANSACTIONS] = silentDays
+	e.refreshRecordingSince()
+}
+
+func (e *engine) refreshRecordingSince() {
 	if e.state.EarliestTime != 0 {
 		// The gateway would have recorded any earlier sale of the first day from its own start on.
 		calendar := e.store.Calendar
@@ -80,79 +107,41 @@ func minNonzero(a, b int64) int64 {
 // gap between runs needs it, or the day would look complete until the next run.
 func (e *engine) listLateDays() { e.draft.withholding.addAll(e.lateDays) }
 
-// flagSilentDays decides, for each day from the first traded one to last, whether it is a gap because the tills sent
-// nothing. A whole week of silence always is. A shorter one is if the store normally trades on that weekday.
-func (e *engine) flagSilentDays(last cell.Day) {
-	traded, gaps := e.state.TradedDays, &e.draft.gaps[wire.Gap_NO_TRANSACTIONS]
-	if len(traded) == 0 {
-		return
-	}
-	gaps.remove(traded[0].First, cell.MaxDay)
-	var pattern weekPattern
-	for index, days := range traded {
-		pattern.addTradedDays(days)
-		silenceEnd := last
-		if index+1 < len(traded) {
-			silenceEnd = min(last, traded[index+1].First-1)
-		}
-		var silentDays []cell.Day
-		for day := days.Last + 1; day <= silenceEnd; day++ {
-			if e.store.IsTradingDay(day) {
-				silentDays = append(silentDays, day)
-			}
-		}
-		for _, day := range silentDays {
-			expectsTrade := pattern.tradedDayCount >= minTradedDayCount || day < e.state.FirstStartDay
-			isSuspect := len(silentDays) >= daysPerWeek || pattern.addSilentDay(day) && expectsTrade
-			if isSuspect && !e.state.ConfirmedDays.contains(day) {
-				gaps.add(day, day)
-			}
-		}
-	}
-}
-
-// weekPattern learns the weekdays on which a store is closed: those without trade twice in a row, or from the start.
-type weekPattern struct {
-	tradedDayCount int
-	hasTraded      [daysPerWeek]bool
-	silentCounts   [daysPerWeek]int
-}
-
-func (p *weekPattern) addTradedDays(days cell.DayRange) {
-	p.tradedDayCount += int(days.Last-days.First) + 1
-	for day := max(days.First, days.Last-daysPerWeek); day <= days.Last; day++ {
-		p.hasTraded[day%daysPerWeek], p.silentCounts[day%daysPerWeek] = true, 0
-	}
-}
-
-// addSilentDay reports whether day is no weekly closure.
-func (p *weekPattern) addSilentDay(day cell.Day) bool {
-	weekday := day % daysPerWeek
-	p.silentCounts[weekday]++
-	return p.silentCounts[weekday] == 1 || p.silentCounts[weekday] == 2 && p.hasTraded[weekday]
-}
-
-// adoptCoverage takes over what the version base, whose cells this gateway has without their transactions, says about
-// the store's trading days.
-func (e *engine) adoptCoverage(base *wire.Summary) {
-	adopted := newDraft(base)
-	var traded daySet
-	for _, info := range e.cells.ListDays() {
-		traded.add(info.Day, info.Day)
-	}
+// adoptCoverage takes over the trading history of the version base, whose cells this gateway has without their
+// transactions. Folding hides the hours of some sales, so the silence of the ended days is as base lists it.
+func (e *engine) adoptCoverage(base *wire.Summary) error {
+	days := e.cells.ListDays()
 	e.extendRecording(base.RecordingSince)
-	if len(traded) == 0 {
-		return
+	if len(days) == 0 {
+		return nil
 	}
 	if base.RecordingSince == 0 {
-		e.extendRecordingToDay(traded[0].First)
+		e.extendRecordingToDay(days[0].Day)
 	}
-	e.state.FirstStartDay = traded[0].First
-	confirmed := daySet{{First: traded[0].First, Last: traded[len(traded)-1].Last}}
-	confirmed.removeAll(adopted.gaps[wire.Gap_NO_TRANSACTIONS])
-	traded.removeAll(adopted.gaps[wire.Gap_NO_TRANSACTIONS])
-	e.state.TradedDays.addAll(traded)
-	e.state.ConfirmedDays.addAll(confirmed)
+	for _, info := range days {
+		cells, err := e.cells.ReadDay(info.Day)
+		if err != nil {
+			return err
+		}
+		var footfalls hourlyCounts
+		for _, c := range cells {
+			if c.View == cell.ViewPartition && c.Slot != cell.NoSlot {
+				footfalls[c.Slot%hoursPerDay] += int(c.Values[cell.Footfall])
+			}
+		}
+		counts := e.state.Activity.getCounts(info.Day)
+		for hour := range counts {
+			counts[hour] = max(counts[hour], footfalls[hour])
+		}
+	}
+	silentDays := newDraft(base).gaps[wire.Gap_NO_TRANSACTIONS]
+	e.state.AdoptedSilentDays.addAll(silentDays)
+	if lastDay := e.getDay(base.ReleasedThrough) - 1; days[0].Day <= lastDay {
+		explained := daySet{{First: days[0].Day, Last: lastDay}}
+		explained.removeAll(silentDays)
+		e.state.ExplainedDays.addAll(explained)
+	}
+	return nil
 }
 
 // ReportSecondGateway lists as gaps the days for which, by an aggregator's report, a fenced gateway holds sales.
@@ -167,46 +156,57 @@ func (g *Gateway) ReportSecondGateway(conflict *wire.Conflict) error {
 	return err
 }
 
-// ClearGaps is the operator's statement that the days first to last are as complete as they will get. It removes
-// their gaps, of every reason, and their rejected transactions.
+// ClearGaps is the operator's statement that the days first to last are as complete as they will get. It turns their
+// gaps into cleared ones, and removes their rejected transactions.
 func (g *Gateway) ClearGaps(first, last cell.Day) (uint64, error) {
 	return g.updateState(func(e *engine) error {
-		e.clearGaps(cell.DayRange{First: first, Last: last})
+		days := cell.DayRange{First: first, Last: last}
+		e.clearGaps(days)
+		e.rejected.clearDays(days)
 		e.listLateDays()
 		return nil
 	})
 }
 
-// ClearListedGaps is ClearGaps for an aggregator, which sees every version. It clears only the days that the current
-// version lists as gaps. It lists them all as withheld until the next run, so that the new version does not show
-// whether a late sale has arrived since the last one.
+// ClearListedGaps is ClearGaps for an aggregator, which sees every version. It lists all the cleared days as withheld
+// until the next run, so that the new version does not show whether a late sale has arrived since the last one.
 func (g *Gateway) ClearListedGaps(days *wire.DayRange) error {
 	_, err := g.updateState(func(e *engine) error {
-		for _, gap := range e.summary.Gaps {
-			first, last := cell.Day(max(days.First, gap.First)), cell.Day(min(days.Last, gap.Last))
-			if first <= last {
-				e.clearGaps(cell.DayRange{First: first, Last: last})
-				e.draft.withholding.add(first, last)
-			}
+		for _, cleared := range e.clearGaps(crdt.ToDayRange(days)) {
+			e.rejected.clearDays(cleared)
+			e.draft.withholding.add(cleared.First, cleared.Last)
 		}
 		return nil
 	})
 	return err
 }
 
-func (e *engine) clearGaps(days cell.DayRange) {
-	for reason := range e.draft.gaps {
-		e.draft.gaps[reason].remove(days.First, days.Last)
+// clearGaps returns the days that it has cleared: those of days that were gaps.
+func (e *engine) clearGaps(days cell.DayRange) (cleared daySet) {
+	if days.First > days.Last {
+		return nil
 	}
-	e.rejected.clearDays(days)
-	// The statement cannot cover a till outage that is still to come.
-	if lastConfirmed := min(days.Last, e.getDay(e.clock.now.Unix())); days.First <= lastConfirmed {
-		e.state.ConfirmedDays.add(days.First, lastConfirmed)
+	gaps := &e.draft.gaps
+	for reason := range gapReasonCount {
+		if reason.IsCleared() {
+			continue
+		}
+		clearedReason := wire.Gap_CLEARED
+		if reason.IsSilence() {
+			clearedReason = wire.Gap_CLEARED_SILENCE
+		}
+		start, end := gaps[reason].findRanges(days.First, days.Last)
+		for _, gap := range gaps[reason][start:end] {
+			first, last := max(gap.First, days.First), min(gap.Last, days.Last)
+			gaps[clearedReason].add(first, last)
+			cleared.add(first, last)
+		}
+		gaps[reason].remove(days.First, days.Last)
 	}
-	maps.DeleteFunc(e.state.ControlTotals, func(day cell.Day, _ ControlTotals) bool { return days.Contains(day) })
-	if held := e.state.Quarantine; held != nil {
-		maps.DeleteFunc(held.ReplayCutoffs, func(day cell.Day, _ int64) bool { return days.Contains(day) })
-	}
+	gaps[wire.Gap_CLEARED_SILENCE].removeAll(gaps[wire.Gap_CLEARED])
+	e.state.ExplainedDays.addAll(cleared)
+	maps.DeleteFunc(e.state.ControlTotals, func(day cell.Day, _ ControlTotals) bool { return cleared.contains(day) })
 	e.needsCheckpoint = true
-	e.logger.Info("operator cleared gaps", "from", days.First, "to", days.Last)
+	e.logger.Info("operator cleared gaps", "days", cleared)
+	return cleared
 }

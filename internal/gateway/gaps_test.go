@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -27,8 +25,10 @@ func TestRejectedTransactionsCanBeResubmitted(t *testing.T) {
 		expectedCount int
 		expectedGaps  string
 	}{
-		{ResubmitOptions{}, 2, "rejected_transactions -40..-40, rejected_transactions -2..-2"},
-		{ResubmitOptions{Sequences: []int64{2}, IsHistory: true}, 1, "rejected_transactions -2..-2"},
+		{ResubmitOptions{}, 2,
+			"rejected_transactions -40..-40, rejected_transactions -2..-2, rejected_transactions 0..0"},
+		{ResubmitOptions{Sequences: []int64{2}, IsHistory: true}, 1,
+			"rejected_transactions -2..-2, rejected_transactions 0..0"},
 		{ResubmitOptions{IDSuffix: "-b"}, 0, ""},
 	} {
 		report, err := s.Resubmit(step.options)
@@ -48,7 +48,7 @@ func TestCorrectedLineClearsItsGap(t *testing.T) {
 	malformed := sale
 	malformed.Type = "sael"
 	s.sendForCodes(false, malformed)
-	s.requireGaps("rejected_transactions -1..-1")
+	s.requireGaps("rejected_transactions -1..0")
 	s.send(sale)
 	s.requireGaps("")
 }
@@ -64,41 +64,30 @@ func TestRejectedFileIsBoundedAndEvictionKeepsTheGap(t *testing.T) {
 	if err != nil || report.Accepted == 0 || report.Accepted == len(old) {
 		t.Fatalf("%d of %d resubmitted: %v", report.Accepted, len(old), err)
 	}
-	s.requireGaps("rejected_transactions -40..-40")
-	_, err = s.ClearGaps(getTestDay(-40), getTestDay(-40))
+	s.requireGaps("rejected_transactions -40..-40, rejected_transactions 0..0")
+	_, err = s.ClearGaps(getTestDay(-40), getTestDay(0))
 	s.requireNoError(err)
 	s.restart(s.disk.CopyAfterPowerLoss(nil))
-	s.requireGaps("")
+	s.requireGaps("cleared -40..-40, cleared 0..0")
 }
 
-func TestSilentDayIsAGapOnlyInANormallyTradingStore(t *testing.T) {
-	for pattern, expected := range map[string]string{
-		"T..":                   "",
-		"TTTTTTTT.T":            "no_transactions 8..8",
-		"TT........":            "no_transactions 2..9",
-		"TTTTTTTT.TTTTTT.T":     "no_transactions 8..8, no_transactions 15..15",
-		"TTTTTT.TTTTTT.TTTTTT.": "no_transactions 6..6", // Closed each Sunday.
-
-		strings.Repeat("T", 14) + strings.Repeat(".", 45): "no_transactions 14..58",
-
-		"TTTTTTT..........":     "no_transactions 7..16",
-		"T.TTTTTT.TTTTTT.TT.TT": "no_transactions 18..18", // Closed each Tuesday.
-	} {
-		s := newTestStore(t)
-		for offset, kind := range pattern {
-			if kind == 'T' {
-				s.send(newSales(fmt.Sprint(offset), 1, time.Duration(offset)*oneDay+time.Hour)...)
-			}
-			s.advanceTo(time.Duration(offset+1)*oneDay + time.Hour)
-			s.restart(s.disk.CopyAfterPowerLoss(nil))
-		}
-		s.requireGaps(expected)
-		for offset := strings.Index(pattern, "."); offset < len(pattern); offset++ {
-			s.sendForCodes(true, newSales(fmt.Sprint("late", offset), 1, time.Duration(offset)*oneDay)...)
-		}
-		s.settle()
-		s.requireGaps("")
-	}
+func TestRejectionIsAGapUntilControlTotalsAgreeUnlessItHidesNoAmount(t *testing.T) {
+	s := newTestStore(t)
+	s.send(newSales("a", 20, time.Hour)...)
+	s.sendForCodes(false, newVoid("void", "unknown", time.Hour))
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
+	s.requireGaps("")
+	s.sendForCodes(false, newSales("a", 1, 2*time.Hour)...)
+	s.advanceTo(oneDay)
+	_, err := s.CloseDay(getTestDay(0), ControlTotals{SalesCents: new(int64(2000))}, true)
+	s.requireNoError(err)
+	s.requireGaps("rejected_transactions 0..0")
+	s.closeWithTotals(0, 2000, 0, 20)
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
+	s.requireGaps("")
+	s.send(newSales("late", 1, time.Hour)...)
+	s.settle()
+	s.requireGaps("rejected_transactions 0..0, control_total_mismatch 0..0")
 }
 
 func TestDaySetMatchesAMap(t *testing.T) {

@@ -231,6 +231,31 @@ func (s *testStore) requireExact(transactions []simulate.Transaction) {
 	}
 }
 
+func (s *testStore) getTillTotals(journal []simulate.Transaction, dayOffset int) oracle.Totals {
+	model := oracle.NewStore(time.UTC)
+	model.Record(journal)
+	return model.GetTillTotals(getTestDay(dayOffset).String())
+}
+
+// closeDaysWithTotals sends the control totals of journal for each day up to the current one, which it ends first.
+func (s *testStore) closeDaysWithTotals(journal []simulate.Transaction) {
+	s.t.Helper()
+	dayCount := int(s.clock.now.Sub(testStart)/oneDay) + 1
+	s.advanceTo(time.Duration(dayCount) * oneDay)
+	for offset := range dayCount {
+		totals := s.getTillTotals(journal, offset)
+		s.closeWithTotals(offset, totals.SalesCents, totals.RefundCents, totals.Footfall)
+	}
+}
+
+// requireVerified requires that the totals equal those of journal, and that its control totals leave no gap.
+func (s *testStore) requireVerified(journal []simulate.Transaction) {
+	s.t.Helper()
+	s.requireExact(journal)
+	s.closeDaysWithTotals(journal)
+	s.requireGaps("")
+}
+
 // formatGaps returns the gaps as "reason first-last", with days as offsets from testStart.
 func (s *testStore) formatGaps() string {
 	var gaps []string

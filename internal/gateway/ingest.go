@@ -88,7 +88,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) error {
 		case isRejected:
 			rejected.Line, rejected.ID = line.Number, line.ID
 			report.Rejected = append(report.Rejected, *rejected)
-			e.saveRejection(line, rejected, reading)
+			e.saveRejection(line, rejected, arrived)
 			continue
 		case err != nil:
 			return err
@@ -136,10 +136,6 @@ func (e *engine) ingestLine(line *pos.Line, added *record, arrived *arrival) (is
 		return false, newRejection(CodeConflict, "id %q is already recorded with other content; "+
 			"ids must be unique within the store, such as lane-date-sequence", line.ID)
 	case existing != nil:
-		e.noteArrival(existing)
-		if existing.time <= e.unrepeatedSales[existing.Day] {
-			delete(e.unrepeatedSales, existing.Day)
-		}
 		// A crash may have saved the transaction without the records that follow from it.
 		return true, e.updateVoids(existing, arrived)
 	}
@@ -168,7 +164,6 @@ func (e *engine) ingestLine(line *pos.Line, added *record, arrived *arrival) (is
 	if err := e.appendRecord(added); err != nil {
 		return false, err
 	}
-	e.noteArrival(added)
 	return false, e.updateVoids(added, arrived)
 }
 
@@ -236,7 +231,7 @@ func (e *engine) applyRecord(r *record) error {
 	e.state.Magnitude += r.getMagnitude()
 	e.state.LatestTime = max(e.state.LatestTime, r.time)
 	e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.time)
-	e.state.TradedDays.add(r.Day, r.Day)
+	e.countActivity(r)
 	isHeld := len(r.Lines) > 0 && e.state.Quarantine != nil && e.holdIfSuspect(r, sale)
 	if len(r.Lines) > 0 && !isHeld {
 		e.addToFold(r, sale)

@@ -255,10 +255,10 @@ func TestHistoryImportCountsOnce(t *testing.T) {
 	if actual := s.getRecorded(); actual != recorded {
 		t.Errorf("recorded went from %+v to %+v", recorded, actual)
 	}
-	s.requireGaps("no_transactions 40..130")
+	s.requireGaps("no_transactions 40..131")
 	s.sendForCodes(true, newSales("other-lane", 1, 3*oneDay)...)
 	s.restart(s.disk.CopyAfterPowerLoss(nil))
-	s.requireGaps("rejected_transactions 3..3, no_transactions 40..130")
+	s.requireGaps("rejected_transactions 3..3, no_transactions 40..131")
 }
 
 func TestLargeImportReleasesAsItGoesAndFoldsEachDayWhole(t *testing.T) {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -19,7 +21,9 @@ func (g *Gateway) Collect(metrics chan<- prometheus.Metric) {
 	status := g.GetStatus()
 	gapDayCount := 0
 	for _, gap := range status.Gaps {
-		gapDayCount += int(gap.Last-gap.First) + 1
+		if !strings.HasPrefix(gap.Reason, "cleared") {
+			gapDayCount += int(gap.Last-gap.First) + 1
+		}
 	}
 	send("version", "The newest durable version.",
 		prometheus.GaugeValue, float64(status.Version))
@@ -27,7 +31,7 @@ func (g *Gateway) Collect(metrics chan<- prometheus.Metric) {
 		prometheus.GaugeValue, float64(status.AckedVersion))
 	send("released_through_timestamp_seconds", "The end of the last folded hour.",
 		prometheus.GaugeValue, float64(status.ReleasedThrough.Unix()))
-	send("gap_days", "Days listed as gaps, once per reason.",
+	send("gap_days", "Days listed as gaps that are not cleared, once per reason.",
 		prometheus.GaugeValue, float64(gapDayCount))
 	send("warnings", "Warnings in GET /v1/status: a clock jump, a failing disk or too few shopper ids.",
 		prometheus.GaugeValue, float64(len(status.Warnings)))

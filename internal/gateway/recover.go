@@ -84,7 +84,7 @@ func (s *session) discardDerivedFiles() error {
 	case err == nil:
 		rebuilt.Version, rebuilt.Log, rebuilt.ShopperKey = saved.state.Version, saved.state.Log, saved.state.ShopperKey
 		rebuilt.Deleted, rebuilt.DeletedThrough = saved.state.Deleted, saved.state.DeletedThrough
-		rebuilt.ControlTotals = saved.state.ControlTotals
+		rebuilt.coverageState = saved.state.coverageState
 	case !errors.Is(err, encoding.ErrDamaged):
 		return err
 	case !slices.Contains(names, shopperKeyName):
@@ -95,12 +95,11 @@ func (s *session) discardDerivedFiles() error {
 
 // openEngine recovers the durable state. It needs free space only to initialize a directory or to handle damage.
 func openEngine(s *session) (*engine, error) {
-	e := &engine{session: s, summary: &wire.Summary{}, earliestArrivals: map[cell.Day]int64{}}
+	e := &engine{session: s, summary: &wire.Summary{}}
 	err := e.recoverState()
 	if err == nil {
 		e.spillIDs()
 		e.shoppers.startHashes = e.buffer.ListShoppers()
-		e.unrepeatedSales = e.findFirstLoggedSales()
 		e.lacksShopperIDs = e.buffer.LacksShopperIDs()
 		return e, nil
 	}
@@ -164,7 +163,7 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 	if e.summary.Digest != e.cells.GetDigest() {
 		return nil, fmt.Errorf("file %s is %w: it is older than the log", checkpointName, encoding.ErrDamaged)
 	}
-	e.clock.startFromSaved(e.savedClock)
+	e.clock.startFromSaved(e.savedClock, e.state.Downtimes)
 	e.draft, e.ackedVersion = newDraft(e.summary), max(e.ackedVersion, e.savedAckedVersion)
 	rejectedDays := &e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS]
 	newlyLost = slices.DeleteFunc(slices.Clone(e.state.LostRanges), func(lost txlog.Range) bool {
@@ -176,7 +175,7 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 	if len(newlyLost) > 0 || !e.rejected.hasFile { // The entries behind these gaps are lost.
 		e.rejected.addEvictedDays(*rejectedDays)
 	}
-	*rejectedDays = e.rejected.listDays()
+	e.listRejectedDays()
 	return newlyLost, nil
 }
 
@@ -188,6 +187,9 @@ func (e *engine) loadCheckpoint(saved *checkpoint) (err error) {
 	}
 	if e.state.Received == nil {
 		e.state.Received = dailyTotals{}
+	}
+	if e.state.Activity == nil {
+		e.state.Activity = activity{}
 	}
 	if e.state.ControlTotals == nil {
 		e.state.ControlTotals = map[cell.Day]ControlTotals{}

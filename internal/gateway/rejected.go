@@ -31,9 +31,11 @@ type RejectedEntry struct {
 	Code     string   `json:"code"`
 	Message  string   `json:"message"`
 	Day      cell.Day `json:"day"` // The business date that is listed as a gap.
-	// OtherDay, if not 0, is the date by another clock than the gateway's. It is a gap too.
+	// OtherDay, if not 0, is the day of arrival, or the date by another clock than the gateway's. It is a gap too.
 	OtherDay   cell.Day  `json:"other_day,omitzero"`
 	RejectedAt time.Time `json:"rejected_at"`
+	// HidesNoAmount marks an entry whose days are no gaps.
+	HidesNoAmount bool `json:"hides_no_amount,omitempty"`
 	// Transaction is nil for a malformed line, whose shopper id cannot be located and hashed.
 	Transaction *pos.Transaction `json:"transaction,omitempty"`
 }
@@ -52,7 +54,7 @@ func (e *RejectedEntry) getSize() int {
 }
 
 func (e *RejectedEntry) isRepeatOf(other *RejectedEntry) bool {
-	if e.Code != other.Code || e.Day != other.Day || e.OtherDay != other.OtherDay {
+	if e.Code != other.Code || e.Day != other.Day {
 		return false
 	}
 	if e.Transaction == nil || other.Transaction == nil {
@@ -62,6 +64,9 @@ func (e *RejectedEntry) isRepeatOf(other *RejectedEntry) bool {
 }
 
 func (e *RejectedEntry) addDaysTo(days *daySet) {
+	if e.HidesNoAmount {
+		return
+	}
 	days.add(e.Day, e.Day)
 	if e.OtherDay != 0 {
 		days.add(e.OtherDay, e.OtherDay)
@@ -73,7 +78,7 @@ func (e *RejectedEntry) addDaysTo(days *daySet) {
 type rejectedList struct {
 	LastSequence int64           `json:"last_sequence"`
 	Entries      []RejectedEntry `json:"entries"`
-	// EvictedDays have entries that are gone unresolved, so only the operator can clear their gap.
+	// EvictedDays have entries that are gone unresolved, so only control totals or the operator can end their gap.
 	EvictedDays daySet `json:"evicted_days"`
 	// ResentIDSums has, for each day whose raw data is deleted, the dayTotals.IDSum of the history refused since.
 	ResentIDSums map[cell.Day]uint64 `json:"resent_id_sums,omitempty"`
@@ -179,6 +184,7 @@ func (l *rejectedList) appendEntry(entry RejectedEntry) {
 
 // removeEntries deletes the entries that isSelected selects, in order, and returns their days.
 func (l *rejectedList) removeEntries(isSelected func(*RejectedEntry) bool) (days daySet) {
+	previousCount := len(l.Entries)
 	l.Entries = slices.DeleteFunc(l.Entries, func(entry RejectedEntry) bool {
 		if !isSelected(&entry) {
 			return false
@@ -187,7 +193,7 @@ func (l *rejectedList) removeEntries(isSelected func(*RejectedEntry) bool) (days
 		l.byteCount -= entry.getSize()
 		return true
 	})
-	if len(days) > 0 {
+	if len(l.Entries) < previousCount {
 		l.isFileOutdated = true
 		l.rebuildIndex()
 	}
@@ -195,7 +201,9 @@ func (l *rejectedList) removeEntries(isSelected func(*RejectedEntry) bool) (days
 }
 
 func (l *rejectedList) evictEntries(isSelected func(*RejectedEntry) bool) {
+	previousCount := len(l.Entries)
 	l.addEvictedDays(l.removeEntries(isSelected))
+	l.needsSnapshot = l.needsSnapshot || len(l.Entries) < previousCount
 }
 
 func (l *rejectedList) addEvictedDays(days daySet) {

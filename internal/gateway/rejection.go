@@ -39,17 +39,23 @@ func newRejection(code, format string, arguments ...any) *Rejection {
 	return &Rejection{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// saveRejection adds a rejected line to the rejected list.
-func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, reading clockReading) {
-	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: reading.now.UTC()}
-	today := e.getDay(reading.now.Unix())
+// saveRejection adds a rejected line to the rejected list. The date that a rejected line states may be wrong, so the
+// day of its arrival is a gap too, unless it is history.
+func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arrival) {
+	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
+	// After a restore, an unknown id may be a sale that only the adopted cells have.
+	held := e.state.Quarantine
+	entry.HidesNoAmount = rejected.lacksOriginal && (held == nil || held.Horizon < arrived.windowStart.Unix())
+	today := e.getDay(arrived.now.Unix())
 	switch {
 	case line.Time.IsZero():
-		entry.Day, entry.OtherDay = today, e.getDay(reading.getLatest().Unix())
-	case line.Time.Sub(reading.now) > maxFutureTime: // Either the till's clock or the gateway's is wrong.
+		entry.Day, entry.OtherDay = today, e.getDay(arrived.getLatest().Unix())
+	case line.Time.Sub(arrived.now) > maxFutureTime: // Either the till's clock or the gateway's is wrong.
 		entry.Day, entry.OtherDay = today, e.getDay(line.Time.Unix())
-	default:
+	case arrived.isHistory:
 		entry.Day = e.getDay(line.Time.Unix())
+	default:
+		entry.Day, entry.OtherDay = e.getDay(line.Time.Unix()), today
 	}
 	if entry.OtherDay == entry.Day {
 		entry.OtherDay = 0
@@ -67,8 +73,13 @@ func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, reading cloc
 // flushRejections prepares the changes of the rejected list for the next commit, and updates its gaps.
 func (e *engine) flushRejections() {
 	if e.rejected.logChanges(e.log) {
-		e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] = e.rejected.listDays()
+		e.listRejectedDays()
 	}
+}
+
+func (e *engine) listRejectedDays() {
+	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] = e.rejected.listDays()
+	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS].removeAll(e.state.VerifiedDays)
 }
 
 // evictRejections evicts the entries that were rejected before windowStart. One that a slow clock rejected stays while

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -40,6 +41,10 @@ func (e *engine) releaseIfDue() error {
 func (e *engine) runRelease(options privacy.RunOptions) error {
 	reading := e.clock.readTime()
 	options.Now = reading.now
+	e.clock.downtimes = e.buffer.SetDowntimes(e.clock.downtimes)
+	if !slices.Equal(e.state.Downtimes, e.clock.downtimes) {
+		e.state.Downtimes, e.needsCheckpoint = slices.Clone(e.clock.downtimes), true
+	}
 	e.reconcileQuarantine()
 	through, err := e.foldPending(options)
 	if err != nil {
@@ -56,6 +61,7 @@ func (e *engine) runRelease(options privacy.RunOptions) error {
 	for _, day := range status.WithheldDays {
 		e.draft.withholding.add(day, day)
 	}
+	e.draft.overdueDays = status.OverdueDays
 	e.refreshCoverage()
 
 	if previous > 0 && e.getDay(e.draft.releasedThrough) > e.getDay(previous) {

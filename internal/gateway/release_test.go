@@ -61,10 +61,9 @@ func TestLostSaleThatAwaitedPostingIsAGap(t *testing.T) {
 	s.syncCentral()
 	s.replaceDisk(nil)
 	s.syncCentral()
-	s.requireGaps("gateway_replaced 0..0, gateway_replaced 2..2")
+	s.requireGaps("gateway_replaced 0..0, gateway_replaced 2..2, no_transactions 1..1")
 	s.send(journal...)
-	s.requireExact(journal)
-	s.requireGaps("gateway_replaced 2..2")
+	s.requireVerified(journal)
 }
 
 func TestHistoryInReverseOrderIsFoldedAsItArrives(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -20,7 +19,7 @@ func newPricedSales(prefix string, count int, sinceStart time.Duration, firstCen
 	return sales
 }
 
-// newRestoredStore releases journal on day 3, and then connects with an empty disk.
+// newRestoredStore releases journal on day 3, connects with an empty disk, and verifies days 1 to 3.
 func newRestoredStore(t *testing.T, journal []simulate.Transaction) *testStore {
 	s := newTestStore(t)
 	s.advanceTo(3 * oneDay)
@@ -30,8 +29,11 @@ func newRestoredStore(t *testing.T, journal []simulate.Transaction) *testStore {
 	s.syncCentral()
 	s.replaceDisk(nil)
 	s.syncCentral()
-	_, err := s.ClearGaps(getTestDay(3), getTestDay(3))
-	s.requireNoError(err)
+	s.advanceTo(4 * oneDay)
+	for offset := 1; offset <= 3; offset++ {
+		totals := s.getTillTotals(journal, offset)
+		s.closeWithTotals(offset, totals.SalesCents, totals.RefundCents, totals.Footfall)
+	}
 	return s
 }
 
@@ -54,20 +56,21 @@ func TestLateSalesAreNoReplay(t *testing.T) {
 				s.restart(s.disk.CopyAfterPowerLoss(nil))
 			}
 			all := slices.Concat(sent, first, second)
+			s.closeDaysWithTotals(all)
+			s.requireGaps("gateway_replaced 0..0, control_total_mismatch 0..0")
 			s.send(all...)
-			s.requireExact(all)
+			s.requireVerified(all)
 		})
 	}
 }
 
-func TestReplayFollowedByLateSalesClearsTheGap(t *testing.T) {
+func TestReplayFollowedByLateSalesIsVerified(t *testing.T) {
 	journal := slices.Concat(newPricedSales("a", 20, time.Hour, 100), newPricedSales("b", 15, 2*time.Hour, 300))
 	s := newRestoredStore(t, journal)
 	for _, prefix := range []string{"late", "later"} {
 		journal = append(journal, newPricedSales(prefix, 50, time.Hour, 700)...)
 		s.send(journal...)
-		s.requireExact(journal)
-		s.requireGaps("")
+		s.requireVerified(journal)
 	}
 }
 
@@ -81,8 +84,7 @@ func TestRefundsOfAnotherDayDoNotHideAMissingRefund(t *testing.T) {
 		s.settle()
 		s.requireGaps("gateway_replaced 0..0")
 		s.send(second...)
-		s.requireExact(slices.Concat(sent, second))
-		s.requireGaps("")
+		s.requireVerified(slices.Concat(sent, second))
 	}
 }
 
@@ -99,8 +101,7 @@ func TestTillBacklogDoesNotClearADayWithoutCells(t *testing.T) {
 	s.advanceTo(13 * time.Hour)
 	s.requireGaps("gateway_replaced 0..0")
 	s.send(lost...)
-	s.requireExact(slices.Concat(lost, queued))
-	s.requireGaps("")
+	s.requireVerified(slices.Concat(lost, queued))
 }
 
 // TestRandomRestoresWithVoids compares net amounts, because a restore can turn a cancellation into a refund.
@@ -153,14 +154,8 @@ func TestRandomRestoresWithVoids(t *testing.T) {
 		s.syncCentral()
 		s.send(journal...)
 		s.settle()
-		s.syncCentral()
-		gaps := s.GetStatus().Gaps
-		// A day without transactions has no replay, and stays listed.
-		if slices.ContainsFunc(journal, func(sent simulate.Transaction) bool {
-			return slices.ContainsFunc(gaps, func(gap Gap) bool {
-				return gap.First <= cell.GetDay(sent.Time) && cell.GetDay(sent.Time) <= gap.Last
-			})
-		}) {
+		s.closeDaysWithTotals(journal)
+		if s.formatGaps() != "" {
 			continue
 		}
 		clearedCount++

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
@@ -20,8 +19,6 @@ const allSlots = 1<<cell.NoSlot - 1
 // replay makes the totals exact. See "Restore" in docs/gateway.md.
 type quarantine struct {
 	Reason wire.Gap_Reason `json:"reason"`
-	// IsOwnLog is set if the adopted cells were released from this disk's log, which was then damaged or rebuilt.
-	IsOwnLog bool `json:"is_own_log,omitempty"`
 	// Horizon is a time, in Unix seconds, after which no transaction is in the adopted cells.
 	Horizon int64 `json:"horizon"`
 	// Slots has, by day, a bit for each hour that the adopted cells can contain.
@@ -33,13 +30,11 @@ type quarantine struct {
 	// Counted sums the adopted cells and the excess released since. Held sums the quarantined transactions.
 	Counted dailyTotals `json:"counted"`
 	Held    dailyTotals `json:"held"`
-	// ReplayCutoffs has the days that may lack sales. A day counts as replayed only after a transaction arrives that is
-	// dated before its cutoff, in Unix seconds, which a till's live traffic is not.
-	ReplayCutoffs map[cell.Day]int64 `json:"replay_cutoffs"`
-	// Checks has, under the first of any joined days, the tests of a replay that have not passed.
-	Checks map[cell.Day]*replayCheck `json:"checks,omitempty"`
-	// LastRetainedSequence bounds the sequences of the records that the log had at the restore.
-	LastRetainedSequence uint64 `json:"last_retained_sequence,omitempty"`
+	// IntactDays are those of which the log had exactly the adopted sums at the restore, so that a later transaction
+	// is all excess. On any other day it may be new and hidden by the adopted sums, which makes the day a gap.
+	IntactDays daySet `json:"intact_days,omitempty"`
+	// ChangedDays have gained a quarantined transaction since the last run.
+	ChangedDays daySet `json:"changed_days,omitempty"`
 	// Exposure bounds the transactions that a lost gateway may have sent in versions that the central tier never saved.
 	Exposure exposure `json:"exposure,omitzero"`
 	// HeldCount counts the transactions quarantined so far.
@@ -59,16 +54,12 @@ func (q *quarantine) isExposed(r *record) bool {
 }
 
 // restoreFromCells continues from the current cells, which are those of the version base, as a gateway that has nothing
-// pending, and records the log again. suspectDays become gaps until they are replayed.
+// pending, and records the log again. suspectDays become gaps.
 func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, suspectDays daySet) error {
 	held := &quarantine{
-		Reason: reason, Horizon: base.RecordedThrough, LastRetainedSequence: uint64(e.log.GetEnd()),
+		Reason: reason, Horizon: base.RecordedThrough,
 		Slots: map[cell.Day]uint64{}, Counted: dailyTotals{}, Held: dailyTotals{},
-		ReplayCutoffs: map[cell.Day]int64{}, Checks: map[cell.Day]*replayCheck{},
 	}
-	// A rebuild restores twice: from no cells, and then, before its first epoch, from the central ones.
-	previous := e.state.Quarantine
-	held.IsOwnLog = reason == wire.Gap_DAMAGED_LOG || previous != nil && previous.IsOwnLog && e.state.Epoch == 0
 	// What a settle has released must not become pending again.
 	wasSettled := e.buffer.GetPendingCount() == 0 && reason == wire.Gap_GATEWAY_REPLACED
 	e.buffer, e.state.Recorded, e.state.Magnitude = privacy.NewBuffer(e.catalog, e.store.Code), e.cells.GetTotals(), 0
@@ -77,10 +68,6 @@ func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, su
 	if err := e.summarizeCells(held, base); err != nil {
 		return err
 	}
-	for _, inherited := range []daySet{e.draft.gaps[wire.Gap_GATEWAY_REPLACED], e.draft.gaps[wire.Gap_DAMAGED_LOG]} {
-		held.requireReplay(inherited, base, e.clock.getStartTime())
-	}
-	held.requireReplay(suspectDays, base, e.clock.getStartTime())
 	e.draft.gaps[reason].addAll(suspectDays)
 	if previous := e.state.Quarantine; previous != nil {
 		held.Exposure = previous.Exposure
@@ -100,14 +87,21 @@ func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, su
 			totals.Paid = basket.Amount{}
 		}
 		held.Held.add(day, totals)
-		held.subtractSales(day, totals.Sales)
 	}
 	e.state.Quarantine, e.needsCheckpoint = held, true
 	e.state.Received = dailyTotals{}
 	maps.Copy(e.state.Received, e.state.Deleted)
-	e.adoptCoverage(base)
+	maps.DeleteFunc(e.state.Activity, func(day cell.Day, _ *hourlyCounts) bool { return e.state.Deleted[day].IDSum == 0 })
 	e.draft.recordedThrough = base.RecordedThrough
 	if err := scanRecords(e.log, txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, e.applyRecord); err != nil {
+		return err
+	}
+	for day := range held.Held {
+		if days := held.getJoinedDays(day); held.computeDeficit(days) == (dayTotals{}) {
+			held.IntactDays.add(days.First, days.Last)
+		}
+	}
+	if err := e.adoptCoverage(base); err != nil {
 		return err
 	}
 	return e.runRelease(privacy.RunOptions{IsSettle: wasSettled})
@@ -115,13 +109,12 @@ func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, su
 
 // summarizeCells fills in what held needs to know about the current cells.
 func (e *engine) summarizeCells(held *quarantine, base *wire.Summary) error {
-	unbooked, windowStartDay := basket.GetRefunds(e.cells.GetTotals()), e.getDay(e.clock.now.Add(-e.getWindow()).Unix())
+	unbooked := basket.GetRefunds(e.cells.GetTotals())
 	for _, info := range e.cells.ListDays() {
 		cells, err := e.cells.ReadDay(info.Day)
 		if err != nil {
 			return err
 		}
-		_, isDeleted := e.state.Deleted[info.Day]
 		for _, c := range cells {
 			switch c.View {
 			case cell.ViewRefundsPaid:
@@ -130,7 +123,7 @@ func (e *engine) summarizeCells(held *quarantine, base *wire.Summary) error {
 				held.Counted.add(lastDay, dayTotals{Paid: basket.GetRefunds(c.Values)})
 				held.LastRefundDay, unbooked = max(held.LastRefundDay, lastDay), unbooked.Subtract(basket.GetRefunds(c.Values))
 			case cell.ViewPartition:
-				held.addCell(&c, c.Day >= windowStartDay && !isDeleted)
+				held.addCell(&c)
 				e.state.Magnitude += max(slices.Max(c.Values[:]), -slices.Min(c.Values[:]))
 			}
 		}
@@ -163,11 +156,10 @@ func (q *quarantine) joinPostedDays(ranges []cell.DayRange) {
 	}
 }
 
-func (q *quarantine) addCell(c *cell.Cell, checksHours bool) {
+func (q *quarantine) addCell(c *cell.Cell) {
 	sales := basket.GetSales(c.Values).ToSales()
 	sales[cell.Footfall] = c.Values[cell.Footfall]
 	q.Counted.add(c.Day, dayTotals{Sales: sales})
-	q.addToReplayCheck(c, sales, checksHours)
 	if c.Slot != cell.NoSlot {
 		q.Slots[c.Day] |= 1 << c.Slot
 		return
@@ -178,47 +170,6 @@ func (q *quarantine) addCell(c *cell.Cell, checksHours bool) {
 	if c.Span > 0 {
 		q.JoinedDays.add(c.Day+1, c.LastDay())
 	}
-}
-
-// requireReplay sets the cutoffs of days. If the version base shows that a day had sales, its replay must reach back
-// to the time of that version. Otherwise it must reach back to before this process.
-func (q *quarantine) requireReplay(days daySet, base *wire.Summary, startedAt time.Time) {
-	withholding := newDraft(base).withholding
-	baseTime := time.Unix(base.ReleasedThrough, 0).Add(time.Hour + privacy.GracePeriod).Unix()
-	for _, span := range days {
-		for day := span.First; day <= span.Last; day++ {
-			q.ReplayCutoffs[day] = startedAt.Add(-clockTolerance).Unix()
-			if q.Slots[day] != 0 || withholding.contains(day) {
-				q.ReplayCutoffs[day] = max(base.RecordedThrough+1, min(baseTime, startedAt.Unix()))
-			}
-		}
-	}
-}
-
-// noteArrival records the evidence of a replay: a transaction, new or duplicate, from a till.
-func (e *engine) noteArrival(r *record) {
-	e.isSettled = false
-	e.earliestArrivals[r.Day] = minNonzero(e.earliestArrivals[r.Day], r.time)
-}
-
-func (e *engine) findFirstLoggedSales() map[cell.Day]int64 {
-	times := map[cell.Day]int64{}
-	for day, totals := range e.state.Received {
-		if _, isDeleted := e.state.Deleted[day]; !isDeleted && totals.FirstSale != 0 {
-			times[day] = totals.FirstSale
-		}
-	}
-	return times
-}
-
-// awaitsReplay reports whether the log had sales of days at the start, and the tills have not sent them again.
-func (e *engine) awaitsReplay(days cell.DayRange) bool {
-	for day := days.First; day <= days.Last; day++ {
-		if e.unrepeatedSales[day] != 0 {
-			return true
-		}
-	}
-	return false
 }
 
 func (q *quarantine) canContainSale(sale *record) bool {
@@ -246,17 +197,12 @@ func (e *engine) holdIfSuspect(r, sale *record) bool {
 	}
 	e.addToTotals(held.Held, r)
 	held.HeldCount++
-	switch {
-	case r.kind == kindSale:
-		held.subtractRecord(r, r, e.catalog)
-	case r.kind == kindCancellation && sale != nil:
-		held.subtractRecord(r, sale, e.catalog)
-	case r.kind == kindCancellation:
-		held.subtractSales(r.saleDay, r.getEffect())
-	}
 	// A return without lines only tells the buffer that the store is not idle, so that the excess is not forced out.
 	e.buffer.AddReturn(&basket.Transaction{ReceivedAt: r.ReceivedAt}, nil)
-	e.draft.gaps[held.Reason].add(r.Day, r.Day)
+	held.ChangedDays.add(r.Day, r.Day)
+	if r.kind == kindCancellation {
+		held.ChangedDays.add(r.saleDay, r.saleDay)
+	}
 	return true
 }
 

@@ -48,7 +48,7 @@ func TestEmptyDiskReleasesNewSalesAndReplayMakesTheDayExact(t *testing.T) {
 		s.replaceDisk(nil)
 		if !isReplayedOffline {
 			s.syncCentral()
-			s.requireGaps("gateway_replaced 2..2")
+			s.requireGaps("gateway_replaced 2..2, no_transactions 2..2") // The reserve of the lost disk had an hour.
 			before := s.sumCentral(cell.ViewPartition)
 			fresh := newSales("fresh", 20, 2*oneDay+15*time.Hour)
 			s.send(fresh...)
@@ -57,12 +57,11 @@ func TestEmptyDiskReleasesNewSalesAndReplayMakesTheDayExact(t *testing.T) {
 			if s.sumCentral(cell.ViewPartition).Footfall != before.Footfall+20 {
 				t.Fatal("new sales were held back")
 			}
-			s.requireGaps("gateway_replaced 2..2")
+			s.requireGaps("gateway_replaced 2..2, no_transactions 2..2")
 		}
 		// A sale that the till uploaded late is in the journal of the day on which it was uploaded.
 		s.send(journal...)
-		s.requireExact(journal)
-		s.requireGaps("")
+		s.requireVerified(journal)
 		s.restart(s.disk.CopyAfterPowerLoss(nil))
 		s.send(journal...)
 		s.requireExact(journal)
@@ -90,8 +89,7 @@ func TestReplayOfOneDayIsExactDespiteReturnsOfEarlierDays(t *testing.T) {
 	s.requireBetween(journal)
 	s.requireGaps("gateway_replaced 1..1")
 	s.send(selectFrom(journal, oneDay)...)
-	s.requireExact(journal)
-	s.requireGaps("")
+	s.requireVerified(journal)
 
 	for index := range 10 {
 		journal = append(journal, newReturn(fmt.Sprint("after-", index), fmt.Sprint("b-", index), oneDay+5*time.Hour, 9))
@@ -149,6 +147,7 @@ func TestReplayedVoidsKeepTheirOutcome(t *testing.T) {
 	s.syncCentral()
 	s.send(append(early, late)...)
 	s.settle()
+	s.closeDaysWithTotals(append(early, late))
 	s.requireGaps("")
 	if s.getRecorded() != expected || expected.Footfall != 19 || expected.RefundCents != 100 {
 		t.Errorf("recorded %+v, expected %+v", s.getRecorded(), expected)
@@ -222,8 +221,7 @@ func TestOldDiskNeedsNoReplayOfTheDaysThatItHas(t *testing.T) {
 		t.Fatalf("gaps are %s, expected only days around the copy and the failure", s.formatGaps())
 	}
 	s.send(missed...)
-	s.requireExact(append(journal, missed...))
-	s.requireGaps("")
+	s.requireVerified(append(journal, missed...))
 }
 
 func TestRestoredDiskThatStaysOfflinePastTheWindowLosesNothing(t *testing.T) {

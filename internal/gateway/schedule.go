@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -21,7 +20,6 @@ func (g *Gateway) SettleRemotely() (uint64, error) { return g.settleStore(false)
 
 func (g *Gateway) settleStore(isCallerLocal bool) (uint64, error) {
 	return g.updateState(func(e *engine) error {
-		e.isSettled = true
 		isForced := isCallerLocal || e.hasStoppedTrading()
 		return e.runRelease(privacy.RunOptions{IsSettle: isForced, ClosesEndedDays: !isForced})
 	})
@@ -73,9 +71,4 @@ func (g *Gateway) SetManualClock(now time.Time) (uint64, error) {
 		g.clock.now = now
 		return e.runRelease(privacy.RunOptions{})
 	})
-}
-
-// closeDay closes an ended business day before its late window has passed, and returns the version.
-func (g *Gateway) closeDay(day cell.Day) (uint64, error) {
-	return g.updateState(func(e *engine) error { return e.runRelease(privacy.RunOptions{CloseDay: &day}) })
 }

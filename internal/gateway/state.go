@@ -8,11 +8,11 @@ import (
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
-const stateVersion = 2
+const stateVersion = 3
 
 // checkpointState is the part of a checkpoint that the transactions after it bring up to date.
 type checkpointState struct {
-	// Version is stateVersion, or 0 in a directory that is not yet upgraded from version 1.
+	// Version is stateVersion, or lower in a directory that is not yet upgraded. Version 1 wrote 0.
 	Version int    `json:"version"`
 	ChainID string `json:"chain_id"`
 	StoreID string `json:"store_id"`
@@ -48,17 +48,30 @@ type versionDigest struct {
 	Digest uint64 `json:"digest"`
 }
 
-// upgradeState adds what a checkpoint of version 1 lacks. The caller then applies the log and saves a checkpoint.
+// upgradeState adds what a checkpoint of an earlier version lacks. The caller then applies the log and saves a
+// checkpoint.
 func (e *engine) upgradeState() error {
+	if e.state.Version == 0 {
+		if err := e.upgradeVersion1(); err != nil {
+			return err
+		}
+	}
+	e.state.Version, e.needsCheckpoint = stateVersion, true
+	err := scanRecords(e.log, e.state.Log, func(r *record) error {
+		e.countActivity(r)
+		return nil
+	})
+	return errors.Join(err, e.adoptCoverage(e.summary))
+}
+
+func (e *engine) upgradeVersion1() error {
 	if e.previousShopperKey == nil && e.log.GetEnd() > 0 && !e.state.IsRebuilding {
 		return errors.New("the data directory has shopper hashes under the bundle's shopper.key, and the bundle lacks " +
 			"that file; put it back for one start, or start once with --rebuild to count those shoppers as anonymous")
 	}
-	e.state.Version, e.needsCheckpoint = stateVersion, true
 	e.state.PreviousShopperKey = e.previousShopperKey
 	e.shoppers = newShopperHasher(e.state.ShopperKey, e.previousShopperKey)
 	e.shoppers.countsAnyHash = e.previousShopperKey != nil
-	e.adoptCoverage(e.summary)
 	for index := range e.rejected.Entries {
 		if entry := &e.rejected.Entries[index]; entry.Code == CodeFutureTime {
 			entry.OtherDay, e.rejected.needsSnapshot = e.getDay(entry.Transaction.Time.Unix()), true

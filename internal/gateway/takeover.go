@@ -39,7 +39,8 @@ func (e *engine) continueFromCentral(central *wire.Summary) error {
 	e.draft.addGaps(central.Gaps)
 	e.draft.adoptedConflict = central.AdoptedConflict
 	e.rejected.addEvictedDays(newDraft(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
-	e.logger.Warn("this disk is older than the central state; replay the tills' journals for the days listed as gaps",
+	e.logger.Warn("this disk is older than the central state; for the days listed as gaps, replay the tills' journals "+
+		"and send their control totals",
 		"central_version", central.Version, "days", suspectDays)
 	err := e.restoreFromCells(central, wire.Gap_GATEWAY_REPLACED, suspectDays)
 	e.state.Epoch = central.Epoch

@@ -100,7 +100,9 @@ func (s *testStore) requireVoidResult(sent []simulate.Transaction, expected orac
 	if !hasNet || !isNetOnly && actual != expected {
 		s.t.Fatalf("recorded %+v, expected %+v", actual, expected)
 	}
-	s.requireGaps("")
+	if gaps := s.formatGaps(); gaps != "" && (!isNetOnly || gaps != "gateway_replaced 0..0") {
+		s.t.Fatalf("gaps are %q", gaps)
+	}
 	logEnd := s.engine.log.GetEnd()
 	if report := s.send(sent...); report.Duplicates != len(sent) || s.engine.log.GetEnd() != logEnd {
 		s.t.Fatalf("a retry gave %+v, and wrote %d bytes", report, s.engine.log.GetEnd()-logEnd)

@@ -201,9 +201,8 @@ type importPlan struct {
 	conflicts  []rejectedRecord
 }
 
-// buildPlan compares the import with set. A gateway that awaits a replay also gets the duplicates, since it clears
-// its gaps by their arrival.
-func (i *Import) buildPlan(set *recordedSet, isReplay bool) (plan importPlan, err error) {
+// buildPlan compares the import with set.
+func (i *Import) buildPlan(set *recordedSet) (plan importPlan, err error) {
 	entries := slices.Concat(i.entries, i.emptyEntries)
 	matches := set.matchEntries(entries)
 	translateID := func(id string) string {
@@ -219,7 +218,7 @@ func (i *Import) buildPlan(set *recordedSet, isReplay bool) (plan importPlan, er
 		isPrefix := isSameTime && slices.Equal(recorded.parts, totals[:min(len(recorded.parts), len(totals))])
 		switch {
 		case recorded == nil && len(totals) == 0:
-		case isSameTime && recorded.hasTotals(totals) && (!isReplay || !isPrefix):
+		case isSameTime && recorded.hasTotals(totals):
 			plan.duplicates = append(plan.duplicates, e)
 		case recorded == nil || isPrefix:
 			translated, err := e.translateIDs(translateID)

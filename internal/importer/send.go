@@ -39,13 +39,6 @@ type SendOptions struct {
 // gatewayStatus holds the fields of GET /v1/status that an import uses.
 type gatewayStatus struct {
 	Time time.Time
-	Gaps []struct{ Reason string }
-}
-
-func (s *gatewayStatus) isAwaitingReplay() bool {
-	return slices.ContainsFunc(s.Gaps, func(gap struct{ Reason string }) bool {
-		return gap.Reason == "gateway_replaced" || gap.Reason == "damaged_log"
-	})
 }
 
 // sender records one import.
@@ -76,7 +69,7 @@ func (i *Import) Send(ctx context.Context, gateway *client.Gateway, options Send
 		return nil, fmt.Errorf("list the recorded receipts: %w; run the import on the gateway's machine, "+
 			"or pass --no-id-check if the mapping and the spelling of ids are those of earlier imports", err)
 	}
-	plan, err := i.buildPlan(newRecordedSet(recorded), s.status.isAwaitingReplay())
+	plan, err := i.buildPlan(newRecordedSet(recorded))
 	if err != nil {
 		return nil, err
 	}

@@ -147,8 +147,8 @@ func TestConflictingJSONLineMakesAGap(t *testing.T) {
 	sale, _, _ := strings.Cut(readSample("cases/void_of_return.jsonl"), "\n")
 	result := must(readContent(t, "shopper_id: none", sale+"\n"+strings.Replace(sale, "1000", "2000", 1)))
 	report := sendImport(t, store, result)
-	checkOutcome(t, "conflict", describeGateway(t, store), joinMessages(report), "{1000 2 0 0 1} gap 2027-01-04",
-		"other content")
+	checkOutcome(t, "conflict", describeGateway(t, store), joinMessages(report),
+		"{1000 2 0 0 1} gap 2027-01-04 gap 2027-01-07", "other content")
 }
 
 func TestChangedDateOrderCountsOnce(t *testing.T) {

@@ -159,6 +159,10 @@ func listClosedStores(catalog *chain.Catalog) map[string][]string {
 			name := fmt.Sprintf("closure %s to %s", days.First, days.Last)
 			stores[name] = append(stores[name], store.ID)
 		}
+		for _, closure := range store.WeeklyClosures {
+			name := fmt.Sprintf("closure each %s, %s to %s", closure.Weekday, closure.First, closure.Last)
+			stores[name] = append(stores[name], store.ID)
+		}
 	}
 	return stores
 }

@@ -53,8 +53,8 @@ func (o *Operator) reportReplayDays(ctx context.Context, storeID string) {
 		o.printLine("the aggregators have no sales of %s in the last %d days; "+
 			"replay the till's whole journal with storesum import", storeID, replayLookbackDays)
 	default:
-		o.printLine("once it is connected, replay the till's journal for business dates %s to %s with storesum import",
-			first, today)
+		o.printLine("once it is connected, replay the till's journal for business dates %s to %s with storesum import, "+
+			"and send each day's control totals", first, today)
 	}
 }
 

@@ -19,8 +19,8 @@ func (o *Operator) ClearGaps(ctx context.Context, storeID, from, to string) erro
 	if err := o.callAny(ctx, http.MethodPost, clearGapsPath, request, &health); err != nil {
 		return err
 	}
-	o.printLine("%s has no gap from %s to %s; a cleared day stays partial until the store's next hourly release",
-		storeID, from, to)
+	o.printLine("%s has no gap from %s to %s; a cleared day stays partial until the store's next hourly release, "+
+		"and is never exact", storeID, from, to)
 	for _, gap := range health.Gaps {
 		o.printLine("  remaining gap: %s to %s, %s", gap.From, gap.To, gap.Reason)
 	}

@@ -79,7 +79,7 @@ func (o *Operator) replaceDirectoryToken(next *chain.Catalog) error {
 
 // cloneTokenCatalog returns a clone of the committed catalog, if the cluster can take a change to its tokens.
 func (o *Operator) cloneTokenCatalog(ctx context.Context) (*chain.Catalog, error) {
-	if o.directory.Catalog.Format < chain.CatalogFormat {
+	if o.directory.Catalog.Format < chain.BaseCatalogFormat {
 		return nil, errors.New("named tokens need catalog format 2: upgrade every node, then run storesum cluster apply")
 	}
 	_, err := o.checkCluster(ctx)

@@ -35,3 +35,9 @@ func (m *PeerMessage) ListDeltas() []*Delta {
 	}
 	return m.GetForwards()
 }
+
+// IsCleared reports whether the operator has accepted the gap.
+func (r Gap_Reason) IsCleared() bool { return r == Gap_CLEARED || r == Gap_CLEARED_SILENCE }
+
+// IsSilence reports whether the gap rests on silence alone, so that its cells may be all that the store sold.
+func (r Gap_Reason) IsSilence() bool { return r == Gap_NO_TRANSACTIONS || r == Gap_CLEARED_SILENCE }

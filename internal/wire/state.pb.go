@@ -33,18 +33,29 @@ const (
 	Gap_DAMAGED_LOG            Gap_Reason = 4
 	Gap_CONTROL_TOTAL_MISMATCH Gap_Reason = 5
 	Gap_SECOND_GATEWAY         Gap_Reason = 6
+	Gap_WRONG_CLOCK            Gap_Reason = 7
+	// The operator has accepted a gap. The days are complete and never exact.
+	Gap_CLEARED Gap_Reason = 8
+	// CLEARED, of a day whose only gap was NO_TRANSACTIONS.
+	Gap_CLEARED_SILENCE Gap_Reason = 9
+	// Only a restore from a backup writes it. The gateway's next state replaces it.
+	Gap_RESTORED_BACKUP Gap_Reason = 10
 )
 
 // Enum value maps for Gap_Reason.
 var (
 	Gap_Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "GATEWAY_REPLACED",
-		2: "REJECTED_TRANSACTIONS",
-		3: "NO_TRANSACTIONS",
-		4: "DAMAGED_LOG",
-		5: "CONTROL_TOTAL_MISMATCH",
-		6: "SECOND_GATEWAY",
+		0:  "REASON_UNSPECIFIED",
+		1:  "GATEWAY_REPLACED",
+		2:  "REJECTED_TRANSACTIONS",
+		3:  "NO_TRANSACTIONS",
+		4:  "DAMAGED_LOG",
+		5:  "CONTROL_TOTAL_MISMATCH",
+		6:  "SECOND_GATEWAY",
+		7:  "WRONG_CLOCK",
+		8:  "CLEARED",
+		9:  "CLEARED_SILENCE",
+		10: "RESTORED_BACKUP",
 	}
 	Gap_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -54,6 +65,10 @@ var (
 		"DAMAGED_LOG":            4,
 		"CONTROL_TOTAL_MISMATCH": 5,
 		"SECOND_GATEWAY":         6,
+		"WRONG_CLOCK":            7,
+		"CLEARED":                8,
+		"CLEARED_SILENCE":        9,
+		"RESTORED_BACKUP":        10,
 	}
 )
 
@@ -154,6 +169,8 @@ type Summary struct {
 	RecordingSince int64 `protobuf:"varint,11,opt,name=recording_since,json=recordingSince,proto3" json:"recording_since,omitempty"`
 	// Unix seconds, ascending: the start of each hour before released_through of which an open day's reserve holds a part.
 	ReservedHours []int64 `protobuf:"varint,14,rep,packed,name=reserved_hours,json=reservedHours,proto3" json:"reserved_hours,omitempty"`
+	// The days that are still open only because the gateway was not running during their late window.
+	OverdueDays *DayRange `protobuf:"bytes,16,opt,name=overdue_days,json=overdueDays,proto3" json:"overdue_days,omitempty"`
 	// The last Conflict that the gateway has added to gaps.
 	AdoptedConflict *Conflict `protobuf:"bytes,15,opt,name=adopted_conflict,json=adoptedConflict,proto3" json:"adopted_conflict,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -270,6 +287,13 @@ func (x *Summary) GetRecordingSince() int64 {
 func (x *Summary) GetReservedHours() []int64 {
 	if x != nil {
 		return x.ReservedHours
+	}
+	return nil
+}
+
+func (x *Summary) GetOverdueDays() *DayRange {
+	if x != nil {
+		return x.OverdueDays
 	}
 	return nil
 }
@@ -887,7 +911,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xa9\x04\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xe3\x04\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -902,7 +926,8 @@ const file_state_proto_rawDesc = "" +
 	" \x01(\v2\x17.storesum.v1.PostedLateR\n" +
 	"postedLate\x12'\n" +
 	"\x0frecording_since\x18\v \x01(\x03R\x0erecordingSince\x12%\n" +
-	"\x0ereserved_hours\x18\x0e \x03(\x03R\rreservedHours\x12@\n" +
+	"\x0ereserved_hours\x18\x0e \x03(\x03R\rreservedHours\x128\n" +
+	"\foverdue_days\x18\x10 \x01(\v2\x15.storesum.v1.DayRangeR\voverdueDays\x12@\n" +
 	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\"L\n" +
 	"\bConflict\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
@@ -918,11 +943,11 @@ const file_state_proto_rawDesc = "" +
 	"minor_days\x18\x05 \x01(\fR\tminorDays\"4\n" +
 	"\bDayRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x05R\x04last\"\x8a\x02\n" +
+	"\x04last\x18\x02 \x01(\x05R\x04last\"\xd2\x02\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12/\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x17.storesum.v1.Gap.ReasonR\x06reason\"\xa7\x01\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x17.storesum.v1.Gap.ReasonR\x06reason\"\xef\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10GATEWAY_REPLACED\x10\x01\x12\x19\n" +
@@ -930,7 +955,12 @@ const file_state_proto_rawDesc = "" +
 	"\x0fNO_TRANSACTIONS\x10\x03\x12\x0f\n" +
 	"\vDAMAGED_LOG\x10\x04\x12\x1a\n" +
 	"\x16CONTROL_TOTAL_MISMATCH\x10\x05\x12\x12\n" +
-	"\x0eSECOND_GATEWAY\x10\x06\"\x80\x02\n" +
+	"\x0eSECOND_GATEWAY\x10\x06\x12\x0f\n" +
+	"\vWRONG_CLOCK\x10\a\x12\v\n" +
+	"\aCLEARED\x10\b\x12\x13\n" +
+	"\x0fCLEARED_SILENCE\x10\t\x12\x13\n" +
+	"\x0fRESTORED_BACKUP\x10\n" +
+	"\"\x80\x02\n" +
 	"\x05Block\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x05R\x03day\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
@@ -991,16 +1021,17 @@ var file_state_proto_depIdxs = []int32{
 	5, // 0: storesum.v1.Summary.withholding:type_name -> storesum.v1.DayRange
 	6, // 1: storesum.v1.Summary.gaps:type_name -> storesum.v1.Gap
 	4, // 2: storesum.v1.Summary.posted_late:type_name -> storesum.v1.PostedLate
-	3, // 3: storesum.v1.Summary.adopted_conflict:type_name -> storesum.v1.Conflict
-	0, // 4: storesum.v1.Gap.reason:type_name -> storesum.v1.Gap.Reason
-	1, // 5: storesum.v1.Block.encoding:type_name -> storesum.v1.Block.Encoding
-	2, // 6: storesum.v1.Delta.summary:type_name -> storesum.v1.Summary
-	7, // 7: storesum.v1.Delta.blocks:type_name -> storesum.v1.Block
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 3: storesum.v1.Summary.overdue_days:type_name -> storesum.v1.DayRange
+	3, // 4: storesum.v1.Summary.adopted_conflict:type_name -> storesum.v1.Conflict
+	0, // 5: storesum.v1.Gap.reason:type_name -> storesum.v1.Gap.Reason
+	1, // 6: storesum.v1.Block.encoding:type_name -> storesum.v1.Block.Encoding
+	2, // 7: storesum.v1.Delta.summary:type_name -> storesum.v1.Summary
+	7, // 8: storesum.v1.Delta.blocks:type_name -> storesum.v1.Block
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

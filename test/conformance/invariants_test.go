@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
@@ -82,8 +83,11 @@ func (s *scenario) checkResult(request map[string]any, result any) {
 		s.versions[id] = version
 	}
 	for _, list := range []string{"behind", "withholding", "gaps", "unavailable"} {
-		if len(getValue[[]any](s, result, "coverage", list)) > 0 && getValue[string](s, result, "status") != "partial" {
-			s.fail("coverage.%s is not empty, expected status partial: %v", list, result)
+		for _, entry := range getValue[[]any](s, result, "coverage", list) {
+			isCleared := list == "gaps" && strings.HasPrefix(getValue[string](s, entry, "reason"), "cleared")
+			if getValue[bool](s, result, "is_exact") || !isCleared && getValue[string](s, result, "status") != "partial" {
+				s.fail("coverage.%s has %v, expected status partial, or for a cleared gap no exact result: %v", list, entry, result)
+			}
 		}
 	}
 }

@@ -70,11 +70,19 @@ func (f *fixture) readReports(aggregator *localcluster.Aggregator) (reports []re
 	return reports
 }
 
-// requireReports requires the aggregator to repeat expected.
+// omitComparison returns reports without the comparison, which leaves out a restored store until it has reconnected.
+func (f *fixture) omitComparison(reports []report) []report {
+	if f.previous.isFirst {
+		return reports
+	}
+	return reports[:len(reports)-1]
+}
+
+// requireReports requires the aggregator to repeat expected, which may lack the last reports.
 func (f *fixture) requireReports(aggregator *localcluster.Aggregator, expected []report) {
 	f.t.Helper()
 	queries := f.listReportQueries()
-	for index, actual := range f.readReports(aggregator) {
+	for index, actual := range f.readReports(aggregator)[:len(expected)] {
 		if !reflect.DeepEqual(actual, expected[index]) {
 			f.t.Fatalf("%s answers %s with\n%v, expected\n%v",
 				aggregator.ID, queries[index], actual.omitRowsOf(expected[index]), expected[index].omitRowsOf(actual))

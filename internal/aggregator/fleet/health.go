@@ -68,6 +68,7 @@ func (s *Service) listSelectedStores(ctx context.Context, selection *wire.StoreS
 		}
 		for code, summary := range reply.Summaries {
 			if summary.GetVersion() >= summaries[code].GetVersion() {
+				summary.Gaps = slices.DeleteFunc(summary.Gaps, func(gap *wire.Gap) bool { return gap.Reason.IsCleared() })
 				summaries[code] = summary
 			}
 		}

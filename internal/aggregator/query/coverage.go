@@ -33,6 +33,7 @@ func (r *batchRun) computeCoverage(now chainTime) StoreLists {
 	for _, entry := range entries {
 		gaps.first = min(gaps.first, entry.plan.first)
 	}
+	hasClearedGap := make([]bool, len(entries))
 	for index, entry := range entries {
 		result := entry.result
 		sameIndex := slices.IndexFunc(entries[:index], func(other *batchEntry) bool {
@@ -40,13 +41,16 @@ func (r *batchRun) computeCoverage(now chainTime) StoreLists {
 		})
 		if sameIndex >= 0 {
 			result.Status, result.Coverage = entries[sameIndex].result.Status, entries[sameIndex].result.Coverage
+			hasClearedGap[index] = hasClearedGap[sameIndex]
 		} else {
 			builder := coverageBuilder{batchRun: r, plan: entry.plan, now: now, lists: &lists, gaps: &gaps}
 			result.Status, result.Coverage = builder.coverSelection(entry.stores)
+			hasClearedGap[index] = builder.hasClearedGap
 		}
 		lists.PostedLate.AddAll(entry.postings.stores)
 		result.From, result.To = entry.plan.first.String(), entry.plan.last.String()
-		result.IsExact = result.Status == model.StatusComplete && !entry.postings.isAcrossRangeEnd && !entry.hasUnallocated
+		result.IsExact = result.Status == model.StatusComplete && !hasClearedGap[index] &&
+			!entry.postings.isAcrossRangeEnd && !entry.hasUnallocated
 	}
 	lists.BehindSince, lists.Gaps = make([]int64, 0, lists.Behind.Count()), gaps.listGroups()
 	for code := range lists.Behind.IterateCodes() {
@@ -69,8 +73,8 @@ type coverageBuilder struct {
 	// lastRangeEnd and lastOverdueEnd are the latest over zones.
 	lastRangeEnd, lastOverdueEnd int64
 
-	// hasListedStore is set if a store is behind, withholding, in a gap or unavailable.
-	hasListedStore bool
+	// hasListedStore is set if a store is behind, withholding, in a gap that is not cleared, or unavailable.
+	hasListedStore, hasClearedGap bool
 	// hasCurrentStore is set if a store is not behind, and firstUnreleased is the earliest time that one of them lacks.
 	hasCurrentStore    bool
 	firstUnreleased    int64
@@ -91,7 +95,9 @@ func (b *coverageBuilder) coverSelection(selected *selection) (status string, co
 	scope := b.newGapScope(selected)
 	for _, days := range b.plan.listRanges() {
 		rangeScope := &gapScope{days.First, days.Last, scope.stores, scope.isWholeChain}
-		b.hasListedStore = b.gaps.addScope(rangeScope) || b.hasListedStore
+		b.gaps.scopes = append(b.gaps.scopes, rangeScope)
+		b.hasListedStore = b.hasListedStore || b.gaps.index.hasGap(rangeScope, false)
+		b.hasClearedGap = b.hasClearedGap || b.gaps.index.hasGap(rangeScope, true)
 	}
 	for _, stores := range selected.shards {
 		available := b.layout.removeStores(stores, b.unavailable)
@@ -157,6 +163,13 @@ func (b *coverageBuilder) addBehindStores(stores *shardSelection, status *shardS
 		store := &b.layout.storeLayouts[code]
 		zone := &b.zones[store.calendar.index]
 		unreleased := store.findTradingTime(timeRange{max(released, zone.start), zone.end})
+		for entry := &b.layout.catalog.Stores[code]; len(entry.WeeklyClosures) > 0 && unreleased != never; {
+			day := store.getDay(unreleased)
+			if entry.IsTradingDay(day) {
+				break
+			}
+			unreleased = store.findTradingTime(timeRange{store.calendar.getDayEnd(day), zone.end})
+		}
 		if unreleased < zone.overdueEnd {
 			b.listStore(&b.lists.Behind, code)
 		} else {
@@ -171,7 +184,7 @@ func (b *coverageBuilder) isRemovedAndEmpty(code chain.StoreCode, firstRecordedD
 	return firstRecordedDay == noRecordedDay && store.Removed && !store.HasHistory
 }
 
-// findTradingTime returns the first of times that is on one of the store's trading days, or never.
+// findTradingTime returns the first of times that is within the store's dates and in no dated closure, or never.
 func (s *storeLayout) findTradingTime(times timeRange) int64 {
 	instant := max(times.start, s.openedAt)
 	for _, closure := range s.closureTimes {

@@ -75,7 +75,13 @@ func (l *layout) groupShardGaps(shard chain.ShardCode, gaps gapList) storesByGap
 			stores[gap] = append(stores[gap], code)
 			continue
 		}
-		l.visitTradingParts(code, gap, func(part gapKey) { stores[part] = append(stores[part], code) })
+		store := &l.catalog.Stores[code]
+		l.visitTradingParts(code, gap, func(part gapKey) {
+			for first := store.SkipWeeklyClosures(part.first); first <= part.last; {
+				between := gapKey{first, min(store.FindWeeklyClosure(first)-1, part.last), part.reason}
+				stores[between], first = append(stores[between], code), store.SkipWeeklyClosures(between.last+1)
+			}
+		})
 	}
 	return stores
 }

@@ -56,7 +56,8 @@ func (s *gapScope) overlapsGap(gap gapKey) bool {
 
 // gapCollector lists the gaps of a batch.
 type gapCollector struct {
-	index  *gapIndex
+	index *gapIndex
+	// scopes selects the reported gaps that listGroups includes.
 	scopes []*gapScope
 	// first is the earliest day of any query. The days before a store's recording are listed from it.
 	first           cell.Day
@@ -66,11 +67,11 @@ type gapCollector struct {
 	lastStores *[]chain.StoreCode
 }
 
-// addScope makes listGroups include the reported gaps inside scope, and returns whether there is one.
-func (c *gapCollector) addScope(scope *gapScope) bool {
-	c.scopes = append(c.scopes, scope)
-	return slices.ContainsFunc(c.index.groups, func(group GapGroup) bool {
-		return scope.overlapsGap(group.key) && slices.ContainsFunc(group.Stores, scope.stores.Contains)
+// hasGap reports whether a store of scope has reported a gap in its range: a cleared one, or else any other.
+func (x *gapIndex) hasGap(scope *gapScope, isCleared bool) bool {
+	return slices.ContainsFunc(x.groups, func(group GapGroup) bool {
+		return group.key.reason.IsCleared() == isCleared && scope.overlapsGap(group.key) &&
+			slices.ContainsFunc(group.Stores, scope.stores.Contains)
 	})
 }
 
@@ -112,7 +113,7 @@ func (b *coverageBuilder) addGapsBeforeRecording(stores *shardSelection, status 
 			continue
 		}
 		b.layout.visitTradingParts(code, gapKey{b.gaps.first, firstDay - 1, gapBeforeRecording}, func(part gapKey) {
-			if scope.overlapsGap(part) {
+			if b.layout.catalog.Stores[code].SkipWeeklyClosures(max(part.first, scope.first)) <= min(part.last, scope.last) {
 				b.gaps.addStore(part, code)
 				b.hasListedStore = true
 			}

@@ -40,7 +40,7 @@ func (days storeDays) isRecorded(store *chain.Store, summary *wire.Summary, day 
 // hasGap reports whether day is in a gap of silence or, if isSilence is false, in one of another reason.
 func hasGap(summary *wire.Summary, day cell.Day, isSilence bool) bool {
 	return slices.ContainsFunc(summary.GetGaps(), func(gap *wire.Gap) bool {
-		return cell.Day(gap.First) <= day && day <= cell.Day(gap.Last) && (gap.Reason == wire.Gap_NO_TRANSACTIONS) == isSilence
+		return cell.Day(gap.First) <= day && day <= cell.Day(gap.Last) && gap.Reason.IsSilence() == isSilence
 	})
 }
 

@@ -120,6 +120,9 @@ func (a *advancer) listCandidateDays(store int, old, summary *wire.Summary) []ce
 	ranges := []cell.DayRange{{First: min(oldDays.First, days.First), Last: max(oldDays.Last, days.Last)}}
 	for _, pair := range [][2]*wire.Summary{{old, summary}, {summary, old}} {
 		ranges = appendOtherRanges(ranges, pair[0].GetWithholding(), pair[1].GetWithholding())
+		if overdue := pair[0].GetOverdueDays(); overdue != nil {
+			ranges = append(ranges, crdt.ToDayRange(overdue))
+		}
 	}
 	return ranges
 }

@@ -155,11 +155,12 @@ func (x *forest) describeDay(storeIndex int, day cell.Day, medianRelease int64) 
 		return dayState{}
 	}
 	state := dayState{known: block.AllSlots, isComparable: !isSilent, isOpen: containsDay(summary.Withholding, day)}
-	if day < unsettled.First {
+	isOverdue := summary.OverdueDays != nil && crdt.ToDayRange(summary.OverdueDays).Contains(day) && state.isOpen
+	if day < unsettled.First && !isOverdue {
 		return state
 	}
 	end := calendar.GetDayEnd(day)
-	if released < end || state.isOpen && released < end+int64(x.schema.LateWindow.Seconds())+closeAllowance {
+	if released < end || isOverdue || state.isOpen && released < end+int64(x.schema.LateWindow.Seconds())+closeAllowance {
 		// The reserve, the day cell and the breakdown are complete only at the close. Comparing them with those of a
 		// closed day would show a fall.
 		for _, start := range summary.ReservedHours {
@@ -178,8 +179,8 @@ func (x *forest) describeDay(storeIndex int, day cell.Day, medianRelease int64) 
 func describeGaps(summary *wire.Summary, day cell.Day) (isSilent, hasLoss bool) {
 	for _, gap := range summary.GetGaps() {
 		if crdt.ToDayRange(gap).Contains(day) {
-			isSilent = isSilent || gap.Reason == wire.Gap_NO_TRANSACTIONS
-			hasLoss = hasLoss || gap.Reason != wire.Gap_NO_TRANSACTIONS
+			isSilent = isSilent || gap.Reason.IsSilence()
+			hasLoss = hasLoss || !gap.Reason.IsSilence()
 		}
 	}
 	return isSilent, hasLoss

@@ -71,7 +71,7 @@ func (s *Schema) hasSameSums(other *Schema) bool {
 // hasSameDays reports whether two schemas with the same sums give equal summaries of a store equal states.
 func (s *Schema) hasSameDays(other *Schema, storeIndex int) bool {
 	listInputs := func(schema *Schema, store *chain.Store) []any {
-		return []any{schema.LateWindow, store.Opened, store.Closed, store.Closures}
+		return []any{schema.LateWindow, store.Opened, store.Closed, store.Closures, store.WeeklyClosures}
 	}
 	return s == other ||
 		reflect.DeepEqual(listInputs(s, s.Stores[storeIndex]), listInputs(other, other.Stores[storeIndex]))

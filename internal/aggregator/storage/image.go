@@ -11,9 +11,11 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/vfs"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // CloseAsImage closes a DB that has no writer, and leaves its directory as an image.
@@ -49,6 +51,36 @@ func CopyImage(source, target string, keepShard func(chain.ShardCode) bool) erro
 		}
 		return vfs.WriteFile(segments, filepath.Base(sourcePath), data)
 	})
+}
+
+// EditImageSummaries calls edit with the summary of each store of an image that has one, and saves the result. edit must
+// not change the head or the digest.
+func EditImageSummaries(path string, edit func(chain.StoreCode, *wire.Summary)) error {
+	c, err := readImageCheckpoint(path)
+	if err != nil {
+		return err
+	}
+	for index, store := range c.Stores {
+		if len(store.Summary) == 0 {
+			continue
+		}
+		summary := &wire.Summary{}
+		if err := proto.Unmarshal(store.Summary, summary); err != nil {
+			return fmt.Errorf("summary of store code %d: %w", store.Store, err)
+		}
+		edit(store.Store, summary)
+		c.Stores[index].Summary, _ = proto.Marshal(summary) // A message without strings always encodes.
+	}
+	root, err := vfs.Lock(path)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	directory, err := openDataDirectory(root)
+	if err != nil {
+		return err
+	}
+	return c.writeFile(directory)
 }
 
 func cloneImage(

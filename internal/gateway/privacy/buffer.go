@@ -31,6 +31,7 @@ type Buffer struct {
 	postings   postings
 	// earlyClosedDays are the closed days whose late window had not passed at the last run.
 	earlyClosedDays []cell.Day
+	downtimes       []Downtime
 
 	lastSequence   uint64 // Of the newest sale.
 	lastReceivedAt int64  // Unix seconds.

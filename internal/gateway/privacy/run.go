@@ -78,7 +78,7 @@ func (c *closedDays) add(day cell.Day) {
 
 // getClosedDays derives the closed days from the clock, so that correcting a fast clock opens them again.
 func (b *Buffer) getClosedDays(now time.Time) closedDays {
-	firstOpenDay, _ := b.calendar.GetSlot(now.Add(-b.catalog.GetLateWindow() - GracePeriod))
+	firstOpenDay, _ := b.calendar.GetSlot(b.findLateWindowStart(now))
 	early := slices.DeleteFunc(slices.Clone(b.earlyClosedDays), func(day cell.Day) bool { return day < firstOpenDay })
 	return closedDays{last: firstOpenDay - 1, early: early}
 }

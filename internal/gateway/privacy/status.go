@@ -1,6 +1,7 @@
 package privacy
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -16,6 +17,8 @@ type Status struct {
 	WithheldDays []cell.Day
 	// ReservedHours has, ascending, the Unix start time of each hour of which an open day's reserve holds a part.
 	ReservedHours []int64
+	// OverdueDays encloses the days that only a downtime keeps open, or is nil.
+	OverdueDays *wire.DayRange
 	// PostedLate is nil if no amount is booked, or about to be booked, on another day than its own.
 	PostedLate        *wire.PostedLate
 	HasPendingReturns bool
@@ -27,9 +30,16 @@ func (b *Buffer) GetStatus(releasedThrough time.Time) Status {
 	closed := b.getClosedDays(time.Unix(b.lastRunAt, 0))
 	isWithheld, isAwaiting := map[cell.Day]bool{}, map[cell.Day]bool{}
 	today, _ := b.calendar.GetSlot(time.Unix(b.lastRunAt, 0))
+	firstUndueDay, _ := b.calendar.GetSlot(time.Unix(b.lastRunAt, 0).Add(-b.catalog.GetLateWindow() - GracePeriod))
+	var overdue *wire.DayRange
 	for day := max(closed.last+1, 0); day < today; day++ {
-		if !closed.contains(day) {
-			isWithheld[day] = true
+		if closed.contains(day) {
+			continue
+		}
+		isWithheld[day] = true
+		if day < firstUndueDay {
+			overdue = cmp.Or(overdue, &wire.DayRange{First: int32(day)})
+			overdue.Last = int32(day)
 		}
 	}
 	for e := range b.iterateEntries {
@@ -53,6 +63,7 @@ func (b *Buffer) GetStatus(releasedThrough time.Time) Status {
 		WithheldDays:      slices.Sorted(maps.Keys(isWithheld)),
 		ReservedHours:     slices.Compact(slices.Clone(b.reservedHours)),
 		PostedLate:        b.postings.encode(slices.Sorted(maps.Keys(isAwaiting)), b.minorAwaitingDays, closed),
+		OverdueDays:       overdue,
 		HasPendingReturns: len(refundDays) > 0,
 	}
 }

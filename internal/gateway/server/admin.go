@@ -47,11 +47,7 @@ func (s *server) postClose(writer http.ResponseWriter, request *http.Request) (a
 	if err := decodeOptionalJSON(writer, request, &totals); err != nil {
 		return nil, err
 	}
-	result, err := s.Gateway.CloseDay(day, totals)
-	if !isLocal(request) {
-		result.Differences = nil // They would reveal the recorded totals.
-	}
-	return result, err
+	return s.Gateway.CloseDay(day, totals, isLocal(request))
 }
 
 func buildClockRoute(apply func(time.Time) (uint64, error)) route {

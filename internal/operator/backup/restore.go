@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/crdt"
@@ -59,6 +62,11 @@ func (b *Backup) Restore(
 	}
 	err = storage.CopyImage(filepath.Join(b.Path, storageName), incompletePath, isHeld)
 	if err == nil {
+		err = storage.EditImageSummaries(incompletePath, func(code chain.StoreCode, summary *wire.Summary) {
+			b.addRestoreGap(catalog, &catalog.Stores[code], summary)
+		})
+	}
+	if err == nil {
 		err = b.prepareStorage(incompletePath, catalog, stores)
 	}
 	if err != nil {
@@ -68,6 +76,22 @@ func (b *Backup) Restore(
 		return nil, err
 	}
 	return stores, errors.Join(directory.Rename(incompleteName, storageName), directory.Sync())
+}
+
+// addRestoreGap lists the days that the store's versions after the backup can have revised or listed as gaps. The
+// gateway's next state replaces summary, and so ends the gap. A store that had closed has no later version.
+func (b *Backup) addRestoreGap(catalog *chain.Catalog, store *chain.Store, summary *wire.Summary) {
+	backupDay, _ := store.Calendar.GetSlot(b.StartTime)
+	if backedUp := b.Catalog.GetStore(store.Code); backedUp != nil && backedUp.Closed != nil &&
+		(backedUp.Removed || *backedUp.Closed < backupDay) {
+		return
+	}
+	last, _ := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough, 0))
+	first := max(last-cell.Day(catalog.CorrectionWindowDays), *cmp.Or(store.Opened, new(cell.Day)))
+	isListed := slices.ContainsFunc(summary.Gaps, func(gap *wire.Gap) bool { return gap.Reason == wire.Gap_RESTORED_BACKUP })
+	if first <= last && !isListed {
+		summary.Gaps = append(summary.Gaps, &wire.Gap{First: int32(first), Last: int32(last), Reason: wire.Gap_RESTORED_BACKUP})
+	}
 }
 
 // checkCatalog requires that catalog descends from the backup's and the bundle's, and has the bundle's aggregator.

@@ -44,6 +44,8 @@ type fixtureOptions struct {
 	binary               string // Default clustertest.GetBinary.
 	// useProxy routes all sync and peer traffic through fixture.proxy. Otherwise each gateway has a Link.
 	useProxy bool
+	// hasManualAggregatorClock starts the aggregators at startTime too.
+	hasManualAggregatorClock bool
 }
 
 // fixture is a chain of real processes whose stores are all in UTC.
@@ -72,9 +74,13 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 			ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC", Opened: formatDate(0),
 		})
 	}
+	var aggregatorClock time.Time
+	if options.hasManualAggregatorClock {
+		aggregatorClock = startTime
+	}
 	cluster := clustertest.New(t, localcluster.Options{
 		Chain: file, AggregatorCount: options.aggregatorCount, Binary: options.binary,
-		ManualClock: startTime, UseLinks: !options.useProxy,
+		ManualClock: startTime, AggregatorClock: aggregatorClock, UseLinks: !options.useProxy,
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)

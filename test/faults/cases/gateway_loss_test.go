@@ -62,11 +62,20 @@ func (s *store) replayGaps() {
 	f.requireOracleTotalsWithoutGaps()
 }
 
+// requireOracleTotalsWithoutGaps ends the current day, and sends each day's control totals.
 func (f *fixture) requireOracleTotalsWithoutGaps() {
 	f.t.Helper()
 	f.requireOracleTotals()
+	for _, s := range f.stores {
+		dayCount := int(s.now.Sub(startTime)/oneDay) + 1
+		s.advanceClock(getTime(dayCount, 0).Sub(s.now))
+		for dayOffset := range dayCount {
+			s.closeDay(dayOffset)
+		}
+	}
+	f.requireOracleTotals()
 	if len(f.listGaps()) > 0 {
-		f.t.Fatalf("coverage.gaps is %+v after the replay", f.listGaps())
+		f.t.Fatalf("coverage.gaps is %+v after the replay and its control totals", f.listGaps())
 	}
 }
 

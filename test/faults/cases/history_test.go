@@ -16,8 +16,9 @@ const monitorInterval = 20 * time.Millisecond
 
 // answer is the JSON reply of POST /v1/query.
 type answer struct {
-	Status string
-	Rows   []struct {
+	Status  string
+	IsExact bool `json:"is_exact"`
+	Rows    []struct {
 		Store, Region, Category, Hour string
 		client.Totals
 	}

@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+)
+
+const (
+	hoursPerDay = 24
+	daysPerWeek = 7
+	// minUsualCount is the usual transaction count from which a silent run of hours is a gap. Independent arrivals at
+	// that rate leave it empty with a probability of 10^-13.
+	minUsualCount = 30
+	// A day is compared with up to maxReferenceDayCount earlier days: those of its weekday, once there are
+	// minWeekdayReferenceCount of them.
+	maxReferenceDayCount     = 8
+	minWeekdayReferenceCount = 2
+)
+
+// hourlyCounts holds one business day's transaction counts, by local hour.
+type hourlyCounts [hoursPerDay]int
+
+// activity has an entry for each day with a transaction.
+type activity map[cell.Day]*hourlyCounts
+
+func (a activity) getCounts(day cell.Day) *hourlyCounts {
+	counts := a[day]
+	if counts == nil {
+		counts = &hourlyCounts{}
+		a[day] = counts
+	}
+	return counts
+}
+
+func (e *engine) countActivity(r *record) {
+	if !r.isDerived() {
+		e.state.Activity.getCounts(r.Day)[r.Slot%hoursPerDay]++
+	}
+}
+
+// tradingHistory holds the days with a transaction before some day, oldest first. A day with none is never a
+// reference, so an outage of whole days does not become usual.
+type tradingHistory struct {
+	days             []*hourlyCounts
+	daysByWeekday    [daysPerWeek][]*hourlyCounts
+	transactionCount int
+}
+
+func (h *tradingHistory) addDay(day cell.Day, counts *hourlyCounts) {
+	h.days = append(h.days, counts)
+	h.daysByWeekday[day%daysPerWeek] = append(h.daysByWeekday[day%daysPerWeek], counts)
+	for _, count := range counts {
+		h.transactionCount += count
+	}
+}
+
+// computeUsualCount returns the upper median, over the reference days of day, of the transaction count in hours.
+func (h *tradingHistory) computeUsualCount(day cell.Day, hours []cell.Slot) int {
+	if h.transactionCount < minUsualCount {
+		return 0
+	}
+	references := h.daysByWeekday[day%daysPerWeek]
+	if len(references) < minWeekdayReferenceCount {
+		references = h.days
+	}
+	sums := make([]int, 0, maxReferenceDayCount)
+	for _, counts := range references[max(len(references)-maxReferenceDayCount, 0):] {
+		sum := 0
+		for _, hour := range hours {
+			sum += counts[hour]
+		}
+		sums = append(sums, sum)
+	}
+	slices.Sort(sums)
+	return sums[len(sums)/2]
+}
+
+// silentRun is a sequence of hours with no transaction. It can span days.
+type silentRun struct {
+	usualCount int
+	// days has the days of the run that usually have a transaction in its hours.
+	days daySet
+}
+
+// findSilentDays returns the days of the silent runs, before the released-through time, in which the store usually has
+// minUsualCount transactions. Until its history has that many in all, it returns each whole silent day. Closures and
+// ExplainedDays are skipped. The result depends only on the state, so late transactions revise it.
+func (e *engine) findSilentDays() (silentDays daySet) {
+	if len(e.state.Activity) == 0 {
+		return nil
+	}
+	var history tradingHistory
+	var run silentRun
+	var hours []cell.Slot // The hours of the run in the current day.
+	extendRun := func(day cell.Day) {
+		if len(hours) == 0 {
+			return
+		}
+		if count := history.computeUsualCount(day, hours); count > 0 {
+			run.usualCount += count
+			run.days.add(day, day)
+		}
+		hours = hours[:0]
+		if run.usualCount >= minUsualCount {
+			silentDays.addAll(run.days)
+		}
+	}
+	through := e.draft.releasedThrough
+	lastDay := e.getDay(through)
+	for day := slices.Min(slices.Collect(maps.Keys(e.state.Activity))); day <= lastDay; day++ {
+		counts := e.state.Activity[day]
+		switch {
+		case !e.store.IsTradingDay(day) || e.state.ExplainedDays.contains(day):
+			if counts != nil {
+				run = silentRun{}
+			}
+		case counts == nil && history.transactionCount < minUsualCount && day < lastDay:
+			silentDays.add(day, day)
+		default:
+			for _, hour := range e.store.Calendar.ListHours(day) {
+				if counts != nil && counts[hour.Slot%hoursPerDay] > 0 {
+					extendRun(day)
+					run = silentRun{}
+				} else if hour.End.Unix() <= through && hour.Slot < hoursPerDay {
+					hours = append(hours, hour.Slot)
+				}
+			}
+			extendRun(day)
+		}
+		if counts != nil {
+			history.addDay(day, counts)
+		}
+	}
+	return silentDays
+}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+var (
+	silenceStoreCount = flag.Int("silence-stores", 1, "stores of each size in TestOrdinaryTrafficIsNeverSilent")
+	silenceDayCount   = flag.Int("silence-days", 16, "days of each store in TestOrdinaryTrafficIsNeverSilent")
+)
+
+// salesByKind has, for each letter of a pattern, a day's sale counts at 09:00 and at 15:00.
+var salesByKind = map[rune][2]int{'T': {30, 30}, 'm': {30, 0}, 'a': {0, 30}, 'q': {5, 5}, '1': {1, 0}, '.': {}}
+
+func (s *testStore) sendDay(prefix string, offset int, kind rune) {
+	start, counts := time.Duration(offset)*oneDay, salesByKind[kind]
+	s.sendForCodes(true, slices.Concat(newSales(fmt.Sprint(prefix, offset, "m"), counts[0], start+9*time.Hour),
+		newSales(fmt.Sprint(prefix, offset, "a"), counts[1], start+15*time.Hour))...)
+}
+
+// tradePattern has one letter for each day, and restarts the gateway after each.
+func (s *testStore) tradePattern(pattern string) {
+	for offset, kind := range pattern {
+		s.sendDay("day", offset, kind)
+		s.advanceTo(time.Duration(offset+1)*oneDay + time.Hour)
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+	}
+}
+
+func TestSilenceIsAGapUntilItsSalesArrive(t *testing.T) {
+	for pattern, expected := range map[string]string{
+		"TTmT":                                 "2..2",
+		"Tm.aT":                                "1..3",
+		"T......":                              "1..6",
+		"1.":                                   "1..1", // Without history, a whole day counts.
+		"1a":                                   "",
+		"qqqq..q":                              "", // The run usually has 20 sales.
+		"qqqq...q":                             "4..6",
+		"TTTTTT.TTTTTT.TTTTTT.TTTTTT.":         "6..6 13..13 20..20 27..27",
+		"TTTTTTmTTTTTTmTTTTTTmTTTTTTm":         "6..6 13..13", // The weekday has its own hours.
+		"TTTTTTTTTTTTTTTTTTTTTmTTTTTTmTTTTTTm": "21..21 28..28 35..35",
+		"TT" + strings.Repeat(".", 45):         "2..46",
+	} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			s := newTestStore(t)
+			s.tradePattern(pattern)
+			if actual := strings.NewReplacer("no_transactions ", "", ",", "").Replace(s.formatGaps()); actual != expected {
+				t.Errorf("gaps are %q, expected %q", actual, expected)
+			}
+			for offset, kind := range pattern {
+				if kind != 'T' {
+					s.sendDay("late", offset, 'T')
+				}
+			}
+			s.settle()
+			s.requireGaps("")
+		})
+	}
+}
+
+func TestClosureAndDayCloseExplainSilence(t *testing.T) {
+	s := newTestStore(t)
+	s.tradePattern("TTTmTT.TTTTTT.")
+	s.requireGaps("no_transactions 3..3, no_transactions 6..6, no_transactions 13..13")
+	s.editStore(func(store *chain.Store) {
+		store.WeeklyClosures = []chain.WeeklyClosure{{DayRange: cell.DayRange{Last: cell.MaxDay}, Weekday: time.Sunday}}
+	})
+	_, err := s.CloseDay(getTestDay(3), ControlTotals{}, false)
+	s.requireNoError(err)
+	s.requireGaps("")
+}
+
+func TestNewDiskKeepsTheSilenceAndTheUsualHours(t *testing.T) {
+	s := newTestStore(t)
+	s.tradePattern("TTmT")
+	s.advanceTo(4*oneDay + 7*time.Hour)
+	s.syncCentral()
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.sendDay("day", 4, 'T')
+	s.advanceTo(5 * oneDay)
+	s.sendDay("day", 5, 'a')
+	s.advanceTo(6 * oneDay)
+	s.requireGaps("gateway_replaced 4..4, no_transactions 2..2, no_transactions 5..5")
+}
+
+// TestOrdinaryTrafficIsNeverSilent counts a day if any of its hourly versions lists it.
+func TestOrdinaryTrafficIsNeverSilent(t *testing.T) {
+	for _, basketsPerDay := range []int{5, 25, 100, 400, 1500} {
+		t.Run(fmt.Sprint(basketsPerDay), func(t *testing.T) {
+			t.Parallel()
+			flaggedCount := 0
+			for seed := range uint64(*silenceStoreCount) {
+				s := newTestStore(t)
+				feed := s.newFeed(seed, basketsPerDay)
+				var flagged daySet
+				for hour := range time.Duration(*silenceDayCount * hoursPerDay) {
+					s.runFeed(feed, time.Hour, (hour+1)*time.Hour+6*time.Minute)
+					for _, gap := range s.GetStatus().Gaps {
+						flagged.add(gap.First, gap.Last)
+					}
+				}
+				flaggedCount += len(slices.Collect(flagged.iterateDays))
+			}
+			dayCount := *silenceStoreCount * *silenceDayCount
+			t.Logf("%d of %d store-days were gaps", flaggedCount, dayCount)
+			if 1000*flaggedCount >= dayCount {
+				t.Error("expected under 0.1%")
+			}
+		})
+	}
+}
