@@ -1,21 +1,41 @@
-# Shopify: the orders export, of a shop whose prices exclude tax. See docs/import.md.
+# Shopify: the orders export. See docs/import-mapping.md.
 shopper_id: loyalty
 receipt_scope: store
 # Set these two for your chain. An online order has no location. The export has no category, so map each SKU.
 stores: {Main Street: S0001, "": online}
 categories: {}
+# If your prices include tax, say whether your shipping rates are taxed too.
+# shipping_is_taxed: true
 columns:
   store: Location
   receipt: Name
   time: Created at
   loyalty: Email
   category: Lineitem sku
+  item: Lineitem name
   quantity: Lineitem quantity
   unit_price: Lineitem price
   discount: Lineitem discount
   subtotal: Subtotal
+  total_tax: Taxes
+  shipping: Shipping
+  total: Total
+  currency: Currency
   type: Financial Status
+  cancelled: Cancelled at
 first_row_columns: [Location, Created at, Financial Status]
-# The export does not date a refund, so a full one is booked with its order. It does not give the items of a partial
-# refund either, so partially_refunded is rejected. Map it to sale to count those orders without their refunds.
-types: {paid: sale, refunded: sale_and_return, voided: ignore, pending: ignore, authorized: ignore, expired: ignore}
+# Shopify counts an order when it is placed, paid or not. The export does not date a refund, so a full one is booked
+# with its order. It does not give the items of a partial refund either, so partially_refunded is rejected. Map it to
+# sale to count those orders without their refunds.
+types:
+  paid: sale
+  partially_paid: sale
+  pending: sale
+  authorized: sale
+  expired: sale
+  refunded: sale_and_return
+  voided: sale_and_return
+# The export shows tips and gift cards only by their names. Add the names of your own gift cards.
+rules:
+  - {when: {item: Tip, category: ""}, type: tip}
+  - {when: {item: '(.* )?(e-?)?gift ?card( - .*)?'}, type: gift card}

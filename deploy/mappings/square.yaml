@@ -1,4 +1,4 @@
-# Square: the "Items Detail CSV" of the transactions report. See docs/import.md.
+# Square: the "Items Detail CSV" of the transactions report. See docs/import-mapping.md.
 shopper_id: loyalty
 # A refund has the Transaction ID of its sale, so the time is part of the id.
 receipt_scope: time
@@ -13,7 +13,11 @@ columns:
   time: Time
   loyalty: Customer ID
   category: Category
+  item: Item
   quantity: Qty
   amount: Net Sales
   type: Event Type
 types: {Payment: sale, Refund: return}
+rules:
+  - {when: {item: '.* \(Voided\)'}, type: voided item}
+  - {when: {item: '(e-?)?gift ?card'}, type: gift card}

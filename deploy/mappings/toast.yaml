@@ -1,9 +1,11 @@
-# Toast: ItemSelectionDetails.csv. See docs/import.md.
+# Toast: ItemSelectionDetails.csv. See docs/import-mapping.md.
 # The export has no refunds and no shopper ids, so the chain file needs privacy.anonymous_baskets: distinct.
 shopper_id: none
 receipt_scope: store
 date_order: mdy
 void_style: flagged_row
+# An item that is split over several checks has a row for each share.
+fractions: share
 # Set these two for your chain.
 stores: {Main Street: S0001}
 categories: {}

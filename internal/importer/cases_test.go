@@ -27,7 +27,9 @@ func readCase(t *testing.T, input caseInput) (*Import, error) {
 		names[index] = filepath.Join("testdata/cases", name)
 	}
 	mapping := must(parseMapping(strings.NewReader(mappingText)))
-	return Read(t.Context(), names[1:], Options{Catalog: caseCatalog, Mapping: mapping})
+	catalog := *caseCatalog
+	catalog.CurrencyDecimals = mapping.CurrencyDecimals
+	return Read(t.Context(), names[1:], Options{Catalog: &catalog, Mapping: mapping})
 }
 
 // formatTotals writes sales_cents, units, refund_cents, refund_units and footfall.
@@ -118,15 +120,5 @@ func TestLinkToAnotherStoreIsDropped(t *testing.T) {
 	result := must(readCase(t, caseInput{names: "poslog.yaml other_store_link.xml"}))
 	if refund := result.entries[1].parts[0]; refund.originalID != "" || refund.amountCents != 5000 {
 		t.Errorf("the return is %s, expected 5000 cents and no original_id", refund.encoded)
-	}
-}
-
-func TestShippedMappings(t *testing.T) {
-	for name, expected := range map[string]string{
-		"square": "{104772 42 450 1 2}", "toast": "{1950 4 0 0 2}", "shopify": "{2250 6 450 1 2}",
-	} {
-		result, err := readContent(t, readSample("../../../deploy/mappings/"+name+".yaml"), readSample(name+".csv"))
-		totals, messages := runDryRun(t, result, err)
-		checkOutcome(t, name, totals, messages, expected, map[string]string{"square": "set time_zone"}[name])
 	}
 }

@@ -23,6 +23,7 @@ const (
 	columnPayment
 	columnDepartment
 	columnCategory
+	columnItem
 	columnQuantity
 	columnWeighed
 	columnAmount
@@ -30,7 +31,12 @@ const (
 	columnUnitPrice
 	columnDiscount
 	columnSubtotal
+	columnTotalTax
+	columnShipping
+	columnTotal
+	columnCurrency
 	columnType
+	columnCancelled
 	columnVoid
 	columnOriginalLane
 	columnOriginalDate
@@ -43,16 +49,17 @@ const (
 // columnKeys holds each column's key in Mapping.Columns.
 var columnKeys = [columnCount]string{
 	"store", "lane", "receipt", "date", "business_date", "time", "line", "loyalty", "household", "payment",
-	"department", "category", "quantity", "weighed", "amount", "amount_cents", "unit_price", "discount", "subtotal",
-	"type", "void", "original_lane", "original_date", "original_receipt",
+	"department", "category", "item", "quantity", "weighed", "amount", "amount_cents", "unit_price", "discount",
+	"subtotal", "total_tax", "shipping", "total", "currency", "type", "cancelled", "void",
+	"original_lane", "original_date", "original_receipt",
 }
 
 var (
 	shopperColumns = []column{columnLoyalty, columnHousehold, columnPayment}
 	dateColumns    = []column{columnDate, columnBusinessDate, columnTime, columnOriginalDate}
-	numberColumns  = []column{
-		columnQuantity, columnAmount, columnAmountCents, columnUnitPrice, columnDiscount, columnSubtotal,
-	}
+	totalColumns   = []column{columnSubtotal, columnTotalTax, columnShipping, columnTotal}
+	numberColumns  = append([]column{columnQuantity, columnAmount, columnAmountCents, columnUnitPrice, columnDiscount},
+		totalColumns...)
 )
 
 // columnNames holds the header of each column that is read, and "" for the others.
@@ -99,6 +106,10 @@ func (m *Mapping) resolveColumns() (names columnNames, firstRowColumns []column,
 		"columns."+m.ShopperID+" is required by shopper_id")
 	check(names[columnVoid] == "" || m.VoidStyle != "",
 		"columns.void requires void_style: negative_line or flagged_row")
+	check(names.countMapped(totalColumns...) == 0 || names[columnSubtotal] != "",
+		"columns.total_tax, shipping and total require columns.subtotal")
+	check(m.PricesIncludeTax == nil || !*m.PricesIncludeTax || names[columnTotalTax] != "",
+		"prices_include_tax: true requires columns.total_tax; or map an amount column that excludes tax")
 	check(!hasOriginal || m.ReceiptScope == scopeStore || names[columnOriginalDate] != "",
 		"columns.original_receipt requires columns.original_date")
 	check(!hasOriginal || !isPerLane || names[columnOriginalLane] != "",

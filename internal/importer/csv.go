@@ -23,8 +23,8 @@ type csvReader struct {
 	firstRowColumns []column
 	// getSeparator returns the decimal separator, or "" if neither the mapping nor the file gives it.
 	getSeparator func() string
-	// kinds, days and categoryIDs cache the meanings of the file's values.
-	kinds       map[string]lineKind
+	// types, days and categoryIDs cache the meanings of the file's values.
+	types       map[string]rowType
 	days        map[string]cell.Day
 	categoryIDs map[[2]string]string
 
@@ -33,6 +33,8 @@ type csvReader struct {
 	previousFields [columnCount]string
 	// identity is that of the last row of this store. Adjacent rows usually share it.
 	identity rowIdentity
+	// rowCurrency is the last currency mark in the amounts of the row that addLine reads.
+	rowCurrency string
 }
 
 // rowIdentity is what a row says about its receipt. If err is set, the fields that were unreadable are zero.
@@ -48,7 +50,7 @@ func readCSV(s *source) (err error) {
 		return errors.New("a CSV file needs --mapping, which names its columns")
 	}
 	r := &csvReader{
-		source: s, kinds: map[string]lineKind{}, days: map[string]cell.Day{}, categoryIDs: map[[2]string]string{},
+		source: s, types: map[string]rowType{}, days: map[string]cell.Day{}, categoryIDs: map[[2]string]string{},
 	}
 	r.getSeparator = sync.OnceValue(r.findSeparator)
 	r.names, r.firstRowColumns, err = s.mapping.resolveColumns()
@@ -145,7 +147,7 @@ func (r *csvReader) getDateOrder(text string) string {
 // readLineItem adds the current row to its receipt. It returns only errors that stop the import.
 func (r *csvReader) readLineItem() error {
 	if reason := r.findSkipReason(); reason != "" {
-		r.countSkipped(reason)
+		r.skipped.addOmission(reason, 0)
 		return nil
 	}
 	r.truncation.addRow(r.table)
@@ -154,6 +156,7 @@ func (r *csvReader) readLineItem() error {
 	store := r.fields[columnStore]
 	_, isEmptyMapped := r.storeAliases[""]
 	if r.names[columnStore] != "" && (store != "" || isEmptyMapped) && widthError == nil && !r.matchStore(store) {
+		r.skipped.addOmission(reasonOtherStore, r.estimateAmount())
 		return nil
 	}
 	if err := r.countLines(1); err != nil {
@@ -164,7 +167,7 @@ func (r *csvReader) readLineItem() error {
 		return identity.err
 	}
 	if identity.err != nil {
-		r.export.addOrphan(r.line, identity, widthError)
+		r.export.addOrphan(r.line, identity, r.estimateAmount(), widthError)
 		return nil
 	}
 	current := r.export.addRow(r.table, identity)

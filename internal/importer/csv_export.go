@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/storesum/storesum/client"
 )
 
 const (
@@ -28,10 +30,11 @@ var (
 // csvReceipt collects the rows that one section of a file has for one receipt. They need not be adjacent.
 type csvReceipt struct {
 	receipt
-	lane, number  string
-	lastTime      time.Time
-	subtotalCents *int64
-	numberedRows  []numberedRow
+	lane, number string
+	lastTime     time.Time
+	totals       csvTotals
+	isCancelled  bool
+	numberedRows []numberedRow
 	// typedRowCount counts the rows with a value in the type column.
 	typedRowCount int
 	// firstRunHash is the hash of the receipt's first adjacent rows, and predecessor the receipt before them.
@@ -135,8 +138,8 @@ func (c *csvReceipt) addNumberedRow(number string, rowHash uint64) {
 		numberedRow{xxh3.HashString(number), rowHash, int32(len(c.lines)), isPossiblyRounded(number)})
 }
 
-// removeRepeatedRows keeps one of the identical rows that share a line number, and returns how many it removed.
-func (c *csvReceipt) removeRepeatedRows() (count int) {
+// removeRepeatedRows keeps one of the identical rows that share a line number.
+func (c *csvReceipt) removeRepeatedRows() {
 	compareContent := func(a, b numberedRow) int {
 		return cmp.Or(cmp.Compare(a.numberHash, b.numberHash), compareLines(c.lines[a.lineIndex], c.lines[b.lineIndex]))
 	}
@@ -156,9 +159,10 @@ func (c *csvReceipt) removeRepeatedRows() (count int) {
 		}
 	}
 	for _, index := range repeatedIndexes {
-		c.lines[index] = tillLine{kind: kindIgnored}
+		c.lines[index] = tillLine{
+			Line: client.Line{Category: "repeated rows", AmountCents: c.lines[index].AmountCents}, kind: kindIgnored,
+		}
 	}
-	return len(repeatedIndexes)
 }
 
 // joinPages merges the parts of each receipt that a header interrupts. Parts with a common line are copies instead,
@@ -186,7 +190,10 @@ func (e *csvExport) joinPages() {
 		current.numberedRows = append(current.numberedRows, before.numberedRows...)
 		current.lines, current.fileLines = lines, slices.Concat(before.fileLines, current.fileLines)
 		current.shopper = cmp.Or(before.shopper, current.shopper)
-		current.subtotalCents = cmp.Or(before.subtotalCents, current.subtotalCents)
+		if before.totals != nil {
+			current.totals = before.totals
+		}
+		current.isCancelled = current.isCancelled || before.isCancelled
 		current.typedRowCount += before.typedRowCount
 		if before.time.Before(current.time) {
 			current.time, current.plainTime = before.time, before.plainTime
@@ -242,13 +249,17 @@ func (r *csvReader) finishExport() {
 			c.setError(fmt.Errorf(`only the receipt's first row has a type; if it applies to every row, set `+
 				`first_row_columns: [%s], or else add "": sale to types`, r.names[columnType]))
 		}
-		for range c.removeRepeatedRows() {
-			r.countSkipped("repeated rows")
-		}
+		c.removeRepeatedRows()
 		c.setError(c.markReturns(r.mapping.Returns))
 		c.setError(c.applyVoidFlags(r.mapping.VoidStyle))
+		if r.mapping.Fractions == fractionsShare {
+			c.joinShares()
+		}
 		if r.names[columnSubtotal] != "" {
-			c.setError(c.applySubtotal())
+			c.setError(c.applyTotals(r.mapping))
+		}
+		if c.isCancelled {
+			c.setError(c.markRefunded())
 		}
 		if r.mapping.Returns == "" && c.sumKinds(kindSale) < 0 {
 			r.addWarning("receipts with a negative total reduce sales and count as baskets; " +
@@ -272,26 +283,16 @@ func (r *csvReader) isEmptyTypeAmbiguous() bool {
 	return hasTypedSale && !r.export.hasUntypedFirstRow
 }
 
-// applySubtotal prorates the difference between the items and the subtotal, which is a basket discount.
-func (c *csvReceipt) applySubtotal() error {
-	itemCents := c.sumKinds(kindSale, kindCoupon, kindRefunded, kindReturn)
-	if itemCents == 0 {
-		return nil
+// markRefunded makes a cancelled receipt a sale with its return, which a later export can add to the recorded sale.
+func (c *csvReceipt) markRefunded() error {
+	for index, line := range c.lines {
+		if line.kind == kindReturn || line.kind == kindVoid {
+			return errors.New("the receipt is cancelled and has a return or void, which may already reverse it")
+		}
+		if line.kind == kindSale || line.kind == kindCoupon {
+			c.lines[index].kind = kindRefunded
+		}
 	}
-	if c.subtotalCents == nil {
-		return errors.New("no row of the receipt has a value in columns.subtotal")
-	}
-	discountCents := getMagnitude(itemCents) - getMagnitude(*c.subtotalCents)
-	if discountCents < 0 {
-		return fmt.Errorf("the items sum to %d minor units and the subtotal is %d; a row may be missing",
-			itemCents, *c.subtotalCents)
-	}
-	c.lines = slices.DeleteFunc(c.lines, func(line tillLine) bool { return line.kind == kindDiscount })
-	slices.SortFunc(c.lines, compareLines)
-	if itemCents < 0 {
-		discountCents = -discountCents
-	}
-	subtractProrated(c.lines, discountCents)
 	return nil
 }
 

@@ -21,16 +21,17 @@ type orphanRow struct {
 	line           int
 	lane, number   string
 	time           time.Time
+	amountCents    int64
 	err            error
 	previous, next *csvReceipt
 }
 
 // addOrphan keeps a row whose identity is unreadable. With widthError, its fields may have shifted and are not used.
-func (e *csvExport) addOrphan(line int, identity *rowIdentity, widthError error) {
+func (e *csvExport) addOrphan(line int, identity *rowIdentity, amountCents int64, widthError error) {
 	orphan := orphanRow{line: line, err: cmp.Or(widthError, identity.err), previous: e.current}
 	if widthError == nil {
 		orphan.lane, orphan.number = strings.Clone(identity.lane), strings.Clone(identity.number)
-		orphan.time = identity.time
+		orphan.time, orphan.amountCents = identity.time, amountCents
 	}
 	e.orphans = append(e.orphans, orphan)
 }
@@ -64,8 +65,8 @@ func (r *csvReader) rejectOrphans() {
 				c.err = fmt.Errorf("line %d may belong to this receipt and was rejected", orphan.line)
 			}
 		}
-		r.rejectRecord([]int{orphan.line}, "", receiptKey{lane: orphan.lane, number: orphan.number}, orphan.time,
-			orphan.err)
+		row := &entry{source: r.source, fileLines: []int{orphan.line}, time: orphan.time, netCents: orphan.amountCents}
+		r.rejectRecord(row, receiptKey{lane: orphan.lane, number: orphan.number}, orphan.err)
 	}
 }
 

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 	"unicode/utf8"
 
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/pos"
 )
@@ -31,20 +33,20 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 	if shopper != "" && shopper != current.shopper && !isSameShopper(shopper, current.shopper) {
 		return errReusedNumber
 	}
+	r.rowCurrency = ""
 	line, err := r.parseLine()
 	if err != nil {
+		// The rejection reports the row's amount.
+		current.lines = append(current.lines, tillLine{Line: client.Line{AmountCents: r.estimateAmount()}})
 		return err
 	}
 	r.export.addType(current, r.fields[columnType] != "", line.kind)
-	if r.fields[columnSubtotal] != "" {
-		subtotalCents, err := r.parseAmount(columnSubtotal)
-		if err != nil {
-			return err
-		}
-		if current.subtotalCents != nil && *current.subtotalCents != subtotalCents {
-			return fmt.Errorf("column %q differs between the rows of the receipt", r.names[columnSubtotal])
-		}
-		current.subtotalCents = &subtotalCents
+	current.isCancelled = current.isCancelled || r.isCancelled()
+	if err := r.addTotals(current); err != nil {
+		return err
+	}
+	if line.kind != kindIgnored { // A tender can be in another currency.
+		current.setError(cmp.Or(r.checkCurrency(r.rowCurrency), r.checkCurrency(parseCurrency(r.fields[columnCurrency]))))
 	}
 	if r.fields[columnLine] != "" {
 		number, err := r.parseNumber(columnLine)
@@ -56,6 +58,18 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 	return current.addLine(line)
 }
 
+// isCancelled reports whether the row's cancelled column has a time, or a flag that is set.
+func (r *csvReader) isCancelled() bool {
+	isSet, err := r.parseFlag(columnCancelled)
+	return isSet || err != nil && !isMissingValue(r.fields[columnCancelled])
+}
+
+// estimateAmount returns the amount of a row that is not recorded, or 0 if it is unreadable.
+func (r *csvReader) estimateAmount() int64 {
+	_, amountCents, _ := r.parseQuantityAndAmount(kindCoupon) // A coupon needs no quantity.
+	return amountCents
+}
+
 func isSameShopper(a, b string) bool {
 	canonicalA, _ := pos.NormalizeShopper(a)
 	canonicalB, _ := pos.NormalizeShopper(b)
@@ -63,9 +77,13 @@ func isSameShopper(a, b string) bool {
 }
 
 func (r *csvReader) parseLine() (line tillLine, err error) {
-	line.kind, err = r.parseKind()
+	parsed, err := r.parseType()
 	if err != nil {
 		return line, err
+	}
+	line.kind, line.isCharged = parsed.kind, parsed.isCharged
+	if line.kind == kindIgnored {
+		line.Category, line.AmountCents = parsed.skipReason, r.estimateAmount()
 	}
 	line.hasVoidFlag, err = r.parseFlag(columnVoid)
 	if err != nil || line.kind == kindIgnored {
@@ -81,35 +99,29 @@ func (r *csvReader) parseLine() (line tillLine, err error) {
 	case line.kind == kindVoid:
 		return line, nil
 	}
-	line.Units, line.AmountCents, err = r.parseUnitsAndAmount(line.kind)
+	quantity, amountCents, err := r.parseQuantityAndAmount(line.kind)
+	line.AmountCents = amountCents
 	if err != nil || line.kind == kindDiscount {
+		return line, err
+	}
+	if err := r.setUnits(&line, quantity); err != nil {
 		return line, err
 	}
 	line.Category, err = r.parseCategory()
 	return line, err
 }
 
-func (r *csvReader) parseKind() (lineKind, error) {
-	value := r.fields[columnType]
-	kind, isKnown := r.kinds[value]
-	if !isKnown {
-		name := normalizeName(value)
-		for mapped, target := range r.mapping.Types {
-			if normalizeName(mapped) == normalizeName(value) {
-				name = normalizeName(target)
-			}
-		}
-		kind, isKnown = lineKinds[name]
-		if !isKnown {
-			return 0, fmt.Errorf("type %.40q is unknown; add it to the mapping's types", value)
-		}
-		r.kinds[strings.Clone(value)] = kind
+func (r *csvReader) setUnits(line *tillLine, quantity decimal) (err error) {
+	isWeighed, isUnit := weightUnits[strings.ToLower(r.fields[columnWeighed])]
+	if !isUnit {
+		isWeighed, err = r.parseFlag(columnWeighed)
 	}
-	prefix, number := r.mapping.ReturnPrefix, r.fields[columnReceipt]
-	if kind == kindSale && prefix != "" && strings.EqualFold(number[:min(len(prefix), len(number))], prefix) {
-		return kindReturn, nil
+	line.Units = quantity.toUnits(isWeighed)
+	if r.mapping.Fractions == fractionsShare && quantity.fraction != "" && !isWeighed {
+		hundredths, _ := quantity.roundToMinorUnits(2)
+		line.shareHundredths = int32(min(getMagnitude(hundredths), math.MaxInt32))
 	}
-	return kind, nil
+	return err
 }
 
 func (r *csvReader) parseOriginalID() (string, error) {
@@ -136,31 +148,28 @@ func (r *csvReader) parseOriginalDate() (cell.Day, error) {
 	return cell.GetDay(instant), nil
 }
 
-func (r *csvReader) parseUnitsAndAmount(kind lineKind) (units, amountCents int64, err error) {
-	isWeighed, isUnit := weightUnits[strings.ToLower(r.fields[columnWeighed])]
-	if !isUnit {
-		isWeighed, err = r.parseFlag(columnWeighed)
-	}
-	quantity, hasQuantity := decimal{integer: 1}, r.fields[columnQuantity] != "" && kind != kindDiscount
-	if err == nil && hasQuantity {
+// parseQuantityAndAmount returns a quantity of 0 for a row that has none.
+func (r *csvReader) parseQuantityAndAmount(kind lineKind) (quantity decimal, amountCents int64, err error) {
+	factor, hasQuantity := decimal{integer: 1}, r.fields[columnQuantity] != "" && kind != kindDiscount
+	if hasQuantity {
 		quantity, err = r.parseDecimal(columnQuantity)
-		units = quantity.toUnits(isWeighed)
+		factor = quantity
 	}
 	if err != nil {
-		return 0, 0, err
+		return quantity, 0, err
 	}
-	amountCents, err = r.parseLineTotal(quantity)
+	amountCents, err = r.parseLineTotal(factor)
 	if err == nil && !hasQuantity && amountCents > 0 && kind != kindDiscount && kind != kindCoupon {
 		err = fmt.Errorf("column %q is empty", r.names[columnQuantity])
 	}
 	if err != nil || r.fields[columnDiscount] == "" {
-		return units, amountCents, err
+		return quantity, amountCents, err
 	}
 	discountCents, err := r.parseAmount(columnDiscount)
 	if amountCents < 0 {
-		return units, amountCents + getMagnitude(discountCents), err
+		return quantity, amountCents + getMagnitude(discountCents), err
 	}
-	return units, amountCents - getMagnitude(discountCents), err
+	return quantity, amountCents - getMagnitude(discountCents), err
 }
 
 func (r *csvReader) parseLineTotal(quantity decimal) (int64, error) {
@@ -176,23 +185,23 @@ func (r *csvReader) parseLineTotal(quantity decimal) (int64, error) {
 	}
 	// Some tills negate both the price and the quantity of a returned item.
 	price.isNegative = price.isNegative && !quantity.isNegative
-	return multiplyRounded(price, quantity, r.mapping.getCurrencyDecimals())
+	return multiplyRounded(price, quantity, r.decimalCount)
 }
 
 // parseAmount reads money, which is in minor units throughout a file that has columns.amount_cents.
 func (r *csvReader) parseAmount(c column) (int64, error) {
-	separator, err := r.selectSeparator(c)
+	amount, err := r.parseDecimal(c)
 	if err != nil {
 		return 0, err
 	}
-	return parseAmount(r.fields[c], separator, r.getAmountDecimals())
+	return amount.toExactAmount(r.fields[c], r.getAmountDecimals())
 }
 
 func (r *csvReader) getAmountDecimals() int {
 	if r.names[columnAmountCents] != "" {
 		return 0
 	}
-	return r.mapping.getCurrencyDecimals()
+	return r.decimalCount
 }
 
 func (r *csvReader) parseDecimal(c column) (decimal, error) {
@@ -204,6 +213,7 @@ func (r *csvReader) parseDecimal(c column) (decimal, error) {
 	if err != nil {
 		return number, fmt.Errorf("%s %w", columnKeys[c], err)
 	}
+	r.rowCurrency = cmp.Or(number.currency, r.rowCurrency)
 	return number, nil
 }
 

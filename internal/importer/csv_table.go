@@ -90,8 +90,15 @@ func openTable(input io.Reader, names *columnNames) (*table, error) {
 			}
 		}
 	}
-	return nil, fmt.Errorf("no header in the first %d lines has the mapping's columns %q",
-		maxTitleLineCount, missingNames)
+	var keys []string
+	for c, name := range names {
+		if slices.Contains(missingNames, name) {
+			keys = append(keys, "columns."+columnKeys[c])
+		}
+	}
+	return nil, fmt.Errorf("no header in the first %d lines has the mapping's columns %q; correct %s in the mapping, "+
+		"or, if the export has no such column, remove that key and its entries in first_row_columns and rules",
+		maxTitleLineCount, missingNames, strings.Join(keys, ", "))
 }
 
 func replaceCarriageReturn(character rune) rune {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -91,5 +92,40 @@ func TestNormalizeNumber(t *testing.T) {
 		if actual := normalizeNumber(id); actual != id {
 			t.Errorf("normalizeNumber(%q) = %q, expected no change", id, actual)
 		}
+	}
+}
+
+func TestCurrencies(t *testing.T) {
+	for _, test := range []struct{ mappingLine, first, second, totals, message string }{
+		{"", "10.00 USD", "200.00 MXN", "refused", "has amounts in MXN"},
+		{"", "$10.00", "€2.00", "refused", "set currency"},
+		{"", "US$10.00", "CA$2.00", "refused", "set currency"},
+		{"", "$10.00", "2.00 CAD", "{1200 2 0 0 2}", ""},
+		{"", "10.00 EUR", "€2.00", "{1200 2 0 0 2}", ""},
+		{"currency: USD", "$10.00", "200.00 MXN", "{1000 1 0 0 1}", "the amount is in MXN"},
+	} {
+		first, second := expandRows("A:milk,1,"+test.first+",sale|"), expandRows("B:milk,1,"+test.second+",sale|")
+		for _, files := range [][]string{{tillHeader + first + second}, {tillHeader + first, tillHeader + second}} {
+			result, err := readContent(t, readSample("cases/till.yaml")+test.mappingLine, files...)
+			totals, messages := runDryRun(t, result, err)
+			checkOutcome(t, test, totals, messages, test.totals, test.message)
+		}
+	}
+}
+
+func TestDecimalsAreThoseOfTheChain(t *testing.T) {
+	catalog, mapping := *caseCatalog, must(ReadMapping("testdata/cases/till.yaml"))
+	catalog.CurrencyDecimals = new(0)
+	result, err := Read(t.Context(), []string{"testdata/cases/one_sale.csv"}, Options{Catalog: &catalog, Mapping: mapping})
+	totals, messages := runDryRun(t, result, err)
+	checkOutcome(t, "3.00", totals, messages, "{3 1 0 0 1}", "")
+}
+
+func TestSkippedAmountsOfOverlappingFilesCountOnce(t *testing.T) {
+	content := expandRows("H|A:milk,1,3.00,sale|A:,,0.30,tax|B:,1,25.00,gift card|")
+	result := must(readContent(t, readSample("cases/till.yaml"), content, content))
+	const expected = `map[receipts with no item:0 rows with Type "gift card":2500 rows with Type "tax":30]`
+	if actual := fmt.Sprint(result.report.SkippedCents); actual != expected {
+		t.Errorf("skipped_cents is %s, expected %s", actual, expected)
 	}
 }

@@ -29,8 +29,11 @@ type entry struct {
 	fileLines []int
 	// unknownCategories holds the category of each line that is not in the chain file.
 	unknownCategories []string
-	contentHash       uint64
-	isIdentified      bool
+	omissions         omissions
+	// netCents is the sales less the refunds. For an invalid entry it is an estimate.
+	netCents     int64
+	contentHash  uint64
+	isIdentified bool
 }
 
 // part is one transaction of an entry.
@@ -71,10 +74,6 @@ func (e *entry) addPart(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	if e.source.isBeforeOpening(e.time) {
-		return fmt.Errorf("time %s is before %s, when the store opened; check date_order and the till's clock",
-			e.time.Format(time.RFC3339), e.source.store.Opened)
-	}
 	added := part{originalID: transaction.OriginalID, encoded: encoded}
 	added.kind = transactionKinds[string(transaction.Type)]
 	for _, item := range transaction.Items {
@@ -83,6 +82,13 @@ func (e *entry) addPart(encoded []byte) error {
 		if _, isListed := e.source.index.Categories[item.Category]; !isListed {
 			e.unknownCategories = append(e.unknownCategories, item.Category)
 		}
+	}
+	if !e.isReceipt() {
+		e.netCents = getNetCents(added.kind, added.amountCents)
+	}
+	if e.source.isBeforeOpening(e.time) {
+		return fmt.Errorf("time %s is before %s, when the store opened; check date_order and the till's clock",
+			e.time.Format(time.RFC3339), e.source.store.Opened)
 	}
 	e.parts = append(e.parts, added)
 	e.contentHash += transaction.HashContent()
@@ -100,7 +106,9 @@ func compareEntries(a, b *entry) int {
 }
 
 func (e *entry) buildRejection(code, message string) Rejection {
-	return Rejection{File: e.source.path, Lines: e.fileLines, ID: e.id, Code: code, Message: message}
+	return Rejection{
+		File: e.source.path, Lines: e.fileLines, ID: e.id, Code: code, Message: message, AmountCents: e.netCents,
+	}
 }
 
 // addReceipts adds or rejects each receipt, and releases its lines.
@@ -108,9 +116,14 @@ func (s *source) addReceipts(receipts []*receipt, discountSign string) {
 	s.addEntries(len(receipts), func(index int) (*entry, error) {
 		r := receipts[index]
 		e := &entry{id: r.id, time: r.time, plainTime: r.plainTime, source: s, fileLines: r.fileLines}
+		for _, line := range r.lines {
+			e.netCents += getNetCents(line.kind, line.AmountCents)
+		}
 		if r.err != nil {
 			return e, r.err
 		}
+		r.omitIgnoredLines()
+		e.omissions = r.omissions
 		transactions, err := r.buildTransactions(discountSign)
 		r.lines = nil
 		for _, transaction := range transactions {
@@ -132,7 +145,7 @@ func (s *source) addEntries(count int, buildEntry func(index int) (*entry, error
 	s.entries = slices.Grow(s.entries, count)
 	for index, e := range entries {
 		if buildErrors[index] != nil {
-			s.rejectRecord(e.fileLines, e.id, receiptKey{}, e.time, buildErrors[index])
+			s.rejectRecord(e, receiptKey{}, buildErrors[index])
 		} else {
 			s.entries = append(s.entries, e)
 		}

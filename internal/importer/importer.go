@@ -51,7 +51,8 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, path := range paths {
-		s := &source{settings: shared, ctx: ctx, path: path, skipped: map[string]int{}, storeMatches: map[string]bool{}}
+		s := &source{settings: shared, ctx: ctx, path: path}
+		s.storeMatches, s.currencies = map[string]bool{}, map[string]bool{}
 		sources[index] = s
 		group.Go(func() error {
 			if err := s.readFile(options.Format); err != nil {
@@ -63,12 +64,17 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	i := &Import{settings: shared, report: Report{Skipped: map[string]int{}}}
+	if err := checkOneCurrency(sources); err != nil {
+		return nil, err
+	}
+	i := &Import{settings: shared}
 	for _, s := range sources {
 		i.addSource(s)
 	}
 	slices.SortStableFunc(i.entries, compareEntries)
 	i.removeCopies()
+	i.removeCopiesWithoutSeconds()
+	i.sumOmissions(sources)
 	return i, nil
 }
 
@@ -88,13 +94,9 @@ func (i *Import) addSource(s *source) {
 			i.entries = append(i.entries, e)
 		} else {
 			i.emptyEntries = append(i.emptyEntries, e)
-			i.report.Skipped["receipts with no item"]++
 		}
 	}
 	i.rejections = append(i.rejections, s.rejections...)
-	for reason, count := range s.skipped {
-		i.report.Skipped[reason] += count
-	}
 	for _, warning := range s.warnings {
 		i.report.Warnings = append(i.report.Warnings, s.path+": "+warning)
 	}
@@ -130,6 +132,49 @@ func (i *Import) removeCopies() {
 		default:
 			return false
 		}
+		return true
+	})
+}
+
+// removeCopiesWithoutSeconds removes the receipts whose time, and so whose id under receipt_scope: time, is that of
+// another copy without its seconds. If a file without seconds has other totals for a receipt, its copy is rejected.
+func (i *Import) removeCopiesWithoutSeconds() {
+	if i.mapping == nil || i.mapping.ReceiptScope != scopeTime {
+		return
+	}
+	hasSeconds, exactEntries := map[*source]bool{}, map[receiptKey][]*entry{}
+	getKey := func(e *entry) receiptKey {
+		key := parseID(e.id)
+		return receiptKey{lane: key.lane, number: key.number}
+	}
+	isWholeMinute := func(e *entry) bool { return e.time.Unix()%secondsPerMinute == 0 }
+	for _, e := range i.entries {
+		if e.isReceipt() && !isWholeMinute(e) {
+			key := getKey(e)
+			hasSeconds[e.source], exactEntries[key] = true, append(exactEntries[key], e)
+		}
+	}
+	i.entries = slices.DeleteFunc(i.entries, func(e *entry) bool {
+		if !e.isReceipt() || !isWholeMinute(e) {
+			return false
+		}
+		var differing *entry
+		for _, exact := range exactEntries[getKey(e)] {
+			if !canBeSameTime(e.time, exact.time) {
+				continue
+			}
+			if slices.Equal(e.listTotals(), exact.listTotals()) {
+				i.report.Duplicates += len(e.parts)
+				return true
+			}
+			differing = exact
+		}
+		if differing == nil || hasSeconds[e.source] {
+			return false
+		}
+		i.rejections = append(i.rejections, buildConflict(e, fmt.Sprintf(
+			"%s:%d has this receipt with the seconds of its time and other content; keep that copy",
+			differing.source.path, differing.fileLines[0])))
 		return true
 	})
 }

@@ -198,9 +198,23 @@ func TestPOSLog(t *testing.T) {
 
 func TestParseAmountRefusesAmbiguousText(t *testing.T) {
 	for _, text := range []string{"", "-", "3,49", "1,23,4", "1e3", "--1", "(1", "12 34", "1.2.3", "3.49 CR", "50¢",
-		"999999999999", "0,420"} {
+		"999999999999", "0,420", "12K", "3.49 ABC", "$3.49 EUR", "3.3000001"} {
 		if amount, err := parseAmount(text, ".", 2); err == nil {
 			t.Errorf("parseAmount(%q) = %d, expected an error", text, amount)
+		}
+	}
+}
+
+func TestParseAmountForms(t *testing.T) {
+	for expected, texts := range map[int64]string{
+		-300: `'-3.00|-CA$3.00|($3.00)|="-3.00"|-2.9999999999999996`,
+		330:  "3.3000000000000003|CA$3.30|A$3.30|AU$3.30|R$ 3.30|3.30 kr|3.30 zł|US $3.30|$3.30 CAD|ZAR 3.30|￥3.30",
+		10:   "0.09999999999999964",
+	} {
+		for text := range strings.SplitSeq(texts, "|") {
+			if actual, err := parseAmount(text, ".", 2); actual != expected || err != nil {
+				t.Errorf("parseAmount(%q) = %d, %v; expected %d", text, actual, err, expected)
+			}
 		}
 	}
 }
@@ -211,7 +225,7 @@ func FuzzParseAmount(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		amount, err := parseAmount(text, ".", 2)
-		if err != nil {
+		if _, fraction, _ := strings.Cut(text, "."); err != nil || len(fraction) > maxExactDigits {
 			return
 		}
 		digits := slices.DeleteFunc([]byte(text),

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/currency"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/unicode/norm"
 
@@ -28,25 +29,34 @@ const (
 	returnsByType                                   = "by_type"
 	signNegative, signPositive                      = "negative", "positive"
 	voidNegativeLine, voidFlaggedRow                = "negative_line", "flagged_row"
+	fractionsWeight, fractionsShare                 = "weight", "share"
 )
 
-// Mapping describes a chain's till exports. docs/import.md explains each key.
+// Mapping describes a chain's till exports. docs/import-mapping.md explains each key.
 type Mapping struct {
 	ShopperID string `yaml:"shopper_id"`
 	// Stores and Categories translate the till's values to ids of the chain file.
 	Stores     map[string]string `yaml:"stores"`
 	Categories map[string]string `yaml:"categories"`
 	VoidStyle  string            `yaml:"void_style"`
-	// CurrencyDecimals is the number of decimals of the currency, default 2.
+	// Currency is an ISO 4217 code. Receipts that name another currency are rejected.
+	Currency string `yaml:"currency"`
+	// CurrencyDecimals must equal the chain's, if it is set.
 	CurrencyDecimals *int `yaml:"currency_decimals"`
 	// TimeZone is the zone of times that have no offset. The default is the store's.
 	TimeZone string `yaml:"time_zone"`
-	// PricesIncludeTax applies to POSLog transactions whose totals do not show it.
+	// PricesIncludeTax applies to receipts whose totals do not show it.
 	PricesIncludeTax *bool `yaml:"prices_include_tax"`
+	// Types translates the values of a CSV type column, and the statuses and types of POSLog transactions.
+	Types map[string]string `yaml:"types"`
+	// LoyaltyElement selects one of loyaltyElements as a POSLog transaction's loyalty id.
+	LoyaltyElement string `yaml:"loyalty_element"`
 
 	// The remaining keys apply to CSV only.
 	Columns          map[string]string `yaml:"columns"`
-	Types            map[string]string `yaml:"types"`
+	Rules            []Rule            `yaml:"rules"`
+	Fractions        string            `yaml:"fractions"`
+	ShippingIsTaxed  *bool             `yaml:"shipping_is_taxed"`
 	ReceiptScope     string            `yaml:"receipt_scope"`
 	DateOrder        string            `yaml:"date_order"`
 	DecimalSeparator string            `yaml:"decimal_separator"`
@@ -98,6 +108,8 @@ func parseMapping(input io.Reader) (*Mapping, error) {
 		normalizeChoice("date_order", &m.DateOrder, orderMonthFirst, orderDayFirst, orderYearFirst),
 		normalizeChoice("returns", &m.Returns, returnsByType, returnsNegativeReceipt, returnsNegativeQuantity),
 		normalizeChoice("discount_sign", &m.DiscountSign, signNegative, signPositive),
+		normalizeChoice("fractions", &m.Fractions, fractionsWeight, fractionsShare),
+		normalizeChoice("loyalty_element", &m.LoyaltyElement, loyaltyElements[:]...),
 		normalizeChoice("decimal_separator", &m.DecimalSeparator, ".", ","),
 	}
 	m.ReceiptScope = cmp.Or(m.ReceiptScope, scopeLaneDay)
@@ -113,8 +125,14 @@ func parseMapping(input io.Reader) (*Mapping, error) {
 				value, kind))
 		}
 	}
-	if decimals := m.getCurrencyDecimals(); decimals < 0 || decimals > 3 {
-		problems = append(problems, fmt.Errorf("currency_decimals is %d; expected 0 to 3", decimals))
+	for index := range m.Rules {
+		if err := m.Rules[index].compile(m.Columns); err != nil {
+			problems = append(problems, fmt.Errorf("rule %d: %w", index+1, err))
+		}
+	}
+	m.Currency = strings.ToUpper(m.Currency)
+	if _, err := currency.ParseISO(m.Currency); m.Currency != "" && err != nil {
+		problems = append(problems, fmt.Errorf("currency is %q; expected an ISO 4217 code such as USD", m.Currency))
 	}
 	if _, err := htmlindex.Get(m.Encoding); m.Encoding != "" && err != nil {
 		problems = append(problems, fmt.Errorf("encoding is %q; expected a name such as windows-1252", m.Encoding))
@@ -128,20 +146,25 @@ func parseMapping(input io.Reader) (*Mapping, error) {
 	return m, errors.Join(problems...)
 }
 
-// normalizeChoice lowers the case of *value and requires it to be empty or one of choices.
+// normalizeChoice requires *value to be empty or one of choices in any letter case, and gives it that spelling.
 func normalizeChoice(key string, value *string, choices ...string) error {
-	*value = strings.ToLower(*value)
-	if *value != "" && !slices.Contains(choices, *value) {
+	index := slices.IndexFunc(choices, func(choice string) bool { return strings.EqualFold(choice, *value) })
+	if index >= 0 {
+		*value = choices[index]
+	} else if *value != "" {
 		return fmt.Errorf("%s is %q; expected one of %q", key, *value, choices)
 	}
 	return nil
 }
 
-func (m *Mapping) getCurrencyDecimals() int {
-	if m.CurrencyDecimals == nil {
-		return 2
+// translateType returns the value that Types gives the till's value, or else that value.
+func (m *Mapping) translateType(value string) string {
+	for mapped, target := range m.Types {
+		if normalizeName(mapped) == normalizeName(value) {
+			return target
+		}
 	}
-	return *m.CurrencyDecimals
+	return value
 }
 
 // normalizeName makes names that differ only in case, Unicode form, spacing, hyphens or underscores equal.

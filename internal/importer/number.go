@@ -1,22 +1,27 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 const (
 	// maxIntegerDigits keeps sums of amounts far from overflow.
 	maxIntegerDigits  = 11
 	maxFractionDigits = 20
+	// A fraction of over maxExactDigits has been computed in floating point, and is rounded to that many digits.
+	maxExactDigits = 8
+	// residualDigits is the precision of the residual of roundToMinorUnits, and residualScale is 10 to that power.
+	residualDigits, residualScale = 4, 10_000
 )
 
 var (
-	currencyCodes = strings.Fields("USD CAD AUD NZD EUR GBP CHF JPY INR MXN SEK NOK DKK PLN US")
 	// groupedPattern matches digits in groups of three, or of two before the last as in India.
 	groupedPattern = regexp.MustCompile(`^[1-9]\d{0,2}(?:[.,'’\p{Zs}]\d{2,3})*[.,'’\p{Zs}]\d{3}$`)
 	// ambiguousPattern matches a number whose one separator can be a decimal or a thousands separator.
@@ -28,11 +33,12 @@ type decimal struct {
 	isNegative bool
 	integer    int64
 	fraction   string // The digits after the separator, without trailing zeros.
+	currency   string // A value of currencyMarks, or "".
 }
 
-// parseDecimal reads numbers such as 3.49, $1,234.50, (3.49), 3.49- and 1.234,50 €.
+// parseDecimal reads numbers such as 3.49, $1,234.50, (3.49), 3.49-, '-3.49 and 1.234,50 €.
 func parseDecimal(text, separator string) (decimal, error) {
-	digits, isNegative, isValid := cutAffixes(text)
+	digits, number, isValid := cutAffixes(text)
 	if !isValid {
 		return decimal{}, fmt.Errorf("%.40q is not a number", text)
 	}
@@ -48,40 +54,51 @@ func parseDecimal(text, separator string) (decimal, error) {
 		return decimal{}, fmt.Errorf("%.40q has more than %d digits or %d decimals",
 			text, maxIntegerDigits, maxFractionDigits)
 	}
-	number := decimal{isNegative: isNegative, fraction: fraction}
+	if len(fraction) > maxExactDigits {
+		exact, _ := new(big.Rat).SetString("0" + integer + "." + fraction)
+		integer, fraction, _ = strings.Cut(exact.FloatString(maxExactDigits), ".")
+	}
+	number.fraction = strings.TrimRight(fraction, "0")
 	for _, digit := range integer {
 		number.integer = number.integer*10 + int64(digit-'0')
 	}
 	return number, nil
 }
 
-// cutAffixes removes the signs, parentheses and currency marks around a number.
-func cutAffixes(text string) (digits string, isNegative, isValid bool) {
+// cutAffixes removes the signs, parentheses and currency mark around a number, and returns them as a decimal without
+// digits. It also removes the apostrophe or ="" with which exporters keep a spreadsheet from reading a formula.
+func cutAffixes(text string) (digits string, affixes decimal, isValid bool) {
+	if quoted, isQuoted := strings.CutPrefix(text, `="`); isQuoted {
+		text = strings.TrimSuffix(quoted, `"`)
+	}
+	text = strings.TrimPrefix(text, "'")
 	start := strings.IndexFunc(text, func(character rune) bool {
 		return !isNotDigit(character) || character == '.' || character == ','
 	})
 	end := strings.LastIndexFunc(text, func(character rune) bool { return !isNotDigit(character) }) + 1
 	if end == 0 {
-		return "", false, false
+		return "", affixes, false
 	}
-	switch trimCurrency(text[:start]) + "|" + trimCurrency(text[end:]) {
+	if start == 0 && end == len(text) {
+		return text, affixes, true
+	}
+	signs, mark := make([]byte, 0, 8), make([]byte, 0, 16)
+	for _, character := range text[:start] + "|" + text[end:] {
+		if strings.ContainsRune("+-−().|", character) {
+			signs = utf8.AppendRune(signs, character)
+		} else if !unicode.IsSpace(character) {
+			mark = utf8.AppendRune(mark, character)
+		}
+	}
+	affixes.currency, isValid = findCurrency(mark)
+	switch string(signs) {
 	case "|", "+|", "|.":
-		return text[start:end], false, true
 	case "-|", "−|", "|-", "(|)":
-		return text[start:end], true, true
+		affixes.isNegative = true
+	default:
+		isValid = false
 	}
-	return "", false, false
-}
-
-func trimCurrency(affix string) string {
-	isMark := func(character rune) bool {
-		return unicode.IsSpace(character) || unicode.Is(unicode.Sc, character) && character != '¢'
-	}
-	affix = strings.TrimFunc(affix, isMark)
-	for index := 0; index < len(currencyCodes) && len(affix) > 1; index++ {
-		affix = strings.TrimFunc(strings.Replace(affix, currencyCodes[index], "", 1), isMark)
-	}
-	return affix
+	return text[start:end], affixes, isValid
 }
 
 func isNotDigit(character rune) bool { return character < '0' || character > '9' }
@@ -89,6 +106,8 @@ func isNotDigit(character rune) bool { return character < '0' || character > '9'
 func isDigits(text string) bool { return !strings.ContainsFunc(text, isNotDigit) }
 
 func getMagnitude(value int64) int64 { return max(value, -value) }
+
+func getSign(value int64) int64 { return int64(cmp.Compare(value, 0)) }
 
 func (d decimal) applySign(magnitude int64) int64 {
 	if d.isNegative {
@@ -107,6 +126,18 @@ func (d decimal) toMinorUnits(decimalCount int) (int64, bool) {
 		}
 	}
 	return d.applySign(amount), len(d.fraction) <= decimalCount
+}
+
+// roundToMinorUnits rounds halves away from zero. The magnitude exceeds that of the result by residual/residualScale.
+func (d decimal) roundToMinorUnits(decimalCount int) (amount, residual int64) {
+	scaled, _ := d.toMinorUnits(decimalCount + residualDigits)
+	amount = roundResidual(getMagnitude(scaled))
+	return d.applySign(amount), getMagnitude(scaled) - amount*residualScale
+}
+
+// roundResidual divides by residualScale, and rounds halves away from zero.
+func roundResidual(scaled int64) int64 {
+	return (scaled + getSign(scaled)*residualScale/2) / residualScale
 }
 
 // toUnits returns the units of a quantity. A weighed item, which a fraction implies, is one unit.
@@ -139,10 +170,15 @@ func parseAmount(text, separator string, decimalCount int) (int64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("amount %w", err)
 	}
-	amount, isExact := number.toMinorUnits(decimalCount)
+	return number.toExactAmount(text, decimalCount)
+}
+
+// toExactAmount is toMinorUnits with an error that quotes text.
+func (d decimal) toExactAmount(text string, decimalCount int) (int64, error) {
+	amount, isExact := d.toMinorUnits(decimalCount)
 	if !isExact {
-		return 0, fmt.Errorf("amount %.40q has more than %d decimals; check decimal_separator and currency_decimals",
-			text, decimalCount)
+		return 0, fmt.Errorf("amount %.40q has more than %d decimals; check decimal_separator and the chain's "+
+			"currency_decimals", text, decimalCount)
 	}
 	return amount, nil
 }

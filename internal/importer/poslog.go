@@ -11,11 +11,9 @@ import (
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
-)
 
-var unfinishedStatuses = []string{
-	"canceled", "cancelled", "voided", "suspended", "suspendeddeleted", "suspendedretrieved", "inprocess", "failed",
-}
+	"github.com/storesum/storesum/client"
+)
 
 // maxPendingBytes bounds the XML that is decoded at once.
 const maxPendingBytes = 4 << 20
@@ -36,8 +34,11 @@ type pendingTransaction struct {
 	line       int
 	storeIDs   []string
 	skipReason string
-	receipt    *receipt
-	err        error
+	currency   string
+	// estimatedCents is the amount that the report gives if the transaction is not recorded.
+	estimatedCents int64
+	receipts       []*receipt
+	err            error
 }
 
 func readPOSLog(s *source) error {
@@ -58,17 +59,18 @@ func readPOSLog(s *source) error {
 		start, isStart := token.(xml.StartElement)
 		switch {
 		case !isStart:
-		case start.Name.Local == "POSLog":
+		case start.Name.Local == "POSLog" || start.Name.Local == "Batch":
 			hasRoot = true
-		case !hasRoot:
-			return fmt.Errorf("the root element is <%s>; expected <POSLog>", start.Name.Local)
 		case start.Name.Local == "Transaction":
+			hasRoot = true
 			line, _ := decoder.InputPos()
 			if err := r.queueTransaction(start, line); err != nil {
 				return err
 			}
-		case start.Name.Local != "Batch":
-			s.countSkipped("elements other than <Transaction>")
+		case !hasRoot:
+			return fmt.Errorf("the root element is <%s>; expected <POSLog> or <Transaction>", start.Name.Local)
+		default:
+			s.skipped.addOmission("elements other than <Transaction>", 0)
 			if err := decoder.Skip(); err != nil {
 				return fmt.Errorf("read XML: %w", err)
 			}
@@ -118,11 +120,17 @@ func (r *posLogReader) addPending() error {
 		case p.err != nil:
 			return fmt.Errorf("transaction at line %d: %w", p.line, p.err)
 		case p.storeIDs != nil && !r.matchStore(p.storeIDs[max(slices.IndexFunc(p.storeIDs, r.isOwnStore), 0)]):
+			r.skipped.addOmission(reasonOtherStore, p.estimatedCents)
 		case p.skipReason != "":
-			r.countSkipped(p.skipReason)
+			r.skipped.addOmission(p.skipReason, p.estimatedCents)
 		default:
-			receipts = append(receipts, p.receipt)
-			if err := r.countLines(max(len(p.receipt.lines), 1)); err != nil {
+			receipts = append(receipts, p.receipts...)
+			first := p.receipts[0]
+			first.setError(r.checkCurrency(p.currency))
+			if first.err != nil {
+				first.lines = []tillLine{{Line: client.Line{AmountCents: p.estimatedCents}}}
+			}
+			if err := r.countLines(max(len(first.lines), 1)); err != nil {
 				return err
 			}
 		}
@@ -142,29 +150,10 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 	if syntaxError, isSyntaxError := errors.AsType[*xml.SyntaxError](p.err); isSyntaxError {
 		syntaxError.Line += p.line - 1
 	}
-	p.storeIDs, p.skipReason = transaction.listStoreIDs(), findSkipReason(&transaction)
+	p.storeIDs, p.skipReason = transaction.listStoreIDs(), transaction.findSkipReason(r.mapping)
+	p.currency, p.estimatedCents = parseCurrency(transaction.CurrencyCode), transaction.estimateAmount(r.decimalCount)
 	if p.err == nil && p.skipReason == "" {
-		p.receipt = &receipt{fileLines: []int{p.line}}
-		converter := posLogConverter{source: r.source, transaction: &transaction, receipt: p.receipt}
-		p.receipt.setError(converter.convertTransaction())
+		converter := posLogConverter{source: r.source, transaction: &transaction}
+		p.receipts = converter.buildReceipts(p.line)
 	}
-}
-
-// findSkipReason names the class of a transaction that moved no money, or returns "".
-func findSkipReason(transaction *posLogTransaction) string {
-	retail := transaction.RetailTransaction
-	switch {
-	case retail == nil:
-		return "control transactions"
-	case transaction.TrainingModeFlag:
-		return "training transactions"
-	case transaction.isDiscarded() || retail.isDiscarded() ||
-		slices.Contains(unfinishedStatuses, strings.ToLower(retail.TransactionStatus)):
-		return "cancelled or suspended transactions"
-	}
-	isTendered := slices.ContainsFunc(retail.LineItem, func(line posLogLine) bool { return line.Tender != nil })
-	if retail.isNCR() && !isTendered && strings.Trim(retail.getTotal("TransactionGrandAmount"), "0.") != "" {
-		return "cancelled or suspended transactions"
-	}
-	return ""
 }

@@ -11,7 +11,22 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
+const reasonGiftCard = "gift cards"
+
 var posLogWeightUnits = []string{"LBR", "LB", "KGM", "KG", "GRM", "ONZ"}
+
+// loyaltyElements holds the elements that can have a loyalty id, by preference. Beside a LoyaltyAccountID, some tills
+// put the programme's name in CustomerID.
+var loyaltyElements = [...]string{"LoyaltyID", "LoyaltyAccountID", "CustomerID"}
+
+// posLogDetail is what a line states besides its amount. Each field has the sign of its effect on the amount paid.
+type posLogDetail struct {
+	taxCents int64
+	// discountCents is the item's ExtendedDiscountAmount, which most tills have already subtracted.
+	discountCents int64
+	// residual is what the rounding of the amount has left out, as from roundToMinorUnits.
+	residual int64
+}
 
 // posLogConverter builds the receipt of one retail transaction. It gives each amount the sign of its effect on the
 // amount paid, although ARTS writes returns and discounts as positive amounts.
@@ -19,8 +34,12 @@ type posLogConverter struct {
 	*source
 	transaction *posLogTransaction
 	receipt     *receipt
-	// itemTaxes holds the tax that each of the receipt's lines states.
-	itemTaxes []int64
+	// details has one element for each of the receipt's lines.
+	details []posLogDetail
+	// roundingCents is the magnitude of the cash rounding.
+	roundingCents int64
+	// isPostVoided is set if the transaction says that it has itself been voided after it ended.
+	isPostVoided bool
 	// taxLineCents sums the lines that hold only tax. Some tills repeat the items' taxes in them.
 	taxLineCents int64
 	// isTaxIncluded is what the transaction's flags say of its prices, or nil.
@@ -28,6 +47,21 @@ type posLogConverter struct {
 	hasVAT        bool
 	// unknownElement names a kind of line that has an amount and is not read.
 	unknownElement string
+}
+
+// buildReceipts returns the receipt of the transaction at fileLine. One that was voided later is followed by a void,
+// which also cancels a copy from an earlier export.
+func (c *posLogConverter) buildReceipts(fileLine int) []*receipt {
+	r := &receipt{fileLines: []int{fileLine}}
+	c.receipt = r
+	r.setError(c.convertTransaction())
+	if !c.isPostVoided || r.err != nil || len(r.lines) == 0 {
+		return []*receipt{r}
+	}
+	return []*receipt{r, {
+		id: r.id + "-void", time: r.time, plainTime: r.plainTime, fileLines: r.fileLines,
+		lines: []tillLine{{kind: kindVoid, originalID: r.id}},
+	}}
 }
 
 func (c *posLogConverter) convertTransaction() error {
@@ -39,16 +73,29 @@ func (c *posLogConverter) convertTransaction() error {
 	}
 	id, idError := c.transaction.buildID(text)
 	c.receipt.id = id
-	if err := cmp.Or(timeError, idError); err != nil {
+	status, statusError := c.transaction.getStatus(c.mapping)
+	if err := cmp.Or(timeError, idError, statusError); err != nil {
 		return err
 	}
-	if link := retail.findLink("PostVoid"); link != nil {
-		if !c.isLocalLink(link) {
-			return errors.New("the PostVoid cancels a transaction of another store")
-		}
+	if c.transaction.LineItem != nil {
+		return errors.New("<LineItem> is not inside a <RetailTransaction>")
+	}
+	c.isPostVoided = status == statusPostVoided
+	if link := c.transaction.findVoidLink(); link != nil {
 		originalID, err := link.buildID(text)
-		c.receipt.lines = []tillLine{{kind: kindVoid, originalID: originalID}}
-		return err
+		switch {
+		case !c.isLocalLink(link):
+			return errors.New("the void cancels a transaction of another store")
+		case originalID == id:
+			c.isPostVoided = true
+		case !status.isVoid() && posLogStatuses[normalizeStatus(link.ReasonCode)] == statusVoided &&
+			c.transaction.estimateAmount(c.decimalCount) > 0:
+			return errors.New("the transaction sells items and links to a voided one, so it can be the void or a new " +
+				"sale; expected TransactionStatus PostVoided or Voided on a void")
+		default:
+			c.receipt.lines, c.isPostVoided = []tillLine{{kind: kindVoid, originalID: originalID}}, false
+			return err
+		}
 	}
 	c.receipt.shopper = normalizeShopper(strings.TrimSpace(c.findShopper()))
 	if err := c.convertLines(retail); err != nil {
@@ -63,21 +110,35 @@ func (c *posLogConverter) isLocalLink(link *posLogLink) bool {
 }
 
 func (c *posLogConverter) findShopper() (id string) {
-	for _, line := range c.transaction.RetailTransaction.LineItem {
-		switch {
+	retail := c.transaction.RetailTransaction
+	for index := range retail.LineItem {
+		switch line := &retail.LineItem[index]; {
 		case c.mapping.ShopperID == shopperLoyalty:
-			id = cmp.Or(id, line.LoyaltyMembership.LoyaltyID, c.transaction.RetailTransaction.LoyaltyID)
+			id = cmp.Or(id, line.LoyaltyMembership.LoyaltyID)
 		case c.mapping.ShopperID == shopperHousehold:
 			id = cmp.Or(id, line.LoyaltyMembership.HouseholdID)
 		case c.mapping.ShopperID == shopperPayment && line.Tender != nil:
 			id = cmp.Or(id, line.Tender.PaymentToken)
 		}
 	}
-	return id
+	if c.mapping.ShopperID != shopperLoyalty {
+		return id
+	}
+	loyaltyIDs := [len(loyaltyElements)]string{id, strings.TrimSpace(retail.LoyaltyAccountID), retail.CustomerID}
+	if index := slices.Index(loyaltyElements[:], c.mapping.LoyaltyElement); index >= 0 {
+		return loyaltyIDs[index]
+	}
+	return cmp.Or(loyaltyIDs[:]...)
 }
 
-func (c *posLogConverter) parseAmount(text string) (int64, error) {
-	return parseAmount(strings.TrimSpace(text), ".", c.mapping.getCurrencyDecimals())
+// parseLineAmount rounds, since a till that prorates discounts states amounts with more decimals than the currency has.
+func (c *posLogConverter) parseLineAmount(text string) (amountCents, residual int64, err error) {
+	amount, err := parseDecimal(strings.TrimSpace(text), ".")
+	if err != nil {
+		return 0, 0, fmt.Errorf("amount %w", err)
+	}
+	amountCents, residual = amount.roundToMinorUnits(c.decimalCount)
+	return amountCents, residual, nil
 }
 
 func (c *posLogConverter) convertLines(retail *posLogRetail) error {
@@ -93,8 +154,10 @@ func (c *posLogConverter) convertLines(retail *posLogRetail) error {
 	}
 	for index := range retail.LineItem {
 		line := &retail.LineItem[index]
+		line.VoidFlag = line.VoidFlag || line.VoidElement
 		isFlagged := line.VoidFlag || isVoided[strings.TrimSpace(line.SequenceNumber)]
 		if line.isDiscarded() || isFlagged && voidStyle == voidFlaggedRow {
+			c.receipt.addOmission(reasonVoidedLine, line.estimateAmount(c.decimalCount))
 			continue
 		}
 		if err := c.convertLine(line); err != nil {
@@ -106,15 +169,13 @@ func (c *posLogConverter) convertLines(retail *posLogRetail) error {
 
 func (c *posLogConverter) convertLine(input *posLogLine) (err error) {
 	line, amount, reward := tillLine{hasVoidFlag: input.VoidFlag}, "", input.LoyaltyReward
-	sold := cmp.Or(input.Sale, input.SaleForPickup, input.SaleForDelivery)
-	returned := cmp.Or(input.Return, input.ReturnForPickup, input.ReturnForDelivery)
-	switch {
-	case sold != nil || returned != nil:
-		return c.convertItem(input, cmp.Or(sold, returned), sold == nil)
+	switch item, isReturn := input.getItem(); {
+	case item != nil:
+		return c.convertItem(input, item, isReturn)
 	case input.Discount != nil:
 		line.kind, amount = kindDiscount, input.Discount.Amount
 	case input.GiftCertificate != nil:
-		line.kind, amount = kindIgnored, input.GiftCertificate.FaceValueAmount
+		line.kind, line.Category, amount = kindIgnored, reasonGiftCard, input.GiftCertificate.FaceValueAmount
 	case reward != nil && reward.RewardCategory == "Monetary" && (reward.IsDetail || !reward.IsSummary):
 		line.kind, amount = kindDiscount, reward.ExtendedRewardAmount
 		if reward.RewardLevel == "Item" && len(reward.RewardBasis) > 0 {
@@ -123,11 +184,12 @@ func (c *posLogConverter) convertLine(input *posLogLine) (err error) {
 	default:
 		return c.addOtherLine(input)
 	}
-	line.AmountCents, err = c.parseAmount(amount)
+	var detail posLogDetail
+	line.AmountCents, detail.residual, err = c.parseLineAmount(amount)
 	if input.Discount != nil {
 		line.AmountCents = toCredit(line.AmountCents, input.VoidFlag)
 	}
-	return cmp.Or(err, c.addLine(line, 0))
+	return cmp.Or(err, c.addLine(line, detail))
 }
 
 // toCredit returns a negative amount, or a positive one for the void of a credit.
@@ -138,8 +200,12 @@ func toCredit(amountCents int64, isVoid bool) int64 {
 	return -getMagnitude(amountCents)
 }
 
-func (c *posLogConverter) addLine(line tillLine, taxCents int64) error {
-	c.itemTaxes = append(c.itemTaxes, taxCents)
+// addLine gives the fields of detail their signs.
+func (c *posLogConverter) addLine(line tillLine, detail posLogDetail) error {
+	sign := cmp.Or(getSign(line.AmountCents), 1)
+	c.details = append(c.details, posLogDetail{
+		sign * getMagnitude(detail.taxCents), -sign * getMagnitude(detail.discountCents), sign * detail.residual,
+	})
 	return c.receipt.addLine(line)
 }
 
@@ -148,6 +214,14 @@ func (c *posLogConverter) addOtherLine(input *posLogLine) error {
 		if strings.ContainsAny(element.ExtendedAmount+element.Amount, "123456789") && input.Tender == nil {
 			c.unknownElement = element.XMLName.Local
 		}
+	}
+	rounding := input.Rounding
+	if input.Tender != nil {
+		rounding = input.Tender.Rounding
+	}
+	if text := strings.TrimSpace(cmp.Or(rounding.Amount, rounding.Text)); text != "" {
+		roundingCents, _, _ := c.parseLineAmount(text) // The totals show whether an unreadable one matters.
+		c.roundingCents = max(c.roundingCents, getMagnitude(roundingCents))
 	}
 	taxCents, err := c.sumTaxes(input.Tax)
 	if !input.VoidFlag {
@@ -158,7 +232,8 @@ func (c *posLogConverter) addOtherLine(input *posLogLine) error {
 
 func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isReturn bool) error {
 	quantity, quantityError := parseDecimal(cmp.Or(strings.TrimSpace(item.Quantity.Text), "1"), ".")
-	amountCents, amountError := c.parseAmount(item.ExtendedAmount)
+	amountCents, residual, amountError := c.parseLineAmount(item.ExtendedAmount)
+	discountCents, _, _ := c.parseLineAmount(cmp.Or(item.ExtendedDiscountAmount, "0")) // As for a rounding.
 	taxCents, taxError := c.sumTaxes(item.Tax)
 	if err := cmp.Or(quantityError, amountError, taxError); err != nil {
 		return err
@@ -178,9 +253,9 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 		}
 	}
 	if strings.Contains(item.ItemType, "Gift") {
-		line.kind = kindIgnored
+		line.kind, line.Category = kindIgnored, reasonGiftCard
 	}
-	return c.addLine(line, toCredit(taxCents, line.AmountCents >= 0))
+	return c.addLine(line, posLogDetail{taxCents, discountCents, residual})
 }
 
 // resolveItem prefers the item's own id, then its hierarchy levels from the last to the first.

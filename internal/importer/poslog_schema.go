@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// The values of TotalType that are read.
+const totalGrand, totalNet, totalTax = "TransactionGrandAmount", "TransactionNetAmount", "TransactionTaxAmount"
+
 // posLogKey identifies a transaction, in its header and in a link to it.
 type posLogKey struct {
 	RetailStoreID string
@@ -30,8 +33,9 @@ type posLogUnit struct {
 
 // posLogFlags marks a transaction or line that the till discarded.
 type posLogFlags struct {
-	CancelFlag bool `xml:",attr"`
-	DeleteFlag bool `xml:",attr"`
+	CancelFlag    bool `xml:",attr"`
+	DeleteFlag    bool `xml:",attr"`
+	CancelElement bool `xml:"CancelFlag"`
 }
 
 type posLogLink struct {
@@ -42,28 +46,42 @@ type posLogLink struct {
 type posLogTransaction struct {
 	posLogKey
 	posLogFlags
-	TrainingModeFlag  bool `xml:",attr"`
+	TrainingModeFlag  bool   `xml:",attr"`
+	TrainingElement   bool   `xml:"TrainingModeFlag"`
+	TransactionStatus string `xml:",attr"`
+	TransactionType   string
 	BeginDateTime     string
 	EndDateTime       string
+	CurrencyCode      string
+	TransactionLink   []posLogLink
 	RetailTransaction *posLogRetail
+	// The lines of these are not recorded.
+	CustomerOrderTransaction *posLogRetail
+	LineItem                 []posLogLine
 }
 
 type posLogRetail struct {
 	posLogFlags
 	TransactionStatus string `xml:",attr"`
+	StatusElement     string `xml:"TransactionStatus"`
+	TransactionType   string
 	ReceiptDateTime   string
 	LineItem          []posLogLine
-	Total             []struct {
-		TotalType string `xml:",attr"`
-		Amount    string `xml:",chardata"`
-	}
-	TransactionLink []posLogLink
-	LoyaltyID       string `xml:"LoyaltyAccount>CustomerID"`
+	Total             []posLogTotal
+	TransactionLink   []posLogLink
+	CustomerID        string `xml:"LoyaltyAccount>CustomerID"`
+	LoyaltyAccountID  string `xml:"LoyaltyAccount>LoyaltyProgram>LoyaltyAccountID"`
+}
+
+type posLogTotal struct {
+	TotalType string `xml:",attr"`
+	Amount    string `xml:",chardata"`
 }
 
 type posLogLine struct {
 	posLogFlags
 	VoidFlag       bool `xml:",attr"`
+	VoidElement    bool `xml:"VoidFlag"`
 	IsWeightItem   bool `xml:"weightItem,attr"`
 	SequenceNumber string
 
@@ -74,7 +92,9 @@ type posLogLine struct {
 	Discount             *struct{ Amount string }
 	Tender               *struct {
 		PaymentToken string `xml:"CreditDebit>Token"`
+		Rounding     posLogRounding
 	}
+	Rounding          posLogRounding
 	TenderChange      *struct{}
 	GiftCertificate   *struct{ FaceValueAmount string }
 	Tax               []posLogTax
@@ -92,12 +112,19 @@ type posLogLine struct {
 	} `xml:",any"`
 }
 
+// posLogRounding is the rounding of a cash payment. Tills write its amount as a child or as text.
+type posLogRounding struct {
+	Amount string
+	Text   string `xml:",chardata"`
+}
+
 type posLogItem struct {
-	ItemType             string `xml:",attr"`
-	ItemID               string
-	MerchandiseHierarchy []string
-	ExtendedAmount       string
-	Quantity             struct {
+	ItemType               string `xml:",attr"`
+	ItemID                 string
+	MerchandiseHierarchy   []string
+	ExtendedAmount         string
+	ExtendedDiscountAmount string
+	Quantity               struct {
 		Text              string `xml:",chardata"`
 		UnitOfMeasureCode string `xml:",attr"`
 	}
@@ -114,7 +141,15 @@ type posLogTax struct {
 	}
 }
 
-func (f posLogFlags) isDiscarded() bool { return f.CancelFlag || f.DeleteFlag }
+func (f posLogFlags) isDiscarded() bool { return f.CancelFlag || f.DeleteFlag || f.CancelElement }
+
+// getItem returns the item that the line sells or takes back, or nil.
+func (l *posLogLine) getItem() (item *posLogItem, isReturn bool) {
+	if sold := cmp.Or(l.Sale, l.SaleForPickup, l.SaleForDelivery); sold != nil {
+		return sold, false
+	}
+	return cmp.Or(l.Return, l.ReturnForPickup, l.ReturnForDelivery), true
+}
 
 // listStoreIDs returns the ids that can name the store. Other business units are a region, a country or the like.
 func (k *posLogKey) listStoreIDs() []string {
@@ -170,6 +205,10 @@ func (r *posLogRetail) findLink(reasonCode string) *posLogLink {
 		return nil
 	}
 	return &r.TransactionLink[index]
+}
+
+func (r *posLogRetail) isTendered() bool {
+	return slices.ContainsFunc(r.LineItem, func(line posLogLine) bool { return line.Tender != nil })
 }
 
 // isNCR reports whether the transaction has the extensions of NCR ACS.

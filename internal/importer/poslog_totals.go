@@ -21,10 +21,7 @@ func (c *posLogConverter) sumTaxes(taxes []posLogTax) (sum int64, err error) {
 		if err != nil {
 			return 0, fmt.Errorf("tax %w", err)
 		}
-		taxCents, err := multiplyRounded(amount, decimal{integer: 1}, c.mapping.getCurrencyDecimals())
-		if err != nil {
-			return 0, err
-		}
+		taxCents, _ := amount.roundToMinorUnits(c.decimalCount)
 		sum += taxCents
 		c.hasVAT = c.hasVAT || taxCents != 0 && (tax.TaxType == "VAT" || tax.TaxType == "GST")
 		if tax.TaxableAmount.IsTaxIncluded && c.isTaxIncluded == nil {
@@ -37,17 +34,17 @@ func (c *posLogConverter) sumTaxes(taxes []posLogTax) (sum int64, err error) {
 func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 	readTotal := func(totalType string) (int64, bool) {
 		text := c.transaction.RetailTransaction.getTotal(totalType)
-		amountCents, parseError := c.parseAmount(cmp.Or(text, "0"))
+		amountCents, parseError := parseAmount(cmp.Or(text, "0"), ".", c.decimalCount)
 		err = cmp.Or(err, parseError)
 		return amountCents, text != ""
 	}
-	totals.grandCents, totals.hasGrand = readTotal("TransactionGrandAmount")
-	totals.netCents, totals.hasNet = readTotal("TransactionNetAmount")
-	taxCents, hasTax := readTotal("TransactionTaxAmount")
+	totals.grandCents, totals.hasGrand = readTotal(totalGrand)
+	totals.netCents, totals.hasNet = readTotal(totalNet)
+	taxCents, hasTax := readTotal(totalTax)
 	if !hasTax {
 		var itemTaxCents, impliedTaxCents int64
-		for _, itemCents := range c.itemTaxes {
-			itemTaxCents += itemCents
+		for _, detail := range c.details {
+			itemTaxCents += detail.taxCents
 		}
 		if totals.hasGrand && totals.hasNet {
 			impliedTaxCents = totals.grandCents - totals.netCents
@@ -74,56 +71,132 @@ func (t posLogTotals) matchLines(lineCents int64) (taxCents int64, canBeAdded, c
 	return t.taxCents, true, true
 }
 
-// reconcileTotals refuses a receipt whose lines do not explain the till's totals, since it has a kind of line that
-// is not read. It removes the tax from prices that include it.
+// posLogReading is one way in which tills state the amounts of a transaction.
+type posLogReading struct {
+	// discountFactor multiplies the Discount lines: 1, or -1 if they are those of returned items and reduce the refund,
+	// or 0 if they only repeat the reductions in the items' amounts.
+	discountFactor int64
+	// isBeforeDiscount is set if each ExtendedAmount still includes its ExtendedDiscountAmount.
+	isBeforeDiscount bool
+	// isRoundedOnce is set if the till rounds the sum of the amounts, and not each of them.
+	isRoundedOnce bool
+	// roundingCents is the cash rounding that the totals include.
+	roundingCents int64
+}
+
+// iterateReadings yields the readings that the transaction allows, the most usual first.
+func (c *posLogConverter) iterateReadings(yield func(posLogReading) bool) {
+	r, discountFactors := c.receipt, []int64{1}
+	if r.hasKind(kindReturn) && r.sumKinds(kindDiscount) < 0 {
+		discountFactors = []int64{1, -1}
+		if !r.hasKind(kindSale) {
+			discountFactors = []int64{-1}
+		}
+	}
+	if c.unknownElement == "" { // Otherwise an unread line could offset the discounts.
+		discountFactors = append(discountFactors, 0)
+	}
+	for _, isBeforeDiscount := range [...]bool{false, true} {
+		for _, discountFactor := range discountFactors {
+			for _, roundingCents := range [...]int64{0, -c.roundingCents, c.roundingCents} {
+				if !yield(posLogReading{discountFactor, isBeforeDiscount, true, roundingCents}) ||
+					!yield(posLogReading{discountFactor, isBeforeDiscount, false, roundingCents}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// applyReading returns a copy of the receipt's lines with the amounts that reading gives them.
+func (c *posLogConverter) applyReading(reading posLogReading) []tillLine {
+	lines := slices.Clone(c.receipt.lines)
+	var residual, allocatedCents int64
+	for index, detail := range c.details {
+		line, factor := &lines[index], int64(1)
+		if line.kind == kindDiscount {
+			factor = reading.discountFactor
+		}
+		line.AmountCents *= factor
+		if reading.isBeforeDiscount {
+			line.AmountCents += detail.discountCents
+		}
+		if reading.isRoundedOnce {
+			residual += factor * detail.residual
+			line.AmountCents += roundResidual(residual) - allocatedCents
+			allocatedCents = roundResidual(residual)
+		}
+	}
+	return lines
+}
+
+// checkWithoutTotals refuses a transaction whose meaning only a total could confirm.
+func (c *posLogConverter) checkWithoutTotals() error {
+	retail := c.transaction.RetailTransaction
+	hasEmptyTotal := slices.ContainsFunc(retail.Total, func(t posLogTotal) bool { return t.TotalType == totalGrand })
+	switch {
+	case c.unknownElement != "":
+		return fmt.Errorf("<%s> has an amount and is not read, and no total shows that it is no sale", c.unknownElement)
+	case hasEmptyTotal && !retail.isTendered() && len(c.details) > 0:
+		return errors.New(totalGrand + " is empty and there is no tender, so the transaction may not have ended")
+	case slices.ContainsFunc(c.details, func(detail posLogDetail) bool { return detail.residual != 0 }):
+		return fmt.Errorf("an amount has more than %d decimals, and no total confirms its rounding; "+
+			"check the chain's currency_decimals", c.decimalCount)
+	}
+	return nil
+}
+
+// reconcileTotals takes the first reading under which the lines explain the till's totals. Without one it refuses the
+// receipt, which has a kind of line that is not read.
 func (c *posLogConverter) reconcileTotals() error {
 	totals, err := c.readTotals()
+	if err == nil && !totals.hasGrand && !totals.hasNet {
+		err = c.checkWithoutTotals()
+	}
 	if err != nil {
 		return err
 	}
-	if c.unknownElement != "" && !totals.hasGrand && !totals.hasNet {
-		return fmt.Errorf("<%s> has an amount and is not read, and no total shows that it is no sale", c.unknownElement)
-	}
-	r := c.receipt
-	lineCents := sumAmounts(r.lines)
-	taxCents, canBeAdded, canBeIncluded := totals.matchLines(lineCents)
-	if r.hasKind(kindReturn) && r.sumKinds(kindDiscount) < 0 &&
-		(!r.hasKind(kindSale) || !canBeAdded && !canBeIncluded) {
-		// The discounts are those of the returned items, and reduce the refund.
-		for index, line := range r.lines {
-			if line.kind == kindDiscount {
-				r.lines[index].AmountCents = -line.AmountCents
-			}
+	for reading := range c.iterateReadings {
+		lines := c.applyReading(reading)
+		taxCents, canBeAdded, canBeIncluded := totals.matchLines(sumAmounts(lines) + reading.roundingCents)
+		if !canBeAdded && !canBeIncluded {
+			continue
 		}
-		taxCents, canBeAdded, canBeIncluded = totals.matchLines(sumAmounts(r.lines))
+		c.receipt.lines = lines
+		if reading.roundingCents != 0 {
+			c.receipt.addOmission("cash roundings", reading.roundingCents)
+		}
+		isIncluded := cmp.Or(c.mapping.PricesIncludeTax, c.isTaxIncluded)
+		switch {
+		case canBeAdded != canBeIncluded:
+			isIncluded = &canBeIncluded
+		case isIncluded == nil && c.hasVAT:
+			return errors.New("nothing shows whether the prices include their VAT; set prices_include_tax in the mapping")
+		}
+		if isIncluded == nil || !*isIncluded {
+			return nil
+		}
+		return c.removeTax(taxCents)
 	}
-	isIncluded := cmp.Or(c.mapping.PricesIncludeTax, c.isTaxIncluded)
-	switch {
-	case !canBeAdded && !canBeIncluded && totals.hasGrand:
-		return fmt.Errorf("the lines sum to %d and tax is %d, but TransactionGrandAmount is %d minor units",
-			lineCents, taxCents, totals.grandCents)
-	case !canBeAdded && !canBeIncluded:
-		return fmt.Errorf("the lines sum to %d and tax is %d, but TransactionNetAmount is %d minor units",
-			lineCents, taxCents, totals.netCents)
-	case canBeAdded != canBeIncluded:
-		isIncluded = &canBeIncluded
-	case isIncluded == nil && c.hasVAT:
-		return errors.New("nothing shows whether the prices include their VAT; set prices_include_tax in the mapping")
+	totalType, totalCents := totalGrand, totals.grandCents
+	if !totals.hasGrand {
+		totalType, totalCents = totalNet, totals.netCents
 	}
-	if isIncluded == nil || !*isIncluded {
-		return nil
-	}
-	return c.removeTax(taxCents)
+	return fmt.Errorf("the lines sum to %d and tax is %d, but %s is %d minor units",
+		sumAmounts(c.receipt.lines), totals.taxCents, totalType, totalCents)
 }
 
 // removeTax subtracts each item's own tax, and prorates the rest of taxCents.
 func (c *posLogConverter) removeTax(taxCents int64) error {
 	r := c.receipt
-	for index, itemCents := range c.itemTaxes {
-		r.lines[index].AmountCents -= itemCents
-		taxCents -= itemCents
+	if taxCents != 0 {
+		r.addOmission(reasonIncludedTax, taxCents)
 	}
-	r.lines = slices.DeleteFunc(r.lines, func(line tillLine) bool { return line.kind == kindIgnored })
+	for index, detail := range c.details {
+		r.lines[index].AmountCents -= detail.taxCents
+		taxCents -= detail.taxCents
+	}
+	r.omitIgnoredLines()
 	if lineCents := sumAmounts(r.lines); getMagnitude(taxCents) > getMagnitude(lineCents) {
 		return fmt.Errorf("a tax of %d cannot be divided among lines that sum to %d minor units", taxCents, lineCents)
 	}

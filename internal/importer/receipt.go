@@ -34,17 +34,27 @@ var lineKinds = map[string]lineKind{
 	"": kindSale, "sale": kindSale, "item": kindSale, "coupon": kindCoupon, "discount": kindDiscount,
 	"return": kindReturn, "refund": kindReturn, "sale and return": kindRefunded, "void": kindVoid,
 	"ignore": kindIgnored, "tax": kindIgnored, "tip": kindIgnored, "gift card": kindIgnored, "tender": kindIgnored,
+	"voided item": kindIgnored,
 }
 
-// anonymousShoppers holds the placeholders that tills write for an anonymous basket, other than zero.
-var anonymousShoppers = []string{"", "-", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "guest"}
+// missingValues holds what tills, databases and data frames write for an empty field.
+var missingValues = []string{"", "-", "na", "n/a", "#n/a", "<na>", "nan", "nat", "null", "none", `\N`}
+
+func isMissingValue(field string) bool {
+	return slices.ContainsFunc(missingValues, func(missing string) bool { return strings.EqualFold(field, missing) })
+}
 
 // tillLine is one line with the till's own signs.
 type tillLine struct {
+	// For kindIgnored, Category holds the reason for Report.Skipped.
 	client.Line
 	originalID  string
 	kind        lineKind
 	hasVoidFlag bool
+	// isCharged marks a line of kindIgnored that the shopper pays for with the items: a tip or a gift card.
+	isCharged bool
+	// shareHundredths is a fractional quantity that can be a share of an item, or 0.
+	shareHundredths int32
 }
 
 // receipt is one till receipt as a reader found it. It may mix sales and returns.
@@ -55,6 +65,7 @@ type receipt struct {
 	plainTime time.Time
 	shopper   string
 	lines     []tillLine
+	omissions
 	// fileLines holds the 1-based line number of each row.
 	fileLines []int
 	// err is why the receipt is rejected.
@@ -63,8 +74,7 @@ type receipt struct {
 
 // normalizeShopper returns "" for an anonymous basket. The gateway unifies the spellings of other ids.
 func normalizeShopper(id string) string {
-	isMatch := func(placeholder string) bool { return strings.EqualFold(id, placeholder) }
-	if strings.Trim(id, "0.,") == "" || slices.ContainsFunc(anonymousShoppers, isMatch) {
+	if strings.Trim(id, "0.,") == "" || isMissingValue(id) || strings.EqualFold(id, "guest") {
 		return ""
 	}
 	return id
@@ -99,10 +109,75 @@ func (r *receipt) sumKinds(kinds ...lineKind) (sum int64) {
 	return sum
 }
 
+// getNetCents returns the effect of an amount on sales less refunds, whatever sign the till gives a credit.
+func getNetCents(kind lineKind, amountCents int64) int64 {
+	switch kind {
+	case kindSale, kindCoupon:
+		return amountCents
+	case kindReturn, kindDiscount:
+		return -getMagnitude(amountCents)
+	default:
+		return 0
+	}
+}
+
+// omitLines moves the lines for which getReason is not "" to the receipt's omissions.
+func (r *receipt) omitLines(getReason func(tillLine) string) {
+	r.lines = slices.DeleteFunc(r.lines, func(line tillLine) bool {
+		reason := getReason(line)
+		if reason != "" {
+			r.addOmission(reason, line.AmountCents)
+		}
+		return reason != ""
+	})
+}
+
+func (r *receipt) omitIgnoredLines() {
+	r.omitLines(func(line tillLine) string {
+		if line.kind != kindIgnored {
+			return ""
+		}
+		return line.Category
+	})
+}
+
+// joinShares counts the units of items that were split over several lines, such as the halves on two checks. The
+// fractional quantities of a category are shares if they sum to a whole number, and otherwise remain weights.
+func (r *receipt) joinShares() {
+	slices.SortFunc(r.lines, compareLines)
+	groups := map[tillLine][]*tillLine{}
+	for index, line := range r.lines {
+		if line.shareHundredths != 0 {
+			key := tillLine{Line: client.Line{Category: line.Category, Units: line.Units}, kind: line.kind}
+			groups[key] = append(groups[key], &r.lines[index])
+		}
+	}
+	for key, lines := range groups {
+		var sum int64
+		for _, line := range lines {
+			sum += int64(line.shareHundredths)
+		}
+		// Each share can have been rounded, as in three times 0.33.
+		units := (sum + 50) / 100
+		if len(lines) == 1 || units == 0 || getMagnitude(sum-100*units) > int64(len(lines)) {
+			continue
+		}
+		for _, line := range lines {
+			line.Units = 0
+		}
+		lines[0].Units = key.Units * units
+	}
+}
+
 // applyVoidFlags leaves lines whose plain sum is what the shopper paid.
 func (r *receipt) applyVoidFlags(style string) error {
 	if style == voidFlaggedRow {
-		r.lines = slices.DeleteFunc(r.lines, func(line tillLine) bool { return line.hasVoidFlag })
+		r.omitLines(func(line tillLine) string {
+			if !line.hasVoidFlag {
+				return ""
+			}
+			return reasonVoidedLine
+		})
 		return nil
 	}
 	for _, line := range r.lines {

@@ -29,12 +29,12 @@ type recordedReceipt struct {
 // changed, or if a number was recorded in another spelling.
 type recordedSet struct {
 	// byID also holds each receipt under the normalized spelling of its id.
-	byID   map[string]*recordedReceipt
-	byTime map[int64][]*recordedReceipt
+	byID     map[string]*recordedReceipt
+	byMinute map[int64][]*recordedReceipt
 }
 
 func newRecordedSet(transactions []client.RecordedTransaction) *recordedSet {
-	set := &recordedSet{byID: map[string]*recordedReceipt{}, byTime: map[int64][]*recordedReceipt{}}
+	set := &recordedSet{byID: map[string]*recordedReceipt{}, byMinute: map[int64][]*recordedReceipt{}}
 	// ID sorts before ID/2, and ID/9 before ID/10.
 	slices.SortFunc(transactions, func(a, b client.RecordedTransaction) int {
 		return cmp.Or(cmp.Compare(len(a.ID), len(b.ID)), cmp.Compare(a.ID, b.ID))
@@ -45,7 +45,8 @@ func newRecordedSet(transactions []client.RecordedTransaction) *recordedSet {
 		if recorded == nil || t.ID != formatPartID(recorded.id, len(recorded.parts)) || !t.Time.Equal(recorded.time) {
 			recorded = &recordedReceipt{id: t.ID, time: t.Time}
 			set.byID[t.ID] = recorded
-			set.byTime[t.Time.Unix()] = append(set.byTime[t.Time.Unix()], recorded)
+			minute := t.Time.Unix() / secondsPerMinute
+			set.byMinute[minute] = append(set.byMinute[minute], recorded)
 			receipts = append(receipts, recorded)
 		}
 		recorded.parts = append(recorded.parts, partTotal{transactionKinds[t.Type], t.AmountCents, t.Units})
@@ -57,6 +58,19 @@ func newRecordedSet(transactions []client.RecordedTransaction) *recordedSet {
 		}
 	}
 	return set
+}
+
+// listUnmatched returns the unmatched receipts whose time can be instant.
+func (s *recordedSet) listUnmatched(instant time.Time) (receipts []*recordedReceipt) {
+	minute := instant.Unix() / secondsPerMinute
+	for _, nearMinute := range [...]int64{minute, minute - 1, minute + 1} {
+		for _, r := range s.byMinute[nearMinute] {
+			if !r.isMatched && canBeSameTime(r.time, instant) {
+				receipts = append(receipts, r)
+			}
+		}
+	}
+	return receipts
 }
 
 // listPossibleTimes returns the times that the receipt has under this and other values of the mapping's date keys.
@@ -119,10 +133,7 @@ func (r *recordedReceipt) hasTotals(totals []partTotal) bool {
 // findRenamed returns the unmatched receipt that has the number and time of e, and its lane if both have one.
 func (s *recordedSet) findRenamed(e *entry) (found *recordedReceipt) {
 	for _, instant := range e.listPossibleTimes() {
-		for _, candidate := range s.byTime[instant.Unix()] {
-			if candidate.isMatched {
-				continue
-			}
+		for _, candidate := range s.listUnmatched(instant) {
 			key, other := parseID(e.id), parseID(candidate.id)
 			isRounded := isRoundingOf(key.number, other.number) || isRoundingOf(other.number, key.number)
 			// A number that is a whole id can itself look like a lane and a date.
@@ -150,7 +161,8 @@ func (s *recordedSet) matchEntries(entries []*entry) map[string]*recordedReceipt
 				continue
 			}
 			if recorded := findReceipt(e); recorded != nil {
-				recorded.isMatched = true
+				// A receipt without its seconds can be several receipts of e's file, which all conflict with it.
+				recorded.isMatched = recorded.time.Unix() == e.time.Unix() || recorded.hasTotals(e.listTotals())
 				matches[e.id] = recorded
 			}
 		}
@@ -170,10 +182,8 @@ func (s *recordedSet) checkCoincidences(newEntries []*entry) error {
 		if !e.isReceipt() || len(s.byID) == 0 {
 			continue
 		}
-		group, candidates := laneDate{parseID(e.id).lane, cell.GetDay(e.time)}, s.byTime[e.time.Unix()]
-		index := slices.IndexFunc(candidates, func(r *recordedReceipt) bool {
-			return !r.isMatched && r.hasTotals(e.listTotals())
-		})
+		group, candidates := laneDate{parseID(e.id).lane, cell.GetDay(e.time)}, s.listUnmatched(e.time)
+		index := slices.IndexFunc(candidates, func(r *recordedReceipt) bool { return r.hasTotals(e.listTotals()) })
 		if index < 0 {
 			balances[group]--
 			continue
@@ -213,9 +223,10 @@ func (i *Import) buildPlan(set *recordedSet) (plan importPlan, err error) {
 	}
 	for _, e := range entries {
 		recorded, totals := matches[e.id], e.listTotals()
-		isSameTime := recorded != nil && recorded.time.Unix() == e.time.Unix()
+		isSameTime := recorded != nil && canBeSameTime(recorded.time, e.time)
 		// A later export can add a return to a recorded receipt.
-		isPrefix := isSameTime && slices.Equal(recorded.parts, totals[:min(len(recorded.parts), len(totals))])
+		isPrefix := isSameTime && recorded.time.Unix() == e.time.Unix() &&
+			slices.Equal(recorded.parts, totals[:min(len(recorded.parts), len(totals))])
 		switch {
 		case recorded == nil && len(totals) == 0:
 		case isSameTime && recorded.hasTotals(totals):

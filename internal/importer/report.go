@@ -26,10 +26,12 @@ type Report struct {
 	IdentifiedShare float64 `json:"identified_share"`
 	// UnknownCategories counts, by the till's value, the lines that fall under the category "unknown".
 	UnknownCategories map[string]int `json:"unknown_categories"`
-	// Skipped counts, by reason, the records that hold no sale of this store.
-	Skipped  map[string]int `json:"skipped"`
-	Rejected []Rejection    `json:"rejected"`
-	Warnings []string       `json:"warnings"`
+	// Skipped counts, by reason, the records, lines and taxes that are left out of the totals.
+	Skipped map[string]int `json:"skipped"`
+	// SkippedCents sums the readable amounts of those records, by the same reasons.
+	SkippedCents map[string]int64 `json:"skipped_cents"`
+	Rejected     []Rejection      `json:"rejected"`
+	Warnings     []string         `json:"warnings"`
 	// ClosedDays holds the business dates that the import closed.
 	ClosedDays []string `json:"closed_days"`
 	// Folding is set by a dry run.
@@ -44,12 +46,15 @@ type Rejection struct {
 	ID      string `json:"id,omitempty"`
 	Code    string `json:"code"`
 	Message string `json:"message"`
+	// AmountCents is the sales less the refunds of the rows, as far as their amounts are readable.
+	AmountCents int64 `json:"amount_cents"`
 }
 
 // newReport returns the report of an import that has recorded nothing yet.
 func (i *Import) newReport(rejections []rejectedRecord) *Report {
 	report := &Report{
-		Duplicates: i.report.Duplicates, Skipped: i.report.Skipped, Warnings: append([]string{}, i.report.Warnings...),
+		Duplicates: i.report.Duplicates, Skipped: i.report.Skipped, SkippedCents: i.report.SkippedCents,
+		Warnings:          append([]string{}, i.report.Warnings...),
 		UnknownCategories: map[string]int{}, Rejected: []Rejection{}, Voids: []string{}, ClosedDays: []string{},
 	}
 	for _, rejection := range rejections {
@@ -117,7 +122,14 @@ func (r *Report) WriteText(output io.Writer) {
 		r.Folding.writeText(output, r.IdentifiedShare)
 	}
 	for _, reason := range slices.Sorted(maps.Keys(r.Skipped)) {
-		fmt.Fprintf(output, "Skipped %s: %d\n", reason, r.Skipped[reason])
+		fmt.Fprintf(output, "Skipped %s: %d, with %d minor units\n", reason, r.Skipped[reason], r.SkippedCents[reason])
+	}
+	if len(r.Rejected) > 0 {
+		var rejectedCents int64
+		for _, rejection := range r.Rejected {
+			rejectedCents += rejection.AmountCents
+		}
+		fmt.Fprintf(output, "Readable amounts of the rejected records: %d minor units\n", rejectedCents)
 	}
 	categories := slices.SortedFunc(maps.Keys(r.UnknownCategories), func(a, b string) int {
 		return cmp.Or(r.UnknownCategories[b]-r.UnknownCategories[a], cmp.Compare(a, b))

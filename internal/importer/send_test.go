@@ -142,6 +142,36 @@ func TestChangedReceiptIsRejectedWhole(t *testing.T) {
 		"{0 0 800 1 0} gap 2027-01-04", "already recorded")
 }
 
+func TestCopyWithoutSecondsCountsOnce(t *testing.T) {
+	mapping := readSample("cases/till.yaml") + "receipt_scope: time"
+	exact := tillHeader + "1,7,2027-01-04 09:10:21,,milk,1,3.00,sale\n1,8,2027-01-04 09:25:47,,milk,2,6.00,sale\n"
+	cut := strings.NewReplacer(":21", "", ":47", "").Replace(exact)
+	rounded := strings.NewReplacer(":21", ":00", "25:47", "26:00").Replace(exact)
+	const refund, total = "1,7,2027-01-04 09:10:50,,milk,1,3.00,return\n", "{900 3 0 0 2}"
+	merged := cut + strings.Replace(refund, ":50", "", 1)
+	for name, test := range map[string]struct {
+		imports        [][]string
+		state, message string
+	}{
+		"exact first":        {[][]string{{exact}, {cut}}, total, ""},
+		"cut first":          {[][]string{{cut}, {exact}}, total, ""},
+		"rounded":            {[][]string{{exact}, {rounded}}, total, ""},
+		"one import":         {[][]string{{cut, exact, rounded}}, total, ""},
+		"joined":             {[][]string{{cut + exact}}, total, ""},
+		"merged later":       {[][]string{{exact + refund}, {merged}}, "{900 3 300 1 2} gap 2027-01-04", "already recorded"},
+		"merged first":       {[][]string{{merged}, {exact + refund}}, "{900 3 300 1 2} gap 2027-01-04", "already recorded"},
+		"merged in one run":  {[][]string{{merged, exact + refund}}, "{900 3 300 1 2} gap 2027-01-04", "keep that copy"},
+		"refund in a minute": {[][]string{{strings.Replace(exact, ":21", ":00", 1) + refund}}, "{900 3 300 1 2}", ""},
+	} {
+		store := startGateway(t, testCatalog)
+		var report *Report
+		for _, files := range test.imports {
+			report = sendImport(t, store, must(readContent(t, mapping, files...)))
+		}
+		checkOutcome(t, name, describeGateway(t, store), joinMessages(report), test.state, test.message)
+	}
+}
+
 func TestConflictingJSONLineMakesAGap(t *testing.T) {
 	store := startGateway(t, testCatalog)
 	sale, _, _ := strings.Cut(readSample("cases/void_of_return.jsonl"), "\n")

@@ -22,6 +22,8 @@ type settings struct {
 	store   *chain.Store
 	index   *chain.Index
 	mapping *Mapping
+	// decimalCount is the number of decimals of the chain's currency.
+	decimalCount int
 	// categoryAliases maps normalized till values, ids and names to category ids.
 	categoryAliases map[string]string
 	// storeAliases maps normalized till values to store ids.
@@ -31,6 +33,11 @@ type settings struct {
 
 func newSettings(catalog *chain.Catalog, mapping *Mapping) (*settings, error) {
 	s := &settings{catalog: catalog, store: &catalog.Stores[0], index: chain.NewIndex(catalog), mapping: mapping}
+	s.decimalCount = catalog.GetCurrencyDecimals()
+	if mapping != nil && mapping.CurrencyDecimals != nil && *mapping.CurrencyDecimals != s.decimalCount {
+		return nil, fmt.Errorf("mapping: currency_decimals is %d, and the chain file's is %d; correct the chain file, "+
+			"or remove the key from the mapping", *mapping.CurrencyDecimals, s.decimalCount)
+	}
 	return s, s.buildAliases()
 }
 

@@ -38,10 +38,12 @@ type source struct {
 	storeMatches map[string]bool
 	// dateOrder is the order in which the file's numeric dates were read, or "" if it has none.
 	dateOrder string
+	// currencies holds the currency marks of the file's receipts, and whether the mapping allows each.
+	currencies map[string]bool
 
 	entries    []*entry
 	rejections []rejectedRecord
-	skipped    map[string]int
+	skipped    omissions
 	warnings   []string
 }
 
@@ -115,7 +117,7 @@ func (s *source) detectFormat() (string, error) {
 	return "csv", nil
 }
 
-// matchStore reports whether the till's store value is the bundle's store, and counts a record that is not.
+// matchStore reports whether the till's store value is the bundle's store.
 func (s *source) matchStore(value string) bool {
 	isOwn, isCached := s.storeMatches[value]
 	if !isCached {
@@ -127,7 +129,6 @@ func (s *source) matchStore(value string) bool {
 		return true
 	}
 	s.otherStore = cmp.Or(s.otherStore, value)
-	s.countSkipped("records of other stores")
 	return false
 }
 
@@ -137,18 +138,13 @@ func (s *source) resolveTimestamp(parsed timestamp) (instant, plainInstant time.
 	return parsed.toInstant(cmp.Or(s.mapping.location, location)).In(location), parsed.toInstant(location).In(location)
 }
 
-func (s *source) countSkipped(reason string) { s.skipped[reason]++ }
-
 func (s *source) addWarning(message string) {
 	if !slices.Contains(s.warnings, message) {
 		s.warnings = append(s.warnings, message)
 	}
 }
 
-// rejectRecord rejects a receipt or a row. Whatever is unreadable of id, key and instant is zero.
-func (s *source) rejectRecord(fileLines []int, id string, key receiptKey, instant time.Time, err error) {
-	s.rejections = append(s.rejections, rejectedRecord{
-		Rejection: Rejection{File: s.path, Lines: fileLines, ID: id, Code: codeInvalid, Message: err.Error()},
-		source:    s, key: key, time: instant,
-	})
+// rejectRecord rejects e, a receipt or a row. Whatever is unreadable of e and key is zero.
+func (s *source) rejectRecord(e *entry, key receiptKey, err error) {
+	s.rejections = append(s.rejections, rejectedRecord{e.buildRejection(codeInvalid, err.Error()), s, key, e.time})
 }

@@ -16,7 +16,7 @@ import (
 // The values of Mapping.DateOrder.
 const orderMonthFirst, orderDayFirst, orderYearFirst = "mdy", "dmy", "ymd"
 
-const daysPerYear = 365
+const daysPerYear, secondsPerMinute = 365, 60
 
 var (
 	// numericDatePattern captures a leading date whose fields can be in several orders.
@@ -164,4 +164,12 @@ func listReorderedDays(day cell.Day, order string) (days []cell.Day) {
 		}
 	}
 	return days
+}
+
+// canBeSameTime reports whether a and b have the same second, or one is the other cut or rounded to a minute, as a
+// spreadsheet saves it.
+func canBeSameTime(a, b time.Time) bool {
+	first, second := a.Unix(), b.Unix()
+	return first == second || getMagnitude(first-second) < secondsPerMinute &&
+		(first%secondsPerMinute == 0 || second%secondsPerMinute == 0)
 }

@@ -43,13 +43,19 @@ func (r *receipt) buildTransactions(discountSign string) ([]client.Transaction, 
 		}
 		transactions[index].Lines = append(transactions[index].Lines, lines...)
 	}
+	var refunded receiptSide
 	for _, line := range sold.lines {
 		addLine(client.TypeSale, "", line.Line)
 		if line.kind == kindRefunded {
-			addLine(client.TypeReturn, r.id, line.Line)
+			line.originalID = r.id
+			refunded.lines = append(refunded.lines, line)
 		}
 	}
-	for _, line := range returned.lines {
+	refunded.mergeNegativeLines()
+	if err := refunded.applyDiscount(); err != nil {
+		return nil, err
+	}
+	for _, line := range append(refunded.lines, returned.lines...) {
 		addLine(client.TypeReturn, line.originalID, line.Line)
 	}
 	for _, line := range r.lines {
@@ -90,7 +96,7 @@ func (r *receipt) splitSides(discountSign string) (sold, returned receiptSide, e
 		// The void of a discount has the opposite sign, and belongs to the same side.
 		isPositive := line.AmountCents != 0 && (line.AmountCents > 0) != line.hasVoidFlag
 		switch {
-		case line.kind == kindVoid || line.kind == kindIgnored:
+		case line.kind == kindVoid:
 		case line.kind == kindDiscount && hasSale && hasReturn && isPositive && discountSign == "":
 			return sold, returned, errors.New("a positive discount on an exchange can reduce the sale or the refund; " +
 				"set discount_sign to the sign that the till gives a discount on a sale")

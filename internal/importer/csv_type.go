@@ -1,0 +1,88 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Rule gives a type to the rows whose fields match.
+type Rule struct {
+	// When maps keys of Mapping.Columns to regular expressions, which must match the whole field in any letter case.
+	When map[string]string `yaml:"when"`
+	Type string            `yaml:"type"`
+
+	conditions []condition
+	rowType    rowType
+}
+
+type condition struct {
+	column  column
+	pattern *regexp.Regexp
+}
+
+// rowType is the meaning of a value of the type column, or of a Rule.
+type rowType struct {
+	kind      lineKind
+	isCharged bool
+	// skipReason is set for kindIgnored.
+	skipReason string
+}
+
+// newRowType returns the meaning of name, a key of lineKinds in any spelling.
+func newRowType(name, skipReason string) (rowType, bool) {
+	name = normalizeName(name)
+	kind, isKnown := lineKinds[name]
+	return rowType{kind, name == "tip" || name == "gift card", skipReason}, isKnown
+}
+
+func (r *Rule) compile(columns map[string]string) error {
+	var isKnown bool
+	r.rowType, isKnown = newRowType(r.Type, fmt.Sprintf("rows of type %q", r.Type))
+	if !isKnown || r.Type == "" {
+		return fmt.Errorf("type is %q; expected a type such as tip, gift card or ignore", r.Type)
+	}
+	if len(r.When) == 0 {
+		return errors.New("when is missing")
+	}
+	for key, expression := range r.When {
+		index := slices.Index(columnKeys[:], key)
+		if index < 0 || columns[key] == "" {
+			return fmt.Errorf("when has the key %q, which is not in columns", key)
+		}
+		pattern, err := regexp.Compile(`(?is)^(?:` + expression + `)$`)
+		if err != nil {
+			return fmt.Errorf("when.%s: %w", key, err)
+		}
+		r.conditions = append(r.conditions, condition{column(index), pattern})
+	}
+	return nil
+}
+
+// parseType returns the type of the current row: that of the first rule that matches, or else that of the type column.
+func (r *csvReader) parseType() (rowType, error) {
+	isUnmet := func(c condition) bool { return !c.pattern.MatchString(r.fields[c.column]) }
+	value := r.fields[columnType]
+	parsed, isKnown := r.types[value]
+	if !isKnown {
+		parsed, isKnown = newRowType(r.mapping.translateType(value),
+			fmt.Sprintf("rows with %s %q", r.names[columnType], value))
+		if !isKnown {
+			return parsed, fmt.Errorf("type %.40q is unknown; add it to the mapping's types", value)
+		}
+		r.types[strings.Clone(value)] = parsed
+	}
+	// A receipt that is left out as a whole must not keep the rows that a rule matches.
+	for index := 0; index < len(r.mapping.Rules) && parsed.kind != kindIgnored; index++ {
+		if rule := &r.mapping.Rules[index]; !slices.ContainsFunc(rule.conditions, isUnmet) {
+			return rule.rowType, nil
+		}
+	}
+	prefix, number := r.mapping.ReturnPrefix, r.fields[columnReceipt]
+	if parsed.kind == kindSale && prefix != "" && strings.EqualFold(number[:min(len(prefix), len(number))], prefix) {
+		parsed.kind = kindReturn
+	}
+	return parsed, nil
+}

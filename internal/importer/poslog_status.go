@@ -1,0 +1,130 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// posLogStatus is what a TransactionStatus or TransactionType says about a transaction. Of two, the greater applies.
+type posLogStatus int
+
+const (
+	statusFinished posLogStatus = iota
+	statusUnknown
+	// statusVoided marks the void of a linked transaction, or else a transaction that was voided before it ended.
+	statusVoided
+	// statusPostVoided marks the void of a linked transaction, or else a finished transaction that was voided later.
+	statusPostVoided
+	statusUnfinished
+	statusTraining
+)
+
+// posLogStatuses is keyed by normalizeStatus.
+var posLogStatuses = func() map[string]posLogStatus {
+	statuses := map[string]posLogStatus{"": statusFinished}
+	for status, names := range map[posLogStatus]string{
+		statusFinished: "finished complete completed committed closed delivered paid normal totaled " +
+			"sale sales return refund exchange retail retailtransaction",
+		statusVoided:     "void voided",
+		statusPostVoided: "postvoid postvoided",
+		statusUnfinished: "cancel canceled cancelled abort aborted suspend suspended suspendeddeleted " +
+			"suspendedretrieved inprocess failed nosale ignore",
+		statusTraining: "training",
+	} {
+		for name := range strings.FieldsSeq(names) {
+			statuses[name] = status
+		}
+	}
+	return statuses
+}()
+
+func normalizeStatus(text string) string { return strings.ReplaceAll(normalizeName(text), " ", "") }
+
+// getStatus returns the transaction's status, with an error if that is statusUnknown.
+func (t *posLogTransaction) getStatus(mapping *Mapping) (status posLogStatus, err error) {
+	retail := t.RetailTransaction
+	for _, text := range []string{t.TransactionStatus, t.TransactionType, retail.TransactionStatus,
+		retail.StatusElement, retail.TransactionType} {
+		if text == "" {
+			continue
+		}
+		stated, isKnown := posLogStatuses[normalizeStatus(mapping.translateType(text))]
+		if !isKnown {
+			stated = statusUnknown
+			err = fmt.Errorf("the transaction's status or type %.40q is unknown; "+
+				"map it to sale or ignore in the mapping's types", strings.TrimSpace(text))
+		}
+		status = max(status, stated)
+	}
+	if status != statusUnknown {
+		err = nil
+	}
+	return status, err
+}
+
+// findVoidLink returns the link to the transaction that this one voids, or nil.
+func (t *posLogTransaction) findVoidLink() *posLogLink {
+	links := t.TransactionLink
+	if t.RetailTransaction != nil {
+		links = slices.Concat(t.RetailTransaction.TransactionLink, links)
+	}
+	for index, link := range links {
+		if status := posLogStatuses[normalizeStatus(link.ReasonCode)]; status.isVoid() {
+			return &links[index]
+		}
+	}
+	return nil
+}
+
+func (s posLogStatus) isVoid() bool { return s == statusVoided || s == statusPostVoided }
+
+// findSkipReason names the class of a transaction that moved no money, or returns "".
+func (t *posLogTransaction) findSkipReason(mapping *Mapping) string {
+	isVoid := t.findVoidLink() != nil
+	switch {
+	case t.RetailTransaction != nil:
+	case t.CustomerOrderTransaction != nil:
+		return "customer orders"
+	case !isVoid && t.LineItem == nil:
+		return "control transactions"
+	default:
+		t.RetailTransaction = &posLogRetail{}
+	}
+	retail := t.RetailTransaction
+	status, _ := t.getStatus(mapping)
+	isAmountDue := strings.Trim(retail.getTotal(totalGrand), "0.") != "" && !retail.isTendered()
+	switch {
+	case t.TrainingModeFlag || t.TrainingElement || status == statusTraining:
+		return "training transactions"
+	case t.isDiscarded() || retail.isDiscarded() || status == statusUnfinished,
+		!isVoid && (status == statusVoided || retail.isNCR() && isAmountDue):
+		return "cancelled or suspended transactions"
+	}
+	return ""
+}
+
+// estimateAmount returns the sold less the returned items of a transaction that is not recorded, as far as their
+// amounts are readable.
+func (t *posLogTransaction) estimateAmount(decimalCount int) (sum int64) {
+	lines := t.LineItem
+	if retail := cmp.Or(t.RetailTransaction, t.CustomerOrderTransaction); retail != nil {
+		lines = slices.Concat(lines, retail.LineItem)
+	}
+	for index := range lines {
+		sum += lines[index].estimateAmount(decimalCount)
+	}
+	return sum
+}
+
+func (l *posLogLine) estimateAmount(decimalCount int) int64 {
+	item, isReturn := l.getItem()
+	if item == nil {
+		return 0
+	}
+	amount, _ := parseDecimal(strings.TrimSpace(item.ExtendedAmount), ".")
+	amount.isNegative = amount.isNegative || isReturn
+	amountCents, _ := amount.roundToMinorUnits(decimalCount)
+	return amountCents
+}
