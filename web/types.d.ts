@@ -62,6 +62,8 @@ type Measure = {
   hasLowerBound?: boolean;
   /** A change is not colored as good or bad. */
   isNeutral?: boolean;
+  /** The measure depends on the refund basis. */
+  hasReturns?: boolean;
 };
 
 /** An earlier period. Its result columns end in suffix. */

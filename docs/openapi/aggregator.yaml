@@ -315,7 +315,7 @@ components:
           items:
             type: string
             enum: [sales_cents, units, refund_cents, refund_units, footfall, net_cents, average_basket_cents,
-                   return_rate_bp, folded_sales_cents, own_cell_count]
+                   return_rate_bp, folded_sales_cents, own_cell_count, own_cell_rate_bp]
         columns:
           type: array
           description: Exactly the measure columns to return, in place of measures.

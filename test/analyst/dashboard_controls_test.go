@@ -135,7 +135,8 @@ func checkReleasedURLs(p *page) {
 		"&location_level=store&location_rank=gain&product_level=category&product_rank=loss&product_search=milk" +
 		"&heat_day=2024-01-30&heat_order=coverage&heat_page=0&coverage=open&coverage_search=oak&live=off")
 	p.waitForText("#series h2", "Net sales by day: North · Oak Street · Dairy · Prémium milk")
-	p.waitForText("#location", "Change from last year", "Oak Street ≥ 3,264.00")
+	p.waitForText("#total-sales", "Last year")
+	p.waitForText("#location", "Oak Street ≥ 3,264.00")
 	p.waitForText("#heat", "Tue 30 Jan", "No store with a problem")
 	p.waitForText("#store-table tbody", "Oak Street N2 North")
 	p.waitForText("#live", "Paused")

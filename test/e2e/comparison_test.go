@@ -27,19 +27,31 @@ var steadyShoppers = map[int]int{7: 30, 8: 12, 9: 40, 10: 25}
 
 const steadyDayCents = 100 * (30 + 12 + 40 + 25)
 
-func startSteadyChain(t *testing.T, storeIDs ...string) *steadyChain {
+// startSteadyChain starts a gateway for each of storeIDs. The idle stores have none, and only fill the shards.
+func startSteadyChain(t *testing.T, idleStoreCount int, storeIDs ...string) *steadyChain {
 	file := &chain.File{
 		Regions: []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}, {ID: "bakery"}},
 		Categories: []chain.FileCategory{
 			{ID: "milk", Department: "dairy"}, {ID: "eggs", Department: "dairy"}, {ID: "bread", Department: "bakery"},
 		},
 	}
-	for _, id := range storeIDs {
+	allIDs := slices.Clone(storeIDs)
+	for index := range idleStoreCount {
+		allIDs = append(allIDs, fmt.Sprint("idle", index))
+	}
+	for _, id := range allIDs {
 		file.Stores = append(file.Stores, chain.FileStore{ID: id, Region: "north", TimeZone: "UTC"})
 	}
 	start := getJanuaryTime(1, 0, 0)
 	c := &steadyChain{t: t, ctx: newContext(t)}
-	c.Cluster = clustertest.Start(t, localcluster.Options{Chain: file, ManualClock: start, AggregatorClock: start})
+	c.Cluster = clustertest.Start(t, localcluster.Options{
+		Chain: file, ManualClock: start, AggregatorClock: start, OmitGateways: true,
+	})
+	for _, id := range storeIDs {
+		_, err := c.AddGateway(id)
+		requireNoError(t, err)
+	}
+	requireNoError(t, c.StartGateways(c.ctx))
 	c.analyst = client.NewAnalyst(c.ListHTTPAddresses(), c.AnalystToken)
 	t.Cleanup(c.analyst.Close)
 	return c
@@ -103,7 +115,7 @@ func assertTotals(t *testing.T, label string, result *client.Result, expected ..
 
 func TestEqualDaysShowNoChangeAtAnyHour(t *testing.T) {
 	t.Parallel()
-	c := startSteadyChain(t, "kiosk")
+	c := startSteadyChain(t, 0, "kiosk")
 	kiosk := c.Gateways[0]
 	for day := 1; day < 9; day++ {
 		c.tradeDay(kiosk, day, true)
@@ -124,7 +136,7 @@ func TestEqualDaysShowNoChangeAtAnyHour(t *testing.T) {
 
 func TestLatePostingsAndSilentDaysInComparisons(t *testing.T) {
 	t.Parallel()
-	c := startSteadyChain(t, "anonymous", "storm", "upload")
+	c := startSteadyChain(t, 0, "anonymous", "storm", "upload")
 	anonymous, storm, upload := c.Gateways[0], c.Gateways[1], c.Gateways[2]
 	lateSale := client.Transaction{
 		ID: "late", Type: client.TypeSale, Time: getJanuaryTime(2, 9, 0), Shopper: "late",
@@ -166,7 +178,7 @@ func TestLatePostingsAndSilentDaysInComparisons(t *testing.T) {
 
 func TestCategoryInItsFormerDepartmentIsEmpty(t *testing.T) {
 	t.Parallel()
-	c := startSteadyChain(t, "store", "other")
+	c := startSteadyChain(t, 100, "store")
 	for day := 1; day < 9; day++ {
 		c.tradeDay(c.Gateways[0], day, true)
 	}
@@ -181,7 +193,8 @@ func TestCategoryInItsFormerDepartmentIsEmpty(t *testing.T) {
 	}
 	for hour := 6; hour < 12; hour++ {
 		c.tradeHour(c.Gateways[0], 9, hour, true)
-		for _, address := range c.ListHTTPAddresses() {
+		for index, address := range slices.Repeat(c.ListHTTPAddresses(), 4) {
+			query.GroupBy = [][]string{nil, {"day"}, {"region"}, {"hour"}}[index%4]
 			analyst := client.NewAnalyst([]string{address}, c.AnalystToken)
 			result, err := analyst.Query(c.ctx, query)
 			analyst.Close()

@@ -14,7 +14,7 @@ import { html } from './html.js';
 import { Leaderboard } from './leaderboard.js';
 import { LiftPanel } from './lift.js';
 import { MEASURES, setCurrencyDecimals } from './measures.js';
-import { buildQueries, encodeBatch } from './queries.js';
+import { buildQueries, encodeBatch, getPanelScope } from './queries.js';
 import { SeriesPanel } from './series.js';
 import { Brand, FilterBar, Toolbar } from './toolbar.js';
 import { Totals } from './totals.js';
@@ -72,14 +72,15 @@ function ResourceAlert({ resource: { error, loadedAt, reload } }) {
 function Panels(props) {
   const { results, scope, stores } = props;
   if (results.totals.error) return html`<${Alert}>${results.totals.error.message}<//>`;
+  const panelScope = getPanelScope(scope, props.catalog);
   const emptyNotice = html`<${Alert}>No store that trades on these dates matches all of the chosen filters.<//>`;
   return html`${stores.length > 0 ? html`<${CoverageBanner} ...${props} />` : emptyNotice}
     <${Totals} ...${props} />
     ${results.control && html`<${LiftPanel} ...${props} />`}
-    <${SeriesPanel} ...${props} />
+    <${SeriesPanel} ...${props} scope=${panelScope} />
     <div class=${`boards ${scope.comparisons.length > 1 || scope.options.bounds === 'shown' ? 'wide' : ''}`}>
-      <${Leaderboard} ...${props} hierarchy=${LOCATIONS} />
-      <${Leaderboard} ...${props} hierarchy=${PRODUCTS} />
+      <${Leaderboard} ...${props} scope=${panelScope} hierarchy=${LOCATIONS} />
+      <${Leaderboard} ...${props} scope=${panelScope} hierarchy=${PRODUCTS} />
     </div>
     <${HeatMapPanel} ...${props} />`;
 }

@@ -27,7 +27,8 @@ const buildGlossary = (minShoppers) => ({
   ],
   own_days: [
     'Own days',
-    'The store-days on which a category had enough shoppers to be named. Fewer mean more folding.',
+    `The store-days on which a category had enough shoppers to be named. It has a change only if that is 80% of them in
+    both periods. One that is named far less often than before has probably fallen, or run out of stock.`,
   ],
   year: ['Last week and last year', 'The same weekdays, 7 and 364 days earlier.'],
   returns: [

@@ -16,11 +16,14 @@ import { classifyAbsence, hasProblem } from './coverage.js';
 import { FigureTable } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
-import { capitalizeText, formatInteger, readFigure } from './measures.js';
-import { listLevels, MAX_SEARCH_MATCHES, resolveBoard } from './queries.js';
+import { BASIS_POINTS, capitalizeText, formatInteger, formatShare, readFigure } from './measures.js';
+import { listLevels, listOwnRateFields, MAX_SEARCH_MATCHES, resolveBoard } from './queries.js';
 
 const RANKS = { value: 'All', gain: 'Rising', loss: 'Falling' };
 const STORE_LIMIT_FACTOR = 5;
+/** A category near the privacy threshold gains and loses a few own days by chance. */
+const MIN_OWN_RATE_CHANGE = BASIS_POINTS / 4;
+const MAX_SHIFTED_CATEGORIES = 20;
 
 /** @typedef {PanelProps & { hierarchy: Hierarchy, board: ReturnType<typeof resolveBoard> }} BoardProps */
 
@@ -134,6 +137,34 @@ function BoardTable(props) {
 }
 
 /**
+ * The categories that have no change because they have lost, or gained, their own cells, as in a stock-out.
+ * @param {BoardProps & { sign: number }} props
+ */
+function ShiftedCategories({ hierarchy, board, scope, catalog, results, sign }) {
+  const fields = listOwnRateFields(scope, board.level);
+  if (fields.length === 0 || board.rank === (sign > 0 ? 'loss' : 'gain')) return null;
+  const changeField = { measure: scope.measure, statistic: '_change_bp', comparison: scope.comparisons[0] };
+  const shifts = (results[hierarchy.name]?.rows ?? []).flatMap(({ labels: [id], row }) => {
+    const rates = fields.map((field) => readFigure(row, field).value ?? Number.NaN);
+    const size = sign * (rates[1] - rates[0]);
+    return id && size >= MIN_OWN_RATE_CHANGE && readFigure(row, changeField).value === null ? { id, rates, size } : [];
+  });
+  if (shifts.length === 0) return null;
+  const texts = shifts
+    .sort((a, b) => b.size - a.size)
+    .slice(0, MAX_SHIFTED_CATEGORIES)
+    .map(({ id, rates }) => {
+      const shares = rates.map((rate) => formatShare(rate / BASIS_POINTS));
+      return `${getName(catalog, board.level, id)} (${shares.join(' to ')})`;
+    });
+  const rest = shifts.length > texts.length ? ` and ${formatInteger(shifts.length - texts.length)} more` : '';
+  return html`<p id=${sign > 0 ? 'gained-categories' : 'lost-categories'} class="note">
+    <strong>Named on far ${sign > 0 ? 'more' : 'fewer'} store-days: </strong>
+    ${texts.join(', ') + rest}<${HelpButton} topic="own_days" />
+  </p>`;
+}
+
+/**
  * The regions or departments that match the search, above the matching stores or categories.
  * @param {BoardProps} props
  */
@@ -179,6 +210,7 @@ export function Leaderboard(props) {
     </div>
     ${board.searchText && html`<${ParentMatches} ...${props} board=${board} />`}
     <${BoardTable} ...${props} board=${board} />
+    ${[-1, 1].map((sign) => html`<${ShiftedCategories} ...${props} board=${board} sign=${sign} />`)}
     ${canBeFolded && board.sortColumn.comparison && foldingNote}
   <//>`;
 }

@@ -7,6 +7,7 @@ import { Absence, FieldText, FigureText, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { BASIS_POINTS, formatCount, MEASURES, readFigure } from './measures.js';
+import { awaitsReturns } from './queries.js';
 
 /**
  * Returns the ratio of two growth factors as a change. All three are in basis points.
@@ -18,7 +19,7 @@ function computeLift(test, control) {
 }
 
 /** @param {PanelProps} props */
-function LiftTable({ results: { totals, control }, scope, stores, batchStores }) {
+function LiftTable({ results: { totals, control }, scope, catalog, stores, batchStores }) {
   const [comparison] = scope.comparisons;
   if (!comparison) return html`<${Alert}>Choose a period to compare with: lift is a difference in growth.<//>`;
   const isControl = compileFilter({ store_group: [scope.options.control] }, LOCATIONS);
@@ -44,11 +45,13 @@ function LiftTable({ results: { totals, control }, scope, stores, batchStores })
       low: computeLift(test.low, base.high),
       high: computeLift(test.high, base.low),
     };
+    // Returns that are still arriving lower both changes alike, which cancels only in the lift.
+    const hasChange = !measure.hasReturns || !awaitsReturns(scope, catalog);
     const cells = sides.flatMap(({ result, entries }) => [
       hasAmount(result.total, MEASURES.sales)
         ? html`<${FieldText} row=${result.total} field=${{ measure }} showsBounds=${showsBounds} />`
         : html`<${Absence} reason=${classifyAbsence(entries, result)} measure=${measure} />`,
-      html`<${FieldText} row=${result.total} field=${field} showsBounds=${showsBounds} />`,
+      html`<${FieldText} row=${hasChange ? result.total : {}} field=${field} showsBounds=${showsBounds} />`,
     ]);
     return html`<tr key=${name} data-id=${name}>
       <th scope="row">${measure.label}</th>

@@ -3,9 +3,9 @@
 /** @type {Record<string, Measure>} */
 export const MEASURES = {
   sales: { label: 'Sales', column: 'sales_cents', unit: 'money' },
-  // An earlier period has had longer to collect returns, so a fall in returns need not be an improvement.
-  returns: { label: 'Returns', column: 'refund_cents', unit: 'money', isNeutral: true },
-  net: { label: 'Net sales', column: 'net_cents', unit: 'money', hasLowerBound: true },
+  // Returns fall with sales, so a fall need not be an improvement.
+  returns: { label: 'Returns', column: 'refund_cents', unit: 'money', isNeutral: true, hasReturns: true },
+  net: { label: 'Net sales', column: 'net_cents', unit: 'money', hasLowerBound: true, hasReturns: true },
   footfall: { label: 'Footfall', column: 'footfall', unit: 'count', countsBaskets: true },
   basket: {
     label: 'Average basket',
@@ -22,6 +22,7 @@ export const MEASURES = {
     isRatio: true,
     hasLowerBound: true,
     isNeutral: true,
+    hasReturns: true,
   },
 };
 
@@ -30,6 +31,12 @@ export const MEASURES = {
  * @type {Measure}
  */
 export const OWN_DAYS = { label: 'Own days', column: 'own_cell_count', unit: 'count' };
+
+/**
+ * The share of its store-days in which a category had its own cell.
+ * @type {Measure}
+ */
+export const OWN_RATE = { label: 'Own days', column: 'own_cell_rate_bp', unit: 'rate' };
 
 /** @type {(field: Field, bound?: string) => string} */
 export const getColumnName = ({ measure, statistic = '', comparison }, bound = '') =>

@@ -10,12 +10,39 @@ import {
   pickHierarchy,
   searchMembers,
 } from './catalog.js';
-import { getColumnName, MEASURES, OWN_DAYS } from './measures.js';
+import { addDays } from './dates.js';
+import { getColumnName, MEASURES, OWN_DAYS, OWN_RATE } from './measures.js';
 
 export const HEAT_PAGE_SIZE = 20;
 export const MAX_SEARCH_MATCHES = 500;
 const DEFAULT_STORE_LIMIT = 200;
 const MAX_STORE_COUNT = 65_535;
+/** The days after a sale in which its returns arrive. It is the default of correction_window_days. */
+const RETURN_DAYS = 30;
+
+/**
+ * Reports whether the view compares returns by sale date that are still arriving. The earlier period has had longer to
+ * collect its own, so that comparison would show a fall on a steady chain.
+ * @type {(scope: Scope, catalog: Catalog) => boolean}
+ */
+export const awaitsReturns = ({ to, options, comparisons }, { latestDay }) =>
+  comparisons.length > 0 && options.refund_basis === 'sale_date' && addDays(to, RETURN_DAYS) > latestDay;
+
+/**
+ * Returns the scope of the chart and the tables, which do not compare a measure that awaits returns.
+ * @type {(scope: Scope, catalog: Catalog) => Scope}
+ */
+export const getPanelScope = (scope, catalog) =>
+  scope.measure.hasReturns && awaitsReturns(scope, catalog) ? { ...scope, comparisons: [] } : scope;
+
+/**
+ * Returns the fields that show whether a category has lost or gained its own cells in the first comparison.
+ * @type {(scope: Scope, dimension: string) => Field[]}
+ */
+export const listOwnRateFields = ({ comparisons: [comparison] }, dimension) =>
+  comparison && dimension === 'category'
+    ? ['_previous', '_current'].map((statistic) => ({ measure: OWN_RATE, statistic, comparison }))
+    : [];
 
 /** @param {string} text A URL parameter. Anything but a positive integer gives 0. */
 const parseCount = (text) => Math.min(Math.max(Number.parseInt(text, 10) || 0, 0), MAX_STORE_COUNT);
@@ -131,6 +158,16 @@ function buildTotalsQuery(scope, filter) {
   return buildComparedQuery(scope, filter, columns);
 }
 
+/**
+ * Returns the query for the totals' changes by return date, on which both periods are complete.
+ * @type {(scope: Scope) => Query}
+ */
+function buildReturnDateQuery(scope) {
+  const measures = Object.values(MEASURES).filter(({ hasReturns }) => hasReturns);
+  const fields = measures.flatMap((measure) => listSummaryFields(scope, measure));
+  return { ...buildComparedQuery(scope, scope.filter, listColumnNames(fields, false)), refund_basis: 'return_date' };
+}
+
 /** @type {(scope: Scope) => Query} */
 function buildSeriesQuery(scope) {
   const { grain, options } = scope;
@@ -143,8 +180,10 @@ function buildSeriesQuery(scope) {
 function buildBoardQuery(scope, catalog, hierarchy) {
   const { level, filter, columns, sortColumn, isAscending, matchCount } = resolveBoard(scope, catalog, hierarchy);
   if (matchCount === 0) return null;
+  const names = listColumnNames(columns, scope.hasProductFilter || hierarchy === PRODUCTS);
+  names.push(...listColumnNames(listOwnRateFields(scope, level), false));
   return {
-    ...buildComparedQuery(scope, filter, listColumnNames(columns, scope.hasProductFilter || hierarchy === PRODUCTS)),
+    ...buildComparedQuery(scope, filter, names),
     group_by: [level],
     order_by: (isAscending ? '' : '-') + getColumnName(sortColumn),
     limit: level === 'store' ? parseCount(scope.options.store_limit) || DEFAULT_STORE_LIMIT : undefined,
@@ -181,12 +220,15 @@ function buildHeatQueries(scope, problemStoreIDs, firstIndex) {
  * @type {(scope: Scope, catalog: Catalog, problemStoreIDs?: string[]) => Record<string, Query>}
  */
 export function buildQueries(scope, catalog, problemStoreIDs = []) {
+  const panelScope = getPanelScope(scope, catalog);
   /** @type {Record<string, Query>} */
-  const queries = { totals: buildTotalsQuery(scope, scope.filter), series: buildSeriesQuery(scope) };
+  const queries = { totals: buildTotalsQuery(scope, scope.filter), series: buildSeriesQuery(panelScope) };
   for (const hierarchy of [LOCATIONS, PRODUCTS]) {
-    const query = buildBoardQuery(scope, catalog, hierarchy);
+    const query = buildBoardQuery(panelScope, catalog, hierarchy);
     if (query) queries[hierarchy.name] = query;
   }
+  // Returns by return date have no category.
+  if (awaitsReturns(scope, catalog) && !scope.hasProductFilter) queries.returnDate = buildReturnDateQuery(scope);
   if (scope.options.control) {
     const filter = { ...pickHierarchy(scope.filter, PRODUCTS), store_group: [scope.options.control] };
     queries.control = buildTotalsQuery(scope, filter);

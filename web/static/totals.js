@@ -6,10 +6,12 @@ import { Absence, FieldText, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { capitalizeText, formatShare, getUncomparedShare, isBounded, MEASURES, readFigure } from './measures.js';
+import { awaitsReturns } from './queries.js';
 
 /** A like-for-like change that covers at least this share of sales needs no caveat. */
 const WHOLE_SHARE = 0.9995;
-const SALE_DATE_NOTE = 'Returns count on the day of their sale, so recent days look low.';
+const SALE_DATE_NOTE = `Returns of these dates' sales are still arriving, so returns and net sales are compared only
+  by return date, which has no category. Choose "Returns by return date" to compare them in the chart and tables.`;
 
 /** @type {(label: string, figure: Markup) => Markup} */
 const renderLine = (label, figure) =>
@@ -22,7 +24,9 @@ const renderLine = (label, figure) =>
 export function ComparisonLines({ row, measure, comparison, showsBounds }) {
   const label = capitalizeText(comparison.label);
   // The earlier total is the counterpart of the compared part, and must not be read against the whole value.
-  const comparedPart = getUncomparedShare(row, measure, comparison) > 0 && { _current_total: 'Compared part' };
+  const { value, high } = readFigure(row, { measure, statistic: '_previous_total', comparison });
+  const isPartlyCompared = (value ?? high) !== null && getUncomparedShare(row, measure, comparison) > 0;
+  const comparedPart = isPartlyCompared && { _current_total: 'Compared part' };
   const statistics = {
     ...comparedPart,
     _previous_total: label,
@@ -39,14 +43,31 @@ export function ComparisonLines({ row, measure, comparison, showsBounds }) {
   return html`<span class="comparison">${lines.length > 0 ? lines : emptyLine}</span>`;
 }
 
-/** @param {{ total: Row, measure: Measure, absence: string, scope: Scope }} props */
-function TotalFigures({ total, measure, absence, scope }) {
+/**
+ * Returns the row by return date that a measure is compared in, or an empty one. A day's refunds paid are compared only
+ * once it has closed, so without any on either side, only net sales have a change.
+ * @type {(row: Row | undefined, measure: Measure) => Row}
+ */
+function selectReturnDateRow(row = {}, measure) {
+  const hasRefunds = Object.keys(row).some((name) => /^refund_cents_(current|previous)_total/.test(name) && row[name]);
+  return hasRefunds || measure === MEASURES.net ? row : {};
+}
+
+/**
+ * returnDateRow, if set, replaces total in the comparisons.
+ * @param {{ total: Row, returnDateRow?: Row, measure: Measure, absence: string, scope: Scope }} props
+ */
+function TotalFigures({ total, returnDateRow, measure, absence, scope }) {
   if (absence) return html`<span class="total-value"><${Absence} reason=${absence} measure=${measure} /></span>`;
   if (measure.countsBaskets && !scope.hasBaskets) {
     return html`<span class="total-value muted">n/a</span><span class="note">Choose one category, or all.</span>`;
   }
-  const lineProps = { row: total, measure, showsBounds: scope.options.bounds === 'shown' };
+  const lineProps = { row: returnDateRow ?? total, measure, showsBounds: scope.options.bounds === 'shown' };
+  const basisLine =
+    returnDateRow?.[measure.column] !== undefined &&
+    renderLine('By return date', html`<${FieldText} row=${returnDateRow} field=${{ measure }} />`);
   return html`<span class="total-value"><${FieldText} row=${total} field=${{ measure }} showsBounds /></span>
+    ${basisLine && html`<span class="comparison">${basisLine}</span>`}
     ${scope.comparisons.map((comparison) => html`<${ComparisonLines} ...${lineProps} comparison=${comparison} />`)}`;
 }
 
@@ -59,7 +80,8 @@ function describeComparison(total, comparison) {
 }
 
 /** @param {PanelProps} props */
-export function Totals({ results: { totals }, stores, scope, view, updateView }) {
+export function Totals({ results: { totals, returnDate }, stores, scope, catalog, view, updateView }) {
+  const isAwaiting = awaitsReturns(scope, catalog);
   const { total } = totals;
   const isEmpty = !hasAmount(total, MEASURES.sales) && !hasAmount(total, MEASURES.returns);
   const reason = isEmpty ? classifyAbsence(stores, totals) : 'zero';
@@ -68,10 +90,11 @@ export function Totals({ results: { totals }, stores, scope, view, updateView })
     aria-pressed=${name === view.options.measure} aria-keyshortcuts=${index + 1}
     onClick=${() => updateView({ measure: name })}>
     <span class="total-label">${measure.label}</span>
-    <${TotalFigures} total=${total} measure=${measure} absence=${reason === 'zero' ? '' : reason} scope=${scope} />
+    <${TotalFigures} total=${total} measure=${measure} absence=${reason === 'zero' ? '' : reason} scope=${scope}
+      returnDateRow=${isAwaiting && measure.hasReturns ? selectReturnDateRow(returnDate?.total, measure) : undefined} />
   </button>`;
   const notes = scope.comparisons.map((comparison) => describeComparison(total, comparison));
-  if (notes.length > 0 && scope.options.refund_basis === 'sale_date') notes.push(SALE_DATE_NOTE);
+  if (isAwaiting) notes.push(SALE_DATE_NOTE);
   return html`<div id="totals" role="group" aria-label="Measure">${Object.entries(MEASURES).map(renderCard)}</div>
     ${notes.length > 0 && html`<p id="comparison-note" class="note">${notes}<${HelpButton} topic="change" /></p>`}`;
 }

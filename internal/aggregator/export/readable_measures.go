@@ -17,7 +17,8 @@ var (
 		"sales_cents": "Sales", "units": "Units", "refund_cents": "Returns", "refund_units": "Returned units",
 		"footfall": "Footfall", "net_cents": "Net sales", "average_basket_cents": "Average basket",
 		"return_rate_bp": "Return rate (%)", "folded_sales_cents": "Folded sales", "own_cell_count": "Own cells",
-		"compared_count": "Store-hours compared with EARLIER",
+		"own_cell_rate_bp": "Own cell rate (%)",
+		"compared_count":   "Store-hours compared with EARLIER",
 	}
 	statisticHeaders = map[string]string{
 		"":                 "",
