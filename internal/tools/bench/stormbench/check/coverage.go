@@ -127,7 +127,8 @@ func (c *expectedCoverage) compareAnswer(answer *Answer) error {
 	} {
 		for store := range chain.StoreCode(c.model.Stores) {
 			if isListed := list.actual.Contains(store); isListed && !list.allowed[store] || !isListed && list.required[store] {
-				return fmt.Errorf("store %s has %s=%t, expected %t", c.model.Catalog.Stores[store].ID, list.name, isListed, !isListed)
+				return fmt.Errorf("store %s has %s=%t, expected %t",
+					c.model.Catalog.Stores[store].ID, list.name, isListed, !isListed)
 			}
 		}
 	}
