@@ -101,7 +101,8 @@ func (f *fixture) requireCheckedClaims() {
 // withholds returns. A gateway's upgrade must keep both.
 func (f *fixture) tradeUntilReleasesArePending() {
 	hasPendingReturns := func(s *store) bool { return s.totals.Withheld.RefundCents > 0 }
-	for f.stores[0].totals.Withheld.Footfall <= smallStoreBasketCount || !slices.ContainsFunc(f.stores, hasPendingReturns) {
+	small := f.stores[0]
+	for small.totals.Withheld.Footfall <= smallStoreBasketCount || !slices.ContainsFunc(f.stores, hasPendingReturns) {
 		requireNoError(f.t, f.runSteps(1))
 	}
 }

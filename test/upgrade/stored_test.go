@@ -171,8 +171,9 @@ func (f *fixture) readReplicaCopies() (copies []client.StoreTotals) {
 
 // createTokens adds a regional and a revoked token with the released binary, and returns a check that both still apply.
 func (f *fixture) createTokens() (requireTokens func()) {
+	prefix := []string{"cluster", "--output-dir", f.BundleDirectory}
 	runTokenCommand := func(arguments ...string) string {
-		return f.runCommand(f.previous.binary, append([]string{"cluster", "--output-dir", f.BundleDirectory}, arguments...)...)
+		return f.runCommand(f.previous.binary, slices.Concat(prefix, arguments)...)
 	}
 	region := f.Chain.Stores[0].Region
 	regionalToken := strings.TrimSpace(runTokenCommand("add-token", "regional", "--region", region))

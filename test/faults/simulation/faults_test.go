@@ -126,8 +126,8 @@ func (w *world) injectGatewayFault(g *gateway, until time.Duration) {
 	}
 }
 
-// runExclusion suspends one aggregator, and runs until the injectFaultAfterExclusion that follows has ended. It precedes
-// the random faults, which rarely leave the other replicas undisturbed for the 3 s that an exclusion takes.
+// runExclusion suspends one aggregator, and runs until the injectFaultAfterExclusion that follows has ended. It
+// precedes the random faults, which rarely leave the other replicas undisturbed for the 3 s of an exclusion.
 func (w *world) runExclusion() {
 	w.runUntil(time.Second)
 	a := w.drawAggregator()
@@ -165,8 +165,8 @@ func (w *world) injectFaultAfterWrite(p *process, store chain.StoreCode) {
 	}
 }
 
-// injectFaultAfterExclusion lets the excluded replicas back, and cuts one survivor off before or after the exclusion has
-// ended. It then suspends them again and restores a survivor's old disk, while no gateway can resend what is missing.
+// injectFaultAfterExclusion lets the excluded replicas back, and cuts one survivor off before or after the exclusion
+// ends. It then suspends them again and restores a survivor's old disk, while no gateway can resend what is missing.
 func (w *world) injectFaultAfterExclusion(a *aggregator, inSync []string) {
 	if w.isHealed || w.isScripted || w.now < w.exclusionFaultUntil {
 		return
