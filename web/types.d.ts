@@ -13,6 +13,7 @@ type Store = Member & {
   opened?: string;
   closed?: string;
   closures?: DayRange[];
+  weekly_closures?: (DayRange & { weekday: number })[];
   attributes?: Record<string, string>;
   groups?: string[];
 };

@@ -477,6 +477,13 @@ components:
             type: array
             description: The days on which a store does not trade.
             items: {$ref: "#/components/schemas/DayRange"}
+          weekly_closures:
+            type: array
+            description: A store does not trade on this weekday, with 0 for Sunday, between these dates.
+            items:
+              type: object
+              required: [from, to, weekday]
+              properties: {from: {$ref: "#/components/schemas/Date"}, to: {$ref: "#/components/schemas/Date"}, weekday: {type: integer}}
           attributes: {type: object, additionalProperties: {type: string}, description: Of a store.}
           groups: {type: array, items: {type: string}, description: The store groups that contain a store.}
           department: {type: string, description: Of a category.}

@@ -87,6 +87,9 @@ func (c *trustedClock) startFromSaved(saved time.Time, downtimes []privacy.Downt
 // stepTo sets the trusted time without any running time having passed.
 func (c *trustedClock) stepTo(instant time.Time) {
 	c.downtimes = slices.DeleteFunc(c.downtimes, func(d privacy.Downtime) bool { return d.Start >= instant.Unix() })
+	if last := len(c.downtimes) - 1; last >= 0 {
+		c.downtimes[last].End = min(c.downtimes[last].End, instant.Unix())
+	}
 	if !c.now.IsZero() && instant.Sub(c.now) >= minDowntime {
 		c.downtimes = append(c.downtimes, privacy.Downtime{Start: c.now.Unix(), End: instant.Unix()})
 	}

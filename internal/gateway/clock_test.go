@@ -176,6 +176,21 @@ func TestConfirmedWrongJumpIsAGapUntilControlTotalsAgree(t *testing.T) {
 	s.requireGaps("")
 }
 
+func TestCorrectedJumpDelaysNoLaterClose(t *testing.T) {
+	s, clock := newRealClockStore(t)
+	s.send(newSales("a", 20, 0)...)
+	for _, clock.offset = range []time.Duration{9 * oneDay, 0} {
+		clock.elapsed += time.Hour
+		_, err := s.ConfirmClock(testStart.Add(clock.elapsed + clock.offset))
+		s.requireNoError(err)
+	}
+	clock.elapsed = oneDay + 6*time.Hour + 5*time.Minute
+	s.requireReleasedThrough(oneDay + 6*time.Hour)
+	if withholding := s.GetStatus().Withholding; len(withholding) > 0 {
+		t.Errorf("days %v are open after their late window", withholding)
+	}
+}
+
 func TestLateWindowCountsOnlyRunningTime(t *testing.T) {
 	s, clock := newRealClockStore(t)
 	clock.elapsed = 12*time.Hour + 6*time.Minute

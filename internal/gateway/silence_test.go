@@ -119,3 +119,15 @@ func TestOrdinaryTrafficIsNeverSilent(t *testing.T) {
 		})
 	}
 }
+
+func BenchmarkFindSilentDaysInThreeYears(b *testing.B) {
+	s := newTestStore(b)
+	for offset := range 3 * 365 {
+		for hour := 7; hour < 22; hour++ {
+			s.engine.state.Activity.getCounts(getTestDay(-1 - offset))[hour] = 200
+		}
+	}
+	for b.Loop() {
+		s.engine.findSilentDays()
+	}
+}

@@ -93,8 +93,13 @@ export function searchMembers(catalog, dimension, text) {
 }
 
 /** @type {(store: Store, range: DayRange) => boolean} */
-export const isTradingDuring = ({ opened, closed, closures }, { from, to }) =>
-  (opened ?? to) <= to && (closed ?? from) >= from && !closures?.some((days) => days.from <= from && to <= days.to);
+export function isTradingDuring({ opened, closed, closures, weekly_closures }, { from, to }) {
+  /** @param {DayRange} days */
+  const coversRange = (days) => days.from <= from && to <= days.to;
+  const isClosedWeekday =
+    from === to && weekly_closures?.some((days) => coversRange(days) && days.weekday === new Date(from).getUTCDay());
+  return (opened ?? to) <= to && (closed ?? from) >= from && !closures?.some(coversRange) && !isClosedWeekday;
+}
 
 /**
  * Returns each selection of filter as text, broad dimensions first.

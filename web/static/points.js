@@ -28,7 +28,7 @@ function listCohorts(stores, range) {
     for (const closure of store.closures ?? []) {
       if (overlapsRange(closure, range)) key += ` ${closure.from}${closure.to}`;
     }
-    return key;
+    return store.weekly_closures ? key + JSON.stringify(store.weekly_closures) : key;
   });
   return [...cohorts.values()];
 }

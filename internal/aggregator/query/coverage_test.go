@@ -165,6 +165,19 @@ func TestStoreIsExpectedOnlyOnItsTradingDays(t *testing.T) {
 		"partial behind=[S1] gaps=[{S2 2027-01-03 2027-01-03 no_transactions} {S2 2027-01-06 2027-01-06 no_transactions}]")
 }
 
+func TestStoreIsNotExpectedOnItsWeeklyClosure(t *testing.T) {
+	closeOnTuesdays := func(file *chain.File) { file.Closures = []chain.FileClosure{{Weekdays: []string{"tuesday"}}} }
+	f := newCoverageFixture(t, closeOnTuesdays, "07 14:20")
+	silent := f.buildSummary("07 14:00")
+	silent.Gaps = []*wire.Gap{{First: f.getDay(4), Last: f.getDay(6), Reason: wire.Gap_NO_TRANSACTIONS}}
+	f.publish(0, silent, nil)
+	f.publish(1, f.buildSummary("05 06:00"), nil)
+	f.publish(2, buildSummary(t, "2027-01-07T14:00:00Z"), nil)
+	f.assertCoverage(buildJanuaryQuery(5, 5, "S0", "S1", "S2"), "complete exact")
+	f.assertCoverage(buildJanuaryQuery(4, 6, "S0", "S1"),
+		"partial behind=[S1] gaps=[{S0 2027-01-04 2027-01-04 no_transactions} {S0 2027-01-06 2027-01-06 no_transactions}]")
+}
+
 func TestOpenDayIsWithheld(t *testing.T) {
 	f := newCurrentFixture(t, nil)
 	summary := f.buildSummary("07 14:00")

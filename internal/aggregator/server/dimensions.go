@@ -37,14 +37,15 @@ type dimensionsReply struct {
 
 type storeMember struct {
 	chain.Named
-	Region     string            `json:"region"`
-	TimeZone   string            `json:"time_zone"`
-	StartHour  int               `json:"start_hour,omitempty"`
-	Opened     *cell.Day         `json:"opened,omitempty"`
-	Closed     *cell.Day         `json:"closed,omitempty"`
-	Closures   []cell.DayRange   `json:"closures,omitempty"`
-	Attributes map[string]string `json:"attributes,omitempty"`
-	Groups     []string          `json:"groups,omitempty"`
+	Region         string                `json:"region"`
+	TimeZone       string                `json:"time_zone"`
+	StartHour      int                   `json:"start_hour,omitempty"`
+	Opened         *cell.Day             `json:"opened,omitempty"`
+	Closed         *cell.Day             `json:"closed,omitempty"`
+	Closures       []cell.DayRange       `json:"closures,omitempty"`
+	WeeklyClosures []chain.WeeklyClosure `json:"weekly_closures,omitempty"`
+	Attributes     map[string]string     `json:"attributes,omitempty"`
+	Groups         []string              `json:"groups,omitempty"`
 }
 
 type categoryMember struct {
@@ -120,7 +121,7 @@ func buildDimensionsReply(catalog *chain.Catalog, progress []storeProgress, now 
 		reply.Stores = append(reply.Stores, storeMember{
 			Named: store.Named, Region: catalog.Regions[store.Region].ID, Attributes: store.Attributes,
 			TimeZone: rule.TimeZone, StartHour: rule.StartHour,
-			Opened: store.Opened, Closed: store.Closed, Closures: store.Closures,
+			Opened: store.Opened, Closed: store.Closed, Closures: store.Closures, WeeklyClosures: store.WeeklyClosures,
 		})
 	}
 	for _, group := range catalog.StoreGroups {
