@@ -1,34 +1,46 @@
 package transport
 
 import (
+	"bufio"
 	"errors"
+	"io"
+	"net"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
+// newSingleSlot returns the AcquireSlotFunc of one slot without a lease, and the channel that holds it while taken.
+func newSingleSlot() (AcquireSlotFunc, chan struct{}) {
+	slots := make(chan struct{}, 1)
+	return func() func() {
+		slots <- struct{}{}
+		return sync.OnceFunc(func() { <-slots })
+	}, slots
+}
+
 func TestStartedHandshakeOvertakesNewOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := newHandshakeLimiter(1)
-		limiter.slots <- struct{}{}
+		acquireSlot, _ := newSingleSlot()
+		limiter, releaseFirst := newHandshakeLimiter(acquireSlot), acquireSlot()
 		var order []string
 		for range 3 {
 			go func() {
-				if limiter.acquireFirstSlot() == nil {
+				if release, err := limiter.acquireFirstSlot(t.Context()); err == nil {
 					order = append(order, "new")
-					<-limiter.slots
+					release()
 				}
 			}()
 		}
 		synctest.Wait()
 		go func() {
-			limiter.slots <- struct{}{}
+			defer acquireSlot()()
 			order = append(order, "started")
-			<-limiter.slots
 		}()
 		synctest.Wait()
-		<-limiter.slots
+		releaseFirst()
 		synctest.Wait()
 		if expected := []string{"new", "started", "new", "new"}; !slices.Equal(order, expected) {
 			t.Errorf("order = %v, expected %v", order, expected)
@@ -38,11 +50,66 @@ func TestStartedHandshakeOvertakesNewOnes(t *testing.T) {
 
 func TestNewHandshakeIsRefusedAfterMaxHandshakeWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter, start := newHandshakeLimiter(1), time.Now()
+		limiter, start := newHandshakeLimiter(nil), time.Now()
 		limiter.entrance <- struct{}{}
-		err := limiter.acquireFirstSlot()
+		_, err := limiter.acquireFirstSlot(t.Context())
 		if !errors.Is(err, ErrHandshakeQueueTimeout) || time.Since(start) != maxHandshakeWait {
 			t.Errorf("got %v after %s, expected %v after %s", err, time.Since(start), ErrHandshakeQueueTimeout, maxHandshakeWait)
 		}
+	})
+}
+
+func TestClosedConnectionLeavesHandshakeQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, start := newHandshakeLimiter(nil), time.Now()
+		limiter.entrance <- struct{}{}
+		client, server := net.Pipe()
+		go func() {
+			_, _ = client.Write([]byte("hello"))
+			time.Sleep(maxHandshakeWait / 3)
+			client.Close()
+		}()
+		_, err := limiter.runHandshake(t.Context(), server, nil)
+		if !errors.Is(err, io.EOF) || time.Since(start) != maxHandshakeWait/3 {
+			t.Errorf("got %v after %s, expected %v after %s", err, time.Since(start), io.EOF, maxHandshakeWait/3)
+		}
+	})
+}
+
+func TestConnectionHoldsSlotOnlyBetweenReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		acquireSlot, slots := newSingleSlot()
+		client, server := net.Pipe()
+		connection := &throttledConnection{Conn: server, reader: bufio.NewReader(server), acquireSlot: acquireSlot}
+		expectSlotCount := func(step string, expected int) {
+			t.Helper()
+			synctest.Wait()
+			if len(slots) != expected {
+				t.Errorf("%s: %d slots are taken, expected %d", step, len(slots), expected)
+			}
+		}
+		readText := func(expected string) {
+			buffer := make([]byte, len(expected))
+			if _, err := io.ReadFull(connection, buffer); string(buffer) != expected {
+				t.Errorf("read %q with error %v, expected %q", buffer, err, expected)
+			}
+		}
+		go func() {
+			if err := newHandshakeLimiter(acquireSlot).admitConnection(t.Context(), connection); err != nil {
+				t.Error(err)
+			}
+		}()
+		expectSlotCount("before the hello", 0)
+		_, _ = client.Write([]byte("hello"))
+		expectSlotCount("after the hello", 1)
+		readText("hello")
+		connection.isSecured = true
+		go readText("push")
+		expectSlotCount("during a read", 0)
+		_, _ = client.Write([]byte("push"))
+		expectSlotCount("after a read", 1)
+		client.Close()
+		_, _ = connection.Read(make([]byte, 1))
+		expectSlotCount("after the end of the stream", 0)
 	})
 }

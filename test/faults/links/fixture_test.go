@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/aggregator"
+	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
@@ -114,7 +115,7 @@ func (f *fixture) startAggregators(remoteLink *link) {
 func (f *fixture) startAggregator(index int, dial transport.DialFunc) {
 	node, err := aggregator.Open(aggregator.Config{
 		Bundle: f.loadBundle(fmt.Sprint("aggregators/agg-", index)), DataDirectory: f.TempDir(), Dial: dial,
-		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
+		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(), Budget: budget.New(2, nil),
 	})
 	f.requireNoError(err)
 	f.nodes[index] = node

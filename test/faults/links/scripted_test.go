@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/pki"
@@ -57,8 +58,8 @@ func buildDefaultReply(request *wire.GatewayMessage) *wire.AggregatorMessage {
 func (f *fixture) startScriptedAggregator(overrideReply func(*wire.GatewayMessage) *wire.AggregatorMessage) {
 	config := f.loadBundle("aggregators/agg-0").BuildSyncServerTLS()
 	f.workers.Go(func() {
-		transport.Serve(f.ctx, f.listeners[formatAddress(0)], config, &scriptedAggregator{overrideReply: overrideReply},
-			wire.UnimplementedPeerServer{}, func(net.Addr, error) {})
+		transport.Serve(f.ctx, f.listeners[formatAddress(0)], config, budget.New(2, nil).AcquireIngestSlot,
+			&scriptedAggregator{overrideReply: overrideReply}, wire.UnimplementedPeerServer{}, func(net.Addr, error) {})
 	})
 }
 
