@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -79,6 +80,8 @@ type Client struct {
 	hasProgressed bool
 	// shouldDialHolder means that the next connection goes to the holder of the transfer.
 	shouldDialHolder bool
+	// hasDialed means that some aggregator accepted a TCP connection in this round of attempts.
+	hasDialed atomic.Bool
 	// hasAbandonedHolder means that a transfer has started again elsewhere since the last ack.
 	hasAbandonedHolder bool
 
@@ -155,6 +158,7 @@ func (c *Client) Run(ctx context.Context) error {
 	for {
 		wasDialingHolder := isDialingHolder
 		isDialingHolder = false
+		wasOffline := !c.hasDialed.Swap(false)
 		for _, aggregator := range c.listAggregators(backoff == maxBackoff) {
 			if aggregator.ID == failedID {
 				failedID = "" // Try the others first.
@@ -182,6 +186,10 @@ func (c *Client) Run(ctx context.Context) error {
 				backoff, failedID = 0, aggregator.ID
 				break
 			}
+		}
+		// The link has returned, and the replicas were only busy, so the backoff of the outage no longer applies.
+		if wasOffline && c.hasDialed.Load() {
+			backoff = min(backoff, minBackoff)
 		}
 		select {
 		case <-ctx.Done():

@@ -73,6 +73,7 @@ func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, 
 		c.isRefused.Store(errors.Is(err, syscall.ECONNREFUSED))
 		return nil, err
 	}
+	c.hasDialed.Store(true)
 	c.watchdog.restartTimeout()
 	return watchedSocket{socket, &c.watchdog}, nil
 }
