@@ -19,6 +19,8 @@ type steadyChain struct {
 	t       *testing.T
 	ctx     context.Context
 	analyst *client.Analyst
+	// shoppers is steadyShoppers, unless a test replaces it.
+	shoppers map[int]int
 }
 
 // steadyShoppers has the number of shoppers in each trading hour. Each buys milk for 100 cents. The smallest hour is
@@ -43,7 +45,7 @@ func startSteadyChain(t *testing.T, idleStoreCount int, storeIDs ...string) *ste
 		file.Stores = append(file.Stores, chain.FileStore{ID: id, Region: "north", TimeZone: "UTC"})
 	}
 	start := getJanuaryTime(1, 0, 0)
-	c := &steadyChain{t: t, ctx: newContext(t)}
+	c := &steadyChain{t: t, ctx: newContext(t), shoppers: steadyShoppers}
 	c.Cluster = clustertest.Start(t, localcluster.Options{
 		Chain: file, ManualClock: start, AggregatorClock: start, OmitGateways: true,
 	})
@@ -60,7 +62,7 @@ func startSteadyChain(t *testing.T, idleStoreCount int, storeIDs ...string) *ste
 // tradeHour sends an hour's sales, with or without shopper ids, and releases that hour.
 func (c *steadyChain) tradeHour(gateway *localcluster.Gateway, day, hour int, hasIDs bool) {
 	c.t.Helper()
-	sales := make([]client.Transaction, steadyShoppers[hour])
+	sales := make([]client.Transaction, c.shoppers[hour])
 	for index := range sales {
 		id := fmt.Sprintf("%d-%d-%d", day, hour, index)
 		sales[index] = client.Transaction{
@@ -158,7 +160,8 @@ func TestLatePostingsAndSilentDaysInComparisons(t *testing.T) {
 	// The sales of January 3 are booked on January 4.
 	result := c.compareWithLastWeek("anonymous", 11, 11)
 	assertTotals(t, "against the day of the booking", result, client.Null, client.Null, client.Null)
-	if listed := result.ListStoreIDs(result.Coverage.PostedLate); !slices.Equal(listed, []string{"anonymous"}) || result.IsExact {
+	listed := result.ListStoreIDs(result.Coverage.PostedLate)
+	if !slices.Equal(listed, []string{"anonymous"}) || result.IsExact {
 		t.Errorf("posted_late is %v and is_exact %t, expected the store and false", listed, result.IsExact)
 	}
 	assertTotals(t, "against both days and another", c.compareWithLastWeek("anonymous", 9, 11), steadyDayCents, 0, 0)
@@ -191,7 +194,8 @@ func TestCategoryInItsFormerDepartmentIsEmpty(t *testing.T) {
 		From: "2027-01-09", To: "2027-01-09", CompareDays: 7, Columns: []string{"sales_cents", "sales_cents_change_low"},
 		Filter: client.Filter{Department: []string{"dairy"}, Category: []string{"milk"}},
 	}
-	for hour := 6; hour < 12; hour++ {
+	for hour := 6; hour < 20; hour++ {
+		c.shoppers = map[int]int{hour: 20}
 		c.tradeHour(c.Gateways[0], 9, hour, true)
 		for index, address := range slices.Repeat(c.ListHTTPAddresses(), 4) {
 			query.GroupBy = [][]string{nil, {"day"}, {"region"}, {"hour"}}[index%4]

@@ -161,8 +161,8 @@ func (s *daySummer) sumDay(source storeDay, slots block.SlotSet) (err error) {
 	return err
 }
 
-// addOwnDays adds sign to the OwnCount of each category that has a cell in slots, if those have block.DaySlot. Otherwise
-// it adds it for those that have cells only in slots, so that the counts of a mask and its complement sum to the day's.
+// addOwnDays adds sign to the OwnCount of each category that has a cell in slots, if those have block.DaySlot.
+// Otherwise it adds it for each that has cells only in slots, so that a mask and its complement sum to the whole day.
 func (s *daySummer) addOwnDays(source storeDay, slots block.SlotSet, sign int64) error {
 	if slots == 0 {
 		return nil

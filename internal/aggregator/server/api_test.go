@@ -149,7 +149,8 @@ func TestPanicInAReplyFailsOnlyItsRequest(t *testing.T) {
 func TestOversizedBatchIsRefusedWithoutDecodingIt(t *testing.T) {
 	entries := "[" + strings.Repeat("{},", 2_700_000) + "{}]"
 	for _, body := range []string{`{"queries":` + entries + `}`, `{"queries":` + entries + `,"queries":[{}]}`} {
-		request, recorder := httptest.NewRequest(http.MethodPost, "/v1/batch", strings.NewReader(body)), httptest.NewRecorder()
+		request := httptest.NewRequest(http.MethodPost, "/v1/batch", strings.NewReader(body))
+		recorder := httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer token")
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

@@ -67,7 +67,7 @@ func TestVersion2SnapshotHasNoMinorPostings(t *testing.T) {
 	}
 	posted := buffer.GetStatus(s.now).PostedLate
 	if buffer.GetWithheld() != s.buffer.GetWithheld() || !bytes.Equal(posted.Days, []byte{3}) || posted.MinorDays[0] != 0 {
-		t.Errorf("withheld %v and postings %v, expected %v and two days", buffer.GetWithheld(), posted, s.buffer.GetWithheld())
+		t.Errorf("withheld %v, postings %v; expected %v and 2 days", buffer.GetWithheld(), posted, s.buffer.GetWithheld())
 	}
 }
 
