@@ -1,23 +1,24 @@
 package export
 
 import (
-	"encoding/binary"
 	"io"
+	"math"
+	"strconv"
+	"time"
 
-	"github.com/parquet-go/parquet-go/deprecated"
-	"github.com/parquet-go/parquet-go/encoding/thrift"
-	"github.com/parquet-go/parquet-go/format"
+	"github.com/parquet-go/parquet-go"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/cell"
 )
 
-// This file and parquet_pages.go use the library's metadata types and encoders, but not its writer, which links every
-// codec into each gateway and rebuilds the dictionaries that a sheet already has (journal/export-libraries.md).
-
 const (
-	parquetMagic = "PAR1"
-	// A row group has one data page for each column.
+	// rowGroupSize bounds the rows whose pages the writer holds in memory.
 	rowGroupSize = 1 << 17
+	// valueBatchSize is the number of values that one call passes to a column's writer.
+	valueBatchSize = 1 << 10
+	// presentLevel is the definition level of a non-null value in a flat schema of optional columns. A null has 0.
+	presentLevel = 1
 )
 
 func writeRawParquet(writer io.Writer, query *model.Query, result *model.Result) error {
@@ -30,63 +31,99 @@ func writeRawParquet(writer io.Writer, query *model.Query, result *model.Result)
 // writeParquet writes the rows with typed, nullable columns. The key-value metadata has storesum.status,
 // storesum.query, and storesum.summary: the JSON response without status and rows.
 func writeParquet(writer io.Writer, s *sheet) error {
-	dictionaries, err := convertLabels(s, encodePlainLabel)
+	labels, err := convertLabels(s, convertLabelToParquet)
 	if err != nil {
 		return err
 	}
-	metadata := format.FileMetaData{
-		Version: 1, CreatedBy: "storesum", NumRows: int64(s.rowCount),
-		Schema: []format.SchemaElement{{Name: "storesum", NumChildren: thrift.New(int32(len(s.columns)))}},
-		KeyValueMetadata: []format.KeyValue{
-			{Key: "storesum.query", Value: formatQuery(s.query)},
-			{Key: "storesum.status", Value: s.result.Status},
-			{Key: "storesum.summary", Value: string(appendSummary([]byte("{"), s.query, s.result)) + "}"},
-		},
-	}
-	for index := range s.columns {
-		metadata.Schema = append(metadata.Schema, describeParquetColumn(&s.columns[index]))
-	}
-	pages := &pageWriter{writer: writer}
-	pages.writeBytes([]byte(parquetMagic))
-	for start := 0; start < s.rowCount && pages.err == nil; start += rowGroupSize {
-		end := min(start+rowGroupSize, s.rowCount)
-		group := format.RowGroup{NumRows: int64(end - start), Ordinal: int16(len(metadata.RowGroups))}
-		for index := range s.columns {
-			chunk := pages.writeChunk(&s.columns[index], dictionaries[index], start, end)
-			group.Columns = append(group.Columns, format.ColumnChunk{MetaData: chunk})
-			group.TotalByteSize += chunk.TotalUncompressedSize
+	file := parquet.NewWriter(writer, buildParquetSchema(s), parquet.Compression(&parquet.Snappy),
+		parquet.DataPageVersion(1), // More readers know it than version 2.
+		parquet.KeyValueMetadata("storesum.query", formatQuery(s.query)),
+		parquet.KeyValueMetadata("storesum.status", s.result.Status),
+		parquet.KeyValueMetadata("storesum.summary", string(appendSummary([]byte("{"), s.query, s.result))+"}"))
+	values := make([]parquet.Value, 0, valueBatchSize)
+	for start := 0; start < s.rowCount; start += valueBatchSize {
+		end := min(start+valueBatchSize, s.rowCount)
+		for index, columnWriter := range file.ColumnWriters() {
+			values = values[:0]
+			for rowIndex := start; rowIndex < end; rowIndex++ {
+				values = append(values, s.columns[index].getParquetValue(rowIndex, labels[index]))
+			}
+			if _, err := columnWriter.WriteRowValues(values); err != nil {
+				return err
+			}
 		}
-		metadata.RowGroups = append(metadata.RowGroups, group)
+		if end%rowGroupSize == 0 {
+			if err := file.Flush(); err != nil {
+				return err
+			}
+		}
 	}
-	footerSize := pages.writeThrift(&metadata)
-	pages.writeBytes(append(binary.LittleEndian.AppendUint32(nil, uint32(footerSize)), parquetMagic...))
-	return pages.err
+	return file.Close()
 }
 
-// describeParquetColumn gives a column's logical type in both the current form and the one that older readers know.
-func describeParquetColumn(c *column) format.SchemaElement {
-	element := format.SchemaElement{
-		Name: c.name, Type: thrift.New(format.Int64), RepetitionType: thrift.New(format.Optional),
+// orderedGroup keeps the order of its fields, which parquet.Group sorts by name.
+type orderedGroup struct {
+	parquet.Group
+	fields []parquet.Field
+}
+
+func (g orderedGroup) Fields() []parquet.Field { return g.fields }
+
+func buildParquetSchema(s *sheet) *parquet.Schema {
+	var root orderedGroup
+	for index := range s.columns {
+		c := &s.columns[index]
+		node := parquet.Encoded(c.getParquetType(), &parquet.Plain)
+		if c.valueType != typeNumber {
+			node = parquet.Encoded(node, &parquet.RLEDictionary)
+		}
+		root.fields = append(root.fields, parquet.Group{c.name: parquet.Optional(node)}.Fields()...)
 	}
-	milliseconds := format.TimeUnit{Value: &format.MilliSeconds{}}
+	return parquet.NewSchema("storesum", root)
+}
+
+func (c *column) getParquetType() parquet.Node {
 	switch c.valueType {
 	case typeText:
-		element.Type = thrift.New(format.ByteArray)
-		element.LogicalType.Value, element.ConvertedType = &format.StringType{}, thrift.New(deprecated.UTF8)
+		return parquet.String()
 	case typeInteger:
-		element.Type = thrift.New(format.Int32)
+		return parquet.Leaf(parquet.Int32Type)
 	case typeDate, typeMonth:
-		element.Type = thrift.New(format.Int32)
-		element.LogicalType.Value, element.ConvertedType = &format.DateType{}, thrift.New(deprecated.Date)
-	case typeLocalTime:
-		element.LogicalType.Value = &format.TimestampType{Unit: milliseconds}
-	case typeUTCTime:
-		element.LogicalType.Value = &format.TimestampType{Unit: milliseconds, IsAdjustedToUTC: true}
-		element.ConvertedType = thrift.New(deprecated.TimestampMillis)
-	case typeNumber:
-		if c.decimals > 0 { // pandas reads a DECIMAL as objects, which it cannot rank or plot.
-			element.Type = thrift.New(format.Double)
-		}
+		return parquet.Date()
+	case typeLocalTime, typeUTCTime:
+		return parquet.TimestampAdjusted(parquet.Millisecond, c.valueType == typeUTCTime)
 	}
-	return element
+	if c.decimals > 0 { // pandas reads a DECIMAL as objects, which it cannot rank or plot.
+		return parquet.Leaf(parquet.DoubleType)
+	}
+	return parquet.Leaf(parquet.Int64Type)
 }
+
+// getParquetValue returns the value of a row. labels is the column's element of convertLabels.
+func (c *column) getParquetValue(rowIndex int, labels []parquet.Value) parquet.Value {
+	switch {
+	case c.valueType != typeNumber:
+		return labels[c.codes[rowIndex]+1]
+	case c.values[rowIndex] == model.Null:
+		return parquet.NullValue()
+	case c.decimals > 0:
+		return markPresent(parquet.DoubleValue(float64(c.values[rowIndex]) / math.Pow10(c.decimals)))
+	}
+	return markPresent(parquet.Int64Value(c.values[rowIndex]))
+}
+
+func convertLabelToParquet(c *column, label string, instant time.Time) parquet.Value {
+	switch c.valueType {
+	case typeInteger:
+		number, _ := strconv.Atoi(label) // The engine has formatted it.
+		return markPresent(parquet.Int32Value(int32(number)))
+	case typeDate, typeMonth:
+		return markPresent(parquet.Int32Value(int32(cell.GetDay(instant))))
+	case typeLocalTime, typeUTCTime:
+		return markPresent(parquet.Int64Value(instant.UnixMilli()))
+	}
+	return markPresent(parquet.ByteArrayValue([]byte(label)))
+}
+
+// markPresent sets the definition level. The column index is 0, which a ColumnWriter ignores.
+func markPresent(value parquet.Value) parquet.Value { return value.Level(0, presentLevel, 0) }

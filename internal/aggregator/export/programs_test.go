@@ -78,6 +78,22 @@ for table in pd.read_csv("sales.csv", parse_dates=["Hour"]), pd.read_excel("sale
 	program.requireOutput(strings.TrimSpace(strings.Repeat(line, 3)), "-W", "error::UserWarning", "-c", script)
 }
 
+func TestPandasReadsIDsUnchanged(t *testing.T) {
+	query, result := resulttest.BuildExample()
+	result.Dimensions[0].Labels = []string{"bags_xl", " a_x_b & 0042 "}
+	program := findProgram(t, "python-pandas", map[string][]byte{
+		"raw.xlsx":    encodeRaw(t, export.XLSX, query, result),
+		"raw.parquet": encodeRaw(t, export.Parquet, query, result),
+	})
+	const script = `
+import pandas as pd
+for table in pd.read_excel("raw.xlsx", header=1), pd.read_parquet("raw.parquet"):
+    print(table["category"][:2].tolist())
+`
+	const line = "['bags_xl', ' a_x_b & 0042 ']"
+	program.requireOutput(line+"\n"+line, "-W", "error::UserWarning", "-c", script)
+}
+
 func TestLibreOfficeReadsOneTable(t *testing.T) {
 	program := findProgram(t, "soffice", encodeReadableFiles(t))
 	// The output quotes exactly the cells that LibreOffice holds as text, and has the others as it displays them.

@@ -2,226 +2,209 @@ package export
 
 import (
 	"archive/zip"
-	"encoding/xml"
-	"fmt"
+	"cmp"
+	"errors"
 	"io"
+	"math"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 	"unicode/utf8"
 
 	"github.com/klauspost/compress/flate"
+	"github.com/xuri/excelize/v2"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
-// This file writes the few workbook parts that an export needs. A spreadsheet library would add 3 MB of resident
-// memory to every gateway, which shares the binary (journal/export-libraries.md). The tests read the output with one.
-
 const (
 	// maxSheetRowCount is Excel's row limit, less the status line and the header.
-	maxSheetRowCount = 1<<20 - 2
-	// maxCellLength is Excel's limit on the characters of one cell.
-	maxCellLength = 32767
-	// unixEpochSerial is the number that stands for 1970-01-01 in a spreadsheet, which counts in days.
-	unixEpochSerial = 25569
-	secondsPerDay   = 24 * 60 * 60
+	maxSheetRowCount = excelize.TotalRows - 2
 	// The limits on the width of a column, in characters.
 	minColumnWidth, maxColumnWidth = 20, 60
 	deflateLevel                   = 3
 )
 
-var deflaterPool = sync.Pool{New: func() any {
-	deflater, _ := flate.NewWriter(nil, deflateLevel) // The level is valid.
-	return deflater
-}}
+var timeFormats = map[valueType]string{
+	typeDate: `yyyy\-mm\-dd`, typeMonth: `yyyy\-mm`,
+	typeLocalTime: `yyyy\-mm\-dd\ hh:mm`, typeUTCTime: `yyyy\-mm\-dd\ hh:mm`,
+}
 
-// worksheet is a sheet with its appearance.
+// worksheet is one sheet of a workbook. A string in it is stored as text, which a spreadsheet never evaluates.
 type worksheet struct {
-	*sheet
-	headers     [][]string
-	headerStyle string
-	// numberStyles is indexed by a column's decimals.
-	numberStyles []string
+	name string
+	// headers are the frozen first rows.
+	headers      [][]string
+	wrapsHeaders bool
+	columns      []columnFormat
+	rowCount     int
+	// fillRow sets one value for each column, or nil for a blank cell.
+	fillRow func(rowIndex int, values []any)
+}
+
+type columnFormat struct {
+	width        int
+	numberFormat string
 }
 
 func writeRawXLSX(writer io.Writer, query *model.Query, result *model.Result) error {
 	s := buildRawSheet(query, result, map[string]valueType{model.DimensionHourOfDay: typeInteger})
-	statusLine := []string{"Status: " + result.Status + ". Coverage and store versions are on the Metadata sheet."}
-	return writeWorkbook(writer, &worksheet{s, [][]string{statusLine, s.listNames()}, boldStyle, []string{""}})
-}
-
-func writeReadableXLSX(writer io.Writer, s *sheet) error {
-	return writeWorkbook(writer, &worksheet{s, [][]string{s.listNames()}, wrappedBoldStyle, groupedNumberStyles})
-}
-
-// writeWorkbook streams a sheet of rows and a sheet of metadata.
-func writeWorkbook(writer io.Writer, rows *worksheet) error {
-	if rows.rowCount > maxSheetRowCount {
-		return refusal.New(refusal.TooManyRows,
-			"the result has %d rows and format xlsx holds at most %d; use csv or parquet", rows.rowCount, maxSheetRowCount)
-	}
-	deflater := deflaterPool.Get().(*flate.Writer)
-	defer deflaterPool.Put(deflater)
-	defer deflater.Reset(nil) // The pool must not retain writer.
-	archive := zip.NewWriter(writer)
-	archive.RegisterCompressor(zip.Deflate, func(part io.Writer) (io.WriteCloser, error) {
-		deflater.Reset(part)
-		return deflater, nil
-	})
-	for _, part := range fixedParts {
-		appendContent := func(buffer []byte, _ *bufferedStream) []byte { return append(buffer, part.content...) }
-		if err := writePart(archive, part.name, appendContent); err != nil {
-			return err
-		}
-	}
-	if err := writePart(archive, "xl/worksheets/sheet1.xml", rows.appendRowsPart); err != nil {
-		return err
-	}
-	if err := writePart(archive, "xl/worksheets/sheet2.xml", rows.appendMetadataPart); err != nil {
-		return err
-	}
-	return archive.Close()
-}
-
-func writePart(archive *zip.Writer, name string, appendContent func([]byte, *bufferedStream) []byte) error {
-	part, err := archive.Create(name)
+	rows, err := buildRowsWorksheet(s)
 	if err != nil {
 		return err
 	}
-	stream, buffer := openStream(part)
-	return stream.close(appendContent(append(buffer, xml.Header...), stream))
+	statusLine := []string{"Status: " + result.Status + ". Coverage and store versions are on the Metadata sheet."}
+	rows.headers = [][]string{statusLine, s.listNames()}
+	return writeWorkbook(writer, rows, buildMetadataWorksheet(s))
 }
 
-const sheetEnd = "</sheetData></worksheet>"
-
-// appendSheetStart appends everything up to the end of the frozen header rows.
-func appendSheetStart(buffer []byte, headers [][]string, style string, widths []int) []byte {
-	buffer = fmt.Appendf(buffer, `<worksheet %s><sheetViews><sheetView workbookViewId="0">`+
-		`<pane ySplit="%d" topLeftCell="A%d" activePane="bottomLeft" state="frozen"/></sheetView></sheetViews><cols>`,
-		mainNamespace, len(headers), len(headers)+1)
-	for index, width := range widths {
-		buffer = fmt.Appendf(buffer, `<col min="%d" max="%[1]d" width="%d" customWidth="1"/>`, index+1, width)
+func writeReadableXLSX(writer io.Writer, s *sheet) error {
+	rows, err := buildRowsWorksheet(s)
+	if err != nil {
+		return err
 	}
-	buffer = append(buffer, "</cols><sheetData>"...)
-	for index, header := range headers {
-		var cells []string
-		for _, text := range header {
-			cells = append(cells, style+encodeTextCell(text))
+	rows.headers, rows.wrapsHeaders = [][]string{s.listNames()}, true
+	for index, c := range s.columns {
+		if c.valueType == typeNumber {
+			rows.columns[index].numberFormat = strings.TrimSuffix("#,##0."+strings.Repeat("0", c.decimals), ".")
 		}
-		buffer = appendRow(buffer, index+1, cells...)
 	}
-	return buffer
+	return writeWorkbook(writer, rows, buildMetadataWorksheet(s))
 }
 
-func (w *worksheet) appendRowsPart(buffer []byte, stream *bufferedStream) []byte {
-	var cells [][]string
-	cells, stream.err = convertLabels(w.sheet, encodeLabelCell)
-	widths := make([]int, len(w.columns))
-	for index, c := range w.columns {
-		widths[index] = minColumnWidth
-		for _, label := range c.labels {
-			widths[index] = min(max(widths[index], utf8.RuneCountInString(label)+2), maxColumnWidth)
-		}
+func buildRowsWorksheet(s *sheet) (*worksheet, error) {
+	if s.rowCount > maxSheetRowCount {
+		return nil, refusal.New(refusal.TooManyRows,
+			"the result has %d rows and format xlsx holds at most %d; use csv or parquet", s.rowCount, maxSheetRowCount)
 	}
-	buffer = appendSheetStart(buffer, w.headers, w.headerStyle, widths)
-	var rowNumber []byte
-	for rowIndex := 0; rowIndex < w.rowCount && stream.err == nil; rowIndex++ {
-		rowNumber = strconv.AppendInt(rowNumber[:0], int64(len(w.headers)+rowIndex+1), 10)
-		buffer = appendRowStart(stream.flushIfFull(buffer), rowNumber)
-		for index := range w.columns {
-			if c := &w.columns[index]; c.valueType != typeNumber {
-				buffer = appendCell(buffer, index, rowNumber, cells[index][c.codes[rowIndex]+1])
-			} else if value := c.values[rowIndex]; value != model.Null {
-				buffer = append(appendCellStart(buffer, index, rowNumber), w.numberStyles[c.decimals]...)
-				buffer = append(appendDecimal(append(buffer, numberStart...), value, c.decimals), numberEnd...)
+	cells, err := convertLabels(s, convertLabelToCell)
+	rows := &worksheet{name: "Rows", rowCount: s.rowCount, fillRow: func(rowIndex int, values []any) {
+		for index := range s.columns {
+			switch c := &s.columns[index]; {
+			case c.valueType != typeNumber:
+				values[index] = cells[index][c.codes[rowIndex]+1]
+			case c.values[rowIndex] == model.Null:
+				values[index] = nil
+			case c.decimals == 0:
+				values[index] = c.values[rowIndex]
+			default:
+				values[index] = float64(c.values[rowIndex]) / math.Pow10(c.decimals)
 			}
 		}
-		buffer = append(buffer, "</row>"...)
-	}
-	return append(buffer, sheetEnd...)
-}
-
-func (w *worksheet) appendMetadataPart(buffer []byte, stream *bufferedStream) []byte {
-	buffer = appendSheetStart(buffer, [][]string{metadataColumns}, boldStyle, []int{28, 36, maxColumnWidth})
-	for index, entry := range listMetadata(w.query, w.result) {
-		encodeValue := encodeTextCell
-		if entry.isNumber {
-			encodeValue = encodeNumberCell
+	}}
+	for _, c := range s.columns {
+		width := minColumnWidth
+		for _, label := range c.labels {
+			width = max(width, utf8.RuneCountInString(label)+2)
 		}
-		buffer = appendRow(stream.flushIfFull(buffer), index+2,
-			encodeTextCell(entry.record), encodeTextCell(entry.key), encodeValue(entry.value))
+		rows.columns = append(rows.columns, columnFormat{min(width, maxColumnWidth), timeFormats[c.valueType]})
 	}
-	return append(buffer, sheetEnd...)
+	return rows, err
 }
 
-func appendRowStart(buffer, rowNumber []byte) []byte {
-	return append(append(append(buffer, `<row r="`...), rowNumber...), `">`...)
+func convertLabelToCell(c *column, label string, instant time.Time) any {
+	if c.valueType == typeText || c.valueType == typeInteger {
+		return convertTextToCell(label, c.valueType == typeInteger)
+	}
+	return instant
 }
 
-func appendRow(buffer []byte, number int, cells ...string) []byte {
-	rowNumber := []byte(strconv.Itoa(number))
-	buffer = appendRowStart(buffer, rowNumber)
-	for index, encoded := range cells {
-		buffer = appendCell(buffer, index, rowNumber, encoded)
+func convertTextToCell(text string, isInteger bool) any {
+	switch {
+	case text == "":
+		return nil
+	case isInteger:
+		number, _ := strconv.ParseInt(text, 10, 64) // The engine has formatted it.
+		return number
 	}
-	return append(buffer, "</row>"...)
+	return text
 }
 
-// appendCell appends a cell's start and encoded, which is the rest of its element. Empty text leaves it blank.
-func appendCell(buffer []byte, columnIndex int, rowNumber []byte, encoded string) []byte {
-	if encoded == "" {
-		return buffer
+func buildMetadataWorksheet(s *sheet) *worksheet {
+	entries := listMetadata(s.query, s.result)
+	return &worksheet{
+		name: "Metadata", headers: [][]string{metadataColumns}, rowCount: len(entries),
+		columns: []columnFormat{{width: 28}, {width: 36}, {width: maxColumnWidth}},
+		fillRow: func(rowIndex int, values []any) {
+			entry := entries[rowIndex]
+			values[0], values[1] = entry.record, convertTextToCell(entry.key, false)
+			values[2] = convertTextToCell(entry.value, entry.isNumber)
+		},
 	}
-	return append(appendCellStart(buffer, columnIndex, rowNumber), encoded...)
 }
 
-func appendCellStart(buffer []byte, columnIndex int, rowNumber []byte) []byte {
-	buffer = appendColumnName(append(buffer, `<c r="`...), columnIndex)
-	return append(append(buffer, rowNumber...), '"')
+// writeWorkbook holds at most excelize.StreamChunkSize of each sheet in memory, and the rest in a temporary file.
+func writeWorkbook(writer io.Writer, sheets ...*worksheet) (err error) {
+	file := excelize.NewFile()
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if err := file.SetSheetName(file.GetSheetName(0), sheets[0].name); err != nil {
+		return err
+	}
+	for _, w := range sheets {
+		if err := w.addToWorkbook(file); err != nil {
+			return err
+		}
+	}
+	// The library passes a buffer for the whole archive. Writing to writer instead leaves that buffer empty.
+	file.SetZipWriter(func(io.Writer) excelize.ZipWriter {
+		archive := zip.NewWriter(writer)
+		archive.RegisterCompressor(zip.Deflate, func(part io.Writer) (io.WriteCloser, error) {
+			return flate.NewWriter(part, deflateLevel)
+		})
+		return archive
+	})
+	return file.Write(io.Discard)
 }
 
-// appendColumnName appends A for index 0, Z for 25 and AA for 26.
-func appendColumnName(buffer []byte, index int) []byte {
-	const letterCount = 26
-	if index >= letterCount {
-		buffer = appendColumnName(buffer, index/letterCount-1)
+func (w *worksheet) addToWorkbook(file *excelize.File) error {
+	if _, err := file.NewSheet(w.name); err != nil {
+		return err
 	}
-	return append(buffer, byte('A'+index%letterCount))
+	stream, err := file.NewStreamWriter(w.name)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(w.formatColumns(file, stream), w.writeHeaders(file, stream)); err != nil {
+		return err
+	}
+	values := make([]any, len(w.columns))
+	for rowIndex := range w.rowCount {
+		w.fillRow(rowIndex, values)
+		if err := stream.SetRow(formatRowStart(len(w.headers)+rowIndex), values); err != nil {
+			return err
+		}
+	}
+	return stream.Flush()
 }
 
-const numberStart, numberEnd = "><v>", "</v></c>"
+func formatRowStart(rowIndex int) string { return "A" + strconv.Itoa(rowIndex+1) }
 
-func encodeNumberCell(text string) string {
-	if text == "" {
-		return ""
+func (w *worksheet) formatColumns(file *excelize.File, stream *excelize.StreamWriter) (err error) {
+	for index, c := range w.columns {
+		number := index + 1
+		err = cmp.Or(err, stream.SetColWidth(number, number, float64(c.width)))
+		if c.numberFormat != "" {
+			style, styleError := file.NewStyle(&excelize.Style{CustomNumFmt: &c.numberFormat})
+			err = cmp.Or(err, styleError, stream.SetColStyle(number, number, style))
+		}
 	}
-	return numberStart + text + numberEnd
+	return err
 }
 
-func encodeLabelCell(c *column, label string, instant time.Time) string {
-	switch c.valueType {
-	case typeText:
-		return encodeTextCell(label)
-	case typeInteger:
-		return encodeNumberCell(label)
+func (w *worksheet) writeHeaders(file *excelize.File, stream *excelize.StreamWriter) error {
+	style, err := file.NewStyle(&excelize.Style{
+		Font: &excelize.Font{Bold: true}, Alignment: &excelize.Alignment{Vertical: "top", WrapText: w.wrapsHeaders},
+	})
+	err = cmp.Or(err, stream.SetPanes(&excelize.Panes{
+		Freeze: true, YSplit: len(w.headers), TopLeftCell: formatRowStart(len(w.headers)), ActivePane: "bottomLeft",
+	}))
+	for rowIndex, header := range w.headers {
+		var values []any
+		for _, text := range header {
+			values = append(values, excelize.Cell{StyleID: style, Value: text})
+		}
+		err = cmp.Or(err, stream.SetRow(formatRowStart(rowIndex), values))
 	}
-	serial := unixEpochSerial + float64(instant.Unix())/secondsPerDay
-	return timeStyles[c.valueType] + encodeNumberCell(strconv.FormatFloat(serial, 'f', -1, 64))
-}
-
-// encodeTextCell returns a string cell, which a spreadsheet never evaluates.
-func encodeTextCell(text string) string {
-	if text == "" {
-		return ""
-	}
-	if len(text) > maxCellLength {
-		text = text[:maxCellLength-3] + "..."
-	}
-	var escaped strings.Builder
-	// A spreadsheet decodes _xHHHH_ as a character, and _x005F_ as the underscore itself.
-	_ = xml.EscapeText(&escaped, []byte(strings.ReplaceAll(text, "_x", "_x005F_x"))) // A Builder does not fail.
-	return ` t="inlineStr"><is><t>` + escaped.String() + "</t></is></c>"
+	return err
 }
