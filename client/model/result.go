@@ -77,6 +77,9 @@ type Coverage struct {
 	BehindSince []int64
 	// Withholding holds the stores that hold back sales dated in the range.
 	Withholding StoreSet
+	// WithheldDays dates Withholding, with an empty Reason, where the days are known. The query engine sets it under
+	// CoverageDetails, for readable exports. No encoding carries it.
+	WithheldDays []Gap
 	// PostedLate holds the stores with sales booked on a later day than their own, where either day is in the range.
 	PostedLate StoreSet
 	// Unavailable holds the stores that a query with AllowPartial omitted.

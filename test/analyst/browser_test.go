@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 
 	"github.com/storesum/storesum/internal/tools/localcluster"
@@ -120,4 +122,49 @@ func (p *page) selectOption(name, value string) {
 	selector := fmt.Sprintf("select[name=%s]", name)
 	p.waitForElement(selector)
 	p.runActions(chromedp.SetValue(chromedp.CSS(selector), value))
+}
+
+type namedCheck struct {
+	name  string
+	check func(*page)
+}
+
+// runChecks runs each check as a subtest of t, in this tab.
+func (p *page) runChecks(t *testing.T, checks []namedCheck) {
+	for _, c := range checks {
+		t.Run(c.name, func(t *testing.T) {
+			subtestTab := *p
+			subtestTab.t = t
+			c.check(&subtestTab)
+		})
+	}
+}
+
+// downloadFile exports a panel as CSV through its menu.
+func (p *page) downloadFile(panel string) (name, content string) {
+	p.t.Helper()
+	directory := p.t.TempDir()
+	behavior := browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory}
+	_, err := chromedp.CallBrowser(p.ctx, browser.SetDownloadBehavior, behavior)
+	requireNoError(p.t, err)
+	p.click("#" + panel + " .export-menu button")
+	p.click("#" + panel + " [data-format=csv]")
+	requireNoError(p.t, p.waitUntil(func() error {
+		paths, _ := filepath.Glob(filepath.Join(directory, "*.csv"))
+		if len(paths) == 0 {
+			return os.ErrNotExist
+		}
+		data, err := os.ReadFile(paths[0])
+		if name, content = filepath.Base(paths[0]), string(data); content == "" {
+			return os.ErrNotExist
+		}
+		return err
+	}))
+	return name, content
+}
+
+func (p *page) downloadCSV(panel string) string {
+	p.t.Helper()
+	_, content := p.downloadFile(panel)
+	return content
 }

@@ -1,11 +1,8 @@
 package analyst_test
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 
-	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 )
@@ -156,30 +153,17 @@ func checkInvalidURLs(p *page) {
 }
 
 func checkExport(p *page) {
-	directory := p.t.TempDir()
-	behavior := browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory}
-	_, err := chromedp.CallBrowser(p.ctx, browser.SetDownloadBehavior, behavior)
-	requireNoError(p.t, err)
 	p.openPage(reportWeek + "&region=north&location_level=store&store_limit=1")
-	p.click("#location .export-menu button")
-	p.click("#location [data-format=csv]")
-	path := filepath.Join(directory, "storesum_sales-by-store-north_2024-01-28_2024-02-03_complete.csv")
-	var content []byte
-	requireNoError(p.t, p.waitUntil(func() (err error) {
-		content, err = os.ReadFile(path)
-		if err == nil && len(content) == 0 {
-			return os.ErrNotExist
-		}
-		return err
-	}))
-	requireSubstrings(p.t, string(content), "Store,Store ID,Sales,Sales share (%),", ",N1,4139.52,", ",N3,2956.80,")
+	name, content := p.downloadFile("location")
+	requireSubstrings(p.t, name, "storesum_sales-by-store-north_2024-01-28_2024-02-03_complete.csv")
+	requireSubstrings(p.t, content, "Store,Store ID,Sales,Sales share (%),", ",N1,4139.52,", ",N3,2956.80,")
 
 	p.click("#location .export-menu button")
 	p.click("#location .export-menu summary")
 	p.waitForValue(`(window.refresh ??= fetch(document.querySelector('#location textarea').value, {
 		headers: { Authorization: 'Basic ' + btoa('ann:' + sessionStorage['storesum.token']) },
 	}).then(async (response) => { window.refreshed = await response.text() })) && String(window.refreshed)`,
-		strings.Join(strings.Fields(strings.TrimPrefix(string(content), "\uFEFF")), " "))
+		strings.Join(strings.Fields(strings.TrimPrefix(content, "\uFEFF")), " "))
 }
 
 func checkOneConditionalBatch(p *page) {

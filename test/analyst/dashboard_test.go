@@ -14,10 +14,7 @@ func TestDashboard(t *testing.T) {
 	t.Parallel()
 	tab := openPage(t)
 	tab.signIn(startReportChain(t))
-	for _, test := range []struct {
-		name  string
-		check func(*page)
-	}{
+	tab.runChecks(t, []namedCheck{
 		{"weekly report", checkWeeklyReport},
 		{"fiscal grains", checkFiscalGrains},
 		{"closure", checkClosure},
@@ -37,13 +34,7 @@ func TestDashboard(t *testing.T) {
 		{"export", checkExport},
 		{"one conditional batch", checkOneConditionalBatch},
 		{"phone", checkPhone},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			subtestTab := *tab
-			subtestTab.t = t
-			test.check(&subtestTab)
-		})
-	}
+	})
 }
 
 // selectRow returns the selector of a member's row in a leaderboard.

@@ -17,27 +17,27 @@ func TestReadableExports(t *testing.T) {
 	basic := []string{"Authorization", "Basic " + base64.StdEncoding.EncodeToString([]byte("ann:"+f.AnalystToken))}
 	for parameters, expected := range map[string]string{
 		"range=yesterday&group_by=store&store=S1,N2&columns=sales_cents,sales_cents_change_bp&compare-days=7": `
-Store,Store ID,Sales,Sales % change from 7 days earlier (like for like),Report status,Coverage note
-Oak Street,N2,492.80,10.00,partial,All received
-Mill Park,S1,,,partial,Nothing received since 2027-01-08T00:00:00Z
+Store,Store ID,Sales,Sales % change from 7 days earlier (like for like),Report status,Coverage note,Row status,Selection
+Oak Street,N2,492.80,10.00,partial,All received,complete,"Store: Mill Park, Oak Street"
+Mill Park,S1,,,partial,Not received; Nothing received since 2027-01-08T00:00:00Z,partial,"Store: Mill Park, Oak Street"
 `,
 		"from=2027-01-07&group_by=category&measures=sales_cents&order_by=-sales_cents": `
-Category,Category ID,Sales,Report status,Coverage note,Folding note
-Milk,milk,720.00,complete,All received,
-</script><i>Bread</i>,'=1+1,480.00,complete,All received,
-kefir,kefir,72.00,complete,All received,
-quark,quark,72.00,complete,All received,
+Category,Category ID,Sales,Report status,Coverage note,Folding note,Row status
+Milk,milk,720.00,complete,All received,,complete
+</script><i>Bread</i>,'=1+1,480.00,complete,All received,,complete
+kefir,kefir,72.00,complete,All received,,complete
+quark,quark,72.00,complete,All received,,complete
 `,
-		"from=2027-01-08&group_by=category&department=dairy&hour_of_day=9&columns=sales_cents": `
-Category,Category ID,Sales,Report status,Coverage note,Folding note
-Milk,milk,142.40,partial,1 store incomplete,May lack folded amounts
-kefir,kefir,,partial,1 store incomplete,Any amounts are folded
-quark,quark,,partial,1 store incomplete,Any amounts are folded
-(Folded),,24.00,partial,1 store incomplete,Amounts with too few shoppers to show in more detail
-`,
+		"from=2027-01-07&group_by=category&department=dairy&hour_of_day=9&columns=sales_cents": strings.ReplaceAll(`
+Category,Category ID,Sales,Report status,Coverage note,Folding note,Row status,Selection
+Milk,milk,180.00,complete,All received,May lack folded amounts,END
+kefir,kefir,,complete,All received,Folded or zero,END
+quark,quark,,complete,All received,Folded or zero,END
+(Folded),,36.00,complete,All received,Amounts with too few shoppers to show in more detail,END
+`, "END", "complete,Department: Dairy; Hour of day: 9"),
 		"from=2027-01-08&group_by=day&region=south&columns=sales_cents": `
-Date,Sales,Report status,Coverage note
-,,partial,1 store incomplete
+Date,Sales,Report status,Coverage note,Row status,Selection
+,,partial,Not received; 1 store incomplete,partial,Region: <b>South</b>
 `,
 	} {
 		reply, header := f.sendRequest("", "GET /v1/export?"+parameters, "", http.StatusOK, basic...)
@@ -60,6 +60,6 @@ Date,Sales,Report status,Coverage note
 	content, err := os.ReadFile(filepath.Join(f.BundleDirectory, fileName))
 	requireNoError(t, err)
 	requireSubstrings(t, string(content), "North,north,2027-01-08,985.60,416,0.00,0,256,partial,All received",
-		"south,,,,,,,partial,1 store incomplete")
+		"south,,,,,,,partial,Not received; 1 store incomplete")
 	requireSubstrings(t, f.runCommand(1, "export --from 2027-01-08 --require-complete"), "status partial")
 }

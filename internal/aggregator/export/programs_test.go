@@ -73,7 +73,7 @@ for table in pd.read_csv("sales.csv", parse_dates=["Hour"]), pd.read_excel("sale
     print(table.shape, ascii(table["Category"][0]), table["Hour"].dt.hour.tolist(), table["Sales"].tolist(),
         pd.Timestamp(table["Date"][0]).date(), set(table["Report status"]))
 `
-	const line = `(4, 9) 'Cr\xe8me, fra\xeeche' [14.0, 7.0, nan, nan] [6.98, -1.28, 50000000.0, nan] ` +
+	const line = `(4, 10) 'Cr\xe8me, fra\xeeche' [14.0, 7.0, nan, nan] [6.98, -1.28, 50000000.0, nan] ` +
 		"2027-01-07 {'partial'}\n"
 	program.requireOutput(strings.TrimSpace(strings.Repeat(line, 3)), "-W", "error::UserWarning", "-c", script)
 }
@@ -116,7 +116,7 @@ func TestLibreOfficeReadsOneTable(t *testing.T) {
 func TestDuckDBReadsOneTable(t *testing.T) {
 	program := findProgram(t, "duckdb", encodeReadableFiles(t))
 	for _, name := range []string{"sales.csv", "sales.parquet"} {
-		program.requireOutput("[VARCHAR, VARCHAR, DATE, TIMESTAMP, DOUBLE, BIGINT, VARCHAR, VARCHAR, VARCHAR]\n"+
+		program.requireOutput("[VARCHAR, VARCHAR, DATE, TIMESTAMP, DOUBLE, BIGINT, VARCHAR, VARCHAR, VARCHAR, VARCHAR]\n"+
 			"4|3|50000005.7|Crème, fraîche|2027-01-07 14:00:00", "-list", "-noheader", "-c", disableDownloads+fmt.Sprintf(
 			`SELECT list(column_type) FROM (DESCRIBE '%s');
 			SELECT count(*), count(Sales), round(sum(Sales), 2), first(Category), max(Hour) FROM '%[1]s'`, name))

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -21,17 +20,24 @@ var readableTypes = map[string]valueType{
 }
 
 // readableBuilder builds the readable layout. Its columns depend only on the query, so a refresh never changes them.
-// The result's rows come first. Those after them have no figures, and stand for what the result has no row for.
+// The result's rows come first. Those after them stand for what the result has no row for.
 type readableBuilder struct {
 	sheet
 	catalog *chain.Catalog
 	// dimensions holds a copy of the result's, with sheet.rowCount codes each.
-	dimensions []model.DimensionColumn
+	dimensions   []model.DimensionColumn
+	stores       []*coveredStore
+	hasStoreRows bool
+	// coverages and hasAmounts are indexed by row.
+	coverages  []*rowCoverage
+	hasAmounts []bool
 }
 
 func buildReadableSheet(query *model.Query, result *model.Result, catalog *chain.Catalog) *sheet {
 	b := &readableBuilder{sheet: sheet{query: query, result: result}, catalog: catalog}
+	b.stores, b.hasStoreRows = b.listCoveredStores(), result.GetDimension(model.DimensionStore) != nil
 	b.extendDimensions()
+	b.coverages, b.hasAmounts = b.listRowCoverages(), b.listRowsWithAmounts()
 	for _, dimension := range b.dimensions {
 		b.addDimension(dimension)
 	}
@@ -39,6 +45,8 @@ func buildReadableSheet(query *model.Query, result *model.Result, catalog *chain
 	b.addTextColumn("Report status", []string{result.Status}, make([]uint32, b.rowCount))
 	b.addCoverageNotes()
 	b.addFoldingNotes(isBounded)
+	b.addRowStatuses()
+	b.addSelection()
 	b.moveNullRowLast()
 	return &b.sheet
 }
@@ -106,14 +114,6 @@ func (b *readableBuilder) appendAbsentMembers(dimension *model.DimensionColumn) 
 // listExpectedMembers returns the ids in a dimension that the query selects, possibly more than once.
 func (b *readableBuilder) listExpectedMembers(dimension string) (ids []string) {
 	switch dimension {
-	case model.DimensionStore:
-		for _, store := range b.listTradingStores() {
-			ids = append(ids, store.ID)
-		}
-	case model.DimensionRegion:
-		for _, store := range b.listTradingStores() {
-			ids = append(ids, b.catalog.Regions[store.Region].ID)
-		}
 	case model.DimensionCategory:
 		for _, category := range b.listCategories() {
 			ids = append(ids, category.ID)
@@ -122,27 +122,14 @@ func (b *readableBuilder) listExpectedMembers(dimension string) (ids []string) {
 		for _, category := range b.listCategories() {
 			ids = append(ids, b.catalog.Departments[category.Department].ID)
 		}
-	}
-	return ids
-}
-
-// listTradingStores returns the stores that the result reports on, and that were open during its range.
-func (b *readableBuilder) listTradingStores() (stores []*chain.Store) {
-	selected := slices.Clone(b.result.Coverage.Unavailable)
-	for code := range b.result.IterateVersions() {
-		selected.Add(code)
-	}
-	first, _ := cell.ParseDay(b.result.From) // The engine has formatted both.
-	last, _ := cell.ParseDay(b.result.To)
-	for index := range b.catalog.Stores {
-		store := &b.catalog.Stores[index]
-		code, isVisible := b.result.Directory.GetStoreCode(store.ID)
-		isOpen := !store.Removed && *cmp.Or(store.Opened, &last) <= last && *cmp.Or(store.Closed, &first) >= first
-		if isVisible && isOpen && selected.Contains(code) {
-			stores = append(stores, store)
+	default:
+		for _, store := range b.stores {
+			if label, _ := b.getStoreLabel(dimension, store); label != "" {
+				ids = append(ids, label)
+			}
 		}
 	}
-	return stores
+	return ids
 }
 
 func (b *readableBuilder) listCategories() []chain.Product {

@@ -103,6 +103,9 @@ func (b *readableBuilder) addMeasures() (isBounded []bool) {
 		if name.canLackFoldedAmounts() && mayHaveFoldedCells {
 			b.markBoundedValues(name, values, isBounded)
 		}
+		if b.isZeroWithoutRow(name, &measure) {
+			b.fillAbsentRows(values)
+		}
 		c := column{
 			name: name.formatHeader(b.query), valueType: typeNumber,
 			values: values, decimals: name.getDecimals(b.catalog.GetCurrencyDecimals()),
@@ -115,6 +118,28 @@ func (b *readableBuilder) addMeasures() (isBounded []bool) {
 	}
 	b.columns = append(b.columns, bounds...)
 	return isBounded
+}
+
+// isZeroWithoutRow reports whether a column is 0 for a member that has reported in full and has no row.
+func (b *readableBuilder) isZeroWithoutRow(name measureName, column *model.MeasureColumn) bool {
+	isRatio := name.measure == "average_basket_cents" || strings.HasSuffix(name.measure, "_bp")
+	isDefined := column.Total != model.Null && name.measure != "compared_count" &&
+		(name.measure != model.MeasureFootfall || !slices.Contains(b.query.GroupBy, model.DimensionDepartment))
+	return !isRatio && isDefined && (name.statistic == "" || name.statistic == "_share_bp") && !b.mayOmitFoldedRows()
+}
+
+func (b *readableBuilder) fillAbsentRows(values []int64) {
+	for rowIndex := b.result.RowCount; rowIndex < b.rowCount && b.query.Offset == 0; rowIndex++ {
+		if b.coverages[rowIndex].absence == absenceZero {
+			values[rowIndex] = 0
+		}
+	}
+}
+
+// mayOmitFoldedRows reports whether a member without a row may have folded amounts. With a bound, it would have a row.
+func (b *readableBuilder) mayOmitFoldedRows() bool {
+	isBound := func(column model.MeasureColumn) bool { return parseMeasureName(column.Name).bound != "" }
+	return b.mayHaveFoldedCells() && !slices.ContainsFunc(b.result.Measures, isBound)
 }
 
 // markBoundedValues sets isBounded for each row whose value no bound shows to be exact. It makes such a value null if
@@ -155,7 +180,8 @@ func (b *readableBuilder) hasFoldableFilter() bool {
 // mayHaveFoldedCells is false if every cell is under its own labels. Without a filter or a limit, a folded cell would
 // have a row.
 func (b *readableBuilder) mayHaveFoldedCells() bool {
-	return b.hasFoldableFilter() || slices.ContainsFunc(b.result.Dimensions, func(d model.DimensionColumn) bool {
+	hasUnallocatedCells := b.hasFoldableFilter() && !b.result.IsExact
+	return hasUnallocatedCells || slices.ContainsFunc(b.result.Dimensions, func(d model.DimensionColumn) bool {
 		return isFoldable(d.Name) && (b.isTruncated() || slices.Contains(d.Codes, model.NullCode))
 	})
 }

@@ -1,7 +1,9 @@
 package export
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -18,16 +20,41 @@ const (
 var foldingNotes = []string{
 	noteFolded:  "Amounts with too few shoppers to show in more detail",
 	noteBounded: "May lack folded amounts",
-	noteAbsent:  "Any amounts are folded",
+	noteAbsent:  absenceWithheld,
+}
+
+// maxNamedMembers is the number of members that the Selection column names for each list of the filter.
+const maxNamedMembers = 10
+
+// listRowsWithAmounts reports for each row whether it has a non-zero figure of the range itself, or a bound of one.
+func (b *readableBuilder) listRowsWithAmounts() []bool {
+	hasAmounts, hasOwnColumn := make([]bool, b.rowCount), false
+	for _, measure := range b.result.Measures {
+		if name := parseMeasureName(measure.Name); name.statistic == "" && name.measure != "compared_count" {
+			hasOwnColumn = true
+			for rowIndex, value := range measure.Values {
+				hasAmounts[rowIndex] = hasAmounts[rowIndex] || value != 0 && value != model.Null
+			}
+		}
+	}
+	for rowIndex := 0; rowIndex < b.result.RowCount && !hasOwnColumn; rowIndex++ {
+		hasAmounts[rowIndex] = true // The columns do not tell.
+	}
+	return hasAmounts
 }
 
 func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
 	if !b.hasFoldableFilter() && !slices.ContainsFunc(b.query.GroupBy, isFoldable) {
 		return
 	}
-	codes := slices.Repeat([]uint32{model.NullCode}, len(isBounded))
-	for rowIndex := range codes {
-		if isBounded[rowIndex] {
+	codes := slices.Repeat([]uint32{model.NullCode}, b.rowCount)
+	mayBeFolded := b.mayOmitFoldedRows()
+	for rowIndex, coverage := range b.coverages {
+		switch {
+		case !b.hasAmounts[rowIndex] && coverage.absence != absenceZero:
+		case rowIndex >= len(isBounded) && mayBeFolded:
+			codes[rowIndex] = noteAbsent
+		case rowIndex < len(isBounded) && isBounded[rowIndex]:
 			codes[rowIndex] = noteBounded
 		}
 	}
@@ -38,85 +65,75 @@ func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
 			}
 		}
 	}
-	absentCode := model.NullCode
-	if b.mayHaveFoldedCells() {
-		absentCode = noteAbsent
-	}
-	b.addTextColumn("Folding note", foldingNotes, padRows(codes, b.rowCount, absentCode))
+	b.addTextColumn("Folding note", foldingNotes, codes)
 }
 
-// addCoverageNotes says what has not arrived in the range: from the row's store, else its region, else all stores.
+// addCoverageNotes says what has not arrived from each row's stores and days, after the reason for an empty row.
 func (b *readableBuilder) addCoverageNotes() {
-	const header = "Coverage note"
-	problems, isPostedLate := b.listStoreProblems(), map[string]bool{}
-	for _, id := range b.result.ListStoreIDs(b.result.Coverage.PostedLate) {
-		isPostedLate[id] = true
+	type noteKey struct {
+		*rowCoverage
+		hasAmounts bool
 	}
 	var notes []string
-	if stores := b.findDimension(model.DimensionStore); stores != nil {
-		for _, id := range stores.Labels {
-			notes = append(notes, b.formatCoverage(problems[id], isPostedLate[id]))
+	codes, codesByKey := make([]uint32, b.rowCount), map[noteKey]uint32{}
+	for rowIndex, coverage := range b.coverages {
+		key := noteKey{coverage, b.hasAmounts[rowIndex]}
+		code, found := codesByKey[key]
+		if !found {
+			note := coverage.note
+			if !key.hasAmounts && !strings.HasPrefix(note, coverage.absence) {
+				note = strings.TrimSuffix(coverage.absence+"; "+note, "; All received")
+			}
+			code, notes = uint32(len(notes)), append(notes, note)
+			codesByKey[key] = code
 		}
-		b.addTextColumn(header, notes, stores.Codes)
-		return
+		codes[rowIndex] = code
 	}
-	regions := b.findDimension(model.DimensionRegion)
-	if regions == nil {
-		note := b.formatCoverage(describeIncompleteStores(len(problems)), len(isPostedLate) > 0)
-		b.addTextColumn(header, []string{note}, make([]uint32, b.rowCount))
-		return
-	}
-	incompleteCounts, hasLatePostings := map[string]int{}, map[string]bool{}
-	for _, store := range b.catalog.Stores {
-		id := b.catalog.Regions[store.Region].ID
-		incompleteCounts[id] += min(1, len(problems[store.ID]))
-		hasLatePostings[id] = hasLatePostings[id] || isPostedLate[store.ID]
-	}
-	for _, id := range regions.Labels {
-		notes = append(notes, b.formatCoverage(describeIncompleteStores(incompleteCounts[id]), hasLatePostings[id]))
-	}
-	b.addTextColumn(header, notes, regions.Codes)
+	b.addTextColumn("Coverage note", notes, codes)
 }
 
-func (b *readableBuilder) findDimension(name string) *model.DimensionColumn {
-	return (&model.Result{Dimensions: b.dimensions}).GetDimension(name)
+func (b *readableBuilder) addRowStatuses() {
+	codes := make([]uint32, b.rowCount)
+	for rowIndex, coverage := range b.coverages {
+		if coverage.isPartial {
+			codes[rowIndex] = 1
+		}
+	}
+	b.addTextColumn("Row status", []string{model.StatusComplete, model.StatusPartial}, codes)
 }
 
-// listStoreProblems returns, by store id, the causes that make the result partial.
-func (b *readableBuilder) listStoreProblems() map[string][]string {
-	problems, coverage := map[string][]string{}, &b.result.Coverage
-	for _, id := range b.result.ListStoreIDs(coverage.Unavailable) {
-		problems[id] = append(problems[id], "Unavailable")
+// addSelection names the query's filter, if it has one. That includes the regions of a limited token.
+func (b *readableBuilder) addSelection() {
+	var parts []string
+	addList := func(dimension string, ids []string) {
+		if len(ids) == 0 {
+			return
+		}
+		namesByID, names := indexNames(b.catalog, dimension), []string{}
+		for _, id := range ids[:min(len(ids), maxNamedMembers)] {
+			names = append(names, cmp.Or(namesByID[id], id))
+		}
+		part := formatDimension(dimension) + ": " + strings.Join(names, ", ")
+		if len(ids) > len(names) {
+			part += fmt.Sprintf(" and %d more", len(ids)-len(names))
+		}
+		parts = append(parts, part)
 	}
-	for id, since := range IterateBehindStores(b.result) {
-		problems[id] = append(problems[id], strings.TrimSuffix("Nothing received since "+since, " since "))
+	filter := &b.query.Filter
+	addList(model.DimensionRegion, filter.Region)
+	addList(model.DimensionStoreGroup, filter.StoreGroup)
+	for _, name := range slices.Sorted(maps.Keys(filter.Attribute)) {
+		addList(model.DimensionAttributePrefix+name, filter.Attribute[name])
 	}
-	for _, gap := range coverage.Gaps {
-		reason := strings.ReplaceAll(gap.Reason, "_", " ")
-		problems[gap.Store] = append(problems[gap.Store], fmt.Sprintf("Gap from %s to %s (%s)", gap.From, gap.To, reason))
+	addList(model.DimensionStore, filter.Store)
+	addList(model.DimensionDepartment, filter.Department)
+	addList(model.DimensionCategory, filter.Category)
+	var hours []string
+	for _, hour := range filter.HourOfDay {
+		hours = append(hours, fmt.Sprint(hour))
 	}
-	for _, id := range b.result.ListStoreIDs(coverage.Withholding) {
-		problems[id] = append(problems[id], "A day is still open")
+	addList(model.DimensionHourOfDay, hours)
+	if len(parts) > 0 {
+		b.addTextColumn("Selection", []string{strings.Join(parts, "; ")}, make([]uint32, b.rowCount))
 	}
-	return problems
-}
-
-func describeIncompleteStores(count int) []string {
-	if count == 0 {
-		return nil
-	}
-	return []string{formatCount(count, "store") + " incomplete"}
-}
-
-func (b *readableBuilder) formatCoverage(notes []string, hasLatePostings bool) string {
-	if !b.result.Coverage.HasEnded {
-		notes = append(notes, "Range not ended")
-	}
-	if len(notes) == 0 {
-		notes = append(notes, "All received")
-	}
-	if hasLatePostings {
-		notes = append(notes, "Some sales posted late")
-	}
-	return strings.Join(notes, "; ")
 }

@@ -145,7 +145,7 @@ func (r *batchRun) addStoreLists(entry *batchEntry, now chainTime) {
 	coverage.Behind, coverage.Withholding, coverage.PostedLate = lists.Behind, lists.Withholding, lists.PostedLate
 	coverage.Unavailable, coverage.Gaps = lists.Unavailable, r.layout.expandGaps(lists.Gaps)
 	if entry.output.coverageDetails {
-		coverage.BehindSince = lists.BehindSince
+		coverage.BehindSince, coverage.WithheldDays = lists.BehindSince, r.listWithheldDays(lists.Withholding)
 	}
 	entry.result.Versions = r.listVersionSegments(entry.stores)
 }

@@ -1,0 +1,56 @@
+package analyst_test
+
+import (
+	"strings"
+	"testing"
+)
+
+// TestDashboardWithIncompleteStores runs every check on the chain of startIncompleteChain.
+func TestDashboardWithIncompleteStores(t *testing.T) {
+	t.Parallel()
+	tab := openPage(t)
+	tab.signIn(startIncompleteChain(t))
+	tab.runChecks(t, []namedCheck{
+		{"exported rows without amounts", checkExportedAbsences},
+		{"exported row statuses", checkExportedRowStatuses},
+	})
+}
+
+func checkExportedAbsences(p *page) {
+	p.openPage("from=2027-01-06&compare=none&location_level=store&category=bread")
+	p.waitForText("#location", "NEW Behind Not received", "OFF Behind Not received")
+	content := p.downloadCSV("location")
+	requireSubstrings(p.t, content, ",partial,Closed,,complete,", ",partial,Not received; Nothing received,",
+		",partial,Not received; Nothing received since 2027-01-06T00:00:00Z,,partial,Category: </script><i>Bread</i>")
+	if strings.Contains(content, "olded or zero") {
+		p.t.Errorf("a store without a row is called folded:\n%s", content)
+	}
+
+	// The ordinary stores have reported the morning of the 7th, and sold nothing.
+	p.openPage("from=2027-01-07&compare=none&location_level=store&category=bread")
+	p.waitForText(selectRow("location", "S00"), "S00 0.00")
+	requireSubstrings(p.t, p.downloadCSV("location"), "\nS00,S00,0.00,0.00,")
+}
+
+func checkExportedRowStatuses(p *page) {
+	for level, member := range map[string]string{"region": "<b>South</b>", "attribute.format": "express"} {
+		p.openPage("from=2027-01-04&to=2027-01-07&compare=none&location_level=" + level)
+		p.waitForText("#location", member+" 4 incomplete")
+		requireSubstrings(p.t, p.downloadCSV("location"),
+			",partial,Range not ended,partial\n", ",partial,4 stores incomplete;")
+	}
+	p.openPage("from=2027-01-04&to=2027-01-07&compare=none&grain=day&store=GAP&store=OPEN")
+	var rows []string
+	for line := range strings.Lines(p.downloadCSV("series")) {
+		rows = append(rows, strings.Split(line, `,"Store`)[0])
+	}
+	requireSubstrings(p.t, strings.Join(rows, "\n"), `
+2027-01-04,224.00,partial,All received,complete
+2027-01-05,224.00,partial,1 store incomplete,partial
+2027-01-06,224.00,partial,All received,complete
+2027-01-07,`, "partial,1 store with a day still open; Range not ended,partial")
+
+	p.openPage(incompleteRange + "&heat_day=2027-01-05")
+	requireSubstrings(p.t, p.downloadCSV("heat"), "\nS00,S00,9,112.00,partial,All received,,complete\n",
+		"\nGAP,GAP,9,112.00,partial,Gap from 2027-01-05 to 2027-01-05 (rejected transactions),,partial\n")
+}
