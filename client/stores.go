@@ -12,8 +12,10 @@ const (
 	ProblemUnavailable    = "unavailable"
 	ProblemNeverConnected = "never_connected"
 	ProblemDisconnected   = "disconnected"
-	ProblemRevoked        = "revoked"
-	ProblemGaps           = "gaps"
+	// ProblemBehind means that the gateway is connected, and has not released an hour that is overdue.
+	ProblemBehind  = "behind"
+	ProblemRevoked = "revoked"
+	ProblemGaps    = "gaps"
 	// ProblemCertificate means that the certificate expires within 60 days, or that its renewal fails.
 	ProblemCertificate = "certificate"
 )

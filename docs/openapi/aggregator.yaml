@@ -473,6 +473,12 @@ components:
           start_hour: {type: integer, description: "The local hour at which a store's business day starts, unless 0."}
           opened: {$ref: "#/components/schemas/Date"}
           closed: {$ref: "#/components/schemas/Date"}
+          weekly_closures:
+            type: array
+            description: The weekdays, from 0 for Sunday, on which a store does not trade between two dates.
+            items:
+              type: object
+              properties: {from: {type: string}, to: {type: string}, weekday: {type: integer}}
           closures:
             type: array
             description: The days on which a store does not trade.
@@ -497,6 +503,10 @@ components:
       properties:
         chain_revision: {type: integer}
         min_shoppers: {type: integer}
+        token_regions:
+          type: array
+          items: {type: string}
+          description: The ids of the regions that the token is limited to. It is absent for the whole chain.
         currency_decimals: {type: integer, description: The digits of the minor unit.}
         latest_day:
           type: string
@@ -573,7 +583,7 @@ components:
         region: {type: string}
         problems:
           type: array
-          items: {type: string, enum: [unavailable, never_connected, disconnected, revoked, gaps, certificate]}
+          items: {type: string, enum: [unavailable, never_connected, disconnected, behind, revoked, gaps, certificate]}
         connected: {type: boolean}
         last_contact: {type: string, format: date-time, description: The minute of the last heartbeat.}
         version: {type: integer, description: The newest on a responding replica. It passes no read barrier.}

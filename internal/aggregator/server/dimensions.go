@@ -28,6 +28,7 @@ type dimensionsReply struct {
 	Ranges           map[string]cell.DayRange `json:"ranges"`
 	FiscalPeriods    []fiscalPeriod           `json:"fiscal_periods"`
 	Aggregators      []aggregatorEndpoint     `json:"aggregators"`
+	TokenRegions     []string                 `json:"token_regions,omitempty"`
 	Regions          []chain.Named            `json:"regions"`
 	Stores           []storeMember            `json:"stores"` // Indexed by store code.
 	StoreGroups      []chain.Named            `json:"store_groups,omitempty"`
@@ -71,6 +72,7 @@ func (h *handler) serveDimensions(e *exchange) error {
 	scope, now := e.getCaller().GetScope(), h.Clock.GetTime()
 	reply := buildDimensionsReply(catalog, restrictProgress(listProgress(snapshots, catalog), scope, now), now)
 	reply.restrictToScope(scope)
+	reply.TokenRegions = e.getCaller().Regions
 	return e.writeTaggedJSON(reply)
 }
 

@@ -118,6 +118,8 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 
 func servePreflight(writer http.ResponseWriter, _ *http.Request) {
 	writer.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-None-Match")
+	// The page probes a node with an OPTIONS request of its own, whose preflight also serves its later queries.
+	writer.Header().Set("Access-Control-Allow-Methods", "OPTIONS")
 	writer.Header().Set("Access-Control-Max-Age", "7200")
 	writer.WriteHeader(http.StatusNoContent)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/httpapi"
 )
@@ -13,7 +14,31 @@ func (h *handler) serveStores(e *exchange) error {
 	list, scope := h.Fleet.ListStores(e.request.Context()), e.getCaller().GetScope()
 	isHidden := func(store client.StoreHealth) bool { return !scope.HasRegion(store.Region) }
 	list.Stores = slices.DeleteFunc(list.Stores, isHidden)
+	if err := h.markBehindStores(e, list.Stores); err != nil {
+		return err
+	}
 	return e.writeTaggedJSON(list)
+}
+
+// markBehindStores adds client.ProblemBehind to each connected store that a query of the recent days lists as behind,
+// so that store health and coverage follow one rule. A store without a quorum is not marked.
+func (h *handler) markBehindStores(e *exchange, stores []client.StoreHealth) error {
+	var queries []model.Query
+	for _, name := range []string{"last_week", "week_to_date"} {
+		queries = append(queries, model.Query{Range: name, Columns: []string{model.MeasureSalesCents}, AllowPartial: true})
+	}
+	batch, err := h.executeBatch(e, queries)
+	if err != nil || batch.IsUnchanged {
+		return err
+	}
+	for index := range stores {
+		store := &stores[index]
+		code, found := batch.Directory.GetStoreCode(store.Store)
+		if found && store.IsConnected && batch.Behind.Contains(code) {
+			store.Problems = append(store.Problems, client.ProblemBehind)
+		}
+	}
+	return nil
 }
 
 func (h *handler) clearGaps(writer http.ResponseWriter, request *http.Request) error {
