@@ -473,12 +473,6 @@ components:
           start_hour: {type: integer, description: "The local hour at which a store's business day starts, unless 0."}
           opened: {$ref: "#/components/schemas/Date"}
           closed: {$ref: "#/components/schemas/Date"}
-          weekly_closures:
-            type: array
-            description: The weekdays, from 0 for Sunday, on which a store does not trade between two dates.
-            items:
-              type: object
-              properties: {from: {type: string}, to: {type: string}, weekday: {type: integer}}
           closures:
             type: array
             description: The days on which a store does not trade.
