@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -23,10 +24,11 @@ type csvReader struct {
 	firstRowColumns []column
 	// getSeparator returns the decimal separator, or "" if neither the mapping nor the file gives it.
 	getSeparator func() string
-	// types, days and categoryIDs cache the meanings of the file's values.
-	types       map[string]rowType
-	days        map[string]cell.Day
-	categoryIDs map[[2]string]string
+	// These cache the meanings of the file's values.
+	types           map[string]rowType
+	days            map[string]cell.Day
+	categoryIDs     map[[2]string]string
+	unmetConditions map[*regexp.Regexp]map[string]bool
 
 	export         csvExport
 	truncation     truncationCheck
@@ -51,6 +53,7 @@ func readCSV(s *source) (err error) {
 	}
 	r := &csvReader{
 		source: s, types: map[string]rowType{}, days: map[string]cell.Day{}, categoryIDs: map[[2]string]string{},
+		unmetConditions: map[*regexp.Regexp]map[string]bool{},
 	}
 	r.getSeparator = sync.OnceValue(r.findSeparator)
 	r.names, r.firstRowColumns, err = s.mapping.resolveColumns()

@@ -26,7 +26,10 @@ var (
 
 // addLine adds the content of the current row to its receipt.
 func (r *csvReader) addLine(current *csvReceipt) error {
-	shopper := normalizeShopper(cmp.Or(r.fields[columnLoyalty], r.fields[columnHousehold], r.fields[columnPayment]))
+	shopper := cmp.Or(r.fields[columnLoyalty], r.fields[columnHousehold], r.fields[columnPayment])
+	if shopper != current.shopper {
+		shopper = normalizeShopper(shopper)
+	}
 	if current.shopper == "" {
 		current.shopper = strings.Clone(shopper)
 	}
@@ -66,7 +69,11 @@ func (r *csvReader) isCancelled() bool {
 
 // estimateAmount returns the amount of a row that is not recorded, or 0 if it is unreadable.
 func (r *csvReader) estimateAmount() int64 {
-	_, amountCents, _ := r.parseQuantityAndAmount(kindCoupon) // A coupon needs no quantity.
+	kind := kindDiscount // Its quantity is not read, which only a unit price needs.
+	if r.names[columnUnitPrice] != "" {
+		kind = kindCoupon
+	}
+	_, amountCents, _ := r.parseQuantityAndAmount(kind)
 	return amountCents
 }
 
@@ -220,7 +227,7 @@ func (r *csvReader) parseDecimal(c column) (decimal, error) {
 // selectSeparator returns the decimal separator for a field, and refuses one that has two readings.
 func (r *csvReader) selectSeparator(c column) (string, error) {
 	text := r.fields[c]
-	if !strings.ContainsAny(text, ".,") {
+	if strings.IndexByte(text, '.') < 0 && strings.IndexByte(text, ',') < 0 {
 		return ".", nil
 	}
 	if separator := r.getSeparator(); separator != "" {

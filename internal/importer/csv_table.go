@@ -157,9 +157,10 @@ func (t *table) readRow(names *columnNames) (isHeader bool, err error) {
 	if slices.ContainsFunc(t.row, t.containsRows) {
 		return false, fmt.Errorf("line %d: a quoted field contains whole rows; close its quote", t.line)
 	}
-	for c, index := range t.indexes {
-		t.fields[c] = ""
-		if index >= 0 && index < len(t.row) {
+	for c, index := range &t.indexes {
+		if index >= len(t.row) {
+			t.fields[c] = ""
+		} else if index >= 0 {
 			t.fields[c] = strings.TrimSpace(t.row[index])
 		}
 	}

@@ -61,9 +61,25 @@ func (r *Rule) compile(columns map[string]string) error {
 	return nil
 }
 
+// isUnmet caches its results, since item names repeat and a match costs as much as the rest of a row.
+func (r *csvReader) isUnmet(c condition) bool {
+	const maxCachedCount = 1 << 16
+	field, cache := r.fields[c.column], r.unmetConditions[c.pattern]
+	isUnmet, isCached := cache[field]
+	if isCached {
+		return isUnmet
+	}
+	if cache == nil || len(cache) == maxCachedCount {
+		cache = map[string]bool{}
+		r.unmetConditions[c.pattern] = cache
+	}
+	isUnmet = !c.pattern.MatchString(field)
+	cache[strings.Clone(field)] = isUnmet
+	return isUnmet
+}
+
 // parseType returns the type of the current row: that of the first rule that matches, or else that of the type column.
 func (r *csvReader) parseType() (rowType, error) {
-	isUnmet := func(c condition) bool { return !c.pattern.MatchString(r.fields[c.column]) }
 	value := r.fields[columnType]
 	parsed, isKnown := r.types[value]
 	if !isKnown {
@@ -76,7 +92,7 @@ func (r *csvReader) parseType() (rowType, error) {
 	}
 	// A receipt that is left out as a whole must not keep the rows that a rule matches.
 	for index := 0; index < len(r.mapping.Rules) && parsed.kind != kindIgnored; index++ {
-		if rule := &r.mapping.Rules[index]; !slices.ContainsFunc(rule.conditions, isUnmet) {
+		if rule := &r.mapping.Rules[index]; !slices.ContainsFunc(rule.conditions, r.isUnmet) {
 			return rule.rowType, nil
 		}
 	}

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -47,11 +46,13 @@ func findCurrency(mark []byte) (string, bool) {
 
 // parseCurrency returns the currency that a field names. A name that is not in currencyMarks stands for itself.
 func parseCurrency(field string) string {
-	code := strings.ToUpper(strings.TrimSpace(field))
-	if code == "" {
+	if field == "" {
 		return ""
 	}
-	return cmp.Or(currencyMarks()[field], code)
+	if known, isKnown := currencyMarks()[field]; isKnown {
+		return known
+	}
+	return strings.ToUpper(normalizeName(field))
 }
 
 // isCurrencySymbol excludes the cent sign, which marks minor units.

@@ -29,7 +29,7 @@ func checkDryRun(t *testing.T, name, mappingText, content, expectedTotals, expec
 
 func TestReadyMappings(t *testing.T) {
 	for _, test := range []struct{ name, totals, text string }{
-		{"square", "{104772 42 450 1 2}", "records of other stores: 1, with 310"},
+		{"square", "{104772 42 450 1 2}", "records of other stores: 1, with 310 minor units\nOther store: \"Harbor Road\""},
 		{"toast", "{1950 4 0 0 2}", "voided or cancelled lines: 1, with 400"},
 		{"shopify", "{3100 8 1300 3 3}", "records of other stores: 2, with 850"},
 	} {

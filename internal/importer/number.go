@@ -38,6 +38,9 @@ type decimal struct {
 
 // parseDecimal reads numbers such as 3.49, $1,234.50, (3.49), 3.49-, '-3.49 and 1.234,50 €.
 func parseDecimal(text, separator string) (decimal, error) {
+	if number, isPlain := parsePlainDecimal(text, separator[0]); isPlain {
+		return number, nil
+	}
 	digits, number, isValid := cutAffixes(text)
 	if !isValid {
 		return decimal{}, fmt.Errorf("%.40q is not a number", text)
@@ -63,6 +66,28 @@ func parseDecimal(text, separator string) (decimal, error) {
 		number.integer = number.integer*10 + int64(digit-'0')
 	}
 	return number, nil
+}
+
+// parsePlainDecimal is the fast path of parseDecimal, for short numbers such as 3, -3.49 and $3.49.
+func parsePlainDecimal(text string, separator byte) (number decimal, isPlain bool) {
+	text, number.isNegative = strings.CutPrefix(text, "-")
+	if strings.HasPrefix(text, "$") {
+		text, number.currency = text[1:], "$"
+	}
+	if text == "" || len(text) > maxExactDigits {
+		return number, false
+	}
+	for index := range len(text) {
+		if text[index] == separator && index > 0 {
+			number.fraction = strings.TrimRight(text[index+1:], "0")
+			return number, isDigits(number.fraction)
+		}
+		if isNotDigit(rune(text[index])) {
+			return number, false
+		}
+		number.integer = number.integer*10 + int64(text[index]-'0')
+	}
+	return number, true
 }
 
 // cutAffixes removes the signs, parentheses and currency mark around a number, and returns them as a decimal without

@@ -41,7 +41,9 @@ var lineKinds = map[string]lineKind{
 var missingValues = []string{"", "-", "na", "n/a", "#n/a", "<na>", "nan", "nat", "null", "none", `\N`}
 
 func isMissingValue(field string) bool {
-	return slices.ContainsFunc(missingValues, func(missing string) bool { return strings.EqualFold(field, missing) })
+	return slices.ContainsFunc(missingValues, func(missing string) bool {
+		return len(field) == len(missing) && strings.EqualFold(field, missing)
+	})
 }
 
 // tillLine is one line with the till's own signs.

@@ -30,8 +30,10 @@ type Report struct {
 	Skipped map[string]int `json:"skipped"`
 	// SkippedCents sums the readable amounts of those records, by the same reasons.
 	SkippedCents map[string]int64 `json:"skipped_cents"`
-	Rejected     []Rejection      `json:"rejected"`
-	Warnings     []string         `json:"warnings"`
+	// OtherStores holds the till's values for the stores whose records were skipped, so that a misspelling shows.
+	OtherStores []string    `json:"other_stores"`
+	Rejected    []Rejection `json:"rejected"`
+	Warnings    []string    `json:"warnings"`
 	// ClosedDays holds the business dates that the import closed.
 	ClosedDays []string `json:"closed_days"`
 	// Folding is set by a dry run.
@@ -57,6 +59,7 @@ func (i *Import) newReport(rejections []rejectedRecord) *Report {
 		Warnings:          append([]string{}, i.report.Warnings...),
 		UnknownCategories: map[string]int{}, Rejected: []Rejection{}, Voids: []string{}, ClosedDays: []string{},
 	}
+	report.OtherStores = slices.Compact(append([]string{}, slices.Sorted(slices.Values(i.report.OtherStores))...))
 	for _, rejection := range rejections {
 		report.Rejected = append(report.Rejected, rejection.Rejection)
 	}
@@ -124,6 +127,7 @@ func (r *Report) WriteText(output io.Writer) {
 	for _, reason := range slices.Sorted(maps.Keys(r.Skipped)) {
 		fmt.Fprintf(output, "Skipped %s: %d, with %d minor units\n", reason, r.Skipped[reason], r.SkippedCents[reason])
 	}
+	writeList(output, r.OtherStores, func(value string) string { return fmt.Sprintf("Other store: %.60q", value) })
 	if len(r.Rejected) > 0 {
 		var rejectedCents int64
 		for _, rejection := range r.Rejected {

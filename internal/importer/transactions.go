@@ -46,6 +46,7 @@ func (r *receipt) buildTransactions(discountSign string) ([]client.Transaction, 
 	var refunded receiptSide
 	for _, line := range sold.lines {
 		addLine(client.TypeSale, "", line.Line)
+		transactions[0].Lines = slices.Grow(transactions[0].Lines, len(sold.lines)-len(transactions[0].Lines))
 		if line.kind == kindRefunded {
 			line.originalID = r.id
 			refunded.lines = append(refunded.lines, line)

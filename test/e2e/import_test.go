@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -134,6 +135,36 @@ func TestRejectedReceiptMakesItsDayPartialUntilItIsCorrected(t *testing.T) {
 			len(result.Coverage.Gaps) != step.gapCount {
 			t.Errorf("got status %s with %+v, expected %+v; the import printed\n%s",
 				result.Status, result.Coverage, step, output)
+		}
+	}
+}
+
+func TestShopifyExportGivesNetSalesOfDistinctShoppers(t *testing.T) {
+	t.Parallel()
+	ctx := newContext(t)
+	file, err := chain.ReadFile(importDataDirectory + "cases/chain.yaml")
+	requireNoError(t, err)
+	cluster := clustertest.Start(t, localcluster.Options{
+		Chain: file, ManualClock: time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC),
+	})
+	// Each import has ten unpaid orders, with a tip and included tax, of five people who type their addresses both ways.
+	for step, expected := range []client.Totals{{}, {SalesCents: 20000, Units: 40, Footfall: 20}} {
+		content := "Name,Email,Location,Created at,Currency,Lineitem discount,Financial Status,Cancelled at,Subtotal," +
+			"Shipping,Taxes,Total,Lineitem name,Lineitem sku,Lineitem quantity,Lineitem price\n"
+		for index := 10 * step; index < 10*step+10; index++ {
+			start := fmt.Sprintf("#%d,%chopper%d@example.com,Main Street,2027-01-04 10:00:00 -0600,EUR,0.00,",
+				index, "sS"[index%2], index/2)
+			content += start + "pending,,13.00,0.00,2.00,13.00,Milk,milk,2,6.00\n" + start + ",,,,,,Tip,,1,1.00\n"
+		}
+		report := runImport(t, cluster.Gateways[0], "--mapping", "../../deploy/mappings/shopify.yaml",
+			writeFile(t, "orders.csv", content))
+		if report.Totals.SalesCents != 10000 || report.SkippedCents[`rows of type "tip"`] != 1000 {
+			t.Errorf("the report is %+v, expected sales of 10000 and tips of 1000", report)
+		}
+		_, err = cluster.Gateways[0].Settle(ctx)
+		requireNoError(t, err)
+		if actual := queryStoreTotals(ctx, t, cluster, "2027-01-04", "2027-01-04")["S0001"]; actual != expected {
+			t.Errorf("with %d shoppers, central totals are %+v, expected %+v", 5*step+5, actual, expected)
 		}
 	}
 }
