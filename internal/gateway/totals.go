@@ -46,8 +46,9 @@ type tillView struct {
 }
 
 // listTillViews returns the totals as the gateway booked them, and then under each other way to count voids. A till
-// counts the voids of the same day's sales all as cancellations or all as refunds. Its report has a sale that was voided
-// on a later day if it was printed before the void, and counts the voids of earlier days' sales as refunds or not at all.
+// counts the voids of the same day's sales all as cancellations or all as refunds. Its report has a sale that was
+// voided on a later day if it was printed before the void. It counts the voids of earlier days' sales as refunds, or
+// not at all.
 func (t dayTotals) listTillViews() (views []tillView) {
 	negate := func(v voidTotals) voidTotals { return voidTotals{-v.Cents, -v.Count} }
 	sameDay := t.Cancellations

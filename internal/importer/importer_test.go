@@ -199,7 +199,7 @@ func TestPOSLog(t *testing.T) {
 func TestParseAmountRefusesAmbiguousText(t *testing.T) {
 	for _, text := range []string{"", "-", "3,49", "1,23,4", "1e3", "--1", "(1", "12 34", "1.2.3", "3.49 CR", "50¢",
 		"999999999999", "0,420", "12K", "3.49 ABC", "$3.49 EUR", "3.3000001"} {
-		if amount, err := parseAmount(text, ".", 2); err == nil {
+		if amount, err := parseAmount(text, 2); err == nil {
 			t.Errorf("parseAmount(%q) = %d, expected an error", text, amount)
 		}
 	}
@@ -212,7 +212,7 @@ func TestParseAmountForms(t *testing.T) {
 		10:   "0.09999999999999964",
 	} {
 		for text := range strings.SplitSeq(texts, "|") {
-			if actual, err := parseAmount(text, ".", 2); actual != expected || err != nil {
+			if actual, err := parseAmount(text, 2); actual != expected || err != nil {
 				t.Errorf("parseAmount(%q) = %d, %v; expected %d", text, actual, err, expected)
 			}
 		}
@@ -224,7 +224,7 @@ func FuzzParseAmount(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		amount, err := parseAmount(text, ".", 2)
+		amount, err := parseAmount(text, 2)
 		if _, fraction, _ := strings.Cut(text, "."); err != nil || len(fraction) > maxExactDigits {
 			return
 		}

@@ -189,9 +189,9 @@ func multiplyRounded(price, quantity decimal, decimalCount int) (int64, error) {
 	return price.applySign(quantity.applySign(amount)), err
 }
 
-// parseAmount returns an amount in minor units. It never rounds.
-func parseAmount(text, separator string, decimalCount int) (int64, error) {
-	number, err := parseDecimal(text, separator)
+// parseAmount returns an amount with a decimal point in minor units. It fails if that would round.
+func parseAmount(text string, decimalCount int) (int64, error) {
+	number, err := parseDecimal(text, ".")
 	if err != nil {
 		return 0, fmt.Errorf("amount %w", err)
 	}

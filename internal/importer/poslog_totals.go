@@ -34,7 +34,7 @@ func (c *posLogConverter) sumTaxes(taxes []posLogTax) (sum int64, err error) {
 func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 	readTotal := func(totalType string) (int64, bool) {
 		text := c.transaction.RetailTransaction.getTotal(totalType)
-		amountCents, parseError := parseAmount(cmp.Or(text, "0"), ".", c.decimalCount)
+		amountCents, parseError := parseAmount(cmp.Or(text, "0"), c.decimalCount)
 		err = cmp.Or(err, parseError)
 		return amountCents, text != ""
 	}
