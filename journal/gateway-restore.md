@@ -42,6 +42,8 @@ considered the store idle and forced out an excess of under 10 shoppers. Each ha
 
 ## Telling a replay from late sales
 
+Control totals have since replaced the checks in this section and the next: see coverage-by-evidence.md.
+
 The first version cleared a gap once a day's quarantined total reached its cells' total. But new late sales can do that with no replay. Tests in
 `replay_test.go` confirmed it, and found three more ways to clear a gap with a wrong total:
 
