@@ -21,6 +21,8 @@ Options were compared by reasoning, and only the chosen one was measured.
 On simulated traffic, 0 of 6,000 store-days were listed in any hourly version: 20 stores for 60 days at each of 5, 25, 100, 400 and 1,500 baskets a day.
 The simulator has no holidays and no short Sundays, so a real chain needs closures or day closes for the same result.
 
+The first version let the close that follows an import explain silence. A file that was cut at noon was then exact, so only the store's own close counts.
+
 The rule is weaker than the old one in one place: one silent day of a store that usually has under 30 transactions is now a zero.
 
 ## Losses

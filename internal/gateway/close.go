@@ -76,20 +76,30 @@ type DayClose struct {
 	Differences     map[string]int64 `json:"differences,omitempty"`
 }
 
+// CloseOptions says who closes a day.
+type CloseOptions struct {
+	IsCallerLocal bool
+	// IsImport marks the close after an import. The file may be incomplete, so it does not explain the day's silence.
+	IsImport bool
+}
+
 // CloseDay closes a business day that has ended, without waiting for its late window. Each field of totals that is
 // set replaces that field of the day's earlier control totals. The totals, the count of remote changes and the close
 // are one commit, so no version shows a mismatched day as complete, and no reply precedes its count.
-func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals, isCallerLocal bool) (result DayClose, err error) {
+func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals, options CloseOptions) (result DayClose, err error) {
 	result.Version, err = g.updateState(func(e *engine) error {
-		if err := e.prepareClose(day, totals, isCallerLocal); err != nil {
+		if err := e.prepareClose(day, totals, options.IsCallerLocal); err != nil {
 			return err
+		}
+		if !options.IsImport {
+			e.state.ExplainedDays.add(day, day)
 		}
 		err := e.runRelease(privacy.RunOptions{CloseDay: &day})
 		result.Differences = e.state.ControlTotals[day].findDifferences(e.getCountedTotals(day))
 		return err
 	})
 	result.HasMismatch, result.DifferingFields = result.Differences != nil, slices.Sorted(maps.Keys(result.Differences))
-	if !isCallerLocal {
+	if !options.IsCallerLocal {
 		result.Differences = nil // They would reveal the recorded totals.
 	}
 	return result, err
@@ -112,7 +122,6 @@ func (e *engine) prepareClose(day cell.Day, totals ControlTotals, isCallerLocal 
 		}
 		e.state.ControlTotals[day] = totals
 	}
-	e.state.ExplainedDays.add(day, day)
 	return nil
 }
 

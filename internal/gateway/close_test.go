@@ -10,9 +10,11 @@ import (
 	"github.com/storesum/storesum/internal/refusal"
 )
 
+var localCaller = CloseOptions{IsCallerLocal: true}
+
 func (s *testStore) closeWithTotals(offset int, salesCents, refundCents, footfall int64) DayClose {
 	s.t.Helper()
-	result, err := s.CloseDay(getTestDay(offset), ControlTotals{&salesCents, &refundCents, &footfall}, true)
+	result, err := s.CloseDay(getTestDay(offset), ControlTotals{&salesCents, &refundCents, &footfall}, localCaller)
 	s.requireNoError(err)
 	return result
 }
@@ -21,7 +23,7 @@ func TestControlTotalMismatchIsAGapUntilTheTotalsAgree(t *testing.T) {
 	s := newTestStore(t)
 	sales := newSales("a", 40, 9*time.Hour)
 	s.send(sales[:20]...)
-	if _, err := s.CloseDay(getTestDay(0), ControlTotals{}, true); refusal.GetCode(err) != refusal.Conflict {
+	if _, err := s.CloseDay(getTestDay(0), ControlTotals{}, localCaller); refusal.GetCode(err) != refusal.Conflict {
 		t.Errorf("closing a day that has not ended: %v", err)
 	}
 	s.advanceTo(oneDay)
@@ -126,7 +128,7 @@ func TestControlTotalsAreKeptFieldByField(t *testing.T) {
 		{ControlTotals{RefundCents: new(int64(0))}, "true [sales_cents] map[sales_cents:300]"},
 		{ControlTotals{SalesCents: new(int64(2000))}, "false [] map[]"},
 	} {
-		result, err := s.CloseDay(getTestDay(0), step.totals, true)
+		result, err := s.CloseDay(getTestDay(0), step.totals, localCaller)
 		s.requireNoError(err)
 		if actual := fmt.Sprint(result.HasMismatch, result.DifferingFields, result.Differences); actual != step.expected {
 			t.Errorf("got %s, expected %s", actual, step.expected)

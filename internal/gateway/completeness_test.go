@@ -140,7 +140,8 @@ func TestTillOutageStaysAGapAcrossClosuresClearingAndANewDisk(t *testing.T) {
 	_, err := s.ClearGaps(getTestDay(9), getTestDay(99))
 	s.requireNoError(err)
 	s.advanceTo(12*oneDay + 9*time.Hour)
-	s.requireGaps("no_transactions 5..5, no_transactions 8..8, no_transactions 11..11, cleared 10..10, cleared_silence 9..9")
+	s.requireGaps("no_transactions 5..5, no_transactions 8..8, no_transactions 11..11, " +
+		"cleared 10..10, cleared_silence 9..9")
 	s.closeWithTotals(8, 0, 0, 0)
 	s.requireGaps("no_transactions 5..5, no_transactions 11..11, cleared 10..10, cleared_silence 9..9")
 }

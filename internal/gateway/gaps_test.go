@@ -79,7 +79,7 @@ func TestRejectionIsAGapUntilControlTotalsAgreeUnlessItHidesNoAmount(t *testing.
 	s.requireGaps("")
 	s.sendForCodes(false, newSales("a", 1, 2*time.Hour)...)
 	s.advanceTo(oneDay)
-	_, err := s.CloseDay(getTestDay(0), ControlTotals{SalesCents: new(int64(2000))}, true)
+	_, err := s.CloseDay(getTestDay(0), ControlTotals{SalesCents: new(int64(2000))}, localCaller)
 	s.requireNoError(err)
 	s.requireGaps("rejected_transactions 0..0")
 	s.closeWithTotals(0, 2000, 0, 20)

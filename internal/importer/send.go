@@ -208,8 +208,7 @@ func (s *sender) closeDays(ctx context.Context) error {
 			continue
 		}
 		err := callWithRetries(ctx, func(ctx context.Context) error {
-			_, err := s.gateway.CloseDay(ctx, day.String(), nil)
-			return err
+			return s.gateway.Call(ctx, http.MethodPost, "/v1/days/"+day.String()+"/close?import=true", nil, nil)
 		})
 		if err != nil {
 			return fmt.Errorf("close %s: %w", day, err)

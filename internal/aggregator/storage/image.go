@@ -53,8 +53,8 @@ func CopyImage(source, target string, keepShard func(chain.ShardCode) bool) erro
 	})
 }
 
-// EditImageSummaries calls edit with the summary of each store of an image that has one, and saves the result. edit must
-// not change the head or the digest.
+// EditImageSummaries calls edit with the summary of each store of an image that has one, and saves the result. edit
+// must not change the head or the digest.
 func EditImageSummaries(path string, edit func(chain.StoreCode, *wire.Summary)) error {
 	c, err := readImageCheckpoint(path)
 	if err != nil {

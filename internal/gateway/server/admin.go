@@ -47,7 +47,8 @@ func (s *server) postClose(writer http.ResponseWriter, request *http.Request) (a
 	if err := decodeOptionalJSON(writer, request, &totals); err != nil {
 		return nil, err
 	}
-	return s.Gateway.CloseDay(day, totals, isLocal(request))
+	options := gateway.CloseOptions{IsCallerLocal: isLocal(request), IsImport: request.URL.Query().Get("import") == "true"}
+	return s.Gateway.CloseDay(day, totals, options)
 }
 
 func buildClockRoute(apply func(time.Time) (uint64, error)) route {

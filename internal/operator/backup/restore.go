@@ -88,9 +88,10 @@ func (b *Backup) addRestoreGap(catalog *chain.Catalog, store *chain.Store, summa
 	}
 	last, _ := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough, 0))
 	first := max(last-cell.Day(catalog.CorrectionWindowDays), *cmp.Or(store.Opened, new(cell.Day)))
-	isListed := slices.ContainsFunc(summary.Gaps, func(gap *wire.Gap) bool { return gap.Reason == wire.Gap_RESTORED_BACKUP })
+	gap := &wire.Gap{First: int32(first), Last: int32(last), Reason: wire.Gap_RESTORED_BACKUP}
+	isListed := slices.ContainsFunc(summary.Gaps, func(listed *wire.Gap) bool { return listed.Reason == gap.Reason })
 	if first <= last && !isListed {
-		summary.Gaps = append(summary.Gaps, &wire.Gap{First: int32(first), Last: int32(last), Reason: wire.Gap_RESTORED_BACKUP})
+		summary.Gaps = append(summary.Gaps, gap)
 	}
 }
 

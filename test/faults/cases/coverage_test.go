@@ -116,6 +116,17 @@ func TestRestartFromACopyThatLooksCurrentIsAGap(t *testing.T) {
 	f.requireNoError(s.Restart(f.ctx))
 	s.tradeUntil(getTime(2, 7))
 	s.requireAckedDay(1, "partial no_transactions")
+
+	journal := s.journal
+	s.journal = slices.DeleteFunc(slices.Clone(journal), func(transaction simulate.Transaction) bool {
+		return transaction.Time.After(getTime(1, 12))
+	})
+	s.replayJournal(formatDate(1))
+	s.requireAckedDay(1, "partial no_transactions")
+	s.journal = journal
+	s.replayJournal(formatDate(1))
+	s.settle()
+	s.requireDay(1, "exact")
 }
 
 func TestRestoredDayIsAGapUntilControlTotalsAgree(t *testing.T) {
