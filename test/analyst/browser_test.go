@@ -155,7 +155,8 @@ func (p *page) downloadFile(panel string) (name, content string) {
 			return os.ErrNotExist
 		}
 		data, err := os.ReadFile(paths[0])
-		if name, content = filepath.Base(paths[0]), string(data); content == "" {
+		name, content = filepath.Base(paths[0]), string(data)
+		if content == "" {
 			return os.ErrNotExist
 		}
 		return err

@@ -34,13 +34,6 @@ type Grid struct {
 	WholeDay Values
 }
 
-// Negate changes the sign of every accumulator.
-func (g *Grid) Negate() {
-	g.Hours.Negate()
-	g.RepeatedHours.Negate()
-	g.WholeDay.Negate()
-}
-
 func (g *Grid) add(key Key, values *Values) {
 	switch slot := int(key.getPlane()); {
 	case slot < Lanes:
@@ -160,55 +153,6 @@ func (b *Block) AddCell(values *Values, target Key) error {
 		}
 	}
 	return b.addPlaneValue(values, target.getPlane(), target.GetProduct())
-}
-
-// AddProducts adds day-grain totals by product. It splits them between sums, indexed by product, and hours, indexed
-// by product*24+hour; the caller finishes with sums.AddGroupTotals(hours), once for any number of blocks.
-func (b *Block) AddProducts(sums, hours *Sums) error {
-	if b.rows != nil {
-		for key, row := range b.listRows {
-			if key.IsInProductTotals() {
-				sums.Add(key.GetProduct(), row)
-			}
-		}
-		return nil
-	}
-	if b.HasGroups(productTotalsRegion, planeGroupCount) {
-		return b.AddRange(sums, productTotalsRegion, planeGroupCount)
-	}
-	for plane := range b.listPlanes(refundsPaidPlane) {
-		if !makeKey(plane, 0).IsInProductTotals() {
-			continue
-		}
-		if err := b.AddRange(sums, getPlaneStart(plane), planeGroupCount); err != nil {
-			return err
-		}
-	}
-	return b.AddRange(hours, hoursRegion, productLimit)
-}
-
-// AddProduct adds the day-grain total of one product to values. It overwrites scratch.
-func (b *Block) AddProduct(values *Values, product int, scratch *Sums) error {
-	if b.rows != nil {
-		for key, row := range b.listRows {
-			if key.GetProduct() == product && key.IsInProductTotals() {
-				values.Add(row)
-			}
-		}
-		return nil
-	}
-	if b.HasGroups(productTotalsRegion, planeGroupCount) {
-		return b.AddValue(values, productTotalsRegion+uint32(product/Lanes), product%Lanes)
-	}
-	for plane := range b.listPlanes(refundsPaidPlane) {
-		if !makeKey(plane, 0).IsInProductTotals() {
-			continue
-		}
-		if err := b.addPlaneValue(values, plane, product); err != nil {
-			return err
-		}
-	}
-	return b.addLanes(values, hoursRegion+uint32(product), Lanes, scratch)
 }
 
 // AddTotal adds the ViewPartition cells that cover at most one day to values. It overwrites scratch.

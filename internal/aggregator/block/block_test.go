@@ -84,7 +84,8 @@ func compareSums(t testing.TB, name string, actual, expected *Sums) {
 
 // checkScans compares the scans of b with naive sums of rows.
 func checkScans(t testing.TB, b *Block, rows []Row, measures MeasureSet) {
-	var expectedHours, expectedSlots, expectedProducts Sums
+	var expectedHours, expectedSlots Sums
+	expectedCellSlots := make([]SlotSet, 600)
 	for _, row := range rows {
 		var values Values
 		requireNoError(t, b.AddCell(&values, row.Key))
@@ -97,18 +98,19 @@ func checkScans(t testing.TB, b *Block, rows []Row, measures MeasureSet) {
 		if slot, hasTotal := row.Key.GetTotalSlot(); hasTotal {
 			expectedSlots.Add(slot, &row.Values)
 		}
-		if row.Key.IsInProductTotals() {
-			expectedProducts.Add(row.Key.GetProduct(), &row.Values)
+		if product, slot := row.Key.GetProduct(), row.Key.GetSetSlot(); product < 600 && AllSlots.Has(slot) {
+			expectedCellSlots[product] ^= SlotSet(row.Values[CellCount]&1) << slot
 		}
 	}
 	grid := Grid{Hours: Sums{Measures: measures}}
-	slots, products := Sums{Measures: measures &^ (1 << cell.Shoppers)}, Sums{Measures: measures}
-	hours := Sums{Measures: measures}
-	requireNoError(t, errors.Join(b.AddCells(&grid), b.AddSlotTotals(&slots), b.AddProducts(&products, &hours)))
-	products.AddGroupTotals(&hours)
+	slots, cellSlots := Sums{Measures: measures &^ (1 << cell.Shoppers)}, make([]SlotSet, len(expectedCellSlots))
+	requireNoError(t, errors.Join(b.AddCells(&grid), b.AddSlotTotals(&slots)))
+	requireNoError(t, new(CellReader).ToggleCellSlots(b, cellSlots))
 	compareSums(t, "AddCells", &grid.Hours, &expectedHours)
 	compareSums(t, "AddSlotTotals", &slots, &expectedSlots)
-	compareSums(t, "AddProducts", &products, &expectedProducts)
+	if !slices.Equal(cellSlots, expectedCellSlots) {
+		t.Fatalf("ToggleCellSlots gave %x, expected %x", cellSlots, expectedCellSlots)
+	}
 }
 
 func TestKernelsEqualNaiveSums(t *testing.T) {
@@ -116,7 +118,7 @@ func TestKernelsEqualNaiveSums(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))
 		for iteration := range 60 {
 			rows := generateRows(random)
-			b := encodeBlock(t, rows, Layout(iteration%3))
+			b := encodeBlock(t, rows, Layout(iteration%2))
 			decoded, err := new(Codec).Decode(nil, b)
 			requireNoError(t, err)
 			if !slices.Equal(decoded, rows) {

@@ -37,8 +37,6 @@ const (
 	BySlot Layout = iota
 	// ByProduct groups the hours of each product. It is the smallest layout for a whole day.
 	ByProduct
-	// WithProductTotals is ByProduct plus day-grain totals by product, for rollups.
-	WithProductTotals
 )
 
 // Pages are small, for point lookups, except in the hours region, which is mostly scanned.
@@ -49,12 +47,11 @@ const (
 
 // Codec converts between rows and blocks, and keeps its buffers between calls. The zero value is ready.
 type Codec struct {
-	table         TableEncoder
-	productTotals []Values
-	offsets       []int32
-	order         []int32
-	group         group
-	unsorted      []Row
+	table    TableEncoder
+	offsets  []int32
+	order    []int32
+	group    group
+	unsorted []Row
 }
 
 // Encode appends the block of rows, which must be non-empty rows in strictly ascending order, to output.
@@ -64,13 +61,6 @@ func (c *Codec) Encode(output []byte, rows []Row, layout Layout) []byte {
 	var slotTotals [slotTotalCount]Values
 	sumSlots(&slotTotals, rows)
 	c.addTotals(slotTotalsRegion, slotTotals[:])
-	if layout == WithProductTotals {
-		c.productTotals = sumProducts(c.productTotals, rows)
-		for product := range c.productTotals {
-			c.productTotals[product].DiscardShoppers()
-		}
-		c.addTotals(productTotalsRegion, c.productTotals)
-	}
 	if layout != BySlot {
 		c.table.PageSize = scanPageSize
 		rows = c.addHours(rows)

@@ -192,7 +192,12 @@ func (g *groupEncoder) appendColumn(output []byte, measure cell.Measure, count i
 	if width > maxNarrowWidth {
 		g.isWide, width = true, 64
 	}
-	end := len(output) + (count*width+7)/8
+	return AppendBits(output, values, base, width)
+}
+
+// AppendBits appends each of values minus base in width bits, lowest bit first, and pads the result to a byte.
+func AppendBits(output []byte, values []int64, base int64, width int) []byte {
+	end := len(output) + (len(values)*width+7)/8
 	var word uint64
 	var filled uint
 	for _, value := range values {

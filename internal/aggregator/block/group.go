@@ -77,6 +77,8 @@ type group struct {
 	isWide, isMalformed bool
 	// skippedLanes, if not 0, makes a visit pass over the groups that have no other lane, without parsing them.
 	skippedLanes uint32
+	// needsOnlyCounts lets parseColumns locate no other column than CellCount.
+	needsOnlyCounts bool
 }
 
 func readUint24(data []byte) uint32 { return binary.LittleEndian.Uint32(data) & (1<<24 - 1) }
@@ -117,6 +119,10 @@ func (g *group) parseColumns(data []byte, size int) bool {
 	header := readUint24(g.readBytes(groupHeaderSize))
 	if header&hasLaneMask != 0 {
 		g.laneMask = readUint24(g.readBytes(3))
+	}
+	if g.needsOnlyCounts && header&hasCellCount == 0 {
+		g.columns[CellCount] = packedColumn{base: 1}
+		return !g.isMalformed
 	}
 	if header&hasUnitPrice != 0 {
 		g.unitPrice = int64(binary.LittleEndian.Uint16(g.readBytes(2)))

@@ -6,13 +6,8 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// The bits of a SlotSet after RefundsPaidSlot.
-const (
-	// BreakdownSlot stands for the cells of both breakdown views.
-	BreakdownSlot = RefundsPaidSlot + 1 + iota
-	// DaySlot has no cells. It stands for the day itself, in counts of days.
-	DaySlot
-)
+// BreakdownSlot is the bit of a SlotSet that stands for the cells of both breakdown views.
+const BreakdownSlot = RefundsPaidSlot + 1
 
 // SlotSet selects parts of one day. It has a bit for each hourly slot, for cell.NoSlot, and for the slots above.
 type SlotSet uint64
@@ -20,11 +15,14 @@ type SlotSet uint64
 // The sets of the hourly cells, and of all cells.
 const (
 	HourSlots SlotSet = 1<<cell.NoSlot - 1
-	AllSlots  SlotSet = 1<<(DaySlot+1) - 1
+	AllSlots  SlotSet = 1<<(BreakdownSlot+1) - 1
 )
 
 // Has reports whether the set contains slot.
 func (s SlotSet) Has(slot int) bool { return s>>uint(slot)&1 != 0 }
+
+// GetFirst returns the lowest slot of a set that is not empty.
+func (s SlotSet) GetFirst() int { return bits.TrailingZeros64(uint64(s)) }
 
 // GetSetSlot returns the cell's bit in a SlotSet. No set has that of a cell that covers several days.
 func (k Key) GetSetSlot() int { return getSetSlot(k.getPlane()) }
@@ -38,10 +36,10 @@ func getSetSlot(plane uint32) int {
 	case plane == breakdownInPlane || plane == breakdownOutPlane:
 		return BreakdownSlot
 	}
-	return DaySlot + 1
+	return BreakdownSlot + 1
 }
 
-// CellVisitor receives one row of a block. It may modify values, but must not keep it.
+// CellVisitor receives one row of a block, whose Shoppers is 0. It may modify values, but must not keep it.
 type CellVisitor func(product, slot int, values *Values)
 
 // CellReader reads single rows of blocks, and keeps its buffers between calls. The zero value is ready.
@@ -56,6 +54,7 @@ func (r *CellReader) VisitCells(b *Block, slots SlotSet, visit CellVisitor) erro
 		for key, values := range b.listRows {
 			if slot := getSetSlot(key.getPlane()); slots.Has(slot) {
 				r.values = *values
+				r.values[cell.Shoppers] = 0
 				visit(key.GetProduct(), slot, &r.values)
 			}
 		}
@@ -92,9 +91,43 @@ func (r *CellReader) VisitCells(b *Block, slots SlotSet, visit CellVisitor) erro
 	})
 }
 
+// ToggleCellSlots flips, in slots[product], the bit of each row with an odd CellCount. Over all blocks of a day that has
+// not expired, that leaves the slots in which each category has a cell. It skips the products past the end of slots.
+func (r *CellReader) ToggleCellSlots(b *Block, slots []SlotSet) error {
+	toggle := func(product, slot int, count int64) {
+		if product < len(slots) && AllSlots.Has(slot) {
+			slots[product] ^= SlotSet(count&1) << slot
+		}
+	}
+	if b.rows != nil {
+		for key, values := range b.listRows {
+			toggle(key.GetProduct(), key.GetSetSlot(), values[CellCount])
+		}
+		return nil
+	}
+	g := &r.group
+	g.needsOnlyCounts = true
+	defer func() { g.needsOnlyCounts = false }()
+	return b.visitGroups(g, hoursRegion, getPlaneStart(refundsPaidPlane+1), func() {
+		counts := &g.columns[CellCount]
+		if product := int(g.id - hoursRegion); product < len(slots) && counts.width == 0 {
+			slots[product] ^= SlotSet(g.laneMask) * SlotSet(counts.base&1)
+			return
+		}
+		for rank, lanes := uint(0), g.laneMask; lanes != 0; rank, lanes = rank+1, lanes&(lanes-1) {
+			lane, count := bits.TrailingZeros32(lanes), counts.getValue(g.data, rank)
+			if g.id < planesRegion {
+				toggle(int(g.id-hoursRegion), lane, count)
+			} else {
+				toggle(int(g.id%planeStride)*Lanes+lane, getSetSlot((g.id-planesRegion)/planeStride), count)
+			}
+		}
+	})
+}
+
 func getRank(laneMask uint32, lane int) uint { return uint(bits.OnesCount32(laneMask & (1<<lane - 1))) }
 
-// readLane sets every measure but Shoppers.
+// readLane sets every measure, and Shoppers to 0.
 func (g *group) readLane(lane int, values *Values) {
 	data, columns, rank := g.data, &g.columns, getRank(g.laneMask, lane)
 	values[cell.Baskets] = columns[cell.Baskets].getValue(data, rank)
@@ -102,7 +135,7 @@ func (g *group) readLane(lane int, values *Values) {
 	values[cell.SalesCents] = g.unitPrice*values[cell.Units] + columns[cell.SalesCents].getValue(data, rank)
 	values[cell.Footfall] = columns[cell.Footfall].getValue(data, rank)
 	values[CellCount] = columns[CellCount].getValue(data, rank)
-	values[cell.RefundCents], values[cell.RefundUnits] = 0, 0
+	values[cell.RefundCents], values[cell.RefundUnits], values[cell.Shoppers] = 0, 0, 0
 	if g.refundMask>>lane&1 != 0 {
 		rank = getRank(g.refundMask, lane)
 		values[cell.RefundCents] = columns[cell.RefundCents].getValue(data, rank)

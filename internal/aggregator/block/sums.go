@@ -24,20 +24,6 @@ func (v *Values) Add(other *Values) {
 	v[4], v[5], v[6], v[7] = v[4]+other[4], v[5]+other[5], v[6]+other[6], v[7]+other[7]
 }
 
-// Negate changes the sign of every measure.
-func (v *Values) Negate() {
-	for measure := range v {
-		v[measure] = -v[measure]
-	}
-}
-
-// Subtract subtracts other from v, measure by measure.
-func (v *Values) Subtract(other *Values) {
-	for measure := range v {
-		v[measure] -= other[measure]
-	}
-}
-
 // MeasureSet has bit 1<<measure set for each of its measures.
 type MeasureSet uint8
 
@@ -83,39 +69,6 @@ func (s *Sums) Add(index int, values *Values) {
 	g[2][lane], g[3][lane] = g[2][lane]+values[2], g[3][lane]+values[3]
 	g[4][lane], g[5][lane] = g[4][lane]+values[4], g[5][lane]+values[5]
 	g[6][lane], g[7][lane] = g[6][lane]+values[6], g[7][lane]+values[7]
-}
-
-// AddSums adds other to s, index by index.
-func (s *Sums) AddSums(other *Sums) { s.addScaled(other, 1) }
-
-// SubtractSums subtracts other from s, index by index.
-func (s *Sums) SubtractSums(other *Sums) { s.addScaled(other, -1) }
-
-func (s *Sums) addScaled(other *Sums, factor int64) {
-	s.growGroups(len(other.groups))
-	for index := range other.groups {
-		for measure := range MeasureCount {
-			if !s.Measures.Has(measure) {
-				continue
-			}
-			target := &s.groups[index][measure]
-			for lane, value := range &other.groups[index][measure] {
-				target[lane] += factor * value
-			}
-		}
-	}
-}
-
-// Negate changes the sign of every accumulator.
-func (s *Sums) Negate() { s.addScaled(s, -2) }
-
-// AddGroupTotals adds the sum of other's indexes i*Lanes to i*Lanes+Lanes-1 to index i, for each i.
-func (s *Sums) AddGroupTotals(other *Sums) {
-	for index := range other.groups {
-		var total Values
-		other.groups[index].addLanesTo(&total, Lanes, s.Measures)
-		s.Add(index, &total)
-	}
 }
 
 func (g *groupSums) addLanesTo(values *Values, laneCount int, measures MeasureSet) {

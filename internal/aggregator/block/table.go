@@ -198,11 +198,3 @@ func (t *Table) AddValue(values *Values, id uint32, lane int) error {
 	}
 	return err
 }
-
-// FindLastGroup returns the last group id of the pages that end before endGroup, or 0 if there are none.
-func (t *Table) FindLastGroup(endGroup uint32) uint32 {
-	if index := t.findPage(endGroup); index > 0 {
-		return t.getField(index-1, lastGroupField)
-	}
-	return 0
-}

@@ -195,7 +195,8 @@ func (b *readableBuilder) computeRowCoverage(stores []*coveredStore, days []cell
 		}
 	}
 	row.isPartial = row.isPartial && b.result.Status == model.StatusPartial
-	if notes = append(counts, notes...); !row.isPartial {
+	notes = append(counts, notes...)
+	if !row.isPartial {
 		notes = append([]string{"All received"}, notes...)
 	}
 	row.note = strings.Join(notes, "; ")

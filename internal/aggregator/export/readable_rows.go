@@ -139,7 +139,8 @@ func (b *readableBuilder) listRowCoverages() []*rowCoverage {
 			clear(cache) // After the result's rows, a null attribute means every store.
 		}
 		key = dayIndex.appendKey(storeIndex.appendKey(key[:0], rowIndex), rowIndex)
-		if rows[rowIndex] = cache[string(key)]; rows[rowIndex] != nil {
+		rows[rowIndex] = cache[string(key)]
+		if rows[rowIndex] != nil {
 			continue
 		}
 		stores := selectMembers(&storeIndex, b.stores, rowIndex, rowIndex < b.result.RowCount)

@@ -4,13 +4,13 @@ import (
 	"math/bits"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
-	"github.com/storesum/storesum/internal/aggregator/rollup"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 )
 
 // getInputs returns the measures to add from a target's column.
 func (p *plan) getInputs(target *columnTarget) []input {
-	if target.column == rollup.RefundsPaid {
+	if target.column == sums.RefundsPaid {
 		return p.refundsPaidInputs
 	}
 	return p.inputs
@@ -26,11 +26,11 @@ func (s *scanner) addInputs(accumulators []int64, inputs []input, index int) {
 func (s *scanner) addSide(destination side) {
 	p := s.plan
 	offset := p.sideOffsets[destination]
-	for position := 0; position < len(s.targets) && offset >= 0; position++ {
-		target, firstIndex := &s.targets[position], s.getVectorIndex(position)
-		inputs := p.getInputs(target)
-		for lane, record := range s.records {
-			index := firstIndex + lane
+	for lane := 0; lane < len(s.records) && offset >= 0; lane++ {
+		record := s.records[lane]
+		for position := range p.targets {
+			target := &p.targets[position]
+			index, inputs := lane*p.columns.Width+target.index, p.getInputs(target)
 			if s.vector.IsZero(index) {
 				continue
 			}
@@ -47,7 +47,7 @@ func (s *scanner) addSide(destination side) {
 			case record == nil || target.group == unallocatedGroup:
 				s.addOverlap(s.table.getUnallocated(), target, destination, index)
 			case target.group == storeFootfallGroup:
-				s.table.getStoreFootfall(destination)[0] += s.vector.Sums[cell.Footfall][index]
+				s.table.getStoreFootfall(destination)[0] += s.vector.Sums[sums.Transactions][index]
 			default:
 				s.addInputs(record[int(target.group)*p.groupWidth+offset:], inputs, index)
 			}
@@ -61,7 +61,7 @@ func (s *scanner) addSide(destination side) {
 // addOverlap adds sums that may be partly inside the query to one of the table's totals.
 func (s *scanner) addOverlap(total []int64, target *columnTarget, destination side, index int) {
 	if target.group == storeFootfallGroup {
-		s.table.getStoreFootfall(destination)[1] += s.vector.Sums[cell.Footfall][index]
+		s.table.getStoreFootfall(destination)[1] += s.vector.Sums[sums.Transactions][index]
 	} else {
 		s.addInputs(total[s.plan.sideOffsets[destination]:], s.plan.getInputs(target), index)
 	}
@@ -74,7 +74,7 @@ func (s *scanner) addToEachHour(target *columnTarget, sideOffset, index int) {
 		return
 	}
 	if p.dimensions.has(dimensionUTCHour) {
-		slots = p.slots & s.step.reads[0].calendar.getHours(s.step.days.First).slots
+		slots = p.slots & s.class.calendar.getHours(s.step.days.First).slots
 	} else if p.dimensions&hourDimensions == 0 {
 		slots &= -slots // All hours share one record.
 	}
@@ -84,14 +84,14 @@ func (s *scanner) addToEachHour(target *columnTarget, sideOffset, index int) {
 	}
 }
 
-// addUndated adds a vector of rollup.Undated to the bounds of one side.
+// addUndated adds a vector of sums.Undated to the bounds of one side.
 func (s *scanner) addUndated(destination side) {
 	p := s.plan
 	offset := p.sideOffsets[destination]
-	for position := range s.targets {
-		target := &s.targets[position]
-		for lane := 0; lane < len(s.records) && p.undatedColumns.Contains(target.column); lane++ {
-			index := s.getVectorIndex(position) + lane
+	for position := range p.targets {
+		target := &p.targets[position]
+		for lane := 0; lane < len(s.records) && p.undatedColumns.GetIndex(target.column) >= 0; lane++ {
+			index := lane*p.columns.Width + target.index
 			switch {
 			case s.vector.IsZero(index):
 				continue
@@ -107,10 +107,10 @@ func (s *scanner) addUndated(destination side) {
 	}
 }
 
-// addPairCounts adds a vector of rollup.Pairs to the counts of one comparison.
+// addPairCounts adds a vector of sums.Reader.CountPairs to the counts of one comparison.
 func (s *scanner) addPairCounts(comparison int) {
 	offset := s.plan.pairCountsOffset + comparison*s.plan.pairCountWidth
-	for lane, knownCount := range s.vector.Sums[rollup.KnownHours] {
+	for lane, knownCount := range s.vector.Sums[sums.KnownHours] {
 		if knownCount == 0 || s.findRecord(lane) == nil {
 			continue
 		}
@@ -125,14 +125,14 @@ func (s *scanner) findRecord(lane int) []int64 {
 	step, record := &s.step, &s.records[lane]
 	switch {
 	case *record != nil:
-	case step.access == accessColumns:
+	case step.axis == sums.ByStore:
 		if member := step.stores.findMember(int32(lane)); member != nil {
 			*record = s.table.getRecord(s.getDayBucket(step.days.First), member.group)
 		}
-	case step.access != accessHours:
-		*record = s.table.getRecord(s.getDayBucket(step.days.First+cell.Day(lane)), step.reads[0].group)
+	case step.axis != sums.BySlot:
+		*record = s.table.getRecord(s.getDayBucket(step.days.First+cell.Day(lane)), s.class.group)
 	case s.plan.slots.Has(lane):
-		*record = s.table.getRecord(s.getHourBucket(cell.Slot(lane)), step.reads[0].group)
+		*record = s.table.getRecord(s.getHourBucket(cell.Slot(lane)), s.class.group)
 	}
 	return *record
 }
@@ -149,10 +149,10 @@ func (s *scanner) getDayBucket(day cell.Day) *timeBucket {
 }
 
 func (s *scanner) getHourBucket(slot cell.Slot) *timeBucket {
-	key := calendarDay{s.step.reads[0].calendar, s.step.days.First}
+	key := calendarDay{s.class.calendar, s.step.days.First}
 	buckets := s.hourBuckets[key]
 	if buckets == nil {
-		buckets = new([rollup.SlotCount]*timeBucket)
+		buckets = new([sums.SlotCount]*timeBucket)
 		s.hourBuckets[key] = buckets
 	}
 	if buckets[slot] == nil {

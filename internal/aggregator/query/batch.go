@@ -92,13 +92,17 @@ func (c *Coordinator) planBatch(
 	})
 }
 
+// readClock returns the chain's time before any snapshot of the batch is fixed, in Unix seconds.
+func (r *batchRun) readClock() int64 {
+	unread := batchRun{Coordinator: r.Coordinator, layout: r.layout, now: r.now, statuses: r.layout.indexStatuses(nil)}
+	unread.isClockOnly = r.isClockOnly
+	return unread.readChainTime(context.Background()).getLatest() // It waits for at most statusTimeout.
+}
+
 // getToday returns the day that named ranges count from. It is the same for the whole batch.
 func (r *batchRun) getToday() cell.Day {
 	if r.today == nil {
-		unread := batchRun{Coordinator: r.Coordinator, layout: r.layout, now: r.now, statuses: r.layout.indexStatuses(nil)}
-		unread.isClockOnly = r.isClockOnly
-		now := unread.readChainTime(context.Background()) // It waits for at most statusTimeout.
-		r.today = new(r.layout.catalog.GetToday(time.Unix(now.getLatest(), 0)))
+		r.today = new(r.layout.catalog.GetToday(time.Unix(r.readClock(), 0)))
 	}
 	return *r.today
 }

@@ -67,6 +67,7 @@ func TestBatchIsOneSnapshotWhenAStoreChangesBetweenRounds(t *testing.T) {
 		c.nodes[0].Coordinator = c.newCoordinator(&interceptingNode{c.nodes[0], sync.OnceFunc(func() {
 			c.setSales(1, 20)
 			for _, node := range c.nodes {
+				node.AdvanceSums()
 				if isPinLost {
 					node.getLayout().pinnedSnapshots.Clear()
 				}

@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
@@ -27,6 +29,7 @@ var (
 	benchmarkStores    = flag.Int("stores", 240, "store count of the benchmarks")
 	benchmarkDays      = flag.Int("days", 30, "days of history of the benchmarks")
 	benchmarkBaskets   = flag.Int("baskets-per-store", 16700, "mean baskets per store-day of the benchmarks")
+	benchmarkSlowPage  = flag.Duration("slow-page", time.Hour, "CPU time from which BenchmarkPage prints a page")
 	benchmarkDirectory = flag.String("history-dir", "", "keeps the history between runs with the same flags")
 )
 
@@ -44,7 +47,7 @@ func loadBenchmarkChain(b *testing.B) benchmarkChain {
 			b.Fatal(err)
 		}
 	}
-	model, err := workload.NewStandaloneModel(workload.Shape{ReturnsPerRelease: 20, History: workload.History{
+	model, err := workload.NewStandaloneModel(workload.Shape{Mix: workload.ExploreMix, ReturnsPerRelease: 20, History: workload.History{
 		Stores: *benchmarkStores, Days: *benchmarkDays, Cells: workload.FoldedCells,
 		BasketsPerStore: *benchmarkBaskets, CellMultiplier: 1, Seed: 1,
 	}})
@@ -63,6 +66,10 @@ func loadBenchmarkChain(b *testing.B) benchmarkChain {
 	}
 	requireSuccess(storage.LinkImage(source, directory, nil))
 	c := benchmarkChain{newTestCluster(b, directory, catalog, 1), model}
+	if *benchmarkDirectory != "" {
+		c.sumsDirectory = source + "-sums"
+		c.nodes[0].Coordinator = c.newCoordinator(c.nodes[0])
+	}
 	c.publishHours(0, 1, 6)
 	return c
 }
@@ -86,12 +93,20 @@ func (c benchmarkChain) publishHours(first, stride int, hourCount uint64) {
 	c.db.Publish(heads)
 }
 
-// maintainRollups runs the background work that is due, and returns its CPU time.
-func (c benchmarkChain) maintainRollups() time.Duration {
-	for _, rollups := range c.nodes[0].rollups.Range {
-		rollups.(*shardRollups).versions = nil
-	}
-	return measureCPUTime(func() { c.nodes[0].maintainShards(c.t.Context()) })
+// maintainSums runs the background work that is due or will be, and returns its CPU time.
+func (c benchmarkChain) maintainSums() time.Duration {
+	node := c.nodes[0]
+	return measureCPUTime(func() {
+		node.AdvanceSums()
+		for _, wait := range []time.Duration{0, 4 * time.Second} { // The second round finds the shards quiet.
+			time.Sleep(wait)
+			for isPending := true; isPending; isPending = testutil.ToFloat64(node.metrics.pendingSums) > 0 {
+				if err := node.maintainShards(c.t.Context(), node.getLayout()); err != nil {
+					c.t.Fatal(err)
+				}
+			}
+		}
+	})
 }
 
 // measureCPUTime returns the CPU time that the process uses during work, which other processes affect less than they do
@@ -113,16 +128,19 @@ func (c benchmarkChain) executePage(page *workload.Query) {
 	}
 }
 
-// BenchmarkPage measures the CPU time of the dashboard's mix of batches, without a barrier, a network or encoding.
+// BenchmarkPage measures the CPU time of both mixes of pages, without a barrier, a network or encoding. The drain runs
+// a page after each group of stores has released an hour with its late returns, and times their publication too.
 func BenchmarkPage(b *testing.B) {
 	c := loadBenchmarkChain(b)
-	buildTime := c.maintainRollups()
+	buildTime := c.maintainSums()
 	var memory runtime.MemStats
 	runtime.GC()
+	runtime.GC() // The second collection empties the pools.
 	runtime.ReadMemStats(&memory)
-	fmt.Printf("rollups built in %s of CPU time; the heap has %d MB\n", buildTime, memory.HeapAlloc/1e6)
-	runPages := func(b *testing.B, beforePage func(index int)) {
-		schedule := c.model.NewSchedule(workload.PageMix, benchmarkToday, 1)
+	fmt.Printf("%.0f MB of sums built in %s of CPU time; the heap has %d MB\n",
+		testutil.ToFloat64(c.nodes[0].metrics.sumBytes)/1e6, buildTime, memory.HeapAlloc/1e6)
+	runPages := func(b *testing.B, mix string, beforePage func(index int)) {
+		schedule := c.model.NewSchedule(mix, benchmarkToday, 1)
 		var durations []time.Duration
 		var total time.Duration
 		for b.Loop() {
@@ -130,8 +148,8 @@ func BenchmarkPage(b *testing.B) {
 			page := schedule.BuildDashboardQuery()
 			duration := measureCPUTime(func() { c.executePage(page) })
 			durations, total = append(durations, duration), total+duration
-			if duration > 25*time.Millisecond && testing.Verbose() {
-				b.Log(duration, page.View)
+			if duration > *benchmarkSlowPage {
+				fmt.Println(duration, page.Describe())
 			}
 		}
 		slices.Sort(durations)
@@ -139,55 +157,18 @@ func BenchmarkPage(b *testing.B) {
 		b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "p50-ms")
 		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
 	}
-	b.Run("idle", func(b *testing.B) { runPages(b, func(int) {}) })
-	b.Run("ingest", func(b *testing.B) {
-		const prime = 7919
-		runPages(b, func(index int) { c.publishHours(index*prime%len(c.stores), len(c.stores), 1) })
+	for _, mix := range []string{workload.PageMix, workload.ExploreMix} {
+		b.Run(mix, func(b *testing.B) { runPages(b, mix, func(int) {}) })
+	}
+	b.Run("drain", func(b *testing.B) {
+		const groupCount = 251 // A prime, so that each group has stores of every shard.
+		var advanceTime time.Duration
+		runPages(b, workload.PageMix, func(index int) {
+			c.publishHours(index%groupCount, groupCount, 1)
+			advanceTime += measureCPUTime(c.nodes[0].AdvanceSums)
+		})
+		b.ReportMetric(advanceTime.Seconds()*1000*groupCount/float64(b.N), "advance-ms/storm")
 	})
-	b.Run("drain", c.measureDrain)
-	b.Run("burst", c.measureBurst)
-}
-
-// measureDrain has every store release an hour, in stepCount groups, and measures one page after each group.
-func (c benchmarkChain) measureDrain(b *testing.B) {
-	const drainCount, stepCount = 4, 37
-	schedule := c.model.NewSchedule(workload.PageMix, benchmarkToday, 1)
-	var durations []time.Duration
-	var pageTime, decodeTime time.Duration
-	for range drainCount {
-		c.maintainRollups()
-		for step := range stepCount {
-			c.publishHours(step, stepCount, 1)
-			page := schedule.BuildDashboardQuery()
-			duration := measureCPUTime(func() { c.executePage(page) })
-			durations, pageTime = append(durations, duration), pageTime+duration
-			if duration > 50*time.Millisecond && testing.Verbose() {
-				b.Log(duration, step, page.View)
-			}
-			decodeTime += measureCPUTime(c.nodes[0].decodeShards)
-		}
-	}
-	slices.Sort(durations)
-	b.ReportMetric(float64(pageTime)/float64(len(durations)), "ns/op")
-	b.ReportMetric(durations[len(durations)*95/100].Seconds()*1000, "p95-ms")
-	b.ReportMetric(decodeTime.Seconds()*1000/drainCount, "decode-ms")
-}
-
-// measureBurst has every store release an hour, and measures the next two default pages and then the merges.
-func (c benchmarkChain) measureBurst(b *testing.B) {
-	page := c.model.NewSchedule(workload.PageMix, benchmarkToday, 1).BuildDefaultPage()
-	const burstCount = 4
-	totals := map[string]time.Duration{}
-	c.maintainRollups()
-	for range burstCount {
-		c.publishHours(0, 1, 1)
-		totals["first-page-ms"] += measureCPUTime(func() { c.executePage(page) })
-		totals["second-page-ms"] += measureCPUTime(func() { c.executePage(page) })
-		totals["merge-ms"] += c.maintainRollups()
-	}
-	for unit, total := range totals {
-		b.ReportMetric(total.Seconds()*1000/burstCount, unit)
-	}
 }
 
 type namedFilter struct {
@@ -242,6 +223,7 @@ func buildPanelQuery(groupBy string, dayCount, compareDays int, filter model.Fil
 // BenchmarkPanel times the dashboard's queries on one node, without a barrier, a network or the result's encoding.
 func BenchmarkPanel(b *testing.B) {
 	c := loadBenchmarkChain(b)
+	c.maintainSums()
 	for _, groupBy := range []string{"total", "hour", "day", "region", "store", "department", "category"} {
 		for _, filter := range c.listFilters() {
 			for _, dayCount := range []int{1, 7, 28, 91, 364} {
@@ -259,6 +241,7 @@ func BenchmarkPanel(b *testing.B) {
 // BenchmarkQuery is BenchmarkPanel for queries without a comparison, most of which have many rows.
 func BenchmarkQuery(b *testing.B) {
 	c := loadBenchmarkChain(b)
+	c.maintainSums()
 	var manyCategories, manyStores model.Filter
 	for index := 0; index < len(c.model.Categories); index += 5 {
 		manyCategories.Category = append(manyCategories.Category, c.catalog.Products[c.model.Categories[index]].ID)

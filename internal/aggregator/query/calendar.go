@@ -67,7 +67,7 @@ func (c *calendar) getHours(day cell.Day) *dayHours {
 		case hours.slots.Has(int(slot)):
 		case slot < hoursPerDay:
 			utcStart, _ := c.rules.GetSlotBounds(day, slot)
-			localStart, _ := chain.Calendar{{TimeZone: "UTC", StartHour: c.getStartHour(day)}}.GetSlotBounds(day, slot)
+			localStart, _ := chain.Calendar{{TimeZone: "UTC", StartHour: c.GetStartHour(day)}}.GetSlotBounds(day, slot)
 			hours.utcStart[slot], hours.localStart[slot] = utcStart.Unix(), localStart.Unix()
 		default:
 			hours.utcStart[slot], hours.localStart[slot] = hours.utcStart[slot-hoursPerDay], hours.localStart[slot-hoursPerDay]
@@ -77,7 +77,8 @@ func (c *calendar) getHours(day cell.Day) *dayHours {
 	return hours
 }
 
-func (c *calendar) getStartHour(day cell.Day) (startHour int) {
+// GetStartHour implements sums.Calendar.
+func (c *calendar) GetStartHour(day cell.Day) (startHour int) {
 	for _, rule := range c.rules {
 		if rule.From <= day {
 			startHour = rule.StartHour
@@ -86,10 +87,10 @@ func (c *calendar) getStartHour(day cell.Day) (startHour int) {
 	return startHour
 }
 
-// GetDayEnd is a cached getDayEnd. It implements rollup.Calendar.
+// GetDayEnd is a cached getDayEnd. It implements sums.Calendar.
 func (c *calendar) GetDayEnd(day cell.Day) int64 { return c.getHours(day).end }
 
-// ListSlots implements rollup.Calendar.
+// ListSlots implements sums.Calendar.
 func (c *calendar) ListSlots(day cell.Day, instant int64) block.SlotSet {
 	hours := c.getHours(day)
 	slots := hours.slots

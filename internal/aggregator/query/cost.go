@@ -2,115 +2,88 @@ package query
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// Estimated CPU times in nanoseconds, from BenchmarkQuery. They need only be right within a small factor.
 const (
-	// vectorCost is for finding one vector of a rollup, laneCost for one lane of it, and valueCost for one value.
-	vectorCost = 100
-	laneCost   = 30
-	valueCost  = 1
-	// lookupCost is for finding one product in a stored block, and productCost for one product in a scan of the block.
-	lookupCost  = 500
-	productCost = 40
-	// accumulateCost is for adding one sum to the table.
-	accumulateCost = 8
+	// maxSeparateClasses is the number of a shard's classes up to which reading each is faster than reading by store.
+	maxSeparateClasses = 6
+	// maxDailyPeriodDays is the mean length of the periods of a series up to which it is read in one pass by day.
+	maxDailyPeriodDays = 8
+	// accumulateCost is the estimated CPU time of adding one column of one lane to the table.
+	accumulateCost = 5 * time.Nanosecond
 )
 
-// scanShape holds the sizes that the cost of one shard's scan depends on.
-type scanShape struct {
-	dayCount, periodCount              int64
-	setCount, storeCount, classCount   int64
-	coarseCount, fineCount, valueCount int64
+// chooseAxis sets the axis and the classes of a task that has all of a shard's days and selected stores.
+func (p *plan) chooseAxis(t *task) {
+	t.classes = t.stores.classes
+	isSeries := p.dimensions&dailyDimensions != 0 ||
+		len(p.periodStarts) > 1 && countDays(t.days) <= maxDailyPeriodDays*len(p.periodStarts)
+	switch {
+	case p.isHourly:
+		t.axis = sums.BySlot
+	case len(t.classes) > maxSeparateClasses && (!isSeries || 4*len(t.classes) > t.stores.storeCount):
+		t.axis, t.classes = sums.ByStore, []classStores{{stores: t.stores.all, singleCount: len(t.stores.members)}}
+	case isSeries:
+		t.axis = sums.ByDay
+	}
 }
 
-func (p *plan) measureScan(t *task) scanShape {
-	s := scanShape{dayCount: int64(countDays(t.days)), valueCount: int64(bits.OnesCount8(uint8(p.inputMeasures)))}
-	s.periodCount = min(s.dayCount, int64(len(p.periodStarts)))
-	if p.dimensions&dailyDimensions != 0 {
-		s.periodCount = s.dayCount
+// estimateTask returns the CPU time of t, within a small factor.
+func (p *plan) estimateTask(t *task) (cost time.Duration) {
+	dayCount := countDays(t.days)
+	stepCount, laneCount := min(dayCount, len(p.periodStarts)), 1
+	if p.dimensions&dailyDimensions != 0 || t.axis == sums.ByDay {
+		stepCount = dayCount
 	}
-	s.fineCount = int64(p.columns.CountFine())
-	s.coarseCount = int64(len(p.targets)) - s.fineCount
-	for index, r := range t.reads {
-		if index == 0 || r.storeClass != t.reads[index-1].storeClass {
-			s.classCount++
-		}
-		if r.row.IsSet() {
-			s.setCount++
-		}
+	if t.axis == sums.BySlot {
+		laneCount = hoursPerDay
+	} else if t.axis == sums.ByStore {
+		laneCount = t.stores.storeCount
 	}
-	s.storeCount = int64(len(t.reads)) - s.setCount
-	return s
+	for _, class := range t.classes {
+		shape := sums.ReadShape{
+			Axis: t.axis, DayCount: dayCount / stepCount, ShardSize: t.stores.storeCount, SingleCount: class.singleCount,
+		}
+		stepCost := p.columns.EstimateRead(shape) + time.Duration(laneCount*len(p.targets))*accumulateCost
+		cost += stepCost * time.Duration(stepCount*(1+len(p.offsets)))
+		// A comparison leaves out about one store-day in a hundred, on each side.
+		shape.DayCount, shape.SingleCount = 1, class.stores.Count()
+		cost += p.columns.EstimateRead(shape) * time.Duration(2*len(p.offsets)*dayCount) / 100
+	}
+	return cost
 }
 
-// chooseAccess sets the cheapest access of t, and returns its estimated CPU time.
-func (p *plan) chooseAccess(t *task) time.Duration {
-	s, shardSize := p.measureScan(t), int64(t.stores.storeCount)
-	columnCount, periodDays := s.coarseCount+s.fineCount, s.dayCount/s.periodCount
-	// Sums by store and product exist only for 16 days and more, so the ends of a period come from storage.
-	nodeCount, storedDayCount := s.periodCount*min(periodDays, 6+periodDays/50), s.periodCount*min(periodDays, 16)
-	blockCost := int64(len(p.layout.catalog.Products)) * productCost
-	storedCost := min(s.fineCount*lookupCost, blockCost)
-
-	costs := [...]int64{
-		accessRows: s.setCount*nodeCount*(vectorCost+columnCount*s.valueCount*valueCost) +
-			s.storeCount*(nodeCount*(vectorCost+columnCount*laneCost)+storedDayCount*storedCost) +
-			s.classCount*s.periodCount*(2*vectorCost+columnCount*accumulateCost),
-		accessDays: s.setCount*columnCount*(vectorCost+s.dayCount*s.valueCount*valueCost) +
-			s.storeCount*s.dayCount*(vectorCost+columnCount*laneCost+storedCost) +
-			s.classCount*s.dayCount*columnCount*accumulateCost,
-		accessHours: math.MaxInt64,
-		accessColumns: columnCount*nodeCount*(vectorCost+shardSize*s.valueCount*valueCost) +
-			s.fineCount*storedDayCount*(2*lookupCost+shardSize*s.valueCount*valueCost) +
-			columnCount*s.periodCount*shardSize*accumulateCost,
-	}
-	t.access = access(slices.Index(costs[:], slices.Min(costs[:])))
-	if p.isHourly {
-		storeReadCount := s.storeCount
-		if s.fineCount > 0 && !t.stores.isWhole() {
-			storeReadCount = min(int64(len(t.stores.members)), shardSize/2+s.storeCount)
-		}
-		storedCost = min(columnCount*lookupCost, blockCost/4)
-		if p.hasProducts && p.readsDepartments() {
-			storedCost = blockCost / 4
-		}
-		t.access = accessHours
-		costs[accessHours] = (s.setCount+storeReadCount)*s.dayCount*storedCost +
-			s.classCount*s.periodCount*columnCount*hoursPerDay*accumulateCost
-	}
-	return time.Duration(costs[t.access] * int64(1+2*len(p.offsets)))
-}
-
-// appendTasks appends the tasks that scan input, and returns their estimated CPU time. It splits reads whose estimate
+// appendTasks appends the tasks that scan input, and returns their estimated CPU time. It splits a scan whose estimate
 // is over taskCost. Without a snapshot, it assumes that every day has cells.
 func (p *plan) appendTasks(tasks []task, input *shardInput, taskCost time.Duration) ([]task, time.Duration) {
-	whole := task{shardInput: input, days: cell.DayRange{First: p.first, Last: p.last}, reads: input.stores.reads}
+	whole := task{shardInput: input, days: cell.DayRange{First: p.first, Last: p.last}}
 	if input.snapshot != nil {
-		first, last := input.snapshot.GetDayRange()
+		first, last := input.snapshot.Cells.GetDayRange()
 		last += cell.Day(max(p.spec.CompareDays, p.spec.AlsoCompareDays))
 		whole.days = cell.DayRange{First: max(p.first, first), Last: min(p.last, last)}
 	}
-	if whole.days.First > whole.days.Last || len(whole.reads) == 0 {
+	if whole.days.First > whole.days.Last || len(input.stores.members) == 0 {
 		return tasks, 0
 	}
-	cost := p.chooseAccess(&whole)
-	if input.rollups != nil && !p.isHourly {
-		cost += input.rollups.EstimateBuildTime(whole.days, p.offsets, 0)
-	} else if row := whole.reads[0].row; input.rollups != nil && row.IsSet() { // Single stores' hours have no sums.
-		cost += input.rollups.EstimateBuildTime(whole.days, p.offsets, row)
+	p.chooseAxis(&whole)
+	cost := p.estimateTask(&whole)
+	partCount := int(cost/taskCost + 1)
+	classesPerTask := max(1, len(whole.classes)/partCount)
+	daysPerTask := cell.Day(max(1, countDays(whole.days)*min(len(whole.classes), partCount)/partCount))
+	if whole.axis != sums.BySlot && whole.axis != sums.ByDay {
+		daysPerTask = max(daysPerTask, 4*sums.PeriodDays) // Each task pays for the single days at both of its ends.
 	}
-	if whole.access == accessColumns {
-		return append(tasks, whole), cost
-	}
-	for reads := range slices.Chunk(whole.reads, max(1, len(whole.reads)/int(cost/taskCost+1))) {
-		tasks = append(tasks, task{input, whole.access, whole.days, reads})
+	for classes := range slices.Chunk(whole.classes, classesPerTask) {
+		for first := whole.days.First; first <= whole.days.Last; first += daysPerTask {
+			days := cell.DayRange{First: first, Last: min(whole.days.Last, first+daysPerTask-1)}
+			tasks = append(tasks, task{input, whole.axis, days, classes})
+		}
 	}
 	return tasks, cost
 }

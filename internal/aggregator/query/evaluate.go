@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/rollup"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -99,7 +99,7 @@ func (r *rowSums) sumMeasure(m measure, s side) interval {
 	}
 }
 
-// getPairCount returns a measure of rollup.Pairs for an index into pairOffsets.
+// getPairCount returns a measure of sums.Reader.CountPairs for an index into pairOffsets.
 func (r *rowSums) getPairCount(offsetIndex int, count cell.Measure) int64 {
 	return r.pairCounts[offsetIndex*r.table.plan.pairCountWidth+count]
 }
@@ -108,13 +108,13 @@ func (r *rowSums) getPairCount(offsetIndex int, count cell.Measure) int64 {
 func (r *rowSums) countStoreDays(stat statistic, comparison int) int64 {
 	switch stat {
 	case statisticValue:
-		return r.getPairCount(len(r.table.plan.offsets), rollup.LaterDays)
+		return r.getPairCount(len(r.table.plan.offsets), sums.LaterDays)
 	case statisticCurrentTotal:
-		return r.getPairCount(comparison, rollup.LaterDays)
+		return r.getPairCount(comparison, sums.LaterDays)
 	case statisticPreviousTotal:
-		return r.getPairCount(comparison, rollup.EarlierDays)
+		return r.getPairCount(comparison, sums.EarlierDays)
 	}
-	return r.getPairCount(comparison, rollup.PairedDays)
+	return r.getPairCount(comparison, sums.PairedDays)
 }
 
 // hasEnoughOwnCells reports whether folding leaves enough of a category's side to compute a change or a share from it.
@@ -134,7 +134,7 @@ func (r *rowSums) hasEnoughOwnCells(stat statistic, comparison int) bool {
 func (r *rowSums) hasEarlierRange(comparison int) bool {
 	p := r.table.plan
 	offset := p.sideOffsets[getSide(statisticPreviousTotal, comparison)]
-	return r.getPairCount(comparison, rollup.PairedHours) > 0 ||
+	return r.getPairCount(comparison, sums.PairedHours) > 0 ||
 		!isZero(r.own[offset:][:p.amountWidth]) || !isZero(r.hidden[offset:][:p.amountWidth])
 }
 
@@ -167,9 +167,9 @@ func (r *rowSums) evaluateSide(m measure, stat statistic, comparison int) interv
 	// A side without cells is 0 only if the store-hours behind it have arrived in full, and nothing in them is folded.
 	var hourCount, openCount int64
 	if len(p.offsets) > 0 {
-		hourCount, openCount = r.getPairCount(comparison, rollup.KnownHours), r.getPairCount(comparison, rollup.OpenHours)
+		hourCount, openCount = r.getPairCount(comparison, sums.KnownHours), r.getPairCount(comparison, sums.OpenHours)
 		if stat == statisticCurrent || stat == statisticPrevious {
-			hourCount = r.getPairCount(comparison, rollup.PairedHours)
+			hourCount = r.getPairCount(comparison, sums.PairedHours)
 		}
 	}
 	switch isFolded := !isZero(r.hidden[p.sideOffsets[s]:][:p.sideWidth]); {
@@ -187,7 +187,7 @@ func (r *rowSums) evaluateSide(m measure, stat statistic, comparison int) interv
 // evaluateColumn returns every bound of a column.
 func (r *rowSums) evaluateColumn(c outputColumn) interval {
 	if c.measure == measureComparedCount {
-		return newInterval(r.getPairCount(c.comparison, rollup.PairedHours), 0)
+		return newInterval(r.getPairCount(c.comparison, sums.PairedHours), 0)
 	}
 	current, previous := c.statistic.getOperands()
 	result := r.evaluateSide(c.measure, current, c.comparison)

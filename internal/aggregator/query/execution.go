@@ -8,8 +8,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
-	"github.com/storesum/storesum/internal/aggregator/rollup"
-	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -69,9 +68,8 @@ type reportedStatus struct {
 	shard  chain.ShardCode
 	nodeID string
 	*shardStatus
-	// snapshot is nil if the node is a peer. rollups is set if it may be scanned.
-	snapshot *storage.ShardSnapshot
-	rollups  *rollup.Index
+	// snapshot is set if the node is this one and the status may be scanned.
+	snapshot *sums.Snapshot
 }
 
 // indexStatuses returns statuses indexed by shard, with a zero entry for each other shard.

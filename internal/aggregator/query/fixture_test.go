@@ -5,20 +5,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
+	"math"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -30,16 +37,19 @@ type storeState struct {
 
 // testCluster is a set of coordinators whose nodes share one real storage.DB.
 type testCluster struct {
-	t         testing.TB
-	db        *storage.DB
-	directory string
-	catalog   *chain.Catalog
-	index     *chain.Index
-	nodes     []*testNode
-	stores    []storeState
+	t                        testing.TB
+	db                       *storage.DB
+	directory, sumsDirectory string
+	catalog                  *chain.Catalog
+	index                    *chain.Index
+	nodes                    []*testNode
+	stores                   []storeState
 	// now is every node's clock. The zero value leaves the time to the median store.
 	now       time.Time
 	conflicts *replica.Conflicts
+	// registries and coordinators hold those of the last newCoordinator for each node id.
+	registries   map[string]*prometheus.Registry
+	coordinators map[string]*Coordinator
 }
 
 // testNode implements Node. Tests set its fields between queries.
@@ -111,10 +121,11 @@ func newTestCluster(t testing.TB, directory string, catalog *chain.Catalog, node
 		t.Fatal(err)
 	}
 	c := &testCluster{
-		t: t, db: db, directory: directory, catalog: catalog, index: chain.NewIndex(catalog),
+		t: t, db: db, directory: directory, sumsDirectory: t.TempDir(), catalog: catalog, index: chain.NewIndex(catalog),
 		stores: make([]storeState, len(catalog.Stores)),
 	}
-	c.conflicts = &replica.Conflicts{}
+	c.coordinators = map[string]*Coordinator{}
+	c.conflicts, c.registries = &replica.Conflicts{}, map[string]*prometheus.Registry{}
 	t.Cleanup(func() { c.db.Close() })
 	for index := range nodeCount {
 		node := &testNode{cluster: c, id: fmt.Sprint("node-", index)}
@@ -127,7 +138,18 @@ func newTestCluster(t testing.TB, directory string, catalog *chain.Catalog, node
 
 func (c *testCluster) newCoordinator(node Node) *Coordinator {
 	getTime := func() time.Time { return cmp.Or(c.now, time.Unix(0, 0)) }
-	return NewCoordinator(node, Options{Budget: budget.New(4, nil), GetTime: getTime})
+	files, err := vfs.Lock(filepath.Join(c.sumsDirectory, node.GetID()))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.registries[node.GetID()] = prometheus.NewRegistry()
+	files.Close() // A test may replace a node's Coordinator.
+	coordinator := NewCoordinator(node, Options{
+		Budget: budget.New(4, nil), Sums: sums.NewDirectory(files, slog.New(slog.DiscardHandler), c.registries[node.GetID()]), GetTime: getTime,
+		MaxCachedSumBytes: math.MaxInt,
+	})
+	c.coordinators[node.GetID()] = coordinator
+	return coordinator
 }
 
 // Execute admits and answers query.
@@ -219,6 +241,7 @@ func (n *testNode) AwaitReadBarrier(
 	ctx context.Context, _ uint64, shards []chain.ShardCode,
 ) (unavailable []chain.StoreCode, err error) {
 	n.barrierCount.Add(1)
+	n.cluster.coordinators[n.id].AdvanceSums() // It stands for the node's publish hook.
 	n.injectPanic("AwaitReadBarrier")
 	if n.isBarrierBlocked.Load() {
 		<-ctx.Done()

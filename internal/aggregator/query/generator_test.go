@@ -50,7 +50,7 @@ func newGenerator(t *testing.T, seed uint64) *generator {
 		StoreGroups: []chain.FileStoreGroup{{ID: "test"}, {ID: "control"}, {ID: "other"}},
 	}
 	categoryCount := pick(g, 6, 70)
-	if testing.Short() { // With the race detector, a query that builds larger rollups can exceed queryTimeout.
+	if testing.Short() { // With the race detector, a query that builds larger sums can exceed queryTimeout.
 		categoryCount, g.last = 6, g.first+34
 	}
 	for _, index := range g.Perm(categoryCount) {
@@ -157,6 +157,11 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 			changes[old.Key] = pick(g, cell.Values{}, old.Values, g.drawValues(old.Product))
 		}
 	}
+	if g.IntN(3) == 0 { // Changes of refunds alone are kept as corrections.
+		maps.DeleteFunc(changes, func(key cell.Key, values cell.Values) bool {
+			return values[cell.SalesCents] != g.stores[code].cells[key][cell.SalesCents]
+		})
+	}
 	for _, day := range days {
 		if g.IntN(15) != 0 {
 			g.drawDay(changes, store, day, code == 5)
@@ -165,7 +170,7 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 	releasedDay := g.last - pick[cell.Day](g, 0, 0, 0, 0, 0, 0, 1, 9)
 	summary.ReleasedThrough = releasedDay.Time().Unix() + secondsPerHour*pick[int64](g, 9, 9, 14)
 	if old := g.stores[code].summary; old != nil && g.IntN(2) == 0 {
-		summary.ReleasedThrough = old.ReleasedThrough + secondsPerHour // This is what the rollups predict.
+		summary.ReleasedThrough = old.ReleasedThrough + secondsPerHour
 	}
 	summary.RecordingSince = pick(g, 0, 1, 1, 1, (g.first + 2).Time().Unix())
 	if day := int32(pick(g, g.last, g.last-1, g.pickDay())); g.IntN(3) == 0 {

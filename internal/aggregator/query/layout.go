@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/rollup"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -26,9 +26,7 @@ type layout struct {
 	shards       []shardLayout // By shard code.
 	// categoryOrder lists the categories by id.
 	categoryOrder []cell.Product
-	columns       *rollup.Columns
-	// pairColumns lists the columns that the kind rollup.Pairs has.
-	pairColumns *rollup.ColumnList
+	columns       *sums.Columns
 
 	selectionMutex sync.Mutex
 	selections     map[string]*selection
@@ -58,7 +56,7 @@ type storeLayout struct {
 type shardLayout struct {
 	storeSet model.StoreSet
 	stores   []chain.StoreCode
-	schema   *rollup.Schema
+	schema   *sums.Schema
 	// localStatus describes the last local snapshot read, and remoteStatus the last one that a peer reported.
 	localStatus, remoteStatus atomic.Pointer[shardStatus]
 	// remoteStatusTime is when remoteStatus was last requested, in Unix nanoseconds.
@@ -76,8 +74,7 @@ func newLayout(catalog *chain.Catalog) *layout {
 		selections:  map[string]*selection{},
 	}
 	l.storeGroups = newDictionary(catalog.StoreGroups, func(group *chain.StoreGroup) string { return group.ID })
-	l.columns = rollup.NewColumns(catalog)
-	l.pairColumns = l.columns.NewList([]rollup.Column{rollup.AllProducts})
+	l.columns = sums.NewColumns(catalog)
 	for _, id := range l.categories.labels {
 		l.categoryOrder = append(l.categoryOrder, l.index.Categories[id])
 	}

@@ -12,11 +12,11 @@ import (
 )
 
 type metrics struct {
-	duration, barrierDuration   prometheus.Histogram
-	scanDuration                *prometheus.HistogramVec
-	refusals                    *prometheus.CounterVec
-	pendingRollups, rollupBytes prometheus.Gauge
-	hedges, failovers           prometheus.Counter
+	duration, barrierDuration prometheus.Histogram
+	scanDuration              *prometheus.HistogramVec
+	refusals                  *prometheus.CounterVec
+	pendingSums, sumBytes     prometheus.Gauge
+	hedges, failovers         prometheus.Counter
 }
 
 // newMetrics registers the metrics with registerer, which may be nil.
@@ -39,10 +39,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Time of scans on this node, by class (short or long)."), []string{"class"}),
 		refusals: factory.NewCounterVec(describeCounter("refusals_total",
 			"Queries and batches that ended without a result, by error code."), []string{"code"}),
-		pendingRollups: factory.NewGauge(prometheus.GaugeOpts(describeCounter("rollups_pending",
-			"Above 0 while this node builds its rollups, and prefers its peers for queries."))),
-		rollupBytes: factory.NewGauge(prometheus.GaugeOpts(describeCounter("rollup_bytes",
-			"Memory of the rollups' sums."))),
+		pendingSums: factory.NewGauge(prometheus.GaugeOpts(describeCounter("rollups_pending",
+			"Files of sums that this node has yet to build or replace."))),
+		sumBytes: factory.NewGauge(prometheus.GaugeOpts(describeCounter("rollup_bytes",
+			"Size of the mapped files of sums."))),
 		hedges: factory.NewCounter(describeCounter("hedges_total",
 			"Sub-queries also sent to another replica because the first was slow.")),
 		failovers: factory.NewCounter(describeCounter("failovers_total",

@@ -99,7 +99,7 @@ func (c *Coordinator) findSnapshot(l *layout, key pinKey) reportedStatus {
 	if pinned, found := l.pinnedSnapshots.Load(key); found {
 		return pinned.(reportedStatus)
 	}
-	if current, err := c.takeScanSnapshot(l, key.shard, nil); err == nil && current.getFingerprint() == key.fingerprint {
+	if current, err := c.takeScanSnapshot(l, key.shard); err == nil && current.getFingerprint() == key.fingerprint {
 		return current
 	}
 	return reportedStatus{}

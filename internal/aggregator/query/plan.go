@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
-	"github.com/storesum/storesum/internal/aggregator/rollup"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
@@ -39,16 +39,16 @@ type recordLayout struct {
 	sideWidth, groupWidth, recordSize int
 	// amountWidth is sideWidth without measureOwnCells, which is last.
 	amountWidth, pairCountsOffset int
-	// pairOffsets lists the offsets whose rollup.Pairs are counted: those of the comparisons and then, for
+	// pairOffsets lists the offsets whose pairs are counted: those of the comparisons and then, for
 	// measureOwnCellRate, 0. pairCountWidth is the number of their measures that the record has.
 	pairOffsets    []cell.Day
 	pairCountWidth int
-	// refundsPaidInputs lists the measures to add from the column rollup.RefundsPaid, and inputs those from the others.
+	// refundsPaidInputs lists the measures to add from the column sums.RefundsPaid, and inputs those from the others.
 	inputs, refundsPaidInputs []input
 	inputMeasures             block.MeasureSet
 }
 
-// input adds one measure of a rollup to the accumulator at position.
+// input adds one measure of the sums to the accumulator at position.
 type input struct {
 	source   cell.Measure
 	position int
@@ -86,13 +86,13 @@ func (p *plan) needsSide(s side) bool { return p.sideOffsets[s] >= 0 }
 
 func (p *plan) planRecords() {
 	sources := [accumulatedMeasureCount]cell.Measure{
-		cell.SalesCents, cell.Units, cell.RefundCents, cell.RefundUnits, cell.Footfall, rollup.FoldedSales, rollup.OwnCount,
+		cell.SalesCents, cell.Units, cell.RefundCents, cell.RefundUnits, sums.Transactions, sums.FoldedSales, sums.OwnDays,
 	}
-	if p.hasCategoryRows {
-		sources[measureFootfall] = cell.Baskets
+	if p.isHourly {
+		sources[measureOwnCells] = sums.OwnCells
 	}
 	if p.needsStoreFootfall {
-		p.inputMeasures = 1 << cell.Footfall
+		p.inputMeasures = 1 << sums.Transactions
 	}
 	for m := range accumulatedMeasureCount {
 		p.positions[m] = -1
@@ -119,9 +119,9 @@ func (p *plan) planRecords() {
 		}
 	}
 	p.pairCountsOffset = (len(p.productGroups) + p.hiddenGroupCount) * p.groupWidth
-	p.pairOffsets, p.pairCountWidth = p.offsets, rollup.OpenHours+1
+	p.pairOffsets, p.pairCountWidth = p.offsets, sums.OpenHours+1
 	if p.needsMeasure(measureOwnCellRate) {
-		p.pairOffsets, p.pairCountWidth = append(slices.Clip(p.offsets), 0), rollup.EarlierDays+1
+		p.pairOffsets, p.pairCountWidth = append(slices.Clip(p.offsets), 0), sums.EarlierDays+1
 	}
 	p.recordSize = p.pairCountsOffset + len(p.pairOffsets)*p.pairCountWidth
 }

@@ -65,7 +65,7 @@ func (p *plan) addLatePostings(
 		}
 	}
 	// A multi-day cell, which only gateways without a day close release, is booked on its last day.
-	return input.snapshot.VisitSpanCells(days.First, days.Last, false, func(span *storage.SpanCell) {
+	return input.snapshot.Cells.VisitSpanCells(days.First, days.Last, false, func(span *storage.SpanCell) {
 		isRead := span.View == cell.ViewPartition || p.spec.RefundsByReturnDate
 		if isRead && input.stores.findMember(int32(span.StoreIndex)) != nil {
 			postings.stores.Add(codes[span.StoreIndex])

@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/rollup"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// productPlan maps the columns of the rollups to groups. A product group is one combination of the grouped product
+// productPlan maps the columns of the sums to groups. A product group is one combination of the grouped product
 // dimensions. A hidden group has no rows: it sums folded cells that may belong to some product groups, for their
 // bounds.
 type productPlan struct {
@@ -25,7 +25,7 @@ type productPlan struct {
 	hiddenGroupCount int
 	// targets is aligned with columns.
 	targets                 []columnTarget
-	columns, undatedColumns *rollup.ColumnList
+	columns, undatedColumns *sums.ColumnList
 }
 
 type productGroup struct {
@@ -39,7 +39,9 @@ type productGroup struct {
 
 // columnTarget says where the sums of one column go.
 type columnTarget struct {
-	column rollup.Column
+	column sums.Column
+	// index is that of the column in a lane of a read.
+	index int
 	// group is an index into productGroups, or one of the constants below.
 	group int32
 	// hiddenGroup is 0, or the hidden group that also gets the sums.
@@ -76,24 +78,27 @@ func (p *plan) planProducts() {
 		planner.addCategories()
 		planner.addFoldedProducts()
 	} else {
-		p.targets = []columnTarget{{column: rollup.AllProducts, group: planner.getSharedGroup(model.NullCode)}}
+		p.targets = []columnTarget{{column: sums.AllProducts, group: planner.getSharedGroup(model.NullCode)}}
 	}
 	// Refunds paid have no category, so they go where the last target does, which may contain any.
 	needsRefunds := p.needsMeasure(measureRefundCents) || p.needsMeasure(measureRefundUnits)
 	if p.spec.RefundsByReturnDate && needsRefunds && len(p.targets) > 0 {
 		target := p.targets[len(p.targets)-1]
-		target.column = rollup.RefundsPaid
+		target.column = sums.RefundsPaid
 		p.targets = append(p.targets, target)
 	}
 	p.needsStoreFootfall = p.needsMeasure(measureFootfall) && p.hasProducts && !p.hasProductFilter
 	if p.needsStoreFootfall {
-		p.targets = append(p.targets, columnTarget{column: rollup.AllProducts, group: storeFootfallGroup})
+		p.targets = append(p.targets, columnTarget{column: sums.AllProducts, group: storeFootfallGroup})
 	}
-	columns := make([]rollup.Column, len(p.targets))
+	columns := make([]sums.Column, len(p.targets))
 	for index, target := range p.targets {
 		columns[index] = target.column
 	}
 	p.columns = l.columns.NewList(columns)
+	for index := range p.targets {
+		p.targets[index].index = p.columns.GetIndex(p.targets[index].column)
+	}
 	if p.spec.HasBounds {
 		p.undatedColumns = p.columns.SelectUndated()
 	}
@@ -134,7 +139,7 @@ func (p *productPlanner) addCategories() {
 		target := columnTarget{column: l.columns.GetProductColumn(product), group: p.addCategoryGroup(product)}
 		p.categoryGroups[product] = target.group + 1
 		if p.readsDepartments() {
-			target.column = rollup.GetDepartmentColumn(department)
+			target.column = sums.GetDepartmentColumn(department)
 		}
 		if !p.readsDepartments() || !hasTarget[department] {
 			p.targets, hasTarget[department] = append(p.targets, target), true
@@ -168,17 +173,17 @@ func (p *productPlanner) addFoldedProducts() {
 			p.addFoldedColumn(l.columns.GetProductColumn(cell.Product(code)), members)
 		}
 	}
-	p.addFoldedColumn(rollup.AnyCategory, l.categoryOrder)
+	p.addFoldedColumn(sums.AnyCategory, l.categoryOrder)
 }
 
-func (p *productPlanner) addFoldedColumn(column rollup.Column, members []cell.Product) {
+func (p *productPlanner) addFoldedColumn(column sums.Column, members []cell.Product) {
 	l, insideCount := p.layout, 0
 	department := l.departments.ranks[l.catalog.Products[members[0]].Department]
 	for _, member := range members {
 		if p.categoryGroups[member] != 0 {
 			insideCount++
 		}
-		if column == rollup.AnyCategory || l.departments.ranks[l.catalog.Products[member].Department] != department {
+		if column == sums.AnyCategory || l.departments.ranks[l.catalog.Products[member].Department] != department {
 			department = model.NullCode
 		}
 	}

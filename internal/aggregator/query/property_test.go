@@ -20,7 +20,7 @@ import (
 var seedCount = flag.Uint64("seeds", 8, "number of random histories in TestQueriesMatchReference")
 
 // TestQueriesMatchReference covers every scan path, on local and remote shards, over new, corrected and compacted
-// cells, with rollups that are built by the query or in advance, and then advanced and merged.
+// cells, with sums that are built by the query or in advance, and then advanced and rebuilt.
 func TestQueriesMatchReference(t *testing.T) {
 	t.Parallel()
 	for seed := range *seedCount {
@@ -36,7 +36,7 @@ func TestQueriesMatchReference(t *testing.T) {
 					close(compacted)
 				}
 				if round%2 == int(seed%3) {
-					g.inspectShard(0, time.Now())
+					g.rebuildSums(0)
 				}
 				for range 10 {
 					g.checkQuery(g.drawQuery())
@@ -45,6 +45,9 @@ func TestQueriesMatchReference(t *testing.T) {
 					t.Fatal(err)
 				}
 				g.publishChanges(round%4 == 2)
+				if round%4 == 3 {
+					g.checkSums(0)
+				}
 			}
 		})
 	}
@@ -70,7 +73,7 @@ func (g *generator) publishChanges(startsDay bool) {
 	}
 }
 
-// TestEarlierSnapshotKeepsItsSums reads rollups that have since been advanced and merged.
+// TestEarlierSnapshotKeepsItsSums reads sums that have since been advanced and rebuilt.
 func TestEarlierSnapshotKeepsItsSums(t *testing.T) {
 	t.Parallel()
 	g := newGenerator(t, 2)
@@ -83,7 +86,7 @@ func TestEarlierSnapshotKeepsItsSums(t *testing.T) {
 		expected := formatRows(run.entries[0].result)
 		g.publishChanges(false)
 		g.execute(0, query)
-		g.inspectShard(0, time.Now())
+		g.rebuildSums(0)
 		assertEqual(t, run.computeResults(t.Context()), nil)
 		assertRows(t, run.entries[0].result, expected...)
 	}

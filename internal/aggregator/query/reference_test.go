@@ -163,7 +163,19 @@ func (r *reference) addCells(store *chain.Store, day cell.Day, cells []cell.Cell
 			}
 		}
 	}
-	isCounted := map[cell.Product]bool{}
+	firstCells := map[cell.Product]cell.Key{}
+	getStart := func(key cell.Key) int64 {
+		if key.Slot == cell.NoSlot {
+			return never
+		}
+		startHour := (&calendar{rules: store.Calendar}).GetStartHour(key.Day)
+		return int64((key.Slot.HourOfDay()+24-startHour)%24*2) + int64(key.Slot/24)
+	}
+	for _, c := range cells {
+		if first, found := firstCells[c.Product]; !found || getStart(c.Key) < getStart(first) {
+			firstCells[c.Product] = c.Key
+		}
+	}
 	for _, c := range cells {
 		isBreakdown := c.View == cell.ViewBreakdownIn || c.View == cell.ViewBreakdownOut
 		if !slices.Contains(r.sides, side) || isBreakdown && r.isHourly() {
@@ -172,9 +184,8 @@ func (r *reference) addCells(store *chain.Store, day cell.Day, cells []cell.Cell
 		if isKnown(c.Key) || c.Slot == cell.NoSlot && !isBreakdown {
 			addValues(c.Key, isKnown(c.Key), r.getMeasures(c))
 		}
-		// A category's cells count once per store-hour in an hourly query, and otherwise once per store-day.
-		if r.isCategory(c.Product) && isKnown(c.Key) && (r.isHourly() || !isCounted[c.Product]) {
-			isCounted[c.Product] = true
+		// A category's cells count once per store-hour in an hourly query, and otherwise only its first of the day.
+		if r.isCategory(c.Product) && isKnown(c.Key) && (r.isHourly() || firstCells[c.Product] == c.Key) {
 			addValues(c.Key, true, map[string]int64{"own_cell_count": 1})
 		}
 	}

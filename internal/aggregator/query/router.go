@@ -26,8 +26,8 @@ type router struct {
 	meanAttemptDuration atomic.Int64
 	slowUntil           sync.Map // Node id to time.Time.
 	attemptCounts       sync.Map // Node id to the *atomic.Int32 of attempts in progress there.
-	// pendingRollupCount is positive while this node would have to build rollups before it could answer.
-	pendingRollupCount atomic.Int32
+	// isBuildingSums is set while this node would have to build sums before it could answer.
+	isBuildingSums atomic.Bool
 }
 
 // assignment gives one node some shards. Its nodeID is empty for the shards that have no replica left to try.
@@ -49,7 +49,7 @@ func (r *router) rankLocalNode() int {
 	switch {
 	case !r.node.IsReady():
 		return rankRecovering
-	case r.pendingRollupCount.Load() > 0:
+	case r.isBuildingSums.Load():
 		return rankSlow
 	}
 	return rankLocal

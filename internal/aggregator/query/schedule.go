@@ -68,16 +68,12 @@ func (x *execution) scanSnapshots(ctx context.Context, result *partial) error {
 
 // queueTasks plans the reads of each job, and finds its late postings.
 func (x *execution) queueTasks(result *partial, short, long *workQueue) (err error) {
+	comparisons := make([]comparisonCache, len(result.statuses))
 	for jobIndex, j := range x.jobs {
-		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, result)
+		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, result, comparisons)
 		tasks, cost := make([]task, 0, 2*len(inputs)), time.Duration(0)
 		for index := range inputs {
 			sums.err = cmp.Or(sums.err, j.plan.checkRetention(&inputs[index]))
-			// A snapshot that an earlier round pinned lacks the comparisons that only this round has.
-			inputs[index].rollups, err = inputs[index].rollups.WithOffsets(j.plan.offsets)
-			if err != nil {
-				return err
-			}
 			var shardCost time.Duration
 			tasks, shardCost = j.plan.appendTasks(tasks, &inputs[index], x.longScanCost/4)
 			cost += shardCost
@@ -103,12 +99,12 @@ func (x *execution) queueTasks(result *partial, short, long *workQueue) (err err
 }
 
 // listShardInputs returns those of snapshots that p selects, without the unavailable stores.
-func (x *execution) listShardInputs(p *plan, snapshots *partial) []shardInput {
+func (x *execution) listShardInputs(p *plan, snapshots *partial, comparisons []comparisonCache) []shardInput {
 	inputs := make([]shardInput, 0, min(len(snapshots.statuses), len(p.selection.shards)))
-	for _, status := range snapshots.statuses {
+	for index, status := range snapshots.statuses {
 		if stores := p.selection.findShard(status.shard); stores != nil {
 			inputs = append(inputs, shardInput{
-				snapshot: status.snapshot, rollups: status.rollups,
+				snapshot: status.snapshot, comparisons: &comparisons[index],
 				stores: x.layout.removeStores(stores, snapshots.unavailable),
 			})
 		}

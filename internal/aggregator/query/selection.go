@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/rollup"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
@@ -33,8 +33,10 @@ type shardSelection struct {
 	code       chain.ShardCode
 	storeCount int           // Of the whole shard.
 	members    []storeMember // Ascending by index.
-	sets       [][]int32     // The shard's rollup.Schema.Sets.
-	reads      []read
+	// classes divides the members by storeClass, and all holds them together.
+	classes []classStores
+	all     sums.Bitmap
+	schema  *sums.Schema
 	// positions holds, by store index, 1 + the position in members, or 0. It is nil if every store is selected.
 	positions []uint16
 }
@@ -51,11 +53,11 @@ type storeClass struct {
 	calendar *calendar
 }
 
-// read adds (sign 1) or subtracts (sign -1) the sums of one store, or of one set of stores.
-type read struct {
-	row  rollup.Row
-	sign int32
+type classStores struct {
 	storeClass
+	stores sums.Bitmap
+	// singleCount is the number of stores that a read adds or subtracts one by one.
+	singleCount int
 }
 
 // getSelection returns the selection of spec. Those without a store filter are few and large, so they are cached.
@@ -144,7 +146,7 @@ func (l *layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *s
 		}
 		if shards[shard] == nil {
 			schema := l.shards[shard].schema
-			shards[shard] = &shardSelection{code: shard, storeCount: len(schema.Stores), sets: schema.Sets}
+			shards[shard] = &shardSelection{code: shard, storeCount: len(schema.Stores), schema: schema}
 		}
 		shards[shard].members = append(shards[shard].members, member)
 		if !slices.Contains(result.calendars, entry.calendar) {
@@ -153,58 +155,9 @@ func (l *layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *s
 	}
 	result.shards = slices.DeleteFunc(shards, func(shard *shardSelection) bool { return shard == nil })
 	for _, shard := range result.shards {
-		shard.planReads()
+		shard.indexMembers()
 	}
 	return result
-}
-
-// appendClassReads appends few reads that sum members, which have one class: sets, then added stores, then subtracted
-// ones. It takes each set that saves reads, greedily.
-func (s *shardSelection) appendClassReads(reads []read, members []storeMember) []read {
-	class := members[0].storeClass
-	if len(members) == 1 {
-		return append(reads, read{rollup.Row(members[0].index), 1, class})
-	}
-	// signs holds the reads that remain for each store.
-	signs := make([]int8, s.storeCount)
-	for _, member := range members {
-		signs[member.index] = 1
-	}
-	for {
-		bestSet, bestSaving := 0, 0
-		for set, stores := range s.sets {
-			if saving := countSavedReads(signs, stores); saving > bestSaving {
-				bestSet, bestSaving = set, saving
-			}
-		}
-		if bestSaving == 0 {
-			break
-		}
-		reads = append(reads, read{rollup.GetSetRow(bestSet), 1, class})
-		for _, store := range s.sets[bestSet] {
-			signs[store]--
-		}
-	}
-	for _, sign := range []int8{1, -1} {
-		for store := range signs {
-			if signs[store] == sign {
-				reads = append(reads, read{rollup.Row(store), int32(sign), class})
-			}
-		}
-	}
-	return reads
-}
-
-// countSavedReads returns how many fewer reads remain after adding a set, or 0 if a store would be subtracted twice.
-func countSavedReads(signs []int8, set []int32) int {
-	saving := -1
-	for _, store := range set {
-		if signs[store] < 0 {
-			return 0
-		}
-		saving += 2*int(signs[store]) - 1
-	}
-	return saving
 }
 
 // findShard returns the selected stores of a shard, or nil if there are none.
@@ -231,21 +184,24 @@ func (s *shardSelection) findMember(index int32) *storeMember {
 	return nil
 }
 
-// planReads derives reads, with those of one class adjacent, and positions from members.
-func (s *shardSelection) planReads() {
-	members := slices.Clone(s.members)
-	slices.SortStableFunc(members, func(a, b storeMember) int {
-		if a.group != b.group || a.calendar == nil {
-			return cmp.Compare(a.group, b.group)
+// indexMembers derives the other fields from members.
+func (s *shardSelection) indexMembers() {
+	classIndexes := map[storeClass]int{}
+	for _, member := range s.members {
+		index, found := classIndexes[member.storeClass]
+		if !found {
+			index, classIndexes[member.storeClass] = len(s.classes), len(s.classes)
+			s.classes = append(s.classes, classStores{storeClass: member.storeClass})
 		}
-		return cmp.Compare(a.calendar.index, b.calendar.index)
-	})
-	for len(members) > 0 {
-		count := 1
-		for count < len(members) && members[count].storeClass == members[0].storeClass {
-			count++
+		s.classes[index].stores.Add(int(member.index))
+		s.all.Add(int(member.index))
+	}
+	for index := range s.classes {
+		class := &s.classes[index]
+		class.singleCount = class.stores.Count()
+		if class.singleCount > 1 {
+			class.singleCount = s.schema.CountSingleStores(class.stores)
 		}
-		s.reads, members = s.appendClassReads(s.reads, members[:count]), members[count:]
 	}
 	if !s.isWhole() {
 		s.positions = make([]uint16, s.storeCount)
@@ -257,7 +213,7 @@ func (s *shardSelection) planReads() {
 
 // filterMembers returns the selection of the members that keep accepts.
 func (s *shardSelection) filterMembers(keep func(storeMember) bool) *shardSelection {
-	result := &shardSelection{code: s.code, storeCount: s.storeCount, sets: s.sets}
+	result := &shardSelection{code: s.code, storeCount: s.storeCount, schema: s.schema}
 	for _, member := range s.members {
 		if keep(member) {
 			result.members = append(result.members, member)
@@ -266,6 +222,6 @@ func (s *shardSelection) filterMembers(keep func(storeMember) bool) *shardSelect
 	if len(result.members) == len(s.members) {
 		return s
 	}
-	result.planReads()
+	result.indexMembers()
 	return result
 }

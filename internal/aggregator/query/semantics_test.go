@@ -54,7 +54,7 @@ func buildSummary(t testing.TB, releasedThrough string) *wire.Summary {
 	return &wire.Summary{ReleasedThrough: instant.Unix()}
 }
 
-func assertEqual[T comparable](t *testing.T, actual, expected T) {
+func assertEqual[T comparable](t testing.TB, actual, expected T) {
 	t.Helper()
 	if actual != expected {
 		t.Errorf("got      %v\nexpected %v", actual, expected)

@@ -41,7 +41,7 @@ func newTable(p *plan, memory *memoryReservation) *table {
 // getUnallocated returns the groupWidth accumulators of the cells that only overlap the filter.
 func (t *table) getUnallocated() []int64 { return t.totals[:t.plan.groupWidth] }
 
-// getUndated returns the groupWidth accumulators of the cells in rollup.Undated.
+// getUndated returns the groupWidth accumulators of the cells in sums.Undated.
 func (t *table) getUndated() []int64 { return t.totals[t.plan.groupWidth:][:t.plan.groupWidth] }
 
 // getStoreFootfall returns a side's footfall over all products: in the cells inside the query, and in those that may

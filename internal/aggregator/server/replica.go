@@ -40,7 +40,7 @@ func sumStores(snapshot *storage.ShardSnapshot) ([]cell.Values, error) {
 	sums := make([]cell.Values, len(snapshot.GetStoreCodes()))
 	if first, last := snapshot.GetDayRange(); first <= last {
 		for storeIndex := range sums {
-			values, err := snapshot.SumProduct(storeIndex, storage.AllProducts, first, last)
+			values, err := snapshot.SumCells(storeIndex, first, last)
 			if err != nil {
 				return nil, err
 			}

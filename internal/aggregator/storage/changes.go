@@ -15,7 +15,7 @@ type StoreChange struct {
 
 // DayChanges says how the cells booked on one day differ between two snapshots.
 type DayChanges struct {
-	// IsUnknown is set if Stores is not the whole difference, or if the day is new or has expired.
+	// IsUnknown is set if Stores is not the whole difference.
 	IsUnknown bool
 	Stores    []StoreChange
 }
@@ -28,11 +28,10 @@ type flushRecord struct {
 	next   *flushRecord
 }
 
-// ListChanges returns the days that differ from an earlier snapshot of the shard. Its cost does not depend on the
-// number of cells. It returns false if earlier is from another DB, a store was added, hidden or shown, or a day was
-// dropped.
+// ListChanges returns the days that differ from an earlier snapshot of the shard, for hidden stores too. Retention is
+// no difference. Its cost does not depend on the number of cells. It returns false if earlier is from another DB.
 func (s *ShardSnapshot) ListChanges(earlier *ShardSnapshot) (map[cell.Day]DayChanges, bool) {
-	if s.shard != earlier.shard || !slices.Equal(s.visibilities, earlier.visibilities) {
+	if s.shard != earlier.shard {
 		return nil, false
 	}
 	changes, oldDays := map[cell.Day]DayChanges{}, earlier.days
@@ -41,24 +40,31 @@ func (s *ShardSnapshot) ListChanges(earlier *ShardSnapshot) (map[cell.Day]DayCha
 			oldDays = oldDays[1:]
 			continue
 		}
-		old := &shardDay{generation: d.generation}
-		if len(oldDays) > 0 && oldDays[0].day == d.day {
-			old, oldDays = oldDays[0], oldDays[1:]
+		old := &shardDay{day: d.day}
+		for ; len(oldDays) > 0 && oldDays[0].day <= d.day; oldDays = oldDays[1:] {
+			if oldDays[0].generation == d.generation {
+				old = oldDays[0]
+			} else {
+				markUnknown(changes, oldDays[0])
+			}
 		}
-		if old.generation != d.generation {
-			return nil, false
-		}
-		s.addDayChanges(changes, old, d)
+		addDayChanges(changes, old, d)
 	}
-	for day := range changes {
-		if !earlier.HasDay(day) {
-			changes[day] = DayChanges{IsUnknown: true}
-		}
+	for _, dropped := range oldDays {
+		markUnknown(changes, dropped)
 	}
-	return changes, len(oldDays) == 0
+	return changes, true
 }
 
-func (s *ShardSnapshot) addDayChanges(changes map[cell.Day]DayChanges, old, d *shardDay) {
+// markUnknown marks each day on which cells of d are booked.
+func markUnknown(changes map[cell.Day]DayChanges, d *shardDay) {
+	changes[d.day] = DayChanges{IsUnknown: true}
+	for _, span := range d.spanTotals {
+		changes[span.LastDay()] = DayChanges{IsUnknown: true}
+	}
+}
+
+func addDayChanges(changes map[cell.Day]DayChanges, old, d *shardDay) {
 	// start is the index of the first layer that old lacks. It is negative if a checkpoint has merged that.
 	layers, start := d.layers, old.flushedCount+len(old.layers)-d.flushedCount
 	if start < 0 && old.flush != nil {
@@ -70,22 +76,19 @@ func (s *ShardSnapshot) addDayChanges(changes map[cell.Day]DayChanges, old, d *s
 			layers, start = append(flushed, layers...), len(old.layers)
 		}
 	}
-	isUnknown := start < 0 || old.isExpired != d.isExpired
+	isUnknown := start < 0
 	entry, hasSpans := changes[d.day], len(old.spanTotals)+len(d.spanTotals) > 0
 	for index := start; index < len(layers) && !isUnknown; index++ {
-		if l := &layers[index]; s.visibilities[l.storeIndex] == visible {
-			entry.Stores = append(slices.Grow(entry.Stores, len(layers)-index), StoreChange{int(l.storeIndex), &l.block})
-			isUnknown = hasSpans && addSpanChanges(changes, d.day, l) != nil
-		}
+		l := &layers[index]
+		entry.Stores = append(slices.Grow(entry.Stores, len(layers)-index), StoreChange{int(l.storeIndex), &l.block})
+		isUnknown = hasSpans && addSpanChanges(changes, d.day, l) != nil
 	}
 	if len(entry.Stores) > 0 {
 		changes[d.day] = entry
 	}
 	if isUnknown {
-		changes[d.day] = DayChanges{IsUnknown: true}
-		for _, span := range slices.Concat(old.spanTotals, d.spanTotals) {
-			changes[span.LastDay()] = DayChanges{IsUnknown: true}
-		}
+		markUnknown(changes, old)
+		markUnknown(changes, d)
 	}
 }
 
@@ -100,26 +103,4 @@ func addSpanChanges(changes map[cell.Day]DayChanges, day cell.Day, l *storeLayer
 		changes[key.LastDay()] = entry
 	}
 	return err
-}
-
-// HasDay reports whether cells may be booked on day.
-func (s *ShardSnapshot) HasDay(day cell.Day) bool {
-	isBooked := func(span SpanCell) bool { return span.LastDay() == day }
-	return s.findDay(day) != nil || slices.ContainsFunc(s.listDays(day-s.maxSpan, day), func(d *shardDay) bool {
-		return slices.ContainsFunc(d.spanTotals, isBooked)
-	})
-}
-
-// HideDamagedStores returns a snapshot whose scans leave out the stores that await repair, instead of failing.
-// The caller must not present those stores as having no cells.
-func (s *ShardSnapshot) HideDamagedStores() *ShardSnapshot {
-	if !slices.Contains(s.visibilities, damaged) {
-		return s
-	}
-	result := *s
-	result.visibilities = slices.Clone(s.visibilities)
-	for storeIndex, state := range s.visibilities {
-		result.visibilities[storeIndex] = min(state, unpublished)
-	}
-	return &result
 }

@@ -127,7 +127,8 @@ func (b *segmentBuilder) mergeStore(inputs *shardDay, storeIndex int, plan merge
 	}
 	merged := describeParts(b.parts)
 	if len(b.parts) == 1 && b.parts[0].block.IsByProduct() && !merged.isExpired && !plan.shouldExpire {
-		return b.addPart(storeIndex, b.parts[0])
+		b.addPart(storeIndex, b.parts[0])
+		return b.parts[0].block.Verify() // The copy is not decoded, which would check it.
 	}
 	b.rows, err = b.readRows(b.rows, b.parts)
 	if err != nil {
@@ -168,7 +169,6 @@ func (db *DB) installSegment(s *shard, d *shardDay, plan mergePlan, merged *segm
 		current.flush.layers = d.layers
 	}
 	current.flush = current.flush.next
-	current.layerBytes -= d.layerBytes
 	editor.commitSnapshot()
 	return &shardDay{
 		day: d.day, isExpired: d.isExpired || plan.shouldExpire, segments: segments, spanTotals: d.spanTotals,

@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -29,9 +31,11 @@ func (db *DB) cacheOpenDays(maxBytes int64) {
 	day := policy.firstCurrentDay + 2 // A store's business date may lead the UTC date by a day.
 	for ; day >= policy.firstOpenDay && maxBytes > 0 && db.context.Err() == nil; day-- {
 		for _, s := range db.listShards() {
-			snapshot := s.snapshot.Load()
-			if d := snapshot.findDay(day); d != nil {
-				snapshot.KeepCached(AllStores, day)
+			if d := s.snapshot.Load().findDay(day); d != nil {
+				for _, segment := range d.segments {
+					vfs.KeepCached(segment.data)
+					runtime.KeepAlive(segment)
+				}
 				maxBytes -= int64(sumSegmentSizes(d.segments))
 			}
 		}

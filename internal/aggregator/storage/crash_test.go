@@ -96,7 +96,7 @@ func (h *harness) checkCrashImage(image crashImage, histories []map[uint64]crdt.
 	}
 	h.reopen()
 	h.publishAll()
-	requireNoError(h, h.checkScans(h.db.GetSnapshot(0), h.published, AllStores, AllProducts, testFirstDay, testLastDay))
+	requireNoError(h, h.checkScans(h.db.GetSnapshot(0), h.published, AllStores, testFirstDay, testLastDay))
 }
 
 func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {

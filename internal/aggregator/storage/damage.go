@@ -65,7 +65,7 @@ func listStoresInSegments(d *shardDay, storeCount int) map[int]bool {
 	indexes := map[int]bool{}
 	for storeIndex := range storeCount {
 		var parts []part
-		err := catchFault(func() (err error) { parts, err = d.appendParts(nil, storeIndex, false); return err })
+		err := vfs.CatchFault(func() (err error) { parts, err = d.appendParts(nil, storeIndex, false); return err })
 		indexes[storeIndex] = err != nil || len(parts) > 0
 	}
 	return indexes

@@ -104,7 +104,7 @@ func TestSegmentDamagedWhileOpen(t *testing.T) {
 				h.Fatalf("manifest of store %d is %v, expected its intact days %v", store, manifest, expected)
 			}
 		}
-		if _, err := h.db.GetSnapshot(0).SumProduct(AllStores, AllProducts, 0, cell.MaxDay); !errors.Is(err, ErrDamaged) {
+		if _, err := h.db.GetSnapshot(0).SumCells(AllStores, 0, cell.MaxDay); !errors.Is(err, ErrDamaged) {
 			h.Fatalf("a scan before the repair returned %v, expected ErrDamaged", err)
 		}
 		h.repairAndCheck()

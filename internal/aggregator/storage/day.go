@@ -24,8 +24,7 @@ type shardDay struct {
 	// flushedCount is the number of layers that have moved to segments.
 	flushedCount int
 	// flush is shared with the successors until the next checkpoint of the day fills it in.
-	flush      *flushRecord
-	layerBytes int // The size of the layers' blocks.
+	flush *flushRecord
 	// spanChanges holds the layers' rows with Span > 0. The newest segment lists the span cells that they add to.
 	spanChanges []SpanCell
 	// spanTotals holds the sum of the day's span cells for each key, with the store index AllStores.
@@ -34,10 +33,7 @@ type shardDay struct {
 
 // storeLayer is a published layer.
 type storeLayer struct {
-	storeIndex    int32
-	productFilter uint32
-	// highFilter has the bit of getHighFilter for each product. With productFilter, it identifies a late return's.
-	highFilter uint64
+	storeIndex int32
 	part
 }
 
@@ -45,14 +41,8 @@ func compareDay(d *shardDay, day cell.Day) int { return cmp.Compare(d.day, day) 
 
 // addLayer changes a day that no snapshot holds yet.
 func (d *shardDay) addLayer(storeIndex int, l *layer) {
-	rows, highFilter := l.block.GetRows(), uint64(0)
-	for index := range rows {
-		highFilter |= getHighFilter(rows[index].Key.GetProduct())
-	}
-	highFilter = cmp.Or(highFilter, getHighFilter(AllProducts))
-	d.layers = append(d.layers, storeLayer{int32(storeIndex), l.productFilter, highFilter, l.part})
+	d.layers = append(d.layers, storeLayer{int32(storeIndex), l.part})
 	d.layerStores = append(d.layerStores, uint16(storeIndex))
-	d.layerBytes += len(l.block.Bytes())
 	d.isExpired = d.isExpired || l.isExpired
 }
 
@@ -109,14 +99,13 @@ func describeParts(parts []part) (description part) {
 // workspace holds the buffers of one goroutine's operation.
 type workspace struct {
 	codec                              block.Codec
-	block                              block.Block
 	parts                              []part
 	cells                              []cell.Cell
 	rows, oldRows, dayRows, mergedRows []block.Row
 	blockData, layerData               []byte
 	smallRows                          []block.Row
 	extents                            []layerExtent
-	lanes, hours, slots                block.Sums
+	slots                              block.Sums
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
@@ -126,7 +115,7 @@ func acquireWorkspace() *workspace { return workspacePool.Get().(*workspace) }
 func (w *workspace) release() {
 	// A pooled workspace must not keep WAL payloads alive.
 	clear(w.parts[:cap(w.parts)])
-	w.parts, w.block = w.parts[:0], block.Block{}
+	w.parts = w.parts[:0]
 	workspacePool.Put(w)
 }
 

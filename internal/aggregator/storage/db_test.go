@@ -12,7 +12,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
@@ -171,7 +170,7 @@ func TestDropShardDeletesItsFilesAndKeepsPromises(t *testing.T) {
 	if len(paths) > 0 || h.db.GetRecord(0) != (Record{Promise: crdt.Promise{Epoch: 3}}) {
 		t.Errorf("shard 0 has the files %v and store 0 the record %v, expected only its promise", paths, h.db.GetRecord(0))
 	}
-	requireNoError(t, h.checkScans(before, beforeStates, AllStores, AllProducts, testFirstDay, testLastDay))
+	requireNoError(t, h.checkScans(before, beforeStates, AllStores, testFirstDay, testLastDay))
 	h.populate(1)
 	requireNoError(t, h.checkAllScans())
 }
@@ -251,14 +250,14 @@ func TestSnapshotsAreAtomicUnderLoad(t *testing.T) {
 	defer writers.Wait()
 	for isComplete := false; !isComplete && !t.Failed(); {
 		snapshot := db.GetSnapshot(0)
-		stores := block.Sums{Measures: block.AllMeasures}
-		total, err := snapshot.SumProduct(AllStores, 1, testFirstDay, testLastDay)
-		requireNoError(t, errors.Join(err, snapshot.AddStores(&stores, 1, testFirstDay, testLastDay)))
+		total, err := snapshot.SumCells(AllStores, testFirstDay, testLastDay)
+		requireNoError(t, err)
 		var versionSum int64
 		for storeIndex, version := range snapshot.GetVersions() {
 			versionSum += int64(version)
-			if stores.Get(storeIndex)[cell.SalesCents] != int64(version) {
-				t.Fatalf("store index %d has %v at version %d", storeIndex, stores.Get(storeIndex), version)
+			values, err := snapshot.SumCells(storeIndex, testFirstDay, testLastDay)
+			if err != nil || values[cell.SalesCents] != int64(version) {
+				t.Fatalf("store index %d has %v at version %d (error %v)", storeIndex, values, version, err)
 			}
 		}
 		if total[cell.SalesCents] != versionSum {

@@ -42,9 +42,10 @@ func writeGoldenDirectory(t *testing.T) *harness {
 	return h
 }
 
-// TestFormatsAreStable pins the bytes that this version writes.
+// TestFormatsAreStable pins the bytes that this version writes. They have the first release's format, without its
+// optional sums and product filters.
 func TestFormatsAreStable(t *testing.T) {
-	h := writeGoldenDirectory(t)
+	h, goldenDirectory := writeGoldenDirectory(t), filepath.Join("testdata", "written")
 	for _, name := range []string{"checkpoint", "wal-1", "segments/0-2022-01-08-1.seg"} {
 		actual, err := os.ReadFile(filepath.Join(h.path, name))
 		requireNoError(t, err)

@@ -272,15 +272,12 @@ func (j *dayJoiner) subtractOldRows() []block.Row {
 	return j.mergedRows
 }
 
-// describeRows adds rows of the layer's block to its row count and product filter, and its breakdown rows to breakdown.
+// describeRows adds rows of the layer's block to its row count, and its breakdown rows to breakdown.
 func (l *layer) describeRows(rows []block.Row, breakdown *block.Values) {
-	productFilter := l.productFilter
 	for index := range rows {
-		row := &rows[index]
-		productFilter |= getProductFilter(row.Key.GetProduct())
-		if row.Key.IsBreakdown() {
+		if row := &rows[index]; row.Key.IsBreakdown() {
 			breakdown.Add(&row.Values)
 		}
 	}
-	l.productFilter, l.rowCount = productFilter, l.rowCount+len(rows)
+	l.rowCount += len(rows)
 }

@@ -25,6 +25,9 @@ const (
 // maxDecodedRowCount is the size up to which a layer, such as a few late returns, also stays in memory as rows.
 const maxDecodedRowCount = 24
 
+// anyProduct is the product filter of every layer that is written. No reader uses that field.
+const anyProduct = 1<<32 - 1
+
 var errMalformedRecord = errors.New("malformed WAL record")
 
 // magnitudes holds the sum of the absolute values of each measure over all cells of a store.
@@ -42,11 +45,9 @@ type part struct {
 // layer is a part that is in the WAL and not yet in a segment: the new rows minus the old rows of one delta.
 type layer struct {
 	part
-	day cell.Day
-	// productFilter has bit product%32 set for each product of the block.
-	productFilter uint32
-	rowCount      int
-	spanRows      []block.Row
+	day      cell.Day
+	rowCount int
+	spanRows []block.Row
 }
 
 // stateRecord moves one store to a new state.
@@ -93,7 +94,7 @@ func appendLayer(output []byte, l *layer, blockData []byte) []byte {
 	if l.isExpired {
 		flags = 1
 	}
-	fields := [...]uint64{uint64(l.day), l.version, l.digest, flags, uint64(l.productFilter), uint64(l.rowCount)}
+	fields := [...]uint64{uint64(l.day), l.version, l.digest, flags, anyProduct, uint64(l.rowCount)}
 	for _, field := range fields {
 		output = binary.AppendUvarint(output, field)
 	}
@@ -131,7 +132,7 @@ func decodeStateRecord(payload []byte, codec *block.Codec) (record *stateRecord,
 		l.version = decoder.ReadUvarint()
 		l.digest = decoder.ReadUvarint()
 		l.isExpired = decoder.ReadUvarint() == 1
-		l.productFilter = uint32(decoder.ReadUvarint())
+		decoder.ReadUvarint() // The product filter.
 		l.rowCount = int(min(decoder.ReadUvarint(), math.MaxInt32))
 		l.block, err = block.Parse(decoder.ReadBytes())
 		if err != nil {

@@ -12,113 +12,87 @@ import (
 	"github.com/storesum/storesum/internal/crdt"
 )
 
-// totals is the naive form of block.Sums.
-type totals map[int]block.Values
+// bookedCells holds the values of one store's cells by the day on which they are booked, and their key without a span.
+type bookedCells map[cell.Key]cell.Values
 
-func (t totals) add(index int, c cell.Cell) {
-	values := t[index]
-	values.Add(&block.AppendRows(nil, []cell.Cell{c})[0].Values)
-	values[block.CellCount] -= int64(min(c.Span, 1)) // Only cells of one day are counted.
-	t[index] = values
+func (b bookedCells) addValues(key cell.Key, values *cell.Values) {
+	key.Day, key.Span = key.LastDay(), 0
+	sum := b[key]
+	sum.Add(values)
+	b[key] = sum
+	if sum.IsEmpty() {
+		delete(b, key)
+	}
 }
 
-func (h *harness) compareSums(name string, sums *block.Sums, expected totals) {
-	h.Helper()
-	for index := range max(sums.Len(), 1+slices.Max(append(slices.Collect(maps.Keys(expected)), 0))) {
-		for measure, value := range sums.Get(index) {
-			if measure != cell.Shoppers && sums.Measures.Has(measure) && value != expected[index][measure] {
-				h.Fatalf("%s: index %d, measure %d is %d, expected %d", name, index, measure, value, expected[index][measure])
+// readBookedCells returns the cells that VisitBlocks gives. An expired day has no slots, and no shoppers.
+func readBookedCells(snapshot *ShardSnapshot, storeIndex int, first, last cell.Day) (bookedCells, error) {
+	cells := bookedCells{}
+	for day := first; day <= last; day++ {
+		err := snapshot.VisitBlocks(storeIndex, day, func(b *block.Block) error {
+			rows, err := new(block.Codec).Decode(nil, b)
+			for _, row := range rows {
+				if key := row.Key.ToCellKey(day); key.Span == 0 {
+					cells.addValues(key, row.Values.GetCellValues())
+				}
 			}
+			return err
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
+	return cells, nil
 }
 
-// scanCase is one set of arguments for every scan method, with the naive results.
-type scanCase struct {
-	storeIndex, product                                     int
-	first, last                                             cell.Day
-	products, stores, slots, hours, repeatedHours, wholeDay totals
-	spans                                                   []SpanCell
+// sumExpiredHours moves the hourly cells of expired days to cell.NoSlot.
+func (b bookedCells) sumExpiredHours(snapshot *ShardSnapshot) bookedCells {
+	result := bookedCells{}
+	for key, values := range b {
+		if _, isExpired := snapshot.FindExpiredDay(key.Day, key.Day); isExpired {
+			key.Slot, values[cell.Shoppers] = cell.NoSlot, 0
+		}
+		result.addValues(key, &values)
+	}
+	return result
 }
 
-func (c *scanCase) addCell(storeIndex int, input cell.Cell) {
-	if input.Span > 0 && input.LastDay() >= c.first && input.Day <= c.last {
-		c.spans = append(c.spans, SpanCell{storeIndex, input})
-	}
-	if input.LastDay() < c.first || input.LastDay() > c.last {
-		return
-	}
-	product, isPartition := int(input.Product), input.View == cell.ViewPartition
-	if c.product == AllProducts && isPartition || c.product == product && input.View != cell.ViewRefundsPaid {
-		c.stores.add(storeIndex, input)
-	}
-	if c.storeIndex != AllStores && c.storeIndex != storeIndex {
-		return
-	}
-	if input.View != cell.ViewRefundsPaid {
-		c.products.add(product, input)
-	} else if c.product == AllProducts {
-		c.slots.add(RefundsPaidSlot, input)
-	}
-	if !isPartition {
-		return
-	}
-	if c.product == AllProducts || c.product == product {
-		c.slots.add(int(input.Slot), input)
-	}
-	[]totals{c.hours, c.repeatedHours, c.wholeDay}[input.Slot/24].add(product*24+int(input.Slot%24), input)
-}
-
-// checkScans compares every scan method with a naive sum of the published cells. It returns the first scan error.
-func (h *harness) checkScans(
-	snapshot *ShardSnapshot, states []crdt.State, storeIndex, product int, first, last cell.Day,
-) error {
+// checkScans compares every scan method with the published cells. It returns the first scan error.
+func (h *harness) checkScans(snapshot *ShardSnapshot, states []crdt.State, storeIndex int, first, last cell.Day) error {
 	h.Helper()
-	c := scanCase{storeIndex, product, first, last, totals{}, totals{}, totals{}, totals{}, totals{}, totals{}, nil}
-	for index, store := range snapshot.GetStoreCodes() {
-		for _, input := range states[store].ListCells() {
-			c.addCell(index, input)
-		}
-	}
-	measures := block.MeasureSet(h.random.Uint32()) | 1<<h.random.IntN(block.MeasureCount)
-	_, isExpired := snapshot.FindExpiredDay(first, last)
-	if isExpired {
-		measures &^= 1 << block.CellCount // A day that was expired elsewhere arrives as one cell per product.
-	}
-	products, stores := block.Sums{Measures: measures}, block.Sums{Measures: measures}
-	slots := block.Sums{Measures: measures}
-	total, err := snapshot.SumProduct(storeIndex, product, first, last)
-	err = errors.Join(err, snapshot.AddProducts(&products, storeIndex, first, last),
-		snapshot.AddStores(&stores, product, first, last))
+	total, err := snapshot.SumCells(storeIndex, first, last)
 	if err != nil {
 		return err
 	}
-	h.compareSums("AddProducts", &products, c.products)
-	h.compareSums("AddStores", &stores, c.stores)
-	var expectedTotal block.Values
-	for index, values := range c.stores {
-		if storeIndex == AllStores || storeIndex == index {
-			expectedTotal.Add(&values)
+	var expectedSpans []SpanCell
+	var expectedTotal cell.Values
+	for index, store := range snapshot.GetStoreCodes() {
+		expected, isSelected := bookedCells{}, storeIndex == AllStores || storeIndex == index
+		for _, c := range states[store].ListCells() {
+			if c.Span > 0 && c.LastDay() >= first && c.Day <= last {
+				expectedSpans = append(expectedSpans, SpanCell{index, c})
+			}
+			if first <= c.LastDay() && c.LastDay() <= last && isSelected {
+				expected.addValues(c.Key, &c.Values)
+				if c.View == cell.ViewPartition {
+					expectedTotal.Add(&c.Values)
+				}
+			}
+		}
+		if !isSelected || snapshot.IsHidden(index) {
+			continue
+		}
+		actual, err := readBookedCells(snapshot, index, first, last)
+		if err != nil {
+			return err
+		}
+		if !maps.Equal(actual.sumExpiredHours(snapshot), expected.sumExpiredHours(snapshot)) {
+			h.Fatalf("VisitBlocks gave %v for store %d, expected %v", actual, store, expected)
 		}
 	}
-	single := block.Sums{Measures: measures}
-	single.Add(0, &total)
-	h.compareSums("SumProduct", &single, totals{0: expectedTotal})
-
-	grid := Grid{Hours: block.Sums{Measures: measures}, RepeatedHours: block.Sums{Measures: measures}}
-	err = errors.Join(snapshot.AddCells(&grid, storeIndex, first, last),
-		snapshot.AddSlots(&slots, storeIndex, product, first, last))
-	if isExpired != errors.Is(err, ErrExpired) {
-		h.Fatalf("hourly scans returned %v, and the range's expiry is %t", err, isExpired)
-	} else if err != nil && !isExpired {
-		return err
-	} else if !isExpired {
-		h.compareSums("AddSlots", &slots, c.slots)
-		h.compareSums("AddCells hours", &grid.Hours, c.hours)
-		h.compareSums("AddCells repeated hours", &grid.RepeatedHours, c.repeatedHours)
-		single.Reset()
-		single.Add(0, &grid.WholeDay)
-		h.compareSums("AddCells whole day", &single, c.wholeDay)
+	expectedTotal[cell.Shoppers] = total[cell.Shoppers]
+	if *total.GetCellValues() != expectedTotal {
+		h.Fatalf("SumCells gave %v, expected %v", total, expectedTotal)
 	}
 
 	var spans, spanTotals []SpanCell
@@ -130,8 +104,8 @@ func (h *harness) checkScans(
 	slices.SortFunc(spans, func(a, b SpanCell) int {
 		return cmp.Or(a.StoreIndex-b.StoreIndex, cell.Compare(a.Cell, b.Cell))
 	})
-	if !slices.Equal(spans, c.spans) || !slices.Equal(addSpanTotals(nil, spanTotals), addSpanTotals(nil, spans)) {
-		h.Fatalf("VisitSpanCells gave %v and the totals %v, expected %v", spans, spanTotals, c.spans)
+	if !slices.Equal(spans, expectedSpans) || !slices.Equal(addSpanTotals(nil, spanTotals), addSpanTotals(nil, spans)) {
+		h.Fatalf("VisitSpanCells gave %v and the totals %v, expected %v", spans, spanTotals, expectedSpans)
 	}
 	for index, store := range snapshot.GetStoreCodes() {
 		version, expected := snapshot.GetVersions()[index], states[store].Summary.GetVersion()
@@ -145,16 +119,13 @@ func (h *harness) checkScans(
 // checkRandomScans runs checkScans on one shard with random arguments.
 func (h *harness) checkRandomScans(snapshot *ShardSnapshot, states []crdt.State) {
 	h.Helper()
-	storeIndex, product := AllStores, AllProducts
+	storeIndex := AllStores
 	if h.random.IntN(3) == 0 {
 		storeIndex = h.random.IntN(len(snapshot.GetStoreCodes()))
 	}
-	if h.random.IntN(2) == 0 {
-		product = h.random.IntN(testProductCount)
-	}
 	first := testFirstDay + cell.Day(h.random.IntN(testDayCount))
 	last := first + cell.Day(h.random.IntN(testDayCount))
-	requireNoError(h, h.checkScans(snapshot, states, storeIndex, product, first, last))
+	requireNoError(h, h.checkScans(snapshot, states, storeIndex, first, last))
 }
 
 // checkAllScans runs checkScans on all days of every store and shard.
@@ -163,8 +134,7 @@ func (h *harness) checkAllScans() (err error) {
 	for shard := range chain.ShardCode(2) {
 		snapshot := h.db.GetSnapshot(shard)
 		for storeIndex := AllStores; storeIndex < len(snapshot.GetStoreCodes()); storeIndex++ {
-			product := h.random.IntN(3) - 1
-			err = errors.Join(err, h.checkScans(snapshot, h.published, storeIndex, product, testFirstDay, testLastDay))
+			err = errors.Join(err, h.checkScans(snapshot, h.published, storeIndex, testFirstDay, testLastDay))
 		}
 	}
 	return err

@@ -3,10 +3,8 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -22,9 +20,8 @@ const (
 	segmentHeaderSize    = len(segmentMagic) + 20
 	segmentEntrySize     = 32
 
-	rollupEntry      = 0
-	storeTotalsEntry = 1
-	firstStoreEntry  = 2
+	// The entries before firstStoreEntry are absent, or hold sums from an earlier release that nothing reads.
+	firstStoreEntry = 2
 
 	entryIsPresent = 1
 	entryIsExpired = 2
@@ -36,12 +33,11 @@ type segmentInfo struct {
 	Size         int    `json:"size"`
 	StoreCount   int    `json:"store_count"`
 	SpanListSize int    `json:"span_list_size,omitempty"`
-	HasRollups   bool   `json:"has_rollups,omitempty"`
 	// IsFullyExpired means that retention has summed every store's part.
 	IsFullyExpired bool `json:"is_fully_expired,omitempty"`
 }
 
-// segment is an immutable file with at most one part for each store of one shard-day, and their rollups.
+// segment is an immutable file with at most one part for each store of one shard-day.
 type segment struct {
 	segmentInfo
 	shard chain.ShardCode
@@ -50,7 +46,8 @@ type segment struct {
 	data []byte
 	seed uint32 // The header's checksum.
 
-	rollupPrefetcher, filePrefetcher prefetcher
+	// nextPrefetchTime is a time.Duration since processStart.
+	nextPrefetchTime atomic.Int64
 	// spans caches the decoded span list.
 	spans atomic.Pointer[[]SpanCell]
 }
@@ -109,20 +106,6 @@ func (s *segment) checkData() error {
 	return nil
 }
 
-// catchFault calls read, and returns an error if it touches a mapped page that the file no longer backs.
-func catchFault(read func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if recovered := recover(); recovered != nil {
-			if _, isFault := recovered.(interface{ Addr() uintptr }); !isFault {
-				panic(recovered)
-			}
-			err = errors.New("mapped file is truncated or unreadable")
-		}
-	}()
-	return read()
-}
-
 func getEntryOffset(index int) int { return segmentHeaderSize + index*segmentEntrySize }
 
 func (s *segment) computeEntryChecksum(index int, entry []byte) uint32 {
@@ -164,9 +147,6 @@ func (s *segment) readEntry(index int) (p part, blockData []byte, isPresent bool
 	flags, checksum := binary.LittleEndian.Uint32(entry[24:]), binary.LittleEndian.Uint32(entry[segmentEntrySize-4:])
 	if s.computeEntryChecksum(index, entry) != checksum || start > end || int(end) > len(s.data) {
 		return part{}, nil, false, fmt.Errorf("segment %s, directory entry %d: %w", s.getFileName(), index, block.ErrCorrupt)
-	}
-	if index == rollupEntry {
-		s.rollupPrefetcher.prefetchRange(s.data, int(start), int(end))
 	}
 	p = part{
 		version:   binary.LittleEndian.Uint64(entry[8:]),

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -9,30 +8,18 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/block"
 )
 
-// minRollupBlockCount is the least number of blocks that get a rollup. Readers sum fewer blocks directly.
-const minRollupBlockCount = 4
-
 // segmentBuilder assembles segment files in memory, one at a time, and reuses its buffers.
 type segmentBuilder struct {
 	workspace
-	segment     *segment
-	data        []byte
-	blockCount  int
-	rollup      block.Rollup
-	storeTotals storeTotalsBuilder
+	segment *segment
+	data    []byte
 }
 
 // startSegment begins the file of s, whose identity and StoreCount are set.
 func (b *segmentBuilder) startSegment(s *segment) {
-	b.segment, b.blockCount = s, 0
+	b.segment = s
 	b.data = append(b.data[:0], make([]byte, getEntryOffset(firstStoreEntry+s.StoreCount))...)
-	b.rollup.Reset()
-	b.storeTotals.reset()
 }
-
-// maxRowScanCount is the number of rows from which the vector kernel sums an encoded block faster than a loop sums
-// rows.
-const maxRowScanCount = 4000
 
 // addRows adds the part of the next store, ascending, and encodes rows as its block.
 func (b *segmentBuilder) addRows(storeIndex int, p part, rows []block.Row) (err error) {
@@ -41,35 +28,21 @@ func (b *segmentBuilder) addRows(storeIndex int, p part, rows []block.Row) (err 
 	if err != nil {
 		return err
 	}
-	if len(rows) < maxRowScanCount {
-		p.block = p.block.WithRows(rows)
-	}
-	return b.addPart(storeIndex, p)
+	b.addPart(storeIndex, p)
+	return nil
 }
 
 // addPart adds the part of the next store, ascending, and copies its block.
-func (b *segmentBuilder) addPart(storeIndex int, p part) error {
+func (b *segmentBuilder) addPart(storeIndex int, p part) {
 	start := len(b.data)
 	b.data = append(b.data, p.block.Bytes()...)
 	b.segment.putEntry(b.data, firstStoreEntry+storeIndex, start, p)
-	b.blockCount++
-	return errors.Join(b.rollup.Add(&p.block), b.storeTotals.addBlock(storeIndex, &p.block))
 }
 
 // finishSegment adds the span cells of the whole day, completes the segment's info, and returns the contents of its
 // file. They are valid until startSegment.
 func (b *segmentBuilder) finishSegment(spans []SpanCell) ([]byte, error) {
 	s := b.segment
-	s.HasRollups = b.blockCount >= minRollupBlockCount
-	if s.HasRollups {
-		start := len(b.data)
-		b.rows = b.rollup.AppendRows(b.rows[:0])
-		b.data = b.codec.Encode(b.data, b.rows, block.WithProductTotals)
-		s.putEntry(b.data, rollupEntry, start, part{})
-		start = len(b.data)
-		b.data = b.storeTotals.appendTable(b.data, s.StoreCount)
-		s.putEntry(b.data, storeTotalsEntry, start, part{})
-	}
 	spanListStart := len(b.data)
 	b.data = appendSpanList(b.data, spans)
 	s.SpanListSize = len(b.data) - spanListStart

@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -55,6 +56,9 @@ func (s *ShardSnapshot) GetVersions() []uint64 { return s.versions }
 // GetSummary returns a store's summary, or nil if it shows nothing.
 func (s *ShardSnapshot) GetSummary(storeIndex int) *wire.Summary { return s.summaries[storeIndex] }
 
+// IsHidden reports whether the snapshot holds cells of a store that it must not show.
+func (s *ShardSnapshot) IsHidden(storeIndex int) bool { return s.visibilities[storeIndex] != visible }
+
 // IsDamaged reports whether a store lost data and awaits repair. Its version is then unknown, not 0, and scans that
 // include it return ErrDamaged.
 func (s *ShardSnapshot) IsDamaged(storeIndex int) bool { return s.visibilities[storeIndex] == damaged }
@@ -77,14 +81,6 @@ func (s *ShardSnapshot) FindExpiredDay(first, last cell.Day) (cell.Day, bool) {
 	return 0, false
 }
 
-// CountLayerBytes returns the size of a day's changes since the last checkpoint, which AddStores has to search.
-func (s *ShardSnapshot) CountLayerBytes(day cell.Day) int {
-	if d := s.findDay(day); d != nil {
-		return d.layerBytes
-	}
-	return 0
-}
-
 func (s *ShardSnapshot) listDays(first, last cell.Day) []*shardDay {
 	start, _ := slices.BinarySearchFunc(s.days, first, compareDay)
 	count, found := slices.BinarySearchFunc(s.days[start:], last, compareDay)
@@ -103,7 +99,7 @@ func (s *ShardSnapshot) findDay(day cell.Day) *shardDay {
 
 // readDay calls read, which may use the mapped files of d. Any failure is damage, and is reported for repair.
 func (s *ShardSnapshot) readDay(d *shardDay, read func() error) error {
-	err := catchFault(read)
+	err := vfs.CatchFault(read)
 	runtime.KeepAlive(d)
 	if err == nil {
 		return nil

@@ -47,13 +47,10 @@ func (s *ShardSnapshot) VisitSpanCells(first, last cell.Day, allowTotals bool, v
 	return nil
 }
 
-// eachStore, as a store index, selects every store on its own.
-const eachStore = -2
-
-// visitBookedSpans visits each selected cell with Span > 0 whose last day is in the range, as a cell of one whole day.
-// It includes hidden stores.
-func (s *ShardSnapshot) visitBookedSpans(storeIndex, product int, first, last cell.Day, visit blockVisitor) error {
-	if s.maxSpan == 0 || product > int(cell.RestOfStore) && product != RefundsPaid {
+// visitBookedSpans visits each of a store's cells with Span > 0 whose last day is in the range, as a cell of one whole
+// day. It includes hidden stores.
+func (s *ShardSnapshot) visitBookedSpans(storeIndex int, first, last cell.Day, visit func(*block.Block) error) error {
+	if s.maxSpan == 0 {
 		return nil
 	}
 	isBooked := func(span SpanCell) bool { return first <= span.LastDay() && span.LastDay() <= last }
@@ -61,24 +58,24 @@ func (s *ShardSnapshot) visitBookedSpans(storeIndex, product int, first, last ce
 	booked := new(block.Block).WithRows(rows)
 	visitSpans := func(spans []SpanCell) (err error) {
 		for _, span := range spans {
-			if err == nil && isBooked(span) && (storeIndex == eachStore || storeIndex == span.StoreIndex) {
+			if err == nil && isBooked(span) && storeIndex == span.StoreIndex {
 				span.Span = 0
 				rows[0].Key, *rows[0].Values.GetCellValues() = block.GetKey(&span.Key), span.Values
-				err = visit(span.StoreIndex, &booked)
+				err = visit(&booked)
 			}
 		}
 		return err
 	}
 	return s.readDays(first-s.maxSpan, last, func(d *shardDay) error {
-		if storeIndex == AllStores || !slices.ContainsFunc(d.spanTotals, isBooked) {
-			return visitSpans(d.spanTotals)
+		if !slices.ContainsFunc(d.spanTotals, isBooked) {
+			return nil
 		}
 		spans, err := d.listFlushedSpans(storeIndex)
 		return errors.Join(err, visitSpans(spans), visitSpans(d.spanChanges))
 	})
 }
 
-// listFlushedSpans returns the span cells that the day's segments hold for one store, or for eachStore.
+// listFlushedSpans returns the span cells that the day's segments hold for one store.
 func (d *shardDay) listFlushedSpans(storeIndex int) ([]SpanCell, error) {
 	if len(d.segments) == 0 {
 		return nil, nil
@@ -92,9 +89,6 @@ func (d *shardDay) listFlushedSpans(storeIndex int) ([]SpanCell, error) {
 		newest.spans.Store(&spans)
 	}
 	spans := *newest.spans.Load()
-	if storeIndex == eachStore {
-		return spans, nil
-	}
 	compareStore := func(span SpanCell, storeIndex int) int { return span.StoreIndex - storeIndex }
 	start, _ := slices.BinarySearchFunc(spans, storeIndex, compareStore)
 	end, _ := slices.BinarySearchFunc(spans, storeIndex+1, compareStore)

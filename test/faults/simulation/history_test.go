@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
@@ -162,7 +161,7 @@ func (p *process) readVisible(store chain.StoreCode) (*wire.Summary, int64, erro
 	if snapshot.IsDamaged(index) {
 		return nil, 0, errUnavailable
 	}
-	values, err := snapshot.SumProduct(index, storage.AllProducts, 0, cell.MaxDay)
+	values, err := snapshot.SumCells(index, 0, cell.MaxDay)
 	return snapshot.GetSummary(index), values[cell.SalesCents], err
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -25,8 +24,6 @@ var (
 	basketCount = flag.Int("baskets-per-store", 16700, "mean baskets per store-day, for folded cells")
 	cellKind    = flag.String("cells", workload.DenseCells, "dense or folded")
 )
-
-const dashboardMeasures block.MeasureSet = 1<<cell.SalesCents | 1<<cell.RefundCents | 1<<cell.Baskets
 
 // fixture is a bulk-loaded history, and the deltas of one storm.
 type fixture struct {
@@ -87,7 +84,6 @@ func BenchmarkStorage(b *testing.B) {
 	b.Run("Storm", f.benchmarkStorm)
 	b.Run("CatchUp", f.benchmarkCatchUp)
 	b.Run("Rebuild", func(b *testing.B) { f.benchmarkRebuild(b, diskBytes) })
-	b.Run("Scan", f.benchmarkScans)
 }
 
 func (f *fixture) openCopy(b *testing.B) *storage.DB {
@@ -181,44 +177,4 @@ func copyStore(source, target *storage.DB, store chain.StoreCode) error {
 	}
 	target.Publish([]crdt.StoreHead{{Store: store, Head: crdt.GetHead(delta.Summary)}})
 	return nil
-}
-
-// benchmarkScans measures the storage calls of each query on one core, with a whole storm in the hot tier.
-func (f *fixture) benchmarkScans(b *testing.B) {
-	db := f.openCopy(b)
-	f.applyStorm(b, db)
-	const today = workload.StormDay
-	product := int(f.model.Categories[10])
-	sums, grid := block.Sums{Measures: dashboardMeasures}, storage.Grid{Hours: block.Sums{Measures: dashboardMeasures}}
-	run := func(name string, scan func(s *storage.ShardSnapshot) error) {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				for shard := range f.model.Catalog.Placement.Shards {
-					sums.Reset()
-					requireNoError(b, scan(db.GetSnapshot(chain.ShardCode(shard))))
-				}
-			}
-		})
-	}
-	run("Q1", func(s *storage.ShardSnapshot) error {
-		return s.AddSlots(&sums, storage.AllStores, storage.AllProducts, today, today)
-	})
-	run("Q2", func(s *storage.ShardSnapshot) error { return s.AddProducts(&sums, storage.AllStores, today-29, today) })
-	run("Q3", func(s *storage.ShardSnapshot) error {
-		_, err := s.SumProduct(storage.AllStores, product, today-29, today)
-		return err
-	})
-	run("Q4", func(s *storage.ShardSnapshot) error { return s.AddStores(&sums, product, today-6, today) })
-	run("Q5PerShard", func(s *storage.ShardSnapshot) error { return s.AddCells(&grid, 0, today, today) })
-	run("Q6", func(s *storage.ShardSnapshot) error {
-		for storeIndex := range s.GetStoreCodes() {
-			if storeIndex%5 >= 3 {
-				continue
-			}
-			if err := s.AddCells(&grid, storeIndex, today-29, today); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }

@@ -204,7 +204,7 @@ func (r *growthRun) checkTotals() error {
 	var total block.Values
 	for shard := range r.model.Catalog.Placement.Shards {
 		snapshot := r.db.GetSnapshot(chain.ShardCode(shard))
-		values, err := snapshot.SumProduct(storage.AllStores, storage.AllProducts, 0, cell.MaxDay)
+		values, err := snapshot.SumCells(storage.AllStores, 0, cell.MaxDay)
 		if err != nil {
 			return err
 		}

@@ -1,23 +1,29 @@
 package stormbench
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
+	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -86,6 +92,49 @@ func writeHistory(model *workload.Model, directory string) ([]byte, error) {
 		return nil, err
 	}
 	return encoded, os.Rename(temporary, directory)
+}
+
+// openSums returns a directory beside the history in storageDirectory, with the sums of a node that has been running on
+// it. It builds them unless an earlier run has. They differ between the mixes, whose stores have other attributes.
+func openSums(ctx context.Context, model *workload.Model, storageDirectory string) (string, error) {
+	directory := filepath.Join(filepath.Dir(storageDirectory), sums.DirectoryName+"-"+model.Mix)
+	if _, err := os.Stat(directory); err == nil {
+		return directory, nil
+	}
+	temporary, err := os.MkdirTemp(filepath.Dir(directory), "building-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(temporary)
+	storageCopy, output := filepath.Join(temporary, storageDirectoryName), filepath.Join(temporary, sums.DirectoryName)
+	if err := storage.LinkImage(storageDirectory, storageCopy, nil); err != nil {
+		return "", err
+	}
+	db, err := storage.Open(storageCopy, storage.Options{Catalog: model.Catalog, DisableWorkers: true})
+	if err != nil {
+		return "", err
+	}
+	defer db.Close()
+	files, err := vfs.Lock(output)
+	if err != nil {
+		return "", err
+	}
+	defer files.Close()
+	now := time.Unix(model.BuildSummary(0, model.GetVersion(), 0).ReleasedThrough, 0)
+	if err := query.BuildSums(ctx, model.Catalog, db, sums.NewDirectory(files, slog.Default(), nil), now); err != nil {
+		return "", err
+	}
+	return directory, os.Rename(output, directory)
+}
+
+// linkFiles creates target with a hard link to each file of source. A node replaces such a file, and never modifies it.
+func linkFiles(source, target string) error {
+	entries, err := os.ReadDir(source)
+	err = errors.Join(err, os.MkdirAll(target, 0o700))
+	for index := 0; index < len(entries) && err == nil; index++ {
+		err = os.Link(filepath.Join(source, entries[index].Name()), filepath.Join(target, entries[index].Name()))
+	}
+	return err
 }
 
 // forEachStore calls visit for every store, in parallel.

@@ -1,0 +1,267 @@
+package sums
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// matrix holds the rows of one table: the sets, then the stores.
+type matrix struct {
+	values []block.Values
+	width  int
+}
+
+func (m *matrix) reset(rowCount, width int) {
+	m.values, m.width = slices.Grow(m.values[:0], rowCount*width)[:rowCount*width], width
+	clear(m.values)
+}
+
+func (m *matrix) getRow(index int) row { return m.values[index*m.width:][:m.width] }
+
+// builder computes bases from storage, and keeps its buffers between them.
+type builder struct {
+	cells  *storage.ShardSnapshot
+	schema *Schema
+	header *baseHeader
+
+	cellReader block.CellReader
+	encoder    pageEncoder
+	staging    Vector
+	// current is the table that is being built, and total that of the period.
+	current, total matrix
+	// slotSets and slotStores hold a day's tables by slot: the sets' rows, and the stores' first columns.
+	slotSets, slotStores [SlotCount]matrix
+	// cellSlots holds, by store and then product, the slots that have a cell on the day.
+	cellSlots []block.SlotSet
+}
+
+// computeDigest identifies everything that the base of the period from first depends on, apart from its Columns.
+func computeDigest(cells *storage.ShardSnapshot, schema *Schema, first cell.Day) (uint64, error) {
+	return cells.HashDays(first, first+PeriodDays-1, func(store int, day cell.Day) uint64 {
+		return uint64(schema.Calendars[store].GetStartHour(day))
+	})
+}
+
+func listExpiredDays(cells *storage.ShardSnapshot, first cell.Day) (days daySet) {
+	for last := first + PeriodDays - 1; ; {
+		day, found := cells.FindExpiredDay(first, last)
+		if !found {
+			return days
+		}
+		days, last = days|1<<(day-first), day-1
+	}
+}
+
+// buildBase returns the base of the period from first, and the content of its file.
+func (b *builder) buildBase(
+	cells *storage.ShardSnapshot, schema *Schema, first cell.Day, detailDays daySet,
+) (*base, []byte, error) {
+	digest, err := computeDigest(cells, schema, first)
+	if err != nil {
+		return nil, nil, err
+	}
+	b.cells, b.schema, b.header = cells, schema, &baseHeader{
+		Digest: digest, StoreCount: len(schema.Stores), Columns: schema.Columns, Classes: schema.Classes,
+		ExpiredDays: listExpiredDays(cells, first), DetailDays: detailDays,
+		Stores: make(Bitmap, countWords(len(schema.Stores))),
+	}
+	defer func() { b.cells, b.cellReader = nil, block.CellReader{} }()
+	b.encoder.reset(uint32(digest))
+	b.staging.Reset(block.AllMeasures, pageLanes)
+	b.total.reset(b.countRows(), schema.Columns.getCount())
+	for index := range PeriodDays {
+		if day := first + cell.Day(index); cells.HasDay(day) {
+			if err := b.addDay(day, index); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	b.header.Total = b.addFullTable(&b.total)
+	return encodeBase(b.header, &b.encoder)
+}
+
+func (b *builder) countSets() int { return 1 + len(b.schema.Classes) }
+
+func (b *builder) countRows() int { return b.countSets() + len(b.schema.Stores) }
+
+func (b *builder) addDay(day cell.Day, index int) error {
+	h, columns := b.header, b.schema.Columns
+	b.cells.Prefetch(storage.AllStores, day)
+	b.current.reset(b.countRows(), columns.getCount())
+	for slot := range SlotCount {
+		b.slotSets[slot].reset(b.countSets(), columns.getCount())
+		b.slotStores[slot].reset(h.StoreCount, int(firstDepartment))
+	}
+	b.cellSlots = append(b.cellSlots[:0], make([]block.SlotSet, h.StoreCount*len(columns.Products))...)
+	for store := range h.StoreCount {
+		if err := b.sumStoreDay(store, day, index); err != nil {
+			return err
+		}
+	}
+	if h.Occupied[index].Slots == 0 {
+		return nil
+	}
+	h.StoredDays |= 1 << index
+	h.Stores.addAll(h.Occupied[index].Stores)
+	row(b.total.values).add(b.current.values)
+	h.Tables[index] = b.addFullTable(&b.current)
+	for slot := 0; slot < SlotCount && !h.ExpiredDays.has(index); slot++ {
+		if h.Occupied[index].Slots&expandTableSlot(slot) == 0 {
+			continue
+		}
+		if !h.DetailDays.has(index) {
+			h.BySlot[index][slot] = b.addSlotTable(slot)
+			continue
+		}
+		if err := b.sumSlot(day, slot); err != nil {
+			return err
+		}
+		h.BySlot[index][slot] = b.addFullTable(&b.current)
+	}
+	return nil
+}
+
+// expandTableSlot is the inverse of getTableSlot.
+func expandTableSlot(slot int) block.SlotSet {
+	if slot == int(cell.NoSlot) {
+		return undatedSlots
+	}
+	return 1 << slot
+}
+
+// visitCells calls visit with the cells of a store-day that are in slots. Their OwnDays is 0.
+func (b *builder) visitCells(store int, day cell.Day, slots block.SlotSet, visit block.CellVisitor) error {
+	return b.cells.VisitBlocks(store, day, func(input *block.Block) error {
+		return b.cellReader.VisitCells(input, slots, visit)
+	})
+}
+
+func (b *builder) getCellSlots(store int) []block.SlotSet {
+	count := len(b.schema.Columns.Products)
+	return b.cellSlots[store*count:][:count]
+}
+
+// sumStoreDay fills in the store's row of the day, and adds its cells to the tables by slot.
+func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
+	h, columns, set := b.header, b.schema.Columns, findSet(b.schema.Classes, store)
+	dayRow, cellSlots := b.current.getRow(b.countSets()+store), b.getCellSlots(store)
+	// kinds sums each slot's cells of folded products and of categories, apart from the columns before firstDepartment.
+	var kinds [SlotCount]struct{ folded, categories block.Values }
+	var occupied block.SlotSet
+	err := b.visitCells(store, day, block.AllSlots, func(product, slot int, values *block.Values) {
+		column := columns.getCellColumn(product, slot)
+		dayRow[column].Add(values)
+		occupied |= 1 << slot
+		h.HasUnknownProducts = h.HasUnknownProducts || product >= len(cellSlots)
+		if slot == block.BreakdownSlot {
+			return
+		}
+		slot = getTableSlot(slot)
+		b.slotSets[slot].getRow(set)[column].Add(values)
+		switch {
+		case column < firstDepartment:
+			b.slotStores[slot].getRow(store)[column].Add(values)
+		case columns.Products[product].IsFolded:
+			kinds[slot].folded.Add(values)
+		default:
+			kinds[slot].categories.Add(values)
+			cellSlots[product] ^= block.SlotSet(values[block.CellCount]&1) << slot
+		}
+	})
+	if err != nil || occupied == 0 {
+		return err
+	}
+	startHour := b.schema.Calendars[store].GetStartHour(day)
+	for product, slots := range cellSlots {
+		values := &dayRow[columns.Products[product].Own]
+		values[OwnDays], values[OwnCells] = min(values[block.CellCount], 1), 0
+		if slot, found := findFirstSlot(slots, startHour); found {
+			b.slotSets[slot].getRow(set)[columns.Products[product].Own][OwnDays]++
+			kinds[slot].categories[OwnDays]++
+		}
+	}
+	for slot := range SlotCount {
+		first := b.slotStores[slot].getRow(store)
+		finishFirstColumns(first)
+		finishValues(&kinds[slot].folded, true, &first[AllProducts])
+		finishValues(&kinds[slot].categories, false, &first[AllProducts])
+	}
+	columns.finishRow(dayRow)
+	h.Occupied[index].addStore(store, occupied)
+	if dayRow[AllProducts][cell.SalesCents]|dayRow[AllProducts][Transactions] != 0 {
+		h.HasSales[index].Add(store)
+	}
+	return nil
+}
+
+// sumSlot fills current with the stores' rows of one slot. It follows sumStoreDay.
+func (b *builder) sumSlot(day cell.Day, slot int) error {
+	columns := b.schema.Columns
+	b.current.reset(b.countRows(), columns.getCount())
+	for store := range b.schema.Stores {
+		slotRow := b.current.getRow(b.countSets() + store)
+		err := b.visitCells(store, day, expandTableSlot(slot), func(product, slot int, values *block.Values) {
+			slotRow[columns.getCellColumn(product, slot)].Add(values)
+		})
+		if err != nil {
+			return err
+		}
+		startHour := b.schema.Calendars[store].GetStartHour(day)
+		for product, slots := range b.getCellSlots(store) {
+			if first, found := findFirstSlot(slots, startHour); found && first == slot {
+				slotRow[columns.Products[product].Own][OwnDays] = 1
+			}
+		}
+		columns.finishRow(slotRow)
+	}
+	return nil
+}
+
+// addFullTable encodes m, of which only the stores' rows are filled in.
+func (b *builder) addFullTable(m *matrix) table {
+	for store := range b.schema.Stores {
+		m.getRow(findSet(b.schema.Classes, store)).add(m.getRow(b.countSets() + store))
+	}
+	return b.addTable(m, matrix{m.values[b.countSets()*m.width:], m.width})
+}
+
+func (b *builder) addSlotTable(slot int) table {
+	for set := range b.countSets() {
+		b.schema.Columns.finishRow(b.slotSets[slot].getRow(set))
+	}
+	return b.addTable(&b.slotSets[slot], b.slotStores[slot])
+}
+
+// addTable encodes rows by row, and stores by column. The first of rows has only the stores without a class so far.
+func (b *builder) addTable(rows *matrix, stores matrix) table {
+	for set := 1; set < b.countSets(); set++ {
+		rows.getRow(0).add(rows.getRow(set))
+	}
+	t := table{int32(len(b.encoder.ends)), int32(len(rows.values) / rows.width), int32(stores.width)}
+	for index := range int(t.RowCount) {
+		b.addPages(rows.getRow(index), 1, rows.width)
+	}
+	for column := range stores.width {
+		b.addPages(stores.values[column:], stores.width, len(b.schema.Stores))
+	}
+	return t
+}
+
+// addPages encodes every stride-th element of values.
+func (b *builder) addPages(values []block.Values, stride, laneCount int) {
+	staging := (*[block.MeasureCount * pageLanes]int64)(b.staging.buffer)
+	for first := 0; first < laneCount; first += pageLanes {
+		if laneCount-first < pageLanes {
+			clear(staging[:])
+		}
+		for lane := range min(pageLanes, laneCount-first) {
+			v, s := &values[(first+lane)*stride], staging[lane&(pageLanes-1):]
+			s[7*pageLanes], s[6*pageLanes], s[5*pageLanes], s[4*pageLanes] = v[7], v[6], v[5], v[4]
+			s[3*pageLanes], s[2*pageLanes], s[pageLanes], s[0] = v[3], v[2], v[1], v[0]
+		}
+		b.encoder.addPage(&b.staging, 0)
+	}
+}

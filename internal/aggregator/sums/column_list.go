@@ -1,0 +1,172 @@
+package sums
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+)
+
+// minKernelLanes is the number of a page's lanes from which adding all of them is faster than adding each.
+const minKernelLanes = 8
+
+// ColumnList is a list of columns, prepared for reading. Apart from AllProducts, no two of them may have a product in
+// common. A read writes lane l of a column at index l*Width + GetIndex(column), and leaves the other indexes undefined.
+type ColumnList struct {
+	Width   int
+	all     *Columns
+	columns []Column
+	// indexes holds, by column, 1 + its index, or 0 if the list lacks it.
+	indexes []int32
+	// isWide means that each index equals its column, so that whole pages can be added.
+	isWide bool
+	// plans holds a *readPlan by Columns.Fingerprint.
+	plans        sync.Map
+	productsOnce sync.Once
+	products     []int
+}
+
+// NewList prepares columns for reading.
+func (c *Columns) NewList(columns []Column) *ColumnList {
+	list := &ColumnList{Width: len(columns), all: c, columns: columns, indexes: make([]int32, c.getCount())}
+	laneCounts := make([]int, countPages(c.getCount()))
+	for position, column := range columns {
+		list.indexes[column] = int32(position + 1)
+		laneCounts[column/pageLanes]++
+	}
+	list.isWide = slices.Max(laneCounts) >= minKernelLanes
+	if list.isWide {
+		list.Width = pageLanes * countPages(int(slices.Max(columns))+1)
+		for _, column := range columns {
+			list.indexes[column] = int32(column + 1)
+		}
+	}
+	return list
+}
+
+// listAll returns a list whose indexes are its columns, even though they have products in common.
+func (c *Columns) listAll() *ColumnList {
+	columns := make([]Column, c.getCount())
+	for column := range columns {
+		columns[column] = Column(column)
+	}
+	return c.NewList(columns)
+}
+
+// SelectUndated returns the columns that the kind Undated can have sums in. They keep their indexes.
+func (l *ColumnList) SelectUndated() *ColumnList {
+	undated := &ColumnList{Width: l.Width, all: l.all, indexes: l.indexes[:firstDepartment]}
+	undated.columns = slices.DeleteFunc(slices.Clone(l.columns), func(c Column) bool { return c >= firstDepartment })
+	return undated
+}
+
+// GetIndex returns the index of a column's first lane, or -1 if the list lacks the column.
+func (l *ColumnList) GetIndex(column Column) int {
+	if int(column) >= len(l.indexes) {
+		return -1
+	}
+	return int(l.indexes[column]) - 1
+}
+
+// findDepartmentIndex returns the index of the product's department, or -1.
+func (l *ColumnList) findDepartmentIndex(product *ProductColumns) int {
+	if product.Department == AllProducts {
+		return -1
+	}
+	return l.GetIndex(product.Department)
+}
+
+// readPlan says how a list is read from tables that were built with some Columns. A catalog edit changes only this: a
+// department is read as it was stored, plus the products that have joined it, minus those that have left.
+type readPlan struct {
+	fingerprint uint64
+	// terms is ascending by stored column.
+	terms []columnTerm
+	pages []pageRead
+	// isBasic means that every term is before firstDepartment.
+	isBasic bool
+}
+
+type columnTerm struct {
+	stored Column
+	index  int32
+	sign   int8
+	// isMoved is set for a product that is read for its department, which has no Transactions.
+	isMoved bool
+}
+
+// pageRead reads one page of a row: all of its lanes to firstIndex, unless that is negative, and then single ones.
+type pageRead struct {
+	page, firstIndex int
+	terms            []columnTerm
+}
+
+func (l *ColumnList) getPlan(stored *Columns) *readPlan {
+	plan, found := l.plans.Load(stored.Fingerprint)
+	if !found {
+		plan, _ = l.plans.LoadOrStore(stored.Fingerprint, l.buildPlan(stored))
+	}
+	return plan.(*readPlan)
+}
+
+func (l *ColumnList) buildPlan(stored *Columns) *readPlan {
+	plan := &readPlan{fingerprint: stored.Fingerprint, terms: l.listTerms(stored)}
+	plan.isBasic = len(plan.terms) == 0 || plan.terms[len(plan.terms)-1].stored < firstDepartment
+	for terms := plan.terms; len(terms) > 0; {
+		read, count := pageRead{page: int(terms[0].stored / pageLanes), firstIndex: -1}, 0
+		for count < len(terms) && int(terms[count].stored/pageLanes) == read.page {
+			count++
+		}
+		read.terms, terms = terms[:count], terms[count:]
+		direct := slices.IndexFunc(read.terms, func(term columnTerm) bool { return !term.isMoved })
+		if l.isWide && count >= minKernelLanes && direct >= 0 {
+			read.firstIndex = int(read.terms[direct].index) / pageLanes * pageLanes
+			read.terms = selectMovedTerms(read.terms)
+		}
+		plan.pages = append(plan.pages, read)
+	}
+	return plan
+}
+
+func selectMovedTerms(terms []columnTerm) (moved []columnTerm) {
+	for _, term := range terms {
+		if term.isMoved {
+			moved = append(moved, term)
+		}
+	}
+	return moved
+}
+
+func (l *ColumnList) listTerms(stored *Columns) []columnTerm {
+	terms := make([]columnTerm, 0, len(l.columns))
+	for _, column := range l.columns {
+		term, end := columnTerm{stored: column, index: int32(l.GetIndex(column)), sign: 1}, stored.FirstProduct
+		if column >= l.all.FirstProduct {
+			term.stored, end = column-l.all.FirstProduct+stored.FirstProduct, Column(stored.getCount())
+		}
+		if term.stored < end {
+			terms = append(terms, term)
+		}
+	}
+	for product := 0; product < len(stored.Products) && stored.Fingerprint != l.all.Fingerprint; product++ {
+		old, current := &stored.Products[product], &l.all.Products[product]
+		for side, columns := range [...]*ProductColumns{current, old} {
+			if index := l.findDepartmentIndex(columns); index >= 0 && old.Department != current.Department {
+				terms = append(terms, columnTerm{old.Own, int32(index), int8(1 - 2*side), true})
+			}
+		}
+	}
+	slices.SortFunc(terms, func(a, b columnTerm) int { return cmp.Compare(a.stored, b.stored) })
+	return terms
+}
+
+// getProducts returns the products that the columns contain, apart from AllProducts.
+func (l *ColumnList) getProducts() []int {
+	l.productsOnce.Do(func() {
+		for product := range l.all.Products {
+			if columns := &l.all.Products[product]; l.GetIndex(columns.Own) >= 0 || l.findDepartmentIndex(columns) >= 0 {
+				l.products = append(l.products, product)
+			}
+		}
+	})
+	return l.products
+}

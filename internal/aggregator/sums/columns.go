@@ -1,0 +1,151 @@
+package sums
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// Column is a set of products: one of the constants below, a department, or one product.
+type Column int32
+
+// The first columns, which tables by slot have for every store.
+const (
+	AllProducts Column = iota
+	// RefundsPaid holds the cell.ViewRefundsPaid cells, which no other column has.
+	RefundsPaid
+	// AnyCategory holds the products that may contain any category, including those of a later catalog.
+	AnyCategory
+	firstDepartment
+)
+
+// Columns numbers the columns of one catalog. It is immutable. Its exported fields are stored in a base.
+type Columns struct {
+	// FirstProduct is the column of product 0. It starts a page.
+	FirstProduct Column
+	Products     []ProductColumns
+	// Fingerprint is equal for equal Columns.
+	Fingerprint uint64
+}
+
+// ProductColumns lists the columns that contain a product, apart from AllProducts.
+type ProductColumns struct {
+	// Department is AllProducts unless one department has every category that the product may contain.
+	Own, Department Column
+	IsFolded        bool
+}
+
+// NewColumns returns the columns of catalog.
+func NewColumns(catalog *chain.Catalog) *Columns {
+	c := &Columns{FirstProduct: Column(pageLanes * countPages(int(GetDepartmentColumn(len(catalog.Departments)))))}
+	for code, product := range catalog.Products {
+		entry := ProductColumns{Own: c.FirstProduct + Column(code), IsFolded: !product.IsCategory()}
+		switch {
+		case product.IsCategory():
+			entry.Department = GetDepartmentColumn(product.Department)
+		case len(product.Members) == 0:
+			entry.Own = AnyCategory
+		default:
+			department := catalog.Products[product.Members[0]].Department
+			hasMoved := func(member cell.Product) bool { return catalog.Products[member].Department != department }
+			if !slices.ContainsFunc(product.Members, hasMoved) {
+				entry.Department = GetDepartmentColumn(department)
+			}
+		}
+		c.Products = append(c.Products, entry)
+	}
+	c.Fingerprint = xxh3.Hash(fmt.Append(nil, c.FirstProduct, c.Products))
+	return c
+}
+
+// GetDepartmentColumn returns the column of an index into chain.Catalog.Departments.
+func GetDepartmentColumn(department int) Column { return firstDepartment + Column(department) }
+
+// GetProductColumn returns the smallest column that contains product.
+func (c *Columns) GetProductColumn(product cell.Product) Column { return c.Products[product].Own }
+
+func (c *Columns) getCount() int { return int(c.FirstProduct) + len(c.Products) }
+
+func (c *Columns) getProduct(product int) *ProductColumns {
+	if product >= len(c.Products) {
+		return &c.Products[cell.RestOfStore]
+	}
+	return &c.Products[product]
+}
+
+// getCellColumn returns the smallest column that contains a cell.
+func (c *Columns) getCellColumn(product, slot int) Column {
+	if slot == block.RefundsPaidSlot {
+		return RefundsPaid
+	}
+	return c.getProduct(product).Own
+}
+
+// canRead reports whether sums that were built with stored can be read as c, which is true of every later catalog.
+func (c *Columns) canRead(stored *Columns) bool {
+	isSameKind := func(a, b ProductColumns) bool {
+		return a.IsFolded == b.IsFolded && (a.Own == AnyCategory) == (b.Own == AnyCategory)
+	}
+	return len(stored.Products) <= len(c.Products) &&
+		slices.EqualFunc(stored.Products, c.Products[:len(stored.Products)], isSameKind)
+}
+
+// row holds one store's or one set's sums, by column. It first collects cells under getCellColumn, with the measures of
+// storage and with OwnDays. Columns.finishRow then gives it the measures of a sum and the larger columns.
+type row []block.Values
+
+func (c *Columns) finishRow(r row) {
+	finishFirstColumns(r)
+	for index := range c.Products {
+		product := &c.Products[index]
+		if values := &r[product.Own]; product.Own != AnyCategory && !values.IsEmpty() {
+			finishValues(values, product.IsFolded, &r[AllProducts])
+			if product.Department != AllProducts {
+				r[product.Department].Add(values)
+				r[product.Department][Transactions] = 0
+			}
+		}
+	}
+}
+
+func finishFirstColumns(r row) {
+	paid := &r[RefundsPaid]
+	*paid = block.Values{cell.RefundCents: paid[cell.RefundCents], cell.RefundUnits: paid[cell.RefundUnits]}
+	finishValues(&r[AnyCategory], true, &r[AllProducts])
+}
+
+// finishValues gives the sum of one product's cells the measures of a sum, and adds it to total.
+func finishValues(values *block.Values, isFolded bool, total *block.Values) {
+	footfall := values[cell.Footfall]
+	values[FoldedSales] = 0
+	if isFolded {
+		values[FoldedSales], values[Transactions], values[OwnDays], values[OwnCells] = values[cell.SalesCents], 0, 0, 0
+	}
+	total.Add(values)
+	total[Transactions] += footfall - values[Transactions]
+}
+
+func (r row) add(other row) {
+	for column := range other {
+		r[column].Add(&other[column])
+	}
+}
+
+// findFirstSlot returns the earliest hourly slot of slots, in a day that starts at startHour.
+func findFirstSlot(slots block.SlotSet, startHour int) (slot int, found bool) {
+	const dayMask = 1<<block.Lanes - 1
+	hours := (slots | slots>>block.Lanes) & dayMask
+	if later := hours >> startHour << startHour; later != 0 {
+		hours = later
+	}
+	slot = hours.GetFirst()
+	if !slots.Has(slot) {
+		slot += block.Lanes
+	}
+	return slot, hours != 0
+}

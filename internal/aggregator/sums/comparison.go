@@ -1,0 +1,262 @@
+package sums
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// Kind says which cells of each store-day a Source has. Missing and Unpaired are disjoint, and small on a healthy
+// chain. A side of a comparison is Everything minus Missing, and for like-for-like also minus Unpaired.
+type Kind uint8
+
+// The kinds of Source.
+const (
+	Everything Kind = iota
+	// Missing has the cells whose slot is not known on both days of the pair.
+	Missing
+	// Unpaired has the other cells of a pair in which the store has no sales, or is not comparable, on one day.
+	Unpaired
+	// Undated has the cells without an hour, in a pair of which only some hours are known.
+	Undated
+	// PairedUndated has those of them that are not in a pair of the kind Unpaired.
+	PairedUndated
+)
+
+const undatedSlots block.SlotSet = 1<<cell.NoSlot | 1<<block.RefundsPaidSlot
+
+// The measures of Reader.CountPairs. They count the pairs that are known and have sales on either day.
+const (
+	// KnownHours counts the store-hours that are known on both days.
+	KnownHours cell.Measure = iota
+	// PairedHours counts those that are compared like for like.
+	PairedHours
+	// OpenHours counts the known store-hours that may still gain sales, on either day.
+	OpenHours
+	// PairedDays counts the store-days that are compared like for like. Like OwnDays, which they are the divisors of,
+	// this measure and the next two count store-hours instead in a sum by slot.
+	PairedDays
+	// LaterDays and EarlierDays count the known pairs that have sales on that side.
+	LaterDays
+	EarlierDays
+	pairMeasureCount
+)
+
+// The bitmaps of one day of a Comparison. The first pairMeasureCount have the stores that each measure counts.
+const (
+	// wholeStores has the pairs of which every slot is known, and missingStores those of which none is.
+	wholeStores = pairMeasureCount + iota
+	missingStores
+	bitmapsPerDay
+)
+
+// Comparison pairs each store-day of a range with the same store's day Offset days earlier. It holds only bitmaps, and
+// takes about 100 ns for each day, so each batch computes its own. It is immutable.
+type Comparison struct {
+	Offset    cell.Day
+	Days      cell.DayRange
+	wordCount int
+	words     Bitmap
+	// partial holds, by day, the other pairs with their known slots, which are hourly.
+	partial [][]slotStores
+	// hours holds, by calendar and then by day, the hourly slots of the later day.
+	calendars []Bitmap
+	hours     [][]block.SlotSet
+}
+
+func (c *Comparison) getStores(day cell.Day, bitmap int) Bitmap {
+	return c.words[(int(day-c.Days.First)*bitmapsPerDay+bitmap)*c.wordCount:][:c.wordCount]
+}
+
+// dayCursor reads the states and sales of ascending days.
+type dayCursor struct {
+	*Snapshot
+	entry, periodIndex int
+	// hasSales is valid until the next call of moveTo.
+	hasSales Bitmap
+}
+
+func (s *Snapshot) newDayCursor(first cell.Day) *dayCursor {
+	c := &dayCursor{Snapshot: s, entry: s.states.findEntry(max(first, 0))}
+	c.periodIndex, _ = s.findPeriod(first)
+	c.hasSales = make(Bitmap, countWords(len(s.Schema.Stores)))
+	return c
+}
+
+func (c *dayCursor) moveTo(day cell.Day) (*dayStates, error) {
+	for c.entry+1 < len(c.states.starts) && c.states.starts[c.entry+1] <= day {
+		c.entry++
+	}
+	for c.periodIndex < len(c.periods) && c.periods[c.periodIndex].first+PeriodDays <= day {
+		c.periodIndex++
+	}
+	clear(c.hasSales)
+	if c.periodIndex < len(c.periods) && c.periods[c.periodIndex].first <= day {
+		p := c.periods[c.periodIndex]
+		b, err := p.base.get()
+		if err != nil {
+			return nil, err
+		}
+		copy(c.hasSales, b.HasSales[day-p.first])
+		if live := p.days[day-p.first].live; live != nil {
+			c.hasSales.setDifference(c.hasSales, live.occupied.Stores).addAll(live.hasSales)
+		}
+		c.hasSales.setDifference(c.hasSales, c.hidden)
+	}
+	return c.states.getStates(c.entry, day), nil
+}
+
+// Compare returns the pairs of days with an offset. The offset 0 pairs each day with itself, and takes it as known.
+func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, error) {
+	all, dayCount := s.Schema.listAllStores(), int(days.Last-days.First+1)
+	c := &Comparison{
+		Offset: offset, Days: days, wordCount: len(all), words: make(Bitmap, dayCount*bitmapsPerDay*len(all)),
+		partial: make([][]slotStores, dayCount),
+	}
+	c.addCalendars(s.Schema)
+	later, earlier := s.newDayCursor(days.First), s.newDayCursor(days.First-offset)
+	allKnown := &dayStates{whole: all, comparable: all}
+	for day := days.First; day <= days.Last; day++ {
+		laterStates, err := later.moveTo(day)
+		if err != nil {
+			return nil, err
+		}
+		earlierStates, err := earlier.moveTo(day - offset)
+		if err != nil {
+			return nil, err
+		}
+		if offset == 0 {
+			laterStates, earlierStates = allKnown, allKnown
+		}
+		whole := c.getStores(day, wholeStores).setIntersection(laterStates.whole, earlierStates.whole)
+		missing := c.getStores(day, missingStores).setDifference(all, whole)
+		if len(laterStates.partial)+len(earlierStates.partial) > 0 && s.hasHours(day) && s.hasHours(day-offset) {
+			c.partial[day-days.First] = pairPartialStores(laterStates, earlierStates, len(all))
+			for _, group := range c.partial[day-days.First] {
+				missing.setDifference(missing, group.stores)
+			}
+		}
+		words := c.words[int(day-days.First)*bitmapsPerDay*len(all):]
+		for word := range all {
+			laterSales, earlierSales := later.hasSales[word]&^missing[word], earlier.hasSales[word]&^missing[word]
+			paired := laterSales & earlierSales & laterStates.comparable.getWord(word) & earlierStates.comparable.getWord(word)
+			open := (laterSales | earlierSales) & (laterStates.open.getWord(word) | earlierStates.open.getWord(word))
+			for measure, stores := range [pairMeasureCount]uint64{
+				KnownHours: laterSales | earlierSales, PairedHours: paired, OpenHours: open,
+				PairedDays: paired, LaterDays: laterSales, EarlierDays: earlierSales,
+			} {
+				words[measure*len(all)+word] = stores
+			}
+		}
+	}
+	return c, nil
+}
+
+// hasHours reports whether the day's hours can be selected, which retention ends.
+func (s *Snapshot) hasHours(day cell.Day) bool {
+	_, isExpired := s.Cells.FindExpiredDay(day, day)
+	return !isExpired
+}
+
+// pairPartialStores returns the stores of which some but not all slots are known on both days.
+func pairPartialStores(later, earlier *dayStates, wordCount int) (groups []slotStores) {
+	listGroups := func(states *dayStates) []slotStores {
+		return append(slices.Clip(states.partial), slotStores{block.AllSlots, states.whole})
+	}
+	for _, a := range listGroups(later) {
+		for _, b := range listGroups(earlier) {
+			group := slotStores{a.slots & b.slots, make(Bitmap, wordCount).setIntersection(a.stores, b.stores)}
+			if group.slots != 0 && group.slots != block.AllSlots && !group.stores.isEmpty() {
+				groups = append(groups, group)
+			}
+		}
+	}
+	return groups
+}
+
+func (c *Comparison) addCalendars(schema *Schema) {
+	var distinct []Calendar
+	for store, calendar := range schema.Calendars {
+		index := slices.Index(distinct, calendar)
+		if index < 0 {
+			index, distinct, c.calendars = len(distinct), append(distinct, calendar), append(c.calendars, nil)
+			hours := make([]block.SlotSet, len(c.partial))
+			for offset := range hours {
+				hours[offset] = calendar.ListSlots(c.Days.First+cell.Day(offset), math.MaxInt64)
+			}
+			c.hours = append(c.hours, hours)
+		}
+		c.calendars[index].Add(store)
+	}
+}
+
+// CountPairs adds the pairs of stores on days to output, which has the measures from KnownHours on, and one index for
+// each lane of axis.
+func (r *Reader) CountPairs(output *Vector, c *Comparison, days cell.DayRange, stores Bitmap, axis Axis) {
+	r.startRead(output, stores, nil, axis)
+	selected, group := r.bitmaps.allocate(), r.bitmaps.allocate()
+	for calendar, members := range c.calendars {
+		if selected.setIntersection(r.stores, members).isEmpty() {
+			continue
+		}
+		counter := pairCounter{Reader: r, Comparison: c, selected: selected}
+		for day := days.First; day <= days.Last; day++ {
+			hours, lane := c.hours[calendar][day-c.Days.First], r.getDayLane(day-days.First)
+			counter.addGroup(day, lane, hours, group.setIntersection(selected, c.getStores(day, wholeStores)))
+			for _, partial := range c.partial[day-c.Days.First] {
+				counter.addGroup(day, lane, hours&partial.slots, group.setIntersection(selected, partial.stores))
+			}
+		}
+		for store := range selected.IterateStores {
+			if axis != ByStore {
+				break
+			}
+			output.addValues(store, &counter.common, 1)
+		}
+	}
+}
+
+// pairCounter counts the pairs of stores that have one calendar.
+type pairCounter struct {
+	*Reader
+	*Comparison
+	selected Bitmap
+	// common is added to every selected store under ByStore, so that a day costs only its exceptions.
+	common block.Values
+}
+
+func (c *pairCounter) addGroup(day cell.Day, lane int, hours block.SlotSet, stores Bitmap) {
+	for _, measure := range c.output.measures {
+		counted, sums, count := c.getStores(day, measure), c.output.Sums[measure], 0
+		for word, members := range stores {
+			count += bits.OnesCount64(members & counted[word])
+		}
+		weight := int64(bits.OnesCount64(uint64(hours)))
+		if measure >= PairedDays {
+			weight = min(weight, 1)
+		}
+		switch {
+		case count == 0:
+		case c.axis == BySlot:
+			for slots := hours; slots != 0; slots &= slots - 1 {
+				sums[slots.GetFirst()] += int64(count)
+			}
+		case c.axis != ByStore:
+			sums[lane] += weight * int64(count)
+		default:
+			var flip uint64
+			if 2*count > c.selected.Count() {
+				c.common[measure] += weight
+				flip, weight = math.MaxUint64, -weight
+			}
+			for word, members := range stores {
+				for members = (members&counted[word] ^ flip) & c.selected[word]; members != 0; members &= members - 1 {
+					sums[64*word+bits.TrailingZeros64(members)] += weight
+				}
+			}
+		}
+	}
+}

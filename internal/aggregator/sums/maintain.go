@@ -1,0 +1,119 @@
+package sums
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/vfs"
+)
+
+// An overlay's weight is about the nanoseconds that it adds to a read of its whole period.
+const (
+	correctionWeight = 1
+	liveRowWeight    = 16
+	// A period gets a new base at this weight for each store, which is two or three hours of late returns.
+	maxWeightPerStore = 24
+	minMaxWeight      = 1024
+	// That waits until the shard has had no change for quietDuration, or until the weight is urgentFactor times as large.
+	quietDuration = 3 * time.Second
+	urgentFactor  = 4
+)
+
+// SetDetailDays names the days that unfinished days are usually compared with. Their bases get every store's sums by
+// slot, so that cutting a store's earlier day at its last released hour reads no cells. Other days give the same sums
+// from storage, at about 25 µs for each store that is ahead of or behind its class.
+func (s *Shard) SetDetailDays(days []cell.Day) { s.detailDays.Store(&days) }
+
+func (s *Shard) listDetailDays(first cell.Day) (days daySet) {
+	if all := s.detailDays.Load(); all != nil {
+		for _, day := range *all {
+			if getPeriodStart(day) == first {
+				days |= 1 << (day - first)
+			}
+		}
+	}
+	return days
+}
+
+// Task is background work on one period. Queries are correct without it.
+type Task struct {
+	First cell.Day
+	// IsBlocking means that a read of the period would have to do the work first.
+	IsBlocking bool
+	Run        func() error
+}
+
+// ListTasks returns the work that the current snapshot needs.
+func (s *Shard) ListTasks(now time.Time) (tasks []Task) {
+	s.mutex.Lock()
+	snapshot, isQuiet := s.snapshot.Load(), now.Sub(s.changeTime) > quietDuration
+	s.mutex.Unlock()
+	for _, p := range snapshot.periods {
+		switch b := p.base.getIfBuilt(); {
+		case !p.base.isDone.Load():
+			tasks = append(tasks, Task{p.first, true, func() error { _, err := p.base.get(); return err }})
+		case b == nil || snapshot.needsNewBase(p, b, isQuiet):
+			tasks = append(tasks, Task{p.first, b == nil, func() error { return s.replaceBase(p.first) }})
+		}
+	}
+	return tasks
+}
+
+func (s *Snapshot) needsNewBase(p *period, b *base, isQuiet bool) bool {
+	weight, maxWeight := 0, max(minMaxWeight, maxWeightPerStore*len(s.Schema.Stores))
+	for _, day := range &p.days {
+		weight += correctionWeight * len(day.corrections)
+		if day.live != nil {
+			weight += liveRowWeight * day.live.occupied.Stores.Count()
+		}
+	}
+	detailDays := s.shard.listDetailDays(p.first)
+	isUnsaved := b.mapping == nil && b.StoredDays != 0
+	// Detail days move on daily. The old ones go when a new one comes, or when the last has left the period.
+	hasOtherDetails := (detailDays&^b.DetailDays)&b.StoredDays != 0 || detailDays == 0 && b.DetailDays&b.StoredDays != 0
+	return weight > urgentFactor*maxWeight ||
+		isQuiet && (weight > maxWeight || isUnsaved || hasOtherDetails || listExpiredDays(s.Cells, p.first) != b.ExpiredDays)
+}
+
+// replaceBase builds a period's base while reads use the old one, and then gives it the changes since it began.
+func (s *Shard) replaceBase(first cell.Day) error {
+	start := s.snapshot.Load()
+	index, found := start.findPeriod(first)
+	if !found {
+		return nil
+	}
+	b, err := s.buildBase(start.Cells, start.Schema, first)
+	if err != nil {
+		return err
+	}
+	// A new goroutine has the normal thread priority, so Advance does not wait for a thread that is not running.
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		s.editPeriod(start.periods[index], func(next *Snapshot) {
+			p := &period{first: first, classes: b.Classes, base: newBuiltBase(b)}
+			changes, isSuccessor := next.Cells.ListChanges(start.Cells)
+			if isSuccessor && next.Schema == start.Schema && next.addPeriodChanges(p, changes, maxOverlayChangeBytes) {
+				next.setPeriod(p)
+			}
+		})
+	}()
+	<-done
+	return nil
+}
+
+// KeepCached reads the mapped bases into the page cache and the page tables, newest first, up to maxBytes. It returns
+// the size of all of them.
+func (s *Snapshot) KeepCached(maxBytes int) (byteCount int) {
+	for index := len(s.periods) - 1; index >= 0; index-- {
+		if b := s.periods[index].base.getIfBuilt(); b != nil && b.mapping != nil {
+			byteCount += len(b.mapping)
+			if byteCount <= maxBytes && !b.isCached.Swap(true) {
+				vfs.KeepCached(b.mapping)
+				runtime.KeepAlive(b)
+			}
+		}
+	}
+	return byteCount
+}

@@ -1,0 +1,262 @@
+package sums
+
+import (
+	"math"
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// overlayDay holds what was published for one day after the period's base was built. It is immutable, but a successor
+// may append to the array behind corrections.
+type overlayDay struct {
+	corrections []correction
+	live        *liveDay // Nil if there are only corrections.
+}
+
+// correction is a change of the refunds of one existing cell. Late returns reach every day of the correction window in
+// every release, so they get this form, which costs nothing to add.
+type correction struct {
+	store, product uint16
+	slot           uint8
+	refundUnits    int16
+	refundCents    int32
+}
+
+// wholeDay follows the slots as an index of liveDay.sets.
+const wholeDay = SlotCount
+
+// liveDay holds the sums of all other changes. Each row may be nil.
+type liveDay struct {
+	occupied Occupancy
+	// hasSales replaces the base's for the occupied stores.
+	hasSales Bitmap
+	// stores has whole days, by store index. Single stores' slots are read from storage.
+	stores []*liveRow
+	// sets is indexed by slot and then by findSet, so its row 0 has only the stores without a class.
+	sets [SlotCount + 1][]*liveRow
+}
+
+// liveRow is an encoded row.
+type liveRow struct {
+	pages   pageArray
+	columns *Columns
+}
+
+// appendCorrections appends the rows of a change if all of them are corrections.
+func appendCorrections(corrections []correction, change storage.StoreChange) (_ []correction, isAppended bool) {
+	rows := change.Block.GetRows()
+	for index := range rows {
+		values := &rows[index].Values
+		isOther := values[cell.SalesCents]|values[cell.Units]|values[cell.Baskets]|values[cell.Footfall] != 0
+		cents, units := values[cell.RefundCents], values[cell.RefundUnits]
+		if isOther || values[block.CellCount] != 0 || max(cents, -cents) > math.MaxInt32 || max(units, -units) > math.MaxInt16 {
+			return corrections, false
+		}
+	}
+	for index := range rows {
+		key, values := rows[index].Key, &rows[index].Values
+		if slot := key.GetSetSlot(); block.AllSlots.Has(slot) {
+			corrections = append(corrections, correction{
+				uint16(change.StoreIndex), uint16(key.GetProduct()), uint8(slot),
+				int16(values[cell.RefundUnits]), int32(values[cell.RefundCents]),
+			})
+		}
+	}
+	return corrections, rows != nil
+}
+
+// overlayEditor adds changes to overlays, and keeps its buffers between them.
+type overlayEditor struct {
+	cells  *storage.ShardSnapshot
+	schema *Schema
+	// allColumns lists every column of schema.
+	allColumns *ColumnList
+
+	cellReader block.CellReader
+	encoder    pageEncoder
+	vector     Vector
+	storeRow   row
+	// setRows holds the day's changes by slot and set. spareRows are all zero.
+	setRows   map[[2]int]row
+	spareRows []row
+	// oldSlots and newSlots hold, by product, the slots with a cell before and after a store's changes.
+	oldSlots, newSlots []block.SlotSet
+	totals             block.Sums
+}
+
+// addChanges changes a period that no snapshot holds yet. changes lead to e.cells.
+func (e *overlayEditor) addChanges(p *period, day cell.Day, changes []storage.StoreChange) error {
+	overlay := &p.days[day-p.first]
+	var others []storage.StoreChange
+	for _, change := range changes {
+		count, isAppended := len(overlay.corrections), false
+		overlay.corrections, isAppended = appendCorrections(overlay.corrections, change)
+		if !isAppended {
+			others = append(others, change)
+		}
+		for _, c := range overlay.corrections[count:] {
+			p.hasUnknownProducts = p.hasUnknownProducts || int(c.product) >= len(e.schema.Columns.Products)
+		}
+	}
+	if len(others) == 0 {
+		return nil
+	}
+	if _, isExpired := e.cells.FindExpiredDay(day, day); isExpired {
+		return storage.ErrExpired // Its cell counts are sums, so they do not say which slots have cells.
+	}
+	live := &liveDay{}
+	if overlay.live != nil {
+		*live = *overlay.live
+	}
+	live.stores = growCopy(live.stores, len(e.schema.Stores))
+	overlay.live, e.setRows = live, map[[2]int]row{}
+	slices.SortStableFunc(others, func(a, b storage.StoreChange) int { return a.StoreIndex - b.StoreIndex })
+	for len(others) > 0 {
+		count := 1
+		for count < len(others) && others[count].StoreIndex == others[0].StoreIndex {
+			count++
+		}
+		if err := e.addStoreChanges(p, day, others[:count]); err != nil {
+			return err
+		}
+		others = others[count:]
+	}
+	for key, change := range e.setRows {
+		rows := &live.sets[key[0]]
+		*rows = growCopy(*rows, 1+len(p.classes))
+		if key[0] != wholeDay {
+			e.schema.Columns.finishRow(change)
+		}
+		(*rows)[key[1]] = e.addToRow((*rows)[key[1]], change)
+		clear(change)
+		e.spareRows = append(e.spareRows, change)
+	}
+	return nil
+}
+
+func growCopy[T any](values []T, length int) []T {
+	result := make([]T, length)
+	copy(result, values)
+	return result
+}
+
+func (e *overlayEditor) getSetRow(slot, set int) row {
+	key := [2]int{slot, set}
+	if e.setRows[key] == nil {
+		var spare row
+		if last := len(e.spareRows) - 1; last >= 0 {
+			spare, e.spareRows = e.spareRows[last], e.spareRows[:last]
+		}
+		e.setRows[key] = append(spare[:0], make(row, e.schema.Columns.getCount())...)
+	}
+	return e.setRows[key]
+}
+
+// addStoreChanges adds the changes of one store to its live row, and to setRows.
+func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []storage.StoreChange) error {
+	columns, store, live := e.schema.Columns, changes[0].StoreIndex, p.days[day-p.first].live
+	hasAnySales, err := e.readStoreDay(store, day)
+	if err != nil {
+		return err
+	}
+	e.storeRow = append(e.storeRow[:0], make(row, columns.getCount())...)
+	e.oldSlots = append(e.oldSlots[:0], e.newSlots...)
+	var slotRows [SlotCount]row
+	set := findSet(p.classes, store)
+	getSlotRow := func(slot int) row {
+		if slotRows[slot] == nil {
+			slotRows[slot] = e.getSetRow(slot, set)
+		}
+		return slotRows[slot]
+	}
+	var occupied block.SlotSet
+	for _, change := range changes {
+		err := e.cellReader.VisitCells(change.Block, block.AllSlots, func(product, slot int, values *block.Values) {
+			column := columns.getCellColumn(product, slot)
+			occupied |= 1 << slot
+			if slot != block.BreakdownSlot {
+				getSlotRow(getTableSlot(slot))[column].Add(values)
+			}
+			values[OwnCells] = 0
+			e.storeRow[column].Add(values)
+			p.hasUnknownProducts = p.hasUnknownProducts || product >= len(columns.Products)
+		})
+		if err == nil {
+			err = e.cellReader.ToggleCellSlots(change.Block, e.oldSlots)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	startHour := e.schema.Calendars[store].GetStartHour(day)
+	for product, old := range e.oldSlots {
+		current, column := e.newSlots[product], columns.Products[product].Own
+		if old == current || columns.Products[product].IsFolded {
+			continue
+		}
+		e.storeRow[column][OwnDays] = int64(min(current, 1)) - int64(min(old, 1))
+		oldFirst, hadHour := findFirstSlot(old, startHour)
+		first, hasHour := findFirstSlot(current, startHour)
+		// The day can move to a slot whose cells have not changed, and whose sums in the base are then outdated too.
+		if hadHour && (!hasHour || first != oldFirst) {
+			getSlotRow(oldFirst)[column][OwnDays]--
+			occupied |= 1 << oldFirst
+		}
+		if hasHour && (!hadHour || first != oldFirst) {
+			getSlotRow(first)[column][OwnDays]++
+			occupied |= 1 << first
+		}
+	}
+	columns.finishRow(e.storeRow)
+	e.getSetRow(wholeDay, set).add(e.storeRow)
+	live.stores[store] = e.addToRow(live.stores[store], e.storeRow)
+	live.occupied.addStore(store, occupied)
+	live.hasSales = live.hasSales.copyWith(store, hasAnySales)
+	return nil
+}
+
+// readStoreDay sets newSlots from storage, and reports whether the store-day has sales. Neither follows from a change.
+func (e *overlayEditor) readStoreDay(store int, day cell.Day) (bool, error) {
+	var total block.Values
+	e.newSlots = append(e.newSlots[:0], make([]block.SlotSet, len(e.schema.Columns.Products))...)
+	err := e.cells.VisitBlocks(store, day, func(input *block.Block) error {
+		if err := input.AddTotal(&total, &e.totals); err != nil {
+			return err
+		}
+		return e.cellReader.ToggleCellSlots(input, e.newSlots)
+	})
+	return hasSales(&total), err
+}
+
+// addToRow returns the sum of old, which may be nil, and a finished row.
+func (e *overlayEditor) addToRow(old *liveRow, change row) *liveRow {
+	columns := e.schema.Columns
+	if e.allColumns == nil || e.allColumns.all != columns {
+		e.allColumns = columns.listAll()
+	}
+	e.vector.Reset(block.AllMeasures, e.allColumns.Width)
+	if old != nil {
+		plan := e.allColumns.getPlan(old.columns)
+		for index := range plan.pages {
+			read := &plan.pages[index]
+			page(old.pages.findPage(read.page)[checksumSize:]).addColumns(&e.vector, 0, read, 1)
+		}
+	}
+	sums := &e.vector.Sums
+	for column := range change {
+		if v := &change[column]; !v.IsEmpty() {
+			sums[0][column], sums[1][column] = sums[0][column]+v[0], sums[1][column]+v[1]
+			sums[2][column], sums[3][column] = sums[2][column]+v[2], sums[3][column]+v[3]
+			sums[4][column], sums[5][column] = sums[4][column]+v[4], sums[5][column]+v[5]
+			sums[6][column], sums[7][column] = sums[6][column]+v[6], sums[7][column]+v[7]
+		}
+	}
+	e.encoder.reset(0)
+	for index := 0; index < e.allColumns.Width; index += pageLanes {
+		e.encoder.addPage(&e.vector, index)
+	}
+	return &liveRow{pageArray{data: e.encoder.appendArray(make([]byte, 0, e.encoder.getArraySize()))}, columns}
+}

@@ -1,0 +1,176 @@
+package sums
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+)
+
+// A page holds every measure of pageLanes consecutive sums, each measure at one bit width. A read of one lane or one
+// measure therefore decodes nothing else. See docs/formats/sums.md.
+const (
+	pageLanes    = 64
+	checksumSize = 4
+	// After its checksum, a page has a count of octets (runs of 8 lanes) and a width byte for each measure. A page of
+	// zeros has only the checksum.
+	pageHeaderSize = 1 + block.MeasureCount
+	// biasedFlag marks the width of a measure with negative values, to each of which half of the range is added.
+	biasedFlag = 0x80
+	// maxNarrowWidth is the widest field that one unaligned 8-byte load holds. Wider ones take 64 bits.
+	maxNarrowWidth = 56
+	// pagePadding is the number of bytes after the last page that reads may load and ignore.
+	pagePadding = 16
+)
+
+func countPages(laneCount int) int { return (laneCount + pageLanes - 1) / pageLanes }
+
+// pageArray is a sequence of pages, after a directory with the 32-bit offset of each page and of the end.
+type pageArray struct {
+	data []byte
+	// seed is added to each checksum with the page's index, so that a valid page in the wrong position fails too.
+	seed uint32
+}
+
+// findPage returns the unverified bytes of a page, or nil if the directory is damaged.
+func (a *pageArray) findPage(index int) []byte {
+	offsets := binary.LittleEndian.Uint64(a.data[4*index:])
+	start, end := int(uint32(offsets)), int(offsets>>32)
+	if start+checksumSize > end || end > len(a.data)-pagePadding {
+		return nil
+	}
+	return a.data[start:end]
+}
+
+// page is the verified content of a page, without its checksum.
+type page []byte
+
+// verifyPage returns the content of data, which is the result of findPage for index.
+func (a *pageArray) verifyPage(data []byte, index int) (content page, isValid bool) {
+	if data == nil {
+		return nil, false
+	}
+	content = data[checksumSize:]
+	return content, binary.LittleEndian.Uint32(data) == block.ComputeChecksum(content)+a.seed+uint32(index)
+}
+
+func decodeWidth(code byte) (width int, bias int64) {
+	width = int(code &^ biasedFlag)
+	return width, int64(code>>7) << ((width - 1) & 63)
+}
+
+func readField(fields []byte, lane, width int) int64 {
+	bit := lane * width
+	return int64(binary.LittleEndian.Uint64(fields[bit>>3:bit>>3+8]) >> (bit & 7) & (1<<width - 1))
+}
+
+// addLane adds one lane to output at index.
+func (p page) addLane(output *Vector, index, lane int, sign int64) {
+	if len(p) < pageHeaderSize || lane >= 8*int(p[0]) {
+		return
+	}
+	start := pageHeaderSize
+	for measure, code := range p[1:pageHeaderSize] {
+		width, bias := decodeWidth(code)
+		if sums := output.Sums[measure]; sums != nil && width != 0 {
+			sums[index] += sign * (readField(p[start:], lane, width) - bias)
+		}
+		start += width * int(p[0])
+	}
+}
+
+// addLanes adds all lanes to output, from index on. sign is 1 or -1.
+func (p page) addLanes(output *Vector, index int, sign int64) {
+	if len(p) < pageHeaderSize {
+		return
+	}
+	start := pageHeaderSize
+	for measure, code := range p[1:pageHeaderSize] {
+		width, bias := decodeWidth(code)
+		if sums := output.Sums[measure]; sums != nil && width != 0 {
+			addFields(sums[index:index+8*int(p[0])], p[start:], width, bias, sign)
+		}
+		start += width * int(p[0])
+	}
+}
+
+// addFieldsPortably adds sign * (field - bias) to each of sums.
+func addFieldsPortably(sums []int64, fields []byte, width int, bias, sign int64) {
+	for lane := range sums {
+		sums[lane] += sign * (readField(fields, lane, width) - bias)
+	}
+}
+
+// pageEncoder builds a pageArray, and keeps its buffers between arrays.
+type pageEncoder struct {
+	seed uint32
+	ends []uint32
+	data []byte
+}
+
+func (e *pageEncoder) reset(seed uint32) { e.seed, e.ends, e.data = seed, e.ends[:0], e.data[:0] }
+
+// addPage appends the page of input's lanes from index on. input has every measure.
+func (e *pageEncoder) addPage(input *Vector, index int) {
+	var header [checksumSize + pageHeaderSize]byte
+	widthCodes, laneCount := header[checksumSize+1:], 0
+	for measure, sums := range &input.Sums {
+		lanes := (*[pageLanes]int64)(sums[index:])
+		widthCodes[measure] = chooseWidth(lanes)
+		if widthCodes[measure] != 0 {
+			end := pageLanes
+			for end > laneCount && lanes[end-1] == 0 {
+				end--
+			}
+			laneCount = end
+		}
+	}
+	start, octetCount := len(e.data), (laneCount+7)/8
+	header[checksumSize] = byte(octetCount)
+	e.data = append(e.data, header[:checksumSize+min(octetCount, 1)*pageHeaderSize]...)
+	for measure, code := range widthCodes {
+		if code != 0 {
+			e.data = appendFields(e.data, input.Sums[measure][index:index+8*octetCount], code)
+		}
+	}
+	checksum := block.ComputeChecksum(e.data[start+checksumSize:]) + e.seed + uint32(len(e.ends))
+	binary.LittleEndian.PutUint32(e.data[start:], checksum)
+	e.ends = append(e.ends, uint32(len(e.data)))
+}
+
+// chooseWidth returns the width byte of values.
+func chooseWidth(values *[pageLanes]int64) byte {
+	var union int64
+	for lane := 0; lane < pageLanes; lane += 4 {
+		union |= values[lane] | values[lane+1] | values[lane+2] | values[lane+3]
+	}
+	width, flag := bits.Len64(uint64(union)), byte(0)
+	if union < 0 {
+		union = 0
+		for _, value := range values {
+			union |= value ^ value>>63
+		}
+		width, flag = bits.Len64(uint64(union))+1, biasedFlag
+	}
+	if width > maxNarrowWidth {
+		width = 64
+	}
+	return byte(width) | flag
+}
+
+func appendFields(output []byte, values []int64, widthCode byte) []byte {
+	width, bias := decodeWidth(widthCode)
+	return block.AppendBits(output, values, -bias, width)
+}
+
+// appendArray appends the directory, the pages and the padding. The caller checks that they are under 4 GiB.
+func (e *pageEncoder) appendArray(output []byte) []byte {
+	directorySize := uint32(4 * (len(e.ends) + 1))
+	output = binary.LittleEndian.AppendUint32(output, directorySize)
+	for _, end := range e.ends {
+		output = binary.LittleEndian.AppendUint32(output, directorySize+end)
+	}
+	return append(append(output, e.data...), make([]byte, pagePadding)...)
+}
+
+func (e *pageEncoder) getArraySize() int { return 4*(len(e.ends)+1) + len(e.data) + pagePadding }

@@ -1,0 +1,282 @@
+package sums
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// maxProductLookups is the number of products up to which single lookups are faster than decoding a whole block.
+const maxProductLookups = 32
+
+// cellReader collects the slots of single stores that a read of one day needs from storage, and holds its buffers.
+type cellReader struct {
+	// slots holds, by store, the slots to add and to subtract. It is zero outside stores.
+	slots  [][2]block.SlotSet
+	stores Bitmap
+
+	reads     []cellRead
+	grid      block.Grid
+	totals    block.Sums
+	lookups   []block.Sums
+	cellSlots []block.SlotSet
+	reader    block.CellReader
+}
+
+type cellRead struct {
+	store int
+	slots block.SlotSet
+	sign  int64
+}
+
+func (c *cellReader) reset(storeCount int) {
+	for store := range c.stores.IterateStores {
+		c.slots[store] = [2]block.SlotSet{}
+	}
+	clear(c.stores)
+	if len(c.slots) < storeCount {
+		c.slots, c.stores = make([][2]block.SlotSet, storeCount), make(Bitmap, countWords(storeCount))
+	}
+}
+
+// takeStores removes stores from the single stores of rows, and will read their slot instead.
+func (c *cellReader) takeStores(rows *cover, stores Bitmap, slot int) {
+	for side, single := range [...]Bitmap{rows.added, rows.subtracted} {
+		for word := range single {
+			taken := single[word] & stores[word]
+			single[word] &^= taken
+			c.stores[word] |= taken
+			for bit := range (Bitmap{taken}).IterateStores {
+				c.slots[64*word+bit][side] |= 1 << slot
+			}
+		}
+	}
+}
+
+// getSign returns the factor with which a store's slot is read.
+func (c *cellReader) getSign(store, slot int) int64 {
+	return int64(c.slots[store][0]>>slot&1) - int64(c.slots[store][1]>>slot&1)
+}
+
+// addCells performs the reads that takeStores has collected. Stores with the same slots share accumulators.
+func (r *Reader) addCells(day cell.Day, lane int, sign int64) {
+	c := &r.cells
+	c.reads = c.reads[:0]
+	for store := range c.stores.IterateStores {
+		for side, slots := range c.slots[store] {
+			if slots != 0 {
+				c.reads = append(c.reads, cellRead{store, slots, sign * int64(1-2*side)})
+			}
+		}
+	}
+	if len(c.reads) == 0 || r.err != nil {
+		return
+	}
+	scan := cellScan{Reader: r, day: day, lane: lane, products: r.columns.getProducts()}
+	scan.needsTotal = r.columns.GetIndex(AllProducts) >= 0
+	scan.readsAll = len(scan.products) > maxProductLookups ||
+		scan.needsTotal && r.output.set&(1<<FoldedSales|1<<OwnCells) != 0 ||
+		r.columns.GetIndex(AnyCategory) >= 0 && (r.base.HasUnknownProducts || r.period.hasUnknownProducts)
+	// The slots that a store has no cells in make no difference, and would keep stores apart.
+	if r.axis != ByStore {
+		scan.addEmptySlots()
+	}
+	if len(c.reads) > maxProductLookups {
+		r.Cells.Prefetch(storage.AllStores, day)
+	}
+	compare := func(a, b cellRead) int { return cmp.Or(cmp.Compare(a.slots, b.slots), cmp.Compare(a.sign, b.sign)) }
+	slices.SortStableFunc(c.reads, compare)
+	for reads := c.reads; len(reads) > 0 && r.err == nil; {
+		count := 1
+		for count < len(reads) && r.axis != ByStore && compare(reads[count], reads[0]) == 0 {
+			count++
+		}
+		r.err = errors.Join(scan.addReads(reads[:count]), r.checkLimits())
+		reads = reads[count:]
+	}
+}
+
+// cellScan reads the cells of one day.
+type cellScan struct {
+	*Reader
+	day  cell.Day
+	lane int
+	// products lists those in the columns, apart from AllProducts. Under readsAll, whole blocks are decoded instead.
+	products             []int
+	needsTotal, readsAll bool
+	// cellRead is the first of the reads that are being summed.
+	cellRead
+}
+
+// addEmptySlots extends each read by the slots that other reads have and in which its own store has no cells.
+func (s *cellScan) addEmptySlots() {
+	var union block.SlotSet
+	for _, read := range s.cells.reads {
+		union |= read.slots
+	}
+	defer s.bitmaps.restore(s.bitmaps.size)
+	occupied, dayIndex := s.bitmaps.allocate(), s.day-s.period.first
+	for ; union != 0 && len(s.cells.reads) > 1; union &= union - 1 {
+		clear(occupied)
+		s.base.Occupied[dayIndex].addStoresTo(occupied, expandTableSlot(union.GetFirst()))
+		if live := s.period.days[dayIndex].live; live != nil {
+			live.occupied.addStoresTo(occupied, expandTableSlot(union.GetFirst()))
+		}
+		for index := range s.cells.reads {
+			if read := &s.cells.reads[index]; !occupied.Contains(read.store) {
+				read.slots |= union & -union
+			}
+		}
+	}
+}
+
+func resetSums(sums *block.Sums, measures block.MeasureSet) {
+	sums.Reset()
+	sums.Measures = measures
+}
+
+// addReads adds reads, which differ only in their stores.
+func (s *cellScan) addReads(reads []cellRead) error {
+	c, measures := &s.cells, s.output.set&^(1<<OwnDays)|1<<cell.SalesCents
+	if measures.Has(Transactions) {
+		measures |= 1 << cell.Footfall
+	}
+	s.cellRead, c.grid.WholeDay = reads[0], block.Values{}
+	for _, sums := range [...]*block.Sums{&c.totals, &c.grid.Hours, &c.grid.RepeatedHours} {
+		resetSums(sums, measures)
+	}
+	c.lookups = slices.Grow(c.lookups[:0], maxProductLookups)[:min(len(s.products), maxProductLookups)]
+	for index := range c.lookups {
+		resetSums(&c.lookups[index], measures)
+	}
+	for _, read := range reads {
+		if s.output.set.Has(OwnDays) {
+			c.cellSlots = append(c.cellSlots[:0], make([]block.SlotSet, len(s.Schema.Columns.Products))...)
+		}
+		if err := s.Cells.VisitBlocks(read.store, s.day, s.addBlock); err != nil {
+			return err
+		}
+		if s.output.set.Has(OwnDays) {
+			s.addOwnDays(read.store)
+		}
+	}
+	s.addSums()
+	return nil
+}
+
+func (s *cellScan) addBlock(input *block.Block) (err error) {
+	c := &s.cells
+	if s.needsTotal || s.columns.GetIndex(RefundsPaid) >= 0 {
+		err = input.AddSlotTotals(&c.totals)
+	}
+	if s.output.set.Has(OwnDays) && err == nil {
+		err = c.reader.ToggleCellSlots(input, c.cellSlots)
+	}
+	if s.readsAll && err == nil {
+		return input.AddCells(&c.grid)
+	}
+	for index := 0; index < len(s.products) && err == nil; index++ {
+		err = input.AddProductSlots(&c.lookups[index], s.products[index])
+	}
+	return err
+}
+
+// listIndexes returns the indexes of the product's own column, its department and AllProducts. Each may be -1.
+func (s *cellScan) listIndexes(product *ProductColumns) [3]int {
+	list := s.columns
+	return [3]int{list.GetIndex(product.Own), list.findDepartmentIndex(product), list.GetIndex(AllProducts)}
+}
+
+func (s *cellScan) getSlotIndex(slot int) int {
+	return s.getFirstIndex(s.getSlotLane(s.lane, slot), s.store)
+}
+
+func (s *cellScan) addOwnDays(store int) {
+	startHour := s.Schema.Calendars[store].GetStartHour(s.day)
+	for product, slots := range s.cells.cellSlots {
+		columns := &s.Schema.Columns.Products[product]
+		if slot, found := findFirstSlot(slots, startHour); found && s.slots.Has(slot) && !columns.IsFolded {
+			for _, index := range s.listIndexes(columns) {
+				if index >= 0 {
+					s.output.Sums[OwnDays][s.getSlotIndex(slot)+index] += s.sign
+				}
+			}
+		}
+	}
+}
+
+// addSums adds the accumulators to the output.
+func (s *cellScan) addSums() {
+	c := &s.cells
+	for slot := 0; slot < SlotCount; slot += block.Lanes {
+		for _, measure := range s.output.measures {
+			switch index := s.columns.GetIndex(AllProducts); measure {
+			case Transactions:
+				s.addLanes(&c.totals, slot, slot, cell.Footfall, measure, index)
+			case cell.SalesCents, cell.Units, cell.RefundCents, cell.RefundUnits:
+				s.addLanes(&c.totals, slot, slot, measure, measure, index)
+			}
+		}
+		for index := 0; index < len(c.lookups) && !s.readsAll; index++ {
+			s.addProductLanes(s.products[index], &c.lookups[index], slot, slot)
+		}
+	}
+	if index := s.columns.GetIndex(RefundsPaid); index >= 0 && s.slots.Has(int(cell.NoSlot)) {
+		paid := c.totals.Get(block.RefundsPaidSlot)
+		refunds := block.Values{cell.RefundCents: paid[cell.RefundCents], cell.RefundUnits: paid[cell.RefundUnits]}
+		s.output.addValues(s.getSlotIndex(int(cell.NoSlot))+index, &refunds, s.sign)
+	}
+	if !s.readsAll {
+		return
+	}
+	for index := 0; index < max(c.grid.Hours.Len(), c.grid.RepeatedHours.Len()); index += block.Lanes {
+		s.addProductLanes(index/block.Lanes, &c.grid.Hours, index, 0)
+		s.addProductLanes(index/block.Lanes, &c.grid.RepeatedHours, index, block.Lanes)
+	}
+	c.totals.Reset()
+	c.totals.Add(0, &c.grid.WholeDay)
+	s.addProductLanes(int(cell.RestOfStore), &c.totals, 0, int(cell.NoSlot))
+}
+
+// addProductLanes adds one product's sums from position on, which are the slots from firstSlot on, to its columns. It
+// converts the measures as finishValues does. AllProducts gets only those that the slot totals lack.
+func (s *cellScan) addProductLanes(product int, sums *block.Sums, position, firstSlot int) {
+	if position >= sums.Len() {
+		return
+	}
+	columns := s.Schema.Columns.getProduct(product)
+	indexes := s.listIndexes(columns)
+	for _, measure := range s.output.measures {
+		source, targets := measure, indexes[:2]
+		switch {
+		case measure == FoldedSales && columns.IsFolded:
+			source, targets = cell.SalesCents, indexes[:]
+		case measure == OwnCells && !columns.IsFolded:
+			targets = indexes[:]
+		case measure == Transactions && !columns.IsFolded:
+			targets = indexes[:1]
+		case measure == FoldedSales, measure == OwnCells, measure == Transactions, measure == OwnDays:
+			continue
+		}
+		for _, index := range targets {
+			s.addLanes(sums, position, firstSlot, source, measure, index)
+		}
+	}
+}
+
+// addLanes adds the block.Lanes sums from position on, which are the slots from firstSlot on, to a column's index.
+func (s *cellScan) addLanes(sums *block.Sums, position, firstSlot int, source, measure cell.Measure, index int) {
+	slots := s.slots >> firstSlot & (1<<block.Lanes - 1)
+	if index < 0 || slots == 0 || position >= sums.Len() {
+		return
+	}
+	lanes, output := sums.GetLanes(position, source), s.output.Sums[measure][s.getSlotIndex(firstSlot)+index:]
+	stride := s.getSlotLane(0, 1) * s.columns.Width
+	for ; slots != 0; slots &= slots - 1 {
+		output[slots.GetFirst()*stride] += s.sign * lanes[slots.GetFirst()]
+	}
+}

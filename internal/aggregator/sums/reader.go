@@ -1,0 +1,258 @@
+package sums
+
+import (
+	"runtime"
+	"sync"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/vfs"
+)
+
+// Axis says what the lanes of a read's output are.
+type Axis int
+
+const (
+	// NoAxis has one lane.
+	NoAxis Axis = iota
+	// ByDay has a lane for each day of the source.
+	ByDay
+	// BySlot has SlotCount lanes. It leaves out the breakdown views, and needs days that have not expired.
+	BySlot
+	// ByStore has a lane for each store of the shard.
+	ByStore
+)
+
+// Source is some cells of a range of days, and the sign, 1 or -1, with which a read adds them.
+type Source struct {
+	Kind Kind
+	// Comparison covers Days. It may be nil for the later days of Everything.
+	Comparison *Comparison
+	// IsEarlier selects the cells of the days that Days are compared with.
+	IsEarlier bool
+	Days      cell.DayRange
+	Sign      int64
+}
+
+func (s *Source) getShift() cell.Day {
+	if s.IsEarlier {
+		return s.Comparison.Offset
+	}
+	return 0
+}
+
+// HasCells reports whether source may have cells. It reads nothing.
+func (s *Source) HasCells() bool {
+	if s.Kind != Undated && s.Kind != PairedUndated {
+		return true
+	}
+	for day := s.Days.First; day <= s.Days.Last; day++ {
+		if len(s.Comparison.partial[day-s.Comparison.Days.First]) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Reader adds sums of a Snapshot to vectors, and keeps its buffers between calls. It is not safe for concurrent use.
+type Reader struct {
+	// Snapshot may be replaced between reads.
+	*Snapshot
+	checkLimits func() error
+
+	// The arguments of the current read. stores has no hidden store.
+	output  *Vector
+	stores  Bitmap
+	columns *ColumnList
+	axis    Axis
+	// period, base and plan are those that are being read.
+	period *period
+	base   *base
+	plan   *readPlan
+	// err is the read's first failure, after which its output is invalid.
+	err error
+
+	bitmaps bitmapStack
+	queue   []queuedPage
+	scratch Vector
+	cells   cellReader
+}
+
+var readerPool = sync.Pool{New: func() any { return new(Reader) }}
+
+// NewReader returns a reader that calls checkLimits between long steps, and fails with its error. The caller must set
+// its Snapshot, and call Close.
+func NewReader(checkLimits func() error) *Reader {
+	r := readerPool.Get().(*Reader)
+	r.checkLimits = checkLimits
+	return r
+}
+
+// Close recycles the reader's buffers.
+func (r *Reader) Close() {
+	clear(r.queue[:cap(r.queue)])
+	*r = Reader{bitmaps: r.bitmaps, queue: r.queue[:0], scratch: r.scratch, cells: r.cells}
+	r.cells.reader = block.CellReader{}
+	readerPool.Put(r)
+}
+
+func (r *Reader) startRead(output *Vector, stores Bitmap, columns *ColumnList, axis Axis) {
+	r.bitmaps.size, r.bitmaps.wordCount = 0, countWords(len(r.Schema.Stores))
+	r.output, r.axis, r.err, r.queue = output, axis, nil, r.queue[:0]
+	r.stores = r.bitmaps.allocate().setDifference(stores, r.hidden)
+	if r.columns != columns {
+		r.columns, r.plan = columns, nil
+	}
+}
+
+func (r *Reader) getDayLane(dayIndex cell.Day) int {
+	if r.axis == ByDay {
+		return int(dayIndex)
+	}
+	return 0
+}
+
+// Add adds the sums of source over stores to output, which has columns.Width indexes for each lane of axis. It can fail
+// with storage.ErrDamaged or ErrRebuilding.
+func (r *Reader) Add(output *Vector, source Source, stores Bitmap, columns *ColumnList, axis Axis) error {
+	r.startRead(output, stores, columns, axis)
+	shift := source.getShift()
+	days := cell.DayRange{First: source.Days.First - shift, Last: source.Days.Last - shift}
+	for _, p := range r.listPeriods(days) {
+		r.period = p
+		r.base, r.err = p.base.get()
+		if r.err != nil {
+			break
+		}
+		if vfs.CatchFault(func() error { r.addPeriod(&source, days); return nil }) != nil {
+			r.err = r.shard.reportDamage(p)
+		}
+		runtime.KeepAlive(r.base)
+		if r.err == nil {
+			r.err = r.checkLimits()
+		}
+		if r.err != nil {
+			break
+		}
+	}
+	return r.err
+}
+
+// addPeriod adds the part of source that is in r.period. days are those of its cells.
+func (r *Reader) addPeriod(source *Source, days cell.DayRange) {
+	defer r.bitmaps.restore(r.bitmaps.size)
+	var wholeDays [PeriodDays]Bitmap
+	first, last := max(days.First, r.period.first), min(days.Last, r.period.first+PeriodDays-1)
+	for day := first; day <= last; day++ {
+		index, lane := int(day-r.period.first), r.getDayLane(day-days.First)
+		whole, parts := r.selectCells(source, day+source.getShift())
+		if r.axis == BySlot {
+			if source.Kind == Missing {
+				for position := range parts {
+					parts[position].slots = block.AllSlots &^ parts[position].slots
+				}
+			}
+			r.addSlots(index, append(parts, slotStores{block.AllSlots, whole}), 0, source.Sign)
+			continue
+		}
+		sign := source.Sign
+		if source.Kind == Missing {
+			// Whole days minus their known hours need no sums of the breakdown by itself.
+			sign = -sign
+			for _, part := range parts {
+				r.keepStoresWithOtherSlots(index, part)
+				whole.addAll(part.stores)
+			}
+		}
+		r.addSlots(index, parts, lane, sign)
+		wholeDays[index] = whole
+	}
+	if r.axis != BySlot {
+		r.addDays(&wholeDays, int(first-r.period.first), int(last-r.period.first), first-days.First, source.Sign)
+	}
+	r.flushQueue()
+}
+
+// selectCells returns the stores of which source has the whole of a day, and those of which it has some slots. For
+// Missing, those slots are instead the ones that it lacks.
+func (r *Reader) selectCells(source *Source, laterDay cell.Day) (whole Bitmap, parts []slotStores) {
+	if source.Kind == Everything {
+		return r.stores, nil
+	}
+	c := source.Comparison
+	whole = r.bitmaps.allocate()
+	paired := c.getStores(laterDay, PairedHours)
+	switch source.Kind {
+	case Missing:
+		whole.setIntersection(r.stores, c.getStores(laterDay, missingStores))
+	case Unpaired:
+		whole.setIntersection(r.stores, c.getStores(laterDay, wholeStores)).setDifference(whole, paired)
+	}
+	for _, group := range c.partial[laterDay-c.Days.First] {
+		part := slotStores{group.slots, r.bitmaps.allocate().setIntersection(r.stores, group.stores)}
+		switch source.Kind {
+		case Unpaired:
+			part.stores.setDifference(part.stores, paired)
+		case PairedUndated:
+			part.stores.setIntersection(part.stores, paired)
+			fallthrough
+		case Undated:
+			part.slots = undatedSlots
+		}
+		parts = append(parts, part)
+	}
+	return whole, parts
+}
+
+// keepStoresWithOtherSlots removes the stores from part that have no cells outside its slots, as is usual today.
+func (r *Reader) keepStoresWithOtherSlots(dayIndex int, part slotStores) {
+	others := block.AllSlots &^ part.slots
+	if r.columns.GetIndex(RefundsPaid) < 0 {
+		others &^= 1 << block.RefundsPaidSlot
+	}
+	defer r.bitmaps.restore(r.bitmaps.size)
+	occupied := r.bitmaps.allocate()
+	r.base.Occupied[dayIndex].addStoresTo(occupied, others)
+	if live := r.period.days[dayIndex].live; live != nil {
+		live.occupied.addStoresTo(occupied, others)
+	}
+	part.stores.setIntersection(part.stores, occupied)
+}
+
+// addStoresTo adds the stores that have cells in slots to output.
+func (o *Occupancy) addStoresTo(output Bitmap, slots block.SlotSet) {
+	for slots &= o.Slots; slots != 0; slots &= slots - 1 {
+		output.addAll(o.BySlot[slots.GetFirst()])
+	}
+}
+
+func (r *Reader) getPlan(stored *Columns) *readPlan {
+	if r.plan == nil || r.plan.fingerprint != stored.Fingerprint {
+		r.plan = r.columns.getPlan(stored)
+	}
+	return r.plan
+}
+
+// newCover returns a cover whose bitmaps are on the stack.
+func (r *Reader) newCover() cover {
+	return cover{added: r.bitmaps.allocate(), subtracted: r.bitmaps.allocate()}
+}
+
+// coverStores sets c to the rows that a read of stores needs. ByStore cannot use sets.
+func (r *Reader) coverStores(c *cover, stores, occupied Bitmap) {
+	if r.axis != ByStore {
+		c.findCover(r.period.classes, stores, occupied)
+		return
+	}
+	c.sets = 0
+	c.added.setIntersection(stores, occupied)
+	clear(c.subtracted)
+}
+
+// getFirstIndex returns the index in the output of a store's first column, given the lane of the other axes.
+func (r *Reader) getFirstIndex(lane, store int) int {
+	if r.axis == ByStore {
+		lane = store
+	}
+	return lane * r.columns.Width
+}

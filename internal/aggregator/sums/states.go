@@ -1,0 +1,166 @@
+package sums
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// slotStores is a set of slots in each of a set of stores.
+type slotStores struct {
+	slots  block.SlotSet
+	stores Bitmap
+}
+
+// dayStates holds the dayState of every store on one day. It is immutable. The zero value has the zero state for all.
+type dayStates struct {
+	// whole has the stores of which every slot is known, and partial those of which only some are, by those slots.
+	whole            Bitmap
+	partial          []slotStores
+	comparable, open Bitmap
+}
+
+func (s *dayStates) copyWith(store int, state dayState) *dayStates {
+	result := &dayStates{
+		whole:      s.whole.copyWith(store, state.known == block.AllSlots),
+		comparable: s.comparable.copyWith(store, state.isComparable), open: s.open.copyWith(store, state.isOpen),
+	}
+	needsGroup := state.known != 0 && state.known != block.AllSlots
+	for _, group := range s.partial {
+		needsGroup = needsGroup && group.slots != state.known
+		if stores := group.stores.copyWith(store, group.slots == state.known); !stores.isEmpty() {
+			result.partial = append(result.partial, slotStores{group.slots, stores})
+		}
+	}
+	if needsGroup {
+		result.partial = append(result.partial, slotStores{state.known, Bitmap{}.copyWith(store, true)})
+	}
+	return result
+}
+
+// copyWithShut returns the states in which stores do not trade.
+func (s *dayStates) copyWithShut(stores Bitmap) *dayStates {
+	remove := func(b Bitmap) Bitmap { return make(Bitmap, len(b)).setDifference(b, stores) }
+	result := &dayStates{whole: growCopy(s.whole, max(len(s.whole), len(stores))), comparable: remove(s.comparable)}
+	result.whole.addAll(stores)
+	result.open = remove(s.open)
+	for _, group := range s.partial {
+		result.partial = append(result.partial, slotStores{group.slots, remove(group.stores)})
+	}
+	return result
+}
+
+// weeklyClosure is a closure that some stores share. It would split a timeline every week, so it is kept beside it.
+type weeklyClosure struct {
+	chain.WeeklyClosure
+	stores Bitmap
+}
+
+func listWeeklyClosures(stores []*chain.Store) (closures []weeklyClosure) {
+	for storeIndex, store := range stores {
+		for _, closure := range store.WeeklyClosures {
+			index := slices.IndexFunc(closures, func(other weeklyClosure) bool { return other.WeeklyClosure == closure })
+			if index < 0 {
+				index, closures = len(closures), append(closures, weeklyClosure{WeeklyClosure: closure})
+			}
+			closures[index].stores.Add(storeIndex)
+		}
+	}
+	return closures
+}
+
+// getStates returns the states of day, which is in an entry of the timeline.
+func (t *timeline) getStates(entry int, day cell.Day) *dayStates {
+	states := t.states[entry]
+	for _, closure := range t.weekly {
+		if closure.Contains(day) && closure.Weekday == day.Time().Weekday() {
+			states = states.copyWithShut(closure.stores)
+		}
+	}
+	return states
+}
+
+// timeline gives the dayStates of every day. Each entry lasts until the next one starts, and the first starts at day 0.
+type timeline struct {
+	starts []cell.Day
+	states []*dayStates
+	weekly []weeklyClosure
+}
+
+// findEntry returns the index of the entry of day, which is not negative.
+func (t *timeline) findEntry(day cell.Day) int {
+	index, found := slices.BinarySearch(t.starts, day)
+	if !found {
+		index--
+	}
+	return index
+}
+
+// splitAt returns the index of an entry that starts at day.
+func (t *timeline) splitAt(day cell.Day) int {
+	index := t.findEntry(day)
+	if t.starts[index] != day {
+		t.starts, t.states = slices.Insert(t.starts, index+1, day), slices.Insert(t.states, index+1, t.states[index])
+		index++
+	}
+	return index
+}
+
+// endOfDays follows the last day.
+const endOfDays = cell.MaxDay + 1
+
+// stateRun is one store's state from first until the next run. A store's first run starts at day 0.
+type stateRun struct {
+	first cell.Day
+	dayState
+}
+
+// replaceRuns changes the days on which a store's old and current runs differ.
+func (t *timeline) replaceRuns(store int, old, current []stateRun) {
+	getEnd := func(runs []stateRun) cell.Day {
+		if len(runs) > 1 {
+			return runs[1].first
+		}
+		return endOfDays
+	}
+	for first := cell.Day(0); first < endOfDays; {
+		end := min(getEnd(old), getEnd(current))
+		if state := current[0].dayState; state != old[0].dayState {
+			for index, endIndex := t.splitAt(first), t.splitAt(end); index < endIndex; index++ {
+				t.states[index] = t.states[index].copyWith(store, state)
+			}
+		}
+		first = end
+		if end == getEnd(old) {
+			old = old[1:]
+		}
+		if end == getEnd(current) {
+			current = current[1:]
+		}
+	}
+}
+
+// advanceStates sets next.states. It describes only the stores whose summary or catalog entry may have changed.
+func (s *Shard) advanceStates(old, next *Snapshot) {
+	isSameSchema := old != nil && old.Schema == next.Schema
+	if old == nil || len(next.Schema.Stores) < len(s.runs) {
+		s.runs, next.states = nil, timeline{starts: []cell.Day{0}, states: []*dayStates{{}}}
+	} else {
+		next.states = timeline{slices.Clone(old.states.starts), slices.Clone(old.states.states), old.states.weekly}
+	}
+	if !isSameSchema {
+		next.states.weekly = listWeeklyClosures(next.Schema.Stores)
+	}
+	for store := range next.Schema.Stores {
+		if store == len(s.runs) {
+			s.runs = append(s.runs, []stateRun{{}})
+		} else if isSameSchema && old.Cells.GetSummary(store) == next.Cells.GetSummary(store) {
+			continue
+		}
+		runs := next.describeStore(store).listRuns()
+		next.states.replaceRuns(store, s.runs[store], runs)
+		s.runs[store] = runs
+	}
+}

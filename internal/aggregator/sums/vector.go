@@ -1,0 +1,62 @@
+package sums
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// The measures of a sum are those of block.Values, with these in place of four of them.
+const (
+	// Transactions is cell.Footfall in AllProducts, cell.Baskets in a category, and 0 in every other column.
+	Transactions = cell.Baskets
+	// OwnDays counts the store-days on which a category has a cell. Among slots, a day counts in that of the first cell.
+	OwnDays = cell.Shoppers
+	// FoldedSales is the part of cell.SalesCents that is in folded products.
+	FoldedSales = cell.Footfall
+	// OwnCells counts the cells of categories. Only sums by slot have it.
+	OwnCells = block.CellCount
+)
+
+const refundMeasures block.MeasureSet = 1<<cell.RefundCents | 1<<cell.RefundUnits
+
+// Vector holds one array of sums for each of some measures. The zero value is empty.
+type Vector struct {
+	// Sums is indexed by measure. It is nil for the other measures.
+	Sums     [block.MeasureCount][]int64
+	measures []cell.Measure
+	set      block.MeasureSet
+	buffer   []int64
+}
+
+// Reset gives the vector length zeros for each of measures, and keeps its memory.
+func (v *Vector) Reset(measures block.MeasureSet, length int) {
+	v.set, v.measures, v.Sums = measures, v.measures[:0], [block.MeasureCount][]int64{}
+	for measure := range block.MeasureCount {
+		if measures.Has(measure) {
+			v.measures = append(v.measures, measure)
+		}
+	}
+	v.buffer = slices.Grow(v.buffer[:0], length*len(v.measures))[:length*len(v.measures)]
+	clear(v.buffer)
+	for index, measure := range v.measures {
+		v.Sums[measure] = v.buffer[index*length : (index+1)*length]
+	}
+}
+
+// IsZero reports whether every measure is zero at index.
+func (v *Vector) IsZero(index int) bool {
+	for _, measure := range v.measures {
+		if v.Sums[measure][index] != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (v *Vector) addValues(index int, values *block.Values, sign int64) {
+	for _, measure := range v.measures {
+		v.Sums[measure][index] += sign * values[measure]
+	}
+}
