@@ -6,14 +6,17 @@ type DayRange = { from: string; to: string };
 /** A region, store, store group, attribute value, department or category. */
 type Member = { id: string; name?: string; region?: string; department?: string };
 
+/** A weekly closure has a weekday, from 0 for Sunday. */
+type Closure = DayRange & { weekday?: number };
+
 type Store = Member & {
   region: string;
   time_zone: string;
   start_hour?: number;
   opened?: string;
   closed?: string;
-  closures?: DayRange[];
-  weekly_closures?: (DayRange & { weekday: number })[];
+  closures?: Closure[];
+  weekly_closures?: Closure[];
   attributes?: Record<string, string>;
   groups?: string[];
 };
@@ -28,6 +31,7 @@ type CatalogReply = {
   ranges: Record<string, DayRange>;
   fiscal_periods: FiscalPeriod[];
   aggregators: { id: string; url: string }[];
+  token_regions?: string[];
   regions: Member[];
   stores: Store[];
   store_groups?: Member[];
@@ -47,7 +51,13 @@ type Catalog = CatalogReply & {
 type Filter = Record<string, string[]>;
 
 /** What the analyst has selected: the URL's query string, validated and with defaults. */
-type View = { options: Record<string, string>; filter: Filter };
+type View = {
+  options: Record<string, string>;
+  filter: Filter;
+  /** The names and values that are not allowed. options has the defaults in their place. */
+  invalidParameters: [string, string][];
+  unknownParameters: string[];
+};
 
 /** New values of URL parameters. An empty string or list restores the default. */
 type ViewChanges = Record<string, string | string[]>;

@@ -29,7 +29,7 @@ type page struct {
 	url, token string
 }
 
-func openPage(t testing.TB) *page {
+func openPage(t testing.TB, extraOptions ...chromedp.ExecAllocatorOption) *page {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not on PATH")
@@ -38,7 +38,7 @@ func openPage(t testing.TB) *page {
 		chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Env("LANGUAGE=en_US"),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	ctx, cancelTimeout := context.WithTimeout(context.Background(), browserTimeout)
-	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
+	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, append(options, extraOptions...)...)
 	ctx, cancelTab := chromedp.NewContext(ctx)
 	p := &page{t: t, ctx: ctx}
 	p.runActions(chromedp.EmulateViewport(1440, 1000))

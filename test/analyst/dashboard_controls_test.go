@@ -64,6 +64,8 @@ func checkFilterMenu(p *page) {
 func checkSearch(p *page) {
 	p.openPage(reportWeek + "&department=bakery")
 	p.runActions(chromedp.SendKeys(chromedp.CSS("[name=product_search]"), "MILK premium"))
+	p.waitForText("#product", "The filter hides 1 search result", "No category matches within the filter")
+	p.click("#product .clear-filter")
 	p.waitForText("#product tbody", "Prémium milk ≥ 7,233.60")
 	p.click("#product [data-id=milk]")
 	p.waitForText("#product-path", "All products Dairy Prémium milk")
@@ -76,6 +78,20 @@ func checkSearch(p *page) {
 	p.waitForText("#location .matches", "Region: <b>South</b>")
 	p.runActions(chromedp.KeyEvent("x"))
 	p.waitForText("#location", "No store matches")
+
+	// Every store is in a region whose name has "th".
+	p.openPage(reportWeek + "&attribute.format=large&location_search=th")
+	p.waitForValue(listedStores, "[N2,N3]")
+	p.waitForText("#location", "Sales by store: large", "The filter hides 2 search results")
+	content := p.downloadCSV("location")
+	if strings.Contains(content, "share") || strings.Contains(content, "N1") {
+		p.t.Errorf("the export of a search has shares, or a store outside the filter:\n%s", content)
+	}
+
+	p.openPage(reportWeek + "&location_rank=loss&location_search=oak")
+	p.waitForText("#location", `"Falling" hides 1 search result`)
+	p.click("#location .hidden-matches button")
+	p.waitForValue(listedStores, "[N2]")
 }
 
 func checkSorting(p *page) {
@@ -99,14 +115,14 @@ func checkSorting(p *page) {
 func checkDateInputs(p *page) {
 	p.openPage("from=2024-01-25&to=2024-01-31")
 	p.waitForText("#range-text", "Wed 31 Jan")
-	p.runActions(chromedp.Evaluate[chromedp.Void]("window.firstIndex = navigation.currentEntry.index"))
+	p.runActions(chromedp.Evaluate[chromedp.Void]("window.firstKey = navigation.currentEntry.key"))
 	// The en-US input starts at the month.
 	p.runActions(chromedp.Focus(chromedp.CSS("[name=to]")), chromedp.KeyEvent(kb.ArrowRight+"2"))
 	p.waitForText("#range-error", "The last day is before the first day")
 	p.waitForText("#range-text", "Thu 25 Jan to Wed 31 Jan 2024")
 	p.runActions(chromedp.KeyEvent(kb.ArrowLeft + kb.ArrowRight + "29"))
 	p.waitForText("#range-text", "Thu 25 Jan to Mon 29 Jan 2024")
-	p.waitForValue("navigation.currentEntry.index - firstIndex === 1", "true")
+	p.waitForValue("navigation.entries().at(-2).key === firstKey", "true")
 }
 
 func checkKeyboard(p *page) {
@@ -141,15 +157,22 @@ func checkReleasedURLs(p *page) {
 
 func checkInvalidURLs(p *page) {
 	for search, expected := range map[string]string{
-		"store=X9&from=never&measure=constructor&location_level=__proto__": `"X9"`,
-		"attribute.color=red&heat_page=-1":                                 "color",
-		"control=X8":                                                       `"X8"`,
-		"from=2024-02-03&to=2024-01-28":                                    "before the first day",
-		"from=1999-01-01&to=2024-01-28":                                    "The limit is 1500",
+		"store=X9&location_level=__proto__":         `"X9"`,
+		"from=2027-02-30&to=2027-03-02":             "invalid value: from=2027-02-30",
+		"measure=constructor&compare=14&heat_day=1": "measure=constructor, compare=14, heat_day=1",
+		"regoin=north":                     "unknown parameters of its address: regoin",
+		"attribute.color=red&heat_page=-1": "color",
+		"control=X8":                       `"X8"`,
+		"from=2024-02-03&to=2024-01-28":    "before the first day",
+		"from=1999-01-01&to=2024-01-28":    "The limit is 1500",
 	} {
 		p.openPage(search)
 		p.waitForText("[role=alert]", expected)
 	}
+	p.openPage("from=2024-01-30&to=2024-02-30")
+	p.waitForValue("document.querySelector('main [role=alert]') && !document.querySelector('#totals')", "true")
+	p.click("main [role=alert] button")
+	p.waitForText("#total-sales", "Sales 2,069.76")
 }
 
 func checkExport(p *page) {
@@ -169,7 +192,7 @@ func checkExport(p *page) {
 func checkOneConditionalBatch(p *page) {
 	p.openPage(reportWeek)
 	p.waitForValue(`'[' + performance.getEntriesByType('resource').filter(({ name }) => name.includes('/v1/'))
-		.map(({ name, responseStatus }) => name.split('/').pop() + ' ' + responseStatus)`,
+		.filter(({ responseStatus }) => responseStatus !== 204).map(({ name, responseStatus }) => name.split('/').pop() + ' ' + responseStatus)`,
 		"[catalog 200,batch 200,batch 304")
 	p.waitForText("#total-sales", "13,502.72")
 }

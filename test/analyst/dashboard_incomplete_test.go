@@ -3,16 +3,22 @@ package analyst_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
 // TestDashboardWithIncompleteStores runs every check on the chain of startIncompleteChain.
 func TestDashboardWithIncompleteStores(t *testing.T) {
 	t.Parallel()
 	tab := openPage(t)
-	tab.signIn(startIncompleteChain(t))
+	cluster := startIncompleteChain(t)
+	tab.signIn(cluster)
 	tab.runChecks(t, []namedCheck{
 		{"exported rows without amounts", checkExportedAbsences},
 		{"exported row statuses", checkExportedRowStatuses},
+		{"heat map pages", checkHeatMapPages},
+		{"store health", checkBehindStoreHealth},
+		{"region token", func(p *page) { checkRegionToken(p, cluster) }},
 	})
 }
 
@@ -53,4 +59,36 @@ func checkExportedRowStatuses(p *page) {
 	p.openPage(incompleteRange + "&heat_day=2027-01-05")
 	requireSubstrings(p.t, p.downloadCSV("heat"), "\nS00,S00,9,112.00,partial,All received,,complete\n",
 		"\nGAP,GAP,9,112.00,partial,Gap from 2027-01-05 to 2027-01-05 (rejected transactions),,partial\n")
+}
+
+func checkHeatMapPages(p *page) {
+	p.openPage(incompleteRange + "&heat_day=2027-01-06")
+	p.waitForText("#heat", "Partial", "Page 1 of 2")
+	p.click(`[aria-label="Next stores"]`)
+	p.waitForValue(`'[' + [...document.querySelectorAll('#heat [data-id]')].map((row) => row.dataset.id) + ']'`,
+		"[S18,S19,OFF,STUCK,NEW]")
+	p.waitForText("#heat [data-id=OFF]", "Behind Not received")
+	p.waitForHeatCell("STUCK", 9, "missing")
+	p.waitForText("#heat header", "Partial")
+}
+
+func checkBehindStoreHealth(p *page) {
+	p.openPage("page=stores")
+	p.waitForText("#store-health tbody tr", "STUCK Behind")
+	p.waitForText("#store-health", "Behind (1)")
+	p.waitForText("[data-store=S00]", "Connected")
+}
+
+func checkRegionToken(p *page, cluster *localcluster.Cluster) {
+	token := accessFixture{p.t.(*testing.T), cluster}.runCommand(0, "cluster add-token nora --region north")
+	p.openPage(incompleteRange + "&compare=none#token=" + token)
+	p.waitForText("#location-path", "Stores in North")
+	for _, panel := range []string{"series", "location", "product", "heat"} {
+		p.waitForText("#"+panel+" h2", ": North")
+	}
+	name, content := p.downloadFile("product")
+	requireSubstrings(p.t, name, "sales-by-department-north_")
+	requireSubstrings(p.t, content, ",complete,Region: North\n")
+	p.click("#stores-link")
+	p.waitForText("#store-health h2", "Store health: North")
 }

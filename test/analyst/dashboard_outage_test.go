@@ -86,8 +86,14 @@ func checkAggregatorFaults(p *page, aggregators []*localcluster.Aggregator) {
 	p.waitForText("#live", "Not updating")
 	p.waitForText("#total-sales", "Sales 23,520.00")
 
+	// One aggregator responds, without a quorum. Only a new view has no earlier figures to keep.
 	aggregators[0].Resume()
+	p.waitForText("#connection", "Not updated since", "Too few servers respond")
+	p.waitForText("#live", "Not updating")
+	p.waitForText("#total-sales", "Sales 23,520.00")
+	p.selectOption("compare", "none")
 	p.waitForText("#coverage", "Unavailable", "3 stores unavailable")
+	p.waitForText("#live", "Not updating")
 	p.waitForText("#total-sales", "Sales Unavailable")
 	p.waitForText("#series", "Unavailable")
 

@@ -59,7 +59,7 @@ func checkWeeklyReport(p *page) {
 	p.waitForText("#total-footfall", "3,328")
 	p.waitForText("#total-basket", "4.06 Last week 3.50")
 	p.waitForText("#total-return_rate", "0.29%")
-	p.waitForText(selectRow("location", "south"), "3,449.60 25.6% 3.85 1.15% +10.0% +10.0% +314 +37.5% +37.5% +941")
+	p.waitForText(selectRow("location", "south"), "3,449.60 25.5% 3.85 1.15% +10.0% +10.0% +314 +37.5% +37.5% +941")
 	p.click(`#location [value="attribute.format"]`)
 	p.waitForText("#location", "Sales by format", "express 7,589.12", "large 5,913.60")
 }
@@ -101,6 +101,12 @@ func checkRefundBasis(p *page) {
 	p.waitForText("#total-returns", "Returns 0.00")
 	p.openPage("from=2024-02-02&refund_basis=return_date")
 	p.waitForText("#total-returns", "Returns 39.60")
+	for _, measure := range []string{"returns", "return_rate"} {
+		p.openPage("from=2024-02-02&refund_basis=return_date&measure=" + measure)
+		p.waitForText("#series", "Returns by return date have no hour")
+		p.waitForText("#heat", "Returns by return date have no hour")
+		p.waitForText("#product", "Returns by return date have no category")
+	}
 
 	// Refunds by return date have no category, so the net sales of milk can be lower than its own cells say.
 	p.openPage("from=2024-02-02&refund_basis=return_date&store=S1&category=milk")
@@ -114,6 +120,17 @@ func checkLift(p *page) {
 	p.click("#location-path .menu button")
 	p.click("[name=store_group][value=promotion]")
 	p.waitForText("#lift [data-id=sales]", "Sales 4,139.52 +32.0% 6,406.40 +10.0% +20.0%")
+
+	// A region narrows both sides, unless it is the test itself.
+	p.openPage(reportWeek + "&store_group=promotion&control=control&region=north")
+	p.waitForText("#lift", "Lift over Control: North", "Control, 1 store Control · North", "+32.0% 2,956.80 +10.0%")
+	requireSubstrings(p.t, p.downloadCSV("lift"), "Control,control,2956.80,")
+	p.openPage(reportWeek + "&store_group=promotion&control=control&attribute.format=express")
+	p.waitForText("#lift", "+32.0% 3,449.60 +10.0%")
+	p.openPage(reportWeek + "&region=south&control=promotion")
+	p.waitForText("#lift", "Lift over Promotion Sun 28", "Test, 1 store <b>South</b>", "+10.0% 4,139.52 +32.0%")
+	p.openPage(reportWeek + "&store=S1&region=south&control=promotion")
+	p.waitForText("#lift", "No store of the control group matches")
 }
 
 func checkFoldedFigures(p *page) {

@@ -2,7 +2,6 @@ package analyst_test
 
 import (
 	"flag"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -10,12 +9,12 @@ import (
 	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench"
+	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
-var paintPreset = flag.String("preset", "reference", "storm-hour preset whose stores BenchmarkFirstPaint loads")
+var paintPreset = flag.String("preset", "reference", "storm-hour preset whose stores the page's benchmarks load")
 
 // paintObserver records the time of the first frame that shows all panels, and the cost of its requests.
 const paintObserver = `
@@ -25,7 +24,8 @@ const paintObserver = `
 		if (!selectors.every((selector) => document.querySelector(selector))) return;
 		observer.disconnect();
 		requestAnimationFrame(() => setTimeout(() => {
-			const [catalog, batch] = performance.getEntriesByType('resource').filter(({ name }) => name.includes('/v1/'));
+			const [catalog, batch] = performance.getEntriesByType('resource')
+				.filter(({ name, responseStatus }) => name.includes('/v1/') && responseStatus === 200);
 			paintMetrics = {
 				'paint-ms': performance.now(),
 				'render-ms': performance.now() - batch.responseEnd,
@@ -37,26 +37,27 @@ const paintObserver = `
 		}));
 	}).observe(document, { childList: true, subtree: true });`
 
-// BenchmarkFirstPaint loads the default page, without the browser's cache, from 3 aggregators with 15 days of history.
-func BenchmarkFirstPaint(b *testing.B) {
+// startPresetCluster starts 3 aggregators with 15 days of the preset's stores.
+func startPresetCluster(b *testing.B) *localcluster.Cluster {
 	options, localOptions, err := stormbench.GetPreset(*paintPreset)
 	requireNoError(b, err)
 	options.Days, options.Binary = 15, clustertest.GetBinary(b)
 	localOptions.Aggregators, localOptions.CoresPerAggregator, localOptions.WorkDirectory = 3, 0, b.TempDir()
 	local, err := stormbench.StartLocal(b.Context(), options, localOptions)
 	requireNoError(b, err)
-	defer local.Close()
-	paths, _ := filepath.Glob(filepath.Join(localOptions.WorkDirectory, "*", "bundles", pki.AnalystTokenFile))
-	token, err := pki.ReadToken(paths[0])
-	requireNoError(b, err)
+	b.Cleanup(func() { _ = local.Close() })
+	return local.GetCluster()
+}
 
-	p := openPage(b)
-	_, err = chromedp.Call(p.ctx, network.SetCacheDisabled, network.SetCacheDisabledParams{CacheDisabled: true})
+// BenchmarkFirstPaint loads the default page, without the browser's cache.
+func BenchmarkFirstPaint(b *testing.B) {
+	cluster, p := startPresetCluster(b), openPage(b)
+	_, err := chromedp.Call(p.ctx, network.SetCacheDisabled, network.SetCacheDisabledParams{CacheDisabled: true})
 	requireNoError(b, err)
 	script := cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: paintObserver}
 	_, err = chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, script)
 	requireNoError(b, err)
-	url := "http://" + local.Model.Catalog.Aggregators[0].HTTPAddress + "/#token=" + token
+	url := "http://" + cluster.Aggregators[0].HTTPAddress + "/#token=" + cluster.AnalystToken
 	samples := map[string][]float64{}
 	for b.Loop() {
 		p.runActions(chromedp.Navigate("about:blank"), chromedp.Navigate(url))

@@ -1,26 +1,13 @@
-// Requests to the aggregators: the token, failover and conditional refresh.
+// Requests to the aggregators: the token and conditional refresh.
 
 import { useLayoutEffect, useState } from 'preact/hooks';
+import { PAGE_URL, raceAggregators, rotateAggregators } from './failover.js';
 
 const TOKEN_KEY = 'storesum.token';
-// A paused aggregator keeps its connections open, so only a timer can tell that another one should be tried.
-const FAILOVER_DELAY_MS = 2000;
+const DEFAULT_MAX_SILENCE_MS = 10_000;
 const STALL_NOTICE_DELAY_MS = 3500;
 const REQUEST_TIMEOUT_MS = 70_000;
 export const SESSION_EVENT = 'storesum-session';
-
-/** The base URLs of the aggregators, in the order in which a request tries them. */
-let baseURLs = [new URL('.', location.href).href];
-
-/** @param {CatalogReply['aggregators']} aggregators */
-export function addAggregators(aggregators) {
-  baseURLs = [...new Set([...baseURLs, ...aggregators.map(({ url }) => new URL(url).href)])];
-}
-
-/** Makes the next request start with another aggregator. */
-export function rotateAggregators() {
-  baseURLs = [...baseURLs.slice(1), baseURLs[0]];
-}
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? '';
 
@@ -42,49 +29,35 @@ export function consumeTokenFragment() {
   setToken(token.trim());
 }
 
-/** @typedef {{ path: string, body?: string, entityTag?: string, failoverDelayMs?: number }} RequestOptions */
-/** @typedef {{ baseURL: string, response: Response, content: Blob }} Reply */
+/**
+ * maxSilenceMs is how long an aggregator that answers probes has before another one is tried too.
+ * @typedef {{ path: string, body?: string, entityTag?: string, maxSilenceMs?: number }} RequestOptions
+ */
+/** @typedef {import('./failover.js').Reply} Reply */
 
 /**
- * Sends a GET, or a POST if body is set, and reads the whole reply. Returns null if none arrives.
- * @type {(baseURL: string, options: RequestOptions, signal: AbortSignal) => Promise<Reply | null>}
+ * Returns a function that sends a GET, or a POST if body is set, and reads the whole reply, or null if none arrives.
+ * @type {(options: RequestOptions) => import('./failover.js').FetchReply}
  */
-async function fetchReply(baseURL, { path, body, entityTag }, signal) {
+function prepareRequest({ path, body, entityTag }) {
   // Encoding leaves a real token unchanged, and keeps pasted non-ASCII text from making fetch throw.
   const headers = new Headers({ Authorization: `Bearer ${encodeURI(getToken())}`, 'Content-Type': 'application/json' });
   if (entityTag) headers.set('If-None-Match', entityTag);
-  try {
-    const response = await fetch(baseURL + path, { method: body ? 'POST' : 'GET', headers, body, signal });
-    return { baseURL, response, content: await response.blob() };
-  } catch {
-    return null;
-  }
-}
-
-/**
- * Tries the aggregators in turn: the next one at once after a failure, and beside the earlier ones after a delay.
- * Returns the first reply with a status below 500, or else the last reply, or null.
- * @type {(options: RequestOptions, signal: AbortSignal) => Promise<Reply | null>}
- */
-async function raceAggregators(options, signal) {
-  const untriedURLs = [...baseURLs];
-  /** @type {Set<Promise<Reply | null>>} */
-  const attempts = new Set();
-  let lastReply = null;
-  while (!signal.aborted && untriedURLs.length + attempts.size > 0) {
-    const baseURL = untriedURLs.shift();
-    if (baseURL) {
-      /** @type {Promise<Reply | null>} */
-      const attempt = fetchReply(baseURL, options, signal).finally(() => attempts.delete(attempt));
-      attempts.add(attempt);
+  return async (baseURL, signal, onProgress) => {
+    const progressStream = new TransformStream({
+      transform(chunk, controller) {
+        onProgress();
+        controller.enqueue(chunk);
+      },
+    });
+    try {
+      const response = await fetch(baseURL + path, { method: body ? 'POST' : 'GET', headers, body, signal });
+      onProgress();
+      return { response, content: await new Response(response.body?.pipeThrough(progressStream)).blob() };
+    } catch {
+      return null;
     }
-    /** @type {Promise<null>} */
-    const delay = new Promise((resolve) => setTimeout(resolve, options.failoverDelayMs ?? FAILOVER_DELAY_MS, null));
-    const reply = await Promise.race([...attempts, delay]);
-    if (reply && reply.response.status < 500) return reply;
-    lastReply = reply ?? lastReply;
-  }
-  return lastReply;
+  };
 }
 
 /**
@@ -94,12 +67,15 @@ async function raceAggregators(options, signal) {
 export async function sendRequest(options, signal = new AbortController().signal) {
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
-  const reply = await raceAggregators(options, AbortSignal.any([signal, controller.signal]));
+  const [fetchReply, requestSignal] = [prepareRequest(options), AbortSignal.any([signal, controller.signal])];
+  // The operator's endpoints accept no other origin than their own.
+  const reply = await (options.path.startsWith('v1/admin/')
+    ? fetchReply(PAGE_URL, requestSignal, () => {})
+    : raceAggregators(fetchReply, options.maxSilenceMs ?? DEFAULT_MAX_SILENCE_MS, requestSignal));
   clearTimeout(timer);
   controller.abort(); // Cancels the attempts that lost.
   if (!reply) throw new Error('No server responds.');
 
-  baseURLs = [...new Set([reply.baseURL, ...baseURLs])];
   const { status } = reply.response;
   if (status < 400) return reply;
   if (status === 401) setToken('', 'The server did not accept that token.');
@@ -119,9 +95,11 @@ export async function sendRequest(options, signal = new AbortController().signal
  * @param {string} path
  * @param {string | undefined} body
  * @param {number} intervalMs 0 disables the refresh.
+ * @param {(data: T) => string} [checkData] Returns why a reply counts as a failed refresh, or an empty string. Such a
+ *   reply becomes data only in the absence of an earlier one.
  * @returns {ResourceState<T> & { reload: () => void }}
  */
-export function useResource(path, body, intervalMs) {
+export function useResource(path, body, intervalMs, checkData) {
   const key = path + body;
   const [state, setState] = useState(/** @type {ResourceState<T> & { key?: string }} */ ({}));
   const [reloadCount, setReloadCount] = useState(0);
@@ -130,12 +108,21 @@ export function useResource(path, body, intervalMs) {
     const controller = new AbortController();
     let timer = 0;
     let entityTag = '';
-    /** @param {ResourceState<T>} update */
-    const updateState = (update) => setState((previous) => ({ ...(previous.key === key && previous), ...update, key }));
+    /** @param {ResourceState<T> & { fallback?: T }} update */
+    const updateState = ({ fallback, ...update }) =>
+      setState((previous) => {
+        const kept = previous.key === key ? previous : {};
+        return { ...kept, data: kept.data ?? fallback, ...update, key };
+      });
 
     async function fetchUpdate() {
       const { response, content } = await sendRequest({ path, body, entityTag }, controller.signal);
       const change = response.status === 304 ? {} : { data: JSON.parse(await content.text()) };
+      const error = change.data && checkData?.(change.data);
+      if (error) {
+        rotateAggregators(); // This one may be on the minority side of a partition.
+        return { error, fallback: change.data };
+      }
       entityTag = response.headers.get('ETag') ?? '';
       return { ...change, error: '', loadedAt: new Date() };
     }

@@ -5,7 +5,6 @@ import { consumeTokenFragment, getToken, SESSION_EVENT, setToken } from './api.j
 import { Alert } from './controls.js';
 import { Dashboard } from './dashboard.js';
 import { html } from './html.js';
-import { StoresPage } from './stores.js';
 import { Brand } from './toolbar.js';
 
 /** @param {{ reason?: string }} props */
@@ -28,8 +27,7 @@ function SignIn({ reason }) {
 
 /** @param {string} [reason] Why the previous token was refused. */
 function renderApp(reason) {
-  const Page = new URLSearchParams(location.search).get('page') === 'stores' ? StoresPage : Dashboard;
-  const page = getToken() ? html`<${Page} key=${getToken()} />` : html`<${SignIn} reason=${reason} />`;
+  const page = getToken() ? html`<${Dashboard} key=${getToken()} />` : html`<${SignIn} reason=${reason} />`;
   render(page, /** @type {HTMLElement} */ (document.getElementById('app')));
 }
 

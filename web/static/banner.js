@@ -41,6 +41,7 @@ function listCauses(stores, { no_data_before: firstDay }) {
     renderStores(behind, `behind${since}`, 'behind'),
     renderStores(selectStores('gap'), 'with days that may lack sales'),
     renderStores(startedLater, 'started recording later'),
+    renderStores(selectStores('cleared'), 'with days that the operator has accepted as they are'),
     renderStores(selectStores('posted_late'), 'with a few sales posted on a later day', 'posted_late'),
   ].filter(Boolean);
 }

@@ -1,6 +1,8 @@
 // Decodes the reply of POST /v1/batch.
 
+import { classifyGap } from './coverage.js';
 import { getLocalHour } from './dates.js';
+import { compileRefinement } from './precision.js';
 
 /** @param {StoreSet} ranges */
 function* iterateCodes(ranges) {
@@ -11,11 +13,14 @@ function* iterateCodes(ranges) {
 
 /** @type {(reply: ResultReply, query: Query) => Result} */
 function decodeResult(reply, query) {
-  const rows = Array.from({ length: reply.row_count ?? 0 }, (_, index) => ({
+  if (reply.error) return { ...reply, query, rows: [] };
+  const columns = Object.entries(reply.measures);
+  const refineRow = compileRefinement(query.columns, reply.total);
+  const rows = Array.from({ length: reply.row_count }, (_, index) => ({
     labels: (query.group_by ?? []).map((dimension) => reply.dimensions[dimension][index]?.toString() ?? null),
-    row: Object.fromEntries(query.columns.map((column) => [column, reply.measures[column][index]])),
+    row: refineRow(Object.fromEntries(columns.map(([name, values]) => [name, values[index]]))),
   }));
-  return { ...reply, query, rows };
+  return { ...reply, total: refineRow({ ...reply.total }), query, rows };
 }
 
 /**
@@ -52,8 +57,8 @@ function decodeStores({ store_ids, stores, versions, coverage }, catalog, throug
   for (const [index, entry] of addState(coverage.behind, 'behind').entries()) {
     entry.missingFrom = getMissingFrom(coverage.behind_since[index], entry.store);
   }
-  const gapsByState = Map.groupBy(coverage.gaps, (gap) => (gap.reason === 'before_recording' ? 'unrecorded' : 'gap'));
-  for (const state of /** @type {const} */ (['gap', 'unrecorded'])) {
+  const gapsByState = Map.groupBy(coverage.gaps, classifyGap);
+  for (const state of ['gap', 'unrecorded', 'cleared']) {
     for (const gap of gapsByState.get(state) ?? []) {
       for (const entry of addState(gap.stores, state)) entry.gaps.push(gap);
     }

@@ -1,5 +1,7 @@
 // Look-ups in the reply of GET /v1/catalog.
 
+import { addDays, containsDay } from './dates.js';
+
 export const ATTRIBUTE_PREFIX = 'attribute.';
 
 /** @type {Hierarchy} */
@@ -92,13 +94,18 @@ export function searchMembers(catalog, dimension, text) {
   });
 }
 
+/** @type {(store: Store, day: string) => boolean} */
+const isTradingDay = ({ opened, closed, closures, weekly_closures }, day) =>
+  containsDay({ from: opened ?? day, to: closed ?? day }, day) &&
+  !closures?.some((days) => containsDay(days, day)) &&
+  !weekly_closures?.some((days) => containsDay(days, day) && days.weekday === new Date(day).getUTCDay());
+
 /** @type {(store: Store, range: DayRange) => boolean} */
-export function isTradingDuring({ opened, closed, closures, weekly_closures }, { from, to }) {
-  /** @param {DayRange} days */
-  const coversRange = (days) => days.from <= from && to <= days.to;
-  const isClosedWeekday =
-    from === to && weekly_closures?.some((days) => coversRange(days) && days.weekday === new Date(from).getUTCDay());
-  return (opened ?? to) <= to && (closed ?? from) >= from && !closures?.some(coversRange) && !isClosedWeekday;
+export function isTradingDuring(store, { from, to }) {
+  const lastDay = store.closed && store.closed < to ? store.closed : to;
+  let day = store.opened && store.opened > from ? store.opened : from;
+  while (day <= lastDay && !isTradingDay(store, day)) day = addDays(day, 1);
+  return day <= lastDay;
 }
 
 /**
@@ -113,3 +120,19 @@ export function describeFilter(catalog, filter) {
     return { dimension, text: names.join(', ') + (ids.length > 2 ? ` and ${ids.length - 2} more` : '') };
   });
 }
+
+/**
+ * Returns the names of the regions that the token is limited to, or an empty string for the whole chain.
+ * @param {Catalog} catalog
+ */
+export const formatTokenRegions = (catalog) =>
+  (catalog.token_regions ?? []).map((id) => getName(catalog, 'region', id)).join(', ');
+
+/**
+ * Returns filter as one line. The token's regions apply, and are named, unless filter has its own.
+ * @type {(catalog: Catalog, filter: Filter) => string}
+ */
+export const formatFilter = (catalog, filter) =>
+  [filter.region ? '' : formatTokenRegions(catalog), ...describeFilter(catalog, filter).map(({ text }) => text)]
+    .filter(Boolean)
+    .join(' · ');

@@ -1,11 +1,12 @@
 // Components that several panels share.
 
 import { useLayoutEffect, useRef, useState } from 'preact/hooks';
-import { describeFilter } from './catalog.js';
+import { formatFilter } from './catalog.js';
 import { describeStoreCoverage, getState, STORE_STATES } from './coverage.js';
 import { formatRange } from './dates.js';
 import { ExportFormats } from './export.js';
 import { html } from './html.js';
+import { applyChanges } from './view.js';
 
 const SEARCH_DELAY_MS = 200;
 
@@ -81,6 +82,34 @@ export function Menu({ name, text, label, renderContent }) {
 /** @param {{ children: Markup }} props */
 export const Alert = ({ children }) => html`<div class="alert" role="alert">${children}</div>`;
 
+/**
+ * The reason why a resource is not current, with the time of what is still shown.
+ * @param {{ resource: ReturnType<typeof import('./api.js').useResource> }} props
+ */
+export function ResourceAlert({ resource: { error, loadedAt, reload } }) {
+  if (!error) return null;
+  const time = loadedAt?.toLocaleString('en-GB', { dateStyle: 'medium', timeStyle: 'medium' });
+  return html`<div id="connection" class="alert" role="alert">
+    <span>${time && html`<strong>Not updated since ${time}. </strong>`}${error}</span>
+    <button onClick=${reload}>Retry</button>
+  </div>`;
+}
+
+/**
+ * A link to the sales or the stores page. It keeps the view, and loads no document from an aggregator that may be down.
+ * @param {{ page: string, updateView: UpdateView, children: Markup }} props
+ */
+export function PageLink({ page, updateView, children }) {
+  /** @param {MouseEvent} event */
+  function openPage(event) {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    updateView({ page });
+  }
+  const href = `?${applyChanges(location.search, { page })}`;
+  return html`<a id=${`${page || 'sales'}-link`} href=${href} onClick=${openPage}>${children}</a>`;
+}
+
 /** @param {{ children: Markup }} props */
 export const EmptyState = ({ children }) => html`<p class="empty-state">${children}</p>`;
 
@@ -111,9 +140,7 @@ export function Stepper({ noun, previous, next, updateView, children }) {
  *   exportQuery?: Query | null, children: Markup }} props
  */
 export function Panel({ id, title, filter, catalog, result, controls, exportQuery = result?.query, children }) {
-  const filterText = describeFilter(catalog, filter)
-    .map(({ text }) => text)
-    .join(' · ');
+  const filterText = formatFilter(catalog, filter);
   const heading = filterText ? `${title}: ${filterText}` : title;
   /** @param {() => void} close */
   const renderFormats = (close) =>

@@ -12,11 +12,21 @@ export const STORE_STATES = {
   behind: 'Behind',
   gap: 'May lack sales',
   unrecorded: 'Started later',
+  cleared: 'Gap cleared',
   posted_late: 'Posted late',
   withholding: 'Day still open',
   current: 'Up to date',
 };
 const SEVERITY = Object.keys(STORE_STATES);
+
+/** @type {(gap: { reason: string }) => string} Returns a key of STORE_STATES. */
+export function classifyGap({ reason }) {
+  if (reason === 'before_recording') return 'unrecorded';
+  return reason.startsWith('cleared') ? 'cleared' : 'gap';
+}
+
+/** @type {(entry: StoreCoverage, range: DayRange) => boolean} Reports whether the page counts and lists a store. */
+export const isExpected = ({ store, states }, range) => states.length > 0 || isTradingDuring(store, range);
 
 /** @param {StoreCoverage} entry */
 export const getState = (entry) => entry.states[0] ?? 'current';
@@ -50,7 +60,7 @@ export const ABSENCES = {
 export function classifyStore(entry, range, firstHour = getFirstHour(range.from, entry.store)) {
   if (!isTradingDuring(entry.store, range)) return 'closed';
   if (entry.version === null) return 'unavailable';
-  const gap = entry.gaps.find((candidate) => overlapsRange(candidate, range));
+  const gap = entry.gaps.find((candidate) => overlapsRange(candidate, range) && classifyGap(candidate) !== 'cleared');
   if (gap?.reason === 'before_recording') return 'unrecorded';
   return gap || entry.missingFrom <= firstHour ? 'missing' : 'zero';
 }

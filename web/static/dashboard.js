@@ -1,12 +1,13 @@
 // The signed-in page: one view, one batch, and the panels that show its answer.
 
 import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
-import { addAggregators, rotateAggregators, useResource } from './api.js';
+import { useResource } from './api.js';
 import { CoverageBanner } from './banner.js';
 import { decodeBatch } from './batch.js';
-import { compileFilter, indexCatalog, isTradingDuring, LOCATIONS, PRODUCTS } from './catalog.js';
-import { Alert } from './controls.js';
-import { hasProblem } from './coverage.js';
+import { compileFilter, indexCatalog, LOCATIONS, PRODUCTS } from './catalog.js';
+import { Alert, ResourceAlert } from './controls.js';
+import { hasProblem, isExpected } from './coverage.js';
+import { addAggregators, rotateAggregators } from './failover.js';
 import { stepRange } from './grains.js';
 import { HeatMapPanel } from './heatmap.js';
 import { HelpPopovers } from './help.js';
@@ -16,6 +17,7 @@ import { LiftPanel } from './lift.js';
 import { MEASURES, setCurrencyDecimals } from './measures.js';
 import { buildQueries, encodeBatch, getPanelScope } from './queries.js';
 import { SeriesPanel } from './series.js';
+import { StoresPage } from './stores.js';
 import { Brand, FilterBar, Toolbar } from './toolbar.js';
 import { Totals } from './totals.js';
 import { applyChanges, checkRange, parseView, resolveView } from './view.js';
@@ -58,14 +60,17 @@ function useShortcuts({ scope, catalog, updateView }) {
   }, [scope]);
 }
 
-/** @param {{ resource: ReturnType<typeof useResource> }} props */
-function ResourceAlert({ resource: { error, loadedAt, reload } }) {
-  if (!error) return null;
-  const time = loadedAt?.toLocaleTimeString('en-GB');
-  return html`<div id="connection" class="alert" role="alert">
-    <span>${time && html`<strong>Not updated since ${time}. </strong>`}${error}</span>
-    <button onClick=${reload}>Retry</button>
-  </div>`;
+/**
+ * A reply without any store has no figures, and must not replace earlier ones.
+ * @param {BatchReply} reply
+ */
+const checkBatch = ({ stores, coverage }) =>
+  stores.length === 0 && coverage.unavailable.length > 0 ? 'Too few servers respond.' : '';
+
+/** @param {{ updateView: UpdateView, names: string[], children: Markup }} props */
+function ParameterAlert({ names, updateView, children }) {
+  const removeParameters = () => updateView(Object.fromEntries(names.map((name) => [name, ''])));
+  return html`<${Alert}><span>${children}</span><button onClick=${removeParameters}>Remove</button><//>`;
 }
 
 /** @param {PanelProps} props */
@@ -93,27 +98,26 @@ function Panels(props) {
 function useAnswer(scope, catalog) {
   const [problemStoreIDs, setProblemStoreIDs] = useState(/** @type {string[]} */ ([]));
   const queries = useMemo(() => buildQueries(scope, catalog, problemStoreIDs), [scope, problemStoreIDs]);
-  const path = checkRange(scope) ? '' : 'v1/batch';
+  const path = checkRange(scope) || scope.invalidParameters.length > 0 ? '' : 'v1/batch';
   /** @type {ReturnType<typeof useResource<BatchReply>>} */
   const resource = useResource(
     path,
     encodeBatch(queries, catalog),
     scope.options.live === 'on' ? REFRESH_INTERVAL_MS : 0,
+    checkBatch,
   );
   const reply = resource.data;
   const batch = useMemo(() => {
     if (!reply) return null;
     const decoded = decodeBatch(reply, queries, catalog);
     const isSelected = compileFilter(scope.filter, LOCATIONS);
-    const stores = decoded.batchStores.filter(
-      ({ store, states }) => isSelected(store) && (states.length > 0 || isTradingDuring(store, scope)),
-    );
+    const stores = decoded.batchStores.filter((entry) => isSelected(entry.store) && isExpected(entry, scope));
     return { ...decoded, stores };
   }, [reply, catalog]);
   useLayoutEffect(() => {
     if (batch) setProblemStoreIDs(batch.stores.filter(hasProblem).map(({ store }) => store.id));
     // The aggregator may be on the minority side of a partition.
-    if (reply?.coverage.unavailable.length) rotateAggregators();
+    if (reply?.coverage.unavailable.length && !checkBatch(reply)) rotateAggregators();
   }, [batch]);
 
   const answer = useRef(/** @type {(typeof batch & { scope: Scope }) | null} */ (null));
@@ -138,9 +142,18 @@ function Report({ view, updateView, catalog, reloadCatalog }) {
     [answer?.results, answer?.scope, view],
   );
   const rangeError = checkRange(scope);
+  const { invalidParameters, unknownParameters } = view;
+  const invalidTexts = invalidParameters.map(([name, value]) => `${name}=${value}`);
+  const invalidAlert = html`<${ParameterAlert} names=${invalidParameters.map(([name]) => name)}
+    updateView=${updateView}>The address has an invalid value: ${invalidTexts.join(', ')}<//>`;
+  const unknownAlert = html`<${ParameterAlert} names=${unknownParameters} updateView=${updateView}>
+    The page ignores these unknown parameters of its address: ${unknownParameters.join(', ')}<//>`;
+  const content = rangeError ? html`<${Alert}>${rangeError}<//>` : panels;
   return html`<${Toolbar} ...${props} isStale=${Boolean(resource.error)} />
     <div class="sticky"><${FilterBar} ...${props} /><${ResourceAlert} resource=${resource} /></div>
-    <main aria-busy=${isLoading}>${rangeError ? html`<${Alert}>${rangeError}<//>` : panels}</main>
+    <main aria-busy=${isLoading}>
+      ${unknownParameters.length > 0 && unknownAlert}${invalidParameters.length > 0 ? invalidAlert : content}
+    </main>
     <${HelpPopovers} catalog=${catalog} />`;
 }
 
@@ -154,5 +167,6 @@ export function Dashboard() {
     return resource.data && indexCatalog(resource.data);
   }, [resource.data]);
   if (!catalog) return html`<header class="toolbar"><${Brand} /></header><${ResourceAlert} resource=${resource} />`;
+  if (view.options.page === 'stores') return html`<${StoresPage} catalog=${catalog} updateView=${updateView} />`;
   return html`<${Report} view=${view} updateView=${updateView} catalog=${catalog} reloadCatalog=${resource.reload} />`;
 }

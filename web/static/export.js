@@ -6,7 +6,7 @@ import { html } from './html.js';
 import { NAMED_RANGES, parseView } from './view.js';
 
 const FORMATS = { xlsx: 'Excel', csv: 'CSV', parquet: 'Parquet' };
-const FAILOVER_DELAY_MS = 30_000;
+const MAX_SILENCE_MS = 30_000;
 const OBJECT_URL_LIFETIME_MS = 60_000;
 
 /**
@@ -17,7 +17,7 @@ async function downloadExport(query, format, title) {
   const { response, content } = await sendRequest({
     path: `v1/export?format=${format}`,
     body: JSON.stringify(query),
-    failoverDelayMs: FAILOVER_DELAY_MS,
+    maxSilenceMs: MAX_SILENCE_MS,
   });
   const suffix = response.headers.get('Content-Disposition')?.match(/(?:_[^_"]+){3}(?="$)/)?.[0];
   const link = document.createElement('a');

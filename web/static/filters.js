@@ -5,7 +5,9 @@ import {
   compileFilter,
   describeFilter,
   formatDimension,
+  formatTokenRegions,
   getHierarchy,
+  LOCATIONS,
   pickDimensions,
   pickHierarchy,
   searchMembers,
@@ -71,6 +73,8 @@ function MemberPicker({ hierarchy, scope: { filter }, catalog, updateView }) {
 export function FilterPath(props) {
   const { hierarchy, scope, catalog, updateView } = props;
   const { name, rootLabel } = hierarchy;
+  const regionText = hierarchy === LOCATIONS && formatTokenRegions(catalog);
+  const rootText = regionText ? `Stores in ${regionText}` : rootLabel;
   const selections = describeFilter(catalog, pickHierarchy(scope.filter, hierarchy));
 
   /** @type {(text: string, index: number) => Markup} */
@@ -81,7 +85,7 @@ export function FilterPath(props) {
       onClick=${() => updateView(changes)}>${text}</button>`;
   }
   return html`<nav class="path" id=${`${name}-path`} aria-label=${`${name} filter`}>
-    ${[rootLabel, ...selections.map(({ text }) => text)].map(renderStep)}
+    ${[rootText, ...selections.map(({ text }) => text)].map(renderStep)}
     <${Menu} key="menu" name="filter" text="Choose" label=${rootLabel.replace('All', 'Choose')}
       renderContent=${() => html`<${MemberPicker} ...${props} />`} />
   </nav>`;

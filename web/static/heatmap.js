@@ -9,25 +9,24 @@ import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { formatCompact, formatExact, formatInteger } from './measures.js';
 import { getHeatPage, HEAT_PAGE_SIZE } from './queries.js';
+import { explainRefundBasis } from './view.js';
 
 /** The number of shades. Each has a text color in panels.css. */
 const SHADE_COUNT = 6;
 const LEGEND = { shades: 'Low to high', zero: 'Zero', folded: ABSENCES.folded, missing: ABSENCES.missing };
 
 /**
- * Returns the page's stores: those with a row, then those known to have none.
+ * Returns the page's part of the ranking: the stores with a row, then the other trading ones.
  * @type {(props: PanelProps) => StoreCoverage[]}
  */
-function listPageStores({ results: { heatStores }, stores }) {
-  const { query, rows } = heatStores;
+function listPageStores({ results: { heatStores, heatEarlierStores }, stores }) {
+  const { query } = heatStores;
   const entries = new Map(stores.map((entry) => [entry.store.id, entry]));
-  const hasEveryRow = !query.offset && rows.length < HEAT_PAGE_SIZE;
-  const selectedIDs = hasEveryRow ? (query.filter.store ?? [...entries.keys()]) : [];
-  const ranked = rows.flatMap(({ labels }) => entries.get(labels[0] ?? '') ?? []);
-  const selected = selectedIDs
-    .flatMap((id) => entries.get(id) ?? [])
-    .filter(({ store }) => isTradingDuring(store, query));
-  return [...new Set([...ranked, ...selected])].slice(0, HEAT_PAGE_SIZE);
+  const rankedIDs = [...(heatEarlierStores?.rows ?? []), ...heatStores.rows].map(({ labels }) => labels[0] ?? '');
+  const selected = query.filter.store?.flatMap((id) => entries.get(id) ?? []) ?? stores;
+  const tradingIDs = selected.filter(({ store }) => isTradingDuring(store, query)).map(({ store }) => store.id);
+  const pageIDs = [...new Set([...rankedIDs, ...tradingIDs])].slice(query.offset).slice(0, HEAT_PAGE_SIZE);
+  return pageIDs.flatMap((id) => entries.get(id) ?? []);
 }
 
 /** @param {PanelProps} props */
@@ -42,6 +41,7 @@ function HeatGrid(props) {
   const entries = heatStores ? listPageStores(props) : [];
   const emptyText = heatStores ? 'No store to list for this day.' : 'No store with a problem to list.';
   if (entries.length === 0) return html`<${EmptyState}>${emptyText}<//>`;
+  const refundNotice = explainRefundBasis(scope, { hasHours: true });
   const dayRows = new Map(heatStores.rows.map(({ labels, row }) => [labels[0], row]));
   const hourRows = new Map(heatHours.rows.map(({ labels: [id, hour], row }) => [`${hour} ${id}`, row]));
   /** @type {(id: string, hour: number) => number} */
@@ -52,7 +52,8 @@ function HeatGrid(props) {
   function classifyEmptyHour(entry, hour) {
     const { id, start_hour } = entry.store;
     const reason = classifyStore(entry, heatHours.query, getBusinessHour(heatDay, hour, start_hour));
-    const isWithholding = heatHours.status === 'partial' && entry.states.includes('withholding');
+    const isWithholding =
+      (dayRows.has(id) ? heatHours : heatStores).status === 'partial' && entry.states.includes('withholding');
     const canBeFolded =
       isWithholding || hourRows.has(`null ${id}`) || hasAmount(hourRows.get(`${hour} ${id}`), measure);
     return reason === 'zero' && canBeFolded ? 'folded' : reason;
@@ -86,12 +87,13 @@ function HeatGrid(props) {
           <span>${name || id}</span>${hasProblem(entry) && html`<${StoreBadge} entry=${entry} />`}
         </button>
       </th>
-      ${HOURS.map((hour) => renderHour(entry, hour))}
+      ${refundNotice ? html`<td colspan=${HOURS.length} />` : HOURS.map((hour) => renderHour(entry, hour))}
       <td class="hourless">${hourlessAmount !== 0 && !measure.isRatio && formatCompact(hourlessAmount, measure)}</td>
       <td class="number">${dayTotal}</td>
     </tr>`;
   }
-  return html`<div class="scroll" tabindex="0" role="region" aria-label="Stores by hour"><table class="heat-map">
+  return html`${refundNotice && html`<p class="note">${refundNotice}</p>`}
+  <div class="scroll" tabindex="0" role="region" aria-label="Stores by hour"><table class="heat-map">
     <thead><tr>
       <th scope="col">Store</th>
       ${HOURS.map((hour) => html`<th scope="col">${hour}</th>`)}
@@ -103,12 +105,16 @@ function HeatGrid(props) {
 }
 
 /** @param {PanelProps} props */
-function HeatPager({ results: { heatStores }, stores, scope, updateView }) {
+function HeatPager({ results: { heatStores, heatEarlierStores }, stores, scope, updateView }) {
   const page = getHeatPage(scope);
   const isProblemsOnly = scope.options.heat_order === 'coverage';
-  const storeCount = (isProblemsOnly ? stores.filter(hasProblem) : stores).length;
+  // A store can have sales on a day of closure.
+  const rankedIDs = new Set([heatStores, heatEarlierStores].flatMap((result) => result?.rows.map((r) => r.labels[0])));
+  /** @param {StoreCoverage} entry */
+  const isListed = ({ store }) => rankedIDs.has(store.id) || isTradingDuring(store, heatStores.query);
+  const storeCount = stores.filter(isProblemsOnly ? hasProblem : isListed).length;
   const pageCount = Math.ceil(storeCount / HEAT_PAGE_SIZE);
-  const hasNext = page + 1 < pageCount && (isProblemsOnly || heatStores.rows.length === HEAT_PAGE_SIZE);
+  const hasNext = page + 1 < pageCount;
   if (page === 0 && !hasNext) return null;
   return html`<${Stepper} noun="stores" updateView=${updateView}
     previous=${page > 0 && { heat_page: String(Math.min(page, pageCount) - 1) }}
@@ -129,8 +135,10 @@ export function HeatMapPanel(props) {
     <${Segments} label="Stores" options=${{ value: 'Largest first', coverage: 'With problems' }}
       value=${scope.options.heat_order}
       onChange=${(/** @type {string} */ heat_order) => updateView({ heat_order })} />`;
+  // The hours cover only the page's stores that have a row, so their status omits the stores that have sent nothing.
+  const result = results.heatHours && { ...results.heatHours, status: results.heatStores.status };
   return html`<${Panel} id="heat" title=${`${scope.measure.label} by store and local hour`} filter=${scope.filter}
-    catalog=${catalog} result=${results.heatHours} controls=${controls}
+    catalog=${catalog} result=${result} controls=${controls}
     exportQuery=${results.heatHours && { ...results.heatHours.query, filter: results.totals.query.filter }}>
     <${HeatGrid} ...${props} />
     <footer><${Legend} items=${LEGEND} /><${HeatPager} ...${props} /></footer>

@@ -4,7 +4,6 @@ import {
   compileFilter,
   formatDimension,
   getName,
-  isTradingDuring,
   LOCATIONS,
   listMemberIDs,
   pickDimensions,
@@ -12,13 +11,15 @@ import {
   searchMembers,
 } from './catalog.js';
 import { BasketNotice, EmptyState, Panel, SearchBox, Segments, StoreBadge } from './controls.js';
-import { classifyAbsence, hasProblem } from './coverage.js';
+import { classifyAbsence, hasProblem, isExpected } from './coverage.js';
 import { FigureTable } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
-import { BASIS_POINTS, capitalizeText, formatInteger, formatShare, readFigure } from './measures.js';
+import { BASIS_POINTS, capitalizeText, formatCount, formatInteger, formatShare, readFigure } from './measures.js';
 import { listLevels, listOwnRateFields, MAX_SEARCH_MATCHES, resolveBoard } from './queries.js';
+import { explainRefundBasis } from './view.js';
 
+/** @type {Record<string, string>} */
 const RANKS = { value: 'All', gain: 'Rising', loss: 'Falling' };
 const STORE_LIMIT_FACTOR = 5;
 /** A category near the privacy threshold gains and loses a few own days by chance. */
@@ -38,10 +39,8 @@ function selectMember({ hierarchy, board, scope, catalog, updateView }, level, i
     return;
   }
   document.getElementById(`${name}-title`)?.focus({ preventScroll: true }); // The focused row is about to be replaced.
-  // A search result can lie outside the current selection, which it therefore replaces.
-  const replaced = board.searchText ? Object.keys(pickHierarchy(scope.filter, hierarchy)) : [child];
   updateView({
-    ...Object.fromEntries(replaced.map((dimension) => [dimension, ''])),
+    [child]: '',
     ...(level === child && { [parent]: catalog.members[child].get(id)?.[parent] ?? '' }),
     [level]: id,
     [`${name}_level`]: child,
@@ -56,7 +55,7 @@ function selectMember({ hierarchy, board, scope, catalog, updateView }, level, i
 function groupStores({ hierarchy, board: { level, filter }, scope, catalog, stores, batchStores }) {
   const passesFilter = compileFilter(filter, hierarchy);
   if (hierarchy === LOCATIONS) {
-    const entries = batchStores.filter(({ store }) => passesFilter(store) && isTradingDuring(store, scope));
+    const entries = batchStores.filter((entry) => passesFilter(entry.store) && isExpected(entry, scope));
     return Map.groupBy(entries, ({ store }) => listMemberIDs(store, level)[0]);
   }
   const members = [...catalog.members[level].values()].filter(
@@ -80,10 +79,14 @@ function BoardTable(props) {
   const result = props.results[hierarchy.name];
   const levelName = formatDimension(level);
   const isLocation = hierarchy === LOCATIONS;
-  if (!result) return html`<${EmptyState}>No ${levelName} matches.<//>`;
+  const noMatchText = `No ${levelName} matches${board.outsideCount > 0 ? ' within the filter' : ''}.`;
+  if (!result) return html`<${EmptyState}>${noMatchText}<//>`;
   if (scope.measure.countsBaskets && (isLocation ? !scope.hasBaskets : level === 'department')) {
     return html`<${BasketNotice} measure=${scope.measure} />`;
   }
+
+  const refundNotice = explainRefundBasis(scope, { hasCategories: !isLocation });
+  if (refundNotice) return html`<${EmptyState}>${refundNotice}<//>`;
 
   const storesByMember = groupStores(props);
   /** @type {Map<string | null | undefined, Row | undefined>} */
@@ -108,9 +111,18 @@ function BoardTable(props) {
   const passesRank = (row = {}) =>
     rank === 'value' || Math.sign(readFigure(row, sortColumn).value ?? 0) === (rank === 'gain' ? 1 : -1);
   const items = [...rows].flatMap(([id, row]) => (id && passesRank(row) ? buildItem(id, row) : []));
+  const hiddenCount = searchText ? [...rows.keys()].filter(Boolean).length - items.length : 0;
+  const hiddenNote =
+    hiddenCount > 0 &&
+    html`<p class="note hidden-matches">
+      "${RANKS[rank]}" hides ${formatCount(hiddenCount, 'search result')}.${' '}
+      <button onClick=${() => updateView({ [`${hierarchy.name}_rank`]: '' })}>Show all</button>
+    </p>`;
   if (items.length === 0) {
-    const condition = { gain: 'is rising, like for like', loss: 'is falling, like for like' }[rank] ?? 'matches';
-    return html`<${EmptyState}>No ${levelName} ${condition}.<//>`;
+    const isCompared = result.rows.some(({ row }) => readFigure(row, sortColumn).value !== null);
+    const rankText = isCompared ? `is ${rank === 'gain' ? 'rising' : 'falling'}` : 'can be compared';
+    const condition = rank === 'value' ? 'matches' : `${rankText}, like for like`;
+    return hiddenNote || html`<${EmptyState}>No ${levelName} ${condition}.<//>`;
   }
 
   const nullHeader = isLocation ? `No ${levelName}` : html`Folded<${HelpButton} topic="folded" />`;
@@ -127,10 +139,8 @@ function BoardTable(props) {
   const onSort = (sort) => updateView({ [`${hierarchy.name}_sort`]: sort, [`${hierarchy.name}_rank`]: '' });
   const showMore = () =>
     updateView({ store_limit: String(result.rows.length * STORE_LIMIT_FACTOR) }, { shouldReplace: true });
-  // The share of a search result would be its share of the matches.
-  const columns = board.columns.filter(({ id }) => !searchText || id !== 'share');
-  return html`<${FigureTable} scope=${scope} label=${capitalizeText(levelName)} columns=${columns} items=${items}
-    footerItems=${footerItems.filter(({ row }) => row && !searchText)}
+  return html`${hiddenNote}<${FigureTable} scope=${scope} label=${capitalizeText(levelName)} columns=${board.columns}
+    items=${items} footerItems=${footerItems.filter(({ row }) => row && !searchText)}
     order=${{ column: sortColumn, isAscending: board.isAscending, onSort }}>
     ${items.length === result.query.limit && html`<button class="more" onClick=${showMore}>Show more stores</button>`}
   <//>`;
@@ -169,17 +179,21 @@ function ShiftedCategories({ hierarchy, board, scope, catalog, results, sign }) 
  * @param {BoardProps} props
  */
 function ParentMatches(props) {
-  const {
-    hierarchy: { parent },
-    board,
-    catalog,
-  } = props;
+  const { hierarchy, board, scope, catalog, updateView } = props;
+  const { parent } = hierarchy;
+  const clearFilter = () =>
+    updateView(Object.fromEntries(Object.keys(pickHierarchy(scope.filter, hierarchy)).map((name) => [name, ''])));
+  const outsideNote = html`<span class="note">
+      The filter hides ${formatCount(board.outsideCount, 'search result')}.
+    </span>
+    <button class="clear-filter" onClick=${clearFilter}>Clear the filter</button>`;
   /** @param {Member} member */
   const renderMember = ({ id, name }) => html`<button key=${id} data-parent=${id}
     onClick=${() => selectMember(props, parent, id)}>${capitalizeText(parent)}: ${name || id}</button>`;
   const isTruncated = (board.matchCount ?? 0) > MAX_SEARCH_MATCHES;
   return html`<div class="matches">
     ${searchMembers(catalog, parent, board.searchText).map(renderMember)}
+    ${board.outsideCount > 0 && outsideNote}
     ${isTruncated && html`<span class="note">Only the first ${MAX_SEARCH_MATCHES} matches are listed.</span>`}
   </div>`;
 }

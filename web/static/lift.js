@@ -1,13 +1,13 @@
 // Test against control: the growth of the selected stores, relative to that of a store group.
 
-import { compileFilter, getName, LOCATIONS, pickHierarchy } from './catalog.js';
+import { compileFilter, formatFilter, getName, LOCATIONS, pickDimensions, pickHierarchy } from './catalog.js';
 import { Alert, Panel } from './controls.js';
-import { classifyAbsence, hasProblem } from './coverage.js';
+import { classifyAbsence, hasProblem, isExpected } from './coverage.js';
 import { Absence, FieldText, FigureText, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { BASIS_POINTS, formatCount, MEASURES, readFigure } from './measures.js';
-import { awaitsReturns } from './queries.js';
+import { awaitsReturns, getControlFilter } from './queries.js';
 
 /**
  * Returns the ratio of two growth factors as a change. All three are in basis points.
@@ -22,17 +22,21 @@ function computeLift(test, control) {
 function LiftTable({ results: { totals, control }, scope, catalog, stores, batchStores }) {
   const [comparison] = scope.comparisons;
   if (!comparison) return html`<${Alert}>Choose a period to compare with: lift is a difference in growth.<//>`;
-  const isControl = compileFilter({ store_group: [scope.options.control] }, LOCATIONS);
+  const controlFilter = getControlFilter(scope);
+  const isControl = compileFilter(controlFilter, LOCATIONS);
   const overlapCount = stores.filter(({ store }) => isControl(store)).length;
   if (overlapCount > 0) {
     return html`<${Alert}>
       Choose the test stores above. The current selection shares ${formatCount(overlapCount, 'store')} with the control.
     <//>`;
   }
-  const controlStores = batchStores.filter(({ store }) => isControl(store));
+  const controlStores = batchStores.filter((entry) => isControl(entry.store) && isExpected(entry, scope));
+  if (controlStores.length === 0) {
+    return html`<${Alert}>No store of the control group matches the chosen filters on these dates.<//>`;
+  }
   const sides = [
-    { name: 'Test', result: totals, entries: stores },
-    { name: 'Control', result: control, entries: controlStores },
+    { name: 'Test', result: totals, entries: stores, filter: scope.filter },
+    { name: 'Control', result: control, entries: controlStores, filter: controlFilter },
   ];
   const showsBounds = scope.options.bounds === 'shown';
 
@@ -60,11 +64,12 @@ function LiftTable({ results: { totals, control }, scope, catalog, stores, batch
     </tr>`;
   }
   /** @param {(typeof sides)[number]} side */
-  function renderHeaders({ name, entries }) {
+  function renderHeaders({ name, entries, filter }) {
     const problemCount = entries.filter(hasProblem).length;
     return html`<th class="number">
         ${name}, ${formatCount(entries.length, 'store')}
         ${problemCount > 0 && html` <span class="badge behind">${problemCount} incomplete</span>`}
+        <p class="note">${formatFilter(catalog, pickHierarchy(filter, LOCATIONS))}</p>
       </th>
       <th class="number">Like for like</th>`;
   }
@@ -85,12 +90,14 @@ export function LiftPanel(props) {
     scope,
     catalog,
   } = props;
-  // An export can hold both sides only if the test stores are exactly one or more store groups.
-  const { store_group: testGroups, ...others } = pickHierarchy(scope.filter, LOCATIONS);
+  // An export can hold both sides only if the test stores are one or more store groups.
+  const { store_group: testGroups, store: testStores } = scope.filter;
   const filter = { ...control.query.filter, store_group: [...(testGroups ?? []), scope.options.control] };
-  const canExport = testGroups && Object.keys(others).length === 0;
+  const canExport = testGroups && !testStores;
+  // The heading names only what applies to both sides.
+  const sharedFilter = pickDimensions(getControlFilter(scope), (dimension) => dimension !== 'store_group');
   const title = `Lift over ${getName(catalog, 'store_group', scope.options.control)}`;
-  return html`<${Panel} id="lift" title=${title} filter=${scope.filter} catalog=${catalog}
+  return html`<${Panel} id="lift" title=${title} filter=${sharedFilter} catalog=${catalog}
     result=${control.status === 'complete' ? totals : control}
     exportQuery=${canExport ? { ...control.query, filter, group_by: ['store_group'] } : null}>
     <${LiftTable} ...${props} />

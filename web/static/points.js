@@ -25,10 +25,10 @@ function listCohorts(stores, range) {
     const closed = store.closed && store.closed < range.to ? store.closed : '';
     let key = `${version === null} ${missingFrom} ${store.start_hour} ${opened} ${closed}`;
     for (const { from, to, reason } of gaps) key += ` ${from}${to}${reason}`;
-    for (const closure of store.closures ?? []) {
-      if (overlapsRange(closure, range)) key += ` ${closure.from}${closure.to}`;
+    for (const closure of [...(store.closures ?? []), ...(store.weekly_closures ?? [])]) {
+      if (overlapsRange(closure, range)) key += ` ${closure.from}${closure.to}${closure.weekday}`;
     }
-    return store.weekly_closures ? key + JSON.stringify(store.weekly_closures) : key;
+    return key;
   });
   return [...cohorts.values()];
 }

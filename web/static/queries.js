@@ -3,6 +3,7 @@
 
 import {
   ATTRIBUTE_PREFIX,
+  compileFilter,
   getHierarchy,
   LOCATIONS,
   PRODUCTS,
@@ -12,6 +13,7 @@ import {
 } from './catalog.js';
 import { addDays } from './dates.js';
 import { getColumnName, MEASURES, OWN_DAYS, OWN_RATE } from './measures.js';
+import { addOperandColumns } from './precision.js';
 
 export const HEAT_PAGE_SIZE = 20;
 export const MAX_SEARCH_MATCHES = 500;
@@ -117,19 +119,30 @@ export function resolveBoard(scope, catalog, hierarchy) {
   const selectedLevel = listLevels(catalog, hierarchy).find((level) => level === options[`${name}_level`]);
   const level = searchText ? child : (selectedLevel ?? parent);
 
-  // A board ignores the selection at and below its level, so that siblings stay listed. A search ignores all levels.
-  const filter = pickDimensions(scope.filter, (dimension) =>
-    searchText ? getHierarchy(dimension) !== hierarchy : dimension !== level && dimension !== child,
-  );
-  const matches = searchText ? searchMembers(catalog, child, searchText) : null;
+  // A board ignores the selection at and below its level, so that siblings stay listed.
+  const filter = pickDimensions(scope.filter, (dimension) => dimension !== level && dimension !== child);
+  const namedMembers = searchText ? searchMembers(catalog, child, searchText) : null;
+  const matches = namedMembers?.filter(compileFilter(filter, hierarchy));
   if (matches) filter[child] = matches.slice(0, MAX_SEARCH_MATCHES).map((member) => member.id);
+  const outsideCount = (namedMembers?.length ?? 0) - (matches?.length ?? 0);
 
-  const columns = listTableColumns(scope, level);
+  // The share of a search result would be its share of the matches.
+  const columns = listTableColumns(scope, level).filter(({ id }) => !searchText || id !== 'share');
   const rank = scope.comparisons.length > 0 ? options[`${name}_rank`] : 'value';
   const sort = { gain: '-change', loss: 'change' }[rank] ?? options[`${name}_sort`];
   const sortColumn = columns.find(({ id }) => id === sort.replace(/^-/, '')) ?? columns[0];
   const isAscending = sort === sortColumn.id;
-  return { level, filter, columns, rank, sortColumn, isAscending, searchText, matchCount: matches?.length };
+  return {
+    level,
+    filter,
+    columns,
+    rank,
+    sortColumn,
+    isAscending,
+    searchText,
+    matchCount: matches?.length,
+    outsideCount,
+  };
 }
 
 /** @type {(scope: Scope, filter: Filter, columns: string[]) => Query} */
@@ -208,10 +221,23 @@ function buildHeatQueries(scope, problemStoreIDs, firstIndex) {
     to: heatDay,
   };
   const page = { order_by: `-${measure.column}`, limit: HEAT_PAGE_SIZE, offset: isProblemsOnly ? 0 : offset };
+  const heatStores = { ...query, group_by: ['store'], ...page };
   return {
-    heatStores: { ...query, group_by: ['store'], ...page },
+    heatStores,
     heatHours: { ...query, group_by: ['store', 'hour_of_day'], stores_of: firstIndex },
+    // The stores without a row follow the others, so a later page needs to know which ones had a row.
+    ...(page.offset > 0 && { heatEarlierStores: { ...heatStores, offset: 0, limit: page.offset } }),
   };
+}
+
+/**
+ * Returns the filter of the control stores. If stores or store groups are the test, every other filter narrows both
+ * sides. Otherwise the selected regions or attribute values are the test, and do not apply to the control.
+ * @type {(scope: Scope) => Filter}
+ */
+export function getControlFilter({ filter, options }) {
+  const { store, store_group, ...others } = filter;
+  return { ...(store || store_group ? others : pickHierarchy(others, PRODUCTS)), store_group: [options.control] };
 }
 
 /**
@@ -229,10 +255,7 @@ export function buildQueries(scope, catalog, problemStoreIDs = []) {
   }
   // Returns by return date have no category.
   if (awaitsReturns(scope, catalog) && !scope.hasProductFilter) queries.returnDate = buildReturnDateQuery(scope);
-  if (scope.options.control) {
-    const filter = { ...pickHierarchy(scope.filter, PRODUCTS), store_group: [scope.options.control] };
-    queries.control = buildTotalsQuery(scope, filter);
-  }
+  if (scope.options.control) queries.control = buildTotalsQuery(scope, getControlFilter(scope));
   return { ...queries, ...buildHeatQueries(scope, problemStoreIDs, Object.keys(queries).length) };
 }
 
@@ -241,4 +264,4 @@ export function buildQueries(scope, catalog, problemStoreIDs = []) {
  * @type {(queries: Record<string, Query>, catalog: Catalog) => string}
  */
 export const encodeBatch = (queries, catalog) =>
-  JSON.stringify({ queries: Object.values(queries), known_revision: catalog.chain_revision });
+  JSON.stringify({ queries: Object.values(queries).map(addOperandColumns), known_revision: catalog.chain_revision });

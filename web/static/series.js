@@ -12,6 +12,7 @@ import { html } from './html.js';
 import { capitalizeText, formatExact } from './measures.js';
 import { listPoints } from './points.js';
 import { listTableColumns } from './queries.js';
+import { explainRefundBasis } from './view.js';
 
 /** @type {Record<string, string>} */
 const EMPTY_MESSAGES = {
@@ -83,6 +84,8 @@ function SeriesBody(props) {
   } = props;
   const points = useMemo(() => listPoints(props), [series, stores]);
   if (scope.measure.countsBaskets && !scope.hasBaskets) return html`<${BasketNotice} measure=${scope.measure} />`;
+  const refundNotice = explainRefundBasis(scope, { hasHours: scope.grain === 'hour' });
+  if (refundNotice) return html`<${EmptyState}>${refundNotice}<//>`;
   if (series.rows.length === 0 && !hasAmount(totals.total, scope.measure)) {
     const firstDay = series.no_data_before ?? '';
     const message =

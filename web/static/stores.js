@@ -2,7 +2,8 @@
 
 import { useState } from 'preact/hooks';
 import { sendRequest, setToken, useResource } from './api.js';
-import { Alert, EmptyState, SearchBox, Segments } from './controls.js';
+import { formatTokenRegions, getName } from './catalog.js';
+import { Alert, EmptyState, PageLink, ResourceAlert, SearchBox, Segments } from './controls.js';
 import { formatDay, formatRange } from './dates.js';
 import { html } from './html.js';
 import { formatCount, formatInteger } from './measures.js';
@@ -11,9 +12,10 @@ import { Brand } from './toolbar.js';
 const REFRESH_INTERVAL_MS = 15_000;
 const PAGE_SIZE = 100;
 const COLUMNS = ['Store', 'State', 'Last contact', 'Released through', 'Version', 'Software', 'Certificate', 'Gaps'];
-/** @type {Record<string, string>} */
+/** @type {Record<string, string>} The most severe comes first. */
 const PROBLEMS = {
   unavailable: 'No server has it',
+  behind: 'Behind',
   never_connected: 'Never connected',
   disconnected: 'Disconnected',
   revoked: 'Revoked',
@@ -32,6 +34,12 @@ const timeFormat = new Intl.DateTimeFormat('en-GB', { dateStyle: 'medium', timeS
 
 /** @param {string} [instant] */
 const formatTime = (instant) => (instant ? timeFormat.format(new Date(instant)) : '–');
+
+/** @param {StoreHealth} health */
+function getSeverityRank({ problems }) {
+  const rank = Object.keys(PROBLEMS).findIndex((name) => problems.includes(name));
+  return rank < 0 ? Object.keys(PROBLEMS).length : rank;
+}
 
 /** @param {StoreGap} gap */
 const describeGap = (gap) => `${formatRange(gap)}: ${gap.reason.replaceAll('_', ' ')}`;
@@ -63,8 +71,8 @@ function StoreRow({ health, onClear }) {
   </tr>`;
 }
 
-/** @param {{ stores: StoreHealth[], onClear: (gap: StoreGap) => void }} props */
-function StoreTable({ stores, onClear }) {
+/** @param {{ stores: StoreHealth[], catalog: Catalog, onClear: (gap: StoreGap) => void }} props */
+function StoreTable({ stores, catalog, onClear }) {
   const [problem, setProblem] = useState('');
   const [search, setSearch] = useState('');
   const [rowLimit, setRowLimit] = useState(PAGE_SIZE);
@@ -75,16 +83,20 @@ function StoreTable({ stores, onClear }) {
     .map(([name, text]) => [name, `${text} (${formatInteger(selectStores(name).length)})`]);
   /** @param {StoreHealth} health */
   const matchesSearch = ({ store, name, region, software }) =>
-    [store, name, region, software].join(' ').toLowerCase().includes(search.trim().toLowerCase());
+    [store, name, region, getName(catalog, 'region', region), software]
+      .join(' ')
+      .toLowerCase()
+      .includes(search.trim().toLowerCase());
   const rows = selectStores(problem).filter(matchesSearch);
-  rows.sort((a, b) => b.problems.length - a.problems.length);
+  rows.sort((a, b) => getSeverityRank(a) - getSeverityRank(b));
+  const regionText = formatTokenRegions(catalog);
   const connectedCount = stores.filter(({ connected }) => connected).length;
   /** @param {StoreHealth} health */
   const renderRow = (health) => html`<${StoreRow} key=${health.store} health=${health} onClear=${onClear} />`;
   return html`<section id="store-health" class="card panel">
     <header>
       <hgroup>
-        <h2>Store health</h2>
+        <h2>Store health${regionText && `: ${regionText}`}</h2>
         <p class="note">${formatInteger(connectedCount)} of ${formatCount(stores.length, 'store')} connected.
           Times are in your time zone.</p>
       </hgroup>
@@ -102,9 +114,11 @@ function StoreTable({ stores, onClear }) {
   </section>`;
 }
 
-export function StoresPage() {
+/** @param {{ catalog: Catalog, updateView: UpdateView }} props */
+export function StoresPage({ catalog, updateView }) {
   /** @type {ReturnType<typeof useResource<StoreList>>} */
-  const { data, error, reload } = useResource('v1/stores', undefined, REFRESH_INTERVAL_MS);
+  const resource = useResource('v1/stores', undefined, REFRESH_INTERVAL_MS);
+  const { data, reload } = resource;
   const [clearingError, setClearingError] = useState('');
   /** @param {StoreGap} gap */
   function clearGap({ store, from, to }) {
@@ -117,14 +131,18 @@ export function StoresPage() {
   const silentIDs = data?.unreachable_aggregators.join(', ');
   const silenceNotice =
     silentIDs && `${silentIDs} did not report. A store that is connected there appears disconnected.`;
-  const notices = [error, clearingError, silenceNotice].filter(Boolean);
+  const notices = [clearingError, silenceNotice].filter(Boolean);
   return html`<header class="toolbar">
       <${Brand} />
       <div class="toolbar-end">
-        <a href=".">Sales</a>
+        <${PageLink} page="" updateView=${updateView}>Sales<//>
         <button class="plain" onClick=${() => setToken('')}>Sign out</button>
       </div>
     </header>
-    <div class="sticky">${notices.map((text) => html`<${Alert}>${text}<//>`)}</div>
-    <main aria-busy=${!data}>${data && html`<${StoreTable} stores=${data.stores} onClear=${clearGap} />`}</main>`;
+    <div class="sticky">
+      <${ResourceAlert} resource=${resource} />${notices.map((text) => html`<${Alert}>${text}<//>`)}
+    </div>
+    <main aria-busy=${!data}>
+      ${data && html`<${StoreTable} stores=${data.stores} catalog=${catalog} onClear=${clearGap} />`}
+    </main>`;
 }

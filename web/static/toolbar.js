@@ -1,7 +1,7 @@
 import { useLayoutEffect, useRef, useState } from 'preact/hooks';
 import { setToken } from './api.js';
 import { LOCATIONS, PRODUCTS } from './catalog.js';
-import { Select, Stepper } from './controls.js';
+import { PageLink, Select, Stepper } from './controls.js';
 import { formatRange } from './dates.js';
 import { FilterPath } from './filters.js';
 import { findWholeGrain, getBucket, stepRange } from './grains.js';
@@ -95,7 +95,7 @@ export function Toolbar(props) {
     <div class="toolbar-end">
       <button id="live" class=${isStale ? 'stale' : ''} aria-pressed=${isLive}
         onClick=${() => updateView({ live: isLive ? 'off' : 'on' })}>${isLive ? liveText : 'Paused'}</button>
-      <a id="stores-link" href="?page=stores">Stores</a>
+      <${PageLink} page="stores" updateView=${updateView}>Stores<//>
       <button class="plain" popovertarget="help">Help</button>
       <button class="plain" id="sign-out" onClick=${() => setToken('')}>Sign out</button>
     </div>

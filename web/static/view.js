@@ -62,24 +62,28 @@ export const CHOICES = {
 };
 const DATES = ['from', 'to', 'heat_day'];
 const BOARD_TEXTS = ['level', 'search', 'sort'].flatMap((name) => [`location_${name}`, `product_${name}`]);
-const TEXTS = [...BOARD_TEXTS, 'store_limit', 'control', 'coverage_search', 'heat_page'];
+const TEXTS = [...BOARD_TEXTS, 'store_limit', 'control', 'coverage_search', 'heat_page', 'page'];
+const OPTIONS = [...Object.keys(CHOICES), ...DATES, ...TEXTS];
 const FILTERS = ['store_group', 'region', 'store', 'department', 'category'];
 
 /** @type {(search: string) => View} */
 export function parseView(search) {
   const parameters = new URLSearchParams(search);
   /** @type {View} */
-  const { options, filter } = { options: {}, filter: {} };
-  for (const name of [...Object.keys(CHOICES), ...DATES, ...TEXTS]) {
+  const view = { options: {}, filter: {}, invalidParameters: [], unknownParameters: [] };
+  for (const name of OPTIONS) {
     const value = parameters.get(name) ?? '';
     const isValid = DATES.includes(name) ? isValidDay(value) : (CHOICES[name]?.includes(value) ?? true);
-    options[name] = isValid ? value : (CHOICES[name]?.[0] ?? '');
+    if (value && !isValid) view.invalidParameters.push([name, value]);
+    view.options[name] = isValid ? value : (CHOICES[name]?.[0] ?? '');
   }
-  for (const [name, id] of parameters) {
+  for (const name of new Set(parameters.keys())) {
+    const ids = parameters.getAll(name).filter(Boolean);
     const isFilter = FILTERS.includes(name) || name.startsWith(ATTRIBUTE_PREFIX);
-    if (isFilter && id) filter[name] = [...(filter[name] ?? []), id];
+    if (isFilter && ids.length > 0) view.filter[name] = ids;
+    if (!isFilter && !OPTIONS.includes(name)) view.unknownParameters.push(name);
   }
-  return { options, filter };
+  return view;
 }
 
 /**
@@ -89,7 +93,10 @@ export function parseView(search) {
 export function applyChanges(search, changes) {
   const parameters = new URLSearchParams(search);
   // Explicit dates replace a preset, and any other change can reorder the heat map's pages.
-  const impliedChanges = { heat_page: '', ...(changes.from && { range: '', days: '' }) };
+  const impliedChanges = {
+    ...(!('page' in changes) && { heat_page: '' }),
+    ...(changes.from && { range: '', days: '' }),
+  };
   for (const [name, values] of Object.entries({ ...impliedChanges, ...changes })) {
     parameters.delete(name);
     for (const value of [values].flat()) {
@@ -146,4 +153,16 @@ export function checkRange(range) {
   if (range.to < range.from) return 'The last day is before the first day.';
   const dayCount = countDays(range);
   return dayCount > MAX_RANGE_DAYS ? `The range has ${dayCount} days. The limit is ${MAX_RANGE_DAYS}.` : '';
+}
+
+/**
+ * Returns why a panel by hour or by product cannot show the measure of scope, or an empty string.
+ * @type {(scope: Scope, detail: { hasHours?: boolean, hasCategories?: boolean }) => string}
+ */
+export function explainRefundBasis({ options, measure, hasProductFilter }, { hasHours, hasCategories }) {
+  if (options.refund_basis !== 'return_date' || !measure.hasReturns || measure === MEASURES.net) return '';
+  if (hasCategories || hasProductFilter) {
+    return 'Returns by return date have no category. Choose "Returns by sale date".';
+  }
+  return hasHours ? 'Returns by return date have no hour. See them by day, or choose "Returns by sale date".' : '';
 }

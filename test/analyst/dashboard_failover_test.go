@@ -1,0 +1,196 @@
+package analyst_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/network"
+	cdppage "github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
+)
+
+// refreshTimer counts the page's requests by method. Its timeRefresh opens a view, and returns the milliseconds until
+// the frame that shows its answer. It uses only what the pages of all releases have.
+const refreshTimer = `
+	window.requestCounts = { POST: 0, OPTIONS: 0 };
+	const originalFetch = window.fetch;
+	window.fetch = (url, options) => (requestCounts[options.method]++, originalFetch(url, options));
+	window.timeRefresh = (search) => new Promise((resolve) => {
+		const [main, startTime] = [document.querySelector('main'), performance.now()];
+		new MutationObserver((_, observer) => {
+			if (main.ariaBusy === 'true') return;
+			observer.disconnect();
+			const hasAnswer = Boolean(document.querySelector('#location table'));
+			requestAnimationFrame(() => setTimeout(() => resolve(hasAnswer ? performance.now() - startTime : -1)));
+		}).observe(main, { attributeFilter: ['aria-busy'] });
+		history.pushState(null, '', '?' + search);
+		dispatchEvent(new PopStateEvent('popstate'));
+	});`
+
+func (p *page) installRefreshTimer() {
+	script := cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: refreshTimer}
+	_, err := chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, script)
+	requireNoError(p.t, err)
+}
+
+func (p *page) evaluateNumber(expression string) float64 {
+	p.t.Helper()
+	value, err := chromedp.Run(p.ctx, chromedp.Evaluate[float64](expression, chromedp.EvalAwaitPromise))
+	requireNoError(p.t, err)
+	return value
+}
+
+func (p *page) timeRefresh(search string) (milliseconds float64) {
+	p.t.Helper()
+	if milliseconds = p.evaluateNumber(fmt.Sprintf("timeRefresh(%q)", search)); milliseconds < 0 {
+		p.t.Fatalf("the view %s has no answer", search)
+	}
+	return milliseconds
+}
+
+// setLinkLatency delays every request of the tab.
+func (p *page) setLinkLatency(latency time.Duration) {
+	conditions := network.EmulateNetworkConditionsByRuleParams{MatchedNetworkConditions: []*network.Conditions{
+		{Latency: latency.Seconds() * 1e3, DownloadThroughput: -1, UploadThroughput: -1},
+	}}
+	_, err := chromedp.Call(p.ctx, network.EmulateNetworkConditionsByRule, conditions)
+	requireNoError(p.t, err)
+}
+
+// startTLSAggregators gives the aggregators names under .localhost, which the browser resolves to the loopback address,
+// and starts them with TLS. It returns a tab that trusts their keys, and whose url is the first one's.
+func startTLSAggregators(t *testing.T, cluster *localcluster.Cluster) *page {
+	for index, aggregator := range cluster.Aggregators {
+		_, port, _ := net.SplitHostPort(aggregator.HTTPAddress)
+		cluster.Chain.Aggregators[index].HTTPAddress = aggregator.ID + ".localhost:" + port
+		aggregator.ExtraArguments = []string{"--http-listen", "0.0.0.0:" + port} // A loopback listener has no TLS.
+	}
+	requireNoError(t, cluster.RunInit(t.Context()))
+	authority, err := pki.ReadRoots(cluster.BundleDirectory + "/ca.pem")
+	requireNoError(t, err)
+	for _, aggregator := range cluster.Aggregators {
+		requireNoError(t, aggregator.Start())
+	}
+	var keyHashes []string
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	for _, aggregator := range cluster.Aggregators {
+		config := &tls.Config{RootCAs: authority, ServerName: aggregator.ID + ".localhost"}
+		requireNoError(t, localcluster.WaitUntil(ctx, func() error {
+			connection, err := tls.Dial("tcp", aggregator.HTTPAddress, config)
+			if err != nil {
+				return err
+			}
+			hash := sha256.Sum256(connection.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo)
+			keyHashes = append(keyHashes, base64.StdEncoding.EncodeToString(hash[:]))
+			return connection.Close()
+		}))
+	}
+	p := openPage(t, chromedp.Flag("ignore-certificate-errors-spki-list", strings.Join(keyHashes, ",")))
+	p.url = "https://" + cluster.Chain.Aggregators[0].HTTPAddress + "/"
+	return p
+}
+
+func TestDashboardFailsOverWithTLS(t *testing.T) {
+	t.Parallel()
+	now := getInstant(5, 7, 0)
+	file := buildDashboardChain(
+		chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
+		chain.FileStore{ID: "S1", Region: "south", TimeZone: "UTC"})
+	options := localcluster.Options{Chain: file, ManualClock: getInstant(4, 0, 0), AggregatorClock: now}
+	cluster := clustertest.New(t, options)
+	p := startTLSAggregators(t, cluster)
+	requireNoError(t, cluster.StartGateways(t.Context()))
+	for _, gateway := range cluster.Gateways {
+		recordHour(t, gateway, buildHourSales(getInstant(4, 9, 0), 100))
+		releaseThrough(t, gateway, now)
+	}
+	p.installRefreshTimer()
+	const view = "from=2027-01-04&live=off"
+	p.openPage(view + "#token=" + cluster.AnalystToken)
+	p.waitForText("#total-sales", "Sales 224.00")
+	p.waitForValue(`new Set(performance.getEntriesByType('resource').filter(({ responseStatus }) => responseStatus === 204)
+		.map(({ name }) => name)).size`, "3")
+
+	// A slow link delays every aggregator's replies, so it is no reason to repeat a batch.
+	p.setLinkLatency(time.Second)
+	batchCount := p.evaluateNumber("requestCounts.POST")
+	p.timeRefresh(view + "&measure=footfall")
+	if addedCount := p.evaluateNumber("requestCounts.POST") - batchCount; addedCount != 1 {
+		t.Errorf("a slow link caused %v batches, expected 1", addedCount)
+	}
+	p.setLinkLatency(0)
+
+	cluster.Aggregators[0].Pause()
+	t.Logf("refresh with a paused aggregator: %.0f ms", p.timeRefresh(view+"&region=north"))
+	p.waitForText("#total-sales", "Sales 112.00")
+
+	cluster.Aggregators[0].Kill()
+	p.click("#stores-link")
+	p.waitForText("[data-store=N1]", "N1")
+	p.click("#sales-link")
+	p.waitForText("#location-path", "North")
+	p.waitForText("#total-sales", "Sales 112.00")
+	requireSubstrings(t, p.downloadCSV("location"), "North,north,112.00")
+}
+
+// BenchmarkRefresh times a change of view, from the event to the frame with its answer. Each iteration loads the page
+// from the first aggregator. The page is that of the binary, which clustertest.BinaryVariable can select.
+func BenchmarkRefresh(b *testing.B) {
+	cluster, tab := startPresetCluster(b), openPage(b)
+	tab.installRefreshTimer()
+	tab.signIn(cluster)
+	first := cluster.Aggregators[0]
+	for _, condition := range []struct {
+		name           string
+		latency        time.Duration
+		inject, repair func()
+	}{
+		{"healthy", 0, func() {}, func() {}},
+		{"paused", 0, first.Pause, first.Resume},
+		{"killed", 0, first.Kill, func() { requireNoError(b, first.Restart(b.Context())) }},
+		{"paused-20ms-link", 20 * time.Millisecond, first.Pause, first.Resume},
+		{"healthy-300ms-link", 300 * time.Millisecond, func() {}, func() {}},
+	} {
+		b.Run(condition.name, func(b *testing.B) {
+			p := *tab
+			p.t = b
+			var durations []float64
+			var batchCount, probeCount float64
+			for b.Loop() {
+				p.setLinkLatency(condition.latency)
+				p.openPage("live=off&measure=footfall")
+				p.waitForElement("#location table")
+				// These make the browser compile the page, and the aggregators build what the view reads.
+				p.timeRefresh("live=off")
+				p.timeRefresh("live=off&measure=footfall")
+				p.evaluateNumber("requestCounts.POST = requestCounts.OPTIONS = 0")
+				condition.inject()
+				durations = append(durations, p.timeRefresh("live=off"))
+				batchCount += p.evaluateNumber("requestCounts.POST")
+				probeCount += p.evaluateNumber("requestCounts.OPTIONS")
+				condition.repair()
+				requireNoError(b, first.WaitUntilReady(b.Context()))
+			}
+			slices.Sort(durations)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(durations[len(durations)/2], "median-ms")
+			b.ReportMetric(slices.Max(durations), "max-ms")
+			b.ReportMetric(batchCount/float64(b.N), "batches/op")
+			b.ReportMetric(probeCount/float64(b.N), "probes/op")
+		})
+	}
+}

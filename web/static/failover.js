@@ -1,0 +1,165 @@
+// Chooses the aggregator that answers a request.
+//
+// A paused aggregator keeps its connections open, and so looks like a long query or a slow link. Probes tell them
+// apart: a request is repeated elsewhere only if its aggregator ignores a probe while another one answers.
+
+/** The silence after which a pending request's aggregator is probed, unless its round trip is longer. */
+const MIN_PROBE_DELAY_MS = 25;
+const MAX_PROBE_DELAY_MS = 1000;
+/** A probe is overdue after this time plus its aggregator's round trip. */
+const PROBE_MARGIN_MS = 25;
+/** Early hedges are limited, because an overloaded cluster also answers probes late. Further ones wait longer. */
+const HEDGE_BURST = 3;
+const REQUESTS_PER_HEDGE = 10;
+const LIMITED_PROBE_MARGIN_MS = 500;
+/** It is below the time for which a browser and an aggregator keep an idle connection. */
+const WARM_UP_INTERVAL_MS = 60_000;
+const PROBE_TIMEOUT_MS = 10_000;
+
+export const PAGE_URL = new URL('.', location.href).href;
+/** The base URLs of the aggregators, in the order in which a request tries them. */
+let baseURLs = [PAGE_URL];
+/** @type {Map<string, number>} The duration of each aggregator's last answered probe. */
+const roundTripsMs = new Map();
+/** @type {Map<string, Promise<void>>} */
+const pendingProbes = new Map();
+let hedgeTokenCount = HEDGE_BURST;
+let lastWarmUpTime = Number.NEGATIVE_INFINITY;
+
+/** @type {(delayMs: number) => Promise<void>} */
+const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
+
+/**
+ * Resolves once the aggregator has answered or refused, or after PROBE_TIMEOUT_MS. The probe has the URL and header
+ * names of a batch, so it leaves an open connection and a cached CORS preflight for one. It needs no token.
+ * @type {(baseURL: string) => Promise<void>}
+ */
+function probeAggregator(baseURL) {
+  const pendingProbe = pendingProbes.get(baseURL);
+  if (pendingProbe) return pendingProbe;
+  const startTime = performance.now();
+  const headers = { Authorization: 'none', 'Content-Type': 'application/json' };
+  // A probe that a pause has delayed must not raise the next timeout by as much.
+  const maxRoundTripMs = 2 * (roundTripsMs.get(baseURL) ?? MAX_PROBE_DELAY_MS) + PROBE_MARGIN_MS;
+  const recordRoundTrip = () => {
+    roundTripsMs.set(baseURL, Math.min(performance.now() - startTime, maxRoundTripMs));
+  };
+  const probe = fetch(`${baseURL}v1/batch`, {
+    method: 'OPTIONS',
+    headers,
+    signal: AbortSignal.timeout(PROBE_TIMEOUT_MS),
+  })
+    .then(recordRoundTrip, () => {})
+    .finally(() => pendingProbes.delete(baseURL));
+  pendingProbes.set(baseURL, probe);
+  return probe;
+}
+
+/** Keeps a connection to every aggregator. The first probe pays for the handshakes, and the second times the link. */
+function warmUpConnections() {
+  if (baseURLs.length === 1 || performance.now() - lastWarmUpTime < WARM_UP_INTERVAL_MS) return;
+  lastWarmUpTime = performance.now();
+  for (const baseURL of baseURLs) probeAggregator(baseURL).then(() => probeAggregator(baseURL));
+}
+
+/** @param {CatalogReply['aggregators']} aggregators */
+export function addAggregators(aggregators) {
+  baseURLs = [...new Set([...baseURLs, ...aggregators.map(({ url }) => new URL(url).href)])];
+}
+
+/** Makes the next request start with another aggregator. */
+export function rotateAggregators() {
+  baseURLs = [...baseURLs.slice(1), baseURLs[0]];
+}
+
+/** @typedef {{ response: Response, content: Blob }} Reply */
+/** @typedef {(baseURL: string, signal: AbortSignal, onProgress: () => void) => Promise<Reply | null>} FetchReply */
+/** @typedef {{ baseURL: string, lastProgressTime: number, isEnded: boolean }} Attempt */
+
+/**
+ * Returns one of otherURLs that responds while the attempt's aggregator ignores a probe, or undefined.
+ * @type {(attempt: Attempt, otherURLs: string[]) => Promise<string | undefined>}
+ */
+async function checkAttempt(attempt, otherURLs) {
+  const startTime = performance.now();
+  let isAnswered = false;
+  const probe = probeAggregator(attempt.baseURL).then(() => {
+    isAnswered = performance.now() - startTime < PROBE_TIMEOUT_MS / 2;
+  });
+  const isResponsive = () => isAnswered || attempt.isEnded || attempt.lastProgressTime > startTime;
+  const marginMs = hedgeTokenCount >= 1 ? PROBE_MARGIN_MS : LIMITED_PROBE_MARGIN_MS;
+  await Promise.race([probe, sleep((roundTripsMs.get(attempt.baseURL) ?? 0) + marginMs)]);
+  if (isResponsive()) return undefined;
+
+  const secondStartTime = performance.now();
+  const otherURL = await Promise.race(otherURLs.map((url) => probeAggregator(url).then(() => url)));
+  // If the browser's own link stalled, the first probe's reply is about to arrive too.
+  await Promise.race([probe, sleep((performance.now() - secondStartTime) / 2)]);
+  if (isResponsive()) return undefined;
+  hedgeTokenCount = Math.max(hedgeTokenCount - 1, 0);
+  return otherURL;
+}
+
+/**
+ * Returns the one of otherURLs to try next, once the attempt has failed or stalled.
+ * @type {(attempt: Attempt, otherURLs: string[], maxSilenceMs: number) => Promise<string>}
+ */
+async function monitorAttempt(attempt, otherURLs, maxSilenceMs) {
+  let delayMs = Math.max(MIN_PROBE_DELAY_MS, roundTripsMs.get(attempt.baseURL) ?? 0);
+  for (; !attempt.isEnded; delayMs = Math.min(2 * delayMs, MAX_PROBE_DELAY_MS)) {
+    await sleep(delayMs);
+    const silenceMs = performance.now() - attempt.lastProgressTime;
+    // An aggregator can answer probes and no query, as with a stuck disk.
+    if (silenceMs > maxSilenceMs) break;
+    const otherURL = !attempt.isEnded && silenceMs >= delayMs / 2 && (await checkAttempt(attempt, otherURLs));
+    if (otherURL) return otherURL;
+  }
+  return otherURLs[0];
+}
+
+/**
+ * Tries the aggregators in turn: the next one at once after a failure, and beside a stalled one. Returns the first
+ * reply with a status below 500, or else the last reply, or null. The caller must abort signal afterwards.
+ * @type {(fetchReply: FetchReply, maxSilenceMs: number, signal: AbortSignal) => Promise<Reply | null>}
+ */
+export async function raceAggregators(fetchReply, maxSilenceMs, signal) {
+  hedgeTokenCount = Math.min(hedgeTokenCount + 1 / REQUESTS_PER_HEDGE, HEDGE_BURST);
+  /** @type {Map<Attempt, Promise<{ attempt: Attempt, reply: Reply | null }>>} */
+  const outcomes = new Map();
+  let untriedURLs = baseURLs;
+  /** @type {Promise<string>[]} The monitor of the latest attempt, while an aggregator is untried. */
+  let monitors = [];
+  /** @param {string} baseURL */
+  function startAttempt(baseURL) {
+    const attempt = { baseURL, lastProgressTime: performance.now(), isEnded: false };
+    const recordProgress = () => {
+      attempt.lastProgressTime = performance.now();
+    };
+    const outcome = fetchReply(baseURL, signal, recordProgress).then((reply) => {
+      attempt.isEnded = true;
+      return { attempt, reply };
+    });
+    outcomes.set(attempt, outcome);
+    untriedURLs = untriedURLs.filter((url) => url !== baseURL);
+    monitors = untriedURLs.length > 0 ? [monitorAttempt(attempt, untriedURLs, maxSilenceMs)] : [];
+  }
+
+  let lastReply = null;
+  startAttempt(baseURLs[0]);
+  while (outcomes.size > 0) {
+    const event = await Promise.race([...outcomes.values(), ...monitors]);
+    if (signal.aborted) break;
+    if (typeof event === 'object') {
+      outcomes.delete(event.attempt);
+      lastReply = event.reply ?? lastReply;
+    }
+    if (typeof event === 'object' && event.reply && event.reply.response.status < 500) {
+      // The aggregators that failed or stalled go last.
+      baseURLs = [...new Set([event.attempt.baseURL, ...untriedURLs, ...baseURLs])];
+      warmUpConnections();
+      break;
+    }
+    if (untriedURLs.length > 0) startAttempt(typeof event === 'string' ? event : untriedURLs[0]);
+  }
+  return lastReply;
+}
