@@ -55,7 +55,8 @@ func (p *page) evaluateNumber(expression string) float64 {
 
 func (p *page) timeRefresh(search string) (milliseconds float64) {
 	p.t.Helper()
-	if milliseconds = p.evaluateNumber(fmt.Sprintf("timeRefresh(%q)", search)); milliseconds < 0 {
+	milliseconds = p.evaluateNumber(fmt.Sprintf("timeRefresh(%q)", search))
+	if milliseconds < 0 {
 		p.t.Fatalf("the view %s has no answer", search)
 	}
 	return milliseconds

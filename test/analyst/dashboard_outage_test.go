@@ -27,14 +27,15 @@ func TestDashboardDuringOutages(t *testing.T) {
 	options := localcluster.Options{ManualClock: start, UseLinks: true, Chain: buildDashboardChain(stores...)}
 	cluster := clustertest.Start(t, options)
 	for index, gateway := range cluster.Gateways {
-		// The last two hours have no sales, so that the released total does not depend on the minute.
-		for hourIndex := range hourCount - 2 {
+		// The last hour has no sales, so that the released total does not depend on the minute. With 12 baskets an hour,
+		// that silence is no gap.
+		for hourIndex := range hourCount - 1 {
 			hour := start.Add(time.Duration(hourIndex) * time.Hour)
 			if stores[index].Region == "south" && hourIndex == hourCount-offlineHourCount {
 				releaseThrough(t, gateway, hour)
 				gateway.Link.Cut()
 			}
-			recordHour(t, gateway, buildHourSales(hour, 100))
+			recordHour(t, gateway, buildHourSales(hour, 100)[:12])
 		}
 	}
 	for _, gateway := range cluster.Gateways[:2] {
@@ -69,7 +70,7 @@ func TestDashboardDuringOutages(t *testing.T) {
 		requireNoError(t, err)
 	}
 	p.waitForText("#coverage:not(.warning)", "5 stores")
-	p.waitForText("#total-sales", "Sales 39,200.00")
+	p.waitForText("#total-sales", "Sales 21,300.00")
 	checkAggregatorFaults(p, cluster.Aggregators)
 }
 
@@ -77,20 +78,20 @@ func TestDashboardDuringOutages(t *testing.T) {
 func checkAggregatorFaults(p *page, aggregators []*localcluster.Aggregator) {
 	aggregators[0].Pause()
 	p.click("#location [data-id=south]")
-	p.waitForText("#total-sales", "Sales 23,520.00")
+	p.waitForText("#total-sales", "Sales 12,780.00")
 	p.waitForText("#live", "Live")
 
 	aggregators[1].Pause()
 	aggregators[2].Pause()
 	p.waitForText("#connection", "Not updated since")
 	p.waitForText("#live", "Not updating")
-	p.waitForText("#total-sales", "Sales 23,520.00")
+	p.waitForText("#total-sales", "Sales 12,780.00")
 
 	// One aggregator responds, without a quorum. Only a new view has no earlier figures to keep.
 	aggregators[0].Resume()
 	p.waitForText("#connection", "Not updated since", "Too few servers respond")
 	p.waitForText("#live", "Not updating")
-	p.waitForText("#total-sales", "Sales 23,520.00")
+	p.waitForText("#total-sales", "Sales 12,780.00")
 	p.selectOption("compare", "none")
 	p.waitForText("#coverage", "Unavailable", "3 stores unavailable")
 	p.waitForText("#live", "Not updating")
@@ -100,6 +101,6 @@ func checkAggregatorFaults(p *page, aggregators []*localcluster.Aggregator) {
 	aggregators[0].Kill()
 	aggregators[1].Resume()
 	aggregators[2].Resume()
-	p.waitForText("#total-sales", "Sales 23,520.00")
+	p.waitForText("#total-sales", "Sales 12,780.00")
 	p.waitForText("#live", "Live")
 }

@@ -6,7 +6,7 @@ import { createHash } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { indexCatalog, LOCATIONS, PRODUCTS } from '../../../../../web/static/catalog.js';
 import { addDays } from '../../../../../web/static/dates.js';
-import { buildQueries, listLevels, resolveBoard } from '../../../../../web/static/queries.js';
+import { buildQueries, encodeBatch, listLevels, resolveBoard } from '../../../../../web/static/queries.js';
 import { applyChanges, CHOICES, parseView, resolveView } from '../../../../../web/static/view.js';
 
 const VIEW_COUNT = 1000;
@@ -97,5 +97,5 @@ for (let index = 0; index < VIEW_COUNT; index++) {
   const queries = buildQueries(resolveView(parseView(view), catalog), catalog, problemStoreIDs);
   // The dates are only in the queries, where they are moved.
   const undatedView = applyChanges(view, { from: '', to: '' });
-  console.log(JSON.stringify({ view: undatedView, queries: Object.values(queries) }));
+  console.log(JSON.stringify({ view: undatedView, queries: JSON.parse(encodeBatch(queries, catalog)).queries }));
 }
