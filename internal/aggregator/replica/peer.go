@@ -19,6 +19,8 @@ type peer struct {
 	id              string
 	repliedAt       time.Duration
 	responsiveUntil time.Duration
+	// hasFastLink means that the peer has once replied to a probe within stallTimeout.
+	hasFastLink bool
 
 	// The report is the peer's entries and state as of sequence.
 	//
@@ -143,6 +145,7 @@ func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
 		p.repliedProbeID = max(p.repliedProbeID, status.ProbeId)
 		p.repliedAt = n.GetTime()
 		p.responsiveUntil = p.repliedAt + responseTimeout
+		p.hasFastLink = p.hasFastLink || status.ProbeId == p.getLastProbeID() && p.repliedAt-p.probeSentAt < stallTimeout
 	}
 	if status.ToSequence <= p.sequence {
 		return

@@ -15,7 +15,12 @@ const (
 	// fetchTimeout doubles with each retry, up to maxFetchDoublings times.
 	fetchTimeout      = time.Second
 	maxFetchDoublings = 5
-	maxFetchCount     = 16
+	// A replica that fails in a storm leaves a window of deltas on one survivor only, and barriers wait for their repair.
+	// So each small repair of a ready store allows fetchCountStep more fetches at once. A large one, which may be a
+	// store's whole history, restores minFetchCount.
+	minFetchCount, maxFetchCount = 16, 128
+	fetchCountStep               = 8
+	smallRepairBytes             = 128 << 10
 )
 
 func (s *store) needsFetch() bool { return s.shard != nil && s.canWrite() && s.isBehind() }
@@ -27,8 +32,20 @@ func (n *Node) scheduleFetch(s *store) {
 	}
 }
 
+// resizeFetchWindow follows the arrival of a repair of size bytes for s.
+func (n *Node) resizeFetchWindow(s *store, size int) {
+	n.extraFetchCount = min(n.extraFetchCount+fetchCountStep, maxFetchCount-minFetchCount)
+	if size > smallRepairBytes || !s.local.isReady {
+		n.extraFetchCount = 0
+	}
+}
+
 func (n *Node) startFetches() {
-	for len(n.fetchQueue) > 0 && len(n.fetching) < maxFetchCount && n.fetchQueue[0].fetchTime <= n.GetTime() {
+	if len(n.fetchQueue) == 0 {
+		n.extraFetchCount = 0
+	}
+	limit := minFetchCount + n.extraFetchCount
+	for len(n.fetchQueue) > 0 && len(n.fetching) < limit && n.fetchQueue[0].fetchTime <= n.GetTime() {
 		s := n.fetchQueue[0]
 		n.fetchQueue, s.isFetchScheduled = n.fetchQueue[1:], false
 		if s.needsFetch() {
@@ -37,11 +54,23 @@ func (n *Node) startFetches() {
 	}
 }
 
+// selectPromptSources returns the peers ahead of a ready store that are on a fast link and not stalled. Barriers wait
+// for such a store, so its fetch must not wait for a paused peer, which counts as responsive for responseTimeout.
+func (s *store) selectPromptSources() memberSet {
+	if !s.local.isReady {
+		return 0
+	}
+	return s.selectAhead() & s.shard.selectSelfAndPeers(func(p *peer) bool { return p.hasFastLink && !p.isSkipped })
+}
+
 // startFetch asks a responsive peer that is ahead. The choice rotates by store and by retry, which spreads a rebuild.
 func (n *Node) startFetch(s *store) {
 	sources := s.selectAhead() & n.selectResponsive(s.shard)
 	if sources == 0 {
 		return
+	}
+	if prompt := sources & s.selectPromptSources(); prompt != 0 && s.fetchCount < 2 {
+		sources = prompt
 	}
 	candidates := slices.DeleteFunc(slices.Clone(s.shard.members), func(m *member) bool { return !sources.has(m.index) })
 	s.fetchPeer = candidates[(int(s.code)+s.fetchCount)%len(candidates)].peer
@@ -80,9 +109,14 @@ func (n *Node) finishFetch(s *store, err error) {
 	n.fetching = slices.DeleteFunc(n.fetching, func(other *store) bool { return other == s })
 }
 
+// shouldHedgeFetch reports whether the first fetch has gone to a peer that has since stalled, and another can serve it.
+func (s *store) shouldHedgeFetch() bool {
+	return s.fetchCount == 1 && s.fetchPeer.isSkipped && s.selectPromptSources() != 0
+}
+
 func (n *Node) expireFetches(now time.Duration) {
 	n.fetching = slices.DeleteFunc(n.fetching, func(s *store) bool {
-		if s.shard != nil && s.isBehind() && now < s.fetchTime && now < s.fetchPeer.responsiveUntil {
+		if s.shard != nil && s.isBehind() && now < s.fetchTime && now < s.fetchPeer.responsiveUntil && !s.shouldHedgeFetch() {
 			return false
 		}
 		s.fetchPeer = nil

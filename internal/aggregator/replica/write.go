@@ -45,6 +45,9 @@ func (n *Node) queueDelta(delta *wire.Delta, isRepair bool) {
 		return
 	}
 	size := getDeltaSize(delta)
+	if isRepair {
+		n.resizeFetchWindow(s, size)
+	}
 	if len(s.queued) >= maxQueuedDeltas || !isRepair && n.forwardedBytes+size > maxForwardedBytes {
 		return
 	}
