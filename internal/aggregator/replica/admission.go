@@ -65,7 +65,7 @@ func (n *Node) admitPushes() {
 // getLiveWindowBytes widens the window for a long queue. On busy cores a round of replication takes far longer
 // than on idle ones, whatever its size, so the number of rounds must not grow with the number of stores.
 func getLiveWindowBytes(waitingBytes int) int {
-	const queueDivisor, maxWindowBytes = 4, 4 << 20
+	const queueDivisor, maxWindowBytes = 16, 4 << 20
 	return max(laneWindowBytes[wire.LaneLive], min(waitingBytes/queueDivisor, maxWindowBytes))
 }
 
