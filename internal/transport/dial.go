@@ -2,6 +2,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"time"
 
@@ -39,6 +40,20 @@ func NewGatewayClient(address string, config *tls.Config, dial DialFunc) (*grpc.
 	return newClient(address, config, dial, grpc.WithReadBufferSize(0), grpc.WithWriteBufferSize(gatewayWriteBytes),
 		grpc.WithStaticStreamWindowSize(gatewayWindowBytes), grpc.WithStaticConnWindowSize(gatewayWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxGatewayMessageBytes)))
+}
+
+// FetchTicket runs a handshake with an aggregator and sends no data, which leaves a ticket in config's session cache.
+func FetchTicket(ctx context.Context, address string, config *tls.Config, dial DialFunc) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	connection, err := dial(ctx, address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { connection.Close() })
+	// The ticket precedes the server's HTTP/2 settings.
+	_, err = tls.Client(connection, config).Read(make([]byte, 1))
+	return err
 }
 
 func newPeerClient(address string, config *tls.Config, dial DialFunc) (*grpc.ClientConn, error) {

@@ -142,6 +142,7 @@ func (c *connection) exchangeMessages(ctx context.Context) error {
 			return context.Cause(ctx)
 		case <-changed:
 		case <-heartbeats:
+			c.prefetchTicket(ctx)
 			c.sendHello()
 		case <-c.retryTimer:
 			c.retryTimer = nil
@@ -152,6 +153,10 @@ func (c *connection) exchangeMessages(ctx context.Context) error {
 			c.watchdog.setTimeout(0)
 			if err := c.handleMessage(message); err != nil {
 				return err
+			}
+			// Later acks come on the hour, when all stores have one.
+			if c.ticketDueAt.IsZero() && c.protocol.IsConfirmed() {
+				c.prefetchTicket(ctx)
 			}
 		}
 	}
