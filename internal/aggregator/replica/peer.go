@@ -19,8 +19,8 @@ type peer struct {
 	id              string
 	repliedAt       time.Duration
 	responsiveUntil time.Duration
-	// hasFastLink means that the peer has once replied to a probe within stallTimeout.
-	hasFastLink bool
+	// promptProbeSentAt is when the last probe was sent that the peer answered within stallTimeout.
+	promptProbeSentAt time.Duration
 
 	// The report is the peer's entries and state as of sequence.
 	//
@@ -145,7 +145,9 @@ func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
 		p.repliedProbeID = max(p.repliedProbeID, status.ProbeId)
 		p.repliedAt = n.GetTime()
 		p.responsiveUntil = p.repliedAt + responseTimeout
-		p.hasFastLink = p.hasFastLink || status.ProbeId == p.getLastProbeID() && p.repliedAt-p.probeSentAt < stallTimeout
+		if status.ProbeId == p.getLastProbeID() && p.repliedAt-p.probeSentAt < stallTimeout {
+			p.promptProbeSentAt = p.probeSentAt
+		}
 	}
 	if status.ToSequence <= p.sequence {
 		return

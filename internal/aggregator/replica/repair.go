@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -54,22 +55,15 @@ func (n *Node) startFetches() {
 	}
 }
 
-// selectPromptSources returns the peers ahead of a ready store that are on a fast link and not stalled. Barriers wait
-// for such a store, so its fetch must not wait for a paused peer, which counts as responsive for responseTimeout.
-func (s *store) selectPromptSources() memberSet {
-	if !s.local.isReady {
-		return 0
-	}
-	return s.selectAhead() & s.shard.selectSelfAndPeers(func(p *peer) bool { return p.hasFastLink && !p.isSkipped })
-}
-
 // startFetch asks a responsive peer that is ahead. The choice rotates by store and by retry, which spreads a rebuild.
 func (n *Node) startFetch(s *store) {
 	sources := s.selectAhead() & n.selectResponsive(s.shard)
 	if sources == 0 {
 		return
 	}
-	if prompt := sources & s.selectPromptSources(); prompt != 0 && s.fetchCount < 2 {
+	// Barriers wait for a ready store, and a paused peer counts as responsive for responseTimeout.
+	prompt := sources & s.shard.selectSelfAndPeers(func(p *peer) bool { return !p.isSkipped })
+	if prompt != 0 && s.local.isReady && s.fetchCount < 2 {
 		sources = prompt
 	}
 	candidates := slices.DeleteFunc(slices.Clone(s.shard.members), func(m *member) bool { return !sources.has(m.index) })
@@ -105,21 +99,31 @@ func (n *Node) finishFetch(s *store, err error) {
 		n.Logger.Error("repair rejected", "store", n.catalog.Stores[s.code].ID, "error", err)
 		return // Retry at the timeout and not in a tight loop.
 	}
-	s.fetchPeer, s.fetchCount = nil, 0
+	s.fetchPeer, s.fetchCount, s.isFetchHedged = nil, 0, false
 	n.fetching = slices.DeleteFunc(n.fetching, func(other *store) bool { return other == s })
 }
 
-// shouldHedgeFetch reports whether the first fetch has gone to a peer that has since stalled, and another can serve it.
+// shouldHedgeFetch reports whether the first fetch has gone to a peer that has stalled, and another source has answered
+// promptly since. A congested link of this node would delay both.
 func (s *store) shouldHedgeFetch() bool {
-	return s.fetchCount == 1 && s.fetchPeer.isSkipped && s.selectPromptSources() != 0
+	stalledAt := s.fetchPeer.stallDeadline
+	return s.fetchCount == 1 && s.local.isReady && stalledAt != 0 &&
+		s.selectAhead()&s.shard.selectSelfAndPeers(func(p *peer) bool { return p.promptProbeSentAt >= stalledAt }) != 0
+}
+
+// IsFetchHedged reports whether the current fetch of a store replaces one to a stalled peer, before its timeout.
+func (n *Node) IsFetchHedged(code chain.StoreCode) bool {
+	s := n.getStore(code)
+	return s != nil && s.isFetchHedged
 }
 
 func (n *Node) expireFetches(now time.Duration) {
 	n.fetching = slices.DeleteFunc(n.fetching, func(s *store) bool {
-		if s.shard != nil && s.isBehind() && now < s.fetchTime && now < s.fetchPeer.responsiveUntil && !s.shouldHedgeFetch() {
+		isPending := s.shard != nil && s.isBehind() && now < s.fetchTime && now < s.fetchPeer.responsiveUntil
+		if isPending && !s.shouldHedgeFetch() {
 			return false
 		}
-		s.fetchPeer = nil
+		s.fetchPeer, s.isFetchHedged = nil, isPending
 		n.scheduleFetch(s)
 		return true
 	})

@@ -69,7 +69,7 @@ func TestFetchLeavesAPausedPeerBeforeItIsUnresponsive(t *testing.T) {
 	if len(f.fetches["b"]) != storeCount/2 {
 		t.Fatalf("fetches are %v, expected half at each peer", f.fetches)
 	}
-	for end := f.now + heartbeatInterval + 2*stallTimeout; f.now < end; f.advanceTime(TickInterval) {
+	for end := f.now + 3*heartbeatInterval; f.now < end; f.advanceTime(TickInterval) {
 		f.receiveReply("c", nil)
 	}
 	if len(f.fetches["b"]) != storeCount/2 || len(f.fetches["c"]) != storeCount || !f.node.IsPeerResponsive("b") {

@@ -52,6 +52,7 @@ type store struct {
 	fetchTime        time.Duration // When a scheduled fetch starts, or a started one times out.
 	fetchCount       int           // Fetches since the last one that succeeded.
 	fetchPeer        *peer
+	isFetchHedged    bool
 	isDiverged       bool
 }
 
