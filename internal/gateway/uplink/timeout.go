@@ -53,9 +53,11 @@ func (p *timeoutPolicy) recordProgress() {
 // next message within promisedDelay, the timeout is just above that, so a paused replica costs a fraction of a second.
 // That applies to one attempt for each ack: a wrong suspicion costs one handshake, and cannot repeat.
 func (p *timeoutPolicy) getTimeout(base, promisedDelay time.Duration, byteCount int) time.Duration {
-	linkTimeout := base + time.Duration(byteCount)*time.Second/minBytesPerSecond
+	transferTime := time.Duration(byteCount) * time.Second / minBytesPerSecond
+	linkTimeout := base + transferTime
 	if promisedDelay > 0 && p.timeoutCount == 0 {
-		linkTimeout = min(linkTimeout, p.roundTrip*time.Duration(2+byteCount/bytesPerRoundTrip))
+		// A busy aggregator inflates roundTrip, so the rate that it implies is believed only above minBytesPerSecond.
+		linkTimeout = min(linkTimeout, 2*p.roundTrip+min(transferTime, p.roundTrip*time.Duration(byteCount/bytesPerRoundTrip)))
 	}
 	// A loaded aggregator may be late by another replyDelay.
 	return promisedDelay + (p.replyDelay+linkTimeout)<<min(p.timeoutCount/timeoutsPerDoubling, maxTimeoutDoublings)

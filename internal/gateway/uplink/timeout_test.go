@@ -24,6 +24,13 @@ func TestTimeoutCoversThePromiseAndIsShortOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestRoundTripOfABusyAggregatorIsNotTakenForASlowLink(t *testing.T) {
+	policy := timeoutPolicy{roundTrip: 300 * time.Millisecond, replyDelay: 80 * time.Millisecond}
+	if timeout, expected := policy.getConnectTimeout(), 1375*time.Millisecond; timeout != expected {
+		t.Errorf("the timeout is %s, expected %s", timeout, expected)
+	}
+}
+
 func TestConnectTimeoutIsShortTwice(t *testing.T) {
 	for timeoutCount, expected := range []time.Duration{428, 428, 3775} {
 		policy := timeoutPolicy{roundTrip: 2 * time.Millisecond, replyDelay: 80 * time.Millisecond}
