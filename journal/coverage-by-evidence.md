@@ -68,7 +68,7 @@ fixed guess. Such a caller can also post nine shoppers and release the basket, w
 
 ## Size and speed
 
-The gateway did not get smaller. The package had 4,341 lines without tests before this change and 4,363 after; with its subpackages, 10,922 and 10,985. Deleting the
+The gateway did not get smaller. The package had 4,341 lines without tests before this change and 4,373 after. Deleting the
 replay checks removed `replay.go` and most of `reconcile.go`, and silence by hour, downtime, the clock check, cleared gaps and the probe limit added as much.
 
 `storesum bench gateway`, three alternating runs on 4 cores at a load average of 25 to 50: c96d0c9 took 87,900 to 94,000 transactions a second, and this change 93,500 to 97,300.
