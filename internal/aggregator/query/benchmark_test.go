@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +31,7 @@ var (
 	benchmarkDays      = flag.Int("days", 30, "days of history of the benchmarks")
 	benchmarkBaskets   = flag.Int("baskets-per-store", 16700, "mean baskets per store-day of the benchmarks")
 	benchmarkSlowPage  = flag.Duration("slow-page", time.Hour, "CPU time from which BenchmarkPage prints a page")
+	benchmarkPageText  = flag.String("page-text", "", "limits BenchmarkPage to the pages whose description has this text")
 	benchmarkDirectory = flag.String("history-dir", "", "keeps the history between runs with the same flags")
 )
 
@@ -146,6 +148,9 @@ func BenchmarkPage(b *testing.B) {
 		for b.Loop() {
 			beforePage(len(durations))
 			page := schedule.BuildDashboardQuery()
+			for !strings.Contains(page.Describe(), *benchmarkPageText) {
+				page = schedule.BuildDashboardQuery()
+			}
 			duration := measureCPUTime(func() { c.executePage(page) })
 			durations, total = append(durations, duration), total+duration
 			if duration > *benchmarkSlowPage {

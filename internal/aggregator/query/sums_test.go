@@ -59,6 +59,8 @@ func (g *generator) rebuildSums(nodeIndex int) {
 				g.t.Fatal(err)
 			}
 		}
+		days := cell.DayRange{First: g.first, Last: g.last}
+		assertEqual(g.t, shard.GetSnapshot().IndexExceptions(map[cell.Day]cell.DayRange{1: days, 7: days, 28: days}), nil)
 	}
 }
 

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/bits"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -22,7 +24,7 @@ const (
 	// SlotCount is the number of slots that have sums: the hours, then cell.NoSlot, which includes the refunds paid.
 	SlotCount = int(cell.NoSlot) + 1
 
-	baseFormat encoding.Format = "SSSUMS_1"
+	baseFormat encoding.Format = "SSBASE_1"
 )
 
 // daySet has bit i for day i of a period.
@@ -30,11 +32,14 @@ type daySet uint16
 
 func (s daySet) has(index int) bool { return s>>index&1 != 0 }
 
+func (s daySet) count() int { return bits.OnesCount16(uint16(s)) }
+
+func (s daySet) getFirst() int { return bits.TrailingZeros16(uint16(s)) }
+
 func getPeriodStart(day cell.Day) cell.Day { return day &^ (PeriodDays - 1) }
 
-// Occupancy says which stores have cells on one day. It may include stores whose cells were retracted.
+// Occupancy says which stores have cells in each slot of one day. It may include stores whose cells were retracted.
 type Occupancy struct {
-	Stores Bitmap
 	// Slots has each slot for which BySlot is not empty.
 	Slots  block.SlotSet
 	BySlot [block.BreakdownSlot + 1]Bitmap
@@ -42,7 +47,7 @@ type Occupancy struct {
 
 // addStore changes no Bitmap in place, so a shallow copy of an Occupancy is independent.
 func (o *Occupancy) addStore(store int, slots block.SlotSet) {
-	o.Stores, o.Slots = o.Stores.copyWith(store, true), o.Slots|slots
+	o.Slots |= slots
 	for ; slots != 0; slots &= slots - 1 {
 		o.BySlot[slots.GetFirst()] = o.BySlot[slots.GetFirst()].copyWith(store, true)
 	}
@@ -51,13 +56,37 @@ func (o *Occupancy) addStore(store int, slots block.SlotSet) {
 // getTableSlot returns the slot whose sums include the cells of a slot other than block.BreakdownSlot.
 func getTableSlot(slot int) int { return min(slot, int(cell.NoSlot)) }
 
-// table locates the sums of one slot, one day or one period, by its first page. Each is stored twice: by row, with the
-// sets before the stores, and then by column, for the stores alone.
+// table locates the sums of one slot, one day or one period. Each is stored twice: by row, with the sets before the
+// stores and a lane for each column; and then by column, with a lane for each store.
 type table struct {
 	FirstPage int32
-	// RowCount and ColumnCount are the numbers of rows in each order. They are 0 if the table has no cells. A table of one
-	// slot has only the sets' rows and the columns before firstDepartment, unless its day is in DetailDays.
-	RowCount, ColumnCount int32
+	IsStored  bool
+}
+
+// hoursTable locates the pages of one day whose lanes are slots: one for each set and column, and then one for each
+// store and each column before firstDepartment. Without HasClassHours, a class has only the columns before the products.
+type hoursTable struct {
+	FirstPage int32
+	// Slots has the lanes with cells. It is 0 if the day has expired.
+	Slots block.SlotSet
+}
+
+func (t hoursTable) getSetPage(b *base, set int) int {
+	if set == 0 {
+		return int(t.FirstPage)
+	}
+	return int(t.FirstPage) + b.Columns.getCount() + (set-1)*b.countClassHourColumns()
+}
+
+func (h *baseHeader) countClassHourColumns() int {
+	if h.HasClassHours {
+		return h.Columns.getCount()
+	}
+	return int(h.Columns.FirstProduct)
+}
+
+func (t hoursTable) getStorePage(b *base, store int) int {
+	return t.getSetPage(b, b.countSets()) + store*int(firstDepartment)
 }
 
 // baseHeader describes a base. It is stored with encoding/gob, which needs exported fields.
@@ -70,15 +99,31 @@ type baseHeader struct {
 	Classes    []Bitmap
 	// HasUnknownProducts means that cells of a later catalog's products are summed under AnyCategory.
 	HasUnknownProducts bool
-	// StoredDays has the days with cells. ExpiredDays have no tables by slot, and DetailDays have complete ones.
+	// StoredDays has the days with cells. Only DetailDays have tables in BySlot.
 	StoredDays, ExpiredDays, DetailDays daySet
-	// Stores has the stores with cells on any day.
-	Stores   Bitmap
-	Total    table
-	Tables   [PeriodDays]table
-	HasSales [PeriodDays]Bitmap
-	Occupied [PeriodDays]Occupancy
-	BySlot   [PeriodDays][SlotCount]table
+	// HasClassHours is set near a detail day. It would cost a tenth more disk space for all days.
+	HasClassHours bool
+	// Stores has the stores with cells on any day, and DayStores those with cells on each.
+	Stores              Bitmap
+	DayStores, HasSales [PeriodDays]Bitmap
+	// SeriesPage is the first of the pages whose lanes are the days: one for each set and column.
+	SeriesPage int
+	Total      table
+	Tables     [PeriodDays]table
+	Hours      [PeriodDays]hoursTable
+	BySlot     [PeriodDays][SlotCount]table
+	Occupied   [PeriodDays]Occupancy
+}
+
+// compactBitmaps moves the bitmaps that long ranges read into one array, which saves a cache miss for each day.
+func (h *baseHeader) compactBitmaps() {
+	words := make(Bitmap, 0, 2*PeriodDays*countWords(h.StoreCount))
+	for _, bitmaps := range [...]*[PeriodDays]Bitmap{&h.DayStores, &h.HasSales} {
+		for index, bitmap := range bitmaps {
+			words = append(words, bitmap...)
+			bitmaps[index] = slices.Clip(words[len(words)-len(bitmap):])
+		}
+	}
 }
 
 // base holds the sums of one period of one shard, as of one snapshot of storage. Its sums are immutable.
@@ -88,15 +133,19 @@ type base struct {
 	// mapping is the whole file. It is nil if the pages are on the heap, and is unmapped once the base is unreachable.
 	mapping []byte
 	// isCached is set by Snapshot.KeepCached.
-	isCached atomic.Bool
+	isCached   atomic.Bool
+	exceptions atomic.Pointer[exceptionIndex]
 }
 
-func (b *base) getRowPage(t table, row, page int) int {
-	return int(t.FirstPage) + row*countPages(b.Columns.getCount()) + page
+func (b *base) countSets() int { return 1 + len(b.Classes) }
+
+// getRowPage and getColumnPage return the first page of a row or a column.
+func (b *base) getRowPage(t table, row int) int {
+	return int(t.FirstPage) + row*countPages(b.Columns.getCount())
 }
 
-func (b *base) getColumnPage(t table, column Column, page int) int {
-	return b.getRowPage(t, int(t.RowCount), 0) + int(column)*countPages(b.StoreCount) + page
+func (b *base) getColumnPage(t table, column Column) int {
+	return b.getRowPage(t, b.countSets()+b.StoreCount) + int(column)*countPages(b.StoreCount)
 }
 
 // encodeBase returns the file of a header and its pages, and the base whose pages are in that file.
@@ -149,6 +198,7 @@ func openBase(directory vfs.Directory, name string) (*base, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.compactBitmaps()
 	runtime.AddCleanup(b, func(unmap func()) { unmap() }, unmap)
 	b.mapping, b.pages = mapping, pageArray{mapping[4+headerSize:], uint32(b.Digest)}
 	return b, nil

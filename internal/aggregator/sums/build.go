@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -32,8 +33,10 @@ type builder struct {
 	staging    Vector
 	// current is the table that is being built, and total that of the period.
 	current, total matrix
-	// slotSets and slotStores hold a day's tables by slot: the sets' rows, and the stores' first columns.
-	slotSets, slotStores [SlotCount]matrix
+	// series holds the sets' rows by day. setHours has a row of a day's slots for each set and column, and storeHours for
+	// each store and column before firstDepartment. Blocks list a product's hours together, so that order saves cache misses.
+	series, setHours, storeHours matrix
+	slotRow                      row
 	// cellSlots holds, by store and then product, the slots that have a cell on the day.
 	cellSlots []block.SlotSet
 }
@@ -57,7 +60,7 @@ func listExpiredDays(cells *storage.ShardSnapshot, first cell.Day) (days daySet)
 
 // buildBase returns the base of the period from first, and the content of its file.
 func (b *builder) buildBase(
-	cells *storage.ShardSnapshot, schema *Schema, first cell.Day, detailDays daySet,
+	cells *storage.ShardSnapshot, schema *Schema, first cell.Day, optional details,
 ) (*base, []byte, error) {
 	digest, err := computeDigest(cells, schema, first)
 	if err != nil {
@@ -65,13 +68,14 @@ func (b *builder) buildBase(
 	}
 	b.cells, b.schema, b.header = cells, schema, &baseHeader{
 		Digest: digest, StoreCount: len(schema.Stores), Columns: schema.Columns, Classes: schema.Classes,
-		ExpiredDays: listExpiredDays(cells, first), DetailDays: detailDays,
+		ExpiredDays: listExpiredDays(cells, first), DetailDays: optional.days, HasClassHours: optional.hasClassHours,
 		Stores: make(Bitmap, countWords(len(schema.Stores))),
 	}
 	defer func() { b.cells, b.cellReader = nil, block.CellReader{} }()
 	b.encoder.reset(uint32(digest))
 	b.staging.Reset(block.AllMeasures, pageLanes)
 	b.total.reset(b.countRows(), schema.Columns.getCount())
+	b.series.reset(PeriodDays*b.countSets(), schema.Columns.getCount())
 	for index := range PeriodDays {
 		if day := first + cell.Day(index); cells.HasDay(day) {
 			if err := b.addDay(day, index); err != nil {
@@ -79,7 +83,7 @@ func (b *builder) buildBase(
 			}
 		}
 	}
-	b.header.Total = b.addFullTable(&b.total)
+	b.header.Total, b.header.SeriesPage = b.addTable(&b.total), b.addTransposed(&b.series, PeriodDays)
 	return encodeBase(b.header, &b.encoder)
 }
 
@@ -91,37 +95,74 @@ func (b *builder) addDay(day cell.Day, index int) error {
 	h, columns := b.header, b.schema.Columns
 	b.cells.Prefetch(storage.AllStores, day)
 	b.current.reset(b.countRows(), columns.getCount())
-	for slot := range SlotCount {
-		b.slotSets[slot].reset(b.countSets(), columns.getCount())
-		b.slotStores[slot].reset(h.StoreCount, int(firstDepartment))
-	}
+	b.setHours.reset(b.countSets()*columns.getCount(), SlotCount)
+	b.storeHours.reset(h.StoreCount*int(firstDepartment), SlotCount)
 	b.cellSlots = append(b.cellSlots[:0], make([]block.SlotSet, h.StoreCount*len(columns.Products))...)
-	for store := range h.StoreCount {
-		if err := b.sumStoreDay(store, day, index); err != nil {
-			return err
+	for set := range b.countSets() {
+		for store := range h.StoreCount {
+			if findSet(h.Classes, store) != set {
+				continue
+			}
+			if err := b.sumStoreDay(store, day, index); err != nil {
+				return err
+			}
 		}
 	}
 	if h.Occupied[index].Slots == 0 {
 		return nil
 	}
 	h.StoredDays |= 1 << index
-	h.Stores.addAll(h.Occupied[index].Stores)
+	h.Stores.addAll(h.DayStores[index])
 	row(b.total.values).add(b.current.values)
-	h.Tables[index] = b.addFullTable(&b.current)
-	for slot := 0; slot < SlotCount && !h.ExpiredDays.has(index); slot++ {
+	h.Tables[index] = b.addTable(&b.current)
+	setSize := b.countSets() * b.current.width
+	copy(b.series.values[index*setSize:], b.current.values[:setSize])
+	if h.ExpiredDays.has(index) {
+		return nil
+	}
+	for slot := range SlotCount {
 		if h.Occupied[index].Slots&expandTableSlot(slot) == 0 {
 			continue
 		}
-		if !h.DetailDays.has(index) {
-			h.BySlot[index][slot] = b.addSlotTable(slot)
-			continue
+		h.Hours[index].Slots |= 1 << slot
+		b.finishSetHours(slot)
+		if h.DetailDays.has(index) {
+			if err := b.sumSlot(day, slot); err != nil {
+				return err
+			}
+			h.BySlot[index][slot] = b.addTable(&b.current)
 		}
-		if err := b.sumSlot(day, slot); err != nil {
-			return err
+	}
+	h.Hours[index].FirstPage = int32(len(b.encoder.ends))
+	laneCount := bits.Len64(uint64(h.Hours[index].Slots))
+	for position := range b.countSets() * columns.getCount() {
+		if position < columns.getCount() || position%columns.getCount() < h.countClassHourColumns() {
+			b.addPages(b.setHours.getRow(position), 1, max(laneCount, 1))
 		}
-		h.BySlot[index][slot] = b.addFullTable(&b.current)
+	}
+	for position := range h.StoreCount * int(firstDepartment) {
+		b.addPages(b.storeHours.getRow(position), 1, max(laneCount, 1))
 	}
 	return nil
+}
+
+// finishSetHours finishes one slot of each set, and adds the classes to set 0, which has the other stores so far.
+func (b *builder) finishSetHours(slot int) {
+	count := b.schema.Columns.getCount()
+	b.slotRow = slices.Grow(b.slotRow[:0], count)[:count]
+	for set := range b.countSets() {
+		hours := b.setHours.values[set*count*SlotCount+slot:]
+		for column := range b.slotRow {
+			b.slotRow[column] = hours[column*SlotCount]
+		}
+		b.schema.Columns.finishRow(b.slotRow)
+		for column := range b.slotRow {
+			hours[column*SlotCount] = b.slotRow[column]
+			if set > 0 {
+				b.setHours.values[column*SlotCount+slot].Add(&b.slotRow[column])
+			}
+		}
+	}
 }
 
 // expandTableSlot is the inverse of getTableSlot.
@@ -148,8 +189,12 @@ func (b *builder) getCellSlots(store int) []block.SlotSet {
 func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 	h, columns, set := b.header, b.schema.Columns, findSet(b.schema.Classes, store)
 	dayRow, cellSlots := b.current.getRow(b.countSets()+store), b.getCellSlots(store)
-	// kinds sums each slot's cells of folded products and of categories, apart from the columns before firstDepartment.
-	var kinds [SlotCount]struct{ folded, categories block.Values }
+	// kinds sums each slot's cells: in the columns before firstDepartment, of other folded products, and of categories.
+	var kinds [SlotCount]struct {
+		first              [firstDepartment]block.Values
+		folded, categories block.Values
+	}
+	setHours := b.setHours.values[set*columns.getCount()*SlotCount:]
 	var occupied block.SlotSet
 	err := b.visitCells(store, day, block.AllSlots, func(product, slot int, values *block.Values) {
 		column := columns.getCellColumn(product, slot)
@@ -160,10 +205,10 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 			return
 		}
 		slot = getTableSlot(slot)
-		b.slotSets[slot].getRow(set)[column].Add(values)
+		setHours[int(column)*SlotCount+slot].Add(values)
 		switch {
 		case column < firstDepartment:
-			b.slotStores[slot].getRow(store)[column].Add(values)
+			kinds[slot].first[column].Add(values)
 		case columns.Products[product].IsFolded:
 			kinds[slot].folded.Add(values)
 		default:
@@ -179,18 +224,22 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 		values := &dayRow[columns.Products[product].Own]
 		values[OwnDays], values[OwnCells] = min(values[block.CellCount], 1), 0
 		if slot, found := findFirstSlot(slots, startHour); found {
-			b.slotSets[slot].getRow(set)[columns.Products[product].Own][OwnDays]++
+			setHours[int(columns.Products[product].Own)*SlotCount+slot][OwnDays]++
 			kinds[slot].categories[OwnDays]++
 		}
 	}
 	for slot := range SlotCount {
-		first := b.slotStores[slot].getRow(store)
+		first := kinds[slot].first[:]
 		finishFirstColumns(first)
 		finishValues(&kinds[slot].folded, true, &first[AllProducts])
 		finishValues(&kinds[slot].categories, false, &first[AllProducts])
+		for column := range first {
+			b.storeHours.getRow(store*len(first) + column)[slot] = first[column]
+		}
 	}
 	columns.finishRow(dayRow)
 	h.Occupied[index].addStore(store, occupied)
+	h.DayStores[index].Add(store)
 	if dayRow[AllProducts][cell.SalesCents]|dayRow[AllProducts][Transactions] != 0 {
 		h.HasSales[index].Add(store)
 	}
@@ -220,34 +269,30 @@ func (b *builder) sumSlot(day cell.Day, slot int) error {
 	return nil
 }
 
-// addFullTable encodes m, of which only the stores' rows are filled in.
-func (b *builder) addFullTable(m *matrix) table {
+// addTable encodes m, of which only the stores' rows are filled in.
+func (b *builder) addTable(m *matrix) table {
 	for store := range b.schema.Stores {
 		m.getRow(findSet(b.schema.Classes, store)).add(m.getRow(b.countSets() + store))
 	}
-	return b.addTable(m, matrix{m.values[b.countSets()*m.width:], m.width})
-}
-
-func (b *builder) addSlotTable(slot int) table {
-	for set := range b.countSets() {
-		b.schema.Columns.finishRow(b.slotSets[slot].getRow(set))
-	}
-	return b.addTable(&b.slotSets[slot], b.slotStores[slot])
-}
-
-// addTable encodes rows by row, and stores by column. The first of rows has only the stores without a class so far.
-func (b *builder) addTable(rows *matrix, stores matrix) table {
 	for set := 1; set < b.countSets(); set++ {
-		rows.getRow(0).add(rows.getRow(set))
+		m.getRow(0).add(m.getRow(set))
 	}
-	t := table{int32(len(b.encoder.ends)), int32(len(rows.values) / rows.width), int32(stores.width)}
-	for index := range int(t.RowCount) {
-		b.addPages(rows.getRow(index), 1, rows.width)
+	t := table{int32(len(b.encoder.ends)), true}
+	for index := range b.countRows() {
+		b.addPages(m.getRow(index), 1, m.width)
 	}
-	for column := range stores.width {
-		b.addPages(stores.values[column:], stores.width, len(b.schema.Stores))
-	}
+	b.addTransposed(&matrix{m.values[b.countSets()*m.width:], m.width}, len(b.schema.Stores))
 	return t
+}
+
+// addTransposed divides m into laneCount equal parts, and encodes each element of a part with a lane for each part. It
+// returns the first page.
+func (b *builder) addTransposed(m *matrix, laneCount int) int {
+	firstPage, partSize := len(b.encoder.ends), len(m.values)/laneCount
+	for index := range partSize {
+		b.addPages(m.values[index:], partSize, laneCount)
+	}
+	return firstPage
 }
 
 // addPages encodes every stride-th element of values.

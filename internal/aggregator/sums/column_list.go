@@ -82,8 +82,8 @@ type readPlan struct {
 	// terms is ascending by stored column.
 	terms []columnTerm
 	pages []pageRead
-	// isBasic means that every term is before firstDepartment.
-	isBasic bool
+	// isBasic means that every term is before firstDepartment, and hasProducts that one is a product.
+	isBasic, hasProducts bool
 }
 
 type columnTerm struct {
@@ -111,6 +111,7 @@ func (l *ColumnList) getPlan(stored *Columns) *readPlan {
 func (l *ColumnList) buildPlan(stored *Columns) *readPlan {
 	plan := &readPlan{fingerprint: stored.Fingerprint, terms: l.listTerms(stored)}
 	plan.isBasic = len(plan.terms) == 0 || plan.terms[len(plan.terms)-1].stored < firstDepartment
+	plan.hasProducts = !plan.isBasic && plan.terms[len(plan.terms)-1].stored >= stored.FirstProduct
 	for terms := plan.terms; len(terms) > 0; {
 		read, count := pageRead{page: int(terms[0].stored / pageLanes), firstIndex: -1}, 0
 		for count < len(terms) && int(terms[count].stored/pageLanes) == read.page {

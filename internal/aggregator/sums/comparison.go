@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
@@ -47,24 +48,46 @@ const (
 
 // The bitmaps of one day of a Comparison. The first pairMeasureCount have the stores that each measure counts.
 const (
-	// wholeStores has the pairs of which every slot is known, and missingStores those of which none is.
+	// wholeStores has the pairs of which every slot is known, and unpairedStores those of them that are not compared like
+	// for like. missingStores has the pairs of which no slot is known.
 	wholeStores = pairMeasureCount + iota
+	unpairedStores
 	missingStores
 	bitmapsPerDay
 )
 
 // Comparison pairs each store-day of a range with the same store's day Offset days earlier. It holds only bitmaps, and
-// takes about 100 ns for each day, so each batch computes its own. It is immutable.
+// takes about 100 ns for each day, so each batch computes its own. It is safe for concurrent use.
 type Comparison struct {
 	Offset    cell.Day
 	Days      cell.DayRange
 	wordCount int
 	words     Bitmap
 	// partial holds, by day, the other pairs with their known slots, which are hourly.
-	partial [][]slotStores
+	partial     [][]slotStores
+	partialDays cell.DayRange // It contains the days that have such pairs.
 	// hours holds, by calendar and then by day, the hourly slots of the later day.
 	calendars []Bitmap
 	hours     [][]block.SlotSet
+	// exceptions caches the results of selectExceptions, by side, kind and period.
+	exceptions [2][2][]atomic.Pointer[exceptionSelection]
+}
+
+// getLeftOut returns the stores whose whole pair is of the kind Missing or Unpaired.
+func (c *Comparison) getLeftOut(day cell.Day, kind Kind) Bitmap {
+	if kind == Missing {
+		return c.getStores(day, missingStores)
+	}
+	return c.getStores(day, unpairedStores)
+}
+
+func (c *Comparison) getExceptions(p *period, b *base, source *Source) *exceptionSelection {
+	side := min(int(source.getShift()), 1)
+	cached := &c.exceptions[side][source.Kind-Missing][(p.first-getPeriodStart(c.Days.First-source.getShift()))/PeriodDays]
+	if cached.Load() == nil {
+		cached.Store(new(selectExceptions(p, b, source)))
+	}
+	return cached.Load()
 }
 
 func (c *Comparison) getStores(day cell.Day, bitmap int) Bitmap {
@@ -102,7 +125,7 @@ func (c *dayCursor) moveTo(day cell.Day) (*dayStates, error) {
 		}
 		copy(c.hasSales, b.HasSales[day-p.first])
 		if live := p.days[day-p.first].live; live != nil {
-			c.hasSales.setDifference(c.hasSales, live.occupied.Stores).addAll(live.hasSales)
+			c.hasSales.setDifference(c.hasSales, live.stores).addAll(live.hasSales)
 		}
 		c.hasSales.setDifference(c.hasSales, c.hidden)
 	}
@@ -114,7 +137,10 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 	all, dayCount := s.Schema.listAllStores(), int(days.Last-days.First+1)
 	c := &Comparison{
 		Offset: offset, Days: days, wordCount: len(all), words: make(Bitmap, dayCount*bitmapsPerDay*len(all)),
-		partial: make([][]slotStores, dayCount),
+		partial: make([][]slotStores, dayCount), partialDays: cell.DayRange{First: days.Last + 1, Last: days.First - 1},
+	}
+	for index := range 4 {
+		c.exceptions[index/2][index%2] = make([]atomic.Pointer[exceptionSelection], dayCount/PeriodDays+2)
 	}
 	c.addCalendars(s.Schema)
 	later, earlier := s.newDayCursor(days.First), s.newDayCursor(days.First-offset)
@@ -137,6 +163,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 			c.partial[day-days.First] = pairPartialStores(laterStates, earlierStates, len(all))
 			for _, group := range c.partial[day-days.First] {
 				missing.setDifference(missing, group.stores)
+				c.partialDays = cell.DayRange{First: min(c.partialDays.First, day), Last: day}
 			}
 		}
 		words := c.words[int(day-days.First)*bitmapsPerDay*len(all):]
@@ -144,6 +171,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 			laterSales, earlierSales := later.hasSales[word]&^missing[word], earlier.hasSales[word]&^missing[word]
 			paired := laterSales & earlierSales & laterStates.comparable.getWord(word) & earlierStates.comparable.getWord(word)
 			open := (laterSales | earlierSales) & (laterStates.open.getWord(word) | earlierStates.open.getWord(word))
+			words[unpairedStores*len(all)+word] = whole[word] &^ paired
 			for measure, stores := range [pairMeasureCount]uint64{
 				KnownHours: laterSales | earlierSales, PairedHours: paired, OpenHours: open,
 				PairedDays: paired, LaterDays: laterSales, EarlierDays: earlierSales,

@@ -112,7 +112,7 @@ func (s *Shard) buildBase(cells *storage.ShardSnapshot, schema *Schema, first ce
 	d.buildSlots <- struct{}{}
 	defer func() { <-d.buildSlots }()
 	builder := d.builders.Get().(*builder)
-	unsaved, content, err := builder.buildBase(cells, schema, first, s.listDetailDays(first))
+	unsaved, content, err := builder.buildBase(cells, schema, first, s.listDetails(first))
 	d.builders.Put(builder)
 	if err != nil {
 		return nil, err

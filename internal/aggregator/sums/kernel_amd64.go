@@ -42,3 +42,8 @@ func addFields(sums []int64, fields []byte, width int, bias, sign int64) {
 //
 //go:noescape
 func addFieldsAVX2(sums *int64, fields *byte, octetCount int, layout *octetLayout, flip, constant int64)
+
+// prefetchLines starts to load data into the cache. It cannot fault.
+//
+//go:noescape
+func prefetchLines(data []byte)

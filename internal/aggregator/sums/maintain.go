@@ -25,15 +25,25 @@ const (
 // from storage, at about 25 µs for each store that is ahead of or behind its class.
 func (s *Shard) SetDetailDays(days []cell.Day) { s.detailDays.Store(&days) }
 
-func (s *Shard) listDetailDays(first cell.Day) (days daySet) {
+// details says which of its optional sums a base has.
+type details struct {
+	days          daySet
+	hasClassHours bool
+}
+
+// classHourDays is the longest range that the dashboard shows by hour.
+const classHourDays = 31
+
+func (s *Shard) listDetails(first cell.Day) (d details) {
 	if all := s.detailDays.Load(); all != nil {
 		for _, day := range *all {
+			d.hasClassHours = d.hasClassHours || first <= day+PeriodDays && day < first+PeriodDays+classHourDays
 			if getPeriodStart(day) == first {
-				days |= 1 << (day - first)
+				d.days |= 1 << (day - first)
 			}
 		}
 	}
-	return days
+	return d
 }
 
 // Task is background work on one period. Queries are correct without it.
@@ -65,13 +75,15 @@ func (s *Snapshot) needsNewBase(p *period, b *base, isQuiet bool) bool {
 	for _, day := range &p.days {
 		weight += correctionWeight * len(day.corrections)
 		if day.live != nil {
-			weight += liveRowWeight * day.live.occupied.Stores.Count()
+			weight += liveRowWeight * day.live.stores.Count()
 		}
 	}
-	detailDays := s.shard.listDetailDays(p.first)
+	expected := s.shard.listDetails(p.first)
 	isUnsaved := b.mapping == nil && b.StoredDays != 0
 	// Detail days move on daily. The old ones go when a new one comes, or when the last has left the period.
-	hasOtherDetails := (detailDays&^b.DetailDays)&b.StoredDays != 0 || detailDays == 0 && b.DetailDays&b.StoredDays != 0
+	hasOtherDetails := (expected.days&^b.DetailDays)&b.StoredDays != 0 ||
+		expected.days == 0 && b.DetailDays&b.StoredDays != 0 ||
+		expected.hasClassHours != b.HasClassHours && len(b.Classes) > 0 && b.StoredDays != 0
 	return weight > urgentFactor*maxWeight ||
 		isQuiet && (weight > maxWeight || isUnsaved || hasOtherDetails || listExpiredDays(s.Cells, p.first) != b.ExpiredDays)
 }

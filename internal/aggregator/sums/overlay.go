@@ -30,11 +30,13 @@ const wholeDay = SlotCount
 
 // liveDay holds the sums of all other changes. Each row may be nil.
 type liveDay struct {
+	// stores has those with changes.
+	stores   Bitmap
 	occupied Occupancy
-	// hasSales replaces the base's for the occupied stores.
+	// hasSales replaces the base's for those stores.
 	hasSales Bitmap
-	// stores has whole days, by store index. Single stores' slots are read from storage.
-	stores []*liveRow
+	// storeRows has whole days, by store index. Single stores' slots are read from storage.
+	storeRows []*liveRow
 	// sets is indexed by slot and then by findSet, so its row 0 has only the stores without a class.
 	sets [SlotCount + 1][]*liveRow
 }
@@ -90,6 +92,7 @@ type overlayEditor struct {
 // addChanges changes a period that no snapshot holds yet. changes lead to e.cells.
 func (e *overlayEditor) addChanges(p *period, day cell.Day, changes []storage.StoreChange) error {
 	overlay := &p.days[day-p.first]
+	p.changedDays |= 1 << (day - p.first)
 	var others []storage.StoreChange
 	for _, change := range changes {
 		count, isAppended := len(overlay.corrections), false
@@ -111,7 +114,7 @@ func (e *overlayEditor) addChanges(p *period, day cell.Day, changes []storage.St
 	if overlay.live != nil {
 		*live = *overlay.live
 	}
-	live.stores = growCopy(live.stores, len(e.schema.Stores))
+	live.storeRows = growCopy(live.storeRows, len(e.schema.Stores))
 	overlay.live, e.setRows = live, map[[2]int]row{}
 	slices.SortStableFunc(others, func(a, b storage.StoreChange) int { return a.StoreIndex - b.StoreIndex })
 	for len(others) > 0 {
@@ -200,19 +203,17 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 		e.storeRow[column][OwnDays] = int64(min(current, 1)) - int64(min(old, 1))
 		oldFirst, hadHour := findFirstSlot(old, startHour)
 		first, hasHour := findFirstSlot(current, startHour)
-		// The day can move to a slot whose cells have not changed, and whose sums in the base are then outdated too.
 		if hadHour && (!hasHour || first != oldFirst) {
 			getSlotRow(oldFirst)[column][OwnDays]--
-			occupied |= 1 << oldFirst
 		}
 		if hasHour && (!hadHour || first != oldFirst) {
 			getSlotRow(first)[column][OwnDays]++
-			occupied |= 1 << first
 		}
 	}
 	columns.finishRow(e.storeRow)
 	e.getSetRow(wholeDay, set).add(e.storeRow)
-	live.stores[store] = e.addToRow(live.stores[store], e.storeRow)
+	live.storeRows[store] = e.addToRow(live.storeRows[store], e.storeRow)
+	live.stores = live.stores.copyWith(store, true)
 	live.occupied.addStore(store, occupied)
 	live.hasSales = live.hasSales.copyWith(store, hasAnySales)
 	return nil
@@ -255,8 +256,6 @@ func (e *overlayEditor) addToRow(old *liveRow, change row) *liveRow {
 		}
 	}
 	e.encoder.reset(0)
-	for index := 0; index < e.allColumns.Width; index += pageLanes {
-		e.encoder.addPage(&e.vector, index)
-	}
-	return &liveRow{pageArray{data: e.encoder.appendArray(make([]byte, 0, e.encoder.getArraySize()))}, columns}
+	e.encoder.addPages(&e.vector, e.allColumns.Width)
+	return &liveRow{e.encoder.copyArray(), columns}
 }

@@ -138,6 +138,13 @@ func (e *pageEncoder) addPage(input *Vector, index int) {
 	e.ends = append(e.ends, uint32(len(e.data)))
 }
 
+// addPages appends the pages of input's first laneCount lanes, a multiple of pageLanes.
+func (e *pageEncoder) addPages(input *Vector, laneCount int) {
+	for index := 0; index < laneCount; index += pageLanes {
+		e.addPage(input, index)
+	}
+}
+
 // chooseWidth returns the width byte of values.
 func chooseWidth(values *[pageLanes]int64) byte {
 	var union int64
@@ -171,6 +178,11 @@ func (e *pageEncoder) appendArray(output []byte) []byte {
 		output = binary.LittleEndian.AppendUint32(output, directorySize+end)
 	}
 	return append(append(output, e.data...), make([]byte, pagePadding)...)
+}
+
+// copyArray returns the pages on the heap.
+func (e *pageEncoder) copyArray() pageArray {
+	return pageArray{e.appendArray(make([]byte, 0, e.getArraySize())), e.seed}
 }
 
 func (e *pageEncoder) getArraySize() int { return 4*(len(e.ends)+1) + len(e.data) + pagePadding }

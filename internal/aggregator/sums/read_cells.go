@@ -43,15 +43,15 @@ func (c *cellReader) reset(storeCount int) {
 	}
 }
 
-// takeStores removes stores from the single stores of rows, and will read their slot instead.
-func (c *cellReader) takeStores(rows *cover, stores Bitmap, slot int) {
+// takeStores removes stores from the single stores of rows, and will read their slots instead.
+func (c *cellReader) takeStores(rows *cover, stores Bitmap, slots block.SlotSet) {
 	for side, single := range [...]Bitmap{rows.added, rows.subtracted} {
 		for word := range single {
-			taken := single[word] & stores[word]
+			taken := single[word] & stores.getWord(word)
 			single[word] &^= taken
 			c.stores[word] |= taken
 			for bit := range (Bitmap{taken}).IterateStores {
-				c.slots[64*word+bit][side] |= 1 << slot
+				c.slots[64*word+bit][side] |= slots
 			}
 		}
 	}
@@ -81,10 +81,6 @@ func (r *Reader) addCells(day cell.Day, lane int, sign int64) {
 	scan.readsAll = len(scan.products) > maxProductLookups ||
 		scan.needsTotal && r.output.set&(1<<FoldedSales|1<<OwnCells) != 0 ||
 		r.columns.GetIndex(AnyCategory) >= 0 && (r.base.HasUnknownProducts || r.period.hasUnknownProducts)
-	// The slots that a store has no cells in make no difference, and would keep stores apart.
-	if r.axis != ByStore {
-		scan.addEmptySlots()
-	}
 	if len(c.reads) > maxProductLookups {
 		r.Cells.Prefetch(storage.AllStores, day)
 	}
@@ -110,28 +106,6 @@ type cellScan struct {
 	needsTotal, readsAll bool
 	// cellRead is the first of the reads that are being summed.
 	cellRead
-}
-
-// addEmptySlots extends each read by the slots that other reads have and in which its own store has no cells.
-func (s *cellScan) addEmptySlots() {
-	var union block.SlotSet
-	for _, read := range s.cells.reads {
-		union |= read.slots
-	}
-	defer s.bitmaps.restore(s.bitmaps.size)
-	occupied, dayIndex := s.bitmaps.allocate(), s.day-s.period.first
-	for ; union != 0 && len(s.cells.reads) > 1; union &= union - 1 {
-		clear(occupied)
-		s.base.Occupied[dayIndex].addStoresTo(occupied, expandTableSlot(union.GetFirst()))
-		if live := s.period.days[dayIndex].live; live != nil {
-			live.occupied.addStoresTo(occupied, expandTableSlot(union.GetFirst()))
-		}
-		for index := range s.cells.reads {
-			if read := &s.cells.reads[index]; !occupied.Contains(read.store) {
-				read.slots |= union & -union
-			}
-		}
-	}
 }
 
 func resetSums(sums *block.Sums, measures block.MeasureSet) {

@@ -2,74 +2,138 @@ package sums
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// addDays adds stores[index] for each day from first to last of the period. The first of them is day firstDay of the
-// source.
-func (r *Reader) addDays(stores *[PeriodDays]Bitmap, first, last int, firstDay cell.Day, sign int64) {
+// addStoredDays adds the base's rows of stores[index] for each of days. The period starts at day firstDay of the source.
+func (r *Reader) addStoredDays(stores *[PeriodDays]Bitmap, days daySet, firstDay cell.Day, sign int64) {
 	b, c := r.base, r.newCover()
+	// setWeights holds the factor of each set's row of each day. They are read together at the end.
+	var setWeights [1 + MaxClasses][PeriodDays]int8
+	addCover := func(days daySet, lane int, weight int8) {
+		for sets := c.sets; sets != 0; sets &= sets - 1 {
+			for remaining := days; remaining != 0; remaining &= remaining - 1 {
+				setWeights[bits.TrailingZeros8(sets)][remaining.getFirst()] += weight
+			}
+		}
+		var buffer [PeriodDays]signedTable
+		r.addStoreRows(b.appendTables(buffer[:0], days, sign*int64(weight)), &c, lane)
+	}
 	// usual has the stores that most days select. They are read from the period's total, and each day adds its difference.
 	usual, difference := r.bitmaps.allocate(), r.bitmaps.allocate()
-	if r.axis != ByDay && last-first >= 2 {
-		x, y, z := stores[first], stores[(first+last)/2], stores[last]
+	first, last := days.getFirst(), bits.Len16(uint16(days))-1
+	if days.count() > 2 {
+		x, y, z := stores[first], stores[(days>>((first+last)/2)).getFirst()+(first+last)/2], stores[last]
 		for word := range usual {
 			usual[word] = x[word]&y[word] | y[word]&z[word] | x[word]&z[word]
 		}
 	}
 	hasUsual := !usual.isEmpty()
 	if hasUsual {
-		var buffer [PeriodDays]signedTable
-		r.coverStores(&c, usual, b.Stores)
-		r.addTables(b.appendRangeTables(buffer[:0], first, last, sign), &c, 0)
+		r.coverStores(&c, r.period.classes, usual, b.Stores)
+		hasUsual = r.axis != ByDay || c.added.isEmpty() && c.subtracted.isEmpty()
+		if hasUsual {
+			addCover(days, 0, 1)
+		} else {
+			clear(usual) // Single stores go to another lane on each day.
+		}
 	}
-	for index := first; index <= last; index++ {
-		lane := r.getDayLane(firstDay + cell.Day(index-first))
-		if !difference.setDifference(stores[index], usual).isEmpty() {
-			r.coverStores(&c, difference, b.Occupied[index].Stores)
-			r.addTables([]signedTable{{b.Tables[index], sign}}, &c, lane)
-		}
-		if hasUsual && !difference.setDifference(usual, stores[index]).isEmpty() {
-			r.coverStores(&c, difference, b.Occupied[index].Stores)
-			r.addTables([]signedTable{{b.Tables[index], -sign}}, &c, lane)
-		}
-		overlay := &r.period.days[index]
-		if overlay.live == nil && len(overlay.corrections) == 0 || stores[index].isEmpty() {
+	for remaining := days; remaining != 0; remaining &= remaining - 1 {
+		index := remaining.getFirst()
+		if hasUsual && slices.Equal(stores[index], usual) {
 			continue
 		}
-		if overlay.live != nil {
-			r.coverStores(&c, stores[index], overlay.live.occupied.Stores)
-			r.addLiveDay(overlay.live, &c, lane, sign)
+		lane := r.getDayLane(firstDay + cell.Day(index))
+		if !difference.setDifference(stores[index], usual).isEmpty() {
+			r.coverStores(&c, r.period.classes, difference, b.DayStores[index])
+			addCover(1<<index, lane, 1)
 		}
-		for position := 0; position < len(overlay.corrections) && r.output.set&refundMeasures != 0; position++ {
-			if entry := &overlay.corrections[position]; stores[index].Contains(int(entry.store)) {
-				r.addCorrection(entry, lane, sign)
-			}
+		if hasUsual && !difference.setDifference(usual, stores[index]).isEmpty() {
+			r.coverStores(&c, r.period.classes, difference, b.DayStores[index])
+			addCover(1<<index, lane, -1)
+		}
+	}
+	for set := range b.countSets() {
+		for weights := &setWeights[set]; *weights != [PeriodDays]int8{}; {
+			added, subtracted := takeWeights(weights)
+			r.addSetDays(set, added, subtracted, firstDay, sign)
 		}
 	}
 }
 
-// appendRangeTables appends the fewest tables that sum to the days from first to last.
-func (b *base) appendRangeTables(tables []signedTable, first, last int, sign int64) []signedTable {
-	days := daySet(1<<(last+1)-1<<first) & b.StoredDays
-	if others := b.StoredDays &^ days; bits.OnesCount16(uint16(others))+1 < bits.OnesCount16(uint16(days)) {
+// takeWeights moves each weight one step toward zero, and returns the days of the positive and the negative ones.
+func takeWeights(weights *[PeriodDays]int8) (positive, negative daySet) {
+	for index, weight := range weights {
+		if weight > 0 {
+			weights[index], positive = weight-1, positive|1<<index
+		} else if weight < 0 {
+			weights[index], negative = weight+1, negative|1<<index
+		}
+	}
+	return positive, negative
+}
+
+// addSetDays adds and subtracts days of one set, from its rows or from its series, whichever reads fewer pages.
+func (r *Reader) addSetDays(set int, added, subtracted daySet, firstDay cell.Day, sign int64) {
+	b, width := r.base, r.columns.Width
+	plan := r.getPlan(b.Columns)
+	var buffer [PeriodDays]signedTable
+	tables := b.appendTables(b.appendTables(buffer[:0], added, sign), subtracted, -sign)
+	if r.axis == ByDay {
+		tables = buffer[:(added | subtracted).count()]
+	}
+	switch {
+	case len(tables)*len(plan.pages) > len(plan.terms):
+		lanes := laneTargets{uint64(added), uint64(subtracted), r.getDayLane(firstDay) * width, r.getDayLane(1) * width, nil}
+		r.addColumns(&b.pages, b.SeriesPage+set*b.Columns.getCount(), plan, &lanes, sign)
+	case r.axis == ByDay:
+		for days := added | subtracted; days != 0; days &= days - 1 {
+			index := days.getFirst()
+			firstIndex := (int(firstDay) + index) * width
+			r.queueRow(&b.pages, b.getRowPage(b.Tables[index], set), plan, firstIndex, sign*int64(1-2*int(subtracted>>index&1)))
+		}
+	default:
+		for _, t := range tables {
+			r.queueRow(&b.pages, b.getRowPage(t.table, set), plan, 0, t.sign)
+		}
+	}
+}
+
+// appendTables appends the fewest tables that sum to days, which are stored.
+func (b *base) appendTables(tables []signedTable, days daySet, sign int64) []signedTable {
+	if others := b.StoredDays &^ days; others.count()+1 < days.count() {
 		tables, days, sign = append(tables, signedTable{b.Total, sign}), others, -sign
 	}
 	for ; days != 0; days &= days - 1 {
-		tables = append(tables, signedTable{b.Tables[bits.TrailingZeros16(uint16(days))], sign})
+		tables = append(tables, signedTable{b.Tables[days.getFirst()], sign})
 	}
 	return tables
 }
 
-func (r *Reader) addLiveDay(live *liveDay, c *cover, lane int, sign int64) {
-	r.addLiveSets(live.sets[wholeDay], c.sets, lane, sign)
-	for store := range c.added.IterateStores {
-		r.addLiveRow(live.stores[store], r.getFirstIndex(lane, store), sign)
+// addOverlayDay adds the changes of stores' whole day.
+func (r *Reader) addOverlayDay(overlay *overlayDay, stores Bitmap, lane int, sign int64) {
+	if stores.isEmpty() {
+		return
 	}
-	for store := range c.subtracted.IterateStores {
-		r.addLiveRow(live.stores[store], r.getFirstIndex(lane, store), -sign)
+	if live := overlay.live; live != nil {
+		defer r.bitmaps.restore(r.bitmaps.size)
+		c := r.newCover()
+		r.coverStores(&c, r.period.classes, stores, live.stores)
+		r.addLiveSets(live.sets[wholeDay], c.sets, lane, sign)
+		for store := range c.added.IterateStores {
+			r.addLiveRow(live.storeRows[store], r.getFirstIndex(lane, store), sign)
+		}
+		for store := range c.subtracted.IterateStores {
+			r.addLiveRow(live.storeRows[store], r.getFirstIndex(lane, store), -sign)
+		}
+	}
+	for position := 0; position < len(overlay.corrections) && r.output.set&refundMeasures != 0; position++ {
+		if entry := &overlay.corrections[position]; stores.Contains(int(entry.store)) {
+			r.addCorrection(entry, lane, sign)
+		}
 	}
 }
 

@@ -1,9 +1,14 @@
 package sums
 
 import (
+	"math/bits"
+
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 )
+
+// tableSlots has the slots that have sums.
+const tableSlots block.SlotSet = 1<<SlotCount - 1
 
 // addSlots adds some slots of one day of the period, without the breakdown. No store is in two of parts. Under BySlot,
 // each slot has its own lane.
@@ -11,53 +16,98 @@ import (
 // Sets always have sums by slot. A single store has them only in the base, and there only for the first columns or on a
 // detail day. Its other slots are read from storage, whose cells already include the overlay.
 func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64) {
-	b, overlay := r.base, &r.period.days[dayIndex]
-	stored, live := &b.Occupied[dayIndex], &Occupancy{}
-	if overlay.live != nil {
-		live = &overlay.live.occupied
-	}
 	var slots block.SlotSet
 	for _, part := range parts {
 		if !part.stores.isEmpty() {
 			slots |= part.slots
 		}
 	}
-	slots &= (stored.Slots | live.Slots) &^ (1 << block.BreakdownSlot)
+	b, overlay := r.base, &r.period.days[dayIndex]
+	slots &= tableSlots
 	if slots == 0 {
 		return
 	}
 	defer r.bitmaps.restore(r.bitmaps.size)
-	c, stores, occupied, changed := r.newCover(), r.bitmaps.allocate(), r.bitmaps.allocate(), r.bitmaps.allocate()
-	hasStoreSums := b.DetailDays.has(dayIndex) || r.getPlan(b.Columns).isBasic
+	c, stores, occupied := r.newCover(), r.bitmaps.allocate(), r.bitmaps.allocate()
+	copy(occupied, b.DayStores[dayIndex])
+	var unsummed Bitmap
+	if overlay.live != nil {
+		unsummed = overlay.live.stores
+		occupied.addAll(unsummed)
+	}
+	if !b.DetailDays.has(dayIndex) && !r.getPlan(b.Columns).isBasic {
+		unsummed = occupied
+	}
+	classes := r.period.classes
+	if !b.HasClassHours && r.getPlan(b.Columns).hasProducts && b.StoredDays.has(dayIndex) {
+		classes = nil
+	}
 	r.cells.reset(len(r.Schema.Stores))
 	for slots != 0 {
-		slot := getTableSlot(slots.GetFirst())
-		slots &^= expandTableSlot(slot)
+		// same has the slots that the same stores select as the first one.
+		same := slots
 		clear(stores)
 		for _, part := range parts {
-			if part.slots.Has(slot) {
+			if part.slots.Has(slots.GetFirst()) {
 				stores.addAll(part.stores)
+				same &= part.slots
+			} else {
+				same &^= part.slots
 			}
 		}
-		clear(changed)
-		live.addStoresTo(changed, expandTableSlot(slot))
-		copy(occupied, changed)
-		stored.addStoresTo(occupied, expandTableSlot(slot))
-		r.coverStores(&c, stores, occupied)
-		if hasStoreSums {
-			r.cells.takeStores(&c, changed, slot)
-		} else {
-			r.cells.takeStores(&c, occupied, slot)
-		}
-		r.addTables([]signedTable{{b.BySlot[dayIndex][slot], sign}}, &c, r.getSlotLane(lane, slot))
-		if overlay.live != nil && c.sets != 0 {
-			r.addLiveSets(overlay.live.sets[slot], c.sets, r.getSlotLane(lane, slot), sign)
+		slots &^= same
+		r.coverStores(&c, classes, stores, occupied)
+		r.cells.takeStores(&c, unsummed, same)
+		r.addStoredSlots(dayIndex, same, &c, lane, sign)
+		for ; overlay.live != nil && c.sets != 0 && same != 0; same &= same - 1 {
+			r.addLiveSets(overlay.live.sets[same.GetFirst()], c.sets, r.getSlotLane(lane, same.GetFirst()), sign)
 		}
 	}
 	if r.output.set&refundMeasures != 0 {
 		r.addSlotCorrections(overlay.corrections, parts, lane, sign)
 	}
 	r.addCells(r.period.first+cell.Day(dayIndex), lane, sign)
+}
+
+// addStoredSlots adds the base's slots of c. A detail day has two layouts, and it reads the one with fewer pages.
+func (r *Reader) addStoredSlots(dayIndex int, slots block.SlotSet, c *cover, lane int, sign int64) {
+	b := r.base
+	hours := b.Hours[dayIndex]
+	slots &= hours.Slots
+	if slots == 0 {
+		return
+	}
+	plan, slotCount, isDetailed := r.getPlan(b.Columns), bits.OnesCount64(uint64(slots)), b.DetailDays.has(dayIndex)
+	lanes := laneTargets{added: uint64(slots), first: lane * r.columns.Width, stride: r.getSlotLane(0, 1) * r.columns.Width}
+	for sets := c.sets; sets != 0; sets &= sets - 1 {
+		set := bits.TrailingZeros8(sets)
+		if !isDetailed || len(plan.terms) <= slotCount*len(plan.pages) {
+			r.addColumns(&b.pages, hours.getSetPage(b, set), plan, &lanes, sign)
+			continue
+		}
+		for remaining := slots; remaining != 0; remaining &= remaining - 1 {
+			firstIndex := r.getSlotLane(lane, remaining.GetFirst()) * r.columns.Width
+			r.queueRow(&b.pages, b.getRowPage(b.BySlot[dayIndex][remaining.GetFirst()], set), plan, firstIndex, sign)
+		}
+	}
+	if plan.isBasic && (!isDetailed || c.added.Count()+c.subtracted.Count() <= slotCount*len(c.added)) {
+		for side, stores := range [...]Bitmap{c.added, c.subtracted} {
+			for store := range stores.IterateStores {
+				lanes.first = r.getFirstIndex(lane, store)
+				r.addColumns(&b.pages, hours.getStorePage(b, store), plan, &lanes, sign*int64(1-2*side))
+			}
+		}
+		return
+	}
+	var buffer [PeriodDays]signedTable
+	tables := buffer[:0]
+	for ; isDetailed && slots != 0; slots &= slots - 1 {
+		tables = append(tables, signedTable{b.BySlot[dayIndex][slots.GetFirst()], sign})
+		if r.axis == BySlot || len(tables) == len(buffer) || slots&(slots-1) == 0 {
+			r.addStoreRows(tables, c, r.getSlotLane(lane, slots.GetFirst()))
+			tables = tables[:0]
+		}
+	}
 }
 
 func (r *Reader) getSlotLane(lane, slot int) int {

@@ -41,18 +41,17 @@ func (s *Source) getShift() cell.Day {
 	return 0
 }
 
-// HasCells reports whether source may have cells. It reads nothing.
-func (s *Source) HasCells() bool {
-	if s.Kind != Undated && s.Kind != PairedUndated {
-		return true
+// findDays returns the part of Days on which the kind may have cells.
+func (s *Source) findDays() cell.DayRange {
+	days := s.Days
+	if s.Kind == Undated || s.Kind == PairedUndated {
+		days = cell.DayRange{First: max(days.First, s.Comparison.partialDays.First), Last: min(days.Last, s.Comparison.partialDays.Last)}
 	}
-	for day := s.Days.First; day <= s.Days.Last; day++ {
-		if len(s.Comparison.partial[day-s.Comparison.Days.First]) > 0 {
-			return true
-		}
-	}
-	return false
+	return days
 }
+
+// HasCells reports whether source may have cells. It reads nothing.
+func (s *Source) HasCells() bool { return s.findDays().First <= s.findDays().Last }
 
 // Reader adds sums of a Snapshot to vectors, and keeps its buffers between calls. It is not safe for concurrent use.
 type Reader struct {
@@ -116,8 +115,11 @@ func (r *Reader) getDayLane(dayIndex cell.Day) int {
 // with storage.ErrDamaged or ErrRebuilding.
 func (r *Reader) Add(output *Vector, source Source, stores Bitmap, columns *ColumnList, axis Axis) error {
 	r.startRead(output, stores, columns, axis)
-	shift := source.getShift()
-	days := cell.DayRange{First: source.Days.First - shift, Last: source.Days.Last - shift}
+	shift, days := source.getShift(), source.findDays()
+	days.First, days.Last = days.First-shift, days.Last-shift
+	if days.First > days.Last || r.stores.isEmpty() {
+		return nil
+	}
 	for _, p := range r.listPeriods(days) {
 		r.period = p
 		r.base, r.err = p.base.get()
@@ -141,34 +143,62 @@ func (r *Reader) Add(output *Vector, source Source, stores Bitmap, columns *Colu
 // addPeriod adds the part of source that is in r.period. days are those of its cells.
 func (r *Reader) addPeriod(source *Source, days cell.DayRange) {
 	defer r.bitmaps.restore(r.bitmaps.size)
-	var wholeDays [PeriodDays]Bitmap
-	first, last := max(days.First, r.period.first), min(days.Last, r.period.first+PeriodDays-1)
-	for day := first; day <= last; day++ {
-		index, lane := int(day-r.period.first), r.getDayLane(day-days.First)
-		whole, parts := r.selectCells(source, day+source.getShift())
-		if r.axis == BySlot {
-			if source.Kind == Missing {
-				for position := range parts {
-					parts[position].slots = block.AllSlots &^ parts[position].slots
-				}
-			}
-			r.addSlots(index, append(parts, slotStores{block.AllSlots, whole}), 0, source.Sign)
-			continue
+	p, firstDay := r.period, r.period.first+source.getShift()-source.Days.First
+	first, last := int(max(days.First-p.first, 0)), int(min(days.Last-p.first, PeriodDays-1))
+	inRange := daySet(1<<(last+1) - 1<<first)
+	if r.axis == BySlot {
+		r.addHours(source, inRange)
+		return
+	}
+	storedDays := inRange & r.base.StoredDays
+	if source.Kind == Missing || source.Kind == Unpaired {
+		if selection := source.Comparison.getExceptions(p, r.base, source); selection.index != nil {
+			lanes := selection.index.selectDays(first, last)
+			Bitmap(lanes[:]).setIntersection(lanes[:], selection.lanes[:])
+			r.addExceptions(selection.index, lanes, firstDay, source.Sign)
+			storedDays &^= selection.days
 		}
-		sign := source.Sign
-		if source.Kind == Missing {
-			// Whole days minus their known hours need no sums of the breakdown by itself.
-			sign = -sign
-			for _, part := range parts {
+	}
+	var wholeDays [PeriodDays]Bitmap
+	for remaining := storedDays | inRange&p.changedDays; remaining != 0; remaining &= remaining - 1 {
+		index := remaining.getFirst()
+		lane, sign := r.getDayLane(firstDay+cell.Day(index)), source.Sign
+		whole, parts := r.selectCells(source, p.first+cell.Day(index)+source.getShift())
+		for _, part := range parts {
+			// A store without cells outside its known hours, as is usual today, needs no sums by slot.
+			switch source.Kind {
+			case Missing: // Whole days minus their known hours need no sums of the breakdown by itself.
 				r.keepStoresWithOtherSlots(index, part)
 				whole.addAll(part.stores)
+				sign = -source.Sign
+			case Unpaired:
+				whole.addAll(part.stores)
+				r.keepStoresWithOtherSlots(index, part)
+				whole.setDifference(whole, part.stores)
 			}
 		}
-		r.addSlots(index, parts, lane, sign)
+		if len(parts) > 0 {
+			r.addSlots(index, parts, lane, sign)
+		}
+		if p.changedDays.has(index) {
+			r.addOverlayDay(&p.days[index], whole, lane, source.Sign)
+		}
 		wholeDays[index] = whole
 	}
-	if r.axis != BySlot {
-		r.addDays(&wholeDays, int(first-r.period.first), int(last-r.period.first), first-days.First, source.Sign)
+	if storedDays != 0 && source.Kind != Undated && source.Kind != PairedUndated {
+		r.addStoredDays(&wholeDays, storedDays, firstDay, source.Sign)
+	}
+	r.flushQueue()
+}
+
+// addHours is addPeriod under BySlot.
+func (r *Reader) addHours(source *Source, days daySet) {
+	for ; days != 0; days &= days - 1 {
+		whole, parts := r.selectCells(source, r.period.first+cell.Day(days.getFirst())+source.getShift())
+		for position := 0; position < len(parts) && source.Kind == Missing; position++ {
+			parts[position].slots = block.AllSlots &^ parts[position].slots
+		}
+		r.addSlots(days.getFirst(), append(parts, slotStores{block.AllSlots, whole}), 0, source.Sign)
 	}
 	r.flushQueue()
 }
@@ -182,11 +212,8 @@ func (r *Reader) selectCells(source *Source, laterDay cell.Day) (whole Bitmap, p
 	c := source.Comparison
 	whole = r.bitmaps.allocate()
 	paired := c.getStores(laterDay, PairedHours)
-	switch source.Kind {
-	case Missing:
-		whole.setIntersection(r.stores, c.getStores(laterDay, missingStores))
-	case Unpaired:
-		whole.setIntersection(r.stores, c.getStores(laterDay, wholeStores)).setDifference(whole, paired)
+	if source.Kind == Missing || source.Kind == Unpaired {
+		whole.setIntersection(r.stores, c.getLeftOut(laterDay, source.Kind))
 	}
 	for _, group := range c.partial[laterDay-c.Days.First] {
 		part := slotStores{group.slots, r.bitmaps.allocate().setIntersection(r.stores, group.stores)}
@@ -204,7 +231,7 @@ func (r *Reader) selectCells(source *Source, laterDay cell.Day) (whole Bitmap, p
 	return whole, parts
 }
 
-// keepStoresWithOtherSlots removes the stores from part that have no cells outside its slots, as is usual today.
+// keepStoresWithOtherSlots removes the stores from part that have no cells outside its slots.
 func (r *Reader) keepStoresWithOtherSlots(dayIndex int, part slotStores) {
 	others := block.AllSlots &^ part.slots
 	if r.columns.GetIndex(RefundsPaid) < 0 {
@@ -239,9 +266,9 @@ func (r *Reader) newCover() cover {
 }
 
 // coverStores sets c to the rows that a read of stores needs. ByStore cannot use sets.
-func (r *Reader) coverStores(c *cover, stores, occupied Bitmap) {
+func (r *Reader) coverStores(c *cover, classes []Bitmap, stores, occupied Bitmap) {
 	if r.axis != ByStore {
-		c.findCover(r.period.classes, stores, occupied)
+		c.findCover(classes, stores, occupied)
 		return
 	}
 	c.sets = 0

@@ -29,9 +29,10 @@ const (
 type period struct {
 	first cell.Day
 	// classes are those of the base.
-	classes []Bitmap
-	base    *lazyBase
-	days    [PeriodDays]overlayDay
+	classes     []Bitmap
+	base        *lazyBase
+	days        [PeriodDays]overlayDay
+	changedDays daySet // Those with an overlay.
 	// hasUnknownProducts is baseHeader.HasUnknownProducts for the overlay.
 	hasUnknownProducts bool
 }
