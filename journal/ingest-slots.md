@@ -48,7 +48,7 @@ A slot has a lease of 5 ms, so it can be held across a read, a page fault or a c
 | The live window is a sixteenth of its queue, not a quarter | 1 at 24,000 stores | Page p50 216, p90 995; drain 16.9 s | 133, 698; 15.7 s | Yes. At 2,400 stores the gain is inside the noise. |
 | A gateway prefetches a ticket from its second replica | 6 | 770 to 910 full handshakes; visibility 1,138 to 1,560 | 0 to 45; 938 to 1,316 † | Yes |
 | An outage's backoff ends when the link returns; a closed connection leaves the handshake queue | 16; 15 | 4 runs drained in over 4 s, with up to 464 handshakes for closed connections | None over 2.5 s; at most 23 | Yes. They were not timed apart. |
-| The first timeout allows at most 1 s for each 16 KiB | 12; 5, with a pause | Drain 2.3 to over 5 s | 1.4 to 1.9 s | Yes |
+| The first timeout allows at most 1 s for each 16 KiB | 10; 5, with a pause | Drain 2.3 to over 5 s | 1.4 to 1.9 s | Yes |
 
 † Two more runs had a visibility of 1.9 to 2.4 s. In the two that we examined, both survivors were nearly idle for 0.9 s, while almost nothing arrived from the stores' machine. That happened on one of the two clusters only, and we did not find the cause.
 

@@ -12,8 +12,8 @@ import (
 // A ticket is renewed after one to two ticketIntervals, because an aggregator's restart invalidates it unnoticed.
 const ticketInterval = time.Hour
 
-// prefetchTicket gets a TLS session ticket, if one is due, from the replica that the gateway would fail over to. When an
-// aggregator fails, its gateways then resume sessions, which costs the survivors half as much as full handshakes. It
+// prefetchTicket gets a TLS session ticket, if one is due, from the replica that the gateway would fail over to. When
+// an aggregator fails, its gateways then resume sessions, which costs the survivors half as much as full handshakes. It
 // does nothing after a failover, when the other replicas are busy. See journal/ingest-slots.md.
 func (c *connection) prefetchTicket(ctx context.Context) {
 	if c.request != nil || time.Now().Before(c.ticketDueAt) {

@@ -57,7 +57,8 @@ func (p *timeoutPolicy) getTimeout(base, promisedDelay time.Duration, byteCount 
 	linkTimeout := base + transferTime
 	if promisedDelay > 0 && p.timeoutCount == 0 {
 		// A busy aggregator inflates roundTrip, so the rate that it implies is believed only above minBytesPerSecond.
-		linkTimeout = min(linkTimeout, 2*p.roundTrip+min(transferTime, p.roundTrip*time.Duration(byteCount/bytesPerRoundTrip)))
+		transferTime = min(transferTime, p.roundTrip*time.Duration(byteCount/bytesPerRoundTrip))
+		linkTimeout = min(linkTimeout, 2*p.roundTrip+transferTime)
 	}
 	// A loaded aggregator may be late by another replyDelay.
 	return promisedDelay + (p.replyDelay+linkTimeout)<<min(p.timeoutCount/timeoutsPerDoubling, maxTimeoutDoublings)
