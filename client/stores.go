@@ -16,6 +16,8 @@ const (
 	ProblemBehind  = "behind"
 	ProblemRevoked = "revoked"
 	ProblemGaps    = "gaps"
+	// ProblemUnfinished means that the store's closed date has passed, and StoreHealth.Unfinished is set.
+	ProblemUnfinished = "unfinished"
 	// ProblemCertificate means that the certificate expires within 60 days, or that its renewal fails.
 	ProblemCertificate = "certificate"
 )
@@ -44,6 +46,16 @@ type StoreHealth struct {
 	Software        string           `json:"software,omitempty"`
 	Gaps            []Gap            `json:"gaps"`
 	Certificate     StoreCertificate `json:"certificate,omitzero"`
+	// CatalogFormat is the newest catalog format that the gateway reads, if it reports that.
+	CatalogFormat int `json:"catalog_format,omitempty"`
+	// Unfinished encloses the days that a store whose closed date has passed still withholds or has not released.
+	Unfinished DateRange `json:"unfinished,omitzero"`
+}
+
+// DateRange is an inclusive range of business dates, as YYYY-MM-DD.
+type DateRange struct {
+	From string `json:"from"`
+	To   string `json:"to"`
 }
 
 // StoreCertificate describes the certificate that a gateway had at its last contact.

@@ -15,6 +15,33 @@ groups:
         annotations:
           summary: "{{ $value }} open stores on {{ $labels.instance }} have released nothing for over 2 hours"
           action: The dashboard and "storesum query" name them. Check their links; they keep recording while offline.
+      - alert: StoresumStoresHaveGaps
+        expr: storesum_stores_with_gaps > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stores on {{ $labels.instance }} have days that may lack sales"
+          action: '"storesum status" gives the stores, days and reasons.'
+      - alert: StoresumClosedStoreUnfinished
+        expr: storesum_stores_unfinished > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} closed stores on {{ $labels.instance }} keep the chain's totals partial"
+          action: Connect each gateway once more, or clear the days that "storesum status" lists.
+      - alert: StoresumBackupOld
+        expr: time() - max(storesum_last_backup_timestamp_seconds) > 2 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: '"storesum backup" has not succeeded for over 2 days'
+      - alert: StoresumWritesWaiting
+        expr: storesum_writes_wait_for_peer == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes on {{ $labels.instance }} wait for {{ $labels.peer }}"
+          action: Start it, or remove it with --lost if its disk is gone. Stores keep recording, and appear disconnected.
       - alert: StoresumReplicaBehind
         expr: min_over_time(storesum_replica_behind_stores[5m]) > 0 or max_over_time(storesum_replica_ready[10m]) == 0
         for: 1m
@@ -52,7 +79,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write to its data directory"
       - alert: StoresumStorageDamaged
-        expr: increase(storesum_storage_damage_total[15m]) > 0
+        # Damage that a start finds is counted before the first scrape, so increase() alone misses it.
+        expr: >
+          increase(storesum_storage_damage_total[15m]) > 0
+          or storesum_storage_damage_total > 0 and on (instance) time() - process_start_time_seconds < 3600
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged data"
@@ -89,10 +119,3 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot save sales; its tills must retry"
-      - alert: StoresumGatewayHasGaps
-        expr: storesum_gateway_gap_days > 0
-        for: 1h
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} has {{ $value }} days that may lack sales"
-          action: GET /v1/status on the gateway gives the days and the reason.

@@ -14,11 +14,15 @@ import (
 // addAccessFlags adds the flags that every client command has.
 func addAccessFlags(command *cobra.Command) *inspect.Access {
 	access := &inspect.Access{Token: os.Getenv("STORESUM_TOKEN"), TokenFileName: pki.AnalystTokenFile}
-	command.Flags().StringVar(&access.Directory, "chain-dir", cmp.Or(os.Getenv("STORESUM_CHAIN_DIR"), "."),
-		"output directory of storesum init, with addresses, tokens and ca.pem (also STORESUM_CHAIN_DIR)")
+	addChainDirectoryFlag(command, &access.Directory)
 	command.Flags().StringVar(&access.CAPath, "ca-file", "",
 		"certificate of the chain's authority (default: ca.pem in --chain-dir)")
 	return access
+}
+
+func addChainDirectoryFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "chain-dir", cmp.Or(os.Getenv("STORESUM_CHAIN_DIR"), "."),
+		"output directory of storesum init, with addresses, tokens and ca.pem (also STORESUM_CHAIN_DIR)")
 }
 
 func addAggregatorFlags(command *cobra.Command, access *inspect.Access) {

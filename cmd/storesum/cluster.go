@@ -14,6 +14,14 @@ var clusterCommand = &cobra.Command{
 	Long:  "Change a running chain from the output directory of storesum init. Rerun an interrupted command to resume it.",
 }
 
+// isCutoffConfirmed is the value of the flag that addCutoffFlag adds.
+var isCutoffConfirmed bool
+
+func addCutoffFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&isCutoffConfirmed, "confirm-cutoff", false,
+		"accept a catalog format that some nodes may not read; they stop syncing until they are upgraded")
+}
+
 type clusterProcedure func(ctx context.Context, o *operator.Operator, arguments []string) error
 
 // addClusterCommand adds a subcommand that runs procedure on the locked output directory.
@@ -26,9 +34,12 @@ func addClusterCommand(use, summary string, check cobra.PositionalArgs, procedur
 			return err
 		}
 		defer o.Close()
+		o.IsCutoffConfirmed = isCutoffConfirmed
 		return procedure(command.Context(), o, arguments)
 	}
-	addOutputDirectoryFlag(command, &outputDirectory)
+	addChainDirectoryFlag(command, &outputDirectory)
+	command.Flags().StringVar(&outputDirectory, "output-dir", outputDirectory, "the same as --chain-dir")
+	command.MarkFlagsMutuallyExclusive("chain-dir", "output-dir")
 	clusterCommand.AddCommand(command)
 	return command
 }
@@ -45,6 +56,7 @@ func init() {
 				return procedure(ctx, o, arguments)
 			})
 		addChainFlag(command, &chainFilePath)
+		addCutoffFlag(command)
 		command.Flags().BoolVar(&isRemovalConfirmed, "confirm-removal", false,
 			"accept a chain file that no longer lists a store or category that has data")
 		return command

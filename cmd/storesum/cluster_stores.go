@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/operator"
 	"github.com/storesum/storesum/internal/pki"
 )
@@ -26,8 +27,17 @@ func init() {
 	var from, to string
 	clearGaps := addClusterCommand("clear-gaps STORE_ID", "Declare a store's days as complete as they will get",
 		cobra.ExactArgs(1), func(ctx context.Context, o *operator.Operator, ids []string) error {
-			return o.ClearGaps(ctx, ids[0], from, cmp.Or(to, from))
+			first, firstErr := cell.ParseDay(from)
+			last, lastErr := cell.ParseDay(cmp.Or(to, from))
+			if err := cmp.Or(firstErr, lastErr); err != nil {
+				return err
+			}
+			if first > last {
+				return fmt.Errorf("--from %s is after --to %s", first, last)
+			}
+			return o.ClearGaps(ctx, ids[0], cell.DayRange{First: first, Last: last})
 		})
+	addCutoffFlag(clearGaps)
 	clearGaps.Flags().StringVar(&from, "from", "", "first business date, YYYY-MM-DD")
 	clearGaps.Flags().StringVar(&to, "to", "", "last business date (default: --from)")
 	cobra.CheckErr(clearGaps.MarkFlagRequired("from"))

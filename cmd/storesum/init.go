@@ -28,16 +28,12 @@ func init() {
 		},
 	}
 	addChainFlag(command, &chainFilePath)
-	addOutputDirectoryFlag(command, &outputDirectory)
+	command.Flags().StringVar(&outputDirectory, "output-dir", "", "directory of the chain's catalog, keys and bundles")
+	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
 	rootCommand.AddCommand(command)
 }
 
 func addChainFlag(command *cobra.Command, path *string) {
 	command.Flags().StringVar(path, "chain", "", "chain file (YAML)")
 	cobra.CheckErr(command.MarkFlagRequired("chain"))
-}
-
-func addOutputDirectoryFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "output-dir", "", "directory of the chain's catalog, keys and bundles")
-	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
 }

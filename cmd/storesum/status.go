@@ -13,7 +13,8 @@ func init() {
 		Use:   "status",
 		Short: "Show the state of the aggregators, and the health of the stores as they see it",
 		Long: "Show the state of the aggregators, and the health of the stores as they see it.\nThe exit status is 1 " +
-			"if an aggregator or a --gateway is unreachable, not ready, without a quorum or disconnected.",
+			"if an aggregator is unreachable, not ready, without a quorum for reads or writes,\nor has an expired " +
+			"certificate, or if a --gateway is unreachable or disconnected.",
 		Args: cobra.NoArgs,
 	}
 	access := addAccessFlags(command)

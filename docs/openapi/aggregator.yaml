@@ -220,6 +220,15 @@ paths:
         "403": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
+  /v1/admin/backup/completed:
+    post:
+      operationId: recordBackup
+      summary: Record that storesum backup has just succeeded, for this node's metrics
+      security: [{operatorToken: []}]
+      responses:
+        "204": {description: The time is saved.}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
   /v1/clock:
     post:
       operationId: setClock
@@ -539,6 +548,9 @@ components:
       properties:
         node: {type: string}
         software: {type: string}
+        catalog_format: {type: integer, description: The newest catalog format that the node reads.}
+        certificate_expiry: {type: string, format: date-time}
+        writes_wait_for: {$ref: "#/components/schemas/IDs"}
         ready: {type: boolean}
         chain_revision: {type: integer}
         placement_number: {type: integer}
@@ -577,7 +589,7 @@ components:
         region: {type: string}
         problems:
           type: array
-          items: {type: string, enum: [unavailable, never_connected, disconnected, behind, revoked, gaps, certificate]}
+          items: {type: string, enum: [unavailable, never_connected, disconnected, behind, revoked, gaps, unfinished, certificate]}
         connected: {type: boolean}
         last_contact: {type: string, format: date-time, description: The minute of the last heartbeat.}
         version: {type: integer, description: The newest on a responding replica. It passes no read barrier.}
@@ -594,6 +606,12 @@ components:
               from: {$ref: "#/components/schemas/Date"}
               to: {$ref: "#/components/schemas/Date"}
               reason: {type: string}
+        catalog_format: {type: integer, description: The newest catalog format that the gateway has reported to read.}
+        unfinished:
+          type: object
+          description: Encloses the days that a store whose closed date has passed still withholds or has not released.
+          required: [from, to]
+          properties: {from: {$ref: "#/components/schemas/Date"}, to: {$ref: "#/components/schemas/Date"}}
         certificate:
           type: object
           required: [expiry, self_renewing]

@@ -3,6 +3,8 @@ package aggregator
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
+	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/replica"
@@ -20,6 +22,11 @@ type Status struct {
 	GatewaySessionCount int           `json:"gateway_session_count"`
 	Peers               []PeerStatus  `json:"peers"`
 	Shards              []ShardStatus `json:"shards"`
+	// CatalogFormat is the newest catalog format that the node reads.
+	CatalogFormat     int       `json:"catalog_format"`
+	CertificateExpiry time.Time `json:"certificate_expiry"`
+	// WritesWaitFor lists the silent peers for which the writes of some shard wait.
+	WritesWaitFor []string `json:"writes_wait_for,omitempty"`
 
 	counters replica.Counters
 }
@@ -53,6 +60,7 @@ func (n *Node) GetStatus() Status {
 		IsReady: n.core.IsReady(), ChainRevision: catalog.Revision, PlacementNumber: catalog.Placement.Number,
 		GatewaySessionCount: n.sessions.countOpen(),
 		Peers:               []PeerStatus{}, Shards: []ShardStatus{}, counters: n.core.GetCounters(),
+		CatalogFormat: chain.CatalogFormat, CertificateExpiry: n.config.Bundle.GetCertificateExpiry(),
 	}
 	for _, aggregator := range catalog.Aggregators {
 		if aggregator.ID != n.GetID() {
@@ -66,7 +74,10 @@ func (n *Node) GetStatus() Status {
 			StoreCount: shard.StoreCount, UnreadyStoreCount: shard.UnreadyCount, BehindStoreCount: shard.BehindCount,
 			Excluded: shard.Excluded,
 		})
+		status.WritesWaitFor = append(status.WritesWaitFor, shard.WritesWaitFor...)
 	}
+	slices.Sort(status.WritesWaitFor)
+	status.WritesWaitFor = slices.Compact(status.WritesWaitFor)
 	return status
 }
 
@@ -94,13 +105,21 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	for _, peer := range status.Peers {
 		sendMetric(prometheus.GaugeValue, "peer_responsive", "1 if the peer has answered recently.",
 			indicator[peer.IsResponsive], prometheus.Labels{"peer": peer.ID})
+		sendMetric(prometheus.GaugeValue, "writes_wait_for_peer", "1 if the writes of a shard wait for the silent peer.",
+			indicator[slices.Contains(status.WritesWaitFor, peer.ID)], prometheus.Labels{"peer": peer.ID})
 	}
 	sendGauge("replica_ready", "1 if the node has recovered every store that it holds.", indicator[status.IsReady])
 	sendGauge("replica_behind_stores", "Stores for which a peer has a newer state.", float64(behindCount))
 	sendGauge("replica_unready_stores", "Stores that the node has not yet recovered.", float64(unreadyCount))
 	sendGauge("gateway_sessions", "Connected gateways.", float64(status.GatewaySessionCount))
 	sendGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
-		float64(c.node.config.Bundle.GetCertificateExpiry().Unix()))
+		float64(status.CertificateExpiry.Unix()))
+	gapCount, unfinishedCount := c.node.fleet.CountHeldProblems()
+	sendGauge("stores_with_gaps", "Stores in this node's shards that have a gap that is not cleared.", float64(gapCount))
+	sendGauge("stores_unfinished", "Closed stores in this node's shards that have unreleased or withheld days.",
+		float64(unfinishedCount))
+	sendGauge("last_backup_timestamp_seconds", "When storesum backup last reported a success to this node, or 0.",
+		float64(c.node.fleet.GetBackupTime()))
 	sendGauge("store_certificate_earliest_expiry_timestamp_seconds",
 		"When the first certificate of an open store expires, by its last contact.", c.node.fleet.GetEarliestExpiry())
 	sendCounter("gateway_sessions_total", "Connections that gateways have opened.", c.node.sessions.openedCount.Load())

@@ -123,10 +123,30 @@ type Store struct {
 	Closures []cell.DayRange `json:"closures,omitempty"`
 	// WeeklyClosures needs catalog format 3.
 	WeeklyClosures []WeeklyClosure `json:"weekly_closures,omitempty"`
+	// Clearings ascend by their first day. They come from storesum cluster clear-gaps, not from the chain file, and need
+	// catalog format 3. A gateway's catalog has none.
+	Clearings []Clearing `json:"clearings,omitempty"`
 	// Removed marks a store that the chain file no longer lists. If it has recorded nothing, no answer expects it.
 	Removed bool `json:"removed,omitempty"`
 	// HasHistory marks a store that had sales at its removal, so that answers still expect it after a loss of its data.
 	HasHistory bool `json:"has_history,omitempty"`
+}
+
+// Clearing is the operator's statement that some days of a store without a gateway are as complete as they will get.
+// It holds only while the store has Version.
+type Clearing struct {
+	cell.DayRange
+	Version uint64 `json:"version"`
+}
+
+// AddClearing records clearing for a store, in place of those for its other versions.
+func (c *Catalog) AddClearing(code StoreCode, clearing Clearing) {
+	store := &c.Stores[code]
+	store.Clearings = append(slices.DeleteFunc(slices.Clone(store.Clearings), func(other Clearing) bool {
+		return other.Version != clearing.Version || clearing.Contains(other.First) && clearing.Contains(other.Last)
+	}), clearing)
+	slices.SortFunc(store.Clearings, func(a, b Clearing) int { return cmp.Compare(a.First, b.First) })
+	c.Format = c.selectFormat()
 }
 
 // IsTradingDay reports whether day is within the store's opened and closed dates, and in none of its closures.
@@ -242,7 +262,7 @@ func (c *Catalog) GetAggregator(id string) *Aggregator {
 func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	scoped := *c
 	scoped.Stores = []Store{*c.GetStore(code)}
-	scoped.StoreGroups, scoped.AnalystTokens = nil, nil
+	scoped.StoreGroups, scoped.AnalystTokens, scoped.Stores[0].Clearings = nil, nil, nil
 	scoped.Format = min(c.Format, scoped.selectFormat())
 	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone TimeZone) bool {
 		usesZone := func(rule CalendarRule) bool { return rule.TimeZone == zone.Name }

@@ -24,6 +24,7 @@ func (c *compiler) compileStores() {
 			Named: Named{entry.ID, entry.Name}, Code: code, Region: c.index.Regions[entry.Region], Shard: store.Shard,
 			Opened: parseOptionalDay(entry.Opened), Closed: parseOptionalDay(entry.Closed), Weight: entry.Weight,
 			Calendar: buildCalendar(c.file, &entry), GatewayHosts: entry.GatewayHosts, Attributes: entry.Attributes,
+			Clearings: store.Clearings,
 		}
 		isListed[code] = true
 	}

@@ -10,7 +10,7 @@ import (
 const (
 	// CatalogFormat is the newest version of the encoding in docs/formats/catalog.md. Earlier ones lack some fields.
 	CatalogFormat = 3
-	// BaseCatalogFormat is the format of a compiled catalog without weekly closures.
+	// BaseCatalogFormat is the format of a compiled catalog without weekly closures or clearings.
 	BaseCatalogFormat = 2
 	// MaxCatalogBytes is the largest encoded catalog.
 	MaxCatalogBytes = 64 << 20
@@ -23,7 +23,7 @@ const (
 // selectFormat returns the lowest format that has the catalog's fields, so that nodes of the previous release keep
 // reading a catalog that uses nothing new.
 func (c *Catalog) selectFormat() int {
-	if slices.ContainsFunc(c.Stores, func(store Store) bool { return len(store.WeeklyClosures) > 0 }) {
+	if slices.ContainsFunc(c.Stores, func(store Store) bool { return len(store.WeeklyClosures)+len(store.Clearings) > 0 }) {
 		return CatalogFormat
 	}
 	return BaseCatalogFormat

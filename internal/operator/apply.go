@@ -46,7 +46,7 @@ func (o *Operator) PreviewChanges(ctx context.Context, chainFilePath string) err
 		return err
 	}
 	_, err = o.reviewChanges(ctx, next)
-	if errors.Is(err, errUnconfirmedRemoval) {
+	if errors.Is(err, errUnconfirmedRemoval) || errors.Is(err, errUnconfirmedCutoff) {
 		o.printLine("without --dry-run, the command would refuse: %v", err)
 	} else if err != nil {
 		return err
@@ -67,8 +67,8 @@ func (o *Operator) compileFile(chainFilePath string) (*chain.File, *chain.Catalo
 	return file, next, nil
 }
 
-// reviewChanges is checkCluster that also reports what next changes, and refuses an unconfirmed removal. It compares
-// with the cluster's catalog, because storesum init can have committed the same edit to the output directory already.
+// reviewChanges is checkCluster that also reports what next changes, and refuses an unconfirmed removal or cutoff. It
+// compares with the cluster's catalog, because storesum init can have committed the same edit to the output directory.
 func (o *Operator) reviewChanges(ctx context.Context, next *chain.Catalog) (responsiveIDs []string, err error) {
 	installed, responsiveIDs, err := o.fetchInstalledCatalog(ctx)
 	if err != nil {
@@ -82,9 +82,6 @@ func (o *Operator) reviewChanges(ctx context.Context, next *chain.Catalog) (resp
 			changes.addChange(issuerChanged, "%s", filepath.Join(o.directory.GetBundlePath(node), pki.IssuerFile))
 		}
 	}
-	if installed.Format < next.Format {
-		o.addOutdatedNodes(ctx, changes)
-	}
 	if len(changes.kinds) == 0 {
 		o.printLine("the chain file matches revision %d", installed.Revision)
 	}
@@ -92,7 +89,7 @@ func (o *Operator) reviewChanges(ctx context.Context, next *chain.Catalog) (resp
 		o.printLine("%s:\n  %s", kind, strings.Join(changes.details[kind], "\n  "))
 	}
 	o.markRemovedHistory(ctx, next, changes.removedStoreIDs)
-	return responsiveIDs, o.checkRemovals(ctx, changes)
+	return responsiveIDs, errors.Join(o.checkRemovals(ctx, changes), o.checkReaders(ctx, installed, next))
 }
 
 // markRemovedHistory sets HasHistory in next for each of storeIDs that has sales, or for all if the query fails.
@@ -111,21 +108,6 @@ func (o *Operator) markRemovedHistory(ctx context.Context, next *chain.Catalog, 
 	for _, id := range storeIDs {
 		hasSales := func(row storeRow) bool { return row.Store == id && row.Totals != client.Totals{} }
 		next.Stores[codes[id]].HasHistory = err != nil || slices.ContainsFunc(result.Rows, hasSales)
-	}
-}
-
-func (o *Operator) addOutdatedNodes(ctx context.Context, changes *changeList) {
-	list, err := o.listStores(ctx)
-	if err != nil {
-		changes.addChange(formatChanged, "the nodes' releases are unknown: %v", err)
-	}
-	for _, id := range list.UnreachableAggregators {
-		changes.addChange(formatChanged, "aggregator %s is down or of an earlier release", id)
-	}
-	for _, store := range list.Stores {
-		if store.Version > 0 && store.Software == "" {
-			changes.addChange(formatChanged, "store %s has not reported an upgrade", store.Store)
-		}
 	}
 }
 

@@ -42,6 +42,13 @@ const (
 // maxListedMembers bounds the ids on one line, such as that of a chain-wide closure.
 const maxListedMembers = 20
 
+func truncateList(members []string) []string {
+	if len(members) <= maxListedMembers {
+		return members
+	}
+	return append(members[:maxListedMembers:maxListedMembers], fmt.Sprint("and ", len(members)-maxListedMembers, " more"))
+}
+
 // changeList describes how one catalog differs from its predecessor.
 type changeList struct {
 	before, after *chain.Catalog
@@ -120,11 +127,8 @@ func (c *changeList) compareSets(kind, subject string, before, after []string) {
 		members = slices.DeleteFunc(slices.Clone(members), func(member string) bool {
 			return slices.Contains(others, member)
 		})
-		if len(members) > maxListedMembers {
-			members = append(members[:maxListedMembers], fmt.Sprint("and ", len(members)-maxListedMembers, " more"))
-		}
 		if len(members) > 0 {
-			c.addChange(kind, "%s: %s %s", subject, verb, strings.Join(members, ", "))
+			c.addChange(kind, "%s: %s %s", subject, verb, strings.Join(truncateList(members), ", "))
 		}
 	}
 	addDifference("add", after, before)

@@ -21,6 +21,8 @@ import (
 type Operator struct {
 	// IsRemovalConfirmed lets a procedure apply a chain file that removes a store or category that has data.
 	IsRemovalConfirmed bool
+	// IsCutoffConfirmed lets a procedure publish a catalog whose format some node may be unable to read.
+	IsCutoffConfirmed bool
 
 	directory    *pki.Directory
 	cluster      *cluster

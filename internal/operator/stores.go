@@ -2,9 +2,15 @@ package operator
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
+	"slices"
+	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 )
 
 func (o *Operator) listStores(ctx context.Context) (list client.StoreList, err error) {
@@ -12,17 +18,88 @@ func (o *Operator) listStores(ctx context.Context) (list client.StoreList, err e
 	return list, err
 }
 
-// ClearGaps has a connected store clear its gaps in the inclusive dates from to to.
-func (o *Operator) ClearGaps(ctx context.Context, storeID, from, to string) error {
-	var health client.StoreHealth
-	request := map[string]string{"store": storeID, "from": from, "to": to}
-	if err := o.callAny(ctx, http.MethodPost, clearGapsPath, request, &health); err != nil {
+// ClearGaps declares a store's days as complete as they will get. A connected gateway clears its own gaps. For any
+// other store the catalog records the decision, which also covers the days that it withholds or has not released.
+func (o *Operator) ClearGaps(ctx context.Context, storeID string, days cell.DayRange) error {
+	code, isKnown := chain.NewIndex(o.directory.Catalog).Stores[storeID]
+	if !isKnown {
+		return fmt.Errorf("the chain has no store %q", storeID)
+	}
+	health, err := o.getStoreHealth(ctx, storeID)
+	switch {
+	case err != nil:
+		return err
+	case slices.Contains(health.Problems, client.ProblemUnavailable):
+		return fmt.Errorf("no replica of store %q responds", storeID)
+	case health.Store == "":
+		o.printLine("%s is not in the chain file, and has nothing left to clear", storeID)
+		return nil
+	case health.IsConnected:
+		request := map[string]string{"store": storeID, "from": days.First.String(), "to": days.Last.String()}
+		if err := o.callAny(ctx, http.MethodPost, clearGapsPath, request, &health); err != nil {
+			return err
+		}
+		o.printLine("%s has no gap from %s to %s; a cleared day stays partial until the store's next hourly release, "+
+			"and is never exact", storeID, days.First, days.Last)
+	default:
+		if err := o.publishClearing(ctx, code, chain.Clearing{DayRange: days, Version: health.Version}); err != nil {
+			return err
+		}
+		o.printLine("%s is not connected, so the catalog clears %s to %s for its version %d. A cleared day is never "+
+			"exact. If a gateway syncs for the store again, its own state replaces this.",
+			storeID, days.First, days.Last, health.Version)
+		health, err = o.getStoreHealth(ctx, storeID)
+		if err != nil {
+			return err
+		}
+	}
+	o.reportRemainingDays(code, health, days)
+	return nil
+}
+
+// getStoreHealth returns the zero value for a removed store that needs no action.
+func (o *Operator) getStoreHealth(ctx context.Context, storeID string) (client.StoreHealth, error) {
+	list, err := o.listStores(ctx)
+	index := slices.IndexFunc(list.Stores, func(health client.StoreHealth) bool { return health.Store == storeID })
+	if index < 0 {
+		return client.StoreHealth{}, err
+	}
+	return list.Stores[index], nil
+}
+
+func (o *Operator) publishClearing(ctx context.Context, code chain.StoreCode, clearing chain.Clearing) error {
+	store := o.directory.Catalog.GetStore(code)
+	today, _ := store.Calendar.GetSlot(time.Now())
+	switch {
+	case clearing.Version == 0:
+		return fmt.Errorf("store %q has never synced; correct its opened date in the chain file instead", store.ID)
+	case clearing.Last >= today:
+		return fmt.Errorf("store %q is not connected, and its business day %s has not ended", store.ID, clearing.Last)
+	case o.directory.Catalog.Format < chain.BaseCatalogFormat:
+		return errors.New("the catalog is of the first release; run storesum cluster apply first")
+	}
+	installed, _, err := o.fetchInstalledCatalog(ctx)
+	if err != nil {
 		return err
 	}
-	o.printLine("%s has no gap from %s to %s; a cleared day stays partial until the store's next hourly release, "+
-		"and is never exact", storeID, from, to)
+	next := o.directory.Catalog.Clone()
+	next.AddClearing(code, clearing)
+	if err := o.checkReaders(ctx, installed, next); err != nil {
+		return err
+	}
+	return o.publishCatalog(ctx, next)
+}
+
+func (o *Operator) reportRemainingDays(code chain.StoreCode, health client.StoreHealth, cleared cell.DayRange) {
 	for _, gap := range health.Gaps {
 		o.printLine("  remaining gap: %s to %s, %s", gap.From, gap.To, gap.Reason)
 	}
-	return nil
+	if days := health.Unfinished; days.From != "" {
+		o.printLine("  still unfinished: %s to %s", days.From, days.To)
+	}
+	store := o.directory.Catalog.GetStore(code)
+	day, _ := store.Calendar.GetSlot(health.ReleasedThrough)
+	if store.Closed == nil && !health.IsConnected && day < cleared.First {
+		o.printLine("  still behind: it has not released %s; start --from there", day)
+	}
 }

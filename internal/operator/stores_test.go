@@ -119,8 +119,8 @@ func TestGapIsListedAndClearedCentrally(t *testing.T) {
 	output, err = p.runCommand("version")
 	requireNoError(t, err)
 	expectOutput(t, output, "storesum "+listed.Software+" (go")
-	_, err = p.tryClusterCommand("clear-gaps", "S1", "--from", day)
-	expectError(t, err, "is not connected")
+	_, err = p.tryClusterCommand("clear-gaps", "S1", "--from", day, "--to", formatPastDay(-1))
+	expectError(t, err, "is not connected, and its business day "+formatPastDay(-1)+" has not ended")
 
 	requireNoError(t, gateway.Restart(p.ctx))
 	p.waitForHealth("S1", func(health client.StoreHealth) bool { return health.IsConnected })

@@ -96,3 +96,6 @@ func verifyIssued(content []byte, origin Identity, roots *x509.CertPool) error {
 func buildSignedMessage(publicKey []byte) []byte {
 	return append([]byte("storesum certificate request, format 1\x00"), publicKey...)
 }
+
+// ExpiryWarning is how long before its expiry a certificate is reported to the operator.
+const ExpiryWarning = 60 * 24 * time.Hour

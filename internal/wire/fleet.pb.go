@@ -238,8 +238,10 @@ type GatewayInfo struct {
 	CertificateIssuer string `protobuf:"bytes,3,opt,name=certificate_issuer,json=certificateIssuer,proto3" json:"certificate_issuer,omitempty"`
 	IsSelfRenewing    bool   `protobuf:"varint,4,opt,name=is_self_renewing,json=isSelfRenewing,proto3" json:"is_self_renewing,omitempty"`
 	RenewalError      string `protobuf:"bytes,5,opt,name=renewal_error,json=renewalError,proto3" json:"renewal_error,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The newest catalog format that the gateway reads. Absent means 2.
+	CatalogFormat uint32 `protobuf:"varint,6,opt,name=catalog_format,json=catalogFormat,proto3" json:"catalog_format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayInfo) Reset() {
@@ -305,6 +307,13 @@ func (x *GatewayInfo) GetRenewalError() string {
 		return x.RenewalError
 	}
 	return ""
+}
+
+func (x *GatewayInfo) GetCatalogFormat() uint32 {
+	if x != nil {
+		return x.CatalogFormat
+	}
+	return 0
 }
 
 // Contact is the last hello of a store's gateway.
@@ -642,7 +651,8 @@ type FleetReply struct {
 	BoundKey []byte `protobuf:"bytes,1,opt,name=bound_key,json=boundKey,proto3" json:"bound_key,omitempty"`
 	// For list_stores and list_contacts.
 	Contacts map[uint32]*Contact `protobuf:"bytes,2,rep,name=contacts,proto3" json:"contacts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// For list_stores: version, released_through, chain_revision and gaps of each store that the aggregator holds.
+	// For list_stores: version, released_through, chain_revision, withholding and gaps of each store that the aggregator
+	// holds, with the catalog's clearings applied.
 	Summaries map[uint32]*Summary `protobuf:"bytes,3,rep,name=summaries,proto3" json:"summaries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For list_stores: the stores with a live stream.
 	ConnectedStores []uint32 `protobuf:"varint,4,rep,packed,name=connected_stores,json=connectedStores,proto3" json:"connected_stores,omitempty"`
@@ -730,13 +740,14 @@ const file_fleet_proto_rawDesc = "" +
 	"\x10CertificateReply\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12\x1b\n" +
-	"\ttoken_key\x18\x03 \x01(\fR\btokenKey\"\xd6\x01\n" +
+	"\ttoken_key\x18\x03 \x01(\fR\btokenKey\"\xfd\x01\n" +
 	"\vGatewayInfo\x12\x1a\n" +
 	"\bsoftware\x18\x01 \x01(\tR\bsoftware\x12-\n" +
 	"\x12certificate_expiry\x18\x02 \x01(\x03R\x11certificateExpiry\x12-\n" +
 	"\x12certificate_issuer\x18\x03 \x01(\tR\x11certificateIssuer\x12(\n" +
 	"\x10is_self_renewing\x18\x04 \x01(\bR\x0eisSelfRenewing\x12#\n" +
-	"\rrenewal_error\x18\x05 \x01(\tR\frenewalError\"c\n" +
+	"\rrenewal_error\x18\x05 \x01(\tR\frenewalError\x12%\n" +
+	"\x0ecatalog_format\x18\x06 \x01(\rR\rcatalogFormat\"c\n" +
 	"\aContact\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\x04info\x18\x02 \x01(\v2\x18.storesum.v1.GatewayInfoR\x04info\x12\x16\n" +

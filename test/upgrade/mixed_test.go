@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -34,11 +33,10 @@ func runRollingUpgrade(f *fixture) {
 
 	binary := clustertest.GetBinary(f.t)
 	callsOtherRelease := map[string]bool{} // By the coordinator's binary.
-	order := f.runCommand(binary, "cluster", "upgrade-order", "--output-dir", f.BundleDirectory)
-	for id := range strings.FieldsSeq(order) {
+	for _, aggregator := range f.Aggregators {
 		var traffic errgroup.Group
 		traffic.Go(func() error { return f.runSteps(1) })
-		f.upgradeNode(f.findAggregator(id))
+		f.upgradeNode(aggregator.Node)
 		requireNoError(f.t, traffic.Wait())
 		f.tradeAndCompare(1)
 		f.requireEqualReportsOnAllAggregators()

@@ -20,6 +20,7 @@ const PROBLEMS = {
   disconnected: 'Disconnected',
   revoked: 'Revoked',
   gaps: 'Gaps',
+  unfinished: 'Closed with unfinished days',
   certificate: 'Certificate',
 };
 const timeFormat = new Intl.DateTimeFormat('en-GB', { dateStyle: 'medium', timeStyle: 'short' });

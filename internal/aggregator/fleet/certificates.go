@@ -72,8 +72,8 @@ func (s *Service) consumeToken(ctx context.Context, binding *wire.TokenBinding) 
 
 // bindToken returns the key that the token is durably bound to on this aggregator.
 func (s *Service) bindToken(binding *wire.TokenBinding) ([]byte, error) {
-	s.bindingMutex.Lock()
-	defer s.bindingMutex.Unlock()
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
 	name := fmt.Sprintf("token-%x", binding.Serial)
 	boundKey, err := vfs.ReadChecksummed(s.directory, name, bindingFormat)
 	if errors.Is(err, fs.ErrNotExist) {

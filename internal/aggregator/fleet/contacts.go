@@ -54,6 +54,7 @@ func (s *Session) RecordHello(info *wire.GatewayInfo) {
 func truncateInfo(info *wire.GatewayInfo) *wire.GatewayInfo {
 	return &wire.GatewayInfo{
 		Software:          fmt.Sprintf("%.64s", info.Software),
+		CatalogFormat:     info.CatalogFormat,
 		CertificateExpiry: info.CertificateExpiry,
 		CertificateIssuer: fmt.Sprintf("%.128s", info.CertificateIssuer),
 		IsSelfRenewing:    info.IsSelfRenewing,

@@ -42,8 +42,8 @@ type Service struct {
 	bundle    *pki.Bundle
 	directory *vfs.LockedDirectory
 	logger    *slog.Logger
-	// bindingMutex makes the first binding of a token the only one.
-	bindingMutex sync.Mutex
+	// fileMutex orders the writes that requests cause. It makes the first binding of a token the only one.
+	fileMutex sync.Mutex
 
 	// mutex guards the fields below. A contact is immutable.
 	mutex    sync.Mutex

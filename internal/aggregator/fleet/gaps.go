@@ -32,7 +32,8 @@ func (s *Service) ClearGaps(ctx context.Context, storeID string, days cell.DayRa
 	case !hasGap:
 		return health, nil
 	case !health.IsConnected:
-		return nil, refusal.New(refusal.Conflict, "store %q is not connected; only its gateway can clear a gap", storeID)
+		return nil, refusal.New(refusal.Conflict,
+			"store %q is not connected; if its gateway is gone for good, run storesum cluster clear-gaps", storeID)
 	case health.Software == "":
 		return nil, refusal.New(refusal.Conflict,
 			"the gateway of store %q is of an earlier release; upgrade it, or call its own DELETE /v1/gaps", storeID)

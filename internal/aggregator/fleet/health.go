@@ -9,48 +9,71 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/aggregator/clearing"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/wire"
 )
-
-// expiryWarning is how long before its expiry a certificate is a client.ProblemCertificate.
-const expiryWarning = 60 * 24 * time.Hour
 
 func isSelected(selection *wire.StoreSelection, store chain.StoreCode) bool {
 	return selection.Store == nil || *selection.Store == store
 }
 
 func (s *Service) describeHeldStores(selection *wire.StoreSelection) *wire.FleetReply {
-	reply := &wire.FleetReply{Contacts: s.listContacts(), Summaries: map[chain.StoreCode]*wire.Summary{}}
+	reply := &wire.FleetReply{Contacts: s.listContacts(), Summaries: s.summarizeHeldStores(selection)}
 	maps.DeleteFunc(reply.Contacts, func(code chain.StoreCode, _ *wire.Contact) bool {
 		return !isSelected(selection, code)
 	})
 	for _, session := range s.listLiveSessions() {
 		reply.ConnectedStores = append(reply.ConnectedStores, session.store)
 	}
-	conflicts := *s.node.GetConflicts()
-	for shardCode, shard := range s.node.GetCatalog().Placement.Shards {
+	return reply
+}
+
+// summarizeHeldStores returns wire.FleetReply.Summaries.
+func (s *Service) summarizeHeldStores(selection *wire.StoreSelection) map[chain.StoreCode]*wire.Summary {
+	summaries, conflicts, catalog := map[chain.StoreCode]*wire.Summary{}, *s.node.GetConflicts(), s.node.GetCatalog()
+	for shardCode, shard := range catalog.Placement.Shards {
 		snapshot := s.node.GetSnapshot(chain.ShardCode(shardCode))
 		if snapshot == nil || !slices.Contains(shard.ListMembers(), s.bundle.ID) {
 			continue
 		}
 		for index, code := range snapshot.GetStoreCodes() {
-			if !isSelected(selection, code) {
+			store := catalog.GetStore(code) // Nil if the snapshot has a newer catalog.
+			if store == nil || !isSelected(selection, code) {
 				continue
 			}
-			summary := snapshot.GetSummary(index)
+			summary := clearing.AdjustSummary(snapshot.GetSummary(index), store, catalog.GetLateWindow())
 			gaps := slices.Clone(summary.GetGaps())
 			if days, found := conflicts[code]; found {
 				gaps = append(gaps, &wire.Gap{First: int32(days.First), Last: int32(days.Last), Reason: wire.Gap_SECOND_GATEWAY})
 			}
-			reply.Summaries[code] = &wire.Summary{
+			gaps = slices.DeleteFunc(gaps, isCleared)
+			summaries[code] = &wire.Summary{
 				Version: summary.GetVersion(), ReleasedThrough: summary.GetReleasedThrough(),
-				ChainRevision: summary.GetChainRevision(), Gaps: gaps,
+				ChainRevision: summary.GetChainRevision(), Gaps: gaps, Withholding: summary.GetWithholding(),
 			}
 		}
 	}
-	return reply
+	return summaries
+}
+
+func isCleared(gap *wire.Gap) bool { return gap.Reason.IsCleared() }
+
+// CountHeldProblems returns how many of this aggregator's stores have client.ProblemGaps and client.ProblemUnfinished.
+func (s *Service) CountHeldProblems() (gapCount, unfinishedCount int) {
+	catalog, now := s.node.GetCatalog(), time.Now()
+	for code, summary := range s.summarizeHeldStores(&wire.StoreSelection{}) {
+		if len(summary.Gaps) > 0 {
+			gapCount++
+		}
+		state := storeState{catalog: catalog, store: catalog.GetStore(code), summary: summary}
+		if state.store != nil && state.findUnfinishedDays(now).From != "" {
+			unfinishedCount++
+		}
+	}
+	return gapCount, unfinishedCount
 }
 
 // ListStores merges what every aggregator knows about each store. It needs no quorum.
@@ -68,7 +91,8 @@ func (s *Service) listSelectedStores(ctx context.Context, selection *wire.StoreS
 		}
 		for code, summary := range reply.Summaries {
 			if summary.GetVersion() >= summaries[code].GetVersion() {
-				summary.Gaps = slices.DeleteFunc(summary.Gaps, func(gap *wire.Gap) bool { return gap.Reason.IsCleared() })
+				// An aggregator of the previous release does not leave out the cleared gaps.
+				summary.Gaps = slices.DeleteFunc(summary.Gaps, isCleared)
 				summaries[code] = summary
 			}
 		}
@@ -84,7 +108,8 @@ func (s *Service) listSelectedStores(ctx context.Context, selection *wire.StoreS
 		}
 		state := storeState{catalog, &store, summaries[store.Code], contacts[store.Code], isConnected[store.Code]}
 		health := state.describeHealth(time.Now())
-		if !store.Removed || health.IsConnected || len(health.Gaps) > 0 || selection.Store != nil {
+		needsAction := len(health.Gaps) > 0 || health.Unfinished.From != ""
+		if !store.Removed || health.IsConnected || needsAction || selection.Store != nil {
 			list.Stores = append(list.Stores, health)
 		}
 	}
@@ -109,6 +134,7 @@ func (s storeState) describeHealth(now time.Time) client.StoreHealth {
 		LastContact: convertTime(s.contact.GetTime() / 1000).Truncate(time.Minute),
 		Version:     s.summary.GetVersion(), ReleasedThrough: convertTime(s.summary.GetReleasedThrough()),
 		ChainRevision: s.summary.GetChainRevision(), Software: info.GetSoftware(), Gaps: []client.Gap{},
+		CatalogFormat: int(info.GetCatalogFormat()), Unfinished: s.findUnfinishedDays(now),
 		Certificate: client.StoreCertificate{
 			Serial: s.contact.GetSerial(),
 			Expiry: convertTime(info.GetCertificateExpiry()), Issuer: info.GetCertificateIssuer(),
@@ -122,6 +148,19 @@ func (s storeState) describeHealth(now time.Time) client.StoreHealth {
 		})
 	}
 	return health
+}
+
+// findUnfinishedDays returns client.StoreHealth.Unfinished.
+func (s storeState) findUnfinishedDays(now time.Time) client.DateRange {
+	today, _ := s.store.Calendar.GetSlot(now)
+	if s.store.Closed == nil || today <= *s.store.Closed || s.summary.GetReleasedThrough() == 0 {
+		return client.DateRange{}
+	}
+	days, found := clearing.FindUnfinishedDays(s.summary, s.store, *s.store.Closed)
+	if !found {
+		return client.DateRange{}
+	}
+	return client.DateRange{From: days.First.String(), To: days.Last.String()}
 }
 
 // convertTime returns the zero time for a Unix time that is unset, or past the calendar and so past what JSON encodes.
@@ -143,13 +182,14 @@ func (s storeState) listProblems(now time.Time) []string {
 	isMissing := !s.isConnected && !s.store.Removed && s.store.IsTradingDay(today)
 	hasConnected := s.contact != nil || s.summary.GetVersion() > 0
 	info := s.contact.GetInfo()
-	isExpiring := info.GetCertificateExpiry() < now.Add(expiryWarning).Unix()
+	isExpiring := info.GetCertificateExpiry() < now.Add(pki.ExpiryWarning).Unix()
 
 	addProblem(client.ProblemUnavailable, s.summary == nil)
 	addProblem(client.ProblemNeverConnected, isMissing && !hasConnected && s.summary != nil)
 	addProblem(client.ProblemDisconnected, isMissing && hasConnected)
 	addProblem(client.ProblemRevoked, isMissing && s.isRevoked())
 	addProblem(client.ProblemGaps, len(s.summary.GetGaps()) > 0)
+	addProblem(client.ProblemUnfinished, s.findUnfinishedDays(now).From != "")
 	addProblem(client.ProblemCertificate, s.needsCertificate(now) && (isExpiring || info.GetRenewalError() != ""))
 	return problems
 }

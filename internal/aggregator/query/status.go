@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/internal/aggregator/clearing"
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
@@ -114,7 +115,8 @@ func (l *layout) getLocalStatus(
 		runStart = index + 1
 		store := &l.storeLayouts[code]
 		if summary != nil {
-			status.addSummary(int32(index), store, summary)
+			adjusted := clearing.AdjustSummary(summary, &l.catalog.Stores[code], l.catalog.GetLateWindow())
+			status.addSummary(int32(index), store, adjusted)
 		} else if snapshot.IsDamaged(index) {
 			status.damagedStores = append(status.damagedStores, code)
 		}

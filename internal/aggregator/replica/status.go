@@ -40,6 +40,8 @@ type ShardStatus struct {
 	HasQuorum   bool
 	// Excluded lists the replicas outside the in-sync set, from the seal until the end of the pledge.
 	Excluded []string
+	// WritesWaitFor lists the silent replicas, if no write can commit through this node without one of them.
+	WritesWaitFor []string
 }
 
 // ListShards returns the status of each shard of which this node is a replica.
@@ -52,6 +54,9 @@ func (n *Node) ListShards() []ShardStatus {
 		local := sh.getLocal()
 		if local.phase == wire.Pledge_SEALED && n.state.isSaved() || local.phase == wire.Pledge_CANCELLING {
 			status.Excluded = sh.listIDs(^local.inSync)
+		}
+		if responsive := n.selectResponsive(sh); !sh.isWriteQuorum(responsive) {
+			status.WritesWaitFor = sh.listIDs(^(responsive | sh.lost))
 		}
 		for _, s := range sh.stores {
 			if s.isBehind() {

@@ -4,6 +4,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/mirror"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/refusal"
+	"net/http"
 )
 
 // maxBackupRequestBytes fits the manifests of 16 stores with 10 years each.
@@ -25,5 +26,13 @@ func (h *handler) serveBackupRead(e *exchange) error {
 	}
 	e.writer.Header().Set("Content-Type", "application/octet-stream")
 	_, _ = e.writer.Write(response) // A write fails only if the client has disconnected.
+	return nil
+}
+
+func (h *handler) recordBackup(writer http.ResponseWriter, _ *http.Request) error {
+	if err := h.Fleet.RecordBackup(); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
 	return nil
 }

@@ -102,6 +102,7 @@ func (h *handler) listRoutes() []route {
 		{"PUT /v1/admin/catalog", permitOperator, h.admitRequests(h.installCatalog)},
 		{"POST /v1/admin/barrier", permitOperator, h.serveBarrier},
 		{"POST /v1/admin/backup", permitOperator, h.admitRequests(h.serveBackupRead)},
+		{"POST /v1/admin/backup/completed", permitOperator, h.recordBackup},
 		{"POST /v1/clock", permitOperator, h.setClock},
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/aggregator/clearing"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
@@ -22,8 +23,6 @@ type dayState struct {
 
 const (
 	secondsPerDay = 86400
-	// closeAllowance is the longest time, in seconds, that a gateway takes to close a day after its late window.
-	closeAllowance = 3600
 	// maxZoneDays bounds the distance between a business day's bounds and midnight UTC of its date.
 	maxZoneDays = 3
 )
@@ -47,8 +46,9 @@ func convertToDay(instant int64) cell.Day {
 
 func (s *Snapshot) describeStore(store int) *storeHistory {
 	h := &storeHistory{
-		store: s.Schema.Stores[store], calendar: s.Schema.Calendars[store], summary: s.Cells.GetSummary(store),
-		closeDelay: int64(s.Schema.LateWindow.Seconds()) + closeAllowance,
+		store: s.Schema.Stores[store], calendar: s.Schema.Calendars[store],
+		summary:    clearing.AdjustSummary(s.Cells.GetSummary(store), s.Schema.Stores[store], s.Schema.LateWindow),
+		closeDelay: int64((s.Schema.LateWindow + clearing.CloseAllowance).Seconds()),
 	}
 	day := convertToDay(h.summary.GetReleasedThrough())
 	h.unsettled = cell.DayRange{First: day - maxZoneDays - cell.Day(h.closeDelay/secondsPerDay), Last: day + 1}

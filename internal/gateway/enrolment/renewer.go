@@ -80,7 +80,7 @@ func (r *Renewer) triggerRenewal() {
 func (r *Renewer) GetInfo() *wire.GatewayInfo {
 	identity := r.bundle.GetIdentity()
 	info := &wire.GatewayInfo{
-		Software: buildinfo.GetVersion(), IsSelfRenewing: r.bundle.CanRenew(),
+		Software: buildinfo.GetVersion(), IsSelfRenewing: r.bundle.CanRenew(), CatalogFormat: chain.CatalogFormat,
 		CertificateExpiry: identity.Expiry.Unix(), CertificateIssuer: identity.IssuerID,
 	}
 	if err := r.lastError.Load(); err != nil {

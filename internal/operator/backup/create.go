@@ -42,6 +42,7 @@ type Result struct {
 	FetchedBytes int64
 	// lostStores are at an older version in the chain than in the backup.
 	lostStores []chain.StoreCode
+	source     *source
 }
 
 // Create adds a backup to options.Directory. It returns a Result with no error, or with ErrChainLostData; the backup
@@ -81,6 +82,7 @@ func Create(ctx context.Context, options Options) (*Result, error) {
 		return result, fmt.Errorf("%w: the previous backup has a newer state of %s, which this backup keeps; "+
 			"run storesum restore", ErrChainLostData, formatStores(result.Catalog, result.lostStores))
 	}
+	result.source.reportSuccess(ctx, options.Logger)
 	for ; options.KeepCount > 0 && len(names) >= options.KeepCount; names = names[1:] {
 		// The rename keeps an interrupted deletion from leaving part of a backup under its name.
 		if err := errors.Join(directory.Rename(names[0], incompleteName), os.RemoveAll(incompletePath)); err != nil {
@@ -116,7 +118,7 @@ func writeBackup(ctx context.Context, options Options, previous *Backup, path st
 	if err := f.db.CloseAsImage(); err != nil {
 		return nil, err
 	}
-	result.Catalog, result.FetchedBytes = f.catalog, f.fetchedBytes.Load()
+	result.Catalog, result.FetchedBytes, result.source = f.catalog, f.fetchedBytes.Load(), f.source
 	result.Stores = make([]StoreState, len(f.catalog.Stores))
 	copy(result.Stores, previous.Stores)
 	var damagedStores []chain.StoreCode

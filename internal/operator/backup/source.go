@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
@@ -85,4 +86,19 @@ func (s *source) callNode(ctx context.Context, nodeID string, request []byte) (r
 	}
 	s.fetchedBytes.Add(int64(len(response)))
 	return response, err
+}
+
+// reportSuccess updates the aggregators' metric of the last backup. The backup is valid whatever they reply.
+func (s *source) reportSuccess(ctx context.Context, logger *slog.Logger) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for id, endpoint := range s.nodes {
+		group.Go(func() {
+			if err := endpoint.Call(ctx, http.MethodPost, "/v1/admin/backup/completed", nil, nil); err != nil {
+				logger.Warn("cannot record the backup's time for the metrics", "aggregator", id, "error", err)
+			}
+		})
+	}
+	group.Wait()
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/pki"
 )
 
 // maxConcurrentRequests bounds the nodes that are contacted at once.
@@ -115,8 +116,8 @@ func fetchStatus(endpoint *client.Endpoint, ctx context.Context) (status json.Ra
 	return status, err
 }
 
-// WriteTable writes one line per node. It returns the number of nodes that are unreachable, not ready,
-// without a quorum or disconnected.
+// WriteTable writes one line per node, and then the aggregators' warnings. It returns the number of nodes that are
+// unreachable, not ready, without a quorum for reads or writes, past their certificate's expiry or disconnected.
 func (r *StatusReport) WriteTable(writer io.Writer) (unhealthyCount int) {
 	writeSection := func(header string, nodes []NodeStatus, describe func(json.RawMessage) (string, bool, error)) {
 		if len(nodes) == 0 {
@@ -143,6 +144,12 @@ func (r *StatusReport) WriteTable(writer io.Writer) (unhealthyCount int) {
 	}
 	writeSection("URL\tAGGREGATOR\tREADY\tREVISION\tPLACEMENT\tSHARDS\tNO QUORUM\tMOVING\tSTORES\tUNREADY\tBEHIND\t"+
 		"GATEWAYS\tSOFTWARE\tSILENT PEERS", r.Aggregators, describeAggregator)
+	for _, node := range r.Aggregators {
+		var status aggregatorStatus
+		if json.Unmarshal(node.Status, &status) == nil {
+			status.writeWarnings(writer)
+		}
+	}
 	writeSection("URL\tSTORE\tCONNECTED\tVERSION\tACKED", r.Gateways, describeGateway)
 	return unhealthyCount
 }
@@ -155,7 +162,10 @@ type aggregatorStatus struct {
 	ChainRevision       uint64 `json:"chain_revision"`
 	PlacementNumber     uint64 `json:"placement_number"`
 	GatewaySessionCount int    `json:"gateway_session_count"`
-	Peers               []struct {
+	// CertificateExpiry is zero for a node of the previous release.
+	CertificateExpiry time.Time `json:"certificate_expiry"`
+	WritesWaitFor     []string  `json:"writes_wait_for"`
+	Peers             []struct {
 		ID           string `json:"id"`
 		IsResponsive bool   `json:"responsive"`
 	} `json:"peers"`
@@ -193,7 +203,27 @@ func describeAggregator(encoded json.RawMessage) (line string, isHealthy bool, e
 	line = fmt.Sprintf("%s\t%t\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s", status.Node, status.IsReady,
 		status.ChainRevision, status.PlacementNumber, len(status.Shards), noQuorumCount, movingCount, storeCount,
 		unreadyCount, behindCount, status.GatewaySessionCount, cmp.Or(status.Software, "-"), strings.Join(silentPeers, ","))
-	return line, status.IsReady && noQuorumCount == 0, err
+	canSync := len(status.WritesWaitFor) == 0 && !status.expiresWithin(0)
+	return line, status.IsReady && noQuorumCount == 0 && canSync, err
+}
+
+func (s *aggregatorStatus) expiresWithin(duration time.Duration) bool {
+	return !s.CertificateExpiry.IsZero() && time.Until(s.CertificateExpiry) < duration
+}
+
+func (s *aggregatorStatus) writeWarnings(writer io.Writer) {
+	if len(s.WritesWaitFor) > 0 {
+		fmt.Fprintf(writer, "%s: writes wait for %s. Start it, or remove it with --lost if its disk is gone. "+
+			"Until then stores keep recording, and appear disconnected.\n\n", s.Node, strings.Join(s.WritesWaitFor, " or "))
+	}
+	if s.expiresWithin(pki.ExpiryWarning) {
+		verb := "expires"
+		if s.expiresWithin(0) {
+			verb = "expired"
+		}
+		fmt.Fprintf(writer, "%s: its certificate %s on %s. Run storesum cluster renew.\n\n",
+			s.Node, verb, formatTime(s.CertificateExpiry, time.DateOnly))
+	}
 }
 
 func describeGateway(encoded json.RawMessage) (line string, isHealthy bool, err error) {

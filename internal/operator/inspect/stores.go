@@ -49,6 +49,9 @@ func writeStoreTable(writer io.Writer, stores []client.StoreHealth) {
 		for _, gap := range store.Gaps {
 			gaps = append(gaps, fmt.Sprintf("%s to %s %s", gap.From, gap.To, gap.Reason))
 		}
+		if days := store.Unfinished; days.From != "" {
+			gaps = append(gaps, fmt.Sprintf("%s to %s %s", days.From, days.To, client.ProblemUnfinished))
+		}
 		const minuteLayout = "2006-01-02T15:04Z"
 		certificate := formatTime(store.Certificate.Expiry, time.DateOnly)
 		if !store.Certificate.Expiry.IsZero() && !store.Certificate.IsSelfRenewing {

@@ -10,14 +10,18 @@ import (
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
+func buildPreviousBinary(t *testing.T) string {
+	return filepath.Join(clustertest.BuildRelease(t, clustertest.PreviousCommit), "storesum")
+}
+
+func (f *fixture) upgradeNode(node *localcluster.Node) {
+	node.Binary = clustertest.GetBinary(f.t)
+	f.requireNoError(node.Restart(f.ctx))
+}
+
 func TestUpgradedGatewayKeepsItsGapsAndUsualHours(t *testing.T) {
-	previousBinary := filepath.Join(clustertest.BuildRelease(t, clustertest.PreviousCommit), "storesum")
-	f := startFixture(t, fixtureOptions{storeCount: 1, binary: previousBinary})
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildPreviousBinary(t)})
 	s := f.stores[0]
-	upgradeNode := func(node *localcluster.Node) {
-		node.Binary = clustertest.GetBinary(t)
-		f.requireNoError(node.Restart(f.ctx))
-	}
 	s.tradeUntil(getTime(3, 14))
 	s.sellUntil(getTime(5, 0))
 	s.advanceClock(0)
@@ -30,7 +34,7 @@ func TestUpgradedGatewayKeepsItsGapsAndUsualHours(t *testing.T) {
 	}
 	requireOldDays()
 
-	upgradeNode(s.Node)
+	f.upgradeNode(s.Node)
 	s.sellUntil(getTime(5, 14))
 	s.tradeUntil(getTime(7, 7))
 	requireOldDays()
@@ -42,7 +46,7 @@ func TestUpgradedGatewayKeepsItsGapsAndUsualHours(t *testing.T) {
 		fmt.Sprintf("/v1/gaps?from=%s&to=%[1]s", formatDate(5)), nil, nil))
 	s.requireAckedDay(5, "partial 9")
 	for _, aggregator := range f.Aggregators {
-		upgradeNode(aggregator.Node)
+		f.upgradeNode(aggregator.Node)
 	}
 	requireOldDays()
 	s.requireDay(5, "complete cleared_silence")

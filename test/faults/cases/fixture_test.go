@@ -139,14 +139,19 @@ func (f *fixture) requireUnready(node *localcluster.Node) {
 		http.StatusServiceUnavailable, client.CodeUnavailable)
 }
 
-// runCommand runs the binary and returns its output.
+// tryCommand runs the binary and returns its output.
+func (f *fixture) tryCommand(arguments ...string) (string, error) {
+	output, err := exec.CommandContext(f.ctx, clustertest.GetBinary(f.t), arguments...).CombinedOutput()
+	return string(output), err
+}
+
 func (f *fixture) runCommand(arguments ...string) string {
 	f.t.Helper()
-	output, err := exec.CommandContext(f.ctx, clustertest.GetBinary(f.t), arguments...).CombinedOutput()
+	output, err := f.tryCommand(arguments...)
 	if err != nil {
 		f.t.Fatalf("storesum %s: %v\n%s", strings.Join(arguments, " "), err, output)
 	}
-	return string(output)
+	return output
 }
 
 func (f *fixture) runClusterCommand(arguments ...string) string {
@@ -162,10 +167,15 @@ func (f *fixture) applyChain() {
 // runOnEditedChain writes Chain to the chain file, and runs a subcommand of storesum cluster on it.
 func (f *fixture) runOnEditedChain(arguments ...string) {
 	f.t.Helper()
+	f.writeChainFile()
+	f.runClusterCommand(append(arguments, "--chain", f.ChainPath)...)
+}
+
+func (f *fixture) writeChainFile() {
+	f.t.Helper()
 	content, err := yaml.Marshal(f.Chain)
 	f.requireNoError(err)
 	f.requireNoError(os.WriteFile(f.ChainPath, content, 0o600))
-	f.runClusterCommand(append(arguments, "--chain", f.ChainPath)...)
 }
 
 // copyDirectory returns the path of a temporary copy of source.

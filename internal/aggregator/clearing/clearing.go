@@ -1,0 +1,184 @@
+// Package clearing applies the operator's decisions in the catalog, a store's closed date and its clearings, to the
+// summary of a gateway that is no longer there to apply them itself. Coverage, comparisons and store health all read
+// the adjusted summary, so they agree. Nothing here is stored or replicated: every aggregator derives the same result
+// from one catalog revision and one store version.
+package clearing
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// CloseAllowance is the longest time that a gateway takes to close a day after its late window.
+const CloseAllowance = time.Hour
+
+// AdjustSummary returns summary, which may be nil, or a copy with the catalog's decisions about store applied.
+func AdjustSummary(summary *wire.Summary, store *chain.Store, lateWindow time.Duration) *wire.Summary {
+	if summary == nil || store.Closed == nil && len(store.Clearings) == 0 {
+		return summary
+	}
+	a := adjuster{proto.CloneOf(summary), store, map[cell.Day]wire.Gap_Reason{}}
+	if store.Closed != nil {
+		a.dropDaysAfterClosing(lateWindow)
+	}
+	for _, entry := range store.Clearings {
+		// Any other version may have a loss that the operator has not seen, or the missing sales themselves.
+		if entry.Version == summary.Version {
+			a.clearDays(entry.DayRange)
+		}
+	}
+	a.appendClearedGaps()
+	return a.summary
+}
+
+// FindUnfinishedDays returns the range that encloses the days that an adjusted summary withholds, and the trading days
+// up to last that it has not released.
+func FindUnfinishedDays(summary *wire.Summary, store *chain.Store, last cell.Day) (days cell.DayRange, found bool) {
+	days = cell.DayRange{First: cell.MaxDay}
+	if first := findUnreleasedDay(summary, store, last); first <= last {
+		days, found = cell.DayRange{First: first, Last: last}, true
+	}
+	for _, withheld := range summary.Withholding {
+		days.First, days.Last, found = min(days.First, cell.Day(withheld.First)), max(days.Last, cell.Day(withheld.Last)), true
+	}
+	return days, found
+}
+
+// findUnreleasedDay returns the first trading day with an unreleased hour, or a day after last if none is up to last.
+func findUnreleasedDay(summary *wire.Summary, store *chain.Store, last cell.Day) cell.Day {
+	day, _ := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough, 0))
+	for day <= last && !store.IsTradingDay(day) {
+		day++
+	}
+	return day
+}
+
+type adjuster struct {
+	summary *wire.Summary
+	store   *chain.Store
+	cleared map[cell.Day]wire.Gap_Reason
+}
+
+// dropDaysAfterClosing removes what a gateway reports about the days after the closed date merely because time passed:
+// their silence, and that they are in their late window. A day that stays withheld beyond that has sales.
+func (a *adjuster) dropDaysAfterClosing(lateWindow time.Duration) {
+	after := cell.DayRange{First: *a.store.Closed + 1, Last: cell.MaxDay}
+	a.removeGaps(after, func(reason wire.Gap_Reason) bool { return reason == wire.Gap_NO_TRANSACTIONS })
+	// Cells that changed after the last day's close, or a reserve of a later hour, show that the store kept trading.
+	end, closeDelay := a.getDayEnd(*a.store.Closed), lateWindow+CloseAllowance
+	if a.summary.RecordedThrough > end+int64(closeDelay.Seconds()) ||
+		slices.ContainsFunc(a.summary.ReservedHours, func(start int64) bool { return start >= end }) {
+		return
+	}
+	released := time.Unix(a.summary.ReleasedThrough, 0)
+	firstOpenDay, _ := a.store.Calendar.GetSlot(released.Add(-closeDelay))
+	if overdue := a.summary.OverdueDays; overdue != nil {
+		firstOpenDay = min(firstOpenDay, cell.Day(overdue.First))
+	}
+	currentDay, _ := a.store.Calendar.GetSlot(released)
+	a.removeWithholding(cell.DayRange{First: max(after.First, firstOpenDay), Last: currentDay - 1})
+}
+
+// clearDays accepts the gaps, the withheld days and the unreleased days among days. Calls ascend by days.First.
+func (a *adjuster) clearDays(days cell.DayRange) {
+	for _, gap := range a.removeGaps(days, func(wire.Gap_Reason) bool { return true }) {
+		a.markCleared(crdt.ToDayRange(gap), gap.Reason.IsSilence())
+	}
+	for _, withheld := range a.removeWithholding(days) {
+		a.markCleared(withheld, false)
+	}
+	// One time divides the released from the unreleased, so it cannot pass a day that is not cleared.
+	first := findUnreleasedDay(a.summary, a.store, days.Last)
+	if !days.Contains(first) {
+		return
+	}
+	for day := first; day <= days.Last; day++ {
+		if a.store.IsTradingDay(day) {
+			a.markCleared(cell.DayRange{First: day, Last: day}, false)
+		}
+	}
+	a.summary.ReleasedThrough = a.getDayEnd(days.Last)
+}
+
+func (a *adjuster) getDayEnd(day cell.Day) int64 {
+	_, end := a.store.Calendar.GetDayBounds(day)
+	return end.Unix()
+}
+
+func (a *adjuster) markCleared(days cell.DayRange, isSilence bool) {
+	for day := days.First; day <= days.Last; day++ {
+		if !isSilence {
+			a.cleared[day] = wire.Gap_CLEARED
+		} else if a.cleared[day] != wire.Gap_CLEARED {
+			a.cleared[day] = wire.Gap_CLEARED_SILENCE
+		}
+	}
+}
+
+func (a *adjuster) appendClearedGaps() {
+	var gap *wire.Gap
+	for _, day := range slices.Sorted(maps.Keys(a.cleared)) {
+		if gap == nil || gap.Last+1 != int32(day) || gap.Reason != a.cleared[day] {
+			gap = &wire.Gap{First: int32(day), Reason: a.cleared[day]}
+			a.summary.Gaps = append(a.summary.Gaps, gap)
+		}
+		gap.Last = int32(day)
+	}
+}
+
+// removeGaps removes days from the gaps whose reason isSelected, and returns the removed parts.
+func (a *adjuster) removeGaps(days cell.DayRange, isSelected func(wire.Gap_Reason) bool) (removed []*wire.Gap) {
+	var kept []*wire.Gap
+	for _, gap := range a.summary.Gaps {
+		if !isSelected(gap.Reason) {
+			kept = append(kept, gap)
+			continue
+		}
+		for _, part := range splitRange(crdt.ToDayRange(gap), days) {
+			entry := &wire.Gap{First: int32(part.First), Last: int32(part.Last), Reason: gap.Reason}
+			if days.Contains(part.First) {
+				removed = append(removed, entry)
+			} else {
+				kept = append(kept, entry)
+			}
+		}
+	}
+	a.summary.Gaps = kept
+	return removed
+}
+
+// removeWithholding removes days from the withheld ranges, and returns the removed parts.
+func (a *adjuster) removeWithholding(days cell.DayRange) (removed []cell.DayRange) {
+	var kept []*wire.DayRange
+	for _, withheld := range a.summary.Withholding {
+		for _, part := range splitRange(crdt.ToDayRange(withheld), days) {
+			if days.Contains(part.First) {
+				removed = append(removed, part)
+			} else {
+				kept = append(kept, &wire.DayRange{First: int32(part.First), Last: int32(part.Last)})
+			}
+		}
+	}
+	a.summary.Withholding = kept
+	return removed
+}
+
+// splitRange returns the parts of whole that are before, within and after days, without the empty ones.
+func splitRange(whole, days cell.DayRange) []cell.DayRange {
+	if !whole.Overlaps(days) {
+		return []cell.DayRange{whole}
+	}
+	return slices.DeleteFunc([]cell.DayRange{
+		{First: whole.First, Last: days.First - 1},
+		{First: max(whole.First, days.First), Last: min(whole.Last, days.Last)},
+		{First: days.Last + 1, Last: whole.Last},
+	}, func(part cell.DayRange) bool { return part.Last < part.First })
+}

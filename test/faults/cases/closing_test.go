@@ -1,0 +1,189 @@
+package cases
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// waitForStatusOutput waits until the output of storesum status, whatever its exit status, has each of substrings.
+func (f *fixture) waitForStatusOutput(substrings ...string) (exitError error) {
+	f.t.Helper()
+	f.waitUntil(func() error {
+		var output string
+		output, exitError = f.tryCommand("status", "--chain-dir", f.BundleDirectory)
+		if slices.ContainsFunc(substrings, func(text string) bool { return !strings.Contains(output, text) }) {
+			return fmt.Errorf("expected each of %q in:\n%s", substrings, output)
+		}
+		return nil
+	})
+	return exitError
+}
+
+// waitForMetric waits until each running aggregator serves line.
+func (f *fixture) waitForMetric(line string) {
+	f.t.Helper()
+	for _, aggregator := range f.Aggregators {
+		f.waitUntil(func() error {
+			var metrics []byte
+			err := f.callEndpoint(aggregator.Node, "", http.MethodGet, "/metrics", nil, &metrics)
+			if aggregator.GetPID() != 0 && !strings.Contains(string(metrics), "\n"+line+"\n") {
+				return fmt.Errorf("the metrics of %s lack %q: %w", aggregator.ID, line, err)
+			}
+			return nil
+		})
+	}
+}
+
+// requireChainStatus compares the whole chain's status from day 0 to lastDayOffset, or "exact", with expected.
+func (f *fixture) requireChainStatus(lastDayOffset int, expected string) {
+	f.t.Helper()
+	for _, aggregator := range f.Aggregators {
+		result := f.waitForAnswer(aggregator, client.Query{From: formatDate(0), To: formatDate(lastDayOffset)})
+		if actual := map[bool]string{true: "exact", false: result.Status}[result.IsExact]; actual != expected {
+			f.t.Fatalf("%s answers days 0 to %d with %+v, expected %s", aggregator.ID, lastDayOffset, result, expected)
+		}
+	}
+}
+
+func TestStoreUnpluggedOnItsLastDayIsFinishedFromTheCentre(t *testing.T) {
+	f := startFixture(t, fixtureOptions{hasManualAggregatorClock: true})
+	f.requireNoError(f.SetAggregatorClock(f.ctx, getTime(3, 7)))
+	trading, closing := f.stores[0], f.stores[1]
+	trading.tradeUntil(getTime(3, 7))
+	closing.tradeUntil(getTime(1, 21))
+	trading.settle()
+	closing.waitUntilAcked()
+	closing.Kill()
+	f.Chain.Stores[1].Closed = formatDate(1)
+	f.applyChain()
+	f.requireChainStatus(2, "partial")
+	f.waitForStatusOutput(formatDate(1)+" to "+formatDate(1)+" unfinished", "problems: unfinished (1)")
+	f.waitForMetric("storesum_stores_unfinished 1")
+
+	f.runClusterCommand("clear-gaps", closing.ID, "--from", formatDate(0), "--to", formatDate(2))
+	requireFinished := func() {
+		t.Helper()
+		f.requireChainStatus(2, "complete")
+		closing.requireDay(1, "complete cleared")
+		closing.requireDay(2, "exact")
+		f.requireStores(f.waitForAnswer(f.Aggregators[0], buildQuery()), closing)
+		f.waitForStatusOutput("problems: none")
+		f.waitForMetric("storesum_stores_unfinished 0")
+	}
+	requireFinished()
+
+	// The decision outlasts the store's removal from the chain file, and a restart.
+	f.Chain.Stores = f.Chain.Stores[:1]
+	f.runOnEditedChain("apply", "--confirm-removal")
+	for _, aggregator := range f.Aggregators {
+		f.requireNoError(aggregator.Restart(f.ctx))
+	}
+	requireFinished()
+
+	// A gateway that returns after all replaces the decision with its sales.
+	closing.now = getTime(2, 7)
+	closing.restartAtTillTime()
+	closing.settle()
+	closing.requireDay(1, "exact")
+}
+
+func TestDeadStoresDaysAreClearedAndLeftOutOfComparisons(t *testing.T) {
+	f := startFixture(t, fixtureOptions{hasManualAggregatorClock: true})
+	f.requireNoError(f.SetAggregatorClock(f.ctx, getTime(3, 7)))
+	trading, dead := f.stores[0], f.stores[1]
+	trading.tradeUntil(getTime(3, 7))
+	dead.tradeUntil(getTime(1, 12))
+	trading.settle()
+	dead.waitUntilAcked()
+	dead.Kill()
+	f.waitForStatusOutput("disconnected (1)")
+
+	output := f.runClusterCommand("clear-gaps", dead.ID, "--from", formatDate(2))
+	if !strings.Contains(output, "still behind: it has not released "+formatDate(1)) {
+		t.Errorf("clearing only a later day printed %q", output)
+	}
+	dead.requireDay(2, "partial")
+	f.runClusterCommand("clear-gaps", dead.ID, "--from", formatDate(1))
+	dead.requireDay(0, "exact")
+	dead.requireDay(1, "complete cleared")
+	dead.requireDay(2, "complete cleared")
+	dead.requireDay(3, "partial")
+
+	analyst := client.NewAnalyst(f.ListHTTPAddresses(), f.AnalystToken)
+	defer analyst.Close()
+	result, err := analyst.Query(f.ctx, &client.Query{
+		From: formatDate(1), To: formatDate(1), CompareDays: 1, Columns: []string{"sales_cents_previous"},
+	})
+	f.requireNoError(err)
+	actual, expected := result.GetTotal("sales_cents_previous"), trading.oracle.GetTillTotals(formatDate(0)).SalesCents
+	if actual != expected {
+		t.Errorf("the comparison's earlier side is %d cents, expected only the %d of %s", actual, expected, trading.ID)
+	}
+}
+
+func TestNothingIsExpectedAfterAClosedDateThatWasAppliedLate(t *testing.T) {
+	f, s := startTradingStore(t, getTime(1, 0))
+	for s.now.Before(getTime(2, 3)) {
+		s.advanceClock(oneDay / 24)
+	}
+	s.requireAckedDay(1, "partial no_transactions")
+	f.waitForMetric("storesum_stores_with_gaps 1")
+	s.Kill()
+	f.Chain.Stores[0].Closed = formatDate(0)
+	f.applyChain()
+	f.requireChainStatus(2, "exact")
+	f.waitForStatusOutput("problems: none")
+	f.waitForMetric("storesum_stores_with_gaps 0")
+}
+
+func TestSalesAfterTheClosedDateKeepTheirDayOpen(t *testing.T) {
+	f, s := startTradingStore(t, getTime(2, 3))
+	s.Kill()
+	f.Chain.Stores[0].Closed = formatDate(0)
+	f.applyChain()
+	s.requireDay(1, "partial")
+	f.waitForStatusOutput(formatDate(1) + " to " + formatDate(1) + " unfinished")
+}
+
+func TestCatalogThatWouldCutOffANodeNeedsConfirmation(t *testing.T) {
+	f := startFixture(t, fixtureOptions{binary: buildPreviousBinary(t)})
+	dead, outdated := f.stores[0], f.stores[1]
+	dead.tradeUntil(getTime(0, 12))
+	dead.waitUntilAcked()
+	dead.Kill()
+	f.waitForStatusOutput("disconnected (1)")
+	requireRefusal := func(expected string, arguments ...string) {
+		t.Helper()
+		output, err := f.tryCommand(append([]string{"cluster", "--chain-dir", f.BundleDirectory}, arguments...)...)
+		if err == nil || !strings.Contains(output, expected) || !strings.Contains(output, "--confirm-cutoff") {
+			t.Fatalf("cluster %v ended with error %v, expected a refusal with %q:\n%s", arguments, err, expected, output)
+		}
+	}
+	clearing := []string{"clear-gaps", dead.ID, "--from", formatDate(0)}
+	requireRefusal("aggregator "+f.Aggregators[0].ID+": an earlier release", clearing...)
+
+	// A clearing concerns only the aggregators, so a gateway of the previous release keeps syncing.
+	for _, aggregator := range f.Aggregators {
+		f.upgradeNode(aggregator.Node)
+	}
+	f.waitForStatusOutput("stores: 1 of 2 connected")
+	f.runClusterCommand(clearing...)
+	dead.requireDay(0, "complete cleared")
+	f.requireNoError(outdated.Restart(f.ctx))
+	outdated.tradeUntil(getTime(1, 7))
+	outdated.requireAckedDay(0, "exact")
+
+	f.Chain.Closures = []chain.FileClosure{{Weekdays: []string{"sunday"}}}
+	f.writeChainFile()
+	requireRefusal("cut off store S0, store S1;", "apply", "--chain", f.ChainPath)
+	f.upgradeNode(outdated.Node)
+	outdated.waitUntilAcked()
+	requireRefusal("cut off store S0;", "apply", "--chain", f.ChainPath)
+	f.runOnEditedChain("apply", "--confirm-cutoff")
+}

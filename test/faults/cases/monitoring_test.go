@@ -1,0 +1,75 @@
+package cases
+
+import (
+	"net/http"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
+)
+
+func TestStatusNamesTheNodeThatWritesWaitFor(t *testing.T) {
+	f := startFixture(t, fixtureOptions{})
+	paused, killed, survivor := f.Aggregators[0], f.Aggregators[1], f.Aggregators[2]
+	f.sellAndSync(1)
+	paused.Pause()
+	f.waitForExclusion(f.Aggregators[1:], paused.ID)
+	killed.Kill()
+	paused.Resume()
+	f.waitForStatusOutput(survivor.ID+": writes wait for "+killed.ID+".", paused.ID+": writes wait for "+killed.ID+".")
+	f.waitForMetric(`storesum_writes_wait_for_peer{peer="` + killed.ID + `"} 1`)
+
+	f.requireNoError(killed.Restart(f.ctx))
+	f.sellAndSync(1)
+	paused.Kill()
+	f.waitForExclusion(f.Aggregators[1:], paused.ID)
+	f.waitForMetric(`storesum_writes_wait_for_peer{peer="` + paused.ID + `"} 0`)
+}
+
+func TestStatusWarnsOfAnAggregatorsCertificate(t *testing.T) {
+	f := startFixture(t, fixtureOptions{aggregatorCount: 1})
+	aggregator := f.Aggregators[0]
+	reissueCertificate := func(remainingDays int) {
+		directory, err := pki.OpenDirectory(f.BundleDirectory)
+		f.requireNoError(err)
+		defer directory.Close()
+		nodes := []pki.Node{{IsAggregator: true, ID: aggregator.ID}}
+		f.requireNoError(directory.ReissueBundles(nodes, time.Now().AddDate(-2, 0, remainingDays)))
+	}
+	reissueCertificate(20)
+	f.requireNoError(f.waitForStatusOutput(aggregator.ID+": its certificate expires on", "storesum cluster renew"))
+	reissueCertificate(-5)
+	if f.waitForStatusOutput(aggregator.ID+": its certificate expired on") == nil {
+		t.Error("storesum status succeeded with an expired certificate")
+	}
+
+	// The cluster commands find the output directory as the other commands do.
+	renew := exec.CommandContext(f.ctx, clustertest.GetBinary(t), "cluster", "renew")
+	renew.Env = append(renew.Environ(), "STORESUM_CHAIN_DIR="+f.BundleDirectory)
+	f.requireNoError(renew.Run())
+	f.waitUntil(func() error {
+		_, err := f.tryCommand("status", "--chain-dir", f.BundleDirectory)
+		return err
+	})
+}
+
+func TestBackupTimeIsAMetricThatSurvivesARestart(t *testing.T) {
+	f := startFixture(t, fixtureOptions{})
+	f.waitForMetric("storesum_last_backup_timestamp_seconds 0")
+	start := time.Now().Unix()
+	f.runCommand("backup", "--chain-dir", f.BundleDirectory, "--to", t.TempDir())
+	f.requireNoError(f.Aggregators[0].Restart(f.ctx))
+	pattern := regexp.MustCompile(`\nstoresum_last_backup_timestamp_seconds (\S+)`)
+	for _, aggregator := range f.Aggregators {
+		var metrics []byte
+		f.requireNoError(f.callEndpoint(aggregator.Node, "", http.MethodGet, "/metrics", nil, &metrics))
+		value, err := strconv.ParseFloat(string(pattern.FindSubmatch(metrics)[1]), 64)
+		if err != nil || int64(value) < start || int64(value) > time.Now().Unix() {
+			t.Errorf("%s reports a backup at %f, expected one since %d: %v", aggregator.ID, value, start, err)
+		}
+	}
+}
