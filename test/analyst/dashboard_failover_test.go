@@ -27,9 +27,14 @@ import (
 const refreshTimer = `
 	window.requestCounts = { POST: 0, OPTIONS: 0 };
 	const originalFetch = window.fetch;
-	window.fetch = (url, options) => (requestCounts[options.method]++, originalFetch(url, options));
+	window.fetch = (url, options) => {
+		requestCounts[options.method]++;
+		if (options.method === 'POST') window.batchTimes?.push(performance.now());
+		return originalFetch(url, options);
+	};
 	window.timeRefresh = (search) => new Promise((resolve) => {
 		const [main, startTime] = [document.querySelector('main'), performance.now()];
+		window.batchTimes = [];
 		new MutationObserver((_, observer) => {
 			if (main.ariaBusy === 'true') return;
 			observer.disconnect();
@@ -148,8 +153,9 @@ func TestDashboardFailsOverWithTLS(t *testing.T) {
 	requireSubstrings(t, p.downloadCSV("location"), "North,north,112.00")
 }
 
-// BenchmarkRefresh times a change of view, from the event to the frame with its answer. Each iteration loads the page
-// from the first aggregator. The page is that of the binary, which clustertest.BinaryVariable can select.
+// BenchmarkRefresh times a change of view, from the event to the frame with its answer. The failover time is the part
+// from the first batch to the last. Each iteration loads the page from the first aggregator. The page is that of the
+// binary, which clustertest.BinaryVariable can select.
 func BenchmarkRefresh(b *testing.B) {
 	cluster, tab := startPresetCluster(b), openPage(b)
 	tab.installRefreshTimer()
@@ -169,7 +175,7 @@ func BenchmarkRefresh(b *testing.B) {
 		b.Run(condition.name, func(b *testing.B) {
 			p := *tab
 			p.t = b
-			var durations []float64
+			var durations, failoverDelays []float64
 			var batchCount, probeCount float64
 			for b.Loop() {
 				p.setLinkLatency(condition.latency)
@@ -181,6 +187,7 @@ func BenchmarkRefresh(b *testing.B) {
 				p.evaluateNumber("requestCounts.POST = requestCounts.OPTIONS = 0")
 				condition.inject()
 				durations = append(durations, p.timeRefresh("live=off"))
+				failoverDelays = append(failoverDelays, p.evaluateNumber("batchTimes.at(-1) - batchTimes[0]"))
 				batchCount += p.evaluateNumber("requestCounts.POST")
 				probeCount += p.evaluateNumber("requestCounts.OPTIONS")
 				condition.repair()
@@ -190,6 +197,9 @@ func BenchmarkRefresh(b *testing.B) {
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(durations[len(durations)/2], "median-ms")
 			b.ReportMetric(slices.Max(durations), "max-ms")
+			slices.Sort(failoverDelays)
+			b.ReportMetric(failoverDelays[len(durations)/2], "failover-median-ms")
+			b.ReportMetric(slices.Max(failoverDelays), "failover-max-ms")
 			b.ReportMetric(batchCount/float64(b.N), "batches/op")
 			b.ReportMetric(probeCount/float64(b.N), "probes/op")
 		})
