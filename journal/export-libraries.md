@@ -42,3 +42,22 @@ than the calls to the writer did.
 
 The files lose the minimum and maximum of each column and the page index, so a reader cannot skip row groups by value. The Thrift type always writes a null count, which therefore must be right.
 pyarrow and DuckDB read those rows as equal to the first release's file. The tests use the library's reader, DuckDB and pyarrow.
+
+## Back to both libraries
+
+The own xlsx writer escaped every `_x`, not only `_xHHHH_`, so pandas read the id `bags_xl` as `bags_x005F_xl`. The test had read the file with excelize, which undoes
+that escape. The gateway's memory target has since risen to 64 MB, which removed the reason for both own writers.
+
+A million rows of `BenchmarkWrite`, one process per run, medians of three alternating runs on three cores of a loaded machine. Peak resident memory includes 57 MB for the input.
+
+| Format | Own writer | Library |
+|---|---|---|
+| Parquet, raw | 0.14 s, 76 MB | 0.35 s, 65 MB |
+| Parquet, readable | 0.27 s, 143 MB | 0.71 s, 113 MB |
+| xlsx, raw | 1.0 s, 57 MB | 3.3 s, 131 MB |
+| xlsx, readable | 1.3 s, 101 MB | 7.2 s, 220 MB |
+
+The binary grew from 38.6 to 47.2 MB, together with that period's other changes. Parquet has column statistics again.
+
+excelize builds the whole archive in a buffer unless `SetZipWriter` redirects it. Its stream writer keeps 16 MB of a sheet in memory and the rest in a temporary file, and sends
+nothing until the last row. So a large xlsx holds its bulk slot for that time, even if the client has left. Text of the form `_x0041_` must still be escaped for Excel, and pandas shows the escape.

@@ -56,3 +56,9 @@ An earlier pass gave 17 / 14 for the middle JSON cell, and 7,925 / 1,710 for the
 | Table without `fmt`, and output held in chunks (not measured apart) | 3,587 to 1,370 ms for the whole command |
 
 Cell references in xlsx are optional and compress badly, but they stay, since some readers may need them.
+
+## Coverage by row
+
+One gap in 67 days marked all 244,851 rows `partial`, and a note counted other stores as incomplete than the page did. Each row's stores and days now follow from its labels, and the answer's causes
+are applied to those. `Report status` keeps its meaning, because a released program may read it from any row; `Row status` is a new last column. The answer listed withholding stores without their
+days, which would have marked every row of a range that includes today, so the engine now passes those days in memory. Hours have the status of their business day.

@@ -141,7 +141,11 @@ func TestDashboardFailsOverWithTLS(t *testing.T) {
 	p.setLinkLatency(0)
 
 	cluster.Aggregators[0].Pause()
-	t.Logf("refresh with a paused aggregator: %.0f ms", p.timeRefresh(view+"&region=north"))
+	p.timeRefresh(view + "&region=north")
+	const maxSilenceMs = 10_000 // After it, the page repeats a request whatever the probes show.
+	if delay := p.evaluateNumber("batchTimes[1] - batchTimes[0]"); delay >= maxSilenceMs {
+		t.Errorf("the second batch followed after %.0f ms, so no probe detected the pause", delay)
+	}
 	p.waitForText("#total-sales", "Sales 112.00")
 
 	cluster.Aggregators[0].Kill()

@@ -15,13 +15,15 @@ const LIMITED_PROBE_MARGIN_MS = 500;
 /** It is below the time for which a browser and an aggregator keep an idle connection. */
 const WARM_UP_INTERVAL_MS = 60_000;
 const PROBE_TIMEOUT_MS = 10_000;
+const PROBE_PATH = 'v1/batch';
+const PROBE_STATUS = 204;
 
 export const PAGE_URL = new URL('.', location.href).href;
 /** The base URLs of the aggregators, in the order in which a request tries them. */
 let baseURLs = [PAGE_URL];
 /** @type {Map<string, number>} The duration of each aggregator's last answered probe. */
 const roundTripsMs = new Map();
-/** @type {Map<string, Promise<void>>} */
+/** @type {Map<string, Promise<unknown>>} */
 const pendingProbes = new Map();
 let hedgeTokenCount = HEDGE_BURST;
 let lastWarmUpTime = Number.NEGATIVE_INFINITY;
@@ -29,28 +31,30 @@ let lastWarmUpTime = Number.NEGATIVE_INFINITY;
 /** @type {(delayMs: number) => Promise<void>} */
 const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
+/** @param {PerformanceEntry} entry */
+function recordRoundTrip(entry) {
+  const { name, duration, responseStatus } = /** @type {PerformanceResourceTiming} */ (entry);
+  if (responseStatus !== PROBE_STATUS) return;
+  const baseURL = name.slice(0, -PROBE_PATH.length);
+  // A probe that a pause has delayed must not raise the next timeout by as much.
+  const maxRoundTripMs = 2 * (roundTripsMs.get(baseURL) ?? MAX_PROBE_DELAY_MS) + PROBE_MARGIN_MS;
+  roundTripsMs.set(baseURL, Math.min(duration, maxRoundTripMs));
+}
+// Unlike a timer in a callback, the browser's own timing excludes the time in which the page renders.
+new PerformanceObserver((entries) => entries.getEntries().forEach(recordRoundTrip)).observe({ type: 'resource' });
+
 /**
  * Resolves once the aggregator has answered or refused, or after PROBE_TIMEOUT_MS. The probe has the URL and header
  * names of a batch, so it leaves an open connection and a cached CORS preflight for one. It needs no token.
- * @type {(baseURL: string) => Promise<void>}
+ * @type {(baseURL: string) => Promise<unknown>}
  */
 function probeAggregator(baseURL) {
-  const pendingProbe = pendingProbes.get(baseURL);
-  if (pendingProbe) return pendingProbe;
-  const startTime = performance.now();
   const headers = { Authorization: 'none', 'Content-Type': 'application/json' };
-  // A probe that a pause has delayed must not raise the next timeout by as much.
-  const maxRoundTripMs = 2 * (roundTripsMs.get(baseURL) ?? MAX_PROBE_DELAY_MS) + PROBE_MARGIN_MS;
-  const recordRoundTrip = () => {
-    roundTripsMs.set(baseURL, Math.min(performance.now() - startTime, maxRoundTripMs));
-  };
-  const probe = fetch(`${baseURL}v1/batch`, {
-    method: 'OPTIONS',
-    headers,
-    signal: AbortSignal.timeout(PROBE_TIMEOUT_MS),
-  })
-    .then(recordRoundTrip, () => {})
-    .finally(() => pendingProbes.delete(baseURL));
+  const probe =
+    pendingProbes.get(baseURL) ??
+    fetch(baseURL + PROBE_PATH, { method: 'OPTIONS', headers, signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) })
+      .catch(() => {})
+      .finally(() => pendingProbes.delete(baseURL));
   pendingProbes.set(baseURL, probe);
   return probe;
 }
@@ -86,16 +90,12 @@ async function checkAttempt(attempt, otherURLs) {
   const probe = probeAggregator(attempt.baseURL).then(() => {
     isAnswered = performance.now() - startTime < PROBE_TIMEOUT_MS / 2;
   });
-  const isResponsive = () => isAnswered || attempt.isEnded || attempt.lastProgressTime > startTime;
   const marginMs = hedgeTokenCount >= 1 ? PROBE_MARGIN_MS : LIMITED_PROBE_MARGIN_MS;
-  await Promise.race([probe, sleep((roundTripsMs.get(attempt.baseURL) ?? 0) + marginMs)]);
-  if (isResponsive()) return undefined;
-
-  const secondStartTime = performance.now();
+  const timeout = sleep((roundTripsMs.get(attempt.baseURL) ?? 0) + marginMs);
   const otherURL = await Promise.race(otherURLs.map((url) => probeAggregator(url).then(() => url)));
-  // If the browser's own link stalled, the first probe's reply is about to arrive too.
-  await Promise.race([probe, sleep((performance.now() - secondStartTime) / 2)]);
-  if (isResponsive()) return undefined;
+  // If the browser's own link is slower than usual, the other probe has taken longer too.
+  await Promise.race([probe, Promise.all([timeout, sleep((performance.now() - startTime) / 2)])]);
+  if (isAnswered || attempt.isEnded || attempt.lastProgressTime > startTime) return undefined;
   hedgeTokenCount = Math.max(hedgeTokenCount - 1, 0);
   return otherURL;
 }
