@@ -192,7 +192,8 @@ func checkExport(p *page) {
 func checkOneConditionalBatch(p *page) {
 	p.openPage(reportWeek)
 	p.waitForValue(`'[' + performance.getEntriesByType('resource').filter(({ name }) => name.includes('/v1/'))
-		.filter(({ responseStatus }) => responseStatus !== 204).map(({ name, responseStatus }) => name.split('/').pop() + ' ' + responseStatus)`,
+		.filter(({ responseStatus }) => responseStatus !== 204)
+		.map(({ name, responseStatus }) => name.split('/').pop() + ' ' + responseStatus)`,
 		"[catalog 200,batch 200,batch 304")
 	p.waitForText("#total-sales", "13,502.72")
 }

@@ -1,6 +1,7 @@
 package analyst_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -16,9 +17,11 @@ func TestDashboardWithIncompleteStores(t *testing.T) {
 	tab.runChecks(t, []namedCheck{
 		{"exported rows without amounts", checkExportedAbsences},
 		{"exported row statuses", checkExportedRowStatuses},
+		{"exported times", func(p *page) { checkExportedTimes(accessFixture{p.t.(*testing.T), cluster}) }},
 		{"heat map pages", checkHeatMapPages},
 		{"store health", checkBehindStoreHealth},
 		{"region token", func(p *page) { checkRegionToken(p, cluster) }},
+		{"cleared gap", func(p *page) { checkClearedGap(p, cluster) }},
 	})
 }
 
@@ -91,4 +94,28 @@ func checkRegionToken(p *page, cluster *localcluster.Cluster) {
 	requireSubstrings(p.t, content, ",complete,Region: North\n")
 	p.click("#stores-link")
 	p.waitForText("#store-health h2", "Store health: North")
+}
+
+func checkExportedTimes(f accessFixture) {
+	const complete, partial = "112.00,partial,All received,", "112.00,partial,1 store incomplete,"
+	for parameters, expected := range map[string][]string{
+		"group_by=hour":             {"04 09:00:00," + complete, "05 09:00:00," + partial, "06 09:00:00," + complete},
+		"group_by=utc_hour":         {"04 09:00:00," + complete, "05 09:00:00," + partial, "06 09:00:00," + complete},
+		"group_by=week,day_of_week": {"monday," + complete, "tuesday," + partial, "wednesday," + complete},
+		// The 6th is compared with the gap.
+		"group_by=day&compare_days=1": {"04," + complete, "05," + partial, "06," + partial},
+	} {
+		target := "GET /v1/export?store=GAP&columns=sales_cents&" + incompleteRange + "&" + parameters
+		reply, _ := f.sendRequest(f.AnalystToken, target, "", http.StatusOK)
+		requireSubstrings(f.T, reply, expected...)
+	}
+}
+
+func checkClearedGap(p *page, cluster *localcluster.Cluster) {
+	accessFixture{p.t.(*testing.T), cluster}.runCommand(0, "cluster clear-gaps GAP --from 2027-01-05 --to 2027-01-05")
+	_, err := cluster.Gateways[ordinaryStoreCount].Settle(p.t.Context()) // GAP withholds the day until its next release.
+	requireNoError(p.t, err)
+	p.openPage(incompleteRange + "&compare=none&store=GAP&grain=day#token=" + cluster.AnalystToken)
+	p.waitForText("#coverage:not(.warning)", "Complete", "1 store with days that the operator has accepted")
+	requireSubstrings(p.t, p.downloadCSV("series"), "05,112.00,complete,All received; 1 store with a cleared gap,complete")
 }

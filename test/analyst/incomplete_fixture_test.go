@@ -10,6 +10,8 @@ import (
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
+const ordinaryStoreCount = 20
+
 // incompleteRange selects the days of startIncompleteChain.
 const incompleteRange = "from=2027-01-04&to=2027-01-06"
 
@@ -24,7 +26,7 @@ func startIncompleteChain(t *testing.T) *localcluster.Cluster {
 		attributes := map[string]string{"format": format}
 		stores = append(stores, chain.FileStore{ID: id, Region: region, TimeZone: "UTC", Attributes: attributes})
 	}
-	for index := range 20 {
+	for index := range ordinaryStoreCount {
 		addStore(fmt.Sprintf("S%02d", index), "north", "large")
 	}
 	for _, id := range []string{"GAP", "OPEN", "OFF", "STUCK", "SHUT", "NEW"} {

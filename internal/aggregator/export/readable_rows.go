@@ -144,7 +144,11 @@ func (b *readableBuilder) listRowCoverages() []*rowCoverage {
 			continue
 		}
 		stores := selectMembers(&storeIndex, b.stores, rowIndex, rowIndex < b.result.RowCount)
-		coverage := b.computeRowCoverage(stores, selectMembers(&dayIndex, days, rowIndex, false))
+		rowDays := selectMembers(&dayIndex, days, rowIndex, false)
+		if len(rowDays) == 0 { // A clock change by less than an hour gives labels that listDayLabels lacks.
+			rowDays = days
+		}
+		coverage := b.computeRowCoverage(stores, rowDays)
 		if distinct[coverage] == nil {
 			distinct[coverage] = new(coverage)
 		}
