@@ -183,6 +183,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	// A mirror request with only chain_revision 1.
 	server.callEndpoint("POST /v1/admin/backup", operator, "\x81\x08\x01", 200)
 	server.callEndpoint("POST /v1/admin/backup", operator, "{}", 400)
+	server.callEndpoint("POST /v1/admin/backup/completed", operator, "", 204)
 
 	metrics, _ := server.callEndpoint("GET /metrics", "", "", 200)
 	requireSubstrings(t, metrics, `storesum_http_queries_total{outcome="invalid"} 5`)
