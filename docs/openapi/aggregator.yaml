@@ -297,8 +297,7 @@ components:
         to: {$ref: "#/components/schemas/Date"}
         range:
           type: string
-          enum: [today, yesterday, week_to_date, month_to_date, period_to_date, quarter_to_date, year_to_date,
-                 last_week, last_month, last_period, last_quarter, last_year]
+          pattern: "^(today|yesterday|(week|month|period|quarter|year)_to_date|last_(week|month|period|quarter|year|[1-9][0-9]{0,2}_(days|weeks)))$"
         group_by:
           type: array
           items:

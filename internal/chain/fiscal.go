@@ -2,6 +2,8 @@ package chain
 
 import (
 	"fmt"
+	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -71,14 +73,28 @@ func (c *Catalog) GetFiscalDate(day cell.Day) FiscalDate {
 	return date
 }
 
-// RangeNames lists the names that ResolveRange accepts. A period, quarter or year is fiscal.
+// RangeNames lists the fixed names that ResolveRange accepts. A period, quarter or year is fiscal.
 var RangeNames = []string{
 	"today", "yesterday", "week_to_date", "month_to_date", "period_to_date", "quarter_to_date", "year_to_date",
 	"last_week", "last_month", "last_period", "last_quarter", "last_year",
 }
 
-// ResolveRange returns the dates of a named range. A to-date range includes today.
+// RangeSyntax describes every name that ResolveRange accepts.
+var RangeSyntax = strings.Join(RangeNames, ", ") + ", last_N_days, last_N_weeks (N from 1 to 999)"
+
+var rollingRangePattern = regexp.MustCompile(`^last_([1-9]\d{0,2})_(days|weeks)$`)
+
+// ResolveRange returns the dates of a named range. A to-date range includes today, and any that starts with "last_" has
+// only units that have ended.
 func (c *Catalog) ResolveRange(name string, today cell.Day) (cell.DayRange, error) {
+	if match := rollingRangePattern.FindStringSubmatch(name); match != nil {
+		dayCount, _ := strconv.Atoi(match[1]) // The group has only digits.
+		end := today
+		if match[2] == "weeks" {
+			dayCount, end = 7*dayCount, c.GetWeekStart(today)
+		}
+		return cell.DayRange{First: max(0, end-cell.Day(dayCount)), Last: end - 1}, nil
+	}
 	for _, unit := range []struct {
 		currentName, previousName string
 		getNumber                 func(cell.Day) int
@@ -104,5 +120,5 @@ func (c *Catalog) ResolveRange(name string, today cell.Day) (cell.DayRange, erro
 			return getRangeEndingOn(getRangeEndingOn(today).First - 1), nil
 		}
 	}
-	return cell.DayRange{}, fmt.Errorf("%.40q is not a range; expected one of %s", name, strings.Join(RangeNames, ", "))
+	return cell.DayRange{}, fmt.Errorf("%.40q is not a range; expected one of %s", name, RangeSyntax)
 }

@@ -45,12 +45,15 @@ func TestResolveRange(t *testing.T) {
 		"period_to_date": "{2027-01-03 2027-01-07}", "last_period": "{2026-11-29 2027-01-02}",
 		"quarter_to_date": "{2026-11-01 2027-01-07}", "last_quarter": "{2026-08-02 2026-10-31}",
 		"year_to_date": "{2026-02-01 2027-01-07}", "last_year": "{2025-02-02 2026-01-31}",
+		"last_7_days": "{2026-12-31 2027-01-06}", "last_4_weeks": "{2026-12-06 2027-01-02}",
 	}
-	for _, name := range RangeNames {
+	for _, name := range append([]string{"last_7_days", "last_4_weeks"}, RangeNames...) {
 		if days, err := catalog.ResolveRange(name, getDay("2027-01-07")); fmt.Sprint(days) != expected[name] {
 			t.Errorf("%s is %v (error %v), expected %s", name, days, err, expected[name])
 		}
 	}
-	_, err := catalog.ResolveRange("tomorrow", 0)
-	expectError(t, err, "expected one of today")
+	for _, name := range []string{"tomorrow", "last_0_days", "last_1000_weeks"} {
+		_, err := catalog.ResolveRange(name, 0)
+		expectError(t, err, "expected one of today")
+	}
 }

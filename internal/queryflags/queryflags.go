@@ -41,7 +41,7 @@ func AddFlags(flags *pflag.FlagSet) *model.Query {
 	query := &model.Query{CoverageDetails: true}
 	flags.StringVar(&query.From, "from", "", "first business date, YYYY-MM-DD")
 	flags.StringVar(&query.To, "to", "", "last business date (default: --from)")
-	flags.StringVar(&query.Range, "range", "", "in place of --from and --to: "+strings.Join(chain.RangeNames, ", "))
+	flags.StringVar(&query.Range, "range", "", "in place of --from and --to: "+chain.RangeSyntax)
 	flags.StringSliceVar(&query.GroupBy, "group-by", nil,
 		"any of region, store, store_group, attribute.NAME, department, category, day, week, month, day_of_week, "+
 			"fiscal_week, fiscal_period, fiscal_quarter, fiscal_year, hour, hour_of_day, utc_hour")

@@ -2,6 +2,7 @@ package analyst_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -51,7 +52,8 @@ func postWithoutReading(t *testing.T, cluster *localcluster.Cluster, path, body 
 	return connection
 }
 
-func TestStalledClientsHoldBoundedMemoryAndBlockNothingSmall(t *testing.T) {
+// startWideChain returns a chain with the sales of wideQuery.
+func startWideChain(t *testing.T) *localcluster.Cluster {
 	t.Setenv("GOMEMLIMIT", fmt.Sprint(memoryLimitMebibytes, "MiB"))
 	file := &chain.File{
 		Regions: []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "food"}},
@@ -65,7 +67,22 @@ func TestStalledClientsHoldBoundedMemoryAndBlockNothingSmall(t *testing.T) {
 	for day := 1; day <= 3; day++ {
 		sellEveryCategory(t, cluster.Gateways[0], day)
 	}
+	return cluster
+}
 
+func TestBatchThatCanNeverFitIsNotToldToRetry(t *testing.T) {
+	cluster := startWideChain(t)
+	endpoint := client.NewEndpoint(cluster.Aggregators[0].HTTPAddress, cluster.AnalystToken)
+	batch := `{"queries":[` + strings.Repeat(wideQuery+",", 15) + wideQuery + "]}"
+	err := endpoint.Call(t.Context(), http.MethodPost, "/v1/batch", []byte(batch), nil)
+	if refusal, isRefusal := errors.AsType[*client.Error](err); !isRefusal || refusal.Status != http.StatusBadRequest {
+		t.Errorf("the batch got error %v, expected status 400", err)
+	}
+	requireNoError(t, endpoint.Call(t.Context(), http.MethodPost, "/v1/query", []byte(wideQuery), nil))
+}
+
+func TestStalledClientsHoldBoundedMemoryAndBlockNothingSmall(t *testing.T) {
+	cluster := startWideChain(t)
 	largeBody := `{"filter":{"store":[` + strings.Repeat(`"",`, 1<<20) + `""]}}`
 	var acceptedCount, shedCount atomic.Int32
 	var group sync.WaitGroup

@@ -74,7 +74,7 @@ func runOfflineUpgrade(f *fixture) {
 	f.tradeAndCompare(1)
 	preview := f.applyChainFile(binary, "--dry-run")
 	for _, s := range f.stores {
-		if f.previous.isFirst && strings.Contains(preview, "store "+s.ID+" has not reported") != (s == offline) {
+		if f.previous.isFirst && strings.Contains(preview, "store "+s.ID) != (s == offline) {
 			f.t.Fatalf("the dry run is wrong about the release of store %s:\n%s", s.ID, preview)
 		}
 	}

@@ -79,13 +79,15 @@ func TestLargeRequestsLeaveMemoryForSmallOnes(t *testing.T) {
 	b := New(coreCount, nil)
 	large, _ := b.AdmitRequest()
 	small, _ := b.AdmitRequest()
-	if err := large.ReserveBytes(MaxBytes / 5 * 4); refusal.GetCode(err) != refusal.Overloaded {
+	if err := large.ReserveBytes(MaxBytes/5*4 - requestOverheadBytes); refusal.GetCode(err) != refusal.Overloaded {
 		t.Errorf("a large request over the limit got %v", err)
 	}
 	if err := small.ReserveBytes(SmallRequestBytes / 2); err != nil {
 		t.Errorf("a small request got %v", err)
 	}
-	large.AddBytes(MaxBytes / 5)
+	if err := large.ReserveBytes(MaxBytes / 5); refusal.GetCode(err) != refusal.TooManyRows {
+		t.Errorf("a request that is over the limit by itself got %v", err)
+	}
 	if _, err := b.AdmitSubquery(); refusal.GetCode(err) != refusal.Overloaded {
 		t.Errorf("admission to a full node got %v", err)
 	}

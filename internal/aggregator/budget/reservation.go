@@ -3,6 +3,8 @@ package budget
 import (
 	"context"
 	"time"
+
+	"github.com/storesum/storesum/internal/refusal"
 )
 
 const (
@@ -66,6 +68,10 @@ func (r *Reservation) checkMemory(smallBytes int) error {
 	defer b.mutex.Unlock()
 	if nodeBytes <= b.maxBytes && r.usedBytes <= smallBytes {
 		return nil
+	}
+	if limit := int(b.maxBytes / 5 * 4); r.usedBytes > max(limit, smallBytes) { // An idle node would refuse it too.
+		return refusal.New(refusal.TooManyRows, "the request needs more than this aggregator's limit of %d MiB; "+
+			"ask for fewer rows, columns or queries", limit>>20)
 	}
 	return b.shedForMemory(r.class)
 }

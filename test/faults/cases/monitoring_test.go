@@ -2,9 +2,12 @@ package cases
 
 import (
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,5 +74,32 @@ func TestBackupTimeIsAMetricThatSurvivesARestart(t *testing.T) {
 		if err != nil || int64(value) < start || int64(value) > time.Now().Unix() {
 			t.Errorf("%s reports a backup at %f, expected one since %d: %v", aggregator.ID, value, start, err)
 		}
+	}
+}
+
+func TestMondayReportAndRollingRanges(t *testing.T) {
+	f := startFixture(t, fixtureOptions{storeCount: 1, hasManualAggregatorClock: true})
+	s := f.stores[0]
+	s.sellDays(15)
+	s.advanceClock(7 * time.Hour)
+	s.waitUntilAcked()
+	f.requireNoError(f.SetAggregatorClock(f.ctx, s.now))
+	output := filepath.Join(t.TempDir(), "monday.xlsx")
+	f.runCommand(append(strings.Fields("export --range last_week --group-by store --order-by -sales_cents "+
+		"--compare-days 7 --also-compare-days 364 --refund-basis return_date --require-complete"),
+		"--chain-dir", f.BundleDirectory, "--output", output)...)
+	if info, err := os.Stat(output); err != nil || info.Size() == 0 {
+		t.Errorf("the report is missing or empty: %v", err)
+	}
+
+	var rolling, dated []byte
+	for parameters, body := range map[string]*[]byte{
+		"range=last_7_days": &rolling, "from=" + formatDate(8) + "&to=" + formatDate(14): &dated,
+	} {
+		path := "/v1/export?format=csv&group_by=day&" + parameters
+		f.requireNoError(f.callEndpoint(f.Aggregators[0].Node, f.AnalystToken, http.MethodGet, path, nil, body))
+	}
+	if string(rolling) != string(dated) || !strings.Contains(string(rolling), formatDate(14)) {
+		t.Errorf("last_7_days is\n%s\nexpected\n%s", rolling, dated)
 	}
 }
