@@ -73,3 +73,5 @@ Of the barrier's 32 ms, the reply's p99 is 22 and that of the wait for `Publish`
 - **24,000 stores on three aggregators**, 3 days, 500 queries a second and a kill (1 run): the drain took 15.7 s and 45 queries were refused. Before, it had not drained after 34 s. Three handshakes in four were still full ones; we did not find out why.
 - **15,000 queries a second**, no fault (2 runs): 890 and 1,080 pages a second were answered, and the storm drained in 5.1 and 2.0 s. Refusals took seconds, nearly all of it outside the server's own timing.
   The generator had four cores, so we cannot tell its share from the aggregators' accept queues.
+- **The storm's CPU time did not fall measurably.** On one machine at a load average of 15 to 55, with a kill and no queries, it was 1.65, 1.15 and 1.59 s before, and 1.63, 1.46 and 1.65 s after.
+  In a quieter profile, joins take 0.33 s, handshakes 0.28 s and gRPC about 0.35 s on each survivor. No single function of the join has over 0.06 s.
