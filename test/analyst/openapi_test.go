@@ -77,7 +77,7 @@ func (s *checkedServer) callEndpoint(target, token, body string, expectedStatus 
 			Spec: s.document, PathItem: item, Method: method, Operation: item.GetOperation(method),
 		},
 	}
-	if expectedStatus == http.StatusOK {
+	if expectedStatus < http.StatusMultipleChoices {
 		requireNoError(t, openapi3filter.ValidateRequest(t.Context(), input))
 		s.succeeded[input.Route.Operation] = true
 	}
