@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 
 	"github.com/klauspost/compress/gzip"
 )
@@ -51,7 +53,7 @@ func (a *Analyst) QueryBatch(ctx context.Context, queries []Query, previous *Bat
 		if previous != nil {
 			header.Set("If-None-Match", previous.entityTag)
 		}
-		response, err := replica.sendRequest(ctx, http.MethodPost, "/v1/batch", header, body)
+		response, err := replica.sendRequest(ctx, http.MethodPost, "/v1/batch?format=packed", header, body)
 		replica.recordResponse(err)
 		if err != nil {
 			return nil, err
@@ -73,17 +75,33 @@ func (a *Analyst) QueryBatch(ctx context.Context, queries []Query, previous *Bat
 
 func (b *Batch) readReply(response *http.Response, known *revisionDirectory) (_ *revisionDirectory, err error) {
 	received := &io.LimitedReader{R: response.Body, N: maxResultBytes}
+	reader := replyReaderPool.Get().(*replyReader)
+	defer reader.release()
 	var body io.Reader = received
 	if response.Header.Get("Content-Encoding") == "gzip" {
-		body, err = gzip.NewReader(body)
-		if err != nil {
-			return nil, err
-		}
+		body, err = &reader.decompressor, reader.decompressor.Reset(received)
 	}
-	text, err := io.ReadAll(io.LimitReader(body, maxResultBytes))
+	if err == nil {
+		_, err = reader.text.ReadFrom(io.LimitReader(body, maxResultBytes))
+	}
 	if err != nil {
 		return nil, err
 	}
 	b.BodyBytes = int(maxResultBytes - received.N)
-	return b.decodeReply(text, known)
+	return b.decodeReply(reader.text.Bytes(), known)
+}
+
+// replyReader holds the buffers that one reply needs until it is decoded.
+type replyReader struct {
+	decompressor gzip.Reader
+	text         bytes.Buffer
+}
+
+var replyReaderPool = sync.Pool{New: func() any { return new(replyReader) }}
+
+func (r *replyReader) release() {
+	const maxPooledBytes = 4 << 20
+	if r.text.Reset(); r.text.Cap() <= maxPooledBytes {
+		replyReaderPool.Put(r)
+	}
 }

@@ -16,7 +16,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// batchReply is the JSON reply of POST /v1/batch.
+// batchReply is the JSON reply of POST /v1/batch. It has the packed members, or the plain ones from an aggregator that
+// lacks format=packed.
 type batchReply struct {
 	ChainRevision uint64   `json:"chain_revision"`
 	StoreIDs      []string `json:"store_ids"`
@@ -31,7 +32,9 @@ type batchReply struct {
 			Stores codeRanges
 		}
 	}
-	Results []batchEntry
+	PackedStores []byte   `json:"packed_stores"`
+	GapReasons   []string `json:"gap_reasons"`
+	Results      []batchEntry
 }
 
 type batchEntry struct {
@@ -46,6 +49,8 @@ type batchEntry struct {
 	Dimensions              orderedObject[[]any]
 	Measures                orderedObject[integerList]
 	Total, Unallocated      map[string]*int64
+	PackedDimensions        orderedObject[packedDimension] `json:"packed_dimensions"`
+	PackedMeasures          orderedObject[[]byte]          `json:"packed_measures"`
 }
 
 // integerList holds the integers of a JSON array and of the arrays in it, with Null for null. It decodes several times
@@ -157,10 +162,15 @@ func (b *Batch) decodeReply(text []byte, directory *revisionDirectory) (*revisio
 	if directory.Directory == nil || directory.revision != reply.ChainRevision {
 		return nil, fmt.Errorf("the reply lacks the store_ids of chain revision %d", reply.ChainRevision)
 	}
-	shared, err := reply.decodeShared(directory.Directory)
+	decodeShared, decodeColumns := reply.decodeShared, (*batchEntry).decodeColumns
+	if reply.PackedStores != nil {
+		decodeShared, decodeColumns = reply.unpackShared, (*batchEntry).unpackColumns
+	}
+	shared, err := decodeShared(directory.Directory)
 	if err != nil {
 		return nil, err
 	}
+	shared.ChainRevision, shared.Directory = reply.ChainRevision, directory.Directory
 	b.Results, b.Errors = make([]*Result, len(reply.Results)), make([]*Error, len(reply.Results))
 	for index, entry := range reply.Results {
 		if entry.Error != nil {
@@ -168,8 +178,8 @@ func (b *Batch) decodeReply(text []byte, directory *revisionDirectory) (*revisio
 			b.Errors[index] = entry.Error
 			continue
 		}
-		b.Results[index], err = entry.decodeResult(shared)
-		if err != nil {
+		b.Results[index] = entry.newResult(shared)
+		if err := decodeColumns(&entry, b.Results[index]); err != nil {
 			return nil, err
 		}
 	}
@@ -181,25 +191,33 @@ func (r *batchReply) decodeShared(directory *Directory) (Result, error) {
 	if !r.hasValidRanges(len(directory.GetStoreIDs())) {
 		return Result{}, errors.New("a store set does not have ascending ranges of the codes of store_ids")
 	}
-	segment := VersionSegment{Stores: make([]uint32, 0, len(r.Versions)), Packed: make([]byte, 0, 2*len(r.Versions))}
-	segment.Stores = slices.AppendSeq(segment.Stores, iterateCodes(r.Stores))
-	for _, version := range r.Versions {
-		segment.Packed = binary.AppendUvarint(segment.Packed, uint64(version))
+	groups := make([]gapGroup, len(r.Coverage.Gaps))
+	for index, group := range r.Coverage.Gaps {
+		groups[index] = gapGroup{group.Gap, slices.Collect(iterateCodes(group.Stores))}
 	}
+	stores := decodeStores(r.Stores)
 	coverage := Coverage{
 		Behind: decodeStores(r.Coverage.Behind), Withholding: decodeStores(r.Coverage.Withholding),
 		Unavailable: decodeStores(r.Coverage.Unavailable), PostedLate: decodeStores(r.Coverage.PostedLate),
-		Gaps: r.decodeGaps(directory.GetStoreIDs()),
+		Gaps: expandGaps(groups, directory.GetStoreIDs()),
 	}
 	for _, since := range r.Coverage.BehindSince {
 		coverage.BehindSince = append(coverage.BehindSince, max(0, since.Unix()))
 	}
-	if len(segment.Stores) != len(r.Versions) || len(coverage.BehindSince) != coverage.Behind.Count() {
+	if stores.Count() != len(r.Versions) || len(coverage.BehindSince) != coverage.Behind.Count() {
 		return Result{}, errors.New("a store set does not match versions or behind_since")
 	}
-	return Result{
-		ChainRevision: r.ChainRevision, Directory: directory, Versions: []VersionSegment{segment}, Coverage: coverage,
-	}, nil
+	return Result{Versions: packVersions(stores, r.Versions), Coverage: coverage}, nil
+}
+
+// packVersions returns the only segment of a Result. versions is aligned with stores.
+func packVersions(stores StoreSet, versions []int64) []VersionSegment {
+	segment := VersionSegment{Stores: make([]uint32, 0, len(versions)), Packed: make([]byte, 0, 2*len(versions))}
+	segment.Stores = slices.AppendSeq(segment.Stores, stores.IterateCodes())
+	for _, version := range versions {
+		segment.Packed = binary.AppendUvarint(segment.Packed, uint64(version))
+	}
+	return []VersionSegment{segment}
 }
 
 func (r *batchReply) hasValidRanges(storeCount int) bool {
@@ -211,14 +229,20 @@ func (r *batchReply) hasValidRanges(storeCount int) bool {
 	return !slices.ContainsFunc(sets, func(ranges codeRanges) bool { return !areValidRanges(ranges, storeCount) })
 }
 
-// decodeGaps returns one Gap for each store of each group, ordered by store code with a counting sort.
-func (r *batchReply) decodeGaps(storeIDs []string) []Gap {
-	if len(r.Coverage.Gaps) == 0 {
+// gapGroup is a Gap that the stores with the given codes share.
+type gapGroup struct {
+	Gap
+	codes []uint32
+}
+
+// expandGaps returns one Gap for each store of each group, ordered by store code with a counting sort.
+func expandGaps(groups []gapGroup, storeIDs []string) []Gap {
+	if len(groups) == 0 {
 		return nil
 	}
 	offsets := make([]int32, len(storeIDs)+1)
-	for _, group := range r.Coverage.Gaps {
-		for code := range iterateCodes(group.Stores) {
+	for _, group := range groups {
+		for _, code := range group.codes {
 			offsets[code+1]++
 		}
 	}
@@ -226,8 +250,8 @@ func (r *batchReply) decodeGaps(storeIDs []string) []Gap {
 		offsets[code+1] += offsets[code]
 	}
 	gaps := make([]Gap, offsets[len(storeIDs)])
-	for _, group := range r.Coverage.Gaps {
-		for code := range iterateCodes(group.Stores) {
+	for _, group := range groups {
+		for _, code := range group.codes {
 			group.Store = storeIDs[code]
 			gaps[offsets[code]] = group.Gap
 			offsets[code]++
@@ -236,11 +260,16 @@ func (r *batchReply) decodeGaps(storeIDs []string) []Gap {
 	return gaps
 }
 
-func (e *batchEntry) decodeResult(result Result) (*Result, error) {
+// newResult returns the shared result with the scalars of e.
+func (e *batchEntry) newResult(result Result) *Result {
 	result.Status, result.IsExact, result.From, result.To, result.RowCount = e.Status, e.IsExact, e.From, e.To, e.RowCount
 	coverage := &result.Coverage
 	coverage.Through, coverage.HasEnded, coverage.NoDataBefore = e.Through, e.HasEnded, e.NoDataBefore
 	coverage.PendingReturnStoreCount = e.PendingReturnStoreCount
+	return &result
+}
+
+func (e *batchEntry) decodeColumns(result *Result) error {
 	isValid := true
 	for _, member := range e.Dimensions {
 		isValid = isValid && len(member.value) == e.RowCount
@@ -255,9 +284,9 @@ func (e *batchEntry) decodeResult(result Result) (*Result, error) {
 		})
 	}
 	if !isValid {
-		return nil, fmt.Errorf("a column does not have row_count (%d) values", e.RowCount)
+		return fmt.Errorf("a column does not have row_count (%d) values", e.RowCount)
 	}
-	return &result, nil
+	return nil
 }
 
 func decodeDimension(name string, values []any) DimensionColumn {

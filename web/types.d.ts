@@ -155,6 +155,17 @@ type BatchReply = {
   results: ResultReply[];
 };
 
+type PackedResultReply = Omit<ResultReply, 'dimensions' | 'measures' | 'total' | 'unallocated'> & {
+  packed_dimensions: Record<string, { labels: string[]; codes: string }>;
+  packed_measures: Record<string, string>;
+};
+
+type PackedBatchReply = Pick<BatchReply, 'chain_revision' | 'store_ids'> & {
+  packed_stores: string;
+  gap_reasons: string[];
+  results: (PackedResultReply | ResultReply)[];
+};
+
 type StoreCoverage = {
   store: Store;
   /** Null if the store is unavailable. */

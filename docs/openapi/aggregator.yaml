@@ -82,6 +82,10 @@ paths:
       operationId: queryBatch
       summary: Run up to 16 queries on one snapshot
       parameters:
+        - name: format
+          in: query
+          description: With packed, the reply has the members of docs/formats/batch.md in place of those described here.
+          schema: {type: string, enum: [json, packed], default: json}
         - {name: If-None-Match, in: header, description: The ETag of an earlier reply., schema: {type: string}}
       requestBody:
         required: true

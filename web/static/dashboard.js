@@ -98,7 +98,7 @@ function Panels(props) {
 function useAnswer(scope, catalog) {
   const [problemStoreIDs, setProblemStoreIDs] = useState(/** @type {string[]} */ ([]));
   const queries = useMemo(() => buildQueries(scope, catalog, problemStoreIDs), [scope, problemStoreIDs]);
-  const path = checkRange(scope) || scope.invalidParameters.length > 0 ? '' : 'v1/batch';
+  const path = checkRange(scope) || scope.invalidParameters.length > 0 ? '' : 'v1/batch?format=packed';
   /** @type {ReturnType<typeof useResource<BatchReply>>} */
   const resource = useResource(
     path,

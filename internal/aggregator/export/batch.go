@@ -11,23 +11,26 @@ import (
 	"github.com/storesum/storesum/internal/refusal"
 )
 
-// WriteBatch writes the response body of POST /v1/batch. It omits the store ids if knownRevision is the batch's.
-func WriteBatch(writer io.Writer, batch *query.Batch, knownRevision uint64) error {
+// BatchOptions holds what a request says about the form of its reply.
+type BatchOptions struct {
+	// KnownRevision omits the store ids if it is the batch's chain revision.
+	KnownRevision uint64
+	IsPacked      bool
+}
+
+// WriteBatch writes the response body of POST /v1/batch.
+func WriteBatch(writer io.Writer, batch *query.Batch, options BatchOptions) error {
 	stream, buffer := openStream(writer)
+	packed := packedEncoder{stream: stream}
 	buffer = strconv.AppendUint(append(buffer, `{"chain_revision":`...), batch.ChainRevision, 10)
-	if knownRevision != batch.ChainRevision {
-		buffer = append(buffer, `,"store_ids":[`...)
-		for _, id := range batch.Directory.GetStoreIDs() {
-			buffer = append(appendString(buffer, id), ',')
-		}
-		buffer = closeList(buffer, ']')
+	if options.KnownRevision != batch.ChainRevision {
+		buffer = appendStrings(append(buffer, `,"store_ids":`...), stream, batch.Directory.GetStoreIDs())
 	}
-	buffer = appendCodeRanges(append(buffer, `,"stores":`...), batch.Stores.IterateCodes())
-	buffer = append(buffer, `,"versions":[`...)
-	for _, version := range batch.Versions {
-		buffer = append(strconv.AppendUint(buffer, version, 10), ',')
+	if options.IsPacked {
+		buffer = packed.appendStores(buffer, batch)
+	} else {
+		buffer = appendStores(buffer, batch)
 	}
-	buffer = appendStoreLists(append(closeList(buffer, ']'), `,"coverage":`...), &batch.StoreLists)
 	buffer = append(buffer, `,"results":[`...)
 	for index, result := range batch.Results {
 		if err := batch.Errors[index]; err != nil {
@@ -37,10 +40,32 @@ func WriteBatch(writer io.Writer, batch *query.Batch, knownRevision uint64) erro
 		}
 		buffer = append(appendStatus(append(buffer, '{'), result), ',')
 		buffer = append(appendCoverageScalars(buffer, &result.Coverage), `,"row_count":`...)
-		buffer = appendColumns(strconv.AppendInt(buffer, int64(result.RowCount), 10), stream, result)
-		buffer = append(appendTotals(append(buffer, ','), result), "},"...)
+		buffer = appendRange(append(strconv.AppendInt(buffer, int64(result.RowCount), 10), ','), result)
+		if options.IsPacked {
+			buffer = packed.appendColumns(buffer, result)
+		} else {
+			buffer = appendTotals(appendColumns(buffer, stream, result), result)
+		}
+		buffer = append(buffer, "},"...)
 	}
 	return stream.close(append(closeList(buffer, ']'), "}\n"...))
+}
+
+func appendStrings(buffer []byte, stream *bufferedStream, texts []string) []byte {
+	buffer = append(buffer, '[')
+	for _, text := range texts {
+		buffer = append(appendString(stream.flushIfFull(buffer), text), ',')
+	}
+	return closeList(buffer, ']')
+}
+
+func appendStores(buffer []byte, batch *query.Batch) []byte {
+	buffer = appendCodeRanges(append(buffer, `,"stores":`...), batch.Stores.IterateCodes())
+	buffer = append(buffer, `,"versions":[`...)
+	for _, version := range batch.Versions {
+		buffer = append(strconv.AppendUint(buffer, version, 10), ',')
+	}
+	return appendStoreLists(append(closeList(buffer, ']'), `,"coverage":`...), &batch.StoreLists)
 }
 
 func appendColumns(buffer []byte, stream *bufferedStream, result *model.Result) []byte {

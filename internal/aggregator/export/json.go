@@ -63,10 +63,13 @@ func appendStatus(buffer []byte, result *model.Result) []byte {
 	return appendString(append(buffer, `"status":`...), result.Status)
 }
 
-func appendTotals(buffer []byte, result *model.Result) []byte {
+func appendRange(buffer []byte, result *model.Result) []byte {
 	buffer = strconv.AppendBool(append(buffer, `"is_exact":`...), result.IsExact)
 	buffer = appendString(append(buffer, `,"from":`...), result.From)
-	buffer = appendString(append(buffer, `,"to":`...), result.To)
+	return appendString(append(buffer, `,"to":`...), result.To)
+}
+
+func appendTotals(buffer []byte, result *model.Result) []byte {
 	buffer = append(buffer, `,"total":{`...)
 	for _, column := range result.Measures {
 		buffer = appendMeasure(appendKey(buffer, column.Name), column.Total)
@@ -90,7 +93,7 @@ func appendCoverageScalars(buffer []byte, coverage *model.Coverage) []byte {
 
 // appendSummary appends the members that follow "rows".
 func appendSummary(buffer []byte, query *model.Query, result *model.Result) []byte {
-	buffer = append(appendTotals(buffer, result), `,"versions":{`...)
+	buffer = append(appendTotals(appendRange(buffer, result), result), `,"versions":{`...)
 	storeIDs := result.Directory.GetStoreIDs()
 	for code, version := range result.IterateVersions() {
 		buffer = append(strconv.AppendUint(appendKey(buffer, storeIDs[code]), version, 10), ',')

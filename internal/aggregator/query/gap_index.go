@@ -46,7 +46,7 @@ func (l *layout) getGapIndex(statuses []reportedStatus) *gapIndex {
 			}
 		}
 	}
-	index.groups = slices.DeleteFunc(slices.Clone(cached.groups), func(g GapGroup) bool { return isChanged[g.key] })
+	index.groups = slices.DeleteFunc(slices.Clone(cached.groups), func(g GapGroup) bool { return isChanged[g.getKey()] })
 	for gap := range isChanged {
 		index.addGroup(gap)
 	}

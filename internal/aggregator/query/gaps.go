@@ -19,7 +19,8 @@ type GapGroup struct {
 	// Stores is ascending. Batches share it, so the caller must not modify its elements.
 	Stores           []chain.StoreCode
 	From, To, Reason string
-	key              gapKey
+	Days             cell.DayRange
+	reason           wire.Gap_Reason
 }
 
 type gapKey struct {
@@ -35,11 +36,14 @@ func newGapGroup(gap gapKey, codes []chain.StoreCode) GapGroup {
 	if gap.reason != gapBeforeRecording {
 		reason = strings.ToLower(gap.reason.String())
 	}
-	return GapGroup{sortDistinctCodes(codes), gap.first.String(), gap.last.String(), reason, gap}
+	days := cell.DayRange{First: gap.first, Last: gap.last}
+	return GapGroup{sortDistinctCodes(codes), gap.first.String(), gap.last.String(), reason, days, gap.reason}
 }
 
+func (g *GapGroup) getKey() gapKey { return gapKey{g.Days.First, g.Days.Last, g.reason} }
+
 func compareGapGroups(a, b GapGroup) int {
-	x, y := a.key, b.key
+	x, y := a.getKey(), b.getKey()
 	return cmp.Or(cmp.Compare(x.first, y.first), cmp.Compare(x.last, y.last), cmp.Compare(x.reason, y.reason))
 }
 
@@ -70,7 +74,7 @@ type gapCollector struct {
 // hasGap reports whether a store of scope has reported a gap in its range: a cleared one, or else any other.
 func (x *gapIndex) hasGap(scope *gapScope, isCleared bool) bool {
 	return slices.ContainsFunc(x.groups, func(group GapGroup) bool {
-		return group.key.reason.IsCleared() == isCleared && scope.overlapsGap(group.key) &&
+		return group.reason.IsCleared() == isCleared && scope.overlapsGap(group.getKey()) &&
 			slices.ContainsFunc(group.Stores, scope.stores.Contains)
 	})
 }
@@ -141,7 +145,7 @@ func (c *gapCollector) listStoresInScope(group *GapGroup) (codes []chain.StoreCo
 	sets := make([]model.StoreSet, 0, MaxBatchSize)
 	for _, scope := range c.scopes {
 		switch {
-		case !scope.overlapsGap(group.key):
+		case !scope.overlapsGap(group.getKey()):
 		case scope.isWholeChain:
 			return group.Stores
 		default:

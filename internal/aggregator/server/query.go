@@ -33,6 +33,8 @@ const (
 	// outcomeUnchanged and outcomeBatch are the outcomes of a batch that is answered with 304 and with 200.
 	outcomeUnchanged = "unchanged"
 	outcomeBatch     = "batch"
+	// packedFormat is in the URL because an aggregator that lacks it ignores it there, but refuses it in the body.
+	packedFormat = "packed"
 )
 
 // admitRequests returns a handler that calls serve within the node's budget.
@@ -89,6 +91,10 @@ func (l *queryList) UnmarshalJSON(data []byte) error {
 }
 
 func (h *handler) answerBatch(e *exchange) (outcome string, err error) {
+	format := cmp.Or(e.request.URL.Query().Get("format"), export.JSON.Name)
+	if format != export.JSON.Name && format != packedFormat {
+		return "", refusal.New(refusal.Invalid, "format %.40q is unknown; use %s or %s", format, export.JSON.Name, packedFormat)
+	}
 	var request batchRequest
 	if err := e.decodeBody(&request); err != nil {
 		return "", err
@@ -98,7 +104,8 @@ func (h *handler) answerBatch(e *exchange) (outcome string, err error) {
 		return "", err
 	}
 	content := reply{mediaType: jsonMediaType, timing: batch.Timing, encode: func(writer io.Writer) error {
-		return export.WriteBatch(writer, batch, request.KnownRevision)
+		options := export.BatchOptions{KnownRevision: request.KnownRevision, IsPacked: format == packedFormat}
+		return export.WriteBatch(writer, batch, options)
 	}}
 	if batch.IsUnchanged {
 		return outcomeUnchanged, e.writeTaggedReply(content, batch.Tag)

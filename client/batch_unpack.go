@@ -1,0 +1,113 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/encoding"
+)
+
+// This file decodes the members of format=packed. See docs/formats/batch.md.
+
+// maxGapDay is 9999-12-31, in days since 1970.
+const maxGapDay = 2_932_896
+
+type packedDimension struct {
+	Labels []string
+	Codes  []byte
+}
+
+// unpackShared returns the versions and the coverage that all queries share.
+func (r *batchReply) unpackShared(directory *Directory) (Result, error) {
+	d, storeIDs := encoding.NewDecoder(r.PackedStores), directory.GetStoreIDs()
+	var stores StoreSet
+	var c Coverage
+	for _, set := range []*StoreSet{&stores, &c.Behind, &c.Withholding, &c.PostedLate, &c.Unavailable} {
+		*set = unpackStoreSet(&d, len(storeIDs))
+	}
+	versions := make([]int64, stores.Count())
+	d.ReadIntegers(versions, nil)
+	c.BehindSince = append(c.BehindSince, make([]int64, c.Behind.Count())...)
+	d.ReadIntegers(c.BehindSince, nil)
+	groups := unpackGaps(&d, r.GapReasons, len(storeIDs))
+	if d.Err() != nil {
+		return Result{}, fmt.Errorf("packed_stores is malformed: %w", d.Err())
+	}
+	c.Gaps = expandGaps(groups, storeIDs)
+	return Result{Versions: packVersions(stores, versions), Coverage: c}, nil
+}
+
+func unpackStoreSet(d *encoding.Decoder, storeCount int) (stores StoreSet) {
+	stores = append(stores, make([]uint64, d.ReadCount(d.Len()/8))...)
+	for index := range stores {
+		stores[index] = d.ReadUint64()
+		d.Check(stores[index]>>max(0, storeCount-64*index) == 0, "a store code is not in store_ids")
+	}
+	return stores
+}
+
+func formatDay(day int) string { return time.Unix(int64(day)*24*60*60, 0).UTC().Format(time.DateOnly) }
+
+func unpackGaps(d *encoding.Decoder, reasons []string, storeCount int) (groups []gapGroup) {
+	codes := make([]uint32, 0, d.Len()) // A code takes at least one byte.
+	first, from := 0, formatDay(0)
+	for d.HasMore() {
+		if dayCount := d.ReadCount(maxGapDay - first); dayCount > 0 {
+			first += dayCount
+			from = formatDay(first)
+		}
+		gap := Gap{From: from, To: from}
+		if dayCount := d.ReadCount(maxGapDay - first); dayCount > 0 {
+			gap.To = formatDay(first + dayCount)
+		}
+		if reasonIndex := d.ReadCount(len(reasons) - 1); d.Err() == nil {
+			gap.Reason = reasons[reasonIndex]
+		}
+		start, nextCode := len(codes), 0
+		for range d.ReadCount(d.Len()) {
+			nextCode += d.ReadCount(storeCount-1-nextCode) + 1
+			codes = append(codes, uint32(nextCode-1))
+		}
+		groups = append(groups, gapGroup{gap, codes[start:]})
+	}
+	return groups
+}
+
+func (e *batchEntry) unpackColumns(result *Result) error {
+	// A run takes a few bytes whatever its length, so the size of the reply does not bound that of the columns.
+	columnCount := len(e.PackedMeasures) + 1
+	if e.RowCount < 0 || e.RowCount > maxResultBytes/8/(columnCount+len(e.PackedDimensions)) {
+		return fmt.Errorf("row_count %d is negative, or its columns exceed %d bytes", e.RowCount, int64(maxResultBytes))
+	}
+	storage := make([]int64, columnCount*e.RowCount)
+	codes := storage[:e.RowCount]
+	for _, member := range e.PackedDimensions {
+		d := encoding.NewDecoder(member.value.Codes)
+		d.ReadIntegers(codes, nil)
+		column := DimensionColumn{Name: member.name, Labels: member.value.Labels, Codes: make([]uint32, e.RowCount)}
+		for rowIndex, code := range codes {
+			d.Check(-1 <= code && code < int64(len(column.Labels)), "a code has no label")
+			column.Codes[rowIndex] = uint32(code) // -1 becomes NullCode.
+		}
+		if !d.IsComplete() {
+			return fmt.Errorf("packed dimension %q does not have row_count (%d) valid codes", member.name, e.RowCount)
+		}
+		result.Dimensions = append(result.Dimensions, column)
+	}
+	result.Measures = make([]MeasureColumn, len(e.PackedMeasures))
+	for index, member := range e.PackedMeasures {
+		d, values := encoding.NewDecoder(member.value), slices.Clip(storage[(index+1)*e.RowCount:][:e.RowCount])
+		var base []int64
+		if distance := d.ReadCount(index); distance > 0 {
+			base = result.Measures[index-distance].Values
+		}
+		var sums [2]int64
+		d.ReadIntegers(sums[:], []int64{0, 0})
+		if d.ReadIntegers(values, base); !d.IsComplete() {
+			return fmt.Errorf("packed measure %q does not have row_count (%d) values", member.name, e.RowCount)
+		}
+		result.Measures[index] = MeasureColumn{Name: member.name, Values: values, Total: sums[0], Unallocated: sums[1]}
+	}
+	return nil
+}

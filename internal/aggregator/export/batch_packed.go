@@ -1,0 +1,116 @@
+package export
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query"
+	"github.com/storesum/storesum/internal/encoding"
+)
+
+const (
+	// A column is compared with up to maxBaseCandidates earlier ones, on baseSampleCount rows.
+	maxBaseCandidates = 48
+	baseSampleCount   = 6
+	// base64ChunkBytes is a multiple of 3, so that only a text's last chunk has padding.
+	base64ChunkBytes = 48 << 10
+)
+
+// packedEncoder appends the members that format=packed has in place of the plain ones. See docs/formats/batch.md.
+type packedEncoder struct {
+	stream *bufferedStream
+	// scratch holds the bytes of one member before base64.
+	scratch []byte
+}
+
+// appendScratch appends scratch as a JSON string in base64, and empties it.
+func (e *packedEncoder) appendScratch(buffer []byte) []byte {
+	buffer = append(buffer, '"')
+	for chunk := range slices.Chunk(e.scratch, base64ChunkBytes) {
+		buffer = base64.StdEncoding.AppendEncode(e.stream.flushIfFull(buffer), chunk)
+	}
+	e.scratch = e.scratch[:0]
+	return append(buffer, '"')
+}
+
+func (e *packedEncoder) appendStores(buffer []byte, batch *query.Batch) []byte {
+	sets := []model.StoreSet{batch.Stores, batch.Behind, batch.Withholding, batch.PostedLate, batch.Unavailable}
+	for _, stores := range sets {
+		e.scratch = binary.AppendUvarint(e.scratch, uint64(len(stores)))
+		for _, word := range stores {
+			e.scratch = binary.LittleEndian.AppendUint64(e.scratch, word)
+		}
+	}
+	e.scratch = encoding.AppendIntegers(encoding.AppendIntegers(e.scratch, batch.Versions, nil), batch.BehindSince, nil)
+	var reasons []string
+	var previousDay int64
+	for _, group := range batch.Gaps {
+		reasonIndex := slices.Index(reasons, group.Reason)
+		if reasonIndex < 0 {
+			reasonIndex, reasons = len(reasons), append(reasons, group.Reason)
+		}
+		first, last := int64(group.Days.First), int64(group.Days.Last)
+		for _, field := range [...]int64{first - previousDay, last - first, int64(reasonIndex), int64(len(group.Stores))} {
+			e.scratch = binary.AppendUvarint(e.scratch, uint64(field))
+		}
+		previousDay = first
+		nextCode := uint32(0)
+		for _, code := range group.Stores {
+			e.scratch, nextCode = binary.AppendUvarint(e.scratch, uint64(code-nextCode)), code+1
+		}
+	}
+	buffer = e.appendScratch(append(buffer, `,"packed_stores":`...))
+	return appendStrings(append(buffer, `,"gap_reasons":`...), e.stream, reasons)
+}
+
+func (e *packedEncoder) appendColumns(buffer []byte, result *model.Result) []byte {
+	buffer = append(buffer, `,"packed_dimensions":{`...)
+	for index := range result.Dimensions {
+		column, codes := result.Dimensions[index].Compact(), make([]int64, result.RowCount)
+		for rowIndex, code := range column.Codes {
+			codes[rowIndex] = int64(int32(code)) // model.NullCode becomes -1.
+		}
+		buffer = appendStrings(append(appendKey(buffer, column.Name), `{"labels":`...), e.stream, column.Labels)
+		e.scratch = encoding.AppendIntegers(e.scratch, codes, nil)
+		buffer = append(e.appendScratch(append(buffer, `,"codes":`...)), "},"...)
+	}
+	buffer = append(closeList(buffer, '}'), `,"packed_measures":{`...)
+	for index, column := range result.Measures {
+		var base []int64
+		distance := findBaseColumn(column.Values, result.Measures[:index])
+		if distance > 0 {
+			base = result.Measures[index-distance].Values
+		}
+		e.scratch = binary.AppendUvarint(e.scratch, uint64(distance))
+		e.scratch = encoding.AppendIntegers(e.scratch, []int64{column.Total, column.Unallocated}, []int64{0, 0})
+		e.scratch = encoding.AppendIntegers(e.scratch, column.Values, base)
+		buffer = append(e.appendScratch(appendKey(buffer, column.Name)), ',')
+	}
+	return closeList(buffer, '}')
+}
+
+// findBaseColumn returns the distance from the end of earlier to the column that predicts values best, or 0 if each
+// value's predecessor does. Most bounds equal their value, and the sides of a comparison are close to each other.
+func findBaseColumn(values []int64, earlier []model.MeasureColumn) (bestDistance int) {
+	if len(values) <= baseSampleCount {
+		return 0
+	}
+	stride := (len(values) - 1) / baseSampleCount
+	countBits := func(predictors []int64, lag int) (bitCount int) {
+		for index := stride; index <= baseSampleCount*stride; index += stride {
+			difference := values[index] - predictors[index-lag]
+			bitCount += bits.Len64(uint64(difference<<1 ^ difference>>63))
+		}
+		return bitCount
+	}
+	fewestBits := countBits(values, 1)
+	for distance := 1; distance <= min(len(earlier), maxBaseCandidates) && fewestBits > 0; distance++ {
+		if bitCount := countBits(earlier[len(earlier)-distance].Values, 0); bitCount < fewestBits {
+			fewestBits, bestDistance = bitCount, distance
+		}
+	}
+	return bestDistance
+}

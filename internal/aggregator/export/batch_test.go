@@ -1,0 +1,145 @@
+package export_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/export"
+	"github.com/storesum/storesum/internal/aggregator/query"
+	"github.com/storesum/storesum/internal/aggregator/resulttest"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/refusal"
+)
+
+// buildBatch returns a batch with a small result, an error, and a result of rowCount rows whose columns have runs,
+// nulls, and values that a float64 holds exactly.
+func buildBatch(storeCount, rowCount int) *query.Batch {
+	random := rand.New(rand.NewPCG(1, uint64(storeCount)))
+	_, example := resulttest.BuildExample()
+	large := resulttest.BuildLarge(storeCount, rowCount)
+	for index := range large.Measures {
+		for rowIndex := range large.Measures[index].Values {
+			previous := large.Measures[max(0, index-1)].Values[rowIndex]
+			choices := []int64{previous, previous, previous, 0, model.Null, -1 << 52, 1<<50 + 1, random.Int64N(2000) - 1000}
+			large.Measures[index].Values[rowIndex] = choices[random.IntN(len(choices))]
+		}
+	}
+	batch := &query.Batch{
+		ChainRevision: 7, Directory: large.Directory, Results: []*model.Result{example, nil, large},
+		Errors: []error{nil, refusal.New(refusal.Invalid, "from is missing"), nil},
+	}
+	for code := range uint32(storeCount) {
+		for _, set := range []*model.StoreSet{&batch.Stores, &batch.Behind, &batch.Withholding, &batch.PostedLate} {
+			if random.IntN(2) == 0 {
+				set.Add(code)
+			}
+		}
+		if batch.Stores.Contains(code) {
+			batch.Versions = append(batch.Versions, 9600+random.Uint64N(3))
+		}
+		if batch.Behind.Contains(code) {
+			batch.BehindSince = append(batch.BehindSince, 1_800_000_000*random.Int64N(2))
+		}
+	}
+	for index, stores := range []model.StoreSet{batch.Stores, batch.Behind, batch.PostedLate} {
+		days := cell.DayRange{First: cell.Day(20_000 + index/2), Last: cell.Day(20_000 + index)}
+		batch.Gaps = append(batch.Gaps, query.GapGroup{
+			Stores: slices.Collect(stores.IterateCodes()), Days: days, From: days.First.String(), To: days.Last.String(),
+			Reason: []string{"no_transactions", model.GapCleared}[index%2],
+		})
+	}
+	return batch
+}
+
+func encodeBatch(t *testing.T, batch *query.Batch, isPacked bool) []byte {
+	t.Helper()
+	var body bytes.Buffer
+	if err := export.WriteBatch(&body, batch, export.BatchOptions{IsPacked: isPacked}); err != nil {
+		t.Fatal(err)
+	}
+	return body.Bytes()
+}
+
+func decodeWithClient(t *testing.T, body []byte) (*client.Batch, error) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(body) }))
+	defer server.Close()
+	analyst := client.NewAnalyst([]string{server.URL}, "token")
+	defer analyst.Close()
+	return analyst.QueryBatch(t.Context(), nil, nil)
+}
+
+func TestPackedBatchMatchesGoldenFile(t *testing.T) {
+	expected, err := os.ReadFile("testdata/batch_packed.json")
+	if actual := encodeBatch(t, buildBatch(9, 8), true); err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("error %v, or the format has changed to\n%s", err, actual)
+	}
+}
+
+func TestClientDecodesPackedAndPlainBatchAlike(t *testing.T) {
+	for _, rowCount := range []int{0, 1, 7, 40_000} {
+		batch := buildBatch(200, rowCount)
+		plain, plainError := decodeWithClient(t, encodeBatch(t, batch, false))
+		packed, packedError := decodeWithClient(t, encodeBatch(t, batch, true))
+		if plainError != nil || packedError != nil {
+			t.Fatal(plainError, packedError)
+		}
+		for _, index := range []int{0, 2} {
+			expected, actual := plain.Results[index], packed.Results[index]
+			if !reflect.DeepEqual(actual.Directory, expected.Directory) {
+				t.Errorf("%d rows: the directories differ", rowCount)
+			}
+			if actual.Directory = expected.Directory; fmt.Sprint(*actual) != fmt.Sprint(*expected) {
+				t.Errorf("%d rows: result %d is\n%.2000v, expected\n%.2000v", rowCount, index, *actual, *expected)
+			}
+		}
+		if !reflect.DeepEqual(packed.Errors, plain.Errors) {
+			t.Errorf("errors = %v, expected %v", packed.Errors, plain.Errors)
+		}
+	}
+}
+
+func TestClientRefusesMalformedPackedBatch(t *testing.T) {
+	body := encodeBatch(t, buildBatch(9, 8), true)
+	for _, edit := range [][2]string{
+		{`"row_count":8`, `"row_count":9`}, {`"row_count":8`, `"row_count":7`}, {`"row_count":8`, `"row_count":-1`},
+		{`"row_count":8`, `"row_count":1000000000000`}, {`"no_transactions",`, ``}, {`"store_ids":[`, `"store_ids":[],"x":[`},
+		{`"labels":[`, `"labels":[],"x":[`},
+	} {
+		if _, err := decodeWithClient(t, bytes.ReplaceAll(body, []byte(edit[0]), []byte(edit[1]))); err == nil {
+			t.Errorf("the reply with %s in place of %s was accepted", edit[1], edit[0])
+		}
+	}
+}
+
+func TestDashboardUnpacksToThePlainBatch(t *testing.T) {
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip("node is not installed")
+	}
+	const script = `
+		import { deepStrictEqual } from 'node:assert';
+		import { json } from 'node:stream/consumers';
+		import { unpackBatch } from './static/packed.js';
+		const [packed, plain] = await json(process.stdin);
+		for (const { dimensions = {} } of plain.results) {
+			for (const name in dimensions) dimensions[name] = dimensions[name].map((label) => label?.toString() ?? null);
+		}
+		deepStrictEqual(unpackBatch(packed), plain);`
+	batch := buildBatch(200, 500)
+	input, _ := json.Marshal([]json.RawMessage{encodeBatch(t, batch, true), encodeBatch(t, batch, false)})
+	command := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", script)
+	command.Dir, command.Stdin = "../../../web", bytes.NewReader(input)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("%v: %.3000s", err, output)
+	}
+}
