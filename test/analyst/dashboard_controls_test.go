@@ -193,7 +193,7 @@ func checkOneConditionalBatch(p *page) {
 	p.openPage(reportWeek)
 	p.waitForValue(`'[' + performance.getEntriesByType('resource').filter(({ name }) => name.includes('/v1/'))
 		.filter(({ responseStatus }) => responseStatus !== 204)
-		.map(({ name, responseStatus }) => name.split('/').pop() + ' ' + responseStatus)`,
+		.map(({ name, responseStatus }) => new URL(name).pathname.split('/').pop() + ' ' + responseStatus)`,
 		"[catalog 200,batch 200,batch 304")
 	p.waitForText("#total-sales", "13,502.72")
 }

@@ -97,9 +97,10 @@ export async function sendRequest(options, signal = new AbortController().signal
  * @param {number} intervalMs 0 disables the refresh.
  * @param {(data: T) => string} [checkData] Returns why a reply counts as a failed refresh, or an empty string. Such a
  *   reply becomes data only in the absence of an earlier one.
+ * @param {(text: string) => T} parseData
  * @returns {ResourceState<T> & { reload: () => void }}
  */
-export function useResource(path, body, intervalMs, checkData) {
+export function useResource(path, body, intervalMs, checkData, parseData = JSON.parse) {
   const key = path + body;
   const [state, setState] = useState(/** @type {ResourceState<T> & { key?: string }} */ ({}));
   const [reloadCount, setReloadCount] = useState(0);
@@ -117,7 +118,7 @@ export function useResource(path, body, intervalMs, checkData) {
 
     async function fetchUpdate() {
       const { response, content } = await sendRequest({ path, body, entityTag }, controller.signal);
-      const change = response.status === 304 ? {} : { data: JSON.parse(await content.text()) };
+      const change = response.status === 304 ? {} : { data: parseData(await content.text()) };
       const error = change.data && checkData?.(change.data);
       if (error) {
         rotateAggregators(); // This one may be on the minority side of a partition.

@@ -15,6 +15,7 @@ import { html } from './html.js';
 import { Leaderboard } from './leaderboard.js';
 import { LiftPanel } from './lift.js';
 import { MEASURES, setCurrencyDecimals } from './measures.js';
+import { unpackBatch } from './packed.js';
 import { buildQueries, encodeBatch, getPanelScope } from './queries.js';
 import { SeriesPanel } from './series.js';
 import { StoresPage } from './stores.js';
@@ -105,6 +106,7 @@ function useAnswer(scope, catalog) {
     encodeBatch(queries, catalog),
     scope.options.live === 'on' ? REFRESH_INTERVAL_MS : 0,
     checkBatch,
+    (text) => unpackBatch(JSON.parse(text)),
   );
   const reply = resource.data;
   const batch = useMemo(() => {

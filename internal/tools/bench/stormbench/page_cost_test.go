@@ -28,7 +28,7 @@ func readOwnCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkPageCost sends the pages of each mix one at a time to idle aggregators, over HTTPS. It reports their CPU
+// BenchmarkPageCost sends the pages of each mix one at a time to idle aggregators. It reports their CPU
 // time and the client's, and the compressed size of the replies. Run it with -benchtime 1000x.
 func BenchmarkPageCost(b *testing.B) {
 	options, localOptions, _ := GetPreset("reference")
