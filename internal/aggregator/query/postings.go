@@ -2,11 +2,13 @@ package query
 
 import (
 	"bytes"
+	"iter"
 	"math/bits"
 	"slices"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -19,50 +21,78 @@ type latePostings struct {
 	isAcrossRangeEnd bool
 }
 
-// postingMarks is one store's wire.PostedLate. A status holds them side by side, so that a query reads no summary.
-type postingMarks struct {
-	storeIndex, firstDay int32
-	// lastBit is the index of the last set bit of days. It decides most ranges without a cache miss on the bitmap.
-	lastBit              int
-	days, crossedDayEnds []byte
+// postingIndex holds, for each day, the stores of one shard that mark it in wire.PostedLate. Marks change only when a
+// day closes, so successive statuses share it.
+type postingIndex struct {
+	days cell.DayRange
+	// words has a sums.Bitmap of wordCount words for each of days.
+	words     []uint64
+	wordCount int
 }
 
-// appendPostingMarks appends the marks of postedLate, which may be nil, unless it marks no day.
-func appendPostingMarks(marks []postingMarks, storeIndex int32, postedLate *wire.PostedLate) []postingMarks {
-	days := bytes.TrimRight(postedLate.GetDays(), "\x00")
-	if len(days) == 0 {
-		return marks
+func newPostingIndex(summaries []*wire.Summary) *postingIndex {
+	x := &postingIndex{days: cell.DayRange{First: cell.MaxDay, Last: -1}, wordCount: (len(summaries) + 63) / 64}
+	for _, day := range iterateMarks(summaries) {
+		x.days = cell.DayRange{First: min(x.days.First, day), Last: max(x.days.Last, day)}
 	}
-	lastBit := 8*len(days) - 1 - bits.LeadingZeros8(days[len(days)-1])
-	return append(marks, postingMarks{storeIndex, postedLate.FirstDay, lastBit, days, postedLate.CrossedDayEnds})
+	x.words = make([]uint64, max(0, int(x.days.Last-x.days.First)+1)*x.wordCount)
+	for storeIndex, day := range iterateMarks(summaries) {
+		x.words[int(day-x.days.First)*x.wordCount+storeIndex/64] |= 1 << (storeIndex % 64)
+	}
+	return x
 }
 
-// hasDayBetween reports whether days has a set bit from first to last.
-func (m *postingMarks) hasDayBetween(first, last int) bool {
-	return m.lastBit >= first && (m.lastBit <= last || hasBitBetween(m.days, first, last))
+// iterateMarks yields the store index and the day of each mark that a query can reach.
+func iterateMarks(summaries []*wire.Summary) iter.Seq2[int, cell.Day] {
+	return func(yield func(int, cell.Day) bool) {
+		for storeIndex, summary := range summaries {
+			for offset, marks := range summary.GetPostedLate().GetDays() {
+				for ; marks != 0; marks &= marks - 1 {
+					day := int(summary.PostedLate.FirstDay) + 8*offset + bits.TrailingZeros8(marks)
+					if 0 <= day && day <= int(cell.MaxDay) && !yield(storeIndex, cell.Day(day)) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func hasSameMarks(a, b *wire.Summary) bool {
+	x, y := a.GetPostedLate(), b.GetPostedLate()
+	return a == b || x.GetFirstDay() == y.GetFirstDay() && bytes.Equal(x.GetDays(), y.GetDays())
+}
+
+// findStores returns those of selected that mark one of days.
+func (x *postingIndex) findStores(selected sums.Bitmap, days cell.DayRange) sums.Bitmap {
+	stores := make(sums.Bitmap, min(len(selected), x.wordCount))
+	for day := max(days.First, x.days.First); day <= min(days.Last, x.days.Last); day++ {
+		for index, word := range x.words[int(day-x.days.First)*x.wordCount:][:len(stores)] {
+			stores[index] |= word & selected[index]
+		}
+	}
+	return stores
 }
 
 // findLatePostings reads inputs, whose statuses are indexed by shard.
 func (p *plan) findLatePostings(inputs []shardInput, statuses []reportedStatus) (postings latePostings, err error) {
 	for _, days := range p.listRanges() {
 		for index := 0; index < len(inputs) && err == nil; index++ {
-			err = p.addLatePostings(&postings, &inputs[index], statuses[inputs[index].stores.code].postingMarks, days)
+			err = p.addLatePostings(&postings, &inputs[index], statuses[inputs[index].stores.code].shardStatus, days)
 		}
 	}
 	return postings, err
 }
 
 func (p *plan) addLatePostings(
-	postings *latePostings, input *shardInput, stores []postingMarks, days cell.DayRange,
+	postings *latePostings, input *shardInput, status *shardStatus, days cell.DayRange,
 ) error {
 	codes := p.layout.shards[input.stores.code].stores
-	for _, marks := range stores {
-		first, last := int(days.First)-int(marks.firstDay), int(days.Last)-int(marks.firstDay)
-		if marks.hasDayBetween(first, last) && input.stores.findMember(marks.storeIndex) != nil {
-			postings.stores.Add(codes[marks.storeIndex])
-			postings.isAcrossRangeEnd = postings.isAcrossRangeEnd ||
-				hasBitBetween(marks.crossedDayEnds, first-1, first-1) || hasBitBetween(marks.crossedDayEnds, last, last)
-		}
+	for storeIndex := range status.getPostingIndex().findStores(input.stores.all, days).IterateStores {
+		postings.stores.Add(codes[storeIndex])
+		postings.isAcrossRangeEnd = postings.isAcrossRangeEnd ||
+			isDayEndCrossed(status.summaries[storeIndex].PostedLate, days.First-1) ||
+			isDayEndCrossed(status.summaries[storeIndex].PostedLate, days.Last)
 	}
 	// A multi-day cell, which only gateways without a day close release, is booked on its last day.
 	return input.snapshot.Cells.VisitSpanCells(days.First, days.Last, false, func(span *storage.SpanCell) {
@@ -74,22 +104,15 @@ func (p *plan) addLatePostings(
 	})
 }
 
-// hasBitBetween reports whether bitmap has a set bit from first to last. Bit i is bit i%8 of byte i/8.
-func hasBitBetween(bitmap []byte, first, last int) bool {
-	first, last = max(first, 0), min(last, 8*len(bitmap)-1)
-	for ; first <= last; first = (first/8 + 1) * 8 {
-		if bitmap[first/8]>>(first%8)&(0xff>>max(0, 7-(last-first))) != 0 {
-			return true
-		}
-	}
-	return false
+func isDayEndCrossed(marks *wire.PostedLate, day cell.Day) bool {
+	bit := int(day) - int(marks.FirstDay)
+	return 0 <= bit && bit < 8*len(marks.CrossedDayEnds) && marks.CrossedDayEnds[bit/8]>>(bit%8)&1 != 0
 }
 
 // hasSameScope reports whether both plans have the same stores, ranges and refund basis, and so the same coverage.
 func (p *plan) hasSameScope(other *plan) bool {
 	hasSameStores := func(a, b *shardSelection) bool {
-		return a.code == b.code && (a.isWhole() && b.isWhole() ||
-			slices.EqualFunc(a.members, b.members, func(a, b storeMember) bool { return a.index == b.index }))
+		return a.code == b.code && slices.Equal(a.all, b.all)
 	}
 	return p.first == other.first && p.last == other.last && slices.Equal(p.offsets, other.offsets) &&
 		p.spec.RefundsByReturnDate == other.spec.RefundsByReturnDate &&

@@ -45,10 +45,10 @@ type shardStatus struct {
 	// The remaining fields are set only in a local status.
 
 	// source is weak so that an idle node does not retain an old snapshot.
-	source       weak.Pointer[storage.ShardSnapshot]
-	conflicts    *replica.Conflicts
-	summaries    []*wire.Summary // By store index.
-	postingMarks []postingMarks
+	source          weak.Pointer[storage.ShardSnapshot]
+	conflicts       *replica.Conflicts
+	summaries       []*wire.Summary // By store index.
+	getPostingIndex func() *postingIndex
 	// damagedStores lists the stores that await repair.
 	damagedStores []chain.StoreCode
 }
@@ -101,7 +101,6 @@ func (l *layout) getLocalStatus(
 	canCopy := previous != nil && previous.conflicts == conflicts
 	if canCopy {
 		status.gaps.entries = make([]int32, 0, len(previous.gaps.entries))
-		status.postingMarks = make([]postingMarks, 0, len(previous.postingMarks))
 	}
 	// A summary is immutable. Reading one costs several cache misses, so runs of unchanged stores are copied instead.
 	runStart := 0
@@ -135,6 +134,11 @@ func (l *layout) getLocalStatus(
 	} else {
 		status.gaps = newGapList(status.gaps.entries)
 	}
+	if summaries := status.summaries; previous != nil && slices.EqualFunc(summaries, previous.summaries, hasSameMarks) {
+		status.getPostingIndex = previous.getPostingIndex
+	} else {
+		status.getPostingIndex = sync.OnceValue(func() *postingIndex { return newPostingIndex(summaries) })
+	}
 	status.GapFingerprint = status.gaps.fingerprint
 	status.getEncoding = sync.OnceValues(func() ([]byte, uint64) {
 		encoded, _ := proto.Marshal(status.ShardStatus) // A message without strings always encodes.
@@ -152,26 +156,18 @@ func (s *shardStatus) copyStores(previous *shardStatus, start, end int) {
 	}
 	copy(s.ReleasedThrough[start:end], previous.ReleasedThrough[start:])
 	copy(s.FirstDays[start:end], previous.FirstDays[start:])
+	// An entry has width elements, of which the first is the store index, and entries ascend by it.
 	appendEntries := func(target, entries []int32, width int) []int32 {
-		return appendStoreEntries(target, entries, width, start, end, func(entry *int32) int32 { return *entry })
+		findOffset := func(storeIndex int) int {
+			isReached := func(entry int) bool { return int(entries[entry*width]) >= storeIndex }
+			return width * sort.Search(len(entries)/width, isReached)
+		}
+		return append(target, entries[findOffset(start):findOffset(end)]...)
 	}
 	s.Withholding = appendEntries(s.Withholding, previous.Withholding, withholdingWidth)
 	s.gaps.entries = appendEntries(s.gaps.entries, previous.gaps.entries, gapWidth)
 	s.PendingReturns = appendEntries(s.PendingReturns, previous.PendingReturns, 1)
 	s.UndatedReturns = appendEntries(s.UndatedReturns, previous.UndatedReturns, 1)
-	s.postingMarks = appendStoreEntries(s.postingMarks, previous.postingMarks, 1, start, end,
-		func(marks *postingMarks) int32 { return marks.storeIndex })
-}
-
-// appendStoreEntries appends those of entries whose store index is from start to end, exclusive. An entry has width
-// elements, and entries ascend by store index.
-func appendStoreEntries[T any](target, entries []T, width, start, end int, getStoreIndex func(*T) int32) []T {
-	findOffset := func(storeIndex int) int {
-		return width * sort.Search(len(entries)/width, func(position int) bool {
-			return int(getStoreIndex(&entries[position*width])) >= storeIndex
-		})
-	}
-	return append(target, entries[findOffset(start):findOffset(end)]...)
 }
 
 func (s *shardStatus) addGap(storeIndex, first, last int32, reason wire.Gap_Reason) {
@@ -189,7 +185,6 @@ func (s *shardStatus) addSummary(index int32, store *storeLayout, summary *wire.
 	if summary.HasPendingReturns {
 		s.PendingReturns = append(s.PendingReturns, index)
 	}
-	s.postingMarks = appendPostingMarks(s.postingMarks, index, summary.PostedLate)
 	if summary.RecordingSince != 0 {
 		return
 	}
