@@ -13,7 +13,9 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // MaxBatchSize is the largest number of queries in a batch.
@@ -263,8 +265,23 @@ func (r *batchRun) runOnSlot(ctx context.Context, class budget.Class, work func(
 
 // computeTag hashes everything that the answer depends on. A version names one content, so it needs no sums.
 func (r *batchRun) computeTag(now chainTime) uint64 {
-	input, _ := json.Marshal(r.queries) // Query has only encodable fields.
-	input = append(input, r.layout.catalog.ChainID...)
+	input := []byte(r.layout.catalog.ChainID)
+	for index, query := range r.queries {
+		// The two long lists take less time without JSON, and a batch usually repeats its list of stores.
+		stores, columns := query.Filter.Store, query.Columns
+		isRepeated := index > 0 && len(stores) > 0 && slices.Equal(stores, r.queries[index-1].Filter.Store)
+		query.Filter.Store, query.Columns = stores[:min(1, len(stores))], nil
+		text, _ := json.Marshal(&query) // Query has only encodable fields.
+		if input = append(input, text...); isRepeated {
+			stores = nil
+		}
+		for _, list := range [][]string{stores, columns} {
+			input = binary.AppendUvarint(input, uint64(len(list)))
+			for _, element := range list {
+				input = encoding.AppendBytes(input, element)
+			}
+		}
+	}
 	words := []uint64{r.layout.catalog.Revision, uint64(now.clock), uint64(now.median)}
 	if r.today != nil {
 		words = append(words, uint64(*r.today))
@@ -295,16 +312,15 @@ func (r *batchRun) hashSelectedStores(status reportedStatus) uint64 {
 		if stores.isWhole() {
 			return status.getFingerprint()
 		}
-		for _, member := range stores.members {
-			storeIndexes.Add(uint32(member.index))
-		}
+		storeIndexes.AddAll(model.StoreSet(stores.all))
 	}
 	input := make([]byte, 0, binary.MaxVarintLen64*storeIndexes.Count())
 	for index := range storeIndexes.IterateCodes() {
 		input = binary.AppendUvarint(input, status.Versions[index])
 	}
-	for gap := range slices.Chunk(status.gaps.entries, gapWidth) { // A conflict adds a gap without a new version.
-		if storeIndexes.Contains(uint32(gap[0])) {
+	// A conflict adds a gap without a new version.
+	for gap := range slices.Chunk(status.gaps.entries, gapWidth) {
+		if wire.Gap_Reason(gap[gapWidth-1]) == wire.Gap_SECOND_GATEWAY && storeIndexes.Contains(uint32(gap[0])) {
 			input, _ = binary.Append(input, binary.LittleEndian, gap) // An []int32 always encodes.
 		}
 	}

@@ -28,8 +28,7 @@ type layout struct {
 	categoryOrder []cell.Product
 	columns       *sums.Columns
 
-	selectionMutex sync.Mutex
-	selections     map[string]*selection
+	regionSelections, customSelections selectionCache
 
 	pinnedSnapshots sync.Map // pinKey to reportedStatus.
 	gapIndex        atomic.Pointer[gapIndex]
@@ -43,6 +42,8 @@ type dictionary struct {
 
 type storeLayout struct {
 	indexInShard int32
+	shard        chain.ShardCode
+	region       uint32
 	// opened and closed bound the days on which the store is expected to trade.
 	opened, closed cell.Day
 	// openedAt and closedAt are the Unix times at which those days start and end.
@@ -71,7 +72,6 @@ func newLayout(catalog *chain.Catalog) *layout {
 		stores:      newDictionary(catalog.Stores, func(store *chain.Store) string { return store.ID }),
 		departments: newDictionary(catalog.Departments, func(department *chain.Department) string { return department.ID }),
 		categories:  newDictionary(catalog.Products, func(product *chain.Product) string { return product.ID }),
-		selections:  map[string]*selection{},
 	}
 	l.storeGroups = newDictionary(catalog.StoreGroups, func(group *chain.StoreGroup) string { return group.ID })
 	l.columns = sums.NewColumns(catalog)
@@ -141,6 +141,8 @@ func (l *layout) addStores() {
 		store, shard := &stores[code], &l.shards[stores[code].Shard]
 		entry := storeLayout{
 			indexInShard: int32(len(shard.stores)),
+			shard:        store.Shard,
+			region:       uint32(store.Region),
 			closed:       cell.MaxDay,
 			closedAt:     math.MaxInt64,
 			calendar:     internCalendar(store.Calendar),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -14,8 +15,36 @@ import (
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
-// maxCachedSelections bounds layout.selections.
-const maxCachedSelections = 1024
+// maxCachedMembers bounds the stores in the selections of one selectionCache. Each takes up to 80 bytes.
+const maxCachedMembers = 1 << 18
+
+// selectionCache holds selections by the fields of a spec that they depend on. It is emptied when it is full.
+type selectionCache struct {
+	mutex       sync.Mutex
+	selections  map[string]*selection
+	memberCount int
+}
+
+func (c *selectionCache) findSelection(key []byte) *selection {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.selections[string(key)]
+}
+
+func (c *selectionCache) addSelection(key []byte, stores *selection) {
+	const shardOverhead = 8 // In members.
+	memberCount := shardOverhead + len(key)/16
+	for _, shard := range stores.shards {
+		memberCount += shardOverhead + len(shard.members) + len(shard.positions)/32
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.selections == nil || c.memberCount+memberCount > maxCachedMembers {
+		c.selections, c.memberCount = map[string]*selection{}, 0
+	}
+	c.selections[string(key)] = stores
+	c.memberCount += memberCount
+}
 
 // selection holds the stores inside a filter, and their groups. A store group is one combination of the grouped store
 // dimensions. It is immutable.
@@ -60,41 +89,52 @@ type classStores struct {
 	singleCount int
 }
 
-// getSelection returns the selection of spec. Those without a store filter are few and large, so they are cached.
+// getSelection returns the selection of spec. Those of a list, a group or an attribute mostly serve the other queries
+// of one batch. They have a cache of their own, so that they do not evict those of the chain and its regions.
 func (l *layout) getSelection(spec *querypb.Spec) *selection {
-	if len(spec.Stores) > 0 {
-		return l.buildSelection(spec.Stores, spec)
-	}
 	key, _ := proto.Marshal(&querypb.Spec{ // The strings are names from the catalog, which always encode.
-		Dimensions: spec.Dimensions & uint32(storeDimensions|calendarDimensions), Regions: spec.Regions,
+		Dimensions: spec.Dimensions & uint32(storeDimensions|calendarDimensions), Regions: spec.Regions, Stores: spec.Stores,
 		StoreGroups: spec.StoreGroups, AttributeFilters: spec.AttributeFilters, GroupedAttributes: spec.GroupedAttributes,
 	})
-	l.selectionMutex.Lock()
-	defer l.selectionMutex.Unlock()
-	if cached := l.selections[string(key)]; cached != nil {
-		return cached
+	cache := &l.regionSelections
+	if len(spec.Stores)+len(spec.StoreGroups)+len(spec.AttributeFilters) > 0 || len(spec.Regions) > 1 {
+		cache = &l.customSelections
 	}
-	stores := make([]chain.StoreCode, len(l.catalog.Stores))
-	for code := range stores {
-		stores[code] = chain.StoreCode(code)
+	result := cache.findSelection(key)
+	if result == nil {
+		result = l.buildSelection(l.listSelectedStores(spec), spec)
+		cache.addSelection(key, result)
 	}
-	if len(l.selections) == maxCachedSelections {
-		clear(l.selections)
-	}
-	result := l.buildSelection(stores, spec)
-	l.selections[string(key)] = result
 	return result
 }
 
-// passesStoreFilters reports whether a store is inside the filter of spec, apart from its list of stores.
-func (l *layout) passesStoreFilters(code chain.StoreCode, spec *querypb.Spec) bool {
-	for _, filter := range spec.AttributeFilters {
-		if !passesFilter(filter.Values, l.attributes[filter.Name].ranks[code]) {
-			return false
+// listSelectedStores returns the codes of the stores inside the filter of spec, ascending.
+func (l *layout) listSelectedStores(spec *querypb.Spec) []chain.StoreCode {
+	var grouped model.StoreSet
+	for _, group := range spec.StoreGroups {
+		for _, code := range l.catalog.StoreGroups[group].Stores {
+			grouped.Add(code)
 		}
 	}
-	return passesFilter(spec.Regions, uint32(l.catalog.Stores[code].Region)) &&
-		(len(spec.StoreGroups) == 0 || l.findStoreGroup(spec.StoreGroups, code) != model.NullCode)
+	codes := slices.Clone(spec.Stores)
+	switch {
+	case len(spec.StoreGroups) > 0 && len(codes) > 0:
+		codes = slices.DeleteFunc(codes, func(code chain.StoreCode) bool { return !grouped.Contains(code) })
+	case len(spec.StoreGroups) > 0:
+		codes = slices.AppendSeq(make([]chain.StoreCode, 0, grouped.Count()), grouped.IterateCodes())
+	case len(codes) == 0:
+		codes = make([]chain.StoreCode, len(l.storeLayouts))
+		for code := range codes {
+			codes[code] = chain.StoreCode(code)
+		}
+	}
+	for _, filter := range spec.AttributeFilters {
+		ranks := l.attributes[filter.Name].ranks
+		codes = slices.DeleteFunc(codes, func(code chain.StoreCode) bool { return !passesFilter(filter.Values, ranks[code]) })
+	}
+	return slices.DeleteFunc(codes, func(code chain.StoreCode) bool {
+		return !passesFilter(spec.Regions, l.storeLayouts[code].region)
+	})
 }
 
 // newStoreGrouper returns a function that numbers the store groups of spec in the order of its calls.
@@ -111,6 +151,12 @@ func (l *layout) newStoreGrouper(spec *querypb.Spec) func(chain.StoreCode) uint3
 	}
 	for _, name := range spec.GroupedAttributes {
 		addCoder(model.DimensionAttributePrefix + name)
+	}
+	if len(coders) == 0 {
+		return func(chain.StoreCode) uint32 { return 0 }
+	}
+	if groupCount := uint32(0); dimensionSet(spec.Dimensions).has(dimensionStore) {
+		return func(chain.StoreCode) uint32 { groupCount++; return groupCount - 1 }
 	}
 	groups, key := map[string]uint32{}, []byte{}
 	return func(code chain.StoreCode) uint32 {
@@ -130,12 +176,15 @@ func (l *layout) newStoreGrouper(spec *querypb.Spec) func(chain.StoreCode) uint3
 func (l *layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *selection {
 	result, dimensions, getGroup := &selection{}, dimensionSet(spec.Dimensions), l.newStoreGrouper(spec)
 	shards := make([]*shardSelection, len(l.shards))
+	memberCounts, storeSet := make([]int, len(l.shards)), model.StoreSet(nil)
+	for _, code := range slices.Backward(stores) {
+		memberCounts[l.storeLayouts[code].shard]++
+		storeSet.Add(code)
+	}
+	result.storeSet.Store(&storeSet)
 	for _, code := range stores {
-		if !l.passesStoreFilters(code, spec) {
-			continue
-		}
-		shard, entry := l.catalog.Stores[code].Shard, &l.storeLayouts[code]
-		member := storeMember{entry.indexInShard, storeClass{group: getGroup(code)}}
+		entry := &l.storeLayouts[code]
+		shard, member := entry.shard, storeMember{entry.indexInShard, storeClass{group: getGroup(code)}}
 		if int(member.group) == len(result.groupStores) {
 			result.groupStores = append(result.groupStores, code)
 		}
@@ -147,6 +196,7 @@ func (l *layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *s
 		if shards[shard] == nil {
 			schema := l.shards[shard].schema
 			shards[shard] = &shardSelection{code: shard, storeCount: len(schema.Stores), schema: schema}
+			shards[shard].members = make([]storeMember, 0, memberCounts[shard])
 		}
 		shards[shard].members = append(shards[shard].members, member)
 		if !slices.Contains(result.calendars, entry.calendar) {
@@ -184,17 +234,44 @@ func (s *shardSelection) findMember(index int32) *storeMember {
 	return nil
 }
 
-// indexMembers derives the other fields from members.
-func (s *shardSelection) indexMembers() {
-	classIndexes := map[storeClass]int{}
+// getSingleStoreWords returns, for each bit of a word, the largest sums.Bitmap that has only that bit, in its last word.
+var getSingleStoreWords = sync.OnceValue(func() *[64][chain.MaxStores/64 + 1]uint64 {
+	words := new([64][chain.MaxStores/64 + 1]uint64)
+	for bit := range words {
+		words[bit][len(words[bit])-1] = 1 << bit
+	}
+	return words
+})
+
+// getSingleStore returns the set of one store index. The caller must not modify it.
+func getSingleStore(index int32) sums.Bitmap {
+	words := &getSingleStoreWords()[index%64]
+	return words[len(words)-1-int(index/64):]
+}
+
+// addClasses divides the members by storeClass.
+func (s *shardSelection) addClasses() {
+	hasClassPerStore := true
+	for position := 1; position < len(s.members) && hasClassPerStore; position++ {
+		hasClassPerStore = s.members[position-1].group < s.members[position].group
+	}
+	if hasClassPerStore {
+		s.classes = make([]classStores, len(s.members))
+		for position, member := range s.members {
+			s.classes[position] = classStores{member.storeClass, getSingleStore(member.index), 1}
+		}
+		return
+	}
+	classIndexes, index := map[storeClass]int{}, 0
 	for _, member := range s.members {
-		index, found := classIndexes[member.storeClass]
-		if !found {
-			index, classIndexes[member.storeClass] = len(s.classes), len(s.classes)
-			s.classes = append(s.classes, classStores{storeClass: member.storeClass})
+		if len(s.classes) == 0 || s.classes[index].storeClass != member.storeClass {
+			var found bool
+			if index, found = classIndexes[member.storeClass]; !found {
+				index, classIndexes[member.storeClass] = len(s.classes), len(s.classes)
+				s.classes = append(s.classes, classStores{storeClass: member.storeClass})
+			}
 		}
 		s.classes[index].stores.Add(int(member.index))
-		s.all.Add(int(member.index))
 	}
 	for index := range s.classes {
 		class := &s.classes[index]
@@ -202,6 +279,14 @@ func (s *shardSelection) indexMembers() {
 		if class.singleCount > 1 {
 			class.singleCount = s.schema.CountSingleStores(class.stores)
 		}
+	}
+}
+
+// indexMembers derives the other fields from members.
+func (s *shardSelection) indexMembers() {
+	s.addClasses()
+	for _, member := range slices.Backward(s.members) {
+		s.all.Add(int(member.index))
 	}
 	if !s.isWhole() {
 		s.positions = make([]uint16, s.storeCount)
