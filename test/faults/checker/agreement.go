@@ -16,7 +16,7 @@ func (s *session) requireAllBehind(ctx context.Context, day int) error {
 		if err != nil {
 			return err
 		}
-		if len(result.Coverage.Behind) != len(s.tills) {
+		if len(result.Coverage.Behind) != len(s.listAllTills()) {
 			return fmt.Errorf("expected all stores to be behind: %v", result)
 		}
 	}
@@ -27,7 +27,8 @@ func (s *session) requireAllBehind(ctx context.Context, day int) error {
 func (s *session) compareTotals(ctx context.Context, lastDay int) error {
 	expectedRows, versions := map[string]measures{}, map[string]uint64{}
 	var expectedTotal measures
-	for _, source := range s.tills {
+	var exactStoreIDs []string
+	for _, source := range s.listAllTills() {
 		if err := source.readTotals(ctx); err != nil {
 			return err
 		}
@@ -38,6 +39,9 @@ func (s *session) compareTotals(ctx context.Context, lastDay int) error {
 		}
 		expectedRows[source.store.ID], versions[source.store.ID] = source.totals, reply.Version
 		expectedTotal.add(source.totals)
+		if !source.store.clearsGaps() {
+			exactStoreIDs = append(exactStoreIDs, source.store.ID)
+		}
 	}
 	for _, aggregator := range s.aggregators {
 		for _, refundBasis := range []string{"sale_date", "return_date"} {
@@ -54,8 +58,16 @@ func (s *session) compareTotals(ctx context.Context, lastDay int) error {
 			if err != nil {
 				return fmt.Errorf("%v: %w", result, err)
 			}
-			if !result.isComplete() || !result.IsExact {
-				return fmt.Errorf("expected a complete and exact answer: %v", result)
+			if !result.isComplete() {
+				return fmt.Errorf("expected a complete answer: %v", result)
+			}
+			request.Filter.Store = exactStoreIDs
+			result, err = s.answerLog.sendQuery(ctx, aggregator, request)
+			if err != nil {
+				return err
+			}
+			if !result.IsExact {
+				return fmt.Errorf("expected an exact answer: %v", result)
 			}
 		}
 	}
@@ -84,9 +96,9 @@ func (s *session) compareReplicas(ctx context.Context, totals map[string]measure
 		}
 	}
 	for storeID := range totals {
-		if replicaCounts[storeID] != s.catalog.ReplicationFactor {
+		if replicaCounts[storeID] != s.catalogs[0].ReplicationFactor {
 			return fmt.Errorf("store %s has %d replicas, expected %d",
-				storeID, replicaCounts[storeID], s.catalog.ReplicationFactor)
+				storeID, replicaCounts[storeID], s.catalogs[0].ReplicationFactor)
 		}
 	}
 	return nil

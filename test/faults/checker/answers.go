@@ -38,11 +38,12 @@ func listObservations(storeID string, answers []*answer) (observations []observa
 // checkAnswerContent compares an answer's figures and coverage with the stores' states at the versions that it reports.
 func checkAnswerContent(report *Report, chain *catalog, models []*storeModel, source *answer) {
 	states := map[*catalogStore]*storeState{}
-	for _, model := range models {
+	for index, model := range models {
 		id := model.store.ID
 		version, isReported := source.Versions[id]
 		isUnavailable := source.Query.AllowPartial && slices.Contains(source.Coverage.Unavailable, id)
-		isSelected := source.Query.selectsStore(chain, model.store)
+		isSelected := index < len(chain.Stores) && source.Query.selectsStore(chain, model.store)
+		isReported = isReported && (isSelected || !source.IsBatched)
 		if isReported != (isSelected && !isUnavailable) || isSelected && isUnavailable && source.isComplete() {
 			report.addViolation(checkCoverage, "store %s is wrongly present in or absent from %v", id, source)
 		}
@@ -69,6 +70,9 @@ func checkAnswerContent(report *Report, chain *catalog, models []*storeModel, so
 	}
 	if err != nil {
 		report.addViolation(checkAnswer, "%v, in %v", err, source)
+	}
+	if err := checkComparisons(report, chain, source, states); err != nil {
+		report.addViolation(checkComparison, "%v, in %v", err, source)
 	}
 	if err := checkStatus(source, actual.unallocated); err != nil {
 		report.addViolation(checkCoverage, "%v, in %v", err, source)

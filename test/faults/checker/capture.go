@@ -18,6 +18,7 @@ type capture struct {
 	report    *Report
 	mutex     sync.Mutex
 	pushes    map[string][]push
+	summaries map[string]*wire.Summary // Of the latest push.
 	acks      map[string][]observation
 	conflicts map[string][]savedConflict
 	// transfers holds the known prefix of each fragmented message. It outlives connections, as transfers do.
@@ -37,7 +38,8 @@ type savedConflict struct {
 
 func newCapture(report *Report) *capture {
 	return &capture{
-		report: report, pushes: map[string][]push{}, acks: map[string][]observation{},
+		report: report, summaries: map[string]*wire.Summary{},
+		pushes: map[string][]push{}, acks: map[string][]observation{},
 		conflicts: map[string][]savedConflict{}, transfers: map[transferKey][]byte{},
 	}
 }
@@ -110,6 +112,7 @@ func (c *connectionRecorder) decodeRequest(data []byte) *wire.Fragment {
 	if delta := message.GetPush(); delta != nil {
 		encoded, _ := proto.Marshal(delta) // A decoded message always encodes.
 		c.pushes[c.caller.ID] = append(c.pushes[c.caller.ID], push{encoded, time.Now()})
+		c.summaries[c.caller.ID] = delta.GetSummary()
 	}
 	if days := message.GetFencedDays(); days != nil {
 		c.fencedDays = days
@@ -138,6 +141,12 @@ func (c *connectionRecorder) decodeReply(data []byte) *wire.Fragment {
 func (c *connectionRecorder) addViolation(check, format string, arguments ...any) {
 	c.report.addViolation(check, "between store %s and %s at %s: %s",
 		c.caller.ID, c.aggregatorID, formatTimestamp(time.Now()), fmt.Sprintf(format, arguments...))
+}
+
+func (c *capture) getLatestSummary(storeID string) *wire.Summary {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.summaries[storeID]
 }
 
 func (c *capture) getAckedVersion(storeID string) (version uint64) {

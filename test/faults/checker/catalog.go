@@ -20,6 +20,7 @@ const (
 
 // catalog is the part of docs/formats/catalog.md that the checker needs.
 type catalog struct {
+	Revision    uint64
 	Regions     []struct{ ID string }
 	Departments []struct{ ID string }
 	Products    []struct {
@@ -39,6 +40,7 @@ type catalog struct {
 type catalogStore struct {
 	ID       string
 	Region   int
+	Opened   date // 0 if the store has always been open.
 	Calendar []struct {
 		TimeZone string `json:"time_zone"`
 	}
@@ -77,6 +79,9 @@ func (c *catalog) loadLocations() error {
 // the day totals of such a store are compared with its transactions.
 func (s *catalogStore) isUnreliable() bool { return s.Attributes["gateway"] == "unreliable" }
 
+// clearsGaps reports whether the store's gaps are cleared after a replay, instead of ended by control totals.
+func (s *catalogStore) clearsGaps() bool { return s.Attributes["recovery"] == "clear" }
+
 // listCategories returns the product codes of the categories in the chain file.
 func (c *catalog) listCategories() (codes []int) {
 	for code, product := range c.Products {
@@ -92,15 +97,25 @@ func (c *catalog) mayContain(product, category int) bool {
 	return product == 0 || product == category || slices.Contains(c.Products[product].Members, category)
 }
 
-// getDepartment returns "" for the rest of the store. The checker never moves a category to another department.
+// listMembers returns the categories that a product other than 0 may contain.
+func (c *catalog) listMembers(product int) []int {
+	if c.Products[product].ID != "" {
+		return []int{product}
+	}
+	return c.Products[product].Members
+}
+
+// getDepartment returns "" for the rest of the store, and for a folded product that spans departments.
 func (c *catalog) getDepartment(product int) string {
-	if product == 0 {
+	members := c.listMembers(product)
+	if len(members) == 0 {
 		return ""
 	}
-	if members := c.Products[product].Members; len(members) > 0 {
-		product = members[0]
+	department := c.Products[members[0]].Department
+	if slices.ContainsFunc(members, func(member int) bool { return c.Products[member].Department != department }) {
+		return ""
 	}
-	return c.Departments[c.Products[product].Department].ID
+	return c.Departments[department].ID
 }
 
 // getTime returns the instant of a store-local time. day counts from 1970-01-01.

@@ -10,8 +10,9 @@ import (
 // checkStatus compares status and is_exact with the causes that the answer lists, as docs/coverage.md defines them.
 func checkStatus(source *answer, unallocated measures) error {
 	listed := source.Coverage
-	hasCause := !listed.HasEnded ||
-		len(listed.Behind)+len(listed.Withholding)+len(listed.Gaps)+len(listed.Unavailable) > 0
+	hasClearedGap := slices.ContainsFunc(listed.Gaps, func(next gap) bool { return isCleared(next.Reason) })
+	hasCause := !listed.HasEnded || len(listed.Behind)+len(listed.Withholding)+len(listed.Unavailable) > 0 ||
+		slices.ContainsFunc(listed.Gaps, func(next gap) bool { return !isCleared(next.Reason) })
 	switch {
 	case !source.isComplete() && !hasCause:
 		return errors.New("the status is partial without a cause")
@@ -19,34 +20,49 @@ func checkStatus(source *answer, unallocated measures) error {
 		return errors.New("the status is complete despite the coverage")
 	case source.IsExact && (!source.isComplete() || unallocated != measures{}):
 		return fmt.Errorf("is_exact is set with unallocated %+v", unallocated)
-	case !source.IsExact && source.isComplete() && unallocated == measures{} && len(listed.PostedLate) == 0:
+	case !source.IsExact && source.isComplete() && unallocated == measures{} && len(listed.PostedLate) == 0 &&
+		!hasClearedGap:
 		return errors.New("is_exact is false without a cause")
 	}
 	return nil
 }
 
+// listReasons returns the reasons of the gaps that the answer lists for a store-day.
+func (a *answer) listReasons(storeID string, day int) (reasons []string) {
+	for _, listed := range a.Coverage.Gaps {
+		if listed.Store == storeID && int(listed.From) <= day && day <= int(listed.To) {
+			reasons = append(reasons, listed.Reason)
+		}
+	}
+	return reasons
+}
+
+// listsGap ignores cleared gaps: the tills replay before they clear, so such a day must lack nothing.
 func (a *answer) listsGap(storeID string, day int) bool {
-	return !a.isComplete() && slices.ContainsFunc(a.Coverage.Gaps, func(listed gap) bool {
-		return listed.Store == storeID && int(listed.From) <= day && day <= int(listed.To)
-	})
+	return !a.isComplete() && hasUnclearedReason(a.listReasons(storeID, day))
 }
 
 // checkListing returns an error unless the answer's coverage lists the store as the summary of state requires.
 func (m *storeModel) checkListing(source *answer, state *storeState) error {
 	id, listed := m.store.ID, source.Coverage
 	var isWithholding, isPostedLate bool
-	for day := int(source.Query.From); day <= int(source.Query.To); day++ {
-		isWithholding = isWithholding || state.isWithholding(day)
-		isPostedLate = isPostedLate || state.isPostedLate(day)
-		if containsDay(state.summary.GetGaps(), day) && !source.listsGap(id, day) {
-			return fmt.Errorf("has an unlisted gap on %s", formatDay(day))
-		}
-		hasRecorded := day >= firstDay && state.summary.GetRecordingSince() != 0
-		if !m.store.isUnreliable() && hasRecorded && source.listsGap(id, day) {
-			return fmt.Errorf("has lost nothing, but %s is a gap", formatDay(day))
+	for _, offset := range append(source.Query.listOffsets(), 0) {
+		first, last := int(source.Query.From)-offset, int(source.Query.To)-offset
+		isCut := isCrossed(state.summary, first-1) || isCrossed(state.summary, last)
+		for day := first; day <= last; day++ {
+			isWithholding = isWithholding || state.isWithholding(day)
+			isPostedLate = isPostedLate || state.isPostedLate(day)
+			// A posting that passes over the whole range marks none of its days, and changes none of its totals.
+			if source.IsExact && isCut && state.isPostedLate(day) {
+				return errors.New("has a sale that is posted across an end of an exact range")
+			}
+			if err := m.checkGapListing(source, state, day, offset > 0); err != nil {
+				return fmt.Errorf("on %s %w", formatDay(day), err)
+			}
 		}
 	}
-	hasEnded := !state.getReleasedThrough().Before(m.store.getTime(int(source.Query.To)+1, 0, 0))
+	hasEnded := source.Query.To < m.store.Opened ||
+		!state.getReleasedThrough().Before(m.store.getTime(int(source.Query.To)+1, 0, 0))
 	switch {
 	case isWithholding && (source.isComplete() || !slices.Contains(listed.Withholding, id)):
 		return fmt.Errorf("is withholding %v", state.summary.GetWithholding())
@@ -60,11 +76,36 @@ func (m *storeModel) checkListing(source *answer, state *storeState) error {
 	return m.checkBehind(source, state.getReleasedThrough(), hasEnded)
 }
 
+// checkGapListing requires that the answer lists exactly the gaps that state has on day, with their effect on its status.
+func (m *storeModel) checkGapListing(source *answer, state *storeState, day int, isEarlierRange bool) error {
+	expected, listed := listSummaryReasons(state.summary, day), source.listReasons(m.store.ID, day)
+	since := state.summary.GetRecordingSince()
+	recordingDay, _ := m.store.getDayHour(time.Unix(since, 0))
+	isBeforeRecording := day >= int(m.store.Opened) && (since == 0 || day < recordingDay)
+	if isBeforeRecording && since != 0 && !isEarlierRange {
+		expected = append(expected, reasonBeforeRecording)
+	}
+	for _, reason := range expected {
+		if !slices.Contains(listed, reason) || source.IsExact || source.isComplete() && !isCleared(reason) {
+			return fmt.Errorf("has a %s gap, which the list, status or is_exact ignores", reason)
+		}
+	}
+	for _, reason := range listed {
+		// The aggregators list a fenced gateway's dates before a version has them.
+		isAllowed := reason == reasonBeforeRecording && isBeforeRecording ||
+			reason == reasonSecondGateway && m.store.isUnreliable()
+		if !isAllowed && !slices.Contains(expected, reason) {
+			return fmt.Errorf("has no %s gap", reason)
+		}
+	}
+	return nil
+}
+
 // checkBehind holds whatever the aggregator's clock is. hasEnded says that the store has released the whole range.
 func (m *storeModel) checkBehind(source *answer, releasedThrough time.Time, hasEnded bool) error {
 	listed := source.Coverage
 	isBehind, since := slices.Contains(listed.Behind, m.store.ID), listed.BehindSince[m.store.ID]
-	firstHourEnd := m.store.getTime(int(source.Query.From), 1, 0)
+	firstHourEnd := m.store.getTime(int(max(source.Query.From, m.store.Opened)), 1, 0)
 	lacksClosedHour := !listed.Through.Before(firstHourEnd) && listed.Through.Sub(releasedThrough) >= time.Hour
 	switch {
 	case !hasEnded && (source.isComplete() || !isBehind && (listed.HasEnded || lacksClosedHour)):

@@ -24,6 +24,8 @@ var errUnknownOutcome = errors.New("unknown outcome")
 type endpoint struct {
 	id, baseURL, token string
 	client             *http.Client
+	// isForwarded makes a gateway treat the requests as remote, even if they come from its own machine.
+	isForwarded bool
 }
 
 func newEndpoint(client *http.Client, id, address, token string) *endpoint {
@@ -52,6 +54,9 @@ func (e *endpoint) fetchResponse(
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+e.token)
+	if e.isForwarded {
+		request.Header.Set("Forwarded", "for=unknown")
+	}
 	if entityTag != "" {
 		request.Header.Set("If-None-Match", entityTag)
 	}

@@ -38,7 +38,10 @@ func RunExternal(ctx context.Context, options ExternalOptions) (*Report, error) 
 	if err != nil {
 		return nil, err
 	}
-	for _, aggregator := range s.catalog.Aggregators {
+	for _, source := range s.tills {
+		source.gateway.isForwarded = true
+	}
+	for _, aggregator := range s.catalogs[0].Aggregators {
 		address := options.ProxyAddresses[aggregator.ID]
 		if address == "" {
 			return nil, fmt.Errorf("aggregator %s has no proxy address", aggregator.ID)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	roundsPerPhase   = 6
+	roundsPerPhase   = 8
 	maxFaultDelay    = 400 * time.Millisecond
 	maxFaultDuration = 900 * time.Millisecond
 	// longFaultDuration exceeds the documented timeouts of the read barrier (1 s) and of a gateway's request (1.5 s).
@@ -37,14 +37,21 @@ func (r *localRun) runRounds(ctx context.Context) error {
 	return nil
 }
 
-// runRound overlaps one fault of an aggregator's process, one of the links between aggregators, and one of a store.
+// runRound overlaps one fault of an aggregator's process, one of the links between aggregators, one of a store, and
+// damage to another aggregator's sums.
 // The kinds rotate with roundCount, so that a short run has all of them. Targets and times are random.
 func (r *localRun) runRound(ctx context.Context) error {
 	r.roundCount++
 	faultyNode := r.pickMember()
 	processFault, isDataLoss := r.pickProcessFault(ctx, faultyNode)
 	var group errgroup.Group
-	for _, next := range []fault{processFault, r.pickLinkFault(r.pickMember().ID), r.pickStoreFault(ctx)} {
+	others := slices.DeleteFunc(slices.Clone(r.members), func(member *localcluster.Aggregator) bool {
+		return member == faultyNode
+	})
+	for _, next := range []fault{
+		processFault, r.pickLinkFault(r.pickMember().ID), r.pickStoreFault(ctx),
+		r.pickSumsFault(others[r.random.IntN(len(others))].Node, r.roundCount, false),
+	} {
 		delay, duration := r.pickDuration(maxFaultDelay), r.pickDuration(maxFaultDuration)
 		if r.random.IntN(12) == 0 {
 			duration += longFaultDuration
@@ -87,7 +94,7 @@ func (r *localRun) pickMember() *localcluster.Aggregator {
 func (r *localRun) pickProcessFault(ctx context.Context, faultyNode *localcluster.Aggregator) (fault, bool) {
 	// A removed node never becomes ready, so the end of its data loss could not be observed.
 	canLoseData := !r.isDiskLost && faultyNode != r.departing
-	switch kind := (r.roundCount + int(r.seed%6)) % 6; {
+	switch kind := (r.roundCount + int(r.seed%8)) % 8; {
 	case kind == 0:
 		return buildPauseFault("aggregator_pause", faultyNode.Node), false
 	case kind == 1 && canLoseData:
@@ -99,6 +106,8 @@ func (r *localRun) pickProcessFault(ctx context.Context, faultyNode *localcluste
 		}}, false
 	case kind == 3 && canLoseData:
 		return buildOldDiskFault("aggregator_old_disk", faultyNode.Node), true
+	case kind > 5:
+		return r.pickSumsFault(faultyNode.Node, r.roundCount/8*2+kind, true), false
 	case kind == 4:
 		inject := func(wait func()) error { return r.killAllAggregators(ctx, wait) }
 		return fault{"all_aggregators_kill", "", inject}, false

@@ -196,7 +196,7 @@ func (r *localRun) disconnectStore(storeID string) (reconnect func()) {
 func listStoreLinks(storeID string) []link { return []link{{storeID, anyAggregator}} }
 
 func (r *localRun) getGatewayNode(t *till) *localcluster.Node {
-	return r.cluster.Gateways[slices.Index(r.tills, t)].Node
+	return r.gateways[slices.Index(r.tills, t)].Node
 }
 
 func getSpareDirectory(dataDirectory string) string { return dataDirectory + ".spare" }

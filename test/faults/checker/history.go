@@ -14,17 +14,18 @@ import (
 )
 
 const (
-	historyFormat   = 1
+	historyFormat   = 2
 	historyFileName = "history.json.gz"
 	reportFileName  = "report.txt"
 )
 
 // History is what the tills, the analysts and the gateways sent and received in one run.
 type History struct {
-	Format  int
-	Catalog *catalog
-	Stores  []storeRecord // Aligned with Catalog.Stores.
-	Answers []*answer
+	Format int
+	// Catalogs has the first catalog, and the one after each edit of its stores or products.
+	Catalogs []*catalog
+	Stores   []storeRecord // Aligned with the stores of the last catalog.
+	Answers  []*answer
 }
 
 // storeRecord is the part of a History that concerns one store.
@@ -36,6 +37,14 @@ type storeRecord struct {
 	LastUnforcedVersion uint64
 	Pushes              []push
 	Acks                []observation
+	Resolutions         []resolution
+}
+
+// resolution is a request that may end gaps: the control totals of a day, or a clearing.
+type resolution struct {
+	From, To   int
+	IsClearing bool
+	SentAt     time.Time
 }
 
 // push is an encoded delta that left a store.
@@ -51,18 +60,33 @@ type observation struct {
 	Time    time.Time
 }
 
+// findCatalog returns the stores and products of a chain revision.
+func (h *History) findCatalog(revision uint64) (found *catalog) {
+	found = h.Catalogs[0]
+	for _, edited := range h.Catalogs {
+		if edited.Revision <= revision {
+			found = edited
+		}
+	}
+	return found
+}
+
 // Check compares the history with the promises, and adds the findings to report. It does not modify the history.
 func (h *History) Check(report *Report) {
 	var models []*storeModel
-	for index, store := range h.Catalog.Stores {
-		model := newStoreModel(report, h.Catalog, store, h.Stores[index])
+	lastCatalog := h.Catalogs[len(h.Catalogs)-1]
+	for index, store := range lastCatalog.Stores {
+		model := newStoreModel(report, lastCatalog, store, h.Stores[index])
 		if !store.isUnreliable() {
 			model.checkGatewayReplies()
 			model.checkReleases()
+			model.checkSilence()
 		}
+		observations := listObservations(store.ID, h.Answers)
+		model.checkGapTransitions(observations)
 		model.checkRunningTotals()
 		models = append(models, model)
-		checkOrder(report, checkMonotonic, store.ID, listObservations(store.ID, h.Answers), h.Answers)
+		checkOrder(report, checkMonotonic, store.ID, observations, h.Answers)
 		checkOrder(report, checkAckDurable, store.ID, model.Acks, h.Answers)
 		report.addEvents("acks", len(model.Acks))
 	}
@@ -70,7 +94,7 @@ func (h *History) Check(report *Report) {
 	for answers := range slices.Chunk(h.Answers, len(h.Answers)/runtime.GOMAXPROCS(0)+1) {
 		group.Go(func() {
 			for _, source := range answers {
-				checkAnswerContent(report, h.Catalog, models, source)
+				checkAnswerContent(report, h.findCatalog(source.ChainRevision), models, source)
 			}
 		})
 	}
@@ -114,5 +138,8 @@ func ReadHistory(path string) (*History, error) {
 	if history.Format != historyFormat {
 		return nil, fmt.Errorf("%s has format %d, expected %d", path, history.Format, historyFormat)
 	}
-	return &history, history.Catalog.loadLocations()
+	for _, chain := range history.Catalogs {
+		err = errors.Join(err, chain.loadLocations())
+	}
+	return &history, err
 }

@@ -8,6 +8,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -22,6 +25,9 @@ var chainFile []byte
 const DefaultStepInterval = 100 * time.Millisecond
 
 const faultLogName = "faults.log"
+
+// crashPattern matches the Go runtime's report of a crash, which a later restart would otherwise hide.
+var crashPattern = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
 
 // LocalOptions configures one run on a new local cluster.
 type LocalOptions struct {
@@ -42,6 +48,9 @@ type localRun struct {
 	cluster      *localcluster.Cluster
 	random       *rand.Rand
 	reservations []io.Closer
+	gateways     []*localcluster.Gateway // Aligned with tills.
+	// oldSums has an earlier content of each file of sums, by file name.
+	oldSums sync.Map
 	// members are the running aggregators. departing, if set, is the one that a membership change removes.
 	members   []*localcluster.Aggregator
 	departing *localcluster.Aggregator
@@ -49,6 +58,7 @@ type localRun struct {
 	isDiskLost  bool
 	roundCount  int
 	changeCount int
+	editCount   int
 }
 
 // RunLocal starts a cluster, injects faults under load and checks the history. An error is a failure of the set-up.
@@ -78,6 +88,7 @@ func recordLocalHistory(ctx context.Context, options LocalOptions) (*History, *R
 	defer logFile.Close()
 	run := &localRun{
 		options: options, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 1<<32)),
+		gateways: slices.Clone(cluster.Gateways),
 	}
 	defer func() {
 		for _, reservation := range run.reservations {
@@ -142,7 +153,8 @@ func (r *localRun) startAggregator(ctx context.Context, aggregator *localcluster
 // injectFaults cycles through the phases, and requires progress after each.
 func (r *localRun) injectFaults(ctx context.Context) error {
 	phases := []func(context.Context) error{
-		r.runStaleMajorityFault, r.runRounds, r.runDoubleFault, r.changeMembership, r.runRounds, r.runMinorityFault,
+		r.runStaleMajorityFault, r.runRounds, r.editCatalog, r.runDoubleFault, r.changeMembership, r.editCatalog,
+		r.runRounds, r.runMinorityFault, r.editCatalog,
 	}
 	for index := 0; ; index++ {
 		if !r.requireProgress(ctx, "") || !r.report.HasPassed() || r.report.CountFaults() >= r.options.FaultCount {
@@ -162,6 +174,9 @@ func (r *localRun) checkLogs() error {
 				return err
 			}
 			r.report.checkIdentifiers(path, content)
+			if line := crashPattern.Find(content); line != nil {
+				r.report.addViolation(checkCrash, "%s contains %q", path, line)
+			}
 		}
 	}
 	return nil

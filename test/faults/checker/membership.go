@@ -87,11 +87,15 @@ func (r *localRun) editChainFile() (kind string, arguments []string, joining *lo
 		r.removeMember(r.departing)
 		kind, arguments, r.departing = kind+"-lost", append(arguments, "--lost"), nil
 	}
+	return kind, arguments, joining, r.writeChainFile()
+}
+
+func (r *localRun) writeChainFile() error {
 	content, err := yaml.Marshal(r.cluster.Chain)
 	if err != nil {
-		return "", nil, nil, err
+		return err
 	}
-	return kind, arguments, joining, os.WriteFile(r.cluster.ChainPath, content, 0o600)
+	return os.WriteFile(r.cluster.ChainPath, content, 0o600)
 }
 
 // runClusterCommand kills the command after each of interruptDelays, and then repeats it until it succeeds.

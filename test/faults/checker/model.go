@@ -28,32 +28,22 @@ type table struct {
 	total, unallocated measures
 }
 
-func (q *query) hasDimension(names ...string) bool {
-	return slices.ContainsFunc(q.GroupBy, func(name string) bool { return slices.Contains(names, name) })
-}
-
-func (q *query) passesFilter(name, id string) bool {
-	return q.Filter[name] == nil || q.Filter[name][0] == id
-}
-
-func (q *query) selectsStore(chain *catalog, store *catalogStore) bool {
-	return q.passesFilter("store", store.ID) && q.passesFilter("region", chain.Regions[store.Region].ID)
-}
-
 func (q *query) getOverlap(chain *catalog, key cellKey) overlap {
-	if q.Filter["department"] == nil && q.Filter["category"] == nil {
-		return overlapFull
-	}
-	passes := func(category int) bool {
-		return q.passesFilter("department", chain.getDepartment(category)) &&
-			q.passesFilter("category", chain.Products[category].ID)
+	result := overlapFull
+	if q.Filter.hasProducts() {
+		members := chain.listMembers(key.product)
+		selectedCount := q.Filter.countSelected(chain, members)
+		if key.product != 0 && selectedCount == 0 || q.Filter.countSelected(chain, chain.listCategories()) == 0 {
+			return overlapNone
+		}
+		if key.product == 0 || selectedCount < len(members) {
+			result = overlapPartial
+		}
 	}
 	switch {
-	case key.product == 0:
-		return overlapPartial
-	case passes(key.product):
-		return overlapFull
-	case slices.ContainsFunc(chain.Products[key.product].Members, passes):
+	case q.Filter.HourOfDay == nil || slices.Contains(q.Filter.HourOfDay, key.slot):
+		return result
+	case key.slot == slotWholeDays:
 		return overlapPartial
 	}
 	return overlapNone
@@ -70,7 +60,7 @@ func (q *query) getAmounts(key cellKey, values cellValues) (measures, bool) {
 	if isByReturnDate {
 		amounts.RefundCents, amounts.RefundUnits = 0, 0
 	}
-	return amounts, key.view == viewPartition || !q.hasDimension("hour", "hour_of_day")
+	return amounts, key.view == viewPartition || !q.isHourly()
 }
 
 func getDimension(chain *catalog, name string, store *catalogStore, key cellKey) string {
@@ -95,6 +85,9 @@ func getDimension(chain *catalog, name string, store *catalogStore, key cellKey)
 
 // addCell follows "Folded cells" and "Footfall" in docs/queries.md.
 func (t *table) addCell(chain *catalog, q *query, store *catalogStore, key cellKey, values cellValues) {
+	if key.product >= len(chain.Products) {
+		key.product = 0 // The gateway has a later chain revision than the answer.
+	}
 	amounts, isRead := q.getAmounts(key, values)
 	cellOverlap := q.getOverlap(chain, key)
 	if !isRead || cellOverlap == overlapNone {
@@ -112,11 +105,11 @@ func (t *table) addCell(chain *catalog, q *query, store *catalogStore, key cellK
 	row := t.rows[rowKey]
 	row.add(amounts)
 	t.total.add(amounts)
-	hasCategoryFilter := q.Filter["category"] != nil
+	hasCategoryFilter := q.Filter.leavesOneCategory(chain)
 	switch {
-	case hasCategoryFilter || q.hasDimension("category") && chain.Products[key.product].ID != "":
+	case (hasCategoryFilter || q.hasDimension("category")) && chain.Products[key.product].ID != "":
 		row.Footfall += values.baskets
-	case q.Filter["department"] != nil || q.hasDimension("department", "category"):
+	case q.Filter.hasProducts() || q.hasDimension("department", "category"):
 		row.Footfall = nullFootfall
 	default:
 		row.Footfall += values.Footfall
@@ -139,11 +132,15 @@ func computeTable(chain *catalog, q *query, states map[*catalogStore]*storeState
 			}
 		}
 	}
-	if q.Filter["department"] != nil {
-		result.total.Footfall = nullFootfall
-	}
-	maps.DeleteFunc(result.rows, isZeroRow)
+	result.finishRows(chain, q)
 	return result
+}
+
+func (t *table) finishRows(chain *catalog, q *query) {
+	if q.Filter.hasProducts() && !q.Filter.leavesOneCategory(chain) {
+		t.total.Footfall = nullFootfall
+	}
+	maps.DeleteFunc(t.rows, isZeroRow)
 }
 
 func isZeroRow(_ string, row measures) bool {
@@ -162,23 +159,27 @@ func decodeTable(source *answer) (table, error) {
 		return result, err
 	}
 	for index, data := range rows {
-		values := make([]string, len(source.Query.GroupBy))
-		for position, name := range source.Query.GroupBy {
-			if value := dimensions[index][name]; value != nil {
-				values[position] = fmt.Sprint(value)
-			}
-		}
 		row := measures{Footfall: nullFootfall} // A JSON null leaves the field unchanged.
 		if err := json.Unmarshal(data, &row); err != nil {
 			return result, err
 		}
-		result.rows[strings.Join(values, "|")] = row
+		result.rows[source.Query.getRowKey(dimensions[index])] = row
 	}
 	if len(result.rows) != len(rows) {
 		return result, errors.New("two rows have the same dimension values")
 	}
 	maps.DeleteFunc(result.rows, isZeroRow)
 	return result, nil
+}
+
+func (q *query) getRowKey(row map[string]any) string {
+	values := make([]string, len(q.GroupBy))
+	for position, name := range q.GroupBy {
+		if value := row[name]; value != nil {
+			values[position] = fmt.Sprint(value)
+		}
+	}
+	return strings.Join(values, "|")
 }
 
 // compareTables describes one difference, or returns nil.

@@ -127,7 +127,7 @@ func (r *localRun) requireRecovery(ctx context.Context, restart fault, survivors
 
 func (r *localRun) disconnectAllStores() (reconnect func()) {
 	var links []link
-	for _, store := range r.catalog.Stores {
+	for _, store := range r.newestCatalog.Load().Stores {
 		links = append(links, listStoreLinks(store.ID)...)
 	}
 	return r.network.cutLinks(links)

@@ -21,10 +21,11 @@ type queryBatch struct {
 type storeRanges [][2]int
 
 type batchReply struct {
-	StoreIDs []string `json:"store_ids"`
-	Stores   storeRanges
-	Versions []uint64
-	Coverage struct {
+	ChainRevision uint64   `json:"chain_revision"`
+	StoreIDs      []string `json:"store_ids"`
+	Stores        storeRanges
+	Versions      []uint64
+	Coverage      struct {
 		Behind, Withholding, Unavailable storeRanges
 		BehindSince                      []*time.Time `json:"behind_since"`
 		PostedLate                       storeRanges  `json:"posted_late"`
@@ -66,7 +67,7 @@ func (l *answerLog) sendBatch(ctx context.Context, aggregator *endpoint, request
 	end := time.Now()
 	if err == nil && !received.isNotModified {
 		request.entityTag = received.entityTag
-		request.answers, err = decodeBatch(l.catalog, request.Queries, received.body)
+		request.answers, err = decodeBatch(request.Queries, received.body)
 	}
 	if err != nil {
 		l.recordFailure(body, err)
@@ -85,7 +86,7 @@ func (l *answerLog) sendBatch(ctx context.Context, aggregator *endpoint, request
 }
 
 // decodeBatch converts each result to the form that POST /v1/query has.
-func decodeBatch(chain *catalog, queries []query, body []byte) (answers []answer, err error) {
+func decodeBatch(queries []query, body []byte) (answers []answer, err error) {
 	var reply batchReply
 	if err := json.Unmarshal(body, &reply); err != nil {
 		return nil, err
@@ -103,12 +104,10 @@ func decodeBatch(chain *catalog, queries []query, body []byte) (answers []answer
 		next := answer{
 			Query: queries[index], IsBatched: true, Status: result.Status, IsExact: result.IsExact,
 			Rows: rows, Total: result.Total, Unallocated: result.Unallocated,
-			Versions: map[string]uint64{}, Coverage: reply.buildCoverage(result),
+			Versions: map[string]uint64{}, ChainRevision: reply.ChainRevision, Coverage: reply.buildCoverage(result),
 		}
-		for _, store := range chain.Stores {
-			if position := slices.Index(storeIDs, store.ID); position >= 0 && next.Query.selectsStore(chain, store) {
-				next.Versions[store.ID] = reply.Versions[position]
-			}
+		for position, id := range storeIDs {
+			next.Versions[id] = reply.Versions[position]
 		}
 		answers = append(answers, next)
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -16,11 +15,6 @@ const (
 	readersPerAggregator = 4
 	maxReadInterval      = 30 * time.Millisecond
 )
-
-var groupings = [][]string{
-	nil, {"store"}, {"region", "day"}, {"category"}, {"region", "department", "category"},
-	{"store", "day", "department"}, {"hour"}, {"hour_of_day", "category"},
-}
 
 // date is a count of days from 1970-01-01, which JSON has as YYYY-MM-DD.
 type date int
@@ -35,57 +29,19 @@ func (d *date) UnmarshalText(text []byte) error {
 	return err
 }
 
-type query struct {
-	From            date                `json:"from"`
-	To              date                `json:"to"`
-	GroupBy         []string            `json:"group_by,omitempty"`
-	Filter          map[string][]string `json:"filter,omitempty"` // Each list has one id.
-	AllowPartial    bool                `json:"allow_partial,omitempty"`
-	RefundBasis     string              `json:"refund_basis,omitempty"`
-	CoverageDetails bool                `json:"coverage_details"`
-}
-
-func newQuery(firstDay, lastDay int, groupBy []string) query {
-	return query{From: date(firstDay), To: date(lastDay), GroupBy: groupBy, CoverageDetails: true}
-}
-
-// generateQuery mostly reads the days that are changing, where currentDay is the stores' simulated date.
-func generateQuery(random *rand.Rand, chain *catalog, currentDay int) query {
-	lastDay := currentDay - random.IntN(4)
-	result := newQuery(lastDay-random.IntN(3), lastDay, groupings[random.IntN(len(groupings))])
-	if random.IntN(40) == 0 {
-		result = newQuery(firstDay, currentDay, groupings[random.IntN(2)])
-	}
-	categories := chain.listCategories()
-	category, store := categories[random.IntN(len(categories))], chain.Stores[random.IntN(len(chain.Stores))]
-	switch random.IntN(10) {
-	case 0:
-		result.Filter = map[string][]string{"store": {store.ID}}
-	case 1:
-		result.Filter = map[string][]string{"region": {chain.Regions[store.Region].ID}}
-	case 2:
-		result.Filter = map[string][]string{"department": {chain.getDepartment(category)}}
-	case 3:
-		result.Filter = map[string][]string{"category": {chain.Products[category].ID}}
-	case 4:
-		result.RefundBasis = "return_date"
-	}
-	result.AllowPartial = random.IntN(2) == 0
-	return result
-}
-
 // answer is a query with its result.
 type answer struct {
 	Query      query
 	Node       string
 	Start, End time.Time
-	// IsBatched says that the store lists of Coverage are the unions over the queries of a batch.
+	// IsBatched says that Versions and the store lists of Coverage are the unions over the queries of a batch.
 	IsBatched bool
 
 	Status                   string
 	IsExact                  bool `json:"is_exact"`
 	Rows, Total, Unallocated json.RawMessage
 	Versions                 map[string]uint64
+	ChainRevision            uint64 `json:"chain_revision"`
 	Coverage                 coverage
 }
 
@@ -106,16 +62,17 @@ type gap struct {
 func (a *answer) isComplete() bool { return a.Status == "complete" }
 
 func (a *answer) String() string {
-	request, _ := json.Marshal(a.Query) // The type always encodes.
-	return fmt.Sprintf("query %s on %s from %s to %s (is_batched %t): %s, is_exact %t, versions %v, coverage %+v",
+	shown := a.Query
+	shown.Columns = nil // They follow from the comparisons.
+	request, _ := json.Marshal(shown) // The type always encodes.
+	return fmt.Sprintf("query %s on %s from %s to %s (is_batched %t): %s, is_exact %t, revision %d, versions %v, %+v",
 		request, a.Node, formatTimestamp(a.Start), formatTimestamp(a.End), a.IsBatched,
-		a.Status, a.IsExact, a.Versions, a.Coverage)
+		a.Status, a.IsExact, a.ChainRevision, a.Versions, a.Coverage)
 }
 
 // answerLog records the answers of all readers.
 type answerLog struct {
-	report  *Report
-	catalog *catalog
+	report *Report
 	// lastBatch is shared by the readers, so that one aggregator's entity tag goes to the others too.
 	lastBatch atomic.Pointer[queryBatch]
 
@@ -123,6 +80,8 @@ type answerLog struct {
 	answers []*answer
 	// newestVersions is the last version that each aggregator (source) reported for each store (destination).
 	newestVersions map[link]uint64
+	// newestRevisions is the last chain revision that each aggregator reported.
+	newestRevisions map[string]uint64
 }
 
 func (l *answerLog) sendQuery(ctx context.Context, aggregator *endpoint, request query) (*answer, error) {
@@ -148,9 +107,16 @@ func (l *answerLog) recordAnswer(result *answer) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.answers = append(l.answers, result)
+	l.newestRevisions[result.Node] = result.ChainRevision
 	for storeID, version := range result.Versions {
 		l.newestVersions[link{result.Node, storeID}] = version
 	}
+}
+
+func (l *answerLog) getNewestRevision(aggregatorID string) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.newestRevisions[aggregatorID]
 }
 
 func (l *answerLog) getNewestVersion(aggregatorID, storeID string) uint64 {

@@ -28,6 +28,9 @@ const (
 	checkDayClose     = "day_close"
 	checkRefunds      = "refunds"
 	checkMissingSales = "missing_sales"
+	checkComparison   = "comparison"
+	checkGaps         = "gaps"
+	checkCrash        = "crash"
 )
 
 const (

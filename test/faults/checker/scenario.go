@@ -7,8 +7,14 @@ import (
 	"time"
 )
 
-// replayDayCount covers the days that one scenario can affect, and is inside the correction window.
-const replayDayCount = 22
+const (
+	// replayDayCount covers the days that one scenario can affect, and is inside the correction window.
+	replayDayCount = 22
+	// verifiedReplayDayCount covers them too, and leaves room for the earlier days that late postings link to them.
+	verifiedReplayDayCount = 14
+	// maxOutageStepCount keeps an outage over a night under the 24 hours that force a release.
+	maxOutageStepCount = 3
+)
 
 // scenario is a fault of an unreliable store, with the documented recovery. The store's till runs it, because it must
 // know which disk holds each transaction.
@@ -19,6 +25,22 @@ type scenario struct {
 
 // clockScenarios need only the gateway's HTTP API.
 var clockScenarios = []scenario{{"gateway_clock_fast", runFastClock}, {"gateway_clock_stopped", runStoppedClock}}
+
+// runTillOutage lets hours pass with no transaction at a reliable store. Their sales arrive afterward, or do not exist.
+func runTillOutage(ctx context.Context, t *till) error {
+	hasSales := t.random.IntN(2) == 0
+	for range 1 + t.random.IntN(maxOutageStepCount) {
+		t.waitUntilStepIsDue(ctx)
+		if err := t.advanceClock(ctx, t.gateway, t.getStep()); err != nil {
+			return err
+		}
+		if hasSales {
+			t.backlog = append(t.backlog, t.generateTransactions(t.getStep())...)
+		}
+		t.completedStepCount.Add(1)
+	}
+	return t.runSteps(ctx, 1, t.gateway)
+}
 
 // runFastClock makes the gateway close days before their sales arrive.
 func runFastClock(ctx context.Context, t *till) error {
@@ -52,14 +74,22 @@ func (t *till) recoverByReplay(ctx context.Context) error {
 			return err
 		}
 	}
-	lastDay, _ := getStepHour(t.getStep())
+	lastDay, _ := t.store.getDayHour(t.gateway.clock)
 	startDay := lastDay - replayDayCount
+	if !t.store.clearsGaps() {
+		startDay = t.findFirstLinkedDay(lastDay - verifiedReplayDayCount)
+		if t.random.IntN(2) == 0 { // The days that lack sales must stay gaps.
+			if err := t.sendControlTotals(ctx, lastDay-1); err != nil {
+				return err
+			}
+		}
+	}
 	t.session.faultLog.Println("replay", t.store.ID, "from", formatDay(startDay), "at version", t.gateway.version)
 	if err := t.postTransactions(ctx, t.gateway, t.listTransactionsFrom(startDay), true); err != nil {
 		return err
 	}
 	t.needsReplay, t.replayedAt = false, t.gateway.clock
-	return t.settleStore(ctx)
+	return t.settleStore(ctx, lastDay-1)
 }
 
 func (t *till) listTransactionsFrom(day int) (transactions []transaction) {
@@ -74,15 +104,18 @@ func (t *till) listTransactionsFrom(day int) (transactions []transaction) {
 	return transactions
 }
 
+type gatewayStatus struct {
+	Version           uint64
+	AckedVersion      uint64 `json:"acked_version"`
+	Connected, Fenced bool
+	SyncError         string `json:"sync_error"`
+	Gaps              []gap
+}
+
 // waitUntilAckedOrFenced waits until the gateway is fenced, or its current version is acked and at least minVersion.
 func (g *gatewayClient) waitUntilAckedOrFenced(ctx context.Context, minVersion uint64) (isFenced bool, err error) {
 	err = waitUntil(ctx, func() error {
-		var status struct {
-			Version           uint64
-			AckedVersion      uint64 `json:"acked_version"`
-			Connected, Fenced bool
-			SyncError         string `json:"sync_error"`
-		}
+		var status gatewayStatus
 		if err := g.sendRequest(ctx, http.MethodGet, "/v1/status", nil, &status); err != nil {
 			return err
 		}

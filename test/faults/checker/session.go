@@ -26,17 +26,20 @@ const progressTimeout = 40 * time.Second
 
 // session is the load on one cluster and its recorded history. Its own faults are the scenarios and wrong clocks.
 type session struct {
-	seed          uint64
-	stepInterval  time.Duration
-	report        *Report
-	catalog       *catalog
+	seed         uint64
+	stepInterval time.Duration
+	report       *Report
+	// catalogs is History.Catalogs. newestCatalog, which tills and readers use, is the last that every node has.
+	catalogs      []*catalog
+	newestCatalog atomic.Pointer[catalog]
 	client        *http.Client
 	analystToken  string
 	operatorToken string
 	faultLog      *log.Logger
 	network       *network
 	answerLog     *answerLog
-	tills         []*till
+	tills         []*till // Of the first catalog's stores.
+	addedTills    []*till // Only the goroutine that injects faults reads it.
 
 	startedAt     time.Time
 	isLoadStopped atomic.Bool
@@ -64,32 +67,48 @@ func newSession(
 		TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 2 * readersPerAggregator,
 	}
 	s := &session{
-		seed: seed, stepInterval: stepInterval, report: report, catalog: chain,
+		seed: seed, stepInterval: stepInterval, report: report, catalogs: []*catalog{chain},
 		analystToken: analystToken, operatorToken: operatorToken,
 		faultLog:      log.New(faultLog, "", log.Lmicroseconds|log.LUTC),
 		client:        &http.Client{Transport: transport},
 		network:       newNetwork(bundleDirectory, newCapture(report)),
-		answerLog:     &answerLog{report: report, catalog: chain, newestVersions: map[link]uint64{}},
+		answerLog:     &answerLog{report: report, newestVersions: map[link]uint64{}, newestRevisions: map[string]uint64{}},
 		cancelReaders: map[string]context.CancelFunc{},
 	}
+	s.newestCatalog.Store(chain)
 	for index, store := range chain.Stores {
-		storeBundle, err := s.network.loadBundle(pki.Node{ID: store.ID})
+		source, err := s.newTill(store, index, gatewayAddresses[store.ID])
 		if err != nil {
 			return nil, err
 		}
-		if gatewayAddresses[store.ID] == "" {
-			return nil, fmt.Errorf("store %s has no gateway address", store.ID)
-		}
-		gateway := newEndpoint(s.client, store.ID, gatewayAddresses[store.ID], storeBundle.AdminToken)
-		s.tills = append(s.tills, &till{
-			workload:    workload{catalog: chain, store: store, random: rand.New(rand.NewPCG(seed, uint64(index)))},
-			gateway:     &gatewayClient{endpoint: gateway, clock: initialClock},
-			storeRecord: storeRecord{LastUnforcedVersion: noVersion},
-			session:     s, batchStarted: make(chan struct{}),
-		})
+		s.tills = append(s.tills, source)
 	}
 	return s, nil
 }
+
+func (s *session) newTill(store *catalogStore, storeIndex int, gatewayAddress string) (*till, error) {
+	storeBundle, err := s.network.loadBundle(pki.Node{ID: store.ID})
+	if err != nil {
+		return nil, err
+	}
+	if gatewayAddress == "" {
+		return nil, fmt.Errorf("store %s has no gateway address", store.ID)
+	}
+	gateway := newEndpoint(s.client, store.ID, gatewayAddress, storeBundle.AdminToken)
+	source := &till{
+		workload: workload{
+			catalog: s.newestCatalog.Load(), store: store, random: rand.New(rand.NewPCG(s.seed, uint64(storeIndex))),
+			firstStep: max(0, int(store.Opened)-firstDay) * hoursPerDay,
+		},
+		gateway:     &gatewayClient{endpoint: gateway, clock: initialClock},
+		storeRecord: storeRecord{LastUnforcedVersion: noVersion},
+		session:     s, batchStarted: make(chan struct{}),
+	}
+	source.completedStepCount.Store(int64(source.firstStep))
+	return source, nil
+}
+
+func (s *session) listAllTills() []*till { return slices.Concat(s.tills, s.addedTills) }
 
 // getLeadingHour returns the day and hour of the till that has run the most steps.
 func (s *session) getLeadingHour() (day, hour int) {
@@ -109,16 +128,20 @@ func (s *session) recordFault(kind string, target any) {
 func (s *session) startTills(ctx context.Context, scenarios []scenario) {
 	s.startedAt = time.Now()
 	for index, source := range s.tills {
-		s.tillGroup.Go(func() error {
-			// The stores start half a cycle apart, so that a short run has every kind.
-			err := s.runTill(ctx, source, scenarios, int(s.seed%64)+index*(len(scenarios)/2))
-			if err != nil {
-				s.report.addViolation(checkProgress, "the till of store %s failed at %s: %v",
-					source.store.ID, formatTimestamp(time.Now()), err)
-			}
-			return err
-		})
+		// The stores start half a cycle apart, so that a short run has every kind.
+		s.startTill(ctx, source, scenarios, int(s.seed%64)+index*(len(scenarios)/2))
 	}
+}
+
+func (s *session) startTill(ctx context.Context, source *till, scenarios []scenario, scenarioIndex int) {
+	s.tillGroup.Go(func() error {
+		err := s.runTill(ctx, source, scenarios, scenarioIndex)
+		if err != nil {
+			s.report.addViolation(checkProgress, "the till of store %s failed at %s: %v",
+				source.store.ID, formatTimestamp(time.Now()), err)
+		}
+		return err
+	})
 }
 
 func (s *session) runTill(ctx context.Context, source *till, scenarios []scenario, scenarioIndex int) error {
@@ -127,6 +150,12 @@ func (s *session) runTill(ctx context.Context, source *till, scenarios []scenari
 			return err
 		}
 		if !source.store.isUnreliable() {
+			if source.random.IntN(3) == 0 {
+				s.report.addEvents("till_outages", 1) // They are too frequent to count as faults.
+				if err := runTillOutage(ctx, source); err != nil {
+					return err
+				}
+			}
 			continue
 		}
 		next := scenarios[scenarioIndex%len(scenarios)]
@@ -154,14 +183,14 @@ func (s *session) addAggregator(ctx context.Context, id, httpAddress string) {
 func (s *session) runReader(ctx context.Context, aggregator *endpoint, random *rand.Rand) {
 	for sleepFor(ctx, time.Duration(random.Int64N(int64(maxReadInterval)))) {
 		day, _ := getStepHour(s.tills[random.IntN(len(s.tills))].getStep())
-		previous := s.answerLog.lastBatch.Load()
+		previous, chain := s.answerLog.lastBatch.Load(), s.newestCatalog.Load()
 		switch choice := random.IntN(16); {
 		case choice == 0:
-			s.answerLog.sendBatch(ctx, aggregator, generateQueryBatch(random, s.catalog, day))
+			s.answerLog.sendBatch(ctx, aggregator, generateQueryBatch(random, chain, day))
 		case choice < 5 && previous != nil:
 			s.answerLog.sendBatch(ctx, aggregator, *previous)
 		default:
-			_, _ = s.answerLog.sendQuery(ctx, aggregator, generateQuery(random, s.catalog, day)) // It records failures.
+			_, _ = s.answerLog.sendQuery(ctx, aggregator, generateQuery(random, chain, day)) // It records failures.
 		}
 	}
 }
@@ -182,7 +211,7 @@ func (s *session) runClock(ctx context.Context, aggregator *endpoint, random *ra
 		}
 		day, hour := s.getLeadingHour()
 		var latest time.Time
-		for _, store := range s.catalog.Stores {
+		for _, store := range s.newestCatalog.Load().Stores {
 			if instant := store.getTime(day+offsetDays, hour, 30); instant.After(latest) {
 				latest = instant
 			}
@@ -214,7 +243,7 @@ func (s *session) requireCondition(ctx context.Context, check string, condition 
 // requireProgress waits until each aggregator other than excludedID answers with a new version of every store.
 func (s *session) requireProgress(ctx context.Context, excludedID string) bool {
 	versions := map[string]uint64{}
-	for _, source := range s.tills {
+	for _, source := range s.listAllTills() {
 		versions[source.store.ID] = source.lastVersion.Load()
 	}
 	s.report.addEvents("progress_checks", 1)
@@ -245,8 +274,8 @@ func (s *session) finishRun(ctx context.Context, cancel context.CancelFunc) *His
 	s.network.goroutines.Wait()
 	s.client.CloseIdleConnections()
 
-	history := &History{Format: historyFormat, Catalog: s.catalog, Answers: s.answerLog.answers}
-	for _, source := range s.tills {
+	history := &History{Format: historyFormat, Catalogs: s.catalogs, Answers: s.answerLog.answers}
+	for _, source := range s.listAllTills() {
 		source.Pushes = s.network.capture.pushes[source.store.ID]
 		source.Acks = s.network.capture.acks[source.store.ID]
 		history.Stores = append(history.Stores, source.storeRecord)
@@ -257,9 +286,13 @@ func (s *session) finishRun(ctx context.Context, cancel context.CancelFunc) *His
 
 func (s *session) settleStores(ctx context.Context) {
 	s.faultLog.Print("settling")
-	lastDay, _ := s.getLeadingHour()
+	lastDay := firstDay
+	for _, source := range s.listAllTills() {
+		day, _ := getStepHour(source.getStep())
+		lastDay = max(lastDay, day)
+	}
 	var group errgroup.Group
-	for _, source := range s.tills {
+	for _, source := range s.listAllTills() {
 		group.Go(func() error { return source.settleThrough(ctx, lastDay) })
 	}
 	if err := group.Wait(); err != nil {
@@ -274,7 +307,7 @@ func (s *session) settleStores(ctx context.Context) {
 
 func (s *session) checkMetrics(ctx context.Context) {
 	endpoints := slices.Clone(s.aggregators)
-	for _, source := range s.tills {
+	for _, source := range s.listAllTills() {
 		endpoints = append(endpoints, source.gateway.endpoint)
 	}
 	for _, node := range endpoints {

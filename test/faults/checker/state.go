@@ -140,6 +140,15 @@ func containsDay[Range dayRange](ranges []Range, day int) bool {
 func (s *storeState) isWithholding(day int) bool { return containsDay(s.summary.GetWithholding(), day) }
 
 func (s *storeState) isPostedLate(day int) bool {
-	bitmap, index := s.summary.GetPostedLate().GetDays(), day-int(s.summary.GetPostedLate().GetFirstDay())
+	return hasPostedLateBit(s.summary, (*wire.PostedLate).GetDays, day)
+}
+
+// isCrossed reports whether a sale of day or earlier is booked after day.
+func isCrossed(summary *wire.Summary, day int) bool {
+	return hasPostedLateBit(summary, (*wire.PostedLate).GetCrossedDayEnds, day)
+}
+
+func hasPostedLateBit(summary *wire.Summary, getBitmap func(*wire.PostedLate) []byte, day int) bool {
+	bitmap, index := getBitmap(summary.GetPostedLate()), day-int(summary.GetPostedLate().GetFirstDay())
 	return index >= 0 && index/8 < len(bitmap) && bitmap[index/8]>>(index%8)&1 == 1
 }

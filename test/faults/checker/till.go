@@ -34,6 +34,8 @@ type till struct {
 	batchStarted chan struct{}
 
 	totals measures
+	// backlog holds the transactions of an outage, which the next batch sends.
+	backlog []transaction
 	// needsReplay is set while the gateway may lack transactions that the till has sent.
 	needsReplay    bool
 	replayedAt     time.Time // The simulated time of the last replay.
@@ -64,7 +66,7 @@ func (t *till) getStep() int { return int(t.completedStepCount.Load()) }
 // runSteps records count trading hours, each when it is due, with different transactions at each of gateways.
 func (t *till) runSteps(ctx context.Context, count int, gateways ...*gatewayClient) error {
 	for range count {
-		sleepFor(ctx, time.Until(t.session.startedAt.Add(time.Duration(t.getStep())*t.session.stepInterval)))
+		t.waitUntilStepIsDue(ctx)
 		for _, gateway := range gateways {
 			if err := t.recordHour(ctx, gateway, t.getStep()); err != nil {
 				return err
@@ -75,15 +77,21 @@ func (t *till) runSteps(ctx context.Context, count int, gateways ...*gatewayClie
 	return nil
 }
 
+func (t *till) waitUntilStepIsDue(ctx context.Context) {
+	sleepFor(ctx, time.Until(t.session.startedAt.Add(time.Duration(t.getStep())*t.session.stepInterval)))
+}
+
 // recordHour advances the gateway's clock into the hour of step, and sends that hour's transactions.
 func (t *till) recordHour(ctx context.Context, gateway *gatewayClient, step int) error {
 	if err := t.advanceClock(ctx, gateway, step); err != nil {
 		return err
 	}
+	t.catalog = t.session.newestCatalog.Load()
 	next := &batch{
-		Transactions: t.generateTransactions(step), SentAt: time.Now(),
+		Transactions: append(t.backlog, t.generateTransactions(step)...), SentAt: time.Now(),
 		GatewayClock: gateway.clock, LateRequiredVersion: noVersion,
 	}
+	t.backlog = nil
 	t.Batches = append(t.Batches, next)
 	select {
 	case t.batchStarted <- struct{}{}:
@@ -229,32 +237,29 @@ func (t *till) readCells(ctx context.Context, day int) error {
 	return nil
 }
 
-// settleThrough trades to the end of lastDay, lets that day end in every time zone, and forces a release.
+// settleThrough trades to the end of lastDay, and forces a release. It first moves the clock 24 hours past the last
+// transaction of every time zone, because a remote settle forces nothing earlier.
 func (t *till) settleThrough(ctx context.Context, lastDay int) error {
 	if err := t.runSteps(ctx, (lastDay+1-firstDay)*hoursPerDay-t.getStep(), t.gateway); err != nil {
 		return err
 	}
 	t.LastUnforcedVersion = t.gateway.version
-	if err := t.setClock(ctx, t.gateway, time.Unix(int64(lastDay+1)*secondsPerDay, 0).Add(13*time.Hour)); err != nil {
+	if err := t.setClock(ctx, t.gateway, time.Unix(int64(lastDay+1)*secondsPerDay, 0).Add(23*time.Hour)); err != nil {
 		return err
 	}
-	return t.settleStore(ctx)
+	return t.settleStore(ctx, lastDay)
 }
 
-// settleStore also clears the gaps of an unreliable store. The till has sent everything, so all days must be exact.
-func (t *till) settleStore(ctx context.Context) error {
+// settleStore also ends the gaps through lastDay. The till must have sent everything.
+func (t *till) settleStore(ctx context.Context, lastDay int) error {
 	if err := t.requestVersion(ctx, t.gateway, http.MethodPost, "/v1/settle", nil); err != nil {
 		return err
 	}
 	for _, settled := range t.Batches {
 		settled.LateRequiredVersion = min(settled.LateRequiredVersion, t.gateway.version)
 	}
-	if t.store.isUnreliable() {
-		lastDay, _ := getStepHour(t.getStep())
-		path := fmt.Sprintf("/v1/gaps?from=%s&to=%s", formatDay(firstDay-1), formatDay(lastDay))
-		if err := t.requestVersion(ctx, t.gateway, http.MethodDelete, path, nil); err != nil {
-			return err
-		}
+	if err := t.resolveGaps(ctx, lastDay); err != nil {
+		return err
 	}
 	return t.readTotals(ctx)
 }

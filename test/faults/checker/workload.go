@@ -110,6 +110,7 @@ type workload struct {
 	catalog          *catalog
 	store            *catalogStore
 	random           *rand.Rand
+	firstStep        int // Of the store's opened date.
 	transactionCount int
 	returnableSales  []transaction
 }
@@ -131,8 +132,8 @@ func (w *workload) generateTransactions(step int) []transaction {
 	}
 	returns := w.generateReturns(step, returnCount)
 	sales := w.generateSales(step, basketCount)
-	if step > 0 && w.random.IntN(5) == 0 {
-		lateStep := step - 1 - w.random.IntN(min(step, 3*hoursPerDay))
+	if step > w.firstStep && w.random.IntN(5) == 0 {
+		lateStep := step - 1 - w.random.IntN(min(step-w.firstStep, 3*hoursPerDay))
 		// A replay must cover all days between which sales were posted late, so such a sequence of days is kept short.
 		if !w.store.isUnreliable() || day%8 < 3 {
 			sales = append(sales, w.generateSales(lateStep, []int{1, 3, 14}[w.random.IntN(3)])...)

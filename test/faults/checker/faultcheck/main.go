@@ -58,7 +58,7 @@ func newLocalCommand() *cobra.Command {
 	flags.StringVar(&options.Binary, "binary", "./storesum", "the storesum executable")
 	flags.StringVar(&options.Directory, "directory", os.TempDir(), "parent of each run's files, kept if it fails")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the first run; each later run adds 1")
-	flags.IntVar(&options.FaultCount, "faults", 330, "least number of faults in each run")
+	flags.IntVar(&options.FaultCount, "faults", 400, "least number of faults in each run")
 	flags.IntVar(&runCount, "runs", 4, "number of runs, each on a new cluster")
 	flags.IntVar(&parallelCount, "parallel", 4, "number of clusters at a time")
 	return command
