@@ -88,6 +88,31 @@ func TestRefundsOfAnotherDayDoNotHideAMissingRefund(t *testing.T) {
 	}
 }
 
+// The adopted cells have the refund by sale date only, because its own day has too few shoppers.
+func TestReplayOfARefundWithoutADayOfPaymentIsVerified(t *testing.T) {
+	s := newTestStore(t)
+	var journal []simulate.Transaction
+	for dayOffset, transactions := range [][]simulate.Transaction{
+		newSales("a", 20, time.Hour),
+		append(newSales("b", 2, oneDay+time.Hour), newReturn("refund", "a-0", oneDay+time.Hour, 50)),
+		newSales("c", 40, 2*oneDay+time.Hour),
+	} {
+		s.advanceTo(time.Duration(dayOffset)*oneDay + time.Hour)
+		s.send(transactions...)
+		journal = append(journal, transactions...)
+	}
+	later := newSales("d", 20, 2*oneDay+8*time.Hour)
+	s.advanceTo(2*oneDay + 8*time.Hour)
+	s.send(later...)
+	s.advanceTo(2*oneDay + 10*time.Hour)
+	s.syncCentral()
+	s.replaceDisk(nil)
+	s.syncCentral()
+	journal = append(journal, later...)
+	s.send(journal...)
+	s.requireVerified(journal)
+}
+
 func TestTillBacklogDoesNotClearADayWithoutCells(t *testing.T) {
 	s := newTestStore(t)
 	s.advanceTo(8*time.Hour + 30*time.Minute)

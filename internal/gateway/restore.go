@@ -143,6 +143,9 @@ func (e *engine) summarizeCells(held *quarantine, base *wire.Summary) error {
 				}
 			}
 		}
+		if paidDays.First < paidDays.Last {
+			held.JoinedDays.add(paidDays.First+1, paidDays.Last) // The refund is counted on one of them, and held on another.
+		}
 		e.buffer.AddAdoptedRefund(paidDays, unbooked)
 	}
 	return nil
