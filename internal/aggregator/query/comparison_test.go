@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
@@ -40,6 +41,17 @@ func (c *testCluster) publishPair(code chain.StoreCode, summary *wire.Summary, e
 		}
 	}
 	c.publish(code, summary, cells)
+}
+
+func TestDayOfAFencedGatewayIsLeftOutBeforeAVersionListsIt(t *testing.T) {
+	c := newSmallCluster(t, 1, nil)
+	c.publishPair(0, buildRecordedSummary(t, afterClose), 100, 110)
+	c.publishPair(1, buildRecordedSummary(t, afterClose), 1000, 400)
+	query, day := buildComparison("sales_cents_change", "sales_cents_total_change"), c.buildKey(laterDay, 0, "").Day
+	c.conflicts = &replica.Conflicts{1: {First: day, Last: day}}
+	assertRows(t, c.execute(0, query), "[10 10]")
+	c.conflicts = &replica.Conflicts{}
+	assertRows(t, c.execute(0, query), "[-590 -590]")
 }
 
 func TestRowsOfAFilterHaveTheirOwnBounds(t *testing.T) {

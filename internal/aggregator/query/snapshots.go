@@ -9,6 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // minClassSize is the number of stores from which their sum is worth a row of its own.
@@ -81,6 +82,12 @@ func (c *Coordinator) takeScanSnapshot(l *layout, shard chain.ShardCode) (report
 	// While storage has the stores of another catalog, the sums of this one do not advance.
 	if snapshot == nil || snapshot.Schema != schema || !l.hasSameStores(shard, c.node.GetSnapshot(shard)) {
 		return reportedStatus{}, errRevisionMismatch
+	}
+	for code, days := range *conflicts { // No summary has these gaps yet.
+		if index, isInShard := slices.BinarySearch(snapshot.Cells.GetStoreCodes(), code); isInShard {
+			gap := &wire.Gap{First: int32(days.First), Last: int32(days.Last), Reason: wire.Gap_SECOND_GATEWAY}
+			snapshot = snapshot.CopyWithGap(index, gap)
+		}
 	}
 	return reportedStatus{shard, c.node.GetID(), l.getLocalStatus(shard, snapshot.Cells, conflicts), snapshot}, nil
 }

@@ -3,9 +3,12 @@ package sums
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // slotStores is a set of slots in each of a set of stores.
@@ -89,6 +92,10 @@ type timeline struct {
 	weekly []weeklyClosure
 }
 
+func (t *timeline) clone() timeline {
+	return timeline{slices.Clone(t.starts), slices.Clone(t.states), t.weekly}
+}
+
 // findEntry returns the index of the entry of day, which is not negative.
 func (t *timeline) findEntry(day cell.Day) int {
 	index, found := slices.BinarySearch(t.starts, day)
@@ -148,7 +155,7 @@ func (s *Shard) advanceStates(old, next *Snapshot) {
 	if old == nil || len(next.Schema.Stores) < len(s.runs) {
 		s.runs, next.states = nil, timeline{starts: []cell.Day{0}, states: []*dayStates{{}}}
 	} else {
-		next.states = timeline{slices.Clone(old.states.starts), slices.Clone(old.states.states), old.states.weekly}
+		next.states = old.states.clone()
 	}
 	if !isSameSchema {
 		next.states.weekly = listWeeklyClosures(next.Schema.Stores)
@@ -163,4 +170,18 @@ func (s *Shard) advanceStates(old, next *Snapshot) {
 		next.states.replaceRuns(store, s.runs[store], runs)
 		s.runs[store] = runs
 	}
+}
+
+// CopyWithGap returns the snapshot in which comparisons treat a store as if its summary had gap too.
+func (s *Snapshot) CopyWithGap(store int, gap *wire.Gap) *Snapshot {
+	history := s.describeStore(store)
+	if history.summary == nil {
+		return s
+	}
+	result, oldRuns := *s, history.listRuns()
+	history.summary = proto.CloneOf(history.summary)
+	history.summary.Gaps = append(history.summary.Gaps, gap)
+	result.states = s.states.clone()
+	result.states.replaceRuns(store, oldRuns, history.listRuns())
+	return &result
 }
