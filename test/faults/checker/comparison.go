@@ -50,8 +50,10 @@ func classifyDay(source *answer, store *catalogStore, state *storeState, day int
 	}
 	result := comparedDay{slotWholeDays + 1, len(reasons) == 0 && state.sumView(day, viewPartition).SalesCents != 0}
 	releasedHourCount := int(state.getReleasedThrough().Sub(start) / time.Hour)
-	// After its late window, a day is withheld only for privacy, and has closed.
-	if releasedHourCount < 24 || state.isWithholding(day) && releasedHourCount < 24+int(closeDelay/time.Hour) {
+	// After its late window, which a downtime extends, a day is withheld only for privacy, and has closed.
+	isInLateWindow := releasedHourCount < 24+int(closeDelay/time.Hour) ||
+		containsDay([]*wire.DayRange{state.summary.GetOverdueDays()}, day)
+	if releasedHourCount < 24 || state.isWithholding(day) && isInLateWindow {
 		result.slotCount = min(releasedHourCount, 24)
 		for _, reserved := range state.summary.GetReservedHours() {
 			if reservedDay, hour := store.getDayHour(time.Unix(reserved, 0)); reservedDay == day {
