@@ -3,6 +3,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,10 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -29,16 +34,22 @@ func WriteJSON(writer http.ResponseWriter, value any) error {
 
 // DecodeJSON decodes a request body of at most maxBytes into value. It refuses unknown fields and trailing data.
 func DecodeJSON(writer http.ResponseWriter, request *http.Request, maxBytes int64, value any) error {
-	return DecodeJSONFrom(http.MaxBytesReader(writer, request.Body, maxBytes), value)
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return err
+	} else if err != nil {
+		return NewInvalidError("invalid request body: %v", err)
+	}
+	return DecodeJSONText(body, value)
 }
 
-// DecodeJSONFrom is DecodeJSON for a body whose size the caller has bounded.
-func DecodeJSONFrom(body io.Reader, value any) error {
-	decoder := json.NewDecoder(body)
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(value)
+// DecodeJSONText is DecodeJSON for a body that the caller has read.
+func DecodeJSONText(body []byte, value any, options ...jsontext.Options) error {
+	options = append([]jsontext.Options{jsonv1.DefaultOptionsV1(), jsonv2.RejectUnknownMembers(true)}, options...)
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(body), options...)
+	err := jsonv2.UnmarshalDecode(decoder, value)
 	if err == nil {
-		_, err = decoder.Token()
+		_, err = decoder.ReadToken()
 		if err == io.EOF {
 			return nil
 		}
@@ -46,10 +57,7 @@ func DecodeJSONFrom(body io.Reader, value any) error {
 			return NewInvalidError("request body has data after the JSON object")
 		}
 	}
-	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return err
-	}
-	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+	if mismatch, ok := errors.AsType[*jsonv1.UnmarshalTypeError](err); ok {
 		subject := "request body"
 		if mismatch.Field != "" {
 			subject = fmt.Sprintf("field %q", mismatch.Field)
@@ -59,7 +67,8 @@ func DecodeJSONFrom(body io.Reader, value any) error {
 	if err == io.EOF {
 		return NewInvalidError("request body is empty; expected a JSON object")
 	}
-	return NewInvalidError("invalid request body: %.300s", strings.TrimPrefix(err.Error(), "json: "))
+	message := strings.TrimPrefix(err.Error(), "json: ")
+	return NewInvalidError("invalid request body: %.300s", strings.TrimPrefix(message, "jsontext: "))
 }
 
 func describeType(expected reflect.Type) string {

@@ -3,14 +3,17 @@ package server
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"reflect"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
@@ -80,14 +83,48 @@ type batchRequest struct {
 // beyond querySizeFactor.
 type queryList []model.Query
 
-func (l *queryList) UnmarshalJSON(data []byte) error {
-	var entries [query.MaxBatchSize + 1]json.RawMessage // Decoding skips the elements that an array has no room for.
-	if err := json.Unmarshal(data, &entries); err == nil && entries[query.MaxBatchSize] != nil {
-		return fmt.Errorf("queries has more than %d entries", query.MaxBatchSize)
+func (l *queryList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if decoder.PeekKind() != '[' {
+		return json.UnmarshalDecode(decoder, (*[]model.Query)(l))
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode((*[]model.Query)(l))
+	_, err := decoder.ReadToken()
+	for *l = nil; err == nil && decoder.PeekKind() != ']'; {
+		if len(*l) == query.MaxBatchSize {
+			return fmt.Errorf("queries has more than %d entries", query.MaxBatchSize)
+		}
+		*l = append(*l, model.Query{})
+		err = json.UnmarshalDecode(decoder, &(*l)[len(*l)-1])
+	}
+	if err == nil {
+		_, err = decoder.ReadToken()
+	}
+	return err
+}
+
+// shareRepeatedFilters returns an option for decoding body. It decodes a filter only once if consecutive queries have
+// the same text for it, as those of a page have. They then share its lists.
+func shareRepeatedFilters(body []byte) json.Options {
+	type plainFilter model.Filter
+	var previousText []byte
+	var previous plainFilter
+	return json.WithUnmarshalers(json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, filter *model.Filter) (err error) {
+		if !reflect.ValueOf(filter).Elem().IsZero() { // A merge would write to shared lists.
+			return errors.New("a query has filter twice")
+		}
+		// previousText ends an object or null, so it is no proper prefix of another value.
+		if start := decoder.InputOffset(); previousText != nil && bytes.HasPrefix(body[start:], previousText) {
+			_, err = decoder.ReadValue()
+		} else {
+			previous = plainFilter{}
+			if err = json.UnmarshalDecode(decoder, &previous); err != nil {
+				previousText = nil
+				return err
+			}
+			previousText = body[start:decoder.InputOffset()]
+		}
+		*filter = model.Filter(previous)
+		return err
+	}))
 }
 
 func (h *handler) answerBatch(e *exchange) (outcome string, err error) {
@@ -212,5 +249,5 @@ func (e *exchange) decodeBody(value any) error {
 	}
 	defer slot.Release()
 	e.decodeQueueTime = slot.QueueTime
-	return httpapi.DecodeJSONFrom(bytes.NewReader(body), value)
+	return httpapi.DecodeJSONText(body, value, shareRepeatedFilters(body))
 }

@@ -87,6 +87,9 @@ func (e *exchange) writeReply(content reply) (err error) {
 		}
 		err = w.sendBytes(w.buffer)
 	}
+	if err == nil && e.writer.Header().Get("Content-Length") != "" {
+		_ = http.NewResponseController(e.writer).Flush() // The client need not wait for the audit record.
+	}
 	*pooled = w.buffer
 	bufferPool.Put(pooled)
 	if err != nil && w.isHeaderSent {
