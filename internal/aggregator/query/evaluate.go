@@ -37,6 +37,9 @@ type rowSums struct {
 	isCategory bool
 	// total is nil in the total.
 	total *rowSums
+	// sides holds those results of computeSide whose bit is set in knownSides. Most columns share their operands.
+	sides      [measureComparedCount][sideCount]interval
+	knownSides [measureComparedCount]uint16
 }
 
 // newTotalSums returns the total of t, given the sum of all of its records.
@@ -57,6 +60,7 @@ func newTotalSums(t *table, sum []int64) *rowSums {
 func (r *rowSums) loadRow(source *row) {
 	p, record := r.table.plan, r.table.resolveAddress(source.address)
 	group := &p.productGroups[source.groups[axisProduct]]
+	clear(r.knownSides[:])
 	r.own, r.pairCounts = record[int(source.groups[axisProduct])*p.groupWidth:], record[p.pairCountsOffset:]
 	r.hasFootfall, r.isCategory = !group.isFolded, p.hasCategoryRows && !group.isFolded
 	if !p.spec.HasBounds || group.isFolded {
@@ -140,6 +144,15 @@ func (r *rowSums) hasEarlierRange(comparison int) bool {
 
 // evaluateSide returns a measure for a statistic before statisticChange.
 func (r *rowSums) evaluateSide(m measure, stat statistic, comparison int) interval {
+	s := getSide(stat, comparison)
+	if r.knownSides[m]>>s&1 == 0 {
+		r.sides[m][s] = r.computeSide(m, stat, comparison)
+		r.knownSides[m] |= 1 << s
+	}
+	return r.sides[m][s]
+}
+
+func (r *rowSums) computeSide(m measure, stat statistic, comparison int) interval {
 	p, s := r.table.plan, getSide(stat, comparison)
 	if !p.needsSide(s) {
 		return nullInterval
@@ -231,30 +244,38 @@ func (r *rowSums) describeColumn(c outputColumn) model.MeasureColumn {
 // computeColumns returns each column's unrounded value for each of rows. r must be the total.
 func (r *rowSums) computeColumns(columns []outputColumn, rows []row) [][]int64 {
 	p, values := r.table.plan, make([][]int64, len(columns))
-	var derived []int
+	storage := make([]int64, len(columns)*len(rows))
+	// derived lists the statistics to evaluate, each with the values of its requested bounds.
+	type derivedColumn struct {
+		outputColumn
+		values [len(interval{})][]int64
+	}
+	derived := make([]derivedColumn, 0, len(columns))
 	for index, c := range columns {
-		values[index] = make([]int64, len(rows))
+		values[index] = slices.Clip(storage[index*len(rows):][:len(rows)])
 		// Unless a comparison or a folded cell can list a row, every row has cells, so its value is an accumulator.
 		isAccumulator := len(p.offsets) == 0 && !p.spec.HasFoldedRows && c == outputColumn{measure: c.measure} &&
 			c.measure < accumulatedMeasureCount && p.positions[c.measure] >= 0
 		if isAccumulator {
 			r.table.copyAccumulators(values[index], c.measure, rows)
-		} else {
-			derived = append(derived, index)
+			continue
 		}
+		// The bounds of one statistic are usually adjacent.
+		if c.bound = boundNone; len(derived) == 0 || derived[len(derived)-1].outputColumn != c {
+			derived = append(derived, derivedColumn{outputColumn: c})
+		}
+		derived[len(derived)-1].values[columns[index].bound] = values[index]
 	}
 	sums := rowSums{table: r.table, hidden: make([]int64, p.groupWidth), total: r}
 	for rowIndex := 0; rowIndex < len(rows) && len(derived) > 0; rowIndex++ {
 		sums.loadRow(&rows[rowIndex])
-		// The bounds of one statistic are usually adjacent.
-		evaluated, result := outputColumn{measure: -1}, nullInterval
-		for _, index := range derived {
-			c := columns[index]
-			c.bound = boundNone
-			if c != evaluated {
-				evaluated, result = c, sums.evaluateColumn(c)
+		for index := range derived {
+			result := sums.evaluateColumn(derived[index].outputColumn)
+			for b := range result {
+				if target := derived[index].values[b]; target != nil {
+					target[rowIndex] = result[b]
+				}
 			}
-			values[index][rowIndex] = result[columns[index].bound]
 		}
 	}
 	return values

@@ -20,6 +20,8 @@ func newInterval(value, hidden int64) interval {
 	return interval{value, value + min(0, hidden), value + max(0, hidden)}
 }
 
+func (a interval) isExact() bool { return a[boundLow] == a[boundNone] && a[boundHigh] == a[boundNone] }
+
 func subtractValues(a, b int64) int64 {
 	if a == model.Null || b == model.Null {
 		return model.Null
@@ -52,6 +54,9 @@ func (a interval) divide(b interval, scale int64) interval {
 	quotient := interval{divideValues(a[boundNone], b[boundNone], scale), model.Null, model.Null}
 	if b[boundLow] < 0 {
 		return quotient
+	}
+	if a.isExact() && b.isExact() {
+		return interval{quotient[boundNone], quotient[boundNone], quotient[boundNone]}
 	}
 	lowDivisor, highDivisor := b[boundHigh], b[boundLow]
 	if a[boundLow] < 0 {

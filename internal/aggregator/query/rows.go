@@ -63,6 +63,7 @@ func buildResult(t *table, output *presentation) (*model.Result, error) {
 	}
 	rows = rows[start:end]
 	result := &model.Result{ChainRevision: l.catalog.Revision, Directory: l.directory, RowCount: len(rows)}
+	result.Measures = slices.Grow(result.Measures, len(output.columns))
 	for index, values := range total.computeColumns(output.columns, rows) {
 		result.Measures = append(result.Measures, total.describeColumn(output.columns[index]))
 		result.Measures[index].Values = values
