@@ -27,7 +27,7 @@ type timeRange struct{ start, end int64 }
 func (r *batchRun) computeCoverage(now chainTime) StoreLists {
 	lists := StoreLists{Unavailable: r.unavailable}
 	gaps := gapCollector{
-		index: r.layout.getGapIndex(r.statuses), first: cell.MaxDay, beforeRecording: map[gapKey]*[]chain.StoreCode{},
+		index: r.layout.getGapIndex(r.statuses), first: cell.MaxDay, beforeRecording: map[gapKey]*model.StoreSet{},
 	}
 	entries := append(r.listEntries(false), r.listEntries(true)...)
 	for _, entry := range entries {
@@ -80,6 +80,8 @@ type coverageBuilder struct {
 	firstUnreleased    int64
 	firstRecordedDay   cell.Day
 	pendingReturnCount int
+	// unrecordedDays is indexed by storeSchedule.class, and holds the last result of findUnrecordedDays.
+	unrecordedDays []unrecordedDays
 }
 
 // zoneTimes holds the Unix times that coverage needs from one calendar.
@@ -106,7 +108,7 @@ func (b *coverageBuilder) coverSelection(selected *selection) (status string, co
 			status := b.statuses[stores.code].shardStatus
 			b.addBehindStores(available, status)
 			b.addWithholdingStores(available, status)
-			b.addGapsBeforeRecording(available, status, scope)
+			b.addGapsBeforeRecording(available, status)
 		}
 	}
 	// Zones close their hours at different times, so the median stands unless a current store lacks a whole hour before
@@ -149,32 +151,36 @@ func (b *coverageBuilder) listStore(list *model.StoreSet, code chain.StoreCode) 
 
 func (b *coverageBuilder) addBehindStores(stores *shardSelection, status *shardStatus) {
 	codes := b.layout.shards[stores.code].stores
-	for _, member := range stores.members {
-		// Most stores are current in every zone and cannot lower firstUnreleased, which saves reading their layout.
-		released := b.now.getPlausibleRelease(status.ReleasedThrough[member.index])
-		if released >= min(b.lastRangeEnd, max(b.lastOverdueEnd, b.firstUnreleased)) {
-			b.hasCurrentStore = true
-			continue
-		}
-		code := codes[member.index]
-		if b.isRemovedAndEmpty(code, cell.Day(status.FirstDays[member.index])) {
-			continue
-		}
-		store := &b.layout.storeLayouts[code]
-		zone := &b.zones[store.calendar.index]
-		unreleased := store.findTradingTime(timeRange{max(released, zone.start), zone.end})
-		for entry := &b.layout.catalog.Stores[code]; len(entry.WeeklyClosures) > 0 && unreleased != never; {
-			day := store.getDay(unreleased)
-			if entry.IsTradingDay(day) {
+	for _, c := range status.getCohorts().released {
+		released := b.now.getPlausibleRelease(c.value)
+		for index := range c.iterateSelected(stores) {
+			// Most cohorts are current in every zone and cannot lower firstUnreleased.
+			if released >= min(b.lastRangeEnd, max(b.lastOverdueEnd, b.firstUnreleased)) {
+				b.hasCurrentStore = true
 				break
 			}
-			unreleased = store.findTradingTime(timeRange{store.calendar.getDayEnd(day), zone.end})
+			if !b.isRemovedAndEmpty(codes[index], cell.Day(status.FirstDays[index])) {
+				b.addStoreIfBehind(codes[index], released)
+			}
 		}
-		if unreleased < zone.overdueEnd {
-			b.listStore(&b.lists.Behind, code)
-		} else {
-			b.hasCurrentStore, b.firstUnreleased = true, min(b.firstUnreleased, unreleased)
+	}
+}
+
+func (b *coverageBuilder) addStoreIfBehind(code chain.StoreCode, released int64) {
+	store := &b.layout.storeLayouts[code]
+	zone := &b.zones[store.calendar.index]
+	unreleased := store.findTradingTime(timeRange{max(released, zone.start), zone.end})
+	for entry := &b.layout.catalog.Stores[code]; store.hasWeeklyClosures && unreleased != never; {
+		day := store.getDay(unreleased)
+		if entry.IsTradingDay(day) {
+			break
 		}
+		unreleased = store.findTradingTime(timeRange{store.calendar.getDayEnd(day), zone.end})
+	}
+	if unreleased < zone.overdueEnd {
+		b.listStore(&b.lists.Behind, code)
+	} else {
+		b.hasCurrentStore, b.firstUnreleased = true, min(b.firstUnreleased, unreleased)
 	}
 }
 
@@ -200,10 +206,12 @@ func (s *storeLayout) findTradingTime(times timeRange) int64 {
 
 func (b *coverageBuilder) addWithholdingStores(stores *shardSelection, status *shardStatus) {
 	codes := b.layout.shards[stores.code].stores
-	for _, days := range b.plan.listRanges() {
-		for withheld := range iterateRanges(status.Withholding, withholdingWidth, days.First, days.Last) {
-			if stores.findMember(withheld.storeIndex) != nil {
-				b.listStore(&b.lists.Withholding, codes[withheld.storeIndex])
+	ranges := b.plan.listRanges()
+	for _, c := range status.getCohorts().withholding {
+		overlapsDays := func(days cell.DayRange) bool { return c.value.First <= days.Last && days.First <= c.value.Last }
+		if slices.ContainsFunc(ranges, overlapsDays) {
+			for index := range c.iterateSelected(stores) {
+				b.listStore(&b.lists.Withholding, codes[index])
 			}
 		}
 	}

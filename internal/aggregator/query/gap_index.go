@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
@@ -57,9 +58,11 @@ func (l *layout) getGapIndex(statuses []reportedStatus) *gapIndex {
 
 // addGroup appends the group of gap, unless no shard has it.
 func (x *gapIndex) addGroup(gap gapKey) {
-	var codes []chain.StoreCode
+	var codes model.StoreSet
 	for _, shard := range x.shards {
-		codes = append(codes, shard.stores[gap]...)
+		for _, code := range shard.stores[gap] {
+			codes.Add(code)
+		}
 	}
 	if len(codes) > 0 {
 		x.groups = append(x.groups, newGapGroup(gap, codes))

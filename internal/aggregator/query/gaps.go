@@ -30,14 +30,14 @@ type gapKey struct {
 
 type storesByGap map[gapKey][]chain.StoreCode
 
-// newGapGroup takes ownership of codes, which may be unordered and have duplicates.
-func newGapGroup(gap gapKey, codes []chain.StoreCode) GapGroup {
+func newGapGroup(gap gapKey, stores model.StoreSet) GapGroup {
 	reason := model.GapBeforeRecording
 	if gap.reason != gapBeforeRecording {
 		reason = strings.ToLower(gap.reason.String())
 	}
 	days := cell.DayRange{First: gap.first, Last: gap.last}
-	return GapGroup{sortDistinctCodes(codes), gap.first.String(), gap.last.String(), reason, days, gap.reason}
+	codes := slices.AppendSeq(make([]chain.StoreCode, 0, stores.Count()), stores.IterateCodes())
+	return GapGroup{codes, gap.first.String(), gap.last.String(), reason, days, gap.reason}
 }
 
 func (g *GapGroup) getKey() gapKey { return gapKey{g.Days.First, g.Days.Last, g.reason} }
@@ -65,10 +65,7 @@ type gapCollector struct {
 	scopes []*gapScope
 	// first is the earliest day of any query. The days before a store's recording are listed from it.
 	first           cell.Day
-	beforeRecording map[gapKey]*[]chain.StoreCode
-	// lastStores is the entry of lastGap, which adjacent stores usually share.
-	lastGap    gapKey
-	lastStores *[]chain.StoreCode
+	beforeRecording map[gapKey]*model.StoreSet
 }
 
 // hasGap reports whether a store of scope has reported a gap in its range: a cleared one, or else any other.
@@ -77,16 +74,6 @@ func (x *gapIndex) hasGap(scope *gapScope, isCleared bool) bool {
 		return group.reason.IsCleared() == isCleared && scope.overlapsGap(group.getKey()) &&
 			slices.ContainsFunc(group.Stores, scope.stores.Contains)
 	})
-}
-
-func (c *gapCollector) addStore(gap gapKey, code chain.StoreCode) {
-	if c.lastStores == nil || gap != c.lastGap {
-		if c.beforeRecording[gap] == nil {
-			c.beforeRecording[gap] = new([]chain.StoreCode)
-		}
-		c.lastGap, c.lastStores = gap, c.beforeRecording[gap]
-	}
-	*c.lastStores = append(*c.lastStores, code)
 }
 
 func (b *coverageBuilder) newGapScope(selected *selection) *gapScope {
@@ -100,29 +87,57 @@ func (b *coverageBuilder) newGapScope(selected *selection) *gapScope {
 	return &gapScope{b.plan.first, b.plan.last, stores, stores.Count() == len(b.layout.storeLayouts)}
 }
 
-func (b *coverageBuilder) addGapsBeforeRecording(stores *shardSelection, status *shardStatus, scope *gapScope) {
-	codes := b.layout.shards[stores.code].stores
-	for _, member := range stores.members {
-		code, firstDay := codes[member.index], cell.Day(status.FirstDays[member.index])
-		if b.isRemovedAndEmpty(code, firstDay) {
-			continue
-		}
-		b.firstRecordedDay = min(b.firstRecordedDay, firstDay)
-		if firstDay == noRecordedDay {
-			// Later days have not ended, or the store is behind on them.
-			released := b.now.getPlausibleRelease(status.ReleasedThrough[member.index])
-			firstDay = b.layout.storeLayouts[code].getDay(released)
-		}
-		if firstDay <= scope.first {
-			continue
-		}
-		b.layout.visitTradingParts(code, gapKey{b.gaps.first, firstDay - 1, gapBeforeRecording}, func(part gapKey) {
-			if b.layout.catalog.Stores[code].SkipWeeklyClosures(max(part.first, scope.first)) <= min(part.last, scope.last) {
-				b.gaps.addStore(part, code)
-				b.hasListedStore = true
+func (b *coverageBuilder) addGapsBeforeRecording(stores *shardSelection, status *shardStatus) {
+	shard := &b.layout.shards[stores.code]
+	for _, c := range status.getCohorts().firstDays {
+		for index := range c.iterateSelected(stores) {
+			code, firstDay := shard.stores[index], cell.Day(c.value)
+			b.firstRecordedDay = min(b.firstRecordedDay, firstDay)
+			if firstDay <= b.plan.first {
+				break
 			}
-		})
+			if b.isRemovedAndEmpty(code, firstDay) {
+				continue
+			}
+			if firstDay == noRecordedDay {
+				// Later days have not ended, or the store is behind on them.
+				firstDay = b.layout.storeLayouts[code].getDay(b.now.getPlausibleRelease(status.ReleasedThrough[index]))
+			}
+			for _, group := range b.findUnrecordedDays(code, shard.schedules[index], firstDay) {
+				b.listStore(group, code)
+			}
+		}
 	}
+}
+
+// unrecordedDays holds the entries of gapCollector.beforeRecording that a store without records in days belongs to.
+type unrecordedDays struct {
+	days   gapKey
+	groups []*model.StoreSet
+}
+
+// findUnrecordedDays returns the groups of the trading days before firstDay that the range overlaps.
+func (b *coverageBuilder) findUnrecordedDays(
+	code chain.StoreCode, schedule storeSchedule, firstDay cell.Day,
+) []*model.StoreSet {
+	if b.unrecordedDays == nil {
+		b.unrecordedDays = make([]unrecordedDays, b.layout.scheduleClassCount)
+	}
+	last := &b.unrecordedDays[schedule.class]
+	days := gapKey{max(b.gaps.first, schedule.opened), firstDay - 1, gapBeforeRecording}
+	if last.days == days {
+		return last.groups
+	}
+	last.days, last.groups = days, last.groups[:0]
+	b.layout.visitTradingParts(code, days, func(part gapKey) {
+		if b.layout.catalog.Stores[code].SkipWeeklyClosures(max(part.first, b.plan.first)) <= min(part.last, b.plan.last) {
+			if b.gaps.beforeRecording[part] == nil {
+				b.gaps.beforeRecording[part] = new(model.StoreSet)
+			}
+			last.groups = append(last.groups, b.gaps.beforeRecording[part])
+		}
+	})
+	return last.groups
 }
 
 // listGroups returns the groups in order of their dates.
@@ -133,8 +148,8 @@ func (c *gapCollector) listGroups() (groups []GapGroup) {
 			groups = append(groups, group)
 		}
 	}
-	for gap, codes := range c.beforeRecording {
-		groups = append(groups, newGapGroup(gap, *codes))
+	for gap, stores := range c.beforeRecording {
+		groups = append(groups, newGapGroup(gap, *stores))
 	}
 	slices.SortFunc(groups, compareGapGroups)
 	return groups
@@ -161,20 +176,6 @@ func (c *gapCollector) listStoresInScope(group *GapGroup) (codes []chain.StoreCo
 		}
 	}
 	return codes
-}
-
-// sortDistinctCodes sorts codes in place and removes duplicates.
-func sortDistinctCodes(codes []chain.StoreCode) []chain.StoreCode {
-	const minBitmapCount = 256
-	if len(codes) < minBitmapCount {
-		slices.Sort(codes)
-		return slices.Compact(codes)
-	}
-	var set model.StoreSet
-	for _, code := range codes {
-		set.Add(code)
-	}
-	return slices.AppendSeq(codes[:0], set.IterateCodes())
 }
 
 // expandGaps returns one gap for each store of groups, in order of store id.

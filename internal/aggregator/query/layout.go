@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/json"
 	"math"
 	"slices"
 	"sync"
@@ -22,8 +23,9 @@ type layout struct {
 	// attributes has the values of each store attribute, with ranks by store code.
 	attributes map[string]dictionary
 
-	storeLayouts []storeLayout // By store code.
-	shards       []shardLayout // By shard code.
+	storeLayouts       []storeLayout // By store code.
+	shards             []shardLayout // By shard code.
+	scheduleClassCount int
 	// categoryOrder lists the categories by id.
 	categoryOrder []cell.Product
 	columns       *sums.Columns
@@ -49,15 +51,24 @@ type storeLayout struct {
 	// openedAt and closedAt are the Unix times at which those days start and end.
 	openedAt, closedAt int64
 	// closureTimes holds the catalog's closures of the store, ascending.
-	closureTimes []timeRange
+	closureTimes      []timeRange
+	hasWeeklyClosures bool
 	// calendar gives the store's hours in UTC. localCalendar gives the same local labels, and is shared across time zones.
 	calendar, localCalendar *calendar
 }
 
+// storeSchedule is equal for stores that trade on the same days.
+type storeSchedule struct {
+	opened cell.Day
+	// class numbers the distinct combinations of closing day and closures, from 0 to layout.scheduleClassCount.
+	class int32
+}
+
 type shardLayout struct {
-	storeSet model.StoreSet
-	stores   []chain.StoreCode
-	schema   *sums.Schema
+	schedules []storeSchedule // By store index.
+	storeSet  model.StoreSet
+	stores    []chain.StoreCode
+	schema    *sums.Schema
 	// localStatus describes the last local snapshot read, and remoteStatus the last one that a peer reported.
 	localStatus, remoteStatus atomic.Pointer[shardStatus]
 	// remoteStatusTime is when remoteStatus was last requested, in Unix nanoseconds.
@@ -136,6 +147,7 @@ func (l *layout) addStores() {
 		return c
 	}
 	localCalendars := map[*calendar]*calendar{}
+	scheduleClasses := map[string]int32{}
 	storeIDs, storeShards := make([]string, len(stores)), make([]uint32, len(stores))
 	for code := range stores {
 		store, shard := &stores[code], &l.shards[stores[code].Shard]
@@ -161,9 +173,15 @@ func (l *layout) addStores() {
 			start, end := entry.calendar.getDayEnd(days.First-1), entry.calendar.getDayEnd(days.Last)
 			entry.closureTimes = append(entry.closureTimes, timeRange{start, end})
 		}
+		entry.hasWeeklyClosures = len(store.WeeklyClosures) > 0
+		closures, _ := json.Marshal([]any{entry.closed, store.Closures, store.WeeklyClosures}) // The catalog is JSON.
+		if _, found := scheduleClasses[string(closures)]; !found {
+			scheduleClasses[string(closures)] = int32(len(scheduleClasses))
+		}
+		shard.schedules = append(shard.schedules, storeSchedule{entry.opened, scheduleClasses[string(closures)]})
 		shard.stores = append(shard.stores, store.Code)
 		shard.storeSet.Add(store.Code)
 		l.storeLayouts[code], storeIDs[code], storeShards[code] = entry, store.ID, store.Shard
 	}
-	l.directory = model.NewDirectory(storeIDs, storeShards)
+	l.directory, l.scheduleClassCount = model.NewDirectory(storeIDs, storeShards), len(scheduleClasses)
 }

@@ -37,6 +37,7 @@ type shardStatus struct {
 	gaps gapList
 	// releasedCounts counts the stores that enter the median, by the time up to which they have released.
 	releasedCounts []releasedCount
+	getCohorts     func() *statusCohorts
 	// getPackedVersions returns the whole shard's model.VersionSegment.Packed.
 	getPackedVersions func() []byte
 	// getEncoding returns the encoded ShardStatus and its fingerprint, which is not 0.
@@ -227,7 +228,7 @@ func (s *storeLayout) findFirstRecordedDay(snapshot *storage.ShardSnapshot, stor
 
 func computeFingerprint(encoded []byte) uint64 { return max(1, xxh3.Hash(encoded)) }
 
-// indexStatus derives releasedCounts and getPackedVersions.
+// indexStatus derives releasedCounts, getCohorts and getPackedVersions.
 func (l *layout) indexStatus(shard chain.ShardCode, status *shardStatus) {
 	for index, released := range status.ReleasedThrough {
 		// A store that has sent nothing, or has released its last trading day, says nothing about the time.
@@ -241,6 +242,7 @@ func (l *layout) indexStatus(shard chain.ShardCode, status *shardStatus) {
 			status.releasedCounts[position].count++
 		}
 	}
+	status.getCohorts = sync.OnceValue(func() *statusCohorts { return newStatusCohorts(status) })
 	status.getPackedVersions = sync.OnceValue(func() []byte {
 		packed := make([]byte, 0, 2*len(status.Versions))
 		for _, version := range status.Versions {
