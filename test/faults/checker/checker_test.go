@@ -28,7 +28,7 @@ func createRunDirectory(t *testing.T) string {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	options := LocalOptions{Seed: 1, Binary: clustertest.GetBinary(t), Directory: createRunDirectory(t), FaultCount: 130}
 	if testing.Short() {
-		options.FaultCount = 30 // Two phases, which have every kind of process fault.
+		options.FaultCount = 30 // Three phases, which have every kind of process fault.
 	}
 	history, report, err := recordLocalHistory(t.Context(), options)
 	if err != nil {

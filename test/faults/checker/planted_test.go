@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"path/filepath"
@@ -13,8 +14,8 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// The indexes of S1 and S5 in chain.yaml.
-const reliableIndex, unreliableIndex = 0, 4
+// The indexes of S1, S5 and S6 in chain.yaml.
+const reliableIndex, unreliableIndex, clearingIndex = 0, 4, 5
 
 // historyEditor plants one error in a correct history.
 type historyEditor struct {
@@ -136,11 +137,52 @@ var plantedErrors = []struct {
 	{"close omits a sale", checkDayClose, func(e historyEditor) { e.addLostSale(reliableIndex) }},
 	{"fork loses a sale", checkMissingSales, func(e historyEditor) { e.addLostSale(unreliableIndex) }},
 	{"forks leave no gap", checkMissingSales, func(e historyEditor) {
-		for _, storeIndex := range []int{unreliableIndex, unreliableIndex + 1} {
+		for _, storeIndex := range []int{unreliableIndex, clearingIndex} {
 			e.editDeltas(storeIndex, func(delta *wire.Delta) { delta.Summary.Gaps = nil })
 		}
 		for _, wrong := range e.Answers {
 			wrong.Coverage.Gaps = nil
+		}
+	}},
+	{"silence is not listed", checkGaps, func(e historyEditor) {
+		for storeIndex := range unreliableIndex {
+			e.editDeltas(storeIndex, func(delta *wire.Delta) { delta.Summary.Gaps = nil })
+		}
+	}},
+	{"trading day is listed as silent", checkGaps, func(e historyEditor) {
+		e.editDeltas(reliableIndex, func(delta *wire.Delta) {
+			silence := &wire.Gap{First: firstDay, Last: firstDay, Reason: wire.Gap_NO_TRANSACTIONS}
+			delta.Summary.Gaps = append(delta.Summary.Gaps, silence)
+		})
+	}},
+	{"replay ends a gap", checkGaps, func(e historyEditor) { e.Stores[unreliableIndex].Resolutions = nil }},
+	{"gap is cleared without a request", checkGaps, func(e historyEditor) { e.Stores[clearingIndex].Resolutions = nil }},
+	{"cleared gap is exact", checkCoverage, func(e historyEditor) {
+		wrong := e.findAnswer(func(a *answer) bool {
+			return a.isComplete() && !a.IsBatched && len(a.Coverage.Gaps) > 0 && a.Query.From == firstDay
+		})
+		wrong.IsExact = true
+	}},
+	{"cleared gap is not listed", checkCoverage, func(e historyEditor) {
+		for _, wrong := range e.Answers {
+			wrong.Coverage.Gaps = slices.DeleteFunc(wrong.Coverage.Gaps, func(next gap) bool { return isCleared(next.Reason) })
+		}
+	}},
+	{"comparison reads another range", checkComparison, func(e historyEditor) {
+		for _, wrong := range e.Answers {
+			wrong.Query.CompareDays *= 2
+		}
+	}},
+	{"comparison counts a day with a late posting", checkComparison, func(e historyEditor) {
+		e.editDeltas(reliableIndex, func(delta *wire.Delta) {
+			delta.Summary.PostedLate = &wire.PostedLate{FirstDay: firstDay, Days: bytes.Repeat([]byte{0xff}, 64)}
+		})
+	}},
+	{"answer ignores a category's move", checkAnswer, func(e historyEditor) {
+		for _, wrong := range e.Answers {
+			if e.findCatalog(wrong.ChainRevision) == e.Catalogs[0] {
+				wrong.ChainRevision = e.Catalogs[1].Revision
+			}
 		}
 	}},
 	{"replay counts a sale twice", checkExactlyOnce, func(e historyEditor) {
@@ -174,10 +216,10 @@ var plantedErrors = []struct {
 	}},
 }
 
-// sampleAnswers keeps about count answers, evenly spread, and the exact all-time answers of the agreement check.
+// sampleAnswers keeps about count answers, evenly spread, and the complete all-time answers of the agreement check.
 func sampleAnswers(answers []*answer, count int) (sample []*answer) {
 	for index, candidate := range answers {
-		isAllTime := candidate.Query.From == firstDay && candidate.IsExact
+		isAllTime := candidate.Query.From == firstDay && candidate.isComplete()
 		if index%(len(answers)/count+1) == 0 || isAllTime {
 			sample = append(sample, candidate)
 		}

@@ -124,6 +124,7 @@ func (f *filter) countSelected(chain *catalog, categories []int) (count int) {
 	return count
 }
 
+// leavesOneCategory is false for a department alone, which has no footfall whatever its size.
 func (f *filter) leavesOneCategory(chain *catalog) bool {
-	return f.hasProducts() && f.countSelected(chain, chain.listCategories()) == 1
+	return f.Category != nil && f.countSelected(chain, chain.listCategories()) == 1
 }
