@@ -88,29 +88,32 @@ func TestRefundsOfAnotherDayDoNotHideAMissingRefund(t *testing.T) {
 	}
 }
 
-// The adopted cells have the refund by sale date only, because its own day has too few shoppers.
+// The adopted cells have the refund by sale date only, because its own day has too few shoppers. A settle before the
+// refund also posts that day's first sales to the day before.
 func TestReplayOfARefundWithoutADayOfPaymentIsVerified(t *testing.T) {
-	s := newTestStore(t)
-	var journal []simulate.Transaction
-	for dayOffset, transactions := range [][]simulate.Transaction{
-		newSales("a", 20, time.Hour),
-		append(newSales("b", 2, oneDay+time.Hour), newReturn("refund", "a-0", oneDay+time.Hour, 50)),
-		newSales("c", 40, 2*oneDay+time.Hour),
-	} {
-		s.advanceTo(time.Duration(dayOffset)*oneDay + time.Hour)
-		s.send(transactions...)
-		journal = append(journal, transactions...)
+	for _, isSettled := range []bool{false, true} {
+		s := newTestStore(t)
+		var journal []simulate.Transaction
+		record := func(transactions ...simulate.Transaction) {
+			s.advanceTo(transactions[0].Time.Sub(testStart))
+			s.send(transactions...)
+			journal = append(journal, transactions...)
+		}
+		record(newSales("a", 20, time.Hour)...)
+		record(newSales("b", 2, oneDay+time.Hour)...)
+		if isSettled {
+			s.settle()
+		}
+		record(append(newSales("c", 2, oneDay+3*time.Hour), newReturn("refund", "a-0", oneDay+3*time.Hour, 50))...)
+		record(newSales("d", 40, 2*oneDay+time.Hour)...)
+		record(newSales("e", 20, 2*oneDay+8*time.Hour)...)
+		s.advanceTo(2*oneDay + 10*time.Hour)
+		s.syncCentral()
+		s.replaceDisk(nil)
+		s.syncCentral()
+		s.send(journal...)
+		s.requireVerified(journal)
 	}
-	later := newSales("d", 20, 2*oneDay+8*time.Hour)
-	s.advanceTo(2*oneDay + 8*time.Hour)
-	s.send(later...)
-	s.advanceTo(2*oneDay + 10*time.Hour)
-	s.syncCentral()
-	s.replaceDisk(nil)
-	s.syncCentral()
-	journal = append(journal, later...)
-	s.send(journal...)
-	s.requireVerified(journal)
 }
 
 func TestTillBacklogDoesNotClearADayWithoutCells(t *testing.T) {

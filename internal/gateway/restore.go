@@ -110,6 +110,7 @@ func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, su
 // summarizeCells fills in what held needs to know about the current cells.
 func (e *engine) summarizeCells(held *quarantine, base *wire.Summary) error {
 	unbooked := basket.GetRefunds(e.cells.GetTotals())
+	var cellDays daySet // held.Slots also has the days whose sales were all posted to another.
 	for _, info := range e.cells.ListDays() {
 		cells, err := e.cells.ReadDay(info.Day)
 		if err != nil {
@@ -124,6 +125,7 @@ func (e *engine) summarizeCells(held *quarantine, base *wire.Summary) error {
 				held.LastRefundDay, unbooked = max(held.LastRefundDay, lastDay), unbooked.Subtract(basket.GetRefunds(c.Values))
 			case cell.ViewPartition:
 				held.addCell(&c)
+				cellDays.add(c.Day, c.LastDay())
 				e.state.Magnitude += max(slices.Max(c.Values[:]), -slices.Min(c.Values[:]))
 			}
 		}
@@ -138,7 +140,7 @@ func (e *engine) summarizeCells(held *quarantine, base *wire.Summary) error {
 		paidDays := cell.DayRange{First: held.LastRefundDay, Last: held.LastRefundDay}
 		for _, withheld := range newDraft(base).withholding {
 			for day := withheld.First; day <= min(withheld.Last, paidDays.First); day++ {
-				if held.Slots[day] == 0 {
+				if !cellDays.contains(day) {
 					paidDays.First = day
 				}
 			}
