@@ -39,6 +39,8 @@ type SendOptions struct {
 // gatewayStatus holds the fields of GET /v1/status that an import uses.
 type gatewayStatus struct {
 	Time time.Time
+	// Withholding includes the ended days that are still open.
+	Withholding []cell.DayRange
 }
 
 // sender records one import.
@@ -58,10 +60,7 @@ type sender struct {
 // no day looks complete if the import is interrupted.
 func (i *Import) Send(ctx context.Context, gateway *client.Gateway, options SendOptions) (*Report, error) {
 	s := &sender{Import: i, SendOptions: options, gateway: gateway, rejectedDates: map[string]bool{}}
-	err := callWithRetries(ctx, func(ctx context.Context) error {
-		return gateway.Call(ctx, http.MethodGet, "/v1/status", nil, &s.status)
-	})
-	if err != nil {
+	if err := s.readStatus(ctx); err != nil {
 		return nil, fmt.Errorf("read the gateway's clock: %w", err)
 	}
 	recorded, err := s.listRecorded(ctx)
@@ -197,7 +196,16 @@ func (s *sender) resolveRejections(ctx context.Context, isReported map[string]bo
 	return s.gateway.ResolveRejections(ctx, ids)
 }
 
+func (s *sender) readStatus(ctx context.Context) error {
+	return callWithRetries(ctx, func(ctx context.Context) error {
+		return s.gateway.Call(ctx, http.MethodGet, "/v1/status", nil, &s.status)
+	})
+}
+
 // closeDays closes the days that have ended. A day with a rejection stays open for its correction.
+//
+// A close costs the gateway time in proportion to its whole history. The first one also releases every day that is past
+// its late window, so only the days that are open after it need their own.
 func (s *sender) closeDays(ctx context.Context) error {
 	days, today := map[cell.Day]bool{}, s.getBusinessDay(s.status.Time)
 	for _, e := range s.saved {
@@ -207,11 +215,18 @@ func (s *sender) closeDays(ctx context.Context) error {
 		if s.KeepsDaysOpen || day >= today || s.rejectedDates[day.String()] {
 			continue
 		}
-		err := callWithRetries(ctx, func(ctx context.Context) error {
-			return s.gateway.Call(ctx, http.MethodPost, "/v1/days/"+day.String()+"/close?import=true", nil, nil)
-		})
-		if err != nil {
-			return fmt.Errorf("close %s: %w", day, err)
+		isFirst := len(s.report.ClosedDays) == 0
+		containsDay := func(withheld cell.DayRange) bool { return withheld.Contains(day) }
+		if isFirst || slices.ContainsFunc(s.status.Withholding, containsDay) {
+			err := callWithRetries(ctx, func(ctx context.Context) error {
+				return s.gateway.Call(ctx, http.MethodPost, "/v1/days/"+day.String()+"/close?import=true", nil, nil)
+			})
+			if err == nil && isFirst {
+				err = s.readStatus(ctx)
+			}
+			if err != nil {
+				return fmt.Errorf("close %s: %w", day, err)
+			}
 		}
 		s.report.ClosedDays = append(s.report.ClosedDays, day.String())
 	}
