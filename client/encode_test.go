@@ -15,7 +15,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
 )
 
@@ -32,27 +31,20 @@ func getFingerprint(result *client.Result) uint64 {
 	return binary.LittleEndian.Uint64(client.AppendResult(nil, result, 0)[4:])
 }
 
-func assertGoldenEncoding(t *testing.T, path string, encoded []byte, expected *client.Result) {
-	t.Helper()
+func TestEncodingMatchesGoldenFile(t *testing.T) {
+	const path = "testdata/result_v2.hex"
 	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
+	_, result := resulttest.BuildExample()
+	encoded := client.AppendResult(nil, result, 0)
 	if hex.EncodeToString(encoded) != strings.Join(strings.Fields(string(text)), "") {
 		t.Fatalf("the encoding differs from %s, which needs a new format version; got %x", path, encoded)
 	}
-	if decoded := decodeOrFail(t, encoded, nil); !reflect.DeepEqual(decoded, expected) {
-		t.Fatalf("decoded %+v, expected %+v", decoded, expected)
+	if decoded := decodeOrFail(t, encoded, nil); !reflect.DeepEqual(decoded, result) {
+		t.Fatalf("decoded %+v, expected %+v", decoded, result)
 	}
-}
-
-func TestEncodingsMatchGoldenFiles(t *testing.T) {
-	_, result := resulttest.BuildExample()
-	assertGoldenEncoding(t, "testdata/result_v2.hex", model.AppendResultV2(nil, result, 0), result)
-	encoded := client.AppendResult(nil, result, 0)
-	result.From, result.To = "", ""
-	result.Coverage.PostedLate, result.Coverage.HasEnded, result.Coverage.NoDataBefore = nil, false, ""
-	assertGoldenEncoding(t, "testdata/result_v1.hex", encoded, result)
 }
 
 func TestAccessorsResolveCodes(t *testing.T) {

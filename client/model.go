@@ -49,7 +49,6 @@ const (
 	GapBeforeRecording       = model.GapBeforeRecording
 	GapCleared               = model.GapCleared
 	GapClearedSilence        = model.GapClearedSilence
-	BinaryMediaType          = model.BinaryMediaType
 	BinaryMediaTypeV2        = model.BinaryMediaTypeV2
 	DirectoryHeader          = model.DirectoryHeader
 )

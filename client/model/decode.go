@@ -13,13 +13,12 @@ import (
 // maxColumnCount bounds the dimension and measure lists of a decoded result.
 const maxColumnCount = 256
 
-// DecodeResult decodes the output of AppendResult or AppendResultV2. known is the Directory whose fingerprint the
-// request named, or nil. The result refers to data, which the caller must not reuse.
+// DecodeResult decodes the output of AppendResult. known is the Directory whose fingerprint the request named, or nil.
+// The result refers to data, which the caller must not reuse.
 func DecodeResult(data []byte, known *Directory) (*Result, error) {
 	r := &reader{encoding.NewDecoder(data)}
-	magic := string(r.ReadFixed(len(binaryMagic) + 1))
-	if magic != binaryMagic+"\x01" && magic != binaryMagic+"\x02" {
-		return nil, fmt.Errorf("result starts with %q, expected %q and version 1 or 2", magic, binaryMagic)
+	if magic := string(r.ReadFixed(len(binaryMagic))); magic != binaryMagic {
+		return nil, fmt.Errorf("result starts with %q, expected %q", magic, binaryMagic)
 	}
 	result := &Result{Directory: r.readDirectory(known)}
 	if r.Err() != nil {
@@ -51,12 +50,9 @@ func DecodeResult(data []byte, known *Directory) (*Result, error) {
 		result.Versions[index] = r.readSegment(result.Directory)
 	}
 	result.Coverage = r.readCoverage(len(result.Directory.ids))
-	result.Coverage.HasEnded = result.Status == StatusComplete
-	if magic == binaryMagic+"\x02" {
-		result.IsExact, result.Coverage.HasEnded = r.ReadCount(1) == 1, r.ReadCount(1) == 1
-		result.From, result.To, result.Coverage.NoDataBefore = r.ReadString(), r.ReadString(), r.ReadString()
-		result.Coverage.PostedLate = r.readStoreSet(len(result.Directory.ids))
-	}
+	result.IsExact, result.Coverage.HasEnded = r.ReadCount(1) == 1, r.ReadCount(1) == 1
+	result.From, result.To, result.Coverage.NoDataBefore = r.ReadString(), r.ReadString(), r.ReadString()
+	result.Coverage.PostedLate = r.readStoreSet(len(result.Directory.ids))
 	r.Check(r.Len() == 0, "trailing bytes")
 	if r.Err() != nil {
 		return nil, fmt.Errorf("malformed result: %w", r.Err())

@@ -8,30 +8,18 @@ import (
 )
 
 const (
-	// BinaryMediaType and BinaryMediaTypeV2 are the Accept and Content-Type values of the two versions of the encoding
-	// in docs/formats/result.md.
-	BinaryMediaType   = "application/vnd.storesum.result.v1"
+	// BinaryMediaTypeV2 is the Accept and Content-Type value of the encoding in docs/formats/result.md.
 	BinaryMediaTypeV2 = "application/vnd.storesum.result.v2"
 	// DirectoryHeader is the request header with the decimal fingerprint of the Directory that the client holds.
 	DirectoryHeader = "Storesum-Directory"
 
-	binaryMagic = "SSR"
+	binaryMagic = "SSR\x02"
 )
 
-// AppendResult appends version 1 of the binary encoding of result to buffer. It omits the Directory if its fingerprint
-// is knownFingerprint.
+// AppendResult appends the binary encoding of result to buffer. It omits the Directory if its fingerprint is
+// knownFingerprint.
 func AppendResult(buffer []byte, result *Result, knownFingerprint uint64) []byte {
-	// Version 1 has no posted_late, and its readers take complete to mean that no sale lies across an end of the range.
-	converted := *result
-	if !result.IsExact && result.Coverage.PostedLate.Count() > 0 {
-		converted.Status = StatusPartial
-	}
-	return appendCommonFields(append(buffer, binaryMagic+"\x01"...), &converted, knownFingerprint)
-}
-
-// AppendResultV2 is AppendResult for version 2.
-func AppendResultV2(buffer []byte, result *Result, knownFingerprint uint64) []byte {
-	buffer = appendCommonFields(append(buffer, binaryMagic+"\x02"...), result, knownFingerprint)
+	buffer = appendContent(append(buffer, binaryMagic...), result, knownFingerprint)
 	buffer = appendFlag(appendFlag(buffer, result.IsExact), result.Coverage.HasEnded)
 	for _, date := range []string{result.From, result.To, result.Coverage.NoDataBefore} {
 		buffer = encoding.AppendBytes(buffer, date)
@@ -54,7 +42,7 @@ func appendStoreSet(buffer []byte, stores StoreSet) []byte {
 	return buffer
 }
 
-func appendCommonFields(buffer []byte, result *Result, knownFingerprint uint64) []byte {
+func appendContent(buffer []byte, result *Result, knownFingerprint uint64) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, result.Directory.fingerprint)
 	if result.Directory.fingerprint == knownFingerprint {
 		buffer = encoding.AppendBytes(buffer, "")

@@ -34,7 +34,6 @@ paths:
             Content-Disposition: {description: For an export. The file name has the range and the status., schema: {type: string}}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Result"}}
-            application/vnd.storesum.result.v1: {}
             application/vnd.storesum.result.v2: {}
             text/csv: {}
             application/vnd.openxmlformats-officedocument.spreadsheetml.sheet: {}

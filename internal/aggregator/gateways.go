@@ -72,8 +72,14 @@ func (s *syncServer) Connect(stream wire.Sync_ConnectServer) error {
 
 func (s *gatewaySession) isRevoked() bool { return s.node.active.Load().isRevoked(s.identity) }
 
-// acceptsFragments is false for a gateway of the previous release.
-func (s *gatewaySession) acceptsFragments() bool { return len(s.hello.Load().GetDownloads()) > 0 }
+// canSync is false if the hello offers to take no fragments. It is then from a gateway that only asks for the time, or
+// from one of the first release.
+func (s *gatewaySession) canSync() bool {
+	return s.hello.Load() == nil || len(s.hello.Load().Downloads) > 0
+}
+
+var errFirstRelease = status.Error(codes.FailedPrecondition,
+	"this aggregator does not sync with a gateway of the first release; upgrade the gateway, which keeps recording")
 
 func (s *gatewaySession) receiveRequests() error {
 	n := s.node
@@ -90,9 +96,10 @@ func (s *gatewaySession) receiveRequests() error {
 		if request == nil {
 			continue
 		}
-		if s.acceptsFragments() {
-			s.startPendingTimer(request.RequestId)
+		if !s.canSync() {
+			return errFirstRelease
 		}
+		s.startPendingTimer(request.RequestId)
 		n.queueGatewayUpdate(func() {
 			if !s.isRevoked() {
 				n.core.HandleGatewayMessage(coreSession, request)
@@ -219,17 +226,13 @@ func (s *gatewaySession) sendWelcome() error {
 	welcome := wrapWelcome(&wire.Welcome{UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.store)})
 	welcome.NextMessageMs = uint32(s.node.getReplyDelay().Milliseconds())
 	catalog := s.node.GetCatalog()
-	if max(s.sentRevision, s.hello.Load().GetHello()) >= catalog.Revision {
+	if !s.canSync() || max(s.sentRevision, s.hello.Load().GetHello()) >= catalog.Revision {
 		return s.stream.Send(welcome)
 	}
 	s.sentRevision = catalog.Revision
 	encoded, err := chain.EncodeCatalog(catalog.ForStore(s.store))
 	if err != nil {
 		return err
-	}
-	if !s.acceptsFragments() {
-		welcome.GetWelcome().Catalog = encoded
-		return s.stream.Send(welcome)
 	}
 	if err := s.stream.Send(welcome); err != nil {
 		return err
@@ -239,7 +242,7 @@ func (s *gatewaySession) sendWelcome() error {
 
 // sendResumably sends a large reply as fragments, without those that the gateway's hello reported.
 func (s *gatewaySession) sendResumably(reply *wire.AggregatorMessage) error {
-	if !s.acceptsFragments() || proto.Size(reply) <= transport.FragmentBytes {
+	if proto.Size(reply) <= transport.FragmentBytes {
 		return s.stream.Send(reply)
 	}
 	requestID := reply.RequestId
@@ -249,7 +252,7 @@ func (s *gatewaySession) sendResumably(reply *wire.AggregatorMessage) error {
 		return err
 	}
 	offset := 0
-	for _, progress := range s.hello.Load().Downloads {
+	for _, progress := range s.hello.Load().GetDownloads() {
 		offset = max(offset, outgoing.GetResumeOffset(progress))
 	}
 	for ; ; offset += transport.FragmentBytes {

@@ -85,21 +85,6 @@ func runStreams(ctx context.Context, client wire.PeerClient, runStream streamRun
 	}
 }
 
-// openSendStream calls cancel when the stream breaks, before it swallows the next message.
-func openSendStream(
-	ctx context.Context, cancel context.CancelFunc, client wire.PeerClient,
-) (wire.Peer_SendClient, error) {
-	stream, err := client.Send(ctx)
-	if err != nil {
-		return nil, err
-	}
-	go func() {
-		_ = stream.RecvMsg(&wire.Payload{})
-		cancel()
-	}()
-	return stream, nil
-}
-
 // liveQueue is the live lane. Its messages are soon outdated, so a broken stream discards them.
 type liveQueue struct {
 	messages    chan transfer
@@ -119,7 +104,13 @@ func (q *liveQueue) addMessage(message *wire.PeerMessage) {
 }
 
 func (q *liveQueue) runStream(ctx context.Context, cancel context.CancelFunc, client wire.PeerClient) {
-	stream, err := openSendStream(ctx, cancel, client)
+	stream, err := client.Send(ctx)
+	if err == nil {
+		go func() { // Otherwise a broken stream would swallow the next message.
+			_ = stream.RecvMsg(&wire.Payload{})
+			cancel()
+		}()
+	}
 	for err == nil {
 		select {
 		case <-ctx.Done():

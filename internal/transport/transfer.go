@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/wire"
@@ -128,9 +126,6 @@ func (q *transferQueue) runStream(ctx context.Context, cancel context.CancelFunc
 	if err == nil {
 		progress, err = stream.Recv()
 	}
-	if status.Code(err) == codes.Unimplemented {
-		q.sendWholeMessages(ctx, cancel, client)
-	}
 	if err != nil {
 		q.markUnreachable()
 		return
@@ -207,17 +202,4 @@ func (s *transferSender) awaitWindow(ctx context.Context) error {
 		s.unconfirmedSizes = s.unconfirmedSizes[1:]
 	}
 	return nil
-}
-
-// sendWholeMessages serves a peer of the previous release during an upgrade.
-func (q *transferQueue) sendWholeMessages(ctx context.Context, cancel context.CancelFunc, client wire.PeerClient) {
-	stream, err := openSendStream(ctx, cancel, client)
-	for id := q.removeDelivered(nil); err == nil; id++ {
-		next := q.awaitTransfer(ctx, id)
-		if next == nil {
-			return
-		}
-		err = stream.Send(next.message)
-		q.removeDelivered(&wire.Progress{Id: id, Offset: uint64(next.size)})
-	}
 }

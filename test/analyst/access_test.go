@@ -104,7 +104,6 @@ func (f accessFixture) checkRepliesHaveOnlySouth(token string) {
 	total := fmt.Sprint(28 * ordinaryHourCents)
 	for _, call := range []struct{ target, body, accept, expected string }{
 		{"POST /v1/query", query, "", `"total":{"sales_cents":` + total},
-		{"POST /v1/query", query, client.BinaryMediaType, "S1"},
 		{"POST /v1/query", query, client.BinaryMediaTypeV2, "S1"},
 		{"POST /v1/query?format=csv", query, "", "total,sales_cents," + total},
 		{"POST /v1/batch", `{"queries":[` + query + `]}`, "", `"store_ids":["S1"],"stores":[[0,0]]`},

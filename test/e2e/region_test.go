@@ -103,7 +103,7 @@ func (c *regionChain) sendRequest(call regionRequest) regionReply {
 // listEncodings returns a request for query in each encoding of each endpoint.
 func listEncodings(query string) []regionRequest {
 	requests := []regionRequest{{target: "POST /v1/batch", body: `{"queries":[` + query + `]}`}}
-	for _, accept := range []string{"", client.BinaryMediaType, client.BinaryMediaTypeV2} {
+	for _, accept := range []string{"", client.BinaryMediaTypeV2} {
 		requests = append(requests, regionRequest{"POST /v1/query", query, accept})
 	}
 	for _, format := range []string{"csv", "xlsx", "parquet"} {

@@ -44,7 +44,9 @@ func (f *fixture) openReaders() {
 			return endpoint.Call(f.ctx, http.MethodPost, "/v1/query", query, result)
 		}})
 	}
-	f.readers = append(f.readers, f.startOldClient())
+	if !f.previous.isFirst {
+		f.readers = append(f.readers, f.startOldClient())
+	}
 }
 
 func (f *fixture) findAggregator(id string) *localcluster.Node {

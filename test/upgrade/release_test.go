@@ -10,15 +10,17 @@ import (
 // release holds the paths of a released storesum, and of testdata/oldclient built with its Go client.
 type release struct {
 	binary, clientBinary string
-	// isFirst means that it has no store groups, attributes, day close, named tokens or backups.
+	// isFirst means that it has no store groups, attributes, day close, named tokens or backups, and that
+	// current aggregators refuse its Go client.
 	isFirst bool
 }
 
 func buildRelease(t *testing.T, commit string) release {
-	directory := clustertest.BuildRelease(t, commit, "testdata/oldclient")
-	return release{
-		filepath.Join(directory, "storesum"), filepath.Join(directory, "oldclient"), commit == clustertest.FirstCommit,
+	if commit == clustertest.FirstCommit {
+		return release{binary: filepath.Join(clustertest.BuildRelease(t, commit), "storesum"), isFirst: true}
 	}
+	directory := clustertest.BuildRelease(t, commit, "testdata/oldclient")
+	return release{binary: filepath.Join(directory, "storesum"), clientBinary: filepath.Join(directory, "oldclient")}
 }
 
 func requireNoError(t *testing.T, err error) {

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -57,6 +58,16 @@ func (f *fixture) requireOldCommands() {
 	}
 	query := buildAllTimeQuery(client.DimensionStore)
 	arguments := append([]string{"query", "--from", query.From, "--to", query.To, "--group-by", "store"}, access...)
+	if f.previous.isFirst {
+		output, err := exec.CommandContext(f.ctx, f.previous.binary, arguments...).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "upgrade the client") {
+			f.t.Errorf("the first release's query ended with error %v, expected a refusal:\n%s", err, output)
+		}
+		for _, s := range f.stores {
+			requireNoError(f.t, f.recordGateway(s))
+		}
+		return
+	}
 	table := strings.Join(strings.Fields(f.runCommand(f.previous.binary, arguments...)), ",")
 	export := f.runCommand(f.previous.binary, append(arguments, "--format", "csv")...)
 	for _, s := range f.stores {

@@ -180,9 +180,10 @@ func (e *exchange) writeResult(format export.Format, request *model.Query, resul
 	content := reply{mediaType: format.MediaType, timing: result.Timing, encode: encode}
 	switch accepted := e.request.Header.Get("Accept"); {
 	case strings.Contains(accepted, model.BinaryMediaTypeV2):
-		content.mediaType, content.encode = model.BinaryMediaTypeV2, e.buildBinaryEncoder(model.AppendResultV2, result)
-	case strings.Contains(accepted, model.BinaryMediaType):
-		content.mediaType, content.encode = model.BinaryMediaType, e.buildBinaryEncoder(model.AppendResult, result)
+		content.mediaType, content.encode = model.BinaryMediaTypeV2, e.buildBinaryEncoder(result)
+	case strings.Contains(accepted, "application/vnd.storesum.result."):
+		return httpapi.NewInvalidError("this aggregator encodes results as JSON or %s; upgrade the client",
+			model.BinaryMediaTypeV2)
 	}
 	content.class, err = e.admitEncoding(query.EstimateResultBytes(result), false)
 	if err != nil {
@@ -200,16 +201,14 @@ func (e *exchange) admitEncoding(resultBytes int, isExport bool) (budget.Class, 
 	return budget.Bulk, e.reservation.ReserveBulk(time.Duration(resultBytes) * costPerByte)
 }
 
-// buildBinaryEncoder returns a reply.encode that uses appendResult, and reserves the memory of its output.
-func (e *exchange) buildBinaryEncoder(
-	appendResult func([]byte, *model.Result, uint64) []byte, result *model.Result,
-) func(io.Writer) error {
+// buildBinaryEncoder returns a reply.encode for result, and reserves the memory of its output.
+func (e *exchange) buildBinaryEncoder(result *model.Result) func(io.Writer) error {
 	// An absent or malformed fingerprint matches no directory, so the directory is sent.
 	knownFingerprint, _ := strconv.ParseUint(e.request.Header.Get(model.DirectoryHeader), 10, 64)
 	e.reservation.AddBytes(query.EstimateResultBytes(result))
 	return func(writer io.Writer) error {
 		buffer := bufferPool.Get().(*[]byte)
-		*buffer = appendResult((*buffer)[:0], result, knownFingerprint)
+		*buffer = model.AppendResult((*buffer)[:0], result, knownFingerprint)
 		_, err := writer.Write(*buffer)
 		if cap(*buffer) <= replyBufferBytes {
 			bufferPool.Put(buffer)

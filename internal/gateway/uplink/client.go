@@ -74,8 +74,6 @@ type Client struct {
 	timeouts                       timeoutPolicy
 	request                        *request
 	catalogDownload, replyDownload transport.Assembler
-	// acceptsFragments describes the last aggregator that sent a welcome, and is assumed of the next.
-	acceptsFragments bool
 	// hasProgressed means that the last connection carried part of a transfer.
 	hasProgressed bool
 	// shouldDialHolder means that the next connection goes to the holder of the transfer.

@@ -182,10 +182,8 @@ func (c *connection) getTimeout() time.Duration {
 	case !c.hasWelcome:
 		return c.timeouts.getConnectTimeout()
 	case a != nil:
-		byteCount := a.sentOffset - a.confirmedOffset
-		if c.acceptsFragments { // The aggregator reports progress at least once per MinWindowBytes.
-			byteCount = min(byteCount, transport.MinWindowBytes)
-		}
+		// The aggregator reports progress at least once per MinWindowBytes.
+		byteCount := min(a.sentOffset-a.confirmedOffset, transport.MinWindowBytes)
 		return c.timeouts.getTimeout(replyTimeout, a.promisedDelay, byteCount) + a.extraTimeout
 	case c.isAwaitingWelcome:
 		return c.timeouts.getTimeout(connectTimeout, 0, 0)
@@ -274,6 +272,9 @@ func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Durati
 	if welcome.UnixTime == 0 {
 		return nil
 	}
+	if welcome.Upload == nil {
+		return errors.New("the aggregator is of the first release; upgrade it")
+	}
 	roundTrip := time.Since(c.helloSentAt)
 	if !c.hasWelcome || roundTrip < c.timeouts.roundTrip {
 		c.timeouts.roundTrip = roundTrip
@@ -282,11 +283,7 @@ func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Durati
 	if c.config.OnCentralTime != nil {
 		c.config.OnCentralTime(time.Unix(welcome.UnixTime, 0))
 	}
-	hasSentFragments := c.acceptsFragments && c.attempt != nil && c.request.upload != nil
-	c.heldUpload, c.acceptsFragments = welcome.Upload, welcome.Upload != nil
-	if hasSentFragments && !c.acceptsFragments {
-		return errors.New("the aggregator is of an earlier release, and takes no fragments")
-	}
+	c.heldUpload = welcome.Upload
 	return c.planResumption()
 }
 

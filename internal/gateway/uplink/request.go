@@ -71,9 +71,8 @@ func (c *connection) advanceRequest() error {
 			return err
 		}
 	}
-	// A welcome says whether the aggregator takes fragments, and which ones it has.
-	needsWelcome := c.request.wasSent || c.request.upload != nil && !c.acceptsFragments
-	if c.attempt == nil && (c.retryTimer != nil || c.isAwaitingWelcome && needsWelcome) {
+	// A welcome says which fragments the aggregator has.
+	if c.attempt == nil && (c.retryTimer != nil || c.isAwaitingWelcome && c.request.wasSent) {
 		return nil
 	}
 	if c.attempt == nil {
@@ -86,7 +85,7 @@ func (c *connection) advanceRequest() error {
 func (c *connection) startAttempt() {
 	c.attempt = &attempt{startedAt: time.Now(), progressedAt: time.Now(), promisedDelay: c.timeouts.replyDelay}
 	c.request.wasSent = true
-	if c.request.upload == nil || !c.acceptsFragments {
+	if c.request.upload == nil {
 		c.attempt.sentOffset, c.attempt.isSent = c.request.size, true
 		c.sendMessage(c.request.message)
 		return
@@ -161,7 +160,7 @@ func (c *connection) guessHolder(err error) {
 		if r.holderID == c.aggregatorID {
 			r.holderID = ""
 		}
-	case r.holderID == "" && r.upload != nil && c.attempt != nil && c.acceptsFragments && !c.hasRestartedUpload:
+	case r.holderID == "" && r.upload != nil && c.attempt != nil && !c.hasRestartedUpload:
 		r.holderID, c.shouldDialHolder = c.aggregatorID, true
 	}
 }

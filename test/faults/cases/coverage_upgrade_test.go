@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/storesum/storesum/internal/tools/localcluster"
@@ -50,4 +51,23 @@ func TestUpgradedGatewayKeepsItsGapsAndUsualHours(t *testing.T) {
 	}
 	requireOldDays()
 	s.requireDay(5, "complete cleared_silence")
+}
+
+func TestGatewayOfTheFirstReleaseIsRefusedAndKeepsRecording(t *testing.T) {
+	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.FirstCommit), "storesum")
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: binary})
+	s := f.stores[0]
+	f.sellAndSync(2)
+	for _, aggregator := range f.Aggregators {
+		aggregator.Kill()
+		aggregator.Binary = clustertest.GetBinary(t)
+	}
+	f.requireNoError(f.StartAggregators(f.ctx))
+	s.recordHours(2)
+	s.waitForStatus("refused", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "upgrade the gateway")
+	})
+	s.recordHours(2)
+	f.upgradeNode(s.Node)
+	f.requireOracleTotals()
 }

@@ -3,16 +3,21 @@ package cases
 import (
 	"encoding/json"
 	"fmt"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/storesum/storesum/client"
 )
 
-// Each close writes a version, and costs time in proportion to the history.
-func TestImportOfYearsWritesFewVersions(t *testing.T) {
-	const dayCount, shoppersPerDay, maxVersionCount = 1460, 12, 20
+// Each close costs time in proportion to the history.
+func TestImportOfYearsNeedsFewCloses(t *testing.T) {
+	const dayCount, shoppersPerDay, maxCloseCount = 1460, 12, 2
 	f := newFixture(t, fixtureOptions{storeCount: 1})
 	f.Chain.Stores[0].Opened = formatDate(-dayCount)
 	f.requireNoError(f.RunInit(f.ctx))
@@ -28,15 +33,20 @@ func TestImportOfYearsWritesFewVersions(t *testing.T) {
 		}))
 	}
 	f.requireNoError(file.Close())
-	before := s.getTotals()
-	f.runCommand("import", "--bundle", s.BundleDirectory, "--gateway", s.HTTPAddress, file.Name())
+	var closeCount atomic.Int64
+	counter := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.SetURL(&url.URL{Scheme: "http", Host: s.HTTPAddress})
+		closeCount.Add(int64(strings.Count(request.In.URL.Path, "/close")))
+	}})
+	defer counter.Close()
+	f.runCommand("import", "--bundle", s.BundleDirectory, "--gateway", counter.URL, file.Name())
 	s.waitUntilAcked()
 
 	result := f.waitForAnswer(f.Aggregators[0], client.Query{From: formatDate(-dayCount), To: formatDate(-1)})
 	if !result.IsExact || s.acked.Released.SalesCents != 100*dayCount*shoppersPerDay {
 		t.Errorf("after the import, the gateway has %+v, and the answer is %+v", s.acked, result)
 	}
-	if versionCount := s.acked.Version - before.Version; versionCount > maxVersionCount {
-		t.Errorf("the import wrote %d versions, expected at most %d", versionCount, maxVersionCount)
+	if closeCount.Load() > maxCloseCount {
+		t.Errorf("the import sent %d closes, expected at most %d", closeCount.Load(), maxCloseCount)
 	}
 }

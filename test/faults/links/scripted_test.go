@@ -14,7 +14,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// scriptedAggregator answers as the previous release does, without fragments, unless overrideReply returns a reply.
+// scriptedAggregator accepts every request that fits one fragment, unless overrideReply returns a reply.
 type scriptedAggregator struct {
 	wire.UnimplementedSyncServer
 	overrideReply func(*wire.GatewayMessage) *wire.AggregatorMessage
@@ -36,7 +36,8 @@ func (a *scriptedAggregator) Connect(stream wire.Sync_ConnectServer) error {
 }
 
 func buildWelcome(now time.Time) *wire.AggregatorMessage {
-	return &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Welcome{Welcome: &wire.Welcome{UnixTime: now.Unix()}}}
+	welcome := &wire.Welcome{UnixTime: now.Unix(), Upload: &wire.Progress{}}
+	return &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Welcome{Welcome: welcome}}
 }
 
 func buildRefusal(refusal *wire.Refusal) *wire.AggregatorMessage {
@@ -63,13 +64,10 @@ func (f *fixture) startScriptedAggregator(overrideReply func(*wire.GatewayMessag
 	})
 }
 
-func TestGatewaySendsWholePushAfterTheRequestedDelay(t *testing.T) {
+func TestGatewayRepeatsPushAfterTheRequestedDelay(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		pushTimes := make(chan time.Time, 10)
 		f.startScriptedAggregator(func(request *wire.GatewayMessage) *wire.AggregatorMessage {
-			if request.GetFragment() != nil {
-				f.Error("the gateway sent a fragment to an aggregator that takes none")
-			}
 			if request.GetPush() == nil {
 				return nil
 			}
@@ -83,7 +81,7 @@ func TestGatewaySendsWholePushAfterTheRequestedDelay(t *testing.T) {
 			return buildRefusal(&wire.Refusal{RetryAfterMs: 60_000})
 		})
 		source := &crdttest.Source{}
-		releaseDenseDays(source, 1)
+		releaseSale(source, 100)
 		client, _ := f.startGateway(uplink.Config{Source: source, Dial: f.dialDirectly})
 		time.Sleep(59 * time.Second)
 		if status := client.GetStatus(); len(pushTimes) != 1 || status.LastError != "" {

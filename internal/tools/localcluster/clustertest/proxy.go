@@ -15,6 +15,7 @@ import (
 
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -22,8 +23,7 @@ import (
 type MessageFilter func(sourceID, targetID string, message proto.Message) bool
 
 // Proxy terminates TLS in front of each aggregator, with the cluster's own bundles, and filters single messages. It
-// offers neither side fragments, so a filter sees whole messages: without Peer.Transfer, the backlog lane uses
-// Peer.Send too. It forwards no sub-queries.
+// joins fragments, so a filter sees whole messages, and forwards those whole. It forwards no sub-queries.
 type Proxy struct {
 	// Bundles holds the bundle of each node, and Addresses the proxy's address for each aggregator, by id.
 	Bundles   map[string]*pki.Bundle
@@ -89,14 +89,23 @@ func (h *proxyHandler) dialTarget(ctx context.Context) (callerID string, connect
 	return callerID, connection, err
 }
 
-func hideFragmentSupport(message proto.Message) {
-	switch message := message.(type) {
-	case *wire.GatewayMessage:
-		message.Downloads = nil
-	case *wire.AggregatorMessage:
-		message.NextMessageMs = 0
-		if welcome := message.GetWelcome(); welcome != nil {
-			welcome.Upload = nil
+// joinFragments returns a function that receives whole messages. It passes each fragment's progress to report.
+func joinFragments[Message proto.Message](
+	receive func() (Message, error), getFragment func(Message) *wire.Fragment, report func(Message, *wire.Progress),
+) func() (Message, error) {
+	var assembler transport.Assembler
+	return func() (Message, error) {
+		for {
+			message, err := receive()
+			if err != nil || getFragment(message) == nil {
+				return message, err
+			}
+			content := assembler.AddFragment(getFragment(message))
+			report(message, assembler.GetProgress())
+			if content != nil { // The content replaces the fragment, and the request id stays.
+				assembler = transport.Assembler{}
+				return message, proto.UnmarshalOptions{Merge: true}.Unmarshal(content, message)
+			}
 		}
 	}
 }
@@ -109,7 +118,6 @@ func forwardMessages[Message proto.Message](
 		if err != nil {
 			return err
 		}
-		hideFragmentSupport(message)
 		if !p.shouldDeliver(sourceID, targetID, message) {
 			continue
 		}
@@ -129,19 +137,59 @@ func (h *proxyHandler) Connect(downstream wire.Sync_ConnectServer) error {
 	if err != nil {
 		return err
 	}
-	go func() { _ = forwardMessages(h.Proxy, storeID, h.target.ID, downstream.Recv, upstream.Send) }()
-	return forwardMessages(h.Proxy, h.target.ID, storeID, upstream.Recv, downstream.Send)
+	var mutex sync.Mutex
+	sendReply := func(reply *wire.AggregatorMessage) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		reply.NextMessageMs = 0 // A filter can delay messages, so the aggregator's promise does not hold.
+		return downstream.Send(reply)
+	}
+	receiveRequest := joinFragments(downstream.Recv, (*wire.GatewayMessage).GetFragment,
+		func(request *wire.GatewayMessage, progress *wire.Progress) {
+			body := &wire.AggregatorMessage_Progress{Progress: progress}
+			_ = sendReply(&wire.AggregatorMessage{RequestId: request.RequestId, Body: body}) // Recv reports a broken stream.
+		})
+	receiveReply := joinFragments(upstream.Recv, (*wire.AggregatorMessage).GetFragment,
+		func(*wire.AggregatorMessage, *wire.Progress) {})
+	go func() { _ = forwardMessages(h.Proxy, storeID, h.target.ID, receiveRequest, upstream.Send) }()
+	return forwardMessages(h.Proxy, h.target.ID, storeID, receiveReply, sendReply)
 }
 
 func (h *proxyHandler) Send(downstream wire.Peer_SendServer) error {
-	sourceID, connection, err := h.dialTarget(downstream.Context())
+	return h.forwardToPeer(downstream.Context(), func(send func(*wire.PeerMessage) error) error {
+		for {
+			message, err := downstream.Recv()
+			if err == nil {
+				err = send(message)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (h *proxyHandler) Transfer(downstream wire.Peer_TransferServer) error {
+	return h.forwardToPeer(downstream.Context(), func(send func(*wire.PeerMessage) error) error {
+		return new(transport.Link).ReceiveTransfers(downstream, send)
+	})
+}
+
+// forwardToPeer passes relay a function that filters a message, and sends it on the target's live lane.
+func (h *proxyHandler) forwardToPeer(ctx context.Context, relay func(func(*wire.PeerMessage) error) error) error {
+	sourceID, connection, err := h.dialTarget(ctx)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	upstream, err := wire.NewPeerClient(connection).Send(downstream.Context())
+	upstream, err := wire.NewPeerClient(connection).Send(ctx)
 	if err != nil {
 		return err
 	}
-	return forwardMessages(h.Proxy, sourceID, h.target.ID, downstream.Recv, upstream.Send)
+	return relay(func(message *wire.PeerMessage) error {
+		if !h.shouldDeliver(sourceID, h.target.ID, message) {
+			return nil
+		}
+		return upstream.Send(message)
+	})
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"os"
-	"reflect"
 
 	"github.com/storesum/storesum/client"
 )
@@ -40,9 +39,8 @@ func runQuery(analyst *client.Analyst, query *client.Query) map[string]any {
 			}
 		}
 	}
-	reply := map[string]any{"status": result.Status, "versions": result.ListVersions(), "rows": rows}
-	if stores := reflect.ValueOf(result.Coverage).FieldByName("PostedLate"); stores.IsValid() { // Not in the first release.
-		reply["coverage"] = map[string]any{"posted_late": result.ListStoreIDs(stores.Interface().(client.StoreSet))}
+	return map[string]any{
+		"status": result.Status, "versions": result.ListVersions(), "rows": rows,
+		"coverage": map[string]any{"posted_late": result.ListStoreIDs(result.Coverage.PostedLate)},
 	}
-	return reply
 }
