@@ -3,7 +3,9 @@ package budget
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -29,5 +31,25 @@ func LimitMemory() (MemoryShares, error) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(total / 2))
 	}
+	if os.Getenv("GOGC") == "" {
+		keepHeapHeadroom(0)
+	}
 	return MemoryShares{HeapBytes: int(debug.SetMemoryLimit(-1)), PageCacheBytes: int(total / 8 * 5)}, nil
+}
+
+// heapHeadroomBytes is the least growth of the heap between two collections. A collection takes every idle core from
+// the pages, and with less room each storm would have one or two.
+const heapHeadroomBytes = 640 << 20
+
+// keepHeapHeadroom adjusts the collector's percentage, which is oldPercent, now and after each later collection.
+func keepHeapHeadroom(oldPercent int) {
+	const minLiveBytes, defaultPercent = 64 << 20, 100
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	percent := max(defaultPercent, int(100*heapHeadroomBytes/max(samples[0].Value.Uint64(), minLiveBytes)))
+	if 5*max(percent-oldPercent, oldPercent-percent) > oldPercent { // Each change stops the world.
+		debug.SetGCPercent(percent)
+		oldPercent = percent
+	}
+	runtime.AddCleanup(new(*byte), keepHeapHeadroom, oldPercent)
 }

@@ -44,6 +44,9 @@ func (q *workQueue) addTasks(jobIndex int, tasks []task, cost time.Duration, uni
 
 // scanSnapshots sets the sums of result from its snapshots.
 func (x *execution) scanSnapshots(ctx context.Context, result *partial) error {
+	if err := x.awaitBases(ctx, result); err != nil {
+		return err
+	}
 	slot, err := x.reservation.AcquireSlot(ctx, budget.Interactive)
 	if err != nil {
 		return err
