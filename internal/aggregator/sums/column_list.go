@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // minKernelLanes is the number of a page's lanes from which adding all of them is faster than adding each.
@@ -20,9 +23,9 @@ type ColumnList struct {
 	// isWide means that each index equals its column, so that whole pages can be added.
 	isWide bool
 	// plans holds a *readPlan by Columns.Fingerprint.
-	plans        sync.Map
-	productsOnce sync.Once
-	products     []int
+	plans       sync.Map
+	targetsOnce sync.Once
+	targets     productTargets
 }
 
 // NewList prepares columns for reading.
@@ -160,14 +163,48 @@ func (l *ColumnList) listTerms(stored *Columns) []columnTerm {
 	return terms
 }
 
-// getProducts returns the products that the columns contain, apart from AllProducts.
-func (l *ColumnList) getProducts() []int {
-	l.productsOnce.Do(func() {
-		for product := range l.all.Products {
-			if columns := &l.all.Products[product]; l.GetIndex(columns.Own) >= 0 || l.findDepartmentIndex(columns) >= 0 {
-				l.products = append(l.products, product)
+// productTarget has the indexes of a product's own column, its department and AllProducts. Each may be -1.
+type productTarget struct {
+	indexes [3]int32
+	isRead  bool
+}
+
+// productTargets says where a list has the cells of each product.
+type productTargets struct {
+	byProduct   []productTarget
+	refundsPaid productTarget
+	// products lists those in a column other than AllProducts.
+	products []int
+}
+
+func (t *productTargets) get(product int) *productTarget {
+	if product >= len(t.byProduct) {
+		product = int(cell.RestOfStore)
+	}
+	return &t.byProduct[product]
+}
+
+func (t *productTargets) find(c *correction) *productTarget {
+	if int(c.slot) == block.RefundsPaidSlot {
+		return &t.refundsPaid
+	}
+	return t.get(int(c.product))
+}
+
+func (l *ColumnList) getTargets() *productTargets {
+	l.targetsOnce.Do(func() {
+		newTarget := func(own, department, total int) productTarget {
+			return productTarget{[3]int32{int32(own), int32(department), int32(total)}, max(own, department, total) >= 0}
+		}
+		t := &l.targets
+		t.byProduct, t.refundsPaid = make([]productTarget, len(l.all.Products)), newTarget(l.GetIndex(RefundsPaid), -1, -1)
+		for product := range t.byProduct {
+			own, department := l.GetIndex(l.all.Products[product].Own), l.findDepartmentIndex(&l.all.Products[product])
+			t.byProduct[product] = newTarget(own, department, l.GetIndex(AllProducts))
+			if max(own, department) >= 0 {
+				t.products = append(t.products, product)
 			}
 		}
 	})
-	return l.products
+	return &l.targets
 }

@@ -34,6 +34,6 @@ func (l *ColumnList) EstimateRead(shape ReadShape) time.Duration {
 	case plan.isBasic:
 		return time.Duration(shape.DayCount*hourCount) * (rowCost + storesCost)
 	}
-	blockCost := min(time.Duration(len(l.getProducts()))*lookupCost, time.Duration(len(l.all.Products))*productCost)
+	blockCost := min(time.Duration(len(l.getTargets().products))*lookupCost, time.Duration(len(l.all.Products))*productCost)
 	return time.Duration(shape.DayCount) * (hourCount*rowCost + time.Duration(shape.SingleCount)*blockCost)
 }

@@ -203,11 +203,14 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 		e.storeRow[column][OwnDays] = int64(min(current, 1)) - int64(min(old, 1))
 		oldFirst, hadHour := findFirstSlot(old, startHour)
 		first, hasHour := findFirstSlot(current, startHour)
+		// The day can move to a slot whose cells have not changed, and whose sums in the base are then outdated too.
 		if hadHour && (!hasHour || first != oldFirst) {
 			getSlotRow(oldFirst)[column][OwnDays]--
+			occupied |= 1 << oldFirst
 		}
 		if hasHour && (!hadHour || first != oldFirst) {
 			getSlotRow(first)[column][OwnDays]++
+			occupied |= 1 << first
 		}
 	}
 	columns.finishRow(e.storeRow)

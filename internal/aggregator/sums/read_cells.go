@@ -76,7 +76,7 @@ func (r *Reader) addCells(day cell.Day, lane int, sign int64) {
 	if len(c.reads) == 0 || r.err != nil {
 		return
 	}
-	scan := cellScan{Reader: r, day: day, lane: lane, products: r.columns.getProducts()}
+	scan := cellScan{Reader: r, day: day, lane: lane, products: r.columns.getTargets().products}
 	scan.needsTotal = r.columns.GetIndex(AllProducts) >= 0
 	scan.readsAll = len(scan.products) > maxProductLookups ||
 		scan.needsTotal && r.output.set&(1<<FoldedSales|1<<OwnCells) != 0 ||
@@ -104,6 +104,7 @@ type cellScan struct {
 	// products lists those in the columns, apart from AllProducts. Under readsAll, whole blocks are decoded instead.
 	products             []int
 	needsTotal, readsAll bool
+	needsOwnDays         bool
 	// cellRead is the first of the reads that are being summed.
 	cellRead
 }
@@ -127,14 +128,15 @@ func (s *cellScan) addReads(reads []cellRead) error {
 	for index := range c.lookups {
 		resetSums(&c.lookups[index], measures)
 	}
+	s.needsOwnDays = s.output.set.Has(OwnDays) && s.slots&block.HourSlots != 0
 	for _, read := range reads {
-		if s.output.set.Has(OwnDays) {
+		if s.needsOwnDays {
 			c.cellSlots = append(c.cellSlots[:0], make([]block.SlotSet, len(s.Schema.Columns.Products))...)
 		}
 		if err := s.Cells.VisitBlocks(read.store, s.day, s.addBlock); err != nil {
 			return err
 		}
-		if s.output.set.Has(OwnDays) {
+		if s.needsOwnDays {
 			s.addOwnDays(read.store)
 		}
 	}
@@ -147,7 +149,7 @@ func (s *cellScan) addBlock(input *block.Block) (err error) {
 	if s.needsTotal || s.columns.GetIndex(RefundsPaid) >= 0 {
 		err = input.AddSlotTotals(&c.totals)
 	}
-	if s.output.set.Has(OwnDays) && err == nil {
+	if s.needsOwnDays && err == nil {
 		err = c.reader.ToggleCellSlots(input, c.cellSlots)
 	}
 	if s.readsAll && err == nil {
@@ -159,12 +161,6 @@ func (s *cellScan) addBlock(input *block.Block) (err error) {
 	return err
 }
 
-// listIndexes returns the indexes of the product's own column, its department and AllProducts. Each may be -1.
-func (s *cellScan) listIndexes(product *ProductColumns) [3]int {
-	list := s.columns
-	return [3]int{list.GetIndex(product.Own), list.findDepartmentIndex(product), list.GetIndex(AllProducts)}
-}
-
 func (s *cellScan) getSlotIndex(slot int) int {
 	return s.getFirstIndex(s.getSlotLane(s.lane, slot), s.store)
 }
@@ -174,9 +170,9 @@ func (s *cellScan) addOwnDays(store int) {
 	for product, slots := range s.cells.cellSlots {
 		columns := &s.Schema.Columns.Products[product]
 		if slot, found := findFirstSlot(slots, startHour); found && s.slots.Has(slot) && !columns.IsFolded {
-			for _, index := range s.listIndexes(columns) {
+			for _, index := range s.columns.getTargets().get(product).indexes {
 				if index >= 0 {
-					s.output.Sums[OwnDays][s.getSlotIndex(slot)+index] += s.sign
+					s.output.Sums[OwnDays][s.getSlotIndex(slot)+int(index)] += s.sign
 				}
 			}
 		}
@@ -223,7 +219,7 @@ func (s *cellScan) addProductLanes(product int, sums *block.Sums, position, firs
 		return
 	}
 	columns := s.Schema.Columns.getProduct(product)
-	indexes := s.listIndexes(columns)
+	indexes := &s.columns.getTargets().get(product).indexes
 	for _, measure := range s.output.measures {
 		source, targets := measure, indexes[:2]
 		switch {
@@ -237,7 +233,7 @@ func (s *cellScan) addProductLanes(product int, sums *block.Sums, position, firs
 			continue
 		}
 		for _, index := range targets {
-			s.addLanes(sums, position, firstSlot, source, measure, index)
+			s.addLanes(sums, position, firstSlot, source, measure, int(index))
 		}
 	}
 }

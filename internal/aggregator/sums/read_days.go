@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -130,9 +129,13 @@ func (r *Reader) addOverlayDay(overlay *overlayDay, stores Bitmap, lane int, sig
 			r.addLiveRow(live.storeRows[store], r.getFirstIndex(lane, store), -sign)
 		}
 	}
-	for position := 0; position < len(overlay.corrections) && r.output.set&refundMeasures != 0; position++ {
-		if entry := &overlay.corrections[position]; stores.Contains(int(entry.store)) {
-			r.addCorrection(entry, lane, sign)
+	if r.output.set&refundMeasures == 0 || len(overlay.corrections) == 0 {
+		return
+	}
+	targets := r.columns.getTargets()
+	for position := range overlay.corrections {
+		if c := &overlay.corrections[position]; stores.Contains(int(c.store)) && targets.find(c).isRead {
+			r.addCorrection(c, targets.find(c), lane, sign)
 		}
 	}
 }
@@ -150,19 +153,15 @@ func (r *Reader) addLiveRow(row *liveRow, firstIndex int, sign int64) {
 	r.queueRow(&row.pages, 0, r.getPlan(row.columns), firstIndex, sign)
 }
 
-func (r *Reader) addCorrection(c *correction, lane int, sign int64) {
-	list, firstIndex := r.columns, r.getFirstIndex(lane, int(c.store))
+func (r *Reader) addCorrection(c *correction, target *productTarget, lane int, sign int64) {
+	firstIndex := r.getFirstIndex(lane, int(c.store))
 	cents, units := r.output.Sums[cell.RefundCents], r.output.Sums[cell.RefundUnits]
-	indexes := [3]int{list.GetIndex(RefundsPaid), -1, -1}
-	if product := list.all.getProduct(int(c.product)); int(c.slot) != block.RefundsPaidSlot {
-		indexes = [3]int{list.GetIndex(AllProducts), list.findDepartmentIndex(product), list.GetIndex(product.Own)}
-	}
-	for _, index := range indexes {
+	for _, index := range &target.indexes {
 		if index >= 0 && cents != nil {
-			cents[firstIndex+index] += sign * int64(c.refundCents)
+			cents[firstIndex+int(index)] += sign * int64(c.refundCents)
 		}
 		if index >= 0 && units != nil {
-			units[firstIndex+index] += sign * int64(c.refundUnits)
+			units[firstIndex+int(index)] += sign * int64(c.refundUnits)
 		}
 	}
 }

@@ -29,15 +29,8 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 	}
 	defer r.bitmaps.restore(r.bitmaps.size)
 	c, stores, occupied := r.newCover(), r.bitmaps.allocate(), r.bitmaps.allocate()
-	copy(occupied, b.DayStores[dayIndex])
-	var unsummed Bitmap
-	if overlay.live != nil {
-		unsummed = overlay.live.stores
-		occupied.addAll(unsummed)
-	}
-	if !b.DetailDays.has(dayIndex) && !r.getPlan(b.Columns).isBasic {
-		unsummed = occupied
-	}
+	changed := r.bitmaps.allocate()
+	hasStoreSums := b.DetailDays.has(dayIndex) || r.getPlan(b.Columns).isBasic
 	classes := r.period.classes
 	if !b.HasClassHours && r.getPlan(b.Columns).hasProducts && b.StoredDays.has(dayIndex) {
 		classes = nil
@@ -56,17 +49,41 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 			}
 		}
 		slots &^= same
+		r.findOccupiedStores(dayIndex, same, occupied, changed)
 		r.coverStores(&c, classes, stores, occupied)
-		r.cells.takeStores(&c, unsummed, same)
+		if hasStoreSums {
+			r.cells.takeStores(&c, changed, same)
+		} else {
+			r.cells.takeStores(&c, occupied, same)
+		}
 		r.addStoredSlots(dayIndex, same, &c, lane, sign)
 		for ; overlay.live != nil && c.sets != 0 && same != 0; same &= same - 1 {
 			r.addLiveSets(overlay.live.sets[same.GetFirst()], c.sets, r.getSlotLane(lane, same.GetFirst()), sign)
 		}
 	}
-	if r.output.set&refundMeasures != 0 {
+	if r.output.set&refundMeasures != 0 && len(overlay.corrections) > 0 {
 		r.addSlotCorrections(overlay.corrections, parts, lane, sign)
 	}
 	r.addCells(r.period.first+cell.Day(dayIndex), lane, sign)
+}
+
+// findOccupiedStores sets changed to the stores whose slots have live changes, and occupied to at least those that have
+// cells in them.
+func (r *Reader) findOccupiedStores(dayIndex int, slots block.SlotSet, occupied, changed Bitmap) {
+	const maxExactSlots = 3 // Each costs a cache miss, and few stores have no cell in more slots.
+	if slots.Has(int(cell.NoSlot)) {
+		slots |= undatedSlots
+	}
+	clear(changed)
+	if live := r.period.days[dayIndex].live; live != nil {
+		live.occupied.addStoresTo(changed, slots)
+	}
+	copy(occupied, changed)
+	if bits.OnesCount64(uint64(slots)) <= maxExactSlots {
+		r.base.Occupied[dayIndex].addStoresTo(occupied, slots)
+	} else {
+		occupied.addAll(r.base.DayStores[dayIndex])
+	}
 }
 
 // addStoredSlots adds the base's slots of c. A detail day has two layouts, and it reads the one with fewer pages.
@@ -119,9 +136,11 @@ func (r *Reader) getSlotLane(lane, slot int) int {
 
 // addSlotCorrections adds the corrections in parts, less those that the reads from storage add or subtract.
 func (r *Reader) addSlotCorrections(corrections []correction, parts []slotStores, lane int, sign int64) {
+	targets := r.columns.getTargets()
 	for position := range corrections {
 		c := &corrections[position]
-		if int(c.slot) == block.BreakdownSlot {
+		target := targets.find(c)
+		if !target.isRead || int(c.slot) == block.BreakdownSlot {
 			continue
 		}
 		slot := getTableSlot(int(c.slot))
@@ -132,7 +151,7 @@ func (r *Reader) addSlotCorrections(corrections []correction, parts []slotStores
 			}
 		}
 		if weight != 0 {
-			r.addCorrection(c, r.getSlotLane(lane, slot), sign*weight)
+			r.addCorrection(c, target, r.getSlotLane(lane, slot), sign*weight)
 		}
 	}
 }
