@@ -1,5 +1,7 @@
 # The upgrade order
 
+Later removed: the two supported releases exchange sub-queries, so any order keeps queries available.
+
 `test/upgrade` builds 7c8327c from the history, so that the old side is the released code and not a fixture. The build takes 36 s cold and 3 s with
 `-trimpath` and a warm cache; the three chains take 30 to 60 s together on a loaded machine, and 125 to 165 s on 2 of its cores.
 

@@ -508,6 +508,7 @@ components:
       properties:
         chain_revision: {type: integer}
         min_shoppers: {type: integer}
+        correction_window_days: {type: integer}
         token_regions:
           type: array
           items: {type: string}

@@ -33,6 +33,7 @@ func listIssuerHosts(catalog *chain.Catalog) issuerHosts {
 }
 
 func (h issuerHosts) addConstraints(issuer *x509.Certificate) {
+	issuer.PermittedDNSDomainsCritical = true // It marks the whole extension, as RFC 5280, 4.2.1.10, requires.
 	for _, host := range h.permitted {
 		switch address := net.ParseIP(host); {
 		case permitsHost(issuer, host):

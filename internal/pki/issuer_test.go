@@ -194,6 +194,9 @@ func TestIssuerCoversEnclosingDomainsAndNetworks(t *testing.T) {
 	}
 	issuer, err := a.issueCredential(a.buildIssuerTemplate("agg-0", listIssuerHosts(catalog), time.Now()))
 	requireNoError(t, err)
+	if !issuer.Leaf.PermittedDNSDomainsCritical {
+		t.Error("the name constraints are not critical, so a client may ignore them")
+	}
 	for host, expected := range map[string]bool{
 		"gw.s2.example.co.uk": true, "gw.s2.lan": true, "gateway": true, "10.9.9.9": true, "192.0.2.7": true, "fd00::2": true,
 		"other.co.uk": false, "192.0.2.8": false, "192.168.1.1": false, "gw2": false,

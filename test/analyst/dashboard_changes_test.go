@@ -15,9 +15,10 @@ import (
 // last 4 of its 21 days, bread is out of stock, and its buyers take quark instead.
 func startSteadyStore(t *testing.T) *localcluster.Cluster {
 	const lastDay = 21
+	file := buildDashboardChain(chain.FileStore{ID: "S1", Region: "south", TimeZone: "UTC"})
+	file.CorrectionWindowDays = 7
 	cluster := clustertest.Start(t, localcluster.Options{
-		Chain:       buildDashboardChain(chain.FileStore{ID: "S1", Region: "south", TimeZone: "UTC"}),
-		ManualClock: getInstant(1, 0, 0), AggregatorClock: getInstant(lastDay+1, 0, 10),
+		Chain: file, ManualClock: getInstant(1, 0, 0), AggregatorClock: getInstant(lastDay+1, 0, 10),
 	})
 	gateway := cluster.Gateways[0]
 	for day := 1; day <= lastDay; day++ {
@@ -53,6 +54,11 @@ func TestDashboardShowsOnlyRealChanges(t *testing.T) {
 	p.waitForText(selectRow("location", "south"), "144.00")
 	p.waitForValue(`document.querySelectorAll('#location [data-column=change]').length`, "0")
 	p.selectOption("refund_basis", "return_date")
+	p.waitForText(selectRow("location", "south"), "252.00", "0.0%")
+
+	// A week before the correction window has all its returns.
+	p.openPage("measure=returns&from=2027-01-08&to=2027-01-14")
+	p.waitForValue(`document.querySelector('#location [data-column=change]') !== null`, "true")
 	p.waitForText(selectRow("location", "south"), "252.00", "0.0%")
 
 	p.openPage("product_level=category&product_rank=loss")

@@ -19,16 +19,18 @@ export const HEAT_PAGE_SIZE = 20;
 export const MAX_SEARCH_MATCHES = 500;
 const DEFAULT_STORE_LIMIT = 200;
 const MAX_STORE_COUNT = 65_535;
-/** The days after a sale in which its returns arrive. It is the default of correction_window_days. */
-const RETURN_DAYS = 30;
+/** The default of correction_window_days, for an aggregator of the previous release, which does not report it. */
+const DEFAULT_WINDOW_DAYS = 30;
 
 /**
  * Reports whether the view compares returns by sale date that are still arriving. The earlier period has had longer to
  * collect its own, so that comparison would show a fall on a steady chain.
  * @type {(scope: Scope, catalog: Catalog) => boolean}
  */
-export const awaitsReturns = ({ to, options, comparisons }, { latestDay }) =>
-  comparisons.length > 0 && options.refund_basis === 'sale_date' && addDays(to, RETURN_DAYS) > latestDay;
+export function awaitsReturns({ to, options, comparisons }, catalog) {
+  const lastReturnDay = addDays(to, catalog.correction_window_days ?? DEFAULT_WINDOW_DAYS);
+  return comparisons.length > 0 && options.refund_basis === 'sale_date' && lastReturnDay > catalog.latestDay;
+}
 
 /**
  * Returns the scope of the chart and the tables, which do not compare a measure that awaits returns.

@@ -21,19 +21,20 @@ const (
 
 // dimensionsReply is the body of GET /v1/catalog: the ids, names and dates that an analyst can query.
 type dimensionsReply struct {
-	ChainRevision    uint64                   `json:"chain_revision"`
-	MinShoppers      int                      `json:"min_shoppers"`
-	CurrencyDecimals int                      `json:"currency_decimals"`
-	LatestDay        *cell.Day                `json:"latest_day"`
-	Ranges           map[string]cell.DayRange `json:"ranges"`
-	FiscalPeriods    []fiscalPeriod           `json:"fiscal_periods"`
-	Aggregators      []aggregatorEndpoint     `json:"aggregators"`
-	TokenRegions     []string                 `json:"token_regions,omitempty"`
-	Regions          []chain.Named            `json:"regions"`
-	Stores           []storeMember            `json:"stores"` // Indexed by store code.
-	StoreGroups      []chain.Named            `json:"store_groups,omitempty"`
-	Departments      []chain.Named            `json:"departments"`
-	Categories       []categoryMember         `json:"categories"`
+	ChainRevision        uint64                   `json:"chain_revision"`
+	MinShoppers          int                      `json:"min_shoppers"`
+	CurrencyDecimals     int                      `json:"currency_decimals"`
+	CorrectionWindowDays int                      `json:"correction_window_days"`
+	LatestDay            *cell.Day                `json:"latest_day"`
+	Ranges               map[string]cell.DayRange `json:"ranges"`
+	FiscalPeriods        []fiscalPeriod           `json:"fiscal_periods"`
+	Aggregators          []aggregatorEndpoint     `json:"aggregators"`
+	TokenRegions         []string                 `json:"token_regions,omitempty"`
+	Regions              []chain.Named            `json:"regions"`
+	Stores               []storeMember            `json:"stores"` // Indexed by store code.
+	StoreGroups          []chain.Named            `json:"store_groups,omitempty"`
+	Departments          []chain.Named            `json:"departments"`
+	Categories           []categoryMember         `json:"categories"`
 }
 
 type storeMember struct {
@@ -106,14 +107,15 @@ func (r *dimensionsReply) restrictToScope(scope *access.Scope) {
 func buildDimensionsReply(catalog *chain.Catalog, progress []storeProgress, now time.Time) dimensionsReply {
 	today, latestDay := findCurrentDays(catalog, progress, now)
 	reply := dimensionsReply{
-		ChainRevision:    catalog.Revision,
-		MinShoppers:      catalog.Privacy.MinShoppers,
-		CurrencyDecimals: catalog.GetCurrencyDecimals(),
-		LatestDay:        latestDay,
-		Ranges:           map[string]cell.DayRange{},
-		FiscalPeriods:    listFiscalPeriods(catalog, today),
-		Aggregators:      listAggregatorEndpoints(catalog),
-		Regions:          catalog.Regions,
+		ChainRevision:        catalog.Revision,
+		MinShoppers:          catalog.Privacy.MinShoppers,
+		CurrencyDecimals:     catalog.GetCurrencyDecimals(),
+		CorrectionWindowDays: catalog.CorrectionWindowDays,
+		LatestDay:            latestDay,
+		Ranges:               map[string]cell.DayRange{},
+		FiscalPeriods:        listFiscalPeriods(catalog, today),
+		Aggregators:          listAggregatorEndpoints(catalog),
+		Regions:              catalog.Regions,
 	}
 	for _, name := range chain.RangeNames {
 		reply.Ranges[name], _ = catalog.ResolveRange(name, today) // It fails only for an unknown name.

@@ -194,6 +194,7 @@ func (e *exchange) writeTaggedReply(content reply, tag uint64) error {
 	}
 	maps.Copy(e.writer.Header(), content.header)
 	e.writer.Header().Set("Server-Timing", content.timing.String())
+	e.writer.Header().Set("Vary", "Accept-Encoding")
 	e.writer.WriteHeader(http.StatusNotModified)
 	return nil
 }
