@@ -23,7 +23,8 @@ const (
 // selectFormat returns the lowest format that has the catalog's fields, so that nodes of the previous release keep
 // reading a catalog that uses nothing new.
 func (c *Catalog) selectFormat() int {
-	if slices.ContainsFunc(c.Stores, func(store Store) bool { return len(store.WeeklyClosures)+len(store.Clearings) > 0 }) {
+	needsNewestFormat := func(store Store) bool { return len(store.WeeklyClosures)+len(store.Clearings) > 0 }
+	if slices.ContainsFunc(c.Stores, needsNewestFormat) {
 		return CatalogFormat
 	}
 	return BaseCatalogFormat

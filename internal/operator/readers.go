@@ -77,11 +77,13 @@ func (o *Operator) listOutdatedGateways(ctx context.Context, installed, next *ch
 	}
 	for _, health := range list.Stores {
 		scoped := changedStores[health.Store]
-		if scoped == nil || health.Version == 0 || inferReadableFormat(health.Software, health.CatalogFormat) >= scoped.Format {
+		if scoped == nil || health.Version == 0 {
 			continue
 		}
 		store := &scoped.Stores[0]
-		if today, _ := store.Calendar.GetSlot(time.Now()); health.IsConnected || store.Closed == nil || today <= *store.Closed {
+		today, _ := store.Calendar.GetSlot(time.Now())
+		willSync := health.IsConnected || store.Closed == nil || today <= *store.Closed
+		if willSync && inferReadableFormat(health.Software, health.CatalogFormat) < scoped.Format {
 			names = append(names, "store "+store.ID)
 		}
 	}

@@ -47,7 +47,8 @@ func FindUnfinishedDays(summary *wire.Summary, store *chain.Store, last cell.Day
 		days, found = cell.DayRange{First: first, Last: last}, true
 	}
 	for _, withheld := range summary.Withholding {
-		days.First, days.Last, found = min(days.First, cell.Day(withheld.First)), max(days.Last, cell.Day(withheld.Last)), true
+		days.First, days.Last = min(days.First, cell.Day(withheld.First)), max(days.Last, cell.Day(withheld.Last))
+		found = true
 	}
 	return days, found
 }

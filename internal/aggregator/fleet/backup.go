@@ -17,7 +17,8 @@ const (
 func (s *Service) RecordBackup() error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
-	return vfs.WriteChecksummed(s.directory, backupTimeFile, backupTimeFormat, strconv.AppendInt(nil, time.Now().Unix(), 10))
+	content := strconv.AppendInt(nil, time.Now().Unix(), 10)
+	return vfs.WriteChecksummed(s.directory, backupTimeFile, backupTimeFormat, content)
 }
 
 // GetBackupTime returns the Unix time that RecordBackup saved. It is 0 if the file is absent or damaged, so that an

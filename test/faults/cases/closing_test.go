@@ -6,23 +6,24 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
 )
 
 // waitForStatusOutput waits until the output of storesum status, whatever its exit status, has each of substrings.
-func (f *fixture) waitForStatusOutput(substrings ...string) (exitError error) {
+func (f *fixture) waitForStatusOutput(substrings ...string) (hasSucceeded bool) {
 	f.t.Helper()
 	f.waitUntil(func() error {
-		var output string
-		output, exitError = f.tryCommand("status", "--chain-dir", f.BundleDirectory)
+		output, err := f.tryCommand("status", "--chain-dir", f.BundleDirectory)
+		hasSucceeded = err == nil
 		if slices.ContainsFunc(substrings, func(text string) bool { return !strings.Contains(output, text) }) {
 			return fmt.Errorf("expected each of %q in:\n%s", substrings, output)
 		}
 		return nil
 	})
-	return exitError
+	return hasSucceeded
 }
 
 // waitForMetric waits until each running aggregator serves line.
@@ -51,15 +52,21 @@ func (f *fixture) requireChainStatus(lastDayOffset int, expected string) {
 	}
 }
 
-func TestStoreUnpluggedOnItsLastDayIsFinishedFromTheCentre(t *testing.T) {
-	f := startFixture(t, fixtureOptions{hasManualAggregatorClock: true})
+// startWithDeadStore returns a chain on day 3, in which one gateway was killed at deathTime.
+func startWithDeadStore(t *testing.T, deathTime time.Time) (f *fixture, trading, dead *store) {
+	f = startFixture(t, fixtureOptions{hasManualAggregatorClock: true})
 	f.requireNoError(f.SetAggregatorClock(f.ctx, getTime(3, 7)))
-	trading, closing := f.stores[0], f.stores[1]
+	trading, dead = f.stores[0], f.stores[1]
 	trading.tradeUntil(getTime(3, 7))
-	closing.tradeUntil(getTime(1, 21))
+	dead.tradeUntil(deathTime)
 	trading.settle()
-	closing.waitUntilAcked()
-	closing.Kill()
+	dead.waitUntilAcked()
+	dead.Kill()
+	return f, trading, dead
+}
+
+func TestStoreUnpluggedOnItsLastDayIsFinishedFromTheCentre(t *testing.T) {
+	f, _, closing := startWithDeadStore(t, getTime(1, 21))
 	f.Chain.Stores[1].Closed = formatDate(1)
 	f.applyChain()
 	f.requireChainStatus(2, "partial")
@@ -94,14 +101,7 @@ func TestStoreUnpluggedOnItsLastDayIsFinishedFromTheCentre(t *testing.T) {
 }
 
 func TestDeadStoresDaysAreClearedAndLeftOutOfComparisons(t *testing.T) {
-	f := startFixture(t, fixtureOptions{hasManualAggregatorClock: true})
-	f.requireNoError(f.SetAggregatorClock(f.ctx, getTime(3, 7)))
-	trading, dead := f.stores[0], f.stores[1]
-	trading.tradeUntil(getTime(3, 7))
-	dead.tradeUntil(getTime(1, 12))
-	trading.settle()
-	dead.waitUntilAcked()
-	dead.Kill()
+	f, trading, dead := startWithDeadStore(t, getTime(1, 12))
 	f.waitForStatusOutput("disconnected (1)")
 
 	output := f.runClusterCommand("clear-gaps", dead.ID, "--from", formatDate(2))

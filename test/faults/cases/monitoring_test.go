@@ -44,9 +44,11 @@ func TestStatusWarnsOfAnAggregatorsCertificate(t *testing.T) {
 		f.requireNoError(directory.ReissueBundles(nodes, time.Now().AddDate(-2, 0, remainingDays)))
 	}
 	reissueCertificate(20)
-	f.requireNoError(f.waitForStatusOutput(aggregator.ID+": its certificate expires on", "storesum cluster renew"))
+	if !f.waitForStatusOutput(aggregator.ID+": its certificate expires on", "storesum cluster renew") {
+		t.Error("storesum status failed with a valid certificate")
+	}
 	reissueCertificate(-5)
-	if f.waitForStatusOutput(aggregator.ID+": its certificate expired on") == nil {
+	if f.waitForStatusOutput(aggregator.ID + ": its certificate expired on") {
 		t.Error("storesum status succeeded with an expired certificate")
 	}
 

@@ -1,0 +1,53 @@
+package clearing
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+func TestClearingChangesOnlyItsOwnUnfinishedDays(t *testing.T) {
+	const secondsPerDay = 86400
+	summary := &wire.Summary{
+		Version: 7, ReleasedThrough: 20*secondsPerDay + 12*3600, Withholding: []*wire.DayRange{{First: 19, Last: 19}},
+		Gaps: []*wire.Gap{
+			{First: 5, Last: 12, Reason: wire.Gap_NO_TRANSACTIONS}, {First: 12, Last: 14, Reason: wire.Gap_DAMAGED_LOG},
+		},
+	}
+	original := proto.CloneOf(summary)
+	const unchanged = "NO_TRANSACTIONS 5-12, DAMAGED_LOG 12-14, withheld 19-19, released 20"
+	for _, test := range []struct {
+		first, last cell.Day
+		version     uint64
+		expected    string
+	}{
+		{0, 30, 6, unchanged},
+		{15, 18, 7, unchanged},
+		{21, 30, 7, unchanged},
+		{11, 13, 7, "NO_TRANSACTIONS 5-10, DAMAGED_LOG 14-14, CLEARED_SILENCE 11-11, CLEARED 12-13, " +
+			"withheld 19-19, released 20"},
+		{16, 24, 7, "NO_TRANSACTIONS 5-12, DAMAGED_LOG 12-14, CLEARED 19-21, CLEARED 23-24, released 25"},
+	} {
+		store := &chain.Store{
+			Calendar: chain.Calendar{{TimeZone: "UTC"}}, Closures: []cell.DayRange{{First: 22, Last: 22}},
+			Clearings: []chain.Clearing{{DayRange: cell.DayRange{First: test.first, Last: test.last}, Version: test.version}},
+		}
+		adjusted, actual := AdjustSummary(summary, store, 6*time.Hour), ""
+		for _, gap := range adjusted.Gaps {
+			actual += fmt.Sprintf("%s %d-%d, ", gap.Reason, gap.First, gap.Last)
+		}
+		for _, days := range adjusted.Withholding {
+			actual += fmt.Sprintf("withheld %d-%d, ", days.First, days.Last)
+		}
+		actual += fmt.Sprint("released ", adjusted.ReleasedThrough/secondsPerDay)
+		if actual != test.expected || !proto.Equal(summary, original) {
+			t.Errorf("clearing %+v gives %q, and leaves the input as %v", test, actual, summary)
+		}
+	}
+}
