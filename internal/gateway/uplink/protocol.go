@@ -28,6 +28,7 @@ type Protocol struct {
 	previousEpoch   uint64 // The last epoch that this process wrote in.
 	sent            crdt.Head
 	fromVersion     uint64
+	adoptedVersion  uint64 // The central version that this process has restored. Its cells need no ack.
 	supersededCount int
 	isFenced        bool
 	restored        restoredDays
@@ -137,7 +138,7 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 
 // getUnackedDays returns the range of the dates that have unacked cells or unreleased sales, or nil if none has.
 func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
-	delta, err := p.source.ReadDelta(p.source.GetAckedVersion(), nil)
+	delta, err := p.source.ReadDelta(max(p.source.GetAckedVersion(), p.adoptedVersion), nil)
 	if err != nil {
 		return nil, fmt.Errorf("read the unacked cells: %w", err)
 	}
@@ -225,7 +226,7 @@ func (p *Protocol) adoptState(central *wire.Delta) error {
 	if err != nil {
 		return fmt.Errorf("restore version %d: %w", head.Version, err)
 	}
-	p.restoring = nil
+	p.restoring, p.adoptedVersion = nil, head.Version
 	return p.startEpoch(grant.Epoch, head.Version)
 }
 
