@@ -103,7 +103,8 @@ func (n *Node) advanceFencedDays(s *store, r *request) {
 		n.recordFencedDays(s, days)
 		r.conflictNumber = n.state.conflicts[s.code].Number
 	}
-	savers := s.shard.selectSelfAndPeers(func(p *peer) bool {
+	// A replica that is not ready may have lost a higher number, which would later replace the report.
+	savers := s.selectReady() & s.shard.selectSelfAndPeers(func(p *peer) bool {
 		return p.state.GetIsSaved() && isRecorded(p.state.Conflicts[s.code])
 	})
 	if n.state.isSaved() && s.shard.isWriteQuorum(savers) {
