@@ -50,7 +50,7 @@ func DecodeJSONText(body []byte, value any, options ...jsontext.Options) error {
 	err := jsonv2.UnmarshalDecode(decoder, value)
 	if err == nil {
 		_, err = decoder.ReadToken()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		if err == nil {
@@ -64,7 +64,7 @@ func DecodeJSONText(body []byte, value any, options ...jsontext.Options) error {
 		}
 		return NewInvalidError("%s has a JSON %.100s; expected %s", subject, mismatch.Value, describeType(mismatch.Type))
 	}
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		return NewInvalidError("request body is empty; expected a JSON object")
 	}
 	message := strings.TrimPrefix(err.Error(), "json: ")

@@ -234,7 +234,7 @@ func (s *shardSelection) findMember(index int32) *storeMember {
 	return nil
 }
 
-// getSingleStoreWords returns, for each bit of a word, the largest sums.Bitmap that has only that bit, in its last word.
+// getSingleStoreWords returns, for each bit, the longest sums.Bitmap that has only that bit of its last word.
 var getSingleStoreWords = sync.OnceValue(func() *[64][chain.MaxStores/64 + 1]uint64 {
 	words := new([64][chain.MaxStores/64 + 1]uint64)
 	for bit := range words {

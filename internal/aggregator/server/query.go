@@ -107,7 +107,7 @@ func shareRepeatedFilters(body []byte) json.Options {
 	type plainFilter model.Filter
 	var previousText []byte
 	var previous plainFilter
-	return json.WithUnmarshalers(json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, filter *model.Filter) (err error) {
+	decodeFilter := func(decoder *jsontext.Decoder, filter *model.Filter) (err error) {
 		if !reflect.ValueOf(filter).Elem().IsZero() { // A merge would write to shared lists.
 			return errors.New("a query has filter twice")
 		}
@@ -124,7 +124,8 @@ func shareRepeatedFilters(body []byte) json.Options {
 		}
 		*filter = model.Filter(previous)
 		return err
-	}))
+	}
+	return json.WithUnmarshalers(json.UnmarshalFromFunc(decodeFilter))
 }
 
 func (h *handler) answerBatch(e *exchange) (outcome string, err error) {

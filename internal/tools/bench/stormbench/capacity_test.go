@@ -115,30 +115,45 @@ func (l *pageLoad) runPhase(b *testing.B, rate float64) (capacity float64) {
 	return answerRate / busyCores * float64(*capacityAggregators**capacityCores)
 }
 
-// BenchmarkCapacity derives the capacity of warm aggregators from their CPU time per page, and offers multiples of it.
-// Run it with -benchtime 1x.
-func BenchmarkCapacity(b *testing.B) {
+// startIdleCluster starts the aggregators that the flags describe, and waits until they have built their sums.
+func startIdleCluster(b *testing.B, adjustOptions func(*Options, *LocalOptions)) *Local {
 	options, localOptions, _ := GetPreset("reference")
 	options.Stores, options.Days, options.BasketsPerStore = *capacityStores, *capacityDays, *capacityBaskets
-	options.OfflineStores, options.Binary = options.Stores/4, clustertest.GetBinary(b)
+	options.OfflineStores = options.Stores / 4
 	localOptions.Aggregators, localOptions.CoresPerAggregator = *capacityAggregators, *capacityCores
 	localOptions.AggregatorFlags, localOptions.CacheDirectory = strings.Fields(*capacityFlags), *capacityCache
+	adjustOptions(&options, &localOptions)
+	if options.Binary == "" {
+		options.Binary = clustertest.GetBinary(b)
+	}
 	local, err := StartLocal(b.Context(), options, localOptions)
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer local.Close()
+	b.Cleanup(func() { _ = local.Close() })
 	versions, err := local.readVersions(b.Context())
 	if err := errors.Join(err, local.waitForRollups(b.Context())); err != nil {
 		b.Fatal(err)
 	}
 	local.round = local.Model.GetNextRound(slices.Max(versions))
-	load, schedule := &pageLoad{Local: local, b: b}, local.newSchedule(options.Rate)
-	for len(load.pages) < capacityPageCount {
+	return local
+}
+
+// listPages returns the first pageCount pages of the mix.
+func (l *Local) listPages(pageCount int) (pages [][]client.Query) {
+	for schedule := l.newSchedule(l.options.Rate); len(pages) < pageCount; {
 		if query := schedule.GetNext().Query; query.Kind == workload.Page {
-			load.pages = append(load.pages, query.Batch)
+			pages = append(pages, query.Batch)
 		}
 	}
+	return pages
+}
+
+// BenchmarkCapacity derives the capacity of warm aggregators from their CPU time per page, and offers multiples of it.
+// Run it with -benchtime 1x.
+func BenchmarkCapacity(b *testing.B) {
+	local := startIdleCluster(b, func(*Options, *LocalOptions) {})
+	load := &pageLoad{Local: local, b: b, pages: local.listPages(capacityPageCount)}
 	load.sendUntil(time.Now().Add(3*phaseDuration), 0)
 	var capacity float64
 	b.Run("closed_loop", func(b *testing.B) {

@@ -1,8 +1,9 @@
+//go:build unix
+
 package stormbench
 
 import (
 	"cmp"
-	"errors"
 	"flag"
 	"math"
 	"path/filepath"
@@ -12,13 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
-	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
 var (
-	pageCostBinary  = flag.String("binary", "", "the storesum executable of BenchmarkPageCost (default: built from this tree)")
+	pageCostBinary  = flag.String("binary", "", "the storesum executable of BenchmarkPageCost, if not this tree's")
 	pageCostProfile = flag.String("profile-dir", "", "a directory for its aggregators' CPU profiles, by mix")
 )
 
@@ -31,25 +30,10 @@ func readOwnCPUTime() time.Duration {
 // BenchmarkPageCost sends the pages of each mix one at a time to idle aggregators. It reports their CPU
 // time and the client's, and the compressed size of the replies. Run it with -benchtime 1000x.
 func BenchmarkPageCost(b *testing.B) {
-	options, localOptions, _ := GetPreset("reference")
-	options.Stores, options.Days, options.BasketsPerStore = *capacityStores, *capacityDays, *capacityBaskets
-	options.OfflineStores, options.Mix, options.Binary = options.Stores/4, workload.ExploreMix, *pageCostBinary
-	options.ProfileDirectory, options.ProfileDuration = *pageCostProfile, 5*time.Second
-	if options.Binary == "" {
-		options.Binary = clustertest.GetBinary(b)
-	}
-	localOptions.Aggregators, localOptions.CoresPerAggregator = *capacityAggregators, 0
-	localOptions.CacheDirectory = *capacityCache
-	local, err := StartLocal(b.Context(), options, localOptions)
-	if err != nil {
-		b.Fatal(err)
-	}
-	defer local.Close()
-	versions, err := local.readVersions(b.Context())
-	if err := errors.Join(err, local.waitForRollups(b.Context())); err != nil {
-		b.Fatal(err)
-	}
-	local.round = local.Model.GetNextRound(slices.Max(versions))
+	local := startIdleCluster(b, func(options *Options, localOptions *LocalOptions) {
+		options.Mix, options.Binary, localOptions.CoresPerAggregator = workload.ExploreMix, *pageCostBinary, 0
+		options.ProfileDirectory, options.ProfileDuration = *pageCostProfile, 5*time.Second
+	})
 	for _, mix := range []string{workload.PageMix, workload.ExploreMix} {
 		local.options.Mix, local.options.ProfileDirectory = mix, filepath.Join(*pageCostProfile, mix)
 		b.Run(mix, local.measurePageCost)
@@ -58,12 +42,7 @@ func BenchmarkPageCost(b *testing.B) {
 
 func (l *Local) measurePageCost(b *testing.B) {
 	const pageCount = 1000
-	var pages [][]client.Query
-	for schedule := l.newSchedule(l.options.Rate); len(pages) < pageCount; {
-		if query := schedule.GetNext().Query; query.Kind == workload.Page {
-			pages = append(pages, query.Batch)
-		}
-	}
+	pages := l.listPages(pageCount)
 	var profiling sync.WaitGroup
 	defer profiling.Wait()
 	profiling.Go(func() { l.collectProfiles(b.Context()) })
