@@ -11,7 +11,8 @@ func (*repairFixture) SaveState(_ *wire.ReplicaState, done func(error)) { done(n
 // A peer that is recovering may have forgotten a conflict with a higher number, which would replace the report.
 func TestOnlyAReadyPeerConfirmsAFencedGatewaysReport(t *testing.T) {
 	f := newRepairFixture(t, 1)
-	f.sendRequest(0, &wire.GatewayMessage{Body: &wire.GatewayMessage_FencedDays{FencedDays: &wire.DayRange{First: 4, Last: 5}}})
+	report := &wire.GatewayMessage_FencedDays{FencedDays: &wire.DayRange{First: 4, Last: 5}}
+	f.sendRequest(0, &wire.GatewayMessage{Body: report})
 	for _, isReady := range []bool{false, true} {
 		p := f.node.getPeer("b")
 		f.receiveMessage("b", &wire.PeerMessage{Body: &wire.PeerMessage_Status{Status: &wire.Status{

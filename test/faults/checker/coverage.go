@@ -76,7 +76,7 @@ func (m *storeModel) checkListing(source *answer, state *storeState) error {
 	return m.checkBehind(source, state.getReleasedThrough(), hasEnded)
 }
 
-// checkGapListing requires that the answer lists exactly the gaps that state has on day, with their effect on its status.
+// checkGapListing requires that the answer lists exactly the gaps of state on day, and has their status.
 func (m *storeModel) checkGapListing(source *answer, state *storeState, day int, isEarlierRange bool) error {
 	expected, listed := listSummaryReasons(state.summary, day), source.listReasons(m.store.ID, day)
 	since := state.summary.GetRecordingSince()
