@@ -1,0 +1,40 @@
+# Teaching the fault checker the gap rules, comparisons and stored sums
+
+## Problem
+
+The gap rules, the comparison rules and the read path were replaced. The checker still expected that a cleared day is exact and that a store
+which lost nothing has no gap: one run gave 65,543 violations. It sent no comparison, no control totals and no catalog edit, and damaged no file of sums.
+
+## Options
+
+| Question | Options | Chosen |
+|---|---|---|
+| A reliable store may now have gaps | Allow any `no_transactions` gap; or compute the silence from the tills' record | Compute it, for every version. Tills now fall silent for 1 to 3 hours. A longer outage over a night forces a release, which would exempt the store from the privacy checks. |
+| A cleared day is never exact | Drop exactness from the final check; or keep a store that never clears | One unreliable store sends control totals and must end exact. The other clears, and its cleared days are still compared with the tills'. |
+| Comparisons | Check only that changes are differences; or model the documented table | The model. It takes minor postings and overdue days from the store's version, because the documents do not fix them from outside. |
+| Damage to sums | Replace files by rename; or write in place | In place. A process that has mapped a file never sees a rename. |
+
+The rules came from the documents. The product's source was read to diagnose disagreements, and for how sums are stored.
+
+## What it found
+
+| Check | Cause | Test |
+|---|---|---|
+| `missing_sales` | A stale replica and one on an empty disk confirmed a fenced gateway's report. A peer's higher number replaced it, and a day that lacked 88 of 195 baskets was unlisted. | `replica.TestOnlyAReadyPeerConfirmsAFencedGatewaysReport` |
+| `comparison` | A conflict was listed as a gap, but compared until a version had adopted it. | `query.TestDayOfAFencedGatewayIsLeftOutBeforeAVersionListsIt` |
+| `gaps` | An adopted refund with no day of payment was counted on one day and replayed on another, so correct control totals differed. The first fix missed days whose sales a settle had posted. | `gateway.TestReplayOfARefundWithoutADayOfPaymentIsVerified` |
+| `gaps` | A restored gateway that was fenced before its first ack reported the whole history. | `uplink.TestGatewayFencedBeforeItsFirstAckReportsNoAdoptedDay` |
+
+Damaged sums and catalog edits caused no violation.
+
+## Wrong guesses in the model
+
+- A posting that passes over a whole range does not make it inexact.
+- A day that is withheld after its late window has closed. So a day under 10 shoppers counts as 0 in the total comparison until it is booked.
+- A downtime keeps a day open in comparisons too.
+- A department of one category has no footfall.
+
+## What remains
+
+A replica numbers each report that it receives, confirmed or not, and a higher number replaces a lower one's range. By reading the code, retries at an isolated
+replica could so replace a wider range that the others confirmed later. No run has shown it.
