@@ -33,6 +33,7 @@ type CatalogReply = {
   fiscal_periods: FiscalPeriod[];
   aggregators: { id: string; url: string }[];
   token_regions?: string[];
+  token_is_operator?: boolean;
   regions: Member[];
   stores: Store[];
   store_groups?: Member[];
@@ -62,7 +63,8 @@ type View = {
 
 /** New values of URL parameters. An empty string or list restores the default. */
 type ViewChanges = Record<string, string | string[]>;
-type UpdateView = (changes: ViewChanges, settings?: { shouldReplace?: boolean }) => void;
+/** Consecutive updates with one editKey, such as the keystrokes in a field, share a history entry. */
+type UpdateView = (changes: ViewChanges, editKey?: unknown) => void;
 
 type Measure = {
   label: string;
@@ -117,6 +119,8 @@ type Query = DayRange & {
   limit?: number;
   offset?: number;
   stores_of?: number;
+  /** Only in an export, as a URL parameter: the store group to compute the lift against. */
+  control?: string;
 };
 
 /** Values by column name. */

@@ -46,6 +46,10 @@ paths:
   /v1/export:
     parameters:
       - {name: format, in: query, schema: {type: string, enum: [csv, xlsx, parquet], default: csv}}
+      - name: control
+        in: query
+        description: A store group. The table is then the lift of the query's stores over it, and needs compare_days.
+        schema: {type: string}
     get:
       operationId: getExport
       summary: Export the query in the URL as a readable table
@@ -513,6 +517,7 @@ components:
           type: array
           items: {type: string}
           description: The ids of the regions that the token is limited to. It is absent for the whole chain.
+        token_is_operator: {type: boolean, description: Present only with the operator token.}
         currency_decimals: {type: integer, description: The digits of the minor unit.}
         latest_day:
           type: string

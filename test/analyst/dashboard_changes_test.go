@@ -49,7 +49,7 @@ func TestDashboardShowsOnlyRealChanges(t *testing.T) {
 	for _, card := range []string{"#total-sales", "#total-returns", "#total-net", "#total-return_rate"} {
 		p.waitForText(card, "Like for like 0.0% Total change 0.0%")
 	}
-	p.waitForText("#total-returns", "Returns 144.00 By return date 252.00 Last week 252.00")
+	p.waitForText("#total-returns", "Returns 144.00 By return date 252.00 A week earlier 252.00")
 	p.openPage("measure=returns")
 	p.waitForText(selectRow("location", "south"), "144.00")
 	p.waitForValue(`document.querySelectorAll('#location [data-column=change]').length`, "0")

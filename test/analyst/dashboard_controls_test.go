@@ -148,7 +148,7 @@ func checkReleasedURLs(p *page) {
 		"&location_level=store&location_rank=gain&product_level=category&product_rank=loss&product_search=milk" +
 		"&heat_day=2024-01-30&heat_order=coverage&heat_page=0&coverage=open&coverage_search=oak&live=off")
 	p.waitForText("#series h2", "Net sales by day: North · Oak Street · Dairy · Prémium milk")
-	p.waitForText("#total-sales", "Last year")
+	p.waitForText("#total-sales", "A year earlier")
 	p.waitForText("#location", "Oak Street ≥ 3,264.00")
 	p.waitForText("#heat", "Tue 30 Jan", "No store with a problem")
 	p.waitForText("#store-table tbody", "Oak Street N2 North")
@@ -196,14 +196,4 @@ func checkOneConditionalBatch(p *page) {
 		.map(({ name, responseStatus }) => new URL(name).pathname.split('/').pop() + ' ' + responseStatus)`,
 		"[catalog 200,batch 200,batch 304")
 	p.waitForText("#total-sales", "13,502.72")
-}
-
-func checkPhone(p *page) {
-	p.runActions(chromedp.EmulateViewport(390, 844, chromedp.EmulateTouch))
-	p.openPage(reportWeek + "&compare=both")
-	p.runActions(chromedp.Tap(chromedp.CSS(".u-over")))
-	p.waitForText(".tooltip", "Wed 31 Jan 2024")
-	p.waitForValue(`[document.querySelector('.tooltip').getBoundingClientRect()]
-		.every(({ left, right }) => left >= 0 && right <= 390) && document.documentElement.scrollWidth <= 390`, "true")
-	p.waitForText("#series header", "Sun 28 Jan to Sat 3 Feb 2024")
 }

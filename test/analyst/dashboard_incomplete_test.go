@@ -18,6 +18,9 @@ func TestDashboardWithIncompleteStores(t *testing.T) {
 		{"exported rows without amounts", checkExportedAbsences},
 		{"exported row statuses", checkExportedRowStatuses},
 		{"exported times", func(p *page) { checkExportedTimes(accessFixture{p.t.(*testing.T), cluster}) }},
+		{"lift API", func(p *page) { checkLiftAPI(accessFixture{p.t.(*testing.T), cluster}) }},
+		{"steps to date", checkStepsToDate},
+		{"phone", checkPhoneText},
 		{"heat map pages", checkHeatMapPages},
 		{"store health", checkBehindStoreHealth},
 		{"region token", func(p *page) { checkRegionToken(p, cluster) }},
@@ -77,7 +80,7 @@ func checkHeatMapPages(p *page) {
 
 func checkBehindStoreHealth(p *page) {
 	p.openPage("page=stores")
-	p.waitForText("#store-health tbody tr", "STUCK Behind")
+	p.waitForText("#store-health tbody tr", "STUCK <b>South</b> Behind It is connected")
 	p.waitForText("#store-health", "Behind (1)")
 	p.waitForText("[data-store=S00]", "Connected")
 }

@@ -20,6 +20,8 @@ func TestDashboard(t *testing.T) {
 		{"closure", checkClosure},
 		{"refund basis", checkRefundBasis},
 		{"lift", checkLift},
+		{"lift export", checkLiftExport},
+		{"comparison labels", checkComparisonLabels},
 		{"folded figures", checkFoldedFigures},
 		{"start of recording", checkStartOfRecording},
 		{"sign-in", checkSignIn},
@@ -29,6 +31,10 @@ func TestDashboard(t *testing.T) {
 		{"sorting", checkSorting},
 		{"date inputs", checkDateInputs},
 		{"keyboard", checkKeyboard},
+		{"history entries", checkHistoryEntries},
+		{"double clicks", checkDoubleClicks},
+		{"captured keys", checkCapturedKeys},
+		{"focus after removal", checkFocusAfterRemoval},
 		{"released URLs", checkReleasedURLs},
 		{"invalid URLs", checkInvalidURLs},
 		{"export", checkExport},
@@ -53,15 +59,29 @@ func checkWeeklyReport(p *page) {
 	p.waitForText("#range-text", "FY2023-W53 Sun 28 Jan to Sat 3 Feb 2024")
 	p.selectOption("compare", "both")
 	p.waitForText("#total-sales", "Sales 13,502.72",
-		"Last week 12,544.00 Like for like +15.9% Total change +7.6%",
-		"Last year 10,035.20 Like for like +44.9% Total change +34.6%")
+		"A week earlier 12,544.00 Like for like +15.9% Total change +7.6%",
+		"A year earlier 10,035.20 Like for like +44.9% Total change +34.6%")
 	p.waitForText("#comparison-note", "Sun 21 Jan to Sat 27 Jan 2024", "Sun 29 Jan to Sat 4 Feb 2023")
 	p.waitForText("#total-footfall", "3,328")
-	p.waitForText("#total-basket", "4.06 Last week 3.50")
+	p.waitForText("#total-basket", "4.06 A week earlier 3.50")
 	p.waitForText("#total-return_rate", "0.29%")
 	p.waitForText(selectRow("location", "south"), "3,449.60 25.5% 3.85 1.15% +10.0% +10.0% +314 +37.5% +37.5% +941")
 	p.click(`#location [value="attribute.format"]`)
 	p.waitForText("#location", "Sales by format", "express 7,589.12", "large 5,913.60")
+}
+
+func checkComparisonLabels(p *page) {
+	p.openPage("from=2024-01-21&to=2024-02-03")
+	p.waitForText("#comparison-note", "A week earlier: Sun 14 Jan to Sat 27 Jan 2024", "The periods overlap")
+	p.selectOption("compare", "previous")
+	p.waitForText("#comparison-note", "2 weeks earlier: Sun 7 Jan to Sat 20 Jan 2024")
+	p.waitForText("#location", "Change from 2 weeks earlier")
+
+	// Only the second of these weeks was recorded a year earlier.
+	p.openPage("from=2024-01-21&to=2024-02-03&compare=364&store=N2")
+	p.waitForText("#total-sales",
+		"6,092.80 Part in both periods This period 2,956.80 A year earlier 2,508.80", "Total change +17.9%")
+	p.waitForText("#comparison-note", "Only the part in both periods is compared")
 }
 
 func checkFiscalGrains(p *page) {
@@ -90,7 +110,7 @@ func checkFiscalGrains(p *page) {
 func checkClosure(p *page) {
 	p.openPage("from=2024-02-01&region=north&location_level=store")
 	p.waitForText("#coverage", "Complete")
-	p.waitForText("#total-sales", "591.36 Last week 1,344.00 Like for like +32.0% Total change -56.0%")
+	p.waitForText("#total-sales", "591.36 A week earlier 1,344.00 Like for like +32.0% Total change -56.0%")
 	p.waitForText(selectRow("location", "N2"), "Oak Street Closed", "-100.0% -448")
 }
 
@@ -124,7 +144,6 @@ func checkLift(p *page) {
 	// A region narrows both sides, unless it is the test itself.
 	p.openPage(reportWeek + "&store_group=promotion&control=control&region=north")
 	p.waitForText("#lift", "Lift over Control: North", "Control, 1 store Control · North", "+32.0% 2,956.80 +10.0%")
-	requireSubstrings(p.t, p.downloadCSV("lift"), "Control,control,2956.80,")
 	p.openPage(reportWeek + "&store_group=promotion&control=control&attribute.format=express")
 	p.waitForText("#lift", "+32.0% 3,449.60 +10.0%")
 	p.openPage(reportWeek + "&region=south&control=promotion")
@@ -139,7 +158,7 @@ func checkFoldedFigures(p *page) {
 	p.waitForText("#coverage", "Complete", "Folded sales may also belong")
 	p.waitForText(selectRow("location", "S1"), "Mill Park Folded or zero up to 184.80")
 	p.openPage(reportWeek + "&category=bread")
-	p.waitForText("#total-sales", "Sales 4,822.40 Last week")
+	p.waitForText("#total-sales", "Sales 4,822.40 A week earlier")
 
 	// Kefir is known for each day, and for no hour.
 	p.openPage("from=2024-01-30&category=kefir")
@@ -157,5 +176,5 @@ func checkStartOfRecording(p *page) {
 	p.waitForText("#total-sales", "Sales No data")
 	p.waitForText("#location", "North No data")
 	p.openPage("from=2023-02-04")
-	p.waitForText("#total-sales", "1,433.60 Last week not compared")
+	p.waitForText("#total-sales", "1,433.60 A week earlier not compared")
 }

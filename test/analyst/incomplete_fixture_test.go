@@ -33,6 +33,7 @@ func startIncompleteChain(t *testing.T) *localcluster.Cluster {
 		addStore(id, "south", "express")
 	}
 	file := buildDashboardChain(stores...)
+	file.StoreGroups = []chain.FileStoreGroup{{ID: "rejecting", Stores: []string{"GAP"}}}
 	file.Closures = []chain.FileClosure{{From: "2027-01-04", To: "2027-01-31", Stores: []string{"SHUT"}}}
 	now := getInstant(7, 8, 30)
 	options := localcluster.Options{Chain: file, ManualClock: getInstant(3, 8, 0), AggregatorClock: now}

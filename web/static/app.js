@@ -5,6 +5,7 @@ import { consumeTokenFragment, getToken, SESSION_EVENT, setToken } from './api.j
 import { Alert } from './controls.js';
 import { Dashboard } from './dashboard.js';
 import { html } from './html.js';
+import { preserveFocus, suppressRepeatedClicks } from './input.js';
 import { Brand } from './toolbar.js';
 
 /** @param {{ reason?: string }} props */
@@ -31,6 +32,8 @@ function renderApp(reason) {
   render(page, /** @type {HTMLElement} */ (document.getElementById('app')));
 }
 
+suppressRepeatedClicks();
+preserveFocus();
 consumeTokenFragment();
 addEventListener('hashchange', consumeTokenFragment);
 addEventListener(SESSION_EVENT, (event) => renderApp(/** @type {CustomEvent} */ (event).detail));

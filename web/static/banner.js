@@ -68,14 +68,14 @@ function StoreTable({ stores, catalog, view, updateView }) {
     <td>${getName(catalog, 'region', entry.store.region)}</td>
     <td><${StoreBadge} entry=${entry} /></td>
     <td>${describeStoreCoverage(entry)}</td>
-    <td class="number">${entry.version ?? 'unknown'}</td>
+    <td class="number" data-label="Version">${entry.version ?? 'unknown'}</td>
   </tr>`;
   const limitNote = `The first ${MAX_TABLE_ROWS} of ${formatInteger(matches.length)}. Search for others.`;
   return html`<div id="store-table">
     <${SearchBox} name="coverage_search" label="Find a store" value=${text}
-      onSearch=${(/** @type {string} */ coverage_search) => updateView({ coverage_search }, { shouldReplace: true })} />
+      onSearch=${(/** @type {string} */ coverage_search) => updateView({ coverage_search }, 'coverage_search')} />
     <div class="scroll" tabindex="0" role="region" aria-label="Stores">
-      <table class="ruled">
+      <table class="ruled stacked">
         <thead><tr>
           <th>Store</th><th>Region</th><th>State</th><th>Detail</th><th class="number">Version</th>
         </tr></thead>

@@ -80,18 +80,28 @@ export function compileFilter(filter, hierarchy) {
 const normalizeText = (text) => text.normalize('NFD').replace(/\p{M}/gu, '').toLowerCase();
 
 /**
- * Returns the members whose id, name and parent's name contain every word of text, in any order, case and accents.
+ * Returns a predicate for the names that together contain every word of text, in any order, case and accents.
+ * @type {(text: string) => (...names: (string | undefined)[]) => boolean}
+ */
+export function compileSearch(text) {
+  const words = normalizeText(text).match(/\S+/g);
+  if (!words) return () => true;
+  return (...names) => {
+    const nameText = normalizeText(names.join(' '));
+    return words.every((word) => nameText.includes(word));
+  };
+}
+
+/**
+ * Returns the members whose id, name and parent's name match text.
  * @type {(catalog: Catalog, dimension: string, text: string) => Member[]}
  */
 export function searchMembers(catalog, dimension, text) {
-  const members = [...catalog.members[dimension].values()];
-  const words = normalizeText(text).match(/\S+/g);
-  if (!words) return members;
+  const matchesNames = compileSearch(text);
   const { parent } = getHierarchy(dimension);
-  return members.filter((member) => {
-    const names = normalizeText(`${member.id} ${member.name ?? ''} ${getName(catalog, parent, member[parent] ?? '')}`);
-    return words.every((word) => names.includes(word));
-  });
+  return [...catalog.members[dimension].values()].filter((member) =>
+    matchesNames(member.id, member.name, getName(catalog, parent, member[parent] ?? '')),
+  );
 }
 
 /** @type {(store: Store, day: string) => boolean} */

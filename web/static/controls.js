@@ -129,7 +129,7 @@ export function Stepper({ noun, previous, next, updateView, children }) {
   /** @type {(label: string, symbol: string, changes?: ViewChanges) => Markup} */
   const renderButton = (label, symbol, changes) => html`<button aria-label=${`${label} ${noun}`} disabled=${!changes}
     onClick=${() => changes && updateView(changes)}>${symbol}</button>`;
-  return html`<div class="stepper">
+  return html`<div class="stepper" tabindex="-1">
     ${renderButton('Previous', '‹', previous)}${children}${renderButton('Next', '›', next)}
   </div>`;
 }
@@ -146,10 +146,10 @@ export function Panel({ id, title, filter, catalog, result, controls, exportQuer
   const renderFormats = (close) =>
     html`<${ExportFormats} title=${heading} query=${exportQuery} catalog=${catalog} onSaved=${close} />`;
   const menu = html`<${Menu} name="export" text="Export" label="Export ${title}" renderContent=${renderFormats} />`;
-  return html`<section id=${id} class="card panel" aria-labelledby=${`${id}-title`}>
+  return html`<section id=${id} class="card panel" tabindex="-1" aria-labelledby=${`${id}-title`}>
     <header>
       <hgroup>
-        <h2 id=${`${id}-title`} tabindex="-1">${heading}</h2>
+        <h2 id=${`${id}-title`}>${heading}</h2>
         <p class="note">
           ${result && formatRange(result.query)}
           ${result?.status === 'partial' && html`<span class="badge">Partial</span>`}

@@ -12,6 +12,7 @@ import { stepRange } from './grains.js';
 import { HeatMapPanel } from './heatmap.js';
 import { HelpPopovers } from './help.js';
 import { html } from './html.js';
+import { isKeyboardCaptured } from './input.js';
 import { Leaderboard } from './leaderboard.js';
 import { LiftPanel } from './lift.js';
 import { MEASURES, setCurrencyDecimals } from './measures.js';
@@ -30,16 +31,23 @@ const CATALOG_INTERVAL_MS = 60_000;
 /** @returns {[View, UpdateView]} */
 function useView() {
   const [search, setSearch] = useState(location.search);
+  // The editKey that created the current history entry. No other update may replace that entry.
+  const entryEditKey = useRef(/** @type {unknown} */ (undefined));
   useLayoutEffect(() => {
-    const readLocation = () => setSearch(location.search);
+    function readLocation() {
+      entryEditKey.current = undefined;
+      setSearch(location.search);
+    }
     addEventListener('popstate', readLocation);
     return () => removeEventListener('popstate', readLocation);
   }, []);
   /** @type {UpdateView} */
-  function updateView(changes, { shouldReplace = false } = {}) {
+  function updateView(changes, editKey) {
     const url = new URL(location.href);
     url.search = applyChanges(location.search, changes);
-    if (url.search !== location.search) history[shouldReplace ? 'replaceState' : 'pushState'](null, '', url);
+    if (url.search === location.search) return;
+    history[editKey && editKey === entryEditKey.current ? 'replaceState' : 'pushState'](null, '', url);
+    entryEditKey.current = editKey;
     setSearch(location.search);
   }
   return [useMemo(() => parseView(search), [search]), updateView];
@@ -50,7 +58,7 @@ function useShortcuts({ scope, catalog, updateView }) {
   useLayoutEffect(() => {
     /** @param {KeyboardEvent} event */
     function handleKey({ key, ctrlKey, metaKey, altKey }) {
-      if (ctrlKey || metaKey || altKey || document.activeElement?.matches('input, select')) return;
+      if (ctrlKey || metaKey || altKey || isKeyboardCaptured()) return;
       const measure = Object.keys(MEASURES)[Number(key) - 1];
       const direction = { '[': -1, ']': 1 }[key];
       if (measure) updateView({ measure });
@@ -153,7 +161,7 @@ function Report({ view, updateView, catalog, reloadCatalog }) {
   const content = rangeError ? html`<${Alert}>${rangeError}<//>` : panels;
   return html`<${Toolbar} ...${props} isStale=${Boolean(resource.error)} />
     <div class="sticky"><${FilterBar} ...${props} /><${ResourceAlert} resource=${resource} /></div>
-    <main aria-busy=${isLoading}>
+    <main tabindex="-1" aria-busy=${isLoading}>
       ${unknownParameters.length > 0 && unknownAlert}${invalidParameters.length > 0 ? invalidAlert : content}
     </main>
     <${HelpPopovers} catalog=${catalog} />`;

@@ -13,9 +13,9 @@ const OBJECT_URL_LIFETIME_MS = 60_000;
  * Saves the result of query. The file's name has title, and then the range and status from the server's name.
  * @type {(query: Query, format: string, title: string) => Promise<void>}
  */
-async function downloadExport(query, format, title) {
+async function downloadExport({ control, ...query }, format, title) {
   const { response, content } = await sendRequest({
-    path: `v1/export?format=${format}`,
+    path: `v1/export?${new URLSearchParams({ format, ...(control && { control }) })}`,
     body: JSON.stringify(query),
     maxSilenceMs: MAX_SILENCE_MS,
   });

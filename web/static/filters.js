@@ -84,7 +84,7 @@ export function FilterPath(props) {
     return html`<button key=${index} aria-current=${index === selections.length}
       onClick=${() => updateView(changes)}>${text}</button>`;
   }
-  return html`<nav class="path" id=${`${name}-path`} aria-label=${`${name} filter`}>
+  return html`<nav class="path" tabindex="-1" id=${`${name}-path`} aria-label=${`${name} filter`}>
     ${[rootText, ...selections.map(({ text }) => text)].map(renderStep)}
     <${Menu} key="menu" name="filter" text="Choose" label=${rootLabel.replace('All', 'Choose')}
       renderContent=${() => html`<${MemberPicker} ...${props} />`} />

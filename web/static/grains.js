@@ -10,8 +10,18 @@ import {
   getWeekday,
   shiftRange,
 } from './dates.js';
+import { formatCount } from './measures.js';
 
 const MAX_HOURLY_DAYS = 31;
+
+/** @type {Record<string, string>} The grain whose first days a named range selects. */
+const TO_DATE_GRAINS = {
+  week_to_date: 'week',
+  month_to_date: 'month',
+  period_to_date: 'fiscal_period',
+  quarter_to_date: 'fiscal_quarter',
+  year_to_date: 'fiscal_year',
+};
 
 /** @type {Record<string, string>} */
 export const GRAINS = {
@@ -72,7 +82,7 @@ export function getBucket(catalog, grain, day) {
  * Returns the grain of which range is exactly one month, or one fiscal week, period, quarter or year.
  * @type {(catalog: Catalog, range: DayRange) => string | undefined}
  */
-export function findWholeGrain(catalog, { from, to }) {
+function findWholeGrain(catalog, { from, to }) {
   const outerRange = { from: addDays(from, -1), to: addDays(to, 1) };
   return ['fiscal_week', 'fiscal_period', 'fiscal_quarter', 'fiscal_year', 'month'].find((grain) => {
     const days = [outerRange.from, from, to, outerRange.to];
@@ -82,16 +92,61 @@ export function findWholeGrain(catalog, { from, to }) {
 }
 
 /**
- * Returns the range before (direction -1) or after (1) range: the adjacent month or fiscal unit if range is one,
- * and otherwise as many days.
- * @type {(catalog: Catalog, range: DayRange, direction: number) => DayRange}
+ * Returns the dates of the week, month or fiscal unit that holds day. grain must be available on day.
+ * @type {(catalog: Catalog, grain: string, day: string) => DayRange}
  */
-export function stepRange(catalog, range, direction) {
-  const grain = findWholeGrain(catalog, range);
-  if (!grain) return shiftRange(range, direction * countDays(range));
-  const nearDay = addDays(direction < 0 ? range.from : range.to, direction);
-  const { label } = getBucket(catalog, grain, nearDay);
-  let farDay = nearDay;
-  while (getBucket(catalog, grain, addDays(farDay, direction)).label === label) farDay = addDays(farDay, direction);
-  return direction < 0 ? { from: farDay, to: nearDay } : { from: nearDay, to: farDay };
+function getBucketRange(catalog, grain, day) {
+  const { label } = getBucket(catalog, grain, day);
+  const [from, to] = [-1, 1].map((direction) => {
+    let end = day;
+    while (getBucket(catalog, grain, addDays(end, direction)).label === label) end = addDays(end, direction);
+    return end;
+  });
+  return { from, to };
+}
+
+/**
+ * Returns the grain of a range to date, or of one that was stepped from it. The dates alone do not tell: the first days
+ * of a period are also those of a week.
+ * @type {(catalog: Catalog, scope: Scope) => string | undefined}
+ */
+function findToDateGrain(catalog, scope) {
+  const grain = TO_DATE_GRAINS[scope.options.range];
+  if (!grain || !isGrainAvailable(catalog, grain, scope)) return undefined;
+  const bucket = getBucketRange(catalog, grain, scope.from);
+  return bucket.from === scope.from && scope.to <= bucket.to ? grain : undefined;
+}
+
+/**
+ * Returns a name such as "FY2026-P11" or "FY2026-P11, first 5 days", or an empty string.
+ * @type {(catalog: Catalog, scope: Scope) => string}
+ */
+export function nameRange(catalog, scope) {
+  const toDateGrain = findToDateGrain(catalog, scope);
+  const grain = toDateGrain ?? findWholeGrain(catalog, scope);
+  if (!grain) return '';
+  const name = (grain === 'week' ? 'Week of ' : '') + getBucket(catalog, grain, scope.from).tick;
+  return toDateGrain ? `${name}, first ${formatCount(scope.dayCount, 'day')}` : name;
+}
+
+/**
+ * Returns the changes that select the range before (direction -1) or after (1) that of scope. That is the adjacent
+ * month or fiscal unit if the range is one, the same days of the adjacent one if it is a range to date, and otherwise
+ * as many days.
+ * @type {(catalog: Catalog, scope: Scope, direction: number) => ViewChanges}
+ */
+export function stepRange(catalog, scope, direction) {
+  const toDateGrain = findToDateGrain(catalog, scope);
+  const grain = toDateGrain ?? findWholeGrain(catalog, scope);
+  const bucket = grain ? getBucketRange(catalog, grain, scope.from) : scope;
+  const day = addDays(direction < 0 ? bucket.from : bucket.to, direction);
+  if (!grain || !isGrainAvailable(catalog, grain, { from: day, to: day })) {
+    return shiftRange(scope, direction * scope.dayCount);
+  }
+  const { from, to } = getBucketRange(catalog, grain, day);
+  if (!toDateGrain) return { from, to };
+  const { range } = scope.options;
+  if (from === catalog.ranges[range].from) return { from: '', to: '' };
+  const lastDay = addDays(from, countDays(catalog.ranges[range]) - 1);
+  return { range, from, to: containsDay({ from, to }, lastDay) ? lastDay : to };
 }

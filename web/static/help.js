@@ -23,14 +23,15 @@ const buildGlossary = (minShoppers) => ({
   change: [
     'Like for like and total change',
     `Like for like compares only the stores and hours that traded and reported in both periods. Total change compares
-    all stores, so it includes openings, closings and shut days. Neither counts hours that a store has yet to send.`,
+    all stores, so it includes openings, closings and shut days. Neither counts hours that a store has yet to send.
+    So where a card shows "Part in both periods", the total change is that part's, and not the large figure's.`,
   ],
   own_days: [
     'Own days',
     `The store-days on which a category had enough shoppers to be named. It has a change only if that is 80% of them in
     both periods. One that is named far less often than before has probably fallen, or run out of stock.`,
   ],
-  year: ['Last week and last year', 'The same weekdays, 7 and 364 days earlier.'],
+  year: ['A week and a year earlier', 'The same weekdays, 7 and 364 days earlier.'],
   returns: [
     'Returns by sale date or return date',
     `By sale date, a return lowers the day on which the item was sold, so recent days keep changing. By return date, it

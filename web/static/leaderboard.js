@@ -38,7 +38,6 @@ function selectMember({ hierarchy, board, scope, catalog, updateView }, level, i
     updateView({ [child]: scope.filter[child]?.join() === id ? '' : id });
     return;
   }
-  document.getElementById(`${name}-title`)?.focus({ preventScroll: true }); // The focused row is about to be replaced.
   updateView({
     [child]: '',
     ...(level === child && { [parent]: catalog.members[child].get(id)?.[parent] ?? '' }),
@@ -137,8 +136,7 @@ function BoardTable(props) {
   ];
   /** @param {string} sort */
   const onSort = (sort) => updateView({ [`${hierarchy.name}_sort`]: sort, [`${hierarchy.name}_rank`]: '' });
-  const showMore = () =>
-    updateView({ store_limit: String(result.rows.length * STORE_LIMIT_FACTOR) }, { shouldReplace: true });
+  const showMore = () => updateView({ store_limit: String(result.rows.length * STORE_LIMIT_FACTOR) });
   return html`${hiddenNote}<${FigureTable} scope=${scope} label=${capitalizeText(levelName)} columns=${board.columns}
     items=${items} footerItems=${footerItems.filter(({ row }) => row && !searchText)}
     order=${{ column: sortColumn, isAscending: board.isAscending, onSort }}>
@@ -220,7 +218,7 @@ export function Leaderboard(props) {
       <${Segments} label="Level" options=${Object.fromEntries(levels)} value=${board.level} onChange=${selectLevel} />
       ${scope.comparisons.length > 0 && rankControl}
       <${SearchBox} name=${searchName} label=${`Find a ${parent} or ${child}`} value=${view.options[searchName]}
-        onSearch=${(/** @type {string} */ text) => updateView({ [searchName]: text }, { shouldReplace: true })} />
+        onSearch=${(/** @type {string} */ text) => updateView({ [searchName]: text }, searchName)} />
     </div>
     ${board.searchText && html`<${ParentMatches} ...${props} board=${board} />`}
     <${BoardTable} ...${props} board=${board} />

@@ -90,16 +90,21 @@ export function LiftPanel(props) {
     scope,
     catalog,
   } = props;
-  // An export can hold both sides only if the test stores are one or more store groups.
-  const { store_group: testGroups, store: testStores } = scope.filter;
-  const filter = { ...control.query.filter, store_group: [...(testGroups ?? []), scope.options.control] };
-  const canExport = testGroups && !testStores;
+  const { from, to, filter, compare_days, refund_basis } = totals.query;
+  const exportQuery = {
+    from,
+    to,
+    filter,
+    compare_days,
+    refund_basis,
+    allow_partial: true,
+    control: scope.options.control,
+  };
   // The heading names only what applies to both sides.
   const sharedFilter = pickDimensions(getControlFilter(scope), (dimension) => dimension !== 'store_group');
   const title = `Lift over ${getName(catalog, 'store_group', scope.options.control)}`;
   return html`<${Panel} id="lift" title=${title} filter=${sharedFilter} catalog=${catalog}
-    result=${control.status === 'complete' ? totals : control}
-    exportQuery=${canExport ? { ...control.query, filter, group_by: ['store_group'] } : null}>
+    result=${control.status === 'complete' ? totals : control} exportQuery=${compare_days ? exportQuery : null}>
     <${LiftTable} ...${props} />
   <//>`;
 }

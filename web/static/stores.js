@@ -2,7 +2,7 @@
 
 import { useState } from 'preact/hooks';
 import { sendRequest, setToken, useResource } from './api.js';
-import { formatTokenRegions, getName } from './catalog.js';
+import { compileSearch, formatTokenRegions, getName } from './catalog.js';
 import { Alert, EmptyState, PageLink, ResourceAlert, SearchBox, Segments } from './controls.js';
 import { formatDay, formatRange } from './dates.js';
 import { html } from './html.js';
@@ -11,7 +11,8 @@ import { Brand } from './toolbar.js';
 
 const REFRESH_INTERVAL_MS = 15_000;
 const PAGE_SIZE = 100;
-const COLUMNS = ['Store', 'State', 'Last contact', 'Released through', 'Version', 'Software', 'Certificate', 'Gaps'];
+const DETAILS = ['Last contact', 'Released through', 'Version', 'Software', 'Certificate'];
+const COLUMNS = ['Store', 'State and next step', ...DETAILS];
 /** @type {Record<string, string>} The most severe comes first. */
 const PROBLEMS = {
   unavailable: 'No server has it',
@@ -23,12 +24,29 @@ const PROBLEMS = {
   unfinished: 'Closed with unfinished days',
   certificate: 'Certificate',
 };
+const REPLAY_STEP = "Replay these days from the tills' journal, and send their control totals.";
+/** @type {Record<string, string>} The next step for a key of PROBLEMS, or for a gap's reason. */
+const NEXT_STEPS = {
+  unavailable: 'Start the aggregators that "storesum status" lists as down.',
+  behind: "It is connected, and has not released an overdue hour. Check the gateway's clock, disk and log.",
+  never_connected: 'Enrol and start its gateway, or give the store a later "opened" date in the chain file.',
+  disconnected: `Check the gateway's power and network link. While it runs, it keeps recording. If it is dead, run
+    "storesum cluster replace-gateway" and replay the tills' journal, or finish its days with "cluster clear-gaps".`,
+  revoked: 'Enrol the replacement gateway.',
+  unfinished: 'Connect its gateway, and leave it connected until its last day has closed.',
+  certificate:
+    'Correct the cause under Certificate, or run "storesum cluster renew --store" and install the new bundle.',
+  no_transactions: `If the store was shut, add a closure to the chain file. Otherwise check the tills. ${REPLAY_STEP}`,
+  control_total_mismatch: 'Send the missing transactions, or corrected control totals.',
+  rejected_transactions: 'Correct the transactions that the gateway has rejected, and send them again.',
+  restored_backup: 'Reconnect the gateway. It sends what the backup lacks.',
+};
 const timeFormat = new Intl.DateTimeFormat('en-GB', { dateStyle: 'medium', timeStyle: 'short' });
 
 /** @typedef {DayRange & { store: string, reason: string }} StoreGap */
 /**
  * @typedef {{ store: string, name?: string, region: string, problems: string[], connected: boolean, version: number,
- *   last_contact?: string, released_through?: string, software?: string, gaps: StoreGap[],
+ *   last_contact?: string, released_through?: string, software?: string, gaps: StoreGap[], unfinished?: DayRange,
  *   certificate?: { expiry: string, self_renewing: boolean, renewal_error?: string } }} StoreHealth
  */
 /** @typedef {{ stores: StoreHealth[], unreachable_aggregators: string[] }} StoreList */
@@ -52,23 +70,59 @@ function Certificate({ certificate }) {
     <p class="note">${certificate.renewal_error ?? (certificate.self_renewing ? '' : 'Needs manual renewal')}</p>`;
 }
 
-/** @param {{ health: StoreHealth, onClear: (gap: StoreGap) => void }} props */
-function StoreRow({ health, onClear }) {
-  const badges = health.problems.map((name) => html`<span class="badge gap">${PROBLEMS[name] ?? name}</span> `);
-  const healthyBadge = health.connected
-    ? html`<span class="badge current">Connected</span>`
-    : html`<span class="badge">Not trading</span>`;
+/** @typedef {{ health: StoreHealth, catalog: Catalog, onClear: (gap: StoreGap) => void }} RowProps */
+
+/**
+ * The operator's last resort for days. The API clears them through the gateway, so an offline store needs the command.
+ * @param {RowProps & { days: DayRange, gap?: StoreGap }} props
+ */
+function ClearingStep({ health: { store, connected }, catalog, onClear, days, gap }) {
+  if (!catalog.token_is_operator) return null;
+  if (!connected) {
+    return html`<p class="note">If its gateway is gone for good, accept the days as they are:${' '}
+      <code>storesum cluster clear-gaps ${store} --from ${days.from} --to ${days.to}</code></p>`;
+  }
+  if (!gap) return null;
+  return html`<p class="note">If that is impossible, accept the days as they are:${' '}
+    <button onClick=${() => onClear(gap)}>Clear</button></p>`;
+}
+
+/** @param {RowProps} props */
+function StoreState(props) {
+  const { problems, gaps, connected, unfinished } = props.health;
+  if (problems.length === 0) {
+    return html`<span class=${`badge ${connected ? 'current' : ''}`}>${connected ? 'Connected' : 'Not trading'}</span>`;
+  }
+  /** @param {string} name */
+  const renderProblem = (name) => html`<div class="problem">
+    <span class="badge gap">${PROBLEMS[name] ?? name}</span>
+    <p class="note">${NEXT_STEPS[name]}</p>
+    ${name === 'unfinished' && html`<${ClearingStep} ...${props} days=${unfinished} />`}
+  </div>`;
   /** @param {StoreGap} gap */
-  const renderGap = (gap) => html`<p>${describeGap(gap)} <button onClick=${() => onClear(gap)}>Clear</button></p>`;
+  const renderGap = (gap) => html`<div class="problem">
+    <span class="badge gap">Gap</span> ${describeGap(gap)}
+    <p class="note">${NEXT_STEPS[gap.reason] ?? REPLAY_STEP}</p>
+    <${ClearingStep} ...${props} days=${gap} gap=${gap} />
+  </div>`;
+  return [problems.filter((name) => name !== 'gaps').map(renderProblem), gaps.map(renderGap)];
+}
+
+/** @param {RowProps} props */
+function StoreRow(props) {
+  const { health, catalog } = props;
+  const details = [
+    formatTime(health.last_contact),
+    formatTime(health.released_through),
+    health.version,
+    health.software ?? '–',
+    html`<${Certificate} certificate=${health.certificate} />`,
+  ];
   return html`<tr data-store=${health.store}>
-    <th scope="row">${health.store} <span class="muted">${health.name}</span></th>
-    <td>${badges.length > 0 ? badges : healthyBadge}</td>
-    <td>${formatTime(health.last_contact)}</td>
-    <td>${formatTime(health.released_through)}</td>
-    <td>${health.version}</td>
-    <td>${health.software ?? '–'}</td>
-    <td><${Certificate} certificate=${health.certificate} /></td>
-    <td>${health.gaps.map(renderGap)}</td>
+    <th scope="row">${health.store} <span class="muted">${health.name}</span>
+      <p class="note">${getName(catalog, 'region', health.region)}</p></th>
+    <td><${StoreState} ...${props} /></td>
+    ${details.map((detail, index) => html`<td data-label=${DETAILS[index]}>${detail}</td>`)}
   </tr>`;
 }
 
@@ -82,30 +136,27 @@ function StoreTable({ stores, catalog, onClear }) {
   const choices = Object.entries({ '': 'All', ...PROBLEMS })
     .filter(([name]) => name === problem || selectStores(name).length > 0)
     .map(([name, text]) => [name, `${text} (${formatInteger(selectStores(name).length)})`]);
-  /** @param {StoreHealth} health */
-  const matchesSearch = ({ store, name, region, software }) =>
-    [store, name, region, getName(catalog, 'region', region), software]
-      .join(' ')
-      .toLowerCase()
-      .includes(search.trim().toLowerCase());
-  const rows = selectStores(problem).filter(matchesSearch);
+  const matchesNames = compileSearch(search);
+  const rows = selectStores(problem).filter(({ store, name, region, software }) =>
+    matchesNames(store, name, region, getName(catalog, 'region', region), software),
+  );
   rows.sort((a, b) => getSeverityRank(a) - getSeverityRank(b));
   const regionText = formatTokenRegions(catalog);
   const connectedCount = stores.filter(({ connected }) => connected).length;
   /** @param {StoreHealth} health */
-  const renderRow = (health) => html`<${StoreRow} key=${health.store} health=${health} onClear=${onClear} />`;
-  return html`<section id="store-health" class="card panel">
+  const renderRow = (health) => html`<${StoreRow} key=${health.store} ...${{ health, catalog, onClear }} />`;
+  return html`<section id="store-health" class="card panel" tabindex="-1">
     <header>
       <hgroup>
         <h2>Store health${regionText && `: ${regionText}`}</h2>
         <p class="note">${formatInteger(connectedCount)} of ${formatCount(stores.length, 'store')} connected.
-          Times are in your time zone.</p>
+          Times are in your time zone.${!catalog.token_is_operator && ' The next steps are for your operator.'}</p>
       </hgroup>
       <${Segments} label="Problem" options=${Object.fromEntries(choices)} value=${problem} onChange=${setProblem} />
       <${SearchBox} name="search" label="Store, region or software" value=${search} onSearch=${setSearch} />
     </header>
     <div class="scroll">
-      <table class="ruled">
+      <table class="ruled stacked">
         <thead><tr>${COLUMNS.map((text) => html`<th scope="col">${text}</th>`)}</tr></thead>
         <tbody>${rows.slice(0, rowLimit).map(renderRow)}</tbody>
       </table>
@@ -124,7 +175,7 @@ export function StoresPage({ catalog, updateView }) {
   /** @param {StoreGap} gap */
   function clearGap({ store, from, to }) {
     const question = `Declare ${formatRange({ from, to })} complete for store ${store}?`;
-    if (!confirm(`${question} The store discards its rejected transactions of those days.`)) return;
+    if (!confirm(`${question} Missing sales stay missing, and its rejected transactions are discarded.`)) return;
     setClearingError('');
     const reply = sendRequest({ path: 'v1/admin/gaps/clear', body: JSON.stringify({ store, from, to }) });
     reply.then(reload, ({ message }) => setClearingError(`The gap was not cleared: ${message}`));

@@ -4,7 +4,7 @@ import { LOCATIONS, PRODUCTS } from './catalog.js';
 import { PageLink, Select, Stepper } from './controls.js';
 import { formatRange } from './dates.js';
 import { FilterPath } from './filters.js';
-import { findWholeGrain, getBucket, stepRange } from './grains.js';
+import { nameRange, stepRange } from './grains.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { COMPARISONS, checkRange, NAMED_RANGES, ROLLING_RANGES } from './view.js';
@@ -16,10 +16,12 @@ const REFUND_BASES = { sale_date: 'Returns by sale date', return_date: 'Returns 
 export const Brand = () => html`<h1 class="brand"><img src="static/icon.svg" alt="" />storesum</h1>`;
 
 /** @param {ControlProps} props */
-function RangeSelect({ scope: { options }, updateView }) {
+function RangeSelect({ scope, catalog, updateView }) {
+  const { options } = scope;
   const isCustom = options.from || options.to;
   const rollingRanges = Object.entries(ROLLING_RANGES).map(([days, text]) => [`days:${days}`, text]);
-  const choices = { ...NAMED_RANGES, ...Object.fromEntries(rollingRanges), ...(isCustom && { '': 'Custom range' }) };
+  const customChoice = isCustom && { '': nameRange(catalog, scope) || 'Custom range' };
+  const choices = { ...NAMED_RANGES, ...Object.fromEntries(rollingRanges), ...customChoice };
   /** @param {string} choice */
   function selectRange(choice) {
     const days = choice.split(':')[1] ?? '';
@@ -38,17 +40,15 @@ function DateInputs({ scope, catalog, updateView }) {
   const [draft, setDraft] = useState({ from, to });
   const [error, setError] = useState('');
   // The edits between one focus and blur share a history entry.
-  const hasHistoryEntry = useRef(false);
+  const editKey = useRef(Symbol());
   function commitDraft() {
     if (draft.from === from && draft.to === to) return setError('');
     setError(checkRange(draft));
-    if (checkRange(draft)) return;
-    updateView(draft, { shouldReplace: hasHistoryEntry.current });
-    hasHistoryEntry.current = true;
+    if (!checkRange(draft)) updateView(draft, editKey.current);
   }
   function finishEdit() {
     commitDraft();
-    hasHistoryEntry.current = false;
+    editKey.current = Symbol();
   }
   useLayoutEffect(() => {
     setDraft({ from, to });
@@ -113,7 +113,7 @@ export function FilterBar(props) {
     options=${{ '': 'No control group', ...Object.fromEntries(groups) }}
     onChange=${(/** @type {string} */ control) => updateView({ control })} />`;
   const showsBounds = scope.options.bounds === 'shown';
-  const grain = findWholeGrain(catalog, scope);
+  const rangeName = nameRange(catalog, scope);
   return html`<div class="filter-bar">
     <${FilterPath} ...${props} hierarchy=${LOCATIONS} />
     <${FilterPath} ...${props} hierarchy=${PRODUCTS} />
@@ -127,7 +127,7 @@ export function FilterBar(props) {
       <${HelpButton} topic="bounds" />
     </span>
     <span id="range-text">
-      ${grain?.startsWith('fiscal') && html`<span class="badge">${getBucket(catalog, grain, scope.from).label}</span>`}
+      ${rangeName && html`<span class="badge">${rangeName}</span>`}
       ${formatRange(scope)}
     </span>
   </div>`;

@@ -10,6 +10,8 @@ import { awaitsReturns } from './queries.js';
 
 /** A like-for-like change that covers at least this share of sales needs no caveat. */
 const WHOLE_SHARE = 0.9995;
+const PART_NOTE = `Only the part in both periods is compared: sales without a counterpart yet, such as those of an hour
+  that a store has not sent in full, are left out. `;
 const SALE_DATE_NOTE = `Returns of these dates' sales are still arriving, so returns and net sales are compared only
   by return date, which has no category. Choose "Returns by return date" to compare them in the chart and tables.`;
 
@@ -18,17 +20,23 @@ const renderLine = (label, figure) =>
   html`<span><span class="muted">${label}</span><span class="number">${figure}</span></span>`;
 
 /**
+ * Reports whether the earlier total is the counterpart of only a part of row's value, and must not be read against it.
+ * @type {(row: Row, measure: Measure, comparison: Comparison) => boolean}
+ */
+function isPartlyCompared(row, measure, comparison) {
+  const { value, high } = readFigure(row, { measure, statistic: '_previous_total', comparison });
+  return (value ?? high) !== null && getUncomparedShare(row, measure, comparison) > 0;
+}
+
+/**
  * The earlier period's value and the two changes from it.
  * @param {{ row: Row, measure: Measure, comparison: Comparison, showsBounds?: boolean }} props
  */
 export function ComparisonLines({ row, measure, comparison, showsBounds }) {
   const label = capitalizeText(comparison.label);
-  // The earlier total is the counterpart of the compared part, and must not be read against the whole value.
-  const { value, high } = readFigure(row, { measure, statistic: '_previous_total', comparison });
-  const isPartlyCompared = (value ?? high) !== null && getUncomparedShare(row, measure, comparison) > 0;
-  const comparedPart = isPartlyCompared && { _current_total: 'Compared part' };
+  const isPart = isPartlyCompared(row, measure, comparison);
   const statistics = {
-    ...comparedPart,
+    ...(isPart && { _current_total: 'This period' }),
     _previous_total: label,
     _change_bp: 'Like for like',
     _total_change_bp: 'Total change',
@@ -40,7 +48,8 @@ export function ComparisonLines({ row, measure, comparison, showsBounds }) {
     return renderLine(text, html`<${FieldText} row=${row} field=${field} showsBounds=${showsBounds} />`);
   });
   const emptyLine = renderLine(label, html`<span class="muted">not compared</span>`);
-  return html`<span class="comparison">${lines.length > 0 ? lines : emptyLine}</span>`;
+  const partHeading = isPart && html`<span class="part-heading">Part in both periods</span>`;
+  return html`<span class="comparison">${partHeading}${lines.length > 0 ? lines : emptyLine}</span>`;
 }
 
 /**
@@ -94,6 +103,11 @@ export function Totals({ results: { totals, returnDate }, stores, scope, catalog
       returnDateRow=${isAwaiting && measure.hasReturns ? selectReturnDateRow(returnDate?.total, measure) : undefined} />
   </button>`;
   const notes = scope.comparisons.map((comparison) => describeComparison(total, comparison));
+  if (scope.comparisons.some(({ to }) => to >= scope.from)) {
+    notes.push('The periods overlap. "Compare with the weeks before" avoids that. ');
+  }
+  if (scope.comparisons.some((comparison) => isPartlyCompared(total, MEASURES.sales, comparison)))
+    notes.push(PART_NOTE);
   if (isAwaiting) notes.push(SALE_DATE_NOTE);
   return html`<div id="totals" role="group" aria-label="Measure">${Object.entries(MEASURES).map(renderCard)}</div>
     ${notes.length > 0 && html`<p id="comparison-note" class="note">${notes}<${HelpButton} topic="change" /></p>`}`;

@@ -34,9 +34,9 @@ export const ROLLING_RANGES = {
 
 /** @type {Record<string, string>} */
 export const COMPARISONS = {
-  7: 'last week',
-  364: 'last year',
-  both: 'last week and last year',
+  7: 'a week earlier',
+  364: 'a year earlier',
+  both: 'a week and a year earlier',
   previous: 'the weeks before',
   none: 'nothing',
 };
@@ -119,7 +119,8 @@ function listComparisons(choice, range) {
   return names.map((name, index) => {
     // Every offset is whole weeks, so that weekdays match.
     const days = Number(name) || Math.ceil(countDays(range) / 7) * 7;
-    return { ...shiftRange(range, -days), days, label: COMPARISONS[name], suffix: index === 0 ? '' : '_2' };
+    const label = COMPARISONS[days] ?? `${days / 7} weeks earlier`;
+    return { ...shiftRange(range, -days), days, label, suffix: index === 0 ? '' : '_2' };
   });
 }
 

@@ -37,9 +37,15 @@ func writeParquet(writer io.Writer, s *sheet) error {
 	}
 	file := parquet.NewWriter(writer, buildParquetSchema(s), parquet.Compression(&parquet.Snappy),
 		parquet.DataPageVersion(1), // More readers know it than version 2.
-		parquet.KeyValueMetadata("storesum.query", formatQuery(s.query)),
-		parquet.KeyValueMetadata("storesum.status", s.result.Status),
-		parquet.KeyValueMetadata("storesum.summary", string(appendSummary([]byte("{"), s.query, s.result))+"}"))
+		parquet.KeyValueMetadata("storesum.status", s.result.Status))
+	addMetadata := func(prefix string, source *sheet) {
+		file.SetKeyValueMetadata(prefix+"query", formatQuery(source.query))
+		file.SetKeyValueMetadata(prefix+"summary", string(appendSummary([]byte("{"), source.query, source.result))+"}")
+	}
+	addMetadata("storesum.", s)
+	if s.control != nil {
+		addMetadata("storesum.control_", s.control)
+	}
 	values := make([]parquet.Value, 0, valueBatchSize)
 	for start := 0; start < s.rowCount; start += valueBatchSize {
 		end := min(start+valueBatchSize, s.rowCount)

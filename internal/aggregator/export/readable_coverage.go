@@ -74,13 +74,18 @@ func parseDayRange(from, to string) cell.DayRange {
 	return cell.DayRange{First: first, Last: last}
 }
 
+func collectSelectedStores(result *model.Result) model.StoreSet {
+	selected := slices.Clone(result.Coverage.Unavailable)
+	for code := range result.IterateVersions() {
+		selected.Add(code)
+	}
+	return selected
+}
+
 // listCoveredStores returns the selected stores that are open during the range or that coverage names.
 func (b *readableBuilder) listCoveredStores() (stores []*coveredStore) {
 	coverage, days := &b.result.Coverage, parseDayRange(b.result.From, b.result.To)
-	selected, storesByID := slices.Clone(coverage.Unavailable), map[string]*coveredStore{}
-	for code := range b.result.IterateVersions() {
-		selected.Add(code)
-	}
+	selected, storesByID := collectSelectedStores(b.result), map[string]*coveredStore{}
 	for index := range b.catalog.Stores {
 		store := &coveredStore{Store: &b.catalog.Stores[index], firstUnreleasedDay: cell.MaxDay}
 		if code, isVisible := b.result.Directory.GetStoreCode(store.ID); isVisible && selected.Contains(code) {

@@ -15,6 +15,8 @@ type sheet struct {
 	result   *model.Result
 	columns  []column
 	rowCount int
+	// control has the query and the result of a lift's control stores, for the metadata.
+	control *sheet
 }
 
 type valueType int

@@ -123,6 +123,12 @@ func convertTextToCell(text string, isInteger bool) any {
 
 func buildMetadataWorksheet(s *sheet) *worksheet {
 	entries := listMetadata(s.query, s.result)
+	if s.control != nil {
+		for _, entry := range listMetadata(s.control.query, s.control.result) {
+			entry.record = "control_" + entry.record
+			entries = append(entries, entry)
+		}
+	}
 	return &worksheet{
 		name: "Metadata", headers: [][]string{metadataColumns}, rowCount: len(entries),
 		columns: []columnFormat{{width: 28}, {width: 36}, {width: maxColumnWidth}},

@@ -30,6 +30,7 @@ type dimensionsReply struct {
 	FiscalPeriods        []fiscalPeriod           `json:"fiscal_periods"`
 	Aggregators          []aggregatorEndpoint     `json:"aggregators"`
 	TokenRegions         []string                 `json:"token_regions,omitempty"`
+	TokenIsOperator      bool                     `json:"token_is_operator,omitempty"`
 	Regions              []chain.Named            `json:"regions"`
 	Stores               []storeMember            `json:"stores"` // Indexed by store code.
 	StoreGroups          []chain.Named            `json:"store_groups,omitempty"`
@@ -73,7 +74,7 @@ func (h *handler) serveDimensions(e *exchange) error {
 	scope, now := e.getCaller().GetScope(), h.Clock.GetTime()
 	reply := buildDimensionsReply(catalog, restrictProgress(listProgress(snapshots, catalog), scope, now), now)
 	reply.restrictToScope(scope)
-	reply.TokenRegions = e.getCaller().Regions
+	reply.TokenRegions, reply.TokenIsOperator = e.getCaller().Regions, e.getCaller().IsOperator()
 	return e.writeTaggedJSON(reply)
 }
 

@@ -27,13 +27,18 @@ func (h *handler) answerExport(e *exchange) (outcome string, err error) {
 	if err != nil {
 		return "", httpapi.NewInvalidError("%v", err)
 	}
+	controlGroups := parameters["control"]
 	parameters.Del("format")
+	parameters.Del("control")
 	request, err := e.readExportQuery(parameters)
 	if err != nil {
 		return "", err
 	}
 	request.CoverageDetails = true
 	e.getCaller().record.Format = format.Name
+	if controlGroups != nil {
+		return h.answerLift(e, format, request, controlGroups)
+	}
 	result, err := h.executeQuery(e, request)
 	if err != nil {
 		return "", err
@@ -44,6 +49,33 @@ func (h *handler) answerExport(e *exchange) (outcome string, err error) {
 	})
 }
 
+// answerLift sends the lift of the stores of request. The sides share no store, so they need no common snapshot.
+func (h *handler) answerLift(
+	e *exchange, format export.Format, request *model.Query, controlGroups []string,
+) (outcome string, err error) {
+	if len(controlGroups) > 1 {
+		return "", httpapi.NewInvalidError("control is given %d times; it takes one store group", len(controlGroups))
+	}
+	lift, err := export.NewLift(*request, controlGroups[0])
+	if err != nil {
+		return "", err
+	}
+	for index := range lift.Queries {
+		lift.Results[index], err = h.executeQuery(e, &lift.Queries[index])
+		e.getCaller().record.Queries = lift.Queries[:index+1]
+		if err != nil {
+			return "", err
+		}
+	}
+	if err := lift.Check(); err != nil {
+		return "", err
+	}
+	summary := lift.GetSummary()
+	return summary.Status, e.writeFile("storesum_lift", format, summary, func(writer io.Writer) error {
+		return format.WriteLift(writer, lift, e.getCaller().GetScope().Catalog)
+	})
+}
+
 // readExportQuery returns the query in the body of a POST, or in the parameters of a GET.
 func (e *exchange) readExportQuery(parameters url.Values) (*model.Query, error) {
 	if e.request.Method != http.MethodPost {
@@ -51,7 +83,7 @@ func (e *exchange) readExportQuery(parameters url.Values) (*model.Query, error) 
 		return queryflags.ParseParameters(parameters)
 	}
 	if len(parameters) > 0 {
-		return nil, httpapi.NewInvalidError("a POST takes only the parameter format; put the query in the body")
+		return nil, httpapi.NewInvalidError("a POST takes only the parameters format and control; put the query in the body")
 	}
 	request := &model.Query{}
 	return request, e.decodeBody(request)

@@ -1,0 +1,75 @@
+package analyst_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/xuri/excelize/v2"
+)
+
+func checkLiftExport(p *page) {
+	p.openPage(reportWeek + "&store_group=promotion&control=control")
+	name, content := p.downloadFile("lift")
+	requireSubstrings(p.t, name, "storesum_lift-over-control_2024-01-28_2024-02-03_complete.csv")
+	requireSubstrings(p.t, content, "Measure,Test,Test % change from 7 days earlier (like for like),Control,"+
+		"Control % change from 7 days earlier (like for like),Lift (%),Lift (%): lower bound,Lift (%): upper bound,",
+		"\nSales,4139.52,32.00,6406.40,10.00,20.00,20.00,20.00,complete,All received,complete,Store group: Promotion,",
+		"\nFootfall,896.00,0.00,1664.00,0.00,0.00,", "\nAverage basket,4.62,32.00,3.85,10.00,20.00,")
+
+	// The server selects the control stores as the page does. 1.1 / 1.32 is 0.8333.
+	for search, expected := range map[string][2]string{
+		"store_group=promotion&control=control&region=north":      {"2,956.80 +10.0% +20.0%", ",2956.80,10.00,20.00,"},
+		"store=N1&control=control&attribute.format=express":       {"3,449.60 +10.0% +20.0%", ",3449.60,10.00,20.00,"},
+		"region=south&control=promotion&attribute.format=express": {"4,139.52 +32.0% -16.7%", ",4139.52,32.00,-16.67,"},
+	} {
+		p.openPage(reportWeek + "&" + search)
+		p.waitForText("#lift [data-id=sales]", expected[0])
+		requireSubstrings(p.t, p.downloadCSV("lift"), expected[1])
+	}
+	p.openPage(reportWeek + "&store_group=promotion&control=control&category=kefir&bounds=shown")
+	p.waitForText("#lift [data-id=sales] .lift", "≈ +20.0% -70.0% to +380.0%")
+	requireSubstrings(p.t, p.downloadCSV("lift"), ",20.00,-70.00,380.00,", "May lack folded amounts")
+	p.click("#lift .export-menu button")
+	p.waitForValue("document.querySelector('#lift textarea').value", "&control=control")
+}
+
+// checkLiftAPI runs on the chain of startIncompleteChain, whose store group has the store GAP.
+func checkLiftAPI(f accessFixture) {
+	const target = "GET /v1/export?from=2027-01-06&compare_days=1&control=rejecting&"
+	content, header := f.sendRequest(f.AnalystToken, target+"region=north", "", http.StatusOK)
+	requireSubstrings(f.T, header.Get("Content-Disposition"), "storesum_lift_2027-01-06_2027-01-06_partial.csv")
+	requireSubstrings(f.T, content, "\nSales,2240.00,0.00,112.00,,,,,partial,All received,complete,Region: North,")
+
+	content, _ = f.sendRequest(f.AnalystToken, target+"region=north&format=xlsx", "", http.StatusOK)
+	requireSubstrings(f.T, readXLSXMetadata(f.T, content), "status,,partial\n", "\nversion,S00,", "\ncontrol_version,GAP,")
+	content, _ = f.sendRequest(f.AnalystToken, target+"region=north&format=parquet", "", http.StatusOK)
+	file, err := parquet.OpenFile(strings.NewReader(content), int64(len(content)))
+	requireNoError(f.T, err)
+	summary, _ := file.Lookup("storesum.control_summary")
+	requireSubstrings(f.T, summary, `"GAP"`)
+
+	for parameters, expected := range map[string]string{
+		"region=south":                   "is in both the test and the control",
+		"store=S00&region=north":         "no control store matches",
+		"region=north&group_by=store":    "remove group_by",
+		"region=north&control=rejecting": "control is given 2 times",
+	} {
+		content, _ := f.sendRequest(f.AnalystToken, target+parameters, "", http.StatusBadRequest)
+		requireSubstrings(f.T, content, expected)
+	}
+	content, _ = f.sendRequest(f.AnalystToken, "GET /v1/export?range=today&control=rejecting", "", http.StatusBadRequest)
+	requireSubstrings(f.T, content, "control needs compare_days")
+}
+
+func readXLSXMetadata(t *testing.T, content string) (text string) {
+	workbook, err := excelize.OpenReader(strings.NewReader(content))
+	requireNoError(t, err)
+	rows, err := workbook.GetRows("Metadata")
+	requireNoError(t, err)
+	for _, row := range rows {
+		text += strings.Join(row, ",") + "\n"
+	}
+	return text
+}
