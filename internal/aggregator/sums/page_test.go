@@ -1,0 +1,93 @@
+package sums
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+)
+
+func encodeTestPage(input *Vector) pageArray {
+	encoder := pageEncoder{seed: 7}
+	encoder.addPage(input, 0)
+	return encoder.copyArray()
+}
+
+// TestEveryWidthRoundTripsInEveryKernel compares the vector kernel, the portable one and single lanes with the input.
+func TestEveryWidthRoundTripsInEveryKernel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var input, whole, single Vector
+	for width := range 65 {
+		for _, laneCount := range []int{0, 1, 9, pageLanes} {
+			input.Reset(block.AllMeasures, pageLanes)
+			for measure, sums := range &input.Sums {
+				for lane := range laneCount {
+					sums[lane] = int64(random.Uint64() >> (64 - width))
+					if measure%2 == 1 {
+						sums[lane] -= int64(uint64(math.MaxUint64) >> (64 - width) / 2)
+					}
+				}
+			}
+			pages := encodeTestPage(&input)
+			content, isValid := pages.verifyPage(pages.findPage(0), 0)
+			whole.Reset(block.AllMeasures, pageLanes)
+			single.Reset(block.AllMeasures, pageLanes)
+			for _, sign := range []int64{1, -1, 1} {
+				content.addLanes(&whole, 0, sign)
+				for lane := range pageLanes {
+					content.addLane(&single, lane, lane, sign)
+				}
+			}
+			if !isValid || !slices.Equal(whole.buffer, input.buffer) || !slices.Equal(single.buffer, input.buffer) {
+				t.Fatalf("width %d, %d lanes: decoded %v and %v, expected %v", width, laneCount, whole, single, input)
+			}
+			if laneCount == pageLanes && width > 0 {
+				portable := make([]int64, pageLanes)
+				fieldWidth, bias := decodeWidth(content[1])
+				addFieldsPortably(portable, content[pageHeaderSize:], fieldWidth, bias, 1)
+				if !slices.Equal(portable, input.Sums[0]) {
+					t.Fatalf("width %d: the portable kernel gave %v, expected %v", width, portable, input.Sums[0])
+				}
+			}
+		}
+	}
+}
+
+// TestPageEncodingIsStable pins the example in docs/formats/sums.md.
+func TestPageEncodingIsStable(t *testing.T) {
+	var input Vector
+	input.Reset(block.AllMeasures, pageLanes)
+	copy(input.Sums[0], []int64{5, 0, 7})
+	input.Sums[1][1] = -1
+	pages := encodeTestPage(&input)
+	expected := []byte{1, 3, 0x81, 0, 0, 0, 0, 0, 0, 0xc5, 0x01, 0x00, 0xfd}
+	if actual := pages.findPage(0)[checksumSize:]; !slices.Equal(actual, expected) {
+		t.Errorf("the page is %x, expected %x", actual, expected)
+	}
+}
+
+func TestEveryFlippedBitOfAnArrayIsDetected(t *testing.T) {
+	var zeros, input Vector
+	zeros.Reset(block.AllMeasures, pageLanes)
+	input.Reset(block.AllMeasures, pageLanes)
+	input.Sums[0][3] = 1234
+	var encoder pageEncoder
+	for _, vector := range []*Vector{&input, &zeros, &zeros, &input} {
+		encoder.addPage(vector, 0)
+	}
+	pages := encoder.copyArray()
+	for bit := range 8 * (len(pages.data) - pagePadding) {
+		pages.data[bit/8] ^= 1 << (bit % 8)
+		isDetected := false
+		for index := range encoder.ends {
+			_, isValid := pages.verifyPage(pages.findPage(index), index)
+			isDetected = isDetected || !isValid
+		}
+		if !isDetected {
+			t.Errorf("flipping bit %d was not detected", bit)
+		}
+		pages.data[bit/8] ^= 1 << (bit % 8)
+	}
+}
