@@ -34,7 +34,7 @@ func LimitMemory() (MemoryShares, error) {
 	if os.Getenv("GOGC") == "" {
 		keepHeapHeadroom(0)
 	}
-	return MemoryShares{HeapBytes: int(debug.SetMemoryLimit(-1)), PageCacheBytes: int(total / 8 * 5)}, nil
+	return MemoryShares{HeapBytes: int(debug.SetMemoryLimit(-1)), PageCacheBytes: int(total / 10 * 7)}, nil
 }
 
 // heapHeadroomBytes is the least growth of the heap between two collections. A collection takes every idle core from

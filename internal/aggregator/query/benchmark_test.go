@@ -162,6 +162,7 @@ func BenchmarkPage(b *testing.B) {
 		b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "p50-ms")
 		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
 	}
+	c.publishHours(0, 1, 1) // Most pages are read beside the changes of an hour.
 	for _, mix := range []string{workload.PageMix, workload.ExploreMix} {
 		b.Run(mix, func(b *testing.B) { runPages(b, mix, func(int) {}) })
 	}

@@ -1,11 +1,9 @@
 package storage
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -31,13 +29,7 @@ func (db *DB) cacheOpenDays(maxBytes int64) {
 	day := policy.firstCurrentDay + 2 // A store's business date may lead the UTC date by a day.
 	for ; day >= policy.firstOpenDay && maxBytes > 0 && db.context.Err() == nil; day-- {
 		for _, s := range db.listShards() {
-			if d := s.snapshot.Load().findDay(day); d != nil {
-				for _, segment := range d.segments {
-					vfs.KeepCached(segment.data)
-					runtime.KeepAlive(segment)
-				}
-				maxBytes -= int64(sumSegmentSizes(d.segments))
-			}
+			maxBytes -= int64(s.snapshot.Load().KeepCached(cell.DayRange{First: day, Last: day}))
 		}
 	}
 	db.firstCachedDay.Store(int32(day + 1))
@@ -47,7 +39,7 @@ func (db *DB) cacheOpenDays(maxBytes int64) {
 func (v *storeSnapshot) prefetchUncachedDays(delta *wire.Delta) {
 	for _, input := range delta.Blocks {
 		if input.Day < v.snapshot.shard.db.firstCachedDay.Load() {
-			v.snapshot.Prefetch(v.storeIndex, cell.Day(input.Day))
+			v.snapshot.PrefetchIfUncached(v.storeIndex, cell.Day(input.Day))
 		}
 	}
 }

@@ -22,13 +22,22 @@ func (s *segment) prefetchFile() {
 	}
 }
 
-// Prefetch starts to read a day's cells of one store or AllStores from the disk, so that a scan does not wait for one
-// page at a time. It ignores damage, which the read that needs the cells reports.
-func (s *ShardSnapshot) Prefetch(storeIndex int, day cell.Day) {
+// PrefetchDay starts to read all of a day's cells from the disk.
+func (s *ShardSnapshot) PrefetchDay(day cell.Day) {
 	for _, d := range s.listDays(day, day) {
 		for _, segment := range d.segments {
-			if storeIndex == AllStores {
-				segment.prefetchFile()
+			segment.prefetchFile()
+		}
+		runtime.KeepAlive(d)
+	}
+}
+
+// PrefetchIfUncached starts to read a store's day from the disk, so that a scan of several does not wait for one page
+// at a time. It skips the days that KeepCached has read, and ignores damage, which the read of the cells reports.
+func (s *ShardSnapshot) PrefetchIfUncached(storeIndex int, day cell.Day) {
+	for _, d := range s.listDays(day, day) {
+		for _, segment := range d.segments {
+			if time.Since(processStart) < time.Duration(segment.nextPrefetchTime.Load()) {
 				continue
 			}
 			_ = vfs.CatchFault(func() error {
@@ -41,4 +50,17 @@ func (s *ShardSnapshot) Prefetch(storeIndex int, day cell.Day) {
 		}
 		runtime.KeepAlive(d)
 	}
+}
+
+// KeepCached reads the cells of days, so that the kernel evicts other pages first, and returns their size. It has to be
+// repeated within prefetchInterval.
+func (s *ShardSnapshot) KeepCached(days cell.DayRange) (byteCount int) {
+	for _, d := range s.listDays(days.First, days.Last) {
+		for _, segment := range d.segments {
+			vfs.KeepCached(segment.data)
+			segment.nextPrefetchTime.Store(int64(time.Since(processStart) + prefetchInterval))
+			byteCount += segment.Size
+		}
+	}
+	return byteCount
 }

@@ -24,7 +24,7 @@ const (
 	// SlotCount is the number of slots that have sums: the hours, then cell.NoSlot, which includes the refunds paid.
 	SlotCount = int(cell.NoSlot) + 1
 
-	baseFormat encoding.Format = "SSBASE_1"
+	baseFormat encoding.Format = "SSBASE_2"
 )
 
 // daySet has bit i for day i of a period.
@@ -63,8 +63,12 @@ type table struct {
 	IsStored  bool
 }
 
+// getHoursLane returns the lane of a slot. cell.NoSlot comes first, so that a page ends with the day's last hour.
+func getHoursLane(slot int) int { return (slot + 1) % SlotCount }
+
 // hoursTable locates the pages of one day whose lanes are slots: one for each set and column, and then one for each
-// store and each column before firstDepartment. Without HasClassHours, a class has only the columns before the products.
+// store and each column before firstDepartment. Without HasClassHours, a class has only the columns before the
+// products. A store's AnyCategory has only cell.NoSlot.
 type hoursTable struct {
 	FirstPage int32
 	// Slots has the lanes with cells. It is 0 if the day has expired.

@@ -93,7 +93,7 @@ func (b *builder) countRows() int { return b.countSets() + len(b.schema.Stores) 
 
 func (b *builder) addDay(day cell.Day, index int) error {
 	h, columns := b.header, b.schema.Columns
-	b.cells.Prefetch(storage.AllStores, day)
+	b.cells.PrefetchDay(day)
 	b.current.reset(b.countRows(), columns.getCount())
 	b.setHours.reset(b.countSets()*columns.getCount(), SlotCount)
 	b.storeHours.reset(h.StoreCount*int(firstDepartment), SlotCount)
@@ -125,7 +125,7 @@ func (b *builder) addDay(day cell.Day, index int) error {
 			continue
 		}
 		h.Hours[index].Slots |= 1 << slot
-		b.finishSetHours(slot)
+		b.finishSetHours(getHoursLane(slot))
 		if h.DetailDays.has(index) {
 			if err := b.sumSlot(day, slot); err != nil {
 				return err
@@ -134,24 +134,24 @@ func (b *builder) addDay(day cell.Day, index int) error {
 		}
 	}
 	h.Hours[index].FirstPage = int32(len(b.encoder.ends))
-	laneCount := bits.Len64(uint64(h.Hours[index].Slots))
+	laneCount := 1 + bits.Len64(uint64(h.Hours[index].Slots&block.HourSlots))
 	for position := range b.countSets() * columns.getCount() {
 		if position < columns.getCount() || position%columns.getCount() < h.countClassHourColumns() {
-			b.addPages(b.setHours.getRow(position), 1, max(laneCount, 1))
+			b.addPages(b.setHours.getRow(position), 1, laneCount)
 		}
 	}
 	for position := range h.StoreCount * int(firstDepartment) {
-		b.addPages(b.storeHours.getRow(position), 1, max(laneCount, 1))
+		b.addPages(b.storeHours.getRow(position), 1, laneCount)
 	}
 	return nil
 }
 
-// finishSetHours finishes one slot of each set, and adds the classes to set 0, which has the other stores so far.
-func (b *builder) finishSetHours(slot int) {
+// finishSetHours finishes one lane of each set, and adds the classes to set 0, which has the other stores so far.
+func (b *builder) finishSetHours(lane int) {
 	count := b.schema.Columns.getCount()
 	b.slotRow = slices.Grow(b.slotRow[:0], count)[:count]
 	for set := range b.countSets() {
-		hours := b.setHours.values[set*count*SlotCount+slot:]
+		hours := b.setHours.values[set*count*SlotCount+lane:]
 		for column := range b.slotRow {
 			b.slotRow[column] = hours[column*SlotCount]
 		}
@@ -159,7 +159,7 @@ func (b *builder) finishSetHours(slot int) {
 		for column := range b.slotRow {
 			hours[column*SlotCount] = b.slotRow[column]
 			if set > 0 {
-				b.setHours.values[column*SlotCount+slot].Add(&b.slotRow[column])
+				b.setHours.values[column*SlotCount+lane].Add(&b.slotRow[column])
 			}
 		}
 	}
@@ -205,7 +205,7 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 			return
 		}
 		slot = getTableSlot(slot)
-		setHours[int(column)*SlotCount+slot].Add(values)
+		setHours[int(column)*SlotCount+getHoursLane(slot)].Add(values)
 		switch {
 		case column < firstDepartment:
 			kinds[slot].first[column].Add(values)
@@ -224,7 +224,7 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 		values := &dayRow[columns.Products[product].Own]
 		values[OwnDays], values[OwnCells] = min(values[block.CellCount], 1), 0
 		if slot, found := findFirstSlot(slots, startHour); found {
-			setHours[int(columns.Products[product].Own)*SlotCount+slot][OwnDays]++
+			setHours[int(columns.Products[product].Own)*SlotCount+getHoursLane(slot)][OwnDays]++
 			kinds[slot].categories[OwnDays]++
 		}
 	}
@@ -233,8 +233,11 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 		finishFirstColumns(first)
 		finishValues(&kinds[slot].folded, true, &first[AllProducts])
 		finishValues(&kinds[slot].categories, false, &first[AllProducts])
+		if slot != int(cell.NoSlot) {
+			first[AnyCategory] = block.Values{}
+		}
 		for column := range first {
-			b.storeHours.getRow(store*len(first) + column)[slot] = first[column]
+			b.storeHours.getRow(store*len(first) + column)[getHoursLane(slot)] = first[column]
 		}
 	}
 	columns.finishRow(dayRow)

@@ -175,6 +175,8 @@ type productTargets struct {
 	refundsPaid productTarget
 	// products lists those in a column other than AllProducts.
 	products []int
+	// productsAndFolded also lists the other folded ones.
+	productsAndFolded []int
 }
 
 func (t *productTargets) get(product int) *productTarget {
@@ -203,6 +205,9 @@ func (l *ColumnList) getTargets() *productTargets {
 			t.byProduct[product] = newTarget(own, department, l.GetIndex(AllProducts))
 			if max(own, department) >= 0 {
 				t.products = append(t.products, product)
+			}
+			if max(own, department) >= 0 || l.all.Products[product].IsFolded {
+				t.productsAndFolded = append(t.productsAndFolded, product)
 			}
 		}
 	})

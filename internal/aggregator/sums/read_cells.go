@@ -6,12 +6,11 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
-	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
 )
 
 // maxProductLookups is the number of products up to which single lookups are faster than decoding a whole block.
-const maxProductLookups = 32
+const maxProductLookups = 96
 
 // cellReader collects the slots of single stores that a read of one day needs from storage, and holds its buffers.
 type cellReader struct {
@@ -78,11 +77,13 @@ func (r *Reader) addCells(day cell.Day, lane int, sign int64) {
 	}
 	scan := cellScan{Reader: r, day: day, lane: lane, products: r.columns.getTargets().products}
 	scan.needsTotal = r.columns.GetIndex(AllProducts) >= 0
-	scan.readsAll = len(scan.products) > maxProductLookups ||
-		scan.needsTotal && r.output.set&(1<<FoldedSales|1<<OwnCells) != 0 ||
-		r.columns.GetIndex(AnyCategory) >= 0 && (r.base.HasUnknownProducts || r.period.hasUnknownProducts)
-	if len(c.reads) > maxProductLookups {
-		r.Cells.Prefetch(storage.AllStores, day)
+	if scan.needsTotal && r.output.set.Has(FoldedSales) {
+		scan.products = r.columns.getTargets().productsAndFolded
+	}
+	scan.readsAll = len(scan.products) > maxProductLookups || scan.needsTotal && r.output.set.Has(OwnCells) ||
+		r.base.HasUnknownProducts || r.period.hasUnknownProducts
+	for _, read := range c.reads {
+		r.Cells.PrefetchIfUncached(read.store, day)
 	}
 	compare := func(a, b cellRead) int { return cmp.Or(cmp.Compare(a.slots, b.slots), cmp.Compare(a.sign, b.sign)) }
 	slices.SortStableFunc(c.reads, compare)
@@ -215,7 +216,7 @@ func (s *cellScan) addSums() {
 // addProductLanes adds one product's sums from position on, which are the slots from firstSlot on, to its columns. It
 // converts the measures as finishValues does. AllProducts gets only those that the slot totals lack.
 func (s *cellScan) addProductLanes(product int, sums *block.Sums, position, firstSlot int) {
-	if position >= sums.Len() {
+	if position >= sums.Len() || !s.columns.getTargets().get(product).isRead {
 		return
 	}
 	columns := s.Schema.Columns.getProduct(product)

@@ -30,7 +30,6 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 	defer r.bitmaps.restore(r.bitmaps.size)
 	c, stores, occupied := r.newCover(), r.bitmaps.allocate(), r.bitmaps.allocate()
 	changed := r.bitmaps.allocate()
-	hasStoreSums := b.DetailDays.has(dayIndex) || r.getPlan(b.Columns).isBasic
 	classes := r.period.classes
 	if !b.HasClassHours && r.getPlan(b.Columns).hasProducts && b.StoredDays.has(dayIndex) {
 		classes = nil
@@ -51,7 +50,7 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 		slots &^= same
 		r.findOccupiedStores(dayIndex, same, occupied, changed)
 		r.coverStores(&c, classes, stores, occupied)
-		if hasStoreSums {
+		if b.DetailDays.has(dayIndex) || r.hasStoreHours(same) {
 			r.cells.takeStores(&c, changed, same)
 		} else {
 			r.cells.takeStores(&c, occupied, same)
@@ -65,6 +64,11 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 		r.addSlotCorrections(overlay.corrections, parts, lane, sign)
 	}
 	r.addCells(r.period.first+cell.Day(dayIndex), lane, sign)
+}
+
+// hasStoreHours reports whether a hoursTable has the read's columns in slots for each store.
+func (r *Reader) hasStoreHours(slots block.SlotSet) bool {
+	return r.getPlan(r.base.Columns).isBasic && (slots&block.HourSlots == 0 || r.columns.GetIndex(AnyCategory) < 0)
 }
 
 // findOccupiedStores sets changed to the stores whose slots have live changes, and occupied to at least those that have
@@ -95,7 +99,7 @@ func (r *Reader) addStoredSlots(dayIndex int, slots block.SlotSet, c *cover, lan
 		return
 	}
 	plan, slotCount, isDetailed := r.getPlan(b.Columns), bits.OnesCount64(uint64(slots)), b.DetailDays.has(dayIndex)
-	lanes := laneTargets{added: uint64(slots), first: lane * r.columns.Width, stride: r.getSlotLane(0, 1) * r.columns.Width}
+	lanes := r.newHourTargets(slots, lane)
 	for sets := c.sets; sets != 0; sets &= sets - 1 {
 		set := bits.TrailingZeros8(sets)
 		if !isDetailed || len(plan.terms) <= slotCount*len(plan.pages) {
@@ -107,7 +111,7 @@ func (r *Reader) addStoredSlots(dayIndex int, slots block.SlotSet, c *cover, lan
 			r.queueRow(&b.pages, b.getRowPage(b.BySlot[dayIndex][remaining.GetFirst()], set), plan, firstIndex, sign)
 		}
 	}
-	if plan.isBasic && (!isDetailed || c.added.Count()+c.subtracted.Count() <= slotCount*len(c.added)) {
+	if r.hasStoreHours(slots) && (!isDetailed || c.added.Count()+c.subtracted.Count() <= slotCount*len(c.added)) {
 		for side, stores := range [...]Bitmap{c.added, c.subtracted} {
 			for store := range stores.IterateStores {
 				lanes.first = r.getFirstIndex(lane, store)
@@ -125,6 +129,20 @@ func (r *Reader) addStoredSlots(dayIndex int, slots block.SlotSet, c *cover, lan
 			tables = tables[:0]
 		}
 	}
+}
+
+// newHourTargets returns the targets of slots in a page of a hoursTable.
+func (r *Reader) newHourTargets(slots block.SlotSet, lane int) laneTargets {
+	targets := laneTargets{added: uint64(slots&block.HourSlots<<1 | slots>>cell.NoSlot), first: lane * r.columns.Width}
+	if r.axis != BySlot {
+		return targets
+	}
+	targets.firstIndexes = &r.hourIndexes
+	for slot := 0; slot < SlotCount && r.hourWidth != r.columns.Width; slot++ {
+		r.hourIndexes[getHoursLane(slot)] = int32(slot * r.columns.Width)
+	}
+	r.hourWidth = r.columns.Width
+	return targets
 }
 
 func (r *Reader) getSlotLane(lane, slot int) int {

@@ -74,7 +74,10 @@ type Reader struct {
 	bitmaps bitmapStack
 	queue   []queuedPage
 	scratch Vector
-	cells   cellReader
+	// hourIndexes holds the output index of each lane of a hoursTable under BySlot, for lists of hourWidth.
+	hourIndexes [pageLanes]int32
+	hourWidth   int
+	cells       cellReader
 }
 
 var readerPool = sync.Pool{New: func() any { return new(Reader) }}
