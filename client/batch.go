@@ -101,7 +101,8 @@ var replyReaderPool = sync.Pool{New: func() any { return new(replyReader) }}
 
 func (r *replyReader) release() {
 	const maxPooledBytes = 4 << 20
-	if r.text.Reset(); r.text.Cap() <= maxPooledBytes {
+	r.text.Reset()
+	if r.text.Cap() <= maxPooledBytes {
 		replyReaderPool.Put(r)
 	}
 }

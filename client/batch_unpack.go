@@ -104,7 +104,8 @@ func (e *batchEntry) unpackColumns(result *Result) error {
 		}
 		var sums [2]int64
 		d.ReadIntegers(sums[:], []int64{0, 0})
-		if d.ReadIntegers(values, base); !d.IsComplete() {
+		d.ReadIntegers(values, base)
+		if !d.IsComplete() {
 			return fmt.Errorf("packed measure %q does not have row_count (%d) values", member.name, e.RowCount)
 		}
 		result.Measures[index] = MeasureColumn{Name: member.name, Values: values, Total: sums[0], Unallocated: sums[1]}

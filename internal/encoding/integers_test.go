@@ -16,12 +16,14 @@ func TestIntegersRoundTrip(t *testing.T) {
 		for _, base := range [][]int64{nil, expected, rapid.SliceOfN(value, len(expected), len(expected)).Draw(t, "base")} {
 			encoded, actual := AppendIntegers(nil, expected, base), make([]int64, len(expected))
 			decoder := NewDecoder(encoded)
-			if decoder.ReadIntegers(actual, base); !decoder.IsComplete() || !slices.Equal(actual, expected) {
+			decoder.ReadIntegers(actual, base)
+			if !decoder.IsComplete() || !slices.Equal(actual, expected) {
 				t.Fatalf("decoded %v with error %v from %x", actual, decoder.Err(), encoded)
 			}
 			for size := range encoded {
 				decoder = NewDecoder(encoded[:size])
-				if decoder.ReadIntegers(actual, base); decoder.Err() == nil {
+				decoder.ReadIntegers(actual, base)
+				if decoder.Err() == nil {
 					t.Fatalf("%d bytes of %x were accepted", size, encoded)
 				}
 			}

@@ -99,7 +99,8 @@ func TestClientDecodesPackedAndPlainBatchAlike(t *testing.T) {
 			if !reflect.DeepEqual(actual.Directory, expected.Directory) {
 				t.Errorf("%d rows: the directories differ", rowCount)
 			}
-			if actual.Directory = expected.Directory; fmt.Sprint(*actual) != fmt.Sprint(*expected) {
+			actual.Directory = expected.Directory
+			if fmt.Sprint(*actual) != fmt.Sprint(*expected) {
 				t.Errorf("%d rows: result %d is\n%.2000v, expected\n%.2000v", rowCount, index, *actual, *expected)
 			}
 		}

@@ -272,7 +272,8 @@ func (r *batchRun) computeTag(now chainTime) uint64 {
 		isRepeated := index > 0 && len(stores) > 0 && slices.Equal(stores, r.queries[index-1].Filter.Store)
 		query.Filter.Store, query.Columns = stores[:min(1, len(stores))], nil
 		text, _ := json.Marshal(&query) // Query has only encodable fields.
-		if input = append(input, text...); isRepeated {
+		input = append(input, text...)
+		if isRepeated {
 			stores = nil
 		}
 		for _, list := range [][]string{stores, columns} {

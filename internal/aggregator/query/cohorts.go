@@ -41,7 +41,8 @@ func listCohorts[T comparable](values iter.Seq2[int, T]) (cohorts []cohort[T]) {
 	for storeIndex, value := range values {
 		if len(cohorts) == 0 || cohorts[position].value != value {
 			var found bool
-			if position, found = positions[value]; !found {
+			position, found = positions[value]
+			if !found {
 				position, positions[value] = len(cohorts), len(cohorts)
 				cohorts = append(cohorts, cohort[T]{value: value})
 			}

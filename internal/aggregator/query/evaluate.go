@@ -261,7 +261,8 @@ func (r *rowSums) computeColumns(columns []outputColumn, rows []row) [][]int64 {
 			continue
 		}
 		// The bounds of one statistic are usually adjacent.
-		if c.bound = boundNone; len(derived) == 0 || derived[len(derived)-1].outputColumn != c {
+		c.bound = boundNone
+		if len(derived) == 0 || derived[len(derived)-1].outputColumn != c {
 			derived = append(derived, derivedColumn{outputColumn: c})
 		}
 		derived[len(derived)-1].values[columns[index].bound] = values[index]

@@ -266,7 +266,8 @@ func (s *shardSelection) addClasses() {
 	for _, member := range s.members {
 		if len(s.classes) == 0 || s.classes[index].storeClass != member.storeClass {
 			var found bool
-			if index, found = classIndexes[member.storeClass]; !found {
+			index, found = classIndexes[member.storeClass]
+			if !found {
 				index, classIndexes[member.storeClass] = len(s.classes), len(s.classes)
 				s.classes = append(s.classes, classStores{storeClass: member.storeClass})
 			}

@@ -116,7 +116,8 @@ func shareRepeatedFilters(body []byte) json.Options {
 			_, err = decoder.ReadValue()
 		} else {
 			previous = plainFilter{}
-			if err = json.UnmarshalDecode(decoder, &previous); err != nil {
+			err = json.UnmarshalDecode(decoder, &previous)
+			if err != nil {
 				previousText = nil
 				return err
 			}
