@@ -105,9 +105,9 @@ func (t *table) addCell(chain *catalog, q *query, store *catalogStore, key cellK
 	row := t.rows[rowKey]
 	row.add(amounts)
 	t.total.add(amounts)
-	hasCategoryFilter := q.Filter.leavesOneCategory(chain)
+	hasCategoryFilter, isByCategory := q.Filter.leavesOneCategory(chain), q.hasDimension("category")
 	switch {
-	case (hasCategoryFilter || q.hasDimension("category")) && chain.Products[key.product].ID != "":
+	case hasCategoryFilter && !isByCategory, isByCategory && chain.Products[key.product].ID != "":
 		row.Footfall += values.baskets
 	case q.Filter.hasProducts() || q.hasDimension("department", "category"):
 		row.Footfall = nullFootfall
