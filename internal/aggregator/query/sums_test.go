@@ -209,6 +209,31 @@ func TestDamagedSumsAreRebuilt(t *testing.T) {
 	}
 }
 
+// Another build of the same cells can have another layout, so its pages must fail the checksums of a mapped file.
+func TestMappedSumsOverwrittenByAnotherBuildAreRebuilt(t *testing.T) {
+	g := newWarmGenerator(t, 0)
+	paths, _ := filepath.Glob(filepath.Join(g.sumsDirectory, "*", "*.sums"))
+	contents := map[string][]byte{}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		assertEqual(t, errors.Join(err, os.Remove(path)), nil)
+		contents[path] = content
+	}
+	g.restartNodes()
+	for code := range g.stores {
+		g.publishAgain(code)
+	}
+	query := &model.Query{From: g.first.String(), To: g.last.String(), GroupBy: []string{"category", "store", "day"}}
+	g.checkQuery(query)
+	g.checkQueries()
+	buildCount := g.countBuilds()
+	for path, content := range contents {
+		assertEqual(t, os.WriteFile(path, content, 0o600), nil)
+	}
+	g.checkQuery(query)
+	assertEqual(t, g.countBuilds() > buildCount, true)
+}
+
 // TestConcurrentQueriesMatchTheirVersions gives each version of each store known sales, on both sides of a comparison.
 func TestConcurrentQueriesMatchTheirVersions(t *testing.T) {
 	g := newGenerator(t, 0)

@@ -96,7 +96,9 @@ func (t hoursTable) getStorePage(b *base, store int) int {
 // baseHeader describes a base. It is stored with encoding/gob, which needs exported fields.
 type baseHeader struct {
 	// Digest identifies the cells that the base was built from.
-	Digest     uint64
+	Digest uint64
+	// Seed is that of the page checksums. It is random, because the same cells have other pages in another layout.
+	Seed       uint32
 	ArraySize  int
 	StoreCount int
 	Columns    *Columns
@@ -154,7 +156,7 @@ func (b *base) getColumnPage(t table, column Column) int {
 
 // encodeBase returns the file of a header and its pages, and the base whose pages are in that file.
 func encodeBase(header *baseHeader, pages *pageEncoder) (*base, []byte, error) {
-	header.ArraySize = pages.getArraySize()
+	header.ArraySize, header.Seed = pages.getArraySize(), pages.seed
 	if header.ArraySize > math.MaxUint32 {
 		return nil, nil, fmt.Errorf("%d days need %d bytes of sums, over the limit of 4 GiB; use more shards",
 			PeriodDays, header.ArraySize)
@@ -204,6 +206,6 @@ func openBase(directory vfs.Directory, name string) (*base, error) {
 	}
 	b.compactBitmaps()
 	runtime.AddCleanup(b, func(unmap func()) { unmap() }, unmap)
-	b.mapping, b.pages = mapping, pageArray{mapping[4+headerSize:], uint32(b.Digest)}
+	b.mapping, b.pages = mapping, pageArray{mapping[4+headerSize:], b.Seed}
 	return b, nil
 }

@@ -2,6 +2,7 @@ package sums
 
 import (
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -72,7 +73,7 @@ func (b *builder) buildBase(
 		Stores: make(Bitmap, countWords(len(schema.Stores))),
 	}
 	defer func() { b.cells, b.cellReader = nil, block.CellReader{} }()
-	b.encoder.reset(uint32(digest))
+	b.encoder.reset(rand.Uint32())
 	b.staging.Reset(block.AllMeasures, pageLanes)
 	b.total.reset(b.countRows(), schema.Columns.getCount())
 	b.series.reset(PeriodDays*b.countSets(), schema.Columns.getCount())
