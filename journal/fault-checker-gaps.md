@@ -24,8 +24,8 @@ The rules came from the documents. The product's source was read to diagnose dis
 | `comparison` | A conflict was listed as a gap, but compared until a version had adopted it. | `query.TestDayOfAFencedGatewayIsLeftOutBeforeAVersionListsIt` |
 | `gaps` | An adopted refund with no day of payment was counted on one day and replayed on another, so correct control totals differed. The first fix missed days whose sales a settle had posted. | `gateway.TestReplayOfARefundWithoutADayOfPaymentIsVerified` |
 | `gaps` | A restored gateway that was fenced before its first ack reported the whole history. | `uplink.TestGatewayFencedBeforeItsFirstAckReportsNoAdoptedDay` |
-
-Damaged sums and catalog edits caused no violation.
+| `answer` | A mapped file of sums was overwritten with another build of the same cells. The page checksums were seeded with the cells' digest, so its pages passed under the wrong header, and whole store-days were missing from answers. The seed is now random. | `query.TestMappedSumsOverwrittenByAnotherBuildAreRebuilt` |
+| `missing_sales` | A restored disk ended an adopted gap with control totals from before the loss, which lacked a late sale on the other disk. | `gateway.TestControlTotalsFromBeforeALossDoNotEndItsGap` |
 
 ## Wrong guesses in the model
 

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,6 +88,28 @@ func TestReportOfASecondGatewayIsAGapUntilControlTotalsAgree(t *testing.T) {
 	s.closeWithTotals(0, 2000, 0, 20)
 	s.requireNoError(s.ReportSecondGateway(conflict))
 	s.requireGaps("second_gateway 1..1")
+}
+
+func TestControlTotalsFromBeforeALossDoNotEndItsGap(t *testing.T) {
+	s := newTestStore(t)
+	s.send(newSales("a", 20, time.Hour)...)
+	s.advanceTo(2 * oneDay)
+	s.closeWithTotals(0, 2000, 0, 20)
+	s.syncCentral()
+	oldDisk := s.disk.CopyAfterPowerLoss(nil)
+	day := int32(getTestDay(0))
+	s.requireNoError(s.ReportSecondGateway(&wire.Conflict{Number: 1, First: day, Last: day}))
+	requireGap := func() {
+		s.settle()
+		if gaps := s.formatGaps(); !strings.Contains(gaps, "second_gateway 0..0") {
+			t.Fatalf("gaps are %q, expected second_gateway 0..0 among them", gaps)
+		}
+	}
+	requireGap()
+	s.syncCentral()
+	s.replaceDisk(oldDisk)
+	s.syncCentral()
+	requireGap()
 }
 
 func TestPanicOfAGroupLeaderConfirmsNoBatch(t *testing.T) {

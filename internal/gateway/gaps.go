@@ -148,7 +148,9 @@ func (e *engine) adoptCoverage(base *wire.Summary) error {
 func (g *Gateway) ReportSecondGateway(conflict *wire.Conflict) error {
 	_, err := g.updateState(func(e *engine) error {
 		if !proto.Equal(conflict, e.draft.adoptedConflict) {
-			e.draft.gaps[wire.Gap_SECOND_GATEWAY].add(cell.Day(conflict.First), cell.Day(conflict.Last))
+			days := daySet{crdt.ToDayRange(conflict)}
+			e.draft.gaps[wire.Gap_SECOND_GATEWAY].addAll(days)
+			e.discardControlTotals(days)
 			e.draft.adoptedConflict = proto.CloneOf(conflict)
 		}
 		return nil
@@ -181,6 +183,12 @@ func (g *Gateway) ClearListedGaps(days *wire.DayRange) error {
 	return err
 }
 
+// discardControlTotals follows a clearing, or a loss on another disk: earlier totals may lack that disk's late sales.
+func (e *engine) discardControlTotals(days daySet) {
+	maps.DeleteFunc(e.state.ControlTotals, func(day cell.Day, _ ControlTotals) bool { return days.contains(day) })
+	e.needsCheckpoint = true
+}
+
 // clearGaps returns the days that it has cleared: those of days that were gaps.
 func (e *engine) clearGaps(days cell.DayRange) (cleared daySet) {
 	if days.First > days.Last {
@@ -205,8 +213,7 @@ func (e *engine) clearGaps(days cell.DayRange) (cleared daySet) {
 	}
 	gaps[wire.Gap_CLEARED_SILENCE].removeAll(gaps[wire.Gap_CLEARED])
 	e.state.ExplainedDays.addAll(cleared)
-	maps.DeleteFunc(e.state.ControlTotals, func(day cell.Day, _ ControlTotals) bool { return cleared.contains(day) })
-	e.needsCheckpoint = true
+	e.discardControlTotals(cleared)
 	e.logger.Info("operator cleared gaps", "days", cleared)
 	return cleared
 }

@@ -37,6 +37,10 @@ func (e *engine) listSuspectDays(central *wire.Summary) daySet {
 func (e *engine) continueFromCentral(central *wire.Summary) error {
 	suspectDays := e.listSuspectDays(central)
 	e.draft.addGaps(central.Gaps)
+	e.discardControlTotals(suspectDays)
+	for _, reason := range lossReasons {
+		e.discardControlTotals(newDraft(central).gaps[reason])
+	}
 	e.draft.adoptedConflict = central.AdoptedConflict
 	e.rejected.addEvictedDays(newDraft(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
 	e.logger.Warn("this disk is older than the central state; for the days listed as gaps, replay the tills' journals "+
