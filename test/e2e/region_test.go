@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"archive/zip"
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os/exec"
 	"regexp"
@@ -94,10 +97,26 @@ func (c *regionChain) sendRequest(call regionRequest) regionReply {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	requireNoError(c.t, err)
+	if response.StatusCode == http.StatusOK && strings.HasSuffix(path, "format=xlsx") {
+		body = c.extractArchive(body)
+	}
 	if contactPattern.Match(body) {
 		return regionReply{response.Status, "", contactPattern.ReplaceAllString(string(body), "")}
 	}
 	return regionReply{response.Status, response.Header.Get("ETag"), string(body)}
+}
+
+// extractArchive returns the name and the content of each part of a workbook, by name. excelize writes the sheets in a
+// random order.
+func (c *regionChain) extractArchive(content []byte) []byte {
+	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
+	requireNoError(c.t, err)
+	parts := map[string][]byte{}
+	for _, file := range archive.File {
+		parts[file.Name], err = fs.ReadFile(archive, file.Name)
+		requireNoError(c.t, err)
+	}
+	return fmt.Appendf(nil, "%s", parts) // fmt sorts the keys.
 }
 
 // listEncodings returns a request for query in each encoding of each endpoint.
