@@ -119,6 +119,9 @@ func (s *Shard) buildBase(cells *storage.ShardSnapshot, schema *Schema, first ce
 	}
 	d.buildCount.Inc()
 	saved, err := s.saveBase(s.getFileName(first), content)
+	if err == nil && saved.Seed != unsaved.Seed {
+		err = fmt.Errorf("file %s was overwritten between its writing and its mapping", s.getFileName(first))
+	}
 	if err == nil {
 		return saved, nil
 	}
