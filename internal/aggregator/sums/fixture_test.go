@@ -133,18 +133,21 @@ func (f *fixture) release(store int, days ...cell.Day) {
 			changes[key] = cell.Values{1 + f.Int64N(1<<f.IntN(40)), f.Int64N(9) - 1, 10, 10, f.Int64N(3), 1, f.Int64N(5)}
 		}
 	}
-	maps.Copy(f.cells[store], changes)
-	maps.DeleteFunc(f.cells[store], func(_ cell.Key, values cell.Values) bool { return values.IsEmpty() })
-	from := f.summaries[store].GetVersion()
-	summary := &wire.Summary{
-		Epoch: 1, Version: from + 1, Digest: cell.SumHashes(sortCells(f.cells[store])), RecordingSince: 1,
-		ReleasedThrough: int64(today)*secondsPerDay + 3600*[...]int64{3, 3, 3, 4, 5, 30, -20}[f.IntN(7)],
-	}
+	summary := &wire.Summary{ReleasedThrough: int64(today)*secondsPerDay + 3600*[...]int64{3, 3, 3, 4, 5, 30, -20}[f.IntN(7)]}
 	if day := int32(firstDay) + f.Int32N(40); f.IntN(3) == 0 {
 		reason := [...]wire.Gap_Reason{wire.Gap_NO_TRANSACTIONS, wire.Gap_DAMAGED_LOG}[f.IntN(2)]
 		summary.Gaps = []*wire.Gap{{First: day, Last: day + f.Int32N(2)*f.Int32N(20), Reason: reason}}
 	}
-	code := chain.StoreCode(store)
+	f.publish(store, changes, summary)
+}
+
+// publish makes changes a store's next version. It fills in the fields of summary that identify that version.
+func (f *fixture) publish(store int, changes map[cell.Key]cell.Values, summary *wire.Summary) {
+	maps.Copy(f.cells[store], changes)
+	maps.DeleteFunc(f.cells[store], func(_ cell.Key, values cell.Values) bool { return values.IsEmpty() })
+	code, from := chain.StoreCode(store), f.summaries[store].GetVersion()
+	summary.Epoch, summary.Version, summary.RecordingSince = 1, from+1, 1
+	summary.Digest = cell.SumHashes(sortCells(f.cells[store]))
 	delta := &wire.Delta{
 		Store: code, FromVersion: from, Summary: summary, Blocks: crdt.EncodeBlocks(sortCells(changes), from+1),
 	}
