@@ -11,7 +11,7 @@ const (
 	// costAverageCount is about the number of requests that Budget.meanCost averages.
 	costAverageCount = 32
 	// leaseDuration is how long one holder can keep others from an interactive slot. Work that was underestimated, such
-	// as a read that first builds a rollup, then shares the cores with the queue instead of blocking it.
+	// as a read that waits for the disk, then shares the cores with the queue instead of blocking it.
 	leaseDuration = 5 * time.Millisecond
 )
 

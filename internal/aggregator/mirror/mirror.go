@@ -1,5 +1,5 @@
 // Package mirror keeps non-voting copies of the shards that an aggregator does not replicate. The node then builds the
-// rollups of the whole chain, and answers every query without sub-queries.
+// sums of the whole chain, and answers every query without sub-queries.
 //
 // Reads stay monotonic by two rules. A mirror shows only states that a replica has shown, so a majority has announced
 // them. Its read barrier ends only when it shows everything that a replica showed after a later barrier of its own.

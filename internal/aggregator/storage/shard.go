@@ -115,7 +115,7 @@ func (editors shardEditors) commitSnapshots() {
 	}
 }
 
-// Publish makes each store's newest durable state at or before Head visible in new snapshots. Cells, rollups and
+// Publish makes each store's newest durable state at or before Head visible in new snapshots. Cells and
 // version change atomically. It does no I/O, and its cost does not depend on the number of cells.
 func (db *DB) Publish(heads []crdt.StoreHead) {
 	db.mutex.Lock()

@@ -18,7 +18,7 @@ const (
 	// shardsPerGroup gives even a small chain enough shards to balance, now and after a node is added.
 	shardsPerGroup = 4
 	// Regions under storeLimit/smallRegionDivisor stores share shards of up to storeLimit/packedShardDivisor stores.
-	// Both are small because a query by region cannot use the rollup of a shared shard.
+	// Both are small because a query by region cannot use the whole-shard sums of a shared shard.
 	smallRegionDivisor = 16
 	packedShardDivisor = 4
 	// tolerance absorbs rounding in sums of weights.
