@@ -32,6 +32,7 @@ The rules came from the documents. The product's source was read to diagnose dis
 - A posting that passes over a whole range does not make it inexact.
 - A day that is withheld after its late window has closed. So a day under 10 shoppers counts as 0 in the total comparison until it is booked.
 - A downtime keeps a day open in comparisons too.
+- A late return that waits for its sale makes its closed day withheld again. No return was late before tills had outages.
 - A department of one category has no footfall.
 
 ## What remains

@@ -227,11 +227,12 @@ func (t *releaseTracker) checkClosedDays() {
 		missing := sales.selectGroups(func(group *lineGroup) bool {
 			return group.cells[viewPartition] == nil || group.cells[viewPartition].day != day
 		})
-		// Late sales that a later day's close could not book make the day withheld again.
-		hasPendingSale := slices.ContainsFunc(t.groupsByDay[day], func(group *lineGroup) bool {
-			return group.sale == nil && group.cells[viewPartition] == nil && group.batch.SentAt.Before(t.state.firstSeenAt)
+		// Late sales that a later day's close could not book make the day withheld again, and so do late returns.
+		hasPendingLine := slices.ContainsFunc(t.groupsByDay[day], func(group *lineGroup) bool {
+			return (group.sale == nil || group.isLate()) && group.cells[viewPartition] == nil &&
+				group.batch.SentAt.Before(t.state.firstSeenAt)
 		})
-		if len(missing) > 0 || t.state.isWithholding(day) && !hasPendingSale {
+		if len(missing) > 0 || t.state.isWithholding(day) && !hasPendingLine {
 			t.addViolation(checkDayClose, "version %d: closed day %s lacks the lines %v, or is withheld: {%v}",
 				t.state.getVersion(), formatDay(day), missing, t.state.summary)
 		}
