@@ -15,7 +15,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/refusal"
-	"github.com/storesum/storesum/internal/wire"
 )
 
 // MaxBatchSize is the largest number of queries in a batch.
@@ -46,7 +45,7 @@ type Batch struct {
 // snapshots of earlier ones.
 type batchRun struct {
 	*Coordinator
-	layout      *layout
+	revision    *revisionState
 	reservation *budget.Reservation
 	queries     []model.Query
 	entries     []batchEntry
@@ -74,7 +73,7 @@ type batchEntry struct {
 
 func (c *Coordinator) newBatchRun(reservation *budget.Reservation, queries []model.Query) *batchRun {
 	return &batchRun{
-		Coordinator: c, layout: c.getLayout(), reservation: reservation, queries: queries,
+		Coordinator: c, revision: c.getRevision(), reservation: reservation, queries: queries,
 		entries: make([]batchEntry, len(queries)), now: c.getTime(), start: time.Now(),
 	}
 }
@@ -96,7 +95,7 @@ func (c *Coordinator) planBatch(
 
 // readClock returns the chain's time before any snapshot of the batch is fixed, in Unix seconds.
 func (r *batchRun) readClock() int64 {
-	unread := batchRun{Coordinator: r.Coordinator, layout: r.layout, now: r.now, statuses: r.layout.indexStatuses(nil)}
+	unread := batchRun{Coordinator: r.Coordinator, revision: r.revision, now: r.now, statuses: r.revision.indexStatuses(nil)}
 	unread.isClockOnly = r.isClockOnly
 	return unread.readChainTime(context.Background()).getLatest() // It waits for at most statusTimeout.
 }
@@ -104,17 +103,17 @@ func (r *batchRun) readClock() int64 {
 // getToday returns the day that named ranges count from. It is the same for the whole batch.
 func (r *batchRun) getToday() cell.Day {
 	if r.today == nil {
-		r.today = new(r.layout.catalog.GetToday(time.Unix(r.readClock(), 0)))
+		r.today = new(r.revision.catalog.GetToday(time.Unix(r.readClock(), 0)))
 	}
 	return *r.today
 }
 
 func (r *batchRun) planEntry(query *model.Query) batchEntry {
-	spec, output, err := r.layout.resolveQuery(query, r.getToday)
+	spec, output, err := resolveQuery(r.revision.layout, query, r.getToday)
 	if err != nil {
 		return batchEntry{err: err}
 	}
-	p := r.layout.newPlan(spec)
+	p := newPlan(r.revision.layout, spec)
 	return batchEntry{job: newJob(p, r.reservation), output: output, stores: p.selection}
 }
 
@@ -144,18 +143,6 @@ func (r *batchRun) computeSingleResult(ctx context.Context) (*model.Result, erro
 	return entry.result, nil
 }
 
-// addStoreLists gives the only entry of a batch its versions and its whole coverage.
-func (r *batchRun) addStoreLists(entry *batchEntry, now chainTime) {
-	lists := r.computeCoverage(now)
-	coverage := &entry.result.Coverage
-	coverage.Behind, coverage.Withholding, coverage.PostedLate = lists.Behind, lists.Withholding, lists.PostedLate
-	coverage.Unavailable, coverage.Gaps = lists.Unavailable, r.layout.expandGaps(lists.Gaps)
-	if entry.output.coverageDetails {
-		coverage.BehindSince, coverage.WithheldDays = lists.BehindSince, r.listWithheldDays(lists.Withholding)
-	}
-	entry.result.Versions = r.listVersionSegments(entry.stores)
-}
-
 func (r *batchRun) computeBatch(ctx context.Context, knownTag uint64) (*Batch, error) {
 	if knownTag != 0 {
 		x := r.newExecution(r.listEntries(false))
@@ -176,7 +163,7 @@ func (r *batchRun) computeBatch(ctx context.Context, knownTag uint64) (*Batch, e
 		return nil, err
 	}
 	now := r.readChainTime(ctx)
-	batch := &Batch{ChainRevision: r.layout.catalog.Revision, Directory: r.layout.directory}
+	batch := &Batch{ChainRevision: r.revision.catalog.Revision, Directory: r.revision.directory}
 	err := r.runOnSlot(ctx, budget.Interactive, func() {
 		batch.Tag, batch.StoreLists = r.computeTag(now), r.computeCoverage(now)
 		batch.Stores, batch.Versions = r.listVersions()
@@ -205,7 +192,7 @@ func (r *batchRun) computeResults(ctx context.Context) error {
 }
 
 func (r *batchRun) newExecution(entries []*batchEntry) *execution {
-	x := &execution{Coordinator: r.Coordinator, layout: r.layout, reservation: r.reservation}
+	x := &execution{Coordinator: r.Coordinator, revision: r.revision, reservation: r.reservation}
 	for _, entry := range entries {
 		x.jobs = append(x.jobs, entry.job)
 	}
@@ -225,7 +212,7 @@ func (r *batchRun) runRound(ctx context.Context, x *execution) (*partial, error)
 }
 
 func (r *batchRun) setSnapshots(gathered *partial) {
-	r.statuses, r.unavailable = r.layout.indexStatuses(gathered.statuses), gathered.unavailable
+	r.statuses, r.unavailable = r.revision.indexStatuses(gathered.statuses), gathered.unavailable
 }
 
 // buildResults turns sums, which are aligned with entries, into rows. Each result replaces its table in the budget.
@@ -265,7 +252,7 @@ func (r *batchRun) runOnSlot(ctx context.Context, class budget.Class, work func(
 
 // computeTag hashes everything that the answer depends on. A version names one content, so it needs no sums.
 func (r *batchRun) computeTag(now chainTime) uint64 {
-	input := []byte(r.layout.catalog.ChainID)
+	input := []byte(r.revision.catalog.ChainID)
 	for index, query := range r.queries {
 		// The two long lists take less time without JSON, and a batch usually repeats its list of stores.
 		stores, columns := query.Filter.Store, query.Columns
@@ -283,7 +270,7 @@ func (r *batchRun) computeTag(now chainTime) uint64 {
 			}
 		}
 	}
-	words := []uint64{r.layout.catalog.Revision, uint64(now.clock), uint64(now.median)}
+	words := []uint64{r.revision.catalog.Revision, uint64(now.clock), uint64(now.median)}
 	if r.today != nil {
 		words = append(words, uint64(*r.today))
 	}
@@ -315,17 +302,7 @@ func (r *batchRun) hashSelectedStores(status reportedStatus) uint64 {
 		}
 		storeIndexes.AddAll(model.StoreSet(stores.all))
 	}
-	input := make([]byte, 0, binary.MaxVarintLen64*storeIndexes.Count())
-	for index := range storeIndexes.IterateCodes() {
-		input = binary.AppendUvarint(input, status.Versions[index])
-	}
-	// A conflict adds a gap without a new version.
-	for gap := range slices.Chunk(status.gaps.entries, gapWidth) {
-		if wire.Gap_Reason(gap[gapWidth-1]) == wire.Gap_SECOND_GATEWAY && storeIndexes.Contains(uint32(gap[0])) {
-			input, _ = binary.Append(input, binary.LittleEndian, gap) // An []int32 always encodes.
-		}
-	}
-	return xxh3.Hash(input)
+	return status.hashStores(storeIndexes)
 }
 
 func (r *batchRun) getTiming() model.Timing {

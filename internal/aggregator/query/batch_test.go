@@ -69,7 +69,7 @@ func TestBatchIsOneSnapshotWhenAStoreChangesBetweenRounds(t *testing.T) {
 			for _, node := range c.nodes {
 				node.AdvanceSums()
 				if isPinLost {
-					node.getLayout().pinnedSnapshots.Clear()
+					node.getRevision().pinnedSnapshots.Clear()
 				}
 			}
 		})})

@@ -103,7 +103,7 @@ func (c benchmarkChain) maintainSums() time.Duration {
 		for _, wait := range []time.Duration{0, 4 * time.Second} { // The second round finds the shards quiet.
 			time.Sleep(wait)
 			for isPending := true; isPending; isPending = testutil.ToFloat64(node.metrics.pendingSums) > 0 {
-				if err := node.maintainShards(c.t.Context(), node.getLayout()); err != nil {
+				if err := node.maintainShards(c.t.Context(), node.getRevision()); err != nil {
 					c.t.Fatal(err)
 				}
 			}

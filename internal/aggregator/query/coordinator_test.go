@@ -179,15 +179,13 @@ func TestLongScansDoNotDelayShortOnes(t *testing.T) {
 	assertRefusal(t, err, 503, client.CodeOverloaded, "bulk work")
 }
 
-func TestMemoryLimits(t *testing.T) {
+func TestSmallQueryIsAnsweredWhileLargeOnesAreRefused(t *testing.T) {
 	c, query := newLoadedCluster(t, 1)
-	c.nodes[0].admitRequest().AddBytes(budget.MaxBytes - maxTableBytes*3/4)
-	large := &memoryReservation{request: c.nodes[0].admitRequest()}
-	large.addBytes(maxTableBytes / 2)
-	assertRefusal(t, large.checkLimits(), 503, client.CodeOverloaded, "MiB")
+	c.nodes[0].admitRequest().AddBytes(budget.MaxBytes - 384<<20)
+	large := c.nodes[0].admitRequest()
+	large.AddBytes(256 << 20)
+	assertRefusal(t, large.CheckMemory(), 503, client.CodeOverloaded, "MiB")
 	assertRows(t, c.execute(0, query), "[11111]")
-	large.addBytes(maxTableBytes)
-	assertRefusal(t, large.checkLimits(), 400, "too_many_rows", "512 MiB")
 }
 
 func TestDamagedDataIsNeverATotal(t *testing.T) {
@@ -210,7 +208,7 @@ func TestDamagedDataIsNeverATotal(t *testing.T) {
 }
 
 // A shard that moves to or from a node's mirror comes from another DB, whose days can look like successors.
-func TestRollupsAreNotCarriedToAnotherDB(t *testing.T) {
+func TestSumsAreNotCarriedToAnotherDB(t *testing.T) {
 	c, query := newLoadedCluster(t, 1)
 	c.setSales(1, 20)
 	assertRows(t, c.execute(0, query), "[11121]")

@@ -20,42 +20,51 @@ type StoreLists struct {
 	Gaps                                         []GapGroup
 }
 
-// timeRange is a half-open range of Unix times.
-type timeRange struct{ start, end int64 }
+// answer is a result with the rest of what its coverage depends on.
+type answer struct {
+	result   *model.Result
+	scope    scope
+	postings latePostings
+	// hasUnallocated is set if a cell of the range only overlaps the filter.
+	hasUnallocated bool
+}
 
 // computeCoverage sets the status and the scalar coverage of each result, and returns the union of their store lists.
-func (r *batchRun) computeCoverage(now chainTime) StoreLists {
-	lists := StoreLists{Unavailable: r.unavailable}
+// statuses is indexed by shard, and has a status for each selected store that is not in unavailable.
+func (t *tracker) computeCoverage(
+	answers []answer, statuses []*shardStatus, unavailable model.StoreSet, now chainTime,
+) StoreLists {
+	lists := StoreLists{Unavailable: unavailable}
 	gaps := gapCollector{
-		index: r.layout.getGapIndex(r.statuses), first: cell.MaxDay, beforeRecording: map[gapKey]*model.StoreSet{},
+		index: t.getGapIndex(statuses), first: cell.MaxDay, beforeRecording: map[gapKey]*model.StoreSet{},
 	}
-	entries := append(r.listEntries(false), r.listEntries(true)...)
-	for _, entry := range entries {
-		gaps.first = min(gaps.first, entry.plan.first)
+	for _, a := range answers {
+		gaps.first = min(gaps.first, a.scope.first)
 	}
-	hasClearedGap := make([]bool, len(entries))
-	for index, entry := range entries {
-		result := entry.result
-		sameIndex := slices.IndexFunc(entries[:index], func(other *batchEntry) bool {
-			return len(entry.stores.shards) == len(other.stores.shards) && entry.plan.hasSameScope(other.plan)
-		})
+	hasClearedGap := make([]bool, len(answers))
+	for index := range answers {
+		a, result := &answers[index], answers[index].result
+		sameIndex := slices.IndexFunc(answers[:index], func(other answer) bool { return a.scope.hasSameScope(&other.scope) })
 		if sameIndex >= 0 {
-			result.Status, result.Coverage = entries[sameIndex].result.Status, entries[sameIndex].result.Coverage
+			result.Status, result.Coverage = answers[sameIndex].result.Status, answers[sameIndex].result.Coverage
 			hasClearedGap[index] = hasClearedGap[sameIndex]
 		} else {
-			builder := coverageBuilder{batchRun: r, plan: entry.plan, now: now, lists: &lists, gaps: &gaps}
-			result.Status, result.Coverage = builder.coverSelection(entry.stores)
+			builder := coverageBuilder{
+				layout: t.layout, statuses: statuses, unavailable: unavailable, scope: &a.scope, now: now,
+				lists: &lists, gaps: &gaps,
+			}
+			result.Status, result.Coverage = builder.coverScope()
 			hasClearedGap[index] = builder.hasClearedGap
 		}
-		lists.PostedLate.AddAll(entry.postings.stores)
-		result.From, result.To = entry.plan.first.String(), entry.plan.last.String()
+		lists.PostedLate.AddAll(a.postings.stores)
+		result.From, result.To = a.scope.first.String(), a.scope.last.String()
 		result.IsExact = result.Status == model.StatusComplete && !hasClearedGap[index] &&
-			!entry.postings.isAcrossRangeEnd && !entry.hasUnallocated
+			!a.postings.isAcrossRangeEnd && !a.hasUnallocated
 	}
 	lists.BehindSince, lists.Gaps = make([]int64, 0, lists.Behind.Count()), gaps.listGroups()
 	for code := range lists.Behind.IterateCodes() {
-		status := r.statuses[r.layout.catalog.Stores[code].Shard]
-		released := status.ReleasedThrough[r.layout.storeLayouts[code].indexInShard]
+		store := &t.layout.storeLayouts[code]
+		released := statuses[store.shard].ReleasedThrough[store.indexInShard]
 		lists.BehindSince = append(lists.BehindSince, now.getPlausibleRelease(released))
 	}
 	return lists
@@ -63,11 +72,13 @@ func (r *batchRun) computeCoverage(now chainTime) StoreLists {
 
 // coverageBuilder finds what one selection of stores lacks in one range.
 type coverageBuilder struct {
-	*batchRun
-	plan  *plan
-	now   chainTime
-	lists *StoreLists
-	gaps  *gapCollector
+	layout      *layout
+	statuses    []*shardStatus
+	unavailable model.StoreSet
+	scope       *scope
+	now         chainTime
+	lists       *StoreLists
+	gaps        *gapCollector
 	// zones is indexed by calendar.index.
 	zones []zoneTimes
 	// lastRangeEnd and lastOverdueEnd are the latest over zones.
@@ -91,21 +102,21 @@ type zoneTimes struct {
 	overdueEnd int64
 }
 
-func (b *coverageBuilder) coverSelection(selected *selection) (status string, coverage model.Coverage) {
-	b.computeZones(selected.calendars)
+func (b *coverageBuilder) coverScope() (status string, coverage model.Coverage) {
+	b.computeZones(b.scope.selection.calendars)
 	b.firstUnreleased, b.firstRecordedDay = never, noRecordedDay
-	scope := b.newGapScope(selected)
-	for _, days := range b.plan.listRanges() {
-		rangeScope := &gapScope{days.First, days.Last, scope.stores, scope.isWholeChain}
+	whole := b.newGapScope()
+	for _, days := range b.scope.ranges {
+		rangeScope := &gapScope{days.First, days.Last, whole.stores, whole.isWholeChain}
 		b.gaps.scopes = append(b.gaps.scopes, rangeScope)
 		b.hasListedStore = b.hasListedStore || b.gaps.index.hasGap(rangeScope, false)
 		b.hasClearedGap = b.hasClearedGap || b.gaps.index.hasGap(rangeScope, true)
 	}
-	for _, stores := range selected.shards {
+	for _, stores := range b.scope.selection.shards {
 		available := b.layout.removeStores(stores, b.unavailable)
 		b.hasListedStore = b.hasListedStore || len(available.members) < len(stores.members)
 		if len(available.members) > 0 {
-			status := b.statuses[stores.code].shardStatus
+			status := b.statuses[stores.code]
 			b.addBehindStores(available, status)
 			b.addWithholdingStores(available, status)
 			b.addGapsBeforeRecording(available, status)
@@ -122,7 +133,7 @@ func (b *coverageBuilder) coverSelection(selected *selection) (status string, co
 		HasEnded:                b.firstUnreleased == never && b.lastRangeEnd <= b.now.getLatest(),
 		PendingReturnStoreCount: b.pendingReturnCount,
 	}
-	if b.plan.first < b.firstRecordedDay && b.firstRecordedDay < noRecordedDay {
+	if b.scope.first < b.firstRecordedDay && b.firstRecordedDay < noRecordedDay {
 		coverage.NoDataBefore = b.firstRecordedDay.String()
 	}
 	if b.hasListedStore || !coverage.HasEnded {
@@ -133,12 +144,12 @@ func (b *coverageBuilder) coverSelection(selected *selection) (status string, co
 
 func (b *coverageBuilder) computeZones(calendars []*calendar) {
 	if len(calendars) == 0 {
-		b.lastRangeEnd = (b.plan.last + 1).Time().Unix()
+		b.lastRangeEnd = (b.scope.last + 1).Time().Unix()
 	}
 	for _, c := range calendars {
 		b.zones = append(b.zones, make([]zoneTimes, max(0, c.index+1-len(b.zones)))...)
 		overdueEnd, _ := c.rules.GetSlotBounds(c.rules.GetSlot(time.Unix(b.now.getDeadline(), 0)))
-		days := timeRange{c.getDayEnd(b.plan.first - 1), c.getDayEnd(b.plan.last)}
+		days := timeRange{start: c.getDayEnd(b.scope.first - 1), end: c.getDayEnd(b.scope.last)}
 		b.zones[c.index] = zoneTimes{days, overdueEnd.Unix()}
 		b.lastRangeEnd, b.lastOverdueEnd = max(b.lastRangeEnd, days.end), max(b.lastOverdueEnd, overdueEnd.Unix())
 	}
@@ -169,13 +180,13 @@ func (b *coverageBuilder) addBehindStores(stores *shardSelection, status *shardS
 func (b *coverageBuilder) addStoreIfBehind(code chain.StoreCode, released int64) {
 	store := &b.layout.storeLayouts[code]
 	zone := &b.zones[store.calendar.index]
-	unreleased := store.findTradingTime(timeRange{max(released, zone.start), zone.end})
+	unreleased := findTradingTime(store, timeRange{start: max(released, zone.start), end: zone.end})
 	for entry := &b.layout.catalog.Stores[code]; store.hasWeeklyClosures && unreleased != never; {
 		day := store.getDay(unreleased)
 		if entry.IsTradingDay(day) {
 			break
 		}
-		unreleased = store.findTradingTime(timeRange{store.calendar.getDayEnd(day), zone.end})
+		unreleased = findTradingTime(store, timeRange{start: store.calendar.getDayEnd(day), end: zone.end})
 	}
 	if unreleased < zone.overdueEnd {
 		b.listStore(&b.lists.Behind, code)
@@ -191,14 +202,14 @@ func (b *coverageBuilder) isRemovedAndEmpty(code chain.StoreCode, firstRecordedD
 }
 
 // findTradingTime returns the first of times that is within the store's dates and in no dated closure, or never.
-func (s *storeLayout) findTradingTime(times timeRange) int64 {
-	instant := max(times.start, s.openedAt)
-	for _, closure := range s.closureTimes {
+func findTradingTime(store *storeLayout, times timeRange) int64 {
+	instant := max(times.start, store.openedAt)
+	for _, closure := range store.closureTimes {
 		if closure.start <= instant && instant < closure.end {
 			instant = closure.end
 		}
 	}
-	if instant >= min(times.end, s.closedAt) {
+	if instant >= min(times.end, store.closedAt) {
 		return never
 	}
 	return instant
@@ -206,17 +217,16 @@ func (s *storeLayout) findTradingTime(times timeRange) int64 {
 
 func (b *coverageBuilder) addWithholdingStores(stores *shardSelection, status *shardStatus) {
 	codes := b.layout.shards[stores.code].stores
-	ranges := b.plan.listRanges()
 	for _, c := range status.getCohorts().withholding {
 		overlapsDays := func(days cell.DayRange) bool { return c.value.First <= days.Last && days.First <= c.value.Last }
-		if slices.ContainsFunc(ranges, overlapsDays) {
+		if slices.ContainsFunc(b.scope.ranges, overlapsDays) {
 			for index := range c.iterateSelected(stores) {
 				b.listStore(&b.lists.Withholding, codes[index])
 			}
 		}
 	}
 	for _, index := range status.UndatedReturns {
-		if b.plan.spec.RefundsByReturnDate && stores.findMember(index) != nil {
+		if b.scope.refundsByReturnDate && stores.findMember(index) != nil {
 			b.listStore(&b.lists.Withholding, codes[index])
 		}
 	}

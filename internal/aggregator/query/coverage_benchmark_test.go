@@ -3,8 +3,10 @@ package query
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/internal/wire/querypb"
@@ -14,37 +16,41 @@ import (
 // one in 160 has a gap on each of 400 days.
 func BenchmarkCoverage(b *testing.B) {
 	file := &chain.File{
-		Regions: []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}},
+		Aggregators: []chain.FileAggregator{{ID: "a", SyncAddress: "127.0.0.1:100", HTTPAddress: "127.0.0.1:200"}},
+		Regions:     []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}},
 		Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
 	}
 	for index := range 24_000 {
 		file.Stores = append(file.Stores, chain.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
 	}
-	c := newTestCluster(b, b.TempDir(), compileFile(b, file, nil), 1)
-	now, today := parseJanuaryTime(b, "07 14:00").Unix(), int32(parseDay(b, "2027-01-07"))
-	for name, query := range map[string]*model.Query{
-		"past": buildJanuaryQuery(3, 5), "today": buildJanuaryQuery(7, 7), "before_recording": buildJanuaryQuery(1, 7),
-		"year": {From: "2026-01-08", To: "2027-01-07"},
-	} {
-		run, _ := c.nodes[0].planBatch(b.Context(), c.nodes[0].admitRequest(), []model.Query{*query})
-		run.entries[0].result = &model.Result{}
-		for shard := range run.layout.shards {
-			status, gaps := &querypb.ShardStatus{}, []int32{}
-			for index, code := range run.layout.shards[shard].stores {
-				status.Versions, status.FirstDays = append(status.Versions, 1), append(status.FirstDays, today-5)
-				status.ReleasedThrough = append(status.ReleasedThrough, now-int64(code%160/159)*9*secondsPerHour)
-				status.Withholding = append(status.Withholding, int32(index), today, today)
-				for day := today - 1 - int32(code%160); day >= today-400; day -= 160 {
-					gaps = append(gaps, int32(index), day, day, int32(wire.Gap_NO_TRANSACTIONS))
-				}
+	catalog, err := chain.Compile(file, nil)
+	if err != nil {
+		b.Fatal(err)
+	}
+	const today = 20_825 // 2027-01-07.
+	l, now := newLayout(catalog), cell.Day(today).Time().Add(14*time.Hour).Unix()
+	var statuses []*shardStatus
+	for shard := range chain.ShardCode(len(l.shards)) {
+		message, gaps := &querypb.ShardStatus{}, []int32{}
+		for index, code := range l.shards[shard].stores {
+			message.Versions, message.FirstDays = append(message.Versions, 1), append(message.FirstDays, today-5)
+			message.ReleasedThrough = append(message.ReleasedThrough, now-int64(code%160/159)*9*secondsPerHour)
+			message.Withholding = append(message.Withholding, int32(index), today, today)
+			for day := today - 1 - int32(code%160); day >= today-400; day -= 160 {
+				gaps = append(gaps, int32(index), day, day, int32(wire.Gap_NO_TRANSACTIONS))
 			}
-			run.statuses = append(run.statuses, reportedStatus{
-				shard: chain.ShardCode(shard), shardStatus: &shardStatus{ShardStatus: status, gaps: newGapList(gaps)},
-			})
 		}
+		statuses = append(statuses, &shardStatus{ShardStatus: message, gaps: newGapList(gaps)})
+		indexStatus(l, shard, statuses[shard])
+	}
+	for name, spec := range map[string]*querypb.Spec{
+		"past": {FirstDay: today - 4, LastDay: today - 2}, "today": {FirstDay: today, LastDay: today},
+		"before_recording": {FirstDay: today - 6, LastDay: today}, "year": {FirstDay: today - 364, LastDay: today},
+	} {
+		t, answers := newTracker(l), []answer{{result: &model.Result{}, scope: l.newScope(spec, nil)}}
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				run.computeCoverage(chainTime{clock: now + secondsPerHour/2, median: now})
+				t.computeCoverage(answers, statuses, nil, chainTime{clock: now + secondsPerHour/2, median: now})
 			}
 		})
 	}

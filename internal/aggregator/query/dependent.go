@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/refusal"
 )
 
 // errSnapshotLost means that no replica still had the snapshot of a batch's earlier round.
@@ -18,9 +19,10 @@ func (r *batchRun) checkStoresOf(index int) error {
 	case source == nil:
 		return nil
 	case *source < 0 || *source >= index:
-		return newInvalidError("stores_of %d is not the index of an earlier query of a batch", *source)
+		return refusal.New(refusal.Invalid, "stores_of %d is not the index of an earlier query of a batch", *source)
 	case r.queries[*source].StoresOf != nil || !slices.Contains(r.queries[*source].GroupBy, model.DimensionStore):
-		return newInvalidError("stores_of %d must name a query that groups by store and has no stores_of", *source)
+		return refusal.New(refusal.Invalid,
+			"stores_of %d must name a query that groups by store and has no stores_of", *source)
 	}
 	return nil
 }
@@ -49,7 +51,7 @@ func (r *batchRun) computeDependentResults(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !gathered.isComplete() || !r.hasSameVersions(scanned, r.layout.indexStatuses(gathered.statuses)) {
+	if !gathered.isComplete() || !r.hasSameVersions(scanned, r.revision.indexStatuses(gathered.statuses)) {
 		return errSnapshotLost
 	}
 	return r.buildResults(ctx, append(scanned, empty...), append(gathered.sums, make([]jobSums, len(empty))...))
@@ -64,8 +66,8 @@ func (r *batchRun) narrowEntry(index int) batchEntry {
 	}
 	column := source.result.GetDimension(model.DimensionStore).Compact()
 	query.Filter.Store = slices.DeleteFunc(column.Labels, func(id string) bool {
-		code := r.layout.index.Stores[id]
-		return !r.layout.isSelected(entry.stores, code) || r.unavailable.Contains(code)
+		code := r.revision.index.Stores[id]
+		return !entry.stores.storeSet.Contains(code) || r.unavailable.Contains(code)
 	})
 	if len(query.Filter.Store) == 0 {
 		entry.stores = &selection{}

@@ -19,7 +19,7 @@ var errRevisionMismatch = errors.New("the aggregators disagreed on the chain rev
 // execution is one round of a batch, on the coordinator or on a peer. All of its jobs read one snapshot of each shard.
 type execution struct {
 	*Coordinator
-	layout      *layout
+	revision    *revisionState
 	reservation *budget.Reservation
 	jobs        []job
 	// skipsScan ends the round after the read barrier.
@@ -38,7 +38,7 @@ type job struct {
 }
 
 func newJob(p *plan, reservation *budget.Reservation) job {
-	return job{p, &memoryReservation{request: reservation}}
+	return job{p, newMemoryReservation(reservation)}
 }
 
 // partial is the outcome of an execution over some shards.
@@ -73,7 +73,7 @@ type reportedStatus struct {
 }
 
 // indexStatuses returns statuses indexed by shard, with a zero entry for each other shard.
-func (l *layout) indexStatuses(statuses []reportedStatus) []reportedStatus {
+func (l *revisionState) indexStatuses(statuses []reportedStatus) []reportedStatus {
 	indexed := make([]reportedStatus, len(l.shards))
 	for _, status := range statuses {
 		indexed[status.shard] = status
@@ -100,8 +100,7 @@ func (p *partial) merge(other *partial) {
 
 func (s *jobSums) merge(other jobSums) {
 	s.err = cmp.Or(s.err, other.err)
-	s.postings.stores.AddAll(other.postings.stores)
-	s.postings.isAcrossRangeEnd = s.postings.isAcrossRangeEnd || other.postings.isAcrossRangeEnd
+	s.postings.merge(other.postings)
 	if s.table == nil {
 		s.table = other.table
 	} else if other.table != nil {
@@ -111,31 +110,12 @@ func (s *jobSums) merge(other jobSums) {
 
 // listShards returns the shards that any job selects, ascending.
 func (x *execution) listShards() (shards []chain.ShardCode) {
-	for code := range chain.ShardCode(len(x.layout.shards)) {
+	for code := range chain.ShardCode(len(x.revision.shards)) {
 		if slices.ContainsFunc(x.jobs, func(j job) bool { return j.plan.selection.findShard(code) != nil }) {
 			shards = append(shards, code)
 		}
 	}
 	return shards
-}
-
-// getStoreSet returns the codes of stores. The caller must not modify the result.
-func (l *layout) getStoreSet(stores *selection) model.StoreSet {
-	if cached := stores.storeSet.Load(); cached != nil {
-		return *cached
-	}
-	var set model.StoreSet
-	for _, shard := range stores.shards {
-		for _, member := range shard.members {
-			set.Add(l.shards[shard.code].stores[member.index])
-		}
-	}
-	stores.storeSet.Store(&set)
-	return set
-}
-
-func (l *layout) isSelected(stores *selection, code chain.StoreCode) bool {
-	return l.getStoreSet(stores).Contains(code)
 }
 
 // keepSelected returns those of stores that any job selects. Failures are frequent under overload, so it and its
@@ -145,18 +125,9 @@ func (x *execution) keepSelected(stores model.StoreSet) (selected model.StoreSet
 		return nil
 	}
 	for _, j := range x.jobs {
-		selected.AddAll(x.layout.getStoreSet(j.plan.selection))
+		selected.AddAll(j.plan.selection.storeSet)
 	}
 	return selected.Intersect(stores)
-}
-
-// removeStores returns stores without those in removed.
-func (l *layout) removeStores(stores *shardSelection, removed model.StoreSet) *shardSelection {
-	if len(removed.Intersect(l.shards[stores.code].storeSet)) == 0 {
-		return stores
-	}
-	codes := l.shards[stores.code].stores
-	return stores.filterMembers(func(member storeMember) bool { return !removed.Contains(codes[member.index]) })
 }
 
 // buildFailure returns the outcome of an attempt on shards that ended with err. Another replica may answer what
@@ -167,7 +138,7 @@ func (x *execution) buildFailure(shards []chain.ShardCode, err error) *partial {
 	}
 	var stores model.StoreSet
 	for _, shard := range shards {
-		stores.AddAll(x.layout.shards[shard].storeSet)
+		stores.AddAll(x.revision.shards[shard].storeSet)
 	}
 	return &partial{unavailable: x.keepSelected(stores), cause: err}
 }
@@ -177,7 +148,7 @@ func (x *execution) checkGathered(gathered *partial) error {
 	if gathered.refusal != nil || len(gathered.unavailable) == 0 {
 		return gathered.refusal
 	}
-	if errors.Is(gathered.cause, errRevisionMismatch) || x.node.GetCatalog() != x.layout.catalog {
+	if errors.Is(gathered.cause, errRevisionMismatch) || x.node.GetCatalog() != x.revision.catalog {
 		return errRevisionMismatch
 	}
 	if overload, isOverloaded := errors.AsType[*refusal.Error](gathered.cause); isOverloaded {
@@ -194,9 +165,9 @@ func (x *execution) checkAvailability(unavailable model.StoreSet) error {
 	if len(unavailable) == 0 {
 		return nil
 	}
-	stores := x.layout.catalog.Stores
+	stores := x.revision.catalog.Stores
 	for _, j := range x.jobs {
-		missing := unavailable.Intersect(x.layout.getStoreSet(j.plan.selection))
+		missing := unavailable.Intersect(j.plan.selection.storeSet)
 		for code := range missing.IterateCodes() {
 			if j.plan.spec.AllowPartial {
 				break

@@ -24,21 +24,22 @@ type shardGaps struct {
 
 // getGapIndex returns an index with the gaps of statuses, which is indexed by shard. Its gaps for a shard without a
 // status are those of any earlier snapshot.
-func (l *layout) getGapIndex(statuses []reportedStatus) *gapIndex {
-	cached := l.gapIndex.Load()
-	isStale := func(status reportedStatus) bool {
-		return status.shardStatus != nil && status.gaps.fingerprint != cached.shards[status.shard].fingerprint
+func (t *tracker) getGapIndex(statuses []*shardStatus) *gapIndex {
+	cached := t.gapIndex.Load()
+	var staleShards []chain.ShardCode
+	for shard, status := range statuses {
+		if status != nil && status.gaps.fingerprint != cached.shards[shard].fingerprint {
+			staleShards = append(staleShards, chain.ShardCode(shard))
+		}
 	}
-	if !slices.ContainsFunc(statuses, isStale) {
+	if len(staleShards) == 0 {
 		return cached
 	}
 	index, isChanged := &gapIndex{shards: slices.Clone(cached.shards)}, map[gapKey]bool{}
-	for _, status := range statuses {
-		if !isStale(status) {
-			continue
-		}
-		previous, current := cached.shards[status.shard].stores, l.groupShardGaps(status.shard, status.gaps)
-		index.shards[status.shard] = shardGaps{status.gaps.fingerprint, current}
+	for _, shard := range staleShards {
+		gaps := statuses[shard].gaps
+		previous, current := cached.shards[shard].stores, groupShardGaps(t.layout, shard, gaps)
+		index.shards[shard] = shardGaps{gaps.fingerprint, current}
 		for _, stores := range []storesByGap{previous, current} {
 			for gap := range stores {
 				if !slices.Equal(previous[gap], current[gap]) {
@@ -52,7 +53,7 @@ func (l *layout) getGapIndex(statuses []reportedStatus) *gapIndex {
 		index.addGroup(gap)
 	}
 	slices.SortFunc(index.groups, compareGapGroups)
-	l.gapIndex.Store(index)
+	t.gapIndex.Store(index)
 	return index
 }
 
@@ -69,7 +70,7 @@ func (x *gapIndex) addGroup(gap gapKey) {
 	}
 }
 
-func (l *layout) groupShardGaps(shard chain.ShardCode, gaps gapList) storesByGap {
+func groupShardGaps(l *layout, shard chain.ShardCode, gaps gapList) storesByGap {
 	stores := storesByGap{}
 	for days := range iterateRanges(gaps.entries, gapWidth, 0, cell.MaxDay) {
 		code := l.shards[shard].stores[days.storeIndex]
@@ -79,7 +80,7 @@ func (l *layout) groupShardGaps(shard chain.ShardCode, gaps gapList) storesByGap
 			continue
 		}
 		store := &l.catalog.Stores[code]
-		l.visitTradingParts(code, gap, func(part gapKey) {
+		visitTradingParts(l, code, gap, func(part gapKey) {
 			for first := store.SkipWeeklyClosures(part.first); first <= part.last; {
 				between := gapKey{first, min(store.FindWeeklyClosure(first)-1, part.last), part.reason}
 				stores[between], first = append(stores[between], code), store.SkipWeeklyClosures(between.last+1)
@@ -90,7 +91,7 @@ func (l *layout) groupShardGaps(shard chain.ShardCode, gaps gapList) storesByGap
 }
 
 // visitTradingParts calls visit with each part of gap on which the catalog expects sales of the store.
-func (l *layout) visitTradingParts(code chain.StoreCode, gap gapKey, visit func(gapKey)) {
+func visitTradingParts(l *layout, code chain.StoreCode, gap gapKey, visit func(gapKey)) {
 	store := &l.storeLayouts[code]
 	gap.first, gap.last = max(gap.first, store.opened), min(gap.last, store.closed)
 	for index := 0; index < len(store.closureTimes) && gap.first <= gap.last; index++ {

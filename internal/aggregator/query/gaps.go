@@ -76,15 +76,15 @@ func (x *gapIndex) hasGap(scope *gapScope, isCleared bool) bool {
 	})
 }
 
-func (b *coverageBuilder) newGapScope(selected *selection) *gapScope {
-	stores := b.layout.getStoreSet(selected)
+func (b *coverageBuilder) newGapScope() *gapScope {
+	stores := b.scope.selection.storeSet
 	if len(b.unavailable) > 0 {
 		stores = slices.Clone(stores)
 		for index := range min(len(stores), len(b.unavailable)) {
 			stores[index] &^= b.unavailable[index]
 		}
 	}
-	return &gapScope{b.plan.first, b.plan.last, stores, stores.Count() == len(b.layout.storeLayouts)}
+	return &gapScope{b.scope.first, b.scope.last, stores, stores.Count() == len(b.layout.storeLayouts)}
 }
 
 func (b *coverageBuilder) addGapsBeforeRecording(stores *shardSelection, status *shardStatus) {
@@ -93,7 +93,7 @@ func (b *coverageBuilder) addGapsBeforeRecording(stores *shardSelection, status 
 		for index := range c.iterateSelected(stores) {
 			code, firstDay := shard.stores[index], cell.Day(c.value)
 			b.firstRecordedDay = min(b.firstRecordedDay, firstDay)
-			if firstDay <= b.plan.first {
+			if firstDay <= b.scope.first {
 				break
 			}
 			if b.isRemovedAndEmpty(code, firstDay) {
@@ -129,8 +129,8 @@ func (b *coverageBuilder) findUnrecordedDays(
 		return last.groups
 	}
 	last.days, last.groups = days, last.groups[:0]
-	b.layout.visitTradingParts(code, days, func(part gapKey) {
-		if b.layout.catalog.Stores[code].SkipWeeklyClosures(max(part.first, b.plan.first)) <= min(part.last, b.plan.last) {
+	visitTradingParts(b.layout, code, days, func(part gapKey) {
+		if b.layout.catalog.Stores[code].SkipWeeklyClosures(max(part.first, b.scope.first)) <= min(part.last, b.scope.last) {
 			if b.gaps.beforeRecording[part] == nil {
 				b.gaps.beforeRecording[part] = new(model.StoreSet)
 			}
@@ -157,7 +157,7 @@ func (c *gapCollector) listGroups() (groups []GapGroup) {
 
 // listStoresInScope returns the stores of group that are in a scope whose range overlaps the gap.
 func (c *gapCollector) listStoresInScope(group *GapGroup) (codes []chain.StoreCode) {
-	sets := make([]model.StoreSet, 0, MaxBatchSize)
+	sets := make([]model.StoreSet, 0, 16) // Enough to stay on the stack for most batches.
 	for _, scope := range c.scopes {
 		switch {
 		case !scope.overlapsGap(group.getKey()):
@@ -179,7 +179,8 @@ func (c *gapCollector) listStoresInScope(group *GapGroup) (codes []chain.StoreCo
 }
 
 // expandGaps returns one gap for each store of groups, in order of store id.
-func (l *layout) expandGaps(groups []GapGroup) (gaps []model.Gap) {
+func (t *tracker) expandGaps(groups []GapGroup) (gaps []model.Gap) {
+	l := t.layout
 	var keys []uint64 // The store's rank, above the group's index.
 	for index, group := range groups {
 		for _, code := range group.Stores {

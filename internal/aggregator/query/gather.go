@@ -38,7 +38,7 @@ func (x *execution) gatherShards(ctx context.Context, shards []chain.ShardCode, 
 	if x.pinned != nil && len(excluded) == 0 {
 		assignments = repeatAssignments(x.pinned, shards)
 	} else {
-		assignments = x.router.assignShards(&x.layout.catalog.Placement, shards, excluded)
+		assignments = x.router.assignShards(&x.revision.catalog.Placement, shards, excluded)
 	}
 	if len(assignments) == 0 {
 		return &partial{}

@@ -12,7 +12,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
-	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // generator draws a chain, its history and queries from one seed.
@@ -226,16 +225,45 @@ func (g *generator) drawQuery() *model.Query {
 		}
 	}
 	if g.IntN(3) == 0 {
-		query.Measures, query.Bounds = pickSubset(g, 2, measureNames[:measureComparedCount]), g.IntN(3) == 0
+		query.Measures = pickSubset(g, 2, slices.Concat(additiveMeasures, ratioMeasures))
+		query.Bounds = g.IntN(3) == 0
 		return query
 	}
-	spec := &querypb.Spec{CompareDays: int32(query.CompareDays), AlsoCompareDays: int32(query.AlsoCompareDays)}
-	names = slices.DeleteFunc(listKeys(getColumnsByName()), func(name string) bool {
-		column := getColumnsByName()[name]
-		return column.needsComparison() && column.comparison >= len(listOffsets(spec))
-	})
+	names = listColumnNames(query)
 	for _, index := range g.Perm(len(names))[:pick(g, 1, 3, 20)] {
 		query.Columns = append(query.Columns, names[index])
 	}
 	return query
+}
+
+var (
+	additiveMeasures = []string{
+		"sales_cents", "units", "refund_cents", "refund_units", "footfall", "folded_sales_cents", "own_cell_count",
+		"net_cents",
+	}
+	ratioMeasures = []string{"average_basket_cents", "return_rate_bp", "own_cell_rate_bp"}
+)
+
+// listColumnNames returns, ascending, every column that docs/queries.md defines for the comparisons of query.
+func listColumnNames(query *model.Query) (names []string) {
+	addColumns := func(measures []string, comparison string, statistics ...string) {
+		for _, measure := range measures {
+			for _, statistic := range statistics {
+				for _, bound := range []string{"", "_low", "_high"} {
+					names = append(names, measure+statistic+bound+comparison)
+				}
+			}
+		}
+	}
+	addColumns(additiveMeasures, "", "", "_share_bp")
+	addColumns(ratioMeasures, "", "")
+	for comparison, offset := range map[string]int{"": query.CompareDays, "_2": query.AlsoCompareDays} {
+		if offset != 0 {
+			names = append(names, "compared_count"+comparison)
+			addColumns(slices.Concat(additiveMeasures, ratioMeasures), comparison, "_current", "_previous",
+				"_current_total", "_previous_total", "_change", "_change_bp", "_total_change", "_total_change_bp")
+		}
+	}
+	slices.Sort(names)
+	return names
 }

@@ -3,9 +3,9 @@ package query
 import (
 	"encoding/json"
 	"math"
+	"math/bits"
 	"slices"
-	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/sums"
@@ -31,10 +31,10 @@ type layout struct {
 	columns       *sums.Columns
 
 	regionSelections, customSelections selectionCache
-
-	pinnedSnapshots sync.Map // pinKey to reportedStatus.
-	gapIndex        atomic.Pointer[gapIndex]
 }
+
+// timeRange is a half-open range of Unix times.
+type timeRange struct{ start, end int64 }
 
 // dictionary holds a dimension's ids in ascending order, so that comparing ranks compares ids.
 type dictionary struct {
@@ -69,10 +69,6 @@ type shardLayout struct {
 	storeSet  model.StoreSet
 	stores    []chain.StoreCode
 	schema    *sums.Schema
-	// localStatus describes the last local snapshot read, and remoteStatus the last one that a peer reported.
-	localStatus, remoteStatus atomic.Pointer[shardStatus]
-	// remoteStatusTime is when remoteStatus was last requested, in Unix nanoseconds.
-	remoteStatusTime atomic.Int64
 }
 
 func newLayout(catalog *chain.Catalog) *layout {
@@ -91,7 +87,6 @@ func newLayout(catalog *chain.Catalog) *layout {
 	}
 	l.addAttributes()
 	l.addStores()
-	l.gapIndex.Store(&gapIndex{shards: make([]shardGaps, len(l.shards))})
 	for shard := range l.shards {
 		l.shards[shard].schema = l.buildSchema(l.shards[shard].stores)
 	}
@@ -184,4 +179,18 @@ func (l *layout) addStores() {
 		l.storeLayouts[code], storeIDs[code], storeShards[code] = entry, store.ID, store.Shard
 	}
 	l.directory, l.scheduleClassCount = model.NewDirectory(storeIDs, storeShards), len(scheduleClasses)
+}
+
+func (l *layout) hasAttribute(name string) bool { return l.attributes[name].ranks != nil }
+
+// getDay returns the store's business date at a Unix time.
+func (s *storeLayout) getDay(instant int64) cell.Day {
+	day, _ := s.calendar.rules.GetSlot(time.Unix(instant, 0))
+	return day
+}
+
+// isValidStoreSet reports whether stores is empty, or its last word has a store of the catalog as its highest bit.
+func (l *layout) isValidStoreSet(stores model.StoreSet) bool {
+	last := len(stores) - 1
+	return last < 0 || stores[last] != 0 && 64*last+bits.Len64(stores[last]) <= len(l.catalog.Stores)
 }

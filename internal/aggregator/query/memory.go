@@ -20,6 +20,11 @@ type memoryReservation struct {
 	usedBytes atomic.Int64
 }
 
+// newMemoryReservation returns an empty reservation inside that of request.
+func newMemoryReservation(request *budget.Reservation) *memoryReservation {
+	return &memoryReservation{request: request}
+}
+
 func (m *memoryReservation) addBytes(byteCount int) {
 	m.usedBytes.Add(int64(byteCount))
 	m.request.AddBytes(byteCount)

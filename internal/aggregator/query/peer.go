@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
@@ -59,7 +57,7 @@ func decodeRefusal(message *querypb.Refusal) error {
 // executeRemotely sends one sub-query with all jobs. Without jobs, it only refreshes the cached statuses of the shards.
 func (x *execution) executeRemotely(ctx context.Context, a assignment) (*partial, error) {
 	request := &querypb.Request{
-		ChainRevision: x.layout.catalog.Revision, Shards: a.shards, KnownFingerprints: make([]uint64, len(a.shards)),
+		ChainRevision: x.revision.catalog.Revision, Shards: a.shards, KnownFingerprints: make([]uint64, len(a.shards)),
 		SkipsScan: x.skipsScan, PinsSnapshots: x.pinsSnapshots, ReadsKnownSnapshots: x.pinned != nil,
 		KnownGapFingerprints: make([]uint64, len(a.shards)),
 	}
@@ -68,7 +66,7 @@ func (x *execution) executeRemotely(ctx context.Context, a assignment) (*partial
 	}
 	result := &partial{statuses: make([]reportedStatus, len(a.shards))}
 	for index, shard := range a.shards {
-		known := x.layout.shards[shard].remoteStatus.Load()
+		known := x.revision.remoteShards[shard].status.Load()
 		if x.pinned != nil {
 			known = x.pinned[shard].shardStatus
 		}
@@ -100,10 +98,10 @@ func (x *execution) decodeResponse(encoded []byte, result *partial) error {
 		return err
 	}
 	if len(response.Statuses) != len(result.statuses) || len(response.GapLists) != len(result.statuses) ||
-		!x.layout.isValidStoreSet(response.UnavailableStores) {
+		!x.revision.isValidStoreSet(response.UnavailableStores) {
 		return errMalformedResponse
 	}
-	if err := x.layout.updateStatuses(result.statuses, response); err != nil {
+	if err := x.revision.updateStatuses(result.statuses, response); err != nil {
 		return err
 	}
 	result.unavailable = response.UnavailableStores
@@ -127,10 +125,10 @@ func (x *execution) decodeResponse(encoded []byte, result *partial) error {
 }
 
 func (x *execution) decodeSums(message *querypb.Sums, j job) (sums jobSums, err error) {
-	if !x.layout.isValidStoreSet(message.PostedLateStores) {
+	if !x.revision.isValidStoreSet(message.PostedLateStores) {
 		return sums, errMalformedResponse
 	}
-	sums.postings = latePostings{message.PostedLateStores, message.IsPostedAcross}
+	sums.postings = latePostings{stores: message.PostedLateStores, isAcrossRangeEnd: message.IsPostedAcross}
 	if message.Table == nil {
 		return sums, decodeRefusal(message.Refusal)
 	}
@@ -138,26 +136,20 @@ func (x *execution) decodeSums(message *querypb.Sums, j job) (sums jobSums, err 
 	return sums, err
 }
 
-// isValidStoreSet reports whether stores is empty, or its last word has a store of the catalog as its highest bit.
-func (l *layout) isValidStoreSet(stores model.StoreSet) bool {
-	last := len(stores) - 1
-	return last < 0 || stores[last] != 0 && 64*last+bits.Len64(stores[last]) <= len(l.catalog.Stores)
-}
-
 // updateStatuses replaces those of statuses that a peer has sent anew, and caches them.
-func (l *layout) updateStatuses(statuses []reportedStatus, response *querypb.Response) error {
+func (l *revisionState) updateStatuses(statuses []reportedStatus, response *querypb.Response) error {
 	now := time.Now().UnixNano()
 	for index, encoded := range response.Statuses {
 		status := &statuses[index]
 		if len(encoded) > 0 || status.shardStatus == nil {
-			decoded, err := l.decodeStatus(status.shard, encoded, response.GapLists[index], status.shardStatus)
+			decoded, err := decodeStatus(l.layout, status.shard, encoded, response.GapLists[index], status.shardStatus)
 			if err != nil {
 				return err
 			}
 			status.shardStatus = decoded
-			l.shards[status.shard].remoteStatus.Store(decoded)
+			l.remoteShards[status.shard].status.Store(decoded)
 		}
-		l.shards[status.shard].remoteStatusTime.Store(now)
+		l.remoteShards[status.shard].requestTime.Store(now)
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func (c *Coordinator) answerPeer(ctx context.Context, request *querypb.Request) 
 	}
 	var result *partial
 	if len(x.jobs) == 0 {
-		result, err = c.takeSnapshots(x.layout, request.Shards)
+		result, err = c.takeSnapshots(x.revision, request.Shards)
 	} else {
 		result, err = x.executeLocally(ctx, request.Shards, func() {})
 	}
@@ -62,13 +62,13 @@ func (c *Coordinator) answerPeer(ctx context.Context, request *querypb.Request) 
 		return nil, err
 	}
 	if request.PinsSnapshots {
-		x.layout.pinSnapshots(result.statuses)
+		x.revision.pinSnapshots(result.statuses)
 	}
 	return buildResponse(request, result), nil
 }
 
 func (c *Coordinator) planPeerRequest(request *querypb.Request, reservation *budget.Reservation) (*execution, error) {
-	l := c.getLayout()
+	l := c.getRevision()
 	shardCount := len(request.Shards)
 	switch {
 	case request.ChainRevision != l.catalog.Revision:
@@ -78,12 +78,12 @@ func (c *Coordinator) planPeerRequest(request *querypb.Request, reservation *bud
 		len(request.Specs) > MaxBatchSize:
 		return nil, errMalformedRequest
 	}
-	x := &execution{Coordinator: c, layout: l, reservation: reservation, skipsScan: request.SkipsScan}
+	x := &execution{Coordinator: c, revision: l, reservation: reservation, skipsScan: request.SkipsScan}
 	for _, spec := range request.Specs {
-		if !l.isValidSpec(spec) {
+		if !isValidSpec(l.layout, spec) {
 			return nil, errMalformedRequest
 		}
-		x.jobs = append(x.jobs, newJob(l.newPlan(spec), reservation))
+		x.jobs = append(x.jobs, newJob(newPlan(l.layout, spec), reservation))
 	}
 	if request.ReadsKnownSnapshots {
 		x.pinned = make([]reportedStatus, len(l.shards))
@@ -95,7 +95,7 @@ func (c *Coordinator) planPeerRequest(request *querypb.Request, reservation *bud
 }
 
 // findSnapshot returns the pinned or current snapshot that key names, or a zero value.
-func (c *Coordinator) findSnapshot(l *layout, key pinKey) reportedStatus {
+func (c *Coordinator) findSnapshot(l *revisionState, key pinKey) reportedStatus {
 	if pinned, found := l.pinnedSnapshots.Load(key); found {
 		return pinned.(reportedStatus)
 	}
@@ -105,7 +105,7 @@ func (c *Coordinator) findSnapshot(l *layout, key pinKey) reportedStatus {
 	return reportedStatus{}
 }
 
-func (l *layout) pinSnapshots(statuses []reportedStatus) {
+func (l *revisionState) pinSnapshots(statuses []reportedStatus) {
 	for _, status := range statuses {
 		key := pinKey{status.shard, status.getFingerprint()}
 		_, isPinned := l.pinnedSnapshots.LoadOrStore(key, status)
@@ -126,7 +126,7 @@ func buildResponse(request *querypb.Request, result *partial) *querypb.Response 
 			response.Statuses[index] = encoded
 		}
 		if status.GapFingerprint != request.KnownGapFingerprints[index] {
-			response.GapLists[index] = status.gaps.encoded
+			response.GapLists[index] = status.getEncodedGaps()
 		}
 	}
 	for _, sums := range result.sums {

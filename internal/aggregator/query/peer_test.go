@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire/querypb"
@@ -89,7 +91,7 @@ func TestKnownStatusIsNotSentAgain(t *testing.T) {
 		response, err := c.nodes[1].answerPeer(t.Context(), request)
 		assertEqual(t, err, nil)
 		if encoded := response.Statuses[0]; len(encoded) > 0 {
-			request.KnownFingerprints[0] = computeFingerprint(encoded)
+			request.KnownFingerprints[0] = xxh3.Hash(encoded)
 		}
 		return len(response.Statuses[0])
 	}

@@ -6,16 +6,16 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // plan says which cells a query reads and which accumulator each one goes to. Every node derives the same plan from
 // one spec and chain revision. It is immutable.
 type plan struct {
-	layout      *layout
-	spec        *querypb.Spec
-	selection   *selection
-	first, last cell.Day
+	scope
+	layout *layout
+	spec   *querypb.Spec
 	// offsets has one element for each comparison.
 	offsets      []cell.Day
 	dimensions   dimensionSet
@@ -54,10 +54,10 @@ type input struct {
 	position int
 }
 
-func (l *layout) newPlan(spec *querypb.Spec) *plan {
+func newPlan(l *layout, spec *querypb.Spec) *plan {
+	offsets := listOffsets(spec)
 	p := &plan{
-		layout: l, spec: spec, selection: l.getSelection(spec),
-		first: cell.Day(spec.FirstDay), last: cell.Day(spec.LastDay), offsets: listOffsets(spec),
+		scope: l.newScope(spec, offsets), layout: l, spec: spec, offsets: offsets,
 		dimensions: dimensionSet(spec.Dimensions), slots: block.AllSlots,
 	}
 	hours := block.SlotSet(spec.Hours) | block.SlotSet(spec.Hours)<<hoursPerDay
@@ -69,15 +69,6 @@ func (l *layout) newPlan(spec *querypb.Spec) *plan {
 	p.planProducts()
 	p.planRecords()
 	return p
-}
-
-// listRanges returns the days that the query reads: its range, and then each range that it is compared with.
-func (p *plan) listRanges() []cell.DayRange {
-	ranges := []cell.DayRange{{First: p.first, Last: p.last}}
-	for _, offset := range p.offsets {
-		ranges = append(ranges, cell.DayRange{First: p.first - offset, Last: p.last - offset})
-	}
-	return ranges
 }
 
 func (p *plan) needsMeasure(m measure) bool { return m == measureSales || p.spec.Measures>>m&1 != 0 }
@@ -124,4 +115,19 @@ func (p *plan) planRecords() {
 		p.pairOffsets, p.pairCountWidth = append(slices.Clip(p.offsets), 0), sums.EarlierDays+1
 	}
 	p.recordSize = p.pairCountsOffset + len(p.pairOffsets)*p.pairCountWidth
+}
+
+// checkRetention returns an error if the query needs hourly detail that has expired.
+func (p *plan) checkRetention(input *shardInput) error {
+	if !p.isHourly || len(input.stores.members) == 0 {
+		return nil
+	}
+	for _, days := range p.ranges {
+		if day, found := input.snapshot.Cells.FindExpiredDay(days.First, days.Last); found {
+			return refusal.New(refusal.Expired, "hourly detail for %s has expired (hourly_retention_days is %d); "+
+				"start after that date, or remove hour, hour_of_day and utc_hour from the query",
+				day, p.layout.catalog.HourlyRetentionDays)
+		}
+	}
+	return nil
 }

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"iter"
 	"math/bits"
-	"slices"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -74,32 +74,45 @@ func (x *postingIndex) findStores(selected sums.Bitmap, days cell.DayRange) sums
 	return stores
 }
 
-// findLatePostings reads inputs, whose statuses are indexed by shard.
-func (p *plan) findLatePostings(inputs []shardInput, statuses []reportedStatus) (postings latePostings, err error) {
-	for _, days := range p.listRanges() {
-		for index := 0; index < len(inputs) && err == nil; index++ {
-			err = p.addLatePostings(&postings, &inputs[index], statuses[inputs[index].stores.code].shardStatus, days)
-		}
-	}
-	return postings, err
+// merge adds the postings of other shards.
+func (p *latePostings) merge(other latePostings) {
+	p.stores.AddAll(other.stores)
+	p.isAcrossRangeEnd = p.isAcrossRangeEnd || other.isAcrossRangeEnd
 }
 
-func (p *plan) addLatePostings(
-	postings *latePostings, input *shardInput, status *shardStatus, days cell.DayRange,
-) error {
-	codes := p.layout.shards[input.stores.code].stores
-	for storeIndex := range status.getPostingIndex().findStores(input.stores.all, days).IterateStores {
-		postings.stores.Add(codes[storeIndex])
-		postings.isAcrossRangeEnd = postings.isAcrossRangeEnd ||
+// addShard adds the postings of stores in the ranges of scope. status must be the local status of cells.
+func (p *latePostings) addShard(
+	scope *scope, stores *shardSelection, status *shardStatus, cells *storage.ShardSnapshot,
+) (err error) {
+	for index := 0; index < len(scope.ranges) && err == nil; index++ {
+		p.addMarks(stores, status, cells.GetStoreCodes(), scope.ranges[index])
+		err = p.addSpanCells(stores, cells, scope.ranges[index], scope.refundsByReturnDate)
+	}
+	return err
+}
+
+func (p *latePostings) addMarks(
+	stores *shardSelection, status *shardStatus, codes []chain.StoreCode, days cell.DayRange,
+) {
+	for storeIndex := range status.getPostingIndex().findStores(stores.all, days).IterateStores {
+		p.stores.Add(codes[storeIndex])
+		p.isAcrossRangeEnd = p.isAcrossRangeEnd ||
 			isDayEndCrossed(status.summaries[storeIndex].PostedLate, days.First-1) ||
 			isDayEndCrossed(status.summaries[storeIndex].PostedLate, days.Last)
 	}
-	// A multi-day cell, which only gateways without a day close release, is booked on its last day.
-	return input.snapshot.Cells.VisitSpanCells(days.First, days.Last, false, func(span *storage.SpanCell) {
-		isRead := span.View == cell.ViewPartition || p.spec.RefundsByReturnDate
-		if isRead && input.stores.findMember(int32(span.StoreIndex)) != nil {
-			postings.stores.Add(codes[span.StoreIndex])
-			postings.isAcrossRangeEnd = postings.isAcrossRangeEnd || span.Day < days.First || span.LastDay() > days.Last
+}
+
+// addSpanCells adds the multi-day cells, which only gateways without a day close release. Each is booked on its last
+// day.
+func (p *latePostings) addSpanCells(
+	stores *shardSelection, cells *storage.ShardSnapshot, days cell.DayRange, refundsByReturnDate bool,
+) error {
+	codes := cells.GetStoreCodes()
+	return cells.VisitSpanCells(days.First, days.Last, false, func(span *storage.SpanCell) {
+		isRead := span.View == cell.ViewPartition || refundsByReturnDate
+		if isRead && stores.findMember(int32(span.StoreIndex)) != nil {
+			p.stores.Add(codes[span.StoreIndex])
+			p.isAcrossRangeEnd = p.isAcrossRangeEnd || span.Day < days.First || span.LastDay() > days.Last
 		}
 	})
 }
@@ -107,14 +120,4 @@ func (p *plan) addLatePostings(
 func isDayEndCrossed(marks *wire.PostedLate, day cell.Day) bool {
 	bit := int(day) - int(marks.FirstDay)
 	return 0 <= bit && bit < 8*len(marks.CrossedDayEnds) && marks.CrossedDayEnds[bit/8]>>(bit%8)&1 != 0
-}
-
-// hasSameScope reports whether both plans have the same stores, ranges and refund basis, and so the same coverage.
-func (p *plan) hasSameScope(other *plan) bool {
-	hasSameStores := func(a, b *shardSelection) bool {
-		return a.code == b.code && slices.Equal(a.all, b.all)
-	}
-	return p.first == other.first && p.last == other.last && slices.Equal(p.offsets, other.offsets) &&
-		p.spec.RefundsByReturnDate == other.spec.RefundsByReturnDate &&
-		slices.EqualFunc(p.selection.shards, other.selection.shards, hasSameStores)
 }

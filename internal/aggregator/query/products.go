@@ -220,12 +220,3 @@ func (p *productPlanner) addHiddenGroup(group, hiddenGroup int32) {
 func (p *plan) getHiddenOffset(hiddenGroup int32) int {
 	return (len(p.productGroups) + int(hiddenGroup)) * p.groupWidth
 }
-
-// passesFilter reports whether an ascending filter list is empty or has code.
-func passesFilter(filter []uint32, code uint32) bool {
-	if len(filter) == 0 {
-		return true
-	}
-	_, found := slices.BinarySearch(filter, code)
-	return found
-}

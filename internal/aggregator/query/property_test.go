@@ -192,7 +192,8 @@ func (g *generator) checkOrder(query *model.Query, result *model.Result) string 
 		}
 	}
 	limited := g.execute(0, &ordered)
-	if getColumnsByName()[column.Name].roundValue(1) != 1 { // Digits beyond the column's break its ties.
+	isRatio := slices.ContainsFunc(ratioMeasures, func(name string) bool { return strings.HasPrefix(column.Name, name) })
+	if isRatio && !strings.Contains(column.Name, "_change_bp") { // Digits beyond the column's break its ties.
 		for index, value := range limited.GetMeasure(column.Name).Values {
 			if value != column.Values[positions[ordered.Offset+index]] {
 				return fmt.Sprintf("order_by %s has %d in row %d", ordered.OrderBy, value, index)

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -166,7 +167,7 @@ func (r *reference) addCells(store *chain.Store, day cell.Day, cells []cell.Cell
 	firstCells := map[cell.Product]cell.Key{}
 	getStart := func(key cell.Key) int64 {
 		if key.Slot == cell.NoSlot {
-			return never
+			return math.MaxInt64
 		}
 		startHour := (&calendar{rules: store.Calendar}).GetStartHour(key.Day)
 		return int64((key.Slot.HourOfDay()+24-startHour)%24*2) + int64(key.Slot/24)

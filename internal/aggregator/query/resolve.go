@@ -28,18 +28,20 @@ func newInvalidError(format string, arguments ...any) error {
 
 // resolveQuery validates query and resolves its ids. Each error names the field and its value. It calls getToday only
 // for a named range.
-func (l *layout) resolveQuery(query *model.Query, getToday func() cell.Day) (*querypb.Spec, *presentation, error) {
+func resolveQuery(
+	l *layout, query *model.Query, getToday func() cell.Day,
+) (*querypb.Spec, *presentation, error) {
 	spec := &querypb.Spec{AllowPartial: query.AllowPartial}
 	output := &presentation{dimensionNames: query.GroupBy, coverageDetails: query.CoverageDetails}
 	err := cmp.Or(
-		l.resolveDates(query, getToday, spec),
+		resolveDates(l, query, getToday, spec),
 		resolveOffsets(query, spec),
 		resolveRefundBasis(query.RefundBasis, spec),
-		l.resolveFilter(&query.Filter, spec),
-		l.resolveDimensions(query.GroupBy, spec),
+		resolveFilter(l, &query.Filter, spec),
+		resolveDimensions(l, query.GroupBy, spec),
 		resolveColumns(query, spec, output),
 		resolveLimit(query, output),
-		l.resolveMinVersions(query.MinVersions, spec),
+		resolveMinVersions(l, query.MinVersions, spec),
 	)
 	if err != nil {
 		return nil, nil, err
@@ -56,7 +58,7 @@ func resolveLimit(query *model.Query, output *presentation) error {
 	return nil
 }
 
-func (l *layout) resolveDates(query *model.Query, getToday func() cell.Day, spec *querypb.Spec) error {
+func resolveDates(l *layout, query *model.Query, getToday func() cell.Day, spec *querypb.Spec) error {
 	from, to := query.From, query.To
 	if query.Range != "" && from+to != "" {
 		return newInvalidError("range %q replaces from and to; remove it or them", query.Range)
@@ -112,7 +114,7 @@ func resolveRefundBasis(basis string, spec *querypb.Spec) error {
 	return nil
 }
 
-func (l *layout) resolveDimensions(names []string, spec *querypb.Spec) error {
+func resolveDimensions(l *layout, names []string, spec *querypb.Spec) error {
 	for position, name := range names {
 		d := dimension(slices.Index(dimensionNames, name))
 		attribute, isAttribute := strings.CutPrefix(name, model.DimensionAttributePrefix)
@@ -120,7 +122,7 @@ func (l *layout) resolveDimensions(names []string, spec *querypb.Spec) error {
 		case slices.Contains(names[:position], name):
 			return newInvalidError("group_by lists %q twice", name)
 		case isAttribute && !l.hasAttribute(attribute):
-			return l.newAttributeError("group_by", attribute)
+			return newAttributeError(l, "group_by", attribute)
 		case isAttribute:
 			spec.GroupedAttributes = append(spec.GroupedAttributes, attribute)
 		case d < 0:
@@ -133,20 +135,18 @@ func (l *layout) resolveDimensions(names []string, spec *querypb.Spec) error {
 		}
 	}
 	if dimensionSet(spec.Dimensions).has(dimensionStoreGroup) {
-		return l.checkDisjointGroups(spec)
+		return checkDisjointGroups(l, spec)
 	}
 	return nil
 }
 
-func (l *layout) hasAttribute(name string) bool { return l.attributes[name].ranks != nil }
-
-func (l *layout) newAttributeError(field, name string) error {
+func newAttributeError(l *layout, field, name string) error {
 	return newInvalidError("%s has the unknown store attribute %q; the chain file has %q",
 		field, name, slices.Sorted(maps.Keys(l.attributes)))
 }
 
 // checkDisjointGroups returns an error if a store of the selected regions is in two of the selected groups.
-func (l *layout) checkDisjointGroups(spec *querypb.Spec) error {
+func checkDisjointGroups(l *layout, spec *querypb.Spec) error {
 	groups := spec.StoreGroups
 	if len(groups) == 0 {
 		return newInvalidError("group_by has store_group, so filter.store_group must list the groups to compare")
@@ -163,10 +163,10 @@ func (l *layout) checkDisjointGroups(spec *querypb.Spec) error {
 	return nil
 }
 
-func (l *layout) resolveFilter(filter *model.Filter, spec *querypb.Spec) error {
+func resolveFilter(l *layout, filter *model.Filter, spec *querypb.Spec) error {
 	for _, name := range slices.Sorted(maps.Keys(filter.Attribute)) {
 		if !l.hasAttribute(name) {
-			return l.newAttributeError("filter.attribute", name)
+			return newAttributeError(l, "filter.attribute", name)
 		}
 		resolved := &querypb.AttributeFilter{Name: name}
 		values := append([]string{}, filter.Attribute[name]...)
@@ -232,7 +232,7 @@ func resolveIDs(output *[]uint32, field string, ids []string, findCode func(stri
 	return nil
 }
 
-func (l *layout) resolveMinVersions(minVersions map[string]uint64, spec *querypb.Spec) error {
+func resolveMinVersions(l *layout, minVersions map[string]uint64, spec *querypb.Spec) error {
 	for id, version := range minVersions {
 		code, found := l.index.Stores[id]
 		if !found {
@@ -246,7 +246,7 @@ func (l *layout) resolveMinVersions(minVersions map[string]uint64, spec *querypb
 }
 
 // isValidSpec reports whether a peer's spec is safe to plan.
-func (l *layout) isValidSpec(spec *querypb.Spec) bool {
+func isValidSpec(l *layout, spec *querypb.Spec) bool {
 	isBelow := func(codes []uint32, limit int) bool { return len(codes) == 0 || int(slices.Max(codes)) < limit }
 	isAscending := func(codes []uint32, limit int) bool {
 		return isBelow(codes, limit) && slices.IsSorted(codes) && len(slices.Compact(slices.Clone(codes))) == len(codes)

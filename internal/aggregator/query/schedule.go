@@ -70,7 +70,7 @@ func (x *execution) scanSnapshots(ctx context.Context, result *partial) error {
 }
 
 // queueTasks plans the reads of each job, and finds its late postings.
-func (x *execution) queueTasks(result *partial, short, long *workQueue) (err error) {
+func (x *execution) queueTasks(result *partial, short, long *workQueue) error {
 	comparisons := make([]comparisonCache, len(result.statuses))
 	for jobIndex, j := range x.jobs {
 		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, result, comparisons)
@@ -88,14 +88,19 @@ func (x *execution) queueTasks(result *partial, short, long *workQueue) (err err
 		default:
 			short.addTasks(jobIndex, tasks, cost, int(cost/(2*minWorkerCost))+1)
 		}
-		sameIndex := slices.IndexFunc(x.jobs[:jobIndex], func(other job) bool { return j.plan.hasSameScope(other.plan) })
+		sameIndex := slices.IndexFunc(x.jobs[:jobIndex], func(other job) bool {
+			return j.plan.hasSameScope(&other.plan.scope)
+		})
 		if sameIndex >= 0 {
-			sums.merge(jobSums{postings: result.sums[sameIndex].postings})
+			sums.postings.merge(result.sums[sameIndex].postings)
 			continue
 		}
-		sums.postings, err = j.plan.findLatePostings(inputs, x.layout.indexStatuses(result.statuses))
-		if err != nil {
-			return err
+		statuses := x.revision.indexStatuses(result.statuses)
+		for _, input := range inputs {
+			status := statuses[input.stores.code].shardStatus
+			if err := sums.postings.addShard(&j.plan.scope, input.stores, status, input.snapshot.Cells); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -108,7 +113,7 @@ func (x *execution) listShardInputs(p *plan, snapshots *partial, comparisons []c
 		if stores := p.selection.findShard(status.shard); stores != nil {
 			inputs = append(inputs, shardInput{
 				snapshot: status.snapshot, comparisons: &comparisons[index],
-				stores: x.layout.removeStores(stores, snapshots.unavailable),
+				stores: x.revision.removeStores(stores, snapshots.unavailable),
 			})
 		}
 	}
@@ -169,7 +174,7 @@ func (x *execution) runUnits(ctx context.Context, queue *workQueue) ([]jobSums, 
 		unit := &queue.units[index]
 		j := x.jobs[unit.jobIndex]
 		if scanners[unit.jobIndex] == nil {
-			worker := newScanner(j.plan, scanLimiter{ctx: ctx, memory: j.memory})
+			worker := newScanner(ctx, j.plan, j.memory)
 			defer worker.close()
 			scanners[unit.jobIndex], sums[unit.jobIndex].table = worker, worker.table
 		}

@@ -5,9 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
-	"sync/atomic"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/sums"
@@ -15,42 +12,10 @@ import (
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
-// maxCachedMembers bounds the stores in the selections of one selectionCache. Each takes up to 80 bytes.
-const maxCachedMembers = 1 << 18
-
-// selectionCache holds selections by the fields of a spec that they depend on. It is emptied when it is full.
-type selectionCache struct {
-	mutex       sync.Mutex
-	selections  map[string]*selection
-	memberCount int
-}
-
-func (c *selectionCache) findSelection(key []byte) *selection {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.selections[string(key)]
-}
-
-func (c *selectionCache) addSelection(key []byte, stores *selection) {
-	const shardOverhead = 8 // In members.
-	memberCount := shardOverhead + len(key)/16
-	for _, shard := range stores.shards {
-		memberCount += shardOverhead + len(shard.members) + len(shard.positions)/32
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.selections == nil || c.memberCount+memberCount > maxCachedMembers {
-		c.selections, c.memberCount = map[string]*selection{}, 0
-	}
-	c.selections[string(key)] = stores
-	c.memberCount += memberCount
-}
-
 // selection holds the stores inside a filter, and their groups. A store group is one combination of the grouped store
 // dimensions. It is immutable.
 type selection struct {
-	// storeSet caches the result of layout.getStoreSet.
-	storeSet atomic.Pointer[model.StoreSet]
+	storeSet model.StoreSet
 	shards   []*shardSelection // Ascending by code.
 	// groupStores holds one store of each group.
 	groupStores []chain.StoreCode
@@ -87,25 +52,6 @@ type classStores struct {
 	stores sums.Bitmap
 	// singleCount is the number of stores that a read adds or subtracts one by one.
 	singleCount int
-}
-
-// getSelection returns the selection of spec. Those of a list, a group or an attribute mostly serve the other queries
-// of one batch. They have a cache of their own, so that they do not evict those of the chain and its regions.
-func (l *layout) getSelection(spec *querypb.Spec) *selection {
-	key, _ := proto.Marshal(&querypb.Spec{ // The strings are names from the catalog, which always encode.
-		Dimensions: spec.Dimensions & uint32(storeDimensions|calendarDimensions), Regions: spec.Regions, Stores: spec.Stores,
-		StoreGroups: spec.StoreGroups, AttributeFilters: spec.AttributeFilters, GroupedAttributes: spec.GroupedAttributes,
-	})
-	cache := &l.regionSelections
-	if len(spec.Stores)+len(spec.StoreGroups)+len(spec.AttributeFilters) > 0 || len(spec.Regions) > 1 {
-		cache = &l.customSelections
-	}
-	result := cache.findSelection(key)
-	if result == nil {
-		result = l.buildSelection(l.listSelectedStores(spec), spec)
-		cache.addSelection(key, result)
-	}
-	return result
 }
 
 // listSelectedStores returns the codes of the stores inside the filter of spec, ascending.
@@ -176,12 +122,11 @@ func (l *layout) newStoreGrouper(spec *querypb.Spec) func(chain.StoreCode) uint3
 func (l *layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *selection {
 	result, dimensions, getGroup := &selection{}, dimensionSet(spec.Dimensions), l.newStoreGrouper(spec)
 	shards := make([]*shardSelection, len(l.shards))
-	memberCounts, storeSet := make([]int, len(l.shards)), model.StoreSet(nil)
+	memberCounts := make([]int, len(l.shards))
 	for _, code := range slices.Backward(stores) {
 		memberCounts[l.storeLayouts[code].shard]++
-		storeSet.Add(code)
+		result.storeSet.Add(code)
 	}
-	result.storeSet.Store(&storeSet)
 	for _, code := range stores {
 		entry := &l.storeLayouts[code]
 		shard, member := entry.shard, storeMember{entry.indexInShard, storeClass{group: getGroup(code)}}
@@ -310,4 +255,22 @@ func (s *shardSelection) filterMembers(keep func(storeMember) bool) *shardSelect
 	}
 	result.indexMembers()
 	return result
+}
+
+// removeStores returns stores without those in removed.
+func (l *layout) removeStores(stores *shardSelection, removed model.StoreSet) *shardSelection {
+	if len(removed.Intersect(l.shards[stores.code].storeSet)) == 0 {
+		return stores
+	}
+	codes := l.shards[stores.code].stores
+	return stores.filterMembers(func(member storeMember) bool { return !removed.Contains(codes[member.index]) })
+}
+
+// passesFilter reports whether an ascending filter list is empty or has code.
+func passesFilter(filter []uint32, code uint32) bool {
+	if len(filter) == 0 {
+		return true
+	}
+	_, found := slices.BinarySearch(filter, code)
+	return found
 }

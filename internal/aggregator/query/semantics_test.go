@@ -179,26 +179,6 @@ func TestWidestRangeReadsOnlyDaysWithCells(t *testing.T) {
 	assertRows(t, c.execute(0, query), "[S0 2027-01-07T03 milk 7]")
 }
 
-func TestResultOverRowLimitIsRefused(t *testing.T) {
-	c := newSmallCluster(t, 1, nil)
-	query := &model.Query{From: "2027-01-01", To: "2027-01-01", GroupBy: []string{"category"}, Measures: salesOnly}
-	spec, output, err := c.nodes[0].getLayout().resolveQuery(query, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	p := c.nodes[0].getLayout().newPlan(spec)
-	p.productGroups, p.recordSize, p.pairCountsOffset = make([]productGroup, MaxRows+1), MaxRows+1, MaxRows+1
-	sums := newTable(p, &memoryReservation{request: c.nodes[0].admitRequest()})
-	copy(sums.getRecord(sums.getBucket(timeKey{}), 0), slices.Repeat([]int64{1}, p.recordSize))
-	_, err = buildResult(sums, output)
-	assertRefusal(t, err, 400, "too_many_rows", "2000001 rows")
-	output.limit = 10
-	result, err := buildResult(sums, output)
-	if err != nil || result.RowCount != 10 || result.GetTotal("sales_cents") != MaxRows+1 {
-		t.Errorf("with a limit, got error %v, expected 10 rows and the total of all rows", err)
-	}
-}
-
 func TestExpiredHoursAreRefusedAndDaysRemain(t *testing.T) {
 	c := newSmallCluster(t, 1, nil)
 	c.publish(0, buildSummary(t, "2022-01-01T00:00:00Z"), map[cell.Key]cell.Values{

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 	"weak"
 
 	"github.com/zeebo/xxh3"
@@ -87,10 +86,11 @@ func (s *shardStatus) getFingerprint() uint64 {
 }
 
 // getLocalStatus returns the status of a local snapshot, which must have the catalog's stores.
-func (l *layout) getLocalStatus(
+func (t *tracker) getLocalStatus(
 	shard chain.ShardCode, snapshot *storage.ShardSnapshot, conflicts *replica.Conflicts,
 ) *shardStatus {
-	codes, previous := l.shards[shard].stores, l.shards[shard].localStatus.Load()
+	l := t.layout
+	codes, previous := l.shards[shard].stores, t.localStatuses[shard].Load()
 	if previous != nil && previous.source.Value() == snapshot && previous.conflicts == conflicts {
 		return previous
 	}
@@ -126,7 +126,7 @@ func (l *layout) getLocalStatus(
 		if previous != nil && previous.Versions[index] == status.Versions[index] {
 			status.FirstDays[index] = previous.FirstDays[index]
 		} else {
-			status.FirstDays[index] = int32(store.findFirstRecordedDay(snapshot, index))
+			status.FirstDays[index] = int32(findFirstRecordedDay(store, snapshot, index))
 		}
 	}
 	status.copyStores(previous, runStart, len(codes))
@@ -145,8 +145,8 @@ func (l *layout) getLocalStatus(
 		encoded, _ := proto.Marshal(status.ShardStatus) // A message without strings always encodes.
 		return encoded, computeFingerprint(encoded)
 	})
-	l.indexStatus(shard, status)
-	l.shards[shard].localStatus.Store(status)
+	indexStatus(l, shard, status)
+	t.localStatuses[shard].Store(status)
 	return status
 }
 
@@ -200,21 +200,15 @@ func (s *shardStatus) addSummary(index int32, store *storeLayout, summary *wire.
 	}
 }
 
-// getDay returns the store's business date at a Unix time.
-func (s *storeLayout) getDay(instant int64) cell.Day {
-	day, _ := s.calendar.rules.GetSlot(time.Unix(instant, 0))
-	return day
-}
-
 // findFirstRecordedDay returns the day that the store's summary states or else its first day with released or withheld
 // amounts, or noRecordedDay.
-func (s *storeLayout) findFirstRecordedDay(snapshot *storage.ShardSnapshot, storeIndex int) cell.Day {
+func findFirstRecordedDay(store *storeLayout, snapshot *storage.ShardSnapshot, storeIndex int) cell.Day {
 	summary := snapshot.GetSummary(storeIndex)
 	if summary == nil {
 		return noRecordedDay
 	}
 	if summary.RecordingSince != 0 {
-		return min(s.getDay(summary.RecordingSince), noRecordedDay)
+		return min(store.getDay(summary.RecordingSince), noRecordedDay)
 	}
 	first, found := snapshot.FindFirstDay(storeIndex)
 	if !found {
@@ -229,7 +223,7 @@ func (s *storeLayout) findFirstRecordedDay(snapshot *storage.ShardSnapshot, stor
 func computeFingerprint(encoded []byte) uint64 { return max(1, xxh3.Hash(encoded)) }
 
 // indexStatus derives releasedCounts, getCohorts and getPackedVersions.
-func (l *layout) indexStatus(shard chain.ShardCode, status *shardStatus) {
+func indexStatus(l *layout, shard chain.ShardCode, status *shardStatus) {
 	for index, released := range status.ReleasedThrough {
 		// A store that has sent nothing, or has released its last trading day, says nothing about the time.
 		if released <= 0 || released >= l.storeLayouts[l.shards[shard].stores[index]].closedAt {

@@ -1,20 +1,24 @@
 package query
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 var errMalformedStatus = errors.New("malformed shard status")
 
 // decodeStatus decodes a peer's status of shard. known is nil, or the status that the request named.
-func (l *layout) decodeStatus(
-	shard chain.ShardCode, encoded, encodedGaps []byte, known *shardStatus,
+func decodeStatus(
+	l *layout, shard chain.ShardCode, encoded, encodedGaps []byte, known *shardStatus,
 ) (*shardStatus, error) {
 	message, gaps, storeCount := &querypb.ShardStatus{}, &querypb.GapList{}, len(l.shards[shard].stores)
 	if err := errors.Join(proto.Unmarshal(encoded, message), proto.Unmarshal(encodedGaps, gaps)); err != nil {
@@ -42,6 +46,24 @@ func (l *layout) decodeStatus(
 	if !isValid {
 		return nil, errMalformedStatus
 	}
-	l.indexStatus(shard, status)
+	indexStatus(l, shard, status)
 	return status, nil
+}
+
+// getEncodedGaps returns the encoded querypb.GapList of a local status.
+func (s *shardStatus) getEncodedGaps() []byte { return s.gaps.encoded }
+
+// hashStores is GetFingerprint for a part of the shard's stores.
+func (s *shardStatus) hashStores(storeIndexes model.StoreSet) uint64 {
+	input := make([]byte, 0, binary.MaxVarintLen64*storeIndexes.Count())
+	for index := range storeIndexes.IterateCodes() {
+		input = binary.AppendUvarint(input, s.Versions[index])
+	}
+	// A conflict adds a gap without a new version.
+	for gap := range slices.Chunk(s.gaps.entries, gapWidth) {
+		if wire.Gap_Reason(gap[gapWidth-1]) == wire.Gap_SECOND_GATEWAY && storeIndexes.Contains(uint32(gap[0])) {
+			input, _ = binary.Append(input, binary.LittleEndian, gap) // An []int32 always encodes.
+		}
+	}
+	return xxh3.Hash(input)
 }

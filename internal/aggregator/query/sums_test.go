@@ -40,7 +40,7 @@ func (g *generator) checkQueries() {
 func (g *generator) checkSums(nodeIndex int) {
 	node := g.nodes[nodeIndex]
 	node.AdvanceSums()
-	for _, shard := range node.listHeldShards(node.getLayout()) {
+	for _, shard := range node.listHeldShards(node.getRevision()) {
 		if err := node.sums.GetShard(shard).GetSnapshot().CheckInvariants(); err != nil {
 			g.t.Fatalf("shard %d on node %d: %v", shard, nodeIndex, err)
 		}
@@ -51,7 +51,7 @@ func (g *generator) checkSums(nodeIndex int) {
 func (g *generator) rebuildSums(nodeIndex int) {
 	node := g.nodes[nodeIndex]
 	node.AdvanceSums()
-	for _, code := range node.listHeldShards(node.getLayout()) {
+	for _, code := range node.listHeldShards(node.getRevision()) {
 		shard := node.sums.GetShard(code)
 		shard.SetDetailDays([]cell.Day{g.last, g.last - 1, g.last - 7, g.last - 8, g.last - 28, g.pickDay()})
 		for _, task := range shard.ListTasks(time.Now().Add(time.Minute)) {

@@ -2,14 +2,16 @@ package query
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/storesum/storesum/internal/encoding"
-
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // maxResponseBytes bounds the encoded sums of one table.
 const maxResponseBytes = 60 << 20
+
+var errMalformedTable = errors.New("malformed table in a sub-query response")
 
 func encodeTable(t *table) (*querypb.Table, error) {
 	message := &querypb.Table{Totals: t.totals}
@@ -39,17 +41,17 @@ func encodeTable(t *table) (*querypb.Table, error) {
 func decodeTable(message *querypb.Table, p *plan, memory *memoryReservation) (*table, error) {
 	t := newTable(p, memory)
 	if len(message.GetTotals()) != len(t.totals) {
-		return nil, errMalformedResponse
+		return nil, errMalformedTable
 	}
 	copy(t.totals, message.Totals)
 	for _, encoded := range message.Buckets {
 		if len(encoded.Key) != len(timeKey{}) {
-			return nil, errMalformedResponse
+			return nil, errMalformedTable
 		}
 		bucket, decoder := t.getBucket(timeKey(encoded.Key)), encoding.NewDecoder(encoded.Records)
 		for _, group := range encoded.StoreGroups {
 			if int(group) >= len(bucket.records) {
-				return nil, errMalformedResponse
+				return nil, errMalformedTable
 			}
 			record := t.getRecord(bucket, group)
 			for index := range record {
@@ -57,7 +59,7 @@ func decodeTable(message *querypb.Table, p *plan, memory *memoryReservation) (*t
 			}
 		}
 		if !decoder.IsComplete() {
-			return nil, errMalformedResponse
+			return nil, errMalformedTable
 		}
 		if err := memory.checkLimits(); err != nil {
 			return nil, err

@@ -11,7 +11,7 @@ import (
 func (r *batchRun) listVersionSegments(selected *selection) []model.VersionSegment {
 	segments := make([]model.VersionSegment, 0, len(selected.shards))
 	for _, stores := range selected.shards {
-		stores = r.layout.removeStores(stores, r.unavailable)
+		stores = r.revision.removeStores(stores, r.unavailable)
 		if len(stores.members) == 0 {
 			continue
 		}
@@ -21,7 +21,7 @@ func (r *batchRun) listVersionSegments(selected *selection) []model.VersionSegme
 		} else {
 			segment.Stores = make([]chain.StoreCode, len(stores.members))
 			for position, member := range stores.members {
-				segment.Stores[position] = r.layout.shards[stores.code].stores[member.index]
+				segment.Stores[position] = r.revision.shards[stores.code].stores[member.index]
 				segment.Packed = binary.AppendUvarint(segment.Packed, status.Versions[member.index])
 			}
 		}
@@ -32,16 +32,16 @@ func (r *batchRun) listVersionSegments(selected *selection) []model.VersionSegme
 
 // listVersions returns the available stores that any answered query selects, and their versions by ascending code.
 func (r *batchRun) listVersions() (stores model.StoreSet, versions []uint64) {
-	versionsByCode := make([]uint64, len(r.layout.storeLayouts))
-	isListed := make([]bool, len(r.layout.shards))
+	versionsByCode := make([]uint64, len(r.revision.storeLayouts))
+	isListed := make([]bool, len(r.revision.shards))
 	for _, entry := range r.listEntries(false) {
 		for _, shard := range entry.stores.shards {
 			if isListed[shard.code] {
 				continue
 			}
 			isListed[shard.code] = shard.isWhole()
-			codes, status := r.layout.shards[shard.code].stores, r.statuses[shard.code]
-			for _, member := range r.layout.removeStores(shard, r.unavailable).members {
+			codes, status := r.revision.shards[shard.code].stores, r.statuses[shard.code]
+			for _, member := range r.revision.removeStores(shard, r.unavailable).members {
 				stores.Add(codes[member.index])
 				versionsByCode[codes[member.index]] = status.Versions[member.index]
 			}
