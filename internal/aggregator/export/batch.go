@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query"
+	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -89,7 +90,7 @@ func appendColumns(buffer []byte, stream *bufferedStream, result *model.Result) 
 	return closeList(buffer, '}')
 }
 
-func appendStoreLists(buffer []byte, lists *query.StoreLists) []byte {
+func appendStoreLists(buffer []byte, lists *coverage.StoreLists) []byte {
 	buffer = appendCodeRanges(append(buffer, `{"behind":`...), lists.Behind.IterateCodes())
 	buffer = append(buffer, `,"behind_since":[`...)
 	for _, since := range lists.BehindSince {

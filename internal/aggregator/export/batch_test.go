@@ -17,6 +17,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/export"
 	"github.com/storesum/storesum/internal/aggregator/query"
+	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/refusal"
@@ -54,7 +55,7 @@ func buildBatch(storeCount, rowCount int) *query.Batch {
 	}
 	for index, stores := range []model.StoreSet{batch.Stores, batch.Behind, batch.PostedLate} {
 		days := cell.DayRange{First: cell.Day(20_000 + index/2), Last: cell.Day(20_000 + index)}
-		batch.Gaps = append(batch.Gaps, query.GapGroup{
+		batch.Gaps = append(batch.Gaps, coverage.GapGroup{
 			Stores: slices.Collect(stores.IterateCodes()), Days: days, From: days.First.String(), To: days.Last.String(),
 			Reason: []string{"no_transactions", model.GapCleared}[index%2],
 		})

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/query"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -85,7 +85,7 @@ func selectMembers[Member any](x *labelIndex, all []Member, rowIndex int, matche
 
 // listDayLabels returns the labels that a business day has in a dimension, in any of the stores.
 func (b *readableBuilder) listDayLabels(dimension string, day cell.Day) (labels []string) {
-	if label, isDaily := query.FormatDayLabel(b.catalog, dimension, day); isDaily {
+	if label, isDaily := layout.FormatDayLabel(b.catalog, dimension, day); isDaily {
 		return []string{label}
 	}
 	if dimension != model.DimensionHour && dimension != model.DimensionUTCHour {

@@ -12,6 +12,9 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/query/coverage"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/refusal"
@@ -34,7 +37,7 @@ type Batch struct {
 	Stores   model.StoreSet
 	Versions []uint64
 	// StoreLists is the union over the queries.
-	StoreLists
+	coverage.StoreLists
 	// Each query has a result or an error. A result has neither versions nor store lists.
 	Results []*model.Result
 	Errors  []error
@@ -62,11 +65,11 @@ type batchRun struct {
 // batchEntry is one query of a batch. Its other fields are invalid once err is set.
 type batchEntry struct {
 	job
-	output *presentation
+	output *scan.Presentation
 	// stores is the plan's selection, or an empty one if stores_of leaves no store.
-	stores         *selection
+	stores         *layout.Selection
 	result         *model.Result
-	postings       latePostings
+	postings       coverage.LatePostings
 	hasUnallocated bool
 	err            error
 }
@@ -95,26 +98,26 @@ func (c *Coordinator) planBatch(
 
 // readClock returns the chain's time before any snapshot of the batch is fixed, in Unix seconds.
 func (r *batchRun) readClock() int64 {
-	unread := batchRun{Coordinator: r.Coordinator, revision: r.revision, now: r.now, statuses: r.revision.indexStatuses(nil)}
-	unread.isClockOnly = r.isClockOnly
-	return unread.readChainTime(context.Background()).getLatest() // It waits for at most statusTimeout.
+	unread := batchRun{Coordinator: r.Coordinator, revision: r.revision, now: r.now, isClockOnly: r.isClockOnly}
+	unread.statuses = r.revision.indexStatuses(nil)
+	return unread.readChainTime(context.Background()).GetLatest() // It waits for at most statusTimeout.
 }
 
 // getToday returns the day that named ranges count from. It is the same for the whole batch.
 func (r *batchRun) getToday() cell.Day {
 	if r.today == nil {
-		r.today = new(r.revision.catalog.GetToday(time.Unix(r.readClock(), 0)))
+		r.today = new(r.revision.Catalog.GetToday(time.Unix(r.readClock(), 0)))
 	}
 	return *r.today
 }
 
 func (r *batchRun) planEntry(query *model.Query) batchEntry {
-	spec, output, err := resolveQuery(r.revision.layout, query, r.getToday)
+	spec, output, err := scan.ResolveQuery(r.revision.Layout, query, r.getToday)
 	if err != nil {
 		return batchEntry{err: err}
 	}
-	p := newPlan(r.revision.layout, spec)
-	return batchEntry{job: newJob(p, r.reservation), output: output, stores: p.selection}
+	p := scan.NewPlan(r.revision.Layout, spec)
+	return batchEntry{job: newJob(p, r.reservation), output: output, stores: p.Selection}
 }
 
 // listEntries returns the entries without an error that do, or do not, have stores_of.
@@ -163,7 +166,7 @@ func (r *batchRun) computeBatch(ctx context.Context, knownTag uint64) (*Batch, e
 		return nil, err
 	}
 	now := r.readChainTime(ctx)
-	batch := &Batch{ChainRevision: r.revision.catalog.Revision, Directory: r.revision.directory}
+	batch := &Batch{ChainRevision: r.revision.Catalog.Revision, Directory: r.revision.Directory}
 	err := r.runOnSlot(ctx, budget.Interactive, func() {
 		batch.Tag, batch.StoreLists = r.computeTag(now), r.computeCoverage(now)
 		batch.Stores, batch.Versions = r.listVersions()
@@ -218,22 +221,22 @@ func (r *batchRun) setSnapshots(gathered *partial) {
 // buildResults turns sums, which are aligned with entries, into rows. Each result replaces its table in the budget.
 func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums []jobSums) error {
 	class := budget.Interactive
-	if slices.ContainsFunc(entries, func(entry *batchEntry) bool { return entry.memory.isLarge() }) {
+	if slices.ContainsFunc(entries, func(entry *batchEntry) bool { return entry.memory.IsLarge() }) {
 		class = budget.Bulk
 	}
 	err := r.runOnSlot(ctx, class, func() {
 		for index, entry := range entries {
 			t := sums[index].table
 			if t == nil {
-				t = newTable(entry.plan, entry.memory)
+				t = scan.NewTable(entry.plan, entry.memory)
 			}
 			entry.postings, entry.err = sums[index].postings, sums[index].err
 			if entry.err == nil {
-				entry.result, entry.err = buildResult(t, entry.output)
+				entry.result, entry.err = scan.BuildResult(t, entry.output)
 			}
-			entry.hasUnallocated = t.hasUnallocated()
-			t.releaseRecords()
-			entry.memory.replaceWithResult(entry.result)
+			entry.hasUnallocated = t.HasUnallocated()
+			t.ReleaseRecords()
+			entry.memory.ReplaceWithResult(entry.result)
 		}
 	})
 	return errors.Join(err, r.reservation.CheckMemory())
@@ -251,8 +254,8 @@ func (r *batchRun) runOnSlot(ctx context.Context, class budget.Class, work func(
 }
 
 // computeTag hashes everything that the answer depends on. A version names one content, so it needs no sums.
-func (r *batchRun) computeTag(now chainTime) uint64 {
-	input := []byte(r.revision.catalog.ChainID)
+func (r *batchRun) computeTag(now coverage.ChainTime) uint64 {
+	input := []byte(r.revision.Catalog.ChainID)
 	for index, query := range r.queries {
 		// The two long lists take less time without JSON, and a batch usually repeats its list of stores.
 		stores, columns := query.Filter.Store, query.Columns
@@ -270,12 +273,12 @@ func (r *batchRun) computeTag(now chainTime) uint64 {
 			}
 		}
 	}
-	words := []uint64{r.revision.catalog.Revision, uint64(now.clock), uint64(now.median)}
+	words := []uint64{r.revision.Catalog.Revision, uint64(now.Clock), uint64(now.Median)}
 	if r.today != nil {
 		words = append(words, uint64(*r.today))
 	}
 	for _, status := range r.statuses {
-		if status.shardStatus != nil {
+		if status.Status != nil {
 			words = append(words, r.hashSelectedStores(status))
 		}
 	}
@@ -293,16 +296,16 @@ func (r *batchRun) hashSelectedStores(status reportedStatus) uint64 {
 		if entry.stores == nil || r.queries[index].StoresOf != nil {
 			continue
 		}
-		stores := entry.stores.findShard(status.shard)
+		stores := entry.stores.FindShard(status.shard)
 		if stores == nil {
 			continue
 		}
-		if stores.isWhole() {
-			return status.getFingerprint()
+		if stores.IsWhole() {
+			return status.GetFingerprint()
 		}
-		storeIndexes.AddAll(model.StoreSet(stores.all))
+		storeIndexes.AddAll(model.StoreSet(stores.All))
 	}
-	return status.hashStores(storeIndexes)
+	return status.HashStores(storeIndexes)
 }
 
 func (r *batchRun) getTiming() model.Timing {

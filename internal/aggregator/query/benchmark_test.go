@@ -49,10 +49,12 @@ func loadBenchmarkChain(b *testing.B) benchmarkChain {
 			b.Fatal(err)
 		}
 	}
-	model, err := workload.NewStandaloneModel(workload.Shape{Mix: workload.ExploreMix, ReturnsPerRelease: 20, History: workload.History{
-		Stores: *benchmarkStores, Days: *benchmarkDays, Cells: workload.FoldedCells,
-		BasketsPerStore: *benchmarkBaskets, CellMultiplier: 1, Seed: 1,
-	}})
+	model, err := workload.NewStandaloneModel(workload.Shape{
+		Mix: workload.ExploreMix, ReturnsPerRelease: 20, History: workload.History{
+			Stores: *benchmarkStores, Days: *benchmarkDays, Cells: workload.FoldedCells,
+			BasketsPerStore: *benchmarkBaskets, CellMultiplier: 1, Seed: 1,
+		},
+	})
 	requireSuccess(err)
 	catalog := model.Catalog
 	placeShards(catalog, 1, len(catalog.Placement.Shards), func(code int) int { return int(catalog.Stores[code].Shard) })

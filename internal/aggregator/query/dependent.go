@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -36,7 +37,7 @@ func (r *batchRun) computeDependentResults(ctx context.Context) error {
 	}
 	var scanned, empty []*batchEntry
 	for _, entry := range r.listEntries(true) {
-		if len(entry.stores.shards) > 0 {
+		if len(entry.stores.Shards) > 0 {
 			scanned = append(scanned, entry)
 		} else {
 			empty = append(empty, entry)
@@ -66,11 +67,11 @@ func (r *batchRun) narrowEntry(index int) batchEntry {
 	}
 	column := source.result.GetDimension(model.DimensionStore).Compact()
 	query.Filter.Store = slices.DeleteFunc(column.Labels, func(id string) bool {
-		code := r.revision.index.Stores[id]
-		return !entry.stores.storeSet.Contains(code) || r.unavailable.Contains(code)
+		code := r.revision.Index.Stores[id]
+		return !entry.stores.StoreSet.Contains(code) || r.unavailable.Contains(code)
 	})
 	if len(query.Filter.Store) == 0 {
-		entry.stores = &selection{}
+		entry.stores = &layout.Selection{}
 		return entry
 	}
 	return r.planEntry(&query)
@@ -79,9 +80,9 @@ func (r *batchRun) narrowEntry(index int) batchEntry {
 // hasSameVersions reports whether statuses has the batch's version of each store that entries select.
 func (r *batchRun) hasSameVersions(entries []*batchEntry, statuses []reportedStatus) bool {
 	for _, entry := range entries {
-		for _, shard := range entry.stores.shards {
-			for _, member := range shard.members {
-				if statuses[shard.code].Versions[member.index] != r.statuses[shard.code].Versions[member.index] {
+		for _, shard := range entry.stores.Shards {
+			for _, member := range shard.Members {
+				if statuses[shard.Code].Versions[member.Index] != r.statuses[shard.Code].Versions[member.Index] {
 					return false
 				}
 			}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/query/coverage"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/refusal"
@@ -33,12 +35,12 @@ type execution struct {
 
 // job is one query of an execution.
 type job struct {
-	plan   *plan
-	memory *memoryReservation
+	plan   *scan.Plan
+	memory *scan.MemoryReservation
 }
 
-func newJob(p *plan, reservation *budget.Reservation) job {
-	return job{p, newMemoryReservation(reservation)}
+func newJob(p *scan.Plan, reservation *budget.Reservation) job {
+	return job{p, scan.NewMemoryReservation(reservation)}
 }
 
 // partial is the outcome of an execution over some shards.
@@ -57,8 +59,8 @@ type partial struct {
 // jobSums is the outcome of one job over some shards.
 type jobSums struct {
 	// table is nil if the job selects none of the shards.
-	table    *table
-	postings latePostings
+	table    *scan.Table
+	postings coverage.LatePostings
 	// err is nil or satisfies isQueryError.
 	err error
 }
@@ -67,14 +69,14 @@ type jobSums struct {
 type reportedStatus struct {
 	shard  chain.ShardCode
 	nodeID string
-	*shardStatus
+	*coverage.Status
 	// snapshot is set if the node is this one and the status may be scanned.
 	snapshot *sums.Snapshot
 }
 
 // indexStatuses returns statuses indexed by shard, with a zero entry for each other shard.
 func (l *revisionState) indexStatuses(statuses []reportedStatus) []reportedStatus {
-	indexed := make([]reportedStatus, len(l.shards))
+	indexed := make([]reportedStatus, len(l.Shards))
 	for _, status := range statuses {
 		indexed[status.shard] = status
 	}
@@ -100,18 +102,18 @@ func (p *partial) merge(other *partial) {
 
 func (s *jobSums) merge(other jobSums) {
 	s.err = cmp.Or(s.err, other.err)
-	s.postings.merge(other.postings)
+	s.postings.Merge(other.postings)
 	if s.table == nil {
 		s.table = other.table
 	} else if other.table != nil {
-		s.table.merge(other.table)
+		s.table.Merge(other.table)
 	}
 }
 
 // listShards returns the shards that any job selects, ascending.
 func (x *execution) listShards() (shards []chain.ShardCode) {
-	for code := range chain.ShardCode(len(x.revision.shards)) {
-		if slices.ContainsFunc(x.jobs, func(j job) bool { return j.plan.selection.findShard(code) != nil }) {
+	for code := range chain.ShardCode(len(x.revision.Shards)) {
+		if slices.ContainsFunc(x.jobs, func(j job) bool { return j.plan.Selection.FindShard(code) != nil }) {
 			shards = append(shards, code)
 		}
 	}
@@ -125,7 +127,7 @@ func (x *execution) keepSelected(stores model.StoreSet) (selected model.StoreSet
 		return nil
 	}
 	for _, j := range x.jobs {
-		selected.AddAll(j.plan.selection.storeSet)
+		selected.AddAll(j.plan.Selection.StoreSet)
 	}
 	return selected.Intersect(stores)
 }
@@ -138,7 +140,7 @@ func (x *execution) buildFailure(shards []chain.ShardCode, err error) *partial {
 	}
 	var stores model.StoreSet
 	for _, shard := range shards {
-		stores.AddAll(x.revision.shards[shard].storeSet)
+		stores.AddAll(x.revision.Shards[shard].StoreSet)
 	}
 	return &partial{unavailable: x.keepSelected(stores), cause: err}
 }
@@ -148,7 +150,7 @@ func (x *execution) checkGathered(gathered *partial) error {
 	if gathered.refusal != nil || len(gathered.unavailable) == 0 {
 		return gathered.refusal
 	}
-	if errors.Is(gathered.cause, errRevisionMismatch) || x.node.GetCatalog() != x.revision.catalog {
+	if errors.Is(gathered.cause, errRevisionMismatch) || x.node.GetCatalog() != x.revision.Catalog {
 		return errRevisionMismatch
 	}
 	if overload, isOverloaded := errors.AsType[*refusal.Error](gathered.cause); isOverloaded {
@@ -165,18 +167,18 @@ func (x *execution) checkAvailability(unavailable model.StoreSet) error {
 	if len(unavailable) == 0 {
 		return nil
 	}
-	stores := x.revision.catalog.Stores
+	stores := x.revision.Catalog.Stores
 	for _, j := range x.jobs {
-		missing := unavailable.Intersect(j.plan.selection.storeSet)
+		missing := unavailable.Intersect(j.plan.Selection.StoreSet)
 		for code := range missing.IterateCodes() {
-			if j.plan.spec.AllowPartial {
+			if j.plan.Spec.AllowPartial {
 				break
 			}
 			return refusal.New(refusal.Unavailable,
 				"%d selected stores, including %q, are on shards without a quorum; retry, or set allow_partial to omit them",
 				missing.Count(), stores[code].ID)
 		}
-		for _, code := range j.plan.spec.MinVersionStores {
+		for _, code := range j.plan.Spec.MinVersionStores {
 			if missing.Contains(code) {
 				return refusal.New(refusal.Unavailable,
 					"min_versions names store %q, whose shard has no quorum", stores[code].ID)

@@ -144,9 +144,9 @@ func (c *testCluster) newCoordinator(node Node) *Coordinator {
 	}
 	c.registries[node.GetID()] = prometheus.NewRegistry()
 	files.Close() // A test may replace a node's Coordinator.
+	directory := sums.NewDirectory(files, slog.New(slog.DiscardHandler), c.registries[node.GetID()])
 	coordinator := NewCoordinator(node, Options{
-		Budget: budget.New(4, nil), Sums: sums.NewDirectory(files, slog.New(slog.DiscardHandler), c.registries[node.GetID()]), GetTime: getTime,
-		MaxCachedSumBytes: math.MaxInt,
+		Budget: budget.New(4, nil), Sums: directory, GetTime: getTime, MaxCachedSumBytes: math.MaxInt,
 	})
 	c.coordinators[node.GetID()] = coordinator
 	return coordinator

@@ -38,7 +38,7 @@ func (x *execution) gatherShards(ctx context.Context, shards []chain.ShardCode, 
 	if x.pinned != nil && len(excluded) == 0 {
 		assignments = repeatAssignments(x.pinned, shards)
 	} else {
-		assignments = x.router.assignShards(&x.revision.catalog.Placement, shards, excluded)
+		assignments = x.router.assignShards(&x.revision.Catalog.Placement, shards, excluded)
 	}
 	if len(assignments) == 0 {
 		return &partial{}
@@ -171,8 +171,8 @@ func (a *attempt) estimateCost() (cost time.Duration) {
 		return 0
 	}
 	for _, j := range a.jobs {
-		cost += j.plan.estimateShards(slices.DeleteFunc(slices.Clone(a.shards), func(shard chain.ShardCode) bool {
-			return j.plan.selection.findShard(shard) == nil
+		cost += j.plan.EstimateShards(slices.DeleteFunc(slices.Clone(a.shards), func(shard chain.ShardCode) bool {
+			return j.plan.Selection.FindShard(shard) == nil
 		}))
 	}
 	return cost

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
@@ -167,9 +168,9 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 		}
 	}
 	releasedDay := g.last - pick[cell.Day](g, 0, 0, 0, 0, 0, 0, 1, 9)
-	summary.ReleasedThrough = releasedDay.Time().Unix() + secondsPerHour*pick[int64](g, 9, 9, 14)
+	summary.ReleasedThrough = releasedDay.Time().Unix() + layout.SecondsPerHour*pick[int64](g, 9, 9, 14)
 	if old := g.stores[code].summary; old != nil && g.IntN(2) == 0 {
-		summary.ReleasedThrough = old.ReleasedThrough + secondsPerHour
+		summary.ReleasedThrough = old.ReleasedThrough + layout.SecondsPerHour
 	}
 	summary.RecordingSince = pick(g, 0, 1, 1, 1, (g.first + 2).Time().Unix())
 	if day := int32(pick(g, g.last, g.last-1, g.pickDay())); g.IntN(3) == 0 {
@@ -184,7 +185,7 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 		summary.PostedLate.MinorDays = pick(g, nil, []byte{0x80}, []byte{0x80, 1})
 	}
 	if g.IntN(2) == 0 {
-		day, slot := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough-secondsPerHour*(1+g.Int64N(12)), 0))
+		day, slot := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough-layout.SecondsPerHour*(1+g.Int64N(12)), 0))
 		start, _ := store.Calendar.GetSlotBounds(day, slot)
 		summary.ReservedHours = []int64{start.Unix()}
 	}
@@ -214,7 +215,7 @@ func (g *generator) drawQuery() *model.Query {
 	if query.CompareDays != 0 {
 		query.AlsoCompareDays = pick(g, 0, 0, 28, 364)
 	}
-	names := slices.Concat(dimensionNames, dimensionNames[:dimensionWeek], []string{
+	names := slices.Concat(layout.DimensionNames, layout.DimensionNames[:layout.DimensionWeek], []string{
 		"attribute.format", "attribute.banner",
 	})
 	for range g.IntN(4) {

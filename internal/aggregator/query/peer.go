@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/internal/aggregator/query/coverage"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
@@ -57,23 +59,23 @@ func decodeRefusal(message *querypb.Refusal) error {
 // executeRemotely sends one sub-query with all jobs. Without jobs, it only refreshes the cached statuses of the shards.
 func (x *execution) executeRemotely(ctx context.Context, a assignment) (*partial, error) {
 	request := &querypb.Request{
-		ChainRevision: x.revision.catalog.Revision, Shards: a.shards, KnownFingerprints: make([]uint64, len(a.shards)),
+		ChainRevision: x.revision.Catalog.Revision, Shards: a.shards, KnownFingerprints: make([]uint64, len(a.shards)),
 		SkipsScan: x.skipsScan, PinsSnapshots: x.pinsSnapshots, ReadsKnownSnapshots: x.pinned != nil,
 		KnownGapFingerprints: make([]uint64, len(a.shards)),
 	}
 	for _, j := range x.jobs {
-		request.Specs = append(request.Specs, j.plan.spec)
+		request.Specs = append(request.Specs, j.plan.Spec)
 	}
 	result := &partial{statuses: make([]reportedStatus, len(a.shards))}
 	for index, shard := range a.shards {
 		known := x.revision.remoteShards[shard].status.Load()
 		if x.pinned != nil {
-			known = x.pinned[shard].shardStatus
+			known = x.pinned[shard].Status
 		}
 		if known != nil {
-			request.KnownFingerprints[index], request.KnownGapFingerprints[index] = known.getFingerprint(), known.GapFingerprint
+			request.KnownFingerprints[index], request.KnownGapFingerprints[index] = known.GetFingerprint(), known.GapFingerprint
 		}
-		result.statuses[index] = reportedStatus{shard: shard, nodeID: a.nodeID, shardStatus: known}
+		result.statuses[index] = reportedStatus{shard: shard, nodeID: a.nodeID, Status: known}
 	}
 	encoded, err := encodeMessage(request)
 	if err == nil {
@@ -98,7 +100,7 @@ func (x *execution) decodeResponse(encoded []byte, result *partial) error {
 		return err
 	}
 	if len(response.Statuses) != len(result.statuses) || len(response.GapLists) != len(result.statuses) ||
-		!x.revision.isValidStoreSet(response.UnavailableStores) {
+		!x.revision.IsValidStoreSet(response.UnavailableStores) {
 		return errMalformedResponse
 	}
 	if err := x.revision.updateStatuses(result.statuses, response); err != nil {
@@ -125,14 +127,14 @@ func (x *execution) decodeResponse(encoded []byte, result *partial) error {
 }
 
 func (x *execution) decodeSums(message *querypb.Sums, j job) (sums jobSums, err error) {
-	if !x.revision.isValidStoreSet(message.PostedLateStores) {
+	if !x.revision.IsValidStoreSet(message.PostedLateStores) {
 		return sums, errMalformedResponse
 	}
-	sums.postings = latePostings{stores: message.PostedLateStores, isAcrossRangeEnd: message.IsPostedAcross}
+	sums.postings = coverage.LatePostings{Stores: message.PostedLateStores, IsAcrossRangeEnd: message.IsPostedAcross}
 	if message.Table == nil {
 		return sums, decodeRefusal(message.Refusal)
 	}
-	sums.table, err = decodeTable(message.Table, j.plan, j.memory)
+	sums.table, err = scan.DecodeTable(message.Table, j.plan, j.memory)
 	return sums, err
 }
 
@@ -141,12 +143,12 @@ func (l *revisionState) updateStatuses(statuses []reportedStatus, response *quer
 	now := time.Now().UnixNano()
 	for index, encoded := range response.Statuses {
 		status := &statuses[index]
-		if len(encoded) > 0 || status.shardStatus == nil {
-			decoded, err := decodeStatus(l.layout, status.shard, encoded, response.GapLists[index], status.shardStatus)
+		if len(encoded) > 0 || status.Status == nil {
+			decoded, err := coverage.DecodeStatus(l.Layout, status.shard, encoded, response.GapLists[index], status.Status)
 			if err != nil {
 				return err
 			}
-			status.shardStatus = decoded
+			status.Status = decoded
 			l.remoteShards[status.shard].status.Store(decoded)
 		}
 		l.remoteShards[status.shard].requestTime.Store(now)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
@@ -71,22 +72,22 @@ func (c *Coordinator) planPeerRequest(request *querypb.Request, reservation *bud
 	l := c.getRevision()
 	shardCount := len(request.Shards)
 	switch {
-	case request.ChainRevision != l.catalog.Revision:
+	case request.ChainRevision != l.Catalog.Revision:
 		return nil, errRevisionMismatch
-	case shardCount == 0 || shardCount > len(l.shards) || slices.Max(request.Shards) >= uint32(len(l.shards)),
+	case shardCount == 0 || shardCount > len(l.Shards) || slices.Max(request.Shards) >= uint32(len(l.Shards)),
 		len(request.KnownFingerprints) != shardCount || len(request.KnownGapFingerprints) != shardCount,
 		len(request.Specs) > MaxBatchSize:
 		return nil, errMalformedRequest
 	}
 	x := &execution{Coordinator: c, revision: l, reservation: reservation, skipsScan: request.SkipsScan}
 	for _, spec := range request.Specs {
-		if !isValidSpec(l.layout, spec) {
+		if !scan.IsValidSpec(l.Layout, spec) {
 			return nil, errMalformedRequest
 		}
-		x.jobs = append(x.jobs, newJob(newPlan(l.layout, spec), reservation))
+		x.jobs = append(x.jobs, newJob(scan.NewPlan(l.Layout, spec), reservation))
 	}
 	if request.ReadsKnownSnapshots {
-		x.pinned = make([]reportedStatus, len(l.shards))
+		x.pinned = make([]reportedStatus, len(l.Shards))
 		for index, shard := range request.Shards {
 			x.pinned[shard] = c.findSnapshot(l, pinKey{shard, request.KnownFingerprints[index]})
 		}
@@ -99,7 +100,7 @@ func (c *Coordinator) findSnapshot(l *revisionState, key pinKey) reportedStatus 
 	if pinned, found := l.pinnedSnapshots.Load(key); found {
 		return pinned.(reportedStatus)
 	}
-	if current, err := c.takeScanSnapshot(l, key.shard); err == nil && current.getFingerprint() == key.fingerprint {
+	if current, err := c.takeScanSnapshot(l, key.shard); err == nil && current.GetFingerprint() == key.fingerprint {
 		return current
 	}
 	return reportedStatus{}
@@ -107,7 +108,7 @@ func (c *Coordinator) findSnapshot(l *revisionState, key pinKey) reportedStatus 
 
 func (l *revisionState) pinSnapshots(statuses []reportedStatus) {
 	for _, status := range statuses {
-		key := pinKey{status.shard, status.getFingerprint()}
+		key := pinKey{status.shard, status.GetFingerprint()}
 		_, isPinned := l.pinnedSnapshots.LoadOrStore(key, status)
 		if !isPinned {
 			time.AfterFunc(pinDuration, func() { l.pinnedSnapshots.Delete(key) })
@@ -122,19 +123,19 @@ func buildResponse(request *querypb.Request, result *partial) *querypb.Response 
 		GapLists: make([][]byte, len(request.Shards)),
 	}
 	for index, status := range result.statuses {
-		if encoded, fingerprint := status.getEncoding(); fingerprint != request.KnownFingerprints[index] {
+		if encoded, fingerprint := status.GetEncoding(); fingerprint != request.KnownFingerprints[index] {
 			response.Statuses[index] = encoded
 		}
 		if status.GapFingerprint != request.KnownGapFingerprints[index] {
-			response.GapLists[index] = status.getEncodedGaps()
+			response.GapLists[index] = status.GetEncodedGaps()
 		}
 	}
 	for _, sums := range result.sums {
-		message := &querypb.Sums{PostedLateStores: sums.postings.stores, IsPostedAcross: sums.postings.isAcrossRangeEnd}
+		message := &querypb.Sums{PostedLateStores: sums.postings.Stores, IsPostedAcross: sums.postings.IsAcrossRangeEnd}
 		if sums.err == nil && sums.table != nil {
-			sums.table.pruneRecords()
-			message.Table, sums.err = encodeTable(sums.table)
-			sums.table.releaseRecords()
+			sums.table.PruneRecords()
+			message.Table, sums.err = scan.EncodeTable(sums.table)
+			sums.table.ReleaseRecords()
 		}
 		message.Refusal = encodeRefusal(sums.err)
 		response.Sums = append(response.Sums, message)

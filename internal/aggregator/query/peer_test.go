@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
@@ -49,7 +50,7 @@ func replayResponse(c *testCluster, response []byte) ([]byte, *model.Result, err
 	if err != nil || gathered.sums == nil || gathered.sums[0].table == nil {
 		return node.request, nil, err
 	}
-	result, err := buildResult(gathered.sums[0].table, run.entries[0].output)
+	result, err := scan.BuildResult(gathered.sums[0].table, run.entries[0].output)
 	return node.request, result, err
 }
 

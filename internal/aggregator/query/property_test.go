@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -187,7 +188,7 @@ func (g *generator) checkOrder(query *model.Query, result *model.Result) string 
 	ordered.Offset, ordered.Limit = pick(g, 0, 0, 3), pick(g, 0, 1, 2, 5)
 	lines, expected := formatRows(result), []string{}
 	for index, position := range positions {
-		if index >= ordered.Offset && len(expected) < cmp.Or(ordered.Limit, MaxRows) {
+		if index >= ordered.Offset && len(expected) < cmp.Or(ordered.Limit, scan.MaxRows) {
 			expected = append(expected, lines[position])
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -69,7 +70,7 @@ func (r *reference) needsHidden() bool {
 	return r.hasBounds || r.query.Bounds || r.query.CompareDays != 0 || r.query.Filter.Category != nil
 }
 
-// findStoreGroup returns the id of the selected group that has store, or "".
+// FindStoreGroup returns the id of the selected group that has store, or "".
 func (r *reference) findStoreGroup(store *chain.Store) string {
 	for _, group := range r.cluster.catalog.StoreGroups {
 		if slices.Contains(r.query.Filter.StoreGroup, group.ID) && slices.Contains(group.Stores, store.Code) {
@@ -169,7 +170,7 @@ func (r *reference) addCells(store *chain.Store, day cell.Day, cells []cell.Cell
 		if key.Slot == cell.NoSlot {
 			return math.MaxInt64
 		}
-		startHour := (&calendar{rules: store.Calendar}).GetStartHour(key.Day)
+		startHour := (&layout.Calendar{Rules: store.Calendar}).GetStartHour(key.Day)
 		return int64((key.Slot.HourOfDay()+24-startHour)%24*2) + int64(key.Slot/24)
 	}
 	for _, c := range cells {

@@ -11,6 +11,7 @@ import (
 	"github.com/sourcegraph/conc"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 )
 
 // defaultLongScanCost is the estimated CPU time from which a scan is bulk work, in tasks of a quarter of it.
@@ -22,7 +23,7 @@ const minWorkerCost = 500 * time.Microsecond
 // workUnit is a run of one job's tasks that one worker executes.
 type workUnit struct {
 	jobIndex int
-	tasks    []task
+	tasks    []scan.Task
 	cost     time.Duration
 }
 
@@ -35,7 +36,7 @@ type workQueue struct {
 }
 
 // addTasks divides the tasks of a job, whose estimated CPU time is cost, into about unitCount units.
-func (q *workQueue) addTasks(jobIndex int, tasks []task, cost time.Duration, unitCount int) {
+func (q *workQueue) addTasks(jobIndex int, tasks []scan.Task, cost time.Duration, unitCount int) {
 	q.cost += cost
 	for chunk := range slices.Chunk(tasks, max(1, (len(tasks)+unitCount-1)/unitCount)) {
 		q.units = append(q.units, workUnit{jobIndex, chunk, cost / time.Duration(unitCount)})
@@ -71,14 +72,14 @@ func (x *execution) scanSnapshots(ctx context.Context, result *partial) error {
 
 // queueTasks plans the reads of each job, and finds its late postings.
 func (x *execution) queueTasks(result *partial, short, long *workQueue) error {
-	comparisons := make([]comparisonCache, len(result.statuses))
+	comparisons := make([]scan.ComparisonCache, len(result.statuses))
 	for jobIndex, j := range x.jobs {
 		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, result, comparisons)
-		tasks, cost := make([]task, 0, 2*len(inputs)), time.Duration(0)
+		tasks, cost := make([]scan.Task, 0, 2*len(inputs)), time.Duration(0)
 		for index := range inputs {
-			sums.err = cmp.Or(sums.err, j.plan.checkRetention(&inputs[index]))
+			sums.err = cmp.Or(sums.err, j.plan.CheckRetention(&inputs[index]))
 			var shardCost time.Duration
-			tasks, shardCost = j.plan.appendTasks(tasks, &inputs[index], x.longScanCost/4)
+			tasks, shardCost = j.plan.AppendTasks(tasks, &inputs[index], x.longScanCost/4)
 			cost += shardCost
 		}
 		switch {
@@ -89,16 +90,16 @@ func (x *execution) queueTasks(result *partial, short, long *workQueue) error {
 			short.addTasks(jobIndex, tasks, cost, int(cost/(2*minWorkerCost))+1)
 		}
 		sameIndex := slices.IndexFunc(x.jobs[:jobIndex], func(other job) bool {
-			return j.plan.hasSameScope(&other.plan.scope)
+			return j.plan.HasSameScope(&other.plan.Scope)
 		})
 		if sameIndex >= 0 {
-			sums.postings.merge(result.sums[sameIndex].postings)
+			sums.postings.Merge(result.sums[sameIndex].postings)
 			continue
 		}
 		statuses := x.revision.indexStatuses(result.statuses)
 		for _, input := range inputs {
-			status := statuses[input.stores.code].shardStatus
-			if err := sums.postings.addShard(&j.plan.scope, input.stores, status, input.snapshot.Cells); err != nil {
+			status := statuses[input.Stores.Code].Status
+			if err := sums.postings.AddShard(&j.plan.Scope, input.Stores, status, input.Snapshot.Cells); err != nil {
 				return err
 			}
 		}
@@ -107,13 +108,15 @@ func (x *execution) queueTasks(result *partial, short, long *workQueue) error {
 }
 
 // listShardInputs returns those of snapshots that p selects, without the unavailable stores.
-func (x *execution) listShardInputs(p *plan, snapshots *partial, comparisons []comparisonCache) []shardInput {
-	inputs := make([]shardInput, 0, min(len(snapshots.statuses), len(p.selection.shards)))
+func (x *execution) listShardInputs(
+	p *scan.Plan, snapshots *partial, comparisons []scan.ComparisonCache,
+) []scan.ShardInput {
+	inputs := make([]scan.ShardInput, 0, min(len(snapshots.statuses), len(p.Selection.Shards)))
 	for index, status := range snapshots.statuses {
-		if stores := p.selection.findShard(status.shard); stores != nil {
-			inputs = append(inputs, shardInput{
-				snapshot: status.snapshot, comparisons: &comparisons[index],
-				stores: x.revision.removeStores(stores, snapshots.unavailable),
+		if stores := p.Selection.FindShard(status.shard); stores != nil {
+			inputs = append(inputs, scan.ShardInput{
+				Snapshot: status.snapshot, Comparisons: &comparisons[index],
+				Stores: x.revision.RemoveStores(stores, snapshots.unavailable),
 			})
 		}
 	}
@@ -165,7 +168,7 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 
 // runUnits takes units from queue until it is empty, and returns their sums by job.
 func (x *execution) runUnits(ctx context.Context, queue *workQueue) ([]jobSums, error) {
-	sums, scanners := make([]jobSums, len(x.jobs)), make([]*scanner, len(x.jobs))
+	sums, scanners := make([]jobSums, len(x.jobs)), make([]*scan.Scanner, len(x.jobs))
 	for {
 		index := int(queue.nextIndex.Add(1) - 1)
 		if index >= len(queue.units) {
@@ -174,9 +177,9 @@ func (x *execution) runUnits(ctx context.Context, queue *workQueue) ([]jobSums, 
 		unit := &queue.units[index]
 		j := x.jobs[unit.jobIndex]
 		if scanners[unit.jobIndex] == nil {
-			worker := newScanner(ctx, j.plan, j.memory)
-			defer worker.close()
-			scanners[unit.jobIndex], sums[unit.jobIndex].table = worker, worker.table
+			worker := scan.NewScanner(ctx, j.plan, j.memory)
+			defer worker.Close()
+			scanners[unit.jobIndex], sums[unit.jobIndex].table = worker, worker.Table
 		}
 		if sums[unit.jobIndex].err != nil {
 			continue
@@ -189,7 +192,7 @@ func (x *execution) runUnits(ctx context.Context, queue *workQueue) ([]jobSums, 
 	}
 }
 
-func (x *execution) runUnit(ctx context.Context, class budget.Class, worker *scanner, unit *workUnit) error {
+func (x *execution) runUnit(ctx context.Context, class budget.Class, worker *scan.Scanner, unit *workUnit) error {
 	if class == budget.Bulk {
 		slot, err := x.reservation.AcquireSlot(ctx, class)
 		if err != nil {
@@ -198,9 +201,9 @@ func (x *execution) runUnit(ctx context.Context, class budget.Class, worker *sca
 		defer slot.Release()
 	}
 	for index := range unit.tasks {
-		if err := worker.runTask(&unit.tasks[index]); err != nil {
+		if err := worker.RunTask(&unit.tasks[index]); err != nil {
 			return err
 		}
 	}
-	return x.jobs[unit.jobIndex].memory.checkLimits()
+	return x.jobs[unit.jobIndex].memory.CheckLimits()
 }

@@ -14,23 +14,23 @@ import (
 func (c *Coordinator) advanceShard(l *revisionState, shard chain.ShardCode) *sums.Snapshot {
 	return c.sums.GetShard(shard).Advance(func() (*storage.ShardSnapshot, *sums.Schema) {
 		snapshot := c.node.GetSnapshot(shard)
-		if !l.hasSameStores(shard, snapshot) || c.node.GetCatalog() != l.catalog {
+		if !l.HasSameStores(shard, snapshot) || c.node.GetCatalog() != l.Catalog {
 			return nil, nil
 		}
-		return snapshot, l.shards[shard].schema
+		return snapshot, l.Shards[shard].Schema
 	}, !c.node.IsReady())
 }
 
 // takeScanSnapshot returns the shard's current sums. After a read barrier they are as new as it requires, because
 // AdvanceSums ends each publication.
 func (c *Coordinator) takeScanSnapshot(l *revisionState, shard chain.ShardCode) (reportedStatus, error) {
-	conflicts, schema := c.node.GetConflicts(), l.shards[shard].schema
+	conflicts, schema := c.node.GetConflicts(), l.Shards[shard].Schema
 	snapshot := c.sums.GetShard(shard).GetSnapshot()
 	if snapshot == nil || snapshot.Schema != schema {
 		snapshot = c.advanceShard(l, shard)
 	}
 	// While storage has the stores of another catalog, the sums of this one do not advance.
-	if snapshot == nil || snapshot.Schema != schema || !l.hasSameStores(shard, c.node.GetSnapshot(shard)) {
+	if snapshot == nil || snapshot.Schema != schema || !l.HasSameStores(shard, c.node.GetSnapshot(shard)) {
 		return reportedStatus{}, errRevisionMismatch
 	}
 	for code, days := range *conflicts { // No summary has these gaps yet.
@@ -39,7 +39,7 @@ func (c *Coordinator) takeScanSnapshot(l *revisionState, shard chain.ShardCode) 
 			snapshot = snapshot.CopyWithGap(index, gap)
 		}
 	}
-	return reportedStatus{shard, c.node.GetID(), l.tracker.getLocalStatus(shard, snapshot.Cells, conflicts), snapshot}, nil
+	return reportedStatus{shard, c.node.GetID(), l.tracker.GetLocalStatus(shard, snapshot.Cells, conflicts), snapshot}, nil
 }
 
 // takeScanSnapshots returns the current sums of shards, without a read barrier.
@@ -54,9 +54,9 @@ func (x *execution) takeScanSnapshots(shards []chain.ShardCode) (result *partial
 // awaitBases waits for the sums that the jobs read and that are still being built, as after a start.
 func (x *execution) awaitBases(ctx context.Context, snapshots *partial) error {
 	for _, j := range x.jobs {
-		for _, days := range j.plan.ranges {
+		for _, days := range j.plan.Ranges {
 			for _, status := range snapshots.statuses {
-				if j.plan.selection.findShard(status.shard) == nil {
+				if j.plan.Selection.FindShard(status.shard) == nil {
 					continue
 				}
 				if err := status.snapshot.AwaitBases(ctx, days); err != nil {

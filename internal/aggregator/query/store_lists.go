@@ -1,36 +1,40 @@
 package query
 
+import (
+	"github.com/storesum/storesum/internal/aggregator/query/coverage"
+)
+
 // listStatuses returns, by shard, the statuses of the batch's snapshots, and nil for the shards that it has not read.
-func (r *batchRun) listStatuses() []*shardStatus {
-	statuses := make([]*shardStatus, len(r.statuses))
+func (r *batchRun) listStatuses() []*coverage.Status {
+	statuses := make([]*coverage.Status, len(r.statuses))
 	for shard := range statuses {
-		statuses[shard] = r.statuses[shard].shardStatus
+		statuses[shard] = r.statuses[shard].Status
 	}
 	return statuses
 }
 
-// computeCoverage sets the coverage of each result, and returns the union of their store lists.
-func (r *batchRun) computeCoverage(now chainTime) StoreLists {
-	answers := make([]answer, 0, len(r.entries))
+// ComputeCoverage sets the coverage of each result, and returns the union of their store lists.
+func (r *batchRun) computeCoverage(now coverage.ChainTime) coverage.StoreLists {
+	answers := make([]coverage.Answer, 0, len(r.entries))
 	for _, entry := range append(r.listEntries(false), r.listEntries(true)...) {
-		scope := entry.plan.scope
-		scope.selection = entry.stores
-		answers = append(answers, answer{
-			result: entry.result, scope: scope, postings: entry.postings, hasUnallocated: entry.hasUnallocated,
+		scope := entry.plan.Scope
+		scope.Selection = entry.stores
+		answers = append(answers, coverage.Answer{
+			Result: entry.result, Scope: scope, Postings: entry.postings, HasUnallocated: entry.hasUnallocated,
 		})
 	}
-	return r.revision.tracker.computeCoverage(answers, r.listStatuses(), r.unavailable, now)
+	return r.revision.tracker.ComputeCoverage(answers, r.listStatuses(), r.unavailable, now)
 }
 
 // addStoreLists gives the only entry of a batch its versions and its whole coverage.
-func (r *batchRun) addStoreLists(entry *batchEntry, now chainTime) {
+func (r *batchRun) addStoreLists(entry *batchEntry, now coverage.ChainTime) {
 	lists := r.computeCoverage(now)
 	target := &entry.result.Coverage
 	target.Behind, target.Withholding, target.PostedLate = lists.Behind, lists.Withholding, lists.PostedLate
-	target.Unavailable, target.Gaps = lists.Unavailable, r.revision.tracker.expandGaps(lists.Gaps)
-	if entry.output.coverageDetails {
+	target.Unavailable, target.Gaps = lists.Unavailable, r.revision.tracker.ExpandGaps(lists.Gaps)
+	if entry.output.CoverageDetails {
 		target.BehindSince = lists.BehindSince
-		target.WithheldDays = r.revision.tracker.listWithheldDays(r.listStatuses(), lists.Withholding)
+		target.WithheldDays = r.revision.tracker.ListWithheldDays(r.listStatuses(), lists.Withholding)
 	}
 	entry.result.Versions = r.listVersionSegments(entry.stores)
 }

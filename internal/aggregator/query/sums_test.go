@@ -199,7 +199,9 @@ func TestDamagedSumsAreRebuilt(t *testing.T) {
 						g.publishAgain(code)
 					}
 				}
-				g.checkQuery(&model.Query{From: g.first.String(), To: g.last.String(), GroupBy: []string{"category", "store", "day"}})
+				g.checkQuery(&model.Query{
+					From: g.first.String(), To: g.last.String(), GroupBy: []string{"category", "store", "day"},
+				})
 				for range 20 {
 					g.checkQuery(g.drawQuery())
 				}

@@ -4,25 +4,26 @@ import (
 	"encoding/binary"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/chain"
 )
 
 // listVersionSegments returns the versions of the available stores of selected.
-func (r *batchRun) listVersionSegments(selected *selection) []model.VersionSegment {
-	segments := make([]model.VersionSegment, 0, len(selected.shards))
-	for _, stores := range selected.shards {
-		stores = r.revision.removeStores(stores, r.unavailable)
-		if len(stores.members) == 0 {
+func (r *batchRun) listVersionSegments(selected *layout.Selection) []model.VersionSegment {
+	segments := make([]model.VersionSegment, 0, len(selected.Shards))
+	for _, stores := range selected.Shards {
+		stores = r.revision.RemoveStores(stores, r.unavailable)
+		if len(stores.Members) == 0 {
 			continue
 		}
-		status, segment := r.statuses[stores.code], model.VersionSegment{Shard: stores.code}
-		if stores.isWhole() {
-			segment.Packed = status.getPackedVersions()
+		status, segment := r.statuses[stores.Code], model.VersionSegment{Shard: stores.Code}
+		if stores.IsWhole() {
+			segment.Packed = status.GetPackedVersions()
 		} else {
-			segment.Stores = make([]chain.StoreCode, len(stores.members))
-			for position, member := range stores.members {
-				segment.Stores[position] = r.revision.shards[stores.code].stores[member.index]
-				segment.Packed = binary.AppendUvarint(segment.Packed, status.Versions[member.index])
+			segment.Stores = make([]chain.StoreCode, len(stores.Members))
+			for position, member := range stores.Members {
+				segment.Stores[position] = r.revision.Shards[stores.Code].Stores[member.Index]
+				segment.Packed = binary.AppendUvarint(segment.Packed, status.Versions[member.Index])
 			}
 		}
 		segments = append(segments, segment)
@@ -32,18 +33,18 @@ func (r *batchRun) listVersionSegments(selected *selection) []model.VersionSegme
 
 // listVersions returns the available stores that any answered query selects, and their versions by ascending code.
 func (r *batchRun) listVersions() (stores model.StoreSet, versions []uint64) {
-	versionsByCode := make([]uint64, len(r.revision.storeLayouts))
-	isListed := make([]bool, len(r.revision.shards))
+	versionsByCode := make([]uint64, len(r.revision.StoreLayouts))
+	isListed := make([]bool, len(r.revision.Shards))
 	for _, entry := range r.listEntries(false) {
-		for _, shard := range entry.stores.shards {
-			if isListed[shard.code] {
+		for _, shard := range entry.stores.Shards {
+			if isListed[shard.Code] {
 				continue
 			}
-			isListed[shard.code] = shard.isWhole()
-			codes, status := r.revision.shards[shard.code].stores, r.statuses[shard.code]
-			for _, member := range r.revision.removeStores(shard, r.unavailable).members {
-				stores.Add(codes[member.index])
-				versionsByCode[codes[member.index]] = status.Versions[member.index]
+			isListed[shard.Code] = shard.IsWhole()
+			codes, status := r.revision.Shards[shard.Code].Stores, r.statuses[shard.Code]
+			for _, member := range r.revision.RemoveStores(shard, r.unavailable).Members {
+				stores.Add(codes[member.Index])
+				versionsByCode[codes[member.Index]] = status.Versions[member.Index]
 			}
 		}
 	}

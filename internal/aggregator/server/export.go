@@ -11,7 +11,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/export"
-	"github.com/storesum/storesum/internal/aggregator/query"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/queryflags"
 )
@@ -93,7 +93,7 @@ func (e *exchange) readExportQuery(parameters url.Values) (*model.Query, error) 
 func (e *exchange) writeFile(
 	namePrefix string, format export.Format, result *model.Result, encode func(io.Writer) error,
 ) error {
-	resultBytes := query.EstimateResultBytes(result)
+	resultBytes := scan.EstimateResultBytes(result)
 	e.reservation.AddBytes(resultBytes + min(maxExportStateBytes, streamStateBytes+16*resultBytes))
 	class, err := e.admitEncoding(resultBytes, true)
 	if err != nil {

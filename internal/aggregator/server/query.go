@@ -20,6 +20,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/export"
 	"github.com/storesum/storesum/internal/aggregator/query"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -149,7 +150,7 @@ func (h *handler) answerBatch(e *exchange) (outcome string, err error) {
 	if batch.IsUnchanged {
 		return outcomeUnchanged, e.writeTaggedReply(content, batch.Tag)
 	}
-	content.class, err = e.admitEncoding(query.EstimateResultBytes(batch.Results...), false)
+	content.class, err = e.admitEncoding(scan.EstimateResultBytes(batch.Results...), false)
 	if err != nil {
 		return "", err
 	}
@@ -187,7 +188,7 @@ func (e *exchange) writeResult(format export.Format, request *model.Query, resul
 		return httpapi.NewInvalidError("this aggregator encodes results as JSON or %s; upgrade the client",
 			model.BinaryMediaTypeV2)
 	}
-	content.class, err = e.admitEncoding(query.EstimateResultBytes(result), false)
+	content.class, err = e.admitEncoding(scan.EstimateResultBytes(result), false)
 	if err != nil {
 		return err
 	}
@@ -207,7 +208,7 @@ func (e *exchange) admitEncoding(resultBytes int, isExport bool) (budget.Class, 
 func (e *exchange) buildBinaryEncoder(result *model.Result) func(io.Writer) error {
 	// An absent or malformed fingerprint matches no directory, so the directory is sent.
 	knownFingerprint, _ := strconv.ParseUint(e.request.Header.Get(model.DirectoryHeader), 10, 64)
-	e.reservation.AddBytes(query.EstimateResultBytes(result))
+	e.reservation.AddBytes(scan.EstimateResultBytes(result))
 	return func(writer io.Writer) error {
 		buffer := bufferPool.Get().(*[]byte)
 		*buffer = model.AppendResult((*buffer)[:0], result, knownFingerprint)

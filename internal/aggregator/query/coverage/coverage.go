@@ -1,0 +1,239 @@
+package coverage
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// never is a Unix time after every other.
+const never = math.MaxInt64
+
+// StoreLists holds the stores that coverage names. The fields are those of model.Coverage.
+type StoreLists struct {
+	Behind, Withholding, PostedLate, Unavailable model.StoreSet
+	BehindSince                                  []int64
+	Gaps                                         []GapGroup
+}
+
+// Answer is a result with the rest of what its coverage depends on.
+type Answer struct {
+	Result   *model.Result
+	Scope    layout.Scope
+	Postings LatePostings
+	// HasUnallocated is set if a cell of the range only overlaps the filter.
+	HasUnallocated bool
+}
+
+// ComputeCoverage sets the status and the scalar coverage of each result, and returns the union of their store lists.
+// statuses is indexed by shard, and has a status for each selected store that is not in unavailable.
+func (t *Tracker) ComputeCoverage(
+	answers []Answer, statuses []*Status, unavailable model.StoreSet, now ChainTime,
+) StoreLists {
+	lists := StoreLists{Unavailable: unavailable}
+	gaps := gapCollector{
+		index: t.getGapIndex(statuses), first: cell.MaxDay, beforeRecording: map[gapKey]*model.StoreSet{},
+	}
+	for _, a := range answers {
+		gaps.first = min(gaps.first, a.Scope.First)
+	}
+	hasClearedGap := make([]bool, len(answers))
+	for index := range answers {
+		a, result := &answers[index], answers[index].Result
+		sameIndex := slices.IndexFunc(answers[:index], func(other Answer) bool { return a.Scope.HasSameScope(&other.Scope) })
+		if sameIndex >= 0 {
+			result.Status, result.Coverage = answers[sameIndex].Result.Status, answers[sameIndex].Result.Coverage
+			hasClearedGap[index] = hasClearedGap[sameIndex]
+		} else {
+			builder := coverageBuilder{
+				layout: t.layout, statuses: statuses, unavailable: unavailable, scope: &a.Scope, now: now,
+				lists: &lists, gaps: &gaps,
+			}
+			result.Status, result.Coverage = builder.coverScope()
+			hasClearedGap[index] = builder.hasClearedGap
+		}
+		lists.PostedLate.AddAll(a.Postings.Stores)
+		result.From, result.To = a.Scope.First.String(), a.Scope.Last.String()
+		result.IsExact = result.Status == model.StatusComplete && !hasClearedGap[index] &&
+			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated
+	}
+	lists.BehindSince, lists.Gaps = make([]int64, 0, lists.Behind.Count()), gaps.listGroups()
+	for code := range lists.Behind.IterateCodes() {
+		store := &t.layout.StoreLayouts[code]
+		released := statuses[store.Shard].ReleasedThrough[store.IndexInShard]
+		lists.BehindSince = append(lists.BehindSince, now.getPlausibleRelease(released))
+	}
+	return lists
+}
+
+// coverageBuilder finds what one selection of stores lacks in one range.
+type coverageBuilder struct {
+	layout      *layout.Layout
+	statuses    []*Status
+	unavailable model.StoreSet
+	scope       *layout.Scope
+	now         ChainTime
+	lists       *StoreLists
+	gaps        *gapCollector
+	// zones is indexed by calendar.index.
+	zones []zoneTimes
+	// lastRangeEnd and lastOverdueEnd are the latest over zones.
+	lastRangeEnd, lastOverdueEnd int64
+
+	// hasListedStore is set if a store is behind, withholding, in a gap that is not cleared, or unavailable.
+	hasListedStore, hasClearedGap bool
+	// hasCurrentStore is set if a store is not behind, and firstUnreleased is the earliest time that one of them lacks.
+	hasCurrentStore    bool
+	firstUnreleased    int64
+	firstRecordedDay   cell.Day
+	pendingReturnCount int
+	// unrecordedDays is indexed by StoreSchedule.class, and holds the last result of findUnrecordedDays.
+	unrecordedDays []unrecordedDays
+}
+
+// zoneTimes holds the Unix times that coverage needs from one calendar.
+type zoneTimes struct {
+	layout.TimeRange // The query's range.
+	// overdueEnd is the end of the last hour whose release is overdue.
+	overdueEnd int64
+}
+
+func (b *coverageBuilder) coverScope() (status string, coverage model.Coverage) {
+	b.computeZones(b.scope.Selection.Calendars)
+	b.firstUnreleased, b.firstRecordedDay = never, noRecordedDay
+	whole := b.newGapScope()
+	for _, days := range b.scope.Ranges {
+		rangeScope := &gapScope{days.First, days.Last, whole.stores, whole.isWholeChain}
+		b.gaps.scopes = append(b.gaps.scopes, rangeScope)
+		b.hasListedStore = b.hasListedStore || b.gaps.index.hasGap(rangeScope, false)
+		b.hasClearedGap = b.hasClearedGap || b.gaps.index.hasGap(rangeScope, true)
+	}
+	for _, stores := range b.scope.Selection.Shards {
+		available := b.layout.RemoveStores(stores, b.unavailable)
+		b.hasListedStore = b.hasListedStore || len(available.Members) < len(stores.Members)
+		if len(available.Members) > 0 {
+			status := b.statuses[stores.Code]
+			b.addBehindStores(available, status)
+			b.addWithholdingStores(available, status)
+			b.addGapsBeforeRecording(available, status)
+		}
+	}
+	// Zones close their hours at different times, so the median stands unless a current store lacks a whole hour before
+	// it, or every current store is past it.
+	through := b.now.Median
+	if b.hasCurrentStore && (b.firstUnreleased > through || b.firstUnreleased <= through-layout.SecondsPerHour) {
+		through = min(b.firstUnreleased, b.now.GetLatest())
+	}
+	coverage = model.Coverage{
+		Through:                 time.Unix(min(through, b.lastRangeEnd), 0).UTC(),
+		HasEnded:                b.firstUnreleased == never && b.lastRangeEnd <= b.now.GetLatest(),
+		PendingReturnStoreCount: b.pendingReturnCount,
+	}
+	if b.scope.First < b.firstRecordedDay && b.firstRecordedDay < noRecordedDay {
+		coverage.NoDataBefore = b.firstRecordedDay.String()
+	}
+	if b.hasListedStore || !coverage.HasEnded {
+		return model.StatusPartial, coverage
+	}
+	return model.StatusComplete, coverage
+}
+
+func (b *coverageBuilder) computeZones(calendars []*layout.Calendar) {
+	if len(calendars) == 0 {
+		b.lastRangeEnd = (b.scope.Last + 1).Time().Unix()
+	}
+	for _, c := range calendars {
+		b.zones = append(b.zones, make([]zoneTimes, max(0, c.Index+1-len(b.zones)))...)
+		overdueEnd, _ := c.Rules.GetSlotBounds(c.Rules.GetSlot(time.Unix(b.now.getDeadline(), 0)))
+		days := layout.TimeRange{Start: c.ComputeDayEnd(b.scope.First - 1), End: c.ComputeDayEnd(b.scope.Last)}
+		b.zones[c.Index] = zoneTimes{days, overdueEnd.Unix()}
+		b.lastRangeEnd, b.lastOverdueEnd = max(b.lastRangeEnd, days.End), max(b.lastOverdueEnd, overdueEnd.Unix())
+	}
+}
+
+func (b *coverageBuilder) listStore(list *model.StoreSet, code chain.StoreCode) {
+	list.Add(code)
+	b.hasListedStore = true
+}
+
+func (b *coverageBuilder) addBehindStores(stores *layout.ShardSelection, status *Status) {
+	codes := b.layout.Shards[stores.Code].Stores
+	for _, c := range status.getCohorts().released {
+		released := b.now.getPlausibleRelease(c.value)
+		for index := range c.iterateSelected(stores) {
+			// Most cohorts are current in every zone and cannot lower firstUnreleased.
+			if released >= min(b.lastRangeEnd, max(b.lastOverdueEnd, b.firstUnreleased)) {
+				b.hasCurrentStore = true
+				break
+			}
+			if !b.isRemovedAndEmpty(codes[index], cell.Day(status.FirstDays[index])) {
+				b.addStoreIfBehind(codes[index], released)
+			}
+		}
+	}
+}
+
+func (b *coverageBuilder) addStoreIfBehind(code chain.StoreCode, released int64) {
+	store := &b.layout.StoreLayouts[code]
+	zone := &b.zones[store.Calendar.Index]
+	unreleased := findTradingTime(store, layout.TimeRange{Start: max(released, zone.Start), End: zone.End})
+	for entry := &b.layout.Catalog.Stores[code]; store.HasWeeklyClosures && unreleased != never; {
+		day := store.GetDay(unreleased)
+		if entry.IsTradingDay(day) {
+			break
+		}
+		unreleased = findTradingTime(store, layout.TimeRange{Start: store.Calendar.ComputeDayEnd(day), End: zone.End})
+	}
+	if unreleased < zone.overdueEnd {
+		b.listStore(&b.lists.Behind, code)
+	} else {
+		b.hasCurrentStore, b.firstUnreleased = true, min(b.firstUnreleased, unreleased)
+	}
+}
+
+// isRemovedAndEmpty reports whether no answer expects the store, such as one that a mistyped id created.
+func (b *coverageBuilder) isRemovedAndEmpty(code chain.StoreCode, firstRecordedDay cell.Day) bool {
+	store := &b.layout.Catalog.Stores[code]
+	return firstRecordedDay == noRecordedDay && store.Removed && !store.HasHistory
+}
+
+// findTradingTime returns the first of times that is within the store's dates and in no dated closure, or never.
+func findTradingTime(store *layout.Store, times layout.TimeRange) int64 {
+	instant := max(times.Start, store.OpenedAt)
+	for _, closure := range store.ClosureTimes {
+		if closure.Start <= instant && instant < closure.End {
+			instant = closure.End
+		}
+	}
+	if instant >= min(times.End, store.ClosedAt) {
+		return never
+	}
+	return instant
+}
+
+func (b *coverageBuilder) addWithholdingStores(stores *layout.ShardSelection, status *Status) {
+	codes := b.layout.Shards[stores.Code].Stores
+	for _, c := range status.getCohorts().withholding {
+		overlapsDays := func(days cell.DayRange) bool { return c.value.First <= days.Last && days.First <= c.value.Last }
+		if slices.ContainsFunc(b.scope.Ranges, overlapsDays) {
+			for index := range c.iterateSelected(stores) {
+				b.listStore(&b.lists.Withholding, codes[index])
+			}
+		}
+	}
+	for _, index := range status.UndatedReturns {
+		if b.scope.RefundsByReturnDate && stores.FindMember(index) != nil {
+			b.listStore(&b.lists.Withholding, codes[index])
+		}
+	}
+	for _, index := range status.PendingReturns {
+		if stores.FindMember(index) != nil {
+			b.pendingReturnCount++
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package coverage
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
+	"github.com/storesum/storesum/internal/wire/querypb"
+)
+
+// BenchmarkCoverage times the coverage of one query on 24,000 stores, of which one in 160 is offline, and
+// one in 160 has a gap on each of 400 days.
+func BenchmarkCoverage(b *testing.B) {
+	file := &chain.File{
+		Aggregators: []chain.FileAggregator{{ID: "a", SyncAddress: "127.0.0.1:100", HTTPAddress: "127.0.0.1:200"}},
+		Regions:     []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}},
+		Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
+	}
+	for index := range 24_000 {
+		file.Stores = append(file.Stores, chain.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
+	}
+	catalog, err := chain.Compile(file, nil)
+	if err != nil {
+		b.Fatal(err)
+	}
+	const today = 20_825 // 2027-01-07.
+	l, now := layout.New(catalog), cell.Day(today).Time().Add(14*time.Hour).Unix()
+	var statuses []*Status
+	for shard := range chain.ShardCode(len(l.Shards)) {
+		message, gaps := &querypb.ShardStatus{}, []int32{}
+		for index, code := range l.Shards[shard].Stores {
+			message.Versions, message.FirstDays = append(message.Versions, 1), append(message.FirstDays, today-5)
+			message.ReleasedThrough = append(message.ReleasedThrough, now-int64(code%160/159)*9*layout.SecondsPerHour)
+			message.Withholding = append(message.Withholding, int32(index), today, today)
+			for day := today - 1 - int32(code%160); day >= today-400; day -= 160 {
+				gaps = append(gaps, int32(index), day, day, int32(wire.Gap_NO_TRANSACTIONS))
+			}
+		}
+		statuses = append(statuses, &Status{ShardStatus: message, gaps: newGapList(gaps)})
+		indexStatus(l, shard, statuses[shard])
+	}
+	for name, spec := range map[string]*querypb.Spec{
+		"past": {FirstDay: today - 4, LastDay: today - 2}, "today": {FirstDay: today, LastDay: today},
+		"before_recording": {FirstDay: today - 6, LastDay: today}, "year": {FirstDay: today - 364, LastDay: today},
+	} {
+		t, answers := NewTracker(l), []Answer{{Result: &model.Result{}, Scope: l.NewScope(spec, nil)}}
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				t.ComputeCoverage(answers, statuses, nil, ChainTime{Clock: now + layout.SecondsPerHour/2, Median: now})
+			}
+		})
+	}
+}

@@ -1,0 +1,7 @@
+// Package coverage finds what a result lacks: the stores that are behind, withholding or unavailable, their gaps, and
+// their late postings. It decides whether the result is complete and exact.
+//
+// A Status describes one snapshot of a shard. The node that reads the snapshot builds it with Tracker.GetLocalStatus,
+// and a coordinator on another node gets it from DecodeStatus. Tracker.ComputeCoverage compares the statuses with each
+// result's scope and with the ChainTime.
+package coverage

@@ -1,0 +1,198 @@
+package coverage
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// gapBeforeRecording is the reason of a gap that the aggregator derives from a store's first recorded day.
+const gapBeforeRecording wire.Gap_Reason = -1
+
+// GapGroup is a model.Gap that several stores share.
+type GapGroup struct {
+	// Stores is ascending. Batches share it, so the caller must not modify its elements.
+	Stores           []chain.StoreCode
+	From, To, Reason string
+	Days             cell.DayRange
+	reason           wire.Gap_Reason
+}
+
+type gapKey struct {
+	first, last cell.Day
+	reason      wire.Gap_Reason
+}
+
+type storesByGap map[gapKey][]chain.StoreCode
+
+func newGapGroup(gap gapKey, stores model.StoreSet) GapGroup {
+	reason := model.GapBeforeRecording
+	if gap.reason != gapBeforeRecording {
+		reason = strings.ToLower(gap.reason.String())
+	}
+	days := cell.DayRange{First: gap.first, Last: gap.last}
+	codes := slices.AppendSeq(make([]chain.StoreCode, 0, stores.Count()), stores.IterateCodes())
+	return GapGroup{codes, gap.first.String(), gap.last.String(), reason, days, gap.reason}
+}
+
+func (g *GapGroup) getKey() gapKey { return gapKey{g.Days.First, g.Days.Last, g.reason} }
+
+func compareGapGroups(a, b GapGroup) int {
+	x, y := a.getKey(), b.getKey()
+	return cmp.Or(cmp.Compare(x.first, y.first), cmp.Compare(x.last, y.last), cmp.Compare(x.reason, y.reason))
+}
+
+// gapScope holds the range and the available stores of one query.
+type gapScope struct {
+	first, last  cell.Day
+	stores       model.StoreSet
+	isWholeChain bool
+}
+
+func (s *gapScope) overlapsGap(gap gapKey) bool {
+	return max(gap.first, s.first) <= min(gap.last, s.last)
+}
+
+// gapCollector lists the gaps of a batch.
+type gapCollector struct {
+	index *gapIndex
+	// scopes selects the reported gaps that listGroups includes.
+	scopes []*gapScope
+	// first is the earliest day of any query. The days before a store's recording are listed from it.
+	first           cell.Day
+	beforeRecording map[gapKey]*model.StoreSet
+}
+
+// hasGap reports whether a store of scope has reported a gap in its range: a cleared one, or else any other.
+func (x *gapIndex) hasGap(scope *gapScope, isCleared bool) bool {
+	return slices.ContainsFunc(x.groups, func(group GapGroup) bool {
+		return group.reason.IsCleared() == isCleared && scope.overlapsGap(group.getKey()) &&
+			slices.ContainsFunc(group.Stores, scope.stores.Contains)
+	})
+}
+
+func (b *coverageBuilder) newGapScope() *gapScope {
+	stores := b.scope.Selection.StoreSet
+	if len(b.unavailable) > 0 {
+		stores = slices.Clone(stores)
+		for index := range min(len(stores), len(b.unavailable)) {
+			stores[index] &^= b.unavailable[index]
+		}
+	}
+	return &gapScope{b.scope.First, b.scope.Last, stores, stores.Count() == len(b.layout.StoreLayouts)}
+}
+
+func (b *coverageBuilder) addGapsBeforeRecording(stores *layout.ShardSelection, status *Status) {
+	shard := &b.layout.Shards[stores.Code]
+	for _, c := range status.getCohorts().firstDays {
+		for index := range c.iterateSelected(stores) {
+			code, firstDay := shard.Stores[index], cell.Day(c.value)
+			b.firstRecordedDay = min(b.firstRecordedDay, firstDay)
+			if firstDay <= b.scope.First {
+				break
+			}
+			if b.isRemovedAndEmpty(code, firstDay) {
+				continue
+			}
+			if firstDay == noRecordedDay {
+				// Later days have not ended, or the store is behind on them.
+				firstDay = b.layout.StoreLayouts[code].GetDay(b.now.getPlausibleRelease(status.ReleasedThrough[index]))
+			}
+			for _, group := range b.findUnrecordedDays(code, shard.Schedules[index], firstDay) {
+				b.listStore(group, code)
+			}
+		}
+	}
+}
+
+// unrecordedDays holds the entries of gapCollector.beforeRecording that a store without records in days belongs to.
+type unrecordedDays struct {
+	days   gapKey
+	groups []*model.StoreSet
+}
+
+// findUnrecordedDays returns the groups of the trading days before firstDay that the range overlaps.
+func (b *coverageBuilder) findUnrecordedDays(
+	code chain.StoreCode, schedule layout.StoreSchedule, firstDay cell.Day,
+) []*model.StoreSet {
+	if b.unrecordedDays == nil {
+		b.unrecordedDays = make([]unrecordedDays, b.layout.ScheduleClassCount)
+	}
+	last := &b.unrecordedDays[schedule.Class]
+	days := gapKey{max(b.gaps.first, schedule.Opened), firstDay - 1, gapBeforeRecording}
+	if last.days == days {
+		return last.groups
+	}
+	last.days, last.groups = days, last.groups[:0]
+	visitTradingParts(b.layout, code, days, func(part gapKey) {
+		if b.layout.Catalog.Stores[code].SkipWeeklyClosures(max(part.first, b.scope.First)) <= min(part.last, b.scope.Last) {
+			if b.gaps.beforeRecording[part] == nil {
+				b.gaps.beforeRecording[part] = new(model.StoreSet)
+			}
+			last.groups = append(last.groups, b.gaps.beforeRecording[part])
+		}
+	})
+	return last.groups
+}
+
+// listGroups returns the groups in order of their dates.
+func (c *gapCollector) listGroups() (groups []GapGroup) {
+	for _, group := range c.index.groups {
+		group.Stores = c.listStoresInScope(&group)
+		if len(group.Stores) > 0 {
+			groups = append(groups, group)
+		}
+	}
+	for gap, stores := range c.beforeRecording {
+		groups = append(groups, newGapGroup(gap, *stores))
+	}
+	slices.SortFunc(groups, compareGapGroups)
+	return groups
+}
+
+// listStoresInScope returns the stores of group that are in a scope whose range overlaps the gap.
+func (c *gapCollector) listStoresInScope(group *GapGroup) (codes []chain.StoreCode) {
+	sets := make([]model.StoreSet, 0, 16) // Enough to stay on the stack for most batches.
+	for _, scope := range c.scopes {
+		switch {
+		case !scope.overlapsGap(group.getKey()):
+		case scope.isWholeChain:
+			return group.Stores
+		default:
+			sets = append(sets, scope.stores)
+		}
+	}
+	if len(sets) == 0 {
+		return nil
+	}
+	for _, code := range group.Stores {
+		if slices.ContainsFunc(sets, func(set model.StoreSet) bool { return set.Contains(code) }) {
+			codes = append(codes, code)
+		}
+	}
+	return codes
+}
+
+// ExpandGaps returns one gap for each store of groups, in order of store id.
+func (t *Tracker) ExpandGaps(groups []GapGroup) (gaps []model.Gap) {
+	l := t.layout
+	var keys []uint64 // The store's rank, above the group's index.
+	for index, group := range groups {
+		for _, code := range group.Stores {
+			keys = append(keys, uint64(l.Stores.Ranks[code])<<32|uint64(index))
+		}
+	}
+	slices.Sort(keys)
+	gaps = slices.Grow(gaps, len(keys))
+	for _, key := range keys {
+		group := &groups[uint32(key)]
+		gaps = append(gaps, model.Gap{Store: l.Stores.Labels[key>>32], From: group.From, To: group.To, Reason: group.Reason})
+	}
+	return gaps
+}

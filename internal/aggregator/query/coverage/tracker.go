@@ -1,0 +1,22 @@
+package coverage
+
+import (
+	"sync/atomic"
+
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+)
+
+// Tracker derives statuses and coverage under one layout. It caches the last local status of each shard and the index
+// of gaps, and updates both incrementally. It is safe for concurrent use.
+type Tracker struct {
+	layout        *layout.Layout
+	localStatuses []atomic.Pointer[Status] // By shard code.
+	gapIndex      atomic.Pointer[gapIndex]
+}
+
+// NewTracker returns a Tracker with empty caches.
+func NewTracker(l *layout.Layout) *Tracker {
+	t := &Tracker{layout: l, localStatuses: make([]atomic.Pointer[Status], len(l.Shards))}
+	t.gapIndex.Store(&gapIndex{shards: make([]shardGaps, len(l.Shards))})
+	return t
+}

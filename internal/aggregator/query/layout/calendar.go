@@ -1,0 +1,103 @@
+package layout
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+const (
+	HoursPerDay    = 24
+	SecondsPerHour = 3600
+)
+
+// Calendar is a chain.Calendar that several stores share, with a cache of the days that scans have read.
+type Calendar struct {
+	Rules chain.Calendar
+	Index int
+	days  sync.Map // cell.Day to *DayHours.
+}
+
+// DayHours describes one business date, by slot. A slot that the day lacks has the start of its clock hour.
+type DayHours struct {
+	Slots block.SlotSet
+	// UTCStart and utcEnd are Unix times. LocalStart is the clock reading, as seconds since local 1970-01-01T00.
+	UTCStart, utcEnd, LocalStart [cell.NoSlot]int64
+	end                          int64
+}
+
+// removeTimeZone returns rules in UTC if they name one time zone, since local labels then do not depend on it.
+// The exception is a fall-back across the day's start, after which one slot has another date than in UTC.
+func removeTimeZone(rules chain.Calendar) chain.Calendar {
+	if rules.HasFallBackAcrossDayStart() {
+		return rules
+	}
+	result := slices.Clone(rules)
+	for index := range result {
+		if rules[index].TimeZone != rules[0].TimeZone {
+			return rules
+		}
+		result[index].TimeZone = "UTC"
+	}
+	return result
+}
+
+// ComputeDayEnd returns the Unix time at which a business date ends.
+func (c *Calendar) ComputeDayEnd(day cell.Day) int64 {
+	_, end := c.Rules.GetDayBounds(day)
+	return end.Unix()
+}
+
+func (c *Calendar) GetHours(day cell.Day) *DayHours {
+	if cached, found := c.days.Load(day); found {
+		return cached.(*DayHours)
+	}
+	hours, location := &DayHours{end: c.ComputeDayEnd(day)}, c.Rules.GetLocation(day)
+	for _, hour := range c.Rules.ListHours(day) {
+		_, offset := hour.Start.In(location).Zone()
+		hours.Slots |= 1 << hour.Slot
+		hours.UTCStart[hour.Slot], hours.utcEnd[hour.Slot] = hour.Start.Unix(), hour.End.Unix()
+		hours.LocalStart[hour.Slot] = (hour.Start.Unix() + int64(offset)) / SecondsPerHour * SecondsPerHour
+	}
+	for slot := range cell.NoSlot {
+		switch {
+		case hours.Slots.Has(int(slot)):
+		case slot < HoursPerDay:
+			utcStart, _ := c.Rules.GetSlotBounds(day, slot)
+			localStart, _ := chain.Calendar{{TimeZone: "UTC", StartHour: c.GetStartHour(day)}}.GetSlotBounds(day, slot)
+			hours.UTCStart[slot], hours.LocalStart[slot] = utcStart.Unix(), localStart.Unix()
+		default:
+			hours.UTCStart[slot], hours.LocalStart[slot] = hours.UTCStart[slot-HoursPerDay], hours.LocalStart[slot-HoursPerDay]
+		}
+	}
+	c.days.Store(day, hours)
+	return hours
+}
+
+// GetStartHour implements sums.Calendar.
+func (c *Calendar) GetStartHour(day cell.Day) (startHour int) {
+	for _, rule := range c.Rules {
+		if rule.From <= day {
+			startHour = rule.StartHour
+		}
+	}
+	return startHour
+}
+
+// GetDayEnd is a cached ComputeDayEnd. It implements sums.Calendar.
+func (c *Calendar) GetDayEnd(day cell.Day) int64 { return c.GetHours(day).end }
+
+// ListSlots implements sums.Calendar.
+func (c *Calendar) ListSlots(day cell.Day, instant int64) block.SlotSet {
+	hours := c.GetHours(day)
+	slots := hours.Slots
+	for slot := 0; slot < len(hours.utcEnd) && instant < hours.end; slot++ {
+		if hours.utcEnd[slot] > instant {
+			slots &^= 1 << slot
+		}
+	}
+	return slots
+}

@@ -1,0 +1,196 @@
+package layout
+
+import (
+	"encoding/json"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// Layout holds everything that queries derive from one catalog, so that no query repeats work for each store.
+type Layout struct {
+	Catalog   *chain.Catalog
+	Index     *chain.Index
+	Directory *model.Directory
+
+	regions, Stores, StoreGroups, Departments, Categories Dictionary
+	// Attributes has the values of each store attribute, with ranks by store code.
+	Attributes map[string]Dictionary
+
+	StoreLayouts       []Store // By store code.
+	Shards             []Shard // By shard code.
+	ScheduleClassCount int
+	// CategoryOrder lists the categories by id.
+	CategoryOrder []cell.Product
+	Columns       *sums.Columns
+
+	regionSelections, customSelections selectionCache
+}
+
+// TimeRange is a half-open range of Unix times.
+type TimeRange struct{ Start, End int64 }
+
+// Dictionary holds a dimension's ids in ascending order, so that comparing ranks compares ids.
+type Dictionary struct {
+	Labels []string
+	Ranks  []uint32 // By catalog code: an index into labels, or model.NullCode for an entry without an id.
+}
+
+type Store struct {
+	IndexInShard int32
+	Shard        chain.ShardCode
+	region       uint32
+	// Opened and closed bound the days on which the store is expected to trade.
+	Opened, Closed cell.Day
+	// OpenedAt and ClosedAt are the Unix times at which those days start and end.
+	OpenedAt, ClosedAt int64
+	// ClosureTimes holds the catalog's closures of the store, ascending.
+	ClosureTimes      []TimeRange
+	HasWeeklyClosures bool
+	// Calendar gives the store's hours in UTC. localCalendar gives the same local labels, and is shared across time zones.
+	Calendar, localCalendar *Calendar
+}
+
+// StoreSchedule is equal for stores that trade on the same days.
+type StoreSchedule struct {
+	Opened cell.Day
+	// Class numbers the distinct combinations of closing day and closures, from 0 to layout.ScheduleClassCount.
+	Class int32
+}
+
+type Shard struct {
+	Schedules []StoreSchedule // By store index.
+	StoreSet  model.StoreSet
+	Stores    []chain.StoreCode
+	Schema    *sums.Schema
+}
+
+func New(catalog *chain.Catalog) *Layout {
+	l := &Layout{
+		Catalog:     catalog,
+		Index:       chain.NewIndex(catalog),
+		regions:     newDictionary(catalog.Regions, func(region *chain.Named) string { return region.ID }),
+		Stores:      newDictionary(catalog.Stores, func(store *chain.Store) string { return store.ID }),
+		Departments: newDictionary(catalog.Departments, func(department *chain.Department) string { return department.ID }),
+		Categories:  newDictionary(catalog.Products, func(product *chain.Product) string { return product.ID }),
+	}
+	l.StoreGroups = newDictionary(catalog.StoreGroups, func(group *chain.StoreGroup) string { return group.ID })
+	l.Columns = sums.NewColumns(catalog)
+	for _, id := range l.Categories.Labels {
+		l.CategoryOrder = append(l.CategoryOrder, l.Index.Categories[id])
+	}
+	l.addAttributes()
+	l.addStores()
+	for shard := range l.Shards {
+		l.Shards[shard].Schema = l.buildSchema(l.Shards[shard].Stores)
+	}
+	return l
+}
+
+func newDictionary[T any](entries []T, getID func(*T) string) Dictionary {
+	d := Dictionary{Ranks: make([]uint32, len(entries))}
+	for index := range entries {
+		if id := getID(&entries[index]); id != "" {
+			d.Labels = append(d.Labels, id)
+		}
+	}
+	slices.Sort(d.Labels)
+	d.Labels = slices.Compact(d.Labels)
+	for index := range entries {
+		d.Ranks[index] = model.NullCode
+		if rank, found := slices.BinarySearch(d.Labels, getID(&entries[index])); found {
+			d.Ranks[index] = uint32(rank)
+		}
+	}
+	return d
+}
+
+func (d Dictionary) FindRank(label string) (int, bool) { return slices.BinarySearch(d.Labels, label) }
+
+func (l *Layout) addAttributes() {
+	l.Attributes = map[string]Dictionary{}
+	for code := range l.Catalog.Stores {
+		for name := range l.Catalog.Stores[code].Attributes {
+			if !l.HasAttribute(name) {
+				getValue := func(store *chain.Store) string { return store.Attributes[name] }
+				l.Attributes[name] = newDictionary(l.Catalog.Stores, getValue)
+			}
+		}
+	}
+}
+
+func (l *Layout) addStores() {
+	stores := l.Catalog.Stores
+	l.StoreLayouts = make([]Store, len(stores))
+	l.Shards = make([]Shard, len(l.Catalog.Placement.Shards))
+	calendarsByFirstRule, calendarCount := map[chain.CalendarRule][]*Calendar{}, 0
+	internCalendar := func(rules chain.Calendar) *Calendar {
+		for _, c := range calendarsByFirstRule[rules[0]] {
+			if slices.Equal(c.Rules, rules) {
+				return c
+			}
+		}
+		calendarCount++
+		c := &Calendar{Rules: rules, Index: calendarCount}
+		calendarsByFirstRule[rules[0]] = append(calendarsByFirstRule[rules[0]], c)
+		return c
+	}
+	localCalendars := map[*Calendar]*Calendar{}
+	scheduleClasses := map[string]int32{}
+	storeIDs, storeShards := make([]string, len(stores)), make([]uint32, len(stores))
+	for code := range stores {
+		store, shard := &stores[code], &l.Shards[stores[code].Shard]
+		entry := Store{
+			IndexInShard: int32(len(shard.Stores)),
+			Shard:        store.Shard,
+			region:       uint32(store.Region),
+			Closed:       cell.MaxDay,
+			ClosedAt:     math.MaxInt64,
+			Calendar:     internCalendar(store.Calendar),
+		}
+		if localCalendars[entry.Calendar] == nil {
+			localCalendars[entry.Calendar] = internCalendar(removeTimeZone(store.Calendar))
+		}
+		entry.localCalendar = localCalendars[entry.Calendar]
+		if store.Opened != nil {
+			entry.Opened, entry.OpenedAt = *store.Opened, entry.Calendar.ComputeDayEnd(*store.Opened-1)
+		}
+		if store.Closed != nil {
+			entry.Closed, entry.ClosedAt = *store.Closed, entry.Calendar.ComputeDayEnd(*store.Closed)
+		}
+		for _, days := range store.Closures {
+			start, end := entry.Calendar.ComputeDayEnd(days.First-1), entry.Calendar.ComputeDayEnd(days.Last)
+			entry.ClosureTimes = append(entry.ClosureTimes, TimeRange{start, end})
+		}
+		entry.HasWeeklyClosures = len(store.WeeklyClosures) > 0
+		closures, _ := json.Marshal([]any{entry.Closed, store.Closures, store.WeeklyClosures}) // The catalog is JSON.
+		if _, found := scheduleClasses[string(closures)]; !found {
+			scheduleClasses[string(closures)] = int32(len(scheduleClasses))
+		}
+		shard.Schedules = append(shard.Schedules, StoreSchedule{entry.Opened, scheduleClasses[string(closures)]})
+		shard.Stores = append(shard.Stores, store.Code)
+		shard.StoreSet.Add(store.Code)
+		l.StoreLayouts[code], storeIDs[code], storeShards[code] = entry, store.ID, store.Shard
+	}
+	l.Directory, l.ScheduleClassCount = model.NewDirectory(storeIDs, storeShards), len(scheduleClasses)
+}
+
+func (l *Layout) HasAttribute(name string) bool { return l.Attributes[name].Ranks != nil }
+
+// GetDay returns the store's business date at a Unix time.
+func (s *Store) GetDay(instant int64) cell.Day {
+	day, _ := s.Calendar.Rules.GetSlot(time.Unix(instant, 0))
+	return day
+}
+
+// IsValidStoreSet reports whether stores is empty, or its last word has a store of the catalog as its highest bit.
+func (l *Layout) IsValidStoreSet(stores model.StoreSet) bool {
+	last := len(stores) - 1
+	return last < 0 || stores[last] != 0 && 64*last+bits.Len64(stores[last]) <= len(l.Catalog.Stores)
+}

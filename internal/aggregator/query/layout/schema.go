@@ -1,0 +1,59 @@
+package layout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// minClassSize is the number of stores from which their sum is worth a row of its own.
+const minClassSize = 4
+
+// buildSchema returns the schema of a shard's sums. It needs every other field of the layout.
+func (l *Layout) buildSchema(codes []chain.StoreCode) *sums.Schema {
+	schema := &sums.Schema{Columns: l.Columns, LateWindow: l.Catalog.GetLateWindow()}
+	var all sums.Bitmap
+	for index, code := range codes {
+		schema.Stores = append(schema.Stores, &l.Catalog.Stores[code])
+		schema.Calendars = append(schema.Calendars, l.StoreLayouts[code].Calendar)
+		all.Add(index)
+	}
+	classes := []sums.Bitmap{all}
+	// splitClasses divides each class by the values of getCode, unless that would make too many.
+	splitClasses := func(getCode func(chain.StoreCode) uint32) {
+		var parts []sums.Bitmap
+		for _, class := range classes {
+			byValue := map[uint32]sums.Bitmap{}
+			for index := range class.IterateStores {
+				part := byValue[getCode(codes[index])]
+				part.Add(index)
+				byValue[getCode(codes[index])] = part
+			}
+			for _, value := range slices.Sorted(maps.Keys(byValue)) {
+				parts = append(parts, byValue[value])
+			}
+		}
+		parts = slices.DeleteFunc(parts, func(part sums.Bitmap) bool { return part.Count() < minClassSize })
+		if len(parts) > len(classes) && len(parts) <= sums.MaxClasses {
+			classes, schema.Classes = parts, parts
+		}
+	}
+	splitClasses(func(code chain.StoreCode) uint32 { return uint32(l.Catalog.Stores[code].Region) })
+	// An attribute with few values has large classes, which save the most.
+	compareAttributes := func(a, b string) int {
+		return cmp.Or(len(l.Attributes[a].Labels)-len(l.Attributes[b].Labels), cmp.Compare(a, b))
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(l.Attributes), compareAttributes) {
+		splitClasses(func(code chain.StoreCode) uint32 { return l.Attributes[name].Ranks[code] })
+	}
+	return schema
+}
+
+// HasSameStores reports whether snapshot exists and has the stores that the layout gives its shard.
+func (l *Layout) HasSameStores(shard chain.ShardCode, snapshot *storage.ShardSnapshot) bool {
+	return snapshot != nil && len(snapshot.GetStoreCodes()) == len(l.Shards[shard].Stores)
+}

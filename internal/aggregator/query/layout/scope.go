@@ -1,0 +1,34 @@
+package layout
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/wire/querypb"
+)
+
+// Scope holds the stores and the days that a query reads. Its coverage depends on no other part of the query.
+type Scope struct {
+	Selection   *Selection
+	First, Last cell.Day
+	// Ranges holds the days from First to Last, and then each range that they are compared with.
+	Ranges              []cell.DayRange
+	RefundsByReturnDate bool
+}
+
+// NewScope returns the scope of spec, whose comparisons look back by offsets.
+func (l *Layout) NewScope(spec *querypb.Spec, offsets []cell.Day) Scope {
+	first, last := cell.Day(spec.FirstDay), cell.Day(spec.LastDay)
+	ranges := append(make([]cell.DayRange, 0, 1+len(offsets)), cell.DayRange{First: first, Last: last})
+	for _, offset := range offsets {
+		ranges = append(ranges, cell.DayRange{First: first - offset, Last: last - offset})
+	}
+	return Scope{l.getSelection(spec), first, last, ranges, spec.RefundsByReturnDate}
+}
+
+// HasSameScope reports whether both have the same stores, ranges and refund basis, and so the same coverage.
+func (s *Scope) HasSameScope(other *Scope) bool {
+	hasSameStores := func(a, b *ShardSelection) bool { return a.Code == b.Code && slices.Equal(a.All, b.All) }
+	return slices.Equal(s.Ranges, other.Ranges) && s.RefundsByReturnDate == other.RefundsByReturnDate &&
+		slices.EqualFunc(s.Selection.Shards, other.Selection.Shards, hasSameStores)
+}

@@ -1,0 +1,276 @@
+package layout
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire/querypb"
+)
+
+// Selection holds the stores inside a filter, and their groups. A store group is one combination of the grouped store
+// dimensions. It is immutable.
+type Selection struct {
+	StoreSet model.StoreSet
+	Shards   []*ShardSelection // Ascending by code.
+	// GroupStores holds one store of each group.
+	GroupStores []chain.StoreCode
+	// Calendars lists the distinct calendars of the stores.
+	Calendars []*Calendar
+}
+
+type ShardSelection struct {
+	Code       chain.ShardCode
+	StoreCount int           // Of the whole shard.
+	Members    []StoreMember // Ascending by index.
+	// Classes divides the members by StoreClass, and all holds them together.
+	Classes []ClassStores
+	All     sums.Bitmap
+	schema  *sums.Schema
+	// positions holds, by store index, 1 + the position in members, or 0. It is nil if every store is selected.
+	positions []uint16
+}
+
+type StoreMember struct {
+	Index int32
+	StoreClass
+}
+
+// StoreClass is equal for stores whose cells go to the same accumulators.
+type StoreClass struct {
+	Group uint32
+	// Calendar labels the hours. It is nil if no label depends on the calendar.
+	Calendar *Calendar
+}
+
+type ClassStores struct {
+	StoreClass
+	Stores sums.Bitmap
+	// SingleCount is the number of stores that a read adds or subtracts one by one.
+	SingleCount int
+}
+
+// listSelectedStores returns the codes of the stores inside the filter of spec, ascending.
+func (l *Layout) listSelectedStores(spec *querypb.Spec) []chain.StoreCode {
+	var grouped model.StoreSet
+	for _, group := range spec.StoreGroups {
+		for _, code := range l.Catalog.StoreGroups[group].Stores {
+			grouped.Add(code)
+		}
+	}
+	codes := slices.Clone(spec.Stores)
+	switch {
+	case len(spec.StoreGroups) > 0 && len(codes) > 0:
+		codes = slices.DeleteFunc(codes, func(code chain.StoreCode) bool { return !grouped.Contains(code) })
+	case len(spec.StoreGroups) > 0:
+		codes = slices.AppendSeq(make([]chain.StoreCode, 0, grouped.Count()), grouped.IterateCodes())
+	case len(codes) == 0:
+		codes = make([]chain.StoreCode, len(l.StoreLayouts))
+		for code := range codes {
+			codes[code] = chain.StoreCode(code)
+		}
+	}
+	for _, filter := range spec.AttributeFilters {
+		ranks := l.Attributes[filter.Name].Ranks
+		codes = slices.DeleteFunc(codes, func(code chain.StoreCode) bool { return !PassesFilter(filter.Values, ranks[code]) })
+	}
+	return slices.DeleteFunc(codes, func(code chain.StoreCode) bool {
+		return !PassesFilter(spec.Regions, l.StoreLayouts[code].region)
+	})
+}
+
+// newStoreGrouper returns a function that numbers the store groups of spec in the order of its calls.
+func (l *Layout) newStoreGrouper(spec *querypb.Spec) func(chain.StoreCode) uint32 {
+	var coders []func(chain.StoreCode) uint32
+	addCoder := func(name string) {
+		_, getCode := l.GetStoreDimension(name, spec)
+		coders = append(coders, getCode)
+	}
+	for d, name := range DimensionNames {
+		if (DimensionSet(spec.Dimensions) & StoreDimensions).Has(Dimension(d)) {
+			addCoder(name)
+		}
+	}
+	for _, name := range spec.GroupedAttributes {
+		addCoder(model.DimensionAttributePrefix + name)
+	}
+	if len(coders) == 0 {
+		return func(chain.StoreCode) uint32 { return 0 }
+	}
+	if groupCount := uint32(0); DimensionSet(spec.Dimensions).Has(DimensionStore) {
+		return func(chain.StoreCode) uint32 { groupCount++; return groupCount - 1 }
+	}
+	groups, key := map[string]uint32{}, []byte{}
+	return func(code chain.StoreCode) uint32 {
+		key = key[:0]
+		for _, getCode := range coders {
+			key = binary.LittleEndian.AppendUint32(key, getCode(code))
+		}
+		group, found := groups[string(key)]
+		if !found {
+			group = uint32(len(groups))
+			groups[string(key)] = group
+		}
+		return group
+	}
+}
+
+func (l *Layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *Selection {
+	result, dimensions, getGroup := &Selection{}, DimensionSet(spec.Dimensions), l.newStoreGrouper(spec)
+	shards := make([]*ShardSelection, len(l.Shards))
+	memberCounts := make([]int, len(l.Shards))
+	for _, code := range slices.Backward(stores) {
+		memberCounts[l.StoreLayouts[code].Shard]++
+		result.StoreSet.Add(code)
+	}
+	for _, code := range stores {
+		entry := &l.StoreLayouts[code]
+		shard, member := entry.Shard, StoreMember{entry.IndexInShard, StoreClass{Group: getGroup(code)}}
+		if int(member.Group) == len(result.GroupStores) {
+			result.GroupStores = append(result.GroupStores, code)
+		}
+		if dimensions.Has(DimensionUTCHour) {
+			member.Calendar = entry.Calendar
+		} else if dimensions.Has(DimensionHour) {
+			member.Calendar = entry.localCalendar
+		}
+		if shards[shard] == nil {
+			schema := l.Shards[shard].Schema
+			shards[shard] = &ShardSelection{Code: shard, StoreCount: len(schema.Stores), schema: schema}
+			shards[shard].Members = make([]StoreMember, 0, memberCounts[shard])
+		}
+		shards[shard].Members = append(shards[shard].Members, member)
+		if !slices.Contains(result.Calendars, entry.Calendar) {
+			result.Calendars = append(result.Calendars, entry.Calendar)
+		}
+	}
+	result.Shards = slices.DeleteFunc(shards, func(shard *ShardSelection) bool { return shard == nil })
+	for _, shard := range result.Shards {
+		shard.indexMembers()
+	}
+	return result
+}
+
+// FindShard returns the selected stores of a shard, or nil if there are none.
+func (s *Selection) FindShard(code chain.ShardCode) *ShardSelection {
+	index, found := slices.BinarySearchFunc(s.Shards, code, func(shard *ShardSelection, code chain.ShardCode) int {
+		return cmp.Compare(shard.Code, code)
+	})
+	if !found {
+		return nil
+	}
+	return s.Shards[index]
+}
+
+func (s *ShardSelection) IsWhole() bool { return len(s.Members) == s.StoreCount }
+
+// FindMember returns the selected store with a store index, or nil.
+func (s *ShardSelection) FindMember(index int32) *StoreMember {
+	if s.IsWhole() {
+		return &s.Members[index]
+	}
+	if position := s.positions[index]; position > 0 {
+		return &s.Members[position-1]
+	}
+	return nil
+}
+
+// getSingleStoreWords returns, for each bit, the longest sums.Bitmap that has only that bit of its last word.
+var getSingleStoreWords = sync.OnceValue(func() *[64][chain.MaxStores/64 + 1]uint64 {
+	words := new([64][chain.MaxStores/64 + 1]uint64)
+	for bit := range words {
+		words[bit][len(words[bit])-1] = 1 << bit
+	}
+	return words
+})
+
+// getSingleStore returns the set of one store index. The caller must not modify it.
+func getSingleStore(index int32) sums.Bitmap {
+	words := &getSingleStoreWords()[index%64]
+	return words[len(words)-1-int(index/64):]
+}
+
+// addClasses divides the members by StoreClass.
+func (s *ShardSelection) addClasses() {
+	hasClassPerStore := true
+	for position := 1; position < len(s.Members) && hasClassPerStore; position++ {
+		hasClassPerStore = s.Members[position-1].Group < s.Members[position].Group
+	}
+	if hasClassPerStore {
+		s.Classes = make([]ClassStores, len(s.Members))
+		for position, member := range s.Members {
+			s.Classes[position] = ClassStores{member.StoreClass, getSingleStore(member.Index), 1}
+		}
+		return
+	}
+	classIndexes, index := map[StoreClass]int{}, 0
+	for _, member := range s.Members {
+		if len(s.Classes) == 0 || s.Classes[index].StoreClass != member.StoreClass {
+			var found bool
+			index, found = classIndexes[member.StoreClass]
+			if !found {
+				index, classIndexes[member.StoreClass] = len(s.Classes), len(s.Classes)
+				s.Classes = append(s.Classes, ClassStores{StoreClass: member.StoreClass})
+			}
+		}
+		s.Classes[index].Stores.Add(int(member.Index))
+	}
+	for index := range s.Classes {
+		class := &s.Classes[index]
+		class.SingleCount = class.Stores.Count()
+		if class.SingleCount > 1 {
+			class.SingleCount = s.schema.CountSingleStores(class.Stores)
+		}
+	}
+}
+
+// indexMembers derives the other fields from members.
+func (s *ShardSelection) indexMembers() {
+	s.addClasses()
+	for _, member := range slices.Backward(s.Members) {
+		s.All.Add(int(member.Index))
+	}
+	if !s.IsWhole() {
+		s.positions = make([]uint16, s.StoreCount)
+		for position, member := range s.Members {
+			s.positions[member.Index] = uint16(position + 1)
+		}
+	}
+}
+
+// filterMembers returns the selection of the members that keep accepts.
+func (s *ShardSelection) filterMembers(keep func(StoreMember) bool) *ShardSelection {
+	result := &ShardSelection{Code: s.Code, StoreCount: s.StoreCount, schema: s.schema}
+	for _, member := range s.Members {
+		if keep(member) {
+			result.Members = append(result.Members, member)
+		}
+	}
+	if len(result.Members) == len(s.Members) {
+		return s
+	}
+	result.indexMembers()
+	return result
+}
+
+// RemoveStores returns stores without those in removed.
+func (l *Layout) RemoveStores(stores *ShardSelection, removed model.StoreSet) *ShardSelection {
+	if len(removed.Intersect(l.Shards[stores.Code].StoreSet)) == 0 {
+		return stores
+	}
+	codes := l.Shards[stores.Code].Stores
+	return stores.filterMembers(func(member StoreMember) bool { return !removed.Contains(codes[member.Index]) })
+}
+
+// PassesFilter reports whether an ascending filter list is empty or has code.
+func PassesFilter(filter []uint32, code uint32) bool {
+	if len(filter) == 0 {
+		return true
+	}
+	_, found := slices.BinarySearch(filter, code)
+	return found
+}

@@ -1,0 +1,63 @@
+package scan
+
+import (
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/wire/querypb"
+)
+
+// resolveTop lets peers prune their tables if the query asks only for the first rows by a column. Each row must then
+// come from one node, and its value must not depend on the total.
+func resolveTop(spec *querypb.Spec, output *Presentation) {
+	isLimited := output.orderBy != nil && output.limit < maxListedRows
+	isByStore := layout.DimensionSet(spec.Dimensions).Has(layout.DimensionStore)
+	if isLimited && output.orderBy.statistic != statisticShare && isByStore {
+		limit := uint32(output.offset + output.limit)
+		spec.Top = &querypb.Top{Column: output.orderBy.getName(), Descending: output.isDescending, Limit: limit}
+	}
+}
+
+func isValidTop(spec *querypb.Spec) bool {
+	column, found := getColumnsByName()[spec.Top.GetColumn()]
+	hasComparison := !column.needsComparison() || column.comparison < len(listOffsets(spec))
+	return spec.Top == nil || found && hasComparison && spec.Top.Limit > 0 && spec.Top.Limit <= 2*maxListedRows
+}
+
+// PruneRecords removes the records that have none of the plan's top rows. Rows that tie with the last one stay, since
+// only the coordinator knows how to order them.
+func (t *Table) PruneRecords() {
+	top := t.plan.Spec.Top
+	if top == nil {
+		return
+	}
+	buckets := t.sortBuckets()
+	rows, total, release := listRows(t, buckets)
+	defer release()
+	if len(rows) <= int(top.Limit) || len(rows) > maxListedRows {
+		return
+	}
+	orderBy := []outputColumn{getColumnsByName()[top.Column]}
+	column := total.computeColumns(orderBy, rows)[0]
+	kept := sortByValues(rows, column, top.Descending, int(top.Limit))
+	lastValue := total.computeColumns(orderBy, kept[len(kept)-1:])[0][0]
+	for index, value := range column {
+		if value == lastValue {
+			kept = append(kept, rows[index])
+		}
+	}
+	// Detaching the kept records leaves exactly the others to sum.
+	for _, r := range kept {
+		buckets[r.groups[axisTime]].records[r.groups[axisStore]] = 0
+	}
+	pruned := t.getPrunedRecord()
+	for _, bucket := range buckets {
+		for _, address := range bucket.records {
+			if address != 0 {
+				addVector(pruned, t.resolveAddress(address))
+			}
+		}
+		clear(bucket.records)
+	}
+	for _, r := range kept {
+		buckets[r.groups[axisTime]].records[r.groups[axisStore]] = r.address
+	}
+}

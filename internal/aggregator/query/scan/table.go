@@ -1,0 +1,143 @@
+package scan
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// pageSize is the number of accumulators in a page, unless one record needs more.
+const pageSize = 1 << 13
+
+var pagePool = sync.Pool{New: func() any { return new([pageSize]int64) }}
+
+// Table holds the sums of a query, or of a part of its shards, as one record for each time bucket and store group that
+// has cells. It is not safe for concurrent use.
+type Table struct {
+	plan    *Plan
+	memory  *MemoryReservation
+	buckets map[timeKey]*timeBucket
+	pages   [][]int64
+	// totals holds the results of getUnallocated, getUndated, getStoreFootfall for each side, and getPrunedRecord.
+	totals []int64
+}
+
+type timeBucket struct {
+	key     timeKey
+	records []recordAddress // By store group.
+}
+
+// recordAddress holds 1 + a page index in its high 16 bits and an offset in its low 16 bits. It is 0 for no record.
+type recordAddress uint32
+
+func NewTable(p *Plan, memory *MemoryReservation) *Table {
+	totalCount := 2*p.groupWidth + 2*int(sideCount)
+	if p.Spec.Top != nil {
+		totalCount += p.recordSize
+	}
+	return &Table{plan: p, memory: memory, buckets: map[timeKey]*timeBucket{}, totals: make([]int64, totalCount)}
+}
+
+// getUnallocated returns the groupWidth accumulators of the cells that only overlap the filter.
+func (t *Table) getUnallocated() []int64 { return t.totals[:t.plan.groupWidth] }
+
+// getUndated returns the groupWidth accumulators of the cells in sums.Undated.
+func (t *Table) getUndated() []int64 { return t.totals[t.plan.groupWidth:][:t.plan.groupWidth] }
+
+// getStoreFootfall returns a side's footfall over all products: in the cells inside the query, and in those that may
+// be.
+func (t *Table) getStoreFootfall(s side) []int64 { return t.totals[2*t.plan.groupWidth+2*int(s):][:2] }
+
+// getPrunedRecord returns the sum of the records that prune has removed. It is empty if the plan does not prune.
+func (t *Table) getPrunedRecord() []int64 { return t.totals[2*t.plan.groupWidth+2*int(sideCount):] }
+
+// HasUnallocated reports whether a cell of the range only overlaps the filter.
+func (t *Table) HasUnallocated() bool { return !isZero(t.getUnallocated()[:t.plan.sideWidth]) }
+
+func (t *Table) getBucket(key timeKey) *timeBucket {
+	bucket := t.buckets[key]
+	if bucket == nil {
+		const bucketOverheadBytes = 160
+		groupCount := len(t.plan.Selection.GroupStores)
+		t.memory.addBytes(bucketOverheadBytes + 4*groupCount)
+		bucket = &timeBucket{key: key, records: make([]recordAddress, groupCount)}
+		t.buckets[key] = bucket
+	}
+	return bucket
+}
+
+// sortBuckets returns the buckets in ascending order of key.
+func (t *Table) sortBuckets() []*timeBucket {
+	return slices.SortedFunc(maps.Values(t.buckets), func(a, b *timeBucket) int {
+		return slices.Compare(a.key[:], b.key[:])
+	})
+}
+
+// getRecord returns a store group's accumulators, and allocates them on first use.
+func (t *Table) getRecord(bucket *timeBucket, storeGroup uint32) []int64 {
+	if bucket.records[storeGroup] == 0 {
+		bucket.records[storeGroup] = t.allocateRecord()
+	}
+	return t.resolveAddress(bucket.records[storeGroup])
+}
+
+func (t *Table) resolveAddress(address recordAddress) []int64 {
+	return t.pages[address>>16-1][uint16(address):][:t.plan.recordSize]
+}
+
+func (t *Table) allocateRecord() recordAddress {
+	size, pageCount := t.plan.recordSize, len(t.pages)
+	if pageCount == 0 || len(t.pages[pageCount-1])+size > cap(t.pages[pageCount-1]) {
+		t.memory.addBytes(8 * max(pageSize, size))
+		if size > pageSize {
+			t.pages = append(t.pages, make([]int64, 0, size))
+		} else {
+			t.pages = append(t.pages, pagePool.Get().(*[pageSize]int64)[:0])
+		}
+		pageCount++
+	}
+	page := &t.pages[pageCount-1]
+	address := recordAddress(pageCount<<16 | len(*page))
+	*page = (*page)[:len(*page)+size]
+	clear((*page)[uint16(address):])
+	return address
+}
+
+// ReleaseRecords recycles the records of t. Only its totals may be used afterward.
+func (t *Table) ReleaseRecords() {
+	for _, page := range t.pages {
+		if cap(page) == pageSize {
+			pagePool.Put((*[pageSize]int64)(page[:pageSize]))
+		}
+	}
+	t.pages, t.buckets = nil, nil
+}
+
+// Merge adds other to t, and takes over its pages: other must not be used afterward.
+func (t *Table) Merge(other *Table) {
+	addVector(t.totals, other.totals)
+	pageOffset := recordAddress(len(t.pages) << 16)
+	t.pages = append(t.pages, other.pages...)
+	for key, source := range other.buckets {
+		target := t.buckets[key]
+		if target == nil {
+			t.buckets[key], target = source, source
+		}
+		for group, address := range source.records {
+			switch {
+			case address == 0:
+			case target == source || target.records[group] == 0:
+				target.records[group] = address + pageOffset
+			default:
+				addVector(t.resolveAddress(target.records[group]), other.resolveAddress(address))
+			}
+		}
+	}
+}
+
+func addVector(target, source []int64) {
+	target = target[:len(source)]
+	for index, value := range source {
+		target[index] += value
+	}
+}
