@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/textstream"
 )
 
 // byteOrderMark makes Excel read a CSV file as UTF-8.
@@ -64,9 +65,9 @@ func writeCSVRows(writer io.Writer, s *sheet, rowEnd string) error {
 	if err != nil {
 		return err
 	}
-	stream, buffer := openStream(writer)
-	for rowIndex := 0; rowIndex < s.rowCount && stream.err == nil; rowIndex++ {
-		buffer = stream.flushIfFull(buffer)
+	stream, buffer := textstream.Open(writer)
+	for rowIndex := 0; rowIndex < s.rowCount && !stream.HasFailed(); rowIndex++ {
+		buffer = stream.FlushIfFull(buffer)
 		for index := range s.columns {
 			if c := &s.columns[index]; c.valueType != typeNumber {
 				buffer = append(buffer, fields[index][c.codes[rowIndex]+1]...)
@@ -77,7 +78,7 @@ func writeCSVRows(writer io.Writer, s *sheet, rowEnd string) error {
 		}
 		buffer = append(buffer[:len(buffer)-1], rowEnd...)
 	}
-	return stream.close(buffer)
+	return stream.Close(buffer)
 }
 
 // escapeFormula prefixes an apostrophe to text that a spreadsheet would evaluate. It also prefixes text that

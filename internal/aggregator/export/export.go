@@ -1,5 +1,6 @@
-// Package export writes query results as JSON, CSV, xlsx and Parquet. The last three have two layouts: the raw one has
-// the result's own ids and integers, and the readable one has names, amounts and dates. See docs/exports.md.
+// Package export writes query results as CSV, xlsx and Parquet. Each has two layouts: the raw one has the result's own
+// ids and integers, and the readable one has names, amounts and dates. The format JSON delegates to package jsonreply.
+// See docs/exports.md.
 package export
 
 import (
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/jsonreply"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -23,7 +25,7 @@ type Format struct {
 
 // The formats.
 var (
-	JSON = Format{"json", "application/json", writeJSON, nil}
+	JSON = Format{"json", "application/json", jsonreply.WriteResult, nil}
 	CSV  = Format{"csv", "text/csv; charset=utf-8", writeRawCSV, writeReadableCSV}
 	XLSX = Format{
 		"xlsx", "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet", writeRawXLSX, writeReadableXLSX,
@@ -54,6 +56,3 @@ func FindFormat(name string) (Format, error) {
 	}
 	return Format{}, fmt.Errorf("unknown format %.50q; expected json, csv, xlsx or parquet", name)
 }
-
-// isNumeric reports whether a dimension's labels are integers.
-func isNumeric(column *model.DimensionColumn) bool { return column.Name == model.DimensionHourOfDay }

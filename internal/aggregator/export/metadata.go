@@ -2,11 +2,10 @@ package export
 
 import (
 	"encoding/json"
-	"iter"
 	"strconv"
-	"time"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/jsonreply"
 )
 
 // metadataColumns name the fields of a metadataEntry in CSV and xlsx.
@@ -29,7 +28,7 @@ func listMetadata(query *model.Query, result *model.Result) (entries []metadataE
 	addText("is_exact", "", strconv.FormatBool(result.IsExact))
 	addText("query", "", formatQuery(query))
 	addNumber("chain_revision", "", int64(result.ChainRevision))
-	addText("through", "", formatTime(coverage.Through))
+	addText("through", "", jsonreply.FormatTime(coverage.Through))
 	addText("has_ended", "", strconv.FormatBool(coverage.HasEnded))
 	if coverage.NoDataBefore != "" {
 		addText("no_data_before", "", coverage.NoDataBefore)
@@ -43,7 +42,7 @@ func listMetadata(query *model.Query, result *model.Result) (entries []metadataE
 			addNumber("unallocated", column.Name, column.Unallocated)
 		}
 	}
-	for id, since := range IterateBehindStores(result) {
+	for id, since := range jsonreply.IterateBehindStores(result) {
 		addText("behind", id, since)
 	}
 	for _, id := range result.ListStoreIDs(coverage.Withholding) {
@@ -62,30 +61,6 @@ func listMetadata(query *model.Query, result *model.Result) (entries []metadataE
 		addNumber("version", result.Directory.GetStoreIDs()[code], int64(version))
 	}
 	return entries
-}
-
-// IterateBehindStores yields the id of each store that is behind, with the RFC 3339 time up to which it has
-// released. The time is empty if the store has never released or the query did not set CoverageDetails.
-func IterateBehindStores(result *model.Result) iter.Seq2[string, string] {
-	return func(yield func(string, string) bool) {
-		for index, id := range result.ListStoreIDs(result.Coverage.Behind) {
-			since := ""
-			if times := result.Coverage.BehindSince; index < len(times) {
-				since = formatReleaseTime(times[index])
-			}
-			if !yield(id, since) {
-				return
-			}
-		}
-	}
-}
-
-// formatReleaseTime returns empty text for the Unix time 0, which means never.
-func formatReleaseTime(released int64) string {
-	if released == 0 {
-		return ""
-	}
-	return formatTime(time.Unix(released, 0))
 }
 
 // formatQuery returns the query as JSON, without MinVersions, which the result's own versions supersede.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/jsonreply"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -118,7 +119,7 @@ func (b *readableBuilder) addCauses(storesByID map[string]*coveredStore) {
 	for _, id := range b.result.ListStoreIDs(coverage.Unavailable) {
 		addCause(id, cause{causeUnavailable, allDays, "Unavailable"})
 	}
-	for id, since := range IterateBehindStores(b.result) {
+	for id, since := range jsonreply.IterateBehindStores(b.result) {
 		c := cause{causeBehind, allDays, "Nothing received"}
 		if instant, err := time.Parse(time.RFC3339, since); err == nil && storesByID[id] != nil {
 			c.days.First, _ = storesByID[id].Calendar.GetSlot(instant)

@@ -10,6 +10,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/jsonreply"
+	"github.com/storesum/storesum/internal/aggregator/textstream"
 )
 
 // Table is aligned text for a terminal. It abbreviates the store lists, so FindFormat does not offer it as an export.
@@ -33,9 +35,9 @@ func writeTable(writer io.Writer, _ *model.Query, result *model.Result) error {
 		}
 	}
 	spaces := strings.Repeat(" ", slices.Max(widths))
-	stream, buffer := openStream(writer)
+	stream, buffer := textstream.Open(writer)
 	for rowIndex := headerIndex; rowIndex <= lastIndex; rowIndex++ {
-		buffer = stream.flushIfFull(buffer)
+		buffer = stream.FlushIfFull(buffer)
 		for index, width := range widths {
 			if index > 0 {
 				buffer = append(buffer, "  "...)
@@ -51,7 +53,7 @@ func writeTable(writer io.Writer, _ *model.Query, result *model.Result) error {
 	}
 	footer := bytes.NewBuffer(buffer)
 	writeCoverage(footer, result)
-	return stream.close(footer.Bytes())
+	return stream.Close(footer.Bytes())
 }
 
 // headerIndex is the row index of a table's header. Result.RowCount is that of its total.
@@ -99,7 +101,7 @@ func writeCoverage(output io.Writer, result *model.Result) {
 		storeCount++
 	}
 	fmt.Fprintf(output, "\nstatus: %s (%d stores, through %s, chain revision %d)\n",
-		result.Status, storeCount, formatTime(coverage.Through), result.ChainRevision)
+		result.Status, storeCount, jsonreply.FormatTime(coverage.Through), result.ChainRevision)
 	fmt.Fprintf(output, "exact: %t\n", result.IsExact)
 	if coverage.NoDataBefore != "" {
 		fmt.Fprintf(output, "No data before %s\n", coverage.NoDataBefore)
@@ -113,7 +115,7 @@ func writeCoverage(output io.Writer, result *model.Result) {
 			unallocated = append(unallocated, fmt.Sprintf("%s %d", column.Name, column.Unallocated))
 		}
 	}
-	for id, since := range IterateBehindStores(result) {
+	for id, since := range jsonreply.IterateBehindStores(result) {
 		if since != "" {
 			id += " since " + since
 		}

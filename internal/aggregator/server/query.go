@@ -19,6 +19,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/export"
+	"github.com/storesum/storesum/internal/aggregator/jsonreply"
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/httpapi"
@@ -133,7 +134,8 @@ func shareRepeatedFilters(body []byte) json.Options {
 func (h *handler) answerBatch(e *exchange) (outcome string, err error) {
 	format := cmp.Or(e.request.URL.Query().Get("format"), export.JSON.Name)
 	if format != export.JSON.Name && format != packedFormat {
-		return "", refusal.New(refusal.Invalid, "format %.40q is unknown; use %s or %s", format, export.JSON.Name, packedFormat)
+		return "", refusal.New(refusal.Invalid,
+			"format %.40q is unknown; use %s or %s", format, export.JSON.Name, packedFormat)
 	}
 	var request batchRequest
 	if err := e.decodeBody(&request); err != nil {
@@ -144,8 +146,8 @@ func (h *handler) answerBatch(e *exchange) (outcome string, err error) {
 		return "", err
 	}
 	content := reply{mediaType: jsonMediaType, timing: batch.Timing, encode: func(writer io.Writer) error {
-		options := export.BatchOptions{KnownRevision: request.KnownRevision, IsPacked: format == packedFormat}
-		return export.WriteBatch(writer, batch, options)
+		options := jsonreply.BatchOptions{KnownRevision: request.KnownRevision, IsPacked: format == packedFormat}
+		return jsonreply.WriteBatch(writer, batch, options)
 	}}
 	if batch.IsUnchanged {
 		return outcomeUnchanged, e.writeTaggedReply(content, batch.Tag)

@@ -1,17 +1,19 @@
-package export
+package jsonreply
 
 import (
 	"encoding/json"
 	"io"
+	"iter"
 	"strconv"
 	"time"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/textstream"
 )
 
-// writeJSON writes the response body of POST /v1/query. It quotes each label once, and allocates nothing per row.
-func writeJSON(writer io.Writer, query *model.Query, result *model.Result) error {
-	stream, buffer := openStream(writer)
+// WriteResult writes the response body of POST /v1/query. It quotes each label once, and allocates nothing per row.
+func WriteResult(writer io.Writer, query *model.Query, result *model.Result) error {
+	stream, buffer := textstream.Open(writer)
 	// members holds `"name":"label",` by dimension and code, built on first use.
 	members := make([][][]byte, len(result.Dimensions))
 	for index, column := range result.Dimensions {
@@ -23,8 +25,8 @@ func writeJSON(writer io.Writer, query *model.Query, result *model.Result) error
 	}
 
 	buffer = append(appendStatus(append(buffer, '{'), result), `,"rows":[`...)
-	for rowIndex := 0; rowIndex < result.RowCount && stream.err == nil; rowIndex++ {
-		buffer = stream.flushIfFull(buffer)
+	for rowIndex := 0; rowIndex < result.RowCount && !stream.HasFailed(); rowIndex++ {
+		buffer = stream.FlushIfFull(buffer)
 		if rowIndex > 0 {
 			buffer = append(buffer, ',')
 		}
@@ -42,7 +44,7 @@ func writeJSON(writer io.Writer, query *model.Query, result *model.Result) error
 		}
 		buffer = closeList(buffer, '}')
 	}
-	return stream.close(append(appendSummary(append(buffer, "],"...), query, result), "}\n"...))
+	return stream.Close(append(appendSummary(append(buffer, "],"...), query, result), "}\n"...))
 }
 
 // appendLabel appends a row's value of a dimension, and a comma.
@@ -84,7 +86,7 @@ func appendTotals(buffer []byte, result *model.Result) []byte {
 }
 
 func appendCoverageScalars(buffer []byte, coverage *model.Coverage) []byte {
-	buffer = appendString(append(buffer, `"through":`...), formatTime(coverage.Through))
+	buffer = appendString(append(buffer, `"through":`...), FormatTime(coverage.Through))
 	buffer = strconv.AppendBool(append(buffer, `,"has_ended":`...), coverage.HasEnded)
 	buffer = appendNullableString(append(buffer, `,"no_data_before":`...), coverage.NoDataBefore)
 	buffer = append(buffer, `,"pending_return_store_count":`...)
@@ -144,7 +146,8 @@ func appendStoreIDs(buffer []byte, storeIDs []string, stores model.StoreSet) []b
 	return closeList(buffer, ']')
 }
 
-// closeList ends an object or array whose elements are each followed by a comma.
+// closeList ends an object or array whose elements are each followed by a comma. It reads the last byte of
+// buffer, so an element must follow each call of FlushIfFull.
 func closeList(buffer []byte, delimiter byte) []byte {
 	if buffer[len(buffer)-1] == ',' {
 		buffer = buffer[:len(buffer)-1]
@@ -172,4 +175,32 @@ func appendString(buffer []byte, text string) []byte {
 	return append(append(append(buffer, '"'), text...), '"')
 }
 
-func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
+// FormatTime returns instant in RFC 3339 and UTC, as every reply and export has it.
+func FormatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
+
+// IterateBehindStores yields the id of each store that is behind, with the RFC 3339 time up to which it has
+// released. The time is empty if the store has never released or the query did not set CoverageDetails.
+func IterateBehindStores(result *model.Result) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		for index, id := range result.ListStoreIDs(result.Coverage.Behind) {
+			since := ""
+			if times := result.Coverage.BehindSince; index < len(times) {
+				since = formatReleaseTime(times[index])
+			}
+			if !yield(id, since) {
+				return
+			}
+		}
+	}
+}
+
+// formatReleaseTime returns empty text for the Unix time 0, which means never.
+func formatReleaseTime(released int64) string {
+	if released == 0 {
+		return ""
+	}
+	return FormatTime(time.Unix(released, 0))
+}
+
+// isNumeric reports whether a dimension's labels are integers.
+func isNumeric(column *model.DimensionColumn) bool { return column.Name == model.DimensionHourOfDay }

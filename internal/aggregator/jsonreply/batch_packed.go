@@ -1,4 +1,4 @@
-package export
+package jsonreply
 
 import (
 	"encoding/base64"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query"
+	"github.com/storesum/storesum/internal/aggregator/textstream"
 	"github.com/storesum/storesum/internal/encoding"
 )
 
@@ -21,7 +22,7 @@ const (
 
 // packedEncoder appends the members that format=packed has in place of the plain ones. See docs/formats/batch.md.
 type packedEncoder struct {
-	stream *bufferedStream
+	stream *textstream.Stream
 	// scratch holds the bytes of one member before base64.
 	scratch []byte
 }
@@ -30,7 +31,7 @@ type packedEncoder struct {
 func (e *packedEncoder) appendScratch(buffer []byte) []byte {
 	buffer = append(buffer, '"')
 	for chunk := range slices.Chunk(e.scratch, base64ChunkBytes) {
-		buffer = base64.StdEncoding.AppendEncode(e.stream.flushIfFull(buffer), chunk)
+		buffer = base64.StdEncoding.AppendEncode(e.stream.FlushIfFull(buffer), chunk)
 	}
 	e.scratch = e.scratch[:0]
 	return append(buffer, '"')

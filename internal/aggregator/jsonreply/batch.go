@@ -1,4 +1,4 @@
-package export
+package jsonreply
 
 import (
 	"io"
@@ -9,6 +9,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
+	"github.com/storesum/storesum/internal/aggregator/textstream"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -21,7 +22,7 @@ type BatchOptions struct {
 
 // WriteBatch writes the response body of POST /v1/batch.
 func WriteBatch(writer io.Writer, batch *query.Batch, options BatchOptions) error {
-	stream, buffer := openStream(writer)
+	stream, buffer := textstream.Open(writer)
 	packed := packedEncoder{stream: stream}
 	buffer = strconv.AppendUint(append(buffer, `{"chain_revision":`...), batch.ChainRevision, 10)
 	if options.KnownRevision != batch.ChainRevision {
@@ -49,13 +50,13 @@ func WriteBatch(writer io.Writer, batch *query.Batch, options BatchOptions) erro
 		}
 		buffer = append(buffer, "},"...)
 	}
-	return stream.close(append(closeList(buffer, ']'), "}\n"...))
+	return stream.Close(append(closeList(buffer, ']'), "}\n"...))
 }
 
-func appendStrings(buffer []byte, stream *bufferedStream, texts []string) []byte {
+func appendStrings(buffer []byte, stream *textstream.Stream, texts []string) []byte {
 	buffer = append(buffer, '[')
 	for _, text := range texts {
-		buffer = append(appendString(stream.flushIfFull(buffer), text), ',')
+		buffer = append(appendString(stream.FlushIfFull(buffer), text), ',')
 	}
 	return closeList(buffer, ']')
 }
@@ -69,13 +70,13 @@ func appendStores(buffer []byte, batch *query.Batch) []byte {
 	return appendStoreLists(append(closeList(buffer, ']'), `,"coverage":`...), &batch.StoreLists)
 }
 
-func appendColumns(buffer []byte, stream *bufferedStream, result *model.Result) []byte {
+func appendColumns(buffer []byte, stream *textstream.Stream, result *model.Result) []byte {
 	buffer = append(buffer, `,"dimensions":{`...)
 	for index := range result.Dimensions {
 		column := &result.Dimensions[index]
 		buffer = append(appendKey(buffer, column.Name), '[')
 		for rowIndex := range result.RowCount {
-			buffer = appendLabel(stream.flushIfFull(buffer), column, rowIndex)
+			buffer = appendLabel(stream.FlushIfFull(buffer), column, rowIndex)
 		}
 		buffer = append(closeList(buffer, ']'), ',')
 	}
@@ -83,7 +84,7 @@ func appendColumns(buffer []byte, stream *bufferedStream, result *model.Result) 
 	for _, column := range result.Measures {
 		buffer = append(appendKey(buffer, column.Name), '[')
 		for _, value := range column.Values {
-			buffer = appendMeasure(stream.flushIfFull(buffer), value)
+			buffer = appendMeasure(stream.FlushIfFull(buffer), value)
 		}
 		buffer = append(closeList(buffer, ']'), ',')
 	}

@@ -1,4 +1,4 @@
-package export_test
+package jsonreply_test
 
 import (
 	"bytes"
@@ -15,7 +15,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/export"
+	"github.com/storesum/storesum/internal/aggregator/jsonreply"
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
@@ -66,7 +66,7 @@ func buildBatch(storeCount, rowCount int) *query.Batch {
 func encodeBatch(t *testing.T, batch *query.Batch, isPacked bool) []byte {
 	t.Helper()
 	var body bytes.Buffer
-	if err := export.WriteBatch(&body, batch, export.BatchOptions{IsPacked: isPacked}); err != nil {
+	if err := jsonreply.WriteBatch(&body, batch, jsonreply.BatchOptions{IsPacked: isPacked}); err != nil {
 		t.Fatal(err)
 	}
 	return body.Bytes()
