@@ -78,7 +78,7 @@ func startDamageFixture(t *testing.T) (f *fixture, faultyNode *localcluster.Aggr
 	for _, s := range f.stores {
 		s.Kill()
 	}
-	// These queries read the hourly cells and each kind of rollup.
+	// These queries read the hourly cells and each kind of sum.
 	runQueries := func() (answers []*answer) {
 		for _, groupBy := range [][]string{{"store", "hour", "category"}, {"store", "category"}, {"store", "hour"},
 			{"hour", "category"}, {"category"}} {

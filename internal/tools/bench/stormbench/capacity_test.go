@@ -132,7 +132,7 @@ func startIdleCluster(b *testing.B, adjustOptions func(*Options, *LocalOptions))
 	}
 	b.Cleanup(func() { _ = local.Close() })
 	versions, err := local.readVersions(b.Context())
-	if err := errors.Join(err, local.waitForRollups(b.Context())); err != nil {
+	if err := errors.Join(err, local.waitForSums(b.Context())); err != nil {
 		b.Fatal(err)
 	}
 	local.round = local.Model.GetNextRound(slices.Max(versions))
