@@ -9,6 +9,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/jsonreply"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -40,7 +41,7 @@ func writeParquet(writer io.Writer, s *sheet) error {
 		parquet.KeyValueMetadata("storesum.status", s.result.Status))
 	addMetadata := func(prefix string, source *sheet) {
 		file.SetKeyValueMetadata(prefix+"query", formatQuery(source.query))
-		file.SetKeyValueMetadata(prefix+"summary", string(appendSummary([]byte("{"), source.query, source.result))+"}")
+		file.SetKeyValueMetadata(prefix+"summary", string(jsonreply.AppendSummary([]byte("{"), source.query, source.result))+"}")
 	}
 	addMetadata("storesum.", s)
 	if s.control != nil {

@@ -44,7 +44,7 @@ func WriteResult(writer io.Writer, query *model.Query, result *model.Result) err
 		}
 		buffer = closeList(buffer, '}')
 	}
-	return stream.Close(append(appendSummary(append(buffer, "],"...), query, result), "}\n"...))
+	return stream.Close(append(AppendSummary(append(buffer, "],"...), query, result), "}\n"...))
 }
 
 // appendLabel appends a row's value of a dimension, and a comma.
@@ -93,8 +93,8 @@ func appendCoverageScalars(buffer []byte, coverage *model.Coverage) []byte {
 	return strconv.AppendInt(buffer, int64(coverage.PendingReturnStoreCount), 10)
 }
 
-// appendSummary appends the members that follow "rows".
-func appendSummary(buffer []byte, query *model.Query, result *model.Result) []byte {
+// AppendSummary appends the members that follow "rows" in the body that WriteResult writes.
+func AppendSummary(buffer []byte, query *model.Query, result *model.Result) []byte {
 	buffer = append(appendTotals(appendRange(buffer, result), result), `,"versions":{`...)
 	storeIDs := result.Directory.GetStoreIDs()
 	for code, version := range result.IterateVersions() {
