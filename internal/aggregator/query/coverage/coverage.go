@@ -80,7 +80,7 @@ type coverageBuilder struct {
 	now         ChainTime
 	lists       *StoreLists
 	gaps        *gapCollector
-	// zones is indexed by calendar.index.
+	// zones is indexed by Calendar.Index.
 	zones []zoneTimes
 	// lastRangeEnd and lastOverdueEnd are the latest over zones.
 	lastRangeEnd, lastOverdueEnd int64
@@ -92,7 +92,7 @@ type coverageBuilder struct {
 	firstUnreleased    int64
 	firstRecordedDay   cell.Day
 	pendingReturnCount int
-	// unrecordedDays is indexed by StoreSchedule.class, and holds the last result of findUnrecordedDays.
+	// unrecordedDays is indexed by StoreSchedule.Class, and holds the last result of findUnrecordedDays.
 	unrecordedDays []unrecordedDays
 }
 

@@ -47,6 +47,7 @@ var PeriodDimensions = []Dimension{
 	DimensionWeek, DimensionMonth, DimensionFiscalWeek, DimensionFiscalPeriod, DimensionFiscalQuarter, DimensionFiscalYear,
 }
 
+// DimensionSet has one bit for each Dimension.
 type DimensionSet uint32
 
 const (
@@ -83,6 +84,7 @@ func GetDayValue(catalog *chain.Catalog, d Dimension, day cell.Day) int64 {
 	return int64(date.Year*yearFactor + [...]int{date.Week, date.Period, date.Quarter, 0}[d-DimensionFiscalWeek])
 }
 
+// FormatTime returns the label of a value of the time dimension d.
 func FormatTime(catalog *chain.Catalog, d Dimension, value int64) string {
 	switch d {
 	case DimensionHour:

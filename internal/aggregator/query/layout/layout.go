@@ -39,14 +39,15 @@ type TimeRange struct{ Start, End int64 }
 // Dictionary holds a dimension's ids in ascending order, so that comparing ranks compares ids.
 type Dictionary struct {
 	Labels []string
-	Ranks  []uint32 // By catalog code: an index into labels, or model.NullCode for an entry without an id.
+	Ranks  []uint32 // By catalog code: an index into Labels, or model.NullCode for an entry without an id.
 }
 
+// Store holds the position and the trading days of one store.
 type Store struct {
 	IndexInShard int32
 	Shard        chain.ShardCode
 	region       uint32
-	// Opened and closed bound the days on which the store is expected to trade.
+	// Opened and Closed bound the days on which the store is expected to trade.
 	Opened, Closed cell.Day
 	// OpenedAt and ClosedAt are the Unix times at which those days start and end.
 	OpenedAt, ClosedAt int64
@@ -60,10 +61,11 @@ type Store struct {
 // StoreSchedule is equal for stores that trade on the same days.
 type StoreSchedule struct {
 	Opened cell.Day
-	// Class numbers the distinct combinations of closing day and closures, from 0 to layout.ScheduleClassCount.
+	// Class numbers the distinct combinations of closing day and closures, from 0 to Layout.ScheduleClassCount.
 	Class int32
 }
 
+// Shard holds the stores of one shard.
 type Shard struct {
 	Schedules []StoreSchedule // By store index.
 	StoreSet  model.StoreSet
@@ -71,6 +73,7 @@ type Shard struct {
 	Schema    *sums.Schema
 }
 
+// New returns the layout of catalog.
 func New(catalog *chain.Catalog) *Layout {
 	l := &Layout{
 		Catalog:     catalog,
@@ -111,6 +114,7 @@ func newDictionary[T any](entries []T, getID func(*T) string) Dictionary {
 	return d
 }
 
+// FindRank returns the index of label in Labels, or false.
 func (d Dictionary) FindRank(label string) (int, bool) { return slices.BinarySearch(d.Labels, label) }
 
 func (l *Layout) addAttributes() {

@@ -23,18 +23,20 @@ type Selection struct {
 	Calendars []*Calendar
 }
 
+// ShardSelection is the part of a Selection in one shard.
 type ShardSelection struct {
 	Code       chain.ShardCode
 	StoreCount int           // Of the whole shard.
 	Members    []StoreMember // Ascending by index.
-	// Classes divides the members by StoreClass, and all holds them together.
+	// Classes divides the members by StoreClass, and All holds them together.
 	Classes []ClassStores
 	All     sums.Bitmap
 	schema  *sums.Schema
-	// positions holds, by store index, 1 + the position in members, or 0. It is nil if every store is selected.
+	// positions holds, by store index, 1 + the position in Members, or 0. It is nil if every store is selected.
 	positions []uint16
 }
 
+// StoreMember is one selected store, by its store index.
 type StoreMember struct {
 	Index int32
 	StoreClass
@@ -47,6 +49,7 @@ type StoreClass struct {
 	Calendar *Calendar
 }
 
+// ClassStores holds the selected stores of one shard that have one StoreClass.
 type ClassStores struct {
 	StoreClass
 	Stores sums.Bitmap

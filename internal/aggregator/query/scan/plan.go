@@ -55,6 +55,7 @@ type input struct {
 	position int
 }
 
+// NewPlan returns the plan of spec, which must come from ResolveQuery or satisfy IsValidSpec.
 func NewPlan(l *layout.Layout, spec *querypb.Spec) *Plan {
 	offsets := listOffsets(spec)
 	p := &Plan{

@@ -94,6 +94,7 @@ func (s *Scanner) Close() {
 // maxVectorLength keeps the vector of sums.ByDay in the L2 cache.
 const maxVectorLength = 1 << 14
 
+// RunTask adds the sums that t reads to s.Table.
 func (s *Scanner) RunTask(t *Task) error {
 	p := s.plan
 	s.reader.Snapshot, s.step, s.pairs = t.Snapshot, *t, s.pairs[:0]

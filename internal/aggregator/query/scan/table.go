@@ -48,7 +48,7 @@ func (t *Table) getUndated() []int64 { return t.totals[t.plan.groupWidth:][:t.pl
 // be.
 func (t *Table) getStoreFootfall(s side) []int64 { return t.totals[2*t.plan.groupWidth+2*int(s):][:2] }
 
-// getPrunedRecord returns the sum of the records that prune has removed. It is empty if the plan does not prune.
+// getPrunedRecord returns the sum of the records that PruneRecords has removed. It is empty if the plan does not prune.
 func (t *Table) getPrunedRecord() []int64 { return t.totals[2*t.plan.groupWidth+2*int(sideCount):] }
 
 // HasUnallocated reports whether a cell of the range only overlaps the filter.

@@ -13,6 +13,7 @@ const maxResponseBytes = 60 << 20
 
 var errMalformedTable = errors.New("malformed table in a sub-query response")
 
+// EncodeTable returns the message of t, or a refusal if its records exceed maxResponseBytes.
 func EncodeTable(t *Table) (*querypb.Table, error) {
 	message := &querypb.Table{Totals: t.totals}
 	var buffer []byte
@@ -38,6 +39,7 @@ func EncodeTable(t *Table) (*querypb.Table, error) {
 	return message, nil
 }
 
+// DecodeTable validates a peer's table of the plan p, and counts it in memory.
 func DecodeTable(message *querypb.Table, p *Plan, memory *MemoryReservation) (*Table, error) {
 	t := NewTable(p, memory)
 	if len(message.GetTotals()) != len(t.totals) {
