@@ -41,7 +41,8 @@ func writeParquet(writer io.Writer, s *sheet) error {
 		parquet.KeyValueMetadata("storesum.status", s.result.Status))
 	addMetadata := func(prefix string, source *sheet) {
 		file.SetKeyValueMetadata(prefix+"query", formatQuery(source.query))
-		file.SetKeyValueMetadata(prefix+"summary", string(jsonreply.AppendSummary([]byte("{"), source.query, source.result))+"}")
+		summary := jsonreply.AppendSummary([]byte("{"), source.query, source.result)
+		file.SetKeyValueMetadata(prefix+"summary", string(summary)+"}")
 	}
 	addMetadata("storesum.", s)
 	if s.control != nil {
