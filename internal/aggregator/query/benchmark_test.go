@@ -102,12 +102,10 @@ func (c benchmarkChain) maintainSums() time.Duration {
 	node := c.nodes[0]
 	return measureCPUTime(func() {
 		node.AdvanceSums()
-		for _, wait := range []time.Duration{0, 4 * time.Second} { // The second round finds the shards quiet.
-			time.Sleep(wait)
-			for isPending := true; isPending; isPending = testutil.ToFloat64(node.metrics.pendingSums) > 0 {
-				if err := node.maintainShards(c.t.Context(), node.getRevision()); err != nil {
-					c.t.Fatal(err)
-				}
+		time.Sleep(4 * time.Second) // No task is deferred once the shards are quiet.
+		for isPending := true; isPending; isPending = testutil.ToFloat64(node.metrics.pendingSums) > 0 {
+			if err := node.maintainShards(c.t.Context(), node.getRevision()); err != nil {
+				c.t.Fatal(err)
 			}
 		}
 	})

@@ -51,6 +51,8 @@ type Task struct {
 	First cell.Day
 	// IsBlocking means that a read of the period would have to do the work first.
 	IsBlocking bool
+	// IsDeferred means that the work is not due until the shard has been quiet for quietDuration.
+	IsDeferred bool
 	Run        func() error
 }
 
@@ -60,17 +62,25 @@ func (s *Shard) ListTasks(now time.Time) (tasks []Task) {
 	snapshot, isQuiet := s.snapshot.Load(), now.Sub(s.changeTime) > quietDuration
 	s.mutex.Unlock()
 	for _, p := range snapshot.periods {
+		task, isDone := Task{First: p.first, Run: func() error { return s.replaceBase(p.first) }}, p.base.isDone.Load()
 		switch b := p.base.getIfBuilt(); {
-		case !p.base.isDone.Load():
-			tasks = append(tasks, Task{p.first, true, func() error { _, err := p.base.get(); return err }})
-		case b == nil || snapshot.needsNewBase(p, b, isQuiet):
-			tasks = append(tasks, Task{p.first, b == nil, func() error { return s.replaceBase(p.first) }})
+		case !isDone:
+			task.IsBlocking, task.Run = true, func() error { _, err := p.base.get(); return err }
+		case b == nil:
+			task.IsBlocking = true
+		default:
+			isNeeded, isUrgent := snapshot.needsNewBase(p, b)
+			if !isNeeded {
+				continue
+			}
+			task.IsDeferred = !isUrgent && !isQuiet
 		}
+		tasks = append(tasks, task)
 	}
 	return tasks
 }
 
-func (s *Snapshot) needsNewBase(p *period, b *base, isQuiet bool) bool {
+func (s *Snapshot) needsNewBase(p *period, b *base) (isNeeded, isUrgent bool) {
 	weight, maxWeight := 0, max(minMaxWeight, maxWeightPerStore*len(s.Schema.Stores))
 	for _, day := range &p.days {
 		weight += correctionWeight * len(day.corrections)
@@ -84,8 +94,8 @@ func (s *Snapshot) needsNewBase(p *period, b *base, isQuiet bool) bool {
 	hasOtherDetails := (expected.days&^b.DetailDays)&b.StoredDays != 0 ||
 		expected.days == 0 && b.DetailDays&b.StoredDays != 0 ||
 		expected.hasClassHours != b.HasClassHours && len(b.Classes) > 0 && b.StoredDays != 0
-	return weight > urgentFactor*maxWeight ||
-		isQuiet && (weight > maxWeight || isUnsaved || hasOtherDetails || listExpiredDays(s.Cells, p.first) != b.ExpiredDays)
+	isNeeded = weight > maxWeight || isUnsaved || hasOtherDetails || listExpiredDays(s.Cells, p.first) != b.ExpiredDays
+	return isNeeded, weight > urgentFactor*maxWeight
 }
 
 // replaceBase builds a period's base while reads use the old one, and then gives it the changes since it began.

@@ -181,10 +181,11 @@ func TestLargeOverlayGetsANewBaseOnceTheShardIsQuiet(t *testing.T) {
 		f.release(store, today, today-1)
 	}
 	f.advance()
-	isOfToday := func(task Task) bool { return task.First == getPeriodStart(today) }
-	if slices.ContainsFunc(f.shard.ListTasks(time.Now()), isOfToday) ||
-		!slices.ContainsFunc(f.shard.ListTasks(time.Now().Add(time.Minute)), isOfToday) {
-		t.Fatal("expected a task for today's period in a minute, and none now")
+	for delay, isDeferred := range map[time.Duration]bool{0: true, time.Minute: false} {
+		isExpected := func(task Task) bool { return task.First == getPeriodStart(today) && task.IsDeferred == isDeferred }
+		if !slices.ContainsFunc(f.shard.ListTasks(f.shard.changeTime.Add(delay)), isExpected) {
+			t.Fatalf("expected a task for today's period with IsDeferred=%t, %s after the last change", isDeferred, delay)
+		}
 	}
 	f.maintain()
 	if periods := f.advance().listPeriods(cell.DayRange{First: today, Last: today}); periods[0].changedDays != 0 {
