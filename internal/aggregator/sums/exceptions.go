@@ -123,7 +123,7 @@ func (r *Reader) addExceptions(x *exceptionIndex, lanes exceptionLanes, firstDay
 				firstIndexes[lane] = int32(getFirstIndex(64*page + lane))
 			}
 			targets := laneTargets{added: lanes[page], firstIndexes: &firstIndexes}
-			r.addColumns(&x.pages, x.getColumnsPage(b.Columns, page), plan, &targets, sign)
+			r.addColumns(&x.pages, []signedPage{{x.getColumnsPage(b.Columns, page), sign}}, plan, &targets)
 		}
 		return
 	}

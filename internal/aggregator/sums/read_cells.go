@@ -18,6 +18,8 @@ type cellReader struct {
 	slots  [][2]block.SlotSet
 	stores Bitmap
 
+	// pending is the scan whose sums are in the accumulators, if its Reader is not nil.
+	pending   cellScan
 	reads     []cellRead
 	grid      block.Grid
 	totals    block.Sums
@@ -61,7 +63,8 @@ func (c *cellReader) getSign(store, slot int) int64 {
 	return int64(c.slots[store][0]>>slot&1) - int64(c.slots[store][1]>>slot&1)
 }
 
-// addCells performs the reads that takeStores has collected. Stores with the same slots share accumulators.
+// addCells performs the reads that takeStores has collected. Consecutive reads with the same slots, sign and destination
+// share accumulators, across days too. flushCells adds the last ones to the output.
 func (r *Reader) addCells(day cell.Day, lane int, sign int64) {
 	c := &r.cells
 	c.reads = c.reads[:0]
@@ -75,32 +78,32 @@ func (r *Reader) addCells(day cell.Day, lane int, sign int64) {
 	if len(c.reads) == 0 || r.err != nil {
 		return
 	}
-	scan := cellScan{Reader: r, day: day, lane: lane, products: r.columns.getTargets().products}
-	scan.needsTotal = r.columns.GetIndex(AllProducts) >= 0
-	if scan.needsTotal && r.output.set.Has(FoldedSales) {
-		scan.products = r.columns.getTargets().productsAndFolded
-	}
-	scan.readsAll = len(scan.products) > maxProductLookups || scan.needsTotal && r.output.set.Has(OwnCells) ||
-		r.base.HasUnknownProducts || r.period.hasUnknownProducts
 	for _, read := range c.reads {
 		r.Cells.PrefetchIfUncached(read.store, day)
 	}
 	compare := func(a, b cellRead) int { return cmp.Or(cmp.Compare(a.slots, b.slots), cmp.Compare(a.sign, b.sign)) }
 	slices.SortStableFunc(c.reads, compare)
-	for reads := c.reads; len(reads) > 0 && r.err == nil; {
-		count := 1
-		for count < len(reads) && r.axis != ByStore && compare(reads[count], reads[0]) == 0 {
-			count++
+	for index := 0; index < len(c.reads) && r.err == nil; index++ {
+		read, scan := c.reads[index], &c.pending
+		if scan.Reader == nil || scan.lane != lane || compare(read, scan.cellRead) != 0 || r.axis == ByStore {
+			r.flushCells()
+			r.startCellScan(read, lane)
 		}
-		r.err = errors.Join(scan.addReads(reads[:count]), r.checkLimits())
-		reads = reads[count:]
+		r.err = errors.Join(scan.addStoreDay(read.store, day), r.checkLimits())
 	}
 }
 
-// cellScan reads the cells of one day.
+// flushCells adds the sums of the pending scan to the output.
+func (r *Reader) flushCells() {
+	if r.cells.pending.Reader != nil {
+		r.cells.pending.addSums()
+		r.cells.pending = cellScan{}
+	}
+}
+
+// cellScan sums the same slots of some store-days of one period.
 type cellScan struct {
 	*Reader
-	day  cell.Day
 	lane int
 	// products lists those in the columns, apart from AllProducts. Under readsAll, whole blocks are decoded instead.
 	products             []int
@@ -115,13 +118,21 @@ func resetSums(sums *block.Sums, measures block.MeasureSet) {
 	sums.Measures = measures
 }
 
-// addReads adds reads, which differ only in their stores.
-func (s *cellScan) addReads(reads []cellRead) error {
-	c, measures := &s.cells, s.output.set&^(1<<OwnDays)|1<<cell.SalesCents
+// startCellScan makes an empty scan the pending one.
+func (r *Reader) startCellScan(first cellRead, lane int) {
+	c, s := &r.cells, &r.cells.pending
+	*s = cellScan{Reader: r, lane: lane, products: r.columns.getTargets().products, cellRead: first}
+	s.needsTotal = r.columns.GetIndex(AllProducts) >= 0
+	if s.needsTotal && r.output.set.Has(FoldedSales) {
+		s.products = r.columns.getTargets().productsAndFolded
+	}
+	s.readsAll = len(s.products) > maxProductLookups || s.needsTotal && r.output.set.Has(OwnCells) ||
+		r.base.HasUnknownProducts || r.period.hasUnknownProducts
+	measures := r.output.set&^(1<<OwnDays) | 1<<cell.SalesCents
 	if measures.Has(Transactions) {
 		measures |= 1 << cell.Footfall
 	}
-	s.cellRead, c.grid.WholeDay = reads[0], block.Values{}
+	c.grid.WholeDay = block.Values{}
 	for _, sums := range [...]*block.Sums{&c.totals, &c.grid.Hours, &c.grid.RepeatedHours} {
 		resetSums(sums, measures)
 	}
@@ -130,19 +141,17 @@ func (s *cellScan) addReads(reads []cellRead) error {
 		resetSums(&c.lookups[index], measures)
 	}
 	s.needsOwnDays = s.output.set.Has(OwnDays) && s.slots&block.HourSlots != 0
-	for _, read := range reads {
-		if s.needsOwnDays {
-			c.cellSlots = append(c.cellSlots[:0], make([]block.SlotSet, len(s.Schema.Columns.Products))...)
-		}
-		if err := s.Cells.VisitBlocks(read.store, s.day, s.addBlock); err != nil {
-			return err
-		}
-		if s.needsOwnDays {
-			s.addOwnDays(read.store)
-		}
+}
+
+func (s *cellScan) addStoreDay(store int, day cell.Day) error {
+	if s.needsOwnDays {
+		s.cells.cellSlots = append(s.cells.cellSlots[:0], make([]block.SlotSet, len(s.Schema.Columns.Products))...)
 	}
-	s.addSums()
-	return nil
+	err := s.Cells.VisitBlocks(store, day, s.addBlock)
+	if s.needsOwnDays && err == nil {
+		s.addOwnDays(store, day)
+	}
+	return err
 }
 
 func (s *cellScan) addBlock(input *block.Block) (err error) {
@@ -166,8 +175,8 @@ func (s *cellScan) getSlotIndex(slot int) int {
 	return s.getFirstIndex(s.getSlotLane(s.lane, slot), s.store)
 }
 
-func (s *cellScan) addOwnDays(store int) {
-	startHour := s.Schema.Calendars[store].GetStartHour(s.day)
+func (s *cellScan) addOwnDays(store int, day cell.Day) {
+	startHour := s.Schema.Calendars[store].GetStartHour(day)
 	for product, slots := range s.cells.cellSlots {
 		columns := &s.Schema.Columns.Products[product]
 		if slot, found := findFirstSlot(slots, startHour); found && s.slots.Has(slot) && !columns.IsFolded {

@@ -87,7 +87,7 @@ func (r *Reader) addSetDays(set int, added, subtracted daySet, firstDay cell.Day
 	switch {
 	case len(tables)*len(plan.pages) > len(plan.terms):
 		lanes := laneTargets{uint64(added), uint64(subtracted), r.getDayLane(firstDay) * width, r.getDayLane(1) * width, nil}
-		r.addColumns(&b.pages, b.SeriesPage+set*b.Columns.getCount(), plan, &lanes, sign)
+		r.addColumns(&b.pages, []signedPage{{b.SeriesPage + set*b.Columns.getCount(), sign}}, plan, &lanes)
 	case r.axis == ByDay:
 		for days := added | subtracted; days != 0; days &= days - 1 {
 			index := days.getFirst()

@@ -93,7 +93,7 @@ func (r *Reader) findOccupiedStores(dayIndex int, slots block.SlotSet, occupied,
 // addStoredSlots adds the base's slots of c. A detail day has two layouts, and it reads the one with fewer pages.
 func (r *Reader) addStoredSlots(dayIndex int, slots block.SlotSet, c *cover, lane int, sign int64) {
 	b := r.base
-	hours := b.Hours[dayIndex]
+	hours, requested := b.Hours[dayIndex], slots
 	slots &= hours.Slots
 	if slots == 0 {
 		return
@@ -103,7 +103,7 @@ func (r *Reader) addStoredSlots(dayIndex int, slots block.SlotSet, c *cover, lan
 	for sets := c.sets; sets != 0; sets &= sets - 1 {
 		set := bits.TrailingZeros8(sets)
 		if !isDetailed || len(plan.terms) <= slotCount*len(plan.pages) {
-			r.addColumns(&b.pages, hours.getSetPage(b, set), plan, &lanes, sign)
+			r.queueSetHours(signedPage{hours.getSetPage(b, set), sign}, requested, slots, lane)
 			continue
 		}
 		for remaining := slots; remaining != 0; remaining &= remaining - 1 {
@@ -115,7 +115,7 @@ func (r *Reader) addStoredSlots(dayIndex int, slots block.SlotSet, c *cover, lan
 		for side, stores := range [...]Bitmap{c.added, c.subtracted} {
 			for store := range stores.IterateStores {
 				lanes.first = r.getFirstIndex(lane, store)
-				r.addColumns(&b.pages, hours.getStorePage(b, store), plan, &lanes, sign*int64(1-2*side))
+				r.addColumns(&b.pages, []signedPage{{hours.getStorePage(b, store), sign * int64(1-2*side)}}, plan, &lanes)
 			}
 		}
 		return
@@ -128,6 +128,31 @@ func (r *Reader) addStoredSlots(dayIndex int, slots block.SlotSet, c *cover, lan
 			r.addStoreRows(tables, c, r.getSlotLane(lane, slots.GetFirst()))
 			tables = tables[:0]
 		}
+	}
+}
+
+// setHoursQueue holds rows of sets in hoursTables of the period, from which the same slots go to the same lane. Adding
+// up their pages first costs less than scattering each of them to the output.
+type setHoursQueue struct {
+	firstPages []signedPage
+	// stored has the requested slots in which any of the tables has sums. A table's other lanes are zero.
+	requested, stored block.SlotSet
+	lane              int
+}
+
+func (r *Reader) queueSetHours(firstPage signedPage, requested, stored block.SlotSet, lane int) {
+	q := &r.setHours
+	if len(q.firstPages) == PeriodDays || q.requested != requested || q.lane != lane {
+		r.flushSetHours()
+	}
+	*q = setHoursQueue{append(q.firstPages, firstPage), requested, q.stored | stored, lane}
+}
+
+func (r *Reader) flushSetHours() {
+	if q := &r.setHours; len(q.firstPages) > 0 {
+		lanes := r.newHourTargets(q.stored, q.lane)
+		r.addColumns(&r.base.pages, q.firstPages, r.getPlan(r.base.Columns), &lanes)
+		q.firstPages, q.stored = q.firstPages[:0], 0
 	}
 }
 

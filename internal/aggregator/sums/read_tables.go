@@ -70,10 +70,15 @@ type signedPage struct {
 	sign  int64
 }
 
-// addColumns adds lanes of each of plan's columns, in pages that are one to a column from firstPage on.
-func (r *Reader) addColumns(array *pageArray, firstPage int, plan *readPlan, lanes *laneTargets, sign int64) {
+// addColumns adds lanes of each of plan's columns, in pages that are one to a column from each of firstPages on.
+func (r *Reader) addColumns(array *pageArray, firstPages []signedPage, plan *readPlan, lanes *laneTargets) {
+	var buffer [PeriodDays]signedPage
 	for _, term := range plan.terms {
-		r.addColumnPages(array, []signedPage{{firstPage + int(term.stored), sign}}, term, lanes)
+		pages := buffer[:0]
+		for _, first := range firstPages {
+			pages = append(pages, signedPage{first.index + int(term.stored), first.sign})
+		}
+		r.addColumnPages(array, pages, term, lanes)
 	}
 }
 

@@ -71,9 +71,10 @@ type Reader struct {
 	// err is the read's first failure, after which its output is invalid.
 	err error
 
-	bitmaps bitmapStack
-	queue   []queuedPage
-	scratch Vector
+	bitmaps  bitmapStack
+	queue    []queuedPage
+	setHours setHoursQueue
+	scratch  Vector
 	// hourIndexes holds the output index of each lane of a hoursTable under BySlot, for lists of hourWidth.
 	hourIndexes [pageLanes]int32
 	hourWidth   int
@@ -93,14 +94,15 @@ func NewReader(checkLimits func() error) *Reader {
 // Close recycles the reader's buffers.
 func (r *Reader) Close() {
 	clear(r.queue[:cap(r.queue)])
-	*r = Reader{bitmaps: r.bitmaps, queue: r.queue[:0], scratch: r.scratch, cells: r.cells}
-	r.cells.reader = block.CellReader{}
+	*r = Reader{bitmaps: r.bitmaps, queue: r.queue[:0], setHours: r.setHours, scratch: r.scratch, cells: r.cells}
+	r.cells.reader, r.cells.pending = block.CellReader{}, cellScan{}
 	readerPool.Put(r)
 }
 
 func (r *Reader) startRead(output *Vector, stores Bitmap, columns *ColumnList, axis Axis) {
 	r.bitmaps.size, r.bitmaps.wordCount = 0, countWords(len(r.Schema.Stores))
 	r.output, r.axis, r.err, r.queue = output, axis, nil, r.queue[:0]
+	r.setHours, r.cells.pending = setHoursQueue{firstPages: r.setHours.firstPages[:0]}, cellScan{}
 	r.stores = r.bitmaps.allocate().setDifference(stores, r.hidden)
 	if r.columns != columns {
 		r.columns, r.plan = columns, nil
@@ -191,7 +193,14 @@ func (r *Reader) addPeriod(source *Source, days cell.DayRange) {
 	if storedDays != 0 && source.Kind != Undated && source.Kind != PairedUndated {
 		r.addStoredDays(&wholeDays, storedDays, firstDay, source.Sign)
 	}
+	r.flushPeriod()
+}
+
+// flushPeriod adds all that the read of r.period has deferred.
+func (r *Reader) flushPeriod() {
 	r.flushQueue()
+	r.flushSetHours()
+	r.flushCells()
 }
 
 // addHours is addPeriod under BySlot.
@@ -203,7 +212,7 @@ func (r *Reader) addHours(source *Source, days daySet) {
 		}
 		r.addSlots(days.getFirst(), append(parts, slotStores{block.AllSlots, whole}), 0, source.Sign)
 	}
-	r.flushQueue()
+	r.flushPeriod()
 }
 
 // selectCells returns the stores of which source has the whole of a day, and those of which it has some slots. For

@@ -55,6 +55,18 @@ func (v *Vector) IsZero(index int) bool {
 	return true
 }
 
+// IsRangeZero reports whether every measure is zero at the count indexes from first on.
+func (v *Vector) IsRangeZero(first, count int) bool {
+	for _, measure := range v.measures {
+		for _, value := range v.Sums[measure][first : first+count] {
+			if value != 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 func (v *Vector) addValues(index int, values *block.Values, sign int64) {
 	for _, measure := range v.measures {
 		v.Sums[measure][index] += sign * values[measure]

@@ -28,6 +28,9 @@ func (s *Scanner) addSide(destination side) {
 	p := s.plan
 	offset := p.sideOffsets[destination]
 	for lane := 0; lane < len(s.records) && offset >= 0; lane++ {
+		if s.vector.IsRangeZero(lane*p.columns.Width, p.columns.Width) {
+			continue
+		}
 		record := s.records[lane]
 		for position := range p.targets {
 			target := &p.targets[position]
