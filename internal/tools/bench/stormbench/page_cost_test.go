@@ -4,6 +4,7 @@ package stormbench
 
 import (
 	"cmp"
+	"context"
 	"flag"
 	"math"
 	"path/filepath"
@@ -40,14 +41,48 @@ func BenchmarkPageCost(b *testing.B) {
 	}
 }
 
+// BenchmarkQueryCost is BenchmarkPageCost for Q1 to Q6, over their reference ranges.
+func BenchmarkQueryCost(b *testing.B) {
+	local := startIdleCluster(b, func(options *Options, localOptions *LocalOptions) {
+		options.Mix, options.Binary, localOptions.CoresPerAggregator = workload.QueryMix, *pageCostBinary, 0
+		options.ProfileDirectory, options.ProfileDuration = *pageCostProfile, 2*time.Second
+	})
+	for _, kind := range []workload.Kind{workload.Q1, workload.Q2, workload.Q3, workload.Q4, workload.Q5, workload.Q6} {
+		local.options.ProfileDirectory = filepath.Join(*pageCostProfile, string(kind))
+		b.Run(string(kind), func(b *testing.B) {
+			reportCPU := local.startCPUMeasurement(b)
+			for variant := 0; b.Loop(); variant++ {
+				query := local.Model.BuildReferenceQuery(kind, variant)
+				if _, err := local.sender.analyst.Query(b.Context(), &query.Query); err != nil {
+					b.Fatal(err)
+				}
+			}
+			reportCPU("query")
+		})
+	}
+}
+
+// startCPUMeasurement starts the profiles, and returns a function that reports the CPU time of one iteration of b.
+func (l *Local) startCPUMeasurement(b *testing.B) (reportCPU func(unit string)) {
+	var profiling sync.WaitGroup
+	b.Cleanup(profiling.Wait)
+	profiling.Go(func() { l.collectProfiles(context.Background()) })
+	before, clientBefore := l.readUsage(b.Context()), readOwnCPUTime()
+	return func(unit string) {
+		b.ReportMetric(1e3*(readOwnCPUTime()-clientBefore).Seconds()/float64(b.N), "client-cpu-ms/"+unit)
+		cpuSeconds := 0.0
+		for index, after := range l.readUsage(b.Context()) {
+			cpuSeconds += after.getCPUSecondsSince(before[index])
+		}
+		b.ReportMetric(1e3*cpuSeconds/float64(b.N), "cpu-ms/"+unit)
+	}
+}
+
 func (l *Local) measurePageCost(b *testing.B) {
 	const pageCount = 1000
 	pages := l.listPages(pageCount)
-	var profiling sync.WaitGroup
-	defer profiling.Wait()
-	profiling.Go(func() { l.collectProfiles(b.Context()) })
 	var bodySizes []int
-	before, clientBefore := l.readUsage(b.Context()), readOwnCPUTime()
+	reportCPU := l.startCPUMeasurement(b)
 	for b.Loop() {
 		batch, err := l.sender.analyst.QueryBatch(b.Context(), pages[len(bodySizes)%pageCount], nil)
 		if err != nil {
@@ -58,12 +93,7 @@ func (l *Local) measurePageCost(b *testing.B) {
 		}
 		bodySizes = append(bodySizes, batch.BodyBytes)
 	}
-	b.ReportMetric(1e3*(readOwnCPUTime()-clientBefore).Seconds()/float64(b.N), "client-cpu-ms/page")
-	cpuSeconds := 0.0
-	for index, after := range l.readUsage(b.Context()) {
-		cpuSeconds += after.getCPUSecondsSince(before[index])
-	}
-	b.ReportMetric(1e3*cpuSeconds/float64(b.N), "cpu-ms/page")
+	reportCPU("page")
 	slices.Sort(bodySizes)
 	for unit, rank := range map[string]float64{"p50-B": 0.5, "p99-B": 0.99} {
 		b.ReportMetric(float64(bodySizes[int(math.Ceil(rank*float64(b.N)))-1]), unit)
