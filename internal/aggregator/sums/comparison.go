@@ -98,6 +98,8 @@ func (c *Comparison) getStores(day cell.Day, bitmap int) Bitmap {
 type dayCursor struct {
 	*Snapshot
 	entry, periodIndex int
+	// base is that of the period at periodIndex, once a day of it has been read.
+	base *base
 	// hasSales is valid until the next call of moveTo.
 	hasSales Bitmap
 }
@@ -114,16 +116,19 @@ func (c *dayCursor) moveTo(day cell.Day) (*dayStates, error) {
 		c.entry++
 	}
 	for c.periodIndex < len(c.periods) && c.periods[c.periodIndex].first+PeriodDays <= day {
-		c.periodIndex++
+		c.periodIndex, c.base = c.periodIndex+1, nil
 	}
 	clear(c.hasSales)
 	if c.periodIndex < len(c.periods) && c.periods[c.periodIndex].first <= day {
 		p := c.periods[c.periodIndex]
-		b, err := p.base.get()
-		if err != nil {
-			return nil, err
+		if c.base == nil {
+			var err error
+			c.base, err = p.base.get()
+			if err != nil {
+				return nil, err
+			}
 		}
-		copy(c.hasSales, b.HasSales[day-p.first])
+		copy(c.hasSales, c.base.HasSales[day-p.first])
 		if live := p.days[day-p.first].live; live != nil {
 			c.hasSales.setDifference(c.hasSales, live.stores).addAll(live.hasSales)
 		}
@@ -211,11 +216,7 @@ func (c *Comparison) addCalendars(schema *Schema) {
 		index := slices.Index(distinct, calendar)
 		if index < 0 {
 			index, distinct, c.calendars = len(distinct), append(distinct, calendar), append(c.calendars, nil)
-			hours := make([]block.SlotSet, len(c.partial))
-			for offset := range hours {
-				hours[offset] = calendar.ListSlots(c.Days.First+cell.Day(offset), math.MaxInt64)
-			}
-			c.hours = append(c.hours, hours)
+			c.hours = append(c.hours, calendar.ListDaySlots(c.Days))
 		}
 		c.calendars[index].Add(store)
 	}

@@ -32,6 +32,10 @@ func (utcCalendar) GetStartHour(cell.Day) int { return 0 }
 
 func (utcCalendar) GetDayEnd(day cell.Day) int64 { return int64(day+1) * secondsPerDay }
 
+func (utcCalendar) ListDaySlots(days cell.DayRange) []block.SlotSet {
+	return slices.Repeat([]block.SlotSet{1<<24 - 1}, int(days.Last-days.First+1))
+}
+
 func (utcCalendar) ListSlots(day cell.Day, instant int64) block.SlotSet {
 	return 1<<min(max((instant-int64(day)*secondsPerDay)/3600, 0), 24) - 1
 }

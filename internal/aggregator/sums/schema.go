@@ -20,6 +20,8 @@ type Calendar interface {
 	GetDayEnd(day cell.Day) int64
 	// ListSlots returns the hourly slots of day that end at or before instant.
 	ListSlots(day cell.Day, instant int64) block.SlotSet
+	// ListDaySlots returns all hourly slots of each of days.
+	ListDaySlots(days cell.DayRange) []block.SlotSet
 }
 
 // Schema is what the sums of one shard depend on, apart from its cells. It is immutable.

@@ -12,6 +12,7 @@ import (
 const (
 	HoursPerDay    = 24
 	SecondsPerHour = 3600
+	slotChunkDays  = 32
 )
 
 // Calendar is a chain.Calendar that several stores share, with a cache of the days that scans have read.
@@ -19,6 +20,8 @@ type Calendar struct {
 	Rules chain.Calendar
 	Index int
 	days  sync.Map // cell.Day to *DayHours.
+	// slotChunks repeats DayHours.Slots densely, because each comparison of each shard reads those of all of its days.
+	slotChunks sync.Map // day/slotChunkDays to *[slotChunkDays]block.SlotSet.
 }
 
 // DayHours describes one business date, by slot. A slot that the day lacks has the start of its clock hour.
@@ -98,6 +101,23 @@ func (c *Calendar) ListSlots(day cell.Day, instant int64) block.SlotSet {
 		if hours.utcEnd[slot] > instant {
 			slots &^= 1 << slot
 		}
+	}
+	return slots
+}
+
+// ListDaySlots implements sums.Calendar.
+func (c *Calendar) ListDaySlots(days cell.DayRange) []block.SlotSet {
+	slots := make([]block.SlotSet, days.Last-days.First+1)
+	for day := days.First; day <= days.Last; {
+		chunk, found := c.slotChunks.Load(day / slotChunkDays)
+		if !found {
+			var daySlots [slotChunkDays]block.SlotSet
+			for index := range cell.Day(slotChunkDays) {
+				daySlots[index] = c.GetHours(day - day%slotChunkDays + index).Slots
+			}
+			chunk, _ = c.slotChunks.LoadOrStore(day/slotChunkDays, &daySlots)
+		}
+		day += cell.Day(copy(slots[day-days.First:], chunk.(*[slotChunkDays]block.SlotSet)[day%slotChunkDays:]))
 	}
 	return slots
 }
