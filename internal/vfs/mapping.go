@@ -37,6 +37,7 @@ func Prefetch(mapping []byte, start, end int) {
 // MADV_RANDOM of File.Map, because Linux 6.4 and later do not count the accesses to such a mapping.
 func KeepCached(mapping []byte) {
 	_ = unix.Madvise(mapping, unix.MADV_NORMAL) // Only a hint.
+	adviseHugePages(mapping)
 	// The read that needs a damaged page reports it.
 	_ = CatchFault(func() error {
 		var sum byte

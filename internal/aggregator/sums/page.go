@@ -42,6 +42,14 @@ func (a *pageArray) findPage(index int) []byte {
 	return a.data[start:end]
 }
 
+// prefetchPages starts to load pageCount pages from index on into the processor's cache.
+func (a *pageArray) prefetchPages(index, pageCount int) {
+	start, end := binary.LittleEndian.Uint32(a.data[4*index:]), binary.LittleEndian.Uint32(a.data[4*(index+pageCount):])
+	if start < end && int(end) <= len(a.data) {
+		prefetchLines(a.data[start:end])
+	}
+}
+
 // page is the verified content of a page, without its checksum.
 type page []byte
 

@@ -35,12 +35,19 @@ func (r *Reader) addStoreRows(tables []signedTable, c *cover, lane int) {
 func (r *Reader) addStoreColumns(tables []signedTable, plan *readPlan, c *cover, lane int) {
 	b := r.base
 	var buffer [PeriodDays]signedPage
-	for word := range min(len(c.added), countPages(b.StoreCount)) {
-		lanes := laneTargets{added: c.added[word], subtracted: c.subtracted[word], first: r.getFirstIndex(lane, 64*word)}
-		if r.axis == ByStore {
-			lanes.stride = r.columns.Width
+	wordCount := min(len(c.added), countPages(b.StoreCount))
+	for position, term := range plan.terms {
+		// The pages of one column are adjacent. The next column's load while this one's are decoded.
+		for _, next := range plan.terms[position+min(position, 1) : min(position+2, len(plan.terms))] {
+			for _, t := range tables {
+				b.pages.prefetchPages(b.getColumnPage(t.table, next.stored), wordCount)
+			}
 		}
-		for _, term := range plan.terms {
+		for word := range wordCount {
+			lanes := laneTargets{added: c.added[word], subtracted: c.subtracted[word], first: r.getFirstIndex(lane, 64*word)}
+			if r.axis == ByStore {
+				lanes.stride = r.columns.Width
+			}
 			pages := buffer[:0]
 			for _, t := range tables {
 				pages = append(pages, signedPage{b.getColumnPage(t.table, term.stored) + word, t.sign})
