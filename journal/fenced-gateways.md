@@ -21,3 +21,18 @@ Conflicts are rare, so they travel and are saved whole, beside the exclusion rec
 ## What remains
 
 A fenced gateway of the previous release reports nothing, and neither does one that never reaches a majority. The range encloses all affected dates, so a late return widens it.
+
+## A higher number must not replace confirmed dates
+
+At first the higher number won a merge. Each retry at an isolated replica raised its number, so after the partition its days 4 to 5
+replaced the days 4 to 6 that a majority had confirmed. A reader found it; no fault test had, because the fenced gateway's next report repairs it.
+
+| Option | Verdict |
+|---|---|
+| Always merge into the enclosing range | A second incident lists every day since the first. |
+| Keep the lower number's range unless the local summary has adopted it | A lagging replica lists cleared days again, and all days between. |
+| Raise the number only after an adoption | A report with the same range is lost if the gateway has adopted and cleared it, but not pushed. |
+| A generation in the number's upper half, which rises only after a committed adoption | Chosen. Within a generation the merge is a join, and no format changes. |
+
+A replica confirms only with peers that have announced nothing beyond its own committed state, since they could know of an adoption.
+An aggregator of the previous release still lets the higher number win, and starts no generation: a report through it can list the store's previous range again.

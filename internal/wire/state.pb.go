@@ -309,7 +309,8 @@ func (x *Summary) GetAdoptedConflict() *Conflict {
 // gap until the store's Summary.adopted_conflict equals it; from then on the writing gateway lists and clears the gap.
 type Conflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rises with each report. The higher number wins a merge, and equal numbers merge into the enclosing range.
+	// Rises with each report. The upper 32 bits are a generation, which rises after an adoption. The later generation wins
+	// a merge, and conflicts of one generation merge into the higher number and the enclosing range.
 	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	First         int32  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Last          int32  `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`

@@ -30,18 +30,37 @@ func includesDays(conflict *wire.Conflict, first, last int32) bool {
 	return conflict != nil && conflict.First <= first && last <= conflict.Last
 }
 
-// includesConflict reports whether merging other into conflict would change nothing. Either may be nil.
-func includesConflict(conflict, other *wire.Conflict) bool {
-	if conflict.GetNumber() != other.GetNumber() {
-		return conflict.GetNumber() > other.GetNumber()
+// generationStep splits a conflict's number: the quotient counts adoptions, and the remainder reports.
+//
+// Invariant F2: a conflict replaces only those of an earlier generation, whose confirmed dates it or a committed summary
+// includes. A replica starts a generation only after it has committed an adoption. So each quorum that confirms a report
+// has a member that announced the adoption, either after it reported the dates or before it confirmed them. In the first
+// case the new generation includes the dates, and in the second the report is recorded in the new generation.
+const generationStep = 1 << 32
+
+func getGeneration(conflict *wire.Conflict) uint64 { return conflict.GetNumber() / generationStep }
+
+// getMinConflictNumber returns the lowest number for a new report about s.
+func (s *store) getMinConflictNumber() uint64 {
+	if adopted := s.committed.GetAdoptedConflict(); adopted != nil {
+		return (getGeneration(adopted) + 1) * generationStep
 	}
-	return other == nil || includesDays(conflict, other.First, other.Last)
+	return 1
 }
 
-// extendConflict returns conflict with a range that also encloses that of other.
+// includesConflict reports whether merging other into conflict would change nothing. Either may be nil.
+func includesConflict(conflict, other *wire.Conflict) bool {
+	if other == nil || getGeneration(conflict) > getGeneration(other) {
+		return true
+	}
+	return conflict.GetNumber() >= other.Number && includesDays(conflict, other.First, other.Last)
+}
+
+// extendConflict returns the higher of the two numbers, with the range that encloses both ranges.
 func extendConflict(conflict, other *wire.Conflict) *wire.Conflict {
 	return &wire.Conflict{
-		Number: conflict.Number, First: min(conflict.First, other.First), Last: max(conflict.Last, other.Last),
+		Number: max(conflict.Number, other.Number),
+		First:  min(conflict.First, other.First), Last: max(conflict.Last, other.Last),
 	}
 }
 
@@ -50,7 +69,7 @@ func (n *Node) mergeConflict(s *store, conflict *wire.Conflict) {
 	if conflict.GetNumber() == 0 || !isDayRange(conflict.First, conflict.Last) || includesConflict(local, conflict) {
 		return
 	}
-	if local.GetNumber() == conflict.Number {
+	if local != nil && getGeneration(local) == getGeneration(conflict) {
 		conflict = extendConflict(conflict, local)
 	}
 	n.state.conflicts[s.code], n.state.isDirty = conflict, true
@@ -98,13 +117,15 @@ func (n *Node) advanceFencedDays(s *store, r *request) {
 	isRecorded := func(conflict *wire.Conflict) bool {
 		return conflict.GetNumber() >= r.conflictNumber && includesDays(conflict, days.First, days.Last)
 	}
-	// A peer's higher number can replace the report, which is then recorded again.
-	if r.conflictNumber == 0 || !isRecorded(n.state.conflicts[s.code]) {
+	// A later generation can replace the report, which is then recorded again.
+	if r.conflictNumber < s.getMinConflictNumber() || !isRecorded(n.state.conflicts[s.code]) {
 		n.recordFencedDays(s, days)
 		r.conflictNumber = n.state.conflicts[s.code].Number
 	}
-	// A replica that is not ready may have lost a higher number, which would later replace the report.
-	savers := s.selectReady() & s.shard.selectSelfAndPeers(func(p *peer) bool {
+	// A replica that is not ready may have lost a later generation, and one that is ahead may have announced an adoption.
+	committed := crdt.GetHead(s.committed)
+	voters := s.selectEntries(func(e *entry) bool { return e.isReady && !committed.Less(e.announced) })
+	savers := voters & s.shard.selectSelfAndPeers(func(p *peer) bool {
 		return p.state.GetIsSaved() && isRecorded(p.state.Conflicts[s.code])
 	})
 	if n.state.isSaved() && s.shard.isWriteQuorum(savers) {
@@ -113,7 +134,7 @@ func (n *Node) advanceFencedDays(s *store, r *request) {
 }
 
 func (n *Node) recordFencedDays(s *store, days *wire.DayRange) {
-	number := max(n.state.conflicts[s.code].GetNumber(), s.summary.GetAdoptedConflict().GetNumber()) + 1
+	number := max(n.state.conflicts[s.code].GetNumber()+1, s.getMinConflictNumber())
 	conflict := &wire.Conflict{Number: number, First: days.First, Last: days.Last}
 	if unadopted := n.getUnadoptedConflict(s, s.visible); unadopted != nil {
 		conflict = extendConflict(conflict, unadopted)
