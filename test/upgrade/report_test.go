@@ -70,10 +70,20 @@ func (f *fixture) readReports(aggregator *localcluster.Aggregator) (reports []re
 	return reports
 }
 
-// omitComparison returns reports without the comparison, which leaves out a restored store until it has reconnected.
-func (f *fixture) omitComparison(reports []report) []report {
+// requireEmptyComparison requires the comparison to leave out all stores, as it does after a central restore until they
+// have reconnected. It returns the other reports.
+func (f *fixture) requireEmptyComparison(reports []report) []report {
+	f.t.Helper()
 	if f.previous.isFirst {
 		return reports
+	}
+	comparison := f.readReports(f.Aggregators[0])[len(reports)-1]
+	for _, row := range append(comparison.Rows, comparison.Total) {
+		for column, value := range row {
+			if column != "department" && value != nil && (column != "compared_count" || value != 0.0) {
+				f.t.Fatalf("%s is %v after a restore, expected that nothing is compared: %v", column, value, row)
+			}
+		}
 	}
 	return reports[:len(reports)-1]
 }

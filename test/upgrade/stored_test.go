@@ -64,7 +64,7 @@ func runOfflineUpgrade(f *fixture) {
 	requireCentralData()
 	if !f.previous.isFirst {
 		f.restoreAggregators(backupDirectory)
-		reports = f.omitComparison(reports)
+		reports = f.requireEmptyComparison(reports)
 		requireCentralData()
 	}
 
@@ -93,7 +93,7 @@ func runOfflineUpgrade(f *fixture) {
 	f.runCommand(binary, backup...)
 	f.requireResendByGateways()
 	f.restoreAggregators(backupDirectory)
-	f.requireReports(f.Aggregators[0], f.omitComparison(reports))
+	f.requireReports(f.Aggregators[0], f.requireEmptyComparison(reports))
 	f.requireCheckedClaims()
 }
 
