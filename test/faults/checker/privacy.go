@@ -227,9 +227,12 @@ func (t *releaseTracker) checkClosedDays() {
 		missing := sales.selectGroups(func(group *lineGroup) bool {
 			return group.cells[viewPartition] == nil || group.cells[viewPartition].day != day
 		})
-		// Late sales that a later day's close could not book make the day withheld again, and so do late returns.
+		// Late sales that a later day's close could not book make the day withheld again, and so does a late return
+		// that waits for its sale or arrived after the day.
 		hasPendingLine := slices.ContainsFunc(t.groupsByDay[day], func(group *lineGroup) bool {
-			return (group.sale == nil || group.isLate()) && group.cells[viewPartition] == nil &&
+			mayWait := group.sale == nil || group.isLate() &&
+				(group.sale.cells[viewPartition] == nil || !group.batch.GatewayClock.Before(t.store.getTime(day+1, 0, 0)))
+			return mayWait && group.cells[viewPartition] == nil &&
 				group.batch.SentAt.Before(t.state.firstSeenAt)
 		})
 		if len(missing) > 0 || t.state.isWithholding(day) && !hasPendingLine {
