@@ -39,3 +39,8 @@ The rules came from the documents. The product's source was read to diagnose dis
 
 A replica numbers each report that it receives, confirmed or not, and a higher number replaces a lower one's range. By reading the code, retries at an isolated
 replica could so replace a wider range that the others confirmed later. No run has shown it.
+
+## An early scan missed a conflict
+
+One of 325,000 answers listed a `second_gateway` gap and still compared its days. A scan that overlaps the read barrier was kept if the
+cells were unchanged, but the barrier had brought a conflict, which has no version. It is now kept only with the same conflicts.

@@ -65,6 +65,7 @@ type testNode struct {
 	// panicMethod names a method of Node that panics.
 	panicMethod                atomic.Value
 	barrierCount, requestCount atomic.Int64
+	onBarrier                  func() // May be nil.
 }
 
 func parseDay(t testing.TB, text string) cell.Day {
@@ -243,6 +244,9 @@ func (n *testNode) AwaitReadBarrier(
 	n.barrierCount.Add(1)
 	n.cluster.coordinators[n.id].AdvanceSums() // It stands for the node's publish hook.
 	n.injectPanic("AwaitReadBarrier")
+	if n.onBarrier != nil {
+		n.onBarrier()
+	}
 	if n.isBarrierBlocked.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()

@@ -86,6 +86,9 @@ func (s *Status) GetFingerprint() uint64 {
 	return fingerprint
 }
 
+// HasSameConflicts reports whether two local statuses list the same days of fenced gateways.
+func (s *Status) HasSameConflicts(other *Status) bool { return s.conflicts == other.conflicts }
+
 // GetLocalStatus returns the status of a local snapshot, which must have the catalog's stores.
 func (t *Tracker) GetLocalStatus(
 	shard chain.ShardCode, snapshot *storage.ShardSnapshot, conflicts *replica.Conflicts,
