@@ -5,8 +5,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -258,6 +260,10 @@ func BenchmarkQuery(b *testing.B) {
 		}
 	}
 	oneCategory := model.Filter{Category: manyCategories.Category[8:9]}
+	shuffled := slices.Clone(manyStores.Store)
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(shuffled), reflect.Swapper(shuffled))
+	pickStores := func(divisor int) model.Filter { return model.Filter{Store: shuffled[:len(c.catalog.Stores)/divisor]} }
+	oneFormat := model.Filter{Attribute: map[string][]string{"format": {"market"}}}
 	for _, shape := range []struct {
 		name     string
 		dayCount int
@@ -272,6 +278,9 @@ func BenchmarkQuery(b *testing.B) {
 		{"20_stores_by_hour", 1, model.Filter{Store: manyStores.Store[:20]}, []string{"store", "hour_of_day"}},
 		{"many_stores_by_category_hour", 30, manyStores, []string{"category", "hour_of_day"}},
 		{"many_stores_by_category", 7, manyStores, []string{"category"}},
+		{"few_stores_by_category", 28, pickStores(24), []string{"category"}},
+		{"half_of_stores_by_category", 28, pickStores(2), []string{"category"}},
+		{"one_format_by_category", 28, oneFormat, []string{"category"}},
 		{"many_categories_by_store", 7, manyCategories, []string{"store"}},
 		{"store_week", 364, model.Filter{}, []string{"store", "week"}},
 		{"week_category", 28, model.Filter{}, []string{"week", "category"}},
