@@ -32,10 +32,10 @@ func includesDays(conflict *wire.Conflict, first, last int32) bool {
 
 // generationStep splits a conflict's number: the quotient counts adoptions, and the remainder reports.
 //
-// Invariant F2: a conflict replaces only those of an earlier generation, whose confirmed dates it or a committed summary
-// includes. A replica starts a generation only after it has committed an adoption. So each quorum that confirms a report
-// has a member that announced the adoption, either after it reported the dates or before it confirmed them. In the first
-// case the new generation includes the dates, and in the second the report is recorded in the new generation.
+// Invariant F2: a conflict replaces only those of an earlier generation, whose confirmed dates it or a committed
+// summary includes. A replica starts a generation only after it has committed an adoption, so each quorum that confirms
+// a report has a member that announces that adoption. If it had the dates by then, the new generation includes them.
+// Otherwise it confirms only a report of the new generation.
 const generationStep = 1 << 32
 
 func getGeneration(conflict *wire.Conflict) uint64 { return conflict.GetNumber() / generationStep }

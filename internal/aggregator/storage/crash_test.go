@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/vfs/memfs"
@@ -70,6 +72,22 @@ func TestPowerLossKeepsEverySyncedState(t *testing.T) {
 				h.checkCrashImage(image, histories)
 			}
 		})
+	}
+}
+
+// The recycled WAL file still holds its old frames, which must not be reported as damage.
+func TestPowerLossAfterACheckpointIsNoDamage(t *testing.T) {
+	for seed := range uint64(8) {
+		h := newHarness(t, seed)
+		h.populate(2)
+		requireNoError(t, h.db.Checkpoint())
+		files := h.disk.CopyAfterPowerLoss(h.random)
+		requireNoError(t, h.db.Close())
+		h.disk = memfs.New(files)
+		h.open()
+		if count := testutil.ToFloat64(h.db.metrics.damageCount); count != 0 {
+			t.Fatalf("seed %d: damage_total is %v, expected 0", seed, count)
+		}
 	}
 }
 

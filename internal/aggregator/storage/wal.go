@@ -144,6 +144,9 @@ func (w *wal) recycleFile(fileIndex int) error {
 	if _, err := w.files[fileIndex].WriteAt(endMarker[:], 0); err != nil {
 		return err
 	}
+	if err := w.files[fileIndex].Sync(); err != nil { // Otherwise a power loss makes its old frames look like damage.
+		return err
+	}
 	w.syncMutex.Lock()
 	isOversized := w.fileSizes[fileIndex] > w.preallocatedSize
 	w.fileSizes[fileIndex] = min(w.fileSizes[fileIndex], w.preallocatedSize)
