@@ -137,7 +137,8 @@ func (f *fixture) release(store int, days ...cell.Day) {
 			changes[key] = cell.Values{1 + f.Int64N(1<<f.IntN(40)), f.Int64N(9) - 1, 10, 10, f.Int64N(3), 1, f.Int64N(5)}
 		}
 	}
-	summary := &wire.Summary{ReleasedThrough: int64(today)*secondsPerDay + 3600*[...]int64{3, 3, 3, 4, 5, 30, -20}[f.IntN(7)]}
+	releasedHour := [...]int64{3, 3, 3, 4, 5, 30, -20}[f.IntN(7)]
+	summary := &wire.Summary{ReleasedThrough: int64(today)*secondsPerDay + 3600*releasedHour}
 	if day := int32(firstDay) + f.Int32N(40); f.IntN(3) == 0 {
 		reason := [...]wire.Gap_Reason{wire.Gap_NO_TRANSACTIONS, wire.Gap_DAMAGED_LOG}[f.IntN(2)]
 		summary.Gaps = []*wire.Gap{{First: day, Last: day + f.Int32N(2)*f.Int32N(20), Reason: reason}}
