@@ -87,6 +87,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damaged data"
           action: The replica fetches it again from a peer. Check the disk.
+      - alert: StoresumSumsDamaged
+        expr: increase(storesum_sums_damage_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} read a damaged file of sums"
+          action: The node rebuilds it from its cells. Check the disk.
       - alert: StoresumCheckpointFailing
         expr: increase(storesum_storage_checkpoint_failures_total[15m]) > 0
         labels: {severity: warning}

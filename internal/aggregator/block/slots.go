@@ -91,8 +91,9 @@ func (r *CellReader) VisitCells(b *Block, slots SlotSet, visit CellVisitor) erro
 	})
 }
 
-// ToggleCellSlots flips, in slots[product], the bit of each row with an odd CellCount. Over all blocks of a day that has
-// not expired, that leaves the slots in which each category has a cell. It skips the products past the end of slots.
+// ToggleCellSlots flips, in slots[product], the bit of each row with an odd CellCount. Over all blocks of a day that
+// has not expired, that leaves the slots in which each category has a cell. It skips the products past the end of
+// slots.
 func (r *CellReader) ToggleCellSlots(b *Block, slots []SlotSet) error {
 	toggle := func(product, slot int, count int64) {
 		if product < len(slots) && AllSlots.Has(slot) {

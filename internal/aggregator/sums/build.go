@@ -35,7 +35,8 @@ type builder struct {
 	// current is the table that is being built, and total that of the period.
 	current, total matrix
 	// series holds the sets' rows by day. setHours has a row of a day's slots for each set and column, and storeHours for
-	// each store and column before firstDepartment. Blocks list a product's hours together, so that order saves cache misses.
+	// each store and column before firstDepartment. Blocks list a product's hours together, so that order saves cache
+	// misses.
 	series, setHours, storeHours matrix
 	slotRow                      row
 	// cellSlots holds, by store and then product, the slots that have a cell on the day.

@@ -34,6 +34,7 @@ func (l *ColumnList) EstimateRead(shape ReadShape) time.Duration {
 	case plan.isBasic:
 		return time.Duration(shape.DayCount*hourCount) * (rowCost + storesCost)
 	}
-	blockCost := min(time.Duration(len(l.getTargets().products))*lookupCost, time.Duration(len(l.all.Products))*productCost)
+	lookupCount := time.Duration(len(l.getTargets().products))
+	blockCost := min(lookupCount*lookupCost, time.Duration(len(l.all.Products))*productCost)
 	return time.Duration(shape.DayCount) * (hourCount*rowCost + time.Duration(shape.SingleCount)*blockCost)
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // A comparison leaves out a store-day or two of each shard and day, and subtracting a year of those from a base takes a
-// cache miss for each. An exceptionIndex copies the rows that the usual comparisons leave out of one base, by column and
-// summed. It is only another layout of some rows, so it cannot be outdated: a read takes what it has, and finds the
+// cache miss for each. An exceptionIndex copies the rows that the usual comparisons leave out of one base, by column
+// and summed. It is only another layout of some rows, so it cannot be outdated: a read takes what it has, and finds the
 // rest in the base.
 const (
 	// maxExceptionsPerDay separates exceptions from outages and holidays, which the sets' rows serve better.

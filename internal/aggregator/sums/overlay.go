@@ -54,7 +54,8 @@ func appendCorrections(corrections []correction, change storage.StoreChange) (_ 
 		values := &rows[index].Values
 		isOther := values[cell.SalesCents]|values[cell.Units]|values[cell.Baskets]|values[cell.Footfall] != 0
 		cents, units := values[cell.RefundCents], values[cell.RefundUnits]
-		if isOther || values[block.CellCount] != 0 || max(cents, -cents) > math.MaxInt32 || max(units, -units) > math.MaxInt16 {
+		isTooLarge := max(cents, -cents) > math.MaxInt32 || max(units, -units) > math.MaxInt16
+		if isOther || values[block.CellCount] != 0 || isTooLarge {
 			return corrections, false
 		}
 	}

@@ -171,7 +171,8 @@ func (h *storeHistory) listChangeDays() []cell.Day {
 	}
 	recorded := convertToDay(h.summary.GetRecordingSince())
 	for _, r := range [...]cell.DayRange{
-		h.unsettled, {First: recorded - maxZoneDays, Last: recorded + maxZoneDays}, crdt.ToDayRange(h.summary.GetOverdueDays()),
+		h.unsettled, {First: recorded - maxZoneDays, Last: recorded + maxZoneDays},
+		crdt.ToDayRange(h.summary.GetOverdueDays()),
 	} {
 		for day := max(r.First, 0); day <= min(r.Last, h.unsettled.Last)+1; day++ {
 			days = append(days, day)

@@ -63,8 +63,8 @@ func (c *cellReader) getSign(store, slot int) int64 {
 	return int64(c.slots[store][0]>>slot&1) - int64(c.slots[store][1]>>slot&1)
 }
 
-// addCells performs the reads that takeStores has collected. Consecutive reads with the same slots, sign and destination
-// share accumulators, across days too. flushCells adds the last ones to the output.
+// addCells performs the reads that takeStores has collected. Consecutive reads with the same slots, sign and
+// destination share accumulators, across days too. flushCells adds the last ones to the output.
 func (r *Reader) addCells(day cell.Day, lane int, sign int64) {
 	c := &r.cells
 	c.reads = c.reads[:0]

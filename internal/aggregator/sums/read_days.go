@@ -7,7 +7,8 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// addStoredDays adds the base's rows of stores[index] for each of days. The period starts at day firstDay of the source.
+// addStoredDays adds the base's rows of stores[index] for each of days. The period starts at day firstDay of the
+// source.
 func (r *Reader) addStoredDays(stores *[PeriodDays]Bitmap, days daySet, firstDay cell.Day, sign int64) {
 	b, c := r.base, r.newCover()
 	// setWeights holds the factor of each set's row of each day. They are read together at the end.

@@ -1,7 +1,7 @@
 package sums
 
-// Pages are scattered over gigabytes, so a read's time is that of its cache misses. They are therefore located together,
-// then prefetched together, and only then verified and decoded.
+// Pages are scattered over gigabytes, so a read's time is that of its cache misses. They are therefore located
+// together, then prefetched together, and only then verified and decoded.
 
 // queueLength is about the number of cache misses that a core can have in flight.
 const queueLength = 24

@@ -45,7 +45,8 @@ func (s *Source) getShift() cell.Day {
 func (s *Source) findDays() cell.DayRange {
 	days := s.Days
 	if s.Kind == Undated || s.Kind == PairedUndated {
-		days = cell.DayRange{First: max(days.First, s.Comparison.partialDays.First), Last: min(days.Last, s.Comparison.partialDays.Last)}
+		partial := s.Comparison.partialDays
+		days = cell.DayRange{First: max(days.First, partial.First), Last: min(days.Last, partial.Last)}
 	}
 	return days
 }

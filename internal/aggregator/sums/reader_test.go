@@ -82,7 +82,8 @@ func (f *fixture) checkRandomRead(s *Snapshot) {
 	}
 	columns, product := s.Schema.Columns, cell.Product(2+f.IntN(productCount-2))
 	listed := [][]Column{
-		{AllProducts, RefundsPaid}, {GetDepartmentColumn(0), AnyCategory}, {columns.GetProductColumn(product), AnyCategory}, {},
+		{AllProducts, RefundsPaid}, {GetDepartmentColumn(0), AnyCategory},
+		{columns.GetProductColumn(product), AnyCategory}, {},
 	}[f.IntN(4)]
 	for code := range cell.Product(productCount * (1 - min(len(listed), 1))) {
 		listed = append(listed, columns.GetProductColumn(code))

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sourcegraph/conc/panics"
+
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -18,8 +20,8 @@ import (
 var ErrRebuilding = errors.New("damaged sums are being rebuilt")
 
 const (
-	// maxOverlayChangeBytes bounds the changes of one period that Advance adds to its overlay, and so the time for which it
-	// holds up the read barrier. Larger changes get a new base.
+	// maxOverlayChangeBytes bounds the changes of one period that Advance adds to its overlay, and so the time for which
+	// it holds up the read barrier. Larger changes get a new base.
 	maxOverlayChangeBytes = 8 << 20
 	// maxRecoveryChangeBytes replaces it on a node that is copying its stores, and whose peers answer meanwhile.
 	maxRecoveryChangeBytes = 64 << 10
@@ -107,13 +109,13 @@ func (s *Snapshot) AwaitBases(ctx context.Context, days cell.DayRange) error {
 		if p.base.isDone.Load() {
 			continue
 		}
-		done := make(chan struct{})
-		go func() {
-			defer close(done)
-			_, _ = p.base.get() // The read reports a failure.
-		}()
+		done := make(chan *panics.Recovered, 1)
+		go func() { done <- panics.Try(func() { _, _ = p.base.get() }) }() // The read reports a failure.
 		select {
-		case <-done:
+		case recovered := <-done:
+			if recovered != nil {
+				panic(recovered) // It fails the caller's request, not the process.
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -142,7 +144,8 @@ type Shard struct {
 // GetSnapshot returns the sums as of the last Advance, or nil before the first.
 func (s *Shard) GetSnapshot() *Snapshot { return s.snapshot.Load() }
 
-// SnapshotSource returns the newest snapshot of a shard's storage and a schema with the same stores, or nil if there is none.
+// SnapshotSource returns the newest snapshot of a shard's storage and a schema with the same stores, or nil if there is
+// none.
 type SnapshotSource func() (*storage.ShardSnapshot, *Schema)
 
 // Advance moves the sums to the result of source, which it calls under a lock so that they never move back. It builds
