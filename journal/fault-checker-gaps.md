@@ -44,3 +44,9 @@ replica could so replace a wider range that the others confirmed later. No run h
 
 One of 325,000 answers listed a `second_gateway` gap and still compared its days. A scan that overlaps the read barrier was kept if the
 cells were unchanged, but the barrier had brought a conflict, which has no version. It is now kept only with the same conflicts.
+
+## A delta from before a restore may diverge
+
+A clone folded the same cell as the original, at a lower version, and then restored. A lagging replica rewound it to the original's previous version,
+so its delta lacked that cell. The digest refused it and the manifest repaired it, as `crdt.Source.Rebase` specifies, and no answer was wrong.
+The checker had assumed that no delta diverges. It now allows that only for such a delta, and applies it to the restored version.

@@ -19,6 +19,7 @@ type capture struct {
 	mutex     sync.Mutex
 	pushes    map[string][]push
 	summaries map[string]*wire.Summary // Of the latest push.
+	restored  map[string]*wire.Summary // Of the latest reply to a restore.
 	acks      map[string][]observation
 	conflicts map[string][]savedConflict
 	// transfers holds the known prefix of each fragmented message. It outlives connections, as transfers do.
@@ -38,7 +39,7 @@ type savedConflict struct {
 
 func newCapture(report *Report) *capture {
 	return &capture{
-		report: report, summaries: map[string]*wire.Summary{},
+		report: report, summaries: map[string]*wire.Summary{}, restored: map[string]*wire.Summary{},
 		pushes: map[string][]push{}, acks: map[string][]observation{},
 		conflicts: map[string][]savedConflict{}, transfers: map[transferKey][]byte{},
 	}
@@ -50,6 +51,7 @@ type connectionRecorder struct {
 	caller         pki.Identity
 	aggregatorID   string
 	fencedDays     *wire.DayRange // Of the outstanding request.
+	mayDiverge     bool           // The last push is a patch that starts before a restored version.
 	lastFragmentID uint64
 }
 
@@ -111,7 +113,12 @@ func (c *connectionRecorder) decodeRequest(data []byte) *wire.Fragment {
 	}
 	if delta := message.GetPush(); delta != nil {
 		encoded, _ := proto.Marshal(delta) // A decoded message always encodes.
-		c.pushes[c.caller.ID] = append(c.pushes[c.caller.ID], push{encoded, time.Now()})
+		sent, restored := push{Delta: encoded, SeenAt: time.Now()}, c.restored[c.caller.ID]
+		if delta.FromVersion < restored.GetVersion() && delta.GetSummary().GetEpoch() > restored.GetEpoch() {
+			sent.RestoredVersion = restored.Version
+		}
+		c.mayDiverge = sent.RestoredVersion > 0 && delta.FromVersion > 0
+		c.pushes[c.caller.ID] = append(c.pushes[c.caller.ID], sent)
 		c.summaries[c.caller.ID] = delta.GetSummary()
 	}
 	if days := message.GetFencedDays(); days != nil {
@@ -125,9 +132,15 @@ func (c *connectionRecorder) decodeReply(data []byte) *wire.Fragment {
 	if err := proto.Unmarshal(data, &message); err != nil {
 		c.addViolation(checkProtocol, "undecodable reply: %v", err)
 	}
-	// A gateway on another disk restores before it pushes, so every delta is valid and joins.
-	if message.GetDiverged() != nil || message.GetRefusal().GetReason() == wire.Refusal_INVALID {
+	// A gateway on another disk restores before it pushes, so every delta is valid, and joins from the restored version.
+	if message.GetDiverged() != nil && !c.mayDiverge || message.GetRefusal().GetReason() == wire.Refusal_INVALID {
 		c.addViolation(checkProtocol, "reply %.300s", message.String())
+	}
+	if message.GetDiverged() != nil {
+		c.report.addEvents("manifest_repairs", 1)
+	}
+	if state := message.GetState(); state != nil {
+		c.restored[c.caller.ID] = state.Summary
 	}
 	if version := message.GetAck(); version > 0 {
 		c.acks[c.caller.ID] = append(c.acks[c.caller.ID], observation{c.aggregatorID, version, time.Now()})

@@ -51,6 +51,9 @@ type resolution struct {
 type push struct {
 	Delta  []byte
 	SeenAt time.Time
+	// RestoredVersion is 0 unless the delta starts before a central version that a restore has adopted. Such a delta is
+	// complete only from that version on, because the earlier versions were written by another disk.
+	RestoredVersion uint64
 }
 
 // observation says that Node reported a store's Version no later than Time.

@@ -82,7 +82,7 @@ func (e historyEditor) appendCell(salesCents, shopperCount int64) {
 	delta := &wire.Delta{FromVersion: last.Version, Summary: last, Blocks: []*wire.Block{{Day: firstDay, Cells: row}}}
 	last.Version++
 	record := &e.Stores[reliableIndex]
-	record.Pushes = append(record.Pushes, push{encodeMessage(e.t, delta), time.Now()})
+	record.Pushes = append(record.Pushes, push{Delta: encodeMessage(e.t, delta), SeenAt: time.Now()})
 }
 
 func isWithholding(a *answer) bool { return !a.IsBatched && len(a.Coverage.Withholding) > 0 }

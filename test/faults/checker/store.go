@@ -46,6 +46,7 @@ func (m *storeModel) decodePushes() (pushes []decodedPush) {
 			m.addViolation(checkProtocol, "a delta has no summary (error: %v)", err)
 			continue
 		}
+		delta.FromVersion = max(delta.FromVersion, sent.RestoredVersion)
 		pushes = append(pushes, decodedPush{delta, sent.SeenAt})
 	}
 	slices.SortStableFunc(pushes, func(a, b decodedPush) int {
