@@ -14,7 +14,8 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 )
 
-// defaultLongScanCost is the estimated CPU time from which a scan is bulk work, in tasks of a quarter of it.
+// defaultLongScanCost is the estimated CPU time from which a scan is bulk work, in tasks of up to that time. Each
+// task adds a whole vector to the table, so smaller ones would cost more in all.
 const defaultLongScanCost = 15 * time.Millisecond
 
 // minWorkerCost is the estimated CPU time that is worth another goroutine and the merging of its table.
@@ -79,7 +80,7 @@ func (x *execution) queueTasks(result *partial, short, long *workQueue) error {
 		for index := range inputs {
 			sums.err = cmp.Or(sums.err, j.plan.CheckRetention(&inputs[index]))
 			var shardCost time.Duration
-			tasks, shardCost = j.plan.AppendTasks(tasks, &inputs[index], x.longScanCost/4)
+			tasks, shardCost = j.plan.AppendTasks(tasks, &inputs[index], x.longScanCost)
 			cost += shardCost
 		}
 		switch {
