@@ -117,11 +117,13 @@ func (s lineSet) splitGroups(getKey func(*lineGroup) any) (sets []lineSet) {
 // amount is the cents and units of either sales or refunds.
 type amount struct{ cents, units int64 }
 
-// findSubset returns the candidates, all sales or all returns, that sum to target. It first tries whole days and whole
-// hours of a request, which cells usually take together. Only the last, full search can rule a subset out.
+// findSubset returns the candidates, all sales or all returns, that sum to target. It first tries whole days, the lines
+// of the daily breakdown and whole hours of a request, which cells usually take together. Only the last, full search
+// can rule a subset out.
 func findSubset(candidates lineSet, target amount) (lineSet, error) {
 	for _, getKey := range []func(*lineGroup) any{
 		func(group *lineGroup) any { return group.day },
+		func(group *lineGroup) any { return group.cells[viewBreakdownIn] != nil },
 		func(group *lineGroup) any { return [3]any{group.batch, group.day, group.hour} },
 		func(group *lineGroup) any { return group },
 	} {
