@@ -1,5 +1,7 @@
 # Rollups for the dashboard
 
+Replaced by [stored sums](stored-sums.md).
+
 **Problem.** A panel cost its range times its store count. On one core, with 2,400 stores and 400 folded days on an untidy
 chain, against last week:
 
