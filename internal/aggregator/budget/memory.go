@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -37,13 +38,13 @@ func LimitMemory() (MemoryShares, error) {
 	return MemoryShares{HeapBytes: int(debug.SetMemoryLimit(-1)), PageCacheBytes: int(total / 10 * 7)}, nil
 }
 
-// heapHeadroomBytes is the least growth of the heap between two collections. A collection takes every idle core from
-// the pages, and with less room each storm would have one or two.
+// heapHeadroomBytes is the least growth of the heap between two collections, unless that is over three times the live
+// heap. A collection takes every idle core from the pages, and with less room each storm would have one or two.
 const heapHeadroomBytes = 640 << 20
 
 // keepHeapHeadroom adjusts the collector's percentage, which is oldPercent, now and after each later collection.
 func keepHeapHeadroom(oldPercent int) {
-	const minLiveBytes, defaultPercent = 64 << 20, 100
+	const minLiveBytes, defaultPercent = heapHeadroomBytes / 3, 100
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	percent := max(defaultPercent, int(100*heapHeadroomBytes/max(samples[0].Value.Uint64(), minLiveBytes)))
@@ -52,4 +53,25 @@ func keepHeapHeadroom(oldPercent int) {
 		oldPercent = percent
 	}
 	runtime.AddCleanup(new(*byte), keepHeapHeadroom, oldPercent)
+}
+
+// minEarlyCollectionInterval keeps CollectEarly from adding to the collections of a busy node.
+const minEarlyCollectionInterval = 5 * time.Second
+
+// CollectEarly runs the garbage collector if the heap has used half of its headroom. Calling it while no store is
+// releasing leaves the other half to the next storm, which then needs no collection.
+func CollectEarly() {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"},
+	}
+	metrics.Read(samples)
+	live, used, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	if used < live/2+goal/2 {
+		return
+	}
+	var statistics debug.GCStats
+	debug.ReadGCStats(&statistics)
+	if time.Since(statistics.LastGC) > minEarlyCollectionInterval {
+		runtime.GC()
+	}
 }
