@@ -56,7 +56,7 @@ Nothing is kept for an offset. A side is everything, minus what is missing, minu
 
 ## On VMs
 
-Page p99 in ms with a kill, for each build in turn. They are one or two runs each, and runs of one build differ by up to 2 times.
+Page p99 in ms with a kill, for each build in turn. Runs of one build differ by up to 2 times.
 
 | Build | `pages` | `explore` | The slowest pages |
 |---|---|---|---|
@@ -65,11 +65,18 @@ Page p99 in ms with a kill, for each build in turn. They are one or two runs eac
 | Packed replies, huge pages, prefetch of a column | 56 | 105 | In the drain |
 | That, with long scans from 60 ms and at `SCHED_IDLE` | 47, 67 | 133, 310 | No clear gain; not kept |
 | That, with two bulk slots and no parallel scan near a publication | 74, 80 | 128, 168 | Not kept |
+| Without those, on two clusters | 88, 52, 66, 62, 117, 74, 74, 75 | 194, 114, 249, 142 | Three more runs of `explore` did not start in time |
+| Collecting garbage halfway while no store releases | 58, 48, 72, 65 | | Alternating with the last four above; also 61, 67, 67, 73 against 68, 79 with a pause |
+
+A storm allocates about 200 MB of the 640 of headroom, so whether it met a collection depended on the heap's phase. The early collection won each of six alternating pairs.
 
 `MADV_HUGEPAGE` raised the mapped bytes in huge pages from 15% to 70% after a cold start.
 
 **The early scan.** A scan starts beside the read barrier, and counts if the barrier then allows the same snapshots. In a storm it would always be repeated, so it runs only after 30 ms without a publication.
 It first missed that a barrier can also bring a conflict without new cells; the independent check found that.
+
+**First builds** took 83 to 116 s in most runs, and 208 to 259 s in three. We believe, without having confirmed it, that those nodes began before they knew the benchmark's
+chain time, which is decades ahead of the clock, and built the bases near detail days twice.
 
 ## What is left
 
