@@ -48,7 +48,7 @@ Nothing is kept for an offset. A side is everything, minus what is missing, minu
 
 **Wrong guesses.**
 
-- We expected the decoding kernel to matter most. The AVX2 kernel is 2 to 6% of a page; fetching, locating and verifying pages is about a quarter.
+- We expected the decoding kernel to matter most. The AVX2 kernel is 1 to 6% of a page; fetching, locating and verifying pages is about a quarter.
 - Leaving out every day with a late posting would have made 12 times as many exceptions, since a large store has one nearly daily. A day now stays in if its postings are at most 2% of its baskets.
 - The bounds of an unfinished day read each live store's cells without an hour from its blocks: 2 s of 7 in the drain. Those cells are now the first lane of the hours pages.
 - A test against a reference found that a category's "own day" can move between hours without a change in the old hour.
@@ -80,7 +80,7 @@ chain time, which is decades ahead of the clock, and built the bases near detail
 
 ## What is left
 
-In the storm's first second a survivor's four cores are 90 to 98% busy, a quarter of that in the kernel and the tunnel. A page's barrier and scan both take three to five times as long there.
+In the storm's first second a survivor's four cores are 78 to 98% busy, a quarter of that in the kernel and the tunnel. A page's barrier and scan both take three to five times as long there.
 Without a storm the p99 is 28 to 31 ms, of which 9 are two round trips, so 25 ms needs cheaper year-long pages as well as cheaper ingest. Not tried:
 
 - A second level of sums over several periods. A year makes about 8,000 reads of a period for five queries.
