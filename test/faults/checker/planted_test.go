@@ -102,10 +102,13 @@ var plantedErrors = []struct {
 		e.findAnswer((*answer).isComplete).Total = json.RawMessage(`{"sales_cents":1}`)
 	}},
 	{"batch omits rows", checkAnswer, func(e historyEditor) {
-		e.findAnswer(func(a *answer) bool { return a.IsBatched && string(a.Rows) != "[]" }).Rows = []byte("[]")
+		// A comparison's rows may have only earlier sales, which another check covers.
+		hasRows := func(a *answer) bool { return a.IsBatched && a.Query.CompareDays == 0 && string(a.Rows) != "[]" }
+		e.findAnswer(hasRows).Rows = []byte("[]")
 	}},
 	{"version was never sent", checkAnswer, func(e historyEditor) {
-		e.findAnswer(func(a *answer) bool { return a.Versions["S1"] > 0 }).Versions["S1"] = noVersion
+		// A batch also reports the stores of its other queries.
+		e.findAnswer(func(a *answer) bool { return !a.IsBatched && a.Versions["S1"] > 0 }).Versions["S1"] = noVersion
 	}},
 	{"store is silently absent", checkCoverage, func(e historyEditor) {
 		clear(e.findAnswer((*answer).isComplete).Versions)
