@@ -50,3 +50,16 @@ cells were unchanged, but the barrier had brought a conflict, which has no versi
 A clone folded the same cell as the original, at a lower version, and then restored. A lagging replica rewound it to the original's previous version,
 so its delta lacked that cell. The digest refused it and the manifest repaired it, as `crdt.Source.Rebase` specifies, and no answer was wrong.
 The checker had assumed that no delta diverges. It now allows that only for such a delta, and applies it to the restored version.
+
+## Runs before the third release
+
+| Commit | Run | Faults | Outcome |
+|---|---|---|---|
+| cf73dd8 | Local, seeds 21 to 25 | 1,531 | Passed |
+| cf73dd8 with conflict generations | Local, 26 to 30 | 1,535 | 1 violation: the early scan |
+| b73e42c | Local, 31 to 45 | 4,429 | 3 violations from one delta before a restore; 1 undecided cell, which a wider search found correct |
+| f15365d | Local, 46 to 50 | 1,536 | Passed |
+| 0b9e55e | Local, 51 to 60 | 3,064 | Passed |
+| cf73dd8 | Machines | 74 power losses, 24 network outages | Passed, but the logs had false reports of WAL damage: a recycled file's end marker was not synced |
+| 0a968b2 | Machines, 600 disk operations a second | 48 power losses | Passed |
+| 0b9e55e | Machines | 82 power losses, 21 network outages | Passed |
