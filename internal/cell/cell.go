@@ -14,12 +14,18 @@ type Day int32
 // MaxDay is 2149-06-06, the last Day that a cell can cover.
 const MaxDay Day = 1<<16 - 1
 
-const secondsPerDay = 86400
+// The lengths of a day without a change of clocks, and of a week.
+const (
+	SecondsPerHour = 3600
+	HoursPerDay    = 24
+	SecondsPerDay  = HoursPerDay * SecondsPerHour
+	DaysPerWeek    = 7
+)
 
 // GetDay returns the calendar date of instant in its own location.
 func GetDay(instant time.Time) Day {
 	year, month, day := instant.Date()
-	return Day(time.Date(year, month, day, 0, 0, 0, 0, time.UTC).Unix() / secondsPerDay)
+	return Day(time.Date(year, month, day, 0, 0, 0, 0, time.UTC).Unix() / SecondsPerDay)
 }
 
 // ParseDay parses a YYYY-MM-DD date.
@@ -32,7 +38,7 @@ func ParseDay(text string) (Day, error) {
 }
 
 // Time returns midnight UTC of the date.
-func (d Day) Time() time.Time { return time.Unix(int64(d)*secondsPerDay, 0).UTC() }
+func (d Day) Time() time.Time { return time.Unix(int64(d)*SecondsPerDay, 0).UTC() }
 
 func (d Day) String() string { return d.Time().Format(time.DateOnly) }
 

@@ -8,13 +8,10 @@ import (
 )
 
 const (
-	secondsPerHour = 3600
-	hoursPerDay    = 24
-	secondsPerDay  = hoursPerDay * secondsPerHour
 	// maxOffsetSeconds exceeds the UTC offset of every time zone.
-	maxOffsetSeconds = 16 * secondsPerHour
+	maxOffsetSeconds = 16 * cell.SecondsPerHour
 	// regularMarginSeconds is the distance from an offset change beyond which every business day has 24 whole hours.
-	regularMarginSeconds = 3 * secondsPerDay
+	regularMarginSeconds = 3 * cell.SecondsPerDay
 )
 
 // Calendar is a store's time zone and business-day rules, ascending by From. The first rule has From 0.
@@ -43,11 +40,11 @@ type Hour struct {
 // three days of an offset change or a change of rule.
 func (c Calendar) GetSlot(instant time.Time) (cell.Day, cell.Slot) {
 	seconds := instant.Unix()
-	day := cell.Day(divideFloor(seconds, secondsPerDay))
+	day := cell.Day(divideFloor(seconds, cell.SecondsPerDay))
 	if offset, startHour, isRegular := c.getRegularOffset(day); isRegular {
-		localHours := divideFloor(seconds+offset, secondsPerHour)
-		day = cell.Day(divideFloor(localHours-startHour, hoursPerDay))
-		return day, cell.Slot((localHours - int64(day)*hoursPerDay) % hoursPerDay)
+		localHours := divideFloor(seconds+offset, cell.SecondsPerHour)
+		day = cell.Day(divideFloor(localHours-startHour, cell.HoursPerDay))
+		return day, cell.Slot((localHours - int64(day)*cell.HoursPerDay) % cell.HoursPerDay)
 	}
 	for day++; c.getDayStart(day) > seconds; {
 		day--
@@ -73,8 +70,8 @@ func (c Calendar) GetSlotBounds(day cell.Day, slot cell.Slot) (start, end time.T
 	}
 	rule := c.getRule(day)
 	localStart := rule.getLocalHourStart(day, slot)
-	if offset, _, isRegular := c.getRegularOffset(day); isRegular && slot < hoursPerDay {
-		return toUTC(localStart - offset), toUTC(localStart - offset + secondsPerHour)
+	if offset, _, isRegular := c.getRegularOffset(day); isRegular && slot < cell.HoursPerDay {
+		return toUTC(localStart - offset), toUTC(localStart - offset + cell.SecondsPerHour)
 	}
 	for _, hour := range c.ListHours(day) {
 		if hour.Slot == slot {
@@ -101,11 +98,12 @@ func (c Calendar) FormatHour(day cell.Day, slot cell.Slot) string {
 func (c Calendar) HasFallBackAcrossDayStart() bool {
 	for _, rule := range c {
 		location := rule.getLocation()
-		offset, change := getOffset(location, int64(rule.From)*secondsPerDay)
-		for change < int64(cell.MaxDay)*secondsPerDay {
+		offset, change := getOffset(location, int64(rule.From)*cell.SecondsPerDay)
+		for change < int64(cell.MaxDay)*cell.SecondsPerDay {
 			nextOffset, nextChange := getOffset(location, change)
 			// sinceDayStart is how long before the change the clock showed the start hour.
-			sinceDayStart := (change + offset - int64(rule.StartHour)*secondsPerHour + secondsPerDay) % secondsPerDay
+			sinceDayStart := (change + offset - int64(rule.StartHour)*cell.SecondsPerHour + cell.SecondsPerDay) %
+				cell.SecondsPerDay
 			if 0 < sinceDayStart && sinceDayStart < offset-nextOffset {
 				return true
 			}
@@ -121,20 +119,20 @@ func (c Calendar) GetLocation(day cell.Day) *time.Location { return c.getRule(da
 // ListHours returns the hours of a business date in time order, which is not slot order.
 func (c Calendar) ListHours(day cell.Day) []Hour {
 	location := c.GetLocation(day)
-	hours := make([]Hour, 0, hoursPerDay+1)
-	var occurrences [hoursPerDay]cell.Slot
+	hours := make([]Hour, 0, cell.HoursPerDay+1)
+	var occurrences [cell.HoursPerDay]cell.Slot
 	previousLocalEnd := int64(math.MinInt64)
 	for start, dayEnd := c.getDayStart(day), c.getDayStart(day+1); start < dayEnd; {
 		offset, periodEnd := getOffset(location, start)
-		localHours := divideFloor(start+offset, secondsPerHour)
-		end := min((localHours+1)*secondsPerHour-offset, periodEnd, dayEnd)
-		hourOfDay := localHours - divideFloor(localHours, hoursPerDay)*hoursPerDay
-		isSameHour := start+offset >= previousLocalEnd && divideFloor(previousLocalEnd-1, secondsPerHour) == localHours
+		localHours := divideFloor(start+offset, cell.SecondsPerHour)
+		end := min((localHours+1)*cell.SecondsPerHour-offset, periodEnd, dayEnd)
+		hourOfDay := localHours - divideFloor(localHours, cell.HoursPerDay)*cell.HoursPerDay
+		isSameHour := start+offset >= previousLocalEnd && divideFloor(previousLocalEnd-1, cell.SecondsPerHour) == localHours
 		// A third occurrence has no slot. It needs a change of rule on the day of an offset change.
 		if len(hours) > 0 && (isSameHour || occurrences[hourOfDay] == 2) {
 			hours[len(hours)-1].End = toUTC(end)
 		} else {
-			slot := cell.Slot(hourOfDay) + hoursPerDay*occurrences[hourOfDay]
+			slot := cell.Slot(hourOfDay) + cell.HoursPerDay*occurrences[hourOfDay]
 			hours = append(hours, Hour{Slot: slot, Start: toUTC(start), End: toUTC(end)})
 			occurrences[hourOfDay]++
 		}
@@ -153,17 +151,17 @@ func (c Calendar) getRule(day cell.Day) *CalendarRule {
 
 func (c Calendar) getDayStart(day cell.Day) int64 {
 	rule := c.getRule(day)
-	return findFirstInstant(rule.getLocation(), int64(day)*secondsPerDay+int64(rule.StartHour)*secondsPerHour)
+	return findFirstInstant(rule.getLocation(), int64(day)*cell.SecondsPerDay+int64(rule.StartHour)*cell.SecondsPerHour)
 }
 
 // getRegularOffset returns the UTC offset in seconds and the start hour, if both are constant around day.
 func (c Calendar) getRegularOffset(day cell.Day) (offset, startHour int64, isRegular bool) {
-	const marginDays = regularMarginSeconds / secondsPerDay
+	const marginDays = regularMarginSeconds / cell.SecondsPerDay
 	rule := c.getRule(day - marginDays)
 	if rule != c.getRule(day+marginDays) {
 		return 0, 0, false
 	}
-	midnight := int64(day) * secondsPerDay
+	midnight := int64(day) * cell.SecondsPerDay
 	offset, periodEnd := getOffset(rule.getLocation(), midnight-regularMarginSeconds)
 	return offset, int64(rule.StartHour), periodEnd > midnight+regularMarginSeconds
 }
@@ -172,9 +170,9 @@ func (c Calendar) getRegularOffset(day cell.Day) (offset, startHour int64, isReg
 func (r *CalendarRule) getLocalHourStart(day cell.Day, slot cell.Slot) int64 {
 	hour := slot.HourOfDay()
 	if hour < r.StartHour {
-		hour += hoursPerDay
+		hour += cell.HoursPerDay
 	}
-	return int64(day)*secondsPerDay + int64(hour)*secondsPerHour
+	return int64(day)*cell.SecondsPerDay + int64(hour)*cell.SecondsPerHour
 }
 
 func (r *CalendarRule) getLocation() *time.Location {
@@ -198,7 +196,7 @@ func getOffset(location *time.Location, seconds int64) (offset, periodEnd int64)
 		return int64(offsetSeconds), math.MaxInt64
 	case end.Unix() <= seconds:
 		// Under a recurring rule, ZoneBounds ends each year after 365 days, which is in the past on a leap year's last day.
-		return int64(offsetSeconds), end.Unix() + secondsPerDay
+		return int64(offsetSeconds), end.Unix() + cell.SecondsPerDay
 	}
 	return int64(offsetSeconds), end.Unix()
 }

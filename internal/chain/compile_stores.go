@@ -134,7 +134,7 @@ func (c *compiler) compileTimeZones() error {
 			return err
 		}
 		tomorrow := cell.GetDay(c.now.Add(time.Hour).In(location)) + 1
-		midnight := findFirstInstant(location, int64(tomorrow)*secondsPerDay)
+		midnight := findFirstInstant(location, int64(tomorrow)*cell.SecondsPerDay)
 		catalog.TimeZones[index] = catalog.TimeZones[index].replaceOffsets(midnight, c.locations[name])
 	}
 	return catalog.bindTimeZones()

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	daysPerWeek       = 7
 	weeksPerQuarter   = 13
 	periodsPerQuarter = 3
 	quartersPerYear   = 4
@@ -39,7 +38,7 @@ type FiscalDate struct{ Year, Quarter, Period, Week int }
 
 // GetWeekStart returns the first date of the week that contains day.
 func (c *Catalog) GetWeekStart(day cell.Day) cell.Day {
-	return day - cell.Day((int(day.Time().Weekday())-c.WeekStart+daysPerWeek)%daysPerWeek)
+	return day - cell.Day((int(day.Time().Weekday())-c.WeekStart+cell.DaysPerWeek)%cell.DaysPerWeek)
 }
 
 // getFiscalYearStart returns the first date of the fiscal year whose last month is in the calendar year endYear.
@@ -48,7 +47,7 @@ func (c *Catalog) getFiscalYearStart(endYear int) cell.Day {
 	if c.Fiscal.EndsInMonth {
 		return c.GetWeekStart(nominalStart)
 	}
-	return c.GetWeekStart(nominalStart + daysPerWeek/2)
+	return c.GetWeekStart(nominalStart + cell.DaysPerWeek/2)
 }
 
 // GetFiscalDate returns the fiscal year, quarter, period and week that contain day.
@@ -57,7 +56,7 @@ func (c *Catalog) GetFiscalDate(day cell.Day) FiscalDate {
 	for c.getFiscalYearStart(year) > day {
 		year--
 	}
-	weekIndex := int(day-c.getFiscalYearStart(year)) / daysPerWeek
+	weekIndex := int(day-c.getFiscalYearStart(year)) / cell.DaysPerWeek
 	if !c.Fiscal.IsNamedByEnd && time.Month(c.Fiscal.EndMonthIndex+1) != time.December {
 		year--
 	}

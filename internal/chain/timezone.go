@@ -70,7 +70,7 @@ type ZoneOffset struct {
 // replaceOffsets returns the zone with its own offsets before the Unix time start, and those of location from then on.
 func (z TimeZone) replaceOffsets(start int64, location *time.Location) TimeZone {
 	z.Offsets = slices.DeleteFunc(slices.Clone(z.Offsets), func(offset ZoneOffset) bool { return offset.From >= start })
-	for start < int64(cell.MaxDay)*secondsPerDay+regularMarginSeconds {
+	for start < int64(cell.MaxDay)*cell.SecondsPerDay+regularMarginSeconds {
 		seconds, end := getOffset(location, start)
 		if len(z.Offsets) == 0 || z.Offsets[len(z.Offsets)-1].Seconds != seconds {
 			z.Offsets = append(z.Offsets, ZoneOffset{start, seconds})

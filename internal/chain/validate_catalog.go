@@ -163,7 +163,7 @@ func (c Calendar) validate() error {
 				return err
 			}
 		}
-		if rule.StartHour < 0 || rule.StartHour >= hoursPerDay || index > 0 && rule.From <= c[index-1].From {
+		if rule.StartHour < 0 || rule.StartHour >= cell.HoursPerDay || index > 0 && rule.From <= c[index-1].From {
 			return fmt.Errorf("the calendar rule from %s is out of order or has invalid start hour %d",
 				rule.From, rule.StartHour)
 		}
@@ -175,7 +175,7 @@ func (c Calendar) validate() error {
 func (c Calendar) checkDayLengths() error {
 	for _, rule := range c[1:] {
 		start, end := c.GetDayBounds(rule.From - 1)
-		if length := end.Sub(start); length < time.Hour || length >= 2*hoursPerDay*time.Hour {
+		if length := end.Sub(start); length < time.Hour || length >= 2*cell.HoursPerDay*time.Hour {
 			return fmt.Errorf("the change on %s makes the previous business day last %v; expected 1 to 47 hours",
 				rule.From, length)
 		}

@@ -179,11 +179,11 @@ func (v *validator) checkSettings() {
 	v.checkInteger(keyPath{"replication_factor"}, f.ReplicationFactor, 1, max(1, len(f.Aggregators)))
 	v.checkInteger(keyPath{"correction_window_days"}, f.CorrectionWindowDays, 1, maxWindowDays)
 	v.checkInteger(keyPath{"hourly_retention_days"}, f.HourlyRetentionDays, windowDays, int(cell.MaxDay))
-	v.checkInteger(keyPath{"business_day_start_hour"}, f.BusinessDayStartHour, 0, hoursPerDay-1)
+	v.checkInteger(keyPath{"business_day_start_hour"}, f.BusinessDayStartHour, 0, cell.HoursPerDay-1)
 	v.checkInteger(keyPath{"privacy", "min_shoppers"}, f.Privacy.MinShoppers, MinShoppersFloor, maxMinShoppers)
 	var dates []string
 	for index, change := range f.BusinessDayStartHourChanges {
-		v.checkInteger(keyPath{"business_day_start_hour_changes", index, "hour"}, change.Hour, 0, hoursPerDay-1)
+		v.checkInteger(keyPath{"business_day_start_hour_changes", index, "hour"}, change.Hour, 0, cell.HoursPerDay-1)
 		dates = append(dates, change.From)
 	}
 	v.checkChangeDates(keyPath{"business_day_start_hour_changes"}, dates)
@@ -200,7 +200,8 @@ func (v *validator) checkSettings() {
 		v.checkInteger(keyPath{"currency_decimals"}, *f.CurrencyDecimals, 0, maxCurrencyDecimals)
 	}
 	if f.LateWindowHours != nil {
-		v.checkInteger(keyPath{"late_window_hours"}, *f.LateWindowHours, 0, min(maxLateWindowHours, windowDays*hoursPerDay))
+		v.checkInteger(keyPath{"late_window_hours"}, *f.LateWindowHours,
+			0, min(maxLateWindowHours, windowDays*cell.HoursPerDay))
 	}
 }
 

@@ -126,7 +126,7 @@ func (e *engine) adoptCoverage(base *wire.Summary) error {
 		var footfalls hourlyCounts
 		for _, c := range cells {
 			if c.View == cell.ViewPartition && c.Slot != cell.NoSlot {
-				footfalls[c.Slot%hoursPerDay] += int(c.Values[cell.Footfall])
+				footfalls[c.Slot%cell.HoursPerDay] += int(c.Values[cell.Footfall])
 			}
 		}
 		counts := e.state.Activity.getCounts(info.Day)

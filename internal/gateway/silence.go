@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	hoursPerDay = 24
-	daysPerWeek = 7
 	// minUsualCount is the usual transaction count from which a silent run of hours is a gap. Independent arrivals at
 	// that rate leave it empty with a probability of 10^-13.
 	minUsualCount = 30
@@ -20,7 +18,7 @@ const (
 )
 
 // hourlyCounts holds one business day's transaction counts, by local hour.
-type hourlyCounts [hoursPerDay]int
+type hourlyCounts [cell.HoursPerDay]int
 
 // activity has an entry for each day with a transaction.
 type activity map[cell.Day]*hourlyCounts
@@ -36,7 +34,7 @@ func (a activity) getCounts(day cell.Day) *hourlyCounts {
 
 func (e *engine) countActivity(r *record) {
 	if !r.isDerived() {
-		e.state.Activity.getCounts(r.Day)[r.Slot%hoursPerDay]++
+		e.state.Activity.getCounts(r.Day)[r.Slot%cell.HoursPerDay]++
 	}
 }
 
@@ -44,13 +42,13 @@ func (e *engine) countActivity(r *record) {
 // reference, so an outage of whole days does not become usual.
 type tradingHistory struct {
 	days             []*hourlyCounts
-	daysByWeekday    [daysPerWeek][]*hourlyCounts
+	daysByWeekday    [cell.DaysPerWeek][]*hourlyCounts
 	transactionCount int
 }
 
 func (h *tradingHistory) addDay(day cell.Day, counts *hourlyCounts) {
 	h.days = append(h.days, counts)
-	h.daysByWeekday[day%daysPerWeek] = append(h.daysByWeekday[day%daysPerWeek], counts)
+	h.daysByWeekday[day%cell.DaysPerWeek] = append(h.daysByWeekday[day%cell.DaysPerWeek], counts)
 	for _, count := range counts {
 		h.transactionCount += count
 	}
@@ -61,7 +59,7 @@ func (h *tradingHistory) computeUsualCount(day cell.Day, hours []cell.Slot) int 
 	if h.transactionCount < minUsualCount {
 		return 0
 	}
-	references := h.daysByWeekday[day%daysPerWeek]
+	references := h.daysByWeekday[day%cell.DaysPerWeek]
 	if len(references) < minWeekdayReferenceCount {
 		references = h.days
 	}
@@ -120,10 +118,10 @@ func (e *engine) findSilentDays() (silentDays daySet) {
 			silentDays.add(day, day)
 		default:
 			for _, hour := range e.store.Calendar.ListHours(day) {
-				if counts != nil && counts[hour.Slot%hoursPerDay] > 0 {
+				if counts != nil && counts[hour.Slot%cell.HoursPerDay] > 0 {
 					extendRun(day)
 					run = silentRun{}
-				} else if hour.End.Unix() <= through && hour.Slot < hoursPerDay {
+				} else if hour.End.Unix() <= through && hour.Slot < cell.HoursPerDay {
 					hours = append(hours, hour.Slot)
 				}
 			}

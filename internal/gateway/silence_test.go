@@ -103,7 +103,7 @@ func TestOrdinaryTrafficIsNeverSilent(t *testing.T) {
 				s := newTestStore(t)
 				feed := s.newFeed(seed, basketsPerDay)
 				var flagged daySet
-				for hour := range time.Duration(*silenceDayCount * hoursPerDay) {
+				for hour := range time.Duration(*silenceDayCount * cell.HoursPerDay) {
 					s.runFeed(feed, time.Hour, (hour+1)*time.Hour+6*time.Minute)
 					for _, gap := range s.GetStatus().Gaps {
 						flagged.add(gap.First, gap.Last)

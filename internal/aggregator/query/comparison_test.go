@@ -6,7 +6,6 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -128,7 +127,7 @@ func TestYesterdayIsComparedBeforeItCloses(t *testing.T) {
 func TestFirstPartDayIsNotCompared(t *testing.T) {
 	c := newSmallCluster(t, 1, nil)
 	dayStart := parseDay(t, earlierDay).Time().Add(6 * time.Hour).Unix()
-	for code, since := range []int64{dayStart, dayStart + 10*layout.SecondsPerHour, 0} {
+	for code, since := range []int64{dayStart, dayStart + 10*cell.SecondsPerHour, 0} {
 		summary := buildSummary(t, afterClose)
 		summary.RecordingSince = since
 		c.publishPair(chain.StoreCode(code), summary, 100, 768)

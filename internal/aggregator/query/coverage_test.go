@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -232,7 +231,7 @@ func TestUnallocatedSalesAreNotExact(t *testing.T) {
 func TestGatewayWithoutDayCloseNeverHidesMissingData(t *testing.T) {
 	f := newCurrentFixture(t, nil)
 	summary := buildSummary(t, "2027-01-07T14:00:00Z")
-	summary.RecordedThrough = summary.ReleasedThrough - 30*layout.HoursPerDay*layout.SecondsPerHour
+	summary.RecordedThrough = summary.ReleasedThrough - 30*cell.HoursPerDay*cell.SecondsPerHour
 	summary.HasPendingReturns = true
 	f.publish(0, summary, map[cell.Key]cell.Values{f.buildKey("2026-12-08", 7, ""): buildSale(5)})
 	f.assertCoverage(buildJanuaryQuery(6, 6), "partial gaps=[{S0 2027-01-03 2027-01-06 no_transactions}]")

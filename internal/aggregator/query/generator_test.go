@@ -168,9 +168,9 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 		}
 	}
 	releasedDay := g.last - pick[cell.Day](g, 0, 0, 0, 0, 0, 0, 1, 9)
-	summary.ReleasedThrough = releasedDay.Time().Unix() + layout.SecondsPerHour*pick[int64](g, 9, 9, 14)
+	summary.ReleasedThrough = releasedDay.Time().Unix() + cell.SecondsPerHour*pick[int64](g, 9, 9, 14)
 	if old := g.stores[code].summary; old != nil && g.IntN(2) == 0 {
-		summary.ReleasedThrough = old.ReleasedThrough + layout.SecondsPerHour
+		summary.ReleasedThrough = old.ReleasedThrough + cell.SecondsPerHour
 	}
 	summary.RecordingSince = pick(g, 0, 1, 1, 1, (g.first + 2).Time().Unix())
 	if day := int32(pick(g, g.last, g.last-1, g.pickDay())); g.IntN(3) == 0 {
@@ -185,7 +185,7 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 		summary.PostedLate.MinorDays = pick(g, nil, []byte{0x80}, []byte{0x80, 1})
 	}
 	if g.IntN(2) == 0 {
-		day, slot := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough-layout.SecondsPerHour*(1+g.Int64N(12)), 0))
+		day, slot := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough-cell.SecondsPerHour*(1+g.Int64N(12)), 0))
 		start, _ := store.Calendar.GetSlotBounds(day, slot)
 		summary.ReservedHours = []int64{start.Unix()}
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/httpapi"
@@ -214,7 +213,7 @@ func TestHourLabelsWhenAFallBackCrossesTheDayStart(t *testing.T) {
 		})
 		slot := cell.Slot(test.startHour - 1)
 		c.publish(0, &wire.Summary{}, map[cell.Key]cell.Values{
-			c.buildKey(test.day, slot, ""): buildSale(1), c.buildKey(test.day, slot+layout.HoursPerDay, ""): buildSale(2),
+			c.buildKey(test.day, slot, ""): buildSale(1), c.buildKey(test.day, slot+cell.HoursPerDay, ""): buildSale(2),
 		})
 		c.publish(1, &wire.Summary{}, map[cell.Key]cell.Values{c.buildKey(test.day, slot, ""): buildSale(4)})
 		query := &model.Query{From: test.day, To: test.day, GroupBy: []string{"hour"}, Measures: salesOnly}

@@ -16,7 +16,6 @@ import (
 const (
 	pastFiscalWeekCount   = 25 * 53
 	futureFiscalWeekCount = 53
-	daysPerWeek           = 7
 )
 
 // dimensionsReply is the body of GET /v1/catalog: the ids, names and dates that an analyst can query.
@@ -149,13 +148,13 @@ func buildDimensionsReply(catalog *chain.Catalog, progress []storeProgress, now 
 
 // listFiscalPeriods returns the whole fiscal periods around today, in ascending order.
 func listFiscalPeriods(catalog *chain.Catalog, today cell.Day) (periods []fiscalPeriod) {
-	first := catalog.GetWeekStart(today - pastFiscalWeekCount*daysPerWeek)
-	for day := first; day <= today+futureFiscalWeekCount*daysPerWeek; day += daysPerWeek {
+	first := catalog.GetWeekStart(today - pastFiscalWeekCount*cell.DaysPerWeek)
+	for day := first; day <= today+futureFiscalWeekCount*cell.DaysPerWeek; day += cell.DaysPerWeek {
 		date := catalog.GetFiscalDate(day)
 		if len(periods) == 0 || periods[len(periods)-1].Period != date.Period {
 			periods = append(periods, fiscalPeriod{cell.DayRange{First: day}, date.Year, date.Quarter, date.Period, date.Week})
 		}
-		periods[len(periods)-1].Last = day + daysPerWeek - 1
+		periods[len(periods)-1].Last = day + cell.DaysPerWeek - 1
 	}
 	return periods[1 : len(periods)-1] // The loop's limits can cut the first and the last.
 }

@@ -24,7 +24,7 @@ func TestDocumentedExample(t *testing.T) {
 		}
 	}
 	publishThrough := func(store int, hour int64) {
-		f.publish(store, changes, &wire.Summary{ReleasedThrough: int64(thursday)*secondsPerDay + 3600*hour})
+		f.publish(store, changes, &wire.Summary{ReleasedThrough: int64(thursday)*cell.SecondsPerDay + 3600*hour})
 		clear(changes)
 	}
 	addSales(wednesday-7, 12, 50, 30)

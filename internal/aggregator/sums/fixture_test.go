@@ -30,14 +30,14 @@ type utcCalendar struct{}
 
 func (utcCalendar) GetStartHour(cell.Day) int { return 0 }
 
-func (utcCalendar) GetDayEnd(day cell.Day) int64 { return int64(day+1) * secondsPerDay }
+func (utcCalendar) GetDayEnd(day cell.Day) int64 { return int64(day+1) * cell.SecondsPerDay }
 
 func (utcCalendar) ListDaySlots(days cell.DayRange) []block.SlotSet {
 	return slices.Repeat([]block.SlotSet{1<<24 - 1}, int(days.Last-days.First+1))
 }
 
 func (utcCalendar) ListSlots(day cell.Day, instant int64) block.SlotSet {
-	return 1<<min(max((instant-int64(day)*secondsPerDay)/3600, 0), 24) - 1
+	return 1<<min(max((instant-int64(day)*cell.SecondsPerDay)/3600, 0), 24) - 1
 }
 
 // fixture is one shard on real storage, with a plain copy of each store's cells.
@@ -138,7 +138,7 @@ func (f *fixture) release(store int, days ...cell.Day) {
 		}
 	}
 	releasedHour := [...]int64{3, 3, 3, 4, 5, 30, -20}[f.IntN(7)]
-	summary := &wire.Summary{ReleasedThrough: int64(today)*secondsPerDay + 3600*releasedHour}
+	summary := &wire.Summary{ReleasedThrough: int64(today)*cell.SecondsPerDay + 3600*releasedHour}
 	if day := int32(firstDay) + f.Int32N(40); f.IntN(3) == 0 {
 		reason := [...]wire.Gap_Reason{wire.Gap_NO_TRANSACTIONS, wire.Gap_DAMAGED_LOG}[f.IntN(2)]
 		summary.Gaps = []*wire.Gap{{First: day, Last: day + f.Int32N(2)*f.Int32N(20), Reason: reason}}

@@ -22,7 +22,6 @@ type dayState struct {
 }
 
 const (
-	secondsPerDay = 86400
 	// maxZoneDays bounds the distance between a business day's bounds and midnight UTC of its date.
 	maxZoneDays = 3
 )
@@ -41,7 +40,7 @@ type storeHistory struct {
 }
 
 func convertToDay(instant int64) cell.Day {
-	return cell.Day(min(max(instant/secondsPerDay, 0), int64(cell.MaxDay)))
+	return cell.Day(min(max(instant/cell.SecondsPerDay, 0), int64(cell.MaxDay)))
 }
 
 func (s *Snapshot) describeStore(store int) *storeHistory {
@@ -51,7 +50,7 @@ func (s *Snapshot) describeStore(store int) *storeHistory {
 		closeDelay: int64((s.Schema.LateWindow + clearing.CloseAllowance).Seconds()),
 	}
 	day := convertToDay(h.summary.GetReleasedThrough())
-	h.unsettled = cell.DayRange{First: day - maxZoneDays - cell.Day(h.closeDelay/secondsPerDay), Last: day + 1}
+	h.unsettled = cell.DayRange{First: day - maxZoneDays - cell.Day(h.closeDelay/cell.SecondsPerDay), Last: day + 1}
 	if h.summary != nil && h.summary.RecordingSince == 0 {
 		h.firstSalesDay = s.findFirstSalesDay(store)
 	}
@@ -141,8 +140,8 @@ func (h *storeHistory) isRecorded(day cell.Day) bool {
 	if since == 0 {
 		return h.firstSalesDay <= day
 	}
-	return since < int64(day-maxZoneDays)*secondsPerDay ||
-		since <= int64(day+1+maxZoneDays)*secondsPerDay && since <= h.calendar.GetDayEnd(day)
+	return since < int64(day-maxZoneDays)*cell.SecondsPerDay ||
+		since <= int64(day+1+maxZoneDays)*cell.SecondsPerDay && since <= h.calendar.GetDayEnd(day)
 }
 
 // listChangeDays returns, in any order, at least the days whose state differs from that of the day before.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/cell"
 )
 
 const (
@@ -13,7 +13,7 @@ const (
 	// and 10 for clock error and delivery. Every time zone's hours end on a multiple of it.
 	releaseAllowance = 15 * time.Minute
 	// maxLeadSeconds is how far a store can have released past the chain's time before its clock counts as wrong.
-	maxLeadSeconds = 2 * layout.SecondsPerHour
+	maxLeadSeconds = 2 * cell.SecondsPerHour
 )
 
 // ChainTime holds the two Unix times against which coverage measures the stores. The later one counts, so neither an

@@ -126,7 +126,7 @@ func (b *coverageBuilder) coverScope() (status string, coverage model.Coverage) 
 	// Zones close their hours at different times, so the median stands unless a current store lacks a whole hour before
 	// it, or every current store is past it.
 	through := b.now.Median
-	if b.hasCurrentStore && (b.firstUnreleased > through || b.firstUnreleased <= through-layout.SecondsPerHour) {
+	if b.hasCurrentStore && (b.firstUnreleased > through || b.firstUnreleased <= through-cell.SecondsPerHour) {
 		through = min(b.firstUnreleased, b.now.GetLatest())
 	}
 	coverage = model.Coverage{

@@ -35,7 +35,7 @@ func BenchmarkCoverage(b *testing.B) {
 		message, gaps := &querypb.ShardStatus{}, []int32{}
 		for index, code := range l.Shards[shard].Stores {
 			message.Versions, message.FirstDays = append(message.Versions, 1), append(message.FirstDays, today-5)
-			message.ReleasedThrough = append(message.ReleasedThrough, now-int64(code%160/159)*9*layout.SecondsPerHour)
+			message.ReleasedThrough = append(message.ReleasedThrough, now-int64(code%160/159)*9*cell.SecondsPerHour)
 			message.Withholding = append(message.Withholding, int32(index), today, today)
 			for day := today - 1 - int32(code%160); day >= today-400; day -= 160 {
 				gaps = append(gaps, int32(index), day, day, int32(wire.Gap_NO_TRANSACTIONS))
@@ -51,7 +51,7 @@ func BenchmarkCoverage(b *testing.B) {
 		t, answers := NewTracker(l), []Answer{{Result: &model.Result{}, Scope: l.NewScope(spec, nil)}}
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				t.ComputeCoverage(answers, statuses, nil, ChainTime{Clock: now + layout.SecondsPerHour/2, Median: now})
+				t.ComputeCoverage(answers, statuses, nil, ChainTime{Clock: now + cell.SecondsPerHour/2, Median: now})
 			}
 		})
 	}

@@ -197,7 +197,7 @@ func (s *Status) addSummary(index int32, store *layout.Store, summary *wire.Summ
 	if summary.HasPendingReturns {
 		s.UndatedReturns = append(s.UndatedReturns, index)
 	}
-	unreportedSince := summary.RecordedThrough + legacySilentDays*layout.HoursPerDay*layout.SecondsPerHour
+	unreportedSince := summary.RecordedThrough + legacySilentDays*cell.HoursPerDay*cell.SecondsPerHour
 	if summary.RecordedThrough > 0 && summary.ReleasedThrough > unreportedSince {
 		first, last := store.GetDay(unreportedSince)-1, store.GetDay(summary.ReleasedThrough)-1
 		s.addGap(index, int32(first), int32(last), wire.Gap_NO_TRANSACTIONS)

@@ -10,9 +10,7 @@ import (
 )
 
 const (
-	HoursPerDay    = 24
-	SecondsPerHour = 3600
-	slotChunkDays  = 32
+	slotChunkDays = 32
 )
 
 // Calendar is a chain.Calendar that several stores share, with a cache of the days that scans have read.
@@ -63,17 +61,18 @@ func (c *Calendar) GetHours(day cell.Day) *DayHours {
 		_, offset := hour.Start.In(location).Zone()
 		hours.Slots |= 1 << hour.Slot
 		hours.UTCStart[hour.Slot], hours.utcEnd[hour.Slot] = hour.Start.Unix(), hour.End.Unix()
-		hours.LocalStart[hour.Slot] = (hour.Start.Unix() + int64(offset)) / SecondsPerHour * SecondsPerHour
+		hours.LocalStart[hour.Slot] = (hour.Start.Unix() + int64(offset)) / cell.SecondsPerHour * cell.SecondsPerHour
 	}
 	for slot := range cell.NoSlot {
 		switch {
 		case hours.Slots.Has(int(slot)):
-		case slot < HoursPerDay:
+		case slot < cell.HoursPerDay:
 			utcStart, _ := c.Rules.GetSlotBounds(day, slot)
 			localStart, _ := chain.Calendar{{TimeZone: "UTC", StartHour: c.GetStartHour(day)}}.GetSlotBounds(day, slot)
 			hours.UTCStart[slot], hours.LocalStart[slot] = utcStart.Unix(), localStart.Unix()
 		default:
-			hours.UTCStart[slot], hours.LocalStart[slot] = hours.UTCStart[slot-HoursPerDay], hours.LocalStart[slot-HoursPerDay]
+			hour := slot - cell.HoursPerDay
+			hours.UTCStart[slot], hours.LocalStart[slot] = hours.UTCStart[hour], hours.LocalStart[hour]
 		}
 	}
 	c.days.Store(day, hours)

@@ -63,7 +63,6 @@ const (
 func (s DimensionSet) Has(d Dimension) bool { return s>>d&1 != 0 }
 
 const (
-	DaysPerWeek = 7
 	// yearFactor combines a year and a number within it into one ascending value.
 	yearFactor = 100
 )
@@ -94,7 +93,7 @@ func FormatTime(catalog *chain.Catalog, d Dimension, value int64) string {
 	case DimensionUTCHour:
 		return time.Unix(value, 0).UTC().Format(time.RFC3339)
 	case DimensionDayOfWeek:
-		return strings.ToLower(time.Weekday((catalog.WeekStart + int(value)) % DaysPerWeek).String())
+		return strings.ToLower(time.Weekday((catalog.WeekStart + int(value)) % cell.DaysPerWeek).String())
 	case DimensionMonth:
 		return fmt.Sprintf("%d-%02d", value/yearFactor, value%yearFactor)
 	case DimensionFiscalWeek:

@@ -73,7 +73,7 @@ func (s *Scanner) addOverlap(total []int64, target *columnTarget, destination si
 
 // addToEachHour adds sums without an hour to the first hidden group of each record that may hold a part of them.
 func (s *Scanner) addToEachHour(target *columnTarget, sideOffset, index int) {
-	p, slots := s.plan, s.plan.slots&(1<<layout.HoursPerDay-1)
+	p, slots := s.plan, s.plan.slots&(1<<cell.HoursPerDay-1)
 	if !p.Spec.HasBounds || target.group == storeFootfallGroup {
 		return
 	}

@@ -44,7 +44,7 @@ func (p *Plan) estimateTask(t *Task) (cost time.Duration) {
 	}
 	switch t.axis {
 	case sums.BySlot:
-		laneCount = layout.HoursPerDay
+		laneCount = cell.HoursPerDay
 	case sums.ByStore:
 		laneCount = t.Stores.StoreCount
 	}

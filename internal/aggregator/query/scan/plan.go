@@ -62,7 +62,7 @@ func NewPlan(l *layout.Layout, spec *querypb.Spec) *Plan {
 		Scope: l.NewScope(spec, offsets), layout: l, Spec: spec, offsets: offsets,
 		dimensions: layout.DimensionSet(spec.Dimensions), slots: block.AllSlots,
 	}
-	hours := block.SlotSet(spec.Hours) | block.SlotSet(spec.Hours)<<layout.HoursPerDay
+	hours := block.SlotSet(spec.Hours) | block.SlotSet(spec.Hours)<<cell.HoursPerDay
 	if hours != 0 && hours != block.HourSlots {
 		p.slots = hours
 	}

@@ -196,7 +196,7 @@ func resolveHours(hours []int, spec *querypb.Spec) error {
 		return newEmptyFilterError(model.DimensionHourOfDay)
 	}
 	for _, hour := range hours {
-		if hour < 0 || hour >= layout.HoursPerDay {
+		if hour < 0 || hour >= cell.HoursPerDay {
 			return newInvalidError("filter.hour_of_day has %d, which is not from 0 to 23", hour)
 		}
 		spec.Hours |= 1 << hour
@@ -259,7 +259,7 @@ func IsValidSpec(l *layout.Layout, spec *querypb.Spec) bool {
 	c := l.Catalog
 	return min(spec.CompareDays, spec.AlsoCompareDays) >= 0 &&
 		slices.IsSorted([]int32{max(spec.CompareDays, spec.AlsoCompareDays), spec.FirstDay, spec.LastDay}) &&
-		spec.LastDay <= int32(cell.MaxDay) && isValidTop(spec) && spec.Hours < 1<<layout.HoursPerDay &&
+		spec.LastDay <= int32(cell.MaxDay) && isValidTop(spec) && spec.Hours < 1<<cell.HoursPerDay &&
 		isAscending(spec.Regions, len(c.Regions)) && isAscending(spec.Stores, len(c.Stores)) &&
 		isAscending(spec.Departments, len(c.Departments)) && isAscending(spec.Categories, len(c.Products)) &&
 		isAscending(spec.StoreGroups, len(c.StoreGroups)) && len(slices.DeleteFunc(attributes, l.HasAttribute)) == 0 &&

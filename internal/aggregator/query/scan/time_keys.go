@@ -54,7 +54,7 @@ func (p *Plan) buildTimeKey(day cell.Day, c *layout.Calendar, slot cell.Slot) ti
 	if p.dimensions.Has(layout.DimensionDay) {
 		first = day
 	} else if p.dimensions.Has(layout.DimensionDayOfWeek) {
-		first += (day - first) % layout.DaysPerWeek
+		first += (day - first) % cell.DaysPerWeek
 	}
 	key := timeKey{int64(first), nullTime, nullTime, nullTime}
 	if slot == cell.NoSlot {
