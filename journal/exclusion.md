@@ -23,16 +23,16 @@ with no sign of it. At most a minority of a shard's replicas has lost data and i
 | Numbered in-sync sets, agreed by consensus | The voters' own disks can be old, so the consensus needs this same recovery. Not built. |
 | The *running* survivor is the evidence, and the records count only when all survivors have them | Chosen. |
 
-The idea is that A need not know its own past if B knows that A never voted without B. So A *pledges* to vote only for what B holds, B *seals* when it has seen
-the pledge and merged A's earlier votes, and A may drop the pledge only after it has seen B unsealed. Each side changes its own phase first and reads the other's
+The idea is that A need not know its own past if B knows that A never voted without B. So A *prepares*: it votes only for what B holds. B *commits* when it has seen
+that and merged A's earlier votes, and A may vote freely again only after it has seen B cancel. Each side changes its own phase first and reads the other's
 with a later probe, as in Dekker's mutual exclusion, so there are no term numbers to roll back. The first sketch had lockstep counters; they were no simpler, and needed
 a rule for adopting a counter after a wipe.
 
-The pledge is enforced by the voter, not by whoever counts. So the excluded replica need not know the protocol, and can be of the previous release.
+The restriction is enforced by the voter, not by whoever counts. So the excluded replica need not know the protocol, and can be of the previous release.
 
 ## The search
 
-`TestExclusionIsSafeInEveryInterleaving` runs the product's own transition functions (`pledge.go`) on three replicas and one write, breadth first, with
+`TestExclusionIsSafeInEveryInterleaving` runs the product's own transition functions (`exclusion_rules.go`) on three replicas and one write, breadth first, with
 unlimited restarts, damage, empty disks, old disks holding any record, and timeouts at any moment.
 
 | Configuration | States | Result |
@@ -41,15 +41,15 @@ unlimited restarts, damage, empty disks, old disks holding any record, and timeo
 | One set; the survivors' reports of each other are arbitrarily stale | 1,733,567 | Safe |
 | Both at once | Stopped at 15 GB after 11 minutes | No violation so far, which proves nothing. The random simulation covers it, and five replicas, moves and promises. |
 
-It found a real bug in the first rules, in 20 steps. A replica came back on an old disk with a record for set {B, C}, recovered correctly through the seal of
+It found a real bug in the first rules, in 20 steps. A replica came back on an old disk with a record for set {B, C}, recovered correctly through the committed set
 {A, B}, and became ready with the stale record still on its disk. That disk now counted as intact, so one more old disk made two records for {B, C}.
 A replica now erases any other record before it is ready. The search also finds the violation when the probe, the merge or the vote rule is removed, and with two lost disks.
 
 Found by argument and not by search:
 
-- Becoming ready announces the recovered head, which is a vote too. A pledged replica waits until the set holds that head.
+- Becoming ready announces the recovered head, which is a vote too. A prepared replica waits until the set holds that head.
 - A promise is a vote once its claimant is reported, so the claimant is withheld from an excluded replica.
-- If a sealed replica is moved out of the shard while cut off, it can later recover an old disk under the old catalog. A move's barrier now fails while a pledge remains.
+- If a replica that has committed is moved out of the shard while cut off, it can later recover an old disk under the old catalog. A move's barrier now fails while an exclusion remains.
 
 ## What it costs when the other survivor dies
 

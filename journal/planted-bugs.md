@@ -16,7 +16,7 @@ Failing seeds, of 0 to 299. Each column includes the changes to its left.
 |---|---|---|---|---|
 | One saved in-sync set is trusted | 1 | 3 | 0 | 31 |
 | Votes count an excluded replica | 0 | 7 | 37 | 28* |
-| A pledge ends without the others' agreement | 0 | 8 | 34 | 28* |
+| An exclusion ends without the others' agreement | 0 | 8 | 34 | 28* |
 | A conflict is confirmed before it is saved | 2 | 136 | Not run | 109* |
 | A move needs only the old majority | 3 | 51 | Not run | 44* |
 

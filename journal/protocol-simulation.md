@@ -92,7 +92,7 @@ The bugs are now a test, `TestPlantedBugsAreCaught`, which rebuilds with `go tes
 | No version jump after a claim that was not unanimous (survived before) | 46 |
 | A claim ignores a voter that is ahead; recovery needs only a majority (in place of the vouch) | 6; 6 |
 | One saved in-sync set is trusted | 1,242 |
-| Votes count an excluded replica; a pledge ends without the others' agreement | 265; 265 |
+| Votes count an excluded replica; an exclusion ends without the others' agreement | 265; 265 |
 | A conflict is confirmed before it is saved | 453 |
 
 One first attempt at a planted bug made two replicas change phase at every message, and the run grew until the system killed it. A seed now fails at a million events.

@@ -25,10 +25,10 @@ type ControlTotals struct {
 // differing fields.
 func (c ControlTotals) findDifferences(received dayTotals) (fewest map[string]int64) {
 	fields := map[string]*int64{"sales_cents": c.SalesCents, "refund_cents": c.RefundCents, "footfall": c.Footfall}
-	for _, view := range received.listTillViews() {
+	for _, candidate := range received.listTillTotals() {
 		differences := map[string]int64{}
 		for name, sum := range map[string]int64{
-			"sales_cents": view.sales.Cents, "refund_cents": view.refundCents, "footfall": view.sales.Count,
+			"sales_cents": candidate.sales.Cents, "refund_cents": candidate.refundCents, "footfall": candidate.sales.Count,
 		} {
 			if control := fields[name]; control != nil && *control != sum {
 				differences[name] = *control - sum

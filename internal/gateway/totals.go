@@ -39,17 +39,17 @@ func (t *voidTotals) add(other voidTotals) {
 	t.Count += other.Count
 }
 
-// tillView is a day's totals as a till may report them.
-type tillView struct {
+// tillTotals is a day's totals as a till may report them.
+type tillTotals struct {
 	sales       voidTotals
 	refundCents int64
 }
 
-// listTillViews returns the totals as the gateway booked them, and then under each other way to count voids. A till
+// listTillTotals returns the totals as the gateway booked them, and then under each other way to count voids. A till
 // counts the voids of the same day's sales all as cancellations or all as refunds. Its report has a sale that was
 // voided on a later day if it was printed before the void. It counts the voids of earlier days' sales as refunds, or
 // not at all.
-func (t dayTotals) listTillViews() (views []tillView) {
+func (t dayTotals) listTillTotals() (candidates []tillTotals) {
 	negate := func(v voidTotals) voidTotals { return voidTotals{-v.Cents, -v.Count} }
 	sameDay := t.Cancellations
 	sameDay.add(negate(t.LaterCancellations))
@@ -59,11 +59,11 @@ func (t dayTotals) listTillViews() (views []tillView) {
 				sales := voidTotals{t.Sales[cell.SalesCents], t.Sales[cell.Footfall]}
 				sales.add(shift)
 				sales.add(later)
-				views = append(views, tillView{sales, t.Paid.Cents + shift.Cents + earlierCents})
+				candidates = append(candidates, tillTotals{sales, t.Paid.Cents + shift.Cents + earlierCents})
 			}
 		}
 	}
-	return slices.Compact(views)
+	return slices.Compact(candidates)
 }
 
 type dailyTotals map[cell.Day]dayTotals

@@ -12,23 +12,24 @@ import (
 	"time"
 )
 
-// newSingleSlot returns the AcquireSlotFunc of one slot without a lease, and the channel that holds it while taken.
-func newSingleSlot() (AcquireSlotFunc, chan struct{}) {
-	slots := make(chan struct{}, 1)
+// newSinglePermit returns the AcquirePermitFunc of one permit without a lease, and the channel that holds it while
+// taken.
+func newSinglePermit() (AcquirePermitFunc, chan struct{}) {
+	permits := make(chan struct{}, 1)
 	return func() func() {
-		slots <- struct{}{}
-		return sync.OnceFunc(func() { <-slots })
-	}, slots
+		permits <- struct{}{}
+		return sync.OnceFunc(func() { <-permits })
+	}, permits
 }
 
 func TestStartedHandshakeOvertakesNewOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		acquireSlot, _ := newSingleSlot()
-		limiter, releaseFirst := newHandshakeLimiter(acquireSlot), acquireSlot()
+		acquirePermit, _ := newSinglePermit()
+		limiter, releaseFirst := newHandshakeLimiter(acquirePermit), acquirePermit()
 		var order []string
 		for range 3 {
 			go func() {
-				if release, err := limiter.acquireFirstSlot(t.Context()); err == nil {
+				if release, err := limiter.acquireFirstPermit(t.Context()); err == nil {
 					order = append(order, "new")
 					release()
 				}
@@ -36,7 +37,7 @@ func TestStartedHandshakeOvertakesNewOnes(t *testing.T) {
 		}
 		synctest.Wait()
 		go func() {
-			defer acquireSlot()()
+			defer acquirePermit()()
 			order = append(order, "started")
 		}()
 		synctest.Wait()
@@ -52,7 +53,7 @@ func TestNewHandshakeIsRefusedAfterMaxHandshakeWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter, start := newHandshakeLimiter(nil), time.Now()
 		limiter.entrance <- struct{}{}
-		_, err := limiter.acquireFirstSlot(t.Context())
+		_, err := limiter.acquireFirstPermit(t.Context())
 		if !errors.Is(err, ErrHandshakeQueueTimeout) || time.Since(start) != maxHandshakeWait {
 			t.Errorf("got %v after %s, expected %v after %s", err, time.Since(start), ErrHandshakeQueueTimeout, maxHandshakeWait)
 		}
@@ -76,16 +77,16 @@ func TestClosedConnectionLeavesHandshakeQueue(t *testing.T) {
 	})
 }
 
-func TestConnectionHoldsSlotOnlyBetweenReads(t *testing.T) {
+func TestConnectionHoldsPermitOnlyBetweenReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		acquireSlot, slots := newSingleSlot()
+		acquirePermit, permits := newSinglePermit()
 		client, server := net.Pipe()
-		connection := &throttledConnection{Conn: server, reader: bufio.NewReader(server), acquireSlot: acquireSlot}
-		expectSlotCount := func(step string, expected int) {
+		connection := &throttledConnection{Conn: server, reader: bufio.NewReader(server), acquirePermit: acquirePermit}
+		expectPermitCount := func(step string, expected int) {
 			t.Helper()
 			synctest.Wait()
-			if len(slots) != expected {
-				t.Errorf("%s: %d slots are taken, expected %d", step, len(slots), expected)
+			if len(permits) != expected {
+				t.Errorf("%s: %d permits are taken, expected %d", step, len(permits), expected)
 			}
 		}
 		readText := func(expected string) {
@@ -95,21 +96,21 @@ func TestConnectionHoldsSlotOnlyBetweenReads(t *testing.T) {
 			}
 		}
 		go func() {
-			if err := newHandshakeLimiter(acquireSlot).admitConnection(t.Context(), connection); err != nil {
+			if err := newHandshakeLimiter(acquirePermit).admitConnection(t.Context(), connection); err != nil {
 				t.Error(err)
 			}
 		}()
-		expectSlotCount("before the hello", 0)
+		expectPermitCount("before the hello", 0)
 		_, _ = client.Write([]byte("hello"))
-		expectSlotCount("after the hello", 1)
+		expectPermitCount("after the hello", 1)
 		readText("hello")
 		connection.isSecured = true
 		go readText("push")
-		expectSlotCount("during a read", 0)
+		expectPermitCount("during a read", 0)
 		_, _ = client.Write([]byte("push"))
-		expectSlotCount("after a read", 1)
+		expectPermitCount("after a read", 1)
 		client.Close()
 		_, _ = connection.Read(make([]byte, 1))
-		expectSlotCount("after the end of the stream", 0)
+		expectPermitCount("after the end of the stream", 0)
 	})
 }

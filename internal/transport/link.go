@@ -13,13 +13,13 @@ import (
 
 const (
 	maxQueuedMessages = 8192
-	// maxQueuedBytes admits one more message of any size while a lane holds less.
+	// maxQueuedBytes admits one more message of any size while a queue holds less.
 	maxQueuedBytes = 128 << 20
 	reopenDelay    = 20 * time.Millisecond
 )
 
-// Link is this node's end of the connections to one peer. Each lane, and sub-queries, has its own TCP connection, so
-// that a bulk transfer never delays a probe.
+// Link is this node's end of the connections to one peer. Each priority, and sub-queries, has its own TCP connection,
+// so that a bulk transfer never delays a probe.
 type Link struct {
 	live       liveQueue
 	backlog    *transferQueue
@@ -31,7 +31,7 @@ type Link struct {
 // NewLink connects to the peer at address, and reconnects until Close. A nil dial uses TCP.
 func NewLink(address string, config *tls.Config, dial DialFunc) (*Link, error) {
 	ctx, stop := context.WithCancel(context.Background())
-	var clients [wire.LaneCount + 1]wire.PeerClient
+	var clients [wire.PriorityCount + 1]wire.PeerClient
 	for index := range clients {
 		connection, err := newPeerClient(address, config, dial)
 		if err != nil {
@@ -42,20 +42,20 @@ func NewLink(address string, config *tls.Config, dial DialFunc) (*Link, error) {
 		connection.Connect()
 		clients[index] = wire.NewPeerClient(connection)
 	}
-	link := &Link{backlog: newTransferQueue(), callClient: clients[wire.LaneCount], stop: stop}
+	link := &Link{backlog: newTransferQueue(), callClient: clients[wire.PriorityCount], stop: stop}
 	link.live.messages = make(chan transfer, maxQueuedMessages)
-	go runStreams(ctx, clients[wire.LaneLive], link.live.runStream)
-	go runStreams(ctx, clients[wire.LaneBacklog], link.backlog.runStream)
+	go runStreams(ctx, clients[wire.PriorityLive], link.live.runStream)
+	go runStreams(ctx, clients[wire.PriorityBacklog], link.backlog.runStream)
 	return link, nil
 }
 
 // Close ends the connections.
 func (l *Link) Close() { l.stop() }
 
-// Send queues message, which the caller must not change afterward. It drops the message if the lane is full or the
+// Send queues message, which the caller must not change afterward. It drops the message if the queue is full or the
 // peer unreachable; the peer then catches up by anti-entropy.
-func (l *Link) Send(lane wire.Lane, message *wire.PeerMessage) {
-	if lane == wire.LaneBacklog {
+func (l *Link) Send(priority wire.Priority, message *wire.PeerMessage) {
+	if priority == wire.PriorityBacklog {
 		l.backlog.addMessage(message)
 	} else {
 		l.live.addMessage(message)
@@ -73,7 +73,7 @@ func (l *Link) CallFleet(ctx context.Context, request *wire.FleetRequest) (*wire
 	return l.callClient.CallFleet(ctx, request)
 }
 
-// streamRunner sends a lane's messages on one stream until it breaks. cancel ends ctx.
+// streamRunner sends a queue's messages on one stream until it breaks. cancel ends ctx.
 type streamRunner func(ctx context.Context, cancel context.CancelFunc, client wire.PeerClient)
 
 func runStreams(ctx context.Context, client wire.PeerClient, runStream streamRunner) {
@@ -85,7 +85,7 @@ func runStreams(ctx context.Context, client wire.PeerClient, runStream streamRun
 	}
 }
 
-// liveQueue is the live lane. Its messages are soon outdated, so a broken stream discards them.
+// liveQueue is the live queue. Its messages are soon outdated, so a broken stream discards them.
 type liveQueue struct {
 	messages    chan transfer
 	queuedBytes atomic.Int64

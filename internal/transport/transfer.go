@@ -19,7 +19,7 @@ const (
 	maxUnconfirmedFragments = 1024
 )
 
-// transferQueue is the backlog lane. It keeps each message until the peer has it, and resumes after a reset.
+// transferQueue is the backlog queue. It keeps each message until the peer has it, and resumes after a reset.
 type transferQueue struct {
 	added chan struct{}
 
@@ -43,7 +43,7 @@ func newTransferQueue() *transferQueue {
 }
 
 // addMessage drops a repair whose start is already on its way: the peer repeats its fetch while a slow one is in
-// transit. Like the live lane, it drops what does not fit and what is meant for an unreachable peer.
+// transit. Like the live queue, it drops what does not fit and what is meant for an unreachable peer.
 func (q *transferQueue) addMessage(message *wire.PeerMessage) {
 	size := proto.Size(message)
 	q.mutex.Lock()

@@ -28,7 +28,7 @@ func (l *Link) GetTransferState() (fragmentCount uint64, isIncomplete bool) {
 	return l.receiver.fragmentCount, l.receiver.assembler.GetSize() > 0
 }
 
-// ReceiveTransfers serves the peer's backlog lane, and passes each message to handle.
+// ReceiveTransfers serves the peer's backlog queue, and passes each message to handle.
 func (l *Link) ReceiveTransfers(stream wire.Peer_TransferServer, handle func(*wire.PeerMessage) error) error {
 	progress := l.receiver.adoptStream(stream)
 	for {

@@ -9,11 +9,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -23,58 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Pledge_Phase int32
+type Exclusion_Phase int32
 
 const (
-	Pledge_NONE       Pledge_Phase = 0
-	Pledge_PROPOSED   Pledge_Phase = 1
-	Pledge_PLEDGED    Pledge_Phase = 2
-	Pledge_SEALED     Pledge_Phase = 3
-	Pledge_CANCELLING Pledge_Phase = 4
+	Exclusion_NONE       Exclusion_Phase = 0
+	Exclusion_PROPOSED   Exclusion_Phase = 1
+	Exclusion_PREPARED   Exclusion_Phase = 2
+	Exclusion_COMMITTED  Exclusion_Phase = 3
+	Exclusion_CANCELLING Exclusion_Phase = 4
 )
 
-// Enum value maps for Pledge_Phase.
+// Enum value maps for Exclusion_Phase.
 var (
-	Pledge_Phase_name = map[int32]string{
+	Exclusion_Phase_name = map[int32]string{
 		0: "NONE",
 		1: "PROPOSED",
-		2: "PLEDGED",
-		3: "SEALED",
+		2: "PREPARED",
+		3: "COMMITTED",
 		4: "CANCELLING",
 	}
-	Pledge_Phase_value = map[string]int32{
+	Exclusion_Phase_value = map[string]int32{
 		"NONE":       0,
 		"PROPOSED":   1,
-		"PLEDGED":    2,
-		"SEALED":     3,
+		"PREPARED":   2,
+		"COMMITTED":  3,
 		"CANCELLING": 4,
 	}
 )
 
-func (x Pledge_Phase) Enum() *Pledge_Phase {
-	p := new(Pledge_Phase)
+func (x Exclusion_Phase) Enum() *Exclusion_Phase {
+	p := new(Exclusion_Phase)
 	*p = x
 	return p
 }
 
-func (x Pledge_Phase) String() string {
+func (x Exclusion_Phase) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Pledge_Phase) Descriptor() protoreflect.EnumDescriptor {
+func (Exclusion_Phase) Descriptor() protoreflect.EnumDescriptor {
 	return file_peer_proto_enumTypes[0].Descriptor()
 }
 
-func (Pledge_Phase) Type() protoreflect.EnumType {
+func (Exclusion_Phase) Type() protoreflect.EnumType {
 	return &file_peer_proto_enumTypes[0]
 }
 
-func (x Pledge_Phase) Number() protoreflect.EnumNumber {
+func (x Exclusion_Phase) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Pledge_Phase.Descriptor instead.
-func (Pledge_Phase) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Exclusion_Phase.Descriptor instead.
+func (Exclusion_Phase) EnumDescriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{5, 0}
 }
 
@@ -464,8 +465,8 @@ func (x *Status) GetState() *ReplicaState {
 
 // ReplicaState is the rarely changing part of a replica's protocol state. It is also the payload of the file "replica".
 type ReplicaState struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Pledges []*Pledge              `protobuf:"bytes,1,rep,name=pledges,proto3" json:"pledges,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Exclusions []*Exclusion           `protobuf:"bytes,1,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
 	// By store code.
 	Conflicts map[uint32]*Conflict `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The sender has fsynced conflicts.
@@ -504,9 +505,9 @@ func (*ReplicaState) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *ReplicaState) GetPledges() []*Pledge {
+func (x *ReplicaState) GetExclusions() []*Exclusion {
 	if x != nil {
-		return x.Pledges
+		return x.Exclusions
 	}
 	return nil
 }
@@ -525,11 +526,11 @@ func (x *ReplicaState) GetIsSaved() bool {
 	return false
 }
 
-// Pledge is a replica's part in the exclusion of silent replicas from one shard. Both lists hold aggregator ids.
-type Pledge struct {
+// Exclusion is a replica's part in the exclusion of silent replicas from one shard. Both lists hold aggregator ids.
+type Exclusion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Phase Pledge_Phase           `protobuf:"varint,2,opt,name=phase,proto3,enum=storesum.v1.Pledge_Phase" json:"phase,omitempty"`
+	Phase Exclusion_Phase        `protobuf:"varint,2,opt,name=phase,proto3,enum=storesum.v1.Exclusion_Phase" json:"phase,omitempty"`
 	// The in-sync set that phase refers to.
 	InSync []string `protobuf:"bytes,3,rep,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`
 	// The in-sync set that is, or may be, on the sender's disk.
@@ -538,20 +539,20 @@ type Pledge struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pledge) Reset() {
-	*x = Pledge{}
+func (x *Exclusion) Reset() {
+	*x = Exclusion{}
 	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pledge) String() string {
+func (x *Exclusion) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pledge) ProtoMessage() {}
+func (*Exclusion) ProtoMessage() {}
 
-func (x *Pledge) ProtoReflect() protoreflect.Message {
+func (x *Exclusion) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -563,33 +564,33 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
-func (*Pledge) Descriptor() ([]byte, []int) {
+// Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
+func (*Exclusion) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Pledge) GetShard() uint32 {
+func (x *Exclusion) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *Pledge) GetPhase() Pledge_Phase {
+func (x *Exclusion) GetPhase() Exclusion_Phase {
 	if x != nil {
 		return x.Phase
 	}
-	return Pledge_NONE
+	return Exclusion_NONE
 }
 
-func (x *Pledge) GetInSync() []string {
+func (x *Exclusion) GetInSync() []string {
 	if x != nil {
 		return x.InSync
 	}
 	return nil
 }
 
-func (x *Pledge) GetSaved() []string {
+func (x *Exclusion) GetSaved() []string {
 	if x != nil {
 		return x.Saved
 	}
@@ -811,25 +812,26 @@ const file_peer_proto_rawDesc = "" +
 	"\aentries\x18\x03 \x03(\v2\x12.storesum.v1.EntryR\aentries\x12\x19\n" +
 	"\bprobe_id\x18\x04 \x01(\x04R\aprobeId\x12+\n" +
 	"\x11probe_incarnation\x18\x05 \x01(\x06R\x10probeIncarnation\x12/\n" +
-	"\x05state\x18\x06 \x01(\v2\x19.storesum.v1.ReplicaStateR\x05state\"\xf5\x01\n" +
-	"\fReplicaState\x12-\n" +
-	"\apledges\x18\x01 \x03(\v2\x13.storesum.v1.PledgeR\apledges\x12F\n" +
+	"\x05state\x18\x06 \x01(\v2\x19.storesum.v1.ReplicaStateR\x05state\"\xfe\x01\n" +
+	"\fReplicaState\x126\n" +
+	"\n" +
+	"exclusions\x18\x01 \x03(\v2\x16.storesum.v1.ExclusionR\n" +
+	"exclusions\x12F\n" +
 	"\tconflicts\x18\x02 \x03(\v2(.storesum.v1.ReplicaState.ConflictsEntryR\tconflicts\x12\x19\n" +
 	"\bis_saved\x18\x03 \x01(\bR\aisSaved\x1aS\n" +
 	"\x0eConflictsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.storesum.v1.ConflictR\x05value:\x028\x01\"\xc8\x01\n" +
-	"\x06Pledge\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
-	"\x05phase\x18\x02 \x01(\x0e2\x19.storesum.v1.Pledge.PhaseR\x05phase\x12\x17\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.storesum.v1.ConflictR\x05value:\x028\x01\"\xd2\x01\n" +
+	"\tExclusion\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x1c.storesum.v1.Exclusion.PhaseR\x05phase\x12\x17\n" +
 	"\ain_sync\x18\x03 \x03(\tR\x06inSync\x12\x14\n" +
-	"\x05saved\x18\x04 \x03(\tR\x05saved\"H\n" +
+	"\x05saved\x18\x04 \x03(\tR\x05saved\"L\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
-	"\bPROPOSED\x10\x01\x12\v\n" +
-	"\aPLEDGED\x10\x02\x12\n" +
-	"\n" +
-	"\x06SEALED\x10\x03\x12\x0e\n" +
+	"\bPROPOSED\x10\x01\x12\f\n" +
+	"\bPREPARED\x10\x02\x12\r\n" +
+	"\tCOMMITTED\x10\x03\x12\x0e\n" +
 	"\n" +
 	"CANCELLING\x10\x04\"\x9b\x02\n" +
 	"\x05Entry\x12\x14\n" +
@@ -870,13 +872,13 @@ func file_peer_proto_rawDescGZIP() []byte {
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_peer_proto_goTypes = []any{
-	(Pledge_Phase)(0),    // 0: storesum.v1.Pledge.Phase
+	(Exclusion_Phase)(0), // 0: storesum.v1.Exclusion.Phase
 	(*Payload)(nil),      // 1: storesum.v1.Payload
 	(*PeerMessage)(nil),  // 2: storesum.v1.PeerMessage
 	(*Probe)(nil),        // 3: storesum.v1.Probe
 	(*Status)(nil),       // 4: storesum.v1.Status
 	(*ReplicaState)(nil), // 5: storesum.v1.ReplicaState
-	(*Pledge)(nil),       // 6: storesum.v1.Pledge
+	(*Exclusion)(nil),    // 6: storesum.v1.Exclusion
 	(*Entry)(nil),        // 7: storesum.v1.Entry
 	(*Fetch)(nil),        // 8: storesum.v1.Fetch
 	nil,                  // 9: storesum.v1.ReplicaState.ConflictsEntry
@@ -897,9 +899,9 @@ var file_peer_proto_depIdxs = []int32{
 	10, // 5: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
 	7,  // 6: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
 	5,  // 7: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
-	6,  // 8: storesum.v1.ReplicaState.pledges:type_name -> storesum.v1.Pledge
+	6,  // 8: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
 	9,  // 9: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
-	0,  // 10: storesum.v1.Pledge.phase:type_name -> storesum.v1.Pledge.Phase
+	0,  // 10: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
 	11, // 11: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
 	12, // 12: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
 	2,  // 13: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage

@@ -6,14 +6,14 @@ import (
 	"time"
 )
 
-// Lane separates small, urgent work from bulk work, on disk and between peers.
-type Lane int
+// Priority separates small, urgent work from bulk work, on disk and between peers.
+type Priority int
 
-// The lanes.
+// The priorities.
 const (
-	LaneLive Lane = iota
-	LaneBacklog
-	LaneCount
+	PriorityLive Priority = iota
+	PriorityBacklog
+	PriorityCount
 )
 
 // MaxPendingInterval is the longest time between two pending messages.

@@ -23,7 +23,7 @@ type loadReport struct {
 	lastLatency time.Duration
 }
 
-// sendLoad sends requests at rate for duration. Each waits for barrierDelay, then holds a slot for requestCost.
+// sendLoad sends requests at rate for duration. Each waits for barrierDelay, then holds a permit for requestCost.
 func sendLoad(t *testing.T, b *Budget, rate int, duration, barrierDelay time.Duration) (report loadReport) {
 	var group sync.WaitGroup
 	var mutex sync.Mutex
@@ -37,9 +37,9 @@ func sendLoad(t *testing.T, b *Budget, rate int, duration, barrierDelay time.Dur
 		group.Go(func() {
 			defer reservation.Release()
 			time.Sleep(barrierDelay)
-			slot, _ := reservation.AcquireSlot(t.Context(), Interactive)
+			permit, _ := reservation.AcquirePermit(t.Context(), Interactive)
 			time.Sleep(requestCost)
-			slot.Release()
+			permit.Release()
 			mutex.Lock()
 			defer mutex.Unlock()
 			if time.Now().Before(end) {
@@ -99,7 +99,7 @@ func TestLargeRequestsLeaveMemoryForSmallOnes(t *testing.T) {
 	}
 }
 
-// A page takes a slot for each of several steps, and only one of them is long.
+// A page takes a permit for each of several steps, and only one of them is long.
 func TestLaterStepsDoNotWaitForNewerRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount, stepCost = 100, requestCost / 40
@@ -112,9 +112,9 @@ func TestLaterStepsDoNotWaitForNewerRequests(t *testing.T) {
 			group.Go(func() {
 				defer reservation.Release()
 				for _, cost := range []time.Duration{stepCost, requestCost - 3*stepCost, stepCost, stepCost} {
-					slot, _ := reservation.AcquireSlot(t.Context(), Interactive)
+					permit, _ := reservation.AcquirePermit(t.Context(), Interactive)
 					time.Sleep(cost)
-					slot.Release()
+					permit.Release()
 				}
 				latencies[index] = time.Since(start)
 			})
@@ -128,19 +128,19 @@ func TestLaterStepsDoNotWaitForNewerRequests(t *testing.T) {
 	})
 }
 
-func TestCancelledWaiterKeepsNoSlot(t *testing.T) {
+func TestCancelledWaiterKeepsNoPermit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reservation, _ := New(1, nil).AdmitRequest()
 		for range 100 {
-			slot, isAcquired := reservation.TryAcquireSlot(Bulk)
+			permit, isAcquired := reservation.TryAcquirePermit(Bulk)
 			if !isAcquired {
-				t.Fatal("the only slot is in use after every holder has released it")
+				t.Fatal("the only permit is in use after every holder has released it")
 			}
 			// The timeout and the release are simultaneous, so either may reach the waiter first.
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-			time.AfterFunc(time.Millisecond, slot.Release)
-			slot, _ = reservation.AcquireSlot(ctx, Bulk)
-			slot.Release()
+			time.AfterFunc(time.Millisecond, permit.Release)
+			permit, _ = reservation.AcquirePermit(ctx, Bulk)
+			permit.Release()
 			cancel()
 			time.Sleep(time.Millisecond)
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestIngestSlotEndsAtReleaseOrAfterLease(t *testing.T) {
+func TestIngestPermitEndsAtReleaseOrAfterLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, start := New(4, nil), time.Now()
 		expectElapsed := func(step string, expected time.Duration) {
@@ -15,16 +15,16 @@ func TestIngestSlotEndsAtReleaseOrAfterLease(t *testing.T) {
 				t.Errorf("%s: acquired after %s, expected %s", step, elapsed, expected)
 			}
 		}
-		releaseFirst, releaseSecond := b.AcquireIngestSlot(), b.AcquireIngestSlot()
+		releaseFirst, releaseSecond := b.AcquireIngestPermit(), b.AcquireIngestPermit()
 		releaseFirst()
 		releaseFirst()
-		b.AcquireIngestSlot()
-		expectElapsed("a released slot", 0)
-		b.AcquireIngestSlot()
-		b.AcquireIngestSlot()
-		expectElapsed("two slots that were never released", leaseDuration)
+		b.AcquireIngestPermit()
+		expectElapsed("a released permit", 0)
+		b.AcquireIngestPermit()
+		b.AcquireIngestPermit()
+		expectElapsed("two permits that were never released", leaseDuration)
 		releaseSecond()
-		b.AcquireIngestSlot()
+		b.AcquireIngestPermit()
 		expectElapsed("after a release that followed its lease", 2*leaseDuration)
 	})
 }

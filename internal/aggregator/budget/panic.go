@@ -11,7 +11,7 @@ import (
 
 // CatchPanic calls read, and turns its panic into a refusal.Internal that fails only this request. Ending the process
 // instead would let failover carry the same request to every replica. read must change no stored state, release its
-// slots by defer, and start its goroutines in a conc.WaitGroup, which passes their panics on, or under CatchPanic.
+// permits by defer, and start its goroutines in a conc.WaitGroup, which passes their panics on, or under CatchPanic.
 func (b *Budget) CatchPanic(read func() error) (err error) {
 	recovered := panics.Try(func() { err = read() })
 	if recovered == nil {

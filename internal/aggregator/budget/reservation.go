@@ -10,7 +10,7 @@ import (
 const (
 	// costAverageCount is about the number of requests that Budget.meanCost averages.
 	costAverageCount = 32
-	// leaseDuration is how long one holder can keep others from an interactive slot. Work that was underestimated, such
+	// leaseDuration is how long one holder can keep others from an interactive permit. Work that was underestimated, such
 	// as a read that waits for the disk, then shares the cores with the queue instead of blocking it.
 	leaseDuration = 5 * time.Millisecond
 )
@@ -24,8 +24,8 @@ type Reservation struct {
 	isReleased    bool
 	usedBytes     int
 	bulkCost      time.Duration
-	// slotTime is how long the request has held interactive slots.
-	slotTime time.Duration
+	// permitTime is how long the request has held interactive permits.
+	permitTime time.Duration
 }
 
 // Release returns everything that the request has reserved.
@@ -39,8 +39,8 @@ func (r *Reservation) Release() {
 	b.inFlight.Dec()
 	if r.class == Interactive {
 		b.interactiveCount--
-		// The cap keeps one request that was paused while it held a slot from distorting the mean.
-		b.meanCost += (min(r.slotTime, 4*targetBacklog) - b.meanCost) / costAverageCount
+		// The cap keeps one request that was paused while it held a permit from distorting the mean.
+		b.meanCost += (min(r.permitTime, 4*targetBacklog) - b.meanCost) / costAverageCount
 	}
 }
 
@@ -98,12 +98,12 @@ func (r *Reservation) ReserveBulk(cost time.Duration) error {
 	if r.isReleased {
 		return context.Canceled
 	}
-	slotCount := time.Duration(b.GetSlotCount(Bulk))
+	permitCount := time.Duration(b.GetPermitCount(Bulk))
 	// With this cap, the largest request neither is refused by an idle node nor locks out the others.
-	cost = min(cost, maxBulkBacklog*slotCount/4-r.bulkCost)
+	cost = min(cost, maxBulkBacklog*permitCount/4-r.bulkCost)
 	if r.class == Interactive {
-		if b.bulkCost+cost > maxBulkBacklog*slotCount {
-			return b.shedForCPU(Bulk, b.bulkCost/slotCount)
+		if b.bulkCost+cost > maxBulkBacklog*permitCount {
+			return b.shedForCPU(Bulk, b.bulkCost/permitCount)
 		}
 		r.class = Bulk
 		b.interactiveCount--
@@ -113,83 +113,84 @@ func (r *Reservation) ReserveBulk(cost time.Duration) error {
 	return nil
 }
 
-// Slot is the right to compute on one goroutine. Its holder must not wait for the network or for another slot.
-type Slot struct {
-	// QueueTime is how long AcquireSlot waited.
+// Permit is the right to compute on one goroutine. Its holder must not wait for the network or for another permit.
+type Permit struct {
+	// QueueTime is how long AcquirePermit waited.
 	QueueTime   time.Duration
 	reservation *Reservation
 	class       Class
 	start       time.Time
-	// lease and released are set for Interactive. Once lease has fired, its function frees the slot.
+	// lease and released are set for Interactive. Once lease has fired, its function frees the permit.
 	lease    *time.Timer
 	released chan struct{}
 }
 
-// TryAcquireSlot returns a slot if one is free.
-func (r *Reservation) TryAcquireSlot(class Class) (Slot, bool) {
-	isAcquired := r.budget.slots[class].tryAcquireSlot()
+// TryAcquirePermit returns a permit if one is free.
+func (r *Reservation) TryAcquirePermit(class Class) (Permit, bool) {
+	isAcquired := r.budget.permits[class].tryAcquirePermit()
 	if !isAcquired {
-		return Slot{}, false
+		return Permit{}, false
 	}
-	return r.startSlot(class), true
+	return r.startPermit(class), true
 }
 
-// AcquireSlot waits for a slot. It fails only if ctx ends. Interactive slots go to requests in order of admission, so
-// that a request does not wait behind newer ones at each of its steps. Bulk requests take turns.
-func (r *Reservation) AcquireSlot(ctx context.Context, class Class) (Slot, error) {
-	slot, isAcquired := r.TryAcquireSlot(class)
+// AcquirePermit waits for a permit. It fails only if ctx ends. Interactive permits go to requests in order of
+// admission, so that a request does not wait behind newer ones at each of its steps. Bulk requests take turns.
+func (r *Reservation) AcquirePermit(ctx context.Context, class Class) (Permit, error) {
+	permit, isAcquired := r.TryAcquirePermit(class)
 	if isAcquired {
-		return slot, nil
+		return permit, nil
 	}
 	arrival, orderTime := time.Now(), r.admissionTime
 	if class == Bulk {
 		orderTime = arrival
 	}
-	if err := r.budget.slots[class].acquireSlot(ctx, orderTime); err != nil {
-		return Slot{}, err
+	if err := r.budget.permits[class].acquirePermit(ctx, orderTime); err != nil {
+		return Permit{}, err
 	}
-	slot = r.startSlot(class)
-	slot.QueueTime = slot.start.Sub(arrival)
-	return slot, nil
+	permit = r.startPermit(class)
+	permit.QueueTime = permit.start.Sub(arrival)
+	return permit, nil
 }
 
-func (r *Reservation) startSlot(class Class) Slot {
-	slot := Slot{reservation: r, class: class, start: time.Now()}
+func (r *Reservation) startPermit(class Class) Permit {
+	permit := Permit{reservation: r, class: class, start: time.Now()}
 	if class == Interactive {
 		released := make(chan struct{})
-		slot.released, slot.lease = released, time.AfterFunc(leaseDuration, func() { r.budget.endLease(released) })
+		permit.released, permit.lease = released, time.AfterFunc(leaseDuration, func() { r.budget.endLease(released) })
 	}
-	return slot
+	return permit
 }
 
-// endLease moves the holder of an interactive slot to an overrun slot, and frees whichever it has once it is released.
+// endLease moves the holder of an interactive permit to an overrun permit, and frees whichever it has once it is
+// released.
 func (b *Budget) endLease(released <-chan struct{}) {
 	select {
 	case <-released:
-		b.slots[Interactive].releaseSlot()
-	case b.overrunSlots <- struct{}{}:
-		b.slots[Interactive].releaseSlot()
+		b.permits[Interactive].releasePermit()
+	case b.overrunPermits <- struct{}{}:
+		b.permits[Interactive].releasePermit()
 		<-released
-		<-b.overrunSlots
+		<-b.overrunPermits
 	}
 }
 
-// Release frees the slot. It does nothing for the zero Slot.
-func (s Slot) Release() {
+// Release frees the permit. It does nothing for the zero Permit.
+func (s Permit) Release() {
 	if s.reservation == nil {
 		return
 	}
 	b := s.reservation.budget
 	if s.class == Bulk {
-		b.slots[Bulk].releaseSlot()
+		b.permits[Bulk].releasePermit()
 		return
 	}
 	isWithinLease := s.lease.Stop()
 	close(s.released)
 	if isWithinLease {
-		b.slots[Interactive].releaseSlot()
+		b.permits[Interactive].releasePermit()
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	s.reservation.slotTime += time.Since(s.start)
+	s.reservation.permitTime += time.Since(s.start)
 }

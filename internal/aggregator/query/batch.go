@@ -86,7 +86,7 @@ func (c *Coordinator) planBatch(
 ) (*batchRun, error) {
 	r := c.newBatchRun(reservation, queries)
 	r.isClockOnly = ctx.Value(clockOnlyKey{}) != nil
-	return r, r.runOnSlot(ctx, budget.Interactive, func() {
+	return r, r.runWithPermit(ctx, budget.Interactive, func() {
 		for index := range queries {
 			r.entries[index] = r.planEntry(&queries[index])
 			if err := r.checkStoresOf(index); err != nil {
@@ -139,7 +139,7 @@ func (r *batchRun) computeSingleResult(ctx context.Context) (*model.Result, erro
 		return nil, entry.err
 	}
 	now := r.readChainTime(ctx)
-	if err := r.runOnSlot(ctx, budget.Interactive, func() { r.addStoreLists(entry, now) }); err != nil {
+	if err := r.runWithPermit(ctx, budget.Interactive, func() { r.addStoreLists(entry, now) }); err != nil {
 		return nil, err
 	}
 	entry.result.Timing = r.getTiming()
@@ -167,7 +167,7 @@ func (r *batchRun) computeBatch(ctx context.Context, knownTag uint64) (*Batch, e
 	}
 	now := r.readChainTime(ctx)
 	batch := &Batch{ChainRevision: r.revision.Catalog.Revision, Directory: r.revision.Directory}
-	err := r.runOnSlot(ctx, budget.Interactive, func() {
+	err := r.runWithPermit(ctx, budget.Interactive, func() {
 		batch.Tag, batch.StoreLists = r.computeTag(now), r.computeCoverage(now)
 		batch.Stores, batch.Versions = r.listVersions()
 	})
@@ -202,7 +202,7 @@ func (r *batchRun) newExecution(entries []*batchEntry) *execution {
 	return x
 }
 
-func (r *batchRun) runRound(ctx context.Context, x *execution) (*partial, error) {
+func (r *batchRun) runRound(ctx context.Context, x *execution) (*shardResult, error) {
 	r.hedgeLimiter.CountRequest()
 	gathered := x.gatherShards(ctx, x.listShards(), nil)
 	r.timing.Queue += gathered.queueTime
@@ -214,7 +214,7 @@ func (r *batchRun) runRound(ctx context.Context, x *execution) (*partial, error)
 	return gathered, errors.Join(ctx.Err(), x.checkGathered(gathered))
 }
 
-func (r *batchRun) setSnapshots(gathered *partial) {
+func (r *batchRun) setSnapshots(gathered *shardResult) {
 	r.statuses, r.unavailable = r.revision.indexStatuses(gathered.statuses), gathered.unavailable
 }
 
@@ -224,7 +224,7 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 	if slices.ContainsFunc(entries, func(entry *batchEntry) bool { return entry.memory.IsLarge() }) {
 		class = budget.Bulk
 	}
-	err := r.runOnSlot(ctx, class, func() {
+	err := r.runWithPermit(ctx, class, func() {
 		for index, entry := range entries {
 			t := sums[index].table
 			if t == nil {
@@ -242,13 +242,13 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 	return errors.Join(err, r.reservation.CheckMemory())
 }
 
-func (r *batchRun) runOnSlot(ctx context.Context, class budget.Class, work func()) error {
-	slot, err := r.reservation.AcquireSlot(ctx, class)
+func (r *batchRun) runWithPermit(ctx context.Context, class budget.Class, work func()) error {
+	permit, err := r.reservation.AcquirePermit(ctx, class)
 	if err != nil {
 		return err
 	}
-	defer slot.Release()
-	r.timing.Queue += slot.QueueTime
+	defer permit.Release()
+	r.timing.Queue += permit.QueueTime
 	class.RunAtPriority(work)
 	return nil
 }

@@ -171,7 +171,7 @@ func TestLongScansDoNotDelayShortOnes(t *testing.T) {
 	for range 4 {
 		reservation := c.nodes[0].admitRequest()
 		assertEqual(t, reservation.ReserveBulk(time.Hour), nil)
-		reservation.TryAcquireSlot(budget.Bulk)
+		reservation.TryAcquirePermit(budget.Bulk)
 	}
 	assertRows(t, c.execute(0, query), "[11111]")
 	c.nodes[0].longScanCost = 4 * time.Nanosecond
@@ -242,8 +242,8 @@ func TestOverloadedCoordinatorHedgesOnlySilentPeers(t *testing.T) {
 			request, _ := coordinator.budget.AdmitRequest()
 			group.Go(func() {
 				defer request.Release()
-				slot, _ := request.AcquireSlot(t.Context(), budget.Interactive)
-				defer slot.Release()
+				permit, _ := request.AcquirePermit(t.Context(), budget.Interactive)
+				defer permit.Release()
 				time.Sleep(4 * time.Millisecond)
 			})
 		}

@@ -43,8 +43,8 @@ func newJob(p *scan.Plan, reservation *budget.Reservation) job {
 	return job{p, scan.NewMemoryReservation(reservation)}
 }
 
-// partial is the outcome of an execution over some shards.
-type partial struct {
+// shardResult is the outcome of an execution over some shards.
+type shardResult struct {
 	// refusal is set if the whole batch must end with this error.
 	refusal error
 	// sums is aligned with the jobs, or nil if nothing was scanned.
@@ -83,10 +83,10 @@ func (l *revisionState) indexStatuses(statuses []reportedStatus) []reportedStatu
 	return indexed
 }
 
-func (p *partial) isComplete() bool { return p.refusal == nil && len(p.unavailable) == 0 }
+func (p *shardResult) isComplete() bool { return p.refusal == nil && len(p.unavailable) == 0 }
 
 // merge adds the outcome of other shards, which ran in parallel.
-func (p *partial) merge(other *partial) {
+func (p *shardResult) merge(other *shardResult) {
 	p.refusal, p.cause = cmp.Or(p.refusal, other.refusal), errors.Join(p.cause, other.cause)
 	p.queueTime, p.barrierTime = max(p.queueTime, other.queueTime), max(p.barrierTime, other.barrierTime)
 	p.statuses = append(p.statuses, other.statuses...)
@@ -134,19 +134,19 @@ func (x *execution) keepSelected(stores model.StoreSet) (selected model.StoreSet
 
 // buildFailure returns the outcome of an attempt on shards that ended with err. Another replica may answer what
 // an overloaded one refused.
-func (x *execution) buildFailure(shards []chain.ShardCode, err error) *partial {
+func (x *execution) buildFailure(shards []chain.ShardCode, err error) *shardResult {
 	if code := refusal.GetCode(err); code != "" && code != refusal.Overloaded {
-		return &partial{refusal: err}
+		return &shardResult{refusal: err}
 	}
 	var stores model.StoreSet
 	for _, shard := range shards {
 		stores.AddAll(x.revision.Shards[shard].StoreSet)
 	}
-	return &partial{unavailable: x.keepSelected(stores), cause: err}
+	return &shardResult{unavailable: x.keepSelected(stores), cause: err}
 }
 
 // checkGathered returns the error that keeps gathered from being the answer, or nil.
-func (x *execution) checkGathered(gathered *partial) error {
+func (x *execution) checkGathered(gathered *shardResult) error {
 	if gathered.refusal != nil || len(gathered.unavailable) == 0 {
 		return gathered.refusal
 	}

@@ -33,7 +33,7 @@ const (
 var errNoReplica = errors.New("no replica is left to try")
 
 // gatherShards sums shards on replicas that are not in excluded, with one request per node.
-func (x *execution) gatherShards(ctx context.Context, shards []chain.ShardCode, excluded []string) *partial {
+func (x *execution) gatherShards(ctx context.Context, shards []chain.ShardCode, excluded []string) *shardResult {
 	var assignments []assignment
 	if x.pinned != nil && len(excluded) == 0 {
 		assignments = repeatAssignments(x.pinned, shards)
@@ -41,9 +41,9 @@ func (x *execution) gatherShards(ctx context.Context, shards []chain.ShardCode, 
 		assignments = x.router.assignShards(&x.revision.Catalog.Placement, shards, excluded)
 	}
 	if len(assignments) == 0 {
-		return &partial{}
+		return &shardResult{}
 	}
-	outcomes := make([]*partial, len(assignments))
+	outcomes := make([]*shardResult, len(assignments))
 	var group conc.WaitGroup
 	for index := 1; index < len(assignments); index++ {
 		group.Go(func() { outcomes[index] = x.runAssignment(ctx, assignments[index], excluded) })
@@ -69,7 +69,7 @@ type attempt struct {
 
 // runAssignment runs assigned on its node. If that is slow or incomplete, it also gathers the same shards from the
 // other replicas, and returns the first complete outcome or else the better one.
-func (x *execution) runAssignment(ctx context.Context, assigned assignment, excluded []string) *partial {
+func (x *execution) runAssignment(ctx context.Context, assigned assignment, excluded []string) *shardResult {
 	if assigned.nodeID == "" {
 		return x.buildFailure(assigned.shards, errNoReplica)
 	}
@@ -84,18 +84,18 @@ func (x *execution) runAssignment(ctx context.Context, assigned assignment, excl
 		}
 	}
 	var hasEnded atomic.Bool
-	call := hedge.Call[*partial]{
-		Primary: func(ctx context.Context) *partial {
+	call := hedge.Call[*shardResult]{
+		Primary: func(ctx context.Context) *shardResult {
 			defer hasEnded.Store(true)
 			return a.executeOnNode(ctx)
 		},
-		Backup: func(ctx context.Context) *partial {
+		Backup: func(ctx context.Context) *shardResult {
 			x.metrics.countBackup(hasEnded.Load())
-			outcome := &partial{}
+			outcome := &shardResult{}
 			cancelOnPanic(func() { outcome = x.gatherShards(ctx, a.shards, append(slices.Clone(excluded), a.nodeID)) })
 			return outcome
 		},
-		IsFinal: func(outcome *partial) bool { return outcome.isComplete() || outcome.refusal != nil },
+		IsFinal: func(outcome *shardResult) bool { return outcome.isComplete() || outcome.refusal != nil },
 		Combine: a.combineOutcomes,
 		Delay:   x.router.getHedgeDelay(),
 		Check: func(state hedge.State) (action hedge.Action, _ time.Duration) {
@@ -105,16 +105,16 @@ func (x *execution) runAssignment(ctx context.Context, assigned assignment, excl
 	}
 	outcome := call.Run(ctx)
 	if cause := context.Cause(ctx); refusal.GetCode(cause) == refusal.Internal {
-		return &partial{refusal: cause}
+		return &shardResult{refusal: cause}
 	}
 	return outcome
 }
 
-func (a *attempt) executeOnNode(ctx context.Context) *partial {
+func (a *attempt) executeOnNode(ctx context.Context) *shardResult {
 	attemptCount := a.router.getAttemptCount(a.nodeID)
 	attemptCount.Add(1)
 	defer attemptCount.Add(-1)
-	var result *partial
+	var result *shardResult
 	var err error
 	if a.nodeID == a.node.GetID() {
 		result, err = a.executeLocally(ctx, a.shards, func() { a.isScanning.Store(true) })
@@ -128,7 +128,7 @@ func (a *attempt) executeOnNode(ctx context.Context) *partial {
 	return result
 }
 
-func (a *attempt) combineOutcomes(primary, backup *partial) *partial {
+func (a *attempt) combineOutcomes(primary, backup *shardResult) *shardResult {
 	if backup.isComplete() {
 		a.router.markSlow(a.nodeID)
 		return backup

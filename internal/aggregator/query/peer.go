@@ -57,7 +57,7 @@ func decodeRefusal(message *querypb.Refusal) error {
 }
 
 // executeRemotely sends one sub-query with all jobs. Without jobs, it only refreshes the cached statuses of the shards.
-func (x *execution) executeRemotely(ctx context.Context, a assignment) (*partial, error) {
+func (x *execution) executeRemotely(ctx context.Context, a assignment) (*shardResult, error) {
 	request := &querypb.Request{
 		ChainRevision: x.revision.Catalog.Revision, Shards: a.shards, KnownFingerprints: make([]uint64, len(a.shards)),
 		SkipsScan: x.skipsScan, PinsSnapshots: x.pinsSnapshots, ReadsKnownSnapshots: x.pinned != nil,
@@ -66,7 +66,7 @@ func (x *execution) executeRemotely(ctx context.Context, a assignment) (*partial
 	for _, j := range x.jobs {
 		request.Specs = append(request.Specs, j.plan.Spec)
 	}
-	result := &partial{statuses: make([]reportedStatus, len(a.shards))}
+	result := &shardResult{statuses: make([]reportedStatus, len(a.shards))}
 	for index, shard := range a.shards {
 		known := x.revision.remoteShards[shard].status.Load()
 		if x.pinned != nil {
@@ -91,7 +91,7 @@ func (x *execution) executeRemotely(ctx context.Context, a assignment) (*partial
 }
 
 // decodeResponse fills in result, whose statuses are those that the request named.
-func (x *execution) decodeResponse(encoded []byte, result *partial) error {
+func (x *execution) decodeResponse(encoded []byte, result *shardResult) error {
 	response := &querypb.Response{}
 	if err := decodeMessage(encoded, response); err != nil {
 		return err

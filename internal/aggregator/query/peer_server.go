@@ -53,7 +53,7 @@ func (c *Coordinator) answerPeer(ctx context.Context, request *querypb.Request) 
 	if err != nil {
 		return nil, err
 	}
-	var result *partial
+	var result *shardResult
 	if len(x.jobs) == 0 {
 		result, err = c.takeSnapshots(x.revision, request.Shards)
 	} else {
@@ -116,7 +116,7 @@ func (l *revisionState) pinSnapshots(statuses []reportedStatus) {
 	}
 }
 
-func buildResponse(request *querypb.Request, result *partial) *querypb.Response {
+func buildResponse(request *querypb.Request, result *shardResult) *querypb.Response {
 	response := &querypb.Response{
 		UnavailableStores: result.unavailable, Statuses: make([][]byte, len(request.Shards)),
 		BarrierNanoseconds: int64(result.barrierTime), QueueNanoseconds: int64(result.queueTime),

@@ -45,17 +45,17 @@ func (q *workQueue) addTasks(jobIndex int, tasks []scan.Task, cost time.Duration
 }
 
 // scanSnapshots sets the sums of result from its snapshots.
-func (x *execution) scanSnapshots(ctx context.Context, result *partial) error {
+func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) error {
 	if err := x.awaitBases(ctx, result); err != nil {
 		return err
 	}
-	slot, err := x.reservation.AcquireSlot(ctx, budget.Interactive)
+	permit, err := x.reservation.AcquirePermit(ctx, budget.Interactive)
 	if err != nil {
 		return err
 	}
-	releaseSlot := sync.OnceFunc(slot.Release)
-	defer releaseSlot()
-	result.queueTime, result.sums = slot.QueueTime, make([]jobSums, len(x.jobs))
+	releasePermit := sync.OnceFunc(permit.Release)
+	defer releasePermit()
+	result.queueTime, result.sums = permit.QueueTime, make([]jobSums, len(x.jobs))
 	short, long := &workQueue{class: budget.Interactive}, &workQueue{class: budget.Bulk}
 	err = x.queueTasks(result, short, long)
 	if err == nil && len(long.units) > 0 {
@@ -64,7 +64,7 @@ func (x *execution) scanSnapshots(ctx context.Context, result *partial) error {
 	if err == nil {
 		err = x.runQueue(ctx, short, result.sums)
 	}
-	releaseSlot()
+	releasePermit()
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (x *execution) scanSnapshots(ctx context.Context, result *partial) error {
 }
 
 // queueTasks plans the reads of each job, and finds its late postings.
-func (x *execution) queueTasks(result *partial, short, long *workQueue) error {
+func (x *execution) queueTasks(result *shardResult, short, long *workQueue) error {
 	comparisons := make([]scan.ComparisonCache, len(result.statuses))
 	for jobIndex, j := range x.jobs {
 		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, result, comparisons)
@@ -110,7 +110,7 @@ func (x *execution) queueTasks(result *partial, short, long *workQueue) error {
 
 // listShardInputs returns those of snapshots that p selects, without the unavailable stores.
 func (x *execution) listShardInputs(
-	p *scan.Plan, snapshots *partial, comparisons []scan.ComparisonCache,
+	p *scan.Plan, snapshots *shardResult, comparisons []scan.ComparisonCache,
 ) []scan.ShardInput {
 	inputs := make([]scan.ShardInput, 0, min(len(snapshots.statuses), len(p.Selection.Shards)))
 	for index, status := range snapshots.statuses {
@@ -124,8 +124,8 @@ func (x *execution) listShardInputs(
 	return inputs
 }
 
-// runQueue adds the units of queue to sums. For interactive work the caller holds one slot, and more workers start
-// only on free slots, so a busy node spends nothing on parallelism. Bulk workers wait for a slot unit by unit.
+// runQueue adds the units of queue to sums. For interactive work the caller holds one permit, and more workers start
+// only on free permits, so a busy node spends nothing on parallelism. Bulk workers wait for a permit unit by unit.
 func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSums) error {
 	if len(queue.units) == 0 {
 		return nil
@@ -150,14 +150,14 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 		})
 	}
 	var group conc.WaitGroup
-	for range min(x.budget.GetSlotCount(queue.class), len(queue.units), int(queue.cost/minWorkerCost)+1) - 1 {
-		slot, isAcquired := budget.Slot{}, true
+	for range min(x.budget.GetPermitCount(queue.class), len(queue.units), int(queue.cost/minWorkerCost)+1) - 1 {
+		permit, isAcquired := budget.Permit{}, true
 		if queue.class == budget.Interactive {
-			slot, isAcquired = x.reservation.TryAcquireSlot(budget.Interactive)
+			permit, isAcquired = x.reservation.TryAcquirePermit(budget.Interactive)
 		}
 		if isAcquired {
 			group.Go(func() {
-				defer slot.Release()
+				defer permit.Release()
 				runWorker()
 			})
 		}
@@ -195,11 +195,11 @@ func (x *execution) runUnits(ctx context.Context, queue *workQueue) ([]jobSums, 
 
 func (x *execution) runUnit(ctx context.Context, class budget.Class, worker *scan.Scanner, unit *workUnit) error {
 	if class == budget.Bulk {
-		slot, err := x.reservation.AcquireSlot(ctx, class)
+		permit, err := x.reservation.AcquirePermit(ctx, class)
 		if err != nil {
 			return err
 		}
-		defer slot.Release()
+		defer permit.Release()
 	}
 	for index := range unit.tasks {
 		if err := worker.RunTask(&unit.tasks[index]); err != nil {

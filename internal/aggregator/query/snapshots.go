@@ -43,8 +43,8 @@ func (c *Coordinator) takeScanSnapshot(l *revisionState, shard chain.ShardCode) 
 }
 
 // takeScanSnapshots returns the current sums of shards, without a read barrier.
-func (x *execution) takeScanSnapshots(shards []chain.ShardCode) (result *partial, err error) {
-	result = &partial{statuses: make([]reportedStatus, len(shards))}
+func (x *execution) takeScanSnapshots(shards []chain.ShardCode) (result *shardResult, err error) {
+	result = &shardResult{statuses: make([]reportedStatus, len(shards))}
 	for index := 0; index < len(shards) && err == nil; index++ {
 		result.statuses[index], err = x.takeScanSnapshot(x.revision, shards[index])
 	}
@@ -52,7 +52,7 @@ func (x *execution) takeScanSnapshots(shards []chain.ShardCode) (result *partial
 }
 
 // awaitBases waits for the sums that the jobs read and that are still being built, as after a start.
-func (x *execution) awaitBases(ctx context.Context, snapshots *partial) error {
+func (x *execution) awaitBases(ctx context.Context, snapshots *shardResult) error {
 	for _, j := range x.jobs {
 		for _, days := range j.plan.Ranges {
 			for _, status := range snapshots.statuses {

@@ -20,42 +20,49 @@ const (
 	slowPeerInterval = time.Second
 )
 
-// stall tracks whether announcements wait for a peer.
+// stall tracks whether announcements wait for a peer. It is a failure detector for latency only: a wrong guess moves
+// the wait from the write to the peer's barriers.
 type stall struct {
 	stallDeadline time.Duration // 0 while no message is expected.
 	slowUntil     time.Duration
 	isSkipped     bool // As of the last tick.
 }
 
+// expectMessage starts stallTimeout. A running one is kept, or steady sends to a paused peer would postpone it forever.
 func (s *stall) expectMessage(now time.Duration) {
 	if s.stallDeadline == 0 {
 		s.stallDeadline = now + stallTimeout
 	}
 }
 
-// writtenHead is a state that this node has fsynced.
+// writtenHead is a state that this node has fsynced, and whose announcement may be waiting for a peer.
 type writtenHead struct {
 	store    *store
 	head     crdt.Head
 	deadline time.Duration // Of announceTimeout.
 }
 
-// includesHead reports whether later is head or a successor by the same writer.
+// includesHead reports whether later is head or a successor by the same writer. A head of a higher epoch does not
+// count, although it sorts after head: its writer may have continued from a state before head.
 func includesHead(later, head crdt.Head) bool {
 	return later.Epoch == head.Epoch && later.Version >= head.Version
 }
 
+// selectHolders returns the members that have fsynced head or a successor.
 func (s *store) selectHolders(head crdt.Head) memberSet {
 	return s.selectEntries(func(e *entry) bool { return includesHead(e.head, head) })
 }
 
+// selectAnnouncers returns the members that have announced head or a successor.
 func (s *store) selectAnnouncers(head crdt.Head) memberSet {
 	return s.selectEntries(func(e *entry) bool { return includesHead(e.announced, head) })
 }
 
-// announceHead announces the newest local state that needs no further wait.
+// announceHead announces the newest local state that needs no further wait. An announcement is a vote: it says that the
+// state is durable on a quorum, and obliges every barrier that hears of it to wait until the state is visible.
 //
-// Invariant W1: apart from recoverStore, a replica announces only a head that it and a quorum have fsynced.
+// Invariant W1: apart from recoverStore, a replica announces only a head that it and a quorum have fsynced. So the loss
+// of a minority of disks leaves a copy of each state that a barrier waits for.
 func (n *Node) announceHead(s *store) {
 	sh := s.shard
 	for _, summary := range slices.Backward(s.uncommitted) {
@@ -64,10 +71,12 @@ func (n *Node) announceHead(s *store) {
 			return
 		}
 		holders := s.selectHolders(head)
+		// By E1, an excluded holder does not count.
 		if !sh.isQuorum(sh.getLocal().selectCounted(holders)) {
 			continue
 		}
-		// An excluded replica never announces first: barriers would wait for a state that no other replica may announce.
+		// Once any member has announced head, barriers wait for it, so a further delay would only slow them. An
+		// excluded replica never announces first: barriers would wait for a state that no other replica may announce.
 		awaited := s.selectReady() & sh.selectSelfAndPeers(func(p *peer) bool { return !p.isSkipped })
 		if s.selectAnnouncers(head) != 0 || holders.includes(awaited) && sh.isWriteQuorum(holders) {
 			n.updateLocalEntry(s, func(e *entry) { e.announced = head })
@@ -78,6 +87,7 @@ func (n *Node) announceHead(s *store) {
 
 // expireAnnouncements stops waiting for the peers that are stalled, slow or disconnected.
 func (n *Node) expireAnnouncements(now time.Duration) {
+	// Node.unannounced is sorted by deadline, so the scan ends at the first head that may still wait.
 	expiredCount := 0
 	for _, written := range n.unannounced {
 		if written.isAwaited() && now < written.deadline {
@@ -92,6 +102,7 @@ func (n *Node) expireAnnouncements(now time.Duration) {
 		hasNewSkip = hasNewSkip || isSkipped && !p.isSkipped
 		p.isSkipped = isSkipped
 	}
+	// No message will arrive to advance the stores that waited for a newly skipped peer.
 	if hasNewSkip {
 		for _, written := range n.unannounced {
 			n.advanceStore(written.store)
@@ -111,6 +122,8 @@ func (w writtenHead) isAwaited() bool {
 	return w.store.shard != nil && w.store.local.announced.Less(w.head)
 }
 
+// markSlowPeers marks the peers that lack w although a quorum holds it. Without a quorum the delay is not one peer's,
+// and to skip a peer would not end it.
 func (w writtenHead) markSlowPeers(now time.Duration) {
 	if !w.isAwaited() {
 		return
@@ -123,10 +136,13 @@ func (w writtenHead) markSlowPeers(now time.Duration) {
 	}
 }
 
-// commitHeads selects the newest local state that may become visible.
+// commitHeads selects the newest local state that may become visible. Older ones are dropped, since a state includes
+// its predecessors.
 //
-// Invariant W2: a state is visible only after a quorum that includes this replica has announced it. Without itself, a
-// replica could count a vote that its owner has lost and then failed to recover from this replica.
+// Invariant W2: a state is visible only after a quorum that includes this replica has announced it. That it is fsynced
+// on a quorum is not enough: a later barrier elsewhere waits only for announcements, and could answer from an older
+// state. Without itself, a replica could count a vote that its owner has lost and then failed to recover from this
+// replica.
 func (n *Node) commitHeads(s *store) {
 	for index, summary := range slices.Backward(s.uncommitted) {
 		head := crdt.GetHead(summary)
@@ -143,10 +159,15 @@ func (n *Node) commitHeads(s *store) {
 	}
 }
 
+// publishCommitted hands every committed state to Disk.Publish. One call is in progress at a time, so states become
+// visible in order, and those that commit in the meantime share the next call.
+//
+// store.visible advances only after queries can see the state, because barriers end on it.
 func (n *Node) publishCommitted() {
 	if n.isPublishing || len(n.unpublished) == 0 {
 		return
 	}
+	// A store is listed once for each commit, and may have been dropped or reset since.
 	slices.SortFunc(n.unpublished, func(a, b *store) int { return int(a.code) - int(b.code) })
 	stores := slices.DeleteFunc(slices.Compact(n.unpublished), func(s *store) bool {
 		return s.shard == nil || s.committed == s.visible

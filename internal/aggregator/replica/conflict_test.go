@@ -21,7 +21,7 @@ func TestOnlyAReadyPeerConfirmsAFencedGatewaysReport(t *testing.T) {
 			FromSequence: p.sequence, ToSequence: p.sequence + 1, Entries: []*wire.Entry{{Ready: isReady}},
 			State: &wire.ReplicaState{IsSaved: true, Conflicts: map[uint32]*wire.Conflict{0: {Number: 1, First: 4, Last: 5}}},
 		}}})
-		if isConfirmed := len(f.replies) > 0 && f.replies[len(f.replies)-1].GetConflictSaved(); isConfirmed != isReady {
+		if isSetPrepared := len(f.replies) > 0 && f.replies[len(f.replies)-1].GetConflictSaved(); isSetPrepared != isReady {
 			t.Fatalf("replies are %v after a peer with ready=%t has saved the report", f.replies, isReady)
 		}
 	}
@@ -52,7 +52,7 @@ func (f *repairFixture) commitAdoption(version uint64) {
 	f.receiveConflicts("b", version, f)
 }
 
-func (f *repairFixture) isConfirmed() bool {
+func (f *repairFixture) isSetPrepared() bool {
 	return len(f.replies) > 0 && f.replies[len(f.replies)-1].GetConflictSaved()
 }
 
@@ -70,7 +70,7 @@ func TestRetriesAtAnIsolatedReplicaDoNotReplaceConfirmedDays(t *testing.T) {
 	}
 	connected.reportFencedDays(4, 6)
 	connected.receiveConflicts("b", 0, connected)
-	if !connected.isConfirmed() {
+	if !connected.isSetPrepared() {
 		t.Fatalf("replies are %v, expected conflict_saved", connected.replies)
 	}
 	connected.receiveConflicts("c", 0, isolated)
@@ -87,7 +87,7 @@ func TestLaggingReplicaConfirmsNoDaysThatAnAdoptionCanReplace(t *testing.T) {
 
 	lagging.reportFencedDays(4, 6)
 	lagging.receiveConflicts("b", 1, lagging)
-	if lagging.isConfirmed() {
+	if lagging.isSetPrepared() {
 		t.Fatal("the report is confirmed by a peer that has announced version 1, which the replica lacks")
 	}
 	lagging.receiveConflicts("c", 1, isolated)

@@ -10,9 +10,9 @@ import (
 // of a process, because writes stop if another replica dies during an exclusion. See journal/exclusion.md.
 const exclusionTimeout = 3 * time.Second
 
-// exclusion is the state with which a shard runs the rules of pledge.go.
-type exclusion struct {
-	pledgeTable
+// exclusionProgress is the state with which a shard runs the rules of exclusion_rules.go.
+type exclusionProgress struct {
+	exclusionTable
 	// minProbeID is the first probe sent after the last change of the local phase.
 	minProbeID uint64
 	// mergedCount is how many of the shard's stores have been level with the in-sync set since it was confirmed. They
@@ -22,51 +22,51 @@ type exclusion struct {
 	isErasing bool
 }
 
-func (n *Node) advancePledges() {
-	if !n.arePledgesDue {
+func (n *Node) advanceExclusions() {
+	if !n.areExclusionsDue {
 		return
 	}
-	n.arePledgesDue = false
+	n.areExclusionsDue = false
 	for _, sh := range n.heldShards {
-		n.advancePledge(sh)
+		n.advanceExclusion(sh)
 	}
 }
 
-func (n *Node) advancePledge(sh *shard) {
-	inputs := n.getPledgeInputs(sh)
+func (n *Node) advanceExclusion(sh *shard) {
+	inputs := n.getExclusionInputs(sh)
 	next := sh.computeNext(inputs)
 	if next != sh.getLocal() {
-		n.setPledge(sh, next)
+		n.setExclusion(sh, next)
 		n.advanceShard(sh)
 	}
 	if next.saved != 0 && !sh.isErasing && sh.shouldEraseSaved(inputs.needed) {
 		sh.isErasing, n.state.isDirty = true, true
 	}
-	if next.phase == wire.Pledge_PLEDGED || next.phase == wire.Pledge_CANCELLING {
-		n.arePledgesDue = true
+	if next.phase == wire.Exclusion_PREPARED || next.phase == wire.Exclusion_CANCELLING {
+		n.areExclusionsDue = true
 		n.requestReplies(sh.minProbeID)
 	}
 }
 
-// setPledge changes the local pledge. The caller advances the shard's stores.
-func (n *Node) setPledge(sh *shard, next pledge) {
-	if next.phase == wire.Pledge_SEALED {
+// setExclusion changes the local exclusion. The caller advances the shard's stores.
+func (n *Node) setExclusion(sh *shard, next exclusion) {
+	if next.phase == wire.Exclusion_COMMITTED {
 		sh.isErasing, n.state.isDirty = false, true
 	}
 	if next.isBound() != sh.getLocal().isBound() {
 		inSync := sh.listIDs(next.selectCounted(sh.current | sh.next))
 		n.Logger.Warn("in-sync replicas changed", "shard", sh.code, "in_sync", inSync)
 	}
-	sh.pledges[sh.self.index] = next
+	sh.exclusions[sh.self.index] = next
 	sh.minProbeID, sh.mergedCount = n.nextProbeID, 0
 	n.recordStateChange()
 }
 
-func (n *Node) getPledgeInputs(sh *shard) pledgeInputs {
+func (n *Node) getExclusionInputs(sh *shard) exclusionInputs {
 	now, local := n.GetTime(), sh.getLocal()
-	inputs := pledgeInputs{lost: sh.lost}
+	inputs := exclusionInputs{lost: sh.lost}
 	inputs.fresh = sh.selectSelfAndPeers(func(p *peer) bool { return p.hasReplied(sh.minProbeID) })
-	inputs.isMerged = local.isActive() && sh.isConfirmed(inputs.fresh) && sh.advanceMergedCount()
+	inputs.isMerged = local.isActive() && sh.isSetPrepared(inputs.fresh) && sh.advanceMergedCount()
 
 	responsive := n.selectResponsive(sh)
 	recent := sh.selectSelfAndPeers(func(p *peer) bool { return now < p.repliedAt+exclusionTimeout })
@@ -75,9 +75,9 @@ func (n *Node) getPledgeInputs(sh *shard) pledgeInputs {
 	}
 	switch {
 	case sh.isMoving() || local.isBound() && !sh.isQuorum(local.inSync):
-		inputs.needed = ^memberSet(0) // No pledge outlives the replica set that it was made in.
+		inputs.needed = ^memberSet(0) // No exclusion outlives the replica set that it was made in.
 	case (responsive | sh.lost).includes(local.inSync):
-		inputs.needed = responsive // A cancellation that could not finish would only give up the seal.
+		inputs.needed = responsive // A cancellation that could not finish would only give up the commit.
 	}
 	return inputs
 }
@@ -95,7 +95,7 @@ func (sh *shard) advanceMergedCount() bool {
 
 // selectExcluders returns the peers that are bound to an in-sync set without this node.
 func (sh *shard) selectExcluders() memberSet {
-	return sh.selectPledges(func(p pledge) bool { return p.isBound() && !p.inSync.has(sh.self.index) })
+	return sh.selectExclusions(func(p exclusion) bool { return p.isBound() && !p.inSync.has(sh.self.index) })
 }
 
 // isWriteQuorum reports whether set has a quorum that this node may count, and that may count this node.

@@ -36,13 +36,13 @@ func newStalledNode(storeCount int, peerIDs ...string) *stalledNode {
 	return s
 }
 
-func (*stalledNode) Send(string, wire.Lane, *wire.PeerMessage) {}
+func (*stalledNode) Send(string, wire.Priority, *wire.PeerMessage) {}
 
 func (*stalledNode) GetRecord(chain.StoreCode) (*wire.Summary, crdt.Promise) {
 	return nil, crdt.Promise{}
 }
 
-func (s *stalledNode) Apply(_ *wire.Delta, _ wire.Lane, done func(error)) {
+func (s *stalledNode) Apply(_ *wire.Delta, _ wire.Priority, done func(error)) {
 	s.operations = append(s.operations, done)
 }
 
@@ -115,9 +115,9 @@ func TestFullBacklogIsToldWhenToRetryAndDelaysNoLivePush(t *testing.T) {
 
 func TestMalformedPeerStateChangesNothing(t *testing.T) {
 	for _, state := range []*wire.ReplicaState{
-		{Pledges: []*wire.Pledge{{Shard: 7, Phase: wire.Pledge_SEALED, InSync: []string{"a", "b"}}}},
-		{Pledges: []*wire.Pledge{{Phase: wire.Pledge_SEALED, InSync: []string{"a", "unknown"}}}},
-		{Pledges: []*wire.Pledge{{Phase: 99, InSync: []string{"a", "b"}}}},
+		{Exclusions: []*wire.Exclusion{{Shard: 7, Phase: wire.Exclusion_COMMITTED, InSync: []string{"a", "b"}}}},
+		{Exclusions: []*wire.Exclusion{{Phase: wire.Exclusion_COMMITTED, InSync: []string{"a", "unknown"}}}},
+		{Exclusions: []*wire.Exclusion{{Phase: 99, InSync: []string{"a", "b"}}}},
 		{Conflicts: map[uint32]*wire.Conflict{0: {Number: 1, First: 5, Last: 4}, 1 << 31: {Number: 1}}},
 		{Conflicts: map[uint32]*wire.Conflict{0: nil}},
 	} {
@@ -126,7 +126,7 @@ func TestMalformedPeerStateChangesNothing(t *testing.T) {
 		n.HandlePeerMessage("b", &wire.PeerMessage{CatalogDigest: 1, Body: &wire.PeerMessage_Status{Status: status}})
 		n.Flush()
 		local := n.buildReportedState()
-		if n.getPeer("b").state != state || n.IsReady() || len(local.Pledges)+len(local.Conflicts) > 0 {
+		if n.getPeer("b").state != state || n.IsReady() || len(local.Exclusions)+len(local.Conflicts) > 0 {
 			t.Errorf("after the state %v, the node has ready=%t and the state %v", state, n.IsReady(), local)
 		}
 	}

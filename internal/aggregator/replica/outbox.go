@@ -10,7 +10,7 @@ import (
 // share a probe, and a paused peer gets only heartbeats.
 const maxProbesInFlight = 3
 
-// batchInterval is the least time between two unrequested messages to a peer in one lane while writes are in
+// batchInterval is the least time between two unrequested messages to a peer at one priority while writes are in
 // progress here. An idle node sends at once. See journal/peer-batching.md.
 const batchInterval = 2 * time.Millisecond
 
@@ -21,7 +21,7 @@ type outbox struct {
 	isSubscribed bool
 	sentSequence uint64
 
-	forwards        [wire.LaneCount][]*wire.Delta
+	forwards        [wire.PriorityCount][]*wire.Delta
 	acceptsForwards bool
 	nextBatchAt     time.Duration
 
@@ -31,26 +31,26 @@ type outbox struct {
 
 func (o *outbox) getLastProbeID() uint64 { return o.probeIDs[maxProbesInFlight-1] }
 
-func (n *Node) sendToPeer(p *peer, lane wire.Lane, message *wire.PeerMessage) {
+func (n *Node) sendToPeer(p *peer, priority wire.Priority, message *wire.PeerMessage) {
 	message.Incarnation, message.AcceptsForwards = n.incarnation, true
 	message.ChainRevision, message.CatalogDigest = n.catalog.Revision, n.catalogDigest
-	n.Network.Send(p.id, lane, message)
+	n.Network.Send(p.id, priority, message)
 }
 
 // forwardDelta queues a gateway's delta for the next batch to p.
-func (n *Node) forwardDelta(p *peer, lane wire.Lane, delta *wire.Delta) {
+func (n *Node) forwardDelta(p *peer, priority wire.Priority, delta *wire.Delta) {
 	p.expectMessage(n.GetTime())
 	if p.acceptsForwards {
-		p.forwards[lane] = append(p.forwards[lane], delta)
+		p.forwards[priority] = append(p.forwards[priority], delta)
 	} else {
-		n.sendToPeer(p, lane, &wire.PeerMessage{Body: &wire.PeerMessage_Forward{Forward: delta}})
+		n.sendToPeer(p, priority, &wire.PeerMessage{Body: &wire.PeerMessage_Forward{Forward: delta}})
 	}
 }
 
-// flushPeer sends p the queued forwards and the changed entries, in at most one message for each lane.
+// flushPeer sends p the queued forwards and the changed entries, in at most one message for each priority.
 func (n *Node) flushPeer(p *peer) {
 	hasChanges := p.isSubscribed && p.sentSequence < n.sequence
-	if !hasChanges && len(p.forwards[wire.LaneLive])+len(p.forwards[wire.LaneBacklog]) == 0 {
+	if !hasChanges && len(p.forwards[wire.PriorityLive])+len(p.forwards[wire.PriorityBacklog]) == 0 {
 		return
 	}
 	now := n.GetTime()
@@ -61,16 +61,16 @@ func (n *Node) flushPeer(p *peer) {
 	if hasChanges {
 		n.sendStatus(p, &wire.Status{FromSequence: p.sentSequence})
 	}
-	for lane := range wire.LaneCount {
-		if len(p.forwards[lane]) > 0 {
-			n.sendToPeer(p, lane, &wire.PeerMessage{Forwards: p.takeForwards(lane)})
+	for priority := range wire.PriorityCount {
+		if len(p.forwards[priority]) > 0 {
+			n.sendToPeer(p, priority, &wire.PeerMessage{Forwards: p.takeForwards(priority)})
 		}
 	}
 }
 
-func (o *outbox) takeForwards(lane wire.Lane) []*wire.Delta {
-	forwards := o.forwards[lane]
-	o.forwards[lane] = nil
+func (o *outbox) takeForwards(priority wire.Priority) []*wire.Delta {
+	forwards := o.forwards[priority]
+	o.forwards[priority] = nil
 	return forwards
 }
 
@@ -83,7 +83,7 @@ func (n *Node) sendProbe(p *peer) {
 	copy(p.probeIDs[:], p.probeIDs[1:])
 	p.probeIDs[maxProbesInFlight-1], p.probeSentAt = probe.Id, n.GetTime()
 	p.expectMessage(p.probeSentAt)
-	n.sendToPeer(p, wire.LaneLive, &wire.PeerMessage{Body: &wire.PeerMessage_Probe{Probe: probe}})
+	n.sendToPeer(p, wire.PriorityLive, &wire.PeerMessage{Body: &wire.PeerMessage_Probe{Probe: probe}})
 }
 
 // requestReplies probes each fellow replica whose last probe is older than minProbeID.
@@ -111,8 +111,8 @@ func (n *Node) sendStatus(p *peer, status *wire.Status) {
 	}
 	status.ToSequence = n.sequence
 	p.sentSequence, p.isSubscribed = n.sequence, p.sharesShard
-	n.sendToPeer(p, wire.LaneLive, &wire.PeerMessage{
-		Body: &wire.PeerMessage_Status{Status: status}, Forwards: p.takeForwards(wire.LaneLive),
+	n.sendToPeer(p, wire.PriorityLive, &wire.PeerMessage{
+		Body: &wire.PeerMessage_Status{Status: status}, Forwards: p.takeForwards(wire.PriorityLive),
 	})
 }
 
@@ -122,7 +122,7 @@ func (s *store) encodeEntry(receiver *member) *wire.Entry {
 		Store: s.code, Ready: e.isReady, PromisedEpoch: e.promise.Epoch, LostEpoch: e.lostEpoch,
 		Epoch: e.head.Epoch, Version: e.head.Version,
 	}
-	// An unready replica may have forgotten a pledge. It announces only to itself, so that a rebuild can publish.
+	// An unready replica may have forgotten an exclusion. It announces only to itself, so that a rebuild can publish.
 	if e.isReady {
 		encoded.AnnouncedEpoch, encoded.AnnouncedVersion = e.announced.Epoch, e.announced.Version
 	}

@@ -118,7 +118,7 @@ func (n *Node) discardReport(p *peer) {
 			continue
 		}
 		m.unreadyCount, m.requirements = len(sh.stores), nil
-		sh.pledges[m.index], sh.mergedCount = pledge{}, 0
+		sh.exclusions[m.index], sh.mergedCount = exclusion{}, 0
 		for _, s := range sh.stores {
 			*s.entries[m.index] = entry{}
 		}

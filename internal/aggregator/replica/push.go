@@ -55,15 +55,15 @@ func (n *Node) advancePush(s *store, r *request) {
 
 // writePush forwards the delta and writes it here in parallel.
 func (n *Node) writePush(s *store, r *request) {
-	delta, lane := r.message.GetPush(), getLane(r.size)
+	delta, priority := r.message.GetPush(), getPriority(r.size)
 	responsive := n.selectResponsive(s.shard) // The others fetch the state when they return.
 	for _, m := range s.shard.members {
 		if m.peer != nil && responsive.has(m.index) {
-			n.forwardDelta(m.peer, lane, delta)
+			n.forwardDelta(m.peer, priority, delta)
 		}
 	}
 	r.isOnDisk = true
-	n.applyDelta(s, delta, lane, func(err error) {
+	n.applyDelta(s, delta, priority, func(err error) {
 		r.isOnDisk = false
 		switch {
 		case r.session.request != r || err == nil:

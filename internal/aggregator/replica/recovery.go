@@ -11,7 +11,7 @@ func (n *Node) HandleDamage(codes []chain.StoreCode) {
 		s := n.getStore(code)
 		if s != nil {
 			n.resetStore(s)
-			n.setPledge(s.shard, s.shard.getLocal().getStateAfterDamage())
+			n.setExclusion(s.shard, s.shard.getLocal().getStateAfterDamage())
 		}
 	}
 	n.startIncarnation()

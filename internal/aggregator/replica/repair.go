@@ -81,7 +81,7 @@ func (n *Node) startFetch(s *store) {
 			return
 		}
 		fetch.Manifest = manifest
-		n.sendToPeer(source, wire.LaneLive, &wire.PeerMessage{Body: &wire.PeerMessage_Fetch{Fetch: fetch}})
+		n.sendToPeer(source, wire.PriorityLive, &wire.PeerMessage{Body: &wire.PeerMessage_Fetch{Fetch: fetch}})
 	}
 	if s.isDiverged || s.summary == nil { // A damaged store has no summary, but keeps its intact days.
 		n.Disk.ReadManifest(s.code, sendFetch)
@@ -136,7 +136,7 @@ func (n *Node) serveFetch(p *peer, fetch *wire.Fetch) {
 	}
 	if deltas, size := s.listRecentDeltas(fetch); len(deltas) > 0 && fetch.Manifest == nil {
 		for _, delta := range deltas {
-			n.sendRepair(p, getLane(size), delta) // One lane keeps them in order.
+			n.sendRepair(p, getPriority(size), delta) // One priority keeps them in order.
 		}
 		return
 	}
@@ -144,11 +144,11 @@ func (n *Node) serveFetch(p *peer, fetch *wire.Fetch) {
 		if err != nil {
 			n.Logger.Error("cannot read a repair", "store", n.catalog.Stores[fetch.Store].ID, "peer", p.id, "error", err)
 		} else if delta.GetSummary() != nil {
-			n.sendRepair(p, getLane(getDeltaSize(delta)), delta)
+			n.sendRepair(p, getPriority(getDeltaSize(delta)), delta)
 		}
 	})
 }
 
-func (n *Node) sendRepair(p *peer, lane wire.Lane, delta *wire.Delta) {
-	n.sendToPeer(p, lane, &wire.PeerMessage{Body: &wire.PeerMessage_Repair{Repair: delta}})
+func (n *Node) sendRepair(p *peer, priority wire.Priority, delta *wire.Delta) {
+	n.sendToPeer(p, priority, &wire.PeerMessage{Body: &wire.PeerMessage_Repair{Repair: delta}})
 }

@@ -14,7 +14,7 @@ type repairFixture struct {
 	fetches map[string][]chain.StoreCode // By peer.
 }
 
-func (f *repairFixture) Send(nodeID string, _ wire.Lane, message *wire.PeerMessage) {
+func (f *repairFixture) Send(nodeID string, _ wire.Priority, message *wire.PeerMessage) {
 	if fetch := message.GetFetch(); fetch != nil {
 		f.fetches[nodeID] = append(f.fetches[nodeID], fetch.Store)
 	}

@@ -29,7 +29,7 @@ type shard struct {
 	current, next memberSet
 	// lost holds the members that the operator has declared gone for good.
 	lost memberSet
-	exclusion
+	exclusionProgress
 }
 
 // member is one replica of a shard.
@@ -75,7 +75,7 @@ func (n *Node) newShard(code chain.ShardCode, placed chain.Shard) *shard {
 	}
 	sh.current, sh.next = sh.selectIDs(placed.Replicas), sh.selectIDs(placed.GetFinalReplicas())
 	sh.lost = sh.selectMembers(func(m *member) bool { return n.catalog.GetAggregator(m.id).Lost })
-	sh.pledgeTable = pledgeTable{sh.self.index, make([]pledge, len(sh.members))}
+	sh.exclusionTable = exclusionTable{sh.self.index, make([]exclusion, len(sh.members))}
 	return sh
 }
 

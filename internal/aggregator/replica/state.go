@@ -22,36 +22,36 @@ func (s *replicaState) isSaved() bool { return !s.isDirty && !s.isSaving }
 
 func (n *Node) recordStateChange() {
 	n.sequence++
-	n.state.sequence, n.arePledgesDue = n.sequence, true
+	n.state.sequence, n.areExclusionsDue = n.sequence, true
 }
 
 func (n *Node) buildReportedState() *wire.ReplicaState {
 	state := &wire.ReplicaState{Conflicts: maps.Clone(n.state.conflicts), IsSaved: n.state.isSaved()}
 	for _, sh := range n.heldShards {
-		if local := sh.getLocal(); local != (pledge{}) {
-			state.Pledges = append(state.Pledges, sh.encodePledge(local))
+		if local := sh.getLocal(); local != (exclusion{}) {
+			state.Exclusions = append(state.Exclusions, sh.encodeExclusion(local))
 		}
 	}
 	return state
 }
 
-func (sh *shard) encodePledge(p pledge) *wire.Pledge {
-	return &wire.Pledge{Shard: sh.code, Phase: p.phase, InSync: sh.listIDs(p.inSync), Saved: sh.listIDs(p.saved)}
+func (sh *shard) encodeExclusion(p exclusion) *wire.Exclusion {
+	return &wire.Exclusion{Shard: sh.code, Phase: p.phase, InSync: sh.listIDs(p.inSync), Saved: sh.listIDs(p.saved)}
 }
 
-func (sh *shard) decodePledge(state *wire.ReplicaState) pledge {
-	index := slices.IndexFunc(state.GetPledges(), func(p *wire.Pledge) bool { return p.Shard == sh.code })
+func (sh *shard) decodeExclusion(state *wire.ReplicaState) exclusion {
+	index := slices.IndexFunc(state.GetExclusions(), func(p *wire.Exclusion) bool { return p.Shard == sh.code })
 	if index < 0 {
-		return pledge{}
+		return exclusion{}
 	}
-	encoded := state.Pledges[index]
-	return pledge{encoded.Phase, sh.selectIDs(encoded.InSync), sh.selectIDs(encoded.Saved)}
+	encoded := state.Exclusions[index]
+	return exclusion{encoded.Phase, sh.selectIDs(encoded.InSync), sh.selectIDs(encoded.Saved)}
 }
 
 // loadState takes this node's own state from the disk, or from under the previous catalog.
 func (n *Node) loadState(state *wire.ReplicaState) {
 	for _, sh := range n.heldShards {
-		sh.pledges[sh.self.index] = sh.decodePledge(state)
+		sh.exclusions[sh.self.index] = sh.decodeExclusion(state)
 	}
 	n.state.conflicts = map[chain.StoreCode]*wire.Conflict{}
 	for code, conflict := range state.GetConflicts() {
@@ -64,11 +64,11 @@ func (n *Node) loadState(state *wire.ReplicaState) {
 
 // setPeerState records the state that p has reported. It returns the stores that the caller must advance.
 func (n *Node) setPeerState(p *peer, state *wire.ReplicaState) (changed []*store) {
-	p.state, n.arePledgesDue = state, true
+	p.state, n.areExclusionsDue = state, true
 	for _, sh := range n.heldShards {
-		m, reported := sh.getMember(p), sh.decodePledge(state)
-		if m != nil && sh.pledges[m.index] != reported {
-			sh.pledges[m.index] = reported
+		m, reported := sh.getMember(p), sh.decodeExclusion(state)
+		if m != nil && sh.exclusions[m.index] != reported {
+			sh.exclusions[m.index] = reported
 			changed = append(changed, sh.stores...)
 		}
 	}
@@ -89,7 +89,7 @@ func (n *Node) saveState() {
 	state := &wire.ReplicaState{Conflicts: maps.Clone(n.state.conflicts)}
 	for _, sh := range n.heldShards {
 		if saved := sh.getLocal().saved; saved != 0 && !sh.isErasing {
-			state.Pledges = append(state.Pledges, sh.encodePledge(pledge{saved: saved}))
+			state.Exclusions = append(state.Exclusions, sh.encodeExclusion(exclusion{saved: saved}))
 		}
 	}
 	n.state.isDirty, n.state.isSaving = false, true
@@ -108,7 +108,7 @@ func (n *Node) finishSave(err error) {
 	n.recordStateChange()
 	for _, sh := range n.heldShards {
 		if sh.isErasing {
-			sh.isErasing, sh.pledges[sh.self.index].saved = false, 0
+			sh.isErasing, sh.exclusions[sh.self.index].saved = false, 0
 			n.advanceShard(sh)
 		}
 	}

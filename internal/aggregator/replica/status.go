@@ -38,7 +38,7 @@ type ShardStatus struct {
 	// BehindCount counts the stores for which a peer has a newer state.
 	BehindCount int
 	HasQuorum   bool
-	// Excluded lists the replicas outside the in-sync set, from the seal until the end of the pledge.
+	// Excluded lists the replicas outside the in-sync set, from the exclusion's commit until its end.
 	Excluded []string
 	// WritesWaitFor lists the silent replicas, if no write can commit through this node without one of them.
 	WritesWaitFor []string
@@ -52,7 +52,7 @@ func (n *Node) ListShards() []ShardStatus {
 			Code: sh.code, StoreCount: len(sh.stores), UnreadyCount: sh.self.unreadyCount, HasQuorum: n.hasReadyQuorum(sh),
 		}
 		local := sh.getLocal()
-		if local.phase == wire.Pledge_SEALED && n.state.isSaved() || local.phase == wire.Pledge_CANCELLING {
+		if local.phase == wire.Exclusion_COMMITTED && n.state.isSaved() || local.phase == wire.Exclusion_CANCELLING {
 			status.Excluded = sh.listIDs(^local.inSync)
 		}
 		if responsive := n.selectResponsive(sh); !sh.isWriteQuorum(responsive) {

@@ -40,13 +40,13 @@ type store struct {
 	change   *list.Element
 	sequence uint64
 
-	isUnsettled    bool // It is in Node.unsettled.
-	isReading      bool // The disk is reading for one of sessions.
-	isWriting      bool
-	mustRetryWrite bool // The disk failed; wait for the next maintenance.
-	queued         []queuedDelta
-	recent         []*wire.Delta // The last deltas applied, oldest first.
-	sessions       []*Session
+	needsMaintenance bool // It is in Node.maintenanceQueue.
+	isReading        bool // The disk is reading for one of sessions.
+	isWriting        bool
+	mustRetryWrite   bool // The disk failed; wait for the next maintenance.
+	queued           []queuedDelta
+	recent           []*wire.Delta // The last deltas applied, oldest first.
+	sessions         []*Session
 
 	isFetchScheduled bool
 	fetchTime        time.Duration // When a scheduled fetch starts, or a started one times out.
@@ -120,9 +120,9 @@ func (n *Node) advanceShard(sh *shard) {
 }
 
 func (n *Node) scheduleMaintenance(s *store) {
-	if !s.isUnsettled {
-		s.isUnsettled = true
-		n.unsettled = append(n.unsettled, s)
+	if !s.needsMaintenance {
+		s.needsMaintenance = true
+		n.maintenanceQueue = append(n.maintenanceQueue, s)
 	}
 }
 

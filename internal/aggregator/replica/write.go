@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxLiveBytes is the size of the largest delta in wire.LaneLive: about two hours of 500 categories.
+	// maxLiveBytes is the size of the largest delta in wire.PriorityLive: about two hours of 500 categories.
 	maxLiveBytes = 12 << 10
 	// Deltas that peers forward past these bounds are dropped, and anti-entropy fetches their content.
 	maxForwardedBytes = 64 << 20
@@ -32,11 +32,11 @@ func getDeltaSize(delta *wire.Delta) int {
 	return size
 }
 
-func getLane(size int) wire.Lane {
+func getPriority(size int) wire.Priority {
 	if size > maxLiveBytes {
-		return wire.LaneBacklog
+		return wire.PriorityBacklog
 	}
-	return wire.LaneLive
+	return wire.PriorityLive
 }
 
 func (n *Node) queueDelta(delta *wire.Delta, isRepair bool) {
@@ -96,7 +96,7 @@ func (n *Node) startQueuedWrite(s *store) {
 			finish(err)
 			continue
 		}
-		n.applyDelta(s, next.delta, getLane(next.size), finish)
+		n.applyDelta(s, next.delta, getPriority(next.size), finish)
 		return
 	}
 }
@@ -107,10 +107,10 @@ func (n *Node) savePromise(s *store, promise crdt.Promise) {
 	n.Disk.SavePromise(s.code, promise, func(err error) { n.finishWrite(s, err) })
 }
 
-func (n *Node) applyDelta(s *store, delta *wire.Delta, lane wire.Lane, done func(error)) {
+func (n *Node) applyDelta(s *store, delta *wire.Delta, priority wire.Priority, done func(error)) {
 	s.isWriting = true
 	n.writeCount++
-	n.Disk.Apply(delta, lane, func(err error) {
+	n.Disk.Apply(delta, priority, func(err error) {
 		switch {
 		case err == nil:
 			n.counters.AppliedDeltas++

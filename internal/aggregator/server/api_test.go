@@ -77,7 +77,7 @@ func (w *stalledWriter) Write([]byte) (int, error) {
 	return 0, os.ErrDeadlineExceeded
 }
 
-func TestStalledDownloadsHoldNoSlotAndAreDisconnected(t *testing.T) {
+func TestStalledDownloadsHoldNoPermitAndAreDisconnected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler, start := newTestHandler(resulttest.BuildLarge(100, 20_000)), time.Now()
 		var downloads sync.WaitGroup
@@ -138,7 +138,7 @@ func TestOnlyOpenStoresCountAsBehind(t *testing.T) {
 }
 
 func TestPanicInAReplyFailsOnlyItsRequest(t *testing.T) {
-	// The result lacks its column's values. Its only slot serves the later requests only if each panic releases it.
+	// The result lacks its column's values. Its only permit serves the later requests only if each panic releases it.
 	result := &model.Result{RowCount: 1, Measures: []model.MeasureColumn{{Name: model.MeasureSalesCents}}}
 	handler := newTestHandler(result)
 	for _, format := range []string{"json", "csv", "json", "csv"} {

@@ -247,11 +247,11 @@ func (e *exchange) decodeBody(value any) error {
 		return err
 	}
 	e.getCaller().record.RequestBytes = len(body)
-	slot, err := e.reservation.AcquireSlot(e.request.Context(), budget.Interactive)
+	permit, err := e.reservation.AcquirePermit(e.request.Context(), budget.Interactive)
 	if err != nil {
 		return err
 	}
-	defer slot.Release()
-	e.decodeQueueTime = slot.QueueTime
+	defer permit.Release()
+	e.decodeQueueTime = permit.QueueTime
 	return httpapi.DecodeJSONText(body, value, shareRepeatedFilters(body))
 }

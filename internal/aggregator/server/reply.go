@@ -60,11 +60,11 @@ type exchange struct {
 	decodeQueueTime time.Duration
 }
 
-// replyWriter sends the output of reply.encode. It holds a slot while the encoder runs, not while the client reads.
+// replyWriter sends the output of reply.encode. It holds a permit while the encoder runs, not while the client reads.
 type replyWriter struct {
 	*exchange
 	reply
-	slot         budget.Slot
+	permit       budget.Permit
 	start        time.Time
 	buffer       []byte
 	isCompressed bool
@@ -78,7 +78,7 @@ func (e *exchange) writeReply(content reply) (err error) {
 	w := &replyWriter{exchange: e, reply: content, buffer: (*pooled)[:0]}
 	w.isCompressed = content.mediaType == jsonMediaType && acceptsGzip(e.request)
 	content.class.RunAtPriority(func() {
-		err = e.budget.CatchPanic(func() error { return w.encodeOnSlot(e.request.Context()) })
+		err = e.budget.CatchPanic(func() error { return w.encodeWithPermit(e.request.Context()) })
 	})
 	if err == nil {
 		if !w.isHeaderSent {
@@ -98,14 +98,14 @@ func (e *exchange) writeReply(content reply) (err error) {
 	return err
 }
 
-func (w *replyWriter) encodeOnSlot(ctx context.Context) (err error) {
-	w.slot, err = w.reservation.AcquireSlot(ctx, w.class)
+func (w *replyWriter) encodeWithPermit(ctx context.Context) (err error) {
+	w.permit, err = w.reservation.AcquirePermit(ctx, w.class)
 	if err != nil {
 		return err
 	}
-	defer func() { w.slot.Release() }()
+	defer func() { w.permit.Release() }()
 	w.start = time.Now()
-	w.timing.Queue += w.decodeQueueTime + w.slot.QueueTime
+	w.timing.Queue += w.decodeQueueTime + w.permit.QueueTime
 	if !w.isCompressed {
 		return w.encode(w)
 	}
@@ -131,8 +131,8 @@ func (w *replyWriter) Write(data []byte) (int, error) {
 			return 0, err
 		}
 	}
-	w.slot.Release()
-	w.slot = budget.Slot{}
+	w.permit.Release()
+	w.permit = budget.Permit{}
 	for _, part := range [][]byte{w.buffer, data} {
 		if err := w.sendBytes(part); err != nil {
 			return 0, err
@@ -140,7 +140,7 @@ func (w *replyWriter) Write(data []byte) (int, error) {
 	}
 	w.buffer = w.buffer[:0]
 	var err error
-	w.slot, err = w.reservation.AcquireSlot(w.request.Context(), w.class)
+	w.permit, err = w.reservation.AcquirePermit(w.request.Context(), w.class)
 	return len(data), err
 }
 

@@ -58,7 +58,7 @@ func acquireWithTimeout(ctx context.Context, limit *semaphore.Weighted, weight i
 	return nil
 }
 
-// limitListing returns a route that holds one of maxListingCount slots until next's reply is written.
+// limitListing returns a route that holds one of maxListingCount permits until next's reply is written.
 func (a *admission) limitListing(next route) route {
 	return func(writer http.ResponseWriter, request *http.Request) (any, error) {
 		if err := acquireWithTimeout(request.Context(), a.listings, 1); err != nil {

@@ -21,7 +21,7 @@ func TestGatewayHoldsATicketOfItsNextReplica(t *testing.T) {
 		f.startScriptedAggregator(func(*wire.GatewayMessage) *wire.AggregatorMessage { return nil })
 		config := f.loadBundle("aggregators/agg-1").BuildSyncServerTLS()
 		f.workers.Go(func() {
-			transport.Serve(f.ctx, f.listeners[formatAddress(1)], config, budget.New(2, nil).AcquireIngestSlot,
+			transport.Serve(f.ctx, f.listeners[formatAddress(1)], config, budget.New(2, nil).AcquireIngestPermit,
 				wire.UnimplementedSyncServer{}, wire.UnimplementedPeerServer{}, func(_ net.Addr, err error) { f.Error(err) })
 		})
 		var mutex sync.Mutex

@@ -171,7 +171,7 @@ func (p *process) dropForeignShards() {
 	p.readRecords()
 }
 
-func (p *process) Send(nodeID string, _ wire.Lane, message *wire.PeerMessage) {
+func (p *process) Send(nodeID string, _ wire.Priority, message *wire.PeerMessage) {
 	w := p.world
 	w.sendMessage(p.id, nodeID, func() {
 		target := w.getAggregator(nodeID).process
@@ -207,7 +207,7 @@ func (p *process) GetRecord(store chain.StoreCode) (*wire.Summary, crdt.Promise)
 	return record.Summary, record.Promise
 }
 
-func (p *process) Apply(delta *wire.Delta, _ wire.Lane, done func(error)) {
+func (p *process) Apply(delta *wire.Delta, _ wire.Priority, done func(error)) {
 	p.scheduleWrite(func() error { return p.db.Stage(delta) }, func(err error) {
 		if errors.Is(err, crdt.ErrDiverged) {
 			p.world.recordEvent("diverged", p.id, delta.Store)
@@ -230,9 +230,9 @@ func (p *process) SaveState(state *wire.ReplicaState, done func(error)) {
 			p.savedState = state
 		}
 		p.scheduleStep(func() { done(err) })
-		if len(state.Pledges) > 0 {
-			p.world.recordEvent("exclusion saved", p.id, state.Pledges)
-			p.world.injectFaultAfterExclusion(p.aggregator, state.Pledges[0].Saved)
+		if len(state.Exclusions) > 0 {
+			p.world.recordEvent("exclusion saved", p.id, state.Exclusions)
+			p.world.injectFaultAfterExclusion(p.aggregator, state.Exclusions[0].Saved)
 		}
 	})
 }

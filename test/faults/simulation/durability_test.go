@@ -43,9 +43,9 @@ func (w *world) checkDurability() {
 }
 
 func (a *aggregator) getSavedSet(shard chain.ShardCode) []string {
-	for _, pledge := range a.savedState.GetPledges() {
-		if pledge.Shard == shard {
-			return pledge.Saved
+	for _, exclusion := range a.savedState.GetExclusions() {
+		if exclusion.Shard == shard {
+			return exclusion.Saved
 		}
 	}
 	return nil

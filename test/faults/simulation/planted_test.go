@@ -32,9 +32,9 @@ var plantedBugs = []plantedBug{
 	},
 	{"a claim ignores a voter that is ahead", "claim.go", " || voters&s.selectAhead() != 0", ""},
 	{"recovery needs only a majority", "recovery.go", "!merged.includes(sources)", "!sh.isQuorum(merged & sources)"},
-	{"one saved in-sync set is trusted", "pledge.go", "savers.includes(local.inSync)", "savers != 0"},
-	{"votes count an excluded replica", "pledge.go", "return set & p.inSync", "return set"},
-	{"a pledge ends without the others' agreement", "pledge.go", "if p.isBound() {", "if p.isActive() {"},
+	{"one saved in-sync set is trusted", "exclusion_rules.go", "savers.includes(local.inSync)", "savers != 0"},
+	{"votes count an excluded replica", "exclusion_rules.go", "return set & p.inSync", "return set"},
+	{"an exclusion ends without the others' agreement", "exclusion_rules.go", "if p.isBound() {", "if p.isActive() {"},
 	{"a conflict is confirmed before it is saved", "conflict.go", "s.shard.isWriteQuorum(savers)", "true || savers != 0"},
 }
 

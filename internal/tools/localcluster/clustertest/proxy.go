@@ -175,7 +175,7 @@ func (h *proxyHandler) Transfer(downstream wire.Peer_TransferServer) error {
 	})
 }
 
-// forwardToPeer passes relay a function that filters a message, and sends it on the target's live lane.
+// forwardToPeer passes relay a function that filters a message, and sends it on the target's live queue.
 func (h *proxyHandler) forwardToPeer(ctx context.Context, relay func(func(*wire.PeerMessage) error) error) error {
 	sourceID, connection, err := h.dialTarget(ctx)
 	if err != nil {

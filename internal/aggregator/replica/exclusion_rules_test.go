@@ -14,17 +14,17 @@ const (
 	modelAll  memberSet = 1<<modelSize - 1
 )
 
-// modelReport is what a replica tells its peers about the pledge and about one write.
+// modelReport is what a replica tells its peers about the exclusion and about one write.
 type modelReport struct {
 	phase, inSync, saved uint8
 	isReady, hasWrite    bool
 }
 
-func (r modelReport) getPledge() pledge {
-	return pledge{wire.Pledge_Phase(r.phase), memberSet(r.inSync), memberSet(r.saved)}
+func (r modelReport) getExclusion() exclusion {
+	return exclusion{wire.Exclusion_Phase(r.phase), memberSet(r.inSync), memberSet(r.saved)}
 }
 
-func (r *modelReport) setPledge(p pledge) {
+func (r *modelReport) setExclusion(p exclusion) {
 	r.phase, r.inSync, r.saved = uint8(p.phase), uint8(p.inSync), uint8(p.saved)
 }
 
@@ -51,7 +51,7 @@ type model struct {
 	// hasStaleReports delays the reports between replicas 0 and 1. All others are current when they are used.
 	hasStaleReports bool
 	// Each of the following breaks a rule or an assumption.
-	skipsProbe, skipsMerge, ignoresPledge, losesTwoDisks bool
+	skipsProbe, skipsMerge, ignoresExclusion, losesTwoDisks bool
 }
 
 type emitFunc func(action string, next modelState)
@@ -79,7 +79,7 @@ func (m model) expandFaults(state modelState, self int, emit emitFunc) {
 			emit("restarts on an old disk with a saved set", state)
 		}
 	}
-	state.replicas[self].setPledge(previous.getPledge().getStateAfterDamage())
+	state.replicas[self].setExclusion(previous.getExclusion().getStateAfterDamage())
 	emit("finds damage", state)
 }
 
@@ -88,7 +88,7 @@ func (m model) expandMessages(state modelState, self int, emit emitFunc) {
 		return
 	}
 	received, report := &state.copies[self], state.replicas[1-self]
-	if !report.getPledge().isActive() {
+	if !report.getExclusion().isActive() {
 		report.phase, report.inSync = 0, 0 // No rule tells a peer's inactive phases apart.
 	}
 	if received.isPresent && !received.isFromEarlierIncarnation {
@@ -104,12 +104,12 @@ func (m model) expandMessages(state modelState, self int, emit emitFunc) {
 
 // modelKnowledge is what one replica knows at one step.
 type modelKnowledge struct {
-	pledgeTable
+	exclusionTable
 	reported, fresh, ready, holders memberSet
 }
 
 func (m model) getKnowledge(state modelState, self int, reachable memberSet) modelKnowledge {
-	k := modelKnowledge{pledgeTable: pledgeTable{self, make([]pledge, modelSize)}}
+	k := modelKnowledge{exclusionTable: exclusionTable{self, make([]exclusion, modelSize)}}
 	for index, report := range state.replicas {
 		known := modelCopy{modelReport: report, isPresent: reachable.has(index), isFresh: true}
 		if m.hasStaleReports && self+index == 1 {
@@ -118,7 +118,7 @@ func (m model) getKnowledge(state modelState, self int, reachable memberSet) mod
 		if !known.isPresent {
 			continue
 		}
-		k.pledges[index] = known.getPledge()
+		k.exclusions[index] = known.getExclusion()
 		k.reported |= 1 << index
 		if known.isFresh || m.skipsProbe {
 			k.fresh |= 1 << index
@@ -140,8 +140,8 @@ func (k modelKnowledge) hasMerged(set memberSet) bool {
 func (m model) expandVotes(state modelState, k modelKnowledge, emit emitFunc) {
 	self, local := k.selfIndex, k.getLocal()
 	hasWrite := k.holders.has(self)
-	if m.ignoresPledge {
-		local = pledge{}
+	if m.ignoresExclusion {
+		local = exclusion{}
 	}
 	isOnQuorum := local.selectCounted(k.holders).hasMajorityOf(modelAll)
 	if k.ready.has(self) {
@@ -157,31 +157,31 @@ func (m model) expandVotes(state modelState, k modelKnowledge, emit emitFunc) {
 	}
 }
 
-func (m model) expandPledge(state modelState, k modelKnowledge, candidate memberSet, emit emitFunc) {
+func (m model) expandExclusion(state modelState, k modelKnowledge, candidate memberSet, emit emitFunc) {
 	self, local := k.selfIndex, k.getLocal()
-	inputs := pledgeInputs{candidate: candidate, needed: candidate, fresh: k.fresh}
+	inputs := exclusionInputs{candidate: candidate, needed: candidate, fresh: k.fresh}
 	if candidate == 0 {
 		inputs.needed = modelAll
 	}
 	inputs.isMerged = k.ready.includes(local.inSync) && (k.hasMerged(local.inSync) || m.skipsMerge)
 	// An erasure can finish long after it was decided, so it is allowed in any phase that does not rewrite the set.
-	if local.phase != wire.Pledge_SEALED {
+	if local.phase != wire.Exclusion_COMMITTED {
 		erased := state
 		erased.replicas[self].saved = 0
 		emit("erases its saved set", erased)
 	}
 	next := k.computeNext(inputs)
-	if next.phase == wire.Pledge_PROPOSED {
-		next.phase = wire.Pledge_PLEDGED // A proposal only delays the pledge, so this keeps every behaviour.
+	if next.phase == wire.Exclusion_PROPOSED {
+		next.phase = wire.Exclusion_PREPARED // A proposal only delays PREPARED, so this keeps every behaviour.
 	}
 	if next == local {
 		return
 	}
-	state.replicas[self].setPledge(next)
+	state.replicas[self].setExclusion(next)
 	if self < len(state.copies) {
 		state.copies[self].isFresh = false
 	}
-	emit(wire.Pledge_Phase_name[int32(next.phase)], state)
+	emit(wire.Exclusion_Phase_name[int32(next.phase)], state)
 }
 
 func (m model) expandReplica(state modelState, self int, emit emitFunc) {
@@ -196,10 +196,10 @@ func (m model) expandReplica(state modelState, self int, emit emitFunc) {
 		}
 		k := m.getKnowledge(state, self, reachable)
 		m.expandVotes(state, k, emit)
-		m.expandPledge(state, k, 0, emit)
+		m.expandExclusion(state, k, 0, emit)
 		for _, candidate := range m.inSyncSets {
 			if candidate.has(self) {
-				m.expandPledge(state, k, candidate, emit)
+				m.expandExclusion(state, k, candidate, emit)
 			}
 		}
 	}
@@ -272,8 +272,8 @@ func TestExclusionIsSafeInEveryInterleaving(t *testing.T) {
 func TestSearchFindsBrokenExclusionRules(t *testing.T) {
 	for _, m := range []model{
 		{name: "no probe after a change of phase", inSyncSets: oneSet, hasStaleReports: true, skipsProbe: true},
-		{name: "no merge before the seal", inSyncSets: oneSet, skipsMerge: true},
-		{name: "votes count an excluded replica", inSyncSets: oneSet, ignoresPledge: true},
+		{name: "no merge before the commit", inSyncSets: oneSet, skipsMerge: true},
+		{name: "votes count an excluded replica", inSyncSets: oneSet, ignoresExclusion: true},
 		{name: "two old disks", inSyncSets: oneSet, losesTwoDisks: true},
 	} {
 		stateCount, trace := m.searchStates()

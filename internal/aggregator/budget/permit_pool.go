@@ -7,22 +7,22 @@ import (
 	"time"
 )
 
-// slotPool is a semaphore that serves the waiter with the earliest time first.
-type slotPool struct {
+// permitPool is a semaphore that serves the waiter with the earliest time first.
+type permitPool struct {
 	capacity int
 
 	mutex     sync.Mutex
 	usedCount int
 	// waiters ascends by time. It is empty unless usedCount equals capacity.
-	waiters []slotWaiter
+	waiters []permitWaiter
 }
 
-type slotWaiter struct {
+type permitWaiter struct {
 	time    time.Time
 	granted chan struct{}
 }
 
-func (p *slotPool) tryAcquireSlot() bool {
+func (p *permitPool) tryAcquirePermit() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.usedCount == p.capacity {
@@ -32,16 +32,16 @@ func (p *slotPool) tryAcquireSlot() bool {
 	return true
 }
 
-// acquireSlot waits behind the waiters whose time is not after orderTime. It fails only if ctx ends.
-func (p *slotPool) acquireSlot(ctx context.Context, orderTime time.Time) error {
-	waiter := slotWaiter{orderTime, make(chan struct{})}
+// acquirePermit waits behind the waiters whose time is not after orderTime. It fails only if ctx ends.
+func (p *permitPool) acquirePermit(ctx context.Context, orderTime time.Time) error {
+	waiter := permitWaiter{orderTime, make(chan struct{})}
 	p.mutex.Lock()
 	index := len(p.waiters)
 	for index > 0 && p.waiters[index-1].time.After(orderTime) {
 		index--
 	}
 	p.waiters = slices.Insert(p.waiters, index, waiter)
-	p.grantFreeSlot()
+	p.grantFreePermit()
 	p.mutex.Unlock()
 	select {
 	case <-waiter.granted:
@@ -52,21 +52,21 @@ func (p *slotPool) acquireSlot(ctx context.Context, orderTime time.Time) error {
 	defer p.mutex.Unlock()
 	index = slices.Index(p.waiters, waiter)
 	if index < 0 {
-		return nil // The slot was granted meanwhile.
+		return nil // The permit was granted meanwhile.
 	}
 	p.waiters = slices.Delete(p.waiters, index, index+1)
 	return ctx.Err()
 }
 
-func (p *slotPool) releaseSlot() {
+func (p *permitPool) releasePermit() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.usedCount--
-	p.grantFreeSlot()
+	p.grantFreePermit()
 }
 
-// grantFreeSlot requires mutex.
-func (p *slotPool) grantFreeSlot() {
+// grantFreePermit requires mutex.
+func (p *permitPool) grantFreePermit() {
 	if len(p.waiters) > 0 && p.usedCount < p.capacity {
 		p.usedCount++
 		close(p.waiters[0].granted)
@@ -74,7 +74,7 @@ func (p *slotPool) grantFreeSlot() {
 	}
 }
 
-func (p *slotPool) hasWaiters() bool {
+func (p *permitPool) hasWaiters() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.waiters) > 0
