@@ -21,6 +21,9 @@ const (
 )
 
 // pushQueue holds the pushes of one priority.
+//
+// admittedBytes is the cost of the requests in state admissionGranted. Every request ends through releaseAdmission, or
+// the window would shrink for good.
 type pushQueue struct {
 	waiting       []*request
 	waitingBytes  int
@@ -37,6 +40,8 @@ const (
 
 func (r *request) getCostBytes() int { return r.size + pushOverheadBytes }
 
+// queuePush makes r wait for the window. If the queue is full it refuses r, which loses nothing: the gateway keeps its
+// state. The retry delay is random, so that refused gateways do not return together.
 func (n *Node) queuePush(r *request) {
 	queue := &n.pushQueues[getPriority(r.size)]
 	if queue.waitingBytes >= maxQueuedPushBytes {
@@ -51,7 +56,8 @@ func (n *Node) queuePush(r *request) {
 	queue.waitingBytes += r.getCostBytes()
 }
 
-// admitPushes fills the windows. While live pushes wait, the backlog advances one push at a time.
+// admitPushes fills the windows. While live pushes wait, the backlog advances one push at a time: a reconnect storm
+// neither delays the stores that are current nor starves.
 func (n *Node) admitPushes() {
 	live, backlog := &n.pushQueues[wire.PriorityLive], &n.pushQueues[wire.PriorityBacklog]
 	n.fillWindow(live, getLiveWindowBytes(live.waitingBytes))
@@ -69,7 +75,8 @@ func getLiveWindowBytes(waitingBytes int) int {
 	return max(minWindowBytes[wire.PriorityLive], min(waitingBytes/queueDivisor, maxWindowBytes))
 }
 
-// fillWindow admits the next push, whatever its size, while less than windowBytes is admitted.
+// fillWindow admits the next push while less than windowBytes is admitted. It ignores that push's size, or one larger
+// than the window would wait forever.
 func (n *Node) fillWindow(queue *pushQueue, windowBytes int) {
 	for len(queue.waiting) > 0 && queue.admittedBytes < windowBytes {
 		r := queue.waiting[0]
@@ -83,7 +90,8 @@ func (n *Node) fillWindow(queue *pushQueue, windowBytes int) {
 	}
 }
 
-// releaseAdmission takes r out of the window. A queued r stays in its queue, which skips it.
+// releaseAdmission takes r out of the window. A queued r stays in its queue, which skips it, because a removal from the
+// middle would cost the queue's length.
 func (n *Node) releaseAdmission(r *request) {
 	if r.admission == admissionGranted {
 		n.pushQueues[getPriority(r.size)].admittedBytes -= r.getCostBytes()

@@ -28,6 +28,7 @@ func (n *Node) advanceClaim(s *store, r *request) {
 		n.refuseRequest(r.session, wire.Refusal_UNAVAILABLE, fmt.Sprintf("epoch %d was claimed concurrently", promised))
 		return
 	}
+	// The claimant is part of the comparison, since two replicas can choose one epoch for different claims.
 	voters := s.selectEntries(func(e *entry) bool { return e.isReady && e.promise == r.promise })
 	if !voters.has(s.shard.self.index) || !s.shard.isWriteQuorum(voters) || voters&s.selectAhead() != 0 {
 		return
@@ -35,6 +36,7 @@ func (n *Node) advanceClaim(s *store, r *request) {
 	if r.quorumAt == 0 {
 		r.quorumAt = n.GetTime()
 	}
+	// The quorum is enough for safety. The wait is for unanimity, which spares the gateway a jump of its versions.
 	if !voters.includes(n.selectResponsive(s.shard)&s.selectReady()) && n.GetTime()-r.quorumAt < unanimityTimeout {
 		return
 	}
@@ -50,6 +52,9 @@ func (s *store) isUnanimous(voters memberSet) bool {
 	return voters&intact == s.shard.current|s.shard.next
 }
 
+// startClaim fsyncs a promise of at least minEpoch. It waits for a ready quorum, because before that this node may not
+// know the highest promised epoch, and would choose one that cannot be granted. Claimant 0 is refused, since it stands
+// for a promise that is no vote.
 func (n *Node) startClaim(s *store, r *request, minEpoch uint64) {
 	claim := r.message.GetClaim()
 	promise := crdt.Promise{Epoch: max(minEpoch, claim.MinEpoch), Claimant: claim.Claimant}

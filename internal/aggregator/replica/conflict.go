@@ -64,6 +64,8 @@ func extendConflict(conflict, other *wire.Conflict) *wire.Conflict {
 	}
 }
 
+// mergeConflict joins conflict into the local one. The join is idempotent, commutative and associative, so replicas
+// converge whatever the order of their statuses: a later generation wins (F2), and within one the range only grows.
 func (n *Node) mergeConflict(s *store, conflict *wire.Conflict) {
 	local := n.state.conflicts[s.code]
 	if conflict.GetNumber() == 0 || !isDayRange(conflict.First, conflict.Last) || includesConflict(local, conflict) {
@@ -86,7 +88,8 @@ func (n *Node) getUnadoptedConflict(s *store, summary *wire.Summary) *wire.Confl
 	return conflict
 }
 
-// listConflicts brings the result of GetConflicts up to date.
+// listConflicts brings the result of GetConflicts up to date. It compares with the visible summary and not the
+// committed one, so that at every moment a query finds the dates in one of the two places (F1).
 func (n *Node) listConflicts() {
 	if len(n.state.conflicts)+len(*n.conflicts) == 0 {
 		return
@@ -133,6 +136,8 @@ func (n *Node) advanceFencedDays(s *store, r *request) {
 	}
 }
 
+// recordFencedDays adds days to the conflict of s. It keeps the dates that the visible summary has not adopted, because
+// the new number may start a generation, which replaces the old conflict (F2).
 func (n *Node) recordFencedDays(s *store, days *wire.DayRange) {
 	number := max(n.state.conflicts[s.code].GetNumber()+1, s.getMinConflictNumber())
 	conflict := &wire.Conflict{Number: number, First: days.First, Last: days.Last}

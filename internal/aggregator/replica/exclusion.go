@@ -32,6 +32,7 @@ func (n *Node) advanceExclusions() {
 	}
 }
 
+// advanceExclusion makes at most one transition, and starts the erasure and the probes that the next one needs.
 func (n *Node) advanceExclusion(sh *shard) {
 	inputs := n.getExclusionInputs(sh)
 	next := sh.computeNext(inputs)
@@ -58,6 +59,7 @@ func (n *Node) setExclusion(sh *shard, next exclusion) {
 		n.Logger.Warn("in-sync replicas changed", "shard", sh.code, "in_sync", inSync)
 	}
 	sh.exclusions[sh.self.index] = next
+	// Only what peers report after this change may justify the next one; see isSetPrepared.
 	sh.minProbeID, sh.mergedCount = n.nextProbeID, 0
 	n.recordStateChange()
 }
@@ -70,6 +72,7 @@ func (n *Node) getExclusionInputs(sh *shard) exclusionInputs {
 
 	responsive := n.selectResponsive(sh)
 	recent := sh.selectSelfAndPeers(func(p *peer) bool { return now < p.repliedAt+exclusionTimeout })
+	// Each member must be either responsive or silent for exclusionTimeout. One in between may be restarting.
 	if !sh.isMoving() && recent != sh.current && recent == responsive && sh.isQuorum(recent) {
 		inputs.candidate = recent
 	}
@@ -95,10 +98,11 @@ func (sh *shard) advanceMergedCount() bool {
 
 // selectExcluders returns the peers that are bound to an in-sync set without this node.
 func (sh *shard) selectExcluders() memberSet {
-	return sh.selectExclusions(func(p exclusion) bool { return p.isBound() && !p.inSync.has(sh.self.index) })
+	return sh.selectExclusions(func(e exclusion) bool { return e.isBound() && !e.inSync.has(sh.self.index) })
 }
 
-// isWriteQuorum reports whether set has a quorum that this node may count, and that may count this node.
+// isWriteQuorum reports whether set has a quorum that this node may count, and that may count this node. By E1, a write
+// that depends on any other quorum is never announced by enough replicas, so it is better refused or not started.
 func (sh *shard) isWriteQuorum(set memberSet) bool {
 	return sh.isQuorum(sh.getLocal().selectCounted(set) &^ sh.selectExcluders())
 }

@@ -11,7 +11,14 @@ import "github.com/storesum/storesum/internal/wire"
 //
 // Every quorum includes a member of the set, so by E1 and E2 no decision depends on an excluded replica's disk.
 
-// exclusion is one replica's state in the exclusion protocol of one shard.
+// exclusion is one replica's state in the exclusion protocol of one shard. Its phases resemble two-phase commit:
+//
+//	NONE, PROPOSED   the replica votes freely; PROPOSED only tells the peers which set it would prepare
+//	PREPARED         it is bound to inSync (E1)
+//	COMMITTED        it has seen the whole set prepared and has merged their states, so E2 holds
+//	CANCELLING       it is still bound, until no member relies on that
+//
+// There is no term number, because an old disk would roll it back.
 type exclusion struct {
 	phase  wire.Exclusion_Phase
 	inSync memberSet // Empty in phase NONE.
@@ -20,29 +27,30 @@ type exclusion struct {
 }
 
 // isActive reports whether the replica relies on the other members' exclusions, or may come to without another probe.
-func (p exclusion) isActive() bool {
-	return p.phase == wire.Exclusion_PREPARED || p.phase == wire.Exclusion_COMMITTED
+func (e exclusion) isActive() bool {
+	return e.phase == wire.Exclusion_PREPARED || e.phase == wire.Exclusion_COMMITTED
 }
 
 // isBound reports whether E1 applies to the replica.
-func (p exclusion) isBound() bool { return p.isActive() || p.phase == wire.Exclusion_CANCELLING }
+func (e exclusion) isBound() bool { return e.isActive() || e.phase == wire.Exclusion_CANCELLING }
 
-func (p exclusion) hasOtherSetSaved() bool { return p.saved != 0 && p.saved != p.inSync }
+func (e exclusion) hasOtherSetSaved() bool { return e.saved != 0 && e.saved != e.inSync }
 
 // selectCounted returns the members of set that the replica may count toward a vote.
-func (p exclusion) selectCounted(set memberSet) memberSet {
-	if p.isBound() {
-		return set & p.inSync
+func (e exclusion) selectCounted(set memberSet) memberSet {
+	if e.isBound() {
+		return set & e.inSync
 	}
 	return set
 }
 
-// getStateAfterDamage returns the exclusion of a replica that has lost data while running. It stays bound.
-func (p exclusion) getStateAfterDamage() exclusion {
-	if p.phase == wire.Exclusion_COMMITTED {
-		p.phase = wire.Exclusion_PREPARED
+// getStateAfterDamage returns the exclusion of a replica that has lost data while running. It no longer holds what E2
+// says, so it leaves COMMITTED. It stays bound, because its peers rely on E1.
+func (e exclusion) getStateAfterDamage() exclusion {
+	if e.phase == wire.Exclusion_COMMITTED {
+		e.phase = wire.Exclusion_PREPARED
 	}
-	return p
+	return e
 }
 
 // exclusionTable is what one replica knows of a shard's exclusions.
@@ -69,8 +77,8 @@ type exclusionInputs struct {
 func (t exclusionTable) getLocal() exclusion { return t.exclusions[t.selfIndex] }
 
 func (t exclusionTable) selectExclusions(predicate func(exclusion) bool) (set memberSet) {
-	for index, p := range t.exclusions {
-		if predicate(p) {
+	for index, e := range t.exclusions {
+		if predicate(e) {
 			set |= 1 << index
 		}
 	}
@@ -83,15 +91,15 @@ func (t exclusionTable) selectExclusions(predicate func(exclusion) bool) (set me
 // try the one and the other concurrently, at least one sees the other and waits.
 func (t exclusionTable) isSetPrepared(fresh memberSet) bool {
 	inSync := t.getLocal().inSync
-	active := t.selectExclusions(func(p exclusion) bool { return p.isActive() && p.inSync == inSync })
+	active := t.selectExclusions(func(e exclusion) bool { return e.isActive() && e.inSync == inSync })
 	return (active & fresh).includes(inSync)
 }
 
 // findCommittedSet returns the in-sync set of a committed peer that counts on this replica, or the empty set.
 func (t exclusionTable) findCommittedSet() memberSet {
-	for index, p := range t.exclusions {
-		if index != t.selfIndex && p.phase == wire.Exclusion_COMMITTED && p.inSync.includes(1<<index|1<<t.selfIndex) {
-			return p.inSync
+	for index, e := range t.exclusions {
+		if index != t.selfIndex && e.phase == wire.Exclusion_COMMITTED && e.inSync.includes(1<<index|1<<t.selfIndex) {
+			return e.inSync
 		}
 	}
 	return 0
@@ -126,18 +134,19 @@ func (t exclusionTable) chooseExclusion(candidate memberSet) (wire.Exclusion_Pha
 	if candidate == 0 {
 		return wire.Exclusion_NONE, 0
 	}
-	agreeing := t.selectExclusions(func(p exclusion) bool { return p.inSync == candidate }) | 1<<t.selfIndex
+	agreeing := t.selectExclusions(func(e exclusion) bool { return e.inSync == candidate }) | 1<<t.selfIndex
 	if agreeing.includes(candidate) {
 		return wire.Exclusion_PREPARED, candidate
 	}
 	return wire.Exclusion_PROPOSED, candidate
 }
 
-// canFinishCancelling reports whether no member relies on this replica's exclusion, now or after a restart.
+// canFinishCancelling reports whether no member relies on this replica's being bound, now or after a restart. A member
+// that has not answered a fresh probe may have committed since its last report, so it counts as relying.
 func (t exclusionTable) canFinishCancelling(inputs exclusionInputs) bool {
 	inSync := t.getLocal().inSync
-	relying := t.selectExclusions(func(p exclusion) bool {
-		return p.isActive() && p.inSync == inSync || p.saved == inSync
+	relying := t.selectExclusions(func(e exclusion) bool {
+		return e.isActive() && e.inSync == inSync || e.saved == inSync
 	})
 	return (inputs.fresh&^relying | inputs.lost).includes(inSync)
 }
@@ -157,15 +166,15 @@ func (t exclusionTable) selectRecoverySources(required memberSet) (memberSet, bo
 	local := t.getLocal()
 	if local.isActive() && !local.hasOtherSetSaved() {
 		// One saved set proves nothing, because the disk may be old. But the set is a majority, so one of its disks is not.
-		savers := t.selectExclusions(func(p exclusion) bool { return p.saved == local.inSync })
+		savers := t.selectExclusions(func(e exclusion) bool { return e.saved == local.inSync })
 		if t.findCommittedSet() == local.inSync || savers.includes(local.inSync) {
 			return local.inSync, true
 		}
 	}
 	// A ready replica's disk counts as intact, so it must not keep a set that nothing confirms. Nor may the replica vote
 	// freely while a peer's disk says that it is bound.
-	contradicting := t.selectExclusions(func(p exclusion) bool {
-		return p.saved.has(t.selfIndex) && (!local.isBound() || p.saved != local.inSync)
+	contradicting := t.selectExclusions(func(e exclusion) bool {
+		return e.saved.has(t.selfIndex) && (!local.isBound() || e.saved != local.inSync)
 	})
 	return required, local.saved == 0 && contradicting == 0
 }

@@ -31,6 +31,7 @@ type outbox struct {
 
 func (o *outbox) getLastProbeID() uint64 { return o.probeIDs[maxProbesInFlight-1] }
 
+// sendToPeer stamps message with the incarnation and the catalog, without which the receiver may not count it (R1).
 func (n *Node) sendToPeer(p *peer, priority wire.Priority, message *wire.PeerMessage) {
 	message.Incarnation, message.AcceptsForwards = n.incarnation, true
 	message.ChainRevision, message.CatalogDigest = n.catalog.Revision, n.catalogDigest
@@ -74,6 +75,8 @@ func (o *outbox) takeForwards(priority wire.Priority) []*wire.Delta {
 	return forwards
 }
 
+// sendProbe asks p for the changes after its report. Probe ids only grow, and come from one counter for all peers, so
+// "sent after this event" is a comparison with the nextProbeID of that moment, and needs no clock.
 func (n *Node) sendProbe(p *peer) {
 	probe := &wire.Probe{Id: n.nextProbeID}
 	if p.hasReport {
@@ -96,6 +99,7 @@ func (n *Node) requestReplies(minProbeID uint64) {
 }
 
 // sendStatus completes status with what has changed after its FromSequence, and subscribes p to later changes.
+// Node.changes is in order of change, so the cost is that of the changed stores and not of all.
 func (n *Node) sendStatus(p *peer, status *wire.Status) {
 	for element := n.changes.Back(); element != nil && p.sharesShard; element = element.Prev() {
 		s := element.Value.(*store)
@@ -116,6 +120,8 @@ func (n *Node) sendStatus(p *peer, status *wire.Status) {
 	})
 }
 
+// encodeEntry returns the local entry without the votes that receiver must not count. The voter enforces E1 and R2, so
+// they hold whatever the receiver knows of an exclusion.
 func (s *store) encodeEntry(receiver *member) *wire.Entry {
 	e := &s.local
 	encoded := &wire.Entry{

@@ -84,6 +84,8 @@ func (n *Node) HandlePeerMessage(nodeID string, message *wire.PeerMessage) {
 		return
 	}
 	p.acceptsForwards, p.stallDeadline = message.AcceptsForwards, 0
+	// Incarnations are random, so a delayed message from an old one looks like a restart. To discard is safe in both
+	// cases (R1). Without a report, a reply is left to handleStatus, since to discard would make that reply too old.
 	if message.Incarnation != p.incarnation && (p.hasReport || message.GetStatus().GetProbeId() == 0) {
 		p.incarnation = message.Incarnation
 		n.discardReport(p)
@@ -109,7 +111,8 @@ func (n *Node) HandlePeerMessage(nodeID string, message *wire.PeerMessage) {
 	}
 }
 
-// discardReport discards everything known about p, and asks for it again.
+// discardReport discards everything known about p, and asks for it again. Until the reply, p has zero entries, which
+// are not ready and so count toward no ack, claim or barrier.
 func (n *Node) discardReport(p *peer) {
 	p.hasReport, p.sequence, p.minProbeID, p.state = false, 0, n.nextProbeID, nil
 	for _, sh := range n.heldShards {
@@ -128,6 +131,7 @@ func (n *Node) discardReport(p *peer) {
 
 // handleStatus joins status into the report of p. Statuses are deltas with the same from/to rule as a store's.
 func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
+	// Probe ids start again with each process, so the id alone could match a probe of an earlier incarnation.
 	isReply := status.ProbeIncarnation == n.incarnation && status.ProbeId >= p.minProbeID
 	if !p.hasReport {
 		if !isReply || status.FromSequence != 0 {
@@ -141,6 +145,7 @@ func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
 		}
 		return
 	}
+	// This follows the test for a lost status: a barrier may count a reply only if the report has everything before it.
 	if isReply {
 		p.repliedProbeID = max(p.repliedProbeID, status.ProbeId)
 		p.repliedAt = n.GetTime()

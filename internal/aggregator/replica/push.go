@@ -9,6 +9,8 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
+// checkPush rejects what a gateway may never send, before it is forwarded. store comes from the gateway's certificate,
+// so this check is what keeps each store to one writer.
 func checkPush(store chain.StoreCode, delta *wire.Delta) error {
 	if delta.Store != store {
 		return fmt.Errorf("the certificate of store code %d does not cover store code %d", store, delta.Store)
@@ -21,12 +23,16 @@ func checkPush(store chain.StoreCode, delta *wire.Delta) error {
 	return crdt.CheckShape(delta)
 }
 
+// advancePush takes the next step for a push, and runs again after each change of s. It keeps no record of earlier
+// pushes: a delta that this node already holds is acked by the same rule, whether it was written for this request, by a
+// forward or before a retry. That is what makes retries count once.
 func (n *Node) advancePush(s *store, r *request) {
 	delta := r.message.GetPush()
 	head := crdt.GetHead(delta.Summary)
 	promised, written := s.getLatestEpochs()
 	order := crdt.CheckOrder(s.local.head, delta)
 	switch {
+	// The two refusals come before the ack, which keeps C2: after a later promise, a claim may already have its answer.
 	case written > head.Epoch:
 		n.refuseRequest(r.session, wire.Refusal_FENCED, fmt.Sprintf("epoch %d has replaced epoch %d", written, head.Epoch))
 	case promised > head.Epoch:
@@ -53,7 +59,9 @@ func (n *Node) advancePush(s *store, r *request) {
 	}
 }
 
-// writePush forwards the delta and writes it here in parallel.
+// writePush forwards the delta and writes it here in parallel, so a push waits for one fsync and not for two in series.
+// A peer may therefore hold a state that this node fails to write. That is safe, since the gateway fsynced the version
+// before it sent it, and never gives it another content.
 func (n *Node) writePush(s *store, r *request) {
 	delta, priority := r.message.GetPush(), getPriority(r.size)
 	responsive := n.selectResponsive(s.shard) // The others fetch the state when they return.

@@ -6,6 +6,7 @@ import (
 )
 
 // HandleDamage re-reads the records of stores whose data the disk has dropped, and recovers them as after a restart.
+// Peers assume that within one incarnation an entry never moves backward, so it starts a new one.
 func (n *Node) HandleDamage(codes []chain.StoreCode) {
 	for _, code := range codes {
 		s := n.getStore(code)
@@ -68,7 +69,8 @@ func (n *Node) recoverStore(s *store) {
 	n.updateLocalEntry(s, func(e *entry) { e.isReady, e.announced, e.lostEpoch = true, e.head, e.getMinEpoch() })
 }
 
-// selectMerged returns this node, and the peers that have reported no newer head or promise than it has fsynced.
+// selectMerged returns this node, and the peers that have reported no newer head or promise than it has fsynced. A peer
+// need not be ready, or a cluster whose nodes all start together would never recover.
 func (s *store) selectMerged() memberSet {
 	return s.shard.selectReported() & s.selectEntries(func(e *entry) bool {
 		return !s.local.head.Less(e.head) && s.local.getMinEpoch() >= e.getMinEpoch()

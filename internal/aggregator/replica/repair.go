@@ -26,6 +26,9 @@ const (
 
 func (s *store) needsFetch() bool { return s.shard != nil && s.canWrite() && s.isBehind() }
 
+// scheduleFetch starts anti-entropy for a store that is behind. Entries say exactly who is ahead, so there is no
+// periodic comparison of states, and any forward or repair may be dropped. A store has at most one fetch, scheduled or
+// started.
 func (n *Node) scheduleFetch(s *store) {
 	if !s.isFetchScheduled && s.fetchPeer == nil && s.needsFetch() {
 		s.isFetchScheduled, s.fetchTime = true, n.GetTime()+fetchDelay
@@ -117,6 +120,7 @@ func (n *Node) IsFetchHedged(code chain.StoreCode) bool {
 	return s != nil && s.isFetchHedged
 }
 
+// expireFetches ends the fetches that are no longer needed, and schedules again those whose reply is overdue.
 func (n *Node) expireFetches(now time.Duration) {
 	n.fetching = slices.DeleteFunc(n.fetching, func(s *store) bool {
 		isPending := s.shard != nil && s.isBehind() && now < s.fetchTime && now < s.fetchPeer.responsiveUntil
@@ -129,6 +133,9 @@ func (n *Node) expireFetches(now time.Duration) {
 	})
 }
 
+// serveFetch replies with fsynced states, announced or not, and also while this node is not ready: R2 makes the peer
+// wait for every head that this node has reported. A fetch with a manifest bypasses the cache, because that peer's
+// cells may not be those from which the cached deltas continue.
 func (n *Node) serveFetch(p *peer, fetch *wire.Fetch) {
 	s := n.getStore(fetch.Store)
 	if s == nil {

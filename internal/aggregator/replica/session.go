@@ -23,7 +23,8 @@ type Session struct {
 	request *request
 }
 
-// request is a gateway's outstanding claim, push, restore or report of fenced days.
+// request is a gateway's outstanding claim, push, restore or report of fenced days. A session has at most one, and a
+// new message abandons it. A disk callback must therefore check that its request is still the session's.
 type request struct {
 	session        *Session
 	message        *wire.GatewayMessage
@@ -108,6 +109,8 @@ func (n *Node) refuseRequest(session *Session, reason wire.Refusal_Reason, messa
 // quorumGracePeriod lets a request outlast the exchange of entries that follows a peer's start or a new catalog.
 const quorumGracePeriod = 200 * time.Millisecond
 
+// advanceRequest takes the next step for the session's request. It refuses early wherever another replica can do
+// better, since the gateway then tries that one.
 func (n *Node) advanceRequest(session *Session) {
 	r, s := session.request, session.store
 	if r == nil {
@@ -125,6 +128,7 @@ func (n *Node) advanceRequest(session *Session) {
 		if n.GetTime()-r.receivedAt >= quorumGracePeriod {
 			n.refuseRequest(session, wire.Refusal_UNAVAILABLE, "this aggregator cannot reach an in-sync majority of replicas")
 		}
+	// Without a ready quorum elsewhere, the request waits here: every replica would refuse it alike.
 	case !s.local.isReady && s.shard.isQuorum(responsive&s.selectReady()):
 		n.refuseRequest(session, wire.Refusal_UNAVAILABLE, "this aggregator is recovering the store")
 	case r.message.GetPush() != nil:
@@ -188,7 +192,8 @@ func (n *Node) serveManifest(s *store, r *request) {
 	})
 }
 
-// maintainRequests keeps gateways from timing out on local queues.
+// maintainRequests keeps gateways from timing out on local queues, where a retry would only add load. A request that
+// waits for peers gets no pending message, so its gateway times out and tries another replica.
 func (n *Node) maintainRequests(s *store, now time.Duration) {
 	for _, session := range s.sessions {
 		r := session.request

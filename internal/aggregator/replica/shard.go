@@ -44,6 +44,8 @@ type member struct {
 	requirements []requirement
 }
 
+// requirement is an announced head that barriers must wait for, with the Node.logicalTime at which this node learned of
+// it. With these, a barrier costs a step for each state in flight, and not one for each store.
 type requirement struct {
 	store       *store
 	head        crdt.Head
@@ -149,7 +151,8 @@ func (n *Node) rebuildRequirements(sh *shard) {
 	}
 }
 
-// setEntry records what m has fsynced for s.
+// setEntry records what m has fsynced for s. member.unreadyCount and member.requirements summarize the entries, and
+// barriers read those instead. So an entry changes only here, or where both are reset with it.
 func (n *Node) setEntry(s *store, m *member, next entry) {
 	n.logicalTime++
 	previous := s.entries[m.index]

@@ -35,12 +35,12 @@ func (n *Node) buildReportedState() *wire.ReplicaState {
 	return state
 }
 
-func (sh *shard) encodeExclusion(p exclusion) *wire.Exclusion {
-	return &wire.Exclusion{Shard: sh.code, Phase: p.phase, InSync: sh.listIDs(p.inSync), Saved: sh.listIDs(p.saved)}
+func (sh *shard) encodeExclusion(e exclusion) *wire.Exclusion {
+	return &wire.Exclusion{Shard: sh.code, Phase: e.phase, InSync: sh.listIDs(e.inSync), Saved: sh.listIDs(e.saved)}
 }
 
 func (sh *shard) decodeExclusion(state *wire.ReplicaState) exclusion {
-	index := slices.IndexFunc(state.GetExclusions(), func(p *wire.Exclusion) bool { return p.Shard == sh.code })
+	index := slices.IndexFunc(state.GetExclusions(), func(e *wire.Exclusion) bool { return e.Shard == sh.code })
 	if index < 0 {
 		return exclusion{}
 	}
@@ -81,7 +81,8 @@ func (n *Node) setPeerState(p *peer, state *wire.ReplicaState) (changed []*store
 	return changed
 }
 
-// saveState writes the conflicts and the saved sets. The phases end with the process.
+// saveState writes the conflicts and the saved sets. The phases end with the process: COMMITTED says that this replica
+// holds certain states, which a disk that may be old cannot prove.
 func (n *Node) saveState() {
 	if !n.state.isDirty || n.state.isSaving || n.GetTime() < n.state.retryAt {
 		return
@@ -96,6 +97,8 @@ func (n *Node) saveState() {
 	n.Disk.SaveState(state, n.finishSave)
 }
 
+// finishSave acts only once the disk equals the state in memory. Until then peers must assume that an erased set is
+// still on the disk, and that a conflict is not.
 func (n *Node) finishSave(err error) {
 	n.state.isSaving = false
 	if err != nil {

@@ -9,7 +9,8 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// entry is what one replica has fsynced for one store. For a peer that has not reported, it is zero.
+// entry is what one replica has fsynced for one store. For a peer that has not reported, it is zero. Within one
+// incarnation head, announced and promise never move backward, and announced is never after head.
 type entry struct {
 	head    crdt.Head
 	promise crdt.Promise
@@ -78,6 +79,7 @@ func (n *Node) dropStore(s *store) {
 	s.shard, n.stores[s.code] = nil, nil
 }
 
+// recordChange makes the next status to each peer include s.
 func (n *Node) recordChange(s *store) {
 	n.sequence++
 	s.sequence = n.sequence
@@ -93,7 +95,8 @@ func (n *Node) updateLocalEntry(s *store, update func(*entry)) {
 	}
 }
 
-// advanceStore takes every step that the state of s allows. It is idempotent.
+// advanceStore takes every step that the state of s allows. It is idempotent, so any event that may enable a step calls
+// it, and no step depends on which message caused it. Each step can enable the ones after it.
 func (n *Node) advanceStore(s *store) {
 	if s.shard == nil {
 		return

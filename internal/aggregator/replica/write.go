@@ -39,6 +39,8 @@ func getPriority(size int) wire.Priority {
 	return wire.PriorityLive
 }
 
+// queueDelta accepts a forward or a repair. A repair is exempt from maxForwardedBytes, because it is what replaces a
+// dropped forward, and the fetch window bounds their number.
 func (n *Node) queueDelta(delta *wire.Delta, isRepair bool) {
 	s := n.getStore(delta.Store)
 	if s == nil {
@@ -62,9 +64,12 @@ func (s *store) dequeueDelta() queuedDelta {
 	return next
 }
 
+// canWrite allows one write at a time for a store, which orders deltas and promises on the disk as they were checked
+// here. Otherwise a delta of an old epoch could land after the promise that fences it (C2).
 func (s *store) canWrite() bool { return !s.isWriting && !s.mustRetryWrite }
 
-// startQueuedWrite adopts the peers' highest promise or, failing that, applies a delta from a peer.
+// startQueuedWrite adopts the peers' highest promise or, failing that, applies a delta from a peer. The promise comes
+// first, so that a steady writer cannot delay the claim that replaces it.
 func (n *Node) startQueuedWrite(s *store) {
 	if !s.canWrite() {
 		return
@@ -130,7 +135,8 @@ func isDiskFailure(err error) bool {
 		!errors.Is(err, crdt.ErrDiverged) && !errors.Is(err, crdt.ErrInvalid)
 }
 
-// finishWrite takes the disk's record as the truth, whatever the write returned.
+// finishWrite takes the disk's record as the truth, whatever the write returned. The local entry advances its head and
+// promise only here, so a peer never hears of either before it is fsynced.
 func (n *Node) finishWrite(s *store, err error) {
 	n.writeCount--
 	s.isWriting, s.mustRetryWrite = false, isDiskFailure(err)

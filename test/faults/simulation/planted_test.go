@@ -33,8 +33,8 @@ var plantedBugs = []plantedBug{
 	{"a claim ignores a voter that is ahead", "claim.go", " || voters&s.selectAhead() != 0", ""},
 	{"recovery needs only a majority", "recovery.go", "!merged.includes(sources)", "!sh.isQuorum(merged & sources)"},
 	{"one saved in-sync set is trusted", "exclusion_rules.go", "savers.includes(local.inSync)", "savers != 0"},
-	{"votes count an excluded replica", "exclusion_rules.go", "return set & p.inSync", "return set"},
-	{"an exclusion ends without the others' agreement", "exclusion_rules.go", "if p.isBound() {", "if p.isActive() {"},
+	{"votes count an excluded replica", "exclusion_rules.go", "return set & e.inSync", "return set"},
+	{"an exclusion ends without the others' agreement", "exclusion_rules.go", "if e.isBound() {", "if e.isActive() {"},
 	{"a conflict is confirmed before it is saved", "conflict.go", "s.shard.isWriteQuorum(savers)", "true || savers != 0"},
 }
 
