@@ -48,6 +48,23 @@ The oracle checked every 10th to 300th, and all were checked for falling version
 
 After a restart, a VM builds its [rollups](rollups.md) for about a minute, and its peers answer meanwhile.
 
+## Measured again beside the next release
+
+On VMs, with `--rate 200`, in the same hours as commit `0b9e55e`. With `--mix explore`, three pages in four failed in both runs with a kill, and four in five with a pause.
+
+| Measure | Fault | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Page p99 | Kill | 233 | 78 | 129 |
+| | Pause | 173 | 117 | 201 |
+| Page p99 during the drain | Kill | 353 | 972 | 219 |
+| | Pause | 487 | 249 | 361 |
+| Page median | Kill | 17 | 15 | 16 |
+| Release to visible, p99 | Kill | 1,226 | 786 | 793 |
+| | Pause | 1,050 | 893 | 1,194 |
+| Drain | Kill | 1,679 | 1,389 | 1,110 |
+| | Pause | 2,456 | 3,606 | 2,050 |
+| Anonymous memory, GB | Kill | 5.2 | 5.1 | 5.1 |
+
 ## Where a page's time goes
 
 On VMs with a kill, in ms. The tail is pages that arrive during the drain, which bring the rollups up to date before they read them.
