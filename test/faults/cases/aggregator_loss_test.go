@@ -176,7 +176,7 @@ func TestAllCentralDisksLostAreRebuiltFromStores(t *testing.T) {
 	for _, aggregator := range f.Aggregators {
 		f.requireNoError(aggregator.Wipe())
 	}
-	f.history.resetMinVersions()
+	f.resetMinVersions()
 	f.requireNoError(f.StartAggregators(f.ctx))
 	// The stores have no new version to send, and one has restarted.
 	f.requireNoError(f.stores[1].Restart(f.ctx))

@@ -51,7 +51,7 @@ func (d backupDirectory) restoreAggregators(aggregators ...*localcluster.Aggrega
 		d.runCommand(d.buildRestoreArguments(aggregator, aggregator.DataDirectory)...)
 	}
 	if len(aggregators) == len(d.Aggregators) {
-		d.history.resetMinVersions()
+		d.resetMinVersions()
 	}
 	for _, aggregator := range aggregators {
 		d.requireNoError(aggregator.Start())

@@ -63,6 +63,8 @@ type history struct {
 	mutex       sync.Mutex
 	minVersions map[string]uint64
 	totals      map[storeVersion]client.Totals
+	// monitorLock is held for reading from the start of a monitor's query until its answer is checked.
+	monitorLock sync.RWMutex
 }
 
 func newHistory(t *testing.T) *history {
@@ -84,23 +86,34 @@ func (h *history) recordAck(storeID string, version uint64, totals client.Totals
 func (h *history) startQuery(nodeID string) func(*answer) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	minVersions := maps.Clone(h.minVersions)
+	minVersions, queryStart := maps.Clone(h.minVersions), time.Now().UTC()
 	return func(result *answer) {
 		for storeID, version := range result.Versions {
 			if version < minVersions[storeID] {
-				h.t.Errorf("%s answered version %d of store %s after version %d was acked or answered",
-					nodeID, version, storeID, minVersions[storeID])
+				h.t.Errorf("%s answered version %d of store %s after version %d was acked or answered; "+
+					"the query started at %s and took %s", nodeID, version, storeID, minVersions[storeID],
+					queryStart.Format(time.RFC3339Nano), time.Since(queryStart))
 			}
 			h.recordAck(storeID, version, result.getTotals(storeID))
 		}
 	}
 }
 
-// resetMinVersions permits older versions, after a fault that is outside the fault model of monotonic reads.
-func (h *history) resetMinVersions() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	clear(h.minVersions)
+// resetMinVersions permits older versions after the loss of every aggregator's disk, which is outside the fault model
+// of monotonic reads. It waits for the monitor's queries while no aggregator runs, so that each answer is checked
+// against the versions of the disks that it came from.
+func (f *fixture) resetMinVersions() {
+	f.t.Helper()
+	for _, aggregator := range f.Aggregators {
+		if aggregator.GetPID() != 0 {
+			f.t.Fatalf("resetMinVersions was called while %s is running", aggregator.ID)
+		}
+	}
+	f.history.monitorLock.Lock()
+	defer f.history.monitorLock.Unlock()
+	f.history.mutex.Lock()
+	defer f.history.mutex.Unlock()
+	clear(f.history.minVersions)
 }
 
 // startMonitor queries every aggregator until the test ends, and checks each answer against the history.
@@ -117,10 +130,12 @@ func (f *fixture) startMonitor() {
 			defer endpoint.Close()
 			for ; ctx.Err() == nil; time.Sleep(monitorInterval) {
 				var result answer
+				f.history.monitorLock.RLock()
 				checkAnswer := f.history.startQuery(nodeID)
 				if endpoint.Call(ctx, http.MethodPost, "/v1/query", buildPartialQuery(), &result) == nil {
 					checkAnswer(&result)
 				}
+				f.history.monitorLock.RUnlock()
 			}
 		})
 	}

@@ -126,7 +126,7 @@ func TestLateRestoreReturnsRemovedStore(t *testing.T) {
 	for _, aggregator := range f.Aggregators {
 		f.requireNoError(aggregator.Wipe())
 	}
-	f.history.resetMinVersions()
+	f.resetMinVersions()
 	f.requireNoError(f.StartAggregators(f.ctx))
 	f.requireNoError(trading.Restart(f.ctx))
 	trading.recordHours(2)
