@@ -116,7 +116,8 @@ func (e *Endpoint) sendRequest(
 		return nil, fmt.Errorf("%s %s%s: %w", method, e.baseURL, path, err)
 	}
 	isConditional := request.Header.Get("If-None-Match") != ""
-	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNotModified && isConditional {
+	isSuccess := response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNoContent
+	if isSuccess || response.StatusCode == http.StatusNotModified && isConditional {
 		return response, nil
 	}
 	defer response.Body.Close()
