@@ -110,6 +110,13 @@ func (s *jobSums) merge(other jobSums) {
 	}
 }
 
+func (x *execution) listPlans() (plans []*scan.Plan) {
+	for _, j := range x.jobs {
+		plans = append(plans, j.plan)
+	}
+	return plans
+}
+
 // listShards returns the shards that any job selects, ascending.
 func (x *execution) listShards() (shards []chain.ShardCode) {
 	for code := range chain.ShardCode(len(x.revision.Shards)) {

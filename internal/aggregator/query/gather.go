@@ -10,6 +10,7 @@ import (
 
 	"github.com/sourcegraph/conc"
 
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/hedge"
 	"github.com/storesum/storesum/internal/refusal"
@@ -166,14 +167,9 @@ func (a *attempt) checkProgress(state hedge.State) hedge.Action {
 	return hedge.Hedge
 }
 
-func (a *attempt) estimateCost() (cost time.Duration) {
+func (a *attempt) estimateCost() time.Duration {
 	if a.skipsScan {
 		return 0
 	}
-	for _, j := range a.jobs {
-		cost += j.plan.EstimateShards(slices.DeleteFunc(slices.Clone(a.shards), func(shard chain.ShardCode) bool {
-			return j.plan.Selection.FindShard(shard) == nil
-		}))
-	}
-	return cost
+	return scan.EstimateShards(a.listPlans(), a.shards)
 }

@@ -21,11 +21,11 @@ const defaultLongScanCost = 15 * time.Millisecond
 // minWorkerCost is the estimated CPU time that is worth another goroutine and the merging of its table.
 const minWorkerCost = 500 * time.Microsecond
 
-// workUnit is a run of one job's tasks that one worker executes.
+// workUnit is a run of one group's tasks that one worker executes.
 type workUnit struct {
-	jobIndex int
-	tasks    []scan.Task
-	cost     time.Duration
+	group *scan.Group
+	tasks []scan.Task
+	cost  time.Duration
 }
 
 // workQueue holds the units of one class, which workers take in order.
@@ -36,11 +36,14 @@ type workQueue struct {
 	nextIndex atomic.Int64
 }
 
-// addTasks divides the tasks of a job, whose estimated CPU time is cost, into about unitCount units.
-func (q *workQueue) addTasks(jobIndex int, tasks []scan.Task, cost time.Duration, unitCount int) {
-	q.cost += cost
-	for chunk := range slices.Chunk(tasks, max(1, (len(tasks)+unitCount-1)/unitCount)) {
-		q.units = append(q.units, workUnit{jobIndex, chunk, cost / time.Duration(unitCount)})
+// addTasks divides the tasks of a group into units of at least unitCost, apart from the last.
+func (q *workQueue) addTasks(group *scan.Group, tasks []scan.Task, unitCost time.Duration) {
+	for len(tasks) > 0 {
+		count, cost := 0, time.Duration(0)
+		for ; count < len(tasks) && (count == 0 || cost < unitCost); count++ {
+			cost += tasks[count].Cost
+		}
+		q.units, q.cost, tasks = append(q.units, workUnit{group, tasks[:count], cost}), q.cost+cost, tasks[count:]
 	}
 }
 
@@ -74,21 +77,15 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 // queueTasks plans the reads of each job, and finds its late postings.
 func (x *execution) queueTasks(result *shardResult, short, long *workQueue) error {
 	comparisons := make([]scan.ComparisonCache, len(result.statuses))
+	plans, jobInputs := x.listPlans(), make([][]scan.ShardInput, len(x.jobs))
 	for jobIndex, j := range x.jobs {
 		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, result, comparisons)
-		tasks, cost := make([]scan.Task, 0, 2*len(inputs)), time.Duration(0)
+		jobInputs[jobIndex] = inputs
 		for index := range inputs {
 			sums.err = cmp.Or(sums.err, j.plan.CheckRetention(&inputs[index]))
-			var shardCost time.Duration
-			tasks, shardCost = j.plan.AppendTasks(tasks, &inputs[index], x.longScanCost)
-			cost += shardCost
 		}
-		switch {
-		case sums.err != nil:
-		case cost >= x.longScanCost:
-			long.addTasks(jobIndex, tasks, cost, len(tasks))
-		default:
-			short.addTasks(jobIndex, tasks, cost, int(cost/(2*minWorkerCost))+1)
+		if sums.err != nil {
+			plans[jobIndex] = nil
 		}
 		sameIndex := slices.IndexFunc(x.jobs[:jobIndex], func(other job) bool {
 			return j.plan.HasSameScope(&other.plan.Scope)
@@ -103,6 +100,13 @@ func (x *execution) queueTasks(result *shardResult, short, long *workQueue) erro
 			if err := sums.postings.AddShard(&j.plan.Scope, input.Stores, status, input.Snapshot.Cells); err != nil {
 				return err
 			}
+		}
+	}
+	for _, group := range scan.GroupPlans(plans) {
+		if tasks, cost := group.ListTasks(jobInputs[group.Indexes[0]], x.longScanCost); cost >= x.longScanCost {
+			long.addTasks(group, tasks, x.longScanCost/2)
+		} else {
+			short.addTasks(group, tasks, scan.MinTaskCost)
 		}
 	}
 	return nil
@@ -176,21 +180,36 @@ func (x *execution) runUnits(ctx context.Context, queue *workQueue) ([]jobSums, 
 			return sums, nil
 		}
 		unit := &queue.units[index]
-		j := x.jobs[unit.jobIndex]
-		if scanners[unit.jobIndex] == nil {
-			worker := scan.NewScanner(ctx, j.plan, j.memory)
-			defer worker.Close()
-			scanners[unit.jobIndex], sums[unit.jobIndex].table = worker, worker.Table
+		jobIndexes := unit.group.Indexes
+		first := jobIndexes[0]
+		if scanners[first] == nil {
+			scanners[first] = x.newScanner(ctx, unit.group, sums)
+			defer scanners[first].Close()
 		}
-		if sums[unit.jobIndex].err != nil {
+		if sums[first].err != nil {
 			continue
 		}
-		err := x.runUnit(ctx, queue.class, scanners[unit.jobIndex], unit)
+		err := x.runUnit(ctx, queue.class, scanners[first], unit)
 		if err != nil && !isQueryError(err) {
 			return nil, err
 		}
-		sums[unit.jobIndex].err = err
+		for _, jobIndex := range jobIndexes {
+			sums[jobIndex].err = err
+		}
 	}
+}
+
+// newScanner returns a scanner of group, and makes its tables those of its jobs in sums.
+func (x *execution) newScanner(ctx context.Context, group *scan.Group, sums []jobSums) *scan.Scanner {
+	var memories []*scan.MemoryReservation
+	for _, jobIndex := range group.Indexes {
+		memories = append(memories, x.jobs[jobIndex].memory)
+	}
+	scanner := scan.NewScanner(ctx, group, memories)
+	for position, jobIndex := range group.Indexes {
+		sums[jobIndex].table = scanner.GetTable(position)
+	}
+	return scanner
 }
 
 func (x *execution) runUnit(ctx context.Context, class budget.Class, worker *scan.Scanner, unit *workUnit) error {
@@ -206,5 +225,5 @@ func (x *execution) runUnit(ctx context.Context, class budget.Class, worker *sca
 			return err
 		}
 	}
-	return x.jobs[unit.jobIndex].memory.CheckLimits()
+	return worker.CheckMemory()
 }

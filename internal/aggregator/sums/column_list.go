@@ -12,8 +12,8 @@ import (
 // minKernelLanes is the number of a page's lanes from which adding all of them is faster than adding each.
 const minKernelLanes = 8
 
-// ColumnList is a list of columns, prepared for reading. Apart from AllProducts, no two of them may have a product in
-// common. A read writes lane l of a column at index l*Width + GetIndex(column), and leaves the other indexes undefined.
+// ColumnList is a list of columns, prepared for reading. A read writes lane l of a column at index
+// l*Width + GetIndex(column), and leaves the other indexes undefined.
 type ColumnList struct {
 	Width   int
 	all     *Columns
@@ -28,15 +28,18 @@ type ColumnList struct {
 	targets     productTargets
 }
 
-// NewList prepares columns for reading.
+// NewList prepares columns, which may repeat, for reading.
 func (c *Columns) NewList(columns []Column) *ColumnList {
-	list := &ColumnList{Width: len(columns), all: c, columns: columns, indexes: make([]int32, c.getCount())}
+	list := &ColumnList{all: c, columns: make([]Column, 0, len(columns)), indexes: make([]int32, c.getCount())}
 	laneCounts := make([]int, countPages(c.getCount()))
-	for position, column := range columns {
-		list.indexes[column] = int32(position + 1)
-		laneCounts[column/pageLanes]++
+	for _, column := range columns {
+		if list.indexes[column] == 0 {
+			list.columns = append(list.columns, column)
+			list.indexes[column] = int32(len(list.columns))
+			laneCounts[column/pageLanes]++
+		}
 	}
-	list.isWide = slices.Max(laneCounts) >= minKernelLanes
+	list.Width, list.isWide = len(list.columns), slices.Max(laneCounts) >= minKernelLanes
 	if list.isWide {
 		list.Width = pageLanes * countPages(int(slices.Max(columns))+1)
 		for _, column := range columns {
@@ -46,7 +49,7 @@ func (c *Columns) NewList(columns []Column) *ColumnList {
 	return list
 }
 
-// listAll returns a list whose indexes are its columns, even though they have products in common.
+// listAll returns a list whose indexes are its columns.
 func (c *Columns) listAll() *ColumnList {
 	columns := make([]Column, c.getCount())
 	for column := range columns {

@@ -9,6 +9,28 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
+// tableWriter adds a scanner's vector to the table of one plan.
+type tableWriter struct {
+	scanner *Scanner
+	plan    *Plan
+	table   *Table
+	// class is that of the step's stores, and records caches the record of each of its lanes.
+	class   layout.StoreClass
+	records [][]int64
+	// dayBuckets, by day of the range, and hourBuckets cache the table's buckets.
+	dayBuckets  []*timeBucket
+	hourBuckets map[calendarDay]*[sums.SlotCount]*timeBucket
+}
+
+type calendarDay struct {
+	calendar *layout.Calendar
+	day      cell.Day
+}
+
+func (w *tableWriter) startStep(class layout.StoreClass) {
+	w.class, w.records = class, append(w.records[:0], make([][]int64, w.scanner.laneCount)...)
+}
+
 // getInputs returns the measures to add from a target's column.
 func (p *Plan) getInputs(target *columnTarget) []input {
 	if target.column == sums.RefundsPaid {
@@ -17,150 +39,156 @@ func (p *Plan) getInputs(target *columnTarget) []input {
 	return p.inputs
 }
 
-func (s *Scanner) addInputs(accumulators []int64, inputs []input, index int) {
+func (w *tableWriter) addInputs(accumulators []int64, inputs []input, index int) {
 	for _, in := range inputs {
-		accumulators[in.position] += s.vector.Sums[in.source][index]
+		accumulators[in.position] += w.scanner.vector.Sums[in.source][index]
 	}
 }
 
 // addSide adds the vector to one side of the table, if the plan needs that side.
-func (s *Scanner) addSide(destination side) {
-	p := s.plan
+func (w *tableWriter) addSide(destination side) {
+	p := w.plan
 	offset := p.sideOffsets[destination]
-	for lane := 0; lane < len(s.records) && offset >= 0; lane++ {
-		if s.vector.IsRangeZero(lane*p.columns.Width, p.columns.Width) {
+	for lane := 0; lane < len(w.records) && offset >= 0; lane++ {
+		if w.scanner.vector.IsRangeZero(lane*w.scanner.columns.Width, w.scanner.columns.Width) {
 			continue
 		}
-		record := s.records[lane]
+		record := w.records[lane]
 		for position := range p.targets {
 			target := &p.targets[position]
-			index, inputs := lane*p.columns.Width+target.index, p.getInputs(target)
-			if s.vector.IsZero(index) {
+			index, inputs := lane*w.scanner.columns.Width+w.scanner.columns.GetIndex(target.column), p.getInputs(target)
+			if w.scanner.vector.IsZero(index) {
 				continue
 			}
 			if record == nil {
-				record = s.findRecord(lane)
+				record = w.findRecord(lane)
 			}
 			hasNoHour := p.isHourly && lane == int(cell.NoSlot) && (record == nil || p.dimensions&layout.HourDimensions != 0)
 			if hasNoHour {
-				s.addToEachHour(target, offset, index)
+				w.addToEachHour(target, offset, index)
 			}
 			switch {
 			case record == nil && !hasNoHour:
 				continue
 			case record == nil || target.group == unallocatedGroup:
-				s.addOverlap(s.Table.getUnallocated(), target, destination, index)
+				w.addOverlap(w.table.getUnallocated(), target, destination, index)
 			case target.group == storeFootfallGroup:
-				s.Table.getStoreFootfall(destination)[0] += s.vector.Sums[sums.Transactions][index]
+				w.table.getStoreFootfall(destination)[0] += w.scanner.vector.Sums[sums.Transactions][index]
 			default:
-				s.addInputs(record[int(target.group)*p.groupWidth+offset:], inputs, index)
+				w.addInputs(record[int(target.group)*p.groupWidth+offset:], inputs, index)
 			}
 			if target.hiddenGroup != 0 && !hasNoHour {
-				s.addInputs(record[p.getHiddenOffset(target.hiddenGroup)+offset:], inputs, index)
+				w.addInputs(record[p.getHiddenOffset(target.hiddenGroup)+offset:], inputs, index)
 			}
 		}
 	}
 }
 
 // addOverlap adds sums that may be partly inside the query to one of the table's totals.
-func (s *Scanner) addOverlap(total []int64, target *columnTarget, destination side, index int) {
+func (w *tableWriter) addOverlap(total []int64, target *columnTarget, destination side, index int) {
 	if target.group == storeFootfallGroup {
-		s.Table.getStoreFootfall(destination)[1] += s.vector.Sums[sums.Transactions][index]
+		w.table.getStoreFootfall(destination)[1] += w.scanner.vector.Sums[sums.Transactions][index]
 	} else {
-		s.addInputs(total[s.plan.sideOffsets[destination]:], s.plan.getInputs(target), index)
+		w.addInputs(total[w.plan.sideOffsets[destination]:], w.plan.getInputs(target), index)
 	}
 }
 
 // addToEachHour adds sums without an hour to the first hidden group of each record that may hold a part of them.
-func (s *Scanner) addToEachHour(target *columnTarget, sideOffset, index int) {
-	p, slots := s.plan, s.plan.slots&(1<<cell.HoursPerDay-1)
+func (w *tableWriter) addToEachHour(target *columnTarget, sideOffset, index int) {
+	p, slots := w.plan, w.plan.slots&(1<<cell.HoursPerDay-1)
 	if !p.Spec.HasBounds || target.group == storeFootfallGroup {
 		return
 	}
 	if p.dimensions.Has(layout.DimensionUTCHour) {
-		slots = p.slots & s.class.Calendar.GetHours(s.step.days.First).Slots
+		slots = p.slots & w.class.Calendar.GetHours(w.scanner.step.days.First).Slots
 	} else if p.dimensions&layout.HourDimensions == 0 {
 		slots &= -slots // All hours share one record.
 	}
 	for ; slots&block.HourSlots != 0; slots &= slots - 1 {
-		record := s.findRecord(bits.TrailingZeros64(uint64(slots)))
-		s.addInputs(record[p.getHiddenOffset(0)+sideOffset:], p.getInputs(target), index)
+		record := w.findRecord(bits.TrailingZeros64(uint64(slots)))
+		w.addInputs(record[p.getHiddenOffset(0)+sideOffset:], p.getInputs(target), index)
 	}
 }
 
 // addUndated adds a vector of sums.Undated to the bounds of one side.
-func (s *Scanner) addUndated(destination side) {
-	p := s.plan
+func (w *tableWriter) addUndated(destination side) {
+	p := w.plan
 	offset := p.sideOffsets[destination]
-	for position := range p.targets {
+	for position := 0; position < len(p.targets) && p.Spec.HasBounds && offset >= 0; position++ {
 		target := &p.targets[position]
-		for lane := 0; lane < len(s.records) && p.undatedColumns.GetIndex(target.column) >= 0; lane++ {
-			index := lane*p.columns.Width + target.index
+		for lane := 0; lane < len(w.records) && w.scanner.undatedColumns.GetIndex(target.column) >= 0; lane++ {
+			index := lane*w.scanner.columns.Width + w.scanner.columns.GetIndex(target.column)
 			switch {
-			case s.vector.IsZero(index):
+			case w.scanner.vector.IsZero(index):
 				continue
 			case p.isHourly:
-				s.addToEachHour(target, offset, index)
-			case s.findRecord(lane) == nil:
+				w.addToEachHour(target, offset, index)
+			case w.findRecord(lane) == nil:
 				continue
 			case target.group != storeFootfallGroup:
-				s.addInputs(s.records[lane][p.getHiddenOffset(0)+offset:], p.getInputs(target), index)
+				w.addInputs(w.records[lane][p.getHiddenOffset(0)+offset:], p.getInputs(target), index)
 			}
-			s.addOverlap(s.Table.getUndated(), target, destination, index)
+			w.addOverlap(w.table.getUndated(), target, destination, index)
 		}
 	}
 }
 
 // addPairCounts adds a vector of sums.Reader.CountPairs to the counts of one comparison.
-func (s *Scanner) addPairCounts(comparison int) {
-	offset := s.plan.pairCountsOffset + comparison*s.plan.pairCountWidth
-	for lane, knownCount := range s.vector.Sums[sums.KnownHours] {
-		if knownCount == 0 || s.findRecord(lane) == nil {
+func (w *tableWriter) addPairCounts(comparison int) {
+	if comparison >= len(w.plan.pairOffsets) {
+		return
+	}
+	offset := w.plan.pairCountsOffset + comparison*w.plan.pairCountWidth
+	for lane, knownCount := range w.scanner.vector.Sums[sums.KnownHours] {
+		if knownCount == 0 || w.findRecord(lane) == nil {
 			continue
 		}
-		for count := range s.plan.pairCountWidth {
-			s.records[lane][offset+count] += s.vector.Sums[count][lane]
+		for count := range w.plan.pairCountWidth {
+			w.records[lane][offset+count] += w.scanner.vector.Sums[count][lane]
 		}
 	}
 }
 
 // findRecord returns the record of one lane of the step, or nil if the lane is not inside the filter.
-func (s *Scanner) findRecord(lane int) []int64 {
-	step, record := &s.step, &s.records[lane]
+func (w *tableWriter) findRecord(lane int) []int64 {
+	step, record := &w.scanner.step, &w.records[lane]
 	switch {
 	case *record != nil:
 	case step.axis == sums.ByStore:
-		if member := step.Stores.FindMember(int32(lane)); member != nil {
-			*record = s.Table.getRecord(s.getDayBucket(step.days.First), member.Group)
+		if member := step.parts[0].input.Stores.FindMember(int32(lane)); member != nil {
+			*record = w.table.getRecord(w.getDayBucket(step.days.First), member.Group)
 		}
 	case step.axis != sums.BySlot:
-		*record = s.Table.getRecord(s.getDayBucket(step.days.First+cell.Day(lane)), s.class.Group)
-	case s.plan.slots.Has(lane):
-		*record = s.Table.getRecord(s.getHourBucket(cell.Slot(lane)), s.class.Group)
+		*record = w.table.getRecord(w.getDayBucket(step.days.First+cell.Day(lane)), w.class.Group)
+	case w.plan.slots.Has(lane):
+		*record = w.table.getRecord(w.getHourBucket(cell.Slot(lane)), w.class.Group)
 	}
 	return *record
 }
 
-func (s *Scanner) getDayBucket(day cell.Day) *timeBucket {
-	position := int(day - s.plan.First)
-	if position >= len(s.dayBuckets) {
-		s.dayBuckets = append(s.dayBuckets, make([]*timeBucket, position+1-len(s.dayBuckets))...)
+func (w *tableWriter) getDayBucket(day cell.Day) *timeBucket {
+	position := int(day - w.plan.First)
+	if position >= len(w.dayBuckets) {
+		w.dayBuckets = append(w.dayBuckets, make([]*timeBucket, position+1-len(w.dayBuckets))...)
 	}
-	if s.dayBuckets[position] == nil {
-		s.dayBuckets[position] = s.Table.getBucket(s.plan.buildTimeKey(day, nil, cell.NoSlot))
+	if w.dayBuckets[position] == nil {
+		w.dayBuckets[position] = w.table.getBucket(w.plan.buildTimeKey(day, nil, cell.NoSlot))
 	}
-	return s.dayBuckets[position]
+	return w.dayBuckets[position]
 }
 
-func (s *Scanner) getHourBucket(slot cell.Slot) *timeBucket {
-	key := calendarDay{s.class.Calendar, s.step.days.First}
-	buckets := s.hourBuckets[key]
+func (w *tableWriter) getHourBucket(slot cell.Slot) *timeBucket {
+	key := calendarDay{w.class.Calendar, w.scanner.step.days.First}
+	if w.hourBuckets == nil {
+		w.hourBuckets = map[calendarDay]*[sums.SlotCount]*timeBucket{}
+	}
+	buckets := w.hourBuckets[key]
 	if buckets == nil {
 		buckets = new([sums.SlotCount]*timeBucket)
-		s.hourBuckets[key] = buckets
+		w.hourBuckets[key] = buckets
 	}
 	if buckets[slot] == nil {
-		buckets[slot] = s.Table.getBucket(s.plan.buildTimeKey(key.day, key.calendar, slot))
+		buckets[slot] = w.table.getBucket(w.plan.buildTimeKey(key.day, key.calendar, slot))
 	}
 	return buckets[slot]
 }

@@ -24,9 +24,7 @@ type productPlan struct {
 	productGroups      []productGroup
 	// hiddenGroupCount is 0 without bounds. The first hidden group has the cells without an hour.
 	hiddenGroupCount int
-	// targets is aligned with columns.
-	targets                 []columnTarget
-	columns, undatedColumns *sums.ColumnList
+	targets          []columnTarget
 }
 
 type productGroup struct {
@@ -41,8 +39,6 @@ type productGroup struct {
 // columnTarget says where the sums of one column go.
 type columnTarget struct {
 	column sums.Column
-	// index is that of the column in a lane of a read.
-	index int
 	// group is an index into productGroups, or one of the constants below.
 	group int32
 	// hiddenGroup is 0, or the hidden group that also gets the sums.
@@ -91,17 +87,6 @@ func (p *Plan) planProducts() {
 	p.needsStoreFootfall = p.needsMeasure(measureFootfall) && p.hasProducts && !p.hasProductFilter
 	if p.needsStoreFootfall {
 		p.targets = append(p.targets, columnTarget{column: sums.AllProducts, group: storeFootfallGroup})
-	}
-	columns := make([]sums.Column, len(p.targets))
-	for index, target := range p.targets {
-		columns[index] = target.column
-	}
-	p.columns = l.Columns.NewList(columns)
-	for index := range p.targets {
-		p.targets[index].index = p.columns.GetIndex(p.targets[index].column)
-	}
-	if p.Spec.HasBounds {
-		p.undatedColumns = p.columns.SelectUndated()
 	}
 }
 

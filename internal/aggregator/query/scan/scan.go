@@ -39,89 +39,75 @@ func (in *ShardInput) getComparison(days cell.DayRange, offset cell.Day) (*sums.
 	return c, err
 }
 
-// Task is the unit of parallel work. Under sums.ByStore it reads all selected stores, and otherwise class by class.
-type Task struct {
-	*ShardInput
-	axis    sums.Axis
-	days    cell.DayRange
-	classes []layout.ClassStores
-}
-
-// Scanner reads sums into a table. It is not safe for concurrent use.
+// Scanner reads sums into one table for each plan of a group. It is not safe for concurrent use.
 type Scanner struct {
-	plan  *Plan
-	Table *Table
+	*Group
 	scanLimiter
-	reader *sums.Reader
-	*scanBuffers
-	// step is the part of a task that is being read: some days of class, which go to the same records lane by lane.
-	step  Task
-	class layout.ClassStores
-	// pairs is aligned with plan.pairOffsets.
+	reader  *sums.Reader
+	writers []tableWriter
+	// step is the part of a task that is being read: some of its days, whose sums vector holds in laneCount lanes.
+	step      Task
+	vector    *sums.Vector
+	laneCount int
+	// pairs holds, for each part of the step, a comparison for each of counted.pairOffsets.
 	pairs []*sums.Comparison
-	// dayBuckets, by day of the range, and hourBuckets cache the table's buckets.
-	dayBuckets  []*timeBucket
-	hourBuckets map[calendarDay]*[sums.SlotCount]*timeBucket
 }
 
-type calendarDay struct {
-	calendar *layout.Calendar
-	day      cell.Day
-}
+var vectorPool = sync.Pool{New: func() any { return new(sums.Vector) }}
 
-type scanBuffers struct {
-	vector sums.Vector
-	// records caches the record of each lane of the step.
-	records [][]int64
-}
-
-var scanBufferPool = sync.Pool{New: func() any { return new(scanBuffers) }}
-
-// NewScanner returns a scanner with an empty table. The caller must close it.
-func NewScanner(ctx context.Context, p *Plan, memory *MemoryReservation) *Scanner {
-	s := &Scanner{plan: p, Table: NewTable(p, memory), scanLimiter: scanLimiter{ctx, memory, time.Now()}}
-	s.hourBuckets = map[calendarDay]*[sums.SlotCount]*timeBucket{}
-	s.scanBuffers, s.reader = scanBufferPool.Get().(*scanBuffers), sums.NewReader(s.checkLimits)
+// NewScanner returns a scanner with empty tables. memories is aligned with g.Indexes. The caller must close it.
+func NewScanner(ctx context.Context, g *Group, memories []*MemoryReservation) *Scanner {
+	s := &Scanner{Group: g, scanLimiter: scanLimiter{ctx, memories, time.Now()}, vector: vectorPool.Get().(*sums.Vector)}
+	s.reader = sums.NewReader(s.checkLimits)
+	for index, p := range g.plans {
+		s.writers = append(s.writers, tableWriter{scanner: s, plan: p, table: NewTable(p, memories[index])})
+	}
 	return s
 }
 
+// GetTable returns the table of the plan at a position in Indexes.
+func (s *Scanner) GetTable(position int) *Table { return s.writers[position].table }
+
+// Close recycles the scanner's buffers. Its tables stay valid.
 func (s *Scanner) Close() {
 	s.reader.Close()
-	clear(s.records[:cap(s.records)])
-	scanBufferPool.Put(s.scanBuffers)
+	vectorPool.Put(s.vector)
 }
 
 // maxVectorLength keeps the vector of sums.ByDay in the L2 cache.
 const maxVectorLength = 1 << 14
 
-// RunTask adds the sums that t reads to s.Table.
+// RunTask adds the sums that t reads to the tables.
 func (s *Scanner) RunTask(t *Task) error {
-	p := s.plan
-	s.reader.Snapshot, s.step, s.pairs = t.Snapshot, *t, s.pairs[:0]
-	for _, offset := range p.pairOffsets {
-		comparison, err := t.getComparison(t.days, offset)
-		if err != nil {
-			return err
+	p := s.plans[0]
+	s.step, s.pairs = *t, s.pairs[:0]
+	for _, part := range t.parts {
+		for _, offset := range s.counted.pairOffsets {
+			comparison, err := part.input.getComparison(t.days, offset)
+			if err != nil {
+				return err
+			}
+			s.pairs = append(s.pairs, comparison)
 		}
-		s.pairs = append(s.pairs, comparison)
 	}
 	for days := &s.step.days; days.First <= t.days.Last; days.First = days.Last + 1 {
 		switch {
 		case t.axis == sums.ByDay:
-			days.Last = min(t.days.Last, days.First+cell.Day(maxVectorLength/(p.columns.Width+1)))
+			days.Last = min(t.days.Last, days.First+cell.Day(maxVectorLength/(s.columns.Width+1)))
 		case p.dimensions&layout.DailyDimensions != 0:
 			days.Last = days.First
 		default:
 			days.Last = min(t.days.Last, p.getPeriod(days.First).Last)
 		}
-		laneCounts := [...]int{
-			sums.NoAxis: 1, sums.ByDay: countDays(*days), sums.BySlot: sums.SlotCount, sums.ByStore: t.Stores.StoreCount,
+		s.laneCount = [...]int{
+			sums.NoAxis: 1, sums.ByDay: countDays(*days), sums.BySlot: sums.SlotCount,
+			sums.ByStore: t.parts[0].input.Stores.StoreCount,
+		}[t.axis]
+		for index := range s.writers {
+			s.writers[index].startStep(s.getClass(index, &t.parts[0]))
 		}
-		for _, s.class = range t.classes {
-			s.records = append(s.records[:0], make([][]int64, laneCounts[t.axis])...)
-			if err := s.scanSides(); err != nil {
-				return err
-			}
+		if err := s.scanSides(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -129,13 +115,18 @@ func (s *Scanner) RunTask(t *Task) error {
 
 func countDays(days cell.DayRange) int { return int(days.Last - days.First + 1) }
 
+// getPairs returns the comparison of one part of the step, for an index into counted.pairOffsets.
+func (s *Scanner) getPairs(partIndex, comparison int) *sums.Comparison {
+	return s.pairs[partIndex*len(s.counted.pairOffsets)+comparison]
+}
+
 // scanSides adds the step's sums to every side, and counts its pairs. The sides of a comparison are nested, so each is
 // the one before it minus a small subset.
 func (s *Scanner) scanSides() error {
 	if err := s.scanNestedSides(0, statisticCurrent, statisticCurrentTotal); err != nil {
 		return err
 	}
-	for comparison := range s.plan.offsets {
+	for comparison := range s.counted.offsets {
 		err := s.scanNestedSides(comparison, statisticPrevious, statisticPreviousTotal)
 		if err == nil && comparison > 0 {
 			err = s.scanNestedSides(comparison, statisticCurrent, statisticCurrentTotal)
@@ -144,10 +135,15 @@ func (s *Scanner) scanSides() error {
 			return err
 		}
 	}
-	for index, pairs := range s.pairs {
-		s.vector.Reset(1<<s.plan.pairCountWidth-1, len(s.records))
-		s.reader.CountPairs(&s.vector, pairs, s.step.days, s.class.Stores, s.step.axis)
-		s.addPairCounts(index)
+	for comparison := range s.counted.pairOffsets {
+		s.vector.Reset(1<<s.counted.pairCountWidth-1, s.laneCount)
+		for index, part := range s.step.parts {
+			s.reader.Snapshot = part.input.Snapshot
+			s.reader.CountPairs(s.vector, s.getPairs(index, comparison), s.step.days, part.Stores, s.step.axis)
+		}
+		for index := range s.writers {
+			s.writers[index].addPairCounts(comparison)
+		}
 	}
 	return s.checkLimits()
 }
@@ -155,18 +151,15 @@ func (s *Scanner) scanSides() error {
 // scanNestedSides adds the later or the earlier days of a comparison. With the later days of the first, it adds
 // sideAll.
 func (s *Scanner) scanNestedSides(comparison int, likeForLike, total statistic) error {
-	p, isEarlier := s.plan, likeForLike == statisticPrevious
+	isEarlier := likeForLike == statisticPrevious
 	pairedSide, totalSide := getSide(likeForLike, comparison), getSide(total, comparison)
-	isCompared, addsAll := p.needsSide(pairedSide) || p.needsSide(totalSide), comparison == 0 && !isEarlier
+	isCompared, addsAll := s.needsSide(pairedSide) || s.needsSide(totalSide), comparison == 0 && !isEarlier
 	if !isCompared && !addsAll {
 		return nil
 	}
-	source := sums.Source{Days: s.step.days, Sign: 1}
-	if isCompared {
-		source.Comparison, source.IsEarlier = s.pairs[comparison], isEarlier
-	}
-	s.resetVector()
-	err := s.readSource(source, p.columns)
+	source := sums.Source{Days: s.step.days, IsEarlier: isEarlier, Sign: 1}
+	s.vector.Reset(s.measures, s.laneCount*s.columns.Width)
+	err := s.readParts(source, comparison, s.columns)
 	if addsAll {
 		s.addSide(sideAll)
 	}
@@ -174,37 +167,57 @@ func (s *Scanner) scanNestedSides(comparison int, likeForLike, total statistic) 
 		return err
 	}
 	source.Kind, source.Sign = sums.Missing, -1
-	err = s.readSource(source, p.columns)
+	err = s.readParts(source, comparison, s.columns)
 	s.addSide(totalSide)
-	if p.needsSide(pairedSide) && err == nil {
+	if s.needsSide(pairedSide) && err == nil {
 		source.Kind = sums.Unpaired
-		err = s.readSource(source, p.columns)
+		err = s.readParts(source, comparison, s.columns)
 		s.addSide(pairedSide)
 	}
-	if !p.Spec.HasBounds || err != nil {
+	if err != nil {
 		return err
 	}
 	return cmp.Or(
-		s.scanUndated(source, sums.Undated, totalSide), s.scanUndated(source, sums.PairedUndated, pairedSide),
+		s.scanUndated(source, comparison, sums.Undated, totalSide),
+		s.scanUndated(source, comparison, sums.PairedUndated, pairedSide),
 	)
 }
 
 // scanUndated adds the cells without an hour that the comparison of an unfinished day leaves out to a side's bounds.
-func (s *Scanner) scanUndated(source sums.Source, kind sums.Kind, destination side) error {
+func (s *Scanner) scanUndated(source sums.Source, comparison int, kind sums.Kind, destination side) error {
 	source.Kind, source.Sign = kind, 1
-	if !s.plan.needsSide(destination) || !source.HasCells() {
+	hasCells := false
+	for index := 0; index < len(s.step.parts) && s.boundedSides>>destination&1 != 0; index++ {
+		source.Comparison = s.getPairs(index, comparison)
+		hasCells = hasCells || source.HasCells()
+	}
+	if !hasCells {
 		return nil
 	}
-	s.resetVector()
-	err := s.readSource(source, s.plan.undatedColumns)
-	s.addUndated(destination)
+	s.vector.Reset(s.measures, s.laneCount*s.columns.Width)
+	err := s.readParts(source, comparison, s.undatedColumns)
+	for index := range s.writers {
+		s.writers[index].addUndated(destination)
+	}
 	return err
 }
 
-func (s *Scanner) resetVector() {
-	s.vector.Reset(s.plan.inputMeasures, len(s.records)*s.plan.columns.Width)
+// readParts adds source to the vector, for each part of the step.
+func (s *Scanner) readParts(source sums.Source, comparison int, columns *sums.ColumnList) error {
+	for index, part := range s.step.parts {
+		if len(s.counted.offsets) > 0 {
+			source.Comparison = s.getPairs(index, comparison)
+		}
+		s.reader.Snapshot = part.input.Snapshot
+		if err := s.reader.Add(s.vector, source, part.Stores, columns, s.step.axis); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (s *Scanner) readSource(source sums.Source, columns *sums.ColumnList) error {
-	return s.reader.Add(&s.vector, source, s.class.Stores, columns, s.step.axis)
+func (s *Scanner) addSide(destination side) {
+	for index := range s.writers {
+		s.writers[index].addSide(destination)
+	}
 }

@@ -1,0 +1,84 @@
+package scan
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+)
+
+// Group holds plans of one batch that read the same rows of the sums, such as a page's totals, regions and categories.
+// One scan reads the union of their columns, measures and sides, and adds each plan's part to that plan's table.
+// A Group is immutable.
+type Group struct {
+	// Indexes has the position of each plan in the argument of GroupPlans.
+	Indexes []int
+	// plans differ only in products and measures, and in the store group to which each shard goes.
+	plans []*Plan
+
+	columns, undatedColumns *sums.ColumnList
+	measures                block.MeasureSet
+	// sides has a bit for each side that a plan needs, and boundedSides for each that a plan needs bounds of.
+	sides, boundedSides uint16
+	// counted is the plan that counts the most pairs. The pairOffsets and pair counts of the others are prefixes of its.
+	counted *Plan
+}
+
+// GroupPlans divides plans into groups. It leaves out nil plans.
+func GroupPlans(plans []*Plan) (groups []*Group) {
+	for index, p := range plans {
+		if p == nil {
+			continue
+		}
+		position := slices.IndexFunc(groups, func(g *Group) bool { return g.plans[0].readsSameRows(p) })
+		if position < 0 {
+			position, groups = len(groups), append(groups, &Group{counted: p})
+		}
+		g := groups[position]
+		g.Indexes, g.plans = append(g.Indexes, index), append(g.plans, p)
+	}
+	for _, g := range groups {
+		g.planReads()
+	}
+	return groups
+}
+
+// hasOneRecordPerShard reports whether all that the plan reads from a shard goes to the same record.
+func (p *Plan) hasOneRecordPerShard() bool {
+	hasClasses := func(shard *layout.ShardSelection) bool { return len(shard.Classes) > 1 }
+	return !p.isHourly && p.dimensions&layout.DailyDimensions == 0 && len(p.periodStarts) == 1 &&
+		!slices.ContainsFunc(p.Selection.Shards, hasClasses)
+}
+
+func (p *Plan) readsSameRows(other *Plan) bool {
+	return slices.Equal(p.Ranges, other.Ranges) && p.hasOneRecordPerShard() && other.hasOneRecordPerShard() &&
+		slices.Equal(p.Selection.StoreSet, other.Selection.StoreSet)
+}
+
+func (g *Group) planReads() {
+	var columns []sums.Column
+	for _, p := range g.plans {
+		for _, target := range p.targets {
+			columns = append(columns, target.column)
+		}
+		g.measures |= p.inputMeasures
+		for s := range sideCount {
+			if p.needsSide(s) {
+				g.sides |= 1 << s
+			}
+			if p.needsSide(s) && p.Spec.HasBounds {
+				g.boundedSides |= 1 << s
+			}
+		}
+		if len(p.pairOffsets) > len(g.counted.pairOffsets) {
+			g.counted = p
+		}
+	}
+	g.columns = g.plans[0].layout.Columns.NewList(columns)
+	if g.boundedSides != 0 {
+		g.undatedColumns = g.columns.SelectUndated()
+	}
+}
+
+func (g *Group) needsSide(s side) bool { return g.sides>>s&1 != 0 }

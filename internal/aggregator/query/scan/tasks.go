@@ -1,0 +1,167 @@
+package scan
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+const (
+	// maxSeparateClasses is the number of a shard's classes up to which reading each is faster than reading by store.
+	maxSeparateClasses = 6
+	// maxDailyPeriodDays is the mean length of the periods of a series up to which it is read in one pass by day.
+	maxDailyPeriodDays = 8
+	// accumulateCost is the estimated CPU time of adding one column of one lane to the table.
+	accumulateCost = 5 * time.Nanosecond
+	// MinTaskCost is the estimated CPU time up to which a task takes more parts. Larger ones could not run in parallel.
+	MinTaskCost = time.Millisecond
+)
+
+// Task is the unit of parallel work: some days of parts that go to the same records. Their sums are added up in one
+// vector, and go to the tables only once.
+type Task struct {
+	// Cost is the estimated CPU time, within a small factor.
+	Cost  time.Duration
+	axis  sums.Axis
+	days  cell.DayRange
+	parts []part
+}
+
+// part is one class of a shard's selected stores or, under sums.ByStore, all of them.
+type part struct {
+	input *ShardInput
+	layout.ClassStores
+}
+
+// getClass returns the class of a part in the plan at index.
+func (g *Group) getClass(index int, of *part) layout.StoreClass {
+	if index == 0 {
+		return of.StoreClass
+	}
+	return g.plans[index].Selection.FindShard(of.input.Stores.Code).Classes[0].StoreClass
+}
+
+func (g *Group) hasSameRecords(a, b *part) bool {
+	for index := range g.plans {
+		if g.getClass(index, a) != g.getClass(index, b) {
+			return false
+		}
+	}
+	return true
+}
+
+// chooseAxis returns how to read days of a shard's selected stores, and in which parts.
+func (p *Plan) chooseAxis(stores *layout.ShardSelection, days cell.DayRange) (sums.Axis, []layout.ClassStores) {
+	isSeries := p.dimensions&layout.DailyDimensions != 0 ||
+		len(p.periodStarts) > 1 && countDays(days) <= maxDailyPeriodDays*len(p.periodStarts)
+	switch count := len(stores.Classes); {
+	case p.isHourly:
+		return sums.BySlot, stores.Classes
+	case count > maxSeparateClasses && (!isSeries || 4*count > stores.StoreCount):
+		return sums.ByStore, []layout.ClassStores{{Stores: stores.All, SingleCount: len(stores.Members)}}
+	case isSeries:
+		return sums.ByDay, stores.Classes
+	}
+	return sums.NoAxis, stores.Classes
+}
+
+// estimatePart returns the CPU time of one part of a task.
+func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.Duration {
+	p, dayCount := g.plans[0], countDays(days)
+	stepCount, laneCount := min(dayCount, len(p.periodStarts)), 1
+	if p.dimensions&layout.DailyDimensions != 0 || axis == sums.ByDay {
+		stepCount = dayCount
+	}
+	switch axis {
+	case sums.BySlot:
+		laneCount = cell.HoursPerDay
+	case sums.ByStore:
+		laneCount = of.input.Stores.StoreCount
+	}
+	shape := sums.ReadShape{
+		Axis: axis, DayCount: dayCount / stepCount, ShardSize: of.input.Stores.StoreCount, SingleCount: of.SingleCount,
+	}
+	stepCost := g.columns.EstimateRead(shape) + time.Duration(laneCount*len(p.targets))*accumulateCost
+	// A comparison leaves out about one store-day in a hundred, on each side.
+	shape.DayCount, shape.SingleCount = 1, of.Stores.Count()
+	leftOutCost := g.columns.EstimateRead(shape) * time.Duration(2*len(p.offsets)*dayCount) / 100
+	return stepCost*time.Duration(stepCount*(1+len(p.offsets))) + leftOutCost
+}
+
+// findDays returns the days of the range on which any of inputs has cells, or is compared with cells. An input without
+// a snapshot counts as having cells on every day.
+func (p *Plan) findDays(inputs []ShardInput) cell.DayRange {
+	days := cell.DayRange{First: p.Last + 1, Last: p.First - 1}
+	for _, input := range inputs {
+		first, last := p.First, p.Last
+		if input.Snapshot != nil {
+			first, last = input.Snapshot.Cells.GetDayRange()
+		}
+		if first <= last {
+			days.First = min(days.First, first)
+			days.Last = max(days.Last, last+cell.Day(max(p.Spec.CompareDays, p.Spec.AlsoCompareDays)))
+		}
+	}
+	return cell.DayRange{First: max(days.First, p.First), Last: min(days.Last, p.Last)}
+}
+
+// ListTasks returns the tasks that scan inputs, which have the stores of the group's first plan, and their total cost.
+// It splits a part whose cost is over maxTaskCost.
+func (g *Group) ListTasks(inputs []ShardInput, maxTaskCost time.Duration) (tasks []Task, total time.Duration) {
+	days := g.plans[0].findDays(inputs)
+	// lastTasks holds, by class, the index of the task that may take more parts.
+	lastTasks := map[layout.StoreClass]int{}
+	for index := 0; index < len(inputs) && days.First <= days.Last; index++ {
+		axis, classes := g.plans[0].chooseAxis(inputs[index].Stores, days)
+		for _, class := range classes {
+			next := part{&inputs[index], class}
+			cost := g.estimatePart(axis, days, &next)
+			total += cost
+			last, found := lastTasks[class.StoreClass]
+			switch {
+			case cost > maxTaskCost:
+				tasks = appendByDays(tasks, Task{cost, axis, days, []part{next}}, int(cost/maxTaskCost+1))
+			case found && axis != sums.ByStore && tasks[last].axis == axis && tasks[last].Cost < MinTaskCost &&
+				g.hasSameRecords(&tasks[last].parts[0], &next):
+				tasks[last].Cost, tasks[last].parts = tasks[last].Cost+cost, append(tasks[last].parts, next)
+			default:
+				lastTasks[class.StoreClass], tasks = len(tasks), append(tasks, Task{cost, axis, days, []part{next}})
+			}
+		}
+	}
+	return tasks, total
+}
+
+// appendByDays appends whole as about taskCount tasks.
+func appendByDays(tasks []Task, whole Task, taskCount int) []Task {
+	dayCount := max(1, countDays(whole.days)/taskCount)
+	if whole.axis != sums.BySlot && whole.axis != sums.ByDay {
+		dayCount = max(dayCount, 4*sums.PeriodDays) // Each task pays for the single days at both of its ends.
+	}
+	for first := whole.days.First; first <= whole.days.Last; first += cell.Day(dayCount) {
+		days := cell.DayRange{First: first, Last: min(whole.days.Last, first+cell.Day(dayCount)-1)}
+		cost := whole.Cost * time.Duration(countDays(days)) / time.Duration(countDays(whole.days))
+		tasks = append(tasks, Task{cost, whole.axis, days, whole.parts})
+	}
+	return tasks
+}
+
+// EstimateShards returns the estimated CPU time of scanning shards for plans, on a node that has every day.
+func EstimateShards(plans []*Plan, shards []chain.ShardCode) (cost time.Duration) {
+	for _, g := range GroupPlans(plans) {
+		var inputs []ShardInput
+		for _, stores := range g.plans[0].Selection.Shards {
+			if slices.Contains(shards, stores.Code) {
+				inputs = append(inputs, ShardInput{Stores: stores})
+			}
+		}
+		_, groupCost := g.ListTasks(inputs, math.MaxInt64)
+		cost += groupCost
+	}
+	return cost
+}
