@@ -65,8 +65,7 @@ func (s *gatewaySession) sendPending() error {
 	if request == nil || time.Now().After(request.stalledAt) {
 		return nil
 	}
-	// At a fixed interval, the messages for a long queue would take the CPU that shortens it.
-	delay := max(s.node.getReplyDelay(), min(time.Since(request.receivedAt)/2, wire.MaxPendingInterval))
+	delay := max(s.node.getReplyDelay(), wire.GetPendingInterval(time.Since(request.receivedAt)))
 	s.pendingTimer.Reset(delay)
 	return s.stream.Send(&wire.AggregatorMessage{
 		RequestId:     request.id,

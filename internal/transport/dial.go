@@ -1,8 +1,7 @@
-// Package transport carries the sync and peer protocols over gRPC with mutual TLS.
+// Package transport carries the sync and peer protocols over mutual TLS.
 package transport
 
 import (
-	"context"
 	"crypto/tls"
 	"time"
 
@@ -25,39 +24,30 @@ const (
 )
 
 func newClient(
-	address string, config *tls.Config, dial DialFunc, options ...grpc.DialOption,
+	address string, security credentials.TransportCredentials, dial DialFunc, options ...grpc.DialOption,
 ) (*grpc.ClientConn, error) {
 	if dial == nil {
 		dial = DialTCP
 	}
-	options = append(options,
-		grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithContextDialer(dial), grpc.WithDisableRetry())
-	return grpc.NewClient("passthrough:///"+address, options...)
-}
-
-// NewGatewayClient returns a gateway's connection to an aggregator. A nil dial uses TCP.
-func NewGatewayClient(address string, config *tls.Config, dial DialFunc) (*grpc.ClientConn, error) {
-	return newClient(address, config, dial, grpc.WithReadBufferSize(0), grpc.WithWriteBufferSize(gatewayWriteBytes),
-		grpc.WithStaticStreamWindowSize(gatewayWindowBytes), grpc.WithStaticConnWindowSize(gatewayWindowBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxGatewayMessageBytes)))
-}
-
-// FetchTicket runs a handshake with an aggregator and sends no data, which leaves a ticket in config's session cache.
-func FetchTicket(ctx context.Context, address string, config *tls.Config, dial DialFunc) error {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	connection, err := dial(ctx, address)
-	if err != nil {
-		return err
+	common := []grpc.DialOption{
+		grpc.WithTransportCredentials(security), grpc.WithContextDialer(dial), grpc.WithDisableRetry(),
 	}
-	context.AfterFunc(ctx, func() { connection.Close() })
-	// The ticket precedes the server's HTTP/2 settings.
-	_, err = tls.Client(connection, config).Read(make([]byte, 1))
-	return err
+	return grpc.NewClient("passthrough:///"+address, append(common, options...)...)
+}
+
+var gatewayOptions = []grpc.DialOption{
+	grpc.WithReadBufferSize(0), grpc.WithWriteBufferSize(gatewayWriteBytes),
+	grpc.WithStaticStreamWindowSize(gatewayWindowBytes), grpc.WithStaticConnWindowSize(gatewayWindowBytes),
+	grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxGatewayMessageBytes)),
+}
+
+// NewGatewayClient returns a gateway's gRPC connection to an aggregator. A nil dial uses TCP.
+func NewGatewayClient(address string, config *tls.Config, dial DialFunc) (*grpc.ClientConn, error) {
+	return newClient(address, credentials.NewTLS(config), dial, gatewayOptions...)
 }
 
 func newPeerClient(address string, config *tls.Config, dial DialFunc) (*grpc.ClientConn, error) {
-	return newClient(address, config, dial,
+	return newClient(address, credentials.NewTLS(config), dial,
 		grpc.WithStaticStreamWindowSize(peerWindowBytes), grpc.WithStaticConnWindowSize(peerWindowBytes),
 		grpc.WithIdleTimeout(0),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxPeerMessageBytes)),

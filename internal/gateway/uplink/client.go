@@ -78,8 +78,9 @@ type Client struct {
 	hasProgressed bool
 	// shouldDialHolder means that the next connection goes to the holder of the transfer.
 	shouldDialHolder bool
-	// ticketDueAt is when prefetchTicket next connects.
-	ticketDueAt time.Time
+	// standby is the connection for the next failover, or nil.
+	standby         *connection
+	hasTriedStandby bool
 	// hasDialed means that some aggregator accepted a TCP connection in this round of attempts.
 	hasDialed atomic.Bool
 	// hasAbandonedHolder means that a transfer has started again elsewhere since the last ack.

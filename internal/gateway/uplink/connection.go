@@ -3,6 +3,7 @@ package uplink
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -23,9 +24,16 @@ const heartbeatInterval = 20 * time.Second
 // connection is one stream to one aggregator.
 type connection struct {
 	*Client
-	aggregatorID string
-	stream       wire.Sync_ConnectClient
-	watchdog     watchdog
+	endpoint
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	tlsConfig *tls.Config
+	stream    transport.GatewayStream
+	watchdog  watchdog
+	// expiry is set by the handshake if the aggregator's certificate has expired by the store's clock.
+	expiry time.Time
+	// isStandby means that the goroutine that opened the stream in advance has ended.
+	isStandby atomic.Bool
 
 	helloSentAt                   time.Time
 	isAwaitingWelcome, hasWelcome bool
@@ -42,6 +50,17 @@ type connection struct {
 	retryTimer <-chan time.Time
 }
 
+func (c *Client) newConnection(ctx context.Context, target endpoint) *connection {
+	created := &connection{Client: c, endpoint: target}
+	created.ctx, created.cancel = context.WithCancelCause(ctx)
+	created.watchdog.timeout = c.timeouts.getConnectTimeout()
+	created.watchdog.timer = time.AfterFunc(created.watchdog.timeout, func() { created.cancel(errTimeout) })
+	c.config.Bundle.SetRevokedSerials(c.config.Catalog.RevokedSerials)
+	recordExpiry := func(notAfter time.Time) { created.expiry = notAfter }
+	created.tlsConfig = c.config.Bundle.BuildGatewayTLS(target.aggregatorID, recordExpiry)
+	return created
+}
+
 // runConnection syncs through aggregator until an error.
 func (c *Client) runConnection(ctx context.Context, aggregator chain.Aggregator) error {
 	if c.request.isResumable() {
@@ -51,15 +70,11 @@ func (c *Client) runConnection(ctx context.Context, aggregator chain.Aggregator)
 		c.protocol.Reset()
 	}
 	c.hasProgressed, c.shouldDialHolder = false, false
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	session := &connection{Client: c, aggregatorID: aggregator.ID}
-	session.watchdog.timeout = c.timeouts.getConnectTimeout()
-	session.watchdog.timer = time.AfterFunc(session.watchdog.timeout, func() { cancel(errTimeout) })
+	session, isOpen := c.takeConnection(ctx, aggregator)
+	defer session.cancel(nil)
 	defer session.watchdog.setTimeout(0)
-
-	err := session.runStream(ctx, cmp.Or(c.config.AddressOverrides[aggregator.ID], aggregator.SyncAddress))
-	err = cmp.Or(context.Cause(ctx), err)
+	err := session.runStream(ctx, isOpen)
+	err = cmp.Or(context.Cause(session.ctx), err)
 	if errors.Is(err, errTimeout) {
 		c.timeouts.timeoutCount++
 	}
@@ -78,23 +93,22 @@ func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, 
 	return watchedSocket{socket, &c.watchdog}, nil
 }
 
-func (c *connection) runStream(ctx context.Context, address string) error {
-	c.config.Bundle.SetRevokedSerials(c.config.Catalog.RevokedSerials)
-	var expiry atomic.Pointer[time.Time]
-	config := c.config.Bundle.BuildGatewayTLS(c.aggregatorID, func(notAfter time.Time) { expiry.Store(&notAfter) })
-	client, err := transport.NewGatewayClient(address, config, c.dialSocket)
-	if err != nil {
-		return err
+func (c *connection) openStream() (err error) {
+	c.stream, err = transport.OpenGatewayStream(c.ctx, c.address, c.tlsConfig, c.dialSocket)
+	return err
+}
+
+func (c *connection) runStream(clientContext context.Context, isOpen bool) error {
+	c.watchdog.setTimeout(c.timeouts.getConnectTimeout())
+	if !isOpen {
+		if err := c.openStream(); err != nil {
+			return err
+		}
 	}
-	defer client.Close()
-	c.stream, err = wire.NewSyncClient(client).Connect(ctx)
-	if err != nil {
-		return err
+	if !c.expiry.IsZero() {
+		return c.readCentralTime(c.expiry)
 	}
-	if notAfter := expiry.Load(); notAfter != nil {
-		return c.readCentralTime(*notAfter)
-	}
-	return c.exchangeMessages(ctx)
+	return c.exchangeMessages(clientContext)
 }
 
 // readCentralTime is all that a gateway does with an aggregator whose certificate has expired by the store's clock,
@@ -102,6 +116,7 @@ func (c *connection) runStream(ctx context.Context, address string) error {
 // is valid.
 func (c *connection) readCentralTime(notAfter time.Time) error {
 	_ = c.stream.Send(&wire.GatewayMessage{Body: &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision}})
+	_ = c.stream.Flush()
 	message, err := c.stream.Recv()
 	if err != nil {
 		return err
@@ -117,8 +132,9 @@ func (c *connection) readCentralTime(notAfter time.Time) error {
 		"shows %s; correct the system clock", time.Now().UTC().Format(time.RFC3339), centralTime.Format(time.RFC3339))
 }
 
-func (c *connection) exchangeMessages(ctx context.Context) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+// exchangeMessages needs clientContext for the standby connection, which outlives this one.
+func (c *connection) exchangeMessages(clientContext context.Context) error {
+	ctx, cancel := context.WithCancelCause(c.ctx)
 	defer cancel(nil)
 	messages := make(chan *wire.AggregatorMessage)
 	go func() { cancel(c.receiveMessages(ctx, messages)) }()
@@ -130,6 +146,7 @@ func (c *connection) exchangeMessages(ctx context.Context) error {
 			return err
 		}
 		c.watchdog.setTimeout(c.getTimeout())
+		_ = c.stream.Flush() // Recv reports the cause of a broken stream.
 		changed, heartbeats := c.changed, c.heartbeat.C
 		if c.request != nil || c.isAwaitingWelcome {
 			heartbeats = nil
@@ -142,7 +159,7 @@ func (c *connection) exchangeMessages(ctx context.Context) error {
 			return context.Cause(ctx)
 		case <-changed:
 		case <-heartbeats:
-			c.prefetchTicket(ctx)
+			c.keepStandby(clientContext)
 			c.sendHello()
 		case <-c.retryTimer:
 			c.retryTimer = nil
@@ -155,8 +172,8 @@ func (c *connection) exchangeMessages(ctx context.Context) error {
 				return err
 			}
 			// Later acks come on the hour, when all stores have one.
-			if c.ticketDueAt.IsZero() && c.protocol.IsConfirmed() {
-				c.prefetchTicket(ctx)
+			if !c.hasTriedStandby && c.protocol.IsConfirmed() {
+				c.keepStandby(clientContext)
 			}
 		}
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// replyTimeout covers a round trip on a slow link and the delay of a busy replica's first pending message.
 	replyTimeout = 1500 * time.Millisecond
-	// connectTimeout covers each step of the TCP, TLS and HTTP/2 handshakes.
+	// connectTimeout covers each step of the TCP and TLS handshakes.
 	connectTimeout = 3 * time.Second
 	// minBytesPerSecond is the slowest link for which the first timeout allows: 128 kbit/s.
 	minBytesPerSecond = 16 << 10

@@ -1,0 +1,147 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// GatewayStream is a gateway's end of the sync stream. One goroutine may receive while another sends.
+type GatewayStream interface {
+	// Send may keep the message in a buffer until Flush.
+	Send(*wire.GatewayMessage) error
+	Flush() error
+	Recv() (*wire.AggregatorMessage, error)
+	// IsIdle reports whether the aggregator has neither sent anything nor closed the stream.
+	IsIdle() bool
+}
+
+// OpenGatewayStream connects to an aggregator until ctx ends. The last flight of the handshake waits for Flush, so it
+// shares its packets with the first messages.
+func OpenGatewayStream(ctx context.Context, address string, config *tls.Config, dial DialFunc) (GatewayStream, error) {
+	connection, err := dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { connection.Close() })
+	socket := &bufferedSocket{Conn: connection, flushesOnRead: true}
+	config = config.Clone()
+	config.NextProtos = []string{frameProtocol, "h2"}
+	secured := tls.Client(socket, config)
+	if err := secured.Handshake(); err != nil { //nolint:noctx // The end of ctx closes the connection.
+		_ = socket.Flush() // It holds the alert, for the aggregator's log.
+		return nil, err
+	}
+	socket.flushesOnRead = false
+	if secured.ConnectionState().NegotiatedProtocol != frameProtocol {
+		return openGRPCStream(ctx, flushingConnection{secured, socket})
+	}
+	stream := &clientFrames{bufferedSocket: socket, reader: frameReader{input: secured}, output: secured}
+	stream.hasInput = make(chan struct{})
+	go func() {
+		defer close(stream.hasInput)
+		_ = stream.reader.awaitFrame() // TLS repeats an error to Recv.
+	}()
+	return stream, nil
+}
+
+// bufferedSocket joins TLS records into one write.
+type bufferedSocket struct {
+	net.Conn
+	flushesOnRead bool
+
+	mutex  sync.Mutex
+	buffer []byte
+}
+
+func (s *bufferedSocket) Read(buffer []byte) (int, error) {
+	if s.flushesOnRead {
+		if err := s.Flush(); err != nil {
+			return 0, err
+		}
+	}
+	return s.Conn.Read(buffer)
+}
+
+func (s *bufferedSocket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.buffer = append(s.buffer, data...)
+	return len(data), nil
+}
+
+// Flush must not run concurrently with itself.
+func (s *bufferedSocket) Flush() (err error) {
+	s.mutex.Lock()
+	data := s.buffer
+	s.buffer = nil
+	s.mutex.Unlock()
+	if len(data) > 0 {
+		_, err = s.Conn.Write(data)
+	}
+	return err
+}
+
+type clientFrames struct {
+	*bufferedSocket
+	reader frameReader
+	output *tls.Conn
+	// hasInput is closed once the first frame has begun, or the connection has failed.
+	hasInput chan struct{}
+}
+
+func (s *clientFrames) Send(message *wire.GatewayMessage) error {
+	return writeMessage(s.output, message)
+}
+
+func (s *clientFrames) Recv() (*wire.AggregatorMessage, error) {
+	<-s.hasInput
+	message := &wire.AggregatorMessage{}
+	return message, s.reader.readMessage(message)
+}
+
+func (s *clientFrames) IsIdle() bool {
+	select {
+	case <-s.hasInput:
+		return false
+	default:
+		return true
+	}
+}
+
+// flushingConnection is a TLS connection that leaves nothing in its socket's buffer.
+type flushingConnection struct {
+	net.Conn
+	socket *bufferedSocket
+}
+
+func (c flushingConnection) Write(data []byte) (int, error) {
+	if _, err := c.Conn.Write(data); err != nil {
+		return 0, err
+	}
+	return len(data), c.socket.Flush()
+}
+
+// grpcStream is the stream to an aggregator of the second release. It is never idle: that aggregator sends a welcome to
+// each open stream when its catalog changes, and the time in it would be outdated when it was read.
+type grpcStream struct{ wire.Sync_ConnectClient }
+
+func openGRPCStream(ctx context.Context, secured net.Conn) (GatewayStream, error) {
+	dial := func(context.Context, string) (net.Conn, error) { return secured, nil }
+	client, err := newClient(secured.RemoteAddr().String(), insecure.NewCredentials(), dial, gatewayOptions...)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { client.Close() })
+	stream, err := wire.NewSyncClient(client).Connect(ctx)
+	return grpcStream{stream}, err
+}
+
+func (grpcStream) Flush() error { return nil }
+
+func (grpcStream) IsIdle() bool { return false }

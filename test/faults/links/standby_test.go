@@ -1,0 +1,104 @@
+package links
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/crdt/crdttest"
+	"github.com/storesum/storesum/internal/gateway/uplink"
+)
+
+// dialLog records a gateway's connections.
+type dialLog struct {
+	fixture     *fixture
+	mutex       sync.Mutex
+	addresses   []string
+	connections []net.Conn
+}
+
+func (l *dialLog) dial(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := l.fixture.dialDirectly(ctx, address)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.addresses, l.connections = append(l.addresses, address), append(l.connections, connection)
+	return connection, err
+}
+
+func (l *dialLog) closeConnection(index int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.connections[index].Close()
+}
+
+func (l *dialLog) expectAggregators(step string, indexes ...int) {
+	l.fixture.Helper()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var expected []string
+	for _, index := range indexes {
+		expected = append(expected, formatAddress(index))
+	}
+	if !slices.Equal(l.addresses, expected) {
+		l.fixture.Fatalf("%s, the gateway had dialed %v, expected %v", step, l.addresses, expected)
+	}
+}
+
+func (f *fixture) startLoggedGateway() (*uplink.Client, *crdttest.Source, *dialLog) {
+	f.startAggregators(nil)
+	source, log := &crdttest.Source{}, &dialLog{fixture: f}
+	releaseSale(source, 100)
+	client, _ := f.startGateway(uplink.Config{Source: source, Dial: log.dial})
+	f.waitForAck(source)
+	time.Sleep(time.Minute)
+	log.expectAggregators("before any fault", 0, 1)
+	return client, source, log
+}
+
+func TestFailoverNeedsNoHandshake(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		client, source, log := f.startLoggedGateway()
+		if count := f.nodes[1].GetStatus().GatewaySessionCount; count != 0 {
+			f.Errorf("agg-1 counts %d sessions for a standby connection, expected 0", count)
+		}
+		log.closeConnection(0)
+		releaseSale(source, 200)
+		client.Notify()
+		f.waitForAck(source)
+		log.expectAggregators("after the failover", 0, 1)
+		time.Sleep(time.Minute)
+		log.expectAggregators("after a heartbeat", 0, 1, 0)
+		log.closeConnection(2)
+		time.Sleep(time.Minute)
+		log.expectAggregators("after the standby connection has broken", 0, 1, 0, 0)
+	})
+}
+
+func TestStandbyConnectionEndsAtRevocation(t *testing.T) {
+	for _, revoked := range []string{"stores/S1", "aggregators/agg-1"} {
+		runFixture(t, func(f *fixture) {
+			client, source, log := f.startLoggedGateway()
+			catalog := *f.nodes[0].GetCatalog()
+			catalog.Revision++
+			catalog.RevokedSerials = []string{f.loadBundle(revoked).GetIdentity().Serial}
+			f.requireNoError(f.nodes[0].InstallCatalog(&catalog))
+			time.Sleep(time.Second)
+			log.closeConnection(0)
+			releaseSale(source, 200)
+			client.Notify()
+			time.Sleep(time.Minute)
+			if count := f.nodes[1].GetStatus().GatewaySessionCount; count != 0 {
+				f.Errorf("with %s revoked, agg-1 has %d sessions, expected 0", revoked, count)
+			}
+			isRefused := strings.Contains(client.GetStatus().LastError, "revoked")
+			isAcked := source.GetAckedVersion() == source.GetSummary().Version
+			if isStoreRevoked := revoked == "stores/S1"; isRefused != isStoreRevoked || isAcked == isStoreRevoked {
+				f.Errorf("with %s revoked, the gateway's status is %+v", revoked, client.GetStatus())
+			}
+		})
+	}
+}
