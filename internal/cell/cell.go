@@ -118,7 +118,7 @@ type Measure = int
 const (
 	SalesCents Measure = iota
 	Units
-	// Baskets counts the sale transactions that contain the cell's category. It is 0 in a folded cell.
+	// Baskets counts the sale transactions that contain the cell's category. A folded cell has ExclusiveSales there.
 	Baskets
 	// Shoppers is a lower bound on the distinct identified shoppers in the cell.
 	Shoppers
@@ -129,6 +129,10 @@ const (
 	Footfall
 	MeasureCount
 )
+
+// ExclusiveSales replaces Baskets in a folded cell. In ViewBreakdownIn, it repeats SalesCents if none of those sales
+// belong to a category that has a ViewBreakdownIn cell on that day. Otherwise it is 0.
+const ExclusiveSales = Baskets
 
 // Values holds the absolute measures of a cell. The zero value is an absent or retracted cell.
 type Values [MeasureCount]int64

@@ -136,6 +136,10 @@ func (g *generator) drawDay(changes map[cell.Key]cell.Values, store *chain.Store
 		sales, units := 1+g.Int64N(700), g.Int64N(9)
 		changes[getDayKey(cell.ViewBreakdownIn, product, 0)] = cell.Values{sales, units, 10, 10}
 		changes[getDayKey(cell.ViewBreakdownOut, source, 0)] = cell.Values{-sales, -units, 0, 10}
+		if remainder := g.Int64N(2) * (1 + g.Int64N(90)); remainder > 0 && len(g.catalog.Products[source].Members) != 1 {
+			changes[getDayKey(cell.ViewBreakdownIn, source, 0)] = cell.Values{remainder, 3, pick(g, 0, remainder, remainder), 10}
+			changes[getDayKey(cell.ViewBreakdownOut, source, 0)] = cell.Values{-sales - remainder, -units - 3, 0, 10}
+		}
 	}
 }
 
@@ -149,9 +153,9 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 	emptiedDay := pick(g, g.first, g.pickDay(), 0, 0)
 	for _, old := range sortCells(g.stores[code].cells) {
 		switch {
-		case old.View != cell.ViewPartition:
-		case old.Day == emptiedDay:
+		case old.Day == emptiedDay && old.View != cell.ViewRefundsPaid:
 			changes[old.Key] = cell.Values{}
+		case old.View != cell.ViewPartition:
 		case g.IntN(30) == 0:
 			old.Values[cell.RefundCents] += 7
 			changes[old.Key] = pick(g, cell.Values{}, old.Values, g.drawValues(old.Product))

@@ -28,3 +28,19 @@ func (a estimate) divide(b estimate, scale float64) estimate {
 	}
 	return result
 }
+
+// subtractExcluded removes from row.hidden the folded sales that the breakdowns show to be outside its category.
+func (r *reference) subtractExcluded(row *referenceRow) {
+	sums := row.hidden
+	for _, side := range r.sides {
+		excluded := row.own[[2]string{side, "excluded"}]
+		if excluded == 0 || !r.isOneCategory(row) || !r.needsHidden() {
+			continue
+		}
+		sums[[2]string{side, "sales_cents"}] -= excluded
+		sums[[2]string{side, "folded_sales_cents"}] -= excluded
+		if sums[[2]string{side, "sales_cents"}] == 0 {
+			sums[[2]string{side, "units"}] = 0
+		}
+	}
+}

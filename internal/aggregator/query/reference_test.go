@@ -153,6 +153,10 @@ func evaluateReference(cluster *testCluster, query *model.Query, columns []model
 			r.compareDay(store, days, day, query.AlsoCompareDays, "_2")
 		}
 	}
+	for _, row := range r.rows {
+		r.subtractExcluded(row)
+	}
+	r.subtractExcluded(r.total)
 	return r
 }
 
@@ -185,6 +189,13 @@ func (r *reference) addCells(store *chain.Store, day cell.Day, cells []cell.Cell
 		}
 		if isKnown(c.Key) || c.Slot == cell.NoSlot && !isBreakdown {
 			addValues(c.Key, isKnown(c.Key), r.getMeasures(c))
+		}
+		for _, folded := range cells {
+			isExcluded := c.View == cell.ViewBreakdownIn && r.isCategory(c.Product) && isKnown(c.Key) &&
+				folded.View == cell.ViewBreakdownIn && !r.isCategory(folded.Product)
+			if isExcluded && slices.Contains(r.listMembers(folded.Product), c.Product) {
+				addValues(c.Key, true, map[string]int64{"excluded": folded.Values[cell.ExclusiveSales]})
+			}
 		}
 		// A category's cells count once per store-hour in an hourly query, and otherwise only its first of the day.
 		if r.isCategory(c.Product) && isKnown(c.Key) && (r.isHourly() || firstCells[c.Product] == c.Key) {

@@ -24,7 +24,7 @@ const (
 	// SlotCount is the number of slots that have sums: the hours, then cell.NoSlot, which includes the refunds paid.
 	SlotCount = int(cell.NoSlot) + 1
 
-	baseFormat encoding.Format = "SSBASE_2"
+	baseFormat encoding.Format = "SSBASE_3"
 )
 
 // daySet has bit i for day i of a period.

@@ -39,6 +39,7 @@ type builder struct {
 	// misses.
 	series, setHours, storeHours matrix
 	slotRow                      row
+	breakdown                    breakdown
 	// cellSlots holds, by store and then product, the slots that have a cell on the day.
 	cellSlots []block.SlotSet
 }
@@ -198,12 +199,14 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 	}
 	setHours := b.setHours.values[set*columns.getCount()*SlotCount:]
 	var occupied block.SlotSet
+	b.breakdown.reset(columns)
 	err := b.visitCells(store, day, block.AllSlots, func(product, slot int, values *block.Values) {
 		column := columns.getCellColumn(product, slot)
 		dayRow[column].Add(values)
 		occupied |= 1 << slot
 		h.HasUnknownProducts = h.HasUnknownProducts || product >= len(cellSlots)
 		if slot == block.BreakdownSlot {
+			b.breakdown.addCell(columns, product, slot, values, 1)
 			return
 		}
 		slot = getTableSlot(slot)
@@ -243,6 +246,7 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 		}
 	}
 	columns.finishRow(dayRow)
+	columns.addExcludedSales(dayRow, b.breakdown, 1)
 	h.Occupied[index].addStore(store, occupied)
 	h.DayStores[index].Add(store)
 	if dayRow[AllProducts][cell.SalesCents]|dayRow[AllProducts][Transactions] != 0 {

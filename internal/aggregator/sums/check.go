@@ -46,15 +46,19 @@ func (s *Snapshot) sumCellsByStore(day cell.Day) (rows []row, err error) {
 	var reader block.CellReader
 	for store := 0; store < len(s.Schema.Stores) && err == nil; store++ {
 		sums := make(row, columns.getCount())
+		var folded breakdown
+		folded.reset(columns)
 		err = s.Cells.VisitBlocks(store, day, func(input *block.Block) error {
 			return reader.VisitCells(input, block.AllSlots, func(product, slot int, values *block.Values) {
 				sums[columns.getCellColumn(product, slot)].Add(values)
+				folded.addCell(columns, product, slot, values, 1)
 			})
 		})
 		for column := range sums {
 			sums[column][OwnDays], sums[column][OwnCells] = min(sums[column][block.CellCount], 1), 0
 		}
 		columns.finishRow(sums)
+		columns.addExcludedSales(sums, folded, 1)
 		if s.hidden.Contains(store) {
 			clear(sums)
 		}

@@ -96,8 +96,9 @@ type columnTerm struct {
 	stored Column
 	index  int32
 	sign   int8
-	// isMoved is set for a product that is read for its department, which has no Transactions.
-	isMoved bool
+	// omitted is empty, unless a moved product is read for its department. It then has the measures that only the
+	// product's own column has.
+	omitted block.MeasureSet
 }
 
 // pageRead reads one page of a row: all of its lanes to firstIndex, unless that is negative, and then single ones.
@@ -124,7 +125,7 @@ func (l *ColumnList) buildPlan(stored *Columns) *readPlan {
 			count++
 		}
 		read.terms, terms = terms[:count], terms[count:]
-		direct := slices.IndexFunc(read.terms, func(term columnTerm) bool { return !term.isMoved })
+		direct := slices.IndexFunc(read.terms, func(term columnTerm) bool { return term.omitted == 0 })
 		if l.isWide && count >= minKernelLanes && direct >= 0 {
 			read.firstIndex = int(read.terms[direct].index) / pageLanes * pageLanes
 			read.terms = selectMovedTerms(read.terms)
@@ -136,7 +137,7 @@ func (l *ColumnList) buildPlan(stored *Columns) *readPlan {
 
 func selectMovedTerms(terms []columnTerm) (moved []columnTerm) {
 	for _, term := range terms {
-		if term.isMoved {
+		if term.omitted != 0 {
 			moved = append(moved, term)
 		}
 	}
@@ -156,9 +157,13 @@ func (l *ColumnList) listTerms(stored *Columns) []columnTerm {
 	}
 	for product := 0; product < len(stored.Products) && stored.Fingerprint != l.all.Fingerprint; product++ {
 		old, current := &stored.Products[product], &l.all.Products[product]
+		omitted := block.MeasureSet(1 << Transactions)
+		if !old.IsFolded {
+			omitted |= 1 << ExcludedSales
+		}
 		for side, columns := range [...]*ProductColumns{current, old} {
 			if index := l.findDepartmentIndex(columns); index >= 0 && old.Department != current.Department {
-				terms = append(terms, columnTerm{old.Own, int32(index), int8(1 - 2*side), true})
+				terms = append(terms, columnTerm{old.Own, int32(index), int8(1 - 2*side), omitted})
 			}
 		}
 	}

@@ -31,6 +31,8 @@ type Columns struct {
 	Products     []ProductColumns
 	// Fingerprint is equal for equal Columns.
 	Fingerprint uint64
+	// members holds, by folded product, the categories that it may contain.
+	members [][]cell.Product
 }
 
 // ProductColumns lists the columns that contain a product, apart from AllProducts.
@@ -43,11 +45,12 @@ type ProductColumns struct {
 // NewColumns returns the columns of catalog.
 func NewColumns(catalog *chain.Catalog) *Columns {
 	c := &Columns{FirstProduct: Column(pageLanes * countPages(int(GetDepartmentColumn(len(catalog.Departments)))))}
+	var categories []cell.Product
 	for code, product := range catalog.Products {
 		entry := ProductColumns{Own: c.FirstProduct + Column(code), IsFolded: !product.IsCategory()}
 		switch {
 		case product.IsCategory():
-			entry.Department = GetDepartmentColumn(product.Department)
+			entry.Department, categories = GetDepartmentColumn(product.Department), append(categories, cell.Product(code))
 		case len(product.Members) == 0:
 			entry.Own = AnyCategory
 		default:
@@ -57,8 +60,9 @@ func NewColumns(catalog *chain.Catalog) *Columns {
 				entry.Department = GetDepartmentColumn(department)
 			}
 		}
-		c.Products = append(c.Products, entry)
+		c.Products, c.members = append(c.Products, entry), append(c.members, product.Members)
 	}
+	c.members[cell.RestOfStore] = categories
 	c.Fingerprint = xxh3.Hash(fmt.Append(nil, c.FirstProduct, c.Products))
 	return c
 }

@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -87,7 +88,9 @@ type overlayEditor struct {
 	spareRows []row
 	// oldSlots and newSlots hold, by product, the slots with a cell before and after a store's changes.
 	oldSlots, newSlots []block.SlotSet
-	totals             block.Sums
+	// oldBreakdown and newBreakdown are those before and after a store's changes.
+	oldBreakdown, newBreakdown breakdown
+	totals                     block.Sums
 }
 
 // addChanges changes a period that no snapshot holds yet. changes lead to e.cells.
@@ -167,7 +170,7 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 		return err
 	}
 	e.storeRow = append(e.storeRow[:0], make(row, columns.getCount())...)
-	e.oldSlots = append(e.oldSlots[:0], e.newSlots...)
+	e.oldSlots, e.oldBreakdown = append(e.oldSlots[:0], e.newSlots...), append(e.oldBreakdown[:0], e.newBreakdown...)
 	var slotRows [SlotCount]row
 	set := findSet(p.classes, store)
 	getSlotRow := func(slot int) row {
@@ -184,6 +187,7 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 			if slot != block.BreakdownSlot {
 				getSlotRow(getTableSlot(slot))[column].Add(values)
 			}
+			e.oldBreakdown.addCell(columns, product, slot, values, -1)
 			values[OwnCells] = 0
 			e.storeRow[column].Add(values)
 			p.hasUnknownProducts = p.hasUnknownProducts || product >= len(columns.Products)
@@ -215,6 +219,8 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 		}
 	}
 	columns.finishRow(e.storeRow)
+	columns.addExcludedSales(e.storeRow, e.oldBreakdown, -1)
+	columns.addExcludedSales(e.storeRow, e.newBreakdown, 1)
 	e.getSetRow(wholeDay, set).add(e.storeRow)
 	live.storeRows[store] = e.addToRow(live.storeRows[store], e.storeRow)
 	live.stores = live.stores.copyWith(store, true)
@@ -223,15 +229,18 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 	return nil
 }
 
-// readStoreDay sets newSlots from storage, and reports whether the store-day has sales. Neither follows from a change.
+// readStoreDay sets newSlots and newBreakdown from storage, and reports whether the store-day has sales. None of them
+// follows from a change.
 func (e *overlayEditor) readStoreDay(store int, day cell.Day) (bool, error) {
 	var total block.Values
 	e.newSlots = append(e.newSlots[:0], make([]block.SlotSet, len(e.schema.Columns.Products))...)
+	e.newBreakdown.reset(e.schema.Columns)
+	addCell := func(product, slot int, values *block.Values) {
+		e.newBreakdown.addCell(e.schema.Columns, product, slot, values, 1)
+	}
 	err := e.cells.VisitBlocks(store, day, func(input *block.Block) error {
-		if err := input.AddTotal(&total, &e.totals); err != nil {
-			return err
-		}
-		return e.cellReader.ToggleCellSlots(input, e.newSlots)
+		return errors.Join(input.AddTotal(&total, &e.totals), e.cellReader.ToggleCellSlots(input, e.newSlots),
+			e.cellReader.VisitCells(input, 1<<block.BreakdownSlot, addCell))
 	})
 	return hasSales(&total), err
 }

@@ -72,15 +72,15 @@ func readField(fields []byte, lane, width int) int64 {
 	return int64(binary.LittleEndian.Uint64(fields[bit>>3:bit>>3+8]) >> (bit & 7) & (1<<width - 1))
 }
 
-// addLane adds one lane to output at index.
-func (p page) addLane(output *Vector, index, lane int, sign int64) {
+// addLane adds one lane, without the measures in omitted, to output at index.
+func (p page) addLane(output *Vector, index, lane int, omitted block.MeasureSet, sign int64) {
 	if len(p) < pageHeaderSize || lane >= 8*int(p[0]) {
 		return
 	}
 	start := pageHeaderSize
 	for measure, code := range p[1:pageHeaderSize] {
 		width, bias := decodeWidth(code)
-		if sums := output.Sums[measure]; sums != nil && width != 0 {
+		if sums := output.Sums[measure]; sums != nil && width != 0 && !omitted.Has(measure) {
 			sums[index] += sign * (readField(p[start:], lane, width) - bias)
 		}
 		start += width * int(p[0])

@@ -37,7 +37,7 @@ func TestEveryWidthRoundTripsInEveryKernel(t *testing.T) {
 			for _, sign := range []int64{1, -1, 1} {
 				content.addLanes(&whole, 0, sign)
 				for lane := range pageLanes {
-					content.addLane(&single, lane, lane, sign)
+					content.addLane(&single, lane, lane, 0, sign)
 				}
 			}
 			if !isValid || !slices.Equal(whole.buffer, input.buffer) || !slices.Equal(single.buffer, input.buffer) {

@@ -72,17 +72,6 @@ func (p page) addColumns(output *Vector, firstIndex int, read *pageRead, sign in
 		p.addLanes(output, firstIndex+read.firstIndex, sign)
 	}
 	for _, term := range read.terms {
-		p.addTerm(output, firstIndex+int(term.index), int(term.stored%pageLanes), term.isMoved, sign*int64(term.sign))
+		p.addLane(output, firstIndex+int(term.index), int(term.stored%pageLanes), term.omitted, sign*int64(term.sign))
 	}
-}
-
-// addTerm is addLane, without Transactions if isMoved is set.
-func (p page) addTerm(output *Vector, index, lane int, isMoved bool, sign int64) {
-	if transactions := output.Sums[Transactions]; isMoved && transactions != nil {
-		old := transactions[index]
-		p.addLane(output, index, lane, sign)
-		transactions[index] = old
-		return
-	}
-	p.addLane(output, index, lane, sign)
 }

@@ -102,7 +102,7 @@ func (r *Reader) addColumnPages(array *pageArray, pages []signedPage, term colum
 			lane := bits.TrailingZeros64(selected)
 			index, sign := lanes.getFirstIndex(lane)+int(term.index), int64(term.sign)*(1-2*int64(lanes.subtracted>>lane&1))
 			for position, content := range contents {
-				content.addTerm(r.output, index, lane, term.isMoved, sign*pages[position].sign)
+				content.addLane(r.output, index, lane, term.omitted, sign*pages[position].sign)
 			}
 		}
 		return
@@ -112,7 +112,7 @@ func (r *Reader) addColumnPages(array *pageArray, pages []signedPage, term colum
 		content.addLanes(&r.scratch, 0, int64(term.sign)*pages[position].sign)
 	}
 	for _, measure := range r.output.measures {
-		if !term.isMoved || measure != Transactions {
+		if !term.omitted.Has(measure) {
 			lanes.scatter(r.output.Sums[measure][term.index:], (*[pageLanes]int64)(r.scratch.Sums[measure]))
 		}
 	}

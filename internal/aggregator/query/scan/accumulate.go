@@ -33,7 +33,10 @@ func (w *tableWriter) startStep(class layout.StoreClass) {
 
 // getInputs returns the measures to add from a target's column.
 func (p *Plan) getInputs(target *columnTarget) []input {
-	if target.column == sums.RefundsPaid {
+	switch {
+	case target.isCategory:
+		return p.categoryInputs
+	case target.column == sums.RefundsPaid:
 		return p.refundsPaidInputs
 	}
 	return p.inputs

@@ -173,7 +173,11 @@ func (c outputColumn) addInputs(spec *querypb.Spec) {
 	canBeFolded := len(spec.Departments)+len(spec.Categories) > 0 || spec.Hours != 0 ||
 		dimensions&(layout.ProductDimensions|layout.HourDimensions) != 0
 	spec.HasBounds = spec.HasBounds || c.bound != boundNone || canBeFolded && spec.CompareDays != 0
-	isChange := current != previous && (len(spec.Categories) > 0 || dimensions.Has(layout.DimensionCategory))
+	hasCategories := len(spec.Categories) > 0 || dimensions.Has(layout.DimensionCategory)
+	if hasCategories && spec.Hours == 0 && dimensions&layout.HourDimensions == 0 {
+		spec.Measures |= excludedSalesBit
+	}
+	isChange := current != previous && hasCategories
 	if (isChange || c.statistic == statisticShare && len(spec.Categories) > 0) && !c.measure.describesFolding() {
 		spec.Measures, spec.HasBounds = spec.Measures|measureOwnCellRate.getInputs(), true // See hasEnoughOwnCells.
 	}

@@ -54,6 +54,9 @@ func newTotalSums(t *Table, sum []int64) *rowSums {
 	for group := range p.productGroups {
 		addVector(total.own, sum[group*p.groupWidth:][:p.groupWidth])
 	}
+	if p.isSingleCategory {
+		p.subtractExcludedSales(total.hidden, total.own)
+	}
 	return total
 }
 
@@ -71,6 +74,7 @@ func (r *rowSums) loadRow(source *row) {
 	for _, hiddenGroup := range group.hiddenGroups {
 		addVector(r.hidden, record[p.getHiddenOffset(hiddenGroup):][:p.groupWidth])
 	}
+	p.subtractExcludedSales(r.hidden, r.own)
 }
 
 func isZero(values []int64) bool {

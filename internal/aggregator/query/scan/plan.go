@@ -38,15 +38,18 @@ type recordLayout struct {
 	positions                         [accumulatedMeasureCount]int
 	sideOffsets                       [sideCount]int
 	sideWidth, groupWidth, recordSize int
-	// amountWidth is sideWidth without measureOwnCells, which is last.
+	// excludedPosition is the offset of sums.ExcludedSales, which is last in a side, or -1.
+	excludedPosition int
+	// amountWidth is sideWidth without measureOwnCells and the excluded sales.
 	amountWidth, pairCountsOffset int
 	// pairOffsets lists the offsets whose pairs are counted: those of the comparisons and then, for
 	// measureOwnCellRate, 0. pairCountWidth is the number of their measures that the record has.
 	pairOffsets    []cell.Day
 	pairCountWidth int
-	// refundsPaidInputs lists the measures to add from the column sums.RefundsPaid, and inputs those from the others.
-	inputs, refundsPaidInputs []input
-	inputMeasures             block.MeasureSet
+	// categoryInputs lists the measures to add from a category's column, refundsPaidInputs those from sums.RefundsPaid,
+	// and inputs those from the others.
+	inputs, categoryInputs, refundsPaidInputs []input
+	inputMeasures                             block.MeasureSet
 }
 
 // input adds one measure of the sums to the accumulator at position.
@@ -104,6 +107,7 @@ func (p *Plan) planRecords() {
 		}
 		*inputs = append(*inputs, input{sources[m], p.positions[m]})
 	}
+	p.planExcludedSales()
 	for s := range sideCount {
 		p.sideOffsets[s] = -1
 		if s == sideAll || p.Spec.Sides>>s&1 != 0 && int(s) <= len(p.offsets)*sidesPerComparison {

@@ -43,6 +43,8 @@ type columnTarget struct {
 	group int32
 	// hiddenGroup is 0, or the hidden group that also gets the sums.
 	hiddenGroup int32
+	// isCategory is set if column is that of one category.
+	isCategory bool
 }
 
 const (
@@ -81,7 +83,7 @@ func (p *Plan) planProducts() {
 	needsRefunds := p.needsMeasure(measureRefundCents) || p.needsMeasure(measureRefundUnits)
 	if p.Spec.RefundsByReturnDate && needsRefunds && len(p.targets) > 0 {
 		target := p.targets[len(p.targets)-1]
-		target.column = sums.RefundsPaid
+		target.column, target.isCategory = sums.RefundsPaid, false
 		p.targets = append(p.targets, target)
 	}
 	p.needsStoreFootfall = p.needsMeasure(measureFootfall) && p.hasProducts && !p.hasProductFilter
@@ -125,6 +127,7 @@ func (p *productPlanner) addCategories() {
 		selectedCount++
 		target := columnTarget{column: l.Columns.GetProductColumn(product), group: p.addCategoryGroup(product)}
 		p.categoryGroups[product] = target.group + 1
+		target.isCategory = !p.readsDepartments()
 		if p.readsDepartments() {
 			target.column = sums.GetDepartmentColumn(department)
 		}

@@ -1,0 +1,86 @@
+package query
+
+import (
+	"context"
+	"testing"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire/querypb"
+)
+
+// publishBreakdown gives a store a closed laterDay with 100 of milk and 30 of eggs, all in one rest of dairy. Only milk
+// has a column.
+func (c *testCluster) publishBreakdown(code chain.StoreCode, exclusiveCents int64) {
+	rest := c.catalog.Departments[c.index.Departments["dairy"]].Rest
+	buildKey := func(slot cell.Slot, view cell.View, product cell.Product) cell.Key {
+		return cell.Key{Day: parseDay(c.t, laterDay), Slot: slot, View: view, Product: product}
+	}
+	c.publish(code, buildRecordedSummary(c.t, afterClose), cellMap{
+		buildKey(9, cell.ViewPartition, rest):                                   {130, 13, 0, 20},
+		buildKey(cell.NoSlot, cell.ViewBreakdownOut, rest):                      {-130, -13, 0, 20},
+		buildKey(cell.NoSlot, cell.ViewBreakdownIn, rest):                       {30, 3, exclusiveCents, 10},
+		buildKey(cell.NoSlot, cell.ViewBreakdownIn, c.index.Categories["milk"]): {100, 10, 10, 10},
+	})
+}
+
+func buildMilkQuery() *model.Query {
+	return &model.Query{
+		From: laterDay, To: laterDay, GroupBy: []string{"store"}, Filter: model.Filter{Category: []string{"milk"}},
+		Columns: []string{"sales_cents", "sales_cents_high", "units_high", "footfall_high", "folded_sales_cents"},
+	}
+}
+
+func TestCategoryWithAColumnIsOutsideTheExclusiveSales(t *testing.T) {
+	c := newSmallCluster(t, 1, nil)
+	c.publishBreakdown(0, 30)
+	c.publishBreakdown(1, 0) // An older gateway's.
+	c.publishBreakdown(2, 30)
+	query := buildMilkQuery()
+	query.Filter.Store = []string{"S0", "S2"}
+	result := c.execute(0, query)
+	assertRows(t, result, "[S0 100 100 10 10 0]", "[S2 100 100 10 10 0]")
+	assertEqual(t, result.Measures[1].Total, 200)
+
+	c.publish(2, buildRecordedSummary(t, afterClose), cellMap{c.buildKey(laterDay, cell.NoSlot, ""): buildSale(7)})
+	query.Filter.Store = nil
+	result = c.execute(0, query)
+	assertRows(t, result, "[S0 100 100 10 10 0]", "[S1 100 130 13 ~ 0]", "[S2 100 107 14 ~ 0]")
+	assertEqual(t, result.Measures[1].Total, 337)
+
+	query.GroupBy, query.Filter = []string{"category"}, model.Filter{Store: []string{"S0"}}
+	assertRows(t, c.execute(0, query), "[eggs ~ 30 3 ~ 0]", "[milk 100 100 10 10 0]", "[~ 30 30 3 ~ 30]")
+}
+
+// olderPeerNode calls peers that ignore the measures which commit c96d0c9 does not know.
+type olderPeerNode struct{ *testNode }
+
+func (n olderPeerNode) CallPeer(ctx context.Context, id string, encoded []byte) ([]byte, error) {
+	request := &querypb.Request{}
+	if err := decodeMessage(encoded, request); err != nil {
+		return nil, err
+	}
+	for _, spec := range request.Specs {
+		spec.Measures &= 1<<7 - 1
+	}
+	encoded, _ = encodeMessage(request)
+	return n.testNode.CallPeer(ctx, id, encoded)
+}
+
+func TestOlderPeerGivesWideBounds(t *testing.T) {
+	c := newSmallCluster(t, 6, nil)
+	for code := range chain.StoreCode(5) {
+		c.publishBreakdown(code, 30)
+	}
+	node := c.nodes[0]
+	node.Coordinator = c.newCoordinator(olderPeerNode{node})
+	for _, limit := range []int{0, 5} { // With a limit, a table also has the sum of its pruned records.
+		query := buildMilkQuery()
+		query.OrderBy, query.Limit = "sales_cents_high", limit
+		rows := formatRows(c.execute(0, query))
+		assertEqual(t, len(rows), 5)
+		assertEqual(t, rows[0][len("[S0"):], " 100 100 10 10 0]")
+		assertEqual(t, rows[4][len("[S0"):], " 100 130 13 ~ 0]")
+	}
+}
