@@ -13,3 +13,6 @@ func (r DayRange) Contains(day Day) bool { return r.First <= day && day <= r.Las
 func (r DayRange) Overlaps(other DayRange) bool {
 	return max(r.First, other.First) <= min(r.Last, other.Last)
 }
+
+// CountDays returns the number of dates in the range, which is 0 if it is empty.
+func (r DayRange) CountDays() int { return max(0, int(r.Last)-int(r.First)+1) }
