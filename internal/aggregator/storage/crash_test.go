@@ -75,18 +75,42 @@ func TestPowerLossKeepsEverySyncedState(t *testing.T) {
 	}
 }
 
-// The recycled WAL file still holds its old frames, which must not be reported as damage.
-func TestPowerLossAfterACheckpointIsNoDamage(t *testing.T) {
-	for seed := range uint64(8) {
-		h := newHarness(t, seed)
+// A WAL file holds its old frames until it is recycled, and they must not be reported as damage.
+func TestCrashAtAnyStepOfACheckpointIsNoDamage(t *testing.T) {
+	for _, hasFailedCheckpoint := range []bool{false, true} {
+		h := newHarness(t, 1)
 		h.populate(2)
-		requireNoError(t, h.db.Checkpoint())
-		files := h.disk.CopyAfterPowerLoss(h.random)
-		requireNoError(t, h.db.Close())
-		h.disk = memfs.New(files)
-		h.open()
-		if count := testutil.ToFloat64(h.db.metrics.damageCount); count != 0 {
-			t.Fatalf("seed %d: damage_total is %v, expected 0", seed, count)
+		if hasFailedCheckpoint { // The next checkpoint then starts in the middle of a file.
+			h.disk.SetWriteHook(func() error { return syscall.ENOSPC })
+			if err := h.db.Checkpoint(); !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("Checkpoint returned %v, expected ENOSPC", err)
+			}
+			h.disk.SetWriteHook(nil)
+			h.populate(1)
+		}
+		var images []map[string][]byte
+		crashRandom := rand.New(rand.NewPCG(1, 2))
+		copyDisk := func() error {
+			images = append(images, h.disk.CopyFiles(), h.disk.CopyAfterPowerLoss(crashRandom))
+			return nil
+		}
+		h.disk.SetWriteHook(copyDisk)
+		requireNoError(t, errors.Join(h.db.Checkpoint(), copyDisk()))
+		h.disk.SetWriteHook(nil)
+		requireNoDamage := func(imageIndex int) {
+			if count := testutil.ToFloat64(h.db.metrics.damageCount); count != 0 {
+				t.Fatalf("image %d of %d: damage_total is %v, expected 0", imageIndex, len(images), count)
+			}
+		}
+		for index, files := range images {
+			requireNoError(t, h.db.Close())
+			h.disk = memfs.New(files)
+			h.open()
+			requireNoDamage(index)
+			// The next checkpoint starts in the file that the crash left unrecycled.
+			requireNoError(t, errors.Join(h.db.StagePromise(0, crdt.Promise{Epoch: 99}), h.db.Checkpoint()))
+			h.reopen()
+			requireNoDamage(index)
 		}
 	}
 }

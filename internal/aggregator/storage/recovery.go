@@ -54,7 +54,7 @@ func (db *DB) recoverState() error {
 			"file", getWALName(db.wal.end.FileIndex), "offset", db.wal.end.Offset)
 	}
 	editors.commitSnapshots()
-	if err := db.wal.openFiles(db.directory); err != nil {
+	if err := db.wal.openFiles(db.directory, c.WALStart); err != nil {
 		return err
 	}
 	for _, s := range db.listShards() {

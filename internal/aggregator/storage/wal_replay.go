@@ -20,7 +20,32 @@ func (w *wal) replayFiles(
 		return false, err
 	}
 	isDamaged, err = w.replayFile(directory, walPosition{FileIndex: 1 - start.FileIndex, Checksum: w.end.Checksum}, apply)
-	return isDamaged || isFirstDamaged && w.end.FileIndex == start.FileIndex, err
+	if w.end.FileIndex != start.FileIndex {
+		return isDamaged, err
+	}
+	return isFirstDamaged || isDamaged && !hasCheckpointedFrames(directory, start), err
+}
+
+// hasCheckpointedFrames reports whether the chain of the file that start is not in leads to start. A crash between a
+// checkpoint and recycleFile leaves those frames, and they are not damage.
+func hasCheckpointedFrames(directory vfs.Directory, start walPosition) bool {
+	var reader frameReader
+	for _, fileIndex := range [...]int{1 - start.FileIndex, start.FileIndex} {
+		file, err := directory.Open(getWALName(fileIndex))
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		reader.input, reader.offset, reader.size = file, 0, start.Offset
+		if fileIndex != start.FileIndex {
+			reader.size, _ = file.GetSize() // After an error, no frame is read.
+			_, _ = reader.skipFrame()       // The checksum that the first frame continues is not stored.
+		}
+		for payload := []byte{}; payload != nil; {
+			payload, _ = reader.readNext()
+		}
+	}
+	return reader.checksum == start.Checksum
 }
 
 func (w *wal) replayFile(directory vfs.Directory, start walPosition, apply func([]byte) error) (bool, error) {
@@ -74,18 +99,26 @@ func (w *wal) replayFrames(directory vfs.Directory, start walPosition, apply fun
 // hasIntactSuccessor reports whether an intact frame follows the one that readNext refused. That tells damage from a
 // torn write.
 func (r *frameReader) hasIntactSuccessor() (bool, error) {
+	if hasFrame, err := r.skipFrame(); !hasFrame {
+		return false, err
+	}
+	payload, err := r.readNext()
+	return payload != nil, err
+}
+
+// skipFrame continues the chain from the stored checksum of the frame at offset, and reports whether there is one.
+func (r *frameReader) skipFrame() (bool, error) {
 	payload, checksum, err := r.readFrame()
 	if payload == nil || err != nil {
 		return false, err
 	}
 	r.offset, r.checksum = r.offset+frameHeaderSize+int64(len(payload)), checksum
-	payload, err = r.readNext()
-	return payload != nil, err
+	return true, nil
 }
 
 // openFiles prepares both files for writing. It syncs them, because replay may have read frames that a crashed process
-// had written but not synced.
-func (w *wal) openFiles(directory vfs.Directory) error {
+// had written but not synced. It recycles a file that the chain from start has not reached.
+func (w *wal) openFiles(directory vfs.Directory, start walPosition) error {
 	for index := range w.files {
 		file, err := directory.Open(getWALName(index))
 		if errors.Is(err, fs.ErrNotExist) {
@@ -100,6 +133,9 @@ func (w *wal) openFiles(directory vfs.Directory) error {
 			return err
 		}
 		w.preallocateFile(index, w.preallocatedSize)
+		if index != start.FileIndex && index != w.end.FileIndex {
+			_ = w.recycleFile(index) // A full disk must not prevent a start, and old frames are never replayed.
+		}
 		if err := file.Sync(); err != nil {
 			return err
 		}
