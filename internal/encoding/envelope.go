@@ -10,6 +10,9 @@ import (
 // ErrDamaged reports stored content that is unreadable, or that cannot be what was written.
 var ErrDamaged = errors.New("damaged")
 
+// ErrOtherFormat reports an intact file of another kind or format version.
+var ErrOtherFormat = errors.New("another format")
+
 // CRCTable is the CRC-32C table of every format.
 var CRCTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -32,8 +35,8 @@ func (f Format) Decode(name string, content []byte) ([]byte, error) {
 		return nil, fmt.Errorf("file %s is %w: checksum mismatch", name, ErrDamaged)
 	}
 	if string(content[:len(f)]) != string(f) {
-		return nil, fmt.Errorf("file %s has format %q and this build reads %q; run the storesum version that wrote it",
-			name, content[:len(f)], f)
+		return nil, fmt.Errorf("file %s has %w, %q, and this build reads %q; run the storesum version that wrote it",
+			name, ErrOtherFormat, content[:len(f)], f)
 	}
 	return content[len(f):end], nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/cores"
+	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/vfs"
 )
 
@@ -70,6 +71,9 @@ func (d *Directory) KeepShards(isKept func(chain.ShardCode) bool) error {
 		}
 	}
 	names, err := d.files.List()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	for _, name := range names {
 		var code chain.ShardCode
 		if _, scanError := fmt.Sscanf(name, "%d-", &code); scanError == nil && strings.HasSuffix(name, fileSuffix) &&
@@ -92,8 +96,11 @@ func (s *Shard) openCurrentBase(snapshot *Snapshot, first cell.Day) *base {
 	b, err := openBase(s.directory.files, s.getFileName(first))
 	s.fileMutex.Unlock()
 	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			s.directory.logger.Warn("a file of sums is unusable, and will be rebuilt", "error", err)
+		logger := s.directory.logger.With("file", s.getFileName(first))
+		if errors.Is(err, encoding.ErrOtherFormat) {
+			logger.Info("a file of sums has another format version, and will be rebuilt")
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			logger.Warn("a file of sums is unusable, and will be rebuilt", "error", err)
 		}
 		return nil
 	}
@@ -125,7 +132,7 @@ func (s *Shard) buildBase(cells *storage.ShardSnapshot, schema *Schema, first ce
 	if err == nil {
 		return saved, nil
 	}
-	d.logger.Error("cannot save a file of sums; free some disk space", "error", err)
+	d.logger.Error("cannot save a file of sums, so it stays in memory; check the disk and its free space", "error", err)
 	size := int64(len(content))
 	runtime.AddCleanup(unsaved, func(size int64) { d.unsavedBytes.Add(-size) }, size)
 	if d.unsavedBytes.Add(size) > maxUnsavedBytes {
@@ -138,6 +145,10 @@ func (s *Shard) buildBase(cells *storage.ShardSnapshot, schema *Schema, first ce
 func (s *Shard) saveBase(name string, content []byte) (*base, error) {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
+	// This recreates the directory if it has been deleted.
+	if _, err := s.directory.files.OpenSubdirectory("."); err != nil {
+		return nil, err
+	}
 	if err := vfs.WriteFile(s.directory.files, name, content); err != nil {
 		return nil, err
 	}
