@@ -29,7 +29,7 @@ func init() {
 		Long: `Reads JSON Lines, line-item CSV or ARTS POSLog XML and records the transactions, oldest first,
 then closes the days that have ended. Give the files of all lanes in one command. Repeated and overlapping files
 count once. The exit status is 1 if any receipt was rejected; the others are recorded.
-docs/import.md describes the mapping file.`,
+docs/import-mapping.md describes the mapping file.`,
 		Example: `  storesum import --bundle bundles/stores/S0001 --mapping till.yaml --dry-run january.csv
   storesum import --bundle bundles/stores/S0001 --mapping till.yaml --gateway 127.0.0.1:7600 january.csv`,
 		Args: cobra.MinimumNArgs(1),

@@ -42,6 +42,16 @@ type csvReceipt struct {
 	predecessor  *csvReceipt
 }
 
+// extendTimes makes the receipt include rows from first to last. plainFirst is first without the mapping's time_zone.
+func (c *csvReceipt) extendTimes(first, plainFirst, last time.Time) {
+	if first.Before(c.time) {
+		c.time, c.plainTime = first, plainFirst
+	}
+	if last.After(c.lastTime) {
+		c.lastTime = last
+	}
+}
+
 // numberedRow is a row with a value in the line column.
 type numberedRow struct {
 	numberHash, rowHash uint64
@@ -79,12 +89,7 @@ func (e *csvExport) addRow(rows *table, identity *rowIdentity) *csvReceipt {
 	current := e.current
 	current.fileLines = append(current.fileLines, rows.line)
 	e.runHash = e.runHash*31 + rows.hashRow()
-	if identity.time.Before(current.time) {
-		current.time, current.plainTime = identity.time, identity.plainTime
-	}
-	if identity.time.After(current.lastTime) {
-		current.lastTime = identity.time
-	}
+	current.extendTimes(identity.time, identity.plainTime, identity.time)
 	for index := len(e.orphans) - 1; index >= 0 && e.orphans[index].next == nil; index-- {
 		e.orphans[index].next = current
 	}
@@ -195,12 +200,7 @@ func (e *csvExport) joinPages() {
 		}
 		current.isCancelled = current.isCancelled || before.isCancelled
 		current.typedRowCount += before.typedRowCount
-		if before.time.Before(current.time) {
-			current.time, current.plainTime = before.time, before.plainTime
-		}
-		if before.lastTime.After(current.lastTime) {
-			current.lastTime = before.lastTime
-		}
+		current.extendTimes(before.time, before.plainTime, before.lastTime)
 		before.lines, before.fileLines = nil, nil
 	}
 	e.receipts = slices.DeleteFunc(e.receipts, func(c *csvReceipt) bool { return c.fileLines == nil })

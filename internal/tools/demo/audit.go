@@ -263,7 +263,7 @@ func (a *releaseAudit) checkRefunds(ctx context.Context) error {
 		}
 		a.returnerCounts = append(a.returnerCounts, count)
 	}
-	openFrom := a.store.getDayStart(a.store.getFirstOpenDay(a.session.Now))
+	openFrom := a.store.GetDayStart(a.store.getFirstOpenDay(a.session.Now))
 	for group, lines := range a.refunds {
 		a.refunds[group] = slices.DeleteFunc(lines, func(l rawLine) bool { return l.transaction.Time.Before(openFrom) })
 	}

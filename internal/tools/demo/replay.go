@@ -118,17 +118,12 @@ func NewReplay(cluster *localcluster.Cluster, chain *simulate.Chain, start time.
 // skipPartialDay makes each store's first sale follow its next midnight. Call it before Advance.
 func (r *Replay) skipPartialDay() {
 	for index, store := range r.Stores {
-		store.feed = r.chain.NewFeed(index, store.getDayStart(r.getFirstWholeDay(store)))
+		store.feed = r.chain.NewFeed(index, store.GetDayStart(r.getFirstWholeDay(store)))
 	}
 }
 
 func (r *Replay) getFirstWholeDay(store *Store) cell.Day {
 	return cell.GetDay(r.Start.In(store.Location)) + 1
-}
-
-func (s *Store) getDayStart(day cell.Day) time.Time {
-	year, month, dayOfMonth := day.Time().Date()
-	return time.Date(year, month, dayOfMonth, 0, 0, 0, 0, s.Location)
 }
 
 // getFirstOpenDay returns the first day that has not closed at now.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -99,8 +98,7 @@ func (s *simulation) generateStore(
 	ctx context.Context, storeIndex int, consume func([]simulate.Transaction) error,
 ) error {
 	store := s.chain.Stores[storeIndex]
-	year, month, day := s.FirstDay.Time().Date()
-	start := time.Date(year, month, day, 0, 0, 0, 0, store.Location)
+	start := store.GetDayStart(s.FirstDay)
 	feed, expected := s.chain.NewFeed(storeIndex, start), oracle.NewStore(store.Location)
 	for dayIndex := range s.DayCount {
 		transactions := feed.ReadUntil(start.AddDate(0, 0, dayIndex+1))

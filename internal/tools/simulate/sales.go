@@ -70,10 +70,16 @@ func (c *Chain) generateSales(random *rand.Rand, storeIndex int, day cell.Day, b
 	return sales
 }
 
-func sampleInstant(random *rand.Rand, store *Store, day cell.Day) time.Time {
+// GetDayStart returns the store's midnight at the start of day.
+func (s *Store) GetDayStart(day cell.Day) time.Time { return s.getInstant(day, 0, 0) }
+
+func (s *Store) getInstant(day cell.Day, hour, second int) time.Time {
 	year, month, dayOfMonth := day.Time().Date()
-	hour := hourDistribution.sampleIndex(random)
-	return time.Date(year, month, dayOfMonth, hour, 0, random.IntN(3600), 0, store.Location)
+	return time.Date(year, month, dayOfMonth, hour, 0, second, 0, s.Location)
+}
+
+func sampleInstant(random *rand.Rand, store *Store, day cell.Day) time.Time {
+	return store.getInstant(day, hourDistribution.sampleIndex(random), random.IntN(3600))
 }
 
 func (c *Chain) sampleShopper(random *rand.Rand, store *Store) string {
