@@ -3,7 +3,11 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +25,8 @@ type steadyChain struct {
 	analyst *client.Analyst
 	// shoppers is steadyShoppers, unless a test replaces it.
 	shoppers map[int]int
+	// categoryIDs are what an hour's shoppers buy, in turn. It is only milk, unless a test replaces it.
+	categoryIDs []string
 }
 
 // steadyShoppers has the number of shoppers in each trading hour. Each buys milk for 100 cents. The smallest hour is
@@ -45,7 +51,7 @@ func startSteadyChain(t *testing.T, idleStoreCount int, storeIDs ...string) *ste
 		file.Stores = append(file.Stores, chain.FileStore{ID: id, Region: "north", TimeZone: "UTC"})
 	}
 	start := getJanuaryTime(1, 0, 0)
-	c := &steadyChain{t: t, ctx: newContext(t), shoppers: steadyShoppers}
+	c := &steadyChain{t: t, ctx: newContext(t), shoppers: steadyShoppers, categoryIDs: []string{"milk"}}
 	c.Cluster = clustertest.Start(t, localcluster.Options{
 		Chain: file, ManualClock: start, AggregatorClock: start, OmitGateways: true,
 	})
@@ -67,7 +73,7 @@ func (c *steadyChain) tradeHour(gateway *localcluster.Gateway, day, hour int, ha
 		id := fmt.Sprintf("%d-%d-%d", day, hour, index)
 		sales[index] = client.Transaction{
 			ID: id, Type: client.TypeSale, Time: getJanuaryTime(day, hour, index),
-			Lines: []client.Line{{Category: "milk", Units: 1, AmountCents: 100}},
+			Lines: []client.Line{{Category: c.categoryIDs[index%len(c.categoryIDs)], Units: 1, AmountCents: 100}},
 		}
 		if hasIDs {
 			sales[index].Shopper = id
@@ -92,6 +98,14 @@ func (c *steadyChain) releaseAt(gateway *localcluster.Gateway, instant time.Time
 	version, err := gateway.SetClock(c.ctx, instant)
 	requireNoError(c.t, err)
 	requireNoError(c.t, gateway.Client.WaitUntilAcked(c.ctx, version))
+}
+
+func (c *steadyChain) restartWithEditedChain() {
+	c.t.Helper()
+	requireNoError(c.t, c.RunInit(c.ctx))
+	for _, aggregator := range c.Aggregators {
+		requireNoError(c.t, aggregator.Restart(c.ctx))
+	}
 }
 
 func (c *steadyChain) compareWithLastWeek(storeID string, firstDay, lastDay int) *client.Result {
@@ -186,10 +200,7 @@ func TestCategoryInItsFormerDepartmentIsEmpty(t *testing.T) {
 		c.tradeDay(c.Gateways[0], day, true)
 	}
 	c.Chain.Categories[0].Department = "bakery"
-	requireNoError(t, c.RunInit(c.ctx))
-	for _, aggregator := range c.Aggregators {
-		requireNoError(t, aggregator.Restart(c.ctx))
-	}
+	c.restartWithEditedChain()
 	query := &client.Query{
 		From: "2027-01-09", To: "2027-01-09", CompareDays: 7, Columns: []string{"sales_cents", "sales_cents_change_low"},
 		Filter: client.Filter{Department: []string{"dairy"}, Category: []string{"milk"}},
@@ -207,4 +218,60 @@ func TestCategoryInItsFormerDepartmentIsEmpty(t *testing.T) {
 			}
 		}
 	}
+}
+
+// assertRows requires the CSV file that a storesum command writes to have a line that starts with each of expected.
+func (c *steadyChain) assertRows(arguments string, expected ...string) {
+	c.t.Helper()
+	path := filepath.Join(c.t.TempDir(), "result.csv")
+	output, err := exec.CommandContext(c.ctx, clustertest.GetBinary(c.t),
+		append(strings.Fields(arguments), "--output", path, "--chain-dir", c.BundleDirectory)...).CombinedOutput()
+	if err != nil {
+		c.t.Fatalf("storesum %s: %v\n%s", arguments, err, output)
+	}
+	content, err := os.ReadFile(path)
+	requireNoError(c.t, err)
+	for _, prefix := range expected {
+		if !strings.Contains(string(content), "\n"+prefix) {
+			c.t.Errorf("storesum %s wrote no row that starts with %q:\n%s", arguments, prefix, content)
+		}
+	}
+}
+
+func TestFoldedSideOfAComparisonIsNull(t *testing.T) {
+	t.Parallel()
+	c := startSteadyChain(t, 0, "store")
+	c.shoppers = map[int]int{7: 20, 8: 20}
+	for day := 1; day < 8; day++ {
+		c.tradeDay(c.Gateways[0], day, true)
+	}
+	// The day has 12 shoppers, and neither an hour nor a category has 10.
+	c.shoppers, c.categoryIDs = map[int]int{7: 6, 8: 6}, []string{"milk", "eggs", "bread"}
+	c.tradeDay(c.Gateways[0], 8, true)
+	c.releaseAt(c.Gateways[0], getJanuaryTime(9, 6, 6))
+	requireNoError(t, c.SetAggregatorClock(c.ctx, getJanuaryTime(9, 6, 6)))
+
+	const flags = " --from 2027-01-08 --compare-days 7 --columns sales_cents,sales_cents_change_bp --group-by "
+	c.assertRows("query"+flags+"store,category", "store,milk,,,row", "store,,1200,,row")
+	c.assertRows("query"+flags+"hour_of_day", "7,,,row", "8,,,row", ",1200,,row")
+	c.assertRows("export"+flags+"store,category", "store,store,milk,milk,,,complete", "store,store,(Folded),,12.00,,")
+	c.assertRows("export"+flags+"hour_of_day", "7,,,complete", "8,,,complete", ",12.00,,complete")
+}
+
+func TestYearWithoutHistoryIsNotCompared(t *testing.T) {
+	t.Parallel()
+	c := startSteadyChain(t, 0, "new", "old")
+	c.Chain.Stores[0].Opened = "2026-06-01"
+	c.restartWithEditedChain()
+	for _, gateway := range c.Gateways {
+		c.tradeDay(gateway, 1, true)
+		c.releaseAt(gateway, getJanuaryTime(2, 6, 6))
+	}
+	requireNoError(t, c.SetAggregatorClock(c.ctx, getJanuaryTime(2, 6, 6)))
+	result, err := c.analyst.Query(c.ctx, &client.Query{
+		From: "2027-01-01", To: "2027-01-01", CompareDays: 364,
+		Columns: []string{"sales_cents", "sales_cents_previous_total", "sales_cents_total_change", "sales_cents_change"},
+	})
+	requireNoError(t, err)
+	assertTotals(t, "against last year", result, 2*steadyDayCents, client.Null, client.Null, client.Null)
 }
