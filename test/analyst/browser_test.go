@@ -34,8 +34,13 @@ func openPage(t testing.TB, extraOptions ...chromedp.ExecAllocatorOption) *page 
 	if err != nil {
 		t.Skip("chromium is not on PATH")
 	}
+	// Chromium leaves its socket's directory behind when it is killed. The path of t.TempDir is too long for a socket.
+	temporaryDirectory, err := os.MkdirTemp("", "chromium-")
+	requireNoError(t, err)
+	t.Cleanup(func() { os.RemoveAll(temporaryDirectory) })
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Env("LANGUAGE=en_US"),
+		chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.Flag("disable-quic", true),
+		chromedp.Env("LANGUAGE=en_US", "TMPDIR="+temporaryDirectory),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	ctx, cancelTimeout := context.WithTimeout(context.Background(), browserTimeout)
 	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, append(options, extraOptions...)...)

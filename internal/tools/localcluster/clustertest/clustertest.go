@@ -28,8 +28,11 @@ var buildDirectory string
 
 // Main runs a package's tests and then deletes the binary. Call it from TestMain.
 func Main(m *testing.M) {
-	var err error
-	buildDirectory, err = os.MkdirTemp("", "storesum-test-")
+	// go test deletes the directory of the test's executable even after a panic or a timeout.
+	executable, err := os.Executable()
+	if err == nil {
+		buildDirectory, err = os.MkdirTemp(filepath.Dir(executable), "storesum-test-")
+	}
 	if err != nil {
 		panic(err)
 	}
