@@ -8,11 +8,17 @@ import (
 )
 
 // GetToday returns the chain's business date at now: that of its median store. Of two middle dates it is the earlier,
-// so that yesterday has ended in most stores.
-func (c *Catalog) GetToday(now time.Time) cell.Day {
-	days := make([]cell.Day, len(c.Stores))
+// so that yesterday has ended in most stores. With regionIDs only their stores count, or UTC if they have none.
+func (c *Catalog) GetToday(now time.Time, regionIDs ...string) cell.Day {
+	days := make([]cell.Day, 0, len(c.Stores))
 	for index := range c.Stores {
-		days[index], _ = c.Stores[index].Calendar.GetSlot(now)
+		if store := &c.Stores[index]; len(regionIDs) == 0 || slices.Contains(regionIDs, c.Regions[store.Region].ID) {
+			day, _ := store.Calendar.GetSlot(now)
+			days = append(days, day)
+		}
+	}
+	if len(days) == 0 {
+		return cell.GetDay(now.UTC())
 	}
 	slices.Sort(days)
 	return days[(len(days)-1)/2]

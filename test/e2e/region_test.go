@@ -4,11 +4,13 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -36,11 +39,11 @@ func startRegionChain(t *testing.T, northStoreCount int) *regionChain {
 	file := &chain.File{
 		Departments: []chain.Named{{ID: "dairy"}}, Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
 	}
-	addRegion := func(region string, storeCount int) {
+	addRegion := func(region, timeZone string, storeCount int) {
 		group := chain.FileStoreGroup{ID: region + "-group"}
 		for index := range storeCount {
 			store := chain.FileStore{
-				ID: fmt.Sprint(region, index), Region: region, TimeZone: "UTC",
+				ID: fmt.Sprint(region, index), Region: region, TimeZone: timeZone,
 				Attributes: map[string]string{"format": region + "-format", region + "_only": "yes"},
 			}
 			file.Stores, group.Stores = append(file.Stores, store), append(group.Stores, store.ID)
@@ -48,19 +51,26 @@ func startRegionChain(t *testing.T, northStoreCount int) *regionChain {
 		file.Regions, file.StoreGroups = append(file.Regions, chain.Named{ID: region}), append(file.StoreGroups, group)
 	}
 	if northStoreCount > 0 {
-		addRegion("north", northStoreCount)
+		addRegion("north", "Pacific/Auckland", northStoreCount) // Its today is the south's tomorrow.
 	}
-	addRegion("south", 1)
+	addRegion("south", "UTC", 1)
 	c := &regionChain{t: t, ctx: newContext(t)}
 	c.Cluster = clustertest.Start(t, localcluster.Options{
 		Chain: file, AggregatorCount: 1, ManualClock: getJanuaryTime(4, 0, 0), AggregatorClock: getJanuaryTime(5, 15, 30),
 	})
-	output, err := exec.CommandContext(c.ctx, clustertest.GetBinary(t),
-		"cluster", "add-token", "sam", "--region", "south", "--output-dir", c.BundleDirectory).Output()
-	requireNoError(t, err)
-	c.token = strings.TrimSpace(string(output))
+	c.addSouthToken()
 	c.tradeUntil(c.Gateways[northStoreCount:], getJanuaryTime(4, 20, 10))
 	return c
+}
+
+func (c *regionChain) addSouthToken() {
+	c.token = c.runCommand("cluster", "add-token", "sam", "--region", "south", "--output-dir", c.BundleDirectory)
+}
+
+func (c *regionChain) runCommand(arguments ...string) string {
+	output, err := exec.CommandContext(c.ctx, clustertest.GetBinary(c.t), arguments...).Output()
+	requireNoError(c.t, err)
+	return strings.TrimSpace(string(output))
 }
 
 // tradeUntil gives each gateway 10 baskets in each of the 8 hours before end.
@@ -161,8 +171,14 @@ func TestRegionTokenLearnsNothingOfOtherRegions(t *testing.T) {
 		}
 	}
 
+	rangesPattern, catalogRequest := regexp.MustCompile(`"ranges":.*?}}`), regionRequest{target: "GET /v1/catalog"}
+	expectedRanges := rangesPattern.FindString(alone.sendRequest(catalogRequest).body)
+	if actual := rangesPattern.FindString(whole.sendRequest(catalogRequest).body); actual != expectedRanges || actual == "" {
+		t.Errorf("the catalog has %s; expected %s", actual, expectedRanges)
+	}
+
 	replies := map[regionRequest]regionReply{}
-	requests = append(requests, regionRequest{target: "GET /v1/catalog"}, regionRequest{target: "GET /v1/stores"})
+	requests = append(requests, catalogRequest, regionRequest{target: "GET /v1/stores"})
 	for _, request := range requests {
 		replies[request] = whole.sendRequest(request)
 		if reply := replies[request]; request.body == "" && strings.Contains(reply.body, "north") {
@@ -177,5 +193,65 @@ func TestRegionTokenLearnsNothingOfOtherRegions(t *testing.T) {
 				t.Fatalf("with the north at %s, %+v got %.600q; expected %.600q", end, request, actual, expected)
 			}
 		}
+	}
+}
+
+func TestExpiryInAnotherRegionRefusesNoQuery(t *testing.T) {
+	t.Parallel()
+	file := &chain.File{
+		CorrectionWindowDays: 2, HourlyRetentionDays: 2,
+		Regions:     []chain.Named{{ID: "north"}, {ID: "south"}},
+		Departments: []chain.Named{{ID: "dairy"}}, Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
+		Stores: []chain.FileStore{ // The weights put the last two stores into one shard.
+			{ID: "north0", Region: "north", TimeZone: "UTC", Weight: 1000},
+			{ID: "north1", Region: "north", TimeZone: "UTC", Weight: 1},
+			{ID: "south0", Region: "south", TimeZone: "UTC", Weight: 1},
+		},
+	}
+	// Retention also follows the real clock, so the days are in the past.
+	getTime := func(day, hour int) time.Time { return time.Date(2022, 1, day, hour, 10, 0, 0, time.UTC) }
+	c := &regionChain{t: t, ctx: newContext(t)}
+	c.Cluster = clustertest.Start(t, localcluster.Options{
+		Chain: file, AggregatorCount: 1, ManualClock: getTime(4, 0), AggregatorClock: getTime(11, 20),
+	})
+	c.addSouthToken()
+	catalogPath := filepath.Join(c.BundleDirectory, catalogfile.FileName)
+	catalog, err := catalogfile.Read(catalogPath)
+	requireNoError(t, err)
+	if catalog.Stores[1].Shard != catalog.Stores[2].Shard {
+		t.Fatalf("north1 and south0 share no shard: %+v", catalog.Stores)
+	}
+	c.tradeUntil(c.Gateways[:2], getTime(4, 20))
+	c.tradeUntil(c.Gateways, getTime(11, 20))
+
+	// Days expire in segments, which a restore writes long before a checkpoint would.
+	backupDirectory, aggregator := t.TempDir(), c.Aggregators[0]
+	c.runCommand("backup", "--chain-dir", c.BundleDirectory, "--to", backupDirectory)
+	requireNoError(t, aggregator.Wipe())
+	c.runCommand("restore", "--from", backupDirectory, "--catalog", catalogPath,
+		"--bundle", aggregator.BundleDirectory, "--data-dir", aggregator.DataDirectory)
+	requireNoError(t, aggregator.Restart(c.ctx))
+	analyst := client.NewAnalyst(c.ListHTTPAddresses(), c.AnalystToken)
+	defer analyst.Close()
+	query := &client.Query{
+		From: "2022-01-04", To: "2022-01-04", GroupBy: []string{"hour"}, Filter: client.Filter{Store: []string{"north1"}},
+	}
+	requireNoError(t, localcluster.WaitUntil(c.ctx, func() error {
+		_, err := analyst.Query(c.ctx, query)
+		if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.Code == "expired" {
+			return nil
+		}
+		return fmt.Errorf("the hours of north1 have not expired; the query returned %w", err)
+	}))
+	for _, request := range listEncodings(`{"from":"2022-01-04","to":"2022-01-11","group_by":["hour"]}`) {
+		if reply := c.sendRequest(request); !strings.HasPrefix(reply.status, "200") {
+			t.Errorf("%+v got %.600q; expected the status 200", request, reply)
+		}
+	}
+	query.To, query.Filter.Store = "2022-01-11", []string{"south0"}
+	result, err := analyst.Query(c.ctx, query)
+	requireNoError(t, err)
+	if result.RowCount != 8 || result.Measures[0].Total != 8000 {
+		t.Errorf("south0 has %d rows and the totals %+v; expected 8 hours with 8000 cents", result.RowCount, result.Measures)
 	}
 }

@@ -84,7 +84,7 @@ func (s *Scope) RestrictContext(ctx context.Context) context.Context {
 	if s.IsWholeChain() {
 		return ctx
 	}
-	return query.WithClockOnly(ctx)
+	return query.WithVisibleRegions(ctx, s.regions)
 }
 
 // RestrictQuery makes request select only visible stores. It refuses one that names a region, store, group, attribute

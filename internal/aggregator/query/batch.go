@@ -53,7 +53,7 @@ type batchRun struct {
 	queries     []model.Query
 	entries     []batchEntry
 	now         time.Time
-	isClockOnly bool // See WithClockOnly.
+	regionIDs   []string // See WithVisibleRegions.
 	today       *cell.Day
 	start       time.Time
 	timing      model.Timing
@@ -85,7 +85,7 @@ func (c *Coordinator) planBatch(
 	ctx context.Context, reservation *budget.Reservation, queries []model.Query,
 ) (*batchRun, error) {
 	r := c.newBatchRun(reservation, queries)
-	r.isClockOnly = ctx.Value(clockOnlyKey{}) != nil
+	r.regionIDs, _ = ctx.Value(regionsKey{}).([]string)
 	return r, r.runWithPermit(ctx, budget.Interactive, func() {
 		for index := range queries {
 			r.entries[index] = r.planEntry(&queries[index])
@@ -98,7 +98,7 @@ func (c *Coordinator) planBatch(
 
 // readClock returns the chain's time before any snapshot of the batch is fixed, in Unix seconds.
 func (r *batchRun) readClock() int64 {
-	unread := batchRun{Coordinator: r.Coordinator, revision: r.revision, now: r.now, isClockOnly: r.isClockOnly}
+	unread := batchRun{Coordinator: r.Coordinator, revision: r.revision, now: r.now, regionIDs: r.regionIDs}
 	unread.statuses = r.revision.indexStatuses(nil)
 	return unread.readChainTime(context.Background()).GetLatest() // It waits for at most statusTimeout.
 }
@@ -106,7 +106,7 @@ func (r *batchRun) readClock() int64 {
 // getToday returns the day that named ranges count from. It is the same for the whole batch.
 func (r *batchRun) getToday() cell.Day {
 	if r.today == nil {
-		r.today = new(r.revision.Catalog.GetToday(time.Unix(r.readClock(), 0)))
+		r.today = new(r.revision.Catalog.GetToday(time.Unix(r.readClock(), 0), r.regionIDs...))
 	}
 	return *r.today
 }

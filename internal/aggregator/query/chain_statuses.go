@@ -20,17 +20,18 @@ const (
 	statusTimeout = 200 * time.Millisecond
 )
 
-type clockOnlyKey struct{}
+type regionsKey struct{}
 
-// WithClockOnly returns a context whose queries take the time from the aggregator's clock alone. It is for a caller who
-// may not see every store: the median would show the others' outages. A median of the visible stores would let a small
-// region's wrong clock set the time, whereas a slow aggregator only makes answers partial.
-func WithClockOnly(ctx context.Context) context.Context {
-	return context.WithValue(ctx, clockOnlyKey{}, true)
+// WithVisibleRegions returns a context for a caller who may see only some regions. Its queries take today from their
+// stores' calendars, and the time from the aggregator's clock alone: the median would show the others' outages. A
+// median of the visible stores would let a small region's wrong clock set the time, whereas a slow aggregator only
+// makes answers partial.
+func WithVisibleRegions(ctx context.Context, regionIDs []string) context.Context {
+	return context.WithValue(ctx, regionsKey{}, regionIDs)
 }
 
 func (r *batchRun) readChainTime(ctx context.Context) coverage.ChainTime {
-	if r.isClockOnly {
+	if len(r.regionIDs) > 0 {
 		return coverage.NewClockOnlyTime(r.now)
 	}
 	return coverage.NewChainTime(r.now, r.listChainStatuses(ctx))

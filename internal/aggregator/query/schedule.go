@@ -82,7 +82,12 @@ func (x *execution) queueTasks(result *shardResult, short, long *workQueue) erro
 		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, result, comparisons)
 		jobInputs[jobIndex] = inputs
 		for index := range inputs {
-			sums.err = cmp.Or(sums.err, j.plan.CheckRetention(&inputs[index]))
+			if sums.err == nil {
+				sums.err = j.plan.CheckRetention(&inputs[index])
+			}
+		}
+		if sums.err != nil && !isQueryError(sums.err) {
+			return sums.err
 		}
 		if sums.err != nil {
 			plans[jobIndex] = nil

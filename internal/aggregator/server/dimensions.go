@@ -71,7 +71,8 @@ type aggregatorEndpoint struct {
 func (h *handler) serveDimensions(e *exchange) error {
 	snapshots, catalog := listHeldSnapshots(h.Node)
 	scope, now := e.getCaller().GetScope(), h.Clock.GetTime()
-	reply := buildDimensionsReply(catalog, restrictProgress(listProgress(snapshots, catalog), scope, now), now)
+	progress := restrictProgress(listProgress(snapshots, catalog), scope, now)
+	reply := buildDimensionsReply(catalog, progress, now, e.getCaller().Regions...)
 	reply.restrictToScope(scope)
 	reply.TokenRegions, reply.TokenIsOperator = e.getCaller().Regions, e.getCaller().IsOperator()
 	return e.writeTaggedJSON(reply)
@@ -104,8 +105,10 @@ func (r *dimensionsReply) restrictToScope(scope *access.Scope) {
 	r.StoreGroups = slices.DeleteFunc(r.StoreGroups, func(group chain.Named) bool { return !hasStore[group.ID] })
 }
 
-func buildDimensionsReply(catalog *chain.Catalog, progress []storeProgress, now time.Time) dimensionsReply {
-	today, latestDay := findCurrentDays(catalog, progress, now)
+func buildDimensionsReply(
+	catalog *chain.Catalog, progress []storeProgress, now time.Time, regionIDs ...string,
+) dimensionsReply {
+	today, latestDay := findCurrentDays(catalog, progress, now, regionIDs)
 	reply := dimensionsReply{
 		ChainRevision:        catalog.Revision,
 		MinShoppers:          catalog.Privacy.MinShoppers,
@@ -196,15 +199,15 @@ func listProgress(snapshots []*storage.ShardSnapshot, catalog *chain.Catalog) (p
 // findCurrentDays returns the chain's business date, and the last date up to it for which a store has released an
 // hour, or nil. latestDay is not the median store's, which would hide the days of a majority outage.
 func findCurrentDays(
-	catalog *chain.Catalog, progress []storeProgress, now time.Time,
+	catalog *chain.Catalog, progress []storeProgress, now time.Time, regionIDs []string,
 ) (today cell.Day, latestDay *cell.Day) {
 	progress = slices.DeleteFunc(progress, func(p storeProgress) bool { return p.releasedThrough == 0 })
 	if len(progress) == 0 {
-		return catalog.GetToday(now), nil
+		return catalog.GetToday(now, regionIDs...), nil
 	}
 	slices.SortFunc(progress, func(a, b storeProgress) int { return cmp.Compare(a.releasedThrough, b.releasedThrough) })
 	median, latest := progress[len(progress)/2], progress[len(progress)-1]
-	today = catalog.GetToday(time.Unix(max(now.Unix(), median.releasedThrough), 0))
+	today = catalog.GetToday(time.Unix(max(now.Unix(), median.releasedThrough), 0), regionIDs...)
 	day, _ := latest.store.Calendar.GetSlot(time.Unix(latest.releasedThrough-1, 0))
 	return today, new(min(day, today))
 }

@@ -71,7 +71,7 @@ func (s *ShardSnapshot) GetDayRange() (first, last cell.Day) {
 	return s.days[0].day, s.days[len(s.days)-1].day + s.maxSpan
 }
 
-// FindExpiredDay returns the last day in the range whose hourly detail has expired.
+// FindExpiredDay returns the last day in the range on which some store's hourly detail has expired.
 func (s *ShardSnapshot) FindExpiredDay(first, last cell.Day) (cell.Day, bool) {
 	for _, d := range slices.Backward(s.listDays(first, last)) {
 		if d.isExpired {
@@ -79,6 +79,16 @@ func (s *ShardSnapshot) FindExpiredDay(first, last cell.Day) (cell.Day, bool) {
 		}
 	}
 	return 0, false
+}
+
+// IsExpired reports whether retention has summed one store's hourly cells of day.
+func (s *ShardSnapshot) IsExpired(storeIndex int, day cell.Day) (bool, error) {
+	var parts []part
+	err := s.readDays(day, day, func(d *shardDay) (err error) {
+		parts, err = d.appendPartsFor(nil, storeIndex, entryAccess)
+		return err
+	})
+	return describeParts(parts).isExpired, err
 }
 
 func (s *ShardSnapshot) listDays(first, last cell.Day) []*shardDay {

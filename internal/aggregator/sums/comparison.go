@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"errors"
 	"math"
 	"math/bits"
 	"slices"
@@ -164,8 +165,15 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 		}
 		whole := c.getStores(day, wholeStores).setIntersection(laterStates.whole, earlierStates.whole)
 		missing := c.getStores(day, missingStores).setDifference(all, whole)
-		if len(laterStates.partial)+len(earlierStates.partial) > 0 && s.hasHours(day) && s.hasHours(day-offset) {
-			c.partial[day-days.First] = pairPartialStores(laterStates, earlierStates, len(all))
+		if len(laterStates.partial)+len(earlierStates.partial) > 0 {
+			laterExpired, laterError := s.findExpiredStores(day, all)
+			earlierExpired, earlierError := s.findExpiredStores(day-offset, all)
+			if err := errors.Join(laterError, earlierError); err != nil {
+				return nil, err
+			}
+			hourly := make(Bitmap, len(all)).setDifference(all, laterExpired)
+			hourly.setDifference(hourly, earlierExpired)
+			c.partial[day-days.First] = pairPartialStores(laterStates, earlierStates, hourly)
 			for _, group := range c.partial[day-days.First] {
 				missing.setDifference(missing, group.stores)
 				c.partialDays = cell.DayRange{First: min(c.partialDays.First, day), Last: day}
@@ -188,20 +196,15 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 	return c, nil
 }
 
-// hasHours reports whether the day's hours can be selected, which retention ends.
-func (s *Snapshot) hasHours(day cell.Day) bool {
-	_, isExpired := s.Cells.FindExpiredDay(day, day)
-	return !isExpired
-}
-
-// pairPartialStores returns the stores of which some but not all slots are known on both days.
-func pairPartialStores(later, earlier *dayStates, wordCount int) (groups []slotStores) {
+// pairPartialStores returns those of stores of which some but not all slots are known on both days.
+func pairPartialStores(later, earlier *dayStates, stores Bitmap) (groups []slotStores) {
 	listGroups := func(states *dayStates) []slotStores {
 		return append(slices.Clip(states.partial), slotStores{block.AllSlots, states.whole})
 	}
 	for _, a := range listGroups(later) {
 		for _, b := range listGroups(earlier) {
-			group := slotStores{a.slots & b.slots, make(Bitmap, wordCount).setIntersection(a.stores, b.stores)}
+			group := slotStores{a.slots & b.slots, make(Bitmap, len(stores)).setIntersection(a.stores, b.stores)}
+			group.stores.setIntersection(group.stores, stores)
 			if group.slots != 0 && group.slots != block.AllSlots && !group.stores.isEmpty() {
 				groups = append(groups, group)
 			}

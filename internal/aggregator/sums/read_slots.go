@@ -14,7 +14,8 @@ const tableSlots block.SlotSet = 1<<SlotCount - 1
 // each slot has its own lane.
 //
 // Sets always have sums by slot. A single store has them only in the base, and there only for the first columns or on a
-// detail day. Its other slots are read from storage, whose cells already include the overlay.
+// detail day. Its other slots are read from storage, whose cells already include the overlay. So are all slots of a day
+// on which another store has expired.
 func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64) {
 	var slots block.SlotSet
 	for _, part := range parts {
@@ -34,6 +35,8 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 	if !b.HasClassHours && r.getPlan(b.Columns).hasProducts && b.StoredDays.has(dayIndex) {
 		classes = nil
 	}
+	day := r.period.first + cell.Day(dayIndex)
+	hasExpiredStores := r.hasExpiredStores(day)
 	r.cells.reset(len(r.Schema.Stores))
 	for slots != 0 {
 		// same has the slots that the same stores select as the first one.
@@ -50,7 +53,10 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 		slots &^= same
 		r.findOccupiedStores(dayIndex, same, occupied, changed)
 		r.coverStores(&c, classes, stores, occupied)
-		if b.DetailDays.has(dayIndex) || r.hasStoreHours(same) {
+		if hasExpiredStores {
+			c.setSingleStores(stores, occupied)
+		}
+		if !hasExpiredStores && (b.DetailDays.has(dayIndex) || r.hasStoreHours(same)) {
 			r.cells.takeStores(&c, changed, same)
 		} else {
 			r.cells.takeStores(&c, occupied, same)
@@ -63,7 +69,7 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 	if r.output.set&refundMeasures != 0 && len(overlay.corrections) > 0 {
 		r.addSlotCorrections(overlay.corrections, parts, lane, sign)
 	}
-	r.addCells(r.period.first+cell.Day(dayIndex), lane, sign)
+	r.addCells(day, lane, sign)
 }
 
 // hasStoreHours reports whether a hoursTable has the read's columns in slots for each store.

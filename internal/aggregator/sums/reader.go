@@ -17,7 +17,7 @@ const (
 	NoAxis Axis = iota
 	// ByDay has a lane for each day of the source.
 	ByDay
-	// BySlot has SlotCount lanes. It leaves out the breakdown views, and needs days that have not expired.
+	// BySlot has SlotCount lanes. It leaves out the breakdown views, and needs store-days that have not expired.
 	BySlot
 	// ByStore has a lane for each store of the shard.
 	ByStore
@@ -284,6 +284,11 @@ func (r *Reader) coverStores(c *cover, classes []Bitmap, stores, occupied Bitmap
 		c.findCover(classes, stores, occupied)
 		return
 	}
+	c.setSingleStores(stores, occupied)
+}
+
+// setSingleStores sets c to a cover without sets.
+func (c *cover) setSingleStores(stores, occupied Bitmap) {
 	c.sets = 0
 	c.added.setIntersection(stores, occupied)
 	clear(c.subtracted)

@@ -123,13 +123,17 @@ func (p *Plan) planRecords() {
 	p.recordSize = p.pairCountsOffset + len(p.pairOffsets)*p.pairCountWidth
 }
 
-// CheckRetention returns an error if the query needs hourly detail that has expired.
+// CheckRetention returns an error if the query needs hourly detail that has expired in a selected store.
 func (p *Plan) CheckRetention(input *ShardInput) error {
 	if !p.isHourly || len(input.Stores.Members) == 0 {
 		return nil
 	}
 	for _, days := range p.Ranges {
-		if day, found := input.Snapshot.Cells.FindExpiredDay(days.First, days.Last); found {
+		day, found, err := input.Snapshot.FindExpiredDay(days, input.Stores.All)
+		if err != nil {
+			return err
+		}
+		if found {
 			return refusal.New(refusal.Expired, "hourly detail for %s has expired (hourly_retention_days is %d); "+
 				"start after that date, or remove hour, hour_of_day and utc_hour from the query",
 				day, p.layout.Catalog.HourlyRetentionDays)

@@ -1,0 +1,55 @@
+package query
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// Store S0 has expired hours, or no cells, in one shard with four stores that send the same day afterward.
+func TestAnswersIgnoreExpiryOfUnselectedStores(t *testing.T) {
+	const oldDay, today = "2020-01-07", "2022-01-04"
+	others := model.Filter{Store: []string{"S1", "S2", "S3", "S4"}}
+	queries := []model.Query{
+		{From: oldDay, To: oldDay, GroupBy: []string{"hour", "category"}, Filter: others},
+		{From: oldDay, To: oldDay, GroupBy: []string{"store"}, Filter: model.Filter{Store: others.Store, HourOfDay: []int{9}}},
+		{From: oldDay, To: oldDay, GroupBy: []string{"hour_of_day"}, Filter: model.Filter{Store: []string{"S2"}}},
+		{From: today, To: today, CompareDays: 728, Filter: others},
+	}
+	var answers [2][]string
+	for expiredStoreCount := range answers {
+		c := newSmallCluster(t, 1, nil)
+		catalog := c.catalog
+		placeShards(catalog, 1, 1, func(int) int { return 0 })
+		c = newTestCluster(t, t.TempDir(), catalog, 1)
+		publishDays := func(code chain.StoreCode) {
+			c.publish(code, buildSummary(t, today+"T16:00:00Z"), map[cell.Key]cell.Values{
+				c.buildKey(oldDay, 9, "milk"): buildSale(3), c.buildKey(oldDay, 12, "milk"): buildSale(4),
+				c.buildKey(today, 9, "milk"): buildSale(10),
+			})
+		}
+		if expiredStoreCount > 0 {
+			publishDays(0)
+			assertEqual(t, errors.Join(c.db.Checkpoint(), c.db.Checkpoint()), nil)
+			_, err := c.nodes[0].Execute(t.Context(), &model.Query{From: oldDay, To: oldDay, GroupBy: []string{"hour"}})
+			assertRefusal(t, err, 400, "expired", oldDay)
+		}
+		for code := range chain.StoreCode(4) {
+			publishDays(1 + code)
+		}
+		for _, query := range queries {
+			result := c.execute(0, &query)
+			answers[expiredStoreCount] = append(answers[expiredStoreCount], fmt.Sprintf("%v", result.Measures))
+		}
+		hourly := queries[0]
+		hourly.Measures = salesOnly
+		assertRows(t, c.execute(0, &hourly), "[2020-01-07T09 milk 12]", "[2020-01-07T12 milk 16]")
+	}
+	for index := range queries {
+		assertEqual(t, answers[1][index], answers[0][index])
+	}
+}

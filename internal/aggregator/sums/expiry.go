@@ -1,0 +1,45 @@
+package sums
+
+import "github.com/storesum/storesum/internal/cell"
+
+// Retention expires store-days, and a shard's day can have both kinds: after a store has sent old days, or after
+// hourly_retention_days was raised. No answer may depend on a store that the query does not select, because the caller's
+// token may not permit it.
+
+// FindExpiredDay returns the last of days on which the hourly detail of one of stores has expired.
+func (s *Snapshot) FindExpiredDay(days cell.DayRange, stores Bitmap) (day cell.Day, found bool, err error) {
+	for last := days.Last; last >= days.First; last = day - 1 {
+		day, found = s.Cells.FindExpiredDay(days.First, last)
+		if !found {
+			break
+		}
+		expired, err := s.findExpiredStores(day, stores)
+		if !expired.isEmpty() || err != nil {
+			return day, err == nil, err
+		}
+	}
+	return 0, false, nil
+}
+
+// hasExpiredStores reports whether the shard's sums by slot are incomplete for day.
+func (s *Snapshot) hasExpiredStores(day cell.Day) bool {
+	_, found := s.Cells.FindExpiredDay(day, day)
+	return found
+}
+
+// findExpiredStores returns those of stores whose hourly detail of day has expired.
+func (s *Snapshot) findExpiredStores(day cell.Day, stores Bitmap) (expired Bitmap, err error) {
+	if !s.hasExpiredStores(day) {
+		return nil, nil
+	}
+	for store := range stores.IterateStores {
+		isExpired, err := s.Cells.IsExpired(store, day)
+		if err != nil {
+			return nil, err
+		}
+		if isExpired {
+			expired.Add(store)
+		}
+	}
+	return expired, nil
+}
