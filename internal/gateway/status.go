@@ -125,6 +125,8 @@ type Cell struct {
 	Measures
 	Baskets  int64 `json:"baskets"`
 	Shoppers int64 `json:"shoppers"`
+	// ExclusiveSalesCents is cell.ExclusiveSales.
+	ExclusiveSalesCents int64 `json:"exclusive_sales_cents,omitempty"`
 }
 
 // Cells is the reply of GET /v1/cells.
@@ -180,6 +182,8 @@ func (s *session) describeCell(c *cell.Cell) Cell {
 	}
 	if product := &s.catalog.Products[c.Product]; product.IsCategory() {
 		described.Category, described.Department = &product.ID, &s.catalog.Departments[product.Department].ID
+	} else {
+		described.Baskets, described.ExclusiveSalesCents = 0, c.Values[cell.ExclusiveSales]
 	}
 	for index := range s.catalog.Departments {
 		if department := &s.catalog.Departments[index]; department.Rest == c.Product && c.Product != cell.RestOfStore {

@@ -81,7 +81,7 @@ func (r *run) releaseBreakdowns() {
 
 // releaseBreakdown releases the table of rows, unless it would refine no line, and routes later refunds to its columns.
 func (r *run) releaseBreakdown(day cell.Day, rows []foldedRow) {
-	t := newTable(r.Buffer, rows)
+	t := newTable(r.Buffer, rows, r.cells.listCells(day))
 	t.protectCuts(baseStepLimit + stepLimitPerLine*len(t.lines))
 	if !slices.ContainsFunc(t.lines, isRefined) {
 		return

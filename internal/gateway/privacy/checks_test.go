@@ -98,6 +98,8 @@ func (c *checker) checkFootfall(v *version) {
 		expectedBaskets := 0
 		if c.catalog.Products[key.Product].IsCategory() {
 			expectedBaskets = len(listOwners(traced.sales))
+		} else if key.View == cell.ViewBreakdownIn {
+			expectedBaskets = int(traced.basketCount) // See checkExclusiveSales.
 		}
 		c.require(traced.basketCount == int64(expectedBaskets),
 			"%+v has %d baskets, expected %d", key, traced.basketCount, expectedBaskets)

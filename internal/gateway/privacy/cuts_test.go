@@ -101,9 +101,9 @@ func (s lineSets) addSet(c *checker, isMember func(*rawLine) bool) {
 	s[string(signature)] = vector
 }
 
-// listObservedSets returns what all versions show. sales has the sales of each cell and, for each linked refund, the
-// sales that it can belong to: those that all of its cells have in common. refunds has, for each version and day of
-// payment, the new refunds with a category or an hour.
+// listObservedSets returns what all versions show. sales has the sales of each cell, those of each category's bounds
+// and, for each linked refund, the sales that it can belong to: those that all of its cells have in common. refunds
+// has, for each version and day of payment, the new refunds with a category or an hour.
 func (c *checker) listObservedSets() (sales, refunds lineSets) {
 	sales, refunds = lineSets{}, lineSets{}
 	var previous lineKeys
@@ -111,6 +111,9 @@ func (c *checker) listObservedSets() (sales, refunds lineSets) {
 		keys := c.locateLines(v)
 		for _, traced := range v.cells {
 			sales.addSet(c, func(l *rawLine) bool { return slices.Contains(traced.sales, l) })
+		}
+		for key := range v.cells {
+			c.addBoundSets(sales, v, keys, key)
 		}
 		detailed := map[cell.Day][]*rawLine{}
 		for _, refund := range listAdded(slices.Collect(maps.Keys(keys.refunds)), previous.refunds) {

@@ -49,7 +49,7 @@ func TestPropertiesHoldOnRandomHistories(t *testing.T) {
 		"disclosed leftover", "retracted line", "line posted to a later day", "line posted to an earlier day",
 		"line awaiting posting", "breakdown line", "hourly unlinked return",
 		"refund in an hourly cell", "refund in a breakdown", "refund in a day cell", "batch of an open day",
-		"store under k", "exact hourly footfall", "exact closed day",
+		"store under k", "exact hourly footfall", "exact closed day", "complete category", "shared rest of store",
 	} {
 		if caseCounts[name] == 0 {
 			t.Errorf("no history had the case %q", name)
@@ -79,6 +79,8 @@ type checker struct {
 	previous, current lineKeys
 	// isDisclosed marks the lines of the leftovers that were rightly released under k.
 	isDisclosed map[*rawLine]bool
+	// exclusiveSales holds the last cell.ExclusiveSales of each folded column.
+	exclusiveSales map[cell.Key]int64
 }
 
 // lineKeys maps each released line to its cell in each view.
@@ -88,6 +90,7 @@ func checkHistory(t *testing.T, seed uint64, h *history, caseCounts map[string]i
 	c := &checker{
 		trace: traceHistory(t, h), t: t, minShoppers: h.catalog.Privacy.MinShoppers, caseCounts: caseCounts,
 		isDisclosed: map[*rawLine]bool{}, isDisturbed: map[cell.Day]bool{}, wasFinal: map[cell.Day]bool{},
+		exclusiveSales: map[cell.Key]int64{},
 	}
 	nextEvent := 0
 	for _, v := range c.versions {
@@ -112,6 +115,7 @@ func checkHistory(t *testing.T, seed uint64, h *history, caseCounts map[string]i
 		c.checkSaleIncrements(v)
 		c.checkRefundIncrements(v)
 		c.checkDailyViews(v)
+		c.checkExclusiveSales(v)
 		c.checkWithholding(v)
 		c.checkClosedDays()
 	}

@@ -1,7 +1,7 @@
 package privacy
 
 import (
-	"cmp"
+	"math"
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -17,9 +17,13 @@ const (
 	passStepsPerLine = 10
 )
 
-// table is one day's hidden table. Each line is in one row and one column; only their sums are published.
+// table is one day's hidden table. Each line is in one row and one column; only their sums are published. A category
+// with a column has no line in a rest of department, so no flag has to say which categories are complete. Such flags
+// could list one basket.
 type table struct {
 	*Buffer
+	// hourlyBaskets holds, by category, the baskets in the day's hourly cells.
+	hourlyBaskets  map[cell.Product]int64
 	shoppers       shopperCounter
 	lines          []*tableLine
 	remainingSteps int
@@ -32,17 +36,22 @@ type tableLine struct {
 	column     cell.Product
 	category   cell.Product
 	slot       cell.Slot
+	rowSlot    cell.Slot
 	basket.Amount
 }
 
-func newTable(b *Buffer, rows []foldedRow) *table {
-	t := &table{Buffer: b}
+// newTable takes the day's released cells, which have no breakdown yet.
+func newTable(b *Buffer, rows []foldedRow, released []cell.Cell) *table {
+	t := &table{Buffer: b, hourlyBaskets: map[cell.Product]int64{}}
+	for _, c := range released {
+		t.hourlyBaskets[c.Product] += c.Values[cell.Baskets]
+	}
 	for rowIndex, row := range rows {
 		lines := make([]tableLine, len(row.lines))
 		for index, l := range row.lines {
 			lines[index] = tableLine{
 				row: int32(rowIndex), shopper: t.shoppers.getIndex(l.shopper), rowProduct: row.key.Product,
-				column: l.product, category: l.product, slot: l.slot, Amount: l.Amount,
+				column: l.product, category: l.product, slot: l.slot, rowSlot: row.key.Slot, Amount: l.Amount,
 			}
 			t.lines = append(t.lines, &lines[index])
 		}
@@ -65,6 +74,7 @@ func (t *table) groupLines(getProduct func(*tableLine) cell.Product) [][]*tableL
 
 func getColumn(l *tableLine) cell.Product     { return l.column }
 func getRowProduct(l *tableLine) cell.Product { return l.rowProduct }
+func isInHourlyRow(l *tableLine) bool         { return l.rowSlot != cell.NoSlot }
 
 // isRefined reports whether the line's column says more about it than its row does.
 func isRefined(l *tableLine) bool { return l.column != l.rowProduct && l.column != cell.RestOfStore }
@@ -84,7 +94,8 @@ func (t *table) protectCuts(stepLimit int) {
 		case len(crossing) == 0:
 			return
 		case slices.ContainsFunc(crossing, isRefined):
-			t.demoteLines(crossing)
+			// These lines are of under k shoppers. In a rest of department, their loss of exclusivity would name it.
+			moveLines(slices.DeleteFunc(crossing, func(l *tableLine) bool { return !isRefined(l) }), cell.RestOfStore)
 		default:
 			t.removeRows(crossing)
 		}
@@ -124,25 +135,16 @@ func (t *table) mergeSmallColumns() {
 		}
 	}
 
+	// A remainder that takes in a category keeps its department exact, but shows that it is not empty. The k shoppers of
+	// an hourly row hide who is in it. The day cell does not: it could list the departments of one late basket.
 	columns := t.groupLines(getColumn)
-	var smallRemainders []cell.Product
-	rest := columns[cell.RestOfStore]
 	for index, lines := range columns {
-		if product := cell.Product(index); product != cell.RestOfStore && !t.isCategory(product) && isSmall(lines) {
-			smallRemainders, rest = append(smallRemainders, product), append(rest, lines...)
+		product := cell.Product(index)
+		if product == cell.RestOfStore || t.isCategory(product) || !isSmall(lines) {
+			continue
 		}
-	}
-	if !isSmall(rest) {
-		moveLines(rest, cell.RestOfStore)
-		return
-	}
-
-	// Some column has to give up its category. Within a department, its sales at least keep that department.
-	for _, product := range smallRemainders {
-		if slices.ContainsFunc(columns[product], func(l *tableLine) bool { return !isRefined(l) }) {
-			t.absorbSmallestColumn(columns, product)
-		} else {
-			t.demoteLines(columns[product])
+		if !slices.ContainsFunc(lines, isInHourlyRow) || !t.absorbSmallestColumn(columns, product) {
+			moveLines(lines, cell.RestOfStore)
 		}
 	}
 	columns = t.groupLines(getColumn)
@@ -157,23 +159,27 @@ func moveLines(lines []*tableLine, column cell.Product) {
 	}
 }
 
-// absorbSmallestColumn merges into remainder the smallest column that it may contain.
-func (t *table) absorbSmallestColumn(columns [][]*tableLine, remainder cell.Product) {
-	var candidates [][]*tableLine
+// absorbSmallestColumn merges into remainder the smallest column that it may contain, and reports whether there is one.
+// The size includes the hourly cells, so that a popular category with few folded lines keeps its column.
+func (t *table) absorbSmallestColumn(columns [][]*tableLine, remainder cell.Product) bool {
+	var smallest []*tableLine
+	smallestSize := int64(math.MaxInt64)
 	for index, lines := range columns {
 		product := cell.Product(index)
-		if len(lines) > 0 && product != remainder && (remainder == cell.RestOfStore || t.getParent(product) == remainder) {
-			candidates = append(candidates, lines)
+		isInside := product != remainder && (remainder == cell.RestOfStore || t.getParent(product) == remainder)
+		if size := int64(len(lines)) + t.hourlyBaskets[product]; isInside && len(lines) > 0 && size < smallestSize {
+			smallest, smallestSize = lines, size
 		}
 	}
-	if len(candidates) > 0 {
-		smallest := slices.MinFunc(candidates, func(a, b []*tableLine) int { return cmp.Compare(len(a), len(b)) })
-		moveLines(smallest, remainder)
-	}
+	moveLines(smallest, remainder)
+	return smallest != nil
 }
 
 // listCells returns the column sums and the negated row sums.
 func (t *table) listCells(day cell.Day) (cells []cell.Cell) {
+	columns := t.groupLines(getColumn)
+	// A total, or a line from another day, has no category, and so may belong to any column.
+	mayHaveColumn := func(l *tableLine) bool { return l.category == cell.RestOfStore || len(columns[l.category]) > 0 }
 	appendSums := func(view cell.View, sign int64, groups [][]*tableLine) {
 		for index, lines := range groups {
 			if len(lines) == 0 {
@@ -188,11 +194,13 @@ func (t *table) listCells(day cell.Day) (cells []cell.Cell) {
 			c.Values[cell.Shoppers] = int64(max(t.countLineShoppers(lines), t.catalog.Privacy.MinShoppers))
 			if t.isCategory(c.Product) {
 				c.Values[cell.Baskets] = int64(len(lines))
+			} else if view == cell.ViewBreakdownIn && !slices.ContainsFunc(lines, mayHaveColumn) {
+				c.Values[cell.ExclusiveSales] = c.Values[cell.SalesCents]
 			}
 			cells = append(cells, c)
 		}
 	}
-	appendSums(cell.ViewBreakdownIn, 1, t.groupLines(getColumn))
+	appendSums(cell.ViewBreakdownIn, 1, columns)
 	appendSums(cell.ViewBreakdownOut, -1, t.groupLines(getRowProduct))
 	return cells
 }

@@ -28,7 +28,7 @@ func TestStepLimitFoldsMore(t *testing.T) {
 		}
 	}
 	for stepsPerLine, expected := range map[int]string{stepLimitPerLine: "category", 13: "department", 0: "none"} {
-		hidden := newTable(buffer, rows)
+		hidden := newTable(buffer, rows, nil)
 		hidden.protectCuts(stepsPerLine * len(hidden.lines))
 		actual := "none"
 		switch {

@@ -95,6 +95,9 @@ func (n *naiveChain) answerQuery(query *workload.Query) *client.Result {
 			}
 			sales, refunds := c.Values[cell.SalesCents], c.Values[cell.RefundCents]
 			baskets, footfall := c.Values[cell.Baskets], c.Values[cell.Footfall]
+			if !n.Catalog.Products[c.Product].IsCategory() {
+				baskets = 0 // It holds cell.ExclusiveSales.
+			}
 			if hasCategory && c.Product != category {
 				if c.Product == cell.RestOfStore || slices.Contains(n.Catalog.Products[c.Product].Members, category) {
 					unallocated = check.Figures{unallocated[0] + sales, unallocated[1] + refunds}

@@ -191,7 +191,11 @@ func (m *Model) appendRange(cells []cell.Cell, storeDay StoreDay, day cell.Day, 
 	}
 	for index := range added {
 		added[index].Day = day
-		added[index].Values[cell.SalesCents] += storeDay.PriceShift * added[index].Values[cell.Units]
+		values := &added[index].Values
+		values[cell.SalesCents] += storeDay.PriceShift * values[cell.Units]
+		if values[cell.ExclusiveSales] != 0 && !m.Catalog.Products[added[index].Product].IsCategory() {
+			values[cell.ExclusiveSales] = values[cell.SalesCents]
+		}
 	}
 	return cells
 }
