@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/wire"
@@ -25,9 +27,10 @@ const (
 // admittedBytes is the cost of the requests in state admissionGranted. Every request ends through releaseAdmission, or
 // the window would shrink for good.
 type pushQueue struct {
-	waiting       []*request
-	waitingBytes  int
-	admittedBytes int
+	// sweep is sorted by shard, and is admitted before arrivals, which then become the next sweep. A publication thus
+	// changes few shards, and their stores share its snapshots and sums. See journal/storm-cost.md.
+	sweep, arrivals             []*request
+	waitingBytes, admittedBytes int
 }
 
 type admissionState int
@@ -52,7 +55,7 @@ func (n *Node) queuePush(r *request) {
 		return
 	}
 	r.admission = admissionQueued
-	queue.waiting = append(queue.waiting, r)
+	queue.arrivals = append(queue.arrivals, r)
 	queue.waitingBytes += r.getCostBytes()
 }
 
@@ -61,7 +64,7 @@ func (n *Node) queuePush(r *request) {
 func (n *Node) admitPushes() {
 	live, backlog := &n.pushQueues[wire.PriorityLive], &n.pushQueues[wire.PriorityBacklog]
 	n.fillWindow(live, getLiveWindowBytes(live.waitingBytes))
-	if len(live.waiting) > 0 {
+	if live.waitingBytes > 0 {
 		n.fillWindow(backlog, 1)
 	} else {
 		n.fillWindow(backlog, minWindowBytes[wire.PriorityBacklog])
@@ -78,9 +81,15 @@ func getLiveWindowBytes(waitingBytes int) int {
 // fillWindow admits the next push while less than windowBytes is admitted. It ignores that push's size, or one larger
 // than the window would wait forever.
 func (n *Node) fillWindow(queue *pushQueue, windowBytes int) {
-	for len(queue.waiting) > 0 && queue.admittedBytes < windowBytes {
-		r := queue.waiting[0]
-		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
+	for queue.waitingBytes > 0 && queue.admittedBytes < windowBytes {
+		if len(queue.sweep) == 0 {
+			queue.sweep, queue.arrivals = queue.arrivals, nil
+			slices.SortStableFunc(queue.sweep, func(a, b *request) int {
+				return cmp.Compare(n.catalog.Stores[a.session.code].Shard, n.catalog.Stores[b.session.code].Shard)
+			})
+		}
+		r := queue.sweep[0]
+		queue.sweep[0], queue.sweep = nil, queue.sweep[1:]
 		queue.waitingBytes -= r.getCostBytes()
 		if r.admission == admissionQueued {
 			r.admission, r.admittedAt = admissionGranted, n.GetTime()

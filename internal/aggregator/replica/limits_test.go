@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,12 +20,18 @@ type stalledNode struct {
 	now        time.Duration
 	operations []func(error)
 	replies    []*wire.AggregatorMessage
+	// appliedStores holds the store of each call of Apply.
+	appliedStores []chain.StoreCode
 }
 
 func newStalledNode(storeCount int, peerIDs ...string) *stalledNode {
 	s, ids := &stalledNode{}, append(peerIDs, "a")
 	catalog := &chain.Catalog{
-		Stores: make([]chain.Store, storeCount), Placement: chain.Placement{Shards: []chain.Shard{{Replicas: ids}}},
+		Stores:    make([]chain.Store, storeCount),
+		Placement: chain.Placement{Shards: []chain.Shard{{Replicas: ids}, {Replicas: ids}}},
+	}
+	for store := range catalog.Stores {
+		catalog.Stores[store].Code, catalog.Stores[store].Shard = chain.StoreCode(store), chain.ShardCode(store%2)
 	}
 	for _, id := range ids {
 		catalog.Aggregators = append(catalog.Aggregators, chain.Aggregator{ID: id})
@@ -42,8 +49,8 @@ func (*stalledNode) GetRecord(chain.StoreCode) (*wire.Summary, crdt.Promise) {
 	return nil, crdt.Promise{}
 }
 
-func (s *stalledNode) Apply(_ *wire.Delta, _ wire.Priority, done func(error)) {
-	s.operations = append(s.operations, done)
+func (s *stalledNode) Apply(delta *wire.Delta, _ wire.Priority, done func(error)) {
+	s.operations, s.appliedStores = append(s.operations, done), append(s.appliedStores, delta.Store)
 }
 
 func (s *stalledNode) ReadManifest(_ chain.StoreCode, done func(*wire.Manifest, error)) {
@@ -111,6 +118,23 @@ func TestFullBacklogIsToldWhenToRetryAndDelaysNoLivePush(t *testing.T) {
 	}
 	s.sendPush(queuedCount+2, nil)
 	s.requireOperationCount(t, 2)
+}
+
+func TestPushesAreAdmittedInSweepsByShard(t *testing.T) {
+	s, cells := newStalledNode(7), make([]byte, minWindowBytes[wire.PriorityBacklog])
+	for _, store := range []chain.StoreCode{0, 3, 4, 1, 2} {
+		s.sendPush(store, cells)
+	}
+	for index := range 5 {
+		s.operations[index](crdt.ErrInvalid) // The refusal frees the window.
+		s.node.Flush()
+		if index == 0 {
+			s.sendPush(6, cells)
+		}
+	}
+	if expected := []chain.StoreCode{0, 4, 2, 3, 1, 6}; !slices.Equal(s.appliedStores, expected) {
+		t.Errorf("the order of the stores is %v, expected %v", s.appliedStores, expected)
+	}
 }
 
 func TestMalformedPeerStateChangesNothing(t *testing.T) {
