@@ -29,15 +29,18 @@ func OpenGatewayStream(ctx context.Context, address string, config *tls.Config, 
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { connection.Close() })
-	socket := &bufferedSocket{Conn: connection, flushesOnRead: true}
+	socket := &bufferedSocket{Conn: connection, isHandshaking: true}
 	config = config.Clone()
 	config.NextProtos = []string{frameProtocol, "h2"}
+	if config.ClientSessionCache != nil {
+		config.ClientSessionCache = ticketKeeper{config.ClientSessionCache, socket}
+	}
 	secured := tls.Client(socket, config)
 	if err := secured.Handshake(); err != nil { //nolint:noctx // The end of ctx closes the connection.
 		_ = socket.Flush() // It holds the alert, for the aggregator's log.
 		return nil, err
 	}
-	socket.flushesOnRead = false
+	socket.isHandshaking = false
 	if secured.ConnectionState().NegotiatedProtocol != frameProtocol {
 		return openGRPCStream(ctx, flushingConnection{secured, socket})
 	}
@@ -50,22 +53,39 @@ func OpenGatewayStream(ctx context.Context, address string, config *tls.Config, 
 	return stream, nil
 }
 
+// ticketKeeper keeps the session ticket of a handshake that timed out or was shed. TLS discards it after any failure,
+// so an overloaded aggregator would get full handshakes, at twice the cost, from the gateways that it had kept waiting.
+type ticketKeeper struct {
+	tls.ClientSessionCache
+	socket *bufferedSocket
+}
+
+func (k ticketKeeper) Put(key string, session *tls.ClientSessionState) {
+	if !k.socket.hasFailedHandshake {
+		k.ClientSessionCache.Put(key, session)
+	}
+}
+
 // bufferedSocket joins TLS records into one write.
 type bufferedSocket struct {
 	net.Conn
-	flushesOnRead bool
+	// isHandshaking makes a read flush first. hasFailedHandshake means that the network has ended the handshake.
+	isHandshaking, hasFailedHandshake bool
 
 	mutex  sync.Mutex
 	buffer []byte
 }
 
-func (s *bufferedSocket) Read(buffer []byte) (int, error) {
-	if s.flushesOnRead {
-		if err := s.Flush(); err != nil {
-			return 0, err
-		}
+func (s *bufferedSocket) Read(buffer []byte) (byteCount int, err error) {
+	if !s.isHandshaking {
+		return s.Conn.Read(buffer)
 	}
-	return s.Conn.Read(buffer)
+	err = s.Flush()
+	if err == nil {
+		byteCount, err = s.Conn.Read(buffer)
+	}
+	s.hasFailedHandshake = err != nil
+	return byteCount, err
 }
 
 func (s *bufferedSocket) Write(data []byte) (int, error) {

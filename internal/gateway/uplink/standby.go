@@ -30,6 +30,7 @@ func (c *connection) keepStandby(ctx context.Context) {
 	}
 	c.standby = standby
 	if !isOpen {
+		standby.watchdog.setTimeout(heartbeatInterval) // Nothing waits for it, so a busy aggregator may take its time.
 		go func() {
 			if standby.openStream() != nil || standby.stream.Flush() != nil {
 				standby.cancel(nil) // The next heartbeat tries again.

@@ -2,6 +2,7 @@ package links
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
+	"github.com/storesum/storesum/internal/transport"
 )
 
 // dialLog records a gateway's connections.
@@ -101,4 +103,28 @@ func TestStandbyConnectionEndsAtRevocation(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTicketOutlivesAShedHandshake(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.startAggregator(0, f.dialDirectly)
+		config, resumptions := f.loadBundle("stores/S1").BuildGatewayTLS("agg-0", nil), []bool{}
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			resumptions = append(resumptions, state.DidResume)
+			return nil
+		}
+		dialClosed := func(context.Context, string) (net.Conn, error) {
+			client, server := net.Pipe()
+			return client, server.Close()
+		}
+		for _, dial := range []transport.DialFunc{f.dialDirectly, dialClosed, f.dialDirectly} {
+			if stream, err := transport.OpenGatewayStream(f.ctx, formatAddress(0), config, dial); err == nil {
+				f.requireNoError(stream.Flush())
+			}
+			time.Sleep(time.Second)
+		}
+		if expected := []bool{false, true}; !slices.Equal(resumptions, expected) {
+			f.Errorf("the handshakes resumed a session: %v, expected %v", resumptions, expected)
+		}
+	})
 }
