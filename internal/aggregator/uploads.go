@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxUploadBytes bounds the sum of the uploads' full sizes, so that every admitted upload can finish.
-	maxUploadBytes = 1 << 30
 	// An upload of up to smallUploadBytes, about half a day, is always admitted. Large ones cannot block a live store.
 	smallUploadBytes = 64 << 10
 	// uploadIdleTimeout is the time without a fragment after which an upload gives way to one that does not fit.
@@ -26,6 +24,8 @@ var errUploadsFull = errors.New("this aggregator's memory for uploads is full")
 // uploadTable holds at most one fragmented request for each store. An upload outlives its connection, until it is
 // answered, replaced or evicted.
 type uploadTable struct {
+	// maxBytes bounds the sum of the uploads' full sizes, so that every admitted upload can finish. A single one may
+	// pass it.
 	maxBytes     int
 	refusedCount atomic.Uint64
 
@@ -82,7 +82,7 @@ func (t *uploadTable) startUpload(store chain.StoreCode, size int) (*upload, err
 	if previous := t.byStore[store]; previous != nil {
 		t.removeUpload(previous)
 	}
-	for size > smallUploadBytes && t.reservedBytes+size > t.maxBytes {
+	for size > smallUploadBytes && t.reservedBytes > 0 && t.reservedBytes+size > t.maxBytes {
 		oldest := t.byActivity.Front().Value.(*upload)
 		if time.Since(oldest.activeAt) < uploadIdleTimeout {
 			t.refusedCount.Add(1)

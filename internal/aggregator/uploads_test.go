@@ -21,6 +21,8 @@ func TestUploadsStayWithinTheirBudget(t *testing.T) {
 				t.Errorf("upload of store %d returned %v, expected %v", store, err, expected)
 			}
 		}
+		checkStart(0, 3*largeBytes, nil)
+		checkStart(1, largeBytes, errUploadsFull)
 		checkStart(0, largeBytes, nil)
 		checkStart(1, largeBytes, nil)
 		checkStart(2, largeBytes, errUploadsFull)

@@ -17,3 +17,17 @@ func (b *Budget) AcquireIngestPermit() (release func()) {
 }
 
 func (b *Budget) releaseIngestPermit() { <-b.ingestPermits }
+
+// IngestBytes bounds what gateways can make a node hold. Queries cannot use it, so they never stop ingest.
+type IngestBytes struct {
+	// Uploads is for the requests that arrive in fragments.
+	Uploads int
+	// PushQueue is for each of the two priorities, so backlogs cannot displace live stores.
+	PushQueue int
+}
+
+// GetIngestBytes divides half as much memory as requests have.
+func (b *Budget) GetIngestBytes() IngestBytes {
+	share := int(b.maxBytes / 10)
+	return IngestBytes{Uploads: 3 * share, PushQueue: share}
+}

@@ -16,8 +16,6 @@ var minWindowBytes = [wire.PriorityCount]int{wire.PriorityLive: 160 << 10, wire.
 const (
 	// pushOverheadBytes is the fixed work and memory of a push, as the bytes of cells that cost the same.
 	pushOverheadBytes = 1 << 10
-	// maxQueuedPushBytes bounds the pushes that wait for the window at one priority. One push may pass it.
-	maxQueuedPushBytes = 128 << 20
 	// A gateway that finds the queue full retries after one to two times retryDelay, about the time to drain it.
 	retryDelay = 2 * time.Second
 )
@@ -47,7 +45,7 @@ func (r *request) getCostBytes() int { return r.size + pushOverheadBytes }
 // state. The retry delay is random, so that refused gateways do not return together.
 func (n *Node) queuePush(r *request) {
 	queue := &n.pushQueues[getPriority(r.size)]
-	if queue.waitingBytes >= maxQueuedPushBytes {
+	if queue.waitingBytes >= n.MaxQueuedPushBytes {
 		n.counters.ShedPushes++
 		delay := retryDelay + time.Duration(n.GetRandom()%uint64(retryDelay))
 		refusal := &wire.Refusal{Message: "the ingest queue is full", RetryAfterMs: uint32(delay.Milliseconds())}

@@ -13,6 +13,8 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
+const maxQueuedPushBytes = 16 << 20
+
 // stalledNode is the replica "a", on an empty disk that finishes an operation only when told to.
 type stalledNode struct {
 	Disk
@@ -38,7 +40,7 @@ func newStalledNode(storeCount int, peerIDs ...string) *stalledNode {
 	}
 	s.node = NewNode(Config{
 		ID: "a", Disk: s, Network: s, GetRandom: rand.New(rand.NewPCG(1, 1)).Uint64, Logger: slog.New(slog.DiscardHandler),
-		GetTime: func() time.Duration { return s.now },
+		GetTime: func() time.Duration { return s.now }, MaxQueuedPushBytes: maxQueuedPushBytes,
 	}, catalog, 1)
 	return s
 }

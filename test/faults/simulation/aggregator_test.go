@@ -81,7 +81,7 @@ func (a *aggregator) startProcess() {
 	a.process, a.pausedUntil, p.db = p, 0, db
 	p.node = replica.NewNode(replica.Config{
 		ID: a.id, Disk: p, Network: p, SavedState: a.savedState, GetRandom: w.random.Uint64, Logger: discardLogger,
-		GetTime: func() time.Duration { return w.now },
+		GetTime: func() time.Duration { return w.now }, MaxQueuedPushBytes: 128 << 20,
 	}, a.catalog, a.catalog.Revision)
 	p.dropForeignShards()
 	w.scheduleRepeatedly(60*time.Millisecond, func() bool {
