@@ -57,6 +57,15 @@ func (b Bitmap) isEmpty() bool {
 	return union == 0
 }
 
+// includes reports whether b has every store of other.
+func (b Bitmap) includes(other Bitmap) bool {
+	var outside uint64
+	for index, word := range other {
+		outside |= word &^ b.getWord(index)
+	}
+	return outside == 0
+}
+
 // IterateStores yields the stores in ascending order.
 func (b Bitmap) IterateStores(yield func(int) bool) {
 	for index, word := range b {

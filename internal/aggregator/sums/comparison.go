@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
@@ -70,8 +69,6 @@ type Comparison struct {
 	// hours holds, by calendar and then by day, the hourly slots of the later day.
 	calendars []Bitmap
 	hours     [][]block.SlotSet
-	// exceptions caches the results of selectExceptions, by side, kind and period.
-	exceptions [2][2][]atomic.Pointer[exceptionSelection]
 }
 
 // getLeftOut returns the stores whose whole pair is of the kind Missing or Unpaired.
@@ -82,17 +79,8 @@ func (c *Comparison) getLeftOut(day cell.Day, kind Kind) Bitmap {
 	return c.getStores(day, unpairedStores)
 }
 
-func (c *Comparison) getExceptions(p *period, b *base, source *Source) *exceptionSelection {
-	side := min(int(source.getShift()), 1)
-	cached := &c.exceptions[side][source.Kind-Missing][(p.first-getPeriodStart(c.Days.First-source.getShift()))/PeriodDays]
-	if cached.Load() == nil {
-		cached.Store(new(selectExceptions(p, b, source)))
-	}
-	return cached.Load()
-}
-
 func (c *Comparison) getStores(day cell.Day, bitmap int) Bitmap {
-	return c.words[(int(day-c.Days.First)*bitmapsPerDay+bitmap)*c.wordCount:][:c.wordCount]
+	return c.words[(bitmap*len(c.partial)+int(day-c.Days.First))*c.wordCount:][:c.wordCount]
 }
 
 // dayCursor reads the states and sales of ascending days.
@@ -145,9 +133,6 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 		Offset: offset, Days: days, wordCount: len(all), words: make(Bitmap, dayCount*bitmapsPerDay*len(all)),
 		partial: make([][]slotStores, dayCount), partialDays: cell.DayRange{First: days.Last + 1, Last: days.First - 1},
 	}
-	for index := range 4 {
-		c.exceptions[index/2][index%2] = make([]atomic.Pointer[exceptionSelection], dayCount/PeriodDays+2)
-	}
 	c.addCalendars(s.Schema)
 	later, earlier := s.newDayCursor(days.First), s.newDayCursor(days.First-offset)
 	allKnown := &dayStates{whole: all, comparable: all}
@@ -179,17 +164,17 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 				c.partialDays = cell.DayRange{First: min(c.partialDays.First, day), Last: day}
 			}
 		}
-		words := c.words[int(day-days.First)*bitmapsPerDay*len(all):]
+		words, stride := c.words[int(day-days.First)*len(all):], dayCount*len(all)
 		for word := range all {
 			laterSales, earlierSales := later.hasSales[word]&^missing[word], earlier.hasSales[word]&^missing[word]
 			paired := laterSales & earlierSales & laterStates.comparable.getWord(word) & earlierStates.comparable.getWord(word)
 			open := (laterSales | earlierSales) & (laterStates.open.getWord(word) | earlierStates.open.getWord(word))
-			words[unpairedStores*len(all)+word] = whole[word] &^ paired
+			words[unpairedStores*stride+word] = whole[word] &^ paired
 			for measure, stores := range [pairMeasureCount]uint64{
 				KnownHours: laterSales | earlierSales, PairedHours: paired, OpenHours: open,
 				PairedDays: paired, LaterDays: laterSales, EarlierDays: earlierSales,
 			} {
-				words[measure*len(all)+word] = stores
+				words[measure*stride+word] = stores
 			}
 		}
 	}

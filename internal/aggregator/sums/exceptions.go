@@ -8,7 +8,6 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/vfs"
 )
 
 // A comparison leaves out a store-day or two of each shard and day, and subtracting a year of those from a base takes a
@@ -26,13 +25,16 @@ type exceptionLanes [maxExceptionPages]uint64
 
 // exceptionIndex is immutable.
 type exceptionIndex struct {
-	// rows has the store-day of each lane, ascending, and dayStarts the first lane of each day.
-	rows      []storeDay
-	dayStarts [PeriodDays + 1]int
-	// groups lists the sets of lanes that have a row with their sum.
-	groups []exceptionLanes
+	// stores has, for each day, wordCount words with the stores that have a lane. Lanes ascend by day and then by store.
+	stores    Bitmap
+	wordCount int
+	dayStarts [PeriodDays]uint16
 	// pages holds the groups by row, and then each page of lanes by column.
 	pages pageArray
+	// groups lists the sets of lanes that have a row with their sum.
+	groups []exceptionLanes
+	// laneDays and laneStores hold the day and the store of each lane, by page.
+	laneDays, laneStores []lanePositions
 }
 
 type storeDay struct {
@@ -40,69 +42,46 @@ type storeDay struct {
 	store uint16
 }
 
+func compareRows(a, b storeDay) int {
+	return cmp.Or(cmp.Compare(a.day, b.day), cmp.Compare(a.store, b.store))
+}
+
 func (x *exceptionIndex) getColumnsPage(columns *Columns, page int) int {
 	return len(x.groups)*countPages(columns.getCount()) + page*columns.getCount()
 }
 
-// selectDays returns the lanes of the days from first to last of the period.
-func (x *exceptionIndex) selectDays(first, last int) (lanes exceptionLanes) {
-	for page := range lanes {
-		getMask := func(end int) uint64 { return 1<<min(64, max(0, end-64*page)) - 1 }
-		lanes[page] = getMask(x.dayStarts[last+1]) &^ getMask(x.dayStarts[first])
+func (x *exceptionIndex) getStores(day int) Bitmap { return x.stores[day*x.wordCount:][:x.wordCount] }
+
+// moveStores moves those of one day's stores that have a lane from stores to lanes.
+func (x *exceptionIndex) moveStores(lanes *exceptionLanes, day int, stores Bitmap) {
+	firstLane := int(x.dayStarts[day])
+	for word, indexed := range x.getStores(day)[:min(x.wordCount, len(stores))] {
+		for members := stores[word] & indexed; members != 0; members &= members - 1 {
+			lane := firstLane + bits.OnesCount64(indexed&(members&-members-1))
+			lanes[lane/64] |= 1 << (lane % 64)
+		}
+		stores[word] &^= indexed
+		firstLane += bits.OnesCount64(indexed)
 	}
-	return lanes
 }
 
-// exceptionSelection is the part of one kind and side of a Comparison that one period's index has.
-type exceptionSelection struct {
-	index *exceptionIndex
-	lanes exceptionLanes
-	// days has those on which the base has no other row of the selection.
-	days daySet
+// takeAll moves stores to lanes if x, which may be nil, has all of them.
+func (x *exceptionIndex) takeAll(lanes *exceptionLanes, day int, stores Bitmap) (isTaken bool) {
+	if x == nil || !x.getStores(day).includes(stores) {
+		return false
+	}
+	x.moveStores(lanes, day, stores)
+	return true
 }
 
-// selectExceptions returns what the index of a period has of the whole days of source.
-func selectExceptions(p *period, b *base, source *Source) (selection exceptionSelection) {
-	c, shift, x := source.Comparison, source.getShift(), b.exceptions.Load()
-	if x == nil {
-		return selection
-	}
-	selection.index = x
-	for index := range PeriodDays {
-		day := p.first + cell.Day(index) + shift
-		if !c.Days.Contains(day) || len(c.partial[day-c.Days.First]) > 0 {
-			continue
-		}
-		stores, lanes, count := c.getLeftOut(day, source.Kind), selection.lanes, 0
-		for word, members := range stores {
-			count += bits.OnesCount64(members & b.DayStores[index].getWord(word))
-		}
-		for lane := x.dayStarts[index]; lane < x.dayStarts[index+1] && count > 0; lane++ {
-			if stores.Contains(int(x.rows[lane].store)) {
-				lanes[lane/64] |= 1 << (lane % 64)
-				count--
-			}
-		}
-		if count == 0 {
-			selection.lanes, selection.days = lanes, selection.days|1<<index
-		}
-	}
-	return selection
-}
-
-// addExceptions adds those of lanes that are in the read's stores. The period starts at day firstDay of the source.
+// addExceptions adds lanes of the index of r.base. The period starts at day firstDay of the source.
 func (r *Reader) addExceptions(x *exceptionIndex, lanes exceptionLanes, firstDay cell.Day, sign int64) {
-	for lane := range Bitmap(lanes[:]).IterateStores {
-		if !r.stores.Contains(int(x.rows[lane].store)) {
-			lanes[lane/64] &^= 1 << (lane % 64)
-		}
-	}
 	rowCount := Bitmap(lanes[:]).Count()
 	if rowCount == 0 {
 		return
 	}
-	group := -1
-	for index := 0; index < len(x.groups) && r.axis == NoAxis; index++ {
+	b, group := r.base, -1
+	for index := 0; index < len(x.groups) && r.axis == NoAxis && rowCount > 1; index++ {
 		count := 1
 		for page, members := range &x.groups[index] {
 			count += bits.OnesCount64(members ^ lanes[page])
@@ -111,19 +90,17 @@ func (r *Reader) addExceptions(x *exceptionIndex, lanes exceptionLanes, firstDay
 			group, rowCount = index, count
 		}
 	}
-	b := r.base
-	plan, pageCount := r.getPlan(b.Columns), countPages(len(x.rows))
-	getFirstIndex := func(lane int) int {
-		return r.getFirstIndex(r.getDayLane(firstDay+cell.Day(x.rows[lane].day)), int(x.rows[lane].store))
+	plan, width := r.getPlan(b.Columns), r.columns.Width
+	getTargets := func(page int) laneTargets {
+		if r.axis == ByStore {
+			return laneTargets{lanes[page], 0, 0, width, &x.laneStores[page]}
+		}
+		return laneTargets{lanes[page], 0, r.getDayLane(firstDay) * width, r.getDayLane(1) * width, &x.laneDays[page]}
 	}
-	if rowCount*len(plan.pages) > len(plan.terms)*pageCount {
-		for page := range pageCount {
-			var firstIndexes [pageLanes]int32
-			for lane := range (Bitmap{lanes[page]}).IterateStores {
-				firstIndexes[lane] = int32(getFirstIndex(64*page + lane))
-			}
-			targets := laneTargets{added: lanes[page], firstIndexes: &firstIndexes}
-			r.addColumns(&x.pages, []signedPage{{x.getColumnsPage(b.Columns, page), sign}}, plan, &targets)
+	if rowCount*len(plan.pages) > len(plan.terms)*len(x.laneDays) {
+		for page := range x.laneDays {
+			targets := getTargets(page)
+			r.queueColumns(&x.pages, []signedPage{{x.getColumnsPage(b.Columns, page), sign}}, plan, &targets)
 		}
 		return
 	}
@@ -132,11 +109,11 @@ func (r *Reader) addExceptions(x *exceptionIndex, lanes exceptionLanes, firstDay
 		summed = x.groups[group]
 		r.queueRow(&x.pages, group*countPages(b.Columns.getCount()), plan, 0, sign)
 	}
-	for page := range pageCount {
-		for bit := range (Bitmap{lanes[page] ^ summed[page]}).IterateStores {
-			row := x.rows[64*page+bit]
-			firstPage := b.getRowPage(b.Tables[row.day], b.countSets()+int(row.store))
-			r.queueRow(&b.pages, firstPage, plan, getFirstIndex(64*page+bit), sign*(1-2*int64(summed[page]>>bit&1)))
+	for page := range x.laneDays {
+		targets := getTargets(page)
+		for lane := range (Bitmap{lanes[page] ^ summed[page]}).IterateStores {
+			firstPage := b.getRowPage(b.Tables[x.laneDays[page][lane]], b.countSets()+int(x.laneStores[page][lane]))
+			r.queueRow(&b.pages, firstPage, plan, targets.getFirstIndex(lane), sign*(1-2*int64(summed[page]>>lane&1)))
 		}
 	}
 }
@@ -162,14 +139,13 @@ func (s *Snapshot) IndexExceptions(days map[cell.Day]cell.DayRange) error {
 		if b == nil {
 			continue
 		}
-		x, old := planExceptions(p, b, sources), b.exceptions.Load()
-		if old != nil && slices.Equal(old.rows, x.rows) && slices.Equal(old.groups, x.groups) {
+		rows, groups := planExceptions(p, b, sources)
+		x, old := newExceptionIndex(rows, groups, b.StoreCount), b.exceptions.Load()
+		if old != nil && slices.Equal(old.stores, x.stores) && slices.Equal(old.groups, x.groups) {
 			continue
 		}
 		r.period, r.base = p, b
-		if vfs.CatchFault(func() error { r.fillExceptions(x); return nil }) != nil {
-			return s.shard.reportDamage(p)
-		}
+		r.fillExceptions(x, rows)
 		if r.err != nil {
 			return r.err
 		}
@@ -186,11 +162,9 @@ func (s *Snapshot) NeedsExceptions() bool {
 	})
 }
 
-// planExceptions returns an index without its pages. It skips the sources that no longer fit.
-func planExceptions(p *period, b *base, sources []Source) *exceptionIndex {
-	compareRows := func(a, b storeDay) int { return cmp.Or(cmp.Compare(a.day, b.day), cmp.Compare(a.store, b.store)) }
-	x := &exceptionIndex{}
-	var groups [][]storeDay
+// planExceptions returns the rows of an index, ascending, and those of each group. It skips the sources that no longer
+// fit.
+func planExceptions(p *period, b *base, sources []Source) (indexed []storeDay, groups [][]storeDay) {
 	for _, source := range sources {
 		var rows []storeDay
 		for index := range PeriodDays {
@@ -206,23 +180,33 @@ func planExceptions(p *period, b *base, sources []Source) *exceptionIndex {
 				rows = append(rows, storeDay{uint8(index), uint16(store)})
 			}
 		}
-		all := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(x.rows, rows)), compareRows))
+		all := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(indexed, rows)), compareRows))
 		if len(all) > maxExceptionPages*pageLanes {
 			continue
 		}
-		x.rows, groups = all, append(groups, rows)
+		indexed, groups = all, append(groups, rows)
 		for _, class := range b.Classes {
 			isOutside := func(row storeDay) bool { return !class.Contains(int(row.store)) }
 			groups = append(groups, slices.DeleteFunc(slices.Clone(rows), isOutside))
 		}
 	}
-	for index := range x.dayStarts {
-		x.dayStarts[index], _ = slices.BinarySearchFunc(x.rows, storeDay{day: uint8(index)}, compareRows)
+	return indexed, groups
+}
+
+// newExceptionIndex returns an index without its pages.
+func newExceptionIndex(indexed []storeDay, groups [][]storeDay, storeCount int) *exceptionIndex {
+	wordCount, pageCount := countWords(storeCount), countPages(len(indexed))
+	x := &exceptionIndex{stores: make(Bitmap, PeriodDays*wordCount), wordCount: wordCount}
+	x.laneDays, x.laneStores = make([]lanePositions, pageCount), make([]lanePositions, pageCount)
+	for lane, row := range slices.Backward(indexed) {
+		x.stores.Add(int(row.day)*64*wordCount + int(row.store))
+		x.laneDays[lane/pageLanes][lane%pageLanes], x.laneStores[lane/pageLanes][lane%pageLanes] = uint16(row.day), row.store
+		x.dayStarts[row.day] = uint16(lane)
 	}
 	for _, rows := range groups {
 		var lanes exceptionLanes
 		for _, row := range rows {
-			lane, _ := slices.BinarySearchFunc(x.rows, row, compareRows)
+			lane, _ := slices.BinarySearchFunc(indexed, row, compareRows)
 			lanes[lane/64] |= 1 << (lane % 64)
 		}
 		if len(rows) > 2 && !slices.Contains(x.groups, lanes) {
@@ -233,17 +217,18 @@ func planExceptions(p *period, b *base, sources []Source) *exceptionIndex {
 }
 
 // fillExceptions encodes the pages of x from r.base.
-func (r *Reader) fillExceptions(x *exceptionIndex) {
+func (r *Reader) fillExceptions(x *exceptionIndex, indexed []storeDay) {
 	b := r.base
 	list := b.Columns.listAll()
 	var rows, staging Vector
-	rows.Reset(block.AllMeasures, len(x.rows)*list.Width)
+	rows.Reset(block.AllMeasures, len(indexed)*list.Width)
 	r.startRead(&rows, nil, list, NoAxis)
-	for lane, row := range x.rows {
-		firstPage := b.getRowPage(b.Tables[row.day], b.countSets()+int(row.store))
-		r.queueRow(&b.pages, firstPage, r.getPlan(b.Columns), lane*list.Width, 1)
-	}
-	r.flushQueue()
+	r.finishRead(func() {
+		for lane, row := range indexed {
+			firstPage := b.getRowPage(b.Tables[row.day], b.countSets()+int(row.store))
+			r.queueRow(&b.pages, firstPage, r.getPlan(b.Columns), lane*list.Width, 1)
+		}
+	})
 	var encoder pageEncoder
 	for _, group := range x.groups {
 		staging.Reset(block.AllMeasures, list.Width)
@@ -256,11 +241,11 @@ func (r *Reader) fillExceptions(x *exceptionIndex) {
 		}
 		encoder.addPages(&staging, list.Width)
 	}
-	for first := 0; first < len(x.rows); first += pageLanes {
+	for first := 0; first < len(indexed); first += pageLanes {
 		staging.Reset(block.AllMeasures, pageLanes)
 		for column := range b.Columns.getCount() {
 			for measure, sums := range &staging.Sums {
-				for lane := range min(pageLanes, len(x.rows)-first) {
+				for lane := range min(pageLanes, len(indexed)-first) {
 					sums[lane] = rows.Sums[measure][(first+lane)*list.Width+column]
 				}
 			}

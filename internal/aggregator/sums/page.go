@@ -2,9 +2,11 @@ package sums
 
 import (
 	"encoding/binary"
+	"iter"
 	"math/bits"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // A page holds every measure of pageLanes consecutive sums, each measure at one bit width. A read of one lane or one
@@ -42,14 +44,6 @@ func (a *pageArray) findPage(index int) []byte {
 	return a.data[start:end]
 }
 
-// prefetchPages starts to load pageCount pages from index on into the processor's cache.
-func (a *pageArray) prefetchPages(index, pageCount int) {
-	start, end := binary.LittleEndian.Uint32(a.data[4*index:]), binary.LittleEndian.Uint32(a.data[4*(index+pageCount):])
-	if start < end && int(end) <= len(a.data) {
-		prefetchLines(a.data[start:end])
-	}
-}
-
 // page is the verified content of a page, without its checksum.
 type page []byte
 
@@ -72,18 +66,30 @@ func readField(fields []byte, lane, width int) int64 {
 	return int64(binary.LittleEndian.Uint64(fields[bit>>3:bit>>3+8]) >> (bit & 7) & (1<<width - 1))
 }
 
-// addLane adds one lane, without the measures in omitted, to output at index.
-func (p page) addLane(output *Vector, index, lane int, omitted block.MeasureSet, sign int64) {
-	if len(p) < pageHeaderSize || lane >= 8*int(p[0]) {
-		return
-	}
-	start := pageHeaderSize
-	for measure, code := range p[1:pageHeaderSize] {
-		width, bias := decodeWidth(code)
-		if sums := output.Sums[measure]; sums != nil && width != 0 && !omitted.Has(measure) {
-			sums[index] += sign * (readField(p[start:], lane, width) - bias)
+// measureFields is the part of a page that holds one measure, and the sums that it is added to.
+type measureFields struct {
+	measure cell.Measure
+	sums    []int64
+	data    []byte
+	width   int
+	bias    int64
+}
+
+func (f *measureFields) getLane(lane int) int64 { return readField(f.data, lane, f.width) - f.bias }
+
+// iterateMeasures yields those of output's measures that are not all zero in p, which has a header.
+func (p page) iterateMeasures(output *Vector) iter.Seq[measureFields] {
+	return func(yield func(measureFields) bool) {
+		start, next := pageHeaderSize, 0
+		for _, measure := range output.measures {
+			for ; next < measure; next++ {
+				start += int(p[1+next]&^biasedFlag) * int(p[0])
+			}
+			width, bias := decodeWidth(p[1+measure])
+			if width != 0 && !yield(measureFields{measure, output.Sums[measure], p[start:], width, bias}) {
+				return
+			}
 		}
-		start += width * int(p[0])
 	}
 }
 
@@ -92,13 +98,8 @@ func (p page) addLanes(output *Vector, index int, sign int64) {
 	if len(p) < pageHeaderSize {
 		return
 	}
-	start := pageHeaderSize
-	for measure, code := range p[1:pageHeaderSize] {
-		width, bias := decodeWidth(code)
-		if sums := output.Sums[measure]; sums != nil && width != 0 {
-			addFields(sums[index:index+8*int(p[0])], p[start:], width, bias, sign)
-		}
-		start += width * int(p[0])
+	for fields := range p.iterateMeasures(output) {
+		addFields(fields.sums[index:index+8*int(p[0])], fields.data, fields.width, fields.bias, sign)
 	}
 }
 

@@ -37,7 +37,8 @@ func TestEveryWidthRoundTripsInEveryKernel(t *testing.T) {
 			for _, sign := range []int64{1, -1, 1} {
 				content.addLanes(&whole, 0, sign)
 				for lane := range pageLanes {
-					content.addLane(&single, lane, lane, 0, sign)
+					lanes := laneTargets{added: 1 << lane, stride: 1, positions: ascendingPositions}
+					content.addSingleLanes(&single, &lanes, &columnTerm{}, sign)
 				}
 			}
 			if !isValid || !slices.Equal(whole.buffer, input.buffer) || !slices.Equal(single.buffer, input.buffer) {

@@ -2,93 +2,103 @@ package sums
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// addStoredDays adds the base's rows of stores[index] for each of days. The period starts at day firstDay of the
-// source.
+// addStoredDays adds the base's rows of stores[index] for each of days. It may modify stores. The period starts at day
+// firstDay of the source.
 func (r *Reader) addStoredDays(stores *[PeriodDays]Bitmap, days daySet, firstDay cell.Day, sign int64) {
-	b, c := r.base, r.newCover()
-	// setWeights holds the factor of each set's row of each day. They are read together at the end.
-	var setWeights [1 + MaxClasses][PeriodDays]int8
-	addCover := func(days daySet, lane int, weight int8) {
-		for sets := c.sets; sets != 0; sets &= sets - 1 {
-			for remaining := days; remaining != 0; remaining &= remaining - 1 {
-				setWeights[bits.TrailingZeros8(sets)][remaining.getFirst()] += weight
-			}
+	b, x := r.base, r.base.exceptions.Load()
+	// The sets' days and the exceptions are collected by side, and read together at the end.
+	var setDays [2][1 + MaxClasses]daySet
+	var lanes [2]exceptionLanes
+	for remaining := days; remaining != 0; remaining &= remaining - 1 {
+		index := remaining.getFirst()
+		if x.takeAll(&lanes[0], index, stores[index].setIntersection(stores[index], b.DayStores[index])) {
+			days &^= 1 << index
 		}
-		var buffer [PeriodDays]signedTable
-		r.addStoreRows(b.appendTables(buffer[:0], days, sign*int64(weight)), &c, lane)
 	}
-	// usual has the stores that most days select. They are read from the period's total, and each day adds its difference.
-	usual, difference := r.bitmaps.allocate(), r.bitmaps.allocate()
-	first, last := days.getFirst(), bits.Len16(uint16(days))-1
-	if days.count() > 2 {
+	c, difference := r.newCover(), r.bitmaps.allocate()
+	usual := r.findUsualStores(stores, days)
+	r.addStoresOnDays(usual, days, firstDay, sign)
+	for ; days != 0; days &= days - 1 {
+		index := days.getFirst()
+		for side, operands := range [...][2]Bitmap{{stores[index], usual}, {usual, stores[index]}} {
+			if difference.setDifference(operands[0], operands[1]).isEmpty() {
+				continue
+			}
+			r.coverStores(&c, r.period.classes, difference, b.DayStores[index])
+			for sets := c.sets; sets != 0; sets &= sets - 1 {
+				setDays[side][bits.TrailingZeros8(sets)] |= 1 << index
+			}
+			if x != nil && side == 0 { // The other side could name a lane a second time.
+				x.moveStores(&lanes[0], index, c.added)
+				x.moveStores(&lanes[1], index, c.subtracted)
+			}
+			tables := [...]signedTable{{b.Tables[index], sign * int64(1-2*side), r.period, b}}
+			r.queueStoreRows(tables[:], &c, r.getDayLane(firstDay+cell.Day(index)))
+		}
+	}
+	for set := range b.countSets() {
+		added, subtracted := setDays[0][set], setDays[1][set]
+		r.addSetDays(set, added&^subtracted, subtracted&^added, firstDay, sign)
+	}
+	r.addExceptions(x, lanes[0], firstDay, sign)
+	r.addExceptions(x, lanes[1], firstDay, -sign)
+}
+
+// findUsualStores returns the stores that most of days select. Reading those from the period's total leaves each day
+// only its difference. Under ByDay each day has its own lane, so that would save nothing.
+func (r *Reader) findUsualStores(stores *[PeriodDays]Bitmap, days daySet) Bitmap {
+	usual := r.bitmaps.allocate()
+	if days.count() > 2 && r.axis != ByDay {
+		first, last := days.getFirst(), bits.Len16(uint16(days))-1
 		x, y, z := stores[first], stores[(days>>((first+last)/2)).getFirst()+(first+last)/2], stores[last]
 		for word := range usual {
 			usual[word] = x[word]&y[word] | y[word]&z[word] | x[word]&z[word]
 		}
 	}
-	hasUsual := !usual.isEmpty()
-	if hasUsual {
-		r.coverStores(&c, r.period.classes, usual, b.Stores)
-		hasUsual = r.axis != ByDay || c.added.isEmpty() && c.subtracted.isEmpty()
-		if hasUsual {
-			addCover(days, 0, 1)
-		} else {
-			clear(usual) // Single stores go to another lane on each day.
-		}
-	}
-	for remaining := days; remaining != 0; remaining &= remaining - 1 {
-		index := remaining.getFirst()
-		if hasUsual && slices.Equal(stores[index], usual) {
-			continue
-		}
-		lane := r.getDayLane(firstDay + cell.Day(index))
-		if !difference.setDifference(stores[index], usual).isEmpty() {
-			r.coverStores(&c, r.period.classes, difference, b.DayStores[index])
-			addCover(1<<index, lane, 1)
-		}
-		if hasUsual && !difference.setDifference(usual, stores[index]).isEmpty() {
-			r.coverStores(&c, r.period.classes, difference, b.DayStores[index])
-			addCover(1<<index, lane, -1)
-		}
-	}
-	for set := range b.countSets() {
-		for weights := &setWeights[set]; *weights != [PeriodDays]int8{}; {
-			added, subtracted := takeWeights(weights)
-			r.addSetDays(set, added, subtracted, firstDay, sign)
-		}
-	}
+	return usual
 }
 
-// takeWeights moves each weight one step toward zero, and returns the days of the positive and the negative ones.
-func takeWeights(weights *[PeriodDays]int8) (positive, negative daySet) {
-	for index, weight := range weights {
-		if weight > 0 {
-			weights[index], positive = weight-1, positive|1<<index
-		} else if weight < 0 {
-			weights[index], negative = weight+1, negative|1<<index
-		}
+// addStoresOnDays adds the base's rows of the same stores on each of days.
+func (r *Reader) addStoresOnDays(stores Bitmap, days daySet, firstDay cell.Day, sign int64) {
+	if days == 0 || stores.isEmpty() {
+		return
 	}
-	return positive, negative
+	b, c := r.base, r.newCover()
+	r.coverStores(&c, r.period.classes, stores, b.Stores)
+	for sets := c.sets; sets != 0; sets &= sets - 1 {
+		r.addSetDays(bits.TrailingZeros8(sets), days, 0, firstDay, sign)
+	}
+	for c.hasSingleStores() && days != 0 {
+		laneDays := days
+		if r.axis == ByDay {
+			laneDays &= -laneDays
+		}
+		r.tables = r.appendTables(r.tables[:0], laneDays, sign)
+		r.queueStoreRows(r.tables, &c, r.getDayLane(firstDay+cell.Day(days.getFirst())))
+		days &^= laneDays
+	}
 }
 
 // addSetDays adds and subtracts days of one set, from its rows or from its series, whichever reads fewer pages.
 func (r *Reader) addSetDays(set int, added, subtracted daySet, firstDay cell.Day, sign int64) {
+	if added|subtracted == 0 {
+		return
+	}
 	b, width := r.base, r.columns.Width
-	plan := r.getPlan(b.Columns)
-	var buffer [PeriodDays]signedTable
-	tables := b.appendTables(b.appendTables(buffer[:0], added, sign), subtracted, -sign)
-	if r.axis == ByDay {
-		tables = buffer[:(added | subtracted).count()]
+	plan, rowCount := r.getPlan(b.Columns), (added | subtracted).count()
+	if r.axis != ByDay {
+		r.tables = r.appendTables(r.appendTables(r.tables[:0], added, sign), subtracted, -sign)
+		rowCount = len(r.tables)
 	}
 	switch {
-	case len(tables)*len(plan.pages) > len(plan.terms):
-		lanes := laneTargets{uint64(added), uint64(subtracted), r.getDayLane(firstDay) * width, r.getDayLane(1) * width, nil}
-		r.addColumns(&b.pages, []signedPage{{b.SeriesPage + set*b.Columns.getCount(), sign}}, plan, &lanes)
+	case rowCount*len(plan.pages) > len(plan.terms):
+		first, stride := r.getDayLane(firstDay)*width, r.getDayLane(1)*width
+		lanes := laneTargets{uint64(added), uint64(subtracted), first, stride, ascendingPositions}
+		r.queueColumns(&b.pages, []signedPage{{b.SeriesPage + set*b.Columns.getCount(), sign}}, plan, &lanes)
 	case r.axis == ByDay:
 		for days := added | subtracted; days != 0; days &= days - 1 {
 			index := days.getFirst()
@@ -96,19 +106,20 @@ func (r *Reader) addSetDays(set int, added, subtracted daySet, firstDay cell.Day
 			r.queueRow(&b.pages, b.getRowPage(b.Tables[index], set), plan, firstIndex, sign*int64(1-2*int(subtracted>>index&1)))
 		}
 	default:
-		for _, t := range tables {
+		for _, t := range r.tables {
 			r.queueRow(&b.pages, b.getRowPage(t.table, set), plan, 0, t.sign)
 		}
 	}
 }
 
-// appendTables appends the fewest tables that sum to days, which are stored.
-func (b *base) appendTables(tables []signedTable, days daySet, sign int64) []signedTable {
+// appendTables appends the fewest tables of r.base that sum to days, which are stored.
+func (r *Reader) appendTables(tables []signedTable, days daySet, sign int64) []signedTable {
+	b := r.base
 	if others := b.StoredDays &^ days; others.count()+1 < days.count() {
-		tables, days, sign = append(tables, signedTable{b.Total, sign}), others, -sign
+		tables, days, sign = append(tables, signedTable{b.Total, sign, r.period, b}), others, -sign
 	}
 	for ; days != 0; days &= days - 1 {
-		tables = append(tables, signedTable{b.Tables[days.getFirst()], sign})
+		tables = append(tables, signedTable{b.Tables[days.getFirst()], sign, r.period, b})
 	}
 	return tables
 }

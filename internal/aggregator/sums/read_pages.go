@@ -1,77 +1,216 @@
 package sums
 
-// Pages are scattered over gigabytes, so a read's time is that of its cache misses. They are therefore located
-// together, then prefetched together, and only then verified and decoded.
+import (
+	"math/bits"
+)
 
-// queueLength is about the number of cache misses that a core can have in flight.
-const queueLength = 24
+// Pages are scattered over gigabytes, so a read's time is that of its cache misses: one for a page's entry in the
+// directory, and then those of its bytes. All pages of a read, of whichever period, therefore pass through a pipeline
+// that has the misses of several in flight while it decodes an earlier one.
+const (
+	// stageLength is the number of pages between two stages.
+	stageLength = 8
+	// pipelineLength is a power of two that holds both stages.
+	pipelineLength = 4 * stageLength
+)
 
-// queuedPage is a read of one page by row.
-type queuedPage struct {
-	pages             *pageArray
-	read              *pageRead
-	data              []byte
-	index, firstIndex int
-	sign              int64
+// pipeline is a ring of reads. Those from decoded to located are being fetched, and the rest await their directory.
+type pipeline struct {
+	reads                    [pipelineLength]pageRequest
+	decoded, located, queued uint
+	// touched is the period of the page that was last accessed, which is to blame for a fault.
+	touched *period
+	// scratch sums the pages by column that go to the same lanes, while isSumming is set.
+	scratch   Vector
+	isSumming bool
+}
+
+// pageRequest is a read of one page, by row if row is not nil, and otherwise by column.
+type pageRequest struct {
+	pages  *pageArray
+	period *period
+	index  int
+	sign   int64
+	data   []byte
+	row    *pageRead
+	// lanes.first is where the output starts, also for a read by row.
+	lanes laneTargets
+	term  *columnTerm
+	// isContinued means that the next request has the same term and lanes.
+	isContinued bool
+}
+
+// laneTargets says which lanes of a page by column are added and subtracted. The row of lane l starts at the output's
+// index first + stride*positions[l].
+type laneTargets struct {
+	added, subtracted uint64
+	first, stride     int
+	positions         *lanePositions
+}
+
+type lanePositions [pageLanes]uint16
+
+func newLanePositions(getPosition func(lane int) int) *lanePositions {
+	var positions lanePositions
+	for lane := range positions {
+		positions[lane] = uint16(getPosition(lane))
+	}
+	return &positions
+}
+
+var ascendingPositions = newLanePositions(func(lane int) int { return lane })
+
+func (t *laneTargets) getFirstIndex(lane int) int {
+	return t.first + t.stride*int(t.positions[lane&(pageLanes-1)])
+}
+
+// queuePage returns the request of a page of r.period. The caller completes it before the next call.
+func (r *Reader) queuePage(pages *pageArray, index int, sign int64) *pageRequest {
+	if r.queued-r.located >= stageLength {
+		r.locatePage()
+	}
+	if r.located-r.decoded > stageLength {
+		r.decodePage()
+	}
+	prefetchLines(pages.data[4*index:][:8])
+	request := &r.reads[r.queued%pipelineLength]
+	request.pages, request.period, request.index, request.sign, request.row = pages, r.period, index, sign, nil
+	r.queued++
+	return request
 }
 
 func (r *Reader) queueRow(pages *pageArray, firstPage int, plan *readPlan, firstIndex int, sign int64) {
 	for position := range plan.pages {
-		read := &plan.pages[position]
-		prefetchLines(pages.data[4*(firstPage+read.page):][:8])
-		r.queue = append(r.queue, queuedPage{pages, read, nil, firstPage + read.page, firstIndex, sign})
-	}
-	if len(r.queue) >= queueLength {
-		r.flushQueue()
+		request := r.queuePage(pages, firstPage+plan.pages[position].page, sign)
+		request.row, request.lanes.first = &plan.pages[position], firstIndex
 	}
 }
 
-func (r *Reader) flushQueue() {
-	for position := range r.queue {
-		queued := &r.queue[position]
-		queued.data = queued.pages.findPage(queued.index)
-		prefetchLines(queued.data)
-	}
-	for position := range r.queue {
-		queued := &r.queue[position]
-		content := r.verifyPage(queued.pages, queued.data, queued.index)
-		content.addColumns(r.output, queued.firstIndex, queued.read, queued.sign)
-	}
-	r.queue = r.queue[:0]
+// signedPage is a page of some period, with the sign to add it with.
+type signedPage struct {
+	index int
+	sign  int64
 }
 
-// readPages appends the verified content of each of pages.
-func (r *Reader) readPages(contents []page, array *pageArray, pages []signedPage) []page {
-	for _, p := range pages {
-		contents = append(contents, array.findPage(p.index))
+// queueColumns adds lanes of each of plan's columns, in pages that are one to a column from each of firstPages on.
+func (r *Reader) queueColumns(pages *pageArray, firstPages []signedPage, plan *readPlan, lanes *laneTargets) {
+	for position := 0; position < len(plan.terms) && lanes.added|lanes.subtracted != 0; position++ {
+		term := &plan.terms[position]
+		for index, first := range firstPages {
+			request := r.queuePage(pages, first.index+int(term.stored), first.sign)
+			request.term, request.lanes, request.isContinued = term, *lanes, index+1 < len(firstPages)
+		}
 	}
-	for _, data := range contents {
-		prefetchLines(data)
-	}
-	for position, p := range pages {
-		contents[position] = r.verifyPage(array, contents[position], p.index)
-	}
-	return contents
 }
 
-// verifyPage returns the content of a page, or an empty one after recording its damage.
-func (r *Reader) verifyPage(pages *pageArray, data []byte, index int) page {
-	content, isValid := pages.verifyPage(data, index)
-	if isValid {
-		return content
+func (r *Reader) drainPipeline() {
+	for r.located < r.queued {
+		r.locatePage()
 	}
-	if r.err == nil {
-		r.err = r.shard.reportDamage(r.period)
+	for r.decoded < r.queued {
+		r.decodePage()
 	}
-	return nil
+}
+
+func (r *Reader) locatePage() {
+	request := &r.reads[r.located%pipelineLength]
+	r.touched = request.period
+	request.data = request.pages.findPage(request.index)
+	prefetchLines(request.data)
+	r.located++
+}
+
+// decodePage adds the oldest page to the output. It records the damage of a page, and adds nothing for it.
+func (r *Reader) decodePage() {
+	request := &r.reads[r.decoded%pipelineLength]
+	r.decoded++
+	r.touched = request.period
+	content, isValid := request.pages.verifyPage(request.data, request.index)
+	switch {
+	case !isValid && r.err == nil:
+		r.err = r.shard.reportDamage(request.period)
+	case !isValid:
+	case request.row != nil:
+		content.addColumns(r.output, request.lanes.first, request.row, request.sign)
+	default:
+		r.addColumnPage(content, request)
+	}
 }
 
 // addColumns adds the part of a row that is in p, which is the page of read.
 func (p page) addColumns(output *Vector, firstIndex int, read *pageRead, sign int64) {
+	if len(p) < pageHeaderSize {
+		return
+	}
 	if read.firstIndex >= 0 {
 		p.addLanes(output, firstIndex+read.firstIndex, sign)
 	}
-	for _, term := range read.terms {
-		p.addLane(output, firstIndex+int(term.index), int(term.stored%pageLanes), term.omitted, sign*int64(term.sign))
+	if len(read.terms) == 0 {
+		return
 	}
+	for fields := range p.iterateMeasures(output) {
+		sums := fields.sums[firstIndex:]
+		for _, term := range read.terms {
+			if lane := int(term.stored % pageLanes); lane < 8*int(p[0]) && !term.omitted.Has(fields.measure) {
+				sums[term.index] += sign * int64(term.sign) * fields.getLane(lane)
+			}
+		}
+	}
+}
+
+// maxSingleLanes is the number of a page's lanes up to which decoding each is faster than decoding all.
+const maxSingleLanes = 8
+
+func (r *Reader) addColumnPage(content page, request *pageRequest) {
+	lanes, term := &request.lanes, request.term
+	sign := request.sign * int64(term.sign)
+	if bits.OnesCount64(lanes.added|lanes.subtracted) <= maxSingleLanes {
+		content.addSingleLanes(r.output, lanes, term, sign)
+		return
+	}
+	if !r.isSumming {
+		r.scratch.Reset(r.output.set&^term.omitted, pageLanes)
+	}
+	content.addLanes(&r.scratch, 0, sign)
+	r.isSumming = request.isContinued
+	for index := 0; index < len(r.scratch.measures) && !r.isSumming; index++ {
+		measure := r.scratch.measures[index]
+		lanes.scatter(r.output.Sums[measure][term.index:], (*[pageLanes]int64)(r.scratch.Sums[measure]))
+	}
+}
+
+func (p page) addSingleLanes(output *Vector, lanes *laneTargets, term *columnTerm, sign int64) {
+	if len(p) < pageHeaderSize {
+		return
+	}
+	stored := (lanes.added | lanes.subtracted) & (1<<(8*p[0]) - 1)
+	for fields := range p.iterateMeasures(output) {
+		sums := fields.sums[term.index:]
+		for selected := stored; selected != 0 && !term.omitted.Has(fields.measure); selected &= selected - 1 {
+			lane := bits.TrailingZeros64(selected)
+			sums[lanes.getFirstIndex(lane)] += sign * (1 - 2*int64(lanes.subtracted>>lane&1)) * fields.getLane(lane)
+		}
+	}
+}
+
+func (t *laneTargets) scatter(output []int64, values *[pageLanes]int64) {
+	if t.stride == 0 {
+		output[t.first] += sumLanes(values, t.added) - sumLanes(values, t.subtracted)
+		return
+	}
+	for lanes := t.added; lanes != 0; lanes &= lanes - 1 {
+		lane := bits.TrailingZeros64(lanes) & (pageLanes - 1)
+		output[t.getFirstIndex(lane)] += values[lane]
+	}
+	for lanes := t.subtracted; lanes != 0; lanes &= lanes - 1 {
+		lane := bits.TrailingZeros64(lanes) & (pageLanes - 1)
+		output[t.getFirstIndex(lane)] -= values[lane]
+	}
+}
+
+func sumLanes(values *[pageLanes]int64, selected uint64) (sum int64) {
+	for ; selected != 0; selected &= selected - 1 {
+		sum += values[bits.TrailingZeros64(selected)&(pageLanes-1)]
+	}
+	return sum
 }

@@ -121,19 +121,14 @@ func (r *Reader) addStoredSlots(dayIndex int, slots block.SlotSet, c *cover, lan
 		for side, stores := range [...]Bitmap{c.added, c.subtracted} {
 			for store := range stores.IterateStores {
 				lanes.first = r.getFirstIndex(lane, store)
-				r.addColumns(&b.pages, []signedPage{{hours.getStorePage(b, store), sign * int64(1-2*side)}}, plan, &lanes)
+				r.queueColumns(&b.pages, []signedPage{{hours.getStorePage(b, store), sign * int64(1-2*side)}}, plan, &lanes)
 			}
 		}
 		return
 	}
-	var buffer [PeriodDays]signedTable
-	tables := buffer[:0]
 	for ; isDetailed && slots != 0; slots &= slots - 1 {
-		tables = append(tables, signedTable{b.BySlot[dayIndex][slots.GetFirst()], sign})
-		if r.axis == BySlot || len(tables) == len(buffer) || slots&(slots-1) == 0 {
-			r.addStoreRows(tables, c, r.getSlotLane(lane, slots.GetFirst()))
-			tables = tables[:0]
-		}
+		tables := [...]signedTable{{b.BySlot[dayIndex][slots.GetFirst()], sign, r.period, b}}
+		r.queueStoreRows(tables[:], c, r.getSlotLane(lane, slots.GetFirst()))
 	}
 }
 
@@ -157,24 +152,19 @@ func (r *Reader) queueSetHours(firstPage signedPage, requested, stored block.Slo
 func (r *Reader) flushSetHours() {
 	if q := &r.setHours; len(q.firstPages) > 0 {
 		lanes := r.newHourTargets(q.stored, q.lane)
-		r.addColumns(&r.base.pages, q.firstPages, r.getPlan(r.base.Columns), &lanes)
+		r.queueColumns(&r.base.pages, q.firstPages, r.getPlan(r.base.Columns), &lanes)
 		q.firstPages, q.stored = q.firstPages[:0], 0
 	}
 }
 
 // newHourTargets returns the targets of slots in a page of a hoursTable.
 func (r *Reader) newHourTargets(slots block.SlotSet, lane int) laneTargets {
-	targets := laneTargets{added: uint64(slots&block.HourSlots<<1 | slots>>cell.NoSlot), first: lane * r.columns.Width}
-	if r.axis != BySlot {
-		return targets
-	}
-	targets.firstIndexes = &r.hourIndexes
-	for slot := 0; slot < SlotCount && r.hourWidth != r.columns.Width; slot++ {
-		r.hourIndexes[getHoursLane(slot)] = int32(slot * r.columns.Width)
-	}
-	r.hourWidth = r.columns.Width
-	return targets
+	added, width := uint64(slots&block.HourSlots<<1|slots>>cell.NoSlot), r.columns.Width
+	return laneTargets{added: added, first: lane * width, stride: r.getSlotLane(0, 1) * width, positions: hourPositions}
 }
+
+// hourPositions is the inverse of getHoursLane.
+var hourPositions = newLanePositions(func(lane int) int { return (lane + SlotCount - 1) % SlotCount })
 
 func (r *Reader) getSlotLane(lane, slot int) int {
 	if r.axis == BySlot {

@@ -1,7 +1,7 @@
 package sums
 
 import (
-	"runtime"
+	"cmp"
 	"sync"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -72,14 +72,13 @@ type Reader struct {
 	// err is the read's first failure, after which its output is invalid.
 	err error
 
-	bitmaps  bitmapStack
-	queue    []queuedPage
-	setHours setHoursQueue
-	scratch  Vector
-	// hourIndexes holds the output index of each lane of a hoursTable under BySlot, for lists of hourWidth.
-	hourIndexes [pageLanes]int32
-	hourWidth   int
-	cells       cellReader
+	pipeline
+	bitmaps   bitmapStack
+	storeRows storeRows
+	setHours  setHoursQueue
+	cells     cellReader
+	// tables is a buffer for appendTables.
+	tables []signedTable
 }
 
 var readerPool = sync.Pool{New: func() any { return new(Reader) }}
@@ -94,15 +93,21 @@ func NewReader(checkLimits func() error) *Reader {
 
 // Close recycles the reader's buffers.
 func (r *Reader) Close() {
-	clear(r.queue[:cap(r.queue)])
-	*r = Reader{bitmaps: r.bitmaps, queue: r.queue[:0], setHours: r.setHours, scratch: r.scratch, cells: r.cells}
+	clear(r.tables[:cap(r.tables)])
+	clear(r.storeRows.tables)
+	*r = Reader{
+		pipeline: pipeline{scratch: r.scratch}, bitmaps: r.bitmaps, storeRows: r.storeRows, setHours: r.setHours,
+		cells: r.cells, tables: r.tables,
+	}
 	r.cells.reader, r.cells.pending = block.CellReader{}, cellScan{}
 	readerPool.Put(r)
 }
 
 func (r *Reader) startRead(output *Vector, stores Bitmap, columns *ColumnList, axis Axis) {
 	r.bitmaps.size, r.bitmaps.wordCount = 0, countWords(len(r.Schema.Stores))
-	r.output, r.axis, r.err, r.queue = output, axis, nil, r.queue[:0]
+	r.output, r.axis, r.err = output, axis, nil
+	r.decoded, r.located, r.isSumming = r.queued, r.queued, false
+	r.storeRows = storeRows{tables: r.storeRows.tables[:0], stores: r.newCover()}
 	r.setHours, r.cells.pending = setHoursQueue{firstPages: r.setHours.firstPages[:0]}, cellScan{}
 	r.stores = r.bitmaps.allocate().setDifference(stores, r.hidden)
 	if r.columns != columns {
@@ -126,47 +131,60 @@ func (r *Reader) Add(output *Vector, source Source, stores Bitmap, columns *Colu
 	if days.First > days.Last || r.stores.isEmpty() {
 		return nil
 	}
-	for _, p := range r.listPeriods(days) {
-		r.period = p
-		r.base, r.err = p.base.get()
-		if r.err != nil {
-			break
+	r.finishRead(func() {
+		for _, r.period = range r.listPeriods(days) {
+			if r.err == nil {
+				r.base, r.err = r.period.base.get()
+			}
+			if r.err == nil {
+				r.addPeriod(&source, days)
+				r.err = cmp.Or(r.err, r.checkLimits())
+			}
 		}
-		if vfs.CatchFault(func() error { r.addPeriod(&source, days); return nil }) != nil {
-			r.err = r.shard.reportDamage(p)
-		}
-		runtime.KeepAlive(r.base)
-		if r.err == nil {
-			r.err = r.checkLimits()
-		}
-		if r.err != nil {
-			break
-		}
-	}
+	})
 	return r.err
+}
+
+// finishRead calls queuePages, and then adds all that it has deferred to the output.
+func (r *Reader) finishRead(queuePages func()) {
+	fault := vfs.CatchFault(func() error {
+		queuePages()
+		r.flushStoreRows()
+		r.drainPipeline()
+		return nil
+	})
+	if fault != nil {
+		r.err = r.shard.reportDamage(r.touched)
+	}
 }
 
 // addPeriod adds the part of source that is in r.period. days are those of its cells.
 func (r *Reader) addPeriod(source *Source, days cell.DayRange) {
-	defer r.bitmaps.restore(r.bitmaps.size)
-	p, firstDay := r.period, r.period.first+source.getShift()-source.Days.First
+	p, bitmapsSize := r.period, r.bitmaps.size
 	first, last := int(max(days.First-p.first, 0)), int(min(days.Last-p.first, PeriodDays-1))
-	inRange := daySet(1<<(last+1) - 1<<first)
-	if r.axis == BySlot {
+	if inRange := daySet(1<<(last+1) - 1<<first); r.axis == BySlot {
 		r.addHours(source, inRange)
+	} else {
+		r.addDays(source, inRange&r.base.StoredDays, inRange&p.changedDays)
+	}
+	r.flushSetHours()
+	r.flushCells()
+	r.bitmaps.restore(bitmapsSize)
+}
+
+// addDays is addPeriod for the days that have sums in the base, and those that have an overlay.
+func (r *Reader) addDays(source *Source, storedDays, changedDays daySet) {
+	p, firstDay := r.period, r.period.first+source.getShift()-source.Days.First
+	if source.Kind == Everything {
+		r.addStoresOnDays(r.stores, storedDays, firstDay, source.Sign)
+		for ; changedDays != 0; changedDays &= changedDays - 1 {
+			index := changedDays.getFirst()
+			r.addOverlayDay(&p.days[index], r.stores, r.getDayLane(firstDay+cell.Day(index)), source.Sign)
+		}
 		return
 	}
-	storedDays := inRange & r.base.StoredDays
-	if source.Kind == Missing || source.Kind == Unpaired {
-		if selection := source.Comparison.getExceptions(p, r.base, source); selection.index != nil {
-			lanes := selection.index.selectDays(first, last)
-			Bitmap(lanes[:]).setIntersection(lanes[:], selection.lanes[:])
-			r.addExceptions(selection.index, lanes, firstDay, source.Sign)
-			storedDays &^= selection.days
-		}
-	}
 	var wholeDays [PeriodDays]Bitmap
-	for remaining := storedDays | inRange&p.changedDays; remaining != 0; remaining &= remaining - 1 {
+	for remaining := storedDays | changedDays; remaining != 0; remaining &= remaining - 1 {
 		index := remaining.getFirst()
 		lane, sign := r.getDayLane(firstDay+cell.Day(index)), source.Sign
 		whole, parts := r.selectCells(source, p.first+cell.Day(index)+source.getShift())
@@ -186,22 +204,16 @@ func (r *Reader) addPeriod(source *Source, days cell.DayRange) {
 		if len(parts) > 0 {
 			r.addSlots(index, parts, lane, sign)
 		}
-		if p.changedDays.has(index) {
+		if whole.isEmpty() {
+			storedDays &^= 1 << index
+		} else if changedDays.has(index) {
 			r.addOverlayDay(&p.days[index], whole, lane, source.Sign)
 		}
 		wholeDays[index] = whole
 	}
-	if storedDays != 0 && source.Kind != Undated && source.Kind != PairedUndated {
+	if storedDays != 0 {
 		r.addStoredDays(&wholeDays, storedDays, firstDay, source.Sign)
 	}
-	r.flushPeriod()
-}
-
-// flushPeriod adds all that the read of r.period has deferred.
-func (r *Reader) flushPeriod() {
-	r.flushQueue()
-	r.flushSetHours()
-	r.flushCells()
 }
 
 // addHours is addPeriod under BySlot.
@@ -213,7 +225,6 @@ func (r *Reader) addHours(source *Source, days daySet) {
 		}
 		r.addSlots(days.getFirst(), append(parts, slotStores{block.AllSlots, whole}), 0, source.Sign)
 	}
-	r.flushPeriod()
 }
 
 // selectCells returns the stores of which source has the whole of a day, and those of which it has some slots. For

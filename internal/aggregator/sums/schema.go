@@ -2,6 +2,7 @@ package sums
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -41,6 +42,12 @@ type cover struct {
 	// sets has bit 0 for the whole shard, and bit 1+i for class i.
 	sets              uint8
 	added, subtracted Bitmap
+}
+
+func (c *cover) hasSingleStores() bool { return !c.added.isEmpty() || !c.subtracted.isEmpty() }
+
+func (c *cover) hasSameSingleStores(other *cover) bool {
+	return slices.Equal(c.added, other.added) && slices.Equal(c.subtracted, other.subtracted)
 }
 
 // findCover sets c, whose bitmaps have their length, to the cover of stores with the fewest rows. Stores outside
