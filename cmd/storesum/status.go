@@ -29,7 +29,12 @@ func init() {
 		if err != nil {
 			return err
 		}
+		catalog, err := access.ReadCatalog()
+		if err != nil {
+			return err
+		}
 		report, table := nodes.GetStatus(command.Context()), command.OutOrStdout()
+		report.ChainRevision = catalog.Revision
 		if *isJSON {
 			table = io.Discard
 			err = printIndentedJSON(command, report)

@@ -81,6 +81,18 @@ func (s *gatewaySession) canSync() bool {
 var errFirstRelease = status.Error(codes.FailedPrecondition,
 	"this aggregator does not sync with a gateway of the first release; upgrade the gateway, which keeps recording")
 
+// checkCatalogRevision refuses a gateway that has a newer catalog than a node that has only its bundle's. After the loss
+// of every disk, that catalog can lack revocations, so the node takes no cells that a revoked token could read. A
+// catalog has no signature, so the gateway's revision affects nothing but its own session.
+func (s *gatewaySession) checkCatalogRevision() error {
+	revision, gatewayRevision := s.node.GetCatalog().Revision, s.hello.Load().GetHello()
+	if gatewayRevision <= revision || revision > s.node.config.Bundle.Catalog.Revision {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "aggregator %s has chain revision %d from its bundle, and the gateway "+
+		"has %d; run storesum cluster apply", s.node.GetID(), revision, gatewayRevision)
+}
+
 func (s *gatewaySession) receiveRequests() error {
 	n := s.node
 	defer s.presence.Close()
@@ -98,6 +110,9 @@ func (s *gatewaySession) receiveRequests() error {
 		}
 		if !s.canSync() {
 			return errFirstRelease
+		}
+		if err := s.checkCatalogRevision(); err != nil {
+			return err
 		}
 		s.startPendingTimer(request.RequestId)
 		n.queueGatewayUpdate(func() {

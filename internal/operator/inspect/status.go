@@ -73,6 +73,8 @@ type StatusReport struct {
 	// StoreList is nil if no aggregator supplied it.
 	*client.StoreList
 	StoresError string `json:"stores_error,omitempty"`
+	// ChainRevision is the output directory's, or 0.
+	ChainRevision uint64 `json:"-"`
 }
 
 // GetStatus asks every node for its status.
@@ -147,7 +149,7 @@ func (r *StatusReport) WriteTable(writer io.Writer) (unhealthyCount int) {
 	for _, node := range r.Aggregators {
 		var status aggregatorStatus
 		if json.Unmarshal(node.Status, &status) == nil {
-			status.writeWarnings(writer)
+			status.writeWarnings(writer, r.ChainRevision)
 		}
 	}
 	writeSection("URL\tSTORE\tCONNECTED\tVERSION\tACKED", r.Gateways, describeGateway)
@@ -211,7 +213,11 @@ func (s *aggregatorStatus) expiresWithin(duration time.Duration) bool {
 	return !s.CertificateExpiry.IsZero() && time.Until(s.CertificateExpiry) < duration
 }
 
-func (s *aggregatorStatus) writeWarnings(writer io.Writer) {
+func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64) {
+	if s.ChainRevision < chainRevision {
+		fmt.Fprintf(writer, "%s: it has chain revision %d, and the output directory has %d, so it may lack a revocation. "+
+			"Run storesum cluster apply.\n\n", s.Node, s.ChainRevision, chainRevision)
+	}
 	if len(s.WritesWaitFor) > 0 {
 		fmt.Fprintf(writer, "%s: writes wait for %s. Start it, or remove it with --lost if its disk is gone. "+
 			"Until then stores keep recording, and appear disconnected.\n\n", s.Node, strings.Join(s.WritesWaitFor, " or "))

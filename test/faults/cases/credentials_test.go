@@ -118,3 +118,52 @@ func TestRestoreKeepsRevocationsThatFollowTheBackup(t *testing.T) {
 	f.requireCommandFailure("is older than", append(backups.buildRestoreArguments(first, t.TempDir()),
 		"--catalog", filepath.Join(first.BundleDirectory, catalogfile.FileName))...)
 }
+
+func TestEmptyAggregatorsWithOldBundlesGetNoCellsUntilApply(t *testing.T) {
+	f := startFixture(t, fixtureOptions{})
+	tokenFields := strings.Fields(f.runClusterCommand("add-token", "ann"))
+	token := tokenFields[len(tokenFields)-1]
+	for _, aggregator := range f.Aggregators { // An installed bundle gets no later revision.
+		aggregator.BundleDirectory = f.copyDirectory(aggregator.BundleDirectory)
+	}
+	f.runClusterCommand("revoke-token", "ann")
+	revision := f.loadBundle(f.Aggregators[0].BundleDirectory).Catalog.Revision + 1
+	f.sellAndSync(2)
+	for _, s := range f.stores {
+		s.waitForStatus("the revocation", func(status gatewayStatus) bool { return status.ChainRevision == revision })
+	}
+
+	for _, aggregator := range f.Aggregators {
+		f.requireNoError(aggregator.Wipe())
+	}
+	f.resetMinVersions()
+	f.requireNoError(f.StartAggregators(f.ctx))
+	for _, s := range f.stores {
+		s.waitForStatus("refused", func(status gatewayStatus) bool {
+			return strings.Contains(status.SyncError, "run storesum cluster apply")
+		})
+		s.recordHours(1)
+	}
+	for _, aggregator := range f.Aggregators {
+		var result struct {
+			Status string
+			Total  client.Totals
+		}
+		f.waitUntil(func() error {
+			return f.callEndpoint(aggregator.Node, token, http.MethodPost, "/v1/query", buildQuery(), &result)
+		})
+		if result.Status != client.StatusPartial || result.Total != (client.Totals{}) {
+			t.Errorf("%s answered %+v to the revoked token, expected a partial answer without sales", aggregator.ID, result)
+		}
+	}
+	if output, _ := f.tryCommand("status", "--chain-dir", f.BundleDirectory); !strings.Contains(output, "cluster apply") {
+		t.Errorf("status does not advise cluster apply:\n%s", output)
+	}
+
+	f.applyChain()
+	f.requireOracleTotals()
+	for _, aggregator := range f.Aggregators {
+		f.requireRefusal(f.callEndpoint(aggregator.Node, token, http.MethodGet, "/v1/catalog", nil, nil),
+			http.StatusUnauthorized, client.CodeUnauthorized)
+	}
+}

@@ -115,9 +115,10 @@ func (s *store) sellDays(dayCount int) {
 
 type gatewayStatus struct {
 	client.GatewayStatus
-	IsFenced  bool         `json:"fenced"`
-	SyncError string       `json:"sync_error"`
-	Gaps      []client.Gap `json:"gaps"`
+	IsFenced      bool         `json:"fenced"`
+	ChainRevision uint64       `json:"chain_revision"`
+	SyncError     string       `json:"sync_error"`
+	Gaps          []client.Gap `json:"gaps"`
 }
 
 func (s *store) waitForStatus(description string, isExpected func(gatewayStatus) bool) (status gatewayStatus) {
