@@ -5,7 +5,7 @@ info:
   description: Any aggregator answers any query. docs/queries.md defines the semantics. Later releases may add fields.
 servers:
   - url: http://127.0.0.1:7500
-    description: Plain HTTP on a loopback address; TLS, under the chain's ca.pem, on any other.
+    description: Plain HTTP on a loopback address; TLS, under the chain's analyst-ca.pem, on any other.
 security: [{analystToken: []}, {operatorToken: []}]
 
 paths:

@@ -48,15 +48,21 @@ func createAuthority(directory, chainID string) error {
 	return a.saveRoot(&x509.Certificate{Subject: pkix.Name{CommonName: subject.RootPrefix + chainID}}, generateKey())
 }
 
-// saveRoot self-signs a root with the subject and key identifier of previous. Under the same key, either root verifies
-// each certificate that the authority signs.
-func (a *authority) saveRoot(previous *x509.Certificate, key crypto.Signer) error {
+// signRoot self-signs a root with the subject and key identifier of previous, under which a chain may have up to
+// maxIssuerCount issuers. Under the same key, either root verifies each certificate that the authority signs.
+func signRoot(previous *x509.Certificate, key crypto.Signer, maxIssuerCount int) (*x509.Certificate, error) {
 	template := &x509.Certificate{
 		Subject: previous.Subject, SubjectKeyId: previous.SubjectKeyId,
 		NotBefore: time.Unix(0, 0), NotAfter: time.Now().Add(authorityValidity),
-		IsCA: true, BasicConstraintsValid: true, MaxPathLen: 1, KeyUsage: x509.KeyUsageCertSign,
+		IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+		MaxPathLen: maxIssuerCount, MaxPathLenZero: maxIssuerCount == 0,
 	}
-	root, err := newCredential(template, key).signKey(template, key.Public())
+	return newCredential(template, key).signKey(template, key.Public())
+}
+
+// saveRoot replaces the root with one that permits issuers.
+func (a *authority) saveRoot(previous *x509.Certificate, key crypto.Signer) error {
+	root, err := signRoot(previous, key, 1)
 	if err != nil {
 		return err
 	}

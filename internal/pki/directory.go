@@ -13,6 +13,10 @@ import (
 	"github.com/storesum/storesum/internal/vfs"
 )
 
+// AnalystAuthorityFile, in the output directory, is the root for analysts. It permits no issuer, because browsers check
+// no revocation, and so would accept whatever a stolen issuer signs. No aggregator's certificate is from an issuer.
+const AnalystAuthorityFile = "analyst-ca.pem"
+
 // Directory is the operator's output directory: the catalog's single writer, the certificate authority and all
 // bundles. It is locked against other processes until Close. It is not safe for concurrent use.
 type Directory struct {
@@ -122,6 +126,15 @@ func (d *Directory) SaveAnalystToken(token string) error {
 }
 
 func (d *Directory) writeRoot() error {
+	if path := filepath.Join(d.path, AnalystAuthorityFile); isMissing(path) {
+		root, err := signRoot(d.authority.Leaf, d.authority.PrivateKey.(crypto.Signer), 0)
+		if err != nil {
+			return err
+		}
+		if err := vfs.ReplaceFile(path, encodeCertificates(root.Raw)); err != nil {
+			return err
+		}
+	}
 	return writeIfChanged(filepath.Join(d.path, AuthorityFile), encodeCertificates(d.authority.Leaf.Raw))
 }
 

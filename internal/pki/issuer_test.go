@@ -224,7 +224,7 @@ func TestFirstReleaseUpgradesToSelfRenewal(t *testing.T) {
 	issuedAt := oldStore.certificate.getCurrent().Leaf.NotBefore.Add(backdating)
 	requireNoError(t, runInit(t, chainText, output))
 	for path, content := range readTree(t, output) {
-		if strings.HasSuffix(path, ".pem") && content != before[path] {
+		if strings.HasSuffix(path, ".pem") && path != AnalystAuthorityFile && content != before[path] {
 			t.Errorf("init changed %s before the tills have a new root", path)
 		}
 	}

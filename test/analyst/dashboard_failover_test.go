@@ -1,12 +1,10 @@
 package analyst_test
 
 import (
-	"context"
-	"crypto/sha256"
 	"crypto/tls"
-	"encoding/base64"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +14,7 @@ import (
 	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
@@ -77,7 +76,7 @@ func (p *page) setLinkLatency(latency time.Duration) {
 }
 
 // startTLSAggregators gives the aggregators names under .localhost, which the browser resolves to the loopback address,
-// and starts them with TLS. It returns a tab that trusts their keys, and whose url is the first one's.
+// and starts them with TLS. It returns a tab that trusts the analysts' root, and whose url is the first one's.
 func startTLSAggregators(t *testing.T, cluster *localcluster.Cluster) *page {
 	for index, aggregator := range cluster.Aggregators {
 		_, port, _ := net.SplitHostPort(aggregator.HTTPAddress)
@@ -85,29 +84,23 @@ func startTLSAggregators(t *testing.T, cluster *localcluster.Cluster) *page {
 		aggregator.ExtraArguments = []string{"--http-listen", "0.0.0.0:" + port} // A loopback listener has no TLS.
 	}
 	requireNoError(t, cluster.RunInit(t.Context()))
-	authority, err := pki.ReadRoots(cluster.BundleDirectory + "/ca.pem")
-	requireNoError(t, err)
+	p := openTrustingPage(t, filepath.Join(cluster.BundleDirectory, pki.AnalystAuthorityFile))
 	for _, aggregator := range cluster.Aggregators {
 		requireNoError(t, aggregator.Start())
 	}
-	var keyHashes []string
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	for _, aggregator := range cluster.Aggregators {
-		config := &tls.Config{RootCAs: authority, ServerName: aggregator.ID + ".localhost"}
-		requireNoError(t, localcluster.WaitUntil(ctx, func() error {
-			connection, err := tls.Dial("tcp", aggregator.HTTPAddress, config)
-			if err != nil {
-				return err
-			}
-			hash := sha256.Sum256(connection.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo)
-			keyHashes = append(keyHashes, base64.StdEncoding.EncodeToString(hash[:]))
-			return connection.Close()
-		}))
-	}
-	p := openPage(t, chromedp.Flag("ignore-certificate-errors-spki-list", strings.Join(keyHashes, ",")))
+	p.waitUntilReadyOverTLS(cluster)
 	p.url = "https://" + cluster.Chain.Aggregators[0].HTTPAddress + "/"
 	return p
+}
+
+func (p *page) waitUntilReadyOverTLS(cluster *localcluster.Cluster) {
+	roots, err := pki.ReadRoots(filepath.Join(cluster.BundleDirectory, pki.AnalystAuthorityFile))
+	requireNoError(p.t, err)
+	for _, aggregator := range cluster.Aggregators {
+		endpoint := client.NewAggregator("https://"+aggregator.HTTPAddress, "", client.WithTLS(&tls.Config{RootCAs: roots}))
+		defer endpoint.Close()
+		requireNoError(p.t, p.waitUntil(func() error { return endpoint.Call(p.ctx, "GET", "/readyz", nil, nil) }))
+	}
 }
 
 func TestDashboardFailsOverWithTLS(t *testing.T) {
@@ -147,6 +140,19 @@ func TestDashboardFailsOverWithTLS(t *testing.T) {
 		t.Errorf("the second batch followed after %.0f ms, so no probe detected the pause", delay)
 	}
 	p.waitForText("#total-sales", "Sales 112.00")
+
+	// The page now uses one of the other two. Each is killed in turn, so one kill hits the aggregator in use.
+	cluster.Aggregators[0].Resume()
+	for index, region := range []string{"South", "North"} {
+		p.waitUntilReadyOverTLS(cluster)
+		killed := cluster.Aggregators[1+index]
+		killed.Kill()
+		p.timeRefresh(view + "&region=" + strings.ToLower(region))
+		p.waitForText("#location-path", region)
+		p.waitForText("#total-sales", "Sales 112.00")
+		requireNoError(t, killed.Start())
+	}
+	p.waitUntilReadyOverTLS(cluster)
 
 	cluster.Aggregators[0].Kill()
 	p.click("#stores-link")
