@@ -104,11 +104,15 @@ func (k *Key) pack() uint64 {
 }
 
 // UnpackKey is the inverse of Key.Pack.
-func UnpackKey(packed uint64) Key {
-	return Key{
-		Day: Day(packed >> 48), View: View(packed >> 40), Span: uint16(packed >> 24),
-		Slot: Slot(packed >> 16), Product: Product(packed),
-	}
+func UnpackKey(packed uint64) (k Key) {
+	k.unpack(packed)
+	return k
+}
+
+// unpack is UnpackKey without the copy of the key.
+func (k *Key) unpack(packed uint64) {
+	k.Day, k.View, k.Span = Day(packed>>48), View(packed>>40), uint16(packed>>24)
+	k.Slot, k.Product = Slot(packed>>16), Product(packed)
 }
 
 // Measure is an index into Values.

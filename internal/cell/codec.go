@@ -3,6 +3,7 @@ package cell
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // ErrMalformedRows reports input that AppendRows cannot have produced.
@@ -51,17 +52,16 @@ func DecodeRows(cells []Cell, day Day, input []byte) ([]Cell, error) {
 		if mask>>MeasureCount != 0 {
 			return nil, ErrMalformedRows
 		}
-		cells = append(cells, Cell{Key: UnpackKey(uint64(day)<<48 | (next + gap))})
+		cells = append(cells, Cell{})
+		c := &cells[len(cells)-1]
+		c.unpack(uint64(day)<<48 | (next + gap))
 		next += gap + 1
-		for values, measure := &cells[len(cells)-1].Values, 0; mask != 0; measure, mask = measure+1, mask>>1 {
-			if mask&1 == 0 {
-				continue
-			}
+		for ; mask != 0; mask &= mask - 1 {
 			zigzag, size := binary.Uvarint(input)
 			if size <= 0 {
 				return nil, ErrMalformedRows
 			}
-			values[measure], input = int64(zigzag>>1)^-int64(zigzag&1), input[size:]
+			c.Values[bits.TrailingZeros8(mask)], input = int64(zigzag>>1)^-int64(zigzag&1), input[size:]
 		}
 	}
 	return cells, nil

@@ -58,9 +58,7 @@ type Codec struct {
 func (c *Codec) Encode(output []byte, rows []Row, layout Layout) []byte {
 	c.table.Reset()
 	c.table.PageSize = lookupPageSize
-	var slotTotals [slotTotalCount]Values
-	sumSlots(&slotTotals, rows)
-	c.addTotals(slotTotalsRegion, slotTotals[:])
+	c.addSlotTotals(rows)
 	if layout != BySlot {
 		c.table.PageSize = scanPageSize
 		rows = c.addHours(rows)
@@ -73,7 +71,7 @@ func (c *Codec) Encode(output []byte, rows []Row, layout Layout) []byte {
 	return c.table.Finish(output)
 }
 
-func sumSlots(totals *[slotTotalCount]Values, rows []Row) {
+func (c *Codec) addSlotTotals(rows []Row) {
 	for len(rows) > 0 {
 		// Local sums stay in registers.
 		var sales, units, baskets, refundCents, refundUnits, footfall, cellCount int64
@@ -85,22 +83,15 @@ func sumSlots(totals *[slotTotalCount]Values, rows []Row) {
 			refundCents, refundUnits = refundCents+v[cell.RefundCents], refundUnits+v[cell.RefundUnits]
 			cellCount = cellCount + v[CellCount]
 		}
-		if slot, hasTotal := key.GetTotalSlot(); hasTotal {
-			totals[slot] = Values{
-				cell.SalesCents: sales, cell.Units: units, cell.Baskets: baskets, cell.RefundCents: refundCents,
-				cell.RefundUnits: refundUnits, cell.Footfall: footfall, CellCount: cellCount,
-			}
-			totals[slot].DiscardShoppers()
+		total := Values{
+			cell.SalesCents: sales, cell.Units: units, cell.Baskets: baskets, cell.RefundCents: refundCents,
+			cell.RefundUnits: refundUnits, cell.Footfall: footfall, CellCount: cellCount,
+		}
+		total.DiscardShoppers()
+		if slot, hasTotal := key.GetTotalSlot(); hasTotal && !total.IsEmpty() {
+			c.table.Add(slotTotalsRegion+uint32(slot/Lanes), slot%Lanes, &total)
 		}
 		rows = rows[count:]
-	}
-}
-
-func (c *Codec) addTotals(region uint32, totals []Values) {
-	for index := range totals {
-		if !totals[index].IsEmpty() {
-			c.table.Add(region+uint32(index/Lanes), index%Lanes, &totals[index])
-		}
 	}
 }
 

@@ -95,14 +95,14 @@ func (r *CellReader) VisitCells(b *Block, slots SlotSet, visit CellVisitor) erro
 // has not expired, that leaves the slots in which each category has a cell. It skips the products past the end of
 // slots.
 func (r *CellReader) ToggleCellSlots(b *Block, slots []SlotSet) error {
-	toggle := func(product, slot int, count int64) {
-		if product < len(slots) && AllSlots.Has(slot) {
-			slots[product] ^= SlotSet(count&1) << slot
+	toggle := func(product int, flipped SlotSet) {
+		if product < len(slots) {
+			slots[product] ^= flipped & AllSlots
 		}
 	}
 	if b.rows != nil {
 		for key, values := range b.listRows {
-			toggle(key.GetProduct(), key.GetSetSlot(), values[CellCount])
+			toggle(key.GetProduct(), SlotSet(values[CellCount]&1)<<key.GetSetSlot())
 		}
 		return nil
 	}
@@ -111,17 +111,20 @@ func (r *CellReader) ToggleCellSlots(b *Block, slots []SlotSet) error {
 	defer func() { g.needsOnlyCounts = false }()
 	return b.visitGroups(g, hoursRegion, getPlaneStart(refundsPaidPlane+1), func() {
 		counts := &g.columns[CellCount]
-		if product := int(g.id - hoursRegion); product < len(slots) && counts.width == 0 {
-			slots[product] ^= SlotSet(g.laneMask) * SlotSet(counts.base&1)
+		oddLanes := g.laneMask * uint32(counts.base&1)
+		if counts.width != 0 {
+			oddLanes = 0
+			for rank, lanes := uint(0), g.laneMask; lanes != 0; rank, lanes = rank+1, lanes&(lanes-1) {
+				oddLanes |= lanes & -lanes * uint32(counts.getValue(g.data, rank)&1)
+			}
+		}
+		if g.id < planesRegion {
+			toggle(int(g.id-hoursRegion), SlotSet(oddLanes))
 			return
 		}
-		for rank, lanes := uint(0), g.laneMask; lanes != 0; rank, lanes = rank+1, lanes&(lanes-1) {
-			lane, count := bits.TrailingZeros32(lanes), counts.getValue(g.data, rank)
-			if g.id < planesRegion {
-				toggle(int(g.id-hoursRegion), lane, count)
-			} else {
-				toggle(int(g.id%planeStride)*Lanes+lane, getSetSlot((g.id-planesRegion)/planeStride), count)
-			}
+		first, slot := int(g.id%planeStride)*Lanes, SlotSet(1)<<getSetSlot((g.id-planesRegion)/planeStride)
+		for ; oddLanes != 0; oddLanes &= oddLanes - 1 {
+			toggle(first+bits.TrailingZeros32(oddLanes), slot)
 		}
 	})
 }
