@@ -15,7 +15,7 @@ const (
 	// A request without an answer gets a pending message after the reply delay, so that its gateway can soon tell a busy
 	// aggregator from a paused one. The delay grows with each storesPerReplyDelay gateways, as a storm's length does.
 	minReplyDelay       = 80 * time.Millisecond
-	storesPerReplyDelay = 1000
+	storesPerReplyDelay = 500
 	// maxStalledDelays is the number of reply delays after which a request that waits for peers gets no more pending
 	// messages. Another replica may reach those peers.
 	maxStalledDelays = 16
