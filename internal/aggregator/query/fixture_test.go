@@ -40,6 +40,7 @@ type testCluster struct {
 	t                        testing.TB
 	db                       *storage.DB
 	directory, sumsDirectory string
+	sumsGuard                creationGuard
 	catalog                  *chain.Catalog
 	index                    *chain.Index
 	nodes                    []*testNode
@@ -128,6 +129,7 @@ func newTestCluster(t testing.TB, directory string, catalog *chain.Catalog, node
 	c.coordinators = map[string]*Coordinator{}
 	c.conflicts, c.registries = &replica.Conflicts{}, map[string]*prometheus.Registry{}
 	t.Cleanup(func() { c.db.Close() })
+	t.Cleanup(c.sumsGuard.close)
 	for index := range nodeCount {
 		node := &testNode{cluster: c, id: fmt.Sprint("node-", index)}
 		node.catalog.Store(catalog)
@@ -145,7 +147,7 @@ func (c *testCluster) newCoordinator(node Node) *Coordinator {
 	}
 	c.registries[node.GetID()] = prometheus.NewRegistry()
 	files.Close() // A test may replace a node's Coordinator.
-	directory := sums.NewDirectory(files, slog.New(slog.DiscardHandler), c.registries[node.GetID()])
+	directory := sums.NewDirectory(testDirectory{files, &c.sumsGuard}, slog.New(slog.DiscardHandler), c.registries[node.GetID()])
 	coordinator := NewCoordinator(node, Options{
 		Budget: budget.New(4, nil), Sums: directory, GetTime: getTime, MaxCachedSumBytes: math.MaxInt,
 	})
