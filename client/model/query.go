@@ -60,7 +60,8 @@ type Query struct {
 	MinVersions map[string]uint64 `json:"min_versions,omitempty"`
 	// AllowPartial omits and lists the stores whose shard has no quorum, instead of failing the query.
 	AllowPartial bool `json:"allow_partial,omitempty"`
-	// RefundBasis is "sale_date" (the default) or "return_date".
+	// RefundBasis is "sale_date" or "return_date". If it is empty, refunds count by sale date, and their changes are Null
+	// within the correction window.
 	RefundBasis string `json:"refund_basis,omitempty"`
 	// CompareDays adds a like-for-like comparison with the range that many days earlier, such as 7 or 364.
 	CompareDays int `json:"compare_days,omitempty"`

@@ -341,7 +341,7 @@ components:
         offset: {type: integer, minimum: 0}
         min_versions: {$ref: "#/components/schemas/Versions"}
         allow_partial: {type: boolean, default: false}
-        refund_basis: {type: string, enum: [sale_date, return_date], default: sale_date}
+        refund_basis: {type: string, enum: [sale_date, return_date], description: "Without it, refunds count by sale date, and their changes are null within the correction window."}
         compare_days: {type: integer, minimum: 0, description: Compare like for like with the range that many days earlier.}
         also_compare_days: {type: integer, minimum: 0, description: "A second comparison, in columns that end in _2."}
         stores_of:

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"io"
 	"math"
 	"slices"
@@ -49,6 +50,8 @@ func NewLift(test model.Query, controlGroup string) (*Lift, error) {
 			test.Columns = append(test.Columns, measure+statistic, measure+statistic+"_low", measure+statistic+"_high")
 		}
 	}
+	// Both sides have had equally long to collect their returns, so a lift by sale date is fair.
+	test.RefundBasis = cmp.Or(test.RefundBasis, "sale_date")
 	control := test
 	if test.Filter.Store == nil && test.Filter.StoreGroup == nil {
 		control.Filter.Region, control.Filter.Attribute = nil, nil

@@ -47,6 +47,9 @@ func buildReadableSheet(query *model.Query, result *model.Result, catalog *chain
 	b.addFoldingNotes(isBounded)
 	b.addRowStatuses()
 	b.addSelection()
+	if comparesReturnsBySaleDate(b.query, b.result) {
+		b.addTextColumn("Returns note", []string{returnsNote}, make([]uint32, b.rowCount))
+	}
 	b.moveNullRowLast()
 	return &b.sheet
 }

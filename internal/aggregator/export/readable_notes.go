@@ -23,6 +23,17 @@ var foldingNotes = []string{
 	noteAbsent:  absenceWithheld,
 }
 
+const returnsNote = "Returns by sale date keep arriving for weeks, so recent ones compare too low; compare by return date"
+
+// comparesReturnsBySaleDate reports whether result needs returnsNote.
+func comparesReturnsBySaleDate(query *model.Query, result *model.Result) bool {
+	return query.RefundBasis != "return_date" && slices.ContainsFunc(result.Measures, func(c model.MeasureColumn) bool {
+		name := parseMeasureName(c.Name)
+		return (strings.Contains(name.statistic, "_change") || strings.Contains(name.statistic, "_previous")) &&
+			slices.Contains([]string{"refund_cents", "refund_units", "net_cents", "return_rate_bp"}, name.measure)
+	})
+}
+
 // maxNamedMembers is the number of members that the Selection column names for each list of the filter.
 const maxNamedMembers = 10
 

@@ -20,7 +20,7 @@ var Table = Format{Name: "table", MediaType: "text/plain; charset=utf-8", Write:
 // maxListedStores is the number of stores that a Table names per coverage list.
 const maxListedStores = 8
 
-func writeTable(writer io.Writer, _ *model.Query, result *model.Result) error {
+func writeTable(writer io.Writer, query *model.Query, result *model.Result) error {
 	widths := make([]int, len(result.Dimensions)+len(result.Measures))
 	lastIndex := result.RowCount
 	if len(result.Dimensions) == 0 && result.RowCount > 0 {
@@ -53,6 +53,9 @@ func writeTable(writer io.Writer, _ *model.Query, result *model.Result) error {
 	}
 	footer := bytes.NewBuffer(buffer)
 	writeCoverage(footer, result)
+	if comparesReturnsBySaleDate(query, result) {
+		fmt.Fprintln(footer, returnsNote, "(--refund-basis return_date)")
+	}
 	return stream.Close(footer.Bytes())
 }
 

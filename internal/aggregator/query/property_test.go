@@ -94,6 +94,7 @@ func TestEarlierSnapshotKeepsItsSums(t *testing.T) {
 }
 
 func (g *generator) checkQuery(query *model.Query) {
+	query.RefundBasis = cmp.Or(query.RefundBasis, "sale_date") // Without it, changes of recent returns are null.
 	g.t.Helper()
 	result := g.execute(g.IntN(len(g.nodes)), query)
 	expected := evaluateReference(g.testCluster, query, result.Measures)

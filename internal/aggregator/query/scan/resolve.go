@@ -21,6 +21,7 @@ type Presentation struct {
 	isDescending    bool
 	offset, limit   int
 	CoverageDetails bool
+	awaitsReturns   bool // See resolvePendingReturns.
 }
 
 func newInvalidError(format string, arguments ...any) error {
@@ -28,7 +29,7 @@ func newInvalidError(format string, arguments ...any) error {
 }
 
 // ResolveQuery validates query and resolves its ids. Each error names the field and its value. It calls getToday only
-// for a named range.
+// if the answer depends on it.
 func ResolveQuery(
 	l *layout.Layout, query *model.Query, getToday func() cell.Day,
 ) (*querypb.Spec, *Presentation, error) {
@@ -41,6 +42,7 @@ func ResolveQuery(
 		resolveFilter(l, &query.Filter, spec),
 		resolveDimensions(l, query.GroupBy, spec),
 		resolveColumns(query, spec, output),
+		resolvePendingReturns(query, l.Catalog.CorrectionWindowDays, getToday, spec, output),
 		resolveLimit(query, output),
 		resolveMinVersions(l, query.MinVersions, spec),
 	)

@@ -71,6 +71,7 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 			values[position] = output.columns[index].roundValue(values[position])
 		}
 	}
+	output.withholdReturnChanges(result)
 	for index, coder := range coders {
 		column := model.DimensionColumn{Name: output.dimensionNames[index], Labels: coder.labels}
 		column.Codes = make([]uint32, len(rows))
