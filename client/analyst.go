@@ -84,7 +84,7 @@ func (a *Analyst) rankReplicas() []*replica {
 			ranked = append(ranked, group[(sequence+uint64(index))%uint64(len(group))])
 		}
 	}
-	if len(preferred) > 1 && ranked[1].pendingCount.Load() < ranked[0].pendingCount.Load() {
+	if len(preferred) > 1 && ranked[1].GetPendingCount() < ranked[0].GetPendingCount() {
 		ranked[0], ranked[1] = ranked[1], ranked[0]
 	}
 	return ranked

@@ -6,8 +6,9 @@ import (
 	"io"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/storesum/storesum/internal/hedge"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 // replica is one aggregator with what the client has observed of its health.
 type replica struct {
 	*Endpoint
-	pendingCount atomic.Int32 // Queries in progress.
+	hedge.Replica
 
 	mutex        sync.Mutex
 	lastResponse time.Time
@@ -35,7 +36,6 @@ type replica struct {
 	isProbing    bool
 	roundTrip    roundTripEstimate
 	isDown       bool // Cleared when /readyz succeeds.
-	penaltyEnd   time.Time
 }
 
 // recordResponse notes that the node is alive if err is nil or a refusal.
@@ -55,12 +55,6 @@ func (r *replica) markDown() {
 	r.isDown = true
 }
 
-func (r *replica) startPenalty() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.penaltyEnd = time.Now().Add(refusalPenalty)
-}
-
 // isPreferred reports whether new queries should go to the node. It probes a node that is down.
 func (r *replica) isPreferred(ctx context.Context, now time.Time) bool {
 	r.mutex.Lock()
@@ -68,7 +62,7 @@ func (r *replica) isPreferred(ctx context.Context, now time.Time) bool {
 	if r.isDown && now.Sub(r.lastProbe) >= recoveryProbeInterval {
 		r.startProbeLocked(ctx, now)
 	}
-	return !r.isDown && now.After(r.penaltyEnd)
+	return !r.isDown && !r.HasPenalty()
 }
 
 // checkResponseSince reports whether the node has responded after instant, and probes it if not.
@@ -88,12 +82,6 @@ func (r *replica) getSilence() (since, deadline time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.silentSince, r.silentSince.Add(probeGrace + r.roundTrip.getUpperBound())
-}
-
-// isResponsive reports whether the node had no overdue probe at instant.
-func (r *replica) isResponsive(instant time.Time) bool {
-	since, deadline := r.getSilence()
-	return since.IsZero() || instant.Before(deadline)
 }
 
 // getToleratedSilence returns how long the node may send nothing before it is probed.

@@ -63,13 +63,14 @@ func (c *call[T]) tryReplicas(ctx context.Context, replicas []*replica) outcome[
 	a := &attempt{analyst: c.analyst, replica: replicas[0], start: time.Now()}
 	a.backups.Store(new(replicas[1:]))
 	hedged := hedge.Call[outcome[T]]{
+		Replica: &a.replica.Replica, Limiter: &c.analyst.retryLimiter,
 		Primary: func(ctx context.Context) outcome[T] { return c.tryReplica(ctx, a.replica) },
 		Backup:  func(ctx context.Context) outcome[T] { return c.tryReplicas(ctx, *a.backups.Load()) },
 		IsFinal: func(result outcome[T]) bool { return result.isFinal },
 		Combine: func(primary, backup outcome[T]) outcome[T] { return combineOutcomes(a.replica, primary, backup) },
 		Delay:   silenceThreshold,
-		Check: func(state hedge.State) (hedge.Action, time.Duration) {
-			return a.checkLiveness(state, c.hasRefusal.Load()), max(minCheckInterval, time.Since(a.start)/16)
+		Check: func() (hedge.Progress, time.Duration) {
+			return a.checkLiveness(c.hasRefusal.Load()), max(minCheckInterval, time.Since(a.start)/16)
 		},
 	}
 	return hedged.Run(ctx)
@@ -77,8 +78,6 @@ func (c *call[T]) tryReplicas(ctx context.Context, replicas []*replica) outcome[
 
 func (c *call[T]) tryReplica(ctx context.Context, replica *replica) outcome[T] {
 	c.analyst.requestCount.Add(1)
-	replica.pendingCount.Add(1)
-	defer replica.pendingCount.Add(-1)
 	reply, err := c.send(ctx, replica)
 	result := outcome[T]{reply: reply, err: err}
 	refusal, isRefusal := errors.AsType[*Error](err)
@@ -102,7 +101,7 @@ func combineOutcomes[T any](failed *replica, primary, backup outcome[T]) outcome
 	refusal, isPrimaryRefused := errors.AsType[*Error](primary.err)
 	_, isBackupRefused := errors.AsType[*Error](backup.err)
 	if backup.isFinal && backup.err == nil && isPrimaryRefused && refusal.Code != CodeOverloaded {
-		failed.startPenalty()
+		failed.StartPenalty(refusalPenalty)
 	}
 	switch {
 	case backup.isFinal, isBackupRefused:
@@ -122,25 +121,19 @@ type attempt struct {
 	backups atomic.Pointer[[]*replica]
 }
 
-// checkLiveness probes a silent node, and decides whether another node gets the request too.
-func (a *attempt) checkLiveness(state hedge.State, hasRefusal bool) hedge.Action {
-	now := time.Now()
-	switch {
-	case hasRefusal && state != hedge.BackupRunning && !a.replica.isResponsive(now.Add(-unconditionalHedgeDelay)):
-		return hedge.Abandon // After a live node has refused, do not wait for nodes that are paused.
-	case state != hedge.BackupIdle && a.replica.isResponsive(now):
-		return hedge.Wait // The node has responded after all, so it is working on the request.
-	case state != hedge.BackupIdle:
-		return hedge.Hedge
-	case len(a.analyst.replicas) == 1:
-		return hedge.Wait
+// checkLiveness probes a silent node, and diagnoses the request.
+func (a *attempt) checkLiveness(hasRefusal bool) hedge.Progress {
+	if len(a.analyst.replicas) == 1 {
+		return hedge.Working
 	}
-	probeContext := a.analyst.probeContext
+	now, probeContext := time.Now(), a.analyst.probeContext
 	silentSince, deadline := a.replica.getSilence()
 	toleratedSilence := max(a.replica.getToleratedSilence(), now.Sub(a.start)/8)
-	hasResponded := a.replica.checkResponseSince(probeContext, now.Add(-toleratedSilence), now)
-	if hasResponded || silentSince.IsZero() {
-		return hedge.Wait
+	if a.replica.checkResponseSince(probeContext, now.Add(-toleratedSilence), now) || silentSince.IsZero() {
+		return hedge.Working
+	}
+	if hasRefusal && now.Sub(deadline) > unconditionalHedgeDelay {
+		return hedge.Lost // After a live node has refused, do not wait for nodes that are paused.
 	}
 	// A response from another node shows that the silence is not a stall of this process or of all nodes.
 	backups := *a.backups.Load()
@@ -148,13 +141,12 @@ func (a *attempt) checkLiveness(state hedge.State, hasRefusal bool) hedge.Action
 		return other.checkResponseSince(probeContext, silentSince, now)
 	})
 	if index < 0 || !now.After(deadline) {
-		return hedge.Wait
-	}
-	isAllowed := now.Sub(silentSince) > unconditionalHedgeDelay || a.analyst.retryLimiter.TakeToken()
-	if !isAllowed {
-		return hedge.Wait
+		return hedge.Working
 	}
 	a.replica.markDown()
 	a.backups.Store(new(slices.Concat(backups[index:index+1], backups[:index], backups[index+1:])))
-	return hedge.Hedge
+	if now.Sub(silentSince) > unconditionalHedgeDelay {
+		return hedge.Stalled
+	}
+	return hedge.Late
 }

@@ -51,3 +51,8 @@ One dead connection to an otherwise live node is not detected; the context's dea
 The client and the coordinator had separate loops for the same race. Both now use package `hedge`: a primary, a backup that is
 itself a hedged call on the remaining replicas, and one token bucket. Only the test for a stall differs. The client's tests on a
 simulated clock passed unchanged. The coordinator gained the client's rule of giving up on silent replicas after a live one has failed.
+
+That still left the decisions twice: each caller switched on the backup's state, took its own token, and kept its own counts and penalties.
+Now a caller only diagnoses a request as working, late, stalled or lost, and `hedge` decides. The diagnoses stay apart, because the evidence differs:
+a client cannot see heartbeats or the cost of a scan, and a coordinator needs no probes. So does the choice of a node, which for the coordinator is a cover of shards.
+Two rules changed with it. A coordinator cancels a running hedge once its peer answers again or its own backlog is high. A client avoids a silent node even when it has no token for a hedge.

@@ -1,5 +1,6 @@
-// Package hedge runs a request on one replica, and on others if that one fails or stalls. The analyst client and the
-// query coordinator share it, each with its own test for a stall.
+// Package hedge is the failover policy of the analyst client and of the query coordinator: it decides when a request
+// goes to another replica too, and when a replica is given up. Each of them only reports what it can observe, as a
+// Progress: the client has probes, and the coordinator has heartbeats and cost estimates.
 package hedge
 
 import (
@@ -7,30 +8,34 @@ import (
 	"time"
 )
 
-// State is the progress of a call's backup.
-type State int
+// Progress is the caller's diagnosis of an unfinished primary.
+type Progress int
 
-// The states of a backup.
 const (
-	BackupIdle State = iota
-	BackupRunning
-	BackupFailed
+	// Working means that a backup would only add load. A running one is cancelled.
+	Working Progress = iota
+	// Late can be true of every node at once, so a backup needs a token from the Limiter.
+	Late
+	// Stalled starts a backup without a token.
+	Stalled
+	// Lost is Stalled, and also ends the primary once the backup has failed.
+	Lost
 )
 
-// Action is the decision of Call.Check.
-type Action int
+// backupState is the progress of a call's backup.
+type backupState int
 
 const (
-	// Wait lets the primary run alone. It cancels a running backup.
-	Wait Action = iota
-	// Hedge starts an idle backup, or lets a running one continue.
-	Hedge
-	// Abandon cancels the primary, so that it fails.
-	Abandon
+	backupIdle backupState = iota
+	backupRunning
+	backupFailed
 )
 
 // Call is one request with an outcome of type T. Backup usually runs another Call on the remaining replicas.
 type Call[T any] struct {
+	// Replica is the node of Primary.
+	Replica *Replica
+	Limiter *Limiter
 	// Primary and Backup must return promptly once their context ends.
 	Primary, Backup func(context.Context) T
 	// IsFinal reports whether an outcome ends the call. Any other outcome is a failure.
@@ -39,8 +44,8 @@ type Call[T any] struct {
 	Combine func(primary, backup T) T
 	// Delay is how long the primary runs before the first Check.
 	Delay time.Duration
-	// Check decides what to do about an unfinished primary, and returns the delay until the next Check.
-	Check func(State) (Action, time.Duration)
+	// Check also returns the delay until its next call.
+	Check func() (Progress, time.Duration)
 }
 
 // Run returns the call's outcome. The primary runs on the caller's goroutine, so a call that ends within Delay starts
@@ -52,7 +57,7 @@ func (c *Call[T]) Run(ctx context.Context) T {
 	defer cancelPrimary()
 	primaryFailed, backups := make(chan struct{}), make(chan T, 1)
 	timer := time.AfterFunc(c.Delay, func() { backups <- c.monitorPrimary(ctx, primaryFailed, cancelPrimary) })
-	primary := c.Primary(primaryContext)
+	primary := c.runPrimary(primaryContext)
 	isMonitored := !timer.Stop()
 	if c.IsFinal(primary) || ctx.Err() != nil {
 		return primary
@@ -68,20 +73,26 @@ func (c *Call[T]) Run(ctx context.Context) T {
 	return c.Combine(primary, backup)
 }
 
-// monitorPrimary applies the decisions of Check, and returns the backup's outcome, which is invalid if ctx has ended.
+func (c *Call[T]) runPrimary(ctx context.Context) T {
+	c.Replica.pendingCount.Add(1)
+	defer c.Replica.pendingCount.Add(-1)
+	return c.Primary(ctx)
+}
+
+// monitorPrimary acts on each Check, and returns the backup's outcome, which is invalid if ctx has ended.
 func (c *Call[T]) monitorPrimary(ctx context.Context, primaryFailed <-chan struct{}, cancelPrimary func()) (backup T) {
-	state, cancelBackup := BackupIdle, func() {}
+	state, cancelBackup := backupIdle, func() {}
 	var outcomes <-chan T // Nil unless the backup is running.
 	for ctx.Err() == nil {
-		action, delay := c.Check(state)
+		progress, delay := c.Check()
 		switch {
-		case action == Hedge && state == BackupIdle:
-			state = BackupRunning
+		case state == backupIdle && (progress >= Stalled || progress == Late && c.Limiter.TakeToken()):
+			state = backupRunning
 			outcomes, cancelBackup = c.startBackup(ctx)
-		case action == Wait && state == BackupRunning:
+		case state == backupRunning && progress == Working:
 			cancelBackup()
-			state, outcomes = BackupIdle, nil
-		case action == Abandon:
+			state, outcomes = backupIdle, nil
+		case state == backupFailed && progress == Lost:
 			cancelPrimary()
 		}
 		select {
@@ -92,12 +103,12 @@ func (c *Call[T]) monitorPrimary(ctx context.Context, primaryFailed <-chan struc
 				cancelPrimary()
 				return backup
 			}
-			state, outcomes = BackupFailed, nil
+			state, outcomes = backupFailed, nil
 		case <-primaryFailed:
 			switch state {
-			case BackupIdle:
+			case backupIdle:
 				return c.Backup(ctx)
-			case BackupRunning:
+			case backupRunning:
 				return <-outcomes
 			}
 			return backup

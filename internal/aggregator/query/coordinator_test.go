@@ -248,11 +248,11 @@ func TestOverloadedCoordinatorHedgesOnlySilentPeers(t *testing.T) {
 			})
 		}
 		time.Sleep(100 * time.Millisecond)
-		assertEqual(t, a.checkProgress(hedge.BackupIdle), hedge.Wait)
+		assertEqual(t, a.checkProgress(), hedge.Working)
 		c.nodes[1].isUnresponsive.Store(true)
-		assertEqual(t, a.checkProgress(hedge.BackupIdle), hedge.Hedge)
+		assertEqual(t, a.checkProgress(), hedge.Stalled)
 		c.nodes[1].isUnresponsive.Store(false)
 		group.Wait()
-		assertEqual(t, a.checkProgress(hedge.BackupIdle), hedge.Hedge)
+		assertEqual(t, a.checkProgress(), hedge.Late)
 	})
 }

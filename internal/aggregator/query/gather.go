@@ -86,6 +86,7 @@ func (x *execution) runAssignment(ctx context.Context, assigned assignment, excl
 	}
 	var hasEnded atomic.Bool
 	call := hedge.Call[*shardResult]{
+		Replica: x.router.getReplica(a.nodeID), Limiter: &x.hedgeLimiter,
 		Primary: func(ctx context.Context) *shardResult {
 			defer hasEnded.Store(true)
 			return a.executeOnNode(ctx)
@@ -99,9 +100,9 @@ func (x *execution) runAssignment(ctx context.Context, assigned assignment, excl
 		IsFinal: func(outcome *shardResult) bool { return outcome.isComplete() || outcome.refusal != nil },
 		Combine: a.combineOutcomes,
 		Delay:   x.router.getHedgeDelay(),
-		Check: func(state hedge.State) (action hedge.Action, _ time.Duration) {
-			cancelOnPanic(func() { action = a.checkProgress(state) })
-			return action, hedgeInterval
+		Check: func() (progress hedge.Progress, _ time.Duration) {
+			cancelOnPanic(func() { progress = a.checkProgress() })
+			return progress, hedgeInterval
 		},
 	}
 	outcome := call.Run(ctx)
@@ -112,9 +113,6 @@ func (x *execution) runAssignment(ctx context.Context, assigned assignment, excl
 }
 
 func (a *attempt) executeOnNode(ctx context.Context) *shardResult {
-	attemptCount := a.router.getAttemptCount(a.nodeID)
-	attemptCount.Add(1)
-	defer attemptCount.Add(-1)
 	var result *shardResult
 	var err error
 	if a.nodeID == a.node.GetID() {
@@ -142,29 +140,25 @@ func (a *attempt) combineOutcomes(primary, backup *shardResult) *shardResult {
 	return better
 }
 
-// checkProgress decides whether the attempt deserves a hedge. Only the first attempt of short scans gets an early one.
-func (a *attempt) checkProgress(state hedge.State) hedge.Action {
+// checkProgress diagnoses the attempt. Only the first attempt of short scans can be late.
+func (a *attempt) checkProgress() hedge.Progress {
 	isLocal, elapsed := a.nodeID == a.node.GetID(), time.Since(a.start)
 	isSilent := !isLocal && !a.node.IsPeerResponsive(a.nodeID)
 	switch {
 	case a.isScanning.Load():
-		return hedge.Wait
-	case state == hedge.BackupFailed && isSilent && elapsed > silentPeerTimeout:
-		return hedge.Abandon
-	case state != hedge.BackupIdle, isSilent, elapsed > peerHedgeDelay+8*a.getCost():
-		return hedge.Hedge
+		return hedge.Working
+	case isSilent && elapsed > silentPeerTimeout:
+		return hedge.Lost
+	case isSilent, elapsed > peerHedgeDelay+8*a.getCost():
+		return hedge.Stalled
 	case a.budget.GetBacklog() > maxHedgeBacklog:
-		return hedge.Wait
+		return hedge.Working
 	case isLocal && elapsed > barrierHedgeDelay:
-		return hedge.Hedge
+		return hedge.Stalled
 	case !a.isFirst, a.getCost() >= a.longScanCost*time.Duration(len(a.jobs)), elapsed <= 2*a.getCost():
-		return hedge.Wait
+		return hedge.Working
 	}
-	hasToken := a.hedgeLimiter.TakeToken()
-	if !hasToken {
-		return hedge.Wait
-	}
-	return hedge.Hedge
+	return hedge.Late
 }
 
 func (a *attempt) estimateCost() time.Duration {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/hedge"
 )
 
 const (
@@ -24,8 +25,7 @@ type router struct {
 	mirror Mirror // Usually nil.
 	// meanAttemptDuration is a moving average, as a time.Duration.
 	meanAttemptDuration atomic.Int64
-	slowUntil           sync.Map // Node id to time.Time.
-	attemptCounts       sync.Map // Node id to the *atomic.Int32 of attempts in progress there.
+	replicas            sync.Map // Node id to *hedge.Replica.
 	// isBuildingSums is set while this node would have to build sums before it could answer.
 	isBuildingSums atomic.Bool
 }
@@ -62,7 +62,7 @@ func (r *router) rankNode(nodeID string) int {
 	if !r.node.IsPeerResponsive(nodeID) {
 		return rankUnresponsive
 	}
-	if until, found := r.slowUntil.Load(nodeID); found && time.Now().Before(until.(time.Time)) {
+	if r.getReplica(nodeID).HasPenalty() {
 		return rankSlow
 	}
 	return rankResponsive
@@ -80,7 +80,7 @@ func (r *router) assignShards(placement *chain.Placement, shards []chain.ShardCo
 	type candidate struct {
 		assignment
 		rank         int
-		attemptCount int32
+		attemptCount int
 	}
 	localID := r.node.GetID()
 	isRemote := func(shard chain.ShardCode) bool { return !r.isLocal(placement.Shards[shard]) }
@@ -95,13 +95,13 @@ func (r *router) assignShards(placement *chain.Placement, shards []chain.ShardCo
 				candidates[index].shards = append(candidates[index].shards, shard)
 			} else if !slices.Contains(excluded, nodeID) {
 				candidates = append(candidates, candidate{
-					assignment{nodeID, []chain.ShardCode{shard}}, r.rankNode(nodeID), r.getAttemptCount(nodeID).Load(),
+					assignment{nodeID, []chain.ShardCode{shard}}, r.rankNode(nodeID), r.getReplica(nodeID).GetPendingCount(),
 				})
 			}
 		}
 	}
 	rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return int(a.attemptCount - b.attemptCount) })
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return a.attemptCount - b.attemptCount })
 	var assignments []assignment
 	isAssigned := make([]bool, len(placement.Shards))
 	removeAssigned := func(shards []chain.ShardCode) []chain.ShardCode {
@@ -144,15 +144,15 @@ func repeatAssignments(statuses []reportedStatus, shards []chain.ShardCode) (ass
 	return assignments
 }
 
-func (r *router) getAttemptCount(nodeID string) *atomic.Int32 {
-	count, found := r.attemptCounts.Load(nodeID)
+func (r *router) getReplica(nodeID string) *hedge.Replica {
+	replica, found := r.replicas.Load(nodeID)
 	if !found {
-		count, _ = r.attemptCounts.LoadOrStore(nodeID, new(atomic.Int32))
+		replica, _ = r.replicas.LoadOrStore(nodeID, &hedge.Replica{})
 	}
-	return count.(*atomic.Int32)
+	return replica.(*hedge.Replica)
 }
 
-func (r *router) markSlow(nodeID string) { r.slowUntil.Store(nodeID, time.Now().Add(slowPeerPenalty)) }
+func (r *router) markSlow(nodeID string) { r.getReplica(nodeID).StartPenalty(slowPeerPenalty) }
 
 // getHedgeDelay returns how long an attempt runs alone. It follows the usual duration, since hedges of attempts that
 // are no slower than the others only add load.
