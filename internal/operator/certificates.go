@@ -2,7 +2,10 @@ package operator
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -70,7 +73,8 @@ func (o *Operator) Renew(nodes []pki.Node) error {
 }
 
 // RenewExpiring renews every unrevoked certificate that expires before deadline or is missing from its bundle. For a
-// store that has enrolled or renewed by itself, the certificate that it reported counts, and not the bundle's.
+// store that has enrolled or renewed by itself, the certificate that it reported counts, and not the bundle's. For an
+// aggregator both count, because the last renewal may never have been copied to it.
 func (o *Operator) RenewExpiring(ctx context.Context, deadline time.Time) error {
 	list, err := o.listStores(ctx)
 	if err != nil {
@@ -82,14 +86,14 @@ func (o *Operator) RenewExpiring(ctx context.Context, deadline time.Time) error 
 			reportedExpiries[pki.Node{ID: store.Store}] = store.Certificate.Expiry
 		}
 	}
-	isRevoked := o.directory.ListRevokedNodes()
+	isRevoked, expiringIDs := o.directory.ListRevokedNodes(), o.listExpiringAggregators(ctx, deadline)
 	var nodes []pki.Node
 	for _, node := range pki.ListNodes(o.directory.Catalog) {
 		expiry, isReported := reportedExpiries[node]
 		if !isReported {
 			expiry, _ = o.directory.ReadCertificateExpiry(node) // An unreadable certificate has the zero time.
 		}
-		if !isRevoked[node] && expiry.Before(deadline) {
+		if !isRevoked[node] && (expiry.Before(deadline) || node.IsAggregator && slices.Contains(expiringIDs, node.ID)) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -98,6 +102,24 @@ func (o *Operator) RenewExpiring(ctx context.Context, deadline time.Time) error 
 		return nil
 	}
 	return o.Renew(nodes)
+}
+
+// listExpiringAggregators returns those that respond, and whose certificate in use expires before deadline.
+func (o *Operator) listExpiringAggregators(ctx context.Context, deadline time.Time) []string {
+	ids, _, _ := callAll(ctx, o.directory.Catalog.Aggregators, func(aggregator chain.Aggregator) error {
+		var status struct {
+			Expiry time.Time `json:"certificate_expiry"`
+		}
+		err := o.cluster.callEndpoint(ctx, aggregator, http.MethodGet, "/v1/status", nil, &status)
+		if invalid, found := errors.AsType[x509.CertificateInvalidError](err); found && invalid.Reason == x509.Expired {
+			return nil
+		}
+		if err == nil && (status.Expiry.IsZero() || !status.Expiry.Before(deadline)) {
+			return errors.New("its certificate does not expire before the deadline")
+		}
+		return err
+	})
+	return ids
 }
 
 // InviteStores reports a line with the id and a new enrolment token for each of storeIDs or, if that is empty, for each

@@ -60,6 +60,16 @@ func TestStatusWarnsOfAnAggregatorsCertificate(t *testing.T) {
 		_, err := f.tryCommand("status", "--chain-dir", f.BundleDirectory)
 		return err
 	})
+
+	// A renewal that was never copied to the node does not hide its expiry.
+	reissueCertificate(20)
+	aggregator.BundleDirectory = f.copyDirectory(aggregator.BundleDirectory)
+	f.requireNoError(aggregator.Restart(f.ctx))
+	for range 2 {
+		if output := f.runClusterCommand("renew"); !strings.Contains(output, "renewed 1 certificates") {
+			t.Errorf("renew printed %q, expected a renewal of %s", output, aggregator.ID)
+		}
+	}
 }
 
 func TestBackupTimeIsAMetricThatSurvivesARestart(t *testing.T) {
