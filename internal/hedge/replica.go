@@ -1,0 +1,26 @@
+package hedge
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Replica is what routing knows of one node from earlier calls. It is safe for concurrent use.
+type Replica struct {
+	pendingCount atomic.Int32
+	penaltyEnd   atomic.Pointer[time.Time]
+}
+
+// GetPendingCount returns the number of primaries in progress there, which is high on a busy or stalled node.
+func (r *Replica) GetPendingCount() int { return int(r.pendingCount.Load()) }
+
+// StartPenalty makes routing prefer other nodes for duration.
+func (r *Replica) StartPenalty(duration time.Duration) {
+	r.penaltyEnd.Store(new(time.Now().Add(duration)))
+}
+
+// HasPenalty reports whether routing should prefer other nodes.
+func (r *Replica) HasPenalty() bool {
+	end := r.penaltyEnd.Load()
+	return end != nil && time.Now().Before(*end)
+}
