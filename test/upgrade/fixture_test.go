@@ -53,6 +53,8 @@ type fixture struct {
 	history  *history
 	// stopMonitor returns once the last query of startMonitor has ended.
 	stopMonitor func()
+	// checkedRowCount counts the rows that checkBounds has compared with the tills.
+	checkedRowCount int
 }
 
 // store is one store's tills, their oracle, and its gateway.
@@ -71,6 +73,15 @@ type store struct {
 // startFixture returns a chain whose first store is small.
 func startFixture(t *testing.T, previous release, aggregatorCount int) *fixture {
 	model := simulate.NewChain(simulate.Options{Seed: 1, StoreCount: storeCount, BasketsPerDay: 400})
+	f := startChain(t, previous, aggregatorCount, model)
+	f.stores[0].readUploads = newSmallFeed(model)
+	f.openReaders()
+	f.startMonitor()
+	return f
+}
+
+// startChain returns a chain without readers, whose stores open on firstDay.
+func startChain(t *testing.T, previous release, aggregatorCount int, model *simulate.Chain) *fixture {
 	file := model.BuildFile()
 	file.HourlyRetentionDays = 10_000 // Retention follows the aggregators' real clock.
 	for index := range file.Stores {
@@ -92,9 +103,6 @@ func startFixture(t *testing.T, previous release, aggregatorCount int) *fixture 
 		feed := model.NewFeed(index, opening)
 		f.stores = append(f.stores, &store{Gateway: gateway, readUploads: feed.ReadUntil, oracle: oracle.NewStore(location)})
 	}
-	f.stores[0].readUploads = newSmallFeed(model)
-	f.openReaders()
-	f.startMonitor()
 	return f
 }
 

@@ -66,6 +66,7 @@ func runRollingUpgrade(f *fixture) {
 	f.tradeAndCompare(2 * stepsPerDay)
 
 	f.requireClosedDays(f.stores[1:])
+	f.requireTrueBounds(f.stores[1:2])
 	f.requireOldCommands()
 	backupDirectory := filepath.Join(f.t.TempDir(), "backups")
 	f.runCommand(binary, "backup", "--chain-dir", f.BundleDirectory, "--to", backupDirectory)

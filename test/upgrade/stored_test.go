@@ -84,6 +84,7 @@ func runOfflineUpgrade(f *fixture) {
 	f.applyChainFile(binary)
 	f.tradeAndCompare(2 * stepsPerDay)
 	f.requireClosedDays(f.stores[1:4])
+	f.requireTrueBounds(f.stores[1:4])
 	f.requireGaps(rejectionGaps)
 	f.requireOldCommands()
 	f.requireAgreement()

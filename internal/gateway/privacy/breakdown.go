@@ -27,8 +27,9 @@ func getBreakdownKey(day cell.Day, view cell.View, product cell.Product) cell.Ke
 	return cell.Key{Day: day, Slot: cell.NoSlot, View: view, Product: product}
 }
 
-// recordFoldedRow keeps the sales of p for the daily breakdown. Sales posted from another day stay in the row, without
-// their categories: if they were left out, the cell minus the row would be their total.
+// recordFoldedRow keeps the sales of p for the daily breakdown. Sales posted from another day stay in the row: if they
+// were left out, the cell minus the row would be their total. They keep their categories, since one line without any
+// would widen the bounds of all. They lose their slot, so that their refunds keep to the day cell.
 func (r *run) recordFoldedRow(p *part) {
 	if r.isCategory(p.key.Product) {
 		return
@@ -40,7 +41,7 @@ func (r *run) recordFoldedRow(p *part) {
 			product: i.line.product, slot: i.entry.slot, Amount: i.line.Amount,
 		}
 		if i.entry.day != p.key.Day {
-			added.product, added.slot = cell.RestOfStore, cell.NoSlot
+			added.slot = cell.NoSlot
 		}
 		row.lines = append(row.lines, added)
 	}

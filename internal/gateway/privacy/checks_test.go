@@ -20,9 +20,9 @@ func hasBit(posted *wire.PostedLate, bitmap []byte, day cell.Day) bool {
 // checkBooking requires that key covers l, a line of e, or is a whole day that the status lists as posted.
 func (c *checker) checkBooking(v *version, key cell.Key, l *rawLine, e *event) {
 	ownDay, posted := e.transaction.Day, v.status.PostedLate
+	coversCategory := key.Product == l.category || key.Product == cell.RestOfStore ||
+		slices.Contains(c.catalog.Products[key.Product].Members, l.category)
 	if key.Day == ownDay {
-		coversCategory := key.Product == l.category || key.Product == cell.RestOfStore ||
-			slices.Contains(c.catalog.Products[key.Product].Members, l.category)
 		c.require(coversCategory && (key.Slot == cell.NoSlot || key.Slot == e.transaction.Slot),
 			"%+v does not cover line %d", key, l.index)
 		return
@@ -31,7 +31,7 @@ func (c *checker) checkBooking(v *version, key cell.Key, l *rawLine, e *event) {
 	for day := min(ownDay, key.Day); day < max(ownDay, key.Day); day++ {
 		isListed = isListed && hasBit(posted, posted.GetCrossedDayEnds(), day)
 	}
-	c.require(isListed && key.Slot == cell.NoSlot && key.Product == cell.RestOfStore,
+	c.require(isListed && key.Slot == cell.NoSlot && coversCategory,
 		"line %d of %s is in %+v, and the postings are %v", l.index, ownDay, key, posted)
 	c.countCase("line posted to a later day", key.Day > ownDay)
 	c.countCase("line posted to an earlier day", key.Day < ownDay)

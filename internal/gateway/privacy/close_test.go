@@ -92,7 +92,7 @@ func TestDaysUnderThresholdAreBookedWhereTheyReachIt(t *testing.T) {
 	s.expectStatus("withheld [7 8] posted [] crossed []")
 	s.advanceClock("12 06:05")
 	s.expectCells(cell.ViewPartition, "11 sales=1200 footfall=12")
-	s.expectCells(cell.ViewBreakdownIn)
+	s.expectCells(cell.ViewBreakdownIn, "11 d0c0 sales=1200")
 	s.expectStatus("withheld [] posted [7 8 11] crossed [7 8 9 10]")
 }
 

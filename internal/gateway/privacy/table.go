@@ -178,7 +178,7 @@ func (t *table) absorbSmallestColumn(columns [][]*tableLine, remainder cell.Prod
 // listCells returns the column sums and the negated row sums.
 func (t *table) listCells(day cell.Day) (cells []cell.Cell) {
 	columns := t.groupLines(getColumn)
-	// A total, or a line from another day, has no category, and so may belong to any column.
+	// A total has no category, and so may belong to any column.
 	mayHaveColumn := func(l *tableLine) bool { return l.category == cell.RestOfStore || len(columns[l.category]) > 0 }
 	appendSums := func(view cell.View, sign int64, groups [][]*tableLine) {
 		for index, lines := range groups {
