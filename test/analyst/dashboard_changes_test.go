@@ -62,7 +62,8 @@ func TestDashboardShowsOnlyRealChanges(t *testing.T) {
 	p.waitForText(selectRow("location", "south"), "252.00", "0.0%")
 
 	p.openPage("product_level=category&product_rank=loss")
-	p.waitForText("#lost-categories", "Bread</i> (100.0% to 42.9%)")
+	p.waitForText(selectRow("product", "bread"), "-57.1%")
+	p.waitForText("#lost-categories", "milk (100.0% to 42.9%)") // It now pads the rest of dairy.
 	p.openPage("product_level=category&product_rank=gain")
 	p.waitForText("#gained-categories", "quark (0.0% to 57.1%)")
 }

@@ -4,9 +4,10 @@ import { getName, searchMembers } from './catalog.js';
 import { SearchBox, StoreBadge } from './controls.js';
 import { compareSeverity, describeStoreCoverage, hasProblem } from './coverage.js';
 import { formatDay, formatHour } from './dates.js';
+import { needsSign } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
-import { formatCount, formatInteger, formatShare } from './measures.js';
+import { formatCount, formatInteger, formatShare, MEASURES, readFigure } from './measures.js';
 
 const MAX_NAMED_STORES = 3;
 const MAX_TABLE_ROWS = 200;
@@ -101,13 +102,14 @@ export function CoverageBanner(props) {
   const hasStarted = stores.some((entry) => entry.missingFrom > scope.from);
   const causes = listCauses(stores, totals);
   const foldedReason = openCount > 0 ? ' yet, for privacy. More detail comes when a day closes.' : ', for privacy.';
+  const salesField = { measure: MEASURES.sales };
+  const mayLackSales = scope.hasProductFilter && needsSign(readFigure(totals.total, salesField), salesField);
   const notes = [
     totals.no_data_before && [`No data before ${formatDay(totals.no_data_before)}.`],
     !totals.has_ended && !isUnavailable && [hasStarted ? describeProgress(stores) : 'These dates have not ended.'],
     totals.has_ended && openCount > 0 && [`A day is still open in ${formatCount(openCount, 'store')}.`, 'withholding'],
     sales && foldedSales && [`${formatShare(foldedSales / sales)} of sales have no category${foldedReason}`, 'folded'],
-    scope.hasProductFilter &&
-      totals.unallocated.sales_cents && ['Folded sales may also belong to these products.', 'bounds'],
+    mayLackSales && ['Folded sales may also belong to these products.', 'bounds'],
   ].filter(Array.isArray);
   const statusText = totals.status === 'complete' ? 'Complete' : 'Partial';
   const isOpen = view.options.coverage === 'open';

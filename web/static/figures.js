@@ -2,10 +2,23 @@
 
 import { ABSENCES } from './coverage.js';
 import { html } from './html.js';
-import { formatExact, formatField, isBounded, readFigure } from './measures.js';
+import { BASIS_POINTS, formatExact, formatField, isBounded, readFigure } from './measures.js';
 
 /** A change of under 5 basis points is printed as 0.0%. */
 const MIN_COLORED_CHANGE = 5;
+/** The widest bounds of a figure without a sign, as a share of it. Exports use the same. */
+const MAX_UNSIGNED_WIDTH = 0.02;
+
+/**
+ * Reports whether the bounds are too wide to print the value alone. A percent change is measured against its base, and
+ * always has a sign while its direction is uncertain.
+ * @type {(figure: Figure, field: Field) => boolean}
+ */
+export function needsSign(figure, { statistic = '' }) {
+  const { value, low, high } = figure;
+  if (value === null || low === null || high === null || (low <= 0 && high >= 0)) return isBounded(figure);
+  return high - low > MAX_UNSIGNED_WIDTH * (statistic.endsWith('_change_bp') ? BASIS_POINTS : Math.abs(value));
+}
 
 /** @type {(figure: Figure, field: Field) => string} */
 function formatBounds({ value, low, high }, field) {
@@ -44,9 +57,9 @@ export function FigureText({ figure, field, showsBounds }) {
   if (value === null || (value === 0 && !isChange)) {
     return html`<span class="figure absent folded" title=${boundsText}>${ABSENCES.folded}</span>${bounds}`;
   }
-  const sign = (low === value && '≥') || (high === value && '≤') || '≈';
+  const sign = needsSign(figure, field) && ((low === value && '≥') || (high === value && '≤') || '≈');
   return html`<span class=${`figure ${classifyFigure(figure, field)}`} title=${boundsText}>
-      <span class="sign">${sign}</span> ${formatField(value, field)}
+      ${sign && html`<span class="sign">${sign}</span> `}${formatField(value, field)}
     </span>${bounds}`;
 }
 

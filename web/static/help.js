@@ -17,8 +17,8 @@ const buildGlossary = (minShoppers) => ({
   bounds: [
     'The signs ≥, ≤ and ≈',
     `Folded sales may belong to this figure, so the true one is at least (≥), at most (≤) or on either side of (≈) the
-    one shown. "Show bounds" prints the lowest and highest that it can be. A change has a color only if its direction is
-    certain.`,
+    one shown. A figure without a sign is exact, or its bounds are at most 2% apart. "Show bounds" prints the lowest and
+    highest that it can be. A change has a color only if its direction is certain.`,
   ],
   change: [
     'Like for like and total change',

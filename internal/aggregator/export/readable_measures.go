@@ -2,6 +2,7 @@ package export
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -10,6 +11,10 @@ import (
 
 // percentDecimals turns basis points into percent.
 const percentDecimals = 2
+
+// maxUnmarkedWidth is that of the widest bounds without a folding note, as a share of the value. The dashboard's signs
+// follow the same rule.
+const maxUnmarkedWidth = 0.02
 
 // The parts of a measure column's header, by the parts of its name. EARLIER stands for the comparison's offset.
 var (
@@ -88,6 +93,10 @@ func (n measureName) getDecimals(currencyDecimals int) int {
 	return 0
 }
 
+func (n measureName) isRatio() bool {
+	return n.measure == "average_basket_cents" || strings.HasSuffix(n.measure, "_bp")
+}
+
 // canLackFoldedAmounts is false for a bound, and for the measures that describe the released cells themselves.
 func (n measureName) canLackFoldedAmounts() bool {
 	return n.bound == "" && n.measure != "folded_sales_cents" && !strings.HasSuffix(n.measure, "_count")
@@ -122,10 +131,9 @@ func (b *readableBuilder) addMeasures() (isBounded []bool) {
 
 // isZeroWithoutRow reports whether a column is 0 for a member that has reported in full and has no row.
 func (b *readableBuilder) isZeroWithoutRow(name measureName, column *model.MeasureColumn) bool {
-	isRatio := name.measure == "average_basket_cents" || strings.HasSuffix(name.measure, "_bp")
 	isDefined := column.Total != model.Null && name.measure != "compared_count" &&
 		(name.measure != model.MeasureFootfall || !slices.Contains(b.query.GroupBy, model.DimensionDepartment))
-	return !isRatio && isDefined && (name.statistic == "" || name.statistic == "_share_bp") && !b.mayOmitFoldedRows()
+	return !name.isRatio() && isDefined && (name.statistic == "" || name.statistic == "_share_bp") && !b.mayOmitFoldedRows()
 }
 
 func (b *readableBuilder) fillAbsentRows(values []int64) {
@@ -142,8 +150,8 @@ func (b *readableBuilder) mayOmitFoldedRows() bool {
 	return b.mayHaveFoldedCells() && !slices.ContainsFunc(b.result.Measures, isBound)
 }
 
-// markBoundedValues sets isBounded for each row whose value no bound shows to be exact. It makes such a value null if
-// it is 0, unless it is a change.
+// markBoundedValues sets isBounded for each row whose value no bound shows to be nearly exact. It makes such a value
+// null if it is 0, unless it is a change.
 func (b *readableBuilder) markBoundedValues(name measureName, values []int64, isBounded []bool) {
 	isChange := strings.Contains(name.statistic, "change")
 	if name.statistic == "_share_bp" || strings.HasPrefix(name.statistic, "_current") {
@@ -153,10 +161,12 @@ func (b *readableBuilder) markBoundedValues(name measureName, values []int64, is
 		return b.result.GetMeasure(name.measure + name.statistic + bound + name.comparison)
 	}
 	value, low, high := findBound(""), findBound("_low"), findBound("_high")
+	if low == nil && !isChange && name.measure != "net_cents" && !name.isRatio() {
+		low = value // Folded cells can only add to a sum.
+	}
+	hasBounds := value != nil && low != nil && high != nil
 	for rowIndex := range isBounded {
-		isExact := value != nil && high != nil && high.Values[rowIndex] == value.Values[rowIndex] &&
-			(low == nil || low.Values[rowIndex] == value.Values[rowIndex])
-		if isExact {
+		if hasBounds && name.isNarrow(value.Values[rowIndex], low.Values[rowIndex], high.Values[rowIndex]) {
 			continue
 		}
 		isBounded[rowIndex] = true
@@ -164,6 +174,18 @@ func (b *readableBuilder) markBoundedValues(name measureName, values []int64, is
 			values[rowIndex] = model.Null
 		}
 	}
+}
+
+// isNarrow reports whether the bounds of a value need no note. A percent change is measured against its base, and
+// always needs one while its direction is uncertain.
+func (n measureName) isNarrow(value, low, high int64) bool {
+	if min(value, low, high) == model.Null || low <= 0 && high >= 0 {
+		return low == value && high == value
+	}
+	if strings.HasSuffix(n.statistic, "_change_bp") {
+		value = basisPoints
+	}
+	return float64(high-low) <= maxUnmarkedWidth*math.Abs(float64(value))
 }
 
 // isFoldable reports whether a folded cell can be coarser than a dimension.

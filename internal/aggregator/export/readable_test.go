@@ -78,6 +78,29 @@ func TestZeroIsKeptOnlyWhereItIsExact(t *testing.T) {
 	e.requireCSV(t, "2027-01-07,0.00,0.00,partial")
 }
 
+func TestOnlyWideBoundsHaveAFoldingNote(t *testing.T) {
+	for _, example := range []struct {
+		name             string
+		value, low, high int64
+		hasNote          bool
+	}{
+		{"sales_cents", 1000, 1000, 1020, false}, {"sales_cents", 1000, 1000, 1021, true},
+		{"footfall", 1000, 1000, model.Null, true}, {"sales_cents_change", 1000, 900, 1000, true},
+		{"sales_cents_change_bp", -300, -400, -200, false}, {"sales_cents_change_bp", -300, -450, -200, true},
+		{"sales_cents_change_bp", 5, -10, 20, true}, {"sales_cents_change_bp", 0, 0, 0, false},
+	} {
+		e := buildReadableExample()
+		e.result.Measures = nil
+		for suffix, value := range map[string]int64{"": example.value, "_low": example.low, "_high": example.high} {
+			column := model.MeasureColumn{Name: example.name + suffix, Values: []int64{value, value, value}}
+			e.result.Measures = append(e.result.Measures, column)
+		}
+		if actual := string(e.encodeAs(t, export.CSV)); strings.Contains(actual, "May lack folded") != example.hasNote {
+			t.Errorf("%+v gives:\n%s", example, actual)
+		}
+	}
+}
+
 func TestHeadersNameMeasureStatisticAndBound(t *testing.T) {
 	e := buildReadableExample()
 	e.query.CompareDays, e.query.AlsoCompareDays = 7, 364
