@@ -94,6 +94,16 @@ type coverageBuilder struct {
 	pendingReturnCount int
 	// unrecordedDays is indexed by StoreSchedule.Class, and holds the last result of findUnrecordedDays.
 	unrecordedDays []unrecordedDays
+	// progress is indexed by StoreSchedule.Class, and holds the last result of findProgress.
+	progress []releaseProgress
+}
+
+// releaseProgress describes the stores of one StoreSchedule that have released up to one time.
+type releaseProgress struct {
+	// released is that time, and unreleased the first trading time of the range that they lack, or never.
+	released, unreleased int64
+	opened               cell.Day
+	isSet, isBehind      bool
 }
 
 // zoneTimes holds the Unix times that coverage needs from one calendar.
@@ -162,7 +172,7 @@ func (b *coverageBuilder) listStore(list *model.StoreSet, code chain.StoreCode) 
 }
 
 func (b *coverageBuilder) addBehindStores(stores *layout.ShardSelection, status *Status) {
-	codes := b.layout.Shards[stores.Code].Stores
+	shard := &b.layout.Shards[stores.Code]
 	for _, c := range status.getCohorts().released {
 		released := b.now.getPlausibleRelease(c.value)
 		for index := range c.iterateSelected(stores) {
@@ -171,14 +181,27 @@ func (b *coverageBuilder) addBehindStores(stores *layout.ShardSelection, status 
 				b.hasCurrentStore = true
 				break
 			}
-			if !b.isRemovedAndEmpty(codes[index], cell.Day(status.FirstDays[index])) {
-				b.addStoreIfBehind(codes[index], released)
+			code, schedule := shard.Stores[index], shard.Schedules[index]
+			if b.isRemovedAndEmpty(code, cell.Day(status.FirstDays[index])) {
+				continue
+			}
+			if b.progress == nil {
+				b.progress = make([]releaseProgress, b.layout.ScheduleClassCount)
+			}
+			last := &b.progress[schedule.Class]
+			if !last.isSet || last.released != released || last.opened != schedule.Opened {
+				*last = b.findProgress(code, released)
+			}
+			if last.isBehind {
+				b.listStore(&b.lists.Behind, code)
+			} else {
+				b.hasCurrentStore, b.firstUnreleased = true, min(b.firstUnreleased, last.unreleased)
 			}
 		}
 	}
 }
 
-func (b *coverageBuilder) addStoreIfBehind(code chain.StoreCode, released int64) {
+func (b *coverageBuilder) findProgress(code chain.StoreCode, released int64) releaseProgress {
 	store := &b.layout.StoreLayouts[code]
 	zone := &b.zones[store.Calendar.Index]
 	unreleased := findTradingTime(store, layout.TimeRange{Start: max(released, zone.Start), End: zone.End})
@@ -189,17 +212,13 @@ func (b *coverageBuilder) addStoreIfBehind(code chain.StoreCode, released int64)
 		}
 		unreleased = findTradingTime(store, layout.TimeRange{Start: store.Calendar.ComputeDayEnd(day), End: zone.End})
 	}
-	if unreleased < zone.overdueEnd {
-		b.listStore(&b.lists.Behind, code)
-	} else {
-		b.hasCurrentStore, b.firstUnreleased = true, min(b.firstUnreleased, unreleased)
-	}
+	return releaseProgress{released, unreleased, store.Opened, true, unreleased < zone.overdueEnd}
 }
 
 // isRemovedAndEmpty reports whether no answer expects the store, such as one that a mistyped id created.
 func (b *coverageBuilder) isRemovedAndEmpty(code chain.StoreCode, firstRecordedDay cell.Day) bool {
-	store := &b.layout.Catalog.Stores[code]
-	return firstRecordedDay == noRecordedDay && store.Removed && !store.HasHistory
+	stores := b.layout.Catalog.Stores
+	return firstRecordedDay == noRecordedDay && stores[code].Removed && !stores[code].HasHistory
 }
 
 // findTradingTime returns the first of times that is within the store's dates and in no dated closure, or never.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"math/bits"
+	"slices"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
@@ -22,9 +23,12 @@ type LatePostings struct {
 	IsAcrossRangeEnd bool
 }
 
-// postingIndex holds, for each day, the stores of one shard that mark it in wire.PostedLate. Marks change only when a
-// day closes, so successive statuses share it.
-type postingIndex struct {
+// postingIndex holds the two bitmaps of each store's wire.PostedLate, transposed. They change only when a day closes,
+// so successive statuses share it.
+type postingIndex struct{ marks, crossedDayEnds storesByDay }
+
+// storesByDay holds a set of one shard's stores for each day.
+type storesByDay struct {
 	days cell.DayRange
 	// words has a sums.Bitmap of wordCount words for each of days.
 	words     []uint64
@@ -32,25 +36,31 @@ type postingIndex struct {
 }
 
 func newPostingIndex(summaries []*wire.Summary) *postingIndex {
-	x := &postingIndex{days: cell.DayRange{First: cell.MaxDay, Last: -1}, wordCount: (len(summaries) + 63) / 64}
-	for _, day := range iterateMarks(summaries) {
+	return &postingIndex{
+		transposeDays(summaries, (*wire.PostedLate).GetDays), transposeDays(summaries, (*wire.PostedLate).GetCrossedDayEnds),
+	}
+}
+
+func transposeDays(summaries []*wire.Summary, getBitmap func(*wire.PostedLate) []byte) storesByDay {
+	x := storesByDay{days: cell.DayRange{First: cell.MaxDay, Last: -1}, wordCount: (len(summaries) + 63) / 64}
+	for _, day := range iterateDays(summaries, getBitmap) {
 		x.days = cell.DayRange{First: min(x.days.First, day), Last: max(x.days.Last, day)}
 	}
 	x.words = make([]uint64, max(0, int(x.days.Last-x.days.First)+1)*x.wordCount)
-	for storeIndex, day := range iterateMarks(summaries) {
+	for storeIndex, day := range iterateDays(summaries, getBitmap) {
 		x.words[int(day-x.days.First)*x.wordCount+storeIndex/64] |= 1 << (storeIndex % 64)
 	}
 	return x
 }
 
-// iterateMarks yields the store index and the day of each mark that a query can reach.
-func iterateMarks(summaries []*wire.Summary) iter.Seq2[int, cell.Day] {
+// iterateDays yields the store index and the day of each bit that a query can reach.
+func iterateDays(summaries []*wire.Summary, getBitmap func(*wire.PostedLate) []byte) iter.Seq2[int, cell.Day] {
 	return func(yield func(int, cell.Day) bool) {
 		for storeIndex, summary := range summaries {
-			for offset, marks := range summary.GetPostedLate().GetDays() {
+			for offset, marks := range getBitmap(summary.GetPostedLate()) {
 				for ; marks != 0; marks &= marks - 1 {
 					day := int(summary.PostedLate.FirstDay) + 8*offset + bits.TrailingZeros8(marks)
-					if 0 <= day && day <= int(cell.MaxDay) && !yield(storeIndex, cell.Day(day)) {
+					if -1 <= day && day <= int(cell.MaxDay) && !yield(storeIndex, cell.Day(day)) {
 						return
 					}
 				}
@@ -61,11 +71,12 @@ func iterateMarks(summaries []*wire.Summary) iter.Seq2[int, cell.Day] {
 
 func hasSameMarks(a, b *wire.Summary) bool {
 	x, y := a.GetPostedLate(), b.GetPostedLate()
-	return a == b || x.GetFirstDay() == y.GetFirstDay() && bytes.Equal(x.GetDays(), y.GetDays())
+	return a == b || x.GetFirstDay() == y.GetFirstDay() && bytes.Equal(x.GetDays(), y.GetDays()) &&
+		bytes.Equal(x.GetCrossedDayEnds(), y.GetCrossedDayEnds())
 }
 
-// findStores returns those of selected that mark one of days.
-func (x *postingIndex) findStores(selected sums.Bitmap, days cell.DayRange) sums.Bitmap {
+// findStores returns those of selected that are in the set of one of days.
+func (x *storesByDay) findStores(selected sums.Bitmap, days cell.DayRange) sums.Bitmap {
 	stores := make(sums.Bitmap, min(len(selected), x.wordCount))
 	for day := max(days.First, x.days.First); day <= min(days.Last, x.days.Last); day++ {
 		for index, word := range x.words[int(day-x.days.First)*x.wordCount:][:len(stores)] {
@@ -84,22 +95,36 @@ func (p *LatePostings) Merge(other LatePostings) {
 // AddShard adds the postings of stores in the ranges of scope. status must be the local status of cells.
 func (p *LatePostings) AddShard(
 	scope *layout.Scope, stores *layout.ShardSelection, status *Status, cells *storage.ShardSnapshot,
-) (err error) {
-	for index := 0; index < len(scope.Ranges) && err == nil; index++ {
-		p.addMarks(stores, status, cells.GetStoreCodes(), scope.Ranges[index])
-		err = p.addSpanCells(stores, cells, scope.Ranges[index], scope.RefundsByReturnDate)
+) error {
+	index, marked := status.getPostingIndex(), make(sums.Bitmap, len(stores.All))
+	for _, days := range scope.Ranges {
+		inRange := index.marks.findStores(stores.All, days)
+		for wordIndex, word := range inRange {
+			marked[wordIndex] |= word
+		}
+		for _, end := range [...]cell.Day{days.First - 1, days.Last} {
+			p.IsAcrossRangeEnd = p.IsAcrossRangeEnd || slices.ContainsFunc(
+				index.crossedDayEnds.findStores(inRange, cell.DayRange{First: end, Last: end}),
+				func(word uint64) bool { return word != 0 })
+		}
+		if err := p.addSpanCells(stores, cells, days, scope.RefundsByReturnDate); err != nil {
+			return err
+		}
 	}
-	return err
+	addCodes(&p.Stores, marked, cells.GetStoreCodes())
+	return nil
 }
 
-func (p *LatePostings) addMarks(
-	stores *layout.ShardSelection, status *Status, codes []chain.StoreCode, days cell.DayRange,
-) {
-	for storeIndex := range status.getPostingIndex().findStores(stores.All, days).IterateStores {
-		p.Stores.Add(codes[storeIndex])
-		p.IsAcrossRangeEnd = p.IsAcrossRangeEnd ||
-			isDayEndCrossed(status.summaries[storeIndex].PostedLate, days.First-1) ||
-			isDayEndCrossed(status.summaries[storeIndex].PostedLate, days.Last)
+// addCodes adds the stores with storeIndexes to target. codes holds their shard's stores, ascending.
+func addCodes(target *model.StoreSet, storeIndexes sums.Bitmap, codes []chain.StoreCode) {
+	for wordIndex, word := range slices.Backward(storeIndexes) {
+		if word != 0 {
+			target.Add(codes[64*wordIndex+bits.Len64(word)-1]) // The highest code, so that target grows at most once.
+		}
+		for words := *target; word != 0; word &= word - 1 {
+			code := codes[64*wordIndex+bits.TrailingZeros64(word)]
+			words[code/64] |= 1 << (code % 64)
+		}
 	}
 }
 
@@ -116,9 +141,4 @@ func (p *LatePostings) addSpanCells(
 			p.IsAcrossRangeEnd = p.IsAcrossRangeEnd || span.Day < days.First || span.LastDay() > days.Last
 		}
 	})
-}
-
-func isDayEndCrossed(marks *wire.PostedLate, day cell.Day) bool {
-	bit := int(day) - int(marks.FirstDay)
-	return 0 <= bit && bit < 8*len(marks.CrossedDayEnds) && marks.CrossedDayEnds[bit/8]>>(bit%8)&1 != 0
 }

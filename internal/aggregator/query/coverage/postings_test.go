@@ -19,7 +19,7 @@ func TestPostingIndexFindsTheStoresThatMarkARange(t *testing.T) {
 			selected.Add(store)
 		}
 	}
-	index := newPostingIndex(summaries)
+	index := newPostingIndex(summaries).marks
 	for first := -2; first < storeCount+2; first++ {
 		for last := first; last < storeCount+2; last++ {
 			days := cell.DayRange{First: cell.Day(firstDay + first), Last: cell.Day(firstDay + last)}

@@ -58,10 +58,10 @@ type Store struct {
 	Calendar, localCalendar *Calendar
 }
 
-// StoreSchedule is equal for stores that trade on the same days.
+// StoreSchedule is equal for stores that trade at the same times.
 type StoreSchedule struct {
 	Opened cell.Day
-	// Class numbers the distinct combinations of closing day and closures, from 0 to Layout.ScheduleClassCount.
+	// Class numbers the distinct combinations of calendar, closing day and closures, below Layout.ScheduleClassCount.
 	Class int32
 }
 
@@ -173,7 +173,8 @@ func (l *Layout) addStores() {
 			entry.ClosureTimes = append(entry.ClosureTimes, TimeRange{start, end})
 		}
 		entry.HasWeeklyClosures = len(store.WeeklyClosures) > 0
-		closures, _ := json.Marshal([]any{entry.Closed, store.Closures, store.WeeklyClosures}) // The catalog is JSON.
+		// The catalog is JSON, so this encodes.
+		closures, _ := json.Marshal([]any{entry.Calendar.Index, entry.Closed, store.Closures, store.WeeklyClosures})
 		if _, found := scheduleClasses[string(closures)]; !found {
 			scheduleClasses[string(closures)] = int32(len(scheduleClasses))
 		}
