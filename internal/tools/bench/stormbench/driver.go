@@ -108,7 +108,7 @@ func (d *Driver) RunQuery(ctx context.Context, query *workload.Query) (*check.An
 
 // Finish runs the rate search, if there is one, and then checks every answer that the driver has received.
 func (d *Driver) Finish(ctx context.Context, report *Report) error {
-	if d.options.Mix != workload.QueryMix && d.options.Rate > 0 {
+	if d.options.Mix != workload.QueryMix && d.options.Rate > 0 && d.options.MachineNumber == 0 {
 		if err := d.measureRefresh(ctx, report); err != nil {
 			return err
 		}
