@@ -76,7 +76,11 @@ func (c *Call[T]) Run(ctx context.Context) T {
 func (c *Call[T]) runPrimary(ctx context.Context) T {
 	c.Replica.pendingCount.Add(1)
 	defer c.Replica.pendingCount.Add(-1)
-	return c.Primary(ctx)
+	outcome := c.Primary(ctx)
+	if c.IsFinal(outcome) {
+		c.Replica.answerTime.Store(new(time.Now()))
+	}
+	return outcome
 }
 
 // monitorPrimary acts on each Check, and returns the backup's outcome, which is invalid if ctx has ended.

@@ -7,12 +7,18 @@ import (
 
 // Replica is what routing knows of one node from earlier calls. It is safe for concurrent use.
 type Replica struct {
-	pendingCount atomic.Int32
-	penaltyEnd   atomic.Pointer[time.Time]
+	pendingCount           atomic.Int32
+	penaltyEnd, answerTime atomic.Pointer[time.Time]
 }
 
 // GetPendingCount returns the number of primaries in progress there, which is high on a busy or stalled node.
 func (r *Replica) GetPendingCount() int { return int(r.pendingCount.Load()) }
+
+// HasAnsweredWithin reports whether a primary there has had a final outcome within the last duration.
+func (r *Replica) HasAnsweredWithin(duration time.Duration) bool {
+	last := r.answerTime.Load()
+	return last != nil && time.Since(*last) < duration
+}
 
 // StartPenalty makes routing prefer other nodes for duration.
 func (r *Replica) StartPenalty(duration time.Duration) {

@@ -3,6 +3,7 @@ package budget
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,7 +89,7 @@ func TestLargeRequestsLeaveMemoryForSmallOnes(t *testing.T) {
 	if err := large.ReserveBytes(MaxBytes / 5); refusal.GetCode(err) != refusal.TooManyRows {
 		t.Errorf("a request that is over the limit by itself got %v", err)
 	}
-	if _, err := b.AdmitSubquery(); refusal.GetCode(err) != refusal.Overloaded {
+	if _, err := b.AdmitSubquery(true); refusal.GetCode(err) != refusal.Overloaded {
 		t.Errorf("admission to a full node got %v", err)
 	}
 	large.Release()
@@ -125,6 +126,65 @@ func TestLaterStepsDoNotWaitForNewerRequests(t *testing.T) {
 				t.Fatalf("request %d of the burst took %s, expected at most %s", index, latency, limit)
 			}
 		}
+	})
+}
+
+func TestShortScanOvertakesALongOneThatRenews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, runningCount := New(1, nil), atomic.Int32{}
+		runScan := func(stepCount int) time.Duration {
+			start := time.Now()
+			reservation, _ := b.AdmitRequest()
+			defer reservation.Release()
+			permit, _ := reservation.AcquirePermit(t.Context(), Interactive)
+			for range stepCount {
+				if err := permit.Renew(t.Context()); err != nil || runningCount.Add(1) > 1 {
+					t.Errorf("Renew returned %v with %d scans running on one core", err, runningCount.Load())
+				}
+				time.Sleep(time.Millisecond)
+				runningCount.Add(-1)
+			}
+			permit.Release()
+			return time.Since(start)
+		}
+		var group sync.WaitGroup
+		group.Go(func() { runScan(100) })
+		time.Sleep(time.Millisecond / 2)
+		if latency := runScan(10); latency > 22*time.Millisecond {
+			t.Errorf("a scan of 10 ms took %s beside one of 100 ms", latency)
+		}
+		group.Wait()
+	})
+}
+
+func TestSustainedOverloadShedsClientsThenSubqueriesThenLaterRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1, nil)
+		holder, _ := b.AdmitRequest()
+		b.meanCost, b.burstDeadline = 10*time.Millisecond, time.Now()
+		permit, _ := holder.TryAcquirePermit(Interactive)
+		defer permit.Release()
+		ctx, cancel := context.WithCancel(t.Context())
+		go holder.AcquirePermit(ctx, Interactive)
+		synctest.Wait()
+		b.lastShedTime = time.Now()
+		for _, step := range []struct {
+			admit func() (*Reservation, error)
+			limit time.Duration
+		}{
+			{b.AdmitRequest, targetBacklog},
+			{func() (*Reservation, error) { return b.AdmitSubquery(false) }, subqueryBacklog},
+			{func() (*Reservation, error) { return b.AdmitSubquery(true) }, maxBurstBacklog},
+		} {
+			for _, err := step.admit(); err == nil; {
+				_, err = step.admit()
+			}
+			if backlog := b.GetBacklog(); backlog <= step.limit || backlog > step.limit+b.meanCost {
+				t.Errorf("refusals began at a backlog of %s, expected just over %s", backlog, step.limit)
+			}
+		}
+		cancel()
+		synctest.Wait()
 	})
 }
 

@@ -79,3 +79,9 @@ func (p *permitPool) hasWaiters() bool {
 	defer p.mutex.Unlock()
 	return len(p.waiters) > 0
 }
+
+func (p *permitPool) hasWaiterBefore(orderTime time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.waiters) > 0 && p.waiters[0].time.Before(orderTime)
+}

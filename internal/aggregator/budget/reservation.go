@@ -115,7 +115,7 @@ func (r *Reservation) ReserveBulk(cost time.Duration) error {
 
 // Permit is the right to compute on one goroutine. Its holder must not wait for the network or for another permit.
 type Permit struct {
-	// QueueTime is how long AcquirePermit waited.
+	// QueueTime is how long AcquirePermit and Renew waited.
 	QueueTime   time.Duration
 	reservation *Reservation
 	class       Class
@@ -134,17 +134,22 @@ func (r *Reservation) TryAcquirePermit(class Class) (Permit, bool) {
 	return r.startPermit(class), true
 }
 
-// AcquirePermit waits for a permit. It fails only if ctx ends. Interactive permits go to requests in order of
-// admission, so that a request does not wait behind newer ones at each of its steps. Bulk requests take turns.
+// AcquirePermit waits for a permit. It fails only if ctx ends. Bulk requests take turns. Interactive permits go to
+// requests in order of admission, and ahead of those that wait in Renew: the steps around a scan are short, and a
+// request that is planned at once waits for its peers and for this node at the same time.
 func (r *Reservation) AcquirePermit(ctx context.Context, class Class) (Permit, error) {
+	if class == Bulk {
+		return r.acquireInOrder(ctx, class, time.Now())
+	}
+	return r.acquireInOrder(ctx, class, r.admissionTime.Add(-time.Hour))
+}
+
+func (r *Reservation) acquireInOrder(ctx context.Context, class Class, orderTime time.Time) (Permit, error) {
 	permit, isAcquired := r.TryAcquirePermit(class)
 	if isAcquired {
 		return permit, nil
 	}
-	arrival, orderTime := time.Now(), r.admissionTime
-	if class == Bulk {
-		orderTime = arrival
-	}
+	arrival := time.Now()
 	if err := r.budget.permits[class].acquirePermit(ctx, orderTime); err != nil {
 		return Permit{}, err
 	}
@@ -160,6 +165,37 @@ func (r *Reservation) startPermit(class Class) Permit {
 		permit.released, permit.lease = released, time.AfterFunc(leaseDuration, func() { r.budget.endLease(released) })
 	}
 	return permit
+}
+
+// getRenewalOrder returns the request's position in the queue. It yields to the requests that arrived within the time
+// for which it has computed, so a short scan overtakes a long one, and none starves.
+func (s *Permit) getRenewalOrder() time.Time {
+	r := s.reservation
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	return r.admissionTime.Add(r.permitTime + time.Since(s.start))
+}
+
+// TryRenew starts a new lease of an interactive permit, unless the old one has ended or another request comes first.
+// Work that calls it between its steps needs no overrun permit, which would take a Go processor from the network poller.
+func (s *Permit) TryRenew() bool {
+	if s.reservation.budget.permits[Interactive].hasWaiterBefore(s.getRenewalOrder()) || !s.lease.Stop() {
+		return false
+	}
+	s.lease.Reset(leaseDuration)
+	return true
+}
+
+// Renew is TryRenew, or else waits for the request's next turn. If ctx ends first, s becomes the zero Permit.
+func (s *Permit) Renew(ctx context.Context) (err error) {
+	if s.TryRenew() {
+		return nil
+	}
+	orderTime, queueTime := s.getRenewalOrder(), s.QueueTime
+	s.Release()
+	*s, err = s.reservation.acquireInOrder(ctx, Interactive, orderTime)
+	s.QueueTime += queueTime
+	return err
 }
 
 // endLease moves the holder of an interactive permit to an overrun permit, and frees whichever it has once it is

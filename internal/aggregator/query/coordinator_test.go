@@ -104,6 +104,35 @@ func TestUnreachableShardIsListed(t *testing.T) {
 	assertEqual(t, fmt.Sprint(result.ListStoreIDs(result.Coverage.Unavailable)), "[S1]")
 }
 
+func TestOverloadedReplicasRefuseWithoutWaitingForOtherShards(t *testing.T) {
+	c, query := newLoadedCluster(t, 5)
+	query.AllowPartial = true
+	for _, node := range c.nodes {
+		node.isBarrierBlocked.Store(true)
+	}
+	for _, node := range c.nodes[1:4] { // The replicas of shard 1.
+		node.admitRequest().AddBytes(budget.MaxBytes)
+	}
+	query.Filter.Store = []string{"S0", "S1"}
+	_, err := c.nodes[0].Execute(t.Context(), query)
+	assertRefusal(t, err, 503, client.CodeOverloaded, "MiB")
+}
+
+func TestPeerThatAnswersOtherSubqueriesIsNotHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := newLoadedCluster(t, 5)
+		x := &execution{Coordinator: c.nodes[0].Coordinator, revision: c.nodes[0].getRevision(), jobs: make([]job, 1)}
+		slow := &attempt{execution: x, assignment: assignment{nodeID: "node-1"}, start: time.Now(), isFirst: true}
+		slow.getCost = func() time.Duration { return 0 }
+		time.Sleep(2 * hedgeInterval)
+		other := &execution{Coordinator: x.Coordinator, revision: x.revision}
+		assertEqual(t, other.runAssignment(t.Context(), assignment{"node-1", []chain.ShardCode{1}}, nil).cause, nil)
+		assertEqual(t, slow.checkProgress(), hedge.Working)
+		time.Sleep(2 * hedgeInterval)
+		assertEqual(t, slow.checkProgress(), hedge.Late)
+	})
+}
+
 // executeInBackground starts query on node-0, and returns once it has called the read barrier barrierCount times.
 func executeInBackground(ctx context.Context, c *testCluster, query *model.Query, barrierCount int64) <-chan error {
 	done := make(chan error, 1)

@@ -44,17 +44,26 @@ func (x *execution) gatherShards(ctx context.Context, shards []chain.ShardCode, 
 	if len(assignments) == 0 {
 		return &shardResult{}
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	outcomes := make([]*shardResult, len(assignments))
+	gatherPart := func(index int) {
+		outcomes[index] = x.runAssignment(ctx, assignments[index], excluded)
+		// checkGathered will refuse the batch, so the other parts would only delay that.
+		if !outcomes[index].isComplete() && refusal.GetCode(outcomes[index].cause) == refusal.Overloaded {
+			cancel()
+		}
+	}
 	var group conc.WaitGroup
 	for index := 1; index < len(assignments); index++ {
-		group.Go(func() { outcomes[index] = x.runAssignment(ctx, assignments[index], excluded) })
+		group.Go(func() { gatherPart(index) })
 	}
-	result := x.runAssignment(ctx, assignments[0], excluded)
+	gatherPart(0)
 	group.Wait()
 	for _, outcome := range outcomes[1:] {
-		result.merge(outcome)
+		outcomes[0].merge(outcome)
 	}
-	return result
+	return outcomes[0]
 }
 
 // attempt is the work of one node on an assignment.
@@ -153,6 +162,8 @@ func (a *attempt) checkProgress() hedge.Progress {
 		return hedge.Stalled
 	case a.budget.GetBacklog() > maxHedgeBacklog:
 		return hedge.Working
+	case !isLocal && a.router.getReplica(a.nodeID).HasAnsweredWithin(a.router.getHedgeDelay()):
+		return hedge.Working // It answers other sub-queries, so a hedge would only repeat the most expensive scans.
 	case isLocal && elapsed > barrierHedgeDelay:
 		return hedge.Stalled
 	case !a.isFirst, a.getCost() >= a.longScanCost*time.Duration(len(a.jobs)), elapsed <= 2*a.getCost():

@@ -44,7 +44,7 @@ func (c *Coordinator) HandlePeerRequest(ctx context.Context, encoded []byte) ([]
 }
 
 func (c *Coordinator) answerPeer(ctx context.Context, request *querypb.Request) (*querypb.Response, error) {
-	reservation, err := c.budget.AdmitSubquery()
+	reservation, err := c.budget.AdmitSubquery(request.ReadsKnownSnapshots)
 	if err != nil {
 		return nil, err
 	}

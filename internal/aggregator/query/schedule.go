@@ -56,22 +56,23 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 	if err != nil {
 		return err
 	}
-	releasePermit := sync.OnceFunc(permit.Release)
+	releasePermit := sync.OnceFunc(func() { permit.Release() })
 	defer releasePermit()
-	result.queueTime, result.sums = permit.QueueTime, make([]jobSums, len(x.jobs))
+	result.sums = make([]jobSums, len(x.jobs))
 	short, long := &workQueue{class: budget.Interactive}, &workQueue{class: budget.Bulk}
 	err = x.queueTasks(result, short, long)
 	if err == nil && len(long.units) > 0 {
 		err = x.reservation.ReserveBulk(long.cost)
 	}
 	if err == nil {
-		err = x.runQueue(ctx, short, result.sums)
+		err = x.runQueue(ctx, short, result.sums, &permit)
 	}
 	releasePermit()
+	result.queueTime = permit.QueueTime
 	if err != nil {
 		return err
 	}
-	return x.runQueue(ctx, long, result.sums)
+	return x.runQueue(ctx, long, result.sums, nil)
 }
 
 // queueTasks plans the reads of each job, and finds its late postings.
@@ -133,9 +134,10 @@ func (x *execution) listShardInputs(
 	return inputs
 }
 
-// runQueue adds the units of queue to sums. For interactive work the caller holds one permit, and more workers start
-// only on free permits, so a busy node spends nothing on parallelism. Bulk workers wait for a permit unit by unit.
-func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSums) error {
+// runQueue adds the units of queue to sums. For interactive work the caller holds held. More workers start only on free
+// permits, and stop when an earlier request waits, so a busy node spends nothing on parallelism. Bulk workers wait for a
+// permit unit by unit.
+func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSums, held *budget.Permit) error {
 	if len(queue.units) == 0 {
 		return nil
 	}
@@ -144,9 +146,9 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var mutex sync.Mutex
-	runWorker := func() {
+	runWorker := func(mayContinue func() bool) {
 		queue.class.RunAtPriority(func() {
-			workerSums, err := x.runUnits(ctx, queue)
+			workerSums, err := x.runUnits(ctx, queue, mayContinue)
 			if err != nil {
 				cancel(err)
 				return
@@ -167,22 +169,22 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 		if isAcquired {
 			group.Go(func() {
 				defer permit.Release()
-				runWorker()
+				runWorker(func() bool { return held == nil || permit.TryRenew() })
 			})
 		}
 	}
-	runWorker()
+	runWorker(func() bool { return held == nil || held.Renew(ctx) == nil })
 	group.Wait()
 	return context.Cause(ctx)
 }
 
-// runUnits takes units from queue until it is empty, and returns their sums by job.
-func (x *execution) runUnits(ctx context.Context, queue *workQueue) ([]jobSums, error) {
+// runUnits takes units from queue until it is empty or mayContinue returns false, and returns their sums by job.
+func (x *execution) runUnits(ctx context.Context, queue *workQueue, mayContinue func() bool) ([]jobSums, error) {
 	sums, scanners := make([]jobSums, len(x.jobs)), make([]*scan.Scanner, len(x.jobs))
-	for {
+	for int(queue.nextIndex.Load()) < len(queue.units) && mayContinue() {
 		index := int(queue.nextIndex.Add(1) - 1)
 		if index >= len(queue.units) {
-			return sums, nil
+			break
 		}
 		unit := &queue.units[index]
 		jobIndexes := unit.group.Indexes
@@ -202,6 +204,7 @@ func (x *execution) runUnits(ctx context.Context, queue *workQueue) ([]jobSums, 
 			sums[jobIndex].err = err
 		}
 	}
+	return sums, nil
 }
 
 // newScanner returns a scanner of group, and makes its tables those of its jobs in sums.
