@@ -202,7 +202,7 @@ paths:
   /v1/admin/barrier:
     post:
       operationId: awaitBarrier
-      summary: Confirm that this node has caught up with a quorum on every store that it holds
+      summary: Confirm that this node has caught up with a quorum on every store that it holds, and has built the sums of its new shards
       security: [{operatorToken: []}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Barrier"}}}}
       responses:

@@ -69,6 +69,7 @@ func (n *Node) updateCore(update func()) {
 	n.conflicts.Store(n.core.GetConflicts()) // Before the flush ends a barrier.
 	n.core.Flush()
 	n.isReady.Store(n.core.IsReady())
+	n.isServing.Store(n.core.IsServing())
 }
 
 func (n *Node) runTick() {

@@ -47,7 +47,7 @@ func (r *batchRun) listChainStatuses(ctx context.Context) []*coverage.Status {
 	timeout := statusWait
 	for shard := range chain.ShardCode(len(statuses)) {
 		isHeld := r.router.isLocal(l.Catalog.Placement.Shards[shard])
-		if statuses[shard] == nil && isHeld && r.node.IsReady() {
+		if statuses[shard] == nil && isHeld && r.node.IsServing() {
 			statuses[shard] = r.takeSnapshot(l, shard).Status
 		}
 		if statuses[shard] != nil || len(l.Shards[shard].Stores) == 0 {

@@ -228,7 +228,7 @@ func (n *testNode) injectPanic(method string) {
 func (n *testNode) GetID() string                    { return n.id }
 func (n *testNode) GetCatalog() *chain.Catalog       { return n.catalog.Load() }
 func (n *testNode) GetConflicts() *replica.Conflicts { return n.cluster.conflicts }
-func (n *testNode) IsReady() bool                    { return !n.isRecovering.Load() }
+func (n *testNode) IsServing() bool                  { return !n.isRecovering.Load() }
 
 func (n *testNode) IsPeerResponsive(id string) bool {
 	n.injectPanic("IsPeerResponsive")

@@ -15,6 +15,8 @@ type revisionState struct {
 	tracker         *coverage.Tracker
 	remoteShards    []remoteShard // By shard code.
 	pinnedSnapshots sync.Map      // pinKey to reportedStatus.
+	// hasIncomingCells is set once the shards that are moving to this node have been copied.
+	hasIncomingCells atomic.Bool
 }
 
 type remoteShard struct {

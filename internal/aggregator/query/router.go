@@ -47,7 +47,7 @@ const (
 
 func (r *router) rankLocalNode() int {
 	switch {
-	case !r.node.IsReady():
+	case !r.node.IsServing():
 		return rankRecovering
 	case r.isBuildingSums.Load():
 		return rankSlow

@@ -18,7 +18,7 @@ func (c *Coordinator) advanceShard(l *revisionState, shard chain.ShardCode) *sum
 			return nil, nil
 		}
 		return snapshot, l.Shards[shard].Schema
-	}, !c.node.IsReady())
+	}, c.isCopying(l, shard))
 }
 
 // takeScanSnapshot returns the shard's current sums. After a read barrier they are as new as it requires, because

@@ -23,11 +23,16 @@ func (n *Node) GetCounters() Counters { return n.counters }
 
 // IsReady reports whether the node has recovered every store of which it is a replica, and no peer still excludes it.
 // From then on, another replica can be stopped.
-func (n *Node) IsReady() bool {
+func (n *Node) IsReady() bool { return !slices.ContainsFunc(n.heldShards, (*shard).isRecovering) }
+
+// IsServing is IsReady without the shards that are moving to the node, which no query reads from it yet.
+func (n *Node) IsServing() bool {
 	return !slices.ContainsFunc(n.heldShards, func(sh *shard) bool {
-		return sh.self.unreadyCount > 0 || sh.selectExcluders() != 0
+		return sh.current.has(sh.self.index) && sh.isRecovering()
 	})
 }
+
+func (sh *shard) isRecovering() bool { return sh.self.unreadyCount > 0 || sh.selectExcluders() != 0 }
 
 // ShardStatus describes one shard of which this node is a replica.
 type ShardStatus struct {

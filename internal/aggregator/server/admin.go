@@ -37,7 +37,8 @@ func (h *handler) installCatalog(e *exchange) error {
 	return httpapi.WriteJSON(e.writer, map[string]uint64{"chain_revision": h.Node.GetCatalog().Revision})
 }
 
-// serveBarrier succeeds only if the node has caught up with a quorum on every store of every shard that it holds.
+// serveBarrier succeeds only if the node has caught up with a quorum on every store of every shard that it holds,
+// and has the sums of those that are moving to it.
 func (h *handler) serveBarrier(writer http.ResponseWriter, request *http.Request) error {
 	var body struct {
 		PlacementNumber uint64 `json:"placement_number"`
@@ -57,6 +58,9 @@ func (h *handler) serveBarrier(writer http.ResponseWriter, request *http.Request
 	if len(unavailable) > 0 {
 		return refusal.New(refusal.Unavailable, "aggregator %s has not caught up with a quorum on %d stores",
 			nodeID, len(unavailable))
+	}
+	if missingCount := h.Executor.PrepareIncomingShards(); missingCount > 0 {
+		return refusal.New(refusal.Unavailable, "aggregator %s has %d files of sums left to build", nodeID, missingCount)
 	}
 	return httpapi.WriteJSON(writer, body)
 }

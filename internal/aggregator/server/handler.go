@@ -36,6 +36,7 @@ type Node interface {
 type Executor interface {
 	Execute(context.Context, *budget.Reservation, *model.Query) (*model.Result, error)
 	ExecuteBatch(_ context.Context, _ *budget.Reservation, _ []model.Query, knownTag uint64) (*query.Batch, error)
+	PrepareIncomingShards() (missingCount int)
 }
 
 // Config holds the dependencies of NewHandler. Every field is required.
