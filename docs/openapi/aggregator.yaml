@@ -217,11 +217,11 @@ paths:
     post:
       operationId: readForBackup
       summary: Read versions or cells for storesum backup
-      description: The bodies are the mirror request and response of docs/formats/subquery.md.
+      description: The bodies are the request and response of docs/formats/backup.md.
       security: [{operatorToken: []}]
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
-        "200": {description: The mirror response., content: {application/octet-stream: {}}}
+        "200": {description: The BackupResponse., content: {application/octet-stream: {}}}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}

@@ -180,7 +180,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	server.callEndpoint("POST /v1/admin/barrier", operator,
 		fmt.Sprintf(`{"placement_number":%d}`, catalog.Placement.Number), 200)
 	server.callEndpoint("POST /v1/admin/barrier", operator, `{"placement_number":99}`, 409)
-	// A mirror request with only chain_revision 1.
+	// A backup request with only chain_revision 1.
 	server.callEndpoint("POST /v1/admin/backup", operator, "\x81\x08\x01", 200)
 	server.callEndpoint("POST /v1/admin/backup", operator, "{}", 400)
 	server.callEndpoint("POST /v1/admin/backup/completed", operator, "", 204)

@@ -236,14 +236,14 @@ func TestDamagedDataIsNeverATotal(t *testing.T) {
 	assertEqual(t, fmt.Sprint(result.ListVersions()), "map[S0:1 S2:1 S3:1 S4:1]")
 }
 
-// A shard that moves to or from a node's mirror comes from another DB, whose days can look like successors.
+// The days of another DB can look like successors.
 func TestSumsAreNotCarriedToAnotherDB(t *testing.T) {
 	c, query := newLoadedCluster(t, 1)
 	c.setSales(1, 20)
 	assertRows(t, c.execute(0, query), "[11121]")
-	mirror, _ := newLoadedCluster(t, 1)
-	mirror.setSales(1, 30)
-	c.db, mirror.db = mirror.db, c.db
+	other, _ := newLoadedCluster(t, 1)
+	other.setSales(1, 30)
+	c.db, other.db = other.db, c.db
 	assertRows(t, c.execute(0, query), "[11131]")
 }
 

@@ -21,8 +21,7 @@ const (
 
 // router chooses the replicas that answer.
 type router struct {
-	node   Node
-	mirror Mirror // Usually nil.
+	node Node
 	// meanAttemptDuration is a moving average, as a time.Duration.
 	meanAttemptDuration atomic.Int64
 	replicas            sync.Map // Node id to *hedge.Replica.
@@ -70,7 +69,7 @@ func (r *router) rankNode(nodeID string) int {
 
 // isLocal reports whether this node can answer for shard.
 func (r *router) isLocal(shard chain.Shard) bool {
-	return slices.Contains(shard.Replicas, r.node.GetID()) || r.mirror != nil && r.mirror.HasAllShards()
+	return slices.Contains(shard.Replicas, r.node.GetID())
 }
 
 // assignShards covers shards with few nodes that are not in excluded: it repeatedly takes the best-ranked node that

@@ -16,9 +16,11 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/fleet"
 	"github.com/storesum/storesum/internal/aggregator/query"
+	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/web"
 )
 
@@ -28,6 +30,8 @@ type Node interface {
 	GetCatalog() *chain.Catalog
 	InstallCatalog(*chain.Catalog) error
 	GetSnapshot(chain.ShardCode) *storage.ShardSnapshot
+	GetConflicts() *replica.Conflicts
+	ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error)
 	IsReady() bool
 	AwaitReadBarrier(ctx context.Context, placementNumber uint64, shards []chain.ShardCode) ([]chain.StoreCode, error)
 }
@@ -46,8 +50,6 @@ type Config struct {
 	Budget   *budget.Budget
 	Clock    *Clock
 	Fleet    *fleet.Service
-	// HandleMirrorRequest serves POST /v1/admin/backup.
-	HandleMirrorRequest func(ctx context.Context, request []byte) ([]byte, error)
 	// GetStatus returns the body of GET /v1/status.
 	GetStatus func() any
 	Tokens    *access.Authenticator

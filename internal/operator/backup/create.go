@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/aggregator/mirror"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/vfs"
@@ -159,7 +158,7 @@ func openFetcher(ctx context.Context, options Options, previous *Backup, path st
 	}
 	db.Scrub()
 	return &fetcher{
-		source: nodes, options: options, db: db, copier: mirror.NewCopier(db, nodes.catalog, nodes.callNode),
+		source: nodes, options: options, db: db, copier: newCopier(db, nodes),
 		chainVersions: map[chain.StoreCode]uint64{}, conflicts: map[chain.StoreCode]*wire.Conflict{},
 	}, nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/storesum/storesum/internal/aggregator/mirror"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
@@ -30,7 +29,7 @@ type fetcher struct {
 	*source
 	options Options
 	db      *storage.DB
-	copier  *mirror.Copier
+	copier  *copier
 	// The maps are by store code. chainVersions holds the versions after the read barriers.
 	chainVersions map[chain.StoreCode]uint64
 	conflicts     map[chain.StoreCode]*wire.Conflict
@@ -90,8 +89,8 @@ func (f *fetcher) fetchShard(ctx context.Context, shard chain.ShardCode, attempt
 func (f *fetcher) passBarrier(ctx context.Context, id string, shard chain.ShardCode, stores []chain.StoreCode) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	request := &wire.MirrorRequest{ChainRevision: f.catalog.Revision, Shards: []chain.ShardCode{shard}}
-	response, err := f.copier.CallReplica(ctx, id, request)
+	request := &wire.BackupRequest{ChainRevision: f.catalog.Revision, Shards: []chain.ShardCode{shard}}
+	response, err := f.copier.callReplica(ctx, id, request)
 	if err != nil {
 		return err
 	}
@@ -111,7 +110,7 @@ func (f *fetcher) passBarrier(ctx context.Context, id string, shard chain.ShardC
 func (f *fetcher) fetchStores(ctx context.Context, nodeID string, stores []chain.StoreCode) error {
 	progressTime := time.Now()
 	for stale := f.listStaleStores(stores); len(stale) > 0; {
-		if err := f.copier.CopyStores(ctx, nodeID, f.catalog.Revision, stale); err != nil {
+		if err := f.copier.copyStores(ctx, nodeID, f.catalog.Revision, stale); err != nil {
 			return err
 		}
 		previousCount := len(stale)

@@ -40,12 +40,9 @@ func (b *Backup) Restore(
 		return nil, err
 	}
 	defer directory.Close()
-	// A mirror would keep answering with the versions that the restored replicas lack.
-	for _, name := range []string{storageName, "mirror"} {
-		if _, err := os.Stat(filepath.Join(dataDirectory, name)); err == nil {
-			return nil, fmt.Errorf("data directory %s already has %s/, and a restore overwrites nothing; "+
-				"stop the aggregator and move the data directory aside", dataDirectory, name)
-		}
+	if _, err := os.Stat(filepath.Join(dataDirectory, storageName)); err == nil {
+		return nil, fmt.Errorf("data directory %s already has %s/, and a restore overwrites nothing; "+
+			"stop the aggregator and move the data directory aside", dataDirectory, storageName)
 	}
 	incompletePath := filepath.Join(dataDirectory, incompleteName)
 	if err := os.RemoveAll(incompletePath); err != nil {

@@ -78,7 +78,7 @@ func (s *source) selectReplica(shard chain.ShardCode, attempt int) (string, erro
 	return responding[(int(shard)+attempt)%len(responding)], nil
 }
 
-// callNode implements mirror.CallFunc.
+// callNode sends an encoded wire.BackupRequest to the aggregator nodeID.
 func (s *source) callNode(ctx context.Context, nodeID string, request []byte) (response []byte, err error) {
 	err = s.nodes[nodeID].Call(ctx, http.MethodPost, "/v1/admin/backup", request, &response)
 	if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.Status == http.StatusNotFound {

@@ -139,9 +139,6 @@ func (r *localRun) startAggregator(ctx context.Context, aggregator *localcluster
 	aggregator.ExtraArguments = []string{
 		"--sync-listen", listenAddress, "--manual-clock", initialClock.Format(time.RFC3339),
 	}
-	if r.random.IntN(2) == 0 { // Otherwise the node reads the shards that it lacks through sub-queries.
-		aggregator.ExtraArguments = append(aggregator.ExtraArguments, "--mirror-shards")
-	}
 	if err := r.network.startProxy(ctx, aggregator.ID, aggregator.SyncAddress, listenAddress); err != nil {
 		return err
 	}

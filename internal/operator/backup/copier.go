@@ -1,4 +1,4 @@
-package mirror
+package backup
 
 import (
 	"context"
@@ -17,34 +17,31 @@ import (
 
 const fetchTimeout = 2 * time.Minute
 
-// CallFunc passes a request to HandlePeerRequest on the aggregator nodeID.
-type CallFunc func(ctx context.Context, nodeID string, request []byte) ([]byte, error)
-
-// Copier joins the visible states of replicas into a storage.DB. Concurrent calls must name different stores.
-type Copier struct {
+// copier joins the visible states of replicas into a storage.DB. Concurrent calls must name different stores.
+type copier struct {
 	db             *storage.DB
-	call           CallFunc
+	nodes          *source
 	divergedStores sync.Map // Set of chain.StoreCode.
 }
 
-// NewCopier returns a Copier for db, which was opened with catalog, and publishes the states that db holds.
-func NewCopier(db *storage.DB, catalog *chain.Catalog, call CallFunc) *Copier {
-	c := &Copier{db: db, call: call}
-	for shard := range chain.ShardCode(len(catalog.Placement.Shards)) {
+// newCopier returns a copier for db, which was opened with the catalog of nodes, and publishes the states that db holds.
+func newCopier(db *storage.DB, nodes *source) *copier {
+	c := &copier{db: db, nodes: nodes}
+	for shard := range chain.ShardCode(len(nodes.catalog.Placement.Shards)) {
 		c.publishStores(db.GetSnapshot(shard).GetStoreCodes())
 	}
 	return c
 }
 
-// CallReplica sends request to the aggregator id.
-func (c *Copier) CallReplica(
-	ctx context.Context, id string, request *wire.MirrorRequest,
-) (*wire.MirrorResponse, error) {
-	encoded, err := proto.MarshalOptions{}.MarshalAppend([]byte{formatByte}, request)
+// callReplica sends request to the aggregator id.
+func (c *copier) callReplica(
+	ctx context.Context, id string, request *wire.BackupRequest,
+) (*wire.BackupResponse, error) {
+	encoded, err := proto.MarshalOptions{}.MarshalAppend([]byte{wire.BackupFormatByte}, request)
 	if err == nil {
-		encoded, err = c.call(ctx, id, encoded)
+		encoded, err = c.nodes.callNode(ctx, id, encoded)
 	}
-	response := &wire.MirrorResponse{}
+	response := &wire.BackupResponse{}
 	if err == nil {
 		err = proto.Unmarshal(encoded, response)
 	}
@@ -54,12 +51,12 @@ func (c *Copier) CallReplica(
 	return response, nil
 }
 
-// CopyStores joins and publishes the deltas of one response, which may cover only some of stores. After a failed join,
+// copyStores joins and publishes the deltas of one response, which may cover only some of stores. After a failed join,
 // the next call asks for that store by manifest.
-func (c *Copier) CopyStores(ctx context.Context, nodeID string, chainRevision uint64, stores []chain.StoreCode) error {
-	request := &wire.MirrorRequest{ChainRevision: chainRevision}
+func (c *copier) copyStores(ctx context.Context, nodeID string, chainRevision uint64, stores []chain.StoreCode) error {
+	request := &wire.BackupRequest{ChainRevision: chainRevision}
 	for _, store := range stores {
-		fetch := &wire.MirrorFetch{Store: store, FromVersion: c.db.GetRecord(store).Summary.GetVersion()}
+		fetch := &wire.BackupFetch{Store: store, FromVersion: c.db.GetRecord(store).Summary.GetVersion()}
 		// A store without a version may still have the days that damage has spared.
 		if _, hasDiverged := c.divergedStores.Load(store); hasDiverged || fetch.FromVersion == 0 {
 			manifest, err := c.db.GetManifest(store)
@@ -72,7 +69,7 @@ func (c *Copier) CopyStores(ctx context.Context, nodeID string, chainRevision ui
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	response, err := c.CallReplica(ctx, nodeID, request)
+	response, err := c.callReplica(ctx, nodeID, request)
 	for _, delta := range response.GetDeltas() {
 		c.divergedStores.Delete(delta.Store)
 		if stageError := c.db.Stage(delta); stageError != nil {
@@ -86,7 +83,7 @@ func (c *Copier) CopyStores(ctx context.Context, nodeID string, chainRevision ui
 }
 
 // publishStores shows the durable state of stores. Only states that a replica has shown are ever staged.
-func (c *Copier) publishStores(stores []chain.StoreCode) {
+func (c *copier) publishStores(stores []chain.StoreCode) {
 	var heads []crdt.StoreHead
 	for _, store := range stores {
 		if summary := c.db.GetRecord(store).Summary; summary != nil {

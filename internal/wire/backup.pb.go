@@ -2,18 +2,19 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: mirror.proto
+// source: backup.proto
 
-// Messages from a mirror or a backup of shards to one of their replicas. See docs/formats/subquery.md.
+// Messages between storesum backup and a replica. See docs/formats/backup.md.
 
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -23,33 +24,31 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// MirrorRequest has either shards, for which the replica passes a read barrier, or fetches.
-type MirrorRequest struct {
+// BackupRequest has either shards, for which the replica passes a read barrier, or fetches.
+type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChainRevision uint64                 `protobuf:"varint,1,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
 	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	// Aligned with shards: the hash of the versions that the mirror shows.
-	VersionHashes []uint64       `protobuf:"fixed64,3,rep,packed,name=version_hashes,json=versionHashes,proto3" json:"version_hashes,omitempty"`
-	Fetches       []*MirrorFetch `protobuf:"bytes,4,rep,name=fetches,proto3" json:"fetches,omitempty"`
+	Fetches       []*BackupFetch         `protobuf:"bytes,4,rep,name=fetches,proto3" json:"fetches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MirrorRequest) Reset() {
-	*x = MirrorRequest{}
-	mi := &file_mirror_proto_msgTypes[0]
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_backup_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MirrorRequest) String() string {
+func (x *BackupRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MirrorRequest) ProtoMessage() {}
+func (*BackupRequest) ProtoMessage() {}
 
-func (x *MirrorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[0]
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,40 +59,33 @@ func (x *MirrorRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MirrorRequest.ProtoReflect.Descriptor instead.
-func (*MirrorRequest) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{0}
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *MirrorRequest) GetChainRevision() uint64 {
+func (x *BackupRequest) GetChainRevision() uint64 {
 	if x != nil {
 		return x.ChainRevision
 	}
 	return 0
 }
 
-func (x *MirrorRequest) GetShards() []uint32 {
+func (x *BackupRequest) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
 	}
 	return nil
 }
 
-func (x *MirrorRequest) GetVersionHashes() []uint64 {
-	if x != nil {
-		return x.VersionHashes
-	}
-	return nil
-}
-
-func (x *MirrorRequest) GetFetches() []*MirrorFetch {
+func (x *BackupRequest) GetFetches() []*BackupFetch {
 	if x != nil {
 		return x.Fetches
 	}
 	return nil
 }
 
-type MirrorFetch struct {
+type BackupFetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	FromVersion   uint64                 `protobuf:"varint,2,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
@@ -102,21 +94,21 @@ type MirrorFetch struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MirrorFetch) Reset() {
-	*x = MirrorFetch{}
-	mi := &file_mirror_proto_msgTypes[1]
+func (x *BackupFetch) Reset() {
+	*x = BackupFetch{}
+	mi := &file_backup_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MirrorFetch) String() string {
+func (x *BackupFetch) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MirrorFetch) ProtoMessage() {}
+func (*BackupFetch) ProtoMessage() {}
 
-func (x *MirrorFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[1]
+func (x *BackupFetch) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,35 +119,35 @@ func (x *MirrorFetch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MirrorFetch.ProtoReflect.Descriptor instead.
-func (*MirrorFetch) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{1}
+// Deprecated: Use BackupFetch.ProtoReflect.Descriptor instead.
+func (*BackupFetch) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *MirrorFetch) GetStore() uint32 {
+func (x *BackupFetch) GetStore() uint32 {
 	if x != nil {
 		return x.Store
 	}
 	return 0
 }
 
-func (x *MirrorFetch) GetFromVersion() uint64 {
+func (x *BackupFetch) GetFromVersion() uint64 {
 	if x != nil {
 		return x.FromVersion
 	}
 	return 0
 }
 
-func (x *MirrorFetch) GetManifest() *Manifest {
+func (x *BackupFetch) GetManifest() *Manifest {
 	if x != nil {
 		return x.Manifest
 	}
 	return nil
 }
 
-type MirrorResponse struct {
+type BackupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By shard, for those whose hash differs: the visible versions after the barrier.
+	// By shard: the visible versions after the barrier.
 	Versions map[uint32]*ShardVersions `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Deltas to visible states, for some of the fetches.
 	Deltas []*Delta `protobuf:"bytes,2,rep,name=deltas,proto3" json:"deltas,omitempty"`
@@ -167,21 +159,21 @@ type MirrorResponse struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MirrorResponse) Reset() {
-	*x = MirrorResponse{}
-	mi := &file_mirror_proto_msgTypes[2]
+func (x *BackupResponse) Reset() {
+	*x = BackupResponse{}
+	mi := &file_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MirrorResponse) String() string {
+func (x *BackupResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MirrorResponse) ProtoMessage() {}
+func (*BackupResponse) ProtoMessage() {}
 
-func (x *MirrorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[2]
+func (x *BackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,33 +184,33 @@ func (x *MirrorResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MirrorResponse.ProtoReflect.Descriptor instead.
-func (*MirrorResponse) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{2}
+// Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
+func (*BackupResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *MirrorResponse) GetVersions() map[uint32]*ShardVersions {
+func (x *BackupResponse) GetVersions() map[uint32]*ShardVersions {
 	if x != nil {
 		return x.Versions
 	}
 	return nil
 }
 
-func (x *MirrorResponse) GetDeltas() []*Delta {
+func (x *BackupResponse) GetDeltas() []*Delta {
 	if x != nil {
 		return x.Deltas
 	}
 	return nil
 }
 
-func (x *MirrorResponse) GetUnavailableStores() []uint32 {
+func (x *BackupResponse) GetUnavailableStores() []uint32 {
 	if x != nil {
 		return x.UnavailableStores
 	}
 	return nil
 }
 
-func (x *MirrorResponse) GetConflicts() map[uint32]*Conflict {
+func (x *BackupResponse) GetConflicts() map[uint32]*Conflict {
 	if x != nil {
 		return x.Conflicts
 	}
@@ -235,7 +227,7 @@ type ShardVersions struct {
 
 func (x *ShardVersions) Reset() {
 	*x = ShardVersions{}
-	mi := &file_mirror_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +239,7 @@ func (x *ShardVersions) String() string {
 func (*ShardVersions) ProtoMessage() {}
 
 func (x *ShardVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +252,7 @@ func (x *ShardVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardVersions.ProtoReflect.Descriptor instead.
 func (*ShardVersions) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{3}
+	return file_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardVersions) GetVersions() []uint64 {
@@ -270,25 +262,24 @@ func (x *ShardVersions) GetVersions() []uint64 {
 	return nil
 }
 
-var File_mirror_proto protoreflect.FileDescriptor
+var File_backup_proto protoreflect.FileDescriptor
 
-const file_mirror_proto_rawDesc = "" +
+const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fmirror.proto\x12\vstoresum.v1\x1a\vstate.proto\"\xa9\x01\n" +
-	"\rMirrorRequest\x12%\n" +
+	"\fbackup.proto\x12\vstoresum.v1\x1a\vstate.proto\"\x88\x01\n" +
+	"\rBackupRequest\x12%\n" +
 	"\x0echain_revision\x18\x01 \x01(\x04R\rchainRevision\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +
-	"\x0eversion_hashes\x18\x03 \x03(\x06R\rversionHashes\x122\n" +
-	"\afetches\x18\x04 \x03(\v2\x18.storesum.v1.MirrorFetchR\afetches\"y\n" +
-	"\vMirrorFetch\x12\x14\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x122\n" +
+	"\afetches\x18\x04 \x03(\v2\x18.storesum.v1.BackupFetchR\afetchesJ\x04\b\x03\x10\x04\"y\n" +
+	"\vBackupFetch\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12!\n" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x121\n" +
 	"\bmanifest\x18\x03 \x01(\v2\x15.storesum.v1.ManifestR\bmanifest\"\xaa\x03\n" +
-	"\x0eMirrorResponse\x12E\n" +
-	"\bversions\x18\x01 \x03(\v2).storesum.v1.MirrorResponse.VersionsEntryR\bversions\x12*\n" +
+	"\x0eBackupResponse\x12E\n" +
+	"\bversions\x18\x01 \x03(\v2).storesum.v1.BackupResponse.VersionsEntryR\bversions\x12*\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x12.storesum.v1.DeltaR\x06deltas\x12-\n" +
 	"\x12unavailable_stores\x18\x03 \x03(\rR\x11unavailableStores\x12H\n" +
-	"\tconflicts\x18\x04 \x03(\v2*.storesum.v1.MirrorResponse.ConflictsEntryR\tconflicts\x1aW\n" +
+	"\tconflicts\x18\x04 \x03(\v2*.storesum.v1.BackupResponse.ConflictsEntryR\tconflicts\x1aW\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.storesum.v1.ShardVersionsR\x05value:\x028\x01\x1aS\n" +
@@ -299,37 +290,37 @@ const file_mirror_proto_rawDesc = "" +
 	"\bversions\x18\x01 \x03(\x04R\bversionsB,Z*github.com/storesum/storesum/internal/wireb\x06proto3"
 
 var (
-	file_mirror_proto_rawDescOnce sync.Once
-	file_mirror_proto_rawDescData []byte
+	file_backup_proto_rawDescOnce sync.Once
+	file_backup_proto_rawDescData []byte
 )
 
-func file_mirror_proto_rawDescGZIP() []byte {
-	file_mirror_proto_rawDescOnce.Do(func() {
-		file_mirror_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_mirror_proto_rawDesc), len(file_mirror_proto_rawDesc)))
+func file_backup_proto_rawDescGZIP() []byte {
+	file_backup_proto_rawDescOnce.Do(func() {
+		file_backup_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)))
 	})
-	return file_mirror_proto_rawDescData
+	return file_backup_proto_rawDescData
 }
 
-var file_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
-var file_mirror_proto_goTypes = []any{
-	(*MirrorRequest)(nil),  // 0: storesum.v1.MirrorRequest
-	(*MirrorFetch)(nil),    // 1: storesum.v1.MirrorFetch
-	(*MirrorResponse)(nil), // 2: storesum.v1.MirrorResponse
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_backup_proto_goTypes = []any{
+	(*BackupRequest)(nil),  // 0: storesum.v1.BackupRequest
+	(*BackupFetch)(nil),    // 1: storesum.v1.BackupFetch
+	(*BackupResponse)(nil), // 2: storesum.v1.BackupResponse
 	(*ShardVersions)(nil),  // 3: storesum.v1.ShardVersions
-	nil,                    // 4: storesum.v1.MirrorResponse.VersionsEntry
-	nil,                    // 5: storesum.v1.MirrorResponse.ConflictsEntry
+	nil,                    // 4: storesum.v1.BackupResponse.VersionsEntry
+	nil,                    // 5: storesum.v1.BackupResponse.ConflictsEntry
 	(*Manifest)(nil),       // 6: storesum.v1.Manifest
 	(*Delta)(nil),          // 7: storesum.v1.Delta
 	(*Conflict)(nil),       // 8: storesum.v1.Conflict
 }
-var file_mirror_proto_depIdxs = []int32{
-	1, // 0: storesum.v1.MirrorRequest.fetches:type_name -> storesum.v1.MirrorFetch
-	6, // 1: storesum.v1.MirrorFetch.manifest:type_name -> storesum.v1.Manifest
-	4, // 2: storesum.v1.MirrorResponse.versions:type_name -> storesum.v1.MirrorResponse.VersionsEntry
-	7, // 3: storesum.v1.MirrorResponse.deltas:type_name -> storesum.v1.Delta
-	5, // 4: storesum.v1.MirrorResponse.conflicts:type_name -> storesum.v1.MirrorResponse.ConflictsEntry
-	3, // 5: storesum.v1.MirrorResponse.VersionsEntry.value:type_name -> storesum.v1.ShardVersions
-	8, // 6: storesum.v1.MirrorResponse.ConflictsEntry.value:type_name -> storesum.v1.Conflict
+var file_backup_proto_depIdxs = []int32{
+	1, // 0: storesum.v1.BackupRequest.fetches:type_name -> storesum.v1.BackupFetch
+	6, // 1: storesum.v1.BackupFetch.manifest:type_name -> storesum.v1.Manifest
+	4, // 2: storesum.v1.BackupResponse.versions:type_name -> storesum.v1.BackupResponse.VersionsEntry
+	7, // 3: storesum.v1.BackupResponse.deltas:type_name -> storesum.v1.Delta
+	5, // 4: storesum.v1.BackupResponse.conflicts:type_name -> storesum.v1.BackupResponse.ConflictsEntry
+	3, // 5: storesum.v1.BackupResponse.VersionsEntry.value:type_name -> storesum.v1.ShardVersions
+	8, // 6: storesum.v1.BackupResponse.ConflictsEntry.value:type_name -> storesum.v1.Conflict
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
 	7, // [7:7] is the sub-list for extension type_name
@@ -337,9 +328,9 @@ var file_mirror_proto_depIdxs = []int32{
 	0, // [0:7] is the sub-list for field type_name
 }
 
-func init() { file_mirror_proto_init() }
-func file_mirror_proto_init() {
-	if File_mirror_proto != nil {
+func init() { file_backup_proto_init() }
+func file_backup_proto_init() {
+	if File_backup_proto != nil {
 		return
 	}
 	file_state_proto_init()
@@ -347,17 +338,17 @@ func file_mirror_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mirror_proto_rawDesc), len(file_mirror_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_mirror_proto_goTypes,
-		DependencyIndexes: file_mirror_proto_depIdxs,
-		MessageInfos:      file_mirror_proto_msgTypes,
+		GoTypes:           file_backup_proto_goTypes,
+		DependencyIndexes: file_backup_proto_depIdxs,
+		MessageInfos:      file_backup_proto_msgTypes,
 	}.Build()
-	File_mirror_proto = out.File
-	file_mirror_proto_goTypes = nil
-	file_mirror_proto_depIdxs = nil
+	File_backup_proto = out.File
+	file_backup_proto_goTypes = nil
+	file_backup_proto_depIdxs = nil
 }
