@@ -140,7 +140,7 @@ type base struct {
 	mapping []byte
 	// isCached is set by Snapshot.KeepCached.
 	isCached   atomic.Bool
-	exceptions atomic.Pointer[exceptionIndex]
+	exceptions atomic.Pointer[[]exceptionIndex]
 }
 
 func (b *base) countSets() int { return 1 + len(b.Classes) }

@@ -57,15 +57,6 @@ func (b Bitmap) isEmpty() bool {
 	return union == 0
 }
 
-// includes reports whether b has every store of other.
-func (b Bitmap) includes(other Bitmap) bool {
-	var outside uint64
-	for index, word := range other {
-		outside |= word &^ b.getWord(index)
-	}
-	return outside == 0
-}
-
 // IterateStores yields the stores in ascending order.
 func (b Bitmap) IterateStores(yield func(int) bool) {
 	for index, word := range b {
@@ -79,8 +70,12 @@ func (b Bitmap) IterateStores(yield func(int) bool) {
 
 // setIntersection sets b, whose length stays, to the stores in both left and right.
 func (b Bitmap) setIntersection(left, right Bitmap) Bitmap {
-	for index := range b {
-		b[index] = left.getWord(index) & right.getWord(index)
+	count := min(len(b), len(left), len(right))
+	for index, word := range left[:count] {
+		b[index] = word & right[index]
+	}
+	for index := count; index < len(b); index++ {
+		b[index] = 0
 	}
 	return b
 }

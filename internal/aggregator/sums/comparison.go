@@ -2,8 +2,6 @@ package sums
 
 import (
 	"errors"
-	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -80,7 +78,12 @@ func (c *Comparison) getLeftOut(day cell.Day, kind Kind) Bitmap {
 }
 
 func (c *Comparison) getStores(day cell.Day, bitmap int) Bitmap {
-	return c.words[(bitmap*len(c.partial)+int(day-c.Days.First))*c.wordCount:][:c.wordCount]
+	return c.getFrom(day, bitmap)[:c.wordCount]
+}
+
+// getFrom returns words that start with a bitmap of day, which is followed by the same bitmap of each later day.
+func (c *Comparison) getFrom(day cell.Day, bitmap int) Bitmap {
+	return c.words[(bitmap*len(c.partial)+int(day-c.Days.First))*c.wordCount:]
 }
 
 // dayCursor reads the states and sales of ascending days.
@@ -107,20 +110,22 @@ func (c *dayCursor) moveTo(day cell.Day) (*dayStates, error) {
 	for c.periodIndex < len(c.periods) && c.periods[c.periodIndex].first+PeriodDays <= day {
 		c.periodIndex, c.base = c.periodIndex+1, nil
 	}
-	clear(c.hasSales)
-	if c.periodIndex < len(c.periods) && c.periods[c.periodIndex].first <= day {
-		p := c.periods[c.periodIndex]
-		if c.base == nil {
-			var err error
-			c.base, err = p.base.get()
-			if err != nil {
-				return nil, err
-			}
+	if c.periodIndex == len(c.periods) || c.periods[c.periodIndex].first > day {
+		clear(c.hasSales)
+		return c.states.getStates(c.entry, day), nil
+	}
+	p := c.periods[c.periodIndex]
+	if c.base == nil {
+		var err error
+		c.base, err = p.base.get()
+		if err != nil {
+			return nil, err
 		}
-		copy(c.hasSales, c.base.HasSales[day-p.first])
-		if live := p.days[day-p.first].live; live != nil {
-			c.hasSales.setDifference(c.hasSales, live.stores).addAll(live.hasSales)
-		}
+	}
+	c.hasSales.setDifference(c.base.HasSales[day-p.first], c.hidden)
+	if p.changedDays.has(int(day-p.first)) && p.days[day-p.first].live != nil {
+		live := p.days[day-p.first].live
+		c.hasSales.setDifference(c.hasSales, live.stores).addAll(live.hasSales)
 		c.hasSales.setDifference(c.hasSales, c.hidden)
 	}
 	return c.states.getStates(c.entry, day), nil
@@ -170,12 +175,9 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 			paired := laterSales & earlierSales & laterStates.comparable.getWord(word) & earlierStates.comparable.getWord(word)
 			open := (laterSales | earlierSales) & (laterStates.open.getWord(word) | earlierStates.open.getWord(word))
 			words[unpairedStores*stride+word] = whole[word] &^ paired
-			for measure, stores := range [pairMeasureCount]uint64{
-				KnownHours: laterSales | earlierSales, PairedHours: paired, OpenHours: open,
-				PairedDays: paired, LaterDays: laterSales, EarlierDays: earlierSales,
-			} {
-				words[measure*stride+word] = stores
-			}
+			words[KnownHours*stride+word], words[OpenHours*stride+word] = laterSales|earlierSales, open
+			words[PairedHours*stride+word], words[PairedDays*stride+word] = paired, paired
+			words[LaterDays*stride+word], words[EarlierDays*stride+word] = laterSales, earlierSales
 		}
 	}
 	return c, nil
@@ -207,73 +209,5 @@ func (c *Comparison) addCalendars(schema *Schema) {
 			c.hours = append(c.hours, calendar.ListDaySlots(c.Days))
 		}
 		c.calendars[index].Add(store)
-	}
-}
-
-// CountPairs adds the pairs of stores on days to output, which has the measures from KnownHours on, and one index for
-// each lane of axis.
-func (r *Reader) CountPairs(output *Vector, c *Comparison, days cell.DayRange, stores Bitmap, axis Axis) {
-	r.startRead(output, stores, nil, axis)
-	selected, group := r.bitmaps.allocate(), r.bitmaps.allocate()
-	for calendar, members := range c.calendars {
-		if selected.setIntersection(r.stores, members).isEmpty() {
-			continue
-		}
-		counter := pairCounter{Reader: r, Comparison: c, selected: selected}
-		for day := days.First; day <= days.Last; day++ {
-			hours, lane := c.hours[calendar][day-c.Days.First], r.getDayLane(day-days.First)
-			counter.addGroup(day, lane, hours, group.setIntersection(selected, c.getStores(day, wholeStores)))
-			for _, partial := range c.partial[day-c.Days.First] {
-				counter.addGroup(day, lane, hours&partial.slots, group.setIntersection(selected, partial.stores))
-			}
-		}
-		for store := range selected.IterateStores {
-			if axis != ByStore {
-				break
-			}
-			output.addValues(store, &counter.common, 1)
-		}
-	}
-}
-
-// pairCounter counts the pairs of stores that have one calendar.
-type pairCounter struct {
-	*Reader
-	*Comparison
-	selected Bitmap
-	// common is added to every selected store under ByStore, so that a day costs only its exceptions.
-	common block.Values
-}
-
-func (c *pairCounter) addGroup(day cell.Day, lane int, hours block.SlotSet, stores Bitmap) {
-	for _, measure := range c.output.measures {
-		counted, sums, count := c.getStores(day, measure), c.output.Sums[measure], 0
-		for word, members := range stores {
-			count += bits.OnesCount64(members & counted[word])
-		}
-		weight := int64(bits.OnesCount64(uint64(hours)))
-		if measure >= PairedDays {
-			weight = min(weight, 1)
-		}
-		switch {
-		case count == 0:
-		case c.axis == BySlot:
-			for slots := hours; slots != 0; slots &= slots - 1 {
-				sums[slots.GetFirst()] += int64(count)
-			}
-		case c.axis != ByStore:
-			sums[lane] += weight * int64(count)
-		default:
-			var flip uint64
-			if 2*count > c.selected.Count() {
-				c.common[measure] += weight
-				flip, weight = math.MaxUint64, -weight
-			}
-			for word, members := range stores {
-				for members = (members&counted[word] ^ flip) & c.selected[word]; members != 0; members &= members - 1 {
-					sums[64*word+bits.TrailingZeros64(members)] += weight
-				}
-			}
-		}
 	}
 }

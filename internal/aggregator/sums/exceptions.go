@@ -1,17 +1,13 @@
 package sums
 
 import (
-	"cmp"
-	"maps"
 	"math/bits"
-	"slices"
 
-	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 )
 
 // A comparison leaves out a store-day or two of each shard and day, and subtracting a year of those from a base takes a
-// cache miss for each. An exceptionIndex copies the rows that the usual comparisons leave out of one base, by column
+// row for each. An exceptionIndex copies the rows that one side of a usual comparison leaves out of one base, by column
 // and summed. It is only another layout of some rows, so it cannot be outdated: a read takes what it has, and finds the
 // rest in the base.
 const (
@@ -23,10 +19,17 @@ const (
 // exceptionLanes is a set of an exceptionIndex's lanes.
 type exceptionLanes [maxExceptionPages]uint64
 
+// comparedSide identifies the later or the earlier days of the comparisons with one offset.
+type comparedSide struct {
+	offset    cell.Day
+	isEarlier bool
+}
+
 // exceptionIndex is immutable.
 type exceptionIndex struct {
-	// stores has, for each day, wordCount words with the stores that have a lane. Lanes ascend by day and then by store.
-	stores    Bitmap
+	side comparedSide
+	// words has wordCount elements for each day. Lanes ascend by day and then by store.
+	words     []exceptionWord
 	wordCount int
 	dayStarts [PeriodDays]uint16
 	// pages holds the groups by row, and then each page of lanes by column.
@@ -37,50 +40,86 @@ type exceptionIndex struct {
 	laneDays, laneStores []lanePositions
 }
 
-type storeDay struct {
-	day   uint8
-	store uint16
-}
+// exceptionWord divides one word of a day's baseHeader.DayStores into the stores with a lane and the others.
+type exceptionWord struct{ indexed, others uint64 }
 
-func compareRows(a, b storeDay) int {
-	return cmp.Or(cmp.Compare(a.day, b.day), cmp.Compare(a.store, b.store))
+// findExceptions returns the index for the side of source, or nil.
+func (b *base) findExceptions(source *Source) *exceptionIndex {
+	if indexes := b.exceptions.Load(); indexes != nil {
+		for position := range *indexes {
+			if x := &(*indexes)[position]; x.side == (comparedSide{source.Comparison.Offset, source.IsEarlier}) {
+				return x
+			}
+		}
+	}
+	return nil
 }
 
 func (x *exceptionIndex) getColumnsPage(columns *Columns, page int) int {
 	return len(x.groups)*countPages(columns.getCount()) + page*columns.getCount()
 }
 
-func (x *exceptionIndex) getStores(day int) Bitmap { return x.stores[day*x.wordCount:][:x.wordCount] }
+func (x *exceptionIndex) getWords(day int) []exceptionWord {
+	return x.words[day*x.wordCount:][:x.wordCount]
+}
 
-// moveStores moves those of one day's stores that have a lane from stores to lanes.
-func (x *exceptionIndex) moveStores(lanes *exceptionLanes, day int, stores Bitmap) {
+// addLanes adds the lanes of those stores that are in both left and right, and have one on day. Both are at least as
+// long as the index's words.
+func (x *exceptionIndex) addLanes(lanes *exceptionLanes, day int, left, right Bitmap) {
 	firstLane := int(x.dayStarts[day])
-	for word, indexed := range x.getStores(day)[:min(x.wordCount, len(stores))] {
-		for members := stores[word] & indexed; members != 0; members &= members - 1 {
-			lane := firstLane + bits.OnesCount64(indexed&(members&-members-1))
-			lanes[lane/64] |= 1 << (lane % 64)
+	for index, word := range x.getWords(day) {
+		for members := left[index] & right[index] & word.indexed; members != 0; members &= members - 1 {
+			lane := firstLane + bits.OnesCount64(word.indexed&(members&-members-1))
+			lanes[lane/64%maxExceptionPages] |= 1 << (lane % 64)
 		}
-		stores[word] &^= indexed
-		firstLane += bits.OnesCount64(indexed)
+		firstLane += bits.OnesCount64(word.indexed)
 	}
 }
 
-// takeAll moves stores to lanes if x, which may be nil, has all of them.
-func (x *exceptionIndex) takeAll(lanes *exceptionLanes, day int, stores Bitmap) (isTaken bool) {
-	if x == nil || !x.getStores(day).includes(stores) {
-		return false
+// takeDays adds to lanes each of days on which the index has every row of source for stores. It returns the other days.
+// The period starts at the comparison's day first.
+func (x *exceptionIndex) takeDays(
+	lanes *exceptionLanes, source *Source, stores Bitmap, first cell.Day, days daySet,
+) daySet {
+	c := source.Comparison
+	for remaining := days; remaining != 0; remaining &= remaining - 1 {
+		index := remaining.getFirst()
+		day := first + cell.Day(index)
+		if c.partialDays.Contains(day) && len(c.partial[day-c.Days.First]) > 0 {
+			continue
+		}
+		var indexed, others uint64
+		leftOut := c.getLeftOut(day, source.Kind)
+		for position, word := range x.getWords(index) {
+			members := leftOut[position] & stores[position]
+			indexed, others = indexed|members&word.indexed, others|members&word.others
+		}
+		if others == 0 {
+			days &^= 1 << index
+		}
+		if others == 0 && indexed != 0 {
+			x.addLanes(lanes, index, leftOut, stores)
+		}
 	}
-	x.moveStores(lanes, day, stores)
-	return true
+	return days
 }
 
-// addExceptions adds lanes of the index of r.base. The period starts at day firstDay of the source.
-func (r *Reader) addExceptions(x *exceptionIndex, lanes exceptionLanes, firstDay cell.Day, sign int64) {
-	rowCount := Bitmap(lanes[:]).Count()
-	if rowCount == 0 {
+// takeStores moves the single stores of c that have a lane on day to the lanes that are added and subtracted.
+func (x *exceptionIndex) takeStores(lanes *[2]exceptionLanes, day int, c *cover) {
+	for side, stores := range [...]Bitmap{c.added, c.subtracted} {
+		x.addLanes(&lanes[side], day, stores, stores)
+		for index, word := range x.getWords(day) {
+			stores[index] &^= word.indexed
+		}
+	}
+}
+
+// addExceptions adds lanes of an index of r.base. The period starts at day firstDay of the source.
+func (r *Reader) addExceptions(x *exceptionIndex, lanes *exceptionLanes, firstDay cell.Day, sign int64) {
+	if *lanes == (exceptionLanes{}) {
 		return
 	}
-	b, group := r.base, -1
+	b, group, rowCount := r.base, -1, Bitmap(lanes[:]).Count()
 	for index := 0; index < len(x.groups) && r.axis == NoAxis && rowCount > 1; index++ {
 		count := 1
 		for page, members := range &x.groups[index] {
@@ -116,141 +155,4 @@ func (r *Reader) addExceptions(x *exceptionIndex, lanes exceptionLanes, firstDay
 			r.queueRow(&b.pages, firstPage, plan, targets.getFirstIndex(lane), sign*(1-2*int64(summed[page]>>lane&1)))
 		}
 	}
-}
-
-// IndexExceptions gives each built base an index for the comparisons of days, by offset. No read depends on it, and no
-// read changes it.
-func (s *Snapshot) IndexExceptions(days map[cell.Day]cell.DayRange) error {
-	var sources []Source
-	for _, offset := range slices.Sorted(maps.Keys(days)) {
-		c, err := s.Compare(days[offset], offset)
-		if err != nil {
-			return err
-		}
-		for _, kind := range [...]Kind{Missing, Unpaired} {
-			sources = append(sources, Source{Kind: kind, Comparison: c}, Source{Kind: kind, Comparison: c, IsEarlier: true})
-		}
-	}
-	r := NewReader(nil)
-	defer r.Close()
-	r.Snapshot = s
-	for _, p := range s.periods {
-		b := p.base.getIfBuilt()
-		if b == nil {
-			continue
-		}
-		rows, groups := planExceptions(p, b, sources)
-		x, old := newExceptionIndex(rows, groups, b.StoreCount), b.exceptions.Load()
-		if old != nil && slices.Equal(old.stores, x.stores) && slices.Equal(old.groups, x.groups) {
-			continue
-		}
-		r.period, r.base = p, b
-		r.fillExceptions(x, rows)
-		if r.err != nil {
-			return r.err
-		}
-		b.exceptions.Store(x)
-	}
-	return nil
-}
-
-// NeedsExceptions reports whether a built base has no index of exceptions.
-func (s *Snapshot) NeedsExceptions() bool {
-	return slices.ContainsFunc(s.periods, func(p *period) bool {
-		b := p.base.getIfBuilt()
-		return b != nil && b.exceptions.Load() == nil
-	})
-}
-
-// planExceptions returns the rows of an index, ascending, and those of each group. It skips the sources that no longer
-// fit.
-func planExceptions(p *period, b *base, sources []Source) (indexed []storeDay, groups [][]storeDay) {
-	for _, source := range sources {
-		var rows []storeDay
-		for index := range PeriodDays {
-			day, c := p.first+cell.Day(index)+source.getShift(), source.Comparison
-			if !c.Days.Contains(day) || len(c.partial[day-c.Days.First]) > 0 {
-				continue
-			}
-			stores := make(Bitmap, c.wordCount).setIntersection(c.getLeftOut(day, source.Kind), b.DayStores[index])
-			if stores.Count() > maxExceptionsPerDay*max(1, c.wordCount/4) {
-				continue
-			}
-			for store := range stores.IterateStores {
-				rows = append(rows, storeDay{uint8(index), uint16(store)})
-			}
-		}
-		all := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(indexed, rows)), compareRows))
-		if len(all) > maxExceptionPages*pageLanes {
-			continue
-		}
-		indexed, groups = all, append(groups, rows)
-		for _, class := range b.Classes {
-			isOutside := func(row storeDay) bool { return !class.Contains(int(row.store)) }
-			groups = append(groups, slices.DeleteFunc(slices.Clone(rows), isOutside))
-		}
-	}
-	return indexed, groups
-}
-
-// newExceptionIndex returns an index without its pages.
-func newExceptionIndex(indexed []storeDay, groups [][]storeDay, storeCount int) *exceptionIndex {
-	wordCount, pageCount := countWords(storeCount), countPages(len(indexed))
-	x := &exceptionIndex{stores: make(Bitmap, PeriodDays*wordCount), wordCount: wordCount}
-	x.laneDays, x.laneStores = make([]lanePositions, pageCount), make([]lanePositions, pageCount)
-	for lane, row := range slices.Backward(indexed) {
-		x.stores.Add(int(row.day)*64*wordCount + int(row.store))
-		x.laneDays[lane/pageLanes][lane%pageLanes], x.laneStores[lane/pageLanes][lane%pageLanes] = uint16(row.day), row.store
-		x.dayStarts[row.day] = uint16(lane)
-	}
-	for _, rows := range groups {
-		var lanes exceptionLanes
-		for _, row := range rows {
-			lane, _ := slices.BinarySearchFunc(indexed, row, compareRows)
-			lanes[lane/64] |= 1 << (lane % 64)
-		}
-		if len(rows) > 2 && !slices.Contains(x.groups, lanes) {
-			x.groups = append(x.groups, lanes)
-		}
-	}
-	return x
-}
-
-// fillExceptions encodes the pages of x from r.base.
-func (r *Reader) fillExceptions(x *exceptionIndex, indexed []storeDay) {
-	b := r.base
-	list := b.Columns.listAll()
-	var rows, staging Vector
-	rows.Reset(block.AllMeasures, len(indexed)*list.Width)
-	r.startRead(&rows, nil, list, NoAxis)
-	r.finishRead(func() {
-		for lane, row := range indexed {
-			firstPage := b.getRowPage(b.Tables[row.day], b.countSets()+int(row.store))
-			r.queueRow(&b.pages, firstPage, r.getPlan(b.Columns), lane*list.Width, 1)
-		}
-	})
-	var encoder pageEncoder
-	for _, group := range x.groups {
-		staging.Reset(block.AllMeasures, list.Width)
-		for lane := range Bitmap(group[:]).IterateStores {
-			for measure, sums := range &staging.Sums {
-				for column, value := range rows.Sums[measure][lane*list.Width:][:list.Width] {
-					sums[column] += value
-				}
-			}
-		}
-		encoder.addPages(&staging, list.Width)
-	}
-	for first := 0; first < len(indexed); first += pageLanes {
-		staging.Reset(block.AllMeasures, pageLanes)
-		for column := range b.Columns.getCount() {
-			for measure, sums := range &staging.Sums {
-				for lane := range min(pageLanes, len(indexed)-first) {
-					sums[lane] = rows.Sums[measure][(first+lane)*list.Width+column]
-				}
-			}
-			encoder.addPage(&staging, 0)
-		}
-	}
-	x.pages = encoder.copyArray()
 }

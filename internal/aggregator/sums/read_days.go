@@ -6,19 +6,14 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// addStoredDays adds the base's rows of stores[index] for each of days. It may modify stores. The period starts at day
-// firstDay of the source.
-func (r *Reader) addStoredDays(stores *[PeriodDays]Bitmap, days daySet, firstDay cell.Day, sign int64) {
-	b, x := r.base, r.base.exceptions.Load()
-	// The sets' days and the exceptions are collected by side, and read together at the end.
+// addStoredDays adds the base's rows of stores[index] for each of days. The period starts at day firstDay of the
+// source. It leaves those single stores that x, which may be nil, has in the lanes that are added and subtracted.
+func (r *Reader) addStoredDays(
+	stores *[PeriodDays]Bitmap, days daySet, firstDay cell.Day, sign int64, x *exceptionIndex, lanes *[2]exceptionLanes,
+) {
+	b := r.base
+	// The sets' days are collected by side, and read together at the end.
 	var setDays [2][1 + MaxClasses]daySet
-	var lanes [2]exceptionLanes
-	for remaining := days; remaining != 0; remaining &= remaining - 1 {
-		index := remaining.getFirst()
-		if x.takeAll(&lanes[0], index, stores[index].setIntersection(stores[index], b.DayStores[index])) {
-			days &^= 1 << index
-		}
-	}
 	c, difference := r.newCover(), r.bitmaps.allocate()
 	usual := r.findUsualStores(stores, days)
 	r.addStoresOnDays(usual, days, firstDay, sign)
@@ -33,8 +28,7 @@ func (r *Reader) addStoredDays(stores *[PeriodDays]Bitmap, days daySet, firstDay
 				setDays[side][bits.TrailingZeros8(sets)] |= 1 << index
 			}
 			if x != nil && side == 0 { // The other side could name a lane a second time.
-				x.moveStores(&lanes[0], index, c.added)
-				x.moveStores(&lanes[1], index, c.subtracted)
+				x.takeStores(lanes, index, &c)
 			}
 			tables := [...]signedTable{{b.Tables[index], sign * int64(1-2*side), r.period, b}}
 			r.queueStoreRows(tables[:], &c, r.getDayLane(firstDay+cell.Day(index)))
@@ -44,8 +38,6 @@ func (r *Reader) addStoredDays(stores *[PeriodDays]Bitmap, days daySet, firstDay
 		added, subtracted := setDays[0][set], setDays[1][set]
 		r.addSetDays(set, added&^subtracted, subtracted&^added, firstDay, sign)
 	}
-	r.addExceptions(x, lanes[0], firstDay, sign)
-	r.addExceptions(x, lanes[1], firstDay, -sign)
 }
 
 // findUsualStores returns the stores that most of days select. Reading those from the period's total leaves each day
@@ -146,7 +138,7 @@ func (r *Reader) addOverlayDay(overlay *overlayDay, stores Bitmap, lane int, sig
 	}
 	targets := r.columns.getTargets()
 	for position := range overlay.corrections {
-		if c := &overlay.corrections[position]; stores.Contains(int(c.store)) && targets.find(c).isRead {
+		if c := &overlay.corrections[position]; stores[c.store/64]>>(c.store%64)&1 != 0 && targets.find(c).isRead {
 			r.addCorrection(c, targets.find(c), lane, sign)
 		}
 	}

@@ -183,6 +183,24 @@ func (r *Reader) addDays(source *Source, storedDays, changedDays daySet) {
 		}
 		return
 	}
+	var lanes [2]exceptionLanes
+	var x *exceptionIndex
+	if source.Kind == Missing || source.Kind == Unpaired {
+		x = r.base.findExceptions(source)
+	}
+	if x != nil {
+		storedDays = x.takeDays(&lanes[0], source, r.stores, p.first+source.getShift(), storedDays)
+	}
+	if storedDays|changedDays != 0 {
+		r.addOtherDays(source, storedDays, changedDays, x, &lanes)
+	}
+	r.addExceptions(x, &lanes[0], firstDay, source.Sign)
+	r.addExceptions(x, &lanes[1], firstDay, -source.Sign)
+}
+
+// addOtherDays is addDays for the days that need more than lanes of x, which may be nil.
+func (r *Reader) addOtherDays(source *Source, storedDays, changedDays daySet, x *exceptionIndex, lanes *[2]exceptionLanes) {
+	p, firstDay := r.period, r.period.first+source.getShift()-source.Days.First
 	var wholeDays [PeriodDays]Bitmap
 	for remaining := storedDays | changedDays; remaining != 0; remaining &= remaining - 1 {
 		index := remaining.getFirst()
@@ -212,7 +230,7 @@ func (r *Reader) addDays(source *Source, storedDays, changedDays daySet) {
 		wholeDays[index] = whole
 	}
 	if storedDays != 0 {
-		r.addStoredDays(&wholeDays, storedDays, firstDay, source.Sign)
+		r.addStoredDays(&wholeDays, storedDays, firstDay, source.Sign, x, lanes)
 	}
 }
 

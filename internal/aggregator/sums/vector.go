@@ -48,6 +48,12 @@ func (v *Vector) Reset(measures block.MeasureSet, length int) {
 	}
 }
 
+// CopyFrom makes v equal to other, which has at least one measure.
+func (v *Vector) CopyFrom(other *Vector) {
+	v.Reset(other.set, len(other.buffer)/len(other.measures))
+	copy(v.buffer, other.buffer)
+}
+
 // IsZero reports whether every measure is zero at index.
 func (v *Vector) IsZero(index int) bool {
 	for _, measure := range v.measures {

@@ -46,9 +46,9 @@ type Scanner struct {
 	reader  *sums.Reader
 	writers []tableWriter
 	// step is the part of a task that is being read: some of its days, whose sums vector holds in laneCount lanes.
-	step      Task
-	vector    *sums.Vector
-	laneCount int
+	step          Task
+	vector, spare *sums.Vector
+	laneCount     int
 	// pairs holds, for each part of the step, a comparison for each of counted.pairOffsets.
 	pairs []*sums.Comparison
 }
@@ -57,7 +57,8 @@ var vectorPool = sync.Pool{New: func() any { return new(sums.Vector) }}
 
 // NewScanner returns a scanner with empty tables. memories is aligned with g.Indexes. The caller must close it.
 func NewScanner(ctx context.Context, g *Group, memories []*MemoryReservation) *Scanner {
-	s := &Scanner{Group: g, scanLimiter: scanLimiter{ctx, memories, time.Now()}, vector: vectorPool.Get().(*sums.Vector)}
+	s := &Scanner{Group: g, scanLimiter: scanLimiter{ctx, memories, time.Now()}}
+	s.vector, s.spare = vectorPool.Get().(*sums.Vector), vectorPool.Get().(*sums.Vector)
 	s.reader = sums.NewReader(s.checkLimits)
 	for index, p := range g.plans {
 		s.writers = append(s.writers, tableWriter{scanner: s, plan: p, table: NewTable(p, memories[index])})
@@ -72,6 +73,7 @@ func (s *Scanner) GetTable(position int) *Table { return s.writers[position].tab
 func (s *Scanner) Close() {
 	s.reader.Close()
 	vectorPool.Put(s.vector)
+	vectorPool.Put(s.spare)
 }
 
 // maxVectorLength keeps the vector of sums.ByDay in the L2 cache.
@@ -120,18 +122,21 @@ func (s *Scanner) getPairs(partIndex, comparison int) *sums.Comparison {
 	return s.pairs[partIndex*len(s.counted.pairOffsets)+comparison]
 }
 
-// scanSides adds the step's sums to every side, and counts its pairs. The sides of a comparison are nested, so each is
-// the one before it minus a small subset.
+// scanSides adds the step's sums to every side, and counts its pairs.
 func (s *Scanner) scanSides() error {
-	if err := s.scanNestedSides(0, statisticCurrent, statisticCurrentTotal); err != nil {
+	if err := s.scanLaterDays(); err != nil {
 		return err
 	}
 	for comparison := range s.counted.offsets {
-		err := s.scanNestedSides(comparison, statisticPrevious, statisticPreviousTotal)
-		if err == nil && comparison > 0 {
-			err = s.scanNestedSides(comparison, statisticCurrent, statisticCurrentTotal)
+		if !s.needsSide(getSide(statisticPrevious, comparison)) && !s.needsSide(getSide(statisticPreviousTotal, comparison)) {
+			continue
 		}
-		if err != nil {
+		source := sums.Source{Days: s.step.days, IsEarlier: true, Sign: 1}
+		s.vector.Reset(s.measures, s.laneCount*s.columns.Width)
+		if err := s.readParts(source, comparison, s.columns); err != nil {
+			return err
+		}
+		if err := s.scanNestedSides(source, comparison, statisticPrevious, statisticPreviousTotal); err != nil {
 			return err
 		}
 	}
@@ -148,26 +153,31 @@ func (s *Scanner) scanSides() error {
 	return s.checkLimits()
 }
 
-// scanNestedSides adds the later or the earlier days of a comparison. With the later days of the first, it adds
-// sideAll.
-func (s *Scanner) scanNestedSides(comparison int, likeForLike, total statistic) error {
-	isEarlier := likeForLike == statisticPrevious
+// scanLaterDays adds sideAll, and the later sides of each comparison, which all start from its sums.
+func (s *Scanner) scanLaterDays() error {
+	source := sums.Source{Days: s.step.days, Sign: 1}
+	s.vector.Reset(s.measures, s.laneCount*s.columns.Width)
+	err := s.readParts(source, 0, s.columns)
+	s.addSide(sideAll)
+	for comparison := 0; comparison < len(s.counted.offsets) && err == nil; comparison++ {
+		if comparison+1 < len(s.counted.offsets) {
+			s.spare.CopyFrom(s.vector)
+		}
+		err = s.scanNestedSides(source, comparison, statisticCurrent, statisticCurrentTotal)
+		s.vector, s.spare = s.spare, s.vector
+	}
+	return err
+}
+
+// scanNestedSides adds the later or the earlier sides of a comparison, given everything of those days in the vector.
+// The sides are nested, so each is the one before it minus a small subset.
+func (s *Scanner) scanNestedSides(source sums.Source, comparison int, likeForLike, total statistic) error {
 	pairedSide, totalSide := getSide(likeForLike, comparison), getSide(total, comparison)
-	isCompared, addsAll := s.needsSide(pairedSide) || s.needsSide(totalSide), comparison == 0 && !isEarlier
-	if !isCompared && !addsAll {
+	if !s.needsSide(pairedSide) && !s.needsSide(totalSide) {
 		return nil
 	}
-	source := sums.Source{Days: s.step.days, IsEarlier: isEarlier, Sign: 1}
-	s.vector.Reset(s.measures, s.laneCount*s.columns.Width)
-	err := s.readParts(source, comparison, s.columns)
-	if addsAll {
-		s.addSide(sideAll)
-	}
-	if !isCompared || err != nil {
-		return err
-	}
 	source.Kind, source.Sign = sums.Missing, -1
-	err = s.readParts(source, comparison, s.columns)
+	err := s.readParts(source, comparison, s.columns)
 	s.addSide(totalSide)
 	if s.needsSide(pairedSide) && err == nil {
 		source.Kind = sums.Unpaired

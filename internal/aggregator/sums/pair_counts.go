@@ -1,0 +1,92 @@
+package sums
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// CountPairs adds the pairs of stores on days to output, which has the measures from KnownHours on, and one index for
+// each lane of axis.
+func (r *Reader) CountPairs(output *Vector, c *Comparison, days cell.DayRange, stores Bitmap, axis Axis) {
+	r.startRead(output, stores, nil, axis)
+	selected, group := r.bitmaps.allocate(), r.bitmaps.allocate()
+	for calendar, members := range c.calendars {
+		if selected.setIntersection(r.stores, members).isEmpty() {
+			continue
+		}
+		hours := c.hours[calendar][days.First-c.Days.First:][:days.CountDays()]
+		for _, measure := range output.measures {
+			counter := pairCounter{
+				axis: axis, sums: output.Sums[measure], selected: selected, selectedCount: selected.Count(),
+				countsHours: measure < PairedDays,
+			}
+			whole, counted := c.getFrom(days.First, wholeStores), c.getFrom(days.First, measure)
+			for index, slots := range hours {
+				first := index * len(selected)
+				counter.addPairs(index, slots, whole[first:], counted[first:])
+			}
+			for day := max(days.First, c.partialDays.First); day <= min(days.Last, c.partialDays.Last); day++ {
+				for _, partial := range c.partial[day-c.Days.First] {
+					group.setIntersection(selected, partial.stores)
+					counter.addPairs(int(day-days.First), hours[day-days.First]&partial.slots, group, c.getFrom(day, measure))
+				}
+			}
+			for store := range selected.IterateStores {
+				if counter.common == 0 {
+					break
+				}
+				counter.sums[store] += counter.common
+			}
+		}
+	}
+}
+
+// pairCounter counts one measure of the pairs of stores that have one calendar.
+type pairCounter struct {
+	axis          Axis
+	sums          []int64
+	selected      Bitmap
+	selectedCount int
+	countsHours   bool
+	// common is added to every selected store under ByStore, so that a day costs only its exceptions.
+	common int64
+}
+
+// addPairs counts the hours of one day for the selected stores that are in both stores and counted, which are at least
+// as long as selected.
+func (c *pairCounter) addPairs(dayIndex int, hours block.SlotSet, stores, counted Bitmap) {
+	count := 0
+	stores, counted = stores[:len(c.selected)], counted[:len(c.selected)]
+	for word, members := range c.selected {
+		count += bits.OnesCount64(members & stores[word] & counted[word])
+	}
+	weight := int64(bits.OnesCount64(uint64(hours)))
+	if !c.countsHours {
+		weight = min(weight, 1)
+	}
+	switch {
+	case count == 0:
+	case c.axis == NoAxis:
+		c.sums[0] += weight * int64(count)
+	case c.axis == ByDay:
+		c.sums[dayIndex] += weight * int64(count)
+	case c.axis == BySlot:
+		for ; hours != 0; hours &= hours - 1 {
+			c.sums[hours.GetFirst()] += int64(count)
+		}
+	default:
+		var flip uint64
+		if 2*count > c.selectedCount {
+			c.common += weight
+			flip, weight = math.MaxUint64, -weight
+		}
+		for word, members := range c.selected {
+			for members &= stores[word]&counted[word] ^ flip; members != 0; members &= members - 1 {
+				c.sums[64*word+bits.TrailingZeros64(members)] += weight
+			}
+		}
+	}
+}
