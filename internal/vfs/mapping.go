@@ -33,9 +33,10 @@ func Prefetch(mapping []byte, start, end int) {
 	}
 }
 
-// KeepCached reads a byte of each page of a mapping, so that the kernel evicts other pages first. It undoes the
-// MADV_RANDOM of File.Map, because Linux 6.4 and later do not count the accesses to such a mapping.
-func KeepCached(mapping []byte) {
+// KeepCached reads a byte of each page of mapping[start:end], so that the kernel evicts other pages first. It undoes
+// the MADV_RANDOM of File.Map, because Linux 6.4 and later do not count the accesses to such a mapping.
+func KeepCached(mapping []byte, start, end int) {
+	mapping = mapping[start-start%os.Getpagesize() : end]
 	_ = unix.Madvise(mapping, unix.MADV_NORMAL) // Only a hint.
 	adviseHugePages(mapping)
 	// The read that needs a damaged page reports it.

@@ -57,7 +57,7 @@ func (s *ShardSnapshot) PrefetchIfUncached(storeIndex int, day cell.Day) {
 func (s *ShardSnapshot) KeepCached(days cell.DayRange) (byteCount int) {
 	for _, d := range s.listDays(days.First, days.Last) {
 		for _, segment := range d.segments {
-			vfs.KeepCached(segment.data)
+			vfs.KeepCached(segment.data, 0, len(segment.data))
 			segment.nextPrefetchTime.Store(int64(time.Since(processStart) + prefetchInterval))
 			byteCount += segment.Size
 		}

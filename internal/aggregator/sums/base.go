@@ -24,7 +24,10 @@ const (
 	// SlotCount is the number of slots that have sums: the hours, then cell.NoSlot, which includes the refunds paid.
 	SlotCount = int(cell.NoSlot) + 1
 
-	baseFormat encoding.Format = "SSBASE_3"
+	// sectionSeedStep exceeds the number of pages in a section, each of which takes at least 8 bytes.
+	sectionSeedStep = 1 << 29
+
+	baseFormat encoding.Format = "SSBASE_4"
 )
 
 // daySet has bit i for day i of a period.
@@ -56,11 +59,25 @@ func (o *Occupancy) addStore(store int, slots block.SlotSet) {
 // getTableSlot returns the slot whose sums include the cells of a slot other than block.BreakdownSlot.
 func getTableSlot(slot int) int { return min(slot, int(cell.NoSlot)) }
 
-// table locates the sums of one slot, one day or one period. Each is stored twice: by row, with the sets before the
-// stores and a lane for each column; and then by column, with a lane for each store.
+// section is a part of a base's file with a pageArray of its own. A node whose memory cannot hold all files keeps the
+// sections that pages read most; see KeepCached.
+type section uint8
+
+const (
+	mainSection section = iota
+	// rowsSection has the stores' rows of single days, and hoursSection the hoursTables.
+	rowsSection
+	hoursSection
+	sectionCount
+)
+
+// table locates the sums of one slot, one day or one period. Each is stored twice: by row, with a lane for each column;
+// and by column, with a lane for each store.
 type table struct {
-	FirstPage int32
-	IsStored  bool
+	// FirstPage is in mainSection, which has the sets' rows and then the columns. The stores' rows are from RowsPage on.
+	FirstPage, RowsPage int32
+	RowsSection         section
+	IsStored            bool
 }
 
 // getHoursLane returns the lane of a slot. cell.NoSlot comes first, so that a page ends with the day's last hour.
@@ -97,28 +114,30 @@ func (t hoursTable) getStorePage(b *base, store int) int {
 type baseHeader struct {
 	// Digest identifies the cells that the base was built from.
 	Digest uint64
-	// Seed is that of the page checksums. It is random, because the same cells have other pages in another layout.
-	Seed       uint32
-	ArraySize  int
-	StoreCount int
-	Columns    *Columns
-	Classes    []Bitmap
+	// Seed, plus a section's number times sectionSeedStep, is that of the page checksums. It is random, because the same
+	// cells have other pages in another layout.
+	Seed         uint32
+	SectionSizes [sectionCount]int
+	StoreCount   int
+	Columns      *Columns
+	Classes      []Bitmap
 	// HasUnknownProducts means that cells of a later catalog's products are summed under AnyCategory.
 	HasUnknownProducts bool
 	// StoredDays has the days with cells. Only DetailDays have tables in BySlot.
 	StoredDays, ExpiredDays, DetailDays daySet
 	// HasClassHours is set near a detail day. It would cost a tenth more disk space for all days.
 	HasClassHours bool
-	// Stores has the stores with cells on any day, and DayStores those with cells on each.
-	Stores              Bitmap
-	DayStores, HasSales [PeriodDays]Bitmap
+	// Stores has the stores with cells on any day.
+	Stores Bitmap
 	// SeriesPage is the first of the pages whose lanes are the days: one for each set and column.
 	SeriesPage int
 	Total      table
 	Tables     [PeriodDays]table
 	Hours      [PeriodDays]hoursTable
-	BySlot     [PeriodDays][SlotCount]table
-	Occupied   [PeriodDays]Occupancy
+	// DayStores has the stores with cells on each day.
+	DayStores, HasSales [PeriodDays]Bitmap
+	BySlot              [PeriodDays][SlotCount]table
+	Occupied            [PeriodDays]Occupancy
 }
 
 // compactBitmaps moves the bitmaps that long ranges read into one array, which saves a cache miss for each day.
@@ -134,41 +153,72 @@ func (h *baseHeader) compactBitmaps() {
 
 // base holds the sums of one period of one shard, as of one snapshot of storage. Its sums are immutable.
 type base struct {
+	// Every read uses these and the first fields of the header, which is large, so they share a few cache lines.
+	sections   [sectionCount]pageArray
+	exceptions atomic.Pointer[[]exceptionIndex]
 	baseHeader
-	pages pageArray
 	// mapping is the whole file. It is nil if the pages are on the heap, and is unmapped once the base is unreachable.
 	mapping []byte
-	// isCached is set by Snapshot.KeepCached.
-	isCached   atomic.Bool
-	exceptions atomic.Pointer[[]exceptionIndex]
+	// isCached is set by KeepCached.
+	isCached atomic.Bool
 }
 
 func (b *base) countSets() int { return 1 + len(b.Classes) }
 
-// getRowPage and getColumnPage return the first page of a row or a column.
-func (b *base) getRowPage(t table, row int) int {
-	return int(t.FirstPage) + row*countPages(b.Columns.getCount())
+func (b *base) getMainPages() *pageArray { return &b.sections[mainSection] }
+
+// getSetPage and getColumnPage return the first page of a set's row or of a column, in mainSection.
+func (b *base) getSetPage(t table, set int) int {
+	return int(t.FirstPage) + set*countPages(b.Columns.getCount())
 }
 
 func (b *base) getColumnPage(t table, column Column) int {
-	return b.getRowPage(t, b.countSets()+b.StoreCount) + int(column)*countPages(b.StoreCount)
+	return b.getSetPage(t, b.countSets()) + int(column)*countPages(b.StoreCount)
+}
+
+// locateStoreRow returns the array and the first page of a store's row.
+func (b *base) locateStoreRow(t table, store int) (*pageArray, int) {
+	return &b.sections[t.RowsSection], int(t.RowsPage) + store*countPages(b.Columns.getCount())
+}
+
+func (h *baseHeader) getSeed(s section) uint32 { return h.Seed + uint32(s)*sectionSeedStep }
+
+func (h *baseHeader) countSectionBytes() (byteCount int) {
+	for _, size := range h.SectionSizes {
+		byteCount += size
+	}
+	return byteCount
+}
+
+// setSections divides data, which is the file after its header.
+func (b *base) setSections(data []byte) {
+	for index, size := range b.SectionSizes {
+		b.sections[index], data = pageArray{data[:size], b.getSeed(section(index))}, data[size:]
+	}
 }
 
 // encodeBase returns the file of a header and its pages, and the base whose pages are in that file.
-func encodeBase(header *baseHeader, pages *pageEncoder) (*base, []byte, error) {
-	header.ArraySize, header.Seed = pages.getArraySize(), pages.seed
-	if header.ArraySize > math.MaxUint32 {
-		return nil, nil, fmt.Errorf("%d days need %d bytes of sums, over the limit of 4 GiB; use more shards",
-			PeriodDays, header.ArraySize)
+func encodeBase(header *baseHeader, sections *[sectionCount]pageEncoder) (*base, []byte, error) {
+	for index := range sections {
+		header.SectionSizes[index] = sections[index].getArraySize()
+	}
+	if size := slices.Max(header.SectionSizes[:]); size > math.MaxUint32 {
+		return nil, nil, fmt.Errorf("%d days need a section of %d bytes of sums, over the limit of 4 GiB; use more shards",
+			PeriodDays, size)
 	}
 	var payload bytes.Buffer
 	if err := gob.NewEncoder(&payload).Encode(header); err != nil {
 		return nil, nil, err
 	}
 	encoded := baseFormat.Encode(payload.Bytes())
-	content := binary.LittleEndian.AppendUint32(make([]byte, 0, 4+len(encoded)+header.ArraySize), uint32(len(encoded)))
-	content = pages.appendArray(append(content, encoded...))
-	return &base{baseHeader: *header, pages: pageArray{content[4+len(encoded):], pages.seed}}, content, nil
+	content := make([]byte, 0, 4+len(encoded)+header.countSectionBytes())
+	content = append(binary.LittleEndian.AppendUint32(content, uint32(len(encoded))), encoded...)
+	for index := range sections {
+		content = sections[index].appendArray(content)
+	}
+	b := &base{baseHeader: *header}
+	b.setSections(content[4+len(encoded):])
+	return b, content, nil
 }
 
 // openBase maps a file. It verifies only the header, since every read verifies its pages.
@@ -197,7 +247,7 @@ func openBase(directory vfs.Directory, name string) (*base, error) {
 	if err != nil {
 		return nil, err
 	}
-	if expected := 4 + int64(headerSize) + int64(b.ArraySize); size != expected {
+	if expected := 4 + int64(headerSize) + int64(b.countSectionBytes()); size != expected {
 		return nil, fmt.Errorf("file %s is %w: it has %d bytes, expected %d", name, encoding.ErrDamaged, size, expected)
 	}
 	mapping, unmap, err := file.Map(int(size))
@@ -206,6 +256,7 @@ func openBase(directory vfs.Directory, name string) (*base, error) {
 	}
 	b.compactBitmaps()
 	runtime.AddCleanup(b, func(unmap func()) { unmap() }, unmap)
-	b.mapping, b.pages = mapping, pageArray{mapping[4+headerSize:], b.Seed}
+	b.mapping = mapping
+	b.setSections(mapping[4+headerSize:])
 	return b, nil
 }

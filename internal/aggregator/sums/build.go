@@ -30,7 +30,7 @@ type builder struct {
 	header *baseHeader
 
 	cellReader block.CellReader
-	encoder    pageEncoder
+	encoders   [sectionCount]pageEncoder
 	staging    Vector
 	// current is the table that is being built, and total that of the period.
 	current, total matrix
@@ -70,12 +70,15 @@ func (b *builder) buildBase(
 		return nil, nil, err
 	}
 	b.cells, b.schema, b.header = cells, schema, &baseHeader{
-		Digest: digest, StoreCount: len(schema.Stores), Columns: schema.Columns, Classes: schema.Classes,
+		Digest: digest, Seed: rand.Uint32(),
+		StoreCount: len(schema.Stores), Columns: schema.Columns, Classes: schema.Classes,
 		ExpiredDays: listExpiredDays(cells, first), DetailDays: optional.days, HasClassHours: optional.hasClassHours,
 		Stores: make(Bitmap, countWords(len(schema.Stores))),
 	}
 	defer func() { b.cells, b.cellReader = nil, block.CellReader{} }()
-	b.encoder.reset(rand.Uint32())
+	for index := range sectionCount {
+		b.encoders[index].reset(b.header.getSeed(index))
+	}
 	b.staging.Reset(block.AllMeasures, pageLanes)
 	b.total.reset(b.countRows(), schema.Columns.getCount())
 	b.series.reset(PeriodDays*b.countSets(), schema.Columns.getCount())
@@ -86,8 +89,8 @@ func (b *builder) buildBase(
 			}
 		}
 	}
-	b.header.Total, b.header.SeriesPage = b.addTable(&b.total), b.addTransposed(&b.series, PeriodDays)
-	return encodeBase(b.header, &b.encoder)
+	b.header.Total, b.header.SeriesPage = b.addTable(&b.total, mainSection), b.addTransposed(&b.series, PeriodDays)
+	return encodeBase(b.header, &b.encoders)
 }
 
 func (b *builder) countSets() int { return 1 + len(b.schema.Classes) }
@@ -117,7 +120,7 @@ func (b *builder) addDay(day cell.Day, index int) error {
 	h.StoredDays |= 1 << index
 	h.Stores.addAll(h.DayStores[index])
 	row(b.total.values).add(b.current.values)
-	h.Tables[index] = b.addTable(&b.current)
+	h.Tables[index] = b.addTable(&b.current, rowsSection)
 	setSize := b.countSets() * b.current.width
 	copy(b.series.values[index*setSize:], b.current.values[:setSize])
 	if h.ExpiredDays.has(index) {
@@ -133,18 +136,18 @@ func (b *builder) addDay(day cell.Day, index int) error {
 			if err := b.sumSlot(day, slot); err != nil {
 				return err
 			}
-			h.BySlot[index][slot] = b.addTable(&b.current)
+			h.BySlot[index][slot] = b.addTable(&b.current, mainSection)
 		}
 	}
-	h.Hours[index].FirstPage = int32(len(b.encoder.ends))
+	h.Hours[index].FirstPage = b.countPages(hoursSection)
 	laneCount := 1 + bits.Len64(uint64(h.Hours[index].Slots&block.HourSlots))
 	for position := range b.countSets() * columns.getCount() {
 		if position < columns.getCount() || position%columns.getCount() < h.countClassHourColumns() {
-			b.addPages(b.setHours.getRow(position), 1, laneCount)
+			b.addPages(hoursSection, b.setHours.getRow(position), 1, laneCount)
 		}
 	}
 	for position := range h.StoreCount * int(firstDepartment) {
-		b.addPages(b.storeHours.getRow(position), 1, laneCount)
+		b.addPages(hoursSection, b.storeHours.getRow(position), 1, laneCount)
 	}
 	return nil
 }
@@ -279,16 +282,20 @@ func (b *builder) sumSlot(day cell.Day, slot int) error {
 }
 
 // addTable encodes m, of which only the stores' rows are filled in.
-func (b *builder) addTable(m *matrix) table {
+func (b *builder) addTable(m *matrix, storeRows section) table {
 	for store := range b.schema.Stores {
 		m.getRow(findSet(b.schema.Classes, store)).add(m.getRow(b.countSets() + store))
 	}
 	for set := 1; set < b.countSets(); set++ {
 		m.getRow(0).add(m.getRow(set))
 	}
-	t := table{int32(len(b.encoder.ends)), true}
-	for index := range b.countRows() {
-		b.addPages(m.getRow(index), 1, m.width)
+	t := table{RowsPage: b.countPages(storeRows), RowsSection: storeRows, IsStored: true}
+	for store := range b.schema.Stores {
+		b.addPages(storeRows, m.getRow(b.countSets()+store), 1, m.width)
+	}
+	t.FirstPage = b.countPages(mainSection)
+	for set := range b.countSets() {
+		b.addPages(mainSection, m.getRow(set), 1, m.width)
 	}
 	b.addTransposed(&matrix{m.values[b.countSets()*m.width:], m.width}, len(b.schema.Stores))
 	return t
@@ -297,15 +304,17 @@ func (b *builder) addTable(m *matrix) table {
 // addTransposed divides m into laneCount equal parts, and encodes each element of a part with a lane for each part. It
 // returns the first page.
 func (b *builder) addTransposed(m *matrix, laneCount int) int {
-	firstPage, partSize := len(b.encoder.ends), len(m.values)/laneCount
+	firstPage, partSize := int(b.countPages(mainSection)), len(m.values)/laneCount
 	for index := range partSize {
-		b.addPages(m.values[index:], partSize, laneCount)
+		b.addPages(mainSection, m.values[index:], partSize, laneCount)
 	}
 	return firstPage
 }
 
+func (b *builder) countPages(s section) int32 { return int32(len(b.encoders[s].ends)) }
+
 // addPages encodes every stride-th element of values.
-func (b *builder) addPages(values []block.Values, stride, laneCount int) {
+func (b *builder) addPages(output section, values []block.Values, stride, laneCount int) {
 	staging := (*[block.MeasureCount * pageLanes]int64)(b.staging.buffer)
 	for first := 0; first < laneCount; first += pageLanes {
 		if laneCount-first < pageLanes {
@@ -316,6 +325,6 @@ func (b *builder) addPages(values []block.Values, stride, laneCount int) {
 			s[7*pageLanes], s[6*pageLanes], s[5*pageLanes], s[4*pageLanes] = v[7], v[6], v[5], v[4]
 			s[3*pageLanes], s[2*pageLanes], s[pageLanes], s[0] = v[3], v[2], v[1], v[0]
 		}
-		b.encoder.addPage(&b.staging, 0)
+		b.encoders[output].addPage(&b.staging, 0)
 	}
 }

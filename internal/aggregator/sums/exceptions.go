@@ -151,8 +151,8 @@ func (r *Reader) addExceptions(x *exceptionIndex, lanes *exceptionLanes, firstDa
 	for page := range x.laneDays {
 		targets := getTargets(page)
 		for lane := range (Bitmap{lanes[page] ^ summed[page]}).IterateStores {
-			firstPage := b.getRowPage(b.Tables[x.laneDays[page][lane]], b.countSets()+int(x.laneStores[page][lane]))
-			r.queueRow(&b.pages, firstPage, plan, targets.getFirstIndex(lane), sign*(1-2*int64(summed[page]>>lane&1)))
+			pages, firstPage := b.locateStoreRow(b.Tables[x.laneDays[page][lane]], int(x.laneStores[page][lane]))
+			r.queueRow(pages, firstPage, plan, targets.getFirstIndex(lane), sign*(1-2*int64(summed[page]>>lane&1)))
 		}
 	}
 }

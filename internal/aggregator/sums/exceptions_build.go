@@ -115,8 +115,8 @@ func (r *Reader) fillExceptions(x *exceptionIndex) {
 	r.finishRead(func() {
 		for lane := range laneCount {
 			day, store := x.laneDays[lane/pageLanes][lane%pageLanes], x.laneStores[lane/pageLanes][lane%pageLanes]
-			firstPage := b.getRowPage(b.Tables[day], b.countSets()+int(store))
-			r.queueRow(&b.pages, firstPage, r.getPlan(b.Columns), lane*list.Width, 1)
+			pages, firstPage := b.locateStoreRow(b.Tables[day], int(store))
+			r.queueRow(pages, firstPage, r.getPlan(b.Columns), lane*list.Width, 1)
 		}
 	})
 	var encoder pageEncoder

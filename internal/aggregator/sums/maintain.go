@@ -1,11 +1,9 @@
 package sums
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/vfs"
 )
 
 // An overlay's weight is about the nanoseconds that it adds to a read of its whole period.
@@ -123,19 +121,4 @@ func (s *Shard) replaceBase(first cell.Day) error {
 	}()
 	<-done
 	return nil
-}
-
-// KeepCached reads the mapped bases into the page cache and the page tables, newest first, up to maxBytes. It returns
-// the size of all of them.
-func (s *Snapshot) KeepCached(maxBytes int) (byteCount int) {
-	for index := len(s.periods) - 1; index >= 0; index-- {
-		if b := s.periods[index].base.getIfBuilt(); b != nil && b.mapping != nil {
-			byteCount += len(b.mapping)
-			if byteCount <= maxBytes && !b.isCached.Swap(true) {
-				vfs.KeepCached(b.mapping)
-				runtime.KeepAlive(b)
-			}
-		}
-	}
-	return byteCount
 }

@@ -90,16 +90,16 @@ func (r *Reader) addSetDays(set int, added, subtracted daySet, firstDay cell.Day
 	case rowCount*len(plan.pages) > len(plan.terms):
 		first, stride := r.getDayLane(firstDay)*width, r.getDayLane(1)*width
 		lanes := laneTargets{uint64(added), uint64(subtracted), first, stride, ascendingPositions}
-		r.queueColumns(&b.pages, []signedPage{{b.SeriesPage + set*b.Columns.getCount(), sign}}, plan, &lanes)
+		r.queueColumns(b.getMainPages(), []signedPage{{b.SeriesPage + set*b.Columns.getCount(), sign}}, plan, &lanes)
 	case r.axis == ByDay:
 		for days := added | subtracted; days != 0; days &= days - 1 {
 			index := days.getFirst()
-			firstIndex := (int(firstDay) + index) * width
-			r.queueRow(&b.pages, b.getRowPage(b.Tables[index], set), plan, firstIndex, sign*int64(1-2*int(subtracted>>index&1)))
+			firstIndex, daySign := (int(firstDay)+index)*width, sign*int64(1-2*int(subtracted>>index&1))
+			r.queueRow(b.getMainPages(), b.getSetPage(b.Tables[index], set), plan, firstIndex, daySign)
 		}
 	default:
 		for _, t := range r.tables {
-			r.queueRow(&b.pages, b.getRowPage(t.table, set), plan, 0, t.sign)
+			r.queueRow(b.getMainPages(), b.getSetPage(t.table, set), plan, 0, t.sign)
 		}
 	}
 }

@@ -114,14 +114,15 @@ func (r *Reader) addStoredSlots(dayIndex int, slots block.SlotSet, c *cover, lan
 		}
 		for remaining := slots; remaining != 0; remaining &= remaining - 1 {
 			firstIndex := r.getSlotLane(lane, remaining.GetFirst()) * r.columns.Width
-			r.queueRow(&b.pages, b.getRowPage(b.BySlot[dayIndex][remaining.GetFirst()], set), plan, firstIndex, sign)
+			r.queueRow(b.getMainPages(), b.getSetPage(b.BySlot[dayIndex][remaining.GetFirst()], set), plan, firstIndex, sign)
 		}
 	}
 	if r.hasStoreHours(slots) && (!isDetailed || c.added.Count()+c.subtracted.Count() <= slotCount*len(c.added)) {
 		for side, stores := range [...]Bitmap{c.added, c.subtracted} {
 			for store := range stores.IterateStores {
 				lanes.first = r.getFirstIndex(lane, store)
-				r.queueColumns(&b.pages, []signedPage{{hours.getStorePage(b, store), sign * int64(1-2*side)}}, plan, &lanes)
+				first := signedPage{hours.getStorePage(b, store), sign * int64(1-2*side)}
+				r.queueColumns(&b.sections[hoursSection], []signedPage{first}, plan, &lanes)
 			}
 		}
 		return
@@ -152,7 +153,7 @@ func (r *Reader) queueSetHours(firstPage signedPage, requested, stored block.Slo
 func (r *Reader) flushSetHours() {
 	if q := &r.setHours; len(q.firstPages) > 0 {
 		lanes := r.newHourTargets(q.stored, q.lane)
-		r.queueColumns(&r.base.pages, q.firstPages, r.getPlan(r.base.Columns), &lanes)
+		r.queueColumns(&r.base.sections[hoursSection], q.firstPages, r.getPlan(r.base.Columns), &lanes)
 		q.firstPages, q.stored = q.firstPages[:0], 0
 	}
 }

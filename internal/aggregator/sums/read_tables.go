@@ -58,8 +58,8 @@ func (r *Reader) queueStoresByRow(q *storeRows, plan *readPlan) {
 		r.period = t.period
 		for side, stores := range [...]Bitmap{q.stores.added, q.stores.subtracted} {
 			for store := range stores.IterateStores {
-				firstPage := t.base.getRowPage(t.table, t.base.countSets()+store)
-				r.queueRow(&t.base.pages, firstPage, plan, r.getFirstIndex(q.lane, store), t.sign*int64(1-2*side))
+				pages, firstPage := t.base.locateStoreRow(t.table, store)
+				r.queueRow(pages, firstPage, plan, r.getFirstIndex(q.lane, store), t.sign*int64(1-2*side))
 			}
 		}
 	}
@@ -79,7 +79,7 @@ func (r *Reader) queueStoresByColumn(q *storeRows, plan *readPlan) {
 			for index := 0; index < len(q.tables) && lanes.added|lanes.subtracted != 0; index++ {
 				t := &q.tables[index]
 				r.period = t.period
-				request := r.queuePage(&t.base.pages, t.base.getColumnPage(t.table, term.stored)+word, t.sign)
+				request := r.queuePage(t.base.getMainPages(), t.base.getColumnPage(t.table, term.stored)+word, t.sign)
 				request.term, request.lanes, request.isContinued = term, lanes, index+1 < len(q.tables)
 			}
 		}
