@@ -2,21 +2,31 @@ package budget
 
 import "time"
 
+// ingestIdleDelay is the time without a request after which ingest may use its spare permits.
+const ingestIdleDelay = time.Second
+
 // AcquireIngestPermit waits, in order of arrival, for the right to compute one step of ingest: a handshake's flight, a
-// read from a gateway, or a join. Those take under a millisecond, and half of the cores have a permit, so a read finds
-// an idle core in a storm. A holder that blocks or computes for longer than leaseDuration loses its permit, so neither
-// a large delta nor a stalled disk or connection delays the others. See journal/ingest-permits.md.
+// read from a gateway, or a join. Those take under a millisecond. A quarter of the cores have a permit, and the network
+// and the log then take as much again, so a read finds an idle core in a storm. While there are no reads, half have
+// one. A holder that blocks or computes for longer than leaseDuration loses its permit, so neither a large delta nor a
+// stalled disk or connection delays the others. See journal/ingest-permits.md.
 func (b *Budget) AcquireIngestPermit() (release func()) {
-	b.ingestPermits <- struct{}{}
-	lease := time.AfterFunc(leaseDuration, b.releaseIngestPermit)
+	permits, sparePermits := b.ingestPermits, b.spareIngestPermits
+	if time.Since(time.Unix(0, b.lastRequestTime.Load())) < ingestIdleDelay {
+		sparePermits = nil
+	}
+	select {
+	case permits <- struct{}{}:
+	case sparePermits <- struct{}{}:
+		permits = sparePermits
+	}
+	lease := time.AfterFunc(leaseDuration, func() { <-permits })
 	return func() {
 		if lease.Stop() {
-			b.releaseIngestPermit()
+			<-permits
 		}
 	}
 }
-
-func (b *Budget) releaseIngestPermit() { <-b.ingestPermits }
 
 // IngestBytes bounds what gateways can make a node hold. Queries cannot use it, so they never stop ingest.
 type IngestBytes struct {

@@ -28,3 +28,25 @@ func TestIngestPermitEndsAtReleaseOrAfterLease(t *testing.T) {
 		expectElapsed("after a release that followed its lease", 2*leaseDuration)
 	})
 }
+
+func TestIngestKeepsAQuarterOfTheCoresWhileRequestsArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(8, nil)
+		countPermits := func() (count int) {
+			for start := time.Now(); time.Since(start) == 0; count++ {
+				b.AcquireIngestPermit()
+			}
+			return count - 1
+		}
+		reservation, err := b.AdmitRequest()
+		if err != nil {
+			t.Fatal(err)
+		}
+		reservation.Release()
+		busyCount := countPermits()
+		time.Sleep(ingestIdleDelay)
+		if idleCount := countPermits(); busyCount != 2 || idleCount != 4 {
+			t.Errorf("ingest has %d permits after a request and %d later, expected 2 and 4", busyCount, idleCount)
+		}
+	})
+}
