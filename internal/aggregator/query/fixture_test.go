@@ -244,11 +244,11 @@ func (n *testNode) AwaitReadBarrier(
 	ctx context.Context, _ uint64, shards []chain.ShardCode,
 ) (unavailable []chain.StoreCode, err error) {
 	n.barrierCount.Add(1)
-	n.cluster.coordinators[n.id].AdvanceSums() // It stands for the node's publish hook.
 	n.injectPanic("AwaitReadBarrier")
 	if n.onBarrier != nil {
 		n.onBarrier()
 	}
+	n.cluster.coordinators[n.id].AdvanceSums() // It stands for the node's publish hook.
 	if n.isBarrierBlocked.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()

@@ -166,7 +166,7 @@ func (a *attempt) checkProgress() hedge.Progress {
 		return hedge.Working // It answers other sub-queries, so a hedge would only repeat the most expensive scans.
 	case isLocal && elapsed > barrierHedgeDelay:
 		return hedge.Stalled
-	case !a.isFirst, a.getCost() >= a.longScanCost*time.Duration(len(a.jobs)), elapsed <= 2*a.getCost():
+	case !a.isFirst, a.getCost() >= a.longScanCost, elapsed <= 2*a.getCost():
 		return hedge.Working
 	}
 	return hedge.Late

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -49,6 +50,26 @@ func TestQueriesMatchReference(t *testing.T) {
 				if round%4 == 3 {
 					g.checkSums(0)
 				}
+			}
+		})
+	}
+}
+
+// Each query's early scan has read an older version of one store than its barrier then allows.
+func TestQueriesMatchReferenceWhenAStoreReleasesDuringTheBarrier(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{6, 7, 14, 15, 22, 23} { // These have six shards.
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			g := newGenerator(t, seed)
+			g.publishHistory()
+			for range 40 {
+				query, code := g.drawQuery(), chain.StoreCode(g.IntN(len(g.stores)-1))
+				release := sync.OnceFunc(func() { g.advanceStore(code, []cell.Day{g.pickDay(), g.last}) })
+				for _, node := range g.nodes {
+					node.onBarrier = release
+				}
+				g.checkQuery(query)
 			}
 		})
 	}

@@ -11,15 +11,20 @@ import (
 	"github.com/sourcegraph/conc"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 )
 
-// defaultLongScanCost is the estimated CPU time from which a scan is bulk work, in tasks of up to that time. Each
-// task adds a whole vector to the table, so smaller ones would cost more in all.
-const defaultLongScanCost = 15 * time.Millisecond
-
-// minWorkerCost is the estimated CPU time that is worth another goroutine and the merging of its table.
-const minWorkerCost = 500 * time.Microsecond
+const (
+	// defaultLongScanCost is the estimated CPU time from which a scan is bulk work. Every preset of the dashboard is below
+	// it, since bulk work waits behind exports.
+	defaultLongScanCost = 100 * time.Millisecond
+	// longScanTaskCount is the least number of tasks of such a scan, which bounds the time between two renewals of a
+	// permit. Each task adds a whole vector to the table, so smaller ones would cost more in all.
+	longScanTaskCount = 10
+	// minWorkerCost is the estimated CPU time that is worth the wake-up of another core and the merging of its table.
+	minWorkerCost = time.Millisecond
+)
 
 // workUnit is a run of one group's tasks that one worker executes.
 type workUnit struct {
@@ -60,7 +65,7 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 	defer releasePermit()
 	result.sums = make([]jobSums, len(x.jobs))
 	short, long := &workQueue{class: budget.Interactive}, &workQueue{class: budget.Bulk}
-	err = x.queueTasks(result, short, long)
+	err = cmp.Or(x.queueTasks(result, short, long), x.findPostings(result))
 	if err == nil && len(long.units) > 0 {
 		err = x.reservation.ReserveBulk(long.cost)
 	}
@@ -75,7 +80,7 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 	return x.runQueue(ctx, long, result.sums, nil)
 }
 
-// queueTasks plans the reads of each job, and finds its late postings.
+// queueTasks plans the reads of each job.
 func (x *execution) queueTasks(result *shardResult, short, long *workQueue) error {
 	comparisons := make([]scan.ComparisonCache, len(result.statuses))
 	plans, jobInputs := x.listPlans(), make([][]scan.ShardInput, len(x.jobs))
@@ -93,26 +98,39 @@ func (x *execution) queueTasks(result *shardResult, short, long *workQueue) erro
 		if sums.err != nil {
 			plans[jobIndex] = nil
 		}
+	}
+	for _, group := range scan.GroupPlans(plans) {
+		maxTaskCost := max(1, x.longScanCost/longScanTaskCount)
+		if tasks, cost := group.ListTasks(jobInputs[group.Indexes[0]], maxTaskCost); cost >= x.longScanCost {
+			long.addTasks(group, tasks, maxTaskCost/2)
+		} else {
+			short.addTasks(group, tasks, scan.MinTaskCost)
+		}
+	}
+	return nil
+}
+
+// findPostings sets the late postings of each job.
+func (x *execution) findPostings(result *shardResult) error {
+	for jobIndex, j := range x.jobs {
+		postings := &result.sums[jobIndex].postings
+		*postings = coverage.LatePostings{}
 		sameIndex := slices.IndexFunc(x.jobs[:jobIndex], func(other job) bool {
 			return j.plan.HasSameScope(&other.plan.Scope)
 		})
 		if sameIndex >= 0 {
-			sums.postings.Merge(result.sums[sameIndex].postings)
+			postings.Merge(result.sums[sameIndex].postings)
 			continue
 		}
-		statuses := x.revision.indexStatuses(result.statuses)
-		for _, input := range inputs {
-			status := statuses[input.Stores.Code].Status
-			if err := sums.postings.AddShard(&j.plan.Scope, input.Stores, status, input.Snapshot.Cells); err != nil {
+		for _, status := range result.statuses {
+			stores := j.plan.Selection.FindShard(status.shard)
+			if stores == nil {
+				continue
+			}
+			stores = x.revision.RemoveStores(stores, result.unavailable)
+			if err := postings.AddShard(&j.plan.Scope, stores, status.Status, status.snapshot.Cells); err != nil {
 				return err
 			}
-		}
-	}
-	for _, group := range scan.GroupPlans(plans) {
-		if tasks, cost := group.ListTasks(jobInputs[group.Indexes[0]], x.longScanCost); cost >= x.longScanCost {
-			long.addTasks(group, tasks, x.longScanCost/2)
-		} else {
-			short.addTasks(group, tasks, scan.MinTaskCost)
 		}
 	}
 	return nil

@@ -113,6 +113,15 @@ func (t *Table) ReleaseRecords() {
 	t.pages, t.buckets = nil, nil
 }
 
+// Negate changes the sign of every accumulator, so that Merge subtracts t.
+func (t *Table) Negate() {
+	for _, values := range append([][]int64{t.totals}, t.pages...) {
+		for index := range values {
+			values[index] = -values[index]
+		}
+	}
+}
+
 // Merge adds other to t, and takes over its pages: other must not be used afterward.
 func (t *Table) Merge(other *Table) {
 	addVector(t.totals, other.totals)

@@ -18,6 +18,8 @@ const (
 	maxDailyPeriodDays = 8
 	// accumulateCost is the estimated CPU time of adding one column of one lane to the table.
 	accumulateCost = 5 * time.Nanosecond
+	// pairingCost is that of finding what one side of a comparison leaves out of one day.
+	pairingCost = 200 * time.Nanosecond
 	// MinTaskCost is the estimated CPU time up to which a task takes more parts. Larger ones could not run in parallel.
 	MinTaskCost = time.Millisecond
 )
@@ -74,10 +76,12 @@ func (p *Plan) chooseAxis(stores *layout.ShardSelection, days cell.DayRange) (su
 func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.Duration {
 	p, dayCount := g.plans[0], countDays(days)
 	stepCount, laneCount := min(dayCount, len(p.periodStarts)), 1
-	if p.dimensions&layout.DailyDimensions != 0 || axis == sums.ByDay {
+	if p.dimensions&layout.DailyDimensions != 0 {
 		stepCount = dayCount
 	}
 	switch axis {
+	case sums.ByDay:
+		stepCount, laneCount = 1, dayCount
 	case sums.BySlot:
 		laneCount = cell.HoursPerDay
 	case sums.ByStore:
@@ -89,7 +93,7 @@ func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.
 	stepCost := g.columns.EstimateRead(shape) + time.Duration(laneCount*len(p.targets))*accumulateCost
 	// A comparison leaves out about one store-day in a hundred, on each side.
 	shape.DayCount, shape.SingleCount = 1, of.Stores.Count()
-	leftOutCost := g.columns.EstimateRead(shape) * time.Duration(2*len(p.offsets)*dayCount) / 100
+	leftOutCost := (g.columns.EstimateRead(shape)/100 + pairingCost) * time.Duration(2*len(p.offsets)*dayCount)
 	return stepCost*time.Duration(stepCount*(1+len(p.offsets))) + leftOutCost
 }
 

@@ -1,0 +1,77 @@
+package query
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/sourcegraph/conc"
+
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// earlyScan is a scan that overlaps the read barrier's round trip. Its sums count only for those shards in which the
+// barrier then allows the same cells and conflicts, so it changes no guarantee. Sums are linear, so any other shard's
+// are subtracted again. A storm is admitted shard by shard, and changes one or two during a round trip.
+type earlyScan struct {
+	*execution
+	group  conc.WaitGroup
+	cancel context.CancelFunc
+	result *shardResult // Nil if nothing was started.
+	err    error
+}
+
+func (x *execution) startEarlyScan(ctx context.Context, shards []chain.ShardCode) *earlyScan {
+	early := &earlyScan{execution: x, cancel: func() {}}
+	// A saturated node has other work to do during the round trip.
+	if x.skipsScan || x.pinned != nil || !x.node.IsServing() || x.budget.GetBacklog() > 0 {
+		return early
+	}
+	result, err := x.takeScanSnapshots(shards)
+	if err != nil {
+		return early // The attempt after the barrier meets the error again.
+	}
+	ctx, early.cancel = context.WithCancel(ctx)
+	early.result = result
+	early.group.Go(func() { early.err = x.scanSnapshots(ctx, result) })
+	return early
+}
+
+func (e *earlyScan) stop() {
+	e.cancel()
+	e.group.Wait()
+}
+
+// completeScan sets the sums of allowed, which has the same shards, from its snapshots.
+func (e *earlyScan) completeScan(ctx context.Context, allowed *shardResult) error {
+	var outdated, current shardResult
+	for index := 0; e.result != nil && index < len(allowed.statuses); index++ {
+		old, status := e.result.statuses[index], allowed.statuses[index]
+		if old.snapshot.Cells != status.snapshot.Cells || !old.HasSameConflicts(status.Status) {
+			outdated.statuses, current.statuses = append(outdated.statuses, old), append(current.statuses, status)
+		}
+	}
+	// Each changed shard takes two more scans.
+	if e.result == nil || len(allowed.unavailable) > 0 || 2*len(current.statuses) >= len(allowed.statuses) {
+		e.stop()
+		return e.scanSnapshots(ctx, allowed)
+	}
+	if len(current.statuses) == 0 {
+		e.group.Wait()
+		allowed.sums, allowed.queueTime = e.result.sums, e.result.queueTime
+		return e.err
+	}
+	err := cmp.Or(e.scanSnapshots(ctx, &current), e.scanSnapshots(ctx, &outdated))
+	e.group.Wait()
+	if err := cmp.Or(err, e.err); err != nil {
+		return err
+	}
+	allowed.sums, allowed.queueTime = e.result.sums, current.queueTime+outdated.queueTime
+	for index := range allowed.sums {
+		if table := outdated.sums[index].table; table != nil {
+			table.Negate()
+		}
+		allowed.sums[index].merge(outdated.sums[index])
+		allowed.sums[index].merge(current.sums[index])
+	}
+	return e.findPostings(allowed) // They are sets, which cannot be subtracted.
+}
