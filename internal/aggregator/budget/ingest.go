@@ -28,6 +28,13 @@ func (b *Budget) AcquireIngestPermit() (release func()) {
 	}
 }
 
+// IsShedding reports whether the node has just refused a request for lack of CPU time.
+func (b *Budget) IsShedding() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return time.Since(b.lastShedTime) < recoveryDuration
+}
+
 // IngestBytes bounds what gateways can make a node hold. Queries cannot use it, so they never stop ingest.
 type IngestBytes struct {
 	// Uploads is for the requests that arrive in fragments.

@@ -16,6 +16,9 @@ var minWindowBytes = [wire.PriorityCount]int{wire.PriorityLive: 160 << 10, wire.
 const (
 	// pushOverheadBytes is the fixed work and memory of a push, as the bytes of cells that cost the same.
 	pushOverheadBytes = 1 << 10
+	// saturatedWindowScale widens the windows while each step of a round waits for the scheduler. Ingest would otherwise
+	// leave its share of the cores unused.
+	saturatedWindowScale = 8
 	// A gateway that finds the queue full retries after one to two times retryDelay, about the time to drain it.
 	retryDelay = 2 * time.Second
 )
@@ -61,11 +64,15 @@ func (n *Node) queuePush(r *request) {
 // neither delays the stores that are current nor starves.
 func (n *Node) admitPushes() {
 	live, backlog := &n.pushQueues[wire.PriorityLive], &n.pushQueues[wire.PriorityBacklog]
-	n.fillWindow(live, getLiveWindowBytes(live.waitingBytes))
+	scale := 1
+	if live.waitingBytes+backlog.waitingBytes > 0 && n.IsSaturated() {
+		scale = saturatedWindowScale
+	}
+	n.fillWindow(live, max(scale*minWindowBytes[wire.PriorityLive], getLiveWindowBytes(live.waitingBytes)))
 	if live.waitingBytes > 0 {
 		n.fillWindow(backlog, 1)
 	} else {
-		n.fillWindow(backlog, minWindowBytes[wire.PriorityBacklog])
+		n.fillWindow(backlog, scale*minWindowBytes[wire.PriorityBacklog])
 	}
 }
 
@@ -73,7 +80,7 @@ func (n *Node) admitPushes() {
 // than on idle ones, whatever its size, so the number of rounds must not grow with the number of stores.
 func getLiveWindowBytes(waitingBytes int) int {
 	const queueDivisor, maxWindowBytes = 16, 4 << 20
-	return max(minWindowBytes[wire.PriorityLive], min(waitingBytes/queueDivisor, maxWindowBytes))
+	return min(waitingBytes/queueDivisor, maxWindowBytes)
 }
 
 // fillWindow admits the next push while less than windowBytes is admitted. It ignores that push's size, or one larger

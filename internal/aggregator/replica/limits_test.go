@@ -24,6 +24,7 @@ type stalledNode struct {
 	replies    []*wire.AggregatorMessage
 	// appliedStores holds the store of each call of Apply.
 	appliedStores []chain.StoreCode
+	isSaturated   bool
 }
 
 func newStalledNode(storeCount int, peerIDs ...string) *stalledNode {
@@ -41,6 +42,7 @@ func newStalledNode(storeCount int, peerIDs ...string) *stalledNode {
 	s.node = NewNode(Config{
 		ID: "a", Disk: s, Network: s, GetRandom: rand.New(rand.NewPCG(1, 1)).Uint64, Logger: slog.New(slog.DiscardHandler),
 		GetTime: func() time.Duration { return s.now }, MaxQueuedPushBytes: maxQueuedPushBytes,
+		IsSaturated: func() bool { return s.isSaturated },
 	}, catalog, 1)
 	return s
 }
@@ -137,6 +139,18 @@ func TestPushesAreAdmittedInSweepsByShard(t *testing.T) {
 	if expected := []chain.StoreCode{0, 4, 2, 3, 1, 6}; !slices.Equal(s.appliedStores, expected) {
 		t.Errorf("the order of the stores is %v, expected %v", s.appliedStores, expected)
 	}
+}
+
+func TestSaturationWidensTheWindow(t *testing.T) {
+	const storeCount = 2 * saturatedWindowScale
+	s, cells := newStalledNode(storeCount), make([]byte, minWindowBytes[wire.PriorityBacklog])
+	for store := range chain.StoreCode(storeCount) {
+		s.sendPush(store, cells)
+	}
+	s.requireOperationCount(t, 1)
+	s.isSaturated = true
+	s.node.Flush()
+	s.requireOperationCount(t, saturatedWindowScale)
 }
 
 func TestMalformedPeerStateChangesNothing(t *testing.T) {
