@@ -81,8 +81,8 @@ func (s *gatewaySession) canSync() bool {
 var errFirstRelease = status.Error(codes.FailedPrecondition,
 	"this aggregator does not sync with a gateway of the first release; upgrade the gateway, which keeps recording")
 
-// checkCatalogRevision refuses a gateway that has a newer catalog than a node that has only its bundle's. After the loss
-// of every disk, that catalog can lack revocations, so the node takes no cells that a revoked token could read. A
+// checkCatalogRevision refuses a gateway that has a newer catalog than a node that has only its bundle's. After the
+// loss of every disk, that catalog can lack revocations, so the node takes no cells that a revoked token could read. A
 // catalog has no signature, so the gateway's revision affects nothing but its own session.
 func (s *gatewaySession) checkCatalogRevision() error {
 	revision, gatewayRevision := s.node.GetCatalog().Revision, s.hello.Load().GetHello()

@@ -35,7 +35,8 @@ func openTrustingPage(t *testing.T, rootPath string) *page {
 	database := filepath.Join(homeDirectory, ".pki", "nssdb")
 	requireNoError(t, os.MkdirAll(database, 0o700))
 	for _, arguments := range [][]string{{"-N", "--empty-password"}, {"-A", "-n", "chain", "-t", "C,,", "-i", rootPath}} {
-		output, err := exec.CommandContext(t.Context(), "certutil", append(arguments, "-d", "sql:"+database)...).CombinedOutput()
+		arguments = append(arguments, "-d", "sql:"+database)
+		output, err := exec.CommandContext(t.Context(), "certutil", arguments...).CombinedOutput()
 		if err != nil {
 			t.Fatalf("certutil %s: %v: %s", arguments, err, output)
 		}

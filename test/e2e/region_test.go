@@ -173,8 +173,9 @@ func TestRegionTokenLearnsNothingOfOtherRegions(t *testing.T) {
 
 	rangesPattern, catalogRequest := regexp.MustCompile(`"ranges":.*?}}`), regionRequest{target: "GET /v1/catalog"}
 	expectedRanges := rangesPattern.FindString(alone.sendRequest(catalogRequest).body)
-	if actual := rangesPattern.FindString(whole.sendRequest(catalogRequest).body); actual != expectedRanges || actual == "" {
-		t.Errorf("the catalog has %s; expected %s", actual, expectedRanges)
+	actualRanges := rangesPattern.FindString(whole.sendRequest(catalogRequest).body)
+	if actualRanges != expectedRanges || actualRanges == "" {
+		t.Errorf("the catalog has %s; expected %s", actualRanges, expectedRanges)
 	}
 
 	replies := map[regionRequest]regionReply{}

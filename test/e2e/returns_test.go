@@ -37,7 +37,9 @@ func TestSteadyReturnsShowNoChangeUnlessAskedBySaleDate(t *testing.T) {
 		t.Helper()
 		result, err := c.analyst.Query(c.ctx, &client.Query{
 			From: "2027-01-10", To: "2027-01-10", CompareDays: 7, RefundBasis: refundBasis,
-			Columns: []string{"sales_cents_change", "refund_cents_change", "net_cents_total_change_high", "return_rate_bp_change"},
+			Columns: []string{
+				"sales_cents_change", "refund_cents_change", "net_cents_total_change_high", "return_rate_bp_change",
+			},
 		})
 		requireNoError(t, err)
 		assertTotals(t, "refund_basis="+refundBasis, result, expected...)

@@ -23,7 +23,7 @@ var foldingNotes = []string{
 	noteAbsent:  absenceWithheld,
 }
 
-const returnsNote = "Returns by sale date keep arriving for weeks, so recent ones compare too low; compare by return date"
+const returnsNote = "Returns by sale date arrive for weeks, so recent ones compare too low; compare by return date"
 
 // comparesReturnsBySaleDate reports whether result needs returnsNote.
 func comparesReturnsBySaleDate(query *model.Query, result *model.Result) bool {

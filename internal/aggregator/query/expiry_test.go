@@ -14,9 +14,10 @@ import (
 func TestAnswersIgnoreExpiryOfUnselectedStores(t *testing.T) {
 	const oldDay, today = "2020-01-07", "2022-01-04"
 	others := model.Filter{Store: []string{"S1", "S2", "S3", "S4"}}
+	othersAtNine := model.Filter{Store: others.Store, HourOfDay: []int{9}}
 	queries := []model.Query{
 		{From: oldDay, To: oldDay, GroupBy: []string{"hour", "category"}, Filter: others},
-		{From: oldDay, To: oldDay, GroupBy: []string{"store"}, Filter: model.Filter{Store: others.Store, HourOfDay: []int{9}}},
+		{From: oldDay, To: oldDay, GroupBy: []string{"store"}, Filter: othersAtNine},
 		{From: oldDay, To: oldDay, GroupBy: []string{"hour_of_day"}, Filter: model.Filter{Store: []string{"S2"}}},
 		{From: today, To: today, CompareDays: 728, Filter: others},
 	}

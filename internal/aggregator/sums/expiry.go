@@ -3,8 +3,8 @@ package sums
 import "github.com/storesum/storesum/internal/cell"
 
 // Retention expires store-days, and a shard's day can have both kinds: after a store has sent old days, or after
-// hourly_retention_days was raised. No answer may depend on a store that the query does not select, because the caller's
-// token may not permit it.
+// hourly_retention_days was raised. No answer may depend on a store that the query does not select, because the
+// caller's token may not permit it.
 
 // FindExpiredDay returns the last of days on which the hourly detail of one of stores has expired.
 func (s *Snapshot) FindExpiredDay(days cell.DayRange, stores Bitmap) (day cell.Day, found bool, err error) {
