@@ -29,6 +29,8 @@ Seeds 2 and 3 with C: 99.43% and 99.48%; 95.15% and 95.20%; 86.26% and 85.87%.
 | 30%: hourly, daily | 61.8%, 97.8% | 7.4%, 85.9% | 0.1%, 58.3% |
 | 10%: hourly, daily | 20.9%, 91.8% | 0.1%, 59.5% | 0.0%, 16.8% |
 
+Rule C was later replaced; see [complete-categories.md](complete-categories.md).
+
 ## Other choices
 
 None of these was measured by itself.

@@ -25,6 +25,15 @@ Returns of one sale that leave in different runs still each keep their category.
 The property test then failed with "linked refund outlasted its day": a total waits for every line of its sale, where a single line waited only for its own.
 Releasing parts of the total would show those parts, so the check now allows that wait.
 
+### Winning the categories back
+
+A later attempt found no way that keeps the basket hidden. Returns of several categories are 37% of the refunds' value at 16,700 baskets a day, and 31% at 3,000.
+
+| Option | Verdict |
+|---|---|
+| Release the total now, and move it to its categories once 10 such returns of one sale day have gathered | Each total can be read, and most columns then hold one line. Matching two or three amounts to a total lists the basket. Not built. |
+| Release no total, and put 10 returners of one sale day in its columns together | The day of payment must be exact at its close, so they must also share that day. That covers 2.7% of the value at 16,700 baskets and none at 3,000. Not built. |
+
 ## A remote settle
 
 Anyone with the admin token could settle after each basket, and read its total and minute.
