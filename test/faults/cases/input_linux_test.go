@@ -60,12 +60,9 @@ func repeatText(prefix, item, suffix string, size int) string {
 // spaceReader is an endless JSON body.
 type spaceReader struct{}
 
-func (spaceReader) Read(buffer []byte) (int, error) {
-	for index := range buffer {
-		buffer[index] = ' '
-	}
-	return len(buffer), nil
-}
+var spaces = strings.Repeat(" ", 32<<10)
+
+func (spaceReader) Read(buffer []byte) (int, error) { return copy(buffer, spaces), nil }
 
 // sendBody returns the status and the body of the reply. It requires an error reply to have the documented form.
 func (f *fixture) sendBody(node *localcluster.Node, token string, route endpoint, body io.Reader) (int, []byte) {
