@@ -147,7 +147,8 @@ func (c *testCluster) newCoordinator(node Node) *Coordinator {
 	}
 	c.registries[node.GetID()] = prometheus.NewRegistry()
 	files.Close() // A test may replace a node's Coordinator.
-	directory := sums.NewDirectory(testDirectory{files, &c.sumsGuard}, slog.New(slog.DiscardHandler), c.registries[node.GetID()])
+	guardedFiles := testDirectory{files, &c.sumsGuard}
+	directory := sums.NewDirectory(guardedFiles, slog.New(slog.DiscardHandler), c.registries[node.GetID()])
 	coordinator := NewCoordinator(node, Options{
 		Budget: budget.New(4, nil), Sums: directory, GetTime: getTime, MaxCachedSumBytes: math.MaxInt,
 	})
