@@ -15,9 +15,15 @@ func (c *Catalog) HoldsShards(aggregatorID string) bool {
 	})
 }
 
-// DropDrainedAggregators removes the Leaving aggregators that hold no shard from a catalog under construction.
+// IsDrained reports whether the aggregator is Leaving and holds no shard, so that the next revision removes it.
+func (c *Catalog) IsDrained(aggregatorID string) bool {
+	aggregator := c.GetAggregator(aggregatorID)
+	return aggregator != nil && aggregator.Leaving && !c.HoldsShards(aggregatorID)
+}
+
+// DropDrainedAggregators removes the drained aggregators from a catalog under construction.
 func (c *Catalog) DropDrainedAggregators() {
-	c.Aggregators = slices.DeleteFunc(c.Aggregators, func(a Aggregator) bool { return a.Leaving && !c.HoldsShards(a.ID) })
+	c.Aggregators = slices.DeleteFunc(slices.Clone(c.Aggregators), func(a Aggregator) bool { return c.IsDrained(a.ID) })
 }
 
 // PlanRebalance returns each shard's replicas in a balanced placement over the aggregators that are not Leaving.

@@ -157,10 +157,14 @@ func (x *execution) checkGathered(gathered *shardResult) error {
 	if gathered.refusal != nil || len(gathered.unavailable) == 0 {
 		return gathered.refusal
 	}
+	overload, isOverloaded := errors.AsType[*refusal.Error](gathered.cause)
+	if !isOverloaded && time.Now().Before(x.revision.settleTime) {
+		return errRevisionSettling
+	}
 	if errors.Is(gathered.cause, errRevisionMismatch) || x.node.GetCatalog() != x.revision.Catalog {
 		return errRevisionMismatch
 	}
-	if overload, isOverloaded := errors.AsType[*refusal.Error](gathered.cause); isOverloaded {
+	if isOverloaded {
 		return overload
 	}
 	if gathered.cause != nil {

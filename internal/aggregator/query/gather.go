@@ -49,8 +49,9 @@ func (x *execution) gatherShards(ctx context.Context, shards []chain.ShardCode, 
 	outcomes := make([]*shardResult, len(assignments))
 	gatherPart := func(index int) {
 		outcomes[index] = x.runAssignment(ctx, assignments[index], excluded)
-		// checkGathered will refuse the batch, so the other parts would only delay that.
-		if !outcomes[index].isComplete() && refusal.GetCode(outcomes[index].cause) == refusal.Overloaded {
+		// checkGathered will refuse or restart the batch, so the other parts would be wasted.
+		if cause := outcomes[index].cause; !outcomes[index].isComplete() &&
+			(refusal.GetCode(cause) == refusal.Overloaded || errors.Is(cause, errRevisionMismatch)) {
 			cancel()
 		}
 	}

@@ -1,13 +1,21 @@
 package query
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/chain"
 )
+
+// settleDuration is how long after a new revision a query waits for unavailable stores. Replicas count each other only
+// under one catalog, so a quorum is missing until its slowest member has installed it.
+const settleDuration = 3 * time.Second
+
+var errRevisionSettling = errors.New("some replicas are still installing the chain revision")
 
 // revisionState holds the layout of one catalog, and the caches that are valid only under it.
 type revisionState struct {
@@ -15,6 +23,8 @@ type revisionState struct {
 	tracker         *coverage.Tracker
 	remoteShards    []remoteShard // By shard code.
 	pinnedSnapshots sync.Map      // pinKey to reportedStatus.
+	// settleTime is zero for the revision that the node started with.
+	settleTime time.Time
 	// hasIncomingCells is set once the shards that are moving to this node have been copied.
 	hasIncomingCells atomic.Bool
 }
@@ -41,7 +51,11 @@ func (c *Coordinator) getRevision() *revisionState {
 	c.revisionMutex.Lock()
 	defer c.revisionMutex.Unlock()
 	if l, catalog := c.cachedRevision.Load(), c.node.GetCatalog(); l == nil || l.Catalog != catalog {
-		c.cachedRevision.Store(newRevisionState(catalog))
+		next := newRevisionState(catalog)
+		if l != nil {
+			next.settleTime = time.Now().Add(settleDuration)
+		}
+		c.cachedRevision.Store(next)
 	}
 	return c.cachedRevision.Load()
 }

@@ -1,0 +1,61 @@
+package query
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+func TestQueryWaitsForAQuorumOnlyJustAfterANewRevision(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, query := newLoadedCluster(t, 1)
+		node := c.nodes[0]
+		query.AllowPartial = true
+		c.execute(0, query)
+		node.catalog.Store(c.catalog.Clone())
+		node.unavailable.Store(chain.StoreCode(1), nil)
+		time.AfterFunc(settleDuration/2, node.unavailable.Clear)
+		assertRows(t, c.execute(0, query), "[11111]")
+		node.unavailable.Store(chain.StoreCode(1), nil)
+		assertEqual(t, describeCoverage(c.execute(0, query)), "partial unavailable=[S1]")
+	})
+}
+
+func TestRemovedAggregatorRefusesInsteadOfAnsweringWithoutStores(t *testing.T) {
+	c, query := newLoadedCluster(t, 5)
+	next := c.catalog.Clone()
+	next.Aggregators[0].Leaving = true
+	for shard := range next.Placement.Shards {
+		next.Placement.Shards[shard].Replicas = []string{"node-1"}
+	}
+	c.nodes[0].catalog.Store(next)
+	c.nodes[1].isDown.Store(true)
+	query.AllowPartial = true
+	_, err := c.nodes[0].Execute(t.Context(), query)
+	assertRefusal(t, err, 503, client.CodeUnavailable, "removed")
+}
+
+func TestIncomingShardIsBuiltOnlyAfterItsCopy(t *testing.T) {
+	c, _ := newLoadedCluster(t, 5)
+	node := c.nodes[0]
+	runMaintenance := func() {
+		node.AdvanceSums()
+		assertEqual(t, node.maintainShards(t.Context(), node.getRevision()), nil)
+	}
+	runMaintenance()
+	buildCount := c.countBuilds()
+	next := c.catalog.Clone()
+	next.Placement.Shards[1] = chain.Shard{
+		Replicas: []string{"node-1", "node-2", "node-3"}, Next: []string{"node-0", "node-1", "node-2"},
+	}
+	node.catalog.Store(next)
+	runMaintenance()
+	assertEqual(t, c.countBuilds(), buildCount)
+	assertEqual(t, node.PrepareIncomingShards(), 1)
+	runMaintenance()
+	assertEqual(t, node.router.rankLocalNode(), rankLocal)
+	assertEqual(t, node.PrepareIncomingShards(), 0)
+}
