@@ -9,7 +9,7 @@ const ingestIdleDelay = time.Second
 // read from a gateway, or a join. Those take under a millisecond. A quarter of the cores have a permit, and the network
 // and the log then take as much again, so a read finds an idle core in a storm. While there are no reads, half have
 // one. A holder that blocks or computes for longer than leaseDuration loses its permit, so neither a large delta nor a
-// stalled disk or connection delays the others. See journal/ingest-permits.md.
+// stalled disk or connection delays the others. See journal/ingest-slots.md.
 func (b *Budget) AcquireIngestPermit() (release func()) {
 	permits, sparePermits := b.ingestPermits, b.spareIngestPermits
 	if time.Since(time.Unix(0, b.lastRequestTime.Load())) < ingestIdleDelay {
