@@ -156,11 +156,11 @@ type base struct {
 	// Every read uses these and the first fields of the header, which is large, so they share a few cache lines.
 	sections   [sectionCount]pageArray
 	exceptions atomic.Pointer[[]exceptionIndex]
+	// isCached is set once KeepCached has read the base, and hasUncachedRows while it has no room for its rowsSection.
+	isCached, hasUncachedRows atomic.Bool
 	baseHeader
 	// mapping is the whole file. It is nil if the pages are on the heap, and is unmapped once the base is unreachable.
 	mapping []byte
-	// isCached is set by KeepCached.
-	isCached atomic.Bool
 }
 
 func (b *base) countSets() int { return 1 + len(b.Classes) }

@@ -49,6 +49,9 @@ func KeepCached(snapshots []*Snapshot, maxBytes int, isForced bool) (byteCount i
 	fittingCount := 0
 	for _, c := range sections {
 		byteCount += c.base.SectionSizes[c.section]
+		if c.section == rowsSection {
+			c.base.hasUncachedRows.Store(byteCount > maxBytes)
+		}
 		if byteCount <= maxBytes {
 			fittingCount++
 			isForced = c.section == mainSection && !c.base.isCached.Swap(true) || isForced

@@ -1,5 +1,10 @@
 package sums
 
+import (
+	"math/bits"
+	"slices"
+)
+
 // signedTable is a table of a base, with the sign to add it with.
 type signedTable struct {
 	table
@@ -37,14 +42,29 @@ func (b *base) hasSameShape(other *base) bool {
 	return b.Columns.Fingerprint == other.Columns.Fingerprint && b.StoreCount == other.StoreCount
 }
 
-// flushStoreRows reads r.storeRows by row or by column, whichever has fewer pages.
+// uncachedPageFactor is about the cost of a page from the disk, in pages from memory, if several share a block.
+const uncachedPageFactor = 50
+
+func (t signedTable) hasUncachedRows() bool {
+	return t.RowsSection == rowsSection && t.base.hasUncachedRows.Load()
+}
+
+// flushStoreRows reads r.storeRows by row or by column, whichever costs less.
 func (r *Reader) flushStoreRows() {
 	q := &r.storeRows
 	if len(q.tables) == 0 {
 		return
 	}
 	current, plan := r.period, r.getPlan(q.tables[0].base.Columns)
-	if (q.stores.added.Count()+q.stores.subtracted.Count())*len(plan.pages) > len(plan.terms)*len(q.stores.added) {
+	rowCost, columnCost := 0, 0
+	for word, added := range q.stores.added {
+		storeCount := bits.OnesCount64(added | q.stores.subtracted[word])
+		rowCost, columnCost = rowCost+storeCount*len(plan.pages), columnCost+min(storeCount, 1)*len(plan.terms)
+	}
+	if slices.ContainsFunc(q.tables, signedTable.hasUncachedRows) {
+		rowCost *= uncachedPageFactor
+	}
+	if rowCost > columnCost {
 		r.queueStoresByColumn(q, plan)
 	} else {
 		r.queueStoresByRow(q, plan)
