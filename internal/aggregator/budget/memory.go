@@ -35,7 +35,7 @@ func LimitMemory() (MemoryShares, error) {
 	if os.Getenv("GOGC") == "" {
 		keepHeapHeadroom(0)
 	}
-	return MemoryShares{HeapBytes: int(debug.SetMemoryLimit(-1)), PageCacheBytes: int(total / 100 * 62)}, nil
+	return MemoryShares{HeapBytes: int(debug.SetMemoryLimit(-1)), PageCacheBytes: int(total / 100 * 65)}, nil
 }
 
 // heapHeadroomBytes is the least growth of the heap between two collections, unless that is over three times the live

@@ -269,6 +269,7 @@ func (e *overlayEditor) addToRow(old *liveRow, change row) *liveRow {
 		}
 	}
 	e.encoder.reset(0)
+	e.encoder.isDense = true
 	e.encoder.addPages(&e.vector, e.allColumns.Width)
 	return &liveRow{e.encoder.copyArray(), columns}
 }

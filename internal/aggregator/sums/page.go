@@ -19,6 +19,10 @@ const (
 	pageHeaderSize = 1 + block.MeasureCount
 	// biasedFlag marks the width of a measure with negative values, to each of which half of the range is added.
 	biasedFlag = 0x80
+	// sparseFlag marks that of a measure that has a bitmap of its lanes that are not zero, and then only their fields.
+	sparseFlag = 0x40
+	// widthMask selects the width. As a width, it stands for 64.
+	widthMask = 0x3f
 	// maxNarrowWidth is the widest field that one unaligned 8-byte load holds. Wider ones take 64 bits.
 	maxNarrowWidth = 56
 	// pagePadding is the number of bytes after the last page that reads may load and ignore.
@@ -57,7 +61,8 @@ func (a *pageArray) verifyPage(data []byte, index int) (content page, isValid bo
 }
 
 func decodeWidth(code byte) (width int, bias int64) {
-	width = int(code &^ biasedFlag)
+	width = int(code & widthMask)
+	width += (width + 1) >> 6
 	return width, int64(code>>7) << ((width - 1) & 63)
 }
 
@@ -70,25 +75,34 @@ func readField(fields []byte, lane, width int) int64 {
 type measureFields struct {
 	measure cell.Measure
 	sums    []int64
-	data    []byte
-	width   int
-	bias    int64
+	// data has a field for each of lanes. The others are zero.
+	lanes uint64
+	data  []byte
+	width int
+	bias  int64
 }
 
-func (f *measureFields) getLane(lane int) int64 { return readField(f.data, lane, f.width) - f.bias }
+// getLane returns the value of one of f.lanes.
+func (f *measureFields) getLane(lane int) int64 {
+	return readField(f.data, bits.OnesCount64(f.lanes&(1<<(lane&63)-1)), f.width) - f.bias
+}
 
 // iterateMeasures yields those of output's measures that are not all zero in p, which has a header.
 func (p page) iterateMeasures(output *Vector) iter.Seq[measureFields] {
 	return func(yield func(measureFields) bool) {
-		start, next := pageHeaderSize, 0
-		for _, measure := range output.measures {
-			for ; next < measure; next++ {
-				start += int(p[1+next]&^biasedFlag) * int(p[0])
+		start, octetCount := pageHeaderSize, int(p[0])
+		allLanes := uint64(1)<<(8*octetCount) - 1
+		for measure := 0; output.set>>measure != 0; measure++ {
+			code, lanes := p[1+measure], allLanes
+			if code&sparseFlag != 0 {
+				lanes, start = lanes&binary.LittleEndian.Uint64(p[start:start+8]), start+octetCount
 			}
-			width, bias := decodeWidth(p[1+measure])
-			if width != 0 && !yield(measureFields{measure, output.Sums[measure], p[start:], width, bias}) {
+			width, bias := decodeWidth(code)
+			if sums := output.Sums[measure]; sums != nil && width != 0 &&
+				!yield(measureFields{measure, sums, lanes, p[start:], width, bias}) {
 				return
 			}
+			start += (width*bits.OnesCount64(lanes) + 7) / 8
 		}
 	}
 }
@@ -98,8 +112,15 @@ func (p page) addLanes(output *Vector, index int, sign int64) {
 	if len(p) < pageHeaderSize {
 		return
 	}
-	for fields := range p.iterateMeasures(output) {
-		addFields(fields.sums[index:index+8*int(p[0])], fields.data, fields.width, fields.bias, sign)
+	for f := range p.iterateMeasures(output) {
+		sums := f.sums[index : index+8*int(p[0])]
+		if p[1+f.measure]&sparseFlag == 0 {
+			addFields(sums, f.data, f.width, f.bias, sign)
+			continue
+		}
+		for position, lanes := 0, f.lanes; lanes != 0; position, lanes = position+1, lanes&(lanes-1) {
+			sums[bits.TrailingZeros64(lanes)] += sign * (readField(f.data, position, f.width) - f.bias)
+		}
 	}
 }
 
@@ -112,9 +133,11 @@ func addFieldsPortably(sums []int64, fields []byte, width int, bias, sign int64)
 
 // pageEncoder builds a pageArray, and keeps its buffers between arrays.
 type pageEncoder struct {
-	seed uint32
-	ends []uint32
-	data []byte
+	// isDense rules out sparse measures, which take longer to encode.
+	isDense bool
+	seed    uint32
+	ends    []uint32
+	data    []byte
 }
 
 func (e *pageEncoder) reset(seed uint32) { e.seed, e.ends, e.data = seed, e.ends[:0], e.data[:0] }
@@ -138,8 +161,8 @@ func (e *pageEncoder) addPage(input *Vector, index int) {
 	header[checksumSize] = byte(octetCount)
 	e.data = append(e.data, header[:checksumSize+min(octetCount, 1)*pageHeaderSize]...)
 	for measure, code := range widthCodes {
-		if code != 0 {
-			e.data = appendFields(e.data, input.Sums[measure][index:index+8*octetCount], code)
+		if code != 0 && e.appendFields(input.Sums[measure][index:index+8*octetCount], code) {
+			e.data[start+checksumSize+1+measure] |= sparseFlag
 		}
 	}
 	checksum := block.ComputeChecksum(e.data[start+checksumSize:]) + e.seed + uint32(len(e.ends))
@@ -169,14 +192,29 @@ func chooseWidth(values *[pageLanes]int64) byte {
 		width, flag = bits.Len64(uint64(union))+1, biasedFlag
 	}
 	if width > maxNarrowWidth {
-		width = 64
+		width = widthMask
 	}
 	return byte(width) | flag
 }
 
-func appendFields(output []byte, values []int64, widthCode byte) []byte {
+// appendFields appends one measure. It is sparse if that saves an eighth, since the dense form is faster to read.
+func (e *pageEncoder) appendFields(values []int64, widthCode byte) (isSparse bool) {
 	width, bias := decodeWidth(widthCode)
-	return block.AppendBits(output, values, -bias, width)
+	if !e.isDense {
+		var present [pageLanes]int64
+		lanes, count := uint64(0), 0
+		for lane, value := range values {
+			isPresent := uint64(value|-value) >> 63
+			present[count&(pageLanes-1)], lanes, count = value, lanes|isPresent<<lane, count+int(isPresent)
+		}
+		isSparse = 8*(len(values)+count*width) <= 7*len(values)*width
+		if isSparse {
+			e.data = binary.LittleEndian.AppendUint64(e.data, lanes)[:len(e.data)+len(values)/8]
+			values = present[:count]
+		}
+	}
+	e.data = block.AppendBits(e.data, values, -bias, width)
+	return isSparse
 }
 
 // appendArray appends the directory, the pages and the padding. The caller checks that they are under 4 GiB.

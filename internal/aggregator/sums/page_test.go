@@ -20,10 +20,13 @@ func TestEveryWidthRoundTripsInEveryKernel(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var input, whole, single Vector
 	for width := range 65 {
-		for _, laneCount := range []int{0, 1, 9, pageLanes} {
+		for _, laneCount := range []int{0, 1, 9, pageLanes - 1, pageLanes} {
 			input.Reset(block.AllMeasures, pageLanes)
 			for measure, sums := range &input.Sums {
 				for lane := range laneCount {
+					if laneCount < pageLanes && lane > 0 && random.IntN(block.MeasureCount) < measure {
+						continue // Later measures are sparser.
+					}
 					sums[lane] = int64(random.Uint64() >> (64 - width))
 					if measure%2 == 1 {
 						sums[lane] -= int64(uint64(math.MaxUint64) >> (64 - width) / 2)
@@ -44,7 +47,7 @@ func TestEveryWidthRoundTripsInEveryKernel(t *testing.T) {
 			if !isValid || !slices.Equal(whole.buffer, input.buffer) || !slices.Equal(single.buffer, input.buffer) {
 				t.Fatalf("width %d, %d lanes: decoded %v and %v, expected %v", width, laneCount, whole, single, input)
 			}
-			if laneCount == pageLanes && width > 0 {
+			if laneCount == pageLanes && width > 0 && content[1]&sparseFlag == 0 {
 				portable := make([]int64, pageLanes)
 				fieldWidth, bias := decodeWidth(content[1])
 				addFieldsPortably(portable, content[pageHeaderSize:], fieldWidth, bias, 1)
@@ -63,7 +66,7 @@ func TestPageEncodingIsStable(t *testing.T) {
 	copy(input.Sums[0], []int64{5, 0, 7})
 	input.Sums[1][1] = -1
 	pages := encodeTestPage(&input)
-	expected := []byte{1, 3, 0x81, 0, 0, 0, 0, 0, 0, 0xc5, 0x01, 0x00, 0xfd}
+	expected := []byte{1, 0x43, 0x81, 0, 0, 0, 0, 0, 0, 0x05, 0x3d, 0xfd}
 	if actual := pages.findPage(0)[checksumSize:]; !slices.Equal(actual, expected) {
 		t.Errorf("the page is %x, expected %x", actual, expected)
 	}

@@ -151,7 +151,8 @@ func (p page) addColumns(output *Vector, firstIndex int, read *pageRead, sign in
 	for fields := range p.iterateMeasures(output) {
 		sums := fields.sums[firstIndex:]
 		for _, term := range read.terms {
-			if lane := int(term.stored % pageLanes); lane < 8*int(p[0]) && !term.omitted.Has(fields.measure) {
+			lane := int(term.stored % pageLanes)
+			if fields.lanes>>lane&1 != 0 && !term.omitted.Has(fields.measure) {
 				sums[term.index] += sign * int64(term.sign) * fields.getLane(lane)
 			}
 		}
@@ -183,10 +184,10 @@ func (p page) addSingleLanes(output *Vector, lanes *laneTargets, term *columnTer
 	if len(p) < pageHeaderSize {
 		return
 	}
-	stored := (lanes.added | lanes.subtracted) & (1<<(8*p[0]) - 1)
 	for fields := range p.iterateMeasures(output) {
 		sums := fields.sums[term.index:]
-		for selected := stored; selected != 0 && !term.omitted.Has(fields.measure); selected &= selected - 1 {
+		selected := (lanes.added | lanes.subtracted) & fields.lanes
+		for ; selected != 0 && !term.omitted.Has(fields.measure); selected &= selected - 1 {
 			lane := bits.TrailingZeros64(selected)
 			sums[lanes.getFirstIndex(lane)] += sign * (1 - 2*int64(lanes.subtracted>>lane&1)) * fields.getLane(lane)
 		}

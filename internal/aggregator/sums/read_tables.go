@@ -27,7 +27,8 @@ func (r *Reader) queueStoreRows(tables []signedTable, c *cover, lane int) {
 		return
 	}
 	q := &r.storeRows
-	if len(q.tables) > 0 && (q.lane != lane || !q.stores.hasSameSingleStores(c) || !q.tables[0].base.hasSameShape(r.base)) {
+	if len(q.tables) > 0 &&
+		(q.lane != lane || !q.stores.hasSameSingleStores(c) || !q.tables[0].base.hasSameShape(r.base)) {
 		r.flushStoreRows()
 	}
 	if len(q.tables) == 0 {

@@ -199,7 +199,9 @@ func (r *Reader) addDays(source *Source, storedDays, changedDays daySet) {
 }
 
 // addOtherDays is addDays for the days that need more than lanes of x, which may be nil.
-func (r *Reader) addOtherDays(source *Source, storedDays, changedDays daySet, x *exceptionIndex, lanes *[2]exceptionLanes) {
+func (r *Reader) addOtherDays(
+	source *Source, storedDays, changedDays daySet, x *exceptionIndex, lanes *[2]exceptionLanes,
+) {
 	p, firstDay := r.period, r.period.first+source.getShift()-source.Days.First
 	var wholeDays [PeriodDays]Bitmap
 	for remaining := storedDays | changedDays; remaining != 0; remaining &= remaining - 1 {
