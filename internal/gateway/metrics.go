@@ -22,7 +22,7 @@ func (g *Gateway) Collect(metrics chan<- prometheus.Metric) {
 	gapDayCount := 0
 	for _, gap := range status.Gaps {
 		if !strings.HasPrefix(gap.Reason, "cleared") {
-			gapDayCount += int(gap.Last-gap.First) + 1
+			gapDayCount += gap.CountDays()
 		}
 	}
 	send("version", "The newest durable version.",

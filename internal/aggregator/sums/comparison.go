@@ -133,7 +133,7 @@ func (c *dayCursor) moveTo(day cell.Day) (*dayStates, error) {
 
 // Compare returns the pairs of days with an offset. The offset 0 pairs each day with itself, and takes it as known.
 func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, error) {
-	all, dayCount := s.Schema.listAllStores(), int(days.Last-days.First+1)
+	all, dayCount := s.Schema.listAllStores(), days.CountDays()
 	c := &Comparison{
 		Offset: offset, Days: days, wordCount: len(all), words: make(Bitmap, dayCount*bitmapsPerDay*len(all)),
 		partial: make([][]slotStores, dayCount), partialDays: cell.DayRange{First: days.Last + 1, Last: days.First - 1},

@@ -33,7 +33,7 @@ func (utcCalendar) GetStartHour(cell.Day) int { return 0 }
 func (utcCalendar) GetDayEnd(day cell.Day) int64 { return int64(day+1) * cell.SecondsPerDay }
 
 func (utcCalendar) ListDaySlots(days cell.DayRange) []block.SlotSet {
-	return slices.Repeat([]block.SlotSet{1<<24 - 1}, int(days.Last-days.First+1))
+	return slices.Repeat([]block.SlotSet{1<<24 - 1}, days.CountDays())
 }
 
 func (utcCalendar) ListSlots(day cell.Day, instant int64) block.SlotSet {

@@ -89,7 +89,7 @@ func (f *fixture) checkRandomRead(s *Snapshot) {
 		listed = append(listed, columns.GetProductColumn(code))
 	}
 	axis, list := Axis(f.IntN(4)), columns.NewList(listed)
-	laneCount := [...]int{1, int(days.Last-days.First) + 1, SlotCount, len(s.Schema.Stores)}[axis]
+	laneCount := [...]int{1, days.CountDays(), SlotCount, len(s.Schema.Stores)}[axis]
 	// Each axis has only one of the two counts.
 	measures := (block.MeasureSet(f.Uint32()) | 1<<cell.RefundCents) &^ (1 << OwnCells)
 	if axis == BySlot {

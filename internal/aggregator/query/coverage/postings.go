@@ -46,7 +46,7 @@ func transposeDays(summaries []*wire.Summary, getBitmap func(*wire.PostedLate) [
 	for _, day := range iterateDays(summaries, getBitmap) {
 		x.days = cell.DayRange{First: min(x.days.First, day), Last: max(x.days.Last, day)}
 	}
-	x.words = make([]uint64, max(0, int(x.days.Last-x.days.First)+1)*x.wordCount)
+	x.words = make([]uint64, x.days.CountDays()*x.wordCount)
 	for storeIndex, day := range iterateDays(summaries, getBitmap) {
 		x.words[int(day-x.days.First)*x.wordCount+storeIndex/64] |= 1 << (storeIndex % 64)
 	}

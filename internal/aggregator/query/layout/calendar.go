@@ -106,7 +106,7 @@ func (c *Calendar) ListSlots(day cell.Day, instant int64) block.SlotSet {
 
 // ListDaySlots implements sums.Calendar.
 func (c *Calendar) ListDaySlots(days cell.DayRange) []block.SlotSet {
-	slots := make([]block.SlotSet, days.Last-days.First+1)
+	slots := make([]block.SlotSet, days.CountDays())
 	for day := days.First; day <= days.Last; {
 		chunk, found := c.slotChunks.Load(day / slotChunkDays)
 		if !found {

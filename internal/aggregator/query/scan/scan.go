@@ -102,7 +102,7 @@ func (s *Scanner) RunTask(t *Task) error {
 			days.Last = min(t.days.Last, p.getPeriod(days.First).Last)
 		}
 		s.laneCount = [...]int{
-			sums.NoAxis: 1, sums.ByDay: countDays(*days), sums.BySlot: sums.SlotCount,
+			sums.NoAxis: 1, sums.ByDay: days.CountDays(), sums.BySlot: sums.SlotCount,
 			sums.ByStore: t.parts[0].input.Stores.StoreCount,
 		}[t.axis]
 		for index := range s.writers {
@@ -114,8 +114,6 @@ func (s *Scanner) RunTask(t *Task) error {
 	}
 	return nil
 }
-
-func countDays(days cell.DayRange) int { return int(days.Last - days.First + 1) }
 
 // getPairs returns the comparison of one part of the step, for an index into counted.pairOffsets.
 func (s *Scanner) getPairs(partIndex, comparison int) *sums.Comparison {

@@ -60,7 +60,7 @@ func (g *Group) hasSameRecords(a, b *part) bool {
 // chooseAxis returns how to read days of a shard's selected stores, and in which parts.
 func (p *Plan) chooseAxis(stores *layout.ShardSelection, days cell.DayRange) (sums.Axis, []layout.ClassStores) {
 	isSeries := p.dimensions&layout.DailyDimensions != 0 ||
-		len(p.periodStarts) > 1 && countDays(days) <= maxDailyPeriodDays*len(p.periodStarts)
+		len(p.periodStarts) > 1 && days.CountDays() <= maxDailyPeriodDays*len(p.periodStarts)
 	switch count := len(stores.Classes); {
 	case p.isHourly:
 		return sums.BySlot, stores.Classes
@@ -74,7 +74,7 @@ func (p *Plan) chooseAxis(stores *layout.ShardSelection, days cell.DayRange) (su
 
 // estimatePart returns the CPU time of one part of a task.
 func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.Duration {
-	p, dayCount := g.plans[0], countDays(days)
+	p, dayCount := g.plans[0], days.CountDays()
 	stepCount, laneCount := min(dayCount, len(p.periodStarts)), 1
 	if p.dimensions&layout.DailyDimensions != 0 {
 		stepCount = dayCount
@@ -143,13 +143,13 @@ func (g *Group) ListTasks(inputs []ShardInput, maxTaskCost time.Duration) (tasks
 
 // appendByDays appends whole as about taskCount tasks.
 func appendByDays(tasks []Task, whole Task, taskCount int) []Task {
-	dayCount := max(1, countDays(whole.days)/taskCount)
+	dayCount := max(1, whole.days.CountDays()/taskCount)
 	if whole.axis != sums.BySlot && whole.axis != sums.ByDay {
 		dayCount = max(dayCount, 4*sums.PeriodDays) // Each task pays for the single days at both of its ends.
 	}
 	for first := whole.days.First; first <= whole.days.Last; first += cell.Day(dayCount) {
 		days := cell.DayRange{First: first, Last: min(whole.days.Last, first+cell.Day(dayCount)-1)}
-		cost := whole.Cost * time.Duration(countDays(days)) / time.Duration(countDays(whole.days))
+		cost := whole.Cost * time.Duration(days.CountDays()) / time.Duration(whole.days.CountDays())
 		tasks = append(tasks, Task{cost, whole.axis, days, whole.parts})
 	}
 	return tasks

@@ -140,7 +140,7 @@ func (e *evaluation) countStoreDays() {
 	for storeHash, stores := range e.storeGroups {
 		for index := range e.periods {
 			days := &e.periods[index]
-			count := int64(len(stores)) * int64(days.Last-days.First+1)
+			count := int64(len(stores)) * int64(days.CountDays())
 			e.storeDayCounts[storeHash+days.slotHashes[cell.NoSlot]] += count
 			e.storeDayCounts[totalKey] += count
 		}

@@ -59,7 +59,7 @@ func (s *Schedule) buildExplorePage() *Query {
 	for positionCount < 1 {
 		template = templates[s.random.IntN(len(templates))]
 		days = ParseRange(&template.Queries[0])
-		positionCount = int(s.today-s.model.GetFirstDay()) - int(days.Last-days.First) + 1
+		positionCount = cell.DayRange{First: s.model.GetFirstDay(), Last: s.today}.CountDays() - days.CountDays() + 1
 	}
 	parameters, _ := s.samplePageParameters()
 	parameters.dayShift = s.today - cell.Day(s.random.IntN(positionCount)) - days.Last
