@@ -165,7 +165,7 @@ func TestSustainedOverloadShedsClientsThenSubqueriesThenLaterRounds(t *testing.T
 		permit, _ := holder.TryAcquirePermit(Interactive)
 		defer permit.Release()
 		ctx, cancel := context.WithCancel(t.Context())
-		go holder.AcquirePermit(ctx, Interactive)
+		go func() { _, _ = holder.AcquirePermit(ctx, Interactive) }() // It stays queued until cancel.
 		synctest.Wait()
 		b.lastShedTime = time.Now()
 		for _, step := range []struct {

@@ -177,7 +177,8 @@ func (s *Permit) getRenewalOrder() time.Time {
 }
 
 // TryRenew starts a new lease of an interactive permit, unless the old one has ended or another request comes first.
-// Work that calls it between its steps needs no overrun permit, which would take a Go processor from the network poller.
+// Work that calls it between its steps needs no overrun permit, which would take a Go processor from the network
+// poller.
 func (s *Permit) TryRenew() bool {
 	if s.reservation.budget.permits[Interactive].hasWaiterBefore(s.getRenewalOrder()) || !s.lease.Stop() {
 		return false

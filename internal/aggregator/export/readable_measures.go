@@ -133,7 +133,8 @@ func (b *readableBuilder) addMeasures() (isBounded []bool) {
 func (b *readableBuilder) isZeroWithoutRow(name measureName, column *model.MeasureColumn) bool {
 	isDefined := column.Total != model.Null && name.measure != "compared_count" &&
 		(name.measure != model.MeasureFootfall || !slices.Contains(b.query.GroupBy, model.DimensionDepartment))
-	return !name.isRatio() && isDefined && (name.statistic == "" || name.statistic == "_share_bp") && !b.mayOmitFoldedRows()
+	return !name.isRatio() && isDefined && (name.statistic == "" || name.statistic == "_share_bp") &&
+		!b.mayOmitFoldedRows()
 }
 
 func (b *readableBuilder) fillAbsentRows(values []int64) {

@@ -153,8 +153,8 @@ func (x *execution) listShardInputs(
 }
 
 // runQueue adds the units of queue to sums. For interactive work the caller holds held. More workers start only on free
-// permits, and stop when an earlier request waits, so a busy node spends nothing on parallelism. Bulk workers wait for a
-// permit unit by unit.
+// permits, and stop when an earlier request waits, so a busy node spends nothing on parallelism. Bulk workers wait for
+// a permit unit by unit.
 func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSums, held *budget.Permit) error {
 	if len(queue.units) == 0 {
 		return nil

@@ -24,7 +24,8 @@ type copier struct {
 	divergedStores sync.Map // Set of chain.StoreCode.
 }
 
-// newCopier returns a copier for db, which was opened with the catalog of nodes, and publishes the states that db holds.
+// newCopier returns a copier for db, which was opened with the catalog of nodes, and publishes the states that db
+// holds.
 func newCopier(db *storage.DB, nodes *source) *copier {
 	c := &copier{db: db, nodes: nodes}
 	for shard := range chain.ShardCode(len(nodes.catalog.Placement.Shards)) {
