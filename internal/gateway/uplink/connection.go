@@ -266,7 +266,7 @@ func (c *connection) handleMessage(message *wire.AggregatorMessage) (err error) 
 }
 
 func (c *connection) handleAnswer(message *wire.AggregatorMessage) error {
-	c.request, c.attempt, c.replyDownload = nil, nil, transport.Assembler{}
+	c.request, c.attempt, c.replyDownload, c.shouldDialHolder = nil, nil, transport.Assembler{}, false
 	err := c.protocol.HandleMessage(message)
 	if message.Conflict != nil && c.config.OnConflict != nil {
 		c.config.OnConflict(message.Conflict)

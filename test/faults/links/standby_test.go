@@ -128,3 +128,25 @@ func TestTicketOutlivesAShedHandshake(t *testing.T) {
 		}
 	})
 }
+
+func TestFinishedTransferDoesNotReturnToAPausedAggregator(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.startAggregators(nil)
+		source, log, pauseTime := &crdttest.Source{}, &dialLog{fixture: f}, time.Now().Add(10*time.Second)
+		releaseDenseDays(source, 1)
+		dial := func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := log.dial(ctx, address)
+			if address == formatAddress(0) {
+				connection = expiringConnection{connection, pauseTime}
+			}
+			return connection, err
+		}
+		client, _ := f.startGateway(uplink.Config{Source: source, Dial: dial})
+		f.waitForAck(source)
+		time.Sleep(time.Until(pauseTime))
+		releaseSale(source, 100)
+		client.Notify()
+		f.waitForAck(source)
+		log.expectAggregators("after the pause", 0, 1)
+	})
+}
