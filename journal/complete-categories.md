@@ -37,7 +37,7 @@ In-process figures for 84 store-days of equal stores:
 
 A remainder that has only lines of the day cell still goes to the rest of store, or the rests of department would list a late basket's departments.
 
-Posted sales used to lose their categories. One late basket then cut a day of two stores from 92% within 2% to 14%, so they now keep them.
+Posted sales used to lose their categories. With one basket in 10,000 that late, that cut a day of two stores from 92% within 2% to 14%, so they now keep them.
 
 ## How it reaches a query
 
@@ -59,7 +59,7 @@ Units would need a second amount, for which the sums have no free measure. They 
 | After, share 0.0002 | 82.6% | 81.2% | 131 | 100% | 23 |
 | Share 0, with a 13th store on the previous release | 11.7% | 0% | 3 | 100% | 21 |
 
-About one store-day in fifty has a weak cut, and one is enough to make a week inexact by a few lines. So a large chain's figures are narrow but seldom
+Of the simulated store-days, 1 to 5 in 100 leave a folded sum unmarked, mostly after a weak cut. One is enough to make a week inexact by a few lines. So a large chain's figures are narrow but seldom
 exact, which is why the page drops the sign at 2%.
 
 `BenchmarkPage/pages` at 480 stores and 60 days, in five simultaneous pairs on a loaded machine, changed by -15% to +15%, +2% on average. Two earlier runs

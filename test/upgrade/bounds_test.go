@@ -148,8 +148,8 @@ func (f *fixture) requireTrueBounds(stores []*store) {
 // do not know.
 func TestCategoryBoundsHoldTheTills(t *testing.T) {
 	t.Parallel()
-	model := simulate.NewChain(simulate.Options{Seed: 1, StoreCount: *boundsStoreCount + 1, VeryLateShare: *boundsLateShare})
-	f := startChain(t, buildRelease(t, clustertest.PreviousCommit), 3, model)
+	options := simulate.Options{Seed: 1, StoreCount: *boundsStoreCount + 1, VeryLateShare: *boundsLateShare}
+	f := startChain(t, buildRelease(t, clustertest.PreviousCommit), 3, simulate.NewChain(options))
 	current, dayCount := f.stores[:*boundsStoreCount], cell.Day(*boundsDayCount)
 	requireNoError(t, f.runSteps(stepsPerDay))
 	for _, s := range current {

@@ -15,8 +15,8 @@ const (
 	OwnDays = cell.Shoppers
 	// FoldedSales is the part of cell.SalesCents that is in folded products.
 	FoldedSales = cell.Footfall
-	// ExcludedSales replaces FoldedSales in a category. It is the part of the sales in the folded products that may contain
-	// the category, for which the daily breakdown shows that they do not. Only sums of whole days have it.
+	// ExcludedSales replaces FoldedSales in a category. It is the part of the sales in the folded products that may
+	// contain the category, for which the daily breakdown shows that they do not. Only sums of whole days have it.
 	ExcludedSales = FoldedSales
 	// OwnCells counts the cells of categories. Only sums by slot have it.
 	OwnCells = block.CellCount

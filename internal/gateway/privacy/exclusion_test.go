@@ -36,8 +36,8 @@ func (c *checker) isCategoryColumn(key cell.Key) bool {
 	return key.View == cell.ViewBreakdownIn && c.catalog.Products[key.Product].IsCategory()
 }
 
-// addBoundSets adds, if key is a category's column, the lines of its upper bound. If that equals its value, the observer
-// knows the sum of all of the category's lines, so those are added by their true category.
+// addBoundSets adds, if key is a category's column, the lines of its upper bound. If that equals its value, the
+// observer knows the sum of all of the category's lines, so those are added by their true category.
 func (c *checker) addBoundSets(sets lineSets, v *version, keys lineKeys, key cell.Key) {
 	if !c.isCategoryColumn(key) {
 		return

@@ -13,7 +13,8 @@ const excludedSalesBit = 1 << 12
 // it. It follows the planning of the other measures.
 func (p *Plan) planExcludedSales() {
 	p.excludedPosition = -1
-	p.categoryInputs = slices.DeleteFunc(slices.Clone(p.inputs), func(in input) bool { return in.source == sums.FoldedSales })
+	isFoldedSales := func(in input) bool { return in.source == sums.FoldedSales }
+	p.categoryInputs = slices.DeleteFunc(slices.Clone(p.inputs), isFoldedSales)
 	if p.Spec.Measures&excludedSalesBit != 0 && p.Spec.HasBounds && p.hasCategoryRows {
 		p.excludedPosition = p.sideWidth
 		p.sideWidth++
