@@ -23,21 +23,37 @@ benchmark's probes, about a twentieth. "Crowded" is the same with 35 days and al
 | The last two, tickets kept, a reply delay of 160 ms, and slot totals encoded directly | Quiet CPU, s | 1.59, 1.46, 1.37, 1.32 | 1.50, 1.35, 1.30, 1.38: inside the noise |
 | Windows 8 times as wide while queries are shed | Drain with `--mix explore --rate 25000`, over 4 times the capacity, ms | 1,742, 1,620, 1,371 | 1,408, 1,402, 1,231 |
 | | Pages answered a second | 792, 887, 956 | 825, 846, 927 |
+| A finished transfer no longer makes a gateway dial its aggregator again | Quiet, with a pause: visibility p99, ms | 1,262, 1,252, 1,232 | 586, 527, 547 |
+| | Drain, ms | 1,822, 1,924, 1,693 | 1,422, 1,382, 1,382 |
 
 The second row of quiet runs starts below where the first ends, because it ran on another machine. At that overload, a storm's 1.3 s of CPU time in 1.2 to 1.4 s is about one core of four.
 
 **Frames.** A gRPC connection has three goroutines beside the session's two, and exchanges settings before its first message. Frames put the end of the handshake, the hello and the push in one write.
 ALPN chooses, so the second release's nodes still get gRPC, and no upgrade order changes.
 
-**The standby connection** replaces the prefetched ticket. We had rejected it for doubling the connections. Without gRPC, an idle one is a parked goroutine, and all connections of a node hold about 12 MB of heap.
+**The standby connection** replaces the prefetched ticket. We had rejected it for doubling the connections. Without gRPC, an idle one is a parked goroutine, and all connections of a node hold about 15 MB of heap.
 It starts no session until its first frame, which is when the aggregator checks revocation. The gateway discards it if its catalog or certificate has changed.
 Tickets that every aggregator accepts would still cost the key exchange, and [weaken revocation](ingest-slots.md).
 
 **Tickets.** Go's TLS client discards its ticket after any failed handshake, a timeout included. That may be why [three handshakes in four were full ones](ingest-slots.md) at 24,000 stores. A test shows the fix; it was not timed by itself.
 
 **Pending messages** and their TCP acks were, by our estimate from the intervals, the most numerous packets. A gateway now leaves a paused aggregator of the reference chain after 0.32 s, not 0.16.
+The connect timeout doubled with it, and a pause's visibility p99 rose from 0.8 to 1.2 s. We suspected an inflated round trip. A log of every timeout showed instead that one gateway in twelve dialed the paused
+aggregator again, because it had once sent a backlog there. That bug is older, and is the table's last row.
 
 **Sweeps.** In order of arrival, 8 stores change about 6 shards, and each pays for a snapshot and for encoding its class's rows. A sweep is a sorted batch, so a push waits for at most two.
+
+## All together
+
+Quiet, from 1dd23ee to 8be67bb, which also has one ingest permit in place of two and the read path's changes. The host was starved during the first run of each.
+
+| Fault | CPU, s: before | After | Drain, ms: before | After |
+|---|---|---|---|---|
+| Kill | 2.57, 1.74, 1.77 | 1.42, 1.51, 1.49 | 925, 552, 612 | 683, 712, 692 |
+| Pause, without the last fix | 2.82, 1.97, 2.04 | 2.81, 1.77, 2.11 | 2,302, 1,542, 1,192 | 1,923, 1,931, 1,833 |
+| None | 1.82, 1.27, 1.48 | 1.53, 1.39, 1.54 | 684, 423, 452 | 663, 582, 642 |
+
+Without a fault there is no measured gain. We did not find out what offsets the sweeps there; a longer drain has more probes and more commits.
 
 ## What failed
 
