@@ -91,6 +91,14 @@ func NewModel(shape Shape, catalog *chain.Catalog) (*Model, error) {
 	}
 	model := &Model{Shape: shape, Catalog: catalog, Categories: slices.Concat(categories...)}
 	model.Profiles = shape.buildProfiles()
+	for code, store := range catalog.Stores {
+		// The oracle would otherwise report the answers under the catalog's dates as wrong.
+		if days := model.Profiles[code].TradingDays; store.Opened != nil && *store.Opened != days.First ||
+			store.Closed != nil && *store.Closed != days.Last {
+			return nil, fmt.Errorf("the chain's dates of store %s are not those of days=%d and seed=%d; "+
+				"use the same data flags for every step", store.ID, shape.Days, shape.Seed)
+		}
+	}
 	var classSizes [sizeClassCount]float64
 	model.sizeRanks, classSizes = classifyStores(simulated.Stores, shape.BasketsPerStore)
 	if shape.Cells == DenseCells {

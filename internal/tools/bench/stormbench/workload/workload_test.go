@@ -2,6 +2,7 @@ package workload_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -55,6 +56,20 @@ func TestDenseStormSizes(t *testing.T) {
 	}
 	if model.GetNextRound(round.Live) != round || model.GetNextRound(round.Storm).Offline <= round.Single {
 		t.Errorf("round %+v must last until its storm starts, and the next must follow it", round)
+	}
+}
+
+func TestChainOfAnotherHistoryIsRefused(t *testing.T) {
+	shape := workload.Shape{History: workload.History{
+		Stores: 240, Days: 80, Cells: workload.DenseCells, BasketsPerStore: 100, CellMultiplier: 1, Seed: 1,
+	}}
+	catalog, err := shape.CompileCatalog(3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	shape.Days = 60
+	if _, err := workload.NewModel(shape, catalog); err == nil || !strings.Contains(err.Error(), "same data flags") {
+		t.Errorf("got error %v, expected one about the data flags", err)
 	}
 }
 
