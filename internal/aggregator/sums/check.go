@@ -98,7 +98,7 @@ func (s *Snapshot) checkStates(day cell.Day) error {
 	states := s.states.getStates(s.states.findEntry(day), day)
 	for store := range s.Schema.Stores {
 		actual := dayState{isComparable: states.comparable.Contains(store), isOpen: states.open.Contains(store)}
-		for _, group := range append([]slotStores{{block.AllSlots, states.whole}}, states.partial...) {
+		for _, group := range append([]slotStores{{block.AllSlots, states.whole}}, states.unfinished...) {
 			if group.stores.Contains(store) {
 				actual.known |= group.slots
 			}

@@ -61,9 +61,9 @@ type Comparison struct {
 	Days      cell.DayRange
 	wordCount int
 	words     Bitmap
-	// partial holds, by day, the other pairs with their known slots, which are hourly.
-	partial     [][]slotStores
-	partialDays cell.DayRange // It contains the days that have such pairs.
+	// unfinished holds, by day, the other pairs with their known slots, which are hourly.
+	unfinished     [][]slotStores
+	unfinishedDays cell.DayRange // It contains the days that have such pairs.
 	// hours holds, by calendar and then by day, the hourly slots of the later day.
 	calendars []Bitmap
 	hours     [][]block.SlotSet
@@ -83,7 +83,7 @@ func (c *Comparison) getStores(day cell.Day, bitmap int) Bitmap {
 
 // getFrom returns words that start with a bitmap of day, which is followed by the same bitmap of each later day.
 func (c *Comparison) getFrom(day cell.Day, bitmap int) Bitmap {
-	return c.words[(bitmap*len(c.partial)+int(day-c.Days.First))*c.wordCount:]
+	return c.words[(bitmap*len(c.unfinished)+int(day-c.Days.First))*c.wordCount:]
 }
 
 // dayCursor reads the states and sales of ascending days.
@@ -136,7 +136,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 	all, dayCount := s.Schema.listAllStores(), days.CountDays()
 	c := &Comparison{
 		Offset: offset, Days: days, wordCount: len(all), words: make(Bitmap, dayCount*bitmapsPerDay*len(all)),
-		partial: make([][]slotStores, dayCount), partialDays: cell.DayRange{First: days.Last + 1, Last: days.First - 1},
+		unfinished: make([][]slotStores, dayCount), unfinishedDays: cell.DayRange{First: days.Last + 1, Last: days.First - 1},
 	}
 	c.addCalendars(s.Schema)
 	later, earlier := s.newDayCursor(days.First), s.newDayCursor(days.First-offset)
@@ -155,7 +155,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 		}
 		whole := c.getStores(day, wholeStores).setIntersection(laterStates.whole, earlierStates.whole)
 		missing := c.getStores(day, missingStores).setDifference(all, whole)
-		if len(laterStates.partial)+len(earlierStates.partial) > 0 {
+		if len(laterStates.unfinished)+len(earlierStates.unfinished) > 0 {
 			laterExpired, laterError := s.findExpiredStores(day, all)
 			earlierExpired, earlierError := s.findExpiredStores(day-offset, all)
 			if err := errors.Join(laterError, earlierError); err != nil {
@@ -163,10 +163,10 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 			}
 			hourly := make(Bitmap, len(all)).setDifference(all, laterExpired)
 			hourly.setDifference(hourly, earlierExpired)
-			c.partial[day-days.First] = pairPartialStores(laterStates, earlierStates, hourly)
-			for _, group := range c.partial[day-days.First] {
+			c.unfinished[day-days.First] = pairUnfinishedStores(laterStates, earlierStates, hourly)
+			for _, group := range c.unfinished[day-days.First] {
 				missing.setDifference(missing, group.stores)
-				c.partialDays = cell.DayRange{First: min(c.partialDays.First, day), Last: day}
+				c.unfinishedDays = cell.DayRange{First: min(c.unfinishedDays.First, day), Last: day}
 			}
 		}
 		words, stride := c.words[int(day-days.First)*len(all):], dayCount*len(all)
@@ -183,10 +183,10 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 	return c, nil
 }
 
-// pairPartialStores returns those of stores of which some but not all slots are known on both days.
-func pairPartialStores(later, earlier *dayStates, stores Bitmap) (groups []slotStores) {
+// pairUnfinishedStores returns those of stores of which some but not all slots are known on both days.
+func pairUnfinishedStores(later, earlier *dayStates, stores Bitmap) (groups []slotStores) {
 	listGroups := func(states *dayStates) []slotStores {
-		return append(slices.Clip(states.partial), slotStores{block.AllSlots, states.whole})
+		return append(slices.Clip(states.unfinished), slotStores{block.AllSlots, states.whole})
 	}
 	for _, a := range listGroups(later) {
 		for _, b := range listGroups(earlier) {

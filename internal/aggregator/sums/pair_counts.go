@@ -28,10 +28,10 @@ func (r *Reader) CountPairs(output *Vector, c *Comparison, days cell.DayRange, s
 				first := index * len(selected)
 				counter.addPairs(index, slots, whole[first:], counted[first:])
 			}
-			for day := max(days.First, c.partialDays.First); day <= min(days.Last, c.partialDays.Last); day++ {
-				for _, partial := range c.partial[day-c.Days.First] {
-					group.setIntersection(selected, partial.stores)
-					counter.addPairs(int(day-days.First), hours[day-days.First]&partial.slots, group, c.getFrom(day, measure))
+			for day := max(days.First, c.unfinishedDays.First); day <= min(days.Last, c.unfinishedDays.Last); day++ {
+				for _, unfinished := range c.unfinished[day-c.Days.First] {
+					group.setIntersection(selected, unfinished.stores)
+					counter.addPairs(int(day-days.First), hours[day-days.First]&unfinished.slots, group, c.getFrom(day, measure))
 				}
 			}
 			for store := range selected.IterateStores {

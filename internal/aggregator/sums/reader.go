@@ -45,8 +45,8 @@ func (s *Source) getShift() cell.Day {
 func (s *Source) findDays() cell.DayRange {
 	days := s.Days
 	if s.Kind == Undated || s.Kind == PairedUndated {
-		partial := s.Comparison.partialDays
-		days = cell.DayRange{First: max(days.First, partial.First), Last: min(days.Last, partial.Last)}
+		unfinished := s.Comparison.unfinishedDays
+		days = cell.DayRange{First: max(days.First, unfinished.First), Last: min(days.Last, unfinished.Last)}
 	}
 	return days
 }
@@ -259,7 +259,7 @@ func (r *Reader) selectCells(source *Source, laterDay cell.Day) (whole Bitmap, p
 	if source.Kind == Missing || source.Kind == Unpaired {
 		whole.setIntersection(r.stores, c.getLeftOut(laterDay, source.Kind))
 	}
-	for _, group := range c.partial[laterDay-c.Days.First] {
+	for _, group := range c.unfinished[laterDay-c.Days.First] {
 		part := slotStores{group.slots, r.bitmaps.allocate().setIntersection(r.stores, group.stores)}
 		switch source.Kind {
 		case Unpaired:

@@ -19,9 +19,9 @@ type slotStores struct {
 
 // dayStates holds the dayState of every store on one day. It is immutable. The zero value has the zero state for all.
 type dayStates struct {
-	// whole has the stores of which every slot is known, and partial those of which only some are, by those slots.
+	// whole has the stores of which every slot is known, and unfinished those of which only some are, by those slots.
 	whole            Bitmap
-	partial          []slotStores
+	unfinished       []slotStores
 	comparable, open Bitmap
 }
 
@@ -31,14 +31,14 @@ func (s *dayStates) copyWith(store int, state dayState) *dayStates {
 		comparable: s.comparable.copyWith(store, state.isComparable), open: s.open.copyWith(store, state.isOpen),
 	}
 	needsGroup := state.known != 0 && state.known != block.AllSlots
-	for _, group := range s.partial {
+	for _, group := range s.unfinished {
 		needsGroup = needsGroup && group.slots != state.known
 		if stores := group.stores.copyWith(store, group.slots == state.known); !stores.isEmpty() {
-			result.partial = append(result.partial, slotStores{group.slots, stores})
+			result.unfinished = append(result.unfinished, slotStores{group.slots, stores})
 		}
 	}
 	if needsGroup {
-		result.partial = append(result.partial, slotStores{state.known, Bitmap{}.copyWith(store, true)})
+		result.unfinished = append(result.unfinished, slotStores{state.known, Bitmap{}.copyWith(store, true)})
 	}
 	return result
 }
@@ -49,8 +49,8 @@ func (s *dayStates) copyWithShut(stores Bitmap) *dayStates {
 	result := &dayStates{whole: growCopy(s.whole, max(len(s.whole), len(stores))), comparable: remove(s.comparable)}
 	result.whole.addAll(stores)
 	result.open = remove(s.open)
-	for _, group := range s.partial {
-		result.partial = append(result.partial, slotStores{group.slots, remove(group.stores)})
+	for _, group := range s.unfinished {
+		result.unfinished = append(result.unfinished, slotStores{group.slots, remove(group.stores)})
 	}
 	return result
 }
