@@ -54,6 +54,7 @@ func TestDayOfAFencedGatewayIsLeftOutBeforeAVersionListsIt(t *testing.T) {
 	assertRows(t, c.execute(0, query), "[-590 -590]")
 
 	// The conflict arrives after an early scan has started.
+	time.Sleep(minQuietDuration)
 	c.nodes[0].onBarrier = func() { c.conflicts = &replica.Conflicts{1: {First: day, Last: day}} }
 	assertRows(t, c.execute(0, query), "[10 10]")
 }

@@ -3,15 +3,20 @@ package query
 import (
 	"cmp"
 	"context"
+	"slices"
+	"time"
 
 	"github.com/sourcegraph/conc"
 
 	"github.com/storesum/storesum/internal/chain"
 )
 
+// minQuietDuration is the time without a publication after which a shard probably has none during the next barrier.
+const minQuietDuration = 15 * time.Millisecond
+
 // earlyScan is a scan that overlaps the read barrier's round trip. Its sums count only for those shards in which the
 // barrier then allows the same cells and conflicts, so it changes no guarantee. Sums are linear, so any other shard's
-// are subtracted again. A storm is admitted shard by shard, and changes one or two during a round trip.
+// are subtracted again. It leaves out the few shards that a storm is changing, which are also the costliest to read.
 type earlyScan struct {
 	*execution
 	group  conc.WaitGroup
@@ -30,6 +35,9 @@ func (x *execution) startEarlyScan(ctx context.Context, shards []chain.ShardCode
 	if err != nil {
 		return early // The attempt after the barrier meets the error again.
 	}
+	result.statuses = slices.DeleteFunc(result.statuses, func(status reportedStatus) bool {
+		return time.Since(status.snapshot.AdvanceTime) < minQuietDuration
+	})
 	ctx, early.cancel = context.WithCancel(ctx)
 	early.result = result
 	early.group.Go(func() { early.err = x.scanSnapshots(ctx, result) })
@@ -41,17 +49,24 @@ func (e *earlyScan) stop() {
 	e.group.Wait()
 }
 
-// completeScan sets the sums of allowed, which has the same shards, from its snapshots.
+// completeScan sets the sums of allowed from its snapshots.
 func (e *earlyScan) completeScan(ctx context.Context, allowed *shardResult) error {
 	var outdated, current shardResult
-	for index := 0; e.result != nil && index < len(allowed.statuses); index++ {
-		old, status := e.result.statuses[index], allowed.statuses[index]
-		if old.snapshot.Cells != status.snapshot.Cells || !old.HasSameConflicts(status.Status) {
+	var scanned []reportedStatus
+	if e.result != nil {
+		scanned = e.revision.indexStatuses(e.result.statuses)
+	}
+	for index := 0; index < len(allowed.statuses) && scanned != nil; index++ {
+		status := allowed.statuses[index]
+		switch old := scanned[status.shard]; {
+		case old.snapshot == nil:
+			current.statuses = append(current.statuses, status)
+		case old.snapshot.Cells != status.snapshot.Cells || !old.HasSameConflicts(status.Status):
 			outdated.statuses, current.statuses = append(outdated.statuses, old), append(current.statuses, status)
 		}
 	}
-	// Each changed shard takes two more scans.
-	if e.result == nil || len(allowed.unavailable) > 0 || 2*len(current.statuses) >= len(allowed.statuses) {
+	if scanned == nil || len(allowed.unavailable) > 0 ||
+		len(current.statuses)+len(outdated.statuses) >= len(allowed.statuses) {
 		e.stop()
 		return e.scanSnapshots(ctx, allowed)
 	}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -58,16 +57,18 @@ func TestQueriesMatchReference(t *testing.T) {
 // Each query's early scan has read an older version of one store than its barrier then allows.
 func TestQueriesMatchReferenceWhenAStoreReleasesDuringTheBarrier(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{6, 7, 14, 15, 22, 23} { // These have six shards.
+	// With one node, no hedge outlives its query.
+	for _, seed := range []uint64{6, 14, 15, 23, 39, 55} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			g := newGenerator(t, seed)
+			assertEqual(t, fmt.Sprint(len(g.nodes), len(g.catalog.Placement.Shards)), "1 6")
 			g.publishHistory()
 			for range 40 {
 				query, code := g.drawQuery(), chain.StoreCode(g.IntN(len(g.stores)-1))
-				release := sync.OnceFunc(func() { g.advanceStore(code, []cell.Day{g.pickDay(), g.last}) })
-				for _, node := range g.nodes {
-					node.onBarrier = release
+				g.nodes[0].onBarrier = func() { g.advanceStore(code, []cell.Day{g.pickDay(), g.last}) }
+				if g.IntN(4) > 0 { // Otherwise the early scan leaves out the last query's shard.
+					time.Sleep(minQuietDuration)
 				}
 				g.checkQuery(query)
 			}

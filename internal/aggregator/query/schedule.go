@@ -54,6 +54,10 @@ func (q *workQueue) addTasks(group *scan.Group, tasks []scan.Task, unitCost time
 
 // scanSnapshots sets the sums of result from its snapshots.
 func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) error {
+	result.sums = make([]jobSums, len(x.jobs))
+	if len(result.statuses) == 0 {
+		return nil
+	}
 	if err := x.awaitBases(ctx, result); err != nil {
 		return err
 	}
@@ -63,7 +67,6 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 	}
 	releasePermit := sync.OnceFunc(func() { permit.Release() })
 	defer releasePermit()
-	result.sums = make([]jobSums, len(x.jobs))
 	short, long := &workQueue{class: budget.Interactive}, &workQueue{class: budget.Bulk}
 	err = cmp.Or(x.queueTasks(result, short, long), x.findPostings(result))
 	if err == nil && len(long.units) > 0 {
@@ -179,19 +182,33 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 		})
 	}
 	var group conc.WaitGroup
-	for range min(x.budget.GetPermitCount(queue.class), len(queue.units), int(queue.cost/minWorkerCost)+1) - 1 {
-		permit, isAcquired := budget.Permit{}, true
-		if queue.class == budget.Interactive {
-			permit, isAcquired = x.reservation.TryAcquirePermit(budget.Interactive)
+	start, workerCount := time.Now(), 1
+	// The estimate does not know how many stores are ahead of their class, so the time taken so far corrects it.
+	startWorkers := func() {
+		doneCount := min(int(queue.nextIndex.Load()), len(queue.units))
+		remainingCount, cost := len(queue.units)-doneCount, queue.cost
+		if doneCount > 0 {
+			cost = time.Since(start) * time.Duration(remainingCount) / time.Duration(doneCount)
 		}
-		if isAcquired {
+		for workerCount < min(x.budget.GetPermitCount(queue.class), remainingCount, int(cost/minWorkerCost)+1) {
+			permit, isAcquired := budget.Permit{}, true
+			if held != nil {
+				permit, isAcquired = x.reservation.TryAcquirePermit(budget.Interactive)
+			}
+			if !isAcquired {
+				return
+			}
+			workerCount++
 			group.Go(func() {
 				defer permit.Release()
 				runWorker(func() bool { return held == nil || permit.TryRenew() })
 			})
 		}
 	}
-	runWorker(func() bool { return held == nil || held.Renew(ctx) == nil })
+	runWorker(func() bool {
+		startWorkers()
+		return held == nil || held.Renew(ctx) == nil
+	})
 	group.Wait()
 	return context.Cause(ctx)
 }

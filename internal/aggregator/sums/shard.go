@@ -79,7 +79,9 @@ func (l *lazyBase) getIfBuilt() *base {
 type Snapshot struct {
 	Cells  *storage.ShardSnapshot
 	Schema *Schema
-	shard  *Shard
+	// AdvanceTime is when the sums moved to Cells.
+	AdvanceTime time.Time
+	shard       *Shard
 	// periods has each period with cells, ascending.
 	periods []*period
 	states  timeline
@@ -158,7 +160,7 @@ func (s *Shard) Advance(source SnapshotSource, isRecovering bool) *Snapshot {
 	if cells == nil || old != nil && old.Cells == cells && old.Schema == schema {
 		return old
 	}
-	next := &Snapshot{Cells: cells, Schema: schema, shard: s}
+	next := &Snapshot{Cells: cells, Schema: schema, AdvanceTime: time.Now(), shard: s}
 	for store := range schema.Stores {
 		if cells.IsHidden(store) {
 			next.hidden.Add(store)

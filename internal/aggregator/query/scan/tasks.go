@@ -21,7 +21,7 @@ const (
 	// pairingCost is that of finding what one side of a comparison leaves out of one day.
 	pairingCost = 200 * time.Nanosecond
 	// MinTaskCost is the estimated CPU time up to which a task takes more parts. Larger ones could not run in parallel.
-	MinTaskCost = time.Millisecond
+	MinTaskCost = 250 * time.Microsecond
 )
 
 // Task is the unit of parallel work: some days of parts that go to the same records. Their sums are added up in one
