@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,7 +67,7 @@ func TestQueriesMatchReferenceWhenAStoreReleasesDuringTheBarrier(t *testing.T) {
 			g.publishHistory()
 			for range 40 {
 				query, code := g.drawQuery(), chain.StoreCode(g.IntN(len(g.stores)-1))
-				g.nodes[0].onBarrier = func() { g.advanceStore(code, []cell.Day{g.pickDay(), g.last}) }
+				g.nodes[0].onBarrier = sync.OnceFunc(func() { g.advanceStore(code, []cell.Day{g.pickDay(), g.last}) })
 				if g.IntN(4) > 0 { // Otherwise the early scan leaves out the last query's shard.
 					time.Sleep(minQuietDuration)
 				}
