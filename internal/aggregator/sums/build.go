@@ -17,8 +17,13 @@ type matrix struct {
 }
 
 func (m *matrix) reset(rowCount, width int) {
-	m.values, m.width = slices.Grow(m.values[:0], rowCount*width)[:rowCount*width], width
-	clear(m.values)
+	if cap(m.values) < rowCount*width {
+		m.values = make([]block.Values, rowCount*width)
+	}
+	m.values, m.width = m.values[:rowCount*width], width
+	for index := range rowCount { // Clearing all at once could not be preempted; see chunkSize.
+		clear(m.getRow(index))
+	}
 }
 
 func (m *matrix) getRow(index int) row { return m.values[index*m.width:][:m.width] }

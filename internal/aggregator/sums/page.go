@@ -137,10 +137,29 @@ type pageEncoder struct {
 	isDense bool
 	seed    uint32
 	ends    []uint32
-	data    []byte
+	// The pages are in chunks, which have chunkedSize bytes in all, and then in data.
+	chunks, spareChunks [][]byte
+	chunkedSize         int
+	data                []byte
 }
 
-func (e *pageEncoder) reset(seed uint32) { e.seed, e.ends, e.data = seed, e.ends[:0], e.data[:0] }
+// chunkSize bounds each copy of an encoder's pages. The runtime cannot preempt a copy, and one of megabytes into fresh
+// memory would hold up a garbage collection, and so every goroutine, for tens of milliseconds.
+const chunkSize = 256 << 10
+
+func (e *pageEncoder) reset(seed uint32) {
+	e.seed, e.ends, e.data, e.chunkedSize = seed, e.ends[:0], e.data[:0], 0
+	e.chunks, e.spareChunks = e.chunks[:0], append(e.spareChunks, e.chunks...)
+}
+
+func (e *pageEncoder) finishChunk() {
+	e.chunks, e.chunkedSize = append(e.chunks, e.data), e.chunkedSize+len(e.data)
+	if last := len(e.spareChunks) - 1; last >= 0 {
+		e.data, e.spareChunks = e.spareChunks[last][:0], e.spareChunks[:last]
+	} else {
+		e.data = make([]byte, 0, cap(e.data))
+	}
+}
 
 // addPage appends the page of input's lanes from index on. input has every measure.
 func (e *pageEncoder) addPage(input *Vector, index int) {
@@ -167,7 +186,10 @@ func (e *pageEncoder) addPage(input *Vector, index int) {
 	}
 	checksum := block.ComputeChecksum(e.data[start+checksumSize:]) + e.seed + uint32(len(e.ends))
 	binary.LittleEndian.PutUint32(e.data[start:], checksum)
-	e.ends = append(e.ends, uint32(len(e.data)))
+	e.ends = append(e.ends, uint32(e.chunkedSize+len(e.data)))
+	if len(e.data) >= chunkSize {
+		e.finishChunk()
+	}
 }
 
 // addPages appends the pages of input's first laneCount lanes, a multiple of pageLanes.
@@ -224,6 +246,9 @@ func (e *pageEncoder) appendArray(output []byte) []byte {
 	for _, end := range e.ends {
 		output = binary.LittleEndian.AppendUint32(output, directorySize+end)
 	}
+	for _, chunk := range e.chunks {
+		output = append(output, chunk...)
+	}
 	return append(append(output, e.data...), make([]byte, pagePadding)...)
 }
 
@@ -232,4 +257,6 @@ func (e *pageEncoder) copyArray() pageArray {
 	return pageArray{e.appendArray(make([]byte, 0, e.getArraySize())), e.seed}
 }
 
-func (e *pageEncoder) getArraySize() int { return 4*(len(e.ends)+1) + len(e.data) + pagePadding }
+func (e *pageEncoder) getArraySize() int {
+	return 4*(len(e.ends)+1) + e.chunkedSize + len(e.data) + pagePadding
+}

@@ -72,6 +72,30 @@ func TestPageEncodingIsStable(t *testing.T) {
 	}
 }
 
+func TestPagesAreFoundAcrossChunksOfAReusedEncoder(t *testing.T) {
+	var encoder pageEncoder
+	var input, output Vector
+	input.Reset(block.AllMeasures, pageLanes)
+	for round := range int64(3) {
+		encoder.reset(0)
+		for index := int64(0); len(encoder.chunks) < 3-int(round%2); index++ {
+			for lane := range input.buffer {
+				input.buffer[lane] = index<<20 + round
+			}
+			encoder.addPage(&input, 0)
+		}
+		pages := encoder.copyArray()
+		for index := range encoder.ends {
+			content, isValid := pages.verifyPage(pages.findPage(index), index)
+			output.Reset(1, pageLanes)
+			content.addLanes(&output, 0, 1)
+			if expected := int64(index)<<20 + round; !isValid || output.Sums[0][pageLanes-1] != expected {
+				t.Fatalf("round %d, page %d: isValid=%t and %v, expected %d", round, index, isValid, output.Sums[0], expected)
+			}
+		}
+	}
+}
+
 func TestEveryFlippedBitOfAnArrayIsDetected(t *testing.T) {
 	var zeros, input Vector
 	zeros.Reset(block.AllMeasures, pageLanes)
