@@ -51,6 +51,8 @@ type testCluster struct {
 	// registries and coordinators hold those of the last newCoordinator for each node id.
 	registries   map[string]*prometheus.Registry
 	coordinators map[string]*Coordinator
+	// restartMutex guards db and the Coordinators during restartNodes, since a cancelled hedge can outlive its query.
+	restartMutex sync.RWMutex
 }
 
 // testNode implements Node. Tests set its fields between queries.
@@ -220,6 +222,12 @@ func (c *testCluster) getNode(id string) *testNode {
 	return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.id == id })]
 }
 
+func (n *testNode) getCoordinator() *Coordinator {
+	n.cluster.restartMutex.RLock()
+	defer n.cluster.restartMutex.RUnlock()
+	return n.cluster.coordinators[n.id]
+}
+
 func (n *testNode) injectPanic(method string) {
 	if n.panicMethod.Load() == method {
 		panic("injected into " + method)
@@ -238,6 +246,8 @@ func (n *testNode) IsPeerResponsive(id string) bool {
 
 func (n *testNode) GetSnapshot(shard chain.ShardCode) *storage.ShardSnapshot {
 	n.injectPanic("GetSnapshot")
+	n.cluster.restartMutex.RLock()
+	defer n.cluster.restartMutex.RUnlock()
 	return n.cluster.db.GetSnapshot(shard)
 }
 
@@ -249,7 +259,7 @@ func (n *testNode) AwaitReadBarrier(
 	if n.onBarrier != nil {
 		n.onBarrier()
 	}
-	n.cluster.coordinators[n.id].AdvanceSums() // It stands for the node's publish hook.
+	n.getCoordinator().AdvanceSums() // It stands for the node's publish hook.
 	if n.isBarrierBlocked.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -281,7 +291,7 @@ func (n *testNode) CallPeer(ctx context.Context, id string, request []byte) ([]b
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return peer.HandlePeerRequest(ctx, request)
+	return peer.getCoordinator().HandlePeerRequest(ctx, request)
 }
 
 // formatRows returns one line per row, with the labels and values in column order.

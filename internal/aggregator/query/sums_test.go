@@ -81,6 +81,8 @@ func (c *testCluster) countBuilds() (count int) {
 func (g *generator) restartNodes() {
 	err := errors.Join(g.db.Checkpoint(), g.db.Close())
 	assertEqual(g.t, err, nil)
+	g.restartMutex.Lock()
+	defer g.restartMutex.Unlock()
 	g.db, err = storage.Open(g.directory, storage.Options{Catalog: g.catalog})
 	assertEqual(g.t, err, nil)
 	for _, node := range g.nodes {
