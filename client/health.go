@@ -49,6 +49,16 @@ func (r *replica) recordResponse(err error) bool {
 	return true
 }
 
+// recordAnswer lowers the estimate of the round trip if a whole query took less. A high estimate would otherwise stay
+// forever, because no probe is sent before a query has taken that long.
+func (r *replica) recordAnswer(latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if latency < r.roundTrip.mean {
+		r.roundTrip.addSample(latency)
+	}
+}
+
 func (r *replica) markDown() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -78,7 +78,11 @@ func (c *call[T]) tryReplicas(ctx context.Context, replicas []*replica) outcome[
 
 func (c *call[T]) tryReplica(ctx context.Context, replica *replica) outcome[T] {
 	c.analyst.requestCount.Add(1)
+	start := time.Now()
 	reply, err := c.send(ctx, replica)
+	if err == nil {
+		replica.recordAnswer(time.Since(start))
+	}
 	result := outcome[T]{reply: reply, err: err}
 	refusal, isRefusal := errors.AsType[*Error](err)
 	switch {

@@ -144,6 +144,22 @@ func TestPausedNodeIsHedgedThenAvoidedUntilItResumes(t *testing.T) {
 	})
 }
 
+func TestEarlierSlowProbesDoNotDelayFailover(t *testing.T) {
+	runWithCluster(t, nodeBehavior{delay: 200 * time.Millisecond}, func(t *testing.T, cluster *fakeCluster) {
+		cluster.runLoad(3, 5*time.Millisecond)
+		time.Sleep(time.Second)
+		for _, node := range cluster.nodes {
+			node.behavior.Store(&nodeBehavior{queryTime: 5 * time.Millisecond})
+		}
+		cluster.runLoad(300, 5*time.Millisecond)
+		cluster.nodes[1].behavior.Store(&nodeBehavior{stallUntil: time.Now().Add(5 * time.Second)})
+		maxLatency, failureCount := cluster.runLoad(30, 5*time.Millisecond)
+		if failureCount > 0 || maxLatency > 40*time.Millisecond {
+			t.Errorf("failures %d, max latency %v, expected at most 40ms", failureCount, maxLatency)
+		}
+	})
+}
+
 func TestKilledNodesAddNoLatency(t *testing.T) {
 	runWithCluster(t, nodeBehavior{isKilled: true}, func(t *testing.T, cluster *fakeCluster) {
 		if _, err := cluster.Query(t.Context(), &client.Query{}); err == nil {

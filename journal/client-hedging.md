@@ -56,3 +56,9 @@ That still left the decisions twice: each caller switched on the backup's state,
 Now a caller only diagnoses a request as working, late, stalled or lost, and `hedge` decides. The diagnoses stay apart, because the evidence differs:
 a client cannot see heartbeats or the cost of a scan, and a coordinator needs no probes. So does the choice of a node, which for the coordinator is a cover of shards.
 Two rules changed with it. A coordinator cancels a running hedge once its peer answers again or its own backlog is high. A client avoids a silent node even when it has no token for a hedge.
+
+## An estimate that could not fall
+
+In about one VM run in eight, one or two pages waited 0.5 to 0.9 s for a killed node, until its sockets closed. We first blamed lost SYN packets, then the handshake queue.
+The cause was one slow probe while the nodes started: the client probes only after a query has outlasted the estimated round trip, so a high estimate stopped all further samples.
+A query that is faster than the estimate now lowers it. On the simulated clock, failover after three probes of 200 ms took 1,120 ms, and now takes 31.
