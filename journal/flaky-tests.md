@@ -1,0 +1,31 @@
+# Flaky tests
+
+## Problem
+
+A full CI run failed once with "agg-1 answered version 4 of store S1 after version 1002000000000 was acked or answered",
+in a test that restores every aggregator twice. That is either a violation of monotonic reads, or a race in the test's monitor.
+
+## Evidence
+
+| Hypothesis | Experiment | Result |
+|---|---|---|
+| The product falls back during a restore and a reconnection | 306 restore cycles, with a monitor query every 1 ms | No violation |
+| It does so while a catalog is installed too | 280 cycles with `cluster apply` at a random delay | No violation |
+| A monitor's query starts before the reset of the minimum versions, and a restored node answers it | Hold each query until `/readyz` passes | The same report in 10 of 10 runs |
+| That query was delayed by a retransmitted SYN, since the restart took about 1 s | Time the dials across 1,440 kills | None over 500 ms: a wrong guess |
+
+Without an injected delay the race did not recur in 241 runs. The failed run did not log when its query started, so the cause of
+that run is inferred. The report now has the start and the duration.
+
+## Decision
+
+The reset waits for the monitor's queries while no aggregator runs. Skipping the answers that span a reset would be simpler,
+and would check fewer answers.
+
+## Other causes
+
+These came from running the suite with `GOMAXPROCS=32` on 6 to 8 cores.
+
+- A cancelled hedge outlives its query. In the query fixture it raced with the removal of `t.TempDir`, and with fields that the test replaced.
+- With 8 packages and 32 parallel tests in each, 6 tests reached their 90 s timeout under the race detector. With 6 and 16, one did.
+  CI now runs 3 packages, and about one test for two cores in each. No test's timeout was raised.
