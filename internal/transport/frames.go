@@ -30,6 +30,9 @@ const (
 	maxFrameBytes = 64 << 10
 	// maxStandbyDuration is how long a connection may wait for its first frame.
 	maxStandbyDuration = 2 * time.Hour
+	// idleTimeout then ends a stream on which no frame moves. A gateway sends heartbeats, or gets pending replies, far
+	// more often.
+	idleTimeout = 3 * time.Minute
 	// lingerTimeout is how long a gateway has to read the error that ends its stream.
 	lingerTimeout = 30 * time.Second
 )
@@ -113,7 +116,6 @@ func serveFrames(ctx context.Context, connection net.Conn, server wire.SyncServe
 	if s.reader.awaitFrame() != nil {
 		return
 	}
-	_ = connection.SetReadDeadline(time.Time{})
 	err := server.Connect(&grpc.GenericServerStream[wire.GatewayMessage, wire.AggregatorMessage]{ServerStream: s})
 	cancel()
 	if err == nil || s.isDisconnected.Load() {
@@ -151,6 +153,7 @@ func (s *serverFrames) runLocked(lock chan struct{}, transfer func() error) erro
 	case <-s.ctx.Done():
 	}
 	if s.ctx.Err() == nil {
+		_ = s.connection.SetDeadline(time.Now().Add(idleTimeout))
 		if err := transfer(); err != nil {
 			return err
 		}

@@ -83,6 +83,35 @@ func TestSilentConnectionEndsAfterMaxStandbyDuration(t *testing.T) {
 	})
 }
 
+// A gateway that is frozen, or behind a proxy, still answers TCP keepalives.
+func TestStalledStreamEndsAfterIdleTimeout(t *testing.T) {
+	for name, stall := range map[string]func(net.Conn) error{
+		"between frames":  func(net.Conn) error { return nil },
+		"inside a frame":  func(client net.Conn) error { return binary.Write(client, binary.BigEndian, uint32(10)) },
+		"without reading": func(client net.Conn) error { return writeMessage(client, &wire.GatewayMessage{RequestId: 2}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				client, reader := startFrameServer(t)
+				for range 3 { // Each exchange restarts the timeout.
+					time.Sleep(idleTimeout - time.Second)
+					err := writeMessage(client, &wire.GatewayMessage{RequestId: 1})
+					if err := errors.Join(err, reader.readMessage(&wire.AggregatorMessage{})); err != nil {
+						t.Fatal(err)
+					}
+				}
+				if err := stall(client); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(idleTimeout + lingerTimeout + time.Second)
+				if err := client.SetReadDeadline(time.Now()); !errors.Is(err, io.ErrClosedPipe) {
+					t.Errorf("got %v, expected %v", err, io.ErrClosedPipe)
+				}
+			})
+		})
+	}
+}
+
 func expectEndAfter(t *testing.T, reader *frameReader, expected time.Duration) {
 	t.Helper()
 	start := time.Now()
