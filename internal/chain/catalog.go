@@ -95,8 +95,8 @@ type Product struct {
 	Named // Empty unless the product is a category.
 	// Department is a category's current department, as an index into Catalog.Departments.
 	Department int `json:"department,omitempty"`
-	// Members lists every category that a folded product may contain. When a category leaves a department, the
-	// department gets a new Rest product, so older folded cells keep the member list that they were folded under.
+	// Members lists every category that a folded product may contain. When a category moves, both departments get a new
+	// Rest product. So a list gains only new categories, and the bounds in stored sums stay those that a rebuild gives.
 	Members []cell.Product `json:"members,omitempty"`
 	// Retired marks a category that the chain file no longer lists.
 	Retired bool `json:"retired,omitempty"`

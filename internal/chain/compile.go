@@ -114,7 +114,7 @@ func allocateCode[Entry any, Code int | StoreCode | cell.Product](
 }
 
 func (c *compiler) compileProducts() {
-	catalog := c.catalog
+	catalog, firstNewProduct := c.catalog, cell.Product(len(c.catalog.Products))
 	for _, department := range c.file.Departments {
 		code := allocateCode(&catalog.Departments, c.index.Departments, department.ID)
 		catalog.Departments[code].Named = department
@@ -135,7 +135,9 @@ func (c *compiler) compileProducts() {
 	}
 	for code := range catalog.Departments {
 		department := &catalog.Departments[code]
-		if department.Rest == cell.RestOfStore || !isSubset(catalog.Products[department.Rest].Members, members[code]) {
+		existingCount, _ := slices.BinarySearch(members[code], firstNewProduct)
+		hasMove := !slices.Equal(catalog.Products[department.Rest].Members, members[code][:existingCount])
+		if department.Rest == cell.RestOfStore || hasMove {
 			department.Rest = cell.Product(len(catalog.Products))
 			catalog.Products = append(catalog.Products, Product{})
 		}

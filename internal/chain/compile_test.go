@@ -144,16 +144,17 @@ func TestMovedCategoryAllocatesRestProduct(t *testing.T) {
 	milk, eggs, bread := index.Categories["milk"], index.Categories["eggs"], index.Categories["bread"]
 	dairy, bakery := index.Departments["dairy"], index.Departments["bakery"]
 	for rest, expected := range map[cell.Product][]cell.Product{
-		first.Departments[dairy].Rest:  {milk, eggs},
-		second.Departments[dairy].Rest: {milk},
-		first.Departments[bakery].Rest: {eggs, bread},
+		first.Departments[dairy].Rest:   {milk, eggs},
+		second.Departments[dairy].Rest:  {milk},
+		first.Departments[bakery].Rest:  {bread},
+		second.Departments[bakery].Rest: {eggs, bread},
 	} {
 		if members := second.Products[rest].Members; !slices.Equal(members, expected) {
 			t.Errorf("product %d has members %v, expected %v", rest, members, expected)
 		}
 	}
-	if len(second.Products) != len(first.Products)+1 || len(first.Products[first.Departments[bakery].Rest].Members) != 1 {
-		t.Error("expected exactly one new product, and an unmodified previous catalog")
+	if len(second.Products) != len(first.Products)+2 || len(first.Products[first.Departments[bakery].Rest].Members) != 1 {
+		t.Error("expected exactly two new products, and an unmodified previous catalog")
 	}
 }
 

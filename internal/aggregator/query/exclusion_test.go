@@ -84,3 +84,30 @@ func TestOlderPeerGivesWideBounds(t *testing.T) {
 		assertEqual(t, rows[4][len("[S0"):], " 100 130 13 ~ 0]")
 	}
 }
+
+// The sums are not rebuilt when a category moves, so its bounds must not depend on when they were built.
+func TestMovedCategoryKeepsItsBounds(t *testing.T) {
+	var file *chain.File
+	c := newSmallCluster(t, 1, func(f *chain.File) { file = f })
+	c.publishBreakdown(0, 30)
+	bakery := c.catalog.Departments[c.index.Departments["bakery"]].Rest
+	buildKey := func(slot cell.Slot, view cell.View) cell.Key {
+		return cell.Key{Day: parseDay(t, laterDay), Slot: slot, View: view, Product: bakery}
+	}
+	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{
+		buildKey(9, cell.ViewPartition):              {50, 5, 0, 10},
+		buildKey(cell.NoSlot, cell.ViewBreakdownOut): {-50, -5, 0, 10},
+		buildKey(cell.NoSlot, cell.ViewBreakdownIn):  {50, 5, 50, 10},
+	})
+	query := buildMilkQuery()
+	query.Filter.Store = []string{"S0"}
+	assertRows(t, c.execute(0, query), "[S0 100 100 10 10 0]")
+
+	file.Categories[0].Department = "bakery"
+	node := c.nodes[0]
+	node.catalog.Store(compileFile(t, file, c.catalog))
+	assertRows(t, c.execute(0, query), "[S0 100 100 10 10 0]")
+	if err := node.sums.GetShard(0).GetSnapshot().CheckInvariants(); err != nil {
+		t.Error(err)
+	}
+}
