@@ -12,18 +12,19 @@ have been milk. For a closed week of 12 stores at 3,000 baskets a day, no catego
 | Fold each category's first hour, so that it always has a column | It takes the first hour of every day from the analyst. Not built. |
 | Complete means "has a column", and a weak cut demotes its whole categories | Built first, because it needs no flag. It leaks too: the columns that vanish are the categories of the 8 or 9 shoppers in the cut. It also demoted 578 lines for a cut of 14. |
 | The same, but remove the cut's rows if they have fewer lines | One such store-day in 84 took the share of sales within 2% from 85% to 3%. |
-| A mark on each folded column; a cut's lines go to the rest of store, which loses its mark (chosen) | Every rest of department is always marked, so a day's marks hold one bit. |
+| A mark on each folded column; a cut's lines go to the rest of store, which loses its mark | Built second. That bit is about under 10 shoppers: of 511 possible lone baskets in a contrived store, it separates 28 from 480. The other 3 differed already. |
+| The same, but the rest of store is never marked (chosen) | Every rest of department is always marked, so marks hold no information. |
 
-That bit is new information, and docs/privacy.md lists it. Of 511 possible lone baskets in a contrived store, it separates 28 from 480; the other 3 differed
-already. Never marking the rest of store would remove it. But a store with one department under 10 shoppers always has a rest of store, and
-by estimate its 15 to 25 lines would leave only the largest categories within 2%.
+Dropping the bit changed no figure under [Result](#result), since those stores seldom have a rest of store. A store with one department under 10 shoppers
+always has one. With the least popular category in a department of its own, 4 stores and 2 days, the share of sales within 2% is 88% with the bit
+and 11% without. An operator can merge such a department.
 
-The rank test passes on 4,000 histories with each bound and each complete category's true total added. It could not have found either leak above,
+The rank test passes on 4,000 histories with each bound and each complete category's true total added. It could not have found the leaks above,
 since it assumes that the observer knows which line is in which cell. `TestBreakdownDoesNotListALoneBasket` covers that kind.
 
 ## Departments, and late postings
 
-In-process figures for 84 store-days of equal stores:
+In-process figures for 84 store-days of equal stores, measured while the rest of store could be marked:
 
 | Baskets a day | Small remainder goes to | Sales with a category | In exact categories | Within 2% | In departments within 2% |
 |---|---|---|---|---|---|
@@ -58,6 +59,9 @@ Units would need a second amount, for which the sums have no free measure. They 
 | After, share 0 | 82.5% | 0% | 123 | 100% | 23 |
 | After, share 0.0002 | 82.6% | 81.2% | 131 | 100% | 23 |
 | Share 0, with a 13th store on the previous release | 11.7% | 0% | 3 | 100% | 21 |
+
+A moved category gets a new rest product in both departments. When it joined the old rest of its new department, stored sums gave it a bound of
+100 to 150 where rebuilt ones gave 100 to 100.
 
 Of the simulated store-days, 1 to 5 in 100 leave a folded sum unmarked, mostly after a weak cut. One is enough to make a week inexact by a few lines. So a large chain's figures are narrow but seldom
 exact, which is why the page drops the sign at 2%.

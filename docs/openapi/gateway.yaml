@@ -435,5 +435,5 @@ components:
         refund_units: {type: integer}
         footfall: {type: integer, description: "Baskets credited to this cell; only sums over all products are meaningful."}
         baskets: {type: integer, description: Baskets that contain the category.}
-        exclusive_sales_cents: {type: integer, description: "In a folded breakdown_in cell, sales_cents again if no category with a breakdown_in cell of its own is in it. Otherwise absent."}
+        exclusive_sales_cents: {type: integer, description: "In the breakdown_in cell of a rest of department, sales_cents again: no category with a breakdown_in cell of its own is in it."}
         shoppers: {type: integer, description: A lower bound on distinct shoppers.}

@@ -134,8 +134,8 @@ const (
 	MeasureCount
 )
 
-// ExclusiveSales replaces Baskets in a folded cell. In ViewBreakdownIn, it repeats SalesCents if none of those sales
-// belong to a category that has a ViewBreakdownIn cell on that day. Otherwise it is 0.
+// ExclusiveSales replaces Baskets in a folded cell. It is 0, or in ViewBreakdownIn it repeats SalesCents, to say that
+// none of those sales belong to a category that has a ViewBreakdownIn cell on that day.
 const ExclusiveSales = Baskets
 
 // Values holds the absolute measures of a cell. The zero value is an absent or retracted cell.

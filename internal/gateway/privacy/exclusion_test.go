@@ -54,7 +54,7 @@ func (c *checker) addBoundSets(sets lineSets, v *version, keys lineKeys, key cel
 }
 
 // checkExclusiveSales requires that every category's bound is true. It also requires that each rest of department is
-// exclusive and that no mark ever changes, so that a day's marks hold one bit: that of the rest of store.
+// exclusive, that no rest of store is, and that no mark ever changes, so that marks hold no information.
 func (c *checker) checkExclusiveSales(v *version) {
 	for key, traced := range v.cells {
 		if key.View != cell.ViewBreakdownIn {
@@ -78,25 +78,31 @@ func (c *checker) checkExclusiveSales(v *version) {
 			c.require(!wasInBreakdown || traced.basketCount == c.exclusiveSales[key], "%+v changed its exclusive sales", key)
 		}
 		c.exclusiveSales[key] = traced.basketCount
-		isShared := key.Product == cell.RestOfStore && traced.basketCount == 0
-		c.require(isShared || traced.basketCount == cents, "%+v has %d exclusive sales of %d", key, traced.basketCount, cents)
-		c.countCase("shared rest of store", isShared)
+		if key.Product == cell.RestOfStore {
+			cents = 0
+		}
+		c.require(traced.basketCount == cents, "%+v has %d exclusive sales, expected %d", key, traced.basketCount, cents)
+		c.countCase("shared rest of store", key.Product == cell.RestOfStore)
 	}
 }
 
-// listColumns returns the keys of the columns of a day's breakdown.
+// listColumns returns the keys of the columns of a day's breakdown, with a star after each exclusive one.
 func (s *testStore) listColumns(day cell.Day) (columns []string) {
 	for _, c := range s.released[day] {
 		if c.View == cell.ViewBreakdownIn {
-			columns = append(columns, s.formatCell(cell.Cell{Key: c.Key}))
+			column := s.formatCell(cell.Cell{Key: c.Key})
+			if !s.catalog.Products[c.Product].IsCategory() && c.Values[cell.ExclusiveSales] != 0 {
+				column += "*"
+			}
+			columns = append(columns, column)
 		}
 	}
 	return columns
 }
 
 // TestBreakdownDoesNotListALoneBasket tries every basket for the one shopper of an hour. In each department, c0 has
-// hourly cells and no column, and c1 and c2 have columns. The columns say which categories are complete, so they must
-// show no more than whether a rest of store was needed.
+// hourly cells and no column, and c1 and c2 have columns. The columns and their marks say which categories are
+// complete, so they must show no more than whether a rest of store was needed.
 func TestBreakdownDoesNotListALoneBasket(t *testing.T) {
 	categories := []string{"d0c0", "d0c1", "d0c2", "d1c0", "d1c1", "d1c2", "d2c0", "d2c1", "d2c2"}
 	basketCounts := map[string]int{}

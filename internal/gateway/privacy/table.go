@@ -94,7 +94,7 @@ func (t *table) protectCuts(stepLimit int) {
 		case len(crossing) == 0:
 			return
 		case slices.ContainsFunc(crossing, isRefined):
-			// These lines are of under k shoppers. In a rest of department, their loss of exclusivity would name it.
+			// Their categories may keep their columns, so a rest of department must not take these lines.
 			moveLines(slices.DeleteFunc(crossing, func(l *tableLine) bool { return !isRefined(l) }), cell.RestOfStore)
 		default:
 			t.removeRows(crossing)
@@ -175,11 +175,9 @@ func (t *table) absorbSmallestColumn(columns [][]*tableLine, remainder cell.Prod
 	return smallest != nil
 }
 
-// listCells returns the column sums and the negated row sums.
+// listCells returns the column sums and the negated row sums. Each rest of department is exclusive. The rest of store
+// is never marked, even if it is: the mark would say what the under k shoppers of a weak cut bought.
 func (t *table) listCells(day cell.Day) (cells []cell.Cell) {
-	columns := t.groupLines(getColumn)
-	// A total has no category, and so may belong to any column.
-	mayHaveColumn := func(l *tableLine) bool { return l.category == cell.RestOfStore || len(columns[l.category]) > 0 }
 	appendSums := func(view cell.View, sign int64, groups [][]*tableLine) {
 		for index, lines := range groups {
 			if len(lines) == 0 {
@@ -194,13 +192,13 @@ func (t *table) listCells(day cell.Day) (cells []cell.Cell) {
 			c.Values[cell.Shoppers] = int64(max(t.countLineShoppers(lines), t.catalog.Privacy.MinShoppers))
 			if t.isCategory(c.Product) {
 				c.Values[cell.Baskets] = int64(len(lines))
-			} else if view == cell.ViewBreakdownIn && !slices.ContainsFunc(lines, mayHaveColumn) {
+			} else if view == cell.ViewBreakdownIn && c.Product != cell.RestOfStore {
 				c.Values[cell.ExclusiveSales] = c.Values[cell.SalesCents]
 			}
 			cells = append(cells, c)
 		}
 	}
-	appendSums(cell.ViewBreakdownIn, 1, columns)
+	appendSums(cell.ViewBreakdownIn, 1, t.groupLines(getColumn))
 	appendSums(cell.ViewBreakdownOut, -1, t.groupLines(getRowProduct))
 	return cells
 }
