@@ -1,5 +1,7 @@
 # Fan-out or a copy of the whole chain
 
+Mirrors were later [removed](large-chain-on-vms.md#mirrors-removed).
+
 ## Problem
 
 A chain-wide query cost one sub-query and one barrier in every replica group, and a page had six. Twelve aggregators held 1.4 times
