@@ -66,13 +66,16 @@ func checkAnswerContent(report *Report, chain *catalog, models []*storeModel, so
 	}
 	actual, err := decodeTable(source)
 	if err == nil {
-		err = compareTables(actual, computeTable(chain, &source.Query, states))
+		err = compareTables(actual, computeTable(chain, &source.Query, states, (*storeState).getCells))
 	}
 	if err != nil {
 		report.addViolation(checkAnswer, "%v, in %v", err, source)
 	}
 	if err := checkComparisons(report, chain, source, states); err != nil {
 		report.addViolation(checkComparison, "%v, in %v", err, source)
+	}
+	if err := checkRawBounds(report, chain, source, states); err != nil {
+		report.addViolation(checkBounds, "%v, in %v", err, source)
 	}
 	if err := checkStatus(source, actual.unallocated); err != nil {
 		report.addViolation(checkCoverage, "%v, in %v", err, source)

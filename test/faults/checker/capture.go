@@ -55,6 +55,25 @@ type connectionRecorder struct {
 	lastFragmentID uint64
 }
 
+// newParsers returns the parsers that record the two directions of a connection with the ALPN protocol.
+func (c *connectionRecorder) newParsers(protocol string) (requestParser, replyParser messageParser) {
+	if protocol == frameProtocol {
+		c.report.addEvents("frame_connections", 1)
+		return &frameParser{handleMessage: c.recordRequest, handleError: c.reportRequestError},
+			&frameParser{handleMessage: c.recordReply, handleError: c.recordReplyError}
+	}
+	return &grpcParser{prefaceLength: http2PrefaceLength, handleMessage: c.recordRequest},
+		&grpcParser{handleMessage: c.recordReply}
+}
+
+func (c *connectionRecorder) reportRequestError(text []byte) {
+	c.addViolation(checkIdentifiers, "the store sent an error frame, which only an aggregator may: %.200q", text)
+}
+
+func (c *connectionRecorder) recordReplyError(text []byte) {
+	c.report.checkIdentifiers("an error frame of "+c.aggregatorID, text)
+}
+
 func (c *connectionRecorder) recordRequest(data []byte) { c.recordMessage(data, c.decodeRequest) }
 
 func (c *connectionRecorder) recordReply(data []byte) { c.recordMessage(data, c.decodeReply) }

@@ -19,7 +19,7 @@ var comparisonSuffixes = []string{"", "_2"}
 func listComparisonColumns(comparisonCount int) []string {
 	columns := []string{"sales_cents", "units", "refund_cents", "refund_units", "footfall"}
 	for _, suffix := range comparisonSuffixes[:comparisonCount] {
-		columns = append(columns, "sales_cents_change"+suffix)
+		columns = append(columns, "sales_cents_change"+suffix, "refund_cents_change"+suffix)
 		for _, side := range sideNames {
 			columns = append(columns, "sales_cents"+side+suffix, "refund_cents"+side+suffix, "footfall"+side+suffix)
 		}
@@ -66,7 +66,7 @@ func classifyDay(source *answer, store *catalogStore, state *storeState, day int
 
 // computeSides returns the tables of sideNames, and whether any store-hour is compared like for like.
 func computeSides(
-	chain *catalog, source *answer, states map[*catalogStore]*storeState, offset int,
+	chain *catalog, source *answer, states map[*catalogStore]*storeState, offset int, getCells cellSource,
 ) (sides [4]table, isCompared bool) {
 	for index := range sides {
 		sides[index].rows = map[string]measures{}
@@ -78,7 +78,7 @@ func computeSides(
 			isLikeForLike := current.isLikeForLike && previous.isLikeForLike
 			isCompared = isCompared || isLikeForLike && slotCount > 0
 			for index := range sides {
-				for key, values := range state.days[day-index%2*offset] {
+				for key, values := range getCells(state, day-index%2*offset) {
 					if key.slot < slotCount && (isLikeForLike || index >= 2) {
 						key.day = day
 						sides[index].addCell(chain, &source.Query, store, key, values)
@@ -90,20 +90,25 @@ func computeSides(
 	return sides, isCompared
 }
 
+// decodeColumns returns the rows and the total by column name. A float64 holds every sum of the workload exactly.
+func (a *answer) decodeColumns() (rows []map[string]any, total map[string]any, err error) {
+	err = errors.Join(json.Unmarshal(a.Rows, &rows), json.Unmarshal(a.Total, &total))
+	return rows, total, err
+}
+
 // checkComparisons compares the sides of each comparison with the model. A side that sums no amount may be null.
 func checkComparisons(report *Report, chain *catalog, source *answer, states map[*catalogStore]*storeState) error {
 	offsets := source.Query.listOffsets()
 	if len(offsets) == 0 {
 		return nil
 	}
-	var rows []map[string]any // A float64 holds every sum of the workload exactly.
-	var total map[string]any
-	if err := errors.Join(json.Unmarshal(source.Rows, &rows), json.Unmarshal(source.Total, &total)); err != nil {
+	rows, total, err := source.decodeColumns()
+	if err != nil {
 		return err
 	}
 	for position, offset := range offsets {
 		suffix := comparisonSuffixes[position]
-		sides, isCompared := computeSides(chain, source, states, offset)
+		sides, isCompared := computeSides(chain, source, states, offset, (*storeState).getCells)
 		if sides[1].total.SalesCents != 0 {
 			report.addEvents("comparisons_with_sales", 1)
 		}
@@ -147,14 +152,20 @@ func compareSide(
 	return compareTables(actual, table{rows: expected.rows, total: selectMeasures(expected.total)})
 }
 
-// checkChange requires the difference of the sides. A category's change may also be null.
+// checkChange requires the difference of the sides. A category's change may also be null, and so may a change of
+// refunds without refund_basis.
 func checkChange(q *query, row map[string]any, suffix string) error {
-	current, hasCurrent := row["sales_cents_current"+suffix].(float64)
-	previous, hasPrevious := row["sales_cents_previous"+suffix].(float64)
-	change, hasChange := row["sales_cents_change"+suffix].(float64)
-	hasSides, mayBeCategory := hasCurrent && hasPrevious, q.hasDimension("category") || q.Filter.hasProducts()
-	if hasChange && (!hasSides || change != current-previous) || !hasChange && hasSides && !mayBeCategory {
-		return fmt.Errorf("sales_cents_change%s is not the difference of the sides in %v", suffix, row)
+	mayBeCategory := q.hasDimension("category") || q.Filter.hasProducts()
+	for measure, mayBeNull := range map[string]bool{
+		"sales_cents": mayBeCategory, "refund_cents": mayBeCategory || q.RefundBasis == "",
+	} {
+		current, hasCurrent := row[measure+"_current"+suffix].(float64)
+		previous, hasPrevious := row[measure+"_previous"+suffix].(float64)
+		change, hasChange := row[measure+"_change"+suffix].(float64)
+		hasSides := hasCurrent && hasPrevious
+		if hasChange && (!hasSides || change != current-previous) || !hasChange && hasSides && !mayBeNull {
+			return fmt.Errorf("%s_change%s is not the difference of the sides in %v", measure, suffix, row)
+		}
 	}
 	return nil
 }

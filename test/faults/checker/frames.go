@@ -9,18 +9,48 @@ const (
 	http2HeaderLength  = 9
 	http2DataFrame     = 0
 	grpcHeaderLength   = 5
+
+	// The ALPN protocols and the frame header, from "Frames" in docs/formats/sync.md.
+	http2Protocol     = "h2"
+	frameProtocol     = "storesum/1"
+	frameHeaderLength = 4
 )
 
-// frameParser extracts the gRPC messages from one direction of an HTTP/2 connection.
-// A padded frame or a compressed message does not decode, which is reported as a violation.
+// messageParser extracts the messages from one direction of a connection.
+type messageParser interface{ parseBytes(data []byte) }
+
+// frameParser is the messageParser of frameProtocol.
 type frameParser struct {
+	handleMessage, handleError func([]byte)
+	unparsed                   []byte
+}
+
+func (p *frameParser) parseBytes(data []byte) {
+	p.unparsed = append(p.unparsed, data...)
+	for len(p.unparsed) >= frameHeaderLength {
+		end := frameHeaderLength + int(binary.BigEndian.Uint32(p.unparsed)&(1<<24-1))
+		if len(p.unparsed) < end {
+			return
+		}
+		if statusCode := p.unparsed[0]; statusCode == 0 {
+			p.handleMessage(p.unparsed[frameHeaderLength:end])
+		} else {
+			p.handleError(p.unparsed[frameHeaderLength:end])
+		}
+		p.unparsed = p.unparsed[end:]
+	}
+}
+
+// grpcParser is the messageParser of http2Protocol.
+// A padded frame or a compressed message does not decode, which is reported as a violation.
+type grpcParser struct {
 	prefaceLength int
 	handleMessage func([]byte)
 	unparsed      []byte
 	streams       map[uint32][]byte // The incomplete message of each stream.
 }
 
-func (p *frameParser) parseBytes(data []byte) {
+func (p *grpcParser) parseBytes(data []byte) {
 	skipped := min(p.prefaceLength, len(data))
 	p.prefaceLength -= skipped
 	p.unparsed = append(p.unparsed, data[skipped:]...)
@@ -36,7 +66,7 @@ func (p *frameParser) parseBytes(data []byte) {
 	}
 }
 
-func (p *frameParser) parseData(stream uint32, payload []byte) {
+func (p *grpcParser) parseData(stream uint32, payload []byte) {
 	data := append(p.streams[stream], payload...)
 	delete(p.streams, stream)
 	for len(data) >= grpcHeaderLength {

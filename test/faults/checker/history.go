@@ -84,6 +84,8 @@ func (h *History) Check(report *Report) {
 			model.checkGatewayReplies()
 			model.checkReleases()
 			model.checkSilence()
+		} else {
+			model.matchWholeDays()
 		}
 		observations := listObservations(store.ID, h.Answers)
 		model.checkGapTransitions(observations)

@@ -123,11 +123,11 @@ func (t *table) addCell(chain *catalog, q *query, store *catalogStore, key cellK
 }
 
 // computeTable evaluates a query on one state of each store.
-func computeTable(chain *catalog, q *query, states map[*catalogStore]*storeState) table {
+func computeTable(chain *catalog, q *query, states map[*catalogStore]*storeState, getCells cellSource) table {
 	result := table{rows: map[string]measures{}}
 	for store, state := range states {
 		for day := q.From; day <= q.To; day++ {
-			for key, values := range state.days[int(day)] {
+			for key, values := range getCells(state, int(day)) {
 				result.addCell(chain, q, store, key, values)
 			}
 		}

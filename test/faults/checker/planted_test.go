@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,6 +175,12 @@ var plantedErrors = []struct {
 	{"comparison reads another range", checkComparison, func(e historyEditor) {
 		for _, wrong := range e.Answers {
 			wrong.Query.CompareDays *= 2
+		}
+	}},
+	{"upper bound omits folded sales", checkBounds, func(e historyEditor) {
+		swapper := strings.NewReplacer("sales_cents_low", "sales_cents_high", "sales_cents_high", "sales_cents_low")
+		for _, wrong := range e.Answers {
+			wrong.Rows = []byte(swapper.Replace(string(wrong.Rows)))
 		}
 	}},
 	{"comparison counts a day with a late posting", checkComparison, func(e historyEditor) {

@@ -41,6 +41,7 @@ func (m *storeModel) checkReleases() {
 				return
 			}
 		}
+		t.state.setRawDays(t.previous, t.listBookedLines)
 		t.checkRefundBatches()
 		t.checkClosedDays()
 	}

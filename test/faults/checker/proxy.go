@@ -16,6 +16,8 @@ const (
 	anyAggregator = "*"
 	// resetByteCount lets a connection carry one fragment in each direction, but not two.
 	resetByteCount = 7 << 10
+	// A proxy offers only gRPC on one connection in grpcConnectionInterval, as an aggregator of the second release does.
+	grpcConnectionInterval = 5
 )
 
 // link is one direction between two nodes, by id.
@@ -66,20 +68,24 @@ func (n *network) startProxy(ctx context.Context, aggregatorID, listenAddress, t
 	if err != nil {
 		return err
 	}
-	config := target.BuildSyncServerTLS()
-	config.NextProtos = []string{"h2"}
-	listener, err := tls.Listen("tcp", listenAddress, config)
+	frameConfig, grpcConfig := target.BuildSyncServerTLS(), target.BuildSyncServerTLS()
+	frameConfig.NextProtos, grpcConfig.NextProtos = []string{frameProtocol, http2Protocol}, []string{http2Protocol}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", listenAddress)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
 	n.goroutines.Go(func() {
-		for {
+		for connectionCount := 1; ; connectionCount++ {
 			connection, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			n.goroutines.Go(func() { n.serveConnection(ctx, connection.(*tls.Conn), aggregatorID, targetAddress) })
+			config := frameConfig
+			if connectionCount%grpcConnectionInterval == 0 {
+				config = grpcConfig
+			}
+			n.goroutines.Go(func() { n.serveConnection(ctx, tls.Server(connection, config), aggregatorID, targetAddress) })
 		}
 	})
 	return nil
@@ -100,8 +106,8 @@ func (n *network) serveConnection(ctx context.Context, front *tls.Conn, aggregat
 		return
 	}
 	defer n.removeConnection(front.NetConn())
-	config := callerBundle.BuildSyncClientTLS(aggregatorID)
-	config.NextProtos = []string{"h2"}
+	config, protocol := callerBundle.BuildSyncClientTLS(aggregatorID), front.ConnectionState().NegotiatedProtocol
+	config.NextProtos = []string{protocol}
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: requestTimeout}, Config: config}
 	back, err := dialer.DialContext(ctx, "tcp", targetAddress)
 	if err != nil {
@@ -114,17 +120,16 @@ func (n *network) serveConnection(ctx context.Context, front *tls.Conn, aggregat
 		back.(*tls.Conn).NetConn().Close()
 	})
 	recorder := &connectionRecorder{capture: n.capture, caller: caller, aggregatorID: aggregatorID}
+	requestParser, replyParser := recorder.newParsers(protocol)
 	n.goroutines.Go(func() {
 		defer cancel()
-		parser := &frameParser{handleMessage: recorder.recordReply}
-		n.relayBytes(ctx, front, back, link{aggregatorID, caller.ID}, parser)
+		n.relayBytes(ctx, front, back, link{aggregatorID, caller.ID}, replyParser)
 	})
-	parser := &frameParser{prefaceLength: http2PrefaceLength, handleMessage: recorder.recordRequest}
-	n.relayBytes(ctx, back, front, link{caller.ID, aggregatorID}, parser)
+	n.relayBytes(ctx, back, front, link{caller.ID, aggregatorID}, requestParser)
 }
 
 // relayBytes records each message before the destination can receive all of it.
-func (n *network) relayBytes(ctx context.Context, destination, source net.Conn, direction link, parser *frameParser) {
+func (n *network) relayBytes(ctx context.Context, destination, source net.Conn, direction link, parser messageParser) {
 	buffer := make([]byte, 32<<10)
 	for remaining := resetByteCount; remaining > 0; {
 		length, readErr := source.Read(buffer)

@@ -51,16 +51,26 @@ func generateQuery(random *rand.Rand, chain *catalog, currentDay int) query {
 		result = newQuery(lastDay-random.IntN(40), lastDay, groupings[random.IntN(coarseGroupingCount)])
 	}
 	result.Filter = generateFilter(random, chain)
-	if random.IntN(8) == 0 {
-		result.RefundBasis = "return_date"
-	}
+	result.RefundBasis = map[int]string{0: "return_date", 1: "sale_date"}[random.IntN(8)]
 	if random.IntN(4) == 0 {
 		result.CompareDays = []int{1, 7, 7, 1 + random.IntN(20)}[random.IntN(4)]
 		result.AlsoCompareDays = []int{0, 0, 0, 28}[random.IntN(4)]
-		result.Columns = listComparisonColumns(len(result.listOffsets()))
 	}
+	result.chooseColumns(random)
 	result.AllowPartial = random.IntN(2) == 0
 	return result
+}
+
+// chooseColumns requests the sides of the query's comparisons, and for a third of the queries the bounds.
+func (q *query) chooseColumns(random *rand.Rand) {
+	q.Columns = nil
+	comparisonCount, hasBounds := len(q.listOffsets()), random.IntN(3) == 0
+	if comparisonCount > 0 || hasBounds {
+		q.Columns = listComparisonColumns(comparisonCount)
+	}
+	if hasBounds {
+		q.Columns = append(q.Columns, listBoundColumns(comparisonCount)...)
+	}
 }
 
 // generateFilter chooses the filters of stores, products and hours independently.

@@ -49,13 +49,27 @@ type batchResult struct {
 }
 
 func generateQueryBatch(random *rand.Rand, chain *catalog, currentDay int) (result queryBatch) {
-	allowPartial := random.IntN(2) == 0
-	for range 1 + random.IntN(3) {
+	allowPartial, isPage := random.IntN(2) == 0, random.IntN(2) == 0
+	for index := range 1 + random.IntN(3) {
 		next := generateQuery(random, chain, currentDay)
 		next.AllowPartial = allowPartial
 		result.Queries = append(result.Queries, next)
+		if isPage {
+			result.Queries[index].copyScope(&result.Queries[0], random)
+		}
 	}
 	return result
+}
+
+// pageGroupings have no dimension that splits a shard.
+var pageGroupings = [][]string{nil, {"region"}, {"category"}, {"department"}, {"region", "department", "category"}}
+
+// copyScope gives q the days, stores and first comparison of source. Such queries of a batch can share a scan.
+func (q *query) copyScope(source *query, random *rand.Rand) {
+	q.From, q.To, q.Filter.Store, q.Filter.Region = source.From, source.To, source.Filter.Store, source.Filter.Region
+	q.GroupBy = pageGroupings[random.IntN(len(pageGroupings))]
+	q.CompareDays, q.AlsoCompareDays = source.CompareDays, random.IntN(2)*source.AlsoCompareDays
+	q.chooseColumns(random)
 }
 
 // sendBatch records each result as an answer. After a 304 it records the previous results with the new times, so they

@@ -63,7 +63,7 @@ func (a *answer) isComplete() bool { return a.Status == "complete" }
 
 func (a *answer) String() string {
 	shown := a.Query
-	shown.Columns = nil               // They follow from the comparisons.
+	shown.Columns = nil               // They follow from the comparisons, apart from the bounds.
 	request, _ := json.Marshal(shown) // The type always encodes.
 	return fmt.Sprintf("query %s on %s from %s to %s (is_batched %t): %s, is_exact %t, revision %d, versions %v, %+v",
 		request, a.Node, formatTimestamp(a.Start), formatTimestamp(a.End), a.IsBatched,

@@ -36,6 +36,8 @@ type storeState struct {
 	summary     *wire.Summary
 	firstSeenAt time.Time
 	days        map[int]dayCells
+	// rawDays has the released sales of each day in days as if none were folded. It lacks a day whose lines are unknown.
+	rawDays map[int]dayCells
 	sentDays    []int // The days in the delta. No other day differs from the previous version.
 }
 
@@ -73,6 +75,13 @@ func decodeRows(day int, data []byte, cells dayCells) error {
 	}
 	return nil
 }
+
+// cellSource is getCells or getRawCells.
+type cellSource func(state *storeState, day int) dayCells
+
+func (s *storeState) getCells(day int) dayCells { return s.days[day] }
+
+func (s *storeState) getRawCells(day int) dayCells { return s.rawDays[day] }
 
 func (s *storeState) getVersion() uint64 { return s.summary.GetVersion() }
 
