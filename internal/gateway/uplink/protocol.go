@@ -28,7 +28,7 @@ type Protocol struct {
 	previousEpoch   uint64 // The last epoch that this process wrote in.
 	sent            crdt.Head
 	fromVersion     uint64
-	adoptedVersion  uint64 // The central version that this process has restored. Its cells need no ack.
+	adopted         *wire.Manifest // Of the central state that this process has restored, until the next ack.
 	supersededCount int
 	isFenced        bool
 	restored        restoredDays
@@ -123,6 +123,7 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 		return p.adoptState(body.State)
 	case *wire.AggregatorMessage_Ack:
 		p.fromVersion, p.isConfirmed, p.supersededCount = p.sent.Version, true, 0
+		p.adopted = nil
 		p.source.SetAckedVersion(p.sent.Version)
 	case *wire.AggregatorMessage_ConflictSaved:
 		p.fromVersion, p.isConfirmed = p.sent.Version, true
@@ -138,7 +139,8 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 
 // getUnackedDays returns the range of the dates that have unacked cells or unreleased sales, or nil if none has.
 func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
-	delta, err := p.source.ReadDelta(max(p.source.GetAckedVersion(), p.adoptedVersion), nil)
+	// Adopted cells have the version of the restore, which is unacked, so only their digests tell them from new ones.
+	delta, err := p.source.ReadDelta(p.source.GetAckedVersion(), p.adopted)
 	if err != nil {
 		return nil, fmt.Errorf("read the unacked cells: %w", err)
 	}
@@ -149,6 +151,11 @@ func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 	}
 	for _, withheld := range delta.Summary.Withholding {
 		days = append(days, withheld.First, withheld.Last)
+	}
+	for _, gap := range delta.Summary.Gaps {
+		if p.adopted != nil && gap.Reason == wire.Gap_GATEWAY_REPLACED { // A quarantined sale may change no cell.
+			days = append(days, gap.First, gap.Last)
+		}
 	}
 	if len(days) == 0 {
 		return nil, nil
@@ -218,6 +225,7 @@ func (p *Protocol) adoptState(central *wire.Delta) error {
 	}
 	p.restored = p.restored.mergeBlocks(central.Blocks)
 	merged := &wire.Delta{Store: central.Store, Summary: central.Summary, Blocks: p.restored}
+	adopted := p.restored.extendManifest(p.source.GetManifest()) // Rebase may release cells of its own.
 	err := p.source.Rebase(grant.Epoch*crdt.VersionsPerEpoch, merged)
 	if errors.Is(err, crdt.ErrDiverged) {
 		return nil // A release changed the manifest; PollRequest asks for the days that now differ.
@@ -226,7 +234,7 @@ func (p *Protocol) adoptState(central *wire.Delta) error {
 	if err != nil {
 		return fmt.Errorf("restore version %d: %w", head.Version, err)
 	}
-	p.restoring, p.adoptedVersion = nil, head.Version
+	p.restoring, p.adopted = nil, adopted
 	return p.startEpoch(grant.Epoch, head.Version)
 }
 

@@ -125,30 +125,6 @@ func TestFencedGatewayReportsOnlyItsUnackedDays(t *testing.T) {
 	}
 }
 
-// dailySource reads a delta as a gateway does: it has every day that changed after fromVersion.
-type dailySource struct{ *crdttest.Source }
-
-func (s dailySource) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error) {
-	return s.GetState().ReadDelta(fromVersion, manifest), nil
-}
-
-func TestGatewayFencedBeforeItsFirstAckReportsNoAdoptedDay(t *testing.T) {
-	original, source := &crdttest.Source{}, dailySource{&crdttest.Source{}}
-	releaseSale(original, 1, 500)
-	central := original.GetState().ReadDelta(0, nil)
-	central.Summary.Epoch = 1
-	protocol := NewProtocol(0, source, 1)
-	grantEpoch(t, protocol, &wire.Grant{Epoch: 2, Newest: central.Summary})
-	state := &wire.AggregatorMessage{Body: &wire.AggregatorMessage_State{State: central}}
-	if _, err := exchangeRequest(t, protocol, state); err != nil {
-		t.Fatal(err)
-	}
-	releaseSale(source.Source, 9, 700)
-	if days, err := protocol.getUnackedDays(); err != nil || days.GetFirst() != 9 || days.GetLast() != 9 {
-		t.Errorf("the unacked days are %v with error %v, expected 9 to 9", days, err)
-	}
-}
-
 // lateSource adds late postings to each delta.
 type lateSource struct {
 	*crdttest.Source

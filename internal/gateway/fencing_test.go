@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/gateway/uplink"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// exchangeRequest answers the protocol's next request with reply.
+func (s *testStore) exchangeRequest(protocol *uplink.Protocol, reply *wire.AggregatorMessage) error {
+	s.t.Helper()
+	request, err := protocol.PollRequest()
+	s.requireNoError(err)
+	reply.RequestId = request.GetRequestId()
+	return protocol.HandleMessage(reply)
+}
+
+// fenceAfterRestore adopts the central state, and refuses the first push as fenced.
+func (s *testStore) fenceAfterRestore() *uplink.Protocol {
+	s.t.Helper()
+	protocol := uplink.NewProtocol(0, s.Gateway, 1)
+	grant := &wire.AggregatorMessage_Grant{Grant: &wire.Grant{Epoch: s.epoch + 1, Newest: s.central.Summary}}
+	state := &wire.AggregatorMessage_State{State: s.central.ReadDelta(0, s.GetManifest())}
+	refusal := &wire.AggregatorMessage_Refusal{Refusal: &wire.Refusal{Reason: wire.Refusal_FENCED}}
+	s.requireNoError(s.exchangeRequest(protocol, &wire.AggregatorMessage{Body: grant}))
+	s.requireNoError(s.exchangeRequest(protocol, &wire.AggregatorMessage{Body: state}))
+	if err := s.exchangeRequest(protocol, &wire.AggregatorMessage{Body: refusal}); !errors.Is(err, uplink.ErrFenced) {
+		s.t.Fatalf("error = %v, expected ErrFenced", err)
+	}
+	protocol.Reset()
+	return protocol
+}
+
+func TestGatewayFencedBeforeItsFirstAckReportsOnlyItsOwnDays(t *testing.T) {
+	const currentDay, noon = 5, 12 * time.Hour
+	for name, test := range map[string]struct {
+		saleTime       time.Duration
+		expectedOffset int
+	}{
+		"sales of the current day":           {currentDay*oneDay + noon, currentDay},
+		"late sales in an hour with no cell": {3*oneDay + noon + 2*time.Hour, 3},
+		"late sales that adopted cells hide": {2*oneDay + noon, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestStore(t)
+			for day := range time.Duration(currentDay) {
+				s.advanceTo(day*oneDay + noon)
+				s.send(newSales("original-"+day.String(), 20, day*oneDay+noon)...)
+			}
+			s.advanceTo(currentDay*oneDay + noon)
+			s.syncCentral()
+			s.replaceDisk(nil)
+			protocol := s.fenceAfterRestore()
+			s.send(newSales("second", 12, test.saleTime)...)
+			s.advanceTo(currentDay*oneDay + noon + 2*time.Hour)
+
+			request, err := protocol.PollRequest()
+			s.requireNoError(err)
+			expected := cell.DayRange{First: getTestDay(test.expectedOffset), Last: getTestDay(currentDay)}
+			if days := crdt.ToDayRange(request.GetFencedDays()); days != expected {
+				t.Errorf("the fenced days are %v, expected %v", days, expected)
+			}
+		})
+	}
+}
