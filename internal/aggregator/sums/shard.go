@@ -105,7 +105,7 @@ func (s *Snapshot) listPeriods(days cell.DayRange) []*period {
 	return s.periods[start:end]
 }
 
-// AwaitBases returns once no read of days has to build a base. Calling it first keeps that wait outside a query's slot.
+// AwaitBases returns once no read of days has to build a base. A query calls it before it takes a permit.
 func (s *Snapshot) AwaitBases(ctx context.Context, days cell.DayRange) error {
 	for _, p := range s.listPeriods(days) {
 		if p.base.isDone.Load() {
