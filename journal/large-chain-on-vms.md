@@ -96,12 +96,16 @@ Below capacity, the page p99 at 240 offered was 225 (B), 225 (C) and 152 (D); at
 | 6, 100 | J | 1,000 | Kill | 293 | 3,088 | 155 | 6.6 | 21 |
 | 6, 100 | J | 1,000 | Kill | 492 | 3,088 | 1,349 | 8.0 | 26 |
 | 6, 100 | J | 500 | Kill | 0 | 1,558 | | 5.9 | 18 |
+| 6, 100 | J, half of the cores for ingest | 2,000 | Kill | 1,822 | 6,106 | 279 | 4.4 | 14 |
+| 6, 100 | J, half of the cores for ingest | 1,000 | Kill | 457 | 3,088 | 304 | 5.3 | 17 |
+| 6, 100 | J, bulk work from 15 ms | 2,000 | Kill | 2,070 | 6,106 | 10,001 | 8.4 | 28 |
+| 6, 100 | J, bulk work from 15 ms | 1,000 | Kill | 182 | 3,088 | 364 | 5.5 | 18 |
 | 12, 100 | H | 2,000 | Kill | 14 | 6,106 | 148 | 2.4 | 8 |
 | 3, 60 | I | 500 | None | 3, all Q6 | 1,899 | | 7.7 | 24 |
 | 3, 60 | I | 500 | Kill | 596 | 2,207 | 1,225 | 22.4 | 67 |
 
 After a kill, two nodes scan half of the chain and take its storm. Half of their CPU time is scanning, and no other term is over 7%. Pages over the hours that the stores have just sent cost more than those over bases.
-Build F refused less and drained sooner than the later ones. We suspect that halving the ingest permits lengthened the time for which pages share the cores with the storm, and did not isolate it.
+Build F refused less and drained sooner than the later ones. Giving ingest half of the cores again restored the drain, but neither that nor the old threshold of bulk work restored the refusals. The hosts may have become busier.
 Refusals in a storm are still slow, and we did not find why.
 
 ## Scale-out
