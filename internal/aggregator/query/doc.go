@@ -13,8 +13,9 @@
 //	execution.go, router.go, gather.go        assign a round's shards to replicas, hedge, and merge the outcomes
 //	peer.go, peer_server.go                   carry an assignment to another node
 //	local.go, snapshots.go, schedule.go       pass the read barrier, take snapshots, and run the scan's tasks
+//	early_scan.go                             overlap the scan with the barrier
 //	chain_statuses.go, store_lists.go         supply the inputs of coverage
 //	versions.go                               list each store's version
 //
-// maintenance.go keeps the sums current, apart from any query.
+// maintenance.go keeps the sums current, apart from any query, and presets.go tells it which comparisons are usual.
 package query

@@ -6,6 +6,12 @@
 //	sum of the stored cells = the period's base + the day's live rows + the day's corrections
 //
 // A base is an immutable mapped file (base.go, build.go). Live rows and corrections hold what was published after it
-// was built (overlay.go); Shard.Advance maintains them, and Shard.Maintain replaces them with a new base once they are
-// large. A Reader only reads: it keeps no state for a range, a list of stores or a comparison.
+// was built (overlay.go); Shard.Advance maintains them, and Shard.ListTasks replaces them with a new base once they are
+// large. A Reader only reads: it keeps no state for a range, a list of stores or a comparison. A read goes through:
+//
+//	reader.go                      the stores of each day that a Source has
+//	read_days.go, read_slots.go    the rows that sum to those, for whole days and for some hours
+//	exceptions.go                  a shorter way to the few store-days that a usual comparison leaves out
+//	read_tables.go, read_cells.go  single stores, from the base and from storage
+//	read_pages.go, page.go         fetching, verifying and decoding the pages
 package sums
