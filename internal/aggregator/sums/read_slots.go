@@ -31,10 +31,7 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 	defer r.bitmaps.restore(r.bitmaps.size)
 	c, stores, occupied := r.newCover(), r.bitmaps.allocate(), r.bitmaps.allocate()
 	changed := r.bitmaps.allocate()
-	classes := r.period.classes
-	if !b.HasClassHours && r.getPlan(b.Columns).hasProducts && b.StoredDays.has(dayIndex) {
-		classes = nil
-	}
+	classes := r.listHourClasses(dayIndex)
 	day := r.period.first + cell.Day(dayIndex)
 	hasExpiredStores := r.hasExpiredStores(day)
 	r.cells.reset(len(r.Schema.Stores))
@@ -70,6 +67,39 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 		r.addSlotCorrections(overlay.corrections, parts, lane, sign)
 	}
 	r.addCells(day, lane, sign)
+}
+
+// listHourClasses returns the classes that have sums by slot of the read's columns, on one day of the period.
+func (r *Reader) listHourClasses(dayIndex int) []Bitmap {
+	if b := r.base; !b.HasClassHours && r.getPlan(b.Columns).hasProducts && b.StoredDays.has(dayIndex) {
+		return nil
+	}
+	return r.period.classes
+}
+
+// PrefetchHours starts to read from the disk the cells that reads of days under BySlot will need. Those take one day at
+// a time, and would wait for the disk on each.
+func (r *Reader) PrefetchHours(days cell.DayRange, stores Bitmap, columns *ColumnList) {
+	r.startRead(nil, stores, columns, BySlot)
+	c := r.newCover()
+	for _, r.period = range r.listPeriods(days) {
+		r.base = r.period.base.getIfBuilt()
+		if r.base == nil || r.getPlan(r.base.Columns).isBasic {
+			continue
+		}
+		for remaining := r.base.StoredDays &^ r.base.DetailDays; remaining != 0; remaining &= remaining - 1 {
+			index := remaining.getFirst()
+			day := r.period.first + cell.Day(index)
+			if !days.Contains(day) {
+				continue
+			}
+			c.findCover(r.listHourClasses(index), r.stores, r.base.DayStores[index])
+			c.added.addAll(c.subtracted)
+			for store := range c.added.IterateStores {
+				r.Cells.PrefetchIfUncached(store, day)
+			}
+		}
+	}
 }
 
 // hasStoreHours reports whether a hoursTable has the read's columns in slots for each store.

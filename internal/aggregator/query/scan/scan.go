@@ -92,6 +92,9 @@ func (s *Scanner) RunTask(t *Task) error {
 			s.pairs = append(s.pairs, comparison)
 		}
 	}
+	if t.axis == sums.BySlot {
+		s.prefetchHours(t)
+	}
 	for days := &s.step.days; days.First <= t.days.Last; days.First = days.Last + 1 {
 		switch {
 		case t.axis == sums.ByDay:
@@ -113,6 +116,17 @@ func (s *Scanner) RunTask(t *Task) error {
 		}
 	}
 	return nil
+}
+
+func (s *Scanner) prefetchHours(t *Task) {
+	for _, part := range t.parts {
+		s.reader.Snapshot = part.input.Snapshot
+		s.reader.PrefetchHours(t.days, part.Stores, s.columns)
+		for _, offset := range s.counted.offsets {
+			earlier := cell.DayRange{First: t.days.First - offset, Last: t.days.Last - offset}
+			s.reader.PrefetchHours(earlier, part.Stores, s.columns)
+		}
+	}
 }
 
 // getPairs returns the comparison of one part of the step, for an index into counted.pairOffsets.
