@@ -39,6 +39,11 @@ func pickSubset[T any](g *generator, odds int, values []T) (subset []T) {
 }
 
 func newGenerator(t *testing.T, seed uint64) *generator {
+	return newGeneratorWithNodes(t, seed, 1, 3, 6)
+}
+
+// newGeneratorWithNodes draws the number of nodes from nodeCounts.
+func newGeneratorWithNodes(t *testing.T, seed uint64, nodeCounts ...int) *generator {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), hasBreakdown: map[[2]int]bool{}}
 	// Both periods have a change of clocks in Chicago and in Lord Howe (by half an hour).
 	g.first = parseDay(t, pick(g, "2026-10-01", "2026-03-05"))
@@ -81,7 +86,8 @@ func newGenerator(t *testing.T, seed uint64) *generator {
 	// The move leaves a folded product whose members are in two departments.
 	previous := compileFile(t, file, nil)
 	file.Categories[0].Department = file.Categories[1].Department
-	catalog, nodeCount, shardCount := compileFile(t, file, previous), pick(g, 1, 3, 6), [...]int{1, 1, 2, 6}[seed/2%4]
+	catalog, nodeCount := compileFile(t, file, previous), pick(g, nodeCounts...)
+	shardCount := [...]int{1, 1, 2, 6}[seed/2%4]
 	placeShards(catalog, nodeCount, shardCount, func(code int) int { return code * shardCount / len(file.Stores) })
 	g.file = file
 	g.testCluster = newTestCluster(t, t.TempDir(), catalog, nodeCount)

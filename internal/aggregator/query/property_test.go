@@ -62,7 +62,7 @@ func TestQueriesMatchReferenceWhenAStoreReleasesDuringTheBarrier(t *testing.T) {
 	for _, seed := range []uint64{6, 14, 15, 23, 39, 55} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			g := newGenerator(t, seed)
+			g := newGeneratorWithNodes(t, seed, 1)
 			assertEqual(t, fmt.Sprint(len(g.nodes), len(g.catalog.Placement.Shards)), "1 6")
 			g.publishHistory()
 			for range 40 {
