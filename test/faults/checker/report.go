@@ -29,7 +29,7 @@ const (
 	checkRefunds      = "refunds"
 	checkMissingSales = "missing_sales"
 	checkComparison   = "comparison"
-	checkBounds = "bounds"
+	checkBounds       = "bounds"
 	checkGaps         = "gaps"
 	checkCrash        = "crash"
 )

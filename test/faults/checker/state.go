@@ -37,8 +37,8 @@ type storeState struct {
 	firstSeenAt time.Time
 	days        map[int]dayCells
 	// rawDays has the released sales of each day in days as if none were folded. It lacks a day whose lines are unknown.
-	rawDays map[int]dayCells
-	sentDays    []int // The days in the delta. No other day differs from the previous version.
+	rawDays  map[int]dayCells
+	sentDays []int // The days in the delta. No other day differs from the previous version.
 }
 
 // decodeRows applies the "Cell rows" encoding of docs/formats/sync.md to cells.
