@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -110,7 +111,7 @@ func (m *storeModel) checkRunningTotals() {
 	days := slices.Sorted(maps.Keys(m.groupsByDay))
 	allowances := map[int]measures{}
 	for _, day := range days {
-		allowances[day] = m.sumRemainderAfter(day)
+		allowances[day] = m.findMaxRemainder(day)
 	}
 	isReported := map[int]bool{}
 	for _, version := range slices.Sorted(maps.Keys(m.states)) {
@@ -130,20 +131,39 @@ func (m *storeModel) checkRunningTotals() {
 	}
 }
 
-// sumRemainderAfter returns the most that a settle can book back on day: the later transactions, up to the request
-// that gives a day enough buyers.
-func (m *storeModel) sumRemainderAfter(day int) (sum measures) {
-	for later := day + 1; m.groupsByDay[later] != nil; later++ {
+// findMaxRemainder returns the most that a settle at any time can book back on day. The remainder shrinks only when a
+// request gives a day enough buyers, so it is largest just before one.
+func (m *storeModel) findMaxRemainder(day int) (largest measures) {
+	for settleTime := time.Unix(math.MaxUint32, 0); !settleTime.IsZero(); {
+		var sum measures
+		sum, settleTime = m.sumRemainderAfter(day, settleTime)
+		largest = measures{
+			max(largest.SalesCents, sum.SalesCents), max(largest.Units, sum.Units), max(largest.RefundCents, sum.RefundCents),
+			max(largest.RefundUnits, sum.RefundUnits), max(largest.Footfall, sum.Footfall),
+		}
+	}
+	return largest
+}
+
+// sumRemainderAfter sums the transactions of later days that were sent before settleTime, up to the request that gives
+// a day enough buyers. It also returns when that request was sent, or the zero time if there is none.
+func (m *storeModel) sumRemainderAfter(day int, settleTime time.Time) (sum measures, sentAt time.Time) {
+	for later := day + 1; ; later++ {
+		sent := m.groupsByDay[later].selectGroups(func(group *lineGroup) bool {
+			return group.batch.SentAt.Before(settleTime)
+		})
+		if sent == nil {
+			return sum, time.Time{}
+		}
 		var sales lineSet
-		for _, request := range m.groupsByDay[later].splitGroups(func(group *lineGroup) any { return group.batch }) {
+		for _, request := range sent.splitGroups(func(group *lineGroup) any { return group.batch }) {
 			sales = append(sales, request.selectGroups(func(group *lineGroup) bool { return group.sale == nil })...)
 			if sales.countShoppers() >= minShoppers {
-				return sum
+				return sum, request[0].batch.SentAt
 			}
 			sum.add(request.sumTotals())
 		}
 	}
-	return sum
 }
 
 // sumSent returns the totals of the day's transactions that were sent before state left the store.
