@@ -23,7 +23,7 @@ The rules came from the documents. The product's source was read to diagnose dis
 | `missing_sales` | A stale replica and one on an empty disk confirmed a fenced gateway's report. A peer's higher number replaced it, and a day that lacked 88 of 195 baskets was unlisted. | `replica.TestOnlyAReadyPeerConfirmsAFencedGatewaysReport` |
 | `comparison` | A conflict was listed as a gap, but compared until a version had adopted it. | `query.TestDayOfAFencedGatewayIsLeftOutBeforeAVersionListsIt` |
 | `gaps` | An adopted refund with no day of payment was counted on one day and replayed on another, so correct control totals differed. The first fix missed days whose sales a settle had posted. | `gateway.TestReplayOfARefundWithoutADayOfPaymentIsVerified` |
-| `gaps` | A restored gateway that was fenced before its first ack reported the whole history. | `uplink.TestGatewayFencedBeforeItsFirstAckReportsNoAdoptedDay` |
+| `gaps` | A restored gateway that was fenced before its first ack reported the whole history. | `gateway.TestGatewayFencedBeforeItsFirstAckReportsOnlyItsOwnDays`; the [first fix](fault-checker-frames-and-bounds.md) did not work |
 | `answer` | A file of sums was overwritten with an older copy between its writing and its mapping, and answers lacked whole store-days. The first guess was the page checksums, whose seed was the cells' digest and so equal in two layouts. A random seed alone left the violations; it now also identifies the build after the mapping. | `sums.TestFileOverwrittenBeforeItIsMappedIsNotRead`, `query.TestMappedSumsOverwrittenByAnotherBuildAreRebuilt` |
 | `missing_sales` | A restored disk ended an adopted gap with control totals from before the loss, which lacked a late sale on the other disk. | `gateway.TestControlTotalsFromBeforeALossDoNotEndItsGap` |
 
