@@ -27,6 +27,8 @@ const (
 	maxNarrowWidth = 56
 	// pagePadding is the number of bytes after the last page that reads may load and ignore.
 	pagePadding = 16
+	// maxPageSize is the size of a page whose measures are all dense and 64 bits wide.
+	maxPageSize = checksumSize + pageHeaderSize + block.MeasureCount*pageLanes*8
 )
 
 func countPages(laneCount int) int { return (laneCount + pageLanes - 1) / pageLanes }
@@ -42,7 +44,7 @@ type pageArray struct {
 func (a *pageArray) findPage(index int) []byte {
 	offsets := binary.LittleEndian.Uint64(a.data[4*index:])
 	start, end := int(uint32(offsets)), int(offsets>>32)
-	if start+checksumSize > end || end > len(a.data)-pagePadding {
+	if start+checksumSize > end || end > len(a.data)-pagePadding || end-start > maxPageSize {
 		return nil
 	}
 	return a.data[start:end]
@@ -51,11 +53,15 @@ func (a *pageArray) findPage(index int) []byte {
 // page is the verified content of a page, without its checksum.
 type page []byte
 
-// verifyPage returns the content of data, which is the result of findPage for index.
-func (a *pageArray) verifyPage(data []byte, index int) (content page, isValid bool) {
+// pageBuffer holds the copy of a page that is verified and decoded. A mapped file can change between the two.
+type pageBuffer [maxPageSize + pagePadding]byte
+
+// verifyPage copies data, which is the result of findPage for index, to buffer, and returns the content of the copy.
+func (a *pageArray) verifyPage(data []byte, index int, buffer *pageBuffer) (content page, isValid bool) {
 	if data == nil {
 		return nil, false
 	}
+	data = buffer[:copy(buffer[:], data)]
 	content = data[checksumSize:]
 	return content, binary.LittleEndian.Uint32(data) == block.ComputeChecksum(content)+a.seed+uint32(index)
 }

@@ -3,6 +3,7 @@ package sums
 import (
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -34,7 +35,7 @@ func TestEveryWidthRoundTripsInEveryKernel(t *testing.T) {
 				}
 			}
 			pages := encodeTestPage(&input)
-			content, isValid := pages.verifyPage(pages.findPage(0), 0)
+			content, isValid := pages.verifyPage(pages.findPage(0), 0, new(pageBuffer))
 			whole.Reset(block.AllMeasures, pageLanes)
 			single.Reset(block.AllMeasures, pageLanes)
 			for _, sign := range []int64{1, -1, 1} {
@@ -86,7 +87,7 @@ func TestPagesAreFoundAcrossChunksOfAReusedEncoder(t *testing.T) {
 		}
 		pages := encoder.copyArray()
 		for index := range encoder.ends {
-			content, isValid := pages.verifyPage(pages.findPage(index), index)
+			content, isValid := pages.verifyPage(pages.findPage(index), index, new(pageBuffer))
 			output.Reset(1, pageLanes)
 			content.addLanes(&output, 0, 1)
 			if expected := int64(index)<<20 + round; !isValid || output.Sums[0][pageLanes-1] != expected {
@@ -110,12 +111,33 @@ func TestEveryFlippedBitOfAnArrayIsDetected(t *testing.T) {
 		pages.data[bit/8] ^= 1 << (bit % 8)
 		isDetected := false
 		for index := range encoder.ends {
-			_, isValid := pages.verifyPage(pages.findPage(index), index)
+			_, isValid := pages.verifyPage(pages.findPage(index), index, new(pageBuffer))
 			isDetected = isDetected || !isValid
 		}
 		if !isDetected {
 			t.Errorf("flipping bit %d was not detected", bit)
 		}
 		pages.data[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func TestLargestPageIsDecodedAsVerifiedAfterItsFileChanges(t *testing.T) {
+	var input, output Vector
+	input.Reset(block.AllMeasures, pageLanes)
+	output.Reset(input.set, pageLanes)
+	for _, sums := range input.Sums {
+		for lane := range sums {
+			sums[lane] = 1<<62 + int64(lane)
+		}
+	}
+	pages := encodeTestPage(&input)
+	content, isValid := pages.verifyPage(pages.findPage(0), 0, new(pageBuffer))
+	if size := len(pages.findPage(0)); !isValid || size != maxPageSize {
+		t.Fatalf("the page has %d bytes and isValid %t, expected %d and true", size, isValid, maxPageSize)
+	}
+	clear(pages.data)
+	content.addLanes(&output, 0, 1)
+	if !reflect.DeepEqual(output.Sums, input.Sums) {
+		t.Errorf("decoded %v, expected %v", output.Sums, input.Sums)
 	}
 }

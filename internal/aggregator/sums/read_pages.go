@@ -23,6 +23,7 @@ type pipeline struct {
 	// scratch sums the pages by column that go to the same lanes, while isSumming is set.
 	scratch   Vector
 	isSumming bool
+	pageCopy  *pageBuffer
 }
 
 // pageRequest is a read of one page, by row if row is not nil, and otherwise by column.
@@ -125,7 +126,7 @@ func (r *Reader) decodePage() {
 	request := &r.reads[r.decoded%pipelineLength]
 	r.decoded++
 	r.touched = request.period
-	content, isValid := request.pages.verifyPage(request.data, request.index)
+	content, isValid := request.pages.verifyPage(request.data, request.index, r.pageCopy)
 	switch {
 	case !isValid && r.err == nil:
 		r.err = r.shard.reportDamage(request.period)

@@ -81,7 +81,7 @@ type Reader struct {
 	tables []signedTable
 }
 
-var readerPool = sync.Pool{New: func() any { return new(Reader) }}
+var readerPool = sync.Pool{New: func() any { return &Reader{pipeline: pipeline{pageCopy: new(pageBuffer)}} }}
 
 // NewReader returns a reader that calls checkLimits between long steps, and fails with its error. The caller must set
 // its Snapshot, and call Close.
@@ -96,7 +96,8 @@ func (r *Reader) Close() {
 	clear(r.tables[:cap(r.tables)])
 	clear(r.storeRows.tables)
 	*r = Reader{
-		pipeline: pipeline{scratch: r.scratch}, bitmaps: r.bitmaps, storeRows: r.storeRows, setHours: r.setHours,
+		pipeline: pipeline{scratch: r.scratch, pageCopy: r.pageCopy},
+		bitmaps:  r.bitmaps, storeRows: r.storeRows, setHours: r.setHours,
 		cells: r.cells, tables: r.tables,
 	}
 	r.cells.reader, r.cells.pending = block.CellReader{}, cellScan{}
