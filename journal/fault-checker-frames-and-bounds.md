@@ -31,6 +31,10 @@ delta from the adopted version. But a gateway gives adopted cells the version of
 source that kept the central versions. Reading from the restore's version instead would omit the cells that the restore itself releases. The report now
 has the days whose digests differ from the adopted ones, and the `gateway_replaced` days, because a quarantined sale may change no cell.
 
+**An aggregator crashed when a file of sums was overwritten** between a page's checksum and its decoding. The same window could have added wrong sums, so
+catching the panic was no fix. A read now copies each page, and verifies and decodes the copy. `BenchmarkPage` with 120 stores, run once on a loaded machine,
+changed by +4%, 0% and -5% in its three mixes. Segments are still verified and then decoded in their mapping; the checker does not damage them.
+
 **One `exactly_once` violation was the model's error.** A settle booked 8 baskets of two quiet days on the day before, and listed all three days as posted late.
 The model allowed only 5, because it ended the remainder at a late request of 13 shoppers that was sent after the settle. It now takes the largest remainder at any time.
 
