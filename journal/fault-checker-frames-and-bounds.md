@@ -44,3 +44,8 @@ The model allowed only 5, because it ended the remainder at a late request of 13
 |---|---|---|---|
 | 9248356 | Local, seeds 101 to 105, before these changes | 1,524 | Passed |
 | 256f658 | Local, 111 to 120 | 3,033 | 1 violation: the model's error |
+| 256f658 with the first defect above | Local, 200 | 60 or more | Besides that defect's violations, 4 from the second gateway |
+| With the first and third fixes | Local, 121 to 130 | 2,984 | 3 violations from the crash |
+| The same | Machines, seed 31 | 20 power losses, 4 pauses, 6 network outages | Passed |
+| 2560131 | Local, 131 to 140 | 3,031 | Passed |
+| 2560131 | Machines, seed 32 | 34 power losses, 8 pauses, 5 network outages | Passed |
