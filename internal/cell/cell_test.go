@@ -57,6 +57,7 @@ func TestValidateRejectsInvalidCells(t *testing.T) {
 		"hourly span":             {Key{Span: 1}, valid},
 		"span with category":      {Key{Slot: NoSlot, Product: 1}, valid},
 		"span past MaxDay":        {Key{Day: MaxDay, Span: 1, Slot: NoSlot}, valid},
+		"exclusive rest of store": {Key{View: ViewBreakdownIn, Slot: NoSlot}, Values{ExclusiveSales: 1, Shoppers: 10}},
 		"breakdown with footfall": {Key{View: ViewBreakdownIn, Slot: NoSlot}, Values{Footfall: 1, Shoppers: 10}},
 	} {
 		if rules.Validate([]Cell{c}) == nil {

@@ -14,7 +14,8 @@ type Rules struct {
 }
 
 // Validate checks the key shapes, magnitudes and shopper threshold of cells, and that the breakdown
-// views carry no footfall. Errors name no measure value.
+// views carry no footfall and never mark the rest of store, which would describe a few shoppers' baskets.
+// Errors name no measure value.
 func (r Rules) Validate(cells []Cell) error {
 	for index := range cells {
 		c := &cells[index]
@@ -34,6 +35,9 @@ func (r Rules) Validate(cells []Cell) error {
 		isBreakdown := c.View == ViewBreakdownIn || c.View == ViewBreakdownOut
 		if isBreakdown && c.Values[Footfall] != 0 {
 			return fmt.Errorf("breakdown cell %+v has footfall", c.Key)
+		}
+		if isBreakdown && c.Product == RestOfStore && c.Values[ExclusiveSales] != 0 {
+			return fmt.Errorf("breakdown cell %+v of the rest of store has exclusive sales", c.Key)
 		}
 	}
 	return nil

@@ -143,7 +143,11 @@ func (g *generator) drawDay(changes map[cell.Key]cell.Values, store *chain.Store
 		changes[getDayKey(cell.ViewBreakdownIn, product, 0)] = cell.Values{sales, units, 10, 10}
 		changes[getDayKey(cell.ViewBreakdownOut, source, 0)] = cell.Values{-sales, -units, 0, 10}
 		if remainder := g.Int64N(2) * (1 + g.Int64N(90)); remainder > 0 && len(g.catalog.Products[source].Members) != 1 {
-			changes[getDayKey(cell.ViewBreakdownIn, source, 0)] = cell.Values{remainder, 3, pick(g, 0, remainder, remainder), 10}
+			exclusiveCents := pick(g, 0, remainder, remainder)
+			if source == cell.RestOfStore {
+				exclusiveCents = 0
+			}
+			changes[getDayKey(cell.ViewBreakdownIn, source, 0)] = cell.Values{remainder, 3, exclusiveCents, 10}
 			changes[getDayKey(cell.ViewBreakdownOut, source, 0)] = cell.Values{-sales - remainder, -units - 3, 0, 10}
 		}
 	}

@@ -130,6 +130,9 @@ func (h *harness) generateChanges(state crdt.State, day cell.Day) []cell.Cell {
 	if replacesBreakdown && !isEmptied {
 		in := cell.Values{h.random.Int64N(9000), h.random.Int64N(30), 3, 12}
 		product := cell.Product(h.random.IntN(testProductCount))
+		if product == cell.RestOfStore {
+			in[cell.ExclusiveSales] = 0
+		}
 		changes[cell.Key{Day: day, Slot: cell.NoSlot, View: cell.ViewBreakdownIn, Product: product}] = in
 		changes[cell.Key{Day: day, Slot: cell.NoSlot, View: cell.ViewBreakdownOut}] = cell.Values{-in[0], -in[1], 0, 12}
 	}
