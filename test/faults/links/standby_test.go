@@ -150,3 +150,40 @@ func TestFinishedTransferDoesNotReturnToAPausedAggregator(t *testing.T) {
 		log.expectAggregators("after the pause", 0, 1)
 	})
 }
+
+func TestCertificateHoldsBoundedConnections(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.startAggregator(0, f.dialDirectly)
+		var streams []transport.GatewayStream
+		for range 3 * transport.MaxConnectionsPerCertificate {
+			config := f.loadBundle("stores/S1").BuildGatewayTLS("agg-0", nil)
+			stream, err := transport.OpenGatewayStream(f.ctx, formatAddress(0), config, f.dialDirectly)
+			f.requireNoError(err)
+			f.requireNoError(stream.Flush())
+			time.Sleep(time.Second)
+			streams = append(streams, stream)
+		}
+		for index, stream := range streams {
+			if isNewest := len(streams)-index <= transport.MaxConnectionsPerCertificate; stream.IsIdle() != isNewest {
+				f.Errorf("connection %d of %d is open: %t, expected %t", index, len(streams), !isNewest, isNewest)
+			}
+		}
+	})
+}
+
+func TestClosedConnectionsDoNotDisplaceAnOpenOne(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		_, _, log := f.startLoggedGateway()
+		for range 2 * transport.MaxConnectionsPerCertificate {
+			ctx, cancel := context.WithCancel(f.ctx)
+			config := f.loadBundle("stores/S1").BuildGatewayTLS("agg-0", nil)
+			stream, err := transport.OpenGatewayStream(ctx, formatAddress(0), config, f.dialDirectly)
+			f.requireNoError(err)
+			f.requireNoError(stream.Flush())
+			time.Sleep(time.Second)
+			cancel()
+		}
+		time.Sleep(time.Minute)
+		log.expectAggregators("after other connections of the store have closed", 0, 1)
+	})
+}
