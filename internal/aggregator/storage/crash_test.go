@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
@@ -115,10 +117,44 @@ func TestCrashAtAnyStepOfACheckpointIsNoDamage(t *testing.T) {
 	}
 }
 
+// A power loss can keep later frames of an unsynced write and lose an earlier one. Only a synced frame can be damaged.
+func TestTornWriteIsNoDamage(t *testing.T) {
+	h := newHarness(t, 1)
+	h.disk.EnableReordering()
+	h.populate(1)
+	syncedEnd := h.db.wal.end
+	for range 5 { // Each record spans several sectors.
+		record := []byte(string(rune(controlRecordKind)) + `{"promise":{"store":0,"epoch":1}}` + strings.Repeat(" ", 1000))
+		h.db.wal.appendFrame(record, xxh3.Hash(record))
+	}
+	var images []map[string][]byte
+	h.disk.SetWriteHook(func() error {
+		for range 200 {
+			images = append(images, h.disk.CopyAfterPowerLoss(h.random))
+		}
+		return nil
+	})
+	requireNoError(t, h.db.Sync())
+	h.disk.SetWriteHook(nil)
+	damaged := h.disk.CopyFiles()
+	damaged[getWALName(syncedEnd.FileIndex)][syncedEnd.Offset-1]++
+	for index, files := range append(images, damaged) {
+		requireNoError(t, h.db.Close())
+		h.disk = memfs.New(files)
+		h.open()
+		if count := testutil.ToFloat64(h.db.metrics.damageCount); (count > 0) != (index == len(images)) {
+			t.Errorf("image %d has damage_total %v; expected damage only in image %d", index, count, len(images))
+		}
+	}
+}
+
 func (h *harness) checkCrashImage(image crashImage, histories []map[uint64]crdt.State) {
 	requireNoError(h, h.db.Close())
 	h.disk = memfs.New(image.files)
 	h.open()
+	if count := testutil.ToFloat64(h.db.metrics.damageCount); count != 0 {
+		h.Fatalf("damage_total is %v after a power loss, expected 0", count)
+	}
 	if epoch := h.db.GetRecord(0).Promise.Epoch; epoch < image.syncedEpoch {
 		h.Fatalf("promise has epoch %d, but %d was confirmed", epoch, image.syncedEpoch)
 	}

@@ -20,8 +20,12 @@ const (
 	walGrowthSize   = 4 << 20
 )
 
-// endMarker follows the last frame, so that frames from a file's previous use are not reported as damage.
-var endMarker [frameHeaderSize]byte
+// appendEndMarker appends the header of no frame, which follows the last one so that frames from a file's previous use
+// are not reported as damage. The file was durable up to syncedOffset before the marker was written. The last frame's
+// checksum masks that offset, so that other bytes do not pass for one.
+func appendEndMarker(output []byte, lastChecksum uint64, syncedOffset int64) []byte {
+	return appendFrame(output, lastChecksum^uint64(syncedOffset), nil)
+}
 
 // chainChecksum returns the checksum of a frame. It depends on all earlier frames, so that replay never skips a
 // frame and never accepts one that a reused file held before.
@@ -42,9 +46,10 @@ type frameReader struct {
 }
 
 // readFrame returns the payload and stored checksum of the frame at offset, or a nil payload if none fits there.
+// At an end marker, it returns the marker's checksum field.
 func (r *frameReader) readFrame() (payload []byte, checksum uint64, err error) {
 	var header [frameHeaderSize]byte
-	if r.offset+frameHeaderSize >= r.size {
+	if r.offset+frameHeaderSize > r.size {
 		return nil, 0, nil
 	}
 	if _, err := r.input.ReadAt(header[:], r.offset); err != nil {
@@ -52,7 +57,7 @@ func (r *frameReader) readFrame() (payload []byte, checksum uint64, err error) {
 	}
 	length := int64(binary.LittleEndian.Uint32(header[:]))
 	if length == 0 || r.offset+frameHeaderSize+length > r.size {
-		return nil, 0, nil
+		return nil, binary.LittleEndian.Uint64(header[4:]), nil
 	}
 	payload = make([]byte, length, length+block.Padding)
 	_, err = r.input.ReadAt(payload, r.offset+frameHeaderSize)
@@ -141,7 +146,7 @@ func (w *wal) rotateFiles(checkpointFileIndex int) walPosition {
 
 // recycleFile marks an unused file as empty, and returns it to its preallocated size.
 func (w *wal) recycleFile(fileIndex int) error {
-	if _, err := w.files[fileIndex].WriteAt(endMarker[:], 0); err != nil {
+	if _, err := w.files[fileIndex].WriteAt(appendEndMarker(nil, 0, 0), 0); err != nil {
 		return err
 	}
 	if err := w.files[fileIndex].Sync(); err != nil { // Otherwise a power loss makes its old frames look like damage.
@@ -182,13 +187,13 @@ func (w *wal) sync() error {
 }
 
 func (w *wal) writeFrames(frames []queuedFrame) error {
-	for len(frames) > 0 {
-		fileIndex, offset := frames[0].fileIndex, frames[0].offset
+	for unsynced := frames; len(frames) > 0; {
+		fileIndex, offset, lastChecksum := frames[0].fileIndex, frames[0].offset, uint64(0)
 		w.buffer = w.buffer[:0]
 		for ; len(frames) > 0 && frames[0].fileIndex == fileIndex && len(w.buffer) < walWriteSize; frames = frames[1:] {
-			w.buffer = appendFrame(w.buffer, frames[0].checksum, frames[0].payload)
+			w.buffer, lastChecksum = appendFrame(w.buffer, frames[0].checksum, frames[0].payload), frames[0].checksum
 		}
-		w.buffer = append(w.buffer, endMarker[:]...)
+		w.buffer = appendEndMarker(w.buffer, lastChecksum, unsynced[0].offset)
 		if _, err := w.files[fileIndex].WriteAt(w.buffer, offset); err != nil {
 			return err
 		}
@@ -202,6 +207,7 @@ func (w *wal) writeFrames(frames []queuedFrame) error {
 		if err := w.files[fileIndex].Sync(); err != nil {
 			return err
 		}
+		unsynced = frames
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // replayFiles calls apply for each frame from start. It reports whether the chain ends at an unreadable frame, or at a
-// damaged frame that an intact one follows.
+// damaged frame that had been synced.
 func (w *wal) replayFiles(
 	directory vfs.Directory, start walPosition, apply func([]byte) error,
 ) (isDamaged bool, err error) {
@@ -86,7 +86,7 @@ func (w *wal) replayFrames(directory vfs.Directory, start walPosition, apply fun
 			return false, err
 		}
 		if payload == nil {
-			return reader.hasIntactSuccessor()
+			return reader.wasSynced()
 		}
 		if err := apply(payload); err != nil {
 			return false, fmt.Errorf("%s, frame ending at offset %d: %w", name, reader.offset, err)
@@ -96,14 +96,20 @@ func (w *wal) replayFrames(directory vfs.Directory, start walPosition, apply fun
 	}
 }
 
-// hasIntactSuccessor reports whether an intact frame follows the one that readNext refused. That tells damage from a
-// torn write.
-func (r *frameReader) hasIntactSuccessor() (bool, error) {
-	if hasFrame, err := r.skipFrame(); !hasFrame {
+// wasSynced reports whether the frame that readNext refused had been synced, which tells damage from a torn write.
+// Intact frames after it prove nothing, since a disk writes the sectors of one sync in any order. Their marker does.
+func (r *frameReader) wasSynced() (bool, error) {
+	refusedOffset := r.offset
+	hasFrame, err := r.skipFrame()
+	if !hasFrame {
 		return false, err
 	}
-	payload, err := r.readNext()
-	return payload != nil, err
+	for payload := []byte{}; payload != nil; {
+		payload, _ = r.readNext() // readFrame repeats an error.
+	}
+	_, marker, err := r.readFrame()
+	syncedOffset := int64(marker ^ r.checksum)
+	return refusedOffset < syncedOffset && syncedOffset < r.offset, err
 }
 
 // skipFrame continues the chain from the stored checksum of the frame at offset, and reports whether there is one.
