@@ -28,7 +28,7 @@ func init() {
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		token := strings.Join(arguments, " ")
-		if token == "-" {
+		if token == standardStreamPath {
 			input, err := io.ReadAll(io.LimitReader(command.InOrStdin(), maxEnrolmentTokenBytes))
 			if err != nil {
 				return err

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -53,6 +55,9 @@ docs/import-mapping.md describes the mapping file.`,
 }
 
 func (f *importFlags) runImport(command *cobra.Command, paths []string) error {
+	if slices.Contains(paths, standardStreamPath) {
+		return errors.New("import does not take - for standard input, since it reads its input twice; save it to a file")
+	}
 	delayFirstCollection()
 	store, err := pki.Load(f.bundleDirectory)
 	if err != nil {

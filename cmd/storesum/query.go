@@ -54,7 +54,8 @@ func addQueryCommand(
 	options := &queryOptions{query: queryflags.AddFlags(flags)}
 	command.MarkFlagsOneRequired("from", "range")
 	flags.StringVar(&options.formatName, "format", "", formats+"; the extension of --output also selects it")
-	flags.StringVarP(&options.outputPath, "output", "o", "", "write to this file instead of "+defaultOutput)
+	flags.StringVarP(&options.outputPath, "output", "o", "",
+		"write to this file, or with - to standard output (default: "+defaultOutput+")")
 	flags.BoolVar(&options.requiresComplete, "require-complete", false,
 		"exit with status 1, after the output, if the result is partial")
 	timeout := flags.Duration("timeout", time.Minute, "time limit of the query")
@@ -81,6 +82,10 @@ func runQuery(ctx context.Context, analyst *client.Analyst, options *queryOption
 	if err != nil {
 		return err
 	}
+	options.outputPath = cmp.Or(options.outputPath, standardStreamPath)
+	if err := options.checkTerminal(format); err != nil {
+		return err
+	}
 	result, err := analyst.Query(ctx, options.query)
 	if err != nil {
 		return fmt.Errorf("query: %w", err)
@@ -88,16 +93,20 @@ func runQuery(ctx context.Context, analyst *client.Analyst, options *queryOption
 	if err := options.writeResult(format, result); err != nil {
 		return err
 	}
-	isStatusShown := format.Name == export.Table.Name && options.outputPath == ""
+	isStatusShown := format.Name == export.Table.Name && options.outputPath == standardStreamPath
 	return options.reportStatus(result.Status, isStatusShown)
 }
 
 func runExport(ctx context.Context, analyst *client.Analyst, options *queryOptions) error {
-	file, err := analyst.Export(ctx, options.query, cmp.Or(options.formatName, export.XLSX.Name))
+	format, err := export.FindReadableFormat(cmp.Or(options.formatName, export.XLSX.Name))
+	if err := cmp.Or(err, options.checkTerminal(format)); err != nil {
+		return err
+	}
+	file, err := analyst.Export(ctx, options.query, format.Name)
 	if err != nil {
 		return fmt.Errorf("export: %w", err)
 	}
-	if err := os.WriteFile(cmp.Or(options.outputPath, file.Name), file.Content, 0o666); err != nil {
+	if err := writeOutput(cmp.Or(options.outputPath, file.Name), net.Buffers{file.Content}); err != nil {
 		return err
 	}
 	if options.outputPath == "" {
@@ -125,15 +134,19 @@ func (o *queryOptions) selectRawFormat() (export.Format, error) {
 	if err != nil {
 		return format, fmt.Errorf("%w (or table); set --format", err)
 	}
-	isBinary := !strings.HasPrefix(format.MediaType, "text/") && format.Name != export.JSON.Name
-	if isBinary && o.outputPath == "" && term.IsTerminal(int(os.Stdout.Fd())) {
-		return format, fmt.Errorf("format %s is binary; set --output or redirect standard output", format.Name)
-	}
 	return format, nil
 }
 
+func (o *queryOptions) checkTerminal(format export.Format) error {
+	isBinary := format.Name == export.XLSX.Name || format.Name == export.Parquet.Name
+	if isBinary && o.outputPath == standardStreamPath && term.IsTerminal(int(os.Stdout.Fd())) {
+		return fmt.Errorf("format %s is binary; set --output to a file, or redirect standard output", format.Name)
+	}
+	return nil
+}
+
 func (o *queryOptions) writeResult(format export.Format, result *client.Result) error {
-	if o.outputPath == "" {
+	if o.outputPath == standardStreamPath {
 		return format.Write(os.Stdout, o.query, result)
 	}
 	// Encoding comes first, so that its failure leaves an existing file intact.
@@ -141,7 +154,14 @@ func (o *queryOptions) writeResult(format export.Format, result *client.Result) 
 	if err := format.Write(&content, o.query, result); err != nil {
 		return err
 	}
-	file, err := os.Create(o.outputPath)
+	return writeOutput(o.outputPath, content.Buffers)
+}
+
+func writeOutput(path string, content net.Buffers) (err error) {
+	file := os.Stdout
+	if path != standardStreamPath {
+		file, err = os.Create(path)
+	}
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,14 @@ func TestClientCommands(t *testing.T) {
 	if !strings.HasPrefix(string(content), "PAR1") {
 		t.Errorf("result.parquet is not a Parquet file (read error %v)", err)
 	}
+	runCommand("query --from 2027-01-07 --output -", 0, "status: complete")
+	runCommand("export --from 2027-01-07 --format csv --output -", 0, "Report status")
+	runCommand("init --chain chain.yaml --output-dir -", 1, "--output-dir does not take -")
+	runCommand("verify --gateways-file -", 1, "--gateways-file does not take -")
+	runCommand("import --bundle . --dry-run -", 1, "import does not take -")
+	if _, err := os.Stat(filepath.Join(directory, "-")); err == nil {
+		t.Error("a command has created the path -")
+	}
 
 	lateSale := client.Transaction{
 		ID: "late", Type: client.TypeSale, Time: getInstant(9, 0, 20), Shopper: "late",
