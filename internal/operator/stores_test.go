@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
@@ -64,9 +65,10 @@ func (p *processFixture) waitForHealth(
 	return health
 }
 
-func formatPastDay(daysAgo int) string {
-	return time.Now().UTC().AddDate(0, 0, -daysAgo).Format(time.DateOnly)
-}
+// startDay keeps a test's dates the same if it runs across midnight.
+var startDay = cell.GetDay(time.Now().UTC())
+
+func formatPastDay(daysAgo int) string { return (startDay - cell.Day(daysAgo)).String() }
 
 // sellOnPastDay gives every store a complete day two days ago, and returns its date.
 func (p *processFixture) sellOnPastDay() string {

@@ -23,8 +23,11 @@ func TestDashboardDuringOutages(t *testing.T) {
 	for index := range 3 {
 		stores = append(stores, chain.FileStore{ID: fmt.Sprint("S", index), Region: "south", TimeZone: "UTC"})
 	}
-	start := time.Now().Truncate(time.Hour).Add(-hourCount * time.Hour)
-	options := localcluster.Options{ManualClock: start, UseLinks: true, Chain: buildDashboardChain(stores...)}
+	now := getInstant(8, 12, 20)
+	start := now.Truncate(time.Hour).Add(-hourCount * time.Hour)
+	options := localcluster.Options{
+		ManualClock: start, AggregatorClock: now, UseLinks: true, Chain: buildDashboardChain(stores...),
+	}
 	cluster := clustertest.Start(t, options)
 	for index, gateway := range cluster.Gateways {
 		// The last hour has no sales, so that the released total does not depend on the minute. With 12 baskets an hour,
@@ -39,7 +42,7 @@ func TestDashboardDuringOutages(t *testing.T) {
 		}
 	}
 	for _, gateway := range cluster.Gateways[:2] {
-		releaseThrough(t, gateway, time.Now())
+		releaseThrough(t, gateway, now)
 	}
 
 	p.signIn(cluster)
@@ -51,21 +54,20 @@ func TestDashboardDuringOutages(t *testing.T) {
 	p.click("#heat [value=coverage]")
 	p.waitForValue(`'[' + [...document.querySelectorAll('#heat [data-id]')].map((row) => row.dataset.id) + ']'`,
 		"[S0,S1,S2]")
-	p.openPage("from=" + time.Now().UTC().Add(-3*time.Hour).Format(time.DateOnly))
+	p.openPage("from=2027-01-08")
 	p.waitForHeatCell("S0", 23, "missing")
 	p.click("#store-list")
 	p.waitForText("#store-table tbody", "S0 <b>South</b> Behind nothing since")
-	for name, dayCount := range map[string]int{"today": 0, "yesterday": 1} {
+	for name, date := range map[string]string{"today": "2027-01-08", "yesterday": "2027-01-07"} {
 		p.selectOption("range", name)
-		p.waitForValue(fmt.Sprintf(`new Date(performance.timeOrigin - %d * 864e5).toISOString()
-			.startsWith(document.querySelector('[name=from]').value)`, dayCount), "true")
+		p.waitForValue(`document.querySelector('[name=from]').value`, date)
 	}
 
 	p.openPage("")
 	p.waitForText("#coverage", "3 stores behind")
 	for _, gateway := range cluster.Gateways {
 		gateway.Link.Restore()
-		releaseThrough(t, gateway, time.Now())
+		releaseThrough(t, gateway, now)
 		_, err := gateway.Settle(t.Context()) // It releases the open day's reserve.
 		requireNoError(t, err)
 	}
