@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -32,7 +33,7 @@ type replica struct {
 	mutex        sync.Mutex
 	lastResponse time.Time
 	lastProbe    time.Time // When the latest probe was sent.
-	silentSince  time.Time // When the oldest unanswered probe was sent; zero after any response.
+	silentSince  time.Time // When a probe was first needed since the last response, or zero.
 	isProbing    bool
 	roundTrip    roundTripEstimate
 	isDown       bool // Cleared when /readyz succeeds.
@@ -86,8 +87,7 @@ func (r *replica) checkResponseSince(ctx context.Context, instant, now time.Time
 	return hasResponded
 }
 
-// getSilence returns when the oldest unanswered probe was sent (zero if there is none), and the time
-// after which that probe is overdue.
+// getSilence returns silentSince, and the time after which a response is overdue.
 func (r *replica) getSilence() (since, deadline time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -98,22 +98,25 @@ func (r *replica) getSilence() (since, deadline time.Time) {
 func (r *replica) getToleratedSilence() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return max(silenceThreshold, r.roundTrip.getUpperBound())
+	return max(silenceThreshold, r.roundTrip.mean)
 }
 
 // startProbeLocked sends GET /readyz, unless a probe is pending. All queries share the probe.
 func (r *replica) startProbeLocked(ctx context.Context, now time.Time) {
+	// An answer that was in flight when the node stopped can arrive after the pending probe was sent.
+	if r.silentSince.IsZero() {
+		r.silentSince = now
+	}
 	if r.isProbing {
 		return
 	}
 	r.isProbing, r.lastProbe = true, now
-	if r.silentSince.IsZero() {
-		r.silentSince = now
-	}
 	go func() {
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
-		response, err := r.sendRequest(probeContext, http.MethodGet, "/readyz", nil, nil)
+		// A new connection's handshakes are no part of the round trip. GotConn runs on this goroutine.
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { now = time.Now() }}
+		response, err := r.sendRequest(httptrace.WithClientTrace(probeContext, trace), http.MethodGet, "/readyz", nil, nil)
 		if err == nil {
 			_, err = io.Copy(io.Discard, response.Body)
 			response.Body.Close()

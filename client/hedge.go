@@ -14,8 +14,10 @@ import (
 const (
 	// minCheckInterval is the shortest time between two liveness checks of one query.
 	minCheckInterval = time.Millisecond
-	// unconditionalHedgeDelay is the silence after which a query is hedged even without a retry token.
-	unconditionalHedgeDelay = 250 * time.Millisecond
+	// A query is hedged without a retry token after a silence of unconditionalHedgeDelay, or of
+	// unconditionalHedgeFactor times what a probe may take if that is less.
+	unconditionalHedgeDelay  = 250 * time.Millisecond
+	unconditionalHedgeFactor = 8
 	// maxRefusalCount ends failover: a shard without a quorum is refused by every node.
 	maxRefusalCount = 3
 	// retryBurst is the number of hedges, and retries after overload, that can be sent at once.
@@ -149,7 +151,7 @@ func (a *attempt) checkLiveness(hasRefusal bool) hedge.Progress {
 	}
 	a.replica.markDown()
 	a.backups.Store(new(slices.Concat(backups[index:index+1], backups[:index], backups[index+1:])))
-	if now.Sub(silentSince) > unconditionalHedgeDelay {
+	if now.Sub(silentSince) > min(unconditionalHedgeDelay, unconditionalHedgeFactor*deadline.Sub(silentSince)) {
 		return hedge.Stalled
 	}
 	return hedge.Late

@@ -24,6 +24,7 @@ type nodeBehavior struct {
 	stallUntil time.Time     // Nothing is answered before it.
 	delay      time.Duration // Added to every request, including probes.
 	queryTime  time.Duration
+	bodyTime   time.Duration // From the first half of an answer to the second, which a new stallUntil also delays.
 	refusal    *client.Error
 }
 
@@ -69,7 +70,14 @@ func (n *fakeNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	_, result := resulttest.BuildExample()
-	_, _ = writer.Write(client.AppendResult(nil, result, 0))
+	body := client.AppendResult(nil, result, 0)
+	_, _ = writer.Write(body[:len(body)/2])
+	if behavior.bodyTime > 0 {
+		_ = http.NewResponseController(writer).Flush()
+		sleepOrCancel(request.Context(), behavior.bodyTime)
+		sleepOrCancel(request.Context(), time.Until(n.behavior.Load().stallUntil))
+	}
+	_, _ = writer.Write(body[len(body)/2:])
 }
 
 type fakeCluster struct {
@@ -140,6 +148,41 @@ func TestPausedNodeIsHedgedThenAvoidedUntilItResumes(t *testing.T) {
 		cluster.runLoad(500, 5*time.Millisecond)
 		if count := paused.queryCount.Load(); count < 90 {
 			t.Errorf("the resumed node received %d of the last 300 queries", count)
+		}
+	})
+}
+
+// The node stops before a query, between a probe and an answer that is already in flight, or within a body.
+func TestPauseAtAnyInstantIsHedged(t *testing.T) {
+	for _, bodyTime := range []time.Duration{0, 2 * time.Millisecond} {
+		behavior := nodeBehavior{delay: 2500 * time.Microsecond, queryTime: 6 * time.Millisecond, bodyTime: bodyTime}
+		for offset := time.Duration(0); offset < 30*time.Millisecond; offset += 700 * time.Microsecond {
+			runWithCluster(t, behavior, func(t *testing.T, cluster *fakeCluster) {
+				cluster.runLoad(30, 10*time.Millisecond)
+				time.AfterFunc(offset, func() {
+					cluster.nodes[1].behavior.Store(&nodeBehavior{stallUntil: time.Now().Add(time.Hour)})
+				})
+				maxLatency, failureCount := cluster.runLoad(10, 10*time.Millisecond)
+				if failureCount > 0 || maxLatency > 30*time.Millisecond {
+					t.Errorf("pause at %v, bodyTime %v: failures %d, max latency %v, expected at most 30ms",
+						offset, bodyTime, failureCount, maxLatency)
+				}
+			})
+		}
+	}
+}
+
+func TestPausedNodeIsHedgedAfterOverloadHasUsedTheBudget(t *testing.T) {
+	behavior := nodeBehavior{refusal: client.NewError(503, client.CodeOverloaded, "queue is full")}
+	runWithCluster(t, behavior, func(t *testing.T, cluster *fakeCluster) {
+		cluster.runLoad(101, time.Millisecond)
+		for _, node := range cluster.nodes {
+			node.behavior.Store(&nodeBehavior{queryTime: time.Millisecond})
+		}
+		cluster.nodes[1].behavior.Store(&nodeBehavior{stallUntil: time.Now().Add(time.Hour)})
+		maxLatency, failureCount := cluster.runLoad(3, time.Millisecond)
+		if failureCount > 0 || maxLatency > 30*time.Millisecond {
+			t.Errorf("failures %d, max latency %v, expected at most 30ms", failureCount, maxLatency)
 		}
 	})
 }

@@ -62,3 +62,18 @@ Two rules changed with it. A coordinator cancels a running hedge once its peer a
 In about one VM run in eight, one or two pages waited 0.5 to 0.9 s for a killed node, until its sockets closed. We first blamed lost SYN packets, then the handshake queue.
 The cause was one slow probe while the nodes started: the client probes only after a query has outlasted the estimated round trip, so a high estimate stopped all further samples.
 A query that is faster than the estimate now lowers it. On the simulated clock, failover after three probes of 200 ms took 1,120 ms, and now takes 31.
+
+## A probe that hid the silence
+
+In one VM run with a pause, a page took 2,142 ms. We suspected a body that stops halfway, the budget, or a reconnect. A test that pauses a node at 86 instants
+on the simulated clock found the cause at one of them, with 2,316 ms. An answer that was still in flight arrived after a probe had been sent, and cleared the silence.
+Only a new probe started it again, and none is sent while one is pending: for its timeout of 2 s. Silence now starts whenever a probe is needed.
+A killed node looks the same until its sockets close. A body that stops halfway was already handled.
+
+| Also changed | Gain, on the simulated clock |
+|---|---|
+| No token is needed after eight times what a probe may take. A silent node gets no new queries, so these hedges are few. | A pause after an overload has used the budget: 261 ms to under 30 |
+| The first probe follows the mean round trip, not its upper bound | Four deviations of the round trip; not measured |
+| A probe's time starts once it has a connection. A handshake had raised the deviation for the next ten probes. | Not measured |
+
+The page's code was read for the same fault. It times each check from its own start, whichever probe is pending, so it was left alone.
