@@ -149,7 +149,8 @@ func (r *csvReader) getDateOrder(text string) string {
 
 // readLineItem adds the current row to its receipt. It returns only errors that stop the import.
 func (r *csvReader) readLineItem() error {
-	if reason := r.findSkipReason(); reason != "" {
+	reason, labelError := r.findSkipReason()
+	if reason != "" {
 		r.skipped.addOmission(reason, 0)
 		return nil
 	}
@@ -175,26 +176,35 @@ func (r *csvReader) readLineItem() error {
 	}
 	current := r.export.addRow(r.table, identity)
 	r.truncation.setReceipt(current)
-	if err := cmp.Or(widthError, fillError, r.addLine(current)); err != nil {
+	if err := cmp.Or(widthError, fillError, labelError, r.addLine(current)); err != nil {
 		current.setError(fmt.Errorf("line %d: %w", r.line, err))
 	}
 	return nil
 }
 
-// findSkipReason names the class of a row that holds no item, or returns "".
-func (r *csvReader) findSkipReason() string {
+// totalLabelPattern matches the labels that no item has.
+var totalLabelPattern = regexp.MustCompile(`(?i)^(?:sub|grand|receipt|order)?[ -]?totals?:?$`)
+
+// findSkipReason names the class of a row that holds no item, or returns "". It fails for a row that can be either.
+func (r *csvReader) findSkipReason() (string, error) {
 	index := slices.IndexFunc(r.row, isFilled)
 	label := strings.TrimSpace(r.row[index])
 	if !slices.ContainsFunc(r.row[index+1:], isFilled) && strings.Contains(label, " ") &&
 		!unicode.IsDigit(rune(label[0])) {
 		r.truncation.noteLine = r.line
-		return "titles and notes"
+		return "titles and notes", nil
 	}
-	number := r.fields[columnReceipt]
-	if (number == "" || number == label) && !r.hasTime() && strings.Contains(strings.ToLower(label), "total") {
-		return "total rows"
+	number, category := r.fields[columnReceipt], r.fields[columnCategory]
+	switch {
+	case number != "" && number != label, r.hasTime(), !strings.Contains(strings.ToLower(label), "total"):
+		return "", nil
+	// Under first_row_columns an item has no time either, and its name can contain the word.
+	case number == label, !slices.Contains(r.firstRowColumns, columnTime), totalLabelPattern.MatchString(label):
+		return "total rows", nil
+	case category == "" || category == label && r.categoryAliases[normalizeCode(category)] == "":
+		return "", fmt.Errorf("%.40q can be a total or an item; remove the row, or give it a category", label)
 	}
-	return ""
+	return "", nil
 }
 
 // fillFromFirstRow copies the empty fields of first_row_columns from the previous row of the same receipt.

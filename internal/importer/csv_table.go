@@ -157,6 +157,11 @@ func (t *table) readRow(names *columnNames) (isHeader bool, err error) {
 	if slices.ContainsFunc(t.row, t.containsRows) {
 		return false, fmt.Errorf("line %d: a quoted field contains whole rows; close its quote", t.line)
 	}
+	if delimiter, isUnsplit := t.findUnsplitDelimiter(); isUnsplit {
+		return false, fmt.Errorf("line %d is a whole row with the delimiter %q that the header's delimiter %q does not "+
+			"split; import the file as the till exported it, and join only files with one delimiter",
+			t.line, delimiter, t.reader.Comma)
+	}
 	for c, index := range &t.indexes {
 		if index >= len(t.row) {
 			t.fields[c] = ""
@@ -181,6 +186,24 @@ func (t *table) containsRows(field string) bool {
 	delimiterCount := len(t.header) - 1
 	return len(field) > delimiterCount && strings.Contains(field, "\n") &&
 		strings.Count(field, string(t.reader.Comma)) >= delimiterCount
+}
+
+// findUnsplitDelimiter detects a row of an export with another delimiter, and one that a spreadsheet has loaded into one
+// cell and saved in quotes. Either would pass for a note, whose punctuation precedes a space, or for another store's row.
+func (t *table) findUnsplitDelimiter() (rune, bool) {
+	if len(t.row) >= len(t.header) && slices.ContainsFunc(t.row[1:], isFilled) {
+		return 0, false
+	}
+	for _, delimiter := range delimiters {
+		count := 0
+		for _, field := range t.row {
+			count += strings.Count(field, string(delimiter)) - strings.Count(field, string(delimiter)+" ")
+		}
+		if count >= len(t.header)-1 {
+			return delimiter, true
+		}
+	}
+	return 0, false
 }
 
 func isFilled(field string) bool { return strings.TrimSpace(field) != "" }

@@ -49,6 +49,11 @@ func TestCSVTotals(t *testing.T) {
 		{"return with a coupon row", "", "H|A:" + returned + "A:milk,1,0.50,coupon|", "{0 0 750 1 0}", ""},
 		{"voided return line", "", "H|A:" + returned + "A:" + returned + "A:bread,1,8.00,return|", "{0 0 800 1 0}", ""},
 		{"exchange by sign", "returns: negative_quantity", "H|" + a + "A:bread,-1,-8.00,sale|", "{300 1 800 1 1}", ""},
+		{"row that a spreadsheet has quoted whole", "", "H|" + a + `"T1,1,2027-01-04 10:00,,""bread, white"",1,2.00,sale"|`,
+			"refused", `line 3 is a whole row`},
+		{"joined with another delimiter", "", "H|" + a + strings.ReplaceAll(tillHeader+expandRows("T"+b), ",", ";"),
+			"refused", `line 3 is a whole row`},
+		{"note with a list", "", "H|" + a + `"Lanes 1, 2, 3, 4, 5, 6, 7, 8, 9"|`, "{300 1 0 0 1}", ""},
 		{"both date orders", "", "H|1,1,13/01/2027 10:00,," + milk + "1,2,01/13/2027 10:00,," + milk,
 			"refused", "set date_order"},
 	} {
@@ -127,5 +132,20 @@ func TestSkippedAmountsOfOverlappingFilesCountOnce(t *testing.T) {
 	const expected = `map[receipts with no item:0 rows with Type "gift card":2500 rows with Type "tax":30]`
 	if actual := fmt.Sprint(result.report.SkippedCents); actual != expected {
 		t.Errorf("skipped_cents is %s, expected %s", actual, expected)
+	}
+}
+
+func TestItemNamedTotalIsNoTotalRow(t *testing.T) {
+	const mapping = "shopper_id: none\nreceipt_scope: store\nfirst_row_columns: [r, t]\ncategories: {Total 0%: milk}\n" +
+		"columns: {receipt: r, time: t, category: c, quantity: q, amount: a}"
+	for row, expected := range map[string]string{
+		",,Total Crunch,bread,1,2.00": "{500 2 0 0 1}", ",,,Total 0%,1,2.00": "{500 2 0 0 1}",
+		",,Total,,1,3.00": "{300 1 0 0 1}", ",,,Total,1,3.00": "{300 1 0 0 1}", "Total,,,milk,1,3.00": "{300 1 0 0 1}",
+		",,Total Crunch,,1,2.00": "{0 0 0 0 0}; can be a total or an item",
+	} {
+		result, err := readContent(t, mapping, "r,t,item,c,q,a\n1,2027-01-04 10:00,Skimmed,milk,1,3.00\n"+row+"\n")
+		totals, messages := runDryRun(t, result, err)
+		expected, message, _ := strings.Cut(expected, "; ")
+		checkOutcome(t, row, totals, messages, expected, message)
 	}
 }
