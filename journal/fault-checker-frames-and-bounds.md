@@ -49,3 +49,5 @@ The model allowed only 5, because it ended the remainder at a late request of 13
 | The same | Machines, seed 31 | 20 power losses, 4 pauses, 6 network outages | Passed |
 | 2560131 | Local, 131 to 140 | 3,031 | Passed |
 | 2560131 | Machines, seed 32 | 34 power losses, 8 pauses, 5 network outages | Passed |
+| d926e7b, with a new WAL end marker | Local, 141 to 145 | 1,516 | Passed |
+| d926e7b | Machines, seed 33 | 26 power losses | Passed |
