@@ -108,6 +108,31 @@ func TestRebalanceMovesLittle(t *testing.T) {
 	}
 }
 
+// The added node has taken replicas from every group, so most triples of nodes hold some shard.
+func TestRemovalRestoresTheGroupsThatHoldTheMost(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount int
+		maxMoved  float64
+	}{{7, 0.25}, {13, 0.16}} {
+		nodes, worst := buildNodes(test.nodeCount, test.nodeCount), 0.0
+		for seed := range uint64(3) {
+			grown := placeStores(buildStores(seed, 24000, 40), nodes[:test.nodeCount-1], 3)
+			Rebalance(grown, nodes, 3)
+			for index := range nodes {
+				shards := slices.Clone(grown)
+				worst = max(worst, measureRebalance(shards, slices.Delete(slices.Clone(nodes), index, index+1), 3))
+				if countGroups(shards) != test.nodeCount/3 {
+					t.Errorf("%+v: %d distinct replica sets, expected disjoint groups", test, countGroups(shards))
+				}
+			}
+		}
+		t.Logf("%+v: moved at most %.3f (minimum %.3f)", test, worst, 1/float64(test.nodeCount))
+		if worst > test.maxMoved {
+			t.Errorf("%+v: moved %.3f", test, worst)
+		}
+	}
+}
+
 func TestNewStoresMoveNothing(t *testing.T) {
 	nodes, stores := buildNodes(6, 3), buildStores(1, 600, 4)
 	before := placeStores(stores, nodes, 3)

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // Node is an aggregator that may hold replicas. Nodes with equal Zone can fail together.
@@ -72,7 +73,7 @@ func assignReplicas(shards []Shard, nodes []Node, replicationFactor int, isMovab
 }
 
 // formGroups partitions nodes into replica groups, so that a chain-wide query needs one node of each group. It
-// prefers groups that already hold a shard. It returns nil if the node count or the zones allow no partition.
+// prefers the groups that already hold the most. It returns nil if the node count or the zones allow no partition.
 func formGroups(shards []Shard, nodes []Node, groupSize int) [][]string {
 	if len(nodes)%groupSize != 0 {
 		return nil
@@ -95,7 +96,7 @@ func formGroups(shards []Shard, nodes []Node, groupSize int) [][]string {
 	lacksZones := func(group []string) bool { return countZones(group) < requiredZoneCount }
 
 	var groups [][]string
-	for _, shard := range shards {
+	for _, shard := range sortByReplicaSetWeight(shards) {
 		if len(shard.Replicas) == groupSize && len(subtract(shard.Replicas, free)) == 0 && !lacksZones(shard.Replicas) {
 			groups, free = append(groups, shard.Replicas), subtract(free, shard.Replicas)
 		}
@@ -112,4 +113,16 @@ func formGroups(shards []Shard, nodes []Node, groupSize int) [][]string {
 		return formGroups(nil, nodes, groupSize)
 	}
 	return nil
+}
+
+// sortByReplicaSetWeight returns shards in descending order of the weight of all shards with the same Replicas.
+func sortByReplicaSetWeight(shards []Shard) []Shard {
+	weights := map[string]float64{}
+	getKey := func(shard Shard) string { return strings.Join(shard.Replicas, " ") }
+	for _, shard := range shards {
+		weights[getKey(shard)] += shard.Weight
+	}
+	return slices.SortedStableFunc(slices.Values(shards), func(a, b Shard) int {
+		return cmp.Compare(weights[getKey(b)], weights[getKey(a)])
+	})
 }
