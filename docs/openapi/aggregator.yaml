@@ -258,7 +258,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Check that the node has recovered every store that it holds
+      summary: Check that the node has recovered every store that it holds, apart from shards that are moving to it
       security: []
       responses:
         "200": {description: It has., content: {text/plain: {}}}

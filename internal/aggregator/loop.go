@@ -68,7 +68,6 @@ func (n *Node) updateCore(update func()) {
 	update()
 	n.conflicts.Store(n.core.GetConflicts()) // Before the flush ends a barrier.
 	n.core.Flush()
-	n.isReady.Store(n.core.IsReady())
 	n.isServing.Store(n.core.IsServing())
 }
 

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -183,6 +184,31 @@ func TestMembershipChangesUnderLoad(t *testing.T) {
 	second.Kill()
 	requireNoError(t, p.sellBatch())
 	p.expectSales(client.Filter{}, p.salesCents.Load())
+}
+
+// A load balancer would otherwise drop every node that gains a shard, which can be all of them.
+func TestNodeThatReceivesShardsPassesReadiness(t *testing.T) {
+	p := startProcesses(t)
+	p.startAggregators("new-0")
+	p.runProcedure(func(o *Operator) error {
+		p.Aggregators[1].Kill() // The copy needs every next replica, so it cannot finish.
+		_, next, err := o.compileFile(p.ChainPath)
+		requireNoError(t, err)
+		next.Placement.Shards[0].Next = []string{p.Aggregators[1].ID, p.Aggregators[2].ID, "new-0"}
+		next.Placement.Number++
+		return o.publishCatalog(p.ctx, next)
+	})
+	endpoint := client.NewAggregator(p.Aggregators[3].HTTPAddress, p.AnalystToken)
+	defer endpoint.Close()
+	requireNoError(t, localcluster.WaitUntil(p.ctx, func() error {
+		var status struct{ Shards []struct{ Ready bool } }
+		err := endpoint.Call(p.ctx, http.MethodGet, "/v1/status", nil, &status)
+		if err != nil || len(status.Shards) != 1 || status.Shards[0].Ready {
+			return fmt.Errorf("status %+v, expected one shard that is not ready: %w", status, err)
+		}
+		return nil
+	}))
+	requireNoError(t, p.Aggregators[3].WaitUntilReady(p.ctx))
 }
 
 func TestChainEditAndGatewayReplacement(t *testing.T) {

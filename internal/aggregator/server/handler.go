@@ -32,7 +32,7 @@ type Node interface {
 	GetSnapshot(chain.ShardCode) *storage.ShardSnapshot
 	GetConflicts() *replica.Conflicts
 	ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error)
-	IsReady() bool
+	IsServing() bool
 	AwaitReadBarrier(ctx context.Context, placementNumber uint64, shards []chain.ShardCode) ([]chain.StoreCode, error)
 }
 
@@ -129,7 +129,7 @@ func servePreflight(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (h *handler) checkReady() error {
-	if !h.Node.IsReady() {
+	if !h.Node.IsServing() {
 		return fmt.Errorf("aggregator %s has not caught up with its peers; GET /v1/status lists its shards", h.Node.GetID())
 	}
 	return nil

@@ -108,7 +108,7 @@ func (f *fixture) startAggregators(remoteLink *link) {
 		})
 	}
 	for _, node := range f.nodes {
-		f.waitUntil(node.GetID()+" is ready", node.IsReady)
+		f.waitUntil(node.GetID()+" is ready", node.IsServing)
 	}
 }
 
