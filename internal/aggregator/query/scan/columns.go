@@ -12,7 +12,7 @@ import (
 
 // measure is an index into measureNames. Those below accumulatedMeasureCount are summed during the scan. Their
 // values, and that of measureOwnCellRate, are bit positions in querypb.Spec.
-type measure int
+type measure int8
 
 const (
 	measureSales measure = iota
@@ -59,7 +59,7 @@ func (m measure) describesFolding() bool {
 }
 
 // statistic is an index into statisticSuffixes. Those before statisticChange are the sum over one side.
-type statistic int
+type statistic int8
 
 const (
 	statisticValue statistic = iota
@@ -79,8 +79,8 @@ var statisticSuffixes = []string{
 	"_change", "_change_bp", "_total_change", "_total_change_bp", "_share_bp",
 }
 
-// bound is an index into boundSuffixes, and into an interval.
-type bound int
+// bound is an index into boundSuffixes.
+type bound int8
 
 const (
 	boundNone bound = iota
@@ -205,6 +205,7 @@ func resolveColumns(query *model.Query, spec *querypb.Spec, output *Presentation
 	if len(query.Columns) > 0 && (len(query.Measures) > 0 || query.Bounds) {
 		return newInvalidError("columns lists all of the result's columns; remove measures and bounds")
 	}
+	output.columns = make([]outputColumn, 0, min(len(query.Columns), len(getColumnsByName())))
 	for _, name := range query.Columns {
 		column, err := resolveColumn("columns", name, spec)
 		if err != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/sums"
-	"github.com/storesum/storesum/internal/cell"
 )
 
 // ratioPrecision is the factor by which ratios are finer than their columns, so that rounding affects neither their
@@ -17,273 +16,190 @@ const ratioPrecision = 10_000
 // it, the days on which the category happens to reach the privacy threshold outweigh any real movement.
 const minOwnCellPercent = 80
 
-// roundValue turns a result of evaluate into the value of a column.
-func (c outputColumn) roundValue(value int64) int64 {
+// isRounded reports whether the results of evaluateColumn are ratioPrecision times the column's values.
+func (c outputColumn) isRounded() bool {
 	isRatio := c.measure == measureAverageBasket || c.measure == measureReturnRate || c.measure == measureOwnCellRate
-	if !isRatio || c.statistic == statisticRelativeChange || c.statistic == statisticRelativeTotalChange {
-		return value
-	}
-	return divideValues(value, ratioPrecision, 1)
-}
-
-// rowSums holds what the columns of one row, or of the total, are computed from.
-type rowSums struct {
-	table *Table
-	// own sums the cells inside the row, and hidden those that may be partly inside. Each has groupWidth accumulators.
-	own, hidden []int64
-	pairCounts  []int64
-	hasFootfall bool
-	// isCategory is set if the sums are those of one category.
-	isCategory bool
-	// total is nil in the total.
-	total *rowSums
-	// sides holds those results of computeSide whose bit is set in knownSides. Most columns share their operands.
-	sides      [measureComparedCount][sideCount]interval
-	knownSides [measureComparedCount]uint16
-}
-
-// newTotalSums returns the total of t, given the sum of all of its records.
-func newTotalSums(t *Table, sum []int64) *rowSums {
-	p := t.plan
-	total := &rowSums{
-		table: t, own: make([]int64, p.groupWidth), hidden: slices.Clone(t.getUnallocated()),
-		pairCounts: sum[p.pairCountsOffset:], hasFootfall: !p.hasProductFilter || p.isSingleCategory,
-		isCategory: p.isSingleCategory,
-	}
-	addVector(total.hidden, t.getUndated())
-	for group := range p.productGroups {
-		addVector(total.own, sum[group*p.groupWidth:][:p.groupWidth])
-	}
-	if p.isSingleCategory {
-		p.subtractExcludedSales(total.hidden, total.own)
-	}
-	return total
-}
-
-func (r *rowSums) loadRow(source *row) {
-	p, record := r.table.plan, r.table.resolveAddress(source.address)
-	group := &p.productGroups[source.groups[axisProduct]]
-	clear(r.knownSides[:])
-	r.own, r.pairCounts = record[int(source.groups[axisProduct])*p.groupWidth:], record[p.pairCountsOffset:]
-	r.hasFootfall, r.isCategory = !group.isFolded, p.hasCategoryRows && !group.isFolded
-	if !p.Spec.HasBounds || group.isFolded {
-		clear(r.hidden)
-		return
-	}
-	copy(r.hidden, record[p.getHiddenOffset(0):])
-	for _, hiddenGroup := range group.hiddenGroups {
-		addVector(r.hidden, record[p.getHiddenOffset(hiddenGroup):][:p.groupWidth])
-	}
-	p.subtractExcludedSales(r.hidden, r.own)
-}
-
-func isZero(values []int64) bool {
-	for _, value := range values {
-		if value != 0 {
-			return false
-		}
-	}
-	return true
-}
-
-// sumMeasure returns an accumulated measure of one side, whether or not the row has cells on it.
-func (r *rowSums) sumMeasure(m measure, s side) interval {
-	p := r.table.plan
-	if m == measureFootfall && r.total == nil && p.needsStoreFootfall {
-		footfall := r.table.getStoreFootfall(s)
-		return newInterval(footfall[0], footfall[1])
-	}
-	if p.positions[m] < 0 || m == measureFootfall && !r.hasFootfall {
-		return nullInterval
-	}
-	own, hidden := r.own[p.sideOffsets[s]:], r.hidden[p.sideOffsets[s]:]
-	switch value := own[p.positions[m]]; {
-	case m.describesFolding():
-		return newInterval(value, 0)
-	case m == measureFootfall && p.hasCategoryRows && hidden[p.positions[measureSales]] != 0:
-		return interval{value, value, model.Null} // A folded cell does not count its baskets.
-	default:
-		return newInterval(value, hidden[p.positions[m]])
-	}
-}
-
-// getPairCount returns a measure of sums.Reader.CountPairs for an index into pairOffsets.
-func (r *rowSums) getPairCount(offsetIndex int, count cell.Measure) int64 {
-	return r.pairCounts[offsetIndex*r.table.plan.pairCountWidth+count]
+	return isRatio && c.statistic != statisticRelativeChange && c.statistic != statisticRelativeTotalChange
 }
 
 // countStoreDays returns the divisor of measureOwnCellRate for a statistic before statisticChange.
-func (r *rowSums) countStoreDays(stat statistic, comparison int) int64 {
+func (p *Plan) countStoreDays(r *rowSums, stat statistic, comparison int) int64 {
 	switch stat {
 	case statisticValue:
-		return r.getPairCount(len(r.table.plan.offsets), sums.LaterDays)
+		return p.getPairCount(r, len(p.offsets), sums.LaterDays)
 	case statisticCurrentTotal:
-		return r.getPairCount(comparison, sums.LaterDays)
+		return p.getPairCount(r, comparison, sums.LaterDays)
 	case statisticPreviousTotal:
-		return r.getPairCount(comparison, sums.EarlierDays)
+		return p.getPairCount(r, comparison, sums.EarlierDays)
 	}
-	return r.getPairCount(comparison, sums.PairedDays)
+	return p.getPairCount(r, comparison, sums.PairedDays)
 }
 
 // hasEnoughOwnCells reports whether folding leaves enough of a category's side to compute a change or a share from it.
-func (r *rowSums) hasEnoughOwnCells(stat statistic, comparison int) bool {
-	p, s := r.table.plan, getSide(stat, comparison)
-	if !r.isCategory || !p.needsMeasure(measureOwnCellRate) || !p.needsSide(s) {
-		return true
-	}
-	offset := p.sideOffsets[s]
-	return r.hidden[offset+p.positions[measureSales]] == 0 ||
-		100*r.own[offset+p.positions[measureOwnCells]] >= minOwnCellPercent*r.countStoreDays(stat, comparison)
+func (p *Plan) hasEnoughOwnCells(r *rowSums, stat statistic, comparison int) bool {
+	offset := p.sideOffsets[getSide(stat, comparison)]
+	return !r.isCategory || offset < 0 || r.hidden[offset+p.positions[measureSales]] == 0 ||
+		100*r.own[offset+p.positions[measureOwnCells]] >= minOwnCellPercent*p.countStoreDays(r, stat, comparison)
 }
 
-// hasEarlierRange reports whether any selected store has anything in the range that the query is compared with. If none
-// has, the only known days are those of shut and unopened stores, and their 0 would pass for that of the whole
-// selection. r must be the total.
-func (r *rowSums) hasEarlierRange(comparison int) bool {
-	p := r.table.plan
-	offset := p.sideOffsets[getSide(statisticPreviousTotal, comparison)]
-	return r.getPairCount(comparison, sums.PairedHours) > 0 ||
-		!isZero(r.own[offset:][:p.amountWidth]) || !isZero(r.hidden[offset:][:p.amountWidth])
-}
-
-// evaluateSide returns a measure for a statistic before statisticChange.
-func (r *rowSums) evaluateSide(m measure, stat statistic, comparison int) interval {
+// evaluateSide returns each row's measure for a statistic before statisticChange.
+func (b *rowBlock) evaluateSide(m measure, stat statistic, comparison int) []interval {
 	s := getSide(stat, comparison)
-	if r.knownSides[m]>>s&1 == 0 {
-		r.sides[m][s] = r.computeSide(m, stat, comparison)
-		r.knownSides[m] |= 1 << s
+	results := b.sides[m][s][:len(b.rows)]
+	if b.knownSides[m]>>s&1 != 0 {
+		return results
 	}
-	return r.sides[m][s]
-}
-
-func (r *rowSums) computeSide(m measure, stat statistic, comparison int) interval {
-	p, s := r.table.plan, getSide(stat, comparison)
-	if !p.needsSide(s) {
-		return nullInterval
-	}
-	var result interval
-	switch m {
-	case measureNet:
-		result = r.sumMeasure(measureSales, s).subtract(r.sumMeasure(measureRefundCents, s))
-	case measureAverageBasket:
-		result = r.sumMeasure(measureSales, s).divide(r.sumMeasure(measureFootfall, s), ratioPrecision)
-	case measureReturnRate:
-		result = r.sumMeasure(measureRefundCents, s).divide(r.sumMeasure(measureSales, s), basisPoints*ratioPrecision)
-	case measureOwnCellRate:
-		if !r.isCategory || !p.needsMeasure(m) {
-			return nullInterval
+	b.knownSides[m] |= 1 << s
+	getOperand := func(operand measure) []interval { return b.evaluateSide(operand, stat, comparison) }
+	switch {
+	case !b.needsSide(s):
+		fillIntervals(results, nullInterval)
+	case m == measureNet:
+		subtractIntervals(results, getOperand(measureSales), getOperand(measureRefundCents))
+	case m == measureAverageBasket:
+		divideIntervals(results, getOperand(measureSales), getOperand(measureFootfall), ratioPrecision)
+	case m == measureReturnRate:
+		divideIntervals(results, getOperand(measureRefundCents), getOperand(measureSales), basisPoints*ratioPrecision)
+	case m == measureOwnCellRate:
+		for index := range results {
+			results[index] = nullInterval
+			if r := &b.rows[index]; r.isCategory && b.needsMeasure(m) && b.positions[measureOwnCells] >= 0 {
+				ownCount, dayCount := r.own[b.sideOffsets[s]+b.positions[measureOwnCells]], b.countStoreDays(r, stat, comparison)
+				results[index] = newInterval(divideValues(ownCount, dayCount, basisPoints*ratioPrecision), 0)
+			}
 		}
-		storeDays := newInterval(r.countStoreDays(stat, comparison), 0)
-		return r.sumMeasure(measureOwnCells, s).divide(storeDays, basisPoints*ratioPrecision)
 	default:
-		result = r.sumMeasure(m, s)
-	}
-	if !isZero(r.own[p.sideOffsets[s]:][:p.amountWidth]) || s == sideAll && (r.total == nil || m.describesFolding()) {
-		return result
-	}
-	// A side without cells is 0 only if the store-hours behind it have arrived in full, and nothing in them is folded.
-	var hourCount, openCount int64
-	if len(p.offsets) > 0 {
-		hourCount, openCount = r.getPairCount(comparison, sums.KnownHours), r.getPairCount(comparison, sums.OpenHours)
-		if stat == statisticCurrent || stat == statisticPrevious {
-			hourCount = r.getPairCount(comparison, sums.PairedHours)
+		b.sumMeasure(results, m, s)
+		for index, state := range b.getStates(stat, comparison) {
+			switch {
+			case state == sideKnown, state != sideUnknown && m.describesFolding():
+			case state == sideFolded:
+				results[index].value = model.Null
+			default:
+				results[index] = nullInterval
+			}
 		}
 	}
-	switch isFolded := !isZero(r.hidden[p.sideOffsets[s]:][:p.sideWidth]); {
-	case s != sideAll && hourCount == 0, stat == statisticPreviousTotal && !cmp.Or(r.total, r).hasEarlierRange(comparison):
-		return nullInterval
-	case m.describesFolding():
-	case isFolded:
-		result[boundNone] = model.Null
-	case hourCount == 0 || openCount > 0:
-		return nullInterval
-	}
-	return result
+	return results
 }
 
-// evaluateColumn returns every bound of a column.
-func (r *rowSums) evaluateColumn(c outputColumn) interval {
+// sumMeasure sets results to an accumulated measure of one side, whether or not the rows have cells on it.
+func (b *rowBlock) sumMeasure(results []interval, m measure, s side) {
+	position, salesPosition := b.sideOffsets[s]+b.positions[m], b.sideOffsets[s]+b.positions[measureSales]
+	switch rows := b.rows[:len(results)]; {
+	case m == measureFootfall && b.total == nil && b.needsStoreFootfall:
+		footfall := b.table.getStoreFootfall(s)
+		results[0] = newInterval(footfall[0], footfall[1])
+	case b.positions[m] < 0:
+		fillIntervals(results, nullInterval)
+	case m.describesFolding():
+		for index := range rows {
+			results[index] = newInterval(rows[index].own[position], 0)
+		}
+	default:
+		for index := range rows {
+			results[index] = newInterval(rows[index].own[position], rows[index].hidden[position])
+		}
+		for index := 0; index < len(rows) && m == measureFootfall; index++ {
+			if value := results[index].value; !rows[index].hasFootfall {
+				results[index] = nullInterval
+			} else if b.hasCategoryRows && rows[index].hidden[salesPosition] != 0 {
+				results[index] = interval{value, value, model.Null} // A folded cell does not count its baskets.
+			}
+		}
+	}
+}
+
+// evaluateColumn returns every bound of a column for each row. The next call may overwrite the result.
+func (b *rowBlock) evaluateColumn(c outputColumn) []interval {
+	results := b.column[:len(b.rows)]
 	if c.measure == measureComparedCount {
-		return newInterval(r.getPairCount(c.comparison, sums.PairedHours), 0)
+		for index := range results {
+			results[index] = newInterval(b.getPairCount(&b.rows[index], c.comparison, sums.PairedHours), 0)
+		}
+		return results
 	}
 	current, previous := c.statistic.getOperands()
-	result := r.evaluateSide(c.measure, current, c.comparison)
-	// operand holds the side that the current one is compared with, or is a share of.
-	operand := r
+	values, total := b.evaluateSide(c.measure, current, c.comparison), cmp.Or(b.total, b)
 	switch c.statistic {
 	case statisticShare:
-		operand = cmp.Or(r.total, r)
-		result = result.divide(operand.evaluateSide(c.measure, statisticValue, 0), basisPoints)
+		fillIntervals(results, total.evaluateSide(c.measure, statisticValue, 0)[0])
+		divideIntervals(results, values, results, basisPoints)
 	case statisticChange, statisticTotalChange:
-		result = result.subtract(r.evaluateSide(c.measure, previous, c.comparison))
+		subtractIntervals(results, values, b.evaluateSide(c.measure, previous, c.comparison))
 	case statisticRelativeChange, statisticRelativeTotalChange:
-		result = result.divide(r.evaluateSide(c.measure, previous, c.comparison), basisPoints)
-		result = result.subtract(newInterval(basisPoints, 0))
+		for index, base := range b.evaluateSide(c.measure, previous, c.comparison) {
+			results[index] = values[index].divide(base, basisPoints).subtract(newInterval(basisPoints, 0))
+		}
 	default:
-		return result
+		return values
 	}
-	if operand.isCategory && !c.measure.describesFolding() &&
-		(!r.hasEnoughOwnCells(current, c.comparison) || !operand.hasEnoughOwnCells(previous, c.comparison)) {
-		result[boundNone] = model.Null
+	if !b.hasCategoryRows || c.measure.describesFolding() || !b.needsMeasure(measureOwnCellRate) {
+		return results
 	}
-	return result
+	for index := range results {
+		// operand holds the side that the current one is compared with, or is a share of.
+		r, operand := &b.rows[index], &b.rows[index]
+		if c.statistic == statisticShare {
+			operand = &total.rows[0]
+		}
+		if operand.isCategory &&
+			(!b.hasEnoughOwnCells(r, current, c.comparison) || !b.hasEnoughOwnCells(operand, previous, c.comparison)) {
+			results[index].value = model.Null
+		}
+	}
+	return results
 }
 
-// describeColumn returns a column of the result without its values. r must be the total.
-func (r *rowSums) describeColumn(c outputColumn) model.MeasureColumn {
-	p, total := r.table.plan, r.evaluateColumn(c)
-	column := model.MeasureColumn{Name: c.getName(), Total: c.roundValue(total[c.bound]), Unallocated: model.Null}
+// describeColumn returns a column of the result without its values. b must be the total.
+func (b *rowBlock) describeColumn(c outputColumn) model.MeasureColumn {
+	total := b.evaluateColumn(c)[0]
+	column := model.MeasureColumn{Name: c.getName(), Total: total.getBound(c.bound), Unallocated: model.Null}
+	if c.isRounded() {
+		column.Total = divideValues(column.Total, ratioPrecision, 1)
+	}
 	if total == nullInterval || c.bound != boundNone || c.statistic >= statisticChange {
 		return column
 	}
-	unallocated := r.table.getUnallocated()[p.sideOffsets[getSide(c.statistic, c.comparison)]:]
+	unallocated := b.table.getUnallocated()[b.sideOffsets[getSide(c.statistic, c.comparison)]:]
 	if c.measure == measureNet {
-		column.Unallocated = unallocated[p.positions[measureSales]] - unallocated[p.positions[measureRefundCents]]
+		column.Unallocated = unallocated[b.positions[measureSales]] - unallocated[b.positions[measureRefundCents]]
 	} else if c.measure < measureFootfall || c.measure == measureFoldedSales {
-		column.Unallocated = unallocated[p.positions[c.measure]]
+		column.Unallocated = unallocated[b.positions[c.measure]]
 	}
 	return column
 }
 
-// computeColumns returns each column's unrounded value for each of rows. r must be the total.
-func (r *rowSums) computeColumns(columns []outputColumn, rows []row) [][]int64 {
-	p, values := r.table.plan, make([][]int64, len(columns))
-	storage := make([]int64, len(columns)*len(rows))
-	// derived lists the statistics to evaluate, each with the values of its requested bounds.
-	type derivedColumn struct {
-		outputColumn
-		values [len(interval{})][]int64
+// computeColumns sets values to the unrounded value of each of rows, column after column. b must be the total.
+func (b *rowBlock) computeColumns(values []int64, columns []outputColumn, rows []row) {
+	// Unless a comparison or a folded cell can list a row, every row has cells, so its value is an accumulator.
+	needsEvaluation := func(c outputColumn) bool {
+		return len(b.offsets) > 0 || b.Spec.HasFoldedRows || c != outputColumn{measure: c.measure} ||
+			c.measure >= accumulatedMeasureCount || b.positions[c.measure] < 0
 	}
-	derived := make([]derivedColumn, 0, len(columns))
-	for index, c := range columns {
-		values[index] = slices.Clip(storage[index*len(rows):][:len(rows)])
-		// Unless a comparison or a folded cell can list a row, every row has cells, so its value is an accumulator.
-		isAccumulator := len(p.offsets) == 0 && !p.Spec.HasFoldedRows && c == outputColumn{measure: c.measure} &&
-			c.measure < accumulatedMeasureCount && p.positions[c.measure] >= 0
-		if isAccumulator {
-			r.table.copyAccumulators(values[index], c.measure, rows)
-			continue
+	block, needsBlock := newRowBlock(b.table, b), slices.ContainsFunc(columns, needsEvaluation)
+	defer block.release()
+	for start := 0; start < len(rows); start += maxBlockRows {
+		blockRows := rows[start:min(start+maxBlockRows, len(rows))]
+		if needsBlock {
+			block.loadRows(blockRows)
 		}
-		// The bounds of one statistic are usually adjacent.
-		c.bound = boundNone
-		if len(derived) == 0 || derived[len(derived)-1].outputColumn != c {
-			derived = append(derived, derivedColumn{outputColumn: c})
-		}
-		derived[len(derived)-1].values[columns[index].bound] = values[index]
-	}
-	sums := rowSums{table: r.table, hidden: make([]int64, p.groupWidth), total: r}
-	for rowIndex := 0; rowIndex < len(rows) && len(derived) > 0; rowIndex++ {
-		sums.loadRow(&rows[rowIndex])
-		for index := range derived {
-			result := sums.evaluateColumn(derived[index].outputColumn)
-			for b := range result {
-				if target := derived[index].values[b]; target != nil {
-					target[rowIndex] = result[b]
-				}
+		var results []interval
+		var evaluated outputColumn // The bounds of one statistic are usually adjacent.
+		for index, c := range columns {
+			target := values[index*len(rows)+start:][:len(blockRows)]
+			if !needsEvaluation(c) {
+				b.table.copyAccumulators(target, c.measure, blockRows)
+				continue
+			}
+			if evaluated.bound = c.bound; results == nil || evaluated != c {
+				results, evaluated = block.evaluateColumn(c), c
+			}
+			for position, result := range results[:len(target)] {
+				target[position] = result.getBound(c.bound)
 			}
 		}
 	}
-	return values
 }
 
 func (t *Table) copyAccumulators(values []int64, m measure, rows []row) {

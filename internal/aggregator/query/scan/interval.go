@@ -6,9 +6,9 @@ import (
 	"github.com/storesum/storesum/client/model"
 )
 
-// interval holds, by bound, a value computed from the cells inside a row, and the least and the greatest value that the
-// row could have if no cell were folded. Each is model.Null if it is unknown.
-type interval [3]int64
+// interval holds a value computed from the cells inside a row, and the least and the greatest value that the row could
+// have if no cell were folded. Each is model.Null if it is unknown. The compiler would keep no array in registers.
+type interval struct{ value, low, high int64 }
 
 var nullInterval = interval{model.Null, model.Null, model.Null}
 
@@ -20,7 +20,15 @@ func newInterval(value, hidden int64) interval {
 	return interval{value, value + min(0, hidden), value + max(0, hidden)}
 }
 
-func (a interval) isExact() bool { return a[boundLow] == a[boundNone] && a[boundHigh] == a[boundNone] }
+func (a interval) getBound(b bound) int64 {
+	switch b {
+	case boundLow:
+		return a.low
+	case boundHigh:
+		return a.high
+	}
+	return a.value
+}
 
 func subtractValues(a, b int64) int64 {
 	if a == model.Null || b == model.Null {
@@ -30,42 +38,53 @@ func subtractValues(a, b int64) int64 {
 }
 
 func (a interval) subtract(b interval) interval {
-	return interval{
-		subtractValues(a[boundNone], b[boundNone]),
-		subtractValues(a[boundLow], b[boundHigh]),
-		subtractValues(a[boundHigh], b[boundLow]),
-	}
+	return interval{subtractValues(a.value, b.value), subtractValues(a.low, b.high), subtractValues(a.high, b.low)}
 }
 
 // divideValues returns scale*a/b, rounded to the nearest integer. It is null unless b is positive and the result fits.
 func divideValues(a, b, scale int64) int64 {
-	if a == model.Null || b <= 0 {
+	// Adding the greatest float64 below 0.5 and truncating equals math.Round, without its branches.
+	const belowHalf = 0.5 - 0x1p-54
+	quotient := float64(a) * float64(scale) / float64(b)
+	if a == model.Null || b <= 0 || math.Abs(quotient) >= 1<<61 {
 		return model.Null
 	}
-	quotient := math.Round(float64(a) * float64(scale) / float64(b))
-	if math.Abs(quotient) >= 1<<61 {
-		return model.Null
-	}
-	return int64(quotient)
+	return int64(quotient + math.Copysign(belowHalf, quotient))
 }
 
 // divide returns scale*a/b. A quotient has no bounds if b may be negative.
 func (a interval) divide(b interval, scale int64) interval {
-	quotient := interval{divideValues(a[boundNone], b[boundNone], scale), model.Null, model.Null}
-	if b[boundLow] < 0 {
-		return quotient
+	value := divideValues(a.value, b.value, scale)
+	if b.low < 0 {
+		return interval{value, model.Null, model.Null}
 	}
-	if a.isExact() && b.isExact() {
-		return interval{quotient[boundNone], quotient[boundNone], quotient[boundNone]}
+	if a.low == a.value && a.high == a.value && b.low == b.value && b.high == b.value {
+		return interval{value, value, value}
 	}
-	lowDivisor, highDivisor := b[boundHigh], b[boundLow]
-	if a[boundLow] < 0 {
-		lowDivisor = b[boundLow]
+	lowDivisor, highDivisor := b.high, b.low
+	if a.low < 0 {
+		lowDivisor = b.low
 	}
-	if a[boundHigh] < 0 {
-		highDivisor = b[boundHigh]
+	if a.high < 0 {
+		highDivisor = b.high
 	}
-	quotient[boundLow] = divideValues(a[boundLow], lowDivisor, scale)
-	quotient[boundHigh] = divideValues(a[boundHigh], highDivisor, scale)
-	return quotient
+	return interval{value, divideValues(a.low, lowDivisor, scale), divideValues(a.high, highDivisor, scale)}
+}
+
+func fillIntervals(results []interval, value interval) {
+	for index := range results {
+		results[index] = value
+	}
+}
+
+func subtractIntervals(results, a, b []interval) {
+	for index := range results {
+		results[index] = a[index].subtract(b[index])
+	}
+}
+
+func divideIntervals(results, a, b []interval, scale int64) {
+	for index := range results {
+		results[index] = a[index].divide(b[index], scale)
+	}
 }

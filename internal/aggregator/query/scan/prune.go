@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"cmp"
+
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
@@ -30,18 +32,16 @@ func (t *Table) PruneRecords() {
 		return
 	}
 	buckets := t.sortBuckets()
-	rows, total, release := listRows(t, buckets)
-	defer release()
-	if len(rows) <= int(top.Limit) || len(rows) > maxListedRows {
+	list := listRows(t, buckets)
+	defer list.release()
+	if len(list.rows) <= int(top.Limit) || len(list.rows) > maxListedRows {
 		return
 	}
-	orderBy := []outputColumn{getColumnsByName()[top.Column]}
-	column := total.computeColumns(orderBy, rows)[0]
-	kept := sortByValues(rows, column, top.Descending, int(top.Limit))
-	lastValue := total.computeColumns(orderBy, kept[len(kept)-1:])[0][0]
-	for index, value := range column {
-		if value == lastValue {
-			kept = append(kept, rows[index])
+	values := list.computeOrderValues(getColumnsByName()[top.Column])
+	lastKey, kept := sortByValues(values, top.Descending, int(top.Limit), cmp.Compare)[top.Limit-1].key, list.rows[:0]
+	for index, value := range values {
+		if getSortKey(value, top.Descending) <= lastKey {
+			kept = append(kept, list.rows[index])
 		}
 	}
 	// Detaching the kept records leaves exactly the others to sum.

@@ -30,10 +30,26 @@ type row struct {
 	address recordAddress
 }
 
-// maxPooledRows keeps the buffers of large results out of rowPool.
+// maxPooledRows keeps the buffers of large results out of rowListPool.
 const maxPooledRows = 1 << 16
 
-var rowPool = sync.Pool{New: func() any { return new([]row) }}
+// rowList holds the rows of a table that have a non-zero accumulator, and its total.
+type rowList struct {
+	rows  []row
+	total *rowBlock
+	// own sums the product groups, and pairCounts the pair counts, of all records.
+	own, pairCounts []int64
+	orderValues     []int64
+}
+
+var rowListPool = sync.Pool{New: func() any { return new(rowList) }}
+
+func (l *rowList) release() {
+	l.total.release()
+	if l.total = nil; cap(l.rows) <= maxPooledRows {
+		rowListPool.Put(l)
+	}
+}
 
 func newTooManyRowsError(format string, arguments ...any) error {
 	const advice = "; shorten the range, add a filter or remove a group_by dimension"
@@ -43,8 +59,9 @@ func newTooManyRowsError(format string, arguments ...any) error {
 // BuildResult turns t into ordered columns. It sets neither versions nor coverage.
 func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 	l, buckets := t.plan.layout, t.sortBuckets()
-	rows, total, release := listRows(t, buckets)
-	defer release()
+	list := listRows(t, buckets)
+	defer list.release()
+	rows := list.rows
 	if len(rows) > maxListedRows {
 		return nil, newTooManyRowsError("the result has more than %d rows before its limit", maxListedRows)
 	}
@@ -56,20 +73,27 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 	for index, name := range output.dimensionNames {
 		coders[index] = t.plan.buildCoder(name, buckets)
 	}
-	rows = sortByDimensions(rows, coders)
-	if output.orderBy != nil {
-		values := total.computeColumns([]outputColumn{*output.orderBy}, rows)[0]
-		rows = sortByValues(rows, values, output.isDescending, end)
-	}
-	rows = rows[start:end]
-	result := &model.Result{ChainRevision: l.Catalog.Revision, Directory: l.Directory, RowCount: len(rows)}
-	result.Measures = slices.Grow(result.Measures, len(output.columns))
-	for index, values := range total.computeColumns(output.columns, rows) {
-		result.Measures = append(result.Measures, total.describeColumn(output.columns[index]))
-		result.Measures[index].Values = values
-		for position := 0; position < len(values) && output.columns[index].measure > measureNet; position++ {
-			values[position] = output.columns[index].roundValue(values[position])
+	if output.orderBy == nil {
+		rows = sortByDimensions(rows, coders)[start:end]
+	} else {
+		compareTies := func(a, b int) int { return compareRows(&list.rows[a], &list.rows[b], coders) }
+		entries := sortByValues(list.computeOrderValues(*output.orderBy), output.isDescending, end, compareTies)
+		rows = make([]row, 0, end-start)
+		for _, entry := range entries[start:] {
+			rows = append(rows, list.rows[entry.position])
 		}
+	}
+	result := &model.Result{ChainRevision: l.Catalog.Revision, Directory: l.Directory, RowCount: len(rows)}
+	values := make([]int64, len(output.columns)*len(rows))
+	list.total.computeColumns(values, output.columns, rows)
+	result.Measures = slices.Grow(result.Measures, len(output.columns))
+	for index, c := range output.columns {
+		column := list.total.describeColumn(c)
+		column.Values = slices.Clip(values[index*len(rows):][:len(rows)])
+		for position := 0; position < len(rows) && c.isRounded(); position++ {
+			column.Values[position] = divideValues(column.Values[position], ratioPrecision, 1)
+		}
+		result.Measures = append(result.Measures, column)
 	}
 	output.withholdReturnChanges(result)
 	for index, coder := range coders {
@@ -83,52 +107,52 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 	return result, nil
 }
 
-// listRows returns the rows that have a non-zero accumulator, and the total of t. release recycles rows.
-// It stops early, with an incomplete total, once it has more than maxListedRows.
-func listRows(t *Table, buckets []*timeBucket) (rows []row, total *rowSums, release func()) {
-	p := t.plan
+// listRows stops early, with an incomplete total, once it has more than maxListedRows.
+func listRows(t *Table, buckets []*timeBucket) *rowList {
+	p, l := t.plan, rowListPool.Get().(*rowList)
 	var accumulatorCount int
 	for _, page := range t.pages {
 		accumulatorCount += len(page)
 	}
-	buffer := rowPool.Get().(*[]row)
-	rows = slices.Grow((*buffer)[:0], min(accumulatorCount/max(1, p.recordSize)*len(p.productGroups), MaxRows))
-	sum := make([]int64, p.recordSize)
-	addVector(sum, t.getPrunedRecord())
+	l.own = append(l.own[:0], make([]int64, p.groupWidth)...)
+	l.pairCounts = append(l.pairCounts[:0], make([]int64, p.recordSize-p.pairCountsOffset)...)
+	if pruned := t.getPrunedRecord(); len(pruned) > 0 {
+		l.addRecord(pruned, p, row{}) // The next statement drops its rows.
+	}
+	l.rows = slices.Grow(l.rows[:0], min(accumulatorCount/max(1, p.recordSize)*len(p.productGroups), MaxRows))
 	for timeGroup, bucket := range buckets {
 		for storeGroup, address := range bucket.records {
-			if address != 0 && len(rows) <= maxListedRows {
-				template := row{[axisCount]uint32{uint32(timeGroup), uint32(storeGroup)}, address}
-				rows = appendRecordRows(rows, sum, t.resolveAddress(address), p, template)
+			if address != 0 && len(l.rows) <= maxListedRows {
+				l.addRecord(t.resolveAddress(address), p, row{[axisCount]uint32{uint32(timeGroup), uint32(storeGroup)}, address})
 			}
 		}
 	}
-	*buffer = rows
-	return rows, newTotalSums(t, sum), func() {
-		if cap(*buffer) <= maxPooledRows {
-			rowPool.Put(buffer)
-		}
-	}
+	l.total = newTotalBlock(t, l.own, l.pairCounts)
+	return l
 }
 
-// appendRecordRows adds record to sum, and appends a copy of template for each of its product groups that is not zero.
-func appendRecordRows(rows []row, sum, record []int64, p *Plan, template row) []row {
-	width, position := p.groupWidth, 0
-	sum = sum[:len(record)]
-	listsFoldedRows := p.Spec.HasFoldedRows && p.Spec.HasBounds
+// addRecord adds record to the total, and appends a copy of template for each of its product groups that is not zero.
+func (l *rowList) addRecord(record []int64, p *Plan, template row) {
+	own, listsFoldedRows := l.own, p.Spec.HasFoldedRows && p.Spec.HasBounds
 	for productGroup := range p.productGroups {
 		var nonZeroBits int64
-		for end := position + width; position < end; position++ {
-			sum[position] += record[position]
-			nonZeroBits |= record[position]
+		for index, value := range record[productGroup*len(own):][:len(own)] {
+			own[index] += value
+			nonZeroBits |= value
 		}
 		if nonZeroBits != 0 || listsFoldedRows && p.hasHiddenCells(record, &p.productGroups[productGroup]) {
-			rows = append(rows, template)
-			rows[len(rows)-1].groups[axisProduct] = uint32(productGroup)
+			l.rows = append(l.rows, template)
+			l.rows[len(l.rows)-1].groups[axisProduct] = uint32(productGroup)
 		}
 	}
-	addVector(sum[position:], record[position:])
-	return rows
+	addVector(l.pairCounts, record[p.pairCountsOffset:])
+}
+
+// computeOrderValues returns each row's unrounded value of a column. It is valid until release.
+func (l *rowList) computeOrderValues(c outputColumn) []int64 {
+	l.orderValues = slices.Grow(l.orderValues[:0], len(l.rows))[:len(l.rows)]
+	l.total.computeColumns(l.orderValues, []outputColumn{c}, l.rows)
+	return l.orderValues
 }
 
 // hasHiddenCells reports whether a record has folded cells of the range that may belong to group.
@@ -143,6 +167,10 @@ func sortByDimensions(rows []row, coders []dimensionCoder) []row {
 	var buffer []row
 	for index := len(coders) - 1; index >= 0 && !isSortedByDimensions(rows, coders); index-- {
 		coder, nullIndex := &coders[index], uint32(len(coders[index].labels))
+		if len(coder.labels) > 16*len(rows) { // Counting would cost more than comparing.
+			slices.SortFunc(rows, func(a, b row) int { return compareRows(&a, &b, coders) })
+			break
+		}
 		starts := make([]uint32, nullIndex+2)
 		for position := range rows {
 			starts[min(coder.getCode(&rows[position]), nullIndex)+1]++
@@ -163,49 +191,60 @@ func sortByDimensions(rows []row, coders []dimensionCoder) []row {
 	return rows
 }
 
+func compareRows(a, b *row, coders []dimensionCoder) int {
+	for index := range coders {
+		if order := cmp.Compare(coders[index].getCode(a), coders[index].getCode(b)); order != 0 {
+			return order
+		}
+	}
+	return 0
+}
+
 func isSortedByDimensions(rows []row, coders []dimensionCoder) bool {
 	for position := 1; position < len(rows); position++ {
-		for index := range coders {
-			previous, current := coders[index].getCode(&rows[position-1]), coders[index].getCode(&rows[position])
-			if previous > current {
-				return false
-			}
-			if previous < current {
-				break
-			}
+		if compareRows(&rows[position-1], &rows[position], coders) > 0 {
+			return false
 		}
 	}
 	return true
 }
 
-// sortByValues returns the first limit rows in the order of their values. Null comes last, and ties keep their order.
-func sortByValues(rows []row, values []int64, isDescending bool, limit int) []row {
-	type sortKey struct {
-		value    uint64
-		position int
+// getSortKey returns a key that ascends in the order of values, with null last.
+func getSortKey(value int64, isDescending bool) uint64 {
+	if isDescending {
+		value = -value
 	}
-	compareKeys := func(a, b sortKey) int { return cmp.Or(cmp.Compare(a.value, b.value), a.position-b.position) }
-	// keys holds the best rows so far. Each time it has twice the limit, the worse half is dropped and sets the cutoff.
-	keys, cutoff, hasCutoff := make([]sortKey, 0, min(len(rows), 2*limit)), uint64(0), false
-	for position, value := range values {
-		if isDescending {
-			value = -value
+	// Flipping the sign bit keeps the order. Subtracting 1 then wraps model.Null, and no other value, to the end.
+	return (uint64(value) ^ 1<<63) - 1
+}
+
+type sortEntry struct {
+	key      uint64
+	position int
+}
+
+// sortByValues returns the first limit positions of values in order. compareTies orders the positions of equal values.
+func sortByValues(values []int64, isDescending bool, limit int, compareTies func(a, b int) int) []sortEntry {
+	compareEntries := func(a, b sortEntry) int {
+		if a.key == b.key {
+			return compareTies(a.position, b.position)
 		}
-		// Flipping the sign bit keeps the order. Subtracting 1 then wraps model.Null, and no other value, to the end.
-		key := sortKey{(uint64(value) ^ 1<<63) - 1, position}
-		if hasCutoff && key.value >= cutoff {
+		return cmp.Compare(a.key, b.key)
+	}
+	// entries holds the best so far. Each time it has twice the limit, the worse half is dropped and sets the cutoff.
+	entries := make([]sortEntry, 0, min(len(values), 2*limit))
+	var cutoff *sortEntry
+	for position, value := range values {
+		entry := sortEntry{getSortKey(value, isDescending), position}
+		if cutoff != nil && (entry.key > cutoff.key || compareEntries(entry, *cutoff) > 0) {
 			continue
 		}
-		keys = append(keys, key)
-		if len(keys) == 2*limit {
-			slices.SortFunc(keys, compareKeys)
-			keys, cutoff, hasCutoff = keys[:limit], keys[limit-1].value, true
+		entries = append(entries, entry)
+		if len(entries) == 2*limit {
+			slices.SortFunc(entries, compareEntries)
+			entries, cutoff = entries[:limit], &entries[limit-1]
 		}
 	}
-	slices.SortFunc(keys, compareKeys)
-	sorted := make([]row, limit)
-	for index := range sorted {
-		sorted[index] = rows[keys[index].position]
-	}
-	return sorted
+	slices.SortFunc(entries, compareEntries)
+	return entries[:limit]
 }

@@ -1,0 +1,169 @@
+package scan
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+const (
+	// maxBlockRows amortizes the decisions that depend only on a column, and keeps a block's sides in the first-level cache.
+	maxBlockRows = 32
+	// maxGroupWidth allows every measure and the excluded sales on every side.
+	maxGroupWidth = int(accumulatedMeasureCount+1) * int(sideCount)
+)
+
+// rowSums holds what the columns of one row, or of the total, are computed from.
+type rowSums struct {
+	// own sums the cells inside the row, and hidden those that may be partly inside. Each has groupWidth accumulators.
+	own, hidden []int64
+	pairCounts  []int64
+	hasFootfall bool
+	// isCategory is set if the sums are those of one category.
+	isCategory bool
+}
+
+// rowBlock evaluates columns for a few rows of a table at once, or for its total.
+type rowBlock struct {
+	*Plan
+	table *Table
+	// total is nil in the total, which is a block of one row.
+	total *rowBlock
+	rows  []rowSums
+	// Most columns share their operands. These bit sets of sides say which elements of sides and states are valid.
+	knownSides  [measureComparedCount]uint16
+	knownStates uint16
+
+	rowStorage    [maxBlockRows]rowSums
+	hiddenStorage [maxBlockRows][maxGroupWidth]int64
+	states        [sideCount][maxBlockRows]sideState
+	sides         [measureComparedCount][sideCount][maxBlockRows]interval
+	column        [maxBlockRows]interval
+}
+
+var (
+	rowBlockPool = sync.Pool{New: func() any { return new(rowBlock) }}
+	zeroGroup    [maxGroupWidth]int64
+)
+
+func newRowBlock(t *Table, total *rowBlock) *rowBlock {
+	b := rowBlockPool.Get().(*rowBlock)
+	b.Plan, b.table, b.total = t.plan, t, total
+	return b
+}
+
+func (b *rowBlock) release() {
+	b.Plan, b.table, b.total = nil, nil, nil
+	clear(b.rowStorage[:])
+	rowBlockPool.Put(b)
+}
+
+func (b *rowBlock) resetRows(rowCount int) {
+	b.rows, b.knownStates = b.rowStorage[:rowCount], 0
+	clear(b.knownSides[:])
+}
+
+// newTotalBlock returns the total of t, given the sums of its product groups and of its pair counts.
+func newTotalBlock(t *Table, own, pairCounts []int64) *rowBlock {
+	b := newRowBlock(t, nil)
+	b.resetRows(1)
+	hidden := append(b.hiddenStorage[0][:0], t.getUnallocated()...)
+	addVector(hidden, t.getUndated())
+	if b.isSingleCategory {
+		b.subtractExcludedSales(hidden, own)
+	}
+	b.rows[0] = rowSums{own, hidden, pairCounts, !b.hasProductFilter || b.isSingleCategory, b.isSingleCategory}
+	return b
+}
+
+// loadRows replaces the rows of b. rows has at most maxBlockRows elements.
+func (b *rowBlock) loadRows(rows []row) {
+	p := b.Plan
+	b.resetRows(len(rows))
+	for index := range rows {
+		r, record, groupIndex := &b.rows[index], b.table.resolveAddress(rows[index].address), rows[index].groups[axisProduct]
+		group := &p.productGroups[groupIndex]
+		r.own, r.pairCounts = record[int(groupIndex)*p.groupWidth:], record[p.pairCountsOffset:]
+		r.hasFootfall, r.isCategory = !group.isFolded, p.hasCategoryRows && !group.isFolded
+		if !p.Spec.HasBounds || group.isFolded {
+			r.hidden = zeroGroup[:]
+			continue
+		}
+		r.hidden = append(b.hiddenStorage[index][:0], record[p.getHiddenOffset(0):][:p.groupWidth]...)
+		for _, hiddenGroup := range group.hiddenGroups {
+			addVector(r.hidden, record[p.getHiddenOffset(hiddenGroup):][:p.groupWidth])
+		}
+		p.subtractExcludedSales(r.hidden, r.own)
+	}
+}
+
+func isZero(values []int64) bool {
+	for _, value := range values {
+		if value != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// getPairCount returns a measure of sums.Reader.CountPairs for an index into pairOffsets.
+func (p *Plan) getPairCount(r *rowSums, offsetIndex int, count cell.Measure) int64 {
+	return r.pairCounts[offsetIndex*p.pairCountWidth+count]
+}
+
+// sideState says which measures of one row are defined on one side.
+type sideState uint8
+
+const (
+	sideKnown sideState = iota
+	// sideFolded has only bounds, and sideOpen not even those. Both have the measures that describe folding.
+	sideFolded
+	sideOpen
+	sideUnknown
+)
+
+// getStates returns each row's state on the side of a statistic before statisticChange.
+func (b *rowBlock) getStates(stat statistic, comparison int) []sideState {
+	s := getSide(stat, comparison)
+	states, offset := b.states[s][:len(b.rows)], b.sideOffsets[s]
+	for index := 0; index < len(states) && b.knownStates>>s&1 == 0; index++ {
+		states[index] = sideKnown
+		if r := &b.rows[index]; isZero(r.own[offset:][:b.amountWidth]) && (s != sideAll || b.total != nil) {
+			states[index] = b.findEmptyState(r, stat, comparison)
+		}
+	}
+	b.knownStates |= 1 << s
+	return states
+}
+
+// findEmptyState returns the state of a side without cells. It is 0 only if the store-hours behind it have arrived in
+// full, and nothing in them is folded.
+func (b *rowBlock) findEmptyState(r *rowSums, stat statistic, comparison int) sideState {
+	var hourCount, openCount int64
+	if len(b.offsets) > 0 {
+		hourCount, openCount = b.getPairCount(r, comparison, sums.KnownHours), b.getPairCount(r, comparison, sums.OpenHours)
+		if stat == statisticCurrent || stat == statisticPrevious {
+			hourCount = b.getPairCount(r, comparison, sums.PairedHours)
+		}
+	}
+	switch s := getSide(stat, comparison); {
+	case s != sideAll && hourCount == 0, stat == statisticPreviousTotal && !cmp.Or(b.total, b).hasEarlierRange(comparison):
+		return sideUnknown
+	case !isZero(r.hidden[b.sideOffsets[s]:][:b.sideWidth]):
+		return sideFolded
+	case hourCount == 0 || openCount > 0:
+		return sideOpen
+	}
+	return sideKnown
+}
+
+// hasEarlierRange reports whether any selected store has anything in the range that the query is compared with. If none
+// has, the only known days are those of shut and unopened stores, and their 0 would pass for that of the whole
+// selection. b must be the total.
+func (b *rowBlock) hasEarlierRange(comparison int) bool {
+	r, offset := &b.rows[0], b.sideOffsets[getSide(statisticPreviousTotal, comparison)]
+	return b.getPairCount(r, comparison, sums.PairedHours) > 0 ||
+		!isZero(r.own[offset:][:b.amountWidth]) || !isZero(r.hidden[offset:][:b.amountWidth])
+}
