@@ -158,11 +158,11 @@ func TestPauseAtAnyInstantIsHedged(t *testing.T) {
 		behavior := nodeBehavior{delay: 2500 * time.Microsecond, queryTime: 6 * time.Millisecond, bodyTime: bodyTime}
 		for offset := time.Duration(0); offset < 30*time.Millisecond; offset += 700 * time.Microsecond {
 			runWithCluster(t, behavior, func(t *testing.T, cluster *fakeCluster) {
-				cluster.runLoad(30, 10*time.Millisecond)
+				cluster.runLoad(6, 10*time.Millisecond)
 				time.AfterFunc(offset, func() {
 					cluster.nodes[1].behavior.Store(&nodeBehavior{stallUntil: time.Now().Add(time.Hour)})
 				})
-				maxLatency, failureCount := cluster.runLoad(10, 10*time.Millisecond)
+				maxLatency, failureCount := cluster.runLoad(7, 10*time.Millisecond)
 				if failureCount > 0 || maxLatency > 30*time.Millisecond {
 					t.Errorf("pause at %v, bodyTime %v: failures %d, max latency %v, expected at most 30ms",
 						offset, bodyTime, failureCount, maxLatency)

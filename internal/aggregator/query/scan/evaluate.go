@@ -192,7 +192,8 @@ func (b *rowBlock) computeColumns(values []int64, columns []outputColumn, rows [
 				b.table.copyAccumulators(target, c.measure, blockRows)
 				continue
 			}
-			if evaluated.bound = c.bound; results == nil || evaluated != c {
+			evaluated.bound = c.bound
+			if results == nil || evaluated != c {
 				results, evaluated = block.evaluateColumn(c), c
 			}
 			for position, result := range results[:len(target)] {

@@ -46,7 +46,8 @@ var rowListPool = sync.Pool{New: func() any { return new(rowList) }}
 
 func (l *rowList) release() {
 	l.total.release()
-	if l.total = nil; cap(l.rows) <= maxPooledRows {
+	l.total = nil
+	if cap(l.rows) <= maxPooledRows {
 		rowListPool.Put(l)
 	}
 }
