@@ -163,6 +163,29 @@ func TestDashboardFailsOverWithTLS(t *testing.T) {
 	requireSubstrings(t, p.downloadCSV("location"), "North,north,112.00")
 }
 
+// A browser checks no revocation, so an open page must stop sending its token to an aggregator that has left the chain.
+func TestDashboardDropsARemovedAggregator(t *testing.T) {
+	t.Parallel()
+	p := openPage(t)
+	file := buildDashboardChain(chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
+	cluster := clustertest.Start(t, localcluster.Options{Chain: file, AggregatorCount: 1, OmitGateways: true})
+	p.url = "http://" + cluster.Aggregators[0].HTTPAddress + "/"
+	p.openPage("") // Without a token, the page sends no request of its own.
+	removedCount := p.evaluateNumber(`import('./static/failover.js').then(async ({ setAggregators, raceAggregators }) => {
+		const [kept, removed] = ['kept', 'removed'].map((path) => ({ url: location.origin + '/' + path + '/' }));
+		const [signal, calledURLs] = [new AbortController().signal, []];
+		setAggregators([kept, removed]);
+		const pending = raceAggregators(async () => ({ response: { status: 200 } }), 1e4, signal);
+		setAggregators([kept]);
+		await pending;
+		await raceAggregators(async (url) => calledURLs.push(url) && null, 1e4, signal);
+		return calledURLs.includes(kept.url) ? calledURLs.filter((url) => url === removed.url).length : -1;
+	})`)
+	if removedCount != 0 {
+		t.Errorf("got %v requests to the removed aggregator, expected 0 and one to the other", removedCount)
+	}
+}
+
 // BenchmarkRefresh times a change of view, from the event to the frame with its answer. The failover time is the part
 // from the first batch to the last. Each iteration loads the page from the first aggregator. The page is that of the
 // binary, which clustertest.BinaryVariable can select.

@@ -7,7 +7,7 @@ import { decodeBatch } from './batch.js';
 import { compileFilter, indexCatalog, LOCATIONS, PRODUCTS } from './catalog.js';
 import { Alert, ResourceAlert } from './controls.js';
 import { hasProblem, isExpected } from './coverage.js';
-import { addAggregators, rotateAggregators } from './failover.js';
+import { rotateAggregators, setAggregators } from './failover.js';
 import { stepRange } from './grains.js';
 import { HeatMapPanel } from './heatmap.js';
 import { HelpPopovers } from './help.js';
@@ -172,7 +172,7 @@ export function Dashboard() {
   /** @type {ReturnType<typeof useResource<CatalogReply>>} */
   const resource = useResource('v1/catalog', undefined, view.options.live === 'on' ? CATALOG_INTERVAL_MS : 0);
   const catalog = useMemo(() => {
-    addAggregators(resource.data?.aggregators ?? []); // Before the first batch, which an effect of Report sends.
+    setAggregators(resource.data?.aggregators ?? []); // Before the first batch, which an effect of Report sends.
     setCurrencyDecimals(resource.data?.currency_decimals);
     return resource.data && indexCatalog(resource.data);
   }, [resource.data]);

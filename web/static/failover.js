@@ -66,9 +66,19 @@ function warmUpConnections() {
   for (const baseURL of baseURLs) probeAggregator(baseURL).then(() => probeAggregator(baseURL));
 }
 
-/** @param {CatalogReply['aggregators']} aggregators */
-export function addAggregators(aggregators) {
-  baseURLs = [...new Set([...baseURLs, ...aggregators.map(({ url }) => new URL(url).href)])];
+/**
+ * Keeps the order of the known aggregators. One that has left the chain must get no more tokens: it may be stolen.
+ * @param {CatalogReply['aggregators']} aggregators
+ */
+export function setAggregators(aggregators) {
+  const previousURLs = baseURLs;
+  baseURLs = [...new Set([PAGE_URL, ...aggregators.map(({ url }) => new URL(url).href)])];
+  preferAggregators(previousURLs);
+}
+
+/** @param {string[]} urls The aggregators to try first, as far as they are still listed. */
+function preferAggregators(urls) {
+  baseURLs = [...new Set([...urls.filter((url) => baseURLs.includes(url)), ...baseURLs])];
 }
 
 /** Makes the next request start with another aggregator. */
@@ -155,7 +165,7 @@ export async function raceAggregators(fetchReply, maxSilenceMs, signal) {
     }
     if (typeof event === 'object' && event.reply && event.reply.response.status < 500) {
       // The aggregators that failed or stalled go last.
-      baseURLs = [...new Set([event.attempt.baseURL, ...untriedURLs, ...baseURLs])];
+      preferAggregators([event.attempt.baseURL, ...untriedURLs]);
       warmUpConnections();
       break;
     }
