@@ -15,6 +15,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
+	"github.com/storesum/storesum/internal/tools/measure"
 )
 
 const (
@@ -116,9 +117,9 @@ func TestStalledClientsHoldBoundedMemoryAndBlockNothingSmall(t *testing.T) {
 		requireNoError(t, endpoint.Call(t.Context(), http.MethodPost, "/v1/query?format="+format, query, nil))
 	}
 	sellEveryCategory(t, cluster.Gateways[0], 4)
-	byteCounts, err := cluster.Aggregators[0].ReadMemory()
+	status, err := measure.ReadProcess(cluster.Aggregators[0].GetPID())
 	requireNoError(t, err)
-	peakMebibytes := byteCounts["VmHWM"] >> 20
+	peakMebibytes := status.VmHWM >> 20
 	t.Logf("accepted %d, shed %d, peak memory %d MiB", acceptedCount.Load(), shedCount.Load(), peakMebibytes)
 	if peakMebibytes > memoryLimitMebibytes*5/4 || acceptedCount.Load() < 4 {
 		t.Errorf("expected at least 4 accepted requests, within a quarter over %d MiB", memoryLimitMebibytes)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/storesum/storesum/internal/tools/measure"
 )
 
 // fleetStart is a Thursday at 08:06 in Chicago, so that the outage covers the trading day.
@@ -42,21 +44,47 @@ type FleetReport struct {
 // Visibility holds the times until a query shows a store's new hour.
 type Visibility struct {
 	// FromRelease starts at the gateway's reply that the release is durable.
-	FromRelease Percentiles `json:"release_to_visible_ms"`
+	FromRelease measure.Percentiles `json:"release_to_visible_ms"`
 	// FromHourClose starts when the hour closes at all stores, so it includes folding on shared cores.
-	FromHourClose Percentiles `json:"hour_close_to_visible_ms"`
+	FromHourClose measure.Percentiles `json:"hour_close_to_visible_ms"`
 }
 
 // releaseSample is one store's measurement for Visibility.
 type releaseSample struct{ fromRelease, fromHourClose time.Duration }
 
 func summarizeReleases(samples []releaseSample) Visibility {
-	var fromRelease, fromHourClose []float64
+	var fromRelease, fromHourClose []time.Duration
 	for _, sample := range samples {
-		fromRelease = append(fromRelease, toMilliseconds(sample.fromRelease))
-		fromHourClose = append(fromHourClose, toMilliseconds(sample.fromHourClose))
+		fromRelease, fromHourClose = append(fromRelease, sample.fromRelease), append(fromHourClose, sample.fromHourClose)
 	}
-	return Visibility{summarizeValues(fromRelease), summarizeValues(fromHourClose)}
+	return Visibility{
+		measure.Summarize(fromRelease, measure.ToMilliseconds), measure.Summarize(fromHourClose, measure.ToMilliseconds),
+	}
+}
+
+// FleetMemory holds the memory of the gateway processes, in units of 10^6 bytes.
+type FleetMemory struct {
+	Resident     measure.Percentiles `json:"resident"`
+	PeakResident measure.Percentiles `json:"peak_resident"`
+	// Anonymous is Resident without the pages of the executable, which the processes share.
+	Anonymous measure.Percentiles `json:"anonymous"`
+}
+
+// measureMemory returns nil on a system without Linux's /proc.
+func measureMemory(stores []*Store) *FleetMemory {
+	var resident, peak, anonymous []uint64
+	for _, store := range stores {
+		status, err := measure.ReadProcess(store.Gateway.GetPID())
+		if err != nil {
+			return nil
+		}
+		resident, peak = append(resident, status.VmRSS), append(peak, status.VmHWM)
+		anonymous = append(anonymous, status.RssAnon)
+	}
+	summarize := func(byteCounts []uint64) measure.Percentiles {
+		return measure.Summarize(byteCounts, measure.ToMegabytes)
+	}
+	return &FleetMemory{summarize(resident), summarize(peak), summarize(anonymous)}
 }
 
 // RunFleet takes 60% of the stores offline for 9 simulated hours, reconnects them together while the others
@@ -143,7 +171,7 @@ func (s *session) measureReconnection(ctx context.Context, offline, live []*Stor
 		}
 		faultyNode.Kill()
 		drainedAt, err := watcher.waitForStores(groupContext, backlogVersions, len(offline))
-		report.DrainMS = toMilliseconds(drainedAt.Sub(restoredAt))
+		report.DrainMS = measure.ToMilliseconds(drainedAt.Sub(restoredAt))
 		return err
 	})
 	samples = nil
@@ -168,7 +196,7 @@ func (s *session) measureReconnection(ctx context.Context, offline, live []*Stor
 	report.Live = summarizeReleases(samples)
 	restartedAt := time.Now()
 	err = faultyNode.Restart(ctx)
-	report.RestartMS = toMilliseconds(time.Since(restartedAt))
+	report.RestartMS = measure.ToMilliseconds(time.Since(restartedAt))
 	return err
 }
 

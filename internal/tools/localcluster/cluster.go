@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/pki"
 )
 
 // startConcurrency bounds the gateways that start at once.
@@ -106,7 +106,7 @@ func (c *Cluster) initializeChain(ctx context.Context) (err error) {
 	if err := c.RunInit(ctx); err != nil {
 		return err
 	}
-	c.AnalystToken, err = readToken(c.BundleDirectory, "analyst.token")
+	c.AnalystToken, err = pki.ReadToken(filepath.Join(c.BundleDirectory, pki.AnalystTokenFile))
 	if err != nil || c.options.OmitGateways {
 		return err
 	}
@@ -162,11 +162,11 @@ func (c *Cluster) AddGateway(storeID string) (*Gateway, error) {
 	gateway := &Gateway{Node: node, AggregatorAddresses: map[string]string{}}
 	node.buildArguments = gateway.listArguments
 	gateway.manualClock.Store(&c.options.ManualClock)
-	gateway.POSToken, err = readToken(node.BundleDirectory, "pos.token")
+	gateway.POSToken, err = pki.ReadToken(filepath.Join(node.BundleDirectory, pki.POSTokenFile))
 	if err != nil {
 		return nil, err
 	}
-	gateway.AdminToken, err = readToken(node.BundleDirectory, "admin.token")
+	gateway.AdminToken, err = pki.ReadToken(filepath.Join(node.BundleDirectory, pki.AdminTokenFile))
 	if err != nil {
 		return nil, err
 	}
@@ -203,11 +203,6 @@ func (c *Cluster) reserveAddress() (string, error) {
 		c.closers = append(c.closers, reservation)
 	}
 	return address, err
-}
-
-func readToken(directory, name string) (string, error) {
-	content, err := os.ReadFile(filepath.Join(directory, name))
-	return strings.TrimSpace(string(content)), err
 }
 
 // Start starts the aggregators and then the gateways, and waits until all are ready.

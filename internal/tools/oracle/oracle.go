@@ -14,14 +14,8 @@ import (
 // correctionWindow is the chain file's default.
 const correctionWindow = 30 * 24 * time.Hour
 
-// Totals holds the additive measures, under their names in the HTTP APIs.
-type Totals struct {
-	SalesCents  int64 `json:"sales_cents"`
-	Units       int64 `json:"units"`
-	RefundCents int64 `json:"refund_cents"`
-	RefundUnits int64 `json:"refund_units"`
-	Footfall    int64 `json:"footfall"`
-}
+// Totals holds the additive measures.
+type Totals client.Totals
 
 // Add adds other to t.
 func (t *Totals) Add(other Totals) {

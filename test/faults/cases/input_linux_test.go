@@ -28,6 +28,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/server"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/tools/measure"
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -41,9 +42,9 @@ const (
 // requireBoundedMemory also requires that the node is still running.
 func (f *fixture) requireBoundedMemory(node *localcluster.Node, maxMebibytes int, inputName string) {
 	f.t.Helper()
-	byteCounts, err := node.ReadMemory()
-	peakBytes, isReported := byteCounts["VmHWM"]
-	if err != nil || !isReported {
+	status, err := measure.ReadProcess(node.GetPID())
+	peakBytes := int64(status.VmHWM)
+	if err != nil || peakBytes == 0 {
 		f.t.Fatalf("%s has exited after the input %q", node.ID, inputName)
 	}
 	if peakBytes>>20 > int64(maxMebibytes) {

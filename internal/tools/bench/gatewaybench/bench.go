@@ -6,16 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/tools/measure"
 	"github.com/storesum/storesum/internal/tools/oracle"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
@@ -153,27 +151,45 @@ func (b *benchmark) measureThroughput(ctx context.Context) error {
 		}
 		totalDuration += time.Since(start)
 	}
-	usage, err := readUsage(b.gateway.Node)
+	usage, err := b.readUsage()
 	count := float64(b.TransactionCount)
 	b.TransactionsPerSecond, b.IngestPerSecond = count/totalDuration.Seconds(), count/ingestDuration.Seconds()
-	b.CPUMicrosecondsEach, b.BurstPeakMB = float64(usage.cpu.Microseconds())/count, usage.megabytes["VmHWM"]
+	b.CPUMicrosecondsEach, b.BurstPeakMB = float64(usage.cpu.Microseconds())/count, measure.ToMegabytes(usage.VmHWM)
 	return err
 }
 
-func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+// usage describes the gateway's process.
+type usage struct {
+	procfs.ProcStatus
+	procfs.ProcSMapsRollup
+	cpu time.Duration
+}
+
+func (b *benchmark) readUsage() (result usage, err error) {
+	process, err := procfs.NewProc(b.gateway.GetPID())
+	if err != nil {
+		return result, err
+	}
+	status, statusError := process.NewStatus()
+	mappings, mappingsError := process.ProcSMapsRollup()
+	threads, threadsError := procfs.AllThreads(process.PID)
+	// schedstat has nanoseconds; the 10 ms ticks of /proc/PID/stat would round an idle process down to zero.
+	for _, thread := range threads {
+		times, _ := thread.Schedstat() // A thread that has exited counts as 0.
+		result.cpu += time.Duration(times.RunningNanoseconds)
+	}
+	return usage{status, mappings, result.cpu}, errors.Join(statusError, mappingsError, threadsError)
+}
 
 func (b *benchmark) measureRestart(ctx context.Context) error {
 	start := time.Now()
 	if err := b.gateway.Restart(ctx); err != nil {
 		return err
 	}
-	b.RestartMilliseconds = toMilliseconds(time.Since(start))
-	return filepath.WalkDir(b.gateway.DataDirectory, func(path string, _ fs.DirEntry, err error) error {
-		if info, statErr := os.Stat(path); statErr == nil {
-			b.DiskMB += float64(info.Size()) / 1e6
-		}
-		return err
-	})
+	b.RestartMilliseconds = measure.ToMilliseconds(time.Since(start))
+	byteCount, err := measure.SumFileSizes(b.gateway.DataDirectory)
+	b.DiskMB = measure.ToMegabytes(uint64(byteCount))
+	return err
 }
 
 func (b *benchmark) measureRealLoad(ctx context.Context) error {
@@ -195,23 +211,20 @@ func (b *benchmark) measureRealLoad(ctx context.Context) error {
 			}
 			latencies = append(latencies, time.Since(start))
 		}
-		usage, err := readUsage(b.gateway.Node)
+		usage, err := b.readUsage()
 		if err != nil {
 			return err
 		}
 		if hour == sampledHour {
-			b.ResidentMB, b.AnonymousMB, b.ProportionalMB = usage.megabytes["VmRSS"], usage.megabytes["RssAnon"],
-				usage.megabytes["Pss"]
+			b.ResidentMB, b.AnonymousMB = measure.ToMegabytes(usage.VmRSS), measure.ToMegabytes(usage.RssAnon)
+			b.ProportionalMB = measure.ToMegabytes(usage.Pss)
 		}
 		if _, err := b.gateway.SetClock(ctx, b.now.Add(10*time.Minute)); err != nil {
 			return err
 		}
 	}
-	slices.Sort(latencies)
-	if len(latencies) > 0 {
-		b.SingleP50Milliseconds, b.SingleP99Milliseconds = toMilliseconds(latencies[len(latencies)/2]),
-			toMilliseconds(latencies[len(latencies)*99/100])
-	}
+	summary := measure.Summarize(latencies, measure.ToMilliseconds)
+	b.SingleP50Milliseconds, b.SingleP99Milliseconds = summary.P50, summary.P99
 	return nil
 }
 
@@ -224,13 +237,13 @@ func (b *benchmark) measureIdle(ctx context.Context) error {
 		case <-time.After(delay):
 		}
 		var err error
-		readings[index], err = readUsage(b.gateway.Node)
+		readings[index], err = b.readUsage()
 		if err != nil {
 			return err
 		}
 	}
 	b.IdleCPUPercent = 100 * float64(readings[1].cpu-readings[0].cpu) / float64(max(b.IdleDuration, 1))
-	b.QuietResidentMB, b.PeakResidentMB = readings[1].megabytes["VmRSS"], readings[1].megabytes["VmHWM"]
+	b.QuietResidentMB, b.PeakResidentMB = measure.ToMegabytes(readings[1].VmRSS), measure.ToMegabytes(readings[1].VmHWM)
 	return nil
 }
 

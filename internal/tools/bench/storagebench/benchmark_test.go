@@ -15,6 +15,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
+	"github.com/storesum/storesum/internal/tools/measure"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -67,7 +68,7 @@ func BenchmarkStorage(b *testing.B) {
 	f.records, err = storage.BulkLoad(
 		f.directory, model.Catalog, model.GetFirstDay(), workload.StormDay, generate, buildSummary)
 	requireNoError(b, err)
-	diskBytes, err := measureDirectory(f.directory)
+	diskBytes, err := measure.SumFileSizes(f.directory)
 	requireNoError(b, err)
 	cellCount := float64(model.CountCells(model.GetFirstDay(), workload.StormDay))
 	b.Logf("bulk load: %.0f cells, %.3f bytes/cell, %.1f CPU ns/cell",

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -22,6 +20,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
+	"github.com/storesum/storesum/internal/tools/measure"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -192,7 +191,7 @@ func (r *growthRun) takeSample(dayCount int) (sample GrowthSample, err error) {
 	}
 	sample.HeapMB, sample.ResidentMB = measureMemory()
 	sample.SegmentCount = r.db.GetStatistics().SegmentCount
-	sample.DiskBytes, err = measureDirectory(r.directory)
+	sample.DiskBytes, err = measure.SumFileSizes(r.directory)
 	if err != nil {
 		return sample, err
 	}
@@ -224,25 +223,6 @@ func measureMemory() (heapMB, residentMB float64) {
 	debug.FreeOSMemory()
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
-	var totalPages, residentPages int
-	if statm, err := os.ReadFile("/proc/self/statm"); err == nil {
-		_, _ = fmt.Sscan(string(statm), &totalPages, &residentPages)
-	}
-	return float64(statistics.HeapAlloc) / 1e6, float64(residentPages*os.Getpagesize()) / 1e6
-}
-
-func measureDirectory(directory string) (byteCount int64, err error) {
-	err = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		info, err := entry.Info()
-		if err == nil {
-			byteCount += info.Size()
-		} else if errors.Is(err, fs.ErrNotExist) {
-			return nil // A background checkpoint removed it.
-		}
-		return err
-	})
-	return byteCount, err
+	process, _ := measure.ReadProcess(os.Getpid())
+	return measure.ToMegabytes(statistics.HeapAlloc), measure.ToMegabytes(process.VmRSS)
 }

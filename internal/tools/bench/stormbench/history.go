@@ -23,6 +23,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
+	"github.com/storesum/storesum/internal/tools/measure"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -172,23 +173,5 @@ func Prepare(history workload.History, bundleDirectory, dataDirectory string) (i
 	if _, err := loadHistory(model, &held, filepath.Join(dataDirectory, storageDirectoryName)); err != nil {
 		return 0, err
 	}
-	return MeasureDirectory(dataDirectory)
-}
-
-// MeasureDirectory returns the total size in bytes of the files under directory. It skips files that vanish meanwhile.
-func MeasureDirectory(directory string) (byteCount int64, err error) {
-	err = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
-		var info fs.FileInfo
-		if err == nil && entry.Type().IsRegular() {
-			info, err = entry.Info()
-			if err == nil {
-				byteCount += info.Size()
-			}
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
-	})
-	return byteCount, err
+	return measure.SumFileSizes(dataDirectory)
 }

@@ -11,6 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
+	"github.com/storesum/storesum/internal/tools/measure"
 )
 
 // maxListedErrors bounds Report.WrongAnswers and Report.Refusals.
@@ -93,12 +94,8 @@ type Latencies struct {
 
 // SummarizeLatencies returns the summary of durations, which is zero if there are none.
 func SummarizeLatencies(durations []time.Duration) Latencies {
-	if len(durations) == 0 {
-		return Latencies{}
-	}
-	sorted := slices.Sorted(slices.Values(durations))
-	getPercentile := func(percent int) float64 { return toMilliseconds(sorted[(len(sorted)*percent+99)/100-1]) }
-	return Latencies{Count: len(sorted), P50Ms: getPercentile(50), P99Ms: getPercentile(99), MaxMs: getPercentile(100)}
+	summary := measure.Summarize(durations, toMilliseconds)
+	return Latencies{Count: summary.Count, P50Ms: summary.P50, P99Ms: summary.P99, MaxMs: summary.Max}
 }
 
 func summarizeSamples(samples []sample, isSelected func(sample) bool) Latencies {
@@ -117,7 +114,7 @@ func summarizeSendDelays(samples []sample) Latencies {
 	return SummarizeLatencies(delays)
 }
 
-func toMilliseconds(duration time.Duration) float64 { return roundFigure(duration.Seconds() * 1000) }
+var toMilliseconds = measure.ToMilliseconds
 
 func roundFigure(value float64) float64 { return math.Round(value*100) / 100 }
 
