@@ -4,14 +4,16 @@ import (
 	"net"
 	"slices"
 	"sync"
+
+	"github.com/storesum/storesum/internal/pki"
 )
 
-// MaxConnectionsPerCertificate is far above the one stream and one certificate request that a gateway needs. The rest
+// MaxConnectionsPerCertificate is far above the two connections that a gateway needs, and the three of a peer. The rest
 // is for a second gateway, and for connections whose end the aggregator has not noticed.
-const MaxConnectionsPerCertificate = 8
+const MaxConnectionsPerCertificate = 16
 
-// connectionSet holds the stores' open connections, oldest first, by pki.Identity.Serial. It is not keyed by store, so
-// that a revoked certificate cannot displace its successor. The zero value is empty.
+// connectionSet holds the open connections of each certificate, oldest first. It is not keyed by node, so that a
+// revoked certificate, or one that a revoked issuer has forged, cannot displace its successor. The zero value is empty.
 type connectionSet struct {
 	mutex   sync.Mutex
 	sockets map[string][]net.Conn
@@ -19,7 +21,8 @@ type connectionSet struct {
 
 // addConnection closes the certificate's oldest connection if it has too many. It never refuses the new one, since the
 // older ones may be dead. The caller calls remove once socket has closed.
-func (s *connectionSet) addConnection(serial string, socket net.Conn) (remove func()) {
+func (s *connectionSet) addConnection(identity pki.Identity, socket net.Conn) (remove func()) {
+	serial := identity.Serial + " " + identity.IssuerSerial
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.sockets == nil {

@@ -3,10 +3,12 @@ package links
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -152,23 +154,31 @@ func TestFinishedTransferDoesNotReturnToAPausedAggregator(t *testing.T) {
 }
 
 func TestCertificateHoldsBoundedConnections(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		f.startAggregator(0, f.dialDirectly)
-		var streams []transport.GatewayStream
-		for range 3 * transport.MaxConnectionsPerCertificate {
-			config := f.loadBundle("stores/S1").BuildGatewayTLS("agg-0", nil)
-			stream, err := transport.OpenGatewayStream(f.ctx, formatAddress(0), config, f.dialDirectly)
-			f.requireNoError(err)
-			f.requireNoError(stream.Flush())
-			time.Sleep(time.Second)
-			streams = append(streams, stream)
-		}
-		for index, stream := range streams {
-			if isNewest := len(streams)-index <= transport.MaxConnectionsPerCertificate; stream.IsIdle() != isNewest {
-				f.Errorf("connection %d of %d is open: %t, expected %t", index, len(streams), !isNewest, isNewest)
+	for _, test := range []struct{ bundle, protocol string }{
+		{"stores/S1", "storesum/1"}, {"stores/S1", "h2"}, {"aggregators/agg-1", "h2"},
+	} {
+		runFixture(t, func(f *fixture) {
+			f.startAggregator(0, f.dialDirectly)
+			config := f.loadBundle(test.bundle).BuildSyncClientTLS("agg-0")
+			config.NextProtos = []string{test.protocol}
+			isClosed := make([]atomic.Bool, 3*transport.MaxConnectionsPerCertificate)
+			for index := range isClosed {
+				connection, err := f.dialDirectly(f.ctx, formatAddress(0))
+				f.requireNoError(err)
+				defer connection.Close()
+				go func() {
+					_, _ = io.Copy(io.Discard, tls.Client(connection, config))
+					isClosed[index].Store(true)
+				}()
+				time.Sleep(100 * time.Millisecond)
 			}
-		}
-	})
+			for index := range isClosed {
+				if isOld := len(isClosed)-index > transport.MaxConnectionsPerCertificate; isClosed[index].Load() != isOld {
+					f.Errorf("%v: connection %d of %d is closed: %t, expected %t", test, index, len(isClosed), !isOld, isOld)
+				}
+			}
+		})
+	}
 }
 
 func TestClosedConnectionsDoNotDisplaceAnOpenOne(t *testing.T) {
