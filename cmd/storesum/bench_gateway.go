@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,20 +10,19 @@ import (
 
 func init() {
 	var options gatewaybench.Options
-	var parentDirectory string
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Measure one gateway's throughput, memory, restart time and idle CPU",
 		Long: `Fills a real gateway's correction window in batches as fast as it accepts them, kills and restarts
 it, and sends one more day a transaction at a time. Fails unless the released totals match the
-oracle. Prints JSON. Linux only.`,
+oracle. Prints JSON. Linux only. TMPDIR selects the disk.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options.Binary, err = os.Executable()
 			if err != nil {
 				return err
 			}
-			options.Directory, err = os.MkdirTemp(parentDirectory, "storesum-gateway-")
+			options.Directory, err = os.MkdirTemp("", "storesum-gateway-")
 			if err != nil {
 				return err
 			}
@@ -37,12 +35,7 @@ oracle. Prints JSON. Linux only.`,
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&parentDirectory, "work-dir", "",
-		"directory on the disk to measure (default: the temporary directory)")
 	flags.IntVar(&options.BasketsPerDay, "baskets-per-day", 16_700, "mean sales a day")
 	flags.IntVar(&options.DayCount, "days", 33, "days sent in batches")
-	flags.IntVar(&options.BatchSize, "batch-size", 5000, "transactions per request")
-	flags.IntVar(&options.ConnectionCount, "connections", 4, "concurrent requests")
-	flags.DurationVar(&options.IdleDuration, "idle", 4*time.Second, "length of the idle measurement")
 	benchCommand.AddCommand(command)
 }

@@ -18,8 +18,13 @@ import (
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
-// trimWait is long enough for a gateway to return the memory that a release used.
-const trimWait = 3 * time.Second
+const (
+	// The throughput phase sends batchSize transactions a request, on connectionCount connections.
+	batchSize, connectionCount = 5000, 4
+	// trimWait is long enough for a gateway to return the memory that a release used.
+	trimWait     = 3 * time.Second
+	idleDuration = 4 * time.Second
+)
 
 // Options configures Run.
 type Options struct {
@@ -27,10 +32,7 @@ type Options struct {
 	Binary, Directory string
 	BasketsPerDay     int
 	// DayCount is the number of days in the throughput phase. Above 30, the correction window is full afterward.
-	DayCount        int
-	BatchSize       int
-	ConnectionCount int
-	IdleDuration    time.Duration
+	DayCount int
 }
 
 // Report is the result of Run.
@@ -68,8 +70,8 @@ type benchmark struct {
 
 // Run measures a gateway that syncs with one aggregator. It fails unless the totals match the oracle. It needs /proc.
 func Run(ctx context.Context, options Options) (report Report, err error) {
-	if min(options.BasketsPerDay, options.DayCount, options.BatchSize, options.ConnectionCount) < 1 {
-		return report, errors.New("the basket, day, batch and connection counts must be positive")
+	if min(options.BasketsPerDay, options.DayCount) < 1 {
+		return report, errors.New("the basket and day counts must be positive")
 	}
 	chain := simulate.NewChain(simulate.Options{Seed: 1, BasketsPerDay: options.BasketsPerDay})
 	start := time.Date(2027, 1, 4, 0, 0, 0, 0, chain.Stores[0].Location)
@@ -94,7 +96,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 
 // encodeBatches advances b.now by duration and returns the uploads of that time. A void stays in its sale's batch.
 func (b *benchmark) encodeBatches(
-	duration time.Duration, batchSize int,
+	duration time.Duration, maxSize int,
 ) (batches [][]byte, transactionCount int, err error) {
 	b.now = b.now.Add(duration)
 	var transactions []simulate.Transaction
@@ -107,7 +109,7 @@ func (b *benchmark) encodeBatches(
 	}
 	b.model.Record(transactions)
 	for remaining := transactions; len(remaining) > 0; {
-		size := min(batchSize, len(remaining))
+		size := min(maxSize, len(remaining))
 		for size < len(remaining) && remaining[size].Type == client.TypeVoid {
 			size++
 		}
@@ -131,14 +133,14 @@ func (b *benchmark) sendBatch(ctx context.Context, body []byte) error {
 func (b *benchmark) measureThroughput(ctx context.Context) error {
 	var ingestDuration, totalDuration time.Duration
 	for range b.DayCount {
-		batches, count, err := b.encodeBatches(24*time.Hour, b.BatchSize)
+		batches, count, err := b.encodeBatches(24*time.Hour, batchSize)
 		if err != nil {
 			return err
 		}
 		b.TransactionCount += count
 		start := time.Now()
 		var senders errgroup.Group
-		senders.SetLimit(b.ConnectionCount)
+		senders.SetLimit(connectionCount)
 		for _, body := range batches {
 			senders.Go(func() error { return b.sendBatch(ctx, body) })
 		}
@@ -230,7 +232,7 @@ func (b *benchmark) measureRealLoad(ctx context.Context) error {
 
 func (b *benchmark) measureIdle(ctx context.Context) error {
 	var readings [2]usage
-	for index, delay := range []time.Duration{trimWait, b.IdleDuration} {
+	for index, delay := range []time.Duration{trimWait, idleDuration} {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -242,7 +244,7 @@ func (b *benchmark) measureIdle(ctx context.Context) error {
 			return err
 		}
 	}
-	b.IdleCPUPercent = 100 * float64(readings[1].cpu-readings[0].cpu) / float64(max(b.IdleDuration, 1))
+	b.IdleCPUPercent = 100 * float64(readings[1].cpu-readings[0].cpu) / float64(idleDuration)
 	b.QuietResidentMB, b.PeakResidentMB = measure.ToMegabytes(readings[1].VmRSS), measure.ToMegabytes(readings[1].VmHWM)
 	return nil
 }

@@ -33,15 +33,15 @@ const (
 
 // GrowthSample is the state of one replica after some days.
 type GrowthSample struct {
-	Day              int     `json:"day"`
-	CellCount        int64   `json:"cells"`
-	CorrectionCount  int64   `json:"corrections"`
-	DiskBytes        int64   `json:"disk_bytes"` // The whole directory, with the preallocated WAL.
-	DiskBytesPerCell float64 `json:"disk_bytes_per_cell"`
-	SegmentCount     int     `json:"segments"`
-	HeapMB           float64 `json:"heap_mb"`     // Live Go heap after the day's checkpoint.
-	ResidentMB       float64 `json:"resident_mb"` // Resident set, with mapped file pages; 0 where /proc is absent.
-	OpenMS           float64 `json:"open_ms"`     // With the whole last day in the WAL, and a warm page cache.
+	Day              int
+	CellCount        int64
+	CorrectionCount  int64
+	DiskBytes        int64 // The whole directory, with the preallocated WAL.
+	DiskBytesPerCell float64
+	SegmentCount     int
+	HeapMB           float64 // Live Go heap after the day's checkpoint.
+	ResidentMB       float64 // Resident set, with mapped file pages; 0 where /proc is absent.
+	OpenMS           float64 // With the whole last day in the WAL, and a warm page cache.
 }
 
 type growthRun struct {
