@@ -3,6 +3,8 @@ package model
 import (
 	"encoding/binary"
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/storesum/storesum/internal/encoding"
 )
@@ -99,7 +101,12 @@ func appendCoverage(buffer []byte, coverage *Coverage) []byte {
 // Compact returns the column with only the labels that its rows use, in order of first use.
 func (c *DimensionColumn) Compact() DimensionColumn {
 	compact := DimensionColumn{Name: c.Name, Codes: make([]uint32, len(c.Codes))}
-	nextCodes := make([]uint32, len(c.Labels)) // The new code plus 1, so that 0 means unused.
+	pooled := zeroCodesPool.Get().(*[]uint32)
+	if len(*pooled) < len(c.Labels) {
+		*pooled = make([]uint32, len(c.Labels))
+	}
+	nextCodes := *pooled // The new code plus 1, so that 0 means unused.
+	compact.Labels = slices.Grow(compact.Labels, min(len(c.Labels), len(c.Codes)))
 	for rowIndex, code := range c.Codes {
 		if code == NullCode {
 			compact.Codes[rowIndex] = NullCode
@@ -111,8 +118,17 @@ func (c *DimensionColumn) Compact() DimensionColumn {
 		}
 		compact.Codes[rowIndex] = nextCodes[code] - 1
 	}
+	for _, code := range c.Codes {
+		if code != NullCode {
+			nextCodes[code] = 0
+		}
+	}
+	zeroCodesPool.Put(pooled)
 	return compact
 }
+
+// zeroCodesPool holds slices of zeros, so that compacting a few rows does not cost what all labels do.
+var zeroCodesPool = sync.Pool{New: func() any { return new([]uint32) }}
 
 // appendColumn writes values as signed little-endian integers of the smallest sufficient width, with
 // the minimum of that width for null.
