@@ -2,6 +2,7 @@ package query
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
@@ -33,24 +34,30 @@ func (r *batchRun) listVersionSegments(selected *layout.Selection) []model.Versi
 
 // listVersions returns the available stores that any answered query selects, and their versions by ascending code.
 func (r *batchRun) listVersions() (stores model.StoreSet, versions []uint64) {
-	versionsByCode := make([]uint64, len(r.revision.StoreLayouts))
-	isListed := make([]bool, len(r.revision.Shards))
 	for _, entry := range r.listEntries(false) {
-		for _, shard := range entry.stores.Shards {
-			if isListed[shard.Code] {
-				continue
-			}
-			isListed[shard.Code] = shard.IsWhole()
-			codes, status := r.revision.Shards[shard.Code].Stores, r.statuses[shard.Code]
-			for _, member := range r.revision.RemoveStores(shard, r.unavailable).Members {
-				stores.Add(codes[member.Index])
-				versionsByCode[codes[member.Index]] = status.Versions[member.Index]
+		stores.AddAll(entry.stores.StoreSet)
+	}
+	for index := range min(len(stores), len(r.unavailable)) {
+		stores[index] &^= r.unavailable[index]
+	}
+	for len(stores) > 0 && stores[len(stores)-1] == 0 {
+		stores = stores[:len(stores)-1]
+	}
+	// firstPositions holds the number of stores before each word.
+	firstPositions := make([]int, len(stores)+1)
+	for index, word := range stores {
+		firstPositions[index+1] = firstPositions[index] + bits.OnesCount64(word)
+	}
+	versions = make([]uint64, firstPositions[len(stores)])
+	for shard, status := range r.statuses {
+		if status.Status == nil {
+			continue
+		}
+		for index, code := range r.revision.Shards[shard].Stores {
+			if stores.Contains(code) {
+				versions[firstPositions[code/64]+bits.OnesCount64(stores[code/64]&(1<<(code%64)-1))] = status.Versions[index]
 			}
 		}
-	}
-	versions = versionsByCode[:0]
-	for code := range stores.IterateCodes() {
-		versions = append(versions, versionsByCode[code])
 	}
 	return stores, versions
 }
