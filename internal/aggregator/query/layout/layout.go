@@ -29,8 +29,10 @@ type Layout struct {
 	// CategoryOrder lists the categories by id.
 	CategoryOrder []cell.Product
 	Columns       *sums.Columns
+	// ProductPlans belongs to package scan.
+	ProductPlans Cache[any]
 
-	regionSelections, customSelections selectionCache
+	regionSelections, customSelections Cache[*Selection]
 }
 
 // TimeRange is a half-open range of Unix times.

@@ -3,10 +3,13 @@ package scan
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // productPlan maps the columns of the sums to groups. A product group is one combination of the grouped product
@@ -54,7 +57,7 @@ const (
 	storeFootfallGroup = -2
 )
 
-// productPlanner holds the temporary state of planProducts.
+// productPlanner holds the temporary state of buildProductPlan.
 type productPlanner struct {
 	*Plan
 	// categoryGroups holds, by product, 1 + the group of a category inside the filter, or 0.
@@ -65,7 +68,24 @@ type productPlanner struct {
 	hiddenGroupBuffer [][2]int32
 }
 
+// planProducts sets the productPlan of p, which queries with the same products share.
 func (p *Plan) planProducts() {
+	const groupBytes, targetBytes = 56, 16
+	spec := &querypb.Spec{
+		Dimensions: p.Spec.Dimensions & uint32(layout.ProductDimensions), Measures: p.Spec.Measures,
+		Departments: p.Spec.Departments, Categories: p.Spec.Categories,
+		HasBounds: p.Spec.HasBounds, RefundsByReturnDate: p.Spec.RefundsByReturnDate,
+	}
+	key, _ := proto.Marshal(spec) // Integers always encode.
+	p.productPlan = p.layout.ProductPlans.GetValue(key, func() (any, int) {
+		// This plan has no field that the key lacks.
+		shared := &Plan{layout: p.layout, Spec: spec, dimensions: layout.DimensionSet(spec.Dimensions)}
+		shared.buildProductPlan()
+		return shared.productPlan, groupBytes*cap(shared.productGroups) + targetBytes*cap(shared.targets)
+	}).(productPlan)
+}
+
+func (p *Plan) buildProductPlan() {
 	l := p.layout
 	p.hasProductFilter = len(p.Spec.Departments)+len(p.Spec.Categories) > 0
 	p.hasProducts = p.hasProductFilter || p.dimensions&layout.ProductDimensions != 0
