@@ -29,3 +29,15 @@ These came from running the suite with `GOMAXPROCS=32` on 6 to 8 cores.
 - A cancelled hedge outlives its query. In the query fixture it raced with the removal of `t.TempDir`, and with fields that the test replaced.
 - With 8 packages and 32 parallel tests in each, 6 tests reached their 90 s timeout under the race detector. With 6 and 16, one did.
   CI now runs 3 packages, and about one test for two cores in each. No test's timeout was raised.
+
+## The wall clock
+
+`TestDashboardDuringOutages` read the date in the test, the aggregators and the browser, and now runs on manual clocks. The operator's tests read it once.
+
+To find others I built the tests and the binary with a `go build -overlay` of the standard library's `time.Now` that adds an offset from the environment.
+
+| Run | Result |
+|---|---|
+| Every package but `faults/{simulation,links,checker}` and `bench/clickhouse`, in June 2029 | Only three browser tests failed, since Chromium kept the real date: the one above, and two that verify certificates. |
+| Each of 130 tests of `operator`, `demo`, `conformance`, `e2e` and `faults/cases` alone, started 2 s before midnight UTC | All passed. |
+| The 28 of the first three at 8 more instants: a month's end, the grace period, a day's close, both changes of clocks, 29 February | All passed. |

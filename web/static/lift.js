@@ -10,7 +10,8 @@ import { BASIS_POINTS, formatCount, MEASURES, readFigure } from './measures.js';
 import { awaitsReturns, getControlFilter } from './queries.js';
 
 /**
- * Returns the ratio of two growth factors as a change. All three are in basis points.
+ * Returns the ratio of two growth factors as a change. All three are in basis points. The export has the same formula
+ * in internal/aggregator/export/lift.go, and the test checkLiftExport requires that both agree.
  * @type {(test: number | null, control: number | null) => number | null}
  */
 function computeLift(test, control) {

@@ -87,7 +87,8 @@ func (l *Lift) GetSummary() *model.Result {
 	return &summary
 }
 
-// WriteLift writes one row for each measure. f must come from FindReadableFormat.
+// WriteLift writes one row for each measure. f must come from FindReadableFormat. The page computes the same lift from
+// its batch in web/static/lift.js, so change both together.
 func (f Format) WriteLift(w io.Writer, lift *Lift, catalog *chain.Catalog) error {
 	s := &sheet{query: &lift.Queries[0], result: lift.GetSummary(), rowCount: len(liftMeasures)}
 	measures := column{name: "Measure"}
