@@ -140,11 +140,10 @@ func (o *orderedObject[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		if err != nil {
 			return err
 		}
-		member := objectMember[T]{name: key.String()}
-		if err := json.UnmarshalDecode(decoder, &member.value); err != nil {
+		*o = append(*o, objectMember[T]{name: key.String()})
+		if err := json.UnmarshalDecode(decoder, &(*o)[len(*o)-1].value); err != nil {
 			return err
 		}
-		*o = append(*o, member)
 	}
 	_, err := decoder.ReadToken()
 	return err
@@ -153,7 +152,7 @@ func (o *orderedObject[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 // decodeReply sets Results and Errors, and returns the directory that they use.
 func (b *Batch) decodeReply(text []byte, directory *revisionDirectory) (*revisionDirectory, error) {
 	var reply batchReply
-	if err := json.Unmarshal(text, &reply, json.MatchCaseInsensitiveNames(true)); err != nil {
+	if err := json.Unmarshal(text, &reply, json.MatchCaseInsensitiveNames(true), jsontext.AllowDuplicateNames(true)); err != nil {
 		return nil, err
 	}
 	if ids := reply.StoreIDs; ids != nil {
@@ -249,12 +248,19 @@ func expandGaps(groups []gapGroup, storeIDs []string) []Gap {
 	for code := range storeIDs {
 		offsets[code+1] += offsets[code]
 	}
-	gaps := make([]Gap, offsets[len(storeIDs)])
-	for _, group := range groups {
-		for _, code := range group.codes {
-			group.Store = storeIDs[code]
-			gaps[offsets[code]] = group.Gap
+	// Only these small indexes are written out of order.
+	groupIndexes := make([]int32, offsets[len(storeIDs)])
+	for index := range groups {
+		for _, code := range groups[index].codes {
+			groupIndexes[offsets[code]] = int32(index)
 			offsets[code]++
+		}
+	}
+	gaps, position := make([]Gap, len(groupIndexes)), int32(0)
+	for code, id := range storeIDs {
+		for ; position < offsets[code]; position++ {
+			gap, group := &gaps[position], &groups[groupIndexes[position]]
+			gap.Store, gap.From, gap.To, gap.Reason = id, group.From, group.To, group.Reason
 		}
 	}
 	return gaps

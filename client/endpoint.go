@@ -71,6 +71,7 @@ func NewEndpoint(address, token string, options ...Option) *Endpoint {
 		IdleConnTimeout:     90 * time.Second,
 		DisableCompression:  true,
 		ReadBufferSize:      32 << 10,
+		WriteBufferSize:     32 << 10, // A page's request then takes one write.
 	}
 	for _, option := range options {
 		option(transport)
