@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -106,7 +107,10 @@ func (r *batchRun) readClock() int64 {
 // getToday returns the day that named ranges count from. It is the same for the whole batch.
 func (r *batchRun) getToday() cell.Day {
 	if r.today == nil {
-		r.today = new(r.revision.Catalog.GetToday(time.Unix(r.readClock(), 0), r.regionIDs...))
+		clock := r.readClock()
+		r.today = new(r.revision.todayCache.GetValue(fmt.Appendf(nil, "%d %q", clock, r.regionIDs), func() (cell.Day, int) {
+			return r.revision.Catalog.GetToday(time.Unix(clock, 0), r.regionIDs...), 0
+		}))
 	}
 	return *r.today
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -23,6 +24,8 @@ type revisionState struct {
 	tracker         *coverage.Tracker
 	remoteShards    []remoteShard // By shard code.
 	pinnedSnapshots sync.Map      // pinKey to reportedStatus.
+	// todayCache has Catalog.GetToday, which reads every store, by its arguments. The time changes every 15 minutes.
+	todayCache layout.Cache[cell.Day]
 	// settleTime is zero for the revision that the node started with.
 	settleTime time.Time
 	// hasIncomingCells is set once the shards that are moving to this node have been copied.
