@@ -236,15 +236,17 @@ func findTradingTime(store *layout.Store, times layout.TimeRange) int64 {
 }
 
 func (b *coverageBuilder) addWithholdingStores(stores *layout.ShardSelection, status *Status) {
-	codes := b.layout.Shards[stores.Code].Stores
+	codes, selected := b.layout.Shards[stores.Code].Stores, make([]uint64, len(stores.All))
 	for _, c := range status.getCohorts().withholding {
 		overlapsDays := func(days cell.DayRange) bool { return c.value.First <= days.Last && days.First <= c.value.Last }
 		if slices.ContainsFunc(b.scope.Ranges, overlapsDays) {
-			for index := range c.iterateSelected(stores) {
-				b.listStore(&b.lists.Withholding, codes[index])
+			for index := range min(len(c.stores), len(selected)) {
+				selected[index] |= c.stores[index] & stores.All[index]
+				b.hasListedStore = b.hasListedStore || selected[index] != 0
 			}
 		}
 	}
+	addCodes(&b.lists.Withholding, selected, codes)
 	for _, index := range status.UndatedReturns {
 		if b.scope.RefundsByReturnDate && stores.FindMember(index) != nil {
 			b.listStore(&b.lists.Withholding, codes[index])

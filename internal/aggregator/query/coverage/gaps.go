@@ -67,6 +67,8 @@ type gapCollector struct {
 	// first is the earliest day of any query. The days before a store's recording are listed from it.
 	first           cell.Day
 	beforeRecording map[gapKey]*model.StoreSet
+	// codes is the storage of the results of listStoresInScope.
+	codes []chain.StoreCode
 }
 
 // hasGap reports whether a store of scope has reported a gap in its range: a cleared one, or else any other.
@@ -143,21 +145,31 @@ func (b *coverageBuilder) findUnrecordedDays(
 
 // listGroups returns the groups in order of their dates.
 func (c *gapCollector) listGroups() (groups []GapGroup) {
-	for _, group := range c.index.groups {
-		group.Stores = c.listStoresInScope(&group)
-		if len(group.Stores) > 0 {
-			groups = append(groups, group)
+	groupCount := len(c.beforeRecording)
+	for index := range c.index.groups {
+		gap := c.index.groups[index].getKey()
+		if slices.ContainsFunc(c.scopes, func(scope *gapScope) bool { return scope.overlapsGap(gap) }) {
+			groupCount++
+		}
+	}
+	groups = slices.Grow(groups, groupCount)
+	for index := range c.index.groups {
+		if stores := c.listStoresInScope(&c.index.groups[index]); len(stores) > 0 {
+			groups = append(groups, c.index.groups[index])
+			groups[len(groups)-1].Stores = stores
 		}
 	}
 	for gap, stores := range c.beforeRecording {
 		groups = append(groups, newGapGroup(gap, *stores))
 	}
-	slices.SortFunc(groups, compareGapGroups)
+	if len(c.beforeRecording) > 0 {
+		slices.SortFunc(groups, compareGapGroups)
+	}
 	return groups
 }
 
 // listStoresInScope returns the stores of group that are in a scope whose range overlaps the gap.
-func (c *gapCollector) listStoresInScope(group *GapGroup) (codes []chain.StoreCode) {
+func (c *gapCollector) listStoresInScope(group *GapGroup) []chain.StoreCode {
 	sets := make([]model.StoreSet, 0, 16) // Enough to stay on the stack for most batches.
 	for _, scope := range c.scopes {
 		switch {
@@ -168,15 +180,14 @@ func (c *gapCollector) listStoresInScope(group *GapGroup) (codes []chain.StoreCo
 			sets = append(sets, scope.stores)
 		}
 	}
-	if len(sets) == 0 {
-		return nil
-	}
-	for _, code := range group.Stores {
+	start := len(c.codes)
+	for index := 0; index < len(group.Stores) && len(sets) > 0; index++ {
+		code := group.Stores[index]
 		if slices.ContainsFunc(sets, func(set model.StoreSet) bool { return set.Contains(code) }) {
-			codes = append(codes, code)
+			c.codes = append(c.codes, code)
 		}
 	}
-	return codes
+	return slices.Clip(c.codes[start:])
 }
 
 // ExpandGaps returns one gap for each store of groups, in order of store id.
