@@ -23,7 +23,9 @@ type BatchOptions struct {
 // WriteBatch writes the response body of POST /v1/batch.
 func WriteBatch(writer io.Writer, batch *query.Batch, options BatchOptions) error {
 	stream, buffer := textstream.Open(writer)
-	packed := packedEncoder{stream: stream}
+	packed := packedEncoderPool.Get().(*packedEncoder)
+	packed.stream = stream
+	defer packed.release()
 	buffer = strconv.AppendUint(append(buffer, `{"chain_revision":`...), batch.ChainRevision, 10)
 	if options.KnownRevision != batch.ChainRevision {
 		buffer = appendStrings(append(buffer, `,"store_ids":`...), stream, batch.Directory.GetStoreIDs())

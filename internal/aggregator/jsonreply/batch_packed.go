@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query"
@@ -25,6 +26,17 @@ type packedEncoder struct {
 	stream *textstream.Stream
 	// scratch holds the bytes of one member before base64.
 	scratch []byte
+	codes   []int64
+}
+
+var packedEncoderPool = sync.Pool{New: func() any { return new(packedEncoder) }}
+
+func (e *packedEncoder) release() {
+	const maxPooledBytes = 1 << 20
+	e.stream, e.scratch = nil, e.scratch[:0]
+	if cap(e.scratch)+8*cap(e.codes) <= maxPooledBytes {
+		packedEncoderPool.Put(e)
+	}
 }
 
 // appendScratch appends scratch as a JSON string in base64, and empties it.
@@ -70,12 +82,13 @@ func (e *packedEncoder) appendStores(buffer []byte, batch *query.Batch) []byte {
 func (e *packedEncoder) appendColumns(buffer []byte, result *model.Result) []byte {
 	buffer = append(buffer, `,"packed_dimensions":{`...)
 	for index := range result.Dimensions {
-		column, codes := result.Dimensions[index].Compact(), make([]int64, result.RowCount)
-		for rowIndex, code := range column.Codes {
-			codes[rowIndex] = int64(int32(code)) // model.NullCode becomes -1.
+		column := result.Dimensions[index].Compact()
+		e.codes = slices.Grow(e.codes[:0], result.RowCount)
+		for _, code := range column.Codes {
+			e.codes = append(e.codes, int64(int32(code))) // model.NullCode becomes -1.
 		}
 		buffer = appendStrings(append(appendKey(buffer, column.Name), `{"labels":`...), e.stream, column.Labels)
-		e.scratch = encoding.AppendIntegers(e.scratch, codes, nil)
+		e.scratch = encoding.AppendIntegers(e.scratch, e.codes, nil)
 		buffer = append(e.appendScratch(append(buffer, `,"codes":`...)), "},"...)
 	}
 	buffer = append(closeList(buffer, '}'), `,"packed_measures":{`...)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -257,9 +258,13 @@ func (r *batchRun) runWithPermit(ctx context.Context, class budget.Class, work f
 	return nil
 }
 
+var tagInputPool = sync.Pool{New: func() any { return new([]byte) }}
+
 // computeTag hashes everything that the answer depends on. A version names one content, so it needs no sums.
 func (r *batchRun) computeTag(now coverage.ChainTime) uint64 {
-	input := []byte(r.revision.Catalog.ChainID)
+	pooled := tagInputPool.Get().(*[]byte)
+	defer tagInputPool.Put(pooled)
+	input := append((*pooled)[:0], r.revision.Catalog.ChainID...)
 	for index, query := range r.queries {
 		// The two long lists take less time without JSON, and a batch usually repeats its list of stores.
 		stores, columns := query.Filter.Store, query.Columns
@@ -289,6 +294,7 @@ func (r *batchRun) computeTag(now coverage.ChainTime) uint64 {
 	for _, word := range append(words, r.unavailable...) {
 		input = binary.LittleEndian.AppendUint64(input, word)
 	}
+	*pooled = input
 	return max(1, xxh3.Hash(input))
 }
 

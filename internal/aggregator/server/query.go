@@ -227,6 +227,7 @@ func (e *exchange) buildBinaryEncoder(result *model.Result) func(io.Writer) erro
 func (e *exchange) readBody(maxBytes int64, decodedSizeFactor int) ([]byte, error) {
 	const chunkBytes = 32 << 10
 	reader, body := http.MaxBytesReader(e.writer, e.request.Body, maxBytes), bytes.Buffer{}
+	body.Grow(int(min(e.request.ContentLength, chunkBytes)) + bytes.MinRead) // An unknown length is -1.
 	for {
 		_, err := io.CopyN(&body, reader, chunkBytes)
 		if errors.Is(err, io.EOF) {

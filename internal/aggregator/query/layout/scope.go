@@ -40,7 +40,7 @@ func (l *Layout) getSelection(spec *querypb.Spec) *Selection {
 		cache = &l.customSelections
 	}
 	return cache.GetValue(key, func() (stores *Selection, byteCount int) {
-		const shardBytes, memberBytes = 640, 80
+		const shardBytes, memberBytes = 640, 84
 		stores = l.buildSelection(l.listSelectedStores(spec), spec)
 		for _, shard := range stores.Shards {
 			byteCount += shardBytes + memberBytes*len(shard.Members) + 2*len(shard.positions)

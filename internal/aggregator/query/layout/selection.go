@@ -19,6 +19,8 @@ type Selection struct {
 	Shards   []*ShardSelection // Ascending by code.
 	// GroupStores holds one store of each group.
 	GroupStores []chain.StoreCode
+	// GroupRanks holds the rank of each of them in Layout.Stores.
+	GroupRanks []uint32
 	// Calendars lists the distinct calendars of the stores.
 	Calendars []*Calendar
 }
@@ -135,6 +137,7 @@ func (l *Layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *S
 		shard, member := entry.Shard, StoreMember{entry.IndexInShard, StoreClass{Group: getGroup(code)}}
 		if int(member.Group) == len(result.GroupStores) {
 			result.GroupStores = append(result.GroupStores, code)
+			result.GroupRanks = append(result.GroupRanks, l.Stores.Ranks[code])
 		}
 		if dimensions.Has(DimensionUTCHour) {
 			member.Calendar = entry.Calendar

@@ -35,8 +35,8 @@ const maxPooledRows = 1 << 16
 
 // rowList holds the rows of a table that have a non-zero accumulator, and its total.
 type rowList struct {
-	rows  []row
-	total *rowBlock
+	rows, spareRows []row
+	total           *rowBlock
 	// own sums the product groups, and pairCounts the pair counts, of all records.
 	own, pairCounts []int64
 	orderValues     []int64
@@ -47,7 +47,7 @@ var rowListPool = sync.Pool{New: func() any { return new(rowList) }}
 func (l *rowList) release() {
 	l.total.release()
 	l.total = nil
-	if cap(l.rows) <= maxPooledRows {
+	if max(cap(l.rows), cap(l.spareRows)) <= maxPooledRows {
 		rowListPool.Put(l)
 	}
 }
@@ -75,7 +75,8 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 		coders[index] = t.plan.buildCoder(name, buckets)
 	}
 	if output.orderBy == nil {
-		rows = sortByDimensions(rows, coders)[start:end]
+		list.sortByDimensions(coders)
+		rows = list.rows[start:end]
 	} else {
 		compareTies := func(a, b int) int { return compareRows(&list.rows[a], &list.rows[b], coders) }
 		entries := sortByValues(list.computeOrderValues(*output.orderBy), output.isDescending, end, compareTies)
@@ -162,10 +163,10 @@ func (p *Plan) hasHiddenCells(record []int64, group *productGroup) bool {
 	return !group.isFolded && (hasCells(0) || slices.ContainsFunc(group.hiddenGroups, hasCells))
 }
 
-// sortByDimensions orders rows by their codes, first coder first and null last. It is a radix sort that stops as
+// sortByDimensions orders the rows by their codes, first coder first and null last. It is a radix sort that stops as
 // soon as the order holds.
-func sortByDimensions(rows []row, coders []dimensionCoder) []row {
-	var buffer []row
+func (l *rowList) sortByDimensions(coders []dimensionCoder) {
+	rows, buffer := l.rows, l.spareRows
 	for index := len(coders) - 1; index >= 0 && !isSortedByDimensions(rows, coders); index-- {
 		coder, nullIndex := &coders[index], uint32(len(coders[index].labels))
 		if len(coder.labels) > 16*len(rows) { // Counting would cost more than comparing.
@@ -179,9 +180,7 @@ func sortByDimensions(rows []row, coders []dimensionCoder) []row {
 		for code := range nullIndex {
 			starts[code+1] += starts[code]
 		}
-		if buffer == nil {
-			buffer = make([]row, len(rows))
-		}
+		buffer = slices.Grow(buffer[:0], len(rows))[:len(rows)]
 		for position := range rows {
 			start := &starts[min(coder.getCode(&rows[position]), nullIndex)]
 			buffer[*start] = rows[position]
@@ -189,7 +188,7 @@ func sortByDimensions(rows []row, coders []dimensionCoder) []row {
 		}
 		rows, buffer = buffer, rows
 	}
-	return rows
+	l.rows, l.spareRows = rows, buffer
 }
 
 func compareRows(a, b *row, coders []dimensionCoder) int {

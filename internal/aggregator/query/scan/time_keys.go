@@ -93,6 +93,8 @@ func newCoder[Group any](axis int, labels []string, groups []Group, getCode func
 func (p *Plan) buildCoder(name string, buckets []*timeBucket) dimensionCoder {
 	l, d := p.layout, layout.Dimension(slices.Index(layout.DimensionNames, name))
 	switch {
+	case d == layout.DimensionStore:
+		return dimensionCoder{axisStore, l.Stores.Labels, p.Selection.GroupRanks}
 	case d < 0 || layout.StoreDimensions.Has(d):
 		labels, getCode := l.GetStoreDimension(name, p.Spec)
 		return newCoder(axisStore, labels, p.Selection.GroupStores, getCode)
