@@ -113,27 +113,9 @@ func measureFolding(catalog *chain.Catalog, released privacy.MemoryCells, record
 	if recordedCents <= 0 {
 		return folding
 	}
-	var releasedCents, hourCents, hourlyCategoryCents, dailyCategoryCents int64
-	for _, cells := range released {
-		for _, c := range cells {
-			salesCents, isCategory := c.Values[cell.SalesCents], catalog.Products[c.Product].IsCategory()
-			if c.View == cell.ViewPartition {
-				releasedCents += salesCents
-			}
-			if c.Slot != cell.NoSlot {
-				hourCents += salesCents
-			}
-			if isCategory {
-				dailyCategoryCents += salesCents
-			}
-			if isCategory && c.Slot != cell.NoSlot {
-				hourlyCategoryCents += salesCents
-			}
-		}
-	}
-	total := float64(recordedCents)
-	folding.HourlyCategoryShare = float64(hourlyCategoryCents) / total
-	folding.DailyCategoryShare = float64(dailyCategoryCents) / total
-	folding.HourShare, folding.WithheldShare = float64(hourCents)/total, float64(recordedCents-releasedCents)/total
+	sums, total := released.SumMeasure(catalog, cell.SalesCents), float64(recordedCents)
+	folding.HourlyCategoryShare = float64(sums.WithHourAndCategory) / total
+	folding.DailyCategoryShare = float64(sums.WithCategory) / total
+	folding.HourShare, folding.WithheldShare = float64(sums.WithHour)/total, float64(recordedCents-sums.All)/total
 	return folding
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 )
 
 // Released gives a run read access to the store's released cells. The run modifies neither result.
@@ -139,4 +140,26 @@ func (m MemoryCells) Apply(cells []cell.Cell) {
 	for day := range merged.changes {
 		m[day] = merged.listCells(day)
 	}
+}
+
+// FoldedSums holds a store's released amounts by the detail that they have kept.
+type FoldedSums struct{ All, WithHour, WithCategory, WithHourAndCategory int64 }
+
+// SumMeasure returns the sums of one measure. WithCategory is at day grain, and so includes the breakdowns.
+func (m MemoryCells) SumMeasure(catalog *chain.Catalog, measure cell.Measure) (sums FoldedSums) {
+	for _, cells := range m {
+		for _, c := range cells {
+			hasHour, hasCategory := c.Slot != cell.NoSlot, catalog.Products[c.Product].IsCategory()
+			addIf := func(isSelected bool, sum *int64) {
+				if isSelected {
+					*sum += c.Values[measure]
+				}
+			}
+			addIf(c.View == cell.ViewPartition, &sums.All)
+			addIf(hasHour, &sums.WithHour)
+			addIf(hasCategory, &sums.WithCategory)
+			addIf(hasHour && hasCategory, &sums.WithHourAndCategory)
+		}
+	}
+	return sums
 }

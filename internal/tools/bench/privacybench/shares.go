@@ -70,18 +70,6 @@ func foldDays(
 
 // getCategoryShares returns the fractions of measure that have their own category, by hour and by day.
 func (s *store) getCategoryShares(measure cell.Measure) (hourlyShare, dailyShare float64) {
-	var hourly, daily cell.Values
-	for _, cells := range s.released {
-		for _, c := range cells {
-			if !s.catalog.Products[c.Product].IsCategory() {
-				continue
-			}
-			daily.Add(&c.Values)
-			if c.View == cell.ViewPartition {
-				hourly.Add(&c.Values)
-			}
-		}
-	}
-	recorded := float64(max(s.recorded[measure], 1))
-	return float64(hourly[measure]) / recorded, float64(daily[measure]) / recorded
+	sums, recorded := s.released.SumMeasure(s.catalog, measure), float64(max(s.recorded[measure], 1))
+	return float64(sums.WithHourAndCategory) / recorded, float64(sums.WithCategory) / recorded
 }
