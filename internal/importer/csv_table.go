@@ -188,8 +188,9 @@ func (t *table) containsRows(field string) bool {
 		strings.Count(field, string(t.reader.Comma)) >= delimiterCount
 }
 
-// findUnsplitDelimiter detects a row of an export with another delimiter, and one that a spreadsheet has loaded into one
-// cell and saved in quotes. Either would pass for a note, whose punctuation precedes a space, or for another store's row.
+// findUnsplitDelimiter detects a row of an export with another delimiter, and one that a spreadsheet has loaded into
+// one cell and saved in quotes. Either would pass for a note or for another store's row. A note's own punctuation
+// precedes a space, and does not count.
 func (t *table) findUnsplitDelimiter() (rune, bool) {
 	if len(t.row) >= len(t.header) && slices.ContainsFunc(t.row[1:], isFilled) {
 		return 0, false
