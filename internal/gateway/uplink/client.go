@@ -160,7 +160,12 @@ func (c *Client) Run(ctx context.Context) error {
 		wasDialingHolder := isDialingHolder
 		isDialingHolder = false
 		wasOffline := !c.hasDialed.Swap(false)
-		for _, aggregator := range c.listAggregators(backoff == maxBackoff) {
+		replicaCount := len(c.listAggregators(false))
+		for index, aggregator := range c.listAggregators(backoff == maxBackoff) {
+			// After an outage, a replica that accepts the connection is probably busy with the other returning stores.
+			if index == replicaCount && wasOffline && c.hasDialed.Load() {
+				break
+			}
 			if aggregator.ID == failedID {
 				failedID = "" // Try the others first.
 				continue
