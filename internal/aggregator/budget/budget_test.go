@@ -157,7 +157,7 @@ func TestShortScanOvertakesALongOneThatRenews(t *testing.T) {
 	})
 }
 
-func TestSustainedOverloadShedsClientsThenSubqueriesThenLaterRounds(t *testing.T) {
+func TestSustainedOverloadShedsClientsThenSubqueriesButNoLaterRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := New(1, nil)
 		holder, _ := b.AdmitRequest()
@@ -174,7 +174,6 @@ func TestSustainedOverloadShedsClientsThenSubqueriesThenLaterRounds(t *testing.T
 		}{
 			{b.AdmitRequest, targetBacklog},
 			{func() (*Reservation, error) { return b.AdmitSubquery(false) }, subqueryBacklog},
-			{func() (*Reservation, error) { return b.AdmitSubquery(true) }, maxBurstBacklog},
 		} {
 			for _, err := step.admit(); err == nil; {
 				_, err = step.admit()
@@ -183,9 +182,28 @@ func TestSustainedOverloadShedsClientsThenSubqueriesThenLaterRounds(t *testing.T
 				t.Errorf("refusals began at a backlog of %s, expected just over %s", backlog, step.limit)
 			}
 		}
+		for b.GetBacklog() < 2*maxBurstBacklog {
+			if _, err := b.AdmitSubquery(true); err != nil {
+				t.Fatalf("a later round got %v", err)
+			}
+		}
 		cancel()
 		synctest.Wait()
 	})
+}
+
+func TestLargestBulkRequestsLeaveRoomForSmallOnes(t *testing.T) {
+	b, admittedCount := New(coreCount, nil), 0
+	reserveBulk := func(cost time.Duration) error {
+		reservation, _ := b.AdmitRequest()
+		return reservation.ReserveBulk(cost)
+	}
+	for reserveBulk(time.Hour) == nil {
+		admittedCount++
+	}
+	if err := reserveBulk(200 * time.Millisecond); err != nil || admittedCount != 4 {
+		t.Errorf("after %d of the largest requests, a small one got %v; expected 4 and no refusal", admittedCount, err)
+	}
 }
 
 func TestCancelledWaiterKeepsNoPermit(t *testing.T) {

@@ -1,29 +1,41 @@
 package budget
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
-// ingestIdleDelay is the time without a request after which ingest may use its spare permits.
-const ingestIdleDelay = time.Second
+const (
+	// ingestIdleDelay is the time without a request after which ingest may use more permits.
+	ingestIdleDelay = time.Second
+	// joinLead is how much earlier than a join a gateway's step must have arrived to go before it.
+	joinLead = 500 * time.Millisecond
+)
 
-// AcquireIngestPermit waits, in order of arrival, for the right to compute one step of ingest: a handshake's flight, a
-// read from a gateway, or a join. Those take under a millisecond. A quarter of the cores have a permit, and the network
-// and the log then take as much again, so a read finds an idle core in a storm. While there are no reads, half have
-// one. A holder that blocks or computes for longer than leaseDuration loses its permit, so neither a large delta nor a
-// stalled disk or connection delays the others. See journal/ingest-slots.md.
-func (b *Budget) AcquireIngestPermit() (release func()) {
-	permits, sparePermits := b.ingestPermits, b.spareIngestPermits
+// AcquireIngestPermit waits, in order of arrival, for the right to compute a handshake's flight or a read from a
+// gateway. Those take under a millisecond. A quarter of the cores have a permit, and the network and the log then take
+// as much again, so a read finds an idle core in a storm. While there are no reads, half have one. A holder that blocks
+// or computes for longer than leaseDuration loses its permit, so neither a large delta nor a stalled disk or connection
+// delays the others. See journal/ingest-slots.md.
+func (b *Budget) AcquireIngestPermit() (release func()) { return b.acquireIngestPermit(time.Now()) }
+
+// AcquireJoinPermit is AcquireIngestPermit for a join. Read barriers can be waiting for that, so it goes ahead of the
+// thousands of gateways that queue in a storm.
+func (b *Budget) AcquireJoinPermit() (release func()) {
+	return b.acquireIngestPermit(time.Now().Add(-joinLead))
+}
+
+func (b *Budget) acquireIngestPermit(orderTime time.Time) (release func()) {
+	coresPerPermit := 2
 	if time.Since(time.Unix(0, b.lastRequestTime.Load())) < ingestIdleDelay {
-		sparePermits = nil
+		coresPerPermit = 4
 	}
-	select {
-	case permits <- struct{}{}:
-	case sparePermits <- struct{}{}:
-		permits = sparePermits
-	}
-	lease := time.AfterFunc(leaseDuration, func() { <-permits })
+	b.ingestPermits.setCapacity(max(1, b.GetPermitCount(Interactive)/coresPerPermit))
+	_ = b.ingestPermits.acquirePermit(context.Background(), orderTime) // It fails only if its context ends.
+	lease := time.AfterFunc(leaseDuration, b.ingestPermits.releasePermit)
 	return func() {
 		if lease.Stop() {
-			<-permits
+			b.ingestPermits.releasePermit()
 		}
 	}
 }

@@ -50,3 +50,22 @@ func TestIngestKeepsAQuarterOfTheCoresWhileRequestsArrive(t *testing.T) {
 		}
 	})
 }
+
+func TestJoinsGoBeforeGatewaysWithoutStarvingThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, start := New(1, nil), time.Now()
+		b.AcquireIngestPermit() // Like the others, it is held for its whole lease.
+		readDelays := make(chan time.Duration)
+		go func() {
+			b.AcquireIngestPermit()
+			readDelays <- time.Since(start)
+		}()
+		synctest.Wait()
+		for time.Since(start) < 2*joinLead {
+			b.AcquireJoinPermit()
+		}
+		if delay := <-readDelays; delay < joinLead || delay > joinLead+2*leaseDuration {
+			t.Errorf("a read waited %s beside continuous joins, expected just over %s", delay, joinLead)
+		}
+	})
+}

@@ -3,17 +3,17 @@ package budget
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 )
 
 // permitPool is a semaphore that serves the waiter with the earliest time first.
 type permitPool struct {
-	capacity int
-
-	mutex     sync.Mutex
-	usedCount int
-	// waiters ascends by time. It is empty unless usedCount equals capacity.
+	mutex sync.Mutex
+	// capacity may be read without mutex in a pool that has no call of setCapacity.
+	capacity, usedCount int
+	// waiters ascends by time. It is empty while usedCount is below capacity.
 	waiters []permitWaiter
 }
 
@@ -25,7 +25,7 @@ type permitWaiter struct {
 func (p *permitPool) tryAcquirePermit() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.usedCount == p.capacity {
+	if p.usedCount >= p.capacity {
 		return false
 	}
 	p.usedCount++
@@ -36,12 +36,9 @@ func (p *permitPool) tryAcquirePermit() bool {
 func (p *permitPool) acquirePermit(ctx context.Context, orderTime time.Time) error {
 	waiter := permitWaiter{orderTime, make(chan struct{})}
 	p.mutex.Lock()
-	index := len(p.waiters)
-	for index > 0 && p.waiters[index-1].time.After(orderTime) {
-		index--
-	}
+	index := sort.Search(len(p.waiters), func(index int) bool { return p.waiters[index].time.After(orderTime) })
 	p.waiters = slices.Insert(p.waiters, index, waiter)
-	p.grantFreePermit()
+	p.grantFreePermits()
 	p.mutex.Unlock()
 	select {
 	case <-waiter.granted:
@@ -62,12 +59,20 @@ func (p *permitPool) releasePermit() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.usedCount--
-	p.grantFreePermit()
+	p.grantFreePermits()
 }
 
-// grantFreePermit requires mutex.
-func (p *permitPool) grantFreePermit() {
-	if len(p.waiters) > 0 && p.usedCount < p.capacity {
+// setCapacity takes no permit from its holder.
+func (p *permitPool) setCapacity(capacity int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.capacity = capacity
+	p.grantFreePermits()
+}
+
+// grantFreePermits requires mutex.
+func (p *permitPool) grantFreePermits() {
+	for len(p.waiters) > 0 && p.usedCount < p.capacity {
 		p.usedCount++
 		close(p.waiters[0].granted)
 		p.waiters = p.waiters[1:]

@@ -99,10 +99,11 @@ func (r *Reservation) ReserveBulk(cost time.Duration) error {
 		return context.Canceled
 	}
 	permitCount := time.Duration(b.GetPermitCount(Bulk))
-	// With this cap, the largest request neither is refused by an idle node nor locks out the others.
-	cost = min(cost, maxBulkBacklog*permitCount/4-r.bulkCost)
+	// With this cap, the largest request is not refused by an idle node. A request needs room for twice its cost, so the
+	// largest ones leave room for small ones, which take turns with them and end long before.
+	cost = min(cost, maxBulkBacklog*permitCount/5-r.bulkCost)
 	if r.class == Interactive {
-		if b.bulkCost+cost > maxBulkBacklog*permitCount {
+		if b.bulkCost+2*cost > maxBulkBacklog*permitCount {
 			return b.shedForCPU(Bulk, b.bulkCost/permitCount)
 		}
 		r.class = Bulk

@@ -197,9 +197,11 @@ func TestPausedMajorityMakesStoresUnavailable(t *testing.T) {
 
 func TestLongScansDoNotDelayShortOnes(t *testing.T) {
 	c, query := newLoadedCluster(t, 1)
-	for range 4 {
+	for cost := time.Hour; cost > 0; {
 		reservation := c.nodes[0].admitRequest()
-		assertEqual(t, reservation.ReserveBulk(time.Hour), nil)
+		if reservation.ReserveBulk(cost) != nil {
+			cost /= 2
+		}
 		reservation.TryAcquirePermit(budget.Bulk)
 	}
 	assertRows(t, c.execute(0, query), "[11111]")
