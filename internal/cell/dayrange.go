@@ -16,3 +16,8 @@ func (r DayRange) Overlaps(other DayRange) bool {
 
 // CountDays returns the number of dates in the range, which is 0 if it is empty.
 func (r DayRange) CountDays() int { return max(0, int(r.Last)-int(r.First)+1) }
+
+// Shift returns the range that is dayCount days later.
+func (r DayRange) Shift(dayCount Day) DayRange {
+	return DayRange{r.First + dayCount, r.Last + dayCount}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -17,7 +18,7 @@ const (
 
 // listPresetComparisons returns, by offset, the days that the dashboard's preset ranges compare: each with a week, a
 // year, and its own length in whole weeks earlier.
-func listPresetComparisons(catalog *chain.Catalog, today cell.Day) map[cell.Day]cell.DayRange {
+func listPresetComparisons(catalog *chain.Catalog, today cell.Day) sums.Presets {
 	var presets []cell.DayRange
 	for _, dayCount := range [...]cell.Day{cell.DaysPerWeek, 4 * cell.DaysPerWeek, daysPerYear / 4, daysPerYear} {
 		presets = append(presets, cell.DayRange{First: today + 1 - dayCount, Last: today})
@@ -26,14 +27,12 @@ func listPresetComparisons(catalog *chain.Catalog, today cell.Day) map[cell.Day]
 		days, _ := catalog.ResolveRange(name, today) // The name is known.
 		presets = append(presets, days)
 	}
-	comparisons := map[cell.Day]cell.DayRange{}
+	comparisons := sums.Presets{}
 	for _, days := range presets {
 		ownLength := ((days.Last-days.First)/cell.DaysPerWeek + 1) * cell.DaysPerWeek
 		for _, offset := range [...]cell.Day{cell.DaysPerWeek, daysPerYear, ownLength} {
-			if other, found := comparisons[offset]; found {
-				comparisons[offset] = cell.DayRange{First: min(days.First, other.First), Last: max(days.Last, other.Last)}
-			} else if offset <= days.First && days.Last <= cell.MaxDay {
-				comparisons[offset] = days
+			if offset <= days.First && days.Last <= cell.MaxDay {
+				comparisons[offset] = append(comparisons[offset], days)
 			}
 		}
 	}
@@ -42,9 +41,9 @@ func listPresetComparisons(catalog *chain.Catalog, today cell.Day) map[cell.Day]
 
 // presetCache holds the results of listPresetComparisons for one catalog, by today. All shards have nearly the same
 // days.
-type presetCache map[cell.Day]map[cell.Day]cell.DayRange
+type presetCache map[cell.Day]sums.Presets
 
-func (p presetCache) getComparisons(catalog *chain.Catalog, today cell.Day) map[cell.Day]cell.DayRange {
+func (p presetCache) getComparisons(catalog *chain.Catalog, today cell.Day) sums.Presets {
 	if p[today] == nil {
 		p[today] = listPresetComparisons(catalog, today)
 	}
@@ -62,8 +61,9 @@ func (p presetCache) listDetailDays(l *layout.Layout, shard chain.ShardCode, now
 		}
 	}
 	for _, today := range currentDays {
-		for offset, compared := range p.getComparisons(l.Catalog, today) {
-			if compared.Contains(today) {
+		presets := p.getComparisons(l.Catalog, today)
+		for offset := range presets {
+			if presets.GetDays(offset).Contains(today) {
 				days = append(days, today-offset)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
@@ -59,8 +60,8 @@ func (g *generator) rebuildSums(nodeIndex int) {
 				g.t.Fatal(err)
 			}
 		}
-		days := cell.DayRange{First: g.first, Last: g.last}
-		assertEqual(g.t, shard.GetSnapshot().IndexExceptions(map[cell.Day]cell.DayRange{1: days, 7: days, 28: days}), nil)
+		days := []cell.DayRange{{First: g.first, Last: g.last}, {First: g.pickDay(), Last: g.last}}
+		assertEqual(g.t, shard.Prepare(sums.Presets{1: days, 7: days, 28: days}), nil)
 	}
 }
 

@@ -86,6 +86,14 @@ func (c *Comparison) getFrom(day cell.Day, bitmap int) Bitmap {
 	return c.words[(bitmap*len(c.unfinished)+int(day-c.Days.First))*c.wordCount:]
 }
 
+// setUnfinished sets the unfinished pairs of day, which is later than those of earlier calls.
+func (c *Comparison) setUnfinished(day cell.Day, groups []slotStores) {
+	if len(groups) > 0 {
+		c.unfinished[day-c.Days.First] = groups
+		c.unfinishedDays = cell.DayRange{First: min(c.unfinishedDays.First, day), Last: day}
+	}
+}
+
 // dayCursor reads the states and sales of ascending days.
 type dayCursor struct {
 	*Snapshot
@@ -139,9 +147,10 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 		unfinished: make([][]slotStores, dayCount), unfinishedDays: cell.DayRange{First: days.Last + 1, Last: days.First - 1},
 	}
 	c.addCalendars(s.Schema)
-	later, earlier := s.newDayCursor(days.First), s.newDayCursor(days.First-offset)
+	first := s.copyPreparedDays(c)
+	later, earlier := s.newDayCursor(first), s.newDayCursor(first-offset)
 	allKnown := &dayStates{whole: all, comparable: all}
-	for day := days.First; day <= days.Last; day++ {
+	for day := first; day <= days.Last; day++ {
 		laterStates, err := later.moveTo(day)
 		if err != nil {
 			return nil, err
@@ -163,10 +172,9 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 			}
 			hourly := make(Bitmap, len(all)).setDifference(all, laterExpired)
 			hourly.setDifference(hourly, earlierExpired)
-			c.unfinished[day-days.First] = pairUnfinishedStores(laterStates, earlierStates, hourly)
+			c.setUnfinished(day, pairUnfinishedStores(laterStates, earlierStates, hourly))
 			for _, group := range c.unfinished[day-days.First] {
 				missing.setDifference(missing, group.stores)
-				c.unfinishedDays = cell.DayRange{First: min(c.unfinishedDays.First, day), Last: day}
 			}
 		}
 		words, stride := c.words[int(day-days.First)*len(all):], dayCount*len(all)

@@ -1,34 +1,21 @@
 package sums
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// IndexExceptions gives each built base its indexes for the comparisons of days, by offset. No read depends on them,
-// and no read changes them.
-func (s *Snapshot) IndexExceptions(days map[cell.Day]cell.DayRange) error {
-	var sources []Source
-	for _, offset := range slices.Sorted(maps.Keys(days)) {
-		c, err := s.Compare(days[offset], offset)
-		if err != nil {
-			return err
-		}
-		sources = append(sources, Source{Comparison: c}, Source{Comparison: c, IsEarlier: true})
-	}
-	r := NewReader(nil)
-	defer r.Close()
-	r.Snapshot = s
-	for _, r.period = range s.periods {
+// indexExceptions gives each built base its index for each of sides.
+func (r *Reader) indexExceptions(sides []Source) error {
+	for _, r.period = range r.periods {
 		r.base = r.period.base.getIfBuilt()
 		if r.base == nil {
 			continue
 		}
 		var indexes []exceptionIndex
-		for _, source := range sources {
+		for _, source := range sides {
 			x, old := planExceptions(r.period, r.base, &source), r.base.findExceptions(&source)
 			switch {
 			case x == nil:
@@ -46,14 +33,6 @@ func (s *Snapshot) IndexExceptions(days map[cell.Day]cell.DayRange) error {
 		r.base.exceptions.Store(&indexes)
 	}
 	return nil
-}
-
-// NeedsExceptions reports whether a built base has no indexes of exceptions.
-func (s *Snapshot) NeedsExceptions() bool {
-	return slices.ContainsFunc(s.periods, func(p *period) bool {
-		b := p.base.getIfBuilt()
-		return b != nil && b.exceptions.Load() == nil
-	})
 }
 
 // planExceptions returns an index without its pages, or nil if the side of source has no day in the period.

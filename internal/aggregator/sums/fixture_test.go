@@ -108,13 +108,13 @@ func (f *fixture) advance() *Snapshot {
 	return f.shard.Advance(func() (*storage.ShardSnapshot, *Schema) { return f.db.GetSnapshot(0), f.schema }, false)
 }
 
-// maintain runs every task that is due on a quiet shard, and indexes the comparison with a week earlier.
+// maintain runs every task that is due on a quiet shard, and prepares the comparison with a week earlier.
 func (f *fixture) maintain() {
 	f.advance()
 	for _, task := range f.shard.ListTasks(time.Now().Add(time.Hour)) {
 		f.requireSuccess(task.Run())
 	}
-	f.requireSuccess(f.shard.GetSnapshot().IndexExceptions(map[cell.Day]cell.DayRange{7: {First: firstDay, Last: today}}))
+	f.requireSuccess(f.shard.Prepare(Presets{7: {{First: firstDay, Last: today}, {First: today - 6, Last: today}}}))
 }
 
 // release publishes a store's next version: new cells on days, late returns, retractions, and another summary.

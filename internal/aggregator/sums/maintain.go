@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"sync"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -107,10 +108,7 @@ func (s *Shard) replaceBase(first cell.Day) error {
 	if err != nil {
 		return err
 	}
-	// A new goroutine has the normal thread priority, so Advance does not wait for a thread that is not running.
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
+	runAtNormalPriority(func() {
 		s.editPeriod(start.periods[index], func(next *Snapshot) {
 			p := &period{first: first, classes: b.Classes, base: newBuiltBase(b)}
 			changes, isSuccessor := next.Cells.ListChanges(start.Cells)
@@ -118,7 +116,14 @@ func (s *Shard) replaceBase(first cell.Day) error {
 				next.setPeriod(p)
 			}
 		})
-	}()
-	<-done
+	})
 	return nil
+}
+
+// runAtNormalPriority runs work that takes Shard.mutex on a new goroutine, which has the normal thread priority, so
+// that Advance does not wait for a thread that is not running.
+func runAtNormalPriority(work func()) {
+	var group sync.WaitGroup
+	group.Go(work)
+	group.Wait()
 }

@@ -3,6 +3,7 @@ package sums
 import (
 	"math/bits"
 
+	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -133,12 +134,20 @@ func (r *Reader) addOverlayDay(overlay *overlayDay, stores Bitmap, lane int, sig
 			r.addLiveRow(live.storeRows[store], r.getFirstIndex(lane, store), -sign)
 		}
 	}
-	if r.output.set&refundMeasures == 0 || len(overlay.corrections) == 0 {
+	if r.output.set&refundMeasures != 0 {
+		r.addCorrections(overlay.corrections, slotStores{block.AllSlots, stores}, lane, sign)
+	}
+}
+
+// addCorrections adds those of corrections that are in part.
+func (r *Reader) addCorrections(corrections []correction, part slotStores, lane int, sign int64) {
+	if len(corrections) == 0 || part.stores.isEmpty() {
 		return
 	}
 	targets := r.columns.getTargets()
-	for position := range overlay.corrections {
-		if c := &overlay.corrections[position]; stores[c.store/64]>>(c.store%64)&1 != 0 && targets.find(c).isRead {
+	for position := range corrections {
+		c := &corrections[position]
+		if part.stores[c.store/64]>>(c.store%64)&1 != 0 && targets.find(c).isRead && part.slots.Has(int(c.slot)) {
 			r.addCorrection(c, targets.find(c), lane, sign)
 		}
 	}

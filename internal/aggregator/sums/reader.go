@@ -77,8 +77,9 @@ type Reader struct {
 	storeRows storeRows
 	setHours  setHoursQueue
 	cells     cellReader
-	// tables is a buffer for appendTables.
+	// tables is a buffer for appendTables, and parts for selectCells.
 	tables []signedTable
+	parts  []slotStores
 }
 
 var readerPool = sync.Pool{New: func() any { return &Reader{pipeline: pipeline{pageCopy: new(pageBuffer)}} }}
@@ -98,7 +99,7 @@ func (r *Reader) Close() {
 	*r = Reader{
 		pipeline: pipeline{scratch: r.scratch, pageCopy: r.pageCopy},
 		bitmaps:  r.bitmaps, storeRows: r.storeRows, setHours: r.setHours,
-		cells: r.cells, tables: r.tables,
+		cells: r.cells, tables: r.tables, parts: r.parts,
 	}
 	r.cells.reader, r.cells.pending = block.CellReader{}, cellScan{}
 	readerPool.Put(r)
@@ -127,23 +128,33 @@ func (r *Reader) getDayLane(dayIndex cell.Day) int {
 // with storage.ErrDamaged or ErrRebuilding.
 func (r *Reader) Add(output *Vector, source Source, stores Bitmap, columns *ColumnList, axis Axis) error {
 	r.startRead(output, stores, columns, axis)
-	shift, days := source.getShift(), source.findDays()
-	days.First, days.Last = days.First-shift, days.Last-shift
+	days := source.findDays()
 	if days.First > days.Last || r.stores.isEmpty() {
 		return nil
 	}
 	r.finishRead(func() {
-		for _, r.period = range r.listPeriods(days) {
-			if r.err == nil {
-				r.base, r.err = r.period.base.get()
-			}
-			if r.err == nil {
-				r.addPeriod(&source, days)
-				r.err = cmp.Or(r.err, r.checkLimits())
-			}
-		}
+		added := r.addRunningTotals(&source, days)
+		r.addPeriods(&source, cell.DayRange{First: days.First, Last: added.First - 1})
+		r.addPeriods(&source, cell.DayRange{First: added.Last + 1, Last: days.Last})
 	})
 	return r.err
+}
+
+// addPeriods adds some of the days of source, which may be none.
+func (r *Reader) addPeriods(source *Source, days cell.DayRange) {
+	if days.First > days.Last {
+		return
+	}
+	days = days.Shift(-source.getShift())
+	for _, r.period = range r.listPeriods(days) {
+		if r.err == nil {
+			r.base, r.err = r.period.base.get()
+		}
+		if r.err == nil {
+			r.addPeriod(source, r.period.selectDays(days))
+			r.err = cmp.Or(r.err, r.checkLimits())
+		}
+	}
 }
 
 // finishRead calls queuePages, and then adds all that it has deferred to the output.
@@ -159,14 +170,13 @@ func (r *Reader) finishRead(queuePages func()) {
 	}
 }
 
-// addPeriod adds the part of source that is in r.period. days are those of its cells.
-func (r *Reader) addPeriod(source *Source, days cell.DayRange) {
-	p, bitmapsSize := r.period, r.bitmaps.size
-	first, last := int(max(days.First-p.first, 0)), int(min(days.Last-p.first, PeriodDays-1))
-	if inRange := daySet(1<<(last+1) - 1<<first); r.axis == BySlot {
-		r.addHours(source, inRange)
+// addPeriod adds the cells of source on some days of r.period.
+func (r *Reader) addPeriod(source *Source, days daySet) {
+	bitmapsSize := r.bitmaps.size
+	if r.axis == BySlot {
+		r.addHours(source, days)
 	} else {
-		r.addDays(source, inRange&r.base.StoredDays, inRange&p.changedDays)
+		r.addDays(source, days&r.base.StoredDays, days&r.period.changedDays)
 	}
 	r.flushSetHours()
 	r.flushCells()
@@ -240,22 +250,29 @@ func (r *Reader) addOtherDays(
 // addHours is addPeriod under BySlot.
 func (r *Reader) addHours(source *Source, days daySet) {
 	for ; days != 0; days &= days - 1 {
-		whole, parts := r.selectCells(source, r.period.first+cell.Day(days.getFirst())+source.getShift())
-		for position := 0; position < len(parts) && source.Kind == Missing; position++ {
-			parts[position].slots = block.AllSlots &^ parts[position].slots
-		}
-		r.addSlots(days.getFirst(), append(parts, slotStores{block.AllSlots, whole}), 0, source.Sign)
+		laterDay := r.period.first + cell.Day(days.getFirst()) + source.getShift()
+		r.addSlots(days.getFirst(), r.listParts(source, laterDay), 0, source.Sign)
 	}
 }
 
+// listParts returns the slots of each store that source has on one day.
+func (r *Reader) listParts(source *Source, laterDay cell.Day) []slotStores {
+	whole, parts := r.selectCells(source, laterDay)
+	for position := 0; position < len(parts) && source.Kind == Missing; position++ {
+		parts[position].slots = block.AllSlots &^ parts[position].slots
+	}
+	r.parts = append(parts, slotStores{block.AllSlots, whole})
+	return r.parts
+}
+
 // selectCells returns the stores of which source has the whole of a day, and those of which it has some slots. For
-// Missing, those slots are instead the ones that it lacks.
+// Missing, those slots are instead the ones that it lacks. parts is valid until the next call.
 func (r *Reader) selectCells(source *Source, laterDay cell.Day) (whole Bitmap, parts []slotStores) {
 	if source.Kind == Everything {
-		return r.stores, nil
+		return r.stores, r.parts[:0]
 	}
 	c := source.Comparison
-	whole = r.bitmaps.allocate()
+	whole, parts = r.bitmaps.allocate(), r.parts[:0]
 	paired := c.getStores(laterDay, PairedHours)
 	if source.Kind == Missing || source.Kind == Unpaired {
 		whole.setIntersection(r.stores, c.getLeftOut(laterDay, source.Kind))
@@ -273,6 +290,7 @@ func (r *Reader) selectCells(source *Source, laterDay cell.Day) (whole Bitmap, p
 		}
 		parts = append(parts, part)
 	}
+	r.parts = parts
 	return whole, parts
 }
 

@@ -39,6 +39,12 @@ type period struct {
 	hasUnknownProducts bool
 }
 
+// selectDays returns those of days that are in the period. There must be one.
+func (p *period) selectDays(days cell.DayRange) daySet {
+	first, last := max(days.First-p.first, 0), min(days.Last-p.first, PeriodDays-1)
+	return daySet(1<<(last+1) - 1<<first)
+}
+
 // lazyBase is a base that may not be built yet. Overlays are differences, so they accumulate meanwhile.
 type lazyBase struct {
 	once sync.Once
@@ -87,6 +93,9 @@ type Snapshot struct {
 	states  timeline
 	// hidden has the stores whose cells are in the sums, but which Cells does not show. Reads leave them out.
 	hidden Bitmap
+	// prepared is nil or valid before preparedEnd, which is 0 if it is nil.
+	prepared    *preparation
+	preparedEnd cell.Day
 }
 
 func (s *Snapshot) findPeriod(day cell.Day) (index int, found bool) {
@@ -170,6 +179,7 @@ func (s *Shard) Advance(source SnapshotSource, isRecovering bool) *Snapshot {
 	isSuccessor := false
 	if old != nil {
 		changes, isSuccessor = cells.ListChanges(old.Cells)
+		next.prepared = old.prepared
 	}
 	if isSuccessor {
 		next.periods = slices.Clone(old.periods)
@@ -182,8 +192,14 @@ func (s *Shard) Advance(source SnapshotSource, isRecovering bool) *Snapshot {
 		s.changeTime = time.Now()
 	}
 	s.advanceStates(old, next)
-	s.snapshot.Store(next)
+	s.publish(next)
 	return next
+}
+
+// publish makes next the current snapshot. The caller holds the mutex.
+func (s *Shard) publish(next *Snapshot) {
+	next.preparedEnd = next.findPreparedEnd()
+	s.snapshot.Store(next)
 }
 
 // openPeriods uses each file that was built from the snapshot's cells, and leaves the other bases to be built.
@@ -305,6 +321,6 @@ func (s *Shard) editPeriod(old *period, edit func(*Snapshot)) {
 	if index, found := next.findPeriod(old.first); found && next.periods[index].base == old.base {
 		next.periods = slices.Clone(next.periods)
 		edit(&next)
-		s.snapshot.Store(&next)
+		s.publish(&next)
 	}
 }

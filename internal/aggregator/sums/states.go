@@ -105,6 +105,20 @@ func (t *timeline) findEntry(day cell.Day) int {
 	return index
 }
 
+// findFirstChange returns the first day that may have other states in current, or else endOfDays. current is a
+// successor with the same weekly closures. Entries are split and never joined, so it has each of t's starts.
+func (t *timeline) findFirstChange(current *timeline) cell.Day {
+	for old, entry := 0, 0; entry < len(current.starts); entry++ {
+		if old+1 < len(t.starts) && t.starts[old+1] <= current.starts[entry] {
+			old++
+		}
+		if t.states[old] != current.states[entry] {
+			return current.starts[entry]
+		}
+	}
+	return endOfDays
+}
+
 // splitAt returns the index of an entry that starts at day.
 func (t *timeline) splitAt(day cell.Day) int {
 	index := t.findEntry(day)
@@ -183,5 +197,6 @@ func (s *Snapshot) CopyWithGap(store int, gap *wire.Gap) *Snapshot {
 	history.summary.Gaps = append(history.summary.Gaps, gap)
 	result.states = s.states.clone()
 	result.states.replaceRuns(store, oldRuns, history.listRuns())
+	result.preparedEnd = result.findPreparedEnd()
 	return &result
 }

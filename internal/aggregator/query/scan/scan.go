@@ -123,7 +123,7 @@ func (s *Scanner) prefetchHours(t *Task) {
 		s.reader.Snapshot = part.input.Snapshot
 		s.reader.PrefetchHours(t.days, part.Stores, s.columns)
 		for _, offset := range s.counted.offsets {
-			earlier := cell.DayRange{First: t.days.First - offset, Last: t.days.Last - offset}
+			earlier := t.days.Shift(-offset)
 			s.reader.PrefetchHours(earlier, part.Stores, s.columns)
 		}
 	}

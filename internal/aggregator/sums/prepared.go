@@ -1,0 +1,139 @@
+package sums
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// Presets lists, by offset, the ranges of days that are usually compared with that many days earlier.
+type Presets map[cell.Day][]cell.DayRange
+
+// GetDays returns the smallest range that contains those of offset. It is empty if there are none.
+func (p Presets) GetDays(offset cell.Day) cell.DayRange {
+	days := cell.DayRange{First: endOfDays}
+	for _, preset := range p[offset] {
+		days = cell.DayRange{First: min(days.First, preset.First), Last: max(days.Last, preset.Last)}
+	}
+	return days
+}
+
+// preparation holds what was computed in the background from one snapshot, its origin, to shorten the reads of later
+// ones. It is immutable. No result depends on it, and no read changes it.
+//
+// Invariant: on the days before Snapshot.preparedEnd, a snapshot differs from the origin only by appended corrections.
+// Reads use nothing of the preparation from that day on.
+type preparation struct {
+	presets Presets
+	time    time.Time
+	// origin has no Cells, which would keep old layers of storage alive.
+	origin      Snapshot
+	comparisons map[cell.Day]*Comparison
+	totals      map[sourceKey]*runningTotals
+	// hourlyPairs lists the earlier and the later day of each pair that is compared by hour. Retention ends that, and
+	// changes no period.
+	hourlyPairs [][2]cell.Day
+}
+
+// NeedsPreparation reports whether Prepare is due. It is if the snapshot has changed since one that was prepared before
+// staleTime.
+func (s *Snapshot) NeedsPreparation(presets Presets, staleTime time.Time) bool {
+	p := s.prepared
+	return p == nil || !maps.EqualFunc(p.presets, presets, slices.Equal) ||
+		p.time.Before(staleTime) && (!p.origin.AdvanceTime.Equal(s.AdvanceTime) || !slices.Equal(p.origin.periods, s.periods))
+}
+
+// Prepare computes the comparisons of presets, their indexes of exceptions and their running totals, for the shard's
+// current and later snapshots. It builds the bases that they need.
+func (s *Shard) Prepare(presets Presets) error {
+	p := &preparation{
+		presets: presets, time: time.Now(), origin: *s.snapshot.Load(), comparisons: map[cell.Day]*Comparison{},
+	}
+	p.origin.prepared, p.origin.preparedEnd = nil, 0
+	var sides []Source
+	for _, offset := range slices.Sorted(maps.Keys(presets)) {
+		c, err := p.origin.Compare(presets.GetDays(offset), offset)
+		if err != nil {
+			return err
+		}
+		p.comparisons[offset], sides = c, append(sides, Source{Comparison: c}, Source{Comparison: c, IsEarlier: true})
+		for index, groups := range c.unfinished {
+			if day := c.Days.First + cell.Day(index); len(groups) > 0 {
+				p.hourlyPairs = append(p.hourlyPairs, [2]cell.Day{day - offset, day})
+			}
+		}
+	}
+	r := NewReader(func() error { return nil })
+	defer r.Close()
+	r.Snapshot = &p.origin
+	err := r.indexExceptions(sides)
+	if err == nil {
+		p.totals, err = r.buildRunningTotals(presets, sides)
+	}
+	if err != nil {
+		return err
+	}
+	p.origin.Cells = nil
+	runAtNormalPriority(func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		next := *s.snapshot.Load()
+		next.prepared = p
+		s.publish(&next)
+	})
+	return nil
+}
+
+// findPreparedEnd returns the first day on which s differs from the origin of s.prepared by more than corrections.
+func (s *Snapshot) findPreparedEnd() cell.Day {
+	if s.prepared == nil || s.prepared.origin.Schema != s.Schema || !slices.Equal(s.prepared.origin.hidden, s.hidden) {
+		return 0
+	}
+	origin := &s.prepared.origin
+	end := min(findFirstChange(origin.periods, s.periods), origin.states.findFirstChange(&s.states))
+	for _, pair := range s.prepared.hourlyPairs {
+		if pair[1] < end && (s.hasExpiredStores(pair[0]) || s.hasExpiredStores(pair[1])) {
+			end = pair[1]
+		}
+	}
+	return end
+}
+
+// findFirstChange returns the first day that has another base or other live rows, or else endOfDays.
+func findFirstChange(old, current []*period) cell.Day {
+	for ; len(old) > 0 && len(current) > 0; old, current = old[1:], current[1:] {
+		if old[0].base != current[0].base {
+			return min(old[0].first, current[0].first)
+		}
+		for index := 0; index < PeriodDays && old[0] != current[0]; index++ {
+			if old[0].days[index].live != current[0].days[index].live {
+				return old[0].first + cell.Day(index)
+			}
+		}
+	}
+	if rest := append(slices.Clip(old), current...); len(rest) > 0 {
+		return rest[0].first
+	}
+	return endOfDays
+}
+
+// copyPreparedDays fills in the first days of c, as far as they are prepared, and returns the day after those.
+func (s *Snapshot) copyPreparedDays(c *Comparison) cell.Day {
+	if s.preparedEnd <= c.Days.First {
+		return c.Days.First
+	}
+	source := s.prepared.comparisons[c.Offset]
+	if source == nil || !source.Days.Contains(c.Days.First) {
+		return c.Days.First
+	}
+	days := cell.DayRange{First: c.Days.First, Last: min(c.Days.Last, source.Days.Last, s.preparedEnd-1)}
+	for bitmap := range bitmapsPerDay {
+		copy(c.getFrom(days.First, bitmap)[:days.CountDays()*c.wordCount], source.getFrom(days.First, bitmap))
+	}
+	for day := max(days.First, source.unfinishedDays.First); day <= min(days.Last, source.unfinishedDays.Last); day++ {
+		c.setUnfinished(day, source.unfinished[day-source.Days.First])
+	}
+	return days.Last + 1
+}
