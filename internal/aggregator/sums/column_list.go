@@ -50,8 +50,11 @@ func (c *Columns) NewList(columns []Column) *ColumnList {
 }
 
 // listAll returns a list whose indexes are its columns.
-func (c *Columns) listAll() *ColumnList {
-	columns := make([]Column, c.getCount())
+func (c *Columns) listAll() *ColumnList { return c.listFirst(Column(c.getCount())) }
+
+// listFirst returns the list of the columns before end.
+func (c *Columns) listFirst(end Column) *ColumnList {
+	columns := make([]Column, end)
 	for column := range columns {
 		columns[column] = Column(column)
 	}

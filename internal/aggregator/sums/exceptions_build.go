@@ -110,16 +110,6 @@ func (r *Reader) fillExceptions(x *exceptionIndex) {
 		}
 		encoder.addPages(&staging, list.Width)
 	}
-	for first := 0; first < laneCount; first += pageLanes {
-		staging.Reset(block.AllMeasures, pageLanes)
-		for column := range b.Columns.getCount() {
-			for measure, sums := range &staging.Sums {
-				for lane := range min(pageLanes, laneCount-first) {
-					sums[lane] = rows.Sums[measure][(first+lane)*list.Width+column]
-				}
-			}
-			encoder.addPage(&staging, 0)
-		}
-	}
-	x.pages = encoder.copyArray()
+	encoder.addColumnPages(&rows, list)
+	x.pages = encoder.takeArray()
 }

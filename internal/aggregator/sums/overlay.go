@@ -268,8 +268,7 @@ func (e *overlayEditor) addToRow(old *liveRow, change row) *liveRow {
 			sums[6][column], sums[7][column] = sums[6][column]+v[6], sums[7][column]+v[7]
 		}
 	}
-	e.encoder.reset(0)
 	e.encoder.isDense = true
 	e.encoder.addPages(&e.vector, e.allColumns.Width)
-	return &liveRow{e.encoder.copyArray(), columns}
+	return &liveRow{e.encoder.takeArray(), columns}
 }

@@ -147,6 +147,7 @@ type pageEncoder struct {
 	chunks, spareChunks [][]byte
 	chunkedSize         int
 	data                []byte
+	staging             Vector
 }
 
 // chunkSize bounds each copy of an encoder's pages. The runtime cannot preempt a copy, and one of megabytes into fresh
@@ -205,6 +206,22 @@ func (e *pageEncoder) addPages(input *Vector, laneCount int) {
 	}
 }
 
+// addColumnPages appends, for each pageLanes lanes of input, a page for each of the columns of list, whose indexes are
+// its columns.
+func (e *pageEncoder) addColumnPages(input *Vector, list *ColumnList) {
+	for first := 0; first < len(input.Sums[0]); first += pageLanes * list.Width {
+		for column := range list.columns {
+			e.staging.Reset(block.AllMeasures, pageLanes)
+			for measure, sums := range &input.Sums {
+				for lane, index := 0, first+column; lane < pageLanes && index < len(sums); lane, index = lane+1, index+list.Width {
+					e.staging.Sums[measure][lane] = sums[index]
+				}
+			}
+			e.addPage(&e.staging, 0)
+		}
+	}
+}
+
 // chooseWidth returns the width byte of values.
 func chooseWidth(values *[pageLanes]int64) byte {
 	var union int64
@@ -258,8 +275,9 @@ func (e *pageEncoder) appendArray(output []byte) []byte {
 	return append(append(output, e.data...), make([]byte, pagePadding)...)
 }
 
-// copyArray returns the pages on the heap.
-func (e *pageEncoder) copyArray() pageArray {
+// takeArray returns the pages on the heap, and starts the next array.
+func (e *pageEncoder) takeArray() pageArray {
+	defer e.reset(e.seed)
 	return pageArray{e.appendArray(make([]byte, 0, e.getArraySize())), e.seed}
 }
 

@@ -13,7 +13,7 @@ import (
 func encodeTestPage(input *Vector) pageArray {
 	encoder := pageEncoder{seed: 7}
 	encoder.addPage(input, 0)
-	return encoder.copyArray()
+	return encoder.takeArray()
 }
 
 // TestEveryWidthRoundTripsInEveryKernel compares the vector kernel, the portable one and single lanes with the input.
@@ -85,8 +85,8 @@ func TestPagesAreFoundAcrossChunksOfAReusedEncoder(t *testing.T) {
 			}
 			encoder.addPage(&input, 0)
 		}
-		pages := encoder.copyArray()
-		for index := range encoder.ends {
+		pageCount, pages := len(encoder.ends), encoder.takeArray()
+		for index := range pageCount {
 			content, isValid := pages.verifyPage(pages.findPage(index), index, new(pageBuffer))
 			output.Reset(1, pageLanes)
 			content.addLanes(&output, 0, 1)
@@ -106,11 +106,11 @@ func TestEveryFlippedBitOfAnArrayIsDetected(t *testing.T) {
 	for _, vector := range []*Vector{&input, &zeros, &zeros, &input} {
 		encoder.addPage(vector, 0)
 	}
-	pages := encoder.copyArray()
+	pageCount, pages := len(encoder.ends), encoder.takeArray()
 	for bit := range 8 * (len(pages.data) - pagePadding) {
 		pages.data[bit/8] ^= 1 << (bit % 8)
 		isDetected := false
-		for index := range encoder.ends {
+		for index := range pageCount {
 			_, isValid := pages.verifyPage(pages.findPage(index), index, new(pageBuffer))
 			isDetected = isDetected || !isValid
 		}

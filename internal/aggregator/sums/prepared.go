@@ -11,10 +11,18 @@ import (
 // Presets lists, by offset, the ranges of days that are usually compared with that many days earlier.
 type Presets map[cell.Day][]cell.DayRange
 
+// listRanges returns those of offset or, for the offset 0, all of them.
+func (p Presets) listRanges(offset cell.Day) []cell.DayRange {
+	if offset == 0 {
+		return slices.Concat(slices.Collect(maps.Values(p))...)
+	}
+	return p[offset]
+}
+
 // GetDays returns the smallest range that contains those of offset. It is empty if there are none.
 func (p Presets) GetDays(offset cell.Day) cell.DayRange {
 	days := cell.DayRange{First: endOfDays}
-	for _, preset := range p[offset] {
+	for _, preset := range p.listRanges(offset) {
 		days = cell.DayRange{First: min(days.First, preset.First), Last: max(days.Last, preset.Last)}
 	}
 	return days
@@ -53,12 +61,15 @@ func (s *Shard) Prepare(presets Presets) error {
 	}
 	p.origin.prepared, p.origin.preparedEnd = nil, 0
 	var sides []Source
-	for _, offset := range slices.Sorted(maps.Keys(presets)) {
+	for _, offset := range append(slices.Sorted(maps.Keys(presets)), 0) {
 		c, err := p.origin.Compare(presets.GetDays(offset), offset)
 		if err != nil {
 			return err
 		}
-		p.comparisons[offset], sides = c, append(sides, Source{Comparison: c}, Source{Comparison: c, IsEarlier: true})
+		p.comparisons[offset] = c
+		if offset != 0 {
+			sides = append(sides, Source{Comparison: c}, Source{Comparison: c, IsEarlier: true})
+		}
 		for index, groups := range c.unfinished {
 			if day := c.Days.First + cell.Day(index); len(groups) > 0 {
 				p.hourlyPairs = append(p.hourlyPairs, [2]cell.Day{day - offset, day})

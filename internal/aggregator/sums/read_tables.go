@@ -86,17 +86,18 @@ func (r *Reader) queueStoresByRow(q *storeRows, plan *readPlan) {
 	}
 }
 
+// newStoreTargets returns the targets of the page by column that has one word of a Bitmap.
+func (r *Reader) newStoreTargets(word, lane int, added, subtracted uint64) laneTargets {
+	return laneTargets{added, subtracted, r.getFirstIndex(lane, pageLanes*word), r.getFirstIndex(0, 1), ascendingPositions}
+}
+
 // queueStoresByColumn reads the pages by column, each of which has one word of a Bitmap.
 func (r *Reader) queueStoresByColumn(q *storeRows, plan *readPlan) {
 	wordCount := min(len(q.stores.added), countPages(q.tables[0].base.StoreCount))
 	for position := range plan.terms {
 		term := &plan.terms[position]
 		for word := range wordCount {
-			lanes := laneTargets{q.stores.added[word], q.stores.subtracted[word], 0, 0, ascendingPositions}
-			lanes.first = r.getFirstIndex(q.lane, pageLanes*word)
-			if r.axis == ByStore {
-				lanes.stride = r.columns.Width
-			}
+			lanes := r.newStoreTargets(word, q.lane, q.stores.added[word], q.stores.subtracted[word])
 			for index := 0; index < len(q.tables) && lanes.added|lanes.subtracted != 0; index++ {
 				t := &q.tables[index]
 				r.period = t.period

@@ -23,13 +23,15 @@ func (s *Source) getKey() sourceKey {
 	return sourceKey{comparedSide{s.Comparison.Offset, s.IsEarlier}, s.Kind}
 }
 
-// runningTotals holds the whole shard's sums of one source from each of some days on, so that those between any two of
-// them take at most two rows. It is immutable.
+// runningTotals holds the sums of one source from each of some days on, so that those between any two of them take at
+// most two reads, whatever their distance. It is immutable.
 type runningTotals struct {
-	// bounds ascends. The totals end before the last one, which therefore has no row.
+	// bounds ascends. The totals end before the last one, which therefore has none.
 	bounds []cell.Day
-	// pages has the rows in descending order of their bounds.
-	pages pageArray
+	// rows has the whole shard's row, and stores the first columns by store, for each other bound in descending order.
+	rows, stores pageArray
+	// series has the whole shard's single days, by column, for the columns before the products.
+	series pageArray
 }
 
 // listBounds returns the ends of ranges, and the multiples of boundInterval between them.
@@ -45,86 +47,143 @@ func listBounds(ranges []cell.DayRange) (bounds []cell.Day) {
 	return slices.Compact(bounds)
 }
 
+// totalsBuilder computes runningTotals with ordinary reads.
+type totalsBuilder struct {
+	*Reader
+	// The lists have the columns of runningTotals.rows, stores and series.
+	rowList, storeList, seriesList *ColumnList
+	vector                         Vector
+	encoder                        pageEncoder
+}
+
 // buildRunningTotals returns the totals of each kind that has whole days, for each of sides.
 func (r *Reader) buildRunningTotals(presets Presets, sides []Source) (map[sourceKey]*runningTotals, error) {
-	var allRanges []cell.DayRange
-	for _, ranges := range presets {
-		allRanges = append(allRanges, ranges...)
+	columns, totals := r.Schema.Columns, map[sourceKey]*runningTotals{}
+	b := totalsBuilder{
+		Reader: r, rowList: columns.listAll(), storeList: columns.listFirst(firstDepartment),
+		seriesList: columns.listFirst(columns.FirstProduct), encoder: pageEncoder{isDense: true},
 	}
-	totals, list, stores := map[sourceKey]*runningTotals{}, r.Schema.Columns.listAll(), r.Schema.listAllStores()
-	var vector Vector
-	encoder := pageEncoder{isDense: true}
 	for _, source := range sides {
 		for source.Kind, source.Sign = Everything, 1; source.Kind <= Unpaired; source.Kind++ {
-			key, ranges := source.getKey(), allRanges
-			if totals[key] != nil {
-				continue
-			}
-			if key != (sourceKey{}) {
-				ranges = presets[key.offset]
-			}
-			bounds := listBounds(ranges)
-			vector.Reset(block.AllMeasures, list.Width)
-			encoder.reset(0)
-			for index := len(bounds) - 2; index >= 0; index-- {
-				source.Days = cell.DayRange{First: bounds[index], Last: bounds[index+1] - 1}
-				if err := r.Add(&vector, source, stores, list, NoAxis); err != nil {
+			if key := source.getKey(); totals[key] == nil {
+				var err error
+				if totals[key], err = b.buildTotals(source, listBounds(presets.listRanges(key.offset))); err != nil {
 					return nil, err
 				}
-				encoder.addPages(&vector, list.Width)
 			}
-			totals[key] = &runningTotals{bounds, encoder.copyArray()}
 		}
 	}
 	return totals, nil
+}
+
+func (b *totalsBuilder) buildTotals(source Source, bounds []cell.Day) (_ *runningTotals, err error) {
+	t, stores := &runningTotals{bounds: bounds}, b.Schema.listAllStores()
+	addDays := func(first, end cell.Day, list *ColumnList, axis Axis) {
+		if source.Days = (cell.DayRange{First: first, Last: end - 1}); err == nil {
+			err = b.Add(&b.vector, source, stores, list, axis)
+		}
+	}
+	b.vector.Reset(block.AllMeasures, b.rowList.Width)
+	for index := len(bounds) - 2; index >= 0; index-- {
+		addDays(bounds[index], bounds[index+1], b.rowList, NoAxis)
+		b.encoder.addPages(&b.vector, b.rowList.Width)
+	}
+	t.rows = b.encoder.takeArray()
+	b.vector.Reset(block.AllMeasures, len(b.Schema.Stores)*b.storeList.Width)
+	for index := len(bounds) - 2; index >= 0; index-- {
+		addDays(bounds[index], bounds[index+1], b.storeList, ByStore)
+		b.encoder.addColumnPages(&b.vector, b.storeList)
+	}
+	t.stores = b.encoder.takeArray()
+	for first, end := bounds[0], bounds[len(bounds)-1]; first < end; first += pageLanes {
+		b.vector.Reset(block.AllMeasures, int(min(pageLanes, end-first))*b.seriesList.Width)
+		addDays(first, min(first+pageLanes, end), b.seriesList, ByDay)
+		b.encoder.addColumnPages(&b.vector, b.seriesList)
+	}
+	t.series = b.encoder.takeArray()
+	return t, err
 }
 
 // addRunningTotals adds the longest part of days that has valid running totals, and returns it. If there is none, it
 // returns the empty range after days.
 func (r *Reader) addRunningTotals(source *Source, days cell.DayRange) cell.DayRange {
 	none := cell.DayRange{First: days.Last + 1, Last: days.Last}
-	if r.axis != NoAxis || r.preparedEnd <= days.First || len(r.periods) == 0 ||
-		r.stores.Count()+r.hidden.Count() < len(r.Schema.Stores) {
+	if r.axis == BySlot || r.preparedEnd <= days.First || len(r.periods) == 0 {
 		return none
 	}
-	t := r.prepared.totals[source.getKey()]
+	t, plan := r.prepared.totals[source.getKey()], r.getPlan(r.Schema.Columns)
 	if t == nil {
 		return none
 	}
+	r.period = r.periods[0] // Rebuilding it after damage invalidates all totals.
+	days.First, days.Last = max(days.First, t.bounds[0]), min(days.Last, r.preparedEnd-1, t.bounds[len(t.bounds)-1]-1)
 	first, _ := slices.BinarySearch(t.bounds, days.First)
-	end, _ := slices.BinarySearch(t.bounds, min(days.Last+1, r.preparedEnd)+1)
-	if end-first < 2 {
+	last, _ := slices.BinarySearch(t.bounds, days.Last+2)
+	last--
+	isWhole := r.stores.Count()+r.hidden.Count() == len(r.Schema.Stores)
+	// The base has a short range of a class in fewer pages than those of its stores.
+	readsStores := plan.isBasic && (r.axis == ByStore || r.axis == NoAxis && days.CountDays() > PeriodDays)
+	switch {
+	case r.axis == ByDay && isWhole && !plan.hasProducts && days.First <= days.Last:
+		r.queueSeries(t, days, source)
+	case first < last && (readsStores || isWhole && r.axis == NoAxis):
+		totals := []signedPage{{len(t.bounds) - 2 - first, source.Sign}, {len(t.bounds) - 2 - last, -source.Sign}}
+		r.queueTotals(t, totals[:min(2, len(t.bounds)-last)], isWhole)
+		days = cell.DayRange{First: t.bounds[first], Last: t.bounds[last] - 1}
+	default:
 		return none
 	}
-	r.period = r.periods[0] // Rebuilding it after damage invalidates all totals.
-	plan, rowSize := r.getPlan(r.Schema.Columns), countPages(r.Schema.Columns.getCount())
-	r.queueRow(&t.pages, (len(t.bounds)-2-first)*rowSize, plan, 0, source.Sign)
-	if end < len(t.bounds) {
-		r.queueRow(&t.pages, (len(t.bounds)-1-end)*rowSize, plan, 0, -source.Sign)
-	}
-	days = cell.DayRange{First: t.bounds[first], Last: t.bounds[end-1] - 1}
 	if r.output.set&refundMeasures != 0 {
 		r.addNewCorrections(source, days)
 	}
 	return days
 }
 
+// queueTotals adds totals, whose indexes count bounds and not pages.
+func (r *Reader) queueTotals(t *runningTotals, totals []signedPage, isWhole bool) {
+	plan := r.getPlan(r.Schema.Columns)
+	if isWhole && r.axis == NoAxis {
+		for _, total := range totals {
+			r.queueRow(&t.rows, total.index*countPages(r.Schema.Columns.getCount()), plan, 0, total.sign)
+		}
+		return
+	}
+	for word, stores := range r.stores {
+		var firstPages [2]signedPage
+		for position, total := range totals {
+			firstPages[position] = signedPage{(total.index*len(r.stores) + word) * int(firstDepartment), total.sign}
+		}
+		lanes := r.newStoreTargets(word, 0, stores, 0)
+		r.queueColumns(&t.stores, firstPages[:len(totals)], plan, &lanes)
+	}
+}
+
+func (r *Reader) queueSeries(t *runningTotals, days cell.DayRange, source *Source) {
+	columns, width := r.Schema.Columns, r.columns.Width
+	for page := (days.First - t.bounds[0]) / pageLanes; t.bounds[0]+page*pageLanes <= days.Last; page++ {
+		first := t.bounds[0] + page*pageLanes
+		added := uint64(1)<<(days.Last+1-first) - uint64(1)<<max(days.First-first, 0)
+		lanes := laneTargets{added, 0, int(first-source.Days.First) * width, width, ascendingPositions}
+		firstPage := signedPage{int(page) * int(columns.FirstProduct), source.Sign}
+		r.queueColumns(&t.series, []signedPage{firstPage}, r.getPlan(columns), &lanes)
+	}
+}
+
 // addNewCorrections adds the corrections of source on days that the running totals lack.
 func (r *Reader) addNewCorrections(source *Source, days cell.DayRange) {
 	defer r.bitmaps.restore(r.bitmaps.size)
 	shift := source.getShift()
-	// The periods are the same, because days are before preparedEnd.
-	oldPeriods := r.prepared.origin.listPeriods(days.Shift(-shift))
-	for position, p := range r.listPeriods(days.Shift(-shift)) {
+	days = days.Shift(-shift)
+	oldPeriods := r.prepared.origin.listPeriods(days) // They have the same first days, before preparedEnd.
+	for position, p := range r.listPeriods(days) {
 		old := oldPeriods[position]
-		for changed := p.changedDays & p.selectDays(days.Shift(-shift)); p != old && changed != 0; changed &= changed - 1 {
+		for changed := p.changedDays & p.selectDays(days); p != old && changed != 0; changed &= changed - 1 {
 			index := changed.getFirst()
 			corrections := p.days[index].corrections[len(old.days[index].corrections):]
-			if len(corrections) == 0 {
-				continue
-			}
-			for _, part := range r.listParts(source, p.first+cell.Day(index)+shift) {
-				r.addCorrections(corrections, part, 0, source.Sign)
+			if laterDay := p.first + cell.Day(index) + shift; len(corrections) > 0 {
+				for _, part := range r.listParts(source, laterDay) {
+					r.addCorrections(corrections, part, r.getDayLane(laterDay-source.Days.First), source.Sign)
+				}
 			}
 		}
 	}
