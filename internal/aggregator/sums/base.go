@@ -96,12 +96,12 @@ func (t hoursTable) getSetPage(b *base, set int) int {
 	if set == 0 {
 		return int(t.FirstPage)
 	}
-	return int(t.FirstPage) + b.Columns.getCount() + (set-1)*b.countClassHourColumns()
+	return int(t.FirstPage) + b.Columns.GetCount() + (set-1)*b.countClassHourColumns()
 }
 
 func (h *baseHeader) countClassHourColumns() int {
 	if h.HasClassHours {
-		return h.Columns.getCount()
+		return h.Columns.GetCount()
 	}
 	return int(h.Columns.FirstProduct)
 }
@@ -169,7 +169,7 @@ func (b *base) getMainPages() *pageArray { return &b.sections[mainSection] }
 
 // getSetPage and getColumnPage return the first page of a set's row or of a column, in mainSection.
 func (b *base) getSetPage(t table, set int) int {
-	return int(t.FirstPage) + set*countPages(b.Columns.getCount())
+	return int(t.FirstPage) + set*countPages(b.Columns.GetCount())
 }
 
 func (b *base) getColumnPage(t table, column Column) int {
@@ -178,7 +178,7 @@ func (b *base) getColumnPage(t table, column Column) int {
 
 // locateStoreRow returns the array and the first page of a store's row.
 func (b *base) locateStoreRow(t table, store int) (*pageArray, int) {
-	return &b.sections[t.RowsSection], int(t.RowsPage) + store*countPages(b.Columns.getCount())
+	return &b.sections[t.RowsSection], int(t.RowsPage) + store*countPages(b.Columns.GetCount())
 }
 
 func (h *baseHeader) getSeed(s section) uint32 { return h.Seed + uint32(s)*sectionSeedStep }

@@ -85,8 +85,8 @@ func (b *builder) buildBase(
 		b.encoders[index].reset(b.header.getSeed(index))
 	}
 	b.staging.Reset(block.AllMeasures, pageLanes)
-	b.total.reset(b.countRows(), schema.Columns.getCount())
-	b.series.reset(PeriodDays*b.countSets(), schema.Columns.getCount())
+	b.total.reset(b.countRows(), schema.Columns.GetCount())
+	b.series.reset(PeriodDays*b.countSets(), schema.Columns.GetCount())
 	for index := range PeriodDays {
 		if day := first + cell.Day(index); cells.HasDay(day) {
 			if err := b.addDay(day, index); err != nil {
@@ -105,8 +105,8 @@ func (b *builder) countRows() int { return b.countSets() + len(b.schema.Stores) 
 func (b *builder) addDay(day cell.Day, index int) error {
 	h, columns := b.header, b.schema.Columns
 	b.cells.PrefetchDay(day)
-	b.current.reset(b.countRows(), columns.getCount())
-	b.setHours.reset(b.countSets()*columns.getCount(), SlotCount)
+	b.current.reset(b.countRows(), columns.GetCount())
+	b.setHours.reset(b.countSets()*columns.GetCount(), SlotCount)
 	b.storeHours.reset(h.StoreCount*int(firstDepartment), SlotCount)
 	b.cellSlots = append(b.cellSlots[:0], make([]block.SlotSet, h.StoreCount*len(columns.Products))...)
 	for set := range b.countSets() {
@@ -146,8 +146,8 @@ func (b *builder) addDay(day cell.Day, index int) error {
 	}
 	h.Hours[index].FirstPage = b.countPages(hoursSection)
 	laneCount := 1 + bits.Len64(uint64(h.Hours[index].Slots&block.HourSlots))
-	for position := range b.countSets() * columns.getCount() {
-		if position < columns.getCount() || position%columns.getCount() < h.countClassHourColumns() {
+	for position := range b.countSets() * columns.GetCount() {
+		if position < columns.GetCount() || position%columns.GetCount() < h.countClassHourColumns() {
 			b.addPages(hoursSection, b.setHours.getRow(position), 1, laneCount)
 		}
 	}
@@ -159,7 +159,7 @@ func (b *builder) addDay(day cell.Day, index int) error {
 
 // finishSetHours finishes one lane of each set, and adds the classes to set 0, which has the other stores so far.
 func (b *builder) finishSetHours(lane int) {
-	count := b.schema.Columns.getCount()
+	count := b.schema.Columns.GetCount()
 	b.slotRow = slices.Grow(b.slotRow[:0], count)[:count]
 	for set := range b.countSets() {
 		hours := b.setHours.values[set*count*SlotCount+lane:]
@@ -205,7 +205,7 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 		first              [firstDepartment]block.Values
 		folded, categories block.Values
 	}
-	setHours := b.setHours.values[set*columns.getCount()*SlotCount:]
+	setHours := b.setHours.values[set*columns.GetCount()*SlotCount:]
 	var occupied block.SlotSet
 	b.breakdown.reset(columns)
 	err := b.visitCells(store, day, block.AllSlots, func(product, slot int, values *block.Values) {
@@ -266,7 +266,7 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 // sumSlot fills current with the stores' rows of one slot. It follows sumStoreDay.
 func (b *builder) sumSlot(day cell.Day, slot int) error {
 	columns := b.schema.Columns
-	b.current.reset(b.countRows(), columns.getCount())
+	b.current.reset(b.countRows(), columns.GetCount())
 	for store := range b.schema.Stores {
 		slotRow := b.current.getRow(b.countSets() + store)
 		err := b.visitCells(store, day, expandTableSlot(slot), func(product, slot int, values *block.Values) {

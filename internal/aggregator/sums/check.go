@@ -45,7 +45,7 @@ func (s *Snapshot) sumCellsByStore(day cell.Day) (rows []row, err error) {
 	columns := s.Schema.Columns
 	var reader block.CellReader
 	for store := 0; store < len(s.Schema.Stores) && err == nil; store++ {
-		sums := make(row, columns.getCount())
+		sums := make(row, columns.GetCount())
 		var folded breakdown
 		folded.reset(columns)
 		err = s.Cells.VisitBlocks(store, day, func(input *block.Block) error {
@@ -68,12 +68,12 @@ func (s *Snapshot) sumCellsByStore(day cell.Day) (rows []row, err error) {
 }
 
 func (r *Reader) checkRows(days cell.DayRange, rows []row) error {
-	whole := make(row, r.Schema.Columns.getCount())
+	whole := make(row, r.Schema.Columns.GetCount())
 	for _, storeRow := range rows {
 		whole.add(storeRow)
 	}
 	var output Vector
-	for _, list := range []*ColumnList{r.Schema.Columns.listAll(), r.Schema.Columns.NewList([]Column{AllProducts})} {
+	for _, list := range []*ColumnList{r.Schema.Columns.listAll(), r.Schema.Columns.listFirst(AllProducts + 1)} {
 		for axis, expected := range map[Axis][]row{ByStore: rows, NoAxis: {whole}} {
 			output.Reset(block.AllMeasures, len(expected)*list.Width)
 			if err := r.Add(&output, Source{Days: days, Sign: -1}, r.Schema.listAllStores(), list, axis); err != nil {

@@ -18,6 +18,8 @@ type ColumnList struct {
 	Width   int
 	all     *Columns
 	columns []Column
+	// measures holds, by column, those that must be read.
+	measures []block.MeasureSet
 	// indexes holds, by column, 1 + its index, or 0 if the list lacks it.
 	indexes []int32
 	// isWide means that each index equals its column, so that whole pages can be added.
@@ -28,21 +30,22 @@ type ColumnList struct {
 	targets     productTargets
 }
 
-// NewList prepares columns, which may repeat, for reading.
-func (c *Columns) NewList(columns []Column) *ColumnList {
-	list := &ColumnList{all: c, columns: make([]Column, 0, len(columns)), indexes: make([]int32, c.getCount())}
-	laneCounts := make([]int, countPages(c.getCount()))
-	for _, column := range columns {
-		if list.indexes[column] == 0 {
-			list.columns = append(list.columns, column)
+// NewList prepares the columns that have measures, which is indexed by column, for reading. A read may leave a column's
+// other measures undefined.
+func (c *Columns) NewList(measures []block.MeasureSet) *ColumnList {
+	list := &ColumnList{all: c, measures: measures, indexes: make([]int32, c.GetCount())}
+	laneCounts := make([]int, countPages(c.GetCount()))
+	for column, set := range measures {
+		if set != 0 {
+			list.columns = append(list.columns, Column(column))
 			list.indexes[column] = int32(len(list.columns))
 			laneCounts[column/pageLanes]++
 		}
 	}
 	list.Width, list.isWide = len(list.columns), slices.Max(laneCounts) >= minKernelLanes
 	if list.isWide {
-		list.Width = pageLanes * countPages(int(slices.Max(columns))+1)
-		for _, column := range columns {
+		list.Width = pageLanes * countPages(int(slices.Max(list.columns))+1)
+		for _, column := range list.columns {
 			list.indexes[column] = int32(column + 1)
 		}
 	}
@@ -50,20 +53,16 @@ func (c *Columns) NewList(columns []Column) *ColumnList {
 }
 
 // listAll returns a list whose indexes are its columns.
-func (c *Columns) listAll() *ColumnList { return c.listFirst(Column(c.getCount())) }
+func (c *Columns) listAll() *ColumnList { return c.listFirst(Column(c.GetCount())) }
 
-// listFirst returns the list of the columns before end.
+// listFirst returns the list of the columns before end, with every measure.
 func (c *Columns) listFirst(end Column) *ColumnList {
-	columns := make([]Column, end)
-	for column := range columns {
-		columns[column] = Column(column)
-	}
-	return c.NewList(columns)
+	return c.NewList(slices.Repeat([]block.MeasureSet{block.AllMeasures}, int(end)))
 }
 
 // SelectUndated returns the columns that the kind Undated can have sums in. They keep their indexes.
 func (l *ColumnList) SelectUndated() *ColumnList {
-	undated := &ColumnList{Width: l.Width, all: l.all, indexes: l.indexes[:firstDepartment]}
+	undated := &ColumnList{Width: l.Width, all: l.all, measures: l.measures, indexes: l.indexes[:firstDepartment]}
 	undated.columns = slices.DeleteFunc(slices.Clone(l.columns), func(c Column) bool { return c >= firstDepartment })
 	return undated
 }
@@ -99,15 +98,18 @@ type columnTerm struct {
 	stored Column
 	index  int32
 	sign   int8
-	// omitted is empty, unless a moved product is read for its department. It then has the measures that only the
-	// product's own column has.
-	omitted block.MeasureSet
+	// isMoved means that a product is read for its department. measures then lacks those that only the product's own
+	// column has.
+	isMoved  bool
+	measures block.MeasureSet
 }
 
 // pageRead reads one page of a row: all of its lanes to firstIndex, unless that is negative, and then single ones.
 type pageRead struct {
 	page, firstIndex int
 	terms            []columnTerm
+	// measures has those of all terms.
+	measures block.MeasureSet
 }
 
 func (l *ColumnList) getPlan(stored *Columns) *readPlan {
@@ -125,10 +127,11 @@ func (l *ColumnList) buildPlan(stored *Columns) *readPlan {
 	for terms := plan.terms; len(terms) > 0; {
 		read, count := pageRead{page: int(terms[0].stored / pageLanes), firstIndex: -1}, 0
 		for count < len(terms) && int(terms[count].stored/pageLanes) == read.page {
+			read.measures |= terms[count].measures
 			count++
 		}
 		read.terms, terms = terms[:count], terms[count:]
-		direct := slices.IndexFunc(read.terms, func(term columnTerm) bool { return term.omitted == 0 })
+		direct := slices.IndexFunc(read.terms, func(term columnTerm) bool { return !term.isMoved })
 		if l.isWide && count >= minKernelLanes && direct >= 0 {
 			read.firstIndex = int(read.terms[direct].index) / pageLanes * pageLanes
 			read.terms = selectMovedTerms(read.terms)
@@ -140,7 +143,7 @@ func (l *ColumnList) buildPlan(stored *Columns) *readPlan {
 
 func selectMovedTerms(terms []columnTerm) (moved []columnTerm) {
 	for _, term := range terms {
-		if term.omitted != 0 {
+		if term.isMoved {
 			moved = append(moved, term)
 		}
 	}
@@ -150,9 +153,9 @@ func selectMovedTerms(terms []columnTerm) (moved []columnTerm) {
 func (l *ColumnList) listTerms(stored *Columns) []columnTerm {
 	terms := make([]columnTerm, 0, len(l.columns))
 	for _, column := range l.columns {
-		term, end := columnTerm{stored: column, index: int32(l.GetIndex(column)), sign: 1}, stored.FirstProduct
+		term, end := columnTerm{column, int32(l.GetIndex(column)), 1, false, l.measures[column]}, stored.FirstProduct
 		if column >= l.all.FirstProduct {
-			term.stored, end = column-l.all.FirstProduct+stored.FirstProduct, Column(stored.getCount())
+			term.stored, end = column-l.all.FirstProduct+stored.FirstProduct, Column(stored.GetCount())
 		}
 		if term.stored < end {
 			terms = append(terms, term)
@@ -166,7 +169,8 @@ func (l *ColumnList) listTerms(stored *Columns) []columnTerm {
 		}
 		for side, columns := range [...]*ProductColumns{current, old} {
 			if index := l.findDepartmentIndex(columns); index >= 0 && old.Department != current.Department {
-				terms = append(terms, columnTerm{old.Own, int32(index), int8(1 - 2*side), omitted})
+				measures := l.measures[columns.Department] &^ omitted
+				terms = append(terms, columnTerm{old.Own, int32(index), int8(1 - 2*side), true, measures})
 			}
 		}
 	}

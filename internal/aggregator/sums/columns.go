@@ -73,7 +73,8 @@ func GetDepartmentColumn(department int) Column { return firstDepartment + Colum
 // GetProductColumn returns the smallest column that contains product.
 func (c *Columns) GetProductColumn(product cell.Product) Column { return c.Products[product].Own }
 
-func (c *Columns) getCount() int { return int(c.FirstProduct) + len(c.Products) }
+// GetCount returns the number of columns.
+func (c *Columns) GetCount() int { return int(c.FirstProduct) + len(c.Products) }
 
 func (c *Columns) getProduct(product int) *ProductColumns {
 	if product >= len(c.Products) {

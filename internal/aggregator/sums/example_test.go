@@ -54,7 +54,7 @@ func TestDocumentedExample(t *testing.T) {
 
 	comparison, err := snapshot.Compare(days, 7)
 	f.requireSuccess(err)
-	reader, columns := NewReader(func() error { return nil }), f.schema.Columns.NewList([]Column{AllProducts})
+	reader, columns := NewReader(func() error { return nil }), f.schema.Columns.listFirst(AllProducts+1)
 	defer reader.Close()
 	reader.Snapshot = snapshot
 	for kind, expected := range map[Kind][2]int64{Everything: {191, 360}, Missing: {0, 160}, Unpaired: {0, 30}} {

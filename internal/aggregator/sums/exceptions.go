@@ -56,7 +56,7 @@ func (b *base) findExceptions(source *Source) *exceptionIndex {
 }
 
 func (x *exceptionIndex) getColumnsPage(columns *Columns, page int) int {
-	return len(x.groups)*countPages(columns.getCount()) + page*columns.getCount()
+	return len(x.groups)*countPages(columns.GetCount()) + page*columns.GetCount()
 }
 
 func (x *exceptionIndex) getWords(day int) []exceptionWord {
@@ -146,7 +146,7 @@ func (r *Reader) addExceptions(x *exceptionIndex, lanes *exceptionLanes, firstDa
 	var summed exceptionLanes
 	if group >= 0 {
 		summed = x.groups[group]
-		r.queueRow(&x.pages, group*countPages(b.Columns.getCount()), plan, 0, sign)
+		r.queueRow(&x.pages, group*countPages(b.Columns.GetCount()), plan, 0, sign)
 	}
 	for page := range x.laneDays {
 		targets := getTargets(page)

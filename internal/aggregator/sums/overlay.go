@@ -157,7 +157,7 @@ func (e *overlayEditor) getSetRow(slot, set int) row {
 		if last := len(e.spareRows) - 1; last >= 0 {
 			spare, e.spareRows = e.spareRows[last], e.spareRows[:last]
 		}
-		e.setRows[key] = append(spare[:0], make(row, e.schema.Columns.getCount())...)
+		e.setRows[key] = append(spare[:0], make(row, e.schema.Columns.GetCount())...)
 	}
 	return e.setRows[key]
 }
@@ -169,7 +169,7 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 	if err != nil {
 		return err
 	}
-	e.storeRow = append(e.storeRow[:0], make(row, columns.getCount())...)
+	e.storeRow = append(e.storeRow[:0], make(row, columns.GetCount())...)
 	e.oldSlots, e.oldBreakdown = append(e.oldSlots[:0], e.newSlots...), append(e.oldBreakdown[:0], e.newBreakdown...)
 	var slotRows [SlotCount]row
 	set := findSet(p.classes, store)

@@ -93,19 +93,19 @@ func (f *measureFields) getLane(lane int) int64 {
 	return readField(f.data, bits.OnesCount64(f.lanes&(1<<(lane&63)-1)), f.width) - f.bias
 }
 
-// iterateMeasures yields those of output's measures that are not all zero in p, which has a header.
-func (p page) iterateMeasures(output *Vector) iter.Seq[measureFields] {
+// iterateMeasures yields those of measures that output has, and that are not all zero in p, which has a header.
+func (p page) iterateMeasures(output *Vector, measures block.MeasureSet) iter.Seq[measureFields] {
 	return func(yield func(measureFields) bool) {
-		start, octetCount := pageHeaderSize, int(p[0])
+		start, octetCount, measures := pageHeaderSize, int(p[0]), measures&output.set
 		allLanes := uint64(1)<<(8*octetCount) - 1
-		for measure := 0; output.set>>measure != 0; measure++ {
+		for measure := 0; measures>>measure != 0; measure++ {
 			code, lanes := p[1+measure], allLanes
 			if code&sparseFlag != 0 {
 				lanes, start = lanes&binary.LittleEndian.Uint64(p[start:start+8]), start+octetCount
 			}
 			width, bias := decodeWidth(code)
-			if sums := output.Sums[measure]; sums != nil && width != 0 &&
-				!yield(measureFields{measure, sums, lanes, p[start:], width, bias}) {
+			if measures.Has(measure) && width != 0 &&
+				!yield(measureFields{measure, output.Sums[measure], lanes, p[start:], width, bias}) {
 				return
 			}
 			start += (width*bits.OnesCount64(lanes) + 7) / 8
@@ -113,12 +113,12 @@ func (p page) iterateMeasures(output *Vector) iter.Seq[measureFields] {
 	}
 }
 
-// addLanes adds all lanes to output, from index on. sign is 1 or -1.
-func (p page) addLanes(output *Vector, index int, sign int64) {
+// addLanes adds all lanes of measures to output, from index on. sign is 1 or -1.
+func (p page) addLanes(output *Vector, measures block.MeasureSet, index int, sign int64) {
 	if len(p) < pageHeaderSize {
 		return
 	}
-	for f := range p.iterateMeasures(output) {
+	for f := range p.iterateMeasures(output, measures) {
 		sums := f.sums[index : index+8*int(p[0])]
 		if p[1+f.measure]&sparseFlag == 0 {
 			addFields(sums, f.data, f.width, f.bias, sign)

@@ -39,10 +39,10 @@ func TestEveryWidthRoundTripsInEveryKernel(t *testing.T) {
 			whole.Reset(block.AllMeasures, pageLanes)
 			single.Reset(block.AllMeasures, pageLanes)
 			for _, sign := range []int64{1, -1, 1} {
-				content.addLanes(&whole, 0, sign)
+				content.addLanes(&whole, block.AllMeasures, 0, sign)
 				for lane := range pageLanes {
 					lanes := laneTargets{added: 1 << lane, stride: 1, positions: ascendingPositions}
-					content.addSingleLanes(&single, &lanes, &columnTerm{}, sign)
+					content.addSingleLanes(&single, &lanes, &columnTerm{measures: block.AllMeasures}, sign)
 				}
 			}
 			if !isValid || !slices.Equal(whole.buffer, input.buffer) || !slices.Equal(single.buffer, input.buffer) {
@@ -89,7 +89,7 @@ func TestPagesAreFoundAcrossChunksOfAReusedEncoder(t *testing.T) {
 		for index := range pageCount {
 			content, isValid := pages.verifyPage(pages.findPage(index), index, new(pageBuffer))
 			output.Reset(1, pageLanes)
-			content.addLanes(&output, 0, 1)
+			content.addLanes(&output, block.AllMeasures, 0, 1)
 			if expected := int64(index)<<20 + round; !isValid || output.Sums[0][pageLanes-1] != expected {
 				t.Fatalf("round %d, page %d: isValid=%t and %v, expected %d", round, index, isValid, output.Sums[0], expected)
 			}
@@ -136,7 +136,7 @@ func TestLargestPageIsDecodedAsVerifiedAfterItsFileChanges(t *testing.T) {
 		t.Fatalf("the page has %d bytes and isValid %t, expected %d and true", size, isValid, maxPageSize)
 	}
 	clear(pages.data)
-	content.addLanes(&output, 0, 1)
+	content.addLanes(&output, block.AllMeasures, 0, 1)
 	if !reflect.DeepEqual(output.Sums, input.Sums) {
 		t.Errorf("decoded %v, expected %v", output.Sums, input.Sums)
 	}

@@ -3,7 +3,6 @@ package sums
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -35,7 +34,6 @@ func (p Presets) GetDays(offset cell.Day) cell.DayRange {
 // Reads use nothing of the preparation from that day on.
 type preparation struct {
 	presets Presets
-	time    time.Time
 	// origin has no Cells, which would keep old layers of storage alive.
 	origin      Snapshot
 	comparisons map[cell.Day]*Comparison
@@ -45,20 +43,17 @@ type preparation struct {
 	hourlyPairs [][2]cell.Day
 }
 
-// NeedsPreparation reports whether Prepare is due. It is if the snapshot has changed since one that was prepared before
-// staleTime.
-func (s *Snapshot) NeedsPreparation(presets Presets, staleTime time.Time) bool {
+// IsPrepared reports whether Prepare would add nothing to the snapshot.
+func (s *Snapshot) IsPrepared(presets Presets) bool {
 	p := s.prepared
-	return p == nil || !maps.EqualFunc(p.presets, presets, slices.Equal) ||
-		p.time.Before(staleTime) && (!p.origin.AdvanceTime.Equal(s.AdvanceTime) || !slices.Equal(p.origin.periods, s.periods))
+	return p != nil && s.preparedEnd >= p.origin.preparedEnd && slices.Equal(p.origin.periods, s.periods) &&
+		maps.EqualFunc(p.presets, presets, slices.Equal)
 }
 
 // Prepare computes the comparisons of presets, their indexes of exceptions and their running totals, for the shard's
 // current and later snapshots. It builds the bases that they need.
 func (s *Shard) Prepare(presets Presets) error {
-	p := &preparation{
-		presets: presets, time: time.Now(), origin: *s.snapshot.Load(), comparisons: map[cell.Day]*Comparison{},
-	}
+	p := &preparation{presets: presets, origin: *s.snapshot.Load(), comparisons: map[cell.Day]*Comparison{}}
 	p.origin.prepared, p.origin.preparedEnd = nil, 0
 	var sides []Source
 	for _, offset := range append(slices.Sorted(maps.Keys(presets)), 0) {
@@ -86,6 +81,8 @@ func (s *Shard) Prepare(presets Presets) error {
 	if err != nil {
 		return err
 	}
+	p.origin.prepared = p
+	p.origin.preparedEnd = p.origin.findPreparedEnd()
 	p.origin.Cells = nil
 	runAtNormalPriority(func() {
 		s.mutex.Lock()

@@ -91,7 +91,7 @@ func (r *Reader) addSetDays(set int, added, subtracted daySet, firstDay cell.Day
 	case rowCount*len(plan.pages) > len(plan.terms):
 		first, stride := r.getDayLane(firstDay)*width, r.getDayLane(1)*width
 		lanes := laneTargets{uint64(added), uint64(subtracted), first, stride, ascendingPositions}
-		r.queueColumns(b.getMainPages(), []signedPage{{b.SeriesPage + set*b.Columns.getCount(), sign}}, plan, &lanes)
+		r.queueColumns(b.getMainPages(), []signedPage{{b.SeriesPage + set*b.Columns.GetCount(), sign}}, plan, &lanes)
 	case r.axis == ByDay:
 		for days := added | subtracted; days != 0; days &= days - 1 {
 			index := days.getFirst()

@@ -144,16 +144,16 @@ func (p page) addColumns(output *Vector, firstIndex int, read *pageRead, sign in
 		return
 	}
 	if read.firstIndex >= 0 {
-		p.addLanes(output, firstIndex+read.firstIndex, sign)
+		p.addLanes(output, read.measures, firstIndex+read.firstIndex, sign)
 	}
 	if len(read.terms) == 0 {
 		return
 	}
-	for fields := range p.iterateMeasures(output) {
+	for fields := range p.iterateMeasures(output, read.measures) {
 		sums := fields.sums[firstIndex:]
 		for _, term := range read.terms {
 			lane := int(term.stored % pageLanes)
-			if fields.lanes>>lane&1 != 0 && !term.omitted.Has(fields.measure) {
+			if term.measures.Has(fields.measure) && fields.lanes>>lane&1 != 0 {
 				sums[term.index] += sign * int64(term.sign) * fields.getLane(lane)
 			}
 		}
@@ -171,9 +171,9 @@ func (r *Reader) addColumnPage(content page, request *pageRequest) {
 		return
 	}
 	if !r.isSumming {
-		r.scratch.Reset(r.output.set&^term.omitted, pageLanes)
+		r.scratch.Reset(r.output.set&term.measures, pageLanes)
 	}
-	content.addLanes(&r.scratch, 0, sign)
+	content.addLanes(&r.scratch, term.measures, 0, sign)
 	r.isSumming = request.isContinued
 	for index := 0; index < len(r.scratch.measures) && !r.isSumming; index++ {
 		measure := r.scratch.measures[index]
@@ -185,10 +185,10 @@ func (p page) addSingleLanes(output *Vector, lanes *laneTargets, term *columnTer
 	if len(p) < pageHeaderSize {
 		return
 	}
-	for fields := range p.iterateMeasures(output) {
+	for fields := range p.iterateMeasures(output, term.measures) {
 		sums := fields.sums[term.index:]
 		selected := (lanes.added | lanes.subtracted) & fields.lanes
-		for ; selected != 0 && !term.omitted.Has(fields.measure); selected &= selected - 1 {
+		for ; selected != 0; selected &= selected - 1 {
 			lane := bits.TrailingZeros64(selected)
 			sums[lanes.getFirstIndex(lane)] += sign * (1 - 2*int64(lanes.subtracted>>lane&1)) * fields.getLane(lane)
 		}

@@ -38,7 +38,7 @@ func (f *fixture) selectSlots(s *Snapshot, kind Kind, store int, day, offset cel
 func (f *fixture) sumNaively(s *Snapshot, source Source, stores Bitmap, axis Axis, laneCount int) []row {
 	columns, rows := s.Schema.Columns, make([]row, laneCount)
 	for lane := range rows {
-		rows[lane] = make(row, columns.getCount())
+		rows[lane] = make(row, columns.GetCount())
 	}
 	for store := range stores.IterateStores {
 		slots, isCounted := map[cell.Day]block.SlotSet{}, map[[2]int]bool{}
@@ -88,7 +88,11 @@ func (f *fixture) checkRandomRead(s *Snapshot) {
 	for code := range cell.Product(productCount * (1 - min(len(listed), 1))) {
 		listed = append(listed, columns.GetProductColumn(code))
 	}
-	axis, list := Axis(f.IntN(4)), columns.NewList(listed)
+	columnMeasures := make([]block.MeasureSet, columns.GetCount())
+	for _, column := range listed {
+		columnMeasures[column] = block.MeasureSet(f.Uint32()|f.Uint32()) | 1<<cell.SalesCents
+	}
+	axis, list := Axis(f.IntN(4)), columns.NewList(columnMeasures)
 	laneCount := [...]int{1, days.CountDays(), SlotCount, len(s.Schema.Stores)}[axis]
 	// Each axis has only one of the two counts.
 	measures := (block.MeasureSet(f.Uint32()) | 1<<cell.RefundCents) &^ (1 << OwnCells)
@@ -105,7 +109,8 @@ func (f *fixture) checkRandomRead(s *Snapshot) {
 		for _, column := range listed {
 			index := lane*list.Width + list.GetIndex(column)
 			output.addValues(index, &expected[column], 1)
-			if !output.IsZero(index) {
+			isWrong := func(m cell.Measure) bool { return columnMeasures[column].Has(m) && output.Sums[m][index] != 0 }
+			if slices.ContainsFunc(output.measures, isWrong) {
 				f.Fatalf("kind %d, earlier %t, offset %d, days %v, axis %d, measures %b, stores %x: lane %d of column %d is not %v",
 					source.Kind, source.IsEarlier, comparison.Offset, days, axis, measures, stores, lane, column, expected[column])
 			}

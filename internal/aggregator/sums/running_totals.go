@@ -144,7 +144,7 @@ func (r *Reader) queueTotals(t *runningTotals, totals []signedPage, isWhole bool
 	plan := r.getPlan(r.Schema.Columns)
 	if isWhole && r.axis == NoAxis {
 		for _, total := range totals {
-			r.queueRow(&t.rows, total.index*countPages(r.Schema.Columns.getCount()), plan, 0, total.sign)
+			r.queueRow(&t.rows, total.index*countPages(r.Schema.Columns.GetCount()), plan, 0, total.sign)
 		}
 		return
 	}

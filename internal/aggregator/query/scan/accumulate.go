@@ -14,6 +14,7 @@ type tableWriter struct {
 	scanner *Scanner
 	plan    *Plan
 	table   *Table
+	*routes
 	// class is that of the step's stores, and records caches the record of each of its lanes.
 	class   layout.StoreClass
 	records [][]int64
@@ -48,41 +49,91 @@ func (w *tableWriter) addInputs(accumulators []int64, inputs []input, index int)
 	}
 }
 
+// routes says where the sums of a lane of a group's vector go, for one plan.
+type routes struct {
+	// transfers has those for the lane's record, and totalTargets those for the table's totals.
+	transfers    []transfer
+	totalTargets []*columnTarget
+}
+
+// transfer adds the sum at index in a lane to the accumulator at position in the record's first side.
+type transfer struct {
+	source          cell.Measure
+	index, position int32
+}
+
+func (p *Plan) planRoutes(columns *sums.ColumnList) routes {
+	r := routes{transfers: make([]transfer, 0, len(p.targets)*p.sideWidth)}
+	addTransfers := func(target *columnTarget, offset int) {
+		index := int32(columns.GetIndex(target.column))
+		for _, in := range p.getInputs(target) {
+			r.transfers = append(r.transfers, transfer{in.source, index, int32(offset + in.position)})
+		}
+	}
+	for position := range p.targets {
+		target := &p.targets[position]
+		if target.group < 0 {
+			r.totalTargets = append(r.totalTargets, target)
+		} else {
+			addTransfers(target, int(target.group)*p.groupWidth)
+		}
+		if target.hiddenGroup != 0 {
+			addTransfers(target, p.getHiddenOffset(target.hiddenGroup))
+		}
+	}
+	return r
+}
+
 // addSide adds the vector to one side of the table, if the plan needs that side.
 func (w *tableWriter) addSide(destination side) {
-	p := w.plan
+	p, vector, columns := w.plan, w.scanner.vector, w.scanner.columns
 	offset := p.sideOffsets[destination]
 	for lane := 0; lane < len(w.records) && offset >= 0; lane++ {
-		if w.scanner.vector.IsRangeZero(lane*w.scanner.columns.Width, w.scanner.columns.Width) {
+		first := lane * columns.Width
+		if vector.IsRangeZero(first, columns.Width) {
 			continue
 		}
-		record := w.records[lane]
-		for position := range p.targets {
-			target := &p.targets[position]
-			index, inputs := lane*w.scanner.columns.Width+w.scanner.columns.GetIndex(target.column), p.getInputs(target)
-			if w.scanner.vector.IsZero(index) {
-				continue
+		record := w.findRecord(lane)
+		if p.isHourly && lane == int(cell.NoSlot) && (record == nil || p.dimensions&layout.HourDimensions != 0) {
+			w.addWithoutHour(record, destination, first)
+		} else if record != nil {
+			for _, t := range w.transfers {
+				record[offset+int(t.position)] += vector.Sums[t.source][first+int(t.index)]
 			}
-			if record == nil {
-				record = w.findRecord(lane)
+			for _, target := range w.totalTargets {
+				w.addToTotals(target, destination, first+columns.GetIndex(target.column))
 			}
-			hasNoHour := p.isHourly && lane == int(cell.NoSlot) && (record == nil || p.dimensions&layout.HourDimensions != 0)
-			if hasNoHour {
-				w.addToEachHour(target, offset, index)
-			}
-			switch {
-			case record == nil && !hasNoHour:
-				continue
-			case record == nil || target.group == unallocatedGroup:
-				w.addOverlap(w.table.getUnallocated(), target, destination, index)
-			case target.group == storeFootfallGroup:
-				w.table.getStoreFootfall(destination)[0] += w.scanner.vector.Sums[sums.Transactions][index]
-			default:
-				w.addInputs(record[int(target.group)*p.groupWidth+offset:], inputs, index)
-			}
-			if target.hiddenGroup != 0 && !hasNoHour {
-				w.addInputs(record[p.getHiddenOffset(target.hiddenGroup)+offset:], inputs, index)
-			}
+		}
+	}
+}
+
+// addToTotals adds the sums of a target that has no product group, from a lane that is inside the filter.
+func (w *tableWriter) addToTotals(target *columnTarget, destination side, index int) {
+	if target.group == storeFootfallGroup {
+		w.table.getStoreFootfall(destination)[0] += w.scanner.vector.Sums[sums.Transactions][index]
+	} else {
+		w.addOverlap(w.table.getUnallocated(), target, destination, index)
+	}
+}
+
+// addWithoutHour adds the lane of the cells without an hour, which starts at first, in a query by hour. record is nil
+// under a filter of hours.
+func (w *tableWriter) addWithoutHour(record []int64, destination side, first int) {
+	p := w.plan
+	for position := range p.targets {
+		target, offset := &p.targets[position], p.sideOffsets[destination]
+		index := first + w.scanner.columns.GetIndex(target.column)
+		if w.scanner.vector.IsZero(index) {
+			continue
+		}
+		w.addToEachHour(target, offset, index)
+		switch {
+		case record == nil:
+			w.addOverlap(w.table.getUnallocated(), target, destination, index)
+		case target.group < 0:
+			w.addToTotals(target, destination, index)
+		default:
+			w.addInputs(record[int(target.group)*p.groupWidth+offset:], p.getInputs(target), index)
 		}
 	}
 }

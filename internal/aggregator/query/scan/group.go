@@ -15,7 +15,8 @@ type Group struct {
 	// Indexes has the position of each plan in the argument of GroupPlans.
 	Indexes []int
 	// plans differ only in products and measures, and in the store group to which each shard goes.
-	plans []*Plan
+	plans  []*Plan
+	routes []routes // Aligned with plans.
 
 	columns, undatedColumns *sums.ColumnList
 	measures                block.MeasureSet
@@ -57,10 +58,11 @@ func (p *Plan) readsSameRows(other *Plan) bool {
 }
 
 func (g *Group) planReads() {
-	var columns []sums.Column
+	columns := g.plans[0].layout.Columns
+	measures := make([]block.MeasureSet, columns.GetCount())
 	for _, p := range g.plans {
 		for _, target := range p.targets {
-			columns = append(columns, target.column)
+			measures[target.column] |= p.inputMeasures
 		}
 		g.measures |= p.inputMeasures
 		for s := range sideCount {
@@ -75,7 +77,10 @@ func (g *Group) planReads() {
 			g.counted = p
 		}
 	}
-	g.columns = g.plans[0].layout.Columns.NewList(columns)
+	g.columns = columns.NewList(measures)
+	for _, p := range g.plans {
+		g.routes = append(g.routes, p.planRoutes(g.columns))
+	}
 	if g.boundedSides != 0 {
 		g.undatedColumns = g.columns.SelectUndated()
 	}

@@ -61,7 +61,8 @@ func NewScanner(ctx context.Context, g *Group, memories []*MemoryReservation) *S
 	s.vector, s.spare = vectorPool.Get().(*sums.Vector), vectorPool.Get().(*sums.Vector)
 	s.reader = sums.NewReader(s.checkLimits)
 	for index, p := range g.plans {
-		s.writers = append(s.writers, tableWriter{scanner: s, plan: p, table: NewTable(p, memories[index])})
+		table := NewTable(p, memories[index])
+		s.writers = append(s.writers, tableWriter{scanner: s, plan: p, table: table, routes: &g.routes[index]})
 	}
 	return s
 }
