@@ -27,8 +27,10 @@ type earlyScan struct {
 
 func (x *execution) startEarlyScan(ctx context.Context, shards []chain.ShardCode) *earlyScan {
 	early := &earlyScan{execution: x, cancel: func() {}}
-	// A saturated node has other work to do during the round trip.
-	if x.skipsScan || x.pinned != nil || !x.node.IsServing() || x.budget.GetBacklog() > 0 {
+	// A saturated node has other work to do during the round trip. Tables that are discarded or subtracted count toward
+	// a query's memory limit, so none of them may be large.
+	if x.skipsScan || x.pinned != nil || !x.node.IsServing() || x.budget.GetBacklog() > 0 ||
+		slices.ContainsFunc(x.jobs, func(j job) bool { return j.plan.MayBeLarge() }) {
 		return early
 	}
 	result, err := x.takeScanSnapshots(shards)

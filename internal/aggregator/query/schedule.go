@@ -182,7 +182,9 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 		})
 	}
 	var group conc.WaitGroup
-	start, workerCount := time.Now(), 1
+	// helperCount is that of the workers beside the caller. One that has yielded is replaced once a permit is free.
+	var helperCount atomic.Int64
+	start := time.Now()
 	// The estimate does not know how many stores are ahead of their class, so the time taken so far corrects it.
 	startWorkers := func() {
 		doneCount := min(int(queue.nextIndex.Load()), len(queue.units))
@@ -190,7 +192,7 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 		if doneCount > 0 {
 			cost = time.Since(start) * time.Duration(remainingCount) / time.Duration(doneCount)
 		}
-		for workerCount < min(x.budget.GetPermitCount(queue.class), remainingCount, int(cost/minWorkerCost)+1) {
+		for int(helperCount.Load())+1 < min(x.budget.GetPermitCount(queue.class), remainingCount, int(cost/minWorkerCost)+1) {
 			permit, isAcquired := budget.Permit{}, true
 			if held != nil {
 				permit, isAcquired = x.reservation.TryAcquirePermit(budget.Interactive)
@@ -198,8 +200,9 @@ func (x *execution) runQueue(ctx context.Context, queue *workQueue, sums []jobSu
 			if !isAcquired {
 				return
 			}
-			workerCount++
+			helperCount.Add(1)
 			group.Go(func() {
+				defer helperCount.Add(-1)
 				defer permit.Release()
 				runWorker(func() bool { return held == nil || permit.TryRenew() })
 			})

@@ -67,6 +67,11 @@ func (l *ColumnList) SelectUndated() *ColumnList {
 	return undated
 }
 
+// isBefore reports whether all of the list's columns, which ascend, are before end.
+func (l *ColumnList) isBefore(end Column) bool {
+	return len(l.columns) == 0 || l.columns[len(l.columns)-1] < end
+}
+
 // GetIndex returns the index of a column's first lane, or -1 if the list lacks the column.
 func (l *ColumnList) GetIndex(column Column) int {
 	if int(column) >= len(l.indexes) {

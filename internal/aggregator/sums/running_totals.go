@@ -104,14 +104,51 @@ func (b *totalsBuilder) buildTotals(source Source, bounds []cell.Day) (_ *runnin
 	return t, err
 }
 
+// totalsLayout is one of the three layouts of runningTotals.
+type totalsLayout int
+
+const (
+	noTotals totalsLayout = iota
+	totalsByRow
+	totalsByStore
+	totalsByDay
+)
+
+// chooseTotals returns the layout that serves a read of dayCount days.
+func (s *Snapshot) chooseTotals(axis Axis, dayCount int, stores Bitmap, columns *ColumnList) totalsLayout {
+	isWhole := stores.Count()+s.hidden.Count() >= len(s.Schema.Stores)
+	switch {
+	case axis == NoAxis && isWhole:
+		return totalsByRow
+	case axis == ByDay && isWhole && columns.isBefore(s.Schema.Columns.FirstProduct):
+		return totalsByDay
+	// A base has a short range of a class in fewer pages than those of its stores.
+	case (axis == ByStore || axis == NoAxis && dayCount > PeriodDays) && columns.isBefore(firstDepartment):
+		return totalsByStore
+	}
+	return noTotals
+}
+
+// CountStoredDays estimates how many of days a read with offsets takes from bases, and not from running totals.
+func (s *Snapshot) CountStoredDays(
+	axis Axis, days cell.DayRange, offsets []cell.Day, stores Bitmap, columns *ColumnList,
+) int {
+	lacksTotals := func(offset cell.Day) bool { return s.prepared.presets[offset] == nil }
+	if s.preparedEnd <= days.First || slices.ContainsFunc(offsets, lacksTotals) ||
+		s.chooseTotals(axis, days.CountDays(), stores, columns) == noTotals {
+		return days.CountDays()
+	}
+	return min(days.CountDays(), max(int(days.Last-s.preparedEnd), PeriodDays/4))
+}
+
 // addRunningTotals adds the longest part of days that has valid running totals, and returns it. If there is none, it
 // returns the empty range after days.
 func (r *Reader) addRunningTotals(source *Source, days cell.DayRange) cell.DayRange {
 	none := cell.DayRange{First: days.Last + 1, Last: days.Last}
-	if r.axis == BySlot || r.preparedEnd <= days.First || len(r.periods) == 0 {
+	if r.preparedEnd <= days.First || len(r.periods) == 0 {
 		return none
 	}
-	t, plan := r.prepared.totals[source.getKey()], r.getPlan(r.Schema.Columns)
+	t := r.prepared.totals[source.getKey()]
 	if t == nil {
 		return none
 	}
@@ -120,15 +157,12 @@ func (r *Reader) addRunningTotals(source *Source, days cell.DayRange) cell.DayRa
 	first, _ := slices.BinarySearch(t.bounds, days.First)
 	last, _ := slices.BinarySearch(t.bounds, days.Last+2)
 	last--
-	isWhole := r.stores.Count()+r.hidden.Count() == len(r.Schema.Stores)
-	// The base has a short range of a class in fewer pages than those of its stores.
-	readsStores := plan.isBasic && (r.axis == ByStore || r.axis == NoAxis && days.CountDays() > PeriodDays)
-	switch {
-	case r.axis == ByDay && isWhole && !plan.hasProducts && days.First <= days.Last:
+	switch layout := r.chooseTotals(r.axis, days.CountDays(), r.stores, r.columns); {
+	case layout == totalsByDay && days.First <= days.Last:
 		r.queueSeries(t, days, source)
-	case first < last && (readsStores || isWhole && r.axis == NoAxis):
+	case (layout == totalsByRow || layout == totalsByStore) && first < last:
 		totals := []signedPage{{len(t.bounds) - 2 - first, source.Sign}, {len(t.bounds) - 2 - last, -source.Sign}}
-		r.queueTotals(t, totals[:min(2, len(t.bounds)-last)], isWhole)
+		r.queueTotals(t, totals[:min(2, len(t.bounds)-last)], layout)
 		days = cell.DayRange{First: t.bounds[first], Last: t.bounds[last] - 1}
 	default:
 		return none
@@ -140,9 +174,9 @@ func (r *Reader) addRunningTotals(source *Source, days cell.DayRange) cell.DayRa
 }
 
 // queueTotals adds totals, whose indexes count bounds and not pages.
-func (r *Reader) queueTotals(t *runningTotals, totals []signedPage, isWhole bool) {
+func (r *Reader) queueTotals(t *runningTotals, totals []signedPage, layout totalsLayout) {
 	plan := r.getPlan(r.Schema.Columns)
-	if isWhole && r.axis == NoAxis {
+	if layout == totalsByRow {
 		for _, total := range totals {
 			r.queueRow(&t.rows, total.index*countPages(r.Schema.Columns.GetCount()), plan, 0, total.sign)
 		}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/cell"
 )
 
 const (
@@ -36,6 +38,18 @@ func (m *MemoryReservation) CheckLimits() error {
 		return newTooManyRowsError("the query's groups need more than the limit of %d MiB", maxTableBytes>>20)
 	}
 	return m.request.CheckMemory()
+}
+
+// MayBeLarge reports whether the plan's table can exceed largeTableBytes.
+func (p *Plan) MayBeLarge() bool {
+	bucketCount := len(p.periodStarts)
+	if p.dimensions&(layout.DailyDimensions|layout.HourDimensions) != 0 {
+		bucketCount = int(p.Last-p.First) + 1
+	}
+	if p.dimensions&layout.HourDimensions != 0 {
+		bucketCount *= cell.HoursPerDay
+	}
+	return 8*p.recordSize*len(p.Selection.GroupStores) > largeTableBytes/bucketCount
 }
 
 func (m *MemoryReservation) IsLarge() bool { return m.usedBytes.Load() > largeTableBytes }

@@ -87,6 +87,9 @@ func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.
 	case sums.ByStore:
 		laneCount = of.input.Stores.StoreCount
 	}
+	if snapshot := of.input.Snapshot; snapshot != nil && stepCount == 1 {
+		dayCount = snapshot.CountStoredDays(axis, days, p.offsets, of.Stores, g.columns)
+	}
 	shape := sums.ReadShape{
 		Axis: axis, DayCount: dayCount / stepCount, ShardSize: of.input.Stores.StoreCount, SingleCount: of.SingleCount,
 	}

@@ -1,0 +1,142 @@
+package sums
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// newPreparedFixture returns a shard whose stores have all released 3 hours of today.
+func newPreparedFixture(t *testing.T, storeCount int) *fixture {
+	f := newFixture(t, 1, storeCount)
+	f.releaseHistory()
+	for store := range f.cells {
+		f.releaseHour(store, 3)
+	}
+	f.maintain()
+	return f
+}
+
+// releaseHour publishes a usual release: a cell of the hour before endHour, and late returns.
+func (f *fixture) releaseHour(store int, endHour int64) {
+	key := cell.Key{Day: today, Slot: cell.Slot(endHour - 1), Product: 2}
+	changes := map[cell.Key]cell.Values{key: {1 + f.Int64N(999), 1, 10, 10}}
+	for _, old := range sortCells(f.cells[store]) {
+		if f.IntN(10) == 0 && old.Day < today {
+			old.Values[cell.RefundCents] += 9
+			changes[old.Key] = old.Values
+		}
+	}
+	summary := proto.CloneOf(f.summaries[store])
+	summary.ReleasedThrough = int64(today)*cell.SecondsPerDay + 3600*endHour
+	f.publish(store, changes, summary)
+}
+
+// checkPrepared checks the end of the preparation, and that it changes no comparison and no sum.
+func (f *fixture) checkPrepared(s *Snapshot, expectedEnd cell.Day) {
+	f.Helper()
+	if s.preparedEnd != expectedEnd {
+		f.Fatalf("preparedEnd is %d, expected %d; today is %d", s.preparedEnd, expectedEnd, today)
+	}
+	unprepared := *s
+	unprepared.prepared, unprepared.preparedEnd = nil, 0
+	for offset := range s.prepared.comparisons {
+		days := cell.DayRange{First: today - cell.Day(f.IntN(40)), Last: today + 1}
+		actual, actualError := s.Compare(days, offset)
+		expected, expectedError := unprepared.Compare(days, offset)
+		f.requireSuccess(errors.Join(actualError, expectedError))
+		if !reflect.DeepEqual(actual, expected) {
+			f.Fatalf("the comparison of %v with the offset %d differs from an unprepared one", days, offset)
+		}
+	}
+}
+
+func TestStormKeepsTheRunningTotalsBeforeToday(t *testing.T) {
+	f := newPreparedFixture(t, 70)
+	f.checkPrepared(f.advance(), endOfDays)
+	f.checkReads(200)
+	for store := range f.cells {
+		f.releaseHour(store, 4)
+		if store%23 == 0 {
+			f.checkPrepared(f.advance(), today)
+			f.checkReads(200)
+		}
+	}
+	if presets := f.advance().prepared.presets; f.advance().IsPrepared(presets) {
+		t.Error("IsPrepared is true after a storm")
+	}
+}
+
+func TestPreparationEndsAtTheFirstChangeThatIsNoCorrection(t *testing.T) {
+	const day = today - 20
+	gap := &wire.Gap{First: int32(day), Last: int32(day), Reason: wire.Gap_DAMAGED_LOG}
+	for name, test := range map[string]struct {
+		change      func(f *fixture)
+		expectedEnd cell.Day
+	}{
+		"checkpoint": {func(f *fixture) { f.requireSuccess(f.db.Checkpoint()) }, endOfDays},
+		"late cell": {func(f *fixture) {
+			f.publish(1, map[cell.Key]cell.Values{{Day: day, Slot: 9}: {5, 1, 10, 10}}, proto.CloneOf(f.summaries[1]))
+		}, day},
+		"gap": {func(f *fixture) {
+			summary := proto.CloneOf(f.summaries[1])
+			summary.Gaps = append(summary.Gaps, gap)
+			f.publish(1, nil, summary)
+		}, day},
+		"new base": {func(f *fixture) { f.requireSuccess(f.shard.replaceBase(getPeriodStart(day))) }, getPeriodStart(day)},
+		"catalog":  {func(f *fixture) { f.addStores(1) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newPreparedFixture(t, 10)
+			test.change(f)
+			snapshot := f.advance()
+			f.checkPrepared(snapshot, test.expectedEnd)
+			f.checkReads(100)
+			if isPrepared := snapshot.IsPrepared(snapshot.prepared.presets); isPrepared != (test.expectedEnd == endOfDays) {
+				t.Errorf("IsPrepared is %t", isPrepared)
+			}
+		})
+	}
+	f := newPreparedFixture(t, 10)
+	f.checkPrepared(f.advance().CopyWithGap(1, gap), day)
+}
+
+func TestRetentionEndsAPreparedComparisonByHour(t *testing.T) {
+	f := newPreparedFixture(t, 10)
+	presets := Presets{35: {{First: today - 2, Last: today}}}
+	f.requireSuccess(f.shard.Prepare(presets))
+	f.catalog = new(*f.catalog)
+	f.catalog.HourlyRetentionDays = 32
+	f.db.SetCatalog(f.catalog)
+	f.requireSuccess(errors.Join(f.db.Checkpoint(), f.db.Checkpoint()))
+	f.checkPrepared(f.advance(), today)
+	f.requireSuccess(f.shard.Prepare(presets))
+	f.checkPrepared(f.advance(), endOfDays)
+}
+
+func TestLongRangeReadsFewPagesOfRunningTotals(t *testing.T) {
+	f := newPreparedFixture(t, 10)
+	r, days := NewReader(f.Context().Err), cell.DayRange{First: firstDay, Last: today}
+	defer r.Close()
+	r.Snapshot = f.advance()
+	comparison, err := r.Compare(days, 7)
+	f.requireSuccess(err)
+	list := r.Schema.Columns.listFirst(AllProducts + 1)
+	for axis, laneCount := range map[Axis]int{NoAxis: 1, ByDay: days.CountDays(), ByStore: len(f.cells)} {
+		for kind := Everything; kind <= Unpaired; kind++ {
+			var output Vector
+			output.Reset(block.AllMeasures, laneCount)
+			start := r.queued
+			f.requireSuccess(r.Add(&output, Source{kind, comparison, true, days, 1}, r.Schema.listAllStores(), list, axis))
+			if pageCount := r.queued - start; pageCount != 1 {
+				t.Errorf("axis %d, kind %d: read %d pages, expected 1", axis, kind, pageCount)
+			}
+		}
+	}
+}
