@@ -7,9 +7,10 @@
 //
 // A base is an immutable mapped file (base.go, build.go). Live rows and corrections hold what was published after it
 // was built (overlay.go); Shard.Advance maintains them, and Shard.ListTasks replaces them with a new base once they are
-// large. A Reader only reads: it keeps no state for a range, a list of stores or a comparison. A read goes through:
+// large. A Reader only reads: it leaves no state for a range, a list of stores or a comparison. A read goes through:
 //
-//	reader.go                      the stores of each day that a Source has
+//	running_totals.go              the days for which a usual comparison has prepared sums (prepared.go)
+//	reader.go, source.go           the stores of each other day that a Source has
 //	read_days.go, read_slots.go    the rows that sum to those, for whole days and for some hours
 //	exceptions.go                  a shorter way to the few store-days that a usual comparison leaves out
 //	read_tables.go, read_cells.go  single stores, from the base and from storage

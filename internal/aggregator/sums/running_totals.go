@@ -10,19 +10,6 @@ import (
 // boundInterval is the most days between two bounds of runningTotals, so that any range leaves few periods to read.
 const boundInterval = 4 * PeriodDays
 
-// sourceKey identifies a Source apart from its days and sign.
-type sourceKey struct {
-	comparedSide
-	kind Kind
-}
-
-func (s *Source) getKey() sourceKey {
-	if s.Kind == Everything && !s.IsEarlier {
-		return sourceKey{}
-	}
-	return sourceKey{comparedSide{s.Comparison.Offset, s.IsEarlier}, s.Kind}
-}
-
 // runningTotals holds the sums of one source from each of some days on, so that those between any two of them take at
 // most two reads, whatever their distance. It is immutable.
 type runningTotals struct {
@@ -66,10 +53,11 @@ func (r *Reader) buildRunningTotals(presets Presets, sides []Source) (map[source
 	for _, source := range sides {
 		for source.Kind, source.Sign = Everything, 1; source.Kind <= Unpaired; source.Kind++ {
 			if key := source.getKey(); totals[key] == nil {
-				var err error
-				if totals[key], err = b.buildTotals(source, listBounds(presets.listRanges(key.offset))); err != nil {
+				t, err := b.buildTotals(source, listBounds(presets.listRanges(key.offset)))
+				if err != nil {
 					return nil, err
 				}
+				totals[key] = t
 			}
 		}
 	}
@@ -79,7 +67,8 @@ func (r *Reader) buildRunningTotals(presets Presets, sides []Source) (map[source
 func (b *totalsBuilder) buildTotals(source Source, bounds []cell.Day) (_ *runningTotals, err error) {
 	t, stores := &runningTotals{bounds: bounds}, b.Schema.listAllStores()
 	addDays := func(first, end cell.Day, list *ColumnList, axis Axis) {
-		if source.Days = (cell.DayRange{First: first, Last: end - 1}); err == nil {
+		source.Days = cell.DayRange{First: first, Last: end - 1}
+		if err == nil {
 			err = b.Add(&b.vector, source, stores, list, axis)
 		}
 	}

@@ -1,0 +1,89 @@
+package sums
+
+import (
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// Source is some cells of a range of days, and the sign, 1 or -1, with which a read adds them.
+type Source struct {
+	Kind Kind
+	// Comparison covers Days. It may be nil for the later days of Everything.
+	Comparison *Comparison
+	// IsEarlier selects the cells of the days that Days are compared with.
+	IsEarlier bool
+	Days      cell.DayRange
+	Sign      int64
+}
+
+func (s *Source) getShift() cell.Day {
+	if s.IsEarlier {
+		return s.Comparison.Offset
+	}
+	return 0
+}
+
+// findDays returns the part of Days on which the kind may have cells.
+func (s *Source) findDays() cell.DayRange {
+	days := s.Days
+	if s.Kind == Undated || s.Kind == PairedUndated {
+		unfinished := s.Comparison.unfinishedDays
+		days = cell.DayRange{First: max(days.First, unfinished.First), Last: min(days.Last, unfinished.Last)}
+	}
+	return days
+}
+
+// HasCells reports whether source may have cells. It reads nothing.
+func (s *Source) HasCells() bool { return s.findDays().First <= s.findDays().Last }
+
+// sourceKey identifies a Source apart from its days and sign.
+type sourceKey struct {
+	comparedSide
+	kind Kind
+}
+
+func (s *Source) getKey() sourceKey {
+	if s.Kind == Everything && !s.IsEarlier {
+		return sourceKey{}
+	}
+	return sourceKey{comparedSide{s.Comparison.Offset, s.IsEarlier}, s.Kind}
+}
+
+// listParts returns the slots of each store that source has on one day.
+func (r *Reader) listParts(source *Source, laterDay cell.Day) []slotStores {
+	whole, parts := r.selectCells(source, laterDay)
+	for position := 0; position < len(parts) && source.Kind == Missing; position++ {
+		parts[position].slots = block.AllSlots &^ parts[position].slots
+	}
+	r.parts = append(parts, slotStores{block.AllSlots, whole})
+	return r.parts
+}
+
+// selectCells returns the stores of which source has the whole of a day, and those of which it has some slots. For
+// Missing, those slots are instead the ones that it lacks. parts is valid until the next call.
+func (r *Reader) selectCells(source *Source, laterDay cell.Day) (whole Bitmap, parts []slotStores) {
+	if source.Kind == Everything {
+		return r.stores, r.parts[:0]
+	}
+	c := source.Comparison
+	whole, parts = r.bitmaps.allocate(), r.parts[:0]
+	paired := c.getStores(laterDay, PairedHours)
+	if source.Kind == Missing || source.Kind == Unpaired {
+		whole.setIntersection(r.stores, c.getLeftOut(laterDay, source.Kind))
+	}
+	for _, group := range c.unfinished[laterDay-c.Days.First] {
+		part := slotStores{group.slots, r.bitmaps.allocate().setIntersection(r.stores, group.stores)}
+		switch source.Kind {
+		case Unpaired:
+			part.stores.setDifference(part.stores, paired)
+		case PairedUndated:
+			part.stores.setIntersection(part.stores, paired)
+			fallthrough
+		case Undated:
+			part.slots = undatedSlots
+		}
+		parts = append(parts, part)
+	}
+	r.parts = parts
+	return whole, parts
+}
