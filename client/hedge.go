@@ -134,8 +134,10 @@ func (a *attempt) checkLiveness(hasRefusal bool) hedge.Progress {
 	}
 	now, probeContext := time.Now(), a.analyst.probeContext
 	silentSince, deadline := a.replica.getSilence()
-	toleratedSilence := max(a.replica.getToleratedSilence(), now.Sub(a.start)/8)
-	if a.replica.checkResponseSince(probeContext, now.Add(-toleratedSilence), now) || silentSince.IsZero() {
+	roundTrip := a.replica.getToleratedSilence()
+	hasResponded := a.replica.checkResponseSince(probeContext, now.Add(-max(roundTrip, now.Sub(a.start)/8)), now)
+	// The other nodes are probed just early enough for their responses to arrive by the deadline.
+	if hasResponded || silentSince.IsZero() || now.Before(deadline.Add(-roundTrip)) {
 		return hedge.Working
 	}
 	if hasRefusal && now.Sub(deadline) > unconditionalHedgeDelay {

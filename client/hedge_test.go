@@ -32,6 +32,7 @@ type nodeBehavior struct {
 type fakeNode struct {
 	behavior    atomic.Pointer[nodeBehavior]
 	queryCount  atomic.Int64
+	probeCount  atomic.Int64
 	workTime    atomic.Int64 // Nanoseconds spent on queries, including cancelled ones.
 	connections chan net.Conn
 }
@@ -57,6 +58,8 @@ func (n *fakeNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	behavior, isQuery := n.behavior.Load(), request.URL.Path == "/v1/query"
 	if isQuery {
 		n.queryCount.Add(1)
+	} else {
+		n.probeCount.Add(1)
 	}
 	sleepOrCancel(request.Context(), max(time.Until(behavior.stallUntil), 0)+behavior.delay)
 	if !isQuery {
@@ -235,6 +238,20 @@ func TestSlowQueriesAreNotDuplicated(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOtherNodesAreNotProbedWhileProbesAreOnTime(t *testing.T) {
+	behavior := nodeBehavior{delay: 2500 * time.Microsecond, queryTime: 7500 * time.Microsecond}
+	runWithCluster(t, behavior, func(t *testing.T, cluster *fakeCluster) {
+		cluster.runLoad(100, 30*time.Millisecond)
+		var probeCount int64
+		for _, node := range cluster.nodes {
+			probeCount += node.probeCount.Load()
+		}
+		if probeCount > 220 {
+			t.Errorf("%d probes for 100 queries of four round trips, expected at most 220", probeCount)
+		}
+	})
 }
 
 func TestHedgeIsCancelledWhenFirstNodeResponds(t *testing.T) {
