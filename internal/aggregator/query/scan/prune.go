@@ -1,8 +1,7 @@
 package scan
 
 import (
-	"cmp"
-
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
@@ -24,8 +23,23 @@ func isValidTop(spec *querypb.Spec) bool {
 	return spec.Top == nil || found && hasComparison && spec.Top.Limit > 0 && spec.Top.Limit <= 2*maxListedRows
 }
 
-// PruneRecords removes the records that have none of the plan's top rows. Rows that tie with the last one stay, since
-// only the coordinator knows how to order them.
+// selectTopRows returns those of rows that can be among the plan's top rows. With several dimensions, those include
+// every row that ties with the last one, since only the coordinator knows the order of group_by.
+func (p *Plan) selectTopRows(rows []row, values []int64) (kept []row) {
+	top, stores := p.Spec.Top, []dimensionCoder{p.buildCoder(model.DimensionStore, nil)}
+	compareStores := func(a, b int) int { return compareRows(&rows[a], &rows[b], stores) }
+	last := sortByValues(values, top.Descending, int(top.Limit), compareStores)[top.Limit-1]
+	isOnlyByStore := p.dimensions == 1<<layout.DimensionStore && len(p.Spec.GroupedAttributes) == 0
+	for index, value := range values {
+		key := getSortKey(value, top.Descending)
+		if key < last.key || key == last.key && (!isOnlyByStore || compareStores(index, last.position) <= 0) {
+			kept = append(kept, rows[index])
+		}
+	}
+	return kept
+}
+
+// PruneRecords removes the records that have none of the plan's top rows.
 func (t *Table) PruneRecords() {
 	top := t.plan.Spec.Top
 	if top == nil {
@@ -37,13 +51,7 @@ func (t *Table) PruneRecords() {
 	if len(list.rows) <= int(top.Limit) || len(list.rows) > maxListedRows {
 		return
 	}
-	values := list.computeOrderValues(getColumnsByName()[top.Column])
-	lastKey, kept := sortByValues(values, top.Descending, int(top.Limit), cmp.Compare)[top.Limit-1].key, list.rows[:0]
-	for index, value := range values {
-		if getSortKey(value, top.Descending) <= lastKey {
-			kept = append(kept, list.rows[index])
-		}
-	}
+	kept := t.plan.selectTopRows(list.rows, list.computeOrderValues(getColumnsByName()[top.Column]))
 	// Detaching the kept records leaves exactly the others to sum.
 	for _, r := range kept {
 		buckets[r.groups[axisTime]].records[r.groups[axisStore]] = 0
