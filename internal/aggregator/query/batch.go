@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -108,10 +107,7 @@ func (r *batchRun) readClock() int64 {
 // getToday returns the day that named ranges count from. It is the same for the whole batch.
 func (r *batchRun) getToday() cell.Day {
 	if r.today == nil {
-		clock := r.readClock()
-		r.today = new(r.revision.todayCache.GetValue(fmt.Appendf(nil, "%d %q", clock, r.regionIDs), func() (cell.Day, int) {
-			return r.revision.Catalog.GetToday(time.Unix(clock, 0), r.regionIDs...), 0
-		}))
+		r.today = new(r.revision.getToday(time.Unix(r.readClock(), 0), r.regionIDs...))
 	}
 	return *r.today
 }

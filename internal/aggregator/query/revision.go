@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +25,7 @@ type revisionState struct {
 	tracker         *coverage.Tracker
 	remoteShards    []remoteShard // By shard code.
 	pinnedSnapshots sync.Map      // pinKey to reportedStatus.
-	// todayCache has Catalog.GetToday, which reads every store, by its arguments. The time changes every 15 minutes.
-	todayCache layout.Cache[cell.Day]
+	todayCache      layout.Cache[cell.Day]
 	// settleTime is zero for the revision that the node started with.
 	settleTime time.Time
 	// hasIncomingCells is set once the shards that are moving to this node have been copied.
@@ -44,6 +44,14 @@ func newRevisionState(catalog *chain.Catalog) *revisionState {
 	return &revisionState{
 		Layout: derived, tracker: coverage.NewTracker(derived), remoteShards: make([]remoteShard, len(derived.Shards)),
 	}
+}
+
+// getToday caches Catalog.GetToday, which reads every store's calendar.
+func (l *revisionState) getToday(now time.Time, regionIDs ...string) cell.Day {
+	now = now.Truncate(15 * time.Minute) // Every time zone's days end on a multiple of it.
+	return l.todayCache.GetValue(fmt.Appendf(nil, "%d %q", now.Unix(), regionIDs), func() (cell.Day, int) {
+		return l.Catalog.GetToday(now, regionIDs...), 0
+	})
 }
 
 // getRevision returns the state of the node's current catalog.
