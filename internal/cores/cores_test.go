@@ -3,6 +3,8 @@ package cores
 import (
 	"math"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestQuotaBelowTheCPUCountGetsNoSpareProcessors(t *testing.T) {
@@ -25,4 +27,22 @@ func TestQuotaBelowTheCPUCountGetsNoSpareProcessors(t *testing.T) {
 			t.Errorf("%+v: got %d cores and %d processors", test, coreCount, processorCount)
 		}
 	}
+}
+
+func TestProcessorsAreAddedOnlyWhileOverloadIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reports, counts := make(chan struct{}, 1), make(chan int, 10)
+		defer close(reports)
+		go followOverload(reports, 8, func(count int) { counts <- count })
+		for range 3 {
+			reports <- struct{}{}
+			time.Sleep(overloadDuration * 3 / 4)
+		}
+		if count := <-counts; count != 16 || len(counts) > 0 {
+			t.Fatalf("an overload set %d processors and then changed them %d times, expected 16 and 0", count, len(counts))
+		}
+		if count := <-counts; count != 8 {
+			t.Errorf("%d processors after the overload, expected 8", count)
+		}
+	})
 }

@@ -3,13 +3,18 @@ package budget
 import (
 	"context"
 	"time"
+
+	"github.com/storesum/storesum/internal/cores"
 )
 
 const (
-	// ingestIdleDelay is the time without a request after which ingest may use more permits.
+	// ingestIdleDelay is the time without a request after which ingest may use half of the cores.
 	ingestIdleDelay = time.Second
+	// After a wait of maxIngestWait for a permit it may too, for ingestIdleDelay. The holder then shares its core with
+	// many threads, and gateways would time out.
+	maxIngestWait = 100 * time.Millisecond
 	// joinLead is how much earlier than a join a gateway's step must have arrived to go before it.
-	joinLead = 500 * time.Millisecond
+	joinLead = 200 * time.Millisecond
 )
 
 // AcquireIngestPermit waits, in order of arrival, for the right to compute a handshake's flight or a read from a
@@ -26,12 +31,17 @@ func (b *Budget) AcquireJoinPermit() (release func()) {
 }
 
 func (b *Budget) acquireIngestPermit(orderTime time.Time) (release func()) {
-	coresPerPermit := 2
-	if time.Since(time.Unix(0, b.lastRequestTime.Load())) < ingestIdleDelay {
+	arrival, coresPerPermit := time.Now(), 2
+	if arrival.Sub(time.Unix(0, b.lastRequestTime.Load())) < ingestIdleDelay &&
+		arrival.Sub(time.Unix(0, b.lastLongIngestWaitTime.Load())) > ingestIdleDelay {
 		coresPerPermit = 4
 	}
 	b.ingestPermits.setCapacity(max(1, b.GetPermitCount(Interactive)/coresPerPermit))
 	_ = b.ingestPermits.acquirePermit(context.Background(), orderTime) // It fails only if its context ends.
+	if time.Since(arrival) > maxIngestWait {
+		b.lastLongIngestWaitTime.Store(time.Now().UnixNano())
+		cores.ReportOverload()
+	}
 	lease := time.AfterFunc(leaseDuration, b.ingestPermits.releasePermit)
 	return func() {
 		if lease.Stop() {

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,6 +48,22 @@ func TestIngestKeepsAQuarterOfTheCoresWhileRequestsArrive(t *testing.T) {
 		time.Sleep(ingestIdleDelay)
 		if idleCount := countPermits(); busyCount != 2 || idleCount != 4 {
 			t.Errorf("ingest has %d permits after a request and %d later, expected 2 and 4", busyCount, idleCount)
+		}
+	})
+}
+
+func TestLongWaitGivesIngestHalfOfTheCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(4, nil)
+		_, _ = b.AdmitRequest()
+		var group sync.WaitGroup
+		for range maxIngestWait/leaseDuration + 2 {
+			group.Go(func() { b.AcquireIngestPermit() })
+		}
+		group.Wait()
+		start := time.Now()
+		if b.AcquireIngestPermit(); time.Since(start) != 0 {
+			t.Errorf("the second permit came after %s, expected at once", time.Since(start))
 		}
 	})
 }

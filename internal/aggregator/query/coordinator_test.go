@@ -130,6 +130,8 @@ func TestPeerThatAnswersOtherSubqueriesIsNotHedged(t *testing.T) {
 		assertEqual(t, slow.checkProgress(), hedge.Working)
 		time.Sleep(2 * hedgeInterval)
 		assertEqual(t, slow.checkProgress(), hedge.Late)
+		x.pinned = []reportedStatus{}
+		assertEqual(t, slow.checkProgress(), hedge.Working) // A later round needs that peer's snapshots.
 	})
 }
 

@@ -150,7 +150,8 @@ func (a *attempt) combineOutcomes(primary, backup *shardResult) *shardResult {
 	return better
 }
 
-// checkProgress diagnoses the attempt. Only the first attempt of short scans can be late.
+// checkProgress diagnoses the attempt. Only the first attempt of short scans can be late, and not in a later round:
+// in a storm, another replica has other versions, and its answer would make the batch start again.
 func (a *attempt) checkProgress() hedge.Progress {
 	isLocal, elapsed := a.nodeID == a.node.GetID(), time.Since(a.start)
 	isSilent := !isLocal && !a.node.IsPeerResponsive(a.nodeID)
@@ -167,7 +168,7 @@ func (a *attempt) checkProgress() hedge.Progress {
 		return hedge.Working // It answers other sub-queries, so a hedge would only repeat the most expensive scans.
 	case isLocal && elapsed > barrierHedgeDelay:
 		return hedge.Stalled
-	case !a.isFirst, a.getCost() >= a.longScanCost, elapsed <= 2*a.getCost():
+	case !a.isFirst, a.pinned != nil, a.getCost() >= a.longScanCost, elapsed <= 2*a.getCost():
 		return hedge.Working
 	}
 	return hedge.Late
