@@ -235,6 +235,9 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 			if entry.err == nil {
 				entry.result, entry.err = scan.BuildResult(t, entry.output)
 			}
+			if entry.err == nil {
+				entry.result.ChainRevision = r.revision.Catalog.Revision
+			}
 			entry.hasUnallocated = t.HasUnallocated()
 			t.ReleaseRecords()
 			entry.memory.ReplaceWithResult(entry.result)

@@ -24,6 +24,26 @@ func TestQueryWaitsForAQuorumOnlyJustAfterANewRevision(t *testing.T) {
 	})
 }
 
+func TestOnlyAChangeOfContentReplacesTheLayout(t *testing.T) {
+	c, query := newLoadedCluster(t, 1)
+	node := c.nodes[0]
+	c.execute(0, query)
+	first, next := node.getRevision().Layout, c.catalog.Clone()
+	next.Revision++
+	next.Placement.Number++
+	next.Placement.Shards[0].Next = []string{"node-0"}
+	node.catalog.Store(next)
+	result := c.execute(0, query)
+	assertRows(t, result, "[11111]")
+	assertEqual(t, result.ChainRevision, next.Revision)
+	assertEqual(t, node.getRevision().Layout == first, true)
+
+	next = next.Clone()
+	next.Stores[0].Attributes = map[string]string{"format": "kiosk"}
+	node.catalog.Store(next)
+	assertEqual(t, node.getRevision().Layout == first, false)
+}
+
 func TestRemovedAggregatorRefusesInsteadOfAnsweringWithoutStores(t *testing.T) {
 	c, query := newLoadedCluster(t, 5)
 	next := c.catalog.Clone()

@@ -3,6 +3,7 @@ package query
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,8 +20,10 @@ const settleDuration = 3 * time.Second
 
 var errRevisionSettling = errors.New("some replicas are still installing the chain revision")
 
-// revisionState holds the layout of one catalog, and the caches that are valid only under it.
+// revisionState holds one catalog, its layout, and the caches that are valid only under that.
 type revisionState struct {
+	// Catalog hides that of Layout, which may be an earlier revision with the same content.
+	Catalog *chain.Catalog
 	*layout.Layout
 	tracker         *coverage.Tracker
 	remoteShards    []remoteShard // By shard code.
@@ -39,11 +42,28 @@ type remoteShard struct {
 	requestTime atomic.Int64
 }
 
-func newRevisionState(catalog *chain.Catalog) *revisionState {
-	derived := layout.New(catalog)
-	return &revisionState{
-		Layout: derived, tracker: coverage.NewTracker(derived), remoteShards: make([]remoteShard, len(derived.Shards)),
+// newRevisionState keeps the layout of previous, which may be nil, if it can. The sums then stay prepared, so that the
+// steps of a shard's move do not make every node's pages slower at once.
+func newRevisionState(catalog *chain.Catalog, previous *revisionState) *revisionState {
+	l := &revisionState{Catalog: catalog}
+	if previous != nil && hasSameContent(*previous.Catalog, *catalog) {
+		l.Layout, l.tracker, l.remoteShards = previous.Layout, previous.tracker, previous.remoteShards
+	} else {
+		l.Layout = layout.New(catalog)
+		l.tracker, l.remoteShards = coverage.NewTracker(l.Layout), make([]remoteShard, len(l.Shards))
 	}
+	if previous != nil {
+		l.settleTime = time.Now().Add(settleDuration)
+	}
+	return l
+}
+
+// hasSameContent reports whether two catalogs differ only in their nodes, replicas and credentials.
+func hasSameContent(a, b chain.Catalog) bool {
+	hasSameShards := len(a.Placement.Shards) == len(b.Placement.Shards)
+	a.Revision, a.Aggregators, a.Placement, a.RevokedSerials = b.Revision, b.Aggregators, b.Placement, b.RevokedSerials
+	a.AnalystTokens = b.AnalystTokens
+	return hasSameShards && reflect.DeepEqual(&a, &b)
 }
 
 // getToday caches Catalog.GetToday, which reads every store's calendar.
@@ -62,11 +82,7 @@ func (c *Coordinator) getRevision() *revisionState {
 	c.revisionMutex.Lock()
 	defer c.revisionMutex.Unlock()
 	if l, catalog := c.cachedRevision.Load(), c.node.GetCatalog(); l == nil || l.Catalog != catalog {
-		next := newRevisionState(catalog)
-		if l != nil {
-			next.settleTime = time.Now().Add(settleDuration)
-		}
-		c.cachedRevision.Store(next)
+		c.cachedRevision.Store(newRevisionState(catalog, l))
 	}
 	return c.cachedRevision.Load()
 }

@@ -85,7 +85,7 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 			rows = append(rows, list.rows[entry.position])
 		}
 	}
-	result := &model.Result{ChainRevision: l.Catalog.Revision, Directory: l.Directory, RowCount: len(rows)}
+	result := &model.Result{Directory: l.Directory, RowCount: len(rows)}
 	values := make([]int64, len(output.columns)*len(rows))
 	list.total.computeColumns(values, output.columns, rows)
 	result.Measures = slices.Grow(result.Measures, len(output.columns))
