@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,7 +22,13 @@ type activeCatalog struct {
 	digest  uint64
 	index   *chain.Index
 	links   map[string]*peerLink
+	// sendTime is when peers that still lack the catalog are first sent it. They are probably decoding the operator's
+	// copy until then, and another from each peer would delay that, and the probes on the same connection.
+	sendTime time.Time
 }
+
+// installTimePerByte is about what a busy node takes to decode and save a catalog.
+const installTimePerByte = 200 * time.Nanosecond
 
 type peerLink struct {
 	*transport.Link
@@ -44,6 +51,9 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 		links: map[string]*peerLink{},
 	}
 	current := n.active.Load()
+	if current != nil {
+		active.sendTime = time.Now().Add(min(time.Second, installTimePerByte*time.Duration(len(encoded))))
+	}
 	for _, aggregator := range catalog.Aggregators {
 		if aggregator.ID == n.GetID() {
 			continue
@@ -66,20 +76,9 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 // GetCatalog returns the catalog in force.
 func (n *Node) GetCatalog() *chain.Catalog { return n.active.Load().catalog }
 
-// InstallCatalog makes a newer catalog durable, switches to it, and sends it to the peers. It accepts the catalog
-// in force again.
+// InstallCatalog makes a newer catalog durable, and switches to it. A peer gets it in reply to a message under an older
+// one. It accepts the catalog in force again.
 func (n *Node) InstallCatalog(catalog *chain.Catalog) error {
-	if err := n.switchCatalog(catalog); err != nil {
-		return err
-	}
-	active := n.active.Load()
-	for _, link := range active.links {
-		active.sendCatalog(link)
-	}
-	return nil
-}
-
-func (n *Node) switchCatalog(catalog *chain.Catalog) error {
 	defer n.dropForeignShards()
 	n.installMutex.Lock()
 	defer n.installMutex.Unlock()

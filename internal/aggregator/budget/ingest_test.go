@@ -62,7 +62,8 @@ func TestLongWaitGivesIngestHalfOfTheCores(t *testing.T) {
 		}
 		group.Wait()
 		start := time.Now()
-		if b.AcquireIngestPermit(); time.Since(start) != 0 {
+		b.AcquireIngestPermit()
+		if time.Since(start) != 0 {
 			t.Errorf("the second permit came after %s, expected at once", time.Since(start))
 		}
 	})
