@@ -152,7 +152,9 @@ func (o *orderedObject[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 // decodeReply sets Results and Errors, and returns the directory that they use.
 func (b *Batch) decodeReply(text []byte, directory *revisionDirectory) (*revisionDirectory, error) {
 	var reply batchReply
-	if err := json.Unmarshal(text, &reply, json.MatchCaseInsensitiveNames(true), jsontext.AllowDuplicateNames(true)); err != nil {
+	// An aggregator repeats no name, and checking that takes a set for each object.
+	err := json.Unmarshal(text, &reply, json.MatchCaseInsensitiveNames(true), jsontext.AllowDuplicateNames(true))
+	if err != nil {
 		return nil, err
 	}
 	if ids := reply.StoreIDs; ids != nil {

@@ -75,5 +75,8 @@ A killed node looks the same until its sockets close. A body that stops halfway 
 | No token is needed after eight times what a probe may take. A silent node gets no new queries, so these hedges are few. | A pause after an overload has used the budget: 261 ms to under 30 |
 | The first probe follows the mean round trip, not its upper bound | Four deviations of the round trip; not measured |
 | A probe's time starts once it has a connection. A handshake had raised the deviation for the next ten probes. | Not measured |
+| The other nodes are probed one round trip before the deadline, not 1 ms after the first probe | 100 queries of 10 ms on a 2.5 ms link: 600 probes to at most 220 |
+
+Spare connections were not added. With 7 ms added to each dial, 2 to 5 pages of a local storm hour with a kill waited for one, warm-up included: probes had opened most of them.
 
 The page's code was read for the same fault. It times each check from its own start, whichever probe is pending, so it was left alone.

@@ -39,6 +39,8 @@ that by three, for five sub-queries in place of one. I expected a storm to cost 
 It saves a tenth in a storm, costs 15% at all other times, and adds a sub-query with each node. A storm at 600 queries a second gave no
 comparison: the run with preferred replicas timed out while the machine's load average rose to 118.
 
+A [later pass](page-cost-outside-the-scan.md#second-pass) took another quarter of the time outside the scan.
+
 ## Not built
 
 A year's gaps are about 800 kB of JSON before compression, since each store is a range of its own. Differences between codes would be about

@@ -45,3 +45,36 @@ building rows 13%, gzip 5%, garbage collection 5%, planning 3%, and about 2% eac
 - Gaps were expected to be all of the size. The p99 is 39 kB with only 9 days of gaps, and packing cut it by just a sixth: tables of sums do not compress.
 - Statuses were expected to cost much in a storm. In a profile of one, with three aggregators, they were under 0.4% of the samples, so they were left alone.
 - Decoding a repeated filter from its own text lost the field's path in errors. It is now decoded in the stream, and recognized by its offsets in the body.
+
+## Second pass
+
+`BenchmarkPageCost` on an idle machine, with eight builds at once on 4 cores each, five times in random positions. Each row includes those above it.
+The cells are medians of a page of `pages`: ms of CPU outside `RunTask` (range); kB allocated outside it; mean latency in ms. The scan was the same in all.
+
+| Build | 2,400 stores, 35 days | 24,000 stores, 9 days |
+|---|---|---|
+| Before, 2560131 | 2.45 (2.30 to 2.53); 474; 4.66 | 6.71 (6.10 to 6.99); 1,566; 14.8 |
+| Columns for blocks of 32 rows, intervals as structs, no sort by dimensions before `order_by` | 2.06 (1.93 to 2.35); 396; 4.29 | 5.77 (5.33 to 6.00); 1,304; 13.4 |
+| Product plans cached for each revision | 2.10 (1.98 to 2.40); 383; 4.28 | 5.18 (4.67 to 5.57); 1,294; 13.4 |
+| Labels and versions without a vector over the chain | 2.03 (1.94 to 2.32); 326; 4.33 | 5.41 (4.90 to 6.24); 897; 13.8 |
+| Gap lists sized once, withholding by words | 2.11 (1.81 to 2.22); 328; 4.33 | 5.32 (5.06 to 5.88); 906; 13.7 |
+| Pooled buffers; the client's request in one write, and cheaper decoding | 1.93 (1.88 to 2.12); 280; 4.15 | 5.17 (5.03 to 5.38); 692; 13.4 |
+
+The aim was half. CPU time fell by 21% and 23%, and allocation by 41% and 56%. The client's CPU time fell from 1.42 to 1.33 ms, and from 3.67 to 3.41.
+After the first, each single step is within the noise in time. In profiles, the cache of plans took planning from 7% of the scan's time to 3%.
+
+Two later changes came from a profile of six aggregators with 24,000 stores, and were not timed alone. Finding today read every store's calendar four times a second, 2% of the samples.
+And a peer sent every store that tied with the last of a ranking, which is all of them if the column is null.
+
+| Not kept | Result |
+|---|---|
+| Building the queries with tables over 200 kB in parallel, on free permits | Latency 4.17 and 13.6 ms, against 4.15 and 13.4. The p99 did not move either. |
+| Huffman coding without matches, in place of gzip's first level | No measurable gain, and a median reply of 13.3 kB, not 7.7 |
+| Profile-guided optimization | A page's whole CPU time 5.41 ms against 5.42; in `explore` 6.95 against 6.84 |
+| One write for the whole reply, by a larger buffer in `net/http` | 5.47 against 5.42, and 6.80 against 6.84. That was without TLS, on loopback. |
+| `GOAMD64=v3` | 5.26 and 6.50, mostly in the scan. It would exclude older processors. |
+
+Building rows during the barrier was not tried. It helps only a page whose scan ends first, and in whose shards nothing changes, which the slowest pages are not.
+
+What remains is flat. Of the time outside the scan at 2,400 stores, building rows is 17%, gzip and packing 8% each, and coverage, the socket, decoding, planning, listing tasks and waking threads 4 to 6% each.
+We expected inlining and fewer system calls to help. That they do not suggests cache misses: each step runs once for a page, after a scan has evicted its code and data.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxBlockRows amortizes the decisions that depend only on a column, and keeps a block's sides in the first-level cache.
+	// maxBlockRows amortizes the decisions that depend only on a column, and keeps a block's sides in the L1 cache.
 	maxBlockRows = 32
 	// maxGroupWidth allows every measure and the excluded sales on every side.
 	maxGroupWidth = int(accumulatedMeasureCount+1) * int(sideCount)
