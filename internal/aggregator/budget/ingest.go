@@ -10,9 +10,12 @@ import (
 const (
 	// ingestIdleDelay is the time without a request after which ingest may use half of the cores.
 	ingestIdleDelay = time.Second
-	// After a wait of maxIngestWait for a permit it may too, for ingestIdleDelay. The holder then shares its core with
-	// many threads, and gateways would time out.
+	// After a wait of maxIngestWait for a permit, in which the node was never idle, it may too, for ingestIdleDelay. The
+	// holder then shares its core with many threads, and gateways would time out.
 	maxIngestWait = 100 * time.Millisecond
+	// maxIngestPause is the longest that ingest waits for requests. It is under the time after which peers take a replica
+	// for stalled.
+	maxIngestPause = 24 * time.Millisecond
 	// joinLead is how much earlier than a join a gateway's step must have arrived to go before it.
 	joinLead = 200 * time.Millisecond
 )
@@ -38,7 +41,7 @@ func (b *Budget) acquireIngestPermit(orderTime time.Time) (release func()) {
 	}
 	b.ingestPermits.setCapacity(max(1, b.GetPermitCount(Interactive)/coresPerPermit))
 	_ = b.ingestPermits.acquirePermit(context.Background(), orderTime) // It fails only if its context ends.
-	if time.Since(arrival) > maxIngestWait {
+	if busyDuration := b.awaitPause(); min(busyDuration, time.Since(arrival)) > maxIngestWait {
 		b.lastLongIngestWaitTime.Store(time.Now().UnixNano())
 		cores.ReportOverload()
 	}
@@ -48,6 +51,43 @@ func (b *Budget) acquireIngestPermit(orderTime time.Time) (release func()) {
 			b.ingestPermits.releasePermit()
 		}
 	}
+}
+
+// addInteractive counts an interactive request. It requires mutex, as does removeInteractive.
+//
+// Ingest pauses for the first request after an idle time, which then has every core, and shards that do not change
+// during its barrier. The pause is at most twice that idle time, so ingest keeps a third of its share at any load, and
+// all of it on a node that is never idle. See journal/running-totals.md.
+func (b *Budget) addInteractive() {
+	b.interactiveCount++
+	if b.interactiveCount == 1 {
+		b.busyTime, b.idle = time.Now(), make(chan struct{})
+	}
+}
+
+func (b *Budget) removeInteractive() {
+	b.interactiveCount--
+	if b.interactiveCount == 0 {
+		b.idleTime = time.Now()
+		close(b.idle)
+	}
+}
+
+// awaitPause waits for the end of ingest's pause, and returns how long the node has had requests without a break.
+func (b *Budget) awaitPause() (busyDuration time.Duration) {
+	b.mutex.Lock()
+	idleDuration, idle := b.busyTime.Sub(b.idleTime), b.idle
+	if b.interactiveCount > 0 {
+		busyDuration = time.Since(b.busyTime)
+	}
+	b.mutex.Unlock()
+	if remaining := 2*min(maxIngestPause/2, idleDuration) - busyDuration; remaining > 0 {
+		select {
+		case <-idle:
+		case <-time.After(remaining):
+		}
+	}
+	return busyDuration
 }
 
 // IsShedding reports whether the node has just refused a request for lack of CPU time.

@@ -38,7 +38,7 @@ func (r *Reservation) Release() {
 	b.bulkCost -= r.bulkCost
 	b.inFlight.Dec()
 	if r.class == Interactive {
-		b.interactiveCount--
+		b.removeInteractive()
 		// The cap keeps one request that was paused while it held a permit from distorting the mean.
 		b.meanCost += (min(r.permitTime, 4*targetBacklog) - b.meanCost) / costAverageCount
 	}
@@ -107,7 +107,7 @@ func (r *Reservation) ReserveBulk(cost time.Duration) error {
 			return b.shedForCPU(Bulk, b.bulkCost/permitCount)
 		}
 		r.class = Bulk
-		b.interactiveCount--
+		b.removeInteractive()
 	}
 	r.bulkCost += cost
 	b.bulkCost += cost

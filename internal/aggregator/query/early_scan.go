@@ -77,12 +77,14 @@ func (e *earlyScan) completeScan(ctx context.Context, allowed *shardResult) erro
 		allowed.sums, allowed.queueTime = e.result.sums, e.result.queueTime
 		return e.err
 	}
-	err := cmp.Or(e.scanSnapshots(ctx, &current), e.scanSnapshots(ctx, &outdated))
+	var outdatedError error
+	e.group.Go(func() { outdatedError = e.scanSnapshots(ctx, &outdated) })
+	err := e.scanSnapshots(ctx, &current)
 	e.group.Wait()
-	if err := cmp.Or(err, e.err); err != nil {
+	if err := cmp.Or(err, outdatedError, e.err); err != nil {
 		return err
 	}
-	allowed.sums, allowed.queueTime = e.result.sums, current.queueTime+outdated.queueTime
+	allowed.sums, allowed.queueTime = e.result.sums, max(current.queueTime, outdated.queueTime)
 	for index := range allowed.sums {
 		if table := outdated.sums[index].table; table != nil {
 			table.Negate()

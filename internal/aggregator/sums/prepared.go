@@ -50,6 +50,9 @@ func (s *Snapshot) IsPrepared(presets Presets) bool {
 		maps.EqualFunc(p.presets, presets, slices.Equal)
 }
 
+// HasChanged reports whether one of days has more than corrections that the preparation lacks.
+func (s *Snapshot) HasChanged(days cell.DayRange) bool { return s.preparedEnd <= days.Last }
+
 // Prepare computes the comparisons of presets, their indexes of exceptions and their running totals, for the shard's
 // current and later snapshots. It builds the bases that they need.
 func (s *Shard) Prepare(presets Presets) error {

@@ -97,6 +97,10 @@ func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.
 	// A comparison leaves out about one store-day in a hundred, on each side.
 	shape.DayCount, shape.SingleCount = 1, of.Stores.Count()
 	leftOutCost := (g.columns.EstimateRead(shape)/100 + pairingCost) * time.Duration(2*len(p.offsets)*dayCount)
+	// In a storm, up to half of a shard's stores are an hour ahead of the others, and are cut one by one.
+	if snapshot := of.input.Snapshot; snapshot != nil && snapshot.HasChanged(days) {
+		leftOutCost += g.columns.EstimateRead(shape) * time.Duration(len(p.offsets))
+	}
 	return stepCost*time.Duration(stepCount*(1+len(p.offsets))) + leftOutCost
 }
 
