@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -33,7 +34,8 @@ type Directory struct {
 	logger *slog.Logger
 	shards sync.Map // chain.ShardCode to *Shard.
 	// buildSlots bounds the builders, each of which holds about twice the size of a base.
-	buildSlots              chan struct{}
+	buildSlots chan struct{}
+	// builders holds weak pointers, because a pool would keep the buffers through a collection, and those are rare.
 	builders                sync.Pool
 	unsavedBytes            atomic.Int64
 	buildCount, damageCount prometheus.Counter
@@ -44,7 +46,7 @@ func NewDirectory(files vfs.Directory, logger *slog.Logger, registerer prometheu
 	factory := promauto.With(registerer)
 	return &Directory{
 		files: files, logger: logger, buildSlots: make(chan struct{}, cores.GetCount()),
-		builders: sync.Pool{New: func() any { return new(builder) }},
+		builders: sync.Pool{New: func() any { return weak.Pointer[builder]{} }},
 		buildCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "storesum_sums_builds_total", Help: "Files of sums that were built from storage.",
 		}),
@@ -118,9 +120,12 @@ func (s *Shard) buildBase(cells *storage.ShardSnapshot, schema *Schema, first ce
 	d := s.directory
 	d.buildSlots <- struct{}{}
 	defer func() { <-d.buildSlots }()
-	builder := d.builders.Get().(*builder)
-	unsaved, content, err := builder.buildBase(cells, schema, first, s.listDetails(first))
-	d.builders.Put(builder)
+	b := d.builders.Get().(weak.Pointer[builder]).Value()
+	if b == nil {
+		b = new(builder)
+	}
+	unsaved, content, err := b.buildBase(cells, schema, first, s.listDetails(first))
+	d.builders.Put(weak.Make(b))
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func (r *Reader) buildRunningTotals(presets Presets, sides []Source) (map[source
 	columns, totals := r.Schema.Columns, map[sourceKey]*runningTotals{}
 	b := totalsBuilder{
 		Reader: r, rowList: columns.listAll(), storeList: columns.listFirst(firstDepartment),
-		seriesList: columns.listFirst(columns.FirstProduct), encoder: pageEncoder{isDense: true},
+		seriesList: columns.listFirst(columns.FirstProduct),
 	}
 	for _, source := range sides {
 		for source.Kind, source.Sign = Everything, 1; source.Kind <= Unpaired; source.Kind++ {
