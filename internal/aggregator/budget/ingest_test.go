@@ -87,3 +87,45 @@ func TestJoinsGoBeforeGatewaysWithoutStarvingThem(t *testing.T) {
 		}
 	})
 }
+
+func TestIngestPausesForARequestAfterAnIdleTime(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct{ idleDuration, requestDuration, expectedPause time.Duration }{
+		{time.Second, 7 * ms, 7 * ms}, {time.Second, time.Second, maxIngestPause}, {3 * ms, time.Second, 6 * ms},
+		{0, time.Second, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := New(4, nil)
+			earlier, _ := b.AdmitRequest()
+			earlier.Release()
+			time.Sleep(test.idleDuration)
+			start := time.Now()
+			request, _ := b.AdmitRequest()
+			time.AfterFunc(test.requestDuration, request.Release)
+			second, _ := b.AdmitRequest()
+			second.Release()
+			b.AcquireJoinPermit()()
+			if pause := time.Since(start); pause != test.expectedPause {
+				t.Errorf("%+v: ingest paused for %s", test, pause)
+			}
+		})
+	}
+}
+
+func TestLongWaitOnAnIdleNodeGivesIngestNoMoreCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(4, nil)
+		request, _ := b.AdmitRequest()
+		request.Release()
+		var group sync.WaitGroup
+		for range maxIngestWait/leaseDuration + 2 {
+			group.Go(func() { b.AcquireIngestPermit() })
+		}
+		group.Wait()
+		start := time.Now()
+		b.AcquireIngestPermit()
+		if time.Since(start) != leaseDuration {
+			t.Errorf("the second permit came after %s, expected after the first one's lease", time.Since(start))
+		}
+	})
+}

@@ -58,20 +58,32 @@ func keepHeapHeadroom(oldPercent int) {
 // minEarlyCollectionInterval keeps CollectEarly from adding to the collections of a busy node.
 const minEarlyCollectionInterval = 5 * time.Second
 
-// CollectEarly runs the garbage collector if the heap has used half of its headroom. Calling it while no store is
-// releasing leaves the other half to the next storm, which then needs no collection.
-func CollectEarly() {
+// CollectEarly runs the garbage collector if isNeeded is set, or the heap has used a third of its headroom. Calling it
+// while no store is releasing leaves the rest to the next storm, which then needs no collection.
+func CollectEarly(isNeeded bool) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"},
 	}
 	metrics.Read(samples)
 	live, used, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-	if used < live/2+goal/2 {
+	third := min(goal-min(goal, live), heapHeadroomBytes) / 3
+	if !isNeeded {
+		var statistics debug.GCStats
+		debug.ReadGCStats(&statistics)
+		isNeeded = used >= live+third && time.Since(statistics.LastGC) > minEarlyCollectionInterval
+	}
+	if !isNeeded {
 		return
 	}
-	var statistics debug.GCStats
-	debug.ReadGCStats(&statistics)
-	if time.Since(statistics.LastGC) > minEarlyCollectionInterval {
-		runtime.GC()
+	// The runtime keeps only as much memory as was in use at the last collection. Without this garbage, a storm would
+	// take a page fault for every 4 kB that it allocates. More would start a collection by itself.
+	const chunkBytes = 128 << 10
+	for ; used < live+2*third; used += chunkBytes {
+		chunk := make([]byte, chunkBytes)
+		for offset := 0; offset < chunkBytes; offset += os.Getpagesize() {
+			chunk[offset] = 1
+		}
+		runtime.KeepAlive(chunk)
 	}
+	runtime.GC()
 }
