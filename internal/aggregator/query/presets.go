@@ -53,7 +53,11 @@ func (p presetCache) getComparisons(catalog *chain.Catalog, today cell.Day) sums
 // listDetailDays returns the days that the presets compare a shard's current and next business days with.
 func (p presetCache) listDetailDays(l *layout.Layout, shard chain.ShardCode, now time.Time) (days []cell.Day) {
 	var currentDays []cell.Day
-	for _, c := range slices.Compact(slices.Clone(l.Shards[shard].Schema.Calendars)) {
+	calendars := l.Shards[shard].Schema.Calendars
+	for index, c := range calendars {
+		if index > 0 && c == calendars[index-1] {
+			continue
+		}
 		for _, instant := range [...]time.Time{now, now.Add(detailLeadTime)} {
 			if day, _ := c.(*layout.Calendar).Rules.GetSlot(instant); !slices.Contains(currentDays, day) {
 				currentDays = append(currentDays, day)

@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -17,6 +18,8 @@ type runningTotals struct {
 	bounds []cell.Day
 	// rows has the whole shard's row, and stores the first columns by store, for each other bound in descending order.
 	rows, stores pageArray
+	// classes has such rows for each of Schema.Classes, with only the columns before the products.
+	classes []pageArray
 	// series has the whole shard's single days, by column, for the columns before the products.
 	series pageArray
 }
@@ -37,7 +40,7 @@ func listBounds(ranges []cell.DayRange) (bounds []cell.Day) {
 // totalsBuilder computes runningTotals with ordinary reads.
 type totalsBuilder struct {
 	*Reader
-	// The lists have the columns of runningTotals.rows, stores and series.
+	// The lists have the columns of runningTotals.rows, of stores, and of series and classes.
 	rowList, storeList, seriesList *ColumnList
 	vector                         Vector
 	encoder                        pageEncoder
@@ -65,40 +68,47 @@ func (r *Reader) buildRunningTotals(presets Presets, sides []Source) (map[source
 }
 
 func (b *totalsBuilder) buildTotals(source Source, bounds []cell.Day) (_ *runningTotals, err error) {
-	t, stores := &runningTotals{bounds: bounds}, b.Schema.listAllStores()
-	addDays := func(first, end cell.Day, list *ColumnList, axis Axis) {
+	t, all := &runningTotals{bounds: bounds}, b.Schema.listAllStores()
+	addDays := func(first, end cell.Day, stores Bitmap, list *ColumnList, axis Axis) {
 		source.Days = cell.DayRange{First: first, Last: end - 1}
 		if err == nil {
 			err = b.Add(&b.vector, source, stores, list, axis)
 		}
 	}
-	b.vector.Reset(block.AllMeasures, b.rowList.Width)
-	for index := len(bounds) - 2; index >= 0; index-- {
-		addDays(bounds[index], bounds[index+1], b.rowList, NoAxis)
-		b.encoder.addPages(&b.vector, b.rowList.Width)
+	buildRows := func(stores Bitmap, list *ColumnList) pageArray {
+		b.vector.Reset(block.AllMeasures, list.Width)
+		for index := len(bounds) - 2; index >= 0; index-- {
+			addDays(bounds[index], bounds[index+1], stores, list, NoAxis)
+			b.encoder.addPages(&b.vector, list.Width)
+		}
+		return b.encoder.takeArray()
 	}
-	t.rows = b.encoder.takeArray()
+	t.rows = buildRows(all, b.rowList)
+	for _, class := range b.Schema.Classes {
+		t.classes = append(t.classes, buildRows(class, b.seriesList))
+	}
 	b.vector.Reset(block.AllMeasures, len(b.Schema.Stores)*b.storeList.Width)
 	for index := len(bounds) - 2; index >= 0; index-- {
-		addDays(bounds[index], bounds[index+1], b.storeList, ByStore)
+		addDays(bounds[index], bounds[index+1], all, b.storeList, ByStore)
 		b.encoder.addColumnPages(&b.vector, b.storeList)
 	}
 	t.stores = b.encoder.takeArray()
 	for first, end := bounds[0], bounds[len(bounds)-1]; first < end; first += pageLanes {
 		b.vector.Reset(block.AllMeasures, int(min(pageLanes, end-first))*b.seriesList.Width)
-		addDays(first, min(first+pageLanes, end), b.seriesList, ByDay)
+		addDays(first, min(first+pageLanes, end), all, b.seriesList, ByDay)
 		b.encoder.addColumnPages(&b.vector, b.seriesList)
 	}
 	t.series = b.encoder.takeArray()
 	return t, err
 }
 
-// totalsLayout is one of the three layouts of runningTotals.
+// totalsLayout is one of the layouts of runningTotals.
 type totalsLayout int
 
 const (
 	noTotals totalsLayout = iota
 	totalsByRow
+	totalsByClass
 	totalsByStore
 	totalsByDay
 )
@@ -109,9 +119,12 @@ func (s *Snapshot) chooseTotals(axis Axis, dayCount int, stores Bitmap, columns 
 	switch {
 	case axis == NoAxis && isWhole:
 		return totalsByRow
-	case axis == ByDay && isWhole && columns.isBefore(s.Schema.Columns.FirstProduct):
+	case !columns.isBefore(s.Schema.Columns.FirstProduct):
+	case axis == NoAxis && s.Schema.findClasses(stores) != 0:
+		return totalsByClass
+	case axis == ByDay && isWhole:
 		return totalsByDay
-	// A base has a short range of a class in fewer pages than those of its stores.
+	// A base has a short range in as few pages.
 	case (axis == ByStore || axis == NoAxis && dayCount > PeriodDays) && columns.isBefore(firstDepartment):
 		return totalsByStore
 	}
@@ -149,7 +162,7 @@ func (r *Reader) addRunningTotals(source *Source, days cell.DayRange) cell.DayRa
 	switch layout := r.chooseTotals(r.axis, days.CountDays(), r.stores, r.columns); {
 	case layout == totalsByDay && days.First <= days.Last:
 		r.queueSeries(t, days, source)
-	case (layout == totalsByRow || layout == totalsByStore) && first < last:
+	case layout != totalsByDay && layout != noTotals && first < last:
 		totals := []signedPage{{len(t.bounds) - 2 - first, source.Sign}, {len(t.bounds) - 2 - last, -source.Sign}}
 		r.queueTotals(t, totals[:min(2, len(t.bounds)-last)], layout)
 		days = cell.DayRange{First: t.bounds[first], Last: t.bounds[last] - 1}
@@ -164,13 +177,26 @@ func (r *Reader) addRunningTotals(source *Source, days cell.DayRange) cell.DayRa
 
 // queueTotals adds totals, whose indexes count bounds and not pages.
 func (r *Reader) queueTotals(t *runningTotals, totals []signedPage, layout totalsLayout) {
-	plan := r.getPlan(r.Schema.Columns)
-	if layout == totalsByRow {
+	columns := r.Schema.Columns
+	plan := r.getPlan(columns)
+	queueRows := func(rows *pageArray, columnCount int) {
 		for _, total := range totals {
-			r.queueRow(&t.rows, total.index*countPages(r.Schema.Columns.GetCount()), plan, 0, total.sign)
+			r.queueRow(rows, total.index*countPages(columnCount), plan, 0, total.sign)
 		}
-		return
 	}
+	switch layout {
+	case totalsByRow:
+		queueRows(&t.rows, columns.GetCount())
+	case totalsByClass:
+		for classes := r.Schema.findClasses(r.stores); classes != 0; classes &= classes - 1 {
+			queueRows(&t.classes[bits.TrailingZeros8(classes)], int(columns.FirstProduct))
+		}
+	default:
+		r.queueStoreTotals(t, totals, plan)
+	}
+}
+
+func (r *Reader) queueStoreTotals(t *runningTotals, totals []signedPage, plan *readPlan) {
 	for word, stores := range r.stores {
 		var firstPages [2]signedPage
 		for position, total := range totals {

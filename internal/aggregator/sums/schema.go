@@ -81,6 +81,24 @@ func (c *cover) findCover(classes []Bitmap, stores, occupied Bitmap) {
 	}
 }
 
+// findClasses returns a bit for each of the classes whose union is stores, or 0 if stores is no such union.
+func (s *Schema) findClasses(stores Bitmap) (classes uint8) {
+	remainingCount := stores.Count()
+	for index, class := range s.Classes {
+		var outside uint64
+		for word, members := range class {
+			outside |= members &^ stores.getWord(word)
+		}
+		if outside == 0 {
+			classes, remainingCount = classes|1<<index, remainingCount-class.Count()
+		}
+	}
+	if remainingCount > 0 {
+		return 0
+	}
+	return classes
+}
+
 // CountSingleStores returns the number of stores that a sum over stores reads one by one, beside whole classes.
 func (s *Schema) CountSingleStores(stores Bitmap) int {
 	wordCount := countWords(len(s.Stores))
