@@ -46,7 +46,7 @@ func NewDirectory(files vfs.Directory, logger *slog.Logger, registerer prometheu
 	factory := promauto.With(registerer)
 	return &Directory{
 		files: files, logger: logger, buildSlots: make(chan struct{}, cores.GetCount()),
-		builders: sync.Pool{New: func() any { return weak.Pointer[builder]{} }},
+		builders: sync.Pool{New: func() any { return new(weak.Pointer[builder]) }},
 		buildCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "storesum_sums_builds_total", Help: "Files of sums that were built from storage.",
 		}),
@@ -120,12 +120,12 @@ func (s *Shard) buildBase(cells *storage.ShardSnapshot, schema *Schema, first ce
 	d := s.directory
 	d.buildSlots <- struct{}{}
 	defer func() { <-d.buildSlots }()
-	b := d.builders.Get().(weak.Pointer[builder]).Value()
+	b := d.builders.Get().(*weak.Pointer[builder]).Value()
 	if b == nil {
 		b = new(builder)
 	}
 	unsaved, content, err := b.buildBase(cells, schema, first, s.listDetails(first))
-	d.builders.Put(weak.Make(b))
+	d.builders.Put(new(weak.Make(b)))
 	if err != nil {
 		return nil, err
 	}
