@@ -51,6 +51,14 @@ func (d *disk) EnableReordering() {
 	d.reordersSectors = true
 }
 
+// DropFailedSyncs makes a failed File.Sync mark the unsynced bytes as clean, as Linux does. They stay readable, and no
+// later Sync saves them unless they are written again.
+func (d *disk) DropFailedSyncs() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.dropsFailedSyncs = true
+}
+
 // copyAfterPowerLoss keeps the unsynced sectors before a random offset: all of them, or a random subset.
 func (f *file) copyAfterPowerLoss(random *rand.Rand) []byte {
 	content := bytes.Clone(f.synced)

@@ -72,7 +72,7 @@ func (f *file) Truncate(size int64) error {
 }
 
 func (f *file) Sync() error {
-	return f.disk.runWrite(func() error {
+	err := f.disk.runWrite(func() error {
 		size := len(f.content)
 		f.synced = resizeBytes(f.synced, size)
 		for _, changed := range f.unsynced {
@@ -82,6 +82,12 @@ func (f *file) Sync() error {
 		f.unsynced = nil
 		return nil
 	})
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	if err != nil && f.disk.dropsFailedSyncs {
+		f.unsynced = nil
+	}
+	return err
 }
 
 func (f *file) Map(size int) ([]byte, func(), error) {

@@ -22,11 +22,12 @@ type Directory struct {
 
 // disk holds the files of all directories by path, and the injected faults.
 type disk struct {
-	mutex           sync.Mutex
-	files           map[string]*file
-	syncedFiles     map[string]*file
-	capacity        int
-	reordersSectors bool
+	mutex            sync.Mutex
+	files            map[string]*file
+	syncedFiles      map[string]*file
+	capacity         int
+	reordersSectors  bool
+	dropsFailedSyncs bool
 
 	// hookMutex is taken before mutex, so that writeHook can copy the disk.
 	hookMutex  sync.Mutex
