@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/gateway/txlog"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -28,9 +27,6 @@ func (s *testStore) describeState() string {
 }
 
 func TestRetryAfterAFailedSyncAndRollbackIsDurable(t *testing.T) {
-	if knownbug.ExpectFailure(t, `confirmed sales are lost`) {
-		return
-	}
 	s := newTestStore(t)
 	s.disk.DropFailedSyncs()
 	earlier, retried := newSales("a", 20, 0), newSales("b", 25, 0)
@@ -49,9 +45,6 @@ func TestRetryAfterAFailedSyncAndRollbackIsDurable(t *testing.T) {
 
 // TestLogWriteCutAtAnyByteIsAtomic sends the first transactions of a random order, and cuts the write of the others.
 func TestLogWriteCutAtAnyByteIsAtomic(t *testing.T) {
-	if knownbug.ExpectFailure(t, `cut at byte \d+`) {
-		return
-	}
 	cases := listVoidCases()
 	for index, name := range slices.Sorted(maps.Keys(cases)) {
 		t.Run(name, func(t *testing.T) {
@@ -109,9 +102,6 @@ func (s *testStore) requireAtomicUpdate(update func() error) {
 }
 
 func TestClearingIsAtomic(t *testing.T) {
-	if knownbug.ExpectFailure(t, `failure at write \d+:\s+recorded .* gaps ""`) {
-		return
-	}
 	s := newTestStore(t)
 	s.send(newSales("a", 20, 0)...)
 	s.sendForCodes(false, newSales("a", 5, time.Minute)...)
@@ -123,9 +113,6 @@ func TestClearingIsAtomic(t *testing.T) {
 }
 
 func TestBatchWithManyRejectionsIsAtomic(t *testing.T) {
-	if knownbug.ExpectFailure(t, `failure at write \d+`) {
-		return
-	}
 	s := newTestStore(t)
 	s.sendForCodes(false, newVoid("void", "a-0", time.Minute))
 	// The changes of the rejected list exceed one log record.

@@ -161,16 +161,23 @@ func (e *engine) commitChanges() (hasWritten bool, err error) {
 	if e.log.GetSegmentBytes() > maxSegmentBytes {
 		err = e.log.Roll()
 	}
-	if err == nil {
-		err = e.log.Commit()
+	if err == nil && e.log.HasBuffered() {
+		err = e.commitLog()
 	}
-	if err == nil {
-		err = e.rejected.saveSnapshot(e.directory, e.needsCheckpoint)
+	if err != nil || !e.needsCheckpoint && !e.rejected.needsSnapshot {
+		return hasWritten, err
 	}
-	if err == nil && e.needsCheckpoint {
-		err = e.saveCheckpoint()
-	}
-	return hasWritten, err
+	return hasWritten, e.commitWithRejected(commitPoint{Version: e.summary.Version}, func() error {
+		if !e.needsCheckpoint {
+			return nil
+		}
+		return e.saveCheckpoint()
+	})
+}
+
+// commitLog makes the buffered records and the rejected list durable.
+func (e *engine) commitLog() error {
+	return e.commitWithRejected(commitPoint{LogEnd: e.log.GetEnd()}, e.log.Commit)
 }
 
 // recordDigest adds next, which is about to become the current summary, to the history that HasVersion consults.
@@ -200,6 +207,11 @@ func (e *engine) encodeProgress() []byte {
 
 // saveCheckpoint saves the state as of the log's current end.
 func (e *engine) saveCheckpoint() error {
+	if e.rejected.isFileOutdated { // Recovery replays only the list's changes after the checkpoint.
+		if err := e.writeRejected(rejectedName); err != nil {
+			return err
+		}
+	}
 	e.state.Log.End, e.needsCheckpoint = e.log.GetEnd(), false
 	state, err := json.Marshal(&e.state)
 	if err != nil {

@@ -29,7 +29,7 @@ func TestGoldenFormats(t *testing.T) {
 		{"transaction", hex.EncodeToString(saved.encode(nil)),
 			`0301720173010000000000000002000000000000008084d7b30d78d6a20109ac02d5a2010402ba05`},
 		{"state", string(files[checkpointName][:8]) + string(sections.ReadBytes()),
-			`SSGWCKP1{"version":3,"chain_id":"test","store_id":"S0001","log":{"start":0,"end":0},` +
+			`SSGWCKP1{"version":4,"chain_id":"test","store_id":"S0001","log":{"start":0,"end":0},` +
 				`"recorded":[0,0,0,0,0,0,0],"magnitude":0,"latest_time":0,"digests":[{"first":1,"last":0,"digest":0}],` +
 				`"shopper_key":"a2V5"}`},
 		{"progress", hex.EncodeToString(sections.ReadBytes()),
@@ -40,7 +40,8 @@ func TestGoldenFormats(t *testing.T) {
 				`(correction_window_days=30)","day":"2026-11-25","other_day":"2027-01-04",` +
 				`"rejected_at":"2027-01-04T00:00:00Z","transaction":` +
 				`{"id":"old-0","type":"sale","time":"2026-11-25T00:00:00Z","shopper_hash":15662333388717956241,` +
-				`"lines":[{"category":"soft-drinks","units":1,"amount_cents":100}]}}],"evicted_days":null}`},
+				`"lines":[{"category":"soft-drinks","units":1,"amount_cents":100}]}}],"evicted_days":null,` +
+				`"commit":{"log_end":54}}`},
 	} {
 		if format.actual != format.expected {
 			t.Errorf("%s = %s", format.name, format.actual)

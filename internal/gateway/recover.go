@@ -150,7 +150,7 @@ func (e *engine) recoverState() error {
 
 // openLog brings the id index, the summary and the rejected list up to date, and returns the log's new damage.
 func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
-	e.rejected, err = loadRejected(e.directory, e.logger)
+	e.rejected, err = e.loadRejected(rejectedName)
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +162,9 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 	}
 	if e.summary.Digest != e.cells.GetDigest() {
 		return nil, fmt.Errorf("file %s is %w: it is older than the log", checkpointName, encoding.ErrDamaged)
+	}
+	if err := e.recoverStagedRejected(); err != nil {
+		return nil, err
 	}
 	e.clock.startFromSaved(e.savedClock, e.state.Downtimes)
 	e.draft, e.ackedVersion = newDraft(e.summary), max(e.ackedVersion, e.savedAckedVersion)

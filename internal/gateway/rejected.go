@@ -3,26 +3,17 @@ package gateway
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
-	"io/fs"
-	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/txlog"
-	"github.com/storesum/storesum/internal/vfs"
 )
 
-const (
-	rejectedName                   = "rejected"
-	rejectedFormat encoding.Format = "SSGWREJ1"
-	// maxRejectedBytes bounds the entries of the rejected list. The oldest are evicted first.
-	maxRejectedBytes = 4 << 20
-)
+// maxRejectedBytes bounds the entries of the rejected list. The oldest are evicted first.
+const maxRejectedBytes = 4 << 20
 
 // RejectedEntry is one transaction in the rejected list.
 type RejectedEntry struct {
@@ -82,6 +73,8 @@ type rejectedList struct {
 	EvictedDays daySet `json:"evicted_days"`
 	// ResentIDSums has, for each day whose raw data is deleted, the dayTotals.IDSum of the history refused since.
 	ResentIDSums map[cell.Day]uint64 `json:"resent_id_sums,omitempty"`
+	// Commit is the commit that staged the file.
+	Commit commitPoint `json:"commit,omitzero"`
 
 	sequencesByID map[string][]int64
 	// voidsByOriginalID has the sequences of the voids that arrived before their original.
@@ -97,24 +90,6 @@ type rejectedList struct {
 type rejectedChanges struct {
 	Added    []RejectedEntry `json:"added,omitempty"`
 	Resolved []int64         `json:"resolved,omitempty"`
-}
-
-// loadRejected reads the file. It holds no saved sale, so a missing or damaged one counts as empty.
-func loadRejected(directory vfs.Directory, logger *slog.Logger) (*rejectedList, error) {
-	list := &rejectedList{ResentIDSums: map[cell.Day]uint64{}}
-	payload, err := vfs.ReadChecksummed(directory, rejectedName, rejectedFormat)
-	switch {
-	case err == nil:
-		list.hasFile = true
-		err = json.Unmarshal(payload, list)
-	case errors.Is(err, encoding.ErrDamaged):
-		logger.Error("rejected transactions are lost; their days stay listed as gaps", "error", err)
-		err = nil
-	case errors.Is(err, fs.ErrNotExist):
-		err = nil
-	}
-	list.rebuildIndex()
-	return list, err
 }
 
 // listDays returns the days that may lack a rejected transaction.
@@ -302,21 +277,4 @@ func (l *rejectedList) replayChanges(payload []byte) error {
 	}
 	l.removeSequences(changes.Resolved)
 	return nil
-}
-
-// saveSnapshot writes the file if the log lacks a change, or if the file lacks one and a checkpoint follows.
-func (l *rejectedList) saveSnapshot(directory vfs.Directory, precedesCheckpoint bool) error {
-	isDue := l.needsSnapshot || precedesCheckpoint && l.isFileOutdated
-	if !isDue {
-		return nil
-	}
-	payload, err := json.Marshal(l)
-	if err != nil {
-		return err
-	}
-	if err := vfs.WriteChecksummed(directory, rejectedName, rejectedFormat, payload); err != nil {
-		return err
-	}
-	l.hasFile, l.isFileOutdated, l.needsSnapshot = true, false, false
-	return directory.Sync()
 }

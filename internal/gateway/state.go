@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
-const stateVersion = 3
+const stateVersion = 4
 
 // checkpointState is the part of a checkpoint that the transactions after it bring up to date.
 type checkpointState struct {
@@ -56,7 +56,16 @@ func (e *engine) upgradeState() error {
 			return err
 		}
 	}
+	if e.state.Version <= 2 {
+		if err := e.upgradeVersion2(); err != nil {
+			return err
+		}
+	}
 	e.state.Version, e.needsCheckpoint = stateVersion, true
+	return nil
+}
+
+func (e *engine) upgradeVersion2() error {
 	err := scanRecords(e.log, e.state.Log, func(r *record) error {
 		e.countActivity(r)
 		return nil

@@ -37,10 +37,7 @@ func (e *engine) ingestDuringStep(group []*batch) error {
 	}
 	err := e.ingestBatches(group)
 	if err == nil {
-		err = e.log.Commit()
-	}
-	if err == nil {
-		err = e.rejected.saveSnapshot(e.directory, false)
+		err = e.commitLog()
 	}
 	if err == nil || refusal.GetCode(err) != "" {
 		return err

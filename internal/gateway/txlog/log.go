@@ -20,6 +20,8 @@ const MaxRecordBytes = 1 << 18
 const (
 	segmentPrefix = "log1-" // The digit is the format version.
 	headerBytes   = 8
+	// continuedFlag is set in the length field of each record of a commit but the last.
+	continuedFlag = 1 << 31
 	// paddingBytes is the unit in which a segment grows, so that most small commits overwrite allocated space.
 	paddingBytes = 32 << 10
 	// retainedBufferBytes is the largest append buffer that outlives its commit.
@@ -48,7 +50,7 @@ type Log struct {
 	allocated     Position // The end of the last segment's file.
 	// needsSegment is set when the next commit must start a new segment.
 	needsSegment bool
-	buffer       []byte // Records after committed.
+	buffer       []byte // Records after committed. Commit sets their checksums.
 	readBuffer   []byte
 }
 
@@ -60,11 +62,15 @@ func computeChecksum(position Position, lengthAndPayload []byte) uint32 {
 
 // getRecordBytes returns the size of the record that header starts, or 0 if the length field is out of range.
 func getRecordBytes(header []byte) int {
-	length := binary.LittleEndian.Uint32(header[4:])
+	length := binary.LittleEndian.Uint32(header[4:]) &^ continuedFlag
 	if length == 0 || length > MaxRecordBytes {
 		return 0
 	}
 	return headerBytes + int(length)
+}
+
+func isContinued(header []byte) bool {
+	return binary.LittleEndian.Uint32(header[4:])&continuedFlag != 0
 }
 
 func isIntact(position Position, record []byte) bool {
@@ -94,8 +100,19 @@ func (l *Log) Append(payload []byte) Position {
 	}
 	l.buffer = binary.LittleEndian.AppendUint64(l.buffer, uint64(len(payload))<<32)
 	l.buffer = append(l.buffer, payload...)
-	binary.LittleEndian.PutUint32(l.buffer[offset:], computeChecksum(position, l.buffer[offset+4:]))
 	return position
+}
+
+// sealBuffer marks the buffered records as one commit, and sets their checksums.
+func (l *Log) sealBuffer() {
+	for offset := 0; offset < len(l.buffer); {
+		record := l.buffer[offset:][:getRecordBytes(l.buffer[offset:])]
+		if offset+len(record) < len(l.buffer) {
+			binary.LittleEndian.PutUint32(record[4:], uint32(len(record)-headerBytes)|continuedFlag)
+		}
+		binary.LittleEndian.PutUint32(record, computeChecksum(l.committed+Position(offset), record[4:]))
+		offset += len(record)
+	}
 }
 
 // GetSegmentBytes returns the size of the last segment.
@@ -106,7 +123,7 @@ func (l *Log) GetSegmentBytes() int64 {
 	return l.GetEnd() - l.segments[len(l.segments)-1].start
 }
 
-// Commit makes the buffered records durable. If it fails, it removes whatever part of them reached the file.
+// Commit makes the buffered records durable. After an error or a crash, Open finds all of them or none.
 func (l *Log) Commit() error {
 	if len(l.buffer) == 0 {
 		return nil
@@ -116,6 +133,7 @@ func (l *Log) Commit() error {
 			return err
 		}
 	}
+	l.sealBuffer()
 	last, end := l.segments[len(l.segments)-1], l.GetEnd()
 	if end > l.allocated {
 		padding := paddingBytes - (end-last.start)%paddingBytes

@@ -61,10 +61,12 @@ func TestGoldenFormat(t *testing.T) {
 	log, directory, _, _ := openLog(t, nil)
 	commitRecord(t, log, "a")
 	commitRecord(t, log, "bc")
+	log.Append([]byte("d"))
+	commitRecord(t, log, "e")
 	files := directory.CopyFiles()
 	for name, expected := range map[string]string{
-		"log1-0000000000000000": "f809ceee010000006131dadfd6020000006263",
-		"high-water-mark":       "5353475748574d311300000000000000ab9872b4",
+		"log1-0000000000000000": "f809ceee010000006131dadfd60200000062633a36ede70100008064154a54830100000065",
+		"high-water-mark":       "5353475748574d312500000000000000a58c618e",
 	} {
 		if actual := hex.EncodeToString(bytes.TrimRight(files[name], "\x00")); actual != expected {
 			t.Errorf("%s = %s, expected %s", name, actual, expected)

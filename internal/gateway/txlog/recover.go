@@ -33,9 +33,9 @@ func ParseSegmentName(name string) (start Position, isSegment bool) {
 }
 
 // Open reads the log and returns the ranges in which committed records are lost. It removes the segments that start
-// before expected.Start, and a torn tail. The caller knows that the log was committed up to expected.End.
-// The ranges knownLost stay lost even if they can be read again, since the caller has recovered without them.
-// Open needs no free disk space.
+// before expected.Start, and an unfinished commit. The caller knows that the log was committed up to
+// expected.End. The ranges knownLost stay lost even if they can be read again, since the caller has recovered without
+// them. Open needs no free disk space.
 func Open(directory vfs.Directory, expected Range, knownLost []Range, visit Visitor) (*Log, []Range, error) {
 	mark, markPosition, err := openMark(directory)
 	if err != nil {
@@ -54,6 +54,20 @@ func (l *Log) recoverSegments(expected Range, markPosition Position, visit Visit
 	if err := l.openSegments(expected.Start); err != nil {
 		return nil, err
 	}
+	// A segment starts only after the earlier ones are durable.
+	syncedEnd := max(expected.Start, expected.End, markPosition)
+	var last segment
+	if len(l.segments) > 0 {
+		last = l.segments[len(l.segments)-1]
+		syncedEnd = max(syncedEnd, last.start)
+	}
+	end, writtenEnd, err := l.scanTail(syncedEnd)
+	if err != nil {
+		return nil, err
+	}
+	if markPosition < 0 { // Without a mark, an unfinished tail may have been committed.
+		end = max(end, writtenEnd)
+	}
 	var lost []Range
 	l.committed = expected.Start
 	skipTo := func(position Position) {
@@ -61,34 +75,55 @@ func (l *Log) recoverSegments(expected Range, markPosition Position, visit Visit
 			lost, l.committed = append(lost, Range{Start: l.committed, End: position}), position
 		}
 	}
-	garbageEnd, err := l.scanRecords(Range{End: math.MaxInt64}, func(position Position, payload []byte) error {
+	lacksLastRecord := false
+	_, err = l.scanRecords(Range{End: end}, func(position Position, record []byte) error {
 		skipTo(position)
-		l.committed = position + headerBytes + Position(len(payload))
-		return visit(position, payload)
+		l.committed, lacksLastRecord = position+Position(len(record)), isContinued(record)
+		if position >= syncedEnd {
+			// After a kill the record may be only in the page cache. After a failed fsync its page is also marked clean,
+			// so only another write makes the next fsync save it.
+			if _, err := last.file.WriteAt(record, position-last.start); err != nil {
+				return err
+			}
+		}
+		return visit(position, record[headerBytes:])
 	})
 	if err != nil {
 		return nil, err
 	}
-	// A power loss can leave the mark low, and no torn write causes a read error.
-	intactEnd, durableEnd := l.committed, max(expected.End, markPosition, l.unreadableEnd)
-	if markPosition < 0 {
-		durableEnd = max(durableEnd, garbageEnd) // Without a mark, a bad tail may have been committed.
+	intactEnd := l.committed
+	if lacksLastRecord {
+		end = max(end, intactEnd+1)
 	}
+	skipTo(end)
+	l.needsSegment, l.allocated = len(l.segments) == 0 || l.committed > intactEnd || markPosition < 0, l.committed
 	if len(l.segments) == 0 {
-		skipTo(durableEnd)
-		l.needsSegment = true
 		return lost, l.directory.Sync()
 	}
-	last := l.segments[len(l.segments)-1]
-	skipTo(max(durableEnd, last.start))
-	l.needsSegment, l.allocated = l.committed > intactEnd || markPosition < 0, l.committed
-	if garbageEnd > l.committed {
+	if writtenEnd > l.committed {
 		if err := last.file.Truncate(l.committed - last.start); err != nil {
 			return nil, err
 		}
 	}
-	// A killed process can leave records in the page cache only. They are about to count as saved.
-	return lost, errors.Join(last.file.Sync(), l.directory.Sync())
+	if err := errors.Join(last.file.Sync(), l.directory.Sync()); err != nil || markPosition < 0 || intactEnd <= syncedEnd {
+		return lost, err
+	}
+	return lost, l.mark.writePosition(intactEnd) // A retry is about to be told that these records are saved.
+}
+
+// scanTail reads the log from start on, where a power loss can have left the mark. It returns the end of the last
+// finished commit, and that of the last byte that is not padding. No torn write causes a read error, so an unreadable
+// sector counts as committed.
+func (l *Log) scanTail(start Position) (committedEnd, writtenEnd Position, err error) {
+	committedEnd = start
+	garbageEnd, err := l.scanRecords(Range{Start: start, End: math.MaxInt64}, func(position Position, record []byte) error {
+		writtenEnd = position + Position(len(record))
+		if !isContinued(record) {
+			committedEnd = writtenEnd
+		}
+		return nil
+	})
+	return max(committedEnd, l.unreadableEnd), max(writtenEnd, garbageEnd), err
 }
 
 func (l *Log) openSegments(firstStart Position) error {
@@ -140,12 +175,12 @@ func (l *Log) Scan(positions Range, visit Visitor) error {
 		}
 		return nil
 	}
-	_, err := l.scanRecords(Range{Start: next, End: end}, func(position Position, payload []byte) error {
+	_, err := l.scanRecords(Range{Start: next, End: end}, func(position Position, record []byte) error {
 		if err := checkReached(position); err != nil {
 			return err
 		}
-		next = position + headerBytes + Position(len(payload))
-		return visit(position, payload)
+		next = position + Position(len(record))
+		return visit(position, record[headerBytes:])
 	})
 	return cmp.Or(err, checkReached(end))
 }
@@ -185,8 +220,8 @@ func (r salvageReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return len(buffer), nil
 }
 
-// scanRecords visits the intact records in positions, resynchronizing byte by byte after damage. It returns the
-// position after the last non-zero byte that is in no intact record.
+// scanRecords visits the intact records in positions, with their headers, resynchronizing byte by byte after damage.
+// It returns the position after the last non-zero byte that is in no intact record.
 func (l *Log) scanRecords(positions Range, visit Visitor) (garbageEnd Position, err error) {
 	reader := bufio.NewReaderSize(nil, 2*MaxRecordBytes)
 	for index, segment := range l.segments {
@@ -211,7 +246,7 @@ func (l *Log) scanRecords(positions Range, visit Visitor) (garbageEnd Position, 
 				break
 			}
 			if size > 0 && len(record) == size && isIntact(position, record) && !l.IsLost(position) {
-				if err := visit(position, record[headerBytes:]); err != nil {
+				if err := visit(position, record); err != nil {
 					return 0, err
 				}
 			} else {

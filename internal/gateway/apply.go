@@ -1,0 +1,48 @@
+package gateway
+
+// applyRecord adds a transaction, new or from the log, to the totals and the fold. It changes a kindCancellation that
+// comes too late to kindVoid. The summary's flags stay until the next run, because a new version would time the
+// transaction.
+func (e *engine) applyRecord(r *record) error {
+	sale, err := e.readSale(r)
+	if err != nil {
+		return err
+	}
+	e.state.Magnitude += r.getMagnitude()
+	e.state.LatestTime = max(e.state.LatestTime, r.time)
+	e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.time)
+	e.countActivity(r)
+	isHeld := len(r.Lines) > 0 && e.state.Quarantine != nil && e.holdIfSuspect(r, sale)
+	if len(r.Lines) > 0 && !isHeld {
+		e.addToFold(r, sale)
+	}
+	e.addToTotals(e.state.Received, r)
+	return nil
+}
+
+func (e *engine) addToFold(r, sale *record) {
+	counted := r.Transaction
+	counted.IsTotalOnly = e.state.Quarantine.isExposed(r)
+	counted.Shopper = e.shoppers.selectCounted(r.Shopper, e.catalog.Privacy.DistinctAnonymous)
+	switch {
+	case r.kind == kindSale:
+		e.buffer.AddSale(&counted)
+	case sale == nil:
+		if r.kind == kindCancellation { // The sale's record is lost, so only a refund can offset it.
+			r.kind = kindVoid
+		}
+		e.buffer.AddReturn(&counted, nil)
+	case r.kind == kindCancellation && e.buffer.CancelSale(&sale.Transaction):
+	case r.kind == kindCancellation || r.kind == kindVoid:
+		r.kind = kindVoid
+		e.buffer.AddVoid(&counted, &sale.Transaction)
+	default:
+		e.buffer.AddReturn(&counted, &sale.Transaction)
+	}
+	effect := r.getEffect()
+	e.state.Recorded.Add(&effect)
+	if r.time < e.draft.releasedThrough {
+		e.lateDays.add(r.Day, r.Day)
+		e.backlogCount, e.backlogDay = e.backlogCount+1, r.Day
+	}
+}
