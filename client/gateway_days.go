@@ -74,7 +74,7 @@ type RejectedEntry struct {
 	Day      string `json:"day"` // The business date that is listed as a gap.
 }
 
-// ListRejected returns the unresolved rejections, oldest first.
+// ListRejected returns the unresolved rejections, oldest first. Only a local caller gets ID and Message.
 func (g *Gateway) ListRejected(ctx context.Context) ([]RejectedEntry, error) {
 	var reply struct {
 		Rejected []RejectedEntry `json:"rejected"`

@@ -217,7 +217,7 @@ paths:
       summary: The unresolved rejected transactions, oldest first
       responses:
         "200":
-          description: The entries.
+          description: The entries. A remote caller gets only sequence, code, day, other_day and hides_no_amount.
           content:
             application/json:
               schema:
@@ -240,8 +240,7 @@ paths:
                         transaction:
                           type: object
                           description: >-
-                            The transaction, with shopper_hash instead of shopper. Absent for a malformed line, and
-                            for a caller that is not on the store's machine.
+                            The transaction, with shopper_hash instead of shopper. Absent for a malformed line.
         default: {$ref: "#/components/responses/Error"}
     post:
       summary: Report receipts that the caller could not turn into transactions
@@ -282,7 +281,7 @@ paths:
   /v1/rejected/resubmit:
     post:
       summary: Record rejected transactions again
-      description: In the reply, a rejection's line is its entry's sequence.
+      description: In the reply, a rejection's line is its entry's sequence. Its id and message are empty for a remote caller.
       requestBody:
         content:
           application/json:

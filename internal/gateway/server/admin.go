@@ -134,17 +134,26 @@ func (s *server) getCells(_ http.ResponseWriter, request *http.Request) (any, er
 	return s.Gateway.ReadCells(first, last, view == "all")
 }
 
+// remoteRejectedEntry has the only fields of a gateway.RejectedEntry that may leave the store. An id, a message or a
+// time can name a basket or quote a shopper id.
+type remoteRejectedEntry struct {
+	Sequence      int64    `json:"sequence"`
+	Code          string   `json:"code"`
+	Day           cell.Day `json:"day"`
+	OtherDay      cell.Day `json:"other_day,omitzero"`
+	HidesNoAmount bool     `json:"hides_no_amount,omitempty"`
+}
+
 func (s *server) getRejected(_ http.ResponseWriter, request *http.Request) (any, error) {
 	entries, err := s.Gateway.ListRejected()
-	if !isLocal(request) {
-		for index := range entries {
-			entries[index].Transaction = nil
-			if entries[index].Code == gateway.CodeReported {
-				entries[index].Message = "" // It may quote the receipt.
-			}
-		}
+	if isLocal(request) {
+		return map[string]any{"rejected": entries}, err
 	}
-	return map[string]any{"rejected": entries}, err
+	remoteEntries := make([]remoteRejectedEntry, len(entries))
+	for index, entry := range entries {
+		remoteEntries[index] = remoteRejectedEntry{entry.Sequence, entry.Code, entry.Day, entry.OtherDay, entry.HidesNoAmount}
+	}
+	return map[string]any{"rejected": remoteEntries}, err
 }
 
 func (s *server) postRejected(writer http.ResponseWriter, request *http.Request) (any, error) {
@@ -172,7 +181,13 @@ func (s *server) postResubmit(writer http.ResponseWriter, request *http.Request)
 	if err := decodeOptionalJSON(writer, request, &options); err != nil {
 		return nil, err
 	}
-	return s.Gateway.Resubmit(options)
+	report, err := s.Gateway.Resubmit(options)
+	if !isLocal(request) {
+		for index, rejection := range report.Rejected {
+			report.Rejected[index] = gateway.Rejection{Line: rejection.Line, Code: rejection.Code}
+		}
+	}
+	return report, err
 }
 
 func (s *server) deleteGaps(_ http.ResponseWriter, request *http.Request) (any, error) {

@@ -5,14 +5,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestEmptyForwardingHeaderIsRemote(t *testing.T) {
-	if knownbug.ExpectFailure(t, "is local") {
-		return
-	}
 	for _, name := range []string{"Forwarded", "X-Forwarded-For"} {
 		for _, values := range [][]string{{""}, {"", "192.0.2.7"}} {
 			request := httptest.NewRequest(http.MethodGet, "/v1/totals", nil)
@@ -25,9 +20,6 @@ func TestEmptyForwardingHeaderIsRemote(t *testing.T) {
 }
 
 func TestOnlyALocalCallerGetsTheContentOfRejections(t *testing.T) {
-	if knownbug.ExpectFailure(t, `to 192.0.2.7:9 has "lane4-0456": true`) {
-		return
-	}
 	s := newTestServer(t)
 	const lines = `"lines":[{"category":"milk","units":1,"amount_cents":999}]}` + "\n"
 	s.call("pos", transactionsPattern, strings.NewReader(

@@ -108,10 +108,11 @@ func (s *server) gatherMetrics() ([]*dto.MetricFamily, error) {
 }
 
 // isLocal reports whether the caller is on the store's machine. The central operator has the admin token too, so that
-// token alone must not reveal a basket. A request that a proxy on the machine has forwarded is not local.
+// token alone must not reveal a basket. A request that a proxy on the machine has forwarded is not local. The
+// header's presence decides, since the caller chooses the value of its first line.
 func isLocal(request *http.Request) bool {
 	caller, err := netip.ParseAddrPort(request.RemoteAddr)
-	if err != nil || request.Header.Get("Forwarded")+request.Header.Get("X-Forwarded-For") != "" {
+	if err != nil || request.Header["Forwarded"] != nil || request.Header["X-Forwarded-For"] != nil {
 		return false
 	}
 	listener, _ := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
