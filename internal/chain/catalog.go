@@ -126,6 +126,9 @@ type Store struct {
 	// Clearings ascend by their first day. They come from storesum cluster clear-gaps, not from the chain file, and need
 	// catalog format 3. A gateway's catalog has none.
 	Clearings []Clearing `json:"clearings,omitempty"`
+	// AcceptedEpoch is the promised epoch at which the operator accepted what a restore from a backup has lost. A state
+	// of a lower epoch is that restore's. It needs catalog format 4, and a gateway's catalog has none.
+	AcceptedEpoch uint64 `json:"accepted_epoch,omitempty"`
 	// Removed marks a store that the chain file no longer lists. If it has recorded nothing, no answer expects it.
 	Removed bool `json:"removed,omitempty"`
 	// HasHistory marks a store that had sales at its removal, so that answers still expect it after a loss of its data.
@@ -146,6 +149,12 @@ func (c *Catalog) AddClearing(code StoreCode, clearing Clearing) {
 		return other.Version != clearing.Version || clearing.Contains(other.First) && clearing.Contains(other.Last)
 	}), clearing)
 	slices.SortFunc(store.Clearings, func(a, b Clearing) int { return cmp.Compare(a.First, b.First) })
+	c.Format = c.selectFormat()
+}
+
+// AcceptRestore sets a store's AcceptedEpoch. It ends the store's clearings, whose author had not seen this loss.
+func (c *Catalog) AcceptRestore(code StoreCode, promisedEpoch uint64) {
+	c.Stores[code].AcceptedEpoch, c.Stores[code].Clearings = promisedEpoch, nil
 	c.Format = c.selectFormat()
 }
 
@@ -262,7 +271,8 @@ func (c *Catalog) GetAggregator(id string) *Aggregator {
 func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	scoped := *c
 	scoped.Stores = []Store{*c.GetStore(code)}
-	scoped.StoreGroups, scoped.AnalystTokens, scoped.Stores[0].Clearings = nil, nil, nil
+	scoped.StoreGroups, scoped.AnalystTokens = nil, nil
+	scoped.Stores[0].Clearings, scoped.Stores[0].AcceptedEpoch = nil, 0
 	scoped.Format = min(c.Format, scoped.selectFormat())
 	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone TimeZone) bool {
 		usesZone := func(rule CalendarRule) bool { return rule.TimeZone == zone.Name }

@@ -24,7 +24,7 @@ func (c *compiler) compileStores() {
 			Named: Named{entry.ID, entry.Name}, Code: code, Region: c.index.Regions[entry.Region], Shard: store.Shard,
 			Opened: parseOptionalDay(entry.Opened), Closed: parseOptionalDay(entry.Closed), Weight: entry.Weight,
 			Calendar: buildCalendar(c.file, &entry), GatewayHosts: entry.GatewayHosts, Attributes: entry.Attributes,
-			Clearings: store.Clearings,
+			Clearings: store.Clearings, AcceptedEpoch: store.AcceptedEpoch,
 		}
 		isListed[code] = true
 	}

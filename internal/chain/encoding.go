@@ -9,8 +9,8 @@ import (
 
 const (
 	// CatalogFormat is the newest version of the encoding in docs/formats/catalog.md. Earlier ones lack some fields.
-	CatalogFormat = 3
-	// BaseCatalogFormat is the format of a compiled catalog without weekly closures or clearings.
+	CatalogFormat = 4
+	// BaseCatalogFormat is the format of a compiled catalog that needs no field of a later one.
 	BaseCatalogFormat = 2
 	// MaxCatalogBytes is the largest encoded catalog.
 	MaxCatalogBytes = 64 << 20
@@ -23,9 +23,11 @@ const (
 // selectFormat returns the lowest format that has the catalog's fields, so that nodes of the previous release keep
 // reading a catalog that uses nothing new.
 func (c *Catalog) selectFormat() int {
-	needsNewestFormat := func(store Store) bool { return len(store.WeeklyClosures)+len(store.Clearings) > 0 }
-	if slices.ContainsFunc(c.Stores, needsNewestFormat) {
-		return CatalogFormat
+	switch {
+	case slices.ContainsFunc(c.Stores, func(s Store) bool { return s.AcceptedEpoch > 0 }):
+		return 4
+	case slices.ContainsFunc(c.Stores, func(s Store) bool { return len(s.WeeklyClosures)+len(s.Clearings) > 0 }):
+		return 3
 	}
 	return BaseCatalogFormat
 }
