@@ -56,7 +56,7 @@ func addInviteCommand() {
 			}
 			return o.InviteStores(ids, time.Now().AddDate(0, 0, validDays))
 		})
-	command.Flags().BoolVar(&includeAll, "all", false, "invite every store in the chain file")
+	command.Flags().BoolVar(&includeAll, "all", false, "invite every unrevoked store in the chain file")
 	command.Flags().IntVar(&validDays, "valid-days", operator.DefaultTokenDays, "days until an unused token expires")
 }
 

@@ -123,11 +123,12 @@ func (o *Operator) listExpiringAggregators(ctx context.Context, deadline time.Ti
 }
 
 // InviteStores reports a line with the id and a new enrolment token for each of storeIDs or, if that is empty, for each
-// store in the chain file. It contacts no node.
+// unrevoked store in the chain file. It contacts no node.
 func (o *Operator) InviteStores(storeIDs []string, expiry time.Time) error {
 	if len(storeIDs) == 0 {
+		isRevoked := o.directory.ListRevokedNodes()
 		for _, store := range o.directory.Catalog.Stores {
-			if !store.Removed {
+			if !store.Removed && !isRevoked[pki.Node{ID: store.ID}] {
 				storeIDs = append(storeIDs, store.ID)
 			}
 		}

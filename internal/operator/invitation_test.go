@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
@@ -14,9 +13,6 @@ import (
 // The holder of a used token can build the first three fields of the request from the gateway's public certificate. A
 // gateway of an earlier release sends only those.
 func TestOnlyTheOwnerOfTheKeyRepeatsAnEnrolment(t *testing.T) {
-	if knownbug.ExpectFailure(t, `error = <nil>, expected it to contain "already used"`) {
-		return
-	}
 	p := startProcesses(t)
 	enrolment, err := pki.ParseEnrolment(p.runClusterCommand("invite", "S0"))
 	requireNoError(t, err)
@@ -38,9 +34,6 @@ func TestOnlyTheOwnerOfTheKeyRepeatsAnEnrolment(t *testing.T) {
 }
 
 func TestInvitationOfAllStoresSkipsRevokedOnes(t *testing.T) {
-	if knownbug.ExpectFailure(t, "8 tokens") {
-		return
-	}
 	m := newMockCluster(t, 1)
 	requireNoError(t, m.runProcedure(func(o *Operator) error { return o.Revoke(t.Context(), []pki.Node{{ID: "S1"}}) }))
 	m.output.Reset()

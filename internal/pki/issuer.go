@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -17,6 +18,10 @@ import (
 	"github.com/storesum/storesum/internal/pki/subject"
 	"github.com/storesum/storesum/internal/wire"
 )
+
+// maxIssuerBytes keeps a gateway's certificate chain under OpenSSL's default limit of 100 KiB. An issuer grows by one
+// name constraint for each unrelated host.
+const maxIssuerBytes = 96 << 10
 
 // buildIssuerTemplate describes the intermediate authority with which an aggregator issues store certificates. Browsers
 // and tills that trust the root check no revocation, so name constraints confine a stolen issuer to the domains and
@@ -58,6 +63,11 @@ func (b *Bundle) IssueCertificate(
 	}
 	if slices.Contains(*b.revokedSerials.Load(), issuer.Leaf.Subject.SerialNumber) {
 		return nil, fmt.Errorf("the aggregator's issuer is revoked; %s", remedy)
+	}
+	if size := len(issuer.Leaf.Raw); size > maxIssuerBytes {
+		return nil, fmt.Errorf("the aggregator's issuer has %d bytes, and TLS clients accept %d; put the stores' "+
+			"gateway_hosts under fewer domains and run storesum cluster renew for each aggregator, or copy the store's "+
+			"bundle from the output directory", size, maxIssuerBytes)
 	}
 	template := buildNodeTemplate(Node{ID: caller.ID}, hosts, now, renewedValidity)
 	if template.NotAfter.After(issuer.Leaf.NotAfter) { // The store would be refused before its certificate says so.
@@ -102,6 +112,10 @@ func (b *Bundle) verifyRequest(caller Identity, request *wire.CertificateRequest
 	publicKey, isECDSA := parsed.(*ecdsa.PublicKey)
 	if !isECDSA || publicKey.Curve != elliptic.P256() {
 		return nil, errors.New("public_key is not a P-256 key")
+	}
+	digest := sha256.Sum256(buildPossessionMessage(request.Origin))
+	if len(request.KeySignature) > 0 && !ecdsa.VerifyASN1(publicKey, digest[:], request.KeySignature) {
+		return nil, errors.New("key_signature is not by public_key")
 	}
 	return publicKey, nil
 }

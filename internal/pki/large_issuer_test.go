@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // loadChainWithHosts returns a store and an aggregator whose issuer has one name constraint for each of hostCount hosts.
@@ -21,9 +19,6 @@ func loadChainWithHosts(t *testing.T, hostCount int) (store, aggregator *Bundle)
 }
 
 func TestStoreWithLargeIssuerCompletesHandshakes(t *testing.T) {
-	if knownbug.ExpectFailure(t, "exceeds 2-byte length prefix") {
-		return
-	}
 	store, aggregator := loadChainWithHosts(t, 2400)
 	requireNoError(t, renewAt(t, store, aggregator, time.Now()))
 	server := aggregator.BuildSyncServerTLS()
@@ -37,9 +32,6 @@ func TestStoreWithLargeIssuerCompletesHandshakes(t *testing.T) {
 }
 
 func TestIssuerTooLargeForAHandshakeIssuesNothing(t *testing.T) {
-	if knownbug.ExpectFailure(t, `error = <nil>`) {
-		return
-	}
 	store, aggregator := loadChainWithHosts(t, 4000)
 	expectError(t, renewAt(t, store, aggregator, time.Now()), "gateway_hosts")
 	_, err := runHandshake(t, aggregator.BuildSyncServerTLS(), store.BuildGatewayTLS("agg-0", nil))

@@ -67,7 +67,13 @@ func requestCertificate(
 	if err != nil {
 		return nil, nil, err
 	}
-	request := &wire.CertificateRequest{PublicKey: publicKey, Origin: origin.Leaf.Raw, Signature: signature}
+	keySignature, err := crypto.SignMessage(key, rand.Reader, buildPossessionMessage(origin.Leaf.Raw), crypto.SHA256)
+	if err != nil {
+		return nil, nil, err
+	}
+	request := &wire.CertificateRequest{
+		PublicKey: publicKey, Origin: origin.Leaf.Raw, Signature: signature, KeySignature: keySignature,
+	}
 	reply, err := sendRequest(request)
 	if err != nil {
 		return nil, nil, err
@@ -95,6 +101,11 @@ func verifyIssued(content []byte, origin Identity, roots *x509.CertPool) error {
 // buildSignedMessage has a prefix that no TLS handshake signs.
 func buildSignedMessage(publicKey []byte) []byte {
 	return append([]byte("storesum certificate request, format 1\x00"), publicKey...)
+}
+
+// buildPossessionMessage returns what the new key signs. It names the origin, so the signature serves no other token.
+func buildPossessionMessage(origin []byte) []byte {
+	return append([]byte("storesum key possession, format 2\x00"), origin...)
 }
 
 // ExpiryWarning is how long before its expiry a certificate is reported to the operator.

@@ -22,3 +22,19 @@ func (b *Bundle) newSessionCache(aggregatorID string) sessionCache {
 func (c sessionCache) Get(string) (*tls.ClientSessionState, bool) { return c.sessions.Get(c.key) }
 
 func (c sessionCache) Put(_ string, session *tls.ClientSessionState) { c.sessions.Put(c.key, session) }
+
+// maxTicketBytes leaves room in the 65,535 bytes that TLS has for the extensions of a hello.
+const maxTicketBytes = 48 << 10
+
+// limitTicketSize makes a server send a ticket that resumes nothing in place of one over maxTicketBytes, which would
+// fail the handshake. A ticket holds the client's issuer twice, and crypto/tls has no way to send none.
+func limitTicketSize(config *tls.Config) {
+	config.UnwrapSession = config.DecryptTicket // A clone of config has other ticket keys.
+	config.WrapSession = func(connection tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		ticket, err := config.EncryptTicket(connection, session)
+		if len(ticket) > maxTicketBytes {
+			return []byte{0}, nil
+		}
+		return ticket, err
+	}
+}

@@ -11,12 +11,14 @@ import (
 // BuildSyncServerTLS returns the configuration of an aggregator's sync listener. It admits any unexpired certificate
 // of the chain; the caller checks the peer's ParseIdentity against its current catalog.
 func (b *Bundle) BuildSyncServerTLS() *tls.Config {
-	return &tls.Config{
+	config := &tls.Config{
 		MinVersion:     tls.VersionTLS13,
 		GetCertificate: b.getServerCertificate,
 		ClientAuth:     tls.RequireAndVerifyClientCert,
 		ClientCAs:      b.roots,
 	}
+	limitTicketSize(config)
+	return config
 }
 
 // BuildSyncClientTLS returns the configuration for dialing one aggregator. It verifies the aggregator's id instead of

@@ -109,8 +109,10 @@ type CertificateRequest struct {
 	// The gateway's new P-256 key, as PKIX DER.
 	PublicKey []byte `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// The store's origin certificate, as DER, and the signature of its key on public_key.
-	Origin        []byte `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Origin    []byte `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The signature of the new key, which proves that the caller has it. A gateway of format 1 sends none.
+	KeySignature  []byte `protobuf:"bytes,4,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *CertificateRequest) GetOrigin() []byte {
 func (x *CertificateRequest) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *CertificateRequest) GetKeySignature() []byte {
+	if x != nil {
+		return x.KeySignature
 	}
 	return nil
 }
@@ -649,6 +658,8 @@ type FleetReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For bind_token: the key that the token is durably bound to.
 	BoundKey []byte `protobuf:"bytes,1,opt,name=bound_key,json=boundKey,proto3" json:"bound_key,omitempty"`
+	// For bind_token: an earlier request had bound it.
+	WasBound bool `protobuf:"varint,5,opt,name=was_bound,json=wasBound,proto3" json:"was_bound,omitempty"`
 	// For list_stores and list_contacts.
 	Contacts map[uint32]*Contact `protobuf:"bytes,2,rep,name=contacts,proto3" json:"contacts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For list_stores: version, released_through, chain_revision, withholding and gaps of each store that the aggregator
@@ -656,8 +667,10 @@ type FleetReply struct {
 	Summaries map[uint32]*Summary `protobuf:"bytes,3,rep,name=summaries,proto3" json:"summaries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For list_stores: the stores with a live stream.
 	ConnectedStores []uint32 `protobuf:"varint,4,rep,packed,name=connected_stores,json=connectedStores,proto3" json:"connected_stores,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For list_stores: the promised epoch of each held store that is unavailable after a restore from a backup.
+	RestoredEpochs map[uint32]uint64 `protobuf:"bytes,6,rep,name=restored_epochs,json=restoredEpochs,proto3" json:"restored_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FleetReply) Reset() {
@@ -697,6 +710,13 @@ func (x *FleetReply) GetBoundKey() []byte {
 	return nil
 }
 
+func (x *FleetReply) GetWasBound() bool {
+	if x != nil {
+		return x.WasBound
+	}
+	return false
+}
+
 func (x *FleetReply) GetContacts() map[uint32]*Contact {
 	if x != nil {
 		return x.Contacts
@@ -718,6 +738,13 @@ func (x *FleetReply) GetConnectedStores() []uint32 {
 	return nil
 }
 
+func (x *FleetReply) GetRestoredEpochs() map[uint32]uint64 {
+	if x != nil {
+		return x.RestoredEpochs
+	}
+	return nil
+}
+
 var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
@@ -731,12 +758,13 @@ const file_fleet_proto_rawDesc = "" +
 	"\x10encrypted_tokens\x18\x05 \x01(\fR\x0fencryptedTokens\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x01\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"m\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12#\n" +
+	"\rkey_signature\x18\x04 \x01(\fR\fkeySignature\"m\n" +
 	"\x10CertificateReply\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12\x1b\n" +
@@ -770,19 +798,24 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06_store\"N\n" +
 	"\vGapClearing\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12)\n" +
-	"\x04days\x18\x02 \x01(\v2\x15.storesum.v1.DayRangeR\x04days\"\x84\x03\n" +
+	"\x04days\x18\x02 \x01(\v2\x15.storesum.v1.DayRangeR\x04days\"\xba\x04\n" +
 	"\n" +
 	"FleetReply\x12\x1b\n" +
-	"\tbound_key\x18\x01 \x01(\fR\bboundKey\x12A\n" +
+	"\tbound_key\x18\x01 \x01(\fR\bboundKey\x12\x1b\n" +
+	"\twas_bound\x18\x05 \x01(\bR\bwasBound\x12A\n" +
 	"\bcontacts\x18\x02 \x03(\v2%.storesum.v1.FleetReply.ContactsEntryR\bcontacts\x12D\n" +
 	"\tsummaries\x18\x03 \x03(\v2&.storesum.v1.FleetReply.SummariesEntryR\tsummaries\x12)\n" +
-	"\x10connected_stores\x18\x04 \x03(\rR\x0fconnectedStores\x1aQ\n" +
+	"\x10connected_stores\x18\x04 \x03(\rR\x0fconnectedStores\x12T\n" +
+	"\x0frestored_epochs\x18\x06 \x03(\v2+.storesum.v1.FleetReply.RestoredEpochsEntryR\x0erestoredEpochs\x1aQ\n" +
 	"\rContactsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.storesum.v1.ContactR\x05value:\x028\x01\x1aR\n" +
 	"\x0eSummariesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.storesum.v1.SummaryR\x05value:\x028\x01B,Z*github.com/storesum/storesum/internal/wireb\x06proto3"
+	"\x05value\x18\x02 \x01(\v2\x14.storesum.v1.SummaryR\x05value:\x028\x01\x1aA\n" +
+	"\x13RestoredEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B,Z*github.com/storesum/storesum/internal/wireb\x06proto3"
 
 var (
 	file_fleet_proto_rawDescOnce sync.Once
@@ -796,7 +829,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fleet_proto_goTypes = []any{
 	(*EnrolmentToken)(nil),     // 0: storesum.v1.EnrolmentToken
 	(*CertificateRequest)(nil), // 1: storesum.v1.CertificateRequest
@@ -811,8 +844,9 @@ var file_fleet_proto_goTypes = []any{
 	nil,                        // 10: storesum.v1.EnrolmentToken.AddressesEntry
 	nil,                        // 11: storesum.v1.FleetReply.ContactsEntry
 	nil,                        // 12: storesum.v1.FleetReply.SummariesEntry
-	(*DayRange)(nil),           // 13: storesum.v1.DayRange
-	(*Summary)(nil),            // 14: storesum.v1.Summary
+	nil,                        // 13: storesum.v1.FleetReply.RestoredEpochsEntry
+	(*DayRange)(nil),           // 14: storesum.v1.DayRange
+	(*Summary)(nil),            // 15: storesum.v1.Summary
 }
 var file_fleet_proto_depIdxs = []int32{
 	10, // 0: storesum.v1.EnrolmentToken.addresses:type_name -> storesum.v1.EnrolmentToken.AddressesEntry
@@ -820,16 +854,17 @@ var file_fleet_proto_depIdxs = []int32{
 	6,  // 2: storesum.v1.FleetRequest.bind_token:type_name -> storesum.v1.TokenBinding
 	7,  // 3: storesum.v1.FleetRequest.list_stores:type_name -> storesum.v1.StoreSelection
 	8,  // 4: storesum.v1.FleetRequest.clear_gaps:type_name -> storesum.v1.GapClearing
-	13, // 5: storesum.v1.GapClearing.days:type_name -> storesum.v1.DayRange
+	14, // 5: storesum.v1.GapClearing.days:type_name -> storesum.v1.DayRange
 	11, // 6: storesum.v1.FleetReply.contacts:type_name -> storesum.v1.FleetReply.ContactsEntry
 	12, // 7: storesum.v1.FleetReply.summaries:type_name -> storesum.v1.FleetReply.SummariesEntry
-	4,  // 8: storesum.v1.FleetReply.ContactsEntry.value:type_name -> storesum.v1.Contact
-	14, // 9: storesum.v1.FleetReply.SummariesEntry.value:type_name -> storesum.v1.Summary
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 8: storesum.v1.FleetReply.restored_epochs:type_name -> storesum.v1.FleetReply.RestoredEpochsEntry
+	4,  // 9: storesum.v1.FleetReply.ContactsEntry.value:type_name -> storesum.v1.Contact
+	15, // 10: storesum.v1.FleetReply.SummariesEntry.value:type_name -> storesum.v1.Summary
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -851,7 +886,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

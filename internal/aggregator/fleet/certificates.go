@@ -40,7 +40,8 @@ func (s *Service) IssueCertificate(
 		reply.Catalog, err = chain.EncodeCatalog(catalog.ForStore(code))
 	}
 	if err == nil && caller.IsToken {
-		err = s.consumeToken(ctx, &wire.TokenBinding{Serial: caller.Serial, PublicKey: request.PublicKey})
+		binding := &wire.TokenBinding{Serial: caller.Serial, PublicKey: request.PublicKey}
+		err = s.consumeToken(ctx, binding, len(request.KeySignature) > 0)
 	}
 	logger := s.logger.With("store", caller.ID, "origin_serial", caller.Serial, "is_enrolment", caller.IsToken)
 	if err != nil {
@@ -55,10 +56,12 @@ func (s *Service) IssueCertificate(
 // bound it to another. Each binds a token once and majorities intersect, so at most one key succeeds. The second
 // condition keeps that true after a disk is lost. Two keys that race can both fail, which needs no consensus to
 // resolve: the operator creates another token.
-func (s *Service) consumeToken(ctx context.Context, binding *wire.TokenBinding) error {
+//
+// The bound key is public once the gateway runs, so only a caller that has proved that it has the key may repeat.
+func (s *Service) consumeToken(ctx context.Context, binding *wire.TokenBinding, hasKeyProof bool) error {
 	replies, failures := s.callAll(ctx, &wire.FleetRequest{Body: &wire.FleetRequest_BindToken{BindToken: binding}})
 	for _, reply := range replies {
-		if !bytes.Equal(reply.BoundKey, binding.PublicKey) {
+		if !bytes.Equal(reply.BoundKey, binding.PublicKey) || reply.WasBound && !hasKeyProof {
 			return status.Error(codes.PermissionDenied, "the enrolment token was already used for another bundle "+
 				"directory; storesum cluster replace-gateway revokes that one and prints a new token")
 		}
@@ -71,17 +74,18 @@ func (s *Service) consumeToken(ctx context.Context, binding *wire.TokenBinding) 
 }
 
 // bindToken returns the key that the token is durably bound to on this aggregator.
-func (s *Service) bindToken(binding *wire.TokenBinding) ([]byte, error) {
+func (s *Service) bindToken(binding *wire.TokenBinding) (*wire.FleetReply, error) {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	name := fmt.Sprintf("token-%x", binding.Serial)
 	boundKey, err := vfs.ReadChecksummed(s.directory, name, bindingFormat)
-	if errors.Is(err, fs.ErrNotExist) {
+	wasBound := !errors.Is(err, fs.ErrNotExist)
+	if !wasBound {
 		boundKey = binding.PublicKey
 		err = vfs.WriteChecksummed(s.directory, name, bindingFormat, boundKey)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return boundKey, s.directory.Sync()
+	return &wire.FleetReply{BoundKey: boundKey, WasBound: wasBound}, s.directory.Sync()
 }

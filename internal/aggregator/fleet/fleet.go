@@ -80,8 +80,7 @@ func (s *Service) Close() error { return s.directory.Close() }
 func (s *Service) HandleRequest(request *wire.FleetRequest) (*wire.FleetReply, error) {
 	switch body := request.Body.(type) {
 	case *wire.FleetRequest_BindToken:
-		boundKey, err := s.bindToken(body.BindToken)
-		return &wire.FleetReply{BoundKey: boundKey}, err
+		return s.bindToken(body.BindToken)
 	case *wire.FleetRequest_ListStores:
 		return s.describeHeldStores(body.ListStores), nil
 	case *wire.FleetRequest_ClearGaps:

@@ -79,13 +79,13 @@ func TestExpiryFollowsStoreToAnotherAggregator(t *testing.T) {
 func TestDamagedBindingDoesNotFreeToken(t *testing.T) {
 	path := t.TempDir()
 	service := newMockNode().openService(t, "only", path)
-	if err := service.consumeToken(t.Context(), &wire.TokenBinding{Serial: "ab", PublicKey: []byte{1}}); err != nil {
+	if err := service.consumeToken(t.Context(), &wire.TokenBinding{Serial: "ab", PublicKey: []byte{1}}, true); err != nil {
 		t.Fatal(err)
 	}
 	if err := os.Truncate(filepath.Join(path, "token-6162"), 0); err != nil {
 		t.Fatal(err)
 	}
-	if service.consumeToken(t.Context(), &wire.TokenBinding{Serial: "ab", PublicKey: []byte{2}}) == nil {
+	if service.consumeToken(t.Context(), &wire.TokenBinding{Serial: "ab", PublicKey: []byte{2}}, true) == nil {
 		t.Error("a second key used the token")
 	}
 }
