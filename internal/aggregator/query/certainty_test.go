@@ -1,0 +1,176 @@
+package query
+
+import (
+	"testing"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// These tests require that zero, exact and complete are proven over every range that a query reads.
+
+func TestTopRowsByTotalChangeAreTheSameOnEveryNode(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got rows \[\[S1 100\]\]`) {
+		return
+	}
+	c := newSmallCluster(t, 6, func(file *chain.File) {
+		for index := 1; index < len(file.Stores); index++ {
+			file.Stores[index].Opened = laterDay
+		}
+	})
+	placeShards(c.catalog, 6, 4, func(code int) int { return 3 * min(code, 1) })
+	c = newTestCluster(t, t.TempDir(), c.catalog, 6)
+	c.publishPair(0, buildRecordedSummary(t, afterClose), 50, 60)
+	for code := chain.StoreCode(1); code < 5; code++ {
+		c.publishPair(code, buildRecordedSummary(t, afterClose), 0, 100*int64(code))
+	}
+	query := buildComparison("sales_cents_total_change")
+	query.GroupBy, query.OrderBy, query.Limit = []string{"store"}, "-sales_cents_total_change", 1
+	for nodeIndex := range c.nodes {
+		assertRows(t, c.execute(nodeIndex, query), "[S4 400]")
+	}
+}
+
+func TestStoreIsBehindInTheComparedRange(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got +complete exact`) {
+		return
+	}
+	closeStore := func(file *chain.File) { file.Stores[0].Closed = "2027-01-04" }
+	f := newCoverageFixture(t, closeStore, "07 14:20", "03 14:00", "07 14:00", "07 14:00", "07 14:00", "07 14:00")
+	query := buildJanuaryQuery(6, 6)
+	f.assertCoverage(query, "complete exact")
+	query.CompareDays = 3
+	f.assertCoverage(query, "partial behind=[S0]")
+	query.CompareDays, query.AlsoCompareDays = 1, 2
+	f.assertCoverage(query, "partial behind=[S0]")
+}
+
+func TestClosureDoesNotExcuseAnUnreleasedHour(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got +complete exact`) {
+		return
+	}
+	for _, closure := range []chain.FileClosure{{From: "2027-01-05"}, {Weekdays: []string{"tuesday"}}} {
+		addClosure := func(file *chain.File) { file.Closures = []chain.FileClosure{closure} }
+		f := newCoverageFixture(t, addClosure, "07 14:20", "05 06:00", "07 14:00", "07 14:00", "07 14:00", "07 14:00")
+		f.assertCoverage(buildJanuaryQuery(5, 5), "partial behind=[S0]")
+		f.assertCoverage(buildJanuaryQuery(5, 5, "S1"), "complete exact")
+	}
+}
+
+func TestShutStoreCountsOnlyTheHoursThatHavePassed(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got rows \[\[100 1100\]\]`) {
+		return
+	}
+	const noon = "2027-01-07T18:00:00Z"
+	for _, example := range []struct {
+		edit            func(*chain.File)
+		releasedThrough string
+	}{
+		{func(file *chain.File) { file.Stores[1].Closed = "2027-01-02" }, "2027-01-03T18:00:00Z"},
+		{func(file *chain.File) { file.Closures = []chain.FileClosure{{From: laterDay, Stores: []string{"S1"}}} }, noon},
+		{func(file *chain.File) {
+			file.Closures = []chain.FileClosure{{From: laterDay, Weekdays: []string{"thursday"}, Stores: []string{"S1"}}}
+		}, noon},
+	} {
+		c := newSmallCluster(t, 5, example.edit)
+		c.now = parseJanuaryTime(t, "07 18:10")
+		c.publishPair(0, buildRecordedSummary(t, noon), 100, 100)
+		c.publish(1, buildRecordedSummary(t, example.releasedThrough), cellMap{
+			c.buildKey(earlierDay, 10, "milk"): buildSale(100), c.buildKey(earlierDay, 15, "milk"): buildSale(900),
+		})
+		query := buildComparison("sales_cents_current_total", "sales_cents_previous_total")
+		for nodeIndex := range c.nodes {
+			assertRows(t, c.execute(nodeIndex, query), "[100 200]")
+		}
+		c.now = parseJanuaryTime(t, "08 18:10")
+		c.publish(1, buildRecordedSummary(t, afterClose), nil)
+		assertRows(t, c.execute(0, query), "[100 1100]")
+	}
+}
+
+func TestUnallocatedSalesOfTheEarlierRangeAreNotExact(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got +complete exact`) {
+		return
+	}
+	c := newSmallCluster(t, 1, nil)
+	c.publishPair(0, buildRecordedSummary(t, afterClose), 100, 100)
+	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{c.buildKey(earlierDay, 11, ""): buildSale(45)})
+	query := buildComparison("sales_cents_change")
+	query.Filter = model.Filter{Store: []string{"S0"}, Department: []string{"dairy"}}
+	assertEqual(t, describeCoverage(c.execute(0, query)), "complete")
+}
+
+func TestRowWithoutCellsIsZeroOnlyIfEveryStoreHasSentItsDays(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got rows \[\[eggs 0 0 -100\]`) {
+		return
+	}
+	day := int32(parseDay(t, laterDay))
+	for name, example := range map[string]struct {
+		edit     func(*testCluster, *wire.Summary)
+		expected string
+	}{
+		"arrived": {func(*testCluster, *wire.Summary) {}, "[eggs 0 0 -100]"},
+		"offline": {func(_ *testCluster, s *wire.Summary) { s.ReleasedThrough -= 3 * cell.SecondsPerDay }, "[eggs ~ ~ -100]"},
+		"lost": {func(_ *testCluster, s *wire.Summary) {
+			s.Gaps = []*wire.Gap{{First: day, Last: day, Reason: wire.Gap_GATEWAY_REPLACED}}
+		}, "[eggs ~ ~ -100]"},
+		"withheld": {func(_ *testCluster, s *wire.Summary) {
+			s.Withholding = []*wire.DayRange{{First: day, Last: day}}
+		}, "[eggs ~ ~ -100]"},
+		"unrecorded": {func(_ *testCluster, s *wire.Summary) { s.RecordingSince = s.ReleasedThrough }, "[eggs ~ ~ -100]"},
+		"unavailable": {func(c *testCluster, _ *wire.Summary) {
+			c.nodes[0].unavailable.Store(chain.StoreCode(1), nil)
+		}, "[eggs ~ ~ -100]"},
+	} {
+		t.Log(name)
+		c, summary := newSmallCluster(t, 1, nil), buildRecordedSummary(t, afterClose)
+		c.publish(0, buildRecordedSummary(t, afterClose), cellMap{
+			c.buildKey(earlierDay, 10, "eggs"): buildSale(100), c.buildKey(laterDay, 10, "milk"): buildSale(7),
+		})
+		example.edit(c, summary)
+		c.publish(1, summary, nil)
+		query := buildComparison("sales_cents", "sales_cents_high", "sales_cents_change")
+		query.GroupBy, query.Filter.Store, query.AllowPartial = []string{"category"}, []string{"S0", "S1"}, true
+		assertRows(t, c.execute(0, query), example.expected, "[milk 7 7 7]")
+	}
+}
+
+func TestSilentDayWithoutCellsIsNotZero(t *testing.T) {
+	if knownbug.ExpectFailure(t, `\[S0 0 100 -10000\]`) {
+		return
+	}
+	c := newSmallCluster(t, 5, nil)
+	for code, silentDay := range []string{laterDay, earlierDay} {
+		summary, day := buildRecordedSummary(t, afterClose), int32(parseDay(t, silentDay))
+		summary.Gaps = []*wire.Gap{{First: day, Last: day, Reason: wire.Gap_NO_TRANSACTIONS}}
+		c.publishPair(chain.StoreCode(code), summary, 100*int64(1-code), 100*int64(code))
+	}
+	c.publishPair(2, buildRecordedSummary(t, afterClose), 100, 0)
+	query := buildComparison("sales_cents", "sales_cents_previous_total", "sales_cents_total_change_bp")
+	query.GroupBy = []string{"store"}
+	assertRows(t, c.execute(0, query), "[S0 ~ 100 ~]", "[S1 100 ~ ~]", "[S2 0 100 -10000]")
+}
+
+func TestOpenDayIsComparedByLocalTime(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got rows \[\[10 10\]\]`) {
+		return
+	}
+	// In Chicago, clocks go back on 1 November 2026, and forward on 14 March 2027.
+	for _, example := range []struct {
+		earlierDay, laterDay string
+		unpairedSlot         cell.Slot
+	}{{"2026-11-01", "2026-11-08", 25}, {"2027-03-07", "2027-03-14", 2}} {
+		c := newSmallCluster(t, 1, nil)
+		c.publish(0, buildRecordedSummary(t, example.laterDay+"T18:00:00Z"), cellMap{
+			c.buildKey(example.earlierDay, 1, "milk"): buildSale(10), c.buildKey(example.laterDay, 1, "milk"): buildSale(10),
+			c.buildKey(example.earlierDay, example.unpairedSlot, "milk"): buildSale(5),
+			c.buildKey(example.earlierDay, 20, "milk"):                   buildSale(900),
+		})
+		query := buildComparison("sales_cents_current", "sales_cents_previous")
+		query.From, query.To = example.laterDay, example.laterDay
+		assertRows(t, c.execute(0, query), "[10 15]")
+	}
+}
