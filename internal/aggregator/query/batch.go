@@ -2,14 +2,9 @@ package query
 
 import (
 	"context"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"slices"
-	"sync"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
@@ -17,7 +12,6 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -55,6 +49,7 @@ type batchRun struct {
 	entries     []batchEntry
 	now         time.Time
 	regionIDs   []string // See WithVisibleRegions.
+	clock       *int64   // See getClock.
 	today       *cell.Day
 	start       time.Time
 	timing      model.Timing
@@ -104,10 +99,18 @@ func (r *batchRun) readClock() int64 {
 	return unread.readChainTime(context.Background()).GetLatest() // It waits for at most statusTimeout.
 }
 
+// getClock returns the result of readClock, which is the same for the whole batch.
+func (r *batchRun) getClock() int64 {
+	if r.clock == nil {
+		r.clock = new(r.readClock())
+	}
+	return *r.clock
+}
+
 // getToday returns the day that named ranges count from. It is the same for the whole batch.
 func (r *batchRun) getToday() cell.Day {
 	if r.today == nil {
-		r.today = new(r.revision.getToday(time.Unix(r.readClock(), 0), r.regionIDs...))
+		r.today = new(r.revision.getToday(time.Unix(r.getClock(), 0), r.regionIDs...))
 	}
 	return *r.today
 }
@@ -116,6 +119,11 @@ func (r *batchRun) planEntry(query *model.Query) batchEntry {
 	spec, output, err := scan.ResolveQuery(r.revision.Layout, query, r.getToday)
 	if err != nil {
 		return batchEntry{err: err}
+	}
+	// No business date ends later than two days after the same date in UTC.
+	last := cell.Day(spec.LastDay)
+	if spec.CompareDays != 0 && r.revision.FirstClosedDay < last && cell.GetDay(r.now.UTC()) <= last+2 {
+		spec.ChainTime = r.getClock()
 	}
 	p := scan.NewPlan(r.revision.Layout, spec)
 	return batchEntry{job: newJob(p, r.reservation), output: output, stores: p.Selection}
@@ -231,6 +239,7 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 			if t == nil {
 				t = scan.NewTable(entry.plan, entry.memory)
 			}
+			r.revision.setCaveats(t, r.statuses, r.unavailable)
 			entry.postings, entry.err = sums[index].postings, sums[index].err
 			if entry.err == nil {
 				entry.result, entry.err = scan.BuildResult(t, entry.output)
@@ -255,66 +264,6 @@ func (r *batchRun) runWithPermit(ctx context.Context, class budget.Class, work f
 	r.timing.Queue += permit.QueueTime
 	class.RunAtPriority(work)
 	return nil
-}
-
-var tagInputPool = sync.Pool{New: func() any { return new([]byte) }}
-
-// computeTag hashes everything that the answer depends on. A version names one content, so it needs no sums.
-func (r *batchRun) computeTag(now coverage.ChainTime) uint64 {
-	pooled := tagInputPool.Get().(*[]byte)
-	defer tagInputPool.Put(pooled)
-	input := append((*pooled)[:0], r.revision.Catalog.ChainID...)
-	for index, query := range r.queries {
-		// The two long lists take less time without JSON, and a batch usually repeats its list of stores.
-		stores, columns := query.Filter.Store, query.Columns
-		isRepeated := index > 0 && len(stores) > 0 && slices.Equal(stores, r.queries[index-1].Filter.Store)
-		query.Filter.Store, query.Columns = stores[:min(1, len(stores))], nil
-		text, _ := json.Marshal(&query) // Query has only encodable fields.
-		input = append(input, text...)
-		if isRepeated {
-			stores = nil
-		}
-		for _, list := range [][]string{stores, columns} {
-			input = binary.AppendUvarint(input, uint64(len(list)))
-			for _, element := range list {
-				input = encoding.AppendBytes(input, element)
-			}
-		}
-	}
-	words := []uint64{r.revision.Catalog.Revision, uint64(now.Clock), uint64(now.Median)}
-	if r.today != nil {
-		words = append(words, uint64(*r.today))
-	}
-	for _, status := range r.statuses {
-		if status.Status != nil {
-			words = append(words, r.hashSelectedStores(status))
-		}
-	}
-	for _, word := range append(words, r.unavailable...) {
-		input = binary.LittleEndian.AppendUint64(input, word)
-	}
-	*pooled = input
-	return max(1, xxh3.Hash(input))
-}
-
-// hashSelectedStores hashes the state of those stores of a shard that a query selects. Other stores must not change
-// the tag, because the caller's token may not permit them.
-func (r *batchRun) hashSelectedStores(status reportedStatus) uint64 {
-	var storeIndexes model.StoreSet
-	for index, entry := range r.entries {
-		if entry.stores == nil || r.queries[index].StoresOf != nil {
-			continue
-		}
-		stores := entry.stores.FindShard(status.shard)
-		if stores == nil {
-			continue
-		}
-		if stores.IsWhole() {
-			return status.GetFingerprint()
-		}
-		storeIndexes.AddAll(model.StoreSet(stores.All))
-	}
-	return status.HashStores(storeIndexes)
 }
 
 func (r *batchRun) getTiming() model.Timing {

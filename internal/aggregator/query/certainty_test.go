@@ -6,16 +6,12 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 // These tests require that zero, exact and complete are proven over every range that a query reads.
 
 func TestTopRowsByTotalChangeAreTheSameOnEveryNode(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[S1 100\]\]`) {
-		return
-	}
 	c := newSmallCluster(t, 6, func(file *chain.File) {
 		for index := 1; index < len(file.Stores); index++ {
 			file.Stores[index].Opened = laterDay
@@ -35,9 +31,6 @@ func TestTopRowsByTotalChangeAreTheSameOnEveryNode(t *testing.T) {
 }
 
 func TestStoreIsBehindInTheComparedRange(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got +complete exact`) {
-		return
-	}
 	closeStore := func(file *chain.File) { file.Stores[0].Closed = "2027-01-04" }
 	f := newCoverageFixture(t, closeStore, "07 14:20", "03 14:00", "07 14:00", "07 14:00", "07 14:00", "07 14:00")
 	query := buildJanuaryQuery(6, 6)
@@ -49,9 +42,6 @@ func TestStoreIsBehindInTheComparedRange(t *testing.T) {
 }
 
 func TestClosureDoesNotExcuseAnUnreleasedHour(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got +complete exact`) {
-		return
-	}
 	for _, closure := range []chain.FileClosure{{From: "2027-01-05"}, {Weekdays: []string{"tuesday"}}} {
 		addClosure := func(file *chain.File) { file.Closures = []chain.FileClosure{closure} }
 		f := newCoverageFixture(t, addClosure, "07 14:20", "05 06:00", "07 14:00", "07 14:00", "07 14:00", "07 14:00")
@@ -61,9 +51,6 @@ func TestClosureDoesNotExcuseAnUnreleasedHour(t *testing.T) {
 }
 
 func TestShutStoreCountsOnlyTheHoursThatHavePassed(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[100 1100\]\]`) {
-		return
-	}
 	const noon = "2027-01-07T18:00:00Z"
 	for _, example := range []struct {
 		edit            func(*chain.File)
@@ -92,9 +79,6 @@ func TestShutStoreCountsOnlyTheHoursThatHavePassed(t *testing.T) {
 }
 
 func TestUnallocatedSalesOfTheEarlierRangeAreNotExact(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got +complete exact`) {
-		return
-	}
 	c := newSmallCluster(t, 1, nil)
 	c.publishPair(0, buildRecordedSummary(t, afterClose), 100, 100)
 	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{c.buildKey(earlierDay, 11, ""): buildSale(45)})
@@ -104,9 +88,6 @@ func TestUnallocatedSalesOfTheEarlierRangeAreNotExact(t *testing.T) {
 }
 
 func TestRowWithoutCellsIsZeroOnlyIfEveryStoreHasSentItsDays(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[eggs 0 0 -100\]`) {
-		return
-	}
 	day := int32(parseDay(t, laterDay))
 	for name, example := range map[string]struct {
 		edit     func(*testCluster, *wire.Summary)
@@ -139,9 +120,6 @@ func TestRowWithoutCellsIsZeroOnlyIfEveryStoreHasSentItsDays(t *testing.T) {
 }
 
 func TestSilentDayWithoutCellsIsNotZero(t *testing.T) {
-	if knownbug.ExpectFailure(t, `\[S0 0 100 -10000\]`) {
-		return
-	}
 	c := newSmallCluster(t, 5, nil)
 	for code, silentDay := range []string{laterDay, earlierDay} {
 		summary, day := buildRecordedSummary(t, afterClose), int32(parseDay(t, silentDay))
@@ -155,9 +133,6 @@ func TestSilentDayWithoutCellsIsNotZero(t *testing.T) {
 }
 
 func TestOpenDayIsComparedByLocalTime(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[10 10\]\]`) {
-		return
-	}
 	// In Chicago, clocks go back on 1 November 2026, and forward on 14 March 2027.
 	for _, example := range []struct {
 		earlierDay, laterDay string

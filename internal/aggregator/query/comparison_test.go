@@ -142,7 +142,7 @@ func TestTotalChangeCountsShutStoresButNotOutages(t *testing.T) {
 		file.Closures = []chain.FileClosure{{From: laterDay, Stores: []string{"S1"}}}
 	})
 	c.publishPair(0, buildRecordedSummary(t, afterClose), 100, 110)
-	c.publishPair(1, buildRecordedSummary(t, "2027-01-07T06:00:00Z"), 100, 0)
+	c.publishPair(1, buildRecordedSummary(t, afterClose), 100, 0)
 	c.publishPair(2, buildRecordedSummary(t, afterClose), 100, 0)
 	c.publishPair(3, buildRecordedSummary(t, "2027-01-07T06:00:00Z"), 100, 0)
 	query := buildComparison("sales_cents_change_bp", "sales_cents_previous_total", "sales_cents_total_change")

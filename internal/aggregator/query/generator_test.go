@@ -91,6 +91,8 @@ func newGeneratorWithNodes(t *testing.T, seed uint64, nodeCounts ...int) *genera
 	placeShards(catalog, nodeCount, shardCount, func(code int) int { return code * shardCount / len(file.Stores) })
 	g.file = file
 	g.testCluster = newTestCluster(t, t.TempDir(), catalog, nodeCount)
+	// It is later than every release, so the chain's time does not depend on the median store.
+	g.now = (g.last + 2).Time().Add(20 * time.Hour)
 	for index, node := range g.nodes {
 		if (index+int(seed))%2 == 0 {
 			node.longScanCost = time.Microsecond // Scans take the parallel path, in small tasks.

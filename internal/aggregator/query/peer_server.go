@@ -65,7 +65,7 @@ func (c *Coordinator) answerPeer(ctx context.Context, request *querypb.Request) 
 	if request.PinsSnapshots {
 		x.revision.pinSnapshots(result.statuses)
 	}
-	return buildResponse(request, result), nil
+	return x.buildResponse(request, result), nil
 }
 
 func (c *Coordinator) planPeerRequest(request *querypb.Request, reservation *budget.Reservation) (*execution, error) {
@@ -116,7 +116,7 @@ func (l *revisionState) pinSnapshots(statuses []reportedStatus) {
 	}
 }
 
-func buildResponse(request *querypb.Request, result *shardResult) *querypb.Response {
+func (x *execution) buildResponse(request *querypb.Request, result *shardResult) *querypb.Response {
 	response := &querypb.Response{
 		UnavailableStores: result.unavailable, Statuses: make([][]byte, len(request.Shards)),
 		BarrierNanoseconds: int64(result.barrierTime), QueueNanoseconds: int64(result.queueTime),
@@ -133,6 +133,7 @@ func buildResponse(request *querypb.Request, result *shardResult) *querypb.Respo
 	for _, sums := range result.sums {
 		message := &querypb.Sums{PostedLateStores: sums.postings.Stores, IsPostedAcross: sums.postings.IsAcrossRangeEnd}
 		if sums.err == nil && sums.table != nil {
+			x.revision.setCaveats(sums.table, x.revision.indexStatuses(result.statuses), result.unavailable)
 			sums.table.PruneRecords()
 			message.Table, sums.err = scan.EncodeTable(sums.table)
 			sums.table.ReleaseRecords()

@@ -5,138 +5,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/wire"
 )
-
-type keyFilter func(cell.Key) bool
-
-// storeDays holds a store's cells by the day on which they are booked.
-type storeDays map[cell.Day][]cell.Cell
-
-func (days storeDays) hasSales(day cell.Day) bool {
-	return slices.ContainsFunc(days[day], func(c cell.Cell) bool { return c.View == cell.ViewPartition })
-}
-
-// isRecorded reports whether day is after the store's first, part day.
-func (days storeDays) isRecorded(store *chain.Store, summary *wire.Summary, day cell.Day) bool {
-	start, end := store.Calendar.GetDayBounds(day)
-	isOpeningDay := store.Opened != nil && *store.Opened == day
-	if since := summary.GetRecordingSince(); since != 0 {
-		return since <= start.Unix() || isOpeningDay && since <= end.Unix()
-	}
-	for earlier := range days {
-		if days.hasSales(earlier) && (earlier < day || earlier == day && isOpeningDay) {
-			return true
-		}
-	}
-	return false
-}
-
-// hasGap reports whether day is in a gap of silence or, if isSilence is false, in one of another reason.
-func hasGap(summary *wire.Summary, day cell.Day, isSilence bool) bool {
-	return slices.ContainsFunc(summary.GetGaps(), func(gap *wire.Gap) bool {
-		return cell.Day(gap.First) <= day && day <= cell.Day(gap.Last) && gap.Reason.IsSilence() == isSilence
-	})
-}
-
-func listMarkedDays(firstDay int32, bitmap []byte) (days []cell.Day) {
-	for bit := range 8 * len(bitmap) {
-		if bitmap[bit/8]&(1<<(bit%8)) != 0 {
-			days = append(days, cell.Day(int(firstDay)+bit))
-		}
-	}
-	return days
-}
-
-// describeDay returns which cells of a store-day are known, and whether it may still gain sales.
-func (r *reference) describeDay(store *chain.Store, days storeDays, day cell.Day) (isKnown keyFilter, isOpen bool) {
-	summary := r.cluster.stores[store.Code].summary
-	posted := summary.GetPostedLate()
-	isPostedLate := slices.Contains(listMarkedDays(posted.GetFirstDay(), posted.GetDays()), day) &&
-		!slices.Contains(listMarkedDays(posted.GetFirstDay(), posted.GetMinorDays()), day)
-	if !store.IsTradingDay(day) || hasGap(summary, day, false) || isPostedLate || !days.isRecorded(store, summary, day) {
-		return func(cell.Key) bool { return !store.IsTradingDay(day) }, false
-	}
-	isWithheld := slices.ContainsFunc(summary.Withholding, func(withheld *wire.DayRange) bool {
-		return cell.Day(withheld.First) <= day && day <= cell.Day(withheld.Last)
-	})
-	released := time.Unix(summary.ReleasedThrough, 0)
-	start, end := store.Calendar.GetDayBounds(day)
-	if !released.Before(end) && (!isWithheld || released.Sub(end) >= 7*time.Hour) {
-		return func(cell.Key) bool { return true }, isWithheld
-	}
-	for _, reserved := range summary.ReservedHours {
-		if start.Unix() <= reserved && reserved < min(end.Unix(), released.Unix()) {
-			released = time.Unix(reserved, 0)
-		}
-	}
-	hours := slices.DeleteFunc(store.Calendar.ListHours(day), func(hour chain.Hour) bool {
-		return hour.End.After(released)
-	})
-	return func(key cell.Key) bool {
-		return slices.ContainsFunc(hours, func(hour chain.Hour) bool { return hour.Slot == key.Slot })
-	}, true
-}
-
-func (r *reference) compareDay(store *chain.Store, days storeDays, day cell.Day, offset int, suffix string) {
-	previous := day - cell.Day(offset)
-	if offset == 0 || len(days[day])+len(days[previous]) == 0 {
-		return
-	}
-	isKnownNow, isOpenNow := r.describeDay(store, days, day)
-	isKnownBefore, isOpenBefore := r.describeDay(store, days, previous)
-	isKnown := func(key cell.Key) bool { return isKnownNow(key) && isKnownBefore(key) }
-	hours := slices.DeleteFunc(store.Calendar.ListHours(day), func(hour chain.Hour) bool {
-		return !isKnown(cell.Key{Slot: hour.Slot})
-	})
-	if len(hours) == 0 {
-		return
-	}
-	summary, suffixes := r.cluster.stores[store.Code].summary, []string{"_total" + suffix}
-	isLikeForLike := func(day cell.Day) bool {
-		return store.IsTradingDay(day) && days.hasSales(day) && !hasGap(summary, day, true)
-	}
-	if isLikeForLike(day) && isLikeForLike(previous) {
-		suffixes = append(suffixes, suffix)
-	}
-	for _, suffix := range suffixes {
-		for side, source := range map[string]cell.Day{"_current" + suffix: day, "_previous" + suffix: previous} {
-			r.addCells(store, day, days[source], side, isKnown)
-			if days.hasSales(source) {
-				r.countStoreDay(store, day, hours, side)
-			}
-		}
-		if days.hasSales(day) || days.hasSales(previous) {
-			r.countHours(store, day, hours, [2]string{suffix, "known"})
-			if isOpenNow || isOpenBefore {
-				r.countHours(store, day, hours, [2]string{suffix, "open"})
-			}
-		}
-	}
-}
-
-// countHours adds those of hours that are inside the filter to one count of their rows, and of the total.
-func (r *reference) countHours(store *chain.Store, day cell.Day, hours []chain.Hour, key [2]string) {
-	for _, hour := range hours {
-		if isInFilter(r.query.Filter.HourOfDay, hour.Slot.HourOfDay()) {
-			r.getHourCounts(placement{store: store, day: day, slot: hour.Slot})[key]++
-			r.total.hourCounts[key]++
-		}
-	}
-}
-
-// countStoreDay counts a store-day with sales on side: once, or in an hourly query once for each of hours.
-func (r *reference) countStoreDay(store *chain.Store, day cell.Day, hours []chain.Hour, side string) {
-	if !r.isHourly() {
-		hours = hours[:1]
-	}
-	r.countHours(store, day, hours, [2]string{side, "store_days"})
-}
 
 type referenceColumn struct {
 	measure, statistic string
@@ -286,7 +157,8 @@ func (r *reference) evaluateSide(row *referenceRow, side, measure string) estima
 	case describesFolding(measure):
 	case r.hasAmounts(row.hidden, side):
 		result[0] = math.NaN()
-	case row.hourCounts[[2]string{totalSuffix, "known"}] == 0 || row.hourCounts[[2]string{totalSuffix, "open"}] > 0:
+	case row.hourCounts[[2]string{totalSuffix, "known"}] == 0 || row.hourCounts[[2]string{totalSuffix, "open"}] > 0,
+		row.hourCounts[[2]string{side, "unreceived"}] > 0:
 		return unknown
 	}
 	return result

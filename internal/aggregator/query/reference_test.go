@@ -149,6 +149,7 @@ func evaluateReference(cluster *testCluster, query *model.Query, columns []model
 			if storeDays(days).hasSales(day) {
 				r.countStoreDay(store, day, store.Calendar.ListHours(day), "")
 			}
+			r.countUnreceivedDay(store, days, day)
 			r.compareDay(store, days, day, query.CompareDays, "")
 			r.compareDay(store, days, day, query.AlsoCompareDays, "_2")
 		}

@@ -85,10 +85,10 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 
 // queueTasks plans the reads of each job.
 func (x *execution) queueTasks(result *shardResult, short, long *workQueue) error {
-	comparisons := make([]scan.ComparisonCache, len(result.statuses))
+	comparisons, snapshots := make([]scan.ComparisonCache, len(result.statuses)), x.applyChainTime(result)
 	plans, jobInputs := x.listPlans(), make([][]scan.ShardInput, len(x.jobs))
 	for jobIndex, j := range x.jobs {
-		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, result, comparisons)
+		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, snapshots, comparisons)
 		jobInputs[jobIndex] = inputs
 		for index := range inputs {
 			if sums.err == nil {
@@ -111,6 +111,20 @@ func (x *execution) queueTasks(result *shardResult, short, long *workQueue) erro
 		}
 	}
 	return nil
+}
+
+// applyChainTime returns the snapshots of result at the time of the jobs. Those of a batch that have a time have the same
+// one, and it changes no day that the others read.
+func (x *execution) applyChainTime(result *shardResult) *shardResult {
+	index := slices.IndexFunc(x.jobs, func(j job) bool { return j.plan.Spec.ChainTime != 0 })
+	if index < 0 {
+		return result
+	}
+	snapshots := &shardResult{statuses: slices.Clone(result.statuses), unavailable: result.unavailable}
+	for position, status := range result.statuses {
+		snapshots.statuses[position].snapshot = status.snapshot.CopyAtTime(x.jobs[index].plan.Spec.ChainTime)
+	}
+	return snapshots
 }
 
 // findPostings sets the late postings of each job.

@@ -1,16 +1,28 @@
 package query
 
 import (
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
 )
 
 // listStatuses returns, by shard, the statuses of the batch's snapshots, and nil for the shards that it has not read.
-func (r *batchRun) listStatuses() []*coverage.Status {
-	statuses := make([]*coverage.Status, len(r.statuses))
+func (r *batchRun) listStatuses() []*coverage.Status { return unwrapStatuses(r.statuses) }
+
+func unwrapStatuses(reported []reportedStatus) []*coverage.Status {
+	statuses := make([]*coverage.Status, len(reported))
 	for shard := range statuses {
-		statuses[shard] = r.statuses[shard].Status
+		statuses[shard] = reported[shard].Status
 	}
 	return statuses
+}
+
+// setCaveats qualifies the rows of t with the statuses of its snapshots, which are indexed by shard.
+func (l *revisionState) setCaveats(t *scan.Table, statuses []reportedStatus, unavailable model.StoreSet) {
+	t.SetCaveats(func(scope *layout.Scope) []layout.Caveat {
+		return l.tracker.ListCaveats(scope, unwrapStatuses(statuses), unavailable)
+	})
 }
 
 // ComputeCoverage sets the coverage of each result, and returns the union of their store lists.

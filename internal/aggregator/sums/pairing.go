@@ -72,15 +72,22 @@ func hasSales(total *block.Values) bool { return total[cell.SalesCents]|total[ce
 
 // describeDay holds the rules of docs/queries.md. listChangeDays must list each day on which its result can change.
 func (h *storeHistory) describeDay(day cell.Day) dayState {
-	if !h.store.IsTradingDay(day) {
+	if opened := h.store.Opened; opened != nil && day < *opened {
 		return dayState{known: block.AllSlots}
 	}
+	if closed := h.store.Closed; closed != nil && day > *closed {
+		return dayState{known: block.AllSlots} // No release is expected, so only CopyAtTime can limit the hours.
+	}
+	// A store can trade despite a closure, so those days too are known only as far as they are released.
 	isSilent, hasLoss := h.describeGaps(day)
 	if day > h.unsettled.Last || !h.isRecorded(day) || hasLoss || h.hasMajorPosting(day) {
 		return dayState{}
 	}
 	isWithheld := func(days *wire.DayRange) bool { return crdt.ToDayRange(days).Contains(day) }
-	state := dayState{block.AllSlots, !isSilent, slices.ContainsFunc(h.summary.Withholding, isWithheld)}
+	state := dayState{
+		known: block.AllSlots, isComparable: !isSilent && h.store.IsTradingDay(day),
+		isOpen: slices.ContainsFunc(h.summary.Withholding, isWithheld),
+	}
 	isOverdue := h.summary.OverdueDays != nil && crdt.ToDayRange(h.summary.OverdueDays).Contains(day) && state.isOpen
 	if day < h.unsettled.First && !isOverdue {
 		return state

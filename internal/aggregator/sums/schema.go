@@ -19,7 +19,8 @@ type Calendar interface {
 	GetStartHour(day cell.Day) int
 	// GetDayEnd returns the end of day, which is the start of the next.
 	GetDayEnd(day cell.Day) int64
-	// ListSlots returns the hourly slots of day that end at or before instant.
+	// ListSlots returns the hourly slots of day that end at or before instant. A slot that day lacks, which a compared
+	// day can have after a change of clocks, is listed once its local hour has passed.
 	ListSlots(day cell.Day, instant int64) block.SlotSet
 	// ListDaySlots returns all hourly slots of each of days.
 	ListDaySlots(days cell.DayRange) []block.SlotSet

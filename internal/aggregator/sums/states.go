@@ -43,16 +43,11 @@ func (s *dayStates) copyWith(store int, state dayState) *dayStates {
 	return result
 }
 
-// copyWithShut returns the states in which stores do not trade.
+// copyWithShut returns the states in which stores have a closure.
 func (s *dayStates) copyWithShut(stores Bitmap) *dayStates {
-	remove := func(b Bitmap) Bitmap { return make(Bitmap, len(b)).setDifference(b, stores) }
-	result := &dayStates{whole: growCopy(s.whole, max(len(s.whole), len(stores))), comparable: remove(s.comparable)}
-	result.whole.addAll(stores)
-	result.open = remove(s.open)
-	for _, group := range s.unfinished {
-		result.unfinished = append(result.unfinished, slotStores{group.slots, remove(group.stores)})
-	}
-	return result
+	result := *s
+	result.comparable = make(Bitmap, len(s.comparable)).setDifference(s.comparable, stores)
+	return &result
 }
 
 // weeklyClosure is a closure that some stores share. It would split a timeline every week, so it is kept beside it.
@@ -197,6 +192,31 @@ func (s *Snapshot) CopyWithGap(store int, gap *wire.Gap) *Snapshot {
 	history.summary.Gaps = append(history.summary.Gaps, gap)
 	result.states = s.states.clone()
 	result.states.replaceRuns(store, oldRuns, history.listRuns())
+	result.preparedEnd = result.findPreparedEnd()
+	return &result
+}
+
+// CopyAtTime returns the snapshot in which the days after a store's closed date are known only up to the Unix time now.
+// Otherwise a total comparison would count such a store's whole earlier day against a day that has just begun.
+func (s *Snapshot) CopyAtTime(now int64) *Snapshot {
+	isClosed := func(store *chain.Store) bool { return store.Closed != nil }
+	if !slices.ContainsFunc(s.Schema.Stores, isClosed) {
+		return s
+	}
+	result := *s
+	result.states = s.states.clone()
+	for index, store := range s.Schema.Stores {
+		if !isClosed(store) || *store.Closed == cell.MaxDay {
+			continue
+		}
+		calendar, day := s.Schema.Calendars[index], max(*store.Closed+1, convertToDay(now)-maxZoneDays)
+		for day < cell.MaxDay && calendar.GetDayEnd(day) <= now {
+			day++
+		}
+		whole := stateRun{dayState: dayState{known: block.AllSlots}}
+		current := stateRun{day, dayState{known: calendar.ListSlots(day, now)}}
+		result.states.replaceRuns(index, []stateRun{whole}, []stateRun{whole, current, {first: day + 1}})
+	}
 	result.preparedEnd = result.findPreparedEnd()
 	return &result
 }

@@ -56,8 +56,10 @@ type Spec struct {
 	StoreGroups       []uint32           `protobuf:"varint,20,rep,packed,name=store_groups,json=storeGroups,proto3" json:"store_groups,omitempty"`
 	AttributeFilters  []*AttributeFilter `protobuf:"bytes,21,rep,name=attribute_filters,json=attributeFilters,proto3" json:"attribute_filters,omitempty"`
 	GroupedAttributes []string           `protobuf:"bytes,22,rep,name=grouped_attributes,json=groupedAttributes,proto3" json:"grouped_attributes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unix seconds, or 0 if the range has ended. A closed store's later hours are not compared.
+	ChainTime     int64 `protobuf:"varint,23,opt,name=chain_time,json=chainTime,proto3" json:"chain_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -242,6 +244,13 @@ func (x *Spec) GetGroupedAttributes() []string {
 		return x.GroupedAttributes
 	}
 	return nil
+}
+
+func (x *Spec) GetChainTime() int64 {
+	if x != nil {
+		return x.ChainTime
+	}
+	return 0
 }
 
 type AttributeFilter struct {
@@ -950,7 +959,7 @@ var File_subquery_proto protoreflect.FileDescriptor
 
 const file_subquery_proto_rawDesc = "" +
 	"\n" +
-	"\x0esubquery.proto\x12\x11storesum.query.v1\"\xa8\x06\n" +
+	"\x0esubquery.proto\x12\x11storesum.query.v1\"\xc7\x06\n" +
 	"\x04Spec\x12\x1b\n" +
 	"\tfirst_day\x18\x01 \x01(\x05R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x02 \x01(\x05R\alastDay\x12\x1e\n" +
@@ -979,7 +988,9 @@ const file_subquery_proto_rawDesc = "" +
 	"\x0fhas_folded_rows\x18\x13 \x01(\bR\rhasFoldedRows\x12!\n" +
 	"\fstore_groups\x18\x14 \x03(\rR\vstoreGroups\x12O\n" +
 	"\x11attribute_filters\x18\x15 \x03(\v2\".storesum.query.v1.AttributeFilterR\x10attributeFilters\x12-\n" +
-	"\x12grouped_attributes\x18\x16 \x03(\tR\x11groupedAttributes\"=\n" +
+	"\x12grouped_attributes\x18\x16 \x03(\tR\x11groupedAttributes\x12\x1d\n" +
+	"\n" +
+	"chain_time\x18\x17 \x01(\x03R\tchainTime\"=\n" +
 	"\x0fAttributeFilter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\rR\x06values\"_\n" +

@@ -77,7 +77,7 @@ func checkAnswerContent(report *Report, chain *catalog, models []*storeModel, so
 	if err := checkRawBounds(report, chain, source, states); err != nil {
 		report.addViolation(checkBounds, "%v, in %v", err, source)
 	}
-	if err := checkStatus(source, actual.unallocated); err != nil {
+	if err := checkStatus(source, findUnallocated(chain, source, states, actual.unallocated)); err != nil {
 		report.addViolation(checkCoverage, "%v, in %v", err, source)
 	}
 }

@@ -1,11 +1,24 @@
 package checker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 )
+
+// findUnallocated returns ofRange, or if that is zero, the unallocated sums of a compared side that has any.
+func findUnallocated(chain *catalog, source *answer, states map[*catalogStore]*storeState, ofRange measures) measures {
+	unallocated := ofRange
+	for _, offset := range source.Query.listOffsets() {
+		sides, _ := computeSides(chain, source, states, offset, (*storeState).getCells)
+		for _, side := range sides {
+			unallocated = cmp.Or(unallocated, side.unallocated)
+		}
+	}
+	return unallocated
+}
 
 // checkStatus compares status and is_exact with the causes that the answer lists, as docs/coverage.md defines them.
 func checkStatus(source *answer, unallocated measures) error {

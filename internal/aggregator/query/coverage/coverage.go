@@ -26,7 +26,7 @@ type Answer struct {
 	Result   *model.Result
 	Scope    layout.Scope
 	Postings LatePostings
-	// HasUnallocated is set if a cell of the range only overlaps the filter.
+	// HasUnallocated is set if a cell of the range, or of a compared side, only overlaps the filter.
 	HasUnallocated bool
 }
 
@@ -100,7 +100,7 @@ type coverageBuilder struct {
 
 // releaseProgress describes the stores of one StoreSchedule that have released up to one time.
 type releaseProgress struct {
-	// released is that time, and unreleased the first trading time of the range that they lack, or never.
+	// released is that time, and unreleased the first time of a range that they lack, or never.
 	released, unreleased int64
 	opened               cell.Day
 	isSet, isBehind      bool
@@ -108,7 +108,7 @@ type releaseProgress struct {
 
 // zoneTimes holds the Unix times that coverage needs from one calendar.
 type zoneTimes struct {
-	layout.TimeRange // The query's range.
+	ranges []layout.TimeRange // Aligned with Scope.Ranges.
 	// overdueEnd is the end of the last hour whose release is overdue.
 	overdueEnd int64
 }
@@ -160,9 +160,12 @@ func (b *coverageBuilder) computeZones(calendars []*layout.Calendar) {
 	for _, c := range calendars {
 		b.zones = append(b.zones, make([]zoneTimes, max(0, c.Index+1-len(b.zones)))...)
 		overdueEnd, _ := c.Rules.GetSlotBounds(c.Rules.GetSlot(time.Unix(b.now.getDeadline(), 0)))
-		days := layout.TimeRange{Start: c.ComputeDayEnd(b.scope.First - 1), End: c.ComputeDayEnd(b.scope.Last)}
-		b.zones[c.Index] = zoneTimes{days, overdueEnd.Unix()}
-		b.lastRangeEnd, b.lastOverdueEnd = max(b.lastRangeEnd, days.End), max(b.lastOverdueEnd, overdueEnd.Unix())
+		ranges := make([]layout.TimeRange, len(b.scope.Ranges))
+		for index, days := range b.scope.Ranges {
+			ranges[index] = layout.TimeRange{Start: c.ComputeDayEnd(days.First - 1), End: c.ComputeDayEnd(days.Last)}
+		}
+		b.zones[c.Index] = zoneTimes{ranges, overdueEnd.Unix()}
+		b.lastRangeEnd, b.lastOverdueEnd = max(b.lastRangeEnd, ranges[0].End), max(b.lastOverdueEnd, overdueEnd.Unix())
 	}
 }
 
@@ -182,7 +185,8 @@ func (b *coverageBuilder) addBehindStores(stores *layout.ShardSelection, status 
 				break
 			}
 			code, schedule := shard.Stores[index], shard.Schedules[index]
-			if b.isRemovedAndEmpty(code, cell.Day(status.FirstDays[index])) {
+			// A gateway that has released anything can have recorded sales since.
+			if c.value == 0 && isRemovedAndEmpty(b.layout, code, cell.Day(status.FirstDays[index])) {
 				continue
 			}
 			if b.progress == nil {
@@ -201,38 +205,23 @@ func (b *coverageBuilder) addBehindStores(stores *layout.ShardSelection, status 
 	}
 }
 
+// findProgress expects a release of every hour from the store's opened to its closed date. A closure explains why an
+// hour has no sales, but only its release shows that it has none.
 func (b *coverageBuilder) findProgress(code chain.StoreCode, released int64) releaseProgress {
 	store := &b.layout.StoreLayouts[code]
-	zone := &b.zones[store.Calendar.Index]
-	unreleased := findTradingTime(store, layout.TimeRange{Start: max(released, zone.Start), End: zone.End})
-	for entry := &b.layout.Catalog.Stores[code]; store.HasWeeklyClosures && unreleased != never; {
-		day := store.GetDay(unreleased)
-		if entry.IsTradingDay(day) {
-			break
+	zone, unreleased := &b.zones[store.Calendar.Index], int64(never)
+	for _, times := range zone.ranges {
+		if start := max(released, times.Start, store.OpenedAt); start < min(times.End, store.ClosedAt) {
+			unreleased = min(unreleased, start)
 		}
-		unreleased = findTradingTime(store, layout.TimeRange{Start: store.Calendar.ComputeDayEnd(day), End: zone.End})
 	}
 	return releaseProgress{released, unreleased, store.Opened, true, unreleased < zone.overdueEnd}
 }
 
-// isRemovedAndEmpty reports whether no answer expects the store, such as one that a mistyped id created.
-func (b *coverageBuilder) isRemovedAndEmpty(code chain.StoreCode, firstRecordedDay cell.Day) bool {
-	stores := b.layout.Catalog.Stores
+// isRemovedAndEmpty reports whether the store was removed without a record of sales, as after a mistyped id.
+func isRemovedAndEmpty(l *layout.Layout, code chain.StoreCode, firstRecordedDay cell.Day) bool {
+	stores := l.Catalog.Stores
 	return firstRecordedDay == noRecordedDay && stores[code].Removed && !stores[code].HasHistory
-}
-
-// findTradingTime returns the first of times that is within the store's dates and in no dated closure, or never.
-func findTradingTime(store *layout.Store, times layout.TimeRange) int64 {
-	instant := max(times.Start, store.OpenedAt)
-	for _, closure := range store.ClosureTimes {
-		if closure.Start <= instant && instant < closure.End {
-			instant = closure.End
-		}
-	}
-	if instant >= min(times.End, store.ClosedAt) {
-		return never
-	}
-	return instant
 }
 
 func (b *coverageBuilder) addWithholdingStores(stores *layout.ShardSelection, status *Status) {

@@ -95,8 +95,9 @@ func groupShardGaps(l *layout.Layout, shard chain.ShardCode, gaps gapList) store
 func visitTradingParts(l *layout.Layout, code chain.StoreCode, gap gapKey, visit func(gapKey)) {
 	store := &l.StoreLayouts[code]
 	gap.first, gap.last = max(gap.first, store.Opened), min(gap.last, store.Closed)
-	for index := 0; index < len(store.ClosureTimes) && gap.first <= gap.last; index++ {
-		closure := l.Catalog.Stores[code].Closures[index]
+	closures := l.Catalog.Stores[code].Closures
+	for index := 0; index < len(closures) && gap.first <= gap.last; index++ {
+		closure := closures[index]
 		if gap.first < closure.First {
 			visit(gapKey{gap.first, min(gap.last, closure.First-1), gap.reason})
 		}

@@ -99,7 +99,7 @@ func (b *coverageBuilder) addGapsBeforeRecording(stores *layout.ShardSelection, 
 			if firstDay <= b.scope.First {
 				break
 			}
-			if b.isRemovedAndEmpty(code, firstDay) {
+			if isRemovedAndEmpty(b.layout, code, firstDay) {
 				continue
 			}
 			if firstDay == noRecordedDay {

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -95,10 +96,19 @@ func (c *Calendar) GetDayEnd(day cell.Day) int64 { return c.GetHours(day).end }
 // ListSlots implements sums.Calendar.
 func (c *Calendar) ListSlots(day cell.Day, instant int64) block.SlotSet {
 	hours := c.GetHours(day)
-	slots := hours.Slots
-	for slot := 0; slot < len(hours.utcEnd) && instant < hours.end; slot++ {
-		if hours.utcEnd[slot] > instant {
-			slots &^= 1 << slot
+	if instant >= hours.end {
+		return block.HourSlots
+	}
+	var slots block.SlotSet
+	lastLocalStart := int64(math.MinInt64)
+	for slot, end := range hours.utcEnd {
+		if hours.Slots.Has(slot) && end <= instant {
+			slots, lastLocalStart = slots|1<<slot, max(lastLocalStart, hours.LocalStart[slot])
+		}
+	}
+	for slot, localStart := range hours.LocalStart {
+		if !hours.Slots.Has(slot) && localStart <= lastLocalStart {
+			slots |= 1 << slot
 		}
 	}
 	return slots

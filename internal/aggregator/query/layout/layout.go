@@ -26,6 +26,8 @@ type Layout struct {
 	StoreLayouts       []Store // By store code.
 	Shards             []Shard // By shard code.
 	ScheduleClassCount int
+	// FirstClosedDay is the earliest Store.Closed.
+	FirstClosedDay cell.Day
 	// CategoryOrder lists the categories by id.
 	CategoryOrder []cell.Product
 	Columns       *sums.Columns
@@ -53,9 +55,6 @@ type Store struct {
 	Opened, Closed cell.Day
 	// OpenedAt and ClosedAt are the Unix times at which those days start and end.
 	OpenedAt, ClosedAt int64
-	// ClosureTimes holds the catalog's closures of the store, ascending.
-	ClosureTimes      []TimeRange
-	HasWeeklyClosures bool
 	// Calendar gives the store's hours in UTC. localCalendar gives the same local labels, and is shared across time zones.
 	Calendar, localCalendar *Calendar
 }
@@ -133,7 +132,7 @@ func (l *Layout) addAttributes() {
 
 func (l *Layout) addStores() {
 	stores := l.Catalog.Stores
-	l.StoreLayouts = make([]Store, len(stores))
+	l.StoreLayouts, l.FirstClosedDay = make([]Store, len(stores)), cell.MaxDay
 	l.Shards = make([]Shard, len(l.Catalog.Placement.Shards))
 	calendarsByFirstRule, calendarCount := map[chain.CalendarRule][]*Calendar{}, 0
 	internCalendar := func(rules chain.Calendar) *Calendar {
@@ -169,12 +168,8 @@ func (l *Layout) addStores() {
 		}
 		if store.Closed != nil {
 			entry.Closed, entry.ClosedAt = *store.Closed, entry.Calendar.ComputeDayEnd(*store.Closed)
+			l.FirstClosedDay = min(l.FirstClosedDay, entry.Closed)
 		}
-		for _, days := range store.Closures {
-			start, end := entry.Calendar.ComputeDayEnd(days.First-1), entry.Calendar.ComputeDayEnd(days.Last)
-			entry.ClosureTimes = append(entry.ClosureTimes, TimeRange{start, end})
-		}
-		entry.HasWeeklyClosures = len(store.WeeklyClosures) > 0
 		// The catalog is JSON, so this encodes.
 		closures, _ := json.Marshal([]any{entry.Calendar.Index, entry.Closed, store.Closures, store.WeeklyClosures})
 		if _, found := scheduleClasses[string(closures)]; !found {

@@ -11,10 +11,16 @@ import (
 func resolveTop(spec *querypb.Spec, output *Presentation) {
 	isLimited := output.orderBy != nil && output.limit < maxListedRows
 	isByStore := layout.DimensionSet(spec.Dimensions).Has(layout.DimensionStore)
-	if isLimited && output.orderBy.statistic != statisticShare && isByStore {
+	if isLimited && !output.orderBy.dependsOnTotal() && isByStore {
 		limit := uint32(output.offset + output.limit)
 		spec.Top = &querypb.Top{Column: output.orderBy.getName(), Descending: output.isDescending, Limit: limit}
 	}
+}
+
+// dependsOnTotal reports whether a row's value depends on the stores of other rows. See rowBlock.hasEarlierRange.
+func (c outputColumn) dependsOnTotal() bool {
+	_, previous := c.statistic.getOperands()
+	return c.statistic == statisticShare || previous == statisticPreviousTotal
 }
 
 func isValidTop(spec *querypb.Spec) bool {
@@ -42,7 +48,8 @@ func (p *Plan) selectTopRows(rows []row, values []int64) (kept []row) {
 // PruneRecords removes the records that have none of the plan's top rows.
 func (t *Table) PruneRecords() {
 	top := t.plan.Spec.Top
-	if top == nil {
+	// A coordinator of an earlier release also sets top for a total change.
+	if top == nil || getColumnsByName()[top.Column].dependsOnTotal() {
 		return
 	}
 	buckets := t.sortBuckets()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync"
 
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -23,6 +24,9 @@ type rowSums struct {
 	hasFootfall bool
 	// isCategory is set if the sums are those of one category.
 	isCategory bool
+	// bucket is nil in the total, and storeGroup is then the number of groups.
+	bucket     *timeBucket
+	storeGroup int
 }
 
 // rowBlock evaluates columns for a few rows of a table at once, or for its total.
@@ -32,6 +36,8 @@ type rowBlock struct {
 	// total is nil in the total, which is a block of one row.
 	total *rowBlock
 	rows  []rowSums
+	// buckets holds those of the table in order. Only the total has it.
+	buckets []*timeBucket
 	// Most columns share their operands. These bit sets of sides say which elements of sides and states are valid.
 	knownSides  [measureComparedCount]uint16
 	knownStates uint16
@@ -55,7 +61,7 @@ func newRowBlock(t *Table, total *rowBlock) *rowBlock {
 }
 
 func (b *rowBlock) release() {
-	b.Plan, b.table, b.total = nil, nil, nil
+	b.Plan, b.table, b.total, b.buckets = nil, nil, nil, nil
 	clear(b.rowStorage[:])
 	rowBlockPool.Put(b)
 }
@@ -66,15 +72,19 @@ func (b *rowBlock) resetRows(rowCount int) {
 }
 
 // newTotalBlock returns the total of t, given the sums of its product groups and of its pair counts.
-func newTotalBlock(t *Table, own, pairCounts []int64) *rowBlock {
+func newTotalBlock(t *Table, buckets []*timeBucket, own, pairCounts []int64) *rowBlock {
 	b := newRowBlock(t, nil)
+	b.buckets = buckets
 	b.resetRows(1)
 	hidden := append(b.hiddenStorage[0][:0], t.getUnallocated()...)
 	addVector(hidden, t.getUndated())
 	if b.isSingleCategory {
 		b.subtractExcludedSales(hidden, own)
 	}
-	b.rows[0] = rowSums{own, hidden, pairCounts, !b.hasProductFilter || b.isSingleCategory, b.isSingleCategory}
+	b.rows[0] = rowSums{
+		own: own, hidden: hidden, pairCounts: pairCounts, storeGroup: len(b.Selection.GroupStores),
+		hasFootfall: !b.hasProductFilter || b.isSingleCategory, isCategory: b.isSingleCategory,
+	}
 	return b
 }
 
@@ -87,6 +97,7 @@ func (b *rowBlock) loadRows(rows []row) {
 		group := &p.productGroups[groupIndex]
 		r.own, r.pairCounts = record[int(groupIndex)*p.groupWidth:], record[p.pairCountsOffset:]
 		r.hasFootfall, r.isCategory = !group.isFolded, p.hasCategoryRows && !group.isFolded
+		r.bucket, r.storeGroup = b.total.buckets[rows[index].groups[axisTime]], int(rows[index].groups[axisStore])
 		if !p.Spec.HasBounds || group.isFolded {
 			r.hidden = zeroGroup[:]
 			continue
@@ -153,7 +164,11 @@ func (b *rowBlock) findEmptyState(r *rowSums, stat statistic, comparison int) si
 		return sideUnknown
 	case !isZero(r.hidden[b.sideOffsets[s]:][:b.sideWidth]):
 		return sideFolded
-	case hourCount == 0 || openCount > 0:
+	case hourCount == 0 || openCount > 0,
+		// No count has a store-day that is wholly missing. The compared sides leave it out, unless it is silent.
+		stat == statisticValue && b.hasCaveat(r, layout.CaveatMissing, 0),
+		stat == statisticCurrentTotal && b.hasCaveat(r, layout.CaveatSilent, 0),
+		stat == statisticPreviousTotal && b.hasCaveat(r, layout.CaveatSilent, b.offsets[comparison]):
 		return sideOpen
 	}
 	return sideKnown

@@ -129,7 +129,7 @@ func listRows(t *Table, buckets []*timeBucket) *rowList {
 			}
 		}
 	}
-	l.total = newTotalBlock(t, l.own, l.pairCounts)
+	l.total = newTotalBlock(t, buckets, l.own, l.pairCounts)
 	return l
 }
 

@@ -20,6 +20,8 @@ type Table struct {
 	pages   [][]int64
 	// totals holds the results of getUnallocated, getUndated, getStoreFootfall for each side, and getPrunedRecord.
 	totals []int64
+	// getCaveats is nil, or the result of SetCaveats.
+	getCaveats func() caveatIndex
 }
 
 type timeBucket struct {
@@ -51,8 +53,8 @@ func (t *Table) getStoreFootfall(s side) []int64 { return t.totals[2*t.plan.grou
 // getPrunedRecord returns the sum of the records that PruneRecords has removed. It is empty if the plan does not prune.
 func (t *Table) getPrunedRecord() []int64 { return t.totals[2*t.plan.groupWidth+2*int(sideCount):] }
 
-// HasUnallocated reports whether a cell of the range only overlaps the filter.
-func (t *Table) HasUnallocated() bool { return !isZero(t.getUnallocated()[:t.plan.sideWidth]) }
+// HasUnallocated reports whether a cell of any side only overlaps the filter.
+func (t *Table) HasUnallocated() bool { return !isZero(t.getUnallocated()) }
 
 func (t *Table) getBucket(key timeKey) *timeBucket {
 	bucket := t.buckets[key]

@@ -1,0 +1,72 @@
+package coverage
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// caveatList collects the caveats that overlap the ranges of a scope.
+type caveatList struct {
+	ranges  []cell.DayRange
+	caveats []layout.Caveat
+}
+
+// addCaveat skips a member that is nil.
+func (l *caveatList) addCaveat(member *layout.StoreMember, kind layout.CaveatKind, first, last cell.Day) {
+	if days := (cell.DayRange{First: first, Last: last}); member != nil && slices.ContainsFunc(l.ranges, days.Overlaps) {
+		l.caveats = append(l.caveats, layout.Caveat{Group: member.Group, Kind: kind, Days: days})
+	}
+}
+
+// ListCaveats returns the caveats of the stores of scope. statuses is indexed by shard, and a store without a status
+// counts as unavailable. It reads no clock, so a peer and its coordinator find the same for one snapshot.
+func (t *Tracker) ListCaveats(scope *layout.Scope, statuses []*Status, unavailable model.StoreSet) []layout.Caveat {
+	list, gaps := &caveatList{ranges: scope.Ranges}, t.getGapIndex(statuses)
+	for _, stores := range scope.Selection.Shards {
+		status := statuses[stores.Code]
+		for position := range stores.Members {
+			member := &stores.Members[position]
+			if status == nil || unavailable.Contains(t.layout.Shards[stores.Code].Stores[member.Index]) {
+				list.addCaveat(member, layout.CaveatMissing, 0, cell.MaxDay)
+			} else {
+				t.addUnreportedDays(list, member, stores, status)
+			}
+		}
+		if status == nil {
+			continue
+		}
+		for days := range iterateRanges(status.Withholding, withholdingWidth, 0, scope.Last) {
+			list.addCaveat(stores.FindMember(days.storeIndex), layout.CaveatMissing, days.first, days.last)
+		}
+		for gap, codes := range gaps.shards[stores.Code].stores {
+			for index := 0; index < len(codes) && gap.reason != wire.Gap_CLEARED_SILENCE; index++ {
+				member := stores.FindMember(t.layout.StoreLayouts[codes[index]].IndexInShard)
+				list.addCaveat(member, layout.CaveatMissing, gap.first, gap.last)
+				if gap.reason == wire.Gap_NO_TRANSACTIONS {
+					list.addCaveat(member, layout.CaveatSilent, gap.first, gap.last)
+				}
+			}
+		}
+	}
+	return list.caveats
+}
+
+// addUnreportedDays adds a store's days before its recording began, and those from its first unreleased hour on.
+func (t *Tracker) addUnreportedDays(
+	list *caveatList, member *layout.StoreMember, stores *layout.ShardSelection, status *Status,
+) {
+	code := t.layout.Shards[stores.Code].Stores[member.Index]
+	store, firstDay := &t.layout.StoreLayouts[code], cell.Day(status.FirstDays[member.Index])
+	released := status.ReleasedThrough[member.Index]
+	if isRemovedAndEmpty(t.layout, code, firstDay) && released == 0 {
+		return
+	}
+	list.addCaveat(member, layout.CaveatMissing, max(store.Opened, store.GetDay(released)), store.Closed)
+	visitTradingParts(t.layout, code, gapKey{last: firstDay - 1}, func(part gapKey) {
+		list.addCaveat(member, layout.CaveatMissing, part.first, part.last)
+	})
+}
