@@ -49,6 +49,8 @@ type Limits struct {
 	WALFileBytes int64
 	// MinSegmentBytes is the size below which a segment is always merged into its successor.
 	MinSegmentBytes int
+	// MaxMappedSegments is the number of segments that are memory-mapped. The others are read by name.
+	MaxMappedSegments int
 }
 
 func (l Limits) withDefaults(storeCount int) Limits {
@@ -58,6 +60,7 @@ func (l Limits) withDefaults(storeCount int) Limits {
 		MaxWALBytes:        cmp.Or(l.MaxWALBytes, 1<<30),
 		WALFileBytes:       cmp.Or(l.WALFileBytes, walFileBytes),
 		MinSegmentBytes:    cmp.Or(l.MinSegmentBytes, 128<<10),
+		MaxMappedSegments:  cmp.Or(l.MaxMappedSegments, 24_000),
 	}
 }
 
