@@ -26,6 +26,13 @@ func Parse(data []byte) (Block, error) {
 	return Block{Table: table}, err
 }
 
+// ParseVolatile is Parse for data that can change at any time, as a mapped file can. Reads verify and decode copies
+// in buffer. The caller of Bytes must do the same.
+func ParseVolatile(data []byte, buffer *CopyBuffer) (Block, error) {
+	table, err := parseTable(data, buffer)
+	return Block{Table: table}, err
+}
+
 // Grid accumulates ViewPartition cells by product and slot.
 type Grid struct {
 	// Hours holds slots 0 to 23 at index product*24+hour, and RepeatedHours slots 24 to 47. Set Measures in both.

@@ -3,6 +3,7 @@ package block
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -26,13 +27,26 @@ func ComputeChecksum(data []byte) uint32 { return uint32(xxh3.Hash(data)) }
 // Table is an encoded sparse vector of Values. Index i is lane i%Lanes of group i/Lanes. Every read verifies the
 // checksums of the pages that it uses. The zero Table is empty.
 type Table struct {
-	data      []byte
+	data []byte
+	// directory is the verified start of data, or of a copy of it.
+	directory []byte
 	pageCount int
+	// copies is set if data can change, and then receives each page before it is verified.
+	copies *CopyBuffer
 }
+
+// CopyBuffer holds the verified parts of tables whose data can change. Those tables share it, so only one of them may
+// be read at a time. The zero value is ready.
+type CopyBuffer struct{ directories, page []byte }
+
+// Reset invalidates the tables that use b.
+func (b *CopyBuffer) Reset() { b.directories = b.directories[:0] }
 
 // ParseTable verifies the page directory of data. The result refers to data. Input from another process must pass
 // Codec.VisitUntrusted before any other use.
-func ParseTable(data []byte) (Table, error) {
+func ParseTable(data []byte) (Table, error) { return parseTable(data, nil) }
+
+func parseTable(data []byte, copies *CopyBuffer) (Table, error) {
 	if len(data) == 0 {
 		return Table{}, nil
 	}
@@ -41,13 +55,22 @@ func ParseTable(data []byte) (Table, error) {
 	}
 	pageCount := binary.LittleEndian.Uint32(data[4:])
 	directoryEnd := tableHeaderSize + uint64(pageCount)*pageEntrySize
-	if directoryEnd > uint64(len(data)) || ComputeChecksum(data[4:directoryEnd]) != binary.LittleEndian.Uint32(data) {
+	if directoryEnd > uint64(len(data)) {
 		return Table{}, ErrCorrupt
 	}
-	if cap(data)-len(data) < Padding {
+	if copies == nil && cap(data)-len(data) < Padding {
 		data = append(make([]byte, 0, len(data)+Padding), data...)
 	}
-	return Table{data: data, pageCount: int(pageCount)}, nil
+	directory := data[:directoryEnd]
+	if copies != nil {
+		start := len(copies.directories)
+		copies.directories = append(copies.directories, directory...)
+		directory = copies.directories[start:]
+	}
+	if ComputeChecksum(directory[4:]) != binary.LittleEndian.Uint32(directory) {
+		return Table{}, ErrCorrupt
+	}
+	return Table{data: data, directory: directory, pageCount: int(pageCount), copies: copies}, nil
 }
 
 // Bytes returns the encoded table.
@@ -62,7 +85,7 @@ const (
 )
 
 func (t *Table) getField(pageIndex, field int) uint32 {
-	return binary.LittleEndian.Uint32(t.data[tableHeaderSize+pageIndex*pageEntrySize+4*field:])
+	return binary.LittleEndian.Uint32(t.directory[tableHeaderSize+pageIndex*pageEntrySize+4*field:])
 }
 
 // findPage returns the index of the first page that has a group at or after id.
@@ -97,10 +120,18 @@ func (t *Table) readPage(index int) (page, error) {
 	}
 	field := t.getField(index, endOffsetField)
 	end := field &^ widePageFlag
-	if start >= end || int(end) > len(pages) || ComputeChecksum(pages[start:end]) != t.getField(index, checksumField) {
+	if start >= end || int(end) > len(pages) {
 		return page{}, ErrCorrupt
 	}
-	return page{pages[start:end], t.getField(index, firstGroupField), t.getField(index, lastGroupField), field != end}, nil
+	data := pages[start:end]
+	if t.copies != nil {
+		t.copies.page = append(slices.Grow(t.copies.page[:0], len(data)+Padding), data...)
+		data = t.copies.page
+	}
+	if ComputeChecksum(data) != t.getField(index, checksumField) {
+		return page{}, ErrCorrupt
+	}
+	return page{data, t.getField(index, firstGroupField), t.getField(index, lastGroupField), field != end}, nil
 }
 
 // Verify checks the checksum of every page.

@@ -45,7 +45,9 @@ func (db *DB) runCheckpoint(isThrottled bool) error {
 	if err := db.wal.sync(); err != nil {
 		return err
 	}
-	if err := db.mergeDays(shards, isThrottled); err != nil {
+	err := db.mergeDays(shards, isThrottled)
+	db.mapper.updateMappings(db.listShards())
+	if err != nil {
 		return err
 	}
 	c.LastSegmentID = db.lastSegmentID.Load()
@@ -67,6 +69,7 @@ func (db *DB) runCheckpoint(isThrottled bool) error {
 	db.checkpointFileIndex = c.WALStart.FileIndex
 	db.checkpointedBytes.Store(sequence)
 	db.metrics.checkpointSeconds.Observe(time.Since(start).Seconds())
+	db.mapper.addReachableNames(liveNames)
 	return errors.Join(db.wal.recycleFile(1-db.checkpointFileIndex), db.directory.removeOtherSegments(liveNames))
 }
 

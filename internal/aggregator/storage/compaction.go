@@ -121,14 +121,15 @@ func (b *segmentBuilder) mergeDay(
 }
 
 func (b *segmentBuilder) mergeStore(inputs *shardDay, storeIndex int, plan mergePlan) (err error) {
-	b.parts, err = inputs.appendParts(b.parts[:0], storeIndex, true)
+	b.parts, err = inputs.appendPartsFor(b.parts[:0], storeIndex, wholeBlockAccess, &b.buffer)
 	if err != nil || len(b.parts) == 0 {
 		return err
 	}
 	merged := describeParts(b.parts)
 	if len(b.parts) == 1 && b.parts[0].block.IsByProduct() && !merged.isExpired && !plan.shouldExpire {
+		start := len(b.data)
 		b.addPart(storeIndex, b.parts[0])
-		return b.parts[0].block.Verify() // The copy is not decoded, which would check it.
+		return verifyBlock(b.data[start:]) // The copy is not decoded, which would check it.
 	}
 	b.rows, err = b.readRows(b.rows, b.parts)
 	if err != nil {
@@ -149,7 +150,7 @@ func (db *DB) installSegment(s *shard, d *shardDay, plan mergePlan, merged *segm
 	if err := vfs.WriteFile(db.directory.segments, merged.getFileName(), data); err != nil {
 		return nil, err
 	}
-	if err := merged.mapFile(db.directory.segments); err != nil {
+	if err := db.mapper.openSegment(merged, db.directory.segments, true); err != nil {
 		return nil, err
 	}
 	db.metrics.segmentWrittenBytes.Add(float64(len(data)))

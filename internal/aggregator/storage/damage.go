@@ -138,7 +138,7 @@ func (db *DB) scrubDay(s *shard, d *shardDay, buffer []byte) {
 		stored := segment{segmentInfo: mapped.segmentInfo, shard: mapped.shard, day: mapped.day}
 		err := vfs.ReadRange(db.directory.segments, stored.getFileName(), buffer[:stored.Size], 0)
 		if err == nil {
-			stored.setData(buffer[:stored.Size], buffer[:stored.Size])
+			stored.setData(buffer[:stored.Size])
 		} else if !vfs.IsDamage(err) {
 			db.logger.Warn("cannot scrub a segment", "error", err)
 			continue

@@ -49,9 +49,9 @@ func (d *shardDay) addLayer(storeIndex int, l *layer) {
 // appendParts appends the parts of one store, oldest first. Without withBlocks, it reads only directory entries.
 func (d *shardDay) appendParts(parts []part, storeIndex int, withBlocks bool) ([]part, error) {
 	if withBlocks {
-		return d.appendPartsFor(parts, storeIndex, wholeBlockAccess)
+		return d.appendPartsFor(parts, storeIndex, wholeBlockAccess, new(readBuffer))
 	}
-	return d.appendPartsFor(parts, storeIndex, entryAccess)
+	return d.appendPartsFor(parts, storeIndex, entryAccess, nil)
 }
 
 // access is how much of each part a reader uses.
@@ -64,14 +64,18 @@ const (
 	wholeBlockAccess
 )
 
-func (d *shardDay) appendPartsFor(parts []part, storeIndex int, use access) ([]part, error) {
+// appendPartsFor returns blocks that are valid until the next use of buffer, which entryAccess does not need.
+func (d *shardDay) appendPartsFor(parts []part, storeIndex int, use access, buffer *readBuffer) ([]part, error) {
+	if use != entryAccess {
+		buffer.reset()
+	}
 	for _, s := range d.segments {
-		p, data, isPresent, err := s.readEntry(firstStoreEntry + storeIndex)
+		p, extent, isPresent, err := s.readEntry(firstStoreEntry + storeIndex)
 		if use == wholeBlockAccess && isPresent {
 			s.prefetchFile()
 		}
 		if use != entryAccess && isPresent {
-			p.block, err = block.Parse(data)
+			p.block, err = s.readBlock(extent, buffer)
 		}
 		if err != nil {
 			return nil, err
@@ -100,6 +104,7 @@ func describeParts(parts []part) (description part) {
 type workspace struct {
 	codec                              block.Codec
 	parts                              []part
+	buffer                             readBuffer
 	cells                              []cell.Cell
 	rows, oldRows, dayRows, mergedRows []block.Row
 	blockData, layerData               []byte
@@ -116,6 +121,7 @@ func (w *workspace) release() {
 	// A pooled workspace must not keep WAL payloads alive.
 	clear(w.parts[:cap(w.parts)])
 	w.parts = w.parts[:0]
+	w.buffer.reset()
 	workspacePool.Put(w)
 }
 

@@ -28,7 +28,8 @@ type Options struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// OnDamage is called from a background goroutine, after damaged days were dropped and the summaries of stores
-	// reset. Scans that include those stores return ErrDamaged until each has a new published state.
+	// reset. Scans that include those stores return ErrDamaged until each has regained the
+	// newest state that was published.
 	OnDamage func(stores []chain.StoreCode)
 	// GetTime is the wall clock, which decides retention. The default is time.Now.
 	GetTime func() time.Time
@@ -99,6 +100,7 @@ type DB struct {
 	// maintenanceMutex serializes checkpoints and drops, and is taken before mutex.
 	maintenanceMutex    sync.Mutex
 	checkpointFileIndex int
+	mapper              segmentMapper
 
 	// mutex orders changes of shards with their WAL records. It is never held during I/O.
 	mutex        sync.Mutex
@@ -142,6 +144,7 @@ func OpenDirectory(root vfs.Directory, options Options) (*DB, error) {
 		db.getTime = time.Now
 	}
 	db.context, db.cancel = context.WithCancel(context.Background())
+	db.mapper = newSegmentMapper(db.limits.MaxMappedSegments)
 	db.wal.preallocatedSize = db.limits.WALFileBytes
 	db.firstCachedDay.Store(int32(cell.MaxDay))
 	db.shards.Store(new([]*shard))

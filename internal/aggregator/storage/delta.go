@@ -74,7 +74,7 @@ func (w *workspace) fillBlock(output *wire.Block, parts []part) (err error) {
 	}
 	if output.Encoding == wire.Block_COLUMNS && len(parts) == 1 && parts[0].block.IsByProduct() && !description.isExpired {
 		output.Cells = bytes.Clone(parts[0].block.Bytes())
-		return parts[0].block.Verify()
+		return verifyBlock(output.Cells)
 	}
 	w.rows, err = w.readRows(w.rows, parts)
 	if err != nil {
@@ -87,6 +87,15 @@ func (w *workspace) fillBlock(output *wire.Block, parts []part) (err error) {
 		w.fillRows(output)
 	}
 	return nil
+}
+
+// verifyBlock checks every checksum of an encoded block.
+func verifyBlock(data []byte) error {
+	parsed, err := block.Parse(data)
+	if err != nil {
+		return err
+	}
+	return parsed.Verify()
 }
 
 // fillPatch sets output to the current values of the cells that newParts change. A cell that changed and changed

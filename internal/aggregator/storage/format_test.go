@@ -137,7 +137,7 @@ func FuzzFileDecoders(f *testing.F) {
 			_, _ = decodeStateRecord(data, new(block.Codec))
 		}
 		s := &segment{segmentInfo: segmentInfo{ID: 1, Size: len(data), StoreCount: 7}, day: testFirstDay}
-		s.setData(data, data)
+		s.setData(data)
 		if s.verifyChecksums() == nil {
 			_, err := (&shardDay{segments: []*segment{s}}).appendParts(nil, 0, true)
 			requireNoError(t, err)

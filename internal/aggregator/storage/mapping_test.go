@@ -11,7 +11,6 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/vfs"
 )
 
@@ -69,9 +68,6 @@ func (h *harness) waitUntilCollected(check func() error) {
 }
 
 func TestMappingsAreBounded(t *testing.T) {
-	if knownbug.ExpectFailure(t, `\d+ segments are mapped, expected 3`) {
-		return
-	}
 	h := newHarness(t, 1)
 	h.populate(3)
 	requireNoError(t, h.db.Checkpoint())
@@ -86,8 +82,7 @@ func TestMappingsAreBounded(t *testing.T) {
 	for range 5 {
 		requireNoError(t, h.checkAllScans())
 		h.populate(1)
-		requireNoError(t, h.db.Checkpoint())
-		h.waitUntilCollected(checkCount)
+		h.waitUntilCollected(func() error { return errors.Join(h.db.Checkpoint(), checkCount()) })
 	}
 }
 
@@ -115,9 +110,6 @@ func TestSnapshotKeepsMergedSegmentsReadable(t *testing.T) {
 }
 
 func TestSegmentThatChangesDuringReadGivesNoWrongSum(t *testing.T) {
-	if knownbug.ExpectFailure(t, `sales_cents=\d+ without an error`) {
-		return
-	}
 	h := newHarnessAt(t, 1, t.TempDir())
 	var cells []cell.Cell
 	var expectedCents int64

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -18,7 +17,7 @@ var processStart = time.Now()
 func (s *segment) prefetchFile() {
 	now, nextTime := time.Since(processStart), s.nextPrefetchTime.Load()
 	if int64(now) >= nextTime && s.nextPrefetchTime.CompareAndSwap(nextTime, int64(now+prefetchInterval)) {
-		vfs.Prefetch(s.data, 0, len(s.data))
+		s.useMapping(func(data []byte) { vfs.Prefetch(data, 0, len(data)) })
 	}
 }
 
@@ -28,7 +27,6 @@ func (s *ShardSnapshot) PrefetchDay(day cell.Day) {
 		for _, segment := range d.segments {
 			segment.prefetchFile()
 		}
-		runtime.KeepAlive(d)
 	}
 }
 
@@ -41,14 +39,13 @@ func (s *ShardSnapshot) PrefetchIfUncached(storeIndex int, day cell.Day) {
 				continue
 			}
 			_ = vfs.CatchFault(func() error {
-				_, data, _, err := segment.readEntry(firstStoreEntry + storeIndex)
-				if start := cap(segment.data) - cap(data); len(data) > 0 {
-					vfs.Prefetch(segment.data, start, start+len(data))
+				_, extent, _, err := segment.readEntry(firstStoreEntry + storeIndex)
+				if extent.end > extent.start {
+					segment.useMapping(func(data []byte) { vfs.Prefetch(data, extent.start, extent.end) })
 				}
 				return err
 			})
 		}
-		runtime.KeepAlive(d)
 	}
 }
 
@@ -57,7 +54,7 @@ func (s *ShardSnapshot) PrefetchIfUncached(storeIndex int, day cell.Day) {
 func (s *ShardSnapshot) KeepCached(days cell.DayRange) (byteCount int) {
 	for _, d := range s.listDays(days.First, days.Last) {
 		for _, segment := range d.segments {
-			vfs.KeepCached(segment.data, 0, len(segment.data))
+			segment.useMapping(func(data []byte) { vfs.KeepCached(data, 0, len(data)) })
 			segment.nextPrefetchTime.Store(int64(time.Since(processStart) + prefetchInterval))
 			byteCount += segment.Size
 		}

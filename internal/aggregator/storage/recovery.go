@@ -66,6 +66,7 @@ func (db *DB) recoverState() error {
 		}
 	}
 	db.dropDamagedDays(unpublished)
+	db.mapper.updateMappings(db.listShards())
 	return db.wal.sync()
 }
 
@@ -161,20 +162,23 @@ func (db *DB) restoreStores(editors shardEditors, stores []checkpointStore) erro
 }
 
 func (db *DB) restoreDays(editors shardEditors, days []checkpointDay) error {
-	var group errgroup.Group
-	group.SetLimit(fileConcurrency)
+	var segments []*segment
 	for index := range days {
 		s, err := db.findShard(days[index].Shard)
 		if err != nil {
-			return errors.Join(err, group.Wait())
+			return err
 		}
 		editor := editors.getEditor(s)
 		d, restored := editor.editDay(days[index].Day), days[index].toShardDay()
 		d.isExpired, d.segments, d.spanTotals = restored.isExpired, restored.segments, restored.spanTotals
 		editor.extendMaxSpan(d)
-		for _, segment := range d.segments {
-			group.Go(func() error { return segment.mapFile(db.directory.segments) })
-		}
+		segments = append(segments, d.segments...)
+	}
+	sortNewestFirst(segments)
+	var group errgroup.Group
+	group.SetLimit(fileConcurrency)
+	for index, s := range segments {
+		group.Go(func() error { return db.mapper.openSegment(s, db.directory.segments, index < db.mapper.limit) })
 	}
 	return group.Wait()
 }

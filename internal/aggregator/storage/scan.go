@@ -27,7 +27,7 @@ func (s *ShardSnapshot) visitRange(storeIndex int, first, last cell.Day, visit f
 	w := acquireWorkspace()
 	defer w.release()
 	return s.readDays(first, last, func(d *shardDay) (err error) {
-		w.parts, err = d.appendPartsFor(w.parts[:0], storeIndex, cellAccess)
+		w.parts, err = d.appendPartsFor(w.parts[:0], storeIndex, cellAccess, &w.buffer)
 		for index := 0; index < len(w.parts) && err == nil; index++ {
 			err = visit(&w.parts[index].block)
 		}
@@ -75,7 +75,7 @@ func (s *ShardSnapshot) HashDays(
 			return nil
 		}
 		for storeIndex := 0; storeIndex < len(s.storeCodes) && err == nil; storeIndex++ {
-			w.parts, err = d.appendPartsFor(w.parts[:0], storeIndex, entryAccess)
+			w.parts, err = d.appendPartsFor(w.parts[:0], storeIndex, entryAccess, nil)
 			if digest := describeParts(w.parts).digest; digest != 0 {
 				for _, field := range [...]uint64{uint64(storeIndex), digest, getExtra(storeIndex, d.day)} {
 					input = binary.LittleEndian.AppendUint64(input, field)

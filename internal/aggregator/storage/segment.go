@@ -42,9 +42,11 @@ type segment struct {
 	segmentInfo
 	shard chain.ShardCode
 	day   cell.Day
-	// data is unmapped once the segment is unreachable. It is nil if the file is missing or has the wrong size or header.
-	data []byte
-	seed uint32 // The header's checksum.
+	// isIntact is false if the file is missing or has the wrong size or header.
+	isIntact  bool
+	seed      uint32 // The header's checksum.
+	directory vfs.Directory
+	mapping   atomic.Pointer[mapping] // Nil while the file is read by name.
 
 	// nextPrefetchTime is a time.Duration since processStart.
 	nextPrefetchTime atomic.Int64
@@ -62,45 +64,23 @@ func (s *segment) encodeHeader() []byte {
 	return header
 }
 
-// setData adopts data, the whole file, if it has the expected size and header is the expected header.
-func (s *segment) setData(data, header []byte) {
-	hasExpectedSize := len(data) == s.Size && len(data) >= getEntryOffset(firstStoreEntry+s.StoreCount)
+// checkHeader accepts the file if it has the expected size and starts with the expected header.
+func (s *segment) checkHeader(size int64, header []byte) {
+	hasExpectedSize := size == int64(s.Size) && s.Size >= getEntryOffset(firstStoreEntry+s.StoreCount)
 	if hasExpectedSize && bytes.HasPrefix(header, s.encodeHeader()) {
-		s.data, s.seed = data, block.ComputeChecksum(header[:segmentHeaderSize])
+		s.isIntact, s.seed = true, block.ComputeChecksum(header[:segmentHeaderSize])
 	}
 }
 
-// mapFile maps the segment's file. Damage is not an error: it leaves data nil.
-func (s *segment) mapFile(directory vfs.Directory) error {
-	file, err := directory.Open(s.getFileName())
-	if vfs.IsDamage(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	if size, err := file.GetSize(); err != nil || size != int64(s.Size) {
-		return err
-	}
-	// Reading the header through the mapping would make up to megabytes of each file resident.
-	header := make([]byte, segmentHeaderSize)
-	if _, err := file.ReadAt(header, 0); vfs.IsDamage(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	data, unmap, err := file.Map(s.Size)
-	if err != nil {
-		return err
-	}
-	runtime.AddCleanup(s, func(unmap func()) { unmap() }, unmap)
-	s.setData(data, header)
-	return nil
+// setData makes the segment read data, the whole file, from memory.
+func (s *segment) setData(data []byte) {
+	s.checkHeader(int64(len(data)), data)
+	s.mapping.Store(&mapping{data})
 }
 
-// checkData returns an error unless setData has accepted the file.
+// checkData returns an error unless checkHeader has accepted the file.
 func (s *segment) checkData() error {
-	if s.data == nil {
+	if !s.isIntact {
 		return fmt.Errorf("segment %s is missing, or has the wrong size or header", s.getFileName())
 	}
 	return nil
@@ -137,38 +117,70 @@ func (s *segment) sealDirectory(data []byte) {
 	}
 }
 
-// readEntry returns a directory entry's part, without its block, and the bytes of that block.
-func (s *segment) readEntry(index int) (p part, blockData []byte, isPresent bool, err error) {
+// fileExtent is a range of a segment's bytes.
+type fileExtent struct{ start, end int }
+
+// readEntry returns a directory entry's part, without its block, and the extent of that block.
+func (s *segment) readEntry(index int) (p part, extent fileExtent, isPresent bool, err error) {
 	if err := s.checkData(); err != nil || index >= firstStoreEntry+s.StoreCount {
-		return part{}, nil, false, err
+		return part{}, extent, false, err
 	}
-	entry := s.data[getEntryOffset(index):][:segmentEntrySize]
+	data, m, err := s.readRange(getEntryOffset(index), getEntryOffset(index+1))
+	if err != nil {
+		return part{}, extent, false, err
+	}
+	entry := append(make([]byte, 0, segmentEntrySize), data...)
+	runtime.KeepAlive(m)
 	start, end := binary.LittleEndian.Uint32(entry), binary.LittleEndian.Uint32(entry[4:])
 	flags, checksum := binary.LittleEndian.Uint32(entry[24:]), binary.LittleEndian.Uint32(entry[segmentEntrySize-4:])
-	if s.computeEntryChecksum(index, entry) != checksum || start > end || int(end) > len(s.data) {
-		return part{}, nil, false, fmt.Errorf("segment %s, directory entry %d: %w", s.getFileName(), index, block.ErrCorrupt)
+	if s.computeEntryChecksum(index, entry) != checksum || start > end || int(end) > s.Size {
+		err = fmt.Errorf("segment %s, directory entry %d: %w", s.getFileName(), index, block.ErrCorrupt)
+		return part{}, extent, false, err
 	}
 	p = part{
 		version:   binary.LittleEndian.Uint64(entry[8:]),
 		digest:    binary.LittleEndian.Uint64(entry[16:]),
 		isExpired: flags&entryIsExpired != 0,
 	}
-	return p, s.data[start:end], flags&entryIsPresent != 0, nil
+	return p, fileExtent{int(start), int(end)}, flags&entryIsPresent != 0, nil
 }
 
-// readBlock returns the table of a directory entry, which is empty if the entry is absent.
-func (s *segment) readBlock(index int) (block.Block, error) {
-	_, data, _, err := s.readEntry(index)
+// readBuffer holds what the blocks of one store-day need while they are read.
+type readBuffer struct {
+	block.CopyBuffer
+	mappings []*mapping
+}
+
+// reset ends the use of the blocks that were read with b.
+func (b *readBuffer) reset() {
+	b.Reset()
+	clear(b.mappings)
+	b.mappings = b.mappings[:0]
+}
+
+// readBlock returns the table at extent.
+func (s *segment) readBlock(extent fileExtent, buffer *readBuffer) (block.Block, error) {
+	if extent.start == extent.end {
+		return block.Block{}, nil
+	}
+	data, m, err := s.readRange(extent.start, extent.end)
 	if err != nil {
 		return block.Block{}, err
 	}
-	return block.Parse(data)
+	buffer.mappings = append(buffer.mappings, m)
+	return block.ParseVolatile(data, &buffer.CopyBuffer)
 }
 
 // verifyChecksums checks every checksum.
 func (s *segment) verifyChecksums() error {
+	var buffer readBuffer
 	for index := range firstStoreEntry + s.StoreCount {
-		table, err := s.readBlock(index)
+		_, extent, _, err := s.readEntry(index)
+		if err != nil {
+			return err
+		}
+		buffer.reset()
+		table, err := s.readBlock(extent, &buffer)
 		if err != nil {
 			return err
 		}

@@ -27,8 +27,8 @@ const (
 	visible visibility = iota
 	// unpublished data was read by Open. Scans leave it out.
 	unpublished
-	// damaged data lost a day while the DB was open. Scans that include the store fail, because a query that began
-	// before the loss may expect the store's earlier version.
+	// damaged data lost a day while the DB was open, and has not regained storeState.publishedHead. Scans that include
+	// the store fail, because a query that began before the loss may expect the store's earlier version.
 	damaged
 )
 
@@ -85,7 +85,7 @@ func (s *ShardSnapshot) FindExpiredDay(first, last cell.Day) (cell.Day, bool) {
 func (s *ShardSnapshot) IsExpired(storeIndex int, day cell.Day) (bool, error) {
 	var parts []part
 	err := s.readDays(day, day, func(d *shardDay) (err error) {
-		parts, err = d.appendPartsFor(nil, storeIndex, entryAccess)
+		parts, err = d.appendPartsFor(nil, storeIndex, entryAccess, nil)
 		return err
 	})
 	return describeParts(parts).isExpired, err
@@ -107,12 +107,13 @@ func (s *ShardSnapshot) findDay(day cell.Day) *shardDay {
 	return nil
 }
 
-// readDay calls read, which may use the mapped files of d. Any failure is damage, and is reported for repair.
+// readDay calls read, which may use the mapped files of d. Any failure but errTransientRead is damage, and is
+// reported for repair.
 func (s *ShardSnapshot) readDay(d *shardDay, read func() error) error {
 	err := vfs.CatchFault(read)
-	runtime.KeepAlive(d)
-	if err == nil {
-		return nil
+	runtime.KeepAlive(d) // Its files are not deleted before this.
+	if err == nil || errors.Is(err, errTransientRead) {
+		return err
 	}
 	err = fmt.Errorf("%w: shard %d, day %s: %w", ErrDamaged, s.shard.code, d.day, err)
 	s.shard.db.reportDamage(damagedDay{s.shard, d.day, d.generation}, err)

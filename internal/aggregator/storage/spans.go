@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -173,8 +174,14 @@ func (s *segment) appendSpans(spans []SpanCell) ([]SpanCell, error) {
 		return spans, err
 	}
 	end := s.Size - block.Padding
-	list := s.data[end-s.SpanListSize : end-4]
-	if block.ComputeChecksum(list) != binary.LittleEndian.Uint32(s.data[end-4:]) {
+	data, m, err := s.readRange(end-s.SpanListSize, end)
+	if err != nil {
+		return nil, err
+	}
+	data = slices.Clone(data)
+	runtime.KeepAlive(m)
+	list := data[:len(data)-4]
+	if block.ComputeChecksum(list) != binary.LittleEndian.Uint32(data[len(list):]) {
 		return nil, fmt.Errorf("segment %s, span list: %w", s.getFileName(), block.ErrCorrupt)
 	}
 	decoder := encoding.NewDecoder(list)

@@ -53,7 +53,7 @@ func (v *storeSnapshot) readParts(w *workspace, day cell.Day, use access, read f
 		d = &shardDay{day: day}
 	}
 	return v.snapshot.readDay(d, func() (err error) {
-		w.parts, err = d.appendPartsFor(w.parts[:0], v.storeIndex, use)
+		w.parts, err = d.appendPartsFor(w.parts[:0], v.storeIndex, use, &w.buffer)
 		if err != nil {
 			return err
 		}
