@@ -7,7 +7,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -51,9 +50,6 @@ func (h *harness) requireAdoptedState(push *wire.Delta, isExpiryExpected bool) {
 }
 
 func TestAdoptedExpiredDayIsAcceptedAfterRetentionIsRaised(t *testing.T) {
-	if knownbug.ExpectFailure(t, `marked as expired, but is within hourly_retention_days`) {
-		return
-	}
 	expired, unexpired := newReplicaWithHours(t), newReplicaWithHours(t)
 	push := expired.expireFirstDay()
 	expired.raiseRetention()

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,14 +11,30 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// joinDelta validates delta against the snapshot, and returns the record of the joined state.
+var errMagnitude = fmt.Errorf("%w: the store's absolute values sum to more than %d",
+	crdt.ErrInvalid, cell.MaxStoreMagnitude)
+
+// joinDelta validates delta against the snapshot, and returns the record of the joined state. The exact magnitudes
+// take a read of the store's whole history, so they are computed only if their upper bound would refuse delta.
 func (v *storeSnapshot) joinDelta(w *workspace, delta *wire.Delta) (*stateRecord, error) {
+	record, err := v.joinFromMagnitudes(w, delta, v.magnitudes)
+	if !errors.Is(err, errMagnitude) {
+		return record, err
+	}
+	exact, err := v.computeMagnitudes(w)
+	if err != nil {
+		return nil, err
+	}
+	return v.joinFromMagnitudes(w, delta, exact)
+}
+
+func (v *storeSnapshot) joinFromMagnitudes(w *workspace, delta *wire.Delta, initial magnitudes) (*stateRecord, error) {
 	digest, err := v.computeDigest(w)
 	if err != nil {
 		return nil, err
 	}
 	v.prefetchUncachedDays(delta)
-	joiner := dayJoiner{workspace: w, base: v, digest: digest, magnitudes: v.magnitudes, isBalanced: true}
+	joiner := dayJoiner{workspace: w, base: v, digest: digest, magnitudes: initial, isBalanced: true}
 	joiner.layers = make([]layer, 0, len(delta.Blocks))
 	w.layerData, w.smallRows, w.extents = w.layerData[:0], w.smallRows[:0], w.extents[:0]
 	for _, input := range delta.Blocks {
@@ -32,7 +49,7 @@ func (v *storeSnapshot) joinDelta(w *workspace, delta *wire.Delta) (*stateRecord
 	case !joiner.isBalanced:
 		return nil, fmt.Errorf("%w: a day's breakdown cells do not sum to zero", crdt.ErrInvalid)
 	case joiner.hasOverflowed || slices.Max(joiner.magnitudes[:]) > cell.MaxStoreMagnitude:
-		return nil, fmt.Errorf("%w: the store's absolute values sum to more than %d", crdt.ErrInvalid, cell.MaxStoreMagnitude)
+		return nil, errMagnitude
 	}
 	payload, err := encodeStateRecord(delta.Store, delta.Summary, &joiner.magnitudes, w.layerData)
 	if err != nil {
@@ -111,6 +128,14 @@ func (j *dayJoiner) joinDay(input *wire.Block) error {
 
 	l := layer{day: day}
 	l.part = part{version: input.Version, digest: inputDigest, isExpired: old.isExpired || input.Expired}
+	if input.Expired && !old.isExpired && !j.base.canExpire(input) {
+		if input.ExpiredDigest != old.digest || len(j.oldRows) == 0 && len(j.rows) > 0 {
+			return fmt.Errorf("%w: day %s is marked as expired, but is within hourly_retention_days=%d",
+				crdt.ErrInvalid, day, j.base.catalog.HourlyRetentionDays)
+		}
+		// The sender took the day from a replica that had expired it. This one keeps the hours that it sums.
+		l.isExpired, j.rows = false, append(j.rows[:0], j.oldRows...)
+	}
 	if input.Expired {
 		l.digest = input.ExpiredDigest
 	} else if !input.Replace {
@@ -175,11 +200,6 @@ func (j *dayJoiner) decodeInput(input *wire.Block) (digest uint64, err error) {
 	day := cell.Day(input.Day)
 	switch input.Encoding {
 	case wire.Block_ROWS:
-		// Gateways send rows. One that could expire any day would make hourly queries of its whole shard fail.
-		retentionDays := j.base.catalog.HourlyRetentionDays
-		if input.Expired && day > cell.GetDay(j.base.snapshot.shard.db.getTime())-cell.Day(retentionDays) {
-			return 0, fmt.Errorf("the day is marked as expired, but is within hourly_retention_days=%d", retentionDays)
-		}
 		j.cells, err = cell.DecodeRows(j.cells[:0], day, input.Cells)
 		if err != nil {
 			return 0, err

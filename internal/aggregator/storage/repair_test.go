@@ -8,7 +8,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // loseFirstDay deletes the segments of testFirstDay in shard 0, and has the DB find that.
@@ -27,9 +26,6 @@ func (h *harness) repairStore(state crdt.State) {
 }
 
 func TestRepairFromLaggingPeerStaysHidden(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the store shows version 1 after version 2`) {
-		return
-	}
 	// The barrier of a query also passes on a publication that the damage has overtaken.
 	for _, isPublishedAfterDamage := range []bool{false, true} {
 		h := newHarnessAt(t, 1, t.TempDir())
@@ -52,9 +48,6 @@ func TestRepairFromLaggingPeerStaysHidden(t *testing.T) {
 }
 
 func TestRepairOfLargeAmountsIsAccepted(t *testing.T) {
-	if knownbug.ExpectFailure(t, `absolute values sum to more than`) {
-		return
-	}
 	h := newHarnessAt(t, 1, t.TempDir())
 	const salesCents = cell.MaxStoreMagnitude * 2 / 5
 	h.applyCells(0, newHourlyCell(testFirstDay, 9, salesCents), newHourlyCell(testLastDay, 9, salesCents))

@@ -24,12 +24,16 @@ type shard struct {
 
 // storeState describes the data that the snapshot's days hold for a store, and the states staged on top of it.
 type storeState struct {
-	summary    *wire.Summary
+	summary *wire.Summary
+	// magnitudes is an upper bound, since it still includes the days that were dropped.
 	magnitudes magnitudes
 	// promise is durable once wal.durableBytes reaches promiseSequence. Until then, previousPromise is.
 	promise, previousPromise crdt.Promise
 	promiseSequence          int64
 	pending                  []*stateRecord // Oldest first. The elements are immutable.
+	// publishedHead is the newest head that Publish was given. A read barrier may have passed on it, and its query takes
+	// a snapshot later, so no older state becomes visible, as one from a lagging peer would after damage.
+	publishedHead crdt.Head
 }
 
 // findStore returns the shard and index of a store. The caller holds db.mutex.
@@ -127,6 +131,9 @@ func (db *DB) Publish(heads []crdt.StoreHead) {
 			continue
 		}
 		state, count := &s.stores[storeIndex], 0
+		if state.publishedHead.Less(target.Head) {
+			state.publishedHead = target.Head
+		}
 		for count < len(state.pending) && state.pending[count].sequence <= durableBytes &&
 			!target.Head.Less(crdt.GetHead(state.pending[count].summary)) {
 			count++
@@ -136,7 +143,9 @@ func (db *DB) Publish(heads []crdt.StoreHead) {
 		if count > 0 || isHidden && state.summary != nil && !target.Head.Less(crdt.GetHead(state.summary)) {
 			editor := editors.getEditor(s)
 			editor.applyPending(storeIndex, count)
-			editor.setStore(storeIndex, state.summary, visible)
+			if editor.visibilities[storeIndex] != damaged || !crdt.GetHead(state.summary).Less(state.publishedHead) {
+				editor.setStore(storeIndex, state.summary, visible)
+			}
 		}
 	}
 	editors.commitSnapshots()
@@ -177,7 +186,8 @@ func (e snapshotEditor) dropDay(day cell.Day, stores []chain.StoreCode, state vi
 func (e snapshotEditor) dropAll() {
 	for storeIndex, state := range e.shard.stores {
 		e.applyPending(storeIndex, len(state.pending))
-		e.shard.stores[storeIndex].summary, e.shard.stores[storeIndex].magnitudes = nil, magnitudes{}
+		emptied := &e.shard.stores[storeIndex]
+		emptied.summary, emptied.magnitudes, emptied.publishedHead = nil, magnitudes{}, crdt.Head{}
 		e.setStore(storeIndex, nil, visible)
 	}
 	e.days = nil

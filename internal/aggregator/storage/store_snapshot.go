@@ -6,6 +6,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // storeSnapshot is one immutable state of a store: a snapshot's data plus pending records.
@@ -102,4 +103,28 @@ func (v *storeSnapshot) computeDigest(w *workspace) (digest uint64, err error) {
 		digest += info.Digest
 	}
 	return digest, err
+}
+
+// computeMagnitudes sums the absolute values of the store's cells.
+func (v *storeSnapshot) computeMagnitudes(w *workspace) (total magnitudes, err error) {
+	days, err := v.listDays(w)
+	for index := 0; index < len(days) && err == nil; index++ {
+		err = v.readParts(w, days[index].Day, wholeBlockAccess, func(parts []part) (err error) {
+			w.rows, err = w.readRows(w.rows, parts)
+			dayTotal, _ := sumMagnitudes(w.rows) // The day was in range when it was joined.
+			total.Add(&dayTotal)
+			return err
+		})
+	}
+	return total, err
+}
+
+// canExpire reports whether input, an expired block, may replace the hours of its day. A gateway, which sends rows,
+// could otherwise make the hourly queries of its whole shard fail. It may only return a day that an aggregator has
+// expired, and that can have been under a shorter retention.
+func (v *storeSnapshot) canExpire(input *wire.Block) bool {
+	day, today := cell.Day(input.Day), cell.GetDay(v.snapshot.shard.db.getTime())
+	_, isExpiredInShard := v.snapshot.FindExpiredDay(day, day)
+	return input.Encoding == wire.Block_COLUMNS || isExpiredInShard ||
+		day <= today-cell.Day(v.catalog.HourlyRetentionDays)
 }
