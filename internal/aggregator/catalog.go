@@ -32,10 +32,10 @@ const installTimePerByte = 200 * time.Nanosecond
 
 type peerLink struct {
 	*transport.Link
-	address string
+	id, address string
 	// isUnresponsive is the state of the peer at the last tick.
 	isUnresponsive atomic.Bool
-	// mismatchHandledAt is the Unix time in milliseconds of the last reaction to a message under another catalog.
+	// mismatchHandledAt is the Unix time in milliseconds of the last reaction to the peer's having another catalog.
 	mismatchHandledAt atomic.Int64
 }
 
@@ -64,11 +64,13 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 			continue
 		}
 		clientTLS := n.config.Bundle.BuildSyncClientTLS(aggregator.ID)
-		link, err := transport.NewLink(aggregator.SyncAddress, clientTLS, n.config.Dial)
+		// A request can precede the first catalog, and the peer then repeats it.
+		onCatalogRequest := func() { sendCatalog(n.active.Load(), aggregator.ID) }
+		link, err := transport.NewLink(aggregator.SyncAddress, clientTLS, n.config.Dial, onCatalogRequest)
 		if err != nil {
 			return nil, fmt.Errorf("connect to aggregator %s: %w", aggregator.ID, err)
 		}
-		active.links[aggregator.ID] = &peerLink{Link: link, address: aggregator.SyncAddress}
+		active.links[aggregator.ID] = &peerLink{Link: link, id: aggregator.ID, address: aggregator.SyncAddress}
 	}
 	return active, nil
 }
@@ -77,7 +79,7 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 func (n *Node) GetCatalog() *chain.Catalog { return n.active.Load().catalog }
 
 // InstallCatalog makes a newer catalog durable, and switches to it. A peer gets it in reply to a message under an older
-// one. It accepts the catalog in force again.
+// one, or on request. It accepts the catalog in force again.
 func (n *Node) InstallCatalog(catalog *chain.Catalog) error {
 	defer n.dropForeignShards()
 	n.installMutex.Lock()

@@ -81,16 +81,24 @@ func (s *gatewaySession) canSync() bool {
 var errFirstRelease = status.Error(codes.FailedPrecondition,
 	"this aggregator does not sync with a gateway of the first release; upgrade the gateway, which keeps recording")
 
-// checkCatalogRevision refuses a gateway that has a newer catalog than a node that has only its bundle's. After the
-// loss of every disk, that catalog can lack revocations, so the node takes no cells that a revoked token could read. A
-// catalog has no signature, so the gateway's revision affects nothing but its own session.
+// checkCatalogRevision refuses a gateway that has a newer catalog, where no peer vouches for this node's. After the loss
+// of every disk, a bundle's catalog can lack revocations, so the node takes no cells that a revoked token could read.
+// And the sole replica of a shard may be on a disk from before the shard had others. A catalog has no signature, so the
+// gateway's revision affects nothing but its own session.
 func (s *gatewaySession) checkCatalogRevision() error {
-	revision, gatewayRevision := s.node.GetCatalog().Revision, s.hello.Load().GetHello()
-	if gatewayRevision <= revision || revision > s.node.config.Bundle.Catalog.Revision {
+	catalog, gatewayRevision := s.node.GetCatalog(), s.hello.Load().GetHello()
+	if gatewayRevision <= catalog.Revision {
 		return nil
 	}
-	return status.Errorf(codes.FailedPrecondition, "aggregator %s has chain revision %d from its bundle, and the gateway "+
-		"has %d; run storesum cluster apply", s.node.GetID(), revision, gatewayRevision)
+	source := "its bundle"
+	if catalog.Revision > s.node.config.Bundle.Catalog.Revision {
+		if len(catalog.Placement.Shards[catalog.Stores[s.store].Shard].ListMembers()) > 1 {
+			return nil
+		}
+		source = "its disk"
+	}
+	return status.Errorf(codes.FailedPrecondition, "aggregator %s has chain revision %d from %s, and the gateway "+
+		"has %d; run storesum cluster apply", s.node.GetID(), catalog.Revision, source, gatewayRevision)
 }
 
 func (s *gatewaySession) receiveRequests() error {

@@ -27,6 +27,8 @@ type Status struct {
 	CertificateExpiry time.Time `json:"certificate_expiry"`
 	// WritesWaitFor lists the silent peers for which the writes of some shard wait.
 	WritesWaitFor []string `json:"writes_wait_for,omitempty"`
+	// IsDiskFailing means that the node's last write failed, or that its writes do not end.
+	IsDiskFailing bool `json:"disk_failing,omitempty"`
 
 	counters replica.Counters
 }
@@ -61,6 +63,7 @@ func (n *Node) GetStatus() Status {
 		GatewaySessionCount: n.sessions.countOpen(),
 		Peers:               []PeerStatus{}, Shards: []ShardStatus{}, counters: n.core.GetCounters(),
 		CatalogFormat: chain.CatalogFormat, CertificateExpiry: n.config.Bundle.GetCertificateExpiry(),
+		IsDiskFailing: n.core.IsDiskFailing(),
 	}
 	for _, aggregator := range catalog.Aggregators {
 		if aggregator.ID != n.GetID() {
@@ -109,6 +112,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 			indicator[slices.Contains(status.WritesWaitFor, peer.ID)], prometheus.Labels{"peer": peer.ID})
 	}
 	sendGauge("replica_ready", "1 if the node has recovered every store that it holds.", indicator[status.IsReady])
+	sendGauge("replica_disk_failing", "1 if the last write failed, or writes do not end.", indicator[status.IsDiskFailing])
 	sendGauge("replica_behind_stores", "Stores for which a peer has a newer state.", float64(behindCount))
 	sendGauge("replica_unready_stores", "Stores that the node has not yet recovered.", float64(unreadyCount))
 	sendGauge("gateway_sessions", "Connected gateways.", float64(status.GatewaySessionCount))

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/wire"
@@ -19,7 +21,7 @@ const (
 )
 
 // Link is this node's end of the connections to one peer. Each priority, and sub-queries, has its own TCP connection,
-// so that a bulk transfer never delays a probe.
+// so that a bulk transfer never delays a probe. The zero Link only receives.
 type Link struct {
 	live       liveQueue
 	backlog    *transferQueue
@@ -28,8 +30,13 @@ type Link struct {
 	stop       context.CancelFunc
 }
 
-// NewLink connects to the peer at address, and reconnects until Close. A nil dial uses TCP.
-func NewLink(address string, config *tls.Config, dial DialFunc) (*Link, error) {
+// ErrCatalogRequested ends a peer's live stream, to ask that peer for its newer catalog. The stream is the only path
+// that is known to work: the receiver's own catalog may have another address for the peer, or none.
+var ErrCatalogRequested = status.Error(codes.OutOfRange, "the receiver has an older catalog")
+
+// NewLink connects to the peer at address, and reconnects until Close. A nil dial uses TCP. It calls onCatalogRequest
+// for each ErrCatalogRequested.
+func NewLink(address string, config *tls.Config, dial DialFunc, onCatalogRequest func()) (*Link, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	var clients [wire.PriorityCount + 1]wire.PeerClient
 	for index := range clients {
@@ -43,7 +50,7 @@ func NewLink(address string, config *tls.Config, dial DialFunc) (*Link, error) {
 		clients[index] = wire.NewPeerClient(connection)
 	}
 	link := &Link{backlog: newTransferQueue(), callClient: clients[wire.PriorityCount], stop: stop}
-	link.live.messages = make(chan transfer, maxQueuedMessages)
+	link.live.messages, link.live.onCatalogRequest = make(chan transfer, maxQueuedMessages), onCatalogRequest
 	go runStreams(ctx, clients[wire.PriorityLive], link.live.runStream)
 	go runStreams(ctx, clients[wire.PriorityBacklog], link.backlog.runStream)
 	return link, nil
@@ -87,8 +94,9 @@ func runStreams(ctx context.Context, client wire.PeerClient, runStream streamRun
 
 // liveQueue is the live queue. Its messages are soon outdated, so a broken stream discards them.
 type liveQueue struct {
-	messages    chan transfer
-	queuedBytes atomic.Int64
+	messages         chan transfer
+	queuedBytes      atomic.Int64
+	onCatalogRequest func()
 }
 
 func (q *liveQueue) addMessage(message *wire.PeerMessage) {
@@ -106,9 +114,15 @@ func (q *liveQueue) addMessage(message *wire.PeerMessage) {
 func (q *liveQueue) runStream(ctx context.Context, cancel context.CancelFunc, client wire.PeerClient) {
 	stream, err := client.Send(ctx)
 	if err == nil {
+		result := make(chan error, 1)
 		go func() { // Otherwise a broken stream would swallow the next message.
-			_ = stream.RecvMsg(&wire.Payload{})
+			result <- stream.RecvMsg(&wire.Payload{})
 			cancel()
+		}()
+		defer func() { // After the queue is emptied, so that it keeps the catalog.
+			if status.Code(<-result) == status.Code(ErrCatalogRequested) {
+				q.onCatalogRequest()
+			}
 		}()
 	}
 	for err == nil {

@@ -49,7 +49,7 @@ func (q *transferQueue) addMessage(message *wire.PeerMessage) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	isFull := q.queuedBytes >= maxQueuedBytes || len(q.messages) >= maxQueuedMessages
-	if isFull || q.isUnreachable || q.isInTransit(message.GetRepair()) {
+	if isFull || q.isUnreachable || q.isInTransit(message.GetRepair()) || q.hasCatalogOf(message) {
 		return
 	}
 	q.messages = append(q.messages, &transfer{message, size})
@@ -63,6 +63,13 @@ func (q *transferQueue) addMessage(message *wire.PeerMessage) {
 func (q *transferQueue) isInTransit(repair *wire.Delta) bool {
 	return repair != nil && slices.ContainsFunc(q.deltas[repair.Store], func(queued *wire.Delta) bool {
 		return queued.FromVersion <= repair.FromVersion && repair.FromVersion < queued.Summary.GetVersion()
+	})
+}
+
+// hasCatalogOf reports whether message is a catalog that is already queued.
+func (q *transferQueue) hasCatalogOf(message *wire.PeerMessage) bool {
+	return message.GetCatalog() != nil && slices.ContainsFunc(q.messages, func(queued *transfer) bool {
+		return queued.message.GetCatalog() != nil && queued.message.ChainRevision == message.ChainRevision
 	})
 }
 

@@ -30,6 +30,9 @@ func (n *Node) advanceClaim(s *store, r *request) {
 	}
 	// The claimant is part of the comparison, since two replicas can choose one epoch for different claims.
 	voters := s.selectEntries(func(e *entry) bool { return e.isReady && e.promise == r.promise })
+	if n.isRepairOverdue(s) {
+		voters &^= s.selectAhead() // As if they had not answered. C2 holds for any quorum of voters.
+	}
 	if !voters.has(s.shard.self.index) || !s.shard.isWriteQuorum(voters) || voters&s.selectAhead() != 0 {
 		return
 	}

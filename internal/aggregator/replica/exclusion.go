@@ -74,13 +74,22 @@ func (n *Node) getExclusionInputs(sh *shard) exclusionInputs {
 	recent := sh.selectSelfAndPeers(func(p *peer) bool { return now < p.repliedAt+exclusionTimeout })
 	// Each member must be either responsive or silent for exclusionTimeout. One in between may be restarting.
 	if !sh.isMoving() && recent != sh.current && recent == responsive && sh.isQuorum(recent) {
-		inputs.candidate = recent
+		// The others stay bound for as long as this replica cannot erase its saved set, so it tries the disk first.
+		if local.phase != wire.Exclusion_NONE || now < n.state.checkedUntil {
+			inputs.candidate = recent
+		} else {
+			n.state.isCheckDue = !n.state.isSaving
+		}
 	}
 	switch {
 	case sh.isMoving() || local.isBound() && !sh.isQuorum(local.inSync):
 		inputs.needed = ^memberSet(0) // No exclusion outlives the replica set that it was made in.
 	case (responsive | sh.lost).includes(local.inSync):
 		inputs.needed = responsive // A cancellation that could not finish would only give up the commit.
+		if local.isBound() && (local.phase == wire.Exclusion_COMMITTED || sh.findCommittedSet() == local.inSync) {
+			// So would one for a replica that is not ready: it may be waiting for another that the set excludes.
+			inputs.needed &= sh.selectMembers(func(m *member) bool { return m.unreadyCount == 0 })
+		}
 	}
 	return inputs
 }
@@ -104,5 +113,5 @@ func (sh *shard) selectExcluders() memberSet {
 // isWriteQuorum reports whether set has a quorum that this node may count, and that may count this node. By E1, a write
 // that depends on any other quorum is never announced by enough replicas, so it is better refused or not started.
 func (sh *shard) isWriteQuorum(set memberSet) bool {
-	return sh.isQuorum(sh.getLocal().selectCounted(set) &^ sh.selectExcluders())
+	return !sh.isSuspended && sh.isQuorum(sh.getLocal().selectCounted(set)&^sh.selectExcluders())
 }

@@ -21,6 +21,8 @@ type peer struct {
 	responsiveUntil time.Duration
 	// promptProbeSentAt is when the last probe was sent that the peer answered within stallTimeout.
 	promptProbeSentAt time.Duration
+	// avoidedUntil is when fetches stop preferring other sources, after one has given up on the peer.
+	avoidedUntil time.Duration
 
 	// The report is the peer's entries and state as of sequence.
 	//

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -24,9 +23,6 @@ func (s *stalledNode) findReply(isMatch func(*wire.AggregatorMessage) bool) *wir
 func isRefusal(reply *wire.AggregatorMessage) bool { return reply.GetRefusal() != nil }
 
 func TestHungDiskRefusesRequests(t *testing.T) {
-	if knownbug.ExpectFailure(t, `no refusal after`) {
-		return
-	}
 	s := newStalledNode(2)
 	s.sendPush(0, nil)
 	for ; s.now < failoverTimeout; s.now += maintenanceInterval {
@@ -72,9 +68,6 @@ func (f *repairFixture) runWithoutRepairs(duration time.Duration) {
 }
 
 func TestPushIsRewoundIfRepairDoesNotArrive(t *testing.T) {
-	if knownbug.ExpectFailure(t, `no rewind after`) {
-		return
-	}
 	f := newRepairFixture(t, 1)
 	delta := &wire.Delta{FromVersion: 1, Summary: &wire.Summary{Epoch: 1, Version: 2}}
 	f.sendRequest(0, &wire.GatewayMessage{Body: &wire.GatewayMessage_Push{Push: delta}})
@@ -101,9 +94,6 @@ func (d *promisingDisk) SavePromise(_ uint32, promise crdt.Promise, done func(er
 }
 
 func TestClaimIsGrantedWithoutVoterWhoseRepairDoesNotArrive(t *testing.T) {
-	if knownbug.ExpectFailure(t, `no grant after`) {
-		return
-	}
 	f := newRepairFixture(t, 1)
 	f.node.Disk = &promisingDisk{repairFixture: f}
 	f.sendRequest(0, &wire.GatewayMessage{Body: &wire.GatewayMessage_Claim{Claim: &wire.Claim{Claimant: 7}}})
@@ -128,9 +118,6 @@ func measureLiveHeapBytes() int {
 }
 
 func TestRecentDeltasStayWithinTheirLimit(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the cache takes \d+ MiB`) {
-		return
-	}
 	n := newStalledNode(1).node
 	initialBytes := measureLiveHeapBytes()
 	for version := range uint64(2000) {

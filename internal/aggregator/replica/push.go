@@ -48,7 +48,8 @@ func (n *Node) advancePush(s *store, r *request) {
 		n.serveManifest(s, r)
 	case !s.canWrite():
 	case order != nil:
-		if s.selectAhead()&n.selectResponsive(s.shard) == 0 { // Otherwise anti-entropy closes the gap.
+		// Otherwise anti-entropy closes the gap.
+		if s.selectAhead()&n.selectResponsive(s.shard) == 0 || n.isRepairOverdue(s) {
 			rewind := &wire.AggregatorMessage_Rewind{Rewind: s.local.head.Version}
 			n.replyToRequest(r.session, &wire.AggregatorMessage{Body: rewind})
 		}

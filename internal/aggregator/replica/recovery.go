@@ -49,6 +49,9 @@ func (n *Node) startIncarnation() {
 // head or promise, so it is enough to have merged from every peer or, by E2, from the in-sync set.
 func (n *Node) recoverStore(s *store) {
 	sh := s.shard
+	if !n.canRecover(sh) {
+		return
+	}
 	merged := s.selectMerged()
 	required := (sh.current | sh.next) &^ sh.lost
 	if !sh.current.has(sh.self.index) && (merged & s.selectReady()).hasMajorityOf(sh.current) {

@@ -22,6 +22,8 @@ const (
 	minFetchCount, maxFetchCount = 16, 128
 	fetchCountStep               = 8
 	smallRepairBytes             = 128 << 10
+	// avoidanceInterval spares the other stores of a rebuild their own timeouts at a peer whose repairs do not arrive.
+	avoidanceInterval = 30 * time.Second
 )
 
 func (s *store) needsFetch() bool { return s.shard != nil && s.canWrite() && s.isBehind() }
@@ -69,9 +71,19 @@ func (n *Node) startFetch(s *store) {
 	if prompt != 0 && s.local.isReady && s.fetchCount < 2 {
 		sources = prompt
 	}
+	now := n.GetTime()
+	if usual := sources & s.shard.selectSelfAndPeers(func(p *peer) bool { return now >= p.avoidedUntil }); usual != 0 &&
+		s.fetchCount == 0 {
+		sources = usual
+	}
 	candidates := slices.DeleteFunc(slices.Clone(s.shard.members), func(m *member) bool { return !sources.has(m.index) })
-	s.fetchPeer = candidates[(int(s.code)+s.fetchCount)%len(candidates)].peer
-	s.fetchTime = n.GetTime() + fetchTimeout<<min(s.fetchCount, maxFetchDoublings)
+	index := int(s.code)
+	if s.fetchCount > 0 {
+		index = 1 + slices.IndexFunc(candidates, func(m *member) bool { return m.peer == s.lastSource })
+	}
+	s.fetchPeer = candidates[index%len(candidates)].peer
+	s.lastSource = s.fetchPeer
+	s.fetchTime = now + fetchTimeout<<min(s.fetchCount, maxFetchDoublings)
 	s.fetchCount++
 	n.fetching = append(n.fetching, s)
 	n.counters.Fetches++
@@ -90,6 +102,20 @@ func (n *Node) startFetch(s *store) {
 		n.Disk.ReadManifest(s.code, sendFetch)
 	} else {
 		sendFetch(nil, nil)
+	}
+}
+
+// RecordFetchRedirect notes that the Network has sent a store's fetch to nodeID, from which the next retry rotates.
+func (n *Node) RecordFetchRedirect(code chain.StoreCode, nodeID string) {
+	if s := n.getStore(code); s != nil {
+		s.lastSource = n.getPeer(nodeID)
+	}
+}
+
+// RecordStalledSource notes that the Network has received nothing from nodeID for a repeated fetch.
+func (n *Node) RecordStalledSource(nodeID string) {
+	if p := n.getPeer(nodeID); p != nil {
+		p.avoidedUntil = n.GetTime() + avoidanceInterval
 	}
 }
 

@@ -117,12 +117,13 @@ func (n *Node) advanceRequest(session *Session) {
 		return
 	}
 	n.scheduleMaintenance(s)
-	if r.isOnDisk {
+	isDiskStalled := n.isDiskStalled()
+	if r.isOnDisk && !isDiskStalled {
 		return
 	}
 	responsive := n.selectResponsive(s.shard)
 	switch {
-	case s.mustRetryWrite:
+	case s.mustRetryWrite || isDiskStalled:
 		n.refuseRequest(session, wire.Refusal_UNAVAILABLE, "this aggregator cannot write to its disk")
 	case !s.shard.isWriteQuorum(responsive):
 		if n.GetTime()-r.receivedAt >= quorumGracePeriod {

@@ -29,6 +29,8 @@ type shard struct {
 	current, next memberSet
 	// lost holds the members that the operator has declared gone for good.
 	lost memberSet
+	// isSuspended means that R3 allows no read or write.
+	isSuspended bool
 	exclusionProgress
 }
 
@@ -78,6 +80,7 @@ func (n *Node) newShard(code chain.ShardCode, placed chain.Shard) *shard {
 	sh.current, sh.next = sh.selectIDs(placed.Replicas), sh.selectIDs(placed.GetFinalReplicas())
 	sh.lost = sh.selectMembers(func(m *member) bool { return n.catalog.GetAggregator(m.id).Lost })
 	sh.exclusionTable = exclusionTable{sh.self.index, make([]exclusion, len(sh.members))}
+	sh.isSuspended = sh.hasSoleReplica() && n.isOutdated()
 	return sh
 }
 

@@ -16,6 +16,9 @@ type replicaState struct {
 	isDirty   bool   // It has changed since the last Disk.SaveState started.
 	isSaving  bool
 	retryAt   time.Duration
+	// isCheckDue asks for a save of the unchanged state, and checkedUntil ends diskCheckLifetime.
+	isCheckDue   bool
+	checkedUntil time.Duration
 }
 
 func (s *replicaState) isSaved() bool { return !s.isDirty && !s.isSaving }
@@ -84,7 +87,7 @@ func (n *Node) setPeerState(p *peer, state *wire.ReplicaState) (changed []*store
 // saveState writes the conflicts and the saved sets. The phases end with the process: COMMITTED says that this replica
 // holds certain states, which a disk that may be old cannot prove.
 func (n *Node) saveState() {
-	if !n.state.isDirty || n.state.isSaving || n.GetTime() < n.state.retryAt {
+	if !n.state.isDirty && !n.state.isCheckDue || n.state.isSaving || n.GetTime() < n.state.retryAt {
 		return
 	}
 	state := &wire.ReplicaState{Conflicts: maps.Clone(n.state.conflicts)}
@@ -93,17 +96,20 @@ func (n *Node) saveState() {
 			state.Exclusions = append(state.Exclusions, sh.encodeExclusion(exclusion{saved: saved}))
 		}
 	}
-	n.state.isDirty, n.state.isSaving = false, true
-	n.Disk.SaveState(state, n.finishSave)
+	hasChanges := n.state.isDirty
+	n.state.isDirty, n.state.isCheckDue, n.state.isSaving = false, false, true
+	n.Disk.SaveState(state, func(err error) { n.finishSave(hasChanges, err) })
 }
 
 // finishSave acts only once the disk equals the state in memory. Until then peers must assume that an erased set is
 // still on the disk, and that a conflict is not.
-func (n *Node) finishSave(err error) {
+func (n *Node) finishSave(hasChanges bool, err error) {
 	n.state.isSaving = false
+	n.recordWriteResult(err)
 	if err != nil {
-		n.counters.DiskFailures++
-		n.state.isDirty, n.state.retryAt = true, n.GetTime()+maintenanceInterval
+		n.state.isDirty, n.state.retryAt = n.state.isDirty || hasChanges, n.GetTime()+maintenanceInterval
+	} else {
+		n.state.checkedUntil = n.GetTime() + diskCheckLifetime
 	}
 	if n.state.isDirty {
 		return

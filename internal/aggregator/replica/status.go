@@ -23,11 +23,13 @@ func (n *Node) GetCounters() Counters { return n.counters }
 
 // IsReady reports whether the node has recovered every store of which it is a replica, and no peer still excludes it.
 // From then on, another replica can be stopped.
-func (n *Node) IsReady() bool { return !slices.ContainsFunc(n.heldShards, (*shard).isRecovering) }
+func (n *Node) IsReady() bool {
+	return !n.lacksCatalogOfQuorum() && !slices.ContainsFunc(n.heldShards, (*shard).isRecovering)
+}
 
 // IsServing is IsReady without the shards that are moving to the node, which no query reads from it yet.
 func (n *Node) IsServing() bool {
-	return !slices.ContainsFunc(n.heldShards, func(sh *shard) bool {
+	return !n.lacksCatalogOfQuorum() && !slices.ContainsFunc(n.heldShards, func(sh *shard) bool {
 		return sh.current.has(sh.self.index) && sh.isRecovering()
 	})
 }
@@ -60,7 +62,7 @@ func (n *Node) ListShards() []ShardStatus {
 		if local.phase == wire.Exclusion_COMMITTED && n.state.isSaved() || local.phase == wire.Exclusion_CANCELLING {
 			status.Excluded = sh.listIDs(^local.inSync)
 		}
-		if responsive := n.selectResponsive(sh); !sh.isWriteQuorum(responsive) {
+		if responsive := n.selectResponsive(sh); !sh.isWriteQuorum(responsive) && !n.isOutdated() {
 			status.WritesWaitFor = sh.listIDs(^(responsive | sh.lost))
 		}
 		for _, s := range sh.stores {

@@ -46,13 +46,15 @@ type store struct {
 	isWriting        bool
 	mustRetryWrite   bool // The disk failed; wait for the next maintenance.
 	queued           []queuedDelta
-	recent           []*wire.Delta // The last deltas applied, oldest first.
+	recent           []recentDelta // The last deltas applied, oldest first.
 	sessions         []*Session
 
 	isFetchScheduled bool
 	fetchTime        time.Duration // When a scheduled fetch starts, or a started one times out.
 	fetchCount       int           // Fetches since the last one that succeeded.
 	fetchPeer        *peer
+	lastSource       *peer         // The peer to which the last fetch went.
+	repairDeadline   time.Duration // Of repairTimeout; 0 while the store is not behind.
 	isFetchHedged    bool
 	isDiverged       bool
 }
@@ -101,6 +103,7 @@ func (n *Node) advanceStore(s *store) {
 	if s.shard == nil {
 		return
 	}
+	n.updateRepairDeadline(s)
 	if !s.local.isReady {
 		n.recoverStore(s)
 	}

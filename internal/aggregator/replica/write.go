@@ -107,14 +107,12 @@ func (n *Node) startQueuedWrite(s *store) {
 }
 
 func (n *Node) savePromise(s *store, promise crdt.Promise) {
-	s.isWriting = true
-	n.writeCount++
+	n.startWrite(s)
 	n.Disk.SavePromise(s.code, promise, func(err error) { n.finishWrite(s, err) })
 }
 
 func (n *Node) applyDelta(s *store, delta *wire.Delta, priority wire.Priority, done func(error)) {
-	s.isWriting = true
-	n.writeCount++
+	n.startWrite(s)
 	n.Disk.Apply(delta, priority, func(err error) {
 		switch {
 		case err == nil:
@@ -140,9 +138,8 @@ func isDiskFailure(err error) bool {
 func (n *Node) finishWrite(s *store, err error) {
 	n.writeCount--
 	s.isWriting, s.mustRetryWrite = false, isDiskFailure(err)
-	if s.mustRetryWrite {
-		n.counters.DiskFailures++
-	}
+	n.writeDeadline = n.GetTime() + diskTimeout
+	n.recordWriteResult(err)
 	if s.shard == nil {
 		return
 	}
@@ -153,7 +150,7 @@ func (n *Node) finishWrite(s *store, err error) {
 		return
 	}
 	if head != s.local.head {
-		s.summary, s.uncommitted = summary, append(s.uncommitted, summary)
+		s.summary, s.uncommitted, s.repairDeadline = summary, append(s.uncommitted, summary), 0
 		n.unannounced = append(n.unannounced, writtenHead{s, head, n.GetTime() + announceTimeout})
 	}
 	n.updateLocalEntry(s, func(e *entry) { e.head, e.promise = head, promise })

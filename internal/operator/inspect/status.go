@@ -119,7 +119,8 @@ func fetchStatus(endpoint *client.Endpoint, ctx context.Context) (status json.Ra
 }
 
 // WriteTable writes one line per node, and then the aggregators' warnings. It returns the number of nodes that are
-// unreachable, not ready, without a quorum for reads or writes, past their certificate's expiry or disconnected.
+// unreachable, not ready, without a quorum for reads or writes, on a failing disk, past their certificate's expiry
+// or disconnected.
 func (r *StatusReport) WriteTable(writer io.Writer) (unhealthyCount int) {
 	writeSection := func(header string, nodes []NodeStatus, describe func(json.RawMessage) (string, bool, error)) {
 		if len(nodes) == 0 {
@@ -167,6 +168,7 @@ type aggregatorStatus struct {
 	// CertificateExpiry is zero for a node of the previous release.
 	CertificateExpiry time.Time `json:"certificate_expiry"`
 	WritesWaitFor     []string  `json:"writes_wait_for"`
+	IsDiskFailing     bool      `json:"disk_failing"`
 	Peers             []struct {
 		ID           string `json:"id"`
 		IsResponsive bool   `json:"responsive"`
@@ -205,7 +207,7 @@ func describeAggregator(encoded json.RawMessage) (line string, isHealthy bool, e
 	line = fmt.Sprintf("%s\t%t\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s", status.Node, status.IsReady,
 		status.ChainRevision, status.PlacementNumber, len(status.Shards), noQuorumCount, movingCount, storeCount,
 		unreadyCount, behindCount, status.GatewaySessionCount, cmp.Or(status.Software, "-"), strings.Join(silentPeers, ","))
-	canSync := len(status.WritesWaitFor) == 0 && !status.expiresWithin(0)
+	canSync := len(status.WritesWaitFor) == 0 && !status.IsDiskFailing && !status.expiresWithin(0)
 	return line, status.IsReady && noQuorumCount == 0 && canSync, err
 }
 
@@ -217,6 +219,10 @@ func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64)
 	if s.ChainRevision < chainRevision {
 		fmt.Fprintf(writer, "%s: it has chain revision %d, and the output directory has %d, so it may lack a revocation. "+
 			"Run storesum cluster apply.\n\n", s.Node, s.ChainRevision, chainRevision)
+	}
+	if s.IsDiskFailing {
+		fmt.Fprintf(writer, "%s: its disk is full, failing or hung. Free space, or restart the node on an empty disk.\n\n",
+			s.Node)
 	}
 	if len(s.WritesWaitFor) > 0 {
 		fmt.Fprintf(writer, "%s: writes wait for %s. Start it, or remove it with --lost if its disk is gone. "+

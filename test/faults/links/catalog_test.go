@@ -17,7 +17,6 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/shaper"
 	"github.com/storesum/storesum/internal/transport"
 )
@@ -65,9 +64,6 @@ func (f *fixture) waitForRevision(node *aggregator.Node, revision uint64) {
 }
 
 func TestDiskOfSingleReplicaChainCatchesUpBeforeItAnswers(t *testing.T) {
-	if knownbug.ExpectFailure(t, `agg-0 answers version 0 after version 1`) {
-		return
-	}
 	runFixture(t, func(f *fixture) {
 		// The other two have acked a version without agg-0.
 		pair := f.buildRevision(5)
@@ -97,7 +93,7 @@ func TestDiskOfSingleReplicaChainCatchesUpBeforeItAnswers(t *testing.T) {
 		single.Aggregators, single.ReplicationFactor = single.Aggregators[:1], 1
 		single.Placement.Shards[0].Replicas = []string{"agg-0"}
 		f.startOnCatalog(0, single, f.dialDirectly)
-		toFirst.reset(shaper.Shape{RoundTrip: 20 * time.Millisecond}, false)
+		toFirst.reset(shaper.Shape{RoundTrip: 20 * time.Millisecond, BitsPerSecond: 1e8}, false)
 		f.waitUntil("agg-0 answers", func() bool {
 			version, isAnswered := f.readVersion(f.nodes[0])
 			if isAnswered && version != 1 {
@@ -116,9 +112,6 @@ func (l *link) isRefusing() bool {
 }
 
 func TestNodeThatReachesNoPeerGetsTheCatalog(t *testing.T) {
-	if knownbug.ExpectFailure(t, `agg-0 has revision 1`) {
-		return
-	}
 	runFixture(t, func(f *fixture) {
 		outdated := f.buildRevision(1)
 		outdated.Aggregators[1].SyncAddress, outdated.Aggregators[2].SyncAddress = "old-1.test:7400", "old-2.test:7400"
@@ -135,9 +128,6 @@ func TestNodeThatReachesNoPeerGetsTheCatalog(t *testing.T) {
 }
 
 func TestCatalogResumesBetweenAggregators(t *testing.T) {
-	if knownbug.ExpectFailure(t, `agg-2 has revision 1`) {
-		return
-	}
 	runFixture(t, func(f *fixture) {
 		outdated, remoteLink := f.buildRevision(1), f.newLink()
 		f.writeBundles(10 * categoryCount)
@@ -156,9 +146,6 @@ func TestCatalogResumesBetweenAggregators(t *testing.T) {
 }
 
 func TestNodeThatCannotSaveTheCatalogIsNotServing(t *testing.T) {
-	if knownbug.ExpectFailure(t, `agg-0 is serving under revision 1`) {
-		return
-	}
 	runFixture(t, func(f *fixture) {
 		obstacle := f.startOnCatalog(0, f.buildRevision(1), f.dialDirectly) + "/staging-catalog.json.tmp"
 		f.startOnCatalog(1, f.buildRevision(1), f.dialDirectly)

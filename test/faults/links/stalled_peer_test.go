@@ -8,7 +8,6 @@ import (
 
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/shaper"
 )
 
@@ -27,9 +26,6 @@ func (c *blackHoleConnection) Write(buffer []byte) (int, error) {
 }
 
 func TestFetchLeavesPeerWhoseRepairsDoNotArrive(t *testing.T) {
-	if knownbug.ExpectFailure(t, `agg-2 has version 0 after 40s`) {
-		return
-	}
 	for stalledIndex := range 2 {
 		runFixture(t, func(f *fixture) {
 			remoteLink, source := f.newLink(), &crdttest.Source{}

@@ -180,6 +180,7 @@ func (p *process) Send(nodeID string, _ wire.Priority, message *wire.PeerMessage
 			if catalog := target.catalog; message.ChainRevision < catalog.Revision {
 				w.sendMessage(nodeID, p.id, func() { p.runStep(func() { p.installCatalog(catalog) }) })
 			}
+			target.node.RecordPeerRevision(message.ChainRevision)
 			target.node.HandlePeerMessage(p.id, message)
 		})
 	})

@@ -1,0 +1,31 @@
+package replica
+
+import "slices"
+
+// A disk that is old has an old catalog too. That is harmless where a quorum needs peers, which count a node only under
+// their own catalog. But the sole replica of a shard decides alone, and the shard may have had other replicas since.
+//
+// Invariant R3: a sole replica decides nothing within Config.SoleReplicaDelay of its start, or while it knows of a
+// newer catalog. What it has recovered alone does not count once the shard has other members.
+
+func (sh *shard) hasSoleReplica() bool { return len(sh.members) == 1 }
+
+// RecordPeerRevision notes that another aggregator, which the catalog need not list, has that revision of the catalog.
+func (n *Node) RecordPeerRevision(revision uint64) {
+	n.peerRevision = max(n.peerRevision, revision)
+	for _, sh := range n.heldShards {
+		sh.isSuspended = sh.hasSoleReplica() && n.isOutdated()
+	}
+}
+
+func (n *Node) isOutdated() bool { return n.peerRevision > n.catalog.Revision }
+
+// canRecover reports whether R3 lets a store of sh become ready.
+func (n *Node) canRecover(sh *shard) bool {
+	return !sh.hasSoleReplica() || !sh.isSuspended && n.GetTime() >= n.startedAt+n.SoleReplicaDelay
+}
+
+// lacksCatalogOfQuorum reports whether a newer catalog, which this node has not installed, has cost it a quorum.
+func (n *Node) lacksCatalogOfQuorum() bool {
+	return n.isOutdated() && slices.ContainsFunc(n.heldShards, func(sh *shard) bool { return !n.hasReadyQuorum(sh) })
+}

@@ -1,0 +1,58 @@
+package replica
+
+import "time"
+
+// A node that answers probes may still be unable to write, or to send a repair. These timeouts end the waits for such
+// a node. They affect only latency and availability.
+const (
+	// diskTimeout is how long a disk with writes in progress may complete none before gateways are sent elsewhere.
+	diskTimeout = 10 * time.Second
+	// repairTimeout is how long a gateway's request waits for the repair of a store that is behind.
+	repairTimeout = 3 * time.Second
+	// diskCheckLifetime is how long a successful Disk.SaveState shows that the next one will succeed.
+	diskCheckLifetime = time.Second
+)
+
+// diskHealth is what the results of writes say about the disk.
+type diskHealth struct {
+	// writeDeadline is diskTimeout after the last write ended, or after the first of those in progress started.
+	writeDeadline      time.Duration
+	hasLastWriteFailed bool
+}
+
+// startWrite reserves the one write of s.
+func (n *Node) startWrite(s *store) {
+	if n.writeCount == 0 {
+		n.writeDeadline = n.GetTime() + diskTimeout
+	}
+	s.isWriting = true
+	n.writeCount++
+}
+
+// recordWriteResult ignores a delta that the join rejected, which says nothing about the disk.
+func (n *Node) recordWriteResult(err error) {
+	if isDiskFailure(err) {
+		n.counters.DiskFailures++
+		n.hasLastWriteFailed = true
+	} else if err == nil {
+		n.hasLastWriteFailed = false
+	}
+}
+
+func (n *Node) isDiskStalled() bool { return n.writeCount > 0 && n.GetTime() >= n.writeDeadline }
+
+// IsDiskFailing reports whether the last write failed, or none has ended for diskTimeout.
+func (n *Node) IsDiskFailing() bool { return n.hasLastWriteFailed || n.isDiskStalled() }
+
+// updateRepairDeadline starts repairTimeout when s falls behind. Each new local state restarts it.
+func (n *Node) updateRepairDeadline(s *store) {
+	if !s.isBehind() {
+		s.repairDeadline = 0
+	} else if s.repairDeadline == 0 {
+		s.repairDeadline = n.GetTime() + repairTimeout
+	}
+}
+
+func (n *Node) isRepairOverdue(s *store) bool {
+	return s.repairDeadline != 0 && n.GetTime() >= s.repairDeadline
+}
