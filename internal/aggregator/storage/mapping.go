@@ -80,7 +80,8 @@ func (m *segmentMapper) openSegment(s *segment, directory vfs.Directory, shouldM
 	} else if err != nil {
 		return err
 	}
-	if s.checkHeader(size, header); s.isIntact && shouldMap {
+	s.checkHeader(size, header)
+	if s.isIntact && shouldMap {
 		m.mapFile(s, file)
 	}
 	return nil

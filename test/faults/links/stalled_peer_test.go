@@ -19,7 +19,8 @@ type blackHoleConnection struct {
 
 func (c *blackHoleConnection) Write(buffer []byte) (int, error) {
 	const maxWriteBytes = 4 << 10
-	if c.isStalled = c.isStalled || len(buffer) > maxWriteBytes; c.isStalled {
+	c.isStalled = c.isStalled || len(buffer) > maxWriteBytes
+	if c.isStalled {
 		return len(buffer), nil
 	}
 	return c.Conn.Write(buffer)
