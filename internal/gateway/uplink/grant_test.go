@@ -1,0 +1,62 @@
+package uplink
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/storesum/storesum/internal/crdt/crdttest"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// failingSource fails each Rebase while it has a rebaseError.
+type failingSource struct {
+	*crdttest.Source
+	rebaseError error
+}
+
+func (s *failingSource) Rebase(minVersion uint64, central *wire.Delta) error {
+	if s.rebaseError != nil {
+		return s.rebaseError
+	}
+	return s.Source.Rebase(minVersion, central)
+}
+
+func TestFailedRestoreKeepsItsEpoch(t *testing.T) {
+	if knownbug.ExpectFailure(t, `claim:`) {
+		return
+	}
+	original, source := &crdttest.Source{}, &failingSource{&crdttest.Source{}, errors.New("the disk is full")}
+	releaseSale(original, 1, 500)
+	central := original.GetState().ReadDelta(0, source.GetManifest())
+	central.Summary.Epoch = 1
+	protocol := NewProtocol(0, source, 1)
+	grantEpoch(t, protocol, &wire.Grant{Epoch: 2, Newest: central.Summary, Unanimous: true})
+	for _, source.rebaseError = range []error{source.rebaseError, source.rebaseError, nil} {
+		reply := &wire.AggregatorMessage{Body: &wire.AggregatorMessage_State{State: central}}
+		request, err := exchangeRequest(t, protocol, reply)
+		if request.GetRestore() == nil || !errors.Is(err, source.rebaseError) {
+			t.Fatalf("request %v, error %v; expected a restore", request, err)
+		}
+		protocol.Reset()
+	}
+	if epoch := ackPush(t, protocol).Summary.Epoch; epoch != 2 {
+		t.Errorf("the push has epoch %d, expected 2", epoch)
+	}
+}
+
+func TestNewHistoryAdoptsARestoredOneWithTheSameNumbers(t *testing.T) {
+	if knownbug.ExpectFailure(t, `push:`) {
+		return
+	}
+	source := &crdttest.Source{}
+	for range 3 {
+		releaseSale(source, 9, 500)
+	}
+	source.SetAckedVersion(source.GetSummary().Version)
+	protocol := NewProtocol(0, source, 1)
+	grantEpoch(t, protocol, &wire.Grant{Epoch: 1002, Newest: &wire.Summary{Epoch: 1, RecordingSince: 86400}})
+	if request, err := protocol.PollRequest(); request.GetRestore() == nil {
+		t.Errorf("request %v, error %v; expected a restore", request, err)
+	}
+}
