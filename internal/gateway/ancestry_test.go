@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/gateway/txlog"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -38,9 +37,6 @@ func (s *testStore) findLastSegment() (name string, usedBytes int) {
 }
 
 func TestAdoptedHistorySurvivesACrashAndACentralRestore(t *testing.T) {
-	if knownbug.ExpectFailure(t, `footfall is 40, expected 80`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeDays(0, 1)
 	s.syncCentral()
@@ -55,9 +51,6 @@ func TestAdoptedHistorySurvivesACrashAndACentralRestore(t *testing.T) {
 }
 
 func TestOldDiskIsNoticedAfterOfflineRestarts(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "", expected "gateway_replaced`) {
-		return
-	}
 	s := newTestStore(t)
 	s.advanceTo(2 * time.Hour)
 	s.syncCentral()
@@ -98,9 +91,6 @@ func (s *testStore) requireCentralDamageAfter(version uint64) {
 }
 
 func TestLogDamageWhileRunningLowersNoVersion(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the version went from \d+ to`) {
-		return
-	}
 	s, segmentName, offset := newStoreWithQuietTail(t, 5)
 	version := s.GetSummary().Version
 	file, err := s.disk.Open(segmentName)
@@ -116,9 +106,6 @@ func TestLogDamageWhileRunningLowersNoVersion(t *testing.T) {
 }
 
 func TestSalvageAtTheStartSendsNoUsedVersion(t *testing.T) {
-	if knownbug.ExpectFailure(t, `expected a version over \d+ with a DAMAGED_LOG gap`) {
-		return
-	}
 	s, segmentName, offset := newStoreWithQuietTail(t, 1)
 	version, files := s.GetSummary().Version, s.disk.CopyFiles()
 	files[segmentName] = files[segmentName][:offset]
@@ -127,9 +114,6 @@ func TestSalvageAtTheStartSendsNoUsedVersion(t *testing.T) {
 }
 
 func TestRebuildKeepsTheEpoch(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the epoch is 0, expected 7`) {
-		return
-	}
 	s := newTestStore(t)
 	s.requireNoError(s.SaveEpoch(7))
 	s.rebuild()
@@ -139,9 +123,6 @@ func TestRebuildKeepsTheEpoch(t *testing.T) {
 }
 
 func TestUnackedDaysSurviveADamagedCheckpoint(t *testing.T) {
-	if knownbug.ExpectFailure(t, `recorded \{SalesCents:\d+ `) {
-		return
-	}
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 0)
 	s.syncCentral()

@@ -22,7 +22,7 @@ func (e *engine) applyRecord(r *record) error {
 
 func (e *engine) addToFold(r, sale *record) {
 	counted := r.Transaction
-	counted.IsTotalOnly = e.state.Quarantine.isExposed(r)
+	counted.IsTotalOnly = e.state.Quarantine.isTotalOnly(r)
 	counted.Shopper = e.shoppers.selectCounted(r.Shopper, e.catalog.Privacy.DistinctAnonymous)
 	switch {
 	case r.kind == kindSale:

@@ -27,10 +27,10 @@ func TestCentralClearingDoesNotShowLateSale(t *testing.T) {
 			s.requireNoError(s.ClearListedGaps(&wire.DayRange{Last: int32(cell.MaxDay)}))
 		}
 		s.requireGaps("cleared_silence 4..4")
-		if !newDraft(s.summary).withholding.contains(getTestDay(4)) {
+		if !newDraft(s.published).withholding.contains(getTestDay(4)) {
 			t.Error("the cleared day looks complete before the next run")
 		}
-		return s.summary
+		return s.published
 	}
 	if quiet, late := clearAfter(0), clearAfter(2); !proto.Equal(quiet, late) {
 		t.Errorf("late sales changed the summary from %v to %v", quiet, late)

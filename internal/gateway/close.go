@@ -20,6 +20,9 @@ type ControlTotals struct {
 	Footfall    *int64 `json:"footfall,omitempty"`
 }
 
+// canVerify reports whether agreement with c shows that a day is whole.
+func (c ControlTotals) canVerify() bool { return c.SalesCents != nil && c.RefundCents != nil }
+
 // findDifferences returns, for each field that differs, the control total minus the sum of the day's transactions. A
 // till cannot know how the gateway booked a void, so the result is for the way of counting voids with the fewest
 // differing fields.
@@ -95,7 +98,7 @@ func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals, options CloseOpti
 			e.state.ExplainedDays.add(day, day)
 		}
 		err := e.runRelease(privacy.RunOptions{CloseDay: &day})
-		result.Differences = e.state.ControlTotals[day].findDifferences(e.getCountedTotals(day))
+		result.Differences = e.findControlDifferences(day)
 		return err
 	})
 	result.HasMismatch, result.DifferingFields = result.Differences != nil, slices.Sorted(maps.Keys(result.Differences))
@@ -131,23 +134,17 @@ func (e *engine) checkControlTotals() {
 	var verified daySet
 	mismatched := &e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH]
 	for day, totals := range e.state.ControlTotals {
-		if totals.findDifferences(e.getCountedTotals(day)) != nil {
+		if e.findControlDifferences(day) != nil {
 			mismatched.add(day, day)
 			continue
 		}
 		mismatched.remove(day, day)
-		if totals.SalesCents != nil && totals.RefundCents != nil {
+		if totals.canVerify() {
 			verified.add(day, day)
 		}
 	}
 	if held := e.state.Quarantine; held != nil {
-		// An unreplayed day's adopted sales can hide the excess of any day that is joined with it.
-		for _, joined := range held.JoinedDays {
-			start, end := verified.findRanges(joined.First-1, joined.First-1)
-			if start == end || verified[start].Last < joined.Last {
-				verified.remove(joined.First-1, joined.Last)
-			}
-		}
+		held.removeUnreconciled(&verified)
 	}
 	if !slices.Equal(verified, e.state.VerifiedDays) {
 		e.state.VerifiedDays, e.needsCheckpoint = verified, true

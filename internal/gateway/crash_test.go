@@ -57,6 +57,7 @@ func newCrashScenario(t *testing.T) *crashScenario {
 	addClock(oneDay + time.Hour)
 	addBatch(newSales("c", 25, oneDay+time.Hour), false)
 	addClock(33 * oneDay)
+	addClock(33*oneDay + time.Hour) // The close of day 0 is acked now, so its raw data is deleted.
 	addBatch(newSales("d", 15, 33*oneDay), false)
 	return scenario
 }
@@ -69,6 +70,7 @@ func TestFailureAtEveryWrite(t *testing.T) {
 	recorded := []oracle.Totals{{}}
 	for _, step := range scenario.steps {
 		reference.requireNoError(step(reference))
+		reference.syncCentral()
 		recorded = append(recorded, reference.getRecorded())
 	}
 	writeCount := reference.disk.GetWriteCount() - startCount

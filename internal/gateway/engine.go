@@ -151,6 +151,9 @@ func (e *engine) commitChanges() (hasWritten bool, err error) {
 	if isNewVersion {
 		summary.Version = e.getNextVersion()
 		e.recordDigest(summary)
+		if !e.hasClaimed && e.state.FirstUnsent == 0 {
+			e.state.FirstUnsent, e.needsCheckpoint = summary.Version, true
+		}
 		e.summary, e.minVersion = summary, 0
 	}
 	hasManualClockMoved := e.clock.reader == nil && !e.clock.now.Equal(e.savedClock)

@@ -6,38 +6,33 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 func TestUnreleasedSalesAddToAnAdoptedExpiredDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `expected no hourly one`) {
-		return
+	var summed []cell.Cell
+	for _, product := range []cell.Product{cell.RestOfStore, 5} {
+		summed = append(summed, cell.Cell{Key: cell.Key{Day: getTestDay(0), Slot: cell.NoSlot, Product: product},
+			Values: cell.Values{cell.SalesCents: 450, cell.Footfall: 10, cell.Shoppers: 10}})
 	}
-	for _, summed := range [][]cell.Cell{
-		{{Key: cell.Key{Product: cell.RestOfStore}, Values: cell.Values{cell.SalesCents: 900, cell.Footfall: 9}}},
-		{{Key: cell.Key{Product: 5}, Values: cell.Values{cell.SalesCents: 900, cell.Footfall: 9}}},
-	} {
-		for _, saleCount := range []int{3, 20} {
-			s := newTestStore(t)
-			s.advanceTo(10 * time.Hour)
-			s.send(newSales("unreleased", saleCount, 10*time.Hour)...)
-			summed[0].Day, summed[0].Slot, summed[0].Values[cell.Shoppers] = getTestDay(0), cell.NoSlot, 10
-			block := &wire.Block{Day: int32(getTestDay(0)), Replace: true, Expired: true, ExpiredDigest: 77,
-				Cells: cell.AppendRows(nil, summed)}
-			summary := &wire.Summary{Version: 9, Digest: 77, RecordedThrough: testStart.Add(9 * time.Hour).Unix()}
-			s.requireNoError(s.Rebase(crdt.VersionsPerEpoch, &wire.Delta{Summary: summary, Blocks: []*wire.Block{block}}))
-			s.settle()
-			s.restart(s.disk.CopyAfterPowerLoss(nil))
-			s.getRecorded()
-			totals, err := s.GetTotals()
-			if expected := 900 + 100*int64(saleCount); err != nil || totals.Released.SalesCents != expected {
-				t.Errorf("released %+v, expected %d cents; error %v", totals.Released, expected, err)
-			}
-			cells, err := s.engine.cells.ReadDay(getTestDay(0))
-			if err != nil || cells[0].Slot != cell.NoSlot {
-				t.Errorf("the expired day has cells %v, expected no hourly one; error %v", cells, err)
-			}
+	for _, saleCount := range []int{3, 20} {
+		s := newTestStore(t)
+		s.advanceTo(10 * time.Hour)
+		s.send(newSales("unreleased", saleCount, 10*time.Hour)...)
+		block := &wire.Block{Day: int32(getTestDay(0)), Replace: true, Expired: true, ExpiredDigest: 77,
+			Cells: cell.AppendRows(nil, summed)}
+		summary := &wire.Summary{Version: 9, Digest: 77, RecordedThrough: testStart.Add(9 * time.Hour).Unix()}
+		s.requireNoError(s.Rebase(crdt.VersionsPerEpoch, &wire.Delta{Summary: summary, Blocks: []*wire.Block{block}}))
+		s.settle()
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		s.getRecorded()
+		totals, err := s.GetTotals()
+		if expected := 900 + 100*int64(saleCount); err != nil || totals.Released.SalesCents != expected {
+			t.Errorf("released %+v, expected %d cents; error %v", totals.Released, expected, err)
+		}
+		cells, err := s.engine.cells.ReadDay(getTestDay(0))
+		if err != nil || cells[0].Slot != cell.NoSlot {
+			t.Errorf("the expired day has cells %v, expected no hourly one; error %v", cells, err)
 		}
 	}
 }

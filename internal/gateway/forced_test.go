@@ -6,7 +6,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // newStoreWithLateBasket returns a store that has closed day 0 with 30 sales, and withholds one late sale of that day.
@@ -38,9 +37,6 @@ func (s *testStore) rebuild() {
 }
 
 func TestRebuildForcesNoRelease(t *testing.T) {
-	if knownbug.ExpectFailure(t, `footfall is 31, expected 30`) {
-		return
-	}
 	s := newStoreWithLateBasket(t, oneDay+7*time.Hour)
 	s.rebuild()
 	s.requireCentralFootfall(30)
@@ -49,9 +45,6 @@ func TestRebuildForcesNoRelease(t *testing.T) {
 }
 
 func TestRebuildAfterADowntimeForcesNoRelease(t *testing.T) {
-	if knownbug.ExpectFailure(t, `footfall is 31, expected 30`) {
-		return
-	}
 	s := newStoreWithLateBasket(t, oneDay+7*time.Hour)
 	s.config.ManualTime, s.config.Rebuild = testStart.Add(4*oneDay), true
 	s.restart(s.disk.CopyFiles())
@@ -59,9 +52,6 @@ func TestRebuildAfterADowntimeForcesNoRelease(t *testing.T) {
 }
 
 func TestDowntimeIsNoIdleTime(t *testing.T) {
-	if knownbug.ExpectFailure(t, `footfall is 31, expected 30`) {
-		return
-	}
 	s := newStoreWithLateBasket(t, oneDay+7*time.Hour)
 	s.advanceTo(oneDay + 17*time.Hour)
 	s.config.ManualTime = testStart.Add(4 * oneDay)
@@ -74,9 +64,6 @@ func TestDowntimeIsNoIdleTime(t *testing.T) {
 }
 
 func TestIdleReleaseWaitsForAnHourlyRun(t *testing.T) {
-	if knownbug.ExpectFailure(t, `footfall is 31, expected 30`) {
-		return
-	}
 	s := newStoreWithLateBasket(t, oneDay+14*time.Hour+37*time.Minute)
 	s.advanceTo(2*oneDay + 15*time.Hour + 4*time.Minute)
 	_, err := s.SettleRemotely()
@@ -87,9 +74,6 @@ func TestIdleReleaseWaitsForAnHourlyRun(t *testing.T) {
 }
 
 func TestClosedDateLetsNoRemoteSettleForceARelease(t *testing.T) {
-	if knownbug.ExpectFailure(t, `footfall is 31, expected 30`) {
-		return
-	}
 	s := newStoreWithLateBasket(t, oneDay+7*time.Hour)
 	s.editStore(func(store *chain.Store) { store.Closed = new(getTestDay(0)) })
 	_, err := s.SettleRemotely()

@@ -48,6 +48,10 @@ type session struct {
 	store   *chain.Store
 
 	ackedVersion uint64
+	// published is the last durable summary, even without an engine. It is nil until the first recovery has finished.
+	published *wire.Summary
+	// hasClaimed is set once this process has checked its disk against the central state, and saved an epoch.
+	hasClaimed bool
 }
 
 func (s *session) setCatalog(catalog *chain.Catalog) {
@@ -61,11 +65,8 @@ type Gateway struct {
 	stateMutex sync.Mutex
 	mutex      sync.Mutex
 	session
-	engine     *engine       // Nil while recovery fails.
-	summary    *wire.Summary // The last durable one, even without an engine.
-	writeError error         // Set from a failed write until the next one that succeeds.
-	// sentVersion is the newest version that can have left this disk.
-	sentVersion       uint64
+	engine            *engine // Nil while recovery fails.
+	writeError        error   // Set from a failed write until the next one that succeeds.
 	isClosed          bool
 	onVersion         func()
 	writeFailureCount atomic.Int64
@@ -89,7 +90,6 @@ func Open(config Config) (*Gateway, error) {
 	if err := g.recoverEngine(); err != nil {
 		return nil, err
 	}
-	g.sentVersion = g.engine.summary.Version
 	_ = g.RunDueReleases() // It logs a failure. A gateway must start on a full disk.
 	return g, nil
 }
@@ -111,9 +111,9 @@ func (g *Gateway) recoverEngine() (err error) {
 
 // publishVersion makes the engine's version visible to the sync client.
 func (g *Gateway) publishVersion() {
-	previous := g.summary
-	g.summary = g.engine.summary
-	if g.summary.Version != previous.GetVersion() {
+	previous := g.published
+	g.published = g.engine.summary
+	if g.published.Version != previous.GetVersion() {
 		g.onVersion()
 	}
 }

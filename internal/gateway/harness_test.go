@@ -174,6 +174,9 @@ func (s *testStore) syncCentral() {
 	if !s.HasVersion(head.GetVersion(), head.GetDigest()) {
 		s.requireNoError(s.Rebase(s.epoch*crdt.VersionsPerEpoch, s.central.ReadDelta(0, s.GetManifest())))
 	}
+	if !s.hasClaimed && s.SaveEpoch(s.epoch) != nil {
+		return // A gateway whose disk fails cannot start an epoch.
+	}
 	delta, err := s.ReadDelta(head.GetVersion(), nil)
 	s.requireNoError(err)
 	delta.Summary.Epoch = s.epoch

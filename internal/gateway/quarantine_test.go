@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -32,9 +31,6 @@ func (s *testStore) requireCentralNet(journal []simulate.Transaction) {
 }
 
 func TestLateReturnOfAnIntactDayCounts(t *testing.T) {
-	if knownbug.ExpectFailure(t, `RefundCents:90 `) {
-		return
-	}
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 0)
 	s.syncCentral()
@@ -52,9 +48,6 @@ func TestLateReturnOfAnIntactDayCounts(t *testing.T) {
 }
 
 func TestLateVoidAndNegativeSaleOfAnIntactDayCount(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the net amounts of`) {
-		return
-	}
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 1)
 	s.syncCentral()
@@ -71,9 +64,6 @@ func TestLateVoidAndNegativeSaleOfAnIntactDayCount(t *testing.T) {
 }
 
 func TestWithheldCouponsCountAfterARestore(t *testing.T) {
-	if knownbug.ExpectFailure(t, `recorded \{SalesCents:4200 `) {
-		return
-	}
 	for _, isRebuild := range []bool{true, false} {
 		s := newTestStore(t)
 		journal := slices.Concat(newSales("a", 30, 9*time.Hour), newCouponSales("b", 12, 9*time.Hour))
@@ -93,9 +83,6 @@ func TestWithheldCouponsCountAfterARestore(t *testing.T) {
 }
 
 func TestReplayedVoidOfAnUnknownSaleIsNoRefund(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the net amounts of`) {
-		return
-	}
 	for _, isReplayedOffline := range []bool{false, true} {
 		s := newTestStore(t)
 		first := slices.Concat(newSales("a", 20, 12*time.Hour), newPricedSales("voided", 1, oneDay-2*time.Minute, 5000))
@@ -122,9 +109,6 @@ func TestReplayedVoidOfAnUnknownSaleIsNoRefund(t *testing.T) {
 }
 
 func TestQuarantinedSalesOfAVerifiedDayMakeAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "", expected`) {
-		return
-	}
 	journal := newPricedSales("a", 20, time.Hour, 100)
 	s := newRestoredStore(t, journal)
 	s.closeDaysWithTotals(journal)
@@ -138,9 +122,6 @@ func TestQuarantinedSalesOfAVerifiedDayMakeAGap(t *testing.T) {
 }
 
 func TestLateSalesOfADiskThatStaysOfflinePastTheWindowMakeAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 3..3", expected`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeDays(0, 2)
 	s.syncCentral()
@@ -148,7 +129,7 @@ func TestLateSalesOfADiskThatStaysOfflinePastTheWindowMakeAGap(t *testing.T) {
 	s.send(newSales("late", 15, 12*time.Hour)...)
 	s.tradeDays(3, 36)
 	s.syncCentral()
-	s.requireGaps("gateway_replaced 0..0, gateway_replaced 3..3, no_transactions 1..2")
+	s.requireGaps("gateway_replaced 0..0, gateway_replaced 3..3")
 }
 
 // newStoreWithRefundedVoid returns a store on an empty disk. Its lost disk refunded a sale, since the void came late,
@@ -168,9 +149,6 @@ func newStoreWithRefundedVoid(t *testing.T) (*testStore, []simulate.Transaction)
 }
 
 func TestControlTotalsCorrectAVoidThatTheReplayDecidesOtherwise(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the net amounts of`) {
-		return
-	}
 	s, journal := newStoreWithRefundedVoid(t)
 	s.send(journal...)
 	s.closeDaysWithTotals(journal)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/pos"
 )
 
 // reconcileQuarantine passes the quarantined excess to the buffer, and lists the days on which some may be hidden.
@@ -19,15 +20,13 @@ func (e *engine) reconcileQuarantine() {
 	held.ChangedDays, e.needsCheckpoint = nil, e.needsCheckpoint || len(held.ChangedDays) > 0
 	days := slices.AppendSeq(slices.Collect(maps.Keys(held.Held)), maps.Keys(held.Counted))
 	slices.Sort(days)
-	days = slices.Compact(days)
 	group := cell.DayRange{Last: -1}
 	for _, day := range days {
 		if day > group.Last {
 			group = held.getJoinedDays(day)
-			e.reconcileSales(held, group)
+			e.reconcileDays(held, group)
 		}
 	}
-	e.reconcileRefunds(held, days)
 }
 
 // getJoinedDays returns the days that can only be compared together with day.
@@ -41,29 +40,61 @@ func (q *quarantine) getJoinedDays(day cell.Day) cell.DayRange {
 	return days
 }
 
-// computeDeficit returns the counted sales and refunds of days, minus the quarantined ones.
-func (q *quarantine) computeDeficit(days cell.DayRange) (deficit dayTotals) {
+// computeExcess returns the quarantined sales, footfall and refunds of days, minus the counted ones. Refunds compare by
+// the day of payment, because the lost gateway may have booked a return on a sale that is unknown here.
+func (q *quarantine) computeExcess(days cell.DayRange) (excess cell.Values) {
 	for day := days.First; day <= days.Last; day++ {
-		counted, held := q.Counted[day], q.Held[day]
-		for measure := range deficit.Sales {
-			deficit.Sales[measure] += counted.Sales[measure] - held.Sales[measure]
+		held, counted := q.Held[day], q.Counted[day]
+		refunds := held.Paid.Subtract(counted.Paid).ToRefunds()
+		for measure := range excess {
+			excess[measure] += held.Sales[measure] - counted.Sales[measure] + refunds[measure]
 		}
-		deficit.Paid = deficit.Paid.Add(counted.Paid).Subtract(held.Paid)
 	}
-	return deficit
+	return excess
 }
 
-// getCountedTotals returns what the store counts for day: the transactions on this disk, and the adopted amounts that
-// they do not account for. The day of such an amount is unknown among joined days, so each of them gets all of it, and
-// their control totals agree only once all of them are replayed.
-func (e *engine) getCountedTotals(day cell.Day) dayTotals {
-	totals := e.state.Received[day]
-	if held := e.state.Quarantine; held != nil {
-		deficit := held.computeDeficit(held.getJoinedDays(day))
-		totals.Sales.Add(&deficit.Sales)
-		totals.Paid = totals.Paid.Add(deficit.Paid)
+// splitRefunds returns values as totals, whose Sales has no refunds.
+func splitRefunds(values cell.Values) dayTotals {
+	paid := basket.GetRefunds(values)
+	values[cell.RefundCents], values[cell.RefundUnits] = 0, 0
+	return dayTotals{Sales: values, Paid: paid}
+}
+
+// findControlDifferences compares the control totals of day with what the store counts: the transactions on this disk,
+// and the adopted amounts that they do not account for. The day of such an amount is unknown among joined days, so each
+// of them gets all of it. A day with a quarantined transaction must also agree without those amounts, which could
+// otherwise hide a new transaction.
+func (e *engine) findControlDifferences(day cell.Day) map[string]int64 {
+	totals, received, held := e.state.ControlTotals[day], e.state.Received[day], e.state.Quarantine
+	if held == nil {
+		return totals.findDifferences(received)
 	}
-	return totals
+	counted, excess := received, splitRefunds(held.computeExcess(held.getJoinedDays(day)))
+	for measure := range counted.Sales {
+		counted.Sales[measure] -= excess.Sales[measure]
+	}
+	counted.Paid = counted.Paid.Subtract(excess.Paid)
+	differences := totals.findDifferences(counted)
+	if _, hasHeld := held.Held[day]; differences == nil && hasHeld {
+		return totals.findDifferences(received)
+	}
+	return differences
+}
+
+// removeUnreconciled removes from verified the days whose control totals cannot show that every transaction counts.
+func (q *quarantine) removeUnreconciled(verified *daySet) {
+	// An unreplayed day's adopted sales can hide the excess of any day that is joined with it.
+	for _, joined := range q.JoinedDays {
+		start, end := verified.findRanges(joined.First-1, joined.First-1)
+		if start == end || (*verified)[start].Last < joined.Last {
+			verified.remove(joined.First-1, joined.Last)
+		}
+	}
+	for day := range q.Held {
+		if days := q.getJoinedDays(day); q.computeExcess(days) != (cell.Values{}) {
+			verified.remove(days.First, days.Last)
+		}
+	}
 }
 
 // addUnattributed records values that have no shopper, hour or category. They leave in a span cell.
@@ -73,31 +104,53 @@ func (e *engine) addUnattributed(days cell.DayRange, values cell.Values) {
 	e.needsCheckpoint = true
 }
 
-// reconcileSales records the excess of joined days.
-func (e *engine) reconcileSales(held *quarantine, days cell.DayRange) {
-	excess := held.computeDeficit(days).Sales
-	for measure := range excess {
-		excess[measure] *= -1
+// reconcileDays records the excess of joined days. A negative measure shows that the quarantined transactions lack some
+// of the adopted ones, unless their own negative lines or voids explain it. A void may also hide a missing basket of
+// the same amount, so only control totals let it lower a sum.
+func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
+	excess := held.computeExcess(days)
+	if excess == (cell.Values{}) {
+		return
 	}
-	// A negative measure shows that the quarantined sales lack some of the adopted ones.
-	if slices.Min(excess[:]) >= 0 && !excess.IsEmpty() {
-		held.Counted.add(days.First, dayTotals{Sales: excess})
-		e.addUnattributed(days, excess)
+	var margin margins
+	isIntact, isReplayed := true, true
+	for day := days.First; day <= days.Last; day++ {
+		margin.add(held.Margins[day])
+		totals := e.state.ControlTotals[day]
+		isIntact = isIntact && held.IntactDays.contains(day)
+		isReplayed = isReplayed && totals.canVerify() && totals.findDifferences(e.state.Received[day]) == nil
+	}
+	if isReplayed && !e.hasRejectedVoid(days) {
+		margin.Negative.Add(&margin.Voided)
+	}
+	isExplained := func(measures ...cell.Measure) bool {
+		return isIntact || !slices.ContainsFunc(measures, func(m cell.Measure) bool { return excess[m] < -margin.Negative[m] })
+	}
+	accepted := splitRefunds(excess)
+	hasAllSales := isExplained(cell.SalesCents, cell.Units, cell.Footfall)
+	if !hasAllSales {
+		accepted.Sales = cell.Values{}
+	}
+	if !hasAllSales || !isExplained(cell.RefundCents, cell.RefundUnits) || !isIntact && !margin.Unlinked.IsZero() {
+		certain := accepted.Paid.Subtract(margin.Unlinked)
+		accepted.Paid = basket.Amount{Cents: max(certain.Cents, 0), Units: max(certain.Units, 0)}
+	}
+	values := accepted.Paid.ToRefunds()
+	values.Add(&accepted.Sales)
+	if values == (cell.Values{}) {
+		return
+	}
+	held.Counted.add(days.Last, accepted)
+	e.needsCheckpoint = true
+	// If only the way of booking voids differs, the adopted cells are right as they are.
+	if values[cell.Footfall] >= 0 || basket.GetSales(values) != accepted.Paid {
+		e.addUnattributed(days, values)
 	}
 }
 
-// reconcileRefunds compares refunds by the day of payment, because the lost gateway may have booked a return on a sale
-// that is unknown here. A counted refund is dated no earlier than its payment, so a surplus of counted refunds carries
-// over to earlier days and never to later ones. The excess is booked like an unlinked return. It may have been paid
-// on any later day that is joined with its own, so it goes to the last of those.
-func (e *engine) reconcileRefunds(held *quarantine, days []cell.Day) {
-	var balance basket.Amount
-	for _, day := range slices.Backward(days) {
-		balance = balance.Add(held.Held[day].Paid).Subtract(held.Counted[day].Paid)
-		if excess := (basket.Amount{Cents: max(balance.Cents, 0), Units: max(balance.Units, 0)}); !excess.IsZero() {
-			held.Counted.add(day, dayTotals{Paid: excess})
-			e.addUnattributed(cell.DayRange{First: day, Last: held.getJoinedDays(day).Last}, excess.ToRefunds())
-			balance = balance.Subtract(excess)
-		}
-	}
+// hasRejectedVoid reports whether a void of days waits for its original. The adopted cells may hold its refund.
+func (e *engine) hasRejectedVoid(days cell.DayRange) bool {
+	return slices.ContainsFunc(e.rejected.Entries, func(entry RejectedEntry) bool {
+		return entry.Transaction != nil && entry.Transaction.Type == pos.Void && days.Contains(entry.Day)
+	})
 }

@@ -84,7 +84,7 @@ func (s *session) discardDerivedFiles() error {
 	case err == nil:
 		rebuilt.Version, rebuilt.Log, rebuilt.ShopperKey = saved.state.Version, saved.state.Log, saved.state.ShopperKey
 		rebuilt.Deleted, rebuilt.DeletedThrough = saved.state.Deleted, saved.state.DeletedThrough
-		rebuilt.coverageState = saved.state.coverageState
+		rebuilt.coverageState, rebuilt.Epoch = saved.state.coverageState, saved.state.Epoch
 	case !errors.Is(err, encoding.ErrDamaged):
 		return err
 	case !slices.Contains(names, shopperKeyName):
@@ -165,6 +165,9 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 	}
 	if err := e.recoverStagedRejected(); err != nil {
 		return nil, err
+	}
+	if e.published.GetVersion() > e.summary.Version && e.published.Digest == e.summary.Digest {
+		e.summary, e.needsCheckpoint = e.published, true // The log has lost versions that may have been sent.
 	}
 	e.clock.startFromSaved(e.savedClock, e.state.Downtimes)
 	e.draft, e.ackedVersion = newDraft(e.summary), max(e.ackedVersion, e.savedAckedVersion)

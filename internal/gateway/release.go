@@ -12,7 +12,8 @@ import (
 // maxBacklogCount is how many transactions for closed hours wait in memory before their ended days are released.
 const maxBacklogCount = 50_000
 
-// foldableCells adapts the cell store to privacy.Released. It hides expired days, which must not change.
+// foldableCells adapts the cell store to privacy.Released. Of the partition of an expired day it shows only the day
+// cell, since the others are sums of hours, which the fold must not retract.
 type foldableCells struct{ *cellstore.Store }
 
 func (c foldableCells) ListDays() (days []cell.Day) {
@@ -23,10 +24,13 @@ func (c foldableCells) ListDays() (days []cell.Day) {
 }
 
 func (c foldableCells) GetDay(day cell.Day) ([]cell.Cell, error) {
+	cells, err := c.ReadDay(day)
 	if c.IsExpired(day) {
-		return nil, nil
+		cells = slices.DeleteFunc(cells, func(c cell.Cell) bool {
+			return c.View == cell.ViewPartition && c.Product != cell.RestOfStore
+		})
 	}
-	return c.ReadDay(day)
+	return cells, err
 }
 
 func (e *engine) releaseIfDue() error {
@@ -36,15 +40,21 @@ func (e *engine) releaseIfDue() error {
 	return e.runRelease(privacy.RunOptions{})
 }
 
-// runRelease folds what may leave now, advances the released-through time and deletes expired raw data.
-// It sets options.Now.
-func (e *engine) runRelease(options privacy.RunOptions) error {
+// readRunTime reads the clock, and passes its downtimes to the buffer, which needs them to judge that time.
+func (e *engine) readRunTime() clockReading {
 	reading := e.clock.readTime()
-	options.Now = reading.now
 	e.clock.downtimes = e.buffer.SetDowntimes(e.clock.downtimes)
 	if !slices.Equal(e.state.Downtimes, e.clock.downtimes) {
 		e.state.Downtimes, e.needsCheckpoint = slices.Clone(e.clock.downtimes), true
 	}
+	return reading
+}
+
+// runRelease folds what may leave now, advances the released-through time and deletes expired raw data.
+// It sets options.Now.
+func (e *engine) runRelease(options privacy.RunOptions) error {
+	reading := e.readRunTime()
+	options.Now = reading.now
 	e.reconcileQuarantine()
 	through, err := e.foldPending(options)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -102,7 +103,7 @@ func TestReplayOfOneDayIsExactDespiteReturnsOfEarlierDays(t *testing.T) {
 	}
 }
 
-func TestSettleBeforeTheRestoreStaysReleased(t *testing.T) {
+func TestSettleBeforeTheRestoreMustBeRepeated(t *testing.T) {
 	s := newTestStore(t)
 	before, after := newSales("before", 20, 0), newSales("after", 25, 5*time.Hour)
 	s.send(before...)
@@ -111,10 +112,9 @@ func TestSettleBeforeTheRestoreStaysReleased(t *testing.T) {
 	s.replaceDisk(nil)
 	s.send(after...)
 	s.settle()
-	s.syncCentral()
-	if s.sumCentral(cell.ViewPartition).Footfall != 45 {
-		t.Errorf("central totals = %+v", s.sumCentral(cell.ViewPartition))
-	}
+	s.requireCentralFootfall(20)
+	s.settle()
+	s.requireCentralFootfall(45)
 }
 
 func TestSmallExcessOfAReplayIsWithheldLikeAnyOtherRemainder(t *testing.T) {
@@ -235,6 +235,10 @@ func TestRestoredDiskThatStaysOfflinePastTheWindowLosesNothing(t *testing.T) {
 		s.advanceTo(batch[len(batch)-1].UploadTime.Sub(testStart))
 		s.send(batch...)
 	}
+	// Earlier releases deleted raw data without an ack, and such a directory must still restore.
+	s.ackedVersion = math.MaxUint64
+	s.advanceTo(s.clock.now.Sub(testStart))
+	s.ackedVersion = 0
 	if len(s.engine.state.Deleted) == 0 {
 		t.Fatal("no raw data was deleted")
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
@@ -30,8 +31,9 @@ func (e *engine) summarizeSegment(positions txlog.Range) (*segmentSummary, error
 	})
 }
 
-// deleteExpired drops the oldest segments while all their transactions are released, and are dated and arrived before
-// windowStart. The files are removed after the checkpoint that records this.
+// deleteExpired drops the oldest segments while all their transactions are released and acked, and are dated and
+// arrived before windowStart. Until the ack, the log is their only copy apart from the checkpoint.
+// The files are removed after the checkpoint that records this.
 func (e *engine) deleteExpired(windowStart time.Time) error {
 	e.buffer.Prune(e.getDay(windowStart.Unix()))
 	e.evictRejections(windowStart)
@@ -49,7 +51,8 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 			e.oldestSegment = summary
 		}
 		oldest := e.oldestSegment
-		if oldest.latestActivity >= windowStart.Unix() || oldest.lastDay >= e.buffer.GetEarliestPendingDay() {
+		if oldest.latestActivity >= windowStart.Unix() ||
+			oldest.lastDay >= min(e.buffer.GetEarliestPendingDay(), e.findFirstUnackedDay()) {
 			break
 		}
 		if e.state.Deleted == nil {
@@ -68,4 +71,20 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 		e.needsCheckpoint = true
 	}
 	return nil
+}
+
+// findFirstUnackedDay returns the first date of a transaction that an unacked cell can hold, or a day past cell.MaxDay.
+func (e *engine) findFirstUnackedDay() cell.Day {
+	days := e.cells.ListDays()
+	index := slices.IndexFunc(days, func(info crdt.DayInfo) bool { return info.Version > e.ackedVersion })
+	if index < 0 {
+		return cell.MaxDay + 1
+	}
+	first := days[index].Day
+	for _, posted := range slices.Backward(e.buffer.ListPostedRanges()) {
+		if posted.Contains(first) {
+			first = posted.First
+		}
+	}
+	return first
 }

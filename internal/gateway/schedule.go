@@ -20,17 +20,9 @@ func (g *Gateway) SettleRemotely() (uint64, error) { return g.settleStore(false)
 
 func (g *Gateway) settleStore(isCallerLocal bool) (uint64, error) {
 	return g.updateState(func(e *engine) error {
-		isForced := isCallerLocal || e.hasStoppedTrading()
+		isForced := isCallerLocal || e.buffer.IsIdle(e.readRunTime().now)
 		return e.runRelease(privacy.RunOptions{IsSettle: isForced, ClosesEndedDays: !isForced})
 	})
-}
-
-// hasStoppedTrading reports whether the store is idle, or past its closed date. The remote operator sets that date, so
-// it counts only while no transaction is later.
-func (e *engine) hasStoppedTrading() bool {
-	now, closed := e.clock.readTime().now, e.store.Closed
-	return e.buffer.IsIdle(now) ||
-		closed != nil && *closed < e.getDay(now.Unix()) && e.getDay(e.state.LatestTime) <= *closed
 }
 
 // RunDueReleases runs the releases and deletions that have fallen due.

@@ -17,7 +17,7 @@ var _ crdt.Source = (*Gateway)(nil)
 func (g *Gateway) GetSummary() *wire.Summary {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return proto.CloneOf(g.summary)
+	return proto.CloneOf(g.published)
 }
 
 // ReadDelta implements crdt.Source. Each cell keeps its version, so a patch is exact from any version.
@@ -28,7 +28,7 @@ func (g *Gateway) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.
 	}
 	var readError error // It is no failed write, and needs no rollback.
 	_, err := g.updateState(func(e *engine) error {
-		delta.Summary, g.sentVersion = proto.CloneOf(e.summary), e.summary.Version
+		delta.Summary = proto.CloneOf(e.summary)
 		return e.runUnlocked(nil, func() error {
 			delta.Blocks, readError = e.cells.ReadBlocks(delta.Summary.Version, fromVersion, manifest)
 			return nil
@@ -64,7 +64,7 @@ func (g *Gateway) SetAckedVersion(version uint64) {
 	g.ackedVersion = max(g.ackedVersion, version)
 }
 
-// HasVersion implements crdt.Source. A version that this process created and never sent is not the central tier's,
+// HasVersion implements crdt.Source. A version that this disk created and never sent is not the central tier's,
 // even with the same digest: an old disk repeats the numbers of quiet versions.
 func (g *Gateway) HasVersion(version, digest uint64) bool {
 	g.mutex.Lock()
@@ -72,10 +72,17 @@ func (g *Gateway) HasVersion(version, digest uint64) bool {
 	if version == 0 || version < g.ackedVersion {
 		return true
 	}
-	if g.ensureEngine() != nil || version > g.sentVersion {
+	if g.ensureEngine() != nil {
 		return false
 	}
-	history := g.engine.state.Digests
+	state := &g.engine.state
+	if version <= state.AdoptedVersion {
+		return true
+	}
+	if version > g.published.Version || state.FirstUnsent != 0 && version >= state.FirstUnsent {
+		return false
+	}
+	history := state.Digests
 	index := slices.IndexFunc(history, func(entry versionDigest) bool {
 		return version <= entry.Last || entry.Last == 0
 	})

@@ -37,7 +37,13 @@ type checkpointState struct {
 	coverageState
 
 	// Epoch is the last one in which this disk was the store's writer, or 0 if that is not known.
-	Epoch              uint64 `json:"epoch,omitempty"`
+	Epoch uint64 `json:"epoch,omitempty"`
+	// FirstUnsent is the first version that was created after a start and before any claim since, or 0. Another copy of
+	// the disk may have sent other content under that number and the later ones.
+	FirstUnsent uint64 `json:"first_unsent,omitempty"`
+	// AdoptedVersion is the last central version that a restore adopted. The cells descend from it and its ancestors.
+	AdoptedVersion uint64 `json:"adopted_version,omitempty"`
+
 	ShopperKey         []byte `json:"shopper_key,omitempty"`
 	PreviousShopperKey []byte `json:"previous_shopper_key,omitempty"`
 }

@@ -42,7 +42,7 @@ func (g *Gateway) GetStatus() Status {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	reading := g.clock.readTime()
-	summary := g.summary
+	summary := g.published
 	status := Status{
 		Store: g.store.ID, Version: summary.Version, AckedVersion: g.ackedVersion, ChainRevision: g.catalog.Revision,
 		Time: reading.now.UTC(), IsClockConfirmed: reading.isConfirmed(),

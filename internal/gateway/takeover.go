@@ -14,9 +14,15 @@ func (g *Gateway) GetEpoch() (epoch uint64, err error) {
 // SaveEpoch implements uplink.EpochStore.
 func (g *Gateway) SaveEpoch(epoch uint64) error {
 	_, err := g.updateState(func(e *engine) error {
-		e.state.Epoch, e.needsCheckpoint = epoch, true
+		e.state.Epoch, e.state.FirstUnsent, e.needsCheckpoint = epoch, 0, true
+		g.hasClaimed = true
 		return nil
 	})
+	if err != nil {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.hasClaimed = false
+	}
 	return err
 }
 
@@ -47,6 +53,6 @@ func (e *engine) continueFromCentral(central *wire.Summary) error {
 		"and send their control totals",
 		"central_version", central.Version, "days", suspectDays)
 	err := e.restoreFromCells(central, wire.Gap_GATEWAY_REPLACED, suspectDays)
-	e.state.Epoch = central.Epoch
+	e.state.Epoch, e.state.AdoptedVersion = central.Epoch, central.Version
 	return err
 }

@@ -100,7 +100,9 @@ func checkHistory(t *testing.T, seed uint64, h *history, caseCounts map[string]i
 		}
 		run := h.events[v.eventIndex]
 		c.event = run
-		c.isForced = run.kind == settleEvent || run.now.Sub(c.lastArrival) >= privacy.IdleTimeout
+		calendar := h.catalog.Stores[0].Calendar
+		hourStart, _ := calendar.GetSlotBounds(calendar.GetSlot(run.now.Add(-privacy.GracePeriod)))
+		c.isForced = run.kind == settleEvent || hourStart.Add(privacy.GracePeriod).Sub(c.lastArrival) >= privacy.IdleTimeout
 		c.isSettled = c.isSettled || run.kind == settleEvent || run.kind == remoteSettleEvent
 		if c.isSettled {
 			c.earlyClosedDays = append(c.earlyClosedDays, c.getDay(run.now.Add(-5*time.Minute))-1)

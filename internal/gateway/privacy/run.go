@@ -10,7 +10,7 @@ import (
 const (
 	// GracePeriod is the time from the end of an hour, or of a day's late window, until that hour or day closes.
 	GracePeriod = 5 * time.Minute
-	// IdleTimeout is the time without a transaction after which a run is forced.
+	// IdleTimeout is the running time without a transaction after which the hourly run is forced.
 	IdleTimeout = 24 * time.Hour
 )
 
@@ -161,7 +161,7 @@ func (b *Buffer) hasEnded(h hour, cutoff time.Time) bool {
 	return !end.After(cutoff)
 }
 
-// GetNextRunTime returns when the next hour closes or IdleTimeout expires. Before the first run it is in the past.
+// GetNextRunTime returns when the next hour closes. Before the first run it is in the past.
 // The late window is a whole number of hours, so a day closes together with an hour.
 func (b *Buffer) GetNextRunTime() time.Time {
 	lastRun := time.Unix(b.lastRunAt, 0)
@@ -169,11 +169,7 @@ func (b *Buffer) GetNextRunTime() time.Time {
 		return lastRun
 	}
 	_, hourEnd := b.calendar.GetSlotBounds(b.calendar.GetSlot(lastRun.Add(-GracePeriod)))
-	next := hourEnd.Add(GracePeriod)
-	if deadline := b.getIdleDeadline(); b.hasPending() && deadline.After(lastRun) && deadline.Before(next) {
-		return deadline
-	}
-	return next
+	return hourEnd.Add(GracePeriod)
 }
 
 // IsRunDue reports whether now has reached GetNextRunTime, or the clock has gone back since the last run.
@@ -183,7 +179,10 @@ func (b *Buffer) IsRunDue(now time.Time) bool {
 
 func (b *Buffer) hasPending() bool { return b.countPending()+len(b.unbookedRefunds) > 0 }
 
-// IsIdle reports whether IdleTimeout has passed at now since the last transaction.
-func (b *Buffer) IsIdle(now time.Time) bool { return !now.Before(b.getIdleDeadline()) }
+// IsIdle reports whether no transaction has arrived in the IdleTimeout before the last hour that has closed by now.
+func (b *Buffer) IsIdle(now time.Time) bool { return b.lastReceivedAt <= b.findIdleStart(now).Unix() }
 
-func (b *Buffer) getIdleDeadline() time.Time { return time.Unix(b.lastReceivedAt, 0).Add(IdleTimeout) }
+// RestartIdleTimeout records an arrival at now that adds nothing to the Buffer.
+func (b *Buffer) RestartIdleTimeout(now time.Time) {
+	b.receiveArrival(arrival{kind: returnArrival, entry: entry{receivedAt: now.Unix()}})
+}

@@ -268,6 +268,9 @@ func (c *connection) handleMessage(message *wire.AggregatorMessage) (err error) 
 func (c *connection) handleAnswer(message *wire.AggregatorMessage) error {
 	c.request, c.attempt, c.replyDownload, c.shouldDialHolder = nil, nil, transport.Assembler{}, false
 	err := c.protocol.HandleMessage(message)
+	if err != nil && message.GetState() != nil {
+		c.hasProgressed = false // A download that the disk refuses does not end the backoff.
+	}
 	if message.Conflict != nil && c.config.OnConflict != nil {
 		c.config.OnConflict(message.Conflict)
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/crdt/crdttest"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -23,9 +22,6 @@ func (s *failingSource) Rebase(minVersion uint64, central *wire.Delta) error {
 }
 
 func TestFailedRestoreKeepsItsEpoch(t *testing.T) {
-	if knownbug.ExpectFailure(t, `claim:`) {
-		return
-	}
 	original, source := &crdttest.Source{}, &failingSource{&crdttest.Source{}, errors.New("the disk is full")}
 	releaseSale(original, 1, 500)
 	central := original.GetState().ReadDelta(0, source.GetManifest())
@@ -46,9 +42,6 @@ func TestFailedRestoreKeepsItsEpoch(t *testing.T) {
 }
 
 func TestNewHistoryAdoptsARestoredOneWithTheSameNumbers(t *testing.T) {
-	if knownbug.ExpectFailure(t, `push:`) {
-		return
-	}
 	source := &crdttest.Source{}
 	for range 3 {
 		releaseSale(source, 9, 500)

@@ -32,12 +32,14 @@ type Protocol struct {
 	supersededCount int
 	isFenced        bool
 	restored        restoredDays
+	// grant is kept until its epoch is saved, so that a failing disk or link uses up one epoch and not one per attempt.
+	grant       *wire.Grant
+	isRestoring bool // The source must adopt the central state before it can use grant.
 
 	// The remaining fields describe the current connection.
 	requestID   uint64
 	isWaiting   bool
 	isConfirmed bool           // A push has been acked.
-	restoring   *wire.Grant    // Set while the source must adopt the central state.
 	manifest    *wire.Manifest // The replica's, after it reported divergence.
 }
 
@@ -48,7 +50,7 @@ func NewProtocol(store chain.StoreCode, source crdt.Source, claimant uint64) *Pr
 
 // Reset starts a new connection. Its first push is sent even if it is empty, to detect replicas that lost their disks.
 func (p *Protocol) Reset() {
-	p.isWaiting, p.isConfirmed, p.restoring, p.manifest = false, false, nil, nil
+	p.isWaiting, p.isConfirmed, p.manifest = false, false, nil
 }
 
 // Resume starts a new connection on which the owner repeats the outstanding request.
@@ -75,10 +77,15 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 	if p.isWaiting {
 		return nil, nil
 	}
+	if p.grant != nil && !p.isRestoring {
+		if err := p.applyGrant(); err != nil {
+			return nil, err
+		}
+	}
 	request := &wire.GatewayMessage{RequestId: p.requestID + 1}
 	version := p.source.GetSummary().GetVersion()
 	switch {
-	case p.restoring != nil:
+	case p.isRestoring:
 		request.Body = &wire.GatewayMessage_Restore{Restore: p.restored.extendManifest(p.source.GetManifest())}
 	case p.epoch == 0 && !p.isFenced:
 		// Replicas that lost their disks must not grant a used epoch: a restored backup would outrank its states.
@@ -118,7 +125,8 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 	p.isWaiting = false
 	switch body := message.Body.(type) {
 	case *wire.AggregatorMessage_Grant:
-		return p.handleGrant(body.Grant)
+		p.grant = body.Grant
+		return p.applyGrant()
 	case *wire.AggregatorMessage_State:
 		return p.adoptState(body.State)
 	case *wire.AggregatorMessage_Ack:
@@ -170,82 +178,6 @@ func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 func isDayEndCrossed(posted *wire.PostedLate, day int32) bool {
 	bitmap, index := posted.GetCrossedDayEnds(), int(day-posted.GetFirstDay())
 	return index >= 0 && index/8 < len(bitmap) && bitmap[index/8]>>(index%8)&1 != 0
-}
-
-// EpochStore is a crdt.Source whose disk remembers the last epoch in which it wrote, or 0. That reveals a gateway on a
-// copy of the disk that saved sales and released none, which changes neither the version nor the digest.
-type EpochStore interface {
-	GetEpoch() (uint64, error)
-	SaveEpoch(epoch uint64) error
-}
-
-// needsRestore reports whether newest, the central tier's newest version, is not from the source's disk.
-func (p *Protocol) needsRestore(newest *wire.Summary) (bool, error) {
-	version := newest.GetVersion()
-	if !p.source.HasVersion(version, newest.GetDigest()) || version > p.source.GetSummary().GetVersion() {
-		return true, nil
-	}
-	epoch, err := p.getSavedEpoch()
-	return epoch != 0 && newest.GetEpoch() > epoch, err
-}
-
-func (p *Protocol) getSavedEpoch() (uint64, error) {
-	store, hasEpoch := p.source.(EpochStore)
-	if !hasEpoch {
-		return 0, nil
-	}
-	return store.GetEpoch()
-}
-
-func (p *Protocol) handleGrant(grant *wire.Grant) error {
-	newest := grant.GetNewest()
-	needsRestore, err := p.needsRestore(newest)
-	switch {
-	case p.previousEpoch != 0 && newest.GetEpoch() > p.previousEpoch:
-		p.isFenced = true
-		return ErrFenced
-	case err != nil:
-		return err
-	case needsRestore:
-		p.restoring = grant
-		return nil
-	case !grant.Unanimous && grant.Epoch > 1:
-		// A replica that did not promise may hold versions that this disk has lost. Do not reuse their numbers.
-		if err := p.source.Rebase(grant.Epoch*crdt.VersionsPerEpoch, nil); err != nil {
-			return fmt.Errorf("start epoch %d: %w", grant.Epoch, err)
-		}
-	}
-	return p.startEpoch(grant.Epoch, newest.GetVersion())
-}
-
-func (p *Protocol) adoptState(central *wire.Delta) error {
-	grant, head := p.restoring, crdt.GetHead(central.Summary)
-	if grant == nil || central.Summary == nil || head.Less(crdt.GetHead(grant.Newest)) || head.Epoch >= grant.Epoch {
-		return fmt.Errorf("restore: state %+v does not belong to the granted epoch %d", head, grant.GetEpoch())
-	}
-	p.restored = p.restored.mergeBlocks(central.Blocks)
-	merged := &wire.Delta{Store: central.Store, Summary: central.Summary, Blocks: p.restored}
-	adopted := p.restored.extendManifest(p.source.GetManifest()) // Rebase may release cells of its own.
-	err := p.source.Rebase(grant.Epoch*crdt.VersionsPerEpoch, merged)
-	if errors.Is(err, crdt.ErrDiverged) {
-		return nil // A release changed the manifest; PollRequest asks for the days that now differ.
-	}
-	p.restored = nil
-	if err != nil {
-		return fmt.Errorf("restore version %d: %w", head.Version, err)
-	}
-	p.restoring, p.adopted = nil, adopted
-	return p.startEpoch(grant.Epoch, head.Version)
-}
-
-func (p *Protocol) startEpoch(epoch, centralVersion uint64) error {
-	if store, hasEpoch := p.source.(EpochStore); hasEpoch {
-		if err := store.SaveEpoch(epoch); err != nil {
-			return fmt.Errorf("start epoch %d: %w", epoch, err)
-		}
-	}
-	p.epoch, p.previousEpoch, p.fromVersion, p.supersededCount = epoch, epoch, centralVersion, 0
-	return nil
 }
 
 func (p *Protocol) handleRefusal(refusal *wire.Refusal) error {

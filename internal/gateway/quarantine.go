@@ -1,0 +1,193 @@
+package gateway
+
+import (
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+const allSlots = 1<<cell.NoSlot - 1
+
+// quarantine holds the transactions that may already be in cells which this gateway adopted without their raw data.
+// They never reach the buffer. Only their difference from those cells is released, so nothing is counted twice, and a
+// whole replay with control totals is exact. See "Restore" in docs/gateway.md.
+type quarantine struct {
+	Reason wire.Gap_Reason `json:"reason"`
+	// Horizon is a time, in Unix seconds, after which no transaction is in the adopted cells.
+	Horizon int64 `json:"horizon"`
+	// Slots has, by day, a bit for each hour that the adopted cells can contain.
+	Slots map[cell.Day]uint64 `json:"slots"`
+	// JoinedDays may have exchanged amounts with the day before, so they can only be compared together.
+	JoinedDays daySet `json:"joined_days,omitempty"`
+	// LastRefundDay is the last day on which a refund in the adopted cells can have been paid.
+	LastRefundDay cell.Day `json:"last_refund_day"`
+	// Counted sums the adopted cells and the differences released since. Held sums the quarantined transactions.
+	Counted dailyTotals `json:"counted"`
+	Held    dailyTotals `json:"held"`
+	// Margins has an entry for some of the days of Held.
+	Margins map[cell.Day]margins `json:"margins,omitempty"`
+	// IntactDays are those of which the log had exactly the adopted sums at the restore, so that a later transaction
+	// is new. On any other day it may be a replay, which makes the day a gap.
+	IntactDays daySet `json:"intact_days,omitempty"`
+	// ExpiredDays were adopted with their hours summed.
+	ExpiredDays daySet `json:"expired_days,omitempty"`
+	// ChangedDays have gained a quarantined transaction since the last run.
+	ChangedDays daySet `json:"changed_days,omitempty"`
+	// Exposure bounds the transactions that a lost gateway may have sent in versions that the central tier never saved.
+	Exposure exposure `json:"exposure,omitzero"`
+	// HeldCount counts the transactions quarantined so far.
+	HeldCount int64 `json:"held_count"`
+}
+
+// margins bounds how far the adopted sums can differ from the quarantined ones although those have every transaction.
+type margins struct {
+	// Negative is the absolute sum of the negative lines, such as coupons, which may have been unreleased.
+	Negative cell.Values `json:"negative,omitzero"`
+	// Voided is what the sales of voids can add to the adopted sums, if those lack the void or booked it otherwise.
+	Voided cell.Values `json:"voided,omitzero"`
+	// Unlinked sums the voids that count as refunds only because their original is not on this disk. The lost gateway
+	// may have cancelled that original instead, which left no refund in the adopted cells.
+	Unlinked basket.Amount `json:"unlinked,omitzero"`
+}
+
+func (m *margins) add(other margins) {
+	m.Negative.Add(&other.Negative)
+	m.Voided.Add(&other.Voided)
+	m.Unlinked = m.Unlinked.Add(other.Unlinked)
+}
+
+// exposure is the transactions of Days that are dated before Before, in Unix seconds.
+type exposure struct {
+	Days   daySet `json:"days"`
+	Before int64  `json:"before"`
+}
+
+func (q *quarantine) isExposed(r *record) bool {
+	return r.time < q.Exposure.Before && q.Exposure.Days.contains(r.Day)
+}
+
+// isTotalOnly reports whether r, which is not quarantined, must leave in a day total. A second fold of an hour that an
+// observer has seen could differ from the first by one basket, and an expired day has no hours. q may be nil.
+func (q *quarantine) isTotalOnly(r *record) bool {
+	return q != nil && (q.isExposed(r) || q.canContain(r) || q.ExpiredDays.contains(r.Day))
+}
+
+// joinPostedDays joins the days between which the adopted cells have moved sales, which may be of any hour.
+func (q *quarantine) joinPostedDays(ranges []cell.DayRange) {
+	for _, days := range ranges {
+		q.JoinedDays.add(days.First+1, days.Last)
+		q.Slots[days.First], q.Slots[days.Last] = allSlots, allSlots
+	}
+}
+
+func (q *quarantine) addCell(c *cell.Cell) {
+	sales := basket.GetSales(c.Values).ToSales()
+	sales[cell.Footfall] = c.Values[cell.Footfall]
+	q.Counted.add(c.Day, dayTotals{Sales: sales})
+	if c.Slot != cell.NoSlot {
+		q.Slots[c.Day] |= 1 << c.Slot
+		return
+	}
+	for day := c.Day; day <= c.LastDay(); day++ {
+		q.Slots[day] = allSlots
+	}
+}
+
+// canContain reports whether the adopted cells can contain r, or the result of r.
+func (q *quarantine) canContain(r *record) bool {
+	switch {
+	case r.kind == kindSale:
+		return r.time <= q.Horizon && q.Slots[r.Day]&(1<<r.Slot) != 0
+	case r.kind == kindCancellation:
+		return true
+	case r.kind == kindVoid && r.saleSequence == 0: // A cancellation changes no cell, and so neither bound.
+		return r.time <= q.Horizon || q.isExposed(r)
+	}
+	return r.time <= q.Horizon && r.Day <= q.LastRefundDay
+}
+
+// holdIfSuspect quarantines r if the adopted cells may contain it. sale is the sale that r is linked to, or nil.
+func (e *engine) holdIfSuspect(r, sale *record) bool {
+	held := e.state.Quarantine
+	// A record that relinks a return is not new: the lost gateway may have had the sale, and booked the return on it.
+	isNew := held.IntactDays.contains(r.Day) && (r.kind != kindReturn || !r.isDerived())
+	if r.kind == kindCancellation {
+		if sale != nil && !held.canContain(sale) || isNew && held.IntactDays.contains(r.saleDay) {
+			return false
+		}
+		e.decideCancellation(r, sale)
+	}
+	if isNew && r.kind != kindCancellation || !held.canContain(r) {
+		return false
+	}
+	e.addToTotals(held.Held, r)
+	held.addMargins(r, sale)
+	held.HeldCount++
+	e.buffer.RestartIdleTimeout(r.ReceivedAt)
+	held.ChangedDays.add(r.Day, r.Day)
+	if r.kind == kindCancellation {
+		held.ChangedDays.add(r.saleDay, r.saleDay)
+	}
+	return true
+}
+
+// decideCancellation changes void, whose sale the adopted cells can contain, to kindVoid unless the lost gateway
+// probably cancelled the sale. It did if it saw the void before the sale's hour closed. Control totals correct a wrong
+// guess: see reconcileDays.
+func (e *engine) decideCancellation(void, sale *record) {
+	held := e.state.Quarantine
+	if void.time > held.Horizon || held.IntactDays.contains(void.saleDay) {
+		void.kind = kindVoid
+	} else if sale != nil && void.ReceivedAt.Unix() >= held.Horizon { // An earlier record is the lost gateway's own.
+		_, hourEnd := e.store.Calendar.GetSlotBounds(sale.Day, sale.Slot)
+		isSaleCounted := held.computeExcess(held.getJoinedDays(sale.Day)) == cell.Values{}
+		if isSaleCounted || void.time >= hourEnd.Add(privacy.GracePeriod).Unix() {
+			void.kind = kindVoid
+		} else if void.Day > sale.Day { // A wrong guess changes the sales of one day and the refunds of the other.
+			held.JoinedDays.add(sale.Day+1, void.Day)
+		}
+	}
+}
+
+// addMargins adds the margins of r, a quarantined record. sale is the sale that r is linked to, or nil.
+func (q *quarantine) addMargins(r, sale *record) {
+	var added margins
+	day := r.Day
+	positive, negative := sumLinesBySign(r.Lines)
+	switch {
+	case r.kind == kindSale:
+		added.Negative = negative.ToSales()
+	case r.kind == kindCancellation:
+		day, added.Voided = r.saleDay, positive.ToSales()
+		added.Voided[cell.Footfall] = 1
+	case r.kind != kindReturn:
+		added.Negative = negative.ToRefunds()
+	}
+	if r.kind == kindCancellation || r.kind == kindVoid {
+		if sale != nil && len(sale.Lines) > 0 {
+			positive, _ = sumLinesBySign(sale.Lines)
+		}
+		added.Voided[cell.RefundCents], added.Voided[cell.RefundUnits] = positive.Cents, positive.Units
+	}
+	if r.kind == kindVoid && r.saleSequence == 0 {
+		added.Unlinked = r.sumLines()
+	}
+	if added == (margins{}) {
+		return
+	}
+	if q.Margins == nil {
+		q.Margins = map[cell.Day]margins{}
+	}
+	added.add(q.Margins[day])
+	q.Margins[day] = added
+}
+
+// sumLinesBySign returns, for cents and for units, the sum of the positive values and the absolute sum of the others.
+func sumLinesBySign(lines []basket.Line) (positive, negative basket.Amount) {
+	for _, line := range lines {
+		positive = positive.Add(basket.Amount{Cents: max(line.AmountCents, 0), Units: max(line.Units, 0)})
+		negative = negative.Add(basket.Amount{Cents: max(-line.AmountCents, 0), Units: max(-line.Units, 0)})
+	}
+	return positive, negative
+}

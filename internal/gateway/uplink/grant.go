@@ -1,0 +1,94 @@
+package uplink
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// EpochStore is a crdt.Source whose disk remembers the last epoch in which it wrote, or 0. That reveals a gateway on a
+// copy of the disk that saved sales and released none, which changes neither the version nor the digest.
+type EpochStore interface {
+	GetEpoch() (uint64, error)
+	SaveEpoch(epoch uint64) error
+}
+
+// needsRestore reports whether newest, the central tier's newest version, is not from the source's disk.
+func (p *Protocol) needsRestore(newest *wire.Summary) (bool, error) {
+	version, own := newest.GetVersion(), p.source.GetSummary()
+	if !p.source.HasVersion(version, newest.GetDigest()) || version > own.GetVersion() {
+		return true, nil
+	}
+	// RecordingSince never rises within one history. One that began against empty replicas reuses versions and epochs.
+	if since := newest.GetRecordingSince(); since != 0 && (own.GetRecordingSince() == 0 || own.RecordingSince > since) {
+		return true, nil
+	}
+	epoch, err := p.getSavedEpoch()
+	return epoch != 0 && newest.GetEpoch() > epoch, err
+}
+
+func (p *Protocol) getSavedEpoch() (uint64, error) {
+	store, hasEpoch := p.source.(EpochStore)
+	if !hasEpoch {
+		return 0, nil
+	}
+	return store.GetEpoch()
+}
+
+// applyGrant starts the epoch of p.grant, or the restore that must precede it. PollRequest repeats it after a failure.
+func (p *Protocol) applyGrant() error {
+	grant, newest := p.grant, p.grant.GetNewest()
+	needsRestore, err := p.needsRestore(newest)
+	switch {
+	case p.previousEpoch != 0 && newest.GetEpoch() > p.previousEpoch:
+		p.isFenced, p.grant = true, nil
+		return ErrFenced
+	case err != nil:
+		return err
+	case needsRestore:
+		p.isRestoring = true
+		return nil
+	case !grant.Unanimous && grant.Epoch > 1:
+		// A replica that did not promise may hold versions that this disk has lost. Do not reuse their numbers.
+		if err := p.source.Rebase(grant.Epoch*crdt.VersionsPerEpoch, nil); err != nil {
+			return fmt.Errorf("start epoch %d: %w", grant.Epoch, err)
+		}
+	}
+	return p.startEpoch(grant.Epoch, newest.GetVersion())
+}
+
+func (p *Protocol) adoptState(central *wire.Delta) error {
+	grant, head := p.grant, crdt.GetHead(central.Summary)
+	if grant == nil || central.Summary == nil || head.Less(crdt.GetHead(grant.Newest)) || head.Epoch >= grant.Epoch {
+		p.grant, p.isRestoring = nil, false
+		return fmt.Errorf("restore: state %+v does not belong to the granted epoch %d", head, grant.GetEpoch())
+	}
+	p.restored = p.restored.mergeBlocks(central.Blocks)
+	merged := &wire.Delta{Store: central.Store, Summary: central.Summary, Blocks: p.restored}
+	adopted := p.restored.extendManifest(p.source.GetManifest()) // Rebase may release cells of its own.
+	err := p.source.Rebase(grant.Epoch*crdt.VersionsPerEpoch, merged)
+	if errors.Is(err, crdt.ErrDiverged) {
+		return nil // A release changed the manifest; PollRequest asks for the days that now differ.
+	}
+	if err == nil || errors.Is(err, crdt.ErrInvalid) {
+		p.restored = nil
+	}
+	if err != nil {
+		return fmt.Errorf("restore version %d: %w", head.Version, err)
+	}
+	p.isRestoring, p.adopted = false, adopted
+	return p.startEpoch(grant.Epoch, head.Version)
+}
+
+func (p *Protocol) startEpoch(epoch, centralVersion uint64) error {
+	if store, hasEpoch := p.source.(EpochStore); hasEpoch {
+		if err := store.SaveEpoch(epoch); err != nil {
+			return fmt.Errorf("start epoch %d: %w", epoch, err)
+		}
+	}
+	p.grant = nil
+	p.epoch, p.previousEpoch, p.fromVersion, p.supersededCount = epoch, epoch, centralVersion, 0
+	return nil
+}
