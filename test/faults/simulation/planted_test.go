@@ -27,7 +27,7 @@ var plantedBugs = []plantedBug{
 		"*s.entries[m.index] = entry{}", "if s.entries[m.index].isReady { m.unreadyCount-- }",
 	},
 	{
-		"no version jump after a claim that was not unanimous", "../../gateway/uplink/protocol.go",
+		"no version jump after a claim that was not unanimous", "../../gateway/uplink/grant.go",
 		"!grant.Unanimous && grant.Epoch > 1", "false",
 	},
 	{"a claim ignores a voter that is ahead", "claim.go", " || voters&s.selectAhead() != 0", ""},
