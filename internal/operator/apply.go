@@ -22,6 +22,9 @@ func (o *Operator) Apply(ctx context.Context, chainFilePath string) error {
 	if err != nil {
 		return err
 	}
+	if err := checkAddresses(next); err != nil {
+		return err
+	}
 	if _, err := o.reviewChanges(ctx, next); err != nil {
 		return err
 	}
@@ -43,6 +46,9 @@ func (o *Operator) Apply(ctx context.Context, chainFilePath string) error {
 func (o *Operator) PreviewChanges(ctx context.Context, chainFilePath string) error {
 	_, next, err := o.compileFile(chainFilePath)
 	if err != nil {
+		return err
+	}
+	if err := checkAddresses(next); err != nil {
 		return err
 	}
 	_, err = o.reviewChanges(ctx, next)

@@ -110,7 +110,7 @@ func (o *Operator) listExpiringAggregators(ctx context.Context, deadline time.Ti
 		var status struct {
 			Expiry time.Time `json:"certificate_expiry"`
 		}
-		err := o.cluster.callEndpoint(ctx, aggregator, http.MethodGet, "/v1/status", nil, &status)
+		err := o.cluster.callEndpoint(ctx, aggregator, http.MethodGet, statusPath, nil, &status)
 		if invalid, found := errors.AsType[x509.CertificateInvalidError](err); found && invalid.Reason == x509.Expired {
 			return nil
 		}

@@ -20,6 +20,7 @@ const (
 	catalogPath    = "/v1/admin/catalog"
 	queryPath      = "/v1/query"
 	barrierPath    = "/v1/admin/barrier"
+	statusPath     = "/v1/status"
 	storesPath     = "/v1/stores"
 	clearGapsPath  = "/v1/admin/gaps/clear"
 )
@@ -42,9 +43,24 @@ func (c *cluster) callEndpoint(
 	return endpoint.Call(ctx, method, path, request, response)
 }
 
+// callNode is callEndpoint for a request whose success counts as that of aggregator itself. Another aggregator can have
+// its address, and a loopback connection has no certificate to tell them apart.
+func (c *cluster) callNode(
+	ctx context.Context, aggregator chain.Aggregator, method, path string, request, response any,
+) error {
+	var status struct{ Node string }
+	if err := c.callEndpoint(ctx, aggregator, http.MethodGet, statusPath, nil, &status); err != nil {
+		return err
+	}
+	if status.Node != aggregator.ID {
+		return fmt.Errorf("aggregator %s answers at %s", status.Node, aggregator.HTTPAddress)
+	}
+	return c.callEndpoint(ctx, aggregator, method, path, request, response)
+}
+
 func (c *cluster) getCatalog(ctx context.Context, aggregator chain.Aggregator) (*chain.Catalog, error) {
 	var encoded json.RawMessage
-	if err := c.callEndpoint(ctx, aggregator, http.MethodGet, catalogPath, nil, &encoded); err != nil {
+	if err := c.callNode(ctx, aggregator, http.MethodGet, catalogPath, nil, &encoded); err != nil {
 		return nil, err
 	}
 	return chain.DecodeCatalog(encoded)
@@ -55,7 +71,7 @@ func (c *cluster) putCatalog(ctx context.Context, aggregator chain.Aggregator, c
 	if err != nil {
 		return err
 	}
-	err = c.callEndpoint(ctx, aggregator, http.MethodPut, catalogPath, encoded, nil)
+	err = c.callNode(ctx, aggregator, http.MethodPut, catalogPath, encoded, nil)
 	if isConflict(err) {
 		return fmt.Errorf("%w: %w", errCatalogConflict, err)
 	}
@@ -66,7 +82,7 @@ func (c *cluster) putCatalog(ctx context.Context, aggregator chain.Aggregator, c
 // to an aggregator that has another placement.
 func (c *cluster) passBarrier(ctx context.Context, aggregator chain.Aggregator, catalog *chain.Catalog) error {
 	request := map[string]uint64{"placement_number": catalog.Placement.Number}
-	err := c.callEndpoint(ctx, aggregator, http.MethodPost, barrierPath, request, nil)
+	err := c.callNode(ctx, aggregator, http.MethodPost, barrierPath, request, nil)
 	if isConflict(err) {
 		return errors.Join(err, c.putCatalog(ctx, aggregator, catalog))
 	}

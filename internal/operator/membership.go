@@ -68,6 +68,9 @@ func (o *Operator) changeMembership(
 	if err := markLost(next, change, responsiveIDs); err != nil {
 		return err
 	}
+	if err := checkAddresses(next); err != nil {
+		return err
+	}
 	targets, err := planTargets(next)
 	if err != nil {
 		return err
@@ -139,6 +142,21 @@ func markLost(next *chain.Catalog, change MembershipChange, responsiveIDs []stri
 			if 2*len(remaining) <= len(ids) {
 				return fmt.Errorf("shard %d would keep only %v of replicas %v, and a move needs a majority; "+
 					"start the lost nodes' own bundles on empty disks instead (their addresses may change)", code, remaining, ids)
+			}
+		}
+	}
+	return nil
+}
+
+// checkAddresses refuses an aggregator at the address of one that must keep running until its shards have moved.
+func checkAddresses(next *chain.Catalog) error {
+	for _, leaving := range next.Aggregators {
+		addresses := []string{leaving.SyncAddress, leaving.HTTPAddress}
+		for _, listed := range next.Aggregators {
+			if leaving.Leaving && !leaving.Lost && !listed.Leaving &&
+				(slices.Contains(addresses, listed.SyncAddress) || slices.Contains(addresses, listed.HTTPAddress)) {
+				return fmt.Errorf("aggregator %s has the address of %s, which still holds shards; give it other addresses, "+
+					"or stop %[2]s and use replace-aggregator --lost", listed.ID, leaving.ID)
 			}
 		}
 	}

@@ -39,6 +39,7 @@ type mockCluster struct {
 }
 
 type mockNode struct {
+	id              string
 	catalog         *chain.Catalog
 	isDown          bool
 	barrierAttempts int
@@ -81,7 +82,7 @@ func expectError(t *testing.T, err error, expected string) {
 }
 
 func (m *mockCluster) addNode(id string) *mockNode {
-	node := &mockNode{catalog: m.newest}
+	node := &mockNode{id: id, catalog: m.newest}
 	server := httptest.NewServer(httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		body, err := io.ReadAll(request.Body)
 		if err != nil {
@@ -141,7 +142,9 @@ func (m *mockCluster) serveRequest(node *mockNode, request *http.Request, body [
 	case path == queryPath:
 		return m.serveQuery(body)
 	case path == storesPath:
-		return client.StoreList{}, nil
+		return client.StoreList{Stores: []client.StoreHealth{{Store: "S1", WithheldSince: m.withheldDay}}}, nil
+	case path == statusPath:
+		return map[string]string{"node": node.id}, nil
 	case path == barrierPath:
 		return nil, node.serveBarrier(body)
 	case request.Method == http.MethodPut:

@@ -46,7 +46,7 @@ func (o *Operator) listOutdatedAggregators(ctx context.Context, installed, next 
 			Software      string `json:"software"`
 			CatalogFormat int    `json:"catalog_format"`
 		}
-		if o.cluster.callEndpoint(ctx, aggregator, http.MethodGet, "/v1/status", nil, &status) != nil {
+		if o.cluster.callEndpoint(ctx, aggregator, http.MethodGet, statusPath, nil, &status) != nil {
 			return errors.New("no response, so its release is unknown")
 		}
 		if inferReadableFormat(status.Software, status.CatalogFormat) < next.Format {
