@@ -9,7 +9,10 @@ import (
 // The values of StoreHealth.Problems.
 const (
 	// ProblemUnavailable means that no replica of the store responded, so that its version and gaps are unknown.
-	ProblemUnavailable    = "unavailable"
+	ProblemUnavailable = "unavailable"
+	// ProblemRestored means that the store's state is from a backup. It is unavailable to queries until its gateway
+	// reconnects, or the operator clears its gaps.
+	ProblemRestored       = "restored"
 	ProblemNeverConnected = "never_connected"
 	ProblemDisconnected   = "disconnected"
 	// ProblemBehind means that the gateway is connected, and has not released an hour that is overdue.
@@ -50,6 +53,10 @@ type StoreHealth struct {
 	CatalogFormat int `json:"catalog_format,omitempty"`
 	// Unfinished encloses the days that a store whose closed date has passed still withholds or has not released.
 	Unfinished DateRange `json:"unfinished,omitzero"`
+	// WithheldSince is the first date, up to ReleasedThrough, that may have sales which the gateway has not released.
+	WithheldSince string `json:"withheld_since,omitempty"`
+	// RestoredEpoch identifies the restore while the store has ProblemRestored.
+	RestoredEpoch uint64 `json:"restored_epoch,omitempty"`
 }
 
 // DateRange is an inclusive range of business dates, as YYYY-MM-DD.

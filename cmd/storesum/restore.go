@@ -18,12 +18,14 @@ func init() {
 		Short: "Write and check one aggregator's data directory from a backup",
 		Long: "Write and check one aggregator's data directory from a backup. It contacts no node and overwrites nothing.\n" +
 			"Run it for each aggregator, and then start them. The stores send what is newer than the backup.",
-		Example: "  storesum restore --from /mnt/backups --catalog catalog.json --bundle /etc/storesum/bundle \\\n" +
-			"    --data-dir /var/lib/storesum",
+		Example: "  storesum restore --from /mnt/backups --catalog catalog.json --issued issued.json \\\n" +
+			"    --bundle /etc/storesum/bundle --data-dir /var/lib/storesum",
 		Args: cobra.NoArgs,
 	}
 	source := command.Flags().String("from", "", "a backup, or a directory of backups for the newest one")
 	catalogPath := command.Flags().String("catalog", "", "a fresh copy of catalog.json in the output directory (required)")
+	issuedPath := command.Flags().String("issued", "",
+		"a fresh copy of authority/issued.json in the output directory, which shows the stores that were retired")
 	bundleDirectory := command.Flags().String("bundle", "", "the aggregator's bundle directory")
 	dataDirectory := command.Flags().String("data-dir", "", "the aggregator's new data directory")
 	cobra.CheckErr(errors.Join(
@@ -38,6 +40,13 @@ func init() {
 		if err != nil {
 			return err
 		}
+		options := backup.RestoreOptions{Catalog: catalog}
+		if *issuedPath != "" {
+			options.Issued, err = pki.ReadIssued(*issuedPath)
+			if err != nil {
+				return err
+			}
+		}
 		nodeBundle, err := pki.Load(*bundleDirectory)
 		if err != nil {
 			return err
@@ -46,12 +55,14 @@ func init() {
 		if err != nil {
 			return err
 		}
-		stores, err := selected.Restore(nodeBundle, catalog, *dataDirectory)
+		stores, err := selected.Restore(nodeBundle, options, *dataDirectory)
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "restored and checked the %d stores of %s as of %s, from %s\n",
 			len(stores), nodeBundle.ID, selected.StartTime.Format(time.RFC3339), selected.Path)
+		fmt.Fprintln(command.OutOrStdout(), "each is unavailable until its gateway reconnects or you clear its gaps, "+
+			"unless --issued shows that it was revoked before the backup")
 		return nil
 	}
 	rootCommand.AddCommand(command)

@@ -46,6 +46,10 @@ func init() {
 				return err
 			}
 			options.Backup = selected.ListStores()
+			options.BackupFirstDays, err = selected.ListFirstDays()
+			if err != nil {
+				return err
+			}
 		}
 		report, err := nodes.Verify(command.Context(), options)
 		if err != nil {

@@ -597,7 +597,7 @@ components:
         region: {type: string}
         problems:
           type: array
-          items: {type: string, enum: [unavailable, never_connected, disconnected, behind, revoked, gaps, unfinished, certificate]}
+          items: {type: string, enum: [unavailable, restored, never_connected, disconnected, behind, revoked, gaps, unfinished, certificate]}
         connected: {type: boolean}
         last_contact: {type: string, format: date-time, description: The minute of the last heartbeat.}
         version: {type: integer, description: The newest on a responding replica. It passes no read barrier.}
@@ -615,6 +615,8 @@ components:
               to: {$ref: "#/components/schemas/Date"}
               reason: {type: string}
         catalog_format: {type: integer, description: The newest catalog format that the gateway has reported to read.}
+        withheld_since: {type: string, format: date, description: The first date that may have sales which the gateway has not released.}
+        restored_epoch: {type: integer, description: Identifies the restore while the store has the problem restored.}
         unfinished:
           type: object
           description: Encloses the days that a store whose closed date has passed still withholds or has not released.

@@ -67,6 +67,7 @@ func (n *Node) updateCore(update func()) {
 	defer n.mutex.Unlock()
 	update()
 	n.conflicts.Store(n.core.GetConflicts()) // Before the flush ends a barrier.
+	n.restored.Store(n.core.GetRestoredStores())
 	n.core.Flush()
 	n.isServing.Store(n.core.IsServing())
 }

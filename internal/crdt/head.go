@@ -48,6 +48,24 @@ type Promise struct {
 	Claimant uint64
 }
 
+const (
+	// maxClaimCount exceeds the epochs, about one for each gateway start, that a store claims between two backups, or
+	// without a write.
+	maxClaimCount = 1000
+	// RestoredEpochs is the distance between a state and a promise that shows a restore. It is more than the
+	// maxClaimCount that earlier releases promised at a restore, also for stores that will never write again.
+	RestoredEpochs = 2 * maxClaimCount
+	// RestoreMargin is the number of epochs that a restore from a backup promises to no claimant. So each gateway claims
+	// again, which checks the restored state against its disk, and continues above every version that the lost replicas
+	// can have reported. IsRestored holds for each of their states too, should an old disk bring one back.
+	RestoreMargin = RestoredEpochs + maxClaimCount
+)
+
+// IsRestored reports whether promisedEpoch is from a restore that followed the states of stateEpoch.
+func IsRestored(stateEpoch, promisedEpoch uint64) bool {
+	return promisedEpoch >= stateEpoch+RestoredEpochs
+}
+
 // The reasons for which a join leaves the state unchanged.
 var (
 	// ErrStale means that the state already has the delta's head or a later one.

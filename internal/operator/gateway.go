@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sort"
 	"time"
 
 	"github.com/storesum/storesum/client"
@@ -50,11 +49,15 @@ func (o *Operator) reportReplayDays(ctx context.Context, storeID string) {
 	case err != nil:
 		o.printLine("cannot determine the days to replay (%v); storesum status lists them once the new gateway connects", err)
 	case !isFound:
-		o.printLine("the aggregators have no sales of %s in the last %d days; "+
-			"replay the till's whole journal with storesum import", storeID, replayLookbackDays)
+		o.printLine("the aggregators have no sales of %s in the last %d days; if they have lost them, restore a backup "+
+			"BEFORE you start the gateway, and otherwise replay the till's whole journal with storesum import",
+			storeID, replayLookbackDays)
 	default:
 		o.printLine("once it is connected, replay the till's journal for business dates %s to %s with storesum import, "+
 			"and send each day's control totals", first, today)
+		// Nothing outside the lost disk shows a late sale that arrived after its last release.
+		o.printLine("send those of each earlier day from %s on too, and replay each day that differs: "+
+			"the lost disk may have had late sales of it", today-cell.Day(catalog.CorrectionWindowDays))
 	}
 }
 
@@ -62,9 +65,16 @@ func (o *Operator) reportReplayDays(ctx context.Context, storeID string) {
 func (o *Operator) findFirstReplayDay(
 	ctx context.Context, storeID string, today cell.Day,
 ) (first cell.Day, isFound bool, err error) {
-	from := today - replayLookbackDays
-	result, err := o.queryDays(ctx, storeID, from, today)
-	if err != nil {
+	query := client.Query{
+		From: (today - replayLookbackDays).String(), To: today.String(), GroupBy: []string{client.DimensionDay},
+		Filter: client.Filter{Store: []string{storeID}},
+	}
+	var result struct {
+		Rows     []struct{ Day *cell.Day }
+		Coverage struct{ Withholding []string }
+	}
+	health, err := o.getStoreHealth(ctx, storeID)
+	if err := errors.Join(err, o.callAny(ctx, http.MethodPost, queryPath, query, &result)); err != nil {
 		return 0, false, err
 	}
 	for _, row := range result.Rows {
@@ -72,27 +82,12 @@ func (o *Operator) findFirstReplayDay(
 			first, isFound = max(first, *row.Day), true
 		}
 	}
-	if isFound && len(result.Coverage.Withholding) > 0 {
-		first = from + cell.Day(sort.Search(int(first-from), func(offset int) bool {
-			prefix, queryErr := o.queryDays(ctx, storeID, from, from+cell.Day(offset))
-			err = errors.Join(err, queryErr)
-			return queryErr != nil || len(prefix.Coverage.Withholding) > 0
-		}))
+	if health.WithheldSince == "" {
+		if len(result.Coverage.Withholding) > 0 {
+			return 0, false, errors.New("the aggregators are of an earlier release")
+		}
+		return first, isFound, nil
 	}
-	return first, isFound, err
-}
-
-// dayResult is the part of a query's result that findFirstReplayDay reads.
-type dayResult struct {
-	Rows     []struct{ Day *cell.Day }
-	Coverage struct{ Withholding []string }
-}
-
-func (o *Operator) queryDays(ctx context.Context, storeID string, from, to cell.Day) (result dayResult, err error) {
-	query := client.Query{
-		From: from.String(), To: to.String(), GroupBy: []string{client.DimensionDay},
-		Filter: client.Filter{Store: []string{storeID}},
-	}
-	err = o.callAny(ctx, http.MethodPost, queryPath, query, &result)
-	return result, err
+	withheld, err := cell.ParseDay(health.WithheldSince)
+	return min(first, withheld), isFound, err
 }

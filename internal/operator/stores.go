@@ -19,7 +19,8 @@ func (o *Operator) listStores(ctx context.Context) (list client.StoreList, err e
 }
 
 // ClearGaps declares a store's days as complete as they will get. A connected gateway clears its own gaps. For any
-// other store the catalog records the decision, which also covers the days that it withholds or has not released.
+// other store the catalog records the decision, which also covers the days that it withholds or has not released,
+// and accepts what a restore from a backup has lost.
 func (o *Operator) ClearGaps(ctx context.Context, storeID string, days cell.DayRange) error {
 	code, isKnown := chain.NewIndex(o.directory.Catalog).Stores[storeID]
 	if !isKnown {
@@ -42,7 +43,7 @@ func (o *Operator) ClearGaps(ctx context.Context, storeID string, days cell.DayR
 		o.printLine("%s has no gap from %s to %s; a cleared day stays partial until the store's next hourly release, "+
 			"and is never exact", storeID, days.First, days.Last)
 	default:
-		if err := o.publishClearing(ctx, code, chain.Clearing{DayRange: days, Version: health.Version}); err != nil {
+		if err := o.publishClearing(ctx, code, health, days); err != nil {
 			return err
 		}
 		o.printLine("%s is not connected, so the catalog clears %s to %s for its version %d. A cleared day is never "+
@@ -67,11 +68,14 @@ func (o *Operator) getStoreHealth(ctx context.Context, storeID string) (client.S
 	return list.Stores[index], nil
 }
 
-func (o *Operator) publishClearing(ctx context.Context, code chain.StoreCode, clearing chain.Clearing) error {
+func (o *Operator) publishClearing(
+	ctx context.Context, code chain.StoreCode, health client.StoreHealth, days cell.DayRange,
+) error {
+	clearing := chain.Clearing{DayRange: days, Version: health.Version}
 	store := o.directory.Catalog.GetStore(code)
 	today, _ := store.Calendar.GetSlot(time.Now())
 	switch {
-	case clearing.Version == 0:
+	case clearing.Version == 0 && health.RestoredEpoch == 0:
 		return fmt.Errorf("store %q has never synced; correct its opened date in the chain file instead", store.ID)
 	case clearing.Last >= today:
 		return fmt.Errorf("store %q is not connected, and its business day %s has not ended", store.ID, clearing.Last)
@@ -83,7 +87,12 @@ func (o *Operator) publishClearing(ctx context.Context, code chain.StoreCode, cl
 		return err
 	}
 	next := o.directory.Catalog.Clone()
-	next.AddClearing(code, clearing)
+	if health.RestoredEpoch > 0 {
+		next.AcceptRestore(code, health.RestoredEpoch)
+	}
+	if clearing.Version > 0 {
+		next.AddClearing(code, clearing)
+	}
 	if err := o.checkReaders(ctx, installed, next); err != nil {
 		return err
 	}

@@ -79,16 +79,22 @@ func loadAuthority(directory string) (*authority, error) {
 		return nil, err
 	}
 	a := &authority{credential: root, directory: directory, roots: buildPool(root.Leaf)}
-	path := filepath.Join(directory, issuedFile)
+	a.issued.Certificates, err = ReadIssued(filepath.Join(directory, issuedFile))
+	return a, err
+}
+
+// ReadIssued returns the certificates in a copy of the output directory's list, oldest first.
+func ReadIssued(path string) ([]Identity, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	err = json.Unmarshal(data, &a.issued)
-	if err != nil || a.issued.Format != issuedFormat {
+	var issued issuedList
+	err = json.Unmarshal(data, &issued)
+	if err != nil || issued.Format != issuedFormat {
 		return nil, fmt.Errorf("%s is not a certificate list of format %d", path, issuedFormat)
 	}
-	return a, nil
+	return issued.Certificates, nil
 }
 
 // recordIssued precedes any other write of a new certificate, so that each can be revoked.

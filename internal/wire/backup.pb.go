@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -154,9 +153,11 @@ type BackupResponse struct {
 	// The stores for which versions says nothing.
 	UnavailableStores []uint32 `protobuf:"varint,3,rep,packed,name=unavailable_stores,json=unavailableStores,proto3" json:"unavailable_stores,omitempty"`
 	// By store code: the conflicts that the visible states have not adopted.
-	Conflicts     map[uint32]*Conflict `protobuf:"bytes,4,rep,name=conflicts,proto3" json:"conflicts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Conflicts map[uint32]*Conflict `protobuf:"bytes,4,rep,name=conflicts,proto3" json:"conflicts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By store code: the promised epoch of each store that is unavailable after a restore.
+	RestoredEpochs map[uint32]uint64 `protobuf:"bytes,5,rep,name=restored_epochs,json=restoredEpochs,proto3" json:"restored_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupResponse) Reset() {
@@ -213,6 +214,13 @@ func (x *BackupResponse) GetUnavailableStores() []uint32 {
 func (x *BackupResponse) GetConflicts() map[uint32]*Conflict {
 	if x != nil {
 		return x.Conflicts
+	}
+	return nil
+}
+
+func (x *BackupResponse) GetRestoredEpochs() map[uint32]uint64 {
+	if x != nil {
+		return x.RestoredEpochs
 	}
 	return nil
 }
@@ -274,18 +282,22 @@ const file_backup_proto_rawDesc = "" +
 	"\vBackupFetch\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12!\n" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x121\n" +
-	"\bmanifest\x18\x03 \x01(\v2\x15.storesum.v1.ManifestR\bmanifest\"\xaa\x03\n" +
+	"\bmanifest\x18\x03 \x01(\v2\x15.storesum.v1.ManifestR\bmanifest\"\xc7\x04\n" +
 	"\x0eBackupResponse\x12E\n" +
 	"\bversions\x18\x01 \x03(\v2).storesum.v1.BackupResponse.VersionsEntryR\bversions\x12*\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x12.storesum.v1.DeltaR\x06deltas\x12-\n" +
 	"\x12unavailable_stores\x18\x03 \x03(\rR\x11unavailableStores\x12H\n" +
-	"\tconflicts\x18\x04 \x03(\v2*.storesum.v1.BackupResponse.ConflictsEntryR\tconflicts\x1aW\n" +
+	"\tconflicts\x18\x04 \x03(\v2*.storesum.v1.BackupResponse.ConflictsEntryR\tconflicts\x12X\n" +
+	"\x0frestored_epochs\x18\x05 \x03(\v2/.storesum.v1.BackupResponse.RestoredEpochsEntryR\x0erestoredEpochs\x1aW\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.storesum.v1.ShardVersionsR\x05value:\x028\x01\x1aS\n" +
 	"\x0eConflictsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.storesum.v1.ConflictR\x05value:\x028\x01\"+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.storesum.v1.ConflictR\x05value:\x028\x01\x1aA\n" +
+	"\x13RestoredEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"+\n" +
 	"\rShardVersions\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversionsB,Z*github.com/storesum/storesum/internal/wireb\x06proto3"
 
@@ -301,7 +313,7 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_backup_proto_goTypes = []any{
 	(*BackupRequest)(nil),  // 0: storesum.v1.BackupRequest
 	(*BackupFetch)(nil),    // 1: storesum.v1.BackupFetch
@@ -309,23 +321,25 @@ var file_backup_proto_goTypes = []any{
 	(*ShardVersions)(nil),  // 3: storesum.v1.ShardVersions
 	nil,                    // 4: storesum.v1.BackupResponse.VersionsEntry
 	nil,                    // 5: storesum.v1.BackupResponse.ConflictsEntry
-	(*Manifest)(nil),       // 6: storesum.v1.Manifest
-	(*Delta)(nil),          // 7: storesum.v1.Delta
-	(*Conflict)(nil),       // 8: storesum.v1.Conflict
+	nil,                    // 6: storesum.v1.BackupResponse.RestoredEpochsEntry
+	(*Manifest)(nil),       // 7: storesum.v1.Manifest
+	(*Delta)(nil),          // 8: storesum.v1.Delta
+	(*Conflict)(nil),       // 9: storesum.v1.Conflict
 }
 var file_backup_proto_depIdxs = []int32{
 	1, // 0: storesum.v1.BackupRequest.fetches:type_name -> storesum.v1.BackupFetch
-	6, // 1: storesum.v1.BackupFetch.manifest:type_name -> storesum.v1.Manifest
+	7, // 1: storesum.v1.BackupFetch.manifest:type_name -> storesum.v1.Manifest
 	4, // 2: storesum.v1.BackupResponse.versions:type_name -> storesum.v1.BackupResponse.VersionsEntry
-	7, // 3: storesum.v1.BackupResponse.deltas:type_name -> storesum.v1.Delta
+	8, // 3: storesum.v1.BackupResponse.deltas:type_name -> storesum.v1.Delta
 	5, // 4: storesum.v1.BackupResponse.conflicts:type_name -> storesum.v1.BackupResponse.ConflictsEntry
-	3, // 5: storesum.v1.BackupResponse.VersionsEntry.value:type_name -> storesum.v1.ShardVersions
-	8, // 6: storesum.v1.BackupResponse.ConflictsEntry.value:type_name -> storesum.v1.Conflict
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 5: storesum.v1.BackupResponse.restored_epochs:type_name -> storesum.v1.BackupResponse.RestoredEpochsEntry
+	3, // 6: storesum.v1.BackupResponse.VersionsEntry.value:type_name -> storesum.v1.ShardVersions
+	9, // 7: storesum.v1.BackupResponse.ConflictsEntry.value:type_name -> storesum.v1.Conflict
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -340,7 +354,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

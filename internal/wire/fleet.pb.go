@@ -662,8 +662,8 @@ type FleetReply struct {
 	WasBound bool `protobuf:"varint,5,opt,name=was_bound,json=wasBound,proto3" json:"was_bound,omitempty"`
 	// For list_stores and list_contacts.
 	Contacts map[uint32]*Contact `protobuf:"bytes,2,rep,name=contacts,proto3" json:"contacts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// For list_stores: version, released_through, chain_revision, withholding and gaps of each store that the aggregator
-	// holds, with the catalog's clearings applied.
+	// For list_stores: version, released_through, chain_revision, withholding, awaiting_days and gaps of each store that
+	// the aggregator holds, with the catalog's clearings applied.
 	Summaries map[uint32]*Summary `protobuf:"bytes,3,rep,name=summaries,proto3" json:"summaries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For list_stores: the stores with a live stream.
 	ConnectedStores []uint32 `protobuf:"varint,4,rep,packed,name=connected_stores,json=connectedStores,proto3" json:"connected_stores,omitempty"`

@@ -71,6 +71,7 @@ func runRollingUpgrade(f *fixture) {
 	backupDirectory := filepath.Join(f.t.TempDir(), "backups")
 	f.runCommand(binary, "backup", "--chain-dir", f.BundleDirectory, "--to", backupDirectory)
 	f.restoreAggregators(backupDirectory)
+	f.acceptRestore()
 	f.requireAgreement()
 	f.requireCheckedClaims()
 }

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -98,6 +99,27 @@ func (f *fixture) restoreAggregators(backupDirectory string) {
 			"--data-dir", node.DataDirectory, "--catalog", filepath.Join(f.BundleDirectory, "catalog.json"))
 	}
 	requireNoError(f.t, f.StartAggregators(f.ctx))
+}
+
+// acceptRestore makes the restored stores available without their gateways. It uses a copy of the output directory, so
+// that the original keeps a format that the released commands read. The aggregators' disks must be replaced afterward.
+func (f *fixture) acceptRestore() {
+	directory := filepath.Join(f.t.TempDir(), "bundles")
+	requireNoError(f.t, os.CopyFS(directory, os.DirFS(f.BundleDirectory)))
+	endpoint := client.NewEndpoint(f.Aggregators[0].HTTPAddress, f.AnalystToken)
+	defer endpoint.Close()
+	requireNoError(f.t, localcluster.WaitUntil(f.ctx, func() error {
+		list, err := endpoint.ListStores(f.ctx)
+		isPending := func(s client.StoreHealth) bool { return s.Version == 0 || s.RestoredEpoch == 0 }
+		if slices.ContainsFunc(list.Stores, isPending) {
+			return fmt.Errorf("the stores are %+v, expected all to be restored", list.Stores)
+		}
+		return err
+	}))
+	for _, s := range f.stores {
+		f.runCommand(f.Aggregators[0].Binary, "cluster", "clear-gaps", s.ID,
+			"--from", "1971-01-01", "--chain-dir", directory)
+	}
 }
 
 // requireCheckedClaims compares each answer that called a store-day complete with the tills.

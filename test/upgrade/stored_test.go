@@ -64,8 +64,10 @@ func runOfflineUpgrade(f *fixture) {
 	requireCentralData()
 	if !f.previous.isFirst {
 		f.restoreAggregators(backupDirectory)
+		f.acceptRestore()
 		reports = f.requireEmptyComparison(reports)
 		requireCentralData()
+		f.restoreAggregators(backupDirectory)
 	}
 
 	for _, s := range f.stores {
@@ -94,6 +96,7 @@ func runOfflineUpgrade(f *fixture) {
 	f.runCommand(binary, backup...)
 	f.requireResendByGateways()
 	f.restoreAggregators(backupDirectory)
+	f.acceptRestore()
 	f.requireReports(f.Aggregators[0], f.requireEmptyComparison(reports))
 	f.requireCheckedClaims()
 }

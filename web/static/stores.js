@@ -16,6 +16,7 @@ const COLUMNS = ['Store', 'State and next step', ...DETAILS];
 /** @type {Record<string, string>} The most severe comes first. */
 const PROBLEMS = {
   unavailable: 'No server has it',
+  restored: 'Restored from a backup',
   behind: 'Behind',
   never_connected: 'Never connected',
   disconnected: 'Disconnected',
@@ -28,6 +29,7 @@ const REPLAY_STEP = "Replay these days from the tills' journal, and send their c
 /** @type {Record<string, string>} The next step for a key of PROBLEMS, or for a gap's reason. */
 const NEXT_STEPS = {
   unavailable: 'Start the aggregators that "storesum status" lists as down.',
+  restored: 'Queries leave it out until its gateway reconnects. If that is gone, run "storesum cluster clear-gaps".',
   behind: "It is connected, and has not released an overdue hour. Check the gateway's clock, disk and log.",
   never_connected: 'Enrol and start its gateway, or give the store a later "opened" date in the chain file.',
   disconnected: `Check the gateway's power and network link. While it runs, it keeps recording. If it is dead, run

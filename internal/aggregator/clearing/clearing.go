@@ -1,10 +1,11 @@
-// Package clearing applies the operator's decisions in the catalog, a store's closed date and its clearings, to the
-// summary of a gateway that is no longer there to apply them itself. Coverage, comparisons and store health all read
-// the adjusted summary, so they agree. Nothing here is stored or replicated: every aggregator derives the same result
-// from one catalog revision and one store version.
+// Package clearing applies the operator's decisions in the catalog, a store's closed date, its clearings and the
+// accepted loss of a restore, to the summary of a gateway that is no longer there to apply them itself. Coverage,
+// comparisons and store health all read the adjusted summary, so they agree. Nothing here is stored or replicated:
+// every aggregator derives the same result from one catalog revision and one store version.
 package clearing
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -21,13 +22,16 @@ import (
 const CloseAllowance = time.Hour
 
 // AdjustSummary returns summary, which may be nil, or a copy with the catalog's decisions about store applied.
-func AdjustSummary(summary *wire.Summary, store *chain.Store, lateWindow time.Duration) *wire.Summary {
+func AdjustSummary(summary *wire.Summary, store *chain.Store, _ time.Duration) *wire.Summary {
+	if summary.GetEpoch() < store.AcceptedEpoch {
+		summary = AddRestoreGap(summary, store)
+	}
 	if summary == nil || store.Closed == nil && len(store.Clearings) == 0 {
 		return summary
 	}
 	a := adjuster{proto.CloneOf(summary), store, map[cell.Day]wire.Gap_Reason{}}
 	if store.Closed != nil {
-		a.dropDaysAfterClosing(lateWindow)
+		a.applyClosedDate(*store.Closed)
 	}
 	for _, entry := range store.Clearings {
 		// Any other version may have a loss that the operator has not seen, or the missing sales themselves.
@@ -39,8 +43,8 @@ func AdjustSummary(summary *wire.Summary, store *chain.Store, lateWindow time.Du
 	return a.summary
 }
 
-// FindUnfinishedDays returns the range that encloses the days that an adjusted summary withholds, and the trading days
-// up to last that it has not released.
+// FindUnfinishedDays returns the range that encloses the days that an adjusted summary withholds, and the days up to
+// last that it has not released.
 func FindUnfinishedDays(summary *wire.Summary, store *chain.Store, last cell.Day) (days cell.DayRange, found bool) {
 	days = cell.DayRange{First: cell.MaxDay}
 	if first := findUnreleasedDay(summary, store, last); first <= last {
@@ -53,13 +57,18 @@ func FindUnfinishedDays(summary *wire.Summary, store *chain.Store, last cell.Day
 	return days, found
 }
 
-// findUnreleasedDay returns the first trading day with an unreleased hour, or a day after last if none is up to last.
+// findUnreleasedDay returns the first day with an unreleased hour, or a day after last if none is up to last.
 func findUnreleasedDay(summary *wire.Summary, store *chain.Store, last cell.Day) cell.Day {
 	day, _ := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough, 0))
-	for day <= last && !store.IsTradingDay(day) {
+	for day <= last && !isWithinDates(store, day) {
 		day++
 	}
 	return day
+}
+
+// isWithinDates reports whether a gateway accepts sales of day. It does on a closure day too.
+func isWithinDates(store *chain.Store, day cell.Day) bool {
+	return *cmp.Or(store.Opened, &day) <= day && day <= *cmp.Or(store.Closed, &day)
 }
 
 type adjuster struct {
@@ -68,24 +77,18 @@ type adjuster struct {
 	cleared map[cell.Day]wire.Gap_Reason
 }
 
-// dropDaysAfterClosing removes what a gateway reports about the days after the closed date merely because time passed:
-// their silence, and that they are in their late window. A day that stays withheld beyond that has sales.
-func (a *adjuster) dropDaysAfterClosing(lateWindow time.Duration) {
-	after := cell.DayRange{First: *a.store.Closed + 1, Last: cell.MaxDay}
+// applyClosedDate explains the silence after closed. It drops no withheld day, since a summary does not say whether an
+// open day has sales: a gateway that knows the date omits the empty ones itself.
+func (a *adjuster) applyClosedDate(closed cell.Day) {
+	after := cell.DayRange{First: closed + 1, Last: cell.MaxDay}
 	a.removeGaps(after, func(reason wire.Gap_Reason) bool { return reason == wire.Gap_NO_TRANSACTIONS })
-	// Cells that changed after the last day's close, or a reserve of a later hour, show that the store kept trading.
-	end, closeDelay := a.getDayEnd(*a.store.Closed), lateWindow+CloseAllowance
-	if a.summary.RecordedThrough > end+int64(closeDelay.Seconds()) ||
-		slices.ContainsFunc(a.summary.ReservedHours, func(start int64) bool { return start >= end }) {
+	if a.summary.ReleasedThrough < a.getDayEnd(closed) {
 		return
 	}
-	released := time.Unix(a.summary.ReleasedThrough, 0)
-	firstOpenDay, _ := a.store.Calendar.GetSlot(released.Add(-closeDelay))
-	if overdue := a.summary.OverdueDays; overdue != nil {
-		firstOpenDay = min(firstOpenDay, cell.Day(overdue.First))
+	// Late sales await a later day. No answer expects a later day of this store, so they are withheld on their own.
+	for _, day := range a.summary.PostedLate.GetAwaitingDays() {
+		a.summary.Withholding = append(a.summary.Withholding, &wire.DayRange{First: day, Last: day})
 	}
-	currentDay, _ := a.store.Calendar.GetSlot(released)
-	a.removeWithholding(cell.DayRange{First: max(after.First, firstOpenDay), Last: currentDay - 1})
 }
 
 // clearDays accepts the gaps, the withheld days and the unreleased days among days. Calls ascend by days.First.
@@ -102,7 +105,7 @@ func (a *adjuster) clearDays(days cell.DayRange) {
 		return
 	}
 	for day := first; day <= days.Last; day++ {
-		if a.store.IsTradingDay(day) {
+		if isWithinDates(a.store, day) {
 			a.markCleared(cell.DayRange{First: day, Last: day}, false)
 		}
 	}

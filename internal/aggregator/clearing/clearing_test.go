@@ -32,7 +32,7 @@ func TestClearingChangesOnlyItsOwnUnfinishedDays(t *testing.T) {
 		{21, 30, 7, unchanged},
 		{11, 13, 7, "NO_TRANSACTIONS 5-10, DAMAGED_LOG 14-14, CLEARED_SILENCE 11-11, CLEARED 12-13, " +
 			"withheld 19-19, released 20"},
-		{16, 24, 7, "NO_TRANSACTIONS 5-12, DAMAGED_LOG 12-14, CLEARED 19-21, CLEARED 23-24, released 25"},
+		{16, 24, 7, "NO_TRANSACTIONS 5-12, DAMAGED_LOG 12-14, CLEARED 19-24, released 25"},
 	} {
 		store := &chain.Store{
 			Calendar: chain.Calendar{{TimeZone: "UTC"}}, Closures: []cell.DayRange{{First: 22, Last: 22}},

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -21,7 +22,9 @@ func isSelected(selection *wire.StoreSelection, store chain.StoreCode) bool {
 }
 
 func (s *Service) describeHeldStores(selection *wire.StoreSelection) *wire.FleetReply {
-	reply := &wire.FleetReply{Contacts: s.listContacts(), Summaries: s.summarizeHeldStores(selection)}
+	reply := &wire.FleetReply{
+		Contacts: s.listContacts(), RestoredEpochs: s.node.GetRestoredStores(), Summaries: s.summarizeHeldStores(selection),
+	}
 	maps.DeleteFunc(reply.Contacts, func(code chain.StoreCode, _ *wire.Contact) bool {
 		return !isSelected(selection, code)
 	})
@@ -34,6 +37,7 @@ func (s *Service) describeHeldStores(selection *wire.StoreSelection) *wire.Fleet
 // summarizeHeldStores returns wire.FleetReply.Summaries.
 func (s *Service) summarizeHeldStores(selection *wire.StoreSelection) map[chain.StoreCode]*wire.Summary {
 	summaries, conflicts, catalog := map[chain.StoreCode]*wire.Summary{}, *s.node.GetConflicts(), s.node.GetCatalog()
+	restored := s.node.GetRestoredStores()
 	for shardCode, shard := range catalog.Placement.Shards {
 		snapshot := s.node.GetSnapshot(chain.ShardCode(shardCode))
 		if snapshot == nil || !slices.Contains(shard.ListMembers(), s.bundle.ID) {
@@ -45,6 +49,9 @@ func (s *Service) summarizeHeldStores(selection *wire.StoreSelection) map[chain.
 				continue
 			}
 			summary := clearing.AdjustSummary(snapshot.GetSummary(index), store, catalog.GetLateWindow())
+			if restored[code] > 0 { // The catalog's decisions are from before this restore.
+				summary = clearing.AddRestoreGap(snapshot.GetSummary(index), store)
+			}
 			gaps := slices.Clone(summary.GetGaps())
 			if days, found := conflicts[code]; found {
 				gaps = append(gaps, &wire.Gap{First: int32(days.First), Last: int32(days.Last), Reason: wire.Gap_SECOND_GATEWAY})
@@ -53,6 +60,7 @@ func (s *Service) summarizeHeldStores(selection *wire.StoreSelection) map[chain.
 			summaries[code] = &wire.Summary{
 				Version: summary.GetVersion(), ReleasedThrough: summary.GetReleasedThrough(),
 				ChainRevision: summary.GetChainRevision(), Gaps: gaps, Withholding: summary.GetWithholding(),
+				PostedLate: &wire.PostedLate{AwaitingDays: summary.GetPostedLate().GetAwaitingDays()},
 			}
 		}
 	}
@@ -84,16 +92,18 @@ func (s *Service) ListStores(ctx context.Context) client.StoreList {
 func (s *Service) listSelectedStores(ctx context.Context, selection *wire.StoreSelection) client.StoreList {
 	replies, failures := s.callAll(ctx, &wire.FleetRequest{Body: &wire.FleetRequest_ListStores{ListStores: selection}})
 	summaries, isConnected := map[chain.StoreCode]*wire.Summary{}, map[chain.StoreCode]bool{}
+	restoredEpochs := map[chain.StoreCode]uint64{}
 	for _, reply := range replies {
 		s.mergeContacts(reply.Contacts)
 		for _, code := range reply.ConnectedStores {
 			isConnected[code] = true
 		}
 		for code, summary := range reply.Summaries {
-			if summary.GetVersion() >= summaries[code].GetVersion() {
+			order := cmp.Compare(summary.GetVersion(), summaries[code].GetVersion())
+			if cmp.Or(order, cmp.Compare(reply.RestoredEpochs[code], restoredEpochs[code])) >= 0 {
 				// An aggregator of the previous release does not leave out the cleared gaps.
 				summary.Gaps = slices.DeleteFunc(summary.Gaps, isCleared)
-				summaries[code] = summary
+				summaries[code], restoredEpochs[code] = summary, reply.RestoredEpochs[code]
 			}
 		}
 	}
@@ -106,9 +116,10 @@ func (s *Service) listSelectedStores(ctx context.Context, selection *wire.StoreS
 		if !isSelected(selection, store.Code) {
 			continue
 		}
-		state := storeState{catalog, &store, summaries[store.Code], contacts[store.Code], isConnected[store.Code]}
+		code := store.Code
+		state := storeState{catalog, &store, summaries[code], contacts[code], isConnected[code], restoredEpochs[code]}
 		health := state.describeHealth(time.Now())
-		needsAction := len(health.Gaps) > 0 || health.Unfinished.From != ""
+		needsAction := len(health.Gaps) > 0 || health.Unfinished.From != "" || health.RestoredEpoch > 0
 		if !store.Removed || health.IsConnected || needsAction || selection.Store != nil {
 			list.Stores = append(list.Stores, health)
 		}
@@ -119,11 +130,12 @@ func (s *Service) listSelectedStores(ctx context.Context, selection *wire.StoreS
 
 // storeState is the merged knowledge about one store. summary and contact may be nil.
 type storeState struct {
-	catalog     *chain.Catalog
-	store       *chain.Store
-	summary     *wire.Summary
-	contact     *wire.Contact
-	isConnected bool
+	catalog       *chain.Catalog
+	store         *chain.Store
+	summary       *wire.Summary
+	contact       *wire.Contact
+	isConnected   bool
+	restoredEpoch uint64
 }
 
 func (s storeState) describeHealth(now time.Time) client.StoreHealth {
@@ -135,6 +147,7 @@ func (s storeState) describeHealth(now time.Time) client.StoreHealth {
 		Version:     s.summary.GetVersion(), ReleasedThrough: convertTime(s.summary.GetReleasedThrough()),
 		ChainRevision: s.summary.GetChainRevision(), Software: info.GetSoftware(), Gaps: []client.Gap{},
 		CatalogFormat: int(info.GetCatalogFormat()), Unfinished: s.findUnfinishedDays(now),
+		WithheldSince: s.findFirstWithheldDay(), RestoredEpoch: s.restoredEpoch,
 		Certificate: client.StoreCertificate{
 			Serial: s.contact.GetSerial(),
 			Expiry: convertTime(info.GetCertificateExpiry()), Issuer: info.GetCertificateIssuer(),
@@ -163,6 +176,18 @@ func (s storeState) findUnfinishedDays(now time.Time) client.DateRange {
 	return client.DateRange{From: days.First.String(), To: days.Last.String()}
 }
 
+// findFirstWithheldDay returns client.StoreHealth.WithheldSince.
+func (s storeState) findFirstWithheldDay() string {
+	days := slices.Clone(s.summary.GetPostedLate().GetAwaitingDays())
+	for _, withheld := range s.summary.GetWithholding() {
+		days = append(days, withheld.First)
+	}
+	if len(days) == 0 {
+		return ""
+	}
+	return cell.Day(slices.Min(days)).String()
+}
+
 // convertTime returns the zero time for a Unix time that is unset, or past the calendar and so past what JSON encodes.
 func convertTime(unixTime int64) time.Time {
 	if unixTime <= 0 || unixTime > cell.MaxDay.Time().Unix() {
@@ -185,6 +210,7 @@ func (s storeState) listProblems(now time.Time) []string {
 	isExpiring := info.GetCertificateExpiry() < now.Add(pki.ExpiryWarning).Unix()
 
 	addProblem(client.ProblemUnavailable, s.summary == nil)
+	addProblem(client.ProblemRestored, s.restoredEpoch > 0)
 	addProblem(client.ProblemNeverConnected, isMissing && !hasConnected && s.summary != nil)
 	addProblem(client.ProblemDisconnected, isMissing && hasConnected)
 	addProblem(client.ProblemRevoked, isMissing && s.isRevoked())

@@ -186,13 +186,14 @@ func (x *execution) checkAvailability(unavailable model.StoreSet) error {
 				break
 			}
 			return refusal.New(refusal.Unavailable,
-				"%d selected stores, including %q, are on shards without a quorum; retry, or set allow_partial to omit them",
+				"%d selected stores, including %q, are unavailable: they have no quorum, or have not reconnected since "+
+					"a restore from a backup; retry, or set allow_partial to omit them",
 				missing.Count(), stores[code].ID)
 		}
 		for _, code := range j.plan.Spec.MinVersionStores {
 			if missing.Contains(code) {
 				return refusal.New(refusal.Unavailable,
-					"min_versions names store %q, whose shard has no quorum", stores[code].ID)
+					"min_versions names store %q, which is unavailable", stores[code].ID)
 			}
 		}
 	}

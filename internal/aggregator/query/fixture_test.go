@@ -234,8 +234,10 @@ func (n *testNode) injectPanic(method string) {
 	}
 }
 
-func (n *testNode) GetID() string                    { return n.id }
-func (n *testNode) GetCatalog() *chain.Catalog       { return n.catalog.Load() }
+func (n *testNode) GetID() string                           { return n.id }
+func (n *testNode) GetCatalog() *chain.Catalog              { return n.catalog.Load() }
+func (*testNode) GetRestoredStores() replica.RestoredStores { return nil }
+
 func (n *testNode) GetConflicts() *replica.Conflicts { return n.cluster.conflicts }
 func (n *testNode) IsServing() bool                  { return !n.isRecovering.Load() }
 

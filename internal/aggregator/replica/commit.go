@@ -182,6 +182,7 @@ func (n *Node) publishCommitted() {
 		n.isPublishing = false
 		for _, s := range stores {
 			s.visible = s.publishing // Nil if resetStore has run in the meantime.
+			n.trackRestore(s)
 		}
 		n.listConflicts()
 	})

@@ -40,12 +40,17 @@ const generationStep = 1 << 32
 
 func getGeneration(conflict *wire.Conflict) uint64 { return conflict.GetNumber() / generationStep }
 
-// getMinConflictNumber returns the lowest number for a new report about s.
+// getMinConflictNumber returns the lowest number for a new report about s. After a restore, the writing gateway may
+// have adopted generations that no replica remembers, and would take a report of one of them for adopted.
 func (s *store) getMinConflictNumber() uint64 {
+	var generation uint64
 	if adopted := s.committed.GetAdoptedConflict(); adopted != nil {
-		return (getGeneration(adopted) + 1) * generationStep
+		generation = getGeneration(adopted) + 1
 	}
-	return 1
+	if crdt.IsRestored(s.local.head.Epoch, s.local.promise.Epoch) {
+		generation = max(generation, getGeneration(s.summary.GetAdoptedConflict())+crdt.RestoredEpochs)
+	}
+	return max(1, generation*generationStep)
 }
 
 // includesConflict reports whether merging other into conflict would change nothing. Either may be nil.

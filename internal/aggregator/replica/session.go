@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/clearing"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
@@ -178,6 +179,10 @@ func (n *Node) serveRestore(s *store, r *request) {
 	}
 	fetch := &wire.Fetch{Store: s.code, Manifest: r.message.GetRestore()}
 	n.Disk.ReadDelta(fetch, wire.Block_ROWS, func(delta *wire.Delta, err error) {
+		// The gateway that knew the versions after the backup is gone too, so its successor takes over the doubt.
+		if err == nil && crdt.IsRestored(delta.Summary.GetEpoch(), s.local.promise.Epoch) {
+			delta.Summary = clearing.AddRestoreGap(delta.Summary, &n.catalog.Stores[s.code])
+		}
 		finishRead(&wire.AggregatorMessage{Body: &wire.AggregatorMessage_State{State: delta}}, err)
 	})
 }

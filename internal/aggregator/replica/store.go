@@ -79,6 +79,7 @@ func (n *Node) dropStore(s *store) {
 	}
 	n.changes.Remove(s.change)
 	s.shard, n.stores[s.code] = nil, nil
+	n.trackRestore(s)
 }
 
 // recordChange makes the next status to each peer include s.
@@ -86,6 +87,7 @@ func (n *Node) recordChange(s *store) {
 	n.sequence++
 	s.sequence = n.sequence
 	n.changes.MoveToBack(s.change)
+	n.trackRestore(s)
 }
 
 func (n *Node) updateLocalEntry(s *store, update func(*entry)) {

@@ -72,6 +72,7 @@ func addVersions(ctx context.Context, node Node, request *wire.BackupRequest, ou
 		return err
 	}
 	conflicts := *node.GetConflicts()
+	output.RestoredEpochs = node.GetRestoredStores()
 	output.UnavailableStores = slices.Clone(unavailable)
 	output.Versions, output.Conflicts = map[uint32]*wire.ShardVersions{}, map[uint32]*wire.Conflict{}
 	for _, shard := range request.Shards {

@@ -31,6 +31,7 @@ type Node interface {
 	InstallCatalog(*chain.Catalog) error
 	GetSnapshot(chain.ShardCode) *storage.ShardSnapshot
 	GetConflicts() *replica.Conflicts
+	GetRestoredStores() replica.RestoredStores
 	ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error)
 	IsServing() bool
 	AwaitReadBarrier(ctx context.Context, placementNumber uint64, shards []chain.ShardCode) ([]chain.StoreCode, error)

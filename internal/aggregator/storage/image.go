@@ -6,6 +6,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,14 +36,18 @@ func (db *DB) CloseAsImage() error {
 }
 
 // LinkImage creates the image target from the shards that keepShard accepts (nil: all) of the image source.
-// It hard-links the segments, which are never modified in place.
+// It hard-links the segments, which are never modified in place. A missing one is left to Open, which drops its day.
 func LinkImage(source, target string, keepShard func(chain.ShardCode) bool) error {
 	return cloneImage(source, target, keepShard, func(_ vfs.Directory, sourcePath string) error {
-		return os.Link(sourcePath, filepath.Join(target, segmentDirectoryName, filepath.Base(sourcePath)))
+		err := os.Link(sourcePath, filepath.Join(target, segmentDirectoryName, filepath.Base(sourcePath)))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
 	})
 }
 
-// CopyImage is LinkImage with copies. It only reads source.
+// CopyImage is LinkImage with copies, and needs every segment. It only reads source.
 func CopyImage(source, target string, keepShard func(chain.ShardCode) bool) error {
 	return cloneImage(source, target, keepShard, func(segments vfs.Directory, sourcePath string) error {
 		data, err := os.ReadFile(sourcePath)
@@ -53,34 +58,23 @@ func CopyImage(source, target string, keepShard func(chain.ShardCode) bool) erro
 	})
 }
 
-// EditImageSummaries calls edit with the summary of each store of an image that has one, and saves the result. edit
-// must not change the head or the digest.
-func EditImageSummaries(path string, edit func(chain.StoreCode, *wire.Summary)) error {
+// ReadImageSummaries returns the summary of each store of an image that has one.
+func ReadImageSummaries(path string) (map[chain.StoreCode]*wire.Summary, error) {
 	c, err := readImageCheckpoint(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for index, store := range c.Stores {
+	summaries := map[chain.StoreCode]*wire.Summary{}
+	for _, store := range c.Stores {
 		if len(store.Summary) == 0 {
 			continue
 		}
-		summary := &wire.Summary{}
-		if err := proto.Unmarshal(store.Summary, summary); err != nil {
-			return fmt.Errorf("summary of store code %d: %w", store.Store, err)
+		summaries[store.Store] = &wire.Summary{}
+		if err := proto.Unmarshal(store.Summary, summaries[store.Store]); err != nil {
+			return nil, fmt.Errorf("summary of store code %d: %w", store.Store, err)
 		}
-		edit(store.Store, summary)
-		c.Stores[index].Summary, _ = proto.Marshal(summary) // A message without strings always encodes.
 	}
-	root, err := vfs.Lock(path)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	directory, err := openDataDirectory(root)
-	if err != nil {
-		return err
-	}
-	return c.writeFile(directory)
+	return summaries, nil
 }
 
 func cloneImage(

@@ -32,7 +32,9 @@ func (b *Buffer) GetStatus(releasedThrough time.Time) Status {
 	today, _ := b.calendar.GetSlot(time.Unix(b.lastRunAt, 0))
 	firstUndueDay, _ := b.calendar.GetSlot(time.Unix(b.lastRunAt, 0).Add(-b.catalog.GetLateWindow() - GracePeriod))
 	var overdue *wire.DayRange
-	for day := max(closed.last+1, 0); day < today; day++ {
+	// No sale is accepted after the store's closed date, so a later day is withheld only for the entries that it has.
+	lastOpenDay := min(today-1, *cmp.Or(b.catalog.Stores[0].Closed, &today))
+	for day := max(closed.last+1, 0); day <= lastOpenDay; day++ {
 		if closed.contains(day) {
 			continue
 		}

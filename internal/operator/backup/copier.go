@@ -19,9 +19,10 @@ const fetchTimeout = 2 * time.Minute
 
 // copier joins the visible states of replicas into a storage.DB. Concurrent calls must name different stores.
 type copier struct {
-	db             *storage.DB
-	nodes          *source
-	divergedStores sync.Map // Set of chain.StoreCode.
+	db               *storage.DB
+	nodes            *source
+	divergedStores   sync.Map // Set of chain.StoreCode.
+	supersededStores sync.Map // Likewise.
 }
 
 // newCopier returns a copier for db, which was opened with the catalog of nodes, and publishes the states that db
@@ -72,6 +73,10 @@ func (c *copier) copyStores(ctx context.Context, nodeID string, chainRevision ui
 	defer cancel()
 	response, err := c.callReplica(ctx, nodeID, request)
 	for _, delta := range response.GetDeltas() {
+		if isOtherHistory(c.db.GetRecord(delta.Store).Summary, delta.Summary) {
+			c.supersededStores.Store(delta.Store, nil)
+			continue
+		}
 		c.divergedStores.Delete(delta.Store)
 		if stageError := c.db.Stage(delta); stageError != nil {
 			c.divergedStores.Store(delta.Store, nil)
@@ -81,6 +86,21 @@ func (c *copier) copyStores(ctx context.Context, nodeID string, chainRevision ui
 	err = errors.Join(err, c.db.Sync())
 	c.publishStores(stores)
 	return err
+}
+
+// isOtherHistory reports whether live, whose version is higher, cannot descend from saved. Within one history the epoch
+// never falls, and the start of the recording never rises.
+func isOtherHistory(saved, live *wire.Summary) bool {
+	since := saved.GetRecordingSince()
+	return live.GetEpoch() < saved.GetEpoch() ||
+		since != 0 && (live.GetRecordingSince() == 0 || live.GetRecordingSince() > since)
+}
+
+// isSuperseded reports whether a gateway that started empty has replaced the store's history on the aggregators. The
+// copier then keeps its own state.
+func (c *copier) isSuperseded(store chain.StoreCode) bool {
+	_, isListed := c.supersededStores.Load(store)
+	return isListed
 }
 
 // publishStores shows the durable state of stores. Only states that a replica has shown are ever staged.

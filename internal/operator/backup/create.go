@@ -17,7 +17,8 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// ErrChainLostData reports that the aggregators have an older state of a store than the previous backup.
+// ErrChainLostData reports that the aggregators have an older state of a store than the previous backup, or
+// one that lacks its history.
 var ErrChainLostData = errors.New("the aggregators have lost data")
 
 // Options configures Create.
@@ -39,7 +40,7 @@ type Options struct {
 type Result struct {
 	Backup
 	FetchedBytes int64
-	// lostStores are at an older version in the chain than in the backup.
+	// lostStores have data in the backup that the chain lacks.
 	lostStores []chain.StoreCode
 	source     *source
 }
@@ -78,8 +79,8 @@ func Create(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	if len(result.lostStores) > 0 {
-		return result, fmt.Errorf("%w: the previous backup has a newer state of %s, which this backup keeps; "+
-			"run storesum restore", ErrChainLostData, formatStores(result.Catalog, result.lostStores))
+		return result, fmt.Errorf("%w: the previous backup has a newer state of %s, or history that they lack, which this "+
+			"backup keeps; run storesum restore", ErrChainLostData, formatStores(result.Catalog, result.lostStores))
 	}
 	result.source.reportSuccess(ctx, options.Logger)
 	for ; options.KeepCount > 0 && len(names) >= options.KeepCount; names = names[1:] {
@@ -124,11 +125,13 @@ func writeBackup(ctx context.Context, options Options, previous *Backup, path st
 	for store := range chain.StoreCode(len(result.Stores)) {
 		summary, previousState := f.db.GetRecord(store).Summary, result.Stores[store]
 		result.Stores[store] = StoreState{summary.GetVersion(), summary.GetDigest(), f.conflicts[store]}
-		if summary.GetVersion() < max(previousState.Version, f.chainVersions[store]) {
-			damagedStores = append(damagedStores, store)
-		}
-		if f.chainVersions[store] < previousState.Version {
+		expectedVersion := f.chainVersions[store]
+		if expectedVersion < previousState.Version || f.copier.isSuperseded(store) {
+			expectedVersion = previousState.Version
 			result.Stores[store], result.lostStores = previousState, append(result.lostStores, store)
+		}
+		if summary.GetVersion() < expectedVersion {
+			damagedStores = append(damagedStores, store)
 		}
 	}
 	if len(damagedStores) > 0 {

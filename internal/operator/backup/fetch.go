@@ -12,6 +12,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -39,8 +40,13 @@ type fetcher struct {
 func (f *fetcher) fetchShards(ctx context.Context) error {
 	// A retry can install a catalog with more shards.
 	for shard := chain.ShardCode(0); int(shard) < len(f.catalog.Placement.Shards); shard++ {
+		revokedCount := len(f.catalog.RevokedSerials)
 		if err := f.fetchShardWithRetries(ctx, shard); err != nil {
 			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+		// A restore takes the state of a store that the backup's catalog revokes for final, so it must be read after that.
+		if len(f.catalog.RevokedSerials) > revokedCount {
+			return f.fetchShards(ctx)
 		}
 	}
 	return nil
@@ -103,8 +109,13 @@ func (f *fetcher) passBarrier(ctx context.Context, id string, shard chain.ShardC
 	}
 	for index, store := range stores {
 		f.chainVersions[store], f.conflicts[store] = versions[index], response.Conflicts[store]
+		if epoch := response.RestoredEpochs[store]; epoch > f.db.GetRecord(store).Promise.Epoch {
+			if err := f.db.StagePromise(store, crdt.Promise{Epoch: epoch}); err != nil {
+				return err
+			}
+		}
 	}
-	return nil
+	return f.db.Sync()
 }
 
 func (f *fetcher) fetchStores(ctx context.Context, nodeID string, stores []chain.StoreCode) error {
@@ -129,7 +140,7 @@ func (f *fetcher) fetchStores(ctx context.Context, nodeID string, stores []chain
 
 func (f *fetcher) listStaleStores(stores []chain.StoreCode) []chain.StoreCode {
 	return slices.DeleteFunc(slices.Clone(stores), func(store chain.StoreCode) bool {
-		return f.db.GetRecord(store).Summary.GetVersion() >= f.chainVersions[store]
+		return f.db.GetRecord(store).Summary.GetVersion() >= f.chainVersions[store] || f.copier.isSuperseded(store)
 	})
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/encoding"
@@ -129,4 +131,16 @@ func (b *Backup) ListStores() map[string]client.StoreTotals {
 		stores[id] = client.StoreTotals{Store: id, Version: state.Version, Digest: fmt.Sprintf("%016x", state.Digest)}
 	}
 	return stores
+}
+
+// ListFirstDays returns the first recorded day of each store that states one, by id.
+func (b *Backup) ListFirstDays() (map[string]cell.Day, error) {
+	summaries, err := storage.ReadImageSummaries(filepath.Join(b.Path, storageName))
+	firstDays := map[string]cell.Day{}
+	for code, summary := range summaries {
+		if store := b.Catalog.GetStore(code); store != nil && summary.RecordingSince != 0 {
+			firstDays[store.ID], _ = store.Calendar.GetSlot(time.Unix(summary.RecordingSince, 0))
+		}
+	}
+	return firstDays, err
 }

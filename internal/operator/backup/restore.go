@@ -1,16 +1,13 @@
 package backup
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/storage"
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/crdt"
@@ -19,19 +16,20 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// epochMargin exceeds the epochs, about one per gateway start, that a store can have claimed since a backup. A restore
-// promises them all to no claimant. So each gateway claims again, which checks the restored state against its disk, and
-// continues above every version that the lost replicas can have reported, even if that disk is lost too.
-const epochMargin = 1000
+// RestoreOptions holds fresh copies of files from the output directory.
+type RestoreOptions struct {
+	// Catalog is required. The backup's and the bundle's can both predate a revocation, and nothing in them shows it.
+	Catalog *chain.Catalog
+	// Issued lists every certificate of the chain. Without it, any store may have had a gateway since the backup.
+	Issued []pki.Identity
+}
 
 // Restore writes and checks the shards of one aggregator in a data directory that has none, and returns their stores.
 // After a failure or a crash, the directory still has none. It only reads the backup.
-//
-// catalog is the output directory's. The backup's and the bundle's can both predate a revocation, and nothing in them
-// shows it.
 func (b *Backup) Restore(
-	bundle *pki.Bundle, catalog *chain.Catalog, dataDirectory string,
+	bundle *pki.Bundle, options RestoreOptions, dataDirectory string,
 ) (stores []chain.StoreCode, err error) {
+	catalog := options.Catalog
 	if err := b.checkCatalog(bundle, catalog); err != nil {
 		return nil, err
 	}
@@ -59,12 +57,7 @@ func (b *Backup) Restore(
 	}
 	err = storage.CopyImage(filepath.Join(b.Path, storageName), incompletePath, isHeld)
 	if err == nil {
-		err = storage.EditImageSummaries(incompletePath, func(code chain.StoreCode, summary *wire.Summary) {
-			b.addRestoreGap(catalog, &catalog.Stores[code], summary)
-		})
-	}
-	if err == nil {
-		err = b.prepareStorage(incompletePath, catalog, stores)
+		err = b.prepareStorage(incompletePath, options, stores)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was restored from %s: %w", b.Path, err)
@@ -75,21 +68,16 @@ func (b *Backup) Restore(
 	return stores, errors.Join(directory.Rename(incompleteName, storageName), directory.Sync())
 }
 
-// addRestoreGap lists the days that the store's versions after the backup can have revised or listed as gaps. The
-// gateway's next state replaces summary, and so ends the gap. A store that had closed has no later version.
-func (b *Backup) addRestoreGap(catalog *chain.Catalog, store *chain.Store, summary *wire.Summary) {
-	backupDay, _ := store.Calendar.GetSlot(b.StartTime)
-	if backedUp := b.Catalog.GetStore(store.Code); backedUp != nil && backedUp.Closed != nil &&
-		(backedUp.Removed || *backedUp.Closed < backupDay) {
-		return
+// listRetiredStores returns true for the id of each store that can have no version after the backup, because all of
+// its certificates were revoked by then. A closed or removed store's gateway can still send late sales.
+func (b *Backup) listRetiredStores(issued []pki.Identity) map[string]bool {
+	isRetired := map[string]bool{}
+	for _, identity := range issued {
+		if areEarlierRevoked, hasEarlier := isRetired[identity.ID]; !identity.IsAggregator {
+			isRetired[identity.ID] = (areEarlierRevoked || !hasEarlier) && identity.IsRevoked(b.Catalog.RevokedSerials)
+		}
 	}
-	last, _ := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough, 0))
-	first := max(last-cell.Day(catalog.CorrectionWindowDays), *cmp.Or(store.Opened, new(cell.Day)))
-	gap := &wire.Gap{First: int32(first), Last: int32(last), Reason: wire.Gap_RESTORED_BACKUP}
-	isListed := slices.ContainsFunc(summary.Gaps, func(listed *wire.Gap) bool { return listed.Reason == gap.Reason })
-	if first <= last && !isListed {
-		summary.Gaps = append(summary.Gaps, gap)
-	}
+	return isRetired
 }
 
 // checkCatalog requires that catalog descends from the backup's and the bundle's, and has the bundle's aggregator.
@@ -110,7 +98,8 @@ func (b *Backup) checkCatalog(bundle *pki.Bundle, catalog *chain.Catalog) error 
 }
 
 // prepareStorage checks the copy at path against the manifest, and adds the promises and conflicts of stores.
-func (b *Backup) prepareStorage(path string, catalog *chain.Catalog, stores []chain.StoreCode) (err error) {
+func (b *Backup) prepareStorage(path string, options RestoreOptions, stores []chain.StoreCode) (err error) {
+	catalog, isRetired := options.Catalog, b.listRetiredStores(options.Issued)
 	db, err := storage.Open(path, storage.Options{Catalog: catalog, DisableWorkers: true})
 	if err != nil {
 		return err
@@ -128,7 +117,12 @@ func (b *Backup) prepareStorage(path string, catalog *chain.Catalog, stores []ch
 		if expected[store].Conflict != nil {
 			conflicts[store] = expected[store].Conflict
 		}
-		promise := crdt.Promise{Epoch: db.GetRecord(store).Summary.GetEpoch() + epochMargin}
+		// The backup has a promise if the store was still unavailable after an earlier restore.
+		record, entry := db.GetRecord(store), &catalog.Stores[store]
+		promise := crdt.Promise{Epoch: max(record.Summary.GetEpoch(), record.Promise.Epoch, entry.AcceptedEpoch)}
+		if !isRetired[entry.ID] {
+			promise.Epoch += crdt.RestoreMargin
+		}
 		if err := db.StagePromise(store, promise); err != nil {
 			return err
 		}

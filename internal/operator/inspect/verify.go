@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -22,6 +23,8 @@ type VerifyOptions struct {
 	MaxWait time.Duration
 	// Backup holds the versions and digests of a backup, by store id. It may be nil.
 	Backup map[string]client.StoreTotals
+	// BackupFirstDays holds the first day that each store had recorded in that backup.
+	BackupFirstDays map[string]cell.Day
 	// ChainRevision is the output directory's, or 0. An aggregator with an older one may lack a revocation.
 	ChainRevision uint64
 }
@@ -38,9 +41,11 @@ type verifyRound struct {
 	// nodeProblems make every store unchecked, because a copy of it may be missing.
 	nodeProblems []Problem
 	// The remaining fields are by store id.
-	copies          map[string][]storeCopy
-	gatewayFailures map[string]error
-	isBehind        map[string]bool
+	copies                  map[string][]storeCopy
+	gatewayFailures         map[string]error
+	isBehind, isUnavailable map[string]bool
+	// lacksHistory marks a store whose recording begins after that of the backup.
+	lacksHistory map[string]bool
 }
 
 // Verify compares each store's copies on all aggregators with each other, with the released totals of its gateway if
@@ -52,7 +57,7 @@ func (n *Nodes) Verify(ctx context.Context, options VerifyOptions) (VerifyReport
 	finalResults := map[string]Problem{}
 	pendingStores := slices.Clone(n.Stores)
 	for {
-		round := n.readRound(ctx, pendingStores, options.ChainRevision)
+		round := n.readRound(ctx, pendingStores, options)
 		results := map[string]Problem{}
 		for id := range round.copies {
 			result, isFinal := finalResults[id]
@@ -80,10 +85,13 @@ func (n *Nodes) Verify(ctx context.Context, options VerifyOptions) (VerifyReport
 	}
 }
 
-func (n *Nodes) readRound(ctx context.Context, stores []Store, chainRevision uint64) *verifyRound {
-	r := &verifyRound{copies: map[string][]storeCopy{}, gatewayFailures: map[string]error{}, isBehind: map[string]bool{}}
+func (n *Nodes) readRound(ctx context.Context, stores []Store, options VerifyOptions) *verifyRound {
+	r := &verifyRound{
+		copies: map[string][]storeCopy{}, gatewayFailures: map[string]error{},
+		isBehind: map[string]bool{}, isUnavailable: map[string]bool{}, lacksHistory: map[string]bool{},
+	}
 	// Statuses come first: until a replica is ready, its copies look empty.
-	r.readStatuses(ctx, n, chainRevision)
+	r.readStatuses(ctx, n, options.ChainRevision)
 	for index, reply := range callAll(ctx, n.Timeout, stores, Store.GetTotals) {
 		id, totals := stores[index].ID, client.StoreTotals{Version: reply.value.Version, Totals: reply.value.Released}
 		r.copies[id], r.gatewayFailures[id] = nil, reply.err
@@ -99,8 +107,8 @@ func (n *Nodes) readRound(ctx context.Context, stores []Store, chainRevision uin
 			hasEmptyCopy = hasEmptyCopy || totals.Version == 0
 		}
 	}
-	if hasEmptyCopy && len(r.nodeProblems) == 0 {
-		r.readBehindStores(ctx, n)
+	if (hasEmptyCopy || len(options.BackupFirstDays) > 0) && len(r.nodeProblems) == 0 {
+		r.readCoverage(ctx, n, options.BackupFirstDays)
 	}
 	return r
 }
@@ -152,15 +160,30 @@ func (r *verifyRound) readStatuses(ctx context.Context, n *Nodes, chainRevision 
 	}
 }
 
-// readBehindStores tells an empty store that should have data from one that, say, has not opened yet.
-func (r *verifyRound) readBehindStores(ctx context.Context, n *Nodes) {
+// readCoverage tells an empty store that should have data from one that, say, has not opened yet. It also finds the
+// stores whose gateway has begun a new history, whose versions can be above the backup's.
+func (r *verifyRound) readCoverage(ctx context.Context, n *Nodes, backupFirstDays map[string]cell.Day) {
 	ctx, cancel := context.WithTimeout(ctx, n.Timeout)
 	defer cancel()
-	query := client.Query{From: cell.Day(0).String(), To: cell.MaxDay.String()}
-	var result struct{ Coverage struct{ Behind []string } }
+	query := client.Query{From: cell.Day(0).String(), To: cell.MaxDay.String(), AllowPartial: true}
+	var result struct {
+		Coverage struct {
+			Behind, Unavailable []string
+			Gaps                []client.Gap
+		}
+	}
 	r.addFailure(n.Aggregators[0], n.Aggregators[0].Call(ctx, http.MethodPost, "/v1/query", query, &result))
 	for _, id := range result.Coverage.Behind {
 		r.isBehind[id] = true
+	}
+	for _, id := range result.Coverage.Unavailable {
+		r.isUnavailable[id] = true
+	}
+	for _, gap := range result.Coverage.Gaps {
+		firstDay, hasFirstDay := backupFirstDays[gap.Store]
+		if hasFirstDay && gap.Reason == model.GapBeforeRecording && gap.To >= firstDay.String() {
+			r.lacksHistory[gap.Store] = true
+		}
 	}
 }
 
@@ -188,6 +211,10 @@ func (r *verifyRound) checkStore(id string, backedUp client.StoreTotals) Problem
 	case replica.Version > 0 && replica.Version == backedUp.Version && replica.Digest != backedUp.Digest:
 		return Problem{id, ProblemMismatch, fmt.Sprintf("at version %d, the replicas have digest %s and the backup has %s",
 			replica.Version, replica.Digest, backedUp.Digest)}
+	case r.lacksHistory[id]:
+		return Problem{id, ProblemLost, "the backup has days from before the replicas' first recorded day"}
+	case r.isUnavailable[id]:
+		return Problem{id, ProblemUnchecked, "it has no quorum, or its gateway has not reconnected since a restore"}
 	case replica.Version == 0 && r.isBehind[id]:
 		return Problem{id, ProblemUnchecked, "no copy has any data: the store has never synced, or its history is lost"}
 	case len(copies) == 1:

@@ -32,6 +32,7 @@ func (d backupDirectory) buildRestoreArguments(aggregator *localcluster.Aggregat
 	return []string{
 		"restore", "--from", d.path, "--bundle", aggregator.BundleDirectory, "--data-dir", dataDirectory,
 		"--catalog", filepath.Join(d.BundleDirectory, catalogfile.FileName),
+		"--issued", filepath.Join(d.BundleDirectory, "authority", "issued.json"),
 	}
 }
 
@@ -49,9 +50,6 @@ func (d backupDirectory) restoreAggregators(aggregators ...*localcluster.Aggrega
 	for _, aggregator := range aggregators {
 		d.requireNoError(aggregator.Wipe())
 		d.runCommand(d.buildRestoreArguments(aggregator, aggregator.DataDirectory)...)
-	}
-	if len(aggregators) == len(d.Aggregators) {
-		d.resetMinVersions()
 	}
 	for _, aggregator := range aggregators {
 		d.requireNoError(aggregator.Start())
@@ -105,6 +103,7 @@ func TestBackupIsIncrementalAndNeedsOnlyAQuorum(t *testing.T) {
 		s.Kill()
 	}
 	backups.restoreAggregators(f.Aggregators...)
+	backups.acceptLoss(-1, f.stores...)
 	f.requireAckedState()
 }
 
@@ -124,6 +123,7 @@ func TestBackupsDuringWritesHoldAckedVersions(t *testing.T) {
 	}
 	s.Kill()
 	backups.restoreAggregators(f.Aggregators...)
+	backups.acceptLoss(-1, s)
 	// The history compares the restored totals with those that the gateway had at that version.
 	checkAnswer := f.history.startQuery(f.Aggregators[0].ID)
 	result := f.waitForAnswer(f.Aggregators[0], buildQuery())
@@ -158,5 +158,6 @@ func TestDamagedBackupIsRefusedAndThenRepaired(t *testing.T) {
 		s.Kill()
 	}
 	backups.restoreAggregators(f.Aggregators...)
+	backups.acceptLoss(-1, f.stores...)
 	f.requireAckedState()
 }

@@ -262,6 +262,7 @@ func TestRestoredStoreIsPartialUntilItsGatewayReconnects(t *testing.T) {
 	s.requireAckedDay(1, "partial control_total_mismatch")
 	s.Link.Cut()
 	backups.restoreAggregators(f.Aggregators...)
+	backups.acceptLoss(-1, s)
 	s.requireDay(0, "partial restored_backup")
 	s.requireDay(1, "partial restored_backup")
 	restoredVersion := s.acked.Version

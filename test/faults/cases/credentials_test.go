@@ -101,6 +101,9 @@ func TestRestoreKeepsRevocationsThatFollowTheBackup(t *testing.T) {
 			http.StatusUnauthorized, client.CodeUnauthorized)
 		f.requireRevoked(f.loadBundle(revoked.BundleDirectory), aggregator)
 	}
+	f.stores[1].sellDays(1)
+	f.stores[1].waitUntilAcked()
+	backups.acceptLoss(-1, revoked)
 	f.runCommand("verify", "--chain-dir", f.BundleDirectory, "--backup", backups.path)
 
 	// An operator can still pass an old catalog, or start every aggregator on an empty disk.

@@ -21,6 +21,7 @@ func TestRestoreOfShardedChainKeepsRetiredStore(t *testing.T) {
 	}
 	f.requireOracleTotals()
 	f.requireNoError(retired.Wipe())
+	f.runClusterCommand("revoke", "--store", retired.ID)
 	backups.createBackup()
 	backedUp := f.waitForAnswer(f.Aggregators[0], buildQuery())
 
@@ -36,6 +37,7 @@ func TestRestoreOfShardedChainKeepsRetiredStore(t *testing.T) {
 		s.Link.Cut()
 	}
 	backups.restoreAggregators(f.Aggregators...)
+	backups.acceptLoss(-1, f.stores[1:]...)
 	lostDay := buildQuery()
 	lostDay.From, lostDay.To, lostDay.Filter.Store = formatDate(2), formatDate(2), []string{restarted.ID}
 	for _, aggregator := range f.Aggregators {
@@ -120,6 +122,7 @@ func TestLateRestoreReturnsRemovedStore(t *testing.T) {
 	f.requireNoError(removed.Wipe())
 	f.Chain.Stores = f.Chain.Stores[:1]
 	f.runOnEditedChain("apply", "--confirm-removal")
+	f.runClusterCommand("revoke", "--store", removed.ID)
 	backups.createBackup()
 
 	trading.Kill()
@@ -181,5 +184,6 @@ func TestRestoreKeepsGapOfFencedGateway(t *testing.T) {
 	fenced.Kill()
 	backups.createBackup()
 	backups.restoreAggregators(f.Aggregators...)
+	backups.acceptLoss(-1, s)
 	f.requireNoError(checkGap())
 }

@@ -2,6 +2,7 @@ package cases
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"testing"
@@ -15,18 +16,15 @@ func (s *store) requireUnavailable() {
 	f := s.fixture
 	f.t.Helper()
 	for _, aggregator := range f.Aggregators {
-		var result *answer
 		f.waitUntil(func() error { // Until then a missing quorum may be the reason.
 			var status struct{ Shards []struct{ Quorum bool } }
-			if err := f.callEndpoint(aggregator.Node, f.AnalystToken, "GET", "/v1/status", nil, &status); err != nil {
-				return err
-			}
+			err := f.callEndpoint(aggregator.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, &status)
 			if slices.ContainsFunc(status.Shards, func(shard struct{ Quorum bool }) bool { return !shard.Quorum }) {
 				return fmt.Errorf("%s lacks a quorum", aggregator.ID)
 			}
-			return nil
+			return err
 		})
-		result = f.waitForAnswer(aggregator, buildPartialQuery())
+		result := f.waitForAnswer(aggregator, buildPartialQuery())
 		if _, hasVersion := result.Versions[s.ID]; hasVersion || !slices.Contains(result.Coverage.Unavailable, s.ID) {
 			f.t.Fatalf("%s answers for the restored store: %+v", aggregator.ID, result)
 		}
@@ -53,23 +51,17 @@ func startWithLostVersion(t *testing.T, prepare func(*store)) (backupDirectory, 
 }
 
 func TestRestoredStoreIsUnavailableUntilItsGatewayReconnects(t *testing.T) {
-	if knownbug.ExpectFailure(t, `answers for the restored store`) {
-		return
-	}
 	backups, s := startWithLostVersion(t, func(*store) {})
 	backups.restoreAggregators(backups.Aggregators...)
 	s.requireUnavailable()
 	_, err := backups.runQuery(backups.Aggregators[0], buildQuery())
-	backups.requireRefusal(err, 503, client.CodeUnavailable)
+	backups.requireRefusal(err, http.StatusServiceUnavailable, client.CodeUnavailable)
 	backups.waitForStatusOutput("restored (1)")
 	s.restartAtTillTime()
 	s.requireAckedDay(0, "exact")
 }
 
 func TestRestoredStoreWithPastClosedDateIsUnavailable(t *testing.T) {
-	if knownbug.ExpectFailure(t, `answers for the restored store`) {
-		return
-	}
 	backups, s := startWithLostVersion(t, func(s *store) {
 		s.fixture.Chain.Stores[0].Closed = formatDate(0)
 		s.fixture.applyChain()
@@ -85,9 +77,6 @@ func TestRestoredStoreWithPastClosedDateIsUnavailable(t *testing.T) {
 }
 
 func TestReplicaOnDiskFromBeforeARestoreAnswersNoOlderVersion(t *testing.T) {
-	if knownbug.ExpectFailure(t, `answers for the restored store`) {
-		return
-	}
 	var oldDisk string
 	backups, s := startWithLostVersion(t, func(s *store) {
 		s.waitUntilAcked()
@@ -100,9 +89,6 @@ func TestReplicaOnDiskFromBeforeARestoreAnswersNoOlderVersion(t *testing.T) {
 }
 
 func TestAcceptedLossIsAGapOverTheWholeHistory(t *testing.T) {
-	if knownbug.ExpectFailure(t, `answers for the restored store`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{storeCount: 1, correctionWindowDays: 1})
 	backups, s := newBackupDirectory(f), f.stores[0]
 	s.tradeUntil(getTime(2, 21))
@@ -111,22 +97,19 @@ func TestAcceptedLossIsAGapOverTheWholeHistory(t *testing.T) {
 	s.Kill()
 	backups.restoreAggregators(f.Aggregators...)
 	s.requireUnavailable()
-	backups.acceptLoss(s, 1)
+	backups.acceptLoss(1, s)
 	s.requireDay(0, "partial restored_backup")
 	s.requireDay(1, "complete cleared")
 
 	// A second restore has lost other versions, so neither the acceptance nor the clearing applies to it.
 	backups.restoreAggregators(f.Aggregators...)
 	s.requireUnavailable()
-	backups.acceptLoss(s, 0)
+	backups.acceptLoss(0, s)
 	s.requireDay(0, "complete cleared")
 	s.requireDay(1, "partial restored_backup")
 }
 
 func TestNewGatewayAfterARestoreListsTheWholeHistory(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 as "exact"`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{storeCount: 1, correctionWindowDays: 1})
 	backups, s := newBackupDirectory(f), f.stores[0]
 	s.tradeUntil(getTime(2, 21))
@@ -138,22 +121,24 @@ func TestNewGatewayAfterARestoreListsTheWholeHistory(t *testing.T) {
 	s.requireAckedDay(0, "partial gateway_replaced")
 }
 
-// acceptLoss clears one day of a restored store, which lets its version fall.
-func (d backupDirectory) acceptLoss(s *store, dayOffset int) {
+// acceptLoss clears one day of each of stores, which are all that a restore has left unavailable. Their versions may
+// then fall.
+func (d backupDirectory) acceptLoss(dayOffset int, stores ...*store) {
 	d.t.Helper()
 	for _, aggregator := range d.Aggregators {
 		aggregator.Kill()
 	}
 	d.resetMinVersions()
 	d.requireNoError(d.StartAggregators(d.ctx))
-	d.waitForStatusOutput("restored (1)")
-	d.runClusterCommand("clear-gaps", s.ID, "--from", formatDate(dayOffset))
+	for _, s := range stores {
+		s.requireUnavailable()
+		d.runClusterCommand("clear-gaps", s.ID, "--from", formatDate(dayOffset))
+	}
 }
 
-func TestBackupKeepsHistoryThatAnEmptyGatewaySuperseded(t *testing.T) {
-	if knownbug.ExpectFailure(t, `error <nil>, expected a failure with "S0: lost"`) {
-		return
-	}
+// startWithSupersededHistory returns a backup of day 0, and a stopped gateway that has since begun a new history against
+// empty aggregators.
+func startWithSupersededHistory(t *testing.T) (backupDirectory, *store) {
 	f, s := startTradingStore(t, getTime(1, 7))
 	backups := newBackupDirectory(f)
 	backups.createBackup()
@@ -171,7 +156,14 @@ func TestBackupKeepsHistoryThatAnEmptyGatewaySuperseded(t *testing.T) {
 		s.waitUntilAcked()
 		s.Kill()
 	}
-	f.requireCommandFailure("S0: lost", "verify", "--chain-dir", f.BundleDirectory, "--backup", backups.path, "--wait", "1s")
+	return backups, s
+}
+
+func TestBackupKeepsHistoryThatAnEmptyGatewaySuperseded(t *testing.T) {
+	backups, _ := startWithSupersededHistory(t)
+	f := backups.fixture
+	f.requireCommandFailure("S0: lost",
+		"verify", "--chain-dir", f.BundleDirectory, "--backup", backups.path, "--wait", "1s")
 	for range 2 {
 		f.requireCommandFailure("store S0", backups.buildBackupArguments("--keep", "1")...)
 	}
@@ -180,10 +172,23 @@ func TestBackupKeepsHistoryThatAnEmptyGatewaySuperseded(t *testing.T) {
 	}
 }
 
-func TestBackupFetchesAMissingSegmentAgain(t *testing.T) {
-	if knownbug.ExpectFailure(t, `cannot continue from the previous backup`) {
+func TestGatewayWithANewHistoryAdoptsTheRestoredOne(t *testing.T) {
+	if knownbug.ExpectFailure(t, `has 0 of \d+ cents of the restored day`) {
 		return
 	}
+	backups, s := startWithSupersededHistory(t)
+	backups.restoreAggregators(backups.Aggregators...)
+	s.restartAtTillTime()
+	s.waitUntilAcked()
+	result := backups.waitForAnswer(backups.Aggregators[0],
+		client.Query{From: formatDate(0), To: formatDate(0), GroupBy: []string{client.DimensionStore}})
+	actual, expected := result.getTotals(s.ID).SalesCents, s.oracle.GetTillTotals(formatDate(0)).SalesCents
+	if actual != expected {
+		t.Fatalf("the answer has %d of %d cents of the restored day", actual, expected)
+	}
+}
+
+func TestBackupFetchesAMissingSegmentAgain(t *testing.T) {
 	f := startFixture(t, fixtureOptions{storeCount: 1})
 	backups := newBackupDirectory(f)
 	f.sellAndSync(30)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -21,9 +20,6 @@ func (s *store) sendLateSales(dayOffset int) {
 }
 
 func TestClosedStoreWithLateSalesIsUnfinished(t *testing.T) {
-	if knownbug.ExpectFailure(t, `Status:complete IsExact:true`) {
-		return
-	}
 	f, s := startTradingStore(t, getTime(1, 7))
 	f.Chain.Stores[0].Closed = formatDate(0)
 	f.applyChain()
@@ -34,9 +30,6 @@ func TestClosedStoreWithLateSalesIsUnfinished(t *testing.T) {
 }
 
 func TestReplayDatesIncludeLateSales(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the replay does not start on`) {
-		return
-	}
 	f, s := startTradingStore(t, getTime(2, 10))
 	s.sendLateSales(0)
 	s.Kill()
@@ -46,9 +39,6 @@ func TestReplayDatesIncludeLateSales(t *testing.T) {
 }
 
 func TestDeletedStoreThatHasSyncedIsBehind(t *testing.T) {
-	if knownbug.ExpectFailure(t, `Status:complete IsExact:true`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{})
 	trading, offline := f.stores[0], f.stores[1]
 	offline.advanceClock(time.Hour)
@@ -63,9 +53,6 @@ func TestDeletedStoreThatHasSyncedIsBehind(t *testing.T) {
 }
 
 func TestAnonymousSalesAfterTheClosedDateKeepTheirDayOpen(t *testing.T) {
-	if knownbug.ExpectFailure(t, `Status:complete IsExact:true`) {
-		return
-	}
 	f, s := startTradingStore(t, getTime(1, 7))
 	s.returnable = nil
 	sales := s.sellUntil(getTime(1, 12))
@@ -82,9 +69,6 @@ func TestAnonymousSalesAfterTheClosedDateKeepTheirDayOpen(t *testing.T) {
 }
 
 func TestReplacementAggregatorCannotTakeTheAddressOfARunningOne(t *testing.T) {
-	if knownbug.ExpectFailure(t, `error <nil>, expected a failure`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{storeCount: 1})
 	departingID := f.Aggregators[1].ID
 	f.Chain.Aggregators[1].ID = "agg-new"

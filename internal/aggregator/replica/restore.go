@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"maps"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
+)
+
+// RestoredStores holds the promised epoch of each store whose visible state is from a backup, until its gateway has
+// written again or the operator has accepted the loss. Earlier answers may have had a later version, so no query may
+// answer for these stores. It is immutable.
+//
+// The evidence is the promise that a restore writes. Every ready replica has it (R2), whatever disk it started on.
+type RestoredStores map[chain.StoreCode]uint64
+
+// restoreTracker copies its set only when that is read after a change, since a start changes it for every store.
+type restoreTracker struct {
+	current RestoredStores
+	// snapshot is nil after a change.
+	snapshot *RestoredStores
+}
+
+// GetRestoredStores is like GetConflicts: an entry leaves after the state that ends it is visible.
+func (n *Node) GetRestoredStores() *RestoredStores {
+	if n.restored.snapshot == nil {
+		n.restored.snapshot = new(maps.Clone(n.restored.current))
+	}
+	return n.restored.snapshot
+}
+
+// trackRestore follows each change of the local entry, the visible state or the catalog entry of s.
+func (n *Node) trackRestore(s *store) {
+	var epoch uint64
+	knownEpoch := max(s.visible.GetEpoch(), n.catalog.Stores[s.code].AcceptedEpoch)
+	if s.shard != nil && s.local.isReady && crdt.IsRestored(knownEpoch, s.local.promise.Epoch) {
+		epoch = s.local.promise.Epoch
+	}
+	if n.restored.current[s.code] == epoch {
+		return
+	}
+	n.restored.current[s.code], n.restored.snapshot = epoch, nil
+	if epoch == 0 {
+		delete(n.restored.current, s.code)
+	}
+}
