@@ -16,8 +16,8 @@ import (
 	"github.com/storesum/storesum/internal/hedge"
 )
 
-// maxResultBytes bounds the memory that one response can claim.
-const maxResultBytes = 2 << 30
+// defaultMaxResultBytes bounds the memory that one response can claim.
+const defaultMaxResultBytes = 2 << 30
 
 // Analyst queries a chain through any of its aggregators. It spreads queries over them, fails over
 // from a node that is down or refuses, and hedges around one that is silent. It is safe for concurrent use.
@@ -30,11 +30,12 @@ type Analyst struct {
 	batchDirectory atomic.Pointer[revisionDirectory]
 	probeContext   context.Context
 	cancelProbes   context.CancelFunc
+	maxResultBytes int64
 }
 
 // NewAnalyst returns a client of the aggregators at addresses, which NewEndpoint describes.
 func NewAnalyst(addresses []string, token string, options ...Option) *Analyst {
-	analyst := &Analyst{retryLimiter: hedge.Limiter{Burst: retryBurst}}
+	analyst := &Analyst{retryLimiter: hedge.Limiter{Burst: retryBurst}, maxResultBytes: defaultMaxResultBytes}
 	analyst.batchDirectory.Store(&revisionDirectory{})
 	analyst.probeContext, analyst.cancelProbes = context.WithCancel(context.Background())
 	for _, address := range addresses {
@@ -102,7 +103,7 @@ func (a *Analyst) sendQuery(ctx context.Context, replica *replica, body []byte) 
 		return nil, err
 	}
 	defer response.Body.Close()
-	data, err := readResultBody(response)
+	data, err := readResultBody(response, a.maxResultBytes)
 	var result *Result
 	if err == nil {
 		result, err = DecodeResult(data, directory)
@@ -117,7 +118,7 @@ func (a *Analyst) sendQuery(ctx context.Context, replica *replica, body []byte) 
 	return result, nil
 }
 
-func readResultBody(response *http.Response) ([]byte, error) {
+func readResultBody(response *http.Response, maxResultBytes int64) ([]byte, error) {
 	if response.ContentLength < 0 || response.ContentLength > maxResultBytes {
 		return io.ReadAll(io.LimitReader(response.Body, maxResultBytes))
 	}

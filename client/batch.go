@@ -64,7 +64,7 @@ func (a *Analyst) QueryBatch(ctx context.Context, queries []Query, previous *Bat
 			batch.Results, batch.Errors, batch.IsUnchanged = previous.Results, previous.Errors, true
 			return batch, nil
 		}
-		directory, err := batch.readReply(response, known)
+		directory, err := batch.readReply(response, known, a.maxResultBytes)
 		if err != nil {
 			return nil, fmt.Errorf("read the batch from %s: %w", replica.baseURL, err)
 		}
@@ -73,7 +73,9 @@ func (a *Analyst) QueryBatch(ctx context.Context, queries []Query, previous *Bat
 	})
 }
 
-func (b *Batch) readReply(response *http.Response, known *revisionDirectory) (_ *revisionDirectory, err error) {
+func (b *Batch) readReply(
+	response *http.Response, known *revisionDirectory, maxResultBytes int64,
+) (_ *revisionDirectory, err error) {
 	received := &io.LimitedReader{R: response.Body, N: maxResultBytes}
 	reader := replyReaderPool.Get().(*replyReader)
 	defer reader.release()

@@ -47,7 +47,7 @@ func BenchmarkReadBatch(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				response := &http.Response{Header: header, Body: io.NopCloser(bytes.NewReader(body))}
-				if _, err := new(Batch).readReply(response, known); err != nil {
+				if _, err := new(Batch).readReply(response, known, defaultMaxResultBytes); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -37,7 +37,7 @@ func (a *Analyst) Export(ctx context.Context, query *Query, format string) (*Fil
 		_, parameters, err := mime.ParseMediaType(response.Header.Get("Content-Disposition"))
 		file := &File{Name: filepath.Base(parameters["filename"]), Status: response.Header.Get(StatusHeader)}
 		if err == nil {
-			file.Content, err = readResultBody(response)
+			file.Content, err = readResultBody(response, a.maxResultBytes)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("read the export from %s: %w", replica.baseURL, err)

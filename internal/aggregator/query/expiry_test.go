@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // Store S0 has expired hours, or no cells, in one shard with four stores that send the same day afterward.
@@ -53,4 +54,23 @@ func TestAnswersIgnoreExpiryOfUnselectedStores(t *testing.T) {
 	for index := range queries {
 		assertEqual(t, answers[1][index], answers[0][index])
 	}
+}
+
+func TestComparisonBeyondRetentionIsTheSameBeforeAndAfterExpiry(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got rows \[\[20 6\]\]`) {
+		return
+	}
+	c := newSmallCluster(t, 1, nil)
+	c.publish(0, buildRecordedSummary(t, "2022-01-04T16:00:00Z"), cellMap{
+		c.buildKey("2020-01-06", 9, "milk"): buildSale(3), c.buildKey("2022-01-03", 9, "milk"): buildSale(10),
+		c.buildKey("2020-01-07", 9, "milk"): buildSale(3), c.buildKey("2022-01-04", 9, "milk"): buildSale(10),
+	})
+	query := buildComparison("sales_cents_current", "sales_cents_previous")
+	query.From, query.To, query.CompareDays = "2022-01-03", "2022-01-04", 728
+	assertRows(t, c.execute(0, query), "[10 3]")
+	assertEqual(t, errors.Join(c.db.Checkpoint(), c.db.Checkpoint()), nil)
+	hourly := &model.Query{From: "2020-01-07", To: "2020-01-07", GroupBy: []string{"hour"}}
+	_, err := c.nodes[0].Execute(t.Context(), hourly)
+	assertRefusal(t, err, 400, "expired", "2020-01-07")
+	assertRows(t, c.execute(0, query), "[10 3]")
 }
