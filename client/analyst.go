@@ -3,6 +3,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -120,11 +121,23 @@ func (a *Analyst) sendQuery(ctx context.Context, replica *replica, body []byte) 
 
 func readResultBody(response *http.Response, maxResultBytes int64) ([]byte, error) {
 	if response.ContentLength < 0 || response.ContentLength > maxResultBytes {
-		return io.ReadAll(io.LimitReader(response.Body, maxResultBytes))
+		var content bytes.Buffer
+		err := readAtMost(&content, response.Body, maxResultBytes)
+		return content.Bytes(), err
 	}
 	data := make([]byte, response.ContentLength)
 	_, err := io.ReadFull(response.Body, data)
 	return data, err
+}
+
+// readAtMost appends body to content. More than maxBytes is a refusal, since every aggregator would send as much.
+func readAtMost(content *bytes.Buffer, body io.Reader, maxBytes int64) error {
+	byteCount, err := content.ReadFrom(io.LimitReader(body, maxBytes+1))
+	if byteCount > maxBytes {
+		return NewError(http.StatusRequestEntityTooLarge, CodeTooLarge,
+			"the response is over the client's limit of %d bytes; narrow the query", maxBytes)
+	}
+	return err
 }
 
 // parseTiming reads absent and malformed entries as 0.

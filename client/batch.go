@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"sync"
 
@@ -76,7 +77,7 @@ func (a *Analyst) QueryBatch(ctx context.Context, queries []Query, previous *Bat
 func (b *Batch) readReply(
 	response *http.Response, known *revisionDirectory, maxResultBytes int64,
 ) (_ *revisionDirectory, err error) {
-	received := &io.LimitedReader{R: response.Body, N: maxResultBytes}
+	received := &io.LimitedReader{R: response.Body, N: math.MaxInt64} // It only counts.
 	reader := replyReaderPool.Get().(*replyReader)
 	defer reader.release()
 	var body io.Reader = received
@@ -84,12 +85,12 @@ func (b *Batch) readReply(
 		body, err = &reader.decompressor, reader.decompressor.Reset(received)
 	}
 	if err == nil {
-		_, err = reader.text.ReadFrom(io.LimitReader(body, maxResultBytes))
+		err = readAtMost(&reader.text, body, maxResultBytes)
 	}
 	if err != nil {
 		return nil, err
 	}
-	b.BodyBytes = int(maxResultBytes - received.N)
+	b.BodyBytes = int(math.MaxInt64 - received.N)
 	return b.decodeReply(reader.text.Bytes(), known)
 }
 

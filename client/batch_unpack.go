@@ -78,7 +78,8 @@ func (e *batchEntry) unpackColumns(result *Result) error {
 	// A run takes a few bytes whatever its length, so the size of the reply does not bound that of the columns.
 	columnCount := len(e.PackedMeasures) + 1
 	if e.RowCount < 0 || e.RowCount > defaultMaxResultBytes/8/(columnCount+len(e.PackedDimensions)) {
-		return fmt.Errorf("row_count %d is negative, or its columns exceed %d bytes", e.RowCount, int64(defaultMaxResultBytes))
+		return fmt.Errorf("row_count %d is negative, or its columns exceed %d bytes",
+			e.RowCount, int64(defaultMaxResultBytes))
 	}
 	storage := make([]int64, columnCount*e.RowCount)
 	codes := storage[:e.RowCount]

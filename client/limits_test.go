@@ -8,13 +8,9 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestExportOverTheSizeLimitIsAnError(t *testing.T) {
-	if knownbug.ExpectFailure(t, `a limit of 99999 bytes gives error <nil>`) {
-		return
-	}
 	const fileBytes = 100_000
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Disposition", `attachment; filename="export.csv"`)
@@ -32,9 +28,6 @@ func TestExportOverTheSizeLimitIsAnError(t *testing.T) {
 }
 
 func TestResultWithManyColumnsIsDecoded(t *testing.T) {
-	if knownbug.ExpectFailure(t, `malformed result`) {
-		return
-	}
 	result := &model.Result{Directory: model.NewDirectory([]string{"S0"}, []uint32{0}), RowCount: 1}
 	for index := range 700 {
 		result.Measures = append(result.Measures, model.MeasureColumn{Name: fmt.Sprint(index), Values: []int64{1}})

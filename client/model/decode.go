@@ -10,8 +10,8 @@ import (
 	"github.com/storesum/storesum/internal/encoding"
 )
 
-// maxColumnCount bounds the dimension and measure lists of a decoded result.
-const maxColumnCount = 256
+// minColumnBytes is the least size of an encoded column, which bounds the lists of a decoded result.
+const minColumnBytes = 3
 
 // DecodeResult decodes the output of AppendResult. known is the Directory whose fingerprint the request named, or nil.
 // The result refers to data, which the caller must not reuse.
@@ -28,7 +28,7 @@ func DecodeResult(data []byte, known *Directory) (*Result, error) {
 	result.ChainRevision = r.ReadUvarint()
 	result.RowCount = r.ReadCount(r.Len())
 
-	result.Dimensions = make([]DimensionColumn, r.ReadCount(maxColumnCount))
+	result.Dimensions = make([]DimensionColumn, r.ReadCount(r.Len()/minColumnBytes))
 	for index := range result.Dimensions {
 		column := DimensionColumn{
 			Name: r.ReadString(), Labels: r.readStrings(), Codes: readColumn(r, result.RowCount, NullCode),
@@ -38,7 +38,7 @@ func DecodeResult(data []byte, known *Directory) (*Result, error) {
 		}
 		result.Dimensions[index] = column
 	}
-	result.Measures = make([]MeasureColumn, r.ReadCount(maxColumnCount))
+	result.Measures = make([]MeasureColumn, r.ReadCount(r.Len()/minColumnBytes))
 	for index := range result.Measures {
 		result.Measures[index] = MeasureColumn{
 			Name: r.ReadString(), Total: r.ReadVarint(), Unallocated: r.ReadVarint(),

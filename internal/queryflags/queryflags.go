@@ -3,7 +3,6 @@ package queryflags
 
 import (
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"net/url"
 	"strings"
@@ -36,24 +35,24 @@ func ParseParameters(parameters url.Values) (*model.Query, error) {
 	return query, nil
 }
 
-// AddFlags adds a flag for each field of the returned query. A list is one CSV record.
+// AddFlags adds a flag for each field of the returned query. A list is in the syntax of parseList.
 func AddFlags(flags *pflag.FlagSet) *model.Query {
 	query := &model.Query{CoverageDetails: true}
 	flags.StringVar(&query.From, "from", "", "first business date, YYYY-MM-DD")
 	flags.StringVar(&query.To, "to", "", "last business date (default: --from)")
 	flags.StringVar(&query.Range, "range", "", "in place of --from and --to: "+chain.RangeSyntax)
-	flags.StringSliceVar(&query.GroupBy, "group-by", nil,
+	flags.Var(listValue{&query.GroupBy}, "group-by",
 		"any of region, store, store_group, attribute.NAME, department, category, day, week, month, day_of_week, "+
 			"fiscal_week, fiscal_period, fiscal_quarter, fiscal_year, hour, hour_of_day, utc_hour")
 
 	filter := &query.Filter
-	flags.StringSliceVar(&filter.Region, "region", nil, "only these region ids")
-	flags.StringSliceVar(&filter.Store, "store", nil, "only these store ids")
-	flags.StringSliceVar(&filter.StoreGroup, "store-group", nil, "only the stores of these store groups")
+	flags.Var(listValue{&filter.Region}, "region", "only these region ids")
+	flags.Var(listValue{&filter.Store}, "store", "only these store ids")
+	flags.Var(listValue{&filter.StoreGroup}, "store-group", "only the stores of these store groups")
 	flags.Func("attribute", "only the stores with `NAME=VALUE[,VALUE]`; repeatable", func(text string) error {
 		name, list, _ := strings.Cut(text, "=")
-		values, err := csv.NewReader(strings.NewReader(list)).Read()
-		if err != nil {
+		values, err := parseList(list)
+		if err != nil || len(values) == 0 {
 			return errors.New("expected NAME=VALUE, such as format=express")
 		}
 		if filter.Attribute == nil {
@@ -62,20 +61,20 @@ func AddFlags(flags *pflag.FlagSet) *model.Query {
 		filter.Attribute[name] = append(filter.Attribute[name], values...)
 		return nil
 	})
-	flags.StringSliceVar(&filter.Department, "department", nil, "only these department ids")
-	flags.StringSliceVar(&filter.Category, "category", nil, "only these category ids")
+	flags.Var(listValue{&filter.Department}, "department", "only these department ids")
+	flags.Var(listValue{&filter.Category}, "category", "only these category ids")
 	flags.IntSliceVar(&filter.HourOfDay, "hour-of-day", nil, "only these local hours, 0 to 23")
 
-	flags.StringSliceVar(&query.Measures, "measures", nil,
+	flags.Var(listValue{&query.Measures}, "measures",
 		"measures, each with its comparison columns (default: sales_cents,units,refund_cents,refund_units,footfall)")
-	flags.StringSliceVar(&query.Columns, "columns", nil,
+	flags.Var(listValue{&query.Columns}, "columns",
 		"exactly these columns, in place of --measures, such as net_cents,net_cents_change_bp,sales_cents_share_bp")
 	flags.BoolVar(&query.Bounds, "bounds", false, "add each measure's bounds, and the rows that have only folded cells")
 	flags.StringVar(&query.OrderBy, "order-by", "", "a measure or column; prefix - for descending order")
-	flags.IntVar(&query.Limit, "limit", 0, "maximum row count (default: all rows)")
-	flags.IntVar(&query.Offset, "offset", 0, "rows to skip before --limit applies")
-	flags.IntVar(&query.CompareDays, "compare-days", 0, "compare with this many days earlier, such as 7 or 364")
-	flags.IntVar(&query.AlsoCompareDays, "also-compare-days", 0, "a second comparison, in the columns that end in _2")
+	flags.Var((*decimalValue)(&query.Limit), "limit", "maximum row count (default: all rows)")
+	flags.Var((*decimalValue)(&query.Offset), "offset", "rows to skip before --limit applies")
+	flags.Var((*decimalValue)(&query.CompareDays), "compare-days", "compare with this many days earlier, such as 7 or 364")
+	flags.Var((*decimalValue)(&query.AlsoCompareDays), "also-compare-days", "a second comparison, in the columns that end in _2")
 	flags.StringVar(&query.RefundBasis, "refund-basis", "", "sale_date (default) or return_date")
 	flags.BoolVar(&query.AllowPartial, "allow-partial", false,
 		"omit and list the stores whose shard has no quorum, instead of failing")

@@ -4,14 +4,9 @@ import (
 	"fmt"
 	"net/url"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestListKeepsEveryLine(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \["S1" "S5"\]`) {
-		return
-	}
 	query, err := ParseParameters(url.Values{
 		"store": {"S1\r\nS2,\"S,3\"\n\nS4\n", "S5"}, "attribute": {"format=a\nb"}, "hour_of_day": {"08", "9,10"},
 		"region": {""},
@@ -27,9 +22,6 @@ func TestListKeepsEveryLine(t *testing.T) {
 }
 
 func TestNumbersAreDecimal(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \[8 8 8 8\]`) {
-		return
-	}
 	query, err := ParseParameters(url.Values{
 		"compare_days": {"010"}, "also_compare_days": {"010"}, "limit": {"010"}, "offset": {"010"},
 	})

@@ -49,7 +49,7 @@ func checkExportedRowStatuses(p *page) {
 		p.openPage("from=2027-01-04&to=2027-01-07&compare=none&location_level=" + level)
 		p.waitForText("#location", member+" 4 incomplete")
 		requireSubstrings(p.t, p.downloadCSV("location"),
-			",partial,Range not ended,partial\n", ",partial,4 stores incomplete;")
+			",partial,Range not ended,partial,", ",partial,4 stores incomplete;")
 	}
 	p.openPage("from=2027-01-04&to=2027-01-07&compare=none&grain=day&store=GAP&store=OPEN")
 	var rows []string
@@ -63,8 +63,8 @@ func checkExportedRowStatuses(p *page) {
 2027-01-07,`, "partial,1 store with a day still open; Range not ended,partial")
 
 	p.openPage(incompleteRange + "&heat_day=2027-01-05")
-	requireSubstrings(p.t, p.downloadCSV("heat"), "\nS00,S00,9,112.00,partial,All received,,complete\n",
-		"\nGAP,GAP,9,112.00,partial,Gap from 2027-01-05 to 2027-01-05 (rejected transactions),,partial\n")
+	requireSubstrings(p.t, p.downloadCSV("heat"), "\nS00,S00,9,112.00,partial,All received,,complete,",
+		"\nGAP,GAP,9,112.00,partial,Gap from 2027-01-05 to 2027-01-05 (rejected transactions),,partial,")
 }
 
 func checkHeatMapPages(p *page) {
@@ -94,7 +94,7 @@ func checkRegionToken(p *page, cluster *localcluster.Cluster) {
 	}
 	name, content := p.downloadFile("product")
 	requireSubstrings(p.t, name, "sales-by-department-north_")
-	requireSubstrings(p.t, content, ",complete,Region: North\n")
+	requireSubstrings(p.t, content, ",complete,Region: North,")
 	p.click("#stores-link")
 	p.waitForText("#store-health h2", "Store health: North")
 }

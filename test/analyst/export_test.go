@@ -5,10 +5,16 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/storesum/storesum/client"
+)
+
+var (
+	versionsPattern  = regexp.MustCompile(`,Store versions\n.*,"\{(""\w+"":[1-9]\d*,?)+\}"\n`)
+	lastFieldPattern = regexp.MustCompile(`(?m),(Store versions|"\{.*\}")?$`)
 )
 
 func TestReadableExports(t *testing.T) {
@@ -41,6 +47,10 @@ Date,Sales,Report status,Coverage note,Row status,Selection
 `,
 	} {
 		reply, header := f.sendRequest("", "GET /v1/export?"+parameters, "", http.StatusOK, basic...)
+		if !versionsPattern.MatchString(reply) {
+			t.Errorf("%s: no row has the store versions:\n%s", parameters, reply)
+		}
+		reply = lastFieldPattern.ReplaceAllString(reply, "")
 		if reply != "\uFEFF"+expected[1:] || !strings.Contains(expected, ","+header.Get(client.StatusHeader)+",") {
 			t.Errorf("%s: header %v, body:\n%s", parameters, header, reply)
 		}

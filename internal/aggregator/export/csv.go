@@ -1,13 +1,17 @@
 package export
 
 import (
-	"bytes"
-	"encoding/csv"
+	"encoding/json"
+	"fmt"
 	"io"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/xuri/excelize/v2"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/textstream"
@@ -16,41 +20,87 @@ import (
 // byteOrderMark makes Excel read a CSV file as UTF-8.
 const byteOrderMark = "\uFEFF"
 
+// formulaPrefixes has the characters with which a formula can start. The hyphen is last, for use in a character class.
+const formulaPrefixes = "=+@＝＋－＠-"
+
 // writeRawCSV writes one rectangular table: the status, the rows, then the other metadata. Metadata records
 // leave the dimension and measure columns empty, so the sum of a column is the sum of the rows.
 func writeRawCSV(writer io.Writer, query *model.Query, result *model.Result) error {
 	s := buildRawSheet(query, result, nil)
-	records := [][]string{append(s.listNames(), metadataColumns...)}
+	records := []string{formatRecord(append(s.listNames(), metadataColumns...))}
 	for _, entry := range listMetadata(query, result) {
 		if !entry.isNumber {
 			entry.value = escapeFormula(entry.value)
 		}
-		record := make([]string, len(s.columns), len(records[0]))
-		records = append(records, append(record, entry.record, escapeFormula(entry.key), entry.value))
+		record := append(make([]string, len(s.columns)), entry.record, escapeFormula(entry.key), entry.value)
+		records = append(records, formatRecord(record))
 	}
-	output := csv.NewWriter(writer)
-	if err := output.WriteAll(records[:2]); err != nil {
+	if _, err := io.WriteString(writer, records[0]+records[1]); err != nil {
 		return err
 	}
 	if err := writeCSVRows(writer, s, ",row,,\n"); err != nil {
 		return err
 	}
-	return output.WriteAll(records[2:])
+	_, err := io.WriteString(writer, strings.Join(records[2:], ""))
+	return err
 }
 
+// writeReadableCSV adds a last column with the store versions, so that the file stays one table with the query's rows.
+// Only the versions of several thousand stores can need more rows than the result has.
 func writeReadableCSV(writer io.Writer, s *sheet) error {
-	if _, err := io.WriteString(writer, byteOrderMark); err != nil {
+	parts := formatVersions(s)
+	versions := column{name: "Store versions", labels: parts, codes: slices.Repeat([]uint32{model.NullCode}, s.rowCount)}
+	for rowIndex := range min(s.rowCount, len(parts)) {
+		versions.codes[rowIndex] = uint32(rowIndex)
+	}
+	s.columns = append(s.columns, versions)
+	if _, err := io.WriteString(writer, byteOrderMark+formatRecord(s.listNames())); err != nil {
 		return err
 	}
-	if err := csv.NewWriter(writer).WriteAll([][]string{s.listNames()}); err != nil {
-		return err
+	err := writeCSVRows(writer, s, "\n")
+	for index := s.rowCount; index < len(parts) && err == nil; index++ {
+		_, err = io.WriteString(writer, formatRecord(append(make([]string, len(s.columns)-1), parts[index])))
 	}
-	return writeCSVRows(writer, s, "\n")
+	return err
+}
+
+// formatVersions returns the versions of s and its control as JSON objects, each of which fits in a spreadsheet's cell.
+func formatVersions(s *sheet) (parts []string) {
+	var part []byte
+	for ; s != nil; s = s.control {
+		for code, version := range s.result.IterateVersions() {
+			id, _ := json.Marshal(s.result.Directory.GetStoreIDs()[code]) // A string always encodes.
+			entry := fmt.Appendf(id, ":%d,", version)
+			if len(part)+len(entry) >= excelize.TotalCellChars {
+				parts, part = append(parts, "{"+string(part[:len(part)-1])+"}"), part[:0]
+			}
+			part = append(part, entry...)
+		}
+	}
+	return append(parts, "{"+strings.TrimSuffix(string(part), ",")+"}")
+}
+
+// embeddedFormula matches what a spreadsheet evaluates if it also splits unquoted fields at semicolons and tabs.
+var embeddedFormula = regexp.MustCompile(`[;\t]\s*[` + regexp.QuoteMeta(formulaPrefixes) + `]`)
+
+// formatField returns text as one field of a record.
+func formatField(text string) string {
+	if embeddedFormula.MatchString(text) || strings.ContainsAny(text, ",\"\r\n") {
+		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
+	}
+	return text
+}
+
+// formatRecord returns one line. Package csv cannot be made to quote a field.
+func formatRecord(fields []string) string {
+	formatted := make([]string, len(fields))
+	for index, field := range fields {
+		formatted[index] = formatField(field)
+	}
+	return strings.Join(formatted, ",") + "\n"
 }
 
 func writeCSVRows(writer io.Writer, s *sheet, rowEnd string) error {
-	var encoded bytes.Buffer
-	encoder := csv.NewWriter(&encoded)
 	fields, err := convertLabels(s, func(c *column, label string, instant time.Time) string {
 		switch c.valueType {
 		case typeDate, typeMonth:
@@ -58,9 +108,7 @@ func writeCSVRows(writer io.Writer, s *sheet, rowEnd string) error {
 		case typeLocalTime, typeUTCTime:
 			return instant.Format(time.DateTime)
 		}
-		encoded.Reset()
-		_ = encoder.WriteAll([][]string{{escapeFormula(label)}}) // A bytes.Buffer does not fail.
-		return strings.TrimSuffix(encoded.String(), "\n")
+		return formatField(escapeFormula(label))
 	})
 	if err != nil {
 		return err
@@ -85,7 +133,7 @@ func writeCSVRows(writer io.Writer, s *sheet, rowEnd string) error {
 // starts with an apostrophe, so that removing one leading apostrophe always restores the original.
 func escapeFormula(text string) string {
 	first, _ := utf8.DecodeRuneInString(text)
-	if strings.ContainsRune("=+-@'＝＋－＠", first) || unicode.IsSpace(first) {
+	if strings.ContainsRune(formulaPrefixes+"'", first) || unicode.IsSpace(first) {
 		return "'" + text
 	}
 	return text

@@ -17,16 +17,12 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/export"
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
 // These tests require that an export omits nothing, and claims no more than its result.
 
 func TestAbsentMemberIsZeroOnlyIfFoldedRowsAreListed(t *testing.T) {
-	if knownbug.ExpectFailure(t, `Kefir,kefir,0.00`) {
-		return
-	}
 	e := buildReadableExample()
 	e.result.Status, e.result.Coverage = model.StatusComplete, model.Coverage{HasEnded: true}
 	e.query.GroupBy, e.query.CompareDays, e.result.Dimensions = []string{"category"}, 7, e.result.Dimensions[:1]
@@ -37,10 +33,7 @@ func TestAbsentMemberIsZeroOnlyIfFoldedRowsAreListed(t *testing.T) {
 }
 
 func TestReadableCSVHasEveryVersion(t *testing.T) {
-	if knownbug.ExpectFailure(t, `no column has the versions`) {
-		return
-	}
-	for _, size := range []struct{ storeCount, rowCount, expectedRowCount int }{{3, 2, 2}, {9000, 50, 50}, {9000, 1, 5}} {
+	for _, size := range []struct{ storeCount, rowCount, expectedRowCount int }{{3, 2, 2}, {9000, 50, 50}, {9000, 1, 4}} {
 		result := resulttest.BuildLarge(size.storeCount, size.rowCount)
 		result.From, result.To = "2027-01-07", "2027-01-07"
 		e := readableExample{&model.Query{}, result, &chain.Catalog{}}
@@ -66,9 +59,6 @@ func TestReadableCSVHasEveryVersion(t *testing.T) {
 }
 
 func TestXLSXTruncatesNoText(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the query has 32767 bytes`) {
-		return
-	}
 	query, result := resulttest.BuildExample()
 	for index := range 3000 {
 		query.Filter.Store = append(query.Filter.Store, fmt.Sprintf("vireo-us-%05d", index))
@@ -95,18 +85,12 @@ func TestXLSXTruncatesNoText(t *testing.T) {
 }
 
 func TestCSVQuotesAFormulaAfterAnotherSeparator(t *testing.T) {
-	if knownbug.ExpectFailure(t, `(?m)^\s*a;=1\+1,`) {
-		return
-	}
 	e := buildReadableExample()
 	e.catalog.Products[1].Name, e.catalog.Products[2].Name = "a;=1+1", "b\t@c"
 	e.requireCSV(t, `"a;=1+1"`, "\"b\t@c\"")
 }
 
 func TestLiftIsExactOnlyIfBothSidesAre(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the lift is exact`) {
-		return
-	}
 	lift := export.Lift{Results: [2]*model.Result{
 		{Status: model.StatusComplete, IsExact: true}, {Status: model.StatusComplete},
 	}}

@@ -81,8 +81,9 @@ func (l *Lift) Check() error {
 // GetSummary returns the test's result with the status of both sides.
 func (l *Lift) GetSummary() *model.Result {
 	summary := *l.Results[0]
+	summary.IsExact = summary.IsExact && l.Results[1].IsExact
 	if l.Results[1].Status == model.StatusPartial {
-		summary.Status, summary.IsExact = model.StatusPartial, false
+		summary.Status = model.StatusPartial
 	}
 	return &summary
 }

@@ -70,6 +70,7 @@ func TestPandasReadsOneTable(t *testing.T) {
 import pandas as pd
 for table in pd.read_csv("sales.csv", parse_dates=["Hour"]), pd.read_excel("sales.xlsx"), \
         pd.read_parquet("sales.parquet"):
+    table = table.drop(columns="Store versions", errors="ignore")  # Only CSV has it.
     print(table.shape, ascii(table["Category"][0]), table["Hour"].dt.hour.tolist(), table["Sales"].tolist(),
         pd.Timestamp(table["Date"][0]).date(), set(table["Report status"]))
 `
@@ -115,8 +116,9 @@ func TestLibreOfficeReadsOneTable(t *testing.T) {
 
 func TestDuckDBReadsOneTable(t *testing.T) {
 	program := findProgram(t, "duckdb", encodeReadableFiles(t))
-	for _, name := range []string{"sales.csv", "sales.parquet"} {
-		program.requireOutput("[VARCHAR, VARCHAR, DATE, TIMESTAMP, DOUBLE, BIGINT, VARCHAR, VARCHAR, VARCHAR, VARCHAR]\n"+
+	const types = "[VARCHAR, VARCHAR, DATE, TIMESTAMP, DOUBLE, BIGINT, VARCHAR, VARCHAR, VARCHAR, VARCHAR"
+	for name, versionsType := range map[string]string{"sales.csv": ", VARCHAR", "sales.parquet": ""} {
+		program.requireOutput(types+versionsType+"]\n"+
 			"4|3|50000005.7|Crème, fraîche|2027-01-07 14:00:00", "-list", "-noheader", "-c", disableDownloads+fmt.Sprintf(
 			`SELECT list(column_type) FROM (DESCRIBE '%s');
 			SELECT count(*), count(Sales), round(sum(Sales), 2), first(Category), max(Hour) FROM '%[1]s'`, name))

@@ -145,10 +145,17 @@ func (b *readableBuilder) fillAbsentRows(values []int64) {
 	}
 }
 
-// mayOmitFoldedRows reports whether a member without a row may have folded amounts. With a bound, it would have a row.
+// mayOmitFoldedRows reports whether a member without a row may have folded amounts. It would have a row if the query
+// asked for bounds, but not for those that a filter or a comparison adds.
 func (b *readableBuilder) mayOmitFoldedRows() bool {
-	isBound := func(column model.MeasureColumn) bool { return parseMeasureName(column.Name).bound != "" }
-	return b.mayHaveFoldedCells() && !slices.ContainsFunc(b.result.Measures, isBound)
+	isBound := func(name string) bool { return parseMeasureName(name).bound != "" }
+	return b.mayHaveFoldedCells() && !b.query.Bounds && !slices.ContainsFunc(b.query.Columns, isBound)
+}
+
+// RequestFoldedRows makes query list the rows that have only folded cells, if that adds no column. The readable layout
+// can then show their bounds, and 0 for the members without a row.
+func RequestFoldedRows(query *model.Query) {
+	query.Bounds = query.Bounds || len(query.Columns) == 0 && hasFoldableFilter(&query.Filter)
 }
 
 // markBoundedValues sets isBounded for each row whose value no bound shows to be nearly exact. It makes such a value
@@ -195,15 +202,14 @@ func isFoldable(dimension string) bool {
 		dimension == model.DimensionHour || dimension == model.DimensionHourOfDay || dimension == model.DimensionUTCHour
 }
 
-func (b *readableBuilder) hasFoldableFilter() bool {
-	filter := &b.query.Filter
+func hasFoldableFilter(filter *model.Filter) bool {
 	return len(filter.Department)+len(filter.Category)+len(filter.HourOfDay) > 0
 }
 
 // mayHaveFoldedCells is false if every cell is under its own labels. Without a filter or a limit, a folded cell would
 // have a row.
 func (b *readableBuilder) mayHaveFoldedCells() bool {
-	hasUnallocatedCells := b.hasFoldableFilter() && !b.result.IsExact
+	hasUnallocatedCells := hasFoldableFilter(&b.query.Filter) && !b.result.IsExact
 	return hasUnallocatedCells || slices.ContainsFunc(b.result.Dimensions, func(d model.DimensionColumn) bool {
 		return isFoldable(d.Name) && (b.isTruncated() || slices.Contains(d.Codes, model.NullCode))
 	})

@@ -55,7 +55,7 @@ func (b *readableBuilder) listRowsWithAmounts() []bool {
 }
 
 func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
-	if !b.hasFoldableFilter() && !slices.ContainsFunc(b.query.GroupBy, isFoldable) {
+	if !hasFoldableFilter(&b.query.Filter) && !slices.ContainsFunc(b.query.GroupBy, isFoldable) {
 		return
 	}
 	codes := slices.Repeat([]uint32{model.NullCode}, b.rowCount)

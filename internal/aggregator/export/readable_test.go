@@ -71,7 +71,7 @@ func TestZeroIsKeptOnlyWhereItIsExact(t *testing.T) {
 		{Name: "refund_cents", Values: []int64{0, 0, 5}}, {Name: "refund_cents_share_bp", Values: []int64{0, 0, 10_000}},
 		{Name: "refund_cents_high", Values: []int64{0, 5, 5}},
 	}
-	e.requireCSV(t, "14:00:00,0.00,0.00,0.00,partial", "posted late,,partial\n", "07:00:00,,,0.05,partial")
+	e.requireCSV(t, "14:00:00,0.00,0.00,0.00,partial", "posted late,,partial,", "07:00:00,,,0.05,partial")
 	e.result.Measures = e.result.Measures[:2]
 	e.requireCSV(t, "14:00:00,,,partial")
 	e.result.Dimensions = e.result.Dimensions[1:2]

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/klauspost/compress/flate"
@@ -96,6 +98,11 @@ func buildRowsWorksheet(s *sheet) (*worksheet, error) {
 	for _, c := range s.columns {
 		width := minColumnWidth
 		for _, label := range c.labels {
+			// The library would truncate it with no error.
+			if len(label) > excelize.TotalCellChars && len(utf16.Encode([]rune(label))) > excelize.TotalCellChars {
+				return nil, refusal.New(refusal.Invalid, "column %q has a text of over %d characters, which format xlsx "+
+					"cannot hold; use csv or parquet", c.name, excelize.TotalCellChars)
+			}
 			width = max(width, utf8.RuneCountInString(label)+2)
 		}
 		rows.columns = append(rows.columns, columnFormat{min(width, maxColumnWidth), timeFormats[c.valueType]})
@@ -129,6 +136,7 @@ func buildMetadataWorksheet(s *sheet) *worksheet {
 			entries = append(entries, entry)
 		}
 	}
+	entries = splitLongEntries(entries)
 	return &worksheet{
 		name: "Metadata", headers: [][]string{metadataColumns}, rowCount: len(entries),
 		columns: []columnFormat{{width: 28}, {width: 36}, {width: maxColumnWidth}},
@@ -138,6 +146,21 @@ func buildMetadataWorksheet(s *sheet) *worksheet {
 			values[2] = convertTextToCell(entry.value, entry.isNumber)
 		},
 	}
+}
+
+// splitLongEntries continues a value that may not fit in a cell, such as a query with many stores, in further entries.
+func splitLongEntries(entries []metadataEntry) (split []metadataEntry) {
+	const maxRuneCount = excelize.TotalCellChars / 2 // The limit counts UTF-16 code units.
+	for _, entry := range entries {
+		if len(entry.value) <= excelize.TotalCellChars {
+			split = append(split, entry)
+			continue
+		}
+		for part := range slices.Chunk([]rune(entry.value), maxRuneCount) {
+			split = append(split, metadataEntry{record: entry.record, key: entry.key, value: string(part)})
+		}
+	}
+	return split
 }
 
 // writeWorkbook holds at most excelize.StreamChunkSize of each sheet in memory, and the rest in a temporary file.

@@ -8,7 +8,6 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // Store S0 has expired hours, or no cells, in one shard with four stores that send the same day afterward.
@@ -57,9 +56,6 @@ func TestAnswersIgnoreExpiryOfUnselectedStores(t *testing.T) {
 }
 
 func TestComparisonBeyondRetentionIsTheSameBeforeAndAfterExpiry(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[20 6\]\]`) {
-		return
-	}
 	c := newSmallCluster(t, 1, nil)
 	c.publish(0, buildRecordedSummary(t, "2022-01-04T16:00:00Z"), cellMap{
 		c.buildKey("2020-01-06", 9, "milk"): buildSale(3), c.buildKey("2022-01-03", 9, "milk"): buildSale(10),

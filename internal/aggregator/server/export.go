@@ -39,6 +39,7 @@ func (h *handler) answerExport(e *exchange) (outcome string, err error) {
 	if controlGroups != nil {
 		return h.answerLift(e, format, request, controlGroups)
 	}
+	export.RequestFoldedRows(request)
 	result, err := h.executeQuery(e, request)
 	if err != nil {
 		return "", err
@@ -102,6 +103,8 @@ func (e *exchange) writeFile(
 	fileName := fmt.Sprintf("%s_%s_%s_%s.%s", namePrefix, result.From, result.To, result.Status, format.Name)
 	return e.writeReply(reply{
 		mediaType: format.MediaType, class: class, timing: result.Timing, encode: encode,
+		// Without chunks, a closed connection is the normal end of a reply, and only CSV has no end marker of its own.
+		needsLength: format.Name == export.CSV.Name && !e.request.ProtoAtLeast(1, 1),
 		header: http.Header{
 			"Content-Disposition": {`attachment; filename="` + fileName + `"`},
 			"Cache-Control":       {"no-store"},

@@ -8,14 +8,10 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // HTTP/1.0 has no chunks, so only a length tells a whole reply from one that a closed connection has cut.
 func TestLongCSVHasALengthOverHTTP10(t *testing.T) {
-	if knownbug.ExpectFailure(t, `Content-Length is ""`) {
-		return
-	}
 	result := resulttest.BuildLarge(100, 20_000)
 	result.From, result.To = "2027-01-07", "2027-01-07"
 	for _, path := range []string{"/v1/query?format=csv", "/v1/export?format=csv"} {

@@ -49,6 +49,19 @@ type reply struct {
 	class  budget.Class
 	timing model.Timing
 	encode func(io.Writer) error
+	// needsLength makes encode run twice, first only to find the Content-Length. header must not be nil.
+	needsLength bool
+}
+
+// byteCounter counts what it discards, until ctx ends.
+type byteCounter struct {
+	ctx       context.Context
+	byteCount int
+}
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	c.byteCount += len(data)
+	return len(data), c.ctx.Err()
 }
 
 // exchange is an admitted request. Its reservation lasts until the reply has been written.
@@ -106,6 +119,13 @@ func (w *replyWriter) encodeWithPermit(ctx context.Context) (err error) {
 	defer func() { w.permit.Release() }()
 	w.start = time.Now()
 	w.timing.Queue += w.decodeQueueTime + w.permit.QueueTime
+	if w.needsLength {
+		counter := &byteCounter{ctx: ctx}
+		if err := w.encode(counter); err != nil {
+			return err
+		}
+		w.header.Set("Content-Length", strconv.Itoa(counter.byteCount))
+	}
 	if !w.isCompressed {
 		return w.encode(w)
 	}

@@ -150,6 +150,8 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 	first := s.copyPreparedDays(c)
 	later, earlier := s.newDayCursor(first), s.newDayCursor(first-offset)
 	allKnown := &dayStates{whole: all, comparable: all}
+	// Each replica expires hours at its own checkpoint, so no answer may use those that are merely still there.
+	hasEarlierHours := s.Schema.HourlyRetentionDays == 0 || offset <= s.Schema.HourlyRetentionDays
 	for day := first; day <= days.Last; day++ {
 		laterStates, err := later.moveTo(day)
 		if err != nil {
@@ -164,7 +166,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 		}
 		whole := c.getStores(day, wholeStores).setIntersection(laterStates.whole, earlierStates.whole)
 		missing := c.getStores(day, missingStores).setDifference(all, whole)
-		if len(laterStates.unfinished)+len(earlierStates.unfinished) > 0 {
+		if hasEarlierHours && len(laterStates.unfinished)+len(earlierStates.unfinished) > 0 {
 			laterExpired, laterError := s.findExpiredStores(day, all)
 			earlierExpired, earlierError := s.findExpiredStores(day-offset, all)
 			if err := errors.Join(laterError, earlierError); err != nil {

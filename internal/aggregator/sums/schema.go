@@ -30,6 +30,8 @@ type Calendar interface {
 type Schema struct {
 	Columns    *Columns
 	LateWindow time.Duration
+	// HourlyRetentionDays is 0 if hours never expire.
+	HourlyRetentionDays cell.Day
 	// Stores and Calendars are indexed by store index.
 	Stores    []*chain.Store
 	Calendars []Calendar

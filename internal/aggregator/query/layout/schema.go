@@ -7,6 +7,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -15,7 +16,10 @@ const minClassSize = 4
 
 // buildSchema returns the schema of a shard's sums. It needs every other field of the layout.
 func (l *Layout) buildSchema(codes []chain.StoreCode) *sums.Schema {
-	schema := &sums.Schema{Columns: l.Columns, LateWindow: l.Catalog.GetLateWindow()}
+	schema := &sums.Schema{
+		Columns: l.Columns, LateWindow: l.Catalog.GetLateWindow(),
+		HourlyRetentionDays: cell.Day(l.Catalog.HourlyRetentionDays),
+	}
 	var all sums.Bitmap
 	for index, code := range codes {
 		schema.Stores = append(schema.Stores, &l.Catalog.Stores[code])
