@@ -4,7 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -51,5 +53,38 @@ func TestNewHistoryAdoptsARestoredOneWithTheSameNumbers(t *testing.T) {
 	grantEpoch(t, protocol, &wire.Grant{Epoch: 1002, Newest: &wire.Summary{Epoch: 1, RecordingSince: 86400}})
 	if request, err := protocol.PollRequest(); request.GetRestore() == nil {
 		t.Errorf("request %v, error %v; expected a restore", request, err)
+	}
+}
+
+func TestGatewayFencedAfterACentralRestoreReportsItsLostAckedDays(t *testing.T) {
+	if knownbug.ExpectFailure(t, `expected days 2 to 4`) {
+		return
+	}
+	source := &crdttest.Source{}
+	releaseSale(source, 1, 500)
+	winner := source.Clone()
+	releaseSale(winner, 9, 300)
+	protocol := NewProtocol(0, source, 1)
+	grantEpoch(t, protocol, &wire.Grant{Epoch: 1})
+	for _, day := range []cell.Day{2, 3, 4} {
+		releaseSale(source, day, 700)
+		ackPush(t, protocol)
+	}
+	protocol.Reset()
+	refusal := &wire.AggregatorMessage_Refusal{Refusal: &wire.Refusal{Reason: wire.Refusal_FENCED}}
+	if _, err := exchangeRequest(t, protocol, &wire.AggregatorMessage{Body: refusal}); !errors.Is(err, ErrFenced) {
+		t.Fatalf("error = %v, expected ErrFenced", err)
+	}
+	protocol.Reset()
+	request, err := protocol.PollRequest()
+	if manifest := request.GetRestore(); manifest != nil {
+		state := &wire.AggregatorMessage_State{State: winner.GetState().ReadDelta(0, manifest)}
+		if err := protocol.HandleMessage(&wire.AggregatorMessage{RequestId: request.RequestId, Body: state}); err != nil {
+			t.Fatal(err)
+		}
+		request, err = protocol.PollRequest()
+	}
+	if days := request.GetFencedDays(); days.GetFirst() != 2 || days.GetLast() != 4 {
+		t.Errorf("request %v, error %v, expected days 2 to 4", request, err)
 	}
 }

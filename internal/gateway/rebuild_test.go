@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/gateway/uplink"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// runProtocol answers the requests of protocol from the central state, until it has none.
+func (s *testStore) runProtocol(protocol *uplink.Protocol) {
+	s.t.Helper()
+	for failureCount := 0; ; {
+		request, err := protocol.PollRequest()
+		if err != nil && failureCount == 0 { // The client connects again.
+			failureCount++
+			protocol.Reset()
+			continue
+		}
+		s.requireNoError(err)
+		reply := &wire.AggregatorMessage{RequestId: request.GetRequestId()}
+		switch {
+		case request == nil:
+			return
+		case request.GetClaim() != nil:
+			s.epoch++
+			reply.Body = &wire.AggregatorMessage_Grant{Grant: &wire.Grant{Epoch: s.epoch, Newest: s.central.Summary}}
+		case request.GetRestore() != nil:
+			reply.Body = &wire.AggregatorMessage_State{State: s.central.ReadDelta(0, request.GetRestore())}
+		default:
+			s.central, err = s.central.Join(request.GetPush())
+			s.requireNoError(err)
+			reply.Body = &wire.AggregatorMessage_Ack{}
+		}
+		s.requireNoError(protocol.HandleMessage(reply))
+	}
+}
+
+func TestDamagedCheckpointStopsNoRecording(t *testing.T) {
+	if knownbug.ExpectFailure(t, `file checkpoint is damaged`) {
+		return
+	}
+	s := newTestStore(t)
+	journal := s.tradeDays(0, 1)
+	s.syncCentral()
+	journal = append(journal, s.tradeDays(2, 2)...)
+	files := s.disk.CopyFiles()
+	files[checkpointName][20] ^= 1
+	s.replaceDisk(files)
+	if warnings := s.GetStatus().Warnings; len(warnings) != 1 || !strings.Contains(warnings[0], checkpointName) {
+		t.Errorf("warnings are %q, expected one that names the file", warnings)
+	}
+	if !slices.Equal(s.disk.CopyFiles()["damaged-checkpoint"], files[checkpointName]) {
+		t.Error("the damaged file was not kept")
+	}
+	s.requireVerified(append(journal, s.tradeDays(3, 3)...))
+	s.advanceTo(40 * oneDay)
+	if s.disk.CopyFiles()["damaged-checkpoint"] != nil {
+		t.Error("the damaged file outlived the raw data")
+	}
+}
+
+func TestDayFileDamagedWhileRunningIsFetchedAgain(t *testing.T) {
+	if knownbug.ExpectFailure(t, `file cells-2027-01-04 is damaged`) {
+		return
+	}
+	s := newTestStore(t)
+	protocol := uplink.NewProtocol(0, s.Gateway, 1)
+	var journal []simulate.Transaction
+	for hour := range 5 { // Enough cells for a day file.
+		journal = append(journal, newSales(fmt.Sprint("wide", hour), 10, time.Duration(hour)*time.Hour)...)
+	}
+	for index := range journal {
+		for category := range 420 {
+			journal[index].Lines = append(journal[index].Lines,
+				simulate.Line{Category: getCategory(category), Units: 1, AmountCents: 7})
+		}
+	}
+	s.send(journal...)
+	s.advanceTo(oneDay + 7*time.Hour)
+	s.runProtocol(protocol)
+	s.requireNoError(s.disk.Remove("cells-2027-01-04"))
+
+	late, next := newSales("late", 12, time.Hour), newSales("next", 12, oneDay+7*time.Hour)
+	s.send(late...)
+	if _, err := s.Settle(); err == nil {
+		t.Fatal("the fold did not read the day file")
+	}
+	s.send(next...)
+	s.runProtocol(protocol)
+	s.requireVerified(slices.Concat(journal, late, next))
+}
