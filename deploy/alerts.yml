@@ -125,3 +125,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot save sales; its tills must retry"
+      - alert: StoresumGatewayRebuilt
+        expr: storesum_gateway_rebuilds_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found a damaged file, and rebuilt its state"
+          action: Check the disk, send the control totals of the days that are gaps, and restart the gateway to end this alert.

@@ -126,6 +126,9 @@ func (c *trustedClock) getStartTime() time.Time {
 	return slices.MaxFunc([]time.Time{c.now, c.central}, time.Time.Compare).Add(c.startElapsed - c.elapsed)
 }
 
+// resetStartTime makes getStartTime return the current time, as after a restart.
+func (c *trustedClock) resetStartTime() { c.startElapsed, c.manualStart = c.elapsed, c.now }
+
 // ConfirmClock adopts the wall clock if reference, the operator's time, agrees with it, and returns the version.
 func (g *Gateway) ConfirmClock(reference time.Time) (uint64, error) {
 	err := g.readState(func(*engine) error {

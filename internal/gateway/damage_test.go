@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,12 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
-// TestDamageIsNeverSilent damages each file in each way. The gateway must keep every sale, list a gap, or refuse to
-// start and name --rebuild. A replay of the journal must then be exact, and its control totals must end the gaps.
+// TestDamageIsNeverSilent damages each file in each way. The gateway must start, and keep every sale or list a
+// gap. A replay of the journal must then be exact, and its control totals must end the gaps.
 func TestDamageIsNeverSilent(t *testing.T) {
 	source := newTestStore(t)
 	feed := source.newFeed(7, 3000)
@@ -50,14 +48,11 @@ func TestDamageIsNeverSilent(t *testing.T) {
 				if kind == "unreadable" {
 					s.disk.FailReads(name, offset, offset+1)
 				}
-				if err := s.tryOpen(); err != nil {
-					isExplained := strings.Contains(err.Error(), name) && strings.Contains(err.Error(), "--rebuild")
-					if !errors.Is(err, encoding.ErrDamaged) || !isExplained {
-						t.Fatal(err)
+				s.requireNoError(s.tryOpen())
+				if s.lastDamage != nil {
+					if !strings.Contains(s.lastDamage.Error(), name) {
+						t.Fatalf("the cause of the rebuild does not name the file: %v", s.lastDamage)
 					}
-					s.config.Rebuild = true
-					s.requireNoError(s.tryOpen())
-					s.config.Rebuild = false
 					s.requireExact(journal) // The log is intact, so no replay is needed.
 				}
 				s.restart(s.disk.CopyAfterPowerLoss(nil))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/vfs"
@@ -29,7 +30,8 @@ type Config struct {
 	// Clock is nil for a manual clock, which starts at ManualTime or at the saved time if that is later.
 	Clock      ClockReader
 	ManualTime time.Time
-	// Rebuild discards the checkpoint and the released cells, and records the log's transactions again.
+	// Rebuild discards the checkpoint and the released cells, and records the log's transactions again. Damage
+	// to those files has the same effect.
 	Rebuild bool
 	// PreviousShopperKey is the bundle's key, if it has one. Only the upgrade of a version 1 directory uses it.
 	PreviousShopperKey []byte
@@ -52,6 +54,9 @@ type session struct {
 	published *wire.Summary
 	// hasClaimed is set once this process has checked its disk against the central state, and saved an epoch.
 	hasClaimed bool
+	// rebuildCount counts the rebuilds that damage has caused in this process, and lastDamage is the last cause.
+	rebuildCount int
+	lastDamage   error
 }
 
 func (s *session) setCatalog(catalog *chain.Catalog) {
@@ -103,6 +108,12 @@ func (g *Gateway) OnVersion(notify func()) {
 
 func (g *Gateway) recoverEngine() (err error) {
 	g.engine, err = openEngine(&g.session)
+	if errors.Is(err, encoding.ErrDamaged) {
+		err = g.startRebuild(err)
+		if err == nil {
+			g.engine, err = openEngine(&g.session)
+		}
+	}
 	if err == nil {
 		g.publishVersion()
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/gateway/uplink"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -43,9 +42,6 @@ func (s *testStore) runProtocol(protocol *uplink.Protocol) {
 }
 
 func TestDamagedCheckpointStopsNoRecording(t *testing.T) {
-	if knownbug.ExpectFailure(t, `file checkpoint is damaged`) {
-		return
-	}
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 1)
 	s.syncCentral()
@@ -67,9 +63,6 @@ func TestDamagedCheckpointStopsNoRecording(t *testing.T) {
 }
 
 func TestDayFileDamagedWhileRunningIsFetchedAgain(t *testing.T) {
-	if knownbug.ExpectFailure(t, `file cells-2027-01-04 is damaged`) {
-		return
-	}
 	s := newTestStore(t)
 	protocol := uplink.NewProtocol(0, s.Gateway, 1)
 	var journal []simulate.Transaction

@@ -71,28 +71,6 @@ func findLogStart(names []string) (start txlog.Position, hasLog bool) {
 	return 0, false
 }
 
-// discardDerivedFiles starts a rebuild. It keeps what a readable checkpoint knows about the log and deleted raw data.
-func (s *session) discardDerivedFiles() error {
-	names, err := s.directory.List()
-	if err != nil {
-		return err
-	}
-	rebuilt := checkpointState{Version: stateVersion, ChainID: s.catalog.ChainID, StoreID: s.store.ID, IsRebuilding: true}
-	rebuilt.Log.Start, _ = findLogStart(names)
-	saved, err := s.readCheckpoint()
-	switch {
-	case err == nil:
-		rebuilt.Version, rebuilt.Log, rebuilt.ShopperKey = saved.state.Version, saved.state.Log, saved.state.ShopperKey
-		rebuilt.Deleted, rebuilt.DeletedThrough = saved.state.Deleted, saved.state.DeletedThrough
-		rebuilt.coverageState, rebuilt.Epoch = saved.state.coverageState, saved.state.Epoch
-	case !errors.Is(err, encoding.ErrDamaged):
-		return err
-	case !slices.Contains(names, shopperKeyName):
-		rebuilt.Version = 0
-	}
-	return writeCheckpoint(s.directory, &rebuilt, nil, nil, nil)
-}
-
 // openEngine recovers the durable state. It needs free space only to initialize a directory or to handle damage.
 func openEngine(s *session) (*engine, error) {
 	e := &engine{session: s, summary: &wire.Summary{}}
@@ -103,12 +81,7 @@ func openEngine(s *session) (*engine, error) {
 		e.lacksShopperIDs = e.buffer.LacksShopperIDs()
 		return e, nil
 	}
-	err = errors.Join(err, e.close())
-	if errors.Is(err, encoding.ErrDamaged) {
-		err = fmt.Errorf("%w. Copy the data directory, then start once with --rebuild: it records the log's "+
-			"transactions again and fetches released cells from the aggregators", err)
-	}
-	return nil, err
+	return nil, errors.Join(err, e.close())
 }
 
 func (e *engine) recoverState() error {
@@ -166,7 +139,7 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 	if err := e.recoverStagedRejected(); err != nil {
 		return nil, err
 	}
-	if e.published.GetVersion() > e.summary.Version && e.published.Digest == e.summary.Digest {
+	if !e.state.IsRebuilding && e.published.GetVersion() > e.summary.Version && e.published.Digest == e.summary.Digest {
 		e.summary, e.needsCheckpoint = e.published, true // The log has lost versions that may have been sent.
 	}
 	e.clock.startFromSaved(e.savedClock, e.state.Downtimes)

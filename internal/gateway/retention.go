@@ -69,6 +69,7 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 			return lost.End <= e.state.Log.Start
 		})
 		e.needsCheckpoint = true
+		_ = e.directory.Remove(damagedCheckpointName) // It has shopper hashes. Usually it does not exist.
 	}
 	return nil
 }

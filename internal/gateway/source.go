@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -26,11 +27,14 @@ func (g *Gateway) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.
 	if manifest == nil {
 		delta.FromVersion = fromVersion
 	}
-	var readError error // It is no failed write, and needs no rollback.
+	var readError error // Only damage needs a recovery.
 	_, err := g.updateState(func(e *engine) error {
 		delta.Summary = proto.CloneOf(e.summary)
 		return e.runUnlocked(nil, func() error {
 			delta.Blocks, readError = e.cells.ReadBlocks(delta.Summary.Version, fromVersion, manifest)
+			if errors.Is(readError, encoding.ErrDamaged) {
+				return readError
+			}
 			return nil
 		})
 	})

@@ -61,6 +61,10 @@ func (g *Gateway) GetStatus() Status {
 	if g.writeError != nil {
 		status.Warnings = append(status.Warnings, g.writeError.Error())
 	}
+	if g.lastDamage != nil {
+		status.Warnings = append(status.Warnings,
+			fmt.Sprintf("the data directory was rebuilt; check the disk: %v", g.lastDamage))
+	}
 	if e := g.engine; e != nil {
 		status.RejectedCount = len(e.rejected.Entries)
 		if e.state.Quarantine != nil {

@@ -718,7 +718,9 @@ type Refusal struct {
 	Reason  Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=storesum.v1.Refusal_Reason" json:"reason,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With UNAVAILABLE: the replica is overloaded. The gateway keeps the connection, and repeats the request after this delay.
-	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// With FENCED: the epoch that has written. An aggregator of an earlier release omits it.
+	WrittenEpoch  uint64 `protobuf:"varint,4,opt,name=written_epoch,json=writtenEpoch,proto3" json:"written_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +776,13 @@ func (x *Refusal) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *Refusal) GetWrittenEpoch() uint64 {
+	if x != nil {
+		return x.WrittenEpoch
+	}
+	return 0
+}
+
 var File_sync_proto protoreflect.FileDescriptor
 
 const file_sync_proto_rawDesc = "" +
@@ -823,11 +832,12 @@ const file_sync_proto_rawDesc = "" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x06newest\x18\x02 \x01(\v2\x14.storesum.v1.SummaryR\x06newest\x12\x1c\n" +
-	"\tunanimous\x18\x03 \x01(\bR\tunanimous\"\xc2\x01\n" +
+	"\tunanimous\x18\x03 \x01(\bR\tunanimous\"\xe7\x01\n" +
 	"\aRefusal\x123\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1b.storesum.v1.Refusal.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"B\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12#\n" +
+	"\rwritten_epoch\x18\x04 \x01(\x04R\fwrittenEpoch\"B\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\x0e\n" +
 	"\n" +

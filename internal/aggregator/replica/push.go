@@ -34,7 +34,10 @@ func (n *Node) advancePush(s *store, r *request) {
 	switch {
 	// The two refusals come before the ack, which keeps C2: after a later promise, a claim may already have its answer.
 	case written > head.Epoch:
-		n.refuseRequest(r.session, wire.Refusal_FENCED, fmt.Sprintf("epoch %d has replaced epoch %d", written, head.Epoch))
+		n.replyToRequest(r.session, &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Refusal{Refusal: &wire.Refusal{
+			Reason: wire.Refusal_FENCED, WrittenEpoch: written,
+			Message: fmt.Sprintf("epoch %d has replaced epoch %d", written, head.Epoch),
+		}}})
 	case promised > head.Epoch:
 		n.refuseRequest(r.session, wire.Refusal_SUPERSEDED, fmt.Sprintf("epoch %d is promised to another gateway", promised))
 	case errors.Is(order, crdt.ErrStale):

@@ -13,6 +13,8 @@ import (
 type EpochStore interface {
 	GetEpoch() (uint64, error)
 	SaveEpoch(epoch uint64) error
+	// GetRebuildCount rises when the source discards its versions after damage. It must then claim an epoch again.
+	GetRebuildCount() int
 }
 
 // needsRestore reports whether newest, the central tier's newest version, is not from the source's disk.
@@ -37,14 +39,28 @@ func (p *Protocol) getSavedEpoch() (uint64, error) {
 	return store.GetEpoch()
 }
 
+// detectRebuild reports whether the source has discarded its versions since the last call, and gives up the epoch if
+// so. The next grant then restores the source.
+func (p *Protocol) detectRebuild() bool {
+	store, hasEpoch := p.source.(EpochStore)
+	if !hasEpoch {
+		return false
+	}
+	previousCount := p.rebuildCount
+	p.rebuildCount = store.GetRebuildCount()
+	if p.rebuildCount != previousCount {
+		p.epoch = 0
+	}
+	return p.rebuildCount != previousCount
+}
+
 // applyGrant starts the epoch of p.grant, or the restore that must precede it. PollRequest repeats it after a failure.
 func (p *Protocol) applyGrant() error {
 	grant, newest := p.grant, p.grant.GetNewest()
 	needsRestore, err := p.needsRestore(newest)
 	switch {
 	case p.previousEpoch != 0 && newest.GetEpoch() > p.previousEpoch:
-		p.isFenced, p.grant = true, nil
-		return ErrFenced
+		return p.markFenced(newest.GetEpoch())
 	case err != nil:
 		return err
 	case needsRestore:

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -57,9 +57,6 @@ func TestNewHistoryAdoptsARestoredOneWithTheSameNumbers(t *testing.T) {
 }
 
 func TestGatewayFencedAfterACentralRestoreReportsItsLostAckedDays(t *testing.T) {
-	if knownbug.ExpectFailure(t, `expected days 2 to 4`) {
-		return
-	}
 	source := &crdttest.Source{}
 	releaseSale(source, 1, 500)
 	winner := source.Clone()
@@ -71,7 +68,9 @@ func TestGatewayFencedAfterACentralRestoreReportsItsLostAckedDays(t *testing.T) 
 		ackPush(t, protocol)
 	}
 	protocol.Reset()
-	refusal := &wire.AggregatorMessage_Refusal{Refusal: &wire.Refusal{Reason: wire.Refusal_FENCED}}
+	refusal := &wire.AggregatorMessage_Refusal{
+		Refusal: &wire.Refusal{Reason: wire.Refusal_FENCED, WrittenEpoch: 2 + crdt.RestoreEpochMargin},
+	}
 	if _, err := exchangeRequest(t, protocol, &wire.AggregatorMessage{Body: refusal}); !errors.Is(err, ErrFenced) {
 		t.Fatalf("error = %v, expected ErrFenced", err)
 	}

@@ -30,8 +30,11 @@ type Protocol struct {
 	fromVersion     uint64
 	adopted         *wire.Manifest // Of the central state that this process has restored, until the next ack.
 	supersededCount int
+	rebuildCount    int
 	isFenced        bool
-	restored        restoredDays
+	// needsCentralManifest is set from a fencing that follows a central restore until adopted has the central days.
+	needsCentralManifest bool
+	restored             restoredDays
 	// grant is kept until its epoch is saved, so that a failing disk or link uses up one epoch and not one per attempt.
 	grant       *wire.Grant
 	isRestoring bool // The source must adopt the central state before it can use grant.
@@ -77,6 +80,7 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 	if p.isWaiting {
 		return nil, nil
 	}
+	p.detectRebuild()
 	if p.grant != nil && !p.isRestoring {
 		if err := p.applyGrant(); err != nil {
 			return nil, err
@@ -87,6 +91,8 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 	switch {
 	case p.isRestoring:
 		request.Body = &wire.GatewayMessage_Restore{Restore: p.restored.extendManifest(p.source.GetManifest())}
+	case p.needsCentralManifest:
+		request.Body = &wire.GatewayMessage_Restore{Restore: p.source.GetManifest()}
 	case p.epoch == 0 && !p.isFenced:
 		// Replicas that lost their disks must not grant a used epoch: a restored backup would outrank its states.
 		savedEpoch, err := p.getSavedEpoch()
@@ -109,6 +115,9 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read delta from version %d: %w", p.fromVersion, err)
 		}
+		if p.detectRebuild() {
+			return p.PollRequest()
+		}
 		delta.Store, delta.Summary.Epoch = p.store, p.epoch
 		p.sent, p.manifest = crdt.GetHead(delta.Summary), nil
 		request.Body = &wire.GatewayMessage_Push{Push: delta}
@@ -128,11 +137,16 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 		p.grant = body.Grant
 		return p.applyGrant()
 	case *wire.AggregatorMessage_State:
-		return p.adoptState(body.State)
+		if !p.needsCentralManifest {
+			return p.adoptState(body.State)
+		}
+		p.saveCentralManifest(body.State)
 	case *wire.AggregatorMessage_Ack:
 		p.fromVersion, p.isConfirmed, p.supersededCount = p.sent.Version, true, 0
 		p.adopted = nil
-		p.source.SetAckedVersion(p.sent.Version)
+		if !p.detectRebuild() {
+			p.source.SetAckedVersion(p.sent.Version)
+		}
 	case *wire.AggregatorMessage_ConflictSaved:
 		p.fromVersion, p.isConfirmed = p.sent.Version, true
 	case *wire.AggregatorMessage_Rewind:
@@ -143,6 +157,23 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 		return p.handleRefusal(body.Refusal)
 	}
 	return nil
+}
+
+// markFenced records that a gateway has written in writtenEpoch, which is 0 if it is not known. It returns ErrFenced.
+func (p *Protocol) markFenced(writtenEpoch uint64) error {
+	p.isFenced, p.grant = true, nil
+	// Only a central restore skips so many epochs. It has lost the acks since its backup, so they prove nothing.
+	p.needsCentralManifest = writtenEpoch >= p.previousEpoch+crdt.RestoreEpochMargin/2
+	return ErrFenced
+}
+
+// saveCentralManifest keeps the central digests of the source's days. central has the days that differ.
+func (p *Protocol) saveCentralManifest(central *wire.Delta) {
+	own := p.source.GetManifest()
+	days := slices.DeleteFunc(slices.Clone(central.Blocks), func(block *wire.Block) bool {
+		return !slices.Contains(own.Days, block.Day)
+	})
+	p.adopted, p.needsCentralManifest = restoredDays(days).extendManifest(own), false
 }
 
 // getUnackedDays returns the range of the dates that have unacked cells or unreleased sales, or nil if none has.
@@ -183,8 +214,7 @@ func isDayEndCrossed(posted *wire.PostedLate, day int32) bool {
 func (p *Protocol) handleRefusal(refusal *wire.Refusal) error {
 	switch refusal.Reason {
 	case wire.Refusal_FENCED:
-		p.isFenced = true
-		return ErrFenced
+		return p.markFenced(refusal.WrittenEpoch)
 	case wire.Refusal_SUPERSEDED:
 		p.supersededCount++
 		if p.supersededCount >= maxSupersededCount {

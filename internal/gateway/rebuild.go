@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/storesum/storesum/internal/encoding"
+)
+
+// damagedCheckpointName is the last checkpoint that was unreadable. It is kept for diagnosis.
+const damagedCheckpointName = "damaged-checkpoint"
+
+// startRebuild discards the checkpoint and the cells after damage, an error that names one of their files. That loses
+// no transaction: the log has the unacked ones, and the aggregators have the others.
+func (s *session) startRebuild(damage error) error {
+	s.logger.Error("rebuilding from the log and the aggregators; check the disk", "error", damage)
+	if err := s.discardDerivedFiles(); err != nil {
+		return errors.Join(damage, err)
+	}
+	// What a running process knew about its earlier versions does not hold for the new ones.
+	s.ackedVersion, s.hasClaimed, s.lastDamage = 0, false, damage
+	s.rebuildCount++
+	s.clock.resetStartTime()
+	return nil
+}
+
+// GetRebuildCount implements uplink.EpochStore.
+func (g *Gateway) GetRebuildCount() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.rebuildCount
+}
+
+// discardDerivedFiles starts a rebuild. It keeps what a readable checkpoint knows about the log and deleted raw data.
+func (s *session) discardDerivedFiles() error {
+	names, err := s.directory.List()
+	if err != nil {
+		return err
+	}
+	rebuilt := checkpointState{Version: stateVersion, ChainID: s.catalog.ChainID, StoreID: s.store.ID, IsRebuilding: true}
+	rebuilt.Log.Start, _ = findLogStart(names)
+	saved, err := s.readCheckpoint()
+	switch {
+	case err == nil:
+		rebuilt.Version, rebuilt.Log, rebuilt.ShopperKey = saved.state.Version, saved.state.Log, saved.state.ShopperKey
+		rebuilt.Deleted, rebuilt.DeletedThrough = saved.state.Deleted, saved.state.DeletedThrough
+		rebuilt.coverageState, rebuilt.Epoch = saved.state.coverageState, saved.state.Epoch
+	case !errors.Is(err, encoding.ErrDamaged):
+		return err
+	default:
+		if !slices.Contains(names, shopperKeyName) {
+			rebuilt.Version = 0
+		}
+		if err := s.directory.Rename(checkpointName, damagedCheckpointName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return writeCheckpoint(s.directory, &rebuilt, nil, nil, nil)
+}
