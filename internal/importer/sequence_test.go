@@ -1,0 +1,293 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+const squareHeader = "Date,Time,Category,Item,Qty,Net Sales,Transaction ID,Location,Customer ID,Event Type\n"
+
+const toastHeader = "Location,Order Id,Item Selection Id,Order Date,Sales Category,Qty,Net Price,Void?,Deferred\n"
+
+// testStore is a gateway whose till overwrites its exports, so that every import has the same paths.
+type testStore struct {
+	*testing.T
+	catalog   *chain.Catalog
+	gateway   *client.Gateway
+	directory string
+}
+
+func newTestStore(t *testing.T, catalog *chain.Catalog) *testStore {
+	return &testStore{t, catalog, startGateway(t, catalog), t.TempDir()}
+}
+
+func (s *testStore) readFiles(mappingText string, contents ...string) (*Import, error) {
+	var paths []string
+	for index, content := range contents {
+		paths = append(paths, filepath.Join(s.directory, fmt.Sprint("export-", index)))
+		must(0, os.WriteFile(paths[index], []byte(content), 0o600))
+	}
+	return Read(s.Context(), paths, Options{Catalog: s.catalog, Mapping: must(parseMapping(strings.NewReader(mappingText)))})
+}
+
+// listGapDates returns each date that has a gap of rejected transactions.
+func (s *testStore) listGapDates() (dates []string) {
+	var status struct {
+		Gaps []struct {
+			cell.DayRange
+			Reason string
+		}
+	}
+	must(0, s.gateway.Call(s.Context(), http.MethodGet, "/v1/status", nil, &status))
+	for _, gap := range status.Gaps {
+		for day := gap.First; gap.Reason == "rejected_transactions" && day <= gap.Last; day++ {
+			dates = append(dates, day.String())
+		}
+	}
+	return dates
+}
+
+// checkImport imports contents. expectedState has the recorded sales less refunds, and then the dates of the gaps.
+func (s *testStore) checkImport(expectedState, expectedMessage, mappingText string, contents ...string) *Report {
+	s.Helper()
+	report, err := must(s.readFiles(mappingText, contents...)).Send(s.Context(), s.gateway,
+		SendOptions{OnProgress: func(int) {}})
+	if err != nil {
+		s.Fatalf("Send returned %v", err)
+	}
+	recorded := must(s.gateway.GetTotals(s.Context())).Recorded
+	state := fmt.Sprint(recorded.SalesCents-recorded.RefundCents, " ", strings.Join(s.listGapDates(), " "))
+	checkOutcome(s.T, "import", strings.TrimSpace(state), joinMessages(report), expectedState, expectedMessage)
+	return report
+}
+
+// repeatRow returns count lines of format, whose one argument counts from first.
+func repeatRow(format string, first, count int) string {
+	var rows strings.Builder
+	for number := first; number < first+count; number++ {
+		fmt.Fprintf(&rows, format+"\n", number)
+	}
+	return rows.String()
+}
+
+func formatSquareRow(timeOfDay, id, amount, event string) string {
+	return fmt.Sprintf("2027-01-04,%s,milk,Milk,1,%s,%s,Main Street,,%s\n", timeOfDay, amount, id, event)
+}
+
+func TestLongReceiptNumbersAreNotTakenForRoundedOnes(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 600 and "", expected 1200 and ""`) {
+		return
+	}
+	const row = "Main Street,20000048151620%[1]d,%[1]d,1/4/27 9:00 AM,milk,1,3.00,false,false"
+	s, mapping := newTestStore(t, testCatalog), readReadyMapping("toast")
+	s.checkImport("600", "", mapping, toastHeader+repeatRow(row, 10, 2))
+	s.checkImport("1200", "", mapping, toastHeader+repeatRow(row, 19, 2))
+}
+
+func TestRefundAtAWholeMinuteIsNoCopy(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got -2000 and "", expected -4000 and ""`) {
+		return
+	}
+	newTestStore(t, testCatalog).checkImport("-4000", "", readReadyMapping("square"), squareHeader+
+		formatSquareRow("15:10:00", "T7", "-20.00", "Refund")+formatSquareRow("15:10:35", "T7", "-20.00", "Refund"))
+}
+
+func TestCorrectedTimeZoneGivesConflicts(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 9200 and "", expected 4600 2027-01-04 and "already recorde`) {
+		return
+	}
+	s, mapping := newTestStore(t, testCatalog), readReadyMapping("square")
+	content := squareHeader + repeatRow("2027-01-04,10:%[1]d:07,milk,Milk,1,%[1]d.00,T%[1]d,Main Street,,Payment", 10, 4)
+	s.checkImport("4600", "", mapping+"time_zone: America/Chicago", content)
+	s.checkImport("4600 2027-01-04", "already recorded", mapping+"time_zone: America/Denver", content)
+	s.checkImport("4600", "", mapping+"time_zone: America/Chicago", content)
+}
+
+func TestCorrectedDateOrderUnderATimeZoneGivesConflicts(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 9200 and "", expected 4600 2026-11-12 2026-12-11 and "alre`) {
+		return
+	}
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")+"time_zone: UTC\ndate_order: "
+	content := tillHeader + repeatRow("1,%[1]d,11/12/2026 16:%[1]d:07,,milk,1,%[1]d.00,sale", 10, 4)
+	s.checkImport("4600", "", mapping+"mdy", content)
+	s.checkImport("4600 2026-11-12 2026-12-11", "already recorded", mapping+"dmy", content)
+}
+
+func TestReceiptsUnderAnotherLaneAreConflicts(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 12000 and "", expected 10900 2027-01-04 and "already recor`) {
+		return
+	}
+	const row = ",%[1]d,2027-01-04 10:%[1]d:07,,milk,1,%[1]d.00,sale"
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("4600", "", mapping, tillHeader+repeatRow("1"+row, 10, 4))
+	s.checkImport("10900 2027-01-04", "already recorded", mapping,
+		tillHeader+repeatRow("7"+row, 11, 1)+repeatRow("7"+row, 20, 3))
+}
+
+func TestOtherReceiptsDoNotResolveARejection(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 400 and "", expected 400 2027-01-04 and ""`) {
+		return
+	}
+	const row, unnumbered = "1,%[1]d,2027-01-04 10:%[1]d:07,,milk,1,1.00,sale", "1,,2027-01-04 10:30:00,,milk,1,9.00,sale\n"
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	first := tillHeader + repeatRow(row, 10, 2)
+	s.checkImport("200 2027-01-04", `"Receipt" is empty`, mapping, first+unnumbered)
+	s.checkImport("400 2027-01-04", "", mapping, tillHeader+repeatRow(row, 30, 2))
+	s.checkImport("1300", "", mapping, first+strings.Replace(unnumbered, ",,", ",99,", 1))
+}
+
+func TestRefundDoesNotResolveItsRejectedPayment(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got -200 and "", expected -200 2027-01-04 and ""`) {
+		return
+	}
+	s, mapping := newTestStore(t, testCatalog), readReadyMapping("square")
+	s.checkImport("0 2027-01-04", "is not a number", mapping, squareHeader+formatSquareRow("11:59:30", "T", "x", "Payment"))
+	s.checkImport("-200 2027-01-04", "", mapping, squareHeader+formatSquareRow("12:10:30", "T", "-2.00", "Refund"))
+	s.checkImport("700", "", mapping, squareHeader+formatSquareRow("11:59:30", "T", "9.00", "Payment"))
+}
+
+func TestOneReceiptDoesNotResolveThousandsOfRejections(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 100 and "", expected 100 2027-01-04 and ""`) {
+		return
+	}
+	const row = "1,%d,2027-01-04 10:00:07,,milk,1,1.00,"
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("0 2027-01-04", "is unknown", mapping, tillHeader+repeatRow(row+"kiosk", 1, 2001))
+	s.checkImport("100 2027-01-04", "", mapping, tillHeader+repeatRow(row+"sale", 5000, 1))
+	s.checkImport("200200", "", mapping, tillHeader+repeatRow(row+"sale", 1, 2001))
+}
+
+func TestReusedNumberMakesBothDaysGaps(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 0 2027-01-04 and "rows with this receipt number have diffe`) {
+		return
+	}
+	const first, second = "1,7,2027-01-04 10:00,,milk,1,1.00,sale\n", "1,7,2027-01-05 10:00,,milk,1,2.00,sale\n"
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("0 2027-01-04 2027-01-05", "receipt_scope", mapping+"receipt_scope: store", tillHeader+first+second)
+	s.checkImport("200 2027-01-04", "", mapping+"receipt_scope: store", tillHeader+second)
+	s.checkImport("300", "", mapping, tillHeader+first+second)
+}
+
+func TestReceiptsOfAResetClockMakeTheirNeighborsDayAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 700 and "", expected 200 2000-01-01 2027-01-04 and "till's`) {
+		return
+	}
+	const before, after = "1,1,2027-01-04 10:00,,milk,1,1.00,sale\n", "1,2,2027-01-04 11:00,,milk,1,1.00,sale\n"
+	catalog := *testCatalog
+	catalog.Stores = []chain.Store{catalog.Stores[0]}
+	catalog.Stores[0].Opened = nil
+	for _, test := range [][2]string{
+		{"2000-01-01", "2000-01-01 2027-01-04"}, {"1970-01-01", "2027-01-04"},
+		{"2027-02-01", "2027-01-04 2027-02-01"}, {"2072-01-07", "2027-01-04 2072-01-07"},
+	} {
+		s, mapping := newTestStore(t, &catalog), readSample("cases/till.yaml")
+		const format = tillHeader + before + "2,1,%s 10:30,,milk,1,5.00,sale\n" + after
+		s.checkImport("200 "+test[1], "till's clock", mapping, fmt.Sprintf(format, test[0]))
+		s.checkImport("700", "", mapping, fmt.Sprintf(format, "2027-01-04"))
+	}
+}
+
+func TestRefundAfterACategoryEditIsAdded(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 0 2027-01-04 2027-01-07 and "id \"#1\" is already recorded`) {
+		return
+	}
+	s, mapping := newTestStore(t, testCatalog), readReadyMapping("shopify")
+	s.checkImport("1200", "", mapping, formatOrder("paid,,12.00,0.00,0.00,12.00", "Milk,M-1,2,6.00"))
+	s.checkImport("0", "", strings.Replace(mapping, "categories: {}", "categories: {M-1: milk}", 1),
+		formatOrder("refunded,,12.00,0.00,0.00,12.00", "Milk,M-1,2,6.00"))
+}
+
+// nightHeader has the columns of both calendarMapping and businessMapping. Days start at 04:00 in caseCatalog.
+const (
+	nightHeader = "Lane,Receipt,Date,Business Date,Time,Amount,Type,Original,Original Date,Original Business Date," +
+		"Category,Qty\n"
+	nightColumns = "shopper_id: none\nreceipt_scope: day\ncolumns: {receipt: Receipt, time: Time, amount: Amount, " +
+		"type: Type, original_receipt: Original, category: Category, quantity: Qty, "
+	calendarMapping = nightColumns + "date: Date, original_date: Original Date}"
+	businessMapping = nightColumns + "business_date: Business Date, original_date: Original Business Date}"
+	firstNightSale  = "1,21,2027-01-04,2027-01-03,00:30,3.00,sale,,,,milk,1\n"
+	secondDaySale   = "1,21,2027-01-04,2027-01-04,10:00,10.00,sale,,,,milk,1\n"
+)
+
+func TestOriginalTimeAfterMidnightNamesItsBusinessDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 300 and "", expected 1000 and ""`) {
+		return
+	}
+	newTestStore(t, caseCatalog).checkImport("1000", "", businessMapping, nightHeader+firstNightSale+
+		"1,22,2027-01-04,2027-01-03,00:31,,void,21,,2027-01-04 00:30:00,,\n"+secondDaySale)
+}
+
+func TestVoidOfARejectedReceiptIsWithheld(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 0 2027-01-03 and "rows with this receipt number have diffe`) {
+		return
+	}
+	s := newTestStore(t, caseCatalog)
+	content := nightHeader + firstNightSale + "1,22,2027-01-04,2027-01-03,00:31,,void,21,2027-01-04,2027-01-03,,\n" +
+		secondDaySale
+	s.checkImport("0 2027-01-03 2027-01-04", "which is rejected", calendarMapping, content)
+	s.checkImport("1000", "", businessMapping, content)
+}
+
+func TestAddedBusinessDateRecordsReceiptsWhoseIDIsTaken(t *testing.T) {
+	if knownbug.ExpectFailure(t, `import: got 300 2027-01-04 and "the receipt is already recorded`) {
+		return
+	}
+	s := newTestStore(t, caseCatalog)
+	s.checkImport("300", "", calendarMapping, nightHeader+firstNightSale)
+	s.checkImport("1300", "", businessMapping, nightHeader+firstNightSale+secondDaySale)
+	s.checkImport("1300", "", businessMapping, nightHeader+secondDaySale)
+	s.checkImport("300", "", businessMapping, nightHeader+"1,5,2027-01-05,2027-01-05,09:00,,void,21,,2027-01-04,,\n")
+}
+
+func TestShiftedRowIsReportedWithoutItsShopper(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the reported ids \["1-20270104-4400120465" "1-20270104-4400149116"\] dep`) {
+		return
+	}
+	s := newTestStore(t, testCatalog)
+	const header = "Time,Lane,Receipt,Shopper,Category,Qty,Type,Amount\n"
+	var ids [2]string
+	for index, card := range []string{"4400120465", "4400149116"} {
+		content := header + "2027-01-04 10:00,1," + card + ",milk,1,sale,3.00\n2027-01-04 12:00,1,2,,milk,1,sale,3.00\n"
+		sendImport(t, s.gateway, must(s.readFiles(readSample("cases/till.yaml"), content)))
+		rejected := must(s.gateway.ListRejected(t.Context()))
+		ids[index] = rejected[len(rejected)-1].ID
+	}
+	if ids[0] != ids[1] {
+		t.Errorf("the reported ids %q depend on the shopper id", ids)
+	}
+}
+
+// formatLargeDay returns JSON lines for one day that fill a batch.
+func formatLargeDay(date string) string {
+	padding := strings.Repeat(" ", targetBatchBytes/4)
+	return repeatRow(`{"id":"`+date+`-%d",`+padding+`"type":"sale","time":"`+date+`T15:00:00Z",`+
+		`"lines":[{"category":"milk","units":1,"amount_cents":50}]}`, 1, 4)
+}
+
+func TestInterruptedImportLeavesItsUnsentDaysAsGaps(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the gaps are \[\] after with 4 of 8 transactions left: POST http://127\.0`) {
+		return
+	}
+	s, content := newTestStore(t, testCatalog), formatLargeDay("2026-11-01")+formatLargeDay("2026-11-02")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := must(s.readFiles("shopper_id: none", content)).Send(ctx, s.gateway, SendOptions{OnProgress: func(count int) {
+		if count > 0 {
+			cancel()
+		}
+	}})
+	if dates := s.listGapDates(); err == nil || fmt.Sprint(dates) != "[2026-11-02]" {
+		t.Errorf("the gaps are %v after %v, expected 2026-11-02", dates, err)
+	}
+	s.checkImport("600", "", "shopper_id: none", content+formatLargeDay("2026-11-03"))
+}
