@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/importer"
 	"github.com/storesum/storesum/internal/operator/inspect"
 	"github.com/storesum/storesum/internal/pki"
@@ -68,6 +68,19 @@ func (f *importFlags) runImport(command *cobra.Command, paths []string) error {
 			f.bundleDirectory, store.ID)
 	}
 	options := importer.Options{Catalog: store.Catalog, Format: f.format}
+	var gateway *client.Gateway
+	if !f.isDryRun {
+		access := inspect.Access{StoreBundle: f.bundleDirectory, Gateways: []string{f.gatewayAddress}}
+		nodes, err := access.OpenNodes(false, 0)
+		if err != nil {
+			return err
+		}
+		gateway = nodes.Stores[0].Gateway
+		options.Catalog, err = importer.FetchCatalog(command.Context(), gateway, store.Catalog)
+		if err != nil {
+			return err
+		}
+	}
 	if f.mappingPath != "" {
 		options.Mapping, err = importer.ReadMapping(f.mappingPath)
 		if err != nil {
@@ -84,7 +97,7 @@ func (f *importFlags) runImport(command *cobra.Command, paths []string) error {
 		report, err = transactions.DryRun(command.Context(), onProgress)
 	} else {
 		f.sendOptions.OnProgress = onProgress
-		report, err = f.sendTransactions(command.Context(), transactions)
+		report, err = transactions.Send(command.Context(), gateway, f.sendOptions)
 	}
 	if err != nil {
 		return err
@@ -95,19 +108,10 @@ func (f *importFlags) runImport(command *cobra.Command, paths []string) error {
 		return err
 	}
 	if len(report.Rejected) > 0 {
-		return fmt.Errorf("rejected records: %d; correct them and run the import again. The first: %s",
-			len(report.Rejected), report.Rejected[0].Message)
+		return fmt.Errorf("rejected records: %d; correct them and run the import again, or end their gaps with "+
+			"POST /v1/rejected/resolve if they are no sales. The first: %s", len(report.Rejected), report.Rejected[0].Message)
 	}
 	return nil
-}
-
-func (f *importFlags) sendTransactions(ctx context.Context, transactions *importer.Import) (*importer.Report, error) {
-	access := inspect.Access{StoreBundle: f.bundleDirectory, Gateways: []string{f.gatewayAddress}}
-	nodes, err := access.OpenNodes(false, 0)
-	if err != nil {
-		return nil, err
-	}
-	return transactions.Send(ctx, nodes.Stores[0].Gateway, f.sendOptions)
 }
 
 // startProgressBar returns a function that advances the bar, which is shown only on a terminal.

@@ -25,8 +25,9 @@ columns:
   cancelled: Cancelled at
 first_row_columns: [Location, Created at, Financial Status]
 # Shopify counts an order when it is placed, paid or not. The export does not date a refund, so a full one is booked
-# with its order. It does not give the items of a partial refund either, so partially_refunded is rejected. Map it to
-# sale to count those orders without their refunds.
+# with its order. It does not give the items of a partial refund either, so partially_refunded is rejected, as is a
+# "Refunded Amount" that does not fit the status. To count those orders without their refunds, map partially_refunded
+# to sale and add refunded: "" to columns.
 types:
   paid: sale
   partially_paid: sale

@@ -171,6 +171,20 @@ paths:
                   quarantined_count: {type: integer, description: Set aside since the last restore. Local callers only.}
                   warnings: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/catalog:
+    get:
+      summary: The store's part of the current chain revision
+      responses:
+        "200":
+          description: The catalog.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [catalog]
+                properties:
+                  catalog: {type: string, contentEncoding: base64, description: In the format of a bundle's catalog.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/totals:
     get:
       summary: Totals since the first sale; recorded = released + withheld

@@ -34,6 +34,7 @@ const (
 	columnTotalTax
 	columnShipping
 	columnTotal
+	columnRefunded
 	columnCurrency
 	columnType
 	columnCancelled
@@ -50,17 +51,20 @@ const (
 var columnKeys = [columnCount]string{
 	"store", "lane", "receipt", "date", "business_date", "time", "line", "loyalty", "household", "payment",
 	"department", "category", "item", "quantity", "weighed", "amount", "amount_cents", "unit_price", "discount",
-	"subtotal", "total_tax", "shipping", "total", "currency", "type", "cancelled", "void",
+	"subtotal", "total_tax", "shipping", "total", "refunded", "currency", "type", "cancelled", "void",
 	"original_lane", "original_date", "original_receipt",
 }
 
 var (
 	shopperColumns = []column{columnLoyalty, columnHousehold, columnPayment}
 	dateColumns    = []column{columnDate, columnBusinessDate, columnTime, columnOriginalDate}
-	totalColumns   = []column{columnSubtotal, columnTotalTax, columnShipping, columnTotal}
+	totalColumns   = []column{columnSubtotal, columnTotalTax, columnShipping, columnTotal, columnRefunded}
 	numberColumns  = append([]column{columnQuantity, columnAmount, columnAmountCents, columnUnitPrice, columnDiscount},
 		totalColumns...)
 )
+
+// defaultRefundedName is the header that is read as columns.refunded beside columns.total, if the file has it.
+const defaultRefundedName = "Refunded Amount"
 
 // columnNames holds the header of each column that is read, and "" for the others.
 type columnNames [columnCount]string
@@ -80,6 +84,9 @@ func (m *Mapping) resolveColumns() (names columnNames, firstRowColumns []column,
 		if !slices.Contains(shopperColumns, column(c)) || key == m.ShopperID {
 			names[c] = m.Columns[key]
 		}
+	}
+	if _, isSet := m.Columns[columnKeys[columnRefunded]]; !isSet && names[columnTotal] != "" {
+		names[columnRefunded] = defaultRefundedName
 	}
 	for _, header := range m.FirstRowColumns {
 		c := slices.IndexFunc(names[:], func(name string) bool { return normalizeName(name) == normalizeName(header) })
@@ -107,7 +114,7 @@ func (m *Mapping) resolveColumns() (names columnNames, firstRowColumns []column,
 	check(names[columnVoid] == "" || m.VoidStyle != "",
 		"columns.void requires void_style: negative_line or flagged_row")
 	check(names.countMapped(totalColumns...) == 0 || names[columnSubtotal] != "",
-		"columns.total_tax, shipping and total require columns.subtotal")
+		"columns.total_tax, shipping, total and refunded require columns.subtotal")
 	check(m.PricesIncludeTax == nil || !*m.PricesIncludeTax || names[columnTotalTax] != "",
 		"prices_include_tax: true requires columns.total_tax; or map an amount column that excludes tax")
 	check(!hasOriginal || m.ReceiptScope == scopeStore || names[columnOriginalDate] != "",

@@ -5,14 +5,14 @@ import (
 	"slices"
 )
 
-// removeCopies keeps the first entry with each id. If the copies of a receipt differ, or one is invalid, it rejects
-// them all, since any of them may be the incomplete one.
+// removeCopies keeps the first entry with each id. If the copies of a receipt differ, or one is invalid or has no item
+// left, it rejects them all, since any of them may be the outdated or incomplete one.
 func (i *Import) removeCopies() {
 	firstEntries, otherCopies := make(map[string]*entry, len(i.entries)), map[string]Rejection{}
 	for _, rejection := range i.rejections {
 		otherCopies[rejection.ID] = rejection.Rejection
 	}
-	for _, e := range i.entries {
+	for _, e := range slices.Concat(i.entries, i.emptyEntries) {
 		first := firstEntries[e.id]
 		if first == nil {
 			firstEntries[e.id] = e
@@ -20,13 +20,14 @@ func (i *Import) removeCopies() {
 			otherCopies[e.id] = Rejection{File: e.source.path, Lines: e.fileLines}
 		}
 	}
-	i.entries = slices.DeleteFunc(i.entries, func(e *entry) bool {
+	isRemoved := func(e *entry) bool {
 		first := firstEntries[e.id]
 		other, hasOtherCopy := otherCopies[e.id]
 		switch {
 		case hasOtherCopy && e.isReceipt():
-			i.rejections = append(i.rejections, buildConflict(e, fmt.Sprintf(
-				"%s:%d and %s:%d have this id with other content; keep one whole copy of the receipt, under one header",
+			i.rejections = append(i.rejections, e.buildRecord(codeConflict, fmt.Sprintf(
+				"%s:%d and %s:%d have this id with other content; keep only the latest copy, or remove a page header "+
+					"inside the receipt, or narrow receipt_scope if they are two receipts",
 				first.source.path, first.fileLines[0], other.File, other.Lines[0])))
 		case e.contentHash != first.contentHash:
 			i.conflictingLines = append(i.conflictingLines, e)
@@ -36,57 +37,59 @@ func (i *Import) removeCopies() {
 			return false
 		}
 		return true
-	})
+	}
+	i.entries, i.emptyEntries = slices.DeleteFunc(i.entries, isRemoved), slices.DeleteFunc(i.emptyEntries, isRemoved)
 }
 
-// removeCopiesWithoutSeconds removes the receipts whose time, and so whose id under receipt_scope: time, is that of
-// another copy without its seconds. If a file without seconds has other totals for a receipt, its copy is rejected.
+// removeCopiesWithoutSeconds removes the receipts of an export without seconds whose id under receipt_scope: time is
+// that of another copy without its seconds. It rejects those that have other totals.
 func (i *Import) removeCopiesWithoutSeconds() {
 	if i.mapping == nil || i.mapping.ReceiptScope != scopeTime {
 		return
 	}
-	hasSeconds, exactEntries := map[*source]bool{}, map[receiptKey][]*entry{}
 	getKey := func(e *entry) receiptKey {
 		key := parseID(e.id)
 		return receiptKey{lane: key.lane, number: key.number}
 	}
-	isWholeMinute := func(e *entry) bool { return e.time.Unix()%secondsPerMinute == 0 }
-	hasWholeMinuteEntry := map[int64]bool{}
+	hasWholeMinuteEntry, exactEntries := map[int64]bool{}, map[receiptKey][]*entry{}
 	for _, e := range i.entries {
-		if isWholeMinute(e) {
+		if isWholeMinute(e.time) {
 			hasWholeMinuteEntry[e.time.Unix()/secondsPerMinute] = true
-		} else {
-			hasSeconds[e.source] = true
 		}
 	}
-	for _, e := range i.entries {
+	for _, e := range slices.Concat(i.entries, i.emptyEntries) {
 		minute := e.time.Unix() / secondsPerMinute
-		if e.isReceipt() && !isWholeMinute(e) && (hasWholeMinuteEntry[minute] || hasWholeMinuteEntry[minute+1]) {
-			key := getKey(e)
-			exactEntries[key] = append(exactEntries[key], e)
+		if e.isReceipt() && !isWholeMinute(e.time) && (hasWholeMinuteEntry[minute] || hasWholeMinuteEntry[minute+1]) {
+			exactEntries[getKey(e)] = append(exactEntries[getKey(e)], e)
 		}
 	}
-	i.entries = slices.DeleteFunc(i.entries, func(e *entry) bool {
-		if !e.isReceipt() || !isWholeMinute(e) {
-			return false
+	findExactCopy := func(e *entry) (found *entry, isEqual bool) {
+		if !e.isReceipt() || !isWholeMinute(e.time) {
+			return nil, false
 		}
-		var differing *entry
 		for _, exact := range exactEntries[getKey(e)] {
-			if !canBeSameTime(e.time, exact.time) {
-				continue
+			if !isEqual && canBeSameTime(e.time, exact.time) {
+				found, isEqual = exact, slices.Equal(e.listTotals(), exact.listTotals())
 			}
-			if slices.Equal(e.listTotals(), exact.listTotals()) {
-				i.report.Duplicates += len(e.parts)
-				return true
-			}
-			differing = exact
 		}
-		if differing == nil || hasSeconds[e.source] {
+		return found, isEqual
+	}
+	// In an export with seconds, one such pair is two receipts. Several suggest exports joined without a header.
+	pairCount := len(selectEntries(i.entries, func(e *entry) bool {
+		_, isEqual := findExactCopy(e)
+		return isEqual && !e.lacksSeconds
+	}))
+	i.entries = slices.DeleteFunc(i.entries, func(e *entry) bool {
+		switch exact, isEqual := findExactCopy(e); {
+		case exact == nil, !e.lacksSeconds && (!isEqual || pairCount == 1):
 			return false
+		case e.lacksSeconds && isEqual:
+			i.report.Duplicates += len(e.parts)
+		default:
+			i.rejections = append(i.rejections, e.buildRecord(codeConflict, fmt.Sprintf(
+				"%s:%d may be this receipt with the seconds of its time; keep that copy, or change this time by a "+
+					"second if they are two receipts", exact.source.path, exact.fileLines[0])))
 		}
-		i.rejections = append(i.rejections, buildConflict(e, fmt.Sprintf(
-			"%s:%d has this receipt with the seconds of its time and other content; keep that copy",
-			differing.source.path, differing.fileLines[0])))
 		return true
 	})
 }

@@ -10,8 +10,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 	"unicode"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -24,6 +25,8 @@ type csvReader struct {
 	firstRowColumns []column
 	// getSeparator returns the decimal separator, or "" if neither the mapping nor the file gives it.
 	getSeparator func() string
+	// hasOriginalTimes reports whether columns.original_date has times of day, so that midnight is one too.
+	hasOriginalTimes func() bool
 	// These cache the meanings of the file's values.
 	types           map[string]rowType
 	days            map[string]cell.Day
@@ -32,19 +35,12 @@ type csvReader struct {
 
 	export         csvExport
 	truncation     truncationCheck
+	otherStoreRows map[string][]orphanRow
 	previousFields [columnCount]string
 	// identity is that of the last row of this store. Adjacent rows usually share it.
 	identity rowIdentity
 	// rowCurrency is the last currency mark in the amounts of the row that addLine reads.
 	rowCurrency string
-}
-
-// rowIdentity is what a row says about its receipt. If err is set, the fields that were unreadable are zero.
-type rowIdentity struct {
-	fields           [identityColumnCount]string
-	id, lane, number string
-	time, plainTime  time.Time
-	err              error
 }
 
 func readCSV(s *source) (err error) {
@@ -53,9 +49,9 @@ func readCSV(s *source) (err error) {
 	}
 	r := &csvReader{
 		source: s, types: map[string]rowType{}, days: map[string]cell.Day{}, categoryIDs: map[[2]string]string{},
-		unmetConditions: map[*regexp.Regexp]map[string]bool{},
+		unmetConditions: map[*regexp.Regexp]map[string]bool{}, otherStoreRows: map[string][]orphanRow{},
 	}
-	r.getSeparator = sync.OnceValue(r.findSeparator)
+	r.getSeparator, r.hasOriginalTimes = sync.OnceValue(r.findSeparator), sync.OnceValue(r.findOriginalTime)
 	r.names, r.firstRowColumns, err = s.mapping.resolveColumns()
 	if err != nil {
 		return err
@@ -155,12 +151,14 @@ func (r *csvReader) readLineItem() error {
 		return nil
 	}
 	r.truncation.addRow(r.table)
+	statedType := r.fields[columnType]
 	widthError := r.checkWidth()
 	fillError := r.fillFromFirstRow()
 	store := r.fields[columnStore]
 	_, isEmptyMapped := r.storeAliases[""]
 	if r.names[columnStore] != "" && (store != "" || isEmptyMapped) && widthError == nil && !r.matchStore(store) {
 		r.skipped.addOmission(reasonOtherStore, r.estimateAmount())
+		r.noteOtherStore(store)
 		return nil
 	}
 	if err := r.countLines(1); err != nil {
@@ -170,14 +168,51 @@ func (r *csvReader) readLineItem() error {
 	if errors.Is(identity.err, errAmbiguousDate) {
 		return identity.err
 	}
-	if identity.err != nil {
-		r.export.addOrphan(r.line, identity, r.estimateAmount(), widthError)
+	// Some programs omit the empty fields at the end, so a short row has lost a field only if it is invalid too.
+	if len(r.row) <= slices.Max(r.indexes[:]) ||
+		len(r.row) < len(r.header) && r.truncation.shortRowCount < r.truncation.rowCount {
+		if _, err := r.parseLine(); cmp.Or(identity.err, err) != nil {
+			widthError = fmt.Errorf("the row has %d fields and the header %d: %w", len(r.row), len(r.header),
+				cmp.Or(identity.err, err))
+		}
+	}
+	if widthError == nil {
+		r.addToFingerprint()
+	}
+	if cmp.Or(widthError, identity.err) != nil {
+		r.export.orphans = append(r.export.orphans, r.buildOrphan(identity, identity.err, widthError))
 		return nil
 	}
 	current := r.export.addRow(r.table, identity)
 	r.truncation.setReceipt(current)
-	if err := cmp.Or(widthError, fillError, labelError, r.addLine(current)); err != nil {
+	if err := cmp.Or(fillError, labelError, r.checkFirstRowType(current, statedType), r.addLine(current)); err != nil {
 		current.setError(fmt.Errorf("line %d: %w", r.line, err))
+	}
+	return nil
+}
+
+// addToFingerprint leaves out the shopper, and the columns that a correction of ids or of times changes.
+func (r *csvReader) addToFingerprint() {
+	hashColumns := func(hash uint64, columns ...column) uint64 {
+		for _, c := range columns {
+			hash = xxh3.HashStringSeed(r.fields[c], hash)
+		}
+		return hash
+	}
+	itemHash := hashColumns(0, columnCategory, columnQuantity, columnAmount, columnAmountCents, columnUnitPrice)
+	r.fingerprint.withTimes += hashColumns(itemHash, columnDate, columnBusinessDate, columnTime)
+	r.fingerprint.withNumbers += hashColumns(itemHash, columnLane, columnReceipt)
+}
+
+// checkFirstRowType fails if a type that applies to the whole receipt has changed, as in a later copy of it.
+func (r *csvReader) checkFirstRowType(current *csvReceipt, statedType string) error {
+	if statedType == "" || !slices.Contains(r.firstRowColumns, columnType) {
+		return nil
+	}
+	current.firstRowType = cmp.Or(current.firstRowType, strings.Clone(statedType))
+	if !strings.EqualFold(statedType, current.firstRowType) {
+		return fmt.Errorf("column %q differs between the rows of the receipt; keep only its latest copy",
+			r.names[columnType])
 	}
 	return nil
 }
@@ -227,63 +262,4 @@ func (r *csvReader) fillFromFirstRow() (err error) {
 	}
 	r.previousFields = r.fields
 	return err
-}
-
-func (r *csvReader) getIdentity() *rowIdentity {
-	fields := [identityColumnCount]string(r.fields[:identityColumnCount])
-	if fields == r.identity.fields && r.identity.id != "" {
-		return &r.identity
-	}
-	r.identity = rowIdentity{fields: fields}
-	identity := &r.identity
-	day, timeError := r.parseTime(identity)
-	_, storeError := r.parseNumber(columnStore)
-	if _, isEmptyMapped := r.storeAliases[""]; isEmptyMapped {
-		storeError = nil
-	}
-	lane, laneError := r.parseNumber(columnLane)
-	number, numberError := r.parseNumber(columnReceipt)
-	identity.lane, identity.number = lane, number
-	identity.err = cmp.Or(timeError, storeError, laneError, numberError)
-	if identity.err == nil {
-		key := newReceiptKey(r.mapping.ReceiptScope, lane, day, number)
-		if r.mapping.ReceiptScope == scopeTime {
-			key.timeOfDay = identity.time.Format("T150405")
-		}
-		identity.id = key.formatID()
-	}
-	return identity
-}
-
-// parseNumber returns the normalized id in a column, or "" if the column is not mapped.
-func (r *csvReader) parseNumber(c column) (string, error) {
-	if r.names[c] != "" && r.fields[c] == "" {
-		return "", fmt.Errorf("column %q is empty", r.names[c])
-	}
-	if err := checkNotRounded(r.names[c], r.fields[c]); err != nil {
-		return "", err
-	}
-	return normalizeNumber(r.fields[c]), nil
-}
-
-// parseTime sets the times of identity, and returns the date for its id.
-func (r *csvReader) parseTime(identity *rowIdentity) (cell.Day, error) {
-	text := r.fields[columnTime]
-	if r.names.countMapped(columnDate, columnBusinessDate) > 0 {
-		date, _ := splitTimestamp(cmp.Or(r.fields[columnDate], r.fields[columnBusinessDate]))
-		text = date + " " + text
-	}
-	parsed, err := parseTimestamp(text, r.parseDate)
-	if err != nil {
-		return 0, err
-	}
-	identity.time, identity.plainTime = r.resolveTimestamp(parsed)
-	if r.names[columnBusinessDate] == "" {
-		return cell.GetDay(identity.time), nil
-	}
-	businessDay := cell.GetDay(parsed.written)
-	bookedDay, _ := r.store.Calendar.GetSlot(identity.time)
-	parsed.written = parsed.written.AddDate(0, 0, int(businessDay-bookedDay))
-	identity.time, _ = r.resolveTimestamp(parsed)
-	return businessDay, nil
 }

@@ -7,10 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/zeebo/xxh3"
-
-	"github.com/storesum/storesum/client"
 )
 
 const (
@@ -20,12 +16,9 @@ const (
 	maxInterruptedDuration = time.Hour
 )
 
-var (
-	errReusedNumber = errors.New("rows with this receipt number have different shoppers or distant times; " +
-		"check columns.lane and receipt_scope, which is \"time\" for a till that reuses numbers within a day")
-	errRepeatedRows = errors.New("the receipt's rows are repeated, as repeated items or by overlapping exports; " +
-		"map columns.line, or give each export as its own file")
-)
+var errReusedNumber = errors.New("rows with this receipt number have different shoppers or distant times; check " +
+	"columns.lane and receipt_scope, which is \"time\" for a till that reuses numbers within a day, or map " +
+	"columns.business_date if the numbers restart after midnight")
 
 // csvReceipt collects the rows that one section of a file has for one receipt. They need not be adjacent.
 type csvReceipt struct {
@@ -37,26 +30,30 @@ type csvReceipt struct {
 	numberedRows []numberedRow
 	// typedRowCount counts the rows with a value in the type column.
 	typedRowCount int
-	// firstRunHash is the hash of the receipt's first adjacent rows, and predecessor the receipt before them.
-	firstRunHash uint64
-	predecessor  *csvReceipt
+	// rowHashes has the hash of each row, and predecessor is the receipt of the row before the first.
+	rowHashes   []uint64
+	predecessor *csvReceipt
+	// section is an index of csvExport.hasSeconds.
+	section int
+	// firstRowType is the value of a type column that only the first row fills.
+	firstRowType string
 }
 
-// extendTimes makes the receipt include rows from first to last. plainFirst is first without the mapping's time_zone.
-func (c *csvReceipt) extendTimes(first, plainFirst, last time.Time) {
-	if first.Before(c.time) {
-		c.time, c.plainTime = first, plainFirst
+// extendTimes makes the receipt include a row at instant. plainInstant is instant without the mapping's time_zone.
+func (c *csvReceipt) extendTimes(instant, plainInstant time.Time) {
+	if c.rowTimes == nil && !instant.Equal(c.time) {
+		c.rowTimes = []int64{c.time.Unix()}
 	}
-	if last.After(c.lastTime) {
-		c.lastTime = last
+	if c.rowTimes != nil && c.rowTimes[len(c.rowTimes)-1] != instant.Unix() {
+		c.rowTimes = append(c.rowTimes, instant.Unix())
 	}
-}
-
-// numberedRow is a row with a value in the line column.
-type numberedRow struct {
-	numberHash, rowHash uint64
-	lineIndex           int32
-	isPossiblyRounded   bool
+	if instant.Before(c.time) {
+		c.time, c.plainTime = instant, plainInstant
+	}
+	if instant.After(c.lastTime) {
+		c.lastTime = instant
+	}
+	c.duration = c.lastTime.Sub(c.time)
 }
 
 // csvExport groups the rows of a file. Each header starts a section: a page, or one of several joined exports.
@@ -66,30 +63,25 @@ type csvExport struct {
 	// sectionReceipts holds the receipts of the current section by id.
 	sectionReceipts map[string]*csvReceipt
 
-	// current and runHash describe the run of adjacent rows that ends at the last row.
+	// current is the receipt of the last row.
 	current *csvReceipt
-	runHash uint64
-	// repeated is the receipt of the previous run, if that run equaled the receipt's first.
-	repeated *csvReceipt
+	// hasSeconds has an element for each section that has a receipt.
+	hasSeconds []bool
 
 	hasUntypedFirstRow, hasTypedSale bool
 }
 
-func (e *csvExport) startSection() {
-	e.finishRun()
-	e.sectionReceipts = nil
-}
+func (e *csvExport) startSection() { e.sectionReceipts = nil }
 
 // addRow returns the receipt of the current row of rows.
 func (e *csvExport) addRow(rows *table, identity *rowIdentity) *csvReceipt {
 	if e.sectionReceipts == nil || e.current.id != identity.id {
-		e.finishRun()
 		e.startRun(identity)
 	}
 	current := e.current
-	current.fileLines = append(current.fileLines, rows.line)
-	e.runHash = e.runHash*31 + rows.hashRow()
-	current.extendTimes(identity.time, identity.plainTime, identity.time)
+	current.fileLines, current.rowHashes = append(current.fileLines, rows.line), append(current.rowHashes, rows.hashRow())
+	current.extendTimes(identity.time, identity.plainTime)
+	e.hasSeconds[current.section] = e.hasSeconds[current.section] || !isWholeMinute(identity.time)
 	for index := len(e.orphans) - 1; index >= 0 && e.orphans[index].next == nil; index-- {
 		e.orphans[index].next = current
 	}
@@ -98,36 +90,19 @@ func (e *csvExport) addRow(rows *table, identity *rowIdentity) *csvReceipt {
 
 func (e *csvExport) startRun(identity *rowIdentity) {
 	if e.sectionReceipts == nil {
-		e.sectionReceipts = map[string]*csvReceipt{}
+		e.sectionReceipts, e.hasSeconds = map[string]*csvReceipt{}, append(e.hasSeconds, false)
 	}
 	next := e.sectionReceipts[identity.id]
 	if next == nil {
 		next = &csvReceipt{
 			receipt: receipt{id: identity.id, time: identity.time, plainTime: identity.plainTime},
 			lane:    strings.Clone(identity.lane), number: identity.id[len(identity.id)-len(identity.number):],
-			predecessor: e.current,
+			predecessor: e.current, section: len(e.hasSeconds) - 1, lastTime: identity.time,
 		}
 		e.sectionReceipts[identity.id] = next
 		e.receipts = append(e.receipts, next)
 	}
 	e.current = next
-}
-
-// finishRun rejects two successive receipts that both appear again, as in exports joined without a header.
-func (e *csvExport) finishRun() {
-	current, previous, hash := e.current, e.repeated, e.runHash
-	e.repeated, e.runHash = nil, 0
-	switch {
-	case hash == 0 || current.numberedRows != nil:
-	case current.firstRunHash == 0:
-		current.firstRunHash = hash
-	case current.firstRunHash == hash:
-		e.repeated = current
-		if previous != nil && previous == current.predecessor {
-			previous.setError(errRepeatedRows)
-			current.setError(errRepeatedRows)
-		}
-	}
 }
 
 func (e *csvExport) addType(current *csvReceipt, isTyped bool, kind lineKind) {
@@ -138,77 +113,8 @@ func (e *csvExport) addType(current *csvReceipt, isTyped bool, kind lineKind) {
 	e.hasUntypedFirstRow = e.hasUntypedFirstRow || !isTyped && len(current.fileLines) == 1
 }
 
-func (c *csvReceipt) addNumberedRow(number string, rowHash uint64) {
-	c.numberedRows = append(c.numberedRows,
-		numberedRow{xxh3.HashString(number), rowHash, int32(len(c.lines)), isPossiblyRounded(number)})
-}
-
-// removeRepeatedRows keeps one of the identical rows that share a line number.
-func (c *csvReceipt) removeRepeatedRows() {
-	compareContent := func(a, b numberedRow) int {
-		return cmp.Or(cmp.Compare(a.numberHash, b.numberHash), compareLines(c.lines[a.lineIndex], c.lines[b.lineIndex]))
-	}
-	slices.SortFunc(c.numberedRows, compareContent)
-	var repeatedIndexes []int32
-	for index := 1; index < len(c.numberedRows); index++ {
-		previous, row := c.numberedRows[index-1], c.numberedRows[index]
-		switch {
-		case row.numberHash != previous.numberHash:
-		case row.rowHash == previous.rowHash && !row.isPossiblyRounded:
-			repeatedIndexes = append(repeatedIndexes, row.lineIndex)
-		case c.lastTime.Sub(c.time) > maxInterruptedDuration:
-			c.setError(errReusedNumber)
-		case c.lines[row.lineIndex] == c.lines[previous.lineIndex]:
-			c.setError(errors.New("two rows have one line number and amount, but differ in another column or have " +
-				"a line number that a spreadsheet may have rounded; check columns.line"))
-		}
-	}
-	for _, index := range repeatedIndexes {
-		c.lines[index] = tillLine{
-			Line: client.Line{Category: "repeated rows", AmountCents: c.lines[index].AmountCents}, kind: kindIgnored,
-		}
-	}
-}
-
-// joinPages merges the parts of each receipt that a header interrupts. Parts with a common line are copies instead,
-// which the import compares later.
-func (e *csvExport) joinPages() {
-	for _, current := range e.receipts {
-		before := current.predecessor
-		if before == nil || before.id != current.id {
-			continue
-		}
-		hasCommonLine := slices.ContainsFunc(current.lines, func(line tillLine) bool {
-			return line.kind != kindIgnored && slices.Contains(before.lines, line)
-		})
-		lines := slices.Concat(before.lines, current.lines)
-		current.setError(before.err)
-		if hasCommonLine && current.numberedRows == nil && current.err == nil {
-			if slices.ContainsFunc(lines, func(line tillLine) bool { return line != lines[0] }) {
-				continue
-			}
-			current.setError(errRepeatedRows)
-		}
-		for index := range current.numberedRows {
-			current.numberedRows[index].lineIndex += int32(len(before.lines))
-		}
-		current.numberedRows = append(current.numberedRows, before.numberedRows...)
-		current.lines, current.fileLines = lines, slices.Concat(before.fileLines, current.fileLines)
-		current.shopper = cmp.Or(before.shopper, current.shopper)
-		if before.totals != nil {
-			current.totals = before.totals
-		}
-		current.isCancelled = current.isCancelled || before.isCancelled
-		current.typedRowCount += before.typedRowCount
-		current.extendTimes(before.time, before.plainTime, before.lastTime)
-		before.lines, before.fileLines = nil, nil
-	}
-	e.receipts = slices.DeleteFunc(e.receipts, func(c *csvReceipt) bool { return c.fileLines == nil })
-}
-
 // rejectReusedNumbers rejects the receipts whose rows' times show that they are two.
-func (e *csvExport) rejectReusedNumbers(isPerLane bool) {
-	hasExactNumber := slices.ContainsFunc(e.receipts, func(c *csvReceipt) bool { return !isPossiblyRounded(c.number) })
+func (e *csvExport) rejectReusedNumbers(isPerLane, hasExactNumber bool) {
 	startTimes := map[string][]int64{}
 	for _, c := range e.receipts {
 		startTimes[c.lane] = append(startTimes[c.lane], c.time.Unix())
@@ -217,7 +123,7 @@ func (e *csvExport) rejectReusedNumbers(isPerLane bool) {
 		slices.Sort(times)
 	}
 	for _, c := range e.receipts {
-		duration, times := c.lastTime.Sub(c.time), startTimes[c.lane]
+		duration, times := c.duration, startTimes[c.lane]
 		next, _ := slices.BinarySearch(times, c.time.Unix()+1)
 		isInterrupted := isPerLane && next < len(times) && times[next] < c.lastTime.Unix()
 		if duration > 0 && isPossiblyRounded(c.number) && !hasExactNumber {
@@ -233,15 +139,17 @@ func (e *csvExport) rejectReusedNumbers(isPerLane bool) {
 // finishExport applies the rules that need the whole file, and adds its receipts to the import.
 func (r *csvReader) finishExport() {
 	e := &r.export
-	e.finishRun()
+	r.hasExactNumber = slices.ContainsFunc(e.receipts, func(c *csvReceipt) bool { return !isPossiblyRounded(c.number) })
 	r.truncation.rejectShortRow()
+	r.addDamagedStoreRows()
 	r.rejectOrphans()
+	e.rejectOverlaps()
 	e.joinPages()
-	e.rejectReusedNumbers(r.mapping.ReceiptScope == scopeLaneDay)
+	e.rejectReusedNumbers(r.mapping.ReceiptScope == scopeLaneDay, r.hasExactNumber)
 	isEmptyTypeAmbiguous := r.isEmptyTypeAmbiguous()
 	receipts := make([]*receipt, len(e.receipts))
 	for index, c := range e.receipts {
-		receipts[index] = &c.receipt
+		receipts[index], c.lacksSeconds = &c.receipt, !e.hasSeconds[c.section]
 		if c.err != nil {
 			continue
 		}
@@ -255,19 +163,27 @@ func (r *csvReader) finishExport() {
 		if r.mapping.Fractions == fractionsShare {
 			c.joinShares()
 		}
+	}
+	discountSign := cmp.Or(r.mapping.DiscountSign, inferDiscountSign(receipts))
+	signCoupons(receipts, r.mapping.DiscountSign)
+	for _, c := range e.receipts {
+		if c.err != nil {
+			continue
+		}
 		if r.names[columnSubtotal] != "" {
-			c.setError(c.applyTotals(r.mapping))
+			c.setError(c.applyTotals(r.mapping, discountSign))
 		}
 		if c.isCancelled {
 			c.setError(c.markRefunded())
 		}
+		c.setError(c.checkRefundedAmount())
 		if r.mapping.Returns == "" && c.sumKinds(kindSale) < 0 {
 			r.addWarning("receipts with a negative total reduce sales and count as baskets; " +
 				"if they are refunds, set returns: negative_receipt in the mapping")
 		}
 	}
 	r.export = csvExport{}
-	r.addReceipts(receipts, cmp.Or(r.mapping.DiscountSign, inferDiscountSign(receipts)))
+	r.addReceipts(receipts, discountSign)
 }
 
 // isEmptyTypeAmbiguous reports whether an empty type may continue its receipt's first row, since sales have a type
@@ -313,4 +229,33 @@ func inferDiscountSign(receipts []*receipt) string {
 		return signNegative
 	}
 	return ""
+}
+
+// signCoupons makes the coupons of a till that writes them without a sign negative, if the mapping's discountSign says
+// so and no sale has a negative coupon. It rejects the receipts on which a coupon could still raise sales.
+func signCoupons(receipts []*receipt, discountSign string) {
+	hasSign := func(sign int64) bool {
+		return slices.ContainsFunc(receipts, func(r *receipt) bool {
+			return r.err == nil && !r.hasKind(kindReturn) && r.sumKinds(kindSale) >= 0 &&
+				getSign(r.sumKinds(kindCoupon)) == sign
+		})
+	}
+	if discountSign == signPositive && !hasSign(-1) {
+		for _, r := range receipts {
+			for index, line := range r.lines {
+				if line.kind == kindCoupon {
+					r.lines[index].AmountCents = -line.AmountCents
+				}
+			}
+		}
+	}
+	if !hasSign(1) {
+		return
+	}
+	for _, r := range receipts {
+		if r.sumKinds(kindCoupon) > 0 && r.sumKinds(kindSale) >= 0 && (r.hasKind(kindSale) || !r.hasKind(kindReturn)) {
+			r.setError(errors.New("a coupon has a positive amount; correct its sign, or set discount_sign: positive " +
+				"if the till writes every coupon and discount so"))
+		}
+	}
 }

@@ -3,18 +3,19 @@ package importer
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 )
 
-// getRowMargin returns how far the time of an orphan row can be from that of its receipt.
-func getRowMargin(hasReceiptNumber bool) time.Duration {
-	if hasReceiptNumber {
-		return maxInterruptedDuration
-	}
-	return 2 * time.Minute
-}
+const (
+	// maxUnnumberedMargin is how far the time of a row without a receipt number can be from that of its receipt.
+	maxUnnumberedMargin = 2 * time.Minute
+	// A store value can be a damaged one if it has at most maxDamagedRowCount rows, and this store has
+	// damagedRowRatio times as many.
+	maxDamagedRowCount, damagedRowRatio = 3, 10
+)
 
 // orphanRow is a row whose receipt cannot be determined. Its unreadable fields are zero.
 type orphanRow struct {
@@ -24,16 +25,67 @@ type orphanRow struct {
 	amountCents    int64
 	err            error
 	previous, next *csvReceipt
+	// shiftedNumber is the receipt column of a row whose fields may have shifted. It can hold a shopper id.
+	shiftedNumber string
 }
 
-// addOrphan keeps a row whose identity is unreadable. With widthError, its fields may have shifted and are not used.
-func (e *csvExport) addOrphan(line int, identity *rowIdentity, amountCents int64, widthError error) {
-	orphan := orphanRow{line: line, err: cmp.Or(widthError, identity.err), previous: e.current}
-	if widthError == nil {
-		orphan.lane, orphan.number = strings.Clone(identity.lane), strings.Clone(identity.number)
-		orphan.time, orphan.amountCents = identity.time, amountCents
+// buildOrphan describes the current row. With widthError, its fields may have shifted, and only a valid time is used.
+func (r *csvReader) buildOrphan(identity *rowIdentity, err, widthError error) orphanRow {
+	orphan := orphanRow{line: r.line, time: identity.time, err: cmp.Or(widthError, err), previous: r.export.current}
+	if widthError != nil {
+		orphan.shiftedNumber = strings.Clone(identity.number)
+		return orphan
 	}
-	e.orphans = append(e.orphans, orphan)
+	orphan.lane, orphan.number = strings.Clone(identity.lane), strings.Clone(identity.number)
+	orphan.amountCents = r.estimateAmount()
+	return orphan
+}
+
+// noteOtherStore keeps the first rows of a store value that the mapping does not list.
+func (r *csvReader) noteOtherStore(value string) {
+	rows := r.otherStoreRows[value]
+	if len(rows) <= maxDamagedRowCount && r.storeAliases[normalizeCode(value)] == "" {
+		err := fmt.Errorf("store %.40q can be a damaged name of this store; correct it, or add it to stores", value)
+		r.otherStoreRows[strings.Clone(value)] = append(rows, r.buildOrphan(r.getIdentity(), err, nil))
+	}
+}
+
+// addDamagedStoreRows makes orphans of the rows of a rare store value that starts or continues this store's, or whose
+// rows all have the number and time of this store's receipts.
+func (r *csvReader) addDamagedStoreRows() {
+	e := &r.export
+	maps.DeleteFunc(r.otherStoreRows, func(_ string, rows []orphanRow) bool {
+		return len(rows) > maxDamagedRowCount || len(rows)*damagedRowRatio > len(e.receipts)
+	})
+	if len(r.otherStoreRows) == 0 {
+		return
+	}
+	receiptsByNumber := e.groupByNumber()
+	for _, value := range slices.Sorted(maps.Keys(r.otherStoreRows)) {
+		rows := r.otherStoreRows[value]
+		isDamaged := !slices.ContainsFunc(rows, func(row orphanRow) bool {
+			return !slices.ContainsFunc(receiptsByNumber[row.number], row.canBelongTo)
+		})
+		for alias, id := range r.storeAliases {
+			code := normalizeCode(value)
+			isDamaged = isDamaged || id == r.store.ID && alias != "" &&
+				(strings.HasPrefix(alias, code) || strings.HasPrefix(code, alias))
+		}
+		for _, row := range rows {
+			if isDamaged {
+				e.orphans = append(e.orphans, row)
+				r.skipped.add(omission{reasonOtherStore, -1, -row.amountCents})
+			}
+		}
+	}
+}
+
+func (e *csvExport) groupByNumber() map[string][]*csvReceipt {
+	receipts := map[string][]*csvReceipt{}
+	for _, c := range e.receipts {
+		receipts[c.number] = append(receipts[c.number], c)
+	}
+	return receipts
 }
 
 // canBelongTo reports whether no readable field of the row rules out c.
@@ -41,7 +93,10 @@ func (o *orphanRow) canBelongTo(c *csvReceipt) bool {
 	if c == nil || o.lane != "" && o.lane != c.lane || o.number != "" && o.number != c.number {
 		return false
 	}
-	margin := getRowMargin(o.number != "")
+	margin := maxUnnumberedMargin
+	if c.number == cmp.Or(o.number, o.shiftedNumber) {
+		margin = maxInterruptedDuration
+	}
 	return o.time.IsZero() || c.time.Sub(o.time) <= margin && o.time.Sub(c.lastTime) <= margin
 }
 
@@ -52,21 +107,23 @@ func (r *csvReader) rejectOrphans() {
 	if len(e.orphans) == 0 {
 		return
 	}
-	receiptsByNumber, receiptsByTime := map[string][]*csvReceipt{}, map[int64][]*csvReceipt{}
+	receiptsByNumber, receiptsByTime := e.groupByNumber(), map[int64][]*csvReceipt{}
 	for _, c := range e.receipts {
-		receiptsByNumber[c.number] = append(receiptsByNumber[c.number], c)
 		receiptsByTime[c.time.Unix()] = append(receiptsByTime[c.time.Unix()], c)
 	}
 	for _, orphan := range e.orphans {
 		neighbors := []*csvReceipt{orphan.previous, orphan.next}
-		for _, c := range slices.Concat(neighbors, receiptsByNumber[orphan.number],
+		for _, c := range slices.Concat(neighbors, receiptsByNumber[cmp.Or(orphan.number, orphan.shiftedNumber)],
 			receiptsByTime[orphan.time.Unix()]) {
 			if orphan.canBelongTo(c) && c.err == nil {
-				c.err = fmt.Errorf("line %d may belong to this receipt and was rejected", orphan.line)
+				c.err = fmt.Errorf("line %d may belong to this receipt and was rejected; correct that line", orphan.line)
 			}
 		}
 		row := &entry{source: r.source, fileLines: []int{orphan.line}, time: orphan.time, netCents: orphan.amountCents}
-		r.rejectRecord(row, receiptKey{lane: orphan.lane, number: orphan.number}, orphan.err)
+		rejection := row.buildRecord(codeInvalid, orphan.err.Error())
+		rejection.key = receiptKey{lane: orphan.lane, number: orphan.number}
+		rejection.isReused = r.mapping.ReceiptScope == scopeTime
+		r.rejections = append(r.rejections, rejection)
 	}
 }
 

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"time"
 	"unicode/utf8"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/pos"
 )
 
@@ -56,7 +56,15 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 		if err != nil {
 			return err
 		}
-		current.addNumberedRow(number, r.hashRow())
+		// A till can give an item's number to the rows of its discount, its tax and its reversal.
+		parsed, _ := r.parseType()
+		seed := parsed.numberingSeed
+		if line.hasVoidFlag && r.mapping.VoidStyle == voidNegativeLine {
+			seed++
+		}
+		current.numberedRows = append(current.numberedRows, numberedRow{
+			xxh3.HashStringSeed(number, seed), r.hashRow(), int32(len(current.lines)), isPossiblyRounded(number),
+		})
 	}
 	return current.addLine(line)
 }
@@ -129,30 +137,6 @@ func (r *csvReader) setUnits(line *tillLine, quantity decimal) (err error) {
 		line.shareHundredths = int32(min(getMagnitude(hundredths), math.MaxInt32))
 	}
 	return err
-}
-
-func (r *csvReader) parseOriginalID() (string, error) {
-	if r.fields[columnOriginalReceipt] == "" {
-		return "", nil
-	}
-	number, err := r.parseNumber(columnOriginalReceipt)
-	var day cell.Day
-	if err == nil && r.mapping.ReceiptScope != scopeStore {
-		day, err = r.parseOriginalDate()
-	}
-	return newReceiptKey(r.mapping.ReceiptScope, r.fields[columnOriginalLane], day, number).formatID(), err
-}
-
-// parseOriginalDate returns the date in the original's id, which is store-local.
-func (r *csvReader) parseOriginalDate() (cell.Day, error) {
-	text := r.fields[columnOriginalDate]
-	parsed, err := parseTimestamp(text, r.parseDate)
-	// Midnight is how many programs write a plain date.
-	if err != nil || r.names[columnBusinessDate] != "" || parsed.written.Format(time.TimeOnly) == "00:00:00" {
-		return r.parseDate(text)
-	}
-	instant, _ := r.resolveTimestamp(parsed)
-	return cell.GetDay(instant), nil
 }
 
 // parseQuantityAndAmount returns a quantity of 0 for a row that has none.

@@ -130,6 +130,9 @@ func (t *table) setHeader(row []string, names *columnNames) (missingNames []stri
 			continue
 		}
 		indexes[c] = slices.Index(header, normalizeName(name))
+		if indexes[c] < 0 && name == defaultRefundedName {
+			continue
+		}
 		if indexes[c] < 0 {
 			missingNames = append(missingNames, name)
 		} else if slices.Contains(header[indexes[c]+1:], normalizeName(name)) {
@@ -163,9 +166,9 @@ func (t *table) readRow(names *columnNames) (isHeader bool, err error) {
 			t.line, delimiter, t.reader.Comma)
 	}
 	for c, index := range &t.indexes {
-		if index >= len(t.row) {
+		if index < 0 || index >= len(t.row) {
 			t.fields[c] = ""
-		} else if index >= 0 {
+		} else {
 			t.fields[c] = strings.TrimSpace(t.row[index])
 		}
 	}

@@ -28,7 +28,7 @@ func TestCSVTotals(t *testing.T) {
 			"with other content"},
 		{"receipt numbers cut to 15 digits", "", "H|1,900000012345678000,2027-01-04 10:00,," + milk +
 			"1,900000012345678000,2027-01-04 10:09,," + milk, zero, "export it as text"},
-		{"page header inside a receipt", "", "H|B:" + milk + "H|B:" + bread, "{500 2 0 0 1}", ""},
+		{"page header inside a receipt", "", "H|B:" + milk + "H|B:" + bread, zero, "remove a page header"},
 		{"item scanned twice", "", "H|" + a + c + a, "{800 3 0 0 2}", ""},
 		{"row without a receipt number", "", "H|" + a + "1,,2027-01-04 10:00,," + bread + c, "{200 1 0 0 1}", "line 3"},
 		{"shifted row", "", "H|" + a + "x,A:" + bread, zero, "line 3 may belong"},

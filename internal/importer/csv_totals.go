@@ -21,7 +21,7 @@ func (r *csvReader) addTotals(current *csvReceipt) error {
 			return err
 		}
 		if earlier, isSet := current.totals[c]; isSet && earlier != amountCents {
-			return fmt.Errorf("column %q differs between the rows of the receipt", r.names[c])
+			return fmt.Errorf("column %q differs between the rows of the receipt; keep only its latest copy", r.names[c])
 		}
 		if current.totals == nil {
 			current.totals = csvTotals{}
@@ -55,22 +55,44 @@ func (t csvTotals) listReadings(outsideOptions []int64) (readings []totalReading
 }
 
 // applyTotals makes the items sum to the subtotal, less the tips, gift cards and tax that it includes. The rest of the
-// difference is a basket discount. Both it and the tax are prorated over the items.
-func (c *csvReceipt) applyTotals(mapping *Mapping) error {
-	itemCents := c.sumKinds(kindSale, kindCoupon, kindRefunded, kindReturn)
-	if itemCents == 0 {
+// difference is a basket discount. Both it and the tax are prorated over the items. On an exchange such a discount can
+// belong to either side, so its rows must explain the whole subtotal.
+func (c *csvReceipt) applyTotals(mapping *Mapping, discountSign string) error {
+	hasReturn := c.hasKind(kindReturn)
+	isExchange := hasReturn && (c.hasKind(kindSale) || c.hasKind(kindRefunded))
+	// The lines have the signs of their effects on the amount paid, until the sum is right.
+	lines := slices.DeleteFunc(slices.Clone(c.lines), func(line tillLine) bool {
+		return line.kind == kindIgnored || line.kind == kindDiscount && !isExchange
+	})
+	slices.SortFunc(lines, compareLines)
+	factors, returnSign := make([]int64, len(lines)), c.getReturnSign()
+	for index, line := range lines {
+		factors[index] = 1
+		if line.kind == kindReturn && returnSign > 0 || line.kind == kindDiscount && discountSign == signPositive ||
+			line.kind == kindCoupon && hasReturn && !isExchange && (line.AmountCents < 0) != line.hasVoidFlag {
+			factors[index] = -1
+		}
+		lines[index].AmountCents *= factors[index]
+	}
+	itemCents := sumAmounts(lines)
+	subtotalCents, hasSubtotal := c.totals[columnSubtotal]
+	if itemCents == 0 && (!isExchange || !hasSubtotal) {
 		return nil
 	}
-	if _, hasSubtotal := c.totals[columnSubtotal]; !hasSubtotal {
+	if !hasSubtotal {
 		return errors.New("no row of the receipt has a value in columns.subtotal")
 	}
 	netCents, isTaxIncluded, err := c.computeItemTotal(getMagnitude(itemCents), mapping)
-	if err != nil {
+	isOpposite := itemCents > 0 && subtotalCents < 0 // Tills differ only in the sign of a refund's subtotal.
+	switch {
+	case err != nil:
 		return err
-	}
-	if netCents > getMagnitude(itemCents) || netCents < 0 {
+	case isExchange && (netCents != getMagnitude(itemCents) || isOpposite):
+		return fmt.Errorf("the rows of the exchange sum to %d minor units and the subtotal is %d; "+
+			"add the missing item or discount row, or check discount_sign", itemCents, subtotalCents)
+	case netCents > getMagnitude(itemCents) || netCents < 0 || isOpposite:
 		return fmt.Errorf("the items sum to %d minor units and the subtotal is %d; a row may be missing",
-			itemCents, c.totals[columnSubtotal])
+			itemCents, subtotalCents)
 	}
 	sign, taxCents := getSign(itemCents), int64(0)
 	if isTaxIncluded {
@@ -80,11 +102,29 @@ func (c *csvReceipt) applyTotals(mapping *Mapping) error {
 		}
 		c.addOmission(reasonIncludedTax, sign*taxCents)
 	}
+	subtractProrated(lines, itemCents-sign*(netCents-taxCents))
+	for index := range lines {
+		lines[index].AmountCents *= factors[index]
+	}
 	c.omitIgnoredLines()
-	c.lines = slices.DeleteFunc(c.lines, func(line tillLine) bool { return line.kind == kindDiscount })
-	slices.SortFunc(c.lines, compareLines)
-	subtractProrated(c.lines, itemCents-sign*(netCents-taxCents))
+	c.lines = lines
 	return nil
+}
+
+// checkRefundedAmount requires columns.refunded to be 0, or else to cover the items of a receipt that is refunded in
+// full. The export lacks the items of any other refund.
+func (c *csvReceipt) checkRefundedAmount() error {
+	refundedCents := c.totals.getMagnitude(columnRefunded)
+	fullCents := max(c.totals.getMagnitude(columnTotal)-c.totals.getMagnitude(columnShipping), 0)
+	if _, hasTotal := c.totals[columnTotal]; !hasTotal {
+		fullCents = c.totals.getMagnitude(columnSubtotal)
+	}
+	if refundedCents == 0 || c.hasKind(kindReturn) || !c.hasKind(kindSale) &&
+		(refundedCents >= fullCents || !c.hasKind(kindRefunded)) {
+		return nil
+	}
+	return fmt.Errorf(`the receipt has a refund of %d minor units, whose items the export lacks; set columns.refunded `+
+		`to "" to count it by its type alone, and send the refund as a return`, refundedCents)
 }
 
 // computeItemTotal returns the part of the subtotal that pays for the items, whose prices sum to itemCents.

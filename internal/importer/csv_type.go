@@ -29,13 +29,16 @@ type rowType struct {
 	isCharged bool
 	// skipReason is set for kindIgnored.
 	skipReason string
+	// numberingSeed is distinct for each type whose rows can share the line number of an item, and 0 for items.
+	numberingSeed uint64
 }
 
 // newRowType returns the meaning of name, a key of lineKinds in any spelling.
 func newRowType(name, skipReason string) (rowType, bool) {
 	name = normalizeName(name)
 	kind, isKnown := lineKinds[name]
-	return rowType{kind, name == "tip" || name == "gift card", skipReason}, isKnown
+	seed := 2 * (slices.Index([]string{"discount", "coupon", "tax", "tender", "tip"}, name) + 1)
+	return rowType{kind, name == "tip" || name == "gift card", skipReason, uint64(seed)}, isKnown
 }
 
 func (r *Rule) compile(columns map[string]string) error {

@@ -41,26 +41,31 @@ func (f *Folding) writeText(output io.Writer, identifiedShare float64) {
 
 // DryRun reports what Send would record at an empty gateway, and folds the sales in memory as a gateway does.
 func (i *Import) DryRun(ctx context.Context, onProgress func(int)) (*Report, error) {
-	report := i.newReport(i.rejections)
-	report.Accepted = i.CountTransactions()
+	i.rejectImplausibleDates(time.Now(), false) // The gateway may have a manual clock.
+	plan, err := i.buildPlan(newRecordedSet(nil))
+	if err != nil {
+		return nil, err
+	}
+	report, entries := i.newReport(plan.allRejections), plan.unsent
+	report.Accepted = countParts(entries)
 	for _, e := range i.conflictingLines {
 		report.Rejected = append(report.Rejected,
 			e.buildRejection(codeConflict, "an earlier transaction has this id and other content"))
 	}
-	report.setTotals(i.entries)
+	report.setTotals(entries)
 	p := &preview{
 		Import: i,
 		buffer: privacy.NewBuffer(i.catalog, i.store.Code), released: privacy.MemoryCells{},
 	}
-	for index, e := range i.entries {
+	for index, e := range entries {
 		if err := cmp.Or(ctx.Err(), p.addSale(e.parts[0].encoded, uint64(index+1))); err != nil {
 			return nil, err
 		}
 		onProgress(len(e.parts))
 	}
-	if len(i.entries) > 0 {
+	if len(entries) > 0 {
 		// The last day must close for its category breakdown to be released.
-		_, dayEnd := i.store.Calendar.GetDayBounds(i.getBusinessDay(i.entries[len(i.entries)-1].time))
+		_, dayEnd := i.store.Calendar.GetDayBounds(i.getBusinessDay(entries[len(entries)-1].time))
 		if err := p.runRelease(dayEnd.Add(i.catalog.GetLateWindow()+privacy.GracePeriod), true); err != nil {
 			return nil, err
 		}

@@ -23,10 +23,12 @@ type entry struct {
 	time time.Time
 	// plainTime is that of the receipt, and zero for a JSON line, whose id the importer does not derive.
 	plainTime time.Time
-	// parts holds the transactions. It is empty for a receipt with no item.
-	parts     []part
-	source    *source
-	fileLines []int
+	rowSpan
+	// parts holds the transactions. It is empty for a receipt with no item. The first recordedPartCount are not sent.
+	parts             []part
+	recordedPartCount int
+	source            *source
+	fileLines         []int
 	// unknownCategories holds the category of each line that is not in the chain file.
 	unknownCategories []string
 	omissions         omissions
@@ -34,6 +36,15 @@ type entry struct {
 	netCents     int64
 	contentHash  uint64
 	isIdentified bool
+}
+
+// rowSpan describes the times of a CSV receipt's rows.
+type rowSpan struct {
+	duration time.Duration
+	// rowTimes holds the rows' Unix times if they differ. A valid entry does not keep them.
+	rowTimes []int64
+	// lacksSeconds is set if no time of the receipt's export has seconds.
+	lacksSeconds bool
 }
 
 // part is one transaction of an entry.
@@ -115,7 +126,7 @@ func (e *entry) buildRejection(code, message string) Rejection {
 func (s *source) addReceipts(receipts []*receipt, discountSign string) {
 	s.addEntries(len(receipts), func(index int) (*entry, error) {
 		r := receipts[index]
-		e := &entry{id: r.id, time: r.time, plainTime: r.plainTime, source: s, fileLines: r.fileLines}
+		e := &entry{id: r.id, time: r.time, plainTime: r.plainTime, rowSpan: r.rowSpan, source: s, fileLines: r.fileLines}
 		for _, line := range r.lines {
 			e.netCents += getNetCents(line.kind, line.AmountCents)
 		}
@@ -145,8 +156,9 @@ func (s *source) addEntries(count int, buildEntry func(index int) (*entry, error
 	s.entries = slices.Grow(s.entries, count)
 	for index, e := range entries {
 		if buildErrors[index] != nil {
-			s.rejectRecord(e, receiptKey{}, buildErrors[index])
+			s.rejectRecord(e, buildErrors[index])
 		} else {
+			e.rowTimes = nil
 			s.entries = append(s.entries, e)
 		}
 	}

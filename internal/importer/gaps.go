@@ -1,12 +1,12 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
@@ -15,152 +15,243 @@ import (
 
 const (
 	codeInvalid, codeConflict = "invalid", "conflict"
-	// rowIDFormat encodes a rowPattern. The gateway stores these ids, so a change needs a new prefix.
-	rowIDFormat = "row:%x:%x:%d:%d:%d:%x"
-	// maxReportCount bounds the rejections that are reported one by one, since the gateway keeps a limited number.
-	// Past it, each file gets one report a day.
+	// maxReportCount bounds the reports of single rejections, since the gateway keeps a limited number. Past it, each
+	// file gets one report a day.
 	maxReportCount = 2000
+	// maxFutureTime is how far a gateway lets a till's clock run ahead of its own.
+	maxFutureTime = 24 * time.Hour
 )
 
-// rejectedRecord is a receipt or row that the importer itself rejects. The gateway lists its day as a gap.
+// rejectedRecord is a receipt or row that the importer itself rejects. The gateway lists its days as gaps.
 type rejectedRecord struct {
 	Rejection
 	source *source
-	// key and time hold what is readable. key is used only without an ID.
-	key  receiptKey
-	time time.Time
+	// key and times hold what is readable. Each of times can be another receipt, and needs its own correction.
+	key   receiptKey
+	times []time.Time
+	// isReused is set if other receipts can have key at a close time.
+	isReused bool
+	// recordedTime is that of the recorded receipt in a conflict.
+	recordedTime time.Time
 }
 
-func buildConflict(e *entry, message string) rejectedRecord {
-	return rejectedRecord{Rejection: e.buildRejection(codeConflict, message), source: e.source, time: e.time}
-}
-
-// rowPattern describes a rejected row that has no transaction id, so that a later import can recognize its
-// correction. A zero field was unreadable. Values are hashed, since a damaged row can have a shopper id in any field.
-type rowPattern struct {
-	laneHash, numberHash uint32
-	unixTime             int64
-	firstDay, lastDay    cell.Day
-	pathHash             uint32
-}
-
-func hashField(value string) uint32 {
-	if value == "" {
-		return 0
+// buildRecord returns the rejection of e, a receipt or a row. Whatever is unreadable of e is zero.
+func (e *entry) buildRecord(code, message string) rejectedRecord {
+	r := rejectedRecord{Rejection: e.buildRejection(code, message), source: e.source, key: parseID(e.id)}
+	r.isReused = r.key.timeOfDay != ""
+	if !e.time.IsZero() {
+		r.times = []time.Time{e.time}
 	}
-	return uint32(xxh3.HashString(value)) | 1
+	return r
 }
 
-func (s *source) hashPath() uint32 {
-	path, _ := filepath.Abs(s.path) // Without it, only a matching receipt resolves the rejection.
-	return hashField(path)
-}
-
-func (p rowPattern) formatID() string {
-	return fmt.Sprintf(rowIDFormat, p.laneHash, p.numberHash, p.unixTime, p.firstDay, p.lastDay, p.pathHash)
-}
-
-func parseRowPattern(id string) (p rowPattern, isValid bool) {
-	_, err := fmt.Sscanf(id, rowIDFormat, &p.laneHash, &p.numberHash, &p.unixTime, &p.firstDay, &p.lastDay, &p.pathHash)
-	return p, err == nil
-}
-
-// listDays returns the record's business day, or else those of the receipts before and after it in its file.
-func (r *rejectedRecord) listDays() (days []cell.Day) {
-	s := r.source
-	if !r.time.IsZero() && !s.isBeforeOpening(r.time) {
-		return []cell.Day{s.getBusinessDay(r.time)}
+// rejectRecord rejects e, and keeps each time of its rows that can be another receipt or another day.
+func (s *source) rejectRecord(e *entry, err error) {
+	r := e.buildRecord(codeInvalid, err.Error())
+	r.isReused = r.isReused || errors.Is(err, errReusedNumber)
+	for _, unixTime := range slices.Sorted(slices.Values(e.rowTimes)) {
+		instant, last := time.Unix(unixTime, 0), r.times[len(r.times)-1]
+		if instant.Sub(last) > getRowMargin(r.isReused) || s.getBusinessDay(instant) != s.getBusinessDay(last) {
+			r.times = append(r.times, instant)
+		}
 	}
-	next, _ := slices.BinarySearchFunc(s.entries, r.Lines[0], func(e *entry, line int) int {
-		return e.fileLines[0] - line
+	s.rejections = append(s.rejections, r)
+}
+
+// isValidDay reports whether the gateway can have a sale or a gap on day.
+func (s *settings) isValidDay(day cell.Day) bool {
+	return day > 0 && day <= cell.MaxDay && (s.store.Opened == nil || day >= *s.store.Opened)
+}
+
+// rejectImplausibleDates rejects the receipts of a till whose clock was reset or runs ahead. Pauses of over a year
+// divide the import's days into periods, and the last period that has begun by now is the plausible one. Its days
+// after now are implausible too, if isClockTrusted is set.
+func (i *Import) rejectImplausibleDates(now time.Time, isClockTrusted bool) {
+	days, lastDay := map[cell.Day]bool{}, i.getBusinessDay(now.Add(maxFutureTime))
+	for _, e := range i.entries {
+		days[i.getBusinessDay(e.time)] = true
+	}
+	for _, r := range i.rejections {
+		for _, instant := range r.times {
+			days[i.getBusinessDay(instant)] = true
+		}
+	}
+	maps.DeleteFunc(days, func(day cell.Day, _ bool) bool {
+		return !i.isValidDay(day) || isClockTrusted && day > lastDay
 	})
-	for _, e := range s.entries[max(next-1, 0):min(next+1, len(s.entries))] {
-		days = append(days, s.getBusinessDay(e.time))
+	period := cell.DayRange{First: 1}
+	for index, day := range slices.Sorted(maps.Keys(days)) {
+		if index == 0 || day-period.Last > daysPerYear && day <= lastDay {
+			period.First = day
+		} else if day-period.Last > daysPerYear {
+			break
+		}
+		period.Last = day
 	}
-	slices.Sort(days)
-	return slices.Compact(days)
+	i.plausibleDays = period
+	isImplausible := func(e *entry) bool { return !period.Contains(i.getBusinessDay(e.time)) }
+	for _, e := range selectEntries(i.entries, isImplausible) {
+		i.rejections = append(i.rejections, e.buildRecord(codeInvalid, fmt.Sprintf(
+			"time %s is in the future or over a year from the import's other days; check date_order, the till's clock "+
+				"and the gateway's, or import that period by itself", e.time.Format(time.RFC3339))))
+	}
+	i.entries = slices.DeleteFunc(i.entries, isImplausible)
+	for _, s := range i.sources {
+		s.entries = slices.DeleteFunc(s.entries, isImplausible)
+	}
 }
 
-// buildGapReports returns what the gateway needs to list the days of rejections. A rejection whose day is unknown
-// counts for today. No report quotes a file's content.
-func buildGapReports(rejections []rejectedRecord, today cell.Day) (reports []client.RejectedReceipt) {
-	isReported := map[[2]string]bool{}
-	for _, r := range rejections {
-		id, days, pattern := r.ID, r.listDays(), rowPattern{pathHash: r.source.hashPath()}
-		if len(days) > 0 {
-			pattern.firstDay, pattern.lastDay = days[0], days[len(days)-1]
-		} else {
-			days = []cell.Day{today}
-		}
-		hasValidTime := !r.time.IsZero() && !r.source.isBeforeOpening(r.time)
-		switch {
-		case len(rejections) > maxReportCount:
-			id = pattern.formatID()
-		case id == "" || !hasValidTime || len(id) > pos.MaxIDBytes:
-			if id != "" {
-				r.key = parseID(id) // The corrected receipt has another id.
+// gapReporter collects what the gateway needs to list the days of rejections. No report quotes a file's content.
+type gapReporter struct {
+	*Import
+	today cell.Day
+	// usesReceiptIDs lets the gateway resolve a receipt's report by its id, for an import that cannot list reports.
+	usesReceiptIDs bool
+	layouts        map[*source]*fileLayout
+	reports        map[[2]string]client.RejectedReceipt
+}
+
+// buildGapReports returns the reports of rejections.
+func (g *gapReporter) buildGapReports(rejections []rejectedRecord) []client.RejectedReceipt {
+	g.layouts, g.reports = map[*source]*fileLayout{}, map[[2]string]client.RejectedReceipt{}
+	for index := 0; index < len(rejections) && len(g.reports) <= maxReportCount; index++ {
+		r := &rejections[index]
+		for instant := range r.iterateTimes {
+			pattern, days := g.describeRecord(r, instant)
+			id := pattern.formatID()
+			hasStableID := r.source.hasOwnIDs && (instant.IsZero() || pattern.unixTime != 0) ||
+				g.usesReceiptIDs && pattern.unixTime != 0 && len(r.times) == 1
+			if hasStableID && r.ID != "" && len(r.ID) <= pos.MaxIDBytes {
+				id = r.ID
 			}
-			if hasValidTime {
-				pattern.unixTime = r.time.Unix()
-			}
-			pattern.laneHash, pattern.numberHash = hashField(r.key.lane), hashField(r.key.number)
-			id = pattern.formatID()
+			g.addReports(r, id, days)
 		}
-		message := fmt.Sprintf("storesum import rejected line %d of %.100s", r.Lines[0], filepath.Base(r.File))
-		for _, day := range days {
-			if key := [2]string{id, day.String()}; !isReported[key] {
-				isReported[key] = true
-				reports = append(reports, client.RejectedReceipt{ID: id, Date: day.String(), Message: message})
-			}
-		}
+	}
+	if len(g.reports) > maxReportCount {
+		clear(g.reports)
+		g.addDailyReports(rejections)
+	}
+	keys := slices.SortedFunc(maps.Keys(g.reports), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
+	reports := make([]client.RejectedReceipt, len(keys))
+	for index, key := range keys {
+		reports[index] = g.reports[key]
 	}
 	return reports
 }
 
-// correctionIndex finds the earlier rejections that the valid entries of an import correct.
-type correctionIndex struct {
-	byNumber map[uint32][]*entry
-	byDay    map[cell.Day][]*entry
-	// pathDays holds the business days of each file by hashPath, and day 0.
-	pathDays map[rowPattern]bool
+// iterateTimes yields the record's times, or the zero time if it has none.
+func (r *rejectedRecord) iterateTimes(yield func(time.Time) bool) {
+	if r.times == nil {
+		yield(time.Time{})
+	}
+	slices.Values(r.times)(yield)
 }
 
-func newCorrectionIndex(entries []*entry) *correctionIndex {
-	index := &correctionIndex{map[uint32][]*entry{}, map[cell.Day][]*entry{}, map[rowPattern]bool{}}
-	pathHashes := map[*source]uint32{}
-	for _, e := range entries {
-		if pathHashes[e.source] == 0 {
-			pathHashes[e.source] = e.source.hashPath()
-			index.pathDays[rowPattern{pathHash: pathHashes[e.source]}] = true
+func (g *gapReporter) addReports(r *rejectedRecord, id string, days []cell.Day) {
+	message := fmt.Sprintf("storesum import rejected line %d of %.100s", r.Lines[0], filepath.Base(r.File))
+	for _, day := range days {
+		g.reports[[2]string{day.String(), id}] = client.RejectedReceipt{ID: id, Date: day.String(), Message: message}
+	}
+}
+
+func (g *gapReporter) getLayout(s *source) *fileLayout {
+	if g.layouts[s] == nil {
+		g.layouts[s] = newFileLayout(s.entries)
+	}
+	return g.layouts[s]
+}
+
+// describeRecord returns what corrects the rows of r at instant, and the days that they can belong to.
+func (g *gapReporter) describeRecord(r *rejectedRecord, instant time.Time) (pattern gapPattern, days []cell.Day) {
+	s, day := r.source, g.getBusinessDay(instant)
+	hasTime, hasNumber := !instant.IsZero() && g.plausibleDays.Contains(day), r.key.number != ""
+	hasWholeKey := hasNumber && (r.ID != "" || s.mapping.ReceiptScope != scopeLaneDay || r.key.lane != "")
+	pattern.fingerprint = s.fingerprint.selectHash(hasTime, hasNumber)
+	if !instant.IsZero() && g.isValidDay(day) {
+		days = append(days, day)
+	}
+	if !r.recordedTime.IsZero() {
+		days = append(days, g.getBusinessDay(r.recordedTime))
+	}
+	if hasTime && hasNumber {
+		pattern.laneHash, pattern.numberHash = hashField(r.key.lane), hashField(r.key.number)
+		pattern.unixTime, pattern.margin = instant.Unix(), getRowMargin(r.isReused || !hasWholeKey)
+		if r.ID != "" {
+			return pattern, days
 		}
-		number, day := hashField(parseID(e.id).number), e.source.getBusinessDay(e.time)
-		index.byNumber[number] = append(index.byNumber[number], e)
-		index.byDay[day] = append(index.byDay[day], e)
-		index.pathDays[rowPattern{pathHash: pathHashes[e.source], firstDay: day}] = true
 	}
-	return index
+	layout := g.getLayout(s)
+	pattern.stretch = layout.findStretch(r.Lines[0], !instant.IsZero())
+	switch {
+	case hasTime:
+	case len(s.entries) == 0:
+		days = slices.AppendSeq(append(days, g.today), maps.Keys(g.getImportLayout().marks))
+	case !layout.isInOrder:
+		days = slices.AppendSeq(days, maps.Keys(layout.marks))
+	default:
+		for between := pattern.firstDay; between <= pattern.lastDay; between++ {
+			days = append(days, between)
+		}
+		if hasWholeKey && !r.isReused && pattern.firstDay == pattern.lastDay {
+			pattern.laneHash, pattern.numberHash = hashField(r.key.lane), hashField(r.key.number)
+		}
+	}
+	return pattern, days
 }
 
-// isCorrected reports whether the entries include the receipt that was reported under id for day. A row without an
-// id is also corrected once the same file covers its day without it.
-func (c *correctionIndex) isCorrected(id string, day cell.Day) bool {
-	pattern, isRow := parseRowPattern(id)
-	if !isRow {
-		key := parseID(id)
-		pattern = rowPattern{laneHash: hashField(key.lane), numberHash: hashField(key.number), firstDay: day,
-			lastDay: day}
+func (g *gapReporter) getImportLayout() *fileLayout {
+	if g.layouts[nil] == nil {
+		g.layouts[nil] = newFileLayout(g.entries)
 	}
-	candidates := c.byNumber[pattern.numberHash]
-	if pattern.numberHash == 0 && pattern.unixTime != 0 {
-		candidates = c.byDay[day]
+	return g.layouts[nil]
+}
+
+// addDailyReports reports each day of each file once. Only a file with all of that day's receipts corrects it.
+func (g *gapReporter) addDailyReports(rejections []rejectedRecord) {
+	type fileDay struct {
+		source *source
+		day    cell.Day
 	}
-	isMatch := func(e *entry) bool {
-		laneHash, entryDay := hashField(parseID(e.id).lane), e.source.getBusinessDay(e.time)
-		margin := getRowMargin(pattern.numberHash != 0)
-		return e.id == id || (laneHash == 0 || pattern.laneHash == 0 || laneHash == pattern.laneHash) &&
-			(pattern.unixTime == 0 || e.time.Sub(time.Unix(pattern.unixTime, 0)).Abs() <= margin) &&
-			(pattern.lastDay == 0 || pattern.firstDay <= entryDay && entryDay <= pattern.lastDay)
+	type dailyRejections struct {
+		first              *rejectedRecord
+		marks              map[uint32]bool
+		hasTime, hasNumber bool
 	}
-	return slices.ContainsFunc(candidates, isMatch) ||
-		isRow && c.pathDays[rowPattern{pathHash: pattern.pathHash, firstDay: pattern.firstDay}]
+	groups := map[fileDay]*dailyRejections{}
+	for index := range rejections {
+		r := &rejections[index]
+		for instant := range r.iterateTimes {
+			_, days := g.describeRecord(r, instant)
+			hasTime := !instant.IsZero() && g.plausibleDays.Contains(g.getBusinessDay(instant))
+			for _, day := range days {
+				key := fileDay{r.source, day}
+				if groups[key] == nil {
+					groups[key] = &dailyRejections{r, map[uint32]bool{}, true, true}
+					maps.Copy(groups[key].marks, g.getLayout(r.source).marks[day])
+				}
+				group := groups[key]
+				group.hasTime, group.hasNumber = group.hasTime && hasTime, group.hasNumber && r.key.number != ""
+				group.marks[markReceipt(r.key.number, instant)] = true
+			}
+		}
+	}
+	for key, group := range groups {
+		pattern := gapPattern{fingerprint: key.source.fingerprint.selectHash(group.hasTime, group.hasNumber)}
+		if group.hasTime && group.hasNumber {
+			pattern.stretch = newDayStretch(key.day, group.marks)
+		}
+		g.addReports(group.first, pattern.formatID(), []cell.Day{key.day})
+	}
+}
+
+// buildUnsentReports returns a report for each day of entries, which a whole import of those entries corrects.
+func buildUnsentReports(entries []*entry) (reports []client.RejectedReceipt) {
+	marks := newFileLayout(entries).marks
+	for _, day := range slices.Sorted(maps.Keys(marks)) {
+		reports = append(reports, client.RejectedReceipt{
+			ID: unsentPrefix + gapPattern{stretch: newDayStretch(day, marks[day])}.formatID(), Date: day.String(),
+			Message: "storesum import has not finished; run it again",
+		})
+	}
+	return reports
 }

@@ -14,6 +14,9 @@ import (
 // spreadsheetDigitCount is the number of significant digits that a spreadsheet keeps.
 const spreadsheetDigitCount = 15
 
+// timeOfDayLayout is the layout of receiptKey.timeOfDay.
+const timeOfDayLayout = "T150405"
+
 // respellingCharacters holds a character of each spelling of a number other than its plain digits.
 const respellingCharacters = `.,'"+`
 
@@ -108,6 +111,14 @@ func isPossiblyRounded(number string) bool {
 	return len(number) > spreadsheetDigitCount && isDigits(number) &&
 		strings.Trim(number[spreadsheetDigitCount:], "0") == ""
 }
+
+// isExactLongNumber reports whether number has a digit that a spreadsheet would have replaced with a zero.
+func isExactLongNumber(number string) bool {
+	return len(number) > spreadsheetDigitCount && isDigits(number) && !isPossiblyRounded(number)
+}
+
+// canBeSameLane compares the lanes of two keys, either of which may be outside its receipt_scope.
+func canBeSameLane(a, b string) bool { return a == b || a == "" || b == "" }
 
 // isRoundingOf reports whether a spreadsheet may have turned exact into rounded.
 func isRoundingOf(rounded, exact string) bool {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -27,6 +28,7 @@ type Options struct {
 // Import holds the transactions of some files.
 type Import struct {
 	*settings
+	sources []*source
 	// entries is in the order of compareEntries, which does not depend on the order of the files or their rows.
 	// Their ids are distinct.
 	entries []*entry
@@ -36,6 +38,8 @@ type Import struct {
 	// conflictingLines holds the JSON lines that reuse the id of an entry. The gateway rejects them and keeps them for
 	// a resubmission.
 	conflictingLines []*entry
+	// plausibleDays is set by rejectImplausibleDates.
+	plausibleDays cell.DayRange
 	// report holds the counts that do not depend on the gateway.
 	report Report
 }
@@ -67,14 +71,14 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 	if err := checkOneCurrency(sources); err != nil {
 		return nil, err
 	}
-	i := &Import{settings: shared}
+	i := &Import{settings: shared, sources: sources}
 	for _, s := range sources {
 		i.addSource(s)
 	}
 	slices.SortStableFunc(i.entries, compareEntries)
 	i.removeCopies()
 	i.removeCopiesWithoutSeconds()
-	i.sumOmissions(sources)
+	i.sumOmissions()
 	return i, nil
 }
 
@@ -83,7 +87,7 @@ func (i *Import) CountTransactions() int { return countParts(i.entries) }
 
 func countParts(entries []*entry) (count int) {
 	for _, e := range entries {
-		count += len(e.parts)
+		count += len(e.parts) - e.recordedPartCount
 	}
 	return count
 }

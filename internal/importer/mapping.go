@@ -91,10 +91,17 @@ func parseMapping(input io.Reader) (*Mapping, error) {
 	decoder.KnownFields(true)
 	m := &Mapping{}
 	err := decoder.Decode(m)
+	for err == nil {
+		var document any
+		err = decoder.Decode(&document)
+		if document != nil {
+			err = errors.New("the file has a second YAML document; remove the --- separator")
+		}
+	}
 	if limited.N == 0 {
 		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", maxMappingBytes)
 	}
-	if err != nil && !errors.Is(err, io.EOF) {
+	if !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	if m.ShopperID == "" {
@@ -158,13 +165,16 @@ func normalizeChoice(key string, value *string, choices ...string) error {
 }
 
 // translateType returns the value that Types gives the till's value, or else that value.
-func (m *Mapping) translateType(value string) string {
+func (m *Mapping) translateType(value string) string { return cmp.Or(m.findType(value), value) }
+
+// findType returns the value that Types gives the till's value, or "".
+func (m *Mapping) findType(value string) string {
 	for mapped, target := range m.Types {
 		if normalizeName(mapped) == normalizeName(value) {
-			return target
+			return cmp.Or(target, "sale")
 		}
 	}
-	return value
+	return ""
 }
 
 // normalizeName makes names that differ only in case, Unicode form, spacing, hyphens or underscores equal.

@@ -17,9 +17,6 @@ func checkFiles(t *testing.T, expectedTotals, expectedMessage, mappingText strin
 }
 
 func TestSubtotalOfAReceiptWithReturns(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{3334 1 666 1 1\} and "", expected \{5000 1 1000 1 1\} and "`) {
-		return
-	}
 	mapping := readSample("cases/till.yaml") + "  subtotal: Subtotal\ndiscount_sign: negative"
 	const milk = "A:milk,1,50.00,sale|"
 	for _, test := range []struct{ rows, subtotal, totals, message string }{
@@ -36,18 +33,12 @@ func TestSubtotalOfAReceiptWithReturns(t *testing.T) {
 }
 
 func TestUnsignedCouponDoesNotRaiseSales(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{350 2 0 0 1\} and "", expected \{0 0 0 0 0\} and "discount_`) {
-		return
-	}
 	mapping, content := readSample("cases/till.yaml"), expandRows("H|A:milk,1,3.00,sale|A:milk,1,0.50,coupon|")
 	checkFiles(t, noTotals, "discount_sign: positive", mapping, content)
 	checkFiles(t, "{250 1 0 0 1}", "", mapping+"discount_sign: positive", content)
 }
 
 func TestDifferingCopiesInOneFileAreRejected(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{9500 2 0 0 1\} and "", expected \{0 0 0 0 0\} and "other co`) {
-		return
-	}
 	const first = "Main Street,1,10,1/4/27 9:00 AM,milk,1,50.00,false,false\n"
 	second, toast := strings.Replace(first, "50.00", "45.00", 1), readReadyMapping("toast")
 	checkFiles(t, noTotals, "other content", toast, toastHeader+first+toastHeader+second)
@@ -60,17 +51,11 @@ func TestDifferingCopiesInOneFileAreRejected(t *testing.T) {
 }
 
 func TestCopyThatIsVoidedInFullIsCompared(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{5000 1 0 0 1\} and "", expected \{0 0 0 0 0\} and "other co`) {
-		return
-	}
 	const row = toastHeader + "Main Street,1,10,1/4/27 9:00 AM,milk,1,50.00,"
 	checkFiles(t, noTotals, "other content", readReadyMapping("toast"), row+"false,false\n", row+"true,false\n")
 }
 
 func TestOverlapWithInterleavedLanesIsRejected(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{1200 3 0 0 2\} and "the receipt's rows are repeated, as r`) {
-		return
-	}
 	const rows = "1,1,2027-01-04 10:00:00,,milk,1,1.00,sale\n2,1,2027-01-04 10:00:10,,milk,1,2.00,sale\n" +
 		"1,1,2027-01-04 10:00:20,,milk,1,1.00,sale\n2,1,2027-01-04 10:00:30,,milk,1,2.00,sale\n"
 	const edited = "1,2,2027-01-04 10:01:00,,milk,1,4.00,sale\n"
@@ -79,9 +64,6 @@ func TestOverlapWithInterleavedLanesIsRejected(t *testing.T) {
 }
 
 func TestPointOfACurrencyMarkIsNoDecimalPoint(t *testing.T) {
-	if knownbug.ExpectFailure(t, `an amount was misread`) {
-		return
-	}
 	for text, expected := range map[string]int64{
 		"Rs.250": 25000, "-kr.25": -2500, "Rs. 1,250.50": 125050, "$.50": 50, "USD.50": 0, "USD .50": 50,
 	} {
@@ -92,9 +74,6 @@ func TestPointOfACurrencyMarkIsNoDecimalPoint(t *testing.T) {
 }
 
 func TestShopifyRefundedAmountMustAgreeWithTheStatus(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{1200 2 0 0 1\} and "", expected \{0 0 0 0 0\} and "has a re`) {
-		return
-	}
 	mapping := readReadyMapping("shopify")
 	for _, test := range []struct{ status, amount, totals, message string }{
 		{"paid", "5.00", noTotals, "has a refund of 500"}, {"refunded", "5.00", noTotals, "has a refund of 500"},
@@ -108,17 +87,11 @@ func TestShopifyRefundedAmountMustAgreeWithTheStatus(t *testing.T) {
 }
 
 func TestSecondDocumentOfAMappingIsRefused(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{300 1 0 0 1\} and "", expected refused and "second YAML d`) {
-		return
-	}
 	checkFiles(t, "refused", "second YAML document", readSample("cases/till.yaml")+"---\nreturns: by_type",
 		expandRows("H|A:milk,1,3.00,sale|"))
 }
 
 func TestDamagedStoreNameIsRejected(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{2000 20 0 0 20\} and "", expected \{1900 19 0 0 19\} and "a`) {
-		return
-	}
 	mapping := readSample("cases/till.yaml") + "  store: Store\n"
 	const row = ",1,%[1]d,2027-01-04 10:%[1]d,,milk,1,1.00,sale"
 	content := "Store," + tillHeader + repeatRow("S0001"+row, 10, 20)
@@ -129,9 +102,6 @@ func TestDamagedStoreNameIsRejected(t *testing.T) {
 }
 
 func TestPOSLogDocumentsThatAreNoPlainSales(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{1200 1 0 0 1\} and "", expected \{0 0 0 0 0\} and "is unkno`) {
-		return
-	}
 	milk := formatItem("Sale", "milk", "12.00", "")
 	sale := formatTransaction(1, "", "", milk)
 	for _, test := range []struct{ old, replacement, message, types, totals string }{
@@ -148,27 +118,19 @@ func TestPOSLogDocumentsThatAreNoPlainSales(t *testing.T) {
 }
 
 func TestPOSLogReturnTypeWithSaleLines(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{1200 1 0 0 1\} and "", expected \{0 0 0 0 0\} and "map it t`) {
-		return
-	}
-	content := formatTransaction(1, "<TransactionType>Refund</TransactionType>", "", formatItem("Sale", "milk", "12.00", ""))
+	content := formatTransaction(1, "<TransactionType>Refund</TransactionType>", "",
+		formatItem("Sale", "milk", "12.00", ""))
 	checkFiles(t, noTotals, "map it to return or sale", "shopper_id: none", content)
 	checkFiles(t, "{0 0 1200 1 0}", "", "shopper_id: none\ntypes: {Refund: return}", content)
 }
 
 func TestPOSLogVoidsLinkWithoutAReversingLine(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{6200 2 0 0 1\} and "", expected \{1200 1 0 0 1\} and ""`) {
-		return
-	}
 	body := formatItem("Sale", "milk", "12.00", "") + formatItem("Sale", "bread", "50.00", "") +
 		"<LineItem><Voids><ItemLink>bread</ItemLink></Voids></LineItem>"
 	checkFiles(t, "{1200 1 0 0 1}", "", "shopper_id: none\nvoid_style: negative_line", formatTransaction(1, "", "", body))
 }
 
 func TestPOSLogVoidedCopyIsCompared(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{1200 1 0 0 1\} and "", expected \{0 0 0 0 0\} and "other co`) {
-		return
-	}
 	milk := formatItem("Sale", "milk", "12.00", "")
 	finished := formatTransaction(1, "", "Finished", milk)
 	for _, status := range []string{"Voided", "Canceled"} {
@@ -178,9 +140,6 @@ func TestPOSLogVoidedCopyIsCompared(t *testing.T) {
 }
 
 func TestPOSLogNetTotalOverridesItemTaxes(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{8800 1 0 0 1\} and "", expected \{9000 1 0 0 1\} and ""`) {
-		return
-	}
 	body := formatItem("Sale", "milk", "120.00", `<Tax TaxType="VAT"><Amount>20.00</Amount></Tax>`) +
 		"<LineItem><Discount><Amount>12.00</Amount></Discount></LineItem>" + formatTotal("Grand", "108.00") +
 		formatTotal("Net", "90.00")
@@ -188,9 +147,6 @@ func TestPOSLogNetTotalOverridesItemTaxes(t *testing.T) {
 }
 
 func TestPOSLogExtensionDoesNotOverrideAnElement(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{9900 1 0 0 1\} and "", expected \{1200 1 0 0 1\} and ""`) {
-		return
-	}
 	milk := formatItem("Sale", "milk", "12.00", `<x:ExtendedAmount xmlns:x="urn:x">99.00</x:ExtendedAmount>`)
 	checkFiles(t, "{1200 1 0 0 1}", "", "shopper_id: none", formatTransaction(1, "", "", milk))
 }
@@ -200,7 +156,8 @@ func TestOverlapOfOneRowWithoutAHeaderCountsOnce(t *testing.T) {
 	if knownbug.ExpectFailure(t, `got \{600 2 0 0 1\} and "", expected \{300 1 0 0 1\}`) {
 		return
 	}
-	checkFiles(t, "{300 1 0 0 1}", "", readSample("cases/till.yaml"), expandRows("H|A:milk,1,3.00,sale|A:milk,1,3.00,sale|"))
+	checkFiles(t, "{300 1 0 0 1}", "", readSample("cases/till.yaml"),
+		expandRows("H|A:milk,1,3.00,sale|A:milk,1,3.00,sale|"))
 }
 
 // The cut file equals a whole export with a shorter last receipt.

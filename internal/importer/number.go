@@ -24,8 +24,10 @@ const (
 var (
 	// groupedPattern matches digits in groups of three, or of two before the last as in India.
 	groupedPattern = regexp.MustCompile(`^[1-9]\d{0,2}(?:[.,'’\p{Zs}]\d{2,3})*[.,'’\p{Zs}]\d{3}$`)
+	// abbreviationPattern captures a currency mark that is written with a point, as in Rs.250.
+	abbreviationPattern = regexp.MustCompile(`^([^\d.,]*(?:Rs|Rp|kr))\.`)
 	// ambiguousPattern matches a number whose one separator can be a decimal or a thousands separator.
-	ambiguousPattern = regexp.MustCompile(`^[^\d.,]*[1-9]\d{0,2}[.,]\d{3}[^\d.,]*$`)
+	ambiguousPattern = regexp.MustCompile(`^(?:\D*\pL\.)?[^\d.,]*[1-9]\d{0,2}[.,]\d{3}[^\d.,]*$`)
 )
 
 // decimal is an exact number.
@@ -96,12 +98,14 @@ func cutAffixes(text string) (digits string, affixes decimal, isValid bool) {
 	if quoted, isQuoted := strings.CutPrefix(text, `="`); isQuoted {
 		text = strings.TrimSuffix(quoted, `"`)
 	}
-	text = strings.TrimPrefix(text, "'")
+	text = abbreviationPattern.ReplaceAllString(strings.TrimPrefix(text, "'"), "$1")
 	start := strings.IndexFunc(text, func(character rune) bool {
 		return !isNotDigit(character) || character == '.' || character == ','
 	})
 	end := strings.LastIndexFunc(text, func(character rune) bool { return !isNotDigit(character) }) + 1
-	if end == 0 {
+	// After another mark of letters, a separator can end the mark or begin the number.
+	if last, _ := utf8.DecodeLastRuneInString(text[:max(start, 0)]); end == 0 ||
+		unicode.IsLetter(last) && isNotDigit(rune(text[start])) {
 		return "", affixes, false
 	}
 	if start == 0 && end == len(text) {

@@ -6,6 +6,7 @@ import "slices"
 const (
 	reasonOtherStore  = "records of other stores"
 	reasonVoidedLine  = "voided or cancelled lines"
+	reasonCancelled   = "cancelled or suspended transactions"
 	reasonIncludedTax = "taxes included in prices"
 )
 
@@ -37,19 +38,17 @@ func (o *omissions) addOmission(reason string, amountCents int64) {
 }
 
 // sumOmissions sets the report's Skipped and SkippedCents. Copies of a receipt count once.
-func (i *Import) sumOmissions(sources []*source) {
+func (i *Import) sumOmissions() {
 	var all omissions
-	for _, s := range sources {
+	for _, s := range i.sources {
 		all.add(s.skipped...)
 	}
 	for _, e := range i.entries {
 		all.add(e.omissions...)
 	}
-	isCounted := map[string]bool{}
 	for _, e := range i.emptyEntries {
-		if !isCounted[e.id] {
-			isCounted[e.id] = true
-			all.add(e.omissions...)
+		all.add(e.omissions...)
+		if !slices.ContainsFunc(e.omissions, func(o omission) bool { return o.reason == reasonCancelled }) {
 			all.addOmission("receipts with no item", 0)
 		}
 	}

@@ -99,6 +99,7 @@ func (r *posLogReader) queueTransaction(placeholder xml.StartElement, line int) 
 		pending.text = r.splitter.elements[index.Value]
 		delete(r.splitter.elements, index.Value)
 	}
+	r.fingerprint.addRecord(pending.text)
 	r.pending = append(r.pending, pending)
 	r.pendingBytes += len(pending.text)
 	if r.pendingBytes < maxPendingBytes {
@@ -121,12 +122,14 @@ func (r *posLogReader) addPending() error {
 			return fmt.Errorf("transaction at line %d: %w", p.line, p.err)
 		case p.storeIDs != nil && !r.matchStore(p.storeIDs[max(slices.IndexFunc(p.storeIDs, r.isOwnStore), 0)]):
 			r.skipped.addOmission(reasonOtherStore, p.estimatedCents)
-		case p.skipReason != "":
+		case p.receipts == nil:
 			r.skipped.addOmission(p.skipReason, p.estimatedCents)
 		default:
 			receipts = append(receipts, p.receipts...)
 			first := p.receipts[0]
-			first.setError(r.checkCurrency(p.currency))
+			if p.skipReason == "" {
+				first.setError(r.checkCurrency(p.currency))
+			}
 			if first.err != nil {
 				first.lines = []tillLine{{Line: client.Line{AmountCents: p.estimatedCents}}}
 			}
@@ -146,14 +149,20 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 		input = r.encoding.NewDecoder().Reader(input)
 	}
 	var transaction posLogTransaction
-	p.err = xml.NewDecoder(input).Decode(&transaction)
+	p.err = xml.NewTokenDecoder(&extensionFilter{decoder: xml.NewDecoder(input)}).Decode(&transaction)
 	if syntaxError, isSyntaxError := errors.AsType[*xml.SyntaxError](p.err); isSyntaxError {
 		syntaxError.Line += p.line - 1
 	}
 	p.storeIDs, p.skipReason = transaction.listStoreIDs(), transaction.findSkipReason(r.mapping)
 	p.currency, p.estimatedCents = parseCurrency(transaction.CurrencyCode), transaction.estimateAmount(r.decimalCount)
-	if p.err == nil && p.skipReason == "" {
-		converter := posLogConverter{source: r.source, transaction: &transaction}
-		p.receipts = converter.buildReceipts(p.line)
+	converter := posLogConverter{source: r.source, transaction: &transaction, receipt: &receipt{fileLines: []int{p.line}}}
+	switch {
+	case p.err != nil:
+	case p.skipReason == "":
+		p.receipts = converter.buildReceipts()
+	// It becomes a receipt with no item, so that a finished copy of it is rejected.
+	case p.skipReason == reasonCancelled && transaction.isRevoked(r.mapping) && converter.setIdentity() == nil:
+		converter.receipt.addOmission(p.skipReason, p.estimatedCents)
+		p.receipts = []*receipt{converter.receipt}
 	}
 }

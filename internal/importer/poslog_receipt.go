@@ -15,6 +15,9 @@ const reasonGiftCard = "gift cards"
 
 var posLogWeightUnits = []string{"LBR", "LB", "KGM", "KG", "GRM", "ONZ"}
 
+// lineActions holds the meanings of the Action of a LineItem, by normalizeStatus.
+var lineActions = map[string]lineKind{"add": kindSale, "sale": kindSale, "ignore": kindIgnored}
+
 // loyaltyElements holds the elements that can have a loyalty id, by preference. Beside a LoyaltyAccountID, some tills
 // put the programme's name in CustomerID.
 var loyaltyElements = [...]string{"LoyaltyID", "LoyaltyAccountID", "CustomerID"}
@@ -40,6 +43,8 @@ type posLogConverter struct {
 	roundingCents int64
 	// isPostVoided is set if the transaction says that it has itself been voided after it ended.
 	isPostVoided bool
+	// isAllReturned is set if Sale lines are returns too.
+	isAllReturned bool
 	// taxLineCents sums the lines that hold only tax. Some tills repeat the items' taxes in them.
 	taxLineCents int64
 	// isTaxIncluded is what the transaction's flags say of its prices, or nil.
@@ -49,11 +54,10 @@ type posLogConverter struct {
 	unknownElement string
 }
 
-// buildReceipts returns the receipt of the transaction at fileLine. One that was voided later is followed by a void,
+// buildReceipts returns the receipt of the transaction. One that was voided later is followed by a void,
 // which also cancels a copy from an earlier export.
-func (c *posLogConverter) buildReceipts(fileLine int) []*receipt {
-	r := &receipt{fileLines: []int{fileLine}}
-	c.receipt = r
+func (c *posLogConverter) buildReceipts() []*receipt {
+	r := c.receipt
 	r.setError(c.convertTransaction())
 	if !c.isPostVoided || r.err != nil || len(r.lines) == 0 {
 		return []*receipt{r}
@@ -64,17 +68,25 @@ func (c *posLogConverter) buildReceipts(fileLine int) []*receipt {
 	}}
 }
 
-func (c *posLogConverter) convertTransaction() error {
-	retail := c.transaction.RetailTransaction
-	text := strings.TrimSpace(cmp.Or(c.transaction.EndDateTime, retail.ReceiptDateTime, c.transaction.BeginDateTime))
+func (t *posLogTransaction) getTimeText() string {
+	return strings.TrimSpace(cmp.Or(t.EndDateTime, t.RetailTransaction.ReceiptDateTime, t.BeginDateTime))
+}
+
+// setIdentity sets the receipt's time and id, as far as they are readable.
+func (c *posLogConverter) setIdentity() (err error) {
+	text := c.transaction.getTimeText()
 	parsed, timeError := parseTimestamp(text, func(date string) (cell.Day, error) { return parseDate(date, "") })
 	if timeError == nil {
 		c.receipt.time, c.receipt.plainTime = c.resolveTimestamp(parsed)
 	}
-	id, idError := c.transaction.buildID(text)
-	c.receipt.id = id
+	c.receipt.id, err = c.transaction.buildID(text)
+	return cmp.Or(timeError, err)
+}
+
+func (c *posLogConverter) convertTransaction() error {
+	retail := c.transaction.RetailTransaction
 	status, statusError := c.transaction.getStatus(c.mapping)
-	if err := cmp.Or(timeError, idError, statusError); err != nil {
+	if err := cmp.Or(c.setIdentity(), statusError); err != nil {
 		return err
 	}
 	if c.transaction.LineItem != nil {
@@ -82,11 +94,11 @@ func (c *posLogConverter) convertTransaction() error {
 	}
 	c.isPostVoided = status == statusPostVoided
 	if link := c.transaction.findVoidLink(); link != nil {
-		originalID, err := link.buildID(text)
+		originalID, err := link.buildID(c.transaction.getTimeText())
 		switch {
 		case !c.isLocalLink(link):
 			return errors.New("the void cancels a transaction of another store")
-		case originalID == id:
+		case originalID == c.receipt.id:
 			c.isPostVoided = true
 		case !status.isVoid() && posLogStatuses[normalizeStatus(link.ReasonCode)] == statusVoided &&
 			c.transaction.estimateAmount(c.decimalCount) > 0:
@@ -101,7 +113,25 @@ func (c *posLogConverter) convertTransaction() error {
 	if err := c.convertLines(retail); err != nil {
 		return err
 	}
+	if status == statusReturn && !c.receipt.hasKind(kindReturn) && c.receipt.hasKind(kindSale) {
+		if err := c.convertSalesToReturns(retail); err != nil {
+			return err
+		}
+	}
 	return c.reconcileTotals()
+}
+
+// convertSalesToReturns reads the lines of a transaction of type Return again, if the mapping confirms that its Sale
+// lines are the returned items.
+func (c *posLogConverter) convertSalesToReturns(retail *posLogRetail) error {
+	if !slices.ContainsFunc(c.transaction.listTypes(), func(text string) bool {
+		return lineKinds[normalizeName(c.mapping.findType(text))] == kindReturn
+	}) {
+		return errors.New("the transaction's type says that it is a return, and it has only Sale lines; " +
+			"map it to return or sale in the mapping's types")
+	}
+	c.receipt.lines, c.receipt.omissions, c.details, c.taxLineCents, c.isAllReturned = nil, nil, nil, 0, true
+	return c.convertLines(retail)
 }
 
 func (c *posLogConverter) isLocalLink(link *posLogLink) bool {
@@ -146,17 +176,27 @@ func (c *posLogConverter) convertLines(retail *posLogRetail) error {
 	if retail.isNCR() {
 		voidStyle = cmp.Or(c.mapping.VoidStyle, voidNegativeLine)
 	}
-	isVoided := map[string]bool{}
-	for _, line := range retail.LineItem {
+	// isReversed has the number of each line that a Voids link names, and whether a line with an amount reverses it.
+	isReversed := map[string]bool{}
+	for index := range retail.LineItem {
+		line := &retail.LineItem[index]
+		line.VoidFlag = line.VoidFlag || line.VoidElement
 		if number := strings.TrimSpace(line.VoidedSequenceNumber); number != "" && !line.isDiscarded() {
-			isVoided[number] = true
+			item, _ := line.getItem()
+			isReversed[number] = item != nil || line.Discount != nil || line.LoyaltyReward != nil
+			line.VoidFlag = line.VoidFlag || isReversed[number]
 		}
 	}
 	for index := range retail.LineItem {
 		line := &retail.LineItem[index]
-		line.VoidFlag = line.VoidFlag || line.VoidElement
-		isFlagged := line.VoidFlag || isVoided[strings.TrimSpace(line.SequenceNumber)]
-		if line.isDiscarded() || isFlagged && voidStyle == voidFlaggedRow {
+		action, isKnown := lineActions[normalizeStatus(c.mapping.translateType(line.Action))]
+		if !isKnown && line.Action != "" {
+			return fmt.Errorf("line item %d: Action %.40q is unknown; map it to sale or ignore in the mapping's types",
+				index+1, line.Action)
+		}
+		hasReversal, isVoided := isReversed[strings.TrimSpace(line.SequenceNumber)]
+		if line.isDiscarded() || action == kindIgnored || isVoided && !hasReversal ||
+			(line.VoidFlag || isVoided) && voidStyle == voidFlaggedRow {
 			c.receipt.addOmission(reasonVoidedLine, line.estimateAmount(c.decimalCount))
 			continue
 		}
@@ -244,7 +284,7 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 		Category: c.resolveItem(item), Units: quantity.toUnits(input.IsWeightItem || hasWeightUnit),
 		AmountCents: amountCents,
 	}}
-	if isReturn || line.Units < 0 && !input.VoidFlag {
+	if isReturn || c.isAllReturned || line.Units < 0 && !input.VoidFlag {
 		line.kind, line.AmountCents = kindReturn, toCredit(amountCents, input.VoidFlag)
 		link := cmp.Or(item.TransactionLink, c.transaction.RetailTransaction.findLink("Return"))
 		// A link to another store, or one without a date, could match an unrelated receipt here.

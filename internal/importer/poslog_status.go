@@ -12,11 +12,14 @@ type posLogStatus int
 
 const (
 	statusFinished posLogStatus = iota
+	statusReturn
 	statusUnknown
 	// statusVoided marks the void of a linked transaction, or else a transaction that was voided before it ended.
 	statusVoided
 	// statusPostVoided marks the void of a linked transaction, or else a finished transaction that was voided later.
 	statusPostVoided
+	statusCancelled
+	// statusUnfinished marks a transaction that can be finished later under the same number.
 	statusUnfinished
 	statusTraining
 )
@@ -26,12 +29,13 @@ var posLogStatuses = func() map[string]posLogStatus {
 	statuses := map[string]posLogStatus{"": statusFinished}
 	for status, names := range map[posLogStatus]string{
 		statusFinished: "finished complete completed committed closed delivered paid normal totaled " +
-			"sale sales return refund exchange retail retailtransaction",
+			"sale sales exchange retail transaction retailtransaction saletransaction",
+		statusReturn:     "return refund returntransaction",
 		statusVoided:     "void voided",
 		statusPostVoided: "postvoid postvoided",
-		statusUnfinished: "cancel canceled cancelled abort aborted suspend suspended suspendeddeleted " +
-			"suspendedretrieved inprocess failed nosale ignore",
-		statusTraining: "training",
+		statusCancelled:  "cancel canceled cancelled abort aborted",
+		statusUnfinished: "suspend suspended suspendeddeleted suspendedretrieved inprocess failed nosale ignore",
+		statusTraining:   "training",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			statuses[name] = status
@@ -42,11 +46,23 @@ var posLogStatuses = func() map[string]posLogStatus {
 
 func normalizeStatus(text string) string { return strings.ReplaceAll(normalizeName(text), " ", "") }
 
+// listTypes returns each text that states the transaction's status or type, and the name of each flag that does.
+func (t *posLogTransaction) listTypes() []string {
+	retail := t.RetailTransaction
+	texts := []string{t.TransactionStatus, t.TransactionType, t.TypeCode, retail.TransactionStatus,
+		retail.StatusElement, retail.TransactionType, retail.TypeCode}
+	if retail.OverringFlag {
+		texts = append(texts, "Overring")
+	}
+	if t.ReceiptReprint != nil || retail.ReceiptReprint != nil {
+		texts = append(texts, "ReceiptReprint")
+	}
+	return texts
+}
+
 // getStatus returns the transaction's status, with an error if that is statusUnknown.
 func (t *posLogTransaction) getStatus(mapping *Mapping) (status posLogStatus, err error) {
-	retail := t.RetailTransaction
-	for _, text := range []string{t.TransactionStatus, t.TransactionType, retail.TransactionStatus,
-		retail.StatusElement, retail.TransactionType} {
+	for _, text := range t.listTypes() {
 		if text == "" {
 			continue
 		}
@@ -98,11 +114,18 @@ func (t *posLogTransaction) findSkipReason(mapping *Mapping) string {
 	switch {
 	case t.TrainingModeFlag || t.TrainingElement || status == statusTraining:
 		return "training transactions"
-	case t.isDiscarded() || retail.isDiscarded() || status == statusUnfinished,
+	case t.isDiscarded() || retail.isDiscarded() || status == statusUnfinished || status == statusCancelled,
 		!isVoid && (status == statusVoided || retail.isNCR() && isAmountDue):
-		return "cancelled or suspended transactions"
+		return reasonCancelled
 	}
 	return ""
+}
+
+// isRevoked reports whether a skipped transaction contradicts a finished one with its id. A void that was itself
+// cancelled does too.
+func (t *posLogTransaction) isRevoked(mapping *Mapping) bool {
+	status, _ := t.getStatus(mapping)
+	return t.isDiscarded() || t.RetailTransaction.isDiscarded() || status == statusCancelled || status == statusVoided
 }
 
 // estimateAmount returns the sold less the returned items of a transaction that is not recorded, as far as their

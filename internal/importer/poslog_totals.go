@@ -49,6 +49,11 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 		if totals.hasGrand && totals.hasNet {
 			impliedTaxCents = totals.grandCents - totals.netCents
 		}
+		// An item's tax can be from before a basket discount, which lowers it.
+		if c.receipt.hasKind(kindDiscount) && impliedTaxCents != 0 &&
+			getMagnitude(impliedTaxCents) < getMagnitude(itemTaxCents) {
+			itemTaxCents = impliedTaxCents
+		}
 		taxCents = cmp.Or(c.taxLineCents, itemTaxCents, impliedTaxCents)
 	}
 	totals.taxCents = taxCents

@@ -65,8 +65,9 @@ type receipt struct {
 	time time.Time
 	// plainTime is time as a mapping without time_zone and business_date reads it.
 	plainTime time.Time
-	shopper   string
-	lines     []tillLine
+	rowSpan
+	shopper string
+	lines   []tillLine
 	omissions
 	// fileLines holds the 1-based line number of each row.
 	fileLines []int

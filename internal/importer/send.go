@@ -8,10 +8,12 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 )
 
 const (
@@ -38,7 +40,10 @@ type SendOptions struct {
 
 // gatewayStatus holds the fields of GET /v1/status that an import uses.
 type gatewayStatus struct {
-	Time time.Time
+	Store            string
+	ChainRevision    uint64 `json:"chain_revision"`
+	Time             time.Time
+	IsClockConfirmed bool `json:"clock_confirmed"`
 	// Withholding includes the ended days that are still open.
 	Withholding []cell.DayRange
 }
@@ -54,6 +59,32 @@ type sender struct {
 	saved []*entry
 	// rejectedDates holds the business dates that have a rejection.
 	rejectedDates map[string]bool
+	// isHistory stays set after the first batch of history, so that no link depends on where a batch ends.
+	isHistory bool
+}
+
+// FetchCatalog returns the catalog under which to read files for gateway: the gateway's own if that is newer than
+// installed, the catalog of the store's bundle, which no revision updates.
+func FetchCatalog(ctx context.Context, gateway *client.Gateway, installed *chain.Catalog) (*chain.Catalog, error) {
+	s := &sender{gateway: gateway}
+	if err := s.readStatus(ctx); err != nil {
+		return nil, fmt.Errorf("read the gateway's status: %w", err)
+	}
+	if store := installed.Stores[0].ID; s.status.Store != store {
+		return nil, fmt.Errorf("--gateway is that of store %s, and --bundle that of store %s", s.status.Store, store)
+	}
+	if s.status.ChainRevision <= installed.Revision {
+		return installed, nil
+	}
+	var reply struct{ Catalog []byte }
+	err := callWithRetries(ctx, func(ctx context.Context) error {
+		return gateway.Call(ctx, http.MethodGet, "/v1/catalog", nil, &reply)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the gateway has chain revision %d and --bundle has %d; upgrade the gateway, or copy "+
+			"the store's current bundle: %w", s.status.ChainRevision, installed.Revision, err)
+	}
+	return chain.DecodeCatalog(reply.Catalog)
 }
 
 // Send records the transactions at gateway, which must use the admin token. It reports the rejections first, so that
@@ -63,6 +94,7 @@ func (i *Import) Send(ctx context.Context, gateway *client.Gateway, options Send
 	if err := s.readStatus(ctx); err != nil {
 		return nil, fmt.Errorf("read the gateway's clock: %w", err)
 	}
+	i.rejectImplausibleDates(s.status.Time, s.status.IsClockConfirmed)
 	recorded, err := s.listRecorded(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("list the recorded receipts: %w; run the import on the gateway's machine, "+
@@ -72,25 +104,26 @@ func (i *Import) Send(ctx context.Context, gateway *client.Gateway, options Send
 	if err != nil {
 		return nil, err
 	}
-	rejections := slices.Concat(i.rejections, plan.conflicts)
-	s.report, s.saved = i.newReport(rejections), plan.duplicates
+	s.report, s.saved = i.newReport(plan.allRejections), plan.duplicates
 	s.report.Duplicates += countParts(plan.duplicates)
 	s.OnProgress(countParts(plan.duplicates))
-	if err := s.executePlan(ctx, plan, buildGapReports(rejections, i.getBusinessDay(s.status.Time))); err != nil {
+	if err := s.executePlan(ctx, plan); err != nil {
 		return nil, fmt.Errorf("%w; it is safe to run the same import again", err)
 	}
 	s.report.setTotals(s.saved)
 	return s.report, nil
 }
 
-func (s *sender) executePlan(ctx context.Context, plan importPlan, gapReports []client.RejectedReceipt) error {
-	if len(gapReports) > 0 {
-		err := callWithRetries(ctx, func(ctx context.Context) error {
-			return s.gateway.ReportRejections(ctx, gapReports)
-		})
-		if err != nil {
-			return fmt.Errorf("report the rejected receipts: %w", err)
-		}
+func (s *sender) executePlan(ctx context.Context, plan *importPlan) error {
+	reporter := gapReporter{Import: s.Import, today: s.getBusinessDay(s.status.Time), usesReceiptIDs: s.SkipsIDCheck}
+	gapReports := reporter.buildGapReports(plan.allRejections)
+	// The first batch can end the gaps of the days after it, so those are reported until they are sent.
+	unsentReports := buildUnsentReports(plan.unsent[s.getBatchLength(plan.unsent):])
+	err := callWithRetries(ctx, func(ctx context.Context) error {
+		return s.gateway.ReportRejections(ctx, slices.Concat(gapReports, unsentReports))
+	})
+	if err != nil {
+		return fmt.Errorf("report the rejected receipts: %w", err)
 	}
 	isReported := map[string]bool{}
 	for _, gapReport := range gapReports {
@@ -103,7 +136,9 @@ func (s *sender) executePlan(ctx context.Context, plan importPlan, gapReports []
 		}
 		unsent = unsent[length:]
 	}
-	err := callWithRetries(ctx, func(ctx context.Context) error { return s.resolveRejections(ctx, isReported) })
+	err = callWithRetries(ctx, func(ctx context.Context) error {
+		return s.resolveRejections(ctx, isReported, unsentReports)
+	})
 	if err != nil {
 		return fmt.Errorf("resolve the rejections of earlier imports: %w", err)
 	}
@@ -142,12 +177,14 @@ func (s *sender) sendBatch(ctx context.Context, batch []*entry) error {
 	var lines [][]byte
 	var lineEntries []*entry
 	for _, e := range batch {
-		for _, p := range e.parts {
+		s.report.Duplicates += e.recordedPartCount
+		for _, p := range e.parts[e.recordedPartCount:] {
 			lines, lineEntries = append(lines, p.encoded), append(lineEntries, e)
 		}
 	}
 	path, body := "/v1/transactions", bytes.Join(lines, []byte("\n"))
-	if batch[0].time.Before(s.status.Time.AddDate(0, 0, 1-s.catalog.CorrectionWindowDays)) {
+	s.isHistory = s.isHistory || batch[0].time.Before(s.status.Time.AddDate(0, 0, 1-s.catalog.CorrectionWindowDays))
+	if s.isHistory {
 		path += "?history=true"
 	}
 	var reply client.IngestReport
@@ -174,26 +211,29 @@ func (s *sender) sendBatch(ctx context.Context, batch []*entry) error {
 	return nil
 }
 
-// resolveRejections clears what earlier imports reported and this one has corrected.
-func (s *sender) resolveRejections(ctx context.Context, isReported map[string]bool) error {
+// resolveRejections clears sentReports, and what earlier imports reported and this one has corrected. The gateway
+// lists ids only to a local caller.
+func (s *sender) resolveRejections(ctx context.Context, isReported map[string]bool,
+	sentReports []client.RejectedReceipt) error {
 	rejected, err := s.gateway.ListRejected(ctx)
-	rejected = slices.DeleteFunc(rejected, func(r client.RejectedEntry) bool {
-		return r.Code != "reported" || isReported[r.ID]
-	})
-	if err != nil || len(rejected) == 0 {
+	if err != nil {
 		return err
 	}
-	corrections := newCorrectionIndex(slices.Concat(s.saved, s.emptyEntries))
-	var ids []string
+	isResolved := map[string]bool{}
+	for _, sent := range sentReports {
+		isResolved[sent.ID] = true
+	}
+	getCorrections := sync.OnceValue(func() *correctionIndex {
+		return newCorrectionIndex(s.sources, slices.Concat(s.saved, s.emptyEntries))
+	})
 	for _, r := range rejected {
-		if day, err := cell.ParseDay(r.Day); err == nil && corrections.isCorrected(r.ID, day) {
-			ids = append(ids, r.ID)
+		day, err := cell.ParseDay(r.Day)
+		if err == nil && r.Code == "reported" && r.ID != "" && !isReported[r.ID] && !isResolved[r.ID] &&
+			getCorrections().isCorrected(r.ID, day) {
+			isResolved[r.ID] = true
 		}
 	}
-	if len(ids) == 0 {
-		return nil
-	}
-	return s.gateway.ResolveRejections(ctx, ids)
+	return s.gateway.ResolveRejections(ctx, slices.Sorted(maps.Keys(isResolved)))
 }
 
 func (s *sender) readStatus(ctx context.Context) error {

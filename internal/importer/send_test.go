@@ -85,7 +85,8 @@ func TestSequencesOfImports(t *testing.T) {
 			{"till.yaml empty_lane_corrected.csv", "", "{500 2 0 0 1}", ""},
 		},
 		"reset clock": {
-			{"till.yaml ten_shoppers.csv clock_reset.csv", "", ten + " gap 2027-01-07", "when the store opened"},
+			{"till.yaml ten_shoppers.csv clock_reset.csv", "", ten + " gap 2027-01-04 gap 2027-01-07",
+				"when the store opened"},
 		},
 	} {
 		store := startGateway(t, caseCatalog)
@@ -185,8 +186,8 @@ func TestChangedDateOrderCountsOnce(t *testing.T) {
 	store, content := startGateway(t, testCatalog), tillHeader+"1,1,11/12/2026 10:00,,milk,1,3.00,sale\n"
 	sendImport(t, store, must(readContent(t, readSample("cases/till.yaml")+"date_order: mdy", content)))
 	report := sendImport(t, store, must(readContent(t, readSample("cases/till.yaml")+"date_order: dmy", content)))
-	checkOutcome(t, "dmy", describeGateway(t, store), joinMessages(report), "{300 1 0 0 1} gap 2026-12-11",
-		"2026-11-12")
+	checkOutcome(t, "dmy", describeGateway(t, store), joinMessages(report),
+		"{300 1 0 0 1} gap 2026-11-12 gap 2026-12-11", "2026-11-12")
 }
 
 func TestRowWithoutATimeMakesItsNeighborsDayAGap(t *testing.T) {
@@ -194,7 +195,7 @@ func TestRowWithoutATimeMakesItsNeighborsDayAGap(t *testing.T) {
 	const item = "milk,1,3.00,sale|"
 	for _, step := range []struct{ rows, state, message string }{
 		{"H|A:" + item + "1,2,noon,," + item, "{300 1 0 0 1} gap 2027-01-04", "noon"},
-		{"H|2,2,2027-01-04 11:00,," + item, "{600 2 0 0 2} gap 2027-01-04", ""},
+		{"H|2,2,2027-01-04 11:05,," + item, "{600 2 0 0 2} gap 2027-01-04", ""},
 		{"H|B:" + item, "{900 3 0 0 3}", ""},
 	} {
 		report := sendImport(t, store, must(readContent(t, mapping, expandRows(step.rows))))

@@ -12,7 +12,6 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 const squareHeader = "Date,Time,Category,Item,Qty,Net Sales,Transaction ID,Location,Customer ID,Event Type\n"
@@ -37,7 +36,8 @@ func (s *testStore) readFiles(mappingText string, contents ...string) (*Import, 
 		paths = append(paths, filepath.Join(s.directory, fmt.Sprint("export-", index)))
 		must(0, os.WriteFile(paths[index], []byte(content), 0o600))
 	}
-	return Read(s.Context(), paths, Options{Catalog: s.catalog, Mapping: must(parseMapping(strings.NewReader(mappingText)))})
+	mapping := must(parseMapping(strings.NewReader(mappingText)))
+	return Read(s.Context(), paths, Options{Catalog: s.catalog, Mapping: mapping})
 }
 
 // listGapDates returns each date that has a gap of rejected transactions.
@@ -85,9 +85,6 @@ func formatSquareRow(timeOfDay, id, amount, event string) string {
 }
 
 func TestLongReceiptNumbersAreNotTakenForRoundedOnes(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 600 and "", expected 1200 and ""`) {
-		return
-	}
 	const row = "Main Street,20000048151620%[1]d,%[1]d,1/4/27 9:00 AM,milk,1,3.00,false,false"
 	s, mapping := newTestStore(t, testCatalog), readReadyMapping("toast")
 	s.checkImport("600", "", mapping, toastHeader+repeatRow(row, 10, 2))
@@ -95,17 +92,11 @@ func TestLongReceiptNumbersAreNotTakenForRoundedOnes(t *testing.T) {
 }
 
 func TestRefundAtAWholeMinuteIsNoCopy(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got -2000 and "", expected -4000 and ""`) {
-		return
-	}
 	newTestStore(t, testCatalog).checkImport("-4000", "", readReadyMapping("square"), squareHeader+
 		formatSquareRow("15:10:00", "T7", "-20.00", "Refund")+formatSquareRow("15:10:35", "T7", "-20.00", "Refund"))
 }
 
 func TestCorrectedTimeZoneGivesConflicts(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 9200 and "", expected 4600 2027-01-04 and "already recorde`) {
-		return
-	}
 	s, mapping := newTestStore(t, testCatalog), readReadyMapping("square")
 	content := squareHeader + repeatRow("2027-01-04,10:%[1]d:07,milk,Milk,1,%[1]d.00,T%[1]d,Main Street,,Payment", 10, 4)
 	s.checkImport("4600", "", mapping+"time_zone: America/Chicago", content)
@@ -114,9 +105,6 @@ func TestCorrectedTimeZoneGivesConflicts(t *testing.T) {
 }
 
 func TestCorrectedDateOrderUnderATimeZoneGivesConflicts(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 9200 and "", expected 4600 2026-11-12 2026-12-11 and "alre`) {
-		return
-	}
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")+"time_zone: UTC\ndate_order: "
 	content := tillHeader + repeatRow("1,%[1]d,11/12/2026 16:%[1]d:07,,milk,1,%[1]d.00,sale", 10, 4)
 	s.checkImport("4600", "", mapping+"mdy", content)
@@ -124,9 +112,6 @@ func TestCorrectedDateOrderUnderATimeZoneGivesConflicts(t *testing.T) {
 }
 
 func TestReceiptsUnderAnotherLaneAreConflicts(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 12000 and "", expected 10900 2027-01-04 and "already recor`) {
-		return
-	}
 	const row = ",%[1]d,2027-01-04 10:%[1]d:07,,milk,1,%[1]d.00,sale"
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("4600", "", mapping, tillHeader+repeatRow("1"+row, 10, 4))
@@ -135,10 +120,8 @@ func TestReceiptsUnderAnotherLaneAreConflicts(t *testing.T) {
 }
 
 func TestOtherReceiptsDoNotResolveARejection(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 400 and "", expected 400 2027-01-04 and ""`) {
-		return
-	}
-	const row, unnumbered = "1,%[1]d,2027-01-04 10:%[1]d:07,,milk,1,1.00,sale", "1,,2027-01-04 10:30:00,,milk,1,9.00,sale\n"
+	const row = "1,%[1]d,2027-01-04 10:%[1]d:07,,milk,1,1.00,sale"
+	const unnumbered = "1,,2027-01-04 10:30:00,,milk,1,9.00,sale\n"
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	first := tillHeader + repeatRow(row, 10, 2)
 	s.checkImport("200 2027-01-04", `"Receipt" is empty`, mapping, first+unnumbered)
@@ -147,19 +130,14 @@ func TestOtherReceiptsDoNotResolveARejection(t *testing.T) {
 }
 
 func TestRefundDoesNotResolveItsRejectedPayment(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got -200 and "", expected -200 2027-01-04 and ""`) {
-		return
-	}
 	s, mapping := newTestStore(t, testCatalog), readReadyMapping("square")
-	s.checkImport("0 2027-01-04", "is not a number", mapping, squareHeader+formatSquareRow("11:59:30", "T", "x", "Payment"))
+	s.checkImport("0 2027-01-04", "is not a number", mapping,
+		squareHeader+formatSquareRow("11:59:30", "T", "x", "Payment"))
 	s.checkImport("-200 2027-01-04", "", mapping, squareHeader+formatSquareRow("12:10:30", "T", "-2.00", "Refund"))
 	s.checkImport("700", "", mapping, squareHeader+formatSquareRow("11:59:30", "T", "9.00", "Payment"))
 }
 
 func TestOneReceiptDoesNotResolveThousandsOfRejections(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 100 and "", expected 100 2027-01-04 and ""`) {
-		return
-	}
 	const row = "1,%d,2027-01-04 10:00:07,,milk,1,1.00,"
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("0 2027-01-04", "is unknown", mapping, tillHeader+repeatRow(row+"kiosk", 1, 2001))
@@ -168,9 +146,6 @@ func TestOneReceiptDoesNotResolveThousandsOfRejections(t *testing.T) {
 }
 
 func TestReusedNumberMakesBothDaysGaps(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 0 2027-01-04 and "rows with this receipt number have diffe`) {
-		return
-	}
 	const first, second = "1,7,2027-01-04 10:00,,milk,1,1.00,sale\n", "1,7,2027-01-05 10:00,,milk,1,2.00,sale\n"
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("0 2027-01-04 2027-01-05", "receipt_scope", mapping+"receipt_scope: store", tillHeader+first+second)
@@ -179,9 +154,6 @@ func TestReusedNumberMakesBothDaysGaps(t *testing.T) {
 }
 
 func TestReceiptsOfAResetClockMakeTheirNeighborsDayAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 700 and "", expected 200 2000-01-01 2027-01-04 and "till's`) {
-		return
-	}
 	const before, after = "1,1,2027-01-04 10:00,,milk,1,1.00,sale\n", "1,2,2027-01-04 11:00,,milk,1,1.00,sale\n"
 	catalog := *testCatalog
 	catalog.Stores = []chain.Store{catalog.Stores[0]}
@@ -192,15 +164,12 @@ func TestReceiptsOfAResetClockMakeTheirNeighborsDayAGap(t *testing.T) {
 	} {
 		s, mapping := newTestStore(t, &catalog), readSample("cases/till.yaml")
 		const format = tillHeader + before + "2,1,%s 10:30,,milk,1,5.00,sale\n" + after
-		s.checkImport("200 "+test[1], "till's clock", mapping, fmt.Sprintf(format, test[0]))
+		s.checkImport("200 "+test[1], "time", mapping, fmt.Sprintf(format, test[0]))
 		s.checkImport("700", "", mapping, fmt.Sprintf(format, "2027-01-04"))
 	}
 }
 
 func TestRefundAfterACategoryEditIsAdded(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 0 2027-01-04 2027-01-07 and "id \"#1\" is already recorded`) {
-		return
-	}
 	s, mapping := newTestStore(t, testCatalog), readReadyMapping("shopify")
 	s.checkImport("1200", "", mapping, formatOrder("paid,,12.00,0.00,0.00,12.00", "Milk,M-1,2,6.00"))
 	s.checkImport("0", "", strings.Replace(mapping, "categories: {}", "categories: {M-1: milk}", 1),
@@ -220,17 +189,11 @@ const (
 )
 
 func TestOriginalTimeAfterMidnightNamesItsBusinessDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 300 and "", expected 1000 and ""`) {
-		return
-	}
 	newTestStore(t, caseCatalog).checkImport("1000", "", businessMapping, nightHeader+firstNightSale+
 		"1,22,2027-01-04,2027-01-03,00:31,,void,21,,2027-01-04 00:30:00,,\n"+secondDaySale)
 }
 
 func TestVoidOfARejectedReceiptIsWithheld(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 0 2027-01-03 and "rows with this receipt number have diffe`) {
-		return
-	}
 	s := newTestStore(t, caseCatalog)
 	content := nightHeader + firstNightSale + "1,22,2027-01-04,2027-01-03,00:31,,void,21,2027-01-04,2027-01-03,,\n" +
 		secondDaySale
@@ -239,9 +202,6 @@ func TestVoidOfARejectedReceiptIsWithheld(t *testing.T) {
 }
 
 func TestAddedBusinessDateRecordsReceiptsWhoseIDIsTaken(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 300 2027-01-04 and "the receipt is already recorded`) {
-		return
-	}
 	s := newTestStore(t, caseCatalog)
 	s.checkImport("300", "", calendarMapping, nightHeader+firstNightSale)
 	s.checkImport("1300", "", businessMapping, nightHeader+firstNightSale+secondDaySale)
@@ -250,9 +210,6 @@ func TestAddedBusinessDateRecordsReceiptsWhoseIDIsTaken(t *testing.T) {
 }
 
 func TestShiftedRowIsReportedWithoutItsShopper(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the reported ids \["1-20270104-4400120465" "1-20270104-4400149116"\] dep`) {
-		return
-	}
 	s := newTestStore(t, testCatalog)
 	const header = "Time,Lane,Receipt,Shopper,Category,Qty,Type,Amount\n"
 	var ids [2]string
@@ -275,9 +232,6 @@ func formatLargeDay(date string) string {
 }
 
 func TestInterruptedImportLeavesItsUnsentDaysAsGaps(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the gaps are \[\] after with 4 of 8 transactions left: POST http://127\.0`) {
-		return
-	}
 	s, content := newTestStore(t, testCatalog), formatLargeDay("2026-11-01")+formatLargeDay("2026-11-02")
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -290,4 +244,24 @@ func TestInterruptedImportLeavesItsUnsentDaysAsGaps(t *testing.T) {
 		t.Errorf("the gaps are %v after %v, expected 2026-11-02", dates, err)
 	}
 	s.checkImport("600", "", "shopper_id: none", content+formatLargeDay("2026-11-03"))
+}
+
+func TestImportUsesTheGatewaysNewerCatalog(t *testing.T) {
+	file := must(chain.ReadFile("testdata/cases/chain.yaml"))
+	installed := must(chain.Compile(file, nil))
+	file.CurrencyDecimals = new(0)
+	s := newTestStore(t, must(chain.Compile(file, installed)).ForStore(0))
+	s.catalog = must(FetchCatalog(t.Context(), s.gateway, installed.ForStore(0)))
+	s.checkImport("3", "", readSample("cases/till.yaml"), readSample("cases/one_sale.csv"))
+}
+
+func TestRejectionsOfTheEarlierReleaseAreResolved(t *testing.T) {
+	s := newTestStore(t, testCatalog)
+	day := must(cell.ParseDay("2027-01-04"))
+	must(0, s.gateway.ReportRejections(t.Context(), []client.RejectedReceipt{
+		{ID: "20270104-1", Date: day.String()},
+		{ID: fmt.Sprintf("row:0:%x:0:%d:%[2]d:1", hashField("2"), day), Date: day.String()},
+	}))
+	s.checkImport("300 2027-01-04", "", readSample("cases/till.yaml"), expandRows("H|A:milk,1,3.00,sale|"))
+	s.checkImport("600", "", readSample("cases/till.yaml"), expandRows("H|B:milk,1,3.00,sale|"))
 }

@@ -40,6 +40,10 @@ type source struct {
 	dateOrder string
 	// currencies holds the currency marks of the file's receipts, and whether the mapping allows each.
 	currencies map[string]bool
+	// hasOwnIDs is set if the file states its transaction ids, and hasExactNumber if no spreadsheet has rounded its
+	// receipt numbers.
+	hasOwnIDs, hasExactNumber bool
+	fingerprint               fingerprint
 
 	entries    []*entry
 	rejections []rejectedRecord
@@ -142,9 +146,4 @@ func (s *source) addWarning(message string) {
 	if !slices.Contains(s.warnings, message) {
 		s.warnings = append(s.warnings, message)
 	}
-}
-
-// rejectRecord rejects e, a receipt or a row. Whatever is unreadable of e and key is zero.
-func (s *source) rejectRecord(e *entry, key receiptKey, err error) {
-	s.rejections = append(s.rejections, rejectedRecord{e.buildRejection(codeInvalid, err.Error()), s, key, e.time})
 }

@@ -169,7 +169,8 @@ func listReorderedDays(day cell.Day, order string) (days []cell.Day) {
 // canBeSameTime reports whether a and b have the same second, or one is the other cut or rounded to a minute, as a
 // spreadsheet saves it.
 func canBeSameTime(a, b time.Time) bool {
-	first, second := a.Unix(), b.Unix()
-	return first == second || getMagnitude(first-second) < secondsPerMinute &&
-		(first%secondsPerMinute == 0 || second%secondsPerMinute == 0)
+	difference := getMagnitude(a.Unix() - b.Unix())
+	return difference == 0 || difference < secondsPerMinute && (isWholeMinute(a) || isWholeMinute(b))
 }
+
+func isWholeMinute(instant time.Time) bool { return instant.Unix()%secondsPerMinute == 0 }

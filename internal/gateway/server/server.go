@@ -65,6 +65,7 @@ func (s *server) listRoutes() map[string]route {
 		"POST /v1/clock":             buildClockRoute(s.Gateway.SetManualClock),
 		"POST /v1/clock/confirm":     buildClockRoute(s.Gateway.ConfirmClock),
 		"GET /v1/status":             s.getStatus,
+		"GET /v1/catalog":            s.getCatalog,
 		"GET /v1/totals":             s.getTotals,
 		"GET /v1/cells":              s.admission.limitListing(s.getCells),
 		"GET /v1/rejected":           s.admission.limitListing(s.getRejected),

@@ -242,7 +242,7 @@ func TestOpenAPIFileMatchesRoutesAndReplies(t *testing.T) {
 	for _, request := range [][2]string{
 		{transactionsPattern, formatSales(30) + "{}\n" + strings.Replace(formatSales(1), "698", "1", 1)},
 		{"POST /v1/clock", `{"time":"2027-01-07T23:00:00Z"}`}, {"GET /v1/status"}, {"POST /v1/settle"},
-		{"POST /v1/clock/confirm", `{"time":"2027-01-07T23:00:00Z"}`}, {"GET /v1/totals"},
+		{"POST /v1/clock/confirm", `{"time":"2027-01-07T23:00:00Z"}`}, {"GET /v1/totals"}, {"GET /v1/catalog"},
 		{"GET /v1/cells" + days + "&view=all"}, {"POST /v1/transactions/list", `{"dates":["2027-01-07"]}`},
 		{"POST /v1/rejected", `{"rejected":[{"id":"r","date":"2027-01-06"}]}`}, {"GET /v1/rejected"},
 		{"POST /v1/rejected/resolve", `{"ids":["r"]}`}, {"POST /v1/rejected/resubmit"}, {closePattern, `{"footfall":1}`},

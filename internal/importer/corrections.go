@@ -1,0 +1,221 @@
+package importer
+
+// The gateway keeps only the id of a reported rejection, so that id states what evidence corrects it: the receipt
+// itself, the same stretch of the export, or the same rows. Values are hashed. A path or a time alone is no evidence.
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/storesum/storesum/internal/cell"
+)
+
+const (
+	// The gateway stores ids in these formats, so a change needs a new prefix. earlierIDFormat is only read.
+	gapIDFormat     = "import:%x:%x:%d:%d:%d:%d:%x:%x:%d:%x"
+	earlierIDFormat = "row:%x:%x:%d:%d:%d:"
+	// unsentPrefix marks the pattern of a day that an import has yet to send. Its stretch spans all files.
+	unsentPrefix = "unsent-"
+)
+
+// getRowMargin returns how far the time of a rejected row can be from the times of its corrected receipt. isReused is
+// set if other receipts can have the row's readable fields.
+func getRowMargin(isReused bool) time.Duration {
+	if isReused {
+		return time.Minute - time.Second // Either export can lack seconds.
+	}
+	return maxInterruptedDuration
+}
+
+// gapPattern describes the correction of a rejection. Each of its three parts suffices, and is zero if unknown.
+type gapPattern struct {
+	// A receipt has this lane and number, at unixTime or, if that is 0, on firstDay.
+	laneHash, numberHash uint32
+	unixTime             int64
+	margin               time.Duration
+	stretch
+	// A file has the same rows.
+	fingerprint uint64
+}
+
+// stretch is a part of an export. A file covers it if it has both marks, and count receipts on the two days.
+type stretch struct {
+	firstDay, lastDay   cell.Day
+	firstMark, lastMark uint32
+	count               int
+}
+
+// fingerprint sums the hashes of a file's rows: once without their receipt numbers, and once without their times.
+type fingerprint struct{ withTimes, withNumbers uint64 }
+
+// selectHash returns the hash that a correction of the times or of the numbers leaves unchanged.
+func (f fingerprint) selectHash(hasTime, hasNumber bool) uint64 {
+	switch {
+	case hasTime && hasNumber:
+		return f.withTimes + f.withNumbers
+	case hasTime:
+		return f.withTimes
+	}
+	return f.withNumbers
+}
+
+func (f *fingerprint) addRecord(text []byte) {
+	hash := xxh3.Hash(text)
+	f.withTimes, f.withNumbers = f.withTimes+hash, f.withNumbers+hash
+}
+
+func hashField(value string) uint32 {
+	if value == "" {
+		return 0
+	}
+	return uint32(xxh3.HashString(value)) | 1
+}
+
+// markReceipt returns a hash of a receipt that does not depend on receipt_scope.
+func markReceipt(number string, instant time.Time) uint32 {
+	return uint32(xxh3.HashStringSeed(number, uint64(instant.Unix()/secondsPerMinute))) | 1
+}
+
+func (e *entry) getMark() uint32 { return markReceipt(parseID(e.id).number, e.time) }
+
+func (e *entry) getDay() cell.Day { return e.source.getBusinessDay(e.time) }
+
+func (p gapPattern) formatID() string {
+	return fmt.Sprintf(gapIDFormat, p.laneHash, p.numberHash, p.unixTime, p.margin/time.Second, p.firstDay, p.lastDay,
+		p.firstMark, p.lastMark, p.count, p.fingerprint)
+}
+
+// parseGapPattern also reads the ids that earlier releases reported for day: a row's pattern, or a receipt's own id.
+func parseGapPattern(id string, day cell.Day) (p gapPattern) {
+	if _, err := fmt.Sscanf(id, gapIDFormat, &p.laneHash, &p.numberHash, &p.unixTime, &p.margin, &p.firstDay,
+		&p.lastDay, &p.firstMark, &p.lastMark, &p.count, &p.fingerprint); err == nil {
+		p.margin *= time.Second
+		return p
+	}
+	if _, err := fmt.Sscanf(id, earlierIDFormat, &p.laneHash, &p.numberHash, &p.unixTime, &p.firstDay,
+		&p.lastDay); err == nil {
+		p.margin = getRowMargin(true)
+		return p
+	}
+	if key := parseID(id); key.timeOfDay == "" {
+		return gapPattern{
+			laneHash: hashField(key.lane), numberHash: hashField(key.number), stretch: stretch{firstDay: day, lastDay: day},
+		}
+	}
+	return gapPattern{}
+}
+
+// fileLayout indexes the valid receipts of a file by business day.
+type fileLayout struct {
+	// entries is in the order of the file's lines.
+	entries []*entry
+	marks   map[cell.Day]map[uint32]bool
+	// bounds holds the first and the last entry of each day.
+	bounds map[cell.Day][2]*entry
+	// isInOrder is set if the days ascend or descend.
+	isInOrder bool
+}
+
+func newFileLayout(entries []*entry) *fileLayout {
+	l := &fileLayout{entries: entries, marks: map[cell.Day]map[uint32]bool{}, bounds: map[cell.Day][2]*entry{}}
+	days := make([]cell.Day, len(entries))
+	for index, e := range entries {
+		day := e.getDay()
+		if l.marks[day] == nil {
+			l.marks[day] = map[uint32]bool{}
+		}
+		days[index], l.marks[day][e.getMark()], l.bounds[day] = day, true, [2]*entry{cmp.Or(l.bounds[day][0], e), e}
+	}
+	l.isInOrder = slices.IsSorted(days) || slices.IsSortedFunc(days, func(a, b cell.Day) int { return cmp.Compare(b, a) })
+	return l
+}
+
+func (l *fileLayout) countReceipts(firstDay, lastDay cell.Day) int {
+	if firstDay == lastDay {
+		return len(l.marks[firstDay])
+	}
+	return len(l.marks[firstDay]) + len(l.marks[lastDay])
+}
+
+// findStretch returns the stretch between the receipts around a line. At an end of the file it is the nearest day. A
+// shorter export has that day too, so a row that hasTime, and is thus no note, needs a further receipt there.
+func (l *fileLayout) findStretch(line int, hasTime bool) stretch {
+	if len(l.entries) == 0 {
+		return stretch{}
+	}
+	next, _ := slices.BinarySearchFunc(l.entries, line, func(e *entry, line int) int { return e.fileLines[0] - line })
+	ends := [2]*entry{l.entries[max(next-1, 0)], l.entries[min(next, len(l.entries)-1)]}
+	days := [2]cell.Day{ends[0].getDay(), ends[1].getDay()}
+	count := l.countReceipts(days[0], days[1])
+	if ends[0] == ends[1] {
+		ends = l.bounds[days[0]]
+		if hasTime {
+			count++
+		}
+	}
+	return stretch{min(days[0], days[1]), max(days[0], days[1]), ends[0].getMark(), ends[1].getMark(), count}
+}
+
+// newDayStretch returns the stretch of a day whose receipts have marks, which must not be empty.
+func newDayStretch(day cell.Day, marks map[uint32]bool) stretch {
+	listed := slices.Collect(maps.Keys(marks))
+	return stretch{day, day, slices.Min(listed), slices.Max(listed), len(listed)}
+}
+
+func (l *fileLayout) covers(s stretch) bool {
+	hasMark := func(mark uint32) bool { return l.marks[s.firstDay][mark] || l.marks[s.lastDay][mark] }
+	return hasMark(s.firstMark) && hasMark(s.lastMark) && l.countReceipts(s.firstDay, s.lastDay) >= s.count
+}
+
+// correctionIndex finds the earlier rejections that an import corrects. It may name one that the import repeats, since
+// the import has reported that again.
+type correctionIndex struct {
+	byNumber     map[uint32][]*entry
+	fingerprints map[uint64]bool
+	fileLayouts  []*fileLayout
+	importLayout *fileLayout
+}
+
+// newCorrectionIndex indexes the files of an import, and the entries of it that the gateway has or that are empty.
+func newCorrectionIndex(sources []*source, entries []*entry) *correctionIndex {
+	index := &correctionIndex{map[uint32][]*entry{}, map[uint64]bool{}, nil, newFileLayout(entries)}
+	for _, e := range entries {
+		number := hashField(parseID(e.id).number)
+		index.byNumber[number] = append(index.byNumber[number], e)
+	}
+	for _, s := range sources {
+		index.fileLayouts = append(index.fileLayouts, newFileLayout(s.entries))
+		for _, hash := range []uint64{s.fingerprint.withTimes, s.fingerprint.withNumbers,
+			s.fingerprint.selectHash(true, true)} {
+			index.fingerprints[hash] = hash != 0
+		}
+	}
+	return index
+}
+
+// isCorrected reports whether the import has the evidence that the report with id, for day, asks for.
+func (c *correctionIndex) isCorrected(id string, day cell.Day) bool {
+	if unsentID, isUnsent := strings.CutPrefix(id, unsentPrefix); isUnsent {
+		return c.importLayout.covers(parseGapPattern(unsentID, day).stretch)
+	}
+	p := parseGapPattern(id, day)
+	isReceipt := func(e *entry) bool {
+		key, instant := parseID(e.id), time.Unix(p.unixTime, 0)
+		switch {
+		case key.lane != "" && p.laneHash != 0 && hashField(key.lane) != p.laneHash:
+			return false
+		case p.unixTime == 0:
+			return p.firstDay == p.lastDay && e.getDay() == p.firstDay
+		}
+		return e.time.Sub(instant) <= p.margin && instant.Sub(e.time) <= e.duration+p.margin
+	}
+	return slices.ContainsFunc(c.byNumber[hashField(parseID(id).number)], func(e *entry) bool { return e.id == id }) ||
+		slices.ContainsFunc(c.byNumber[p.numberHash], isReceipt) || c.fingerprints[p.fingerprint] ||
+		slices.ContainsFunc(c.fileLayouts, func(l *fileLayout) bool { return l.covers(p.stretch) })
+}

@@ -1,0 +1,191 @@
+package importer
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/client"
+)
+
+// The remedies of a conflict with a recorded receipt.
+const (
+	remedyChanged = `if the recorded one is right, import that copy again; otherwise see "Conflicts" in docs/import.md`
+	remedyTakenID = "if it is the same receipt, restore the earlier mapping; if the till reuses numbers, map " +
+		"columns.business_date or narrow receipt_scope, and import both receipts in one command"
+	remedySimilar = "if it is the same receipt, restore the earlier mapping or export; otherwise pass --no-id-check"
+)
+
+// importPlan divides the entries of an import by what the gateway has.
+type importPlan struct {
+	*Import
+	recorded *recordedSet
+	// gatewayIDs maps the id of an entry to the one under which it is or will be recorded, if that differs.
+	gatewayIDs map[string]string
+	// unsent is in the order of Import.entries, with the ids that the gateway knows.
+	unsent     []*entry
+	duplicates []*entry
+	// allRejections holds the rejections of the files, and then those of the plan.
+	allRejections []rejectedRecord
+}
+
+// buildPlan compares the import with set.
+func (i *Import) buildPlan(set *recordedSet) (*importPlan, error) {
+	p := &importPlan{Import: i, recorded: set, gatewayIDs: map[string]string{}, allRejections: slices.Clip(i.rejections)}
+	entries := slices.Concat(i.entries, i.emptyEntries)
+	matches := set.matchEntries(entries)
+	isNew := func(e *entry) bool { return e.isReceipt() && matches[e.id] == nil && len(set.byID) > 0 }
+	similar := set.findSimilar(selectEntries(i.entries, isNew))
+	// A time in an id can have lost its seconds. A single such receipt among exact ones can also be another receipt.
+	doubtful := selectEntries(entries, func(e *entry) bool {
+		r := matches[e.id]
+		return r != nil && r.time.Unix() != e.time.Unix() && !e.lacksSeconds && parseID(e.id).timeOfDay != ""
+	})
+	if len(doubtful) == 1 && set.hasSeconds {
+		similar[doubtful[0]] = matches[doubtful[0].id]
+	}
+	for _, e := range entries {
+		switch recorded, holder := matches[e.id], set.byID[e.id]; {
+		case !e.isReceipt():
+			p.unsent = append(p.unsent, e)
+		case similar[e] != nil && similar[e] != holder:
+			p.rejectConflict(e, similar[e], remedySimilar)
+		case recorded != nil:
+			p.addMatched(e, recorded)
+		case holder != nil && !p.assignFreeID(e, holder):
+			p.rejectConflict(e, holder, remedyTakenID)
+		case len(e.parts) > 0:
+			p.unsent = append(p.unsent, e)
+		}
+	}
+	if err := set.checkCoincidences(selectEntries(p.unsent, isNew)); err != nil {
+		return nil, err
+	}
+	return p, p.linkOriginals()
+}
+
+func selectEntries(entries []*entry, isSelected func(*entry) bool) []*entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return !isSelected(e) })
+}
+
+func (p *importPlan) addMatched(e *entry, recorded *recordedReceipt) {
+	if recorded.id != e.id {
+		p.gatewayIDs[e.id] = recorded.id
+	}
+	totals := e.listTotals()
+	switch {
+	case recorded.hasTotals(totals):
+		p.duplicates = append(p.duplicates, e)
+	// A later export can add a return to a recorded receipt.
+	case recorded.time.Unix() == e.time.Unix() &&
+		slices.Equal(recorded.parts, totals[:min(len(recorded.parts), len(totals))]):
+		extended := *e
+		extended.recordedPartCount = len(recorded.parts)
+		p.unsent = append(p.unsent, &extended)
+	default:
+		p.rejectConflict(e, recorded, remedyChanged)
+	}
+}
+
+// assignFreeID adds the time of day to the id of e, if the import shows that holder is another receipt.
+func (p *importPlan) assignFreeID(e *entry, holder *recordedReceipt) bool {
+	key := parseID(e.id)
+	key.timeOfDay = e.time.Format(timeOfDayLayout)
+	isFree := holder.isMatched && key.date != "" && p.recorded.byID[key.formatID()] == nil
+	if isFree {
+		p.gatewayIDs[e.id] = key.formatID()
+	}
+	return isFree
+}
+
+// rejectConflict also makes the day of recorded a gap, since either receipt can be the wrong one.
+func (p *importPlan) rejectConflict(e *entry, recorded *recordedReceipt, remedy string) {
+	rejection := e.buildRecord(codeConflict, fmt.Sprintf(
+		"the receipt is already recorded as %q, at %s and with %d minor units; %s",
+		recorded.id, recorded.time.In(e.time.Location()).Format(time.RFC3339), recorded.parts[0].amountCents, remedy))
+	rejection.recordedTime = recorded.time
+	p.allRejections = append(p.allRejections, rejection)
+}
+
+// linkOriginals gives the unsent receipts the gateway's ids. It rejects a void or return whose original is rejected,
+// since the gateway would apply it to whichever receipt gets that id.
+func (p *importPlan) linkOriginals() error {
+	isUnknown := map[string]bool{}
+	for _, r := range p.allRejections {
+		recorded := p.recorded.byID[r.ID]
+		isUnknown[r.ID] = isUnknown[r.ID] || recorded == nil || len(r.times) != 1 ||
+			!canBeSameTime(recorded.time, r.times[0])
+	}
+	var linked []*entry
+	for _, e := range p.unsent {
+		index := slices.IndexFunc(e.parts, func(candidate part) bool {
+			id := candidate.originalID
+			return e.isReceipt() && id != "" && (isUnknown[id] || p.translateOriginalID(id) == "")
+		})
+		if index >= 0 {
+			isUnknown[e.id] = true
+			p.allRejections = append(p.allRejections, e.buildRecord(codeConflict, fmt.Sprintf(
+				"the receipt voids or returns %q, which is rejected or whose id another receipt has; "+
+					"import it together with that original", e.parts[index].originalID)))
+			continue
+		}
+		translated, err := p.translateIDs(e)
+		if err != nil {
+			return err
+		}
+		linked = append(linked, translated)
+	}
+	p.unsent = linked
+	return nil
+}
+
+// translateOriginalID returns the gateway's id of an original, or "" if that would name another receipt. Beside
+// columns.business_date, the date in id is a business day, whatever date an earlier mapping put in the recorded id.
+func (p *importPlan) translateOriginalID(id string) string {
+	if translated := p.gatewayIDs[id]; translated != "" || id == "" {
+		return translated
+	}
+	key, holder := parseID(id), p.recorded.byID[id]
+	day, hasDay := key.getDay()
+	if !hasDay || p.mapping.Columns[columnKeys[columnBusinessDate]] == "" ||
+		holder != nil && p.getBusinessDay(holder.time) == day {
+		return cmp.Or(holder, &recordedReceipt{id: id}).id
+	}
+	start, end := p.store.Calendar.GetDayBounds(day)
+	candidates := slices.DeleteFunc(p.recorded.listByNumber(key.number, start), func(r *recordedReceipt) bool {
+		return r.key.lane != key.lane || r.time.Before(start) || !r.time.Before(end)
+	})
+	switch {
+	case len(candidates) == 1:
+		return candidates[0].id
+	case len(candidates) == 0 && holder == nil:
+		return id
+	}
+	return ""
+}
+
+// translateIDs returns e, or a copy whose transactions have the gateway's ids.
+func (p *importPlan) translateIDs(e *entry) (*entry, error) {
+	hasOtherOriginal := func(other part) bool { return p.translateOriginalID(other.originalID) != other.originalID }
+	if !e.isReceipt() || p.gatewayIDs[e.id] == "" && !slices.ContainsFunc(e.parts, hasOtherOriginal) {
+		return e, nil
+	}
+	translated := *e
+	translated.parts = slices.Clone(e.parts)
+	for index := range translated.parts {
+		var transaction client.Transaction
+		err := json.Unmarshal(e.parts[index].encoded, &transaction)
+		if err != nil {
+			return nil, err
+		}
+		transaction.ID = formatPartID(cmp.Or(p.gatewayIDs[e.id], e.id), index)
+		transaction.OriginalID = p.translateOriginalID(transaction.OriginalID)
+		translated.parts[index].encoded, err = json.Marshal(&transaction)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &translated, nil
+}

@@ -1,0 +1,145 @@
+package importer
+
+// A new receipt can resemble a recorded one because a mapping has changed, or by accident. Resemblance therefore only
+// rejects: it never makes a receipt a duplicate.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+)
+
+const (
+	// minCoincidentAmountCount is the number of distinct amounts from which equal times and totals are no accident.
+	minCoincidentAmountCount = 3
+	// Two time zones differ by a multiple of zoneStep. maxZoneShift stays well below a day, after which a till with
+	// daily numbers often sells the same item under the same number.
+	zoneStep, maxZoneShift = 15 * time.Minute, 19 * time.Hour
+)
+
+type laneDay struct {
+	lane string
+	day  cell.Day
+}
+
+// mappingChange is a difference between the mapping of this import and that of an earlier one.
+type mappingChange struct {
+	lane, recordedLane string
+	shift              time.Duration
+}
+
+// listPossibleTimes returns the times that the receipt has under each date_order.
+func (e *entry) listPossibleTimes() []time.Time {
+	times := []time.Time{e.time}
+	if e.source.dateOrder != "" {
+		day := cell.GetDay(e.plainTime)
+		for _, other := range listReorderedDays(day, e.source.dateOrder) {
+			if other != day {
+				times = append(times, e.time.AddDate(0, 0, int(other-day)))
+			}
+		}
+	}
+	return times
+}
+
+// listChanges returns each change of the lane, time zone or date order that would make e an unmatched receipt.
+func (s *recordedSet) listChanges(e *entry, key receiptKey) map[mappingChange]*recordedReceipt {
+	changes := map[mappingChange]*recordedReceipt{}
+	for _, instant := range e.listPossibleTimes() {
+		for _, r := range s.listByNumber(key.number, instant) {
+			shift := r.time.Sub(e.time).Round(zoneStep)
+			if !r.isMatched && r.time.Sub(instant).Abs() <= maxZoneShift && canBeSameTime(r.time, e.time.Add(shift)) &&
+				(shift == 0 || canBeSameLane(key.lane, r.key.lane)) {
+				changes[mappingChange{key.lane, r.key.lane, shift}] = r
+			}
+		}
+	}
+	return changes
+}
+
+// addEvidentChanges adds to isEvident each change under which too many of entries, a lane's day in the order of time,
+// have the totals of recorded receipts: most of them, or several successive ones.
+func (s *recordedSet) addEvidentChanges(entries []*entry, isEvident map[mappingChange]bool) {
+	type evidence struct {
+		count, nextIndex int
+		runAmounts       []int64
+	}
+	evidences := map[mappingChange]evidence{}
+	for index, e := range entries {
+		for change, r := range s.listChanges(e, parseID(e.id)) {
+			if isEvident[change] || !r.hasTotals(e.listTotals()) {
+				continue
+			}
+			found := evidences[change]
+			if found.nextIndex != index {
+				found.runAmounts = nil
+			}
+			if !slices.Contains(found.runAmounts, r.parts[0].amountCents) {
+				found.runAmounts = append(found.runAmounts, r.parts[0].amountCents)
+			}
+			evidences[change] = evidence{found.count + 1, index + 1, found.runAmounts}
+			isEvident[change] = 2*(found.count+1) > len(entries) || len(found.runAmounts) >= minCoincidentAmountCount ||
+				r.id == e.id || r.time.Unix() == e.time.Unix() && !isWholeMinute(e.time)
+		}
+	}
+}
+
+// findSimilar returns the unmatched receipt that each of newEntries probably repeats under another lane, time zone or
+// date order, or under a number that a spreadsheet has rounded.
+func (s *recordedSet) findSimilar(newEntries []*entry) map[*entry]*recordedReceipt {
+	similar, isEvident := map[*entry]*recordedReceipt{}, map[mappingChange]bool{}
+	for _, entries := range groupByLaneDay(newEntries) {
+		s.addEvidentChanges(entries, isEvident)
+	}
+	for _, e := range newEntries {
+		key := parseID(e.id)
+		for change, r := range s.listChanges(e, key) {
+			// Under another lane, only the totals distinguish a repeat from that lane's own receipt.
+			if isEvident[change] && (change.shift != 0 || r.hasTotals(e.listTotals())) {
+				similar[e] = r
+			}
+		}
+		for _, r := range s.listUnmatched(e.time) {
+			isRounded := !e.source.hasExactNumber && isRoundingOf(key.number, r.key.number) ||
+				!s.hasExactNumber[cell.GetDay(r.time.UTC())] && isRoundingOf(r.key.number, key.number)
+			if isRounded && r.hasTotals(e.listTotals()) {
+				similar[e] = r
+			}
+		}
+	}
+	return similar
+}
+
+func groupByLaneDay(entries []*entry) map[laneDay][]*entry {
+	groups := map[laneDay][]*entry{}
+	for _, e := range entries {
+		group := laneDay{parseID(e.id).lane, cell.GetDay(e.time)}
+		groups[group] = append(groups[group], e)
+	}
+	return groups
+}
+
+// checkCoincidences refuses an import in which most new receipts of a lane and date have the time and totals of
+// unmatched receipts. Single receipts do so by accident, but these were recorded from other id columns or by a till.
+func (s *recordedSet) checkCoincidences(newEntries []*entry) error {
+	for group, entries := range groupByLaneDay(newEntries) {
+		var amounts []int64
+		var example [2]string
+		for _, e := range entries {
+			candidates := s.listUnmatched(e.time)
+			index := slices.IndexFunc(candidates, func(r *recordedReceipt) bool { return r.hasTotals(e.listTotals()) })
+			if index >= 0 {
+				amounts, example = append(amounts, e.parts[0].amountCents), [2]string{e.id, candidates[index].id}
+			}
+		}
+		slices.Sort(amounts)
+		if 2*len(amounts) > len(entries) && len(slices.Compact(amounts)) >= minCoincidentAmountCount {
+			return fmt.Errorf("receipts of %s are already recorded under other ids, such as %q as %q; map the lane "+
+				"and receipt columns of the earlier import, or pass --no-id-check if they are other sales",
+				group.day, example[0], example[1])
+		}
+	}
+	return nil
+}
