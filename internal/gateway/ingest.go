@@ -38,9 +38,11 @@ type batch struct {
 	isHistory bool
 	// isResubmission is set if the lines' numbers are sequences in the rejected list.
 	isResubmission bool
-	report         IngestReport
-	err            error
-	isDone         bool
+	// idSuffixes has, by line number, what to append to the id of a resubmitted conflict.
+	idSuffixes map[int]string
+	report     IngestReport
+	err        error
+	isDone     bool
 }
 
 // arrival is the circumstances in which a transaction is recorded.
@@ -58,19 +60,28 @@ func (e *engine) ingestBatches(group []*batch) error {
 			"of log; see GET /v1/status, or POST /v1/settle", maxPendingCount, maxLogBytes)
 	}
 	reading := e.clock.readTime()
+	hasHistory := false
+	var linkedIDs []string
 	for _, member := range group {
-		if err := e.ingestBatch(member, reading); err != nil {
+		ids, err := e.ingestBatch(member, reading)
+		if err != nil {
 			return err
 		}
+		linkedIDs, hasHistory = append(linkedIDs, ids...), hasHistory || member.isHistory && !member.isResubmission
 	}
-	if len(e.rejected.changes.Resolved) > 0 {
+	if err := e.updateLinks(linkedIDs, reading.now); err != nil {
+		return err
+	}
+	// The time of an import says nothing about a shopper.
+	if hasHistory || len(e.rejected.changes.Resolved) > 0 {
 		e.listLateDays()
 	}
 	e.flushRejections()
 	return nil
 }
 
-func (e *engine) ingestBatch(member *batch, reading clockReading) error {
+// ingestBatch records member and the voids that waited for it, and returns the ids for updateLinks.
+func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []string, err error) {
 	arrived := &arrival{reading, member.isHistory, reading.getEarliest().Add(-e.getWindow())}
 	report := IngestReport{Rejected: []Rejection{}}
 	var scratch record
@@ -79,92 +90,109 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) error {
 	queue := slices.Clip(member.lines)
 	for index := 0; index < len(queue); index++ {
 		line := &queue[index]
-		isDuplicate, err := e.ingestLine(line, &scratch, arrived)
+		var resubmitted *RejectedEntry
+		if member.isResubmission {
+			resubmitted = e.rejected.getEntry(int64(line.Number))
+		}
+		saved, err := e.ingestLine(line, member.idSuffixes[line.Number], &scratch, arrived)
 		rejected, isRejected := errors.AsType[*Rejection](err)
 		switch {
 		case isRejected && rejected.lacksOriginal && index < len(member.lines):
 			queue = append(queue, *line)
 			continue
 		case isRejected:
-			rejected.Line, rejected.ID = line.Number, line.ID
+			rejected.Line, rejected.ID = line.Number, line.ID+member.idSuffixes[line.Number]
 			report.Rejected = append(report.Rejected, *rejected)
-			e.saveRejection(line, rejected, arrived)
+			e.saveRejection(line, rejected, arrived, resubmitted)
 			continue
 		case err != nil:
-			return err
-		case isDuplicate:
+			return nil, err
+		case saved != &scratch:
 			report.Duplicates++
 		default:
 			report.Accepted++
 		}
-		e.rejected.resolveID(line.ID)
-		if member.isResubmission {
+		e.rejected.resolveID(saved.id)
+		if resubmitted != nil {
 			e.rejected.resolveEntry(int64(line.Number))
 		}
-		if !isDuplicate {
-			unblockedVoids = append(unblockedVoids, e.rejected.voidsByOriginalID[line.ID]...)
+		// A duplicate counts too, since log damage can keep a transaction and lose the records that follow from it.
+		if saved.kind == kindSale || saved.kind == kindReturn {
+			unblockedVoids = append(unblockedVoids, e.rejected.takeWaitingVoids(saved.id)...)
+		}
+		if linkedIDs, err = e.appendLinkedIDs(linkedIDs, saved); err != nil {
+			return nil, err
 		}
 	}
 	slices.SortFunc(report.Rejected, func(a, b Rejection) int { return cmp.Compare(a.Line, b.Line) })
 	member.report = report
-	if member.isHistory && !member.isResubmission {
-		e.listLateDays() // The time of an import says nothing about a shopper.
-	}
 	isEvicted := func(sequence int64) bool { return e.rejected.getEntry(sequence) == nil }
 	unblockedVoids = slices.DeleteFunc(unblockedVoids, isEvicted)
 	if len(unblockedVoids) == 0 {
-		return nil
+		return linkedIDs, nil
 	}
-	voids, err := e.selectRejected(ResubmitOptions{Sequences: unblockedVoids})
+	voids, err := e.selectRejected(ResubmitOptions{Sequences: unblockedVoids, IsHistory: member.isHistory})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return e.ingestBatch(&batch{lines: voids, isHistory: member.isHistory, isResubmission: true}, reading)
+	voidedIDs, err := e.ingestBatch(voids, reading)
+	return append(linkedIDs, voidedIDs...), err
 }
 
-// ingestLine records one line, using added as its working memory. A *Rejection error changes nothing.
-func (e *engine) ingestLine(line *pos.Line, added *record, arrived *arrival) (isDuplicate bool, err error) {
+// ingestLine records one line, with idSuffix after its id. It returns added, which it fills in, or else the record that
+// the line repeats. A *Rejection error changes nothing.
+func (e *engine) ingestLine(line *pos.Line, idSuffix string, added *record, arrived *arrival) (*record, error) {
 	if line.Err != nil {
-		return false, newRejection(CodeInvalid, "%v", line.Err)
+		return nil, newRejection(CodeInvalid, "%v", line.Err)
 	}
 	transaction := e.shoppers.hashTransaction(line.Transaction)
-	existing, err := e.findTransaction(line.ID)
-	switch {
-	case err != nil:
-		return false, err
-	case existing != nil && !e.shoppers.hasSameContent(existing, transaction):
-		return false, newRejection(CodeConflict, "id %q is already recorded with other content; "+
-			"ids must be unique within the store, such as lane-date-sequence", line.ID)
-	case existing != nil:
-		// A crash may have saved the transaction without the records that follow from it.
-		return true, e.updateVoids(existing, arrived)
+	if existing, err := e.findRepeated(&transaction, idSuffix); existing != nil || err != nil {
+		return existing, err
 	}
 	e.fillRecord(added, &transaction, arrived.now)
+	added.id, added.suffixBytes = line.ID+idSuffix, len(idSuffix)
 	if rejected := e.checkTime(added, line.Time, arrived); rejected != nil {
-		return false, rejected
+		return nil, rejected
 	}
-	if added.kind == kindVoid {
-		if err := e.linkVoid(added, arrived); err != nil {
-			return false, err
-		}
+	if err := e.checkLinks(added); err != nil {
+		return nil, err
 	}
 	if limit := (maxMagnitude - e.state.Magnitude) / magnitudeShare; added.getMagnitude() > limit {
-		return false, newRejection(CodeInvalid, `the absolute "amount_cents" or "units" of the lines sum to more than %d, `+
+		return nil, newRejection(CodeInvalid, `the absolute "amount_cents" or "units" of the lines sum to more than %d, `+
 			"which could overflow the store's totals", limit)
-	}
-	if added.kind == kindReturn {
-		if err := e.linkReturn(added, arrived); err != nil {
-			return false, err
-		}
 	}
 	isEarliest := e.state.EarliestTime == 0 || added.time < e.state.EarliestTime
 	if arrived.isHistory && isEarliest && added.Day != e.getDay(e.draft.recordingSince) {
 		e.extendRecordingToDay(added.Day) // An export has whole days.
 	}
-	if err := e.appendRecord(added); err != nil {
-		return false, err
+	return added, e.appendRecord(added)
+}
+
+// findRepeated returns the record that transaction repeats, or nil if its id, with idSuffix, is free. A conflict that has
+// been resubmitted is a repeat under any suffix or none.
+func (e *engine) findRepeated(transaction *pos.Transaction, idSuffix string) (*record, error) {
+	id := transaction.ID + idSuffix
+	existing, err := e.findTransaction(id)
+	if err != nil || existing != nil && e.shoppers.hasSameContent(existing, *transaction) {
+		return existing, err
 	}
-	return false, e.updateVoids(added, arrived)
+	// The id's first owner may be deleted by now, so a free id proves nothing.
+	if renamed, err := e.findRenamed(transaction); renamed != nil || err != nil || existing == nil {
+		return renamed, err
+	}
+	return nil, newRejection(CodeConflict, "id %q is already recorded with other content; "+
+		"ids must be unique within the store, such as lane-date-sequence", id)
+}
+
+// checkLinks checks a new record against those that it refers to, or that refer to its id, and links a return.
+func (e *engine) checkLinks(added *record) error {
+	if added.kind == kindVoid {
+		return e.checkVoid(added)
+	}
+	if err := e.checkReusedID(added); err != nil || added.kind != kindReturn {
+		return err
+	}
+	return e.linkReturn(added)
 }
 
 // fillRecord sets r to transaction, not yet linked to its original, and reuses the memory of r.Lines.
@@ -175,7 +203,7 @@ func (e *engine) fillRecord(r *record, transaction *pos.Transaction, now time.Ti
 	}
 	switch transaction.Type {
 	case pos.Return:
-		r.kind, r.originalID = kindReturn, transaction.OriginalID
+		r.kind, r.originalID, r.linksAllLines = kindReturn, transaction.OriginalID, true
 	case pos.Void:
 		r.kind, r.originalID = kindVoid, transaction.OriginalID
 	}

@@ -85,7 +85,7 @@ func TestReturnsAndVoidsAreBookedOnTheRightDay(t *testing.T) {
 		},
 		"no receipt":        {list{newReturn("r", "", oneDay, 40)}, totals{2000, 0, 2000, 40}},
 		"other store":       {list{newReturn("r", "elsewhere", oneDay, 40)}, totals{2000, 0, 2000, 40}},
-		"category not sold": {list{otherCategory}, totals{2000, 0, 2000, 40}},
+		"category not sold": {list{otherCategory}, totals{2000, 40, 2000, 0}},
 		"return of a return": {
 			list{newReturn("r", "a-0", oneDay, 40), newReturn("s", "r", oneDay, 5)}, totals{2000, 40, 2000, 5},
 		},

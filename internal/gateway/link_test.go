@@ -11,7 +11,6 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -67,9 +66,6 @@ func (s *testStore) addCategory(id string) {
 }
 
 func TestReturnBeforeItsSaleIsLinked(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net cents by day are map\[0:7000 1:-3000\]`) {
-		return
-	}
 	for _, isReleasedFirst := range []bool{false, true} {
 		s := newTestStore(t)
 		s.tradeOnDay(0)
@@ -84,9 +80,6 @@ func TestReturnBeforeItsSaleIsLinked(t *testing.T) {
 }
 
 func TestEarliestVoidDecides(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net cents by day are map\[0:2000\]`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.send(newSale("s", time.Minute, 500), newVoid("second", "s", 4*time.Minute), newReturn("r", "s", 3*time.Minute, 250))
@@ -95,9 +88,6 @@ func TestEarliestVoidDecides(t *testing.T) {
 }
 
 func TestReturnIsLinkedAcrossACategoryEdit(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net cents by day are map\[0:2500 1:1500\]`) {
-		return
-	}
 	s := newTestStore(t)
 	sale, refund := newSale("s", time.Hour, 500), newReturn("r", "s", oneDay, 500)
 	sale.Lines[0].Category, refund.Lines[0].Category = "kelp", "kelp"
@@ -110,9 +100,6 @@ func TestReturnIsLinkedAcrossACategoryEdit(t *testing.T) {
 }
 
 func TestReturnDoesNotShowTheCategoriesOfItsSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the cells depend on the sale's category`) {
-		return
-	}
 	probe := func(soldIndex int) string {
 		s := newTestStore(t)
 		s.tradeOnDay(0)
@@ -130,9 +117,6 @@ func TestReturnDoesNotShowTheCategoriesOfItsSale(t *testing.T) {
 }
 
 func TestLinkWindowIsMeasuredFromTheReturn(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net cents by day are map\[7:2000 15:1960\]`) {
-		return
-	}
 	s := newTestStore(t)
 	s.advanceTo(40 * oneDay)
 	s.sendForCodes(true, newSales("old", 20, 7*oneDay)...)
@@ -141,9 +125,6 @@ func TestLinkWindowIsMeasuredFromTheReturn(t *testing.T) {
 }
 
 func TestVoidOfAReturnOutlivesItsSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net cents by day are map\[0:1960 28:2040 33:2000\]`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.tradeOnDay(28)
@@ -155,9 +136,6 @@ func TestVoidOfAReturnOutlivesItsSale(t *testing.T) {
 }
 
 func TestOldVoidIgnoresAReusedID(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net cents by day are`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.tradeOnDay(10)
@@ -178,9 +156,6 @@ func TestOldVoidIgnoresAReusedID(t *testing.T) {
 }
 
 func TestReturnWithTheIDOfADeletedCancelledSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the write does not end`) {
-		return
-	}
 	s := newTestStore(t)
 	s.advanceTo(oneDay - 10*time.Minute)
 	s.send(append(newSales("a", 20, oneDay-10*time.Minute), newSale("s", oneDay-10*time.Minute, 500))...)
@@ -204,9 +179,6 @@ func (s *testStore) requireBoundedWork(transactions ...simulate.Transaction) {
 }
 
 func TestVoidOfManyPartsTakesLinearTime(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the write does not end`) {
-		return
-	}
 	s := newTestStore(t)
 	receipt := []simulate.Transaction{newSale("s", 0, 1), newVoid("v", "s", 0)}
 	for number := 2; number <= 10_000; number++ {
@@ -219,9 +191,6 @@ func TestVoidOfManyPartsTakesLinearTime(t *testing.T) {
 }
 
 func TestVoidsWithOneUnknownOriginalEachCount(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net cents by day are map\[0:1999\]`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	for index := range 300 {
@@ -231,9 +200,6 @@ func TestVoidsWithOneUnknownOriginalEachCount(t *testing.T) {
 }
 
 func TestVoidNeverCancelsALaterSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net cents by day are map\[0:2000 1:2000\]`) {
-		return
-	}
 	for _, order := range listPermutations([]simulate.Transaction{newVoid("v", "s", time.Hour), newSale("s", oneDay, 500)}) {
 		s := newTestStore(t)
 		s.tradeOnDay(0)
@@ -247,9 +213,6 @@ func TestVoidNeverCancelsALaterSale(t *testing.T) {
 }
 
 func TestLaterVoidOfAReturnKeepsItsDayVerified(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "control_total_mismatch 0`) {
-		return
-	}
 	for _, reportedCents := range []int64{0, -40} {
 		s := newTestStore(t)
 		s.tradeOnDay(0)
@@ -293,9 +256,6 @@ func newRandomJournal(random *rand.Rand) (journal []simulate.Transaction) {
 }
 
 func TestTotalsDoNotDependOnOrderBatchingOrCatalogEdits(t *testing.T) {
-	if knownbug.ExpectFailure(t, `order \d+ gives`) {
-		return
-	}
 	base := newTestStore(t)
 	base.tradeOnDay(0)
 	base.tradeOnDay(10)

@@ -10,14 +10,15 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
 const (
-	// maxIndexedReturnCount bounds the returns that a void of their sale takes into account. Some tills put one constant
-	// in the original_id of every return without a receipt, and an index entry for each would cost quadratic time.
+	// maxIndexedReturnCount bounds the returns, and the voids, that can be found by one original_id. Some tills put one
+	// constant there for every refund without a receipt, and an index entry for each would cost quadratic time.
 	maxIndexedReturnCount = 256
 	// pageRecordCount bounds the records that one call of ListTransactions reads while tills wait.
 	pageRecordCount = 20_000
@@ -26,11 +27,17 @@ const (
 // hashID returns the key of a transaction's own id in the id index.
 func hashID[T string | []byte](id T) uint64 { return xxh3.HashString(string(id)) }
 
-// getVoidKey returns the key of the records of the void of the transaction whose own key is idHash.
+// getVoidKey returns the key of the voids of the transaction whose own key is idHash.
 func getVoidKey(idHash uint64) uint64 { return ^idHash }
 
 // getReturnKey returns the key of the returns of the sale whose own key is idHash.
 func getReturnKey(idHash uint64) uint64 { return bits.RotateLeft64(idHash, 32) }
+
+// getDerivedKey returns the key of the derived records whose original's own key is idHash.
+func getDerivedKey(idHash uint64) uint64 { return ^getReturnKey(idHash) }
+
+// getRenamedKey returns the key of the conflict that was sent with id and contentHash, and resubmitted with a suffix.
+func getRenamedKey(id string, contentHash uint64) uint64 { return hashID(id) ^ contentHash }
 
 // indexTransaction adds the transaction record at position to the id index.
 func (e *engine) indexTransaction(position txlog.Position, payload []byte) error {
@@ -38,14 +45,24 @@ func (e *engine) indexTransaction(position txlog.Position, payload []byte) error
 	if len(id) > 0 {
 		e.ids.Insert(hashID(id), position)
 	}
+	if payload[0]&renamedFlag != 0 {
+		var renamed record
+		if err := renamed.decode(position, payload); err != nil {
+			return err
+		}
+		e.ids.Insert(getRenamedKey(renamed.getSentID(), renamed.contentHash), position)
+	}
 	if len(originalID) == 0 {
 		return nil
 	}
-	if recordKind(payload[0]) != kindReturn {
-		e.ids.Insert(getVoidKey(hashID(originalID)), position)
+	if len(id) == 0 || payload[0]&copyFlag != 0 {
+		e.ids.Insert(getDerivedKey(hashID(originalID)), position)
 		return nil
 	}
-	key := getReturnKey(hashID(originalID))
+	key := getVoidKey(hashID(originalID))
+	if recordKind(payload[0]&kindMask) == kindReturn {
+		key = getReturnKey(hashID(originalID))
+	}
 	earlier, err := e.ids.Find(key)
 	if len(earlier) < maxIndexedReturnCount {
 		e.ids.Insert(key, position)
@@ -53,14 +70,23 @@ func (e *engine) indexTransaction(position txlog.Position, payload []byte) error
 	return err
 }
 
-// findRecords returns the records under key that isMatch selects, oldest first.
-func (e *engine) findRecords(key uint64, isMatch func(*record) bool) (matches []*record, err error) {
-	positions, err := e.ids.Find(key)
-	if err != nil {
-		return nil, err
+// findPositions returns the candidates under keys, ascending.
+func (e *engine) findPositions(keys ...uint64) (positions []txlog.Position, err error) {
+	for _, key := range keys {
+		found, err := e.ids.Find(key)
+		if err != nil {
+			return nil, err
+		}
+		positions = append(positions, found...)
 	}
 	slices.Sort(positions)
-	for _, position := range slices.Compact(positions) {
+	return slices.Compact(positions), nil
+}
+
+// findRecords returns the records under keys that isMatch selects, oldest first.
+func (e *engine) findRecords(isMatch func(*record) bool, keys ...uint64) (matches []*record, err error) {
+	positions, err := e.findPositions(keys...)
+	for _, position := range positions {
 		candidate, err := e.readRecord(position)
 		if err != nil {
 			return nil, err
@@ -69,16 +95,35 @@ func (e *engine) findRecords(key uint64, isMatch func(*record) bool) (matches []
 			matches = append(matches, candidate)
 		}
 	}
-	return matches, nil
+	return matches, err
+}
+
+// findFirstRecord returns the oldest record under key that isMatch selects, or nil.
+func (e *engine) findFirstRecord(key uint64, isMatch func(*record) bool) (*record, error) {
+	positions, err := e.findPositions(key)
+	for _, position := range positions {
+		candidate, err := e.readRecord(position)
+		if err != nil {
+			return nil, err
+		}
+		if isMatch(candidate) {
+			return candidate, nil
+		}
+	}
+	return nil, err
 }
 
 // findTransaction returns the record with id, or nil.
 func (e *engine) findTransaction(id string) (*record, error) {
-	matches, err := e.findRecords(hashID(id), func(r *record) bool { return r.id == id })
-	if len(matches) == 0 {
-		return nil, err
-	}
-	return matches[0], nil
+	return e.findFirstRecord(hashID(id), func(r *record) bool { return r.id == id })
+}
+
+// findRenamed returns the record that saved transaction under its id with a suffix, or nil.
+func (e *engine) findRenamed(transaction *pos.Transaction) (*record, error) {
+	contentHash := transaction.HashContent()
+	return e.findFirstRecord(getRenamedKey(transaction.ID, contentHash), func(r *record) bool {
+		return r.contentHash == contentHash && r.getSentID() == transaction.ID
+	})
 }
 
 func (e *engine) readRecord(position txlog.Position) (*record, error) {
@@ -90,13 +135,25 @@ func (e *engine) readRecord(position txlog.Position) (*record, error) {
 	return found, found.decode(position, payload)
 }
 
-// readSale returns the sale that r is linked to, or nil if there is none or it is deleted or lost.
+// isSaleDeleted reports whether r is linked to a sale whose raw data is deleted.
+func (e *engine) isSaleDeleted(r *record) bool {
+	return r.saleSequence != 0 && txlog.Position(r.saleSequence)-1 < e.state.Log.Start
+}
+
+// readSale returns the sale that r is linked to, or nil. Of one that is deleted or lost, only the day is known, which is
+// enough to book a refund, and not to cancel it.
 func (e *engine) readSale(r *record) (*record, error) {
 	position := txlog.Position(r.saleSequence) - 1
-	if position < e.state.Log.Start || e.log.IsLost(position) {
+	switch {
+	case r.saleSequence == 0:
+		return nil, nil
+	case !e.isSaleDeleted(r) && !e.log.IsLost(position):
+		return e.readRecord(position)
+	case r.kind == kindCancellation || e.cells.IsExpired(r.saleDay):
 		return nil, nil
 	}
-	return e.readRecord(position)
+	sale := basket.Transaction{Sequence: r.saleSequence, Day: r.saleDay, Slot: cell.NoSlot}
+	return &record{kind: kindSale, Transaction: sale}, nil
 }
 
 // RecordedTransaction describes a saved transaction.

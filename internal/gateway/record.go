@@ -18,7 +18,7 @@ const (
 	kindProgress recordKind = iota + 1
 	kindSale
 	kindReturn
-	// kindVoid is a void that acts as a return. It carries the lines that it refunds, or none if it repeats a void.
+	// kindVoid is a void that acts as a return. It carries the lines that it refunds, or none if a derived record does.
 	kindVoid
 	// kindCancellation is a void that cancelled its sale before any release. It carries the lines of the sale.
 	kindCancellation
@@ -26,36 +26,58 @@ const (
 	kindReturnVoid
 	kindRejections
 
-	// undoFlag is added to the kind of a record that has isUndo.
-	undoFlag recordKind = 0x80
+	// The other bits of the first byte are the flags of a transaction.
+	kindMask          = 0x0f
+	copyFlag          = 0x10
+	linksAllLinesFlag = 0x20
+	renamedFlag       = 0x40
+	undoFlag          = 0x80
 )
 
 // record is one saved transaction. Its Sequence is its log position plus 1.
 type record struct {
 	basket.Transaction
 	kind recordKind
-	// isUndo marks a derived record that reverses the previous record of the void of originalID.
-	isUndo      bool
-	id          string
-	originalID  string
-	contentHash uint64
-	time        int64 // Unix seconds.
+	// isUndo marks a derived record that reverses an earlier one.
+	isUndo bool
+	// isCopy marks a derived record that replaces the return with its id, under another link.
+	isCopy bool
+	// suffixBytes is the length of the suffix that id got when it was resubmitted as a conflict, or 0.
+	suffixBytes int
+	// linksAllLines is set in a return since state version 4. Before, a line whose category the sale lacks was booked at
+	// the return's own time, where its reversal belongs too.
+	linksAllLines bool
+	id            string
+	originalID    string
+	contentHash   uint64
+	time          int64 // Unix seconds.
 	// saleSequence and saleDay identify the sale that a return or void is linked to. saleSequence is 0 without one.
+	// In the undo of a cancellation, saleDay is the day of the void.
 	saleSequence uint64
 	saleDay      cell.Day
 }
 
-// isDerived reports whether the gateway created the record, to adjust a void. Such a record has no id.
-func (r *record) isDerived() bool { return r.id == "" }
+// isDerived reports whether the gateway created the record, to adjust a void or a link.
+func (r *record) isDerived() bool { return r.id == "" || r.isCopy }
+
+// getSentID returns the id as the till sent it.
+func (r *record) getSentID() string { return r.id[:len(r.id)-r.suffixBytes] }
+
+func selectFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
 
 func (r *record) encode(output []byte) []byte {
-	kind := r.kind
-	if r.isUndo {
-		kind |= undoFlag
-	}
-	output = append(output, byte(kind))
+	output = append(output, byte(r.kind)|selectFlag(r.isCopy, copyFlag)|selectFlag(r.linksAllLines, linksAllLinesFlag)|
+		selectFlag(r.suffixBytes > 0, renamedFlag)|selectFlag(r.isUndo, undoFlag))
 	output = encoding.AppendBytes(encoding.AppendBytes(output, r.id), r.originalID)
 	output = binary.LittleEndian.AppendUint64(output, r.contentHash)
+	if r.suffixBytes > 0 {
+		output = binary.AppendUvarint(output, uint64(r.suffixBytes))
+	}
 	output = binary.LittleEndian.AppendUint64(output, uint64(r.Shopper))
 	output = binary.AppendVarint(output, r.time)
 	output = binary.AppendVarint(output, r.ReceivedAt.Unix()-r.time)
@@ -78,10 +100,16 @@ func decodeIDs(payload []byte) (id, originalID []byte) {
 // decode reads a transaction's payload into r, and reuses the memory of r.Lines.
 func (r *record) decode(position txlog.Position, payload []byte) error {
 	decoder := encoding.NewDecoder(payload[1:])
-	r.kind, r.isUndo = recordKind(payload[0])&^undoFlag, recordKind(payload[0])&undoFlag != 0
+	flags := payload[0]
+	r.kind, r.isUndo, r.isCopy = recordKind(flags&kindMask), flags&undoFlag != 0, flags&copyFlag != 0
+	r.linksAllLines = flags&linksAllLinesFlag != 0
 	r.Sequence = uint64(position) + 1
 	r.id, r.originalID = string(decoder.ReadBytes()), string(decoder.ReadBytes())
-	r.contentHash, r.Shopper, r.time = decoder.ReadUint64(), basket.Shopper(decoder.ReadUint64()), decoder.ReadVarint()
+	r.contentHash, r.suffixBytes = decoder.ReadUint64(), 0
+	if flags&renamedFlag != 0 {
+		r.suffixBytes = int(min(decoder.ReadUvarint(), uint64(len(r.id))))
+	}
+	r.Shopper, r.time = basket.Shopper(decoder.ReadUint64()), decoder.ReadVarint()
 	r.ReceivedAt = time.Unix(r.time+decoder.ReadVarint(), 0)
 	r.Day, r.Slot = cell.Day(decoder.ReadUvarint()), cell.Slot(decoder.ReadUvarint())
 	r.saleSequence, r.saleDay = decoder.ReadUvarint(), cell.Day(decoder.ReadUvarint())

@@ -5,64 +5,13 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
 // maxRejectedBytes bounds the entries of the rejected list. The oldest are evicted first.
 const maxRejectedBytes = 4 << 20
-
-// RejectedEntry is one transaction in the rejected list.
-type RejectedEntry struct {
-	Sequence int64    `json:"sequence"`
-	ID       string   `json:"id"`
-	Code     string   `json:"code"`
-	Message  string   `json:"message"`
-	Day      cell.Day `json:"day"` // The business date that is listed as a gap.
-	// OtherDay, if not 0, is the day of arrival, or the date by another clock than the gateway's. It is a gap too.
-	OtherDay   cell.Day  `json:"other_day,omitzero"`
-	RejectedAt time.Time `json:"rejected_at"`
-	// HidesNoAmount marks an entry whose days are no gaps.
-	HidesNoAmount bool `json:"hides_no_amount,omitempty"`
-	// Transaction is nil for a malformed line, whose shopper id cannot be located and hashed.
-	Transaction *pos.Transaction `json:"transaction,omitempty"`
-}
-
-// getSize returns about the size of the entry's JSON.
-func (e *RejectedEntry) getSize() int {
-	const entryBytes, transactionBytes, itemBytes = 160, 128, 64
-	size := entryBytes + len(e.ID) + len(e.Message)
-	if e.Transaction != nil {
-		size += transactionBytes + len(e.ID) + len(e.Transaction.OriginalID)
-		for _, item := range e.Transaction.Items {
-			size += itemBytes + len(item.Category)
-		}
-	}
-	return size
-}
-
-func (e *RejectedEntry) isRepeatOf(other *RejectedEntry) bool {
-	if e.Code != other.Code || e.Day != other.Day {
-		return false
-	}
-	if e.Transaction == nil || other.Transaction == nil {
-		return e.Transaction == other.Transaction
-	}
-	return e.Transaction.HashContent() == other.Transaction.HashContent()
-}
-
-func (e *RejectedEntry) addDaysTo(days *daySet) {
-	if e.HidesNoAmount {
-		return
-	}
-	days.add(e.Day, e.Day)
-	if e.OtherDay != 0 {
-		days.add(e.OtherDay, e.OtherDay)
-	}
-}
 
 // rejectedList holds the rejected transactions that no later one has resolved. The file is a snapshot. Small changes
 // after it are log records, which are idempotent, so the snapshot may be newer than the checkpoint but never older.
@@ -116,9 +65,16 @@ func (l *rejectedList) indexEntry(entry *RejectedEntry) {
 	if entry.ID != "" {
 		l.sequencesByID[entry.ID] = append(l.sequencesByID[entry.ID], entry.Sequence)
 	}
-	if void := entry.Transaction; void != nil && void.Type == pos.Void && entry.Code == CodeInvalid {
+	if void := entry.Transaction; entry.isWaitingVoid() {
 		l.voidsByOriginalID[void.OriginalID] = append(l.voidsByOriginalID[void.OriginalID], entry.Sequence)
 	}
+}
+
+// takeWaitingVoids returns the sequences of the voids that wait for originalID, which has arrived.
+func (l *rejectedList) takeWaitingVoids(originalID string) []int64 {
+	sequences := l.voidsByOriginalID[originalID]
+	delete(l.voidsByOriginalID, originalID)
+	return sequences
 }
 
 func (l *rejectedList) getEntry(sequence int64) *RejectedEntry {
@@ -132,7 +88,7 @@ func (l *rejectedList) getEntry(sequence int64) *RejectedEntry {
 }
 
 // addEntry numbers and appends entry, unless it repeats one of the last few with its id.
-func (l *rejectedList) addEntry(entry RejectedEntry) {
+func (l *rejectedList) addEntry(entry RejectedEntry, windowDays int) {
 	const comparedCount = 8
 	sequences := l.sequencesByID[entry.ID]
 	for _, sequence := range sequences[max(len(sequences)-comparedCount, 0):] {
@@ -140,11 +96,31 @@ func (l *rejectedList) addEntry(entry RejectedEntry) {
 			return
 		}
 	}
+	l.numberEntry(entry, windowDays)
+}
+
+// updateEntry handles a resubmission of own that failed with the code, the message and the days of failed. The
+// transaction keeps one entry, or a later resubmission could save it twice. A conflict stays one, since its id is taken.
+func (l *rejectedList) updateEntry(own, failed RejectedEntry, windowDays int) {
+	becomesGap := own.HidesNoAmount && !failed.HidesNoAmount
+	if own.Code == CodeConflict || own.Code == failed.Code && !becomesGap {
+		return
+	}
+	l.resolveEntry(own.Sequence)
+	own.Code, own.Message = failed.Code, failed.Message
+	if becomesGap {
+		own.Day, own.OtherDay, own.HidesNoAmount = failed.Day, failed.OtherDay, false
+	}
+	l.numberEntry(own, windowDays)
+}
+
+// numberEntry appends entry under the next sequence, and keeps the list within its size. windowDays is the length of the
+// correction window.
+func (l *rejectedList) numberEntry(entry RejectedEntry, windowDays int) {
 	entry.Sequence = l.LastSequence + 1
 	l.appendEntry(entry)
 	if l.byteCount > maxRejectedBytes {
-		// Evicting an eighth at a time keeps a flood of rejections linear.
-		l.evictEntries(func(*RejectedEntry) bool { return l.byteCount > maxRejectedBytes/8*7 })
+		l.evictOldest(windowDays)
 	}
 	if !l.needsSnapshot {
 		l.changes.Added = append(l.changes.Added, entry)
@@ -175,6 +151,29 @@ func (l *rejectedList) removeEntries(isSelected func(*RejectedEntry) bool) (days
 	return days
 }
 
+// evictOldest frees an eighth of the list at a time, which keeps a flood of rejections linear. Waiting voids may keep
+// half of it. The original of an evicted one would count, on any day of the window before it, so those days become gaps.
+func (l *rejectedList) evictOldest(windowDays int) {
+	var voidBytes int
+	for index := range l.Entries {
+		if entry := &l.Entries[index]; entry.isWaitingVoid() {
+			voidBytes += entry.getSize()
+		}
+	}
+	var originalDays daySet
+	l.evictEntries(func(entry *RejectedEntry) bool {
+		if l.byteCount <= maxRejectedBytes/8*7 || entry.isWaitingVoid() && voidBytes <= maxRejectedBytes/2 {
+			return false
+		}
+		if entry.isWaitingVoid() {
+			voidBytes -= entry.getSize()
+			originalDays.add(max(entry.Day-cell.Day(windowDays), 0), entry.Day)
+		}
+		return true
+	})
+	l.addEvictedDays(originalDays)
+}
+
 func (l *rejectedList) evictEntries(isSelected func(*RejectedEntry) bool) {
 	previousCount := len(l.Entries)
 	l.addEvictedDays(l.removeEntries(isSelected))
@@ -190,7 +189,8 @@ func (l *rejectedList) addEvictedDays(days daySet) {
 	l.needsSnapshot = true
 }
 
-// clearDays forgets every rejection of days. An entry that has another day outside them stays for that day.
+// clearDays forgets every rejection of days. An entry that has another day outside them stays for that day, and a
+// void keeps waiting for its original.
 func (l *rejectedList) clearDays(days cell.DayRange) {
 	for index := range l.Entries {
 		entry := &l.Entries[index]
@@ -199,8 +199,11 @@ func (l *rejectedList) clearDays(days cell.DayRange) {
 		} else if days.Contains(entry.Day) && entry.OtherDay != 0 {
 			entry.Day, entry.OtherDay = entry.OtherDay, 0
 		}
+		if entry.isWaitingVoid() && days.Contains(entry.Day) {
+			entry.HidesNoAmount = true
+		}
 	}
-	l.removeEntries(func(entry *RejectedEntry) bool { return days.Contains(entry.Day) })
+	l.removeEntries(func(entry *RejectedEntry) bool { return days.Contains(entry.Day) && !entry.isWaitingVoid() })
 	l.EvictedDays.remove(days.First, days.Last)
 	maps.DeleteFunc(l.ResentIDSums, func(day cell.Day, _ uint64) bool { return days.Contains(day) })
 	l.needsSnapshot = true

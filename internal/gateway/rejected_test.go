@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -16,9 +15,6 @@ func (s *testStore) resubmitWithSuffix(suffix string) {
 }
 
 func TestResubmittedConflictCountsOnce(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net cents by day are map\[0:2600\]`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	conflicts := []simulate.Transaction{newSale("d0-0", time.Minute, 200), newSale("d0-0", 2*time.Minute, 200)}
@@ -43,9 +39,6 @@ func TestWaitingVoidIsNotDiscarded(t *testing.T) {
 		"eviction": func(s *testStore) { s.sendForCodes(false, newSales("old", 12_000, -40*oneDay)...) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.ExpectFailure(t, `net cents by day are map\[0:7000\]`) {
-				return
-			}
 			s := newTestStore(t)
 			s.tradeOnDay(0)
 			s.sendForCodes(false, newVoid("v", "s", time.Hour))
@@ -57,9 +50,6 @@ func TestWaitingVoidIsNotDiscarded(t *testing.T) {
 }
 
 func TestEvictedWaitingVoidLeavesAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are ""`) {
-		return
-	}
 	s := newTestStore(t)
 	var voids []simulate.Transaction
 	for index := range 12_000 {
@@ -70,9 +60,6 @@ func TestEvictedWaitingVoidLeavesAGap(t *testing.T) {
 }
 
 func TestOffsetOf24HoursIsInvalid(t *testing.T) {
-	if knownbug.ExpectFailure(t, `data directory failed`) {
-		return
-	}
 	for _, offset := range []string{"+24:00", "-2400", "+23:60"} {
 		s := newTestStore(t)
 		report, err := s.Ingest(parseLines(t, []byte(`{"id":"s","type":"sale","time":"2020-01-01T00:00:00`+offset+

@@ -31,6 +31,8 @@ type Rejection struct {
 
 	// isDeletedHistory marks history of a day whose raw data is gone, and lacksOriginal a void of an unknown id.
 	isDeletedHistory, lacksOriginal bool
+	// originalDay is the day of the transaction that a void names and is dated before, or 0.
+	originalDay cell.Day
 }
 
 func (r *Rejection) Error() string { return r.Message }
@@ -40,14 +42,16 @@ func newRejection(code, format string, arguments ...any) *Rejection {
 }
 
 // saveRejection adds a rejected line to the rejected list. The date that a rejected line states may be wrong, so the
-// day of its arrival is a gap too, unless it is history.
-func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arrival) {
+// day of its arrival is a gap too, unless it is history. resubmitted is the entry that the line comes from, or nil.
+func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arrival, resubmitted *RejectedEntry) {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
 	// After a restore, an unknown id may be a sale that only the adopted cells have.
 	held := e.state.Quarantine
 	entry.HidesNoAmount = rejected.lacksOriginal && (held == nil || held.Horizon < arrived.windowStart.Unix())
 	today := e.getDay(arrived.now.Unix())
 	switch {
+	case rejected.originalDay != 0:
+		entry.Day, entry.OtherDay = e.getDay(line.Time.Unix()), rejected.originalDay
 	case line.Time.IsZero():
 		entry.Day, entry.OtherDay = today, e.getDay(arrived.getLatest().Unix())
 	case line.Time.Sub(arrived.now) > maxFutureTime: // Either the till's clock or the gateway's is wrong.
@@ -60,6 +64,10 @@ func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arr
 	if entry.OtherDay == entry.Day {
 		entry.OtherDay = 0
 	}
+	if resubmitted != nil {
+		e.rejected.updateEntry(*resubmitted, entry, e.catalog.CorrectionWindowDays)
+		return
+	}
 	if rejected.isDeletedHistory {
 		e.rejected.addResentID(entry.Day, line.ID, e.state.Deleted[entry.Day].IDSum)
 		return
@@ -67,7 +75,7 @@ func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arr
 	if line.Err == nil {
 		entry.Transaction = new(e.shoppers.hashTransaction(line.Transaction))
 	}
-	e.rejected.addEntry(entry)
+	e.rejected.addEntry(entry, e.catalog.CorrectionWindowDays)
 }
 
 // flushRejections prepares the changes of the rejected list for the next commit, and updates its gaps.
@@ -83,11 +91,12 @@ func (e *engine) listRejectedDays() {
 }
 
 // evictRejections evicts the entries that were rejected before windowStart. One that a slow clock rejected stays while
-// its own day is in the window, so that it can be resubmitted.
+// its own day is in the window, so that it can be resubmitted. A void stays while its original can still arrive.
 func (e *engine) evictRejections(windowStart time.Time) {
 	window := cell.DayRange{First: e.getDay(windowStart.Unix()), Last: e.getDay(e.clock.now.Add(maxFutureTime).Unix())}
 	e.rejected.evictEntries(func(entry *RejectedEntry) bool {
-		return entry.RejectedAt.Before(windowStart) && !window.Contains(entry.OtherDay)
+		isAwaited := entry.isWaitingVoid() && !entry.Transaction.Time.Add(clockTolerance).Before(windowStart)
+		return entry.RejectedAt.Before(windowStart) && !window.Contains(entry.OtherDay) && !isAwaited
 	})
 }
 
@@ -122,7 +131,7 @@ func (g *Gateway) ReportRejections(receipts []RejectedReceipt) (uint64, error) {
 			e.rejected.addEntry(RejectedEntry{
 				ID: receipt.ID, Code: CodeReported, Message: fmt.Sprintf("%.300s", receipt.Message),
 				Day: receipt.Day, RejectedAt: now,
-			})
+			}, e.catalog.CorrectionWindowDays)
 		}
 		e.flushRejections()
 		return nil
@@ -156,19 +165,20 @@ type ResubmitOptions struct {
 // Resubmit records rejected transactions again. Those that are saved leave the rejected list. In the report, a
 // rejection's line is its entry's sequence.
 func (g *Gateway) Resubmit(options ResubmitOptions) (IngestReport, error) {
-	resubmitted := &batch{isHistory: options.IsHistory, isResubmission: true}
-	_, err := g.updateState(func(e *engine) (err error) {
-		resubmitted.lines, err = e.selectRejected(options)
+	resubmitted := &batch{}
+	_, err := g.updateState(func(e *engine) error {
+		selected, err := e.selectRejected(options)
 		if err != nil {
 			return err
 		}
+		resubmitted = selected
 		return e.ingestBatches([]*batch{resubmitted})
 	})
 	return resubmitted.report, err
 }
 
-// selectRejected returns the selected entries as lines, whose numbers are the entries' sequences.
-func (e *engine) selectRejected(options ResubmitOptions) (lines []pos.Line, err error) {
+// selectRejected returns the selected entries as a batch, whose line numbers are the entries' sequences.
+func (e *engine) selectRejected(options ResubmitOptions) (*batch, error) {
 	sequences := slices.Compact(slices.Sorted(slices.Values(options.Sequences)))
 	if len(sequences) == 0 {
 		for _, entry := range e.rejected.Entries {
@@ -177,21 +187,22 @@ func (e *engine) selectRejected(options ResubmitOptions) (lines []pos.Line, err 
 			}
 		}
 	}
+	selected := &batch{isHistory: options.IsHistory, isResubmission: true, idSuffixes: map[int]string{}}
 	for _, sequence := range sequences {
 		entry := e.rejected.getEntry(sequence)
 		if entry == nil || entry.Transaction == nil {
 			return nil, refusal.New(refusal.Invalid, "sequence %d is not in GET /v1/rejected, or is a malformed line: "+
 				"correct that and POST it to /v1/transactions", sequence)
 		}
-		line := pos.Line{Number: int(sequence), Transaction: *entry.Transaction}
-		if entry.Code == CodeConflict {
-			line.ID += options.IDSuffix
+		selected.lines = append(selected.lines, pos.Line{Number: int(sequence), Transaction: *entry.Transaction})
+		if entry.Code != CodeConflict {
+			continue
 		}
-		if len(line.ID) > pos.MaxIDBytes {
-			return nil, refusal.New(refusal.Invalid, "id %q with id_suffix is longer than %d bytes",
-				entry.ID, pos.MaxIDBytes)
+		if len(entry.ID)+len(options.IDSuffix) > pos.MaxIDBytes {
+			return nil, refusal.New(refusal.Invalid, "the id of sequence %d with id_suffix is longer than %d bytes",
+				sequence, pos.MaxIDBytes)
 		}
-		lines = append(lines, line)
+		selected.idSuffixes[int(sequence)] = options.IDSuffix
 	}
-	return lines, nil
+	return selected, nil
 }

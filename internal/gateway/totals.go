@@ -27,6 +27,10 @@ type dayTotals struct {
 	// These are the amounts of the voids of this day that cancelled, or refunded, a sale of another day.
 	CancelledEarlierCents int64 `json:"cancelled_earlier_cents,omitempty"`
 	RefundedEarlierCents  int64 `json:"refunded_earlier_cents,omitempty"`
+	// LaterReversedCents are the refunds of this day that a void of another day has taken out of Paid.
+	// ReversedEarlierCents has the same amounts under the day of the void.
+	LaterReversedCents   int64 `json:"later_reversed_cents,omitempty"`
+	ReversedEarlierCents int64 `json:"reversed_earlier_cents,omitempty"`
 }
 
 type voidTotals struct {
@@ -48,18 +52,21 @@ type tillTotals struct {
 // listTillTotals returns the totals as the gateway booked them, and then under each other way to count voids. A till
 // counts the voids of the same day's sales all as cancellations or all as refunds. Its report has a sale that was
 // voided on a later day if it was printed before the void. It counts the voids of earlier days' sales as refunds, or
-// not at all.
+// not at all. The same holds for a return that was voided on a later day, whose void is a negative refund.
 func (t dayTotals) listTillTotals() (candidates []tillTotals) {
 	negate := func(v voidTotals) voidTotals { return voidTotals{-v.Cents, -v.Count} }
 	sameDay := t.Cancellations
 	sameDay.add(negate(t.LaterCancellations))
+	reversals := []int64{0, t.LaterReversedCents, -t.ReversedEarlierCents, t.LaterReversedCents - t.ReversedEarlierCents}
 	for _, shift := range []voidTotals{{}, sameDay, negate(t.RefundedVoids)} {
 		for _, later := range []voidTotals{{}, t.LaterCancellations} {
 			for _, earlierCents := range []int64{0, t.CancelledEarlierCents, -t.RefundedEarlierCents} {
 				sales := voidTotals{t.Sales[cell.SalesCents], t.Sales[cell.Footfall]}
 				sales.add(shift)
 				sales.add(later)
-				candidates = append(candidates, tillTotals{sales, t.Paid.Cents + shift.Cents + earlierCents})
+				for _, reversedCents := range reversals {
+					candidates = append(candidates, tillTotals{sales, t.Paid.Cents + shift.Cents + earlierCents + reversedCents})
+				}
 			}
 		}
 	}
@@ -80,6 +87,8 @@ func (t dailyTotals) add(day cell.Day, added dayTotals) {
 	totals.LaterCancellations.add(added.LaterCancellations)
 	totals.CancelledEarlierCents += added.CancelledEarlierCents
 	totals.RefundedEarlierCents += added.RefundedEarlierCents
+	totals.LaterReversedCents += added.LaterReversedCents
+	totals.ReversedEarlierCents += added.ReversedEarlierCents
 	t[day] = totals
 }
 
@@ -93,6 +102,10 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 		if r.isUndo {
 			added.Cancellations = voidTotals{-sum.Cents, -1}
 		}
+		if r.isUndo && r.saleDay != 0 && r.saleDay != day {
+			added.LaterCancellations = added.Cancellations
+			totals.add(r.saleDay, dayTotals{CancelledEarlierCents: -sum.Cents})
+		}
 	case kindCancellation:
 		day, added.Sales, added.Cancellations = r.saleDay, r.getEffect(), voidTotals{sum.Cents, 1}
 		if voidDay := s.getDay(r.time); voidDay != day {
@@ -100,7 +113,11 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 			totals.add(voidDay, dayTotals{CancelledEarlierCents: sum.Cents})
 		}
 	default:
-		added.Paid, added.FirstRefund = sum, r.time
+		added.Paid = sum
+		if len(r.Lines) > 0 {
+			added.FirstRefund = r.time
+		}
+		s.addLaterReversal(totals, r)
 		if r.kind == kindVoid && r.saleDay == r.Day {
 			added.RefundedVoids = voidTotals{sum.Cents, 1}
 		} else if r.kind == kindVoid {
@@ -118,4 +135,15 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 		added.IDSum = hashID(r.id)
 	}
 	totals.add(day, added)
+}
+
+// addLaterReversal notes r if it is the void of a return of another day.
+func (s *session) addLaterReversal(totals dailyTotals, r *record) {
+	if r.kind != kindReturnVoid {
+		return
+	}
+	if voidDay, cents := s.getDay(r.time), -r.sumLines().Cents; voidDay != r.Day {
+		totals.add(r.Day, dayTotals{LaterReversedCents: cents})
+		totals.add(voidDay, dayTotals{ReversedEarlierCents: cents})
+	}
 }

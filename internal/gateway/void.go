@@ -1,158 +1,202 @@
 package gateway
 
-// A void's effect depends on its original, on that sale's returns, and on their voids, which may arrive in any order.
-// The invariant is that the last record of a void has the effect that the log's transactions call for. When an arrival
-// changes that, the engine appends a record that undoes the old effect, and one with the new effect. Each step is
-// idempotent, so the till's retry completes what a crash interrupted.
+// The effect of a void depends on its original, on that sale's returns, and on their voids, which may arrive in any
+// order. The invariant is that, at each commit, the effects in the log are those that the content of its transactions
+// calls for. A void is saved without its effect. updateLinks then appends a derived record that undoes each outdated
+// effect, and one with each new effect.
 
 import (
 	"cmp"
-	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
-// voidState is what the log holds about the void of one transaction. Without a void, each field is nil.
+// noVoid is the void time of a transaction that is not voided.
+const noVoid = math.MaxInt64
+
+// voidState is what the log holds about the voids of one sale or return.
 type voidState struct {
-	request *record
-	// effect is nil from an undo until the next record.
-	effect *record
+	// time is that of the earliest void, in Unix seconds, or noVoid. The later ones have no effect.
+	time int64
+	// effects has the records of the voids that change the totals and are not undone.
+	effects []*record
 	// reinstated is the last copy of the sale that undid a cancellation, or nil.
 	reinstated *record
+	// cancelledSequences has the sequences under which the sale was cancelled.
+	cancelledSequences []uint64
 }
 
-func (e *engine) findVoid(originalID string) (state voidState, err error) {
-	records, err := e.findRecords(getVoidKey(hashID(originalID)), func(r *record) bool {
-		return r.originalID == originalID && r.kind != kindReturn
-	})
+// precedesOriginal reports whether void is dated too early to be a void of original. It then means another transaction
+// with that id.
+func precedesOriginal(void, original *record) bool {
+	return void.time < original.time-int64(clockTolerance/time.Second)
+}
+
+// hasOwnLines reports whether r is a void that was saved without an original, as a return of the lines that it came with.
+func (r *record) hasOwnLines() bool {
+	return r.kind == kindVoid && !r.isDerived() && r.saleSequence == 0 && len(r.Lines) > 0
+}
+
+// findVoidRecords returns the voids that name originalID, and the records derived from them, oldest first.
+func (e *engine) findVoidRecords(originalID string) ([]*record, error) {
+	idHash := hashID(originalID)
+	return e.findRecords(func(r *record) bool { return r.originalID == originalID && r.kind != kindReturn },
+		getVoidKey(idHash), getDerivedKey(idHash))
+}
+
+func (e *engine) findVoid(original *record) (voidState, error) {
+	state := voidState{time: noVoid}
+	records, err := e.findVoidRecords(original.id)
 	for _, r := range records {
+		isLater := r.Sequence > original.Sequence
 		switch {
-		case r.isUndo && r.kind == kindSale:
-			state.effect, state.reinstated = nil, r
 		case r.isUndo:
-			state.effect = nil
-		case state.request == nil:
-			state.request, state.effect = r, r
-		case r.isDerived():
-			state.effect = r
+			if index := slices.IndexFunc(state.effects, r.isUndoOf); index >= 0 {
+				state.effects = slices.Delete(state.effects, index, index+1)
+			}
+			if r.kind == kindSale && isLater {
+				state.reinstated = r
+			}
+		case precedesOriginal(r, original) && (!isLater || r.hasOwnLines()):
+		default:
+			state.time = min(state.time, r.time)
+			if r.isDerived() || len(r.Lines) > 0 || r.saleSequence != 0 {
+				state.effects = append(state.effects, r)
+			}
+			if r.kind == kindCancellation {
+				state.cancelledSequences = append(state.cancelledSequences, r.saleSequence)
+			}
 		}
 	}
 	return state, err
 }
 
-// findOriginal returns the sale or return with id, or nil, and the state of its void.
-func (e *engine) findOriginal(id string) (*record, voidState, error) {
-	void, err := e.findVoid(id)
-	if err != nil || void.reinstated != nil {
-		return void.reinstated, void, err
+func (r *record) isUndoOf(effect *record) bool {
+	if r.kind == kindSale {
+		return effect.kind == kindCancellation
 	}
+	return r.kind == effect.kind && r.time == effect.time && r.Shopper == effect.Shopper &&
+		r.saleSequence == effect.saleSequence && slices.Equal(r.Lines, negateLines(effect.Lines))
+}
+
+// findOriginal returns the sale or return with id, or nil.
+func (e *engine) findOriginal(id string) (*record, error) {
 	original, err := e.findTransaction(id)
 	if original != nil && original.kind != kindSale && original.kind != kindReturn {
 		original = nil
 	}
-	return original, void, err
+	return original, err
 }
 
-// linkReturn links a return to its sale, unless that was voided before the time of the return.
-func (e *engine) linkReturn(added *record, arrived *arrival) error {
-	if added.originalID == "" {
-		return nil
+// checkVoid drops the lines of a new void that has an original. Any other is a return of its own lines until its
+// original arrives. It is rejected if it has none, or if it may repeat the void of a deleted transaction.
+func (e *engine) checkVoid(added *record) error {
+	original, err := e.findOriginal(added.originalID)
+	isReturn := added.sumLines().Cents > 0
+	if isReturn && original == nil && err == nil {
+		var isRepeat bool
+		isRepeat, err = e.isDeletedOriginalVoided(added.originalID)
+		isReturn = !isRepeat
 	}
-	sale, void, err := e.findOriginal(added.originalID)
-	if sale == nil || sale.kind != kindSale || void.request != nil && void.request.time < added.time {
-		return err
-	}
-	if void.effect != nil && void.effect.kind == kindCancellation {
-		sale = buildUndo(void.effect, sale, arrived)
-		if err := e.appendRecord(sale); err != nil {
-			return err
-		}
-	}
-	e.linkSale(added, sale, arrived)
-	return nil
-}
-
-// linkSale links a return or void to sale if that is in the correction window. A linked one without a shopper takes
-// that of its sale, whose purchase the refund concerns.
-func (e *engine) linkSale(refund, sale *record, arrived *arrival) {
-	windowStart := arrived.windowStart.Unix()
-	if arrived.isHistory {
-		windowStart = min(windowStart, refund.time-int64(e.getWindow().Seconds()))
-	}
-	if sale.time >= windowStart && !e.cells.IsExpired(sale.Day) {
-		refund.saleSequence, refund.saleDay = sale.Sequence, sale.Day
-		refund.Shopper = cmp.Or(refund.Shopper, sale.Shopper)
-	}
-}
-
-// linkVoid gives a new void its effect.
-func (e *engine) linkVoid(added *record, arrived *arrival) error {
-	original, void, err := e.findOriginal(added.originalID)
 	switch {
 	case err != nil:
 		return err
-	case void.request != nil: // A second void has no effect.
-		added.originalID, added.Lines = "", nil
+	case original != nil && !precedesOriginal(added, original):
+		added.Lines = nil
+		return nil
+	case isReturn:
+		return nil
 	case original != nil:
-		return e.computeVoidEffect(added, original, arrived)
-	case added.sumLines().Cents <= 0: // With lines of its own, it is an unlinked return until its original arrives.
-		rejected := newRejection(CodeInvalid, "original_id %q of the void is not a recorded sale or return; "+
-			"the void takes effect when that arrives", added.originalID)
-		rejected.lacksOriginal = true
+		rejected := newRejection(CodeInvalid, "the void is dated over %d minutes before the transaction with its "+
+			"original_id, %q, so it may mean another one; correct its time or original_id, and send it again",
+			clockTolerance/time.Minute, added.originalID)
+		rejected.originalDay = original.Day
 		return rejected
 	}
-	return nil
+	rejected := newRejection(CodeInvalid, "original_id %q of the void is not a recorded sale or return; "+
+		"the void takes effect when that arrives", added.originalID)
+	rejected.lacksOriginal = true
+	return rejected
 }
 
-// computeVoidEffect sets the kind, lines and link of void, an unlinked record of kindVoid.
-func (e *engine) computeVoidEffect(void, original *record, arrived *arrival) error {
-	if original.kind == kindReturn {
-		void.kind, void.Lines = kindReturnVoid, negateLines(original.Lines)
-		void.Shopper, void.Day, void.Slot = original.Shopper, original.Day, original.Slot
-		void.saleSequence, void.saleDay = original.saleSequence, original.saleDay
-		return nil
+// isDeletedOriginalVoided reports whether a retained void took effect on the transaction with id, which is gone. It
+// reads one record a key, since a till may put one constant id in all its voids.
+func (e *engine) isDeletedOriginalVoided(id string) (bool, error) {
+	for _, key := range [...]uint64{getVoidKey(hashID(id)), getDerivedKey(hashID(id))} {
+		first, err := e.findFirstRecord(key, func(r *record) bool { return r.originalID == id && r.kind != kindReturn })
+		if err != nil || first != nil && !first.hasOwnLines() {
+			return err == nil, err
+		}
 	}
-	returned, err := e.listReturnedLines(void.originalID, void.time)
-	e.linkSale(void, original, arrived)
-	void.Lines = subtractReturned(original.Lines, returned)
-	if len(returned) == 0 && void.saleSequence != 0 {
-		void.kind = kindCancellation // applyRecord turns it back if the sale has been released.
+	return false, nil
+}
+
+// checkReusedID rejects a new sale or return if the void of a deleted transaction with its id could pass for its own.
+// After log damage, the earlier transaction may be lost instead, and added is then its replay.
+func (e *engine) checkReusedID(added *record) error {
+	records, err := e.findVoidRecords(added.id)
+	isAmbiguous := func(r *record) bool { return !r.isUndo && !r.hasOwnLines() && !precedesOriginal(r, added) }
+	if err == nil && len(e.state.LostRanges) == 0 && slices.ContainsFunc(records, isAmbiguous) {
+		return newRejection(CodeConflict, "id %q belongs to an earlier transaction, which is voided; "+
+			"ids must be unique within the store, such as lane-date-sequence", added.id)
 	}
 	return err
 }
 
-// listReturnedLines returns the lines of a sale's returns that are dated up to unixTime and are not voided.
-func (e *engine) listReturnedLines(saleID string, unixTime int64) (lines []basket.Line, err error) {
-	returns, err := e.findRecords(getReturnKey(hashID(saleID)), func(r *record) bool {
-		return r.kind == kindReturn && r.originalID == saleID && r.time <= unixTime
-	})
-	for _, r := range returns {
-		void, err := e.findVoid(r.id)
-		if err != nil {
-			return nil, err
-		}
-		if void.request == nil {
-			lines = append(lines, r.Lines...)
-		}
-	}
-	return lines, err
-}
-
-// updateVoids restores the invariant for each void that r, a transaction from a till, can affect.
-func (e *engine) updateVoids(r *record, arrived *arrival) error {
+// appendLinkedIDs appends the ids whose links r, a transaction from a till, can change. It leaves out those that no
+// record refers to, which are nearly all.
+func (e *engine) appendLinkedIDs(ids []string, r *record) ([]string, error) {
 	receiptID := r.id[:max(strings.LastIndexByte(r.id, '/'), 0)]
 	for _, id := range [...]string{receiptID, r.id, r.originalID} {
 		if id == "" {
 			continue
 		}
-		void, err := e.findVoid(id)
-		if err == nil && void.request != nil {
-			err = e.voidReceipt(id, void.request, arrived)
+		idHash := hashID(id)
+		positions, err := e.findPositions(getVoidKey(idHash), getReturnKey(idHash), getDerivedKey(idHash))
+		if err != nil {
+			return nil, err
+		}
+		if len(positions) > 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
+}
+
+// updateLinks restores the invariant for the receipts with ids. It runs once a commit, so that the work is linear in
+// their parts and returns. The returns come first, since the void of a sale refunds what they leave.
+func (e *engine) updateLinks(ids []string, now time.Time) error {
+	var saleIDs []string
+	receiptVoidTimes := map[string]int64{}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		err := e.visitParts(id, func(part *record, voidTime int64) error {
+			if part.kind == kindReturn {
+				saleIDs = append(saleIDs, part.originalID)
+				return e.updateReturnVoid(part, voidTime, now)
+			}
+			saleIDs = append(saleIDs, part.id)
+			if earlier, found := receiptVoidTimes[part.id]; !found || voidTime < earlier {
+				receiptVoidTimes[part.id] = voidTime
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	slices.Sort(saleIDs)
+	for _, id := range slices.Compact(saleIDs) {
+		voidTime, found := receiptVoidTimes[id]
+		if !found {
+			voidTime = noVoid
+		}
+		sale, err := e.findOriginal(id)
+		if sale != nil && sale.kind == kindSale {
+			err = e.updateSale(sale, voidTime, now)
 		}
 		if err != nil {
 			return err
@@ -161,109 +205,92 @@ func (e *engine) updateVoids(r *record, arrived *arrival) error {
 	return nil
 }
 
-// voidReceipt applies request to each part of a receipt: id, and those of id/2, id/3 and so on that have its time.
-func (e *engine) voidReceipt(id string, request *record, arrived *arrival) error {
-	first, err := e.findTransaction(id)
-	for part, number := first, 2; part != nil && part.time == first.time; number++ {
-		if err := e.voidTransaction(part.id, request, arrived); err != nil {
+// visitParts visits the transaction with id and, if it is voided, those of id/2, id/3 and so on that have its time.
+func (e *engine) visitParts(id string, visit func(part *record, voidTime int64) error) error {
+	first, err := e.findOriginal(id)
+	if first == nil {
+		return err
+	}
+	void, err := e.findVoid(first)
+	for part, number := first, 2; err == nil && part != nil && part.time == first.time; number++ {
+		if err := visit(part, void.time); err != nil || void.time == noVoid {
 			return err
 		}
-		if part.kind == kindReturn { // If its sale is voided, that void must now refund more.
-			if err := e.voidTransaction(part.originalID, nil, arrived); err != nil {
-				return err
-			}
-		}
-		part, err = e.findTransaction(id + "/" + strconv.Itoa(number))
+		part, err = e.findOriginal(id + "/" + strconv.Itoa(number))
 	}
 	return err
 }
 
-// voidTransaction brings the void of id up to date. Without a void of its own it takes receiptVoid, unless that is nil.
-func (e *engine) voidTransaction(id string, receiptVoid *record, arrived *arrival) error {
-	original, void, err := e.findOriginal(id)
-	request := cmp.Or(void.request, receiptVoid)
-	if original == nil || request == nil {
+// updateSale brings the void of sale and the links of its returns up to date.
+func (e *engine) updateSale(sale *record, receiptVoidTime int64, now time.Time) error {
+	void, err := e.findVoid(sale)
+	if err != nil {
 		return err
 	}
-	due := &record{kind: kindVoid, originalID: id, time: request.time}
-	due.Day, due.Slot = e.store.Calendar.GetSlot(time.Unix(request.time, 0))
-	due.Shopper, due.ReceivedAt = original.Shopper, arrived.now
-	if err := e.computeVoidEffect(due, original, arrived); err != nil {
+	returns, err := e.listReturns(sale, &void)
+	if err != nil {
 		return err
 	}
-	if current := void.effect; current != nil {
-		gainsLink := current.saleSequence == 0 && due.saleSequence != 0
-		if !gainsLink && maps.Equal(sumByCategory(current.Lines), sumByCategory(due.Lines)) {
-			return nil
+	saleID, voidTime := sale.id, min(void.time, receiptVoidTime)
+	sale = cmp.Or(void.reinstated, sale)
+	due := e.buildSaleVoid(saleID, sale, returns, voidTime, now)
+	isApplied, hasReturns := due == nil, len(listLinesUpTo(returns, voidTime)) > 0
+	for _, effect := range void.effects {
+		if !isApplied && effect.hasEffectOf(due) && (effect.kind != kindCancellation || !hasReturns) {
+			isApplied = true
+			continue
 		}
-		if err := e.appendRecord(buildUndo(current, original, arrived)); err != nil {
+		undo := buildUndo(effect, now)
+		if effect.kind == kindCancellation {
+			undo = buildReinstatement(saleID, sale, effect, now)
+			sale = undo
+		}
+		if err := e.appendRecord(undo); err != nil {
 			return err
 		}
-		return e.voidTransaction(id, receiptVoid, arrived) // The undo may have reinstated the sale.
 	}
-	return e.appendRecord(due)
+	if err := e.relinkReturns(returns, sale, voidTime, now); err != nil || isApplied {
+		return err
+	}
+	return e.appendRecord(e.buildSaleVoid(saleID, sale, returns, voidTime, now)) // The sale may be reinstated by now.
 }
 
-// buildUndo returns the record that reverses effect, a record of the void of original.
-func buildUndo(effect, original *record, arrived *arrival) *record {
-	undo := *effect
-	undo.Lines = negateLines(effect.Lines)
-	if effect.kind == kindCancellation {
-		undo = *original
+// hasEffectOf reports whether r can stand for due. A release turns a cancellation into a refund, so the kinds may differ.
+// A link that the window or an expired day no longer allows is kept.
+func (r *record) hasEffectOf(due *record) bool {
+	return r.time == due.time && haveEqualSums(r.Lines, due.Lines) &&
+		(r.saleSequence != 0 || due.saleSequence == 0 && !r.hasOwnLines())
+}
+
+// buildSaleVoid returns the effect of a void of sale, or nil if voidTime is noVoid.
+func (e *engine) buildSaleVoid(saleID string, sale *record, returns []*record, voidTime int64, now time.Time) *record {
+	if voidTime == noVoid {
+		return nil
 	}
-	undo.id, undo.originalID, undo.contentHash = "", effect.originalID, 0
-	undo.isUndo, undo.ReceivedAt = true, arrived.now
+	void := &record{kind: kindVoid, originalID: saleID, time: voidTime}
+	void.Day, void.Slot = e.store.Calendar.GetSlot(time.Unix(voidTime, 0))
+	returned := listLinesUpTo(returns, voidTime)
+	void.Shopper, void.ReceivedAt, void.Lines = sale.Shopper, now, subtractReturned(sale.Lines, returned)
+	if e.isInWindow(void, sale) {
+		void.linkSale(sale)
+		if len(returned) == 0 {
+			void.kind = kindCancellation // applyRecord turns it back if the sale has been released.
+		}
+	}
+	return void
+}
+
+// buildUndo returns the record that reverses effect, a refund.
+func buildUndo(effect *record, now time.Time) *record {
+	undo := *effect
+	undo.id, undo.contentHash, undo.isCopy, undo.suffixBytes = "", 0, false, 0
+	undo.isUndo, undo.ReceivedAt, undo.Lines = true, now, negateLines(effect.Lines)
 	return &undo
 }
 
-func negateLines(lines []basket.Line) (negated []basket.Line) {
-	for _, line := range lines {
-		negated = append(negated, basket.Line{Category: line.Category, Units: -line.Units, AmountCents: -line.AmountCents})
-	}
-	return negated
-}
-
-func sumByCategory(lines []basket.Line) map[cell.Product]basket.Amount {
-	sums := map[cell.Product]basket.Amount{}
-	for _, line := range lines {
-		sums[line.Category] = sums[line.Category].Add(basket.Amount{Cents: line.AmountCents, Units: line.Units})
-	}
-	return sums
-}
-
-// subtractReturned returns what is left of the lines sold. Each returned line is taken from its own category first, and
-// then from any, because a till may book a return under another one. A total that was not negative does not become so.
-func subtractReturned(sold, returned []basket.Line) []basket.Line {
-	if len(returned) == 0 {
-		return sold
-	}
-	rest := slices.Clone(sold)
-	subtractMeasure(rest, returned, func(line *basket.Line) *int64 { return &line.AmountCents })
-	subtractMeasure(rest, returned, func(line *basket.Line) *int64 { return &line.Units })
-	return slices.DeleteFunc(rest, func(line basket.Line) bool { return line.AmountCents == 0 && line.Units == 0 })
-}
-
-func subtractMeasure(rest, returned []basket.Line, selectMeasure func(*basket.Line) *int64) {
-	var soldSum, returnedSum int64
-	returnedByCategory := map[cell.Product]int64{}
-	for index := range rest {
-		soldSum += *selectMeasure(&rest[index])
-	}
-	for _, line := range returned {
-		returnedSum += *selectMeasure(&line)
-		returnedByCategory[line.Category] += *selectMeasure(&line)
-	}
-	remaining := min(soldSum, returnedSum)
-	takeUpTo := func(line *basket.Line, limit int64) int64 {
-		taken := max(min(*selectMeasure(line), limit, remaining), 0)
-		*selectMeasure(line) -= taken
-		remaining -= taken
-		return taken
-	}
-	for index, line := range rest {
-		returnedByCategory[line.Category] -= takeUpTo(&rest[index], returnedByCategory[line.Category])
-	}
-	for index := range rest {
-		takeUpTo(&rest[index], remaining)
-	}
+// buildReinstatement returns the copy of sale that reverses cancellation.
+func buildReinstatement(saleID string, sale, cancellation *record, now time.Time) *record {
+	undo := buildUndo(sale, now)
+	undo.originalID, undo.Lines, undo.saleDay = saleID, sale.Lines, cancellation.Day
+	return undo
 }

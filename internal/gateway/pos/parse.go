@@ -111,9 +111,11 @@ func ParseTime(text string) (time.Time, error) {
 	if err != nil {
 		instant, err = time.Parse("2006-01-02T15:04:05Z0700", normalized)
 	}
-	if err != nil || instant.Year() < 1971 || instant.Year() > 2148 {
-		return time.Time{}, fmt.Errorf(`"time" is %.40q; expected RFC 3339 with a UTC offset and a year from 1971 to 2148, `+
-			`such as "2027-01-07T14:05:09-06:00"`, text)
+	// time.Parse accepts an offset of 24 hours, which RFC 3339 and time.Time.MarshalJSON do not.
+	_, offsetSeconds := instant.Zone()
+	if err != nil || max(offsetSeconds, -offsetSeconds) >= 24*60*60 || instant.Year() < 1971 || instant.Year() > 2148 {
+		return time.Time{}, fmt.Errorf(`"time" is %.40q; expected RFC 3339 with a UTC offset under 24 hours and a year `+
+			`from 1971 to 2148, such as "2027-01-07T14:05:09-06:00"`, text)
 	}
 	return instant, nil
 }

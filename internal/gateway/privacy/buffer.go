@@ -125,26 +125,27 @@ func (b *Buffer) AddSale(sale *basket.Transaction) {
 }
 
 // AddReturn records a return, whose lines are negative if it reverses another. original is the sale that it names, or
-// nil if that sale is unknown, cancelled or outside the correction window. A line whose category is in original
-// revises the cell that holds that sale; any other line is booked at the return's own time.
+// nil if that sale is unknown, cancelled or outside the correction window. Each line revises the cell that holds
+// that sale. If the sale lacks a line's category, which the catalog or the till may have changed, the return revises
+// the sale's day cell, so that the day of a refund says nothing about the basket.
 func (b *Buffer) AddReturn(refund, original *basket.Transaction) {
 	added := arrival{kind: returnArrival, entry: newEntry(refund)}
 	added.isReturn = true
-	var soldLines, unlinkedLines []line
 	if original != nil {
-		soldLines = mergeLines(original.Lines)
-	}
-	for _, l := range added.lines {
-		if !containsProduct(soldLines, l.product) {
-			unlinkedLines = append(unlinkedLines, l)
-			continue
+		soldLines := mergeLines(original.Lines)
+		isNotSold := func(l line) bool { return !containsProduct(soldLines, l.product) }
+		isTotalOnly := refund.IsTotalOnly || slices.ContainsFunc(added.lines, isNotSold)
+		for _, l := range added.lines {
+			if isNotSold(l) && len(soldLines) > 0 {
+				l.product = soldLines[0].product // Its route leads to the day that booked the sale.
+			}
+			added.linkedRefunds = append(added.linkedRefunds, linkedRefund{
+				line: l, paid: added.hour, sequence: added.sequence, shopper: added.shopper, receivedAt: added.receivedAt,
+				sold: hour{original.Day, original.Slot}, saleSequence: original.Sequence, isTotalOnly: isTotalOnly,
+			})
 		}
-		added.linkedRefunds = append(added.linkedRefunds, linkedRefund{
-			line: l, paid: added.hour, sequence: added.sequence, shopper: added.shopper, receivedAt: added.receivedAt,
-			sold: hour{original.Day, original.Slot}, saleSequence: original.Sequence, isTotalOnly: refund.IsTotalOnly,
-		})
+		added.lines = nil
 	}
-	added.lines = unlinkedLines
 	if refund.IsTotalOnly && len(added.lines) > 0 {
 		added.reduceToTotal()
 	}

@@ -167,7 +167,7 @@ func (c *checker) findSaleLine(refund *rawLine) *rawLine {
 	if index >= 0 {
 		return original.lines[index]
 	}
-	return nil
+	return slices.MinFunc(original.lines, func(a, b *rawLine) int { return int(a.category) - int(b.category) })
 }
 
 func (c *checker) listUnlinked(refunds []*rawLine) []*rawLine {

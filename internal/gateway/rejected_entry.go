@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/pos"
+)
+
+// RejectedEntry is one transaction in the rejected list.
+type RejectedEntry struct {
+	Sequence int64    `json:"sequence"`
+	ID       string   `json:"id"`
+	Code     string   `json:"code"`
+	Message  string   `json:"message"`
+	Day      cell.Day `json:"day"` // The business date that is listed as a gap.
+	// OtherDay, if not 0, is the day of arrival, or the date by another clock than the gateway's. It is a gap too.
+	OtherDay   cell.Day  `json:"other_day,omitzero"`
+	RejectedAt time.Time `json:"rejected_at"`
+	// HidesNoAmount marks an entry whose days are no gaps.
+	HidesNoAmount bool `json:"hides_no_amount,omitempty"`
+	// Transaction is nil for a malformed line, whose shopper id cannot be located and hashed.
+	Transaction *pos.Transaction `json:"transaction,omitempty"`
+}
+
+// getSize returns about the size of the entry's JSON.
+func (e *RejectedEntry) getSize() int {
+	const entryBytes, transactionBytes, itemBytes = 160, 128, 64
+	size := entryBytes + len(e.ID) + len(e.Message)
+	if e.Transaction != nil {
+		size += transactionBytes + len(e.ID) + len(e.Transaction.OriginalID)
+		for _, item := range e.Transaction.Items {
+			size += itemBytes + len(item.Category)
+		}
+	}
+	return size
+}
+
+func (e *RejectedEntry) isRepeatOf(other *RejectedEntry) bool {
+	if e.Code != other.Code || e.Day != other.Day || other.HidesNoAmount && !e.HidesNoAmount {
+		return false
+	}
+	if e.Transaction == nil || other.Transaction == nil {
+		return e.Transaction == other.Transaction
+	}
+	return e.Transaction.HashContent() == other.Transaction.HashContent()
+}
+
+// isWaitingVoid reports whether the entry is a void that the arrival of its original submits again.
+func (e *RejectedEntry) isWaitingVoid() bool {
+	return e.Transaction != nil && e.Transaction.Type == pos.Void && e.Code == CodeInvalid
+}
+
+func (e *RejectedEntry) addDaysTo(days *daySet) {
+	if e.HidesNoAmount {
+		return
+	}
+	days.add(e.Day, e.Day)
+	if e.OtherDay != 0 {
+		days.add(e.OtherDay, e.OtherDay)
+	}
+}
