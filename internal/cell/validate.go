@@ -3,8 +3,8 @@ package cell
 import "fmt"
 
 // MaxStoreMagnitude bounds the sum of the absolute values of one measure over all cells of one store.
-// With at most 65,535 stores, no chain-wide sum overflows int64.
-const MaxStoreMagnitude = 1 << 47
+// It allows decades of a currency with large amounts. A query whose sum over stores could overflow int64 is refused.
+const MaxStoreMagnitude = 1 << 55
 
 // Rules are the limits that an aggregator enforces on incoming cells.
 type Rules struct {

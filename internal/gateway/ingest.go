@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -19,7 +20,8 @@ const (
 	maxMagnitude = cell.MaxStoreMagnitude / 4
 	// magnitudeShare is the inverse of the share of the remaining magnitude that one transaction may use, so that a few
 	// absurd amounts cannot end a store's recording.
-	magnitudeShare = 8
+	magnitudeShare          = 8
+	maxTransactionMagnitude = 1 << 42
 	// maxPendingCount bounds the memory of unreleased transactions to about 1 GB.
 	maxPendingCount = 3_000_000
 	maxLogBytes     = int64(idindex.MaxSpan / 2)
@@ -157,15 +159,22 @@ func (e *engine) ingestLine(line *pos.Line, idSuffix string, added *record, arri
 	if err := e.checkLinks(added); err != nil {
 		return nil, err
 	}
-	if limit := (maxMagnitude - e.state.Magnitude) / magnitudeShare; added.getMagnitude() > limit {
-		return nil, newRejection(CodeInvalid, `the absolute "amount_cents" or "units" of the lines sum to more than %d, `+
-			"which could overflow the store's totals", limit)
+	if added.getMagnitude() > e.getMagnitudeLimit() {
+		return nil, newRejection(CodeInvalid, `the absolute "amount_cents" or "units" of the lines sum to so much that `+
+			"they could overflow the store's totals")
 	}
 	isEarliest := e.state.EarliestTime == 0 || added.time < e.state.EarliestTime
 	if arrived.isHistory && isEarliest && added.Day != e.getDay(e.draft.recordingSince) {
 		e.extendRecordingToDay(added.Day) // An export has whole days.
 	}
 	return added, e.appendRecord(added)
+}
+
+// getMagnitudeLimit returns the largest magnitude of a new transaction. The magnitude so far includes the withheld sales,
+// so the limit follows it only in powers of two, and no reply quotes it.
+func (e *engine) getMagnitudeLimit() int64 {
+	share := max(maxMagnitude-e.state.Magnitude, 0) / magnitudeShare
+	return min(int64(1)<<bits.Len64(uint64(share))/2, maxTransactionMagnitude)
 }
 
 // findRepeated returns the record that transaction repeats, or nil if its id, with idSuffix, is free. A conflict that has

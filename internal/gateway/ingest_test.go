@@ -180,7 +180,7 @@ func TestQuietStoreAdvancesOneVersionPerHour(t *testing.T) {
 
 func TestHugeAmountsNeverOverflowAndDoNotEndRecording(t *testing.T) {
 	s := newTestStore(t)
-	sales := newSales("huge", 200, time.Hour)
+	sales := newSales("huge", maxMagnitude/pos.MaxItemMagnitude+200, time.Hour)
 	for index := range sales {
 		sales[index].Lines[0].AmountCents = pos.MaxItemMagnitude
 	}

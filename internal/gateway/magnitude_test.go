@@ -6,14 +6,10 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/gateway/pos"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 func TestRupiahStoreRecordsForTenYears(t *testing.T) {
-	if knownbug.ExpectFailure(t, `could overflow`) {
-		return
-	}
 	const dailyCents = 16_700 * 200_000 * 100
 	s := newTestStore(t)
 	sales := newSales("day", 3650, time.Hour)
@@ -25,9 +21,6 @@ func TestRupiahStoreRecordsForTenYears(t *testing.T) {
 }
 
 func TestOverflowRejectionDoesNotDependOnWithheldSales(t *testing.T) {
-	if knownbug.ExpectFailure(t, `one withheld basket changed the replies`) {
-		return
-	}
 	probe := func(withheldCents int64) string {
 		s := newTestStore(t)
 		s.send(newSale("withheld", 0, withheldCents))

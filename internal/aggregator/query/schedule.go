@@ -58,6 +58,9 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 	if len(result.statuses) == 0 {
 		return nil
 	}
+	if err := x.checkMagnitudes(result); err != nil {
+		return err
+	}
 	if err := x.awaitBases(ctx, result); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -49,6 +50,22 @@ func (x *execution) takeScanSnapshots(shards []chain.ShardCode) (result *shardRe
 		result.statuses[index], err = x.takeScanSnapshot(x.revision, shards[index])
 	}
 	return result, err
+}
+
+// checkMagnitudes refuses a job whose sums, or a difference of two, could overflow int64. Each of its shards may use an
+// equal share of the range, so the sum of the nodes' results needs no check.
+func (x *execution) checkMagnitudes(snapshots *shardResult) error {
+	const maxSum = 1 << 62
+	for _, j := range x.jobs {
+		selection := j.plan.Selection
+		for _, status := range snapshots.statuses {
+			isTooLarge := status.snapshot.Cells.GetMagnitude()*float64(len(selection.Shards)) > maxSum
+			if isTooLarge && selection.FindShard(status.shard) != nil {
+				return refusal.New(refusal.Invalid, "the amounts of these stores could overflow a 64-bit sum; filter on fewer stores")
+			}
+		}
+	}
+	return nil
 }
 
 // awaitBases waits for the sums that the jobs read and that are still being built, as after a start.

@@ -44,6 +44,7 @@ type ShardSnapshot struct {
 	hiddenCount  int         // The number of stores that are not visible.
 	days         []*shardDay // Ascending.
 	maxSpan      cell.Day    // An upper bound on the Span of all cells.
+	magnitude    float64
 }
 
 // GetStoreCodes returns the shard's stores in the catalog, ascending. The caller must not modify the result.
@@ -62,6 +63,9 @@ func (s *ShardSnapshot) IsHidden(storeIndex int) bool { return s.visibilities[st
 // IsDamaged reports whether a store lost data and awaits repair. Its version is then unknown, not 0, and scans that
 // include it return ErrDamaged.
 func (s *ShardSnapshot) IsDamaged(storeIndex int) bool { return s.visibilities[storeIndex] == damaged }
+
+// GetMagnitude returns a bound on the absolute value of any sum of one measure over the shard's cells.
+func (s *ShardSnapshot) GetMagnitude() float64 { return s.magnitude }
 
 // GetDayRange returns bounds on the days that have cells. If there are none, last < first.
 func (s *ShardSnapshot) GetDayRange() (first, last cell.Day) {
@@ -136,7 +140,13 @@ func (s *shard) editSnapshot() snapshotEditor {
 	return snapshotEditor{&next, previous}
 }
 
-func (e snapshotEditor) commitSnapshot() { e.shard.snapshot.Store(e.ShardSnapshot) }
+func (e snapshotEditor) commitSnapshot() {
+	e.magnitude = 0
+	for index := range e.shard.stores {
+		e.magnitude += float64(slices.Max(e.shard.stores[index].magnitudes[:]))
+	}
+	e.shard.snapshot.Store(e.ShardSnapshot)
+}
 
 // editDay returns a day that no snapshot holds yet, and creates it if necessary.
 func (e snapshotEditor) editDay(day cell.Day) *shardDay {

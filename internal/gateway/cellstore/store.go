@@ -176,12 +176,15 @@ func (s *Store) Apply(cells []cell.Cell, version uint64) (hasChanged bool, err e
 			return false, err
 		}
 		var changes []entry
+		cellCount := len(current)
 		var digestChange uint64
 		for ; len(cells) > 0 && cells[0].Day == day; cells = cells[1:] {
 			next, previous := cells[0], cell.Cell{Key: cells[0].Key}
+			cellCount++
 			for ; len(current) > 0 && current[0].Pack() <= next.Pack(); current = current[1:] {
 				if current[0].Key == next.Key {
 					previous = current[0].Cell
+					cellCount--
 				}
 			}
 			if previous == next {
@@ -194,6 +197,9 @@ func (s *Store) Apply(cells []cell.Cell, version uint64) (hasChanged bool, err e
 					s.totals[measure] += next.Values[measure] - previous.Values[measure]
 				}
 			}
+		}
+		if cellCount > cell.MaxCellsPerDay { // No reader would accept the day.
+			return false, fmt.Errorf("day %s would have %d cells; the limit is %d", day, cellCount, cell.MaxCellsPerDay)
 		}
 		if len(changes) == 0 {
 			continue

@@ -80,14 +80,16 @@ func (r *run) releaseBreakdowns() {
 	}
 }
 
-// releaseBreakdown releases the table of rows, unless it would refine no line, and routes later refunds to its columns.
+// releaseBreakdown releases the table of rows, unless it would refine no line or exceed the cells of a day, and
+// routes later refunds to its columns.
 func (r *run) releaseBreakdown(day cell.Day, rows []foldedRow) {
 	t := newTable(r.Buffer, rows, r.cells.listCells(day))
 	t.protectCuts(baseStepLimit + stepLimitPerLine*len(t.lines))
-	if !slices.ContainsFunc(t.lines, isRefined) {
+	cells := t.listCells(day)
+	if !slices.ContainsFunc(t.lines, isRefined) || !r.cells.canAddCells(day, len(cells)) {
 		return
 	}
-	for _, c := range t.listCells(day) {
+	for _, c := range cells {
 		r.cells.addValues(c.Key, c.Values)
 	}
 	// Lines without a category are routed too. A refund in an hourly cell would show that its sale is one of them.

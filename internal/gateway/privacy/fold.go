@@ -32,6 +32,8 @@ type dayPlan struct {
 	leftover, open []item
 	// forced holds the sales under k that a forced release books on the day.
 	forced []item
+	// addedCellCount counts the new cells of the hourly parts.
+	addedCellCount int
 }
 
 func getDayKey(day cell.Day) cell.Key { return cell.Key{Day: day, Slot: cell.NoSlot} }
@@ -56,12 +58,28 @@ func (r *run) planDays(isReturn bool) (plans []*dayPlan) {
 		case !r.isHourClosed(h):
 			plan.open = append(plan.open, items...)
 		case allowsDetail && h.slot != cell.NoSlot && r.shoppers.countItems(items) >= r.minShoppers:
-			plan.parts = append(plan.parts, r.splitHour(h, items)...)
+			r.planHour(plan, h, items)
 		default:
 			plan.leftover = append(plan.leftover, items...)
 		}
 	}
 	return plans
+}
+
+// planHour adds the parts of items, which have k shoppers, to plan. If they would take the cells that the day needs for
+// its breakdown, the hour leaves as one part, the rest of store.
+func (r *run) planHour(plan *dayPlan, h hour, items []item) {
+	parts, addedCount := r.splitHour(h, items), plan.addedCellCount
+	for _, p := range parts {
+		if !r.cells.hasCell(p.key) {
+			addedCount++
+		}
+	}
+	if r.cells.canAddCells(h.day, addedCount+len(r.catalog.Products)+len(r.catalog.Departments)) {
+		plan.parts, plan.addedCellCount = append(plan.parts, parts...), addedCount
+	} else {
+		plan.parts = append(plan.parts, r.newPart(h.toKey(cell.RestOfStore), items))
+	}
 }
 
 func listItems(entries []*entry) []item {

@@ -7,13 +7,9 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/basket"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestDayStaysWithinTheCellLimit(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the day has \d+ cells`) {
-		return
-	}
 	const categoryCount, hourCount, minShoppers = 12_000, 23, 2
 	s := newTestStore(t)
 	s.catalog.Privacy.MinShoppers = minShoppers
