@@ -1,5 +1,11 @@
 package gateway
 
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/gateway/basket"
+)
+
 // applyRecord adds a transaction, new or from the log, to the totals and the fold. It changes a kindCancellation that
 // comes too late to kindVoid. The summary's flags stay until the next run, because a new version would time the
 // transaction.
@@ -37,7 +43,7 @@ func (e *engine) addToFold(r, sale *record) {
 		r.kind = kindVoid
 		e.buffer.AddVoid(&counted, &sale.Transaction)
 	default:
-		e.buffer.AddReturn(&counted, &sale.Transaction)
+		e.addLinkedReturn(counted, &sale.Transaction, r.linksAllLines)
 	}
 	effect := r.getEffect()
 	e.state.Recorded.Add(&effect)
@@ -45,4 +51,17 @@ func (e *engine) addToFold(r, sale *record) {
 		e.lateDays.add(r.Day, r.Day)
 		e.backlogCount, e.backlogDay = e.backlogCount+1, r.Day
 	}
+}
+
+// addLinkedReturn adds a return of sale, or its reversal, to the fold. See record.linksAllLines. A deleted sale has no
+// lines, and is taken to have had each category.
+func (e *engine) addLinkedReturn(refund basket.Transaction, sale *basket.Transaction, linksAllLines bool) {
+	if !linksAllLines && len(sale.Lines) > 0 {
+		sold, unlinked := sumByCategory(sale.Lines), refund
+		isSold := func(line basket.Line) bool { _, found := sold[line.Category]; return found }
+		unlinked.Lines = slices.DeleteFunc(slices.Clone(refund.Lines), isSold)
+		refund.Lines = slices.DeleteFunc(slices.Clone(refund.Lines), func(line basket.Line) bool { return !isSold(line) })
+		e.buffer.AddReturn(&unlinked, nil)
+	}
+	e.buffer.AddReturn(&refund, sale)
 }

@@ -26,13 +26,21 @@ func newVoidWithLines(id, originalID string, sinceStart time.Duration, cents int
 	return void
 }
 
-// tradeOnDay sends 20 sales of 100 cents at 01:00 of a day, with the ids dOFFSET-0 and so on, and releases them.
+// tradeOnDay sends 20 sales of 100 cents at 01:00 of a day, with the ids dOFFSET-0 and so on, and syncs them.
 func (s *testStore) tradeOnDay(offset int) {
 	s.t.Helper()
 	sinceStart := time.Duration(offset)*oneDay + time.Hour
 	s.advanceTo(sinceStart)
 	s.send(newSales(fmt.Sprint("d", offset), 20, sinceStart)...)
 	s.settle()
+	s.syncCentral()
+}
+
+func (s *testStore) requireDeleted(id string) {
+	s.t.Helper()
+	if retained, err := s.engine.findTransaction(id); retained != nil || err != nil {
+		s.t.Fatalf("transaction %q is not deleted: %v", id, err)
+	}
 }
 
 // sumNetByDay settles, and returns the central sales minus refunds of each day offset, by sale date.
@@ -129,10 +137,11 @@ func TestVoidOfAReturnOutlivesItsSale(t *testing.T) {
 	s.tradeOnDay(0)
 	s.tradeOnDay(28)
 	s.send(newReturn("r", "d0-0", 28*oneDay, 40))
-	s.settle()
+	s.tradeOnDay(29)
 	s.tradeOnDay(33)
+	s.requireDeleted("d0-0")
 	s.send(newVoid("v", "r", 33*oneDay))
-	s.requireNetByDay(map[int]int64{0: 2000, 28: 2000, 33: 2000})
+	s.requireNetByDay(map[int]int64{0: 2000, 28: 2000, 29: 2000, 33: 2000})
 }
 
 func TestOldVoidIgnoresAReusedID(t *testing.T) {
@@ -140,16 +149,18 @@ func TestOldVoidIgnoresAReusedID(t *testing.T) {
 	s.tradeOnDay(0)
 	s.tradeOnDay(10)
 	s.send(newVoid("v", "d0-0", 10*oneDay), newVoid("w", "d0-1", 10*oneDay), newReturn("r", "d0-2", 10*oneDay, 40))
-	s.settle()
+	s.tradeOnDay(11)
 	s.tradeOnDay(32)
 	s.send(newSale("d0-0", 32*oneDay, 5000), newReturn("d0-1", "", 32*oneDay, 7), newSale("d0-2", 32*oneDay, 300))
 	s.settle()
 	s.send(newVoid("x", "d0-2", 32*oneDay))
-	s.requireNetByDay(map[int]int64{0: 1760, 10: 2000, 32: 6993})
+	s.requireNetByDay(map[int]int64{0: 1760, 10: 2000, 11: 2000, 32: 6993})
 	// This sale is dated before the void, so it could be the one that the void names.
 	s.tradeOnDay(33)
 	s.send(newVoid("y", "d10-0", 33*oneDay))
+	s.tradeOnDay(34)
 	s.tradeOnDay(42)
+	s.requireDeleted("d10-0")
 	if codes := s.sendForCodes(false, newSale("d10-0", 32*oneDay, 1)); codes != CodeConflict {
 		t.Errorf("codes = %q, expected a conflict", codes)
 	}
@@ -163,6 +174,7 @@ func TestReturnWithTheIDOfADeletedCancelledSale(t *testing.T) {
 	s.send(newVoid("v", "s", oneDay+10*time.Minute))
 	s.tradeOnDay(1)
 	s.advanceTo(2 * oneDay)
+	s.syncCentral()
 	s.advanceTo(31*oneDay + 30*time.Minute)
 	s.requireBoundedWork(newReturn("s", "", 31*oneDay, 70))
 	if refunds := s.getRecorded().RefundCents; refunds != 70 {
@@ -260,9 +272,10 @@ func TestTotalsDoNotDependOnOrderBatchingOrCatalogEdits(t *testing.T) {
 	base.tradeOnDay(0)
 	base.tradeOnDay(10)
 	base.send(newVoid("old-void", "d0-0", 10*oneDay), newReturn("old-return", "d0-1", 10*oneDay, 3))
-	for _, offset := range []int{32, 33, 34, 35} {
+	for _, offset := range []int{11, 32, 33, 34, 35} {
 		base.tradeOnDay(offset)
 	}
+	base.requireDeleted("d0-0")
 	files := base.disk.CopyFiles()
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 6))
@@ -270,6 +283,7 @@ func TestTotalsDoNotDependOnOrderBatchingOrCatalogEdits(t *testing.T) {
 		var expectedNet, expectedGross string
 		for number := range 6 {
 			s := newTestStore(t)
+			s.central, s.epoch = base.central, base.epoch
 			s.restart(files)
 			hasReleases := number >= 3
 			s.sendShuffled(journal, random, hasReleases)

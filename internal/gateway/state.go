@@ -57,10 +57,12 @@ type versionDigest struct {
 // upgradeState adds what a checkpoint of an earlier version lacks. The caller then applies the log and saves a
 // checkpoint.
 func (e *engine) upgradeState() error {
+	upgradeTotals := e.upgradeReversals
 	if e.state.Version == 0 {
-		if err := e.upgradeVersion1(); err != nil {
-			return err
-		}
+		upgradeTotals = e.upgradeVersion1
+	}
+	if err := upgradeTotals(); err != nil {
+		return err
 	}
 	if e.state.Version <= 2 {
 		if err := e.upgradeVersion2(); err != nil {
@@ -69,6 +71,14 @@ func (e *engine) upgradeState() error {
 	}
 	e.state.Version, e.needsCheckpoint = stateVersion, true
 	return nil
+}
+
+// upgradeReversals adds the sums that the daily totals of versions 2 and 3 lack.
+func (e *engine) upgradeReversals() error {
+	return scanRecords(e.log, e.state.Log, func(r *record) error {
+		e.addLaterReversal(e.state.Received, r)
+		return nil
+	})
 }
 
 func (e *engine) upgradeVersion2() error {

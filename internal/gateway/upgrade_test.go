@@ -27,11 +27,8 @@ import (
 // version1Totals is what the gateway that wrote testdata/directory-v1.zip reported as recorded before it was killed.
 var version1Totals = oracle.Totals{SalesCents: 8000, Units: 80, RefundCents: 40, RefundUnits: 1, Footfall: 80}
 
-// loadVersion1 configures s for testdata/directory-v1.zip and returns its files. The directory has the sales a-0 to
-// a-29 on day 0, a return of 40 cents of a-0, a multi-day cell, and a future_time rejection for day 5. On day 3 it has
-// five unreleased sales by 00700 to 00704, two of them after the checkpoint.
-func (s *testStore) loadVersion1() map[string][]byte {
-	archive, err := zip.OpenReader("testdata/directory-v1.zip")
+func (s *testStore) loadDirectory(archivePath string) map[string][]byte {
+	archive, err := zip.OpenReader(archivePath)
 	s.requireNoError(err)
 	defer archive.Close()
 	files := map[string][]byte{}
@@ -39,8 +36,17 @@ func (s *testStore) loadVersion1() map[string][]byte {
 		files[file.Name], err = fs.ReadFile(archive, file.Name)
 		s.requireNoError(err)
 	}
+	return files
+}
+
+// loadVersion1 configures s for testdata/directory-v1.zip and returns its files. The directory has the sales a-0 to
+// a-29 on day 0, a return of 40 cents of a-0, a multi-day cell, and a future_time rejection for day 5. On day 3 it has
+// five unreleased sales by 00700 to 00704, two of them after the checkpoint.
+func (s *testStore) loadVersion1() map[string][]byte {
+	files := s.loadDirectory("testdata/directory-v1.zip")
 	catalogPath := filepath.Join(s.t.TempDir(), catalogfile.FileName)
 	s.requireNoError(os.WriteFile(catalogPath, files[catalogfile.FileName], 0o600))
+	var err error
 	s.config.Catalog, err = catalogfile.Read(catalogPath)
 	s.requireNoError(err)
 	s.config.PreviousShopperKey, err = hex.DecodeString(strings.TrimSpace(string(files["shopper.key"])))
@@ -149,5 +155,25 @@ func TestNewKeyHasTagOfNoEarlierHash(t *testing.T) {
 	s.restart(files)
 	if report := s.send(sales...); report.Duplicates != len(sales) {
 		t.Fatalf("a retry gave %+v", report)
+	}
+}
+
+// testdata/directory-v3.zip has the sales of tradeOnDay for days 0 and 1, and control totals for day 0. On day 1, the
+// return "other" of d0-0 has a category that its sale lacks, d0-1 is refunded, and a return of day 0 is voided. After the
+// checkpoint come the sale s-0, its return "late" of day 2, its cancellation, and a void that waits for "missing".
+func TestVersion3LinksKeepTheirMeaning(t *testing.T) {
+	for point, isInterrupted := 1, true; isInterrupted; point++ {
+		s := newTestStore(t)
+		s.useDisk(s.loadDirectory("testdata/directory-v3.zip"))
+		s.disk.FailWrites(point, math.MaxInt)
+		_ = s.tryOpen()
+		isInterrupted = s.disk.GetWriteCount() >= point
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		s.tradeOnDay(2)
+		s.requireNetByDay(map[int]int64{0: 1900, 1: 1960, 2: 1993})
+		s.requireGaps("")
+		s.send(newVoid("a", "other", oneDay), newVoid("b", "late", 2*oneDay), newVoid("c", "d0-1", 2*oneDay),
+			newReturn("d", "s-0", oneDay+time.Hour, 9), newSale("missing", oneDay, 500))
+		s.requireNetByDay(map[int]int64{0: 1900, 1: 2000, 2: 2000})
 	}
 }
