@@ -122,7 +122,8 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		if saved.kind == kindSale || saved.kind == kindReturn {
 			unblockedVoids = append(unblockedVoids, e.rejected.takeWaitingVoids(saved.id)...)
 		}
-		if linkedIDs, err = e.appendLinkedIDs(linkedIDs, saved); err != nil {
+		linkedIDs, err = e.appendLinkedIDs(linkedIDs, saved)
+		if err != nil {
 			return nil, err
 		}
 	}
