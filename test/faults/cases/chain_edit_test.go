@@ -1,0 +1,90 @@
+package cases
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/localcluster"
+)
+
+func TestFutureOpenedDateUnlocksNoTimeZone(t *testing.T) {
+	if knownbug.ExpectFailure(t, `error <nil>, expected a failure`) {
+		return
+	}
+	f, _ := startTradingStore(t, getTime(0, 12))
+	f.Chain.Stores[0].Opened = "2100-01-01"
+	f.applyChain()
+	f.Chain.Stores[0].TimeZone = "America/Chicago"
+	f.writeChainFile()
+	f.requireCommandFailure("has recorded sales since "+formatDate(0),
+		"cluster", "apply", "--chain", f.ChainPath, "--chain-dir", f.BundleDirectory)
+}
+
+func TestStoreThatInitRemovedIsExpectedAfterApply(t *testing.T) {
+	if knownbug.ExpectFailure(t, `has no has_history`) {
+		return
+	}
+	f := startFixture(t, fixtureOptions{})
+	f.sellAndSync(3)
+	f.Chain.Stores = f.Chain.Stores[:1]
+	f.writeChainFile()
+	f.runCommand("init", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory)
+	for _, aggregator := range f.Aggregators {
+		f.requireNoError(aggregator.Restart(f.ctx))
+	}
+	f.waitForAnswer(f.Aggregators[0], buildQuery())
+	f.applyChain()
+	catalog, err := catalogfile.Read(filepath.Join(f.BundleDirectory, catalogfile.FileName))
+	f.requireNoError(err)
+	if !catalog.Stores[1].HasHistory {
+		t.Errorf("the removed store %+v has no has_history", catalog.Stores[1])
+	}
+}
+
+func TestVerifyNamesTheStoresOfAnOmittedReplicaGroup(t *testing.T) {
+	if knownbug.ExpectFailure(t, `error <nil>, expected a failure`) {
+		return
+	}
+	f := startFixture(t, fixtureOptions{storeCount: 4, aggregatorCount: 6})
+	catalog, err := catalogfile.Read(filepath.Join(f.BundleDirectory, catalogfile.FileName))
+	f.requireNoError(err)
+	var addresses []string
+	for _, aggregator := range f.Aggregators {
+		if slices.Contains(catalog.Placement.Shards[0].Replicas, aggregator.ID) {
+			addresses = append(addresses, aggregator.HTTPAddress)
+		}
+	}
+	f.requireCommandFailure("no aggregator that answered holds this store",
+		"verify", "--chain-dir", f.BundleDirectory, "--aggregator", strings.Join(addresses, ","), "--wait", "2s")
+}
+
+// The promise of one restored replica reaches the others, whose gateway has no reason to send anything.
+func TestConnectedGatewayEndsARestoreOfAnotherReplicaAtOnce(t *testing.T) {
+	if knownbug.ExpectFailure(t, `has not claimed a new epoch`) {
+		return
+	}
+	f := startFixture(t, fixtureOptions{storeCount: 1})
+	backups, s, restored := newBackupDirectory(f), f.stores[0], f.Aggregators[0]
+	f.sellAndSync(3)
+	backups.createBackup()
+	restored.Kill()
+	f.sellAndSync(1)
+	backups.restoreAggregators(restored)
+	ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+	defer cancel()
+	f.requireNoError(localcluster.WaitUntil(ctx, func() error {
+		if s.getTotals().Version == s.acked.Version {
+			return errors.New("the gateway has not claimed a new epoch")
+		}
+		return nil
+	}))
+	s.waitUntilAcked()
+	f.requireAckedState()
+}
