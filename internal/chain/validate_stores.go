@@ -106,7 +106,19 @@ func (v *validator) checkClosures(regions, stores map[string]bool) {
 		if hasFrom && hasTo && closure.To < closure.From {
 			v.reportProblem(path.extend("to"), "%s is before from, %s", closure.To, closure.From)
 		}
+		v.checkValuesPresent(path, "regions", "stores", "weekdays")
 		v.checkReferences(path, "regions", closure.Regions, regions)
 		v.checkReferences(path, "stores", closure.Stores, stores)
+	}
+}
+
+// checkValuesPresent refuses each of keys that the mapping at path has with a null value, as after the deletion of a
+// list's last item. The decoder takes that for an absent key, which selects everything.
+func (v *validator) checkValuesPresent(path keyPath, keys ...string) {
+	node, isExact := v.file.findNode(path)
+	for index := 0; isExact && index+1 < len(node.Content); index += 2 {
+		if key := node.Content[index].Value; slices.Contains(keys, key) && node.Content[index+1].Tag == "!!null" {
+			v.reportProblem(path.extend(key), "has no value; list at least one, or delete the key or the whole entry")
+		}
 	}
 }
