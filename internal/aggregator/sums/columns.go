@@ -40,6 +40,8 @@ type ProductColumns struct {
 	// Department is AllProducts unless one department has every category that the product may contain.
 	Own, Department Column
 	IsFolded        bool
+	// MemberCount is the length of chain.Product.Members.
+	MemberCount int
 }
 
 // NewColumns returns the columns of catalog.
@@ -47,7 +49,9 @@ func NewColumns(catalog *chain.Catalog) *Columns {
 	c := &Columns{FirstProduct: Column(pageLanes * countPages(int(GetDepartmentColumn(len(catalog.Departments)))))}
 	var categories []cell.Product
 	for code, product := range catalog.Products {
-		entry := ProductColumns{Own: c.FirstProduct + Column(code), IsFolded: !product.IsCategory()}
+		entry := ProductColumns{
+			Own: c.FirstProduct + Column(code), IsFolded: !product.IsCategory(), MemberCount: len(product.Members),
+		}
 		switch {
 		case product.IsCategory():
 			entry.Department, categories = GetDepartmentColumn(product.Department), append(categories, cell.Product(code))
@@ -91,13 +95,21 @@ func (c *Columns) getCellColumn(product, slot int) Column {
 	return c.getProduct(product).Own
 }
 
-// canRead reports whether sums that were built with stored can be read as c, which is true of every later catalog.
+// canRead reports whether sums that were built with stored can be read as c. That is true of every later catalog, unless
+// the second release has added an earlier category to a folded product, which changes the ExcludedSales of past days.
 func (c *Columns) canRead(stored *Columns) bool {
-	isSameKind := func(a, b ProductColumns) bool {
-		return a.IsFolded == b.IsFolded && (a.Own == AnyCategory) == (b.Own == AnyCategory)
+	if len(stored.Products) > len(c.Products) {
+		return false
 	}
-	return len(stored.Products) <= len(c.Products) &&
-		slices.EqualFunc(stored.Products, c.Products[:len(stored.Products)], isSameKind)
+	for code, before := range stored.Products {
+		after := c.Products[code]
+		earlierMemberCount, _ := slices.BinarySearch(c.members[code][:after.MemberCount], cell.Product(len(stored.Products)))
+		if before.IsFolded != after.IsFolded || (before.Own == AnyCategory) != (after.Own == AnyCategory) ||
+			before.MemberCount != earlierMemberCount {
+			return false
+		}
+	}
+	return true
 }
 
 // row holds one store's or one set's sums, by column. It first collects cells under getCellColumn, with the measures of

@@ -5,14 +5,10 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // The second release moves a category by adding it to an existing rest product, which changes the bounds of past cells.
 func TestSumsAreOutdatedOnceAFoldedProductGainsAnEarlierCategory(t *testing.T) {
-	if knownbug.ExpectFailure(t, `members \[1 2\]: true`) {
-		return
-	}
 	buildColumns := func(categoryCount int, members ...cell.Product) *Columns {
 		category := chain.Product{Named: chain.Named{ID: "category"}}
 		products := []chain.Product{{}, category, category, {Members: members}, category}
