@@ -67,7 +67,9 @@ func (n *Node) updateCore(update func()) {
 	defer n.mutex.Unlock()
 	update()
 	n.conflicts.Store(n.core.GetConflicts()) // Before the flush ends a barrier.
-	n.restored.Store(n.core.GetRestoredStores())
+	if restored := n.core.GetRestoredStores(); restored != n.restored.Load() {
+		n.sessions.stopRestored(*n.restored.Swap(restored), *restored)
+	}
 	n.core.Flush()
 	n.isServing.Store(n.core.IsServing())
 }

@@ -1,11 +1,16 @@
 package aggregator
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/storesum/storesum/internal/aggregator/replica"
+	"github.com/storesum/storesum/internal/chain"
 )
 
 // sessionSet holds the open gateway sessions. The zero value is empty.
@@ -35,6 +40,20 @@ func (s *sessionSet) countOpen() int {
 func (s *sessionSet) queueWelcomes() {
 	for session := range s.sessions.Range {
 		session.(*gatewaySession).queueWelcome()
+	}
+}
+
+// stopRestored ends the sessions of the stores that only after has. An idle gateway would otherwise leave its store
+// unavailable until its next release, since only a push tells it of the restore's promise.
+func (s *sessionSet) stopRestored(before, after replica.RestoredStores) {
+	isAdded := func(code chain.StoreCode) bool { return before[code] == 0 && after[code] > 0 }
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(after)), isAdded) {
+		return
+	}
+	for key := range s.sessions.Range {
+		if session := key.(*gatewaySession); isAdded(session.store) {
+			session.stop(status.Error(codes.Aborted, "the store has been restored from a backup"))
+		}
 	}
 }
 

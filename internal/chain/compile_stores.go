@@ -155,22 +155,26 @@ func (c *compiler) checkCalendars(previous *Catalog) {
 
 // checkPastDays refuses a calendar that would reinterpret a business day that may already have cells.
 func (c *compiler) checkPastDays(fileIndex int, store *Store, calendar Calendar) {
-	hasStarted := func(day cell.Day) bool {
-		return min(store.Calendar.getDayStart(day), calendar.getDayStart(day)) <= c.now.Unix()
-	}
-	var firstDay cell.Day
-	if store.Opened != nil {
-		firstDay = *store.Opened
-	}
-	for _, rule := range slices.Concat(store.Calendar, calendar) {
-		day := max(rule.From, firstDay)
+	day, isChanged := store.Calendar.FindChangedDay(calendar, *cmp.Or(store.Opened, new(cell.Day)), c.now)
+	if isChanged {
 		before, after := store.Calendar.getRule(day), calendar.getRule(day)
-		if (before.TimeZone != after.TimeZone || before.StartHour != after.StartHour) && hasStarted(day) {
-			c.reportProblem(keyPath{"stores", fileIndex, "time_zone"},
-				"store %q would change from %s, start hour %d, to %s, start hour %d, for days that have begun (from %s); "+
-					"keep the old values and add an entry with a future date to time_zone_changes or business_day_start_hour_changes",
-				store.ID, before.TimeZone, before.StartHour, after.TimeZone, after.StartHour, day)
-			return
+		c.reportProblem(keyPath{"stores", fileIndex, "time_zone"},
+			"store %q would change from %s, start hour %d, to %s, start hour %d, for days that have begun (from %s); "+
+				"keep the old values and add an entry with a future date to time_zone_changes or business_day_start_hour_changes",
+			store.ID, before.TimeZone, before.StartHour, after.TimeZone, after.StartHour, day)
+	}
+}
+
+// FindChangedDay returns a day from firstDay on that has begun by now, and to which next gives another time zone or
+// start hour.
+func (c Calendar) FindChangedDay(next Calendar, firstDay cell.Day, now time.Time) (day cell.Day, found bool) {
+	for _, rule := range slices.Concat(c, next) {
+		day := max(rule.From, firstDay)
+		before, after := c.getRule(day), next.getRule(day)
+		hasBegun := min(c.getDayStart(day), next.getDayStart(day)) <= now.Unix()
+		if hasBegun && (before.TimeZone != after.TimeZone || before.StartHour != after.StartHour) {
+			return day, true
 		}
 	}
+	return 0, false
 }

@@ -80,6 +80,9 @@ func (o *Operator) reviewChanges(ctx context.Context, next *chain.Catalog) (resp
 	if err != nil {
 		return nil, err
 	}
+	if err := o.checkRecordedDays(ctx, installed, next); err != nil {
+		return nil, err
+	}
 	changes := listChanges(installed, next)
 	isRevoked := o.directory.ListRevokedNodes()
 	for _, aggregator := range next.Aggregators {
@@ -96,25 +99,6 @@ func (o *Operator) reviewChanges(ctx context.Context, next *chain.Catalog) (resp
 	}
 	o.markRemovedHistory(ctx, next, changes.removedStoreIDs)
 	return responsiveIDs, errors.Join(o.checkRemovals(ctx, changes), o.checkReaders(ctx, installed, next))
-}
-
-// markRemovedHistory sets HasHistory in next for each of storeIDs that has sales, or for all if the query fails.
-func (o *Operator) markRemovedHistory(ctx context.Context, next *chain.Catalog, storeIDs []string) {
-	if len(storeIDs) == 0 {
-		return
-	}
-	type storeRow struct {
-		Store string
-		client.Totals
-	}
-	query := client.Query{From: cell.Day(0).String(), To: cell.MaxDay.String(), GroupBy: []string{client.DimensionStore}}
-	var result struct{ Rows []storeRow }
-	err := o.callAny(ctx, http.MethodPost, queryPath, query, &result)
-	codes := chain.NewIndex(next).Stores
-	for _, id := range storeIDs {
-		hasSales := func(row storeRow) bool { return row.Store == id && row.Totals != client.Totals{} }
-		next.Stores[codes[id]].HasHistory = err != nil || slices.ContainsFunc(result.Rows, hasSales)
-	}
 }
 
 var errUnconfirmedRemoval = errors.New("restore each id in the chain file, or pass --confirm-removal")

@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -101,11 +100,8 @@ func (f *fixture) restoreAggregators(backupDirectory string) {
 	requireNoError(f.t, f.StartAggregators(f.ctx))
 }
 
-// acceptRestore makes the restored stores available without their gateways. It uses a copy of the output directory, so
-// that the original keeps a format that the released commands read. The aggregators' disks must be replaced afterward.
+// acceptRestore makes the restored stores available without their gateways.
 func (f *fixture) acceptRestore() {
-	directory := filepath.Join(f.t.TempDir(), "bundles")
-	requireNoError(f.t, os.CopyFS(directory, os.DirFS(f.BundleDirectory)))
 	endpoint := client.NewEndpoint(f.Aggregators[0].HTTPAddress, f.AnalystToken)
 	defer endpoint.Close()
 	requireNoError(f.t, localcluster.WaitUntil(f.ctx, func() error {
@@ -118,7 +114,7 @@ func (f *fixture) acceptRestore() {
 	}))
 	for _, s := range f.stores {
 		f.runCommand(f.Aggregators[0].Binary, "cluster", "clear-gaps", s.ID,
-			"--from", "1971-01-01", "--chain-dir", directory)
+			"--from", "1971-01-01", "--chain-dir", f.BundleDirectory)
 	}
 }
 

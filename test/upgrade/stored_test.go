@@ -67,7 +67,6 @@ func runOfflineUpgrade(f *fixture) {
 		f.acceptRestore()
 		reports = f.requireEmptyComparison(reports)
 		requireCentralData()
-		f.restoreAggregators(backupDirectory)
 	}
 
 	for _, s := range f.stores {

@@ -99,15 +99,13 @@ func (n *Nodes) readRound(ctx context.Context, stores []Store, options VerifyOpt
 			r.copies[id] = []storeCopy{{"gateway", totals}}
 		}
 	}
-	hasEmptyCopy := false
 	for index, reply := range callAll(ctx, n.Timeout, n.Aggregators, (*client.Endpoint).GetReplicaTotals) {
 		r.addFailure(n.Aggregators[index], reply.err)
 		for _, totals := range reply.value.Stores {
 			r.copies[totals.Store] = append(r.copies[totals.Store], storeCopy{reply.value.Node, totals})
-			hasEmptyCopy = hasEmptyCopy || totals.Version == 0
 		}
 	}
-	if (hasEmptyCopy || len(options.BackupFirstDays) > 0) && len(r.nodeProblems) == 0 {
+	if len(r.nodeProblems) == 0 {
 		r.readCoverage(ctx, n, options.BackupFirstDays)
 	}
 	return r
@@ -161,18 +159,25 @@ func (r *verifyRound) readStatuses(ctx context.Context, n *Nodes, chainRevision 
 }
 
 // readCoverage tells an empty store that should have data from one that, say, has not opened yet. It also finds the
-// stores whose gateway has begun a new history, whose versions can be above the backup's.
+// stores that none of n.Aggregators holds, and those whose gateway has begun a new history, whose versions can be above
+// the backup's.
 func (r *verifyRound) readCoverage(ctx context.Context, n *Nodes, backupFirstDays map[string]cell.Day) {
 	ctx, cancel := context.WithTimeout(ctx, n.Timeout)
 	defer cancel()
 	query := client.Query{From: cell.Day(0).String(), To: cell.MaxDay.String(), AllowPartial: true}
 	var result struct {
+		Versions map[string]uint64
 		Coverage struct {
 			Behind, Unavailable []string
 			Gaps                []client.Gap
 		}
 	}
 	r.addFailure(n.Aggregators[0], n.Aggregators[0].Call(ctx, http.MethodPost, "/v1/query", query, &result))
+	for _, id := range slices.AppendSeq(result.Coverage.Unavailable, maps.Keys(result.Versions)) {
+		if _, isListed := r.copies[id]; !isListed {
+			r.copies[id] = nil
+		}
+	}
 	for _, id := range result.Coverage.Behind {
 		r.isBehind[id] = true
 	}
@@ -199,10 +204,11 @@ func (r *verifyRound) checkStore(id string, backedUp client.StoreTotals) Problem
 	case difference.Kind != "":
 		return difference
 	}
+	if len(copies) == 0 || copies[len(copies)-1].Digest == "" {
+		return Problem{id, ProblemUnreachable, "no aggregator that answered holds this store"}
+	}
 	replica := copies[len(copies)-1]
 	switch {
-	case replica.Digest == "":
-		return Problem{id, ProblemUnreachable, "no aggregator that answered holds this store"}
 	case len(r.nodeProblems) > 0:
 		return Problem{}
 	case replica.Version < backedUp.Version:

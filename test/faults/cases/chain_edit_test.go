@@ -10,14 +10,10 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
 func TestFutureOpenedDateUnlocksNoTimeZone(t *testing.T) {
-	if knownbug.ExpectFailure(t, `error <nil>, expected a failure`) {
-		return
-	}
 	f, _ := startTradingStore(t, getTime(0, 12))
 	f.Chain.Stores[0].Opened = "2100-01-01"
 	f.applyChain()
@@ -28,9 +24,6 @@ func TestFutureOpenedDateUnlocksNoTimeZone(t *testing.T) {
 }
 
 func TestStoreThatInitRemovedIsExpectedAfterApply(t *testing.T) {
-	if knownbug.ExpectFailure(t, `has no has_history`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{})
 	f.sellAndSync(3)
 	f.Chain.Stores = f.Chain.Stores[:1]
@@ -49,9 +42,6 @@ func TestStoreThatInitRemovedIsExpectedAfterApply(t *testing.T) {
 }
 
 func TestVerifyNamesTheStoresOfAnOmittedReplicaGroup(t *testing.T) {
-	if knownbug.ExpectFailure(t, `error <nil>, expected a failure`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{storeCount: 4, aggregatorCount: 6})
 	catalog, err := catalogfile.Read(filepath.Join(f.BundleDirectory, catalogfile.FileName))
 	f.requireNoError(err)
@@ -67,9 +57,6 @@ func TestVerifyNamesTheStoresOfAnOmittedReplicaGroup(t *testing.T) {
 
 // The promise of one restored replica reaches the others, whose gateway has no reason to send anything.
 func TestConnectedGatewayEndsARestoreOfAnotherReplicaAtOnce(t *testing.T) {
-	if knownbug.ExpectFailure(t, `has not claimed a new epoch`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{storeCount: 1})
 	backups, s, restored := newBackupDirectory(f), f.stores[0], f.Aggregators[0]
 	f.sellAndSync(3)

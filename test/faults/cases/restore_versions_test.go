@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // requireUnavailable requires that each aggregator lists the store as unavailable, and reports no version of it.
@@ -173,9 +172,6 @@ func TestBackupKeepsHistoryThatAnEmptyGatewaySuperseded(t *testing.T) {
 }
 
 func TestGatewayWithANewHistoryAdoptsTheRestoredOne(t *testing.T) {
-	if knownbug.ExpectFailure(t, `has 0 of \d+ cents of the restored day`) {
-		return
-	}
 	backups, s := startWithSupersededHistory(t)
 	backups.restoreAggregators(backups.Aggregators...)
 	s.restartAtTillTime()

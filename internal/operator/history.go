@@ -1,0 +1,65 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// markRemovedHistory sets HasHistory in next for each removed store that has sales. That includes one that storesum
+// init has removed, which cannot ask the aggregators. If the query fails, it marks each of newlyRemovedIDs.
+func (o *Operator) markRemovedHistory(ctx context.Context, next *chain.Catalog, newlyRemovedIDs []string) {
+	isUnmarked := func(store chain.Store) bool { return store.Removed && !store.HasHistory }
+	if !slices.ContainsFunc(next.Stores, isUnmarked) {
+		return
+	}
+	type storeRow struct {
+		Store string
+		client.Totals
+	}
+	query := client.Query{From: cell.Day(0).String(), To: cell.MaxDay.String(), GroupBy: []string{client.DimensionStore}}
+	var result struct{ Rows []storeRow }
+	err := o.callAny(ctx, http.MethodPost, queryPath, query, &result)
+	for code, store := range next.Stores {
+		hasSales := func(row storeRow) bool { return row.Store == store.ID && row.Totals != client.Totals{} }
+		if isUnmarked(store) {
+			next.Stores[code].HasHistory = slices.ContainsFunc(result.Rows, hasSales) ||
+				err != nil && slices.Contains(newlyRemovedIDs, store.ID)
+		}
+	}
+}
+
+// checkRecordedDays refuses a calendar that would reinterpret a store's cells. The compiler takes the opened date for
+// the first day that can have any, but an earlier edit may have moved that date past them.
+func (o *Operator) checkRecordedDays(ctx context.Context, installed, next *chain.Catalog) error {
+	for _, store := range installed.Stores {
+		calendar := next.Stores[store.Code].Calendar
+		if _, isChanged := store.Calendar.FindChangedDay(calendar, 0, time.Now()); !isChanged {
+			continue
+		}
+		query := client.Query{
+			From: cell.Day(0).String(), To: cell.MaxDay.String(), Filter: client.Filter{Store: []string{store.ID}},
+		}
+		var result struct {
+			Coverage struct {
+				FirstDay *cell.Day `json:"no_data_before"`
+			}
+		}
+		if err := o.callAny(ctx, http.MethodPost, queryPath, query, &result); err != nil {
+			return fmt.Errorf("cannot tell whether store %q has sales on the days whose calendar changes: %w", store.ID, err)
+		}
+		if firstDay := result.Coverage.FirstDay; firstDay != nil {
+			if _, isChanged := store.Calendar.FindChangedDay(calendar, *firstDay, time.Now()); isChanged {
+				return fmt.Errorf("store %q has recorded sales since %s, so its time zone and start hour can change only from "+
+					"a future date; use time_zone_changes or business_day_start_hour_changes", store.ID, firstDay)
+			}
+		}
+	}
+	return nil
+}
