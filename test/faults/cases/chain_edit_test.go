@@ -3,13 +3,16 @@ package cases
 import (
 	"context"
 	"errors"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -74,4 +77,22 @@ func TestConnectedGatewayEndsARestoreOfAnotherReplicaAtOnce(t *testing.T) {
 	}))
 	s.waitUntilAcked()
 	f.requireAckedState()
+}
+
+func TestRevocationsSurviveTheLossOfAllDisks(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got error <nil>, expected status 401`) {
+		return
+	}
+	f := startFixture(t, fixtureOptions{storeCount: 1})
+	for _, aggregator := range f.Aggregators { // An installed bundle gets no later revision.
+		aggregator.BundleDirectory = f.copyDirectory(aggregator.BundleDirectory)
+	}
+	f.runClusterCommand("revoke-token", "shared")
+	for _, aggregator := range f.Aggregators {
+		f.requireNoError(aggregator.Wipe())
+	}
+	f.resetMinVersions()
+	f.requireNoError(f.StartAggregators(f.ctx))
+	f.requireRefusal(f.callEndpoint(f.Aggregators[0].Node, f.AnalystToken, http.MethodGet, "/v1/catalog", nil, nil),
+		http.StatusUnauthorized, client.CodeUnauthorized)
 }

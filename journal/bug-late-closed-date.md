@@ -1,0 +1,8 @@
+# A late `closed` date hid anonymous sales
+
+- **Found by** the developers, who had listed it as a limit; an independent tester (a model) reproduced it.
+- **Symptom.** 500 anonymous baskets were missing from an exact answer.
+- **Cause.** The aggregator guessed that an open day after the date was empty unless a cell or a reserve had changed. Anonymous baskets change neither.
+- **Fix.** The guess is gone. A gateway that has the date omits the empty days itself.
+- **Cost.** A gateway that stopped within a late window, before it had the date or its upgrade, leaves one `unfinished` day to clear.
+- **Test.** `cases.TestAnonymousSalesAfterTheClosedDateKeepTheirDayOpen`, `cases.TestNothingIsExpectedAfterAClosedDateThatWasAppliedLate`
