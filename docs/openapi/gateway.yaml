@@ -407,7 +407,7 @@ components:
       properties:
         id: {type: string, minLength: 1, maxLength: 128, description: Unique within the store.}
         type: {type: string, enum: [sale, return, void]}
-        original_id: {type: string, description: The sale of a return or a void. A void needs it.}
+        original_id: {type: string, description: "The sale of a return, or the sale or return of a void. A void needs it."}
         time: {type: string, format: date-time}
         shopper: {type: string, description: A loyalty id or a payment token. Only its keyed hash is stored.}
         lines:

@@ -114,7 +114,7 @@ func (e *engine) prepareClose(day cell.Day, totals ControlTotals, isCallerLocal 
 		return refusal.New(refusal.Conflict, "business day %s ends at %s, and the gateway's clock shows %s",
 			day, dayEnd.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
-	earlier := e.state.ControlTotals[day]
+	earlier, hasSales := e.state.ControlTotals[day], totals.SalesCents != nil
 	totals = ControlTotals{cmp.Or(totals.SalesCents, earlier.SalesCents),
 		cmp.Or(totals.RefundCents, earlier.RefundCents), cmp.Or(totals.Footfall, earlier.Footfall)}
 	if !reflect.DeepEqual(totals, earlier) {
@@ -124,6 +124,9 @@ func (e *engine) prepareClose(day cell.Day, totals ControlTotals, isCallerLocal 
 			}
 		}
 		e.state.ControlTotals[day] = totals
+	}
+	if hasSales {
+		e.rejected.acceptControlTotals(day)
 	}
 	return nil
 }

@@ -4,14 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 func TestLaterVoidOfAReleasedSaleMayBeLeftOutOfItsTotals(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "control_total_mismatch 0..0"`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.advanceTo(oneDay + 30*time.Minute)
@@ -21,9 +17,6 @@ func TestLaterVoidOfAReleasedSaleMayBeLeftOutOfItsTotals(t *testing.T) {
 }
 
 func TestOnlyLaterControlTotalsEndTheGapOfARejection(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "", expected "rejected`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.tradeOnDay(1)
@@ -49,9 +42,6 @@ func TestVoidOfAnAdoptedTransactionIsAGapUntilItsDayIsReplayed(t *testing.T) {
 		"return, with lines": {newVoidWithLines("v", "r", 3*oneDay, 40), 2000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.ExpectFailure(t, `gaps are "", expected "rejected`) {
-				return
-			}
 			s := newTestStore(t)
 			firstDay := append(newSales("d0", 20, time.Hour), newReturn("r", "d0-0", time.Hour, 40))
 			s.send(firstDay...)

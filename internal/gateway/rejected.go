@@ -22,6 +22,8 @@ type rejectedList struct {
 	EvictedDays daySet `json:"evicted_days"`
 	// ResentIDSums has, for each day whose raw data is deleted, the dayTotals.IDSum of the history refused since.
 	ResentIDSums map[cell.Day]uint64 `json:"resent_id_sums,omitempty"`
+	// UnverifiedDays have had a rejection since their last control totals, which therefore cannot end their gap.
+	UnverifiedDays daySet `json:"unverified_days,omitempty"`
 	// Commit is the commit that staged the file.
 	Commit commitPoint `json:"commit,omitzero"`
 
@@ -131,6 +133,15 @@ func (l *rejectedList) appendEntry(entry RejectedEntry) {
 	l.Entries = append(l.Entries, entry)
 	l.LastSequence, l.isFileOutdated = entry.Sequence, true
 	l.indexEntry(&entry)
+	entry.addDaysTo(&l.UnverifiedDays)
+}
+
+// acceptControlTotals lets the control totals of day, which have just arrived, end the gap of its rejections so far.
+func (l *rejectedList) acceptControlTotals(day cell.Day) {
+	if l.UnverifiedDays.contains(day) {
+		l.UnverifiedDays.remove(day, day)
+		l.needsSnapshot = true
+	}
 }
 
 // removeEntries deletes the entries that isSelected selects, in order, and returns their days.
@@ -172,6 +183,7 @@ func (l *rejectedList) evictOldest(windowDays int) {
 		return true
 	})
 	l.addEvictedDays(originalDays)
+	l.UnverifiedDays.addAll(originalDays)
 }
 
 func (l *rejectedList) evictEntries(isSelected func(*RejectedEntry) bool) {
@@ -213,6 +225,7 @@ func (l *rejectedList) clearDays(days cell.DayRange) {
 // whose hashes sum to deletedIDSum.
 func (l *rejectedList) addResentID(day cell.Day, id string, deletedIDSum uint64) {
 	l.ResentIDSums[day] += hashID(id)
+	l.UnverifiedDays.add(day, day)
 	if l.ResentIDSums[day] == deletedIDSum {
 		delete(l.ResentIDSums, day)
 	}

@@ -31,6 +31,8 @@ type Rejection struct {
 
 	// isDeletedHistory marks history of a day whose raw data is gone, and lacksOriginal a void of an unknown id.
 	isDeletedHistory, lacksOriginal bool
+	// hasRefund marks a void of an unknown id whose own lines would otherwise count.
+	hasRefund bool
 	// originalDay is the day of the transaction that a void names and is dated before, or 0.
 	originalDay cell.Day
 }
@@ -45,9 +47,7 @@ func newRejection(code, format string, arguments ...any) *Rejection {
 // day of its arrival is a gap too, unless it is history. resubmitted is the entry that the line comes from, or nil.
 func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arrival, resubmitted *RejectedEntry) {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
-	// After a restore, an unknown id may be a sale that only the adopted cells have.
-	held := e.state.Quarantine
-	entry.HidesNoAmount = rejected.lacksOriginal && (held == nil || held.Horizon < arrived.windowStart.Unix())
+	entry.HidesNoAmount = rejected.lacksOriginal && !rejected.hasRefund
 	today := e.getDay(arrived.now.Unix())
 	switch {
 	case rejected.originalDay != 0:
@@ -86,18 +86,61 @@ func (e *engine) flushRejections() {
 }
 
 func (e *engine) listRejectedDays() {
-	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] = e.rejected.listDays()
-	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS].removeAll(e.state.VerifiedDays)
+	days, verified := e.rejected.listDays(), slices.Clone(e.state.VerifiedDays)
+	verified.removeAll(e.rejected.UnverifiedDays)
+	days.removeAll(verified)
+	days.addAll(e.listAwaitedDays(func(*RejectedEntry) bool { return true }))
+	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
+}
+
+// listAwaitedDays returns the days that the selected waiting voids would change if their originals were in adopted cells.
+// Control totals need not count such a void, so they prove nothing about it. A cleared day is inexact already.
+func (e *engine) listAwaitedDays(isSelected func(*RejectedEntry) bool) (days daySet) {
+	if e.state.Quarantine == nil {
+		return nil
+	}
+	var voidDays daySet
+	for index := range e.rejected.Entries {
+		if entry := &e.rejected.Entries[index]; entry.isWaitingVoid() && isSelected(entry) {
+			day := e.getDay(entry.Transaction.Time.Unix())
+			voidDays.add(day, day)
+		}
+	}
+	for day := range voidDays.iterateDays {
+		if originalDays := e.listUnreplayedDays(day); len(originalDays) > 0 {
+			days.addAll(originalDays)
+			days.add(day, day)
+		}
+	}
+	days.removeAll(e.draft.gaps[wire.Gap_CLEARED])
+	return days
+}
+
+// listUnreplayedDays returns the days of the window up to lastDay whose adopted cells hold transactions that this disk
+// lacks, unless they are cleared.
+func (e *engine) listUnreplayedDays(lastDay cell.Day) (days daySet) {
+	held := e.state.Quarantine
+	for day := lastDay - cell.Day(e.catalog.CorrectionWindowDays); held != nil && day <= lastDay; day++ {
+		if !held.IntactDays.contains(day) && held.computeExcess(held.getJoinedDays(day)) != (cell.Values{}) {
+			days.add(day, day)
+		}
+	}
+	days.removeAll(e.draft.gaps[wire.Gap_CLEARED])
+	return days
 }
 
 // evictRejections evicts the entries that were rejected before windowStart. One that a slow clock rejected stays while
 // its own day is in the window, so that it can be resubmitted. A void stays while its original can still arrive.
 func (e *engine) evictRejections(windowStart time.Time) {
 	window := cell.DayRange{First: e.getDay(windowStart.Unix()), Last: e.getDay(e.clock.now.Add(maxFutureTime).Unix())}
-	e.rejected.evictEntries(func(entry *RejectedEntry) bool {
+	isExpired := func(entry *RejectedEntry) bool {
 		isAwaited := entry.isWaitingVoid() && !entry.Transaction.Time.Add(clockTolerance).Before(windowStart)
 		return entry.RejectedAt.Before(windowStart) && !window.Contains(entry.OtherDay) && !isAwaited
-	})
+	}
+	awaitedDays := e.listAwaitedDays(isExpired)
+	e.rejected.addEvictedDays(awaitedDays)
+	e.rejected.UnverifiedDays.addAll(awaitedDays)
+	e.rejected.evictEntries(isExpired)
 }
 
 // ListRejected returns the rejected list's entries, oldest first.

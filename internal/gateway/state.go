@@ -57,7 +57,7 @@ type versionDigest struct {
 // upgradeState adds what a checkpoint of an earlier version lacks. The caller then applies the log and saves a
 // checkpoint.
 func (e *engine) upgradeState() error {
-	upgradeTotals := e.upgradeReversals
+	upgradeTotals := e.upgradeLaterVoids
 	if e.state.Version == 0 {
 		upgradeTotals = e.upgradeVersion1
 	}
@@ -73,10 +73,10 @@ func (e *engine) upgradeState() error {
 	return nil
 }
 
-// upgradeReversals adds the sums that the daily totals of versions 2 and 3 lack.
-func (e *engine) upgradeReversals() error {
+// upgradeLaterVoids adds the sums that the daily totals of versions 2 and 3 lack.
+func (e *engine) upgradeLaterVoids() error {
 	return scanRecords(e.log, e.state.Log, func(r *record) error {
-		e.addLaterReversal(e.state.Received, r)
+		e.addLaterVoid(e.state.Received, r)
 		return nil
 	})
 }

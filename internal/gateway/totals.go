@@ -24,6 +24,8 @@ type dayTotals struct {
 	RefundedVoids voidTotals `json:"refunded_voids,omitzero"`
 	// LaterCancellations is the part of Cancellations whose voids are dated on another day.
 	LaterCancellations voidTotals `json:"later_cancellations,omitzero"`
+	// LaterRefundedVoids are the voids of other days that refunded a sale of this one.
+	LaterRefundedVoids voidTotals `json:"later_refunded_voids,omitzero"`
 	// These are the amounts of the voids of this day that cancelled, or refunded, a sale of another day.
 	CancelledEarlierCents int64 `json:"cancelled_earlier_cents,omitempty"`
 	RefundedEarlierCents  int64 `json:"refunded_earlier_cents,omitempty"`
@@ -59,7 +61,7 @@ func (t dayTotals) listTillTotals() (candidates []tillTotals) {
 	sameDay.add(negate(t.LaterCancellations))
 	reversals := []int64{0, t.LaterReversedCents, -t.ReversedEarlierCents, t.LaterReversedCents - t.ReversedEarlierCents}
 	for _, shift := range []voidTotals{{}, sameDay, negate(t.RefundedVoids)} {
-		for _, later := range []voidTotals{{}, t.LaterCancellations} {
+		for _, later := range []voidTotals{{}, t.LaterCancellations, negate(t.LaterRefundedVoids)} {
 			for _, earlierCents := range []int64{0, t.CancelledEarlierCents, -t.RefundedEarlierCents} {
 				sales := voidTotals{t.Sales[cell.SalesCents], t.Sales[cell.Footfall]}
 				sales.add(shift)
@@ -85,6 +87,7 @@ func (t dailyTotals) add(day cell.Day, added dayTotals) {
 	totals.Cancellations.add(added.Cancellations)
 	totals.RefundedVoids.add(added.RefundedVoids)
 	totals.LaterCancellations.add(added.LaterCancellations)
+	totals.LaterRefundedVoids.add(added.LaterRefundedVoids)
 	totals.CancelledEarlierCents += added.CancelledEarlierCents
 	totals.RefundedEarlierCents += added.RefundedEarlierCents
 	totals.LaterReversedCents += added.LaterReversedCents
@@ -117,7 +120,7 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 		if len(r.Lines) > 0 {
 			added.FirstRefund = r.time
 		}
-		s.addLaterReversal(totals, r)
+		s.addLaterVoid(totals, r)
 		if r.kind == kindVoid && r.saleDay == r.Day {
 			added.RefundedVoids = voidTotals{sum.Cents, 1}
 		} else if r.kind == kindVoid {
@@ -137,13 +140,18 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 	totals.add(day, added)
 }
 
-// addLaterReversal notes r if it is the void of a return of another day.
-func (s *session) addLaterReversal(totals dailyTotals, r *record) {
-	if r.kind != kindReturnVoid {
-		return
-	}
-	if voidDay, cents := s.getDay(r.time), -r.sumLines().Cents; voidDay != r.Day {
-		totals.add(r.Day, dayTotals{LaterReversedCents: cents})
-		totals.add(voidDay, dayTotals{ReversedEarlierCents: cents})
+// addLaterVoid notes r if it is a void that refunds a sale, or reverses a return, of another day.
+func (s *session) addLaterVoid(totals dailyTotals, r *record) {
+	cents := r.sumLines().Cents
+	switch {
+	case r.kind == kindVoid && r.saleSequence != 0 && r.saleDay != r.Day:
+		refunded := voidTotals{cents, 1}
+		if r.isUndo {
+			refunded.Count = -1
+		}
+		totals.add(r.saleDay, dayTotals{LaterRefundedVoids: refunded})
+	case r.kind == kindReturnVoid && s.getDay(r.time) != r.Day:
+		totals.add(r.Day, dayTotals{LaterReversedCents: -cents})
+		totals.add(s.getDay(r.time), dayTotals{ReversedEarlierCents: -cents})
 	}
 }

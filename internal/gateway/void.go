@@ -92,7 +92,8 @@ func (e *engine) findOriginal(id string) (*record, error) {
 }
 
 // checkVoid drops the lines of a new void that has an original. Any other is a return of its own lines until its
-// original arrives. It is rejected if it has none, or if it may repeat the void of a deleted transaction.
+// original arrives. It is rejected if it has none, if it may repeat the void of a deleted transaction, or if its
+// original may be in adopted cells and the quarantine would not compare it with them.
 func (e *engine) checkVoid(added *record) error {
 	original, err := e.findOriginal(added.originalID)
 	isReturn := added.sumLines().Cents > 0
@@ -107,6 +108,11 @@ func (e *engine) checkVoid(added *record) error {
 	case original != nil && !precedesOriginal(added, original):
 		added.Lines = nil
 		return nil
+	case isReturn && original == nil && len(e.listUnreplayedDays(added.Day)) > 0 && !e.state.Quarantine.canContain(added):
+		rejected := newRejection(CodeInvalid, "original_id %q of the void may be a transaction from before the gateway's "+
+			"restore; send the journal of its day again, or send the refund as a return", added.originalID)
+		rejected.lacksOriginal, rejected.hasRefund = true, true
+		return rejected
 	case isReturn:
 		return nil
 	case original != nil:
