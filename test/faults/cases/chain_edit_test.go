@@ -84,15 +84,7 @@ func TestRevocationsSurviveTheLossOfAllDisks(t *testing.T) {
 		return
 	}
 	f := startFixture(t, fixtureOptions{storeCount: 1})
-	for _, aggregator := range f.Aggregators { // An installed bundle gets no later revision.
-		aggregator.BundleDirectory = f.copyDirectory(aggregator.BundleDirectory)
-	}
-	f.runClusterCommand("revoke-token", "shared")
-	for _, aggregator := range f.Aggregators {
-		f.requireNoError(aggregator.Wipe())
-	}
-	f.resetMinVersions()
-	f.requireNoError(f.StartAggregators(f.ctx))
+	f.startOnEmptyDisksWithOldBundles(func() { f.runClusterCommand("revoke-token", "shared") })
 	f.requireRefusal(f.callEndpoint(f.Aggregators[0].Node, f.AnalystToken, http.MethodGet, "/v1/catalog", nil, nil),
 		http.StatusUnauthorized, client.CodeUnauthorized)
 }

@@ -1,0 +1,105 @@
+package cases
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// startOnEmptyDisksWithOldBundles runs edit, and then starts every aggregator empty, with its bundle from before edit.
+func (f *fixture) startOnEmptyDisksWithOldBundles(edit func()) {
+	for _, aggregator := range f.Aggregators {
+		aggregator.BundleDirectory = f.copyDirectory(aggregator.BundleDirectory)
+	}
+	edit()
+	for _, aggregator := range f.Aggregators {
+		f.requireNoError(aggregator.Wipe())
+	}
+	f.resetMinVersions()
+	f.requireNoError(f.StartAggregators(f.ctx))
+}
+
+// runRemovalAroundALoss removes a store that has sales, before or after the loss of all central disks.
+func runRemovalAroundALoss(t *testing.T, isRemovedFirst bool) {
+	f := startFixture(t, fixtureOptions{})
+	trading, removed := f.stores[0], f.stores[1]
+	for _, s := range f.stores {
+		s.tradeUntil(getTime(1, 7))
+		s.waitUntilAcked()
+	}
+	removed.Kill()
+	f.Chain.Stores = f.Chain.Stores[:1]
+	f.startOnEmptyDisksWithOldBundles(func() {
+		if isRemovedFirst {
+			f.runOnEditedChain("apply", "--confirm-removal")
+		}
+	})
+	f.waitForAnswer(f.Aggregators[0], buildQuery())
+	f.runOnEditedChain("apply", "--confirm-removal")
+	trading.recordHours(1)
+	trading.waitUntilAcked()
+	f.requireChainStatus(0, "partial")
+}
+
+func TestRemovedStoreStaysExpectedAfterALossAndApply(t *testing.T) { runRemovalAroundALoss(t, true) }
+
+func TestStoreRemovedAfterALossIsExpected(t *testing.T) {
+	if knownbug.ExpectFailure(t, `Status:complete IsExact:true`) {
+		return
+	}
+	runRemovalAroundALoss(t, false)
+}
+
+func TestBackupSucceedsWhileWritesWait(t *testing.T) {
+	if knownbug.ExpectFailure(t, `no quorum for the newest state`) {
+		return
+	}
+	f := startFixture(t, fixtureOptions{storeCount: 1, useProxy: true})
+	backups, s := newBackupDirectory(f), f.stores[0]
+	f.sellAndSync(2)
+	// Each replica saves the next version, and none hears that the others have.
+	var writerIDs sync.Map
+	f.proxy.SetFilter(func(sourceID, _ string, message proto.Message) bool {
+		sent, _ := message.(*wire.PeerMessage)
+		for _, entry := range sent.GetStatus().GetEntries() {
+			if entry.Version > s.acked.Version {
+				entry.Version = s.acked.Version
+				writerIDs.Store(sourceID, nil)
+			}
+		}
+		return true
+	})
+	s.recordHours(1)
+	for _, aggregator := range f.Aggregators {
+		f.waitUntil(func() error {
+			if _, hasWritten := writerIDs.Load(aggregator.ID); !hasWritten {
+				return fmt.Errorf("%s has not saved the next version", aggregator.ID)
+			}
+			return nil
+		})
+	}
+	backups.createBackup("--wait", "0")
+}
+
+func TestGatewayOfTheSecondReleaseIsNotAskedToClear(t *testing.T) {
+	if knownbug.ExpectFailure(t, `error <nil>, expected a failure`) {
+		return
+	}
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildPreviousBinary(t)})
+	s := f.stores[0]
+	for _, aggregator := range f.Aggregators {
+		f.upgradeNode(aggregator.Node)
+	}
+	s.tradeUntil(getTime(0, 14))
+	s.sellUntil(getTime(1, 0))
+	s.advanceClock(0)
+	s.closeDay(0)
+	s.requireAckedDay(0, "partial control_total_mismatch")
+	f.requireCommandFailure("of an earlier release",
+		"cluster", "clear-gaps", s.ID, "--from", formatDate(0), "--chain-dir", f.BundleDirectory)
+}
