@@ -35,6 +35,11 @@ func (o *Operator) ReplaceAggregator(ctx context.Context, chainFilePath, oldID, 
 }
 
 func planReplacement(catalog *chain.Catalog, oldID, newID string) (targets [][]string, err error) {
+	// Once the move has ended, as on a rerun, only newID holds shards.
+	if !catalog.HoldsShards(oldID) && !catalog.HoldsShards(newID) {
+		return nil, fmt.Errorf("%s holds no shard, so %s would get none; name the aggregator whose shards must move, "+
+			"or use add-aggregator", oldID, newID)
+	}
 	for code, shard := range catalog.Placement.Shards {
 		target := slices.Clone(shard.GetFinalReplicas())
 		if index := slices.Index(target, oldID); index >= 0 {

@@ -4,14 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/pki"
 )
 
 func TestReplacementOfANodeWithoutShardsIsRefused(t *testing.T) {
-	if knownbug.ExpectFailure(t, `error = <nil>`) {
-		return
-	}
 	m := newMockCluster(t, 3)
 	m.unlistNode("agg-2")
 	m.addNode("agg-3")
@@ -24,9 +20,6 @@ func TestReplacementOfANodeWithoutShardsIsRefused(t *testing.T) {
 }
 
 func TestBundleOfAReadmittedStoreIsNotRevoked(t *testing.T) {
-	if knownbug.ExpectFailure(t, `has a revoked certificate`) {
-		return
-	}
 	m := newMockCluster(t, 1)
 	requireNoError(t, m.runProcedure(func(o *Operator) error { return o.Revoke(t.Context(), []pki.Node{{ID: "S1"}}) }))
 	requireNoError(t, m.runProcedure(func(o *Operator) error {

@@ -152,7 +152,8 @@ func (d *Directory) resolveNodes(nodes []Node) ([]pendingBundle, error) {
 
 func (d *Directory) hasUsableCertificate(bundle *pendingBundle) bool {
 	current, err := d.readNodeCredential(bundle.node)
-	return err == nil && current.identity.GetNode() == bundle.node && current.coversHosts(bundle.hosts)
+	return err == nil && current.identity.GetNode() == bundle.node && current.coversHosts(bundle.hosts) &&
+		!current.identity.IsRevoked(d.Catalog.RevokedSerials)
 }
 
 func (d *Directory) writeBundle(bundle *pendingBundle) (err error) {

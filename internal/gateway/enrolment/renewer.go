@@ -30,6 +30,9 @@ type Renewer struct {
 	catalog          atomic.Pointer[chain.Catalog]
 	// lastError is nil unless a renewal is due and has failed.
 	lastError atomic.Pointer[error]
+	// isRefused is set from an aggregator's refusal of the certificate until the next attempt. wasAccepted is set once an
+	// aggregator has accepted a certificate that is not due.
+	isRefused, wasAccepted atomic.Bool
 }
 
 // NewRenewer returns a Renewer that does nothing until Run. addressOverrides replaces sync addresses, by aggregator id.
@@ -59,12 +62,14 @@ func (r *Renewer) ObserveCentralTime(now time.Time) {
 		r.triggerRenewal()
 	} else {
 		r.lastError.Store(nil)
+		r.wasAccepted.Store(true)
 	}
 }
 
 // HandleRevocation starts a renewal, in case an aggregator has refused the certificate only for its issuer.
 func (r *Renewer) HandleRevocation() {
 	if r.bundle.GetIdentity().IssuerID != "" {
+		r.isRefused.Store(true)
 		r.triggerRenewal()
 	}
 }
@@ -98,13 +103,16 @@ func (r *Renewer) Run(ctx context.Context, onAttempt func()) {
 			return
 		case <-r.triggers:
 		}
+		if r.wasAccepted.Swap(false) {
+			backoff = minBackoff
+		}
 		r.renewCertificate(ctx)
 		select {
 		case <-r.triggers: // It was for the previous certificate.
 		default:
 		}
 		onAttempt()
-		// The backoff grows after a success too, in case an issuer's wrong clock leaves the new certificate due.
+		// The backoff grows until an aggregator accepts the new certificate, which can be revoked or due already.
 		select {
 		case <-ctx.Done():
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
@@ -113,11 +121,28 @@ func (r *Renewer) Run(ctx context.Context, onAttempt func()) {
 	}
 }
 
-func (r *Renewer) renewCertificate(ctx context.Context) {
-	addresses := map[string]string{}
+// listIssuerAddresses returns sync addresses by aggregator id. A removed aggregator does not learn that its issuer is
+// revoked, so they omit the leaving ones and refusedID, whose certificate was refused, unless no other is left.
+func (r *Renewer) listIssuerAddresses(refusedID string) map[string]string {
+	all, trusted := map[string]string{}, map[string]string{}
 	for _, aggregator := range r.catalog.Load().Aggregators {
-		addresses[aggregator.ID] = cmp.Or(r.addressOverrides[aggregator.ID], aggregator.SyncAddress)
+		all[aggregator.ID] = cmp.Or(r.addressOverrides[aggregator.ID], aggregator.SyncAddress)
+		if !aggregator.Leaving && aggregator.ID != refusedID {
+			trusted[aggregator.ID] = all[aggregator.ID]
+		}
 	}
+	if len(trusted) == 0 {
+		return all
+	}
+	return trusted
+}
+
+func (r *Renewer) renewCertificate(ctx context.Context) {
+	var refusedID string
+	if r.isRefused.Swap(false) {
+		refusedID = r.bundle.GetIdentity().IssuerID
+	}
+	addresses := r.listIssuerAddresses(refusedID)
 	if err := r.bundle.RenewCertificate(buildSender(ctx, addresses, r.bundle.BuildSyncClientTLS)); err != nil {
 		r.lastError.Store(&err)
 		r.logger.Warn("cannot renew the certificate", "expiry", r.bundle.GetIdentity().Expiry, "error", err)

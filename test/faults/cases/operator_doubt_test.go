@@ -87,9 +87,6 @@ func TestBackupSucceedsWhileWritesWait(t *testing.T) {
 }
 
 func TestGatewayOfTheSecondReleaseIsNotAskedToClear(t *testing.T) {
-	if knownbug.ExpectFailure(t, `error <nil>, expected a failure`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildPreviousBinary(t)})
 	s := f.stores[0]
 	for _, aggregator := range f.Aggregators {
