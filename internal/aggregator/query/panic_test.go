@@ -88,10 +88,14 @@ func (g *generator) editCatalog() {
 	placeShards(catalog, len(g.nodes), len(previous.Placement.Shards), func(code int) int {
 		return int(previous.Stores[code%len(previous.Stores)].Shard)
 	})
-	g.catalog, g.index = catalog, chain.NewIndex(catalog)
-	g.stores = append(g.stores, make([]storeState, len(catalog.Stores)-len(g.stores))...)
-	g.db.SetCatalog(catalog)
-	for _, node := range g.nodes {
+	g.installCatalog(catalog)
+}
+
+func (c *testCluster) installCatalog(catalog *chain.Catalog) {
+	c.catalog, c.index = catalog, chain.NewIndex(catalog)
+	c.stores = append(c.stores, make([]storeState, len(catalog.Stores)-len(c.stores))...)
+	c.db.SetCatalog(catalog)
+	for _, node := range c.nodes {
 		node.catalog.Store(catalog)
 	}
 }
