@@ -25,6 +25,9 @@ type Result struct {
 	Status string
 	// IsExact is set if the result is complete, nothing is unallocated, and no sale was posted across an end of the range.
 	IsExact bool
+	// HasUnboundedRows is set if a product or hour may have amounts that neither a row nor a bound shows. The query engine
+	// sets it, for readable exports. No encoding carries it.
+	HasUnboundedRows bool
 	// From and To are the inclusive business dates that the result covers.
 	From, To      string
 	ChainRevision uint64

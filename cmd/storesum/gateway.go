@@ -104,7 +104,7 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 	renewer := enrolment.NewRenewer(storeBundle, config.Catalog, options.aggregatorAddresses, logger)
 	link := uplink.New(uplink.Config{
 		Source: node, Bundle: storeBundle, Catalog: config.Catalog, AddressOverrides: options.aggregatorAddresses,
-		Logger: logger, GetInfo: renewer.GetInfo, OnRevoked: renewer.HandleRevocation,
+		Logger: logger, GetInfo: renewer.GetInfo, OnRevoked: renewer.HandleRevocation, OnWelcome: node.ObserveWelcome,
 		OnCentralTime: func(now time.Time) {
 			node.ObserveCentralTime(now)
 			renewer.ObserveCentralTime(now)

@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// MaxSummaryRanges bounds Summary.Withholding and Summary.Gaps. A gateway with more coalesces them.
+// MaxSummaryRanges bounds Summary.Withholding, Gaps and Caveats. A gateway with more coalesces them.
 const MaxSummaryRanges = 1024
 
 // CheckShape validates everything in delta other than the encoded cells. Errors wrap ErrInvalid.
@@ -17,12 +17,12 @@ func CheckShape(delta *wire.Delta) error {
 	if summary.GetEpoch() == 0 || summary.Epoch > MaxEpoch || summary.Version/VersionsPerEpoch > summary.Epoch {
 		return fmt.Errorf("%w: head %+v is out of range", ErrInvalid, GetHead(summary))
 	}
-	if max(len(summary.Withholding), len(summary.Gaps)) > MaxSummaryRanges {
+	if max(len(summary.Withholding), len(summary.Gaps), len(summary.Caveats)) > MaxSummaryRanges {
 		return fmt.Errorf("%w: summary has more than %d ranges", ErrInvalid, MaxSummaryRanges)
 	}
 	maxTime := (cell.MaxDay + 2).Time().Unix()
 	if slices.ContainsFunc(summary.Withholding, isInvalidRange) || slices.ContainsFunc(summary.Gaps, isInvalidRange) ||
-		summary.ReleasedThrough > maxTime {
+		slices.ContainsFunc(summary.Caveats, isInvalidRange) || summary.ReleasedThrough > maxTime {
 		return fmt.Errorf("%w: summary has a date or time outside %s to %s", ErrInvalid, cell.Day(0), cell.MaxDay)
 	}
 	previous := int32(-1)

@@ -55,6 +55,9 @@ type engine struct {
 	// lacksShopperIDs is the buffer's finding, for readers that do not wait for a run.
 	lacksShopperIDs bool
 
+	// logEndAtWelcome belongs to ObserveWelcome.
+	logEndAtWelcome txlog.Position
+
 	savedClock        time.Time
 	savedAckedVersion uint64
 	needsCheckpoint   bool
@@ -79,6 +82,7 @@ type draft struct {
 	reservedHours     []int64
 	hasPendingReturns bool
 	postedLate        *wire.PostedLate
+	caveats           []*wire.Caveat
 	gaps              [gapReasonCount]daySet
 }
 
@@ -87,6 +91,7 @@ func newDraft(summary *wire.Summary) draft {
 		releasedThrough: summary.ReleasedThrough, recordedThrough: summary.RecordedThrough,
 		recordingSince: summary.RecordingSince, adoptedConflict: summary.AdoptedConflict, overdueDays: summary.OverdueDays,
 		hasPendingReturns: summary.HasPendingReturns, postedLate: summary.PostedLate, reservedHours: summary.ReservedHours,
+		caveats: summary.Caveats,
 	}
 	d.addWithholding(summary.Withholding)
 	d.addGaps(summary.Gaps)
@@ -126,6 +131,7 @@ func (e *engine) buildSummary() *wire.Summary {
 		ReleasedThrough: e.draft.releasedThrough, RecordedThrough: e.draft.recordedThrough,
 		RecordingSince: e.draft.recordingSince, AdoptedConflict: e.draft.adoptedConflict, OverdueDays: e.draft.overdueDays,
 		HasPendingReturns: e.draft.hasPendingReturns, PostedLate: e.draft.postedLate, ReservedHours: e.draft.reservedHours,
+		Caveats: e.draft.caveats,
 	}
 	e.draft.withholding.coalesceRanges(crdt.MaxSummaryRanges)
 	for _, days := range e.draft.withholding {

@@ -279,7 +279,7 @@ func (g *Gateway) SetCatalog(catalog *chain.Catalog) error {
 	_, err := g.updateState(func(e *engine) error {
 		g.setCatalog(catalog)
 		e.buffer.SetCatalog(catalog, g.store.Code)
-		return nil
+		return e.refreshCaveats()
 	})
 	return err
 }

@@ -73,6 +73,9 @@ func (e *engine) runRelease(options privacy.RunOptions) error {
 	}
 	e.draft.overdueDays = status.OverdueDays
 	e.refreshCoverage()
+	if err := e.refreshCaveats(); err != nil {
+		return err
+	}
 
 	if previous > 0 && e.getDay(e.draft.releasedThrough) > e.getDay(previous) {
 		if err := e.log.Roll(); err != nil {
@@ -122,6 +125,7 @@ func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
 		e.draft.recordedThrough = max(e.draft.recordedThrough, e.coarsenLatestTime())
 	}
 	e.needsCheckpoint = e.needsCheckpoint || len(released.Cells) > 0 || options.ClosesEarly()
+	e.addReleasedCaveats(&released)
 	e.lacksShopperIDs = e.buffer.LacksShopperIDs()
 	e.spillIDs()
 	return released.ReleasedThrough, e.ingestError

@@ -21,6 +21,7 @@ func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, su
 	}
 	e.buffer, e.state.Recorded, e.state.Magnitude = privacy.NewBuffer(e.catalog, e.store.Code), e.cells.GetTotals(), 0
 	e.buffer.AddPostedLate(base.PostedLate)
+	e.adoptCaveats(base)
 	held.joinPostedDays(e.buffer.ListPostedRanges())
 	if err := e.summarizeCells(held, base); err != nil {
 		return err

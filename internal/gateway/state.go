@@ -35,6 +35,7 @@ type checkpointState struct {
 	Digests    []versionDigest `json:"digests,omitempty"`
 	Quarantine *quarantine     `json:"quarantine,omitempty"`
 	coverageState
+	caveatState
 
 	// Epoch is the last one in which this disk was the store's writer, or 0 if that is not known.
 	Epoch uint64 `json:"epoch,omitempty"`

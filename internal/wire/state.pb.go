@@ -23,6 +23,73 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A reader ignores a kind that it does not know.
+type Caveat_Kind int32
+
+const (
+	Caveat_KIND_UNSPECIFIED Caveat_Kind = 0
+	// A folded partition cell has a category with negative sales or units in some hour.
+	Caveat_NEGATIVE_HOURLY_CATEGORY Caveat_Kind = 1
+	// The same over the whole day, in what the daily breakdown leaves folded.
+	Caveat_NEGATIVE_DAILY_CATEGORY Caveat_Kind = 2
+	// The day cell has an hour with negative sales or units.
+	Caveat_NEGATIVE_HOUR Caveat_Kind = 3
+	// A folded cell has a negative refund, by sale date or by return date.
+	Caveat_NEGATIVE_REFUND      Caveat_Kind = 4
+	Caveat_NEGATIVE_REFUND_PAID Caveat_Kind = 5
+	// Lines of this category may be under "unknown", because the gateway's catalog lacked it.
+	Caveat_OUTDATED_CATALOG Caveat_Kind = 6
+)
+
+// Enum value maps for Caveat_Kind.
+var (
+	Caveat_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "NEGATIVE_HOURLY_CATEGORY",
+		2: "NEGATIVE_DAILY_CATEGORY",
+		3: "NEGATIVE_HOUR",
+		4: "NEGATIVE_REFUND",
+		5: "NEGATIVE_REFUND_PAID",
+		6: "OUTDATED_CATALOG",
+	}
+	Caveat_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED":         0,
+		"NEGATIVE_HOURLY_CATEGORY": 1,
+		"NEGATIVE_DAILY_CATEGORY":  2,
+		"NEGATIVE_HOUR":            3,
+		"NEGATIVE_REFUND":          4,
+		"NEGATIVE_REFUND_PAID":     5,
+		"OUTDATED_CATALOG":         6,
+	}
+)
+
+func (x Caveat_Kind) Enum() *Caveat_Kind {
+	p := new(Caveat_Kind)
+	*p = x
+	return p
+}
+
+func (x Caveat_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Caveat_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_state_proto_enumTypes[0].Descriptor()
+}
+
+func (Caveat_Kind) Type() protoreflect.EnumType {
+	return &file_state_proto_enumTypes[0]
+}
+
+func (x Caveat_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Caveat_Kind.Descriptor instead.
+func (Caveat_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{1, 0}
+}
+
 type Gap_Reason int32
 
 const (
@@ -83,11 +150,11 @@ func (x Gap_Reason) String() string {
 }
 
 func (Gap_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_state_proto_enumTypes[0].Descriptor()
+	return file_state_proto_enumTypes[1].Descriptor()
 }
 
 func (Gap_Reason) Type() protoreflect.EnumType {
-	return &file_state_proto_enumTypes[0]
+	return &file_state_proto_enumTypes[1]
 }
 
 func (x Gap_Reason) Number() protoreflect.EnumNumber {
@@ -96,7 +163,7 @@ func (x Gap_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Gap_Reason.Descriptor instead.
 func (Gap_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4, 0}
+	return file_state_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Block_Encoding int32
@@ -131,11 +198,11 @@ func (x Block_Encoding) String() string {
 }
 
 func (Block_Encoding) Descriptor() protoreflect.EnumDescriptor {
-	return file_state_proto_enumTypes[1].Descriptor()
+	return file_state_proto_enumTypes[2].Descriptor()
 }
 
 func (Block_Encoding) Type() protoreflect.EnumType {
-	return &file_state_proto_enumTypes[1]
+	return &file_state_proto_enumTypes[2]
 }
 
 func (x Block_Encoding) Number() protoreflect.EnumNumber {
@@ -144,7 +211,7 @@ func (x Block_Encoding) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Block_Encoding.Descriptor instead.
 func (Block_Encoding) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5, 0}
+	return file_state_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Summary is everything in one version of a store's state other than its cells.
@@ -173,6 +240,7 @@ type Summary struct {
 	OverdueDays *DayRange `protobuf:"bytes,16,opt,name=overdue_days,json=overdueDays,proto3" json:"overdue_days,omitempty"`
 	// The last Conflict that the gateway has added to gaps.
 	AdoptedConflict *Conflict `protobuf:"bytes,15,opt,name=adopted_conflict,json=adoptedConflict,proto3" json:"adopted_conflict,omitempty"`
+	Caveats         []*Caveat `protobuf:"bytes,17,rep,name=caveats,proto3" json:"caveats,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -305,6 +373,92 @@ func (x *Summary) GetAdoptedConflict() *Conflict {
 	return nil
 }
 
+func (x *Summary) GetCaveats() []*Caveat {
+	if x != nil {
+		return x.Caveats
+	}
+	return nil
+}
+
+// Caveat names the business dates on which the cells of a product do not bound the finer figures. It has no amount.
+type Caveat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First int32                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  int32                  `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Kind  Caveat_Kind            `protobuf:"varint,3,opt,name=kind,proto3,enum=storesum.v1.Caveat_Kind" json:"kind,omitempty"`
+	// A cell.Product. The rest of store stands for every category.
+	Product uint32 `protobuf:"varint,4,opt,name=product,proto3" json:"product,omitempty"`
+	// False: the folded sales are positive, so the caveat concerns only the rows whose folded sales are not 0.
+	IsUnconditional bool `protobuf:"varint,5,opt,name=is_unconditional,json=isUnconditional,proto3" json:"is_unconditional,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Caveat) Reset() {
+	*x = Caveat{}
+	mi := &file_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Caveat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Caveat) ProtoMessage() {}
+
+func (x *Caveat) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Caveat.ProtoReflect.Descriptor instead.
+func (*Caveat) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Caveat) GetFirst() int32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Caveat) GetLast() int32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Caveat) GetKind() Caveat_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Caveat_KIND_UNSPECIFIED
+}
+
+func (x *Caveat) GetProduct() uint32 {
+	if x != nil {
+		return x.Product
+	}
+	return 0
+}
+
+func (x *Caveat) GetIsUnconditional() bool {
+	if x != nil {
+		return x.IsUnconditional
+	}
+	return false
+}
+
 // Conflict names the business dates for which a fenced gateway holds sales that it cannot send. Queries list them as a
 // gap until the store's Summary.adopted_conflict equals it; from then on the writing gateway lists and clears the gap.
 type Conflict struct {
@@ -320,7 +474,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +486,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +499,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{1}
+	return file_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Conflict) GetNumber() uint64 {
@@ -388,7 +542,7 @@ type PostedLate struct {
 
 func (x *PostedLate) Reset() {
 	*x = PostedLate{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +554,7 @@ func (x *PostedLate) String() string {
 func (*PostedLate) ProtoMessage() {}
 
 func (x *PostedLate) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +567,7 @@ func (x *PostedLate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostedLate.ProtoReflect.Descriptor instead.
 func (*PostedLate) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PostedLate) GetFirstDay() int32 {
@@ -462,7 +616,7 @@ type DayRange struct {
 
 func (x *DayRange) Reset() {
 	*x = DayRange{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +628,7 @@ func (x *DayRange) String() string {
 func (*DayRange) ProtoMessage() {}
 
 func (x *DayRange) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +641,7 @@ func (x *DayRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayRange.ProtoReflect.Descriptor instead.
 func (*DayRange) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DayRange) GetFirst() int32 {
@@ -516,7 +670,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +682,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +695,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Gap) GetFirst() int32 {
@@ -585,7 +739,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +751,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +764,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Block) GetDay() int32 {
@@ -676,7 +830,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +842,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +855,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Delta) GetStore() uint32 {
@@ -743,7 +897,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +909,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +922,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Manifest) GetDays() []int32 {
@@ -799,7 +953,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +965,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +978,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fragment) GetId() uint64 {
@@ -866,7 +1020,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1032,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1045,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetId() uint64 {
@@ -912,7 +1066,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xe3\x04\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\x92\x05\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -929,7 +1083,22 @@ const file_state_proto_rawDesc = "" +
 	"\x0frecording_since\x18\v \x01(\x03R\x0erecordingSince\x12%\n" +
 	"\x0ereserved_hours\x18\x0e \x03(\x03R\rreservedHours\x128\n" +
 	"\foverdue_days\x18\x10 \x01(\v2\x15.storesum.v1.DayRangeR\voverdueDays\x12@\n" +
-	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\"L\n" +
+	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\x12-\n" +
+	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\"\xd7\x02\n" +
+	"\x06Caveat\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x18.storesum.v1.Caveat.KindR\x04kind\x12\x18\n" +
+	"\aproduct\x18\x04 \x01(\rR\aproduct\x12)\n" +
+	"\x10is_unconditional\x18\x05 \x01(\bR\x0fisUnconditional\"\xaf\x01\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18NEGATIVE_HOURLY_CATEGORY\x10\x01\x12\x1b\n" +
+	"\x17NEGATIVE_DAILY_CATEGORY\x10\x02\x12\x11\n" +
+	"\rNEGATIVE_HOUR\x10\x03\x12\x13\n" +
+	"\x0fNEGATIVE_REFUND\x10\x04\x12\x18\n" +
+	"\x14NEGATIVE_REFUND_PAID\x10\x05\x12\x14\n" +
+	"\x10OUTDATED_CATALOG\x10\x06\"L\n" +
 	"\bConflict\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x05R\x05first\x12\x12\n" +
@@ -1002,37 +1171,41 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_state_proto_goTypes = []any{
-	(Gap_Reason)(0),     // 0: storesum.v1.Gap.Reason
-	(Block_Encoding)(0), // 1: storesum.v1.Block.Encoding
-	(*Summary)(nil),     // 2: storesum.v1.Summary
-	(*Conflict)(nil),    // 3: storesum.v1.Conflict
-	(*PostedLate)(nil),  // 4: storesum.v1.PostedLate
-	(*DayRange)(nil),    // 5: storesum.v1.DayRange
-	(*Gap)(nil),         // 6: storesum.v1.Gap
-	(*Block)(nil),       // 7: storesum.v1.Block
-	(*Delta)(nil),       // 8: storesum.v1.Delta
-	(*Manifest)(nil),    // 9: storesum.v1.Manifest
-	(*Fragment)(nil),    // 10: storesum.v1.Fragment
-	(*Progress)(nil),    // 11: storesum.v1.Progress
+	(Caveat_Kind)(0),    // 0: storesum.v1.Caveat.Kind
+	(Gap_Reason)(0),     // 1: storesum.v1.Gap.Reason
+	(Block_Encoding)(0), // 2: storesum.v1.Block.Encoding
+	(*Summary)(nil),     // 3: storesum.v1.Summary
+	(*Caveat)(nil),      // 4: storesum.v1.Caveat
+	(*Conflict)(nil),    // 5: storesum.v1.Conflict
+	(*PostedLate)(nil),  // 6: storesum.v1.PostedLate
+	(*DayRange)(nil),    // 7: storesum.v1.DayRange
+	(*Gap)(nil),         // 8: storesum.v1.Gap
+	(*Block)(nil),       // 9: storesum.v1.Block
+	(*Delta)(nil),       // 10: storesum.v1.Delta
+	(*Manifest)(nil),    // 11: storesum.v1.Manifest
+	(*Fragment)(nil),    // 12: storesum.v1.Fragment
+	(*Progress)(nil),    // 13: storesum.v1.Progress
 }
 var file_state_proto_depIdxs = []int32{
-	5, // 0: storesum.v1.Summary.withholding:type_name -> storesum.v1.DayRange
-	6, // 1: storesum.v1.Summary.gaps:type_name -> storesum.v1.Gap
-	4, // 2: storesum.v1.Summary.posted_late:type_name -> storesum.v1.PostedLate
-	5, // 3: storesum.v1.Summary.overdue_days:type_name -> storesum.v1.DayRange
-	3, // 4: storesum.v1.Summary.adopted_conflict:type_name -> storesum.v1.Conflict
-	0, // 5: storesum.v1.Gap.reason:type_name -> storesum.v1.Gap.Reason
-	1, // 6: storesum.v1.Block.encoding:type_name -> storesum.v1.Block.Encoding
-	2, // 7: storesum.v1.Delta.summary:type_name -> storesum.v1.Summary
-	7, // 8: storesum.v1.Delta.blocks:type_name -> storesum.v1.Block
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	7,  // 0: storesum.v1.Summary.withholding:type_name -> storesum.v1.DayRange
+	8,  // 1: storesum.v1.Summary.gaps:type_name -> storesum.v1.Gap
+	6,  // 2: storesum.v1.Summary.posted_late:type_name -> storesum.v1.PostedLate
+	7,  // 3: storesum.v1.Summary.overdue_days:type_name -> storesum.v1.DayRange
+	5,  // 4: storesum.v1.Summary.adopted_conflict:type_name -> storesum.v1.Conflict
+	4,  // 5: storesum.v1.Summary.caveats:type_name -> storesum.v1.Caveat
+	0,  // 6: storesum.v1.Caveat.kind:type_name -> storesum.v1.Caveat.Kind
+	1,  // 7: storesum.v1.Gap.reason:type_name -> storesum.v1.Gap.Reason
+	2,  // 8: storesum.v1.Block.encoding:type_name -> storesum.v1.Block.Encoding
+	3,  // 9: storesum.v1.Delta.summary:type_name -> storesum.v1.Summary
+	9,  // 10: storesum.v1.Delta.blocks:type_name -> storesum.v1.Block
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1045,8 +1218,8 @@ func file_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   10,
+			NumEnums:      3,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

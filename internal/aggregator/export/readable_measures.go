@@ -149,7 +149,8 @@ func (b *readableBuilder) fillAbsentRows(values []int64) {
 // asked for bounds, but not for those that a filter or a comparison adds.
 func (b *readableBuilder) mayOmitFoldedRows() bool {
 	isBound := func(name string) bool { return parseMeasureName(name).bound != "" }
-	return b.mayHaveFoldedCells() && !b.query.Bounds && !slices.ContainsFunc(b.query.Columns, isBound)
+	return b.result.HasUnboundedRows ||
+		b.mayHaveFoldedCells() && !b.query.Bounds && !slices.ContainsFunc(b.query.Columns, isBound)
 }
 
 // RequestFoldedRows makes query list the rows that have only folded cells, if that adds no column. The readable layout
@@ -209,7 +210,7 @@ func hasFoldableFilter(filter *model.Filter) bool {
 // mayHaveFoldedCells is false if every cell is under its own labels. Without a filter or a limit, a folded cell would
 // have a row.
 func (b *readableBuilder) mayHaveFoldedCells() bool {
-	hasUnallocatedCells := hasFoldableFilter(&b.query.Filter) && !b.result.IsExact
+	hasUnallocatedCells := b.result.HasUnboundedRows || hasFoldableFilter(&b.query.Filter) && !b.result.IsExact
 	return hasUnallocatedCells || slices.ContainsFunc(b.result.Dimensions, func(d model.DimensionColumn) bool {
 		return isFoldable(d.Name) && (b.isTruncated() || slices.Contains(d.Codes, model.NullCode))
 	})

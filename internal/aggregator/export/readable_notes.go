@@ -54,6 +54,12 @@ func (b *readableBuilder) listRowsWithAmounts() []bool {
 	return hasAmounts
 }
 
+// isUnboundedRow reports whether a row of the result has no amounts of its own, and may have some without any bound.
+func (b *readableBuilder) isUnboundedRow(rowIndex int) bool {
+	isNull := func(column model.MeasureColumn) bool { return column.Values[rowIndex] == model.Null }
+	return b.result.HasUnboundedRows && !b.hasAmounts[rowIndex] && slices.ContainsFunc(b.result.Measures, isNull)
+}
+
 func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
 	if !hasFoldableFilter(&b.query.Filter) && !slices.ContainsFunc(b.query.GroupBy, isFoldable) {
 		return
@@ -63,7 +69,7 @@ func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
 	for rowIndex, coverage := range b.coverages {
 		switch {
 		case !b.hasAmounts[rowIndex] && coverage.absence != absenceZero:
-		case rowIndex >= len(isBounded) && mayBeFolded:
+		case rowIndex >= len(isBounded) && mayBeFolded, rowIndex < len(isBounded) && b.isUnboundedRow(rowIndex):
 			codes[rowIndex] = noteAbsent
 		case rowIndex < len(isBounded) && isBounded[rowIndex]:
 			codes[rowIndex] = noteBounded

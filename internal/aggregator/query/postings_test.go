@@ -1,15 +1,8 @@
 package query
 
-import (
-	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
-)
+import "testing"
 
 func TestManySmallPostingsIntoOneDayLeaveItOutOfComparisons(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[10400 10400\]\]`) {
-		return
-	}
 	f := newGatewayFixture(t, 1)
 	for day := 1; day <= 6; day++ {
 		f.advanceClock(formatJanuaryTime(day, 10))
@@ -28,9 +21,6 @@ func TestManySmallPostingsIntoOneDayLeaveItOutOfComparisons(t *testing.T) {
 }
 
 func TestRepeatedPostingsFromOneDayAreSummed(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[10000\]\]`) {
-		return
-	}
 	f := newGatewayFixture(t, 1)
 	for day := 1; day <= 5; day++ {
 		f.advanceClock(formatJanuaryTime(day, 10))
@@ -47,9 +37,6 @@ func TestRepeatedPostingsFromOneDayAreSummed(t *testing.T) {
 }
 
 func TestShareOfAPostingFollowsTheSizeOfItsDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[~\]\]`) {
-		return
-	}
 	f := newGatewayFixture(t, 1)
 	for index, saleCount := range []int{100, 20, 100} {
 		f.advanceClock(formatJanuaryTime(1+index, 10))
@@ -67,9 +54,6 @@ func TestShareOfAPostingFollowsTheSizeOfItsDay(t *testing.T) {
 }
 
 func TestDayThatAwaitsPostingIsLeftOutOfTheTotalComparison(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[-2000\]\]`) {
-		return
-	}
 	f := newGatewayFixture(t, 2)
 	for index, saleCounts := range [][]int{{20, 20}, {20, 9}} {
 		tillTime := formatJanuaryTime(1+index, 10)

@@ -11,15 +11,11 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 var salesBounds = []string{"sales_cents", "sales_cents_low", "sales_cents_high"}
 
 func TestCancelledFoldedSalesAreNeitherZeroNorExact(t *testing.T) {
-	if knownbug.ExpectFailure(t, `sales_cents_low=0/~ sales_cents_high=0/~`) {
-		return
-	}
 	f := newGatewayFixture(t, 1)
 	f.advanceClock("01 10:10")
 	f.sendTransactions(0, slices.Concat(
@@ -59,9 +55,6 @@ func TestNegativeCategoryWithABreakdownCellKeepsDailyBounds(t *testing.T) {
 }
 
 func TestCategoryAddedDuringAnOutageIsNotExact(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got +complete exact`) {
-		return
-	}
 	f := newGatewayFixture(t, 2)
 	f.advanceClock("01 10:10")
 	f.file.Categories = append(f.file.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
@@ -153,9 +146,6 @@ func (f *gatewayFixture) sendRandomDay(random *rand.Rand, code, day int) (voids 
 
 // The first store has no negative amounts, so it must keep all its bounds.
 func TestBoundsContainRawBasketsWithNegativeLines(t *testing.T) {
-	if knownbug.ExpectFailure(t, `outside its bounds`) {
-		return
-	}
 	t.Parallel()
 	for seed := range *seedCount {
 		f, random := newGatewayFixture(t, 3), rand.New(rand.NewPCG(seed, 0))

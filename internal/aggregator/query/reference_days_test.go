@@ -66,7 +66,7 @@ func (r *reference) describeDay(store *chain.Store, days storeDays, day cell.Day
 	}
 	isWithheld, released := isWithheldDay(summary, day), time.Unix(summary.ReleasedThrough, 0)
 	if !released.Before(end) && (!isWithheld || released.Sub(end) >= 7*time.Hour) {
-		return func(cell.Key) bool { return true }, isWithheld
+		return func(cell.Key) bool { return !isWithheld || days.hasSales(day) }, isWithheld
 	}
 	for _, reserved := range summary.ReservedHours {
 		if start.Unix() <= reserved && reserved < min(end.Unix(), released.Unix()) {

@@ -21,7 +21,9 @@ func unwrapStatuses(reported []reportedStatus) []*coverage.Status {
 // setCaveats qualifies the rows of t with the statuses of its snapshots, which are indexed by shard.
 func (l *revisionState) setCaveats(t *scan.Table, statuses []reportedStatus, unavailable model.StoreSet) {
 	t.SetCaveats(func(scope *layout.Scope) []layout.Caveat {
-		return l.tracker.ListCaveats(scope, unwrapStatuses(statuses), unavailable)
+		return l.tracker.ListMissingDays(scope, unwrapStatuses(statuses), unavailable)
+	}, func(scope *layout.Scope) []layout.Caveat {
+		return l.tracker.ListReportedCaveats(scope, unwrapStatuses(statuses), unavailable)
 	})
 }
 

@@ -149,7 +149,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 	c.addCalendars(s.Schema)
 	first := s.copyPreparedDays(c)
 	later, earlier := s.newDayCursor(first), s.newDayCursor(first-offset)
-	allKnown := &dayStates{whole: all, comparable: all}
+	allKnown, awaiting := &dayStates{whole: all, comparable: all}, make(Bitmap, len(all))
 	// Each replica expires hours at its own checkpoint, so no answer may use those that are merely still there.
 	hasEarlierHours := s.Schema.HourlyRetentionDays == 0 || offset <= s.Schema.HourlyRetentionDays
 	for day := first; day <= days.Last; day++ {
@@ -165,7 +165,12 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 			laterStates, earlierStates = allKnown, allKnown
 		}
 		whole := c.getStores(day, wholeStores).setIntersection(laterStates.whole, earlierStates.whole)
-		missing := c.getStores(day, missingStores).setDifference(all, whole)
+		// A closed day that is still withheld, with no sales released, has too few shoppers. It will be posted late.
+		for word := range awaiting {
+			awaiting[word] = laterStates.getWithheldWord(word)&^later.hasSales[word] |
+				earlierStates.getWithheldWord(word)&^earlier.hasSales[word]
+		}
+		missing := c.getStores(day, missingStores).setDifference(all, whole.setDifference(whole, awaiting))
 		if hasEarlierHours && len(laterStates.unfinished)+len(earlierStates.unfinished) > 0 {
 			laterExpired, laterError := s.findExpiredStores(day, all)
 			earlierExpired, earlierError := s.findExpiredStores(day-offset, all)
@@ -173,7 +178,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 				return nil, err
 			}
 			hourly := make(Bitmap, len(all)).setDifference(all, laterExpired)
-			hourly.setDifference(hourly, earlierExpired)
+			hourly.setDifference(hourly, earlierExpired).setDifference(hourly, awaiting)
 			c.setUnfinished(day, pairUnfinishedStores(laterStates, earlierStates, hourly))
 			for _, group := range c.unfinished[day-days.First] {
 				missing.setDifference(missing, group.stores)
@@ -191,6 +196,11 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 		}
 	}
 	return c, nil
+}
+
+// getWithheldWord returns one word of the stores whose day has closed, and still has unreleased amounts.
+func (s *dayStates) getWithheldWord(word int) uint64 {
+	return s.whole.getWord(word) & s.open.getWord(word)
 }
 
 // pairUnfinishedStores returns those of stores of which some but not all slots are known on both days.

@@ -31,9 +31,12 @@ func getBreakdownKey(day cell.Day, view cell.View, product cell.Product) cell.Ke
 // were left out, the cell minus the row would be their total. They keep their categories, since one line without any
 // would widen the bounds of all. They lose their slot, so that their refunds keep to the day cell.
 func (r *run) recordFoldedRow(p *part) {
-	if r.isCategory(p.key.Product) {
-		return
+	if !r.isCategory(p.key.Product) {
+		r.foldedRows = append(r.foldedRows, r.newFoldedRow(p))
 	}
+}
+
+func (r *run) newFoldedRow(p *part) foldedRow {
 	row := foldedRow{key: p.key, lastSequence: r.lastSequence, lines: make([]foldedLine, 0, len(p.items))}
 	for _, i := range p.items {
 		added := foldedLine{
@@ -45,7 +48,7 @@ func (r *run) recordFoldedRow(p *part) {
 		}
 		row.lines = append(row.lines, added)
 	}
-	r.foldedRows = append(r.foldedRows, row)
+	return row
 }
 
 func isBreakdown(c cell.Cell) bool {
@@ -53,6 +56,7 @@ func isBreakdown(c cell.Cell) bool {
 }
 
 func (r *run) retractBreakdown(day cell.Day) {
+	r.retractedBreakdowns = append(r.retractedBreakdowns, day)
 	for _, c := range r.cells.listCells(day) {
 		if isBreakdown(c) {
 			r.cells.setValues(c.Key, cell.Values{})
@@ -74,7 +78,9 @@ func (r *run) releaseBreakdowns() {
 	}
 	r.foldedRows = openRows
 	for _, day := range slices.Sorted(maps.Keys(closedRows)) {
-		if !slices.ContainsFunc(r.cells.listCells(day), isBreakdown) {
+		if slices.ContainsFunc(r.cells.listCells(day), isBreakdown) {
+			r.caveats.addRows(closedRows[day]...)
+		} else {
 			r.releaseBreakdown(day, closedRows[day])
 		}
 	}
@@ -87,8 +93,10 @@ func (r *run) releaseBreakdown(day cell.Day, rows []foldedRow) {
 	t.protectCuts(baseStepLimit + stepLimitPerLine*len(t.lines))
 	cells := t.listCells(day)
 	if !slices.ContainsFunc(t.lines, isRefined) || !r.cells.canAddCells(day, len(cells)) {
+		r.caveats.addRows(rows...)
 		return
 	}
+	r.addBreakdownCaveats(t, rows)
 	for _, c := range cells {
 		r.cells.addValues(c.Key, c.Values)
 	}

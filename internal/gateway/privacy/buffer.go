@@ -29,6 +29,8 @@ type Buffer struct {
 	foldedRows []foldedRow
 	routes     map[hour][]route
 	postings   postings
+	// postedCounts holds the number of transactions that have left or entered each day of postings, as far as known.
+	postedCounts map[cell.Day]int64
 	// earlyClosedDays are the closed days whose late window had not passed at the last run.
 	earlyClosedDays []cell.Day
 	downtimes       []Downtime
@@ -64,12 +66,14 @@ type entry struct {
 	isWithheld bool
 	// awaitsPosting is set if the last run left the entry, of a closed day with released sales, for the next close.
 	awaitsPosting bool
-	shopperIndex  int32 // Valid during a run only.
-	sequence      uint64
-	shopper       basket.Shopper
-	receivedAt    int64
-	footfall      int64
-	lines         []line // Ascending by product, without duplicates.
+	// hidesNegativeLine is set if the entry's only line is the sum of several, of which one is negative.
+	hidesNegativeLine bool
+	shopperIndex      int32 // Valid during a run only.
+	sequence          uint64
+	shopper           basket.Shopper
+	receivedAt        int64
+	footfall          int64
+	lines             []line // Ascending by product, without duplicates.
 }
 
 // line is the sum of one transaction's lines in one category.
@@ -97,14 +101,17 @@ func (e *entry) getValues(l *line) cell.Values {
 func (e *entry) reduceToTotal() {
 	var total basket.Amount
 	for _, l := range e.lines {
-		total = total.Add(l.Amount)
+		total, e.hidesNegativeLine = total.Add(l.Amount), e.hidesNegativeLine || isNegative(l.Amount)
 	}
 	e.slot, e.lines = cell.NoSlot, []line{{product: cell.RestOfStore, Amount: total}}
 }
 
 // NewBuffer returns an empty Buffer for a store of catalog.
 func NewBuffer(catalog *chain.Catalog, store chain.StoreCode) *Buffer {
-	b := &Buffer{routes: map[hour][]route{}, unbookedRefunds: map[cell.Day]basket.Amount{}, postings: postings{}}
+	b := &Buffer{
+		routes: map[hour][]route{}, unbookedRefunds: map[cell.Day]basket.Amount{},
+		postings: postings{}, postedCounts: map[cell.Day]int64{},
+	}
 	b.SetCatalog(catalog, store)
 	return b
 }

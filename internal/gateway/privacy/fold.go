@@ -178,6 +178,7 @@ func (r *run) releasePart(p *part) {
 		r.addPosting(day, p.key.Day, count)
 	}
 	r.cells.addValues(p.key, values)
+	r.addPartCaveats(p)
 }
 
 func (e *entry) takeFootfall() (footfall int64) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
 // forceRemainder books sales of under k shoppers in the day cell of day, which has released sales. The daily breakdown
@@ -16,6 +17,7 @@ func (r *run) forceRemainder(day cell.Day, items []item) {
 		r.retractSmallestCell(day)
 	}
 	r.releasePart(remainder)
+	r.caveats.addRows(r.newFoldedRow(remainder))
 	r.recordRoutes([]*part{remainder})
 }
 
@@ -71,6 +73,9 @@ func (r *run) retractSmallestCell(day cell.Day) {
 	})
 	if isSource(retracted) {
 		r.retractBreakdown(day)
+	}
+	if isNegative(basket.GetSales(retracted.Values)) {
+		r.caveats.addUnknownSigns(day)
 	}
 	retracted.Values[cell.Baskets] = 0
 	r.cells.setValues(retracted.Key, cell.Values{})

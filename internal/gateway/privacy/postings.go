@@ -18,26 +18,43 @@ const (
 	postedDay postingFlags = 1 << iota
 	// crossedDayEnd marks a day whose end an amount moved across.
 	crossedDayEnd
-	// minorDay marks a postedDay whose postings are all too small to distort a comparison.
+	// minorDay marks a postedDay whose postings together are too small to distort a comparison.
 	minorDay
+	// uncountedDay marks a postedDay with a posting that may be of any size, so that it never becomes a minorDay.
+	uncountedDay
 )
 
-// maxMinorPercent is the largest minor posting, in transactions per 100 released baskets of their own day.
+// maxMinorPercent is the most transactions that can leave or enter a minorDay, per 100 of its released baskets.
 const maxMinorPercent = 2
 
-// isMinorPosting reports whether transactionCount transactions of day are few enough.
+// isMinorPosting reports whether the postings of day are few enough, with transactionCount more.
 func (r *run) isMinorPosting(day cell.Day, transactionCount int) bool {
 	var footfall int64
 	for c := range r.cells.iterateCells(day) {
 		footfall += c.Values[cell.Footfall]
 	}
-	return 100*int64(transactionCount) <= maxMinorPercent*footfall
+	return 100*(r.postedCounts[day]+int64(transactionCount)) <= maxMinorPercent*footfall
 }
 
 // addPosting records that transactionCount transactions of ownDay are booked on bookedDay.
 func (r *run) addPosting(ownDay, bookedDay cell.Day, transactionCount int) {
-	if ownDay != bookedDay {
-		r.postings.add(ownDay, bookedDay, r.isMinorPosting(ownDay, transactionCount))
+	if ownDay == bookedDay {
+		return
+	}
+	r.postings.add(ownDay, bookedDay, true)
+	r.postedCounts[ownDay] += int64(transactionCount)
+	r.postedCounts[bookedDay] += int64(transactionCount)
+	r.classifyPostings(ownDay)
+}
+
+// classifyPostings sets the minorDay flag of day. It must follow each change of the day's postings or cells.
+func (r *run) classifyPostings(day cell.Day) {
+	if r.postedCounts[day] == 0 || r.postings[day]&uncountedDay != 0 {
+		return
+	}
+	r.postings[day] &^= minorDay
+	if r.isMinorPosting(day, 0) {
+		r.postings[day] |= minorDay
 	}
 }
 
@@ -45,7 +62,7 @@ func (r *run) addPosting(ownDay, bookedDay cell.Day, transactionCount int) {
 func (p postings) markDay(day cell.Day, isMinor bool) {
 	switch {
 	case !isMinor:
-		p[day] = p[day]&^minorDay | postedDay
+		p[day] = p[day]&^minorDay | postedDay | uncountedDay
 	case p[day]&postedDay == 0:
 		p[day] |= postedDay | minorDay
 	}

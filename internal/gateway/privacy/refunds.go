@@ -185,6 +185,9 @@ func (r *run) releaseRefunds(batch []linkedRefund) {
 			sums[outKey] = sums[outKey].Subtract(refund.Amount)
 		}
 		r.addPaidRefund(refund.paid.day, r.getReturnerIndex(&refund), refund.Amount)
+		if isNegative(refund.Amount) {
+			r.addRefundCaveats(refund.key, refund.paid.day)
+		}
 	}
 	for _, key := range sortKeys(sums) {
 		values := sums[key].ToRefunds()

@@ -47,6 +47,7 @@ func (b *Buffer) sumExpiredEntries(day cell.Day) {
 		sum.footfall += e.footfall
 		for _, l := range e.lines {
 			sum.lines[0].Amount = sum.lines[0].Add(l.Amount)
+			sum.hidesNegativeLine = sum.hidesNegativeLine || e.hidesNegativeLine || isNegative(l.Amount)
 		}
 	}
 	b.sales = slices.DeleteFunc(b.sales, isExpired)

@@ -65,7 +65,8 @@ func (r *run) bookPaidRefunds() {
 		values := r.unbookedRefunds[paidDay].ToRefunds()
 		values[cell.Shoppers] = int64(shopperCount)
 		r.cells.addValues(cell.Key{Day: day, Slot: cell.NoSlot, View: cell.ViewRefundsPaid}, values)
-		r.addPosting(paidDay, day, 1) // They are few unless paidDay itself has few shoppers.
+		// They are few unless paidDay itself has few shoppers. An unlinked return is already counted, by its sale date.
+		r.addPosting(paidDay, day, int(max(0, 1-r.postedCounts[paidDay])))
 		delete(r.unbookedRefunds, paidDay)
 	}
 }

@@ -1,6 +1,7 @@
 package privacy
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -40,6 +41,10 @@ type Release struct {
 	// ReleasedThrough is the end of the last hour that had ended and that the run folded. It is lower than an
 	// earlier run's if the clock went back, or in the grace period after a settle or an early close.
 	ReleasedThrough time.Time
+	// Caveats holds the lasting caveats of Cells, in no order.
+	Caveats []DatedCaveat
+	// RetractedBreakdowns lists the days that have lost their breakdown, so that their hourly caveats are daily ones too.
+	RetractedBreakdowns []cell.Day
 }
 
 // run is the working state of one call to Buffer.Run.
@@ -58,6 +63,9 @@ type run struct {
 	postingDays []cell.Day
 	// returners holds, by day of payment, the refunds that this run released by sale date.
 	returners map[cell.Day]shopperSums
+	// These become the fields of the Release.
+	caveats             caveatSet
+	retractedBreakdowns []cell.Day
 }
 
 // closedDays is the set of days up to last, and the days in early.
@@ -92,6 +100,7 @@ func (b *Buffer) newRun(options RunOptions) *run {
 		closed:           b.getClosedDays(options.Now),
 		previouslyClosed: b.getClosedDays(time.Unix(b.lastRunAt, 0)),
 		returners:        map[cell.Day]shopperSums{},
+		caveats:          caveatSet{},
 	}
 	if options.endsTrading() {
 		r.cutoff = options.Now
@@ -129,11 +138,14 @@ func (b *Buffer) Run(options RunOptions, released Released) (Release, error) {
 		r.isForced = true
 	}
 	r.releasePending()
+	for day := range r.cells.changes {
+		r.classifyPostings(day)
+	}
 	r.classifyRemaining()
 
 	cells, err := r.cells.listChanges()
 	through, _ := b.calendar.GetSlotBounds(b.calendar.GetSlot(r.cutoff))
-	return Release{Cells: cells, ReleasedThrough: through}, err
+	return Release{cells, through, slices.Collect(maps.Keys(r.caveats)), r.retractedBreakdowns}, err
 }
 
 // releasePending runs the steps in the order of their dependencies: a refund needs the cell of its sale.

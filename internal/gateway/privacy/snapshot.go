@@ -14,7 +14,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
-const snapshotVersion = 3
+const snapshotVersion = 4
 
 // ErrMalformedSnapshot reports input that AppendSnapshot cannot have produced under the catalog.
 var ErrMalformedSnapshot = errors.New("malformed fold snapshot")
@@ -160,7 +160,7 @@ func (c *snapshotCodec) codeEntry(e *entry) {
 	if c.version == 1 {
 		e.day = c.postings.addRange(cell.DayRange{First: e.day, Last: c.readSpanEnd(e.day)})
 	}
-	c.codeFlags(&e.isReturn, &e.isPartlyReleased, &e.isWithheld, &e.awaitsPosting)
+	c.codeFlags(&e.isReturn, &e.isPartlyReleased, &e.isWithheld, &e.awaitsPosting, &e.hidesNegativeLine)
 	c.codeSequence(&e.sequence)
 	c.codeShopper(&e.shopper)
 	c.codeSigned(&e.receivedAt, &e.footfall)
@@ -253,8 +253,15 @@ func (c *snapshotCodec) codeBuffer() {
 	codeList(c, &c.earlyClosedDays, c.codeDay)
 	codeList(c, new(slices.Sorted(maps.Keys(c.postings))), func(day *cell.Day) {
 		c.codeDay(day)
-		flags := c.postings[*day]
-		codeUnsigned(c, &flags, uint64(postedDay|crossedDayEnd|minorDay))
-		c.postings[*day] = flags
+		flags, count := c.postings[*day], c.postedCounts[*day]
+		codeUnsigned(c, &flags, uint64(postedDay|crossedDayEnd|minorDay|uncountedDay))
+		if c.version > 3 {
+			c.codeSigned(&count)
+		} else if flags&(postedDay|minorDay) == postedDay {
+			flags |= uncountedDay
+		}
+		if c.decoder != nil {
+			c.postings[*day], c.postedCounts[*day] = flags, count
+		}
 	})
 }

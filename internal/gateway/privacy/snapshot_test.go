@@ -12,7 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/privacy"
 )
 
-const goldenPath = "testdata/fold-snapshot-v3.bin"
+const goldenPath = "testdata/fold-snapshot-v4.bin"
 
 var updateGolden = flag.Bool("update", false, "rewrite "+goldenPath)
 
@@ -56,7 +56,15 @@ func TestSnapshotMatchesGoldenFile(t *testing.T) {
 }
 
 func TestVersion2SnapshotHasNoMinorPostings(t *testing.T) {
-	snapshot, err := os.ReadFile("testdata/fold-snapshot-v2.bin")
+	checkEarlierSnapshot(t, "testdata/fold-snapshot-v2.bin")
+}
+
+func TestVersion3SnapshotKeepsItsMajorPostings(t *testing.T) {
+	checkEarlierSnapshot(t, "testdata/fold-snapshot-v3.bin")
+}
+
+func checkEarlierSnapshot(t *testing.T, path string) {
+	snapshot, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -98,7 +106,7 @@ func TestVersion1SnapshotReleasesAllThatItWithheld(t *testing.T) {
 func TestDecodeSnapshotRejectsMalformedInput(t *testing.T) {
 	s := buildGoldenStore(t)
 	snapshot := s.buffer.AppendSnapshot(nil)
-	inputs := [][]byte{append(bytes.Clone(snapshot), 0), append([]byte{4}, snapshot[1:]...)}
+	inputs := [][]byte{append(bytes.Clone(snapshot), 0), append([]byte{5}, snapshot[1:]...)}
 	for length := range snapshot {
 		inputs = append(inputs, snapshot[:length])
 	}

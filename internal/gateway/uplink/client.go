@@ -40,7 +40,9 @@ type Config struct {
 	OnCatalog func(*chain.Catalog) error
 	// OnCentralTime receives an aggregator's clock, on connection and then periodically.
 	OnCentralTime func(time.Time)
-	OnAck         func(version uint64)
+	// OnWelcome is called for each reply to a heartbeat, before any catalog that follows it.
+	OnWelcome func(isFirstOfConnection bool)
+	OnAck     func(version uint64)
 	// OnConflict adds the dates of a fenced gateway's sales to the store's gaps, and sets Summary.AdoptedConflict.
 	// Each ack repeats the call until then.
 	OnConflict func(*wire.Conflict)

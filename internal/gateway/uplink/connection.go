@@ -299,6 +299,9 @@ func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Durati
 	if !c.hasWelcome || roundTrip < c.timeouts.roundTrip {
 		c.timeouts.roundTrip = roundTrip
 	}
+	if c.config.OnWelcome != nil {
+		c.config.OnWelcome(!c.hasWelcome)
+	}
 	c.hasWelcome, c.isAwaitingWelcome, c.timeouts.replyDelay = true, false, replyDelay
 	if c.config.OnCentralTime != nil {
 		c.config.OnCentralTime(time.Unix(welcome.UnixTime, 0))

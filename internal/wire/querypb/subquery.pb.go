@@ -702,7 +702,7 @@ type ShardStatus struct {
 	ReleasedThrough []int64  `protobuf:"varint,2,rep,packed,name=released_through,json=releasedThrough,proto3" json:"released_through,omitempty"`
 	// Store index, first day and last day of each range.
 	Withholding []int32 `protobuf:"varint,3,rep,packed,name=withholding,proto3" json:"withholding,omitempty"`
-	// The fingerprint of the shard's encoded GapList, or 0 if it has no gaps.
+	// The fingerprint of the shard's encoded GapList, or 0 if that is empty.
 	GapFingerprint uint64 `protobuf:"fixed64,4,opt,name=gap_fingerprint,json=gapFingerprint,proto3" json:"gap_fingerprint,omitempty"`
 	// Store indexes.
 	PendingReturns []int32 `protobuf:"varint,5,rep,packed,name=pending_returns,json=pendingReturns,proto3" json:"pending_returns,omitempty"`
@@ -797,7 +797,9 @@ func (x *ShardStatus) GetUndatedReturns() []int32 {
 type GapList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Store index, first day, last day and reason of each gap.
-	Entries       []int32 `protobuf:"varint,1,rep,packed,name=entries,proto3" json:"entries,omitempty"`
+	Entries []int32 `protobuf:"varint,1,rep,packed,name=entries,proto3" json:"entries,omitempty"`
+	// Store index, first day, last day, product, is_unconditional and kind of each Caveat.
+	Caveats       []int32 `protobuf:"varint,2,rep,packed,name=caveats,proto3" json:"caveats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +837,13 @@ func (*GapList) Descriptor() ([]byte, []int) {
 func (x *GapList) GetEntries() []int32 {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *GapList) GetCaveats() []int32 {
+	if x != nil {
+		return x.Caveats
 	}
 	return nil
 }
@@ -1034,9 +1043,10 @@ const file_subquery_proto_rawDesc = "" +
 	"\x0fpending_returns\x18\x05 \x03(\x05R\x0ependingReturns\x12\x1d\n" +
 	"\n" +
 	"first_days\x18\x06 \x03(\x05R\tfirstDays\x12'\n" +
-	"\x0fundated_returns\x18\a \x03(\x05R\x0eundatedReturns\"#\n" +
+	"\x0fundated_returns\x18\a \x03(\x05R\x0eundatedReturns\"=\n" +
 	"\aGapList\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\x05R\aentries\"X\n" +
+	"\aentries\x18\x01 \x03(\x05R\aentries\x12\x18\n" +
+	"\acaveats\x18\x02 \x03(\x05R\acaveats\"X\n" +
 	"\x05Table\x127\n" +
 	"\abuckets\x18\x01 \x03(\v2\x1d.storesum.query.v1.TimeBucketR\abuckets\x12\x16\n" +
 	"\x06totals\x18\x02 \x03(\x12R\x06totals\"[\n" +

@@ -60,6 +60,8 @@ func classifyDay(source *answer, store *catalogStore, state *storeState, day int
 				result.slotCount = min(result.slotCount, hour)
 			}
 		}
+	} else if state.isWithholding(day) && state.sumView(day, viewPartition).SalesCents == 0 {
+		return comparedDay{} // The day has too few shoppers, and awaits posting.
 	}
 	return result
 }

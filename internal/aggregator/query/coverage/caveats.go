@@ -16,15 +16,15 @@ type caveatList struct {
 }
 
 // addCaveat skips a member that is nil.
-func (l *caveatList) addCaveat(member *layout.StoreMember, kind layout.CaveatKind, first, last cell.Day) {
+func (l *caveatList) addCaveat(member *layout.StoreMember, kind wire.Caveat_Kind, first, last cell.Day) {
 	if days := (cell.DayRange{First: first, Last: last}); member != nil && slices.ContainsFunc(l.ranges, days.Overlaps) {
 		l.caveats = append(l.caveats, layout.Caveat{Group: member.Group, Kind: kind, Days: days})
 	}
 }
 
-// ListCaveats returns the caveats of the stores of scope. statuses is indexed by shard, and a store without a status
-// counts as unavailable. It reads no clock, so a peer and its coordinator find the same for one snapshot.
-func (t *Tracker) ListCaveats(scope *layout.Scope, statuses []*Status, unavailable model.StoreSet) []layout.Caveat {
+// ListMissingDays returns the caveats that the stores of scope have by their coverage. statuses is indexed by shard,
+// and a store without one counts as unavailable. It reads no clock, so all nodes find the same.
+func (t *Tracker) ListMissingDays(scope *layout.Scope, statuses []*Status, unavailable model.StoreSet) []layout.Caveat {
 	list, gaps := &caveatList{ranges: scope.Ranges}, t.getGapIndex(statuses)
 	for _, stores := range scope.Selection.Shards {
 		status := statuses[stores.Code]
@@ -69,4 +69,35 @@ func (t *Tracker) addUnreportedDays(
 	visitTradingParts(t.layout, code, gapKey{last: firstDay - 1}, func(part gapKey) {
 		list.addCaveat(member, layout.CaveatMissing, part.first, part.last)
 	})
+}
+
+func (s *Status) addCaveat(storeIndex int32, caveat *wire.Caveat) {
+	var flag int32
+	if caveat.IsUnconditional {
+		flag = 1
+	}
+	s.gaps.caveats = append(s.gaps.caveats,
+		storeIndex, caveat.First, caveat.Last, int32(caveat.Product), flag, max(0, int32(caveat.Kind)))
+}
+
+// ListReportedCaveats returns the caveats in the summaries of the available stores of scope.
+func (t *Tracker) ListReportedCaveats(
+	scope *layout.Scope, statuses []*Status, unavailable model.StoreSet,
+) (caveats []layout.Caveat) {
+	for _, stores := range scope.Selection.Shards {
+		if statuses[stores.Code] == nil {
+			continue
+		}
+		for entry := range slices.Chunk(statuses[stores.Code].gaps.caveats, caveatWidth) {
+			days, member := cell.DayRange{First: cell.Day(entry[1]), Last: cell.Day(entry[2])}, stores.FindMember(entry[0])
+			if member != nil && slices.ContainsFunc(scope.Ranges, days.Overlaps) &&
+				!unavailable.Contains(t.layout.Shards[stores.Code].Stores[entry[0]]) {
+				caveats = append(caveats, layout.Caveat{
+					Group: member.Group, Days: days,
+					Product: cell.Product(entry[3]), IsUnconditional: entry[4] != 0, Kind: wire.Caveat_Kind(entry[5]),
+				})
+			}
+		}
+	}
+	return caveats
 }

@@ -41,7 +41,7 @@ func BenchmarkCoverage(b *testing.B) {
 				gaps = append(gaps, int32(index), day, day, int32(wire.Gap_NO_TRANSACTIONS))
 			}
 		}
-		statuses = append(statuses, &Status{ShardStatus: message, gaps: newGapList(gaps)})
+		statuses = append(statuses, &Status{ShardStatus: message, gaps: newGapList(gaps, nil)})
 		indexStatus(l, shard, statuses[shard])
 	}
 	for name, spec := range map[string]*querypb.Spec{

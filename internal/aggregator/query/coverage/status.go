@@ -22,9 +22,10 @@ import (
 )
 
 const (
-	// The number of integers in one entry of ShardStatus.Withholding and GapList.Entries.
+	// The number of integers in one entry of ShardStatus.Withholding, GapList.Entries and GapList.Caveats.
 	withholdingWidth = 3
 	gapWidth         = 4
+	caveatWidth      = 6
 	// noRecordedDay is the ShardStatus.FirstDays entry of a store that has recorded nothing.
 	noRecordedDay = cell.MaxDay + 1
 	// legacySilentDays is the length of a till outage up to which a gateway without RecordingSince reports it as a gap.
@@ -56,17 +57,18 @@ type Status struct {
 
 // gapList is a querypb.GapList. Successive statuses share it until a gap changes. The zero value has no gaps.
 type gapList struct {
-	entries     []int32
-	encoded     []byte
-	fingerprint uint64
+	entries, caveats []int32
+	encoded          []byte
+	fingerprint      uint64
 }
 
-func newGapList(entries []int32) gapList {
-	if len(entries) == 0 {
+func newGapList(entries, caveats []int32) gapList {
+	if len(entries)+len(caveats) == 0 {
 		return gapList{}
 	}
-	encoded, _ := proto.Marshal(&querypb.GapList{Entries: entries}) // A message without strings always encodes.
-	return gapList{entries, encoded, computeFingerprint(encoded)}
+	// A message without strings always encodes.
+	encoded, _ := proto.Marshal(&querypb.GapList{Entries: entries, Caveats: caveats})
+	return gapList{entries, caveats, encoded, computeFingerprint(encoded)}
 }
 
 type releasedCount struct {
@@ -134,10 +136,11 @@ func (t *Tracker) GetLocalStatus(
 		}
 	}
 	status.copyStores(previous, runStart, len(codes))
-	if previous != nil && slices.Equal(status.gaps.entries, previous.gaps.entries) {
+	if previous != nil && slices.Equal(status.gaps.entries, previous.gaps.entries) &&
+		slices.Equal(status.gaps.caveats, previous.gaps.caveats) {
 		status.gaps = previous.gaps
 	} else {
-		status.gaps = newGapList(status.gaps.entries)
+		status.gaps = newGapList(status.gaps.entries, status.gaps.caveats)
 	}
 	if summaries := status.summaries; previous != nil && slices.EqualFunc(summaries, previous.summaries, hasSameMarks) {
 		status.getPostingIndex = previous.getPostingIndex
@@ -171,6 +174,7 @@ func (s *Status) copyStores(previous *Status, start, end int) {
 	}
 	s.Withholding = appendEntries(s.Withholding, previous.Withholding, withholdingWidth)
 	s.gaps.entries = appendEntries(s.gaps.entries, previous.gaps.entries, gapWidth)
+	s.gaps.caveats = appendEntries(s.gaps.caveats, previous.gaps.caveats, caveatWidth)
 	s.PendingReturns = appendEntries(s.PendingReturns, previous.PendingReturns, 1)
 	s.UndatedReturns = appendEntries(s.UndatedReturns, previous.UndatedReturns, 1)
 }
@@ -186,6 +190,9 @@ func (s *Status) addSummary(index int32, store *layout.Store, summary *wire.Summ
 	}
 	for _, gap := range summary.Gaps {
 		s.addGap(index, gap.GetFirst(), gap.GetLast(), gap.GetReason())
+	}
+	for _, caveat := range summary.Caveats {
+		s.addCaveat(index, caveat)
 	}
 	if summary.HasPendingReturns {
 		s.PendingReturns = append(s.PendingReturns, index)

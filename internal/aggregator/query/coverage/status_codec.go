@@ -28,7 +28,7 @@ func DecodeStatus(
 	fingerprint := computeFingerprint(encoded)
 	status := &Status{ShardStatus: message, GetEncoding: func() ([]byte, uint64) { return encoded, fingerprint }}
 	if len(encodedGaps) > 0 {
-		status.gaps = gapList{entries: gaps.Entries, fingerprint: computeFingerprint(encodedGaps)}
+		status.gaps = gapList{entries: gaps.Entries, caveats: gaps.Caveats, fingerprint: computeFingerprint(encodedGaps)}
 	} else if known != nil && message.GapFingerprint != 0 {
 		status.gaps = known.gaps
 	}
@@ -43,6 +43,7 @@ func DecodeStatus(
 	isValid := len(message.Versions) == storeCount && len(message.ReleasedThrough) == storeCount &&
 		len(message.FirstDays) == storeCount && message.GapFingerprint == status.gaps.fingerprint &&
 		hasValidIndexes(message.Withholding, withholdingWidth) && hasValidIndexes(gaps.Entries, gapWidth) &&
+		hasValidIndexes(gaps.Caveats, caveatWidth) &&
 		hasValidIndexes(message.PendingReturns, 1) && hasValidIndexes(message.UndatedReturns, 1)
 	if !isValid {
 		return nil, errMalformedStatus

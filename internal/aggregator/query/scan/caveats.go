@@ -7,36 +7,59 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/wire"
 )
 
-// caveatIndex holds the caveats of each store group, and last those of all groups, which apply to the total.
-type caveatIndex [][]layout.Caveat
-
-// SetCaveats qualifies the rows of t. It calls listCaveats at most once, and only if a value depends on the result.
-func (t *Table) SetCaveats(listCaveats func(*layout.Scope) []layout.Caveat) {
-	t.getCaveats = sync.OnceValue(func() caveatIndex {
-		caveats := listCaveats(&t.plan.Scope)
-		index := make(caveatIndex, len(t.plan.Selection.GroupStores)+1)
-		slices.SortFunc(caveats, func(a, b layout.Caveat) int {
-			return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Days.First, b.Days.First))
-		})
-		for _, caveat := range caveats {
-			index.addCaveat(int(caveat.Group), caveat)
-			index.addCaveat(len(index)-1, caveat)
-		}
-		return index
-	})
+// rowKey says which stores, times and products a row has. In the total, bucket is nil, and each group is the number of
+// groups on its axis.
+type rowKey struct {
+	bucket                   *timeBucket
+	storeGroup, productGroup int
 }
 
-// addCaveat joins overlapping caveats, so that a group's list does not grow with its stores. Calls ascend by first day.
-func (x caveatIndex) addCaveat(group int, caveat layout.Caveat) {
-	if list := x[group]; len(list) > 0 {
-		if last := &list[len(list)-1]; last.Kind == caveat.Kind && caveat.Days.First <= last.Days.Last+1 {
-			last.Days.Last = max(last.Days.Last, caveat.Days.Last)
-			return
+func (p *Plan) getTotalKey() rowKey {
+	return rowKey{storeGroup: len(p.Selection.GroupStores), productGroup: len(p.productGroups)}
+}
+
+// caveatIndex holds the caveats of each store group, and last those of all groups. It is nil if there are none.
+type caveatIndex [][]layout.Caveat
+
+// SetCaveats qualifies the rows of t. It calls each function at most once, and only if a value depends on its result.
+func (t *Table) SetCaveats(listMissingDays, listReported func(*layout.Scope) []layout.Caveat) {
+	p := t.plan
+	t.getMissingDays = sync.OnceValue(func() caveatIndex { return p.indexCaveats(listMissingDays(&p.Scope)) })
+	t.getReportedCaveats = sync.OnceValue(func() caveatIndex { return p.indexCaveats(listReported(&p.Scope)) })
+}
+
+func listNoCaveats() caveatIndex { return nil }
+
+// indexCaveats joins overlapping caveats, so that a group's list does not grow with its stores.
+func (p *Plan) indexCaveats(caveats []layout.Caveat) caveatIndex {
+	if len(caveats) == 0 {
+		return nil
+	}
+	getClass := func(c *layout.Caveat) int64 {
+		class := int64(c.Kind)<<32 | int64(c.Product)<<1
+		if c.IsUnconditional {
+			class++
+		}
+		return class
+	}
+	slices.SortFunc(caveats, func(a, b layout.Caveat) int {
+		return cmp.Or(cmp.Compare(getClass(&a), getClass(&b)), cmp.Compare(a.Days.First, b.Days.First))
+	})
+	index := make(caveatIndex, len(p.Selection.GroupStores)+1)
+	for _, caveat := range caveats {
+		for _, group := range [...]int{int(caveat.Group), len(index) - 1} {
+			list, last := index[group], len(index[group])-1
+			if last >= 0 && getClass(&list[last]) == getClass(&caveat) && caveat.Days.First <= list[last].Days.Last+1 {
+				list[last].Days.Last = max(list[last].Days.Last, caveat.Days.Last)
+			} else {
+				index[group] = append(list, caveat)
+			}
 		}
 	}
-	x[group] = append(x[group], caveat)
+	return index
 }
 
 // findBucketDays returns the days that go to a bucket, or for nil to the total: each step-th of days.
@@ -62,15 +85,24 @@ func (p *Plan) findBucketDays(bucket *timeBucket) (days cell.DayRange, step cell
 	return days, 1
 }
 
-// hasCaveat reports whether a store of r has a caveat of kind, offset days before one of the days of r.
-func (b *rowBlock) hasCaveat(r *rowSums, kind layout.CaveatKind, offset cell.Day) bool {
-	if b.table.getCaveats == nil {
+// hasCaveat reports whether a store of a row has a caveat that isSelected accepts, offset days before one of its days.
+func (p *Plan) hasCaveat(index caveatIndex, key *rowKey, offset cell.Day, isSelected func(*layout.Caveat) bool) bool {
+	if index == nil || len(index[key.storeGroup]) == 0 {
 		return false
 	}
-	days, step := b.findBucketDays(r.bucket)
+	days, step := p.findBucketDays(key.bucket)
 	days = days.Shift(-offset)
-	return slices.ContainsFunc(b.table.getCaveats()[r.storeGroup], func(caveat layout.Caveat) bool {
+	for position := range index[key.storeGroup] {
+		caveat := &index[key.storeGroup][position]
 		stepCount := (max(0, caveat.Days.First-days.First) + step - 1) / step
-		return caveat.Kind == kind && days.First+stepCount*step <= min(days.Last, caveat.Days.Last)
-	})
+		if days.First+stepCount*step <= min(days.Last, caveat.Days.Last) && isSelected(caveat) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasMissingDay is hasCaveat for layout.CaveatMissing or layout.CaveatSilent.
+func (t *Table) hasMissingDay(key *rowKey, kind wire.Caveat_Kind, offset cell.Day) bool {
+	return t.plan.hasCaveat(t.getMissingDays(), key, offset, func(c *layout.Caveat) bool { return c.Kind == kind })
 }

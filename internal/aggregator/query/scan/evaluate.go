@@ -79,6 +79,7 @@ func (b *rowBlock) evaluateSide(m measure, stat statistic, comparison int) []int
 				results[index] = nullInterval
 			}
 		}
+		b.removeFalseBounds(results, m, stat, comparison)
 	}
 	return results
 }

@@ -78,6 +78,12 @@ func NewPlan(l *layout.Layout, spec *querypb.Spec) *Plan {
 
 func (p *Plan) needsMeasure(m measure) bool { return m == measureSales || p.Spec.Measures>>m&1 != 0 }
 
+func (p *Plan) needsRefunds() bool {
+	return p.needsMeasure(measureRefundCents) || p.needsMeasure(measureRefundUnits)
+}
+
+func (p *Plan) hasHourFilter() bool { return p.slots != block.AllSlots }
+
 func (p *Plan) needsSide(s side) bool { return p.sideOffsets[s] >= 0 }
 
 func (p *Plan) planRecords() {

@@ -25,6 +25,8 @@ type productPlan struct {
 	// needsStoreFootfall is set if the total has a footfall that the rows do not sum to.
 	needsStoreFootfall bool
 	productGroups      []productGroup
+	// categoryGroups holds, by product, 1 + the group of a category inside the filter, or 0. It needs hasProducts.
+	categoryGroups []int32
 	// hiddenGroupCount is 0 without bounds. The first hidden group has the cells without an hour.
 	hiddenGroupCount int
 	targets          []columnTarget
@@ -60,8 +62,6 @@ const (
 // productPlanner holds the temporary state of buildProductPlan.
 type productPlanner struct {
 	*Plan
-	// categoryGroups holds, by product, 1 + the group of a category inside the filter, or 0.
-	categoryGroups []int32
 	// sharedGroups holds, by department rank, 1 + the group with a null category, or 0. The last has no department.
 	sharedGroups []int32
 	// hiddenGroupBuffer gives each product group room for the usual two hidden groups, in one allocation.
@@ -81,7 +81,8 @@ func (p *Plan) planProducts() {
 		// This plan has no field that the key lacks.
 		shared := &Plan{layout: p.layout, Spec: spec, dimensions: layout.DimensionSet(spec.Dimensions)}
 		shared.buildProductPlan()
-		return shared.productPlan, groupBytes*cap(shared.productGroups) + targetBytes*cap(shared.targets)
+		return shared.productPlan,
+			groupBytes*cap(shared.productGroups) + targetBytes*cap(shared.targets) + 4*len(shared.categoryGroups)
 	}).(productPlan)
 }
 
@@ -100,8 +101,7 @@ func (p *Plan) buildProductPlan() {
 		p.targets = []columnTarget{{column: sums.AllProducts, group: planner.getSharedGroup(model.NullCode)}}
 	}
 	// Refunds paid have no category, so they go where the last target does, which may contain any.
-	needsRefunds := p.needsMeasure(measureRefundCents) || p.needsMeasure(measureRefundUnits)
-	if p.Spec.RefundsByReturnDate && needsRefunds && len(p.targets) > 0 {
+	if p.Spec.RefundsByReturnDate && p.needsRefunds() && len(p.targets) > 0 {
 		target := p.targets[len(p.targets)-1]
 		target.column, target.isCategory = sums.RefundsPaid, false
 		p.targets = append(p.targets, target)

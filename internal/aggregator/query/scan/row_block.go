@@ -24,9 +24,7 @@ type rowSums struct {
 	hasFootfall bool
 	// isCategory is set if the sums are those of one category.
 	isCategory bool
-	// bucket is nil in the total, and storeGroup is then the number of groups.
-	bucket     *timeBucket
-	storeGroup int
+	rowKey
 }
 
 // rowBlock evaluates columns for a few rows of a table at once, or for its total.
@@ -82,7 +80,7 @@ func newTotalBlock(t *Table, buckets []*timeBucket, own, pairCounts []int64) *ro
 		b.subtractExcludedSales(hidden, own)
 	}
 	b.rows[0] = rowSums{
-		own: own, hidden: hidden, pairCounts: pairCounts, storeGroup: len(b.Selection.GroupStores),
+		own: own, hidden: hidden, pairCounts: pairCounts, rowKey: b.getTotalKey(),
 		hasFootfall: !b.hasProductFilter || b.isSingleCategory, isCategory: b.isSingleCategory,
 	}
 	return b
@@ -97,7 +95,7 @@ func (b *rowBlock) loadRows(rows []row) {
 		group := &p.productGroups[groupIndex]
 		r.own, r.pairCounts = record[int(groupIndex)*p.groupWidth:], record[p.pairCountsOffset:]
 		r.hasFootfall, r.isCategory = !group.isFolded, p.hasCategoryRows && !group.isFolded
-		r.bucket, r.storeGroup = b.total.buckets[rows[index].groups[axisTime]], int(rows[index].groups[axisStore])
+		r.rowKey = rowKey{b.total.buckets[rows[index].groups[axisTime]], int(rows[index].groups[axisStore]), int(groupIndex)}
 		if !p.Spec.HasBounds || group.isFolded {
 			r.hidden = zeroGroup[:]
 			continue
@@ -138,15 +136,20 @@ const (
 // getStates returns each row's state on the side of a statistic before statisticChange.
 func (b *rowBlock) getStates(stat statistic, comparison int) []sideState {
 	s := getSide(stat, comparison)
-	states, offset := b.states[s][:len(b.rows)], b.sideOffsets[s]
+	states := b.states[s][:len(b.rows)]
 	for index := 0; index < len(states) && b.knownStates>>s&1 == 0; index++ {
 		states[index] = sideKnown
-		if r := &b.rows[index]; isZero(r.own[offset:][:b.amountWidth]) && (s != sideAll || b.total != nil) {
+		if r := &b.rows[index]; b.isEmpty(r, s) {
 			states[index] = b.findEmptyState(r, stat, comparison)
 		}
 	}
 	b.knownStates |= 1 << s
 	return states
+}
+
+// isEmpty reports whether r has no cell on a side. The total of the whole range always has a value.
+func (b *rowBlock) isEmpty(r *rowSums, s side) bool {
+	return isZero(r.own[b.sideOffsets[s]:][:b.amountWidth]) && (s != sideAll || b.total != nil)
 }
 
 // findEmptyState returns the state of a side without cells. It is 0 only if the store-hours behind it have arrived in
@@ -166,9 +169,9 @@ func (b *rowBlock) findEmptyState(r *rowSums, stat statistic, comparison int) si
 		return sideFolded
 	case hourCount == 0 || openCount > 0,
 		// No count has a store-day that is wholly missing. The compared sides leave it out, unless it is silent.
-		stat == statisticValue && b.hasCaveat(r, layout.CaveatMissing, 0),
-		stat == statisticCurrentTotal && b.hasCaveat(r, layout.CaveatSilent, 0),
-		stat == statisticPreviousTotal && b.hasCaveat(r, layout.CaveatSilent, b.offsets[comparison]):
+		stat == statisticValue && b.table.hasMissingDay(&r.rowKey, layout.CaveatMissing, 0),
+		stat == statisticCurrentTotal && b.table.hasMissingDay(&r.rowKey, layout.CaveatSilent, 0),
+		stat == statisticPreviousTotal && b.table.hasMissingDay(&r.rowKey, layout.CaveatSilent, b.offsets[comparison]):
 		return sideOpen
 	}
 	return sideKnown

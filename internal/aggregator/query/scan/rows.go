@@ -85,7 +85,7 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 			rows = append(rows, list.rows[entry.position])
 		}
 	}
-	result := &model.Result{Directory: l.Directory, RowCount: len(rows)}
+	result := &model.Result{Directory: l.Directory, RowCount: len(rows), HasUnboundedRows: t.mayOmitUnboundedRows()}
 	values := make([]int64, len(output.columns)*len(rows))
 	list.total.computeColumns(values, output.columns, rows)
 	result.Measures = slices.Grow(result.Measures, len(output.columns))
@@ -119,13 +119,14 @@ func listRows(t *Table, buckets []*timeBucket) *rowList {
 	l.own = append(l.own[:0], make([]int64, p.groupWidth)...)
 	l.pairCounts = append(l.pairCounts[:0], make([]int64, p.recordSize-p.pairCountsOffset)...)
 	if pruned := t.getPrunedRecord(); len(pruned) > 0 {
-		l.addRecord(pruned, p, row{}) // The next statement drops its rows.
+		l.addRecord(pruned, t, nil, row{}) // The next statement drops its rows.
 	}
 	l.rows = slices.Grow(l.rows[:0], min(accumulatorCount/max(1, p.recordSize)*len(p.productGroups), MaxRows))
 	for timeGroup, bucket := range buckets {
 		for storeGroup, address := range bucket.records {
 			if address != 0 && len(l.rows) <= maxListedRows {
-				l.addRecord(t.resolveAddress(address), p, row{[axisCount]uint32{uint32(timeGroup), uint32(storeGroup)}, address})
+				template := row{[axisCount]uint32{uint32(timeGroup), uint32(storeGroup)}, address}
+				l.addRecord(t.resolveAddress(address), t, bucket, template)
 			}
 		}
 	}
@@ -134,15 +135,18 @@ func listRows(t *Table, buckets []*timeBucket) *rowList {
 }
 
 // addRecord adds record to the total, and appends a copy of template for each of its product groups that is not zero.
-func (l *rowList) addRecord(record []int64, p *Plan, template row) {
-	own, listsFoldedRows := l.own, p.Spec.HasFoldedRows && p.Spec.HasBounds
+// bucket is nil for the pruned record.
+func (l *rowList) addRecord(record []int64, t *Table, bucket *timeBucket, template row) {
+	p, own := t.plan, l.own
+	listsFoldedRows := p.Spec.HasFoldedRows && p.Spec.HasBounds && bucket != nil
 	for productGroup := range p.productGroups {
 		var nonZeroBits int64
 		for index, value := range record[productGroup*len(own):][:len(own)] {
 			own[index] += value
 			nonZeroBits |= value
 		}
-		if nonZeroBits != 0 || listsFoldedRows && p.hasHiddenCells(record, &p.productGroups[productGroup]) {
+		if nonZeroBits != 0 || listsFoldedRows && (p.hasHiddenCells(record, &p.productGroups[productGroup]) ||
+			t.hasUnboundedSums(&rowKey{bucket, int(template.groups[axisStore]), productGroup}, 0)) {
 			l.rows = append(l.rows, template)
 			l.rows[len(l.rows)-1].groups[axisProduct] = uint32(productGroup)
 		}

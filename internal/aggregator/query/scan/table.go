@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // pageSize is the number of accumulators in a page, unless one record needs more.
@@ -20,8 +22,10 @@ type Table struct {
 	pages   [][]int64
 	// totals holds the results of getUnallocated, getUndated, getStoreFootfall for each side, and getPrunedRecord.
 	totals []int64
-	// getCaveats is nil, or the result of SetCaveats.
-	getCaveats func() caveatIndex
+	// SetCaveats replaces these.
+	getMissingDays, getReportedCaveats func() caveatIndex
+	// splitGroups caches the results of isSplit, by the caveat's kind and product.
+	splitGroups map[[2]int][]bool
 }
 
 type timeBucket struct {
@@ -37,7 +41,10 @@ func NewTable(p *Plan, memory *MemoryReservation) *Table {
 	if p.Spec.Top != nil {
 		totalCount += p.recordSize
 	}
-	return &Table{plan: p, memory: memory, buckets: map[timeKey]*timeBucket{}, totals: make([]int64, totalCount)}
+	return &Table{
+		plan: p, memory: memory, buckets: map[timeKey]*timeBucket{}, totals: make([]int64, totalCount),
+		getMissingDays: listNoCaveats, getReportedCaveats: listNoCaveats,
+	}
 }
 
 // getUnallocated returns the groupWidth accumulators of the cells that only overlap the filter.
@@ -53,8 +60,13 @@ func (t *Table) getStoreFootfall(s side) []int64 { return t.totals[2*t.plan.grou
 // getPrunedRecord returns the sum of the records that PruneRecords has removed. It is empty if the plan does not prune.
 func (t *Table) getPrunedRecord() []int64 { return t.totals[2*t.plan.groupWidth+2*int(sideCount):] }
 
-// HasUnallocated reports whether a cell of any side only overlaps the filter.
-func (t *Table) HasUnallocated() bool { return !isZero(t.getUnallocated()) }
+// HasUnallocated reports whether a cell of any side only overlaps the filter, even if its amounts cancel out.
+func (t *Table) HasUnallocated() bool {
+	p := t.plan
+	isUnbounded := func(days cell.DayRange) bool { return t.hasUnboundedSums(new(p.getTotalKey()), p.First-days.First) }
+	return !isZero(t.getUnallocated()) ||
+		(p.hasProductFilter || p.hasHourFilter()) && slices.ContainsFunc(p.Ranges, isUnbounded)
+}
 
 func (t *Table) getBucket(key timeKey) *timeBucket {
 	bucket := t.buckets[key]

@@ -1,0 +1,132 @@
+package scan
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// Bounds assume that every part of a folded cell is positive, and that a category's sales are in no other category.
+// This file finds the rows for which a gateway has reported otherwise.
+
+// figure describes one sum of a row, as far as the caveats depend on it.
+type figure struct {
+	*rowKey
+	offset cell.Day
+	// isRefund is false for sales, units and baskets.
+	isRefund bool
+	// isCutByHour is set for a compared side with an unfinished day, which uses hours and no breakdown.
+	isCutByHour    bool
+	hasFoldedSales bool
+}
+
+// isSplit reports whether a product group, or the total, has some but not all of the categories that caveat concerns.
+func (t *Table) isSplit(caveat *layout.Caveat, productGroup int) bool {
+	p, key := t.plan, [2]int{int(caveat.Kind), int(caveat.Product)}
+	if !p.hasProducts {
+		return false
+	}
+	if t.splitGroups[key] == nil {
+		products, members := p.layout.Catalog.Products, p.layout.CategoryOrder
+		switch {
+		case caveat.Product == cell.RestOfStore || int(caveat.Product) >= len(products):
+		case caveat.Kind == wire.Caveat_OUTDATED_CATALOG:
+			members = []cell.Product{caveat.Product, p.layout.Index.UnknownCategory}
+		default:
+			members = products[caveat.Product].Members
+		}
+		counts, isSplit := make([]int, len(p.productGroups)+1), make([]bool, len(p.productGroups)+1)
+		for _, member := range members {
+			if group := p.categoryGroups[member] - 1; group >= 0 {
+				counts[group]++
+				counts[len(counts)-1]++
+			}
+		}
+		for group, count := range counts {
+			isSplit[group] = 0 < count && count < len(members)
+		}
+		if t.splitGroups == nil {
+			t.splitGroups = map[[2]int][]bool{}
+		}
+		t.splitGroups[key] = isSplit
+	}
+	return t.splitGroups[key][productGroup]
+}
+
+// isUnbounded reports whether the cells give no true bounds of f.
+func (t *Table) isUnbounded(f figure) bool {
+	p, hasSomeHours := t.plan, f.isCutByHour || t.plan.hasHourFilter()
+	if f.bucket != nil {
+		hasHour := slices.Min(f.bucket.key[1:]) != nullTime
+		if p.productGroups[f.productGroup].isFolded || !hasHour && p.dimensions&layout.HourDimensions != 0 {
+			return false // The row is an exact sum of folded cells.
+		}
+		hasSomeHours = hasSomeHours || hasHour
+	}
+	return p.hasCaveat(t.getReportedCaveats(), f.rowKey, f.offset, func(c *layout.Caveat) bool {
+		if !c.IsUnconditional && !f.hasFoldedSales {
+			return false
+		}
+		switch c.Kind {
+		case wire.Caveat_NEGATIVE_HOURLY_CATEGORY:
+			return !f.isRefund && (p.isHourly || f.isCutByHour) && t.isSplit(c, f.productGroup)
+		case wire.Caveat_NEGATIVE_DAILY_CATEGORY:
+			return !f.isRefund && !p.isHourly && t.isSplit(c, f.productGroup)
+		case wire.Caveat_NEGATIVE_HOUR:
+			return !f.isRefund && hasSomeHours
+		case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:
+			return f.isRefund && p.Spec.RefundsByReturnDate == (c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID) &&
+				(hasSomeHours && c.Product == cell.RestOfStore || t.isSplit(c, f.productGroup))
+		}
+		return c.Kind == wire.Caveat_OUTDATED_CATALOG && t.isSplit(c, f.productGroup)
+	})
+}
+
+// hasUnboundedSums reports whether a row may have amounts that no accumulator shows, offset days before its own days.
+func (t *Table) hasUnboundedSums(key *rowKey, offset cell.Day) bool {
+	return t.getReportedCaveats() != nil && (t.isUnbounded(figure{rowKey: key, offset: offset}) ||
+		t.plan.needsRefunds() && t.isUnbounded(figure{rowKey: key, offset: offset, isRefund: true}))
+}
+
+// mayOmitUnboundedRows reports whether a row may have amounts that no accumulator shows, although it is not listed.
+func (t *Table) mayOmitUnboundedRows() bool {
+	if !t.plan.hasProducts && !t.plan.isHourly {
+		return false
+	}
+	index := t.getReportedCaveats()
+	return index != nil && slices.ContainsFunc(index[len(index)-1], func(c layout.Caveat) bool {
+		isRefund := c.Kind == wire.Caveat_NEGATIVE_REFUND || c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID
+		return c.IsUnconditional && (!isRefund || t.plan.needsRefunds())
+	})
+}
+
+// removeFalseBounds sets to null the bounds of an accumulated measure that a caveat disproves, and its value where the
+// row has no cell.
+func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statistic, comparison int) {
+	if !b.Spec.HasBounds || m.describesFolding() || b.table.getReportedCaveats() == nil {
+		return
+	}
+	s := getSide(stat, comparison)
+	for index := range results {
+		r, result := &b.rows[index], &results[index]
+		f := figure{
+			rowKey: &r.rowKey, isRefund: m == measureRefundCents || m == measureRefundUnits,
+			isCutByHour:    s != sideAll && (b.Spec.ChainTime != 0 || b.getPairCount(r, comparison, sums.OpenHours) > 0),
+			hasFoldedSales: r.hidden[b.sideOffsets[s]+b.positions[measureSales]] != 0,
+		}
+		if stat == statisticPrevious || stat == statisticPreviousTotal {
+			f.offset = b.offsets[comparison]
+		}
+		switch {
+		case m == measureFootfall && !r.isCategory, !b.table.isUnbounded(f):
+		case b.isEmpty(r, s):
+			*result = nullInterval
+		default:
+			result.low, result.high = model.Null, model.Null
+		}
+	}
+}

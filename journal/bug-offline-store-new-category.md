@@ -1,0 +1,8 @@
+# A category that was added during an outage was exact without the offline store
+
+An independent tester (a model) found it. That store booked the sales as `unknown`, and the answer had tight bounds around half the truth.
+
+- **Cause:** Nothing said which days a store had recorded under an outdated catalog.
+- **Fix:** When its catalog gains a category, the gateway looks for `unknown` lines since an aggregator last confirmed the catalog, and reports a caveat for those days. The time precedes a newer catalog in the protocol, so only a connection's next welcome confirms. Widening every new category's bounds by `unknown` was rejected, since it would never end; a gap was too, since the totals are right.
+- **Cost:** The sales stay under `unknown`; the category has null bounds and is not exact on those days. Three checkpoint fields.
+- **Test:** `TestCategoryAddedDuringAnOutageIsNotExact`, `TestConfirmedCatalogLeavesNoCaveat`
