@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -66,4 +68,28 @@ func TestGatewayCannotExpireChangedDayWithinRetention(t *testing.T) {
 	if err := h.db.Stage(push); !errors.Is(err, crdt.ErrInvalid) {
 		t.Errorf("Stage returned %v, expected ErrInvalid", err)
 	}
+}
+
+func TestEmptyReplicaAcceptsDayThatAnEarlierRetentionExpired(t *testing.T) {
+	if knownbug.ExpectFailure(t, `marked as expired, but is within hourly_retention_days`) {
+		return
+	}
+	push, empty := newReplicaWithHours(t).expireFirstDay(), newHarness(t, 1)
+	file := &chain.File{
+		Regions: []chain.Named{{ID: "north"}}, Stores: []chain.FileStore{{ID: "S0", Region: "north", TimeZone: "UTC"}},
+		Departments: []chain.Named{{ID: "dairy"}}, Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
+		Aggregators: []chain.FileAggregator{{ID: "a", SyncAddress: "a.invalid:1", HTTPAddress: "a.invalid:2"}},
+	}
+	var catalog *chain.Catalog
+	for _, days := range []int{400, 20_000, 20_001} {
+		file.HourlyRetentionDays = days
+		next, err := chain.Compile(file, catalog)
+		requireNoError(t, err)
+		catalog = next
+	}
+	if format := catalog.ForStore(0).Format; format != chain.BaseCatalogFormat {
+		t.Errorf("the gateway's catalog has format %d, expected %d", format, chain.BaseCatalogFormat)
+	}
+	empty.db.SetCatalog(catalog)
+	empty.requireAdoptedState(push, true)
 }
