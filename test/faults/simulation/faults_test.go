@@ -168,7 +168,8 @@ func (w *world) injectFaultAfterWrite(p *process, store chain.StoreCode) {
 // injectFaultAfterExclusion lets the excluded replicas back, and cuts one survivor off before or after the exclusion
 // ends. It then suspends them again and restores a survivor's old disk, while no gateway can resend what is missing.
 func (w *world) injectFaultAfterExclusion(a *aggregator, inSync []string) {
-	if w.isHealed || w.isScripted || w.now < w.exclusionFaultUntil {
+	// An old disk's set can have one member left after a move. Its node writes that back before it erases it.
+	if w.isHealed || w.isScripted || w.now < w.exclusionFaultUntil || len(inSync) < 2 {
 		return
 	}
 	drawSurvivor := func() *aggregator { return w.getAggregator(inSync[w.random.IntN(len(inSync))]) }

@@ -104,11 +104,16 @@ func (g *gateway) openConnection() {
 	g.protocol.Reset()
 }
 
+func (g *gateway) hasLostPower() bool {
+	real, isReal := g.disk.(*gatewaySource)
+	return isReal && real.disk.hasLostPower()
+}
+
 func (g *gateway) sendNextRequest() {
 	if g.protocol == nil {
 		return
 	}
-	if real, isReal := g.disk.(*gatewaySource); isReal && real.disk.hasLostPower() {
+	if g.hasLostPower() {
 		g.world.restartGateway("gateway power loss", g, g.disk)
 		return
 	}
@@ -121,7 +126,7 @@ func (g *gateway) sendNextRequest() {
 	if err != nil {
 		g.closeConnection()
 	}
-	if request == nil {
+	if request == nil || g.hasLostPower() { // A write within PollRequest can be the one that loses power.
 		return
 	}
 	if delta := request.GetPush(); delta != nil {
