@@ -5,14 +5,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/vfs/memfs"
 )
 
 func TestRestartAfterFailedSyncLosesNoLaterWrite(t *testing.T) {
-	if knownbug.ExpectFailure(t, `version 1 is durable, expected 3`) {
-		return
-	}
 	h := newHarness(t, 1)
 	h.disk.DropFailedSyncs()
 	h.applyCells(0, newHourlyCell(testFirstDay, 9, 100))

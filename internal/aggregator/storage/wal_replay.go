@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"syscall"
 
@@ -86,6 +87,9 @@ func (w *wal) replayFrames(directory vfs.Directory, start walPosition, apply fun
 			return false, err
 		}
 		if payload == nil {
+			if err := reader.rewriteLastSync(file, start.Offset); err != nil {
+				return false, err
+			}
 			return reader.wasSynced()
 		}
 		if err := apply(payload); err != nil {
@@ -94,6 +98,23 @@ func (w *wal) replayFrames(directory vfs.Directory, start walPosition, apply fun
 		w.end = walPosition{start.FileIndex, reader.offset, reader.checksum}
 		w.durableBytes.Store(w.appendedBytes.Add(frameHeaderSize + int64(len(payload))))
 	}
+}
+
+// rewriteLastSync writes the frames of the file's last sync again, or all from startOffset if no marker says which those
+// are. If that sync failed, Linux has kept their pages readable but marked them clean, and no later sync would save
+// them. The chain would then end before every later frame.
+func (r *frameReader) rewriteLastSync(file vfs.File, startOffset int64) error {
+	if payload, marker, err := r.readFrame(); payload == nil && err == nil {
+		if syncedOffset := int64(marker ^ r.checksum); startOffset < syncedOffset && syncedOffset < r.offset {
+			startOffset = syncedOffset
+		}
+	}
+	frames := io.NewSectionReader(file, startOffset, r.offset-startOffset)
+	_, err := io.Copy(io.NewOffsetWriter(file, startOffset), frames)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
+		return nil // A full disk must not prevent a start.
+	}
+	return err
 }
 
 // wasSynced reports whether the frame that readNext refused had been synced, which tells damage from a torn write.
