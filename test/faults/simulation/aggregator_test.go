@@ -82,7 +82,7 @@ func (a *aggregator) startProcess() {
 	p.node = replica.NewNode(replica.Config{
 		ID: a.id, Disk: p, Network: p, SavedState: a.savedState, GetRandom: w.random.Uint64, Logger: discardLogger,
 		GetTime: func() time.Duration { return w.now }, MaxQueuedPushBytes: 128 << 20,
-		IsSaturated: func() bool { return false },
+		IsSaturated: func() bool { return false }, SoleReplicaDelay: 700 * time.Millisecond,
 	}, a.catalog, a.catalog.Revision)
 	p.dropForeignShards()
 	w.scheduleRepeatedly(60*time.Millisecond, func() bool {

@@ -10,7 +10,9 @@ import (
 
 // getCatalogs returns the initial catalog for each replication factor.
 var getCatalogs = sync.OnceValue(func() map[int]*chain.Catalog {
-	return map[int]*chain.Catalog{3: buildCatalog(3), 5: buildCatalog(5)}
+	single := buildCatalog(3)
+	single.Placement.Shards = []chain.Shard{{Replicas: []string{"a"}}, {Replicas: []string{"b"}}}
+	return map[int]*chain.Catalog{1: single, 3: buildCatalog(3), 5: buildCatalog(5)}
 })
 
 // buildCatalog places two shards on all but one of replicationFactor+1 aggregators, which are named a, b, c and so on.
