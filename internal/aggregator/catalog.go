@@ -78,6 +78,13 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 // GetCatalog returns the catalog in force.
 func (n *Node) GetCatalog() *chain.Catalog { return n.active.Load().catalog }
 
+// IsCatalogConfirmed reports whether peers have recently answered under the node's catalog.
+func (n *Node) IsCatalogConfirmed() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.core.IsCatalogConfirmed()
+}
+
 // InstallCatalog makes a newer catalog durable, and switches to it. A peer gets it in reply to a message under an older
 // one, or on request. It accepts the catalog in force again.
 func (n *Node) InstallCatalog(catalog *chain.Catalog) error {

@@ -52,11 +52,19 @@ type Catalog struct {
 	AnalystTokens    []AnalystToken `json:"analyst_tokens,omitempty"`    // Append-only.
 	// SharedTokenRevoked makes aggregators refuse the analyst token of their bundle.
 	SharedTokenRevoked bool `json:"shared_token_revoked,omitempty"`
+	// EarlierHourlyRetentionDays is the lowest HourlyRetentionDays of any earlier revision, or 0 if none was lower. It
+	// needs catalog format 4. A gateway's catalog has none.
+	EarlierHourlyRetentionDays int `json:"earlier_hourly_retention_days,omitempty"`
 }
 
 // GetCurrencyDecimals returns the number of digits of the minor unit, in which every amount is stored.
 func (c *Catalog) GetCurrencyDecimals() int {
 	return *cmp.Or(c.CurrencyDecimals, new(defaultCurrencyDecimals))
+}
+
+// GetLowestRetentionDays returns the age from which some aggregator may have expired a day's hours.
+func (c *Catalog) GetLowestRetentionDays() int {
+	return cmp.Or(c.EarlierHourlyRetentionDays, c.HourlyRetentionDays)
 }
 
 // GetLateWindow returns how long after its end a business day stays open.
@@ -271,7 +279,7 @@ func (c *Catalog) GetAggregator(id string) *Aggregator {
 func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	scoped := *c
 	scoped.Stores = []Store{*c.GetStore(code)}
-	scoped.StoreGroups, scoped.AnalystTokens = nil, nil
+	scoped.StoreGroups, scoped.AnalystTokens, scoped.EarlierHourlyRetentionDays = nil, nil, 0
 	scoped.Stores[0].Clearings, scoped.Stores[0].AcceptedEpoch = nil, 0
 	scoped.Format = min(c.Format, scoped.selectFormat())
 	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone TimeZone) bool {

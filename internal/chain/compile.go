@@ -77,8 +77,13 @@ func (c *compiler) compileSettings() {
 	file, catalog := c.file, c.catalog
 	catalog.ReplicationFactor = cmp.Or(file.ReplicationFactor, min(defaultReplicationFactor, len(file.Aggregators)))
 	catalog.CorrectionWindowDays = cmp.Or(file.CorrectionWindowDays, defaultCorrectionWindowDays)
+	lowestRetentionDays := catalog.GetLowestRetentionDays()
 	catalog.HourlyRetentionDays = cmp.Or(file.HourlyRetentionDays,
 		max(defaultHourlyRetentionDays, catalog.CorrectionWindowDays))
+	catalog.EarlierHourlyRetentionDays = 0
+	if lowestRetentionDays < catalog.HourlyRetentionDays {
+		catalog.EarlierHourlyRetentionDays = lowestRetentionDays
+	}
 	catalog.LateWindowHours = file.LateWindowHours
 	catalog.CurrencyDecimals = file.CurrencyDecimals
 	catalog.Fiscal = FiscalCalendar{

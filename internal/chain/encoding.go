@@ -24,7 +24,8 @@ const (
 // reading a catalog that uses nothing new.
 func (c *Catalog) selectFormat() int {
 	switch {
-	case slices.ContainsFunc(c.Stores, func(s Store) bool { return s.AcceptedEpoch > 0 }):
+	case slices.ContainsFunc(c.Stores, func(s Store) bool { return s.AcceptedEpoch > 0 }),
+		c.EarlierHourlyRetentionDays > 0:
 		return 4
 	case slices.ContainsFunc(c.Stores, func(s Store) bool { return len(s.WeeklyClosures)+len(s.Clearings) > 0 }):
 		return 3

@@ -15,6 +15,9 @@ const (
 	OperatorTokenName = "operator"
 )
 
+// DirectoryTokenName names the token in the output directory's analyst.token, once the shared one is revoked.
+const DirectoryTokenName = "chain-dir"
+
 // AnalystToken describes a named bearer token. A revoked one stays listed, so that the audit log can name it.
 type AnalystToken struct {
 	// Name is unique among the tokens that are not revoked.

@@ -37,6 +37,7 @@ func (c *Catalog) validateSettings() error {
 		{"replication_factor", c.ReplicationFactor, 1, maxAggregators},
 		{"correction_window_days", c.CorrectionWindowDays, 1, maxWindowDays},
 		{"hourly_retention_days", c.HourlyRetentionDays, 1, int(cell.MaxDay)},
+		{"earlier_hourly_retention_days", c.GetLowestRetentionDays(), 1, c.HourlyRetentionDays},
 		{"week_start", c.WeekStart, int(time.Sunday), int(time.Saturday)},
 		{"late_window_hours", c.getLateWindowHours(), 0, maxLateWindowHours},
 		{"currency_decimals", c.GetCurrencyDecimals(), 0, maxCurrencyDecimals},

@@ -16,9 +16,6 @@ import (
 	"github.com/storesum/storesum/internal/pki"
 )
 
-// directoryTokenName names the token in the output directory's analyst.token, once the shared one is revoked.
-const directoryTokenName = "chain-dir"
-
 // AddToken publishes a new analyst token and returns it. Only its digest is stored.
 func (o *Operator) AddToken(ctx context.Context, name string, regions []string) (token string, err error) {
 	next, err := o.cloneTokenCatalog(ctx)
@@ -67,13 +64,13 @@ func (o *Operator) RevokeToken(ctx context.Context, name string) error {
 }
 
 func (o *Operator) replaceDirectoryToken(next *chain.Catalog) error {
-	if token := next.FindToken(directoryTokenName); token != nil {
+	if token := next.FindToken(chain.DirectoryTokenName); token != nil {
 		token.Revoked = true
 	}
-	if err := o.directory.SaveAnalystToken(appendToken(next, directoryTokenName, nil)); err != nil {
+	if err := o.directory.SaveAnalystToken(appendToken(next, chain.DirectoryTokenName, nil)); err != nil {
 		return err
 	}
-	o.printLine("%s in the output directory now has the new token %q", pki.AnalystTokenFile, directoryTokenName)
+	o.printLine("%s in the output directory now has the new token %q", pki.AnalystTokenFile, chain.DirectoryTokenName)
 	return nil
 }
 

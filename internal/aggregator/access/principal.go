@@ -23,6 +23,8 @@ type Authenticator struct {
 	SharedToken, OperatorToken string
 	// GetCatalog returns the same pointer until the chain revision changes.
 	GetCatalog func() *chain.Catalog
+	// IsCatalogConfirmed is false while the catalog may lack a revocation.
+	IsCatalogConfirmed func() bool
 
 	index atomic.Pointer[tokenIndex]
 }

@@ -18,6 +18,7 @@ const (
 type peer struct {
 	id              string
 	repliedAt       time.Duration
+	hasEverReplied  bool
 	responsiveUntil time.Duration
 	// promptProbeSentAt is when the last probe was sent that the peer answered within stallTimeout.
 	promptProbeSentAt time.Duration
@@ -49,7 +50,7 @@ func (n *Node) loadPeers() {
 	for _, aggregator := range n.catalog.Aggregators {
 		p := &peer{id: aggregator.ID, repliedAt: now, responsiveUntil: now + responseTimeout}
 		if previous := n.getPeer(p.id); previous != nil {
-			p.repliedAt = previous.repliedAt
+			p.repliedAt, p.hasEverReplied = previous.repliedAt, previous.hasEverReplied
 		}
 		if p.id != n.ID {
 			peers = append(peers, p)
@@ -150,7 +151,7 @@ func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
 	// This follows the test for a lost status: a barrier may count a reply only if the report has everything before it.
 	if isReply {
 		p.repliedProbeID = max(p.repliedProbeID, status.ProbeId)
-		p.repliedAt = n.GetTime()
+		p.repliedAt, p.hasEverReplied = n.GetTime(), true
 		p.responsiveUntil = p.repliedAt + responseTimeout
 		if status.ProbeId == p.getLastProbeID() && p.repliedAt-p.probeSentAt < stallTimeout {
 			p.promptProbeSentAt = p.probeSentAt

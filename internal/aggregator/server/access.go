@@ -9,6 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/access"
 	"github.com/storesum/storesum/internal/aggregator/audit"
 	"github.com/storesum/storesum/internal/aggregator/query"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -68,6 +69,10 @@ func (h *handler) serveCaller(c *caller, route route, writer http.ResponseWriter
 	}
 	defer h.Audit.Append(&c.record)
 	err := checkPermission(c.Principal, route)
+	if err == nil && needsConfirmedCatalog(c.Principal, route) && !h.Tokens.IsCatalogConfirmed() {
+		err = refusal.New(refusal.Unavailable,
+			"aggregator %s reaches no majority, so it may lack a revocation of the token; ask another one", h.Node.GetID())
+	}
 	if err == nil {
 		err = route.serve(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, c)))
 	}
@@ -91,6 +96,18 @@ func checkPermission(principal *access.Principal, route route) error {
 		return refusal.New(refusal.Forbidden, "%s requires a token for all regions", route.pattern)
 	}
 	return nil
+}
+
+// needsConfirmedCatalog reports whether no read barrier would tell the node of the token's revocation. The output
+// directory's token still gets the status, which has no sales and is how an operator finds what the node lacks.
+func needsConfirmedCatalog(principal *access.Principal, route route) bool {
+	switch route.pattern {
+	case "GET /v1/catalog", "GET /v1/replica/totals":
+		return !principal.IsOperator()
+	case "GET /v1/status":
+		return !principal.IsOperator() && principal.Name != chain.SharedTokenName && principal.Name != chain.DirectoryTokenName
+	}
+	return false
 }
 
 // executeInScope restricts queries to the caller's regions and calls execute. It returns the scope under the revision

@@ -8,7 +8,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -71,9 +70,6 @@ func TestGatewayCannotExpireChangedDayWithinRetention(t *testing.T) {
 }
 
 func TestEmptyReplicaAcceptsDayThatAnEarlierRetentionExpired(t *testing.T) {
-	if knownbug.ExpectFailure(t, `marked as expired, but is within hourly_retention_days`) {
-		return
-	}
 	push, empty := newReplicaWithHours(t).expireFirstDay(), newHarness(t, 1)
 	file := &chain.File{
 		Regions: []chain.Named{{ID: "north"}}, Stores: []chain.FileStore{{ID: "S0", Region: "north", TimeZone: "UTC"}},

@@ -126,5 +126,5 @@ func (v *storeSnapshot) canExpire(input *wire.Block) bool {
 	day, today := cell.Day(input.Day), cell.GetDay(v.snapshot.shard.db.getTime())
 	_, isExpiredInShard := v.snapshot.FindExpiredDay(day, day)
 	return input.Encoding == wire.Block_COLUMNS || isExpiredInShard ||
-		day <= today-cell.Day(v.catalog.HourlyRetentionDays)
+		day <= today-cell.Day(v.catalog.GetLowestRetentionDays())
 }

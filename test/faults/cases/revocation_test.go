@@ -6,13 +6,9 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestNodeThatMissedARevocationRefusesTheToken(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got error <nil>, expected status 503`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{})
 	stale := f.Aggregators[2]
 	tokenFields := strings.Fields(f.runClusterCommand("add-token", "sam"))
