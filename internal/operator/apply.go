@@ -98,7 +98,9 @@ func (o *Operator) reviewChanges(ctx context.Context, next *chain.Catalog) (resp
 		o.printLine("%s:\n  %s", kind, strings.Join(changes.details[kind], "\n  "))
 	}
 	o.markRemovedHistory(ctx, next, changes.removedStoreIDs)
-	return responsiveIDs, errors.Join(o.checkRemovals(ctx, changes), o.checkReaders(ctx, installed, next))
+	return responsiveIDs, errors.Join(
+		o.checkRemovals(ctx, changes), o.checkReaders(ctx, installed, next), o.checkNewShards(ctx, installed, next),
+	)
 }
 
 var errUnconfirmedRemoval = errors.New("restore each id in the chain file, or pass --confirm-removal")

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // newForkedCluster returns a cluster whose agg-0 has other content under the revision of the output directory.
@@ -16,9 +15,6 @@ func newForkedCluster(t *testing.T, edit func(*chain.Catalog)) *mockCluster {
 }
 
 func TestApplyEndsTwoCatalogsWithOneRevision(t *testing.T) {
-	if knownbug.ExpectFailure(t, `two different catalogs have revision 1`) {
-		return
-	}
 	m := newForkedCluster(t, func(catalog *chain.Catalog) { catalog.Stores[0].Name = "Other" })
 	requireNoError(t, m.applyFile())
 	for id, node := range m.nodes {

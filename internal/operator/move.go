@@ -52,17 +52,26 @@ func (o *Operator) moveShards(ctx context.Context, targets [][]string) error {
 	}
 }
 
-// finishStep completes the moves in progress, if any.
+// finishStep completes the moves in progress, if any, or cancels them where they have stalled.
 func (o *Operator) finishStep(ctx context.Context) error {
 	current := o.directory.Catalog
 	members, shardCount := listNextMembers(current)
 	if shardCount == 0 {
 		return nil
 	}
-	err := o.waitForAll(ctx, members, "catch up", func(aggregator chain.Aggregator) error {
-		return o.cluster.passBarrier(ctx, aggregator, current)
+	waitContext, stopWaiting := context.WithCancel(ctx)
+	stalls := make(chan []chain.ShardCode, 1)
+	go func() {
+		defer stopWaiting()
+		stalls <- o.waitForStalledMoves(waitContext, current)
+	}()
+	err := o.waitForAll(waitContext, members, "catch up", func(aggregator chain.Aggregator) error {
+		return o.cluster.passBarrier(waitContext, aggregator, current)
 	})
-	if err != nil {
+	stopWaiting()
+	if stalled := <-stalls; err != nil && len(stalled) > 0 {
+		return o.cancelStalledMoves(ctx, stalled)
+	} else if err != nil {
 		return err
 	}
 	next := current.Clone()
@@ -71,6 +80,20 @@ func (o *Operator) finishStep(ctx context.Context) error {
 	}
 	next.Placement.Number++
 	return o.publishCatalog(ctx, next)
+}
+
+// cancelStalledMoves returns shards to their replicas, whose majority then serves them, and finishes the other moves.
+func (o *Operator) cancelStalledMoves(ctx context.Context, shards []chain.ShardCode) error {
+	o.printLine("cancelling the moves of shards %v, which stall on a silent aggregator; they restart when it responds", shards)
+	next := o.directory.Catalog.Clone()
+	for _, code := range shards {
+		next.Placement.Shards[code].Next = nil
+	}
+	next.Placement.Number++
+	if err := o.publishCatalog(ctx, next); err != nil {
+		return err
+	}
+	return o.finishStep(ctx)
 }
 
 // cancelAbandonedMoves clears Next where it would add a node that is now leaving. That is safe at any time, because

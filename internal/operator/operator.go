@@ -28,6 +28,8 @@ type Operator struct {
 	cluster      *cluster
 	output       io.Writer
 	pollInterval time.Duration
+	// isForked means that some aggregator has other content under the committed revision, which the next one replaces.
+	isForked bool
 }
 
 // Open returns an Operator that reports its progress to output.
@@ -58,21 +60,38 @@ func (o *Operator) checkCluster(ctx context.Context) (responsiveIDs []string, er
 func (o *Operator) fetchInstalledCatalog(ctx context.Context) (newest *chain.Catalog, ids []string, err error) {
 	local := o.directory.Catalog
 	var mutex sync.Mutex
+	var forkError error
+	hasLocal := false
 	ids, _, err = callAll(ctx, local.Aggregators, func(aggregator chain.Aggregator) error {
 		remote, err := o.cluster.getCatalog(ctx, aggregator)
 		if err != nil {
 			return err
 		}
-		if err := remote.CheckSuccessor(local); err != nil {
-			return fmt.Errorf("%w: %w", errCatalogConflict, err)
-		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		if err := remote.CheckSuccessor(local); err != nil {
+			forkError = fmt.Errorf("%w: %w", errCatalogConflict, err)
+			following := *local
+			following.Revision++
+			if remote.Revision != local.Revision {
+				return forkError
+			} else if err := remote.CheckSuccessor(&following); err != nil {
+				return fmt.Errorf("%w, and %w", forkError, err)
+			}
+			return nil
+		}
+		hasLocal = hasLocal || remote.Revision == local.Revision
 		if newest == nil || remote.Revision > newest.Revision {
 			newest = remote
 		}
 		return nil
 	})
+	// Where the aggregators disagree among themselves, either side's directory may end that. Where all of them disagree
+	// with this one, it is a stale copy.
+	if err == nil && !hasLocal {
+		err = forkError
+	}
+	o.isForked = forkError != nil
 	if err != nil {
 		return nil, nil, fmt.Errorf("nothing was changed: %w", err)
 	}
@@ -106,8 +125,11 @@ func (o *Operator) publishCatalog(ctx context.Context, next *chain.Catalog) erro
 		}
 	}
 	next.Revision = previous.Revision
-	if !next.Equal(previous) {
-		next.Revision++
+	if o.isForked {
+		o.printLine("two different catalogs have revision %d; this directory's replaces the other", previous.Revision)
+	}
+	if o.isForked || !next.Equal(previous) {
+		next.Revision, o.isForked = next.Revision+1, false
 	}
 	if err := o.directory.Commit(next); err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -28,9 +27,6 @@ func (w *killingWriter) Write(line []byte) (int, error) {
 }
 
 func TestMoveIsCancelledWhileAReplicaOfItIsDown(t *testing.T) {
-	if knownbug.ExpectFailure(t, `no write within 20s of the death`) {
-		return
-	}
 	p := startProcesses(t)
 	requireNoError(t, p.sellBatch())
 	replaced, dead := p.Aggregators[0], p.Aggregators[1]
@@ -74,9 +70,6 @@ func TestMoveIsCancelledWhileAReplicaOfItIsDown(t *testing.T) {
 }
 
 func TestNewShardIsRefusedWhileItCouldNotRecover(t *testing.T) {
-	if knownbug.ExpectFailure(t, `error = <nil>, expected it to contain "would wait for`) {
-		return
-	}
 	p := startProcesses(t)
 	requireNoError(t, p.sellBatch())
 	p.Aggregators[1].Kill()
