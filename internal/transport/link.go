@@ -18,6 +18,8 @@ const (
 	// maxQueuedBytes admits one more message of any size while a queue holds less.
 	maxQueuedBytes = 128 << 20
 	reopenDelay    = 20 * time.Millisecond
+	// A link has a connection for each priority, and one for calls.
+	linkConnectionCount = wire.PriorityCount + 1
 )
 
 // Link is this node's end of the connections to one peer. Each priority, and sub-queries, has its own TCP connection,
@@ -28,6 +30,7 @@ type Link struct {
 	receiver   transferReceiver
 	callClient wire.PeerClient
 	stop       context.CancelFunc
+	redialer   redialer
 }
 
 // ErrCatalogRequested ends a peer's live stream, to ask that peer for its newer catalog. The stream is the only path
@@ -38,9 +41,10 @@ var ErrCatalogRequested = status.Error(codes.OutOfRange, "the receiver has an ol
 // for each ErrCatalogRequested.
 func NewLink(address string, config *tls.Config, dial DialFunc, onCatalogRequest func()) (*Link, error) {
 	ctx, stop := context.WithCancel(context.Background())
-	var clients [wire.PriorityCount + 1]wire.PeerClient
+	link := &Link{backlog: newTransferQueue(), stop: stop}
+	var clients [linkConnectionCount]wire.PeerClient
 	for index := range clients {
-		connection, err := newPeerClient(address, config, dial)
+		connection, err := newPeerClient(address, config, link.redialer.wrapDial(index, dial))
 		if err != nil {
 			stop()
 			return nil, err
@@ -49,10 +53,10 @@ func NewLink(address string, config *tls.Config, dial DialFunc, onCatalogRequest
 		connection.Connect()
 		clients[index] = wire.NewPeerClient(connection)
 	}
-	link := &Link{backlog: newTransferQueue(), callClient: clients[wire.PriorityCount], stop: stop}
+	link.callClient = clients[wire.PriorityCount]
 	link.live.messages, link.live.onCatalogRequest = make(chan transfer, maxQueuedMessages), onCatalogRequest
-	go runStreams(ctx, clients[wire.PriorityLive], link.live.runStream)
-	go runStreams(ctx, clients[wire.PriorityBacklog], link.backlog.runStream)
+	go link.runStreams(ctx, clients[wire.PriorityLive], link.live.runStream)
+	go link.runStreams(ctx, clients[wire.PriorityBacklog], link.backlog.runStream)
 	return link, nil
 }
 
@@ -72,6 +76,7 @@ func (l *Link) Send(priority wire.Priority, message *wire.PeerMessage) {
 // Call sends a sub-query.
 func (l *Link) Call(ctx context.Context, request []byte) ([]byte, error) {
 	response, err := l.callClient.Call(ctx, &wire.Payload{Data: request})
+	l.redialer.recordError(err)
 	return response.GetData(), err
 }
 
@@ -80,13 +85,13 @@ func (l *Link) CallFleet(ctx context.Context, request *wire.FleetRequest) (*wire
 	return l.callClient.CallFleet(ctx, request)
 }
 
-// streamRunner sends a queue's messages on one stream until it breaks. cancel ends ctx.
-type streamRunner func(ctx context.Context, cancel context.CancelFunc, client wire.PeerClient)
+// streamRunner sends a queue's messages on one stream until it breaks, and returns why. cancel ends ctx.
+type streamRunner func(ctx context.Context, cancel context.CancelFunc, client wire.PeerClient) error
 
-func runStreams(ctx context.Context, client wire.PeerClient, runStream streamRunner) {
+func (l *Link) runStreams(ctx context.Context, client wire.PeerClient, runStream streamRunner) {
 	for ctx.Err() == nil {
 		streamContext, cancel := context.WithCancel(ctx)
-		runStream(streamContext, cancel, client)
+		l.redialer.recordError(runStream(streamContext, cancel, client))
 		cancel()
 		time.Sleep(reopenDelay)
 	}
@@ -111,19 +116,16 @@ func (q *liveQueue) addMessage(message *wire.PeerMessage) {
 	}
 }
 
-func (q *liveQueue) runStream(ctx context.Context, cancel context.CancelFunc, client wire.PeerClient) {
+func (q *liveQueue) runStream(ctx context.Context, cancel context.CancelFunc, client wire.PeerClient) error {
 	stream, err := client.Send(ctx)
+	result := make(chan error, 1)
 	if err == nil {
-		result := make(chan error, 1)
 		go func() { // Otherwise a broken stream would swallow the next message.
 			result <- stream.RecvMsg(&wire.Payload{})
 			cancel()
 		}()
-		defer func() { // After the queue is emptied, so that it keeps the catalog.
-			if status.Code(<-result) == status.Code(ErrCatalogRequested) {
-				q.onCatalogRequest()
-			}
-		}()
+	} else {
+		result <- err
 	}
 	for err == nil {
 		select {
@@ -134,7 +136,13 @@ func (q *liveQueue) runStream(ctx context.Context, cancel context.CancelFunc, cl
 			q.queuedBytes.Add(-int64(next.size))
 		}
 	}
+	err = <-result
 	for len(q.messages) > 0 {
 		q.queuedBytes.Add(-int64((<-q.messages).size))
 	}
+	// This follows the emptying of the queue, which would discard the catalog.
+	if status.Code(err) == status.Code(ErrCatalogRequested) {
+		q.onCatalogRequest()
+	}
+	return err
 }

@@ -127,7 +127,7 @@ func (q *transferQueue) markUnreachable() {
 	q.isUnreachable = true
 }
 
-func (q *transferQueue) runStream(ctx context.Context, cancel context.CancelFunc, client wire.PeerClient) {
+func (q *transferQueue) runStream(ctx context.Context, cancel context.CancelFunc, client wire.PeerClient) error {
 	var progress *wire.Progress
 	stream, err := client.Transfer(ctx)
 	if err == nil {
@@ -135,7 +135,7 @@ func (q *transferQueue) runStream(ctx context.Context, cancel context.CancelFunc
 	}
 	if err != nil {
 		q.markUnreachable()
-		return
+		return err
 	}
 	sender := transferSender{stream: stream, reports: make(chan struct{}, maxUnconfirmedFragments)}
 	firstID := q.removeDelivered(progress)
@@ -153,12 +153,13 @@ func (q *transferQueue) runStream(ctx context.Context, cancel context.CancelFunc
 	for id := firstID; err == nil; id++ {
 		next := q.awaitTransfer(ctx, id)
 		if next == nil {
-			return
+			return ctx.Err()
 		}
 		err = withEncoding(next.message, next.size, func(content []byte) error {
 			return sender.sendMessage(ctx, &Outgoing{id, content}, progress)
 		})
 	}
+	return err
 }
 
 func sendSignal(channel chan<- struct{}) {

@@ -8,14 +8,10 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
 func TestRevokedAggregatorRejoinsAfterRenewalWithoutRestart(t *testing.T) {
-	if knownbug.ExpectFailure(t, `agg-1 has no answer from agg-0`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{})
 	renewed, peer := f.Aggregators[0], f.Aggregators[1]
 	f.sellAndSync(1)
