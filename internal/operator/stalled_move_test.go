@@ -48,7 +48,7 @@ func TestMoveIsCancelledWhileAReplicaOfItIsDown(t *testing.T) {
 	defer cancel()
 	// The revision that starts the move follows the line.
 	requireNoError(t, localcluster.WaitUntil(ctx, func() error {
-		catalog, err := o.cluster.getCatalog(ctx, chain.Aggregator{HTTPAddress: replaced.HTTPAddress})
+		catalog, err := o.cluster.getCatalog(ctx, chain.Aggregator{ID: replaced.ID, HTTPAddress: replaced.HTTPAddress})
 		if err == nil && catalog.Placement.Number < 2 {
 			err = errors.New("the move has not started")
 		}
