@@ -3,8 +3,6 @@ package importer
 import (
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // flagHeader has a column for each of two further keys.
@@ -15,16 +13,10 @@ func readUnitPriceMapping() string {
 }
 
 func TestDiscountPriceIsMultipliedByItsQuantity(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{1900 1 0 0 1\} and "", expected \{1700 1 0 0 1\} and ""`) {
-		return
-	}
 	checkFiles(t, "{1700 1 0 0 1}", "", readUnitPriceMapping(), expandRows("H|A:milk,1,20.00,sale|A:,3,-1.00,discount|"))
 }
 
 func TestNegatedQuantityReversesACoupon(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{600 0 0 0 1\} and "", expected \{1000 1 0 0 1\} and ""`) {
-		return
-	}
 	mapping := readUnitPriceMapping() + "  void: Extra\nvoid_style: negative_line\nreturns: negative_receipt"
 	for _, test := range [][2]string{
 		{"A:milk,1,10.00,,no|A:milk,1,-2.00,,no|A:milk,-1,-2.00,,yes|", "{1000 1 0 0 1}"},
@@ -36,37 +28,25 @@ func TestNegatedQuantityReversesACoupon(t *testing.T) {
 }
 
 func TestVoidedRowDoesNotMakeAReturn(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{0 0 500 1 0\} and "", expected \{500 1 0 0 1\} and ""`) {
-		return
-	}
 	mapping := readSample("cases/till.yaml") + "  void: Extra\nvoid_style: flagged_row\nreturns: negative_receipt"
 	checkFiles(t, "{500 1 0 0 1}", "", mapping, flagHeader+expandRows("A:milk,1,5.00,,no|A:milk,-1,-20.00,,yes|"))
 }
 
 func TestUnknownTextDoesNotCancelAReceipt(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{0 0 0 0 0\} and "the row has 16 fields and the header 9; `) {
-		return
-	}
 	mapping := readSample("cases/till.yaml") + "  cancelled: Extra"
-	for _, text := range []string{"FALSCH", "0000-00-00 00:00:00", "1970-01-01"} {
+	for _, text := range []string{"Nein", "0000-00-00 00:00:00", "1970-01-01"} {
 		checkFiles(t, noTotals, "expected a date", mapping, flagHeader+expandRows("A:milk,1,5.00,,"+text+"|"))
 	}
 	checkFiles(t, "{500 1 500 1 1}", "", mapping, flagHeader+expandRows("A:milk,1,5.00,,1/5/27 9:00 AM|"))
 }
 
 func TestShiftedRowWithAnEmptyLastFieldIsRejected(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{600 2 0 0 2\} and "", expected \{500 1 0 0 1\} and "has 9 f`) {
-		return
-	}
 	mapping := strings.Replace(readSample("cases/till.yaml"), "  type: Type\n", "", 1)
 	checkFiles(t, "{500 1 0 0 1}", "has 9 fields", mapping, expandRows("H|A:milk,1,1,250.00,|B:milk,1,5.00,|"))
 	checkFiles(t, "{600 2 0 0 2}", "", mapping, expandRows("H|A:milk,1,1.00,,|B:milk,1,5.00,,|"))
 }
 
 func TestTypesKeepTheirMinusSign(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{400 2 0 0 2\} and "", expected \{300 1 0 0 1\} and "type \\"`) {
-		return
-	}
 	mapping, content := readSample("cases/till.yaml"), expandRows("H|A:milk,1,3.00,1|B:milk,1,1.00,-1|")
 	checkFiles(t, "{300 1 0 0 1}", `type "-1" is unknown`, mapping+`types: {"1": sale}`, content)
 	checkFiles(t, "{300 1 100 1 1}", "", mapping+`types: {"1": sale, "-1": return}`, content)
@@ -75,9 +55,6 @@ func TestTypesKeepTheirMinusSign(t *testing.T) {
 }
 
 func TestGiftCardInTheSubtotalIsNoSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{9000 1 0 0 1\} and "", expected \{7000 1 0 0 1\} and ""`) {
-		return
-	}
 	mapping := readSample("cases/till.yaml") + "  subtotal: Extra"
 	const rows = "A:milk,1,100.00,sale,90.00|A:,1,20.00,gift card,|"
 	checkFiles(t, "{7000 1 0 0 1}", "", mapping, flagHeader+expandRows(rows+"A:,,-30.00,discount,|"))
@@ -86,9 +63,6 @@ func TestGiftCardInTheSubtotalIsNoSale(t *testing.T) {
 }
 
 func TestIncludedTaxOfAnExchange(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{600 1 1200 1 1\} and "", expected \{1000 1 2000 1 1\} and "`) {
-		return
-	}
 	const mapping = "shopper_id: none\nprices_include_tax: true"
 	end := formatItem("Return", "bread", "20.00", "") + formatTotal("Grand", "-8.00")
 	taxed := formatItem("Sale", "milk", "12.00", `<Tax TaxType="VAT"><Amount>2.00</Amount></Tax>`)
@@ -98,9 +72,6 @@ func TestIncludedTaxOfAnExchange(t *testing.T) {
 }
 
 func TestPOSLogEmptyStoreIsNotEveryStore(t *testing.T) {
-	if knownbug.ExpectFailure(t, `dry run: got \{1000 2 0 0 2\} and "", expected \{500 1 0 0 1\} and ""`) {
-		return
-	}
 	milk := formatItem("Sale", "milk", "5.00", "")
 	content := formatTransaction(1, "<RetailStoreID>S0001</RetailStoreID>", "", milk) +
 		formatTransaction(2, "<RetailStoreID/>", "", milk)
@@ -109,9 +80,6 @@ func TestPOSLogEmptyStoreIsNotEveryStore(t *testing.T) {
 }
 
 func TestPOSLogVoidLinkDefaultsToTheBusinessDate(t *testing.T) {
-	if knownbug.ExpectFailure(t, `void: got`) {
-		return
-	}
 	const link = `<TransactionLink ReasonCode="PostVoid"><WorkstationID>1</WorkstationID>` +
 		"<SequenceNumber>5</SequenceNumber></TransactionLink>"
 	content := formatTransaction(6, "<BusinessDayDate>2027-01-03</BusinessDayDate>", "", link)
@@ -119,9 +87,6 @@ func TestPOSLogVoidLinkDefaultsToTheBusinessDate(t *testing.T) {
 }
 
 func TestPOSLogReturnLinkInTheHeader(t *testing.T) {
-	if knownbug.ExpectFailure(t, `return: got`) {
-		return
-	}
 	const link = `<TransactionLink ReasonCode="Return"><WorkstationID>1</WorkstationID>` +
 		"<SequenceNumber>5</SequenceNumber><BusinessDayDate>2027-01-03</BusinessDayDate></TransactionLink>"
 	content := formatTransaction(6, link, "", formatItem("Return", "milk", "5.00", ""))
@@ -129,17 +94,11 @@ func TestPOSLogReturnLinkInTheHeader(t *testing.T) {
 }
 
 func TestReadableDateOfAnUnreadableTimeIsAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 0 2027-01-07 and "time \\"2027-01-04 10\.05\.09\\" is not a da`) {
-		return
-	}
 	newTestStore(t, testCatalog).checkImport("0 2027-01-04 2027-01-07", "time of day", readSample("cases/till.yaml"),
 		tillHeader+"1,1,2027-01-04 10.05.09,,milk,1,3.00,sale\n")
 }
 
 func TestRowWithoutANumberRejectsItsInterleavedReceipt(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 1100 2027-01-04 and "column \\"Receipt\\" is empty", expecte`) {
-		return
-	}
 	const content = tillHeader + "1,7,2027-01-04 10:00:01,,milk,1,1.00,sale\n2,7,2027-01-04 10:00:02,,milk,1,2.00,sale\n" +
 		"1,,2027-01-04 10:00:11,,milk,1,4.00,sale\n2,7,2027-01-04 10:00:12,,milk,1,8.00,sale\n"
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
@@ -148,9 +107,6 @@ func TestRowWithoutANumberRejectsItsInterleavedReceipt(t *testing.T) {
 }
 
 func TestVoidWithoutItsOriginalMakesAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 0 and "original_id \\"1-20270104-1\\" of the void is not a r`) {
-		return
-	}
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/linked.yaml")
 	header, _, _ := strings.Cut(readSample("cases/void_in_report.csv"), "\n")
 	const void = "\n1,2,2027-01-05 10:00,,,,,void,1,2027-01-04,1\n"
@@ -160,9 +116,6 @@ func TestVoidWithoutItsOriginalMakesAGap(t *testing.T) {
 }
 
 func TestNumberWithASlashIsNoPartOfAnotherReceipt(t *testing.T) {
-	if knownbug.ExpectFailure(t, `import: got 0 and "", expected 800 and ""`) {
-		return
-	}
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/linked.yaml")
 	header, _, _ := strings.Cut(readSample("cases/void_in_report.csv"), "\n")
 	content := header + "\n1,105,2027-01-04 10:00,,milk,1,3.00,sale,,,\n1,105/2,2027-01-04 10:00,,milk,1,8.00,sale,,,\n" +

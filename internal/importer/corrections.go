@@ -103,7 +103,8 @@ func parseGapPattern(id string, day cell.Day) (p gapPattern) {
 		p.margin = getRowMargin(true)
 		return p
 	}
-	if key := parseID(id); key.timeOfDay == "" {
+	key := parseID(id)
+	if date, hasDate := key.getDay(); key.timeOfDay == "" && (!hasDate || date == day) {
 		return gapPattern{
 			laneHash: hashField(key.lane), numberHash: hashField(key.number), stretch: stretch{firstDay: day, lastDay: day},
 		}
@@ -141,6 +142,19 @@ func (l *fileLayout) countReceipts(firstDay, lastDay cell.Day) int {
 		return len(l.marks[firstDay])
 	}
 	return len(l.marks[firstDay]) + len(l.marks[lastDay])
+}
+
+// findOuterDay returns the day beyond the receipts' days, for a line that is before or after all receipts.
+func (l *fileLayout) findOuterDay(line int) (cell.Day, bool) {
+	first, last := l.entries[0], l.entries[len(l.entries)-1]
+	step := cell.Day(1)
+	if last.time.Before(first.time) {
+		step = -1
+	}
+	if line < first.fileLines[0] {
+		return first.getDay() - step, true
+	}
+	return last.getDay() + step, line > last.fileLines[0]
 }
 
 // findStretch returns the stretch between the receipts around a line. At an end of the file it is the nearest day. A

@@ -27,6 +27,8 @@ type csvReader struct {
 	getSeparator func() string
 	// hasOriginalTimes reports whether columns.original_date has times of day, so that midnight is one too.
 	hasOriginalTimes func() bool
+	// getMinWidths returns the fewest fields that a row with a time has, by section.
+	getMinWidths func() map[int]int
 	// These cache the meanings of the file's values.
 	types           map[string]rowType
 	days            map[string]cell.Day
@@ -52,10 +54,12 @@ func readCSV(s *source) (err error) {
 		unmetConditions: map[*regexp.Regexp]map[string]bool{}, otherStoreRows: map[string][]orphanRow{},
 	}
 	r.getSeparator, r.hasOriginalTimes = sync.OnceValue(r.findSeparator), sync.OnceValue(r.findOriginalTime)
+	r.getMinWidths = sync.OnceValue(r.findMinWidths)
 	r.names, r.firstRowColumns, err = s.mapping.resolveColumns()
 	if err != nil {
 		return err
 	}
+	s.hasCalendarDates = r.names[columnBusinessDate] == ""
 	r.table, err = openTable(s.openText(), &r.names)
 	if err != nil {
 		return err
@@ -96,6 +100,18 @@ func (r *csvReader) scanFields(columns []column, visit func(field string) bool) 
 		}
 		_, err = rows.readRow(&r.names)
 	}
+}
+
+func (r *csvReader) findMinWidths() map[int]int {
+	widths := map[int]int{}
+	rows, err := openTable(r.openText(), &r.names)
+	for err == nil {
+		_, err = rows.readRow(&r.names)
+		if err == nil && rows.hasTime() {
+			widths[rows.section] = min(cmp.Or(widths[rows.section], len(rows.row)), len(rows.row))
+		}
+	}
+	return widths
 }
 
 func (r *csvReader) findSeparator() string {
@@ -152,7 +168,7 @@ func (r *csvReader) readLineItem() error {
 	}
 	r.truncation.addRow(r.table)
 	statedType := r.fields[columnType]
-	widthError := r.checkWidth()
+	widthError := r.checkWidth(func(section int) int { return r.getMinWidths()[section] })
 	fillError := r.fillFromFirstRow()
 	store := r.fields[columnStore]
 	_, isEmptyMapped := r.storeAliases[""]

@@ -158,8 +158,12 @@ func (r *csvReader) finishExport() {
 				`first_row_columns: [%s], or else add "": sale to types`, r.names[columnType]))
 		}
 		c.removeRepeatedRows()
+		c.reverseCoupons()
+		if r.mapping.VoidStyle == voidFlaggedRow { // A dropped row says nothing about returns.
+			c.omitFlaggedLines()
+		}
 		c.setError(c.markReturns(r.mapping.Returns))
-		c.setError(c.applyVoidFlags(r.mapping.VoidStyle))
+		c.setError(c.checkReversals())
 		if r.mapping.Fractions == fractionsShare {
 			c.joinShares()
 		}

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -13,7 +14,9 @@ type rowIdentity struct {
 	fields           [identityColumnCount]string
 	id, lane, number string
 	time, plainTime  time.Time
-	err              error
+	// date is set if only the time of day is unreadable.
+	date cell.Day
+	err  error
 }
 
 func (r *csvReader) getIdentity() *rowIdentity {
@@ -62,6 +65,8 @@ func (r *csvReader) parseTime(identity *rowIdentity) (cell.Day, error) {
 	}
 	parsed, err := parseTimestamp(text, r.parseDate)
 	if err != nil {
+		date, _, _ := strings.Cut(strings.Replace(text, "T", " ", 1), " ")
+		identity.date, _ = r.parseDate(date)
 		return 0, err
 	}
 	identity.time, identity.plainTime = r.resolveTimestamp(parsed)

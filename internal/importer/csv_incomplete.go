@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
 const (
@@ -22,6 +24,7 @@ type orphanRow struct {
 	line           int
 	lane, number   string
 	time           time.Time
+	date           cell.Day
 	amountCents    int64
 	err            error
 	previous, next *csvReceipt
@@ -31,7 +34,10 @@ type orphanRow struct {
 
 // buildOrphan describes the current row. With widthError, its fields may have shifted, and only a valid time is used.
 func (r *csvReader) buildOrphan(identity *rowIdentity, err, widthError error) orphanRow {
-	orphan := orphanRow{line: r.line, time: identity.time, err: cmp.Or(widthError, err), previous: r.export.current}
+	orphan := orphanRow{
+		line: r.line, time: identity.time, date: identity.date,
+		err: cmp.Or(widthError, err), previous: r.export.current,
+	}
 	if widthError != nil {
 		orphan.shiftedNumber = strings.Clone(identity.number)
 		return orphan
@@ -107,14 +113,28 @@ func (r *csvReader) rejectOrphans() {
 	if len(e.orphans) == 0 {
 		return
 	}
+	// Where a receipt's rows have one time, an orphan has its second. Otherwise it can lie between other rows.
+	step := int64(1)
+	if slices.ContainsFunc(e.receipts, func(c *csvReceipt) bool { return c.duration > 0 }) {
+		step = int64(maxUnnumberedMargin / time.Second)
+	}
 	receiptsByNumber, receiptsByTime := e.groupByNumber(), map[int64][]*csvReceipt{}
 	for _, c := range e.receipts {
-		receiptsByTime[c.time.Unix()] = append(receiptsByTime[c.time.Unix()], c)
+		start, end := c.time.Unix()-step+1, c.time.Add(min(c.duration, maxReceiptDuration)).Unix()+step-1
+		for key := start / step; key <= end/step; key++ {
+			receiptsByTime[key] = append(receiptsByTime[key], c)
+		}
 	}
 	for _, orphan := range e.orphans {
-		neighbors := []*csvReceipt{orphan.previous, orphan.next}
-		for _, c := range slices.Concat(neighbors, receiptsByNumber[cmp.Or(orphan.number, orphan.shiftedNumber)],
-			receiptsByTime[orphan.time.Unix()]) {
+		candidates := slices.Concat([]*csvReceipt{orphan.previous, orphan.next},
+			receiptsByNumber[cmp.Or(orphan.number, orphan.shiftedNumber)], receiptsByTime[orphan.time.Unix()/step])
+		if orphan.time.IsZero() && step > 1 && orphan.previous != nil {
+			candidates = append(candidates, receiptsByTime[orphan.previous.lastTime.Unix()/step]...)
+		}
+		if orphan.time.IsZero() && step > 1 && orphan.next != nil {
+			candidates = append(candidates, receiptsByTime[orphan.next.time.Unix()/step]...)
+		}
+		for _, c := range candidates {
 			if orphan.canBelongTo(c) && c.err == nil {
 				c.err = fmt.Errorf("line %d may belong to this receipt and was rejected; correct that line", orphan.line)
 			}
@@ -122,6 +142,7 @@ func (r *csvReader) rejectOrphans() {
 		row := &entry{source: r.source, fileLines: []int{orphan.line}, time: orphan.time, netCents: orphan.amountCents}
 		rejection := row.buildRecord(codeInvalid, orphan.err.Error())
 		rejection.key = receiptKey{lane: orphan.lane, number: orphan.number}
+		rejection.dates = append(rejection.dates, orphan.date)
 		rejection.isReused = r.mapping.ReceiptScope == scopeTime
 		r.rejections = append(r.rejections, rejection)
 	}

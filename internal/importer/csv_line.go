@@ -40,12 +40,14 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 	line, err := r.parseLine()
 	if err != nil {
 		// The rejection reports the row's amount.
-		current.lines = append(current.lines, tillLine{Line: client.Line{AmountCents: r.estimateAmount()}})
+		current.lines = append(current.lines,
+			tillLine{Line: client.Line{AmountCents: r.estimateAmount()}, originalID: line.originalID})
 		return err
 	}
 	r.export.addType(current, r.fields[columnType] != "", line.kind)
-	current.isCancelled = current.isCancelled || r.isCancelled()
-	if err := r.addTotals(current); err != nil {
+	isCancelled, err := r.parseCancelled()
+	current.isCancelled = current.isCancelled || isCancelled
+	if err := cmp.Or(err, r.addTotals(current)); err != nil {
 		return err
 	}
 	if line.kind != kindIgnored { // A tender can be in another currency.
@@ -69,19 +71,27 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 	return current.addLine(line)
 }
 
-// isCancelled reports whether the row's cancelled column has a time, or a flag that is set.
-func (r *csvReader) isCancelled() bool {
-	isSet, err := r.parseFlag(columnCancelled)
-	return isSet || err != nil && !isMissingValue(r.fields[columnCancelled])
+// parseCancelled reports whether the row's cancelled column has a date or time, or a flag that is set.
+func (r *csvReader) parseCancelled() (bool, error) {
+	text := r.fields[columnCancelled]
+	if isSet, err := r.parseFlag(columnCancelled); err == nil || isMissingValue(text) {
+		return isSet, nil
+	}
+	for order := range numericLayouts {
+		if day, err := parseDate(text, order); err == nil && day > 0 { // Databases write day 0 for no date.
+			return true, nil
+		}
+	}
+	if parsed, err := parseTimestamp("1970-01-01 "+text, r.parseDate); err == nil && parsed.written.Unix() != 0 {
+		return true, nil
+	}
+	return false, fmt.Errorf("column %q has %.40q; expected a date, a time, true, false or nothing",
+		r.names[columnCancelled], text)
 }
 
 // estimateAmount returns the amount of a row that is not recorded, or 0 if it is unreadable.
 func (r *csvReader) estimateAmount() int64 {
-	kind := kindDiscount // Its quantity is not read, which only a unit price needs.
-	if r.names[columnUnitPrice] != "" {
-		kind = kindCoupon
-	}
-	_, amountCents, _ := r.parseQuantityAndAmount(kind)
+	_, amountCents, _ := r.parseQuantityAndAmount(kindDiscount) // Its quantity is read only for a unit price.
 	return amountCents
 }
 
@@ -111,11 +121,18 @@ func (r *csvReader) parseLine() (line tillLine, err error) {
 	case line.kind == kindVoid && line.originalID == "":
 		return line, errors.New(
 			"type void cancels a whole receipt and needs columns.original_receipt; a voided line needs columns.void")
+	case line.kind == kindVoid && r.mapping.ReceiptScope == scopeLaneDay:
+		_, err := r.parseNumber(columnOriginalLane)
+		return line, err
 	case line.kind == kindVoid:
 		return line, nil
 	}
 	quantity, amountCents, err := r.parseQuantityAndAmount(line.kind)
 	line.AmountCents = amountCents
+	if err == nil && quantity.isNegative && r.names[columnUnitPrice] != "" {
+		price, _ := r.parseDecimal(columnUnitPrice)
+		line.isNegatedTwice = price.isNegative
+	}
 	if err != nil || line.kind == kindDiscount {
 		return line, err
 	}
@@ -141,9 +158,12 @@ func (r *csvReader) setUnits(line *tillLine, quantity decimal) (err error) {
 
 // parseQuantityAndAmount returns a quantity of 0 for a row that has none.
 func (r *csvReader) parseQuantityAndAmount(kind lineKind) (quantity decimal, amountCents int64, err error) {
-	factor, hasQuantity := decimal{integer: 1}, r.fields[columnQuantity] != "" && kind != kindDiscount
+	factor := decimal{integer: 1}
+	hasQuantity := r.fields[columnQuantity] != "" && (kind != kindDiscount || r.names[columnUnitPrice] != "")
 	if hasQuantity {
 		quantity, err = r.parseDecimal(columnQuantity)
+	}
+	if hasQuantity && (kind != kindDiscount || quantity.toUnits(false) != 0) {
 		factor = quantity
 	}
 	if err != nil {
@@ -174,7 +194,7 @@ func (r *csvReader) parseLineTotal(quantity decimal) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	// Some tills negate both the price and the quantity of a returned item.
+	// Some tills negate both the price and the quantity of a returned item. See receipt.reverseCoupons.
 	price.isNegative = price.isNegative && !quantity.isNegative
 	return multiplyRounded(price, quantity, r.decimalCount)
 }

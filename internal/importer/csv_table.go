@@ -55,6 +55,8 @@ type table struct {
 	// indexes holds the index of each column in a row, or -1.
 	indexes    [columnCount]int
 	headerLine int
+	// section counts the further headers so far.
+	section int
 
 	// row, fields and line describe the current row. A field is trimmed, and empty if the row lacks it.
 	row    []string
@@ -179,6 +181,7 @@ func (t *table) readRow(names *columnNames) (isHeader bool, err error) {
 	if missingNames != nil {
 		return false, nil
 	}
+	t.section++
 	return true, err
 }
 
@@ -222,9 +225,11 @@ func (t *table) hashRow() (hash uint64) {
 	return hash
 }
 
-// checkWidth detects a row whose fields may have shifted.
-func (t *table) checkWidth() error {
-	if len(t.row) > len(t.header) && slices.ContainsFunc(t.row[len(t.header):], isFilled) {
+// checkWidth detects a row whose fields may have shifted. Some programs end every row with further delimiters, so
+// empty fields may exceed the header up to the width that getMinWidth returns for the row's section.
+func (t *table) checkWidth(getMinWidth func(section int) int) error {
+	if len(t.row) > len(t.header) &&
+		(slices.ContainsFunc(t.row[len(t.header):], isFilled) || len(t.row) > getMinWidth(t.section)) {
 		return fmt.Errorf("the row has %d fields and the header %d; quote a value that contains %q",
 			len(t.row), len(t.header), t.reader.Comma)
 	}

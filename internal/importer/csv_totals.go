@@ -58,8 +58,7 @@ func (t csvTotals) listReadings(outsideOptions []int64) (readings []totalReading
 // difference is a basket discount. Both it and the tax are prorated over the items. On an exchange such a discount can
 // belong to either side, so its rows must explain the whole subtotal.
 func (c *csvReceipt) applyTotals(mapping *Mapping, discountSign string) error {
-	hasReturn := c.hasKind(kindReturn)
-	isExchange := hasReturn && (c.hasKind(kindSale) || c.hasKind(kindRefunded))
+	hasReturn, isExchange := c.hasKind(kindReturn), c.isExchange()
 	// The lines have the signs of their effects on the amount paid, until the sum is right.
 	lines := slices.DeleteFunc(slices.Clone(c.lines), func(line tillLine) bool {
 		return line.kind == kindIgnored || line.kind == kindDiscount && !isExchange
@@ -97,7 +96,8 @@ func (c *csvReceipt) applyTotals(mapping *Mapping, discountSign string) error {
 	sign, taxCents := getSign(itemCents), int64(0)
 	if isTaxIncluded {
 		taxCents, err = c.totals.computeItemTax(netCents, mapping.ShippingIsTaxed)
-		if err != nil {
+		statedSign := cmp.Or(getSign(c.totals[columnTotalTax])*getSign(subtotalCents), 1)
+		if err := cmp.Or(err, c.checkProratedTax(statedSign*taxCents, netCents)); err != nil {
 			return err
 		}
 		c.addOmission(reasonIncludedTax, sign*taxCents)
@@ -139,6 +139,10 @@ func (c *csvReceipt) computeItemTotal(itemCents int64, mapping *Mapping) (_ int6
 	}
 	subtotalCents, hasTax := c.totals.getMagnitude(columnSubtotal), c.totals[columnTotalTax] != 0
 	_, hasTotal := c.totals[columnTotal]
+	discountedCents := itemCents
+	if !c.isExchange() {
+		discountedCents -= getMagnitude(c.sumKinds(kindDiscount))
+	}
 	reading := totalReading{isTaxIncluded: hasTax && *cmp.Or(mapping.PricesIncludeTax, new(false))}
 	switch readings := c.totals.listReadings(outsideOptions); {
 	case hasTotal && readings != nil:
@@ -149,10 +153,12 @@ func (c *csvReceipt) computeItemTotal(itemCents int64, mapping *Mapping) (_ int6
 	case hasTotal && hasTax && mapping.PricesIncludeTax == nil:
 		return 0, false, errors.New("the total does not show whether the prices include tax; " +
 			"set prices_include_tax in the mapping")
-	case hasTotal && chargedCents > 0 && subtotalCents < itemCents:
-		return 0, false, errors.New("the total does not show whether the subtotal includes the tips and gift cards")
-	case subtotalCents <= itemCents:
+	case chargedCents == 0, subtotalCents > itemCents, subtotalCents == discountedCents+chargedCents:
+	case subtotalCents == discountedCents, subtotalCents == itemCents:
 		reading.outsideCents = chargedCents
+	default:
+		return 0, false, errors.New("nothing shows whether the subtotal includes the tips and gift cards; " +
+			"map columns.total, or add the discount row")
 	}
 	return subtotalCents - chargedCents + reading.outsideCents, reading.isTaxIncluded, nil
 }

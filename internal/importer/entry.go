@@ -32,6 +32,8 @@ type entry struct {
 	// unknownCategories holds the category of each line that is not in the chain file.
 	unknownCategories []string
 	omissions         omissions
+	// originalIDs holds the receipts that this one voids or returns.
+	originalIDs []string
 	// netCents is the sales less the refunds. For an invalid entry it is an estimate.
 	netCents     int64
 	contentHash  uint64
@@ -129,6 +131,9 @@ func (s *source) addReceipts(receipts []*receipt, discountSign string) {
 		e := &entry{id: r.id, time: r.time, plainTime: r.plainTime, rowSpan: r.rowSpan, source: s, fileLines: r.fileLines}
 		for _, line := range r.lines {
 			e.netCents += getNetCents(line.kind, line.AmountCents)
+			if line.originalID != "" {
+				e.originalIDs = append(e.originalIDs, line.originalID)
+			}
 		}
 		if r.err != nil {
 			return e, r.err

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	codeInvalid, codeConflict = "invalid", "conflict"
+	codeInvalid, codeConflict, codeReported = "invalid", "conflict", "reported"
 	// maxReportCount bounds the reports of single rejections, since the gateway keeps a limited number. Past it, each
 	// file gets one report a day.
 	maxReportCount = 2000
@@ -29,6 +29,8 @@ type rejectedRecord struct {
 	// key and times hold what is readable. Each of times can be another receipt, and needs its own correction.
 	key   receiptKey
 	times []time.Time
+	// dates holds the dates of its originals, which it would revise, and its own if its time is unreadable.
+	dates []cell.Day
 	// isReused is set if other receipts can have key at a close time.
 	isReused bool
 	// recordedTime is that of the recorded receipt in a conflict.
@@ -41,6 +43,13 @@ func (e *entry) buildRecord(code, message string) rejectedRecord {
 	r.isReused = r.key.timeOfDay != ""
 	if !e.time.IsZero() {
 		r.times = []time.Time{e.time}
+	} else if date, hasDate := r.key.getDay(); hasDate {
+		r.dates = append(r.dates, date)
+	}
+	for _, id := range e.originalIDs {
+		if date, hasDate := parseID(id).getDay(); hasDate && int(e.getDay()-date) <= e.source.catalog.CorrectionWindowDays {
+			r.dates = append(r.dates, date)
+		}
 	}
 	return r
 }
@@ -139,6 +148,24 @@ func (g *gapReporter) buildGapReports(rejections []rejectedRecord) []client.Reje
 	return reports
 }
 
+// listStatedDays returns the valid business days that the record names for its rows at instant.
+func (r *rejectedRecord) listStatedDays(instant time.Time) (days []cell.Day) {
+	s := r.source
+	for _, stated := range []time.Time{instant, r.recordedTime} {
+		if !stated.IsZero() {
+			days = append(days, s.getBusinessDay(stated))
+		}
+	}
+	for _, date := range r.dates {
+		days = append(days, date)
+		if s.hasCalendarDates { // The date begins in the previous business day, unless that ends at midnight.
+			midnight := timestamp{written: date.Time()}.toInstant(s.store.Calendar.GetLocation(date))
+			days = append(days, s.getBusinessDay(midnight))
+		}
+	}
+	return slices.DeleteFunc(days, func(day cell.Day) bool { return !s.isValidDay(day) })
+}
+
 // iterateTimes yields the record's times, or the zero time if it has none.
 func (r *rejectedRecord) iterateTimes(yield func(time.Time) bool) {
 	if r.times == nil {
@@ -147,17 +174,29 @@ func (r *rejectedRecord) iterateTimes(yield func(time.Time) bool) {
 	slices.Values(r.times)(yield)
 }
 
-func (g *gapReporter) addReports(r *rejectedRecord, id string, days []cell.Day) {
+func (r *rejectedRecord) buildReport(id string, day cell.Day) client.RejectedReceipt {
 	message := fmt.Sprintf("storesum import rejected line %d of %.100s", r.Lines[0], filepath.Base(r.File))
+	return client.RejectedReceipt{ID: id, Date: day.String(), Message: message}
+}
+
+func (g *gapReporter) addReports(r *rejectedRecord, id string, days []cell.Day) {
 	for _, day := range days {
-		g.reports[[2]string{day.String(), id}] = client.RejectedReceipt{ID: id, Date: day.String(), Message: message}
+		g.reports[[2]string{day.String(), id}] = r.buildReport(id, day)
 	}
 }
 
+// getLayout returns the layout of a file's valid receipts, or else of its invalid ones that have an id and a time.
 func (g *gapReporter) getLayout(s *source) *fileLayout {
-	if g.layouts[s] == nil {
-		g.layouts[s] = newFileLayout(s.entries)
+	if g.layouts[s] != nil {
+		return g.layouts[s]
 	}
+	entries := s.entries
+	for _, r := range s.rejections {
+		if len(s.entries) == 0 && r.ID != "" && r.times != nil && g.plausibleDays.Contains(g.getBusinessDay(r.times[0])) {
+			entries = append(entries, &entry{id: r.ID, time: r.times[0], source: s, fileLines: r.Lines})
+		}
+	}
+	g.layouts[s] = newFileLayout(entries)
 	return g.layouts[s]
 }
 
@@ -167,12 +206,7 @@ func (g *gapReporter) describeRecord(r *rejectedRecord, instant time.Time) (patt
 	hasTime, hasNumber := !instant.IsZero() && g.plausibleDays.Contains(day), r.key.number != ""
 	hasWholeKey := hasNumber && (r.ID != "" || s.mapping.ReceiptScope != scopeLaneDay || r.key.lane != "")
 	pattern.fingerprint = s.fingerprint.selectHash(hasTime, hasNumber)
-	if !instant.IsZero() && g.isValidDay(day) {
-		days = append(days, day)
-	}
-	if !r.recordedTime.IsZero() {
-		days = append(days, g.getBusinessDay(r.recordedTime))
-	}
+	days = r.listStatedDays(instant)
 	if hasTime && hasNumber {
 		pattern.laneHash, pattern.numberHash = hashField(r.key.lane), hashField(r.key.number)
 		pattern.unixTime, pattern.margin = instant.Unix(), getRowMargin(r.isReused || !hasWholeKey)
@@ -184,13 +218,18 @@ func (g *gapReporter) describeRecord(r *rejectedRecord, instant time.Time) (patt
 	pattern.stretch = layout.findStretch(r.Lines[0], !instant.IsZero())
 	switch {
 	case hasTime:
-	case len(s.entries) == 0:
+	case len(layout.entries) == 0:
 		days = slices.AppendSeq(append(days, g.today), maps.Keys(g.getImportLayout().marks))
 	case !layout.isInOrder:
 		days = slices.AppendSeq(days, maps.Keys(layout.marks))
 	default:
 		for between := pattern.firstDay; between <= pattern.lastDay; between++ {
 			days = append(days, between)
+		}
+		outerDay, isOuter := layout.findOuterDay(r.Lines[0])
+		if isOuter && g.isValidDay(outerDay) && outerDay <= g.today &&
+			!slices.ContainsFunc(r.listStatedDays(instant), g.plausibleDays.Contains) {
+			days = append(days, outerDay)
 		}
 		if hasWholeKey && !r.isReused && pattern.firstDay == pattern.lastDay {
 			pattern.laneHash, pattern.numberHash = hashField(r.key.lane), hashField(r.key.number)

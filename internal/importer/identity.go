@@ -17,8 +17,11 @@ const spreadsheetDigitCount = 15
 // timeOfDayLayout is the layout of receiptKey.timeOfDay.
 const timeOfDayLayout = "T150405"
 
+// splitMark follows the id of a receipt such as 105/2, which a gateway would otherwise take for a part of 105.
+const splitMark = "~"
+
 // respellingCharacters holds a character of each spelling of a number other than its plain digits.
-const respellingCharacters = `.,'"+`
+const respellingCharacters = `.,'"+` + splitMark
 
 var (
 	// roundedPattern matches an id that Excel has rounded. R and Python write a lowercase e, and only if it is exact.
@@ -63,6 +66,9 @@ func (k receiptKey) getDay() (cell.Day, bool) {
 
 // parseID is the inverse of formatID. It normalizes an id that was recorded in another spelling.
 func parseID(id string) receiptKey {
+	if base, isMarked := strings.CutSuffix(id, splitMark); isMarked && getBaseID(base) != "" {
+		id = base
+	}
 	match := idPattern.FindStringSubmatch(id)
 	if match == nil {
 		return receiptKey{number: normalizeNumber(id)}
@@ -76,6 +82,15 @@ func formatPartID(receiptID string, index int) string {
 		return receiptID
 	}
 	return receiptID + "/" + strconv.Itoa(index+1)
+}
+
+// getBaseID returns the receipt of which id can be a later part, or "".
+func getBaseID(id string) string {
+	index := strings.LastIndexByte(id, '/')
+	if index < 0 || !isDigits(id[index+1:]) {
+		return ""
+	}
+	return id[:index]
 }
 
 // normalizeNumber gives one spelling to a decimal id, which spreadsheets and data frames treat as a number.

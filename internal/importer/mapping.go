@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -119,6 +120,8 @@ func parseMapping(input io.Reader) (*Mapping, error) {
 		normalizeChoice("loyalty_element", &m.LoyaltyElement, loyaltyElements[:]...),
 		normalizeChoice("decimal_separator", &m.DecimalSeparator, ".", ","),
 	}
+	problems = append(problems, checkSpellings("types", m.Types, normalizeType),
+		checkSpellings("stores", m.Stores, normalizeCode), checkSpellings("categories", m.Categories, normalizeCode))
 	m.ReceiptScope = cmp.Or(m.ReceiptScope, scopeLaneDay)
 	for key := range m.Columns {
 		if !slices.Contains(columnKeys[:], key) {
@@ -170,11 +173,31 @@ func (m *Mapping) translateType(value string) string { return cmp.Or(m.findType(
 // findType returns the value that Types gives the till's value, or "".
 func (m *Mapping) findType(value string) string {
 	for mapped, target := range m.Types {
-		if normalizeName(mapped) == normalizeName(value) {
+		if normalizeType(mapped) == normalizeType(value) {
 			return cmp.Or(target, "sale")
 		}
 	}
 	return ""
+}
+
+// checkSpellings fails if two spellings of one till value have different targets.
+func checkSpellings(key string, targets map[string]string, normalize func(string) string) error {
+	seen := map[string]string{}
+	for _, value := range slices.Sorted(maps.Keys(targets)) {
+		if other, isSeen := seen[normalize(value)]; isSeen && other != targets[value] {
+			return fmt.Errorf("%s maps spellings of %q to both %q and %q", key, value, other, targets[value])
+		}
+		seen[normalize(value)] = targets[value]
+	}
+	return nil
+}
+
+// normalizeType is normalizeName, but keeps a leading minus sign, since a type column can hold signs.
+func normalizeType(value string) string {
+	if rest, isNegative := strings.CutPrefix(strings.TrimSpace(value), "-"); isNegative {
+		return "-" + normalizeName(rest)
+	}
+	return normalizeName(value)
 }
 
 // normalizeName makes names that differ only in case, Unicode form, spacing, hyphens or underscores equal.

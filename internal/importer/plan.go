@@ -63,7 +63,25 @@ func (i *Import) buildPlan(set *recordedSet) (*importPlan, error) {
 	if err := set.checkCoincidences(selectEntries(p.unsent, isNew)); err != nil {
 		return nil, err
 	}
+	p.markSplitReceipts()
 	return p, p.linkOriginals()
+}
+
+// markSplitReceipts gives another id to each new receipt that has the id and time of a part of another.
+func (p *importPlan) markSplitReceipts() {
+	splits := selectEntries(p.unsent, func(e *entry) bool {
+		return e.isReceipt() && e.recordedPartCount == 0 && getBaseID(e.id) != "" && p.gatewayIDs[e.id] == ""
+	})
+	times := map[string]time.Time{}
+	for index := 0; index < len(p.unsent) && len(splits) > 0; index++ {
+		times[p.unsent[index].id] = p.unsent[index].time
+	}
+	for _, e := range splits {
+		base := p.recorded.byID[getBaseID(e.id)]
+		if times[getBaseID(e.id)].Equal(e.time) || base != nil && base.time.Unix() == e.time.Unix() {
+			p.gatewayIDs[e.id] = e.id + splitMark
+		}
+	}
 }
 
 func selectEntries(entries []*entry, isSelected func(*entry) bool) []*entry {
@@ -131,6 +149,11 @@ func (p *importPlan) linkOriginals() error {
 					"import it together with that original", e.parts[index].originalID)))
 			continue
 		}
+		if splitID := p.findSplitID(e); splitID != "" {
+			p.allRejections = append(p.allRejections, e.buildRecord(codeConflict, fmt.Sprintf(
+				"the void would also cancel receipt %q; export it as a return instead", splitID)))
+			continue
+		}
 		translated, err := p.translateIDs(e)
 		if err != nil {
 			return err
@@ -139,6 +162,20 @@ func (p *importPlan) linkOriginals() error {
 	}
 	p.unsent = linked
 	return nil
+}
+
+// findSplitID returns a receipt that is recorded under the id of a part of one that e voids, or "".
+func (p *importPlan) findSplitID(e *entry) string {
+	for _, void := range e.parts {
+		if void.kind != kindVoid || !e.isReceipt() {
+			continue
+		}
+		id := formatPartID(p.translateOriginalID(void.originalID), 1)
+		if split := p.recorded.byID[id]; split != nil && split.id == id {
+			return id
+		}
+	}
+	return ""
 }
 
 // translateOriginalID returns the gateway's id of an original, or "" if that would name another receipt. Beside

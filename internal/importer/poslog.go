@@ -26,6 +26,8 @@ type posLogReader struct {
 	encoding     encoding.Encoding
 	pending      []pendingTransaction
 	pendingBytes int
+	// storelessReceipts holds the receipts that name no store, until the file shows whether others do.
+	storelessReceipts []*receipt
 }
 
 // pendingTransaction is one <Transaction> element. The fields after line are set once it is decoded.
@@ -52,7 +54,7 @@ func readPOSLog(s *source) error {
 	for hasRoot := false; ; limiter.reset() {
 		token, err := decoder.Token()
 		if errors.Is(err, io.EOF) && hasRoot {
-			return r.addPending()
+			return r.finishFile()
 		} else if err != nil {
 			return fmt.Errorf("read XML: %w", err)
 		}
@@ -116,7 +118,11 @@ func (r *posLogReader) addPending() error {
 		}
 	})
 	var receipts []*receipt
+	_, isEmptyMapped := r.storeAliases[""]
 	for _, p := range r.pending {
+		if p.storeIDs == nil && isEmptyMapped {
+			p.storeIDs = []string{""}
+		}
 		switch {
 		case p.err != nil:
 			return fmt.Errorf("transaction at line %d: %w", p.line, p.err)
@@ -125,7 +131,11 @@ func (r *posLogReader) addPending() error {
 		case p.receipts == nil:
 			r.skipped.addOmission(p.skipReason, p.estimatedCents)
 		default:
-			receipts = append(receipts, p.receipts...)
+			if p.storeIDs == nil {
+				r.storelessReceipts = append(r.storelessReceipts, p.receipts...)
+			} else {
+				receipts = append(receipts, p.receipts...)
+			}
 			first := p.receipts[0]
 			if p.skipReason == "" {
 				first.setError(r.checkCurrency(p.currency))
@@ -140,6 +150,21 @@ func (r *posLogReader) addPending() error {
 	}
 	r.pending, r.pendingBytes = nil, 0
 	r.addReceipts(receipts, signNegative)
+	return nil
+}
+
+// finishFile takes the receipts that name no store for this store's, if no other receipt names one.
+func (r *posLogReader) finishFile() error {
+	if err := r.addPending(); err != nil {
+		return err
+	}
+	for _, storeless := range r.storelessReceipts {
+		if len(r.storeMatches) > 0 && len(storeless.lines) > 0 {
+			storeless.setError(errors.New(`the transaction names no store, and others do; correct it, or add "" to stores`))
+		}
+	}
+	r.addReceipts(r.storelessReceipts, signNegative)
+	slices.SortStableFunc(r.entries, func(a, b *entry) int { return a.fileLines[0] - b.fileLines[0] })
 	return nil
 }
 

@@ -94,7 +94,7 @@ func (c *posLogConverter) convertTransaction() error {
 	}
 	c.isPostVoided = status == statusPostVoided
 	if link := c.transaction.findVoidLink(); link != nil {
-		originalID, err := link.buildID(c.transaction.getTimeText())
+		originalID, err := link.buildID(c.transaction.getDateText(c.transaction.getTimeText()))
 		switch {
 		case !c.isLocalLink(link):
 			return errors.New("the void cancels a transaction of another store")
@@ -204,7 +204,7 @@ func (c *posLogConverter) convertLines(retail *posLogRetail) error {
 			return fmt.Errorf("line item %d: %w", index+1, err)
 		}
 	}
-	return c.receipt.applyVoidFlags(voidStyle)
+	return c.receipt.checkReversals()
 }
 
 func (c *posLogConverter) convertLine(input *posLogLine) (err error) {
@@ -286,7 +286,7 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 	}}
 	if isReturn || c.isAllReturned || line.Units < 0 && !input.VoidFlag {
 		line.kind, line.AmountCents = kindReturn, toCredit(amountCents, input.VoidFlag)
-		link := cmp.Or(item.TransactionLink, c.transaction.RetailTransaction.findLink("Return"))
+		link := cmp.Or(item.TransactionLink, c.transaction.findReturnLink())
 		// A link to another store, or one without a date, could match an unrelated receipt here.
 		if link != nil && c.isLocalLink(link) {
 			line.originalID, _ = link.buildID("")

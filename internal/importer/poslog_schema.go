@@ -181,14 +181,18 @@ func (k *posLogKey) listStoreIDs() []string {
 	return otherIDs
 }
 
+// getDateText returns the key's business date, or else defaultDate.
+func (k *posLogKey) getDateText(defaultDate string) string {
+	return cmp.Or(strings.TrimSpace(k.BusinessDayDate.Date), strings.TrimSpace(k.BusinessDayDate.Text), defaultDate)
+}
+
 // buildID uses defaultDate if the key has no business date.
 func (k *posLogKey) buildID(defaultDate string) (string, error) {
 	lane, number := strings.TrimSpace(k.WorkstationID), strings.TrimSpace(k.SequenceNumber)
 	if lane == "" || number == "" {
 		return "", errors.New("WorkstationID or SequenceNumber is missing")
 	}
-	date := cmp.Or(strings.TrimSpace(k.BusinessDayDate.Date), strings.TrimSpace(k.BusinessDayDate.Text), defaultDate)
-	day, err := parseDate(date, "")
+	day, err := parseDate(k.getDateText(defaultDate), "")
 	if err != nil {
 		return "", err
 	}
@@ -205,12 +209,22 @@ func (r *posLogRetail) getTotal(totalType string) string {
 	return ""
 }
 
-func (r *posLogRetail) findLink(reasonCode string) *posLogLink {
-	index := slices.IndexFunc(r.TransactionLink, func(link posLogLink) bool { return link.ReasonCode == reasonCode })
-	if index < 0 {
-		return nil
+// findLink returns the first link with a matching reason, in the retail part or else in the header, or nil.
+func (t *posLogTransaction) findLink(isMatch func(reasonCode string) bool) *posLogLink {
+	links := t.TransactionLink
+	if t.RetailTransaction != nil {
+		links = slices.Concat(t.RetailTransaction.TransactionLink, links)
 	}
-	return &r.TransactionLink[index]
+	for index, link := range links {
+		if isMatch(normalizeStatus(link.ReasonCode)) {
+			return &links[index]
+		}
+	}
+	return nil
+}
+
+func (t *posLogTransaction) findReturnLink() *posLogLink {
+	return t.findLink(func(reasonCode string) bool { return posLogStatuses[reasonCode] == statusReturn })
 }
 
 func (r *posLogRetail) isTendered() bool {

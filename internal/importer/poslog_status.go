@@ -82,16 +82,7 @@ func (t *posLogTransaction) getStatus(mapping *Mapping) (status posLogStatus, er
 
 // findVoidLink returns the link to the transaction that this one voids, or nil.
 func (t *posLogTransaction) findVoidLink() *posLogLink {
-	links := t.TransactionLink
-	if t.RetailTransaction != nil {
-		links = slices.Concat(t.RetailTransaction.TransactionLink, links)
-	}
-	for index, link := range links {
-		if status := posLogStatuses[normalizeStatus(link.ReasonCode)]; status.isVoid() {
-			return &links[index]
-		}
-	}
-	return nil
+	return t.findLink(func(reasonCode string) bool { return posLogStatuses[reasonCode].isVoid() })
 }
 
 func (s posLogStatus) isVoid() bool { return s == statusVoided || s == statusPostVoided }

@@ -12,6 +12,8 @@ import (
 type posLogTotals struct {
 	grandCents, netCents, taxCents int64
 	hasGrand, hasNet               bool
+	// isTaxSigned is set if taxCents has its true sign, which on an exchange can differ from that of the total.
+	isTaxSigned bool
 }
 
 // sumTaxes rounds each tax, since tills state the tax of an item with more decimals than the currency has.
@@ -41,11 +43,11 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 	totals.grandCents, totals.hasGrand = readTotal(totalGrand)
 	totals.netCents, totals.hasNet = readTotal(totalNet)
 	taxCents, hasTax := readTotal(totalTax)
+	var itemTaxCents, impliedTaxCents int64
+	for _, detail := range c.details {
+		itemTaxCents += detail.taxCents
+	}
 	if !hasTax {
-		var itemTaxCents, impliedTaxCents int64
-		for _, detail := range c.details {
-			itemTaxCents += detail.taxCents
-		}
 		if totals.hasGrand && totals.hasNet {
 			impliedTaxCents = totals.grandCents - totals.netCents
 		}
@@ -56,7 +58,10 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 		}
 		taxCents = cmp.Or(c.taxLineCents, itemTaxCents, impliedTaxCents)
 	}
-	totals.taxCents = taxCents
+	totals.taxCents, totals.isTaxSigned = taxCents, c.receipt.isExchange() && totals.grandCents < 0
+	if c.receipt.isExchange() && getMagnitude(taxCents) == getMagnitude(itemTaxCents) {
+		totals.taxCents, totals.isTaxSigned = itemTaxCents, true
+	}
 	return totals, err
 }
 
@@ -65,7 +70,9 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 func (t posLogTotals) matchLines(lineCents int64) (taxCents int64, canBeAdded, canBeIncluded bool) {
 	if lineCents < 0 && (!t.hasGrand || lineCents+t.taxCents != t.grandCents) {
 		t.grandCents, t.netCents = -getMagnitude(t.grandCents), -getMagnitude(t.netCents)
-		t.taxCents = -getMagnitude(t.taxCents)
+		if !t.isTaxSigned {
+			t.taxCents = -getMagnitude(t.taxCents)
+		}
 	}
 	switch {
 	case t.hasGrand:
@@ -202,8 +209,8 @@ func (c *posLogConverter) removeTax(taxCents int64) error {
 		taxCents -= detail.taxCents
 	}
 	r.omitIgnoredLines()
-	if lineCents := sumAmounts(r.lines); getMagnitude(taxCents) > getMagnitude(lineCents) {
-		return fmt.Errorf("a tax of %d cannot be divided among lines that sum to %d minor units", taxCents, lineCents)
+	if err := r.checkProratedTax(taxCents, sumAmounts(r.lines)); err != nil {
+		return err
 	}
 	subtractProrated(r.lines, taxCents)
 	return nil

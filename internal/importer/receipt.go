@@ -53,6 +53,8 @@ type tillLine struct {
 	originalID  string
 	kind        lineKind
 	hasVoidFlag bool
+	// isNegatedTwice marks a negative quantity at a negative price. Its amount is negative until reverseCoupons.
+	isNegatedTwice bool
 	// isCharged marks a line of kindIgnored that the shopper pays for with the items: a tip or a gift card.
 	isCharged bool
 	// shareHundredths is a fractional quantity that can be a share of an item, or 0.
@@ -172,17 +174,42 @@ func (r *receipt) joinShares() {
 	}
 }
 
-// applyVoidFlags leaves lines whose plain sum is what the shopper paid.
-func (r *receipt) applyVoidFlags(style string) error {
-	if style == voidFlaggedRow {
-		r.omitLines(func(line tillLine) string {
-			if !line.hasVoidFlag {
-				return ""
-			}
-			return reasonVoidedLine
-		})
-		return nil
+// reverseCoupons gives a positive amount to each line that negates the quantity of a coupon. Such a line has the type
+// of a coupon or discount, or reverses one of the receipt, or is beside a line that negates only its quantity.
+func (r *receipt) reverseCoupons() {
+	for index, line := range r.lines {
+		if !line.isNegatedTwice {
+			continue
+		}
+		hasOther := func(isMatch func(tillLine) bool) bool {
+			return slices.ContainsFunc(r.lines, func(other tillLine) bool {
+				return !other.isNegatedTwice && other.kind == line.kind && other.AmountCents < 0 && isMatch(other)
+			})
+		}
+		switch {
+		case line.kind == kindCoupon || line.kind == kindDiscount:
+		case hasOther(func(other tillLine) bool { return other.Units > 0 && other.AmountCents == line.AmountCents }):
+		case !hasOther(func(other tillLine) bool { return other.Units < 0 && other.hasVoidFlag == line.hasVoidFlag }):
+			continue
+		case line.kind == kindSale:
+			r.lines[index].kind = kindCoupon
+		}
+		r.lines[index].Units, r.lines[index].AmountCents = 0, -line.AmountCents
 	}
+}
+
+// omitFlaggedLines applies void_style: flagged_row.
+func (r *receipt) omitFlaggedLines() {
+	r.omitLines(func(line tillLine) string {
+		if !line.hasVoidFlag {
+			return ""
+		}
+		return reasonVoidedLine
+	})
+}
+
+// checkReversals requires each remaining line with a void flag to reverse another, as under void_style: negative_line.
+func (r *receipt) checkReversals() error {
 	for _, line := range r.lines {
 		isOpposite := func(other tillLine) bool { return other.AmountCents == -line.AmountCents }
 		if line.hasVoidFlag && line.kind == kindSale && line.AmountCents > 0 &&

@@ -50,8 +50,9 @@ func newRecordedSet(transactions []client.RecordedTransaction) *recordedSet {
 	})
 	var receipts []*recordedReceipt
 	for _, t := range transactions {
-		recorded := set.byID[t.ID[:max(strings.LastIndex(t.ID, "/"), 0)]]
-		if recorded == nil || t.ID != formatPartID(recorded.id, len(recorded.parts)) || !t.Time.Equal(recorded.time) {
+		recorded := set.byID[getBaseID(t.ID)]
+		if recorded == nil || t.Type == client.TypeSale || // Only the first part is a sale.
+			t.ID != formatPartID(recorded.id, len(recorded.parts)) || !t.Time.Equal(recorded.time) {
 			recorded = &recordedReceipt{id: t.ID, key: parseID(t.ID), time: t.Time}
 			set.byID[t.ID] = recorded
 			receipts = append(receipts, recorded)

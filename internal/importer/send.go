@@ -119,10 +119,7 @@ func (s *sender) executePlan(ctx context.Context, plan *importPlan) error {
 	gapReports := reporter.buildGapReports(plan.allRejections)
 	// The first batch can end the gaps of the days after it, so those are reported until they are sent.
 	unsentReports := buildUnsentReports(plan.unsent[s.getBatchLength(plan.unsent):])
-	err := callWithRetries(ctx, func(ctx context.Context) error {
-		return s.gateway.ReportRejections(ctx, slices.Concat(gapReports, unsentReports))
-	})
-	if err != nil {
+	if err := s.reportRejections(ctx, slices.Concat(gapReports, unsentReports)); err != nil {
 		return fmt.Errorf("report the rejected receipts: %w", err)
 	}
 	isReported := map[string]bool{}
@@ -136,7 +133,7 @@ func (s *sender) executePlan(ctx context.Context, plan *importPlan) error {
 		}
 		unsent = unsent[length:]
 	}
-	err = callWithRetries(ctx, func(ctx context.Context) error {
+	err := callWithRetries(ctx, func(ctx context.Context) error {
 		return s.resolveRejections(ctx, isReported, unsentReports)
 	})
 	if err != nil {
@@ -197,10 +194,20 @@ func (s *sender) sendBatch(ctx context.Context, batch []*entry) error {
 	s.report.Accepted += reply.Accepted
 	s.report.Duplicates += reply.Duplicates
 	isRejected := map[*entry]bool{}
+	var voidReports []client.RejectedReceipt
 	for _, rejection := range reply.Rejected {
 		e := lineEntries[rejection.Line-1]
 		isRejected[e], s.rejectedDates[s.getBusinessDay(e.time).String()] = true, true
 		s.report.Rejected = append(s.report.Rejected, e.buildRejection(rejection.Code, rejection.Message))
+		// A gateway lists no gap for the void of an unknown id, but an export's void can misspell a recorded one.
+		if rejection.Code != codeInvalid || !slices.ContainsFunc(e.parts, func(p part) bool { return p.kind == kindVoid }) {
+			continue
+		}
+		record := e.buildRecord(rejection.Code, rejection.Message)
+		for _, day := range record.listStatedDays(e.time) {
+			s.rejectedDates[day.String()] = true
+			voidReports = append(voidReports, record.buildReport(rejection.ID, day))
+		}
 	}
 	for _, e := range batch {
 		if !isRejected[e] {
@@ -208,7 +215,11 @@ func (s *sender) sendBatch(ctx context.Context, batch []*entry) error {
 		}
 	}
 	s.OnProgress(len(lines))
-	return nil
+	return s.reportRejections(ctx, voidReports)
+}
+
+func (s *sender) reportRejections(ctx context.Context, reports []client.RejectedReceipt) error {
+	return callWithRetries(ctx, func(ctx context.Context) error { return s.gateway.ReportRejections(ctx, reports) })
 }
 
 // resolveRejections clears sentReports, and what earlier imports reported and this one has corrected. The gateway
@@ -228,9 +239,14 @@ func (s *sender) resolveRejections(ctx context.Context, isReported map[string]bo
 	})
 	for _, r := range rejected {
 		day, err := cell.ParseDay(r.Day)
-		if err == nil && r.Code == "reported" && r.ID != "" && !isReported[r.ID] && !isResolved[r.ID] &&
+		if err == nil && r.Code == codeReported && r.ID != "" && !isReported[r.ID] && !isResolved[r.ID] &&
 			getCorrections().isCorrected(r.ID, day) {
 			isResolved[r.ID] = true
+		}
+	}
+	for _, r := range rejected { // A resolution removes every entry with the id, and the gateway's own must stay.
+		if r.Code != codeReported {
+			delete(isResolved, r.ID)
 		}
 	}
 	return s.gateway.ResolveRejections(ctx, slices.Sorted(maps.Keys(isResolved)))

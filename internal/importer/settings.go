@@ -60,19 +60,14 @@ func (s *settings) buildAliases() error {
 	for value, id := range s.mapping.Stores {
 		s.storeAliases[normalizeCode(value)] = id
 	}
-	mapped := map[string]string{}
 	for _, value := range slices.Sorted(maps.Keys(s.mapping.Categories)) {
-		id, alias := s.mapping.Categories[value], normalizeCode(value)
+		id := s.mapping.Categories[value]
 		if _, isListed := s.index.Categories[id]; !isListed {
 			return fmt.Errorf("mapping: categories maps %q to %q, which is not a category of the chain file",
 				value, id)
 		}
-		if other := cmp.Or(mapped[alias], id); other != id {
-			return fmt.Errorf("mapping: categories maps spellings of %q to both %q and %q", value, other, id)
-		}
-		mapped[alias] = id
+		s.categoryAliases[normalizeCode(value)] = id
 	}
-	maps.Copy(s.categoryAliases, mapped)
 	return nil
 }
 

@@ -43,7 +43,9 @@ type source struct {
 	// hasOwnIDs is set if the file states its transaction ids, and hasExactNumber if no spreadsheet has rounded its
 	// receipt numbers.
 	hasOwnIDs, hasExactNumber bool
-	fingerprint               fingerprint
+	// hasCalendarDates is set if the date in an id is no business date.
+	hasCalendarDates bool
+	fingerprint      fingerprint
 
 	entries    []*entry
 	rejections []rejectedRecord

@@ -1,0 +1,166 @@
+package importer
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/storesum/storesum/client"
+)
+
+var ledgerSeedCount = flag.Int("ledger-seed-count", 20, "the seeds of each case of TestImportsOfAKnownLedger")
+
+// ledgerRun imports exports of one ledger, and compares the gateway with it.
+type ledgerRun struct {
+	*testStore
+	random *rand.Rand
+	style  exportStyle
+	ledger []*ledgerReceipt
+	// exported holds the latest copy of each receipt that an import has had, by its index in ledger.
+	exported map[int]ledgerReceipt
+	// isIrreparable is set once the gateway can have recorded a receipt that the ledger contradicts.
+	isIrreparable bool
+}
+
+// formatRange exports ledger[first:end], with damage to one receipt in damageRate unless that is 0.
+func (l *ledgerRun) formatRange(first, end, damageRate int) (header, rows string) {
+	damages := map[*ledgerReceipt]int{}
+	for index := first; index < end; index++ {
+		l.exported[index] = *l.ledger[index]
+		damage := 1 + l.random.IntN(damageCount-1)
+		// A short last row refuses the whole file.
+		if damageRate > 0 && l.random.IntN(damageRate) == 0 && (damage != damageLostField || index < end-3) {
+			damages[l.ledger[index]] = damage
+		}
+	}
+	return l.style.formatExport(l.ledger[first:end], damages)
+}
+
+// editSale changes an amount of one of ledger[first:end], if the one that it picks is a sale.
+func (l *ledgerRun) editSale(first, end int) {
+	index := first + l.random.IntN(end-first)
+	if r := l.ledger[index]; r.kind == client.TypeSale {
+		r.amounts = slices.Clone(r.amounts)
+		r.amounts[0]++
+		_, isExported := l.exported[index]
+		l.isIrreparable = l.isIrreparable || isExported
+	}
+}
+
+// exportRange returns ledger[first:end] as two overlapping exports, in two files or joined in one.
+func (l *ledgerRun) exportRange(first, end, damageRate int, isEdited bool) []string {
+	middle := (first + end) / 2
+	header, earlier := l.formatRange(first, middle+3, damageRate)
+	if isEdited {
+		l.editSale(middle, end)
+	}
+	_, later := l.formatRange(middle, end, damageRate)
+	switch join := l.random.IntN(3); {
+	case join == 0:
+		return []string{header + earlier + header + later}
+	// Only line numbers make a headerless overlap importable, and without them only an undamaged one is evident.
+	case join == 1 && (header == "" || l.style.hasLineNumbers || isEdited && damageRate == 0):
+		return []string{header + earlier + later}
+	}
+	return []string{header + later, header + earlier}
+}
+
+func (l *ledgerRun) runImport(mappingText string, files []string) *Report {
+	l.Logf("import with\n%s%s", mappingText, strings.Join(files, "----\n"))
+	report := sendImport(l.T, l.gateway, must(l.readFiles(mappingText, files...)))
+	l.Logf("rejections %v after\n%s", must(l.gateway.ListRejected(l.Context())), joinMessages(report))
+	return report
+}
+
+// checkDays requires each day to be a gap or to have exactly the exported receipts. It returns the gaps.
+func (l *ledgerRun) checkDays() []string {
+	gapDates, expected, netCents := l.listGapDates(), map[string][]string{}, int64(0)
+	for _, r := range l.exported {
+		expected[r.date] = append(expected[r.date], fmt.Sprint(r.time.Unix(), r.kind, len(r.amounts), r.sumAmounts()))
+		netCents += getNetCents(transactionKinds[r.kind], r.sumAmounts())
+		if r.kind == client.TypeVoid {
+			original := l.exported[slices.Index(l.ledger, r.original)]
+			netCents -= original.sumAmounts()
+		}
+	}
+	for _, date := range []string{"2027-01-02", "2027-01-03", "2027-01-04", "2027-01-05", "2027-01-06"} {
+		var actual []string
+		for _, t := range must(l.gateway.ListTransactions(l.Context(), []string{date})) {
+			actual = append(actual, fmt.Sprint(t.Time.Unix(), t.Type, t.Units, t.AmountCents))
+		}
+		slices.Sort(actual)
+		slices.Sort(expected[date])
+		if !slices.Contains(gapDates, date) && !slices.Equal(actual, expected[date]) {
+			l.Fatalf("%s is no gap and has\n%v, expected\n%v", date, actual, expected[date])
+		}
+	}
+	recorded := must(l.gateway.GetTotals(l.Context())).Recorded
+	if actual := recorded.SalesCents - recorded.RefundCents; gapDates == nil && actual != netCents {
+		l.Fatalf("net sales are %d without a gap, expected %d", actual, netCents)
+	}
+	return gapDates
+}
+
+// importCleanFiles imports the whole ledger as overlapping exports, oldest first.
+func (l *ledgerRun) importCleanFiles() {
+	for first := 0; first < len(l.ledger)-8; first += 15 {
+		files := l.exportRange(first, min(first+25, len(l.ledger)), 0, false)
+		if report := l.runImport(l.style.formatMapping(true), files); len(report.Rejected) > 0 || l.checkDays() != nil {
+			l.Fatalf("clean files gave a rejection or a gap: %s", joinMessages(report))
+		}
+	}
+}
+
+// importFaultyFiles imports random ranges with damage, edits and wrong mappings, and then the whole ledger.
+func (l *ledgerRun) importFaultyFiles() {
+	mapping := l.style.formatMapping(true)
+	for step := range 4 {
+		first := l.random.IntN(len(l.ledger) - 10)
+		end := first + 10 + l.random.IntN(len(l.ledger)-first-9)
+		switch fault := l.random.IntN(4); {
+		case fault == 0 && step == 0:
+			files := l.exportRange(0, end, 0, false)
+			if l.random.IntN(2) == 0 {
+				l.runImport(l.style.formatMapping(false), files)
+				l.checkDays()
+			} else {
+				l.runImport(mapping+"time_zone: America/Denver", files)
+				l.isIrreparable = l.isIrreparable || l.style.format != "jsonl"
+			}
+			l.runImport(mapping, files)
+		case fault == 1:
+			l.runImport(mapping, l.exportRange(first, end, 0, true))
+		default:
+			l.runImport(mapping, l.exportRange(first, end, 8, false))
+		}
+		l.checkDays()
+	}
+	header, rows := l.formatRange(0, len(l.ledger), 0)
+	l.runImport(mapping, []string{header + rows})
+	if gapDates := l.checkDays(); gapDates != nil && !l.isIrreparable {
+		l.Fatalf("the whole clean export left the gaps %v", gapDates)
+	}
+}
+
+func TestImportsOfAKnownLedger(t *testing.T) {
+	for _, format := range []string{"csv", "poslog", "jsonl"} {
+		for seed := range uint64(*ledgerSeedCount) {
+			t.Run(fmt.Sprint(format, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				random := rand.New(rand.NewPCG(seed, 27))
+				run := &ledgerRun{
+					testStore: newTestStore(t, caseCatalog), random: random, style: generateStyle(random, format),
+					ledger: generateLedger(random), exported: map[int]ledgerReceipt{},
+				}
+				if seed%4 == 0 {
+					run.importCleanFiles()
+				} else {
+					run.importFaultyFiles()
+				}
+			})
+		}
+	}
+}
