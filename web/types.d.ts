@@ -72,8 +72,6 @@ type Measure = {
   unit: 'money' | 'count' | 'rate';
   isRatio?: boolean;
   countsBaskets?: boolean;
-  /** Folded cells can lower the measure as well as raise it. */
-  hasLowerBound?: boolean;
   /** A change is not colored as good or bad. */
   isNeutral?: boolean;
   /** The measure depends on the refund basis. */

@@ -530,7 +530,7 @@ components:
           additionalProperties: {$ref: "#/components/schemas/DayRange"}
         fiscal_periods:
           type: array
-          description: The periods from about 25 years ago to a year ahead, in ascending order.
+          description: The periods of whole fiscal years, from about 25 years ago to at least the next one, in ascending order.
           items:
             type: object
             required: [from, to, year, quarter, period, first_week]

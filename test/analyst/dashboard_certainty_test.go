@@ -9,7 +9,6 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -75,9 +74,6 @@ func startFoldingChain(t *testing.T) *localcluster.Cluster {
 
 func TestDashboardClaimsOnlyWhatIsProved(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, `Like for like \+10.0% Total change \+10.0%"`) {
-		return
-	}
 	tab := openPage(t)
 	tab.signIn(startFoldingChain(t))
 	tab.runChecks(t, []namedCheck{

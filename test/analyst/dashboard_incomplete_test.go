@@ -63,8 +63,8 @@ func checkExportedRowStatuses(p *page) {
 2027-01-07,`, "partial,1 store with a day still open; Range not ended,partial")
 
 	p.openPage(incompleteRange + "&heat_day=2027-01-05")
-	requireSubstrings(p.t, p.downloadCSV("heat"), "\nS00,S00,9,112.00,partial,All received,,complete,",
-		"\nGAP,GAP,9,112.00,partial,Gap from 2027-01-05 to 2027-01-05 (rejected transactions),,partial,")
+	requireSubstrings(p.t, p.downloadCSV("heat"), "\nS00,S00,9,112.00,112.00,112.00,partial,All received,,complete,",
+		"\nGAP,GAP,9,112.00,112.00,112.00,partial,Gap from 2027-01-05 to 2027-01-05 (rejected transactions),,partial,")
 }
 
 func checkHeatMapPages(p *page) {

@@ -14,7 +14,6 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
@@ -55,9 +54,6 @@ func applyChain(p *page, cluster *localcluster.Cluster) {
 
 func TestDashboardFollowsOperations(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, `The gap was not cleared`) {
-		return
-	}
 	tab, cluster := openPage(t), startTwoStores(t)
 	tab.shortenRefreshIntervals()
 	tab.signIn(cluster)

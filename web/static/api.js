@@ -7,6 +7,7 @@ const TOKEN_KEY = 'storesum.token';
 const DEFAULT_MAX_SILENCE_MS = 10_000;
 const STALL_NOTICE_DELAY_MS = 3500;
 const REQUEST_TIMEOUT_MS = 70_000;
+const REFUSAL_STATUSES = [400, 403, 404];
 export const SESSION_EVENT = 'storesum-session';
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? '';
@@ -61,7 +62,8 @@ function prepareRequest({ path, body, entityTag }) {
 }
 
 /**
- * Returns a reply with status 200 or 304, or throws an Error whose message is fit for display.
+ * Returns a reply with status 200 or 304, or throws an Error whose message is fit for display. Its cause is the HTTP
+ * status, if a reply arrived.
  * @type {(options: RequestOptions, signal?: AbortSignal) => Promise<Reply>}
  */
 export async function sendRequest(options, signal = new AbortController().signal) {
@@ -80,8 +82,14 @@ export async function sendRequest(options, signal = new AbortController().signal
   if (status < 400) return reply;
   if (status === 401) setToken('', 'The server did not accept that token.');
   const body = await new Response(reply.content).json().catch(() => null);
-  throw new Error(body?.error?.message ?? `The server answered with HTTP status ${status}.`);
+  throw new Error(body?.error?.message ?? `The server answered with HTTP status ${status}.`, { cause: status });
 }
+
+/**
+ * Reports whether an error of sendRequest is an aggregator's verdict on the request, and not a failure to serve it.
+ * @param {Error} error
+ */
+export const isRefusal = ({ cause }) => REFUSAL_STATUSES.includes(Number(cause));
 
 /**
  * @template T
@@ -91,6 +99,7 @@ export async function sendRequest(options, signal = new AbortController().signal
 /**
  * Loads path, unless it is empty, and revalidates it intervalMs after each reply while the tab is visible.
  * data belongs to the current path and body. It keeps its identity while the reply is unchanged or a refresh fails.
+ * A refusal removes it.
  * @template T
  * @param {string} path
  * @param {string | undefined} body
@@ -129,7 +138,11 @@ export function useResource(path, body, intervalMs, checkData, parseData = JSON.
     }
     async function loadResource() {
       timer = setTimeout(updateState, STALL_NOTICE_DELAY_MS, { error: 'No server has answered yet. Still trying.' });
-      const update = await fetchUpdate().catch((error) => ({ error: error.message }));
+      const update = await fetchUpdate().catch((error) => {
+        if (!isRefusal(error)) return { error: error.message };
+        entityTag = '';
+        return { error: error.message, data: undefined, loadedAt: undefined };
+      });
       if (controller.signal.aborted) return;
       clearTimeout(timer);
       updateState(update);

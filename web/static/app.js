@@ -13,7 +13,8 @@ function SignIn({ reason }) {
   /** @param {ElementEvent<HTMLFormElement>} event */
   function submitToken(event) {
     event.preventDefault();
-    setToken(event.currentTarget.token.value.trim());
+    const token = event.currentTarget.token.value.trim();
+    setToken(token, token ? '' : 'Enter your token.');
   }
   return html`<form id="sign-in" class="card" onSubmit=${submitToken}>
     <${Brand} />

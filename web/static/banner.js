@@ -2,48 +2,43 @@
 
 import { getName, searchMembers } from './catalog.js';
 import { SearchBox, StoreBadge } from './controls.js';
-import { compareSeverity, describeStoreCoverage, hasProblem } from './coverage.js';
+import { compareSeverity, describeStoreCoverage, formatStoreNames, hasProblem, selectStores } from './coverage.js';
 import { formatDay, formatHour } from './dates.js';
 import { needsSign } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { formatCount, formatInteger, formatShare, MEASURES, readFigure } from './measures.js';
 
-const MAX_NAMED_STORES = 3;
 const MAX_TABLE_ROWS = 200;
 
 /** @type {(matches: StoreCoverage[], description: string, topic?: string) => Markup} */
 function renderStores(matches, description, topic) {
   if (matches.length === 0) return null;
-  const names = matches.slice(0, MAX_NAMED_STORES).map(({ store }) => store.name || store.id);
-  const others = matches.length > names.length ? ` and ${formatInteger(matches.length - names.length)} more` : '';
   return html`<li>
-    <strong>${formatCount(matches.length, 'store')} ${description}</strong>: ${names.join(', ')}${others}
+    <strong>${formatCount(matches.length, 'store')} ${description}</strong>: ${formatStoreNames(matches)}
     ${topic && html`<${HelpButton} topic=${topic} />`}
   </li>`;
 }
 
 /** @type {(stores: StoreCoverage[], totals: Result) => Markup[]} */
 function listCauses(stores, { no_data_before: firstDay }) {
-  /** @param {string} state */
-  const selectStores = (state) => stores.filter(({ states }) => states.includes(state));
-  const behind = selectStores('behind');
+  const behind = selectStores(stores, 'behind');
   const [oldestHour] = behind
     .map((entry) => entry.missingFrom)
     .filter(Boolean)
     .sort();
   const since = oldestHour ? `${behind.length > 1 ? ', the longest' : ''} since ${formatHour(oldestHour)}` : '';
   // The headline covers the stores that started on firstDay.
-  const startedLater = selectStores('unrecorded').filter(({ gaps }) =>
+  const startedLater = selectStores(stores, 'unrecorded').filter(({ gaps }) =>
     gaps.some(({ reason, to }) => reason === 'before_recording' && to >= (firstDay ?? '')),
   );
   return [
-    renderStores(selectStores('unavailable'), 'unavailable and left out, because too few servers respond'),
+    renderStores(selectStores(stores, 'unavailable'), 'unavailable and left out', 'unavailable'),
     renderStores(behind, `behind${since}`, 'behind'),
-    renderStores(selectStores('gap'), 'with days that may lack sales'),
+    renderStores(selectStores(stores, 'gap'), 'with days that may lack sales'),
     renderStores(startedLater, 'started recording later'),
-    renderStores(selectStores('cleared'), 'with days that the operator has accepted as they are'),
-    renderStores(selectStores('posted_late'), 'with a few sales posted on a later day', 'posted_late'),
+    renderStores(selectStores(stores, 'cleared'), 'with days that the operator has accepted as they are'),
+    renderStores(selectStores(stores, 'posted_late'), 'with a few sales posted on a later day', 'posted_late'),
   ].filter(Boolean);
 }
 

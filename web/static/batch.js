@@ -20,7 +20,9 @@ function decodeResult(reply, query) {
     labels: (query.group_by ?? []).map((dimension) => reply.dimensions[dimension][index]?.toString() ?? null),
     row: refineRow(Object.fromEntries(columns.map(([name, values]) => [name, values[index]]))),
   }));
-  return { ...reply, total: refineRow({ ...reply.total }), query, rows };
+  // The API bounds a share's dividend and divisor independently. In the total they are one figure.
+  const total = Object.entries(reply.total).filter(([name]) => !/_share_bp_(low|high)$/.test(name));
+  return { ...reply, total: refineRow(Object.fromEntries(total)), query, rows };
 }
 
 /**

@@ -1,6 +1,6 @@
 // Look-ups in the reply of GET /v1/catalog.
 
-import { addDays, containsDay } from './dates.js';
+import { addDays, containsDay, overlapsRange } from './dates.js';
 
 export const ATTRIBUTE_PREFIX = 'attribute.';
 
@@ -109,6 +109,10 @@ const isTradingDay = ({ opened, closed, closures, weekly_closures }, day) =>
   containsDay({ from: opened ?? day, to: closed ?? day }, day) &&
   !closures?.some((days) => containsDay(days, day)) &&
   !weekly_closures?.some((days) => containsDay(days, day) && days.weekday === new Date(day).getUTCDay());
+
+/** @type {(store: Store, range: DayRange) => boolean} Reports whether range is not outside the store's lifetime. */
+export const existsDuring = ({ opened, closed }, range) =>
+  overlapsRange({ from: opened ?? range.from, to: closed ?? range.to }, range);
 
 /** @type {(store: Store, range: DayRange) => boolean} */
 export function isTradingDuring(store, { from, to }) {

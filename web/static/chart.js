@@ -163,7 +163,7 @@ function Tooltip({ point, position, scope: { measure, comparisons } }) {
   const value = hasAmount(row, measure)
     ? html`<${FieldText} row=${row} field=${{ measure }} showsBounds />`
     : html`<${Absence} reason=${point.absence} measure=${measure} />`;
-  const hasReports = missingCount < storeCount || storeCount === 0;
+  const hasReports = hasAmount(row, measure) || missingCount < storeCount || storeCount === 0;
   const missingText = `${formatInteger(missingCount)} of ${formatCount(storeCount, 'store')} incomplete`;
   const lines = comparisons.map((comparison) => html`<${ComparisonLines} ...${{ row, measure, comparison }} />`);
   return html`<div class=${`tooltip card ${position > 0.5 ? 'left' : ''}`} style=${{ '--position': position }}>

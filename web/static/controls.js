@@ -113,9 +113,21 @@ export function PageLink({ page, updateView, children }) {
 /** @param {{ children: Markup }} props */
 export const EmptyState = ({ children }) => html`<p class="empty-state">${children}</p>`;
 
-/** @param {{ measure: Measure }} props */
-export const BasketNotice = ({ measure }) =>
-  html`<${EmptyState}>${measure.label} exists only for a single category, and for all products together.<//>`;
+/**
+ * The bar that stays at the top. Its height varies with wrapping and alerts, and base.css keeps the focus below it.
+ * @param {{ children: Markup }} props
+ */
+export function StickyBar({ children }) {
+  const bar = useRef(/** @type {HTMLElement | null} */ (null));
+  useLayoutEffect(() => {
+    const element = /** @type {HTMLElement} */ (bar.current);
+    const recordHeight = () => document.body.style.setProperty('--sticky-height', `${element.offsetHeight}px`);
+    const observer = new ResizeObserver(recordHeight);
+    observer.observe(element);
+    return () => observer.disconnect();
+  }, []);
+  return html`<div class="sticky" ref=${bar}>${children}</div>`;
+}
 
 /** @param {{ entry: StoreCoverage }} props */
 export const StoreBadge = ({ entry }) => html`<span class=${`badge ${getState(entry)}`}
@@ -136,16 +148,18 @@ export function Stepper({ noun, previous, next, updateView, children }) {
 
 /**
  * A card for one result. Its heading names the filter and dates, so that it can be read, or pasted, by itself.
+ * notice, unless it is empty, says why the result has no figures, and replaces children and the export.
  * @param {{ id: string, title: string, filter: Filter, catalog: Catalog, result?: Result, controls?: Markup,
- *   exportQuery?: Query | null, children: Markup }} props
+ *   exportQuery?: Query | null, notice?: string, children: Markup }} props
  */
-export function Panel({ id, title, filter, catalog, result, controls, exportQuery = result?.query, children }) {
+export function Panel({ id, title, filter, catalog, result, controls, exportQuery = result?.query, notice, children }) {
   const filterText = formatFilter(catalog, filter);
   const heading = filterText ? `${title}: ${filterText}` : title;
   /** @param {() => void} close */
   const renderFormats = (close) =>
     html`<${ExportFormats} title=${heading} query=${exportQuery} catalog=${catalog} onSaved=${close} />`;
   const menu = html`<${Menu} name="export" text="Export" label="Export ${title}" renderContent=${renderFormats} />`;
+  const content = notice ? html`<${EmptyState}>${notice}<//>` : children;
   return html`<section id=${id} class="card panel" tabindex="-1" aria-labelledby=${`${id}-title`}>
     <header>
       <hgroup>
@@ -156,9 +170,9 @@ export function Panel({ id, title, filter, catalog, result, controls, exportQuer
         </p>
       </hgroup>
       ${controls}
-      ${exportQuery && menu}
+      ${exportQuery && !notice && menu}
     </header>
-    ${result?.error ? html`<${Alert}>${result.error.message}<//>` : children}
+    ${result?.error ? html`<${Alert}>${result.error.message}<//>` : content}
   </section>`;
 }
 

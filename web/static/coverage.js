@@ -1,7 +1,8 @@
 // What each store's coverage means for the figures.
 
-import { isTradingDuring } from './catalog.js';
+import { existsDuring, isTradingDuring } from './catalog.js';
 import { formatHour, formatRange, getFirstHour, overlapsRange } from './dates.js';
+import { formatInteger } from './measures.js';
 
 /**
  * The states of a store, most severe first.
@@ -49,6 +50,7 @@ export const ABSENCES = {
   missing: 'Not received',
   unrecorded: 'No data',
   folded: 'Folded or zero',
+  moved: 'Posted late or zero',
   zero: '0',
   closed: 'Closed',
 };
@@ -58,7 +60,9 @@ export const ABSENCES = {
  * @type {(entry: StoreCoverage, range: DayRange, firstHour?: string) => string}
  */
 export function classifyStore(entry, range, firstHour = getFirstHour(range.from, entry.store)) {
-  if (!isTradingDuring(entry.store, range)) return 'closed';
+  // A store can trade despite a closure, so only its release proves that it did not.
+  const isOverdue = entry.version === null || (entry.states.includes('behind') && entry.missingFrom <= firstHour);
+  if (!(isOverdue ? existsDuring : isTradingDuring)(entry.store, range)) return 'closed';
   if (entry.version === null) return 'unavailable';
   const gap = entry.gaps.find((candidate) => overlapsRange(candidate, range) && classifyGap(candidate) !== 'cleared');
   if (gap?.reason === 'before_recording') return 'unrecorded';
@@ -69,21 +73,38 @@ export function classifyStore(entry, range, firstHour = getFirstHour(range.from,
  * Returns the key of ABSENCES that explains why stores have no value in the range of result.
  * @type {(stores: StoreCoverage[], result: Result) => string}
  */
-export function classifyAbsence(stores, { query, status }) {
+export function classifyAbsence(stores, { query, status, is_exact }) {
   const reasons = new Set(stores.map((entry) => classifyStore(entry, query)));
   if (status === 'partial' && stores.some(({ states }) => states.includes('behind'))) reasons.add('missing');
   if (status === 'partial' && stores.some(({ states }) => states.includes('withholding'))) reasons.add('folded');
+  if (!is_exact && stores.some(({ states }) => states.includes('posted_late'))) reasons.add('moved');
   return Object.keys(ABSENCES).find((reason) => reasons.has(reason)) ?? 'closed';
+}
+
+/** The reply does not say which of the two causes makes a store unavailable. GET /v1/stores does. */
+export const UNAVAILABLE_CAUSE =
+  'Too few servers respond, or the gateway has not reconnected since a central restore. The Stores page says which.';
+
+/** @type {(stores: StoreCoverage[], state: string) => StoreCoverage[]} */
+export const selectStores = (stores, state) => stores.filter(({ states }) => states.includes(state));
+
+const MAX_NAMED_STORES = 3;
+
+/** @param {StoreCoverage[]} stores */
+export function formatStoreNames(stores) {
+  const names = stores.slice(0, MAX_NAMED_STORES).map(({ store }) => store.name || store.id);
+  const others = stores.length > names.length ? ` and ${formatInteger(stores.length - names.length)} more` : '';
+  return names.join(', ') + others;
 }
 
 /** @param {StoreCoverage} entry */
 export function describeStoreCoverage({ states, missingFrom, gaps }) {
   const behindText = missingFrom ? `nothing since ${formatHour(missingFrom)} store time` : 'nothing received yet';
   return [
-    states.includes('unavailable') && 'too few of its servers respond, so every figure leaves it out',
+    states.includes('unavailable') && `Every figure leaves it out. ${UNAVAILABLE_CAUSE}`,
     states.includes('behind') && behindText,
     ...gaps.map((gap) => `${gap.reason.replaceAll('_', ' ')}: ${formatRange(gap)}`),
-    states.includes('posted_late') && 'some sales count on a later day than their own',
+    states.includes('posted_late') && 'some sales count on another day than their own',
     states.includes('withholding') && 'sends its last sales when the day closes',
   ]
     .filter(Boolean)

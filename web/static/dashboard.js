@@ -4,10 +4,18 @@ import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
 import { useResource } from './api.js';
 import { CoverageBanner } from './banner.js';
 import { decodeBatch } from './batch.js';
-import { compileFilter, indexCatalog, LOCATIONS, PRODUCTS } from './catalog.js';
-import { Alert, ResourceAlert } from './controls.js';
-import { hasProblem, isExpected } from './coverage.js';
-import { rotateAggregators, setAggregators } from './failover.js';
+import {
+  compileFilter,
+  formatDimension,
+  getName,
+  indexCatalog,
+  LOCATIONS,
+  PRODUCTS,
+  pickHierarchy,
+} from './catalog.js';
+import { Alert, ResourceAlert, StickyBar } from './controls.js';
+import { hasProblem, isExpected, UNAVAILABLE_CAUSE } from './coverage.js';
+import { PAGE_URL, preferAggregators, rotateAggregators, setAggregators } from './failover.js';
 import { stepRange } from './grains.js';
 import { HeatMapPanel } from './heatmap.js';
 import { HelpPopovers } from './help.js';
@@ -74,7 +82,7 @@ function useShortcuts({ scope, catalog, updateView }) {
  * @param {BatchReply} reply
  */
 const checkBatch = ({ stores, coverage }) =>
-  stores.length === 0 && coverage.unavailable.length > 0 ? 'Too few servers respond.' : '';
+  stores.length === 0 && coverage.unavailable.length > 0 ? `Every store is unavailable. ${UNAVAILABLE_CAUSE}` : '';
 
 /** @param {{ updateView: UpdateView, names: string[], children: Markup }} props */
 function ParameterAlert({ names, updateView, children }) {
@@ -82,10 +90,39 @@ function ParameterAlert({ names, updateView, children }) {
   return html`<${Alert}><span>${children}</span><button onClick=${removeParameters}>Remove</button><//>`;
 }
 
+/**
+ * Finds the filters of hierarchy that exclude each other, as after a store or a category has moved. If isEmpty, the
+ * aggregator sums nothing, and its 0 describes no store or category.
+ * @type {(props: PanelProps, hierarchy: Hierarchy) => { isEmpty: boolean, alert: Markup }}
+ */
+function checkFilter({ scope: { filter }, catalog, updateView }, hierarchy) {
+  const { child } = hierarchy;
+  const dimensions = Object.keys(pickHierarchy(filter, hierarchy));
+  const [members, passesFilter] = [catalog.members[child], compileFilter(filter, hierarchy)];
+  const isEmpty = dimensions.length > 0 && ![...members.values()].some(passesFilter);
+  const excluded = (filter[child] ?? []).flatMap((id) => members.get(id) ?? []).filter((m) => !passesFilter(m));
+  if (!isEmpty && excluded.length === 0) return { isEmpty, alert: null };
+  const otherDimensions = dimensions.filter((dimension) => dimension !== child);
+  const names = excluded.map(({ id }) => getName(catalog, child, id)).join(', ');
+  const alert = html`<${ParameterAlert} names=${otherDimensions} updateView=${updateView}>
+    ${isEmpty && `No ${child} matches all of the chosen filters. `}
+    ${names && `The ${otherDimensions.map(formatDimension).join(' or ')} filter excludes ${names}.`}
+  <//>`;
+  return { isEmpty, alert };
+}
+
+/** @param {PanelProps} props */
+function CheckedPanels(props) {
+  const { error } = props.results.totals;
+  if (error) return html`<${Alert}>${error.message}<//>`;
+  const checks = [LOCATIONS, PRODUCTS].map((hierarchy) => checkFilter(props, hierarchy));
+  return html`${checks.map(({ alert }) => alert)}
+    ${!checks.some(({ isEmpty }) => isEmpty) && html`<${Panels} ...${props} />`}`;
+}
+
 /** @param {PanelProps} props */
 function Panels(props) {
   const { results, scope, stores } = props;
-  if (results.totals.error) return html`<${Alert}>${results.totals.error.message}<//>`;
   const panelScope = getPanelScope(scope, props.catalog);
   const emptyNotice = html`<${Alert}>No store that trades on these dates matches all of the chosen filters.<//>`;
   return html`${stores.length > 0 ? html`<${CoverageBanner} ...${props} />` : emptyNotice}
@@ -148,7 +185,7 @@ function Report({ view, updateView, catalog, reloadCatalog }) {
   }, [revision]);
   // An unchanged refresh renders no panel.
   const panels = useMemo(
-    () => answer && html`<${Panels} ...${props} ...${answer} view=${view} />`,
+    () => answer && html`<${CheckedPanels} ...${props} ...${answer} view=${view} />`,
     [answer?.results, answer?.scope, view],
   );
   const rangeError = checkRange(scope);
@@ -160,7 +197,7 @@ function Report({ view, updateView, catalog, reloadCatalog }) {
     The page ignores these unknown parameters of its address: ${unknownParameters.join(', ')}<//>`;
   const content = rangeError ? html`<${Alert}>${rangeError}<//>` : panels;
   return html`<${Toolbar} ...${props} isStale=${Boolean(resource.error)} />
-    <div class="sticky"><${FilterBar} ...${props} /><${ResourceAlert} resource=${resource} /></div>
+    <${StickyBar}><${FilterBar} ...${props} /><${ResourceAlert} resource=${resource} /><//>
     <main tabindex="-1" aria-busy=${isLoading}>
       ${unknownParameters.length > 0 && unknownAlert}${invalidParameters.length > 0 ? invalidAlert : content}
     </main>
@@ -169,10 +206,14 @@ function Report({ view, updateView, catalog, reloadCatalog }) {
 
 export function Dashboard() {
   const [view, updateView] = useView();
+  const isLive = view.options.live === 'on' || view.options.page === 'stores';
   /** @type {ReturnType<typeof useResource<CatalogReply>>} */
-  const resource = useResource('v1/catalog', undefined, view.options.live === 'on' ? CATALOG_INTERVAL_MS : 0);
+  const resource = useResource('v1/catalog', undefined, isLive ? CATALOG_INTERVAL_MS : 0);
   const catalog = useMemo(() => {
-    setAggregators(resource.data?.aggregators ?? []); // Before the first batch, which an effect of Report sends.
+    // This precedes the first batch, which an effect of Report sends. Until there is a catalog, the aggregators of an
+    // earlier sign-in are tried only after the page's own, since one of them may have left the chain.
+    if (resource.data) setAggregators(resource.data.aggregators);
+    else preferAggregators([PAGE_URL]);
     setCurrencyDecimals(resource.data?.currency_decimals);
     return resource.data && indexCatalog(resource.data);
   }, [resource.data]);

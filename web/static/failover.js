@@ -77,7 +77,7 @@ export function setAggregators(aggregators) {
 }
 
 /** @param {string[]} urls The aggregators to try first, as far as they are still listed. */
-function preferAggregators(urls) {
+export function preferAggregators(urls) {
   baseURLs = [...new Set([...urls.filter((url) => baseURLs.includes(url)), ...baseURLs])];
 }
 

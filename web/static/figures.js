@@ -2,7 +2,7 @@
 
 import { ABSENCES } from './coverage.js';
 import { html } from './html.js';
-import { BASIS_POINTS, formatExact, formatField, isBounded, readFigure } from './measures.js';
+import { BASIS_POINTS, formatExact, formatField, getProvenSign, isBounded, readFigure } from './measures.js';
 
 /** A change of under 5 basis points is printed as 0.0%. */
 const MIN_COLORED_CHANGE = 5;
@@ -20,12 +20,38 @@ export function needsSign(figure, { statistic = '' }) {
   return high - low > MAX_UNSIGNED_WIDTH * (statistic.endsWith('_change_bp') ? BASIS_POINTS : Math.abs(value));
 }
 
-/** @type {(figure: Figure, field: Field) => string} */
-function formatBounds({ value, low, high }, field) {
-  if (low === null || high === null) return low === null || low === value ? '' : `at least ${formatField(low, field)}`;
-  if (low === (value ?? 0) && !field.statistic?.includes('change')) return `up to ${formatField(high, field)}`;
-  return `${formatField(low, field)} to ${formatField(high, field)}`;
+/**
+ * Returns the sign that precedes a figure's value, or an empty string.
+ * @type {(figure: Figure, field: Field) => string}
+ */
+export function getSign(figure, field) {
+  if (!needsSign(figure, field)) return '';
+  return (figure.low === figure.value && '≥') || (figure.high === figure.value && '≤') || '≈';
 }
+
+/**
+ * Returns what the bounds add to the value, or an empty string.
+ * @type {(figure: Figure, field: Field, formatBound?: (bound: number) => string) => string}
+ */
+export function formatBounds(figure, field, formatBound) {
+  const { value, low, high } = figure;
+  /** @param {number} bound */
+  const format = (bound) => formatBound?.(bound) ?? formatField(bound, field);
+  if (!isBounded(figure)) return '';
+  if (low === null) return high === null || high === value ? '' : `up to ${format(high)}`;
+  if (high === null) return low === value ? '' : `at least ${format(low)}`;
+  if (low === (value ?? 0) && !field.statistic?.includes('change')) return `up to ${format(high)}`;
+  return `${format(low)} to ${format(high)}`;
+}
+
+/**
+ * Gives a change without a value the bound that proves its direction, if one does.
+ * @type {(figure: Figure) => Figure}
+ */
+const substituteProvenBound = (figure) => ({
+  ...figure,
+  value: figure.value ?? [figure.high, null, figure.low][getProvenSign(figure) + 1],
+});
 
 /**
  * Returns the CSS class of a figure. A change is colored only if both bounds have the same sign.
@@ -45,19 +71,23 @@ export const Absence = ({ reason, measure }) =>
     : html`<span class=${`figure absent ${reason}`}>${ABSENCES[reason]}</span>`;
 
 /** @param {{ figure: Figure, field: Field, showsBounds?: boolean }} props */
-export function FigureText({ figure, field, showsBounds }) {
-  const { value, low, high } = figure;
+export function FigureText({ figure: givenFigure, field, showsBounds }) {
   const isChange = field.statistic?.includes('change');
-  if (value === null && (isChange || !isBounded(figure))) return html`<span class="figure muted">–</span>`;
+  const figure = isChange ? substituteProvenBound(givenFigure) : givenFigure;
+  const { value } = figure;
   if (value !== null && !isBounded(figure)) {
     return html`<span class=${`figure ${classifyFigure(figure, field)}`}>${formatField(value, field)}</span>`;
   }
   const boundsText = formatBounds(figure, field);
   const bounds = showsBounds && boundsText && html` <span class="bounds">${boundsText}</span>`;
-  if (value === null || (value === 0 && !isChange)) {
+  const isRelative = isChange || field.statistic === '_share_bp';
+  if (value === null && (isRelative || !isBounded(figure))) {
+    return html`<span class="figure muted" title=${boundsText}>–</span>${bounds}`;
+  }
+  if (value === null || (value === 0 && !isRelative)) {
     return html`<span class="figure absent folded" title=${boundsText}>${ABSENCES.folded}</span>${bounds}`;
   }
-  const sign = needsSign(figure, field) && ((low === value && '≥') || (high === value && '≤') || '≈');
+  const sign = getSign(figure, field);
   return html`<span class=${`figure ${classifyFigure(figure, field)}`} title=${boundsText}>
       ${sign && html`<span class="sign">${sign}</span> `}${formatField(value, field)}
     </span>${bounds}`;
@@ -72,7 +102,17 @@ export const FieldText = ({ row, ...props }) =>
  * @type {(row: Row | undefined, measure: Measure) => row is Row}
  */
 export function hasAmount(row, measure) {
-  return row !== undefined && Object.values(readFigure(row, { measure })).some(Boolean);
+  const figure = readFigure(row ?? {}, { measure });
+  return Boolean(figure.value) || isBounded(figure);
+}
+
+/**
+ * Returns absence, the reason why row has no amount, unless that is "zero" and the aggregator has not proved it.
+ * @type {(absence: string, row: Row | undefined, measure: Measure) => string}
+ */
+export function checkZero(absence, row, measure) {
+  const isAlwaysDefined = !measure.isRatio && !measure.countsBaskets;
+  return absence === 'zero' && isAlwaysDefined && row?.[measure.column] === null ? 'folded' : absence;
 }
 
 /** @typedef {{ id: string, header: Markup, row?: Row, getAbsence: () => string, isSelected?: boolean }} TableItem */
@@ -98,9 +138,9 @@ export function FigureTable({ scope, label, columns, items, footerItems, order, 
 
   /** @param {TableItem} item */
   function renderItem({ id, header, row, getAbsence, isSelected }) {
-    const reason = hasAmount(row, measure) ? '' : getAbsence();
+    const reason = hasAmount(row, measure) ? '' : checkZero(getAbsence(), row, measure);
     // A store that was shut, or sold nothing, still has a true change.
-    const hasFigures = row && ['', 'zero', 'closed'].includes(reason);
+    const hasFigures = row && ['', 'zero', 'moved', 'closed'].includes(reason);
     const cells = columns.map((field) => hasFigures && html`<${FieldText} ...${{ row, field, showsBounds }} />`);
     if (reason && (reason !== 'zero' || !row)) cells[0] = html`<${Absence} reason=${reason} measure=${measure} />`;
     const style = { '--share': Math.max(row?.[measure.column] ?? 0, 0) / maxValue };

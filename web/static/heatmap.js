@@ -1,15 +1,15 @@
 // One business day, store by local hour. Over several days, a cell could be partly known, folded and missing at once.
 
 import { isTradingDuring } from './catalog.js';
-import { BasketNotice, EmptyState, Legend, Panel, Segments, Stepper, StoreBadge } from './controls.js';
+import { EmptyState, Legend, Panel, Segments, Stepper, StoreBadge } from './controls.js';
 import { ABSENCES, classifyAbsence, classifyStore, hasProblem } from './coverage.js';
 import { addDays, containsDay, formatShortDay, getBusinessHour, HOURS } from './dates.js';
-import { Absence, FieldText, hasAmount } from './figures.js';
+import { Absence, checkZero, FieldText, formatBounds, getSign, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
-import { formatCompact, formatExact, formatInteger } from './measures.js';
+import { formatCompact, formatExact, formatInteger, readFigure } from './measures.js';
 import { getHeatPage, HEAT_PAGE_SIZE } from './queries.js';
-import { explainRefundBasis } from './view.js';
+import { explainUndefinedMeasure } from './view.js';
 
 /** The number of shades. Each has a text color in panels.css. */
 const SHADE_COUNT = 6;
@@ -37,11 +37,11 @@ function HeatGrid(props) {
     updateView,
   } = props;
   const { measure, heatDay } = scope;
-  if (measure.countsBaskets && !scope.hasBaskets) return html`<${BasketNotice} measure=${measure} />`;
+  const showsBounds = scope.options.bounds === 'shown';
   const entries = heatStores ? listPageStores(props) : [];
   const emptyText = heatStores ? 'No store to list for this day.' : 'No store with a problem to list.';
   if (entries.length === 0) return html`<${EmptyState}>${emptyText}<//>`;
-  const refundNotice = explainRefundBasis(scope, { hasHours: true });
+  const refundNotice = explainUndefinedMeasure(scope, { hasHours: true });
   const dayRows = new Map(heatStores.rows.map(({ labels, row }) => [labels[0], row]));
   const hourRows = new Map(heatHours.rows.map(({ labels: [id, hour], row }) => [`${hour} ${id}`, row]));
   /** @type {(id: string, hour: number) => number} */
@@ -56,7 +56,9 @@ function HeatGrid(props) {
       (dayRows.has(id) ? heatHours : heatStores).status === 'partial' && entry.states.includes('withholding');
     const canBeFolded =
       isWithholding || hourRows.has(`null ${id}`) || hasAmount(hourRows.get(`${hour} ${id}`), measure);
-    return reason === 'zero' && canBeFolded ? 'folded' : reason;
+    if (reason !== 'zero') return reason;
+    if (!dayRows.has(id) && classifyAbsence([entry], heatStores) === 'moved') return 'moved';
+    return canBeFolded ? 'folded' : checkZero(reason, hourRows.get(`${hour} ${id}`), measure);
   }
   /** @type {(entry: StoreCoverage, hour: number) => Markup} */
   function renderHour(entry, hour) {
@@ -68,8 +70,12 @@ function HeatGrid(props) {
       return html`<td class=${reason} title="${subject}: ${ABSENCES[reason]}">${reason === 'zero' && '0'}</td>`;
     }
     const shade = Math.max(Math.ceil((value / maxValue) * SHADE_COUNT), 1);
-    return html`<td class="value" data-shade=${shade} title="${subject}: ${formatExact(value, measure)}">
-      ${formatCompact(value, measure)}
+    const figure = readFigure(hourRows.get(`${hour} ${id}`) ?? {}, { measure });
+    const sign = getSign(figure, { measure });
+    const title = [`${subject}: ${sign}${formatExact(value, measure)}`, formatBounds(figure, { measure })];
+    const bounds = showsBounds && formatBounds(figure, { measure }, (bound) => formatCompact(bound, measure));
+    return html`<td class="value" data-shade=${shade} title=${title.filter(Boolean).join(', ')}>
+      ${sign}${formatCompact(value, measure)}${bounds && html` <span class="bounds">${bounds}</span>`}
     </td>`;
   }
   /** @param {StoreCoverage} entry */
@@ -79,8 +85,8 @@ function HeatGrid(props) {
     // The day's row includes the category breakdown, which the hourly rows do not.
     const hourlessAmount = HOURS.reduce((rest, hour) => rest - getValue(id, hour), row?.[measure.column] ?? 0);
     const dayTotal = hasAmount(row, measure)
-      ? html`<${FieldText} row=${row} field=${{ measure }} />`
-      : html`<${Absence} reason=${classifyAbsence([entry], heatStores)} measure=${measure} />`;
+      ? html`<${FieldText} row=${row} field=${{ measure }} showsBounds=${showsBounds} />`
+      : html`<${Absence} reason=${checkZero(classifyAbsence([entry], heatStores), row, measure)} measure=${measure} />`;
     return html`<tr key=${id} data-id=${id}>
       <th scope="row">
         <button title=${id} onClick=${() => updateView({ store: id, location_level: 'store' })}>
@@ -137,9 +143,10 @@ export function HeatMapPanel(props) {
       onChange=${(/** @type {string} */ heat_order) => updateView({ heat_order })} />`;
   // The hours cover only the page's stores that have a row, so their status omits the stores that have sent nothing.
   const result = results.heatHours && { ...results.heatHours, status: results.heatStores.status };
+  const hasHours = result && !explainUndefinedMeasure(scope, { hasHours: true });
   return html`<${Panel} id="heat" title=${`${scope.measure.label} by store and local hour`} filter=${scope.filter}
-    catalog=${catalog} result=${result} controls=${controls}
-    exportQuery=${results.heatHours && { ...results.heatHours.query, filter: results.totals.query.filter }}>
+    catalog=${catalog} result=${result} controls=${controls} notice=${explainUndefinedMeasure(scope, {})}
+    exportQuery=${hasHours ? { ...results.heatHours.query, filter: results.totals.query.filter } : null}>
     <${HeatGrid} ...${props} />
     <footer><${Legend} items=${LEGEND} /><${HeatPager} ...${props} /></footer>
   <//>`;

@@ -1,5 +1,6 @@
 // The glossary. Popovers, unlike hover titles, work with a keyboard and a touch screen.
 
+import { UNAVAILABLE_CAUSE } from './coverage.js';
 import { html } from './html.js';
 
 /** @type {(minShoppers: number) => Record<string, [string, string]>} */
@@ -22,14 +23,16 @@ const buildGlossary = (minShoppers) => ({
   ],
   change: [
     'Like for like and total change',
-    `Like for like compares only the stores and hours that traded and reported in both periods. Total change compares
-    all stores, so it includes openings, closings and shut days. Neither counts hours that a store has yet to send.
+    `Like for like compares only the stores and hours that traded and reported in both periods. Total change also
+    includes openings, closings and shut days. Both leave out, in both periods, the hours that a store has yet to send,
+    its days before it began recording, and its days with lost sales or a late posting of over 2% of the baskets.
     So where a card shows "Part in both periods", the total change is that part's, and not the large figure's.`,
   ],
   own_days: [
     'Own days',
     `The store-days on which a category had enough shoppers to be named. It has a change only if that is 80% of them in
-    both periods. One that is named far less often than before has probably fallen, or run out of stock.`,
+    both periods; otherwise it shows the least rise (≥) or fall (≤) that is certain, if there is one.
+    One that is named far less often than before has probably fallen, or run out of stock.`,
   ],
   year: ['A week and a year earlier', 'The same weekdays, 7 and 364 days earlier.'],
   returns: [
@@ -42,6 +45,7 @@ const buildGlossary = (minShoppers) => ({
     `Footfall counts baskets. Average basket is sales divided by footfall, and return rate is returns divided by sales.
     A department has no footfall, because one basket can hold several of its categories.`,
   ],
+  unavailable: ['Unavailable', `Every figure leaves the store out. ${UNAVAILABLE_CAUSE}`],
   behind: ['Behind', 'The store is offline or slow. It keeps recording, and its sales appear when it reconnects.'],
   withholding: [
     'Day still open',

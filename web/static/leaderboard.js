@@ -10,14 +10,23 @@ import {
   pickHierarchy,
   searchMembers,
 } from './catalog.js';
-import { BasketNotice, EmptyState, Panel, SearchBox, Segments, StoreBadge } from './controls.js';
+import { EmptyState, Panel, SearchBox, Segments, StoreBadge } from './controls.js';
 import { classifyAbsence, hasProblem, isExpected } from './coverage.js';
 import { FigureTable } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
-import { BASIS_POINTS, capitalizeText, formatCount, formatInteger, formatShare, readFigure } from './measures.js';
+import {
+  BASIS_POINTS,
+  capitalizeText,
+  formatCount,
+  formatInteger,
+  formatShare,
+  getProvenSign,
+  isBounded,
+  readFigure,
+} from './measures.js';
 import { listLevels, listOwnRateFields, MAX_SEARCH_MATCHES, resolveBoard } from './queries.js';
-import { explainRefundBasis } from './view.js';
+import { explainUndefinedMeasure } from './view.js';
 
 /** @type {Record<string, string>} */
 const RANKS = { value: 'All', gain: 'Rising', loss: 'Falling' };
@@ -71,6 +80,16 @@ function renderProblems(entries, level) {
   return html`<span class="badge behind">${formatInteger(problems.length)} incomplete</span>`;
 }
 
+/**
+ * Returns why the board cannot show the measure, or an empty string.
+ * @type {(scope: Scope, hierarchy: Hierarchy, level: string) => string}
+ */
+const explainUndefinedBoard = (scope, hierarchy, level) =>
+  explainUndefinedMeasure(
+    scope,
+    hierarchy === LOCATIONS ? {} : { hasCategories: true, hasBaskets: level === 'category' },
+  );
+
 /** @param {BoardProps} props */
 function BoardTable(props) {
   const { hierarchy, board, scope, catalog, stores, updateView } = props;
@@ -80,12 +99,6 @@ function BoardTable(props) {
   const isLocation = hierarchy === LOCATIONS;
   const noMatchText = `No ${levelName} matches${board.outsideCount > 0 ? ' within the filter' : ''}.`;
   if (!result) return html`<${EmptyState}>${noMatchText}<//>`;
-  if (scope.measure.countsBaskets && (isLocation ? !scope.hasBaskets : level === 'department')) {
-    return html`<${BasketNotice} measure=${scope.measure} />`;
-  }
-
-  const refundNotice = explainRefundBasis(scope, { hasCategories: !isLocation });
-  if (refundNotice) return html`<${EmptyState}>${refundNotice}<//>`;
 
   const storesByMember = groupStores(props);
   /** @type {Map<string | null | undefined, Row | undefined>} */
@@ -102,15 +115,26 @@ function BoardTable(props) {
       onClick=${() => selectMember(props, level, id)}>
       <span>${getName(catalog, level, id)}</span>${isLocation && renderProblems(entries, level)}
     </button>`;
-    const productAbsence = sharedAbsence === 'zero' && rows.has(null) ? 'folded' : sharedAbsence;
+    const productAbsence = ['zero', 'moved'].includes(sharedAbsence) && rows.has(null) ? 'folded' : sharedAbsence;
     const getAbsence = () => (isLocation ? classifyAbsence(entries, result) : productAbsence);
     return { id, header, row, getAbsence, isSelected };
   }
-  /** @param {Row | undefined} row */
-  const passesRank = (row = {}) =>
-    rank === 'value' || Math.sign(readFigure(row, sortColumn).value ?? 0) === (rank === 'gain' ? 1 : -1);
-  const items = [...rows].flatMap(([id, row]) => (id && passesRank(row) ? buildItem(id, row) : []));
-  const hiddenCount = searchText ? [...rows.keys()].filter(Boolean).length - items.length : 0;
+  /** @param {(change: Figure) => boolean} isListed */
+  const listItems = (isListed) =>
+    [...rows].flatMap(([id, row]) => (id && isListed(readFigure(row ?? {}, sortColumn)) ? buildItem(id, row) : []));
+  const items = listItems((change) => rank === 'value' || getProvenSign(change) === (rank === 'gain' ? 1 : -1));
+  const uncertainItems = listItems((change) => rank !== 'value' && isBounded(change) && !getProvenSign(change));
+  const tableProps = { scope, label: capitalizeText(levelName), columns: board.columns };
+  const showMore = () => updateView({ store_limit: String(result.rows.length * STORE_LIMIT_FACTOR) });
+  const moreButton = isTruncated && html`<button class="more" onClick=${showMore}>Show more stores</button>`;
+  const uncertainTable =
+    uncertainItems.length > 0 &&
+    html`<details key="uncertain" class="uncertain">
+      <summary>${formatInteger(uncertainItems.length)}${isTruncated && ' or more'} with no certain direction</summary>
+      <${FigureTable} ...${tableProps} items=${uncertainItems} footerItems=${[]}>${moreButton}<//>
+    </details>`;
+  const listedCount = items.length + uncertainItems.length;
+  const hiddenCount = searchText ? [...rows.keys()].filter(Boolean).length - listedCount : 0;
   const hiddenNote =
     hiddenCount > 0 &&
     html`<p class="note hidden-matches">
@@ -118,10 +142,11 @@ function BoardTable(props) {
       <button onClick=${() => updateView({ [`${hierarchy.name}_rank`]: '' })}>Show all</button>
     </p>`;
   if (items.length === 0) {
-    const isCompared = result.rows.some(({ row }) => readFigure(row, sortColumn).value !== null);
-    const rankText = isCompared ? `is ${rank === 'gain' ? 'rising' : 'falling'}` : 'can be compared';
+    const isCompared = listItems((change) => change.value !== null || isBounded(change)).length > 0;
+    const direction = `${uncertainTable ? 'certainly ' : ''}${rank === 'gain' ? 'rising' : 'falling'}`;
+    const rankText = isCompared ? `is ${direction}` : 'can be compared';
     const condition = rank === 'value' ? 'matches' : `${rankText}, like for like`;
-    return hiddenNote || html`<${EmptyState}>No ${levelName} ${condition}.<//>`;
+    return [hiddenNote || html`<${EmptyState}>No ${levelName} ${condition}.<//>`, uncertainTable];
   }
 
   const nullHeader = isLocation ? `No ${levelName}` : html`Folded<${HelpButton} topic="folded" />`;
@@ -136,12 +161,11 @@ function BoardTable(props) {
   ];
   /** @param {string} sort */
   const onSort = (sort) => updateView({ [`${hierarchy.name}_sort`]: sort, [`${hierarchy.name}_rank`]: '' });
-  const showMore = () => updateView({ store_limit: String(result.rows.length * STORE_LIMIT_FACTOR) });
-  return html`${hiddenNote}<${FigureTable} scope=${scope} label=${capitalizeText(levelName)} columns=${board.columns}
+  return html`${hiddenNote}<${FigureTable} ...${tableProps}
     items=${items} footerItems=${footerItems.filter(({ row }) => row && !searchText)}
     order=${{ column: sortColumn, isAscending: board.isAscending, onSort }}>
-    ${items.length === result.query.limit && html`<button class="more" onClick=${showMore}>Show more stores</button>`}
-  <//>`;
+    ${items.length === result.query.limit && moreButton}
+  <//>${uncertainTable}`;
 }
 
 /**
@@ -211,9 +235,11 @@ export function Leaderboard(props) {
   const foldingNote = html`<p class="note">
     A gray change with ≈ may come from folding alone, above all in a small row.<${HelpButton} topic="bounds" />
   </p>`;
+  // The panel keeps its controls, since another level may have the measure.
+  const notice = explainUndefinedBoard(scope, hierarchy, board.level);
   return html`<${Panel} id=${name} title=${`${scope.measure.label} by ${formatDimension(board.level)}`}
     filter=${pickDimensions(board.filter, (dimension) => dimension !== child)} catalog=${catalog}
-    result=${results[name]}>
+    result=${results[name]} exportQuery=${notice ? null : undefined}>
     <div class="board-controls">
       <${Segments} label="Level" options=${Object.fromEntries(levels)} value=${board.level} onChange=${selectLevel} />
       ${scope.comparisons.length > 0 && rankControl}
@@ -221,7 +247,7 @@ export function Leaderboard(props) {
         onSearch=${(/** @type {string} */ text) => updateView({ [searchName]: text }, searchName)} />
     </div>
     ${board.searchText && html`<${ParentMatches} ...${props} board=${board} />`}
-    <${BoardTable} ...${props} board=${board} />
+    ${notice ? html`<${EmptyState}>${notice}<//>` : html`<${BoardTable} ...${props} board=${board} />`}
     ${[-1, 1].map((sign) => html`<${ShiftedCategories} ...${props} board=${board} sign=${sign} />`)}
     ${canBeFolded && board.sortColumn.comparison && foldingNote}
   <//>`;

@@ -8,6 +8,7 @@ import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { BASIS_POINTS, formatCount, MEASURES, readFigure } from './measures.js';
 import { awaitsReturns, getControlFilter } from './queries.js';
+import { formatComparedShare } from './totals.js';
 
 /**
  * Returns the ratio of two growth factors as a change. All three are in basis points. The export has the same formula
@@ -65,14 +66,15 @@ function LiftTable({ results: { totals, control }, scope, catalog, stores, batch
     </tr>`;
   }
   /** @param {(typeof sides)[number]} side */
-  function renderHeaders({ name, entries, filter }) {
+  function renderHeaders({ name, result, entries, filter }) {
+    const share = formatComparedShare(result.total, comparison);
     const problemCount = entries.filter(hasProblem).length;
     return html`<th class="number">
         ${name}, ${formatCount(entries.length, 'store')}
         ${problemCount > 0 && html` <span class="badge behind">${problemCount} incomplete</span>`}
         <p class="note">${formatFilter(catalog, pickHierarchy(filter, LOCATIONS))}</p>
       </th>
-      <th class="number">Like for like</th>`;
+      <th class="number">Like for like${share && html`<p class="note">on ${share} of sales</p>`}</th>`;
   }
   return html`<div class="scroll"><table class="ruled">
     <thead><tr>

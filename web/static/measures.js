@@ -5,7 +5,7 @@ export const MEASURES = {
   sales: { label: 'Sales', column: 'sales_cents', unit: 'money' },
   // Returns fall with sales, so a fall need not be an improvement.
   returns: { label: 'Returns', column: 'refund_cents', unit: 'money', isNeutral: true, hasReturns: true },
-  net: { label: 'Net sales', column: 'net_cents', unit: 'money', hasLowerBound: true, hasReturns: true },
+  net: { label: 'Net sales', column: 'net_cents', unit: 'money', hasReturns: true },
   footfall: { label: 'Footfall', column: 'footfall', unit: 'count', countsBaskets: true },
   basket: {
     label: 'Average basket',
@@ -13,14 +13,12 @@ export const MEASURES = {
     unit: 'money',
     countsBaskets: true,
     isRatio: true,
-    hasLowerBound: true,
   },
   return_rate: {
     label: 'Return rate',
     column: 'return_rate_bp',
     unit: 'rate',
     isRatio: true,
-    hasLowerBound: true,
     isNeutral: true,
     hasReturns: true,
   },
@@ -43,17 +41,24 @@ export const getColumnName = ({ measure, statistic = '', comparison }, bound = '
   measure.column + statistic + bound + (comparison?.suffix ?? '');
 
 /**
- * Reads a field of row. A bound that the query did not request equals the value, or is 0 below a folded one.
+ * Reads a field of row. A bound that the query did not request equals the value.
  * @type {(row: Row, field: Field) => Figure}
  */
 export function readFigure(row, field) {
-  const [value = null, high = value, low] = ['', '_high', '_low'].map((bound) => row[getColumnName(field, bound)]);
-  const defaultLow = value ?? (high === null ? null : 0);
-  return { value, low: low === undefined ? defaultLow : low, high };
+  const [value = null, low = value, high = value] = ['', '_low', '_high'].map(
+    (bound) => row[getColumnName(field, bound)],
+  );
+  return { value, low, high };
 }
 
 /** @param {Figure} figure */
 export const isBounded = ({ value, low, high }) => low !== value || high !== value;
+
+/**
+ * Returns 1 or -1 if the bounds prove that a change is a rise or a fall, and otherwise 0.
+ * @param {Figure} figure
+ */
+export const getProvenSign = ({ low, high }) => ((low ?? 0) > 0 ? 1 : Math.min(Math.sign(high ?? 0), 0));
 
 /**
  * Returns the share of row's value that the total change leaves out, because the earlier period has no counterpart.

@@ -1,6 +1,6 @@
 // The points of the time series.
 
-import { ABSENCES, classifyStore } from './coverage.js';
+import { ABSENCES, classifyAbsence, classifyStore } from './coverage.js';
 import {
   addDays,
   formatHour,
@@ -12,6 +12,7 @@ import {
   listDays,
   overlapsRange,
 } from './dates.js';
+import { checkZero } from './figures.js';
 import { getBucket, getWeekdayIndex } from './grains.js';
 
 /**
@@ -19,11 +20,11 @@ import { getBucket, getWeekdayIndex } from './grains.js';
  * @type {(stores: StoreCoverage[], range: DayRange) => StoreCoverage[][]}
  */
 function listCohorts(stores, range) {
-  const cohorts = Map.groupBy(stores, ({ store, version, missingFrom, gaps }) => {
+  const cohorts = Map.groupBy(stores, ({ store, version, states, missingFrom, gaps }) => {
     // Dates outside range are left out of the key: nearly every store has its own opening date.
     const opened = store.opened && store.opened > range.from ? store.opened : '';
     const closed = store.closed && store.closed < range.to ? store.closed : '';
-    let key = `${version === null} ${missingFrom} ${store.start_hour} ${opened} ${closed}`;
+    let key = `${version === null} ${states.includes('behind')} ${missingFrom} ${store.start_hour} ${opened} ${closed}`;
     for (const { from, to, reason } of gaps) key += ` ${from}${to}${reason}`;
     for (const closure of [...(store.closures ?? []), ...(store.weekly_closures ?? [])]) {
       if (overlapsRange(closure, range)) key += ` ${closure.from}${closure.to}${closure.weekday}`;
@@ -97,12 +98,15 @@ export function listPoints({ results: { series }, stores, scope, catalog }) {
   const cohorts = listCohorts(stores, scope);
   // Any hour can have sales in the row without an hour, or among those that an open day withholds.
   const canBeFolded = rows.has(null) || stores.some(({ states }) => states.includes('withholding'));
+  // A late posting takes sales from a day, and the reply does not say from which.
+  const canBeMoved = classifyAbsence(stores, series) === 'moved';
   const points = scope.grain === 'hour' ? listHours(scope, cohorts) : listBuckets(scope, cohorts, catalog);
   return points.map((point) => {
     const row = rows.get(point.label);
     // An hour that no store has reported still has a row of bounds if its day has a folded cell.
     const isUnreported = point.missingCount >= Math.max(point.storeCount, 1) && !row?.[scope.measure.column];
-    const absence = canBeFolded && point.missingCount < point.storeCount / 2 ? 'folded' : point.absence;
-    return { ...point, row: isUnreported ? undefined : row, absence };
+    const reportedAbsence = canBeMoved && point.absence === 'zero' ? 'moved' : point.absence;
+    const absence = canBeFolded && point.missingCount < point.storeCount / 2 ? 'folded' : reportedAbsence;
+    return { ...point, row: isUnreported ? undefined : row, absence: checkZero(absence, row, scope.measure) };
   });
 }

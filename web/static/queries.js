@@ -55,15 +55,14 @@ const parseCount = (text) => Math.min(Math.max(Number.parseInt(text, 10) || 0, 0
 export const getHeatPage = (scope) => parseCount(scope.options.heat_page);
 
 /**
- * Returns the result columns of fields. canBeFolded adds the bounds that can differ from the value.
+ * Returns the result columns of fields, with the bounds that can differ from the value. canBeFolded says whether folded
+ * cells can be partly inside a row. A comparison always has bounds, since it leaves out the day cells of an open day.
  * @type {(fields: Field[], canBeFolded: boolean) => string[]}
  */
 function listColumnNames(fields, canBeFolded) {
   const names = fields.flatMap((field) => {
-    const hasBounds = field.measure !== OWN_DAYS && !['_current_total', '_share_bp'].includes(field.statistic ?? '');
-    if (!canBeFolded || !hasBounds) return getColumnName(field);
-    const hasLowerBound = field.measure.hasLowerBound || field.statistic?.includes('change');
-    return (hasLowerBound ? ['', '_low', '_high'] : ['', '_high']).map((bound) => getColumnName(field, bound));
+    const hasBounds = ![OWN_DAYS, OWN_RATE].includes(field.measure) && (canBeFolded || field.comparison);
+    return (hasBounds ? ['', '_low', '_high'] : ['']).map((bound) => getColumnName(field, bound));
   });
   return [...new Set(names)];
 }
@@ -134,12 +133,15 @@ export function resolveBoard(scope, catalog, hierarchy) {
   const sort = { gain: '-change', loss: 'change' }[rank] ?? options[`${name}_sort`];
   const sortColumn = columns.find(({ id }) => id === sort.replace(/^-/, '')) ?? columns[0];
   const isAscending = sort === sortColumn.id;
+  // A ranking follows the change that the bounds prove, which exists even where the change itself is null.
+  const sortBound = { gain: '_low', loss: '_high' }[rank] ?? '';
   return {
     level,
     filter,
     columns,
     rank,
     sortColumn,
+    sortBound,
     isAscending,
     searchText,
     matchCount: matches?.length,
@@ -193,14 +195,15 @@ function buildSeriesQuery(scope) {
 
 /** @type {(scope: Scope, catalog: Catalog, hierarchy: Hierarchy) => Query | null} */
 function buildBoardQuery(scope, catalog, hierarchy) {
-  const { level, filter, columns, sortColumn, isAscending, matchCount } = resolveBoard(scope, catalog, hierarchy);
+  const board = resolveBoard(scope, catalog, hierarchy);
+  const { level, filter, columns, sortColumn, sortBound, isAscending, matchCount } = board;
   if (matchCount === 0) return null;
   const names = listColumnNames(columns, scope.hasProductFilter || hierarchy === PRODUCTS);
   names.push(...listColumnNames(listOwnRateFields(scope, level), false));
   return {
     ...buildComparedQuery(scope, filter, names),
     group_by: [level],
-    order_by: (isAscending ? '' : '-') + getColumnName(sortColumn),
+    order_by: (isAscending ? '' : '-') + getColumnName(sortColumn, sortBound),
     limit: level === 'store' ? parseCount(scope.options.store_limit) || DEFAULT_STORE_LIMIT : undefined,
   };
 }
@@ -224,9 +227,10 @@ function buildHeatQueries(scope, problemStoreIDs, firstIndex) {
   };
   const page = { order_by: `-${measure.column}`, limit: HEAT_PAGE_SIZE, offset: isProblemsOnly ? 0 : offset };
   const heatStores = { ...query, group_by: ['store'], ...page };
+  const columns = listColumnNames([{ measure }], true); // A day cell can belong to any hour.
   return {
     heatStores,
-    heatHours: { ...query, group_by: ['store', 'hour_of_day'], stores_of: firstIndex },
+    heatHours: { ...query, columns, group_by: ['store', 'hour_of_day'], stores_of: firstIndex },
     // The stores without a row follow the others, so a later page needs to know which ones had a row.
     ...(page.offset > 0 && { heatEarlierStores: { ...heatStores, offset: 0, limit: page.offset } }),
   };

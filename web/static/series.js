@@ -2,8 +2,8 @@
 
 import { useMemo } from 'preact/hooks';
 import { Chart, classifyBand, getPlottedValue, isUnfinished } from './chart.js';
-import { BasketNotice, EmptyState, Legend, Panel, Segments, Select } from './controls.js';
-import { classifyAbsence } from './coverage.js';
+import { EmptyState, Legend, Panel, Segments, Select } from './controls.js';
+import { classifyAbsence, UNAVAILABLE_CAUSE } from './coverage.js';
 import { formatDay } from './dates.js';
 import { FigureTable, hasAmount } from './figures.js';
 import { GRAINS, isGrainAvailable } from './grains.js';
@@ -12,14 +12,15 @@ import { html } from './html.js';
 import { capitalizeText, formatExact } from './measures.js';
 import { listPoints } from './points.js';
 import { listTableColumns } from './queries.js';
-import { explainRefundBasis } from './view.js';
+import { explainUndefinedMeasure } from './view.js';
 
 /** @type {Record<string, string>} */
 const EMPTY_MESSAGES = {
-  unavailable: 'Unavailable: too few servers respond.',
+  unavailable: `Unavailable. ${UNAVAILABLE_CAUSE}`,
   missing: 'Nothing has been received for these dates.',
   unrecorded: 'No data for these dates.',
   folded: 'Too few shoppers so far to show anything.',
+  moved: 'Nothing counts on these dates. Their sales, if any, were posted on another day.',
   zero: 'Nothing was recorded on these dates.',
   closed: 'Closed on these dates.',
 };
@@ -83,9 +84,6 @@ function SeriesBody(props) {
     updateView,
   } = props;
   const points = useMemo(() => listPoints(props), [series, stores]);
-  if (scope.measure.countsBaskets && !scope.hasBaskets) return html`<${BasketNotice} measure=${scope.measure} />`;
-  const refundNotice = explainRefundBasis(scope, { hasHours: scope.grain === 'hour' });
-  if (refundNotice) return html`<${EmptyState}>${refundNotice}<//>`;
   if (series.rows.length === 0 && !hasAmount(totals.total, scope.measure)) {
     const firstDay = series.no_data_before ?? '';
     const message =
@@ -110,5 +108,6 @@ export function SeriesPanel(props) {
     <${Segments} label="Display" options=${{ chart: 'Chart', table: 'Table' }} value=${scope.options.series}
       onChange=${(/** @type {string} */ series) => updateView({ series })} />`;
   return html`<${Panel} id="series" title=${`${scope.measure.label} by ${GRAINS[scope.grain]}`} filter=${scope.filter}
+    notice=${explainUndefinedMeasure(scope, { hasHours: scope.grain === 'hour' })}
     catalog=${catalog} result=${results.series} controls=${controls}><${SeriesBody} ...${props} /><//>`;
 }

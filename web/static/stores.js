@@ -1,10 +1,10 @@
 // The store health page: each store's connection, software, certificate and gaps, as the aggregators see them.
 
 import { useState } from 'preact/hooks';
-import { sendRequest, setToken, useResource } from './api.js';
+import { isRefusal, sendRequest, setToken, useResource } from './api.js';
 import { compileSearch, formatTokenRegions, getName } from './catalog.js';
-import { Alert, EmptyState, PageLink, ResourceAlert, SearchBox, Segments } from './controls.js';
-import { formatDay, formatRange } from './dates.js';
+import { Alert, EmptyState, PageLink, ResourceAlert, SearchBox, Segments, StickyBar } from './controls.js';
+import { formatDay, formatRange, overlapsRange } from './dates.js';
 import { html } from './html.js';
 import { formatCount, formatInteger } from './measures.js';
 import { Brand } from './toolbar.js';
@@ -168,24 +168,48 @@ function StoreTable({ stores, catalog, onClear }) {
   </section>`;
 }
 
+/** @typedef {{ gap: StoreGap, error?: Error }} Clearing The last request to clear a gap, once it has ended. */
+
+/**
+ * A request that timed out can still take effect, so only a refusal or the store's gaps decide the outcome.
+ * @param {Clearing & { stores: StoreHealth[] }} props
+ */
+function ClearingOutcome({ gap, error, stores }) {
+  const health = stores.find(({ store }) => store === gap.store);
+  const isListed = health?.gaps.some((other) => overlapsRange(other, gap)) ?? true;
+  if (error && isRefusal(error)) return html`<${Alert}>The gap was not cleared: ${error.message}<//>`;
+  if (error && isListed) {
+    return html`<${Alert}>The clearing is not confirmed yet, and may still take effect: ${error.message}<//>`;
+  }
+  return html`<div class="alert success" role="status">
+    Store ${gap.store} has no gap for ${formatRange(gap)} any more. Sales can list those days as still open until the
+    store's next hourly release.
+  </div>`;
+}
+
 /** @param {{ catalog: Catalog, updateView: UpdateView }} props */
 export function StoresPage({ catalog, updateView }) {
   /** @type {ReturnType<typeof useResource<StoreList>>} */
   const resource = useResource('v1/stores', undefined, REFRESH_INTERVAL_MS);
   const { data, reload } = resource;
-  const [clearingError, setClearingError] = useState('');
+  const [clearing, setClearing] = useState(/** @type {Clearing | null} */ (null));
   /** @param {StoreGap} gap */
-  function clearGap({ store, from, to }) {
+  function clearGap(gap) {
+    const { store, from, to } = gap;
     const question = `Declare ${formatRange({ from, to })} complete for store ${store}?`;
     if (!confirm(`${question} Missing sales stay missing, and its rejected transactions are discarded.`)) return;
-    setClearingError('');
+    setClearing(null);
     const reply = sendRequest({ path: 'v1/admin/gaps/clear', body: JSON.stringify({ store, from, to }) });
-    reply.then(reload, ({ message }) => setClearingError(`The gap was not cleared: ${message}`));
+    reply
+      .then(
+        () => setClearing({ gap }),
+        (error) => setClearing({ gap, error }),
+      )
+      .then(reload);
   }
   const silentIDs = data?.unreachable_aggregators.join(', ');
   const silenceNotice =
     silentIDs && `${silentIDs} did not report. A store that is connected there appears disconnected.`;
-  const notices = [clearingError, silenceNotice].filter(Boolean);
   return html`<header class="toolbar">
       <${Brand} />
       <div class="toolbar-end">
@@ -193,9 +217,11 @@ export function StoresPage({ catalog, updateView }) {
         <button class="plain" onClick=${() => setToken('')}>Sign out</button>
       </div>
     </header>
-    <div class="sticky">
-      <${ResourceAlert} resource=${resource} />${notices.map((text) => html`<${Alert}>${text}<//>`)}
-    </div>
+    <${StickyBar}>
+      <${ResourceAlert} resource=${resource} />
+      ${clearing && html`<${ClearingOutcome} ...${clearing} stores=${data?.stores ?? []} />`}
+      ${silenceNotice && html`<${Alert}>${silenceNotice}<//>`}
+    <//>
     <main aria-busy=${!data}>
       ${data && html`<${StoreTable} stores=${data.stores} catalog=${catalog} onClear=${clearGap} />`}
     </main>`;

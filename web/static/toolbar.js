@@ -53,7 +53,7 @@ function DateInputs({ scope, catalog, updateView }) {
   useLayoutEffect(() => {
     setDraft({ from, to });
     setError('');
-  }, [from, to]);
+  }, [from, to, scope.options]); // Another view discards a refused draft, even if it has the same dates.
   useLayoutEffect(() => {
     const timer = setTimeout(commitDraft, TYPING_DELAY_MS);
     return () => clearTimeout(timer);

@@ -1,6 +1,6 @@
 // One card per measure. A click selects the measure for all panels.
 
-import { classifyAbsence } from './coverage.js';
+import { classifyAbsence, formatStoreNames, selectStores } from './coverage.js';
 import { formatRange } from './dates.js';
 import { Absence, FieldText, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
@@ -10,8 +10,14 @@ import { awaitsReturns } from './queries.js';
 
 /** A like-for-like change that covers at least this share of sales needs no caveat. */
 const WHOLE_SHARE = 0.9995;
-const PART_NOTE = `Only the part in both periods is compared: sales without a counterpart yet, such as those of an hour
-  that a store has not sent in full, are left out. `;
+/** @type {Record<string, string>} What a comparison leaves out of a store in each state. */
+const EXCLUDED_TIMES = {
+  behind: 'hours that a store has yet to send',
+  withholding: 'unfinished hours, and sales without an hour, of a day that is still open',
+  gap: 'days that have lost sales',
+  cleared: 'days whose loss the operator has accepted',
+  posted_late: 'days with a late posting of over 2% of their baskets',
+};
 const SALE_DATE_NOTE = `Returns of these dates' sales are still arriving, so returns and net sales are compared only
   by return date, which has no category. Choose "Returns by return date" to compare them in the chart and tables.`;
 
@@ -44,7 +50,10 @@ export function ComparisonLines({ row, measure, comparison, showsBounds }) {
   const lines = Object.entries(statistics).flatMap(([statistic, text]) => {
     const field = { measure, statistic, comparison };
     const figure = readFigure(row, field);
-    if (figure.value === null && !isBounded(figure)) return [];
+    // One side alone would be read against the large figure.
+    const isUnknown = figure.value === null && !isBounded(figure);
+    if (isUnknown && statistic !== '_current_total') return [];
+    if (isUnknown) return renderLine(text, html`<span class="muted">not known</span>`);
     return renderLine(text, html`<${FieldText} row=${row} field=${field} showsBounds=${showsBounds} />`);
   });
   const emptyLine = renderLine(label, html`<span class="muted">not compared</span>`);
@@ -80,12 +89,33 @@ function TotalFigures({ total, returnDateRow, measure, absence, scope }) {
     ${scope.comparisons.map((comparison) => html`<${ComparisonLines} ...${lineProps} comparison=${comparison} />`)}`;
 }
 
+/**
+ * Returns the share of total's sales that its like-for-like change covers, or an empty string if that is none or all.
+ * @type {(total: Row, comparison: Comparison) => string}
+ */
+export function formatComparedShare(total, comparison) {
+  const share = (total[`sales_cents_current${comparison.suffix}`] ?? 0) / (total.sales_cents || 1);
+  return share > 0 && share < WHOLE_SHARE ? formatShare(share) : '';
+}
+
 /** @type {(total: Row, comparison: Comparison) => string} */
 function describeComparison(total, comparison) {
-  const share = (total[`sales_cents_current${comparison.suffix}`] ?? 0) / (total.sales_cents || 1);
-  const caveat = `Like for like uses the stores and days with data in both periods: ${formatShare(share)} of sales. `;
-  const dates = `${capitalizeText(comparison.label)}: ${formatRange(comparison)}. `;
-  return share > 0 && share < WHOLE_SHARE ? dates + caveat : dates;
+  const share = formatComparedShare(total, comparison);
+  const caveat = share && `Like for like uses the stores and days with data in both periods: ${share} of sales. `;
+  return `${capitalizeText(comparison.label)}: ${formatRange(comparison)}. ${caveat}`;
+}
+
+/**
+ * Lists the rules that can leave sales of stores out of a comparison, with the stores that each can apply to. Coverage
+ * does not list the earlier days before a store's recording, so that rule is always named.
+ * @param {StoreCoverage[]} stores
+ */
+function describeExclusions(stores) {
+  const rules = Object.entries(EXCLUDED_TIMES).flatMap(([state, text]) => {
+    const matches = selectStores(stores, state);
+    return matches.length > 0 ? `${text} (see ${formatStoreNames(matches)})` : [];
+  });
+  return `Both periods leave out any ${[...rules, 'days before a store began recording'].join('; any ')}. `;
 }
 
 /** @param {PanelProps} props */
@@ -106,8 +136,9 @@ export function Totals({ results: { totals, returnDate }, stores, scope, catalog
   if (scope.comparisons.some(({ to }) => to >= scope.from)) {
     notes.push('The periods overlap. "Compare with the weeks before" avoids that. ');
   }
-  if (scope.comparisons.some((comparison) => isPartlyCompared(total, MEASURES.sales, comparison)))
-    notes.push(PART_NOTE);
+  if (scope.comparisons.some((comparison) => getUncomparedShare(total, MEASURES.sales, comparison) > 0)) {
+    notes.push(`Only the part in both periods is compared. ${describeExclusions(stores)}`);
+  }
   if (isAwaiting) notes.push(SALE_DATE_NOTE);
   return html`<div id="totals" role="group" aria-label="Measure">${Object.entries(MEASURES).map(renderCard)}</div>
     ${notes.length > 0 && html`<p id="comparison-note" class="note">${notes}<${HelpButton} topic="change" /></p>`}`;

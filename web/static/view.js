@@ -158,9 +158,13 @@ export function checkRange(range) {
 
 /**
  * Returns why a panel by hour or by product cannot show the measure of scope, or an empty string.
- * @type {(scope: Scope, detail: { hasHours?: boolean, hasCategories?: boolean }) => string}
+ * @type {(scope: Scope, detail: { hasHours?: boolean, hasCategories?: boolean, hasBaskets?: boolean }) => string}
  */
-export function explainRefundBasis({ options, measure, hasProductFilter }, { hasHours, hasCategories }) {
+export function explainUndefinedMeasure(scope, { hasHours, hasCategories, hasBaskets = scope.hasBaskets }) {
+  const { options, measure, hasProductFilter } = scope;
+  if (measure.countsBaskets && !hasBaskets) {
+    return `${measure.label} exists only for a single category, and for all products together.`;
+  }
   if (options.refund_basis !== 'return_date' || !measure.hasReturns || measure === MEASURES.net) return '';
   if (hasCategories || hasProductFilter) {
     return 'Returns by return date have no category. Choose "Returns by sale date".';

@@ -12,10 +12,11 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// The reply's fiscal calendar covers about these numbers of weeks before and after today.
+// The reply's fiscal calendar has the whole years within these numbers of weeks before and after today, which include
+// the next year.
 const (
-	pastFiscalWeekCount   = 25 * 53
-	futureFiscalWeekCount = 53
+	pastFiscalWeekCount   = 26 * 53
+	futureFiscalWeekCount = 2 * 53
 )
 
 // dimensionsReply is the body of GET /v1/catalog: the ids, names and dates that an analyst can query.
@@ -149,7 +150,7 @@ func buildDimensionsReply(
 	return reply
 }
 
-// listFiscalPeriods returns the whole fiscal periods around today, in ascending order.
+// listFiscalPeriods returns the periods of the whole fiscal years around today, in ascending order.
 func listFiscalPeriods(catalog *chain.Catalog, today cell.Day) (periods []fiscalPeriod) {
 	first := catalog.GetWeekStart(today - pastFiscalWeekCount*cell.DaysPerWeek)
 	for day := first; day <= today+futureFiscalWeekCount*cell.DaysPerWeek; day += cell.DaysPerWeek {
@@ -159,7 +160,9 @@ func listFiscalPeriods(catalog *chain.Catalog, today cell.Day) (periods []fiscal
 		}
 		periods[len(periods)-1].Last = day + cell.DaysPerWeek - 1
 	}
-	return periods[1 : len(periods)-1] // The loop's limits can cut the first and the last.
+	// The loop's limits can cut the first and the last year, which the dashboard would take for short ones.
+	firstYear, lastYear := periods[0].Year, periods[len(periods)-1].Year
+	return slices.DeleteFunc(periods, func(p fiscalPeriod) bool { return p.Year == firstYear || p.Year == lastYear })
 }
 
 func listAggregatorEndpoints(catalog *chain.Catalog) (endpoints []aggregatorEndpoint) {
