@@ -132,6 +132,8 @@ type ResultReply = {
   has_ended: boolean;
   no_data_before: string | null;
   pending_return_store_count: number;
+  /** A product or an hour can have amounts although it has no row. */
+  has_unbounded_rows?: boolean;
   row_count: number;
   dimensions: Record<string, (string | number | null)[]>;
   measures: Record<string, (number | null)[]>;

@@ -26,7 +26,7 @@ type Result struct {
 	// IsExact is set if the result is complete, nothing is unallocated, and no sale was posted across an end of the range.
 	IsExact bool
 	// HasUnboundedRows is set if a product or hour may have amounts that neither a row nor a bound shows. The query engine
-	// sets it, for readable exports. No encoding carries it.
+	// sets it, for readable exports and the dashboard. The Go client does not receive it.
 	HasUnboundedRows bool
 	// From and To are the inclusive business dates that the result covers.
 	From, To      string

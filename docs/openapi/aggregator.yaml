@@ -457,7 +457,7 @@ components:
         results: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
     BatchResult:
       type: object
-      description: Either error, or every other property. Each column has row_count values.
+      description: Either error, or every other property but has_unbounded_rows. Each column has row_count values.
       properties:
         error: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}}}
         status: {type: string, enum: [complete, partial]}
@@ -468,6 +468,9 @@ components:
         has_ended: {type: boolean}
         no_data_before: {type: string, format: date, nullable: true}
         pending_return_store_count: {type: integer}
+        has_unbounded_rows:
+          type: boolean
+          description: Present, and true, if a store's caveat means that a product or an hour without a row may not be 0.
         row_count: {type: integer}
         dimensions: {type: object, additionalProperties: {type: array, items: {nullable: true}}}
         measures:

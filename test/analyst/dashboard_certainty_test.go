@@ -31,6 +31,7 @@ func buildSales(instant time.Time, shopperCount int, category string, amountCent
 //   - On the 11th, N2 receives 5 late sales of the 10th, of 10.00 each.
 //   - On the 13th, 50 shoppers of N1 and of N2 buy skyr, which is otherwise folded, for 60.00 each.
 //   - S1 sells 60.00 to 12 shoppers at 09:00. On the 14th it has 3 shoppers, and on the 16th 8 in each hour to 13:00.
+//   - On the 5th, S1 also sells kefir for 5.00 and takes quark coupons for as much, which fold into a cell of 0.00.
 func startFoldingChain(t *testing.T) *localcluster.Cluster {
 	const today = 16
 	file := buildDashboardChain(
@@ -57,6 +58,10 @@ func startFoldingChain(t *testing.T) *localcluster.Cluster {
 				sales = append(sales, buildSales(getInstant(day, 10, 0), 50, "skyr", 6000)...)
 			}
 			recordHour(t, gateway, sales)
+		}
+		if day == 5 {
+			recordHour(t, cluster.Gateways[2], append(
+				buildSales(getInstant(day, 9, 0), 5, "kefir", 100), buildSales(getInstant(day, 9, 0), 5, "quark", -100)...))
 		}
 		shopperCounts, isUnusual := map[int][]int{14: {3}, today: {8, 8, 8, 8, 12}}[day]
 		if !isUnusual {
@@ -87,6 +92,7 @@ func TestDashboardClaimsOnlyWhatIsProved(t *testing.T) {
 		{"moved sales", checkMovedSales},
 		{"incomplete tooltip", checkIncompleteTooltip},
 		{"null bounds", checkNullBounds},
+		{"rows without bounds", checkUnboundedRows},
 	})
 }
 
@@ -166,6 +172,7 @@ func checkExcludedSales(p *page) {
 func checkFoldedSide(p *page) {
 	p.openPage("range=today&store=S1")
 	p.waitForText("#total-sales", "Part in both periods This period Folded or zero A week earlier 60.00")
+	p.waitForText("#comparison-note", "sales without an hour, of a day that is still open") // S1 withholds nothing.
 }
 
 func checkMovedSales(p *page) {
@@ -180,6 +187,17 @@ func checkIncompleteTooltip(p *page) {
 	p.openPage("grain=day")
 	p.pressKeys(".chart", kb.End)
 	p.waitForText(".tooltip", "Sat 16 Jan 2027", "3 of 3 stores incomplete")
+}
+
+func checkUnboundedRows(p *page) {
+	p.openPage("from=2027-01-05&compare=none&store=S1&product_level=category")
+	p.waitForText(selectRow("product", "kefir"), "Folded or zero")
+	p.openPage("from=2027-01-05&compare=none&store=S1&category=kefir&location_level=store")
+	p.waitForText("#total-sales", "Sales Folded or zero")
+	p.waitForText(selectRow("location", "S1"), "Folded or zero")
+	p.waitForHeatCell("S1", 9, "folded")
+	p.openPage("from=2027-01-06&compare=none&store=S1&product_level=category")
+	p.waitForText(selectRow("product", "kefir"), "kefir 0.00")
 }
 
 // checkNullBounds renders the figures that an aggregator sends if a folded sum has parts of both signs.

@@ -73,10 +73,11 @@ export function classifyStore(entry, range, firstHour = getFirstHour(range.from,
  * Returns the key of ABSENCES that explains why stores have no value in the range of result.
  * @type {(stores: StoreCoverage[], result: Result) => string}
  */
-export function classifyAbsence(stores, { query, status, is_exact }) {
+export function classifyAbsence(stores, { query, status, is_exact, has_unbounded_rows }) {
   const reasons = new Set(stores.map((entry) => classifyStore(entry, query)));
   if (status === 'partial' && stores.some(({ states }) => states.includes('behind'))) reasons.add('missing');
   if (status === 'partial' && stores.some(({ states }) => states.includes('withholding'))) reasons.add('folded');
+  if (has_unbounded_rows && reasons.has('zero')) reasons.add('folded');
   if (!is_exact && stores.some(({ states }) => states.includes('posted_late'))) reasons.add('moved');
   return Object.keys(ABSENCES).find((reason) => reasons.has(reason)) ?? 'closed';
 }

@@ -55,7 +55,11 @@ function HeatGrid(props) {
     const isWithholding =
       (dayRows.has(id) ? heatHours : heatStores).status === 'partial' && entry.states.includes('withholding');
     const canBeFolded =
-      isWithholding || hourRows.has(`null ${id}`) || hasAmount(hourRows.get(`${hour} ${id}`), measure);
+      isWithholding ||
+      heatStores.has_unbounded_rows ||
+      heatHours.has_unbounded_rows ||
+      hourRows.has(`null ${id}`) ||
+      hasAmount(hourRows.get(`${hour} ${id}`), measure);
     if (reason !== 'zero') return reason;
     if (!dayRows.has(id) && classifyAbsence([entry], heatStores) === 'moved') return 'moved';
     return canBeFolded ? 'folded' : checkZero(reason, hourRows.get(`${hour} ${id}`), measure);

@@ -97,7 +97,8 @@ export function listPoints({ results: { series }, stores, scope, catalog }) {
   const rows = new Map(series.rows.map(({ labels, row }) => [labels[0], row]));
   const cohorts = listCohorts(stores, scope);
   // Any hour can have sales in the row without an hour, or among those that an open day withholds.
-  const canBeFolded = rows.has(null) || stores.some(({ states }) => states.includes('withholding'));
+  const canBeFolded =
+    rows.has(null) || series.has_unbounded_rows || stores.some(({ states }) => states.includes('withholding'));
   // A late posting takes sales from a day, and the reply does not say from which.
   const canBeMoved = classifyAbsence(stores, series) === 'moved';
   const points = scope.grain === 'hour' ? listHours(scope, cohorts) : listBuckets(scope, cohorts, catalog);

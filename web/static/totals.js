@@ -10,10 +10,10 @@ import { awaitsReturns } from './queries.js';
 
 /** A like-for-like change that covers at least this share of sales needs no caveat. */
 const WHOLE_SHARE = 0.9995;
+const OPEN_DAY_TIMES = 'unfinished hours, and sales without an hour, of a day that is still open';
 /** @type {Record<string, string>} What a comparison leaves out of a store in each state. */
 const EXCLUDED_TIMES = {
   behind: 'hours that a store has yet to send',
-  withholding: 'unfinished hours, and sales without an hour, of a day that is still open',
   gap: 'days that have lost sales',
   cleared: 'days whose loss the operator has accepted',
   posted_late: 'days with a late posting of over 2% of their baskets',
@@ -108,13 +108,14 @@ function describeComparison(total, comparison) {
 /**
  * Lists the rules that can leave sales of stores out of a comparison, with the stores that each can apply to. Coverage
  * does not list the earlier days before a store's recording, so that rule is always named.
- * @param {StoreCoverage[]} stores
+ * @type {(stores: StoreCoverage[], totals: Result) => string}
  */
-function describeExclusions(stores) {
+function describeExclusions(stores, { has_ended }) {
   const rules = Object.entries(EXCLUDED_TIMES).flatMap(([state, text]) => {
     const matches = selectStores(stores, state);
     return matches.length > 0 ? `${text} (see ${formatStoreNames(matches)})` : [];
   });
+  if (!has_ended || selectStores(stores, 'withholding').length > 0) rules.unshift(OPEN_DAY_TIMES);
   return `Both periods leave out any ${[...rules, 'days before a store began recording'].join('; any ')}. `;
 }
 
@@ -137,7 +138,7 @@ export function Totals({ results: { totals, returnDate }, stores, scope, catalog
     notes.push('The periods overlap. "Compare with the weeks before" avoids that. ');
   }
   if (scope.comparisons.some((comparison) => getUncomparedShare(total, MEASURES.sales, comparison) > 0)) {
-    notes.push(`Only the part in both periods is compared. ${describeExclusions(stores)}`);
+    notes.push(`Only the part in both periods is compared. ${describeExclusions(stores, totals)}`);
   }
   if (isAwaiting) notes.push(SALE_DATE_NOTE);
   return html`<div id="totals" role="group" aria-label="Measure">${Object.entries(MEASURES).map(renderCard)}</div>

@@ -45,6 +45,9 @@ func WriteBatch(writer io.Writer, batch *query.Batch, options BatchOptions) erro
 		buffer = append(appendStatus(append(buffer, '{'), result), ',')
 		buffer = append(appendCoverageScalars(buffer, &result.Coverage), `,"row_count":`...)
 		buffer = appendRange(append(strconv.AppendInt(buffer, int64(result.RowCount), 10), ','), result)
+		if result.HasUnboundedRows {
+			buffer = append(buffer, `,"has_unbounded_rows":true`...)
+		}
 		if options.IsPacked {
 			buffer = packed.appendColumns(buffer, result)
 		} else {
