@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -68,5 +69,24 @@ func TestOffsetOf24HoursIsInvalid(t *testing.T) {
 		if len(report.Rejected) != 1 || report.Rejected[0].Code != CodeInvalid {
 			t.Errorf("offset %s: report = %+v", offset, report)
 		}
+	}
+}
+
+func TestVoidOfAConflictSparesTheFirstOwnerOfItsID(t *testing.T) {
+	if knownbug.ExpectFailure(t, `net cents by day are map\[0:1900`) {
+		return
+	}
+	for _, isResubmittedFirst := range []bool{false, true} {
+		s := newTestStore(t)
+		s.tradeOnDay(0)
+		s.tradeOnDay(1)
+		s.sendForCodes(false, newSale("d0-0", oneDay, 5000))
+		if isResubmittedFirst {
+			s.resubmitWithSuffix("-b")
+		}
+		s.sendForCodes(false, newVoid("v", "d0-0", oneDay+time.Minute))
+		s.resubmitWithSuffix("-b")
+		s.requireNetByDay(map[int]int64{0: 2000, 1: 2000})
+		s.requireGaps("")
 	}
 }
