@@ -36,8 +36,8 @@ func getReturnKey(idHash uint64) uint64 { return bits.RotateLeft64(idHash, 32) }
 // getDerivedKey returns the key of the derived records whose original's own key is idHash.
 func getDerivedKey(idHash uint64) uint64 { return ^getReturnKey(idHash) }
 
-// getRenamedKey returns the key of the conflict that was sent with id and contentHash, and resubmitted with a suffix.
-func getRenamedKey(id string, contentHash uint64) uint64 { return hashID(id) ^ contentHash }
+// getRenamedKey returns the key of the conflicts that were resubmitted with a suffix to the id whose key is idHash.
+func getRenamedKey(idHash uint64) uint64 { return bits.RotateLeft64(idHash, 16) }
 
 // indexTransaction adds the transaction record at position to the id index.
 func (e *engine) indexTransaction(position txlog.Position, payload []byte) error {
@@ -50,7 +50,7 @@ func (e *engine) indexTransaction(position txlog.Position, payload []byte) error
 		if err := renamed.decode(position, payload); err != nil {
 			return err
 		}
-		e.ids.Insert(getRenamedKey(renamed.getSentID(), renamed.contentHash), position)
+		e.ids.Insert(getRenamedKey(hashID(renamed.getSentID())), position)
 	}
 	if len(originalID) == 0 {
 		return nil
@@ -116,14 +116,6 @@ func (e *engine) findFirstRecord(key uint64, isMatch func(*record) bool) (*recor
 // findTransaction returns the record with id, or nil.
 func (e *engine) findTransaction(id string) (*record, error) {
 	return e.findFirstRecord(hashID(id), func(r *record) bool { return r.id == id })
-}
-
-// findRenamed returns the record that saved transaction under its id with a suffix, or nil.
-func (e *engine) findRenamed(transaction *pos.Transaction) (*record, error) {
-	contentHash := transaction.HashContent()
-	return e.findFirstRecord(getRenamedKey(transaction.ID, contentHash), func(r *record) bool {
-		return r.contentHash == contentHash && r.getSentID() == transaction.ID
-	})
 }
 
 func (e *engine) readRecord(position txlog.Position) (*record, error) {

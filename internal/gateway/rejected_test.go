@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -73,9 +72,6 @@ func TestOffsetOf24HoursIsInvalid(t *testing.T) {
 }
 
 func TestVoidOfAConflictSparesTheFirstOwnerOfItsID(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net cents by day are map\[0:1900`) {
-		return
-	}
 	for _, isResubmittedFirst := range []bool{false, true} {
 		s := newTestStore(t)
 		s.tradeOnDay(0)
