@@ -25,8 +25,8 @@ func (e *engine) findRenamed(transaction *pos.Transaction) (*record, error) {
 }
 
 // checkSharedOriginalID rejects void if it probably means a conflict: one with its original_id that is dated after the
-// id's first owner, and up to the void. A resubmission with a suffix makes it the void of the latest such conflict, once
-// that is saved.
+// id's first owner, and up to the void. A resubmission with a suffix makes it the void of the latest such conflict,
+// once that is saved.
 func (e *engine) checkSharedOriginalID(void *record) error {
 	const comparedCount = 16 // A till with one constant id fills the list with its conflicts.
 	renamed, err := e.listRenamed(void.originalID)

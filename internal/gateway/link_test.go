@@ -212,7 +212,8 @@ func TestVoidsWithOneUnknownOriginalEachCount(t *testing.T) {
 }
 
 func TestVoidNeverCancelsALaterSale(t *testing.T) {
-	for _, order := range listPermutations([]simulate.Transaction{newVoid("v", "s", time.Hour), newSale("s", oneDay, 500)}) {
+	transactions := []simulate.Transaction{newVoid("v", "s", time.Hour), newSale("s", oneDay, 500)}
+	for _, order := range listPermutations(transactions) {
 		s := newTestStore(t)
 		s.tradeOnDay(0)
 		s.tradeOnDay(1)

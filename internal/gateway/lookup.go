@@ -132,8 +132,8 @@ func (e *engine) isSaleDeleted(r *record) bool {
 	return r.saleSequence != 0 && txlog.Position(r.saleSequence)-1 < e.state.Log.Start
 }
 
-// readSale returns the sale that r is linked to, or nil. Of one that is deleted or lost, only the day is known, which is
-// enough to book a refund, and not to cancel it.
+// readSale returns the sale that r is linked to, or nil. Of one that is deleted or lost, only the day is known, which
+// is enough to book a refund, and not to cancel it.
 func (e *engine) readSale(r *record) (*record, error) {
 	position := txlog.Position(r.saleSequence) - 1
 	switch {

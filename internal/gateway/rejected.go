@@ -102,7 +102,8 @@ func (l *rejectedList) addEntry(entry RejectedEntry, windowDays int) {
 }
 
 // updateEntry handles a resubmission of own that failed with the code, the message and the days of failed. The
-// transaction keeps one entry, or a later resubmission could save it twice. A conflict stays one, since its id is taken.
+// transaction keeps one entry, or a later resubmission could save it twice. A conflict stays one, since its id is
+// taken.
 func (l *rejectedList) updateEntry(own, failed RejectedEntry, windowDays int) {
 	becomesGap := own.HidesNoAmount && !failed.HidesNoAmount
 	if own.Code == CodeConflict || own.Code == failed.Code && !becomesGap {
@@ -116,8 +117,8 @@ func (l *rejectedList) updateEntry(own, failed RejectedEntry, windowDays int) {
 	l.numberEntry(own, windowDays)
 }
 
-// numberEntry appends entry under the next sequence, and keeps the list within its size. windowDays is the length of the
-// correction window.
+// numberEntry appends entry under the next sequence, and keeps the list within its size. windowDays is the length of
+// the correction window.
 func (l *rejectedList) numberEntry(entry RejectedEntry, windowDays int) {
 	entry.Sequence = l.LastSequence + 1
 	l.appendEntry(entry)
@@ -163,7 +164,8 @@ func (l *rejectedList) removeEntries(isSelected func(*RejectedEntry) bool) (days
 }
 
 // evictOldest frees an eighth of the list at a time, which keeps a flood of rejections linear. Waiting voids may keep
-// half of it. The original of an evicted one would count, on any day of the window before it, so those days become gaps.
+// half of it. The original of an evicted one would count, on any day of the window before it, so those days become
+// gaps.
 func (l *rejectedList) evictOldest(windowDays int) {
 	var voidBytes int
 	for index := range l.Entries {

@@ -93,8 +93,8 @@ func (e *engine) listRejectedDays() {
 	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
 }
 
-// listAwaitedDays returns the days that the selected waiting voids would change if their originals were in adopted cells.
-// Control totals need not count such a void, so they prove nothing about it. A cleared day is inexact already.
+// listAwaitedDays returns the days that the selected waiting voids would change if their originals were in adopted
+// cells. Control totals need not count such a void, so they prove nothing about it. A cleared day is inexact already.
 func (e *engine) listAwaitedDays(isSelected func(*RejectedEntry) bool) (days daySet) {
 	if e.state.Quarantine == nil {
 		return nil

@@ -51,8 +51,8 @@ func (v *voidState) dropCancelledLink(refund *record) {
 	}
 }
 
-// listReturns returns the last record of each return of sale that is not voided. It leaves out the returns of an earlier
-// sale with the same id.
+// listReturns returns the last record of each return of sale that is not voided. It leaves out the returns of an
+// earlier sale with the same id.
 func (e *engine) listReturns(sale *record, saleVoid *voidState) (returns []*record, err error) {
 	idHash := hashID(sale.id)
 	records, err := e.findRecords(func(r *record) bool { return r.kind == kindReturn && r.originalID == sale.id },

@@ -159,8 +159,8 @@ func TestNewKeyHasTagOfNoEarlierHash(t *testing.T) {
 }
 
 // testdata/directory-v3.zip has the sales of tradeOnDay for days 0 and 1, and control totals for day 0. On day 1, the
-// return "other" of d0-0 has a category that its sale lacks, d0-1 is refunded, and a return of day 0 is voided. After the
-// checkpoint come the sale s-0, its return "late" of day 2, its cancellation, and a void that waits for "missing".
+// return "other" of d0-0 has a category that its sale lacks, d0-1 is refunded, and a return of day 0 is voided. After
+// the checkpoint come the sale s-0, its return "late" of day 2, its cancellation, and a void that waits for "missing".
 func TestVersion3LinksKeepTheirMeaning(t *testing.T) {
 	for point, isInterrupted := 1, true; isInterrupted; point++ {
 		s := newTestStore(t)

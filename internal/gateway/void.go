@@ -35,7 +35,8 @@ func precedesOriginal(void, original *record) bool {
 	return void.time < original.time-int64(clockTolerance/time.Second)
 }
 
-// hasOwnLines reports whether r is a void that was saved without an original, as a return of the lines that it came with.
+// hasOwnLines reports whether r is a void that was saved without an original, as a return of the lines that it came
+// with.
 func (r *record) hasOwnLines() bool {
 	return r.kind == kindVoid && !r.isDerived() && r.saleSequence == 0 && len(r.Lines) > 0
 }
@@ -265,8 +266,8 @@ func (e *engine) updateSale(sale *record, receiptVoidTime int64, now time.Time) 
 	return e.appendRecord(e.buildSaleVoid(saleID, sale, returns, voidTime, now)) // The sale may be reinstated by now.
 }
 
-// hasEffectOf reports whether r can stand for due. A release turns a cancellation into a refund, so the kinds may differ.
-// A link that the window or an expired day no longer allows is kept.
+// hasEffectOf reports whether r can stand for due. A release turns a cancellation into a refund, so the kinds may
+// differ. A link that the window or an expired day no longer allows is kept.
 func (r *record) hasEffectOf(due *record) bool {
 	return r.time == due.time && haveEqualSums(r.Lines, due.Lines) &&
 		(r.saleSequence != 0 || due.saleSequence == 0 && !r.hasOwnLines())

@@ -116,7 +116,8 @@ func (l *Log) recoverSegments(expected Range, markPosition Position, visit Visit
 // sector counts as committed.
 func (l *Log) scanTail(start Position) (committedEnd, writtenEnd Position, err error) {
 	committedEnd = start
-	garbageEnd, err := l.scanRecords(Range{Start: start, End: math.MaxInt64}, func(position Position, record []byte) error {
+	tail := Range{Start: start, End: math.MaxInt64}
+	garbageEnd, err := l.scanRecords(tail, func(position Position, record []byte) error {
 		writtenEnd = position + Position(len(record))
 		if !isContinued(record) {
 			committedEnd = writtenEnd
