@@ -21,6 +21,7 @@ func TestLargeSumsAreExactOrRefused(t *testing.T) {
 			c.buildKey(day, 9, "milk"): buildSale(salesCents),
 		})
 	}
+	assertEqual(t, c.db.Checkpoint(), nil)
 	query := model.Query{From: day, To: day, Measures: salesOnly, GroupBy: []string{"hour", "category"}}
 	_, err := c.nodes[0].Execute(t.Context(), &query)
 	assertRefusal(t, err, 400, "invalid", "overflow")

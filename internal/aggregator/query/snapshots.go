@@ -61,7 +61,8 @@ func (x *execution) checkMagnitudes(snapshots *shardResult) error {
 		for _, status := range snapshots.statuses {
 			isTooLarge := status.snapshot.Cells.GetMagnitude()*float64(len(selection.Shards)) > maxSum
 			if isTooLarge && selection.FindShard(status.shard) != nil {
-				return refusal.New(refusal.Invalid, "the amounts of these stores could overflow a 64-bit sum; filter on fewer stores")
+				return refusal.New(refusal.Invalid,
+					"the amounts of these stores could overflow a 64-bit sum; filter on fewer stores")
 			}
 		}
 	}

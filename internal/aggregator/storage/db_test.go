@@ -60,7 +60,8 @@ func TestRefusedDeltaChangesNothing(t *testing.T) {
 		},
 		"nine shoppers": {build(keep, cell.Cell{Key: valid.Key, Values: cell.Values{1, 1, 9, 9}}), crdt.ErrInvalid},
 		"magnitude": {
-			build(keep, newHourlyCell(testFirstDay, 1, 1<<46), newHourlyCell(testLastDay, 1, -1<<46)), crdt.ErrInvalid,
+			build(keep, newHourlyCell(testFirstDay, 1, cell.MaxStoreMagnitude/2),
+				newHourlyCell(testLastDay, 1, -cell.MaxStoreMagnitude/2)), crdt.ErrInvalid,
 		},
 		"unbalanced in/out": {build(keep, cell.Cell{
 			Key: cell.Key{Day: testFirstDay, Slot: cell.NoSlot, View: cell.ViewBreakdownIn}, Values: valid.Values,
