@@ -1,0 +1,204 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+// damageRecords restarts the gateway with the log records overwritten whose ids start with prefix.
+func (s *testStore) damageRecords(prefix string) {
+	s.t.Helper()
+	name, _ := s.findLastSegment()
+	files := s.disk.CopyFiles()
+	files[name] = bytes.ReplaceAll(files[name], []byte(prefix), make([]byte, len(prefix)))
+	s.replaceDisk(files)
+}
+
+func TestOldDiskEndsNoMismatchWithSupersededTotals(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 1..1", expected`) {
+		return
+	}
+	s := newTestStore(t)
+	s.tradeDays(0, 0)
+	s.closeWithTotals(0, 2190, 0, 20)
+	s.syncCentral()
+	backup := s.disk.CopyFiles()
+	s.closeWithTotals(0, 3000, 0, 25)
+	s.syncCentral()
+	s.replaceDisk(backup)
+	s.syncCentral()
+	s.requireGaps("gateway_replaced 1..1, control_total_mismatch 0..0")
+}
+
+func TestLogDamageListsTheDaysOfLostLateSales(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "damaged_log 2..2, damaged_log 4..4", expected`) {
+		return
+	}
+	for _, hasCheckpoint := range []bool{false, true} {
+		s := newTestStore(t)
+		s.tradeDays(0, 3)
+		s.send(newSales("before", 2, 4*oneDay+7*time.Hour)...)
+		s.send(newSales("late", 15, 12*time.Hour)...)
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		s.send(newSales("after", 2, 4*oneDay+7*time.Hour)...)
+		s.send(newSales("other", 1, 2*oneDay+12*time.Hour)...)
+		if hasCheckpoint {
+			s.requireNoError(s.SaveEpoch(5))
+		}
+		s.damageRecords("late-")
+		s.requireGaps("damaged_log 0..0, damaged_log 2..2, damaged_log 4..4")
+	}
+}
+
+func TestControlTotalsFromBeforeLogDamageDoNotEndItsGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "damaged_log 1..1", expected`) {
+		return
+	}
+	s := newTestStore(t)
+	s.tradeDays(0, 0)
+	s.closeWithTotals(0, 2190, 0, 20)
+	s.send(newSales("late", 5, 12*time.Hour)...)
+	s.advanceTo(oneDay + 9*time.Hour)
+	s.damageRecords("late-")
+	s.requireGaps("damaged_log 0..1, control_total_mismatch 0..0")
+}
+
+func TestControlTotalsFromBeforeARestoreVerifyNoQuarantinedDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 2..2", expected`) {
+		return
+	}
+	s := newTestStore(t)
+	s.advanceTo(time.Hour)
+	s.syncCentral()
+	cloneFiles := s.disk.CopyFiles()
+	s.send(newSales("own", 30, 12*time.Hour)...)
+	s.advanceTo(2*oneDay + 7*time.Hour)
+	s.closeWithTotals(0, 3000, 0, 30)
+	originalFiles := s.disk.CopyFiles()
+	s.restart(cloneFiles)
+	s.send(newSales("cloned", 20, 12*time.Hour)...)
+	s.advanceTo(2*oneDay + 7*time.Hour)
+	s.closeWithTotals(1, 0, 0, 0)
+	s.syncCentral()
+	s.replaceDisk(originalFiles)
+	s.syncCentral()
+	s.requireGaps("gateway_replaced 0..0, gateway_replaced 2..2")
+}
+
+func TestPartialUploadEndsNoAdoptedSilence(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 5..5", expected`) {
+		return
+	}
+	s := newTestStore(t)
+	sendHours := func(offset, hourCount time.Duration) {
+		for hour := range hourCount {
+			start := offset*oneDay + (8+hour)*time.Hour
+			sales := newSales(start.String(), 8, start)
+			for index := range sales {
+				sales[index].Shopper = sales[index].ID
+			}
+			s.send(sales...)
+		}
+	}
+	for _, offset := range []time.Duration{0, 1, 2, 4} {
+		s.advanceTo(offset*oneDay + 20*time.Hour)
+		sendHours(offset, 12)
+	}
+	s.advanceTo(5*oneDay + 7*time.Hour)
+	s.syncCentral()
+	s.replaceDisk(nil)
+	s.syncCentral()
+	sendHours(3, 2)
+	s.settle()
+	s.requireGaps("gateway_replaced 5..5, no_transactions 3..3")
+	sendHours(3, 12)
+	s.closeWithTotals(3, 9600, 0, 96)
+	s.requireGaps("gateway_replaced 5..5")
+}
+
+func TestCloseWithoutControlTotalsExplainsNoSilence(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "", expected`) {
+		return
+	}
+	s := newTestStore(t)
+	s.tradePattern("TTTm")
+	for _, totals := range []ControlTotals{{}, {RefundCents: new(int64(0))}} {
+		_, err := s.CloseDay(getTestDay(3), totals, localCaller)
+		s.requireNoError(err)
+		s.requireGaps("no_transactions 3..3")
+	}
+	s.closeWithTotals(3, 3000, 0, 30)
+	s.requireGaps("")
+}
+
+func TestEarlierHistoryListsTheSilenceAfterItAtOnce(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "", expected`) {
+		return
+	}
+	s := newTestStore(t)
+	s.tradePattern("T")
+	s.sendDay("history", -9, 'T')
+	s.requireGaps("no_transactions -8..-1")
+}
+
+func TestRestartAfterTheFirstSaleKeepsTheRecordingStart(t *testing.T) {
+	if knownbug.ExpectFailure(t, `recording_since is 2027-01-04 09:00`) {
+		return
+	}
+	s := newTestStore(t)
+	s.advanceTo(9*time.Hour + 30*time.Minute)
+	s.send(newSales("a", 20, 9*time.Hour+30*time.Minute)...)
+	s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+	s.advanceTo(11 * time.Hour)
+	if since := time.Unix(s.GetSummary().RecordingSince, 0).UTC(); !since.Equal(testStart) {
+		t.Errorf("recording_since is %s, expected %s", since, testStart)
+	}
+}
+
+func TestSaleOfABackupThatTheLostDiskCancelledMakesAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 3..3", expected`) {
+		return
+	}
+	s := newTestStore(t)
+	s.advanceTo(14 * time.Hour)
+	journal := slices.Concat(newSales("a", 20, 12*time.Hour), newPricedSales("mistake", 1, 14*time.Hour, 5000))
+	s.send(journal...)
+	s.syncCentral()
+	backup := s.disk.CopyFiles()
+	journal = append(journal, newVoid("void", "mistake-0", 14*time.Hour))
+	s.send(journal[21])
+	journal = append(journal, s.tradeDays(1, 2)...)
+	s.syncCentral()
+	s.replaceDisk(backup)
+	s.syncCentral()
+	s.requireGaps("gateway_replaced 0..0, gateway_replaced 3..3")
+	s.send(journal...)
+	s.requireCentralNet(journal)
+}
+
+func TestSecondRebuildSubtractsNoVoidTwice(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the net amounts of`) {
+		return
+	}
+	s := newTestStore(t)
+	journal := slices.Concat(newSales("a", 6, 18*time.Hour), newSales("b", 6, 19*time.Hour), newSales("c", 20, 20*time.Hour))
+	for index := range journal[:6] {
+		journal[index].Shopper += "-other"
+	}
+	s.advanceTo(20 * time.Hour)
+	s.send(journal...)
+	s.advanceTo(20*time.Hour + 5*time.Minute)
+	journal = append(journal, newVoid("void", "c-0", 20*time.Hour+10*time.Minute))
+	s.send(journal[32])
+	for _, rebuildTime := range []time.Duration{20*time.Hour + 20*time.Minute, oneDay + 7*time.Hour} {
+		s.advanceTo(rebuildTime)
+		s.syncCentral()
+		s.rebuild()
+		s.syncCentral()
+	}
+	s.requireCentralNet(journal)
+}

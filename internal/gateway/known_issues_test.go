@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/gateway/uplink"
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+// sumCentralDay returns the sum of the central cells of one day, by sale date.
+func (s *testStore) sumCentralDay(offset int) (sum cell.Values) {
+	for _, c := range s.central.ListCells() {
+		if c.View == cell.ViewPartition && c.Day == getTestDay(offset) {
+			sum.Add(&c.Values)
+		}
+	}
+	return sum
+}
+
+// requireSalesOrGap settles, and requires that a day has expectedCents of sales or is a gap.
+func (s *testStore) requireSalesOrGap(offset int, expectedCents int64) {
+	s.t.Helper()
+	s.settle()
+	s.syncCentral()
+	isGap := slices.ContainsFunc(s.GetStatus().Gaps, func(gap Gap) bool { return gap.Contains(getTestDay(offset)) })
+	if cents := s.sumCentralDay(offset)[cell.SalesCents]; cents != expectedCents && !isGap {
+		s.t.Fatalf("day %d is no gap, and has %d of %d cents", offset, cents, expectedCents)
+	}
+}
+
+func TestNewLateSalesCountWithoutAReplayOfTheirDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `recorded \{SalesCents:2190 `) {
+		return
+	}
+	journal, late := newPricedSales("a", 20, time.Hour, 100), newSales("late", 15, time.Hour)
+	s := newRestoredStore(t, journal)
+	s.send(late...)
+	s.requireExact(slices.Concat(journal, late))
+}
+
+func TestReplayedVoidKeepsNetSalesWithoutControlTotals(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the net amounts of .* gaps are "gateway_replaced 0..0"`) {
+		return
+	}
+	s, journal := newStoreWithRefundedVoid(t)
+	s.send(journal...)
+	s.requireCentralNet(journal)
+}
+
+func TestLateSalesThatAreLostWithTheDiskMakeAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is no gap, and has 2190 of 3690 cents`) {
+		return
+	}
+	s := newTestStore(t)
+	s.tradeDays(0, 3)
+	s.syncCentral()
+	s.send(newSales("late", 15, 12*time.Hour)...)
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.requireSalesOrGap(0, 3690)
+}
+
+func TestBackupsOfBothTiersListTheLaterSalesAsAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is no gap, and has 2190 of 3690 cents`) {
+		return
+	}
+	s := newTestStore(t)
+	s.tradeDays(0, 1)
+	s.syncCentral()
+	gatewayBackup, centralBackup := s.disk.CopyFiles(), s.central
+	s.send(newSales("late", 15, 12*time.Hour)...)
+	s.requireSalesOrGap(0, 3690)
+	s.replaceDisk(gatewayBackup)
+	s.central, s.epoch = centralBackup, s.epoch+crdt.RestoreMargin
+	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 1))
+	s.requireSalesOrGap(0, 3690)
+}
+
+func TestReplayBooksTheLostReserveOnItsOwnDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is no gap, and has 3600 of 4200 cents`) {
+		return
+	}
+	s := newTestStore(t)
+	journal := slices.Concat(newSales("a", 16, 9*time.Hour), newSales("b", 20, 9*time.Hour))
+	for index := range journal[:12] {
+		line := journal[index].Lines[0]
+		line.Category, line.AmountCents = getCategory(1), 50
+		journal[index].Lines = append(journal[index].Lines, line)
+	}
+	s.advanceTo(9 * time.Hour)
+	s.send(journal...)
+	s.advanceTo(23 * time.Hour)
+	s.syncCentral()
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.send(journal...)
+	s.closeDaysWithTotals(journal)
+	s.tradeDays(1, 1)
+	s.requireSalesOrGap(0, 4200)
+}
+
+func TestReplayedReturnRevisesTheDayOfItsSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 has 5 cents of refunds, expected 70`) {
+		return
+	}
+	s := newTestStore(t)
+	journal := s.tradeDays(0, 0)
+	s.advanceTo(oneDay + 9*time.Hour)
+	journal = slices.Concat(journal, newSales("b", 20, oneDay+8*time.Hour), newSales("c", 20, oneDay+9*time.Hour))
+	journal = append(journal, newReturn("counted", journal[0].ID, oneDay+8*time.Hour, 5))
+	s.send(journal...)
+	s.requireExact(journal)
+	journal = append(journal, newReturn("unreleased", journal[1].ID, oneDay+8*time.Hour, 65))
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.send(journal...)
+	s.requireVerified(journal)
+	if cents := s.sumCentralDay(0)[cell.RefundCents]; cents != 70 {
+		t.Errorf("day 0 has %d cents of refunds, expected 70", cents)
+	}
+}
