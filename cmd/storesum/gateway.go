@@ -85,7 +85,7 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 	}
 	defer directory.Close()
 	config.Directory = directory
-	config.Catalog, err = catalogfile.Load(options.dataDirectory, storeBundle.Catalog)
+	config.Catalog, err = catalogfile.LoadOrKeep(options.dataDirectory, storeBundle.Catalog)
 	if err != nil {
 		return err
 	}

@@ -73,7 +73,6 @@ paths:
       security: [{posToken: []}, {adminToken: []}]
       parameters:
         - {name: date, in: path, required: true, schema: {type: string, format: date}}
-        - {name: import, in: query, schema: {type: boolean}, description: "If true, the day's silent hours stay a gap."}
       requestBody:
         content:
           application/json:

@@ -28,7 +28,3 @@ type Source interface {
 	// After it, a ReadDelta from a version before the rebase may be incomplete; the receiver's digest check detects that.
 	Rebase(minVersion uint64, central *wire.Delta) error
 }
-
-// RestoreEpochMargin exceeds the epochs, about one per gateway start, that a store can have claimed since a backup. A
-// central restore skips that many.
-const RestoreEpochMargin = 1000

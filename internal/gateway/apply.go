@@ -18,6 +18,7 @@ func (e *engine) applyRecord(r *record) error {
 	e.state.LatestTime = max(e.state.LatestTime, r.time)
 	e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.time)
 	e.countActivity(r)
+	e.addLateDay(r)
 	isHeld := len(r.Lines) > 0 && e.state.Quarantine != nil && e.holdIfSuspect(r, sale)
 	if len(r.Lines) > 0 && !isHeld {
 		e.addToFold(r, sale)

@@ -82,8 +82,6 @@ type DayClose struct {
 // CloseOptions says who closes a day.
 type CloseOptions struct {
 	IsCallerLocal bool
-	// IsImport marks the close after an import. The file may be incomplete, so it does not explain the day's silence.
-	IsImport bool
 }
 
 // CloseDay closes a business day that has ended, without waiting for its late window. Each field of totals that is
@@ -94,7 +92,7 @@ func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals, options CloseOpti
 		if err := e.prepareClose(day, totals, options.IsCallerLocal); err != nil {
 			return err
 		}
-		if !options.IsImport {
+		if totals.SalesCents != nil || totals.Footfall != nil { // If they differ, the day is a gap for that reason.
 			e.state.ExplainedDays.add(day, day)
 		}
 		err := e.runRelease(privacy.RunOptions{CloseDay: &day})

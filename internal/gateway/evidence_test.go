@@ -2,11 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 // damageRecords restarts the gateway with the log records overwritten whose ids start with prefix.
@@ -19,9 +20,6 @@ func (s *testStore) damageRecords(prefix string) {
 }
 
 func TestOldDiskEndsNoMismatchWithSupersededTotals(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 1..1", expected`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeDays(0, 0)
 	s.closeWithTotals(0, 2190, 0, 20)
@@ -31,13 +29,13 @@ func TestOldDiskEndsNoMismatchWithSupersededTotals(t *testing.T) {
 	s.syncCentral()
 	s.replaceDisk(backup)
 	s.syncCentral()
-	s.requireGaps("gateway_replaced 1..1, control_total_mismatch 0..0")
+	s.requireGaps("gateway_replaced 0..1, control_total_mismatch 0..0")
+	_, err := s.CloseDay(getTestDay(0), ControlTotals{RefundCents: new(int64(0))}, localCaller)
+	s.requireNoError(err)
+	s.requireGaps("gateway_replaced 0..1")
 }
 
 func TestLogDamageListsTheDaysOfLostLateSales(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "damaged_log 2..2, damaged_log 4..4", expected`) {
-		return
-	}
 	for _, hasCheckpoint := range []bool{false, true} {
 		s := newTestStore(t)
 		s.tradeDays(0, 3)
@@ -55,9 +53,6 @@ func TestLogDamageListsTheDaysOfLostLateSales(t *testing.T) {
 }
 
 func TestControlTotalsFromBeforeLogDamageDoNotEndItsGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "damaged_log 1..1", expected`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeDays(0, 0)
 	s.closeWithTotals(0, 2190, 0, 20)
@@ -68,9 +63,6 @@ func TestControlTotalsFromBeforeLogDamageDoNotEndItsGap(t *testing.T) {
 }
 
 func TestControlTotalsFromBeforeARestoreVerifyNoQuarantinedDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 2..2", expected`) {
-		return
-	}
 	s := newTestStore(t)
 	s.advanceTo(time.Hour)
 	s.syncCentral()
@@ -90,9 +82,6 @@ func TestControlTotalsFromBeforeARestoreVerifyNoQuarantinedDay(t *testing.T) {
 }
 
 func TestPartialUploadEndsNoAdoptedSilence(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 5..5", expected`) {
-		return
-	}
 	s := newTestStore(t)
 	sendHours := func(offset, hourCount time.Duration) {
 		for hour := range hourCount {
@@ -121,9 +110,6 @@ func TestPartialUploadEndsNoAdoptedSilence(t *testing.T) {
 }
 
 func TestCloseWithoutControlTotalsExplainsNoSilence(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "", expected`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradePattern("TTTm")
 	for _, totals := range []ControlTotals{{}, {RefundCents: new(int64(0))}} {
@@ -136,9 +122,6 @@ func TestCloseWithoutControlTotalsExplainsNoSilence(t *testing.T) {
 }
 
 func TestEarlierHistoryListsTheSilenceAfterItAtOnce(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "", expected`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradePattern("T")
 	s.sendDay("history", -9, 'T')
@@ -146,9 +129,6 @@ func TestEarlierHistoryListsTheSilenceAfterItAtOnce(t *testing.T) {
 }
 
 func TestRestartAfterTheFirstSaleKeepsTheRecordingStart(t *testing.T) {
-	if knownbug.ExpectFailure(t, `recording_since is 2027-01-04 09:00`) {
-		return
-	}
 	s := newTestStore(t)
 	s.advanceTo(9*time.Hour + 30*time.Minute)
 	s.send(newSales("a", 20, 9*time.Hour+30*time.Minute)...)
@@ -160,9 +140,6 @@ func TestRestartAfterTheFirstSaleKeepsTheRecordingStart(t *testing.T) {
 }
 
 func TestSaleOfABackupThatTheLostDiskCancelledMakesAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "gateway_replaced 3..3", expected`) {
-		return
-	}
 	s := newTestStore(t)
 	s.advanceTo(14 * time.Hour)
 	journal := slices.Concat(newSales("a", 20, 12*time.Hour), newPricedSales("mistake", 1, 14*time.Hour, 5000))
@@ -180,10 +157,42 @@ func TestSaleOfABackupThatTheLostDiskCancelledMakesAGap(t *testing.T) {
 	s.requireCentralNet(journal)
 }
 
-func TestSecondRebuildSubtractsNoVoidTwice(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the net amounts of`) {
-		return
+func TestReplayCorrectsASaleWhoseCancellationIsDamaged(t *testing.T) {
+	for _, saleTime := range []time.Duration{12 * time.Hour, 14 * time.Hour} { // The second hour has no cell.
+		s := newTestStore(t)
+		s.advanceTo(oneDay + 7*time.Hour)
+		journal := slices.Concat(newSales("a", 20, 12*time.Hour), newPricedSales("mistake", 1, saleTime, 5000))
+		s.send(journal...)
+		name, offset := s.findLastSegment()
+		journal = append(journal, newVoid("void", "mistake-0", saleTime))
+		s.send(journal[21])
+		s.settle()
+		s.syncCentral()
+		files := s.disk.CopyFiles()
+		clear(files[name][offset+4 : offset+100])
+		s.replaceDisk(files)
+		s.requireGaps("damaged_log 0..1")
+		s.settle()
+		s.send(journal...)
+		s.closeDaysWithTotals(journal)
+		s.requireCentralNet(journal)
+		s.requireGaps("")
 	}
+}
+
+func TestRebuildKeepsTheUnreleasedVoidOfAReturn(t *testing.T) {
+	s := newTestStore(t)
+	s.advanceTo(9 * time.Hour)
+	journal := newSales("a", 30, 9*time.Hour)
+	s.send(append(journal, newReturn("refund", "a-0", 9*time.Hour, 70))...)
+	s.settle()
+	s.send(newVoid("void", "refund", 9*time.Hour))
+	s.syncCentral()
+	s.rebuild()
+	s.requireExact(journal)
+}
+
+func TestSecondRebuildSubtractsNoVoidTwice(t *testing.T) {
 	s := newTestStore(t)
 	journal := slices.Concat(newSales("a", 6, 18*time.Hour), newSales("b", 6, 19*time.Hour), newSales("c", 20, 20*time.Hour))
 	for index := range journal[:6] {
@@ -201,4 +210,27 @@ func TestSecondRebuildSubtractsNoVoidTwice(t *testing.T) {
 		s.syncCentral()
 	}
 	s.requireCentralNet(journal)
+}
+
+// newStoreWithOutage returns a store with 4 sales a minute from 14:00 to 19:00, except in the outage of day 3.
+func newStoreWithOutage(t *testing.T, outageStart, outageEnd time.Duration) *testStore {
+	s := newTestStore(t)
+	for offset := range time.Duration(4) {
+		var sales []simulate.Transaction
+		for minute := 14 * time.Hour; minute < 19*time.Hour; minute += time.Minute {
+			if offset < 3 || minute < outageStart || minute >= outageEnd {
+				sales = append(sales, newSales(fmt.Sprint(offset, minute), 4, offset*oneDay+minute)...)
+			}
+		}
+		s.advanceTo(offset*oneDay + 19*time.Hour)
+		s.send(sales...)
+	}
+	s.advanceTo(4*oneDay + 7*time.Hour)
+	return s
+}
+
+func TestOutageOfAnHourIsAGapWhereverItStarts(t *testing.T) {
+	newStoreWithOutage(t, 16*time.Hour+5*time.Minute, 17*time.Hour+55*time.Minute).requireGaps("no_transactions 3..3")
+	newStoreWithOutage(t, 16*time.Hour+40*time.Minute, 17*time.Hour+40*time.Minute).requireGaps("no_transactions 3..3")
+	newStoreWithOutage(t, 0, 0).requireGaps("")
 }

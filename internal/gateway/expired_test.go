@@ -36,3 +36,17 @@ func TestUnreleasedSalesAddToAnAdoptedExpiredDay(t *testing.T) {
 		}
 	}
 }
+
+func TestSettleAddsToAMultiDayCellIfNoDayHasSales(t *testing.T) {
+	s := newTestStore(t)
+	span := []cell.Cell{{Key: cell.Key{Day: getTestDay(-5), Span: 3, Slot: cell.NoSlot},
+		Values: cell.Values{cell.SalesCents: 1200, cell.Footfall: 12, cell.Shoppers: 12}}}
+	block := &wire.Block{Day: int32(getTestDay(-5)), Replace: true, Cells: cell.AppendRows(nil, span)}
+	summary := &wire.Summary{Version: 9, Digest: cell.SumHashes(span), RecordedThrough: testStart.Add(-oneDay).Unix()}
+	s.requireNoError(s.Rebase(crdt.VersionsPerEpoch, &wire.Delta{Summary: summary, Blocks: []*wire.Block{block}}))
+	s.send(newSales("a", 4, 0)...)
+	s.settle()
+	if totals, err := s.GetTotals(); err != nil || totals.Released.SalesCents != 1600 || s.GetSummary().PostedLate == nil {
+		t.Errorf("released %+v, expected 1600 cents and a posting; error %v", totals.Released, err)
+	}
+}

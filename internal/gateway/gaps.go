@@ -8,6 +8,7 @@ package gateway
 //     their day, or the operator clears it.
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -27,12 +28,17 @@ var lossReasons = []wire.Gap_Reason{
 // coverageState is the part of a checkpoint that tells which days are whole.
 type coverageState struct {
 	// EarliestTime is the earliest transaction time, in Unix seconds, or 0.
-	EarliestTime int64    `json:"earliest_time,omitempty"`
-	Activity     activity `json:"activity,omitempty"`
-	// ExplainedDays are no gap for their silence: the store closed them, the operator cleared them, or an adopted version
-	// did not list them.
+	EarliestTime int64 `json:"earliest_time,omitempty"`
+	// EmptyStart is the start, in Unix seconds, of the last process that ran before the first transaction, or 0.
+	EmptyStart int64    `json:"empty_start,omitempty"`
+	Activity   activity `json:"activity,omitempty"`
+	// Intervals lacks the days that were adopted, or that an earlier release recorded.
+	Intervals map[cell.Day]*busyIntervals `json:"intervals,omitempty"`
+	// ExplainedDays are no gap for their silence: the store closed them with control totals, the operator cleared them,
+	// or an adopted version did not list them.
 	ExplainedDays daySet `json:"confirmed_days,omitempty"`
-	// AdoptedSilentDays were silent in an adopted version. They stay listed while this disk has no transaction of them.
+	// AdoptedSilentDays were silent in an adopted version. They stay listed until they are explained, because the
+	// adopted cells may lack the usual hours with which later transactions would be compared.
 	AdoptedSilentDays daySet `json:"adopted_silent_days,omitempty"`
 	// Received sums every transaction that this disk has saved, quarantined or not.
 	Received      dailyTotals                `json:"received,omitempty"`
@@ -42,6 +48,8 @@ type coverageState struct {
 	RemoteTotals remoteTotalsLog `json:"remote_totals,omitzero"`
 	// Downtimes has the intervals that can still extend a late window.
 	Downtimes []privacy.Downtime `json:"downtimes,omitempty"`
+	// lateFile is saved in a file of its own, between checkpoints.
+	lateFile lateDaysFile
 }
 
 // refreshCoverage updates the parts of the summary that say which days are whole. It follows each run of the fold, so
@@ -59,7 +67,7 @@ func (e *engine) refreshCoverage() {
 	e.listRejectedDays()
 	silentDays := e.findSilentDays()
 	for day := range e.state.AdoptedSilentDays.iterateDays {
-		if e.state.Received[day].IDSum == 0 && e.store.IsTradingDay(day) && !e.state.ExplainedDays.contains(day) {
+		if e.store.IsTradingDay(day) && !e.state.ExplainedDays.contains(day) {
 			silentDays.add(day, day)
 		}
 	}
@@ -68,13 +76,24 @@ func (e *engine) refreshCoverage() {
 }
 
 func (e *engine) refreshRecordingSince() {
-	if e.state.EarliestTime != 0 {
+	calendar := e.store.Calendar
+	getHourStart := func(unixTime int64) int64 {
+		hourStart, _ := calendar.GetSlotBounds(calendar.GetSlot(time.Unix(unixTime, 0)))
+		return hourStart.Unix()
+	}
+	start, earliest := getHourStart(e.clock.getStartTime().Unix()), e.state.EarliestTime
+	if earliest == 0 && start != e.state.EmptyStart {
+		e.state.EmptyStart, e.needsCheckpoint = start, true
+	} else if earliest != 0 && (e.draft.recordingSince == 0 || earliest < e.draft.recordingSince) {
 		// The gateway would have recorded any earlier sale of the first day from its own start on.
-		calendar := e.store.Calendar
-		dayStart, _ := calendar.GetDayBounds(e.getDay(e.state.EarliestTime))
-		since := min(max(e.clock.getStartTime().Unix(), dayStart.Unix()), e.state.EarliestTime)
-		hourStart, _ := calendar.GetSlotBounds(calendar.GetSlot(time.Unix(since, 0)))
-		e.extendRecording(hourStart.Unix())
+		start = cmp.Or(e.state.EmptyStart, start)
+		for _, downtime := range e.clock.downtimes {
+			if downtime.End < earliest {
+				start = max(start, downtime.End)
+			}
+		}
+		dayStart, _ := calendar.GetDayBounds(e.getDay(earliest))
+		e.extendRecording(getHourStart(min(max(start, dayStart.Unix()), earliest)))
 	}
 	// An open day before the recording holds no sale. A successor of this gateway must not take it for a gap, nor an
 	// aggregator for the first recorded day.
@@ -105,7 +124,13 @@ func minNonzero(a, b int64) int64 {
 
 // listLateDays lists as withheld the days that have gained late transactions since the last run. A caller that ends a
 // gap between runs needs it, or the day would look complete until the next run.
-func (e *engine) listLateDays() { e.draft.withholding.addAll(e.lateDays) }
+// Earlier history ends the gap before the recording, so the same version lists the silent days that follow it.
+func (e *engine) listLateDays() {
+	e.draft.withholding.addAll(e.lateDays)
+	if e.draft.recordingSince != e.summary.RecordingSince {
+		e.draft.gaps[wire.Gap_NO_TRANSACTIONS].addAll(e.findSilentDays())
+	}
+}
 
 // adoptCoverage takes over the trading history of the version base, whose cells this gateway has without their
 // transactions. Folding hides the hours of some sales, so the silence of the ended days is as base lists it.
@@ -135,7 +160,6 @@ func (e *engine) adoptCoverage(base *wire.Summary) error {
 		}
 	}
 	silentDays := newDraft(base).gaps[wire.Gap_NO_TRANSACTIONS]
-	e.state.AdoptedSilentDays.addAll(silentDays)
 	if lastDay := e.getDay(base.ReleasedThrough) - 1; days[0].Day <= lastDay {
 		explained := daySet{{First: days[0].Day, Last: lastDay}}
 		explained.removeAll(silentDays)

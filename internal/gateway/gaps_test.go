@@ -28,8 +28,8 @@ func TestRejectedTransactionsCanBeResubmitted(t *testing.T) {
 		{ResubmitOptions{}, 2,
 			"rejected_transactions -40..-40, rejected_transactions -2..-2, rejected_transactions 0..0"},
 		{ResubmitOptions{Sequences: []int64{2}, IsHistory: true}, 1,
-			"rejected_transactions -2..-2, rejected_transactions 0..0"},
-		{ResubmitOptions{IDSuffix: "-b"}, 0, ""},
+			"rejected_transactions -2..-2, rejected_transactions 0..0, no_transactions -39..-2"},
+		{ResubmitOptions{IDSuffix: "-b"}, 0, "no_transactions -39..-2"},
 	} {
 		report, err := s.Resubmit(step.options)
 		s.requireNoError(err)
@@ -64,11 +64,11 @@ func TestRejectedFileIsBoundedAndEvictionKeepsTheGap(t *testing.T) {
 	if err != nil || report.Accepted == 0 || report.Accepted == len(old) {
 		t.Fatalf("%d of %d resubmitted: %v", report.Accepted, len(old), err)
 	}
-	s.requireGaps("rejected_transactions -40..-40, rejected_transactions 0..0")
+	s.requireGaps("rejected_transactions -40..-40, rejected_transactions 0..0, no_transactions -39..-1")
 	_, err = s.ClearGaps(getTestDay(-40), getTestDay(0))
 	s.requireNoError(err)
 	s.restart(s.disk.CopyAfterPowerLoss(nil))
-	s.requireGaps("cleared -40..-40, cleared 0..0")
+	s.requireGaps("cleared -40..-40, cleared 0..0, cleared_silence -39..-1")
 }
 
 func TestRejectionIsAGapUntilControlTotalsAgreeUnlessItHidesNoAmount(t *testing.T) {

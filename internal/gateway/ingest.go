@@ -79,7 +79,7 @@ func (e *engine) ingestBatches(group []*batch) error {
 		e.listLateDays()
 	}
 	e.flushRejections()
-	return nil
+	return e.saveLateDays()
 }
 
 // ingestBatch records member and the voids that waited for it, and returns the ids for updateLinks.

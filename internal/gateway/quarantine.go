@@ -137,12 +137,18 @@ func (e *engine) holdIfSuspect(r, sale *record) bool {
 // guess: see reconcileDays.
 func (e *engine) decideCancellation(void, sale *record) {
 	held := e.state.Quarantine
-	if void.time > held.Horizon || held.IntactDays.contains(void.saleDay) {
+	excess := held.computeExcess(held.getJoinedDays(void.saleDay))
+	switch {
+	case held.IntactDays.contains(void.saleDay):
 		void.kind = kindVoid
-	} else if sale != nil && void.ReceivedAt.Unix() >= held.Horizon { // An earlier record is the lost gateway's own.
+	case void.time > held.Horizon: // The adopted cells lack the void, so it can cancel only what they lack too.
+		if sum := void.sumLines(); excess[cell.Footfall] < 1 || excess[cell.SalesCents] < sum.Cents ||
+			excess[cell.Units] < sum.Units {
+			void.kind = kindVoid
+		}
+	case sale != nil && void.ReceivedAt.Unix() >= held.Horizon: // An earlier record is the lost gateway's own.
 		_, hourEnd := e.store.Calendar.GetSlotBounds(sale.Day, sale.Slot)
-		isSaleCounted := held.computeExcess(held.getJoinedDays(sale.Day)) == cell.Values{}
-		if isSaleCounted || void.time >= hourEnd.Add(privacy.GracePeriod).Unix() {
+		if isSaleCounted := excess == (cell.Values{}); isSaleCounted || void.time >= hourEnd.Add(privacy.GracePeriod).Unix() {
 			void.kind = kindVoid
 		} else if void.Day > sale.Day { // A wrong guess changes the sales of one day and the refunds of the other.
 			held.JoinedDays.add(sale.Day+1, void.Day)

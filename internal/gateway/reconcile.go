@@ -6,7 +6,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
-	"github.com/storesum/storesum/internal/gateway/pos"
 )
 
 // reconcileQuarantine passes the quarantined excess to the buffer, and lists the days on which some may be hidden.
@@ -151,6 +150,6 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 // hasRejectedVoid reports whether a void of days waits for its original. The adopted cells may hold its refund.
 func (e *engine) hasRejectedVoid(days cell.DayRange) bool {
 	return slices.ContainsFunc(e.rejected.Entries, func(entry RejectedEntry) bool {
-		return entry.Transaction != nil && entry.Transaction.Type == pos.Void && days.Contains(entry.Day)
+		return entry.isWaitingVoid() && days.Contains(entry.Day)
 	})
 }

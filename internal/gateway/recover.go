@@ -227,7 +227,11 @@ func (e *engine) salvageLog(lost []txlog.Range) error {
 	if len(lost) > 0 {
 		e.logger.Error("the log is damaged; intact transactions are kept, and the days that may lack some are "+
 			"listed as gaps", "lost_ranges", lost)
-		suspectDays = e.draft.listUnreleasedDays()
+		var err error
+		suspectDays, err = e.listUnreleasedDaysOfLog()
+		if err != nil {
+			return err
+		}
 	}
 	previousDay := e.getDay(e.clock.now.Unix())
 	if len(lost) > 0 && e.draft.releasedThrough > 0 {
@@ -253,5 +257,19 @@ func (e *engine) salvageLog(lost []txlog.Range) error {
 		suspectDays.add(min(previousDay, today), max(previousDay, today))
 	}
 	e.state.IsRebuilding = false
+	e.discardControlTotals(suspectDays)
 	return e.restoreFromCells(e.summary, wire.Gap_DAMAGED_LOG, suspectDays)
+}
+
+// listUnreleasedDaysOfLog returns the ended days of which the log had, or may have had, an unreleased transaction.
+func (e *engine) listUnreleasedDaysOfLog() (daySet, error) {
+	days, err := e.readLateDays()
+	days.addAll(e.draft.listUnreleasedDays())
+	for _, day := range e.buffer.ListPendingDays(math.MaxInt64) {
+		days.add(day, day)
+	}
+	if held := e.state.Quarantine; held != nil {
+		days.addAll(held.ChangedDays)
+	}
+	return days, err
 }

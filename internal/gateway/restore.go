@@ -64,12 +64,32 @@ func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, su
 			held.IntactDays.add(days.First, days.Last)
 		}
 	}
+	e.listUnexplainedDays(held, base)
 	if err := e.adoptCoverage(base); err != nil {
 		return err
 	}
 	// The log lacks the lost disk's arrivals and downtimes, so it cannot show that the store is idle.
 	e.buffer.RestartIdleTimeout(e.clock.readTime().now)
 	return e.runRelease(privacy.RunOptions{})
+}
+
+// listUnexplainedDays makes gaps of the days on which the log, recorded again, differs from the version base.
+func (e *engine) listUnexplainedDays(held *quarantine, base *wire.Summary) {
+	// base holds or withholds each transaction that preceded it, unless a void that this log lacks has cancelled that.
+	receivedBefore := base.ReleasedThrough
+	if held.Reason == wire.Gap_DAMAGED_LOG && base.Version > 0 {
+		receivedBefore = math.MaxInt64 // The caller has listed the days that had a pending transaction.
+	}
+	var days daySet
+	for _, day := range e.buffer.ListPendingDays(receivedBefore) {
+		days.add(day, day)
+	}
+	e.draft.gaps[held.Reason].addAll(days)
+	// The control totals of a day that differs may precede the lost transactions.
+	quarantinedDays := slices.Clone(held.ChangedDays)
+	quarantinedDays.removeAll(held.IntactDays)
+	days.addAll(quarantinedDays)
+	e.discardControlTotals(days)
 }
 
 // summarizeCells fills in what held needs to know about the current cells.

@@ -35,23 +35,33 @@ func (a activity) getCounts(day cell.Day) *hourlyCounts {
 func (e *engine) countActivity(r *record) {
 	if !r.isDerived() {
 		e.state.Activity.getCounts(r.Day)[r.Slot%cell.HoursPerDay]++
+		e.markInterval(r)
 	}
 }
 
 // tradingHistory holds the days with a transaction before some day, oldest first. A day with none is never a
 // reference, so an outage of whole days does not become usual.
 type tradingHistory struct {
-	days             []*hourlyCounts
-	daysByWeekday    [cell.DaysPerWeek][]*hourlyCounts
+	activity         activity
+	days             []cell.Day
+	daysByWeekday    [cell.DaysPerWeek][]cell.Day
 	transactionCount int
 }
 
 func (h *tradingHistory) addDay(day cell.Day, counts *hourlyCounts) {
-	h.days = append(h.days, counts)
-	h.daysByWeekday[day%cell.DaysPerWeek] = append(h.daysByWeekday[day%cell.DaysPerWeek], counts)
+	h.days = append(h.days, day)
+	h.daysByWeekday[day%cell.DaysPerWeek] = append(h.daysByWeekday[day%cell.DaysPerWeek], day)
 	for _, count := range counts {
 		h.transactionCount += count
 	}
+}
+
+func (h *tradingHistory) listReferenceDays(day cell.Day) []cell.Day {
+	references := h.daysByWeekday[day%cell.DaysPerWeek]
+	if len(references) < minWeekdayReferenceCount {
+		references = h.days
+	}
+	return references[max(len(references)-maxReferenceDayCount, 0):]
 }
 
 // computeUsualCount returns the upper median, over the reference days of day, of the transaction count in hours.
@@ -59,13 +69,9 @@ func (h *tradingHistory) computeUsualCount(day cell.Day, hours []cell.Slot) int 
 	if h.transactionCount < minUsualCount {
 		return 0
 	}
-	references := h.daysByWeekday[day%cell.DaysPerWeek]
-	if len(references) < minWeekdayReferenceCount {
-		references = h.days
-	}
 	sums := make([]int, 0, maxReferenceDayCount)
-	for _, counts := range references[max(len(references)-maxReferenceDayCount, 0):] {
-		sum := 0
+	for _, reference := range h.listReferenceDays(day) {
+		counts, sum := h.activity[reference], 0
 		for _, hour := range hours {
 			sum += counts[hour]
 		}
@@ -89,7 +95,7 @@ func (e *engine) findSilentDays() (silentDays daySet) {
 	if len(e.state.Activity) == 0 {
 		return nil
 	}
-	var history tradingHistory
+	history := tradingHistory{activity: e.state.Activity}
 	var run silentRun
 	var hours []cell.Slot // The hours of the run in the current day.
 	extendRun := func(day cell.Day) {
@@ -126,6 +132,9 @@ func (e *engine) findSilentDays() (silentDays daySet) {
 				}
 			}
 			extendRun(day)
+			if e.hasUnalignedOutage(day, &history) {
+				silentDays.add(day, day)
+			}
 		}
 		if counts != nil {
 			history.addDay(day, counts)

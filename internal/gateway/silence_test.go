@@ -74,7 +74,7 @@ func TestClosureAndDayCloseExplainSilence(t *testing.T) {
 	s.editStore(func(store *chain.Store) {
 		store.WeeklyClosures = []chain.WeeklyClosure{{DayRange: cell.DayRange{Last: cell.MaxDay}, Weekday: time.Sunday}}
 	})
-	_, err := s.CloseDay(getTestDay(3), ControlTotals{}, CloseOptions{})
+	_, err := s.CloseDay(getTestDay(3), ControlTotals{Footfall: new(int64(30))}, CloseOptions{})
 	s.requireNoError(err)
 	s.requireGaps("")
 }

@@ -42,11 +42,16 @@ func (e *engine) listSuspectDays(central *wire.Summary) daySet {
 // continueFromCentral restores from the version central, whose cells have been adopted.
 func (e *engine) continueFromCentral(central *wire.Summary) error {
 	suspectDays := e.listSuspectDays(central)
+	// The totals behind an adopted mismatch are lost, so the agreement of one other field must not end its gap.
+	suspectDays.addAll(newDraft(central).gaps[wire.Gap_CONTROL_TOTAL_MISMATCH])
 	e.draft.addGaps(central.Gaps)
 	e.discardControlTotals(suspectDays)
-	for _, reason := range lossReasons {
-		e.discardControlTotals(newDraft(central).gaps[reason])
+	for _, days := range newDraft(central).gaps { // The lost disk had later evidence about these days.
+		e.discardControlTotals(days)
 	}
+	silentDays := newDraft(central).gaps[wire.Gap_NO_TRANSACTIONS]
+	e.state.AdoptedSilentDays.addAll(silentDays)
+	e.state.ExplainedDays.removeAll(silentDays)
 	e.draft.adoptedConflict = central.AdoptedConflict
 	e.rejected.addEvictedDays(newDraft(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
 	e.logger.Warn("this disk is older than the central state; for the days listed as gaps, replay the tills' journals "+

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -31,6 +32,13 @@ func (db *DB) GetManifest(store chain.StoreCode) (*wire.Manifest, error) {
 // manifest, a day whose changes since fromVersion are still stored apart is a patch of ROWS.
 func (db *DB) ReadDelta(
 	store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest, encoding wire.Block_Encoding,
+) (*wire.Delta, error) {
+	return db.ReadDeltaPrefix(store, fromVersion, manifest, encoding, math.MaxInt)
+}
+
+// ReadDeltaPrefix is ReadDelta, but omits the days after the one with which the blocks reach maxBytes.
+func (db *DB) ReadDeltaPrefix(
+	store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest, encoding wire.Block_Encoding, maxBytes int,
 ) (*wire.Delta, error) {
 	stored, err := db.getStoreSnapshot(store, db.wal.durableBytes.Load())
 	if err != nil {
@@ -62,6 +70,10 @@ func (db *DB) ReadDelta(
 			return nil, err
 		}
 		delta.Blocks = append(delta.Blocks, output)
+		maxBytes -= len(output.Cells)
+		if maxBytes <= 0 {
+			break
+		}
 	}
 	return delta, nil
 }

@@ -22,7 +22,7 @@ const FileName = "catalog.json"
 const catalogBackupFile = "catalog.backup.json"
 
 // Load returns the newer of bundleCatalog and the catalog saved in dataDirectory, and saves it there. It refuses
-// a directory of another chain or another store.
+// a directory of another chain or another store. If only the saving fails, it returns the catalog with the error.
 func Load(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Catalog, error) {
 	saved, isIntact, err := ReadSaved(dataDirectory)
 	if err != nil {
@@ -42,6 +42,19 @@ func Load(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Catalog, e
 		return newest, nil
 	}
 	return newest, Save(dataDirectory, newest)
+}
+
+// LoadOrKeep is Load, but returns the saved catalog if the newer one cannot be saved, as on a full disk. It suits a
+// gateway, which receives the newer one from the aggregators.
+func LoadOrKeep(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Catalog, error) {
+	newest, err := Load(dataDirectory, bundleCatalog)
+	if err == nil || newest == nil {
+		return newest, err
+	}
+	if saved, _, _ := ReadSaved(dataDirectory); saved != nil {
+		return saved, nil
+	}
+	return nil, err
 }
 
 // Save durably and atomically replaces the catalog in dataDirectory, which it creates if needed.

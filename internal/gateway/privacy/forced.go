@@ -35,6 +35,7 @@ func (r *run) bookOnNearestDay(plans []*dayPlan, carried carryover) []*dayPlan {
 		return len(byDay[day].parts) > 0 || r.hasSales(day)
 	})
 	if !found {
+		r.bookInSpanCell(carried)
 		return plans
 	}
 	r.bookLeftover(byDay[day], carried)
@@ -42,6 +43,19 @@ func (r *run) bookOnNearestDay(plans []*dayPlan, carried carryover) []*dayPlan {
 		return plans
 	}
 	return append(plans, byDay[day])
+}
+
+// bookInSpanCell adds carried to the last multi-day cell with sales, if there is one. Only the first release made such
+// cells, which can be all that a small store has.
+func (r *run) bookInSpanCell(carried carryover) {
+	for _, day := range slices.Backward(r.cells.listDays()) {
+		for _, c := range r.cells.listCells(day) {
+			if c.View == cell.ViewPartition && c.Span > 0 && c.Values[cell.Footfall] != 0 {
+				r.releasePart(r.newPart(c.Key, carried.items))
+				return
+			}
+		}
+	}
 }
 
 // findNearestDay returns the first usable one of days from day on, or else the last one before it. It reorders days,

@@ -47,7 +47,7 @@ func (s *server) postClose(writer http.ResponseWriter, request *http.Request) (a
 	if err := decodeOptionalJSON(writer, request, &totals); err != nil {
 		return nil, err
 	}
-	options := gateway.CloseOptions{IsCallerLocal: isLocal(request), IsImport: request.URL.Query().Get("import") == "true"}
+	options := gateway.CloseOptions{IsCallerLocal: isLocal(request)}
 	return s.Gateway.CloseDay(day, totals, options)
 }
 

@@ -69,7 +69,7 @@ func TestGatewayFencedAfterACentralRestoreReportsItsLostAckedDays(t *testing.T) 
 	}
 	protocol.Reset()
 	refusal := &wire.AggregatorMessage_Refusal{
-		Refusal: &wire.Refusal{Reason: wire.Refusal_FENCED, WrittenEpoch: 2 + crdt.RestoreEpochMargin},
+		Refusal: &wire.Refusal{Reason: wire.Refusal_FENCED, WrittenEpoch: 2 + crdt.RestoreMargin},
 	}
 	if _, err := exchangeRequest(t, protocol, &wire.AggregatorMessage{Body: refusal}); !errors.Is(err, ErrFenced) {
 		t.Fatalf("error = %v, expected ErrFenced", err)
@@ -85,5 +85,29 @@ func TestGatewayFencedAfterACentralRestoreReportsItsLostAckedDays(t *testing.T) 
 	}
 	if days := request.GetFencedDays(); days.GetFirst() != 2 || days.GetLast() != 4 {
 		t.Errorf("request %v, error %v, expected days 2 to 4", request, err)
+	}
+}
+
+func TestRestoreCollectsOneDayFromEachReply(t *testing.T) {
+	original, source := &crdttest.Source{}, &crdttest.Source{}
+	for _, day := range []cell.Day{1, 2, 3} {
+		releaseSale(original, day, 500)
+	}
+	protocol := NewProtocol(0, source, 1)
+	grantEpoch(t, protocol, &wire.Grant{Epoch: 2, Newest: original.GetSummary()})
+	for range 3 {
+		request, err := protocol.PollRequest()
+		if request.GetRestore() == nil {
+			t.Fatalf("request %v, error %v; expected a restore", request, err)
+		}
+		state := original.GetState().ReadDelta(0, request.GetRestore())
+		state.Blocks = state.Blocks[:1]
+		reply := &wire.AggregatorMessage{RequestId: request.RequestId, Body: &wire.AggregatorMessage_State{State: state}}
+		if err := protocol.HandleMessage(reply); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if digest := ackPush(t, protocol).Summary.Digest; digest != original.GetSummary().Digest {
+		t.Errorf("the restored digest is %d, expected %d", digest, original.GetSummary().Digest)
 	}
 }

@@ -162,8 +162,8 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 // markFenced records that a gateway has written in writtenEpoch, which is 0 if it is not known. It returns ErrFenced.
 func (p *Protocol) markFenced(writtenEpoch uint64) error {
 	p.isFenced, p.grant = true, nil
-	// Only a central restore skips so many epochs. It has lost the acks since its backup, so they prove nothing.
-	p.needsCentralManifest = writtenEpoch >= p.previousEpoch+crdt.RestoreEpochMargin/2
+	// A central restore has lost the acks since its backup, so they prove nothing.
+	p.needsCentralManifest = crdt.IsRestored(p.previousEpoch, writtenEpoch)
 	return ErrFenced
 }
 

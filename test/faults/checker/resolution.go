@@ -9,11 +9,9 @@ import (
 
 // resolveGaps ends the gaps through lastDay as "Restore" in docs/gateway.md says, and requires that none remains.
 func (t *till) resolveGaps(ctx context.Context, lastDay int) error {
-	resolve := t.closeSilentDays
+	resolve := t.sendControlTotals
 	if t.store.clearsGaps() {
 		resolve = t.clearGaps
-	} else if t.store.isUnreliable() {
-		resolve = t.sendControlTotals
 	}
 	if err := resolve(ctx, lastDay); err != nil {
 		return err
@@ -69,17 +67,6 @@ func (t *till) sendControlTotals(ctx context.Context, lastDay int) error {
 		t.session.report.addEvents("control_totals", 1)
 	}
 	return nil
-}
-
-// closeSilentDays explains the outages that had no sales, by closing their days without control totals.
-func (t *till) closeSilentDays(ctx context.Context, lastDay int) error {
-	_, gaps, err := t.findFirstGapDay(ctx, lastDay)
-	for _, listed := range gaps {
-		for day := int(listed.From); day <= min(int(listed.To), lastDay) && err == nil; day++ {
-			err = t.closeDay(ctx, day, nil)
-		}
-	}
-	return err
 }
 
 func (t *till) closeDay(ctx context.Context, day int, controlTotals []byte) error {

@@ -1,0 +1,35 @@
+package catalogfile
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+func TestLoadOrKeepReturnsTheSavedCatalogIfTheNewerOneCannotBeSaved(t *testing.T) {
+	file := simulate.NewChain(simulate.Options{}).BuildFile()
+	file.Aggregators = []chain.FileAggregator{{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}}
+	saved, err := chain.Compile(file, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	saved.ChainID = "test"
+	newer, directory := *saved, t.TempDir()
+	newer.Revision++
+	if _, err := LoadOrKeep(directory, saved); err != nil {
+		t.Fatal(err)
+	}
+	// A directory in place of the temporary file fails each write, as a full disk does.
+	if err := os.MkdirAll(filepath.Join(directory, "staging-"+FileName+".tmp", "entry"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(directory, &newer); err == nil {
+		t.Fatal("the newer catalog was saved")
+	}
+	if loaded, err := LoadOrKeep(directory, &newer); err != nil || loaded.Revision != saved.Revision {
+		t.Errorf("LoadOrKeep failed with %v, or did not return revision %d", err, saved.Revision)
+	}
+}

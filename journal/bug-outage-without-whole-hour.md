@@ -1,0 +1,8 @@
+# An outage of 110 minutes was complete and exact (open for under an hour)
+
+- **Found by** an independent tester (a model). From 16:05 to 17:55 a store lost 31% of its day, and no gap was listed.
+- **Cause.** Silence was counted in whole clock hours.
+- **Fix.** The gateway also keeps a bit for each five minutes. Sixty silent minutes are a gap wherever they start, if the reference days usually have 30 transactions in them.
+- **Still open.** A shorter outage, or one till of several, needs control totals. At a large store 30 transactions take two minutes, so a shorter threshold would list a late opening or a fire drill.
+- **Cost.** About 120 bytes of checkpoint for each day.
+- **Test.** `gateway.TestOutageOfAnHourIsAGapWhereverItStarts`; expected to fail: `TestOutageOfUnderAnHourIsAGap`
