@@ -194,7 +194,8 @@ func TestRebuildKeepsTheUnreleasedVoidOfAReturn(t *testing.T) {
 
 func TestSecondRebuildSubtractsNoVoidTwice(t *testing.T) {
 	s := newTestStore(t)
-	journal := slices.Concat(newSales("a", 6, 18*time.Hour), newSales("b", 6, 19*time.Hour), newSales("c", 20, 20*time.Hour))
+	journal := slices.Concat(newSales("a", 6, 18*time.Hour), newSales("b", 6, 19*time.Hour),
+		newSales("c", 20, 20*time.Hour))
 	for index := range journal[:6] {
 		journal[index].Shopper += "-other"
 	}

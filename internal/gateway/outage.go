@@ -62,10 +62,10 @@ func (e *engine) hasUnalignedOutage(day cell.Day, history *tradingHistory) bool 
 }
 
 // estimateCount returns the share of an hour's transactions that falls in the intervals of mask. It is 0 unless they
-// are spread over half of the hour, since tills that stamp whole batches with one time show no outage.
+// are spread over three quarters of the hour: minUsualCount assumes independent arrivals, not bursts.
 func (e *engine) estimateCount(day cell.Day, hour cell.Slot, mask uint16) int {
 	busy := e.state.Intervals[day]
-	if busy == nil || bits.OnesCount16(busy[hour]) < intervalsPerHour/2 {
+	if busy == nil || bits.OnesCount16(busy[hour]) < intervalsPerHour*3/4 {
 		return 0
 	}
 	return e.state.Activity[day][hour] * bits.OnesCount16(busy[hour]&mask) / bits.OnesCount16(busy[hour])

@@ -24,7 +24,8 @@ type randomStore struct {
 }
 
 func newRandomStore(t *testing.T, seed uint64) *randomStore {
-	return &randomStore{testStore: newTestStore(t), random: rand.New(rand.NewPCG(seed, 9)), isReferenced: map[string]bool{}}
+	random := rand.New(rand.NewPCG(seed, 9))
+	return &randomStore{testStore: newTestStore(t), random: random, isReferenced: map[string]bool{}}
 }
 
 func (s *randomStore) getElapsed() time.Duration { return s.clock.now.Sub(testStart) }

@@ -123,7 +123,8 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 		margin.Negative.Add(&margin.Voided)
 	}
 	isExplained := func(measures ...cell.Measure) bool {
-		return isIntact || !slices.ContainsFunc(measures, func(m cell.Measure) bool { return excess[m] < -margin.Negative[m] })
+		isTooLow := func(measure cell.Measure) bool { return excess[measure] < -margin.Negative[measure] }
+		return isIntact || !slices.ContainsFunc(measures, isTooLow)
 	}
 	accepted := splitRefunds(excess)
 	hasAllSales := isExplained(cell.SalesCents, cell.Units, cell.Footfall)
