@@ -1,5 +1,7 @@
 # Counting an imported receipt once
 
+The rules below for joined exports and gaps were replaced later; see the `bug-import-*.md` entries.
+
 **Problem.** A review found 31 small exports that the importer misread or could not be told how to read, most with exit
 status 0. The worst counted twice: the id came from the mapping and the file's spelling, so `receipt_scope: store` or
 `1001.0` for `1001` made a new transaction. Normalizing the spelling was not enough, since the first release had already

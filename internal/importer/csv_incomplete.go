@@ -14,9 +14,11 @@ import (
 const (
 	// maxUnnumberedMargin is how far the time of a row without a receipt number can be from that of its receipt.
 	maxUnnumberedMargin = 2 * time.Minute
-	// A store value can be a damaged one if it has at most maxDamagedRowCount rows, and this store has
-	// damagedRowRatio times as many.
-	maxDamagedRowCount, damagedRowRatio = 3, 10
+	// A store value can be a damaged one if it has at most maxDamagedRowCount rows. It is rare if this store has
+	// rareRowRatio receipts for each of them.
+	maxDamagedRowCount, rareRowRatio = 3, 10
+	// minDistinctiveLength is the length from which another store's value seldom contains this store's.
+	minDistinctiveLength = 4
 )
 
 // orphanRow is a row whose receipt cannot be determined. Its unreadable fields are zero.
@@ -56,12 +58,12 @@ func (r *csvReader) noteOtherStore(value string) {
 	}
 }
 
-// addDamagedStoreRows makes orphans of the rows of a rare store value that starts or continues this store's, or whose
-// rows all have the number and time of this store's receipts.
+// addDamagedStoreRows makes orphans of the rows of a store value that contains this store's name, and of a rare one
+// that starts or continues it, or whose rows all have the number and time of this store's receipts.
 func (r *csvReader) addDamagedStoreRows() {
 	e := &r.export
 	maps.DeleteFunc(r.otherStoreRows, func(_ string, rows []orphanRow) bool {
-		return len(rows) > maxDamagedRowCount || len(rows)*damagedRowRatio > len(e.receipts)
+		return len(rows) > maxDamagedRowCount
 	})
 	if len(r.otherStoreRows) == 0 {
 		return
@@ -69,13 +71,14 @@ func (r *csvReader) addDamagedStoreRows() {
 	receiptsByNumber := e.groupByNumber()
 	for _, value := range slices.Sorted(maps.Keys(r.otherStoreRows)) {
 		rows := r.otherStoreRows[value]
-		isDamaged := !slices.ContainsFunc(rows, func(row orphanRow) bool {
+		isRare, code := len(rows)*rareRowRatio <= len(e.receipts), normalizeCode(value)
+		isDamaged := isRare && !slices.ContainsFunc(rows, func(row orphanRow) bool {
 			return !slices.ContainsFunc(receiptsByNumber[row.number], row.canBelongTo)
 		})
 		for alias, id := range r.storeAliases {
-			code := normalizeCode(value)
 			isDamaged = isDamaged || id == r.store.ID && alias != "" &&
-				(strings.HasPrefix(alias, code) || strings.HasPrefix(code, alias))
+				(isRare && (strings.HasPrefix(alias, code) || strings.HasPrefix(code, alias)) ||
+					len(alias) >= minDistinctiveLength && strings.Contains(code, alias))
 		}
 		for _, row := range rows {
 			if isDamaged {

@@ -97,6 +97,8 @@ func TestDamagedStoreNameIsRejected(t *testing.T) {
 	content := "Store," + tillHeader + repeatRow("S0001"+row, 10, 20)
 	checkFiles(t, "{1900 19 0 0 19}", "add it to stores", mapping, content+repeatRow("S#001"+row, 29, 1))
 	checkFiles(t, "{2000 20 0 0 20}", "add it to stores", mapping, content+repeatRow("S00"+row, 40, 1))
+	checkFiles(t, "{100 1 0 0 1}", "add it to stores", mapping,
+		"Store,"+tillHeader+repeatRow("S0001"+row, 10, 1)+repeatRow("<b>S0001</b>"+row, 20, 1))
 	checkFiles(t, "{2000 20 0 0 20}", "", mapping+"stores: {S00: other}", content+repeatRow("S00"+row, 29, 1))
 	checkFiles(t, "{2000 20 0 0 20}", "", mapping, content+repeatRow("S0002"+row, 10, 20))
 }

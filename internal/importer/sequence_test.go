@@ -116,7 +116,20 @@ func TestReceiptsUnderAnotherLaneAreConflicts(t *testing.T) {
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("4600", "", mapping, tillHeader+repeatRow("1"+row, 10, 4))
 	s.checkImport("10900 2027-01-04", "already recorded", mapping,
-		tillHeader+repeatRow("7"+row, 11, 1)+repeatRow("7"+row, 20, 3))
+		tillHeader+repeatRow("7"+row, 11, 2)+repeatRow("7"+row, 20, 3))
+	s.checkImport("21300 2027-01-04", "", mapping, tillHeader+repeatRow("8"+row, 11, 1)+repeatRow("8"+row, 30, 3))
+}
+
+func TestRemedyForAnOutdatedRecordedReceipt(t *testing.T) {
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("300", "", mapping, expandRows("H|A:milk,1,3.00,sale|"))
+	s.checkImport("300 2027-01-04", `see "Conflicts"`, mapping, expandRows("H|A:milk,1,2.00,sale|"))
+	must(s.gateway.SendJSONLines(t.Context(),
+		[]byte(`{"id":"v","type":"void","original_id":"1-20270104-1","time":"2027-01-04T10:00:00-05:00"}`)))
+	renumbered := must(s.readFiles(mapping, tillHeader+"1,1b,2027-01-04 10:00,,milk,1,2.00,sale\n"))
+	must(renumbered.Send(t.Context(), s.gateway, SendOptions{SkipsIDCheck: true, OnProgress: func(int) {}}))
+	must(0, s.gateway.ResolveRejections(t.Context(), []string{must(s.gateway.ListRejected(t.Context()))[0].ID}))
+	s.checkImport("200", "", mapping, tillHeader)
 }
 
 func TestOtherReceiptsDoNotResolveARejection(t *testing.T) {

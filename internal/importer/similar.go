@@ -73,6 +73,9 @@ func (s *recordedSet) addEvidentChanges(entries []*entry, isEvident map[mappingC
 				continue
 			}
 			found := evidences[change]
+			// Busy lanes have single receipts with one number, second and total.
+			isExactPair := found.count > 0 && found.nextIndex == index && r.time.Unix() == e.time.Unix() &&
+				!isWholeMinute(e.time)
 			if found.nextIndex != index {
 				found.runAmounts = nil
 			}
@@ -81,7 +84,7 @@ func (s *recordedSet) addEvidentChanges(entries []*entry, isEvident map[mappingC
 			}
 			evidences[change] = evidence{found.count + 1, index + 1, found.runAmounts}
 			isEvident[change] = 2*(found.count+1) > len(entries) || len(found.runAmounts) >= minCoincidentAmountCount ||
-				r.id == e.id || r.time.Unix() == e.time.Unix() && !isWholeMinute(e.time)
+				r.id == e.id || isExactPair
 		}
 	}
 }
