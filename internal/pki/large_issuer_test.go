@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// loadChainWithHosts returns a store and an aggregator whose issuer has one name constraint for each of hostCount hosts.
+// loadChainWithHosts returns a store and an aggregator whose issuer has hostCount name constraints.
 func loadChainWithHosts(t *testing.T, hostCount int) (store, aggregator *Bundle) {
 	var hosts []string
 	for index := range hostCount {

@@ -237,6 +237,10 @@ func TestExpiryInAnotherRegionRefusesNoQuery(t *testing.T) {
 	query := &client.Query{
 		From: "2022-01-04", To: "2022-01-04", GroupBy: []string{"hour"}, Filter: client.Filter{Store: []string{"north1"}},
 	}
+	requireNoError(t, localcluster.WaitUntil(c.ctx, func() error { // Every store has reconnected since the restore.
+		_, err := analyst.Query(c.ctx, &client.Query{From: query.From, To: query.To})
+		return err
+	}))
 	requireNoError(t, localcluster.WaitUntil(c.ctx, func() error {
 		_, err := analyst.Query(c.ctx, query)
 		if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.Code == "expired" {
