@@ -5,14 +5,10 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
 func TestInterruptedAddressChangeResumesAtTheOldAddress(t *testing.T) {
-	if knownbug.ExpectFailure(t, `no aggregator responded`) {
-		return
-	}
 	m := newMockCluster(t, 1)
 	node := m.nodes["agg-0"]
 	m.onRequest = func(string) { // The node fails once the command has saved the revision.

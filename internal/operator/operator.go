@@ -24,10 +24,13 @@ type Operator struct {
 	// IsCutoffConfirmed lets a procedure publish a catalog whose format some node may be unable to read.
 	IsCutoffConfirmed bool
 
+	path         string
 	directory    *pki.Directory
 	cluster      *cluster
 	output       io.Writer
 	pollInterval time.Duration
+	// previousAddresses mirrors previousAddressesFile.
+	previousAddresses []chain.Aggregator
 	// isForked means that some aggregator has other content under the committed revision, which the next one replaces.
 	isForked bool
 }
@@ -39,7 +42,13 @@ func Open(outputDirectory string, output io.Writer) (*Operator, error) {
 		return nil, err
 	}
 	const pollInterval = 200 * time.Millisecond
-	return &Operator{directory: directory, cluster: &cluster{directory}, output: output, pollInterval: pollInterval}, nil
+	o := &Operator{
+		path: outputDirectory, directory: directory, cluster: &cluster{directory}, output: output, pollInterval: pollInterval,
+	}
+	if err := o.loadPreviousAddresses(); err != nil {
+		return nil, errors.Join(err, o.Close())
+	}
+	return o, nil
 }
 
 // Close releases the output directory.
@@ -62,7 +71,7 @@ func (o *Operator) fetchInstalledCatalog(ctx context.Context) (newest *chain.Cat
 	var mutex sync.Mutex
 	var forkError error
 	hasLocal := false
-	ids, _, err = callAll(ctx, local.Aggregators, func(aggregator chain.Aggregator) error {
+	ids, _, err = callAll(ctx, o.listEndpoints(), func(aggregator chain.Aggregator) error {
 		remote, err := o.cluster.getCatalog(ctx, aggregator)
 		if err != nil {
 			return err
@@ -131,20 +140,16 @@ func (o *Operator) publishCatalog(ctx context.Context, next *chain.Catalog) erro
 	if o.isForked || !next.Equal(previous) {
 		next.Revision, o.isForked = next.Revision+1, false
 	}
+	if err := o.savePreviousAddresses(next); err != nil {
+		return err
+	}
 	if err := o.directory.Commit(next); err != nil {
 		return err
 	}
 	if err := o.directory.WriteBundles(pki.ListNodes(next)[:len(next.Aggregators)]); err != nil {
 		return err
 	}
-	// A node keeps listening on its previous address until it restarts.
-	recipients := slices.Clone(next.Aggregators)
-	for _, old := range previous.Aggregators {
-		if current := next.GetAggregator(old.ID); current != nil && current.HTTPAddress != old.HTTPAddress {
-			recipients = append(recipients, old)
-		}
-	}
-	installedIDs, failures, err := callAll(ctx, recipients, func(aggregator chain.Aggregator) error {
+	installedIDs, failures, err := callAll(ctx, o.listEndpoints(), func(aggregator chain.Aggregator) error {
 		return o.cluster.putCatalog(ctx, aggregator, next)
 	})
 	if err != nil {
@@ -154,7 +159,7 @@ func (o *Operator) publishCatalog(ctx context.Context, next *chain.Catalog) erro
 	for _, failure := range failures {
 		o.printLine("  will receive it from a peer when it is up: %v", failure)
 	}
-	return nil
+	return o.deletePreviousAddresses()
 }
 
 func revokeSerials(next *chain.Catalog, serials ...string) {
