@@ -22,7 +22,7 @@ import (
 const CloseAllowance = time.Hour
 
 // AdjustSummary returns summary, which may be nil, or a copy with the catalog's decisions about store applied.
-func AdjustSummary(summary *wire.Summary, store *chain.Store, _ time.Duration) *wire.Summary {
+func AdjustSummary(summary *wire.Summary, store *chain.Store) *wire.Summary {
 	if summary.GetEpoch() < store.AcceptedEpoch {
 		summary = AddRestoreGap(summary, store)
 	}

@@ -3,7 +3,6 @@ package clearing
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,7 +37,7 @@ func TestClearingChangesOnlyItsOwnUnfinishedDays(t *testing.T) {
 			Calendar: chain.Calendar{{TimeZone: "UTC"}}, Closures: []cell.DayRange{{First: 22, Last: 22}},
 			Clearings: []chain.Clearing{{DayRange: cell.DayRange{First: test.first, Last: test.last}, Version: test.version}},
 		}
-		adjusted, actual := AdjustSummary(summary, store, 6*time.Hour), ""
+		adjusted, actual := AdjustSummary(summary, store), ""
 		for _, gap := range adjusted.Gaps {
 			actual += fmt.Sprintf("%s %d-%d, ", gap.Reason, gap.First, gap.Last)
 		}

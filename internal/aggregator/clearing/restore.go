@@ -2,6 +2,7 @@ package clearing
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -23,6 +24,9 @@ func AddRestoreGap(summary *wire.Summary, store *chain.Store) *wire.Summary {
 	}
 	last, _ := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough, 0))
 	summary = proto.CloneOf(summary)
+	summary.Gaps = slices.DeleteFunc(summary.Gaps, func(gap *wire.Gap) bool {
+		return gap.Reason == wire.Gap_RESTORED_BACKUP // That of an earlier call.
+	})
 	if first <= last {
 		gap := &wire.Gap{First: int32(first), Last: int32(last), Reason: wire.Gap_RESTORED_BACKUP}
 		summary.Gaps = append(summary.Gaps, gap)

@@ -48,7 +48,7 @@ func (s *Service) summarizeHeldStores(selection *wire.StoreSelection) map[chain.
 			if store == nil || !isSelected(selection, code) {
 				continue
 			}
-			summary := clearing.AdjustSummary(snapshot.GetSummary(index), store, catalog.GetLateWindow())
+			summary := clearing.AdjustSummary(snapshot.GetSummary(index), store)
 			if restored[code] > 0 { // The catalog's decisions are from before this restore.
 				summary = clearing.AddRestoreGap(snapshot.GetSummary(index), store)
 			}

@@ -64,6 +64,37 @@ func ReadImageSummaries(path string) (map[chain.StoreCode]*wire.Summary, error) 
 	if err != nil {
 		return nil, err
 	}
+	return c.decodeSummaries()
+}
+
+// EditImageSummaries replaces each summary of an image with the result of edit, which must keep its head and digest.
+func EditImageSummaries(path string, edit func(chain.StoreCode, *wire.Summary) *wire.Summary) error {
+	c, err := readImageCheckpoint(path)
+	if err != nil {
+		return err
+	}
+	summaries, err := c.decodeSummaries()
+	if err != nil {
+		return err
+	}
+	for index, store := range c.Stores {
+		if summary := summaries[store.Store]; summary != nil {
+			c.Stores[index].Summary, _ = proto.Marshal(edit(store.Store, summary)) // It has no string, so it always encodes.
+		}
+	}
+	root, err := vfs.Lock(path)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	directory, err := openDataDirectory(root)
+	if err != nil {
+		return err
+	}
+	return c.writeFile(directory)
+}
+
+func (c *checkpoint) decodeSummaries() (map[chain.StoreCode]*wire.Summary, error) {
 	summaries := map[chain.StoreCode]*wire.Summary{}
 	for _, store := range c.Stores {
 		if len(store.Summary) == 0 {

@@ -46,7 +46,7 @@ func convertToDay(instant int64) cell.Day {
 func (s *Snapshot) describeStore(store int) *storeHistory {
 	h := &storeHistory{
 		store: s.Schema.Stores[store], calendar: s.Schema.Calendars[store],
-		summary:    clearing.AdjustSummary(s.Cells.GetSummary(store), s.Schema.Stores[store], s.Schema.LateWindow),
+		summary:    clearing.AdjustSummary(s.Cells.GetSummary(store), s.Schema.Stores[store]),
 		closeDelay: int64((s.Schema.LateWindow + clearing.CloseAllowance).Seconds()),
 	}
 	day := convertToDay(h.summary.GetReleasedThrough())

@@ -16,8 +16,9 @@ import (
 // Buffer holds one store's unreleased lines. It retains no argument, and every category passed to it must be in its
 // catalog. It is not safe for concurrent use, except as DeferArrivals describes.
 type Buffer struct {
-	catalog  *chain.Catalog
-	calendar chain.Calendar
+	catalog    *chain.Catalog
+	closedDate *cell.Day // chain.Store.Closed.
+	calendar   chain.Calendar
 
 	sales []entry // Ascending by sequence.
 	// others holds unlinked returns, adjustments and the sums of expired transactions.
@@ -118,7 +119,7 @@ func NewBuffer(catalog *chain.Catalog, store chain.StoreCode) *Buffer {
 
 // SetCatalog installs a later revision of the catalog. It applies to pending lines too.
 func (b *Buffer) SetCatalog(catalog *chain.Catalog, store chain.StoreCode) {
-	b.catalog, b.calendar = catalog, catalog.GetStore(store).Calendar
+	b.catalog, b.calendar, b.closedDate = catalog, catalog.GetStore(store).Calendar, catalog.GetStore(store).Closed
 }
 
 // AddSale records a sale. It panics unless sale.Sequence exceeds that of every earlier sale.

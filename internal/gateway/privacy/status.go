@@ -33,7 +33,7 @@ func (b *Buffer) GetStatus(releasedThrough time.Time) Status {
 	firstUndueDay, _ := b.calendar.GetSlot(time.Unix(b.lastRunAt, 0).Add(-b.catalog.GetLateWindow() - GracePeriod))
 	var overdue *wire.DayRange
 	// No sale is accepted after the store's closed date, so a later day is withheld only for the entries that it has.
-	lastOpenDay := min(today-1, *cmp.Or(b.catalog.Stores[0].Closed, &today))
+	lastOpenDay := min(today-1, *cmp.Or(b.closedDate, &today))
 	for day := max(closed.last+1, 0); day <= lastOpenDay; day++ {
 		if closed.contains(day) {
 			continue

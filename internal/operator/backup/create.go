@@ -13,6 +13,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -115,9 +116,6 @@ func writeBackup(ctx context.Context, options Options, previous *Backup, path st
 	if err := f.fetchShards(ctx); err != nil {
 		return nil, err
 	}
-	if err := f.db.CloseAsImage(); err != nil {
-		return nil, err
-	}
 	result.Catalog, result.FetchedBytes, result.source = f.catalog, f.fetchedBytes.Load(), f.source
 	result.Stores = make([]StoreState, len(f.catalog.Stores))
 	copy(result.Stores, previous.Stores)
@@ -137,6 +135,17 @@ func writeBackup(ctx context.Context, options Options, previous *Backup, path st
 	if len(damagedStores) > 0 {
 		return nil, wrapPreviousError(fmt.Errorf("its copy of %s is damaged, and the aggregators did not replace it",
 			formatStores(f.catalog, damagedStores)))
+	}
+	// A restore takes the state of a revoked store for final, which one from before the revocation is not.
+	if len(result.lostStores) > 0 && len(f.catalog.RevokedSerials) > len(previous.Catalog.RevokedSerials) {
+		for _, store := range result.lostStores {
+			if err := f.raisePromise(store, f.db.GetRecord(store).Summary.GetEpoch()+crdt.RestoreMargin); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := errors.Join(f.db.Sync(), f.db.CloseAsImage()); err != nil {
+		return nil, err
 	}
 	return result, result.writeManifest()
 }

@@ -109,13 +109,19 @@ func (f *fetcher) passBarrier(ctx context.Context, id string, shard chain.ShardC
 	}
 	for index, store := range stores {
 		f.chainVersions[store], f.conflicts[store] = versions[index], response.Conflicts[store]
-		if epoch := response.RestoredEpochs[store]; epoch > f.db.GetRecord(store).Promise.Epoch {
-			if err := f.db.StagePromise(store, crdt.Promise{Epoch: epoch}); err != nil {
-				return err
-			}
+		if err := f.raisePromise(store, response.RestoredEpochs[store]); err != nil {
+			return err
 		}
 	}
 	return f.db.Sync()
+}
+
+// raisePromise keeps store unavailable after a restore from this backup, even if it is retired by then.
+func (f *fetcher) raisePromise(store chain.StoreCode, epoch uint64) error {
+	if epoch <= f.db.GetRecord(store).Promise.Epoch {
+		return nil
+	}
+	return f.db.StagePromise(store, crdt.Promise{Epoch: epoch})
 }
 
 func (f *fetcher) fetchStores(ctx context.Context, nodeID string, stores []chain.StoreCode) error {

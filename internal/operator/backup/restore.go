@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/storesum/storesum/internal/aggregator/clearing"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
@@ -29,7 +30,7 @@ type RestoreOptions struct {
 func (b *Backup) Restore(
 	bundle *pki.Bundle, options RestoreOptions, dataDirectory string,
 ) (stores []chain.StoreCode, err error) {
-	catalog := options.Catalog
+	catalog, isRetired := options.Catalog, b.listRetiredStores(options.Issued)
 	if err := b.checkCatalog(bundle, catalog); err != nil {
 		return nil, err
 	}
@@ -57,7 +58,16 @@ func (b *Backup) Restore(
 	}
 	err = storage.CopyImage(filepath.Join(b.Path, storageName), incompletePath, isHeld)
 	if err == nil {
-		err = b.prepareStorage(incompletePath, options, stores)
+		// An aggregator of an earlier release ignores the promise, and answers from the summary alone.
+		err = storage.EditImageSummaries(incompletePath, func(code chain.StoreCode, summary *wire.Summary) *wire.Summary {
+			if store := &catalog.Stores[code]; !isRetired[store.ID] {
+				return clearing.AddRestoreGap(summary, store)
+			}
+			return summary
+		})
+	}
+	if err == nil {
+		err = b.prepareStorage(incompletePath, catalog, stores, isRetired)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was restored from %s: %w", b.Path, err)
@@ -98,8 +108,9 @@ func (b *Backup) checkCatalog(bundle *pki.Bundle, catalog *chain.Catalog) error 
 }
 
 // prepareStorage checks the copy at path against the manifest, and adds the promises and conflicts of stores.
-func (b *Backup) prepareStorage(path string, options RestoreOptions, stores []chain.StoreCode) (err error) {
-	catalog, isRetired := options.Catalog, b.listRetiredStores(options.Issued)
+func (b *Backup) prepareStorage(
+	path string, catalog *chain.Catalog, stores []chain.StoreCode, isRetired map[string]bool,
+) (err error) {
 	db, err := storage.Open(path, storage.Options{Catalog: catalog, DisableWorkers: true})
 	if err != nil {
 		return err

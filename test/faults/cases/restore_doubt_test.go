@@ -4,14 +4,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
 func TestEarlierAggregatorListsARestoredStoreAsAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `Status:complete IsExact:true`) {
-		return
-	}
 	backups, _ := startWithLostVersion(t, func(*store) {})
 	for _, aggregator := range backups.Aggregators {
 		backups.requireNoError(aggregator.Wipe())
@@ -23,9 +19,6 @@ func TestEarlierAggregatorListsARestoredStoreAsAGap(t *testing.T) {
 }
 
 func TestStateThatABackupKeptIsNotTakenForFinal(t *testing.T) {
-	if knownbug.ExpectFailure(t, `answers for the restored store|answered version`) {
-		return
-	}
 	backups, s := startWithLostVersion(t, func(*store) {})
 	backups.startOnEmptyDisksWithOldBundles(func() { backups.runClusterCommand("revoke", "--store", s.ID) })
 	backups.applyChain()

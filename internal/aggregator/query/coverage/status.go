@@ -121,7 +121,7 @@ func (t *Tracker) GetLocalStatus(
 		runStart = index + 1
 		store := &l.StoreLayouts[code]
 		if summary != nil {
-			adjusted := clearing.AdjustSummary(summary, &l.Catalog.Stores[code], l.Catalog.GetLateWindow())
+			adjusted := clearing.AdjustSummary(summary, &l.Catalog.Stores[code])
 			status.addSummary(int32(index), store, adjusted)
 		} else if snapshot.IsDamaged(index) {
 			status.DamagedStores = append(status.DamagedStores, code)
