@@ -1,0 +1,54 @@
+package query
+
+import (
+	"testing"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/vfs/memfs"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+func TestReturnsOfAdoptedSalesAreNotExactBySaleDate(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 1, sale_date: complete exact`) {
+		return
+	}
+	f := newGatewayFixture(t, 1)
+	f.advanceClock("01 10:10")
+	sales := f.buildSales(20, "01 10:10", buildLine("milk", 100))
+	f.sendTransactions(0, sales)
+	f.advanceClock("02 07:10")
+	central, err := f.gateways[0].ReadDelta(0, &wire.Manifest{})
+	f.requireNoError(err)
+	central.Summary.Epoch = 1
+	f.configs[0].Directory, f.configs[0].ManualTime = memfs.New(nil), f.now
+	f.restartGateway(0)
+	f.requireNoError(f.gateways[0].Rebase(2*crdt.VersionsPerEpoch, central))
+	f.sendMilkSales(20, "02 07:10")
+	f.advanceClock("03 10:10")
+	f.sendMilkSales(20, "03 10:10")
+	refund := f.buildSales(1, "03 10:10", buildLine("milk", 40))
+	refund[0].Type, refund[0].OriginalID = client.TypeReturn, sales[0].ID
+	f.sendTransactions(0, refund)
+	f.advanceClock("04 07:10")
+	requireCoverage := func(basis, expected string, measures ...string) {
+		t.Helper()
+		for _, day := range []int{1, 3} {
+			query := buildDayQuery(day, measures...)
+			query.RefundBasis = basis
+			if actual := describeCoverage(f.execute(0, query)); actual != expected {
+				t.Fatalf("day %d, %s: %s, expected %s", day, basis, actual, expected)
+			}
+		}
+	}
+	requireCoverage("sale_date", "complete", "net_cents")
+	requireCoverage("sale_date", "complete exact", "sales_cents")
+	requireCoverage("return_date", "complete exact", "net_cents")
+
+	// A replay of the sale's day gives the truth.
+	f.sendTransactions(0, sales)
+	f.advanceClock("04 08:10")
+	assertRows(t, f.execute(0, buildDayQuery(3, "net_cents")), "[2000]")
+	assertEqual(t, describeCoverage(f.execute(0, buildDayQuery(3, "net_cents"))), "complete exact")
+}
