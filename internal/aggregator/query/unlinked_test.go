@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/vfs/memfs"
 	"github.com/storesum/storesum/internal/wire"
@@ -24,7 +23,7 @@ func TestReturnsOfAdoptedSalesAreNotExactBySaleDate(t *testing.T) {
 	central.Summary.Epoch = 1
 	f.configs[0].Directory, f.configs[0].ManualTime = memfs.New(nil), f.now
 	f.restartGateway(0)
-	f.requireNoError(f.gateways[0].Rebase(2*crdt.VersionsPerEpoch, central))
+	f.requireNoError(f.gateways[0].Rebase(1000, central))
 	f.sendMilkSales(20, "02 07:10")
 	f.advanceClock("03 10:10")
 	f.sendMilkSales(20, "03 10:10")
