@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 
@@ -15,6 +16,8 @@ import (
 const (
 	replicaStateName                   = "replica"
 	replicaStateFormat encoding.Format = "SSREPLS1"
+	// spareStateName holds the state without its exclusions, while it has both those and conflicts.
+	spareStateName = "replica.spare"
 )
 
 // LoadReplicaState returns the last argument of SaveReplicaState. A damaged file counts as none, as on an empty disk.
@@ -35,18 +38,36 @@ func (db *DB) LoadReplicaState() (*wire.ReplicaState, error) {
 	return state, proto.Unmarshal(payload, state)
 }
 
-// SaveReplicaState replaces the state atomically and durably. An empty state needs no free space.
+// SaveReplicaState replaces the state atomically and durably. To erase the exclusions needs no free space, because the
+// other replicas' writes wait for that.
 func (db *DB) SaveReplicaState(state *wire.ReplicaState) error {
-	payload, err := proto.MarshalOptions{Deterministic: true}.Marshal(state)
+	options := proto.MarshalOptions{Deterministic: true}
+	payload, err := options.Marshal(state)
 	if err != nil {
 		return err
 	}
-	if len(payload) == 0 {
+	if len(state.GetExclusions()) > 0 && len(state.Conflicts) > 0 {
+		spare, err := options.Marshal(&wire.ReplicaState{Conflicts: state.Conflicts})
+		if err == nil {
+			err = vfs.WriteChecksummed(db.directory, spareStateName, replicaStateFormat, spare)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	spare, _ := vfs.ReadChecksummed(db.directory, spareStateName, replicaStateFormat) // An error leaves it empty.
+	switch {
+	case len(payload) == 0:
 		err = db.directory.Remove(replicaStateName)
-	} else {
+		if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	case bytes.Equal(payload, spare):
+		err = db.directory.Rename(spareStateName, replicaStateName)
+	default:
 		err = vfs.WriteChecksummed(db.directory, replicaStateName, replicaStateFormat, payload)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return err
 	}
 	return db.directory.Sync()
