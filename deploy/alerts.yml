@@ -74,7 +74,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under 5 GB of disk space, or will have none within 3 days"
       - alert: StoresumDiskFailing
-        expr: increase(storesum_replica_disk_failures_total[5m]) > 0
+        expr: increase(storesum_replica_disk_failures_total[5m]) > 0 or storesum_replica_disk_failing == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot write to its data directory"

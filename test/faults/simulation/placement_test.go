@@ -82,7 +82,9 @@ func (w *world) startMove(code, replicaIndex int) {
 // advanceMove is the operator. It offers its catalog to one node, and ends a move once all of Next pass a barrier.
 func (w *world) advanceMove() bool {
 	catalog, target := w.catalog, w.drawAggregator().process
-	target.runStep(func() { target.installCatalog(catalog) })
+	if target != nil && w.now >= w.cutUntil[[2]string{"operator", target.id}] {
+		target.runStep(func() { target.installCatalog(catalog) })
+	}
 	code := w.findMovingShard()
 	if code < 0 {
 		return true

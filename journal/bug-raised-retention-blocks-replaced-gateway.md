@@ -1,0 +1,8 @@
+# After `hourly_retention_days` was raised, a replaced gateway never synced
+
+- **Found by** an independent tester (a model).
+- **Symptom.** Every push was refused as invalid.
+- **Cause.** The gateway sends back the expired days that it adopted, and they were judged by the current setting.
+- **Fix.** They are accepted if the shard has the day expired, or if it is past the lowest retention ever. A replica with the same digest keeps its hours. Peers get such days from storage, not from the cache.
+- **Cost.** Raising the setting needs catalog format 4. A raise by an earlier release is not recorded: after a loss of all central disks without a backup, lower the setting and raise it again.
+- **Test.** `storage.TestAdoptedExpiredDayIsAcceptedAfterRetentionIsRaised`, `storage.TestEmptyReplicaAcceptsDayThatAnEarlierRetentionExpired`, `storage.TestGatewayCannotExpireChangedDayWithinRetention`
