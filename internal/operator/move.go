@@ -84,7 +84,8 @@ func (o *Operator) finishStep(ctx context.Context) error {
 
 // cancelStalledMoves returns shards to their replicas, whose majority then serves them, and finishes the other moves.
 func (o *Operator) cancelStalledMoves(ctx context.Context, shards []chain.ShardCode) error {
-	o.printLine("cancelling the moves of shards %v, which stall on a silent aggregator; they restart when it responds", shards)
+	o.printLine("cancelling the moves of shards %v, which stall on a silent aggregator; they restart when it responds",
+		shards)
 	next := o.directory.Catalog.Clone()
 	for _, code := range shards {
 		next.Placement.Shards[code].Next = nil

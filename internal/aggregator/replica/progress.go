@@ -29,13 +29,12 @@ func (n *Node) startWrite(s *store) {
 	n.writeCount++
 }
 
-// recordWriteResult ignores a delta that the join rejected, which says nothing about the disk.
+// recordWriteResult counts a delta that the join rejected as a success. The sync that came with it has succeeded, and
+// a retry is rejected as stale when that sync saves its first attempt.
 func (n *Node) recordWriteResult(err error) {
-	if isDiskFailure(err) {
+	n.hasLastWriteFailed = isDiskFailure(err)
+	if n.hasLastWriteFailed {
 		n.counters.DiskFailures++
-		n.hasLastWriteFailed = true
-	} else if err == nil {
-		n.hasLastWriteFailed = false
 	}
 }
 

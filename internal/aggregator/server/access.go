@@ -105,7 +105,8 @@ func needsConfirmedCatalog(principal *access.Principal, route route) bool {
 	case "GET /v1/catalog", "GET /v1/replica/totals":
 		return !principal.IsOperator()
 	case "GET /v1/status":
-		return !principal.IsOperator() && principal.Name != chain.SharedTokenName && principal.Name != chain.DirectoryTokenName
+		isDirectoryToken := principal.Name == chain.SharedTokenName || principal.Name == chain.DirectoryTokenName
+		return !principal.IsOperator() && !isDirectoryToken
 	}
 	return false
 }

@@ -44,7 +44,8 @@ func (h *harness) requireAdoptedState(push *wire.Delta, isExpiryExpected bool) {
 	total, err := snapshot.SumCells(0, testFirstDay, testFirstDay)
 	requireNoError(h, err)
 	_, isExpired := snapshot.FindExpiredDay(testFirstDay, testFirstDay)
-	if total[cell.SalesCents] != 150 || isExpired != isExpiryExpected || snapshot.GetVersions()[0] != push.Summary.Version {
+	if total[cell.SalesCents] != 150 || isExpired != isExpiryExpected ||
+		snapshot.GetVersions()[0] != push.Summary.Version {
 		h.Fatalf("sales_cents=%d is_expired=%t version=%d, expected 150, %t and %d",
 			total[cell.SalesCents], isExpired, snapshot.GetVersions()[0], isExpiryExpected, push.Summary.Version)
 	}

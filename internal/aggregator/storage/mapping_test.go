@@ -102,8 +102,10 @@ func TestSnapshotKeepsMergedSegmentsReadable(t *testing.T) {
 	}
 	h.waitUntilCollected(func() error {
 		requireNoError(t, h.db.Checkpoint())
-		if names, err := h.db.directory.segments.List(); err != nil || len(names) != h.db.GetStatistics().SegmentCount {
-			return fmt.Errorf("the files are %v (error %v), expected only those in use", names, err)
+		names, err := h.db.directory.segments.List()
+		requireNoError(t, err)
+		if len(names) != h.db.GetStatistics().SegmentCount {
+			return fmt.Errorf("the files are %v, expected only those in use", names)
 		}
 		return nil
 	})

@@ -100,8 +100,8 @@ func (w *wal) replayFrames(directory vfs.Directory, start walPosition, apply fun
 	}
 }
 
-// rewriteLastSync writes the frames of the file's last sync again, or all from startOffset if no marker says which those
-// are. If that sync failed, Linux has kept their pages readable but marked them clean, and no later sync would save
+// rewriteLastSync writes the frames of the file's last sync again, or all from startOffset if no marker delimits
+// them. If that sync failed, Linux has kept their pages readable but marked them clean, and no later sync would save
 // them. The chain would then end before every later frame.
 func (r *frameReader) rewriteLastSync(file vfs.File, startOffset int64) error {
 	if payload, marker, err := r.readFrame(); payload == nil && err == nil {
