@@ -130,6 +130,7 @@ paths:
         "200": {description: The node's own view., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
   /v1/stores:
     get:
       operationId: listStores
@@ -166,7 +167,7 @@ paths:
   /v1/replica/totals:
     get:
       operationId: getReplicaTotals
-      summary: Sum this node's own copy of each store, without a quorum
+      summary: Sum this node's own copy of each store, without a read barrier
       responses:
         "200": {description: One entry per store that the node holds., content: {application/json: {schema: {$ref: "#/components/schemas/ReplicaTotals"}}}}
         "401": {$ref: "#/components/responses/Error"}
@@ -562,6 +563,7 @@ components:
         catalog_format: {type: integer, description: The newest catalog format that the node reads.}
         certificate_expiry: {type: string, format: date-time}
         writes_wait_for: {$ref: "#/components/schemas/IDs"}
+        disk_failing: {type: boolean, description: "The last write failed, or none has ended for 10 s."}
         ready: {type: boolean}
         chain_revision: {type: integer}
         placement_number: {type: integer}
