@@ -171,15 +171,15 @@ func (e *engine) ingestLine(line *pos.Line, idSuffix string, added *record, arri
 	return added, e.appendRecord(added)
 }
 
-// getMagnitudeLimit returns the largest magnitude of a new transaction. The magnitude so far includes the withheld sales,
-// so the limit follows it only in powers of two, and no reply quotes it.
+// getMagnitudeLimit returns the largest magnitude of a new transaction. The magnitude so far includes the withheld
+// sales, so the limit follows it only in powers of two, and no reply quotes it.
 func (e *engine) getMagnitudeLimit() int64 {
 	share := max(maxMagnitude-e.state.Magnitude, 0) / magnitudeShare
 	return min(int64(1)<<bits.Len64(uint64(share))/2, maxTransactionMagnitude)
 }
 
-// findRepeated returns the record that transaction repeats, or nil if its id, with idSuffix, is free. A conflict that has
-// been resubmitted is a repeat under any suffix or none.
+// findRepeated returns the record that transaction repeats, or nil if its id, with idSuffix, is free. A conflict that
+// has been resubmitted is a repeat under any suffix or none.
 func (e *engine) findRepeated(transaction *pos.Transaction, idSuffix string) (*record, error) {
 	id := transaction.ID + idSuffix
 	existing, err := e.findTransaction(id)
