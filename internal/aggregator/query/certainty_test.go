@@ -1,11 +1,13 @@
 package query
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -147,5 +149,46 @@ func TestOpenDayIsComparedByLocalTime(t *testing.T) {
 		query := buildComparison("sales_cents_current", "sales_cents_previous")
 		query.From, query.To = example.laterDay, example.laterDay
 		assertRows(t, c.execute(0, query), "[10 15]")
+	}
+}
+
+func TestExtraHoursOfALongDayHaveBounds(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got rows \[.*\[2027-01-08T02 10 10\]`) {
+		return
+	}
+	c := newSmallCluster(t, 1, func(file *chain.File) {
+		file.BusinessDayStartHourChanges = []chain.StartHourChange{{From: "2027-01-08", Hour: 4}}
+	})
+	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{
+		c.buildKey(laterDay, 26, "milk"): buildSale(10), c.buildKey(laterDay, cell.NoSlot, ""): buildSale(5),
+	})
+	query := &model.Query{From: laterDay, To: laterDay, GroupBy: []string{"hour"}}
+	query.Columns, query.Filter.HourOfDay = []string{"sales_cents", "sales_cents_high"}, []int{2}
+	assertRows(t, c.execute(0, query), "[2027-01-07T02 ~ 5]", "[2027-01-08T02 10 15]")
+}
+
+func TestSideDoesNotDependOnTheOtherColumns(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got +\[~ 0\]`) {
+		return
+	}
+	c := newSmallCluster(t, 1, nil)
+	refund := cell.Values{cell.RefundCents: 5, cell.Shoppers: 10}
+	// The first store may have folded refunds of milk, and the second one folded sales.
+	for code, cells := range []cellMap{
+		{c.buildKey(laterDay, 10, "bread"): buildSale(7), c.buildKey(laterDay, cell.NoSlot, ""): refund},
+		{c.buildKey(laterDay, 10, "milk"): refund, c.buildKey(laterDay, cell.NoSlot, ""): buildSale(7)},
+	} {
+		cells[c.buildKey(earlierDay, 10, "milk")] = buildSale(100)
+		c.publish(chain.StoreCode(code), buildRecordedSummary(t, afterClose), cells)
+	}
+	for _, otherColumn := range []string{"units", "net_cents"} {
+		query := buildComparison("sales_cents_current", "sales_cents_previous", otherColumn)
+		query.GroupBy, query.Filter.Category = []string{"store"}, []string{"milk"}
+		result := c.execute(0, query)
+		values := result.Measures[0].Values
+		assertEqual(t, fmt.Sprint([]string{formatValue(values[0]), formatValue(values[1])}), "[0 ~]")
+		if otherColumn == "net_cents" {
+			assertRows(t, result, "[S0 0 100 ~]", "[S1 ~ 100 -5]")
+		}
 	}
 }
