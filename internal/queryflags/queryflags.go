@@ -74,7 +74,8 @@ func AddFlags(flags *pflag.FlagSet) *model.Query {
 	flags.Var((*decimalValue)(&query.Limit), "limit", "maximum row count (default: all rows)")
 	flags.Var((*decimalValue)(&query.Offset), "offset", "rows to skip before --limit applies")
 	flags.Var((*decimalValue)(&query.CompareDays), "compare-days", "compare with this many days earlier, such as 7 or 364")
-	flags.Var((*decimalValue)(&query.AlsoCompareDays), "also-compare-days", "a second comparison, in the columns that end in _2")
+	flags.Var((*decimalValue)(&query.AlsoCompareDays), "also-compare-days",
+		"a second comparison, in the columns that end in _2")
 	flags.StringVar(&query.RefundBasis, "refund-basis", "", "sale_date (default) or return_date")
 	flags.BoolVar(&query.AllowPartial, "allow-partial", false,
 		"omit and list the stores whose shard has no quorum, instead of failing")

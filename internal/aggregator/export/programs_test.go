@@ -72,7 +72,10 @@ for table in pd.read_csv("sales.csv", parse_dates=["Hour"]), pd.read_excel("sale
         pd.read_parquet("sales.parquet"):
     table = table.drop(columns="Store versions", errors="ignore")  # Only CSV has it.
     print(table.shape, ascii(table["Category"][0]), table["Hour"].dt.hour.tolist(), table["Sales"].tolist(),
-        pd.Timestamp(table["Date"][0]).date(), set(table["Report status"]))
+        pd.Timestamp(table["Date"][0]).date(), set(table["Report status"]), flush=True)
+# The interpreter's shutdown can deadlock with a thread of pyarrow's Parquet reader.
+import os
+os._exit(0)
 `
 	const line = `(4, 10) 'Cr\xe8me, fra\xeeche' [14.0, 7.0, nan, nan] [6.98, -1.28, 50000000.0, nan] ` +
 		"2027-01-07 {'partial'}\n"

@@ -162,7 +162,7 @@ func RequestFoldedRows(query *model.Query) {
 // markBoundedValues sets isBounded for each row whose value no bound shows to be nearly exact. It makes such a value
 // null if it is 0, unless it is a change.
 func (b *readableBuilder) markBoundedValues(name measureName, values []int64, isBounded []bool) {
-	isChange := strings.Contains(name.statistic, "change")
+	isChange, isShare := strings.Contains(name.statistic, "change"), name.statistic == "_share_bp"
 	if name.statistic == "_share_bp" || strings.HasPrefix(name.statistic, "_current") {
 		name = measureName{measure: name.measure} // These are exact where the measure's value is.
 	}
@@ -174,8 +174,11 @@ func (b *readableBuilder) markBoundedValues(name measureName, values []int64, is
 		low = value // Folded cells can only add to a sum.
 	}
 	hasBounds := value != nil && low != nil && high != nil
+	// The bounds of a measure say nothing about the total that its share is divided by.
+	hasWideDivisor := isShare && name.statistic == "" && hasBounds && !name.isNarrow(value.Total, low.Total, high.Total)
 	for rowIndex := range isBounded {
 		if hasBounds && name.isNarrow(value.Values[rowIndex], low.Values[rowIndex], high.Values[rowIndex]) {
+			isBounded[rowIndex] = isBounded[rowIndex] || hasWideDivisor && value.Values[rowIndex] != 0
 			continue
 		}
 		isBounded[rowIndex] = true

@@ -4,13 +4,9 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestShareOfAnInexactTotalHasAFoldingNote(t *testing.T) {
-	if knownbug.ExpectFailure(t, `expected "100.00,1.00,complete,All received,May lack`) {
-		return
-	}
 	e := buildReadableExample()
 	e.query = &model.Query{Filter: model.Filter{Department: []string{"dairy"}}}
 	e.result.Status, e.result.Coverage = model.StatusComplete, model.Coverage{HasEnded: true}

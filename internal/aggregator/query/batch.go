@@ -13,6 +13,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // MaxBatchSize is the largest number of queries in a batch.
@@ -120,9 +121,8 @@ func (r *batchRun) planEntry(query *model.Query) batchEntry {
 	if err != nil {
 		return batchEntry{err: err}
 	}
-	// No business date ends later than two days after the same date in UTC.
 	last := cell.Day(spec.LastDay)
-	if spec.CompareDays != 0 && r.revision.FirstClosedDay < last && cell.GetDay(r.now.UTC()) <= last+2 {
+	if spec.CompareDays != 0 && r.revision.FirstClosedDay < last && mayBeOpen(last, r.now) {
 		spec.ChainTime = r.getClock()
 	}
 	p := scan.NewPlan(r.revision.Layout, spec)
@@ -212,8 +212,14 @@ func (r *batchRun) newExecution(entries []*batchEntry) *execution {
 }
 
 func (r *batchRun) runRound(ctx context.Context, x *execution) (*shardResult, error) {
+	shards := x.listShards()
+	if len(shards) == 0 && len(x.jobs) > 0 && len(r.revision.Catalog.Stores) > 0 {
+		if err := r.confirmRevision(ctx); err != nil {
+			return nil, err
+		}
+	}
 	r.hedgeLimiter.CountRequest()
-	gathered := x.gatherShards(ctx, x.listShards(), nil)
+	gathered := x.gatherShards(ctx, shards, nil)
 	r.timing.Queue += gathered.queueTime
 	r.timing.Barrier += gathered.barrierTime
 	if gathered.sums == nil {
@@ -221,6 +227,20 @@ func (r *batchRun) runRound(ctx context.Context, x *execution) (*shardResult, er
 	}
 	// A cancelled attempt reports its stores as unavailable, which allow_partial must not turn into an answer.
 	return gathered, errors.Join(ctx.Err(), x.checkGathered(gathered))
+}
+
+// confirmRevision requires a read barrier of any shard. Queries that select no store pass none of their own, and a
+// newer revision than this node's could select some.
+func (r *batchRun) confirmRevision(ctx context.Context) error {
+	x, wholeChain := r.newExecution(nil), scan.NewPlan(r.revision.Layout, &querypb.Spec{AllowPartial: true})
+	x.jobs, x.skipsScan = []job{newJob(wholeChain, r.reservation)}, true
+	gathered, err := r.runRound(ctx, x)
+	if err == nil && gathered.unavailable.Count() == len(r.revision.Catalog.Stores) {
+		return refusal.New(refusal.Unavailable,
+			"the filter selects no store at chain revision %d, and no shard has a quorum to confirm that revision; retry",
+			r.revision.Catalog.Revision)
+	}
+	return err
 }
 
 func (r *batchRun) setSnapshots(gathered *shardResult) {

@@ -7,7 +7,6 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -153,9 +152,6 @@ func TestOpenDayIsComparedByLocalTime(t *testing.T) {
 }
 
 func TestExtraHoursOfALongDayHaveBounds(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[.*\[2027-01-08T02 10 10\]`) {
-		return
-	}
 	c := newSmallCluster(t, 1, func(file *chain.File) {
 		file.BusinessDayStartHourChanges = []chain.StartHourChange{{From: "2027-01-08", Hour: 4}}
 	})
@@ -168,9 +164,6 @@ func TestExtraHoursOfALongDayHaveBounds(t *testing.T) {
 }
 
 func TestSideDoesNotDependOnTheOtherColumns(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got +\[~ 0\]`) {
-		return
-	}
 	c := newSmallCluster(t, 1, nil)
 	refund := cell.Values{cell.RefundCents: 5, cell.Shoppers: 10}
 	// The first store may have folded refunds of milk, and the second one folded sales.

@@ -61,7 +61,7 @@ func (x *execution) executeRemotely(ctx context.Context, a assignment) (*shardRe
 	request := &querypb.Request{
 		ChainRevision: x.revision.Catalog.Revision, Shards: a.shards, KnownFingerprints: make([]uint64, len(a.shards)),
 		SkipsScan: x.skipsScan, PinsSnapshots: x.pinsSnapshots, ReadsKnownSnapshots: x.pinned != nil,
-		KnownGapFingerprints: make([]uint64, len(a.shards)),
+		KnownGapFingerprints: make([]uint64, len(a.shards)), PairingVersion: pairingVersion,
 	}
 	for _, j := range x.jobs {
 		request.Specs = append(request.Specs, j.plan.Spec)
@@ -97,6 +97,9 @@ func (x *execution) decodeResponse(encoded []byte, result *shardResult) error {
 		return err
 	}
 	if err := decodeRefusal(response.Refusal); err != nil {
+		return err
+	}
+	if err := x.checkPairingVersion(response.PairingVersion); err != nil {
 		return err
 	}
 	if len(response.Statuses) != len(result.statuses) || len(response.GapLists) != len(result.statuses) ||

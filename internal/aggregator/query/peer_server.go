@@ -86,6 +86,9 @@ func (c *Coordinator) planPeerRequest(request *querypb.Request, reservation *bud
 		}
 		x.jobs = append(x.jobs, newJob(scan.NewPlan(l.Layout, spec), reservation))
 	}
+	if err := x.checkPairingVersion(request.PairingVersion); err != nil {
+		return nil, err
+	}
 	if request.ReadsKnownSnapshots {
 		x.pinned = make([]reportedStatus, len(l.Shards))
 		for index, shard := range request.Shards {
@@ -120,7 +123,7 @@ func (x *execution) buildResponse(request *querypb.Request, result *shardResult)
 	response := &querypb.Response{
 		UnavailableStores: result.unavailable, Statuses: make([][]byte, len(request.Shards)),
 		BarrierNanoseconds: int64(result.barrierTime), QueueNanoseconds: int64(result.queueTime),
-		GapLists: make([][]byte, len(request.Shards)),
+		GapLists: make([][]byte, len(request.Shards)), PairingVersion: pairingVersion,
 	}
 	for index, status := range result.statuses {
 		if encoded, fingerprint := status.GetEncoding(); fingerprint != request.KnownFingerprints[index] {

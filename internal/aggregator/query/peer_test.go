@@ -65,7 +65,7 @@ func decodeHex(t testing.TB, text string) []byte {
 func TestSubqueryFormatIsPinned(t *testing.T) {
 	c, _ := newLoadedCluster(t, 1)
 	request, result, err := replayResponse(c, decodeHex(t, pinnedResponse))
-	assertEqual(t, hex.EncodeToString(request), pinnedRequest)
+	assertEqual(t, hex.EncodeToString(request), pinnedRequest+"4801") // With pairing_version.
 	assertEqual(t, err, nil)
 	if err == nil {
 		assertRows(t, result, "[2027-01-07T09 milk 10 1 0 0 0 10 10 1 1 0 0 0 0 0 0]")
@@ -76,7 +76,7 @@ func TestSubqueryFormatIsPinned(t *testing.T) {
 	assertEqual(t, decodeMessage(response, decoded), nil)
 	decoded.BarrierNanoseconds, decoded.QueueNanoseconds = 0, 0
 	response, _ = encodeMessage(decoded)
-	assertEqual(t, hex.EncodeToString(response), pinnedResponse)
+	assertEqual(t, hex.EncodeToString(response), pinnedResponse+"4001")
 
 	request[0]++
 	_, err = c.nodes[0].HandlePeerRequest(t.Context(), request)

@@ -109,15 +109,7 @@ func (r *reference) isListed(row *referenceRow) bool {
 }
 
 func (r *reference) sumMeasure(row *referenceRow, side, measure string) estimate {
-	sum := func(measure string) estimate { return r.sumMeasure(row, side, measure) }
-	switch measure {
-	case "net_cents":
-		return sum("sales_cents").subtract(sum("refund_cents"))
-	case "average_basket_cents":
-		return sum("sales_cents").divide(sum("footfall"), 1e4)
-	case "return_rate_bp":
-		return sum("refund_cents").divide(sum("sales_cents"), 1e8)
-	case "footfall":
+	if measure == "footfall" {
 		measure = r.getFootfallSource(row.labels)
 	}
 	own, hidden := float64(row.own[[2]string{side, measure}]), float64(row.hidden[[2]string{side, measure}])
@@ -139,8 +131,30 @@ func (r *reference) evaluateSide(row *referenceRow, side, measure string) estima
 		}
 		return unknown
 	}
-	result := r.sumMeasure(row, side, measure)
-	if r.hasAmounts(row.own, side) || side == "" && (row == r.total || describesFolding(measure)) {
+	evaluate := func(measure string) estimate { return r.evaluateSide(row, side, measure) }
+	switch measure {
+	case "net_cents":
+		net := evaluate("sales_cents").subtract(evaluate("refund_cents"))
+		if refunds := row.own[[2]string{side, "refund_cents"}]; math.IsNaN(net[0]) && refunds != 0 {
+			net[0] = -float64(refunds)
+		}
+		return net
+	case "average_basket_cents":
+		return evaluate("sales_cents").divide(evaluate("footfall"), 1e4)
+	case "return_rate_bp":
+		return evaluate("refund_cents").divide(evaluate("sales_cents"), 1e8)
+	}
+	// In a comparison, only sales and the measure itself decide whether a side has cells.
+	hasAmounts := func(sums referenceSums) bool {
+		source := measure
+		if measure == "footfall" {
+			source = r.getFootfallSource(make([]string, len(r.query.GroupBy)))
+		}
+		return r.query.CompareDays == 0 && r.hasAmounts(sums, side) || sums[[2]string{side, "sales_cents"}] != 0 ||
+			measure != "own_cell_count" && sums[[2]string{side, source}] != 0
+	}
+	result, sales := r.sumMeasure(row, side, measure), [2]string{side, "sales_cents"}
+	if hasAmounts(row.own) || side == "" && (row == r.total || describesFolding(measure)) {
 		return result
 	}
 	totalSuffix := "_total"
@@ -151,11 +165,11 @@ func (r *reference) evaluateSide(row *referenceRow, side, measure string) estima
 	switch {
 	case side != "" && row.hourCounts[[2]string{suffix, "known"}] == 0:
 		return unknown
-	case strings.HasPrefix(side, "_previous_total") && !r.hasAmounts(r.total.own, side) &&
-		!r.hasAmounts(r.total.hidden, side) && r.total.hourCounts[[2]string{suffix[len("_total"):], "known"}] == 0:
+	case strings.HasPrefix(side, "_previous_total") && r.total.own[sales] == 0 &&
+		r.total.hidden[sales] == 0 && r.total.hourCounts[[2]string{suffix[len("_total"):], "known"}] == 0:
 		return unknown
 	case describesFolding(measure):
-	case r.hasAmounts(row.hidden, side):
+	case hasAmounts(row.hidden):
 		result[0] = math.NaN()
 	case row.hourCounts[[2]string{totalSuffix, "known"}] == 0 || row.hourCounts[[2]string{totalSuffix, "open"}] > 0,
 		row.hourCounts[[2]string{side, "unreceived"}] > 0:

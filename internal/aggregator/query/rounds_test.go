@@ -12,15 +12,11 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // A node without a quorum may have missed the revision that gives the filter some stores.
 func TestEmptySelectionNeedsAQuorum(t *testing.T) {
-	if knownbug.ExpectFailure(t, `<nil>, expected HTTP 503`) {
-		return
-	}
 	c := newSmallCluster(t, 1, func(file *chain.File) { file.Regions = append(file.Regions, chain.Named{ID: "south"}) })
 	query := &model.Query{From: laterDay, To: laterDay, Filter: model.Filter{Region: []string{"south"}}}
 	c.nodes[0].unavailable.Store(chain.StoreCode(0), nil)
@@ -31,9 +27,6 @@ func TestEmptySelectionNeedsAQuorum(t *testing.T) {
 }
 
 func TestSlowBatchIsRepeatedAfterItsSnapshotIsLost(t *testing.T) {
-	if knownbug.ExpectFailure(t, `snapshot kept failing`) {
-		return
-	}
 	t.Parallel()
 	c, query := newLoadedCluster(t, 5)
 	c.nodes[0].Coordinator = c.newCoordinator(&interceptingNode{c.nodes[0], sync.OnceFunc(func() {
@@ -68,9 +61,6 @@ func (n *earlierReleaseNode) CallPeer(ctx context.Context, id string, encoded []
 }
 
 func TestComparisonDoesNotMixTheRulesOfTwoReleases(t *testing.T) {
-	if knownbug.ExpectFailure(t, `<nil>, expected HTTP 503`) {
-		return
-	}
 	for _, isCoordinatorEarlier := range []bool{false, true} {
 		c := newSmallCluster(t, 5, func(file *chain.File) {
 			file.Closures = []chain.FileClosure{{From: earlierDay, Stores: []string{"S1"}}}

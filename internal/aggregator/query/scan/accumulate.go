@@ -153,9 +153,18 @@ func (w *tableWriter) addToEachHour(target *columnTarget, sideOffset, index int)
 	if !p.Spec.HasBounds || target.group == storeFootfallGroup {
 		return
 	}
-	if p.dimensions.Has(layout.DimensionUTCHour) {
+	switch {
+	case p.dimensions.Has(layout.DimensionUTCHour):
 		slots = p.slots & w.class.Calendar.GetHours(w.scanner.step.days.First).Slots
-	} else if p.dimensions&layout.HourDimensions == 0 {
+	case p.dimensions.Has(layout.DimensionHour):
+		// A repeated hour shares its record, but the extra hours of a day before a calendar change have the next date.
+		hours := w.class.Calendar.GetHours(w.scanner.step.days.First)
+		for slot := cell.HoursPerDay; slot < len(hours.LocalStart); slot++ {
+			if hours.LocalStart[slot] != hours.LocalStart[slot-cell.HoursPerDay] {
+				slots |= p.slots & (1 << slot)
+			}
+		}
+	case p.dimensions&layout.HourDimensions == 0:
 		slots &= -slots // All hours share one record.
 	}
 	for ; slots&block.HourSlots != 0; slots &= slots - 1 {

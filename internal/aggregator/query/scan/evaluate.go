@@ -55,7 +55,13 @@ func (b *rowBlock) evaluateSide(m measure, stat statistic, comparison int) []int
 	case !b.needsSide(s):
 		fillIntervals(results, nullInterval)
 	case m == measureNet:
-		subtractIntervals(results, getOperand(measureSales), getOperand(measureRefundCents))
+		refunds := getOperand(measureRefundCents)
+		subtractIntervals(results, getOperand(measureSales), refunds)
+		for index, refund := range refunds {
+			if results[index].value == model.Null && refund.value != model.Null && refund.value != 0 {
+				results[index].value = -refund.value // The row has a cell, so it counts toward the total.
+			}
+		}
 	case m == measureAverageBasket:
 		divideIntervals(results, getOperand(measureSales), getOperand(measureFootfall), ratioPrecision)
 	case m == measureReturnRate:
@@ -70,8 +76,8 @@ func (b *rowBlock) evaluateSide(m measure, stat statistic, comparison int) []int
 		}
 	default:
 		b.sumMeasure(results, m, s)
-		for index, state := range b.getStates(stat, comparison) {
-			switch {
+		for index := range results {
+			switch state := b.findState(&b.rows[index], m, stat, comparison); {
 			case state == sideKnown, state != sideUnknown && m.describesFolding():
 			case state == sideFolded:
 				results[index].value = model.Null

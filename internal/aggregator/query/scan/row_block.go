@@ -36,13 +36,11 @@ type rowBlock struct {
 	rows  []rowSums
 	// buckets holds those of the table in order. Only the total has it.
 	buckets []*timeBucket
-	// Most columns share their operands. These bit sets of sides say which elements of sides and states are valid.
-	knownSides  [measureComparedCount]uint16
-	knownStates uint16
+	// Most columns share their operands. These bit sets of sides say which elements of sides are valid.
+	knownSides [measureComparedCount]uint16
 
 	rowStorage    [maxBlockRows]rowSums
 	hiddenStorage [maxBlockRows][maxGroupWidth]int64
-	states        [sideCount][maxBlockRows]sideState
 	sides         [measureComparedCount][sideCount][maxBlockRows]interval
 	column        [maxBlockRows]interval
 }
@@ -65,7 +63,7 @@ func (b *rowBlock) release() {
 }
 
 func (b *rowBlock) resetRows(rowCount int) {
-	b.rows, b.knownStates = b.rowStorage[:rowCount], 0
+	b.rows = b.rowStorage[:rowCount]
 	clear(b.knownSides[:])
 }
 
@@ -122,7 +120,7 @@ func (p *Plan) getPairCount(r *rowSums, offsetIndex int, count cell.Measure) int
 	return r.pairCounts[offsetIndex*p.pairCountWidth+count]
 }
 
-// sideState says which measures of one row are defined on one side.
+// sideState says how much of one measure of a row is defined on one side.
 type sideState uint8
 
 const (
@@ -133,28 +131,33 @@ const (
 	sideUnknown
 )
 
-// getStates returns each row's state on the side of a statistic before statisticChange.
-func (b *rowBlock) getStates(stat statistic, comparison int) []sideState {
-	s := getSide(stat, comparison)
-	states := b.states[s][:len(b.rows)]
-	for index := 0; index < len(states) && b.knownStates>>s&1 == 0; index++ {
-		states[index] = sideKnown
-		if r := &b.rows[index]; b.isEmpty(r, s) {
-			states[index] = b.findEmptyState(r, stat, comparison)
-		}
-	}
-	b.knownStates |= 1 << s
-	return states
+// hasAmounts reports whether sums, a row's own or hidden ones, have sales or the accumulated measure m on a side. The
+// other measures do not count, so that no column depends on which others a query has.
+func (p *Plan) hasAmounts(sums []int64, m measure, s side) bool {
+	side := sums[p.sideOffsets[s]:]
+	return side[p.positions[measureSales]] != 0 || m != measureOwnCells && p.positions[m] >= 0 && side[p.positions[m]] != 0
 }
 
-// isEmpty reports whether r has no cell on a side. The total of the whole range always has a value.
-func (b *rowBlock) isEmpty(r *rowSums, s side) bool {
-	return isZero(r.own[b.sideOffsets[s]:][:b.amountWidth]) && (s != sideAll || b.total != nil)
+// isEmpty reports whether r has no cell for m on a side. The total of the whole range always has a value, and without a
+// comparison so has each row with any amount.
+func (b *rowBlock) isEmpty(r *rowSums, m measure, s side) bool {
+	if len(b.offsets) == 0 {
+		return b.total != nil && isZero(r.own[:b.amountWidth])
+	}
+	return !b.hasAmounts(r.own, m, s) && (s != sideAll || b.total != nil)
+}
+
+// findState returns the state of an accumulated measure of r, on the side of a statistic before statisticChange.
+func (b *rowBlock) findState(r *rowSums, m measure, stat statistic, comparison int) sideState {
+	if b.isEmpty(r, m, getSide(stat, comparison)) {
+		return b.findEmptyState(r, m, stat, comparison)
+	}
+	return sideKnown
 }
 
 // findEmptyState returns the state of a side without cells. It is 0 only if the store-hours behind it have arrived in
 // full, and nothing in them is folded.
-func (b *rowBlock) findEmptyState(r *rowSums, stat statistic, comparison int) sideState {
+func (b *rowBlock) findEmptyState(r *rowSums, m measure, stat statistic, comparison int) sideState {
 	var hourCount, openCount int64
 	if len(b.offsets) > 0 {
 		hourCount, openCount = b.getPairCount(r, comparison, sums.KnownHours), b.getPairCount(r, comparison, sums.OpenHours)
@@ -165,7 +168,7 @@ func (b *rowBlock) findEmptyState(r *rowSums, stat statistic, comparison int) si
 	switch s := getSide(stat, comparison); {
 	case s != sideAll && hourCount == 0, stat == statisticPreviousTotal && !cmp.Or(b.total, b).hasEarlierRange(comparison):
 		return sideUnknown
-	case !isZero(r.hidden[b.sideOffsets[s]:][:b.sideWidth]):
+	case b.hasAmounts(r.hidden, m, s), len(b.offsets) == 0 && !isZero(r.hidden[:b.sideWidth]):
 		return sideFolded
 	case hourCount == 0 || openCount > 0,
 		// No count has a store-day that is wholly missing. The compared sides leave it out, unless it is silent.
@@ -177,11 +180,11 @@ func (b *rowBlock) findEmptyState(r *rowSums, stat statistic, comparison int) si
 	return sideKnown
 }
 
-// hasEarlierRange reports whether any selected store has anything in the range that the query is compared with. If none
+// hasEarlierRange reports whether any selected store has sales in the range that the query is compared with. If none
 // has, the only known days are those of shut and unopened stores, and their 0 would pass for that of the whole
 // selection. b must be the total.
 func (b *rowBlock) hasEarlierRange(comparison int) bool {
-	r, offset := &b.rows[0], b.sideOffsets[getSide(statisticPreviousTotal, comparison)]
+	r, s := &b.rows[0], getSide(statisticPreviousTotal, comparison)
 	return b.getPairCount(r, comparison, sums.PairedHours) > 0 ||
-		!isZero(r.own[offset:][:b.amountWidth]) || !isZero(r.hidden[offset:][:b.amountWidth])
+		b.hasAmounts(r.own, measureSales, s) || b.hasAmounts(r.hidden, measureSales, s)
 }

@@ -123,7 +123,7 @@ func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statist
 		}
 		switch {
 		case m == measureFootfall && !r.isCategory, !b.table.isUnbounded(f):
-		case b.isEmpty(r, s):
+		case b.isEmpty(r, m, s):
 			*result = nullInterval
 		default:
 			result.low, result.high = model.Null, model.Null
