@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/encoding"
+	"github.com/storesum/storesum/internal/refusal"
 )
 
 // damagedCheckpointName is the last checkpoint that was unreadable. It is kept for diagnosis.
@@ -25,6 +26,18 @@ func (s *session) startRebuild(damage error) error {
 	return nil
 }
 
+// CheckCellsMayLeave refuses while the cells are a second fold of hours that an observer may have seen. The two can
+// differ by one basket.
+func (g *Gateway) CheckCellsMayLeave() error {
+	return g.readState(func(e *engine) error {
+		if e.state.IsRefolded {
+			return refusal.New(refusal.Unavailable, "the gateway was rebuilt; until it reaches the aggregators, "+
+				"only a caller on the store's machine gets its cells and totals")
+		}
+		return nil
+	})
+}
+
 // GetRebuildCount implements uplink.EpochStore.
 func (g *Gateway) GetRebuildCount() int {
 	g.mutex.Lock()
@@ -39,6 +52,7 @@ func (s *session) discardDerivedFiles() error {
 		return err
 	}
 	rebuilt := checkpointState{Version: stateVersion, ChainID: s.catalog.ChainID, StoreID: s.store.ID, IsRebuilding: true}
+	rebuilt.IsRefolded = true
 	rebuilt.Log.Start, _ = findLogStart(names)
 	saved, err := s.readCheckpoint()
 	switch {

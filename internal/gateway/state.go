@@ -22,6 +22,8 @@ type checkpointState struct {
 	LostRanges []txlog.Range `json:"lost_ranges,omitempty"`
 	// IsRebuilding is set from the start of --rebuild until the log has been recorded again.
 	IsRebuilding bool `json:"is_rebuilding,omitempty"`
+	// IsRefolded is set from the start of a rebuild until the next claim.
+	IsRefolded bool `json:"is_refolded,omitempty"`
 
 	Recorded cell.Values `json:"recorded"`
 	// Magnitude is the sum of record.getMagnitude.

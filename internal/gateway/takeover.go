@@ -15,7 +15,7 @@ func (g *Gateway) GetEpoch() (epoch uint64, err error) {
 func (g *Gateway) SaveEpoch(epoch uint64) error {
 	_, err := g.updateState(func(e *engine) error {
 		e.state.Epoch, e.state.FirstUnsent, e.needsCheckpoint = epoch, 0, true
-		g.hasClaimed = true
+		g.hasClaimed, e.state.IsRefolded = true, false
 		return nil
 	})
 	if err != nil {

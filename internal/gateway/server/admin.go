@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -89,7 +90,15 @@ func (s *server) getTotals(_ http.ResponseWriter, request *http.Request) (any, e
 	if isLocal(request) {
 		reply["recorded"], reply["withheld"] = totals.Recorded, totals.Withheld
 	}
-	return reply, err
+	return reply, cmp.Or(err, s.checkCellReader(request))
+}
+
+// checkCellReader follows the read of the cells, since a rebuild can begin during it.
+func (s *server) checkCellReader(request *http.Request) error {
+	if isLocal(request) {
+		return nil
+	}
+	return s.Gateway.CheckCellsMayLeave()
 }
 
 func (s *server) listTransactions(writer http.ResponseWriter, request *http.Request) (any, error) {
@@ -131,7 +140,8 @@ func (s *server) getCells(_ http.ResponseWriter, request *http.Request) (any, er
 	if view != "" && view != "partition" && view != "all" {
 		return nil, httpapi.NewInvalidError("view is %q; expected partition or all", view)
 	}
-	return s.Gateway.ReadCells(first, last, view == "all")
+	cells, err := s.Gateway.ReadCells(first, last, view == "all")
+	return cells, cmp.Or(err, s.checkCellReader(request))
 }
 
 // remoteRejectedEntry has the only fields of a gateway.RejectedEntry that may leave the store. An id, a message or a

@@ -42,7 +42,9 @@ type testServer struct {
 	callerAddress string
 }
 
-func newTestServer(t *testing.T) *testServer {
+func newTestServer(t *testing.T) *testServer { return openTestServer(t, false) }
+
+func openTestServer(t *testing.T, isRebuild bool) *testServer {
 	requireNoError := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -57,7 +59,7 @@ func newTestServer(t *testing.T) *testServer {
 	s := &testServer{t: t}
 	node, err := gateway.Open(gateway.Config{
 		Directory: directory, Catalog: catalog.ForStore(0), ManualTime: time.Date(2027, 1, 7, 21, 0, 0, 0, time.UTC),
-		Logger: slog.New(slog.NewTextHandler(&s.log, nil)),
+		Logger: slog.New(slog.NewTextHandler(&s.log, nil)), Rebuild: isRebuild,
 	})
 	requireNoError(err)
 	t.Cleanup(func() { requireNoError(node.Close()); requireNoError(directory.Close()) })
