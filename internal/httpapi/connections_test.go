@@ -1,0 +1,61 @@
+package httpapi_test
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+// startServer returns a function that connects to a server, which reads each body and replies 200.
+func startServer(t *testing.T) (dial func() net.Conn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() { result <- httpapi.Serve(ctx, listener, handler, slog.New(slog.DiscardHandler)) }()
+	t.Cleanup(func() { cancel(); <-result })
+	return func() net.Conn {
+		connection, err := net.DialTimeout("tcp", listener.Addr().String(), time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { connection.Close() })
+		return connection
+	}
+}
+
+// isAnswered reports whether a request with lineCount header lines, and a body of many lines, gets 200.
+func isAnswered(connection net.Conn, lineCount int) bool {
+	body := strings.Repeat("\n", 20_000)
+	_, _ = fmt.Fprintf(connection, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n%s\r\n%s",
+		len(body), strings.Repeat("Name: a value\r\n", lineCount-2), body)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}
+
+func TestHeaderLinesAreLimitedInEachRequest(t *testing.T) {
+	if knownbug.ExpectFailure(t, `request 2 with 1000 header lines is answered: true`) {
+		return
+	}
+	connection := startServer(t)()
+	for index, lineCount := range []int{200, 200, 1000} {
+		if actual := isAnswered(connection, lineCount); actual != (lineCount == 200) {
+			t.Errorf("request %d with %d header lines is answered: %t", index, lineCount, actual)
+		}
+	}
+}
