@@ -3,14 +3,9 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestShopperIDCountsOnceInAnyLetterCase(t *testing.T) {
-	if knownbug.ExpectFailure(t, `with 5 shoppers, hasHourlyCell = true`) {
-		return
-	}
 	for shopperCount, expected := range map[int]bool{5: false, 10: true} {
 		s := newTestStore(t)
 		s.send(newMilkSales("a", shopperCount, 9*time.Hour, "LOYALTY-%d")...)

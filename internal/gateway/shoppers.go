@@ -38,9 +38,11 @@ type shopperHasher struct {
 	keyTag           basket.Shopper
 	// previousHashes has the hashes under the previous key that the fold holds.
 	previousHashes map[basket.Shopper]bool
-	// startHashes has the hashes that the fold held at the start. Stored data can have an email address under the hash
-	// of a spelling with capitals; while the fold may hold that, the spelling is unknown.
-	startHashes map[basket.Shopper]bool
+	// startHashes has the hashes that the fold has held since the start. Stored data can have an id under the hash of a
+	// spelling with capitals; while the fold may hold that, the spelling is unknown. hasMatchedStartHash is set once that
+	// has happened since startHashes was last updated.
+	startHashes         map[basket.Shopper]bool
+	hasMatchedStartHash bool
 	// countsAnyHash is set while the log of a format 1 directory is applied.
 	countsAnyHash bool
 	buffer        []byte
@@ -67,10 +69,10 @@ func (h *shopperHasher) hashTransaction(transaction pos.Transaction) pos.Transac
 	if transaction.ShopperID != "" {
 		id := transaction.ShopperID
 		transaction.Shopper, transaction.ShopperID = h.hashShopper(id), ""
-		if folded := pos.FoldEmail(id); folded != id && h.isCurrent(transaction.Shopper) {
+		if folded := pos.FoldCase(id); folded != id && h.isCurrent(transaction.Shopper) {
 			transaction.CasedShopper, transaction.Shopper = transaction.Shopper, h.hashShopper(folded)
 			if h.startHashes[transaction.CasedShopper] {
-				transaction.Shopper = unknownShopper
+				transaction.Shopper, h.hasMatchedStartHash = unknownShopper, true
 			}
 		}
 	}
@@ -169,9 +171,14 @@ func (e *engine) generateShopperKey() ([]byte, error) {
 	}
 }
 
-// refreshPreviousHashes finds the hashes under the previous key that the fold still holds. Without any, it forgets
-// that key.
+// refreshPreviousHashes finds the hashes of earlier spellings, and under the previous key, that the fold still holds.
+// Without any of the latter, it forgets that key.
 func (e *engine) refreshPreviousHashes() {
+	if h := e.shoppers; h.hasMatchedStartHash {
+		held := e.buffer.ListShoppers()
+		maps.DeleteFunc(h.startHashes, func(shopper basket.Shopper, _ bool) bool { return !held[shopper] })
+		h.hasMatchedStartHash = false
+	}
 	if e.state.PreviousShopperKey == nil {
 		return
 	}

@@ -17,6 +17,7 @@ import (
 // Limits on one transaction.
 const (
 	MaxIDBytes       = 128
+	MaxShopperBytes  = 1024
 	MaxCategoryBytes = 256
 	MaxItemCount     = 10_000
 	MaxItemMagnitude = 1 << 41
@@ -49,7 +50,7 @@ type Transaction struct {
 	// ShopperID is the id as sent. The gateway replaces it with its keyed hash, Shopper, before it saves anything.
 	ShopperID string         `json:"-"`
 	Shopper   basket.Shopper `json:"shopper_hash,omitempty"`
-	// CasedShopper is the hash of an email address with capitals as it was sent, which stored records can have, or 0.
+	// CasedShopper is the hash of an id with capitals as it was sent, which stored records can have, or 0.
 	CasedShopper basket.Shopper `json:"-"`
 	Items        []Item         `json:"lines"`
 	// itemsHash is hashItems(Items), or 0 if not computed. Parse sets it, since it runs outside the gateway's lock.
@@ -129,6 +130,8 @@ func (l *decodedLine) validate() error {
 		return fmt.Errorf(`"type" is %.20q; expected "sale", "return" or "void"`, kind)
 	case len(l.originalID) > MaxIDBytes:
 		return fmt.Errorf(`"original_id" is longer than %d bytes`, MaxIDBytes)
+	case len(l.shopper) > MaxShopperBytes:
+		return fmt.Errorf(`"shopper" is longer than %d bytes`, MaxShopperBytes)
 	case kind == Void && l.originalID == "":
 		return errors.New(`a void needs "original_id"`)
 	case len(l.items) > MaxItemCount || len(l.items) == 0 && kind != Void:

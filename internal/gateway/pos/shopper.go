@@ -13,6 +13,8 @@ const (
 	exactDigitCount = 15
 	// maxPlainDigitCount is the length above which a spreadsheet shows a number rounded, in scientific notation.
 	maxPlainDigitCount = 11
+	// maxNumberBytes is over the length of any number that a spreadsheet formats. It bounds the time of the patterns.
+	maxNumberBytes = 64
 )
 
 var (
@@ -33,6 +35,9 @@ func NormalizeShopper(id string) (canonical string, isExact bool) {
 	}
 	if strings.TrimLeftFunc(id, isDigit) == "" {
 		return normalizeDigits(id)
+	}
+	if len(id) > maxNumberBytes {
+		return id, true
 	}
 	if match := groupedNumber.FindStringSubmatch(id); match != nil {
 		groups := strings.FieldsFunc(strings.TrimSuffix(id, match[1]), func(r rune) bool { return !isDigit(r) })
@@ -62,6 +67,10 @@ func normalizeDigits(digits string) (canonical string, isExact bool) {
 }
 
 func isDigit(r rune) bool { return '0' <= r && r <= '9' }
+
+// FoldCase returns one spelling for all letter cases of id. Two people whose ids differ only in case then count as one,
+// which can only fold more.
+func FoldCase(id string) string { return strings.ToLower(id) }
 
 // FoldEmail lowers the case of an email address, which people type in either case. Other ids can be case-sensitive.
 func FoldEmail(id string) string {

@@ -7,13 +7,9 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/gateway/pos"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestTransactionIsAcceptedAtEachLimitAndRejectedPastIt(t *testing.T) {
-	if knownbug.ExpectFailure(t, `shopper of 1025 gave {"accepted":1`) {
-		return
-	}
 	const item = `{"category":"milk","units":1,"amount_cents":1}`
 	formatReturn := func(fields string) string {
 		return `{"type":"return","time":"2027-01-07T15:00:00-06:00",` + fields + "}"
@@ -28,7 +24,7 @@ func TestTransactionIsAcceptedAtEachLimitAndRejectedPastIt(t *testing.T) {
 	}{
 		{"id", pos.MaxIDBytes, formatText(`"id":%q,"lines":[` + item + "]")},
 		{"original_id", pos.MaxIDBytes, formatText(`"id":"a","original_id":%q,"lines":[` + item + "]")},
-		{"shopper", 1024, formatText(`"id":"a","shopper":%q,"lines":[` + item + "]")},
+		{"shopper", pos.MaxShopperBytes, formatText(`"id":"a","shopper":%q,"lines":[` + item + "]")},
 		{"category", pos.MaxCategoryBytes, formatText(`"id":"a","lines":[{"category":%q,"units":1,"amount_cents":1}]`)},
 		{"lines", pos.MaxItemCount, func(count int) string {
 			return formatReturn(`"id":"a","lines":[` + strings.Repeat(item+",", count-1) + item + "]")
