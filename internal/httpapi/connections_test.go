@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -13,7 +14,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/httpapi"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // startServer returns a function that connects to a server, which reads each body and replies 200.
@@ -49,13 +49,26 @@ func isAnswered(connection net.Conn, lineCount int) bool {
 }
 
 func TestHeaderLinesAreLimitedInEachRequest(t *testing.T) {
-	if knownbug.ExpectFailure(t, `request 2 with 1000 header lines is answered: true`) {
-		return
-	}
 	connection := startServer(t)()
 	for index, lineCount := range []int{200, 200, 1000} {
 		if actual := isAnswered(connection, lineCount); actual != (lineCount == 200) {
 			t.Errorf("request %d with %d header lines is answered: %t", index, lineCount, actual)
 		}
+	}
+}
+
+func TestLongestWaitingConnectionGivesWay(t *testing.T) {
+	const maxWaitingConnections = 2048
+	dial := startServer(t)
+	oldest, second := dial(), dial()
+	for range maxWaitingConnections - 2 {
+		dial()
+	}
+	if !isAnswered(dial(), 2) || !isAnswered(second, 2) {
+		t.Error("a connection within the limit got no answer")
+	}
+	_ = oldest.SetReadDeadline(time.Now().Add(5 * time.Second)) // It precedes the timeout for headers.
+	if _, err := oldest.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("reading the oldest connection gave %v, expected its end", err)
 	}
 }

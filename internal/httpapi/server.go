@@ -86,7 +86,9 @@ func exitOnPanic(next http.Handler) http.Handler {
 // Serve serves handler on listener until ctx is cancelled, then gives active requests 5 seconds to finish.
 // It returns nil after such a shutdown. A panic in handler ends the process.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	limited := &limitedListener{Listener: listener, logger: logger}
 	server := &http.Server{
+		ConnState:         limited.trackState,
 		Handler:           exitOnPanic(handler),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
@@ -96,7 +98,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	serveResult := make(chan error, 1)
-	go func() { serveResult <- server.Serve(listener) }()
+	go func() { serveResult <- server.Serve(limited) }()
 	select {
 	case err := <-serveResult:
 		return err

@@ -223,18 +223,23 @@ func (e *exchange) buildBinaryEncoder(result *model.Result) func(io.Writer) erro
 }
 
 // readBody reads a request body of at most maxBytes, and reserves decodedSizeFactor times its size. Memory is
-// reserved as the bytes arrive, so a stalled sender holds only what it has sent.
+// reserved as the bytes arrive, so a stalled sender holds only what it has sent, and only for stallTimeout. Like a
+// reply, a body over replyBufferBytes may not take the memory that is kept for small requests.
 func (e *exchange) readBody(maxBytes int64, decodedSizeFactor int) ([]byte, error) {
 	const chunkBytes = 32 << 10
-	reader, body := http.MaxBytesReader(e.writer, e.request.Body, maxBytes), bytes.Buffer{}
+	reader, body := httpapi.GuardBody(e.writer, e.request, maxBytes, stallTimeout), bytes.Buffer{}
 	body.Grow(int(min(e.request.ContentLength, chunkBytes)) + bytes.MinRead) // An unknown length is -1.
 	for {
 		_, err := io.CopyN(&body, reader, chunkBytes)
 		if errors.Is(err, io.EOF) {
 			return body.Bytes(), e.reservation.ReserveBytes(decodedSizeFactor * body.Len())
 		}
+		reserveBytes := e.reservation.ReserveBytes
+		if body.Len() > replyBufferBytes {
+			reserveBytes = e.reservation.ReserveStreamBytes
+		}
 		if err == nil {
-			err = e.reservation.ReserveBytes(2 * chunkBytes) // The buffer grows by doubling.
+			err = reserveBytes(2 * chunkBytes) // The buffer grows by doubling.
 		}
 		if err != nil {
 			return nil, err

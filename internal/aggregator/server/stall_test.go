@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // stalledSender is a client whose body never continues.
@@ -33,9 +32,6 @@ func (s *stalledSender) Read([]byte) (int, error) {
 }
 
 func TestStalledBodiesLeaveRoomForSmallQueriesAndAreCutOff(t *testing.T) {
-	if knownbug.ExpectFailure(t, `status 503, body .*requests on this aggregator hold`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		previousLimit := debug.SetMemoryLimit(128 << 20) // The budget takes half.
 		handler, start := newTestHandler(resulttest.BuildLarge(1, 1)), time.Now()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -24,25 +25,29 @@ const (
 	maxActiveBytes = 3 * MaxBatchBytes
 	// maxActiveLines bounds their lines. A line of two bytes still takes about 500 with its rejection and reply.
 	maxActiveLines = 3 * pos.MaxBatchLines
-	// maxLargeBatchCount bounds the large batches that are in progress or waiting.
+	// A list in the body of another route takes up to 35 times its size once decoded. So the commands in progress that
+	// are over maxSmallCommandBytes have maxCommandBytes together.
+	maxSmallCommandBytes = 4 << 10
+	// maxLargeBatchCount bounds the large batches and commands that are in progress or waiting.
 	maxLargeBatchCount = 256
 	// maxListingCount bounds the requests in progress whose reply can be large.
 	maxListingCount  = 2
 	admissionTimeout = 30 * time.Second
-	// stallTimeout bounds one read of a large body, and the write of replyChunkBytes of a large reply.
+	// stallTimeout bounds one read of a body, and the write of replyChunkBytes of a large reply.
 	stallTimeout    = 10 * time.Second
 	replyChunkBytes = 32 << 10
 )
 
 // admission bounds the memory that requests hold. A request acquires each semaphore at most once, in the order of
 // these fields, so requests cannot deadlock.
-type admission struct{ largeBatches, bytes, lines, listings *semaphore.Weighted }
+type admission struct{ largeBatches, bytes, lines, commands, listings *semaphore.Weighted }
 
 func newAdmission() *admission {
 	return &admission{
 		largeBatches: semaphore.NewWeighted(maxLargeBatchCount),
 		bytes:        semaphore.NewWeighted(maxActiveBytes),
 		lines:        semaphore.NewWeighted(maxActiveLines),
+		commands:     semaphore.NewWeighted(maxCommandBytes),
 		listings:     semaphore.NewWeighted(maxListingCount),
 	}
 }
@@ -58,6 +63,66 @@ func acquireWithTimeout(ctx context.Context, limit *semaphore.Weighted, weight i
 	return nil
 }
 
+// readBody reads a body of at most maxBytes. One within maxSmallBatchBytes that isSmall accepts needs no reservation,
+// and release is nil. For any other, it reserves the whole body before it reads the rest. A body of unknown length
+// counts as the largest.
+func (a *admission) readBody(
+	writer http.ResponseWriter, request *http.Request, maxBytes int64, isSmall func([]byte) bool,
+) (body []byte, release func(), err error) {
+	byteCount := request.ContentLength
+	if byteCount > maxBytes {
+		return nil, nil, &http.MaxBytesError{Limit: maxBytes}
+	} else if byteCount < 0 {
+		byteCount = maxBytes
+	}
+	reader := httpapi.GuardBody(writer, request, maxBytes, stallTimeout)
+	head, err := io.ReadAll(io.LimitReader(reader, maxSmallBatchBytes+1))
+	if err != nil || len(head) <= maxSmallBatchBytes && isSmall(head) {
+		return head, nil, err
+	}
+	if !a.largeBatches.TryAcquire(1) {
+		return nil, nil, errOverloaded
+	}
+	if err := acquireWithTimeout(request.Context(), a.bytes, byteCount); err != nil {
+		a.largeBatches.Release(1)
+		return nil, nil, err
+	}
+	release = func() {
+		a.bytes.Release(byteCount)
+		a.largeBatches.Release(1)
+	}
+	buffer := bytes.NewBuffer(head)
+	buffer.Grow(max(int(request.ContentLength)-len(head), 0) + bytes.MinRead)
+	if _, err := buffer.ReadFrom(reader); err != nil {
+		release()
+		return nil, nil, err
+	}
+	return buffer.Bytes(), release, nil
+}
+
+// limitCommand returns a route that calls next with the whole body in memory, and with room to decode it. A stalled
+// client therefore holds none of next's permits.
+func (a *admission) limitCommand(next route) route {
+	return func(writer http.ResponseWriter, request *http.Request) (any, error) {
+		body, releaseBody, err := a.readBody(writer, request, maxCommandBytes, func(head []byte) bool {
+			return len(head) <= maxSmallCommandBytes
+		})
+		if err != nil {
+			return nil, err
+		}
+		if releaseBody != nil {
+			defer releaseBody()
+			if err := acquireWithTimeout(request.Context(), a.commands, int64(len(body))); err != nil {
+				return nil, err
+			}
+			defer a.commands.Release(int64(len(body)))
+		}
+		buffered := *request
+		buffered.Body = io.NopCloser(bytes.NewReader(body))
+		return next(writer, &buffered)
+	}
+}
+
 // limitListing returns a route that holds one of maxListingCount permits until next's reply is written.
 func (a *admission) limitListing(next route) route {
 	return func(writer http.ResponseWriter, request *http.Request) (any, error) {
@@ -65,36 +130,27 @@ func (a *admission) limitListing(next route) route {
 			return nil, err
 		}
 		defer a.listings.Release(1)
-		next.ServeHTTP(guardClient(writer, request), request)
+		next.ServeHTTP(guardClient(writer), request)
 		return nil, nil
 	}
 }
 
-// guardedClient ends a transfer that stalls, or that outlasts httpapi.ResponseTimeout, because others wait for the
+// guardedClient ends a reply that stalls, or that outlasts httpapi.ResponseTimeout, because others wait for the
 // memory that its request holds.
 type guardedClient struct {
 	http.ResponseWriter
-	body     io.Reader
 	deadline time.Time
 }
 
-func guardClient(writer http.ResponseWriter, request *http.Request) guardedClient {
-	return guardedClient{writer, request.Body, time.Now().Add(httpapi.ResponseTimeout)}
-}
-
-func (c guardedClient) getStepDeadline() time.Time {
-	return time.Now().Add(min(stallTimeout, time.Until(c.deadline)))
-}
-
-func (c guardedClient) Read(buffer []byte) (int, error) {
-	// A deadline fails only on a closed connection, which the transfer reports.
-	_ = http.NewResponseController(c.ResponseWriter).SetReadDeadline(c.getStepDeadline())
-	return c.body.Read(buffer)
+func guardClient(writer http.ResponseWriter) guardedClient {
+	return guardedClient{writer, time.Now().Add(httpapi.ResponseTimeout)}
 }
 
 func (c guardedClient) Write(reply []byte) (total int, err error) {
 	for chunk := range slices.Chunk(reply, replyChunkBytes) {
-		_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(c.getStepDeadline())
+		deadline := time.Now().Add(min(stallTimeout, time.Until(c.deadline)))
+		// A deadline fails only on a closed connection, which the write reports.
+		_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(deadline)
 		count, err := c.ResponseWriter.Write(chunk)
 		total += count
 		if err != nil {

@@ -83,6 +83,9 @@ func NewHandler(config Config) http.Handler {
 	till := httpapi.Token{Name: "POS", Value: config.POSToken}
 	mux := httpapi.NewMux(config.Gateway.CheckReady, prometheus.GathererFunc(s.gatherMetrics))
 	for pattern, handler := range s.listRoutes() {
+		if pattern != transactionsPattern {
+			handler = s.admission.limitCommand(handler)
+		}
 		forAdmin := httpapi.RequireToken([]httpapi.Token{admin}, []httpapi.Token{till}, handler)
 		if pattern != transactionsPattern && pattern != closePattern {
 			mux.Handle(pattern, forAdmin)

@@ -11,8 +11,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // stalledSender is a client whose body never continues. Without a deadline, a read ends after an hour.
@@ -32,9 +30,6 @@ func (s *stalledSender) Read([]byte) (int, error) {
 }
 
 func TestStalledBodyIsCutOffAndBlocksNoListing(t *testing.T) {
-	if knownbug.ExpectFailure(t, `was cut off after 1h0m0s`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		s, start := newTestServer(t), time.Now()
 		var requests sync.WaitGroup
@@ -62,39 +57,24 @@ func TestStalledBodyIsCutOffAndBlocksNoListing(t *testing.T) {
 	})
 }
 
-// countingReader adds the bytes that it returns to byteCount, and then waits for resume.
-type countingReader struct {
-	io.Reader
-	byteCount *atomic.Int64
-	resume    chan struct{}
-}
-
-func (r countingReader) Read(buffer []byte) (int, error) {
-	count, err := r.Reader.Read(buffer)
-	r.byteCount.Add(int64(count))
-	if err != nil {
-		<-r.resume
-	}
-	return count, err
-}
-
-func TestConcurrentLargeCommandsAreAdmitted(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the gateway holds \d+ MiB of commands`) {
-		return
-	}
+// Every route but that of transactions has the same admission. A settle is the one that a test can hold in progress.
+func TestOnlyOneLargestCommandIsInProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const requestCount = 40
 		s, body := newTestServer(t), strings.Repeat(" ", maxCommandBytes)
-		var byteCount atomic.Int64
+		var activeCount atomic.Int64
 		var requests sync.WaitGroup
 		resume := make(chan struct{})
-		for index := range requestCount {
-			pattern := []string{"POST /v1/rejected", "POST /v1/rejected/resolve", closePattern}[index%3]
-			requests.Go(func() { s.call("admin", pattern, countingReader{strings.NewReader(body), &byteCount, resume}) })
+		s.config.Reconnect = func() {
+			activeCount.Add(1)
+			<-resume
 		}
-		synctest.Wait()
-		if byteCount.Load() > requestCount*maxCommandBytes/4 {
-			t.Errorf("the gateway holds %d MiB of commands", byteCount.Load()>>20)
+		s.handler = NewHandler(s.config)
+		for range 10 {
+			requests.Go(func() { s.call("admin", "POST /v1/settle", strings.NewReader(body)) })
+			synctest.Wait()
+		}
+		if activeCount.Load() != 1 {
+			t.Errorf("%d commands of %d bytes are in progress", activeCount.Load(), len(body))
 		}
 		if status, _ := s.call("pos", closePattern, strings.NewReader("{}")); status != http.StatusOK {
 			t.Errorf("a small command has status %d", status)
