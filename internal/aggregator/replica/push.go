@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -20,7 +21,7 @@ func checkPush(store chain.StoreCode, delta *wire.Delta) error {
 			return fmt.Errorf("block encoding %s is not accepted from a gateway", block.Encoding)
 		}
 	}
-	return crdt.CheckShape(delta)
+	return cmp.Or(crdt.CheckShape(delta), crdt.CheckSummaryLimits(delta.Summary))
 }
 
 // advancePush takes the next step for a push, and runs again after each change of s. It keeps no record of earlier

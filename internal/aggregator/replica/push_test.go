@@ -7,14 +7,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 func TestPushedSummaryIsBounded(t *testing.T) {
-	if knownbug.ExpectFailure(t, `a summary with long days is accepted`) {
-		return
-	}
 	const dayCount = int(cell.MaxDay) + 1
 	bitmap, longBitmap := make([]byte, (dayCount+7)/8), make([]byte, (dayCount+7)/8+1)
 	largest := &wire.PostedLate{Days: bitmap, CrossedDayEnds: bitmap, MinorDays: bitmap}
