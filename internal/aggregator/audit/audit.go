@@ -27,9 +27,14 @@ const (
 	// The log takes at most maxFileCount times maxFileMebibytes.
 	maxFileMebibytes = 64
 	maxFileCount     = 16
-	// The queue is bounded in records, and in the size of their requests.
-	maxQueuedRecords = 1 << 13
-	maxQueuedBytes   = 8 << 20
+	// The queue is bounded in records, and in the size of their queries, of which one token may have half. The writer
+	// starts early once either has reached 1/earlyFlushDivisor of its bound.
+	maxQueuedRecords  = 1 << 13
+	maxQueuedBytes    = 8 << 20
+	earlyFlushDivisor = 8
+	// A request over maxUnencodedBytes encodes its own queries, so that it counts with their real size, and so that
+	// requests on many cores cannot outrun the one writer.
+	maxUnencodedBytes = 16 << 10
 	// maxQueryBytes bounds the queries of one line.
 	maxQueryBytes = 64 << 10
 	// A page repeats its queries every few seconds. Their text is written once per token and repeatInterval.
@@ -60,6 +65,7 @@ type Record struct {
 // encodeQueries replaces Queries with their id and their text, which it cuts after maxQueryBytes.
 func (r *Record) encodeQueries() {
 	if len(r.Queries) == 0 {
+		r.RequestBytes = len(r.queryText)
 		return
 	}
 	queries := slices.Clone(r.Queries)
@@ -80,6 +86,8 @@ type line struct {
 	// Queries is absent if an earlier line has the same Token and QueryID. TruncatedQueries replaces a long one.
 	Queries          json.RawMessage `json:"queries,omitempty"`
 	TruncatedQueries string          `json:"truncated_queries,omitempty"`
+	// AreQueriesOmitted replaces both if the queue had no room for them.
+	AreQueriesOmitted bool `json:"queries_omitted,omitempty"`
 	// DroppedCount is the number of records lost since the previous line that has it.
 	DroppedCount int `json:"dropped_count,omitempty"`
 }
@@ -87,6 +95,7 @@ type line struct {
 // Log is an aggregator's audit log. Append is safe for concurrent use.
 type Log struct {
 	droppedRecords prometheus.Counter
+	flushRequests  chan struct{}
 
 	// Only Run uses these.
 	file          io.WriteCloser
@@ -96,6 +105,7 @@ type Log struct {
 	mutex        sync.Mutex
 	queue        []*Record
 	queuedBytes  int
+	tokenBytes   map[string]int // The part of queuedBytes of each token name.
 	droppedCount int
 }
 
@@ -105,7 +115,7 @@ func NewLog(directory string, registerer prometheus.Registerer) *Log {
 		file: &lumberjack.Logger{
 			Filename: filepath.Join(directory, "requests-v1.jsonl"), MaxSize: maxFileMebibytes, MaxBackups: maxFileCount - 1,
 		},
-		recentQueries: map[[2]string]time.Time{},
+		recentQueries: map[[2]string]time.Time{}, tokenBytes: map[string]int{}, flushRequests: make(chan struct{}, 1),
 		droppedRecords: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "storesum_audit_dropped_records_total",
 			Help: "Requests that the audit log lacks, because its disk failed or was too slow.",
@@ -113,20 +123,41 @@ func NewLog(directory string, registerer prometheus.Registerer) *Log {
 	}
 }
 
-// Append queues record, or counts it as dropped. It never waits for the disk.
+// Append queues record, without the text of its queries if that does not fit, or else counts it as dropped. It never
+// waits for the disk.
 func (l *Log) Append(record *Record) {
-	if record.RequestBytes > maxQueryBytes {
-		record.encodeQueries() // Otherwise one large request would fill the queue.
+	if record.RequestBytes > maxUnencodedBytes {
+		record.encodeQueries()
 	}
+	if !l.tryAppend(record) {
+		record.encodeQueries()
+		record.queryText, record.RequestBytes = "", 0
+		l.tryAppend(record)
+	}
+}
+
+// tryAppend returns false, and does nothing, if there is no room for the record's RequestBytes.
+func (l *Log) tryAppend(record *Record) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.queue) >= maxQueuedRecords || l.queuedBytes >= maxQueuedBytes {
+	if len(l.queue) >= maxQueuedRecords {
 		l.droppedCount++
 		l.droppedRecords.Inc()
-		return
+		return true
+	}
+	if record.RequestBytes > 0 && (l.queuedBytes >= maxQueuedBytes || l.tokenBytes[record.Token] >= maxQueuedBytes/2) {
+		return false
 	}
 	l.queue = append(l.queue, record)
-	l.queuedBytes += min(record.RequestBytes, maxQueryBytes)
+	l.queuedBytes += record.RequestBytes
+	l.tokenBytes[record.Token] += record.RequestBytes
+	if len(l.queue) >= maxQueuedRecords/earlyFlushDivisor || l.queuedBytes >= maxQueuedBytes/earlyFlushDivisor {
+		select {
+		case l.flushRequests <- struct{}{}:
+		default:
+		}
+	}
+	return true
 }
 
 // Run writes the queue until ctx ends, and once more after that.
@@ -137,6 +168,7 @@ func (l *Log) Run(ctx context.Context, logger *slog.Logger) error {
 		case <-ctx.Done():
 			isStopping = true
 		case <-time.After(flushInterval):
+		case <-l.flushRequests:
 		}
 		recordCount, err := l.flushQueue()
 		if err != nil && !hasFailed {
@@ -153,6 +185,7 @@ func (l *Log) flushQueue() (recordCount int, err error) {
 	l.mutex.Lock()
 	records, droppedCount := l.queue, l.droppedCount
 	l.queue, l.queuedBytes = nil, 0
+	clear(l.tokenBytes)
 	l.mutex.Unlock()
 	if len(records) == 0 {
 		return 0, nil
@@ -192,6 +225,10 @@ func (l *Log) buildLine(record *Record) line {
 	entry := line{Record: record, QueryID: record.queryID}
 	key := [2]string{record.Token, record.queryID}
 	if record.queryID == "" || record.Time.Sub(l.recentQueries[key]) < repeatInterval {
+		return entry
+	}
+	if record.queryText == "" {
+		entry.AreQueriesOmitted = true
 		return entry
 	}
 	if len(l.recentQueries) >= maxRecentQueries {

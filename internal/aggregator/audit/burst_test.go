@@ -6,13 +6,9 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client/model"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestLargeRequestsDisplaceNoLine(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the log has \d+ lines, expected 401`) {
-		return
-	}
 	const requestBytes, requestCount = 60_000, 400
 	for name, textBytes := range map[string]int{"padded": 1, "long": requestBytes} {
 		log := NewLog(t.TempDir(), nil)
