@@ -10,14 +10,10 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/export"
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
 func TestHourlyExportCostsWhatItsRowsCost(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the widest range takes \d+ allocations`) {
-		return
-	}
 	e := buildReadableExample()
 	e.result.Dimensions = slices.Delete(e.result.Dimensions, 1, 2) // The day.
 	e.result.From, e.result.To = "1970-01-01", "2149-06-06"
@@ -27,9 +23,6 @@ func TestHourlyExportCostsWhatItsRowsCost(t *testing.T) {
 }
 
 func TestLargeWorkbookNeedsATemporaryDirectory(t *testing.T) {
-	if knownbug.ExpectFailure(t, `a large workbook gave the error <nil>`) {
-		return
-	}
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
 	result := resulttest.BuildLarge(1, 1000)
 	if err := export.XLSX.Write(io.Discard, &model.Query{}, result); err != nil {

@@ -83,12 +83,30 @@ func selectMembers[Member any](x *labelIndex, all []Member, rowIndex int, matche
 	return selected
 }
 
-// listDayLabels returns the labels that a business day has in a dimension, in any of the stores.
-func (b *readableBuilder) listDayLabels(dimension string, day cell.Day) (labels []string) {
+// findDaysNearHours returns the business days that can have one of a dimension's labels, if those are hours. A time
+// zone and a day's start hour each shift a date by at most one day.
+func findDaysNearHours(dimension *model.DimensionColumn) map[cell.Day]bool {
+	if dimension.Name != model.DimensionHour && dimension.Name != model.DimensionUTCHour {
+		return nil
+	}
+	isNear := map[cell.Day]bool{}
+	for _, label := range dimension.Labels {
+		date, _, _ := strings.Cut(label, "T")
+		instant, _ := time.Parse(time.DateOnly, date) // The engine has formatted it.
+		for offset := cell.Day(-2); offset <= 1; offset++ {
+			isNear[cell.GetDay(instant)+offset] = true
+		}
+	}
+	return isNear
+}
+
+// listDayLabels returns the labels that a business day has in a dimension, in any of the stores. It lists hours only
+// with isNearHours, so that they cost what the rows cost, whatever the range.
+func (b *readableBuilder) listDayLabels(dimension string, day cell.Day, isNearHours bool) (labels []string) {
 	if label, isDaily := layout.FormatDayLabel(b.catalog, dimension, day); isDaily {
 		return []string{label}
 	}
-	if dimension != model.DimensionHour && dimension != model.DimensionUTCHour {
+	if !isNearHours {
 		return nil
 	}
 	isListed := map[[2]int64]bool{}
@@ -127,8 +145,9 @@ func (b *readableBuilder) listRowCoverages() []*rowCoverage {
 			}
 			return nil
 		})
+		isNearHours := findDaysNearHours(dimension)
 		dayIndex.addDimension(dimension, len(days), func(member int) []string {
-			return b.listDayLabels(dimension.Name, days[member])
+			return b.listDayLabels(dimension.Name, days[member], isNearHours[days[member]])
 		})
 	}
 	rows := make([]*rowCoverage, b.rowCount)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -198,13 +199,43 @@ func (w *worksheet) addToWorkbook(file *excelize.File) error {
 		return err
 	}
 	values := make([]any, len(w.columns))
+	sheetBytes := 0
 	for rowIndex := range w.rowCount {
 		w.fillRow(rowIndex, values)
+		if sheetBytes < excelize.StreamChunkSize {
+			sheetBytes += estimateRowBytes(values)
+			if err := checkTemporaryDirectory(sheetBytes); err != nil {
+				return err
+			}
+		}
 		if err := stream.SetRow(formatRowStart(len(w.headers)+rowIndex), values); err != nil {
 			return err
 		}
 	}
 	return stream.Flush()
+}
+
+func estimateRowBytes(values []any) (byteCount int) {
+	const markupBytesPerCell = 64
+	for _, value := range values {
+		text, _ := value.(string)
+		byteCount += markupBytesPerCell + len(text)
+	}
+	return byteCount
+}
+
+// checkTemporaryDirectory refuses a sheet that needs a temporary file and cannot have one. The library would discard
+// that error, and keep the whole sheet in memory.
+func checkTemporaryDirectory(sheetBytes int) error {
+	if sheetBytes < excelize.StreamChunkSize {
+		return nil
+	}
+	file, err := os.CreateTemp("", "storesum-")
+	if err != nil {
+		return refusal.New(refusal.Unavailable, "an xlsx file of this size needs a temporary directory; "+
+			"use csv or parquet, or have the operator set TMPDIR on this aggregator: %v", err)
+	}
+	return errors.Join(file.Close(), os.Remove(file.Name()))
 }
 
 func formatRowStart(rowIndex int) string { return "A" + strconv.Itoa(rowIndex+1) }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
@@ -12,12 +13,33 @@ import (
 
 const (
 	slotChunkDays = 32
+	// maxCalendarCacheBytes fits two years of 70 calendars.
+	maxCalendarCacheBytes = 64 << 20
+	// These include the map's entry.
+	dayHoursBytes, slotChunkBytes = 1408, 384
 )
+
+// calendarCache bounds the caches of a Layout's calendars together. They are emptied when they are full.
+type calendarCache struct {
+	calendars []*Calendar
+	usedBytes atomic.Int64
+}
+
+func (c *calendarCache) reserveBytes(byteCount int64) {
+	if usedBytes := c.usedBytes.Add(byteCount); usedBytes > maxCalendarCacheBytes {
+		c.usedBytes.Store(byteCount)
+		for _, calendar := range c.calendars {
+			calendar.days.Clear()
+			calendar.slotChunks.Clear()
+		}
+	}
+}
 
 // Calendar is a chain.Calendar that several stores share, with a cache of the days that scans have read.
 type Calendar struct {
 	Rules chain.Calendar
 	Index int
+	cache *calendarCache
 	days  sync.Map // cell.Day to *DayHours.
 	// slotChunks repeats DayHours.Slots densely, because each comparison of each shard reads those of all of its days.
 	slotChunks sync.Map // day/slotChunkDays to *[slotChunkDays]block.SlotSet.
@@ -76,6 +98,7 @@ func (c *Calendar) GetHours(day cell.Day) *DayHours {
 			hours.UTCStart[slot], hours.LocalStart[slot] = hours.UTCStart[hour], hours.LocalStart[hour]
 		}
 	}
+	c.cache.reserveBytes(dayHoursBytes)
 	c.days.Store(day, hours)
 	return hours
 }
@@ -122,8 +145,11 @@ func (c *Calendar) ListDaySlots(days cell.DayRange) []block.SlotSet {
 		if !found {
 			var daySlots [slotChunkDays]block.SlotSet
 			for index := range cell.Day(slotChunkDays) {
-				daySlots[index] = c.GetHours(day - day%slotChunkDays + index).Slots
+				for _, hour := range c.Rules.ListHours(day - day%slotChunkDays + index) {
+					daySlots[index] |= 1 << hour.Slot
+				}
 			}
+			c.cache.reserveBytes(slotChunkBytes)
 			chunk, _ = c.slotChunks.LoadOrStore(day/slotChunkDays, &daySlots)
 		}
 		day += cell.Day(copy(slots[day-days.First:], chunk.(*[slotChunkDays]block.SlotSet)[day%slotChunkDays:]))

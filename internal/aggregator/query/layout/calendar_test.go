@@ -7,7 +7,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func readHeapBytes() int {
@@ -18,9 +17,6 @@ func readHeapBytes() int {
 }
 
 func TestCalendarsShareOneBoundedCache(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the calendars hold \d+ MiB`) {
-		return
-	}
 	catalog := &chain.Catalog{
 		Regions: []chain.Named{{}}, Departments: []chain.Department{{}}, Products: []chain.Product{{}},
 		Placement: chain.Placement{Shards: make([]chain.Shard, 1)},

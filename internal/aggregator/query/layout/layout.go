@@ -134,15 +134,15 @@ func (l *Layout) addStores() {
 	stores := l.Catalog.Stores
 	l.StoreLayouts, l.FirstClosedDay = make([]Store, len(stores)), cell.MaxDay
 	l.Shards = make([]Shard, len(l.Catalog.Placement.Shards))
-	calendarsByFirstRule, calendarCount := map[chain.CalendarRule][]*Calendar{}, 0
+	calendarsByFirstRule, cache := map[chain.CalendarRule][]*Calendar{}, &calendarCache{}
 	internCalendar := func(rules chain.Calendar) *Calendar {
 		for _, c := range calendarsByFirstRule[rules[0]] {
 			if slices.Equal(c.Rules, rules) {
 				return c
 			}
 		}
-		calendarCount++
-		c := &Calendar{Rules: rules, Index: calendarCount}
+		c := &Calendar{Rules: rules, Index: len(cache.calendars) + 1, cache: cache}
+		cache.calendars = append(cache.calendars, c)
 		calendarsByFirstRule[rules[0]] = append(calendarsByFirstRule[rules[0]], c)
 		return c
 	}
