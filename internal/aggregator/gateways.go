@@ -27,6 +27,7 @@ type gatewaySession struct {
 	identity pki.Identity
 	store    chain.StoreCode
 	replies  chan *wire.AggregatorMessage
+	ctx      context.Context // It ends with the session.
 	stop     context.CancelCauseFunc
 	presence *fleet.Session
 
@@ -59,7 +60,7 @@ func (s *syncServer) Connect(stream wire.Sync_ConnectServer) error {
 	ctx, stop := context.WithCancelCause(stream.Context())
 	defer stop(nil)
 	session := &gatewaySession{
-		node: s.node, stream: stream, identity: identity, store: store, stop: stop,
+		node: s.node, stream: stream, identity: identity, store: store, ctx: ctx, stop: stop,
 		replies:        make(chan *wire.AggregatorMessage, maxQueuedReplies),
 		uploadProgress: make(chan *wire.AggregatorMessage, 1),
 		pendingTimer:   time.NewTimer(time.Hour),
@@ -122,6 +123,12 @@ func (s *gatewaySession) receiveRequests() error {
 		if err := s.checkCatalogRevision(); err != nil {
 			return err
 		}
+		if request.GetRestore() != nil {
+			if err := n.downloads.checkRetry(s.store); err != nil {
+				s.queueReply(buildRetryRefusal(request.RequestId, err))
+				continue
+			}
+		}
 		s.startPendingTimer(request.RequestId)
 		n.queueGatewayUpdate(func() {
 			if !s.isRevoked() {
@@ -154,8 +161,7 @@ func (s *gatewaySession) receiveFragment(requestID uint64, fragment *wire.Fragme
 	content, progress, err := s.node.uploads.addFragment(s.store, requestID, fragment)
 	switch {
 	case err != nil:
-		refusal := &wire.Refusal{Message: err.Error(), RetryAfterMs: uint32(retryDelay.Milliseconds())}
-		s.queueReply(&wire.AggregatorMessage{RequestId: requestID, Body: &wire.AggregatorMessage_Refusal{Refusal: refusal}})
+		s.queueReply(buildRetryRefusal(requestID, err))
 	case progress != nil:
 		select {
 		case <-s.uploadProgress:
@@ -172,9 +178,19 @@ func (s *gatewaySession) receiveFragment(requestID uint64, fragment *wire.Fragme
 	return nil, nil
 }
 
+// buildRetryRefusal returns a refusal after which the gateway keeps its connection, and sends the request again.
+func buildRetryRefusal(requestID uint64, cause error) *wire.AggregatorMessage {
+	refusal := &wire.Refusal{Message: cause.Error(), RetryAfterMs: uint32(retryDelay.Milliseconds())}
+	return &wire.AggregatorMessage{RequestId: requestID, Body: &wire.AggregatorMessage_Refusal{Refusal: refusal}}
+}
+
 func (s *gatewaySession) queueReply(reply *wire.AggregatorMessage) {
 	if reply.GetState() != nil {
-		s.node.sessions.startRestore(s)
+		if err := s.node.downloads.startDownload(s.ctx, s.store, proto.Size(reply)); err != nil {
+			reply = buildRetryRefusal(reply.RequestId, err)
+		} else {
+			s.node.sessions.startRestore(s)
+		}
 	}
 	select {
 	case s.replies <- reply:
@@ -234,6 +250,7 @@ func (s *gatewaySession) sendReply(ctx context.Context, reply *wire.AggregatorMe
 // state.
 func (s *gatewaySession) sendRestoredState(ctx context.Context, reply *wire.AggregatorMessage) error {
 	defer s.node.sessions.finishRestore(s)
+	defer s.node.downloads.finishDownload(s.ctx, s.store)
 	result := make(chan error, 1)
 	go func() { result <- s.sendResumably(reply) }()
 	select {

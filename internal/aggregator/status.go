@@ -138,6 +138,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		sendMetric(prometheus.CounterValue, "shed_total", budget.ShedHelp, float64(count), labels)
 	}
 	sendShed("push", "memory", status.counters.ShedPushes+c.node.uploads.refusedCount.Load())
+	sendShed("restore", "memory", c.node.downloads.refusedCount.Load())
 	sendShed("handshake", "cpu", c.node.shedHandshakeCount.Load())
 	var fileSystem unix.Statfs_t
 	if unix.Statfs(c.node.config.DataDirectory, &fileSystem) == nil {

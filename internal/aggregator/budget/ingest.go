@@ -101,12 +101,14 @@ func (b *Budget) IsShedding() bool {
 type IngestBytes struct {
 	// Uploads is for the requests that arrive in fragments.
 	Uploads int
+	// Downloads is for the restored states that are being sent.
+	Downloads int
 	// PushQueue is for each of the two priorities, so backlogs cannot displace live stores.
 	PushQueue int
 }
 
-// GetIngestBytes divides half as much memory as requests have.
+// GetIngestBytes divides 80% as much memory as requests have.
 func (b *Budget) GetIngestBytes() IngestBytes {
 	share := int(b.maxBytes / 10)
-	return IngestBytes{Uploads: 3 * share, PushQueue: share}
+	return IngestBytes{Uploads: 3 * share, Downloads: 3 * share, PushQueue: share}
 }
