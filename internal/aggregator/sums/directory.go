@@ -1,11 +1,13 @@
 package sums
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
@@ -33,8 +36,10 @@ type Directory struct {
 	files  vfs.Directory
 	logger *slog.Logger
 	shards sync.Map // chain.ShardCode to *Shard.
-	// buildSlots bounds the builders, each of which holds about twice the size of a base.
-	buildSlots chan struct{}
+	// buildMemory has maxBuildBytes. A builder takes its estimate, and at least one core's share. One that needs more
+	// than all of it runs alone.
+	buildMemory   *semaphore.Weighted
+	maxBuildBytes int64
 	// builders holds weak pointers, because a pool would keep the buffers through a collection, and those are rare.
 	builders                sync.Pool
 	unsavedBytes            atomic.Int64
@@ -44,8 +49,9 @@ type Directory struct {
 // NewDirectory returns the sums that are stored in files. registerer may be nil.
 func NewDirectory(files vfs.Directory, logger *slog.Logger, registerer prometheus.Registerer) *Directory {
 	factory := promauto.With(registerer)
+	maxBuildBytes := debug.SetMemoryLimit(-1) / 4
 	return &Directory{
-		files: files, logger: logger, buildSlots: make(chan struct{}, cores.GetCount()),
+		files: files, logger: logger, buildMemory: semaphore.NewWeighted(maxBuildBytes), maxBuildBytes: maxBuildBytes,
 		builders: sync.Pool{New: func() any { return new(weak.Pointer[builder]) }},
 		buildCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "storesum_sums_builds_total", Help: "Files of sums that were built from storage.",
@@ -118,8 +124,9 @@ func (s *Shard) openCurrentBase(snapshot *Snapshot, first cell.Day) *base {
 // buildBase builds the base of a period and saves it. Reads go on while the disk is full, within maxUnsavedBytes.
 func (s *Shard) buildBase(cells *storage.ShardSnapshot, schema *Schema, first cell.Day) (*base, error) {
 	d := s.directory
-	d.buildSlots <- struct{}{}
-	defer func() { <-d.buildSlots }()
+	byteCount := min(max(estimateBuildBytes(schema), d.maxBuildBytes/int64(cores.GetCount())), d.maxBuildBytes)
+	_ = d.buildMemory.Acquire(context.Background(), byteCount) // It fails only if its context ends.
+	defer d.buildMemory.Release(byteCount)
 	b := d.builders.Get().(*weak.Pointer[builder]).Value()
 	if b == nil {
 		b = new(builder)
