@@ -98,7 +98,7 @@ func (r *csvReader) estimateAmount() int64 {
 func isSameShopper(a, b string) bool {
 	canonicalA, _ := pos.NormalizeShopper(a)
 	canonicalB, _ := pos.NormalizeShopper(b)
-	return pos.FoldEmail(canonicalA) == pos.FoldEmail(canonicalB)
+	return pos.FoldCase(canonicalA) == pos.FoldCase(canonicalB)
 }
 
 func (r *csvReader) parseLine() (line tillLine, err error) {

@@ -73,7 +73,7 @@ func (e *entry) isReceipt() bool { return !e.plainTime.IsZero() }
 func parseTransaction(encoded []byte) (pos.Transaction, error) {
 	transaction, err := pos.Parse(encoded)
 	if shopper, isExact := pos.NormalizeShopper(transaction.ShopperID); isExact {
-		transaction.Shopper = basket.Shopper(xxh3.HashString(pos.FoldEmail(shopper)))
+		transaction.Shopper = basket.Shopper(xxh3.HashString(pos.FoldCase(shopper)))
 	}
 	return transaction, err
 }

@@ -71,11 +71,3 @@ func isDigit(r rune) bool { return '0' <= r && r <= '9' }
 // FoldCase returns one spelling for all letter cases of id. Two people whose ids differ only in case then count as one,
 // which can only fold more.
 func FoldCase(id string) string { return strings.ToLower(id) }
-
-// FoldEmail lowers the case of an email address, which people type in either case. Other ids can be case-sensitive.
-func FoldEmail(id string) string {
-	if !strings.Contains(id, "@") {
-		return id
-	}
-	return strings.ToLower(id)
-}
