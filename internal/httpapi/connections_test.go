@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -16,12 +17,8 @@ import (
 	"github.com/storesum/storesum/internal/httpapi"
 )
 
-// startServer returns a function that connects to a server, which reads each body and replies 200.
-func startServer(t *testing.T) (dial func() net.Conn) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+// serveUntilCleanup starts a server that reads each body and replies 200.
+func serveUntilCleanup(t *testing.T, listener net.Listener) {
 	handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
 	})
@@ -29,6 +26,15 @@ func startServer(t *testing.T) (dial func() net.Conn) {
 	result := make(chan error)
 	go func() { result <- httpapi.Serve(ctx, listener, handler, slog.New(slog.DiscardHandler)) }()
 	t.Cleanup(func() { cancel(); <-result })
+}
+
+// startServer returns a function that connects to a new server.
+func startServer(t *testing.T) (dial func() net.Conn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	serveUntilCleanup(t, listener)
 	return func() net.Conn {
 		connection, err := net.DialTimeout("tcp", listener.Addr().String(), time.Minute)
 		if err != nil {
@@ -70,5 +76,21 @@ func TestLongestWaitingConnectionGivesWay(t *testing.T) {
 	_ = oldest.SetReadDeadline(time.Now().Add(5 * time.Second)) // It precedes the timeout for headers.
 	if _, err := oldest.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("reading the oldest connection gave %v, expected its end", err)
+	}
+}
+
+func TestPlainRequestToATLSListenerGetsTheReason(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	serveUntilCleanup(t, tls.NewListener(listener, &tls.Config{}))
+	response, err := http.Get("http://" + listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if reply, _ := io.ReadAll(response.Body); !strings.HasPrefix(string(reply), "Client sent an HTTP request to an HTTPS") {
+		t.Errorf("the reply is %s %q", response.Status, reply)
 	}
 }

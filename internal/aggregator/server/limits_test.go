@@ -1,0 +1,45 @@
+package server
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/storesum/storesum/internal/aggregator/access"
+	"github.com/storesum/storesum/internal/aggregator/audit"
+	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+func TestEachBodyIsReadAtItsLimitAndRefusedPastIt(t *testing.T) {
+	getCatalog := sync.OnceValue(func() *chain.Catalog { return &chain.Catalog{} })
+	api := NewHandler(Config{
+		Budget: budget.New(1, nil), Clock: &Clock{}, Audit: audit.NewLog("", nil), Registry: prometheus.NewRegistry(),
+		Tokens: &access.Authenticator{OperatorToken: "token", GetCatalog: getCatalog},
+	})
+	limits := map[string]int{
+		"POST /v1/query": maxQueryBytes, "POST /v1/batch": maxQueryBytes, "POST /v1/export": maxQueryBytes,
+		"PUT /v1/admin/catalog": chain.MaxCatalogBytes, "POST /v1/admin/backup": maxBackupRequestBytes,
+	}
+	for _, route := range (&handler{}).listRoutes() {
+		method, path, _ := strings.Cut(route.pattern, " ")
+		if method == http.MethodGet || path == "/v1/admin/backup/completed" { // These read no body.
+			continue
+		}
+		limit := max(limits[route.pattern], maxControlBytes)
+		// The body is malformed, so 400 shows that it was read.
+		for excess, expected := range []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge} {
+			request := httptest.NewRequest(method, path, strings.NewReader(strings.Repeat("x", limit+excess)))
+			request.Header.Set("Authorization", "Bearer token")
+			recorder := httptest.NewRecorder()
+			api.ServeHTTP(recorder, request)
+			if recorder.Code != expected {
+				t.Errorf("%s with %d bytes = %d %.200s", route.pattern, limit+excess, recorder.Code, recorder.Body)
+			}
+		}
+	}
+}
