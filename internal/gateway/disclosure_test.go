@@ -47,3 +47,20 @@ func TestSingleRefundIsNotReadable(t *testing.T) {
 		t.Errorf("the refunds changed by %d cents, which is one shopper's", change.RefundCents)
 	}
 }
+
+func TestRebuiltCellsMayDifferUntilTheNextClaim(t *testing.T) {
+	s := newStoreWithLateBasket(t, oneDay+7*time.Hour)
+	s.syncCentral()
+	s.advanceTo(oneDay + 8*time.Hour)
+	s.restart(s.disk.CopyFiles())
+	afterRestart := s.MayDifferFromCentral()
+	s.rebuild()
+	s.restart(s.disk.CopyFiles())
+	s.advanceTo(oneDay + 20*time.Hour)
+	afterRebuild := s.MayDifferFromCentral()
+	s.syncCentral()
+	if afterRestart || !afterRebuild || s.MayDifferFromCentral() {
+		t.Errorf("MayDifferFromCentral is %t after a restart, %t after a rebuild and %t after a claim",
+			afterRestart, afterRebuild, s.MayDifferFromCentral())
+	}
+}

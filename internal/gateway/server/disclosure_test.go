@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 const remoteAddress = "192.0.2.7:9"
@@ -102,9 +100,6 @@ func TestRemoteRepliesDoNotDependOnAWithheldBasket(t *testing.T) {
 
 // A new disk that has folded the tills' journal can differ from the central cells by one basket.
 func TestRemoteCallerGetsNoCellsBeforeTheFirstClaim(t *testing.T) {
-	if knownbug.ExpectFailure(t, `from 192.0.2.7:9 = 200, expected 503`) {
-		return
-	}
 	s := newTestServer(t)
 	requireStatus := func(address string, expected int) {
 		t.Helper()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/refusal"
 )
 
 // SyncStatus is the state of the connection to the aggregators.
@@ -66,8 +67,8 @@ func (s *server) listRoutes() map[string]route {
 		"POST /v1/clock/confirm":     buildClockRoute(s.Gateway.ConfirmClock),
 		"GET /v1/status":             s.getStatus,
 		"GET /v1/catalog":            s.getCatalog,
-		"GET /v1/totals":             s.getTotals,
-		"GET /v1/cells":              s.admission.limitListing(s.getCells),
+		"GET /v1/totals":             s.guardCells(s.getTotals),
+		"GET /v1/cells":              s.admission.limitListing(s.guardCells(s.getCells)),
 		"GET /v1/rejected":           s.admission.limitListing(s.getRejected),
 		"POST /v1/rejected":          s.postRejected,
 		"POST /v1/rejected/resolve":  s.postResolve,
@@ -109,6 +110,20 @@ func (s *server) gatherMetrics() ([]*dto.MetricFamily, error) {
 	return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
 		return strings.HasPrefix(family.GetName(), "process_network_")
 	}), err
+}
+
+// guardCells returns a route that gives a remote caller next's reply only if the central tier can see the same cells.
+// It checks on both sides of the read, since a claim or a rebuild can fall between.
+func (s *server) guardCells(next route) route {
+	return func(writer http.ResponseWriter, request *http.Request) (any, error) {
+		mayDiffer := s.Gateway.MayDifferFromCentral()
+		reply, err := next(writer, request)
+		if err == nil && !isLocal(request) && (mayDiffer || s.Gateway.MayDifferFromCentral()) {
+			return nil, refusal.New(refusal.Unavailable, "this data directory is new or rebuilt; until it has reached an "+
+				"aggregator, %s is served only to a caller on the store's machine", request.URL.Path)
+		}
+		return reply, err
+	}
 }
 
 // isLocal reports whether the caller is on the store's machine. The central operator has the admin token too, so that

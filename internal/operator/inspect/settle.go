@@ -16,9 +16,12 @@ func (n *Nodes) Settle(ctx context.Context, writer io.Writer, waitForAck bool) e
 		if err != nil {
 			return "", err
 		}
-		totals, err := store.GetTotals(ctx)
-		if err == nil && waitForAck {
+		if waitForAck { // A new gateway gives its totals only after its first connection.
 			err = store.WaitUntilAcked(ctx, version)
+		}
+		var totals client.GatewayTotals
+		if err == nil {
+			totals, err = store.GetTotals(ctx)
 		}
 		if err != nil {
 			return "", fmt.Errorf("settled at version %d, but: %w", version, err)
