@@ -187,7 +187,9 @@ paths:
   /v1/totals:
     get:
       summary: Totals since the first sale; recorded = released + withheld
-      description: Only a caller on the store's machine gets recorded and withheld.
+      description: >-
+        Only a caller on the store's machine gets recorded and withheld. Any other gets 503 while a new or rebuilt data
+        directory has released cells and has not reached an aggregator.
       responses:
         "200":
           description: The totals.
@@ -206,6 +208,7 @@ paths:
   /v1/cells:
     get:
       summary: The released cells that overlap a range of business dates, at most 500,000
+      description: A remote caller gets 503 in the same case as from /v1/totals.
       parameters:
         - $ref: "#/components/parameters/From"
         - $ref: "#/components/parameters/To"
@@ -408,7 +411,9 @@ components:
         type: {type: string, enum: [sale, return, void]}
         original_id: {type: string, description: "The sale of a return, or the sale or return of a void. A void needs it."}
         time: {type: string, format: date-time}
-        shopper: {type: string, description: A loyalty id or a payment token. Only its keyed hash is stored.}
+        shopper:
+          type: string
+          description: A loyalty id or a payment token of at most 1,024 bytes, in any letter case. Only its keyed hash is stored.
         lines:
           type: array
           description: Required, except in a void.
