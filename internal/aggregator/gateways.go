@@ -82,7 +82,7 @@ func (s *gatewaySession) canSync() bool {
 var errFirstRelease = status.Error(codes.FailedPrecondition,
 	"this aggregator does not sync with a gateway of the first release; upgrade the gateway, which keeps recording")
 
-// checkCatalogRevision refuses a gateway that has a newer catalog, where no peer vouches for this node's. After the loss
+// checkCatalogRevision refuses a gateway that has a newer catalog, where no peer confirms this node's. After the loss
 // of every disk, a bundle's catalog can lack revocations, so the node takes no cells that a revoked token could read.
 // And the sole replica of a shard may be on a disk from before the shard had others. A catalog has no signature, so the
 // gateway's revision affects nothing but its own session.

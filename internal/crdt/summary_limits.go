@@ -24,8 +24,8 @@ func CheckSummaryLimits(summary *wire.Summary) error {
 	lastByteDay := posted.GetFirstDay() + 8*int32(bitmapBytes-1)
 	isInvalidDay := func(day int32) bool { return day < 0 || cell.Day(day) > cell.MaxDay }
 	isInvalidTime := func(seconds int64) bool { return seconds < 0 || seconds > (cell.MaxDay+2).Time().Unix() }
-	if slices.ContainsFunc([]int32{posted.GetFirstDay(), lastByteDay, overdue.GetFirst(), overdue.GetLast()}, isInvalidDay) ||
-		slices.ContainsFunc(posted.GetAwaitingDays(), isInvalidDay) ||
+	bounds := []int32{posted.GetFirstDay(), lastByteDay, overdue.GetFirst(), overdue.GetLast()}
+	if slices.ContainsFunc(bounds, isInvalidDay) || slices.ContainsFunc(posted.GetAwaitingDays(), isInvalidDay) ||
 		slices.ContainsFunc(summary.GetReservedHours(), isInvalidTime) {
 		return fmt.Errorf("%w: posted_late, overdue_days or reserved_hours has a date outside %s to %s",
 			ErrInvalid, cell.Day(0), cell.MaxDay)

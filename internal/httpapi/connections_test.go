@@ -25,7 +25,12 @@ func serveUntilCleanup(t *testing.T, listener net.Listener) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- httpapi.Serve(ctx, listener, handler, slog.New(slog.DiscardHandler)) }()
-	t.Cleanup(func() { cancel(); <-result })
+	t.Cleanup(func() {
+		cancel()
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // startServer returns a function that connects to a new server.
@@ -90,7 +95,8 @@ func TestPlainRequestToATLSListenerGetsTheReason(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if reply, _ := io.ReadAll(response.Body); !strings.HasPrefix(string(reply), "Client sent an HTTP request to an HTTPS") {
+	reply, _ := io.ReadAll(response.Body)
+	if !strings.HasPrefix(string(reply), "Client sent an HTTP request to an HTTPS") {
 		t.Errorf("the reply is %s %q", response.Status, reply)
 	}
 }

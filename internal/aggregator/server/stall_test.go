@@ -3,8 +3,6 @@ package server
 import (
 	"io"
 	"net/http"
-	"net/http/httptest"
-	"os"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -13,23 +11,8 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
+	"github.com/storesum/storesum/internal/httpapi/httpapitest"
 )
-
-// stalledSender is a client whose body never continues.
-type stalledSender struct {
-	*httptest.ResponseRecorder
-	deadline time.Time
-}
-
-func (s *stalledSender) SetReadDeadline(deadline time.Time) error {
-	s.deadline = deadline
-	return nil
-}
-
-func (s *stalledSender) Read([]byte) (int, error) {
-	time.Sleep(time.Until(s.deadline))
-	return 0, os.ErrDeadlineExceeded
-}
 
 func TestStalledBodiesLeaveRoomForSmallQueriesAndAreCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -39,7 +22,7 @@ func TestStalledBodiesLeaveRoomForSmallQueriesAndAreCutOff(t *testing.T) {
 		var requests sync.WaitGroup
 		for _, size := range []int{1 << 20, 200} {
 			for range 40 {
-				sender := &stalledSender{httptest.NewRecorder(), start.Add(time.Hour)}
+				sender := httpapitest.NewStalledSender()
 				body := io.MultiReader(strings.NewReader(strings.Repeat(" ", size)), sender)
 				requests.Go(func() { postQuery(handler, sender, "json", body) })
 				synctest.Wait()

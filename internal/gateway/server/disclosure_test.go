@@ -59,7 +59,9 @@ func (s *testServer) listRemoteReplies() (replies []string) {
 		"POST /v1/rejected":          `{"rejected":[{"id":"z0","date":"2027-01-07"}]}`,
 		"POST /v1/rejected/resolve":  `{"ids":["z0"]}`,
 	}
-	reads := []string{"GET /v1/status", "GET /v1/totals", "GET /v1/cells", "GET /v1/rejected", "GET /metrics", "GET /readyz"}
+	reads := []string{
+		"GET /v1/status", "GET /v1/totals", "GET /v1/cells", "GET /v1/rejected", "GET /metrics", "GET /readyz",
+	}
 	for _, route := range slices.Sorted(slices.Values(s.listPatterns())) {
 		for _, pattern := range append([]string{route}, reads...) {
 			status, reply := s.call("admin", pattern+days, strings.NewReader(bodies[pattern]))

@@ -4,30 +4,15 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/storesum/storesum/internal/httpapi/httpapitest"
 )
-
-// stalledSender is a client whose body never continues. Without a deadline, a read ends after an hour.
-type stalledSender struct {
-	*httptest.ResponseRecorder
-	deadline time.Time
-}
-
-func (s *stalledSender) SetReadDeadline(deadline time.Time) error {
-	s.deadline = deadline
-	return nil
-}
-
-func (s *stalledSender) Read([]byte) (int, error) {
-	time.Sleep(time.Until(s.deadline))
-	return 0, os.ErrDeadlineExceeded
-}
 
 func TestStalledBodyIsCutOffAndBlocksNoListing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -38,7 +23,7 @@ func TestStalledBodyIsCutOffAndBlocksNoListing(t *testing.T) {
 			if !isPost || path == "/v1/settle" {
 				continue
 			}
-			sender := &stalledSender{httptest.NewRecorder(), start.Add(time.Hour)}
+			sender := httpapitest.NewStalledSender()
 			request := httptest.NewRequest(http.MethodPost, path, io.MultiReader(strings.NewReader("{"), sender))
 			request.RemoteAddr = "127.0.0.1:9"
 			request.Header.Set("Authorization", "Bearer admin")
