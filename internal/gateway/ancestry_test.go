@@ -50,7 +50,8 @@ func TestAdoptedHistorySurvivesACrashAndACentralRestore(t *testing.T) {
 	s.requireCentralFootfall(80)
 }
 
-func TestOldDiskIsNoticedAfterOfflineRestarts(t *testing.T) {
+// newStoreOnOldDisk returns a store that has restarted on a copy from before its last version, which changed no cell.
+func newStoreOnOldDisk(t *testing.T) *testStore {
 	s := newTestStore(t)
 	s.advanceTo(2 * time.Hour)
 	s.syncCentral()
@@ -59,6 +60,11 @@ func TestOldDiskIsNoticedAfterOfflineRestarts(t *testing.T) {
 	s.advanceTo(3 * time.Hour)
 	s.syncCentral()
 	s.replaceDisk(backup)
+	return s
+}
+
+func TestOldDiskIsNoticedAfterOfflineRestarts(t *testing.T) {
+	s := newStoreOnOldDisk(t)
 	for range 2 {
 		s.restart(s.disk.CopyAfterPowerLoss(nil))
 	}

@@ -235,3 +235,20 @@ func TestOutageOfAnHourIsAGapWhereverItStarts(t *testing.T) {
 	newStoreWithOutage(t, 16*time.Hour+40*time.Minute, 17*time.Hour+40*time.Minute).requireGaps("no_transactions 3..3")
 	newStoreWithOutage(t, 0, 0).requireGaps("")
 }
+
+func TestSaleOfADestroyedSegmentCanBeReplayedDespiteItsVoid(t *testing.T) {
+	s := newTestStore(t)
+	journal := newSales("a", 20, 0)
+	s.send(journal...)
+	name, _ := s.findLastSegment()
+	s.advanceTo(oneDay + 7*time.Hour)
+	journal = append(journal, newVoid("void", "a-0", oneDay+7*time.Hour))
+	s.send(journal[20])
+	s.settle()
+	s.syncCentral()
+	files := s.disk.CopyFiles()
+	clear(files[name])
+	s.replaceDisk(files)
+	s.send(journal...)
+	s.requireCentralNet(journal)
+}

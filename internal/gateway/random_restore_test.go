@@ -116,9 +116,10 @@ func (s *randomStore) requireDaysExactOrGaps() {
 	s.getRecorded()
 	differences := map[cell.Day]basket.Amount{}
 	for _, c := range s.central.ListCells() {
-		if c.View == cell.ViewPartition {
+		switch c.View {
+		case cell.ViewPartition:
 			differences[c.Day] = differences[c.Day].Add(basket.GetSales(c.Values))
-		} else if c.View == cell.ViewRefundsPaid {
+		case cell.ViewRefundsPaid:
 			differences[c.Day] = differences[c.Day].Subtract(basket.GetRefunds(c.Values))
 		}
 	}

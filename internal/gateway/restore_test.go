@@ -246,14 +246,7 @@ func TestRestoredDiskThatStaysOfflinePastTheWindowLosesNothing(t *testing.T) {
 }
 
 func TestOldDiskDetectsAQuietVersionThatItNeverSent(t *testing.T) {
-	s := newTestStore(t)
-	s.advanceTo(2 * time.Hour)
-	s.syncCentral()
-	backup := s.disk.CopyFiles()
-	s.send(newSales("lost", 3, 0)...)
-	s.advanceTo(3 * time.Hour)
-	s.syncCentral()
-	s.replaceDisk(backup)
+	s := newStoreOnOldDisk(t)
 	s.syncCentral()
 	s.requireGaps("gateway_replaced 0..0") // The previous day was still open.
 }

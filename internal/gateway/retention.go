@@ -40,7 +40,8 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 	start := e.state.Log.Start
 	for _, end := range e.log.ListSegmentStarts() {
 		positions := txlog.Range{Start: e.state.Log.Start, End: end}
-		if end <= positions.Start {
+		// The dates of lost transactions are unknown, so a segment that ends with them is deleted with the next one.
+		if end <= positions.Start || e.log.IsLost(end-1) {
 			continue
 		}
 		if e.oldestSegment == nil || e.oldestSegment.positions != positions {
