@@ -1,7 +1,9 @@
 package upgrade
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -47,12 +49,13 @@ func (f *fixture) requireClosedDays(stores []*store) {
 // requireOldCommands settles with the released CLI, and compares its answers with the tills.
 func (f *fixture) requireOldCommands() {
 	// The first release cannot read the addresses from a catalog of format 2.
-	access := []string{"--chain-dir", f.BundleDirectory, "--aggregator", strings.Join(f.ListHTTPAddresses(), ",")}
+	directory := cmp.Or(f.releasedDirectory, f.BundleDirectory)
+	access := []string{"--chain-dir", directory, "--aggregator", strings.Join(f.ListHTTPAddresses(), ",")}
 	var gateways []string
 	for _, s := range f.stores {
 		gateways = append(gateways, "--gateway", s.ID+"="+s.HTTPAddress)
 	}
-	f.runCommand(f.previous.binary, append([]string{"settle", "--chain-dir", f.BundleDirectory}, gateways...)...)
+	f.runCommand(f.previous.binary, append([]string{"settle", "--chain-dir", directory}, gateways...)...)
 	for _, command := range [][]string{{"verify", "--wait", testTimeout.String()}, {"status"}} {
 		f.runCommand(f.previous.binary, slices.Concat(command, access, gateways)...)
 	}
@@ -102,6 +105,8 @@ func (f *fixture) restoreAggregators(backupDirectory string) {
 
 // acceptRestore makes the restored stores available without their gateways.
 func (f *fixture) acceptRestore() {
+	f.releasedDirectory = filepath.Join(f.t.TempDir(), "bundles")
+	requireNoError(f.t, os.CopyFS(f.releasedDirectory, os.DirFS(f.BundleDirectory)))
 	endpoint := client.NewEndpoint(f.Aggregators[0].HTTPAddress, f.AnalystToken)
 	defer endpoint.Close()
 	requireNoError(f.t, localcluster.WaitUntil(f.ctx, func() error {

@@ -112,7 +112,6 @@ func TestRestoreKeepsRevocationsThatFollowTheBackup(t *testing.T) {
 		f.runCommand(append(backups.buildRestoreArguments(aggregator, aggregator.DataDirectory),
 			"--catalog", filepath.Join(aggregator.BundleDirectory, catalogfile.FileName))...)
 	}
-	f.resetMinVersions() // Versions fall to the backup's until each store reconnects.
 	f.requireNoError(f.StartAggregators(f.ctx))
 	f.requireCommandFailure("outdated: has chain revision", "verify", "--chain-dir", f.BundleDirectory, "--wait", "0")
 	f.applyChain()

@@ -3,8 +3,13 @@ package cases
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 func TestEarlierAggregatorListsARestoredStoreAsAGap(t *testing.T) {
@@ -25,4 +30,135 @@ func TestStateThatABackupKeptIsNotTakenForFinal(t *testing.T) {
 	backups.requireCommandFailure("newer state of store S0", backups.buildBackupArguments()...)
 	backups.restoreAggregators(backups.Aggregators...)
 	s.requireUnavailable()
+}
+
+// startOnEmptyDisks loses every aggregator's disk. A gateway may then reuse version numbers.
+func (f *fixture) startOnEmptyDisks() {
+	f.startOnEmptyDisksWithOldBundles(func() {})
+	f.history.mutex.Lock()
+	defer f.history.mutex.Unlock()
+	clear(f.history.totals)
+}
+
+// requireDaySales compares one day's sales with the oracle's, whatever its gaps.
+func (s *store) requireDaySales(dayOffset int) {
+	f, date := s.fixture, formatDate(dayOffset)
+	f.t.Helper()
+	query := client.Query{From: date, To: date, GroupBy: []string{client.DimensionStore}}
+	result := f.waitForAnswer(f.Aggregators[0], query)
+	if actual, expected := result.getTotals(s.ID).SalesCents, s.oracle.GetTillTotals(date).SalesCents; actual != expected {
+		f.t.Fatalf("the answer has %d of %d cents of day %d", actual, expected, dayOffset)
+	}
+}
+
+// startWithForkedGateway returns a backup of days 0 and 1, and a stopped gateway that has since continued from a copy
+// of day 0, against empty aggregators, beyond the backup's version.
+func startWithForkedGateway(t *testing.T) (backupDirectory, *store) {
+	f, s := startTradingStore(t, getTime(1, 7))
+	backups, oldDisk := newBackupDirectory(f), f.backUpDisk(s.Node)
+	s.tradeUntil(getTime(2, 7))
+	s.waitUntilAcked()
+	backups.createBackup()
+	f.replaceDisk(s.Node, oldDisk)
+	f.startOnEmptyDisks()
+	for _, end := range []time.Time{getTime(3, 7), getTime(4, 7)} {
+		s.returnable = nil
+		s.restartAtTillTime()
+		s.tradeUntil(end)
+		s.waitUntilAcked()
+		s.Kill()
+	}
+	return backups, s
+}
+
+func TestBackupKeepsDaysThatAnOldGatewayDiskLacks(t *testing.T) {
+	if knownbug.ExpectFailure(t, `error <nil>, expected a failure`) {
+		return
+	}
+	backups, _ := startWithForkedGateway(t)
+	backups.requireCommandFailure("store S0", backups.buildBackupArguments("--keep", "1")...)
+}
+
+func TestOldGatewayDiskAdoptsRestoredDays(t *testing.T) {
+	if knownbug.ExpectFailure(t, `has 0 of \d+ cents of day 1`) {
+		return
+	}
+	backups, s := startWithForkedGateway(t)
+	backups.restoreAggregators(backups.Aggregators...)
+	s.restartAtTillTime()
+	s.waitUntilAcked()
+	s.requireDaySales(1)
+}
+
+func TestRunningGatewayWithANewHistoryAdoptsTheRestoredOne(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the only gateway is fenced`) {
+		return
+	}
+	f, s := startTradingStore(t, getTime(1, 7))
+	backups := newBackupDirectory(f)
+	f.requireNoError(s.Restart(f.ctx)) // The backup's epoch is above that of the new history.
+	s.tradeUntil(getTime(1, 8))
+	s.waitUntilAcked()
+	backups.createBackup()
+	f.requireNoError(s.Wipe())
+	f.startOnEmptyDisks()
+	s.returnable = nil
+	s.restartAtTillTime()
+	s.tradeUntil(getTime(1, 12))
+	s.waitUntilAcked()
+	backups.restoreAggregators(f.Aggregators...)
+	status := s.waitForStatus("fenced or restored", func(status gatewayStatus) bool {
+		return status.IsFenced || status.AckedVersion > crdt.VersionsPerEpoch
+	})
+	if status.IsFenced {
+		t.Fatal("the only gateway is fenced")
+	}
+	s.requireDaySales(0)
+}
+
+func TestGatewayEndsAnAcceptedLossAfterThePromiseIsLost(t *testing.T) {
+	if knownbug.ExpectFailure(t, `partial restored_backup`) {
+		return
+	}
+	backups, s := startWithLostVersion(t, func(*store) {})
+	backups.restoreAggregators(backups.Aggregators...)
+	backups.acceptLoss(-1, s)
+	backups.startOnEmptyDisks()
+	s.restartAtTillTime()
+	s.requireAckedDay(0, "exact")
+}
+
+func TestAcceptedLossOfARemovedStoreWithoutAStateIsPartial(t *testing.T) {
+	if knownbug.ExpectFailure(t, `Status:complete IsExact:true`) {
+		return
+	}
+	f := newFixture(t, fixtureOptions{})
+	backups, trading, removed := newBackupDirectory(f), f.stores[0], f.stores[1]
+	f.requireNoError(f.StartAggregators(f.ctx))
+	f.requireNoError(trading.Restart(f.ctx))
+	backups.createBackup()
+	f.Chain.Stores = f.Chain.Stores[:1]
+	f.applyChain()
+	backups.restoreAggregators(f.Aggregators...)
+	trading.tradeUntil(getTime(1, 7))
+	trading.waitUntilAcked()
+	backups.acceptLoss(-1, removed)
+	f.requireChainStatus(0, "partial")
+}
+
+// A gateway of the third release claims again at each attempt while it cannot save its epoch.
+func TestRepeatedClaimsUseOneEpoch(t *testing.T) {
+	if knownbug.ExpectFailure(t, `after epoch 1 got epoch 2`) {
+		return
+	}
+	f := newFixture(t, fixtureOptions{storeCount: 1})
+	s := startScriptedStore(f)
+	for _, claim := range []*wire.Claim{{Claimant: 1}, {Claimant: 1, MinEpoch: s.epoch + 1}, {Claimant: 2}} {
+		request := &wire.GatewayMessage{Body: &wire.GatewayMessage_Claim{Claim: claim}}
+		epoch := f.waitForReply(s.bundle, f.Aggregators[0], request).GetGrant().GetEpoch()
+		if isRepeat := claim.Claimant == 1 && claim.MinEpoch == 0; isRepeat != (epoch == s.epoch) {
+			t.Fatalf("the claim %v after epoch %d got epoch %d", claim, s.epoch, epoch)
+		}
+		s.epoch = epoch
+	}
 }

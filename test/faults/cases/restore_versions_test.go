@@ -142,12 +142,7 @@ func startWithSupersededHistory(t *testing.T) (backupDirectory, *store) {
 	backups := newBackupDirectory(f)
 	backups.createBackup()
 	f.requireNoError(s.Wipe())
-	for _, aggregator := range f.Aggregators {
-		f.requireNoError(aggregator.Wipe())
-	}
-	f.resetMinVersions()
-	clear(f.history.totals) // The new history reuses the version numbers.
-	f.requireNoError(f.StartAggregators(f.ctx))
+	f.startOnEmptyDisks()
 	s.returnable = nil
 	for range 2 {
 		s.restartAtTillTime()
@@ -176,12 +171,7 @@ func TestGatewayWithANewHistoryAdoptsTheRestoredOne(t *testing.T) {
 	backups.restoreAggregators(backups.Aggregators...)
 	s.restartAtTillTime()
 	s.waitUntilAcked()
-	result := backups.waitForAnswer(backups.Aggregators[0],
-		client.Query{From: formatDate(0), To: formatDate(0), GroupBy: []string{client.DimensionStore}})
-	actual, expected := result.getTotals(s.ID).SalesCents, s.oracle.GetTillTotals(formatDate(0)).SalesCents
-	if actual != expected {
-		t.Fatalf("the answer has %d of %d cents of the restored day", actual, expected)
-	}
+	s.requireDaySales(0)
 }
 
 func TestBackupFetchesAMissingSegmentAgain(t *testing.T) {
