@@ -5,7 +5,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// ReadDelta returns the delta to a store's newest durable state, which may not be visible.
+// ReadDelta returns the delta to a store's visible state.
 func (n *Node) ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error) {
-	return n.db.ReadDelta(store, fromVersion, manifest, wire.Block_COLUMNS)
+	return n.db.ReadPublishedDelta(store, fromVersion, manifest)
 }

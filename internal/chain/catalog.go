@@ -161,8 +161,10 @@ func (c *Catalog) AddClearing(code StoreCode, clearing Clearing) {
 }
 
 // AcceptRestore sets a store's AcceptedEpoch. It ends the store's clearings, whose author had not seen this loss.
+// A removed store is expected from then on, since the lost versions may have had its only sales.
 func (c *Catalog) AcceptRestore(code StoreCode, promisedEpoch uint64) {
-	c.Stores[code].AcceptedEpoch, c.Stores[code].Clearings = promisedEpoch, nil
+	store := &c.Stores[code]
+	store.AcceptedEpoch, store.Clearings, store.HasHistory = promisedEpoch, nil, store.Removed
 	c.Format = c.selectFormat()
 }
 

@@ -35,7 +35,7 @@ func (o *Operator) ClearGaps(ctx context.Context, storeID string, days cell.DayR
 	case health.Store == "":
 		o.printLine("%s is not in the chain file, and has nothing left to clear", storeID)
 		return nil
-	case health.IsConnected:
+	case health.IsConnected && health.RestoredEpoch == 0:
 		request := map[string]string{"store": storeID, "from": days.First.String(), "to": days.Last.String()}
 		if err := o.callAny(ctx, http.MethodPost, clearGapsPath, request, &health); err != nil {
 			return err
@@ -108,7 +108,7 @@ func (o *Operator) reportRemainingDays(code chain.StoreCode, health client.Store
 	}
 	store := o.directory.Catalog.GetStore(code)
 	day, _ := store.Calendar.GetSlot(health.ReleasedThrough)
-	if store.Closed == nil && !health.IsConnected && day < cleared.First {
+	if store.Closed == nil && !health.IsConnected && health.Version > 0 && day < cleared.First {
 		o.printLine("  still behind: it has not released %s; start --from there", day)
 	}
 }

@@ -19,7 +19,10 @@ const unanimityTimeout = 500 * time.Millisecond
 // Invariant C2: Grant.Newest includes every ack of an earlier epoch. Some voter was in the quorum of that ack, and by
 // W3 held the state before its promise. This node replies only when no voter is ahead of it.
 func (n *Node) advanceClaim(s *store, r *request) {
-	promised, _ := s.getLatestEpochs()
+	promised, written := s.getLatestEpochs()
+	if r.promise.Epoch == 0 && written < promised && s.isPromisedTo(r.message.GetClaim(), promised) {
+		r.promise = s.local.promise
+	}
 	if r.promise.Epoch == 0 {
 		n.startClaim(s, r, promised+1)
 		return
@@ -45,6 +48,14 @@ func (n *Node) advanceClaim(s *store, r *request) {
 	}
 	grant := &wire.Grant{Epoch: r.promise.Epoch, Newest: s.summary, Unanimous: s.isUnanimous(voters)}
 	n.replyToRequest(r.session, &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Grant{Grant: grant}})
+}
+
+// isPromisedTo reports whether a quorum has promised epoch to the same claimant, which has not used it: a gateway asks
+// for more than each epoch that it has started. To grant it again keeps retries from looking like a restore.
+func (s *store) isPromisedTo(claim *wire.Claim, epoch uint64) bool {
+	promise := crdt.Promise{Epoch: epoch, Claimant: claim.Claimant}
+	return claim.Claimant != 0 && claim.MinEpoch <= epoch && s.local.promise == promise &&
+		s.shard.isWriteQuorum(s.selectEntries(func(e *entry) bool { return e.isReady && e.promise == promise }))
 }
 
 // isUnanimous reports whether no state newer than the local one can appear, so that the gateway may keep its

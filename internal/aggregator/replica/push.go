@@ -34,7 +34,8 @@ func (n *Node) advancePush(s *store, r *request) {
 	order := crdt.CheckOrder(s.local.head, delta)
 	switch {
 	// The two refusals come before the ack, which keeps C2: after a later promise, a claim may already have its answer.
-	case written > head.Epoch:
+	// A restored state proves no other gateway, so the sender claims again and compares that state with its own.
+	case written > head.Epoch && !crdt.IsRestored(written, promised):
 		n.replyToRequest(r.session, &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Refusal{Refusal: &wire.Refusal{
 			Reason: wire.Refusal_FENCED, WrittenEpoch: written,
 			Message: fmt.Sprintf("epoch %d has replaced epoch %d", written, head.Epoch),

@@ -74,7 +74,8 @@ func (n *Node) startQueuedWrite(s *store) {
 	if !s.canWrite() {
 		return
 	}
-	promise := crdt.Promise{Epoch: s.local.getMinEpoch()}
+	// The catalog outlasts the disks, and takes each state below its accepted epoch for that of a restore.
+	promise := crdt.Promise{Epoch: max(s.local.getMinEpoch(), n.catalog.Stores[s.code].AcceptedEpoch)}
 	for _, e := range s.entries {
 		if e.promise.Epoch > promise.Epoch {
 			promise = e.promise

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
@@ -102,10 +101,7 @@ func readVisibleDeltas(node Node, catalog *chain.Catalog, fetches []*wire.Backup
 		if err != nil {
 			return nil, err
 		}
-		// A durable state that is not visible may yet be lost, so the backup asks again.
-		snapshot := node.GetSnapshot(store.Shard)
-		index, _ := slices.BinarySearch(snapshot.GetStoreCodes(), store.Code)
-		if delta.Summary != nil && crdt.GetHead(delta.Summary) == crdt.GetHead(snapshot.GetSummary(index)) {
+		if delta.Summary != nil {
 			deltas, byteCount = append(deltas, delta), byteCount+proto.Size(delta)
 		}
 	}

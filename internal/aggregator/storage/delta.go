@@ -44,22 +44,41 @@ func (db *DB) ReadDeltaPrefix(
 	if err != nil {
 		return nil, err
 	}
-	delta := &wire.Delta{Store: store, Summary: stored.summary}
+	return stored.readDelta(store, fromVersion, manifest, encoding, maxBytes)
+}
+
+// ReadPublishedDelta is ReadDelta for a peer, from the state that Publish has shown. Unlike a later one, that state
+// cannot be lost. A store that is not visible has no summary.
+func (db *DB) ReadPublishedDelta(
+	store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest,
+) (*wire.Delta, error) {
+	stored, err := db.getStoreSnapshot(store, math.MinInt64)
+	if err != nil {
+		return nil, err
+	}
+	stored.summary = stored.snapshot.GetSummary(stored.storeIndex)
+	return stored.readDelta(store, fromVersion, manifest, wire.Block_COLUMNS, math.MaxInt)
+}
+
+func (v *storeSnapshot) readDelta(
+	store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest, encoding wire.Block_Encoding, maxBytes int,
+) (*wire.Delta, error) {
+	delta := &wire.Delta{Store: store, Summary: v.summary}
 	if manifest == nil {
 		delta.FromVersion = fromVersion
 	}
-	if stored.summary == nil {
+	if v.summary == nil {
 		return delta, nil
 	}
 	w := acquireWorkspace()
 	defer w.release()
-	days, err := stored.listDays(w)
+	days, err := v.listDays(w)
 	if err != nil {
 		return nil, err
 	}
-	for _, info := range crdt.SelectDays(days, stored.summary.Version, fromVersion, manifest) {
+	for _, info := range crdt.SelectDays(days, v.summary.Version, fromVersion, manifest) {
 		output := &wire.Block{Day: int32(info.Day), Version: info.Version, Replace: true, Encoding: encoding}
-		err := stored.readParts(w, info.Day, wholeBlockAccess, func(parts []part) error {
+		err := v.readParts(w, info.Day, wholeBlockAccess, func(parts []part) error {
 			oldCount := slices.IndexFunc(parts, func(p part) bool { return p.version > fromVersion })
 			if manifest == nil && encoding == wire.Block_COLUMNS && oldCount > 0 && !describeParts(parts).isExpired {
 				return w.fillPatch(output, parts[:oldCount], parts[oldCount:])

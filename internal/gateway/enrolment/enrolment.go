@@ -27,7 +27,7 @@ func CreateBundle(ctx context.Context, token, directory string, addressOverrides
 		return "", err
 	}
 	maps.Copy(enrolment.Addresses, addressOverrides)
-	err = enrolment.CreateBundle(directory, buildSender(ctx, enrolment.Addresses, enrolment.BuildSyncClientTLS))
+	err = enrolment.CreateBundle(directory, buildSender(ctx, enrolment.BuildSyncClientTLS, enrolment.Addresses))
 	// An aggregator refuses an expired token in the TLS handshake, where it can give no reason.
 	if err != nil && time.Now().After(enrolment.Expiry) {
 		return "", fmt.Errorf("the token expired at %s, and this machine's clock shows %s; "+
@@ -40,21 +40,24 @@ func CreateBundle(ctx context.Context, token, directory string, addressOverrides
 	return enrolment.ID, nil
 }
 
-// buildSender returns a sender that tries addresses, which are by aggregator id, in random order.
+// buildSender returns a sender that tries one group of addresses after another, each in random order. A group is by
+// aggregator id.
 func buildSender(
-	ctx context.Context, addresses map[string]string, buildTLS func(aggregatorID string) *tls.Config,
+	ctx context.Context, buildTLS func(aggregatorID string) *tls.Config, groups ...map[string]string,
 ) pki.RequestSender {
 	return func(request *wire.CertificateRequest) (*wire.CertificateReply, error) {
 		failures := []error{errors.New("no aggregator issued a certificate; it is safe to try again")}
-		for id, address := range addresses {
-			reply, err := callAggregator(ctx, address, buildTLS(id), request)
-			switch result := status.Convert(err); result.Code() {
-			case codes.OK:
-				return reply, nil
-			case codes.PermissionDenied:
-				return nil, errors.New(result.Message())
-			default:
-				failures = append(failures, fmt.Errorf("%s at %s: %s", id, address, result.Message()))
+		for _, addresses := range groups {
+			for id, address := range addresses {
+				reply, err := callAggregator(ctx, address, buildTLS(id), request)
+				switch result := status.Convert(err); result.Code() {
+				case codes.OK:
+					return reply, nil
+				case codes.PermissionDenied:
+					return nil, errors.New(result.Message())
+				default:
+					failures = append(failures, fmt.Errorf("%s at %s: %s", id, address, result.Message()))
+				}
 			}
 		}
 		return nil, errors.Join(failures...)

@@ -122,19 +122,17 @@ func (r *Renewer) Run(ctx context.Context, onAttempt func()) {
 }
 
 // listIssuerAddresses returns sync addresses by aggregator id. A removed aggregator does not learn that its issuer is
-// revoked, so they omit the leaving ones and refusedID, whose certificate was refused, unless no other is left.
-func (r *Renewer) listIssuerAddresses(refusedID string) map[string]string {
-	all, trusted := map[string]string{}, map[string]string{}
+// revoked, so the leaving ones and refusedID, whose certificate was refused, are doubtful.
+func (r *Renewer) listIssuerAddresses(refusedID string) (trusted, doubtful map[string]string) {
+	trusted, doubtful = map[string]string{}, map[string]string{}
 	for _, aggregator := range r.catalog.Load().Aggregators {
-		all[aggregator.ID] = cmp.Or(r.addressOverrides[aggregator.ID], aggregator.SyncAddress)
-		if !aggregator.Leaving && aggregator.ID != refusedID {
-			trusted[aggregator.ID] = all[aggregator.ID]
+		addresses := trusted
+		if aggregator.Leaving || aggregator.ID == refusedID {
+			addresses = doubtful
 		}
+		addresses[aggregator.ID] = cmp.Or(r.addressOverrides[aggregator.ID], aggregator.SyncAddress)
 	}
-	if len(trusted) == 0 {
-		return all
-	}
-	return trusted
+	return trusted, doubtful
 }
 
 func (r *Renewer) renewCertificate(ctx context.Context) {
@@ -142,8 +140,8 @@ func (r *Renewer) renewCertificate(ctx context.Context) {
 	if r.isRefused.Swap(false) {
 		refusedID = r.bundle.GetIdentity().IssuerID
 	}
-	addresses := r.listIssuerAddresses(refusedID)
-	if err := r.bundle.RenewCertificate(buildSender(ctx, addresses, r.bundle.BuildSyncClientTLS)); err != nil {
+	trusted, doubtful := r.listIssuerAddresses(refusedID)
+	if err := r.bundle.RenewCertificate(buildSender(ctx, r.bundle.BuildSyncClientTLS, trusted, doubtful)); err != nil {
 		r.lastError.Store(&err)
 		r.logger.Warn("cannot renew the certificate", "expiry", r.bundle.GetIdentity().Expiry, "error", err)
 		return

@@ -1,27 +1,28 @@
 package enrolment
 
 import (
-	"maps"
-	"slices"
+	"context"
+	"crypto/tls"
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
 )
 
-func TestRenewalAsksNoIssuerThatMayBeRevoked(t *testing.T) {
-	for _, test := range []struct {
-		aggregators []chain.Aggregator
-		refusedID   string
-		expected    []string
-	}{
-		{[]chain.Aggregator{{ID: "a"}, {ID: "b"}, {ID: "c", Leaving: true}}, "", []string{"a", "b"}},
-		{[]chain.Aggregator{{ID: "a"}, {ID: "b"}, {ID: "c", Leaving: true}}, "a", []string{"b"}},
-		{[]chain.Aggregator{{ID: "a"}}, "a", []string{"a"}}, // It may have a new issuer.
-	} {
-		renewer := NewRenewer(nil, &chain.Catalog{Aggregators: test.aggregators}, nil, nil)
-		actual := slices.Sorted(maps.Keys(renewer.listIssuerAddresses(test.refusedID)))
-		if !slices.Equal(actual, test.expected) {
-			t.Errorf("the issuers after a refusal of %q are %v, expected %v", test.refusedID, actual, test.expected)
-		}
+func TestRenewalAsksADoubtfulIssuerLast(t *testing.T) {
+	catalog := &chain.Catalog{Aggregators: []chain.Aggregator{
+		{ID: "refused", SyncAddress: "127.0.0.1:0"}, {ID: "leaving", SyncAddress: "127.0.0.1:0", Leaving: true},
+		{ID: "other", SyncAddress: "127.0.0.1:0"},
+	}}
+	trusted, doubtful := NewRenewer(nil, catalog, nil, nil).listIssuerAddresses("refused")
+	var askedIDs []string
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // Each call fails before it dials.
+	_, err := buildSender(ctx, func(id string) *tls.Config {
+		askedIDs = append(askedIDs, id)
+		return &tls.Config{}
+	}, trusted, doubtful)(&wire.CertificateRequest{})
+	if err == nil || len(askedIDs) != 3 || askedIDs[0] != "other" {
+		t.Errorf("the sender asked %v with error %v, expected other and then the two doubtful ones", askedIDs, err)
 	}
 }

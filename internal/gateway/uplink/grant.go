@@ -3,6 +3,7 @@ package uplink
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
@@ -23,12 +24,30 @@ func (p *Protocol) needsRestore(newest *wire.Summary) (bool, error) {
 	if !p.source.HasVersion(version, newest.GetDigest()) || version > own.GetVersion() {
 		return true, nil
 	}
-	// RecordingSince never rises within one history. One that began against empty replicas reuses versions and epochs.
-	if since := newest.GetRecordingSince(); since != 0 && (own.GetRecordingSince() == 0 || own.RecordingSince > since) {
+	if p.isOtherHistory(newest) {
 		return true, nil
 	}
 	epoch, err := p.getSavedEpoch()
 	return epoch != 0 && newest.GetEpoch() > epoch, err
+}
+
+// isOtherHistory reports whether newest has days from before the source's history, or days that it has skipped. A
+// history that began or forked against empty replicas reuses versions and epochs, so those cannot show it.
+func (p *Protocol) isOtherHistory(newest *wire.Summary) bool {
+	since, ownSince := newest.GetRecordingSince(), p.source.GetSummary().GetRecordingSince()
+	return p.isForked || since != 0 && (ownSince == 0 || ownSince > since)
+}
+
+// handleDivergence has the next push replace the days that differ from manifest, unless that would delete a day which
+// only a backup has kept.
+func (p *Protocol) handleDivergence(manifest *wire.Manifest) {
+	ownDays := p.source.GetManifest().GetDays()
+	isUnknown := func(day int32) bool { return !slices.Contains(ownDays, day) }
+	if p.followsRestore && slices.ContainsFunc(manifest.GetDays(), isUnknown) {
+		p.isForked, p.epoch = true, 0
+	} else {
+		p.manifest = manifest
+	}
 }
 
 func (p *Protocol) getSavedEpoch() (uint64, error) {
@@ -58,8 +77,9 @@ func (p *Protocol) detectRebuild() bool {
 func (p *Protocol) applyGrant() error {
 	grant, newest := p.grant, p.grant.GetNewest()
 	needsRestore, err := p.needsRestore(newest)
+	p.followsRestore = crdt.IsRestored(newest.GetEpoch(), grant.Epoch)
 	switch {
-	case p.previousEpoch != 0 && newest.GetEpoch() > p.previousEpoch:
+	case p.previousEpoch != 0 && newest.GetEpoch() > p.previousEpoch && (!p.followsRestore || !p.isOtherHistory(newest)):
 		return p.markFenced(newest.GetEpoch())
 	case err != nil:
 		return err
@@ -94,7 +114,7 @@ func (p *Protocol) adoptState(central *wire.Delta) error {
 	if err != nil {
 		return fmt.Errorf("restore version %d: %w", head.Version, err)
 	}
-	p.isRestoring, p.adopted = false, adopted
+	p.isRestoring, p.isForked, p.followsRestore, p.adopted = false, false, false, adopted
 	return p.startEpoch(grant.Epoch, head.Version)
 }
 

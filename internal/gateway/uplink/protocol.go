@@ -35,6 +35,9 @@ type Protocol struct {
 	// needsCentralManifest is set from a fencing that follows a central restore until adopted has the central days.
 	needsCentralManifest bool
 	restored             restoredDays
+	// followsRestore is set from a grant over a state from a backup until the next ack. isForked is set once that state
+	// has shown a day that the source lacks, until the source has adopted it.
+	followsRestore, isForked bool
 	// grant is kept until its epoch is saved, so that a failing disk or link uses up one epoch and not one per attempt.
 	grant       *wire.Grant
 	isRestoring bool // The source must adopt the central state before it can use grant.
@@ -99,7 +102,8 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		if err != nil {
 			return nil, err
 		}
-		claim := &wire.Claim{Claimant: p.claimant, MinEpoch: max(version/crdt.VersionsPerEpoch, savedEpoch) + 1}
+		usedEpoch := max(version/crdt.VersionsPerEpoch, savedEpoch, p.previousEpoch)
+		claim := &wire.Claim{Claimant: p.claimant, MinEpoch: usedEpoch + 1}
 		request.Body = &wire.GatewayMessage_Claim{Claim: claim}
 	case p.isConfirmed && version == p.fromVersion:
 		return nil, nil
@@ -143,7 +147,7 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 		p.saveCentralManifest(body.State)
 	case *wire.AggregatorMessage_Ack:
 		p.fromVersion, p.isConfirmed, p.supersededCount = p.sent.Version, true, 0
-		p.adopted = nil
+		p.adopted, p.followsRestore = nil, false
 		if !p.detectRebuild() {
 			p.source.SetAckedVersion(p.sent.Version)
 		}
@@ -152,7 +156,7 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 	case *wire.AggregatorMessage_Rewind:
 		p.fromVersion = body.Rewind
 	case *wire.AggregatorMessage_Diverged:
-		p.manifest = body.Diverged
+		p.handleDivergence(body.Diverged)
 	case *wire.AggregatorMessage_Refusal:
 		return p.handleRefusal(body.Refusal)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,6 +58,7 @@ func (c *copier) callReplica(
 // the next call asks for that store by manifest.
 func (c *copier) copyStores(ctx context.Context, nodeID string, chainRevision uint64, stores []chain.StoreCode) error {
 	request := &wire.BackupRequest{ChainRevision: chainRevision}
+	manifests := map[chain.StoreCode]*wire.Manifest{}
 	for _, store := range stores {
 		fetch := &wire.BackupFetch{Store: store, FromVersion: c.db.GetRecord(store).Summary.GetVersion()}
 		// A store without a version may still have the days that damage has spared.
@@ -65,7 +67,7 @@ func (c *copier) copyStores(ctx context.Context, nodeID string, chainRevision ui
 			if err != nil {
 				return err
 			}
-			fetch.Manifest = manifest
+			fetch.Manifest, manifests[store] = manifest, manifest
 		}
 		request.Fetches = append(request.Fetches, fetch)
 	}
@@ -73,7 +75,7 @@ func (c *copier) copyStores(ctx context.Context, nodeID string, chainRevision ui
 	defer cancel()
 	response, err := c.callReplica(ctx, nodeID, request)
 	for _, delta := range response.GetDeltas() {
-		if isOtherHistory(c.db.GetRecord(delta.Store).Summary, delta.Summary) {
+		if isOtherHistory(c.db.GetRecord(delta.Store).Summary, delta.Summary) || deletesDay(delta, manifests[delta.Store]) {
 			c.supersededStores.Store(delta.Store, nil)
 			continue
 		}
@@ -96,8 +98,16 @@ func isOtherHistory(saved, live *wire.Summary) bool {
 		since != 0 && (live.GetRecordingSince() == 0 || live.GetRecordingSince() > since)
 }
 
-// isSuperseded reports whether a gateway that started empty has replaced the store's history on the aggregators. The
-// copier then keeps its own state.
+// deletesDay reports whether delta, the reply to manifest, empties one of its days. A store is asked by manifest once
+// its changes have failed to continue the saved state, so that day is on a branch that an old disk never had.
+func deletesDay(delta *wire.Delta, manifest *wire.Manifest) bool {
+	return slices.ContainsFunc(delta.Blocks, func(block *wire.Block) bool {
+		return block.Replace && len(block.Cells) == 0 && slices.Contains(manifest.GetDays(), block.Day)
+	})
+}
+
+// isSuperseded reports whether a gateway on an empty or old disk has replaced the store's history on the aggregators.
+// The copier then keeps its own state.
 func (c *copier) isSuperseded(store chain.StoreCode) bool {
 	_, isListed := c.supersededStores.Load(store)
 	return isListed

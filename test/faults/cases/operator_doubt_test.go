@@ -56,9 +56,6 @@ func TestStoreRemovedAfterALossIsExpected(t *testing.T) {
 }
 
 func TestBackupSucceedsWhileWritesWait(t *testing.T) {
-	if knownbug.ExpectFailure(t, `no quorum for the newest state`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{storeCount: 1, useProxy: true})
 	backups, s := newBackupDirectory(f), f.stores[0]
 	f.sellAndSync(2)

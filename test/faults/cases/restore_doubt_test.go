@@ -7,7 +7,6 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -72,17 +71,11 @@ func startWithForkedGateway(t *testing.T) (backupDirectory, *store) {
 }
 
 func TestBackupKeepsDaysThatAnOldGatewayDiskLacks(t *testing.T) {
-	if knownbug.ExpectFailure(t, `error <nil>, expected a failure`) {
-		return
-	}
 	backups, _ := startWithForkedGateway(t)
 	backups.requireCommandFailure("store S0", backups.buildBackupArguments("--keep", "1")...)
 }
 
 func TestOldGatewayDiskAdoptsRestoredDays(t *testing.T) {
-	if knownbug.ExpectFailure(t, `has 0 of \d+ cents of day 1`) {
-		return
-	}
 	backups, s := startWithForkedGateway(t)
 	backups.restoreAggregators(backups.Aggregators...)
 	s.restartAtTillTime()
@@ -91,9 +84,6 @@ func TestOldGatewayDiskAdoptsRestoredDays(t *testing.T) {
 }
 
 func TestRunningGatewayWithANewHistoryAdoptsTheRestoredOne(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the only gateway is fenced`) {
-		return
-	}
 	f, s := startTradingStore(t, getTime(1, 7))
 	backups := newBackupDirectory(f)
 	f.requireNoError(s.Restart(f.ctx)) // The backup's epoch is above that of the new history.
@@ -117,9 +107,6 @@ func TestRunningGatewayWithANewHistoryAdoptsTheRestoredOne(t *testing.T) {
 }
 
 func TestGatewayEndsAnAcceptedLossAfterThePromiseIsLost(t *testing.T) {
-	if knownbug.ExpectFailure(t, `partial restored_backup`) {
-		return
-	}
 	backups, s := startWithLostVersion(t, func(*store) {})
 	backups.restoreAggregators(backups.Aggregators...)
 	backups.acceptLoss(-1, s)
@@ -129,9 +116,6 @@ func TestGatewayEndsAnAcceptedLossAfterThePromiseIsLost(t *testing.T) {
 }
 
 func TestAcceptedLossOfARemovedStoreWithoutAStateIsPartial(t *testing.T) {
-	if knownbug.ExpectFailure(t, `Status:complete IsExact:true`) {
-		return
-	}
 	f := newFixture(t, fixtureOptions{})
 	backups, trading, removed := newBackupDirectory(f), f.stores[0], f.stores[1]
 	f.requireNoError(f.StartAggregators(f.ctx))
@@ -148,9 +132,6 @@ func TestAcceptedLossOfARemovedStoreWithoutAStateIsPartial(t *testing.T) {
 
 // A gateway of the third release claims again at each attempt while it cannot save its epoch.
 func TestRepeatedClaimsUseOneEpoch(t *testing.T) {
-	if knownbug.ExpectFailure(t, `after epoch 1 got epoch 2`) {
-		return
-	}
 	f := newFixture(t, fixtureOptions{storeCount: 1})
 	s := startScriptedStore(f)
 	for _, claim := range []*wire.Claim{{Claimant: 1}, {Claimant: 1, MinEpoch: s.epoch + 1}, {Claimant: 2}} {
