@@ -26,8 +26,8 @@ func buildSales(instant time.Time, shopperCount int, category string, amountCent
 }
 
 // startFoldingChain starts 3 stores that trade from January 1. The time is 13:20 on the 16th.
-//   - N1 and N2 sell 112.00 at 09:00 and at 10:00, and 10% more on the 16th. At 07:00 and at 08:00, 6 shoppers buy bread
-//     for 5.00 each, which makes a day cell of 60.00.
+//   - N1 and N2 sell 112.00 at 09:00 and at 10:00, and 10% more on the 16th. At 07:00 and at 08:00, 6 shoppers buy
+//     bread for 5.00 each, which makes a day cell of 60.00.
 //   - On the 11th, N2 receives 5 late sales of the 10th, of 10.00 each.
 //   - On the 13th, 50 shoppers of N1 and of N2 buy skyr, which is otherwise folded, for 60.00 each.
 //   - S1 sells 60.00 to 12 shoppers at 09:00. On the 14th it has 3 shoppers, and on the 16th 8 in each hour to 13:00.
@@ -99,7 +99,8 @@ func TestDashboardClaimsOnlyWhatIsProved(t *testing.T) {
 // waitForCount waits until selector matches exactly expectedCount elements.
 func (p *page) waitForCount(selector string, expectedCount int) {
 	p.t.Helper()
-	p.waitForValue(fmt.Sprintf("'[' + document.querySelectorAll(%q).length + ']'", selector), fmt.Sprint("[", expectedCount, "]"))
+	expression := fmt.Sprintf("'[' + document.querySelectorAll(%q).length + ']'", selector)
+	p.waitForValue(expression, fmt.Sprint("[", expectedCount, "]"))
 }
 
 // Each day's cell of 60.00 may belong to the compared hour: 123.20 / 172.00 is -28.4%, and 183.20 / 112.00 is +63.6%.
@@ -213,7 +214,8 @@ func checkNullBounds(p *page) {
 		{"_change_bp", "null, -10000, -2000", "unfavorable ≤ -20.0%"},
 		{"_share_bp", "null, 0, 1200", "– up to 12.0%"},
 	} {
-		script := fmt.Sprintf(`Promise.all(['preact', './static/figures.js', './static/measures.js'].map((path) => import(path)))
+		script := fmt.Sprintf(`
+			Promise.all(['preact', './static/figures.js', './static/measures.js'].map((path) => import(path)))
 			.then(([{ h, render }, { FigureText }, { MEASURES }]) => {
 				const [value, low, high] = [%s];
 				const field = { measure: MEASURES.sales, statistic: %q };

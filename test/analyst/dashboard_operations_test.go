@@ -138,7 +138,8 @@ func checkStoreLeavesRegion(p *page, cluster *localcluster.Cluster) {
 	token := accessFixture{p.t.(*testing.T), cluster}.runCommand(0, "cluster add-token nora --region north")
 	// This tab has the usual intervals, so the batch is refused long before the catalog is revalidated.
 	p = openPage(p.t)
-	p.runActions(chromedp.Navigate("http://" + cluster.Aggregators[0].HTTPAddress + "/?from=2027-01-04&store=N2#token=" + token))
+	p.url = "http://" + cluster.Aggregators[0].HTTPAddress + "/"
+	p.openPage("from=2027-01-04&store=N2#token=" + token)
 	p.waitForText("#total-sales", "Sales 112.00")
 	cluster.Chain.Stores[1].Region = "south"
 	applyChain(p, cluster)
