@@ -109,7 +109,11 @@ func checkOpenDayChanges(p *page) {
 	p.waitForText("#total-sales", "Like for like ≈ +10.0% -28.4% to +63.6% Total change ≈ +10.0%")
 	p.waitForText(selectRow("location", "N1"), "≈ +10.0% -28.4% to +63.6%")
 	p.waitForCount(".favorable, .unfavorable", 0)
-	requireSubstrings(p.t, p.downloadCSV("location"), "(like for like): lower bound", ",-28.37,63.57,")
+	requireSubstrings(p.t, p.downloadCSV("location"), "(like for like): lower bound", ",-28.37,63.57,",
+		",May lack folded amounts,")
+	p.openPage("from=2027-01-09&location_level=store")
+	p.waitForText("#total-sales", "Like for like 0.0% Total change 0.0%")
+	requireSubstrings(p.t, p.downloadCSV("location"), ",Folding note,", ",complete,All received,,complete,")
 }
 
 func checkExclusiveFilters(p *page) {

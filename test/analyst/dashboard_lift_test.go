@@ -15,7 +15,7 @@ func checkLiftExport(p *page) {
 	requireSubstrings(p.t, name, "storesum_lift-over-control_2024-01-28_2024-02-03_complete.csv")
 	requireSubstrings(p.t, content, "Measure,Test,Test % change from 7 days earlier (like for like),Control,"+
 		"Control % change from 7 days earlier (like for like),Lift (%),Lift (%): lower bound,Lift (%): upper bound,",
-		"\nSales,4139.52,32.00,6406.40,10.00,20.00,20.00,20.00,complete,All received,complete,Store group: Promotion,",
+		"\nSales,4139.52,32.00,6406.40,10.00,20.00,20.00,20.00,complete,All received,,complete,Store group: Promotion,",
 		"\nFootfall,896.00,0.00,1664.00,0.00,0.00,", "\nAverage basket,4.62,32.00,3.85,10.00,20.00,")
 
 	// The server selects the control stores as the page does. 1.1 / 1.32 is 0.8333.
@@ -43,7 +43,7 @@ func checkLiftAPI(f accessFixture) {
 	const target = "GET /v1/export?from=2027-01-06&compare_days=1&control=rejecting&"
 	content, header := f.sendRequest(f.AnalystToken, target+"region=north", "", http.StatusOK)
 	requireSubstrings(f.T, header.Get("Content-Disposition"), "storesum_lift_2027-01-06_2027-01-06_partial.csv")
-	requireSubstrings(f.T, content, "\nSales,2240.00,0.00,112.00,,,,,partial,All received,complete,Region: North,")
+	requireSubstrings(f.T, content, "\nSales,2240.00,0.00,112.00,,,,,partial,All received,,complete,Region: North,")
 
 	content, _ = f.sendRequest(f.AnalystToken, target+"region=north&format=xlsx", "", http.StatusOK)
 	requireSubstrings(f.T, readXLSXMetadata(f.T, content), "status,,partial\n", "\nversion,S00,", "\ncontrol_version,GAP,")

@@ -109,7 +109,7 @@ func (b *readableBuilder) addMeasures() (isBounded []bool) {
 	for _, measure := range b.result.Measures {
 		name := parseMeasureName(measure.Name)
 		values := padRows(append(make([]int64, 0, b.rowCount), measure.Values...), b.rowCount, model.Null)
-		if name.canLackFoldedAmounts() && mayHaveFoldedCells {
+		if name.canLackFoldedAmounts() && (mayHaveFoldedCells || b.hasComparisonBound(name)) {
 			b.markBoundedValues(name, values, isBounded)
 		}
 		if b.isZeroWithoutRow(name, &measure) {
@@ -148,9 +148,19 @@ func (b *readableBuilder) fillAbsentRows(values []int64) {
 // mayOmitFoldedRows reports whether a member without a row may have folded amounts. It would have a row if the query
 // asked for bounds, but not for those that a filter or a comparison adds.
 func (b *readableBuilder) mayOmitFoldedRows() bool {
+	return b.result.HasUnboundedRows || b.mayHaveFoldedCells() && !b.requestsBounds()
+}
+
+func (b *readableBuilder) requestsBounds() bool {
 	isBound := func(name string) bool { return parseMeasureName(name).bound != "" }
-	return b.result.HasUnboundedRows ||
-		b.mayHaveFoldedCells() && !b.query.Bounds && !slices.ContainsFunc(b.query.Columns, isBound)
+	return b.query.Bounds || slices.ContainsFunc(b.query.Columns, isBound)
+}
+
+// hasComparisonBound reports whether name is a column of a comparison that the result has a bound of. That can differ
+// from the value without any folded row or filter, by the day cells of an open day.
+func (b *readableBuilder) hasComparisonBound(name measureName) bool {
+	return name.statistic != "" && name.statistic != "_share_bp" &&
+		b.result.GetMeasure(name.measure+name.statistic+"_high"+name.comparison) != nil
 }
 
 // RequestFoldedRows makes query list the rows that have only folded cells, if that adds no column. The readable layout
@@ -163,7 +173,7 @@ func RequestFoldedRows(query *model.Query) {
 // null if it is 0, unless it is a change.
 func (b *readableBuilder) markBoundedValues(name measureName, values []int64, isBounded []bool) {
 	isChange, isShare := strings.Contains(name.statistic, "change"), name.statistic == "_share_bp"
-	if name.statistic == "_share_bp" || strings.HasPrefix(name.statistic, "_current") {
+	if isShare || strings.HasPrefix(name.statistic, "_current") && !b.hasComparisonBound(name) {
 		name = measureName{measure: name.measure} // These are exact where the measure's value is.
 	}
 	findBound := func(bound string) *model.MeasureColumn {

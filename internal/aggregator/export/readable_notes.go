@@ -61,7 +61,8 @@ func (b *readableBuilder) isUnboundedRow(rowIndex int) bool {
 }
 
 func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
-	if !hasFoldableFilter(&b.query.Filter) && !slices.ContainsFunc(b.query.GroupBy, isFoldable) {
+	hasBoundedComparison := b.query.CompareDays != 0 && b.requestsBounds()
+	if !hasFoldableFilter(&b.query.Filter) && !slices.ContainsFunc(b.query.GroupBy, isFoldable) && !hasBoundedComparison {
 		return
 	}
 	codes := slices.Repeat([]uint32{model.NullCode}, b.rowCount)
