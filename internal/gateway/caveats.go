@@ -111,7 +111,8 @@ func (e *engine) refreshCaveats() error {
 		return err
 	}
 	e.draft.caveats = nil
-	for _, entry := range e.state.Caveats.join(convertCaveats(e.buffer.ListOpenCaveats())...) {
+	temporary := append(convertCaveats(e.buffer.ListOpenCaveats()), e.listUnlinkedCaveats()...)
+	for _, entry := range e.state.Caveats.join(temporary...) {
 		for _, days := range entry.Days {
 			e.draft.caveats = append(e.draft.caveats, &wire.Caveat{
 				First: int32(days.First), Last: int32(days.Last),
@@ -120,6 +121,26 @@ func (e *engine) refreshCaveats() error {
 		}
 	}
 	return nil
+}
+
+// listUnlinkedCaveats returns the caveats of the returns whose sales may be in adopted cells. A replay of those sales
+// links the returns, and ends the caveats.
+func (e *engine) listUnlinkedCaveats() (entries []caveatDays) {
+	held := e.state.Quarantine
+	if held == nil {
+		return nil
+	}
+	for day, totals := range e.state.Received {
+		if totals.UnlinkedCount <= held.Held[day].UnlinkedCount {
+			continue
+		}
+		if days := e.listUnreplayedDays(day); len(days) > 0 {
+			days.add(days[0].First, day) // A sum over the whole range is exact.
+			caveat := privacy.Caveat{Kind: wire.Caveat_UNLINKED_RETURNS, IsUnconditional: true}
+			entries = append(entries, caveatDays{caveat, days})
+		}
+	}
+	return entries
 }
 
 // hasOtherCategories reports whether the catalog's products have changed since markOutdatedDays last ran.

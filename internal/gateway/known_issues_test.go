@@ -124,24 +124,6 @@ func TestReplayedReturnRevisesTheDayOfItsSale(t *testing.T) {
 	}
 }
 
-func TestNewReturnOfAnAdoptedSaleRevisesItsDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 has 0 cents of refunds, expected 70, and no posting`) {
-		return
-	}
-	s := newTestStore(t)
-	journal := s.tradeDays(0, 0)
-	s.syncCentral()
-	s.replaceDisk(nil)
-	s.syncCentral()
-	s.tradeDays(1, 2)
-	s.send(newReturn("refund", journal[0].ID, 2*oneDay+13*time.Hour, 70))
-	s.settle()
-	s.syncCentral()
-	if cents := s.sumCentralDay(0)[cell.RefundCents]; cents != 70 && s.central.Summary.PostedLate == nil {
-		t.Errorf("day 0 has %d cents of refunds, expected 70, and no posting", cents)
-	}
-}
-
 func TestOutageOfUnderAnHourIsAGap(t *testing.T) {
 	if knownbug.ExpectFailure(t, `gaps are "", expected "no_transactions 3..3"`) {
 		return

@@ -33,6 +33,8 @@ type dayTotals struct {
 	// ReversedEarlierCents has the same amounts under the day of the void.
 	LaterReversedCents   int64 `json:"later_reversed_cents,omitempty"`
 	ReversedEarlierCents int64 `json:"reversed_earlier_cents,omitempty"`
+	// UnlinkedCount counts the returns of this day that name a sale and are not linked to one.
+	UnlinkedCount int64 `json:"unlinked_count,omitempty"`
 }
 
 type voidTotals struct {
@@ -92,6 +94,7 @@ func (t dailyTotals) add(day cell.Day, added dayTotals) {
 	totals.RefundedEarlierCents += added.RefundedEarlierCents
 	totals.LaterReversedCents += added.LaterReversedCents
 	totals.ReversedEarlierCents += added.ReversedEarlierCents
+	totals.UnlinkedCount += added.UnlinkedCount
 	t[day] = totals
 }
 
@@ -121,6 +124,11 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 			added.FirstRefund = r.time
 		}
 		s.addLaterVoid(totals, r)
+		if r.kind == kindReturn && r.originalID != "" && r.saleSequence == 0 {
+			added.UnlinkedCount = 1
+		} else if r.isCopy {
+			added.UnlinkedCount = -1
+		}
 		if r.kind == kindVoid && r.saleDay == r.Day {
 			added.RefundedVoids = voidTotals{sum.Cents, 1}
 		} else if r.kind == kindVoid {

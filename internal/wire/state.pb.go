@@ -39,6 +39,9 @@ const (
 	Caveat_NEGATIVE_REFUND_PAID Caveat_Kind = 5
 	// Lines of this category may be under "unknown", because the gateway's catalog lacked it.
 	Caveat_OUTDATED_CATALOG Caveat_Kind = 6
+	// A return is booked at its own time although its sale may be in cells that a restore adopted. The days run from the
+	// first of those cells to the return.
+	Caveat_UNLINKED_RETURNS Caveat_Kind = 7
 )
 
 // Enum value maps for Caveat_Kind.
@@ -51,6 +54,7 @@ var (
 		4: "NEGATIVE_REFUND",
 		5: "NEGATIVE_REFUND_PAID",
 		6: "OUTDATED_CATALOG",
+		7: "UNLINKED_RETURNS",
 	}
 	Caveat_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -60,6 +64,7 @@ var (
 		"NEGATIVE_REFUND":          4,
 		"NEGATIVE_REFUND_PAID":     5,
 		"OUTDATED_CATALOG":         6,
+		"UNLINKED_RETURNS":         7,
 	}
 )
 
@@ -1084,13 +1089,13 @@ const file_state_proto_rawDesc = "" +
 	"\x0ereserved_hours\x18\x0e \x03(\x03R\rreservedHours\x128\n" +
 	"\foverdue_days\x18\x10 \x01(\v2\x15.storesum.v1.DayRangeR\voverdueDays\x12@\n" +
 	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\x12-\n" +
-	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\"\xd7\x02\n" +
+	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\"\xed\x02\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x18.storesum.v1.Caveat.KindR\x04kind\x12\x18\n" +
 	"\aproduct\x18\x04 \x01(\rR\aproduct\x12)\n" +
-	"\x10is_unconditional\x18\x05 \x01(\bR\x0fisUnconditional\"\xaf\x01\n" +
+	"\x10is_unconditional\x18\x05 \x01(\bR\x0fisUnconditional\"\xc5\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18NEGATIVE_HOURLY_CATEGORY\x10\x01\x12\x1b\n" +
@@ -1098,7 +1103,8 @@ const file_state_proto_rawDesc = "" +
 	"\rNEGATIVE_HOUR\x10\x03\x12\x13\n" +
 	"\x0fNEGATIVE_REFUND\x10\x04\x12\x18\n" +
 	"\x14NEGATIVE_REFUND_PAID\x10\x05\x12\x14\n" +
-	"\x10OUTDATED_CATALOG\x10\x06\"L\n" +
+	"\x10OUTDATED_CATALOG\x10\x06\x12\x14\n" +
+	"\x10UNLINKED_RETURNS\x10\a\"L\n" +
 	"\bConflict\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x05R\x05first\x12\x12\n" +

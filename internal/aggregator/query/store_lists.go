@@ -24,7 +24,7 @@ func (l *revisionState) setCaveats(t *scan.Table, statuses []reportedStatus, una
 		return l.tracker.ListMissingDays(scope, unwrapStatuses(statuses), unavailable)
 	}, func(scope *layout.Scope) []layout.Caveat {
 		return l.tracker.ListReportedCaveats(scope, unwrapStatuses(statuses), unavailable)
-	})
+	}, func() bool { return coverage.HasUnlinkedReturns(unwrapStatuses(statuses)) })
 }
 
 // ComputeCoverage sets the coverage of each result, and returns the union of their store lists.

@@ -4,15 +4,12 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/vfs/memfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 func TestReturnsOfAdoptedSalesAreNotExactBySaleDate(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 1, sale_date: complete exact`) {
-		return
-	}
 	f := newGatewayFixture(t, 1)
 	f.advanceClock("01 10:10")
 	sales := f.buildSales(20, "01 10:10", buildLine("milk", 100))
@@ -24,7 +21,7 @@ func TestReturnsOfAdoptedSalesAreNotExactBySaleDate(t *testing.T) {
 	f.configs[0].Directory, f.configs[0].ManualTime = memfs.New(nil), f.now
 	f.restartGateway(0)
 	f.requireNoError(f.gateways[0].Rebase(1000, central))
-	f.sendMilkSales(20, "02 07:10")
+	f.sendMilkSales(20, "02 10:10")
 	f.advanceClock("03 10:10")
 	f.sendMilkSales(20, "03 10:10")
 	refund := f.buildSales(1, "03 10:10", buildLine("milk", 40))
@@ -45,9 +42,17 @@ func TestReturnsOfAdoptedSalesAreNotExactBySaleDate(t *testing.T) {
 	requireCoverage("sale_date", "complete exact", "sales_cents")
 	requireCoverage("return_date", "complete exact", "net_cents")
 
+	wholeRange := buildDayQuery(1, "net_cents_low", "net_cents_high")
+	assertRows(t, f.execute(0, wholeRange), "[~ ~]")
+	wholeRange.To = "2027-01-03"
+	assertRows(t, f.execute(0, wholeRange), "[5960 5960]")
+
 	// A replay of the sale's day gives the truth.
 	f.sendTransactions(0, sales)
+	totals := gateway.ControlTotals{SalesCents: new(int64(2000)), RefundCents: new(int64(0))}
+	_, err = f.gateways[0].CloseDay(parseDay(t, "2027-01-01"), totals, gateway.CloseOptions{})
+	f.requireNoError(err)
 	f.advanceClock("04 08:10")
 	assertRows(t, f.execute(0, buildDayQuery(3, "net_cents")), "[2000]")
-	assertEqual(t, describeCoverage(f.execute(0, buildDayQuery(3, "net_cents"))), "complete exact")
+	requireCoverage("sale_date", "complete exact", "net_cents")
 }

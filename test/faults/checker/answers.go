@@ -77,7 +77,8 @@ func checkAnswerContent(report *Report, chain *catalog, models []*storeModel, so
 	if err := checkRawBounds(report, chain, source, states); err != nil {
 		report.addViolation(checkBounds, "%v, in %v", err, source)
 	}
-	if err := checkStatus(source, findUnallocated(chain, source, states, actual.unallocated)); err != nil {
+	unallocated := findUnallocated(chain, source, states, actual.unallocated)
+	if err := checkStatus(source, unallocated, readsUnlinkedReturns(&source.Query, states)); err != nil {
 		report.addViolation(checkCoverage, "%v, in %v", err, source)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // findUnallocated returns ofRange, or if that is zero, the unallocated sums of a compared side that has any.
@@ -20,8 +22,23 @@ func findUnallocated(chain *catalog, source *answer, states map[*catalogStore]*s
 	return unallocated
 }
 
+// readsUnlinkedReturns reports whether q reads, by sale date, a day with a caveat of unlinked returns in one of states.
+func readsUnlinkedReturns(q *query, states map[*catalogStore]*storeState) bool {
+	for _, state := range states {
+		for _, caveat := range state.summary.GetCaveats() {
+			for _, offset := range append(q.listOffsets(), 0) {
+				if caveat.Kind == wire.Caveat_UNLINKED_RETURNS && q.RefundBasis != "return_date" &&
+					int(caveat.First) <= int(q.To)-offset && int(q.From)-offset <= int(caveat.Last) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 // checkStatus compares status and is_exact with the causes that the answer lists, as docs/coverage.md defines them.
-func checkStatus(source *answer, unallocated measures) error {
+func checkStatus(source *answer, unallocated measures, hasUnlinkedReturns bool) error {
 	listed := source.Coverage
 	hasClearedGap := slices.ContainsFunc(listed.Gaps, func(next gap) bool { return isCleared(next.Reason) })
 	hasCause := !listed.HasEnded || len(listed.Behind)+len(listed.Withholding)+len(listed.Unavailable) > 0 ||
@@ -34,7 +51,7 @@ func checkStatus(source *answer, unallocated measures) error {
 	case source.IsExact && (!source.isComplete() || unallocated != measures{}):
 		return fmt.Errorf("is_exact is set with unallocated %+v", unallocated)
 	case !source.IsExact && source.isComplete() && unallocated == measures{} && len(listed.PostedLate) == 0 &&
-		!hasClearedGap:
+		!hasClearedGap && !hasUnlinkedReturns:
 		return errors.New("is_exact is false without a cause")
 	}
 	return nil

@@ -80,6 +80,19 @@ func (s *Status) addCaveat(storeIndex int32, caveat *wire.Caveat) {
 		storeIndex, caveat.First, caveat.Last, int32(caveat.Product), flag, max(0, int32(caveat.Kind)))
 }
 
+// HasUnlinkedReturns reports whether any store of statuses has a caveat of unlinked returns. Only that kind concerns a
+// total without a filter, and few stores have it, so most queries need no list of caveats.
+func HasUnlinkedReturns(statuses []*Status) bool {
+	for _, status := range statuses {
+		for index := caveatWidth - 1; status != nil && index < len(status.gaps.caveats); index += caveatWidth {
+			if status.gaps.caveats[index] == int32(wire.Caveat_UNLINKED_RETURNS) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // ListReportedCaveats returns the caveats in the summaries of the available stores of scope.
 func (t *Tracker) ListReportedCaveats(
 	scope *layout.Scope, statuses []*Status, unavailable model.StoreSet,

@@ -25,8 +25,11 @@ func (p *Plan) getTotalKey() rowKey {
 type caveatIndex [][]layout.Caveat
 
 // SetCaveats qualifies the rows of t. It calls each function at most once, and only if a value depends on its result.
-func (t *Table) SetCaveats(listMissingDays, listReported func(*layout.Scope) []layout.Caveat) {
+func (t *Table) SetCaveats(
+	listMissingDays, listReported func(*layout.Scope) []layout.Caveat, hasUnlinked func() bool,
+) {
 	p := t.plan
+	t.hasUnlinkedReturns = hasUnlinked
 	t.getMissingDays = sync.OnceValue(func() caveatIndex { return p.indexCaveats(listMissingDays(&p.Scope)) })
 	t.getReportedCaveats = sync.OnceValue(func() caveatIndex { return p.indexCaveats(listReported(&p.Scope)) })
 }

@@ -24,6 +24,7 @@ type Table struct {
 	totals []int64
 	// SetCaveats replaces these.
 	getMissingDays, getReportedCaveats func() caveatIndex
+	hasUnlinkedReturns                 func() bool
 	// splitGroups caches the results of isSplit, by the caveat's kind and product.
 	splitGroups map[[2]int][]bool
 }
@@ -43,7 +44,7 @@ func NewTable(p *Plan, memory *MemoryReservation) *Table {
 	}
 	return &Table{
 		plan: p, memory: memory, buckets: map[timeKey]*timeBucket{}, totals: make([]int64, totalCount),
-		getMissingDays: listNoCaveats, getReportedCaveats: listNoCaveats,
+		getMissingDays: listNoCaveats, getReportedCaveats: listNoCaveats, hasUnlinkedReturns: func() bool { return false },
 	}
 }
 
@@ -64,8 +65,8 @@ func (t *Table) getPrunedRecord() []int64 { return t.totals[2*t.plan.groupWidth+
 func (t *Table) HasUnallocated() bool {
 	p := t.plan
 	isUnbounded := func(days cell.DayRange) bool { return t.hasUnboundedSums(new(p.getTotalKey()), p.First-days.First) }
-	return !isZero(t.getUnallocated()) ||
-		(p.hasProductFilter || p.hasHourFilter()) && slices.ContainsFunc(p.Ranges, isUnbounded)
+	mayHaveCaveat := p.hasProductFilter || p.hasHourFilter() || p.needsRefunds() && t.hasUnlinkedReturns()
+	return !isZero(t.getUnallocated()) || mayHaveCaveat && slices.ContainsFunc(p.Ranges, isUnbounded)
 }
 
 func (t *Table) getBucket(key timeKey) *timeBucket {

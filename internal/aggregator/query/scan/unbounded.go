@@ -81,9 +81,18 @@ func (t *Table) isUnbounded(f figure) bool {
 		case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:
 			return f.isRefund && p.Spec.RefundsByReturnDate == (c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID) &&
 				(hasSomeHours && c.Product == cell.RestOfStore || t.isSplit(c, f.productGroup))
+		case wire.Caveat_UNLINKED_RETURNS:
+			return f.isRefund && !p.Spec.RefundsByReturnDate &&
+				(hasSomeHours || t.isSplit(c, f.productGroup) || !p.sumsAllDays(f.bucket, c.Days))
 		}
 		return c.Kind == wire.Caveat_OUTDATED_CATALOG && t.isSplit(c, f.productGroup)
 	})
+}
+
+// sumsAllDays reports whether a bucket, or for nil the total, has each of days. A comparison may leave some out.
+func (p *Plan) sumsAllDays(bucket *timeBucket, days cell.DayRange) bool {
+	summed, step := p.findBucketDays(bucket)
+	return len(p.Ranges) == 1 && step == 1 && summed.First <= days.First && days.Last <= min(summed.Last, p.Last)
 }
 
 // hasUnboundedSums reports whether a row may have amounts that no accumulator shows, offset days before its own days.
@@ -99,7 +108,8 @@ func (t *Table) mayOmitUnboundedRows() bool {
 	}
 	index := t.getReportedCaveats()
 	return index != nil && slices.ContainsFunc(index[len(index)-1], func(c layout.Caveat) bool {
-		isRefund := c.Kind == wire.Caveat_NEGATIVE_REFUND || c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID
+		isRefund := c.Kind == wire.Caveat_NEGATIVE_REFUND || c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID ||
+			c.Kind == wire.Caveat_UNLINKED_RETURNS
 		return c.IsUnconditional && (!isRefund || t.plan.needsRefunds())
 	})
 }
