@@ -13,17 +13,18 @@ import (
 )
 
 func TestRestartFromASnapshotListsTheLaterSalesAsAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is no gap, and has 2000 of 4500 cents`) {
+	if knownbug.ExpectFailure(t, `day 1 is no gap, and has 2000 of 4500 cents`) {
 		return
 	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
+	s.tradeOnDay(1)
 	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 1))
 	snapshot := s.disk.CopyFiles()
-	s.send(newSales("later", 25, time.Hour)...)
+	s.send(newSales("later", 25, oneDay+time.Hour)...)
 	s.replaceDisk(snapshot)
 	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 2))
-	s.requireSalesOrGap(0, 4500)
+	s.requireSalesOrGap(1, 4500)
 }
 
 func TestSalesOfAFencedGatewayCountWithoutAReplay(t *testing.T) {
