@@ -186,6 +186,9 @@ func (q *quarantine) addMargins(r, sale *record) {
 		q.Margins = map[cell.Day]margins{}
 	}
 	added.add(q.Margins[day])
+	if added.Unlinked.Cents <= 0 { // An undo can outlive the raw data of its void, which then has no margin.
+		added.Unlinked = basket.Amount{}
+	}
 	q.Margins[day] = added
 }
 

@@ -164,3 +164,21 @@ func TestIncompleteControlTotalsDeleteNoAdoptedSale(t *testing.T) {
 	s.requireExact(journal)
 	s.requireGaps("gateway_replaced 0..0, control_total_mismatch 0..0")
 }
+
+func TestUndoOfADeletedVoidAddsNoRefundToTheExcess(t *testing.T) {
+	s := newTestStore(t)
+	journal := append(newSales("a", 21, 0), newVoid("void", "a-20", 0))
+	journal[21].Lines = journal[20].Lines
+	s.send(append(journal[:20:20], journal[21])...)
+	s.advanceTo(5 * oneDay)
+	s.send(journal[20])
+	s.requireCentralNet(journal)
+	s.advanceTo(32 * oneDay)
+	if _, isDeleted := s.engine.state.Deleted[getTestDay(0)]; !isDeleted {
+		t.Fatal("the void's record was not deleted")
+	}
+	late := newPricedSales("late", 1, time.Hour, 300)
+	s.sendForCodes(true, late...)
+	s.rebuild()
+	s.requireCentralNet(append(journal, late...))
+}
