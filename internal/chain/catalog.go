@@ -168,12 +168,15 @@ func (c *Catalog) AcceptRestore(code StoreCode, promisedEpoch uint64) {
 	c.Format = c.selectFormat()
 }
 
+// IsWithinDates reports whether day is within the store's opened and closed dates. Its gateway then accepts sales of
+// day, even during a closure.
+func (s *Store) IsWithinDates(day cell.Day) bool {
+	return *cmp.Or(s.Opened, &day) <= day && day <= *cmp.Or(s.Closed, &day)
+}
+
 // IsTradingDay reports whether day is within the store's opened and closed dates, and in none of its closures.
 func (s *Store) IsTradingDay(day cell.Day) bool {
-	if s.Opened != nil && day < *s.Opened || s.Closed != nil && day > *s.Closed {
-		return false
-	}
-	return s.FindWeeklyClosure(day) != day &&
+	return s.IsWithinDates(day) && s.FindWeeklyClosure(day) != day &&
 		!slices.ContainsFunc(s.Closures, func(closure cell.DayRange) bool { return closure.Contains(day) })
 }
 

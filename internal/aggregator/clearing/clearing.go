@@ -5,7 +5,6 @@
 package clearing
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -60,15 +59,10 @@ func FindUnfinishedDays(summary *wire.Summary, store *chain.Store, last cell.Day
 // findUnreleasedDay returns the first day with an unreleased hour, or a day after last if none is up to last.
 func findUnreleasedDay(summary *wire.Summary, store *chain.Store, last cell.Day) cell.Day {
 	day, _ := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough, 0))
-	for day <= last && !isWithinDates(store, day) {
+	for day <= last && !store.IsWithinDates(day) {
 		day++
 	}
 	return day
-}
-
-// isWithinDates reports whether a gateway accepts sales of day. It does on a closure day too.
-func isWithinDates(store *chain.Store, day cell.Day) bool {
-	return *cmp.Or(store.Opened, &day) <= day && day <= *cmp.Or(store.Closed, &day)
 }
 
 type adjuster struct {
@@ -105,7 +99,7 @@ func (a *adjuster) clearDays(days cell.DayRange) {
 		return
 	}
 	for day := first; day <= days.Last; day++ {
-		if isWithinDates(a.store, day) {
+		if a.store.IsWithinDates(day) {
 			a.markCleared(cell.DayRange{First: day, Last: day}, false)
 		}
 	}

@@ -180,7 +180,8 @@ func (b *readableBuilder) computeRowCoverage(stores []*coveredStore, days []cell
 			if !isOwn && !isCompared {
 				continue
 			}
-			if isOwn && isStoreTrading {
+			// A store can trade despite a closure, so a closure excuses only what the store has reported.
+			if isOwn && (isStoreTrading || c.kind <= causeBehind && slices.ContainsFunc(days, store.IsWithinDates)) {
 				absenceKind = min(absenceKind, c.kind)
 			}
 			row.isPartial = row.isPartial || c.kind < causeCleared
@@ -207,7 +208,7 @@ func (b *readableBuilder) computeRowCoverage(stores []*coveredStore, days []cell
 	}
 	row.note = strings.Join(notes, "; ")
 	switch {
-	case !isTrading:
+	case !isTrading && absenceKind > causeBehind:
 		row.absence = absenceClosed
 	case !hasStarted && absenceKind > causeUnrecorded:
 		row.absence = absenceMissing

@@ -116,8 +116,8 @@ func (x *execution) queueTasks(result *shardResult, short, long *workQueue) erro
 	return nil
 }
 
-// applyChainTime returns the snapshots of result at the time of the jobs. Those of a batch that have a time have the same
-// one, and it changes no day that the others read.
+// applyChainTime returns the snapshots of result at the time of the jobs. Those of a batch that have a time have the
+// same one, and it changes no day that the others read.
 func (x *execution) applyChainTime(result *shardResult) *shardResult {
 	index := slices.IndexFunc(x.jobs, func(j job) bool { return j.plan.Spec.ChainTime != 0 })
 	if index < 0 {
