@@ -185,3 +185,14 @@ func TestSideDoesNotDependOnTheOtherColumns(t *testing.T) {
 		}
 	}
 }
+
+func TestRowWithOnlyRefundsHasTheSameValuesInAComparison(t *testing.T) {
+	c := newSmallCluster(t, 1, nil)
+	refund := cell.Values{cell.RefundCents: 5, cell.Shoppers: 10}
+	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{c.buildKey(laterDay, cell.NoSlot, ""): refund})
+	query := buildComparison("sales_cents", "footfall", "refund_cents")
+	query.GroupBy = []string{"hour_of_day"}
+	for _, query.CompareDays = range []int{0, 7} {
+		assertRows(t, c.execute(0, query), "[~ 0 0 5]")
+	}
+}

@@ -154,7 +154,7 @@ func (r *reference) evaluateSide(row *referenceRow, side, measure string) estima
 			measure != "own_cell_count" && sums[[2]string{side, source}] != 0
 	}
 	result, sales := r.sumMeasure(row, side, measure), [2]string{side, "sales_cents"}
-	if hasAmounts(row.own) || side == "" && (row == r.total || describesFolding(measure)) {
+	if hasAmounts(row.own) || side == "" && (r.hasAmounts(row.own, side) || row == r.total || describesFolding(measure)) {
 		return result
 	}
 	totalSuffix := "_total"

@@ -39,7 +39,7 @@ func (t *Tracker) ListMissingDays(scope *layout.Scope, statuses []*Status, unava
 		if status == nil {
 			continue
 		}
-		for days := range iterateRanges(status.Withholding, withholdingWidth, 0, scope.Last) {
+		for days := range iterateRanges(status.Withholding, withholdingWidth, scope.Last) {
 			list.addCaveat(stores.FindMember(days.storeIndex), layout.CaveatMissing, days.first, days.last)
 		}
 		for gap, codes := range gaps.shards[stores.Code].stores {

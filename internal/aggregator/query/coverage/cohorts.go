@@ -27,7 +27,7 @@ func newStatusCohorts(status *Status) *statusCohorts {
 	return &statusCohorts{
 		listCohorts(slices.All(status.ReleasedThrough)), listCohorts(slices.All(status.FirstDays)),
 		listCohorts(func(yield func(int, cell.DayRange) bool) {
-			for days := range iterateRanges(status.Withholding, withholdingWidth, 0, cell.MaxDay) {
+			for days := range iterateRanges(status.Withholding, withholdingWidth, cell.MaxDay) {
 				if !yield(int(days.storeIndex), cell.DayRange{First: days.first, Last: days.last}) {
 					return
 				}

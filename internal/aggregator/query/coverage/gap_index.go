@@ -73,7 +73,7 @@ func (x *gapIndex) addGroup(gap gapKey) {
 
 func groupShardGaps(l *layout.Layout, shard chain.ShardCode, gaps gapList) storesByGap {
 	stores := storesByGap{}
-	for days := range iterateRanges(gaps.entries, gapWidth, 0, cell.MaxDay) {
+	for days := range iterateRanges(gaps.entries, gapWidth, cell.MaxDay) {
 		code := l.Shards[shard].Stores[days.storeIndex]
 		gap := gapKey{max(0, days.first), min(cell.MaxDay, days.last), wire.Gap_Reason(days.reason)}
 		if gap.reason != wire.Gap_NO_TRANSACTIONS {

@@ -12,7 +12,7 @@ func (t *Tracker) ListWithheldDays(statuses []*Status, withholding model.StoreSe
 		if status == nil {
 			continue
 		}
-		for days := range iterateRanges(status.Withholding, withholdingWidth, 0, cell.MaxDay) {
+		for days := range iterateRanges(status.Withholding, withholdingWidth, cell.MaxDay) {
 			if code := t.layout.Shards[shard].Stores[days.storeIndex]; withholding.Contains(code) {
 				id := t.layout.Catalog.Stores[code].ID
 				entries = append(entries, model.Gap{Store: id, From: days.first.String(), To: days.last.String()})

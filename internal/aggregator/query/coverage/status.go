@@ -257,12 +257,12 @@ func indexStatus(l *layout.Layout, shard chain.ShardCode, status *Status) {
 	})
 }
 
-// iterateRanges yields the entries that overlap the days from first to last.
-func iterateRanges(entries []int32, width int, first, last cell.Day) iter.Seq[storeRange] {
+// iterateRanges yields the entries that start on or before last.
+func iterateRanges(entries []int32, width int, last cell.Day) iter.Seq[storeRange] {
 	return func(yield func(storeRange) bool) {
 		for ; len(entries) >= width; entries = entries[width:] {
 			r := storeRange{entries[0], cell.Day(entries[1]), cell.Day(entries[2]), entries[width-1]}
-			if r.first <= last && first <= r.last && !yield(r) {
+			if r.first <= last && !yield(r) {
 				return
 			}
 		}

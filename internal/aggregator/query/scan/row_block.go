@@ -138,13 +138,13 @@ func (p *Plan) hasAmounts(sums []int64, m measure, s side) bool {
 	return side[p.positions[measureSales]] != 0 || m != measureOwnCells && p.positions[m] >= 0 && side[p.positions[m]] != 0
 }
 
-// isEmpty reports whether r has no cell for m on a side. The total of the whole range always has a value, and without a
-// comparison so has each row with any amount.
+// isEmpty reports whether r has no cell for m on a side. Over the whole range, the total always has a value, and so
+// has each row with any amount, whether or not the query has a comparison.
 func (b *rowBlock) isEmpty(r *rowSums, m measure, s side) bool {
-	if len(b.offsets) == 0 {
+	if s == sideAll {
 		return b.total != nil && isZero(r.own[:b.amountWidth])
 	}
-	return !b.hasAmounts(r.own, m, s) && (s != sideAll || b.total != nil)
+	return !b.hasAmounts(r.own, m, s)
 }
 
 // findState returns the state of an accumulated measure of r, on the side of a statistic before statisticChange.
