@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 	"testing"
 	"time"
 
@@ -46,10 +47,13 @@ func TestMoveIsCancelledWhileAReplicaOfItIsDown(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, 20*time.Second)
 	defer cancel()
+	endpoint := client.NewEndpoint(replaced.HTTPAddress, p.AnalystToken)
+	defer endpoint.Close()
 	// The revision that starts the move follows the line.
 	requireNoError(t, localcluster.WaitUntil(ctx, func() error {
-		catalog, err := o.cluster.getCatalog(ctx, chain.Aggregator{ID: replaced.ID, HTTPAddress: replaced.HTTPAddress})
-		if err == nil && catalog.Placement.Number < 2 {
+		var status replicaStatus
+		err := endpoint.Call(ctx, http.MethodGet, "/v1/status", nil, &status)
+		if err == nil && status.PlacementNumber < 2 {
 			err = errors.New("the move has not started")
 		}
 		return err
