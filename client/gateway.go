@@ -113,7 +113,8 @@ func (g *Gateway) SendJSONLines(ctx context.Context, lines []byte) (report Inges
 	return report, err
 }
 
-// Settle releases everything recorded so far and returns the store's version.
+// Settle releases everything recorded so far and returns the store's version. From another machine, it only closes the
+// days that have ended.
 func (g *Gateway) Settle(ctx context.Context) (uint64, error) {
 	return g.postForVersion(ctx, "/v1/settle", nil)
 }

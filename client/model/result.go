@@ -23,7 +23,8 @@ const (
 type Result struct {
 	// Status says whether everything has arrived. Coverage names the cause of StatusPartial.
 	Status string
-	// IsExact is set if the result is complete, nothing is unallocated, and no sale was posted across an end of the range.
+	// IsExact is set if the result is complete and has no cleared gap, no sales may be unallocated, and no sale was posted
+	// across an end of the range.
 	IsExact bool
 	// HasUnboundedRows is set if a product or hour may have amounts that neither a row nor a bound shows. The query engine
 	// sets it, for readable exports and the dashboard. The Go client does not receive it.

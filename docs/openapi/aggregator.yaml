@@ -157,7 +157,7 @@ paths:
                 from: {$ref: "#/components/schemas/Date"}
                 to: {$ref: "#/components/schemas/Date"}
       responses:
-        "200": {description: The store has no gap in the range., content: {application/json: {schema: {$ref: "#/components/schemas/StoreHealth"}}}}
+        "200": {description: The store has only cleared gaps in the range., content: {application/json: {schema: {$ref: "#/components/schemas/StoreHealth"}}}}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
