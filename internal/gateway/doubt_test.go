@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -62,4 +63,37 @@ func TestVoidOfAnAdoptedTransactionIsAGapUntilItsDayIsReplayed(t *testing.T) {
 			s.requireNetByDay(map[int]int64{0: test.expectedNet, 1: 2000, 2: 2000, 3: 2000, 4: 2000})
 		})
 	}
+}
+
+func TestControlTotalsMayHaveOnlyTheLastOfTheLaterVoids(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "control_total_mismatch 0..0"`) {
+		return
+	}
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	s.send(newReturn("q", "", time.Hour, 7), newReturn("r", "", time.Hour, 40), newSale("pending", time.Hour, 900))
+	s.send(newVoid("a", "d0-0", oneDay), newVoid("b", "q", oneDay), newVoid("c", "pending", oneDay))
+	s.tradeOnDay(1)
+	s.closeWithTotals(0, 1900, 40, 19)
+	s.requireGaps("")
+	s.send(newVoid("d", "d0-1", oneDay+time.Hour), newVoid("e", "r", oneDay+time.Hour))
+	s.settle()
+	s.requireGaps("")
+}
+
+func TestGapOfARejectionNeedsBothControlTotalsAgain(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "", expected "rejected`) {
+		return
+	}
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	s.tradeOnDay(1)
+	s.closeWithTotals(0, 2000, 0, 20)
+	s.sendForCodes(true, newReturn("d0-0", "", time.Hour, 7))
+	for _, totals := range []ControlTotals{{SalesCents: new(int64(2000))}, {RefundCents: new(int64(0))}} {
+		s.requireGaps("rejected_transactions 0..0")
+		_, err := s.CloseDay(getTestDay(0), totals, CloseOptions{IsCallerLocal: true})
+		s.requireNoError(err)
+	}
+	s.requireGaps("")
 }
