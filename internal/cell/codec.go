@@ -35,14 +35,19 @@ func AppendRows(output []byte, cells []Cell) []byte {
 // MaxCellsPerDay bounds the cells decoded from one block, and so the memory that one block can claim.
 const MaxCellsPerDay = 1 << 18
 
-// DecodeRows appends the cells of day that input encodes to cells, in ascending order. It reads varints itself, because
-// BenchmarkDecodeRows takes 1.4 times as long with an encoding.Decoder.
+// DecodeRows appends the cells of day that input encodes to cells, in ascending order.
 func DecodeRows(cells []Cell, day Day, input []byte) ([]Cell, error) {
+	return DecodeRowsUpTo(cells, day, input, MaxCellsPerDay)
+}
+
+// DecodeRowsUpTo is DecodeRows for up to maxCount cells. It reads varints itself, because BenchmarkDecodeRows takes 1.4
+// times as long with an encoding.Decoder.
+func DecodeRowsUpTo(cells []Cell, day Day, input []byte, maxCount int) ([]Cell, error) {
 	if day < 0 || day > MaxDay {
 		return nil, ErrMalformedRows
 	}
 	var next uint64
-	for limit := len(cells) + MaxCellsPerDay; len(input) > 0; {
+	for limit := len(cells) + maxCount; len(input) > 0; {
 		gap, size := binary.Uvarint(input)
 		if size <= 0 || size >= len(input) || gap > dayKeyMask || next+gap > dayKeyMask || len(cells) == limit {
 			return nil, ErrMalformedRows

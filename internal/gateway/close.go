@@ -112,7 +112,7 @@ func (e *engine) prepareClose(day cell.Day, totals ControlTotals, isCallerLocal 
 		return refusal.New(refusal.Conflict, "business day %s ends at %s, and the gateway's clock shows %s",
 			day, dayEnd.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
-	earlier, hasSales := e.state.ControlTotals[day], totals.SalesCents != nil
+	earlier, sent := e.state.ControlTotals[day], totals
 	totals = ControlTotals{cmp.Or(totals.SalesCents, earlier.SalesCents),
 		cmp.Or(totals.RefundCents, earlier.RefundCents), cmp.Or(totals.Footfall, earlier.Footfall)}
 	if !reflect.DeepEqual(totals, earlier) {
@@ -123,9 +123,7 @@ func (e *engine) prepareClose(day cell.Day, totals ControlTotals, isCallerLocal 
 		}
 		e.state.ControlTotals[day] = totals
 	}
-	if hasSales {
-		e.rejected.acceptControlTotals(day)
-	}
+	e.rejected.acceptControlTotals(day, sent)
 	return nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -66,9 +65,6 @@ func TestVoidOfAnAdoptedTransactionIsAGapUntilItsDayIsReplayed(t *testing.T) {
 }
 
 func TestControlTotalsMayHaveOnlyTheLastOfTheLaterVoids(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "control_total_mismatch 0..0"`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.send(newReturn("q", "", time.Hour, 7), newReturn("r", "", time.Hour, 40), newSale("pending", time.Hour, 900))
@@ -82,9 +78,6 @@ func TestControlTotalsMayHaveOnlyTheLastOfTheLaterVoids(t *testing.T) {
 }
 
 func TestGapOfARejectionNeedsBothControlTotalsAgain(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "", expected "rejected`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.tradeOnDay(1)

@@ -42,6 +42,7 @@ func TestGoldenFormats(t *testing.T) {
 				`{"id":"old-0","type":"sale","time":"2026-11-25T00:00:00Z","shopper_hash":15662333388717956241,` +
 				`"lines":[{"category":"soft-drinks","units":1,"amount_cents":100}]}}],"evicted_days":null,` +
 				`"unverified_days":[{"from":"2026-11-25","to":"2026-11-25"},{"from":"2027-01-04","to":"2027-01-04"}],` +
+				`"unverified_refund_days":[{"from":"2026-11-25","to":"2026-11-25"},{"from":"2027-01-04","to":"2027-01-04"}],` +
 				`"commit":{"log_end":54}}`},
 	} {
 		if format.actual != format.expected {

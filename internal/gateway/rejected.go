@@ -22,8 +22,10 @@ type rejectedList struct {
 	EvictedDays daySet `json:"evicted_days"`
 	// ResentIDSums has, for each day whose raw data is deleted, the dayTotals.IDSum of the history refused since.
 	ResentIDSums map[cell.Day]uint64 `json:"resent_id_sums,omitempty"`
-	// UnverifiedDays have had a rejection since their last control totals, which therefore cannot end their gap.
-	UnverifiedDays daySet `json:"unverified_days,omitempty"`
+	// UnverifiedDays have had a rejection since their last control total of sales, and UnverifiedRefundDays since that of
+	// refunds. Those totals cannot end its gap.
+	UnverifiedDays       daySet `json:"unverified_days,omitempty"`
+	UnverifiedRefundDays daySet `json:"unverified_refund_days,omitempty"`
 	// Commit is the commit that staged the file.
 	Commit commitPoint `json:"commit,omitzero"`
 
@@ -135,13 +137,24 @@ func (l *rejectedList) appendEntry(entry RejectedEntry) {
 	l.LastSequence, l.isFileOutdated = entry.Sequence, true
 	l.indexEntry(&entry)
 	entry.addDaysTo(&l.UnverifiedDays)
+	entry.addDaysTo(&l.UnverifiedRefundDays)
 }
 
-// acceptControlTotals lets the control totals of day, which have just arrived, end the gap of its rejections so far.
-func (l *rejectedList) acceptControlTotals(day cell.Day) {
-	if l.UnverifiedDays.contains(day) {
-		l.UnverifiedDays.remove(day, day)
-		l.needsSnapshot = true
+func (l *rejectedList) addUnverifiedDays(days daySet) {
+	l.UnverifiedDays.addAll(days)
+	l.UnverifiedRefundDays.addAll(days)
+}
+
+// acceptControlTotals lets totals, which have just arrived for day, count toward ending the gap of its rejections so
+// far.
+func (l *rejectedList) acceptControlTotals(day cell.Day, totals ControlTotals) {
+	for days, total := range map[*daySet]*int64{
+		&l.UnverifiedDays: totals.SalesCents, &l.UnverifiedRefundDays: totals.RefundCents,
+	} {
+		if total != nil && days.contains(day) {
+			days.remove(day, day)
+			l.needsSnapshot = true
+		}
 	}
 }
 
@@ -185,7 +198,7 @@ func (l *rejectedList) evictOldest(windowDays int) {
 		return true
 	})
 	l.addEvictedDays(originalDays)
-	l.UnverifiedDays.addAll(originalDays)
+	l.addUnverifiedDays(originalDays)
 }
 
 func (l *rejectedList) evictEntries(isSelected func(*RejectedEntry) bool) {
@@ -227,7 +240,7 @@ func (l *rejectedList) clearDays(days cell.DayRange) {
 // whose hashes sum to deletedIDSum.
 func (l *rejectedList) addResentID(day cell.Day, id string, deletedIDSum uint64) {
 	l.ResentIDSums[day] += hashID(id)
-	l.UnverifiedDays.add(day, day)
+	l.addUnverifiedDays(daySet{{First: day, Last: day}})
 	if l.ResentIDSums[day] == deletedIDSum {
 		delete(l.ResentIDSums, day)
 	}

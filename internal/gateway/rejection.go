@@ -88,6 +88,7 @@ func (e *engine) flushRejections() {
 func (e *engine) listRejectedDays() {
 	days, verified := e.rejected.listDays(), slices.Clone(e.state.VerifiedDays)
 	verified.removeAll(e.rejected.UnverifiedDays)
+	verified.removeAll(e.rejected.UnverifiedRefundDays)
 	days.removeAll(verified)
 	days.addAll(e.listAwaitedDays(func(*RejectedEntry) bool { return true }))
 	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
@@ -139,7 +140,7 @@ func (e *engine) evictRejections(windowStart time.Time) {
 	}
 	awaitedDays := e.listAwaitedDays(isExpired)
 	e.rejected.addEvictedDays(awaitedDays)
-	e.rejected.UnverifiedDays.addAll(awaitedDays)
+	e.rejected.addUnverifiedDays(awaitedDays)
 	e.rejected.evictEntries(isExpired)
 }
 

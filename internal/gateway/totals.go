@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -24,14 +25,13 @@ type dayTotals struct {
 	RefundedVoids voidTotals `json:"refunded_voids,omitzero"`
 	// LaterCancellations is the part of Cancellations whose voids are dated on another day.
 	LaterCancellations voidTotals `json:"later_cancellations,omitzero"`
-	// LaterRefundedVoids are the voids of other days that refunded a sale of this one.
-	LaterRefundedVoids voidTotals `json:"later_refunded_voids,omitzero"`
+	// LaterVoids has the voids of this day's sales and returns that are dated on other days, ascending by time. Copies of
+	// the totals share it, so it is never changed in place.
+	LaterVoids []laterVoids `json:"later_voids,omitempty"`
 	// These are the amounts of the voids of this day that cancelled, or refunded, a sale of another day.
 	CancelledEarlierCents int64 `json:"cancelled_earlier_cents,omitempty"`
 	RefundedEarlierCents  int64 `json:"refunded_earlier_cents,omitempty"`
-	// LaterReversedCents are the refunds of this day that a void of another day has taken out of Paid.
-	// ReversedEarlierCents has the same amounts under the day of the void.
-	LaterReversedCents   int64 `json:"later_reversed_cents,omitempty"`
+	// ReversedEarlierCents sums the refunds of other days that the voids of this day have reversed.
 	ReversedEarlierCents int64 `json:"reversed_earlier_cents,omitempty"`
 	// UnlinkedCount counts the returns of this day that name a sale and are not linked to one.
 	UnlinkedCount int64 `json:"unlinked_count,omitempty"`
@@ -47,30 +47,72 @@ func (t *voidTotals) add(other voidTotals) {
 	t.Count += other.Count
 }
 
+// laterVoidSeconds is the resolution of laterVoids.Time, which bounds the length of dayTotals.LaterVoids.
+const laterVoidSeconds = 600
+
+// laterVoids is what the voids from Time, in Unix seconds, take out of the totals of an earlier day.
+type laterVoids struct {
+	Time        int64      `json:"time"`
+	Sales       voidTotals `json:"sales,omitzero"`
+	RefundCents int64      `json:"refund_cents,omitempty"`
+}
+
+// mergeLaterVoids returns a new list with the entries of list and added.
+func mergeLaterVoids(list, added []laterVoids) []laterVoids {
+	merged := slices.Clone(list)
+	compareTimes := func(a, b laterVoids) int { return cmp.Compare(a.Time, b.Time) }
+	for _, voids := range added {
+		voids.Time -= voids.Time % laterVoidSeconds
+		index, found := slices.BinarySearchFunc(merged, voids, compareTimes)
+		if !found {
+			merged = slices.Insert(merged, index, laterVoids{Time: voids.Time})
+		}
+		merged[index].Sales.add(voids.Sales)
+		merged[index].RefundCents += voids.RefundCents
+	}
+	return merged
+}
+
+func (t voidTotals) negate() voidTotals { return voidTotals{-t.Cents, -t.Count} }
+
 // tillTotals is a day's totals as a till may report them.
 type tillTotals struct {
 	sales       voidTotals
 	refundCents int64
 }
 
-// listTillTotals returns the totals as the gateway booked them, and then under each other way to count voids. A till
-// counts the voids of the same day's sales all as cancellations or all as refunds. Its report has a sale that was
-// voided on a later day if it was printed before the void. It counts the voids of earlier days' sales as refunds, or
-// not at all. The same holds for a return that was voided on a later day, whose void is a negative refund.
+// listReports returns the day's totals as the gateway booked them, and as a report has them that was printed before all
+// the later voids, or after each.
+func (t dayTotals) listReports() []tillTotals {
+	booked := tillTotals{voidTotals{t.Sales[cell.SalesCents], t.Sales[cell.Footfall]}, t.Paid.Cents}
+	report := booked
+	report.sales.add(t.LaterCancellations)
+	for _, voids := range t.LaterVoids {
+		report.refundCents += voids.RefundCents
+	}
+	reports := []tillTotals{booked, report}
+	for _, voids := range t.LaterVoids {
+		report.sales.add(voids.Sales.negate())
+		report.refundCents -= voids.RefundCents
+		reports = append(reports, report)
+	}
+	return slices.Compact(reports)
+}
+
+// listTillTotals returns each report under each way to count voids. A till counts the voids of the same day's sales all
+// as cancellations or all as refunds. It counts the voids of earlier days' sales as refunds or not at all, and those of
+// earlier days' returns as negative refunds or not at all.
 func (t dayTotals) listTillTotals() (candidates []tillTotals) {
-	negate := func(v voidTotals) voidTotals { return voidTotals{-v.Cents, -v.Count} }
 	sameDay := t.Cancellations
-	sameDay.add(negate(t.LaterCancellations))
-	reversals := []int64{0, t.LaterReversedCents, -t.ReversedEarlierCents, t.LaterReversedCents - t.ReversedEarlierCents}
-	for _, shift := range []voidTotals{{}, sameDay, negate(t.RefundedVoids)} {
-		for _, later := range []voidTotals{{}, t.LaterCancellations, negate(t.LaterRefundedVoids)} {
+	sameDay.add(t.LaterCancellations.negate())
+	reports := t.listReports()
+	for _, shift := range []voidTotals{{}, sameDay, t.RefundedVoids.negate()} {
+		for _, report := range reports {
+			report.sales.add(shift)
 			for _, earlierCents := range []int64{0, t.CancelledEarlierCents, -t.RefundedEarlierCents} {
-				sales := voidTotals{t.Sales[cell.SalesCents], t.Sales[cell.Footfall]}
-				sales.add(shift)
-				sales.add(later)
-				for _, reversedCents := range reversals {
-					candidates = append(candidates, tillTotals{sales, t.Paid.Cents + shift.Cents + earlierCents + reversedCents})
-				}
+				refundCents := report.refundCents + shift.Cents + earlierCents
+				candidates = append(candidates,
+					tillTotals{report.sales, refundCents}, tillTotals{report.sales, refundCents - t.ReversedEarlierCents})
 			}
 		}
 	}
@@ -89,10 +131,11 @@ func (t dailyTotals) add(day cell.Day, added dayTotals) {
 	totals.Cancellations.add(added.Cancellations)
 	totals.RefundedVoids.add(added.RefundedVoids)
 	totals.LaterCancellations.add(added.LaterCancellations)
-	totals.LaterRefundedVoids.add(added.LaterRefundedVoids)
+	if len(added.LaterVoids) > 0 {
+		totals.LaterVoids = mergeLaterVoids(totals.LaterVoids, added.LaterVoids)
+	}
 	totals.CancelledEarlierCents += added.CancelledEarlierCents
 	totals.RefundedEarlierCents += added.RefundedEarlierCents
-	totals.LaterReversedCents += added.LaterReversedCents
 	totals.ReversedEarlierCents += added.ReversedEarlierCents
 	totals.UnlinkedCount += added.UnlinkedCount
 	t[day] = totals
@@ -123,7 +166,6 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 		if len(r.Lines) > 0 {
 			added.FirstRefund = r.time
 		}
-		s.addLaterVoid(totals, r)
 		if r.kind == kindReturn && r.originalID != "" && r.saleSequence == 0 {
 			added.UnlinkedCount = 1
 		} else if r.isCopy {
@@ -146,20 +188,31 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 		added.IDSum = hashID(r.id)
 	}
 	totals.add(day, added)
+	s.addLaterVoid(totals, r)
 }
 
-// addLaterVoid notes r if it is a void that refunds a sale, or reverses a return, of another day.
+// addLaterVoid notes r if it is the effect, or the undo, of a void of a transaction of another day.
 func (s *session) addLaterVoid(totals dailyTotals, r *record) {
-	cents := r.sumLines().Cents
+	day, voids := r.saleDay, laterVoids{Time: r.time}
 	switch {
-	case r.kind == kindVoid && r.saleSequence != 0 && r.saleDay != r.Day:
-		refunded := voidTotals{cents, 1}
-		if r.isUndo {
-			refunded.Count = -1
-		}
-		totals.add(r.saleDay, dayTotals{LaterRefundedVoids: refunded})
-	case r.kind == kindReturnVoid && s.getDay(r.time) != r.Day:
-		totals.add(r.Day, dayTotals{LaterReversedCents: -cents})
-		totals.add(s.getDay(r.time), dayTotals{ReversedEarlierCents: -cents})
+	case r.kind == kindReturnVoid:
+		day, voids.RefundCents = r.Day, -r.sumLines().Cents
+	case r.kind == kindSale && r.saleDay != 0: // It undoes a cancellation, of which it has only the day.
+		voidDayStart, _ := s.store.Calendar.GetDayBounds(r.saleDay)
+		day, voids = r.Day, laterVoids{Time: voidDayStart.Unix(), Sales: voidTotals{-r.sumLines().Cents, -1}}
+	case r.kind == kindReturn || r.saleSequence == 0:
+		return
+	case r.isUndo:
+		voids.Sales = voidTotals{r.sumLines().Cents, -1}
+	default:
+		voids.Sales = voidTotals{r.sumLines().Cents, 1}
+	}
+	voidDay := s.getDay(voids.Time)
+	if voidDay == day {
+		return
+	}
+	totals.add(day, dayTotals{LaterVoids: []laterVoids{voids}})
+	if r.kind == kindReturnVoid {
+		totals.add(voidDay, dayTotals{ReversedEarlierCents: voids.RefundCents})
 	}
 }

@@ -28,8 +28,10 @@ func encodeEntries(entries []entry) []byte {
 func decodeEntries(day cell.Day, input []byte) ([]entry, error) {
 	decoder := encoding.NewDecoder(input)
 	rows := decoder.ReadBytes()
-	// Each cell has a version of at least one byte after the rows.
-	cells, err := cell.DecodeRows(make([]cell.Cell, 0, min(len(input)-len(rows), cell.MaxCellsPerDay)), day, rows)
+	// Each cell has a version of at least one byte after the rows. Retracted cells can take a day past
+	// cell.MaxCellsPerDay.
+	maxCount := len(input) - len(rows)
+	cells, err := cell.DecodeRowsUpTo(make([]cell.Cell, 0, min(maxCount, cell.MaxCellsPerDay)), day, rows, maxCount)
 	entries := make([]entry, len(cells))
 	var version uint64
 	for index := range cells {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/vfs/memfs"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -20,9 +20,6 @@ func buildFullDay(firstSlot cell.Slot) (cells []cell.Cell) {
 }
 
 func TestFullDayCanReplaceAnotherButNotGrow(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the limit is 262144`) {
-		return
-	}
 	directory, central := memfs.New(nil), buildFullDay(1)
 	store := New(directory)
 	_, err := store.Apply(buildFullDay(0), 1)
@@ -46,5 +43,18 @@ func TestFullDayCanReplaceAnotherButNotGrow(t *testing.T) {
 	}
 	if _, err := store.Apply(buildFullDay(0)[:1], 3); err == nil {
 		t.Error("the day grew past cell.MaxCellsPerDay")
+	}
+}
+
+func TestSavedDayOverTheLimitIsDamaged(t *testing.T) {
+	store := New(memfs.New(nil))
+	if _, err := store.Apply(buildFullDay(0), 1); err != nil {
+		t.Fatal(err)
+	}
+	extra := cell.Cell{Key: cell.Key{Slot: 20}, Values: cell.Values{1}}
+	store.overlay[0] = append(store.overlay[0], entry{extra, 1})
+	store.days[0].Digest += extra.Hash()
+	if _, err := Open(store.directory, store.Encode()); !errors.Is(err, encoding.ErrDamaged) {
+		t.Errorf("error = %v, expected ErrDamaged", err)
 	}
 }

@@ -93,9 +93,12 @@ func (s *Store) readEntries(day cell.Day) ([]entry, error) {
 		return nil, err
 	}
 	entries = mergeEntries(entries, s.overlay[day])
-	digest := s.digestOffsets[day]
+	digest, cellCount := s.digestOffsets[day], 0
 	for index := range entries {
-		digest += entries[index].Hash()
+		digest, cellCount = digest+entries[index].Hash(), cellCount+countCell(&entries[index].Cell)
+	}
+	if cellCount > cell.MaxCellsPerDay { // An earlier release could save such a day, which only a rebuild can fold again.
+		return nil, fmt.Errorf("file %s is %w: it has more than %d cells", name, encoding.ErrDamaged, cell.MaxCellsPerDay)
 	}
 	if digest != s.days[index].Digest {
 		return nil, fmt.Errorf("file %s is %w: it is missing or does not match the checkpoint", name, encoding.ErrDamaged)
@@ -147,13 +150,16 @@ func (s *Store) ReadBlocks(currentVersion, fromVersion uint64, manifest *wire.Ma
 			block.ExpiredDigest = info.Digest
 		}
 		entries := s.overlay[info.Day]
-		if base, found := s.overlayBases[info.Day]; block.Replace || !found || fromVersion < base {
+		if base, found := s.overlayBases[info.Day]; block.Replace || !found || fromVersion < base ||
+			len(entries) > cell.MaxCellsPerDay {
 			var err error
 			entries, err = s.readEntries(info.Day)
 			if err != nil {
 				return nil, err
 			}
 		}
+		// With its retracted cells, a patch could exceed what an aggregator decodes.
+		block.Replace = block.Replace || len(entries) > cell.MaxCellsPerDay
 		cells := selectCells(entries, func(e *entry) bool {
 			if block.Replace {
 				return !e.Values.IsEmpty()
@@ -166,6 +172,14 @@ func (s *Store) ReadBlocks(currentVersion, fromVersion uint64, manifest *wire.Ma
 	return blocks, nil
 }
 
+// countCell returns 0 for a retracted cell, and otherwise 1.
+func countCell(c *cell.Cell) int {
+	if c.Values.IsEmpty() {
+		return 0
+	}
+	return 1
+}
+
 // Apply sets cells, which are absolute and strictly ascending, at version. An empty cell retracts.
 // It reports whether any value changed.
 func (s *Store) Apply(cells []cell.Cell, version uint64) (hasChanged bool, err error) {
@@ -176,21 +190,23 @@ func (s *Store) Apply(cells []cell.Cell, version uint64) (hasChanged bool, err e
 			return false, err
 		}
 		var changes []entry
-		cellCount := len(current)
+		cellCount := 0
+		for index := range current {
+			cellCount += countCell(&current[index].Cell)
+		}
 		var digestChange uint64
 		for ; len(cells) > 0 && cells[0].Day == day; cells = cells[1:] {
 			next, previous := cells[0], cell.Cell{Key: cells[0].Key}
-			cellCount++
 			for ; len(current) > 0 && current[0].Pack() <= next.Pack(); current = current[1:] {
 				if current[0].Key == next.Key {
 					previous = current[0].Cell
-					cellCount--
 				}
 			}
 			if previous == next {
 				continue
 			}
 			changes = append(changes, entry{next, version})
+			cellCount += countCell(&next) - countCell(&previous)
 			digestChange += next.Hash() - previous.Hash()
 			if next.View == cell.ViewPartition {
 				for measure := range s.totals {
@@ -198,7 +214,7 @@ func (s *Store) Apply(cells []cell.Cell, version uint64) (hasChanged bool, err e
 				}
 			}
 		}
-		if cellCount > cell.MaxCellsPerDay { // No reader would accept the day.
+		if cellCount > cell.MaxCellsPerDay { // No aggregator would accept the day.
 			return false, fmt.Errorf("day %s would have %d cells; the limit is %d", day, cellCount, cell.MaxCellsPerDay)
 		}
 		if len(changes) == 0 {

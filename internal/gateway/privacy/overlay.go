@@ -58,7 +58,7 @@ func (o *overlay) getValues(key cell.Key) cell.Values {
 func (o *overlay) hasCell(key cell.Key) bool { return o.getValues(key) != cell.Values{} }
 
 // canAddCells reports whether day stays within cell.MaxCellsPerDay with count more cells. It leaves room for those that
-// are added without a check: the rest of store of each hour, the day's totals and a retracted cell.
+// are added without a check: the rest of store of each hour, and the day's totals.
 func (o *overlay) canAddCells(day cell.Day, count int) bool {
 	const uncheckedCount = 256
 	return len(o.readDay(day))+len(o.changes[day])+count <= cell.MaxCellsPerDay-uncheckedCount
