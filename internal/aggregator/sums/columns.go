@@ -95,7 +95,7 @@ func (c *Columns) getCellColumn(product, slot int) Column {
 	return c.getProduct(product).Own
 }
 
-// canRead reports whether sums that were built with stored can be read as c. That is true of every later catalog, unless
+// canRead reports whether sums that were built with stored can be read as c. That holds for every later catalog, unless
 // the second release has added an earlier category to a folded product, which changes the ExcludedSales of past days.
 func (c *Columns) canRead(stored *Columns) bool {
 	if len(stored.Products) > len(c.Products) {

@@ -135,7 +135,7 @@ func (d backupDirectory) acceptLoss(dayOffset int, stores ...*store) {
 	}
 }
 
-// startWithSupersededHistory returns a backup of day 0, and a stopped gateway that has since begun a new history against
+// startWithSupersededHistory returns a backup of day 0, and a stopped gateway that has begun a new history against
 // empty aggregators.
 func startWithSupersededHistory(t *testing.T) (backupDirectory, *store) {
 	f, s := startTradingStore(t, getTime(1, 7))
