@@ -48,6 +48,9 @@ type engine struct {
 	summary *wire.Summary
 	draft   draft
 
+	// loggedGaps are those of the log's last progress record, during a rebuild.
+	loggedGaps []*wire.Gap
+
 	// ingestMutex, isInStep and ingestError belong to runUnlocked.
 	ingestMutex *sync.Mutex
 	isInStep    bool
@@ -154,6 +157,8 @@ func (e *engine) getNextVersion() uint64 { return max(e.summary.Version+1, e.min
 func (e *engine) commitChanges() (hasWritten bool, err error) {
 	summary := e.buildSummary()
 	isNewVersion := e.minVersion > 0 || !proto.Equal(summary, e.summary)
+	hasNewGaps := isNewVersion && !slices.EqualFunc(listUnderivedGaps(summary), listUnderivedGaps(e.summary),
+		func(a, b *wire.Gap) bool { return proto.Equal(a, b) })
 	if isNewVersion {
 		summary.Version = e.getNextVersion()
 		e.recordDigest(summary)
@@ -176,12 +181,18 @@ func (e *engine) commitChanges() (hasWritten bool, err error) {
 	if err != nil || !e.needsCheckpoint && !e.rejected.needsSnapshot {
 		return hasWritten, err
 	}
-	return hasWritten, e.commitWithRejected(commitPoint{Version: e.summary.Version}, func() error {
+	hadCheckpoint := e.needsCheckpoint
+	err = e.commitWithRejected(commitPoint{Version: e.summary.Version}, func() error {
 		if !e.needsCheckpoint {
 			return nil
 		}
 		return e.saveCheckpoint()
 	})
+	if err != nil || !hasNewGaps || !hadCheckpoint {
+		return hasWritten, err
+	}
+	e.log.Append(e.encodeProgress()) // A rebuild takes the gaps from the log, since they may be unacked.
+	return hasWritten, e.commitLog()
 }
 
 // commitLog makes the buffered records and the rejected list durable.

@@ -16,6 +16,8 @@ type quarantine struct {
 	Reason wire.Gap_Reason `json:"reason"`
 	// Horizon is a time, in Unix seconds, after which no transaction is in the adopted cells.
 	Horizon int64 `json:"horizon"`
+	// VoidHorizon is the latest time of a transaction that this disk saved before it had the adopted cells, or 0.
+	VoidHorizon int64 `json:"void_horizon,omitempty"`
 	// Slots has, by day, a bit for each hour that the adopted cells can contain.
 	Slots map[cell.Day]uint64 `json:"slots"`
 	// JoinedDays may have exchanged amounts with the day before, so they can only be compared together.
@@ -102,7 +104,7 @@ func (q *quarantine) canContain(r *record) bool {
 	case r.kind == kindCancellation:
 		return true
 	case r.kind == kindVoid && r.saleSequence == 0: // A cancellation changes no cell, and so neither bound.
-		return r.time <= q.Horizon || q.isExposed(r)
+		return r.time <= max(q.Horizon, q.VoidHorizon) || q.isExposed(r)
 	}
 	return r.time <= q.Horizon && r.Day <= q.LastRefundDay
 }

@@ -5,8 +5,10 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // damagedCheckpointName is the last checkpoint that was unreadable. It is kept for diagnosis.
@@ -24,6 +26,27 @@ func (s *session) startRebuild(damage error) error {
 	s.rebuildCount++
 	s.clock.resetStartTime()
 	return nil
+}
+
+// listUnderivedGaps returns the gaps of summary that a rebuild cannot derive from the log and the rejected list.
+func listUnderivedGaps(summary *wire.Summary) []*wire.Gap {
+	return slices.DeleteFunc(slices.Clone(summary.GetGaps()), func(gap *wire.Gap) bool {
+		return gap.Reason == wire.Gap_NO_TRANSACTIONS || gap.Reason == wire.Gap_REJECTED_TRANSACTIONS
+	})
+}
+
+// keepLoggedGaps lists the gaps from before a rebuild.
+func (e *engine) keepLoggedGaps() {
+	for _, gap := range e.loggedGaps {
+		days := crdt.ToDayRange(gap)
+		switch {
+		case gap.Reason.IsCleared():
+			e.state.ExplainedDays.add(days.First, days.Last)
+		case gap.Reason == wire.Gap_CONTROL_TOTAL_MISMATCH: // Its totals may be lost, and one other field must not end it.
+			e.draft.gaps[wire.Gap_DAMAGED_LOG].add(days.First, days.Last)
+		}
+		e.draft.addGaps([]*wire.Gap{gap})
+	}
 }
 
 // CheckCellsMayLeave refuses while the cells are a second fold of hours that an observer may have seen. The two can

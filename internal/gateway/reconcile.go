@@ -131,7 +131,10 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 	if !hasAllSales {
 		accepted.Sales = cell.Values{}
 	}
-	if !hasAllSales || !isExplained(cell.RefundCents, cell.RefundUnits) || !isIntact && !margin.Unlinked.IsZero() {
+	if !margin.Unlinked.IsZero() && hasAllSales && (isIntact || !e.lacksEarlierDay(held, days.First)) {
+		margin.Unlinked = basket.Amount{} // The originals would be on this disk if they existed.
+	}
+	if !hasAllSales || !isExplained(cell.RefundCents, cell.RefundUnits) || !margin.Unlinked.IsZero() {
 		certain := accepted.Paid.Subtract(margin.Unlinked)
 		accepted.Paid = basket.Amount{Cents: max(certain.Cents, 0), Units: max(certain.Units, 0)}
 	}
@@ -146,6 +149,14 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 	if values[cell.Footfall] >= 0 || basket.GetSales(values) != accepted.Paid {
 		e.addUnattributed(days, values)
 	}
+}
+
+// lacksEarlierDay reports whether this disk lacks adopted transactions of a day before day. It ignores the days whose
+// raw data the lost gateway had deleted, on which no void can have had an effect.
+func (e *engine) lacksEarlierDay(held *quarantine, day cell.Day) bool {
+	days := e.listUnreplayedDays(day - 1)
+	days.remove(0, e.getDay(min(held.Horizon, e.clock.now.Unix())-int64(e.getWindow().Seconds())))
+	return len(days) > 0
 }
 
 // hasRejectedVoid reports whether a void of days waits for its original. The adopted cells may hold its refund.

@@ -210,12 +210,15 @@ func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 	switch kind := recordKind(payload[0]); {
 	case kind != kindProgress && kind != kindRejections:
 		return e.indexTransaction(position, payload)
+	case kind == kindProgress && e.state.IsRebuilding:
+		logged := engine{session: e.session}
+		err := logged.decodeProgress(payload)
+		e.loggedGaps = listUnderivedGaps(logged.summary)
+		return err
 	case position < e.state.Log.End:
 		return nil
 	case kind == kindRejections:
 		return e.rejected.replayChanges(payload)
-	case e.state.IsRebuilding:
-		return nil
 	}
 	return e.decodeProgress(payload)
 }
@@ -256,6 +259,7 @@ func (e *engine) salvageLog(lost []txlog.Range) error {
 	if today := e.getDay(e.clock.now.Unix()); len(lost) > 0 {
 		suspectDays.add(min(previousDay, today), max(previousDay, today))
 	}
+	e.keepLoggedGaps()
 	e.state.IsRebuilding = false
 	e.discardControlTotals(suspectDays)
 	return e.restoreFromCells(e.summary, wire.Gap_DAMAGED_LOG, suspectDays)

@@ -28,11 +28,11 @@ func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, su
 	}
 	e.draft.gaps[reason].addAll(suspectDays)
 	if previous := e.state.Quarantine; previous != nil {
-		held.Exposure = previous.Exposure
+		held.Exposure, held.VoidHorizon = previous.Exposure, previous.VoidHorizon
 	}
 	if reason == wire.Gap_GATEWAY_REPLACED {
 		held.Exposure.Days.addAll(e.draft.gaps[reason])
-		held.Exposure.Before = e.clock.getStartTime().Unix()
+		held.Exposure.Before, held.VoidHorizon = e.clock.getStartTime().Unix(), e.state.LatestTime
 	}
 	// The adopted cells may lack what this disk deleted before its first connection.
 	isUnsynced := e.state.Epoch == 0 && e.ackedVersion == 0 && reason == wire.Gap_GATEWAY_REPLACED
