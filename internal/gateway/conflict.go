@@ -61,6 +61,8 @@ func (e *engine) checkSharedOriginalID(void *record) error {
 		void.originalID = latest.id
 		return nil
 	}
-	return newRejection(CodeConflict, "original_id %q of the void belongs to several transactions; "+
+	rejected := newRejection(CodeConflict, "original_id %q of the void belongs to several transactions; "+
 		"resubmit it with id_suffix to void the latest one before it", void.originalID)
+	rejected.originalDay = e.getDay(latest.time)
+	return rejected
 }

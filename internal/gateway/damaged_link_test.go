@@ -9,14 +9,10 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/gateway/txlog"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 func TestReplayRepairsAnyDamagedRecordOfALink(t *testing.T) {
-	if knownbug.ExpectFailure(t, `damage at position \d+: net cents`) {
-		return
-	}
 	sale := newSale("s", time.Hour, 5000)
 	for name, journal := range map[string][]simulate.Transaction{
 		"return before its sale": {newReturn("r", "s", time.Hour, 5000), sale},
@@ -52,9 +48,6 @@ func TestReplayRepairsAnyDamagedRecordOfALink(t *testing.T) {
 }
 
 func TestWaitingVoidSurvivesDamageOfTheRejectedFile(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net cents by day are map\[0:7000 1:2000\]`) {
-		return
-	}
 	for _, otherCount := range []int{0, 1000} {
 		s := newTestStore(t)
 		s.tradeOnDay(0)
@@ -69,9 +62,6 @@ func TestWaitingVoidSurvivesDamageOfTheRejectedFile(t *testing.T) {
 }
 
 func TestControlTotalsDoNotEndTheGapOfARejectedVoid(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "", expected "rejected`) {
-		return
-	}
 	for _, void := range []simulate.Transaction{newVoid("v", "d0-0", oneDay), newVoid("d0-1", "d0-2", oneDay)} {
 		s := newTestStore(t)
 		s.tradeOnDay(0)

@@ -190,8 +190,18 @@ func (e *engine) findRepeated(transaction *pos.Transaction, idSuffix string) (*r
 	if renamed, err := e.findRenamed(transaction); renamed != nil || err != nil || existing == nil {
 		return renamed, err
 	}
-	return nil, newRejection(CodeConflict, "id %q is already recorded with other content; "+
+	rejected := newRejection(CodeConflict, "id %q is already recorded with other content; "+
 		"ids must be unique within the store, such as lane-date-sequence", id)
+	if transaction.Type == pos.Void {
+		original, err := e.findOriginal(transaction.OriginalID)
+		if err != nil {
+			return nil, err
+		}
+		if original != nil {
+			rejected.originalDay = original.Day
+		}
+	}
+	return nil, rejected
 }
 
 // checkLinks checks a new record against those that it refers to, or that refer to its id, and links a return.

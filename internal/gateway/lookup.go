@@ -91,7 +91,7 @@ func (e *engine) findRecords(isMatch func(*record) bool, keys ...uint64) (matche
 		if err != nil {
 			return nil, err
 		}
-		if isMatch(candidate) {
+		if isMatch(candidate) && !candidate.isOrphaned(e.log) {
 			matches = append(matches, candidate)
 		}
 	}
@@ -106,7 +106,7 @@ func (e *engine) findFirstRecord(key uint64, isMatch func(*record) bool) (*recor
 		if err != nil {
 			return nil, err
 		}
-		if isMatch(candidate) {
+		if isMatch(candidate) && !candidate.isOrphaned(e.log) {
 			return candidate, nil
 		}
 	}

@@ -27,7 +27,8 @@ const (
 	kindRejections
 
 	// The other bits of the first byte are the flags of a transaction.
-	kindMask          = 0x0f
+	kindMask          = 0x07
+	targetFlag        = 0x08
 	copyFlag          = 0x10
 	linksAllLinesFlag = 0x20
 	renamedFlag       = 0x40
@@ -42,6 +43,8 @@ type record struct {
 	isUndo bool
 	// isCopy marks a derived record that replaces the return with its id, under another link.
 	isCopy bool
+	// targetSequence is that of the record that an undo reverses or a copy replaces, or 0.
+	targetSequence uint64
 	// suffixBytes is the length of the suffix that id got when it was resubmitted as a conflict, or 0.
 	suffixBytes int
 	// linksAllLines is set in a return since state version 4. Before, a line whose category the sale lacks was booked at
@@ -55,6 +58,8 @@ type record struct {
 	// In the undo of a cancellation, saleDay is the day of the void.
 	saleSequence uint64
 	saleDay      cell.Day
+	// nextPosition is set by decode.
+	nextPosition txlog.Position
 }
 
 // isDerived reports whether the gateway created the record, to adjust a void or a link.
@@ -72,11 +77,15 @@ func selectFlag(isSet bool, flag byte) byte {
 
 func (r *record) encode(output []byte) []byte {
 	output = append(output, byte(r.kind)|selectFlag(r.isCopy, copyFlag)|selectFlag(r.linksAllLines, linksAllLinesFlag)|
-		selectFlag(r.suffixBytes > 0, renamedFlag)|selectFlag(r.isUndo, undoFlag))
+		selectFlag(r.suffixBytes > 0, renamedFlag)|selectFlag(r.isUndo, undoFlag)|
+		selectFlag(r.targetSequence != 0, targetFlag))
 	output = encoding.AppendBytes(encoding.AppendBytes(output, r.id), r.originalID)
 	output = binary.LittleEndian.AppendUint64(output, r.contentHash)
 	if r.suffixBytes > 0 {
 		output = binary.AppendUvarint(output, uint64(r.suffixBytes))
+	}
+	if r.targetSequence != 0 {
+		output = binary.AppendUvarint(output, r.targetSequence)
 	}
 	output = binary.LittleEndian.AppendUint64(output, uint64(r.Shopper))
 	output = binary.AppendVarint(output, r.time)
@@ -105,10 +114,14 @@ func (r *record) decode(position txlog.Position, payload []byte) error {
 	r.linksAllLines = flags&linksAllLinesFlag != 0
 	r.Sequence = uint64(position) + 1
 	r.id, r.originalID = string(decoder.ReadBytes()), string(decoder.ReadBytes())
-	r.contentHash, r.suffixBytes = decoder.ReadUint64(), 0
+	r.contentHash, r.suffixBytes, r.targetSequence = decoder.ReadUint64(), 0, 0
 	if flags&renamedFlag != 0 {
 		r.suffixBytes = int(min(decoder.ReadUvarint(), uint64(len(r.id))))
 	}
+	if flags&targetFlag != 0 {
+		r.targetSequence = decoder.ReadUvarint()
+	}
+	r.nextPosition = txlog.GetNextPosition(position, payload)
 	r.Shopper, r.time = basket.Shopper(decoder.ReadUint64()), decoder.ReadVarint()
 	r.ReceivedAt = time.Unix(r.time+decoder.ReadVarint(), 0)
 	r.Day, r.Slot = cell.Day(decoder.ReadUvarint()), cell.Slot(decoder.ReadUvarint())
@@ -158,14 +171,28 @@ func (r *record) getMagnitude() int64 {
 	return magnitude
 }
 
-// scanRecords visits the transactions in positions. The record is valid only during the call.
+// isOrphaned reports whether log damage has left r without a record that it needs, so that it must have no effect. An
+// undo needs its target. The undo and the copy that relink a return are adjacent, and need each other while the target
+// counts.
+func (r *record) isOrphaned(log *txlog.Log) bool {
+	if r.targetSequence == 0 {
+		return false
+	}
+	isTargetLost := log.IsLost(txlog.Position(r.targetSequence) - 1)
+	if r.isCopy {
+		return !isTargetLost && log.IsLost(txlog.Position(r.Sequence)-2)
+	}
+	return isTargetLost || r.kind == kindReturn && log.IsLost(r.nextPosition)
+}
+
+// scanRecords visits the transactions in positions that are not orphaned. The record is valid only during the call.
 func scanRecords(log *txlog.Log, positions txlog.Range, visit func(*record) error) error {
 	var current record
 	return log.Scan(positions, func(position txlog.Position, payload []byte) error {
 		if kind := recordKind(payload[0]); kind == kindProgress || kind == kindRejections {
 			return nil
 		}
-		if err := current.decode(position, payload); err != nil {
+		if err := current.decode(position, payload); err != nil || current.isOrphaned(log) {
 			return err
 		}
 		return visit(&current)

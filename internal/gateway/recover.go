@@ -215,10 +215,10 @@ func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 		err := logged.decodeProgress(payload)
 		e.loggedGaps = listUnderivedGaps(logged.summary)
 		return err
+	case kind == kindRejections:
+		return e.rejected.replayChanges(payload, position < e.state.Log.End)
 	case position < e.state.Log.End:
 		return nil
-	case kind == kindRejections:
-		return e.rejected.replayChanges(payload)
 	}
 	return e.decodeProgress(payload)
 }

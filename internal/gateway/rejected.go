@@ -57,6 +57,17 @@ func (l *rejectedList) listDays() daySet {
 	return days
 }
 
+// listVoidDays returns the days of the rejected voids that wait for the operator. Control totals need not count the
+// void of another day's sale, so they do not end these gaps.
+func (l *rejectedList) listVoidDays() (days daySet) {
+	for index := range l.Entries {
+		if entry := &l.Entries[index]; entry.isVoid() && !entry.isWaitingVoid() {
+			entry.addDaysTo(&days)
+		}
+	}
+	return days
+}
+
 func (l *rejectedList) rebuildIndex() {
 	l.sequencesByID, l.voidsByOriginalID, l.byteCount = map[string][]int64{}, map[string][]int64{}, 0
 	for index := range l.Entries {
@@ -127,7 +138,7 @@ func (l *rejectedList) numberEntry(entry RejectedEntry, windowDays int) {
 	if l.byteCount > maxRejectedBytes {
 		l.evictOldest(windowDays)
 	}
-	if !l.needsSnapshot {
+	if !l.needsSnapshot || entry.isWaitingVoid() {
 		l.changes.Added = append(l.changes.Added, entry)
 	}
 }
@@ -203,7 +214,10 @@ func (l *rejectedList) evictOldest(windowDays int) {
 
 func (l *rejectedList) evictEntries(isSelected func(*RejectedEntry) bool) {
 	previousCount := len(l.Entries)
+	voidDays := l.listVoidDays()
 	l.addEvictedDays(l.removeEntries(isSelected))
+	voidDays.removeAll(l.listVoidDays())
+	l.addUnverifiedDays(voidDays)
 	l.needsSnapshot = l.needsSnapshot || len(l.Entries) < previousCount
 }
 
@@ -284,25 +298,43 @@ func (l *rejectedList) logChanges(log *txlog.Log) bool {
 	changes := l.changes
 	l.changes = rejectedChanges{}
 	l.removeSequences(changes.Resolved)
-	if l.needsSnapshot || len(changes.Added)+len(changes.Resolved) == 0 {
+	if len(changes.Added)+len(changes.Resolved) == 0 {
 		return l.needsSnapshot
 	}
-	encoded, err := json.Marshal(changes)
-	l.needsSnapshot = !l.hasFile || err != nil || len(encoded) >= txlog.MaxRecordBytes
-	if !l.needsSnapshot {
-		log.Append(append([]byte{byte(kindRejections)}, encoded...))
+	if l.needsSnapshot || !l.hasFile || !changes.appendTo(log) {
+		l.needsSnapshot = true
+		// A waiting void is no gap, so the log keeps it for the case that the file is lost.
+		for _, entry := range changes.Added {
+			if entry.isWaitingVoid() && l.getEntry(entry.Sequence) != nil {
+				rejectedChanges{Added: []RejectedEntry{entry}}.appendTo(log)
+			}
+		}
 	}
 	return true
 }
 
-// replayChanges applies the payload of a kindRejections record.
-func (l *rejectedList) replayChanges(payload []byte) error {
+// appendTo reports whether the changes fit one record.
+func (c rejectedChanges) appendTo(log *txlog.Log) bool {
+	encoded, err := json.Marshal(c)
+	if err != nil || len(encoded) >= txlog.MaxRecordBytes {
+		return false
+	}
+	log.Append(append([]byte{byte(kindRejections)}, encoded...))
+	return true
+}
+
+// replayChanges applies the payload of a kindRejections record. One that precedes the checkpoint is in the file. If
+// that is lost, only its waiting voids are recovered, since the log lacks the clearings that removed other entries.
+func (l *rejectedList) replayChanges(payload []byte, precedesCheckpoint bool) error {
+	if precedesCheckpoint && l.hasFile {
+		return nil
+	}
 	var changes rejectedChanges
 	if err := json.Unmarshal(payload[1:], &changes); err != nil {
 		return err
 	}
 	for _, entry := range changes.Added {
-		if entry.Sequence > l.LastSequence {
+		if entry.Sequence > l.LastSequence && (!precedesCheckpoint || entry.isWaitingVoid()) {
 			l.appendEntry(entry)
 		}
 	}

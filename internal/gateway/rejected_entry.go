@@ -47,9 +47,9 @@ func (e *RejectedEntry) isRepeatOf(other *RejectedEntry) bool {
 }
 
 // isWaitingVoid reports whether the entry is a void that the arrival of its original submits again.
-func (e *RejectedEntry) isWaitingVoid() bool {
-	return e.Transaction != nil && e.Transaction.Type == pos.Void && e.Code == CodeInvalid
-}
+func (e *RejectedEntry) isWaitingVoid() bool { return e.isVoid() && e.Code == CodeInvalid }
+
+func (e *RejectedEntry) isVoid() bool { return e.Transaction != nil && e.Transaction.Type == pos.Void }
 
 func (e *RejectedEntry) addDaysTo(days *daySet) {
 	if e.HidesNoAmount {

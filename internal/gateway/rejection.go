@@ -33,7 +33,7 @@ type Rejection struct {
 	isDeletedHistory, lacksOriginal bool
 	// hasRefund marks a void of an unknown id whose own lines would otherwise count.
 	hasRefund bool
-	// originalDay is the day of the transaction that a void names and is dated before, or 0.
+	// originalDay is the day of the transaction that a rejected void may mean, or 0.
 	originalDay cell.Day
 }
 
@@ -90,6 +90,7 @@ func (e *engine) listRejectedDays() {
 	verified.removeAll(e.rejected.UnverifiedDays)
 	verified.removeAll(e.rejected.UnverifiedRefundDays)
 	days.removeAll(verified)
+	days.addAll(e.rejected.listVoidDays())
 	days.addAll(e.listAwaitedDays(func(*RejectedEntry) bool { return true }))
 	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
 }

@@ -102,7 +102,7 @@ func (e *engine) relinkReturns(returns []*record, sale *record, voidTime int64, 
 		}
 		undo := buildUndo(current, now)
 		undo.originalID = "" // The copy replaces the return, so no lookup needs the undo.
-		next.isCopy, next.linksAllLines, next.ReceivedAt = true, true, now
+		next.isCopy, next.targetSequence, next.linksAllLines, next.ReceivedAt = true, current.Sequence, true, now
 		if err := cmp.Or(e.appendRecord(undo), e.appendRecord(&next)); err != nil {
 			return err
 		}
@@ -134,6 +134,7 @@ func (e *engine) updateReturnVoid(original *record, receiptVoidTime int64, now t
 	}
 	due := buildUndo(current, now)
 	due.kind, due.isUndo, due.originalID, due.time = kindReturnVoid, false, original.id, voidTime
+	due.targetSequence = 0 // It stays valid when the return is lost and replayed.
 	return e.appendRecord(due)
 }
 

@@ -295,7 +295,7 @@ func (e *engine) buildSaleVoid(saleID string, sale *record, returns []*record, v
 func buildUndo(effect *record, now time.Time) *record {
 	undo := *effect
 	undo.id, undo.contentHash, undo.isCopy, undo.suffixBytes = "", 0, false, 0
-	undo.isUndo, undo.ReceivedAt, undo.Lines = true, now, negateLines(effect.Lines)
+	undo.isUndo, undo.targetSequence, undo.ReceivedAt, undo.Lines = true, effect.Sequence, now, negateLines(effect.Lines)
 	return &undo
 }
 
@@ -303,5 +303,6 @@ func buildUndo(effect *record, now time.Time) *record {
 func buildReinstatement(saleID string, sale, cancellation *record, now time.Time) *record {
 	undo := buildUndo(sale, now)
 	undo.originalID, undo.Lines, undo.saleDay = saleID, sale.Lines, cancellation.Day
+	undo.targetSequence = cancellation.Sequence
 	return undo
 }

@@ -153,6 +153,11 @@ func (l *Log) openSegments(firstStart Position) error {
 	return nil
 }
 
+// GetNextPosition returns the position that follows the record at position.
+func GetNextPosition(position Position, payload []byte) Position {
+	return position + headerBytes + Position(len(payload))
+}
+
 // IsLost reports whether position is in a range that Open returned.
 func (l *Log) IsLost(position Position) bool { return l.skipLost(position) != position }
 
