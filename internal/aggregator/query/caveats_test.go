@@ -1,0 +1,170 @@
+package query
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// These tests require that a caveat removes no more than it must, and discloses no single basket.
+
+func buildRefund(kind string, original client.Transaction) client.Transaction {
+	refund := original
+	refund.ID, refund.Type, refund.OriginalID = kind+"-"+original.ID, kind, original.ID
+	if kind == client.TypeVoid {
+		refund.Lines = nil
+	}
+	return refund
+}
+
+// listCaveats returns those in a gateway's newest version.
+func (f *gatewayFixture) listCaveats(code int) []*wire.Caveat {
+	return f.gateways[code].GetSummary().Caveats
+}
+
+func TestReturnThatIsVoidedBeforeItsReleaseLeavesNoCaveat(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got +2`) {
+		return
+	}
+	f := newGatewayFixture(t, 1)
+	f.advanceClock("01 10:10")
+	sales := f.buildSales(20, "01 10:10", buildLine("milk", 100))
+	refund := buildRefund(client.TypeReturn, sales[0])
+	f.sendTransactions(0, append(sales, refund, buildRefund(client.TypeVoid, refund)))
+	f.advanceClock("02 07:10")
+	assertEqual(t, len(f.listCaveats(0)), 0)
+}
+
+func TestCaveatsOfManyDaysLeaveTheDaysBetweenExact(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got rows \[\[2000 ~ ~\]\]`) {
+		return
+	}
+	f := newGatewayFixture(t, 1)
+	for day := 1; day <= 24; day++ {
+		tillTime := formatJanuaryTime(day, 10)
+		f.advanceClock(tillTime)
+		f.sendMilkSales(20, tillTime)
+		if day%2 == 1 {
+			f.sendTransactions(0, slices.Concat(
+				f.buildSales(6, tillTime, buildLine("coupon", -100)), f.buildSales(6, tillTime, buildLine("bread", 10))))
+		}
+	}
+	f.advanceClock("25 07:10")
+	query := buildDayQuery(2, salesBounds...)
+	query.Filter.Category = []string{"milk"}
+	assertRows(t, f.execute(0, query), "[2000 2000 2000]")
+}
+
+func TestCompleteCategoryKeepsItsBoundsBesideCoupons(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got rows \[\[1200 ~ ~\]\]`) {
+		return
+	}
+	for _, couponCents := range []int64{-10, -500} {
+		f := newGatewayFixture(t, 2)
+		f.advanceClock("01 10:10")
+		for _, tillTime := range []string{"01 10:10", "01 11:10"} {
+			f.sendTransactions(0, slices.Concat(f.buildSales(6, tillTime, buildLine("milk", 100)),
+				f.buildSales(3, tillTime, buildLine("eggs", 100)), f.buildSales(3, tillTime, buildLine("coupon", couponCents))))
+		}
+		f.sendTransactions(1, slices.Concat(
+			f.buildSales(6, "01 10:10", buildLine("milk", 10)), f.buildSales(6, "01 10:10", buildLine("eggs", 10))))
+		f.advanceClock("02 07:10")
+		query := buildDayQuery(1, salesBounds...)
+		query.Filter.Category = []string{"milk"}
+		for nodeIndex := range f.nodes {
+			assertRows(t, f.execute(nodeIndex, query), "[1200 1200 1320]")
+		}
+		query.Filter.Category = []string{"eggs"}
+		assertRows(t, f.execute(0, query), "[~ ~ ~]")
+	}
+}
+
+func TestUnselectedClosedStoreRemovesNoBound(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got rows \[\[10 ~\]\]`) {
+		return
+	}
+	c := newSmallCluster(t, 1, func(file *chain.File) { file.Stores[1].Closed = "2021-01-01" })
+	c.now = parseJanuaryTime(t, "08 18:10")
+	summary := buildRecordedSummary(t, afterClose)
+	summary.Caveats = []*wire.Caveat{
+		{Last: int32(cell.MaxDay), Kind: wire.Caveat_NEGATIVE_HOURLY_CATEGORY, IsUnconditional: true},
+	}
+	c.publishPair(0, summary, 100, 110)
+	query := buildComparison("sales_cents_total_change", "sales_cents_total_change_low")
+	query.Filter.Store, query.Filter.Category = []string{"S0"}, []string{"milk"}
+	assertRows(t, c.execute(0, query), "[10 10]")
+}
+
+// addKefir installs a catalog with a new category at the aggregators and then at the first store.
+func (f *gatewayFixture) addKefir() {
+	f.file.Categories = append(f.file.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+	f.file.Aggregators = buildAggregators(len(f.nodes))
+	catalog := compileFile(f.t, f.file, f.catalog)
+	placeShards(catalog, len(f.nodes), len(f.gateways), func(code int) int { return code })
+	f.installCatalog(catalog)
+	f.configs[0].Catalog = catalog.ForStore(0)
+	f.requireNoError(f.gateways[0].SetCatalog(f.configs[0].Catalog))
+}
+
+func TestOutdatedCatalogIsReportedOnlyWithReleasedUnknownSales(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got +1\n[\s\S]*got +complete exact`) {
+		return
+	}
+	for saleCount, expectedCount := range map[int]int{1: 0, 20: 1} {
+		f := newGatewayFixture(t, 1)
+		f.advanceClock("01 10:10")
+		f.sendTransactions(0, f.buildSales(saleCount, "01 10:10", buildLine("kefir", 100)))
+		f.addKefir()
+		assertEqual(t, len(f.listCaveats(0)), 0)
+		f.restartGateway(0)
+		f.advanceClock("02 07:10")
+		assertEqual(t, len(f.listCaveats(0)), expectedCount)
+		if query := buildDayQuery(1, "sales_cents"); expectedCount > 0 {
+			query.GroupBy = []string{"category"}
+			assertEqual(t, describeCoverage(f.execute(0, query)), "complete")
+		}
+	}
+}
+
+func TestCaveatsDoNotShowWhetherAVoidedBasketHadACoupon(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got +2\n\s*expected 0`) {
+		return
+	}
+	f := newGatewayFixture(t, 2)
+	f.advanceClock("01 10:10")
+	sales := slices.Concat(f.buildSales(20, "01 10:10", buildLine("milk", 500)),
+		f.buildSales(20, "01 10:10", buildLine("milk", 600), buildLine("coupon", -100)))
+	f.sendTransactions(0, sales)
+	f.sendTransactions(1, sales)
+	f.advanceClock("02 07:10")
+	for code, sale := range []client.Transaction{sales[39], sales[0]} {
+		f.sendTransactions(code, []client.Transaction{buildRefund(client.TypeVoid, sale)})
+	}
+	f.advanceClock("02 09:10")
+	assertEqual(t, len(f.listCaveats(0)), len(f.listCaveats(1)))
+}
+
+// A true bound needs the caveat in the same version as its cell, so no fix is known that keeps the other bounds.
+func TestCaveatsDoNotShowTheHourOfOneCoupon(t *testing.T) {
+	if knownbug.ExpectFailure(t, `only one store has a caveat`) {
+		return
+	}
+	f := newGatewayFixture(t, 2)
+	f.advanceClock("01 10:10")
+	for code, lines := range [][]client.Line{
+		{buildLine("eggs", 100)}, {buildLine("eggs", 150), {Category: "coupon", AmountCents: -50}},
+	} {
+		f.sendTransactions(code, slices.Concat(f.buildSales(5, "01 10:10", buildLine("eggs", 100)),
+			f.buildSales(1, "01 10:10", lines...), f.buildSales(6, "01 10:10", buildLine("milk", 100)),
+			f.buildSales(12, "01 11:10", buildLine("bread", 100))))
+	}
+	f.advanceClock("01 11:10")
+	if len(f.listCaveats(0)) != len(f.listCaveats(1)) {
+		t.Error("the cells are equal, but only one store has a caveat")
+	}
+}
