@@ -3,25 +3,31 @@ package gateway
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 const (
-	maxRangesPerCaveat = 8
-	maxCaveatCount     = crdt.MaxSummaryRanges / maxRangesPerCaveat
+	// A conditional caveat does no harm on a day without folded sales, so few ranges are enough for it.
+	maxConditionalRanges, maxUnconditionalRanges = 8, 128
+	maxCaveatCount                               = crdt.MaxSummaryRanges / maxConditionalRanges
+	// maxMemberSets is the number of caveats that may differ only in their complete members.
+	maxMemberSets = 32
 )
 
 // caveatState is the part of a checkpoint from which Summary.Caveats follows.
 type caveatState struct {
 	// Caveats holds those that no breakdown will replace.
 	Caveats caveatList `json:"caveats,omitempty"`
+	// UnreportedCaveats holds those of an outdated catalog whose days have no released cell of "unknown" yet. Reporting
+	// them would disclose a few baskets, and the bounds of each category already include any coarser cell.
+	UnreportedCaveats caveatList `json:"unreported_caveats,omitempty"`
 	// ProductCount and RetiredProducts describe the catalog with which markOutdatedDays last ran. The count is 0 before.
 	ProductCount    int            `json:"product_count,omitempty"`
 	RetiredProducts []cell.Product `json:"retired_products,omitempty"`
@@ -38,32 +44,68 @@ type caveatDays struct {
 type caveatList []caveatDays
 
 // join returns l with added, within the limits of a summary. Each limit only makes a caveat apply to more.
-func (l caveatList) join(added ...caveatDays) (joined caveatList) {
-	for _, hasProducts := range []bool{true, false} {
-		days := map[privacy.Caveat]daySet{}
-		for _, entry := range slices.Concat(l, added) {
-			if !hasProducts {
-				entry.Product = cell.RestOfStore
-			}
-			set := days[entry.Caveat]
-			set.addAll(entry.Days)
-			days[entry.Caveat] = set
+func (l caveatList) join(added ...caveatDays) caveatList {
+	joined := mergeCaveats(slices.Concat(l, added), func(*privacy.Caveat) {})
+	joined = mergeCaveats(joined.limitMemberSets(), func(*privacy.Caveat) {})
+	for _, widen := range []func(*privacy.Caveat){
+		func(c *privacy.Caveat) { c.CompleteMembers = 0 }, func(c *privacy.Caveat) { c.Product = cell.RestOfStore },
+	} {
+		if len(joined) > maxCaveatCount {
+			joined = mergeCaveats(joined, widen)
 		}
-		joined = nil
-		for _, caveat := range slices.SortedFunc(maps.Keys(days), compareCaveats) {
-			set := days[caveat]
-			set.coalesceRanges(maxRangesPerCaveat)
-			joined = append(joined, caveatDays{caveat, set})
+	}
+	spareCount := crdt.MaxSummaryRanges - maxConditionalRanges*len(joined)
+	for index := range joined {
+		entry, limit := &joined[index], maxConditionalRanges
+		if entry.IsUnconditional {
+			limit = max(limit, min(len(entry.Days), maxUnconditionalRanges, limit+spareCount))
+			spareCount -= limit - maxConditionalRanges
 		}
-		if len(joined) <= maxCaveatCount {
-			break
-		}
+		entry.Days.coalesceRanges(limit)
 	}
 	return joined
 }
 
+// mergeCaveats returns one entry, with a new day set, for each caveat that widen makes of entries.
+func mergeCaveats(entries []caveatDays, widen func(*privacy.Caveat)) (merged caveatList) {
+	days := map[privacy.Caveat]daySet{}
+	for _, entry := range entries {
+		widen(&entry.Caveat)
+		set := days[entry.Caveat]
+		set.addAll(entry.Days)
+		days[entry.Caveat] = set
+	}
+	for _, caveat := range slices.SortedFunc(maps.Keys(days), compareCaveats) {
+		merged = append(merged, caveatDays{caveat, days[caveat]})
+	}
+	return merged
+}
+
+// limitMemberSets gives the oldest caveats of each kind and product their common complete members. It reorders l.
+func (l caveatList) limitMemberSets() caveatList {
+	getLastDay := func(entry caveatDays) cell.Day { return entry.Days[len(entry.Days)-1].Last }
+	slices.SortStableFunc(l, func(a, b caveatDays) int { return cmp.Compare(getLastDay(b), getLastDay(a)) })
+	indexes := map[privacy.Caveat][]int{}
+	for index, entry := range l {
+		entry.CompleteMembers = 0
+		indexes[entry.Caveat] = append(indexes[entry.Caveat], index)
+	}
+	for _, list := range indexes {
+		oldest, common := list[min(len(list), maxMemberSets-1):], uint64(math.MaxUint64)
+		for _, index := range oldest {
+			common &= l[index].CompleteMembers
+		}
+		for _, index := range oldest {
+			l[index].CompleteMembers = common
+		}
+	}
+	return l
+}
+
 func compareCaveats(a, b privacy.Caveat) int {
-	if order := cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Product, b.Product)); order != 0 || a == b {
+	order := cmp.Or(
+		cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Product, b.Product), cmp.Compare(a.CompleteMembers, b.CompleteMembers))
+	if order != 0 || a == b {
 		return order
 	}
 	if a.IsUnconditional {
@@ -82,6 +124,7 @@ func convertCaveats(dated []privacy.DatedCaveat) (entries []caveatDays) {
 // addReleasedCaveats saves the caveats of a run with its cells.
 func (e *engine) addReleasedCaveats(released *privacy.Release) {
 	e.state.Caveats = e.state.Caveats.join(convertCaveats(released.Caveats)...)
+	e.reportOutdatedDays(released.Cells)
 	for _, entry := range e.state.Caveats {
 		for _, day := range released.RetractedBreakdowns {
 			if entry.Kind == wire.Caveat_NEGATIVE_HOURLY_CATEGORY && entry.Days.contains(day) {
@@ -93,12 +136,23 @@ func (e *engine) addReleasedCaveats(released *privacy.Release) {
 	}
 }
 
+// listNegativeDays returns privacy.RunOptions.NegativeDays.
+func (e *engine) listNegativeDays() (days daySet) {
+	for _, entry := range e.state.Caveats {
+		if entry.Kind == wire.Caveat_NEGATIVE_HOURLY_CATEGORY {
+			days.addAll(entry.Days)
+		}
+	}
+	return days
+}
+
 // adoptCaveats keeps the caveats of adopted cells for good, since the lines behind those cells are unknown.
 func (e *engine) adoptCaveats(base *wire.Summary) {
 	var added []caveatDays
 	for _, caveat := range base.Caveats {
 		key := privacy.Caveat{
 			Kind: caveat.Kind, Product: cell.Product(caveat.Product), IsUnconditional: caveat.IsUnconditional,
+			CompleteMembers: caveat.CompleteMembers,
 		}
 		added = append(added, caveatDays{key, daySet{crdt.ToDayRange(caveat)}})
 	}
@@ -117,6 +171,7 @@ func (e *engine) refreshCaveats() error {
 			e.draft.caveats = append(e.draft.caveats, &wire.Caveat{
 				First: int32(days.First), Last: int32(days.Last),
 				Kind: entry.Kind, Product: uint32(entry.Product), IsUnconditional: entry.IsUnconditional,
+				CompleteMembers: entry.CompleteMembers,
 			})
 		}
 	}
@@ -141,76 +196,4 @@ func (e *engine) listUnlinkedCaveats() (entries []caveatDays) {
 		}
 	}
 	return entries
-}
-
-// hasOtherCategories reports whether the catalog's products have changed since markOutdatedDays last ran.
-func (e *engine) hasOtherCategories() bool {
-	return e.state.ProductCount != len(e.catalog.Products) || !slices.Equal(e.state.RetiredProducts, e.listRetired())
-}
-
-func (e *engine) listRetired() (retired []cell.Product) {
-	for code := range e.catalog.Products {
-		if e.catalog.Products[code].Retired {
-			retired = append(retired, cell.Product(code))
-		}
-	}
-	return retired
-}
-
-// markOutdatedDays gives each category that the catalog has gained a caveat, on the days with lines that counted as
-// "unknown" while the chain may already have had it. Which category such a line named is neither kept nor disclosed.
-func (e *engine) markOutdatedDays() error {
-	if !e.hasOtherCategories() {
-		return nil
-	}
-	var added []caveatDays
-	for code, product := range e.catalog.Products {
-		wasUnknown := code >= e.state.ProductCount || slices.Contains(e.state.RetiredProducts, cell.Product(code))
-		if e.state.ProductCount > 0 && wasUnknown && product.IsCategory() && !product.Retired {
-			caveat := privacy.Caveat{Kind: wire.Caveat_OUTDATED_CATALOG, Product: cell.Product(code), IsUnconditional: true}
-			added = append(added, caveatDays{Caveat: caveat})
-		}
-	}
-	var days daySet
-	if len(added) > 0 {
-		isUnknown := func(line basket.Line) bool { return line.Category == e.index.UnknownCategory }
-		end := e.log.GetEnd()
-		positions := txlog.Range{Start: min(max(e.state.FirstUnconfirmed, e.state.Log.Start), end), End: end}
-		err := scanRecords(e.log, positions, func(r *record) error {
-			if slices.ContainsFunc(r.Lines, isUnknown) {
-				days.add(r.Day, r.Day)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if len(days) > 0 {
-		for index := range added {
-			added[index].Days = days
-		}
-		e.state.Caveats, e.needsCheckpoint = e.state.Caveats.join(added...), true
-	}
-	e.needsCheckpoint = e.needsCheckpoint || e.state.ProductCount == 0
-	e.state.ProductCount, e.state.RetiredProducts = len(e.catalog.Products), e.listRetired()
-	return nil
-}
-
-// ObserveWelcome takes note of an aggregator's reply to a heartbeat. A newer catalog follows the welcome that announces
-// the time, so only the next welcome of the same connection shows that there was none.
-func (g *Gateway) ObserveWelcome(isFirstOfConnection bool) {
-	// It logs a failure, after which more lines count as unconfirmed.
-	_, _ = g.updateState(func(e *engine) error {
-		if e.hasOtherCategories() { // A start with a newer bundle.
-			if err := e.refreshCaveats(); err != nil {
-				return err
-			}
-		}
-		if !isFirstOfConnection {
-			e.state.FirstUnconfirmed = max(e.state.FirstUnconfirmed, e.logEndAtWelcome)
-		}
-		e.logEndAtWelcome = e.log.GetEnd()
-		return nil
-	})
 }

@@ -16,9 +16,12 @@ func TestConfirmedCatalogLeavesNoCaveat(t *testing.T) {
 	// Each element says whether a welcome is the first of its connection.
 	for welcomes, expectedCount := range map[[2]bool]int{{true, false}: 0, {true, true}: 1} {
 		s := newTestStore(t)
-		sales := newSales("new", 1, 0)
-		sales[0].Lines[0].Category = "kefir-new"
+		sales := newSales("new", 12, 0)
+		for index := range sales {
+			sales[index].Lines[0].Category = "kefir-new"
+		}
 		s.send(sales...)
+		s.advanceTo(32 * time.Hour)
 		for _, isFirst := range welcomes {
 			s.ObserveWelcome(isFirst)
 		}

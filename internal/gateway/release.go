@@ -102,7 +102,7 @@ func (e *engine) releaseBacklog() error {
 
 // foldPending runs the buffer, stores the changed cells and returns the end of the last folded hour.
 func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
-	e.backlogCount = 0
+	e.backlogCount, options.NegativeDays = 0, e.listNegativeDays()
 	var released privacy.Release
 	var hasChanged bool
 	version := e.getNextVersion()

@@ -395,6 +395,8 @@ type Caveat struct {
 	Product uint32 `protobuf:"varint,4,opt,name=product,proto3" json:"product,omitempty"`
 	// False: the folded sales are positive, so the caveat concerns only the rows whose folded sales are not 0.
 	IsUnconditional bool `protobuf:"varint,5,opt,name=is_unconditional,json=isUnconditional,proto3" json:"is_unconditional,omitempty"`
+	// Bit i is set if the product's member i has its own breakdown cell on each of the days, and so no part in its sales.
+	CompleteMembers uint64 `protobuf:"varint,6,opt,name=complete_members,json=completeMembers,proto3" json:"complete_members,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -462,6 +464,13 @@ func (x *Caveat) GetIsUnconditional() bool {
 		return x.IsUnconditional
 	}
 	return false
+}
+
+func (x *Caveat) GetCompleteMembers() uint64 {
+	if x != nil {
+		return x.CompleteMembers
+	}
+	return 0
 }
 
 // Conflict names the business dates for which a fenced gateway holds sales that it cannot send. Queries list them as a
@@ -1089,13 +1098,14 @@ const file_state_proto_rawDesc = "" +
 	"\x0ereserved_hours\x18\x0e \x03(\x03R\rreservedHours\x128\n" +
 	"\foverdue_days\x18\x10 \x01(\v2\x15.storesum.v1.DayRangeR\voverdueDays\x12@\n" +
 	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\x12-\n" +
-	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\"\xed\x02\n" +
+	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\"\x98\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x18.storesum.v1.Caveat.KindR\x04kind\x12\x18\n" +
 	"\aproduct\x18\x04 \x01(\rR\aproduct\x12)\n" +
-	"\x10is_unconditional\x18\x05 \x01(\bR\x0fisUnconditional\"\xc5\x01\n" +
+	"\x10is_unconditional\x18\x05 \x01(\bR\x0fisUnconditional\x12)\n" +
+	"\x10complete_members\x18\x06 \x01(\x04R\x0fcompleteMembers\"\xc5\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18NEGATIVE_HOURLY_CATEGORY\x10\x01\x12\x1b\n" +

@@ -46,32 +46,28 @@ func writeRawCSV(writer io.Writer, query *model.Query, result *model.Result) err
 }
 
 // writeReadableCSV adds a last column with the store versions, so that the file stays one table with the query's rows.
-// Only the versions of several thousand stores can need more rows than the result has.
 func writeReadableCSV(writer io.Writer, s *sheet) error {
-	parts := formatVersions(s)
+	parts := formatVersions(s, s.rowCount)
 	versions := column{name: "Store versions", labels: parts, codes: slices.Repeat([]uint32{model.NullCode}, s.rowCount)}
-	for rowIndex := range min(s.rowCount, len(parts)) {
+	for rowIndex := range parts {
 		versions.codes[rowIndex] = uint32(rowIndex)
 	}
 	s.columns = append(s.columns, versions)
 	if _, err := io.WriteString(writer, byteOrderMark+formatRecord(s.listNames())); err != nil {
 		return err
 	}
-	err := writeCSVRows(writer, s, "\n")
-	for index := s.rowCount; index < len(parts) && err == nil; index++ {
-		_, err = io.WriteString(writer, formatRecord(append(make([]string, len(s.columns)-1), parts[index])))
-	}
-	return err
+	return writeCSVRows(writer, s, "\n")
 }
 
-// formatVersions returns the versions of s and its control as JSON objects, each of which fits in a spreadsheet's cell.
-func formatVersions(s *sheet) (parts []string) {
+// formatVersions returns the versions of s and its control as at most maxPartCount JSON objects. Each fits in a
+// spreadsheet's cell, unless there would be more.
+func formatVersions(s *sheet, maxPartCount int) (parts []string) {
 	var part []byte
 	for ; s != nil; s = s.control {
 		for code, version := range s.result.IterateVersions() {
 			id, _ := json.Marshal(s.result.Directory.GetStoreIDs()[code]) // A string always encodes.
 			entry := fmt.Appendf(id, ":%d,", version)
-			if len(part)+len(entry) >= excelize.TotalCellChars {
+			if len(part)+len(entry) >= excelize.TotalCellChars && len(parts)+1 < maxPartCount {
 				parts, part = append(parts, "{"+string(part[:len(part)-1])+"}"), part[:0]
 			}
 			part = append(part, entry...)

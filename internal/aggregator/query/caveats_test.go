@@ -28,9 +28,6 @@ func (f *gatewayFixture) listCaveats(code int) []*wire.Caveat {
 }
 
 func TestReturnThatIsVoidedBeforeItsReleaseLeavesNoCaveat(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got +2`) {
-		return
-	}
 	f := newGatewayFixture(t, 1)
 	f.advanceClock("01 10:10")
 	sales := f.buildSales(20, "01 10:10", buildLine("milk", 100))
@@ -41,9 +38,6 @@ func TestReturnThatIsVoidedBeforeItsReleaseLeavesNoCaveat(t *testing.T) {
 }
 
 func TestCaveatsOfManyDaysLeaveTheDaysBetweenExact(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[2000 ~ ~\]\]`) {
-		return
-	}
 	f := newGatewayFixture(t, 1)
 	for day := 1; day <= 24; day++ {
 		tillTime := formatJanuaryTime(day, 10)
@@ -61,9 +55,6 @@ func TestCaveatsOfManyDaysLeaveTheDaysBetweenExact(t *testing.T) {
 }
 
 func TestCompleteCategoryKeepsItsBoundsBesideCoupons(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[1200 ~ ~\]\]`) {
-		return
-	}
 	for _, couponCents := range []int64{-10, -500} {
 		f := newGatewayFixture(t, 2)
 		f.advanceClock("01 10:10")
@@ -85,9 +76,6 @@ func TestCompleteCategoryKeepsItsBoundsBesideCoupons(t *testing.T) {
 }
 
 func TestUnselectedClosedStoreRemovesNoBound(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got rows \[\[10 ~\]\]`) {
-		return
-	}
 	c := newSmallCluster(t, 1, func(file *chain.File) { file.Stores[1].Closed = "2021-01-01" })
 	c.now = parseJanuaryTime(t, "08 18:10")
 	summary := buildRecordedSummary(t, afterClose)
@@ -112,9 +100,6 @@ func (f *gatewayFixture) addKefir() {
 }
 
 func TestOutdatedCatalogIsReportedOnlyWithReleasedUnknownSales(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got +1\n[\s\S]*got +complete exact`) {
-		return
-	}
 	for saleCount, expectedCount := range map[int]int{1: 0, 20: 1} {
 		f := newGatewayFixture(t, 1)
 		f.advanceClock("01 10:10")
@@ -132,9 +117,6 @@ func TestOutdatedCatalogIsReportedOnlyWithReleasedUnknownSales(t *testing.T) {
 }
 
 func TestCaveatsDoNotShowWhetherAVoidedBasketHadACoupon(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got +2\n\s*expected 0`) {
-		return
-	}
 	f := newGatewayFixture(t, 2)
 	f.advanceClock("01 10:10")
 	sales := slices.Concat(f.buildSales(20, "01 10:10", buildLine("milk", 500)),

@@ -14,6 +14,7 @@ type Caveat struct {
 	Kind            wire.Caveat_Kind `json:"kind"`
 	Product         cell.Product     `json:"product"`
 	IsUnconditional bool             `json:"is_unconditional,omitempty"`
+	CompleteMembers uint64           `json:"complete_members,omitempty"`
 }
 
 // DatedCaveat is a Caveat of one day.
@@ -41,14 +42,14 @@ func addIfMixed[K comparable](
 		sums[group], totalCents = sums[group].Add(lines[index].Amount), totalCents+lines[index].Cents
 	}
 	if slices.ContainsFunc(slices.Collect(maps.Values(sums)), isNegative) {
-		s[DatedCaveat{Caveat{kind, key.Product, totalCents <= 0}, key.Day}] = true
+		s[DatedCaveat{Caveat{Kind: kind, Product: key.Product, IsUnconditional: totalCents <= 0}, key.Day}] = true
 	}
 }
 
 // addUnconditional adds a caveat of each of kinds.
 func (s caveatSet) addUnconditional(day cell.Day, product cell.Product, kinds ...wire.Caveat_Kind) {
 	for _, kind := range kinds {
-		s[DatedCaveat{Caveat{kind, product, true}, day}] = true
+		s[DatedCaveat{Caveat{Kind: kind, Product: product, IsUnconditional: true}, day}] = true
 	}
 }
 
@@ -67,6 +68,48 @@ func (r *run) addRefundCaveats(key cell.Key, paidDay cell.Day) {
 		r.caveats.addUnconditional(key.Day, key.Product, wire.Caveat_NEGATIVE_REFUND)
 	}
 	r.caveats.addUnconditional(paidDay, cell.RestOfStore, wire.Caveat_NEGATIVE_REFUND_PAID)
+}
+
+// addBatchCaveats adds the caveats of linked refunds. A refund and its reversal in one cell cancel out. A total hides
+// its categories, so it gets a caveat on any day that is known to have negative sales, whatever its own lines are.
+func (r *run) addBatchCaveats(batch []linkedRefund) {
+	type sumKey struct {
+		cell     cell.Key
+		paidDay  cell.Day
+		sold     hour
+		category cell.Product
+	}
+	sums, isKnownNegative := map[sumKey]basket.Amount{}, map[cell.Day]bool{}
+	for _, refund := range batch {
+		key := sumKey{refund.key, refund.paid.day, refund.sold, refund.product}
+		sums[key] = sums[key].Add(refund.Amount)
+		if _, found := isKnownNegative[refund.key.Day]; !found && refund.isTotalOnly {
+			isKnownNegative[refund.key.Day] = r.hasKnownNegativeSales(refund.key.Day)
+		}
+		if refund.isTotalOnly && isKnownNegative[refund.key.Day] {
+			r.addRefundCaveats(refund.key, refund.paid.day)
+		}
+	}
+	for key, sum := range sums {
+		if isNegative(sum) {
+			r.addRefundCaveats(key.cell, key.paidDay)
+		}
+	}
+}
+
+// hasKnownNegativeSales reports whether a released cell or caveat of day shows negative sales.
+func (r *run) hasKnownNegativeSales(day cell.Day) bool {
+	for c := range r.cells.iterateCells(day) {
+		if c.View != cell.ViewBreakdownOut && isNegative(basket.GetSales(c.Values)) {
+			return true
+		}
+	}
+	for caveat := range r.caveats {
+		if caveat.Day == day && caveat.Kind == wire.Caveat_NEGATIVE_HOURLY_CATEGORY {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.NegativeDays, func(days cell.DayRange) bool { return days.Contains(day) })
 }
 
 // addRows adds the daily caveats of rows that no breakdown refines.
@@ -104,8 +147,8 @@ func (r *run) addPartCaveats(p *part) {
 // addBreakdownCaveats adds the daily caveats of rows, which t has broken down: those of its folded columns, and of the
 // rows that it has removed.
 func (r *run) addBreakdownCaveats(t *table, rows []foldedRow) {
-	isInTable := map[int32]bool{}
-	for product, lines := range t.groupLines(getColumn) {
+	isInTable, columns := map[int32]bool{}, t.groupLines(getColumn)
+	for product, lines := range columns {
 		column := foldedRow{key: cell.Key{Day: rows[0].key.Day, Product: cell.Product(product)}}
 		for _, l := range lines {
 			isInTable[l.row] = true
@@ -113,7 +156,20 @@ func (r *run) addBreakdownCaveats(t *table, rows []foldedRow) {
 				column.lines = append(column.lines, foldedLine{product: l.category, Amount: l.Amount})
 			}
 		}
-		r.caveats.addRows(column)
+		// Queries can subtract only the column's cents from a complete member's bounds, so negative units still count.
+		added, unitCount := caveatSet{}, int64(0)
+		for _, l := range column.lines {
+			unitCount += l.Units
+		}
+		added.addRows(column)
+		for caveat := range added {
+			for position, member := range r.catalog.Products[product].Members {
+				if len(columns[member]) > 0 && unitCount >= 0 {
+					caveat.CompleteMembers |= 1 << position // A shift beyond the width gives 0.
+				}
+			}
+			r.caveats[caveat] = true
+		}
 	}
 	for index, row := range rows {
 		if !isInTable[int32(index)] {

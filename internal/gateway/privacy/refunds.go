@@ -185,10 +185,8 @@ func (r *run) releaseRefunds(batch []linkedRefund) {
 			sums[outKey] = sums[outKey].Subtract(refund.Amount)
 		}
 		r.addPaidRefund(refund.paid.day, r.getReturnerIndex(&refund), refund.Amount)
-		if isNegative(refund.Amount) {
-			r.addRefundCaveats(refund.key, refund.paid.day)
-		}
 	}
+	r.addBatchCaveats(batch)
 	for _, key := range sortKeys(sums) {
 		values := sums[key].ToRefunds()
 		if !r.cells.hasCell(key) {

@@ -27,6 +27,8 @@ type RunOptions struct {
 	CloseDay *cell.Day
 	// ArrivingDay, if set, is a day whose history is still arriving. The run treats all its hours as open.
 	ArrivingDay *cell.Day
+	// NegativeDays has the days for which earlier runs have reported a category with negative sales.
+	NegativeDays []cell.DayRange
 }
 
 func (o RunOptions) endsTrading() bool { return o.IsSettle || o.ClosesEndedDays }

@@ -815,7 +815,8 @@ type GapList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Store index, first day, last day and reason of each gap.
 	Entries []int32 `protobuf:"varint,1,rep,packed,name=entries,proto3" json:"entries,omitempty"`
-	// Store index, first day, last day, product, is_unconditional and kind of each Caveat.
+	// Store index, first day, last day, product, is_unconditional, both halves of complete_members (low first) and kind
+	// of each Caveat.
 	Caveats       []int32 `protobuf:"varint,2,rep,packed,name=caveats,proto3" json:"caveats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

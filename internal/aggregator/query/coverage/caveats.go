@@ -77,7 +77,8 @@ func (s *Status) addCaveat(storeIndex int32, caveat *wire.Caveat) {
 		flag = 1
 	}
 	s.gaps.caveats = append(s.gaps.caveats,
-		storeIndex, caveat.First, caveat.Last, int32(caveat.Product), flag, max(0, int32(caveat.Kind)))
+		storeIndex, caveat.First, caveat.Last, int32(caveat.Product), flag,
+		int32(caveat.CompleteMembers), int32(caveat.CompleteMembers>>32), max(0, int32(caveat.Kind)))
 }
 
 // HasUnlinkedReturns reports whether any store of statuses has a caveat of unlinked returns. Only that kind concerns a
@@ -107,7 +108,8 @@ func (t *Tracker) ListReportedCaveats(
 				!unavailable.Contains(t.layout.Shards[stores.Code].Stores[entry[0]]) {
 				caveats = append(caveats, layout.Caveat{
 					Group: member.Group, Days: days,
-					Product: cell.Product(entry[3]), IsUnconditional: entry[4] != 0, Kind: wire.Caveat_Kind(entry[5]),
+					Product: cell.Product(entry[3]), IsUnconditional: entry[4] != 0, Kind: wire.Caveat_Kind(entry[7]),
+					CompleteMembers: uint64(uint32(entry[5])) | uint64(entry[6])<<32,
 				})
 			}
 		}

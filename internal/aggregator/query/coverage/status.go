@@ -25,7 +25,7 @@ const (
 	// The number of integers in one entry of ShardStatus.Withholding, GapList.Entries and GapList.Caveats.
 	withholdingWidth = 3
 	gapWidth         = 4
-	caveatWidth      = 6
+	caveatWidth      = 8
 	// noRecordedDay is the ShardStatus.FirstDays entry of a store that has recorded nothing.
 	noRecordedDay = cell.MaxDay + 1
 	// legacySilentDays is the length of a till outage up to which a gateway without RecordingSince reports it as a gap.

@@ -23,4 +23,5 @@ type Caveat struct {
 	Kind            wire.Caveat_Kind
 	Product         cell.Product
 	IsUnconditional bool
+	CompleteMembers uint64
 }

@@ -36,6 +36,12 @@ func (t *Table) SetCaveats(
 
 func listNoCaveats() caveatIndex { return nil }
 
+// canJoin reports whether next, which starts no earlier, overlaps previous or continues it unchanged.
+func canJoin(previous, next *layout.Caveat) bool {
+	return next.Days.First <= previous.Days.Last ||
+		next.Days.First == previous.Days.Last+1 && next.CompleteMembers == previous.CompleteMembers
+}
+
 // indexCaveats joins overlapping caveats, so that a group's list does not grow with its stores.
 func (p *Plan) indexCaveats(caveats []layout.Caveat) caveatIndex {
 	if len(caveats) == 0 {
@@ -55,8 +61,9 @@ func (p *Plan) indexCaveats(caveats []layout.Caveat) caveatIndex {
 	for _, caveat := range caveats {
 		for _, group := range [...]int{int(caveat.Group), len(index) - 1} {
 			list, last := index[group], len(index[group])-1
-			if last >= 0 && getClass(&list[last]) == getClass(&caveat) && caveat.Days.First <= list[last].Days.Last+1 {
+			if last >= 0 && getClass(&list[last]) == getClass(&caveat) && canJoin(&list[last], &caveat) {
 				list[last].Days.Last = max(list[last].Days.Last, caveat.Days.Last)
+				list[last].CompleteMembers &= caveat.CompleteMembers
 			} else {
 				index[group] = append(list, caveat)
 			}

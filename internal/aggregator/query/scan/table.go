@@ -25,8 +25,8 @@ type Table struct {
 	// SetCaveats replaces these.
 	getMissingDays, getReportedCaveats func() caveatIndex
 	hasUnlinkedReturns                 func() bool
-	// splitGroups caches the results of isSplit, by the caveat's kind and product.
-	splitGroups map[[2]int][]bool
+	// splitGroups caches the shares that isSplit computes, by the caveat's kind and product.
+	splitGroups map[[2]int][]memberShare
 }
 
 type timeBucket struct {
@@ -66,7 +66,8 @@ func (t *Table) HasUnallocated() bool {
 	p := t.plan
 	isUnbounded := func(days cell.DayRange) bool { return t.hasUnboundedSums(new(p.getTotalKey()), p.First-days.First) }
 	mayHaveCaveat := p.hasProductFilter || p.hasHourFilter() || p.needsRefunds() && t.hasUnlinkedReturns()
-	return !isZero(t.getUnallocated()) || mayHaveCaveat && slices.ContainsFunc(p.Ranges, isUnbounded)
+	return !isZero(t.getUnallocated()) || t.hasMisplacedSales() ||
+		mayHaveCaveat && slices.ContainsFunc(p.Ranges, isUnbounded)
 }
 
 func (t *Table) getBucket(key timeKey) *timeBucket {

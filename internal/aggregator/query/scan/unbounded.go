@@ -24,6 +24,12 @@ type figure struct {
 	hasFoldedSales bool
 }
 
+// memberShare describes those members of a caveat's product that are in one product group.
+type memberShare struct {
+	count, lastPosition int
+	isWhole             bool
+}
+
 // isSplit reports whether a product group, or the total, has some but not all of the categories that caveat concerns.
 func (t *Table) isSplit(caveat *layout.Caveat, productGroup int) bool {
 	p, key := t.plan, [2]int{int(caveat.Kind), int(caveat.Product)}
@@ -39,22 +45,24 @@ func (t *Table) isSplit(caveat *layout.Caveat, productGroup int) bool {
 		default:
 			members = products[caveat.Product].Members
 		}
-		counts, isSplit := make([]int, len(p.productGroups)+1), make([]bool, len(p.productGroups)+1)
-		for _, member := range members {
+		shares := make([]memberShare, len(p.productGroups)+1)
+		for position, member := range members {
 			if group := p.categoryGroups[member] - 1; group >= 0 {
-				counts[group]++
-				counts[len(counts)-1]++
+				for _, share := range [...]*memberShare{&shares[group], &shares[len(shares)-1]} {
+					*share = memberShare{share.count + 1, position, share.count+1 == len(members)}
+				}
 			}
 		}
-		for group, count := range counts {
-			isSplit[group] = 0 < count && count < len(members)
-		}
 		if t.splitGroups == nil {
-			t.splitGroups = map[[2]int][]bool{}
+			t.splitGroups = map[[2]int][]memberShare{}
 		}
-		t.splitGroups[key] = isSplit
+		t.splitGroups[key] = shares
 	}
-	return t.splitGroups[key][productGroup]
+	// Only the bounds of a single category leave out the folded sales that it is known to have no part in.
+	share := t.splitGroups[key][productGroup]
+	isCategory := p.isSingleCategory || p.hasCategoryRows && productGroup < len(p.productGroups)
+	isComplete := isCategory && p.excludedPosition >= 0 && caveat.CompleteMembers>>share.lastPosition&1 != 0
+	return share.count > 0 && !share.isWhole && !isComplete
 }
 
 // isUnbounded reports whether the cells give no true bounds of f.
@@ -114,6 +122,24 @@ func (t *Table) mayOmitUnboundedRows() bool {
 	})
 }
 
+// mayBeCutByHour reports whether a compared side of r has an open day, or may have the current day of a closed store.
+func (b *rowBlock) mayBeCutByHour(r *rowSums, stat statistic, comparison int) bool {
+	hasUnpairedHours := b.getPairCount(r, comparison, sums.PairedHours) < b.getPairCount(r, comparison, sums.KnownHours)
+	return b.getPairCount(r, comparison, sums.OpenHours) > 0 ||
+		b.Spec.ChainTime != 0 && stat >= statisticCurrentTotal && hasUnpairedHours
+}
+
+// hasMisplacedSales reports whether a row by product may have sales of another one. No folded row would show that.
+func (t *Table) hasMisplacedSales() bool {
+	if t.plan.dimensions&layout.ProductDimensions == 0 || t.plan.hasProductFilter {
+		return false
+	}
+	index := t.getReportedCaveats()
+	return index != nil && slices.ContainsFunc(index[len(index)-1], func(c layout.Caveat) bool {
+		return c.Kind == wire.Caveat_OUTDATED_CATALOG
+	})
+}
+
 // removeFalseBounds sets to null the bounds of an accumulated measure that a caveat disproves, and its value where the
 // row has no cell.
 func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statistic, comparison int) {
@@ -125,7 +151,7 @@ func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statist
 		r, result := &b.rows[index], &results[index]
 		f := figure{
 			rowKey: &r.rowKey, isRefund: m == measureRefundCents || m == measureRefundUnits,
-			isCutByHour:    s != sideAll && (b.Spec.ChainTime != 0 || b.getPairCount(r, comparison, sums.OpenHours) > 0),
+			isCutByHour:    s != sideAll && b.mayBeCutByHour(r, stat, comparison),
 			hasFoldedSales: r.hidden[b.sideOffsets[s]+b.positions[measureSales]] != 0,
 		}
 		if stat == statisticPrevious || stat == statisticPreviousTotal {

@@ -1,0 +1,47 @@
+package query
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+// A gateway of an earlier release reports no caveat, and nothing in its cells shows a negative part.
+func TestBoundsContainNegativeSalesThatAnEarlierGatewayFolded(t *testing.T) {
+	if knownbug.ExpectFailure(t, `sales_cents_high is 200, below the 300 of eggs`) {
+		return
+	}
+	const eggCents, couponCents = 300, -100
+	c := newSmallCluster(t, 1, nil)
+	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{
+		c.buildKey(laterDay, cell.NoSlot, ""): buildSale(eggCents + couponCents),
+	})
+	query := buildDayQuery(7, "sales_cents_high")
+	query.Filter.Category = []string{"eggs"}
+	if high := c.execute(0, query).GetTotal("sales_cents_high"); high >= 0 && high < eggCents {
+		t.Errorf("sales_cents_high is %d, below the %d of eggs", high, eggCents)
+	}
+}
+
+// Each replica expires the hours at its own checkpoint. The answer is partial, since the store is behind.
+func TestComparisonOfADayThatStaysOpenUntilItExpiresDoesNotChange(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got +\[sales_cents_previous=~/~\]`) {
+		return
+	}
+	c := newSmallCluster(t, 1, nil)
+	placeShards(c.catalog, 1, 1, func(int) int { return 0 })
+	c = newTestCluster(t, t.TempDir(), c.catalog, 1)
+	c.publish(0, buildRecordedSummary(t, "2020-01-14T16:00:00Z"), cellMap{
+		c.buildKey("2020-01-07", 9, "milk"): buildSale(3), c.buildKey("2020-01-14", 9, "milk"): buildSale(10),
+	})
+	for code := range uint32(4) {
+		c.publish(1+code, buildRecordedSummary(t, "2022-01-04T16:00:00Z"), nil)
+	}
+	query := buildComparison("sales_cents_previous")
+	query.From, query.To = "2020-01-14", "2020-01-14"
+	expected := formatTotals(c.execute(0, query))
+	assertEqual(t, errors.Join(c.db.Checkpoint(), c.db.Checkpoint()), nil)
+	assertEqual(t, formatTotals(c.execute(0, query)), expected)
+}

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// hasOtherCategories reports whether the catalog's products have changed since markOutdatedDays last ran.
+func (e *engine) hasOtherCategories() bool {
+	return e.state.ProductCount != len(e.catalog.Products) || !slices.Equal(e.state.RetiredProducts, e.listRetired())
+}
+
+func (e *engine) listRetired() (retired []cell.Product) {
+	for code := range e.catalog.Products {
+		if e.catalog.Products[code].Retired {
+			retired = append(retired, cell.Product(code))
+		}
+	}
+	return retired
+}
+
+// markOutdatedDays gives each category that the catalog has gained a caveat, on the days with lines that counted as
+// "unknown" while the chain may already have had it. Which category such a line named is neither kept nor disclosed.
+func (e *engine) markOutdatedDays() error {
+	if !e.hasOtherCategories() {
+		return nil
+	}
+	var added []caveatDays
+	for code, product := range e.catalog.Products {
+		wasUnknown := code >= e.state.ProductCount || slices.Contains(e.state.RetiredProducts, cell.Product(code))
+		if e.state.ProductCount > 0 && wasUnknown && product.IsCategory() && !product.Retired {
+			caveat := privacy.Caveat{Kind: wire.Caveat_OUTDATED_CATALOG, Product: cell.Product(code), IsUnconditional: true}
+			added = append(added, caveatDays{Caveat: caveat})
+		}
+	}
+	var days daySet
+	if len(added) > 0 {
+		isUnknown := func(line basket.Line) bool { return line.Category == e.index.UnknownCategory }
+		end := e.log.GetEnd()
+		positions := txlog.Range{Start: min(max(e.state.FirstUnconfirmed, e.state.Log.Start), end), End: end}
+		err := scanRecords(e.log, positions, func(r *record) error {
+			if slices.ContainsFunc(r.Lines, isUnknown) {
+				days.add(r.Day, r.Day)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if len(days) > 0 {
+		for index := range added {
+			added[index].Days = days
+		}
+		e.state.UnreportedCaveats, e.needsCheckpoint = e.state.UnreportedCaveats.join(added...), true
+	}
+	for day := range days.iterateDays {
+		cells, err := e.cells.ReadDay(day)
+		if err != nil {
+			return err
+		}
+		e.reportOutdatedDays(cells)
+	}
+	e.needsCheckpoint = e.needsCheckpoint || e.state.ProductCount == 0
+	e.state.ProductCount, e.state.RetiredProducts = len(e.catalog.Products), e.listRetired()
+	return nil
+}
+
+// reportOutdatedDays reports the unreported caveats of each day on which one of cells, which are released, has
+// "unknown" apart from the rest of store.
+func (e *engine) reportOutdatedDays(cells []cell.Cell) {
+	if len(e.state.UnreportedCaveats) == 0 {
+		return
+	}
+	var days daySet
+	for _, c := range cells {
+		if c.Product == e.index.UnknownCategory ||
+			slices.Contains(e.catalog.Products[c.Product].Members, e.index.UnknownCategory) {
+			days.add(c.Day, c.Day)
+		}
+	}
+	var added []caveatDays
+	for _, entry := range e.state.UnreportedCaveats {
+		for day := range days.iterateDays {
+			if entry.Days.contains(day) {
+				added = append(added, caveatDays{entry.Caveat, daySet{{First: day, Last: day}}})
+			}
+		}
+	}
+	e.state.Caveats = e.state.Caveats.join(added...)
+}
+
+// ObserveWelcome takes note of an aggregator's reply to a heartbeat. A newer catalog follows the welcome that announces
+// the time, so only the next welcome of the same connection shows that there was none.
+func (g *Gateway) ObserveWelcome(isFirstOfConnection bool) {
+	// It logs a failure, after which more lines count as unconfirmed.
+	_, _ = g.updateState(func(e *engine) error {
+		if e.hasOtherCategories() { // A start with a newer bundle.
+			if err := e.refreshCaveats(); err != nil {
+				return err
+			}
+		}
+		if !isFirstOfConnection {
+			e.state.FirstUnconfirmed = max(e.state.FirstUnconfirmed, e.logEndAtWelcome)
+		}
+		e.logEndAtWelcome = e.log.GetEnd()
+		return nil
+	})
+}
