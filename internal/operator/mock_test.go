@@ -39,6 +39,7 @@ type mockCluster struct {
 }
 
 type mockNode struct {
+	silentPeerID    string
 	id              string
 	catalog         *chain.Catalog
 	isDown          bool
@@ -144,7 +145,7 @@ func (m *mockCluster) serveRequest(node *mockNode, request *http.Request, body [
 	case path == storesPath:
 		return client.StoreList{Stores: []client.StoreHealth{{Store: "S1", WithheldSince: m.withheldDay}}}, nil
 	case path == statusPath:
-		return map[string]string{"node": node.id}, nil
+		return map[string]any{"node": node.id, "peers": []any{map[string]any{"id": node.silentPeerID}}}, nil
 	case path == barrierPath:
 		return nil, node.serveBarrier(body)
 	case request.Method == http.MethodPut:

@@ -1,9 +1,12 @@
 package operator
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/pki"
 )
 
@@ -28,5 +31,30 @@ func TestBundleOfAReadmittedStoreIsNotRevoked(t *testing.T) {
 	requireNoError(t, m.applyFile())
 	if m.isRevoked("stores/S1") {
 		t.Error("the bundle has a revoked certificate")
+	}
+}
+
+func TestMoveWaitsUntilItsReplicasReachEachOther(t *testing.T) {
+	if knownbug.ExpectFailure(t, `error = <nil>`) {
+		return
+	}
+	m := newMockCluster(t, 3)
+	m.nodes["agg-0"].silentPeerID = "agg-1"
+	m.unlistNode("agg-2")
+	m.addNode("agg-3")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	requestCount := 0
+	m.onRequest = func(string) {
+		requestCount++
+		if requestCount == 200 { // A whole move takes fewer.
+			cancel()
+		}
+	}
+	expectError(t, m.runProcedure(func(o *Operator) error {
+		return o.ReplaceAggregator(ctx, m.writeFile(), "agg-2", "agg-3", false)
+	}), "to respond")
+	if output := m.output.String(); !strings.Contains(output, "cannot reach agg-1") || strings.Contains(output, "moving") {
+		t.Errorf("the command printed %q, expected it to name agg-1 and move nothing", output)
 	}
 }
