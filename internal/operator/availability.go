@@ -38,7 +38,7 @@ func (o *Operator) fetchReplicaStatuses(ctx context.Context, aggregators []chain
 	statuses := map[string]replicaStatus{}
 	_, _, _ = callAll(ctx, aggregators, func(aggregator chain.Aggregator) error { // A failure is a missing entry.
 		var status replicaStatus
-		err := o.cluster.callEndpoint(ctx, aggregator, http.MethodGet, "/v1/status", nil, &status)
+		err := o.cluster.callEndpoint(ctx, aggregator, http.MethodGet, statusPath, nil, &status)
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -47,6 +47,20 @@ func (o *Operator) fetchReplicaStatuses(ctx context.Context, aggregators []chain
 		return err
 	})
 	return statuses
+}
+
+// checkPeers requires that aggregator reaches each of members. The operator may reach a node that its peers do not.
+func (o *Operator) checkPeers(ctx context.Context, aggregator chain.Aggregator, members []chain.Aggregator) error {
+	var status replicaStatus
+	if err := o.cluster.callEndpoint(ctx, aggregator, http.MethodGet, statusPath, nil, &status); err != nil {
+		return err
+	}
+	for _, peer := range status.Peers {
+		if !peer.IsResponsive && slices.ContainsFunc(members, func(m chain.Aggregator) bool { return m.ID == peer.ID }) {
+			return fmt.Errorf("it cannot reach %s", peer.ID)
+		}
+	}
+	return nil
 }
 
 // checkNewShards refuses a shard that would wait for a silent replica. A replica that is ready when the shard is added

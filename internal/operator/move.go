@@ -38,8 +38,11 @@ func (o *Operator) moveShards(ctx context.Context, targets [][]string) error {
 			return nil
 		}
 		// A joint quorum that includes a stopped node would tolerate one failure less.
-		err := o.waitForAll(ctx, members, "respond", func(aggregator chain.Aggregator) error {
-			return o.cluster.putCatalog(ctx, aggregator, o.directory.Catalog)
+		err := o.waitForAll(ctx, slices.Clone(members), "respond", func(aggregator chain.Aggregator) error {
+			if err := o.cluster.putCatalog(ctx, aggregator, o.directory.Catalog); err != nil {
+				return err
+			}
+			return o.checkPeers(ctx, aggregator, members)
 		})
 		if err != nil {
 			return err
@@ -93,6 +96,11 @@ func (o *Operator) cancelStalledMoves(ctx context.Context, shards []chain.ShardC
 	next.Placement.Number++
 	if err := o.publishCatalog(ctx, next); err != nil {
 		return err
+	}
+	// A node presumes its peers responsive for a moment after each revision, which would restart the moves at once.
+	select {
+	case <-ctx.Done():
+	case <-time.After(stallCheckInterval):
 	}
 	return o.finishStep(ctx)
 }

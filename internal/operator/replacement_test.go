@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/pki"
 )
 
@@ -35,9 +34,6 @@ func TestBundleOfAReadmittedStoreIsNotRevoked(t *testing.T) {
 }
 
 func TestMoveWaitsUntilItsReplicasReachEachOther(t *testing.T) {
-	if knownbug.ExpectFailure(t, `error = <nil>`) {
-		return
-	}
 	m := newMockCluster(t, 3)
 	m.nodes["agg-0"].silentPeerID = "agg-1"
 	m.unlistNode("agg-2")

@@ -39,7 +39,7 @@ func (db *DB) LoadReplicaState() (*wire.ReplicaState, error) {
 }
 
 // SaveReplicaState replaces the state atomically and durably. To erase the exclusions needs no free space, because the
-// other replicas' writes wait for that.
+// other replicas' writes wait for that. Nor does an unchanged state, with which a replica tries its disk.
 func (db *DB) SaveReplicaState(state *wire.ReplicaState) error {
 	options := proto.MarshalOptions{Deterministic: true}
 	payload, err := options.Marshal(state)
@@ -56,12 +56,14 @@ func (db *DB) SaveReplicaState(state *wire.ReplicaState) error {
 		}
 	}
 	spare, _ := vfs.ReadChecksummed(db.directory, spareStateName, replicaStateFormat) // An error leaves it empty.
+	current, _ := vfs.ReadChecksummed(db.directory, replicaStateName, replicaStateFormat)
 	switch {
 	case len(payload) == 0:
 		err = db.directory.Remove(replicaStateName)
 		if errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
+	case bytes.Equal(payload, current):
 	case bytes.Equal(payload, spare):
 		err = db.directory.Rename(spareStateName, replicaStateName)
 	default:
