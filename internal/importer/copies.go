@@ -16,7 +16,7 @@ func (i *Import) removeCopies() {
 		first := firstEntries[e.id]
 		if first == nil {
 			firstEntries[e.id] = e
-		} else if first.contentHash != e.contentHash {
+		} else if first.contentHash != e.contentHash && !e.isCancelledBefore(first.time) {
 			otherCopies[e.id] = Rejection{File: e.source.path, Lines: e.fileLines}
 		}
 	}
@@ -24,6 +24,8 @@ func (i *Import) removeCopies() {
 		first := firstEntries[e.id]
 		other, hasOtherCopy := otherCopies[e.id]
 		switch {
+		case e.isCancelledBefore(first.time):
+			return false
 		case hasOtherCopy && e.isReceipt():
 			i.rejections = append(i.rejections, e.buildRecord(codeConflict, fmt.Sprintf(
 				"%s:%d and %s:%d have this id with other content; keep only the latest copy, or remove a page header "+

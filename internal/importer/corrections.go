@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -18,8 +19,8 @@ import (
 
 const (
 	// The gateway stores ids in these formats, so a change needs a new prefix. earlierIDFormat is only read.
-	gapIDFormat     = "import:%x:%x:%d:%d:%d:%d:%x:%x:%d:%x"
-	earlierIDFormat = "row:%x:%x:%d:%d:%d:"
+	gapIDFormat     = "import:%x:%x:%d:%d:%d:%d:%x:%x:%d:%x:%x"
+	earlierIDFormat = "row:%x:%x:%d:%d:%d:%x"
 	// unsentPrefix marks the pattern of a day that an import has yet to send. Its stretch spans all files.
 	unsentPrefix = "unsent-"
 )
@@ -39,9 +40,13 @@ type gapPattern struct {
 	laneHash, numberHash uint32
 	unixTime             int64
 	margin               time.Duration
+	// A file covers stretch, and a receipt has receiptHash as its hashIdentity or hashAmount. One of them can be zero.
 	stretch
+	receiptHash uint32
 	// A file has the same rows.
 	fingerprint uint64
+	// pathHash is set only in an id of earlierIDFormat.
+	pathHash uint32
 }
 
 // stretch is a part of an export. A file covers it if it has both marks, and count receipts on the two days.
@@ -52,7 +57,8 @@ type stretch struct {
 }
 
 // fingerprint sums the hashes of a file's rows: once without their receipt numbers, and once without their times.
-type fingerprint struct{ withTimes, withNumbers uint64 }
+// Only onlyTimes includes the rows whose fields may have shifted.
+type fingerprint struct{ withTimes, withNumbers, onlyTimes uint64 }
 
 // selectHash returns the hash that a correction of the times or of the numbers leaves unchanged.
 func (f fingerprint) selectHash(hasTime, hasNumber bool) uint64 {
@@ -60,7 +66,7 @@ func (f fingerprint) selectHash(hasTime, hasNumber bool) uint64 {
 	case hasTime && hasNumber:
 		return f.withTimes + f.withNumbers
 	case hasTime:
-		return f.withTimes
+		return cmp.Or(f.withTimes, f.onlyTimes)
 	}
 	return f.withNumbers
 }
@@ -82,24 +88,32 @@ func markReceipt(number string, instant time.Time) uint32 {
 	return uint32(xxh3.HashStringSeed(number, uint64(instant.Unix()/secondsPerMinute))) | 1
 }
 
+func hashIdentity(key receiptKey, instant time.Time) uint32 {
+	return markReceipt(key.formatID(), instant)
+}
+
+func hashAmount(number string, netCents int64) uint32 {
+	return hashField(fmt.Sprint(number, " ", netCents))
+}
+
 func (e *entry) getMark() uint32 { return markReceipt(parseID(e.id).number, e.time) }
 
 func (e *entry) getDay() cell.Day { return e.source.getBusinessDay(e.time) }
 
 func (p gapPattern) formatID() string {
 	return fmt.Sprintf(gapIDFormat, p.laneHash, p.numberHash, p.unixTime, p.margin/time.Second, p.firstDay, p.lastDay,
-		p.firstMark, p.lastMark, p.count, p.fingerprint)
+		p.firstMark, p.lastMark, p.count, p.receiptHash, p.fingerprint)
 }
 
 // parseGapPattern also reads the ids that earlier releases reported for day: a row's pattern, or a receipt's own id.
 func parseGapPattern(id string, day cell.Day) (p gapPattern) {
 	if _, err := fmt.Sscanf(id, gapIDFormat, &p.laneHash, &p.numberHash, &p.unixTime, &p.margin, &p.firstDay,
-		&p.lastDay, &p.firstMark, &p.lastMark, &p.count, &p.fingerprint); err == nil {
+		&p.lastDay, &p.firstMark, &p.lastMark, &p.count, &p.receiptHash, &p.fingerprint); err == nil {
 		p.margin *= time.Second
 		return p
 	}
 	if _, err := fmt.Sscanf(id, earlierIDFormat, &p.laneHash, &p.numberHash, &p.unixTime, &p.firstDay,
-		&p.lastDay); err == nil {
+		&p.lastDay, &p.pathHash); err == nil {
 		p.margin = getRowMargin(true)
 		return p
 	}
@@ -144,34 +158,37 @@ func (l *fileLayout) countReceipts(firstDay, lastDay cell.Day) int {
 	return len(l.marks[firstDay]) + len(l.marks[lastDay])
 }
 
-// findOuterDay returns the day beyond the receipts' days, for a line that is before or after all receipts.
-func (l *fileLayout) findOuterDay(line int) (cell.Day, bool) {
+// findOuterDay returns the day beyond the receipts' days, for lines that start before or end after all receipts.
+func (l *fileLayout) findOuterDay(firstLine, lastLine int) (cell.Day, bool) {
 	first, last := l.entries[0], l.entries[len(l.entries)-1]
 	step := cell.Day(1)
 	if last.time.Before(first.time) {
 		step = -1
 	}
-	if line < first.fileLines[0] {
+	if firstLine < first.fileLines[0] {
 		return first.getDay() - step, true
 	}
-	return last.getDay() + step, line > last.fileLines[0]
+	return last.getDay() + step, lastLine > last.fileLines[0]
 }
 
-// findStretch returns the stretch between the receipts around a line. At an end of the file it is the nearest day. A
-// shorter export has that day too, so a row that hasTime, and is thus no note, needs a further receipt there.
-func (l *fileLayout) findStretch(line int, hasTime bool) stretch {
+// findStretch returns the stretch between the receipts around two lines. At an end of the file it is the nearest day.
+// A shorter export has that day too, so a row that hasTime, and is thus no note, needs a further receipt there. So do
+// rows at distinct lines.
+func (l *fileLayout) findStretch(firstLine, lastLine int, hasTime bool) stretch {
 	if len(l.entries) == 0 {
 		return stretch{}
 	}
-	next, _ := slices.BinarySearchFunc(l.entries, line, func(e *entry, line int) int { return e.fileLines[0] - line })
-	ends := [2]*entry{l.entries[max(next-1, 0)], l.entries[min(next, len(l.entries)-1)]}
+	compareLine := func(e *entry, line int) int { return e.fileLines[0] - line }
+	first, _ := slices.BinarySearchFunc(l.entries, firstLine, compareLine)
+	next, _ := slices.BinarySearchFunc(l.entries, lastLine, compareLine)
+	ends := [2]*entry{l.entries[max(first-1, 0)], l.entries[min(next, len(l.entries)-1)]}
 	days := [2]cell.Day{ends[0].getDay(), ends[1].getDay()}
 	count := l.countReceipts(days[0], days[1])
+	if hasTime && (ends[0] == ends[1] || firstLine != lastLine) {
+		count++
+	}
 	if ends[0] == ends[1] {
 		ends = l.bounds[days[0]]
-		if hasTime {
-			count++
-		}
 	}
 	return stretch{min(days[0], days[1]), max(days[0], days[1]), ends[0].getMark(), ends[1].getMark(), count}
 }
@@ -190,22 +207,32 @@ func (l *fileLayout) covers(s stretch) bool {
 // correctionIndex finds the earlier rejections that an import corrects. It may name one that the import repeats, since
 // the import has reported that again.
 type correctionIndex struct {
-	byNumber     map[uint32][]*entry
+	byNumber      map[uint32][]*entry
+	receiptHashes map[uint32]bool
+	// newByPath holds the entries that this import has recorded, by the hash of their file's absolute path.
+	newByPath    map[uint32][]*entry
 	fingerprints map[uint64]bool
 	fileLayouts  []*fileLayout
 	importLayout *fileLayout
 }
 
 // newCorrectionIndex indexes the files of an import, and the entries of it that the gateway has or that are empty.
-func newCorrectionIndex(sources []*source, entries []*entry) *correctionIndex {
-	index := &correctionIndex{map[uint32][]*entry{}, map[uint64]bool{}, nil, newFileLayout(entries)}
+// newEntries holds those that the gateway did not have before.
+func newCorrectionIndex(sources []*source, entries, newEntries []*entry) *correctionIndex {
+	index := &correctionIndex{
+		byNumber: map[uint32][]*entry{}, receiptHashes: map[uint32]bool{}, newByPath: map[uint32][]*entry{},
+		fingerprints: map[uint64]bool{}, importLayout: newFileLayout(entries),
+	}
 	for _, e := range entries {
-		number := hashField(parseID(e.id).number)
-		index.byNumber[number] = append(index.byNumber[number], e)
+		key := parseID(e.id)
+		index.byNumber[hashField(key.number)] = append(index.byNumber[hashField(key.number)], e)
+		index.receiptHashes[hashIdentity(key, e.time)], index.receiptHashes[hashAmount(key.number, e.netCents)] = true, true
 	}
 	for _, s := range sources {
+		path, _ := filepath.Abs(s.path) // Without it, the earlier release's rows stay gaps.
+		index.newByPath[hashField(path)] = selectEntries(newEntries, func(e *entry) bool { return e.source == s })
 		index.fileLayouts = append(index.fileLayouts, newFileLayout(s.entries))
-		for _, hash := range []uint64{s.fingerprint.withTimes, s.fingerprint.withNumbers,
+		for _, hash := range []uint64{s.fingerprint.withTimes, s.fingerprint.withNumbers, s.fingerprint.onlyTimes,
 			s.fingerprint.selectHash(true, true)} {
 			index.fingerprints[hash] = hash != 0
 		}
@@ -222,14 +249,26 @@ func (c *correctionIndex) isCorrected(id string, day cell.Day) bool {
 	isReceipt := func(e *entry) bool {
 		key, instant := parseID(e.id), time.Unix(p.unixTime, 0)
 		switch {
-		case key.lane != "" && p.laneHash != 0 && hashField(key.lane) != p.laneHash:
+		case key.lane != "" && p.laneHash != 0 && hashField(key.lane) != p.laneHash, e.isCancelledBefore(instant):
 			return false
 		case p.unixTime == 0:
 			return p.firstDay == p.lastDay && e.getDay() == p.firstDay
 		}
 		return e.time.Sub(instant) <= p.margin && instant.Sub(e.time) <= e.duration+p.margin
 	}
+	// The earlier release reported no neighbors, so its file must add a receipt with the row's readable fields.
+	isEarlierRow := func(e *entry) bool {
+		if p.unixTime != 0 {
+			return p.numberHash == 0 && isReceipt(e)
+		}
+		return hashField(parseID(e.id).number) == p.numberHash &&
+			(p.lastDay == 0 || p.firstDay <= e.getDay() && e.getDay() <= p.lastDay)
+	}
+	isCovered := slices.ContainsFunc(c.fileLayouts, func(l *fileLayout) bool { return l.covers(p.stretch) })
+	if p.receiptHash != 0 {
+		isCovered = c.receiptHashes[p.receiptHash] && (isCovered || p.count == 0)
+	}
 	return slices.ContainsFunc(c.byNumber[hashField(parseID(id).number)], func(e *entry) bool { return e.id == id }) ||
-		slices.ContainsFunc(c.byNumber[p.numberHash], isReceipt) || c.fingerprints[p.fingerprint] ||
-		slices.ContainsFunc(c.fileLayouts, func(l *fileLayout) bool { return l.covers(p.stretch) })
+		slices.ContainsFunc(c.byNumber[p.numberHash], isReceipt) || c.fingerprints[p.fingerprint] || isCovered ||
+		slices.ContainsFunc(c.newByPath[p.pathHash], isEarlierRow)
 }

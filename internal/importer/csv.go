@@ -192,6 +192,9 @@ func (r *csvReader) readLineItem() error {
 				cmp.Or(identity.err, err))
 		}
 	}
+	if !identity.time.IsZero() {
+		r.fingerprint.onlyTimes += xxh3.HashStringSeed("", uint64(identity.time.Unix()))
+	}
 	if widthError == nil {
 		r.addToFingerprint()
 	}

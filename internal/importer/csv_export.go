@@ -170,6 +170,7 @@ func (r *csvReader) finishExport() {
 	}
 	discountSign := cmp.Or(r.mapping.DiscountSign, inferDiscountSign(receipts))
 	signCoupons(receipts, r.mapping.DiscountSign)
+	rejectNegatedDiscounts(receipts, discountSign)
 	for _, c := range e.receipts {
 		if c.err != nil {
 			continue
@@ -235,8 +236,23 @@ func inferDiscountSign(receipts []*receipt) string {
 	return ""
 }
 
+// rejectNegatedDiscounts rejects the exchanges that have a discount with a negative quantity, unless the plain sales
+// confirm discountSign. Tills write such a quantity for a sale's discount, and also for the reversal of one.
+func rejectNegatedDiscounts(receipts []*receipt, discountSign string) {
+	plainSales := slices.DeleteFunc(slices.Clone(receipts), func(r *receipt) bool { return r.hasKind(kindReturn) })
+	if sign := inferDiscountSign(plainSales); sign != "" && sign == discountSign {
+		return
+	}
+	for _, r := range receipts {
+		if r.isExchange() && slices.ContainsFunc(r.lines, func(line tillLine) bool { return line.isNegatedDiscount }) {
+			r.setError(errors.New("a discount with a negative quantity on an exchange can reduce the sale or the refund; " +
+				"give it a positive quantity and a price with the sign that discount_sign describes"))
+		}
+	}
+}
+
 // signCoupons makes the coupons of a till that writes them without a sign negative, if the mapping's discountSign says
-// so and no sale has a negative coupon. It rejects the receipts on which a coupon could still raise sales.
+// so and its plain sales have only such coupons. It rejects the receipts on which a positive coupon has two readings.
 func signCoupons(receipts []*receipt, discountSign string) {
 	hasSign := func(sign int64) bool {
 		return slices.ContainsFunc(receipts, func(r *receipt) bool {
@@ -245,11 +261,16 @@ func signCoupons(receipts []*receipt, discountSign string) {
 		})
 	}
 	if discountSign == signPositive && !hasSign(-1) {
+		isUnsigned := hasSign(1)
 		for _, r := range receipts {
 			for index, line := range r.lines {
-				if line.kind == kindCoupon {
+				if line.kind == kindCoupon && isUnsigned {
 					r.lines[index].AmountCents = -line.AmountCents
 				}
+			}
+			if !isUnsigned && r.isExchange() && r.sumKinds(kindCoupon) > 0 {
+				r.setError(errors.New("a positive coupon on an exchange can reduce the sale or the refund; " +
+					"import it in a file that also has a plain sale with a coupon"))
 			}
 		}
 	}

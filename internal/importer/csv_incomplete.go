@@ -28,6 +28,7 @@ type orphanRow struct {
 	time           time.Time
 	date           cell.Day
 	amountCents    int64
+	originalIDs    []string
 	err            error
 	previous, next *csvReceipt
 	// shiftedNumber is the receipt column of a row whose fields may have shifted. It can hold a shopper id.
@@ -46,6 +47,9 @@ func (r *csvReader) buildOrphan(identity *rowIdentity, err, widthError error) or
 	}
 	orphan.lane, orphan.number = strings.Clone(identity.lane), strings.Clone(identity.number)
 	orphan.amountCents = r.estimateAmount()
+	if id, _ := r.parseOriginalID(); id != "" {
+		orphan.originalIDs = []string{id}
+	}
 	return orphan
 }
 
@@ -143,6 +147,7 @@ func (r *csvReader) rejectOrphans() {
 			}
 		}
 		row := &entry{source: r.source, fileLines: []int{orphan.line}, time: orphan.time, netCents: orphan.amountCents}
+		row.originalIDs = orphan.originalIDs
 		rejection := row.buildRecord(codeInvalid, orphan.err.Error())
 		rejection.key = receiptKey{lane: orphan.lane, number: orphan.number}
 		rejection.dates = append(rejection.dates, orphan.date)

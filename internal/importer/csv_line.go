@@ -39,9 +39,10 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 	r.rowCurrency = ""
 	line, err := r.parseLine()
 	if err != nil {
-		// The rejection reports the row's amount.
+		// The rejection reports the row's amount and original.
+		originalID, _ := r.parseOriginalID()
 		current.lines = append(current.lines,
-			tillLine{Line: client.Line{AmountCents: r.estimateAmount()}, originalID: line.originalID})
+			tillLine{Line: client.Line{AmountCents: r.estimateAmount()}, originalID: originalID})
 		return err
 	}
 	r.export.addType(current, r.fields[columnType] != "", line.kind)
@@ -53,20 +54,26 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 	if line.kind != kindIgnored { // A tender can be in another currency.
 		current.setError(cmp.Or(r.checkCurrency(r.rowCurrency), r.checkCurrency(parseCurrency(r.fields[columnCurrency]))))
 	}
-	if r.fields[columnLine] != "" {
-		number, err := r.parseNumber(columnLine)
-		if err != nil {
+	if r.names[columnLine] != "" {
+		if err := checkNotRounded(r.names[columnLine], r.fields[columnLine]); err != nil {
 			return err
 		}
 		// A till can give an item's number to the rows of its discount, its tax and its reversal.
 		parsed, _ := r.parseType()
-		seed := parsed.numberingSeed
-		if line.hasVoidFlag && r.mapping.VoidStyle == voidNegativeLine {
-			seed++
+		number := normalizeNumber(r.fields[columnLine])
+		row := numberedRow{
+			rowHash: r.hashRow(), seed: parsed.numberingSeed, lineIndex: int32(len(current.lines)),
+			isPossiblyRounded: isPossiblyRounded(number),
 		}
-		current.numberedRows = append(current.numberedRows, numberedRow{
-			xxh3.HashStringSeed(number, seed), r.hashRow(), int32(len(current.lines)), isPossiblyRounded(number),
-		})
+		if number != "" {
+			row.numberHash = xxh3.HashString(number)
+		}
+		if line.hasVoidFlag && r.mapping.VoidStyle == voidNegativeLine {
+			row.seed++
+		}
+		if len(current.lines) < maxReceiptLineCount {
+			current.numberedRows = append(current.numberedRows, row)
+		}
 	}
 	return current.addLine(line)
 }
@@ -131,7 +138,7 @@ func (r *csvReader) parseLine() (line tillLine, err error) {
 	line.AmountCents = amountCents
 	if err == nil && quantity.isNegative && r.names[columnUnitPrice] != "" {
 		price, _ := r.parseDecimal(columnUnitPrice)
-		line.isNegatedTwice = price.isNegative
+		line.isNegatedTwice, line.isNegatedDiscount = price.isNegative, line.kind == kindDiscount && !line.hasVoidFlag
 	}
 	if err != nil || line.kind == kindDiscount {
 		return line, err

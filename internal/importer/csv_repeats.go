@@ -14,46 +14,95 @@ import (
 var errRepeatedRows = errors.New("the receipt's rows are repeated, as repeated items or by overlapping exports; " +
 	"map columns.line, or give each export as its own file, with each receipt's rows together under one header")
 
-// numberedRow is a row with a value in the line column.
+// numberedRow is a row of a file with a line column.
 type numberedRow struct {
+	// numberHash is 0 if the row has no number.
 	numberHash, rowHash uint64
-	lineIndex           int32
-	isPossiblyRounded   bool
+	// seed is rowType.numberingSeed, plus 1 for a reversal.
+	seed              uint64
+	lineIndex         int32
+	isPossiblyRounded bool
 }
 
-// removeRepeatedRows keeps one of the identical rows that share a line number, and fails if such rows differ.
+func (r numberedRow) isItem() bool { return r.numberHash != 0 && r.seed == 0 }
+
+func (c *csvReceipt) hasLineNumbers() bool {
+	return slices.ContainsFunc(c.numberedRows, func(row numberedRow) bool { return row.numberHash != 0 })
+}
+
+// removeRepeatedRows keeps one copy of the receipt's rows, and fails if the copies differ. A number identifies one row
+// of each seed. A row that has an item's number, or none, is instead in as many copies as that item or the receipt.
 func (c *csvReceipt) removeRepeatedRows() {
-	slices.SortFunc(c.numberedRows, func(a, b numberedRow) int { return cmp.Compare(a.numberHash, b.numberHash) })
-	for index := 1; index < len(c.numberedRows); index++ {
-		previous, row := c.numberedRows[index-1], c.numberedRows[index]
-		switch line := &c.lines[row.lineIndex]; {
-		case row.numberHash != previous.numberHash:
-		case row.rowHash == previous.rowHash && !row.isPossiblyRounded:
+	// itemCounts[0] is the receipt's count.
+	itemCounts, rowCounts, rowHashes := map[uint64]int{0: 1}, map[uint64]int{}, map[[2]uint64]uint64{}
+	for _, row := range c.numberedRows {
+		rowCounts[row.rowHash]++
+		rowHashes[[2]uint64{row.numberHash, row.seed}] = row.rowHash
+		if row.isItem() {
+			itemCounts[row.numberHash]++
+			itemCounts[0] = max(itemCounts[0], itemCounts[row.numberHash])
+		}
+	}
+	seenCounts := map[uint64]int{}
+	for _, row := range c.numberedRows {
+		line, rowCount, copyCount := &c.lines[row.lineIndex], rowCounts[row.rowHash], itemCounts[row.numberHash]
+		isConsistent := copyCount > 0 && rowCount%copyCount == 0
+		if copyCount == 0 || row.numberHash != 0 && row.seed <= 1 {
+			copyCount = rowCount
+			isConsistent = rowHashes[[2]uint64{row.numberHash, row.seed}] == row.rowHash &&
+				(rowCount == 1 || !row.isPossiblyRounded)
+		}
+		seenCounts[row.rowHash]++
+		switch {
+		case isConsistent && seenCounts[row.rowHash] > rowCount/copyCount:
 			*line = tillLine{Line: client.Line{Category: "repeated rows", AmountCents: line.AmountCents}, kind: kindIgnored}
+		case isConsistent, line.kind == kindIgnored && !line.isCharged && !row.isItem():
 		case c.lastTime.Sub(c.time) > maxInterruptedDuration:
 			c.setError(errReusedNumber)
 		default:
-			c.setError(errors.New("two rows have one line number, and they differ or a spreadsheet may have rounded " +
-				"it; keep only the latest copy of the receipt, or check columns.line"))
+			c.setError(errors.New("two rows have one line number, and the copies differ or a spreadsheet may have " +
+				"rounded it; keep only the latest copy of the receipt, or check columns.line"))
 		}
 	}
 }
 
+// canContinue reports whether line numbers show that c has other rows than before, an earlier part with its id.
+func (c *csvReceipt) canContinue(before *csvReceipt) bool {
+	return (c.hasLineNumbers() || before.hasLineNumbers()) &&
+		!slices.ContainsFunc(c.numberedRows, func(row numberedRow) bool {
+			return slices.ContainsFunc(before.numberedRows, func(other numberedRow) bool {
+				return other.rowHash == row.rowHash || other.numberHash == row.numberHash && other.seed == row.seed &&
+					row.numberHash != 0 && (row.isItem() || c.lines[row.lineIndex].kind != kindIgnored)
+			})
+		})
+}
+
 // joinPages merges the parts of a receipt that a header interrupts, if they have distinct line numbers. Other parts are
-// copies, which the import compares later.
+// copies, which the import compares later. So are parts that are not adjacent, if other receipts show an overlap.
 func (e *csvExport) joinPages() {
+	if len(e.hasSeconds) < 2 {
+		return
+	}
+	lastParts, earlierParts := map[string]*csvReceipt{}, map[*csvReceipt]*csvReceipt{}
+	copies := map[int][]*csvReceipt{} // By section.
 	for _, current := range e.receipts {
-		before := current.predecessor
-		if before == nil || before.id != current.id {
+		if before := lastParts[current.id]; before != nil {
+			earlierParts[current] = before
+			if !current.canContinue(before) {
+				copies[current.section] = append(copies[current.section], current)
+			}
+		}
+		lastParts[current.id] = current
+	}
+	for _, current := range e.receipts {
+		before := earlierParts[current]
+		if before == nil || before != current.predecessor && (before.section != current.section-1 ||
+			slices.ContainsFunc(copies[current.section], func(other *csvReceipt) bool { return other != current })) {
 			continue
 		}
 		lines := slices.Concat(before.lines, current.lines)
-		isContinued := before.numberedRows != nil && current.numberedRows != nil &&
-			!slices.ContainsFunc(current.numberedRows, func(row numberedRow) bool {
-				return slices.ContainsFunc(before.numberedRows,
-					func(other numberedRow) bool { return other.numberHash == row.numberHash })
-			})
-		if current.numberedRows == nil && !slices.ContainsFunc(lines, func(line tillLine) bool { return line != lines[0] }) {
+		isContinued := current.canContinue(before)
+		if !current.hasLineNumbers() && !slices.ContainsFunc(lines, func(line tillLine) bool { return line != lines[0] }) {
 			current.setError(errRepeatedRows) // Equal copies of one item can also be that item twice.
 		} else if !isContinued {
 			continue
@@ -80,11 +129,14 @@ func (e *csvExport) joinPages() {
 
 // listJoins returns the pairs of file lines between which the receipt's rows can start again, if they all repeat.
 func (c *csvReceipt) listJoins() (joins [][2]int) {
+	if c.hasLineNumbers() {
+		return nil
+	}
 	var sum, prefixSum uint64
 	for _, hash := range c.rowHashes {
 		sum += hash
 	}
-	for length := 1; 2*length <= len(c.rowHashes) && c.numberedRows == nil; length++ {
+	for length := 1; 2*length <= len(c.rowHashes); length++ {
 		prefixSum += c.rowHashes[length-1]
 		if len(c.rowHashes)%length == 0 && prefixSum*uint64(len(c.rowHashes)/length) == sum {
 			joins = append(joins, [2]int{c.fileLines[length-1], c.fileLines[length]})

@@ -230,7 +230,8 @@ func (t *table) hashRow() (hash uint64) {
 func (t *table) checkWidth(getMinWidth func(section int) int) error {
 	if len(t.row) > len(t.header) &&
 		(slices.ContainsFunc(t.row[len(t.header):], isFilled) || len(t.row) > getMinWidth(t.section)) {
-		return fmt.Errorf("the row has %d fields and the header %d; quote a value that contains %q",
+		return fmt.Errorf("the row has %d fields and the header %d; quote a value that contains %q, "+
+			"or remove the delimiters at its end if they are surplus",
 			len(t.row), len(t.header), t.reader.Comma)
 	}
 	return nil

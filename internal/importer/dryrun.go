@@ -42,7 +42,7 @@ func (f *Folding) writeText(output io.Writer, identifiedShare float64) {
 // DryRun reports what Send would record at an empty gateway, and folds the sales in memory as a gateway does.
 func (i *Import) DryRun(ctx context.Context, onProgress func(int)) (*Report, error) {
 	i.rejectImplausibleDates(time.Now(), false) // The gateway may have a manual clock.
-	plan, err := i.buildPlan(newRecordedSet(nil))
+	plan, err := i.buildPlan(newRecordedSet(nil), false)
 	if err != nil {
 		return nil, err
 	}

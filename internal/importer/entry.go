@@ -69,6 +69,12 @@ var transactionKinds = map[string]lineKind{
 
 func (e *entry) isReceipt() bool { return !e.plainTime.IsZero() }
 
+// isCancelledBefore reports whether e was cancelled before instant. Its till can then have reused its number.
+func (e *entry) isCancelledBefore(instant time.Time) bool {
+	return len(e.parts) == 0 && e.time.Before(instant) &&
+		slices.ContainsFunc(e.omissions, func(o omission) bool { return o.reason == reasonCancelled })
+}
+
 // parseTransaction parses a JSON line, and sets Shopper as a gateway does, but without a key.
 func parseTransaction(encoded []byte) (pos.Transaction, error) {
 	transaction, err := pos.Parse(encoded)
@@ -78,11 +84,20 @@ func parseTransaction(encoded []byte) (pos.Transaction, error) {
 	return transaction, err
 }
 
-// addPart validates a JSON line by the gateway's own rules. With an error, e may still get an id and a time.
+// addPart validates a JSON line by the gateway's own rules. With an error, e may still get its id, time and original.
 func (e *entry) addPart(encoded []byte) error {
 	transaction, err := parseTransaction(encoded)
 	if !e.isReceipt() {
+		link := struct {
+			OriginalID string `json:"original_id"`
+		}{transaction.OriginalID}
+		if err != nil {
+			_ = json.Unmarshal(encoded, &link) // Whatever is unreadable stays empty.
+		}
 		e.id, e.time = transaction.ID, transaction.Time
+		if link.OriginalID != "" {
+			e.originalIDs = []string{link.OriginalID}
+		}
 	}
 	if err != nil {
 		return err

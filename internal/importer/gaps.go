@@ -31,16 +31,21 @@ type rejectedRecord struct {
 	times []time.Time
 	// dates holds the dates of its originals, which it would revise, and its own if its time is unreadable.
 	dates []cell.Day
+	// originalIDs holds the receipts that it voids or returns, and originalDays their days, as addOriginalDays finds them.
+	originalIDs  []string
+	originalDays []cell.Day
 	// isReused is set if other receipts can have key at a close time.
 	isReused bool
 	// recordedTime is that of the recorded receipt in a conflict.
 	recordedTime time.Time
+	// recordedHash is that receipt's hashIdentity, if this one only repeats it under another lane, zone or date.
+	recordedHash uint32
 }
 
 // buildRecord returns the rejection of e, a receipt or a row. Whatever is unreadable of e is zero.
 func (e *entry) buildRecord(code, message string) rejectedRecord {
 	r := rejectedRecord{Rejection: e.buildRejection(code, message), source: e.source, key: parseID(e.id)}
-	r.isReused = r.key.timeOfDay != ""
+	r.isReused, r.originalIDs = r.key.timeOfDay != "", e.originalIDs
 	if !e.time.IsZero() {
 		r.times = []time.Time{e.time}
 	} else if date, hasDate := r.key.getDay(); hasDate {
@@ -156,6 +161,7 @@ func (r *rejectedRecord) listStatedDays(instant time.Time) (days []cell.Day) {
 			days = append(days, s.getBusinessDay(stated))
 		}
 	}
+	days = append(days, r.originalDays...)
 	for _, date := range r.dates {
 		days = append(days, date)
 		if s.hasCalendarDates { // The date begins in the previous business day, unless that ends at midnight.
@@ -205,17 +211,24 @@ func (g *gapReporter) describeRecord(r *rejectedRecord, instant time.Time) (patt
 	s, day := r.source, g.getBusinessDay(instant)
 	hasTime, hasNumber := !instant.IsZero() && g.plausibleDays.Contains(day), r.key.number != ""
 	hasWholeKey := hasNumber && (r.ID != "" || s.mapping.ReceiptScope != scopeLaneDay || r.key.lane != "")
-	pattern.fingerprint = s.fingerprint.selectHash(hasTime, hasNumber)
+	pattern.fingerprint = s.fingerprint.selectHash(hasTime, hasNumber && (!hasTime || !r.isReused))
 	days = r.listStatedDays(instant)
 	if hasTime && hasNumber {
 		pattern.laneHash, pattern.numberHash = hashField(r.key.lane), hashField(r.key.number)
 		pattern.unixTime, pattern.margin = instant.Unix(), getRowMargin(r.isReused || !hasWholeKey)
 		if r.ID != "" {
+			pattern.receiptHash = r.recordedHash
 			return pattern, days
 		}
 	}
-	layout := g.getLayout(s)
-	pattern.stretch = layout.findStretch(r.Lines[0], !instant.IsZero())
+	// A till that resets its clock can restart its numbers, and an export by dates has the neighbors without the receipt.
+	layout, hasWrongClock := g.getLayout(s), !hasTime && !instant.IsZero() && r.ID != ""
+	// Under a wrong clock, receipts of several days can share an id. The record's amount is then that of none of them.
+	lastLine, isMerged := r.Lines[0], hasWrongClock && len(r.times) > 1
+	if isMerged {
+		lastLine = r.Lines[len(r.Lines)-1]
+	}
+	pattern.stretch = layout.findStretch(r.Lines[0], lastLine, !instant.IsZero())
 	switch {
 	case hasTime:
 	case len(layout.entries) == 0:
@@ -226,14 +239,20 @@ func (g *gapReporter) describeRecord(r *rejectedRecord, instant time.Time) (patt
 		for between := pattern.firstDay; between <= pattern.lastDay; between++ {
 			days = append(days, between)
 		}
-		outerDay, isOuter := layout.findOuterDay(r.Lines[0])
+		outerDay, isOuter := layout.findOuterDay(r.Lines[0], lastLine)
 		if isOuter && g.isValidDay(outerDay) && outerDay <= g.today &&
 			!slices.ContainsFunc(r.listStatedDays(instant), g.plausibleDays.Contains) {
 			days = append(days, outerDay)
 		}
-		if hasWholeKey && !r.isReused && pattern.firstDay == pattern.lastDay {
+		if instant.IsZero() && hasWholeKey && !r.isReused && pattern.firstDay == pattern.lastDay {
 			pattern.laneHash, pattern.numberHash = hashField(r.key.lane), hashField(r.key.number)
 		}
+		if isOuter && hasWrongClock {
+			pattern.firstDay, pattern.lastDay = min(pattern.firstDay, outerDay), max(pattern.lastDay, outerDay)
+		}
+	}
+	if hasWrongClock && !isMerged && len(layout.entries) > 0 {
+		pattern.receiptHash = hashAmount(r.key.number, r.AmountCents)
 	}
 	return pattern, days
 }
@@ -245,7 +264,8 @@ func (g *gapReporter) getImportLayout() *fileLayout {
 	return g.layouts[nil]
 }
 
-// addDailyReports reports each day of each file once. Only a file with all of that day's receipts corrects it.
+// addDailyReports reports each day of each file once, for itself and for the days that its receipts would revise. Only
+// a file with all of that day's receipts corrects it.
 func (g *gapReporter) addDailyReports(rejections []rejectedRecord) {
 	type fileDay struct {
 		source *source
@@ -254,6 +274,7 @@ func (g *gapReporter) addDailyReports(rejections []rejectedRecord) {
 	type dailyRejections struct {
 		first              *rejectedRecord
 		marks              map[uint32]bool
+		days               map[cell.Day]bool
 		hasTime, hasNumber bool
 	}
 	groups := map[fileDay]*dailyRejections{}
@@ -264,13 +285,16 @@ func (g *gapReporter) addDailyReports(rejections []rejectedRecord) {
 			hasTime := !instant.IsZero() && g.plausibleDays.Contains(g.getBusinessDay(instant))
 			for _, day := range days {
 				key := fileDay{r.source, day}
+				if hasTime {
+					key.day = g.getBusinessDay(instant)
+				}
 				if groups[key] == nil {
-					groups[key] = &dailyRejections{r, map[uint32]bool{}, true, true}
-					maps.Copy(groups[key].marks, g.getLayout(r.source).marks[day])
+					groups[key] = &dailyRejections{r, map[uint32]bool{}, map[cell.Day]bool{}, true, true}
+					maps.Copy(groups[key].marks, g.getLayout(r.source).marks[key.day])
 				}
 				group := groups[key]
 				group.hasTime, group.hasNumber = group.hasTime && hasTime, group.hasNumber && r.key.number != ""
-				group.marks[markReceipt(r.key.number, instant)] = true
+				group.marks[markReceipt(r.key.number, instant)], group.days[day] = true, true
 			}
 		}
 	}
@@ -279,7 +303,7 @@ func (g *gapReporter) addDailyReports(rejections []rejectedRecord) {
 		if group.hasTime && group.hasNumber {
 			pattern.stretch = newDayStretch(key.day, group.marks)
 		}
-		g.addReports(group.first, pattern.formatID(), []cell.Day{key.day})
+		g.addReports(group.first, pattern.formatID(), slices.Collect(maps.Keys(group.days)))
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 // The remedies of a conflict with a recorded receipt.
 const (
 	remedyChanged = `if the recorded one is right, import that copy again; otherwise see "Conflicts" in docs/import.md`
-	remedyTakenID = "if it is the same receipt, restore the earlier mapping; if the till reuses numbers, map " +
-		"columns.business_date or narrow receipt_scope, and import both receipts in one command"
+	remedyTakenID = "if the till reuses numbers, map columns.business_date or narrow receipt_scope, and import both " +
+		`receipts in one command; if it is the same receipt, see "Conflicts" in docs/import.md`
 	remedySimilar = "if it is the same receipt, restore the earlier mapping or export; otherwise pass --no-id-check"
 )
 
@@ -31,8 +31,8 @@ type importPlan struct {
 	allRejections []rejectedRecord
 }
 
-// buildPlan compares the import with set.
-func (i *Import) buildPlan(set *recordedSet) (*importPlan, error) {
+// buildPlan compares the import with set, which is empty if skipsIDCheck is set.
+func (i *Import) buildPlan(set *recordedSet, skipsIDCheck bool) (*importPlan, error) {
 	p := &importPlan{Import: i, recorded: set, gatewayIDs: map[string]string{}, allRejections: slices.Clip(i.rejections)}
 	entries := slices.Concat(i.entries, i.emptyEntries)
 	matches := set.matchEntries(entries)
@@ -50,6 +50,7 @@ func (i *Import) buildPlan(set *recordedSet) (*importPlan, error) {
 		switch recorded, holder := matches[e.id], set.byID[e.id]; {
 		case !e.isReceipt():
 			p.unsent = append(p.unsent, e)
+		case holder != nil && e.isCancelledBefore(holder.time):
 		case similar[e] != nil && similar[e] != holder:
 			p.rejectConflict(e, similar[e], remedySimilar)
 		case recorded != nil:
@@ -63,12 +64,13 @@ func (i *Import) buildPlan(set *recordedSet) (*importPlan, error) {
 	if err := set.checkCoincidences(selectEntries(p.unsent, isNew)); err != nil {
 		return nil, err
 	}
-	p.markSplitReceipts()
+	p.markSplitReceipts(skipsIDCheck)
 	return p, p.linkOriginals()
 }
 
-// markSplitReceipts gives another id to each new receipt that has the id and time of a part of another.
-func (p *importPlan) markSplitReceipts() {
+// markSplitReceipts gives another id to each new receipt that has the id and time of a part of another. With
+// skipsIDCheck it rejects them, since the gateway can have such a receipt under either id.
+func (p *importPlan) markSplitReceipts(skipsIDCheck bool) {
 	splits := selectEntries(p.unsent, func(e *entry) bool {
 		return e.isReceipt() && e.recordedPartCount == 0 && getBaseID(e.id) != "" && p.gatewayIDs[e.id] == ""
 	})
@@ -81,7 +83,12 @@ func (p *importPlan) markSplitReceipts() {
 		if times[getBaseID(e.id)].Equal(e.time) || base != nil && base.time.Unix() == e.time.Unix() {
 			p.gatewayIDs[e.id] = e.id + splitMark
 		}
+		if skipsIDCheck && p.gatewayIDs[e.id] != "" {
+			p.allRejections = append(p.allRejections, e.buildRecord(codeConflict, fmt.Sprintf(
+				"the receipt has the id and time of a part of %q; import it without --no-id-check", getBaseID(e.id))))
+		}
 	}
+	p.unsent = slices.DeleteFunc(p.unsent, func(e *entry) bool { return skipsIDCheck && p.gatewayIDs[e.id] != "" })
 }
 
 func selectEntries(entries []*entry, isSelected func(*entry) bool) []*entry {
@@ -124,6 +131,12 @@ func (p *importPlan) rejectConflict(e *entry, recorded *recordedReceipt, remedy 
 		"the receipt is already recorded as %q, at %s and with %d minor units; %s",
 		recorded.id, recorded.time.In(e.time.Location()).Format(time.RFC3339), recorded.parts[0].amountCents, remedy))
 	rejection.recordedTime = recorded.time
+	// Any other receipt can be a further sale under a reused number, which a repeat of the recorded one does not supply.
+	shift := recorded.time.Sub(e.time).Round(zoneStep)
+	if recorded.hasTotals(e.listTotals()) && canBeSameTime(recorded.time, e.time.Add(shift)) &&
+		(recorded.id != e.id || shift.Abs() <= maxZoneShift) {
+		rejection.recordedHash = hashIdentity(recorded.key, recorded.time)
+	}
 	p.allRejections = append(p.allRejections, rejection)
 }
 
@@ -164,14 +177,21 @@ func (p *importPlan) linkOriginals() error {
 	return nil
 }
 
-// findSplitID returns a receipt that is recorded under the id of a part of one that e voids, or "".
+// findSplitID returns a receipt that is recorded under the id and time of a part of one that e voids, or "".
 func (p *importPlan) findSplitID(e *entry) string {
 	for _, void := range e.parts {
 		if void.kind != kindVoid || !e.isReceipt() {
 			continue
 		}
-		id := formatPartID(p.translateOriginalID(void.originalID), 1)
-		if split := p.recorded.byID[id]; split != nil && split.id == id {
+		originalID := p.translateOriginalID(void.originalID)
+		id, original := formatPartID(originalID, 1), p.recorded.byID[originalID]
+		split := p.recorded.byID[id]
+		if split == nil || split.id != id || original != nil && !original.time.Equal(split.time) {
+			continue
+		}
+		if !slices.ContainsFunc(p.entries, func(other *entry) bool {
+			return other.id == void.originalID && original == nil && other.time.Unix() != split.time.Unix()
+		}) {
 			return id
 		}
 	}

@@ -28,6 +28,11 @@ type posLogReader struct {
 	pendingBytes int
 	// storelessReceipts holds the receipts that name no store, until the file shows whether others do.
 	storelessReceipts []*receipt
+	// voidedReceipts holds the others that are in finishedCopies, until the file shows whether a void links to them.
+	voidedReceipts []*receipt
+	// finishedCopies maps the empty receipt of a Voided transaction to its reading as a finished one.
+	finishedCopies map[*receipt]*receipt
+	isVoidedByLink map[string]bool
 }
 
 // pendingTransaction is one <Transaction> element. The fields after line are set once it is decoded.
@@ -39,8 +44,11 @@ type pendingTransaction struct {
 	currency   string
 	// estimatedCents is the amount that the report gives if the transaction is not recorded.
 	estimatedCents int64
-	receipts       []*receipt
-	err            error
+	// linkedLines replaces the lines of a rejected transaction, beside that amount.
+	linkedLines  []tillLine
+	receipts     []*receipt
+	finishedCopy *receipt
+	err          error
 }
 
 func readPOSLog(s *source) error {
@@ -49,6 +57,7 @@ func readPOSLog(s *source) error {
 	}
 	limiter := &recordLimiter{Reader: s.openBytes()}
 	r := &posLogReader{source: s, splitter: newTransactionSplitter(limiter)}
+	r.finishedCopies, r.isVoidedByLink = map[*receipt]*receipt{}, map[string]bool{}
 	decoder := xml.NewDecoder(r.splitter)
 	decoder.CharsetReader = r.setEncoding
 	for hasRoot := false; ; limiter.reset() {
@@ -131,17 +140,25 @@ func (r *posLogReader) addPending() error {
 		case p.receipts == nil:
 			r.skipped.addOmission(p.skipReason, p.estimatedCents)
 		default:
-			if p.storeIDs == nil {
+			switch {
+			case p.storeIDs == nil:
 				r.storelessReceipts = append(r.storelessReceipts, p.receipts...)
-			} else {
+			case p.finishedCopy != nil:
+				r.voidedReceipts = append(r.voidedReceipts, p.receipts...)
+			default:
 				receipts = append(receipts, p.receipts...)
 			}
 			first := p.receipts[0]
+			if p.finishedCopy != nil {
+				r.finishedCopies[first] = p.finishedCopy
+			}
 			if p.skipReason == "" {
 				first.setError(r.checkCurrency(p.currency))
 			}
 			if first.err != nil {
-				first.lines = []tillLine{{Line: client.Line{AmountCents: p.estimatedCents}}}
+				first.lines = append([]tillLine{{Line: client.Line{AmountCents: p.estimatedCents}}}, p.linkedLines...)
+			} else if first.hasKind(kindVoid) {
+				r.isVoidedByLink[first.lines[0].originalID] = true
 			}
 			if err := r.countLines(max(len(first.lines), 1)); err != nil {
 				return err
@@ -153,17 +170,23 @@ func (r *posLogReader) addPending() error {
 	return nil
 }
 
-// finishFile takes the receipts that name no store for this store's, if no other receipt names one.
+// finishFile takes the receipts that name no store for this store's, if no other receipt names one. A Voided
+// transaction to which a void links had finished, so an earlier export can have it as a sale.
 func (r *posLogReader) finishFile() error {
 	if err := r.addPending(); err != nil {
 		return err
+	}
+	for empty, finished := range r.finishedCopies {
+		if r.isVoidedByLink[empty.id] {
+			*empty = *finished
+		}
 	}
 	for _, storeless := range r.storelessReceipts {
 		if len(r.storeMatches) > 0 && len(storeless.lines) > 0 {
 			storeless.setError(errors.New(`the transaction names no store, and others do; correct it, or add "" to stores`))
 		}
 	}
-	r.addReceipts(r.storelessReceipts, signNegative)
+	r.addReceipts(slices.Concat(r.storelessReceipts, r.voidedReceipts), signNegative)
 	slices.SortStableFunc(r.entries, func(a, b *entry) int { return a.fileLines[0] - b.fileLines[0] })
 	return nil
 }
@@ -184,10 +207,14 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 	switch {
 	case p.err != nil:
 	case p.skipReason == "":
-		p.receipts = converter.buildReceipts()
+		p.receipts, p.linkedLines = converter.buildReceipts(), converter.listLinkedLines()
 	// It becomes a receipt with no item, so that a finished copy of it is rejected.
 	case p.skipReason == reasonCancelled && transaction.isRevoked(r.mapping) && converter.setIdentity() == nil:
 		converter.receipt.addOmission(p.skipReason, p.estimatedCents)
-		p.receipts = []*receipt{converter.receipt}
+		p.receipts, converter.receipt = []*receipt{converter.receipt}, &receipt{fileLines: []int{p.line}}
+		if status, _ := transaction.getStatus(r.mapping); status == statusVoided && transaction.findVoidLink() == nil &&
+			converter.convertTransaction() == nil {
+			p.finishedCopy = converter.receipt
+		}
 	}
 }

@@ -139,6 +139,24 @@ func (c *posLogConverter) isLocalLink(link *posLogLink) bool {
 	return storeIDs == nil || slices.ContainsFunc(storeIDs, c.isOwnStore)
 }
 
+// listLinkedLines returns a line without an amount for each receipt that the transaction voids or returns.
+func (c *posLogConverter) listLinkedLines() (lines []tillLine) {
+	addLink := func(link *posLogLink, defaultDate string) {
+		if link != nil && c.isLocalLink(link) {
+			id, _ := link.buildID(defaultDate)
+			lines = append(lines, tillLine{originalID: id})
+		}
+	}
+	addLink(c.transaction.findVoidLink(), c.transaction.getDateText(c.transaction.getTimeText()))
+	addLink(c.transaction.findReturnLink(), "")
+	for index := range c.transaction.RetailTransaction.LineItem {
+		if item, _ := c.transaction.RetailTransaction.LineItem[index].getItem(); item != nil {
+			addLink(item.TransactionLink, "")
+		}
+	}
+	return lines
+}
+
 func (c *posLogConverter) findShopper() (id string) {
 	retail := c.transaction.RetailTransaction
 	for index := range retail.LineItem {
@@ -177,7 +195,7 @@ func (c *posLogConverter) convertLines(retail *posLogRetail) error {
 		voidStyle = cmp.Or(c.mapping.VoidStyle, voidNegativeLine)
 	}
 	// isReversed has the number of each line that a Voids link names, and whether a line with an amount reverses it.
-	isReversed := map[string]bool{}
+	isReversed, reversedCents := map[string]bool{}, map[string]int64{}
 	for index := range retail.LineItem {
 		line := &retail.LineItem[index]
 		line.VoidFlag = line.VoidFlag || line.VoidElement
@@ -185,6 +203,7 @@ func (c *posLogConverter) convertLines(retail *posLogRetail) error {
 			item, _ := line.getItem()
 			isReversed[number] = item != nil || line.Discount != nil || line.LoyaltyReward != nil
 			line.VoidFlag = line.VoidFlag || isReversed[number]
+			reversedCents[number] += getMagnitude(line.estimateAmount(c.decimalCount))
 		}
 	}
 	for index := range retail.LineItem {
@@ -195,6 +214,12 @@ func (c *posLogConverter) convertLines(retail *posLogRetail) error {
 				index+1, line.Action)
 		}
 		hasReversal, isVoided := isReversed[strings.TrimSpace(line.SequenceNumber)]
+		voidedCents := reversedCents[strings.TrimSpace(line.SequenceNumber)]
+		if voidStyle == voidFlaggedRow && voidedCents != 0 &&
+			voidedCents != getMagnitude(line.estimateAmount(c.decimalCount)) {
+			return fmt.Errorf("line item %d and its void have different amounts; "+
+				"set void_style: negative_line if the till voids parts of lines", index+1)
+		}
 		if line.isDiscarded() || action == kindIgnored || isVoided && !hasReversal ||
 			(line.VoidFlag || isVoided) && voidStyle == voidFlaggedRow {
 			c.receipt.addOmission(reasonVoidedLine, line.estimateAmount(c.decimalCount))

@@ -29,7 +29,7 @@ var posLogStatuses = func() map[string]posLogStatus {
 	statuses := map[string]posLogStatus{"": statusFinished}
 	for status, names := range map[posLogStatus]string{
 		statusFinished: "finished complete completed committed closed delivered paid normal totaled " +
-			"sale sales exchange retail transaction retailtransaction saletransaction",
+			"sale sales exchange retail transaction retailtransaction saletransaction exchangetransaction",
 		statusReturn:     "return refund returntransaction",
 		statusVoided:     "void voided",
 		statusPostVoided: "postvoid postvoided",

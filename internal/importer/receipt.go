@@ -55,6 +55,8 @@ type tillLine struct {
 	hasVoidFlag bool
 	// isNegatedTwice marks a negative quantity at a negative price. Its amount is negative until reverseCoupons.
 	isNegatedTwice bool
+	// isNegatedDiscount marks a discount with a unit price and a negative quantity.
+	isNegatedDiscount bool
 	// isCharged marks a line of kindIgnored that the shopper pays for with the items: a tip or a gift card.
 	isCharged bool
 	// shareHundredths is a fractional quantity that can be a share of an item, or 0.

@@ -95,14 +95,21 @@ func (i *Import) Send(ctx context.Context, gateway *client.Gateway, options Send
 		return nil, fmt.Errorf("read the gateway's clock: %w", err)
 	}
 	i.rejectImplausibleDates(s.status.Time, s.status.IsClockConfirmed)
-	recorded, err := s.listRecorded(ctx)
+	var dates []string
+	if !s.SkipsIDCheck {
+		dates = s.listRelevantDates()
+	}
+	recorded, err := s.listTransactions(ctx, dates)
 	if err != nil {
 		return nil, fmt.Errorf("list the recorded receipts: %w; run the import on the gateway's machine, "+
 			"or pass --no-id-check if the mapping and the spelling of ids are those of earlier imports", err)
 	}
-	plan, err := i.buildPlan(newRecordedSet(recorded))
+	plan, err := i.buildPlan(newRecordedSet(recorded), s.SkipsIDCheck)
 	if err != nil {
 		return nil, err
+	}
+	if err := s.addOriginalDays(ctx, plan.allRejections); err != nil {
+		return nil, fmt.Errorf("list the originals of the rejected receipts: %w", err)
 	}
 	s.report, s.saved = i.newReport(plan.allRejections), plan.duplicates
 	s.report.Duplicates += countParts(plan.duplicates)
@@ -134,7 +141,7 @@ func (s *sender) executePlan(ctx context.Context, plan *importPlan) error {
 		unsent = unsent[length:]
 	}
 	err := callWithRetries(ctx, func(ctx context.Context) error {
-		return s.resolveRejections(ctx, isReported, unsentReports)
+		return s.resolveRejections(ctx, isReported, unsentReports, s.saved[len(plan.duplicates):])
 	})
 	if err != nil {
 		return fmt.Errorf("resolve the rejections of earlier imports: %w", err)
@@ -142,9 +149,9 @@ func (s *sender) executePlan(ctx context.Context, plan *importPlan) error {
 	return s.closeDays(ctx)
 }
 
-func (s *sender) listRecorded(ctx context.Context) (recorded []client.RecordedTransaction, err error) {
-	dates := s.listRelevantDates()
-	if s.SkipsIDCheck || len(dates) == 0 {
+func (s *sender) listTransactions(ctx context.Context, dates []string) (recorded []client.RecordedTransaction,
+	err error) {
+	if len(dates) == 0 {
 		return nil, nil
 	}
 	err = callWithRetries(ctx, func(ctx context.Context) (err error) {
@@ -225,7 +232,7 @@ func (s *sender) reportRejections(ctx context.Context, reports []client.Rejected
 // resolveRejections clears sentReports, and what earlier imports reported and this one has corrected. The gateway
 // lists ids only to a local caller.
 func (s *sender) resolveRejections(ctx context.Context, isReported map[string]bool,
-	sentReports []client.RejectedReceipt) error {
+	sentReports []client.RejectedReceipt, newEntries []*entry) error {
 	rejected, err := s.gateway.ListRejected(ctx)
 	if err != nil {
 		return err
@@ -235,7 +242,7 @@ func (s *sender) resolveRejections(ctx context.Context, isReported map[string]bo
 		isResolved[sent.ID] = true
 	}
 	getCorrections := sync.OnceValue(func() *correctionIndex {
-		return newCorrectionIndex(s.sources, slices.Concat(s.saved, s.emptyEntries))
+		return newCorrectionIndex(s.sources, slices.Concat(s.saved, s.emptyEntries), newEntries)
 	})
 	for _, r := range rejected {
 		day, err := cell.ParseDay(r.Day)
@@ -249,7 +256,19 @@ func (s *sender) resolveRejections(ctx context.Context, isReported map[string]bo
 			delete(isResolved, r.ID)
 		}
 	}
-	return s.gateway.ResolveRejections(ctx, slices.Sorted(maps.Keys(isResolved)))
+	if err := s.gateway.ResolveRejections(ctx, slices.Sorted(maps.Keys(isResolved))); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(rejected, func(r client.RejectedEntry) bool {
+		day, err := cell.ParseDay(r.Day)
+		return err == nil && r.Code == codeReported && r.ID != "" && !isReported[r.ID] && !isResolved[r.ID] &&
+			getCorrections().importLayout.marks[day] != nil
+	})
+	if index >= 0 {
+		s.report.Warnings = append(s.report.Warnings, rejected[index].Day+" stays a gap because of an earlier rejection; "+
+			"see GET /v1/rejected, and import its correction or name it in POST /v1/rejected/resolve")
+	}
+	return nil
 }
 
 func (s *sender) readStatus(ctx context.Context) error {

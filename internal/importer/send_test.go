@@ -78,7 +78,7 @@ func TestSequencesOfImports(t *testing.T) {
 		},
 		"rejected receipt": {
 			{"till.yaml ten_shoppers.csv rejected_receipt.csv", "", ten + " gap 2027-01-04", "500.005"},
-			{"till.yaml ten_shoppers.csv", "", ten + " gap 2027-01-04", ""},
+			{"till.yaml ten_shoppers.csv", "", ten + " gap 2027-01-04", "stays a gap"},
 		},
 		"row without a lane": {
 			{"till.yaml empty_lane.csv", "", "{0 0 0 0 0} gap 2027-01-04", `"Lane" is empty`},
@@ -195,8 +195,8 @@ func TestRowWithoutATimeMakesItsNeighborsDayAGap(t *testing.T) {
 	const item = "milk,1,3.00,sale|"
 	for _, step := range []struct{ rows, state, message string }{
 		{"H|A:" + item + "1,2,noon,," + item, "{300 1 0 0 1} gap 2027-01-04", "noon"},
-		{"H|2,2,2027-01-04 11:05,," + item, "{600 2 0 0 2} gap 2027-01-04", ""},
-		{"H|B:" + item, "{900 3 0 0 3}", ""},
+		{"H|2,2,2027-01-04 11:00,,milk,1,4.00,sale|", "{700 2 0 0 2} gap 2027-01-04", "stays a gap"},
+		{"H|B:" + item, "{1000 3 0 0 3}", ""},
 	} {
 		report := sendImport(t, store, must(readContent(t, mapping, expandRows(step.rows))))
 		checkOutcome(t, step.rows, describeGateway(t, store), joinMessages(report), step.state, step.message)

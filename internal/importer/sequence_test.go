@@ -117,7 +117,8 @@ func TestReceiptsUnderAnotherLaneAreConflicts(t *testing.T) {
 	s.checkImport("4600", "", mapping, tillHeader+repeatRow("1"+row, 10, 4))
 	s.checkImport("10900 2027-01-04", "already recorded", mapping,
 		tillHeader+repeatRow("7"+row, 11, 2)+repeatRow("7"+row, 20, 3))
-	s.checkImport("21300 2027-01-04", "", mapping, tillHeader+repeatRow("8"+row, 11, 1)+repeatRow("8"+row, 30, 3))
+	s.checkImport("21300 2027-01-04", "stays a gap", mapping,
+		tillHeader+repeatRow("8"+row, 11, 1)+repeatRow("8"+row, 30, 3))
 }
 
 func TestRemedyForAnOutdatedRecordedReceipt(t *testing.T) {
@@ -138,7 +139,7 @@ func TestOtherReceiptsDoNotResolveARejection(t *testing.T) {
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	first := tillHeader + repeatRow(row, 10, 2)
 	s.checkImport("200 2027-01-04", `"Receipt" is empty`, mapping, first+unnumbered)
-	s.checkImport("400 2027-01-04", "", mapping, tillHeader+repeatRow(row, 30, 2))
+	s.checkImport("400 2027-01-04", "stays a gap", mapping, tillHeader+repeatRow(row, 30, 2))
 	s.checkImport("1300", "", mapping, first+strings.Replace(unnumbered, ",,", ",99,", 1))
 }
 
@@ -146,7 +147,8 @@ func TestRefundDoesNotResolveItsRejectedPayment(t *testing.T) {
 	s, mapping := newTestStore(t, testCatalog), readReadyMapping("square")
 	s.checkImport("0 2027-01-04", "is not a number", mapping,
 		squareHeader+formatSquareRow("11:59:30", "T", "x", "Payment"))
-	s.checkImport("-200 2027-01-04", "", mapping, squareHeader+formatSquareRow("12:10:30", "T", "-2.00", "Refund"))
+	s.checkImport("-200 2027-01-04", "stays a gap", mapping,
+		squareHeader+formatSquareRow("12:10:30", "T", "-2.00", "Refund"))
 	s.checkImport("700", "", mapping, squareHeader+formatSquareRow("11:59:30", "T", "9.00", "Payment"))
 }
 
@@ -154,7 +156,7 @@ func TestOneReceiptDoesNotResolveThousandsOfRejections(t *testing.T) {
 	const row = "1,%d,2027-01-04 10:00:07,,milk,1,1.00,"
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("0 2027-01-04", "is unknown", mapping, tillHeader+repeatRow(row+"kiosk", 1, 2001))
-	s.checkImport("100 2027-01-04", "", mapping, tillHeader+repeatRow(row+"sale", 5000, 1))
+	s.checkImport("100 2027-01-04", "stays a gap", mapping, tillHeader+repeatRow(row+"sale", 5000, 1))
 	s.checkImport("200200", "", mapping, tillHeader+repeatRow(row+"sale", 1, 2001))
 }
 
@@ -275,6 +277,6 @@ func TestRejectionsOfTheEarlierReleaseAreResolved(t *testing.T) {
 		{ID: "20270104-1", Date: day.String()},
 		{ID: fmt.Sprintf("row:0:%x:0:%d:%[2]d:1", hashField("2"), day), Date: day.String()},
 	}))
-	s.checkImport("300 2027-01-04", "", readSample("cases/till.yaml"), expandRows("H|A:milk,1,3.00,sale|"))
+	s.checkImport("300 2027-01-04", "stays a gap", readSample("cases/till.yaml"), expandRows("H|A:milk,1,3.00,sale|"))
 	s.checkImport("600", "", readSample("cases/till.yaml"), expandRows("H|B:milk,1,3.00,sale|"))
 }

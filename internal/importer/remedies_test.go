@@ -1,0 +1,162 @@
+package importer
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+const linkedHeader = "Lane,Receipt,Time,Shopper,Category,Qty,Amount,Type,Original Lane,Original Date,Original\n"
+
+const linkedMapping = "shopper_id: none\ncolumns: {lane: Lane, receipt: Receipt, time: Time, category: Category, " +
+	"quantity: Qty, amount: Amount, type: Type, original_lane: Original Lane, original_date: Original Date, " +
+	"original_receipt: Original}\n"
+
+func formatLink(reason string, number int, date string) string {
+	return fmt.Sprintf("<TransactionLink ReasonCode=%q><WorkstationID>1</WorkstationID><SequenceNumber>%d"+
+		"</SequenceNumber><BusinessDayDate>%s</BusinessDayDate></TransactionLink>", reason, number, date)
+}
+
+func TestRejectedReturnMakesItsSalesDayAGap(t *testing.T) {
+	const jsonLine = `{"id":%q,"type":%q,%s"time":"%sT15:00:00Z",` +
+		`"lines":[{"category":"milk","units":1,"amount_cents":%d}]}`
+	const csvSale = linkedHeader + "1,1,2027-01-03 10:00,,milk,1,3.00,sale,,,\n"
+	const csvReturn = linkedHeader + "1,2,2027-01-04 10:00,,milk,1,1.00,return,1,2027-01-03,1\n"
+	for name, test := range map[string]struct{ mapping, sale, refund, old, damaged, message string }{
+		"POSLog": {"shopper_id: none",
+			strings.Replace(formatTransaction(1, "", "", formatItem("Sale", "milk", "3.00", "")), "01-04", "01-03", 1),
+			formatTransaction(2, "", "", formatItem("Return", "milk", "1.00", "")+formatLink("Return", 1, "2027-01-03")),
+			"1.00", "x", "is not a number"},
+		"JSON Lines": {"shopper_id: none", fmt.Sprintf(jsonLine, "a", "sale", "", "2027-01-03", 300),
+			fmt.Sprintf(jsonLine, "b", "return", `"original_id":"a",`, "2027-01-04", 100), ":100", ":-100", "is negative"},
+		"store scope":  {linkedMapping + "receipt_scope: store", csvSale, csvReturn, "1.00", "x", "is not a number"},
+		"unknown type": {linkedMapping, csvSale, csvReturn, "return", "rtn", "is unknown"},
+		"no number":    {linkedMapping, csvSale, csvReturn, "\n1,2,", "\n1,,", "is empty"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, damaged := newTestStore(t, testCatalog), strings.Replace(test.refund, test.old, test.damaged, 1)
+			s.checkImport("300 2027-01-03 2027-01-04", test.message, test.mapping, test.sale, damaged)
+			s.checkImport("200", "", test.mapping, test.refund)
+			s = newTestStore(t, testCatalog)
+			s.checkImport("300", "", test.mapping, test.sale)
+			s.checkImport("300 2027-01-03 2027-01-04", test.message, test.mapping, damaged)
+		})
+	}
+}
+
+func TestEarlierExportDoesNotEndTheGapOfAResetTill(t *testing.T) {
+	const morning, noon = "1,10,2027-01-04 09:00,,milk,1,1.00,sale\n", "1,11,2027-01-04 12:00,,milk,1,2.00,sale\n"
+	const reset, evening = "1,10,2000-01-01 00:10,,milk,1,4.00,sale\n", "1,12,2027-01-04 18:00,,milk,1,8.00,sale\n"
+	s, mapping := newTestStore(t, caseCatalog), readSample("cases/till.yaml")
+	s.checkImport("1000 2027-01-04", "when the store opened", mapping, tillHeader+noon+reset+evening)
+	s.checkImport("1100 2027-01-04", "stays a gap", mapping, tillHeader+morning)
+	s.checkImport("1100 2027-01-04", "stays a gap", mapping, tillHeader+morning+noon+evening)
+	corrected := strings.Replace(reset, "2000-01-01 00", "2027-01-04 14", 1)
+	s.checkImport("1500", "", mapping+"receipt_scope: time", tillHeader+morning+noon+corrected+evening)
+}
+
+func TestReceiptsOfTwoDaysWithOneResetClockMakeBothDaysGaps(t *testing.T) {
+	const day = "1,1,%[1]s 09:00,,milk,1,1.00,sale\n2,1,%[2]s,,milk,1,4.00,sale\n1,2,%[1]s 20:00,,milk,1,2.00,sale\n"
+	formatExport := func(firstTime, secondTime string) string {
+		return tillHeader + fmt.Sprintf(day, "2027-01-03", firstTime) + fmt.Sprintf(day, "2027-01-04", secondTime)
+	}
+	s, mapping := newTestStore(t, caseCatalog), readSample("cases/till.yaml")
+	s.checkImport("600 2027-01-03 2027-01-04", "distant times", mapping,
+		formatExport("2000-01-01 10:00", "2000-01-01 18:00"))
+	s.checkImport("1400", "", mapping, formatExport("2027-01-03 10:00", "2027-01-04 18:00"))
+}
+
+func TestEarlierExportEndsOnlyTheConflictsOfItsOwnReceipts(t *testing.T) {
+	first := tillHeader + repeatRow("1,%[1]d,2027-01-04 10:%[1]d:07,,milk,1,%[1]d.00,sale", 10, 4)
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("4600", "", mapping, first)
+	for _, repeated := range []string{strings.ReplaceAll(first, " 10:", " 16:"),
+		strings.ReplaceAll(first, "\n1,", "\n7,")} {
+		s.checkImport("4600 2027-01-04", "already recorded", mapping, repeated)
+		s.checkImport("4600", "", mapping, first)
+	}
+	s.checkImport("4600 2027-01-04", "already recorded", mapping,
+		tillHeader+"1,10,2027-01-04 16:03:41,,milk,1,10.00,sale\n")
+	s.checkImport("4600 2027-01-04", "stays a gap", mapping, first)
+}
+
+func TestCorrectedFileEndsTheGapOfShiftedRows(t *testing.T) {
+	content := tillHeader + repeatRow("1,%[1]d,2027-01-04 10:%[1]d,,milk,1,1.25,sale", 10, 3)
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("0 2027-01-04", "has 9 fields", mapping, strings.ReplaceAll(content, ".", ","))
+	s.checkImport("375", "", mapping, content)
+}
+
+func TestCorrectedFileEndsTheGapOfAReusedNumber(t *testing.T) {
+	const content = tillHeader + "1,1,2027-01-04 10:00,,milk,1,1.00,sale\n1,2,2027-01-04 18:00,,milk,1,2.00,sale\n"
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("0 2027-01-04", "distant times", mapping, strings.Replace(content, "\n1,2,", "\n1,1,", 1))
+	s.checkImport("300", "", mapping, content)
+}
+
+func TestDailyReportOfAnOriginalsDayEndsWithItsReturn(t *testing.T) {
+	sales := linkedHeader + repeatRow("1,%d,2027-01-03 10:00:07,,milk,1,1.00,sale,,,", 1, 2001)
+	const refund = "1,1,2027-01-04 10:00:07,,milk,1,1.00,return,1,2027-01-03,1\n"
+	s := newTestStore(t, testCatalog)
+	s.checkImport("0 2027-01-03 2027-01-04", "is not a number", linkedMapping,
+		strings.ReplaceAll(sales+refund, "1.00", "x"))
+	s.checkImport("200100 2027-01-03 2027-01-04", "stays a gap", linkedMapping, sales)
+	s.checkImport("200000", "", linkedMapping, sales+refund)
+}
+
+func TestEarlierReleasesRowWithoutANumberIsResolved(t *testing.T) {
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	content := expandRows("H|A:milk,1,3.00,sale|B:milk,1,2.00,sale|")
+	second, day := must(s.readFiles(mapping, content)).entries[1], must(cell.ParseDay("2027-01-04"))
+	id := fmt.Sprintf("row:%x:0:%d:%d:%[3]d:%x", hashField("1"), second.time.Unix(), day, hashField(second.source.path))
+	must(0, s.gateway.ReportRejections(t.Context(), []client.RejectedReceipt{{ID: id, Date: day.String()}}))
+	s.checkImport("300 2027-01-04", "stays a gap", mapping, expandRows("H|A:milk,1,3.00,sale|"))
+	s.checkImport("500", "", mapping, content)
+}
+
+func TestSplitNumberIsNotSentWithoutTheIDCheck(t *testing.T) {
+	const content = tillHeader + "1,5,2027-01-04 10:00,,milk,1,3.00,sale\n1,5/2,2027-01-04 10:00,,milk,1,8.00,sale\n"
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	must(s.gateway.SendJSONLines(t.Context(), []byte(`{"id":"1-20270104-5/2","type":"sale",`+
+		`"time":"2027-01-04T10:00:00-05:00","lines":[{"category":"milk","units":1,"amount_cents":800}]}`)))
+	report := must(must(s.readFiles(mapping, content)).Send(t.Context(), s.gateway,
+		SendOptions{SkipsIDCheck: true, OnProgress: func(int) {}}))
+	checkOutcome(t, "import", describeGateway(t, s.gateway), joinMessages(report), "{1100 2 0 0 2} gap 2027-01-04",
+		"without --no-id-check")
+	s.checkImport("1100", "", mapping, content)
+}
+
+func TestVoidSparesASplitNumberOfAnotherTime(t *testing.T) {
+	const first = linkedHeader + "1,5,2027-01-04 10:00,,milk,1,3.00,sale,,,\n1,5/2,2027-01-04 10:02,,milk,1,8.00,sale,,,\n"
+	s := newTestStore(t, testCatalog)
+	s.checkImport("1100", "", linkedMapping, first)
+	s.checkImport("800", "", linkedMapping, linkedHeader+"1,6,2027-01-04 11:00,,,,,void,1,2027-01-04,5\n")
+}
+
+func TestRemoteImportMakesTheWindowOfARejectedReturnAGap(t *testing.T) {
+	s := newTestStore(t, testCatalog)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/transactions/list" {
+			writer.WriteHeader(http.StatusForbidden)
+			fmt.Fprintf(writer, `{"error":{"code":%q,"message":"the caller is remote"}}`, client.CodeForbidden)
+			return
+		}
+		var reply json.RawMessage
+		must(0, s.gateway.Call(request.Context(), request.Method, request.URL.String(),
+			must(io.ReadAll(request.Body)), &reply))
+		must(writer.Write(reply))
+	}))
+	defer proxy.Close()
+	const refund = `{"id":"b","type":"return","original_id":"a","time":"2027-01-04T15:00:00Z","lines":[]}`
+	sendImport(t, client.NewGateway(proxy.URL, "admin"), must(s.readFiles("shopper_id: none", refund)))
+	if dates := s.listGapDates(); len(dates) != testCatalog.CorrectionWindowDays+1 {
+		t.Errorf("the gaps are %v, expected 2027-01-04 and the correction window before it", dates)
+	}
+}
