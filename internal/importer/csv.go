@@ -172,6 +172,10 @@ func (r *csvReader) readLineItem() error {
 	fillError := r.fillFromFirstRow()
 	store := r.fields[columnStore]
 	_, isEmptyMapped := r.storeAliases[""]
+	// A lost field can have shifted another value into the store column.
+	if id := r.storeAliases[normalizeCode(store)]; store == "" || id == "" || id == r.store.ID {
+		widthError = cmp.Or(widthError, r.checkShortRow())
+	}
 	if r.names[columnStore] != "" && (store != "" || isEmptyMapped) && widthError == nil && !r.matchStore(store) {
 		r.skipped.addOmission(reasonOtherStore, r.estimateAmount())
 		r.noteOtherStore(store)
@@ -183,14 +187,6 @@ func (r *csvReader) readLineItem() error {
 	identity := r.getIdentity()
 	if errors.Is(identity.err, errAmbiguousDate) {
 		return identity.err
-	}
-	// Some programs omit the empty fields at the end, so a short row has lost a field only if it is invalid too.
-	if len(r.row) <= slices.Max(r.indexes[:]) ||
-		len(r.row) < len(r.header) && r.truncation.shortRowCount < r.truncation.rowCount {
-		if _, err := r.parseLine(); cmp.Or(identity.err, err) != nil {
-			widthError = fmt.Errorf("the row has %d fields and the header %d: %w", len(r.row), len(r.header),
-				cmp.Or(identity.err, err))
-		}
 	}
 	if !identity.time.IsZero() {
 		r.fingerprint.onlyTimes += xxh3.HashStringSeed("", uint64(identity.time.Unix()))
@@ -206,6 +202,19 @@ func (r *csvReader) readLineItem() error {
 	r.truncation.setReceipt(current)
 	if err := cmp.Or(fillError, labelError, r.checkFirstRowType(current, statedType), r.addLine(current)); err != nil {
 		current.setError(fmt.Errorf("line %d: %w", r.line, err))
+	}
+	return nil
+}
+
+// checkShortRow detects a row that has lost a field. Some programs omit the empty fields at the end, so a short row
+// counts only if it is invalid too.
+func (r *csvReader) checkShortRow() error {
+	if len(r.row) <= slices.Max(r.indexes[:]) ||
+		len(r.row) < len(r.header) && r.truncation.shortRowCount < r.truncation.rowCount {
+		_, lineError := r.parseLine()
+		if err := cmp.Or(r.getIdentity().err, lineError); err != nil {
+			return fmt.Errorf("the row has %d fields and the header %d: %w", len(r.row), len(r.header), err)
+		}
 	}
 	return nil
 }

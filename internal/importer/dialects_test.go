@@ -105,3 +105,11 @@ func TestPOSLogVoidedOriginalBesideItsPostVoid(t *testing.T) {
 	s.checkImport("500", "", "shopper_id: none", formatTransaction(1, "", "Finished", milk))
 	s.checkImport("0", "", "shopper_id: none", later)
 }
+
+func TestRowThatLostAFieldIsNoOtherStoresRow(t *testing.T) {
+	content := formatOrder("paid,,12.00,0.00,0.00,12.00", "Milk,milk,2,6.00")
+	_, row, _ := strings.Cut(content, "\n")
+	damaged := strings.Replace(row, "#1,,", "#2,", 1)
+	checkFiles(t, noTotals, "has 15 fields", readReadyMapping("shopify"),
+		formatOrder("")+damaged+row)
+}

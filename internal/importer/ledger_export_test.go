@@ -67,6 +67,9 @@ type exportStyle struct {
 }
 
 func generateStyle(random *rand.Rand, format string) exportStyle {
+	if _, isVendor := vendorLayouts[format]; isVendor {
+		return exportStyle{format: format, hasLineNumbers: format == "toast"}
+	}
 	return exportStyle{
 		format, []string{",", ";", "\t"}[random.IntN(3)], []string{time.DateOnly, "02.01.2006", "2 Jan 2006"}[random.IntN(3)],
 		random.IntN(2) == 0, random.IntN(2) == 0, random.IntN(2) == 0,
@@ -75,6 +78,9 @@ func generateStyle(random *rand.Rand, format string) exportStyle {
 
 // formatMapping returns the mapping. Without usesBusinessDate, numbers after midnight collide with the next day's.
 func (s exportStyle) formatMapping(usesBusinessDate bool) string {
+	if _, isVendor := vendorLayouts[s.format]; isVendor {
+		return readReadyMapping(s.format)
+	}
 	columns := "date: Date, original_date: Original Date"
 	if usesBusinessDate {
 		columns = "business_date: Business Date, original_date: Original Business Date"
@@ -100,6 +106,9 @@ const (
 
 // formatExport returns the header and the rows of receipts. damages holds the damage of each damaged receipt.
 func (s exportStyle) formatExport(receipts []*ledgerReceipt, damages map[*ledgerReceipt]int) (header, rows string) {
+	if layout, isVendor := vendorLayouts[s.format]; isVendor {
+		return layout.header, layout.formatRows(receipts, damages)
+	}
 	if s.format == "csv" {
 		return s.formatCSV(receipts, damages)
 	}

@@ -146,14 +146,14 @@ func (l *ledgerRun) importFaultyFiles() {
 }
 
 func TestImportsOfAKnownLedger(t *testing.T) {
-	for _, format := range []string{"csv", "poslog", "jsonl"} {
+	for _, format := range []string{"csv", "poslog", "jsonl", "square", "toast", "shopify"} {
 		for seed := range uint64(*ledgerSeedCount) {
 			t.Run(fmt.Sprint(format, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(seed, 27))
 				run := &ledgerRun{
 					testStore: newTestStore(t, caseCatalog), random: random, style: generateStyle(random, format),
-					ledger: generateLedger(random), exported: map[int]ledgerReceipt{},
+					ledger: restrictLedger(generateLedger(random), format), exported: map[int]ledgerReceipt{},
 				}
 				if seed%4 == 0 {
 					run.importCleanFiles()
