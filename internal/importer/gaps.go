@@ -216,10 +216,8 @@ func (g *gapReporter) describeRecord(r *rejectedRecord, instant time.Time) (patt
 	if hasTime && hasNumber {
 		pattern.laneHash, pattern.numberHash = hashField(r.key.lane), hashField(r.key.number)
 		pattern.unixTime, pattern.margin = instant.Unix(), getRowMargin(r.isReused || !hasWholeKey)
-		if r.ID != "" {
-			pattern.receiptHash = r.recordedHash
-			return pattern, days
-		}
+		pattern.receiptHash = r.recordedHash
+		return pattern, days
 	}
 	// A till that resets its clock can restart its numbers, and an export by dates has the neighbors without the receipt.
 	layout, hasWrongClock := g.getLayout(s), !hasTime && !instant.IsZero() && r.ID != ""

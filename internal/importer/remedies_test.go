@@ -160,3 +160,12 @@ func TestRemoteImportMakesTheWindowOfARejectedReturnAGap(t *testing.T) {
 		t.Errorf("the gaps are %v, expected 2027-01-04 and the correction window before it", dates)
 	}
 }
+
+func TestNeighborsDoNotEndTheGapOfARowWithANumberAndTime(t *testing.T) {
+	const item = "milk,1,1.00,sale|"
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("200 2027-01-04", `"Lane" is empty`, mapping,
+		expandRows("H|A:"+item+",9,2027-01-04 10:30,,"+item+"B:"+item))
+	s.checkImport("200 2027-01-04", "stays a gap", mapping, expandRows("H|A:"+item+"B:"+item))
+	s.checkImport("300", "", mapping, expandRows("H|1,9,2027-01-04 10:30,,"+item))
+}
