@@ -50,6 +50,8 @@ type engine struct {
 
 	// loggedGaps are those of the log's last progress record, during a rebuild.
 	loggedGaps []*wire.Gap
+	// dayFileDamage names the day files that were damaged when the engine opened.
+	dayFileDamage error
 
 	// ingestMutex, isInStep and ingestError belong to runUnlocked.
 	ingestMutex *sync.Mutex

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -174,8 +175,12 @@ func (s *testStore) syncCentral() {
 	if !s.HasVersion(head.GetVersion(), head.GetDigest()) {
 		s.requireNoError(s.Rebase(s.epoch*crdt.VersionsPerEpoch, s.central.ReadDelta(0, s.GetManifest())))
 	}
-	if !s.hasClaimed && s.SaveEpoch(s.epoch) != nil {
-		return // A gateway whose disk fails cannot start an epoch.
+	if !s.hasClaimed {
+		err := s.SaveEpoch(s.epoch)
+		if err != nil && strings.Contains(err.Error(), syscall.EIO.Error()) {
+			return // An injected write failure keeps the gateway from starting an epoch.
+		}
+		s.requireNoError(err)
 	}
 	delta, err := s.ReadDelta(head.GetVersion(), nil)
 	s.requireNoError(err)

@@ -14,18 +14,39 @@ import (
 // damagedCheckpointName is the last checkpoint that was unreadable. It is kept for diagnosis.
 const damagedCheckpointName = "damaged-checkpoint"
 
-// startRebuild discards the checkpoint and the cells after damage, an error that names one of their files. That loses
-// no transaction: the log has the unacked ones, and the aggregators have the others.
+// startRebuild discards the checkpoint and the cells after damage to the former. That loses no transaction: the log has
+// the unacked ones, and the aggregators have the others.
 func (s *session) startRebuild(damage error) error {
-	s.logger.Error("rebuilding from the log and the aggregators; check the disk", "error", damage)
 	if err := s.discardDerivedFiles(); err != nil {
 		return errors.Join(damage, err)
 	}
-	// What a running process knew about its earlier versions does not hold for the new ones.
+	s.forgetVersions(damage)
+	return nil
+}
+
+// forgetVersions discards what a running process knew about the versions from before damage.
+func (s *session) forgetVersions(damage error) {
+	s.logger.Error("rebuilding from the log and the aggregators; check the disk", "error", damage)
 	s.ackedVersion, s.hasClaimed, s.lastDamage = 0, false, damage
 	s.rebuildCount++
 	s.clock.resetStartTime()
-	return nil
+}
+
+// dropDamagedDays keeps the intact days, which may be the last copy, and disowns every version so that the next claim
+// fetches the others. Those are gaps until then. The caller records the log again.
+func (e *engine) dropDamagedDays() error {
+	if e.dayFileDamage == nil {
+		return nil
+	}
+	days, err := e.cells.DropDamagedDays()
+	for _, day := range days {
+		e.state.DroppedDays.add(day, day)
+	}
+	e.draft.gaps[wire.Gap_DAMAGED_LOG].addAll(e.state.DroppedDays)
+	e.discardControlTotals(e.state.DroppedDays)
+	e.state.FirstUnsent, e.state.AdoptedVersion, e.state.IsRefolded = 1, 0, true
+	e.forgetVersions(e.dayFileDamage)
+	return err
 }
 
 // listUnderivedGaps returns the gaps of summary that a rebuild cannot derive from the log and the rejected list.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
@@ -65,16 +67,7 @@ func TestDamagedCheckpointStopsNoRecording(t *testing.T) {
 func TestDayFileDamagedWhileRunningIsFetchedAgain(t *testing.T) {
 	s := newTestStore(t)
 	protocol := uplink.NewProtocol(0, s.Gateway, 1)
-	var journal []simulate.Transaction
-	for hour := range 5 { // Enough cells for a day file.
-		journal = append(journal, newSales(fmt.Sprint("wide", hour), 10, time.Duration(hour)*time.Hour)...)
-	}
-	for index := range journal {
-		for category := range 420 {
-			journal[index].Lines = append(journal[index].Lines,
-				simulate.Line{Category: getCategory(category), Units: 1, AmountCents: 7})
-		}
-	}
+	journal := newWideSales(0)
 	s.send(journal...)
 	s.advanceTo(oneDay + 7*time.Hour)
 	s.runProtocol(protocol)
@@ -88,4 +81,46 @@ func TestDayFileDamagedWhileRunningIsFetchedAgain(t *testing.T) {
 	s.send(next...)
 	s.runProtocol(protocol)
 	s.requireVerified(slices.Concat(journal, late, next))
+}
+
+// newWideSales returns sales with enough cells for a day file.
+func newWideSales(dayStart time.Duration) (journal []simulate.Transaction) {
+	for hour := range 5 {
+		journal = append(journal, newSales(fmt.Sprint(dayStart, hour), 10, dayStart+time.Duration(hour)*time.Hour)...)
+	}
+	for index := range journal {
+		for category := range 420 {
+			journal[index].Lines = append(journal[index].Lines,
+				simulate.Line{Category: getCategory(category), Units: 1, AmountCents: 7})
+		}
+	}
+	return journal
+}
+
+func TestDamagedDayFileDeletesNoOtherDay(t *testing.T) {
+	for _, isCentralLost := range []bool{true, false} {
+		s := newTestStore(t)
+		for offset := range time.Duration(2) {
+			s.send(newWideSales(offset * oneDay)...)
+			s.advanceTo((offset+1)*oneDay + 7*time.Hour)
+		}
+		s.syncCentral()
+		s.advanceTo(40 * oneDay)
+		s.syncCentral()
+		dayCents, files := s.sumCentralDay(1)[cell.SalesCents], s.disk.CopyFiles()
+		files["cells-2027-01-04"][20] ^= 1
+		if isCentralLost {
+			s.central = crdt.State{}
+		}
+		s.replaceDisk(files)
+		s.syncCentral()
+		s.settle()
+		s.syncCentral()
+		isGap := strings.Contains(s.formatGaps(), "damaged_log 0..")
+		first, second := s.sumCentralDay(0)[cell.SalesCents], s.sumCentralDay(1)[cell.SalesCents]
+		if second != dayCents || isGap != isCentralLost || !isGap && first != dayCents {
+			t.Errorf("isCentralLost=%t: days 0 and 1 have %d and %d of %d cents; gaps are %q",
+				isCentralLost, first, second, dayCents, s.formatGaps())
+		}
+	}
 }

@@ -96,6 +96,9 @@ func (e *engine) recoverState() error {
 	if err != nil {
 		return err
 	}
+	if err := e.dropDamagedDays(); err != nil {
+		return err
+	}
 	if err := e.loadShopperKey(); err != nil {
 		return err
 	}
@@ -106,7 +109,7 @@ func (e *engine) recoverState() error {
 			return err
 		}
 	}
-	needsSalvage := len(newlyLost) > 0 || e.state.IsRebuilding
+	needsSalvage := len(newlyLost) > 0 || e.state.IsRebuilding || e.dayFileDamage != nil
 	if needsSalvage {
 		err = e.salvageLog(newlyLost)
 	} else {
@@ -180,9 +183,9 @@ func (e *engine) loadCheckpoint(saved *checkpoint) (err error) {
 	if err := e.decodeProgress(saved.progress); err != nil {
 		return err
 	}
-	e.cells, err = cellstore.Open(e.directory, saved.cells)
-	if err != nil {
-		return err
+	e.cells, e.dayFileDamage = cellstore.Open(e.directory, saved.cells)
+	if e.cells == nil {
+		return e.dayFileDamage
 	}
 	e.buffer, err = privacy.DecodeSnapshot(saved.buffer, e.catalog, e.store.Code)
 	if err != nil {

@@ -37,6 +37,9 @@ func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, su
 	// The adopted cells may lack what this disk deleted before its first connection.
 	isUnsynced := e.state.Epoch == 0 && e.ackedVersion == 0 && reason == wire.Gap_GATEWAY_REPLACED
 	for _, day := range slices.Sorted(maps.Keys(e.state.Deleted)) {
+		if e.state.DroppedDays.contains(day) { // Its whole sum would be posted to another day.
+			continue
+		}
 		totals := e.state.Deleted[day]
 		if totals.FirstSale > held.Horizon { // This disk recorded the day offline, after the adopted version.
 			e.addUnattributed(cell.DayRange{First: day, Last: day}, totals.Sales)

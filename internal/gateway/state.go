@@ -24,6 +24,8 @@ type checkpointState struct {
 	IsRebuilding bool `json:"is_rebuilding,omitempty"`
 	// IsRefolded is set from the start of a rebuild until the next claim.
 	IsRefolded bool `json:"is_refolded,omitempty"`
+	// DroppedDays have lost their cells to damage, and no restore has followed.
+	DroppedDays daySet `json:"dropped_days,omitempty"`
 
 	Recorded cell.Values `json:"recorded"`
 	// Magnitude is the sum of record.getMagnitude.
@@ -72,6 +74,9 @@ func (e *engine) upgradeState() error {
 			return err
 		}
 	}
+	if err := e.upgradeQuarantine(); err != nil {
+		return err
+	}
 	e.state.Version, e.needsCheckpoint = stateVersion, true
 	return nil
 }
@@ -111,5 +116,20 @@ func (e *engine) upgradeVersion1() error {
 		e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.time)
 		e.addToTotals(e.state.Received, r)
 		return nil
+	})
+}
+
+// upgradeQuarantine adds the margins, which no version before 4 has.
+func (e *engine) upgradeQuarantine() error {
+	held := e.state.Quarantine
+	if held == nil {
+		return nil
+	}
+	return scanRecords(e.log, e.state.Log, func(r *record) error {
+		sale, err := e.readSale(r)
+		if len(r.Lines) > 0 && held.canContain(r) && (r.kind != kindCancellation || sale == nil || held.canContain(sale)) {
+			held.addMargins(r, sale)
+		}
+		return err
 	})
 }

@@ -41,6 +41,9 @@ func (e *engine) listSuspectDays(central *wire.Summary) daySet {
 
 // continueFromCentral restores from the version central, whose cells have been adopted.
 func (e *engine) continueFromCentral(central *wire.Summary) error {
+	// A dropped day is whole again, unless central lacks some of it, which the quarantine then finds.
+	e.draft.gaps[wire.Gap_DAMAGED_LOG].removeAll(e.state.DroppedDays)
+	e.state.DroppedDays = nil
 	suspectDays := e.listSuspectDays(central)
 	// The totals behind an adopted mismatch are lost, so the agreement of one other field must not end its gap.
 	suspectDays.addAll(newDraft(central).gaps[wire.Gap_CONTROL_TOTAL_MISMATCH])

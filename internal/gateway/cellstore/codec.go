@@ -2,7 +2,10 @@ package cellstore
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
@@ -60,9 +63,11 @@ func (s *Store) Encode() []byte {
 	return output
 }
 
-// Open returns the store that Encode saved as encoded, after checking every day file against it.
+// Open returns the store that Encode saved as encoded, after checking every day file against it. If only day
+// files are damaged, it returns the store with the error, and the caller may continue after DropDamagedDays.
 func Open(directory vfs.Directory, encoded []byte) (*Store, error) {
 	store, decoder := New(directory), encoding.NewDecoder(encoded)
+	var damage error
 	for measure := range store.totals {
 		store.totals[measure] = decoder.ReadVarint()
 	}
@@ -81,12 +86,39 @@ func Open(directory vfs.Directory, encoded []byte) (*Store, error) {
 		if len(overlay) > 0 {
 			store.overlay[info.Day] = overlay
 		}
-		if _, err := store.readEntries(info.Day); err != nil {
+		if _, err := store.readEntries(info.Day); errors.Is(err, encoding.ErrDamaged) {
+			damage = errors.Join(damage, err)
+		} else if err != nil {
 			return nil, err
 		}
 	}
 	if !decoder.IsComplete() {
 		return nil, fmt.Errorf("the list of days is %w", encoding.ErrDamaged)
 	}
-	return store, nil
+	return store, damage
+}
+
+// DropDamagedDays removes the days whose files are damaged, and returns them.
+func (s *Store) DropDamagedDays() (dropped []cell.Day, err error) {
+	s.totals = cell.Values{}
+	for _, info := range s.days {
+		cells, err := s.ReadDay(info.Day)
+		if errors.Is(err, encoding.ErrDamaged) {
+			dropped, err = append(dropped, info.Day), s.directory.Remove(formatFileName(info.Day))
+			delete(s.overlay, info.Day)
+			delete(s.digestOffsets, info.Day)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, c := range cells {
+			if c.View == cell.ViewPartition {
+				for measure := range s.totals {
+					s.totals[measure] += c.Values[measure]
+				}
+			}
+		}
+	}
+	s.days = slices.DeleteFunc(s.days, func(info crdt.DayInfo) bool { return slices.Contains(dropped, info.Day) })
+	return dropped, nil
 }

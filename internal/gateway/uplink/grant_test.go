@@ -111,3 +111,20 @@ func TestRestoreCollectsOneDayFromEachReply(t *testing.T) {
 		t.Errorf("the restored digest is %d, expected %d", digest, original.GetSummary().Digest)
 	}
 }
+
+func TestOversizedPushAsksForTheManifestFirst(t *testing.T) {
+	source := &crdttest.Source{}
+	releaseSale(source, 1, 500)
+	manifest := source.GetManifest()
+	releaseSale(source, 2, 700)
+	protocol := NewProtocol(0, source, 1)
+	protocol.maxPushBytes = 1
+	grantEpoch(t, protocol, &wire.Grant{Epoch: 1})
+	diverged := &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Diverged{Diverged: manifest}}
+	if request, err := exchangeRequest(t, protocol, diverged); err != nil || len(request.GetPush().GetBlocks()) != 0 {
+		t.Fatalf("request %v, error %v; expected a push without blocks", request, err)
+	}
+	if blocks := ackPush(t, protocol).Blocks; len(blocks) != 1 || blocks[0].Day != 2 {
+		t.Errorf("the second push has blocks %v, expected only day 2", blocks)
+	}
+}

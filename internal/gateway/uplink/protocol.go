@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -23,6 +26,8 @@ type Protocol struct {
 	store    chain.StoreCode
 	source   crdt.Source
 	claimant uint64
+	// maxPushBytes is the size above which a push is first sent without its blocks.
+	maxPushBytes int
 
 	epoch           uint64 // The epoch that this process writes in, or 0 while it must claim one.
 	previousEpoch   uint64 // The last epoch that this process wrote in.
@@ -51,7 +56,7 @@ type Protocol struct {
 
 // NewProtocol returns the protocol state of one gateway process. claimant is random and not 0.
 func NewProtocol(store chain.StoreCode, source crdt.Source, claimant uint64) *Protocol {
-	return &Protocol{store: store, source: source, claimant: claimant}
+	return &Protocol{store: store, source: source, claimant: claimant, maxPushBytes: transport.MaxGatewayMessageBytes / 2}
 }
 
 // Reset starts a new connection. Its first push is sent even if it is empty, to detect replicas that lost their disks.
@@ -121,6 +126,11 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		}
 		if p.detectRebuild() {
 			return p.PollRequest()
+		}
+		// A restore gives every adopted day a new version. The replica has those days, and otherwise answers with its
+		// manifest, which selects only the ones that differ.
+		if p.manifest == nil && proto.Size(delta) > p.maxPushBytes {
+			delta.Blocks = nil
 		}
 		delta.Store, delta.Summary.Epoch = p.store, p.epoch
 		p.sent, p.manifest = crdt.GetHead(delta.Summary), nil
