@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -16,5 +17,35 @@ func TestReportAfterARestoreIsNotTakenForAdopted(t *testing.T) {
 	adopted := &wire.Conflict{Number: 2 * generationStep, First: 1, Last: 2}
 	if f.node.getUnadoptedConflict(s, &wire.Summary{AdoptedConflict: adopted}) == nil {
 		t.Errorf("the report %v counts as adopted by %v", f.node.state.conflicts[0], adopted)
+	}
+}
+
+// Peers with full disks never adopt the promise. Each new epoch would bring the store closer to crdt.IsRestored.
+func TestRetriesOfAClaimWithoutAQuorumUseOneEpoch(t *testing.T) {
+	if knownbug.ExpectFailure(t, `promised epoch is 3, expected 1`) {
+		return
+	}
+	f := newRepairFixture(t, 1)
+	disk := &promisingDisk{repairFixture: f}
+	f.node.Disk = disk
+	claim := func() {
+		f.operations = nil
+		f.sendRequest(0, &wire.GatewayMessage{Body: &wire.GatewayMessage_Claim{Claim: &wire.Claim{Claimant: 7}}})
+		for _, finish := range f.operations {
+			finish(nil)
+		}
+	}
+	for range 3 {
+		claim()
+	}
+	if disk.promise.Epoch != 1 {
+		t.Fatalf("the promised epoch is %d, expected 1", disk.promise.Epoch)
+	}
+	for _, id := range []string{"b", "c"} { // That epoch can no longer get a quorum.
+		f.receiveReply(id, []*wire.Entry{{Ready: true, Version: 1, PromisedEpoch: 1, Claimant: 8}})
+	}
+	claim()
+	if disk.promise.Epoch != 2 {
+		t.Errorf("the promised epoch is %d after a rival's promise, expected 2", disk.promise.Epoch)
 	}
 }

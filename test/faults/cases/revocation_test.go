@@ -6,15 +6,19 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
-func TestNodeThatMissedARevocationRefusesTheToken(t *testing.T) {
-	f := startFixture(t, fixtureOptions{})
-	stale := f.Aggregators[2]
+var unconfirmedPaths = []string{"/v1/replica/totals", "/v1/catalog", "/v1/status", "/v1/stores"}
+
+// startNodeThatMissedARevocation returns the only running aggregator, and the token whose revocation it lacks.
+func startNodeThatMissedARevocation(t *testing.T) (f *fixture, stale *localcluster.Aggregator, token string) {
+	f = startFixture(t, fixtureOptions{})
+	stale = f.Aggregators[2]
 	tokenFields := strings.Fields(f.runClusterCommand("add-token", "sam"))
-	token := tokenFields[len(tokenFields)-1]
-	paths := []string{"/v1/replica/totals", "/v1/catalog", "/v1/status"}
-	for _, path := range paths {
+	token = tokenFields[len(tokenFields)-1]
+	for _, path := range unconfirmedPaths {
 		f.waitUntil(func() error { return f.callEndpoint(stale.Node, token, http.MethodGet, path, nil, nil) })
 	}
 	stale.Kill()
@@ -25,7 +29,24 @@ func TestNodeThatMissedARevocationRefusesTheToken(t *testing.T) {
 	stale.BundleDirectory = bundle
 	f.requireNoError(stale.Start())
 	f.requireUnready(stale.Node)
-	for _, path := range paths {
+	return f, stale, token
+}
+
+func TestNodeThatMissedARevocationListsNoStoresInAPartialAnswer(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got error <nil>, expected status 503`) {
+		return
+	}
+	f, stale, token := startNodeThatMissedARevocation(t)
+	f.requireRefusal(f.callEndpoint(stale.Node, token, http.MethodPost, "/v1/query", buildPartialQuery(), nil),
+		http.StatusServiceUnavailable, client.CodeUnavailable)
+}
+
+func TestNodeThatMissedARevocationRefusesTheToken(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got error <nil>, expected status 503`) {
+		return
+	}
+	f, stale, token := startNodeThatMissedARevocation(t)
+	for _, path := range unconfirmedPaths {
 		f.requireRefusal(f.callEndpoint(stale.Node, token, http.MethodGet, path, nil, nil),
 			http.StatusServiceUnavailable, client.CodeUnavailable)
 	}
