@@ -20,7 +20,7 @@ const unanimityTimeout = 500 * time.Millisecond
 // W3 held the state before its promise. This node replies only when no voter is ahead of it.
 func (n *Node) advanceClaim(s *store, r *request) {
 	promised, written := s.getLatestEpochs()
-	if r.promise.Epoch == 0 && written < promised && s.isPromisedTo(r.message.GetClaim(), promised) {
+	if r.promise.Epoch == 0 && written < promised && n.isPromisedTo(s, r.message.GetClaim(), promised) {
 		r.promise = s.local.promise
 	}
 	if r.promise.Epoch == 0 {
@@ -50,12 +50,14 @@ func (n *Node) advanceClaim(s *store, r *request) {
 	n.replyToRequest(r.session, &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Grant{Grant: grant}})
 }
 
-// isPromisedTo reports whether a quorum has promised epoch to the same claimant, which has not used it: a gateway asks
-// for more than each epoch that it has started. To grant it again keeps retries from looking like a restore.
-func (s *store) isPromisedTo(claim *wire.Claim, epoch uint64) bool {
+// isPromisedTo reports whether this replica has promised epoch to the same claimant, and a quorum has or still can. The
+// claimant has not used it, since a gateway asks for more than each epoch that it has started. To continue with it
+// keeps retries from looking like a restore.
+func (n *Node) isPromisedTo(s *store, claim *wire.Claim, epoch uint64) bool {
 	promise := crdt.Promise{Epoch: epoch, Claimant: claim.Claimant}
+	candidates := s.selectEntries(func(e *entry) bool { return e.promise == promise || e.getMinEpoch() < epoch })
 	return claim.Claimant != 0 && claim.MinEpoch <= epoch && s.local.promise == promise &&
-		s.shard.isWriteQuorum(s.selectEntries(func(e *entry) bool { return e.isReady && e.promise == promise }))
+		s.shard.isWriteQuorum(candidates&s.selectReady()&n.selectResponsive(s.shard))
 }
 
 // isUnanimous reports whether no state newer than the local one can appear, so that the gateway may keep its

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -22,9 +21,6 @@ func TestReportAfterARestoreIsNotTakenForAdopted(t *testing.T) {
 
 // Peers with full disks never adopt the promise. Each new epoch would bring the store closer to crdt.IsRestored.
 func TestRetriesOfAClaimWithoutAQuorumUseOneEpoch(t *testing.T) {
-	if knownbug.ExpectFailure(t, `promised epoch is 3, expected 1`) {
-		return
-	}
 	f := newRepairFixture(t, 1)
 	disk := &promisingDisk{repairFixture: f}
 	f.node.Disk = disk

@@ -98,17 +98,13 @@ func checkPermission(principal *access.Principal, route route) error {
 	return nil
 }
 
-// needsConfirmedCatalog reports whether no read barrier would tell the node of the token's revocation. The output
-// directory's token still gets the status, which has no sales and is how an operator finds what the node lacks.
+// needsConfirmedCatalog reports whether the node may answer without a read barrier, which would tell it of the token's
+// revocation. The output directory's token is exempt wherever the node then has no sales to show: that is how an
+// operator finds what it lacks.
 func needsConfirmedCatalog(principal *access.Principal, route route) bool {
-	switch route.pattern {
-	case "GET /v1/catalog", "GET /v1/replica/totals":
-		return !principal.IsOperator()
-	case "GET /v1/status":
-		isDirectoryToken := principal.Name == chain.SharedTokenName || principal.Name == chain.DirectoryTokenName
-		return !principal.IsOperator() && !isDirectoryToken
-	}
-	return false
+	isDirectoryToken := principal.Name == chain.SharedTokenName || principal.Name == chain.DirectoryTokenName
+	readsOwnCopy := route.pattern == "GET /v1/catalog" || route.pattern == "GET /v1/replica/totals"
+	return !principal.IsOperator() && (readsOwnCopy || !isDirectoryToken)
 }
 
 // executeInScope restricts queries to the caller's regions and calls execute. It returns the scope under the revision

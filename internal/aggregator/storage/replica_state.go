@@ -40,7 +40,23 @@ func (db *DB) LoadReplicaState() (*wire.ReplicaState, error) {
 
 // SaveReplicaState replaces the state atomically and durably. To erase the exclusions needs no free space, because the
 // other replicas' writes wait for that. Nor does an unchanged state, with which a replica tries its disk.
+//
+// If only some exclusions end and there is no space, it erases all. A set that a disk lacks only makes a restart wait.
 func (db *DB) SaveReplicaState(state *wire.ReplicaState) error {
+	err := db.writeReplicaState(state)
+	if err == nil {
+		return nil
+	}
+	payload, _ := vfs.ReadChecksummed(db.directory, replicaStateName, replicaStateFormat) // An error leaves it empty.
+	saved := &wire.ReplicaState{}
+	if proto.Unmarshal(payload, saved) != nil || len(state.GetExclusions()) == 0 ||
+		len(saved.Exclusions) <= len(state.Exclusions) {
+		return err
+	}
+	return db.writeReplicaState(&wire.ReplicaState{Conflicts: state.Conflicts})
+}
+
+func (db *DB) writeReplicaState(state *wire.ReplicaState) error {
 	options := proto.MarshalOptions{Deterministic: true}
 	payload, err := options.Marshal(state)
 	if err != nil {

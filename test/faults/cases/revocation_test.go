@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -33,18 +32,12 @@ func startNodeThatMissedARevocation(t *testing.T) (f *fixture, stale *localclust
 }
 
 func TestNodeThatMissedARevocationListsNoStoresInAPartialAnswer(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got error <nil>, expected status 503`) {
-		return
-	}
 	f, stale, token := startNodeThatMissedARevocation(t)
 	f.requireRefusal(f.callEndpoint(stale.Node, token, http.MethodPost, "/v1/query", buildPartialQuery(), nil),
 		http.StatusServiceUnavailable, client.CodeUnavailable)
 }
 
 func TestNodeThatMissedARevocationRefusesTheToken(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got error <nil>, expected status 503`) {
-		return
-	}
 	f, stale, token := startNodeThatMissedARevocation(t)
 	for _, path := range unconfirmedPaths {
 		f.requireRefusal(f.callEndpoint(stale.Node, token, http.MethodGet, path, nil, nil),
