@@ -130,3 +130,28 @@ func TestOutageOfUnderAnHourIsAGap(t *testing.T) {
 	}
 	newStoreWithOutage(t, 16*time.Hour+5*time.Minute, 16*time.Hour+55*time.Minute).requireGaps("no_transactions 3..3")
 }
+
+// Only the checkpoint says which day files are current, so a rebuild discards them all.
+func TestDayFilesSurviveADamagedCheckpointAndACentralLoss(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 has 0 of 152000 cents`) {
+		return
+	}
+	s := newTestStore(t)
+	s.send(newWideSales(0)...)
+	s.advanceTo(oneDay + 7*time.Hour)
+	s.syncCentral()
+	s.advanceTo(40 * oneDay)
+	s.send(newSales("next", 12, 40*oneDay)...)
+	s.settle()
+	s.syncCentral()
+	expectedCents, files := s.sumCentralDay(0)[cell.SalesCents], s.disk.CopyFiles()
+	files[checkpointName][20] ^= 1
+	s.central = crdt.State{}
+	s.replaceDisk(files)
+	s.syncCentral()
+	s.settle()
+	s.syncCentral()
+	if cents := s.sumCentralDay(0)[cell.SalesCents]; cents != expectedCents {
+		t.Errorf("day 0 has %d of %d cents", cents, expectedCents)
+	}
+}
