@@ -1,0 +1,6 @@
+# With a product filter, the rows of an outdated catalog are exact (open)
+
+- **Found by** an independent tester (a model) of the caveats.
+- **Symptom.** By category, with a filter of the new category and `unknown`, the answer was exact with 18,000 of that category's 36,000 cents. Its bounds were null.
+- **Cause.** `hasMisplacedSales` ignores a query with a product filter. Only the total is then tested, and it has both categories.
+- **Test**, expected to fail. `query.TestFilteredRowsOfAnOutdatedCatalogAreNotExact`

@@ -1,0 +1,6 @@
+# A store that is removed after its loss was accepted is not expected (open)
+
+- **Found by** an independent tester (a model) of the fixes for restores.
+- **Symptom.** A store traded only after the backup. After a restore, `clear-gaps` and its removal, the answer was complete and exact with 130,189 of 255,659 cents.
+- **Cause.** Accepting a loss sets `has_history` only for a store that is already removed. A later removal finds no sales, and ignores `accepted_epoch`.
+- **Test**, expected to fail. `cases.TestStoreRemovedAfterItsLossWasAcceptedIsExpected`
