@@ -78,7 +78,7 @@ func checkAnswerContent(report *Report, chain *catalog, models []*storeModel, so
 		report.addViolation(checkBounds, "%v, in %v", err, source)
 	}
 	unallocated := findUnallocated(chain, source, states, actual.unallocated)
-	if err := checkStatus(source, unallocated, readsUnlinkedReturns(&source.Query, states)); err != nil {
+	if err := checkStatus(source, unallocated, readsCaveat(&source.Query, states)); err != nil {
 		report.addViolation(checkCoverage, "%v, in %v", err, source)
 	}
 }

@@ -44,8 +44,10 @@ type catalogStore struct {
 	Calendar []struct {
 		TimeZone string `json:"time_zone"`
 	}
-	Attributes map[string]string
-	location   *time.Location
+	Closures       []struct{ From, To date }
+	WeeklyClosures []struct{ Weekday time.Weekday } `json:"weekly_closures"` // chain.yaml gives them no dates.
+	Attributes     map[string]string
+	location       *time.Location
 }
 
 func readCatalog(bundleDirectory string) (*catalog, error) {
@@ -128,6 +130,35 @@ func (s *catalogStore) getDayHour(instant time.Time) (day, hour int) {
 	local := instant.In(s.location)
 	_, offset := local.Zone()
 	return (int(local.Unix()) + offset) / secondsPerDay, local.Hour()
+}
+
+// getSlot returns the slot of an instant, as docs/formats/sync.md defines it, and the end of that hour.
+func (s *catalogStore) getSlot(instant time.Time) (slot int, hourEnd time.Time) {
+	local := instant.In(s.location)
+	start := local.Add(-time.Duration(local.Minute()*60+local.Second()) * time.Second)
+	slot = local.Hour()
+	if start.Add(-time.Hour).Hour() == slot {
+		slot += slotRepeatedHours
+	}
+	return slot, start.Add(time.Hour)
+}
+
+func (s *catalogStore) hasRepeatedHour(day int) bool {
+	return s.getTime(day+1, 0, 0).Sub(s.getTime(day, 0, 0)) > 24*time.Hour
+}
+
+func (s *catalogStore) hasClosure(day int) bool {
+	for _, closure := range s.Closures {
+		if int(closure.From) <= day && day <= int(closure.To) {
+			return true
+		}
+	}
+	for _, closure := range s.WeeklyClosures {
+		if closure.Weekday == s.getTime(day, openingHour, 0).Weekday() {
+			return true
+		}
+	}
+	return false
 }
 
 func formatDay(day int) string {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -29,14 +30,19 @@ func listComparisonColumns(comparisonCount int) []string {
 
 // comparedDay is a store-day's row in the table under "Comparison" in docs/queries.md.
 type comparedDay struct {
-	// slotCount is the number of slots, from hour 0, that are counted. Only a closed day counts slotWholeDays.
-	slotCount     int
+	// endRank is the getSlotRank of the first slot that is not counted. Only a closed day counts slotWholeDays.
+	endRank       int
 	isLikeForLike bool
+}
+
+// getSlotRank orders slots by local time. The second occurrence of an hour follows the first; slotWholeDays is last.
+func getSlotRank(slot int) int {
+	return 2*cellKey{slot: slot}.getHour() + slot/slotRepeatedHours
 }
 
 func classifyDay(source *answer, store *catalogStore, state *storeState, day int) comparedDay {
 	if day < int(store.Opened) {
-		return comparedDay{slotCount: slotWholeDays + 1}
+		return comparedDay{endRank: math.MaxInt}
 	}
 	start, since := store.getTime(day, 0, 0), state.summary.GetRecordingSince()
 	// checkGapListing has compared these with state. Only the answer has a conflict that no version has adopted.
@@ -48,19 +54,22 @@ func classifyDay(source *answer, store *catalogStore, state *storeState, day int
 	if since == 0 || since > start.Unix() && day != int(store.Opened) || hasLoss || state.isPostedLate(day) && !isMinor {
 		return comparedDay{}
 	}
-	result := comparedDay{slotWholeDays + 1, len(reasons) == 0 && state.sumView(day, viewPartition).SalesCents != 0}
-	releasedHourCount := int(state.getReleasedThrough().Sub(start) / time.Hour)
+	hasSales := state.sumView(day, viewPartition).SalesCents != 0
+	result := comparedDay{math.MaxInt, len(reasons) == 0 && hasSales && !store.hasClosure(day)}
+	releasedDay, releasedHour := store.getDayHour(state.getReleasedThrough())
+	releasedHourCount := (releasedDay-day)*24 + releasedHour // Hours are cut by local time.
 	// After its late window, which a downtime extends, a day is withheld only for privacy, and has closed.
-	isInLateWindow := releasedHourCount < 24+int(closeDelay/time.Hour) ||
+	isInLateWindow := state.getReleasedThrough().Before(store.getTime(day+1, 0, 0).Add(closeDelay)) ||
 		containsDay([]*wire.DayRange{state.summary.GetOverdueDays()}, day)
 	if releasedHourCount < 24 || state.isWithholding(day) && isInLateWindow {
-		result.slotCount = min(releasedHourCount, 24)
+		result.endRank = 2 * min(releasedHourCount, 24)
 		for _, reserved := range state.summary.GetReservedHours() {
-			if reservedDay, hour := store.getDayHour(time.Unix(reserved, 0)); reservedDay == day {
-				result.slotCount = min(result.slotCount, hour)
+			if reservedDay, _ := store.getDayHour(time.Unix(reserved, 0)); reservedDay == day {
+				slot, _ := store.getSlot(time.Unix(reserved, 0))
+				result.endRank = min(result.endRank, getSlotRank(slot))
 			}
 		}
-	} else if state.isWithholding(day) && state.sumView(day, viewPartition).SalesCents == 0 {
+	} else if state.isWithholding(day) && !hasSales {
 		return comparedDay{} // The day has too few shoppers, and awaits posting.
 	}
 	return result
@@ -76,12 +85,12 @@ func computeSides(
 	for store, state := range states {
 		for day := int(source.Query.From); day <= int(source.Query.To); day++ {
 			current, previous := classifyDay(source, store, state, day), classifyDay(source, store, state, day-offset)
-			slotCount := min(current.slotCount, previous.slotCount)
+			endRank := min(current.endRank, previous.endRank)
 			isLikeForLike := current.isLikeForLike && previous.isLikeForLike
-			isCompared = isCompared || isLikeForLike && slotCount > 0
+			isCompared = isCompared || isLikeForLike && endRank > 0
 			for index := range sides {
 				for key, values := range getCells(state, day-index%2*offset) {
-					if key.slot < slotCount && (isLikeForLike || index >= 2) {
+					if getSlotRank(key.slot) < endRank && (isLikeForLike || index >= 2) {
 						key.day = day
 						sides[index].addCell(chain, &source.Query, store, key, values)
 					}

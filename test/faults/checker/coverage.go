@@ -22,13 +22,22 @@ func findUnallocated(chain *catalog, source *answer, states map[*catalogStore]*s
 	return unallocated
 }
 
-// readsUnlinkedReturns reports whether q reads, by sale date, a day with a caveat of unlinked returns in one of states.
-func readsUnlinkedReturns(q *query, states map[*catalogStore]*storeState) bool {
+// readsCaveat reports whether q reads a day with a caveat that can make its total inexact: one of unlinked returns by
+// sale date, or one of negative amounts under a filter of products or hours.
+func readsCaveat(q *query, states map[*catalogStore]*storeState) bool {
+	isSplit, isByReturnDate := q.Filter.hasProducts() || q.Filter.HourOfDay != nil, q.RefundBasis == "return_date"
+	isRelevant := map[wire.Caveat_Kind]bool{
+		wire.Caveat_UNLINKED_RETURNS:         !isByReturnDate,
+		wire.Caveat_NEGATIVE_REFUND:          isSplit && !isByReturnDate,
+		wire.Caveat_NEGATIVE_REFUND_PAID:     isSplit && isByReturnDate,
+		wire.Caveat_NEGATIVE_HOURLY_CATEGORY: isSplit,
+		wire.Caveat_NEGATIVE_DAILY_CATEGORY:  q.Filter.hasProducts(),
+		wire.Caveat_NEGATIVE_HOUR:            q.Filter.HourOfDay != nil,
+	}
 	for _, state := range states {
 		for _, caveat := range state.summary.GetCaveats() {
 			for _, offset := range append(q.listOffsets(), 0) {
-				if caveat.Kind == wire.Caveat_UNLINKED_RETURNS && q.RefundBasis != "return_date" &&
-					int(caveat.First) <= int(q.To)-offset && int(q.From)-offset <= int(caveat.Last) {
+				if isRelevant[caveat.Kind] && int(caveat.First) <= int(q.To)-offset && int(q.From)-offset <= int(caveat.Last) {
 					return true
 				}
 			}
@@ -38,7 +47,7 @@ func readsUnlinkedReturns(q *query, states map[*catalogStore]*storeState) bool {
 }
 
 // checkStatus compares status and is_exact with the causes that the answer lists, as docs/coverage.md defines them.
-func checkStatus(source *answer, unallocated measures, hasUnlinkedReturns bool) error {
+func checkStatus(source *answer, unallocated measures, hasCaveat bool) error {
 	listed := source.Coverage
 	hasClearedGap := slices.ContainsFunc(listed.Gaps, func(next gap) bool { return isCleared(next.Reason) })
 	hasCause := !listed.HasEnded || len(listed.Behind)+len(listed.Withholding)+len(listed.Unavailable) > 0 ||
@@ -51,7 +60,7 @@ func checkStatus(source *answer, unallocated measures, hasUnlinkedReturns bool) 
 	case source.IsExact && (!source.isComplete() || unallocated != measures{}):
 		return fmt.Errorf("is_exact is set with unallocated %+v", unallocated)
 	case !source.IsExact && source.isComplete() && unallocated == measures{} && len(listed.PostedLate) == 0 &&
-		!hasClearedGap && !hasUnlinkedReturns:
+		!hasClearedGap && !hasCaveat:
 		return errors.New("is_exact is false without a cause")
 	}
 	return nil
@@ -112,7 +121,7 @@ func (m *storeModel) checkGapListing(source *answer, state *storeState, day int,
 	since := state.summary.GetRecordingSince()
 	recordingDay, _ := m.store.getDayHour(time.Unix(since, 0))
 	isBeforeRecording := day >= int(m.store.Opened) && (since == 0 || day < recordingDay)
-	if isBeforeRecording && since != 0 && !isEarlierRange {
+	if isBeforeRecording && since != 0 && !isEarlierRange && !m.store.hasClosure(day) {
 		expected = append(expected, reasonBeforeRecording)
 	}
 	for _, reason := range expected {
@@ -153,19 +162,27 @@ func (g *lineGroup) isRequired(source *answer, state *storeState) bool {
 		(!g.isLate() || state.getVersion() >= g.batch.LateRequiredVersion)
 }
 
-// dayBounds compares released totals with the tills'. All amounts are positive, and refunds are by the day paid.
+// dayBounds compares released totals with the tills'. Refunds are by the day paid. Of the lines that were sent but are
+// not required, the negative ones are in required, and the positive ones in sent.
 type dayBounds struct{ required, released, sent measures }
 
-func (m *storeModel) computeBounds(source *answer, state *storeState, day int) (bounds dayBounds) {
+// computeBounds requires no line of a day that isFlagged.
+func (m *storeModel) computeBounds(source *answer, state *storeState, day int, isFlagged bool) (bounds dayBounds) {
+	bounds.released, bounds.sent = state.sumByReturnDate(day), m.sumSent(day, state)
 	for _, group := range m.groupsByDay[day] {
-		if group.isRequired(source, state) {
+		isSent := group.batch.SentAt.Before(state.firstSeenAt)
+		if !isFlagged && group.isRequired(source, state) {
 			bounds.required.add(group.totals)
+			if isSent {
+				bounds.sent.SalesCents += group.negativeCents
+			}
+		} else if isSent {
+			bounds.required.SalesCents += group.negativeCents
 		}
 	}
 	if source.Query.RefundBasis != "return_date" || state.getReleasedThrough().Before(m.store.getTime(day+1, 0, 0)) {
 		bounds.required.RefundCents, bounds.required.RefundUnits = 0, 0 // Refunds paid are exact only at the close.
 	}
-	bounds.released, bounds.sent = state.sumByReturnDate(day), m.sumSent(day, state)
 	return bounds
 }
 
@@ -175,7 +192,7 @@ func (m *storeModel) checkDayTotals(source *answer, state *storeState) {
 	var rangeBounds dayBounds
 	comparedCount := 0
 	for day := int(source.Query.From); day <= int(source.Query.To); day++ {
-		bounds := m.computeBounds(source, state, day)
+		bounds := m.computeBounds(source, state, day, false)
 		rangeBounds.required.add(bounds.required)
 		rangeBounds.released.add(bounds.released)
 		rangeBounds.sent.add(bounds.sent)
@@ -183,7 +200,7 @@ func (m *storeModel) checkDayTotals(source *answer, state *storeState) {
 			continue
 		}
 		if state.isWithholding(day) || source.listsGap(m.store.ID, day) {
-			bounds.required = measures{}
+			bounds = m.computeBounds(source, state, day, true)
 		} else {
 			comparedCount++
 		}

@@ -139,6 +139,15 @@ func (m *storeModel) listSilentDays(counts hourlyCounts, state *storeState) (sil
 	}
 	lastDay, endHour := m.store.getDayHour(state.getReleasedThrough())
 	for day := max(firstDay, int(m.store.Opened)); day <= lastDay; day++ {
+		if m.store.hasClosure(day) {
+			if dayCounts, hasTransaction := counts[day]; hasTransaction {
+				endRun()
+				for _, count := range dayCounts {
+					earlierCount += count
+				}
+			}
+			continue
+		}
 		dayCounts, isNew, hourCount := counts[day], earlierCount < minUsualCount, 24
 		if day == lastDay {
 			hourCount = endHour

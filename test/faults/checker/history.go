@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	historyFormat   = 2
+	historyFormat   = 3
 	historyFileName = "history.json.gz"
 	reportFileName  = "report.txt"
 )
@@ -38,6 +38,8 @@ type storeRecord struct {
 	Pushes              []push
 	Acks                []observation
 	Resolutions         []resolution
+	// ShutDays are the closure days on which the store did not trade.
+	ShutDays []int
 }
 
 // resolution is a request that may end gaps: the control totals of a day, or a clearing.

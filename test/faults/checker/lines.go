@@ -13,17 +13,30 @@ const maxCandidateCount = 44
 // errUndecided says that a subset may exist, but that there are too many candidates to search.
 var errUndecided = errors.New("too many candidates for the subset search")
 
-// lineGroup is one return, or the sale lines of one request, hour and category. Folding has no finer bucket, so the
-// lines stay together.
+// lineGroup is one linked refund, or else the sale lines or the unlinked returns of one request, hour and category.
+// Folding has no finer bucket, so the lines stay together.
 type lineGroup struct {
 	batch               *batch
-	day, hour, category int
+	day, hour, category int // hour is a slot.
 	hourEnd             time.Time
-	sale                *lineGroup // Of a return: the group with the returned line.
+	isRefund, isTotal   bool
+	sale                *lineGroup // Of a linked refund: the group with the returned line, or for a total the first line.
 	totals              measures   // A basket's footfall is in the group of its first line.
+	negativeCents       int64      // The sum of the negative lines in totals.
 	shoppers            uint64     // Bit set of the identified shoppers.
 	// cells has, for each view, the cell that releaseTracker has found to hold the group.
 	cells [viewRefundsPaid + 1]*cellKey
+}
+
+func (g *lineGroup) isSale() bool { return !g.isRefund }
+
+func (g *lineGroup) isUnlinkedReturn() bool { return g.isRefund && g.sale == nil }
+
+// getMaxTotals returns the most that any subset of the group's lines sums to.
+func (g *lineGroup) getMaxTotals() measures {
+	totals := g.totals
+	totals.SalesCents -= g.negativeCents
+	return totals
 }
 
 func (g *lineGroup) isLate() bool { return !g.batch.GatewayClock.Before(g.hourEnd) }
@@ -38,35 +51,47 @@ func groupLines(chain *catalog, store *catalogStore, batches []*batch) map[int]l
 	type groupKey struct {
 		batch               *batch
 		day, hour, category int
-		returnedID          string
+		isRefund            bool
+		linkedReturnID      string
 	}
 	categories := map[string]int{}
 	for code, product := range chain.Products {
 		categories[product.ID] = code
 	}
 	groupsByDay, groups := map[int]lineSet{}, map[groupKey]*lineGroup{}
-	firstGroups := map[string]*lineGroup{} // By transaction id.
+	saleGroups := map[[2]string]*lineGroup{} // By transaction id and category. The first line also has category "".
+	effects := newLedger()
 	shopperBits := map[string]uint64{"": 0}
 	for _, sent := range batches {
-		for _, entry := range sent.Transactions {
+		for _, entry := range effects.applyBatch(sent.Transactions) {
 			if _, exists := shopperBits[entry.Shopper]; !exists {
 				shopperBits[entry.Shopper] = 1 << len(shopperBits)
 			}
-			day, hour := store.getDayHour(entry.Time)
+			day, _ := store.getDayHour(entry.Time)
+			slot, hourEnd := store.getSlot(entry.Time)
 			for index, line := range entry.Lines {
-				key := groupKey{sent, day, hour, categories[line.Category], entry.OriginalID}
-				if groups[key] == nil {
-					groups[key] = &lineGroup{
-						batch: sent, day: day, hour: hour, category: key.category,
-						hourEnd: store.getTime(day, hour+1, 0), sale: firstGroups[entry.OriginalID],
-					}
-					groupsByDay[day] = append(groupsByDay[day], groups[key])
+				if entry.isTotal {
+					line.Category = ""
 				}
-				groups[key].shoppers |= shopperBits[entry.Shopper]
-				groups[key].totals.add(entry.getLineAmounts(line))
+				key := groupKey{sent, day, slot, categories[line.Category], entry.isReturn(), ""}
+				if entry.OriginalID != "" {
+					key.linkedReturnID = entry.ID
+				}
+				group := groups[key]
+				if group == nil {
+					group = &lineGroup{
+						batch: sent, day: day, hour: slot, category: key.category, hourEnd: hourEnd,
+						isRefund: key.isRefund, isTotal: entry.isTotal, sale: saleGroups[[2]string{entry.OriginalID, line.Category}],
+					}
+					groups[key], groupsByDay[day] = group, append(groupsByDay[day], group)
+				}
+				group.shoppers |= shopperBits[entry.Shopper]
+				group.totals.add(entry.getLineAmounts(line))
+				group.negativeCents += min(0, line.AmountCents)
+				saleGroups[[2]string{entry.ID, line.Category}] = group
 				if index == 0 {
-					firstGroups[entry.ID] = groups[key]
-					groups[key].totals.Footfall += entry.sumTotals().Footfall
+					saleGroups[[2]string{entry.ID, ""}] = group
+					group.totals.Footfall += entry.sumTotals().Footfall
 				}
 			}
 		}

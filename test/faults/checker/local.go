@@ -151,7 +151,7 @@ func (r *localRun) startAggregator(ctx context.Context, aggregator *localcluster
 func (r *localRun) injectFaults(ctx context.Context) error {
 	phases := []func(context.Context) error{
 		r.runStaleMajorityFault, r.editCatalog, r.runRounds, r.editCatalog, r.runDoubleFault, r.changeMembership,
-		r.editCatalog, r.runRounds, r.runMinorityFault,
+		r.runCentralRestore, r.editCatalog, r.runRounds, r.runMinorityFault,
 	}
 	for index := 0; ; index++ {
 		if !r.requireProgress(ctx, "") || !r.report.HasPassed() || r.report.CountFaults() >= r.options.FaultCount {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"time"
 
@@ -101,22 +100,14 @@ func (r *localRun) writeChainFile() error {
 // runClusterCommand kills the command after each of interruptDelays, and then repeats it until it succeeds.
 func (r *localRun) runClusterCommand(ctx context.Context, arguments []string, interruptDelays []time.Duration) error {
 	arguments = append(arguments, "--chain", r.cluster.ChainPath, "--output-dir", r.cluster.BundleDirectory)
-	runCommand := func(ctx context.Context) error {
-		output, err := exec.CommandContext(ctx, r.options.Binary, arguments...).CombinedOutput()
-		r.faultLog.Printf("%s ended with error %v:\n%s", arguments[1], err, output)
-		if err != nil {
-			return fmt.Errorf("storesum %v: %w: %s", arguments, err, output)
-		}
-		return nil
-	}
 	for _, delay := range interruptDelays {
 		attemptContext, cancel := context.WithTimeout(ctx, delay)
-		if runCommand(attemptContext) != nil && attemptContext.Err() != nil {
+		if r.runCommand(attemptContext, arguments...) != nil && attemptContext.Err() != nil {
 			r.recordFault("cluster_command_kill", arguments[1])
 		}
 		cancel()
 	}
-	return localcluster.WaitUntil(ctx, func() error { return runCommand(ctx) })
+	return localcluster.WaitUntil(ctx, func() error { return r.runCommand(ctx, arguments...) })
 }
 
 func (r *localRun) removeMember(departing *localcluster.Aggregator) {

@@ -41,7 +41,7 @@ func (q *query) getOverlap(chain *catalog, key cellKey) overlap {
 		}
 	}
 	switch {
-	case q.Filter.HourOfDay == nil || slices.Contains(q.Filter.HourOfDay, key.slot):
+	case q.Filter.HourOfDay == nil || slices.Contains(q.Filter.HourOfDay, key.getHour()):
 		return result
 	case key.slot == slotWholeDays:
 		return overlapPartial
@@ -76,9 +76,9 @@ func getDimension(chain *catalog, name string, store *catalogStore, key cellKey)
 	case name == "day":
 		return formatDay(key.day)
 	case name == "hour" && key.slot != slotWholeDays:
-		return fmt.Sprintf("%sT%02d", formatDay(key.day), key.slot)
+		return fmt.Sprintf("%sT%02d", formatDay(key.day), key.getHour())
 	case name == "hour_of_day" && key.slot != slotWholeDays:
-		return strconv.Itoa(key.slot)
+		return strconv.Itoa(key.getHour())
 	}
 	return ""
 }

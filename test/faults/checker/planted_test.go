@@ -217,6 +217,26 @@ var plantedErrors = []struct {
 	{"one shopper's sales are released", checkIncrements, func(e historyEditor) {
 		e.editTransactions(reliableIndex, func(entry *transaction) { entry.Shopper = "one" })
 	}},
+	{"returns are linked to the wrong cell", checkPartition, func(e historyEditor) {
+		e.editTransactions(reliableIndex, func(entry *transaction) {
+			if entry.isReturn() && len(entry.Lines) > 1 {
+				entry.OriginalID = ""
+			}
+		})
+	}},
+	{"coupons are dropped", checkExactlyOnce, func(e historyEditor) {
+		e.editTransactions(unreliableIndex, func(entry *transaction) {
+			if entry.Type == typeSale {
+				entry.Lines = append(entry.Lines, transactionLine{entry.Lines[0].Category, 0, -1})
+			}
+		})
+	}},
+	{"closure is compared like for like", checkComparison, func(e historyEditor) {
+		for _, chain := range e.Catalogs {
+			store := chain.Stores[reliableIndex]
+			store.Closures = append(store.Closures, struct{ From, To date }{firstDay, firstDay + 30})
+		}
+	}},
 	{"one returner's category is shown", checkRefunds, func(e historyEditor) {
 		e.editTransactions(reliableIndex, func(entry *transaction) {
 			if entry.isReturn() {

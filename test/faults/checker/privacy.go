@@ -105,6 +105,15 @@ func (t *releaseTracker) attributeCell(key cellKey) error {
 		return fmt.Errorf("refunds: %w", err)
 	}
 	t.checkSales(key, sales)
+	if unlinked := refunds.selectGroups((*lineGroup).isUnlinkedReturn); unlinked != nil && key.slot != slotWholeDays {
+		t.report.addEvents("hourly_cells_with_unlinked_returns", 1)
+		if count := unlinked.countShoppers(); count < minShoppers {
+			t.addViolation(checkRefunds, "%s: its new unlinked returns have %d returners", t.describeCell(key), count)
+		}
+	}
+	if key.slot >= slotRepeatedHours && key.slot != slotWholeDays {
+		t.report.addEvents("repeated_hour_cells", 1)
+	}
 	for _, refund := range refunds {
 		if key.view != viewBreakdownOut && (key.slot != slotWholeDays || key.product != 0) {
 			t.detailedRefunds[refund.day] = append(t.detailedRefunds[refund.day], refund)
@@ -136,7 +145,12 @@ func (t *releaseTracker) attributeChange(
 }
 
 func (t *releaseTracker) canHoldSale(key cellKey, group *lineGroup) bool {
-	if group.sale != nil || key.view == viewRefundsPaid || !t.catalog.mayContain(key.product, group.category) {
+	return group.isSale() && t.canFoldInto(key, group)
+}
+
+// canFoldInto follows "Folding" in docs/privacy.md, for sales and unlinked returns.
+func (t *releaseTracker) canFoldInto(key cellKey, group *lineGroup) bool {
+	if key.view == viewRefundsPaid || !t.catalog.mayContain(key.product, group.category) {
 		return false
 	}
 	if key.view != viewPartition {
@@ -154,7 +168,7 @@ func (t *releaseTracker) canHoldSale(key cellKey, group *lineGroup) bool {
 
 // canHoldRefund follows "Refunds" in docs/privacy.md.
 func (t *releaseTracker) canHoldRefund(key cellKey, group *lineGroup) bool {
-	if group.sale == nil {
+	if group.isSale() {
 		return false
 	}
 	if key.view != viewPartition && group.cells[viewPartition] == nil {
@@ -162,6 +176,13 @@ func (t *releaseTracker) canHoldRefund(key cellKey, group *lineGroup) bool {
 	}
 	if key.view == viewRefundsPaid {
 		return group.day <= key.day || t.state.getVersion() > t.LastUnforcedVersion
+	}
+	if group.isUnlinkedReturn() {
+		return t.canFoldInto(key, group)
+	}
+	if group.isTotal {
+		saleCell := group.sale.cells[viewPartition]
+		return saleCell != nil && key == cellKey{saleCell.day, viewPartition, slotWholeDays, 0}
 	}
 	if key.view == viewBreakdownOut {
 		column := group.cells[viewBreakdownIn]
@@ -181,12 +202,13 @@ func (t *releaseTracker) checkSales(key cellKey, added lineSet) {
 	if len(added) == 0 {
 		return
 	}
-	buyerCount := t.contents[key].selectGroups(func(group *lineGroup) bool { return group.sale == nil }).countShoppers()
+	buyerCount := t.contents[key].selectGroups((*lineGroup).isSale).countShoppers()
 	if buyerCount < minShoppers {
 		t.addViolation(checkThreshold, "%s: its raw lines have %d buyers", t.describeCell(key), buyerCount)
 	}
 	// A day cell that began with refunds states the shoppers of its whole day.
-	if key.slot != slotWholeDays && int64(buyerCount) < t.state.days[key.day][key].shoppers {
+	returnerCount := t.contents[key].selectGroups((*lineGroup).isUnlinkedReturn).countShoppers()
+	if key.slot != slotWholeDays && int64(max(buyerCount, returnerCount)) < t.state.days[key.day][key].shoppers {
 		t.addViolation(checkThreshold, "%s: it overstates its %d buyers", t.describeCell(key), buyerCount)
 	}
 	if added.countShoppers() < minShoppers && t.state.getVersion() <= t.LastUnforcedVersion {
@@ -208,8 +230,8 @@ func (t *releaseTracker) checkRefundBatches() {
 	for day, refunds := range t.detailedRefunds {
 		t.report.addEvents("refund_batches", 1)
 		if count := refunds.countShoppers(); count < minShoppers {
-			t.addViolation(checkRefunds, "version %d shows the category or hour of refunds paid on %s to %d returners",
-				t.state.getVersion(), formatDay(day), count)
+			t.addViolation(checkRefunds, "version %d shows the category or hour of refunds paid on %s to %d returners: %v",
+				t.state.getVersion(), formatDay(day), count, refunds)
 		}
 	}
 }
@@ -219,7 +241,7 @@ func (t *releaseTracker) checkClosedDays() {
 	for ; !t.store.getTime(t.firstOpenDay+1, 0, 0).Add(closeDelay).After(t.state.getReleasedThrough()); t.firstOpenDay++ {
 		day := t.firstOpenDay
 		sales := t.groupsByDay[day].selectGroups(func(group *lineGroup) bool {
-			return group.sale == nil && group.batch.GatewayClock.Before(t.store.getTime(day+1, 0, 0))
+			return group.isSale() && group.batch.GatewayClock.Before(t.store.getTime(day+1, 0, 0))
 		})
 		if sales.countShoppers() < minShoppers {
 			continue
@@ -231,8 +253,9 @@ func (t *releaseTracker) checkClosedDays() {
 		// Late sales that a later day's close could not book make the day withheld again, and so does a late return
 		// that waits for its sale or arrived after the day.
 		hasPendingLine := slices.ContainsFunc(t.groupsByDay[day], func(group *lineGroup) bool {
-			mayWait := group.sale == nil || group.isLate() &&
-				(group.sale.cells[viewPartition] == nil || !group.batch.GatewayClock.Before(t.store.getTime(day+1, 0, 0)))
+			waitsForSale := group.sale != nil && group.sale.cells[viewPartition] == nil
+			mayWait := group.isSale() ||
+				group.isLate() && (waitsForSale || !group.batch.GatewayClock.Before(t.store.getTime(day+1, 0, 0)))
 			return mayWait && group.cells[viewPartition] == nil &&
 				group.batch.SentAt.Before(t.state.firstSeenAt)
 		})

@@ -52,7 +52,7 @@ func (t *till) sendControlTotals(ctx context.Context, lastDay int) error {
 	}
 	startDay, totals := t.findFirstLinkedDay(firstGapDay), map[int]measures{}
 	t.session.faultLog.Println("control totals", t.store.ID, date(startDay), "to", date(lastDay), "for", gaps)
-	for _, entry := range t.listTransactionsFrom(startDay) {
+	for _, entry := range t.effects {
 		day, _ := t.store.getDayHour(entry.Time)
 		sum := totals[day]
 		sum.add(entry.sumTotals())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -29,17 +30,33 @@ var clockScenarios = []scenario{{"gateway_clock_fast", runFastClock}, {"gateway_
 // runTillOutage lets hours pass with no transaction at a reliable store. Their sales arrive afterward, or do not exist.
 func runTillOutage(ctx context.Context, t *till) error {
 	hasSales := t.random.IntN(2) == 0
-	for range 1 + t.random.IntN(maxOutageStepCount) {
+	stepCount := 1 + t.random.IntN(maxOutageStepCount)
+	if lastDay, _ := getStepHour(t.getStep() + stepCount); t.store.hasRepeatedHour(lastDay) {
+		stepCount = min(stepCount, maxOutageStepCount-1) // That night is an hour longer.
+	}
+	for range stepCount {
 		t.waitUntilStepIsDue(ctx)
 		if err := t.advanceClock(ctx, t.gateway, t.getStep()); err != nil {
 			return err
 		}
-		if hasSales {
+		if day, _ := getStepHour(t.getStep()); hasSales && !slices.Contains(t.ShutDays, day) {
 			t.backlog = append(t.backlog, t.generateTransactions(t.getStep())...)
 		}
 		t.completedStepCount.Add(1)
 	}
 	return t.runSteps(ctx, 1, t.gateway)
+}
+
+// staysShut reports whether the store sends nothing at step. It trades despite half of its closure days. A day without
+// trade forces a release, so it must follow a day with enough buyers, whose close leaves nothing to force.
+func (t *till) staysShut(step int) bool {
+	day, hour := getStepHour(step)
+	if hour == openingHour && t.store.hasClosure(day) && !t.store.isUnreliable() && t.backlog == nil &&
+		t.corrector.lastBusyDay == day-1 && t.corrector.random.IntN(2) == 0 {
+		t.ShutDays = append(t.ShutDays, day)
+		t.session.report.addEvents("shut_days", 1)
+	}
+	return slices.Contains(t.ShutDays, day)
 }
 
 // runFastClock makes the gateway close days before their sales arrive.

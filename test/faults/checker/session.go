@@ -45,6 +45,9 @@ type session struct {
 	isLoadStopped atomic.Bool
 	// isChainSilent moves the aggregators' clocks silentDayCount days past the stores'.
 	isChainSilent atomic.Bool
+	// Each scenario holds scenarioMutex for reading, and a central restore for writing. Together they would lose both
+	// copies of acked sales.
+	scenarioMutex sync.RWMutex
 	tillGroup     errgroup.Group
 	readerGroup   sync.WaitGroup
 	cancelReaders map[string]context.CancelFunc
@@ -98,12 +101,13 @@ func (s *session) newTill(store *catalogStore, storeIndex int, gatewayAddress st
 	source := &till{
 		workload: workload{
 			catalog: s.newestCatalog.Load(), store: store, random: rand.New(rand.NewPCG(s.seed, uint64(storeIndex))),
-			firstStep: max(0, int(store.Opened)-firstDay) * hoursPerDay,
+			firstStep: max(0, int(store.Opened)-firstDay) * hoursPerDay, idPrefix: "receipt",
 		},
 		gateway:     &gatewayClient{endpoint: gateway, clock: initialClock},
 		storeRecord: storeRecord{LastUnforcedVersion: noVersion},
-		session:     s, batchStarted: make(chan struct{}),
+		session:     s, batchStarted: make(chan struct{}), ledger: newLedger(),
 	}
+	source.corrector = newCorrector(source.workload, s.seed, storeIndex)
 	source.completedStepCount.Store(int64(source.firstStep))
 	return source, nil
 }
@@ -158,9 +162,15 @@ func (s *session) runTill(ctx context.Context, source *till, scenarios []scenari
 			}
 			continue
 		}
+		if !s.scenarioMutex.TryRLock() {
+			scenarioIndex--
+			continue
+		}
 		next := scenarios[scenarioIndex%len(scenarios)]
 		s.recordFault(next.kind, fmt.Sprint(source.store.ID, " after ", source.gateway.clock))
-		if err := next.run(ctx, source); err != nil {
+		err := next.run(ctx, source)
+		s.scenarioMutex.RUnlock()
+		if err != nil {
 			return fmt.Errorf("%s: %w", next.kind, err)
 		}
 	}

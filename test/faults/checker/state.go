@@ -20,9 +20,19 @@ const (
 	viewBreakdownOut = 2
 	viewRefundsPaid  = 3
 	slotWholeDays    = 48
+	// slotRepeatedHours is added to the second occurrence of an hour.
+	slotRepeatedHours = 24
 )
 
 type cellKey struct{ day, view, slot, product int }
+
+// getHour returns the local hour of an hourly cell, and otherwise slotWholeDays.
+func (k cellKey) getHour() int {
+	if k.slot == slotWholeDays {
+		return slotWholeDays
+	}
+	return k.slot % slotRepeatedHours
+}
 
 type cellValues struct {
 	measures

@@ -152,25 +152,28 @@ func (m *storeModel) sumRemainderAfter(day int, settleTime time.Time) (sum measu
 		sent := m.groupsByDay[later].selectGroups(func(group *lineGroup) bool {
 			return group.batch.SentAt.Before(settleTime)
 		})
-		if sent == nil {
+		if sent == nil && !slices.Contains(m.ShutDays, later) {
 			return sum, time.Time{}
 		}
 		var sales lineSet
 		for _, request := range sent.splitGroups(func(group *lineGroup) any { return group.batch }) {
-			sales = append(sales, request.selectGroups(func(group *lineGroup) bool { return group.sale == nil })...)
+			sales = append(sales, request.selectGroups((*lineGroup).isSale)...)
 			if sales.countShoppers() >= minShoppers {
 				return sum, request[0].batch.SentAt
 			}
-			sum.add(request.sumTotals())
+			for _, group := range request {
+				sum.add(group.getMaxTotals())
+			}
 		}
 	}
 }
 
-// sumSent returns the totals of the day's transactions that were sent before state left the store.
+// sumSent returns the totals of the day's positive lines that were sent before state left the store. A negative line
+// may be released after them.
 func (m *storeModel) sumSent(day int, state *storeState) (sum measures) {
 	for _, group := range m.groupsByDay[day] {
 		if group.batch.SentAt.Before(state.firstSeenAt) {
-			sum.add(group.totals)
+			sum.add(group.getMaxTotals())
 		}
 	}
 	return sum

@@ -25,15 +25,19 @@ type gatewayClient struct {
 type till struct {
 	workload
 	storeRecord
-	session *session
-	gateway *gatewayClient
+	session   *session
+	corrector *corrector
+	gateway   *gatewayClient
 	// completedStepCount and lastVersion are read by other goroutines.
 	completedStepCount atomic.Int64
 	lastVersion        atomic.Uint64
 	// batchStarted wakes a waiting receiver just before a new batch is sent.
 	batchStarted chan struct{}
 
-	totals measures
+	// effects are what the confirmed batches count as, by ledger, and totals is their sum.
+	ledger  *ledger
+	effects []effect
+	totals  measures
 	// backlog holds the transactions of an outage, which the next batch sends.
 	backlog []transaction
 	// needsReplay is set while the gateway may lack transactions that the till has sent.
@@ -86,22 +90,31 @@ func (t *till) recordHour(ctx context.Context, gateway *gatewayClient, step int)
 	if err := t.advanceClock(ctx, gateway, step); err != nil {
 		return err
 	}
+	if t.staysShut(step) {
+		return nil
+	}
 	t.catalog = t.session.newestCatalog.Load()
+	t.corrector.catalog = t.catalog
+	generated, earlyCount := t.corrector.addCorrections(step, t.generateTransactions(step))
 	next := &batch{
-		Transactions: append(t.backlog, t.generateTransactions(step)...), SentAt: time.Now(),
+		Transactions: slices.Concat(generated[:earlyCount], t.backlog, generated[earlyCount:]), SentAt: time.Now(),
 		GatewayClock: gateway.clock, LateRequiredVersion: noVersion,
 	}
 	t.backlog = nil
 	t.Batches = append(t.Batches, next)
+	if err := t.postEarlyReceipts(ctx, gateway, next.Transactions[:earlyCount]); err != nil {
+		return err
+	}
 	select {
 	case t.batchStarted <- struct{}{}:
 	default:
 	}
-	if err := t.postTransactions(ctx, gateway, next.Transactions, false); err != nil {
+	if err := t.postTransactions(ctx, gateway, next.Transactions[earlyCount:], false); err != nil {
 		return err
 	}
 	gateway.unreleasedBatches = append(gateway.unreleasedBatches, next)
-	for _, entry := range next.Transactions {
+	for _, entry := range t.ledger.applyBatch(next.Transactions) {
+		t.effects = append(t.effects, entry)
 		t.totals.add(entry.sumTotals())
 	}
 	t.session.report.addEvents("transactions", len(next.Transactions))
@@ -202,6 +215,26 @@ func (t *till) postTransactions(ctx context.Context, gateway *gatewayClient, sen
 	if hasWrongRejection || hasWrongCount || hasCountedTwice || hasFalseDuplicate {
 		t.addViolation(checkExactlyOnce, "replied %.400s to %d transactions (is_replay %t, is_retried %t)",
 			fmt.Sprintf("%+v", reply), len(sent), isReplay, isRetried)
+	}
+	return nil
+}
+
+// postEarlyReceipts requires that exactly the voids without lines are rejected, since their sales are still unknown.
+func (t *till) postEarlyReceipts(ctx context.Context, gateway *gatewayClient, sent []transaction) error {
+	if len(sent) == 0 {
+		return nil
+	}
+	var reply struct{ Rejected []rejection }
+	_, err := gateway.retryRequest(ctx, http.MethodPost, "/v1/transactions", encodeTransactions(sent), &reply)
+	if err != nil {
+		return err
+	}
+	t.session.report.addEvents("receipts_before_their_sale", len(sent))
+	for _, entry := range sent {
+		index := slices.IndexFunc(reply.Rejected, func(rejected rejection) bool { return rejected.ID == entry.ID })
+		if (index >= 0) != (entry.Lines == nil) || index >= 0 && reply.Rejected[index].Code != "invalid" {
+			t.addViolation(checkExactlyOnce, "replied %+v to %+v, whose sale it lacks", reply, entry)
+		}
 	}
 	return nil
 }

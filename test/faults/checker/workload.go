@@ -22,6 +22,8 @@ const (
 	maxReturnAge = 8 * 24 * time.Hour
 )
 
+const typeSale, typeReturn, typeVoid = "sale", "return", "void"
+
 // initialClock precedes firstDay's first sale in every time zone.
 var initialClock = time.Unix(firstDay*secondsPerDay, 0).Add(-time.Hour).UTC()
 
@@ -54,7 +56,7 @@ type transaction struct {
 	OriginalID string            `json:"original_id,omitempty"`
 	Time       time.Time         `json:"time"`
 	Shopper    string            `json:"shopper,omitempty"`
-	Lines      []transactionLine `json:"lines"`
+	Lines      []transactionLine `json:"lines,omitempty"`
 }
 
 // transactionLine has large random amounts, so that a cell's amounts identify the lines that it holds.
@@ -64,7 +66,13 @@ type transactionLine struct {
 	AmountCents int64  `json:"amount_cents"`
 }
 
-func (t *transaction) isReturn() bool { return t.Type == "return" }
+func (t *transaction) isReturn() bool { return t.Type == typeReturn }
+
+func (t *transaction) isVoid() bool { return t.Type == typeVoid }
+
+func (t *transaction) hasCategory(category string) bool {
+	return slices.ContainsFunc(t.Lines, func(line transactionLine) bool { return line.Category == category })
+}
 
 func (t *transaction) getLineAmounts(line transactionLine) measures {
 	if t.isReturn() {
@@ -111,6 +119,7 @@ type workload struct {
 	store            *catalogStore
 	random           *rand.Rand
 	firstStep        int // Of the store's opened date.
+	idPrefix         string
 	transactionCount int
 	returnableSales  []transaction
 }
@@ -145,14 +154,14 @@ func (w *workload) generateTransactions(step int) []transaction {
 
 func (w *workload) generateID() string {
 	w.transactionCount++
-	return fmt.Sprintf("receipt-%s-%d", identifierMarker, w.transactionCount)
+	return fmt.Sprintf("%s-%s-%d", w.idPrefix, identifierMarker, w.transactionCount)
 }
 
 func (w *workload) generateSales(step, basketCount int) (sales []transaction) {
 	day, hour := getStepHour(step)
 	categories := w.catalog.listCategories()
 	for range basketCount {
-		sale := transaction{ID: w.generateID(), Type: "sale", Time: w.store.getTime(day, hour, w.random.IntN(30))}
+		sale := transaction{ID: w.generateID(), Type: typeSale, Time: w.store.getTime(day, hour, w.random.IntN(30))}
 		if w.random.IntN(8) > 0 {
 			sale.Shopper = fmt.Sprintf("shopper-%s-%d", identifierMarker, w.random.IntN(shopperCount))
 		}
@@ -177,7 +186,7 @@ func (w *workload) generateReturns(step, count int) (returns []transaction) {
 		index := w.random.IntN(len(w.returnableSales))
 		sale := w.returnableSales[index]
 		w.returnableSales = slices.Delete(w.returnableSales, index, index+1)
-		returns = append(returns, transaction{w.generateID(), "return", sale.ID, now, sale.Shopper, sale.Lines[:1]})
+		returns = append(returns, transaction{w.generateID(), typeReturn, sale.ID, now, sale.Shopper, sale.Lines[:1]})
 	}
 	return returns
 }
