@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -24,15 +25,8 @@ func TestRetriesOfAClaimWithoutAQuorumUseOneEpoch(t *testing.T) {
 	f := newRepairFixture(t, 1)
 	disk := &promisingDisk{repairFixture: f}
 	f.node.Disk = disk
-	claim := func() {
-		f.operations = nil
-		f.sendRequest(0, &wire.GatewayMessage{Body: &wire.GatewayMessage_Claim{Claim: &wire.Claim{Claimant: 7}}})
-		for _, finish := range f.operations {
-			finish(nil)
-		}
-	}
 	for range 3 {
-		claim()
+		disk.sendClaim()
 	}
 	if disk.promise.Epoch != 1 {
 		t.Fatalf("the promised epoch is %d, expected 1", disk.promise.Epoch)
@@ -40,8 +34,34 @@ func TestRetriesOfAClaimWithoutAQuorumUseOneEpoch(t *testing.T) {
 	for _, id := range []string{"b", "c"} { // That epoch can no longer get a quorum.
 		f.receiveReply(id, []*wire.Entry{{Ready: true, Version: 1, PromisedEpoch: 1, Claimant: 8}})
 	}
-	claim()
+	disk.sendClaim()
 	if disk.promise.Epoch != 2 {
 		t.Errorf("the promised epoch is %d after a rival's promise, expected 2", disk.promise.Epoch)
+	}
+}
+
+// Peer b has restarted, so its promise is no vote. Peer c could vote, but its disk is full.
+func TestClaimUsesANewEpochIfAPeerCannotVoteInThisOne(t *testing.T) {
+	if knownbug.ExpectFailure(t, `promised epoch is 1, expected 2`) {
+		return
+	}
+	f := newRepairFixture(t, 1)
+	disk := &promisingDisk{repairFixture: f}
+	f.node.Disk = disk
+	disk.sendClaim()
+	f.receiveReply("b", []*wire.Entry{{Ready: true, Version: 1, PromisedEpoch: 1}})
+	disk.sendClaim()
+	disk.sendClaim()
+	if disk.promise.Epoch != 2 {
+		t.Errorf("the promised epoch is %d, expected 2", disk.promise.Epoch)
+	}
+}
+
+// sendClaim sends a claim of claimant 7, and finishes the disk operations that it starts.
+func (d *promisingDisk) sendClaim() {
+	d.operations = nil
+	d.sendRequest(0, &wire.GatewayMessage{Body: &wire.GatewayMessage_Claim{Claim: &wire.Claim{Claimant: 7}}})
+	for _, finish := range d.operations {
+		finish(nil)
 	}
 }
