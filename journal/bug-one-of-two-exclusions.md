@@ -5,4 +5,5 @@
 - **Cause.** Only the erasure of all exclusions needed no free space.
 - **Fix.** If a partial erasure fails, all are erased.
 - **Cost.** A restart of both survivors then waits for the other excluded replica.
-- **Test.** `storage.TestOneOfTwoExclusionsIsErasedOnFullDisk`
+- **Failed attempt.** The first fix compared with the disk, which had no exclusion left at the second erasure. Another tester found that.
+- **Test.** `storage.TestOneOfTwoExclusionsIsErasedOnFullDisk`, `storage.TestExclusionsEndOneByOneOnFullDisk`

@@ -12,8 +12,9 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// markRemovedHistory sets HasHistory in next for each removed store that has sales. That includes one that storesum
-// init has removed, which cannot ask the aggregators. If the query fails, it marks each of newlyRemovedIDs.
+// markRemovedHistory sets HasHistory in next for each removed store that has sales, or may have lost them in a restore.
+// That includes one that storesum init has removed, which cannot ask the aggregators. If the query fails, it marks each
+// of newlyRemovedIDs.
 func (o *Operator) markRemovedHistory(ctx context.Context, next *chain.Catalog, newlyRemovedIDs []string) {
 	isUnmarked := func(store chain.Store) bool { return store.Removed && !store.HasHistory }
 	if !slices.ContainsFunc(next.Stores, isUnmarked) {
@@ -29,7 +30,7 @@ func (o *Operator) markRemovedHistory(ctx context.Context, next *chain.Catalog, 
 	for code, store := range next.Stores {
 		hasSales := func(row storeRow) bool { return row.Store == store.ID && row.Totals != client.Totals{} }
 		if isUnmarked(store) {
-			next.Stores[code].HasHistory = slices.ContainsFunc(result.Rows, hasSales) ||
+			next.Stores[code].HasHistory = store.AcceptedEpoch > 0 || slices.ContainsFunc(result.Rows, hasSales) ||
 				err != nil && slices.Contains(newlyRemovedIDs, store.ID)
 		}
 	}

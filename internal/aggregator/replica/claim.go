@@ -50,14 +50,14 @@ func (n *Node) advanceClaim(s *store, r *request) {
 	n.replyToRequest(r.session, &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Grant{Grant: grant}})
 }
 
-// isPromisedTo reports whether this replica has promised epoch to the same claimant, and a quorum has or still can. The
-// claimant has not used it, since a gateway asks for more than each epoch that it has started. To continue with it
-// keeps retries from looking like a restore.
+// isPromisedTo reports whether this replica has promised epoch to the same claimant, and a new epoch would gain no
+// voter. The claimant has not used it, since a gateway asks for more than each epoch that it has started. To continue
+// with it keeps retries from looking like a restore.
 func (n *Node) isPromisedTo(s *store, claim *wire.Claim, epoch uint64) bool {
 	promise := crdt.Promise{Epoch: epoch, Claimant: claim.Claimant}
 	candidates := s.selectEntries(func(e *entry) bool { return e.promise == promise || e.getMinEpoch() < epoch })
 	return claim.Claimant != 0 && claim.MinEpoch <= epoch && s.local.promise == promise &&
-		s.shard.isWriteQuorum(candidates&s.selectReady()&n.selectResponsive(s.shard))
+		candidates.includes(s.selectReady()&n.selectResponsive(s.shard))
 }
 
 // isUnanimous reports whether no state newer than the local one can appear, so that the gateway may keep its

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -42,9 +41,6 @@ func TestRetriesOfAClaimWithoutAQuorumUseOneEpoch(t *testing.T) {
 
 // Peer b has restarted, so its promise is no vote. Peer c could vote, but its disk is full.
 func TestClaimUsesANewEpochIfAPeerCannotVoteInThisOne(t *testing.T) {
-	if knownbug.ExpectFailure(t, `promised epoch is 1, expected 2`) {
-		return
-	}
 	f := newRepairFixture(t, 1)
 	disk := &promisingDisk{repairFixture: f}
 	f.node.Disk = disk

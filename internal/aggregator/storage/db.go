@@ -96,6 +96,8 @@ type DB struct {
 	lastSegmentID     atomic.Uint64
 	// firstCachedDay is the first cell.Day that runCorrectionCache has read.
 	firstCachedDay atomic.Int32
+	// savedExclusionCount is of the last state that SaveReplicaState accepted. Its calls do not overlap.
+	savedExclusionCount int
 
 	// maintenanceMutex serializes checkpoints and drops, and is taken before mutex.
 	maintenanceMutex    sync.Mutex

@@ -35,7 +35,9 @@ func (db *DB) LoadReplicaState() (*wire.ReplicaState, error) {
 		return nil, err
 	}
 	state := &wire.ReplicaState{}
-	return state, proto.Unmarshal(payload, state)
+	err = proto.Unmarshal(payload, state)
+	db.savedExclusionCount = len(state.Exclusions)
+	return state, err
 }
 
 // SaveReplicaState replaces the state atomically and durably. To erase the exclusions needs no free space, because the
@@ -43,17 +45,15 @@ func (db *DB) LoadReplicaState() (*wire.ReplicaState, error) {
 //
 // If only some exclusions end and there is no space, it erases all. A set that a disk lacks only makes a restart wait.
 func (db *DB) SaveReplicaState(state *wire.ReplicaState) error {
+	exclusionCount := len(state.GetExclusions())
 	err := db.writeReplicaState(state)
+	if err != nil && exclusionCount > 0 && exclusionCount < db.savedExclusionCount {
+		err = db.writeReplicaState(&wire.ReplicaState{Conflicts: state.Conflicts})
+	}
 	if err == nil {
-		return nil
+		db.savedExclusionCount = exclusionCount
 	}
-	payload, _ := vfs.ReadChecksummed(db.directory, replicaStateName, replicaStateFormat) // An error leaves it empty.
-	saved := &wire.ReplicaState{}
-	if proto.Unmarshal(payload, saved) != nil || len(state.GetExclusions()) == 0 ||
-		len(saved.Exclusions) <= len(state.Exclusions) {
-		return err
-	}
-	return db.writeReplicaState(&wire.ReplicaState{Conflicts: state.Conflicts})
+	return err
 }
 
 func (db *DB) writeReplicaState(state *wire.ReplicaState) error {

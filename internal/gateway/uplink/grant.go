@@ -38,6 +38,16 @@ func (p *Protocol) isOtherHistory(newest *wire.Summary) bool {
 	return p.isForked || since != 0 && (ownSince == 0 || ownSince > since)
 }
 
+// isSupersededBy reports whether backup, a restored state with a higher epoch, is from this process's successor. It is
+// not if this process still held the store afterward: replicas without that state then granted it a low epoch.
+// Within one hour the order is unknown, so the histories decide.
+func (p *Protocol) isSupersededBy(backup *wire.Summary) bool {
+	if p.heldThrough == backup.GetReleasedThrough() {
+		return !p.isOtherHistory(backup)
+	}
+	return p.heldThrough < backup.GetReleasedThrough()
+}
+
 // handleDivergence has the next push replace the days that differ from manifest, unless that would delete a day which
 // only a backup has kept.
 func (p *Protocol) handleDivergence(manifest *wire.Manifest) {
@@ -79,7 +89,7 @@ func (p *Protocol) applyGrant() error {
 	needsRestore, err := p.needsRestore(newest)
 	p.followsRestore = crdt.IsRestored(newest.GetEpoch(), grant.Epoch)
 	switch {
-	case p.previousEpoch != 0 && newest.GetEpoch() > p.previousEpoch && (!p.followsRestore || !p.isOtherHistory(newest)):
+	case p.previousEpoch != 0 && newest.GetEpoch() > p.previousEpoch && (!p.followsRestore || p.isSupersededBy(newest)):
 		return p.markFenced(newest.GetEpoch())
 	case err != nil:
 		return err
@@ -124,7 +134,7 @@ func (p *Protocol) startEpoch(epoch, centralVersion uint64) error {
 			return fmt.Errorf("start epoch %d: %w", epoch, err)
 		}
 	}
-	p.grant = nil
+	p.grant, p.heldThrough = nil, p.source.GetSummary().GetReleasedThrough()
 	p.epoch, p.previousEpoch, p.fromVersion, p.supersededCount = epoch, epoch, centralVersion, 0
 	return nil
 }

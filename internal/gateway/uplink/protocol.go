@@ -37,6 +37,8 @@ type Protocol struct {
 	supersededCount int
 	rebuildCount    int
 	isFenced        bool
+	// sentThrough is the ReleasedThrough of the last push, and heldThrough that of the last grant or acked push.
+	sentThrough, heldThrough int64
 	// needsCentralManifest is set from a fencing that follows a central restore until adopted has the central days.
 	needsCentralManifest bool
 	restored             restoredDays
@@ -133,7 +135,7 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 			delta.Blocks = nil
 		}
 		delta.Store, delta.Summary.Epoch = p.store, p.epoch
-		p.sent, p.manifest = crdt.GetHead(delta.Summary), nil
+		p.sent, p.sentThrough, p.manifest = crdt.GetHead(delta.Summary), delta.Summary.ReleasedThrough, nil
 		request.Body = &wire.GatewayMessage_Push{Push: delta}
 	}
 	p.requestID, p.isWaiting = request.RequestId, true
@@ -157,7 +159,7 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 		p.saveCentralManifest(body.State)
 	case *wire.AggregatorMessage_Ack:
 		p.fromVersion, p.isConfirmed, p.supersededCount = p.sent.Version, true, 0
-		p.adopted, p.followsRestore = nil, false
+		p.adopted, p.followsRestore, p.heldThrough = nil, false, p.sentThrough
 		if !p.detectRebuild() {
 			p.source.SetAckedVersion(p.sent.Version)
 		}

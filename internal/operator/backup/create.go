@@ -13,7 +13,6 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -124,7 +123,12 @@ func writeBackup(ctx context.Context, options Options, previous *Backup, path st
 		summary, previousState := f.db.GetRecord(store).Summary, result.Stores[store]
 		result.Stores[store] = StoreState{summary.GetVersion(), summary.GetDigest(), f.conflicts[store]}
 		expectedVersion := f.chainVersions[store]
-		if expectedVersion < previousState.Version || f.copier.isSuperseded(store) {
+		isLost := expectedVersion < previousState.Version || f.copier.isSuperseded(store)
+		hasRevocations := previous.Catalog != nil && len(f.catalog.RevokedSerials) > len(previous.Catalog.RevokedSerials)
+		if err := f.stagePromise(store, isLost, hasRevocations); err != nil {
+			return nil, err
+		}
+		if isLost {
 			expectedVersion = previousState.Version
 			result.Stores[store], result.lostStores = previousState, append(result.lostStores, store)
 		}
@@ -135,14 +139,6 @@ func writeBackup(ctx context.Context, options Options, previous *Backup, path st
 	if len(damagedStores) > 0 {
 		return nil, wrapPreviousError(fmt.Errorf("its copy of %s is damaged, and the aggregators did not replace it",
 			formatStores(f.catalog, damagedStores)))
-	}
-	// A restore takes the state of a revoked store for final, which one from before the revocation is not.
-	if len(result.lostStores) > 0 && len(f.catalog.RevokedSerials) > len(previous.Catalog.RevokedSerials) {
-		for _, store := range result.lostStores {
-			if err := f.raisePromise(store, f.db.GetRecord(store).Summary.GetEpoch()+crdt.RestoreMargin); err != nil {
-				return nil, err
-			}
-		}
 	}
 	if err := errors.Join(f.db.Sync(), f.db.CloseAsImage()); err != nil {
 		return nil, err
@@ -172,5 +168,6 @@ func openFetcher(ctx context.Context, options Options, previous *Backup, path st
 	return &fetcher{
 		source: nodes, options: options, db: db, copier: newCopier(db, nodes),
 		chainVersions: map[chain.StoreCode]uint64{}, conflicts: map[chain.StoreCode]*wire.Conflict{},
+		restoredEpochs: map[chain.StoreCode]uint64{},
 	}, nil
 }

@@ -32,8 +32,9 @@ type fetcher struct {
 	db      *storage.DB
 	copier  *copier
 	// The maps are by store code. chainVersions holds the versions after the read barriers.
-	chainVersions map[chain.StoreCode]uint64
-	conflicts     map[chain.StoreCode]*wire.Conflict
+	chainVersions  map[chain.StoreCode]uint64
+	restoredEpochs map[chain.StoreCode]uint64
+	conflicts      map[chain.StoreCode]*wire.Conflict
 }
 
 // fetchShards copies one shard after another, so that each checkpoint writes few, large segments.
@@ -109,16 +110,24 @@ func (f *fetcher) passBarrier(ctx context.Context, id string, shard chain.ShardC
 	}
 	for index, store := range stores {
 		f.chainVersions[store], f.conflicts[store] = versions[index], response.Conflicts[store]
-		if err := f.raisePromise(store, response.RestoredEpochs[store]); err != nil {
-			return err
-		}
+		f.restoredEpochs[store] = response.RestoredEpochs[store]
 	}
-	return f.db.Sync()
+	return nil
 }
 
-// raisePromise keeps store unavailable after a restore from this backup, even if it is retired by then.
-func (f *fetcher) raisePromise(store chain.StoreCode, epoch uint64) error {
-	if epoch <= f.db.GetRecord(store).Promise.Epoch {
+// stagePromise saves the epoch that keeps store unavailable after a restore from this backup, even if it is retired by
+// then. The previous backup's promise belongs to its state, so it ends when the chain's state replaces that.
+//
+// A restore takes the state of a revoked store for final, which a lost one from before a revocation is not.
+func (f *fetcher) stagePromise(store chain.StoreCode, isLost, hasRevocations bool) error {
+	record, epoch := f.db.GetRecord(store), f.restoredEpochs[store]
+	if isLost || f.chainVersions[store] == 0 {
+		epoch = max(epoch, record.Promise.Epoch)
+	}
+	if isLost && hasRevocations {
+		epoch = max(epoch, record.Summary.GetEpoch()+crdt.RestoreMargin)
+	}
+	if epoch == record.Promise.Epoch {
 		return nil
 	}
 	return f.db.StagePromise(store, crdt.Promise{Epoch: epoch})

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // waitForRestoreOutcome reports whether the gateway is fenced, once it is that or has written after a restore.
@@ -17,9 +16,6 @@ func (s *store) waitForRestoreOutcome() (isFenced bool) {
 }
 
 func TestStoreRemovedAfterItsLossWasAcceptedIsExpected(t *testing.T) {
-	if knownbug.ExpectFailure(t, `Status:complete IsExact:true`) {
-		return
-	}
 	f := newFixture(t, fixtureOptions{})
 	backups, trading, lost := newBackupDirectory(f), f.stores[0], f.stores[1]
 	f.requireNoError(f.StartAggregators(f.ctx))
@@ -40,9 +36,6 @@ func TestStoreRemovedAfterItsLossWasAcceptedIsExpected(t *testing.T) {
 }
 
 func TestFailedBackupDoesNotAffectTheRestoreOfAStoreThatRetiresLater(t *testing.T) {
-	if knownbug.ExpectFailure(t, `retired store S0 is unavailable after the restore`) {
-		return
-	}
 	f := newFixture(t, fixtureOptions{})
 	backups, s, other := newBackupDirectory(f), f.stores[0], f.stores[1]
 	f.requireNoError(f.StartAggregators(f.ctx))
@@ -80,9 +73,6 @@ func TestFailedBackupDoesNotAffectTheRestoreOfAStoreThatRetiresLater(t *testing.
 }
 
 func TestRunningGatewayOnAnOldDiskAdoptsTheRestoredHistory(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the only gateway is fenced`) {
-		return
-	}
 	f, s := startTradingStore(t, getTime(1, 7))
 	backups, oldDisk := newBackupDirectory(f), f.backUpDisk(s.Node)
 	for _, hour := range []int{7, 9, 11} { // The backup's epoch is then above the one that oldDisk will claim.
@@ -106,9 +96,6 @@ func TestRunningGatewayOnAnOldDiskAdoptsTheRestoredHistory(t *testing.T) {
 }
 
 func TestSupersededGatewayIsFencedAfterARestoreOfImportedHistory(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the superseded gateway has taken over the store`) {
-		return
-	}
 	f := newFixture(t, fixtureOptions{storeCount: 1})
 	backups, s := newBackupDirectory(f), f.stores[0]
 	f.requireNoError(f.StartAggregators(f.ctx))
