@@ -189,7 +189,7 @@ paths:
       summary: Totals since the first sale; recorded = released + withheld
       description: >-
         Only a caller on the store's machine gets recorded and withheld. From a rebuild until the next connection, any other gets 503, here and from /v1/cells. Any other gets 503 while a new or rebuilt data
-        directory has released cells and has not reached an aggregator.
+        directory has released cells, or a restarted gateway has released new ones, and has not reached an aggregator.
       responses:
         "200":
           description: The totals.

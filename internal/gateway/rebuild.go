@@ -5,8 +5,10 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/encoding"
+	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -32,21 +34,42 @@ func (s *session) forgetVersions(damage error) {
 	s.clock.resetStartTime()
 }
 
+// droppedCells describes the days that one recovery has dropped. Its zero value stands for none.
+type droppedCells struct {
+	days daySet
+	// unbookedRefunds is the refunds by sale date minus those by return date, before the days were dropped.
+	unbookedRefunds basket.Amount
+}
+
 // dropDamagedDays keeps the intact days, which may be the last copy, and disowns every version so that the next claim
 // fetches the others. Those are gaps until then. The caller records the log again.
-func (e *engine) dropDamagedDays() error {
+func (e *engine) dropDamagedDays() (dropped droppedCells, err error) {
 	if e.dayFileDamage == nil {
-		return nil
+		return dropped, nil
 	}
 	days, err := e.cells.DropDamagedDays()
 	for _, day := range days {
-		e.state.DroppedDays.add(day, day)
+		dropped.days.add(day, day)
 	}
-	e.draft.gaps[wire.Gap_DAMAGED_LOG].addAll(e.state.DroppedDays)
-	e.discardControlTotals(e.state.DroppedDays)
+	dropped.unbookedRefunds = e.buffer.SumUnbookedRefunds()
+	e.state.DroppedDays.addAll(dropped.days)
 	e.state.FirstUnsent, e.state.AdoptedVersion, e.state.IsRefolded = 1, 0, true
 	e.forgetVersions(e.dayFileDamage)
-	return err
+	return dropped, err
+}
+
+// countDroppedRefunds counts refunds on the dropped days. refunds is what those days held by return date minus what
+// they held by sale date, so their excess is the refunds that no remaining cell holds. The share of each is unknown.
+func (e *engine) countDroppedRefunds(held *quarantine, dropped daySet, refunds basket.Amount) {
+	days := cell.DayRange{First: dropped[0].First, Last: dropped[len(dropped)-1].Last}
+	if days.First < days.Last {
+		held.JoinedDays.add(days.First+1, days.Last)
+	}
+	held.LastRefundDay = max(held.LastRefundDay, held.getJoinedDays(days.Last).Last)
+	if !refunds.IsZero() {
+		held.Counted.add(days.Last, dayTotals{Paid: refunds})
+		e.buffer.AddAdoptedRefund(days, refunds)
+	}
 }
 
 // listUnderivedGaps returns the gaps of summary that a rebuild cannot derive from the log and the rejected list.

@@ -96,7 +96,8 @@ func (e *engine) recoverState() error {
 	if err != nil {
 		return err
 	}
-	if err := e.dropDamagedDays(); err != nil {
+	dropped, err := e.dropDamagedDays()
+	if err != nil {
 		return err
 	}
 	if err := e.loadShopperKey(); err != nil {
@@ -111,7 +112,7 @@ func (e *engine) recoverState() error {
 	}
 	needsSalvage := len(newlyLost) > 0 || e.state.IsRebuilding || e.dayFileDamage != nil
 	if needsSalvage {
-		err = e.salvageLog(newlyLost)
+		err = e.salvageLog(newlyLost, dropped)
 	} else {
 		err = scanRecords(e.log, txlog.Range{Start: e.state.Log.End, End: math.MaxInt64}, e.applyRecord)
 	}
@@ -228,9 +229,10 @@ func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 
 // salvageLog continues after committed records were lost. A lost transaction was either released, and a replay must
 // not count it again, or pending, and only a replay can recover it. That is the situation of a restored disk.
-func (e *engine) salvageLog(lost []txlog.Range) error {
+func (e *engine) salvageLog(lost []txlog.Range, dropped droppedCells) error {
 	var suspectDays daySet
-	if len(lost) > 0 {
+	hasLostRecords := len(lost) > 0
+	if hasLostRecords {
 		e.logger.Error("the log is damaged; intact transactions are kept, and the days that may lack some are "+
 			"listed as gaps", "lost_ranges", lost)
 		var err error
@@ -264,8 +266,18 @@ func (e *engine) salvageLog(lost []txlog.Range) error {
 	}
 	e.keepLoggedGaps()
 	e.state.IsRebuilding = false
+	suspectDays.addAll(dropped.days)
 	e.discardControlTotals(suspectDays)
-	return e.restoreFromCells(e.summary, wire.Gap_DAMAGED_LOG, suspectDays)
+	earlierGaps := slices.Clone(e.draft.gaps[wire.Gap_DAMAGED_LOG])
+	err = e.restoreFromCells(e.summary, wire.Gap_DAMAGED_LOG, suspectDays, dropped)
+	if hasLostRecords { // The other copy of a lost record may have been an unacked cell of a dropped day.
+		e.state.DroppedGaps = nil
+	} else if len(dropped.days) > 0 {
+		addedGaps := slices.Clone(e.draft.gaps[wire.Gap_DAMAGED_LOG])
+		addedGaps.removeAll(earlierGaps)
+		e.state.DroppedGaps.addAll(addedGaps)
+	}
+	return err
 }
 
 // listUnreleasedDaysOfLog returns the ended days of which the log had, or may have had, an unreleased transaction.

@@ -21,9 +21,6 @@ func (s *testStore) hasGapOnDay(offset int) bool {
 }
 
 func TestDroppedDayDoublesNoRefundAfterACentralLoss(t *testing.T) {
-	if knownbug.ExpectFailure(t, `refunds are 200 cents, expected 100`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.advanceTo(oneDay + 5*time.Hour)
@@ -42,9 +39,6 @@ func TestDroppedDayDoublesNoRefundAfterACentralLoss(t *testing.T) {
 }
 
 func TestDroppedDayKeepsTheGapOfALostRecord(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 lacks a saved sale and is no gap`) {
-		return
-	}
 	s := newTestStore(t)
 	s.send(newWideSales(0)...)
 	s.tradeOnDay(1)
@@ -131,9 +125,6 @@ func TestControlTotalsDoNotEndTheGapOfAMalformedVoid(t *testing.T) {
 }
 
 func TestCellsOfABackupMayDifferUntilTheNextClaim(t *testing.T) {
-	if knownbug.ExpectFailure(t, `differ from the central ones by 4321 cents`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.advanceTo(oneDay + time.Hour)

@@ -14,7 +14,9 @@ import (
 
 // restoreFromCells continues from the current cells, which are those of the version base, as a gateway that has nothing
 // pending, and records the log again. suspectDays become gaps.
-func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, suspectDays daySet) error {
+func (e *engine) restoreFromCells(
+	base *wire.Summary, reason wire.Gap_Reason, suspectDays daySet, dropped droppedCells,
+) error {
 	held := &quarantine{
 		Reason: reason, Horizon: base.RecordedThrough,
 		Slots: map[cell.Day]uint64{}, Counted: dailyTotals{}, Held: dailyTotals{},
@@ -23,7 +25,7 @@ func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, su
 	e.buffer.AddPostedLate(base.PostedLate)
 	e.adoptCaveats(base)
 	held.joinPostedDays(e.buffer.ListPostedRanges())
-	if err := e.summarizeCells(held, base); err != nil {
+	if err := e.summarizeCells(held, base, dropped); err != nil {
 		return err
 	}
 	e.draft.gaps[reason].addAll(suspectDays)
@@ -36,11 +38,14 @@ func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, su
 	}
 	// The adopted cells may lack what this disk deleted before its first connection.
 	isUnsynced := e.state.Epoch == 0 && e.ackedVersion == 0 && reason == wire.Gap_GATEWAY_REPLACED
+	e.state.Received = dailyTotals{}
 	for _, day := range slices.Sorted(maps.Keys(e.state.Deleted)) {
-		if e.state.DroppedDays.contains(day) { // Its whole sum would be posted to another day.
+		// The whole sum of a dropped day would be posted to another. It counts nowhere, so it must verify no totals.
+		if e.state.DroppedDays.contains(day) {
 			continue
 		}
 		totals := e.state.Deleted[day]
+		e.state.Received[day] = totals
 		if totals.FirstSale > held.Horizon { // This disk recorded the day offline, after the adopted version.
 			e.addUnattributed(cell.DayRange{First: day, Last: day}, totals.Sales)
 			totals.Sales = cell.Values{}
@@ -55,8 +60,6 @@ func (e *engine) restoreFromCells(base *wire.Summary, reason wire.Gap_Reason, su
 		}
 	}
 	e.state.Quarantine, e.needsCheckpoint = held, true
-	e.state.Received = dailyTotals{}
-	maps.Copy(e.state.Received, e.state.Deleted)
 	maps.DeleteFunc(e.state.Activity, func(day cell.Day, _ *hourlyCounts) bool { return e.state.Deleted[day].IDSum == 0 })
 	e.draft.recordedThrough = base.RecordedThrough
 	if err := scanRecords(e.log, txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, e.applyRecord); err != nil {
@@ -96,7 +99,7 @@ func (e *engine) listUnexplainedDays(held *quarantine, base *wire.Summary) {
 }
 
 // summarizeCells fills in what held needs to know about the current cells.
-func (e *engine) summarizeCells(held *quarantine, base *wire.Summary) error {
+func (e *engine) summarizeCells(held *quarantine, base *wire.Summary, dropped droppedCells) error {
 	unbooked := basket.GetRefunds(e.cells.GetTotals())
 	var cellDays daySet // held.Slots also has the days whose sales were all posted to another.
 	for _, info := range e.cells.ListDays() {
@@ -126,6 +129,10 @@ func (e *engine) summarizeCells(held *quarantine, base *wire.Summary) error {
 	}
 	if held.Horizon == 0 && len(held.Slots) > 0 {
 		held.Horizon = math.MaxInt64
+	}
+	if len(dropped.days) > 0 {
+		e.countDroppedRefunds(held, dropped.days, unbooked.Subtract(dropped.unbookedRefunds))
+		unbooked = dropped.unbookedRefunds
 	}
 	if !unbooked.IsZero() {
 		held.LastRefundDay = e.getDay(min(held.Horizon, e.clock.now.Add(maxFutureTime).Unix()))

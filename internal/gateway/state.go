@@ -26,6 +26,8 @@ type checkpointState struct {
 	IsRefolded bool `json:"is_refolded,omitempty"`
 	// DroppedDays have lost their cells to damage, and no restore has followed.
 	DroppedDays daySet `json:"dropped_days,omitempty"`
+	// DroppedGaps are the damaged_log gaps that have no cause but DroppedDays, so that a restore ends them.
+	DroppedGaps daySet `json:"dropped_gaps,omitempty"`
 
 	Recorded cell.Values `json:"recorded"`
 	// Magnitude is the sum of record.getMagnitude.

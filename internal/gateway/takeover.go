@@ -42,8 +42,8 @@ func (e *engine) listSuspectDays(central *wire.Summary) daySet {
 // continueFromCentral restores from the version central, whose cells have been adopted.
 func (e *engine) continueFromCentral(central *wire.Summary) error {
 	// A dropped day is whole again, unless central lacks some of it, which the quarantine then finds.
-	e.draft.gaps[wire.Gap_DAMAGED_LOG].removeAll(e.state.DroppedDays)
-	e.state.DroppedDays = nil
+	e.draft.gaps[wire.Gap_DAMAGED_LOG].removeAll(e.state.DroppedGaps)
+	e.state.DroppedDays, e.state.DroppedGaps = nil, nil
 	suspectDays := e.listSuspectDays(central)
 	// The totals behind an adopted mismatch are lost, so the agreement of one other field must not end its gap.
 	suspectDays.addAll(newDraft(central).gaps[wire.Gap_CONTROL_TOTAL_MISMATCH])
@@ -60,7 +60,7 @@ func (e *engine) continueFromCentral(central *wire.Summary) error {
 	e.logger.Warn("this disk is older than the central state; for the days listed as gaps, replay the tills' journals "+
 		"and send their control totals",
 		"central_version", central.Version, "days", suspectDays)
-	err := e.restoreFromCells(central, wire.Gap_GATEWAY_REPLACED, suspectDays)
+	err := e.restoreFromCells(central, wire.Gap_GATEWAY_REPLACED, suspectDays, droppedCells{})
 	e.state.Epoch, e.state.AdoptedVersion = central.Epoch, central.Version
 	return err
 }

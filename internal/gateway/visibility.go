@@ -1,9 +1,14 @@
 package gateway
 
-// MayDifferFromCentral reports whether the released cells have never been compared with the central ones. A rebuilt or
-// replaced disk folds the same sales again, and its cells can then differ from those by one basket.
-func (g *Gateway) MayDifferFromCentral() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return !g.hasClaimed && g.ackedVersion == 0 && g.published.GetDigest() != 0
+// MayDifferFromCentral reports whether some released cells have never been compared with the central ones, and may be
+// a second fold, which can differ from the first by one basket. A rebuilt or replaced disk folds its sales again, and a
+// backup its pending ones. Only a claim tells a backup from the current disk.
+func (g *Gateway) MayDifferFromCentral() (mayDiffer bool) {
+	err := g.readState(func(e *engine) error {
+		digests, firstUnsent := e.state.Digests, e.state.FirstUnsent
+		hasUnsentCells := firstUnsent != 0 && len(digests) > 0 && digests[len(digests)-1].First >= firstUnsent
+		mayDiffer = !g.hasClaimed && (g.ackedVersion == 0 || hasUnsentCells) && g.published.GetDigest() != 0
+		return nil
+	})
+	return mayDiffer || err != nil
 }

@@ -51,6 +51,14 @@ func (b *Buffer) AddAdoptedRefund(days cell.DayRange, refunded basket.Amount) {
 	b.AddUnbookedRefund(b.postings.addRange(days), refunded)
 }
 
+// SumUnbookedRefunds returns the refunds that released cells hold by sale date but not by return date.
+func (b *Buffer) SumUnbookedRefunds() (sum basket.Amount) {
+	for _, refunded := range b.unbookedRefunds {
+		sum = sum.Add(refunded)
+	}
+	return sum
+}
+
 // bookPaidRefunds releases the queued refunds in the view by return date.
 func (r *run) bookPaidRefunds() {
 	for _, paidDay := range slices.Sorted(maps.Keys(r.unbookedRefunds)) {

@@ -119,8 +119,8 @@ func (s *server) guardCells(next route) route {
 		mayDiffer := s.Gateway.MayDifferFromCentral()
 		reply, err := next(writer, request)
 		if err == nil && !isLocal(request) && (mayDiffer || s.Gateway.MayDifferFromCentral()) {
-			return nil, refusal.New(refusal.Unavailable, "this data directory is new or rebuilt; until it has reached an "+
-				"aggregator, %s is served only to a caller on the store's machine", request.URL.Path)
+			return nil, refusal.New(refusal.Unavailable, "this data directory has cells that may differ from the central "+
+				"ones; until it has reached an aggregator, %s is served only to a caller on the store's machine", request.URL.Path)
 		}
 		return reply, err
 	}
