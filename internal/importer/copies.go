@@ -14,7 +14,7 @@ func (i *Import) removeCopies() {
 	}
 	for _, e := range slices.Concat(i.entries, i.emptyEntries) {
 		first := firstEntries[e.id]
-		if first == nil {
+		if first == nil || first.isCancelledBefore(e.time) {
 			firstEntries[e.id] = e
 		} else if first.contentHash != e.contentHash && !e.isCancelledBefore(first.time) {
 			otherCopies[e.id] = Rejection{File: e.source.path, Lines: e.fileLines}

@@ -240,6 +240,16 @@ func newCorrectionIndex(sources []*source, entries, newEntries []*entry) *correc
 	return index
 }
 
+// listDailyIDs returns the ids of the daily reports that the files correct on day, for a caller that cannot list ids.
+func (c *correctionIndex) listDailyIDs(day cell.Day) (ids []string) {
+	for _, l := range c.fileLayouts {
+		if l.marks[day] != nil {
+			ids = append(ids, gapPattern{stretch: newDayStretch(day, l.marks[day])}.formatID())
+		}
+	}
+	return ids
+}
+
 // isCorrected reports whether the import has the evidence that the report with id, for day, asks for.
 func (c *correctionIndex) isCorrected(id string, day cell.Day) bool {
 	if unsentID, isUnsent := strings.CutPrefix(id, unsentPrefix); isUnsent {

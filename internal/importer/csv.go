@@ -38,6 +38,10 @@ type csvReader struct {
 	export         csvExport
 	truncation     truncationCheck
 	otherStoreRows map[string][]orphanRow
+	// statedStores holds the values of other stores that an intact row has in its own field, not from its first row.
+	statedStores map[string]bool
+	// shortRows holds the rows that checkShortRow has made orphans, by file line.
+	shortRows      map[int]shortRow
 	previousFields [columnCount]string
 	// identity is that of the last row of this store. Adjacent rows usually share it.
 	identity rowIdentity
@@ -52,6 +56,7 @@ func readCSV(s *source) (err error) {
 	r := &csvReader{
 		source: s, types: map[string]rowType{}, days: map[string]cell.Day{}, categoryIDs: map[[2]string]string{},
 		unmetConditions: map[*regexp.Regexp]map[string]bool{}, otherStoreRows: map[string][]orphanRow{},
+		shortRows: map[int]shortRow{}, statedStores: map[string]bool{},
 	}
 	r.getSeparator, r.hasOriginalTimes = sync.OnceValue(r.findSeparator), sync.OnceValue(r.findOriginalTime)
 	r.getMinWidths = sync.OnceValue(r.findMinWidths)
@@ -167,18 +172,24 @@ func (r *csvReader) readLineItem() error {
 		return nil
 	}
 	r.truncation.addRow(r.table)
-	statedType := r.fields[columnType]
+	statedType, statedStore := r.fields[columnType], r.fields[columnStore]
 	widthError := r.checkWidth(func(section int) int { return r.getMinWidths()[section] })
 	fillError := r.fillFromFirstRow()
 	store := r.fields[columnStore]
 	_, isEmptyMapped := r.storeAliases[""]
 	// A lost field can have shifted another value into the store column.
-	if id := r.storeAliases[normalizeCode(store)]; store == "" || id == "" || id == r.store.ID {
-		widthError = cmp.Or(widthError, r.checkShortRow())
+	if id := r.storeAliases[normalizeCode(store)]; widthError == nil && (store == "" || id == "" || id == r.store.ID) {
+		widthError = r.checkShortRow()
+		if widthError != nil {
+			r.shortRows[r.line] = shortRow{strings.Clone(store), r.estimateAmount()}
+		}
 	}
 	if r.names[columnStore] != "" && (store != "" || isEmptyMapped) && widthError == nil && !r.matchStore(store) {
 		r.skipped.addOmission(reasonOtherStore, r.estimateAmount())
 		r.noteOtherStore(store)
+		if !r.statedStores[statedStore] {
+			r.statedStores[strings.Clone(statedStore)] = true
+		}
 		return nil
 	}
 	if err := r.countLines(1); err != nil {

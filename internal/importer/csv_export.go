@@ -141,12 +141,13 @@ func (r *csvReader) finishExport() {
 	e := &r.export
 	r.hasExactNumber = slices.ContainsFunc(e.receipts, func(c *csvReceipt) bool { return !isPossiblyRounded(c.number) })
 	r.truncation.rejectShortRow()
+	r.skipOtherStoresOrphans()
 	r.addDamagedStoreRows()
 	r.rejectOrphans()
 	e.rejectOverlaps()
 	e.joinPages()
 	e.rejectReusedNumbers(r.mapping.ReceiptScope == scopeLaneDay, r.hasExactNumber)
-	isEmptyTypeAmbiguous := r.isEmptyTypeAmbiguous()
+	isEmptyTypeAmbiguous, repeatedItemLines := r.isEmptyTypeAmbiguous(), e.listRepeatedItemLines()
 	receipts := make([]*receipt, len(e.receipts))
 	for index, c := range e.receipts {
 		receipts[index], c.lacksSeconds = &c.receipt, !e.hasSeconds[c.section]
@@ -157,7 +158,7 @@ func (r *csvReader) finishExport() {
 			c.setError(fmt.Errorf(`only the receipt's first row has a type; if it applies to every row, set `+
 				`first_row_columns: [%s], or else add "": sale to types`, r.names[columnType]))
 		}
-		c.removeRepeatedRows()
+		c.removeRepeatedRows(repeatedItemLines)
 		c.reverseCoupons()
 		if r.mapping.VoidStyle == voidFlaggedRow { // A dropped row says nothing about returns.
 			c.omitFlaggedLines()
@@ -252,7 +253,7 @@ func rejectNegatedDiscounts(receipts []*receipt, discountSign string) {
 }
 
 // signCoupons makes the coupons of a till that writes them without a sign negative, if the mapping's discountSign says
-// so and its plain sales have only such coupons. It rejects the receipts on which a positive coupon has two readings.
+// so and its plain sales have only such coupons. It rejects the receipts on which a coupon has two readings.
 func signCoupons(receipts []*receipt, discountSign string) {
 	hasSign := func(sign int64) bool {
 		return slices.ContainsFunc(receipts, func(r *receipt) bool {
@@ -268,8 +269,8 @@ func signCoupons(receipts []*receipt, discountSign string) {
 					r.lines[index].AmountCents = -line.AmountCents
 				}
 			}
-			if !isUnsigned && r.isExchange() && r.sumKinds(kindCoupon) > 0 {
-				r.setError(errors.New("a positive coupon on an exchange can reduce the sale or the refund; " +
+			if !isUnsigned && r.isExchange() && r.sumKinds(kindCoupon) != 0 {
+				r.setError(errors.New("a coupon on an exchange can reduce the sale or the refund; " +
 					"import it in a file that also has a plain sale with a coupon"))
 			}
 		}

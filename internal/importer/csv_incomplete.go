@@ -62,6 +62,26 @@ func (r *csvReader) noteOtherStore(value string) {
 	}
 }
 
+// shortRow holds the fields of an invalid short row, which are reliable only if none has shifted.
+type shortRow struct {
+	store       string
+	amountCents int64
+}
+
+// skipOtherStoresOrphans skips the invalid short rows whose store value is that of another store's intact row.
+func (r *csvReader) skipOtherStoresOrphans() {
+	r.export.orphans = slices.DeleteFunc(r.export.orphans, func(orphan orphanRow) bool {
+		row, isShort := r.shortRows[orphan.line]
+		if !isShort || row.store == "" || !r.statedStores[row.store] {
+			return false
+		}
+		orphan.amountCents = row.amountCents
+		r.otherStoreRows[row.store] = append(r.otherStoreRows[row.store], orphan)
+		r.skipped.addOmission(reasonOtherStore, row.amountCents)
+		return true
+	})
+}
+
 // addDamagedStoreRows makes orphans of the rows of a store value that contains this store's name, and of a rare one
 // that starts or continues it, or whose rows all have the number and time of this store's receipts.
 func (r *csvReader) addDamagedStoreRows() {

@@ -63,7 +63,7 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 		number := normalizeNumber(r.fields[columnLine])
 		row := numberedRow{
 			rowHash: r.hashRow(), seed: parsed.numberingSeed, lineIndex: int32(len(current.lines)),
-			isPossiblyRounded: isPossiblyRounded(number),
+			fileLine: r.line, isPossiblyRounded: isPossiblyRounded(number),
 		}
 		if number != "" {
 			row.numberHash = xxh3.HashString(number)

@@ -20,6 +20,7 @@ type numberedRow struct {
 	numberHash, rowHash uint64
 	// seed is rowType.numberingSeed, plus 1 for a reversal.
 	seed              uint64
+	fileLine          int
 	lineIndex         int32
 	isPossiblyRounded bool
 }
@@ -30,9 +31,26 @@ func (c *csvReceipt) hasLineNumbers() bool {
 	return slices.ContainsFunc(c.numberedRows, func(row numberedRow) bool { return row.numberHash != 0 })
 }
 
+// listRepeatedItemLines returns the sorted file lines of each copy of the items that a receipt has more than once.
+func (e *csvExport) listRepeatedItemLines() (fileLines []int) {
+	for _, c := range e.receipts {
+		firstLines := map[uint64]int{}
+		for _, row := range c.numberedRows {
+			if firstLine, isRepeat := firstLines[row.rowHash]; isRepeat {
+				fileLines = append(fileLines, firstLine, row.fileLine)
+			} else if row.isItem() {
+				firstLines[row.rowHash] = row.fileLine
+			}
+		}
+	}
+	slices.Sort(fileLines)
+	return fileLines
+}
+
 // removeRepeatedRows keeps one copy of the receipt's rows, and fails if the copies differ. A number identifies one row
 // of each seed. A row that has an item's number, or none, is instead in as many copies as that item or the receipt.
-func (c *csvReceipt) removeRepeatedRows() {
+// Equal rows cannot both count if one of repeatedItemLines is between them, since an overlap can start after the item.
+func (c *csvReceipt) removeRepeatedRows(repeatedItemLines []int) {
 	// itemCounts[0] is the receipt's count.
 	itemCounts, rowCounts, rowHashes := map[uint64]int{0: 1}, map[uint64]int{}, map[[2]uint64]uint64{}
 	for _, row := range c.numberedRows {
@@ -43,7 +61,7 @@ func (c *csvReceipt) removeRepeatedRows() {
 			itemCounts[0] = max(itemCounts[0], itemCounts[row.numberHash])
 		}
 	}
-	seenCounts := map[uint64]int{}
+	seenCounts, repeatsBefore := map[uint64]int{}, map[uint64]int{}
 	for _, row := range c.numberedRows {
 		line, rowCount, copyCount := &c.lines[row.lineIndex], rowCounts[row.rowHash], itemCounts[row.numberHash]
 		isConsistent := copyCount > 0 && rowCount%copyCount == 0
@@ -53,10 +71,15 @@ func (c *csvReceipt) removeRepeatedRows() {
 				(rowCount == 1 || !row.isPossiblyRounded)
 		}
 		seenCounts[row.rowHash]++
+		repeatCount, _ := slices.BinarySearch(repeatedItemLines, row.fileLine)
+		if seenCounts[row.rowHash] == 1 {
+			repeatsBefore[row.rowHash] = repeatCount
+		}
 		switch {
 		case isConsistent && seenCounts[row.rowHash] > rowCount/copyCount:
 			*line = tillLine{Line: client.Line{Category: "repeated rows", AmountCents: line.AmountCents}, kind: kindIgnored}
-		case isConsistent, line.kind == kindIgnored && !line.isCharged && !row.isItem():
+		case isConsistent && repeatCount == repeatsBefore[row.rowHash],
+			line.kind == kindIgnored && !line.isCharged && !row.isItem():
 		case c.lastTime.Sub(c.time) > maxInterruptedDuration:
 			c.setError(errReusedNumber)
 		default:

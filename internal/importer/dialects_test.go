@@ -10,7 +10,9 @@ import (
 func TestCouponOfAnExchangeIsNegatedOnlyWithEvidence(t *testing.T) {
 	const exchange = "H|A:milk,1,50.00,sale|A:milk,1,-20.00,return|"
 	mapping := readSample("cases/till.yaml") + "discount_sign: positive"
-	checkFiles(t, "{4000 1 2000 1 1}", "", mapping, expandRows(exchange+"A:milk,1,-10.00,coupon|"))
+	checkFiles(t, noTotals, "the sale or the refund", mapping, expandRows(exchange+"A:milk,1,-10.00,coupon|"))
+	checkFiles(t, "{4500 2 2000 1 2}", "", mapping,
+		expandRows(exchange+"A:milk,1,-10.00,coupon|B:milk,1,6.00,sale|B:milk,1,-1.00,coupon|"))
 	checkFiles(t, noTotals, "the sale or the refund", mapping, expandRows(exchange+"A:milk,1,10.00,coupon|"))
 	checkFiles(t, "{4500 2 2000 1 2}", "", mapping,
 		expandRows(exchange+"A:milk,1,10.00,coupon|B:milk,1,6.00,sale|B:milk,1,1.00,coupon|"))

@@ -300,6 +300,9 @@ func (g *gapReporter) addDailyReports(rejections []rejectedRecord) {
 		pattern := gapPattern{fingerprint: key.source.fingerprint.selectHash(group.hasTime, group.hasNumber)}
 		if group.hasTime && group.hasNumber {
 			pattern.stretch = newDayStretch(key.day, group.marks)
+			if g.usesReceiptIDs { // The corrected file must yield the same id, in listDailyIDs.
+				pattern.fingerprint = 0
+			}
 		}
 		g.addReports(group.first, pattern.formatID(), slices.Collect(maps.Keys(group.days)))
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // addOriginalDays finds the days of the receipts that rejections void or return, in the import or else at the gateway.
-// If the gateway does not list its receipts to this caller, each day of the correction window can be one.
+// An original that neither shows can be unlisted or arrive later, so each day of the correction window can be its day.
 func (s *sender) addOriginalDays(ctx context.Context, rejections []rejectedRecord) error {
 	if !slices.ContainsFunc(rejections, func(r rejectedRecord) bool { return r.originalIDs != nil }) {
 		return nil
@@ -38,6 +38,11 @@ func (s *sender) addOriginalDays(ctx context.Context, rejections []rejectedRecor
 	if err != nil && !isUnlisted {
 		return err
 	}
+	for _, r := range rejections {
+		if !isUnlisted && isUnknown(r.ID) && len(r.times) == 1 && s.plausibleDays.Contains(s.getBusinessDay(r.times[0])) {
+			days[r.ID] = s.getBusinessDay(r.times[0])
+		}
+	}
 	for _, t := range recorded {
 		days[t.ID] = s.getBusinessDay(t.Time)
 	}
@@ -46,7 +51,7 @@ func (s *sender) addOriginalDays(ctx context.Context, rejections []rejectedRecor
 		for _, id := range r.originalIDs {
 			if days[id] != 0 {
 				r.originalDays = append(r.originalDays, days[id])
-			} else if isUnlisted && isUnknown(id) {
+			} else if isUnknown(id) {
 				r.originalDays = append(r.originalDays, s.listRevisableDays(r)...)
 			}
 		}

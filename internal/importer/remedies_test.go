@@ -1,11 +1,7 @@
 package importer
 
 import (
-	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -142,20 +138,8 @@ func TestVoidSparesASplitNumberOfAnotherTime(t *testing.T) {
 
 func TestRemoteImportMakesTheWindowOfARejectedReturnAGap(t *testing.T) {
 	s := newTestStore(t, testCatalog)
-	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/v1/transactions/list" {
-			writer.WriteHeader(http.StatusForbidden)
-			fmt.Fprintf(writer, `{"error":{"code":%q,"message":"the caller is remote"}}`, client.CodeForbidden)
-			return
-		}
-		var reply json.RawMessage
-		must(0, s.gateway.Call(request.Context(), request.Method, request.URL.String(),
-			must(io.ReadAll(request.Body)), &reply))
-		must(writer.Write(reply))
-	}))
-	defer proxy.Close()
 	const refund = `{"id":"b","type":"return","original_id":"a","time":"2027-01-04T15:00:00Z","lines":[]}`
-	sendImport(t, client.NewGateway(proxy.URL, "admin"), must(s.readFiles("shopper_id: none", refund)))
+	sendImport(t, s.startRemoteProxy(), must(s.readFiles("shopper_id: none", refund)))
 	if dates := s.listGapDates(); len(dates) != testCatalog.CorrectionWindowDays+1 {
 		t.Errorf("the gaps are %v, expected 2027-01-04 and the correction window before it", dates)
 	}

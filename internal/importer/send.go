@@ -244,11 +244,21 @@ func (s *sender) resolveRejections(ctx context.Context, isReported map[string]bo
 	getCorrections := sync.OnceValue(func() *correctionIndex {
 		return newCorrectionIndex(s.sources, slices.Concat(s.saved, s.emptyEntries), newEntries)
 	})
+	unlistedDays := map[cell.Day]bool{}
 	for _, r := range rejected {
-		day, err := cell.ParseDay(r.Day)
-		if err == nil && r.Code == codeReported && r.ID != "" && !isReported[r.ID] && !isResolved[r.ID] &&
-			getCorrections().isCorrected(r.ID, day) {
+		switch day, err := cell.ParseDay(r.Day); {
+		case err != nil || r.Code != codeReported || isReported[r.ID] || isResolved[r.ID]:
+		case r.ID == "":
+			unlistedDays[day] = true
+		case getCorrections().isCorrected(r.ID, day):
 			isResolved[r.ID] = true
+		}
+	}
+	for day := range unlistedDays {
+		for _, id := range getCorrections().listDailyIDs(day) {
+			if !isReported[id] {
+				isResolved[id] = true
+			}
 		}
 	}
 	for _, r := range rejected { // A resolution removes every entry with the id, and the gateway's own must stay.
@@ -259,10 +269,16 @@ func (s *sender) resolveRejections(ctx context.Context, isReported map[string]bo
 	if err := s.gateway.ResolveRejections(ctx, slices.Sorted(maps.Keys(isResolved))); err != nil {
 		return err
 	}
+	if len(unlistedDays) > 0 {
+		rejected, err = s.gateway.ListRejected(ctx)
+		if err != nil {
+			return err
+		}
+	}
 	index := slices.IndexFunc(rejected, func(r client.RejectedEntry) bool {
 		day, err := cell.ParseDay(r.Day)
-		return err == nil && r.Code == codeReported && r.ID != "" && !isReported[r.ID] && !isResolved[r.ID] &&
-			getCorrections().importLayout.marks[day] != nil
+		return err == nil && r.Code == codeReported && (r.ID != "" || !s.rejectedDates[r.Day]) && !isReported[r.ID] &&
+			!isResolved[r.ID] && getCorrections().importLayout.marks[day] != nil
 	})
 	if index >= 0 {
 		s.report.Warnings = append(s.report.Warnings, rejected[index].Day+" stays a gap because of an earlier rejection; "+
