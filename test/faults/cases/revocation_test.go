@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -20,15 +22,21 @@ func startNodeThatMissedARevocation(t *testing.T) (f *fixture, stale *localclust
 	for _, path := range unconfirmedPaths {
 		f.waitUntil(func() error { return f.callEndpoint(stale.Node, token, http.MethodGet, path, nil, nil) })
 	}
+	return f, f.restartWithoutRevocation("sam"), token
+}
+
+// restartWithoutRevocation revokes tokenName, and returns the only running aggregator, which lacks that revision.
+func (f *fixture) restartWithoutRevocation(tokenName string) *localcluster.Aggregator {
+	stale := f.Aggregators[2]
 	stale.Kill()
 	bundle := f.copyDirectory(stale.BundleDirectory)
-	f.runClusterCommand("revoke-token", "sam")
+	f.runClusterCommand("revoke-token", tokenName)
 	f.Aggregators[0].Kill()
 	f.Aggregators[1].Kill()
 	stale.BundleDirectory = bundle
 	f.requireNoError(stale.Start())
 	f.requireUnready(stale.Node)
-	return f, stale, token
+	return stale
 }
 
 func TestNodeThatMissedARevocationListsNoStoresInAPartialAnswer(t *testing.T) {
@@ -45,4 +53,15 @@ func TestNodeThatMissedARevocationRefusesTheToken(t *testing.T) {
 	}
 	// The operator needs the status of exactly such a node.
 	f.requireNoError(f.callEndpoint(stale.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, nil))
+}
+
+// The output directory's token is exempt, because commands use it to find what such a node lacks.
+func TestNodeThatMissedTheSharedTokensRevocationListsNoStores(t *testing.T) {
+	if knownbug.ExpectFailure(t, `expected 503`) {
+		return
+	}
+	f := startFixture(t, fixtureOptions{})
+	stale := f.restartWithoutRevocation(chain.SharedTokenName)
+	f.requireRefusal(f.callEndpoint(stale.Node, f.AnalystToken, http.MethodGet, "/v1/stores", nil, nil),
+		http.StatusServiceUnavailable, client.CodeUnavailable)
 }
