@@ -16,6 +16,8 @@ type replicaState struct {
 	isDirty   bool   // It has changed since the last Disk.SaveState started.
 	isSaving  bool
 	retryAt   time.Duration
+	// departed holds the saved sets of shards that this node does not hold, until they are erased. One may return first.
+	departed []*wire.Exclusion
 	// isCheckDue asks for a save of the unchanged state, and checkedUntil ends diskCheckLifetime.
 	isCheckDue   bool
 	checkedUntil time.Duration
@@ -53,9 +55,14 @@ func (sh *shard) decodeExclusion(state *wire.ReplicaState) exclusion {
 
 // loadState takes this node's own state from the disk, or from under the previous catalog.
 func (n *Node) loadState(state *wire.ReplicaState) {
+	own := &wire.ReplicaState{Exclusions: slices.Concat(state.GetExclusions(), n.state.departed)}
 	for _, sh := range n.heldShards {
-		sh.exclusions[sh.self.index] = sh.decodeExclusion(state)
+		sh.exclusions[sh.self.index] = sh.decodeExclusion(own)
 	}
+	n.state.departed = slices.DeleteFunc(own.Exclusions, func(e *wire.Exclusion) bool {
+		return len(e.Saved) == 0 || slices.ContainsFunc(n.heldShards, func(sh *shard) bool { return sh.code == e.Shard })
+	})
+	n.state.isDirty = n.state.isDirty || len(n.state.departed) > 0
 	n.state.conflicts = map[chain.StoreCode]*wire.Conflict{}
 	for code, conflict := range state.GetConflicts() {
 		if n.getStore(code) != nil {
@@ -114,6 +121,7 @@ func (n *Node) finishSave(hasChanges bool, err error) {
 	if n.state.isDirty {
 		return
 	}
+	n.state.departed = nil
 	n.recordStateChange()
 	for _, sh := range n.heldShards {
 		if sh.isErasing {

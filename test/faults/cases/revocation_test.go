@@ -57,7 +57,7 @@ func TestNodeThatMissedARevocationRefusesTheToken(t *testing.T) {
 
 // The output directory's token is exempt, because commands use it to find what such a node lacks.
 func TestNodeThatMissedTheSharedTokensRevocationListsNoStores(t *testing.T) {
-	if knownbug.ExpectFailure(t, `expected 503`) {
+	if knownbug.ExpectFailure(t, `got error <nil>, expected status 503`) {
 		return
 	}
 	f := startFixture(t, fixtureOptions{})
