@@ -91,6 +91,7 @@ func (h *History) Check(report *Report) {
 		}
 		observations := listObservations(store.ID, h.Answers)
 		model.checkGapTransitions(observations)
+		model.checkCaveats()
 		model.checkRunningTotals()
 		models = append(models, model)
 		checkOrder(report, checkMonotonic, store.ID, observations, h.Answers)

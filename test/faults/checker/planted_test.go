@@ -159,6 +159,12 @@ var plantedErrors = []struct {
 			delta.Summary.Gaps = append(delta.Summary.Gaps, silence)
 		})
 	}},
+	{"caveat has no cause", checkCoverage, func(e historyEditor) {
+		e.editDeltas(reliableIndex, func(delta *wire.Delta) {
+			caveat := &wire.Caveat{First: firstDay, Last: firstDay, Kind: wire.Caveat_UNLINKED_RETURNS}
+			delta.Summary.Caveats = append(delta.Summary.Caveats, caveat)
+		})
+	}},
 	{"replay ends a gap", checkGaps, func(e historyEditor) { e.Stores[unreliableIndex].Resolutions = nil }},
 	{"gap is cleared without a request", checkGaps, func(e historyEditor) { e.Stores[clearingIndex].Resolutions = nil }},
 	{"cleared gap is exact", checkCoverage, func(e historyEditor) {
