@@ -252,6 +252,7 @@ paths:
                         day: {type: string, format: date, description: The business date that is listed as a gap.}
                         other_day: {type: string, format: date, description: "The day of arrival or the date by another clock, also a gap."}
                         hides_no_amount: {type: boolean, description: "If true, neither day is a gap."}
+                        is_malformed_void: {type: boolean, description: "If true, control totals do not end its gap."}
                         rejected_at: {type: string, format: date-time}
                         transaction:
                           type: object

@@ -61,7 +61,11 @@ func (e *engine) ingestBatches(group []*batch) error {
 		return refusal.New(refusal.Overloaded, "the gateway is at its limit of %d unreleased transactions or %d bytes "+
 			"of log; see GET /v1/status, or POST /v1/settle", maxPendingCount, maxLogBytes)
 	}
-	reading := e.clock.readTime()
+	return e.recordBatches(group, e.clock.readTime())
+}
+
+// recordBatches is ingestBatches without the limits on pending transactions and log size.
+func (e *engine) recordBatches(group []*batch, reading clockReading) error {
 	hasHistory := false
 	var linkedIDs []string
 	for _, member := range group {
@@ -146,7 +150,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 // the line repeats. A *Rejection error changes nothing.
 func (e *engine) ingestLine(line *pos.Line, idSuffix string, added *record, arrived *arrival) (*record, error) {
 	if line.Err != nil {
-		return nil, newRejection(CodeInvalid, "%v", line.Err)
+		return nil, e.addOriginalDay(newRejection(CodeInvalid, "%v", line.Err), &line.Transaction)
 	}
 	transaction := e.shoppers.hashTransaction(line.Transaction)
 	if existing, err := e.findRepeated(&transaction, idSuffix); existing != nil || err != nil {
@@ -192,16 +196,23 @@ func (e *engine) findRepeated(transaction *pos.Transaction, idSuffix string) (*r
 	}
 	rejected := newRejection(CodeConflict, "id %q is already recorded with other content; "+
 		"ids must be unique within the store, such as lane-date-sequence", id)
-	if transaction.Type == pos.Void {
-		original, err := e.findOriginal(transaction.OriginalID)
-		if err != nil {
-			return nil, err
-		}
-		if original != nil {
-			rejected.originalDay = original.Day
-		}
+	return nil, e.addOriginalDay(rejected, transaction)
+}
+
+// addOriginalDay sets rejected.originalDay if transaction is the void of a recorded one. It returns rejected, or the
+// error of the lookup.
+func (e *engine) addOriginalDay(rejected *Rejection, transaction *pos.Transaction) error {
+	if transaction.Type != pos.Void || transaction.OriginalID == "" {
+		return rejected
 	}
-	return nil, rejected
+	original, err := e.findOriginal(transaction.OriginalID)
+	if err != nil {
+		return err
+	}
+	if original != nil {
+		rejected.originalDay = original.Day
+	}
+	return rejected
 }
 
 // checkLinks checks a new record against those that it refers to, or that refer to its id, and links a return.

@@ -51,12 +51,15 @@ type margins struct {
 	// Unlinked sums the voids that count as refunds only because their original is not on this disk. The lost gateway
 	// may have cancelled that original instead, which left no refund in the adopted cells.
 	Unlinked basket.Amount `json:"unlinked,omitzero"`
+	// UnadoptedCents is the part of Unlinked that is dated after the horizon.
+	UnadoptedCents int64 `json:"unadopted_cents,omitempty"`
 }
 
 func (m *margins) add(other margins) {
 	m.Negative.Add(&other.Negative)
 	m.Voided.Add(&other.Voided)
 	m.Unlinked = m.Unlinked.Add(other.Unlinked)
+	m.UnadoptedCents += other.UnadoptedCents
 }
 
 // exposure is the transactions of Days that are dated before Before, in Unix seconds.
@@ -180,6 +183,9 @@ func (q *quarantine) addMargins(r, sale *record) {
 	}
 	if r.kind == kindVoid && r.saleSequence == 0 {
 		added.Unlinked = r.sumLines()
+		if r.time > q.Horizon {
+			added.UnadoptedCents = added.Unlinked.Cents
+		}
 	}
 	if added == (margins{}) {
 		return
@@ -191,6 +197,7 @@ func (q *quarantine) addMargins(r, sale *record) {
 	if added.Unlinked.Cents <= 0 { // An undo can outlive the raw data of its void, which then has no margin.
 		added.Unlinked = basket.Amount{}
 	}
+	added.UnadoptedCents = max(added.UnadoptedCents, 0)
 	q.Margins[day] = added
 }
 

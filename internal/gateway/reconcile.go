@@ -131,7 +131,7 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 	if !hasAllSales {
 		accepted.Sales = cell.Values{}
 	}
-	if !margin.Unlinked.IsZero() && hasAllSales && (isIntact || !e.lacksEarlierDay(held, days.First)) {
+	if !margin.Unlinked.IsZero() && hasAllSales && (isIntact || !e.lacksEarlierDay(days.First)) {
 		margin.Unlinked = basket.Amount{} // The originals would be on this disk if they existed.
 	}
 	if !hasAllSales || !isExplained(cell.RefundCents, cell.RefundUnits) || !margin.Unlinked.IsZero() {
@@ -151,12 +151,11 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 	}
 }
 
-// lacksEarlierDay reports whether this disk lacks adopted transactions of a day before day. It ignores the days whose
-// raw data the lost gateway had deleted, on which no void can have had an effect.
-func (e *engine) lacksEarlierDay(held *quarantine, day cell.Day) bool {
-	days := e.listUnreplayedDays(day - 1)
-	days.remove(0, e.getDay(min(held.Horizon, e.clock.now.Unix())-int64(e.getWindow().Seconds())))
-	return len(days) > 0
+// lacksEarlierDay reports whether this disk lacks adopted transactions of the correction window before day. A void of
+// day may have cancelled one of them, even if the lost gateway deleted its raw data afterward.
+func (e *engine) lacksEarlierDay(day cell.Day) bool {
+	days := e.listUnreplayedDays(day)
+	return len(days) > 0 && days[0].First < day
 }
 
 // hasRejectedVoid reports whether a void of days waits for its original. The adopted cells may hold its refund.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -61,9 +60,6 @@ func TestDroppedDayKeepsTheGapOfALostRecord(t *testing.T) {
 }
 
 func TestReplayOfTheWindowSubtractsNoVoidTwice(t *testing.T) {
-	if knownbug.ExpectFailure(t, `refunds are 5000 cents, expected 0`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeDays(0, 0)
 	s.advanceTo(2*oneDay + time.Minute)
@@ -83,9 +79,6 @@ func TestReplayOfTheWindowSubtractsNoVoidTwice(t *testing.T) {
 }
 
 func TestVoidBeforeTheFirstConnectionFlagsTheDayOfItsSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 lacks its refund and has no gap or caveat`) {
-		return
-	}
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 2)
 	s.syncCentral()
@@ -106,9 +99,6 @@ func TestVoidBeforeTheFirstConnectionFlagsTheDayOfItsSale(t *testing.T) {
 }
 
 func TestControlTotalsDoNotEndTheGapOfAMalformedVoid(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the rejected void leaves no gap`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.tradeOnDay(1)
@@ -144,9 +134,6 @@ func TestCellsOfABackupMayDifferUntilTheNextClaim(t *testing.T) {
 }
 
 func TestReportBetweenTwoCloseVoidsStaysVerified(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "control_total_mismatch 0..0", expected ""`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.advanceTo(oneDay + 5*time.Minute)

@@ -57,11 +57,11 @@ func (l *rejectedList) listDays() daySet {
 	return days
 }
 
-// listVoidDays returns the days of the rejected voids that wait for the operator. Control totals need not count the
-// void of another day's sale, so they do not end these gaps.
+// listVoidDays returns the days of the rejected voids that hide an amount. Control totals need not count the void of
+// another day's sale, so they do not end these gaps.
 func (l *rejectedList) listVoidDays() (days daySet) {
 	for index := range l.Entries {
-		if entry := &l.Entries[index]; entry.isVoid() && !entry.isWaitingVoid() {
+		if entry := &l.Entries[index]; entry.isVoid() || entry.IsMalformedVoid {
 			entry.addDaysTo(&days)
 		}
 	}

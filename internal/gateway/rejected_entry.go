@@ -19,6 +19,8 @@ type RejectedEntry struct {
 	RejectedAt time.Time `json:"rejected_at"`
 	// HidesNoAmount marks an entry whose days are no gaps.
 	HidesNoAmount bool `json:"hides_no_amount,omitempty"`
+	// IsMalformedVoid marks a malformed line whose type is "void".
+	IsMalformedVoid bool `json:"is_malformed_void,omitempty"`
 	// Transaction is nil for a malformed line, whose shopper id cannot be located and hashed.
 	Transaction *pos.Transaction `json:"transaction,omitempty"`
 }
@@ -41,7 +43,8 @@ func (e *RejectedEntry) isRepeatOf(other *RejectedEntry) bool {
 		return false
 	}
 	if e.Transaction == nil || other.Transaction == nil {
-		return e.Transaction == other.Transaction
+		addsVoidGap := e.IsMalformedVoid && (!other.IsMalformedVoid || e.OtherDay != other.OtherDay)
+		return e.Transaction == other.Transaction && !addsVoidGap
 	}
 	return e.Transaction.HashContent() == other.Transaction.HashContent()
 }

@@ -48,8 +48,11 @@ func newRejection(code, format string, arguments ...any) *Rejection {
 func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arrival, resubmitted *RejectedEntry) {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
 	entry.HidesNoAmount = rejected.lacksOriginal && !rejected.hasRefund
+	entry.IsMalformedVoid = line.Err != nil && line.Type == pos.Void
 	today := e.getDay(arrived.now.Unix())
 	switch {
+	case rejected.originalDay != 0 && line.Time.IsZero():
+		entry.Day, entry.OtherDay = today, rejected.originalDay
 	case rejected.originalDay != 0:
 		entry.Day, entry.OtherDay = e.getDay(line.Time.Unix()), rejected.originalDay
 	case line.Time.IsZero():
@@ -92,12 +95,13 @@ func (e *engine) listRejectedDays() {
 	days.removeAll(verified)
 	days.addAll(e.rejected.listVoidDays())
 	days.addAll(e.listAwaitedDays(func(*RejectedEntry) bool { return true }))
+	days.addAll(e.listCandidateDays(e.state.Quarantine.listUnadoptedVoidDays()))
 	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
 }
 
 // listAwaitedDays returns the days that the selected waiting voids would change if their originals were in adopted
-// cells. Control totals need not count such a void, so they prove nothing about it. A cleared day is inexact already.
-func (e *engine) listAwaitedDays(isSelected func(*RejectedEntry) bool) (days daySet) {
+// cells.
+func (e *engine) listAwaitedDays(isSelected func(*RejectedEntry) bool) daySet {
 	if e.state.Quarantine == nil {
 		return nil
 	}
@@ -108,14 +112,7 @@ func (e *engine) listAwaitedDays(isSelected func(*RejectedEntry) bool) (days day
 			voidDays.add(day, day)
 		}
 	}
-	for day := range voidDays.iterateDays {
-		if originalDays := e.listUnreplayedDays(day); len(originalDays) > 0 {
-			days.addAll(originalDays)
-			days.add(day, day)
-		}
-	}
-	days.removeAll(e.draft.gaps[wire.Gap_CLEARED])
-	return days
+	return e.listCandidateDays(voidDays)
 }
 
 // listUnreplayedDays returns the days of the window up to lastDay whose adopted cells hold transactions that this disk

@@ -56,6 +56,9 @@ func (e *engine) runRelease(options privacy.RunOptions) error {
 	reading := e.readRunTime()
 	options.Now = reading.now
 	e.reconcileQuarantine()
+	if err := e.resubmitUnknownVoids(reading); err != nil {
+		return err
+	}
 	through, err := e.foldPending(options)
 	if err != nil {
 		return err

@@ -47,8 +47,9 @@ func (t *voidTotals) add(other voidTotals) {
 	t.Count += other.Count
 }
 
-// laterVoidSeconds is the resolution of laterVoids.Time, which bounds the length of dayTotals.LaterVoids.
-const laterVoidSeconds = 600
+// A day report can fall between any two voids, so dayTotals.LaterVoids has an entry for each second with one. From
+// maxExactVoidCount entries on, a new time is rounded down to laterVoidSeconds, which bounds its length.
+const maxExactVoidCount, laterVoidSeconds = 256, 600
 
 // laterVoids is what the voids from Time, in Unix seconds, take out of the totals of an earlier day.
 type laterVoids struct {
@@ -62,8 +63,11 @@ func mergeLaterVoids(list, added []laterVoids) []laterVoids {
 	merged := slices.Clone(list)
 	compareTimes := func(a, b laterVoids) int { return cmp.Compare(a.Time, b.Time) }
 	for _, voids := range added {
-		voids.Time -= voids.Time % laterVoidSeconds
 		index, found := slices.BinarySearchFunc(merged, voids, compareTimes)
+		if !found && len(merged) >= maxExactVoidCount {
+			voids.Time -= voids.Time % laterVoidSeconds
+			index, found = slices.BinarySearchFunc(merged, voids, compareTimes)
+		}
 		if !found {
 			merged = slices.Insert(merged, index, laterVoids{Time: voids.Time})
 		}

@@ -5,13 +5,9 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestRejectedVoidOfAnUnknownIDCountsAfterAWholeReplay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `refunds are 0 cents, expected 70`) {
-		return
-	}
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 0)
 	s.syncCentral()

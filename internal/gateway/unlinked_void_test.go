@@ -42,7 +42,7 @@ func TestVoidOfAnAdoptedReturnBeforeTheFirstConnectionIsNoSecondRefund(t *testin
 	void.Lines = refund.Lines
 	s.send(void)
 	s.requireExact(append(journal, refund))
-	s.requireGaps("gateway_replaced 1..2")
+	s.requireGaps("gateway_replaced 1..2, rejected_transactions 0..0, rejected_transactions 2..2")
 	s.send(append(journal, refund)...)
 	s.closeDaysWithTotals(journal)
 	s.settle()

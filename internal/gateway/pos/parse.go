@@ -83,8 +83,8 @@ func hashWords(words ...uint64) uint64 {
 	return xxh3.Hash(buffer)
 }
 
-// Parse parses one line, and ignores unknown fields. With an error, the result has only the id and the time, and only
-// if they were readable.
+// Parse parses one line, and ignores unknown fields. With an error, the result has only the id, the time, and the type
+// and original id of a void, and only if they were readable.
 func Parse(line []byte) (Transaction, error) {
 	if len(line) > MaxLineBytes {
 		return Transaction{}, fmt.Errorf("line has %d bytes; the limit is %d", len(line), MaxLineBytes)
@@ -97,6 +97,12 @@ func Parse(line []byte) (Transaction, error) {
 	var timeErr error
 	transaction.Time, timeErr = ParseTime(input.time)
 	if err := cmp.Or(err, input.validate(), timeErr); err != nil {
+		if Type(input.kind) == Void {
+			transaction.Type = Void
+			if len(input.originalID) <= MaxIDBytes {
+				transaction.OriginalID = input.originalID
+			}
+		}
 		return transaction, err
 	}
 	transaction.Type, transaction.OriginalID = Type(input.kind), input.originalID
