@@ -139,6 +139,13 @@ func (e *evaluation) compareColumns(actual *table) error {
 	return e.compareRowSet(actual)
 }
 
+// hasExactBounds reports whether the bounds of a row must equal its values: it has whole, closed days of all products.
+func (e *evaluation) hasExactBounds(key uint64) bool {
+	stores, lastDay := e.storeGroups[key], e.periods[len(e.periods)-1].Last
+	return !e.hasProduct && !e.hasSlot && len(stores) > 0 &&
+		!slices.ContainsFunc(stores, func(store *timeline) bool { return store.openDay <= lastDay })
+}
+
 // compareRowSet checks that a row with figures is absent only because of the query's order, offset and limit.
 func (e *evaluation) compareRowSet(actual *table) error {
 	isPresent := map[uint64]bool{}
@@ -164,12 +171,16 @@ func (e *evaluation) compareRowSet(actual *table) error {
 		}
 		lastRank = rank
 	}
-	column, skippedCount := getColumnPattern().FindStringSubmatch(orderColumn), 0
+	valueColumn := strings.NewReplacer("_low", "", "_high", "").Replace(orderColumn)
+	column, skippedCount := getColumnPattern().FindStringSubmatch(valueColumn), 0
 	for key, figures := range e.getSide(side{}).rows {
 		if isPresent[key] || figures[salesIndex] == 0 {
 			continue
 		}
 		if e.query.Limit > 0 && len(actual.keys) == e.query.Limit {
+			if valueColumn != orderColumn && !e.hasExactBounds(key) {
+				continue // The oracle does not predict the bound that ranks this row.
+			}
 			value := e.predictValue(column, key)
 			if value.mayBeNull || max(toRank(value.low), toRank(value.high)) >= lastRank {
 				continue

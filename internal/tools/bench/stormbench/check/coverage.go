@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/client"
@@ -40,22 +41,26 @@ func (o *Oracle) newExpectedCoverage(now chainTime) *expectedCoverage {
 // addQuery adds what stores lack for query, and returns the statuses that its result may have.
 func (c *expectedCoverage) addQuery(query *client.Query, stores []*timeline) (statuses []string) {
 	days := workload.ParseRange(query)
+	ranges := []cell.DayRange{days, days.Shift(-cell.Day(query.CompareDays)), days.Shift(-cell.Day(query.AlsoCompareDays))}
 	mayBeComplete, mayBePartial := true, len(stores) == 0
 	for _, store := range stores {
 		lacksNothing := max(days.First, store.profile.TradingDays.First) >= store.firstDay
-		for _, offset := range [...]cell.Day{0, cell.Day(query.CompareDays), cell.Day(query.AlsoCompareDays)} {
-			lacksNothing = c.addListings(cell.DayRange{First: days.First - offset, Last: days.Last - offset}, store) &&
-				lacksNothing
+		for _, compared := range ranges {
+			lacksNothing = c.addListings(compared, store) && lacksNothing
 		}
 		_, rangeEnd := c.model.Catalog.Stores[store.store].Calendar.GetDayBounds(days.Last)
 		// A range that has not ended is partial even for a store that trades on none of its days.
 		isComplete := func(now time.Time) bool {
-			_, lacksHour := c.findFirstMissingHour(days, store, now)
+			lacksHour := slices.ContainsFunc(ranges, func(days cell.DayRange) bool {
+				_, found := c.findFirstMissingHour(days, store, now)
+				return found
+			})
 			return lacksNothing && !lacksHour && !rangeEnd.After(now)
 		}
 		mayBeComplete, mayBePartial = mayBeComplete && isComplete(c.now.latest), mayBePartial || !isComplete(c.now.observed)
-		c.behind[store.store] = c.behind[store.store] || c.isBehind(days, store, c.now.latest, c.now.earliest)
-		c.possiblyBehind[store.store] = c.possiblyBehind[store.store] || c.isBehind(days, store, c.now.observed, c.now.latest)
+		c.behind[store.store] = c.behind[store.store] || c.isBehind(ranges, store, c.now.latest, c.now.earliest)
+		c.possiblyBehind[store.store] = c.possiblyBehind[store.store] ||
+			c.isBehind(ranges, store, c.now.observed, c.now.latest)
 	}
 	if mayBeComplete {
 		statuses = append(statuses, client.StatusComplete)
@@ -86,8 +91,8 @@ func (c *expectedCoverage) addListings(days cell.DayRange, store *timeline) (isC
 	return isComplete
 }
 
-// findFirstMissingHour returns the start of the first trading hour of days that store is not known to have released. If
-// its clock is wrong at the chain time now, none of its releases counts.
+// findFirstMissingHour returns the start of the first hour of days, within its opened and closed dates, that store is
+// not known to have released. If its clock is wrong at the chain time now, none of its releases counts.
 func (c *expectedCoverage) findFirstMissingHour(
 	days cell.DayRange, store *timeline, now time.Time,
 ) (start time.Time, found bool) {
@@ -96,7 +101,7 @@ func (c *expectedCoverage) findFirstMissingHour(
 		days.First = max(days.First, store.openDay)
 	}
 	for day := days.First; day <= days.Last; day++ {
-		if !store.profile.IsTradingDay(day) {
+		if !store.profile.TradingDays.Contains(day) {
 			continue
 		}
 		if day == store.openDay && !hasWrongClock {
@@ -108,10 +113,12 @@ func (c *expectedCoverage) findFirstMissingHour(
 	return start, false
 }
 
-// isBehind reports whether store lacks an hour of days that has ended by deadline, with its clock judged at now.
-func (c *expectedCoverage) isBehind(days cell.DayRange, store *timeline, now, deadline time.Time) bool {
-	start, found := c.findFirstMissingHour(days, store, now)
-	return found && deadline.Sub(start) >= time.Hour
+// isBehind reports whether store lacks an hour of ranges that has ended by deadline, with its clock judged at now.
+func (c *expectedCoverage) isBehind(ranges []cell.DayRange, store *timeline, now, deadline time.Time) bool {
+	return slices.ContainsFunc(ranges, func(days cell.DayRange) bool {
+		start, found := c.findFirstMissingHour(days, store, now)
+		return found && deadline.Sub(start) >= time.Hour
+	})
 }
 
 func (c *expectedCoverage) compareAnswer(answer *Answer) error {

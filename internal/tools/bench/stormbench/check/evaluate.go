@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
@@ -83,6 +84,8 @@ type period struct {
 type evaluation struct {
 	*Oracle
 	query *client.Query
+	// now is the chain time, on which only a total comparison depends. It must be set before the first side is read.
+	now time.Time
 	grain
 	periods []period
 	// storeGroups is keyed by the store dimensions' term of Row.Key.
@@ -230,7 +233,7 @@ func (e *evaluation) getSide(s side) *expectation {
 // the source of the first day, and the result after that of the last.
 func (e *evaluation) addStoreDays(s side, store *timeline, days cell.DayRange, refunds []lateRefund) []lateRefund {
 	for day := days.First; day <= days.Last; day++ {
-		source, hourCount := s.selectHours(store, day)
+		source, hourCount := s.selectHours(store, day, e.now)
 		for index := 0; hourCount > 0 && index < int(source.templateCount); index++ {
 			use := e.uses.get(int(source.templates[index])*hourCountLimit + int(hourCount))
 			use.count++

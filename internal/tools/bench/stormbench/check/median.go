@@ -14,12 +14,16 @@ import (
 const replicationAllowance = time.Second
 
 // chainTime bounds the time up to which the median store had released for one page. The benchmark's dates are in the
-// future, so the aggregators measure coverage against that time. All three are equal if the page lists every store.
+// future, so the aggregators measure coverage against that time. If the page lists every store, only planned can differ
+// from the other times.
 type chainTime struct {
 	// earliest and latest assume that the unlisted stores have their oldest and their newest version.
 	earliest, latest time.Time
 	// observed is earliest, or a later median that another page showed replicationAllowance before this one was sent.
 	observed time.Time
+	// planned is the earliest time at which the page can have been planned, which precedes its snapshots: the median of
+	// the history, or that of such another page.
+	planned time.Time
 }
 
 // observedMedian is the chain's median according to a page that lists every store.
@@ -67,11 +71,12 @@ func (o *Oracle) boundChainTime(
 	versions []uint64, maxVersion uint64, sent time.Time, medians []observedMedian,
 ) (now chainTime) {
 	now.earliest, now.latest = o.computeMedian(versions, o.model.GetVersion()), o.computeMedian(versions, maxVersion)
-	now.observed = now.earliest
+	now.planned = o.computeMedian(make([]uint64, len(versions)), o.model.GetVersion())
 	for _, earlier := range medians {
-		if sent.Sub(earlier.received) > replicationAllowance && earlier.median.After(now.observed) {
-			now.observed = earlier.median
+		if sent.Sub(earlier.received) > replicationAllowance && earlier.median.After(now.planned) {
+			now.planned = earlier.median
 		}
 	}
+	now.observed = slices.MaxFunc([]time.Time{now.earliest, now.planned}, time.Time.Compare)
 	return now
 }

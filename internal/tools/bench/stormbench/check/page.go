@@ -3,17 +3,34 @@ package check
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/client"
 )
 
-// checkPage compares each result of a page, and its coverage, with the oracle.
+// medianStep divides every release time, since the workload's time zones differ by multiples of it.
+const medianStep = 30 * time.Minute
+
+// checkPage compares a page with the oracle. One of the chain times at which it can have been planned must explain
+// all of its results. Otherwise the error is that of the latest one.
 func (o *Oracle) checkPage(answer *Answer, maxVersion uint64, medians []observedMedian) error {
 	versions, err := o.readVersions(answer.Versions, maxVersion)
 	if err != nil {
 		return err
 	}
-	coverage := o.newExpectedCoverage(o.boundChainTime(versions, maxVersion, answer.Sent, medians))
+	now := o.boundChainTime(versions, maxVersion, answer.Sent, medians)
+	err = o.comparePage(answer, versions, now, now.latest)
+	for planned := now.planned; err != nil && planned.Before(now.latest); planned = planned.Add(medianStep) {
+		if o.comparePage(answer, versions, now, planned) == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// comparePage compares each result of a page at the chain time planned, and its coverage, with the oracle.
+func (o *Oracle) comparePage(answer *Answer, versions []uint64, now chainTime, planned time.Time) error {
+	coverage := o.newExpectedCoverage(now)
 	for index := range answer.Query.Batch {
 		query, actual := &answer.Query.Batch[index], &answer.tables[index]
 		stores, err := o.listSelectedStores(query, versions)
@@ -26,7 +43,9 @@ func (o *Oracle) checkPage(answer *Answer, maxVersion uint64, medians []observed
 				return !slices.Contains(answer.tables[*query.StoresOf].keys, key)
 			})
 		}
-		if err := o.newEvaluation(query, stores).compareColumns(actual); err != nil {
+		e := o.newEvaluation(query, stores)
+		e.now = planned
+		if err := e.compareColumns(actual); err != nil {
 			return fmt.Errorf("query %d by %v: %w", index, query.GroupBy, err)
 		}
 		if allowed := coverage.addQuery(query, stores); !slices.Contains(allowed, actual.Status) {

@@ -1,6 +1,10 @@
 package check
 
-import "github.com/storesum/storesum/internal/cell"
+import (
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+)
 
 // side selects the store-hours that a sum covers. The zero value covers everything released in the range.
 type side struct {
@@ -20,13 +24,15 @@ func (s side) getSourceDay(day cell.Day) cell.Day {
 	return day
 }
 
-// selectHours returns the source day of day, and how many of its hours count. hoursPerDay includes the whole-day cells.
-func (s side) selectHours(store *timeline, day cell.Day) (source *storeDay, hourCount uint8) {
+// selectHours returns the source day of day, and how many of its hours count at the chain time now. hoursPerDay
+// includes the whole-day cells.
+func (s side) selectHours(store *timeline, day cell.Day, now time.Time) (source *storeDay, hourCount uint8) {
 	current := store.getDay(day)
 	if s.compareDays == 0 {
 		return current, current.releasedHours
 	}
-	previous := store.getDay(day - cell.Day(s.compareDays))
+	previousDay := day - cell.Day(s.compareDays)
+	previous := store.getDay(previousDay)
 	if s.isLikeForLike && (!current.hasSales || !previous.hasSales) {
 		return current, 0
 	}
@@ -34,5 +40,5 @@ func (s side) selectHours(store *timeline, day cell.Day) (source *storeDay, hour
 	if s.isPrevious {
 		source = previous
 	}
-	return source, min(source.releasedHours, current.knownHours, previous.knownHours)
+	return source, min(source.releasedHours, store.countKnownHours(day, now), store.countKnownHours(previousDay, now))
 }

@@ -19,7 +19,8 @@ type storeVersion struct {
 // timeline holds what the workload model defines for one store at one version. It is immutable.
 type timeline struct {
 	storeVersion
-	profile *workload.Profile
+	profile  *workload.Profile
+	calendar chain.Calendar
 	// openDay is the business date of the first hour that the version lacks, which starts at releasedThrough.
 	openDay         cell.Day
 	releasedThrough time.Time
@@ -34,7 +35,7 @@ type timeline struct {
 type storeDay struct {
 	templates                 [2]uint16
 	templateCount, priceShift uint8
-	// releasedHours counts the hours that have cells. knownHours counts those whose sales are known, even to be 0.
+	// releasedHours counts the hours that have cells. knownHours counts those that were released, even without sales.
 	releasedHours, knownHours uint8
 	hasSales                  bool
 }
@@ -56,15 +57,14 @@ func (o *Oracle) getTimeline(key storeVersion) *timeline {
 
 func (o *Oracle) buildTimeline(key storeVersion) *timeline {
 	t := &timeline{storeVersion: key, profile: &o.model.Profiles[key.store], firstDay: o.model.GetFirstDay()}
+	t.calendar = o.model.Catalog.Stores[key.store].Calendar
 	t.openDay, t.releasedThrough = o.model.GetReleasedThrough(key.store, key.version)
 	t.days = make([]storeDay, t.openDay-t.firstDay+1)
 	for index := range t.days {
 		day := t.firstDay + cell.Day(index)
 		source, releasedHours := o.model.GetStoreDay(key.store, day), o.model.CountReleasedHours(key.store, day, key.version)
 		knownHours := o.model.CountClosedHours(key.store, day, key.version)
-		if !t.profile.IsTradingDay(day) {
-			knownHours = hoursPerDay
-		} else if t.isLeftOutOfComparisons(day) {
+		if t.isLeftOutOfComparisons(day) {
 			knownHours = 0
 		}
 		t.days[index] = storeDay{
@@ -87,17 +87,27 @@ func (t *timeline) isLeftOutOfComparisons(day cell.Day) bool {
 	return t.profile.GetGapReason(day) == wire.Gap_REJECTED_TRANSACTIONS
 }
 
-// The days outside a timeline have no cells.
-var unknownDay, nonTradingDay = storeDay{}, storeDay{knownHours: hoursPerDay}
+// unknownDay stands for the days outside a timeline, which have no cells.
+var unknownDay storeDay
 
 func (t *timeline) getDay(day cell.Day) *storeDay {
 	if index := uint(day - t.firstDay); index < uint(len(t.days)) {
 		return &t.days[index]
 	}
-	if t.profile.IsTradingDay(day) {
-		return &unknownDay
+	return &unknownDay
+}
+
+// countKnownHours returns the number of hours of day whose sales are known at the chain time now, even to be 0. Outside
+// the store's opened and closed dates, those are the hours that have ended. A closure day still needs a release.
+func (t *timeline) countKnownHours(day cell.Day, now time.Time) uint8 {
+	if t.profile.TradingDays.Contains(day) {
+		return t.getDay(day).knownHours
 	}
-	return &nonTradingDay
+	if day < cell.GetDay(now.UTC())-2 { // It has ended in every time zone.
+		return hoursPerDay
+	}
+	start, _ := t.calendar.GetDayBounds(day)
+	return uint8(min(max(now.Sub(start)/time.Hour, 0), hoursPerDay))
 }
 
 // listRefunds returns the late returns for sales on or after first.
