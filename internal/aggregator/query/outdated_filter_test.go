@@ -1,15 +1,8 @@
 package query
 
-import (
-	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
-)
+import "testing"
 
 func TestFilteredRowsOfAnOutdatedCatalogAreNotExact(t *testing.T) {
-	if knownbug.ExpectFailure(t, `is_exact is true, although the sales of kefir are in unknown`) {
-		return
-	}
 	f := newGatewayFixture(t, 1)
 	f.advanceClock("01 10:10")
 	f.sendTransactions(0, f.buildSales(20, "01 10:10", buildLine("kefir", 100)))
@@ -22,4 +15,6 @@ func TestFilteredRowsOfAnOutdatedCatalogAreNotExact(t *testing.T) {
 	if f.execute(0, query).IsExact {
 		t.Error("is_exact is true, although the sales of kefir are in unknown")
 	}
+	query.Filter.Category = []string{"bread", "cake"}
+	assertEqual(t, f.execute(0, query).IsExact, true)
 }

@@ -103,8 +103,9 @@ func (r *reference) hasAmounts(sums referenceSums, side string) bool {
 func (r *reference) isListed(row *referenceRow) bool {
 	listsFoldedRows := r.query.Bounds || r.hasBounds && r.query.Columns != nil
 	countsCells := slices.Contains(r.measures, "own_cell_count")
-	return listsFoldedRows && r.hasAmounts(row.hidden, "") || slices.ContainsFunc(r.sides, func(side string) bool {
-		return r.hasAmounts(row.own, side) || countsCells && row.own[[2]string{side, "own_cell_count"}] != 0
+	return slices.ContainsFunc(r.sides, func(side string) bool {
+		return listsFoldedRows && r.hasAmounts(row.hidden, side) ||
+			r.hasAmounts(row.own, side) || countsCells && row.own[[2]string{side, "own_cell_count"}] != 0
 	})
 }
 

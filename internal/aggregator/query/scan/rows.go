@@ -146,7 +146,7 @@ func (l *rowList) addRecord(record []int64, t *Table, bucket *timeBucket, templa
 			nonZeroBits |= value
 		}
 		if nonZeroBits != 0 || listsFoldedRows && (p.hasHiddenCells(record, &p.productGroups[productGroup]) ||
-			t.hasUnboundedSums(&rowKey{bucket, int(template.groups[axisStore]), productGroup}, 0)) {
+			t.hasUnboundedSums(&rowKey{bucket, int(template.groups[axisStore]), productGroup})) {
 			l.rows = append(l.rows, template)
 			l.rows[len(l.rows)-1].groups[axisProduct] = uint32(productGroup)
 		}
@@ -161,9 +161,9 @@ func (l *rowList) computeOrderValues(c outputColumn) []int64 {
 	return l.orderValues
 }
 
-// hasHiddenCells reports whether a record has folded cells of the range that may belong to group.
+// hasHiddenCells reports whether a record has folded cells, on any side, that may belong to group.
 func (p *Plan) hasHiddenCells(record []int64, group *productGroup) bool {
-	hasCells := func(hiddenGroup int32) bool { return !isZero(record[p.getHiddenOffset(hiddenGroup):][:p.sideWidth]) }
+	hasCells := func(hiddenGroup int32) bool { return !isZero(record[p.getHiddenOffset(hiddenGroup):][:p.groupWidth]) }
 	return !group.isFolded && (hasCells(0) || slices.ContainsFunc(group.hiddenGroups, hasCells))
 }
 

@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-
-	"github.com/storesum/storesum/internal/cell"
 )
 
 // pageSize is the number of accumulators in a page, unless one record needs more.
@@ -64,10 +62,9 @@ func (t *Table) getPrunedRecord() []int64 { return t.totals[2*t.plan.groupWidth+
 // HasUnallocated reports whether a cell of any side only overlaps the filter, even if its amounts cancel out.
 func (t *Table) HasUnallocated() bool {
 	p := t.plan
-	isUnbounded := func(days cell.DayRange) bool { return t.hasUnboundedSums(new(p.getTotalKey()), p.First-days.First) }
 	mayHaveCaveat := p.hasProductFilter || p.hasHourFilter() || p.needsRefunds() && t.hasUnlinkedReturns()
 	return !isZero(t.getUnallocated()) || t.hasMisplacedSales() ||
-		mayHaveCaveat && slices.ContainsFunc(p.Ranges, isUnbounded)
+		mayHaveCaveat && t.hasUnboundedSums(new(p.getTotalKey()))
 }
 
 func (t *Table) getBucket(key timeKey) *timeBucket {

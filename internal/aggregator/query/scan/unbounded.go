@@ -103,10 +103,13 @@ func (p *Plan) sumsAllDays(bucket *timeBucket, days cell.DayRange) bool {
 	return len(p.Ranges) == 1 && step == 1 && summed.First <= days.First && days.Last <= min(summed.Last, p.Last)
 }
 
-// hasUnboundedSums reports whether a row may have amounts that no accumulator shows, offset days before its own days.
-func (t *Table) hasUnboundedSums(key *rowKey, offset cell.Day) bool {
-	return t.getReportedCaveats() != nil && (t.isUnbounded(figure{rowKey: key, offset: offset}) ||
-		t.plan.needsRefunds() && t.isUnbounded(figure{rowKey: key, offset: offset, isRefund: true}))
+// hasUnboundedSums reports whether a row may have amounts that no accumulator shows, in any of the query's ranges.
+func (t *Table) hasUnboundedSums(key *rowKey) bool {
+	return t.getReportedCaveats() != nil && slices.ContainsFunc(t.plan.Ranges, func(days cell.DayRange) bool {
+		offset := t.plan.First - days.First
+		return t.isUnbounded(figure{rowKey: key, offset: offset}) ||
+			t.plan.needsRefunds() && t.isUnbounded(figure{rowKey: key, offset: offset, isRefund: true})
+	})
 }
 
 // mayOmitUnboundedRows reports whether a row may have amounts that no accumulator shows, although it is not listed.
@@ -131,8 +134,9 @@ func (b *rowBlock) mayBeCutByHour(r *rowSums, stat statistic, comparison int) bo
 
 // hasMisplacedSales reports whether a row by product may have sales of another one. No folded row would show that.
 func (t *Table) hasMisplacedSales() bool {
-	if t.plan.dimensions&layout.ProductDimensions == 0 || t.plan.hasProductFilter {
-		return false
+	p := t.plan
+	if p.dimensions&layout.ProductDimensions == 0 || p.categoryGroups[p.layout.Index.UnknownCategory] == 0 {
+		return false // Under a filter without the unknown category, such sales are missing from the total too.
 	}
 	index := t.getReportedCaveats()
 	return index != nil && slices.ContainsFunc(index[len(index)-1], func(c layout.Caveat) bool {
