@@ -14,9 +14,9 @@ func (i *Import) removeCopies() {
 	}
 	for _, e := range slices.Concat(i.entries, i.emptyEntries) {
 		first := firstEntries[e.id]
-		if first == nil || first.isCancelledBefore(e.time) {
+		if first == nil || first.isPredecessor(e.time) {
 			firstEntries[e.id] = e
-		} else if first.contentHash != e.contentHash && !e.isCancelledBefore(first.time) {
+		} else if first.contentHash != e.contentHash && !e.isPredecessor(first.time) {
 			otherCopies[e.id] = Rejection{File: e.source.path, Lines: e.fileLines}
 		}
 	}
@@ -24,7 +24,7 @@ func (i *Import) removeCopies() {
 		first := firstEntries[e.id]
 		other, hasOtherCopy := otherCopies[e.id]
 		switch {
-		case e.isCancelledBefore(first.time):
+		case e.isPredecessor(first.time):
 			return false
 		case hasOtherCopy && e.isReceipt():
 			i.rejections = append(i.rejections, e.buildRecord(codeConflict, fmt.Sprintf(

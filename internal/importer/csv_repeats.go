@@ -136,6 +136,9 @@ func (e *csvExport) joinPages() {
 		}
 		current.numberedRows = append(current.numberedRows, before.numberedRows...)
 		current.lines, current.fileLines = lines, slices.Concat(before.fileLines, current.fileLines)
+		if before.shopper != "" && current.shopper != "" && !isSameShopper(before.shopper, current.shopper) {
+			current.setError(errReusedNumber)
+		}
 		current.shopper = cmp.Or(before.shopper, current.shopper)
 		if before.totals != nil {
 			current.totals = before.totals

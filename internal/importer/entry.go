@@ -40,13 +40,15 @@ type entry struct {
 	isIdentified bool
 }
 
-// rowSpan describes the times of a CSV receipt's rows.
+// rowSpan describes the times of a receipt's rows.
 type rowSpan struct {
 	duration time.Duration
 	// rowTimes holds the rows' Unix times if they differ. A valid entry does not keep them.
 	rowTimes []int64
 	// lacksSeconds is set if no time of the receipt's export has seconds.
 	lacksSeconds bool
+	// lacksEndTime is set for a voided POSLog transaction that has only the time of its beginning.
+	lacksEndTime bool
 }
 
 // part is one transaction of an entry.
@@ -73,6 +75,11 @@ func (e *entry) isReceipt() bool { return !e.plainTime.IsZero() }
 func (e *entry) isCancelledBefore(instant time.Time) bool {
 	return len(e.parts) == 0 && e.time.Before(instant) &&
 		slices.ContainsFunc(e.omissions, func(o omission) bool { return o.reason == reasonCancelled })
+}
+
+// isPredecessor reports whether e left its number to the receipt at instant, and cannot be a voided copy of it.
+func (e *entry) isPredecessor(instant time.Time) bool {
+	return e.isCancelledBefore(instant) && !e.lacksEndTime
 }
 
 // parseTransaction parses a JSON line, and sets Shopper as a gateway does, but without a key.

@@ -90,6 +90,11 @@ func (i *Import) rejectImplausibleDates(now time.Time, isClockTrusted bool) {
 			days[i.getBusinessDay(instant)] = true
 		}
 	}
+	if len(days) == 0 { // A receipt without items can still conflict with a recorded one.
+		for _, e := range i.emptyEntries {
+			days[i.getBusinessDay(e.time)] = true
+		}
+	}
 	maps.DeleteFunc(days, func(day cell.Day, _ bool) bool {
 		return !i.isValidDay(day) || isClockTrusted && day > lastDay
 	})
@@ -300,7 +305,7 @@ func (g *gapReporter) addDailyReports(rejections []rejectedRecord) {
 		pattern := gapPattern{fingerprint: key.source.fingerprint.selectHash(group.hasTime, group.hasNumber)}
 		if group.hasTime && group.hasNumber {
 			pattern.stretch = newDayStretch(key.day, group.marks)
-			if g.usesReceiptIDs { // The corrected file must yield the same id, in listDailyIDs.
+			if g.usesReceiptIDs || key.source.hasOwnIDs { // The corrected file must yield the same id, in listDailyIDs.
 				pattern.fingerprint = 0
 			}
 		}

@@ -50,7 +50,7 @@ func (i *Import) buildPlan(set *recordedSet, skipsIDCheck bool) (*importPlan, er
 		switch recorded, holder := matches[e.id], set.byID[e.id]; {
 		case !e.isReceipt():
 			p.unsent = append(p.unsent, e)
-		case holder != nil && e.isCancelledBefore(holder.time):
+		case holder != nil && e.isPredecessor(holder.time):
 		case similar[e] != nil && similar[e] != holder:
 			p.rejectConflict(e, similar[e], remedySimilar)
 		case recorded != nil:

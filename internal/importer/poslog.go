@@ -211,9 +211,11 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 	// It becomes a receipt with no item, so that a finished copy of it is rejected.
 	case p.skipReason == reasonCancelled && transaction.isRevoked(r.mapping) && converter.setIdentity() == nil:
 		converter.receipt.addOmission(p.skipReason, p.estimatedCents)
+		status, _ := transaction.getStatus(r.mapping)
+		converter.receipt.lacksEndTime = status == statusVoided &&
+			transaction.EndDateTime+transaction.RetailTransaction.ReceiptDateTime == ""
 		p.receipts, converter.receipt = []*receipt{converter.receipt}, &receipt{fileLines: []int{p.line}}
-		if status, _ := transaction.getStatus(r.mapping); status == statusVoided && transaction.findVoidLink() == nil &&
-			converter.convertTransaction() == nil {
+		if status == statusVoided && transaction.findVoidLink() == nil && converter.convertTransaction() == nil {
 			p.finishedCopy = converter.receipt
 		}
 	}
