@@ -125,3 +125,11 @@ func TestInheritedStoreValueDoesNotExcuseAShortRow(t *testing.T) {
 	damaged := strings.Replace(row, "#1,,", "#2,", 1) + "#2,,,,,0.00,,,,,,," + milk + "\n"
 	checkFiles(t, noTotals, "has 15 fields", readReadyMapping("shopify"), formatOrder("")+damaged+row)
 }
+
+func TestOverlapBesideEqualDiscountsDropsNeither(t *testing.T) {
+	const milk, bread = "A:milk,1,50.00,sale,1|", "A:bread,1,2.00,sale,2|"
+	const discount, unnumbered = "A:,,-10.00,discount,1|", "A:,,-10.00,discount,|"
+	for _, rows := range []string{milk + milk + discount + discount, milk + unnumbered + unnumbered + bread + bread} {
+		checkFiles(t, noTotals, "latest copy", readSample("cases/till.yaml")+"  line: Extra", flagHeader+expandRows(rows))
+	}
+}

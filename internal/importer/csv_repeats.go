@@ -49,7 +49,8 @@ func (e *csvExport) listRepeatedItemLines() (fileLines []int) {
 
 // removeRepeatedRows keeps one copy of the receipt's rows, and fails if the copies differ. A number identifies one row
 // of each seed. A row that has an item's number, or none, is instead in as many copies as that item or the receipt.
-// Equal rows cannot both count if one of repeatedItemLines is between them, since an overlap can start after the item.
+// An overlap can start or end beside such rows, so one of repeatedItemLines must lie between their copies, and none
+// within a copy.
 func (c *csvReceipt) removeRepeatedRows(repeatedItemLines []int) {
 	// itemCounts[0] is the receipt's count.
 	itemCounts, rowCounts, rowHashes := map[uint64]int{0: 1}, map[uint64]int{}, map[[2]uint64]uint64{}
@@ -64,22 +65,20 @@ func (c *csvReceipt) removeRepeatedRows(repeatedItemLines []int) {
 	seenCounts, repeatsBefore := map[uint64]int{}, map[uint64]int{}
 	for _, row := range c.numberedRows {
 		line, rowCount, copyCount := &c.lines[row.lineIndex], rowCounts[row.rowHash], itemCounts[row.numberHash]
-		isConsistent := copyCount > 0 && rowCount%copyCount == 0
+		repeatCount, _ := slices.BinarySearch(repeatedItemLines, row.fileLine)
+		seenCount, isSeparated := seenCounts[row.rowHash], repeatCount != repeatsBefore[row.rowHash]
+		seenCounts[row.rowHash], repeatsBefore[row.rowHash] = seenCount+1, repeatCount
+		isConsistent := copyCount > 0 && rowCount%copyCount == 0 &&
+			(seenCount == 0 || isSeparated == (seenCount%(rowCount/copyCount) == 0))
 		if copyCount == 0 || row.numberHash != 0 && row.seed <= 1 {
 			copyCount = rowCount
 			isConsistent = rowHashes[[2]uint64{row.numberHash, row.seed}] == row.rowHash &&
 				(rowCount == 1 || !row.isPossiblyRounded)
 		}
-		seenCounts[row.rowHash]++
-		repeatCount, _ := slices.BinarySearch(repeatedItemLines, row.fileLine)
-		if seenCounts[row.rowHash] == 1 {
-			repeatsBefore[row.rowHash] = repeatCount
-		}
 		switch {
-		case isConsistent && seenCounts[row.rowHash] > rowCount/copyCount:
+		case isConsistent && seenCount >= rowCount/copyCount:
 			*line = tillLine{Line: client.Line{Category: "repeated rows", AmountCents: line.AmountCents}, kind: kindIgnored}
-		case isConsistent && repeatCount == repeatsBefore[row.rowHash],
-			line.kind == kindIgnored && !line.isCharged && !row.isItem():
+		case isConsistent, line.kind == kindIgnored && !line.isCharged && !row.isItem():
 		case c.lastTime.Sub(c.time) > maxInterruptedDuration:
 			c.setError(errReusedNumber)
 		default:
