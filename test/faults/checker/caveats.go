@@ -7,7 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// checkCaveats requires a cause in the tills' record for each caveat, because checkStatus accepts a caveat as a cause.
+// checkCaveats requires a cause in the tills' record for a caveat, because checkStatus accepts a caveat as a cause.
 func (m *storeModel) checkCaveats() {
 	for _, version := range slices.Sorted(maps.Keys(m.states)) {
 		for _, caveat := range m.states[version].summary.GetCaveats() {
@@ -23,6 +23,8 @@ func (m *storeModel) hasCaveatCause(caveat *wire.Caveat) bool {
 	switch caveat.GetKind() {
 	case wire.Caveat_UNLINKED_RETURNS:
 		return m.store.isUnreliable()
+	case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:
+		return true // Any store's voids and early returns can reverse a refund.
 	case wire.Caveat_OUTDATED_CATALOG:
 		return true // checkStatus does not accept it.
 	default: // A line that is posted late counts on a later day.

@@ -24,6 +24,16 @@ func (t *till) resolveGaps(ctx context.Context, lastDay int) error {
 	return err
 }
 
+// resolveOldGaps precedes a scenario. A late sale makes a day differ from its earlier control totals, and a new disk
+// cannot verify such a day unless the replay reaches it. A central restore can postpone scenarios for longer than that.
+func (t *till) resolveOldGaps(ctx context.Context) error {
+	if t.store.clearsGaps() {
+		return nil
+	}
+	day, _ := getStepHour(t.getStep())
+	return t.sendControlTotals(ctx, day-verifiedReplayDayCount/2)
+}
+
 // findFirstGapDay returns lastDay+1 unless the gateway lists an earlier gap that is not cleared.
 func (t *till) findFirstGapDay(ctx context.Context, lastDay int) (day int, gaps []gap, err error) {
 	var status gatewayStatus

@@ -168,7 +168,10 @@ func (s *session) runTill(ctx context.Context, source *till, scenarios []scenari
 		}
 		next := scenarios[scenarioIndex%len(scenarios)]
 		s.recordFault(next.kind, fmt.Sprint(source.store.ID, " after ", source.gateway.clock))
-		err := next.run(ctx, source)
+		err := source.resolveOldGaps(ctx)
+		if err == nil {
+			err = next.run(ctx, source)
+		}
 		s.scenarioMutex.RUnlock()
 		if err != nil {
 			return fmt.Errorf("%s: %w", next.kind, err)
