@@ -6,7 +6,8 @@
 - **Fix.** Equal rows with a repeated item of any receipt between them reject their receipt.
 - **Cost.** Such a receipt needs a corrected file.
 - **Also.** A second tester showed the converse: a repeated item before two equal discounts dropped one. A row is now a copy
-  only if a repeated item precedes that copy (`TestOverlapBesideEqualDiscountsDropsNeither`).
+  only if a repeated item precedes that copy and, for a row without a number, all items repeat
+  (`TestOverlapBesideEqualDiscountsDropsNeither`).
 - **Open.** An overlap of only discount or coupon rows equals an item with two equal discounts, so it counts twice
   (`TestOverlapOfOnlyADiscountRowCountsOnce`, expected to fail). Rejecting it would reject every item with two equal coupons.
 - **Test.** `importer.TestOverlapInsideAReceiptDoesNotDoubleItsDiscount`

@@ -129,7 +129,11 @@ func TestInheritedStoreValueDoesNotExcuseAShortRow(t *testing.T) {
 func TestOverlapBesideEqualDiscountsDropsNeither(t *testing.T) {
 	const milk, bread = "A:milk,1,50.00,sale,1|", "A:bread,1,2.00,sale,2|"
 	const discount, unnumbered = "A:,,-10.00,discount,1|", "A:,,-10.00,discount,|"
-	for _, rows := range []string{milk + milk + discount + discount, milk + unnumbered + unnumbered + bread + bread} {
+	for _, rows := range []string{
+		milk + milk + discount + discount,
+		milk + unnumbered + unnumbered + bread + bread,
+		milk + unnumbered + bread + bread + unnumbered,
+	} {
 		checkFiles(t, noTotals, "latest copy", readSample("cases/till.yaml")+"  line: Extra", flagHeader+expandRows(rows))
 	}
 }

@@ -62,13 +62,17 @@ func (c *csvReceipt) removeRepeatedRows(repeatedItemLines []int) {
 			itemCounts[0] = max(itemCounts[0], itemCounts[row.numberHash])
 		}
 	}
+	// If only some items repeat, a row without a number can be outside the overlap.
+	isPartlyRepeated := slices.ContainsFunc(c.numberedRows, func(row numberedRow) bool {
+		return row.isItem() && itemCounts[row.numberHash] != itemCounts[0]
+	})
 	seenCounts, repeatsBefore := map[uint64]int{}, map[uint64]int{}
 	for _, row := range c.numberedRows {
 		line, rowCount, copyCount := &c.lines[row.lineIndex], rowCounts[row.rowHash], itemCounts[row.numberHash]
 		repeatCount, _ := slices.BinarySearch(repeatedItemLines, row.fileLine)
 		seenCount, isSeparated := seenCounts[row.rowHash], repeatCount != repeatsBefore[row.rowHash]
 		seenCounts[row.rowHash], repeatsBefore[row.rowHash] = seenCount+1, repeatCount
-		isConsistent := copyCount > 0 && rowCount%copyCount == 0 &&
+		isConsistent := copyCount > 0 && rowCount%copyCount == 0 && (row.numberHash != 0 || !isPartlyRepeated) &&
 			(seenCount == 0 || isSeparated == (seenCount%(rowCount/copyCount) == 0))
 		if copyCount == 0 || row.numberHash != 0 && row.seed <= 1 {
 			copyCount = rowCount
