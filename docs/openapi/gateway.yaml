@@ -253,6 +253,7 @@ paths:
                         other_day: {type: string, format: date, description: "The day of arrival or the date by another clock, also a gap."}
                         hides_no_amount: {type: boolean, description: "If true, neither day is a gap."}
                         is_malformed_void: {type: boolean, description: "If true, control totals do not end its gap."}
+                        voided_id: {type: string, description: "The original of a void without an id. Any void of it resolves the entry."}
                         rejected_at: {type: string, format: date-time}
                         transaction:
                           type: object

@@ -119,6 +119,9 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			report.Accepted++
 		}
 		e.rejected.resolveID(saved.id)
+		if line.Type == pos.Void {
+			e.rejected.resolveVoidedID(line.OriginalID)
+		}
 		if resubmitted != nil {
 			e.rejected.resolveEntry(int64(line.Number))
 		}

@@ -29,7 +29,7 @@ type rejectedList struct {
 	// Commit is the commit that staged the file.
 	Commit commitPoint `json:"commit,omitzero"`
 
-	sequencesByID map[string][]int64
+	sequencesByID, sequencesByVoidedID map[string][]int64
 	// voidsByOriginalID has the sequences of the voids that arrived before their original.
 	voidsByOriginalID map[string][]int64
 	byteCount         int
@@ -70,6 +70,7 @@ func (l *rejectedList) listVoidDays() (days daySet) {
 
 func (l *rejectedList) rebuildIndex() {
 	l.sequencesByID, l.voidsByOriginalID, l.byteCount = map[string][]int64{}, map[string][]int64{}, 0
+	l.sequencesByVoidedID = map[string][]int64{}
 	for index := range l.Entries {
 		l.indexEntry(&l.Entries[index])
 	}
@@ -79,6 +80,8 @@ func (l *rejectedList) indexEntry(entry *RejectedEntry) {
 	l.byteCount += entry.getSize()
 	if entry.ID != "" {
 		l.sequencesByID[entry.ID] = append(l.sequencesByID[entry.ID], entry.Sequence)
+	} else if entry.VoidedID != "" {
+		l.sequencesByVoidedID[entry.VoidedID] = append(l.sequencesByVoidedID[entry.VoidedID], entry.Sequence)
 	}
 	if void := entry.Transaction; entry.isWaitingVoid() {
 		l.voidsByOriginalID[void.OriginalID] = append(l.voidsByOriginalID[void.OriginalID], entry.Sequence)

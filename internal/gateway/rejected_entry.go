@@ -19,8 +19,10 @@ type RejectedEntry struct {
 	RejectedAt time.Time `json:"rejected_at"`
 	// HidesNoAmount marks an entry whose days are no gaps.
 	HidesNoAmount bool `json:"hides_no_amount,omitempty"`
-	// IsMalformedVoid marks a malformed line whose type is "void".
+	// IsMalformedVoid marks a malformed line whose type is "void", and which has an ID or a VoidedID to be resolved by.
 	IsMalformedVoid bool `json:"is_malformed_void,omitempty"`
+	// VoidedID is the recorded original of a malformed void without an ID. Any saved void of it resolves the entry.
+	VoidedID string `json:"voided_id,omitempty"`
 	// Transaction is nil for a malformed line, whose shopper id cannot be located and hashed.
 	Transaction *pos.Transaction `json:"transaction,omitempty"`
 }
@@ -28,7 +30,7 @@ type RejectedEntry struct {
 // getSize returns about the size of the entry's JSON.
 func (e *RejectedEntry) getSize() int {
 	const entryBytes, transactionBytes, itemBytes = 160, 128, 64
-	size := entryBytes + len(e.ID) + len(e.Message)
+	size := entryBytes + len(e.ID) + len(e.VoidedID) + len(e.Message)
 	if e.Transaction != nil {
 		size += transactionBytes + len(e.ID) + len(e.Transaction.OriginalID)
 		for _, item := range e.Transaction.Items {
@@ -62,4 +64,12 @@ func (e *RejectedEntry) addDaysTo(days *daySet) {
 	if e.OtherDay != 0 {
 		days.add(e.OtherDay, e.OtherDay)
 	}
+}
+
+// resolveVoidedID marks the entries that a saved void of originalID resolves.
+func (l *rejectedList) resolveVoidedID(originalID string) {
+	for _, sequence := range l.sequencesByVoidedID[originalID] {
+		l.resolveEntry(sequence)
+	}
+	delete(l.sequencesByVoidedID, originalID)
 }

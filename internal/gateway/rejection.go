@@ -48,7 +48,10 @@ func newRejection(code, format string, arguments ...any) *Rejection {
 func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arrival, resubmitted *RejectedEntry) {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
 	entry.HidesNoAmount = rejected.lacksOriginal && !rejected.hasRefund
-	entry.IsMalformedVoid = line.Err != nil && line.Type == pos.Void
+	if line.ID == "" && rejected.originalDay != 0 {
+		entry.VoidedID = line.OriginalID
+	}
+	entry.IsMalformedVoid = line.Err != nil && line.Type == pos.Void && (entry.ID != "" || entry.VoidedID != "")
 	today := e.getDay(arrived.now.Unix())
 	switch {
 	case rejected.originalDay != 0 && line.Time.IsZero():

@@ -115,7 +115,8 @@ func (e *engine) checkVoid(added *record) error {
 	case isReturn && original == nil && len(e.listUnreplayedDays(added.Day)) > 0 &&
 		(e.state.Quarantine.IntactDays.contains(added.Day) || !e.state.Quarantine.canContain(added)):
 		rejected := newRejection(CodeInvalid, "original_id %q of the void is not a recorded sale or return, and may be "+
-			"one from before the gateway's restore; send the journal of its day again, or send the refund as a return",
+			"one from before the gateway's restore; send the journal of its day again, or send the refund as a return "+
+			"with the void's id, which replaces the void",
 			added.originalID)
 		rejected.lacksOriginal, rejected.hasRefund = true, true
 		return rejected
