@@ -136,10 +136,10 @@ func (e *engine) addReleasedCaveats(released *privacy.Release) {
 	}
 }
 
-// listNegativeDays returns privacy.RunOptions.NegativeDays.
-func (e *engine) listNegativeDays() (days daySet) {
+// listCaveatDays returns the days that have a lasting caveat of kind.
+func (e *engine) listCaveatDays(kind wire.Caveat_Kind) (days daySet) {
 	for _, entry := range e.state.Caveats {
-		if entry.Kind == wire.Caveat_NEGATIVE_HOURLY_CATEGORY {
+		if entry.Kind == kind {
 			days.addAll(entry.Days)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/cellstore"
 	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // maxBacklogCount is how many transactions for closed hours wait in memory before their ended days are released.
@@ -105,7 +106,8 @@ func (e *engine) releaseBacklog() error {
 
 // foldPending runs the buffer, stores the changed cells and returns the end of the last folded hour.
 func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
-	e.backlogCount, options.NegativeDays = 0, e.listNegativeDays()
+	e.backlogCount, options.NegativeDays = 0, e.listCaveatDays(wire.Caveat_NEGATIVE_HOURLY_CATEGORY)
+	options.NegativeRefundDays = e.listCaveatDays(wire.Caveat_NEGATIVE_REFUND_PAID)
 	var released privacy.Release
 	var hasChanged bool
 	version := e.getNextVersion()

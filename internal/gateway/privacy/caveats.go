@@ -31,14 +31,14 @@ func isNegative(amount basket.Amount) bool { return amount.Cents < 0 || amount.U
 
 // addIfMixed adds a caveat of the cell with key if lines, which enter it, have a negative sum under one group key.
 func addIfMixed[K comparable](
-	s caveatSet, kind wire.Caveat_Kind, key cell.Key, lines []foldedLine, getGroup func(*foldedLine) K,
+	s caveatSet, kind wire.Caveat_Kind, key cell.Key, lines []foldedLine, getGroup func(index int) K,
 ) {
 	if !slices.ContainsFunc(lines, func(l foldedLine) bool { return isNegative(l.Amount) }) {
 		return
 	}
 	sums, totalCents := map[K]basket.Amount{}, int64(0)
 	for index := range lines {
-		group := getGroup(&lines[index])
+		group := getGroup(index)
 		sums[group], totalCents = sums[group].Add(lines[index].Amount), totalCents+lines[index].Cents
 	}
 	if slices.ContainsFunc(slices.Collect(maps.Values(sums)), isNegative) {
@@ -68,6 +68,18 @@ func (r *run) addRefundCaveats(key cell.Key, paidDay cell.Day) {
 		r.caveats.addUnconditional(key.Day, key.Product, wire.Caveat_NEGATIVE_REFUND)
 	}
 	r.caveats.addUnconditional(paidDay, cell.RestOfStore, wire.Caveat_NEGATIVE_REFUND_PAID)
+}
+
+// copyPaidRefundCaveat gives bookedDay, which books refunds paid on paidDay, the caveat of those refunds.
+func (r *run) copyPaidRefundCaveat(paidDay, bookedDay cell.Day) {
+	caveat := Caveat{Kind: wire.Caveat_NEGATIVE_REFUND_PAID, Product: cell.RestOfStore, IsUnconditional: true}
+	if r.caveats[DatedCaveat{caveat, paidDay}] || containsDay(r.NegativeRefundDays, paidDay) {
+		r.caveats[DatedCaveat{caveat, bookedDay}] = true
+	}
+}
+
+func containsDay(ranges []cell.DayRange, day cell.Day) bool {
+	return slices.ContainsFunc(ranges, func(days cell.DayRange) bool { return days.Contains(day) })
 }
 
 // addBatchCaveats adds the caveats of linked refunds. A refund and its reversal in one cell cancel out. A total hides
@@ -109,14 +121,14 @@ func (r *run) hasKnownNegativeSales(day cell.Day) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(r.NegativeDays, func(days cell.DayRange) bool { return days.Contains(day) })
+	return containsDay(r.NegativeDays, day)
 }
 
 // addRows adds the daily caveats of rows that no breakdown refines.
 func (s caveatSet) addRows(rows ...foldedRow) {
 	for _, row := range rows {
 		addIfMixed(s, wire.Caveat_NEGATIVE_DAILY_CATEGORY, row.key, row.lines,
-			func(l *foldedLine) cell.Product { return l.product })
+			func(index int) cell.Product { return row.lines[index].product })
 	}
 }
 
@@ -136,11 +148,16 @@ func (r *run) addPartCaveats(p *part) {
 	if !hasNegativeLine || r.isCategory(p.key.Product) {
 		return
 	}
-	lines := r.newFoldedRow(p).lines
+	// The hours come from the entries: a posted line has no slot in its row, and would offset those of other hours.
+	type hourlyCategory struct {
+		hour
+		category cell.Product
+	}
+	lines, getHour := r.newFoldedRow(p).lines, func(index int) hour { return p.items[index].entry.hour }
 	addIfMixed(r.caveats, wire.Caveat_NEGATIVE_HOURLY_CATEGORY, p.key, lines,
-		func(l *foldedLine) [2]int { return [2]int{int(l.slot), int(l.product)} })
+		func(index int) hourlyCategory { return hourlyCategory{getHour(index), lines[index].product} })
 	if p.key.Slot == cell.NoSlot {
-		addIfMixed(r.caveats, wire.Caveat_NEGATIVE_HOUR, p.key, lines, func(l *foldedLine) cell.Slot { return l.slot })
+		addIfMixed(r.caveats, wire.Caveat_NEGATIVE_HOUR, p.key, lines, getHour)
 	}
 }
 

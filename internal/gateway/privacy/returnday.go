@@ -75,6 +75,7 @@ func (r *run) bookPaidRefunds() {
 		r.cells.addValues(cell.Key{Day: day, Slot: cell.NoSlot, View: cell.ViewRefundsPaid}, values)
 		// They are few unless paidDay itself has few shoppers. An unlinked return is already counted, by its sale date.
 		r.addPosting(paidDay, day, int(max(0, 1-r.postedCounts[paidDay])))
+		r.copyPaidRefundCaveat(paidDay, day)
 		delete(r.unbookedRefunds, paidDay)
 	}
 }

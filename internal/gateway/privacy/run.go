@@ -29,6 +29,8 @@ type RunOptions struct {
 	ArrivingDay *cell.Day
 	// NegativeDays has the days for which earlier runs have reported a category with negative sales.
 	NegativeDays []cell.DayRange
+	// NegativeRefundDays has the days for which earlier runs have reported a negative refund by return date.
+	NegativeRefundDays []cell.DayRange
 }
 
 func (o RunOptions) endsTrading() bool { return o.IsSettle || o.ClosesEndedDays }

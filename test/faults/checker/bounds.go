@@ -34,15 +34,9 @@ func (s *storeState) setRawDays(previous *storeState, listLines func(day int) (l
 			continue
 		}
 		s.rawDays[day] = dayCells{}
-		// A sale that is posted late has no hour on the day that books it. With positive lines, any hour is within bounds.
-		hasNegativePosting := slices.ContainsFunc(lines, func(group *lineGroup) bool {
-			return group.day != day && group.negativeCents < 0
-		})
+		// A sale that is posted late counts in its own hour of the day that books it.
 		for _, group := range lines {
 			key := cellKey{day, viewPartition, group.hour, group.category}
-			if hasNegativePosting && group.day != day {
-				key.slot = slotWholeDays
-			}
 			values := s.rawDays[day][key]
 			values.add(measures{SalesCents: group.totals.SalesCents, Units: group.totals.Units})
 			s.rawDays[day][key] = values
