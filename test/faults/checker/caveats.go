@@ -11,7 +11,7 @@ import (
 func (m *storeModel) checkCaveats() {
 	for _, version := range slices.Sorted(maps.Keys(m.states)) {
 		for _, caveat := range m.states[version].summary.GetCaveats() {
-			if !m.hasCaveatCause(caveat) {
+			if !m.hasCaveatCause(m.states[version], caveat) {
 				m.addViolation(checkCoverage, "version %d has the caveat {%v} without a cause", version, caveat)
 				return
 			}
@@ -19,27 +19,22 @@ func (m *storeModel) checkCaveats() {
 	}
 }
 
-func (m *storeModel) hasCaveatCause(caveat *wire.Caveat) bool {
+func (m *storeModel) hasCaveatCause(state *storeState, caveat *wire.Caveat) bool {
 	switch caveat.GetKind() {
 	case wire.Caveat_UNLINKED_RETURNS:
 		return m.store.isUnreliable()
 	case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:
-		return true // Any store's voids and early returns can reverse a refund.
+		return true // A void or return that precedes its sale gets one, at any store.
 	case wire.Caveat_OUTDATED_CATALOG:
 		return true // checkStatus does not accept it.
-	default: // A line that is posted late counts on a later day.
-		return m.hasNegativeLineThrough(int(caveat.GetFirst()))
+	default:
+		return m.store.isUnreliable() ||
+			m.mayBookNegativeLine(state, int(caveat.GetFirst())) && m.mayBookNegativeLine(state, int(caveat.GetLast()))
 	}
 }
 
-func (m *storeModel) hasNegativeLineThrough(lastDay int) bool {
-	isNegative := func(line transactionLine) bool { return line.AmountCents < 0 }
-	for _, sent := range m.Batches {
-		for _, entry := range sent.Transactions {
-			if day, _ := m.store.getDayHour(entry.Time); day <= lastDay && slices.ContainsFunc(entry.Lines, isNegative) {
-				return true
-			}
-		}
-	}
-	return false
+// mayBookNegativeLine reports whether day has a negative sale line or a late posting in state.
+func (m *storeModel) mayBookNegativeLine(state *storeState, day int) bool {
+	isNegative := func(group *lineGroup) bool { return group.negativeCents < 0 }
+	return state.isPostedLate(day) || slices.ContainsFunc(m.groupsByDay[day], isNegative)
 }

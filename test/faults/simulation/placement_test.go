@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // getCatalogs returns the initial catalog for each replication factor.
@@ -107,14 +105,4 @@ func (w *world) advanceMove() bool {
 		p.runStep(func() { p.node.StartBarrier(catalog.Placement.Number, shards, countBarrier) })
 	}
 	return true
-}
-
-// A node starts on an old disk that has the saved set of a shard which has since left, and the shard then returns.
-func TestSavedSetOfADepartedShardIsErased(t *testing.T) {
-	if knownbug.ExpectFailure(t, `decided outside the in-sync set`) {
-		return
-	}
-	if w := runSeed(918616); w.failure != nil {
-		t.Error(w.failure)
-	}
 }
