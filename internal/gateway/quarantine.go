@@ -112,11 +112,16 @@ func (q *quarantine) canContain(r *record) bool {
 	return r.time <= q.Horizon && r.Day <= q.LastRefundDay
 }
 
+// isOfIntactDay reports whether r is new because the log had all of its day. A record that relinks a return is not:
+// the lost gateway may have had the sale, and booked the return on it.
+func (q *quarantine) isOfIntactDay(r *record) bool {
+	return q.IntactDays.contains(r.Day) && (r.kind != kindReturn || !r.isDerived())
+}
+
 // holdIfSuspect quarantines r if the adopted cells may contain it. sale is the sale that r is linked to, or nil.
 func (e *engine) holdIfSuspect(r, sale *record) bool {
 	held := e.state.Quarantine
-	// A record that relinks a return is not new: the lost gateway may have had the sale, and booked the return on it.
-	isNew := held.IntactDays.contains(r.Day) && (r.kind != kindReturn || !r.isDerived())
+	isNew := held.isOfIntactDay(r)
 	if r.kind == kindCancellation {
 		if sale != nil && !held.canContain(sale) || isNew && held.IntactDays.contains(r.saleDay) {
 			return false

@@ -9,6 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -39,6 +40,44 @@ type droppedCells struct {
 	days daySet
 	// unbookedRefunds is the refunds by sale date minus those by return date, before the days were dropped.
 	unbookedRefunds basket.Amount
+	// pendingRefunds has the checkpoint's unreleased lines of linked returns and voids, by record.Sequence.
+	pendingRefunds map[uint64][]basket.Line
+	// logEnd and quarantine are the checkpoint's. quarantine may be nil.
+	logEnd     txlog.Position
+	quarantine *quarantine
+}
+
+// listUnreleasedLines returns the lines of r, a linked return or void, that are known to be in no cell.
+func (d *droppedCells) listUnreleasedLines(r *record) []basket.Line {
+	isAfterCheckpoint := len(d.days) > 0 && txlog.Position(r.Sequence) > d.logEnd
+	if isAfterCheckpoint && (d.quarantine == nil || d.quarantine.isOfIntactDay(r) || !d.quarantine.canContain(r)) {
+		return r.Lines
+	}
+	return d.pendingRefunds[r.Sequence]
+}
+
+// reapplyRecord is applyRecord for a restore. The quarantine's excess has no sale day, so the lines of a quarantined
+// refund that are known to be unreleased are folded, and counted so that they are no excess.
+func (e *engine) reapplyRecord(r *record, dropped *droppedCells) error {
+	held := e.state.Quarantine
+	previousCount := held.HeldCount
+	if err := e.applyRecord(r); err != nil {
+		return err
+	}
+	if held.HeldCount == previousCount || r.kind != kindReturn && r.kind != kindVoid {
+		return nil
+	}
+	unreleased := *r
+	unreleased.Lines = dropped.listUnreleasedLines(r)
+	if len(unreleased.Lines) == 0 {
+		return nil
+	}
+	sale, err := e.readSale(r)
+	if err == nil && sale != nil {
+		e.addToFold(&unreleased, sale)
+		held.Counted.add(r.Day, dayTotals{Paid: unreleased.sumLines()})
+	}
+	return err
 }
 
 // dropDamagedDays keeps the intact days, which may be the last copy, and disowns every version so that the next claim
@@ -51,7 +90,8 @@ func (e *engine) dropDamagedDays() (dropped droppedCells, err error) {
 	for _, day := range days {
 		dropped.days.add(day, day)
 	}
-	dropped.unbookedRefunds = e.buffer.SumUnbookedRefunds()
+	dropped.unbookedRefunds, dropped.pendingRefunds = e.buffer.SumUnbookedRefunds(), e.buffer.ListLinkedRefunds()
+	dropped.logEnd, dropped.quarantine = e.state.Log.End, e.state.Quarantine
 	e.state.DroppedDays.addAll(dropped.days)
 	e.state.FirstUnsent, e.state.AdoptedVersion, e.state.IsRefolded = 1, 0, true
 	e.forgetVersions(e.dayFileDamage)

@@ -62,7 +62,8 @@ func (e *engine) restoreFromCells(
 	e.state.Quarantine, e.needsCheckpoint = held, true
 	maps.DeleteFunc(e.state.Activity, func(day cell.Day, _ *hourlyCounts) bool { return e.state.Deleted[day].IDSum == 0 })
 	e.draft.recordedThrough = base.RecordedThrough
-	if err := scanRecords(e.log, txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, e.applyRecord); err != nil {
+	reapplyRecord := func(r *record) error { return e.reapplyRecord(r, &dropped) }
+	if err := scanRecords(e.log, txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, reapplyRecord); err != nil {
 		return err
 	}
 	for day := range held.Held {
