@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -35,9 +34,6 @@ func listExcessCaveatKinds(t *testing.T, unreleased []simulate.Transaction) (kin
 }
 
 func TestExcessThatHidesANegativeLineHasCaveats(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the caveats are \[\], expected`) {
-		return
-	}
 	expected := []wire.Caveat_Kind{
 		wire.Caveat_NEGATIVE_HOURLY_CATEGORY, wire.Caveat_NEGATIVE_DAILY_CATEGORY, wire.Caveat_NEGATIVE_HOUR,
 	}

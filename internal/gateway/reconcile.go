@@ -98,7 +98,7 @@ func (q *quarantine) removeUnreconciled(verified *daySet) {
 
 // addUnattributed records values that have no shopper, hour or category. They leave in a span cell.
 func (e *engine) addUnattributed(days cell.DayRange, values cell.Values) {
-	e.buffer.AddAdjustment(days, values)
+	e.buffer.AddAdjustment(days, values, e.findNegativeParts(days))
 	e.state.Recorded.Add(&values)
 	e.needsCheckpoint = true
 }

@@ -208,7 +208,7 @@ func TestNewBufferContinuesOverAdoptedCells(t *testing.T) {
 
 	s.addReturns(1, "7 11:00", lostSale, "d0c0")
 	s.buffer.AddAdjustment(cell.DayRange{First: sale.Day, Last: sale.Day},
-		cell.Values{cell.SalesCents: 7, cell.RefundCents: 5, cell.Footfall: 3})
+		cell.Values{cell.SalesCents: 7, cell.RefundCents: 5, cell.Footfall: 3}, privacy.NegativeParts{})
 	s.settleStore()
 	s.expectCells(cell.ViewPartition, "7T10 d1c0 sales=2000 footfall=30", "7 sales=1007 refunds=205 footfall=3")
 	s.expectCells(cell.ViewRefundsPaid, "7 refunds=205")
