@@ -44,6 +44,8 @@ type connection struct {
 	// hasRestartedUpload means that this aggregator was the supposed holder, and had nothing.
 	hasRestartedUpload bool
 	isRefused          atomic.Bool
+	// wasPushRejected means that the last answer was a rewind or a divergence.
+	wasPushRejected bool
 	// attempt is nil until the request is sent on this connection.
 	attempt *attempt
 	// retryTimer is set while an overloaded aggregator has asked for a delay.
@@ -267,6 +269,8 @@ func (c *connection) handleMessage(message *wire.AggregatorMessage) (err error) 
 
 func (c *connection) handleAnswer(message *wire.AggregatorMessage) error {
 	c.request, c.attempt, c.replyDownload, c.shouldDialHolder = nil, nil, transport.Assembler{}, false
+	_, isRewind := message.Body.(*wire.AggregatorMessage_Rewind)
+	c.wasPushRejected = isRewind || message.GetDiverged() != nil
 	err := c.protocol.HandleMessage(message)
 	if err != nil && message.GetState() != nil {
 		c.hasProgressed = false // A download that the disk refuses does not end the backoff.

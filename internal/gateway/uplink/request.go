@@ -24,6 +24,9 @@ type request struct {
 	upload *transport.Outgoing
 	// wasSent means that an aggregator may have all of the request.
 	wasSent bool
+	// followsRejection means that the request was sent only after a rewind or a divergence, on the same connection, and
+	// has shown no progress. The rejected push may have used all that the link carries between resets.
+	followsRejection bool
 	// holderID is the aggregator with which part of the transfer is, or may be, done.
 	holderID         string
 	holderRetryCount int
@@ -70,6 +73,7 @@ func (c *connection) advanceRequest() error {
 		if err != nil {
 			return err
 		}
+		c.request.followsRejection = c.wasPushRejected
 	}
 	// A welcome says which fragments the aggregator has.
 	if c.attempt == nil && (c.retryTimer != nil || c.isAwaitingWelcome && c.request.wasSent) {
@@ -128,6 +132,9 @@ func (c *connection) planResumption() error {
 	case heldBytes > r.heldBytes:
 		r.heldBytes = heldBytes
 		c.recordProgress()
+	case heldBytes == 0 && r.followsRejection:
+		// The upload starts this connection. AssumePushDelivered would put a push and its rewind before it every time.
+		r.followsRejection, r.holderID = false, ""
 	case heldBytes == 0 && r.message.GetPush() != nil:
 		// An aggregator that has answered an upload no longer holds it, and only the answer may be lost.
 		c.request, c.hasRestartedUpload = nil, r.holderID != ""
@@ -168,7 +175,7 @@ func (c *connection) guessHolder(err error) {
 // recordProgress notes that the aggregator has taken or sent part of the transfer.
 func (c *connection) recordProgress() {
 	c.request.holderID, c.request.holderRetryCount = c.aggregatorID, 0
-	c.request.isHolderConfirmed = true
+	c.request.isHolderConfirmed, c.request.followsRejection = true, false
 	c.hasProgressed, c.shouldDialHolder = true, true
 	c.timeouts.recordProgress()
 	if a := c.attempt; a != nil {
