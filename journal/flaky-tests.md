@@ -41,3 +41,8 @@ To find others I built the tests and the binary with a `go build -overlay` of th
 | Every package but `faults/{simulation,links,checker}` and `bench/clickhouse`, in June 2029 | Only three browser tests failed, since Chromium kept the real date: the one above, and two that verify certificates. |
 | Each of 130 tests of `operator`, `demo`, `conformance`, `e2e` and `faults/cases` alone, started 2 s before midnight UTC | All passed. |
 | The 28 of the first three at 8 more instants: a month's end, the grace period, a day's close, both changes of clocks, 29 February | All passed. |
+
+## A build inside a test's timeout
+
+`TestEarlierAggregatorListsARestoredStoreAsAGap` failed once on busy cores, after 93 s, in `storesum restore`. It compiled commit bba488e three times after its fixture's 90 s timeout had started.
+That run's log is gone, so the cause is inferred from the duration. It now compiles once, before the fixture starts, as the other tests of earlier releases do. The timeout is unchanged.

@@ -12,10 +12,11 @@ import (
 )
 
 func TestEarlierAggregatorListsARestoredStoreAsAGap(t *testing.T) {
+	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.ThirdCommit), "storesum")
 	backups, _ := startWithLostVersion(t, func(*store) {})
 	for _, aggregator := range backups.Aggregators {
 		backups.requireNoError(aggregator.Wipe())
-		aggregator.Binary = filepath.Join(clustertest.BuildRelease(t, clustertest.ThirdCommit), "storesum")
+		aggregator.Binary = binary
 	}
 	backups.resetMinVersions() // That release lets them fall.
 	backups.restoreAggregators(backups.Aggregators...)
