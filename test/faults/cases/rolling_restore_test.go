@@ -1,0 +1,67 @@
+package cases
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+// restoreOneAtATime waits for /readyz after each aggregator.
+func (d backupDirectory) restoreOneAtATime() {
+	for _, aggregator := range d.Aggregators {
+		d.restoreAggregators(aggregator)
+	}
+}
+
+// requireRestoredDay lets s sync with the restored replicas, and requires the sales of the backup's day.
+func (s *store) requireRestoredDay(dayOffset int) {
+	s.fixture.t.Helper()
+	s.tradeUntil(s.now.Add(time.Hour))
+	s.waitUntilAcked()
+	s.requireDaySales(dayOffset)
+}
+
+func TestRollingRestoreReturnsHistoryThatAnEmptyGatewayLacks(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the answer has 0 of \d+ cents of day 0`) {
+		return
+	}
+	backups, s := startWithSupersededHistory(t)
+	backups.restoreOneAtATime()
+	s.restartAtTillTime()
+	s.requireRestoredDay(0)
+}
+
+// The gateway gets an epoch above the restore's promise from the replicas that are not restored yet.
+func TestRollingRestoreReturnsDaysThatARunningOldGatewayDiskLacks(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the answer has \d+ of \d+ cents of day 1`) {
+		return
+	}
+	backups, s := startWithForkedGateway(t)
+	backups.restoreAggregators(backups.Aggregators[0])
+	s.restartAtTillTime()
+	s.tradeUntil(s.now.Add(time.Hour))
+	s.waitUntilAcked()
+	for _, aggregator := range backups.Aggregators[1:] {
+		backups.restoreAggregators(aggregator)
+	}
+	s.requireRestoredDay(1)
+}
+
+func TestRestoreOfOneReplicaDeletesNeitherHistory(t *testing.T) {
+	if knownbug.ExpectFailure(t, `its backup has days of S0`) {
+		return
+	}
+	backups, s := startWithSupersededHistory(t)
+	restored := backups.Aggregators[2]
+	backups.requireNoError(restored.Wipe())
+	backups.waitForExclusion(backups.Aggregators[:2], restored.ID)
+	backups.restoreAggregators(restored)
+	s.restartAtTillTime()
+	s.requireRestoredDay(2)
+	backups.requireCommandFailure("its backup has days of S0", "status", "--chain-dir", backups.BundleDirectory)
+
+	backups.requireNoError(restored.Wipe())
+	backups.requireNoError(restored.Restart(backups.ctx))
+	s.requireRestoredDay(2)
+}
