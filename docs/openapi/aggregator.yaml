@@ -564,6 +564,10 @@ components:
         certificate_expiry: {type: string, format: date-time}
         writes_wait_for: {$ref: "#/components/schemas/IDs"}
         disk_failing: {type: boolean, description: "The last write failed, or none has ended for 10 s."}
+        forked_stores:
+          type: array
+          items: {type: string}
+          description: The stores whose restored state has days that the other replicas lack.
         ready: {type: boolean}
         chain_revision: {type: integer}
         placement_number: {type: integer}

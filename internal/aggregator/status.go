@@ -29,6 +29,8 @@ type Status struct {
 	WritesWaitFor []string `json:"writes_wait_for,omitempty"`
 	// IsDiskFailing means that the node's last write failed, or that its writes do not end.
 	IsDiskFailing bool `json:"disk_failing,omitempty"`
+	// ForkedStores lists the stores whose restored state has days that the other replicas lack.
+	ForkedStores []string `json:"forked_stores,omitempty"`
 
 	counters replica.Counters
 }
@@ -69,6 +71,9 @@ func (n *Node) GetStatus() Status {
 		if aggregator.ID != n.GetID() {
 			status.Peers = append(status.Peers, PeerStatus{aggregator.ID, n.core.IsPeerResponsive(aggregator.ID)})
 		}
+	}
+	for _, code := range n.core.ListForkedStores() {
+		status.ForkedStores = append(status.ForkedStores, catalog.Stores[code].ID)
 	}
 	for _, shard := range n.core.ListShards() {
 		status.Shards = append(status.Shards, ShardStatus{

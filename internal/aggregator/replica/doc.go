@@ -51,6 +51,7 @@
 //	R1         peer.go              no report from before a peer's restart counts after it
 //	R2         recovery.go          a ready replica has forgotten no vote
 //	R3         outdated.go          a sole replica does not decide under a catalog that it knows to be old
+//	R4         fork.go              a restored state yields only to one that has its days
 //	E1, E2     exclusion_rules.go   no decision depends on an excluded replica
 //	F1, F2     conflict.go          a fenced gateway's dates are a gap
 package replica

@@ -86,8 +86,9 @@ func (n *Node) getExclusionInputs(sh *shard) exclusionInputs {
 		inputs.needed = ^memberSet(0) // No exclusion outlives the replica set that it was made in.
 	case (responsive | sh.lost).includes(local.inSync):
 		inputs.needed = responsive // A cancellation that could not finish would only give up the commit.
-		if local.isBound() && (local.phase == wire.Exclusion_COMMITTED || sh.findCommittedSet() == local.inSync) {
-			// So would one for a replica that is not ready: it may be waiting for another that the set excludes.
+		isCommitted := local.phase == wire.Exclusion_COMMITTED || sh.findCommittedSet() == local.inSync
+		if local.isBound() && isCommitted && !(responsive | sh.lost).includes(sh.current) {
+			// So would one for a replica that is not ready, while it may be waiting for another that is still silent.
 			inputs.needed &= sh.selectMembers(func(m *member) bool { return m.unreadyCount == 0 })
 		}
 	}

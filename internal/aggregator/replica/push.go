@@ -52,6 +52,9 @@ func (n *Node) advancePush(s *store, r *request) {
 	case r.isDiverged:
 		n.serveManifest(s, r)
 	case !s.canWrite():
+	case s.needsNewClaim(head.Epoch):
+		n.refuseRequest(r.session, wire.Refusal_SUPERSEDED, fmt.Sprintf("epoch %d was not granted over the restored state",
+			head.Epoch))
 	case order != nil:
 		// Otherwise anti-entropy closes the gap.
 		if s.selectAhead()&n.selectResponsive(s.shard) == 0 || n.isRepairOverdue(s) {

@@ -21,7 +21,7 @@ func (n *Node) HandleDamage(codes []chain.StoreCode) {
 // resetStore reads the record of s and marks it unready. The caller starts a new incarnation.
 func (n *Node) resetStore(s *store) {
 	summary, promise := n.Disk.GetRecord(s.code)
-	s.summary = summary
+	s.summary, s.forkState = summary, forkState{}
 	s.local = entry{head: crdt.GetHead(summary), promise: promise}
 	s.uncommitted = append(s.uncommitted[:0], summary)
 	s.committed, s.publishing, s.visible = nil, nil, nil

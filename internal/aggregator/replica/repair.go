@@ -26,7 +26,7 @@ const (
 	avoidanceInterval = 30 * time.Second
 )
 
-func (s *store) needsFetch() bool { return s.shard != nil && s.canWrite() && s.isBehind() }
+func (s *store) needsFetch() bool { return s.shard != nil && s.canWrite() && s.selectSources() != 0 }
 
 // scheduleFetch starts anti-entropy for a store that is behind. Entries say exactly who is ahead, so there is no
 // periodic comparison of states, and any forward or repair may be dropped. A store has at most one fetch, scheduled or
@@ -62,7 +62,7 @@ func (n *Node) startFetches() {
 
 // startFetch asks a responsive peer that is ahead. The choice rotates by store and by retry, which spreads a rebuild.
 func (n *Node) startFetch(s *store) {
-	sources := s.selectAhead() & n.selectResponsive(s.shard)
+	sources := s.selectSources() & n.selectResponsive(s.shard)
 	if sources == 0 {
 		return
 	}
@@ -96,6 +96,9 @@ func (n *Node) startFetch(s *store) {
 			return
 		}
 		fetch.Manifest = manifest
+		if manifest != nil && s.holdsBackup() {
+			s.backupManifest = manifest
+		}
 		n.sendToPeer(source, wire.PriorityLive, &wire.PeerMessage{Body: &wire.PeerMessage_Fetch{Fetch: fetch}})
 	}
 	if s.isDiverged || s.summary == nil { // A damaged store has no summary, but keeps its intact days.

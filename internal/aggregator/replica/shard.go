@@ -31,6 +31,8 @@ type shard struct {
 	lost memberSet
 	// isSuspended means that R3 allows no read or write.
 	isSuspended bool
+	// forkedStores holds the unready stores that R4 keeps from recovering.
+	forkedStores map[chain.StoreCode]bool
 	exclusionProgress
 }
 
@@ -67,7 +69,7 @@ func (n *Node) loadShards() {
 }
 
 func (n *Node) newShard(code chain.ShardCode, placed chain.Shard) *shard {
-	sh := &shard{code: code}
+	sh := &shard{code: code, forkedStores: map[chain.StoreCode]bool{}}
 	for index, id := range placed.ListMembers() {
 		m := &member{index: index, id: id, peer: n.getPeer(id)}
 		sh.members = append(sh.members, m)

@@ -27,10 +27,11 @@ func (n *Node) IsReady() bool {
 	return !n.lacksCatalogOfQuorum() && !slices.ContainsFunc(n.heldShards, (*shard).isRecovering)
 }
 
-// IsServing is IsReady without the shards that are moving to the node, which no query reads from it yet.
+// IsServing is IsReady without the shards that are moving to the node, which no query reads from it yet, and without
+// the forked stores, which wait for the restore of the next replica.
 func (n *Node) IsServing() bool {
 	return !n.lacksCatalogOfQuorum() && !slices.ContainsFunc(n.heldShards, func(sh *shard) bool {
-		return sh.current.has(sh.self.index) && sh.isRecovering()
+		return sh.current.has(sh.self.index) && (sh.self.unreadyCount > len(sh.forkedStores) || sh.selectExcluders() != 0)
 	})
 }
 

@@ -57,6 +57,7 @@ type store struct {
 	repairDeadline   time.Duration // Of repairTimeout; 0 while the store is not behind.
 	isFetchHedged    bool
 	isDiverged       bool
+	forkState
 }
 
 func (n *Node) loadStore(code chain.StoreCode) *store {
@@ -116,6 +117,7 @@ func (n *Node) advanceStore(s *store) {
 		n.advanceRequest(session)
 	}
 	n.scheduleFetch(s)
+	s.trackFork()
 	if !s.local.isReady || s.mustRetryWrite || s.isBehind() {
 		n.scheduleMaintenance(s)
 	}

@@ -98,7 +98,7 @@ func (n *Node) startQueuedWrite(s *store) {
 				n.finishFetch(s, err)
 			}
 		}
-		if err := crdt.CheckOrder(s.local.head, next.delta); err != nil || isFenced {
+		if err := crdt.CheckOrder(s.local.head, next.delta); err != nil || isFenced || s.rejectFork(next.delta) {
 			finish(err)
 			continue
 		}
@@ -152,6 +152,7 @@ func (n *Node) finishWrite(s *store, err error) {
 	}
 	if head != s.local.head {
 		s.summary, s.uncommitted, s.repairDeadline = summary, append(s.uncommitted, summary), 0
+		s.forkState = forkState{}
 		n.unannounced = append(n.unannounced, writtenHead{s, head, n.GetTime() + announceTimeout})
 	}
 	n.updateLocalEntry(s, func(e *entry) { e.head, e.promise = head, promise })

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -75,7 +74,8 @@ func (c *copier) copyStores(ctx context.Context, nodeID string, chainRevision ui
 	defer cancel()
 	response, err := c.callReplica(ctx, nodeID, request)
 	for _, delta := range response.GetDeltas() {
-		if isOtherHistory(c.db.GetRecord(delta.Store).Summary, delta.Summary) || deletesDay(delta, manifests[delta.Store]) {
+		saved := c.db.GetRecord(delta.Store).Summary
+		if crdt.IsOtherHistory(saved, delta.Summary) || crdt.DeletesDay(delta, manifests[delta.Store]) {
 			c.supersededStores.Store(delta.Store, nil)
 			continue
 		}
@@ -88,22 +88,6 @@ func (c *copier) copyStores(ctx context.Context, nodeID string, chainRevision ui
 	err = errors.Join(err, c.db.Sync())
 	c.publishStores(stores)
 	return err
-}
-
-// isOtherHistory reports whether live, whose version is higher, cannot descend from saved. Within one history the epoch
-// never falls, and the start of the recording never rises.
-func isOtherHistory(saved, live *wire.Summary) bool {
-	since := saved.GetRecordingSince()
-	return live.GetEpoch() < saved.GetEpoch() ||
-		since != 0 && (live.GetRecordingSince() == 0 || live.GetRecordingSince() > since)
-}
-
-// deletesDay reports whether delta, the reply to manifest, empties one of its days. A store is asked by manifest once
-// its changes have failed to continue the saved state, so that day is on a branch that an old disk never had.
-func deletesDay(delta *wire.Delta, manifest *wire.Manifest) bool {
-	return slices.ContainsFunc(delta.Blocks, func(block *wire.Block) bool {
-		return block.Replace && len(block.Cells) == 0 && slices.Contains(manifest.GetDays(), block.Day)
-	})
 }
 
 // isSuperseded reports whether a gateway on an empty or old disk has replaced the store's history on the aggregators.

@@ -169,6 +169,7 @@ type aggregatorStatus struct {
 	CertificateExpiry time.Time `json:"certificate_expiry"`
 	WritesWaitFor     []string  `json:"writes_wait_for"`
 	IsDiskFailing     bool      `json:"disk_failing"`
+	ForkedStores      []string  `json:"forked_stores"`
 	Peers             []struct {
 		ID           string `json:"id"`
 		IsResponsive bool   `json:"responsive"`
@@ -223,6 +224,10 @@ func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64)
 	if s.IsDiskFailing {
 		fmt.Fprintf(writer, "%s: its disk is full, failing or hung. Free space, or restart the node on an empty disk.\n\n",
 			s.Node)
+	}
+	if len(s.ForkedStores) > 0 {
+		fmt.Fprintf(writer, "%s: its backup has days of %s that the other replicas lack. Restore those too, or keep their "+
+			"history by restarting every restored node on an empty disk.\n\n", s.Node, strings.Join(s.ForkedStores, ", "))
 	}
 	if len(s.WritesWaitFor) > 0 {
 		fmt.Fprintf(writer, "%s: writes wait for %s. Start it, or remove it with --lost if its disk is gone. "+

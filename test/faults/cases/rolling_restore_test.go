@@ -3,8 +3,6 @@ package cases
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // restoreOneAtATime waits for /readyz after each aggregator.
@@ -23,9 +21,6 @@ func (s *store) requireRestoredDay(dayOffset int) {
 }
 
 func TestRollingRestoreReturnsHistoryThatAnEmptyGatewayLacks(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the answer has 0 of \d+ cents of day 0`) {
-		return
-	}
 	backups, s := startWithSupersededHistory(t)
 	backups.restoreOneAtATime()
 	s.restartAtTillTime()
@@ -34,9 +29,6 @@ func TestRollingRestoreReturnsHistoryThatAnEmptyGatewayLacks(t *testing.T) {
 
 // The gateway gets an epoch above the restore's promise from the replicas that are not restored yet.
 func TestRollingRestoreReturnsDaysThatARunningOldGatewayDiskLacks(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the answer has \d+ of \d+ cents of day 1`) {
-		return
-	}
 	backups, s := startWithForkedGateway(t)
 	backups.restoreAggregators(backups.Aggregators[0])
 	s.restartAtTillTime()
@@ -49,9 +41,6 @@ func TestRollingRestoreReturnsDaysThatARunningOldGatewayDiskLacks(t *testing.T) 
 }
 
 func TestRestoreOfOneReplicaDeletesNeitherHistory(t *testing.T) {
-	if knownbug.ExpectFailure(t, `its backup has days of S0`) {
-		return
-	}
 	backups, s := startWithSupersededHistory(t)
 	restored := backups.Aggregators[2]
 	backups.requireNoError(restored.Wipe())
@@ -59,7 +48,7 @@ func TestRestoreOfOneReplicaDeletesNeitherHistory(t *testing.T) {
 	backups.restoreAggregators(restored)
 	s.restartAtTillTime()
 	s.requireRestoredDay(2)
-	backups.requireCommandFailure("its backup has days of S0", "status", "--chain-dir", backups.BundleDirectory)
+	backups.waitForStatusOutput("its backup has days of S0")
 
 	backups.requireNoError(restored.Wipe())
 	backups.requireNoError(restored.Restart(backups.ctx))
