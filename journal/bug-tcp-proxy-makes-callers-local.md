@@ -1,12 +1,23 @@
-# A TCP proxy on the store's machine makes every caller local (open)
+# A TCP proxy on the store's machine made every caller local (fixed for installed bundles)
 
 - **Found by** the project's own docs, and confirmed on real processes by an independent tester (a model).
-- **Symptom.** Through a proxy that adds no header, the admin token reads the withheld totals and the receipts, and can
-  force a release.
-- **Cause.** Such a connection has the same address and bytes as that of a local `curl`.
-- **Considered.** The owner of the peer's socket tells nothing: a proxy can run as the gateway's user, and a local
-  script as another. A second token in the data directory, or a Unix socket, would fix it. Either breaks every local
-  program that follows the docs, importers of earlier releases included, and a local settle would silently become a
-  remote one. Only stores with a proxy that the docs forbid would gain, so neither was built. As an option it would fix
-  no default.
-- **Test.** `server.TestCallerBehindATCPProxyGetsNoWithheldTotals` is expected to fail.
+- **Symptom.** Through a proxy that adds no header, the operator's admin token read the withheld totals and the receipts,
+  and forced a release. The POS token read a day's recorded totals from a close.
+- **Cause.** Such a connection has the same address and bytes as that of a local `curl`, and both had the same token.
+- **Fix.** `enrol`, or a gateway's start, appends a random suffix to `admin.token` in the installed bundle. Only the
+  suffixed token is local. The operator's copy keeps working, as a remote one. A program that reads the file at the store,
+  an importer of an earlier release included, needs no change. If the file cannot be written, no caller is local.
+- **Cost.** A local program with an earlier copy of the token, or with the POS token, is now remote: its settle forces no
+  release, and its close gets no `differences` and has 3 changes a day.
+- **Still open.** A gateway that runs inside the output directory. The operator and the store's programs then read one
+  file, so no rule on tokens can separate them, and a suffix there would be in every later copy. The deployment guide
+  never does that; the demo and trials on one machine do.
+- **Considered.**
+  - The owner of the peer's socket: a proxy can run as the gateway's user, and a local script as another.
+  - A second token in the data directory, or a Unix socket. It would cover the open case too, but every local program
+    would have to change, and until then its settle would silently become a remote one. I first thought that this was
+    true of any second secret, and built none.
+  - A suffix for `pos.token`: tills have copies, which a replaced gateway would refuse.
+- **Test.** `server.TestCallerBehindATCPProxyGetsNoWithheldTotals`, `server.TestOnlyTheSuffixedTokenFromTheStoresMachineIsLocal`,
+  `cases.TestOperatorBehindATCPProxyListsNoReceipts`, `pki.TestEachInstalledBundleKeepsItsOwnLocalSuffix`. Expected to fail:
+  `cases.TestOperatorBehindATCPProxyListsNoReceiptsOfAGatewayInTheOutputDirectory`.

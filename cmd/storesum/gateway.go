@@ -84,6 +84,10 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 		return err
 	}
 	defer directory.Close()
+	if err := storeBundle.EnsureLocalSuffix(); err != nil {
+		logger.Warn("cannot save a local suffix in the bundle's "+pki.AdminTokenFile+", so no caller is local; "+
+			"make --bundle writable and restart", "error", err)
+	}
 	config.Directory = directory
 	config.Catalog, err = catalogfile.LoadOrKeep(options.dataDirectory, storeBundle.Catalog)
 	if err != nil {
@@ -141,7 +145,7 @@ func serveGateway(
 		prometheus.NewGaugeFunc(expiry, func() float64 { return float64(storeBundle.GetCertificateExpiry().Unix()) }))
 	handler := server.NewHandler(server.Config{
 		Gateway: node, POSToken: storeBundle.POSToken, AdminToken: storeBundle.AdminToken,
-		Metrics: registry, Reconnect: link.Reconnect,
+		LocalSuffix: storeBundle.LocalSuffix, Metrics: registry, Reconnect: link.Reconnect,
 		GetSyncStatus: func() server.SyncStatus {
 			status := link.GetStatus()
 			return server.SyncStatus{IsConnected: status.IsConnected, IsFenced: status.IsFenced, LastError: status.LastError}

@@ -343,7 +343,7 @@ paths:
 components:
   securitySchemes:
     posToken: {type: http, scheme: bearer, description: pos.token in the store's bundle.}
-    adminToken: {type: http, scheme: bearer, description: admin.token in the store's bundle.}
+    adminToken: {type: http, scheme: bearer, description: admin.token in the store's bundle. Only the gateway's own copy makes a caller local.}
   parameters:
     From: {name: from, in: query, required: true, schema: {type: string, format: date}}
     To: {name: to, in: query, required: true, description: Inclusive., schema: {type: string, format: date}}

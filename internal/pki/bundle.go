@@ -46,6 +46,8 @@ type Bundle struct {
 	AnalystToken, OperatorToken string
 	// Set for a store.
 	POSToken, AdminToken string
+	// LocalSuffix follows AdminToken in the file of an installed bundle; see EnsureLocalSuffix.
+	LocalSuffix string
 	// ShopperKey is nil unless the bundle is from a release whose gateways did not generate their own key.
 	ShopperKey []byte
 
@@ -97,7 +99,8 @@ func (b *Bundle) loadFiles(directory string) (err error) {
 	if len(b.Catalog.Stores) != 1 || b.Catalog.Stores[0].ID != b.ID {
 		return fmt.Errorf("%s is not the catalog of store %q", catalogfile.FileName, b.ID)
 	}
-	b.POSToken, b.AdminToken = readToken(POSTokenFile), readToken(AdminTokenFile)
+	b.POSToken = readToken(POSTokenFile)
+	b.AdminToken, b.LocalSuffix = splitAdminToken(readToken(AdminTokenFile))
 	if _, statErr := os.Stat(filepath.Join(directory, shopperKeyFile)); statErr != nil {
 		return err
 	}

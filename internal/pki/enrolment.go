@@ -82,7 +82,7 @@ func (e *Enrolment) CreateBundle(path string, sendRequest RequestSender) error {
 	if err != nil {
 		return err
 	}
-	files, err := e.buildFiles(reply)
+	files, err := e.buildFiles(reply, path)
 	if err != nil {
 		return err
 	}
@@ -111,8 +111,8 @@ func ensureKey(directory vfs.Directory, name string) (*ecdsa.PrivateKey, error) 
 	return ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar)
 }
 
-// buildFiles returns the bundle's files other than CertificateFile.
-func (e *Enrolment) buildFiles(reply *wire.CertificateReply) (map[string][]byte, error) {
+// buildFiles returns the files of the bundle at path, other than CertificateFile.
+func (e *Enrolment) buildFiles(reply *wire.CertificateReply, path string) (map[string][]byte, error) {
 	catalog, catalogErr := chain.DecodeCatalog(reply.Catalog)
 	aead, cipherErr := newTokenCipher(reply.TokenKey)
 	if err := errors.Join(catalogErr, cipherErr); err != nil {
@@ -129,6 +129,6 @@ func (e *Enrolment) buildFiles(reply *wire.CertificateReply) (map[string][]byte,
 		originFile:           e.origin.encodePEM(),
 		catalogfile.FileName: encodedCatalog,
 		POSTokenFile:         []byte(posToken + "\n"),
-		AdminTokenFile:       []byte(adminToken + "\n"),
+		AdminTokenFile:       []byte(addLocalSuffix(adminToken, path) + "\n"),
 	}, err
 }

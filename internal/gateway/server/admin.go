@@ -33,7 +33,7 @@ func buildVersionReply(version uint64, err error) (any, error) {
 
 func (s *server) postSettle(_ http.ResponseWriter, request *http.Request) (any, error) {
 	defer s.Reconnect()
-	if !isLocal(request) {
+	if !s.isLocal(request) {
 		return buildVersionReply(s.Gateway.SettleRemotely())
 	}
 	return buildVersionReply(s.Gateway.Settle())
@@ -48,7 +48,7 @@ func (s *server) postClose(writer http.ResponseWriter, request *http.Request) (a
 	if err := decodeOptionalJSON(writer, request, &totals); err != nil {
 		return nil, err
 	}
-	options := gateway.CloseOptions{IsCallerLocal: isLocal(request)}
+	options := gateway.CloseOptions{IsCallerLocal: s.isLocal(request)}
 	return s.Gateway.CloseDay(day, totals, options)
 }
 
@@ -75,7 +75,7 @@ func (s *server) getStatus(_ http.ResponseWriter, request *http.Request) (any, e
 		// QuarantinedCount hides the field of Status, which rises with each late sale, from a remote caller.
 		QuarantinedCount *int64 `json:"quarantined_count,omitempty"`
 	}{SyncStatus: s.GetSyncStatus(), Status: s.Gateway.GetStatus()}
-	if isLocal(request) {
+	if s.isLocal(request) {
 		reply.QuarantinedCount = &reply.Status.QuarantinedCount
 	}
 	return reply, nil
@@ -87,7 +87,7 @@ func (s *server) getTotals(_ http.ResponseWriter, request *http.Request) (any, e
 	reply := map[string]any{
 		"version": totals.Version, "released": totals.Released, "all_released": totals.Recorded == totals.Released,
 	}
-	if isLocal(request) {
+	if s.isLocal(request) {
 		reply["recorded"], reply["withheld"] = totals.Recorded, totals.Withheld
 	}
 	return reply, cmp.Or(err, s.checkCellReader(request))
@@ -95,15 +95,16 @@ func (s *server) getTotals(_ http.ResponseWriter, request *http.Request) (any, e
 
 // checkCellReader follows the read of the cells, since a rebuild can begin during it.
 func (s *server) checkCellReader(request *http.Request) error {
-	if isLocal(request) {
+	if s.isLocal(request) {
 		return nil
 	}
 	return s.Gateway.CheckCellsMayLeave()
 }
 
 func (s *server) listTransactions(writer http.ResponseWriter, request *http.Request) (any, error) {
-	if !isLocal(request) {
-		return nil, refusal.New(refusal.Forbidden, "%s is served only to a caller on the store's machine", request.URL.Path)
+	if !s.isLocal(request) {
+		return nil, refusal.New(refusal.Forbidden, "%s is served only to a caller on the store's machine, with the "+
+			"admin.token of the bundle that the gateway loaded at its start", request.URL.Path)
 	}
 	var body struct {
 		Dates  []cell.Day `json:"dates"`
@@ -156,7 +157,7 @@ type remoteRejectedEntry struct {
 
 func (s *server) getRejected(_ http.ResponseWriter, request *http.Request) (any, error) {
 	entries, err := s.Gateway.ListRejected()
-	if isLocal(request) {
+	if s.isLocal(request) {
 		return map[string]any{"rejected": entries}, err
 	}
 	remoteEntries := make([]remoteRejectedEntry, len(entries))
@@ -192,7 +193,7 @@ func (s *server) postResubmit(writer http.ResponseWriter, request *http.Request)
 		return nil, err
 	}
 	report, err := s.Gateway.Resubmit(options)
-	if !isLocal(request) {
+	if !s.isLocal(request) {
 		for index, rejection := range report.Rejected {
 			report.Rejected[index] = gateway.Rejection{Line: rejection.Line, Code: rejection.Code}
 		}

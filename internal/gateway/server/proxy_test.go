@@ -8,17 +8,14 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // A TCP proxy adds no header, and connects from the store's machine. See journal/bug-tcp-proxy-makes-callers-local.md.
 func TestCallerBehindATCPProxyGetsNoWithheldTotals(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the caller read withheld sales of 698 cents`) {
-		return
-	}
 	s := newTestServer(t)
 	s.call("pos", transactionsPattern, strings.NewReader(formatSales(1)))
-	origin := httptest.NewServer(s.handler)
+	s.config.LocalSuffix = ".local-secret"
+	origin := httptest.NewServer(NewHandler(s.config))
 	defer origin.Close()
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -45,5 +42,27 @@ func TestCallerBehindATCPProxyGetsNoWithheldTotals(t *testing.T) {
 	err = client.NewEndpoint(proxy.Addr().String(), "admin").Call(t.Context(), "GET", "/v1/totals", nil, &totals)
 	if err != nil || totals.Withheld.SalesCents != 0 {
 		t.Errorf("the caller read withheld sales of %d cents; error %v", totals.Withheld.SalesCents, err)
+	}
+}
+
+func TestOnlyTheSuffixedTokenFromTheStoresMachineIsLocal(t *testing.T) {
+	s := newTestServer(t)
+	s.config.LocalSuffix = ".local-secret"
+	s.handler = NewHandler(s.config)
+	for _, test := range []struct {
+		token, address, expected string
+	}{
+		{"admin.local-secret", "127.0.0.1:9", `"differences"`},
+		{"admin.local-secret", remoteAddress, `["sales_cents"]}`},
+		{"admin", "127.0.0.1:9", `["sales_cents"]}`},
+		{"pos", "127.0.0.1:9", `["sales_cents"]}`},
+		{"admin.local-guess", "127.0.0.1:9", "unauthorized"},
+		{".local-secret", "127.0.0.1:9", "unauthorized"},
+	} {
+		s.callerAddress = test.address
+		_, reply := s.call(test.token, closePattern, strings.NewReader(`{"sales_cents":698}`))
+		if !strings.Contains(reply, test.expected) {
+			t.Errorf("the reply to %s from %s is %s; expected %s", test.token, test.address, reply, test.expected)
+		}
 	}
 }

@@ -12,7 +12,7 @@ func TestEmptyForwardingHeaderIsRemote(t *testing.T) {
 		for _, values := range [][]string{{""}, {"", "192.0.2.7"}} {
 			request := httptest.NewRequest(http.MethodGet, "/v1/totals", nil)
 			request.RemoteAddr, request.Header[name] = "127.0.0.1:9", values
-			if isLocal(request) {
+			if hasLocalOrigin(request) {
 				t.Errorf("a request with the %s lines %q is local", name, values)
 			}
 		}

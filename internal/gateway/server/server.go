@@ -27,8 +27,10 @@ type SyncStatus struct {
 type Config struct {
 	Gateway              *gateway.Gateway
 	POSToken, AdminToken string
-	Metrics              prometheus.Gatherer
-	GetSyncStatus        func() SyncStatus
+	// LocalSuffix follows AdminToken in the token of a local caller.
+	LocalSuffix   string
+	Metrics       prometheus.Gatherer
+	GetSyncStatus func() SyncStatus
 	// Reconnect ends the sync client's backoff, so that a settle is delivered at once.
 	Reconnect func()
 }
@@ -81,18 +83,19 @@ func (s *server) listRoutes() map[string]route {
 func NewHandler(config Config) http.Handler {
 	s := &server{Config: config, admission: newAdmission()}
 	admin := httpapi.Token{Name: "admin", Value: config.AdminToken}
+	local := httpapi.Token{Name: "admin", Value: config.AdminToken + config.LocalSuffix}
 	till := httpapi.Token{Name: "POS", Value: config.POSToken}
 	mux := httpapi.NewMux(config.Gateway.CheckReady, prometheus.GathererFunc(s.gatherMetrics))
 	for pattern, handler := range s.listRoutes() {
 		if pattern != transactionsPattern {
 			handler = s.admission.limitCommand(handler)
 		}
-		forAdmin := httpapi.RequireToken([]httpapi.Token{admin}, []httpapi.Token{till}, handler)
+		forAdmin := httpapi.RequireToken([]httpapi.Token{admin, local}, []httpapi.Token{till}, handler)
 		if pattern != transactionsPattern && pattern != closePattern {
 			mux.Handle(pattern, forAdmin)
 			continue
 		}
-		forTill := httpapi.RequireToken([]httpapi.Token{till, admin}, nil, handler)
+		forTill := httpapi.RequireToken([]httpapi.Token{till, admin, local}, nil, handler)
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Query().Has("history") {
 				forAdmin.ServeHTTP(writer, request)
@@ -118,7 +121,7 @@ func (s *server) guardCells(next route) route {
 	return func(writer http.ResponseWriter, request *http.Request) (any, error) {
 		mayDiffer := s.Gateway.MayDifferFromCentral()
 		reply, err := next(writer, request)
-		if err == nil && !isLocal(request) && (mayDiffer || s.Gateway.MayDifferFromCentral()) {
+		if err == nil && !s.isLocal(request) && (mayDiffer || s.Gateway.MayDifferFromCentral()) {
 			return nil, refusal.New(refusal.Unavailable, "this data directory has cells that may differ from the central "+
 				"ones; until it has reached an aggregator, %s is served only to a caller on the store's machine", request.URL.Path)
 		}
@@ -126,10 +129,15 @@ func (s *server) guardCells(next route) route {
 	}
 }
 
-// isLocal reports whether the caller is on the store's machine. The central operator has the admin token too, so that
-// token alone must not reveal a basket. A request that a proxy on the machine has forwarded is not local. The
-// header's presence decides, since the caller chooses the value of its first line.
-func isLocal(request *http.Request) bool {
+// isLocal reports whether an authorized caller is on the store's machine. The central operator has the admin and POS
+// tokens too, so they must not reveal a basket, even through a TCP proxy, which connects like a local program.
+func (s *server) isLocal(request *http.Request) bool {
+	return strings.HasSuffix(httpapi.GetBearerToken(request), s.LocalSuffix) && hasLocalOrigin(request)
+}
+
+// hasLocalOrigin reports whether the connection is from the store's machine, and no HTTP proxy has forwarded the
+// request. The header's presence decides, since the caller chooses the value of its first line.
+func hasLocalOrigin(request *http.Request) bool {
 	caller, err := netip.ParseAddrPort(request.RemoteAddr)
 	if err != nil || request.Header["Forwarded"] != nil || request.Header["X-Forwarded-For"] != nil {
 		return false

@@ -160,7 +160,7 @@ func (c *Cluster) AddGateway(storeID string) (*Gateway, error) {
 		return nil, err
 	}
 	gateway := &Gateway{Node: node, AggregatorAddresses: map[string]string{}}
-	node.buildArguments = gateway.listArguments
+	node.buildArguments, node.prepareStart = gateway.listArguments, gateway.adoptLocalSuffix
 	gateway.manualClock.Store(&c.options.ManualClock)
 	gateway.POSToken, err = pki.ReadToken(filepath.Join(node.BundleDirectory, pki.POSTokenFile))
 	if err != nil {

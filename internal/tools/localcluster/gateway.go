@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/pki"
 )
 
 // Gateway is one store's gateway process.
@@ -41,6 +42,21 @@ func (g *Gateway) Settle(ctx context.Context) (uint64, error) {
 		return 0, fmt.Errorf("settle %s: %w; its log ends with:\n%s", g.ID, err, g.ReadLogTail())
 	}
 	return version, nil
+}
+
+// adoptLocalSuffix keeps Client a local caller after BundleDirectory has changed.
+func (g *Gateway) adoptLocalSuffix() error {
+	bundle, err := pki.Load(g.BundleDirectory)
+	if err != nil {
+		return nil //nolint:nilerr // The process reports a bundle that does not load.
+	}
+	if err := bundle.EnsureLocalSuffix(); err != nil {
+		return err
+	}
+	if token := bundle.AdminToken + bundle.LocalSuffix; token != g.AdminToken {
+		g.AdminToken, g.Client = token, client.NewGateway(g.HTTPAddress, token)
+	}
+	return nil
 }
 
 func (g *Gateway) listArguments() []string {

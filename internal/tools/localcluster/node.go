@@ -41,6 +41,8 @@ type Node struct {
 	Binary string
 
 	buildArguments func() []string
+	// prepareStart, if set, precedes each start.
+	prepareStart func() error
 
 	mutex   sync.Mutex
 	process *process
@@ -52,6 +54,11 @@ func (n *Node) Start() error {
 	defer n.mutex.Unlock()
 	if n.process.isRunning() {
 		return fmt.Errorf("%s is already running", n.ID)
+	}
+	if n.prepareStart != nil {
+		if err := n.prepareStart(); err != nil {
+			return err
+		}
 	}
 	logFile, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {

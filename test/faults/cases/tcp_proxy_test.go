@@ -1,0 +1,55 @@
+package cases
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/tools/localcluster"
+)
+
+// requireOperatorIsRemote calls the gateway of s through a TCP proxy, with the output directory's admin token.
+func (f *fixture) requireOperatorIsRemote(s *store) {
+	link := localcluster.NewLink()
+	defer link.Close()
+	address, err := link.AddProxy(s.HTTPAddress)
+	f.requireNoError(err)
+	token, err := pki.ReadToken(filepath.Join(f.BundleDirectory, "stores", s.ID, pki.AdminTokenFile))
+	f.requireNoError(err)
+	operator := client.NewGateway(address, token)
+	defer operator.Close()
+	_, err = operator.ListTransactions(f.ctx, []string{formatDate(0)})
+	f.requireRefusal(err, http.StatusForbidden, client.CodeForbidden)
+	_, err = operator.GetStatus(f.ctx)
+	f.requireNoError(err)
+}
+
+func TestOperatorBehindATCPProxyListsNoReceipts(t *testing.T) {
+	f := startFixture(t, fixtureOptions{storeCount: 1, aggregatorCount: 1})
+	s := f.stores[0]
+	s.Kill()
+	// The gateway process, and not the fixture, must be the first to load the copy.
+	bundle := f.copyDirectory(s.BundleDirectory)
+	s.ExtraArguments = append(s.ExtraArguments, "--bundle", bundle)
+	f.requireNoError(s.Restart(f.ctx))
+	f.requireOperatorIsRemote(s)
+
+	token, err := pki.ReadToken(filepath.Join(bundle, pki.AdminTokenFile))
+	f.requireNoError(err)
+	f.requireNoError(s.Wipe())
+	f.requireNoError(s.Restart(f.ctx))
+	_, err = client.NewGateway(s.HTTPAddress, token).ListTransactions(f.ctx, []string{formatDate(0)})
+	f.requireNoError(err)
+}
+
+// The operator and the store's programs then read one file. See journal/bug-tcp-proxy-makes-callers-local.md.
+func TestOperatorBehindATCPProxyListsNoReceiptsOfAGatewayInTheOutputDirectory(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got error <nil>, expected status 403`) {
+		return
+	}
+	f := startFixture(t, fixtureOptions{storeCount: 1, aggregatorCount: 1})
+	f.requireOperatorIsRemote(f.stores[0])
+}
