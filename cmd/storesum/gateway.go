@@ -52,7 +52,7 @@ func init() {
 	flags.StringVar(&options.manualClock, "manual-clock", "",
 		"start a simulated clock at this RFC 3339 time; POST /v1/clock advances it")
 	flags.BoolVar(&options.shouldRebuild, "rebuild", false,
-		"discard a damaged checkpoint and cells; recover them from the log and the aggregators")
+		"discard a damaged checkpoint; recover from the log, the released cells and the aggregators")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("bundle"), command.MarkFlagRequired("data-dir")))
 	rootCommand.AddCommand(command)
 }

@@ -240,13 +240,16 @@ func (e *engine) saveCheckpoint() error {
 		return err
 	}
 	progress := e.encodeProgress()
-	// The checkpoint is complete without the compaction and the deletion, and the next one repeats them.
+	// The checkpoint is complete without the copy, the compaction and the deletion, and the next one repeats them.
 	err = e.runUnlocked(nil, func() error {
-		err := writeCheckpoint(e.directory, json.RawMessage(state), progress, e.cells.Encode(), e.buffer.AppendSnapshot(nil))
+		cells := e.cells.Encode()
+		err := writeCheckpoint(e.directory, json.RawMessage(state), progress, cells, e.buffer.AppendSnapshot(nil))
 		if err != nil {
 			return err
 		}
-		if err := e.cells.Compact(); err != nil {
+		if err := writeReleasedCopy(e.directory, progress, cells); err != nil {
+			e.logger.Warn("writing the copy of the released state failed", "error", err)
+		} else if err := e.cells.Compact(); err != nil {
 			e.logger.Warn("writing day files failed", "error", err)
 		}
 		return nil

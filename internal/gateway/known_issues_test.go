@@ -131,11 +131,7 @@ func TestOutageOfUnderAnHourIsAGap(t *testing.T) {
 	newStoreWithOutage(t, 16*time.Hour+5*time.Minute, 16*time.Hour+55*time.Minute).requireGaps("no_transactions 3..3")
 }
 
-// Only the checkpoint says which day files are current, so a rebuild discards them all.
 func TestDayFilesSurviveADamagedCheckpointAndACentralLoss(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 has 0 of 152000 cents`) {
-		return
-	}
 	s := newTestStore(t)
 	s.send(newWideSales(0)...)
 	s.advanceTo(oneDay + 7*time.Hour)

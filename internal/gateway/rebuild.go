@@ -17,8 +17,8 @@ import (
 // damagedCheckpointName is the last checkpoint that was unreadable. It is kept for diagnosis.
 const damagedCheckpointName = "damaged-checkpoint"
 
-// startRebuild discards the checkpoint and the cells after damage to the former. That loses no transaction: the log has
-// the unacked ones, and the aggregators have the others.
+// startRebuild discards the checkpoint after damage to it. That loses no transaction: the log has the unacked ones, and
+// both the aggregators and the day files have the others.
 func (s *session) startRebuild(damage error) error {
 	if err := s.discardDerivedFiles(); err != nil {
 		return errors.Join(damage, err)
@@ -153,14 +153,19 @@ func (g *Gateway) GetRebuildCount() int {
 }
 
 // discardDerivedFiles starts a rebuild. It keeps what a readable checkpoint knows about the log and deleted raw data.
+// The cells of releasedCopyName stay until a restore replaces them, since the aggregators may have lost theirs.
 func (s *session) discardDerivedFiles() error {
 	names, err := s.directory.List()
 	if err != nil {
 		return err
 	}
 	rebuilt := checkpointState{Version: stateVersion, ChainID: s.catalog.ChainID, StoreID: s.store.ID, IsRebuilding: true}
-	rebuilt.IsRefolded = true
+	rebuilt.IsRefolded, rebuilt.FirstUnsent = true, 1
 	rebuilt.Log.Start, _ = findLogStart(names)
+	progress, cells, err := readReleasedCopy(s.directory)
+	if err != nil {
+		return err
+	}
 	saved, err := s.readCheckpoint()
 	switch {
 	case err == nil:
@@ -177,5 +182,5 @@ func (s *session) discardDerivedFiles() error {
 			return err
 		}
 	}
-	return writeCheckpoint(s.directory, &rebuilt, nil, nil, nil)
+	return writeCheckpoint(s.directory, &rebuilt, progress, cells, nil)
 }

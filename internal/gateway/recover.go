@@ -45,7 +45,8 @@ func (s *session) readCheckpoint() (*checkpoint, error) {
 		if err != nil {
 			return nil, err
 		}
-		if _, hasLog := findLogStart(names); hasLog || slices.ContainsFunc(names, cellstore.IsDayFile) {
+		_, hasLog := findLogStart(names)
+		if hasLog || slices.Contains(names, releasedCopyName) || slices.ContainsFunc(names, cellstore.IsDayFile) {
 			return nil, fmt.Errorf("the data directory is %w: file %s is missing", encoding.ErrDamaged, checkpointName)
 		}
 		created := &checkpoint{state: checkpointState{Version: stateVersion, ChainID: s.catalog.ChainID, StoreID: s.store.ID}}
@@ -100,7 +101,7 @@ func (e *engine) recoverState() error {
 	if err != nil {
 		return err
 	}
-	if err := e.loadShopperKey(); err != nil {
+	if err := errors.Join(e.loadShopperKey(), e.repairReleasedCopy()); err != nil {
 		return err
 	}
 	e.refreshPreviousHashes()
@@ -188,6 +189,10 @@ func (e *engine) loadCheckpoint(saved *checkpoint) (err error) {
 	if e.cells == nil {
 		return e.dayFileDamage
 	}
+	if e.state.IsRebuilding { // The sections are from releasedCopyName, whose clock may be days behind the log's.
+		e.buffer, e.savedClock = privacy.NewBuffer(e.catalog, e.store.Code), time.Time{}
+		return nil
+	}
 	e.buffer, err = privacy.DecodeSnapshot(saved.buffer, e.catalog, e.store.Code)
 	if err != nil {
 		return fmt.Errorf("file %s is %w: %w", checkpointName, encoding.ErrDamaged, err)
@@ -265,6 +270,7 @@ func (e *engine) salvageLog(lost []txlog.Range, dropped droppedCells) error {
 		suspectDays.add(min(previousDay, today), max(previousDay, today))
 	}
 	e.keepLoggedGaps()
+	awaitsRestore := e.state.IsRebuilding || len(dropped.days) > 0
 	e.state.IsRebuilding = false
 	suspectDays.addAll(dropped.days)
 	e.discardControlTotals(suspectDays)
@@ -272,7 +278,7 @@ func (e *engine) salvageLog(lost []txlog.Range, dropped droppedCells) error {
 	err = e.restoreFromCells(e.summary, wire.Gap_DAMAGED_LOG, suspectDays, dropped)
 	if hasLostRecords { // The other copy of a lost record may have been an unacked cell of a dropped day.
 		e.state.DroppedGaps = nil
-	} else if len(dropped.days) > 0 {
+	} else if awaitsRestore {
 		addedGaps := slices.Clone(e.draft.gaps[wire.Gap_DAMAGED_LOG])
 		addedGaps.removeAll(earlierGaps)
 		e.state.DroppedGaps.addAll(addedGaps)

@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
-const stateVersion = 4
+const stateVersion = 5
 
 // checkpointState is the part of a checkpoint that the transactions after it bring up to date.
 type checkpointState struct {
@@ -26,7 +26,7 @@ type checkpointState struct {
 	IsRefolded bool `json:"is_refolded,omitempty"`
 	// DroppedDays have lost their cells to damage, and no restore has followed.
 	DroppedDays daySet `json:"dropped_days,omitempty"`
-	// DroppedGaps are the damaged_log gaps that have no cause but DroppedDays, so that a restore ends them.
+	// DroppedGaps are the damaged_log gaps that have no cause but DroppedDays or a rebuild, so that a restore ends them.
 	DroppedGaps daySet `json:"dropped_gaps,omitempty"`
 
 	Recorded cell.Values `json:"recorded"`
@@ -64,6 +64,16 @@ type versionDigest struct {
 // upgradeState adds what a checkpoint of an earlier version lacks. The caller then applies the log and saves a
 // checkpoint.
 func (e *engine) upgradeState() error {
+	if e.state.Version <= 3 {
+		if err := e.upgradeToVersion4(); err != nil {
+			return err
+		}
+	}
+	e.state.Version, e.needsCheckpoint = stateVersion, true
+	return nil
+}
+
+func (e *engine) upgradeToVersion4() error {
 	upgradeTotals := e.upgradeLaterVoids
 	if e.state.Version == 0 {
 		upgradeTotals = e.upgradeVersion1
@@ -76,11 +86,7 @@ func (e *engine) upgradeState() error {
 			return err
 		}
 	}
-	if err := e.upgradeQuarantine(); err != nil {
-		return err
-	}
-	e.state.Version, e.needsCheckpoint = stateVersion, true
-	return nil
+	return e.upgradeQuarantine()
 }
 
 // upgradeLaterVoids adds the sums that the daily totals of versions 2 and 3 lack.
