@@ -65,6 +65,8 @@ func (n *Node) ListShards() []ShardStatus {
 		}
 		if responsive := n.selectResponsive(sh); !sh.isWriteQuorum(responsive) && !n.isOutdated() {
 			status.WritesWaitFor = sh.listIDs(^(responsive | sh.lost))
+		} else if sh.hasSoleReplica() && !n.isStartConfirmed && !n.isOutdated() {
+			status.WritesWaitFor = n.listUnheardPeers()
 		}
 		for _, s := range sh.stores {
 			if s.isBehind() {
