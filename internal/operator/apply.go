@@ -97,7 +97,7 @@ func (o *Operator) reviewChanges(ctx context.Context, next *chain.Catalog) (resp
 	for _, kind := range changes.kinds {
 		o.printLine("%s:\n  %s", kind, strings.Join(changes.details[kind], "\n  "))
 	}
-	o.markRemovedHistory(ctx, next, changes.removedStoreIDs)
+	o.markRemovedHistory(ctx, next, changes)
 	return responsiveIDs, errors.Join(
 		o.checkRemovals(ctx, changes), o.checkReaders(ctx, installed, next), o.checkNewShards(ctx, installed, next),
 	)

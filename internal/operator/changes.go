@@ -16,10 +16,11 @@ import (
 const (
 	storeAdded            = "New stores. Each gets a bundle, and is behind from its opened date until its gateway connects"
 	storeAddedWithoutDate = "New stores without an opened date. EVERY PAST TOTAL BECOMES PARTIAL until you set one"
-	storeRemoved          = "Removed stores. They close today and their history stays. One without sales leaves no trace"
-	storeRestored         = "Stores that are listed again. They continue their history"
-	storeRegrouped        = "Regrouped stores. Their whole history is reported under the new values"
-	tradingDaysChanged    = "Trading days. No amount changes, but past days can become partial or complete, and " +
+	storeRemoved          = "Removed stores. They close today and their history stays. One that has never synced " +
+		"leaves no trace, unless you pass --confirm-removal and add no store"
+	storeRestored      = "Stores that are listed again. They continue their history"
+	storeRegrouped     = "Regrouped stores. Their whole history is reported under the new values"
+	tradingDaysChanged = "Trading days. No amount changes, but past days can become partial or complete, and " +
 		"like-for-like comparisons can change"
 	calendarChanged = "Business days and time zones, from a future date. History keeps its meaning"
 	hostsChanged    = "Gateway hosts. A self-renewing gateway renews its certificate; any other needs its new node.pem"

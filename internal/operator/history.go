@@ -14,8 +14,11 @@ import (
 
 // markRemovedHistory sets HasHistory in next for each removed store that has sales, or may have lost them in a restore.
 // That includes one that storesum init has removed, which cannot ask the aggregators. If the query fails, it marks each
-// of newlyRemovedIDs.
-func (o *Operator) markRemovedHistory(ctx context.Context, next *chain.Catalog, newlyRemovedIDs []string) {
+// store that changes removes.
+//
+// After a loss of all their disks, the aggregators have no version of a store that has synced. Only the operator can
+// tell it from one that never has: by confirming its removal, in an edit that cannot be the correction of an id.
+func (o *Operator) markRemovedHistory(ctx context.Context, next *chain.Catalog, changes *changeList) {
 	isUnmarked := func(store chain.Store) bool { return store.Removed && !store.HasHistory }
 	if !slices.ContainsFunc(next.Stores, isUnmarked) {
 		return
@@ -25,15 +28,23 @@ func (o *Operator) markRemovedHistory(ctx context.Context, next *chain.Catalog, 
 		client.Totals
 	}
 	query := client.Query{From: cell.Day(0).String(), To: cell.MaxDay.String(), GroupBy: []string{client.DimensionStore}}
-	var result struct{ Rows []storeRow }
+	var result struct {
+		Versions map[string]uint64
+		Rows     []storeRow
+	}
 	err := o.callAny(ctx, http.MethodPost, queryPath, query, &result)
 	for code, store := range next.Stores {
 		hasSales := func(row storeRow) bool { return row.Store == store.ID && row.Totals != client.Totals{} }
+		mayHaveLostSales := err != nil || result.Versions[store.ID] == 0 && o.IsRemovalConfirmed && !changes.addsStore()
 		if isUnmarked(store) {
 			next.Stores[code].HasHistory = store.AcceptedEpoch > 0 || slices.ContainsFunc(result.Rows, hasSales) ||
-				err != nil && slices.Contains(newlyRemovedIDs, store.ID)
+				mayHaveLostSales && slices.Contains(changes.removedStoreIDs, store.ID)
 		}
 	}
+}
+
+func (c *changeList) addsStore() bool {
+	return len(c.details[storeAdded])+len(c.details[storeAddedWithoutDate])+len(c.details[storeRestored]) > 0
 }
 
 // checkRecordedDays refuses a calendar that would reinterpret a store's cells. The compiler takes the opened date for

@@ -25,7 +25,7 @@ func (f *fixture) startOnEmptyDisksWithOldBundles(edit func()) {
 }
 
 // runRemovalAroundALoss removes a store that has sales, before or after the loss of all central disks.
-func runRemovalAroundALoss(t *testing.T, isRemovedFirst bool) {
+func runRemovalAroundALoss(t *testing.T, isRemovedFirst bool, applyArguments ...string) {
 	f := startFixture(t, fixtureOptions{})
 	trading, removed := f.stores[0], f.stores[1]
 	for _, s := range f.stores {
@@ -40,19 +40,26 @@ func runRemovalAroundALoss(t *testing.T, isRemovedFirst bool) {
 		}
 	})
 	f.waitForAnswer(f.Aggregators[0], buildQuery())
-	f.runOnEditedChain("apply", "--confirm-removal")
+	f.runOnEditedChain(applyArguments...)
 	trading.recordHours(1)
 	trading.waitUntilAcked()
 	f.requireChainStatus(0, "partial")
 }
 
-func TestRemovedStoreStaysExpectedAfterALossAndApply(t *testing.T) { runRemovalAroundALoss(t, true) }
+func TestRemovedStoreStaysExpectedAfterALossAndApply(t *testing.T) {
+	runRemovalAroundALoss(t, true, "apply", "--confirm-removal")
+}
 
 func TestStoreRemovedAfterALossIsExpected(t *testing.T) {
+	runRemovalAroundALoss(t, false, "apply", "--confirm-removal")
+}
+
+// See journal/bug-apply-erases-history-mark.md.
+func TestStoreRemovedAfterALossWithoutConfirmationIsExpected(t *testing.T) {
 	if knownbug.ExpectFailure(t, `Status:complete IsExact:true`) {
 		return
 	}
-	runRemovalAroundALoss(t, false)
+	runRemovalAroundALoss(t, false, "apply")
 }
 
 func TestBackupSucceedsWhileWritesWait(t *testing.T) {
