@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/storesum/storesum/internal/operator"
 	"github.com/storesum/storesum/internal/pki"
 )
 
@@ -18,6 +19,11 @@ func init() {
 			"DIR holds the chain's private keys and numbering: keep it secret and back it up.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if !isCutoffConfirmed {
+				if err := operator.CheckInit(command.Context(), chainFilePath, outputDirectory); err != nil {
+					return err
+				}
+			}
 			catalog, err := pki.Init(chainFilePath, outputDirectory)
 			if err != nil {
 				return err
@@ -28,6 +34,7 @@ func init() {
 		},
 	}
 	addChainFlag(command, &chainFilePath)
+	addCutoffFlag(command)
 	command.Flags().StringVar(&outputDirectory, "output-dir", "", "directory of the chain's catalog, keys and bundles")
 	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
 	rootCommand.AddCommand(command)
