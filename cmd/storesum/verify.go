@@ -47,6 +47,9 @@ func init() {
 			}
 			options.Backup = selected.ListStores()
 			options.BackupFirstDays, err = selected.ListFirstDays()
+			if err == nil {
+				options.BackupLastDays, err = selected.ListLastDays()
+			}
 			if err != nil {
 				return err
 			}

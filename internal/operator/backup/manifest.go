@@ -144,3 +144,14 @@ func (b *Backup) ListFirstDays() (map[string]cell.Day, error) {
 	}
 	return firstDays, err
 }
+
+// ListLastDays returns the last two days on which each store has cells, by id. A gateway that continues from an old
+// disk skips the days up to its restart, which follows the backup. So if it lacks any day, it lacks one of these.
+func (b *Backup) ListLastDays() (map[string][]cell.Day, error) {
+	daysByCode, err := storage.ReadImageLastDays(filepath.Join(b.Path, storageName), b.Catalog, 2)
+	lastDays := map[string][]cell.Day{}
+	for code, days := range daysByCode {
+		lastDays[b.Catalog.Stores[code].ID] = days
+	}
+	return lastDays, err
+}

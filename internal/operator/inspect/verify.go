@@ -25,6 +25,8 @@ type VerifyOptions struct {
 	Backup map[string]client.StoreTotals
 	// BackupFirstDays holds the first day that each store had recorded in that backup.
 	BackupFirstDays map[string]cell.Day
+	// BackupLastDays holds the last days on which each store has cells in that backup.
+	BackupLastDays map[string][]cell.Day
 	// ChainRevision is the output directory's, or 0. An aggregator with an older one may lack a revocation.
 	ChainRevision uint64
 }
@@ -46,6 +48,8 @@ type verifyRound struct {
 	isBehind, isUnavailable map[string]bool
 	// lacksHistory marks a store whose recording begins after that of the backup.
 	lacksHistory map[string]bool
+	// missingDays holds a date on which only the backup has sales.
+	missingDays map[string]string
 }
 
 // Verify compares each store's copies on all aggregators with each other, with the released totals of its gateway if
@@ -89,6 +93,7 @@ func (n *Nodes) readRound(ctx context.Context, stores []Store, options VerifyOpt
 	r := &verifyRound{
 		copies: map[string][]storeCopy{}, gatewayFailures: map[string]error{},
 		isBehind: map[string]bool{}, isUnavailable: map[string]bool{}, lacksHistory: map[string]bool{},
+		missingDays: map[string]string{},
 	}
 	// Statuses come first: until a replica is ready, its copies look empty.
 	r.readStatuses(ctx, n, options.ChainRevision)
@@ -107,6 +112,7 @@ func (n *Nodes) readRound(ctx context.Context, stores []Store, options VerifyOpt
 	}
 	if len(r.nodeProblems) == 0 {
 		r.readCoverage(ctx, n, options.BackupFirstDays)
+		r.readMissingDays(ctx, n, options)
 	}
 	return r
 }
@@ -219,6 +225,8 @@ func (r *verifyRound) checkStore(id string, backedUp client.StoreTotals) Problem
 			replica.Version, replica.Digest, backedUp.Digest)}
 	case r.lacksHistory[id]:
 		return Problem{id, ProblemLost, "the backup has days from before the replicas' first recorded day"}
+	case r.missingDays[id] != "":
+		return Problem{id, ProblemLost, "the replicas have no sales on " + r.missingDays[id] + ", and the backup has some"}
 	case r.isUnavailable[id]:
 		return Problem{id, ProblemUnchecked, "it has no quorum, or its gateway has not reconnected since a restore"}
 	case replica.Version == 0 && r.isBehind[id]:
