@@ -41,6 +41,8 @@ type modelState struct {
 	copies    [2]modelCopy
 	lostData  uint8 // The replicas that have lost data and are not ready again.
 	isDecided bool
+	// unerased holds the saved sets that are still on an intact disk, and no longer reported; see model.skipsErasure.
+	unerased [modelSize]uint8
 }
 
 // model is a shard of three replicas and one write. Timeouts fire at any time, and any peer can be unreachable.
@@ -52,6 +54,8 @@ type model struct {
 	hasStaleReports bool
 	// Each of the following breaks a rule or an assumption.
 	skipsProbe, skipsMerge, ignoresExclusion, losesTwoDisks bool
+	// skipsErasure lets a replica whose disk fails report its saved set as erased.
+	skipsErasure bool
 }
 
 type emitFunc func(action string, next modelState)
@@ -63,7 +67,9 @@ func (m model) expandFaults(state modelState, self int, emit emitFunc) {
 		state.copies[self] = modelCopy{}
 		state.copies[1-self].isFromEarlierIncarnation = state.copies[1-self].isPresent
 	}
-	for _, saved := range []uint8{previous.saved, 0} {
+	onDisk := previous.saved | state.unerased[self]
+	state.unerased[self] = 0
+	for _, saved := range []uint8{onDisk, 0} {
 		state.replicas[self] = modelReport{saved: saved, hasWrite: previous.hasWrite}
 		emit("restarts", state)
 	}
@@ -169,6 +175,10 @@ func (m model) expandExclusion(state modelState, k modelKnowledge, candidate mem
 		erased := state
 		erased.replicas[self].saved = 0
 		emit("erases its saved set", erased)
+		if m.skipsErasure && local.saved != 0 && local.phase == wire.Exclusion_CANCELLING {
+			erased.unerased[self] = uint8(local.saved)
+			emit("reports its saved set as erased", erased)
+		}
 	}
 	next := k.computeNext(inputs)
 	if next.phase == wire.Exclusion_PROPOSED {
@@ -274,6 +284,7 @@ func TestSearchFindsBrokenExclusionRules(t *testing.T) {
 		{name: "no probe after a change of phase", inSyncSets: oneSet, hasStaleReports: true, skipsProbe: true},
 		{name: "no merge before the commit", inSyncSets: oneSet, skipsMerge: true},
 		{name: "votes count an excluded replica", inSyncSets: oneSet, ignoresExclusion: true},
+		{name: "a failed disk keeps its set", inSyncSets: oneSet, skipsErasure: true},
 		{name: "two old disks", inSyncSets: oneSet, losesTwoDisks: true},
 	} {
 		stateCount, trace := m.searchStates()
