@@ -574,7 +574,13 @@ components:
         gateway_session_count: {type: integer}
         peers:
           type: array
-          items: {type: object, required: [id, responsive], properties: {id: {type: string}, responsive: {type: boolean}}}
+          items:
+            type: object
+            required: [id, responsive]
+            properties:
+              id: {type: string}
+              responsive: {type: boolean}
+              transfer_stalled: {type: boolean, description: "The peer responds, but has received none of this node's waiting bulk data for 10 s."}
         shards:
           type: array
           items:

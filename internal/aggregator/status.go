@@ -39,6 +39,8 @@ type Status struct {
 type PeerStatus struct {
 	ID           string `json:"id"`
 	IsResponsive bool   `json:"responsive"`
+	// IsTransferStalled means that the peer answers probes, but that this node's bulk data does not reach it.
+	IsTransferStalled bool `json:"transfer_stalled,omitempty"`
 }
 
 // ShardStatus describes a shard of which this node is a replica.
@@ -69,7 +71,9 @@ func (n *Node) GetStatus() Status {
 	}
 	for _, aggregator := range catalog.Aggregators {
 		if aggregator.ID != n.GetID() {
-			status.Peers = append(status.Peers, PeerStatus{aggregator.ID, n.core.IsPeerResponsive(aggregator.ID)})
+			isResponsive := n.core.IsPeerResponsive(aggregator.ID)
+			isStalled := isResponsive && n.active.Load().links[aggregator.ID].IsTransferStalled()
+			status.Peers = append(status.Peers, PeerStatus{aggregator.ID, isResponsive, isStalled})
 		}
 	}
 	for _, code := range n.core.ListForkedStores() {

@@ -73,6 +73,14 @@ func (l *Link) Send(priority wire.Priority, message *wire.PeerMessage) {
 	}
 }
 
+// IsTransferStalled reports whether backlog messages have waited, or been dropped, without any progress, although the
+// live stream is open. A peer that has just returned gets reconnectTime for its other connections.
+func (l *Link) IsTransferStalled() bool {
+	const reconnectTime = 2 * time.Second
+	openedAt := l.live.openedAt.Load()
+	return openedAt != nil && time.Since(*openedAt) >= reconnectTime && l.backlog.isStalled()
+}
+
 // Call sends a sub-query.
 func (l *Link) Call(ctx context.Context, request []byte) ([]byte, error) {
 	response, err := l.callClient.Call(ctx, &wire.Payload{Data: request})
@@ -102,6 +110,7 @@ type liveQueue struct {
 	messages         chan transfer
 	queuedBytes      atomic.Int64
 	onCatalogRequest func()
+	openedAt         atomic.Pointer[time.Time] // Nil without a stream.
 }
 
 func (q *liveQueue) addMessage(message *wire.PeerMessage) {
@@ -120,6 +129,8 @@ func (q *liveQueue) runStream(ctx context.Context, cancel context.CancelFunc, cl
 	stream, err := client.Send(ctx)
 	result := make(chan error, 1)
 	if err == nil {
+		q.openedAt.Store(new(time.Now()))
+		defer q.openedAt.Store(nil)
 		go func() { // Otherwise a broken stream would swallow the next message.
 			result <- stream.RecvMsg(&wire.Payload{})
 			cancel()

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +18,8 @@ const (
 	maxPeerFragmentBytes = 512 << 10
 	// maxUnconfirmedFragments limits a series of small messages.
 	maxUnconfirmedFragments = 1024
+	// transferStallTimeout is how long the peer may receive no fragment before the status says so.
+	transferStallTimeout = 10 * time.Second
 )
 
 // transferQueue is the backlog queue. It keeps each message until the peer has it, and resumes after a reset.
@@ -31,6 +34,9 @@ type transferQueue struct {
 	// deltas holds the deltas in messages, by store.
 	deltas        map[uint32][]*wire.Delta
 	isUnreachable bool
+	// waitingSince is when the peer last received a byte, or was given work after none. It is zero while there is none.
+	waitingSince time.Time
+	lastProgress *wire.Progress
 }
 
 type transfer struct {
@@ -48,6 +54,9 @@ func (q *transferQueue) addMessage(message *wire.PeerMessage) {
 	size := proto.Size(message)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.waitingSince.IsZero() {
+		q.waitingSince = time.Now()
+	}
 	isFull := q.queuedBytes >= maxQueuedBytes || len(q.messages) >= maxQueuedMessages
 	if isFull || q.isUnreachable || q.isInTransit(message.GetRepair()) || q.hasCatalogOf(message) {
 		return
@@ -101,6 +110,7 @@ func (q *transferQueue) awaitTransfer(ctx context.Context, id uint64) *transfer 
 func (q *transferQueue) removeDelivered(progress *wire.Progress) (nextID uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	defer q.recordProgress(progress)
 	q.isUnreachable = false
 	count := progress.GetId() - q.firstID
 	if count >= uint64(len(q.messages)) {
@@ -119,6 +129,22 @@ func (q *transferQueue) removeDelivered(progress *wire.Progress) (nextID uint64)
 	q.messages = q.messages[count:]
 	q.firstID += count
 	return q.firstID
+}
+
+// recordProgress ignores a repeated position, which each new stream reports. The caller holds mutex.
+func (q *transferQueue) recordProgress(progress *wire.Progress) {
+	if len(q.messages) == 0 {
+		q.waitingSince = time.Time{}
+	} else if progress.GetId() != q.lastProgress.GetId() || progress.GetOffset() != q.lastProgress.GetOffset() {
+		q.waitingSince = time.Now()
+	}
+	q.lastProgress = progress
+}
+
+func (q *transferQueue) isStalled() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return !q.waitingSince.IsZero() && time.Since(q.waitingSince) >= transferStallTimeout
 }
 
 func (q *transferQueue) markUnreachable() {
