@@ -10,8 +10,8 @@ import (
 
 // Replicas that ran on empty disks can hold a history whose heads are above a backup's, and which lacks its days.
 //
-// Invariant R4: a state from a backup is replaced only by a state that has its days, or by a gateway that was granted
-// its epoch over it. Until then the store is forked: this replica stays unready for it, and the others keep their
+// Invariant R4: a recovery replaces a state from a backup only by one that has its days, and a gateway only in an epoch
+// that was granted over it. Otherwise the store is forked: this replica stays unready for it, and the others keep their
 // history. Once all are restored, one at a time or together, the gateway adopts the backup's.
 
 // forkState is what R4 knows about the local state of a store. A new local state resets it.
@@ -29,9 +29,11 @@ func (s *store) holdsBackup() bool {
 		slices.ContainsFunc(s.summary.GetGaps(), func(gap *wire.Gap) bool { return gap.Reason == wire.Gap_RESTORED_BACKUP })
 }
 
-// rejectFork reports whether R4 forbids the peer's delta, and records its head if so.
+// rejectFork reports whether R4 forbids the peer's delta, and records its head if so. A ready replica must follow its
+// peers, since it counts in their quorums.
 func (s *store) rejectFork(delta *wire.Delta) bool {
-	if !s.holdsBackup() || !crdt.IsOtherHistory(s.summary, delta.Summary) && !crdt.DeletesDay(delta, s.backupManifest) {
+	if s.local.isReady || !s.holdsBackup() ||
+		!crdt.IsOtherHistory(s.summary, delta.Summary) && !crdt.DeletesDay(delta, s.backupManifest) {
 		return false
 	}
 	s.rejectedHeads = slices.DeleteFunc(s.rejectedHeads, func(head crdt.Head) bool {
@@ -50,7 +52,7 @@ func (s *store) needsNewClaim(epoch uint64) bool {
 // selectSources returns the peers that are ahead with a state that R4 may allow.
 func (s *store) selectSources() memberSet {
 	return s.selectEntries(func(e *entry) bool {
-		return s.local.head.Less(e.head) && !slices.Contains(s.rejectedHeads, e.head)
+		return s.local.head.Less(e.head) && (s.local.isReady || !slices.Contains(s.rejectedHeads, e.head))
 	})
 }
 
