@@ -1,12 +1,16 @@
-# Revoked credentials work again after a loss of all central disks (open)
+# Revoked credentials worked again after a loss of all central disks (fixed if the bundles survive)
 
 - **Found by** the developers, who had listed it as a limit; an independent tester (a model) reproduced it.
-- **Symptom.** Aggregators that start empty on their installed bundles accept a revoked token and a revoked gateway, until `cluster apply`.
-- **Cause.** No running node has the revocation. The revoked gateway never received it either.
-- **Fix.** None. A fresh bundle, `restore --catalog` and `cluster apply` each bring the revocations back.
-- **Cost.** None.
-- **Tried and rejected.** 
-  - Serving nothing until the operator confirms the catalog: an empty node cannot tell this from a chain's first start, so every deployment would need that step.
-  - A copy of the catalog in the bundle: it is on the same machine, and usually the same disk.
+- **Symptom.** Aggregators that started empty on their installed bundles accepted a revoked token and a revoked gateway, until `cluster apply`.
+- **Cause.** Only the data directory had the revocation. The revoked gateway never received it either.
+- **Fix.** Each aggregator saves the revoked serials and token digests in its bundle, and refuses them under any catalog. A machine that is
+  installed again from the output directory already had them, since each revision rewrites the aggregators' bundles there.
+- **Cost.** One fsync for each revision that revokes something. The bundle must be writable; otherwise the node logs a warning.
+- **Still open.** Every data directory is lost, and a node's bundle is a copy from before the revocation, or the node never received it.
+  That node's files and its first messages then equal those of a chain's first start, in which the same token is valid. So no rule on the node can refuse one and accept the other.
+- **Considered.**
+  - Serving nothing until the operator confirms the catalog. It would cover the open case, but every new chain would need that step.
+  - Saving the whole catalog in the bundle: an empty node would also get placements and removals, which changes the recovery procedures.
+    I first rejected any copy there, as being on the same disk. It often is not, and an operator who moves damaged data aside keeps it.
   - Signed revisions from the gateways: they help only once another gateway has connected, which the existing refusal covers.
-- **Test.** `cases.TestRevocationsSurviveTheLossOfAllDisks`, expected to fail
+- **Test.** `cases.TestInstalledBundlesKeepRevocationsThroughTheLossOfAllDataDirectories`. Expected to fail: `cases.TestRevocationsSurviveTheLossOfAllDisks`.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/storesum/storesum/internal/pki"
 )
 
 func init() {
@@ -28,6 +30,12 @@ func init() {
 		nodes, err := access.OpenNodes(access.StoreBundle == "" || len(access.AggregatorAddresses) > 0, *timeout)
 		if err != nil {
 			return err
+		}
+		if len(nodes.Aggregators) > 0 {
+			access.TokenFileName = pki.OperatorTokenFile
+			if endpoints, err := access.OpenAggregators(); err == nil { // An analyst's directory has no such file.
+				nodes.OperatorAggregators = endpoints
+			}
 		}
 		catalog, err := access.ReadCatalog()
 		if err != nil {

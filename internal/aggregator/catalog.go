@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -22,6 +23,8 @@ type activeCatalog struct {
 	digest  uint64
 	index   *chain.Index
 	links   map[string]*peerLink
+	// revokedSerials also has those that the bundle has saved from a later catalog.
+	revokedSerials []string
 	// sendTime is when peers that still lack the catalog are first sent it. They are probably decoding the operator's
 	// copy until then, and another from each peer would delay that, and the probes on the same connection.
 	sendTime time.Time
@@ -45,10 +48,15 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 	if err != nil {
 		return nil, err
 	}
-	n.config.Bundle.SetRevokedSerials(catalog.RevokedSerials)
+	revocations := n.config.Bundle.ListRevocations(catalog)
+	if err := n.config.Bundle.SaveRevocations(revocations); err != nil {
+		n.config.Logger.Warn("cannot save the revocations in the bundle, so a loss of every data directory would undo "+
+			"them; make --bundle writable and restart", "error", err)
+	}
+	n.config.Bundle.SetRevokedSerials(revocations.Serials)
 	active := &activeCatalog{
 		catalog: catalog, encoded: encoded, digest: xxh3.Hash(encoded), index: chain.NewIndex(catalog),
-		links: map[string]*peerLink{},
+		links: map[string]*peerLink{}, revokedSerials: revocations.Serials,
 	}
 	current := n.active.Load()
 	if current != nil {
@@ -78,11 +86,18 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 // GetCatalog returns the catalog in force.
 func (n *Node) GetCatalog() *chain.Catalog { return n.active.Load().catalog }
 
-// IsCatalogConfirmed reports whether peers have recently answered under the node's catalog.
-func (n *Node) IsCatalogConfirmed() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.core.IsCatalogConfirmed()
+// ConfirmCatalog reports whether peers have recently answered under the node's catalog. If only a newer catalog
+// prevents that, it waits for it, as a query does.
+func (n *Node) ConfirmCatalog(ctx context.Context) bool {
+	const timeout, pollInterval = 2 * time.Second, 5 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		n.mutex.Lock()
+		isConfirmed, expectsCatalog := n.core.IsCatalogConfirmed(), n.core.ExpectsCatalog()
+		n.mutex.Unlock()
+		if isConfirmed || !expectsCatalog || ctx.Err() != nil || time.Now().After(deadline) {
+			return isConfirmed
+		}
+	}
 }
 
 // InstallCatalog makes a newer catalog durable, and switches to it. A peer gets it in reply to a message under an older
@@ -135,5 +150,5 @@ func (n *Node) dropForeignShards() {
 }
 
 func (v *activeCatalog) isRevoked(identity pki.Identity) bool {
-	return identity.IsRevoked(v.catalog.RevokedSerials)
+	return identity.IsRevoked(v.revokedSerials)
 }

@@ -44,6 +44,8 @@ type Bundle struct {
 
 	// Set for an aggregator.
 	AnalystToken, OperatorToken string
+	// SavedRevocations are those that earlier runs of the node saved. An empty data directory lacks them.
+	SavedRevocations Revocations
 	// Set for a store.
 	POSToken, AdminToken string
 	// LocalSuffix follows AdminToken in the file of an installed bundle; see EnsureLocalSuffix.
@@ -56,6 +58,8 @@ type Bundle struct {
 	certificate    *certificateSource
 	sessions       tls.ClientSessionCache
 	revokedSerials atomic.Pointer[[]string]
+	// durableRevocationCount is the number of revocations in the bundle's files.
+	durableRevocationCount int
 }
 
 // Load reads and checks the bundle in directory.
@@ -94,7 +98,7 @@ func (b *Bundle) loadFiles(directory string) (err error) {
 			return fmt.Errorf("%s does not list aggregator %q", catalogfile.FileName, b.ID)
 		}
 		b.AnalystToken, b.OperatorToken = readToken(AnalystTokenFile), readToken(OperatorTokenFile)
-		return err
+		return errors.Join(err, b.loadRevocations())
 	}
 	if len(b.Catalog.Stores) != 1 || b.Catalog.Stores[0].ID != b.ID {
 		return fmt.Errorf("%s is not the catalog of store %q", catalogfile.FileName, b.ID)

@@ -2,10 +2,13 @@
 package access
 
 import (
+	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/pki"
 )
 
 // Principal is the holder of a token under one chain revision.
@@ -23,8 +26,10 @@ type Authenticator struct {
 	SharedToken, OperatorToken string
 	// GetCatalog returns the same pointer until the chain revision changes.
 	GetCatalog func() *chain.Catalog
-	// IsCatalogConfirmed is false while the catalog may lack a revocation.
-	IsCatalogConfirmed func() bool
+	// ConfirmCatalog is false while the catalog may lack a revocation. It may wait for a newer one.
+	ConfirmCatalog func(context.Context) bool
+	// SavedRevocations apply even if the catalog lacks them.
+	SavedRevocations pki.Revocations
 
 	index atomic.Pointer[tokenIndex]
 }
@@ -49,13 +54,16 @@ func (a *Authenticator) FindPrincipal(token string) *Principal {
 }
 
 func (a *Authenticator) buildIndex(catalog *chain.Catalog) *tokenIndex {
+	sharedDigest := chain.HashToken(a.SharedToken)
+	isSharedRevoked := catalog.SharedTokenRevoked || slices.Contains(a.SavedRevocations.SharedDigests, sharedDigest)
 	// A later entry replaces an earlier one: once the shared token is revoked, the bundles hold a named token instead.
 	tokens := []chain.AnalystToken{
-		{Name: chain.SharedTokenName, Digest: chain.HashToken(a.SharedToken), Revoked: catalog.SharedTokenRevoked},
+		{Name: chain.SharedTokenName, Digest: sharedDigest, Revoked: isSharedRevoked},
 		{Name: chain.OperatorTokenName, Digest: chain.HashToken(a.OperatorToken)},
 	}
 	index := &tokenIndex{catalog: catalog, principals: map[string]*Principal{}}
 	for _, token := range append(tokens, catalog.AnalystTokens...) {
+		token.Revoked = token.Revoked || slices.Contains(a.SavedRevocations.TokenDigests, token.Digest)
 		getScope := sync.OnceValue(func() *Scope { return newScope(catalog, token.Regions) })
 		index.principals[token.Digest] = &Principal{token, getScope}
 	}

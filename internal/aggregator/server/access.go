@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/client/model"
@@ -69,9 +70,8 @@ func (h *handler) serveCaller(c *caller, route route, writer http.ResponseWriter
 	}
 	defer h.Audit.Append(&c.record)
 	err := checkPermission(c.Principal, route)
-	if err == nil && needsConfirmedCatalog(c.Principal, route) && !h.Tokens.IsCatalogConfirmed() {
-		err = refusal.New(refusal.Unavailable,
-			"aggregator %s reaches no majority, so it may lack a revocation of the token; ask another one", h.Node.GetID())
+	if err == nil && needsConfirmedCatalog(c.Principal, route) {
+		err = h.confirmCaller(request.Context(), c, route)
 	}
 	if err == nil {
 		err = route.serve(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, c)))
@@ -82,6 +82,16 @@ func (h *handler) serveCaller(c *caller, route route, writer http.ResponseWriter
 		c.record.Outcome = httpapi.ConvertError(err).Code
 	}
 	return err
+}
+
+// confirmCaller checks the token again, under a catalog that a majority has confirmed.
+func (h *handler) confirmCaller(ctx context.Context, c *caller, route route) error {
+	if !h.Tokens.ConfirmCatalog(ctx) {
+		return refusal.New(refusal.Unavailable,
+			"aggregator %s reaches no majority, so it may lack a revocation of the token; ask another one", h.Node.GetID())
+	}
+	c.Principal = h.Tokens.FindPrincipal(c.token) // No revision removes a token.
+	return checkPermission(c.Principal, route)
 }
 
 var errRevokedToken = refusal.New(refusal.Unauthorized, "the token is revoked; ask the operator for a new one")
@@ -99,11 +109,11 @@ func checkPermission(principal *access.Principal, route route) error {
 }
 
 // needsConfirmedCatalog reports whether the node may answer without a read barrier, which would tell it of the token's
-// revocation. The output directory's token is exempt wherever the node then has no sales to show: that is how an
-// operator finds what it lacks.
+// revocation. The output directory's token is exempt wherever the node then shows only its own status, or the store ids
+// of a catalog that the token could read: that is how an operator finds what it lacks.
 func needsConfirmedCatalog(principal *access.Principal, route route) bool {
 	isDirectoryToken := principal.Name == chain.SharedTokenName || principal.Name == chain.DirectoryTokenName
-	readsOwnCopy := route.pattern == "GET /v1/catalog" || route.pattern == "GET /v1/replica/totals"
+	readsOwnCopy := slices.Contains([]string{"GET /v1/catalog", "GET /v1/replica/totals", "GET /v1/stores"}, route.pattern)
 	return !principal.IsOperator() && (readsOwnCopy || !isDirectoryToken)
 }
 

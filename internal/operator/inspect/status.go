@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -30,7 +31,10 @@ type Store struct {
 // Nodes is the set of nodes that a command contacts.
 type Nodes struct {
 	Aggregators []*client.Endpoint
-	Stores      []Store
+	// OperatorAggregators is empty, or Aggregators with the operator token. A node without a majority lists the stores
+	// only to that token.
+	OperatorAggregators []*client.Endpoint
+	Stores              []Store
 	// Timeout bounds the wait for each node.
 	Timeout time.Duration
 }
@@ -100,11 +104,11 @@ func (n *Nodes) GetStatus(ctx context.Context) StatusReport {
 
 // addStores asks the aggregators that have responded, in turn.
 func (n *Nodes) addStores(ctx context.Context, report *StatusReport) {
-	for index, status := range report.Aggregators {
-		if status.Error != "" {
+	for index, endpoint := range slices.Concat(n.Aggregators, n.OperatorAggregators) {
+		if report.Aggregators[index%len(n.Aggregators)].Error != "" {
 			continue
 		}
-		reply := callAll(ctx, n.Timeout, n.Aggregators[index:index+1], (*client.Endpoint).ListStores)[0]
+		reply := callAll(ctx, n.Timeout, []*client.Endpoint{endpoint}, (*client.Endpoint).ListStores)[0]
 		if reply.err == nil {
 			report.StoreList, report.StoresError = &reply.value, ""
 			return

@@ -79,6 +79,7 @@ func TestConnectedGatewayEndsARestoreOfAnotherReplicaAtOnce(t *testing.T) {
 	f.requireAckedState()
 }
 
+// The bundles are lost too, and are installed again from copies that precede the revocation.
 func TestRevocationsSurviveTheLossOfAllDisks(t *testing.T) {
 	if knownbug.ExpectFailure(t, `got error <nil>, expected status 401`) {
 		return

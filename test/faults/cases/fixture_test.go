@@ -41,6 +41,7 @@ type fixtureOptions struct {
 	storeCount           int    // Default 2.
 	aggregatorCount      int    // Default 3.
 	correctionWindowDays int    // Default 30.
+	replicationFactor    int    // Default 3.
 	binary               string // Default clustertest.GetBinary.
 	// useProxy routes all sync and peer traffic through fixture.proxy. Otherwise each gateway has a Link.
 	useProxy bool
@@ -65,7 +66,7 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 		Regions:     []chain.Named{{ID: "north"}, {ID: "south"}},
 		Departments: []chain.Named{{ID: "dairy"}, {ID: "bakery"}},
 	}
-	file.CorrectionWindowDays = options.correctionWindowDays
+	file.CorrectionWindowDays, file.ReplicationFactor = options.correctionWindowDays, options.replicationFactor
 	for index, id := range categoryIDs {
 		file.Categories = append(file.Categories, chain.FileCategory{ID: id, Department: file.Departments[index%2].ID})
 	}

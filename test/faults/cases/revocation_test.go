@@ -7,7 +7,6 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -55,11 +54,7 @@ func TestNodeThatMissedARevocationRefusesTheToken(t *testing.T) {
 	f.requireNoError(f.callEndpoint(stale.Node, f.AnalystToken, http.MethodGet, "/v1/status", nil, nil))
 }
 
-// The output directory's token is exempt, because commands use it to find what such a node lacks.
 func TestNodeThatMissedTheSharedTokensRevocationListsNoStores(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got error <nil>, expected status 503`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{})
 	stale := f.restartWithoutRevocation(chain.SharedTokenName)
 	f.requireRefusal(f.callEndpoint(stale.Node, f.AnalystToken, http.MethodGet, "/v1/stores", nil, nil),
