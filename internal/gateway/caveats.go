@@ -33,6 +33,8 @@ type caveatState struct {
 	RetiredProducts []cell.Product `json:"retired_products,omitempty"`
 	// FirstUnconfirmed is the log position from which an aggregator may have had a newer catalog than the gateway.
 	FirstUnconfirmed txlog.Position `json:"first_unconfirmed,omitempty"`
+	// LostReturnDays may have lost refunds of earlier days' sales.
+	LostReturnDays daySet `json:"lost_return_days,omitempty"`
 }
 
 type caveatDays struct {
@@ -150,6 +152,10 @@ func (e *engine) listCaveatDays(kind wire.Caveat_Kind) (days daySet) {
 func (e *engine) adoptCaveats(base *wire.Summary) {
 	var added []caveatDays
 	for _, caveat := range base.Caveats {
+		if caveat.Kind == wire.Caveat_LOST_RETURNS { // It follows from the gaps, and ends with them.
+			e.state.LostReturnDays.addAll(daySet{crdt.ToDayRange(caveat)})
+			continue
+		}
 		key := privacy.Caveat{
 			Kind: caveat.Kind, Product: cell.Product(caveat.Product), IsUnconditional: caveat.IsUnconditional,
 			CompleteMembers: caveat.CompleteMembers,
@@ -165,7 +171,8 @@ func (e *engine) refreshCaveats() error {
 		return err
 	}
 	e.draft.caveats = nil
-	temporary := append(convertCaveats(e.buffer.ListOpenCaveats()), e.listUnlinkedCaveats()...)
+	temporary := slices.Concat(
+		convertCaveats(e.buffer.ListOpenCaveats()), e.listUnlinkedCaveats(), e.listLostReturnCaveats())
 	for _, entry := range e.state.Caveats.join(temporary...) {
 		for _, days := range entry.Days {
 			e.draft.caveats = append(e.draft.caveats, &wire.Caveat{

@@ -175,7 +175,9 @@ func (g *Gateway) ReportSecondGateway(conflict *wire.Conflict) error {
 			days := daySet{crdt.ToDayRange(conflict)}
 			e.draft.gaps[wire.Gap_SECOND_GATEWAY].addAll(days)
 			e.discardControlTotals(days)
+			e.addLostReturnDays(days, e.summary)
 			e.draft.adoptedConflict = proto.CloneOf(conflict)
+			return e.refreshCaveats()
 		}
 		return nil
 	})

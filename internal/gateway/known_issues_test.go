@@ -104,9 +104,6 @@ func TestReplayBooksTheLostReserveOnItsOwnDay(t *testing.T) {
 }
 
 func TestReplayedReturnRevisesTheDayOfItsSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 has 5 cents of refunds, expected 70`) {
-		return
-	}
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 0)
 	s.advanceTo(oneDay + 9*time.Hour)

@@ -40,6 +40,7 @@ type quarantine struct {
 	Exposure exposure `json:"exposure,omitzero"`
 	// HeldCount counts the transactions quarantined so far.
 	HeldCount int64 `json:"held_count"`
+	saleDateState
 }
 
 // margins bounds how far the adopted sums can differ from the quarantined ones although those have every transaction.
@@ -133,6 +134,7 @@ func (e *engine) holdIfSuspect(r, sale *record) bool {
 	}
 	e.addToTotals(held.Held, r)
 	held.addMargins(r, sale)
+	held.addHeldRefund(r, sale)
 	held.HeldCount++
 	e.buffer.RestartIdleTimeout(r.ReceivedAt)
 	held.ChangedDays.add(r.Day, r.Day)

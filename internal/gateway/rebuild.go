@@ -76,6 +76,7 @@ func (e *engine) reapplyRecord(r *record, dropped *droppedCells) error {
 	if err == nil && sale != nil {
 		e.addToFold(&unreleased, sale)
 		held.Counted.add(r.Day, dayTotals{Paid: unreleased.sumLines()})
+		held.countRefunds(sale.Day, unreleased.sumLines())
 	}
 	return err
 }

@@ -26,6 +26,7 @@ func (e *engine) reconcileQuarantine() {
 			e.reconcileDays(held, group)
 		}
 	}
+	e.moveRefundsToSaleDays(held)
 }
 
 // getJoinedDays returns the days that can only be compared together with day.
@@ -144,6 +145,7 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 		return
 	}
 	held.Counted.add(days.Last, accepted)
+	held.countUnlinkedRefunds(days.Last, accepted.Paid)
 	e.needsCheckpoint = true
 	// If only the way of booking voids differs, the adopted cells are right as they are.
 	if values[cell.Footfall] >= 0 || basket.GetSales(values) != accepted.Paid {

@@ -20,6 +20,7 @@ func (e *engine) restoreFromCells(
 	held := &quarantine{
 		Reason: reason, Horizon: base.RecordedThrough,
 		Slots: map[cell.Day]uint64{}, Counted: dailyTotals{}, Held: dailyTotals{},
+		saleDateState: saleDateState{RefundExcess: map[cell.Day]basket.Amount{}},
 	}
 	e.buffer, e.state.Recorded, e.state.Magnitude = privacy.NewBuffer(e.catalog, e.store.Code), e.cells.GetTotals(), 0
 	e.buffer.AddPostedLate(base.PostedLate)
@@ -72,6 +73,9 @@ func (e *engine) restoreFromCells(
 		}
 	}
 	e.listUnexplainedDays(held, base)
+	if reason == wire.Gap_GATEWAY_REPLACED || len(e.state.LostRanges) > 0 {
+		e.addLostReturnDays(suspectDays, base)
+	}
 	if err := e.adoptCoverage(base); err != nil {
 		return err
 	}
@@ -123,6 +127,7 @@ func (e *engine) summarizeCells(held *quarantine, base *wire.Summary, dropped dr
 				held.LastRefundDay, unbooked = max(held.LastRefundDay, lastDay), unbooked.Subtract(basket.GetRefunds(c.Values))
 			case cell.ViewPartition:
 				held.addCell(&c)
+				held.countRefunds(c.Day, basket.GetRefunds(c.Values))
 				cellDays.add(c.Day, c.LastDay())
 				e.state.Magnitude += max(slices.Max(c.Values[:]), -slices.Min(c.Values[:]))
 			}

@@ -42,6 +42,8 @@ const (
 	// A return is booked at its own time although its sale may be in cells that a restore adopted. The days run from the
 	// first of those cells to the return.
 	Caveat_UNLINKED_RETURNS Caveat_Kind = 7
+	// A lost disk or log record may have had a refund of a sale of these days, which no cell holds.
+	Caveat_LOST_RETURNS Caveat_Kind = 8
 )
 
 // Enum value maps for Caveat_Kind.
@@ -55,6 +57,7 @@ var (
 		5: "NEGATIVE_REFUND_PAID",
 		6: "OUTDATED_CATALOG",
 		7: "UNLINKED_RETURNS",
+		8: "LOST_RETURNS",
 	}
 	Caveat_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -65,6 +68,7 @@ var (
 		"NEGATIVE_REFUND_PAID":     5,
 		"OUTDATED_CATALOG":         6,
 		"UNLINKED_RETURNS":         7,
+		"LOST_RETURNS":             8,
 	}
 )
 
@@ -1098,14 +1102,14 @@ const file_state_proto_rawDesc = "" +
 	"\x0ereserved_hours\x18\x0e \x03(\x03R\rreservedHours\x128\n" +
 	"\foverdue_days\x18\x10 \x01(\v2\x15.storesum.v1.DayRangeR\voverdueDays\x12@\n" +
 	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\x12-\n" +
-	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\"\x98\x03\n" +
+	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\"\xaa\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x18.storesum.v1.Caveat.KindR\x04kind\x12\x18\n" +
 	"\aproduct\x18\x04 \x01(\rR\aproduct\x12)\n" +
 	"\x10is_unconditional\x18\x05 \x01(\bR\x0fisUnconditional\x12)\n" +
-	"\x10complete_members\x18\x06 \x01(\x04R\x0fcompleteMembers\"\xc5\x01\n" +
+	"\x10complete_members\x18\x06 \x01(\x04R\x0fcompleteMembers\"\xd7\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18NEGATIVE_HOURLY_CATEGORY\x10\x01\x12\x1b\n" +
@@ -1114,7 +1118,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0fNEGATIVE_REFUND\x10\x04\x12\x18\n" +
 	"\x14NEGATIVE_REFUND_PAID\x10\x05\x12\x14\n" +
 	"\x10OUTDATED_CATALOG\x10\x06\x12\x14\n" +
-	"\x10UNLINKED_RETURNS\x10\a\"L\n" +
+	"\x10UNLINKED_RETURNS\x10\a\x12\x10\n" +
+	"\fLOST_RETURNS\x10\b\"L\n" +
 	"\bConflict\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x05R\x05first\x12\x12\n" +

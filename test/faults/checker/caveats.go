@@ -21,7 +21,7 @@ func (m *storeModel) checkCaveats() {
 
 func (m *storeModel) hasCaveatCause(state *storeState, caveat *wire.Caveat) bool {
 	switch caveat.GetKind() {
-	case wire.Caveat_UNLINKED_RETURNS:
+	case wire.Caveat_UNLINKED_RETURNS, wire.Caveat_LOST_RETURNS:
 		return m.store.isUnreliable()
 	case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:
 		return true // A void or return that precedes its sale gets one, at any store.

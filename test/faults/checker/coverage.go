@@ -28,6 +28,7 @@ func readsCaveat(q *query, states map[*catalogStore]*storeState) bool {
 	isSplit, isByReturnDate := q.Filter.hasProducts() || q.Filter.HourOfDay != nil, q.RefundBasis == "return_date"
 	isRelevant := map[wire.Caveat_Kind]bool{
 		wire.Caveat_UNLINKED_RETURNS:         !isByReturnDate,
+		wire.Caveat_LOST_RETURNS:             !isByReturnDate,
 		wire.Caveat_NEGATIVE_REFUND:          isSplit && !isByReturnDate,
 		wire.Caveat_NEGATIVE_REFUND_PAID:     isSplit && isByReturnDate,
 		wire.Caveat_NEGATIVE_HOURLY_CATEGORY: isSplit,

@@ -81,12 +81,13 @@ func (s *Status) addCaveat(storeIndex int32, caveat *wire.Caveat) {
 		int32(caveat.CompleteMembers), int32(caveat.CompleteMembers>>32), max(0, int32(caveat.Kind)))
 }
 
-// HasUnlinkedReturns reports whether any store of statuses has a caveat of unlinked returns. Only that kind concerns a
-// total without a filter, and few stores have it, so most queries need no list of caveats.
+// HasUnlinkedReturns reports whether any store of statuses has a caveat of unlinked or lost returns. Only those kinds
+// concern a total without a filter, and few stores have them, so most queries need no list of caveats.
 func HasUnlinkedReturns(statuses []*Status) bool {
 	for _, status := range statuses {
 		for index := caveatWidth - 1; status != nil && index < len(status.gaps.caveats); index += caveatWidth {
-			if status.gaps.caveats[index] == int32(wire.Caveat_UNLINKED_RETURNS) {
+			kind := wire.Caveat_Kind(status.gaps.caveats[index])
+			if kind == wire.Caveat_UNLINKED_RETURNS || kind == wire.Caveat_LOST_RETURNS {
 				return true
 			}
 		}

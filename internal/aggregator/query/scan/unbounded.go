@@ -92,6 +92,8 @@ func (t *Table) isUnbounded(f figure) bool {
 		case wire.Caveat_UNLINKED_RETURNS:
 			return f.isRefund && !p.Spec.RefundsByReturnDate &&
 				(hasSomeHours || t.isSplit(c, f.productGroup) || !p.sumsAllDays(f.bucket, c.Days))
+		case wire.Caveat_LOST_RETURNS:
+			return f.isRefund && !p.Spec.RefundsByReturnDate
 		}
 		return c.Kind == wire.Caveat_OUTDATED_CATALOG && t.isSplit(c, f.productGroup)
 	})
@@ -120,7 +122,7 @@ func (t *Table) mayOmitUnboundedRows() bool {
 	index := t.getReportedCaveats()
 	return index != nil && slices.ContainsFunc(index[len(index)-1], func(c layout.Caveat) bool {
 		isRefund := c.Kind == wire.Caveat_NEGATIVE_REFUND || c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID ||
-			c.Kind == wire.Caveat_UNLINKED_RETURNS
+			c.Kind == wire.Caveat_UNLINKED_RETURNS || c.Kind == wire.Caveat_LOST_RETURNS
 		return c.IsUnconditional && (!isRefund || t.plan.needsRefunds())
 	})
 }

@@ -1,0 +1,44 @@
+package gateway
+
+// A refund revises the day of its sale, so a day that has lost transactions leaves earlier days without their refunds.
+// Their sales are whole, so they get a caveat and no gap.
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// addLostReturnDays notes that transactions of days are lost, unless nothing shows that the store pays refunds. base is
+// the last version that preceded the loss.
+func (e *engine) addLostReturnDays(days daySet, base *wire.Summary) {
+	if base.HasPendingReturns || !basket.GetRefunds(e.state.Recorded).IsZero() {
+		e.state.LostReturnDays.addAll(days)
+		e.needsCheckpoint = true
+	}
+}
+
+// listLostReturnCaveats returns the caveats of the refunds that may be lost, or booked on the day of their payment.
+// Control totals end a loss, and a clearing does not.
+func (e *engine) listLostReturnCaveats() (entries []caveatDays) {
+	wholeDays := slices.Clone(e.state.LostReturnDays)
+	wholeDays.removeAll(e.draft.gaps[wire.Gap_CLEARED])
+	for _, reason := range lossReasons {
+		wholeDays.removeAll(e.draft.gaps[reason])
+	}
+	e.state.LostReturnDays.removeAll(wholeDays)
+	e.needsCheckpoint = e.needsCheckpoint || len(wholeDays) > 0
+	addCaveats := func(kind wire.Caveat_Kind, paidDays daySet) {
+		for _, days := range paidDays {
+			days.First = min(days.First, max(e.getFirstSaleDay(days.First), e.getDay(e.draft.recordingSince)))
+			entries = append(entries, caveatDays{privacy.Caveat{Kind: kind, IsUnconditional: true}, daySet{days}})
+		}
+	}
+	addCaveats(wire.Caveat_LOST_RETURNS, e.state.LostReturnDays)
+	if held := e.state.Quarantine; held != nil {
+		addCaveats(wire.Caveat_UNLINKED_RETURNS, held.UnlinkedDays)
+	}
+	return entries
+}
