@@ -14,14 +14,15 @@ import (
 // meanwhile, ingestDuringStep changes the log, the id index, the state and the draft. No version is created until step
 // has returned. If step fails or the process dies, recovery finds those transactions in the log like any others.
 func (e *engine) runUnlocked(options *privacy.RunOptions, step func() error) (err error) {
-	if e.ingestMutex == nil {
+	ingestMutex := e.ingestMutex // Only the mutex's holder may read the field, which commitWithRejected clears.
+	if ingestMutex == nil {
 		return step()
 	}
 	e.buffer.DeferArrivals(options)
 	e.isInStep = true
-	e.ingestMutex.Unlock()
+	ingestMutex.Unlock()
 	defer func() {
-		e.ingestMutex.Lock()
+		ingestMutex.Lock()
 		e.isInStep = false
 		e.buffer.ApplyArrivals()
 		err = cmp.Or(e.ingestError, err)

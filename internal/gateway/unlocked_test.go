@@ -94,3 +94,27 @@ func TestTillsRunBesideReleases(t *testing.T) {
 	s.restart(s.disk.CopyAfterPowerLoss(rand.New(rand.NewPCG(1, 1))))
 	s.requireExact(all)
 }
+
+func TestStepMayEndWhileATillCommitsTheRejectedList(t *testing.T) {
+	s := newTestStore(t)
+	var till sync.WaitGroup
+	_, err := s.updateState(func(e *engine) error {
+		return e.runUnlocked(nil, func() error {
+			isCommitting := make(chan struct{})
+			till.Go(func() {
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				e.rejected.needsSnapshot = true
+				e.ingestError = e.commitWithRejected(commitPoint{}, func() error {
+					close(isCommitting)
+					time.Sleep(50 * time.Millisecond) // It stands for the fsync, during which the step returns.
+					return nil
+				})
+			})
+			<-isCommitting
+			return nil
+		})
+	})
+	till.Wait()
+	s.requireNoError(err)
+}
