@@ -123,8 +123,8 @@ func fetchStatus(endpoint *client.Endpoint, ctx context.Context) (status json.Ra
 }
 
 // WriteTable writes one line per node, and then the aggregators' warnings. It returns the number of nodes that are
-// unreachable, not ready, without a quorum for reads or writes, on a failing disk, past their certificate's expiry
-// or disconnected.
+// unreachable, not ready, without a quorum for reads or writes, on a failing disk, unable to send bulk data, past
+// their certificate's expiry or disconnected.
 func (r *StatusReport) WriteTable(writer io.Writer) (unhealthyCount int) {
 	writeSection := func(header string, nodes []NodeStatus, describe func(json.RawMessage) (string, bool, error)) {
 		if len(nodes) == 0 {
@@ -175,8 +175,9 @@ type aggregatorStatus struct {
 	IsDiskFailing     bool      `json:"disk_failing"`
 	ForkedStores      []string  `json:"forked_stores"`
 	Peers             []struct {
-		ID           string `json:"id"`
-		IsResponsive bool   `json:"responsive"`
+		ID                string `json:"id"`
+		IsResponsive      bool   `json:"responsive"`
+		IsTransferStalled bool   `json:"transfer_stalled"`
 	} `json:"peers"`
 	Shards []struct {
 		Replicas          []string `json:"replicas"`
@@ -212,8 +213,18 @@ func describeAggregator(encoded json.RawMessage) (line string, isHealthy bool, e
 	line = fmt.Sprintf("%s\t%t\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s", status.Node, status.IsReady,
 		status.ChainRevision, status.PlacementNumber, len(status.Shards), noQuorumCount, movingCount, storeCount,
 		unreadyCount, behindCount, status.GatewaySessionCount, cmp.Or(status.Software, "-"), strings.Join(silentPeers, ","))
-	canSync := len(status.WritesWaitFor) == 0 && !status.IsDiskFailing && !status.expiresWithin(0)
+	canSync := len(status.WritesWaitFor) == 0 && !status.IsDiskFailing && !status.expiresWithin(0) &&
+		len(status.listStalledPeers()) == 0
 	return line, status.IsReady && noQuorumCount == 0 && canSync, err
+}
+
+func (s *aggregatorStatus) listStalledPeers() (ids []string) {
+	for _, peer := range s.Peers {
+		if peer.IsTransferStalled {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
 }
 
 func (s *aggregatorStatus) expiresWithin(duration time.Duration) bool {
@@ -228,6 +239,10 @@ func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64)
 	if s.IsDiskFailing {
 		fmt.Fprintf(writer, "%s: its disk is full, failing or hung. Free space, or restart the node on an empty disk.\n\n",
 			s.Node)
+	}
+	if ids := s.listStalledPeers(); len(ids) > 0 {
+		fmt.Fprintf(writer, "%s: its bulk data does not reach %s, although probes do. Check the network path and its MTU.\n\n",
+			s.Node, strings.Join(ids, " or "))
 	}
 	if len(s.ForkedStores) > 0 {
 		fmt.Fprintf(writer, "%s: its backup has days of %s that the other replicas lack. Restore those too, or keep their "+
