@@ -1,0 +1,77 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+func readLineMapping() string { return readSample("cases/till.yaml") + "  line: Extra\n" }
+
+func TestPartsAroundAHeaderAreCopiesOnlyWithEvidence(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got \{500 2 0 0 1\} and "", expected \{0 0 0 0 0\}`) {
+		return
+	}
+	const message = "both sides of a header"
+	mapping, laneless := readSample("cases/till.yaml"), strings.Replace(readSample("cases/till.yaml"), "  lane: Lane\n", "", 1)
+	repeatPage := func(rows string) string { return strings.Repeat(tillHeader+rows, 2) }
+	checkFiles(t, noTotals, message, mapping, repeatPage(expandRows("A:milk,1,3.00,sale|A:bread,1,2.00,sale|")))
+	checkFiles(t, noTotals, message, mapping,
+		expandRows("H|A:milk,1,3.00,sale|H|A:milk,1,3.00,sale|A:,,6.00,tender|"))
+	// Each of three lanes can have an open receipt at the end of a page.
+	concurrent := repeatRow("%[1]d,%[1]d,2027-01-04 10:0%[1]d,,milk,1,1.00,sale", 1, 3)
+	checkFiles(t, noTotals, message, mapping, repeatPage(concurrent))
+	checkFiles(t, "{300 3 0 0 3}", "", mapping, tillHeader+concurrent, tillHeader+concurrent)
+	oneLane := repeatRow("1,%[1]d,2027-01-04 10:0%[1]d,,milk,1,1.00,sale", 1, 3)
+	checkFiles(t, "{300 3 0 0 3}", "", mapping, repeatPage(oneLane))
+	checkFiles(t, noTotals, message, laneless+"receipt_scope: day", repeatPage(oneLane))
+	checkFiles(t, "{300 3 0 0 3}", "", laneless+"receipt_scope: day",
+		repeatPage(repeatRow("1,%[1]d,2027-01-04 10:%[1]d0,,milk,1,1.00,sale", 1, 3)))
+	// A report that is grouped by item repeats receipts, but not successive ones.
+	checkFiles(t, "{200 2 0 0 2}", message, mapping,
+		tillHeader+repeatRow("1,%[1]d,2027-01-04 10:%[1]d0,,milk,1,1.00,sale", 1, 5)+tillHeader+
+			"1,1,2027-01-04 10:10,,milk,1,1.00,sale\n1,3,2027-01-04 10:30,,milk,1,1.00,sale\n"+
+			"1,5,2027-01-04 10:50,,milk,1,1.00,sale\n")
+}
+
+func TestCopyWithNewLineIDsIsNoSecondPage(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got \{700 2 0 0 1\} and "", expected \{0 0 0 0 0\}`) {
+		return
+	}
+	for _, rows := range []string{
+		"A:milk,1,3.00,sale,77|H|A:milk,1,4.00,sale,99|",
+		"A:milk,1,3.00,sale,a7|B:milk,1,1.00,sale,c2|H|A:milk,1,3.00,sale,f1|B:milk,1,1.00,sale,09|",
+		"A:milk,1,3.00,sale,1|A:bread,1,0.10,sale,|H|A:milk,1,3.00,sale,2|A:bread,1,0.10,sale,|",
+	} {
+		checkFiles(t, noTotals, "both sides of a header", readLineMapping(),
+			flagHeader+expandRows(strings.ReplaceAll(rows, "H|", flagHeader)))
+	}
+}
+
+func TestReceiptOfEqualRowsNeedsEvidence(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got \{2600 22 0 0 21\} and "", expected \{2000 20 0 0 20\}`) {
+		return
+	}
+	mapping, twice := readSample("cases/till.yaml"), expandRows("A:milk,1,3.00,sale|A:milk,1,3.00,sale|")
+	others := tillHeader + repeatRow("2,%[1]d,2027-01-04 09:%[1]d,,milk,1,1.00,sale", 10, 20)
+	checkFiles(t, "{2000 20 0 0 20}", "writes_equal_rows", mapping, others+twice)
+	checkFiles(t, "{2600 22 0 0 21}", "", mapping+"writes_equal_rows: true", others+twice)
+	checkFiles(t, "{2900 25 0 0 22}", "", mapping,
+		others+twice+expandRows("B:milk,1,1.00,sale|B:milk,1,1.00,sale|B:bread,1,1.00,sale|"))
+	checkFiles(t, "{800 4 0 0 2}", "", mapping, tillHeader+twice+expandRows("B:milk,1,1.00,sale|B:milk,1,1.00,sale|"))
+	s := newTestStore(t, testCatalog)
+	s.checkImport("2000 2027-01-04", "writes_equal_rows", mapping, others+twice)
+	s.checkImport("2300", "", mapping, others+expandRows("A:milk,1,3.00,sale|"))
+}
+
+func TestSubtotalShowsWhetherEqualRowsAreCopies(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got \{1200 4 0 0 1\} and "", expected \{0 0 0 0 0\}`) {
+		return
+	}
+	content := formatOrder("paid,,12.00,0.00,0.00,12.00", "Milk,milk,2,6.00")
+	_, row, _ := strings.Cut(content, "\n")
+	checkFiles(t, noTotals, "writes_equal_rows", readReadyMapping("shopify"), content+row)
+	checkFiles(t, "{550 2 0 0 1}", "", readSample("cases/till.yaml")+"  subtotal: Extra",
+		flagHeader+expandRows("A:milk,1,3.00,sale,5.50|A:milk,1,3.00,sale,5.50|"))
+}
