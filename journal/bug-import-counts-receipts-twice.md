@@ -2,12 +2,17 @@
 
 - **Found by** an independent tester (a model). Receipts under another lane, and a headerless overlap of one row,
   counted twice.
-- **Cause.** Identity was the id.
-- **Fix.** The same number, time and totals under another lane are a conflict. **Open:** the file with the one-row
-  overlap equals that of a shopper who buys an item twice, so any rule that rejects it rejects ordinary files.
-  `columns.line` decides it.
-- **Failed attempt.** One receipt with the same number, second and total was evidence at first. Two generated imports of
-  ten lanes each, whose numbers follow the clock, then had 7 false conflicts in 100,000. It now takes two in succession.
-- **Cost.** Lanes that are imported separately and look alike need `--no-id-check`.
-- **Test.** `internal/importer`: TestReceiptsUnderAnotherLaneAreConflicts; TestOverlapOfOneRowWithoutAHeaderCountsOnce
-  (expected to fail).
+- **Cause.** Identity was the id, and equal rows were always further items.
+- **Fix.** The same number, time and totals under another lane or zone are a conflict, and so is another number in one second of
+  one lane. A receipt that consists of equal copies is rejected, unless its subtotal, other receipts or `writes_equal_rows` show that
+  the till writes equal rows.
+- **Open.** For a till that does write them, the file with the overlap is byte for byte an ordinary export, so any rule that
+  rejects it rejects that till's files daily. `columns.line` decides it. One or two receipts under another identity also count twice
+  if their times lack seconds, or if they have another number and no lane: a busy store has such pairs of distinct sales.
+- **Failed attempt.** One receipt with the same number, second and total under another lane was evidence at first. Two generated imports of
+  ten lanes each, whose numbers follow the clock, then had 7 false conflicts in 100,000. It now takes two in succession, or one at an end of the lane's day.
+- **Cost.** Lanes that are imported separately and look alike need `--no-id-check`. A small file whose only equal rows are a whole
+  receipt, such as two coffees, needs `writes_equal_rows`. The ledger test had one by accident in 2,400 runs.
+- **Test.** `internal/importer`: TestReceiptsUnderAnotherLaneAreConflicts, TestSingleReceiptUnderAnotherIdentityIsAConflict,
+  TestOverlapOfOneRowWithoutAHeaderIsRejected, TestReceiptOfEqualRowsNeedsEvidence, TestSubtotalShowsWhetherEqualRowsAreCopies;
+  TestSmallOverlapOfATillWithEqualRowsCountsOnce (expected to fail).

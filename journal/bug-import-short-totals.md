@@ -5,5 +5,8 @@
 - **Cause.** The row counted as another store's, and the cut is invisible.
 - **Fix.** A rare store value that resembles this store's, or shares its receipts, is rejected. **Open:** the cut file
   equals a whole shorter export. `columns.subtotal` or control totals show it.
+- **Why no fix is possible.** Every prefix of whole rows of a valid export is the valid export of a till that sold less, byte for byte,
+  so a rule that rejects the one rejects the other. Withholding each file's last receipt would make every import a gap, and would still miss a cut
+  between receipts. A last receipt with fewer rows than the others is ordinary. Only a total from outside the rows can show the cut.
 - **Cost.** None.
 - **Test.** `internal/importer`: TestDamagedStoreNameIsRejected; TestFileCutBetweenRowsIsNoticed (expected to fail).

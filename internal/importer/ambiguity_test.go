@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // startRemoteProxy returns a client to which the gateway lists no transactions, and no ids of rejections.
@@ -42,24 +41,24 @@ func TestOverlapInsideAReceiptDoesNotDoubleItsDiscount(t *testing.T) {
 		{"before another item", milk, bread + discount, noTotals, "latest copy"},
 		{"after the last item", milk, discount + other, "{100 1 0 0 1}", "latest copy"},
 		{"unnumbered discount", milk, unnumbered + other, "{100 1 0 0 1}", "latest copy"},
-		{"after two equal coupons", milk + coupon + coupon, bread + other, "{5100 3 0 0 2}", ""},
+		{"after two equal coupons", milk + coupon + coupon, bread + other, "{100 1 0 0 1}", "latest copy"},
 		{"before the receipt", "", milk + coupon + coupon + other, "{4900 2 0 0 2}", ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			checkFiles(t, test.totals, test.message, readSample("cases/till.yaml")+"  line: Extra",
+			checkFiles(t, test.totals, test.message, readLineMapping()+"writes_equal_rows: true",
 				flagHeader+expandRows(test.first+test.overlap+test.overlap))
 		})
 	}
 }
 
 // The file equals one export that has two equal discounts on the item.
-func TestOverlapOfOnlyADiscountRowCountsOnce(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{3000 1 0 0 1\} and "", expected \{4000 1 0 0 1\}`) {
-		return
-	}
+func TestOverlapOfOnlyADiscountRowIsRejected(t *testing.T) {
 	const discount = "A:,,-10.00,discount,1|"
-	checkFiles(t, "{4000 1 0 0 1}", "", readSample("cases/till.yaml")+"  line: Extra",
-		flagHeader+expandRows("A:milk,1,50.00,sale,1|"+discount+discount))
+	const rows = "A:milk,1,50.00,sale,1|" + discount + discount
+	checkFiles(t, noTotals, "writes_equal_rows", readLineMapping(), flagHeader+expandRows(rows))
+	checkFiles(t, "{3000 1 0 0 1}", "", readLineMapping()+"writes_equal_rows: true", flagHeader+expandRows(rows))
+	checkFiles(t, "{9000 3 0 0 3}", "", readLineMapping(),
+		flagHeader+expandRows(rows+strings.ReplaceAll(rows, "A:", "B:")+strings.ReplaceAll(rows, "A:", "C:")))
 }
 
 func TestInvalidShortRowOfAnotherStoreIsSkipped(t *testing.T) {

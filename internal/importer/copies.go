@@ -28,8 +28,8 @@ func (i *Import) removeCopies() {
 			return false
 		case hasOtherCopy && e.isReceipt():
 			i.rejections = append(i.rejections, e.buildRecord(codeConflict, fmt.Sprintf(
-				"%s:%d and %s:%d have this id with other content; keep only the latest copy, or remove a page header "+
-					"inside the receipt, or narrow receipt_scope if they are two receipts",
+				"%s:%d and %s:%d have this id with other content; keep only the latest copy, or put all rows of "+
+					"the receipt in one file, or narrow receipt_scope if they are two receipts",
 				first.source.path, first.fileLines[0], other.File, other.Lines[0])))
 		case e.contentHash != first.contentHash:
 			i.conflictingLines = append(i.conflictingLines, e)

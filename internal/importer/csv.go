@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -24,7 +23,8 @@ type csvReader struct {
 	names           columnNames
 	firstRowColumns []column
 	// getSeparator returns the decimal separator, or "" if neither the mapping nor the file gives it.
-	getSeparator func() string
+	// getProvenSeparator is "" too unless the whole file agrees.
+	getSeparator, getProvenSeparator func() string
 	// hasOriginalTimes reports whether columns.original_date has times of day, so that midnight is one too.
 	hasOriginalTimes func() bool
 	// getMinWidths returns the fewest fields that a row with a time has, by section.
@@ -59,7 +59,7 @@ func readCSV(s *source) (err error) {
 		shortRows: map[int]shortRow{}, statedStores: map[string]bool{},
 	}
 	r.getSeparator, r.hasOriginalTimes = sync.OnceValue(r.findSeparator), sync.OnceValue(r.findOriginalTime)
-	r.getMinWidths = sync.OnceValue(r.findMinWidths)
+	r.getMinWidths, r.getProvenSeparator = sync.OnceValue(r.findMinWidths), sync.OnceValue(r.findProvenSeparator)
 	r.names, r.firstRowColumns, err = s.mapping.resolveColumns()
 	if err != nil {
 		return err
@@ -130,6 +130,24 @@ func (r *csvReader) findSeparator() string {
 	return separator
 }
 
+// findProvenSeparator ignores a quantity such as 1.0, which a program can write beside amounts that it keeps as text.
+func (r *csvReader) findProvenSeparator() string {
+	if r.mapping.DecimalSeparator != "" {
+		return r.mapping.DecimalSeparator
+	}
+	separator, isProven, isContradicted := r.getSeparator(), false, false
+	r.scanFields(numberColumns, func(field string) bool {
+		if shown := inferSeparator(field); shown != "" && strings.TrimLeft(field, "-0123456789") != shown+"0" {
+			isProven, isContradicted = true, shown != separator
+		}
+		return !isContradicted
+	})
+	if !isProven || isContradicted {
+		return ""
+	}
+	return separator
+}
+
 func (r *csvReader) parseDate(text string) (cell.Day, error) {
 	if day, isCached := r.days[text]; isCached {
 		return day, nil
@@ -148,18 +166,17 @@ func (r *csvReader) getDateOrder(text string) string {
 	}
 	r.dateOrder = r.mapping.DateOrder
 	if r.dateOrder == "" {
-		dates, previous := map[string]bool{}, "\n"
+		dateCounts, previous := map[string]int{}, "\n"
 		r.scanFields(dateColumns, func(field string) bool {
 			if rest, hasPrefix := strings.CutPrefix(field, previous); hasPrefix && (rest == "" || rest[0] == ' ') {
-				return true
-			}
-			if match := numericDatePattern.FindStringSubmatch(field); match != nil {
+				dateCounts[previous]++
+			} else if match := numericDatePattern.FindStringSubmatch(field); match != nil {
 				previous = strings.Clone(match[1])
-				dates[previous] = true
+				dateCounts[previous]++
 			}
 			return true
 		})
-		r.dateOrder = inferDateOrder(slices.Collect(maps.Keys(dates)), r.store.Opened)
+		r.dateOrder = inferDateOrder(dateCounts, r.store.Opened)
 	}
 	return r.dateOrder
 }

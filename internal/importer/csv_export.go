@@ -140,14 +140,15 @@ func (e *csvExport) rejectReusedNumbers(isPerLane, hasExactNumber bool) {
 func (r *csvReader) finishExport() {
 	e := &r.export
 	r.hasExactNumber = slices.ContainsFunc(e.receipts, func(c *csvReceipt) bool { return !isPossiblyRounded(c.number) })
-	r.truncation.rejectShortRow()
+	r.truncation.rejectCutRows()
 	r.skipOtherStoresOrphans()
 	r.addDamagedStoreRows()
 	r.rejectOrphans()
 	e.rejectOverlaps()
 	e.joinPages()
 	e.rejectReusedNumbers(r.mapping.ReceiptScope == scopeLaneDay, r.hasExactNumber)
-	isEmptyTypeAmbiguous, repeatedItemLines := r.isEmptyTypeAmbiguous(), e.listRepeatedItemLines()
+	e.resolveRepeatedRows(r.mapping.WritesEqualRows)
+	isEmptyTypeAmbiguous := r.isEmptyTypeAmbiguous()
 	receipts := make([]*receipt, len(e.receipts))
 	for index, c := range e.receipts {
 		receipts[index], c.lacksSeconds = &c.receipt, !e.hasSeconds[c.section]
@@ -158,7 +159,6 @@ func (r *csvReader) finishExport() {
 			c.setError(fmt.Errorf(`only the receipt's first row has a type; if it applies to every row, set `+
 				`first_row_columns: [%s], or else add "": sale to types`, r.names[columnType]))
 		}
-		c.removeRepeatedRows(repeatedItemLines)
 		c.reverseCoupons()
 		if r.mapping.VoidStyle == voidFlaggedRow { // A dropped row says nothing about returns.
 			c.omitFlaggedLines()

@@ -176,18 +176,26 @@ func (r *csvReader) rejectOrphans() {
 	}
 }
 
-// truncationCheck finds a row that has lost its end. Some programs omit the empty fields at the end of a row, so
-// only a row that is unlike all the others counts.
+// truncationCheck finds the rows that have lost their ends. Some programs omit the empty fields at the end of a row, so
+// only rows that are unlike the others count.
 type truncationCheck struct {
 	// lastRow and lastLine describe the last data row, and noteLine is the line of the last title or note.
 	lastRow            []string
 	lastLine, noteLine int
 	// emptyEndCount counts the rows that lack a value in the header's last column.
 	rowCount, shortRowCount, emptyEndCount int
-	// shortRowError and shortReceipt describe the last row that lacks a mapped column.
-	shortRowError error
-	shortLine     int
-	shortReceipt  *csvReceipt
+	// cutRows holds the rows that lack a mapped column.
+	cutRows []cutRow
+}
+
+type cutRow struct {
+	line, fieldCount, headerCount int
+	receipt                       *csvReceipt
+}
+
+func (c cutRow) buildError() error {
+	return fmt.Errorf("line %d has %d fields and the header %d, so it may have been cut; export or copy the file "+
+		"again, or add the delimiters of the row's empty fields", c.line, c.fieldCount, c.headerCount)
 }
 
 func (t *truncationCheck) addRow(rows *table) {
@@ -199,23 +207,38 @@ func (t *truncationCheck) addRow(rows *table) {
 	if len(rows.row) < len(rows.header) || rows.row[len(rows.header)-1] == "" {
 		t.emptyEndCount++
 	}
-	if t.shortRowCount == 1 && len(rows.row) <= slices.Max(rows.indexes[:]) {
-		t.shortLine = rows.line
-		t.shortRowError = fmt.Errorf("line %d has %d fields and the header %d, so it may have been cut",
-			rows.line, len(rows.row), len(rows.header))
+	if len(rows.row) <= slices.Max(rows.indexes[:]) {
+		t.cutRows = append(t.cutRows, cutRow{line: rows.line, fieldCount: len(rows.row), headerCount: len(rows.header)})
 	}
+}
+
+// getCutRow returns the row at line if it is the last of cutRows, or else nil.
+func (t *truncationCheck) getCutRow(line int) *cutRow {
+	if last := len(t.cutRows) - 1; last >= 0 && t.cutRows[last].line == line {
+		return &t.cutRows[last]
+	}
+	return nil
 }
 
 // setReceipt names the receipt of the last row.
 func (t *truncationCheck) setReceipt(c *csvReceipt) {
-	if t.shortLine == t.lastLine {
-		t.shortReceipt = c
+	if row := t.getCutRow(t.lastLine); row != nil {
+		row.receipt = c
 	}
 }
 
-func (t *truncationCheck) rejectShortRow() {
-	if t.shortRowCount == 1 && t.shortReceipt != nil {
-		t.shortReceipt.err = t.shortRowError
+// areShortRowsUnusual reports whether there is one short row, or they are rare and either few or beside rows that keep
+// their empty fields.
+func (t *truncationCheck) areShortRowsUnusual() bool {
+	return t.shortRowCount == 1 || t.shortRowCount*rareRowRatio <= t.rowCount &&
+		(t.shortRowCount <= maxDamagedRowCount || t.emptyEndCount > 2*t.shortRowCount)
+}
+
+func (t *truncationCheck) rejectCutRows() {
+	for _, row := range t.cutRows {
+		if row.receipt != nil && t.areShortRowsUnusual() {
+			row.receipt.err = row.buildError()
+		}
 	}
 }
 
@@ -225,16 +248,16 @@ func (r *csvReader) checkLastRow() error {
 	switch {
 	case t.rowCount == 0:
 		return nil
-	case t.shortRowCount == 1 && t.shortLine == r.line:
-		return fmt.Errorf("%w; export or copy the file again", t.shortRowError)
+	case t.areShortRowsUnusual() && t.getCutRow(r.line) != nil:
+		return t.getCutRow(r.line).buildError()
 	case r.hasFinalLineBreak() || t.lastLine != r.line && t.noteLine != r.line:
 		return nil
 	}
 	lastIndex := len(t.lastRow) - 1
 	field, c := t.lastRow[lastIndex], column(slices.Index(r.indexes[:], lastIndex))
-	fractionStart := strings.LastIndexAny(field, ".,") + 1
+	fractionStart := strings.LastIndex(field, cmp.Or(r.getSeparator(), ".")) + 1
 	hasAllDecimals := fractionStart > 0 && len(field)-fractionStart >= max(r.getAmountDecimals(), 2)
-	isOnlyShortRow := len(t.lastRow) < len(r.header) && t.shortRowCount == 1
+	isOnlyShortRow := len(t.lastRow) < len(r.header) && t.areShortRowsUnusual()
 	isOnlyEmptyEnd := c >= 0 && field == "" && t.emptyEndCount == 1 && t.rowCount > 1
 	isOpenNumber := field != "" && !hasAllDecimals && slices.Contains(numberColumns, c)
 	if t.noteLine == r.line || isOnlyShortRow || isOnlyEmptyEnd || isOpenNumber {

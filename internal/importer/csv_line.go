@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -62,8 +63,10 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 		parsed, _ := r.parseType()
 		number := normalizeNumber(r.fields[columnLine])
 		row := numberedRow{
-			rowHash: r.hashRow(), seed: parsed.numberingSeed, lineIndex: int32(len(current.lines)),
-			fileLine: r.line, isPossiblyRounded: isPossiblyRounded(number),
+			seed: parsed.numberingSeed, isPossiblyRounded: isPossiblyRounded(number), isCounted: line.isCounted(),
+		}
+		if isDigits(number) {
+			row.number, _ = strconv.ParseInt(number, 10, 64) // An empty or huge number continues no other.
 		}
 		if number != "" {
 			row.numberHash = xxh3.HashString(number)
@@ -241,13 +244,16 @@ func (r *csvReader) selectSeparator(c column) (string, error) {
 	if strings.IndexByte(text, '.') < 0 && strings.IndexByte(text, ',') < 0 {
 		return ".", nil
 	}
-	if separator := r.getSeparator(); separator != "" {
-		return separator, nil
+	if !isAmbiguousNumber(text) {
+		return cmp.Or(r.getSeparator(), "."), nil
 	}
 	// Between commas, a point is a decimal point wherever three decimals are usual.
 	hasThreeDecimals := c == columnQuantity || r.getAmountDecimals() == 3
-	if !ambiguousPattern.MatchString(text) || r.reader.Comma == ',' && strings.Contains(text, ".") && hasThreeDecimals {
+	if r.getSeparator() != "," && r.reader.Comma == ',' && strings.Contains(text, ".") && hasThreeDecimals {
 		return ".", nil
+	}
+	if separator := r.getProvenSeparator(); separator != "" {
+		return separator, nil
 	}
 	return "", fmt.Errorf("%s %.40q can have a decimal or a thousands separator; set decimal_separator in the mapping",
 		columnKeys[c], text)

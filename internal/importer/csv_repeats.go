@@ -1,28 +1,30 @@
 package importer
 
-// Exports that are joined into one file can overlap, and a receipt can have changed between them. Only a line number
+// Exports that are joined without a header can overlap, and a receipt can have changed between them. Only a line number
 // proves that a row is a repeat. Any other doubt rejects the receipt.
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/storesum/storesum/client"
 )
 
-var errRepeatedRows = errors.New("the receipt's rows are repeated, as repeated items or by overlapping exports; " +
-	"map columns.line, or give each export as its own file, with each receipt's rows together under one header")
+var (
+	errRepeatedRows = errors.New("the receipt's rows are repeated, as repeated items or by overlapping exports; " +
+		"map columns.line, or give each export as its own file, with each receipt's rows together under one header")
+	errEqualRows = errors.New("the receipt has equal rows, as repeated items or discounts or by overlapping exports; " +
+		"remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
+)
 
-// numberedRow is a row of a file with a line column.
+// numberedRow is a row of a file with a line column. In a valid receipt it has the index of its line and its hash.
 type numberedRow struct {
-	// numberHash is 0 if the row has no number.
-	numberHash, rowHash uint64
+	// numberHash is 0 if the row has no number, and number is 0 if that is no integer.
+	numberHash uint64
+	number     int64
 	// seed is rowType.numberingSeed, plus 1 for a reversal.
-	seed              uint64
-	fileLine          int
-	lineIndex         int32
-	isPossiblyRounded bool
+	seed                         uint64
+	isPossiblyRounded, isCounted bool
 }
 
 func (r numberedRow) isItem() bool { return r.numberHash != 0 && r.seed == 0 }
@@ -31,15 +33,18 @@ func (c *csvReceipt) hasLineNumbers() bool {
 	return slices.ContainsFunc(c.numberedRows, func(row numberedRow) bool { return row.numberHash != 0 })
 }
 
+// isCounted reports whether the line affects the receipt's amounts.
+func (l tillLine) isCounted() bool { return l.kind != kindIgnored || l.isCharged }
+
 // listRepeatedItemLines returns the sorted file lines of each copy of the items that a receipt has more than once.
 func (e *csvExport) listRepeatedItemLines() (fileLines []int) {
 	for _, c := range e.receipts {
-		firstLines := map[uint64]int{}
-		for _, row := range c.numberedRows {
-			if firstLine, isRepeat := firstLines[row.rowHash]; isRepeat {
-				fileLines = append(fileLines, firstLine, row.fileLine)
-			} else if row.isItem() {
-				firstLines[row.rowHash] = row.fileLine
+		firstIndexes := map[uint64]int{}
+		for index := 0; index < len(c.numberedRows) && c.err == nil; index++ {
+			if firstIndex, isRepeat := firstIndexes[c.rowHashes[index]]; isRepeat {
+				fileLines = append(fileLines, c.fileLines[firstIndex], c.fileLines[index])
+			} else if c.numberedRows[index].isItem() {
+				firstIndexes[c.rowHashes[index]] = index
 			}
 		}
 	}
@@ -47,113 +52,118 @@ func (e *csvExport) listRepeatedItemLines() (fileLines []int) {
 	return fileLines
 }
 
-// removeRepeatedRows keeps one copy of the receipt's rows, and fails if the copies differ. A number identifies one row
-// of each seed. A row that has an item's number, or none, is instead in as many copies as that item or the receipt.
-// An overlap can start or end beside such rows, so one of repeatedItemLines must lie between their copies, and none
-// within a copy.
-func (c *csvReceipt) removeRepeatedRows(repeatedItemLines []int) {
-	// itemCounts[0] is the receipt's count.
-	itemCounts, rowCounts, rowHashes := map[uint64]int{0: 1}, map[uint64]int{}, map[[2]uint64]uint64{}
-	for _, row := range c.numberedRows {
-		rowCounts[row.rowHash]++
-		rowHashes[[2]uint64{row.numberHash, row.seed}] = row.rowHash
-		if row.isItem() {
-			itemCounts[row.numberHash]++
-			itemCounts[0] = max(itemCounts[0], itemCounts[row.numberHash])
+// resolveRepeatedRows removes the rows that line numbers show to be copies, and rejects receipts with doubtful ones.
+func (e *csvExport) resolveRepeatedRows(writesEqualRows bool) {
+	repeatedItemLines := e.listRepeatedItemLines()
+	for _, c := range e.receipts {
+		if c.err == nil && c.hasLineNumbers() {
+			c.removeRepeatedRows(repeatedItemLines)
 		}
 	}
-	// If only some items repeat, a row without a number can be outside the overlap.
-	isPartlyRepeated := slices.ContainsFunc(c.numberedRows, func(row numberedRow) bool {
-		return row.isItem() && itemCounts[row.numberHash] != itemCounts[0]
-	})
-	seenCounts, repeatsBefore := map[uint64]int{}, map[uint64]int{}
+	if !writesEqualRows {
+		e.rejectEqualRows()
+	}
+}
+
+// getCopyLength returns the length of the shortest sequence of rows whose repetition is the whole receipt.
+func (c *csvReceipt) getCopyLength() int {
+	count, length := len(c.rowHashes), 1
+	for count%length != 0 || !slices.Equal(c.rowHashes[length:], c.rowHashes[:count-length]) {
+		length++
+	}
+	return length
+}
+
+// removeRepeatedRows keeps one copy of each row that its line number identifies, and fails if the copies differ. A row
+// that has an item's number, or none, has no identity. Within an overlap, which one of repeatedItemLines shows, such a
+// row is a copy only if the whole receipt repeats.
+func (c *csvReceipt) removeRepeatedRows(repeatedItemLines []int) {
+	isItemNumber, rowHashes := map[uint64]bool{}, map[[2]uint64]uint64{}
 	for _, row := range c.numberedRows {
-		line, rowCount, copyCount := &c.lines[row.lineIndex], rowCounts[row.rowHash], itemCounts[row.numberHash]
-		repeatCount, _ := slices.BinarySearch(repeatedItemLines, row.fileLine)
-		seenCount, isSeparated := seenCounts[row.rowHash], repeatCount != repeatsBefore[row.rowHash]
-		seenCounts[row.rowHash], repeatsBefore[row.rowHash] = seenCount+1, repeatCount
-		isConsistent := copyCount > 0 && rowCount%copyCount == 0 && (row.numberHash != 0 || !isPartlyRepeated) &&
-			(seenCount == 0 || isSeparated == (seenCount%(rowCount/copyCount) == 0))
-		if copyCount == 0 || row.numberHash != 0 && row.seed <= 1 {
-			copyCount = rowCount
-			isConsistent = rowHashes[[2]uint64{row.numberHash, row.seed}] == row.rowHash &&
-				(rowCount == 1 || !row.isPossiblyRounded)
-		}
+		isItemNumber[row.numberHash] = isItemNumber[row.numberHash] || row.isItem()
+	}
+	copyLength := c.getCopyLength()
+	next, _ := slices.BinarySearch(repeatedItemLines, c.fileLines[0])
+	isPartlyRepeated := copyLength == len(c.lines) && next < len(repeatedItemLines) &&
+		repeatedItemLines[next] <= c.fileLines[len(c.fileLines)-1]
+	for index, row := range c.numberedRows {
+		line, key := &c.lines[index], [2]uint64{row.numberHash, row.seed}
+		hasIdentity := row.numberHash != 0 && (row.seed <= 1 || !isItemNumber[row.numberHash])
+		earlierHash, isSeen := rowHashes[key]
+		rowHashes[key] = c.rowHashes[index]
 		switch {
-		case isConsistent && seenCount >= rowCount/copyCount:
+		case hasIdentity && isSeen && earlierHash == c.rowHashes[index] && !row.isPossiblyRounded,
+			!hasIdentity && index >= copyLength:
 			*line = tillLine{Line: client.Line{Category: "repeated rows", AmountCents: line.AmountCents}, kind: kindIgnored}
-		case isConsistent, line.kind == kindIgnored && !line.isCharged && !row.isItem():
-		case c.lastTime.Sub(c.time) > maxInterruptedDuration:
+		case hasIdentity && !isSeen, !hasIdentity && !isPartlyRepeated, !line.isCounted() && !row.isItem():
+		case hasIdentity && c.duration > maxInterruptedDuration:
 			c.setError(errReusedNumber)
-		default:
+		case hasIdentity:
 			c.setError(errors.New("two rows have one line number, and the copies differ or a spreadsheet may have " +
 				"rounded it; keep only the latest copy of the receipt, or check columns.line"))
+		default:
+			c.setError(errors.New("overlapping exports start or end inside the receipt, and a row has no line number " +
+				"of its own; keep only the latest copy of the receipt, or give each export as its own file"))
 		}
 	}
 }
 
-// canContinue reports whether line numbers show that c has other rows than before, an earlier part with its id.
-func (c *csvReceipt) canContinue(before *csvReceipt) bool {
-	return (c.hasLineNumbers() || before.hasLineNumbers()) &&
-		!slices.ContainsFunc(c.numberedRows, func(row numberedRow) bool {
-			return slices.ContainsFunc(before.numberedRows, func(other numberedRow) bool {
-				return other.rowHash == row.rowHash || other.numberHash == row.numberHash && other.seed == row.seed &&
-					row.numberHash != 0 && (row.isItem() || c.lines[row.lineIndex].kind != kindIgnored)
-			})
-		})
+// hasEqualRows reports whether two rows that count are equal. isSmallOverlap is set if an overlap of exports that
+// nothing else shows can explain that: all of an unnumbered receipt repeats, or no numbered item is between the rows.
+func (c *csvReceipt) hasEqualRows(lastIndexes map[uint64]int) (hasEqualRows, isSmallOverlap bool) {
+	clear(lastIndexes)
+	lastItemIndex := -1
+	for index, line := range c.lines {
+		if index < len(c.numberedRows) && c.numberedRows[index].isItem() {
+			lastItemIndex = index
+		} else if line.isCounted() && line.kind != kindVoid {
+			lastIndex, isSeen := lastIndexes[c.rowHashes[index]]
+			hasEqualRows, isSmallOverlap = hasEqualRows || isSeen, isSmallOverlap || isSeen && lastIndex > lastItemIndex
+			lastIndexes[c.rowHashes[index]] = index
+		}
+	}
+	return hasEqualRows, isSmallOverlap && (c.hasLineNumbers() || c.listJoins() != nil)
 }
 
-// joinPages merges the parts of a receipt that a header interrupts, if they have distinct line numbers. Other parts are
-// copies, which the import compares later. So are parts that are not adjacent, if other receipts show an overlap.
-func (e *csvExport) joinPages() {
-	if len(e.hasSeconds) < 2 {
+// sumItems returns the amount of the items, tips and gift cards, which a subtotal does not exceed.
+func (c *csvReceipt) sumItems() (sum int64) {
+	for _, line := range c.lines {
+		if line.isCounted() && line.kind != kindDiscount && line.kind != kindCoupon {
+			sum += line.AmountCents
+		}
+	}
+	return sum
+}
+
+// rejectEqualRows rejects the receipts whose equal rows can be a small overlap, unless a subtotal rules out a second
+// copy, or the file shows that the till writes equal rows: a receipt has some that are no such overlap, or many do.
+func (e *csvExport) rejectEqualRows() {
+	var doubtful []*csvReceipt
+	isUsual, numberedCount, lastIndexes := false, 0, map[uint64]int{}
+	for _, c := range e.receipts {
+		if c.err != nil || len(c.lines) < 2 {
+			continue
+		}
+		hasEqualRows, isSmallOverlap := c.hasEqualRows(lastIndexes)
+		subtotalCents, hasSubtotal := c.totals[columnSubtotal]
+		switch {
+		case !isSmallOverlap:
+			isUsual = isUsual || hasEqualRows
+		case c.hasLineNumbers():
+			doubtful, numberedCount = append(doubtful, c), numberedCount+1
+		case !hasSubtotal:
+			doubtful = append(doubtful, c)
+		case 2*getMagnitude(subtotalCents) <= getMagnitude(c.sumItems()):
+			c.setError(errEqualRows)
+		}
+	}
+	// Each join of exports can repeat a whole receipt, but it seldom falls beside a discount.
+	if isUsual || numberedCount >= minOverlapLength || len(doubtful) > 1 && len(doubtful)*rareRowRatio > len(e.receipts) {
 		return
 	}
-	lastParts, earlierParts := map[string]*csvReceipt{}, map[*csvReceipt]*csvReceipt{}
-	copies := map[int][]*csvReceipt{} // By section.
-	for _, current := range e.receipts {
-		if before := lastParts[current.id]; before != nil {
-			earlierParts[current] = before
-			if !current.canContinue(before) {
-				copies[current.section] = append(copies[current.section], current)
-			}
-		}
-		lastParts[current.id] = current
+	for _, c := range doubtful {
+		c.setError(errEqualRows)
 	}
-	for _, current := range e.receipts {
-		before := earlierParts[current]
-		if before == nil || before != current.predecessor && (before.section != current.section-1 ||
-			slices.ContainsFunc(copies[current.section], func(other *csvReceipt) bool { return other != current })) {
-			continue
-		}
-		lines := slices.Concat(before.lines, current.lines)
-		isContinued := current.canContinue(before)
-		if !current.hasLineNumbers() && !slices.ContainsFunc(lines, func(line tillLine) bool { return line != lines[0] }) {
-			current.setError(errRepeatedRows) // Equal copies of one item can also be that item twice.
-		} else if !isContinued {
-			continue
-		}
-		current.setError(before.err)
-		for index := range current.numberedRows {
-			current.numberedRows[index].lineIndex += int32(len(before.lines))
-		}
-		current.numberedRows = append(current.numberedRows, before.numberedRows...)
-		current.lines, current.fileLines = lines, slices.Concat(before.fileLines, current.fileLines)
-		if before.shopper != "" && current.shopper != "" && !isSameShopper(before.shopper, current.shopper) {
-			current.setError(errReusedNumber)
-		}
-		current.shopper = cmp.Or(before.shopper, current.shopper)
-		if before.totals != nil {
-			current.totals = before.totals
-		}
-		current.isCancelled = current.isCancelled || before.isCancelled
-		current.typedRowCount += before.typedRowCount
-		current.rowTimes = append(current.rowTimes, before.rowTimes...)
-		current.extendTimes(before.time, before.plainTime)
-		current.extendTimes(before.lastTime, before.plainTime)
-		before.lines, before.fileLines = nil, nil
-	}
-	e.receipts = slices.DeleteFunc(e.receipts, func(c *csvReceipt) bool { return c.fileLines == nil })
 }
 
 // listJoins returns the pairs of file lines between which the receipt's rows can start again, if they all repeat.

@@ -19,17 +19,18 @@ func TestCSVTotals(t *testing.T) {
 	const a, b, c, zero = "A:" + milk, "B:" + milk + "B:" + bread, "C:" + bread, "{0 0 0 0 0}"
 	const amountLast = "Lane,Receipt,Time,Shopper,Category,Qty,Type,Amount|"
 	for _, test := range []struct{ name, mappingLine, rows, totals, message string }{
-		{"joined exports", "", "H|" + a + b + "H|" + b + c, "{1000 4 0 0 3}", ""},
-		{"joined with a title and a BOM", "", "H|" + a + b + "Sales report|\ufeffH|" + a + b + c, "{1000 4 0 0 3}", ""},
+		{"joined exports", "", "H|" + a + b + c + "H|" + a + b + c, "{1000 4 0 0 3}", ""},
+		{"joined at one receipt", "", "H|" + a + b + "H|" + b + c, "{500 2 0 0 2}", "each export as its own file"},
+		{"joined with a title and a BOM", "", "H|" + a + b + c + "Sales report|\ufeffH|" + a + b + c, "{1000 4 0 0 3}", ""},
 		{"joined with reordered columns", "", "H|" + a + amountLast + "B:milk,1,sale,4.00|", "{700 2 0 0 2}", ""},
 		{"joined without a header", "", "H|" + a + b + a + b + c, "{200 1 0 0 1}", "overlapping exports"},
 		{"joined inside a receipt", "", "H|" + a + "B:" + milk + "H|" + b, "{300 1 0 0 1}", "with other content"},
 		{"joined with an invalid copy", "", "H|B:" + milk + a + "H|B:" + milk + "B:bread,1,x,sale|", "{300 1 0 0 1}",
-			"with other content"},
+			"is not a number"},
 		{"receipt numbers cut to 15 digits", "", "H|1,900000012345678000,2027-01-04 10:00,," + milk +
 			"1,900000012345678000,2027-01-04 10:09,," + milk, zero, "export it as text"},
 		{"page header inside a receipt", "", "H|B:" + milk + "H|B:" + bread, zero, "remove a page header"},
-		{"item scanned twice", "", "H|" + a + c + a, "{800 3 0 0 2}", ""},
+		{"item scanned twice", "writes_equal_rows: true", "H|" + a + c + a, "{800 3 0 0 2}", ""},
 		{"row without a receipt number", "", "H|" + a + "1,,2027-01-04 10:00,," + bread + c, "{200 1 0 0 1}", "line 3"},
 		{"shifted row", "", "H|" + a + "x,A:" + bread, zero, "line 3 may belong"},
 		{"one short row", "", "H|" + a + "B:milk,1,12|" + c, "{500 2 0 0 2}", "may have been cut"},

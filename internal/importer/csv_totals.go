@@ -58,6 +58,7 @@ func (t csvTotals) listReadings(outsideOptions []int64) (readings []totalReading
 // difference is a basket discount. Both it and the tax are prorated over the items. On an exchange such a discount can
 // belong to either side, so its rows must explain the whole subtotal.
 func (c *csvReceipt) applyTotals(mapping *Mapping, discountSign string) error {
+	_, c.tax.isStated = c.totals[columnTotalTax]
 	hasReturn, isExchange := c.hasKind(kindReturn), c.isExchange()
 	// The lines have the signs of their effects on the amount paid, until the sum is right.
 	lines := slices.DeleteFunc(slices.Clone(c.lines), func(line tillLine) bool {
@@ -101,6 +102,7 @@ func (c *csvReceipt) applyTotals(mapping *Mapping, discountSign string) error {
 			return err
 		}
 		c.addOmission(reasonIncludedTax, sign*taxCents)
+		c.tax.noteProratedTax(taxCents, netCents, lines)
 	}
 	subtractProrated(lines, itemCents-sign*(netCents-taxCents))
 	for index := range lines {

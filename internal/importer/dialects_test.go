@@ -3,8 +3,6 @@ package importer
 import (
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestCouponOfAnExchangeIsNegatedOnlyWithEvidence(t *testing.T) {
@@ -13,6 +11,11 @@ func TestCouponOfAnExchangeIsNegatedOnlyWithEvidence(t *testing.T) {
 	checkFiles(t, noTotals, "the sale or the refund", mapping, expandRows(exchange+"A:milk,1,-10.00,coupon|"))
 	checkFiles(t, "{4500 2 2000 1 2}", "", mapping,
 		expandRows(exchange+"A:milk,1,-10.00,coupon|B:milk,1,6.00,sale|B:milk,1,-1.00,coupon|"))
+	checkFiles(t, "{3500 2 1000 1 2}", "", mapping,
+		expandRows("H|A:milk,1,30.00,sale|A:milk,1,-20.00,return|A:milk,1,-10.00,coupon|"+
+			"B:milk,1,6.00,sale|B:milk,1,1.00,coupon|"))
+	checkFiles(t, "{5500 2 1000 1 2}", "", mapping,
+		expandRows(exchange+"A:milk,1,10.00,coupon|B:milk,1,6.00,sale|B:milk,1,-1.00,coupon|"))
 	checkFiles(t, noTotals, "the sale or the refund", mapping, expandRows(exchange+"A:milk,1,10.00,coupon|"))
 	checkFiles(t, "{4500 2 2000 1 2}", "", mapping,
 		expandRows(exchange+"A:milk,1,10.00,coupon|B:milk,1,6.00,sale|B:milk,1,1.00,coupon|"))
@@ -40,7 +43,7 @@ func TestRowsWithLineNumbers(t *testing.T) {
 		{"two tenders", milk + "A:,,20.00,tender,9|A:,,30.00,tender,9|", "{5000 1 0 0 1}", ""},
 		{"two discounts", milk + itemDiscounts, "{4700 1 0 0 1}", ""},
 		{"overlap with two discounts", milk + itemDiscounts + milk + itemDiscounts, "{4700 1 0 0 1}", ""},
-		{"two equal coupons", milk + coupon + coupon, "{4800 1 0 0 1}", ""},
+		{"two equal coupons", milk + coupon + coupon, noTotals, "writes_equal_rows"},
 		{"overlap with an edited coupon", milk + coupon + milk + "A:milk,1,-2.00,coupon,1|", noTotals, "latest copy"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -57,11 +60,8 @@ func TestPageHeaderInsideAnInterleavedReceiptIsRejected(t *testing.T) {
 
 // The file equals two joined exports that overlap by both receipts.
 func TestPageHeaderBetweenEqualHalvesOfTwoReceiptsIsNoticed(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{400 2 0 0 2\} and "", expected \{800 4 0 0 2\}`) {
-		return
-	}
 	const page = "H|A:milk,1,3.00,sale|B:milk,1,1.00,sale|"
-	checkFiles(t, "{800 4 0 0 2}", "", readSample("cases/till.yaml"), expandRows(page+page))
+	checkFiles(t, noTotals, "both sides of a header", readSample("cases/till.yaml"), expandRows(page+page))
 }
 
 func TestDelimitersAtTheEndOfRows(t *testing.T) {

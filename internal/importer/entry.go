@@ -38,6 +38,7 @@ type entry struct {
 	netCents     int64
 	contentHash  uint64
 	isIdentified bool
+	tax          statedTax
 }
 
 // rowSpan describes the times of a receipt's rows.
@@ -161,7 +162,7 @@ func (s *source) addReceipts(receipts []*receipt, discountSign string) {
 			return e, r.err
 		}
 		r.omitIgnoredLines()
-		e.omissions = r.omissions
+		e.omissions, e.tax = r.omissions, r.tax
 		transactions, err := r.buildTransactions(discountSign)
 		r.lines = nil
 		for _, transaction := range transactions {

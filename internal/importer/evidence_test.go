@@ -9,30 +9,22 @@ import (
 )
 
 func TestSingleReceiptUnderAnotherIdentityIsAConflict(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got 12200 and "", expected 10900 2027-01-04`) {
-		return
-	}
 	const row = "1,%[1]d,2027-01-04 20:%[1]d:07,,milk,1,%[1]d.00,sale"
-	for name, repeated := range map[string]string{
-		"number":    "1,A13,2027-01-04 20:13:07,,milk,1,13.00,sale\n",
-		"lane":      "7,13,2027-01-04 20:13:07,,milk,1,13.00,sale\n",
-		"time zone": "1,13,2027-01-05 01:13:07,,milk,1,13.00,sale\n",
+	for _, test := range []struct{ name, changedRow, gapDates string }{
+		{"number", strings.Replace(row, "1,", "1,A", 1), "2027-01-04"},
+		{"lane", strings.Replace(row, "1,", "7,", 1), "2027-01-04"},
+		{"time zone", strings.Replace(row, "04 20:", "05 01:", 1), "2027-01-04 2027-01-05"},
 	} {
-		s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
-		s.checkImport("4600", "", mapping, tillHeader+repeatRow(row, 10, 4))
-		later, gapDates := repeatRow(repeated[:2]+"%[1]d"+repeated[strings.Index(repeated, ",2027"):][:15]+
-			"%[1]d:07,,milk,1,%[1]d.00,sale", 20, 3), "2027-01-04"
-		if name == "time zone" {
-			gapDates += " 2027-01-05"
-		}
-		s.checkImport("10900 "+gapDates, "already recorded", mapping, tillHeader+repeated+later)
+		t.Run(test.name, func(t *testing.T) {
+			s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+			s.checkImport("4600", "", mapping, tillHeader+repeatRow(row, 10, 4))
+			s.checkImport("10900 "+test.gapDates, "already recorded", mapping,
+				tillHeader+repeatRow(test.changedRow, 13, 1)+repeatRow(test.changedRow, 20, 3))
+		})
 	}
 }
 
 func TestAmbiguousNumberNeedsConsistentEvidence(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{1200 1 0 0 1\} and "", expected \{0 0 0 0 0\}`) {
-		return
-	}
 	mapping := readSample("cases/till.yaml")
 	checkFiles(t, noTotals, "set decimal_separator", mapping, expandRows("H|A:milk,1.0,12.000,sale|"))
 	checkFiles(t, "{349 1 0 0 1}", "set decimal_separator", mapping,
@@ -41,18 +33,13 @@ func TestAmbiguousNumberNeedsConsistentEvidence(t *testing.T) {
 }
 
 func TestOneMistypedDateDoesNotDecideTheDateOrder(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{400 4 0 0 4\} and "", expected refused`) {
-		return
-	}
-	mapping, content := readSample("cases/till.yaml"), tillHeader+repeatRow("1,%d,01/04/2026 10:00,,milk,1,1.00,sale", 1, 3)
+	mapping := readSample("cases/till.yaml")
+	content := tillHeader + repeatRow("1,%d,01/04/2026 10:00,,milk,1,1.00,sale", 1, 3)
 	checkFiles(t, "refused", "set date_order", mapping, content+"1,4,21/04/2026 10:00,,milk,1,1.00,sale\n")
 	checkFiles(t, "{600 6 0 0 6}", "", mapping, content+repeatRow("1,%d,21/04/2026 10:00,,milk,1,1.00,sale", 4, 3))
 }
 
 func TestLastAmountCutAtAThousandsSeparatorIsRefused(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{123749 2 0 0 2\} and "", expected refused`) {
-		return
-	}
 	const content = "Lane;Receipt;Time;Shopper;Category;Qty;Type;Amount\n1;1;2027-01-04 10:00;;milk;1;sale;3,49\n" +
 		"1;2;2027-01-04 11:00;;milk;1;sale;1.234"
 	checkFiles(t, "refused", "may have been cut", readSample("cases/till.yaml"), content)
@@ -60,9 +47,6 @@ func TestLastAmountCutAtAThousandsSeparatorIsRefused(t *testing.T) {
 }
 
 func TestSeveralCutRowsAreRejected(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{4400 22 0 0 22\} and "", expected \{2000 20 0 0 20\}`) {
-		return
-	}
 	mapping, whole := readSample("cases/till.yaml"), repeatRow("2,%[1]d,2027-01-04 09:%[1]d,,milk,1,1.00,sale", 10, 20)
 	checkFiles(t, "{2000 20 0 0 20}", "may have been cut", mapping, expandRows("H|A:milk,1,12|B:milk,1,12|")+whole)
 	checkFiles(t, "{4400 22 0 0 22}", "", mapping, expandRows("H|A:milk,1,12,|B:milk,1,12,|")+whole)
@@ -70,9 +54,6 @@ func TestSeveralCutRowsAreRejected(t *testing.T) {
 }
 
 func TestPOSLogReturnLinkWithoutAReadableDate(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{0 0 500 1 0\} and "", expected \{0 0 0 0 0\}`) {
-		return
-	}
 	formatReturn := func(date string) string {
 		return formatTransaction(6, "", "", formatItem("Return", "milk", "5.00", "")+formatLink("Return", 5, date))
 	}
@@ -81,9 +62,6 @@ func TestPOSLogReturnLinkWithoutAReadableDate(t *testing.T) {
 }
 
 func TestIncludedTaxMustBeStated(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{1200 1 0 0 1\} and "", expected refused`) {
-		return
-	}
 	const mapping = "shopper_id: none\nprices_include_tax: true"
 	untaxed := formatTransaction(1, "", "", formatItem("Sale", "milk", "12.00", ""))
 	checkFiles(t, "refused", "states a tax", mapping, untaxed)
@@ -95,9 +73,6 @@ func TestIncludedTaxMustBeStated(t *testing.T) {
 }
 
 func TestTaxOfSeveralRatesIsNotProrated(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{3200 3 0 0 2\} and "", expected \{1000 1 0 0 1\}`) {
-		return
-	}
 	milk, bread := formatItem("Sale", "milk", "12.00", ""), formatItem("Sale", "bread", "12.00", "")
 	formatPOSLog := func(tax string) string {
 		return formatTransaction(1, "", "", milk+formatTotal("Grand", "12.00")+formatTotal("Tax", "2.00")) +
@@ -115,4 +90,13 @@ func TestTaxOfSeveralRatesIsNotProrated(t *testing.T) {
 		checkFiles(t, "{3200 3 0 0 2}", "", mapping+"prorates_tax: true", formatExport("2.00"))
 		checkFiles(t, "{3000 3 0 0 2}", "", mapping, formatExport("4.00"))
 	}
+}
+
+// Only milk has a tax, but the file equals that of two items at one lower rate.
+func TestTaxOfAFileWithOneMixOfRatesIsDividedExactly(t *testing.T) {
+	if knownbug.ExpectFailure(t, `\{bread,1,1100\},\{milk,1,1100\}`) {
+		return
+	}
+	content := formatOrder("paid,,24.00,0.00,2.00,24.00", "Milk,milk,1,12.00", "Bread,bread,1,12.00")
+	checkDescription(t, "order", readReadyMapping("shopify"), content, "{milk,1,1000}")
 }

@@ -125,6 +125,24 @@ func TestCSVSpellingsGiveTheSameTransactions(t *testing.T) {
 	}
 }
 
+func TestPageHeaderBeforeEachRow(t *testing.T) {
+	mapping := readSample("till.yaml")
+	header, rows, _ := strings.Cut(strings.TrimSpace(readSample("till.csv")), "\n")
+	var content string
+	lineCounts := map[string]int{}
+	for row := range strings.SplitSeq(rows, "\n") {
+		receipt, _, _ := strings.Cut(row, ":")
+		lineCounts[receipt]++
+		content += fmt.Sprintf(",,,\n%s,Line\n%s,%d\n", header, row, lineCounts[receipt])
+	}
+	if actual := describeImport(t, strings.Replace(mapping, "columns:", "columns:\n  line: Line", 1),
+		content); actual != expectedCSV {
+		t.Errorf("with columns.line: got\n%s", actual)
+	}
+	// Only the receipt with one row is recorded without line numbers.
+	checkFiles(t, "{123450 1 0 0 1}", "both sides of a header", mapping, content)
+}
+
 func TestCSVRulesAndErrors(t *testing.T) {
 	const columns = "columns: {receipt: r, time: t, category: c, quantity: q, amount: a"
 	const unique, header = "shopper_id: none\nreceipt_scope: store\n" + columns, "r,t,c,q,a,x\n"

@@ -44,7 +44,12 @@ func generateLedger(random *rand.Rand) (ledger []*ledgerReceipt) {
 			numbers[r.lane]++
 			r.number = numbers[r.lane]
 			for range 1 + random.IntN(3) {
-				r.amounts = append(r.amounts, 100+random.Int64N(5000))
+				// Equal rows can need writes_equal_rows, which TestReceiptOfEqualRowsNeedsEvidence covers.
+				amountCents := 100 + random.Int64N(5000)
+				for slices.Contains(r.amounts, amountCents) {
+					amountCents += 10
+				}
+				r.amounts = append(r.amounts, amountCents)
 			}
 			if last := len(ledger) - 1; last >= 0 && ledger[last].kind == client.TypeSale && random.IntN(6) == 0 {
 				r.kind, r.original, r.amounts = client.TypeReturn, ledger[last], []int64{50}

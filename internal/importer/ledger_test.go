@@ -50,22 +50,37 @@ func (l *ledgerRun) editSale(first, end int) {
 	}
 }
 
-// exportRange returns ledger[first:end] as two overlapping exports, in two files or joined in one.
-func (l *ledgerRun) exportRange(first, end, damageRate int, isEdited bool) []string {
-	middle := (first + end) / 2
-	header, earlier := l.formatRange(first, middle+3, damageRate)
+// exportRange returns ledger[first:end] as two overlapping exports, in two files or joined in one. Unless isClean is
+// set, the overlap can be too small to be evident, and a joined file can have page headers.
+func (l *ledgerRun) exportRange(first, end, damageRate int, isEdited, isClean bool) []string {
+	middle, overlapLength := (first+end)/2, minOverlapLength
+	if !isClean && !isEdited {
+		overlapLength = 1 + l.random.IntN(minOverlapLength+1)
+	}
+	header, earlier := l.formatRange(first, middle+overlapLength, damageRate)
 	if isEdited {
 		l.editSale(middle, end)
 	}
 	_, later := l.formatRange(middle, end, damageRate)
-	switch join := l.random.IntN(3); {
-	case join == 0:
+	isEvident := l.style.format == "csv" || l.style.hasLineNumbers || header == "" ||
+		l.ledger[middle+overlapLength-1].time.Sub(l.ledger[middle].time) > maxConcurrentSpan
+	switch join := l.random.IntN(4); {
+	case join == 0 && (isEvident || !isClean):
 		return []string{header + earlier + header + later}
 	// Only line numbers make a headerless overlap importable, and without them only an undamaged one is evident.
-	case join == 1 && (header == "" || l.style.hasLineNumbers || isEdited && damageRate == 0):
+	case join == 1 && (header == "" || l.style.hasLineNumbers || !isClean && damageRate == 0):
 		return []string{header + earlier + later}
+	case join == 2 && (!isClean || l.style.format == "csv" && l.style.hasLineNumbers):
+		return []string{l.addPageHeaders(header, earlier), l.addPageHeaders(header, later)}
 	}
 	return []string{header + later, header + earlier}
+}
+
+func (l *ledgerRun) addPageHeaders(header, rows string) (content string) {
+	for page := range slices.Chunk(strings.SplitAfter(rows, "\n"), 1+l.random.IntN(12)) {
+		content += header + strings.Join(page, "")
+	}
+	return content
 }
 
 func (l *ledgerRun) runImport(mappingText string, files []string) *Report {
@@ -107,7 +122,7 @@ func (l *ledgerRun) checkDays() []string {
 // importCleanFiles imports the whole ledger as overlapping exports, oldest first.
 func (l *ledgerRun) importCleanFiles() {
 	for first := 0; first < len(l.ledger)-8; first += 15 {
-		files := l.exportRange(first, min(first+25, len(l.ledger)), 0, false)
+		files := l.exportRange(first, min(first+25, len(l.ledger)), 0, false, true)
 		if report := l.runImport(l.style.formatMapping(true), files); len(report.Rejected) > 0 || l.checkDays() != nil {
 			l.Fatalf("clean files gave a rejection or a gap: %s", joinMessages(report))
 		}
@@ -120,9 +135,9 @@ func (l *ledgerRun) importFaultyFiles() {
 	for step := range 4 {
 		first := l.random.IntN(len(l.ledger) - 10)
 		end := first + 10 + l.random.IntN(len(l.ledger)-first-9)
-		switch fault := l.random.IntN(4); {
-		case fault == 0 && step == 0:
-			files := l.exportRange(0, end, 0, false)
+		switch fault := l.random.IntN(6); {
+		case fault > 3 && step == 0:
+			files := l.exportRange(0, end, 0, false, true)
 			if l.random.IntN(2) == 0 {
 				l.runImport(l.style.formatMapping(false), files)
 				l.checkDays()
@@ -132,9 +147,11 @@ func (l *ledgerRun) importFaultyFiles() {
 			}
 			l.runImport(mapping, files)
 		case fault == 1:
-			l.runImport(mapping, l.exportRange(first, end, 0, true))
+			l.runImport(mapping, l.exportRange(first, end, 0, true, false))
+		case fault == 2:
+			l.runImport(mapping, l.exportRange(first, end, 0, false, false))
 		default:
-			l.runImport(mapping, l.exportRange(first, end, 8, false))
+			l.runImport(mapping, l.exportRange(first, end, 8, false, false))
 		}
 		l.checkDays()
 	}

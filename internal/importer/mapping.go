@@ -48,6 +48,8 @@ type Mapping struct {
 	TimeZone string `yaml:"time_zone"`
 	// PricesIncludeTax applies to receipts whose totals do not show it.
 	PricesIncludeTax *bool `yaml:"prices_include_tax"`
+	// ProratesTax accepts one rate for all items of a receipt that states only its whole included tax.
+	ProratesTax bool `yaml:"prorates_tax"`
 	// Types translates the values of a CSV type column, and the statuses and types of POSLog transactions.
 	Types map[string]string `yaml:"types"`
 	// LoyaltyElement selects one of loyaltyElements as a POSLog transaction's loyalty id.
@@ -65,6 +67,8 @@ type Mapping struct {
 	Returns          string            `yaml:"returns"`
 	ReturnPrefix     string            `yaml:"return_prefix"`
 	DiscountSign     string            `yaml:"discount_sign"`
+	// WritesEqualRows says that equal rows of a receipt are no overlap of joined exports.
+	WritesEqualRows bool `yaml:"writes_equal_rows"`
 	// FirstRowColumns holds the headers of the columns that are filled only on a receipt's first row.
 	FirstRowColumns []string `yaml:"first_row_columns"`
 

@@ -153,13 +153,19 @@ func TestPOSLogExtensionDoesNotOverrideAnElement(t *testing.T) {
 	checkFiles(t, "{1200 1 0 0 1}", "", "shopper_id: none", formatTransaction(1, "", "", milk))
 }
 
-// The file equals that of a shopper who buys one item twice, so no rule can tell the two apart.
-func TestOverlapOfOneRowWithoutAHeaderCountsOnce(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{600 2 0 0 1\} and "", expected \{300 1 0 0 1\}`) {
+// The file equals that of a shopper who buys one item twice.
+func TestOverlapOfOneRowWithoutAHeaderIsRejected(t *testing.T) {
+	checkFiles(t, noTotals, "writes_equal_rows", readSample("cases/till.yaml"),
+		expandRows("H|A:milk,1,3.00,sale|A:milk,1,3.00,sale|"))
+}
+
+// Receipt B shows that the till writes a row for each scan, so the file equals an ordinary export of that till.
+func TestSmallOverlapOfATillWithEqualRowsCountsOnce(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got \{900 5 0 0 2\} and "", expected \{600 4 0 0 2\}`) {
 		return
 	}
-	checkFiles(t, "{300 1 0 0 1}", "", readSample("cases/till.yaml"),
-		expandRows("H|A:milk,1,3.00,sale|A:milk,1,3.00,sale|"))
+	checkFiles(t, "{600 4 0 0 2}", "", readSample("cases/till.yaml"),
+		expandRows("H|A:milk,1,3.00,sale|A:milk,1,3.00,sale|B:milk,1,1.00,sale|B:milk,1,1.00,sale|B:bread,1,1.00,sale|"))
 }
 
 // The cut file equals a whole export with a shorter last receipt.

@@ -212,6 +212,11 @@ func (d decimal) toExactAmount(text string, decimalCount int) (int64, error) {
 	return amount, nil
 }
 
+// isAmbiguousNumber reports whether text matches ambiguousPattern, which is too slow to try on every amount.
+func isAmbiguousNumber(text string) bool {
+	return len(text)-strings.LastIndexAny(text, ".,") > len("000") && ambiguousPattern.MatchString(text)
+}
+
 // inferSeparator returns the decimal separator that text proves, or "".
 func inferSeparator(text string) string {
 	_, pointError := parseDecimal(text, ".")

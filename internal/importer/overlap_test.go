@@ -3,18 +3,14 @@ package importer
 import (
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func readLineMapping() string { return readSample("cases/till.yaml") + "  line: Extra\n" }
 
 func TestPartsAroundAHeaderAreCopiesOnlyWithEvidence(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{500 2 0 0 1\} and "", expected \{0 0 0 0 0\}`) {
-		return
-	}
 	const message = "both sides of a header"
-	mapping, laneless := readSample("cases/till.yaml"), strings.Replace(readSample("cases/till.yaml"), "  lane: Lane\n", "", 1)
+	mapping := readSample("cases/till.yaml")
+	laneless := strings.Replace(mapping, "  lane: Lane\n", "", 1)
 	repeatPage := func(rows string) string { return strings.Repeat(tillHeader+rows, 2) }
 	checkFiles(t, noTotals, message, mapping, repeatPage(expandRows("A:milk,1,3.00,sale|A:bread,1,2.00,sale|")))
 	checkFiles(t, noTotals, message, mapping,
@@ -36,13 +32,12 @@ func TestPartsAroundAHeaderAreCopiesOnlyWithEvidence(t *testing.T) {
 }
 
 func TestCopyWithNewLineIDsIsNoSecondPage(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{700 2 0 0 1\} and "", expected \{0 0 0 0 0\}`) {
-		return
-	}
 	for _, rows := range []string{
 		"A:milk,1,3.00,sale,77|H|A:milk,1,4.00,sale,99|",
 		"A:milk,1,3.00,sale,a7|B:milk,1,1.00,sale,c2|H|A:milk,1,3.00,sale,f1|B:milk,1,1.00,sale,09|",
 		"A:milk,1,3.00,sale,1|A:bread,1,0.10,sale,|H|A:milk,1,3.00,sale,2|A:bread,1,0.10,sale,|",
+		"A:milk,1,3.00,sale,|H|A:milk,1,3.00,sale,1|",
+		"A:milk,1,3.00,sale,1|A:,,-1.00,discount,1|H|A:,,-0.50,discount,1|",
 	} {
 		checkFiles(t, noTotals, "both sides of a header", readLineMapping(),
 			flagHeader+expandRows(strings.ReplaceAll(rows, "H|", flagHeader)))
@@ -50,9 +45,6 @@ func TestCopyWithNewLineIDsIsNoSecondPage(t *testing.T) {
 }
 
 func TestReceiptOfEqualRowsNeedsEvidence(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{2600 22 0 0 21\} and "", expected \{2000 20 0 0 20\}`) {
-		return
-	}
 	mapping, twice := readSample("cases/till.yaml"), expandRows("A:milk,1,3.00,sale|A:milk,1,3.00,sale|")
 	others := tillHeader + repeatRow("2,%[1]d,2027-01-04 09:%[1]d,,milk,1,1.00,sale", 10, 20)
 	checkFiles(t, "{2000 20 0 0 20}", "writes_equal_rows", mapping, others+twice)
@@ -66,12 +58,45 @@ func TestReceiptOfEqualRowsNeedsEvidence(t *testing.T) {
 }
 
 func TestSubtotalShowsWhetherEqualRowsAreCopies(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{1200 4 0 0 1\} and "", expected \{0 0 0 0 0\}`) {
-		return
-	}
 	content := formatOrder("paid,,12.00,0.00,0.00,12.00", "Milk,milk,2,6.00")
 	_, row, _ := strings.Cut(content, "\n")
 	checkFiles(t, noTotals, "writes_equal_rows", readReadyMapping("shopify"), content+row)
 	checkFiles(t, "{550 2 0 0 1}", "", readSample("cases/till.yaml")+"  subtotal: Extra",
 		flagHeader+expandRows("A:milk,1,3.00,sale,5.50|A:milk,1,3.00,sale,5.50|"))
+}
+
+// Each sequence of up to five rows is cut into two exports in every way that overlaps, and joined without a header.
+func TestNumberedOverlapCountsOnceOrIsRejected(t *testing.T) {
+	expandLetters := strings.NewReplacer("1", "A:milk,1,50.00,sale,1|", "2", "A:bread,1,20.00,sale,2|",
+		"d", "A:,,-1.00,discount,1|", "u", "A:,,-0.10,discount,|", "B", "B:milk,1,7.00,sale,1|").Replace
+	describeRows := func(letters, mappingLine string) string {
+		return describeImport(t, readLineMapping()+mappingLine, flagHeader+expandRows(expandLetters(letters)))
+	}
+	for pending := []string{"1"}; len(pending) > 0; pending = pending[1:] {
+		letters := pending[0]
+		expected := describeRows(letters, "writes_equal_rows: true")
+		if whole := describeRows(letters+letters, "writes_equal_rows: true"); whole != expected {
+			t.Errorf("two copies of %s gave\n%sexpected\n%s", letters, whole, expected)
+		}
+		// Equal rows of the till itself hide an overlap that has no item.
+		hasEqualRows := strings.Count(letters, "d") > 1 || strings.Count(letters, "u") > 1
+		for end := range len(letters) {
+			for start := range end + 1 {
+				if hasEqualRows && !strings.ContainsAny(letters[start:end+1], "12B") {
+					continue
+				}
+				joined := letters[:end+1] + letters[start:]
+				for line := range strings.Lines(describeRows(joined, "")) {
+					if !strings.HasPrefix(line, "rejected") && !strings.Contains(expected, line) {
+						t.Errorf("%s, an overlap of %s, gave %sexpected\n%s", joined, letters, line, expected)
+					}
+				}
+			}
+		}
+		for _, next := range "2duB" {
+			if len(letters) < 5 && (next == 'd' || next == 'u' || !strings.ContainsRune(letters, next)) {
+				pending = append(pending, letters+string(next))
+			}
+		}
+	}
 }

@@ -312,15 +312,28 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 	if isReturn || c.isAllReturned || line.Units < 0 && !input.VoidFlag {
 		line.kind, line.AmountCents = kindReturn, toCredit(amountCents, input.VoidFlag)
 		link := cmp.Or(item.TransactionLink, c.transaction.findReturnLink())
-		// A link to another store, or one without a date, could match an unrelated receipt here.
-		if link != nil && c.isLocalLink(link) {
-			line.originalID, _ = link.buildID("")
+		if err := c.setOriginalID(&line, link); err != nil {
+			return err
 		}
 	}
 	if strings.Contains(item.ItemType, "Gift") {
 		line.kind, line.Category = kindIgnored, reasonGiftCard
 	}
 	return c.addLine(line, posLogDetail{taxCents, discountCents, residual})
+}
+
+// setOriginalID leaves a return unlinked if link, which may be nil, is to another store or lacks a part of the id. It
+// could then match an unrelated receipt here.
+func (c *posLogConverter) setOriginalID(line *tillLine, link *posLogLink) (err error) {
+	if link == nil || !c.isLocalLink(link) {
+		return nil
+	}
+	line.originalID, err = link.buildID("")
+	if err != nil && (link.getDateText("") == "" || errors.Is(err, errIncompleteKey)) {
+		c.receipt.addOmission("return links that name no receipt", 0)
+		return nil
+	}
+	return err
 }
 
 // resolveItem prefers the item's own id, then its hierarchy levels from the last to the first.

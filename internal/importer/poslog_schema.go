@@ -186,11 +186,13 @@ func (k *posLogKey) getDateText(defaultDate string) string {
 	return cmp.Or(strings.TrimSpace(k.BusinessDayDate.Date), strings.TrimSpace(k.BusinessDayDate.Text), defaultDate)
 }
 
+var errIncompleteKey = errors.New("WorkstationID or SequenceNumber is missing")
+
 // buildID uses defaultDate if the key has no business date.
 func (k *posLogKey) buildID(defaultDate string) (string, error) {
 	lane, number := strings.TrimSpace(k.WorkstationID), strings.TrimSpace(k.SequenceNumber)
 	if lane == "" || number == "" {
-		return "", errors.New("WorkstationID or SequenceNumber is missing")
+		return "", errIncompleteKey
 	}
 	day, err := parseDate(k.getDateText(defaultDate), "")
 	if err != nil {

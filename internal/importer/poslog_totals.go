@@ -25,6 +25,7 @@ func (c *posLogConverter) sumTaxes(taxes []posLogTax) (sum int64, err error) {
 		}
 		taxCents, _ := amount.roundToMinorUnits(c.decimalCount)
 		sum += taxCents
+		c.receipt.tax.isStated = c.receipt.tax.isStated || strings.TrimSpace(tax.Amount) != ""
 		c.hasVAT = c.hasVAT || taxCents != 0 && (tax.TaxType == "VAT" || tax.TaxType == "GST")
 		if tax.TaxableAmount.IsTaxIncluded && c.isTaxIncluded == nil {
 			c.isTaxIncluded = new(true)
@@ -43,6 +44,7 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 	totals.grandCents, totals.hasGrand = readTotal(totalGrand)
 	totals.netCents, totals.hasNet = readTotal(totalNet)
 	taxCents, hasTax := readTotal(totalTax)
+	c.receipt.tax.isStated = c.receipt.tax.isStated || hasTax || totals.hasGrand && totals.hasNet
 	var itemTaxCents, impliedTaxCents int64
 	for _, detail := range c.details {
 		itemTaxCents += detail.taxCents
@@ -211,6 +213,9 @@ func (c *posLogConverter) removeTax(taxCents int64) error {
 	r.omitIgnoredLines()
 	if err := r.checkProratedTax(taxCents, sumAmounts(r.lines)); err != nil {
 		return err
+	}
+	if !slices.ContainsFunc(c.details, func(detail posLogDetail) bool { return detail.taxCents != 0 }) {
+		r.tax.noteProratedTax(taxCents, sumAmounts(r.lines), r.lines)
 	}
 	subtractProrated(r.lines, taxCents)
 	return nil

@@ -72,6 +72,7 @@ type receipt struct {
 	rowSpan
 	shopper string
 	lines   []tillLine
+	tax     statedTax
 	omissions
 	// fileLines holds the 1-based line number of each row.
 	fileLines []int

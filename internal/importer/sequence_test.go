@@ -118,7 +118,7 @@ func TestReceiptsUnderAnotherLaneAreConflicts(t *testing.T) {
 	s.checkImport("10900 2027-01-04", "already recorded", mapping,
 		tillHeader+repeatRow("7"+row, 11, 2)+repeatRow("7"+row, 20, 3))
 	s.checkImport("21300 2027-01-04", "stays a gap", mapping,
-		tillHeader+repeatRow("8"+row, 11, 1)+repeatRow("8"+row, 30, 3))
+		tillHeader+"8,1,2027-01-04 10:01:07,,milk,1,30.00,sale\n"+repeatRow("8"+row, 11, 1)+repeatRow("8"+row, 31, 2))
 }
 
 func TestRemedyForAnOutdatedRecordedReceipt(t *testing.T) {

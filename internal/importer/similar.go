@@ -24,6 +24,11 @@ type laneDay struct {
 	day  cell.Day
 }
 
+type laneSecond struct {
+	lane     string
+	unixTime int64
+}
+
 // mappingChange is a difference between the mapping of this import and that of an earlier one.
 type mappingChange struct {
 	lane, recordedLane string
@@ -73,9 +78,10 @@ func (s *recordedSet) addEvidentChanges(entries []*entry, isEvident map[mappingC
 				continue
 			}
 			found := evidences[change]
-			// Busy lanes have single receipts with one number, second and total.
-			isExactPair := found.count > 0 && found.nextIndex == index && r.time.Unix() == e.time.Unix() &&
-				!isWholeMinute(e.time)
+			// Busy lanes have single receipts with one number, second and total, so under another lane one is evidence
+			// only at an end of the lane's day, where exports overlap.
+			isExact := r.time.Unix() == e.time.Add(change.shift).Unix() && !isWholeMinute(e.time) &&
+				(change.shift != 0 || found.nextIndex == index || index == len(entries)-1)
 			if found.nextIndex != index {
 				found.runAmounts = nil
 			}
@@ -84,15 +90,19 @@ func (s *recordedSet) addEvidentChanges(entries []*entry, isEvident map[mappingC
 			}
 			evidences[change] = evidence{found.count + 1, index + 1, found.runAmounts}
 			isEvident[change] = 2*(found.count+1) > len(entries) || len(found.runAmounts) >= minCoincidentAmountCount ||
-				r.id == e.id || isExactPair
+				r.id == e.id || isExact
 		}
 	}
 }
 
 // findSimilar returns the unmatched receipt that each of newEntries probably repeats under another lane, time zone or
-// date order, or under a number that a spreadsheet has rounded.
+// date order, or under another number.
 func (s *recordedSet) findSimilar(newEntries []*entry) map[*entry]*recordedReceipt {
 	similar, isEvident := map[*entry]*recordedReceipt{}, map[mappingChange]bool{}
+	newCounts := map[laneSecond]int{}
+	for _, e := range newEntries {
+		newCounts[laneSecond{parseID(e.id).lane, e.time.Unix()}]++
+	}
 	for _, entries := range groupByLaneDay(newEntries) {
 		s.addEvidentChanges(entries, isEvident)
 	}
@@ -107,7 +117,10 @@ func (s *recordedSet) findSimilar(newEntries []*entry) map[*entry]*recordedRecei
 		for _, r := range s.listUnmatched(e.time) {
 			isRounded := !e.source.hasExactNumber && isRoundingOf(key.number, r.key.number) ||
 				!s.hasExactNumber[cell.GetDay(r.time.UTC())] && isRoundingOf(r.key.number, key.number)
-			if isRounded && r.hasTotals(e.listTotals()) {
+			// A lane that has one receipt in a second in this import does not have two.
+			isRenumbered := key.lane != "" && key.lane == r.key.lane && r.time.Unix() == e.time.Unix() &&
+				!isWholeMinute(e.time) && newCounts[laneSecond{key.lane, e.time.Unix()}] == 1
+			if (isRounded || isRenumbered) && r.hasTotals(e.listTotals()) {
 				similar[e] = r
 			}
 		}

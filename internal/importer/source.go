@@ -77,7 +77,7 @@ func (s *source) readFile(format string) error {
 		return fmt.Errorf("no row belongs to store %[1]s; if the till calls it %[2]q, add stores: {%[2]q: %[1]s} "+
 			"to the mapping", s.store.ID, s.otherStore)
 	}
-	return nil
+	return s.checkTaxes()
 }
 
 // ReadAt fails once the import is cancelled.

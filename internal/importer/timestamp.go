@@ -36,8 +36,36 @@ var (
 // errAmbiguousDate stops the import, since it applies to the whole file.
 var errAmbiguousDate = errors.New("set date_order to mdy, dmy or ymd in the mapping")
 
-// inferDateOrder returns the order that a file's numeric dates prove, or "". opened may be nil.
-func inferDateOrder(dates []string, opened *cell.Day) string {
+// inferDateOrder returns the order that a file's numeric dates prove, or "". dateCounts holds the number of fields with
+// each date. One rare date proves nothing about the others, since it can be mistyped. opened may be nil.
+func inferDateOrder(dateCounts map[string]int, opened *cell.Day) string {
+	const rareDateRatio = 20 // An export of the first 13 days of a month has its order in one of them.
+	dates, fieldCount := slices.Collect(maps.Keys(dateCounts)), 0
+	for _, count := range dateCounts {
+		fieldCount += count
+	}
+	order := findOnlyOrder(dates, opened)
+	for otherOrder := range numericLayouts {
+		var others []string
+		decidingCount := 0
+		for _, date := range dates {
+			_, err := parseDate(date, order)
+			if _, otherError := parseDate(date, otherOrder); err == nil && otherError != nil {
+				decidingCount = dateCounts[date]
+			} else {
+				others = append(others, date)
+			}
+		}
+		if len(others) == len(dates)-1 && others != nil && (decidingCount == 1 || decidingCount*rareDateRatio < fieldCount) &&
+			findOnlyOrder(others, opened) == "" {
+			return ""
+		}
+	}
+	return order
+}
+
+// findOnlyOrder returns the order under which all dates are valid, or "" if none or several with other readings are.
+func findOnlyOrder(dates []string, opened *cell.Day) string {
 	readings := map[string][]cell.Day{}
 	validCount := 0
 	for _, date := range dates {

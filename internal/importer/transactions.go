@@ -182,20 +182,6 @@ func (r *receipt) isExchange() bool {
 	return r.hasKind(kindReturn) && (r.hasKind(kindSale) || r.hasKind(kindRefunded))
 }
 
-// checkProratedTax fails if an included tax cannot be one rate of lines that sum to lineCents. On an exchange whose
-// sides have other rates, prorating it would distort both. Each line's own tax can have been rounded.
-func (r *receipt) checkProratedTax(taxCents, lineCents int64) error {
-	const inverseMaxShare = 4 // No included tax is a quarter of a price.
-	magnitude := getMagnitude(taxCents)
-	isImplausible := r.isExchange() && magnitude > int64(len(r.lines)) &&
-		(getSign(taxCents) != getSign(lineCents) || magnitude*inverseMaxShare > getMagnitude(lineCents))
-	if isImplausible || magnitude > getMagnitude(lineCents) {
-		return fmt.Errorf("a tax of %d cannot be divided among lines that sum to %d minor units; "+
-			"export the items without their tax", taxCents, lineCents)
-	}
-	return nil
-}
-
 func sumAmounts(lines []tillLine) (sum int64) {
 	for _, line := range lines {
 		sum += line.AmountCents

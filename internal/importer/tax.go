@@ -1,0 +1,76 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// statedTax is what a receipt says about the tax that its prices include.
+type statedTax struct {
+	isStated bool
+	// minShare and maxShare bound the share of the prices that is tax, if the receipt gives only the whole tax.
+	minShare, maxShare float32
+	// hasSeveralCategories is set if that tax is prorated over categories, whose rates can differ.
+	hasSeveralCategories bool
+}
+
+// checkProratedTax fails if an included tax cannot be one rate of lines that sum to lineCents. On an exchange whose
+// sides have other rates, prorating it would distort both. Each line's own tax can have been rounded.
+func (r *receipt) checkProratedTax(taxCents, lineCents int64) error {
+	const inverseMaxShare = 4 // No included tax is a quarter of a price.
+	magnitude := getMagnitude(taxCents)
+	isImplausible := r.isExchange() && magnitude > int64(len(r.lines)) &&
+		(getSign(taxCents) != getSign(lineCents) || magnitude*inverseMaxShare > getMagnitude(lineCents))
+	if isImplausible || magnitude > getMagnitude(lineCents) {
+		return fmt.Errorf("a tax of %d cannot be divided among lines that sum to %d minor units; "+
+			"export the items without their tax", taxCents, lineCents)
+	}
+	return nil
+}
+
+// noteProratedTax describes a tax of taxCents in prices of priceCents, which is about to be prorated over lines.
+func (t *statedTax) noteProratedTax(taxCents, priceCents int64, lines []tillLine) {
+	if taxCents == 0 {
+		return
+	}
+	var roundingCents int64 // A till can round the tax of each unit.
+	isItem := func(line tillLine) bool { return line.kind != kindDiscount && line.AmountCents != 0 }
+	first := lines[max(slices.IndexFunc(lines, isItem), 0)]
+	for _, line := range lines {
+		roundingCents += max(getMagnitude(line.Units), 1)
+		t.hasSeveralCategories = t.hasSeveralCategories || isItem(line) && line.Category != first.Category
+	}
+	t.minShare = float32(getMagnitude(taxCents)-roundingCents) / float32(getMagnitude(priceCents))
+	t.maxShare = float32(getMagnitude(taxCents)+roundingCents) / float32(getMagnitude(priceCents))
+}
+
+// checkTaxes fails if the mapping says that prices include tax and the file does not say how much. It rejects the
+// receipts whose tax is prorated over categories, if the file shows several rates.
+func (s *source) checkTaxes() error {
+	minShare, maxShare := float32(0), float32(math.MaxFloat32)
+	hasItem, isStated := false, false
+	for _, e := range s.entries {
+		hasItem = hasItem || e.isReceipt() && e.netCents != 0
+		isStated = isStated || e.tax.isStated
+		if e.tax.maxShare != 0 {
+			minShare, maxShare = max(minShare, e.tax.minShare), min(maxShare, e.tax.maxShare)
+		}
+	}
+	if hasItem && !isStated && s.mapping.PricesIncludeTax != nil && *s.mapping.PricesIncludeTax {
+		return errors.New("prices_include_tax is true, and no valid receipt states a tax; export the taxes too, " +
+			"or set it to false if these items have none")
+	}
+	if minShare <= maxShare || s.mapping.ProratesTax {
+		return nil
+	}
+	s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool {
+		if e.tax.hasSeveralCategories {
+			s.rejectRecord(e, errors.New("the receipt states one tax for several categories, and the file has several "+
+				"rates; export each item's tax or net amount, or set prorates_tax: true to accept inexact categories"))
+		}
+		return e.tax.hasSeveralCategories
+	})
+	return nil
+}
