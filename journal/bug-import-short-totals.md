@@ -8,5 +8,7 @@
 - **Why no fix is possible.** Every prefix of whole rows of a valid export is the valid export of a till that sold less, byte for byte,
   so a rule that rejects the one rejects the other. Withholding each file's last receipt would make every import a gap, and would still miss a cut
   between receipts. A last receipt with fewer rows than the others is ordinary. Only a total from outside the rows can show the cut.
-- **Cost.** None.
+- **Also.** A last line without a line break is refused if its last field only begins other rows' values, as `bre` does `bread`
+  (`TestLastTextFieldThatIsCutIsRefused`).
+- **Cost.** A whole file that ends so needs a line break.
 - **Test.** `internal/importer`: TestDamagedStoreNameIsRejected; TestFileCutBetweenRowsIsNoticed (expected to fail).

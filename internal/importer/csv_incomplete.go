@@ -260,8 +260,24 @@ func (r *csvReader) checkLastRow() error {
 	isOnlyShortRow := len(t.lastRow) < len(r.header) && t.areShortRowsUnusual()
 	isOnlyEmptyEnd := c >= 0 && field == "" && t.emptyEndCount == 1 && t.rowCount > 1
 	isOpenNumber := field != "" && !hasAllDecimals && slices.Contains(numberColumns, c)
-	if t.noteLine == r.line || isOnlyShortRow || isOnlyEmptyEnd || isOpenNumber {
+	if t.noteLine == r.line || isOnlyShortRow || isOnlyEmptyEnd || isOpenNumber ||
+		!hasAllDecimals && r.isOnlyAPrefix(field, lastIndex) {
 		return fmt.Errorf("line %d has no line break and may have been cut; if the file is whole, add one", r.line)
 	}
 	return nil
+}
+
+// isOnlyAPrefix reports whether field, of the last row, begins the field at index of another row and equals none.
+func (r *csvReader) isOnlyAPrefix(field string, index int) (isPrefix bool) {
+	rows, err := openTable(r.openText(), &r.names)
+	for err == nil && field != "" && rows.line < r.truncation.lastLine {
+		if index < len(rows.row) && strings.HasPrefix(rows.row[index], field) {
+			if rows.row[index] == field {
+				return false
+			}
+			isPrefix = true
+		}
+		_, err = rows.readRow(&r.names)
+	}
+	return isPrefix
 }

@@ -103,6 +103,8 @@ func (e *csvExport) joinPages() {
 		earlierIndex, isRepeated := earlierIndexes[index]
 		switch before := e.receipts[earlierIndex]; {
 		case !isRepeated, current.isCopyOf(before), overlaps[[2]int{before.section, current.section}]:
+		case len(before.fileLines)+len(current.fileLines) > maxReceiptLineCount:
+			current.setError(errTooManyLines)
 		case (before == current.predecessor || !hasCopy[current.section]) && current.canContinue(before):
 			current.prependPart(before)
 		case slices.Equal(before.lines, current.lines):

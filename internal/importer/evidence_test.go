@@ -100,3 +100,12 @@ func TestTaxOfAFileWithOneMixOfRatesIsDividedExactly(t *testing.T) {
 	content := formatOrder("paid,,24.00,0.00,2.00,24.00", "Milk,milk,1,12.00", "Bread,bread,1,12.00")
 	checkDescription(t, "order", readReadyMapping("shopify"), content, "{milk,1,1000}")
 }
+
+func TestLastTextFieldThatIsCutIsRefused(t *testing.T) {
+	const content = "Lane,Receipt,Time,Shopper,Qty,Amount,Type,Category\n1,1,2027-01-04 10:00,,1,3.00,sale,bread\n" +
+		"1,2,2027-01-04 11:00,,1,1.00,sale,"
+	checkFiles(t, "refused", "may have been cut", readSample("cases/till.yaml"), content+"bre")
+	for _, end := range []string{"bread", "milk", "bre\n"} {
+		checkFiles(t, "{400 2 0 0 2}", "", readSample("cases/till.yaml"), content+end)
+	}
+}

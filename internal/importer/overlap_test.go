@@ -100,3 +100,9 @@ func TestNumberedOverlapCountsOnceOrIsRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestReceiptOnManyPagesKeepsTheLineLimit(t *testing.T) {
+	const row = "1,1,2027-01-04 10:00,,milk,1,1.00,sale,%d"
+	checkFiles(t, noTotals, "more than 5000 lines", readLineMapping(),
+		flagHeader+repeatRow(row, 1, 3000)+flagHeader+repeatRow(row, 3001, 3000))
+}

@@ -13,6 +13,8 @@ import (
 // maxReceiptLineCount keeps a transaction under the gateway's size limit.
 const maxReceiptLineCount = 5000
 
+var errTooManyLines = fmt.Errorf("the receipt has more than %d lines", maxReceiptLineCount)
+
 type lineKind uint8
 
 const (
@@ -97,7 +99,7 @@ func (r *receipt) setError(err error) {
 
 func (r *receipt) addLine(line tillLine) error {
 	if len(r.lines) == maxReceiptLineCount {
-		return fmt.Errorf("the receipt has more than %d lines", maxReceiptLineCount)
+		return errTooManyLines
 	}
 	r.lines = append(r.lines, line)
 	return nil
