@@ -208,7 +208,7 @@ func (e *engine) recordDigest(next *wire.Summary) {
 		return
 	}
 	history := e.state.Digests
-	if len(history) > 0 {
+	if len(history) > 0 && history[len(history)-1].Last == 0 {
 		history[len(history)-1].Last = e.summary.Version
 	}
 	for len(history) > 0 && history[0].Last < e.ackedVersion {

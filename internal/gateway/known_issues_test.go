@@ -65,9 +65,6 @@ func TestLateSalesThatAreLostWithTheDiskMakeAGap(t *testing.T) {
 }
 
 func TestBackupsOfBothTiersListTheLaterSalesAsAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is no gap, and has 2190 of 3690 cents`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeDays(0, 1)
 	s.syncCentral()

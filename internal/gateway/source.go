@@ -93,6 +93,17 @@ func (g *Gateway) HasVersion(version, digest uint64) bool {
 	return index >= 0 && history[index].First <= version && history[index].Digest == digest
 }
 
+// ReserveVersion implements uplink.PartialSource.
+func (g *Gateway) ReserveVersion(digest uint64) (reserved uint64, err error) {
+	_, err = g.updateState(func(e *engine) error {
+		reserved = e.getNextVersion()
+		e.recordDigest(&wire.Summary{Version: reserved, Digest: digest})
+		e.state.Digests[len(e.state.Digests)-1].Last, e.minVersion = reserved, reserved+1
+		return nil
+	})
+	return reserved, err
+}
+
 // Rebase implements crdt.Source.
 func (g *Gateway) Rebase(minVersion uint64, central *wire.Delta) error {
 	_, err := g.updateState(func(e *engine) error {

@@ -14,7 +14,7 @@ func (g *Gateway) GetEpoch() (epoch uint64, err error) {
 // SaveEpoch implements uplink.EpochStore.
 func (g *Gateway) SaveEpoch(epoch uint64) error {
 	_, err := g.updateState(func(e *engine) error {
-		e.state.Epoch, e.state.FirstUnsent, e.needsCheckpoint = epoch, 0, true
+		e.state.Epoch, e.state.FirstUnsent, e.state.UnverifiedSince, e.needsCheckpoint = epoch, 0, 0, true
 		g.hasClaimed, e.state.IsRefolded = true, false
 		return nil
 	})

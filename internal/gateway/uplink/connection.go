@@ -310,7 +310,7 @@ func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Durati
 	if c.config.OnCentralTime != nil {
 		c.config.OnCentralTime(time.Unix(welcome.UnixTime, 0))
 	}
-	c.heldUpload = welcome.Upload
+	c.heldUpload, c.protocol.centralTime = welcome.Upload, welcome.UnixTime
 	return c.planResumption()
 }
 

@@ -16,6 +16,9 @@ type EpochStore interface {
 	SaveEpoch(epoch uint64) error
 	// GetRebuildCount rises when the source discards its versions after damage. It must then claim an epoch again.
 	GetRebuildCount() int
+	// AddRestartGap lists the days that the store may have changed on another disk, of which this one would be a backup.
+	// newest, which may be nil, is what a central loss has left. The call precedes SaveEpoch.
+	AddRestartGap(newest *wire.Summary) error
 }
 
 // needsRestore reports whether newest, the central tier's newest version, is not from the source's disk.
@@ -40,9 +43,10 @@ func (p *Protocol) isOtherHistory(newest *wire.Summary) bool {
 
 // isSupersededBy reports whether backup, a restored state with a higher epoch, is from this process's successor. It is
 // not if this process still held the store afterward: replicas without that state then granted it a low epoch.
-// Within one hour the order is unknown, so the histories decide.
+// Within one hour, or if the backup's writer had a fast clock, the order is unknown, so the histories decide.
 func (p *Protocol) isSupersededBy(backup *wire.Summary) bool {
-	if p.heldThrough == backup.GetReleasedThrough() {
+	isFromFastClock := p.centralTime != 0 && backup.GetReleasedThrough() > max(p.centralTime, p.heldThrough)
+	if p.heldThrough == backup.GetReleasedThrough() || isFromFastClock {
 		return !p.isOtherHistory(backup)
 	}
 	return p.heldThrough < backup.GetReleasedThrough()
@@ -96,13 +100,28 @@ func (p *Protocol) applyGrant() error {
 	case needsRestore:
 		p.isRestoring = true
 		return nil
-	case !grant.Unanimous && grant.Epoch > 1:
+	}
+	if err := p.listUnverifiedRestart(newest); err != nil {
+		return fmt.Errorf("start epoch %d: %w", grant.Epoch, err)
+	}
+	if !grant.Unanimous && grant.Epoch > 1 {
 		// A replica that did not promise may hold versions that this disk has lost. Do not reuse their numbers.
 		if err := p.source.Rebase(grant.Epoch*crdt.VersionsPerEpoch, nil); err != nil {
 			return fmt.Errorf("start epoch %d: %w", grant.Epoch, err)
 		}
 	}
 	return p.startEpoch(grant.Epoch, newest.GetVersion())
+}
+
+// listUnverifiedRestart makes a gap if newest cannot show that this process has started on the store's latest disk,
+// because the replicas have lost the versions after it.
+func (p *Protocol) listUnverifiedRestart(newest *wire.Summary) error {
+	store, hasEpoch := p.source.(EpochStore)
+	hasLostVersions := p.followsRestore || newest.GetVersion() < p.source.GetAckedVersion()
+	if !hasEpoch || p.previousEpoch != 0 || !hasLostVersions {
+		return nil
+	}
+	return store.AddRestartGap(newest)
 }
 
 func (p *Protocol) adoptState(central *wire.Delta) error {

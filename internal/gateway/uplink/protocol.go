@@ -26,7 +26,7 @@ type Protocol struct {
 	store    chain.StoreCode
 	source   crdt.Source
 	claimant uint64
-	// maxPushBytes is the size above which a push is first sent without its blocks.
+	// maxPushBytes is the size above which a push is first sent without its blocks, and then in parts.
 	maxPushBytes int
 
 	epoch           uint64 // The epoch that this process writes in, or 0 while it must claim one.
@@ -37,8 +37,11 @@ type Protocol struct {
 	supersededCount int
 	rebuildCount    int
 	isFenced        bool
+	isSentPartial   bool // The last push lacked some days, so its ack covers no version of the source.
 	// sentThrough is the ReleasedThrough of the last push, and heldThrough that of the last grant or acked push.
 	sentThrough, heldThrough int64
+	// centralTime is the clock of the last welcome, in Unix seconds, or 0.
+	centralTime int64
 	// needsCentralManifest is set from a fencing that follows a central restore until adopted has the central days.
 	needsCentralManifest bool
 	restored             restoredDays
@@ -126,13 +129,19 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read delta from version %d: %w", p.fromVersion, err)
 		}
-		if p.detectRebuild() {
-			return p.PollRequest()
-		}
 		// A restore gives every adopted day a new version. The replica has those days, and otherwise answers with its
 		// manifest, which selects only the ones that differ.
-		if p.manifest == nil && proto.Size(delta) > p.maxPushBytes {
+		p.isSentPartial = false
+		if p.manifest != nil {
+			p.isSentPartial, err = p.limitDelta(delta)
+		} else if proto.Size(delta) > p.maxPushBytes {
 			delta.Blocks = nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		if p.detectRebuild() {
+			return p.PollRequest()
 		}
 		delta.Store, delta.Summary.Epoch = p.store, p.epoch
 		p.sent, p.sentThrough, p.manifest = crdt.GetHead(delta.Summary), delta.Summary.ReleasedThrough, nil
@@ -160,7 +169,7 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 	case *wire.AggregatorMessage_Ack:
 		p.fromVersion, p.isConfirmed, p.supersededCount = p.sent.Version, true, 0
 		p.adopted, p.followsRestore, p.heldThrough = nil, false, p.sentThrough
-		if !p.detectRebuild() {
+		if !p.detectRebuild() && !p.isSentPartial {
 			p.source.SetAckedVersion(p.sent.Version)
 		}
 	case *wire.AggregatorMessage_ConflictSaved:

@@ -1,0 +1,49 @@
+package gateway
+
+// A disk that has been stopped since some time cannot be told from a backup of that time. Usually the aggregators' later
+// versions reveal a backup. After they have lost those, the doubt is a gap.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// recordMissedRelease notes the first new downtime since the last claim in which an hourly release was due.
+func (e *engine) recordMissedRelease() {
+	calendar := e.store.Calendar
+	for _, downtime := range e.clock.downtimes {
+		_, hourEnd := calendar.GetSlotBounds(calendar.GetSlot(time.Unix(downtime.Start, 0).Add(-privacy.GracePeriod)))
+		isMissed := hourEnd.Add(privacy.GracePeriod).Unix() <= downtime.End
+		if isMissed && !e.hasClaimed && e.state.UnverifiedSince == 0 && !slices.Contains(e.state.Downtimes, downtime) {
+			e.state.UnverifiedSince, e.needsCheckpoint = downtime.Start, true
+		}
+	}
+}
+
+// AddRestartGap implements uplink.EpochStore. It does nothing after a restart between two releases, unless the disk
+// ends with the very version newest, as a backup that was taken together with the central one does.
+func (g *Gateway) AddRestartGap(newest *wire.Summary) error {
+	_, err := g.updateState(func(e *engine) error {
+		e.readRunTime()
+		backupTime := e.state.UnverifiedSince
+		if firstUnsent := cmp.Or(e.state.FirstUnsent, e.summary.Version+1); firstUnsent == newest.GetVersion()+1 {
+			backupTime = minNonzero(backupTime, newest.GetReleasedThrough())
+		}
+		if backupTime == 0 || e.draft.recordingSince == 0 {
+			return nil
+		}
+		// The lost disk has accepted transactions of the whole correction window.
+		first := e.getDay(max(backupTime-int64(e.getWindow().Seconds()), e.draft.recordingSince))
+		days := daySet{{First: first, Last: max(first, e.getDay(e.clock.getStartTime().Unix()))}}
+		e.draft.gaps[wire.Gap_GATEWAY_REPLACED].addAll(days)
+		e.discardControlTotals(days)
+		e.logger.Warn("the aggregators have lost data, and cannot show that this disk is no backup; for the days listed "+
+			"as gaps, send the tills' control totals, and replay the journals of those that differ", "days", days)
+		return nil
+	})
+	return err
+}
