@@ -5,4 +5,4 @@ A long run of the fault checker found it. Late sales with coupons were quarantin
 - **Cause:** The quarantine releases its excess as one net sum in the day cell. The sum was positive, so it set no caveat, although one department's part was negative and the other's was above the sum.
 - **Fix:** An adjustment says whether its sales or refunds may hide a negative part: if its days have a quarantined negative line or cancellation, or deleted raw data. Its cell then gets the caveats of unknown signs.
 - **Cost:** Null bounds by product or hour on such days, even if the negative line was in the adopted cells. No format changes. An excess that an earlier release has recorded has no caveat.
-- **Test:** `TestExcessThatHidesANegativeLineHasCaveats`, `TestExcessOfPositiveLinesHasNoCaveat`
+- **Test:** `TestExcessThatHidesANegativeLineHasCaveats`, `TestExcessOfPositiveLinesHasNoCaveat`, `TestExcessBesideACancellationHasCaveatsOfSalesAndRefunds`, `TestExcessThatHidesANegativeRefundHasCaveatsOfRefunds`, `TestExcessOfDeletedRawDataHasCaveatsOfSalesAndRefunds`

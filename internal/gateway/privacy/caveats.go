@@ -86,14 +86,13 @@ func containsDay(ranges []cell.DayRange, day cell.Day) bool {
 // its categories, so it gets a caveat on any day that is known to have negative sales, whatever its own lines are.
 func (r *run) addBatchCaveats(batch []linkedRefund) {
 	type sumKey struct {
-		cell     cell.Key
-		paidDay  cell.Day
-		sold     hour
-		category cell.Product
+		cell       cell.Key
+		paid, sold hour
+		category   cell.Product
 	}
 	sums, isKnownNegative := map[sumKey]basket.Amount{}, map[cell.Day]bool{}
 	for _, refund := range batch {
-		key := sumKey{refund.key, refund.paid.day, refund.sold, refund.product}
+		key := sumKey{refund.key, refund.paid, refund.sold, refund.product}
 		sums[key] = sums[key].Add(refund.Amount)
 		if _, found := isKnownNegative[refund.key.Day]; !found && refund.isTotalOnly {
 			isKnownNegative[refund.key.Day] = r.hasKnownNegativeSales(refund.key.Day)
@@ -104,7 +103,7 @@ func (r *run) addBatchCaveats(batch []linkedRefund) {
 	}
 	for key, sum := range sums {
 		if isNegative(sum) {
-			r.addRefundCaveats(key.cell, key.paidDay)
+			r.addRefundCaveats(key.cell, key.paid.day)
 		}
 	}
 }
@@ -132,27 +131,39 @@ func (s caveatSet) addRows(rows ...foldedRow) {
 	}
 }
 
-// addPartCaveats adds those caveats of a released part that no later breakdown can end.
+// hourlyCategory is the finest sum that a query can select.
+type hourlyCategory struct {
+	hour
+	category cell.Product
+}
+
+// addPartCaveats adds those caveats of a released part that no later breakdown can end. An unlinked return and its
+// reversal in one part cancel out.
 func (r *run) addPartCaveats(p *part) {
 	var hasNegativeLine bool
+	refunds := map[hourlyCategory]basket.Amount{}
 	for _, i := range p.items {
 		switch isMixed := i.entry.hidesNegativeLine; {
-		case i.entry.isReturn && (isMixed || isNegative(i.line.Amount)):
+		case i.entry.isReturn && isMixed:
 			r.addRefundCaveats(p.key, i.entry.day)
+		case i.entry.isReturn:
+			key := hourlyCategory{i.entry.hour, i.line.product}
+			refunds[key] = refunds[key].Add(i.line.Amount)
 		case isMixed:
 			r.caveats.addUnknownSigns(p.key.Day)
 		default:
 			hasNegativeLine = hasNegativeLine || isNegative(i.line.Amount)
 		}
 	}
+	for key, sum := range refunds {
+		if isNegative(sum) {
+			r.addRefundCaveats(p.key, key.day)
+		}
+	}
 	if !hasNegativeLine || r.isCategory(p.key.Product) {
 		return
 	}
 	// The hours come from the entries: a posted line has no slot in its row, and would offset those of other hours.
-	type hourlyCategory struct {
-		hour
-		category cell.Product
-	}
 	lines, getHour := r.newFoldedRow(p).lines, func(index int) hour { return p.items[index].entry.hour }
 	addIfMixed(r.caveats, wire.Caveat_NEGATIVE_HOURLY_CATEGORY, p.key, lines,
 		func(index int) hourlyCategory { return hourlyCategory{getHour(index), lines[index].product} })
