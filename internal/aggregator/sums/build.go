@@ -10,24 +10,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// matrix holds the rows of one table: the sets, then the stores.
-type matrix struct {
-	values []block.Values
-	width  int
-}
-
-func (m *matrix) reset(rowCount, width int) {
-	if cap(m.values) < rowCount*width {
-		m.values = make([]block.Values, rowCount*width)
-	}
-	m.values, m.width = m.values[:rowCount*width], width
-	for index := range rowCount { // Clearing all at once could not be preempted; see chunkSize.
-		clear(m.getRow(index))
-	}
-}
-
-func (m *matrix) getRow(index int) row { return m.values[index*m.width:][:m.width] }
-
 // builder computes bases from storage, and keeps its buffers between them.
 type builder struct {
 	cells  *storage.ShardSnapshot
@@ -37,16 +19,27 @@ type builder struct {
 	cellReader block.CellReader
 	encoders   [sectionCount]pageEncoder
 	staging    Vector
-	// current is the table that is being built, and total that of the period.
-	current, total matrix
-	// series holds the sets' rows by day. setHours has a row of a day's slots for each set and column, and storeHours for
-	// each store and column before firstDepartment. Blocks list a product's hours together, so that order saves cache
-	// misses.
-	series, setHours, storeHours matrix
-	slotRow                      row
-	breakdown                    breakdown
-	// cellSlots holds, by store and then product, the slots that have a cell on the day.
-	cellSlots []block.SlotSet
+	// current holds the stores' rows of the table that is being built, and total those of the period. series holds the
+	// rows of each set and day.
+	current, total, series []sparseRow
+	// sets holds the sets' rows of the last encoded table, and transposed a range of the columns of sparse rows.
+	sets, transposed matrix
+	// denseRow is empty between uses.
+	denseRow row
+	// setHours has a row for each set and column, and storeHours for each store and column before firstDepartment. Blocks
+	// list a product's hours together, so that order saves cache misses.
+	setHours   hourRows
+	storeHours matrix
+	breakdown  breakdown
+	// cellSlots holds, by product, the slots that have a cell on one store-day. firstCells is by store.
+	cellSlots  []block.SlotSet
+	firstCells [][]firstCell
+}
+
+// firstCell is the slot of a category's earliest cell on a store-day.
+type firstCell struct {
+	column Column
+	slot   int32
 }
 
 // computeDigest identifies everything that the base of the period from first depends on, apart from its Columns.
@@ -85,8 +78,9 @@ func (b *builder) buildBase(
 		b.encoders[index].reset(b.header.getSeed(index))
 	}
 	b.staging.Reset(block.AllMeasures, pageLanes)
-	b.total.reset(b.countRows(), schema.Columns.GetCount())
-	b.series.reset(PeriodDays*b.countSets(), schema.Columns.GetCount())
+	b.total, b.series = resetRows(b.total, len(schema.Stores)), resetRows(b.series, b.countSets()*PeriodDays)
+	b.denseRow = append(b.denseRow[:0], make(row, schema.Columns.GetCount())...)
+	b.firstCells = slices.Grow(b.firstCells[:0], len(schema.Stores))[:len(schema.Stores)]
 	for index := range PeriodDays {
 		if day := first + cell.Day(index); cells.HasDay(day) {
 			if err := b.addDay(day, index); err != nil {
@@ -94,21 +88,22 @@ func (b *builder) buildBase(
 			}
 		}
 	}
-	b.header.Total, b.header.SeriesPage = b.addTable(&b.total, mainSection), b.addTransposed(&b.series, PeriodDays)
+	b.header.Total = b.addTable(b.total, mainSection)
+	b.header.SeriesPage = int(b.countPages(mainSection))
+	for days := range slices.Chunk(b.series, PeriodDays) {
+		b.addTransposed(days)
+	}
 	return encodeBase(b.header, &b.encoders)
 }
 
 func (b *builder) countSets() int { return 1 + len(b.schema.Classes) }
 
-func (b *builder) countRows() int { return b.countSets() + len(b.schema.Stores) }
-
 func (b *builder) addDay(day cell.Day, index int) error {
 	h, columns := b.header, b.schema.Columns
 	b.cells.PrefetchDay(day)
-	b.current.reset(b.countRows(), columns.GetCount())
-	b.setHours.reset(b.countSets()*columns.GetCount(), SlotCount)
+	b.current = resetRows(b.current, h.StoreCount)
+	b.setHours.reset(b.countSets() * columns.GetCount())
 	b.storeHours.reset(h.StoreCount*int(firstDepartment), SlotCount)
-	b.cellSlots = append(b.cellSlots[:0], make([]block.SlotSet, h.StoreCount*len(columns.Products))...)
 	for set := range b.countSets() {
 		for store := range h.StoreCount {
 			if findSet(h.Classes, store) != set {
@@ -124,10 +119,10 @@ func (b *builder) addDay(day cell.Day, index int) error {
 	}
 	h.StoredDays |= 1 << index
 	h.Stores.addAll(h.DayStores[index])
-	row(b.total.values).add(b.current.values)
-	h.Tables[index] = b.addTable(&b.current, rowsSection)
-	setSize := b.countSets() * b.current.width
-	copy(b.series.values[index*setSize:], b.current.values[:setSize])
+	h.Tables[index] = b.addTable(b.current, rowsSection)
+	for set := range b.countSets() {
+		b.series[set*PeriodDays+index].moveFrom(b.sets.getRow(set))
+	}
 	if h.ExpiredDays.has(index) {
 		return nil
 	}
@@ -141,18 +136,18 @@ func (b *builder) addDay(day cell.Day, index int) error {
 			if err := b.sumSlot(day, slot); err != nil {
 				return err
 			}
-			h.BySlot[index][slot] = b.addTable(&b.current, mainSection)
+			h.BySlot[index][slot] = b.addTable(b.current, mainSection)
 		}
 	}
 	h.Hours[index].FirstPage = b.countPages(hoursSection)
 	laneCount := 1 + bits.Len64(uint64(h.Hours[index].Slots&block.HourSlots))
 	for position := range b.countSets() * columns.GetCount() {
 		if position < columns.GetCount() || position%columns.GetCount() < h.countClassHourColumns() {
-			b.addPages(hoursSection, b.setHours.getRow(position), 1, laneCount)
+			b.addPages(hoursSection, b.setHours.getRow(position)[:laneCount])
 		}
 	}
 	for position := range h.StoreCount * int(firstDepartment) {
-		b.addPages(hoursSection, b.storeHours.getRow(position), 1, laneCount)
+		b.addPages(hoursSection, b.storeHours.getRow(position)[:laneCount])
 	}
 	return nil
 }
@@ -160,20 +155,23 @@ func (b *builder) addDay(day cell.Day, index int) error {
 // finishSetHours finishes one lane of each set, and adds the classes to set 0, which has the other stores so far.
 func (b *builder) finishSetHours(lane int) {
 	count := b.schema.Columns.GetCount()
-	b.slotRow = slices.Grow(b.slotRow[:0], count)[:count]
 	for set := range b.countSets() {
-		hours := b.setHours.values[set*count*SlotCount+lane:]
-		for column := range b.slotRow {
-			b.slotRow[column] = hours[column*SlotCount]
+		for column := range b.denseRow {
+			b.denseRow[column] = b.setHours.getRow(set*count + column)[lane]
 		}
-		b.schema.Columns.finishRow(b.slotRow)
-		for column := range b.slotRow {
-			hours[column*SlotCount] = b.slotRow[column]
+		b.schema.Columns.finishRow(b.denseRow)
+		for column := range b.denseRow {
+			values := &b.denseRow[column]
+			if values.IsEmpty() && b.setHours.rows[set*count+column] == nil {
+				continue
+			}
+			b.setHours.ensureRow(set*count + column)[lane] = *values
 			if set > 0 {
-				b.setHours.values[column*SlotCount+lane].Add(&b.slotRow[column])
+				b.setHours.ensureRow(column)[lane].Add(values)
 			}
 		}
 	}
+	clear(b.denseRow)
 }
 
 // expandTableSlot is the inverse of getTableSlot.
@@ -191,21 +189,18 @@ func (b *builder) visitCells(store int, day cell.Day, slots block.SlotSet, visit
 	})
 }
 
-func (b *builder) getCellSlots(store int) []block.SlotSet {
-	count := len(b.schema.Columns.Products)
-	return b.cellSlots[store*count:][:count]
-}
-
-// sumStoreDay fills in the store's row of the day, and adds its cells to the tables by slot.
+// sumStoreDay fills in the store's row of the day, and adds it to the period's, and its cells to the tables by slot.
 func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 	h, columns, set := b.header, b.schema.Columns, findSet(b.schema.Classes, store)
-	dayRow, cellSlots := b.current.getRow(b.countSets()+store), b.getCellSlots(store)
+	b.cellSlots = append(b.cellSlots[:0], make([]block.SlotSet, len(columns.Products))...)
+	b.firstCells[store] = b.firstCells[store][:0]
+	dayRow, cellSlots := b.denseRow, b.cellSlots
 	// kinds sums each slot's cells: in the columns before firstDepartment, of other folded products, and of categories.
 	var kinds [SlotCount]struct {
 		first              [firstDepartment]block.Values
 		folded, categories block.Values
 	}
-	setHours := b.setHours.values[set*columns.GetCount()*SlotCount:]
+	firstHourRow := set * columns.GetCount()
 	var occupied block.SlotSet
 	b.breakdown.reset(columns)
 	err := b.visitCells(store, day, block.AllSlots, func(product, slot int, values *block.Values) {
@@ -218,7 +213,7 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 			return
 		}
 		slot = getTableSlot(slot)
-		setHours[int(column)*SlotCount+getHoursLane(slot)].Add(values)
+		b.setHours.ensureRow(firstHourRow + int(column))[getHoursLane(slot)].Add(values)
 		switch {
 		case column < firstDepartment:
 			kinds[slot].first[column].Add(values)
@@ -234,10 +229,12 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 	}
 	startHour := b.schema.Calendars[store].GetStartHour(day)
 	for product, slots := range cellSlots {
-		values := &dayRow[columns.Products[product].Own]
+		column := columns.Products[product].Own
+		values := &dayRow[column]
 		values[OwnDays], values[OwnCells] = min(values[block.CellCount], 1), 0
 		if slot, found := findFirstSlot(slots, startHour); found {
-			setHours[int(columns.Products[product].Own)*SlotCount+getHoursLane(slot)][OwnDays]++
+			b.setHours.ensureRow(firstHourRow + int(column))[getHoursLane(slot)][OwnDays]++
+			b.firstCells[store] = append(b.firstCells[store], firstCell{column, int32(slot)})
 			kinds[slot].categories[OwnDays]++
 		}
 	}
@@ -260,73 +257,85 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 	if dayRow[AllProducts][cell.SalesCents]|dayRow[AllProducts][Transactions] != 0 {
 		h.HasSales[index].Add(store)
 	}
+	b.current[store].moveFrom(dayRow)
+	b.current[store].addTo(dayRow)
+	b.total[store].addTo(dayRow)
+	b.total[store].moveFrom(dayRow)
 	return nil
 }
 
 // sumSlot fills current with the stores' rows of one slot. It follows sumStoreDay.
 func (b *builder) sumSlot(day cell.Day, slot int) error {
-	columns := b.schema.Columns
-	b.current.reset(b.countRows(), columns.GetCount())
+	columns, slotRow := b.schema.Columns, b.denseRow
 	for store := range b.schema.Stores {
-		slotRow := b.current.getRow(b.countSets() + store)
 		err := b.visitCells(store, day, expandTableSlot(slot), func(product, slot int, values *block.Values) {
 			slotRow[columns.getCellColumn(product, slot)].Add(values)
 		})
 		if err != nil {
 			return err
 		}
-		startHour := b.schema.Calendars[store].GetStartHour(day)
-		for product, slots := range b.getCellSlots(store) {
-			if first, found := findFirstSlot(slots, startHour); found && first == slot {
-				slotRow[columns.Products[product].Own][OwnDays] = 1
+		for _, first := range b.firstCells[store] {
+			if int(first.slot) == slot {
+				slotRow[first.column][OwnDays] = 1
 			}
 		}
 		columns.finishRow(slotRow)
+		b.current[store].moveFrom(slotRow)
 	}
 	return nil
 }
 
-// addTable encodes m, of which only the stores' rows are filled in.
-func (b *builder) addTable(m *matrix, storeRows section) table {
-	for store := range b.schema.Stores {
-		m.getRow(findSet(b.schema.Classes, store)).add(m.getRow(b.countSets() + store))
+// addTable encodes the table that has the rows of stores, and leaves its sets' rows in b.sets.
+func (b *builder) addTable(stores []sparseRow, storeRows section) table {
+	t := table{RowsPage: b.countPages(storeRows), RowsSection: storeRows, IsStored: true}
+	b.sets.reset(b.countSets(), len(b.denseRow))
+	for store := range stores {
+		stores[store].addTo(b.sets.getRow(findSet(b.schema.Classes, store)))
+		stores[store].addTo(b.denseRow)
+		b.addPages(storeRows, b.denseRow)
+		clear(b.denseRow)
 	}
 	for set := 1; set < b.countSets(); set++ {
-		m.getRow(0).add(m.getRow(set))
-	}
-	t := table{RowsPage: b.countPages(storeRows), RowsSection: storeRows, IsStored: true}
-	for store := range b.schema.Stores {
-		b.addPages(storeRows, m.getRow(b.countSets()+store), 1, m.width)
+		b.sets.getRow(0).add(b.sets.getRow(set))
 	}
 	t.FirstPage = b.countPages(mainSection)
 	for set := range b.countSets() {
-		b.addPages(mainSection, m.getRow(set), 1, m.width)
+		b.addPages(mainSection, b.sets.getRow(set))
 	}
-	b.addTransposed(&matrix{m.values[b.countSets()*m.width:], m.width}, len(b.schema.Stores))
+	b.addTransposed(stores)
 	return t
 }
 
-// addTransposed divides m into laneCount equal parts, and encodes each element of a part with a lane for each part. It
-// returns the first page.
-func (b *builder) addTransposed(m *matrix, laneCount int) int {
-	firstPage, partSize := int(b.countPages(mainSection)), len(m.values)/laneCount
-	for index := range partSize {
-		b.addPages(mainSection, m.values[index:], partSize, laneCount)
+// addTransposed encodes each column of rows, with a lane for each row.
+func (b *builder) addTransposed(rows []sparseRow) {
+	const batchColumnCount = 16
+	remaining := slices.Clone(rows)
+	for first := 0; first < len(b.denseRow); first += batchColumnCount {
+		b.transposed.reset(min(batchColumnCount, len(b.denseRow)-first), len(rows))
+		for lane := range remaining {
+			for r := &remaining[lane]; len(r.columns) > 0 && int(r.columns[0]) < first+batchColumnCount; {
+				b.transposed.getRow(int(r.columns[0]) - first)[lane] = r.values[0]
+				r.columns, r.values = r.columns[1:], r.values[1:]
+			}
+		}
+		for column := range slices.Chunk(b.transposed.values, max(len(rows), 1)) {
+			b.addPages(mainSection, column)
+		}
 	}
-	return firstPage
 }
 
 func (b *builder) countPages(s section) int32 { return int32(len(b.encoders[s].ends)) }
 
-// addPages encodes every stride-th element of values.
-func (b *builder) addPages(output section, values []block.Values, stride, laneCount int) {
+// addPages encodes values, with a lane for each.
+func (b *builder) addPages(output section, values []block.Values) {
+	laneCount := len(values)
 	staging := (*[block.MeasureCount * pageLanes]int64)(b.staging.buffer)
 	for first := 0; first < laneCount; first += pageLanes {
 		if laneCount-first < pageLanes {
 			clear(staging[:])
 		}
 		for lane := range min(pageLanes, laneCount-first) {
-			v, s := &values[(first+lane)*stride], staging[lane&(pageLanes-1):]
+			v, s := &values[first+lane], staging[lane&(pageLanes-1):]
 			s[7*pageLanes], s[6*pageLanes], s[5*pageLanes], s[4*pageLanes] = v[7], v[6], v[5], v[4]
 			s[3*pageLanes], s[2*pageLanes], s[pageLanes], s[0] = v[3], v[2], v[1], v[0]
 		}

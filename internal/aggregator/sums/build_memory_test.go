@@ -11,7 +11,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // pausingCalendar counts the calls of a builder, and holds them until resume is closed.
@@ -64,9 +63,6 @@ func TestBuildsThatFillTheirMemoryRunOneAtATime(t *testing.T) {
 
 // See journal/bug-sum-builds-exceed-memory-limit.md.
 func TestBuildOfAFewCellsTakesLittleMemory(t *testing.T) {
-	if knownbug.ExpectFailure(t, `a build allocated \d+ MiB`) {
-		return
-	}
 	f := newWideFixture(t, 50)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
