@@ -6,8 +6,7 @@
   more.
 - **Fix.** Every id is lowered. A spelling whose earlier hash the fold still holds counts as anonymous, now only until
   the fold drops it and not until the next restart.
-- **Still open.** Two cards of one person, `anonymous_baskets: distinct` and invented shoppers: the gateway sees only
-  ids.
+- **Still open.** [Other ways for one person to count twice](bug-one-person-counts-as-several-shoppers.md).
 - **Cost.** A second HMAC for an id with capitals. For about a day after the upgrade, repeat shoppers with such ids
   count as anonymous.
 - **Test.** `gateway.TestShopperIDCountsOnceInAnyLetterCase`,

@@ -284,7 +284,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/rejected/resolve:
     post:
-      summary: Remove the rejected entries with these ids, and their gaps
+      summary: Remove the rejected entries with these ids or sequences, and their gaps
       requestBody:
         required: true
         content:
@@ -293,6 +293,7 @@ paths:
               type: object
               properties:
                 ids: {type: array, items: {type: string}}
+                sequences: {type: array, items: {type: integer}}
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}

@@ -180,11 +180,13 @@ func (s *server) postRejected(writer http.ResponseWriter, request *http.Request)
 func (s *server) postResolve(writer http.ResponseWriter, request *http.Request) (any, error) {
 	var body struct {
 		IDs []string `json:"ids"`
+		// Sequences is for a remote caller, who gets no ids.
+		Sequences []int64 `json:"sequences"`
 	}
 	if err := httpapi.DecodeJSON(writer, request, maxCommandBytes, &body); err != nil {
 		return nil, err
 	}
-	return buildVersionReply(s.Gateway.ResolveRejections(body.IDs))
+	return buildVersionReply(s.Gateway.ResolveRejections(body.IDs, body.Sequences...))
 }
 
 func (s *server) postResubmit(writer http.ResponseWriter, request *http.Request) (any, error) {

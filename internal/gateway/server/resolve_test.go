@@ -1,0 +1,44 @@
+package server
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+func TestRemoteCallerResolvesARejectionBySequence(t *testing.T) {
+	s := newTestServer(t)
+	s.callerAddress = remoteAddress
+	s.requireCall("POST /v1/rejected", `{"rejected":[{"id":"a","date":"2027-01-03"},{"id":"b","date":"2027-01-05"}]}`)
+	var list struct{ Rejected []remoteRejectedEntry }
+	_, reply := s.call("admin", "GET /v1/rejected", nil)
+	if err := json.Unmarshal([]byte(reply), &list); err != nil || len(list.Rejected) != 2 {
+		t.Fatalf("the list is %s; error %v", reply, err)
+	}
+	for range 2 { // A retry is harmless.
+		s.requireCall("POST /v1/rejected/resolve", fmt.Sprintf(`{"sequences":[%d,%[1]d,99]}`, list.Rejected[0].Sequence))
+		for _, pattern := range []string{"GET /v1/rejected", "GET /v1/status"} {
+			_, reply := s.call("admin", pattern, nil)
+			if strings.Contains(reply, "2027-01-03") || !strings.Contains(reply, "2027-01-05") {
+				t.Errorf("%s = %s; expected only the day of the second entry", pattern, reply)
+			}
+		}
+	}
+}
+
+// See journal/bug-remote-caller-confirms-a-receipt-id.md.
+func TestRemoteCallerCannotConfirmAReceiptID(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the reply to a right guess is .*"conflict"`) {
+		return
+	}
+	guess := formatBaskets("x", 1, "2027-01-07T15:00", "milk", 1)
+	withheld := formatBaskets("x", 1, "2027-01-07T15:00", "milk", 4217)
+	_, rightReply := newTradingServer(t, withheld).call("admin", transactionsPattern, strings.NewReader(guess))
+	_, wrongReply := newTradingServer(t, "").call("admin", transactionsPattern, strings.NewReader(guess))
+	if rightReply != wrongReply {
+		t.Errorf("the reply to a right guess is %s, and to a wrong one %s", rightReply, wrongReply)
+	}
+}
