@@ -131,6 +131,9 @@ type Store struct {
 	Closures []cell.DayRange `json:"closures,omitempty"`
 	// WeeklyClosures needs catalog format 3.
 	WeeklyClosures []WeeklyClosure `json:"weekly_closures,omitempty"`
+	// FormerRegions ascend by their last day, and keep a move from changing the store's past closures. They need
+	// catalog format 5, and a gateway's catalog has none.
+	FormerRegions []FormerRegion `json:"former_regions,omitempty"`
 	// Clearings ascend by their first day. They come from storesum cluster clear-gaps, not from the chain file, and need
 	// catalog format 3. A gateway's catalog has none.
 	Clearings []Clearing `json:"clearings,omitempty"`
@@ -141,6 +144,12 @@ type Store struct {
 	Removed bool `json:"removed,omitempty"`
 	// HasHistory marks a store that had sales at its removal, so that answers still expect it after a loss of its data.
 	HasHistory bool `json:"has_history,omitempty"`
+}
+
+// FormerRegion is a store's region through the day Last, and after the Last of the previous entry.
+type FormerRegion struct {
+	Region int      `json:"region"` // Index into Catalog.Regions.
+	Last   cell.Day `json:"to"`
 }
 
 // Clearing is the operator's statement that some days of a store without a gateway are as complete as they will get.
@@ -285,7 +294,7 @@ func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	scoped := *c
 	scoped.Stores = []Store{*c.GetStore(code)}
 	scoped.StoreGroups, scoped.AnalystTokens, scoped.EarlierHourlyRetentionDays = nil, nil, 0
-	scoped.Stores[0].Clearings, scoped.Stores[0].AcceptedEpoch = nil, 0
+	scoped.Stores[0].Clearings, scoped.Stores[0].AcceptedEpoch, scoped.Stores[0].FormerRegions = nil, 0, nil
 	scoped.Format = min(c.Format, scoped.selectFormat())
 	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone TimeZone) bool {
 		usesZone := func(rule CalendarRule) bool { return rule.TimeZone == zone.Name }

@@ -3,8 +3,6 @@ package chain
 import (
 	"fmt"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestClosureListWithoutAValueIsAnError(t *testing.T) {
@@ -15,9 +13,6 @@ func TestClosureListWithoutAValueIsAnError(t *testing.T) {
 }
 
 func TestRegionalClosuresFollowTheRegionOfTheirDays(t *testing.T) {
-	if knownbug.ExpectFailure(t, `after its move on 2027-01-07`) {
-		return
-	}
 	const closures = `closures:
   - {from: 2027-01-02, regions: [north]}
   - {from: 2027-01-04, regions: [south]}

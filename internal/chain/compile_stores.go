@@ -20,11 +20,12 @@ func (c *compiler) compileStores() {
 	for _, entry := range c.file.Stores {
 		code := allocateCode(&catalog.Stores, c.index.Stores, entry.ID)
 		store := &catalog.Stores[code]
+		formerRegions := c.listFormerRegions(store, c.index.Regions[entry.Region])
 		*store = Store{
 			Named: Named{entry.ID, entry.Name}, Code: code, Region: c.index.Regions[entry.Region], Shard: store.Shard,
 			Opened: parseOptionalDay(entry.Opened), Closed: parseOptionalDay(entry.Closed), Weight: entry.Weight,
 			Calendar: buildCalendar(c.file, &entry), GatewayHosts: entry.GatewayHosts, Attributes: entry.Attributes,
-			Clearings: store.Clearings, AcceptedEpoch: store.AcceptedEpoch,
+			Clearings: store.Clearings, AcceptedEpoch: store.AcceptedEpoch, FormerRegions: formerRegions,
 		}
 		isListed[code] = true
 	}
@@ -84,39 +85,6 @@ func (c *compiler) compileStoreGroups() {
 		c.catalog.StoreGroups = append(c.catalog.StoreGroups, StoreGroup{Named{entry.ID, entry.Name}, slices.Compact(codes)})
 	}
 	slices.SortFunc(c.catalog.StoreGroups, func(a, b StoreGroup) int { return strings.Compare(a.ID, b.ID) })
-}
-
-func (c *compiler) compileClosures() {
-	closures := slices.Clone(c.file.Closures)
-	slices.SortFunc(closures, func(a, b FileClosure) int { return strings.Compare(a.From, b.From) })
-	for _, closure := range closures {
-		first := *cmp.Or(parseOptionalDay(closure.From), new(cell.Day))
-		last := *cmp.Or(parseOptionalDay(closure.To), &first)
-		if closure.To == "" && len(closure.Weekdays) > 0 {
-			last = cell.MaxDay
-		}
-		ids := slices.Clone(closure.Stores)
-		for _, entry := range c.file.Stores {
-			if closure.Regions == nil && closure.Stores == nil || slices.Contains(closure.Regions, entry.Region) {
-				ids = append(ids, entry.ID)
-			}
-		}
-		for _, id := range ids {
-			store := &c.catalog.Stores[c.index.Stores[id]]
-			for _, name := range closure.Weekdays {
-				weekday, _ := parseWeekday(name)
-				store.WeeklyClosures = append(store.WeeklyClosures, WeeklyClosure{cell.DayRange{First: first, Last: last}, weekday})
-			}
-			if len(closure.Weekdays) > 0 {
-				continue
-			}
-			if lastIndex := len(store.Closures) - 1; lastIndex >= 0 && store.Closures[lastIndex].Last+1 >= first {
-				store.Closures[lastIndex].Last = max(store.Closures[lastIndex].Last, last)
-			} else {
-				store.Closures = append(store.Closures, cell.DayRange{First: first, Last: last})
-			}
-		}
-	}
 }
 
 // compileTimeZones copies the database's rules into the catalog. A zone that the catalog already has keeps its

@@ -117,6 +117,7 @@ func (c *Catalog) validateStores() error {
 	}
 	for index, store := range c.Stores {
 		err := errors.Join(checkNodeID(store.ID), store.Calendar.validate())
+		isUnknown := func(former FormerRegion) bool { return former.Region < 0 || former.Region >= len(c.Regions) }
 		switch {
 		case err != nil:
 			return fmt.Errorf("store %q: %w", store.ID, err)
@@ -124,6 +125,8 @@ func (c *Catalog) validateStores() error {
 			return fmt.Errorf("store %q has code %d at index %d", store.ID, store.Code, index)
 		case store.Region < 0 || store.Region >= len(c.Regions):
 			return fmt.Errorf("store %q has unknown region %d", store.ID, store.Region)
+		case slices.ContainsFunc(store.FormerRegions, isUnknown):
+			return fmt.Errorf("store %q has an unknown region in former_regions", store.ID)
 		case int(store.Shard) >= len(c.Placement.Shards):
 			return fmt.Errorf("store %q has unknown shard %d", store.ID, store.Shard)
 		case store.Weight < 0 || store.Weight > maxWeight:
