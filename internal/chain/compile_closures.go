@@ -17,10 +17,14 @@ func (c *compiler) listFormerRegions(store *Store, region int) []FormerRegion {
 		return store.FormerRegions
 	}
 	today, _ := store.Calendar.GetSlot(c.now)
-	if count := len(store.FormerRegions); count > 0 && store.FormerRegions[count-1].Last >= today {
-		return store.FormerRegions // The store has had no day in store.Region.
+	periods := append(slices.Clip(store.FormerRegions), FormerRegion{Region: store.Region, Last: today})
+	if count := len(periods); count > 1 && periods[count-2].Last >= today {
+		periods = periods[:count-1] // The store has had no day in store.Region.
 	}
-	return append(slices.Clip(store.FormerRegions), FormerRegion{Region: store.Region, Last: today})
+	if count := len(periods); periods[count-1].Region == region {
+		return periods[:count-1]
+	}
+	return periods
 }
 
 func (c *compiler) compileClosures() {
