@@ -8,6 +8,6 @@
   - Reporting a conflict as accepted: the till would take a sale as saved that counts nowhere.
   - Recording it as another sale: a retry whose content changed would count twice.
   - Refusing the admin token there: the POS token gives the same reply, and a remote import needs it.
-- **What limits it.** A wrong guess records a sale, and a right one lists a gap, so neither is silent. The conflict's reply shows nothing of the basket
+- **What limits it.** A wrong guess records a sale, and a right one lists a gap until it is resolved. The conflict's reply shows nothing of the basket
   (`server.TestRemoteRepliesDoNotDependOnAWithheldBasket`).
 - **Test.** `server.TestRemoteCallerCannotConfirmAReceiptID` is expected to fail.

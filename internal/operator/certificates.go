@@ -73,8 +73,9 @@ func (o *Operator) Renew(nodes []pki.Node) error {
 }
 
 // RenewExpiring renews every unrevoked certificate that expires before deadline or is missing from its bundle. For a
-// store that has enrolled or renewed by itself, the certificate that it reported counts, and not the bundle's. For an
-// aggregator both count, because the last renewal may never have been copied to it.
+// store that has enrolled or renewed by itself, the certificate that it reported counts, and the bundle's is
+// renewed without a message. For an aggregator both count, because the last renewal may never have been copied
+// to it.
 func (o *Operator) RenewExpiring(ctx context.Context, deadline time.Time) error {
 	list, err := o.listStores(ctx)
 	if err != nil {
@@ -87,15 +88,23 @@ func (o *Operator) RenewExpiring(ctx context.Context, deadline time.Time) error 
 		}
 	}
 	isRevoked, expiringIDs := o.directory.ListRevokedNodes(), o.listExpiringAggregators(ctx, deadline)
-	var nodes []pki.Node
+	var nodes, spareNodes []pki.Node
 	for _, node := range pki.ListNodes(o.directory.Catalog) {
+		bundleExpiry, _ := o.directory.ReadCertificateExpiry(node) // An unreadable certificate has the zero time.
 		expiry, isReported := reportedExpiries[node]
 		if !isReported {
-			expiry, _ = o.directory.ReadCertificateExpiry(node) // An unreadable certificate has the zero time.
+			expiry = bundleExpiry
 		}
-		if !isRevoked[node] && (expiry.Before(deadline) || node.IsAggregator && slices.Contains(expiringIDs, node.ID)) {
+		switch {
+		case isRevoked[node]:
+		case expiry.Before(deadline) || node.IsAggregator && slices.Contains(expiringIDs, node.ID):
 			nodes = append(nodes, node)
+		case bundleExpiry.Before(deadline) && !bundleExpiry.IsZero(): // The store does not use it, but may get a copy.
+			spareNodes = append(spareNodes, node)
 		}
+	}
+	if err := o.directory.ReissueBundles(spareNodes, time.Now()); err != nil {
+		return err
 	}
 	if len(nodes) == 0 {
 		o.printLine("no certificate expires before %s", deadline.Format(time.DateOnly))
