@@ -78,9 +78,6 @@ func TestBackupsOfBothTiersListTheLaterSalesAsAGap(t *testing.T) {
 }
 
 func TestReplayBooksTheLostReserveOnItsOwnDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is no gap, and has 3600 of 4200 cents`) {
-		return
-	}
 	s := newTestStore(t)
 	journal := slices.Concat(newSales("a", 16, 9*time.Hour), newSales("b", 20, 9*time.Hour))
 	for index := range journal[:12] {

@@ -38,6 +38,8 @@ type quarantine struct {
 	ChangedDays daySet `json:"changed_days,omitempty"`
 	// Exposure bounds the transactions that a lost gateway may have sent in versions that the central tier never saved.
 	Exposure exposure `json:"exposure,omitzero"`
+	// Reserves has the adopted version's reserves that the excess of a whole replay includes.
+	Reserves map[cell.Day]lostReserve `json:"reserves,omitempty"`
 	// HeldCount counts the transactions quarantined so far.
 	HeldCount int64 `json:"held_count"`
 	saleDateState
@@ -140,6 +142,7 @@ func (e *engine) holdIfSuspect(r, sale *record) bool {
 	held.ChangedDays.add(r.Day, r.Day)
 	if r.kind == kindCancellation {
 		held.ChangedDays.add(r.saleDay, r.saleDay)
+		held.discardReserve(r, sale)
 	}
 	return true
 }

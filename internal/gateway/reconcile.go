@@ -27,6 +27,7 @@ func (e *engine) reconcileQuarantine() {
 		}
 	}
 	e.moveRefundsToSaleDays(held)
+	e.buffer.SetReplayedReserves(e.listReplayedReserves(held))
 }
 
 // getJoinedDays returns the days that can only be compared together with day.

@@ -41,9 +41,10 @@ func (g *Gateway) AddRestartGap(newest *wire.Summary) error {
 		days := daySet{{First: first, Last: max(first, e.getDay(e.clock.getStartTime().Unix()))}}
 		e.draft.gaps[wire.Gap_GATEWAY_REPLACED].addAll(days)
 		e.discardControlTotals(days)
+		e.addLostReturnDays(days, e.summary)
 		e.logger.Warn("the aggregators have lost data, and cannot show that this disk is no backup; for the days listed "+
 			"as gaps, send the tills' control totals, and replay the journals of those that differ", "days", days)
-		return nil
+		return e.refreshCaveats()
 	})
 	return err
 }

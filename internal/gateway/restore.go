@@ -29,6 +29,7 @@ func (e *engine) restoreFromCells(
 	if err := e.summarizeCells(held, base, dropped); err != nil {
 		return err
 	}
+	held.Reserves = e.findLostReserves(held, base)
 	e.draft.gaps[reason].addAll(suspectDays)
 	if previous := e.state.Quarantine; previous != nil {
 		held.Exposure, held.VoidHorizon = previous.Exposure, previous.VoidHorizon

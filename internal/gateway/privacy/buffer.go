@@ -44,6 +44,8 @@ type Buffer struct {
 	// Each run computes both anew, so no snapshot has them.
 	reservedHours     []int64
 	minorAwaitingDays []cell.Day
+	// replayedReserves belongs to SetReplayedReserves.
+	replayedReserves []cell.Day
 	// isSettled is set from a settle until the next transaction.
 	isSettled bool
 

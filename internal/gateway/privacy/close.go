@@ -57,7 +57,7 @@ func (r *run) releaseSales() {
 			r.forceRemainder(plan.day, plan.forced)
 		}
 	}
-	r.sales, r.others = removeReleasedLines(r.sales), removeReleasedLines(r.others)
+	r.sales, r.others, r.replayedReserves = removeReleasedLines(r.sales), removeReleasedLines(r.others), nil
 }
 
 // holdReserve keeps the sales of k shoppers of an open day pending, so that the day's last shoppers, however few, can
@@ -96,6 +96,11 @@ func (r *run) bookLeftover(plan *dayPlan, posted carryover) bool {
 	}
 	r.shoppers.countSums(posted.sums)
 	r.shoppers.addItems(plan.leftover)
+	if r.shoppers.count < r.minShoppers && slices.Contains(r.replayedReserves, plan.day) {
+		reserve := &part{getDayKey(plan.day), slices.Concat(posted.items, plan.leftover), r.minShoppers, true}
+		plan.parts, plan.leftover = append(plan.parts, reserve), nil
+		return true
+	}
 	absorbed, others := r.takeParts(plan.parts, r.compareSizes)
 	switch {
 	case r.shoppers.count >= r.minShoppers:
@@ -114,7 +119,11 @@ func (r *run) releaseSalesParts(plan *dayPlan) {
 	r.creditHourlyFootfall(plan)
 	for _, p := range plan.parts {
 		r.releasePart(p)
-		r.recordFoldedRow(p)
+		if p.hasUnknownShoppers {
+			r.caveats.addRows(r.newFoldedRow(p))
+		} else {
+			r.recordFoldedRow(p)
+		}
 	}
 	r.recordRoutes(plan.parts)
 }

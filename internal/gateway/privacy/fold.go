@@ -20,6 +20,8 @@ type part struct {
 	key          cell.Key
 	items        []item
 	shopperCount int
+	// hasUnknownShoppers is set if items reach k only with an adjustment. No daily breakdown can have such a part.
+	hasUnknownShoppers bool
 }
 
 // dayPlan divides one day's pending sales, or its unlinked returns. It is computed anew in every run.
