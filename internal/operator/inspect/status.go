@@ -241,7 +241,7 @@ func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64)
 			s.Node)
 	}
 	if ids := s.listStalledPeers(); len(ids) > 0 {
-		fmt.Fprintf(writer, "%s: its bulk data does not reach %s, although probes do. Check the network path and its MTU.\n\n",
+		fmt.Fprintf(writer, "%s: its bulk data does not reach %s, although probes do. Check the path and its MTU.\n\n",
 			s.Node, strings.Join(ids, " or "))
 	}
 	if len(s.ForkedStores) > 0 {
