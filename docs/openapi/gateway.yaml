@@ -254,6 +254,8 @@ paths:
                         hides_no_amount: {type: boolean, description: "If true, neither day is a gap."}
                         is_malformed_void: {type: boolean, description: "If true, control totals do not end its gap."}
                         voided_id: {type: string, description: "The original of a void without an id. Any void of it resolves the entry."}
+                        original_id: {type: string, description: "A transaction whose day the entry would change."}
+                        original_day: {type: string, format: date, description: "That day, also a gap, once a release has found it."}
                         rejected_at: {type: string, format: date-time}
                         transaction:
                           type: object

@@ -3,14 +3,9 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestMalformedVoidListsTheDayOfASaleThatArrivesLater(t *testing.T) {
-	if knownbug.ExpectFailure(t, "day 0 has the voided sale and is no gap") {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.tradeOnDay(1)

@@ -126,7 +126,7 @@ func (l *rejectedList) updateEntry(own, failed RejectedEntry, windowDays int) {
 		return
 	}
 	l.resolveEntry(own.Sequence)
-	own.Code, own.Message = failed.Code, failed.Message
+	own.Code, own.Message, own.OriginalID = failed.Code, failed.Message, cmp.Or(own.OriginalID, failed.OriginalID)
 	if becomesGap {
 		own.Day, own.OtherDay, own.HidesNoAmount = failed.Day, failed.OtherDay, false
 	}
@@ -243,6 +243,7 @@ func (l *rejectedList) clearDays(days cell.DayRange) {
 		} else if days.Contains(entry.Day) && entry.OtherDay != 0 {
 			entry.Day, entry.OtherDay = entry.OtherDay, 0
 		}
+		entry.clearOriginalDay(days)
 		if entry.isWaitingVoid() && days.Contains(entry.Day) {
 			entry.HidesNoAmount = true
 		}

@@ -19,10 +19,14 @@ type RejectedEntry struct {
 	RejectedAt time.Time `json:"rejected_at"`
 	// HidesNoAmount marks an entry whose days are no gaps.
 	HidesNoAmount bool `json:"hides_no_amount,omitempty"`
-	// IsMalformedVoid marks a malformed line whose type is "void", and which has an ID or a VoidedID to be resolved by.
+	// IsMalformedVoid marks a malformed line whose type is "void", and which has an ID or a recorded original.
 	IsMalformedVoid bool `json:"is_malformed_void,omitempty"`
-	// VoidedID is the recorded original of a malformed void without an ID. Any saved void of it resolves the entry.
+	// VoidedID is the original of a malformed void without an ID. Any saved void of it resolves the entry.
 	VoidedID string `json:"voided_id,omitempty"`
+	// OriginalID names a transaction whose day the entry would change. OriginalDay is that day, once a release has found
+	// it, and is a gap too.
+	OriginalID  string   `json:"original_id,omitempty"`
+	OriginalDay cell.Day `json:"original_day,omitzero"`
 	// Transaction is nil for a malformed line, whose shopper id cannot be located and hashed.
 	Transaction *pos.Transaction `json:"transaction,omitempty"`
 }
@@ -30,7 +34,7 @@ type RejectedEntry struct {
 // getSize returns about the size of the entry's JSON.
 func (e *RejectedEntry) getSize() int {
 	const entryBytes, transactionBytes, itemBytes = 160, 128, 64
-	size := entryBytes + len(e.ID) + len(e.VoidedID) + len(e.Message)
+	size := entryBytes + len(e.ID) + len(e.VoidedID) + len(e.OriginalID) + len(e.Message)
 	if e.Transaction != nil {
 		size += transactionBytes + len(e.ID) + len(e.Transaction.OriginalID)
 		for _, item := range e.Transaction.Items {
@@ -46,7 +50,7 @@ func (e *RejectedEntry) isRepeatOf(other *RejectedEntry) bool {
 	}
 	if e.Transaction == nil || other.Transaction == nil {
 		addsVoidGap := e.IsMalformedVoid && (!other.IsMalformedVoid || e.OtherDay != other.OtherDay)
-		return e.Transaction == other.Transaction && !addsVoidGap
+		return e.Transaction == other.Transaction && !addsVoidGap && (e.OriginalID == "" || e.OriginalID == other.OriginalID)
 	}
 	return e.Transaction.HashContent() == other.Transaction.HashContent()
 }
@@ -61,8 +65,10 @@ func (e *RejectedEntry) addDaysTo(days *daySet) {
 		return
 	}
 	days.add(e.Day, e.Day)
-	if e.OtherDay != 0 {
-		days.add(e.OtherDay, e.OtherDay)
+	for _, day := range [...]cell.Day{e.OtherDay, e.OriginalDay} {
+		if day != 0 {
+			days.add(day, day)
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type Rejection struct {
 	hasRefund bool
 	// originalDay is the day of the transaction that a rejected void may mean, or 0.
 	originalDay cell.Day
+	// isVoidedConflict marks a conflict whose void was applied to the id's first owner. originalDay is that void's day.
+	isVoidedConflict bool
 }
 
 func (r *Rejection) Error() string { return r.Message }
@@ -48,10 +50,11 @@ func newRejection(code, format string, arguments ...any) *Rejection {
 func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arrival, resubmitted *RejectedEntry) {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
 	entry.HidesNoAmount = rejected.lacksOriginal && !rejected.hasRefund
-	if line.ID == "" && rejected.originalDay != 0 {
+	entry.OriginalID = getUnknownOriginalID(line, rejected)
+	if line.ID == "" && line.Type == pos.Void {
 		entry.VoidedID = line.OriginalID
 	}
-	entry.IsMalformedVoid = line.Err != nil && line.Type == pos.Void && (entry.ID != "" || entry.VoidedID != "")
+	entry.IsMalformedVoid = line.Err != nil && line.Type == pos.Void && (entry.ID != "" || rejected.originalDay != 0)
 	today := e.getDay(arrived.now.Unix())
 	switch {
 	case rejected.originalDay != 0 && line.Time.IsZero():
@@ -96,13 +99,14 @@ func (e *engine) listRejectedDays() {
 	verified.removeAll(e.rejected.UnverifiedDays)
 	verified.removeAll(e.rejected.UnverifiedRefundDays)
 	days.removeAll(verified)
+	e.rejected.addOriginalDays(&days)
 	days.addAll(e.rejected.listVoidDays())
 	days.addAll(e.listAwaitedDays(func(*RejectedEntry) bool { return true }))
 	days.addAll(e.listCandidateDays(e.state.Quarantine.listUnadoptedVoidDays()))
 	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
 }
 
-// listAwaitedDays returns the days that the selected waiting voids would change if their originals were in adopted
+// listAwaitedDays returns the days that the selected rejected voids would change if their originals were in adopted
 // cells.
 func (e *engine) listAwaitedDays(isSelected func(*RejectedEntry) bool) daySet {
 	if e.state.Quarantine == nil {
@@ -110,9 +114,12 @@ func (e *engine) listAwaitedDays(isSelected func(*RejectedEntry) bool) daySet {
 	}
 	var voidDays daySet
 	for index := range e.rejected.Entries {
-		if entry := &e.rejected.Entries[index]; entry.isWaitingVoid() && isSelected(entry) {
+		switch entry := &e.rejected.Entries[index]; {
+		case entry.isWaitingVoid() && isSelected(entry):
 			day := e.getDay(entry.Transaction.Time.Unix())
 			voidDays.add(day, day)
+		case entry.mayVoidAdoptedOriginal() && isSelected(entry):
+			voidDays.add(entry.Day, entry.Day)
 		}
 	}
 	return e.listCandidateDays(voidDays)

@@ -77,6 +77,9 @@ func (e *engine) runRelease(options privacy.RunOptions) error {
 		e.draft.withholding.add(day, day)
 	}
 	e.draft.overdueDays = status.OverdueDays
+	if err := e.findRejectedOriginals(); err != nil {
+		return err
+	}
 	e.refreshCoverage()
 	if err := e.refreshCaveats(); err != nil {
 		return err

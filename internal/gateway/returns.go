@@ -114,12 +114,12 @@ func (e *engine) relinkReturns(returns []*record, sale *record, voidTime int64, 
 func (e *engine) updateReturnVoid(original *record, receiptVoidTime int64, now time.Time) error {
 	void, err := e.findVoid(original)
 	voidTime := min(void.time, receiptVoidTime)
-	if err != nil || voidTime == noVoid {
+	if err != nil {
 		return err
 	}
-	isApplied := false
+	isApplied := voidTime == noVoid
 	for _, effect := range void.effects {
-		if effect.kind == kindReturnVoid {
+		if effect.kind == kindReturnVoid && voidTime != noVoid {
 			isApplied = true
 		} else if err := e.appendRecord(buildUndo(effect, now)); err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -27,6 +26,8 @@ type voidState struct {
 	reinstated *record
 	// cancelledSequences has the sequences under which the sale was cancelled.
 	cancelledSequences []uint64
+	// isReassigned is set if a void that was saved for this transaction means a conflict that was saved after it.
+	isReassigned bool
 }
 
 // precedesOriginal reports whether void is dated too early to be a void of original. It then means another transaction
@@ -51,6 +52,15 @@ func (e *engine) findVoidRecords(originalID string) ([]*record, error) {
 func (e *engine) findVoid(original *record) (voidState, error) {
 	state := voidState{time: noVoid}
 	records, err := e.findVoidRecords(original.id)
+	if err != nil || len(records) == 0 && original.suffixBytes == 0 {
+		return state, err
+	}
+	nextTime, err := e.findNextConflictTime(original.getSentID(), original.time)
+	nextReceiptTime, receiptErr := e.findNextConflictTime(original.getReceiptID(), original.time)
+	err = cmp.Or(err, receiptErr)
+	if err == nil && original.suffixBytes > 0 {
+		state.time, err = e.findInheritedVoidTime(original, nextTime)
+	}
 	for _, r := range records {
 		isLater := r.Sequence > original.Sequence
 		switch {
@@ -63,7 +73,12 @@ func (e *engine) findVoid(original *record) (voidState, error) {
 			}
 		case precedesOriginal(r, original) && (!isLater || r.hasOwnLines()):
 		default:
-			state.time = min(state.time, r.time)
+			// A void that names a conflict with its suffix is unambiguous, unlike the effects of the other voids.
+			if r.isDerived() && r.time >= min(nextTime, nextReceiptTime) || original.suffixBytes == 0 && r.time >= nextTime {
+				state.isReassigned = true
+			} else {
+				state.time = min(state.time, r.time)
+			}
 			if r.isDerived() || len(r.Lines) > 0 || r.saleSequence != 0 {
 				state.effects = append(state.effects, r)
 			}
@@ -159,11 +174,19 @@ func (e *engine) checkReusedID(added *record) error {
 	return err
 }
 
+// getReceiptID returns the id of the first part of an exchange if r may be a later one, and otherwise "".
+func (r *record) getReceiptID() string {
+	id := r.getSentID()
+	return id[:max(strings.LastIndexByte(id, '/'), 0)]
+}
+
 // appendLinkedIDs appends the ids whose links r, a transaction from a till, can change. It leaves out those that no
 // record refers to, which are nearly all.
 func (e *engine) appendLinkedIDs(ids []string, r *record) ([]string, error) {
-	receiptID := r.id[:max(strings.LastIndexByte(r.id, '/'), 0)]
-	for _, id := range [...]string{receiptID, r.id, r.originalID} {
+	if r.suffixBytes > 0 { // The voids of its receipt may be saved under any suffix, or none.
+		ids = append(ids, r.getSentID(), r.getReceiptID())
+	}
+	for _, id := range [...]string{r.getReceiptID(), r.id, r.originalID} {
 		if id == "" {
 			continue
 		}
@@ -184,6 +207,10 @@ func (e *engine) appendLinkedIDs(ids []string, r *record) ([]string, error) {
 func (e *engine) updateLinks(ids []string, now time.Time) error {
 	var saleIDs []string
 	receiptVoidTimes := map[string]int64{}
+	ids, err := e.appendRenamedIDs(ids)
+	if err != nil {
+		return err
+	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
 		err := e.visitParts(id, func(part *record, voidTime int64) error {
@@ -218,18 +245,18 @@ func (e *engine) updateLinks(ids []string, now time.Time) error {
 	return nil
 }
 
-// visitParts visits the transaction with id and, if it is voided, those of id/2, id/3 and so on that have its time.
+// visitParts visits the transaction with id and, if it is or was voided, those of id/2, id/3 and so on that have its time.
 func (e *engine) visitParts(id string, visit func(part *record, voidTime int64) error) error {
 	first, err := e.findOriginal(id)
 	if first == nil {
 		return err
 	}
 	void, err := e.findVoid(first)
-	for part, number := first, 2; err == nil && part != nil && part.time == first.time; number++ {
-		if err := visit(part, void.time); err != nil || void.time == noVoid {
+	for part, number := first, 2; err == nil && part != nil; number++ {
+		if err := visit(part, void.time); err != nil || void.time == noVoid && !void.isReassigned {
 			return err
 		}
-		part, err = e.findOriginal(id + "/" + strconv.Itoa(number))
+		part, err = e.findPart(first, number)
 	}
 	return err
 }

@@ -84,7 +84,7 @@ func hashWords(words ...uint64) uint64 {
 }
 
 // Parse parses one line, and ignores unknown fields. With an error, the result has only the id, the time, and the type
-// and original id of a void, and only if they were readable.
+// and original id of a void or return, and only if they were readable.
 func Parse(line []byte) (Transaction, error) {
 	if len(line) > MaxLineBytes {
 		return Transaction{}, fmt.Errorf("line has %d bytes; the limit is %d", len(line), MaxLineBytes)
@@ -97,8 +97,8 @@ func Parse(line []byte) (Transaction, error) {
 	var timeErr error
 	transaction.Time, timeErr = ParseTime(input.time)
 	if err := cmp.Or(err, input.validate(), timeErr); err != nil {
-		if Type(input.kind) == Void {
-			transaction.Type = Void
+		if kind := Type(input.kind); kind == Void || kind == Return {
+			transaction.Type = kind
 			if len(input.originalID) <= MaxIDBytes {
 				transaction.OriginalID = input.originalID
 			}

@@ -1,0 +1,71 @@
+package gateway
+
+// A rejected void or return would have changed the day of its original, so that day is a gap too.
+
+import (
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/pos"
+)
+
+// findRejectedOriginals sets the OriginalDay of each entry whose original is on this disk by now. It precedes each new
+// release, so no version has an original without that gap.
+func (e *engine) findRejectedOriginals() error {
+	for index := range e.rejected.Entries {
+		entry := &e.rejected.Entries[index]
+		if !entry.lacksOriginalDay() {
+			continue
+		}
+		original, err := e.findOriginal(entry.OriginalID)
+		if err != nil {
+			return err
+		}
+		if original != nil {
+			entry.OriginalDay, entry.IsMalformedVoid = original.Day, entry.IsMalformedVoid || entry.VoidedID != ""
+			e.rejected.addUnverifiedDays(daySet{{First: original.Day, Last: original.Day}})
+			e.rejected.needsSnapshot = true
+		}
+	}
+	return nil
+}
+
+func (e *RejectedEntry) lacksOriginalDay() bool { return e.OriginalID != "" && e.OriginalDay == 0 }
+
+// mayVoidAdoptedOriginal reports whether the entry is a void in the correction window whose original this disk lacks.
+func (e *RejectedEntry) mayVoidAdoptedOriginal() bool {
+	return e.lacksOriginalDay() && (e.isVoid() || e.IsMalformedVoid) && e.Code != CodeTooOld
+}
+
+// addOriginalDays adds to gapDays the original's day of each entry whose own day it has. The control totals of the
+// original's day do not count the refund, so only those of the entry's day can end that gap.
+func (l *rejectedList) addOriginalDays(gapDays *daySet) {
+	var originalDays daySet
+	for index := range l.Entries {
+		if entry := &l.Entries[index]; entry.OriginalDay != 0 && gapDays.contains(entry.Day) {
+			originalDays.add(entry.OriginalDay, entry.OriginalDay)
+		}
+	}
+	gapDays.addAll(originalDays)
+}
+
+// clearOriginalDay forgets the original if days has its day. If days has only the entry's day, the entry stays for the
+// original's.
+func (e *RejectedEntry) clearOriginalDay(days cell.DayRange) {
+	if e.OriginalDay == 0 || !days.Contains(e.OriginalDay) && !days.Contains(e.Day) {
+		return
+	}
+	if !days.Contains(e.OriginalDay) {
+		e.Day = e.OriginalDay
+	}
+	e.OriginalID, e.OriginalDay = "", 0
+}
+
+// getUnknownOriginalID returns the id of the transaction whose day the rejection of line changes and does not name.
+func getUnknownOriginalID(line *pos.Line, rejected *Rejection) string {
+	switch {
+	case rejected.isVoidedConflict:
+		return line.ID
+	case line.Type == pos.Sale || rejected.lacksOriginal || rejected.originalDay != 0:
+		return ""
+	}
+	return line.OriginalID
+}
