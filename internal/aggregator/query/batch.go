@@ -212,21 +212,29 @@ func (r *batchRun) newExecution(entries []*batchEntry) *execution {
 }
 
 func (r *batchRun) runRound(ctx context.Context, x *execution) (*shardResult, error) {
-	shards := x.listShards()
-	if len(shards) == 0 && len(x.jobs) > 0 && len(r.revision.Catalog.Stores) > 0 {
-		if err := r.confirmRevision(ctx); err != nil {
-			return nil, err
-		}
-	}
 	r.hedgeLimiter.CountRequest()
-	gathered := x.gatherShards(ctx, shards, nil)
+	gathered := x.gatherShards(ctx, x.listShards(), nil)
 	r.timing.Queue += gathered.queueTime
 	r.timing.Barrier += gathered.barrierTime
 	if gathered.sums == nil {
 		gathered.sums = make([]jobSums, len(x.jobs))
 	}
 	// A cancelled attempt reports its stores as unavailable, which allow_partial must not turn into an answer.
-	return gathered, errors.Join(ctx.Err(), x.checkGathered(gathered))
+	err := errors.Join(ctx.Err(), x.checkGathered(gathered))
+	if err == nil && x.hasUnconfirmedSelection(gathered.unavailable) {
+		err = r.confirmRevision(ctx)
+	}
+	return gathered, err
+}
+
+// hasUnconfirmedSelection reports whether a job selects no store, and no store of another job has passed a barrier.
+func (x *execution) hasUnconfirmedSelection(unavailable model.StoreSet) bool {
+	isEmpty := func(j job) bool { return len(j.plan.Selection.Shards) == 0 }
+	isConfirmed := func(j job) bool {
+		return unavailable.Intersect(j.plan.Selection.StoreSet).Count() < j.plan.Selection.StoreSet.Count()
+	}
+	return len(x.revision.Catalog.Stores) > 0 && slices.ContainsFunc(x.jobs, isEmpty) &&
+		!slices.ContainsFunc(x.jobs, isConfirmed)
 }
 
 // confirmRevision requires a read barrier of any shard. Queries that select no store pass none of their own, and a

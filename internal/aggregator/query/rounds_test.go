@@ -82,3 +82,17 @@ func clearField(message proto.Message, name protoreflect.Name) {
 		message.ProtoReflect().Clear(field)
 	}
 }
+
+func TestEmptySelectionBesideAPartialQueryNeedsAQuorum(t *testing.T) {
+	c := newSmallCluster(t, 1, func(file *chain.File) { file.Regions = append(file.Regions, chain.Named{ID: "south"}) })
+	queries := []model.Query{
+		{From: laterDay, To: laterDay, AllowPartial: true, Filter: model.Filter{Store: []string{"S0"}}},
+		{From: laterDay, To: laterDay, Filter: model.Filter{Region: []string{"south"}}},
+	}
+	node := c.nodes[0]
+	node.unavailable.Store(chain.StoreCode(0), nil)
+	assertRows(t, c.executeBatch(0, 0, queries...).Results[1])
+	node.isRecovering.Store(true)
+	_, err := node.ExecuteBatch(t.Context(), node.admitRequest(), queries, 0)
+	assertRefusal(t, err, 503, client.CodeUnavailable, "quorum")
+}
