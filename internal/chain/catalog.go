@@ -55,6 +55,9 @@ type Catalog struct {
 	// EarlierHourlyRetentionDays is the lowest HourlyRetentionDays of any earlier revision, or 0 if none was lower. It
 	// needs catalog format 4. A gateway's catalog has none.
 	EarlierHourlyRetentionDays int `json:"earlier_hourly_retention_days,omitempty"`
+	// FirstRetainedDay is the first day whose hours no earlier, shorter retention can have expired, or 0. It needs
+	// catalog format 5. A gateway's catalog has none.
+	FirstRetainedDay cell.Day `json:"first_retained_day,omitempty"`
 }
 
 // GetCurrencyDecimals returns the number of digits of the minor unit, in which every amount is stored.
@@ -293,7 +296,7 @@ func (c *Catalog) GetAggregator(id string) *Aggregator {
 func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	scoped := *c
 	scoped.Stores = []Store{*c.GetStore(code)}
-	scoped.StoreGroups, scoped.AnalystTokens, scoped.EarlierHourlyRetentionDays = nil, nil, 0
+	scoped.StoreGroups, scoped.AnalystTokens, scoped.EarlierHourlyRetentionDays, scoped.FirstRetainedDay = nil, nil, 0, 0
 	scoped.Stores[0].Clearings, scoped.Stores[0].AcceptedEpoch, scoped.Stores[0].FormerRegions = nil, 0, nil
 	scoped.Format = min(c.Format, scoped.selectFormat())
 	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone TimeZone) bool {

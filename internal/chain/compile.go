@@ -77,12 +77,15 @@ func (c *compiler) compileSettings() {
 	file, catalog := c.file, c.catalog
 	catalog.ReplicationFactor = cmp.Or(file.ReplicationFactor, min(defaultReplicationFactor, len(file.Aggregators)))
 	catalog.CorrectionWindowDays = cmp.Or(file.CorrectionWindowDays, defaultCorrectionWindowDays)
-	lowestRetentionDays := catalog.GetLowestRetentionDays()
+	lowestRetentionDays, previousRetentionDays := catalog.GetLowestRetentionDays(), catalog.HourlyRetentionDays
 	catalog.HourlyRetentionDays = cmp.Or(file.HourlyRetentionDays,
 		max(defaultHourlyRetentionDays, catalog.CorrectionWindowDays))
 	catalog.EarlierHourlyRetentionDays = 0
 	if lowestRetentionDays < catalog.HourlyRetentionDays {
 		catalog.EarlierHourlyRetentionDays = lowestRetentionDays
+	}
+	if 0 < previousRetentionDays && previousRetentionDays < catalog.HourlyRetentionDays {
+		catalog.FirstRetainedDay = max(catalog.FirstRetainedDay, cell.GetDay(c.now.UTC())-cell.Day(previousRetentionDays))
 	}
 	catalog.LateWindowHours = file.LateWindowHours
 	catalog.CurrencyDecimals = file.CurrencyDecimals

@@ -74,8 +74,8 @@ func TestEachEditIsListedWithItsEffect(t *testing.T) {
 func TestRaisedRetentionIsListedWithItsCatalogFormat(t *testing.T) {
 	before := compileText(t, changesChain, nil)
 	after := compileText(t, strings.Replace(changesChain, "week_start: sunday", "hourly_retention_days: 600", 1), before)
-	if after.Format != 4 {
-		t.Errorf("the format is %d, expected 4", after.Format)
+	if after.Format != 5 {
+		t.Errorf("the format is %d, expected 5", after.Format)
 	}
 	before.Format = after.Format
 	expectOneChange(t, before, after, settingChanged, "400 -> 600")

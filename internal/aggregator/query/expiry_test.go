@@ -70,3 +70,24 @@ func TestComparisonBeyondRetentionIsTheSameBeforeAndAfterExpiry(t *testing.T) {
 	assertRefusal(t, err, 400, "expired", "2020-01-07")
 	assertRows(t, c.execute(0, query), "[10 3]")
 }
+
+func TestComparisonAfterARaisedRetentionIsTheSameWithAndWithoutExpiry(t *testing.T) {
+	for _, isExpired := range []bool{true, false} {
+		var file *chain.File
+		c := newSmallCluster(t, 1, func(edited *chain.File) { file = edited })
+		c.publish(0, buildRecordedSummary(t, "2022-01-04T16:00:00Z"), cellMap{
+			c.buildKey("2020-01-06", 9, "milk"): buildSale(3), c.buildKey("2022-01-03", 9, "milk"): buildSale(10),
+			c.buildKey("2020-01-07", 9, "milk"): buildSale(3), c.buildKey("2022-01-04", 9, "milk"): buildSale(10),
+		})
+		if isExpired {
+			assertEqual(t, errors.Join(c.db.Checkpoint(), c.db.Checkpoint()), nil)
+		}
+		file.HourlyRetentionDays = 800
+		catalog := compileFile(t, file, c.catalog)
+		placeShards(catalog, 1, len(file.Stores), func(code int) int { return code })
+		c.installCatalog(catalog)
+		query := buildComparison("sales_cents_current", "sales_cents_previous")
+		query.From, query.To, query.CompareDays = "2022-01-03", "2022-01-04", 728
+		assertRows(t, c.execute(0, query), "[10 3]")
+	}
+}

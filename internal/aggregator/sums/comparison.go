@@ -151,7 +151,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 	later, earlier := s.newDayCursor(first), s.newDayCursor(first-offset)
 	allKnown, awaiting := &dayStates{whole: all, comparable: all}, make(Bitmap, len(all))
 	// Each replica expires hours at its own checkpoint, so no answer may use those that are merely still there.
-	hasEarlierHours := s.Schema.HourlyRetentionDays == 0 || offset <= s.Schema.HourlyRetentionDays
+	isOffsetRetained := s.Schema.HourlyRetentionDays == 0 || offset <= s.Schema.HourlyRetentionDays
 	for day := first; day <= days.Last; day++ {
 		laterStates, err := later.moveTo(day)
 		if err != nil {
@@ -171,7 +171,8 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 				earlierStates.getWithheldWord(word)&^earlier.hasSales[word]
 		}
 		missing := c.getStores(day, missingStores).setDifference(all, whole.setDifference(whole, awaiting))
-		if hasEarlierHours && len(laterStates.unfinished)+len(earlierStates.unfinished) > 0 {
+		isRetained := isOffsetRetained && day-offset >= s.Schema.FirstRetainedDay
+		if isRetained && len(laterStates.unfinished)+len(earlierStates.unfinished) > 0 {
 			laterExpired, laterError := s.findExpiredStores(day, all)
 			earlierExpired, earlierError := s.findExpiredStores(day-offset, all)
 			if err := errors.Join(laterError, earlierError); err != nil {

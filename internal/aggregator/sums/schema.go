@@ -32,6 +32,8 @@ type Schema struct {
 	LateWindow time.Duration
 	// HourlyRetentionDays is 0 if hours never expire.
 	HourlyRetentionDays cell.Day
+	// FirstRetainedDay is that of the catalog.
+	FirstRetainedDay cell.Day
 	// Stores and Calendars are indexed by store index.
 	Stores    []*chain.Store
 	Calendars []Calendar

@@ -18,7 +18,7 @@ const minClassSize = 4
 func (l *Layout) buildSchema(codes []chain.StoreCode) *sums.Schema {
 	schema := &sums.Schema{
 		Columns: l.Columns, LateWindow: l.Catalog.GetLateWindow(),
-		HourlyRetentionDays: cell.Day(l.Catalog.HourlyRetentionDays),
+		HourlyRetentionDays: cell.Day(l.Catalog.HourlyRetentionDays), FirstRetainedDay: l.Catalog.FirstRetainedDay,
 	}
 	var all sums.Bitmap
 	for index, code := range codes {
