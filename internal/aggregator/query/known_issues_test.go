@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
@@ -92,4 +93,30 @@ func TestComparisonOfADayThatStaysOpenUntilItExpiresDoesNotChange(t *testing.T) 
 	expected := formatTotals(c.execute(0, query))
 	assertEqual(t, errors.Join(c.db.Checkpoint(), c.db.Checkpoint()), nil)
 	assertEqual(t, formatTotals(c.execute(0, query)), expected)
+}
+
+// A summary must not show that an hour has a few shoppers, so such an hour looks like an empty one until it is pooled.
+func TestBoundsOfAnOpenDayContainItsWithheldHour(t *testing.T) {
+	if knownbug.ExpectFailure(t, `sales_cents_change_high is -5000, below the true 4000`) {
+		return
+	}
+	f := newGatewayFixture(t, 1)
+	sendHour := func(day, hour, saleCount int, cents int64) {
+		tillTime := formatJanuaryTime(day, hour)
+		f.advanceClock(tillTime)
+		f.sendTransactions(0, f.buildSales(saleCount, tillTime, buildLine("milk", cents)))
+	}
+	for index, earlyCount := range []int{10, 9} {
+		sendHour(1+index, 8, earlyCount, int64(500*(1+index)))
+		for hour := 9; hour <= 11; hour++ {
+			sendHour(1+index, hour, 20, 500)
+		}
+	}
+	f.advanceClock("02 12:10")
+	query := buildDayQuery(2, "sales_cents_change_high")
+	query.CompareDays = 1
+	const trueChange = 9*1000 - 10*500
+	if high := f.execute(0, query).GetTotal("sales_cents_change_high"); high != model.Null && high < trueChange {
+		t.Errorf("sales_cents_change_high is %d, below the true %d", high, trueChange)
+	}
 }
