@@ -4,5 +4,5 @@
 - **Symptom.** The answer had 258,112 of 505,565 cents and no gap.
 - **Cause.** A gap needs a summary, and a removed store without one is expected on no day.
 - **Fix.** Accepting the loss sets `has_history`.
-- **Cost.** A mistyped id that was not revoked before the backup makes past totals partial, until it is listed and removed again.
+- **Cost.** A mistyped id that was not revoked before the backup makes past totals partial until [its days are cleared](bug-stateless-store-cannot-be-cleared.md).
 - **Test.** `cases.TestAcceptedLossOfARemovedStoreWithoutAStateIsPartial`

@@ -13,8 +13,8 @@ import (
 )
 
 // markRemovedHistory sets HasHistory in next for each removed store that has sales, or may have lost them in a restore.
-// That includes one that storesum init has removed, which cannot ask the aggregators. If the query fails, it marks each
-// store that changes removes.
+// That includes one that storesum init has removed, which cannot ask the aggregators. It also marks each store that
+// changes removes, and that the query cannot read.
 //
 // After a loss of all their disks, the aggregators have no version of a store that has synced. Only the operator can
 // tell it from one that never has: by confirming its removal, in an edit that cannot be the correction of an id.
@@ -31,11 +31,17 @@ func (o *Operator) markRemovedHistory(ctx context.Context, next *chain.Catalog, 
 	var result struct {
 		Versions map[string]uint64
 		Rows     []storeRow
+		Coverage struct{ Unavailable []string }
 	}
 	err := o.callAny(ctx, http.MethodPost, queryPath, query, &result)
+	if err != nil { // Not at once, since an aggregator that is cut off would answer with every store unavailable.
+		query.AllowPartial = true
+		err = o.callAny(ctx, http.MethodPost, queryPath, query, &result)
+	}
 	for code, store := range next.Stores {
 		hasSales := func(row storeRow) bool { return row.Store == store.ID && row.Totals != client.Totals{} }
-		mayHaveLostSales := err != nil || result.Versions[store.ID] == 0 && o.IsRemovalConfirmed && !changes.addsStore()
+		mayHaveLostSales := err != nil || slices.Contains(result.Coverage.Unavailable, store.ID) ||
+			result.Versions[store.ID] == 0 && o.IsRemovalConfirmed && !changes.addsStore()
 		if isUnmarked(store) {
 			next.Stores[code].HasHistory = store.AcceptedEpoch > 0 || slices.ContainsFunc(result.Rows, hasSales) ||
 				mayHaveLostSales && slices.Contains(changes.removedStoreIDs, store.ID)

@@ -75,7 +75,7 @@ func (o *Operator) publishClearing(
 	store := o.directory.Catalog.GetStore(code)
 	today, _ := store.Calendar.GetSlot(time.Now())
 	switch {
-	case clearing.Version == 0 && health.RestoredEpoch == 0:
+	case clearing.Version == 0 && health.RestoredEpoch == 0 && !store.Removed:
 		return fmt.Errorf("store %q has never synced; correct its opened date in the chain file instead", store.ID)
 	case clearing.Last >= today:
 		return fmt.Errorf("store %q is not connected, and its business day %s has not ended", store.ID, clearing.Last)
@@ -90,7 +90,7 @@ func (o *Operator) publishClearing(
 	if health.RestoredEpoch > 0 {
 		next.AcceptRestore(code, health.RestoredEpoch)
 	}
-	if clearing.Version > 0 {
+	if clearing.Version > 0 || store.Removed {
 		next.AddClearing(code, clearing)
 	}
 	if err := o.checkReaders(ctx, installed, next); err != nil {

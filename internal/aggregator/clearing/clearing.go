@@ -5,6 +5,7 @@
 package clearing
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -25,6 +26,9 @@ func AdjustSummary(summary *wire.Summary, store *chain.Store) *wire.Summary {
 	if summary.GetEpoch() < store.AcceptedEpoch {
 		summary = AddRestoreGap(summary, store)
 	}
+	if summary == nil {
+		summary = buildLostSummary(store)
+	}
 	if summary == nil || store.Closed == nil && len(store.Clearings) == 0 {
 		return summary
 	}
@@ -40,6 +44,27 @@ func AdjustSummary(summary *wire.Summary, store *chain.Store) *wire.Summary {
 	}
 	a.appendClearedGaps()
 	return a.summary
+}
+
+// buildLostSummary returns nil unless store, which has no state, is removed and has clearings for version 0. The
+// summary then lists each day up to the last of them as a gap, so that they apply as to any other.
+func buildLostSummary(store *chain.Store) *wire.Summary {
+	last := cell.Day(-1)
+	for _, entry := range store.Clearings {
+		if entry.Version == 0 && store.Removed {
+			last = max(last, entry.Last)
+		}
+	}
+	first := *cmp.Or(store.Opened, new(cell.Day))
+	if last < first {
+		return nil
+	}
+	_, end := store.Calendar.GetDayBounds(last)
+	gap := &wire.Gap{First: int32(first), Last: int32(last), Reason: wire.Gap_GATEWAY_REPLACED}
+	if store.AcceptedEpoch > 0 {
+		gap.Reason = wire.Gap_RESTORED_BACKUP
+	}
+	return &wire.Summary{ReleasedThrough: end.Unix(), Gaps: []*wire.Gap{gap}}
 }
 
 // FindUnfinishedDays returns the range that encloses the days that an adjusted summary withholds, and the days up to

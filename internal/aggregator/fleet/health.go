@@ -119,7 +119,8 @@ func (s *Service) listSelectedStores(ctx context.Context, selection *wire.StoreS
 		code := store.Code
 		state := storeState{catalog, &store, summaries[code], contacts[code], isConnected[code], restoredEpochs[code]}
 		health := state.describeHealth(time.Now())
-		needsAction := len(health.Gaps) > 0 || health.Unfinished.From != "" || health.RestoredEpoch > 0
+		isLost := store.HasHistory && health.Version == 0 && health.ReleasedThrough.IsZero()
+		needsAction := len(health.Gaps) > 0 || health.Unfinished.From != "" || health.RestoredEpoch > 0 || isLost
 		if !store.Removed || health.IsConnected || needsAction || selection.Store != nil {
 			list.Stores = append(list.Stores, health)
 		}

@@ -99,7 +99,8 @@ func (b *coverageBuilder) addGapsBeforeRecording(stores *layout.ShardSelection, 
 			if firstDay <= b.scope.First {
 				break
 			}
-			if isRemovedAndEmpty(b.layout, code, firstDay) {
+			// Only a clearing gives a released time to a store without a version, and its gaps then list those days.
+			if isRemovedAndEmpty(b.layout, code, firstDay) || status.Versions[index] == 0 && status.ReleasedThrough[index] > 0 {
 				continue
 			}
 			if firstDay == noRecordedDay {

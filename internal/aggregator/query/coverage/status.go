@@ -120,11 +120,10 @@ func (t *Tracker) GetLocalStatus(
 		status.copyStores(previous, runStart, index)
 		runStart = index + 1
 		store := &l.StoreLayouts[code]
-		if summary != nil {
-			adjusted := clearing.AdjustSummary(summary, &l.Catalog.Stores[code])
-			status.addSummary(int32(index), store, adjusted)
-		} else if snapshot.IsDamaged(index) {
+		if summary == nil && snapshot.IsDamaged(index) {
 			status.DamagedStores = append(status.DamagedStores, code)
+		} else if adjusted := clearing.AdjustSummary(summary, &l.Catalog.Stores[code]); adjusted != nil {
+			status.addSummary(int32(index), store, adjusted)
 		}
 		if days, hasConflict := (*conflicts)[code]; hasConflict {
 			status.addGap(int32(index), int32(days.First), int32(days.Last), wire.Gap_SECOND_GATEWAY)
