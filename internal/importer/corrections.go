@@ -25,14 +25,8 @@ const (
 	unsentPrefix = "unsent-"
 )
 
-// getRowMargin returns how far the time of a rejected row can be from the times of its corrected receipt. isReused is
-// set if other receipts can have the row's readable fields.
-func getRowMargin(isReused bool) time.Duration {
-	if isReused {
-		return time.Minute - time.Second // Either export can lack seconds.
-	}
-	return maxInterruptedDuration
-}
+// secondsMargin is how far the time of a row can be from that of its copy, since either export can lack seconds.
+const secondsMargin = time.Minute - time.Second
 
 // gapPattern describes the correction of a rejection. Each of its three parts suffices, and is zero if unknown.
 type gapPattern struct {
@@ -114,7 +108,7 @@ func parseGapPattern(id string, day cell.Day) (p gapPattern) {
 	}
 	if _, err := fmt.Sscanf(id, earlierIDFormat, &p.laneHash, &p.numberHash, &p.unixTime, &p.firstDay,
 		&p.lastDay, &p.pathHash); err == nil {
-		p.margin = getRowMargin(true)
+		p.margin = secondsMargin
 		return p
 	}
 	key := parseID(id)

@@ -30,8 +30,9 @@ type csvReceipt struct {
 	numberedRows []numberedRow
 	// typedRowCount counts the rows with a value in the type column.
 	typedRowCount int
-	// rowHashes has the hash of each row, and predecessor is the receipt of the row before the first.
-	rowHashes   []uint64
+	// rowHashes has the hash of each row, and mappedHashes that of its mapped fields, in the receipt's last section.
+	rowHashes, mappedHashes []uint64
+	// predecessor is the receipt of the row before the first.
 	predecessor *csvReceipt
 	// section is an index of csvExport.hasSeconds.
 	section int
@@ -79,7 +80,9 @@ func (e *csvExport) addRow(rows *table, identity *rowIdentity) *csvReceipt {
 		e.startRun(identity)
 	}
 	current := e.current
-	current.fileLines, current.rowHashes = append(current.fileLines, rows.line), append(current.rowHashes, rows.hashRow())
+	current.fileLines = append(current.fileLines, rows.line)
+	current.rowHashes = append(current.rowHashes, hashFields(rows.row))
+	current.mappedHashes = append(current.mappedHashes, hashFields(rows.fields[:]))
 	current.extendTimes(identity.time, identity.plainTime)
 	e.hasSeconds[current.section] = e.hasSeconds[current.section] || !isWholeMinute(identity.time)
 	for index := len(e.orphans) - 1; index >= 0 && e.orphans[index].next == nil; index-- {
@@ -182,6 +185,8 @@ func (r *csvReader) finishExport() {
 		if c.isCancelled {
 			c.setError(c.markRefunded())
 		}
+		c.setError(c.refundCoupons())
+		c.setError(c.checkDiscountSign(discountSign))
 		c.setError(c.checkRefundedAmount())
 		if r.mapping.Returns == "" && c.sumKinds(kindSale) < 0 {
 			r.addWarning("receipts with a negative total reduce sales and count as baskets; " +
@@ -218,70 +223,14 @@ func (c *csvReceipt) markRefunded() error {
 	return nil
 }
 
-// inferDiscountSign returns the sign of a discount on a sale, or "" if the receipts do not show it. Without a plain
-// sale that has a discount, a till that writes returns as negative amounts is taken to sign every amount.
-func inferDiscountSign(receipts []*receipt) string {
-	var hasNegative, hasPositive, hasNegativeReturn bool
-	for _, r := range receipts {
-		hasNegativeReturn = hasNegativeReturn || r.getReturnSign() < 0
-		if discountCents := r.sumKinds(kindDiscount); r.err == nil && !r.hasKind(kindReturn) {
-			hasNegative, hasPositive = hasNegative || discountCents < 0, hasPositive || discountCents > 0
-		}
-	}
+// refundCoupons makes the coupons of a sale_and_return part of its refund, since the shopper never paid them.
+func (c *csvReceipt) refundCoupons() error {
 	switch {
-	case hasPositive && !hasNegative:
-		return signPositive
-	case !hasPositive && (hasNegative || hasNegativeReturn):
-		return signNegative
+	case !c.hasKind(kindRefunded) || !c.hasKind(kindCoupon):
+		return nil
+	case c.hasKind(kindSale) || c.hasKind(kindReturn):
+		return errors.New("a coupon can belong to the refunded items or the others; " +
+			"give its row the type of its item, with a negative amount")
 	}
-	return ""
-}
-
-// rejectNegatedDiscounts rejects the exchanges that have a discount with a negative quantity, unless the plain sales
-// confirm discountSign. Tills write such a quantity for a sale's discount, and also for the reversal of one.
-func rejectNegatedDiscounts(receipts []*receipt, discountSign string) {
-	plainSales := slices.DeleteFunc(slices.Clone(receipts), func(r *receipt) bool { return r.hasKind(kindReturn) })
-	if sign := inferDiscountSign(plainSales); sign != "" && sign == discountSign {
-		return
-	}
-	for _, r := range receipts {
-		if r.isExchange() && slices.ContainsFunc(r.lines, func(line tillLine) bool { return line.isNegatedDiscount }) {
-			r.setError(errors.New("a discount with a negative quantity on an exchange can reduce the sale or the refund; " +
-				"give it a positive quantity and a price with the sign that discount_sign describes"))
-		}
-	}
-}
-
-// signCoupons makes the coupons of a till that writes them without a sign negative, if the mapping's discountSign says
-// so and its plain sales have only such coupons. It rejects the receipts on which a coupon has two readings.
-func signCoupons(receipts []*receipt, discountSign string) {
-	hasSign := func(sign int64) bool {
-		return slices.ContainsFunc(receipts, func(r *receipt) bool {
-			return r.err == nil && !r.hasKind(kindReturn) && r.sumKinds(kindSale) >= 0 &&
-				getSign(r.sumKinds(kindCoupon)) == sign
-		})
-	}
-	if discountSign == signPositive && !hasSign(-1) {
-		isUnsigned := hasSign(1)
-		for _, r := range receipts {
-			for index, line := range r.lines {
-				if line.kind == kindCoupon && isUnsigned {
-					r.lines[index].AmountCents = -line.AmountCents
-				}
-			}
-			if !isUnsigned && r.isExchange() && r.sumKinds(kindCoupon) != 0 {
-				r.setError(errors.New("a coupon on an exchange can reduce the sale or the refund; " +
-					"import it in a file that also has a plain sale with a coupon"))
-			}
-		}
-	}
-	if !hasSign(1) {
-		return
-	}
-	for _, r := range receipts {
-		if r.sumKinds(kindCoupon) > 0 && r.sumKinds(kindSale) >= 0 && (r.hasKind(kindSale) || !r.hasKind(kindReturn)) {
-			r.setError(errors.New("a coupon has a positive amount; correct its sign, or set discount_sign: positive " +
-				"if the till writes every coupon and discount so"))
-		}
-	}
+	return c.markRefunded()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -131,6 +132,9 @@ func (r *csvReader) parseLine() (line tillLine, err error) {
 	case line.kind == kindVoid && line.originalID == "":
 		return line, errors.New(
 			"type void cancels a whole receipt and needs columns.original_receipt; a voided line needs columns.void")
+	case line.kind == kindVoid && line.hasVoidFlag && r.mapping.VoidStyle == voidFlaggedRow:
+		return line, errors.New("a row of type void has the void flag, so it can be a void or a discarded one; " +
+			"clear the flag, or remove the row")
 	case line.kind == kindVoid && r.mapping.ReceiptScope == scopeLaneDay:
 		_, err := r.parseNumber(columnOriginalLane)
 		return line, err
@@ -150,6 +154,13 @@ func (r *csvReader) parseLine() (line tillLine, err error) {
 		return line, err
 	}
 	line.Category, err = r.parseCategory()
+	isTotalLabel := func(field string) bool {
+		return strings.ContainsAny(field, "Ll") && totalLabelPattern.MatchString(strings.TrimSpace(field))
+	}
+	if _, isListed := r.index.Categories[line.Category]; err == nil && (!isListed && isTotalLabel(line.Category) ||
+		r.fields[columnCategory] == "" && slices.ContainsFunc(r.row, isTotalLabel)) {
+		err = errors.New("the row can be a total or an item; add a rule of type ignore for it, or give it a category")
+	}
 	return line, err
 }
 

@@ -74,36 +74,33 @@ func (c *csvReceipt) getCopyLength() int {
 	return length
 }
 
-// removeRepeatedRows keeps one copy of each row that its line number identifies, and fails if the copies differ. A row
-// that has an item's number, or none, has no identity. Within an overlap, which one of repeatedItemLines shows, such a
-// row is a copy only if the whole receipt repeats.
+// removeRepeatedRows keeps one copy of each numbered item, and fails if the copies differ. Other rows can share a
+// number. Within an overlap, which one of repeatedItemLines shows, they are copies only if the whole receipt repeats.
 func (c *csvReceipt) removeRepeatedRows(repeatedItemLines []int) {
-	isItemNumber, rowHashes := map[uint64]bool{}, map[[2]uint64]uint64{}
-	for _, row := range c.numberedRows {
-		isItemNumber[row.numberHash] = isItemNumber[row.numberHash] || row.isItem()
+	itemHashes, copyLength := map[uint64]uint64{}, len(c.lines)
+	if slices.ContainsFunc(c.numberedRows, numberedRow.isItem) {
+		copyLength = c.getCopyLength()
 	}
-	copyLength := c.getCopyLength()
 	next, _ := slices.BinarySearch(repeatedItemLines, c.fileLines[0])
 	isPartlyRepeated := copyLength == len(c.lines) && next < len(repeatedItemLines) &&
 		repeatedItemLines[next] <= c.fileLines[len(c.fileLines)-1]
 	for index, row := range c.numberedRows {
-		line, key := &c.lines[index], [2]uint64{row.numberHash, row.seed}
-		hasIdentity := row.numberHash != 0 && (row.seed <= 1 || !isItemNumber[row.numberHash])
-		earlierHash, isSeen := rowHashes[key]
-		rowHashes[key] = c.rowHashes[index]
+		line := &c.lines[index]
+		earlierHash, isSeen := itemHashes[row.numberHash]
 		switch {
-		case hasIdentity && isSeen && earlierHash == c.rowHashes[index] && !row.isPossiblyRounded,
-			!hasIdentity && index >= copyLength:
+		case row.isItem() && !isSeen:
+			itemHashes[row.numberHash] = c.rowHashes[index]
+		case row.isItem() && earlierHash == c.rowHashes[index] && !row.isPossiblyRounded,
+			!row.isItem() && index >= copyLength:
 			*line = tillLine{Line: client.Line{Category: "repeated rows", AmountCents: line.AmountCents}, kind: kindIgnored}
-		case hasIdentity && !isSeen, !hasIdentity && !isPartlyRepeated, !line.isCounted() && !row.isItem():
-		case hasIdentity && c.duration > maxInterruptedDuration:
+		case row.isItem() && c.duration > maxInterruptedDuration:
 			c.setError(errReusedNumber)
-		case hasIdentity:
+		case row.isItem():
 			c.setError(errors.New("two rows have one line number, and the copies differ or a spreadsheet may have " +
 				"rounded it; keep only the latest copy of the receipt, or check columns.line"))
-		default:
-			c.setError(errors.New("overlapping exports start or end inside the receipt, and a row has no line number " +
-				"of its own; keep only the latest copy of the receipt, or give each export as its own file"))
+		case isPartlyRepeated && line.isCounted():
+			c.setError(errors.New("overlapping exports start or end inside the receipt, and a row is no numbered item; " +
+				"keep only the latest copy of the receipt, or give each export as its own file"))
 		}
 	}
 }
@@ -122,7 +119,7 @@ func (c *csvReceipt) hasEqualRows(lastIndexes map[uint64]int) (hasEqualRows, isS
 			lastIndexes[c.rowHashes[index]] = index
 		}
 	}
-	return hasEqualRows, isSmallOverlap && (c.hasLineNumbers() || c.listJoins() != nil)
+	return hasEqualRows, isSmallOverlap && (c.hasLineNumbers() || c.listJoins(c.rowHashes) != nil)
 }
 
 // sumItems returns the amount of the items, tips and gift cards, which a subtotal does not exceed.
@@ -166,18 +163,18 @@ func (e *csvExport) rejectEqualRows() {
 	}
 }
 
-// listJoins returns the pairs of file lines between which the receipt's rows can start again, if they all repeat.
-func (c *csvReceipt) listJoins() (joins [][2]int) {
+// listJoins returns the pairs of file lines between which the receipt's rows can start again, if all hashes repeat.
+func (c *csvReceipt) listJoins(hashes []uint64) (joins [][2]int) {
 	if c.hasLineNumbers() {
 		return nil
 	}
 	var sum, prefixSum uint64
-	for _, hash := range c.rowHashes {
+	for _, hash := range hashes {
 		sum += hash
 	}
-	for length := 1; 2*length <= len(c.rowHashes); length++ {
-		prefixSum += c.rowHashes[length-1]
-		if len(c.rowHashes)%length == 0 && prefixSum*uint64(len(c.rowHashes)/length) == sum {
+	for length := 1; 2*length <= len(hashes); length++ {
+		prefixSum += hashes[length-1]
+		if len(hashes)%length == 0 && prefixSum*uint64(len(hashes)/length) == sum {
 			joins = append(joins, [2]int{c.fileLines[length-1], c.fileLines[length]})
 		}
 	}
@@ -186,16 +183,25 @@ func (c *csvReceipt) listJoins() (joins [][2]int) {
 
 // rejectOverlaps finds where exports were joined without a header: two receipts start again there, or one whose rows
 // have different times. It rejects every receipt with rows on both sides, since its second copy can differ.
+// The program that joined them can have added a column, so successive receipts need only equal mapped fields.
 func (e *csvExport) rejectOverlaps() {
 	var joins [][2]int
 	var evidentLines []int // An export ends at or after each, and before the next row of the repeated receipt.
+	var previousJoins [][2]int
 	for _, c := range e.receipts {
-		for _, join := range c.listJoins() {
-			joins = append(joins, join)
+		joins = append(joins, c.listJoins(c.rowHashes)...)
+		mappedJoins := c.listJoins(c.mappedHashes)
+		for _, join := range mappedJoins {
 			if c.lastTime.After(c.time) {
 				evidentLines = append(evidentLines, join[0], join[1]-1)
 			}
+			for _, previous := range previousJoins {
+				if start, end := max(join[0], previous[0]), min(join[1], previous[1]); start < end {
+					evidentLines = append(evidentLines, start, end-1)
+				}
+			}
 		}
+		previousJoins = mappedJoins
 	}
 	slices.SortFunc(joins, func(a, b [2]int) int { return a[0] - b[0] })
 	end := 0

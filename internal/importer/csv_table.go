@@ -215,9 +215,8 @@ func (t *table) findUnsplitDelimiter() (rune, bool) {
 
 func isFilled(field string) bool { return strings.TrimSpace(field) != "" }
 
-// hashRow returns a hash of every field of the current row, mapped or not.
-func (t *table) hashRow() (hash uint64) {
-	for index, field := range t.row {
+func hashFields(fields []string) (hash uint64) {
+	for index, field := range fields {
 		if field != "" {
 			hash = xxh3.HashStringSeed(field, hash+uint64(index))
 		}

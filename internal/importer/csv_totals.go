@@ -41,7 +41,7 @@ type totalReading struct {
 	outsideCents int64
 }
 
-// listReadings returns the readings that give the total, the most usual first. A discount may have waived the shipping.
+// listReadings returns the readings that give the total. A discount may have waived the shipping.
 func (t csvTotals) listReadings(outsideOptions []int64) (readings []totalReading) {
 	for _, shippingCents := range []int64{t.getMagnitude(columnShipping), 0} {
 		for _, outsideCents := range outsideOptions {
@@ -148,10 +148,21 @@ func (c *csvReceipt) computeItemTotal(itemCents int64, mapping *Mapping) (_ int6
 	reading := totalReading{isTaxIncluded: hasTax && *cmp.Or(mapping.PricesIncludeTax, new(false))}
 	switch readings := c.totals.listReadings(outsideOptions); {
 	case hasTotal && readings != nil:
-		isStated := func(other totalReading) bool {
-			return mapping.PricesIncludeTax != nil && other.isTaxIncluded == reading.isTaxIncluded
+		// The mapping rules out readings, and so does a subtotal that the items cannot reach.
+		for _, isPreferred := range []func(totalReading) bool{
+			func(other totalReading) bool {
+				return mapping.PricesIncludeTax != nil && other.isTaxIncluded == reading.isTaxIncluded
+			},
+			func(other totalReading) bool { return subtotalCents-chargedCents+other.outsideCents <= itemCents },
+		} {
+			if slices.ContainsFunc(readings, isPreferred) {
+				readings = slices.DeleteFunc(readings, func(other totalReading) bool { return !isPreferred(other) })
+			}
 		}
-		reading = readings[max(slices.IndexFunc(readings, isStated), 0)]
+		if reading = readings[0]; len(slices.Compact(readings)) > 1 {
+			return 0, false, errors.New("the total has two readings, since two of the shipping, the tax and a tip or gift " +
+				"card are equal; set prices_include_tax in the mapping, or set the shipping to 0 if it was waived")
+		}
 	case hasTotal && hasTax && mapping.PricesIncludeTax == nil:
 		return 0, false, errors.New("the total does not show whether the prices include tax; " +
 			"set prices_include_tax in the mapping")

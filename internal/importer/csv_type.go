@@ -93,9 +93,10 @@ func (r *csvReader) parseType() (rowType, error) {
 		}
 		r.types[strings.Clone(value)] = parsed
 	}
-	// A receipt that is left out as a whole must not keep the rows that a rule matches.
+	// A receipt that is left out as a whole must not keep the rows that a rule matches, and a void sells nothing.
 	for index := 0; index < len(r.mapping.Rules) && parsed.kind != kindIgnored; index++ {
-		if rule := &r.mapping.Rules[index]; !slices.ContainsFunc(rule.conditions, r.isUnmet) {
+		rule := &r.mapping.Rules[index]
+		if (parsed.kind != kindVoid || rule.rowType.kind == kindIgnored) && !slices.ContainsFunc(rule.conditions, r.isUnmet) {
 			return rule.rowType, nil
 		}
 	}

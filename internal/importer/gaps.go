@@ -36,6 +36,8 @@ type rejectedRecord struct {
 	originalDays []cell.Day
 	// isReused is set if other receipts can have key at a close time.
 	isReused bool
+	// duration is the span of its rows' times. A correction that deletes the first rows starts up to that much later.
+	duration time.Duration
 	// recordedTime is that of the recorded receipt in a conflict.
 	recordedTime time.Time
 	// recordedHash is that receipt's hashIdentity, if this one only repeats it under another lane, zone or date.
@@ -45,7 +47,7 @@ type rejectedRecord struct {
 // buildRecord returns the rejection of e, a receipt or a row. Whatever is unreadable of e is zero.
 func (e *entry) buildRecord(code, message string) rejectedRecord {
 	r := rejectedRecord{Rejection: e.buildRejection(code, message), source: e.source, key: parseID(e.id)}
-	r.isReused, r.originalIDs = r.key.timeOfDay != "", e.originalIDs
+	r.isReused, r.originalIDs, r.duration = r.key.timeOfDay != "", e.originalIDs, e.duration
 	if !e.time.IsZero() {
 		r.times = []time.Time{e.time}
 	} else if date, hasDate := r.key.getDay(); hasDate {
@@ -59,13 +61,22 @@ func (e *entry) buildRecord(code, message string) rejectedRecord {
 	return r
 }
 
+// getMargin returns how far each of the record's times can be from the times of its corrected receipt. Beyond that, a
+// receipt with its lane and number can be another one, of a till that has restarted its numbers.
+func (r *rejectedRecord) getMargin() time.Duration {
+	if r.isReused {
+		return secondsMargin
+	}
+	return secondsMargin + min(r.duration, maxInterruptedDuration)
+}
+
 // rejectRecord rejects e, and keeps each time of its rows that can be another receipt or another day.
 func (s *source) rejectRecord(e *entry, err error) {
 	r := e.buildRecord(codeInvalid, err.Error())
 	r.isReused = r.isReused || errors.Is(err, errReusedNumber)
 	for _, unixTime := range slices.Sorted(slices.Values(e.rowTimes)) {
 		instant, last := time.Unix(unixTime, 0), r.times[len(r.times)-1]
-		if instant.Sub(last) > getRowMargin(r.isReused) || s.getBusinessDay(instant) != s.getBusinessDay(last) {
+		if instant.Sub(last) > r.getMargin() || s.getBusinessDay(instant) != s.getBusinessDay(last) {
 			r.times = append(r.times, instant)
 		}
 	}
@@ -220,7 +231,7 @@ func (g *gapReporter) describeRecord(r *rejectedRecord, instant time.Time) (patt
 	days = r.listStatedDays(instant)
 	if hasTime && hasNumber {
 		pattern.laneHash, pattern.numberHash = hashField(r.key.lane), hashField(r.key.number)
-		pattern.unixTime, pattern.margin = instant.Unix(), getRowMargin(r.isReused || !hasWholeKey)
+		pattern.unixTime, pattern.margin = instant.Unix(), r.getMargin()
 		pattern.receiptHash = r.recordedHash
 		return pattern, days
 	}

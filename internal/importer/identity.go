@@ -14,8 +14,8 @@ import (
 // spreadsheetDigitCount is the number of significant digits that a spreadsheet keeps.
 const spreadsheetDigitCount = 15
 
-// timeOfDayLayout is the layout of receiptKey.timeOfDay.
-const timeOfDayLayout = "T150405"
+// These are the layouts of receiptKey.date and receiptKey.timeOfDay.
+const idDateLayout, timeOfDayLayout = "20060102", "T150405"
 
 // splitMark follows the id of a receipt such as 105/2, which a gateway would otherwise take for a part of 105.
 const splitMark = "~"
@@ -40,7 +40,7 @@ type receiptKey struct{ lane, date, timeOfDay, number string }
 func newReceiptKey(scope, lane string, day cell.Day, number string) receiptKey {
 	key := receiptKey{number: normalizeNumber(number)}
 	if scope != scopeStore {
-		key.date = day.Time().Format("20060102")
+		key.date = day.Time().Format(idDateLayout)
 	}
 	if scope != scopeStore && scope != scopeDay {
 		key.lane = normalizeNumber(lane)
@@ -60,7 +60,7 @@ func (k receiptKey) formatID() string {
 
 // getDay returns the key's date, or false if it has none.
 func (k receiptKey) getDay() (cell.Day, bool) {
-	date, err := time.Parse("20060102", k.date)
+	date, err := time.Parse(idDateLayout, k.date)
 	return cell.GetDay(date), err == nil
 }
 

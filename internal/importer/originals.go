@@ -2,11 +2,9 @@ package importer
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
-	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -33,8 +31,7 @@ func (s *sender) addOriginalDays(ctx context.Context, rejections []rejectedRecor
 		}
 	}
 	recorded, err := s.listTransactions(ctx, slices.Sorted(maps.Keys(dates)))
-	refusal, isRefusal := errors.AsType[*client.Error](err)
-	isUnlisted := isRefusal && refusal.Code == client.CodeForbidden
+	isUnlisted := isForbidden(err)
 	if err != nil && !isUnlisted {
 		return err
 	}

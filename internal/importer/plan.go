@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // The remedies of a conflict with a recorded receipt.
@@ -31,12 +32,14 @@ type importPlan struct {
 	allRejections []rejectedRecord
 }
 
-// buildPlan compares the import with set, which is empty if skipsIDCheck is set.
+// buildPlan compares the import with set, which has only the ids of empty entries if skipsIDCheck is set.
 func (i *Import) buildPlan(set *recordedSet, skipsIDCheck bool) (*importPlan, error) {
 	p := &importPlan{Import: i, recorded: set, gatewayIDs: map[string]string{}, allRejections: slices.Clip(i.rejections)}
 	entries := slices.Concat(i.entries, i.emptyEntries)
 	matches := set.matchEntries(entries)
-	isNew := func(e *entry) bool { return e.isReceipt() && matches[e.id] == nil && len(set.byID) > 0 }
+	isNew := func(e *entry) bool {
+		return e.isReceipt() && matches[e.id] == nil && len(set.byID) > 0 && !skipsIDCheck
+	}
 	similar := set.findSimilar(selectEntries(i.entries, isNew))
 	// A time in an id can have lost its seconds. A single such receipt among exact ones can also be another receipt.
 	doubtful := selectEntries(entries, func(e *entry) bool {
@@ -131,6 +134,9 @@ func (p *importPlan) rejectConflict(e *entry, recorded *recordedReceipt, remedy 
 		"the receipt is already recorded as %q, at %s and with %d minor units; %s",
 		recorded.id, recorded.time.In(e.time.Location()).Format(time.RFC3339), recorded.parts[0].amountCents, remedy))
 	rejection.recordedTime = recorded.time
+	if !canBeSameTime(recorded.time, e.time) {
+		rejection.duration = 0
+	}
 	// Any other receipt can be a further sale under a reused number, which a repeat of the recorded one does not supply.
 	shift := recorded.time.Sub(e.time).Round(zoneStep)
 	if recorded.hasTotals(e.listTotals()) && canBeSameTime(recorded.time, e.time.Add(shift)) &&
@@ -150,6 +156,7 @@ func (p *importPlan) linkOriginals() error {
 			!canBeSameTime(recorded.time, r.times[0])
 	}
 	var linked []*entry
+	findUnvoidedHalf := p.newHalfFinder()
 	for _, e := range p.unsent {
 		index := slices.IndexFunc(e.parts, func(candidate part) bool {
 			id := candidate.originalID
@@ -167,6 +174,12 @@ func (p *importPlan) linkOriginals() error {
 				"the void would also cancel receipt %q; export it as a return instead", splitID)))
 			continue
 		}
+		if halfID := findUnvoidedHalf(e); halfID != "" {
+			p.allRejections = append(p.allRejections, e.buildRecord(codeConflict, fmt.Sprintf(
+				"the voided receipt's rows may cross midnight, and its other half is %q; add a void row with that date, "+
+					"or pass --no-id-check and give the void its own file if that is another receipt", halfID)))
+			continue
+		}
 		translated, err := p.translateIDs(e)
 		if err != nil {
 			return err
@@ -175,6 +188,42 @@ func (p *importPlan) linkOriginals() error {
 	}
 	p.unsent = linked
 	return nil
+}
+
+// newHalfFinder returns a function that finds a receipt that the import does not void, and that has the lane and number
+// of one that e voids, and a close time on the next or previous calendar date. It returns "" if there is none.
+func (p *importPlan) newHalfFinder() func(e *entry) string {
+	isVoided, times := map[string]bool{}, map[string]time.Time{}
+	for _, e := range p.entries {
+		for _, void := range e.parts {
+			if void.kind == kindVoid {
+				isVoided[void.originalID] = true
+			}
+		}
+	}
+	for index := 0; index < len(p.entries) && len(isVoided) > 0; index++ {
+		times[p.entries[index].id] = p.entries[index].time
+	}
+	getTime := func(id string) time.Time {
+		return cmp.Or(times[id], cmp.Or(p.recorded.byID[id], &recordedReceipt{}).time)
+	}
+	return func(e *entry) string {
+		for _, void := range e.parts {
+			if void.kind != kindVoid || !e.source.hasCalendarDates || getTime(void.originalID).IsZero() {
+				continue
+			}
+			key := parseID(void.originalID)
+			day, hasDay := key.getDay()
+			for _, otherDay := range [...]cell.Day{day - 1, day + 1} {
+				key.date = otherDay.Time().Format(idDateLayout)
+				id := key.formatID()
+				if hasDay && !isVoided[id] && getTime(id).Sub(getTime(void.originalID)).Abs() <= maxInterruptedDuration {
+					return id
+				}
+			}
+		}
+		return ""
+	}
 }
 
 // findSplitID returns a receipt that is recorded under the id and time of a part of one that e voids, or "".

@@ -50,6 +50,8 @@ type posLogConverter struct {
 	// isTaxIncluded is what the transaction's flags say of its prices, or nil.
 	isTaxIncluded *bool
 	hasVAT        bool
+	// hasOnlyRate is set if a tax has a Percent other than 0, and no amount.
+	hasOnlyRate bool
 	// unknownElement names a kind of line that has an amount and is not read.
 	unknownElement string
 }
@@ -93,13 +95,16 @@ func (c *posLogConverter) convertTransaction() error {
 		return errors.New("<LineItem> is not inside a <RetailTransaction>")
 	}
 	c.isPostVoided = status == statusPostVoided
-	if link := c.transaction.findVoidLink(); link != nil {
-		originalID, err := link.buildID(c.transaction.getDateText(c.transaction.getTimeText()))
+	if link := cmp.Or(c.transaction.findVoidLink(), c.transaction.findUnexplainedVoidLink(status)); link != nil {
+		originalID, err := c.buildLinkID(link, c.transaction.getDateText(c.transaction.getTimeText()))
 		switch {
 		case !c.isLocalLink(link):
 			return errors.New("the void cancels a transaction of another store")
 		case originalID == c.receipt.id:
 			c.isPostVoided = true
+		case link.ReasonCode == "" && c.transaction.estimateAmount(c.decimalCount) != 0:
+			return errors.New("the voided transaction has items and a link without a ReasonCode, so it can be the void " +
+				"or its original; give the link of a void the ReasonCode PostVoid, and remove any other")
 		case !status.isVoid() && posLogStatuses[normalizeStatus(link.ReasonCode)] == statusVoided &&
 			c.transaction.estimateAmount(c.decimalCount) > 0:
 			return errors.New("the transaction sells items and links to a voided one, so it can be the void or a new " +
@@ -132,29 +137,6 @@ func (c *posLogConverter) convertSalesToReturns(retail *posLogRetail) error {
 	}
 	c.receipt.lines, c.receipt.omissions, c.details, c.taxLineCents, c.isAllReturned = nil, nil, nil, 0, true
 	return c.convertLines(retail)
-}
-
-func (c *posLogConverter) isLocalLink(link *posLogLink) bool {
-	storeIDs := link.listStoreIDs()
-	return storeIDs == nil || slices.ContainsFunc(storeIDs, c.isOwnStore)
-}
-
-// listLinkedLines returns a line without an amount for each receipt that the transaction voids or returns.
-func (c *posLogConverter) listLinkedLines() (lines []tillLine) {
-	addLink := func(link *posLogLink, defaultDate string) {
-		if link != nil && c.isLocalLink(link) {
-			id, _ := link.buildID(defaultDate)
-			lines = append(lines, tillLine{originalID: id})
-		}
-	}
-	addLink(c.transaction.findVoidLink(), c.transaction.getDateText(c.transaction.getTimeText()))
-	addLink(c.transaction.findReturnLink(), "")
-	for index := range c.transaction.RetailTransaction.LineItem {
-		if item, _ := c.transaction.RetailTransaction.LineItem[index].getItem(); item != nil {
-			addLink(item.TransactionLink, "")
-		}
-	}
-	return lines
 }
 
 func (c *posLogConverter) findShopper() (id string) {
@@ -288,15 +270,23 @@ func (c *posLogConverter) addOtherLine(input *posLogLine) error {
 		roundingCents, _, _ := c.parseLineAmount(text) // The totals show whether an unreadable one matters.
 		c.roundingCents = max(c.roundingCents, getMagnitude(roundingCents))
 	}
-	taxCents, err := c.sumTaxes(input.Tax)
-	if !input.VoidFlag {
-		c.taxLineCents += taxCents
+	for index, tax := range input.Tax {
+		taxCents, err := c.sumTaxes(input.Tax[index : index+1])
+		if err != nil {
+			return err
+		}
+		if strings.EqualFold(tax.TypeCode, "Refund") {
+			taxCents = -getMagnitude(taxCents)
+		}
+		if !input.VoidFlag {
+			c.taxLineCents += taxCents
+		}
 	}
-	return err
+	return nil
 }
 
 func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isReturn bool) error {
-	quantity, quantityError := parseDecimal(cmp.Or(strings.TrimSpace(item.Quantity.Text), "1"), ".")
+	quantity, hasWeightUnit, quantityError := item.parseQuantity()
 	amountCents, residual, amountError := c.parseLineAmount(item.ExtendedAmount)
 	discountCents, _, _ := c.parseLineAmount(cmp.Or(item.ExtendedDiscountAmount, "0")) // As for a rounding.
 	taxCents, taxError := c.sumTaxes(item.Tax)
@@ -304,15 +294,13 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 		return err
 	}
 	c.isTaxIncluded = cmp.Or(item.TaxIncludedInPriceFlag, c.isTaxIncluded)
-	hasWeightUnit := slices.Contains(posLogWeightUnits, strings.ToUpper(item.Quantity.UnitOfMeasureCode))
 	line := tillLine{hasVoidFlag: input.VoidFlag, Line: client.Line{
 		Category: c.resolveItem(item), Units: quantity.toUnits(input.IsWeightItem || hasWeightUnit),
 		AmountCents: amountCents,
 	}}
 	if isReturn || c.isAllReturned || line.Units < 0 && !input.VoidFlag {
 		line.kind, line.AmountCents = kindReturn, toCredit(amountCents, input.VoidFlag)
-		link := cmp.Or(item.TransactionLink, c.transaction.findReturnLink())
-		if err := c.setOriginalID(&line, link); err != nil {
+		if err := c.setOriginalID(&line, item); err != nil {
 			return err
 		}
 	}
@@ -322,23 +310,32 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 	return c.addLine(line, posLogDetail{taxCents, discountCents, residual})
 }
 
-// setOriginalID leaves a return unlinked if link, which may be nil, is to another store or lacks a part of the id. It
-// could then match an unrelated receipt here.
-func (c *posLogConverter) setOriginalID(line *tillLine, link *posLogLink) (err error) {
-	if link == nil || !c.isLocalLink(link) {
-		return nil
-	}
-	line.originalID, err = link.buildID("")
-	if err != nil && (link.getDateText("") == "" || errors.Is(err, errIncompleteKey)) {
-		c.receipt.addOmission("return links that name no receipt", 0)
-		return nil
-	}
-	return err
-}
-
 // resolveItem prefers the item's own id, then its hierarchy levels from the last to the first.
 func (c *posLogConverter) resolveItem(item *posLogItem) string {
-	levels := slices.Clone(item.MerchandiseHierarchy)
-	slices.Reverse(levels)
-	return c.resolveCategory(append([]string{"item/" + normalizeNumber(strings.TrimSpace(item.ItemID))}, levels...)...)
+	values := []string{"item/" + normalizeNumber(strings.TrimSpace(item.ItemID))}
+	for _, level := range slices.Backward(item.MerchandiseHierarchy) {
+		if !strings.EqualFold(level.ID, "Tax") && !strings.EqualFold(level.Level, "Tax") { // That level holds a rate.
+			values = append(values, level.Text)
+		}
+	}
+	return c.resolveCategory(values...)
+}
+
+// parseQuantity returns the item's count, or else its weight.
+func (i *posLogItem) parseQuantity() (quantity decimal, isWeight bool, _ error) {
+	quantity.integer = 1
+	hasCount := false
+	for _, stated := range i.Quantity {
+		parsed, err := parseDecimal(cmp.Or(strings.TrimSpace(stated.Text), "1"), ".")
+		hasWeightUnit := slices.Contains(posLogWeightUnits, strings.ToUpper(stated.UnitOfMeasureCode))
+		switch {
+		case err != nil:
+			return quantity, false, err
+		case hasCount && !hasWeightUnit && parsed != quantity:
+			return quantity, false, errors.New("the item has two counts; keep one Quantity, apart from a weight")
+		case !hasCount:
+			quantity, isWeight, hasCount = parsed, hasWeightUnit, !hasWeightUnit
+		}
+	}
+	return quantity, isWeight, nil
 }

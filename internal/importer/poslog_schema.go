@@ -40,7 +40,8 @@ type posLogFlags struct {
 
 type posLogLink struct {
 	posLogKey
-	ReasonCode string `xml:",attr"`
+	ReasonCode                 string `xml:",attr"`
+	BeginDateTime, EndDateTime string
 }
 
 type posLogTransaction struct {
@@ -50,6 +51,7 @@ type posLogTransaction struct {
 	TrainingElement   bool   `xml:"TrainingModeFlag"`
 	TransactionStatus string `xml:",attr"`
 	TypeCode          string `xml:",attr"`
+	SuspendFlag       bool   `xml:",attr"`
 	ReceiptReprint    *struct{}
 	TransactionType   string
 	BeginDateTime     string
@@ -68,6 +70,7 @@ type posLogRetail struct {
 	StatusElement     string `xml:"TransactionStatus"`
 	TypeCode          string `xml:",attr"`
 	OverringFlag      bool   `xml:",attr"`
+	SuspendFlag       bool   `xml:",attr"`
 	ReceiptReprint    *struct{}
 	TransactionType   string
 	ReceiptDateTime   string
@@ -125,12 +128,15 @@ type posLogRounding struct {
 }
 
 type posLogItem struct {
-	ItemType               string `xml:",attr"`
-	ItemID                 string
-	MerchandiseHierarchy   []string
+	ItemType             string `xml:",attr"`
+	ItemID               string
+	MerchandiseHierarchy []struct {
+		Text      string `xml:",chardata"`
+		ID, Level string `xml:",attr"`
+	}
 	ExtendedAmount         string
 	ExtendedDiscountAmount string
-	Quantity               struct {
+	Quantity               []struct {
 		Text              string `xml:",chardata"`
 		UnitOfMeasureCode string `xml:",attr"`
 	}
@@ -140,9 +146,9 @@ type posLogItem struct {
 }
 
 type posLogTax struct {
-	TaxType       string `xml:",attr"`
-	Amount        string
-	TaxableAmount struct {
+	TaxType, TypeCode string `xml:",attr"`
+	Amount, Percent   string
+	TaxableAmount     struct {
 		IsTaxIncluded bool `xml:"TaxIncludedInTaxableAmountFlag,attr"`
 	}
 }
@@ -209,24 +215,6 @@ func (r *posLogRetail) getTotal(totalType string) string {
 		}
 	}
 	return ""
-}
-
-// findLink returns the first link with a matching reason, in the retail part or else in the header, or nil.
-func (t *posLogTransaction) findLink(isMatch func(reasonCode string) bool) *posLogLink {
-	links := t.TransactionLink
-	if t.RetailTransaction != nil {
-		links = slices.Concat(t.RetailTransaction.TransactionLink, links)
-	}
-	for index, link := range links {
-		if isMatch(normalizeStatus(link.ReasonCode)) {
-			return &links[index]
-		}
-	}
-	return nil
-}
-
-func (t *posLogTransaction) findReturnLink() *posLogLink {
-	return t.findLink(func(reasonCode string) bool { return posLogStatuses[reasonCode] == statusReturn })
 }
 
 func (r *posLogRetail) isTendered() bool {

@@ -51,6 +51,9 @@ func (t *posLogTransaction) listTypes() []string {
 	retail := t.RetailTransaction
 	texts := []string{t.TransactionStatus, t.TransactionType, t.TypeCode, retail.TransactionStatus,
 		retail.StatusElement, retail.TransactionType, retail.TypeCode}
+	if t.SuspendFlag || retail.SuspendFlag {
+		texts = append(texts, "Suspended")
+	}
 	if retail.OverringFlag {
 		texts = append(texts, "Overring")
 	}
@@ -80,11 +83,6 @@ func (t *posLogTransaction) getStatus(mapping *Mapping) (status posLogStatus, er
 	return status, err
 }
 
-// findVoidLink returns the link to the transaction that this one voids, or nil.
-func (t *posLogTransaction) findVoidLink() *posLogLink {
-	return t.findLink(func(reasonCode string) bool { return posLogStatuses[reasonCode].isVoid() })
-}
-
 func (s posLogStatus) isVoid() bool { return s == statusVoided || s == statusPostVoided }
 
 // findSkipReason names the class of a transaction that moved no money, or returns "".
@@ -101,6 +99,7 @@ func (t *posLogTransaction) findSkipReason(mapping *Mapping) string {
 	}
 	retail := t.RetailTransaction
 	status, _ := t.getStatus(mapping)
+	isVoid = isVoid || t.findUnexplainedVoidLink(status) != nil
 	isAmountDue := strings.Trim(retail.getTotal(totalGrand), "0.") != "" && !retail.isTendered()
 	switch {
 	case t.TrainingModeFlag || t.TrainingElement || status == statusTraining:

@@ -26,7 +26,9 @@ func (c *posLogConverter) sumTaxes(taxes []posLogTax) (sum int64, err error) {
 		taxCents, _ := amount.roundToMinorUnits(c.decimalCount)
 		sum += taxCents
 		c.receipt.tax.isStated = c.receipt.tax.isStated || strings.TrimSpace(tax.Amount) != ""
-		c.hasVAT = c.hasVAT || taxCents != 0 && (tax.TaxType == "VAT" || tax.TaxType == "GST")
+		hasOnlyRate := strings.TrimSpace(tax.Amount) == "" && strings.ContainsAny(tax.Percent, "123456789")
+		c.hasOnlyRate = c.hasOnlyRate || hasOnlyRate
+		c.hasVAT = c.hasVAT || (taxCents != 0 || hasOnlyRate) && (tax.TaxType == "VAT" || tax.TaxType == "GST")
 		if tax.TaxableAmount.IsTaxIncluded && c.isTaxIncluded == nil {
 			c.isTaxIncluded = new(true)
 		}
@@ -45,9 +47,10 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 	totals.netCents, totals.hasNet = readTotal(totalNet)
 	taxCents, hasTax := readTotal(totalTax)
 	c.receipt.tax.isStated = c.receipt.tax.isStated || hasTax || totals.hasGrand && totals.hasNet
-	var itemTaxCents, impliedTaxCents int64
+	var itemTaxCents, unsignedTaxCents, impliedTaxCents int64
 	for _, detail := range c.details {
 		itemTaxCents += detail.taxCents
+		unsignedTaxCents += getMagnitude(detail.taxCents)
 	}
 	if !hasTax {
 		if totals.hasGrand && totals.hasNet {
@@ -61,7 +64,8 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 		taxCents = cmp.Or(c.taxLineCents, itemTaxCents, impliedTaxCents)
 	}
 	totals.taxCents, totals.isTaxSigned = taxCents, c.receipt.isExchange() && totals.grandCents < 0
-	if c.receipt.isExchange() && getMagnitude(taxCents) == getMagnitude(itemTaxCents) {
+	// A till can state the taxes of both sides of an exchange without signs.
+	if c.receipt.isExchange() && (getMagnitude(taxCents) == getMagnitude(itemTaxCents) || taxCents == unsignedTaxCents) {
 		totals.taxCents, totals.isTaxSigned = itemTaxCents, true
 	}
 	return totals, err
@@ -203,6 +207,13 @@ func (c *posLogConverter) reconcileTotals() error {
 // removeTax subtracts each item's own tax, and prorates the rest of taxCents.
 func (c *posLogConverter) removeTax(taxCents int64) error {
 	r := c.receipt
+	var itemTaxCents int64
+	for _, detail := range c.details {
+		itemTaxCents += detail.taxCents
+	}
+	if c.hasOnlyRate && taxCents == itemTaxCents {
+		return errors.New("the prices include a tax that has only a Percent; export its Amount, or " + totalTax)
+	}
 	if taxCents != 0 {
 		r.addOmission(reasonIncludedTax, taxCents)
 	}

@@ -2,6 +2,9 @@ package importer
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -91,10 +94,34 @@ func (s *recordedSet) listByNumber(number string, instant time.Time) []*recorded
 		s.byNumber[numberDay{number, day + 1}])
 }
 
-// listRelevantDates returns the business dates on which the import's receipts, or their originals, can be recorded.
-func (i *Import) listRelevantDates() (dates []string) {
+// listComparedTransactions returns what the gateway has on the import's days. Under SkipsIDCheck the gateway compares
+// equal ids itself, so only those of the receipts without items are returned, for which nothing is sent.
+func (s *sender) listComparedTransactions(ctx context.Context) ([]client.RecordedTransaction, error) {
+	if !s.SkipsIDCheck {
+		return s.listTransactions(ctx, s.listRelevantDates(slices.Concat(s.entries, s.emptyEntries)))
+	}
+	recorded, err := s.listTransactions(ctx, s.listRelevantDates(s.emptyEntries))
+	if isForbidden(err) {
+		s.Import.report.Warnings = append(s.Import.report.Warnings, fmt.Sprintf("%d receipts have no item left, and only "+
+			"an import on the gateway's machine shows whether an earlier export had them as sales", len(s.emptyEntries)))
+		return nil, nil
+	}
+	isEmpty := map[string]bool{}
+	for _, e := range s.emptyEntries {
+		isEmpty[e.id] = true
+	}
+	return slices.DeleteFunc(recorded, func(t client.RecordedTransaction) bool { return !isEmpty[t.ID] }), err
+}
+
+func isForbidden(err error) bool {
+	refusal, isRefusal := errors.AsType[*client.Error](err)
+	return isRefusal && refusal.Code == client.CodeForbidden
+}
+
+// listRelevantDates returns the business dates on which entries, or their originals, can be recorded.
+func (i *Import) listRelevantDates(entries []*entry) (dates []string) {
 	days := map[cell.Day]bool{}
-	for _, e := range slices.Concat(i.entries, i.emptyEntries) {
+	for _, e := range entries {
 		if !e.isReceipt() {
 			continue
 		}

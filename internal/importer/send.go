@@ -95,11 +95,7 @@ func (i *Import) Send(ctx context.Context, gateway *client.Gateway, options Send
 		return nil, fmt.Errorf("read the gateway's clock: %w", err)
 	}
 	i.rejectImplausibleDates(s.status.Time, s.status.IsClockConfirmed)
-	var dates []string
-	if !s.SkipsIDCheck {
-		dates = s.listRelevantDates()
-	}
-	recorded, err := s.listTransactions(ctx, dates)
+	recorded, err := s.listComparedTransactions(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("list the recorded receipts: %w; run the import on the gateway's machine, "+
 			"or pass --no-id-check if the mapping and the spelling of ids are those of earlier imports", err)

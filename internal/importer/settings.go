@@ -45,14 +45,21 @@ func (s *settings) buildAliases() error {
 	store := s.store.ID
 	s.categoryAliases, s.storeAliases = map[string]string{}, map[string]string{normalizeCode(store): store}
 	// A name or id that several categories share up to normalization resolves to "", which matches nothing.
-	for id, product := range s.index.Categories {
-		for _, alias := range []string{normalizeCode(id), normalizeCode(s.catalog.Products[product].Name)} {
-			if other, isTaken := s.categoryAliases[alias]; isTaken && other != id || alias == "" {
-				s.categoryAliases[alias] = ""
-			} else {
-				s.categoryAliases[alias] = id
+	// A retired category gives way to a current one.
+	for _, isRetired := range [...]bool{true, false} {
+		aliases := map[string]string{}
+		for id, product := range s.index.Categories {
+			for _, alias := range []string{normalizeCode(id), normalizeCode(s.catalog.Products[product].Name)} {
+				switch other, isTaken := aliases[alias]; {
+				case s.catalog.Products[product].Retired != isRetired:
+				case isTaken && other != id || alias == "":
+					aliases[alias] = ""
+				default:
+					aliases[alias] = id
+				}
 			}
 		}
+		maps.Copy(s.categoryAliases, aliases)
 	}
 	if s.mapping == nil {
 		return nil

@@ -20,6 +20,9 @@ type receiptSide struct {
 // formatPartID. The result does not depend on the order of the lines. discountSign is a value of
 // Mapping.DiscountSign, or "" if it is unknown.
 func (r *receipt) buildTransactions(discountSign string) ([]client.Transaction, error) {
+	if r.hasKind(kindVoid) && r.hasKind(kindCoupon) && !r.hasKind(kindSale) && !r.hasKind(kindReturn) {
+		return nil, errors.New("the receipt has only a void and coupons; remove their rows, or give them the type void")
+	}
 	slices.SortFunc(r.lines, compareLines)
 	sold, returned, err := r.splitSides(discountSign)
 	if err != nil {

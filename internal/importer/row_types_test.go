@@ -1,0 +1,131 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+func TestRepeatDoesNotEndTheGapOfAReusedNumber(t *testing.T) {
+	first := expandRows("H|A:milk,1,3.00,sale|")
+	for amount, message := range map[string]string{"70.00": "already recorded", "x": "is not a number"} {
+		s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+		s.checkImport("300", "", mapping, first)
+		s.checkImport("300 2027-01-04", message, mapping, tillHeader+"1,1,2027-01-04 10:35,,milk,1,"+amount+",sale\n")
+		s.checkImport("300 2027-01-04", "stays a gap", mapping, first)
+	}
+}
+
+func TestVoidedCopyIsComparedWithoutTheIDCheck(t *testing.T) {
+	const row = toastHeader + "Main Street,1,10,1/4/27 9:00 AM,milk,1,50.00,"
+	s, mapping := newTestStore(t, testCatalog), readReadyMapping("toast")
+	s.checkImport("5000", "", mapping, row+"false,false\n")
+	report := must(must(s.readFiles(mapping, row+"true,false\n")).Send(t.Context(), s.gateway,
+		SendOptions{SkipsIDCheck: true, OnProgress: func(int) {}}))
+	checkOutcome(t, "import", strings.Join(s.listGapDates(), " "), joinMessages(report), "2027-01-04", "already recorded")
+}
+
+// A gateway does not tell a remote caller which receipts it has.
+func TestRemoteImportOfAVoidedCopyMakesAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the gaps are \[\] after "1 receipts have no item left`) {
+		return
+	}
+	const row = toastHeader + "Main Street,1,10,1/4/27 9:00 AM,milk,1,50.00,"
+	s, mapping := newTestStore(t, testCatalog), readReadyMapping("toast")
+	s.checkImport("5000", "", mapping, row+"false,false\n")
+	report := must(must(s.readFiles(mapping, row+"true,false\n")).Send(t.Context(), s.startRemoteProxy(),
+		SendOptions{SkipsIDCheck: true, OnProgress: func(int) {}}))
+	if dates := s.listGapDates(); len(dates) == 0 {
+		t.Errorf("the gaps are %v after %q, expected 2027-01-04", dates, joinMessages(report))
+	}
+}
+
+func TestRefundedSaleReturnsItsCoupon(t *testing.T) {
+	const rows = "H|A:milk,1,5.00,sale_and_return|A:milk,1,-1.00,coupon|"
+	checkFiles(t, "{400 1 400 1 1}", "", readSample("cases/till.yaml"), expandRows(rows))
+	checkFiles(t, noTotals, "refunded items or the others", readSample("cases/till.yaml"),
+		expandRows(rows+"A:milk,1,2.00,sale|"))
+}
+
+func TestCouponRowOfAVoidIsNoSale(t *testing.T) {
+	const sale = linkedHeader + "1,1,2027-01-04 10:00,,milk,1,3.00,sale,,,\n"
+	const void = "1,2,2027-01-04 10:05,,milk,1,3.00,void,1,2027-01-04,1\n"
+	const coupon = "1,2,2027-01-04 10:05,,bread,1,-1.00,void,1,2027-01-04,1\n"
+	checkFiles(t, noTotals, "", linkedMapping+"rules: [{when: {category: bread}, type: coupon}]", sale+void+coupon)
+	checkFiles(t, "{300 1 0 0 1}", "only a void and coupons", linkedMapping,
+		sale+void+strings.Replace(coupon, "void", "coupon", 1))
+}
+
+func TestFlaggedVoidRowIsRejected(t *testing.T) {
+	mapping := strings.Replace(linkedMapping, "type: Type", "type: Type, void: Shopper", 1) + "void_style: flagged_row"
+	checkFiles(t, noTotals, "clear the flag", mapping,
+		linkedHeader+"1,2,2027-01-04 10:05,yes,milk,1,3.00,void,1,2027-01-04,1\n")
+}
+
+func TestVoidOfHalfAReceiptIsRejected(t *testing.T) {
+	const sale = linkedHeader + "1,5,2027-01-04 23:59:50,,milk,1,1.00,sale,,,\n" +
+		"1,5,2027-01-05 00:00:10,,milk,1,9.00,sale,,,\n"
+	const void = "1,6,2027-01-05 00:02:00,,,,,void,1,2027-01-04,5\n"
+	s := newTestStore(t, caseCatalog)
+	s.checkImport("1000 2027-01-03 2027-01-04", "cross midnight", linkedMapping, sale+void)
+	s.checkImport("1000 2027-01-03 2027-01-04", "cross midnight", linkedMapping, linkedHeader+void)
+	s.checkImport("0", "", linkedMapping, sale+void+strings.Replace(void, "01-04", "01-05", 1))
+}
+
+func TestEqualReversalsAndCouponsAreNoCopies(t *testing.T) {
+	mapping := readLineMapping() + "  void: Shopper\nvoid_style: negative_line\n"
+	const item, coupon = "A:milk,3,15.00,sale,1|", "A:milk,1,-1.00,coupon,0|"
+	const reversal = "1,1,2027-01-04 10:00,yes,milk,-1,-5.00,sale,1|"
+	for rows, totals := range map[string]string{reversal: "{500 1 0 0 1}", coupon: "{1300 3 0 0 1}"} {
+		checkFiles(t, noTotals, "writes_equal_rows", mapping, flagHeader+expandRows(item+rows+rows))
+		checkFiles(t, totals, "", mapping+"writes_equal_rows: true", flagHeader+expandRows(item+rows+rows))
+	}
+}
+
+func TestDiscountWithTheOtherSignIsRejected(t *testing.T) {
+	mapping := readSample("cases/till.yaml")
+	content := expandRows("H|A:milk,1,5.00,sale|A:,,-1.00,discount|B:milk,1,7.00,sale|B:,,1.00,discount|")
+	checkFiles(t, "{400 1 0 0 1}", "surcharge", mapping+"discount_sign: negative", content)
+	checkFiles(t, "{600 1 0 0 1}", "surcharge", mapping+"discount_sign: positive", content)
+	checkFiles(t, noTotals, "discount_sign", mapping, content)
+}
+
+func TestOverlapWithASourceColumnIsRejected(t *testing.T) {
+	const rows = "A:milk,1,3.00,sale,a.csv|A:bread,1,2.00,sale,a.csv|B:milk,1,1.00,sale,a.csv|"
+	checkFiles(t, "{500 1 0 0 1}", "overlapping exports", readSample("cases/till.yaml"),
+		flagHeader+expandRows(rows+strings.ReplaceAll(rows, "a.csv", "b.csv")+"C:milk,1,5.00,sale,b.csv|"))
+	// In a report that is sorted by item, two items can have one category and price.
+	checkFiles(t, "{500 5 0 0 3}", "", readSample("cases/till.yaml"), flagHeader+expandRows(
+		"A:milk,1,1.00,sale,skim|B:milk,1,1.00,sale,skim|C:milk,1,1.00,sale,skim|"+
+			"A:milk,1,1.00,sale,whole|C:milk,1,1.00,sale,whole|"))
+}
+
+func TestTotalRowWithAReceiptNumberIsRejected(t *testing.T) {
+	mapping := readSample("cases/till.yaml") + "  item: Extra\n"
+	for _, total := range []string{"A:,1,3.00,,Total|", "A:TOTAL,1,3.00,,Total|"} {
+		content := flagHeader + expandRows("A:milk,1,3.00,,Milk|"+total)
+		checkFiles(t, noTotals, "can be a total or an item", mapping, content)
+		checkFiles(t, "{300 1 0 0 1}", "", mapping+"rules: [{when: {item: Total}, type: ignore}]", content)
+	}
+}
+
+func TestNameOfARetiredCategoryMatchesItsSuccessor(t *testing.T) {
+	file := must(chain.ReadFile("testdata/cases/chain.yaml"))
+	file.Categories[0].Name = "Whole Milk"
+	installed := must(chain.Compile(file, nil))
+	file.Categories[0].ID = "c100"
+	s := must(newSettings(must(chain.Compile(file, installed)).ForStore(0), nil))
+	if id := s.resolveCategory("whole milk"); id != "c100" {
+		t.Errorf("the category is %q, expected c100", id)
+	}
+}
+
+func TestTotalWithTwoReadingsIsRejected(t *testing.T) {
+	const milk, tip = "Milk,milk,1,50.00", "Tip,,1,5.00"
+	mapping := readReadyMapping("shopify")
+	checkFiles(t, noTotals, "two readings", mapping, formatOrder("paid,,50.00,5.00,4.00,59.00", milk, tip))
+	checkFiles(t, "{5000 1 0 0 1}", "", mapping, formatOrder("paid,,50.00,0.00,4.00,59.00", milk, tip))
+	checkFiles(t, "{5000 1 0 0 1}", "", mapping, formatOrder("paid,,55.00,5.00,4.00,64.00", milk, tip))
+}

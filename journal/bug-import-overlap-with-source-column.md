@@ -1,0 +1,8 @@
+# Import: a source column hid an overlap
+
+- **Found by** an independent tester (a model).
+- **Symptom.** Exports that a spreadsheet had combined, with the file name in a new column, counted their 30 common receipts twice.
+- **Cause.** Rows were compared by all of their fields.
+- **Fix.** Successive receipts, and one with scan times, are also compared by their mapped fields. Any two would be too few in a report that is sorted by item.
+- **Cost.** 8 bytes for each row. An overlap of one receipt stays hidden by such a column.
+- **Test.** `importer.TestOverlapWithASourceColumnIsRejected`

@@ -1,0 +1,8 @@
+# POSLog: a link's time was ignored
+
+- **Found by** an independent tester (a model).
+- **Symptom.** Returns counted on their own day, and a void cancelled today's receipt with that number.
+- **Cause.** Only `BusinessDayDate` dated a link.
+- **Fix.** Its time does too: as a business day if the transaction has a business date, and otherwise as a calendar date.
+- **Cost.** None.
+- **Test.** `importer.TestPOSLogLinkIsDatedByItsTime`
