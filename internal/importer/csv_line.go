@@ -135,9 +135,9 @@ func (r *csvReader) parseLine() (line tillLine, err error) {
 	case line.kind == kindVoid && line.hasVoidFlag && r.mapping.VoidStyle == voidFlaggedRow:
 		return line, errors.New("a row of type void has the void flag, so it can be a void or a discarded one; " +
 			"clear the flag, or remove the row")
-	case line.kind == kindVoid && r.mapping.ReceiptScope == scopeLaneDay:
-		_, err := r.parseNumber(columnOriginalLane)
-		return line, err
+	case line.originalID != "" && r.mapping.ReceiptScope == scopeLaneDay && r.fields[columnOriginalLane] == "":
+		return line, fmt.Errorf("column %q is empty; fill it, or remove the original's number if it is unknown",
+			r.names[columnOriginalLane])
 	case line.kind == kindVoid:
 		return line, nil
 	}

@@ -159,7 +159,8 @@ func (c *csvReceipt) computeItemTotal(itemCents int64, mapping *Mapping) (_ int6
 				readings = slices.DeleteFunc(readings, func(other totalReading) bool { return !isPreferred(other) })
 			}
 		}
-		if reading = readings[0]; len(slices.Compact(readings)) > 1 {
+		reading = readings[0]
+		if len(slices.Compact(readings)) > 1 {
 			return 0, false, errors.New("the total has two readings, since two of the shipping, the tax and a tip or gift " +
 				"card are equal; set prices_include_tax in the mapping, or set the shipping to 0 if it was waived")
 		}

@@ -222,6 +222,13 @@ func (r *receipt) checkReversals() error {
 			return errors.New("a line with a void flag has a positive amount and reverses no coupon; " +
 				"if the till flags the voided row itself, set void_style: flagged_row")
 		}
+		isSoldItem := func(other tillLine) bool {
+			return other.kind == kindSale && !other.hasVoidFlag && other.Category == line.Category
+		}
+		if line.hasVoidFlag && line.kind == kindSale && r.hasKind(kindReturn) && !slices.ContainsFunc(r.lines, isSoldItem) {
+			return errors.New("a line with a void flag reverses no sold item, and no whole returned one; " +
+				"remove it, and reduce the line that it reverses")
+		}
 	}
 	return nil
 }

@@ -129,3 +129,20 @@ func TestTotalWithTwoReadingsIsRejected(t *testing.T) {
 	checkFiles(t, "{5000 1 0 0 1}", "", mapping, formatOrder("paid,,50.00,0.00,4.00,59.00", milk, tip))
 	checkFiles(t, "{5000 1 0 0 1}", "", mapping, formatOrder("paid,,55.00,5.00,4.00,64.00", milk, tip))
 }
+
+func TestReturnWithoutItsOriginalsLaneIsRejected(t *testing.T) {
+	checkFiles(t, noTotals, `"Original Lane" is empty`, linkedMapping,
+		linkedHeader+"1,2,2027-01-04 10:05,,milk,1,3.00,return,,2027-01-03,1\n")
+}
+
+func TestReversedCouponReducesTheRefundOfItsOwnOriginal(t *testing.T) {
+	const row = "1,9,2027-01-04 10:05,,milk,1,"
+	checkDescription(t, "return", linkedMapping, linkedHeader+row+"9.00,return,1,2027-01-02,1\n"+
+		row+"5.00,return,1,2027-01-03,2\n"+row+"-1.00,coupon,1,2027-01-03,2\n", "lines:[{milk,1,400}]")
+}
+
+func TestVoidOfPartOfAReturnIsNoSale(t *testing.T) {
+	mapping := readSample("cases/till.yaml") + "  void: Extra\nvoid_style: negative_line\nreturns: negative_quantity"
+	checkFiles(t, noTotals, "reverses no sold item", mapping,
+		flagHeader+expandRows("A:milk,-3,15.00,,no|A:milk,1,-5.00,,yes|"))
+}

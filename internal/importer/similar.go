@@ -78,10 +78,10 @@ func (s *recordedSet) addEvidentChanges(entries []*entry, isEvident map[mappingC
 				continue
 			}
 			found := evidences[change]
-			// Busy lanes have single receipts with one number, second and total, so under another lane one is evidence
-			// only at an end of the lane's day, where exports overlap.
+			// Busy lanes have single receipts with one number, second and total, so one is evidence only after
+			// another, or at an end of the lane's day, where exports overlap.
 			isExact := r.time.Unix() == e.time.Add(change.shift).Unix() && !isWholeMinute(e.time) &&
-				(change.shift != 0 || found.nextIndex == index || index == len(entries)-1)
+				(found.nextIndex == index || index == len(entries)-1)
 			if found.nextIndex != index {
 				found.runAmounts = nil
 			}
@@ -137,24 +137,48 @@ func groupByLaneDay(entries []*entry) map[laneDay][]*entry {
 	return groups
 }
 
-// checkCoincidences refuses an import in which most new receipts of a lane and date have the time and totals of
+// coincidenceRule says when the receipts of a lane's day have the times and totals of other receipts too often.
+type coincidenceRule struct {
+	needsSeconds bool
+	// The receipts must be over one in shareRatio, or else successive ones must have runAmountCount distinct amounts.
+	shareRatio, runAmountCount int
+}
+
+// Within one minute, a busy store with few prices often has equal totals.
+var coincidenceRules = []coincidenceRule{{true, 10, minCoincidentAmountCount}, {false, 2, 10}}
+
+// findCoincidence returns the id of one of entries and that of its unmatched receipt, if they meet rule.
+func (s *recordedSet) findCoincidence(entries []*entry, rule coincidenceRule) (ids [2]string, isMet bool) {
+	count, amounts, runAmounts := 0, map[int64]bool{}, map[int64]bool{}
+	for _, e := range entries {
+		candidates := s.listUnmatched(e.time)
+		index := slices.IndexFunc(candidates, func(r *recordedReceipt) bool {
+			return (!rule.needsSeconds || r.time.Unix() == e.time.Unix() && !e.lacksSeconds) && r.hasTotals(e.listTotals())
+		})
+		if index < 0 {
+			clear(runAmounts)
+			continue
+		}
+		count++
+		amounts[e.parts[0].amountCents], runAmounts[e.parts[0].amountCents] = true, true
+		if len(runAmounts) >= rule.runAmountCount ||
+			count*rule.shareRatio > len(entries) && len(amounts) >= minCoincidentAmountCount {
+			return [2]string{e.id, candidates[index].id}, true
+		}
+	}
+	return ids, false
+}
+
+// checkCoincidences refuses an import in which many new receipts of a lane and date have the time and totals of
 // unmatched receipts. Single receipts do so by accident, but these were recorded from other id columns or by a till.
 func (s *recordedSet) checkCoincidences(newEntries []*entry) error {
 	for group, entries := range groupByLaneDay(newEntries) {
-		var amounts []int64
-		var example [2]string
-		for _, e := range entries {
-			candidates := s.listUnmatched(e.time)
-			index := slices.IndexFunc(candidates, func(r *recordedReceipt) bool { return r.hasTotals(e.listTotals()) })
-			if index >= 0 {
-				amounts, example = append(amounts, e.parts[0].amountCents), [2]string{e.id, candidates[index].id}
+		for _, rule := range coincidenceRules {
+			if ids, isMet := s.findCoincidence(entries, rule); isMet {
+				return fmt.Errorf("receipts of %s are already recorded under other ids, such as %q as %q; map the lane "+
+					"and receipt columns of the earlier import, or remove the rows that a live till has sent, or pass "+
+					"--no-id-check if they are other sales", group.day, ids[0], ids[1])
 			}
-		}
-		slices.Sort(amounts)
-		if 2*len(amounts) > len(entries) && len(slices.Compact(amounts)) >= minCoincidentAmountCount {
-			return fmt.Errorf("receipts of %s are already recorded under other ids, such as %q as %q; map the lane "+
-				"and receipt columns of the earlier import, or pass --no-id-check if they are other sales",
-				group.day, example[0], example[1])
 		}
 	}
 	return nil

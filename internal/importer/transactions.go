@@ -161,7 +161,8 @@ func (s *receiptSide) mergeNegativeLines() {
 		s.lines[index].Line = client.Line{}
 		for other := range s.lines {
 			item := &s.lines[other]
-			if item.Category == negative.Category && item.AmountCents >= 0 && item.Units >= 0 {
+			if item.Category == negative.Category && item.AmountCents >= 0 && item.Units >= 0 &&
+				(negative.originalID == "" || item.originalID == negative.originalID) {
 				amountCents, units := min(item.AmountCents, -negative.AmountCents), min(item.Units, -negative.Units)
 				item.AmountCents, item.Units = item.AmountCents-amountCents, item.Units-units
 				negative.AmountCents, negative.Units = negative.AmountCents+amountCents, negative.Units+units
