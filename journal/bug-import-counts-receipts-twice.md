@@ -12,7 +12,8 @@
 - **Failed attempt.** One receipt with the same number, second and total under another lane was evidence at first. Two generated imports of
   ten lanes each, whose numbers follow the clock, then had 7 false conflicts in 100,000. It now takes two in succession, or one at an end of the lane's day.
 - **Cost.** Lanes that are imported separately and look alike need `--no-id-check`. A small file whose only equal rows are a whole
-  receipt, such as two coffees, needs `writes_equal_rows`. The ledger test had one by accident in 2,400 runs.
+  receipt can need `writes_equal_rows`. At first that hit 22 of 4,882 generated cafe receipts in daily files of 30, so a till without
+  quantities over 1 now counts as one that writes a row for each unit. One that has both quantities and equal rows still needs the key.
 - **Test.** `internal/importer`: TestReceiptsUnderAnotherLaneAreConflicts, TestSingleReceiptUnderAnotherIdentityIsAConflict,
   TestOverlapOfOneRowWithoutAHeaderIsRejected, TestReceiptOfEqualRowsNeedsEvidence, TestSubtotalShowsWhetherEqualRowsAreCopies;
   TestSmallOverlapOfATillWithEqualRowsCountsOnce (expected to fail).

@@ -158,9 +158,29 @@ func (e *csvExport) rejectEqualRows() {
 	if isUsual || numberedCount >= minOverlapLength || len(doubtful) > 1 && len(doubtful)*rareRowRatio > len(e.receipts) {
 		return
 	}
+	hasRowPerUnit := doubtful != nil && e.hasRowPerUnit()
 	for _, c := range doubtful {
-		c.setError(errEqualRows)
+		if !hasRowPerUnit || c.hasLineNumbers() || c.getCopyLength() > 1 {
+			c.setError(errEqualRows)
+		}
 	}
+}
+
+// hasRowPerUnit reports whether the till writes a row for each unit: it has receipts of several items, and no quantity
+// over 1. An item that is bought twice is then far more likely than an overlap of one row.
+func (e *csvExport) hasRowPerUnit() (hasSeveralItems bool) {
+	for _, c := range e.receipts {
+		var item tillLine
+		for _, line := range c.lines {
+			if getMagnitude(line.Units) > 1 {
+				return false
+			}
+			if line.Units == 1 && line.kind == kindSale {
+				hasSeveralItems, item = hasSeveralItems || item.Units != 0 && item != line, line
+			}
+		}
+	}
+	return hasSeveralItems
 }
 
 // listJoins returns the pairs of file lines between which the receipt's rows can start again, if all hashes repeat.

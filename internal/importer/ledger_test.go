@@ -67,8 +67,10 @@ func (l *ledgerRun) exportRange(first, end, damageRate int, isEdited, isClean bo
 	switch join := l.random.IntN(4); {
 	case join == 0 && (isEvident || !isClean):
 		return []string{header + earlier + header + later}
-	// Only line numbers make a headerless overlap importable, and without them only an undamaged one is evident.
-	case join == 1 && (header == "" || l.style.hasLineNumbers || !isClean && damageRate == 0):
+	// Only line numbers make a headerless overlap importable, and without them only an undamaged one of several rows
+	// is evident.
+	case join == 1 && (header == "" || l.style.hasLineNumbers ||
+		!isClean && damageRate == 0 && (overlapLength > 1 || len(l.ledger[middle].amounts) > 1)):
 		return []string{header + earlier + later}
 	case join == 2 && (!isClean || l.style.format == "csv" && l.style.hasLineNumbers):
 		return []string{l.addPageHeaders(header, earlier), l.addPageHeaders(header, later)}

@@ -52,6 +52,13 @@ func TestReceiptOfEqualRowsNeedsEvidence(t *testing.T) {
 	checkFiles(t, "{2900 25 0 0 22}", "", mapping,
 		others+twice+expandRows("B:milk,1,1.00,sale|B:milk,1,1.00,sale|B:bread,1,1.00,sale|"))
 	checkFiles(t, "{800 4 0 0 2}", "", mapping, tillHeader+twice+expandRows("B:milk,1,1.00,sale|B:milk,1,1.00,sale|"))
+	// A till that has no quantities over 1 in its baskets writes a row for each unit.
+	basket := expandRows("B:milk,1,1.00,sale|B:bread,1,1.00,sale|")
+	checkFiles(t, "{2800 24 0 0 22}", "", mapping, others+twice+basket)
+	checkFiles(t, "{2200 23 0 0 21}", "writes_equal_rows", mapping,
+		others+twice+strings.Replace(basket, "milk,1", "milk,2", 1))
+	checkFiles(t, "{2200 22 0 0 21}", "writes_equal_rows", mapping,
+		others+basket+strings.Repeat(expandRows("C:milk,1,1.00,sale|C:bread,1,1.00,sale|"), 2))
 	s := newTestStore(t, testCatalog)
 	s.checkImport("2000 2027-01-04", "writes_equal_rows", mapping, others+twice)
 	s.checkImport("2300", "", mapping, others+expandRows("A:milk,1,3.00,sale|"))
