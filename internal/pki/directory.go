@@ -158,7 +158,11 @@ func (d *Directory) Close() error { return d.lock.Close() }
 // Commit durably makes next the directory's Catalog. A revision is committed before any node sees it, so that a
 // revision number never names two catalogs.
 func (d *Directory) Commit(next *chain.Catalog) error {
-	err := next.Validate()
+	// A catalog past the limits of decoding would leave the directory unreadable.
+	encoded, err := chain.EncodeCatalog(next)
+	if err == nil {
+		_, err = chain.DecodeCatalog(encoded)
+	}
 	if err == nil && d.Catalog != nil {
 		err = d.Catalog.CheckSuccessor(next)
 	}
