@@ -32,8 +32,9 @@ func (e *engine) markOutdatedDays() error {
 	}
 	var added []caveatDays
 	for code, product := range e.catalog.Products {
-		wasUnknown := code >= e.state.ProductCount || slices.Contains(e.state.RetiredProducts, cell.Product(code))
-		if e.state.ProductCount > 0 && wasUnknown && product.IsCategory() && !product.Retired {
+		// A new code was listed in some revision that this gateway has missed, even if it is retired by now.
+		isListedAgain := !product.Retired && slices.Contains(e.state.RetiredProducts, cell.Product(code))
+		if e.state.ProductCount > 0 && product.IsCategory() && (code >= e.state.ProductCount || isListedAgain) {
 			caveat := privacy.Caveat{Kind: wire.Caveat_OUTDATED_CATALOG, Product: cell.Product(code), IsUnconditional: true}
 			added = append(added, caveatDays{Caveat: caveat})
 		}

@@ -1,0 +1,46 @@
+package query
+
+import (
+	"testing"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+// addAndDeleteKefir compiles two revisions. The gateway receives only the second.
+func (f *gatewayFixture) addAndDeleteKefir() {
+	f.file.Aggregators = buildAggregators(len(f.nodes))
+	f.file.Categories = append(f.file.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+	listed := compileFile(f.t, f.file, f.catalog)
+	f.file.Categories = f.file.Categories[:len(f.file.Categories)-1]
+	catalog := compileFile(f.t, f.file, listed)
+	placeShards(catalog, len(f.nodes), len(f.gateways), func(code int) int { return code })
+	f.installCatalog(catalog)
+	f.requireNoError(f.gateways[0].SetCatalog(catalog.ForStore(0)))
+}
+
+func (f *gatewayFixture) requireTemporaryKefirIsNotExact() {
+	f.advanceClock("01 10:10")
+	f.sendTransactions(0, f.buildSales(20, "01 10:10", buildLine("kefir", 100)))
+	f.addAndDeleteKefir()
+	f.advanceClock("02 07:10")
+	query := buildDayQuery(1, "sales_cents")
+	query.Filter.Category = []string{"kefir"}
+	if f.execute(0, query).IsExact {
+		f.t.Error("is_exact is true, although the sales of kefir are in unknown")
+	}
+}
+
+func TestCategoryAddedAndDeletedDuringAnOutageIsNotExact(t *testing.T) {
+	newGatewayFixture(t, 1).requireTemporaryKefirIsNotExact()
+}
+
+// See journal/bug-offline-store-new-category.md.
+func TestCategoryListedAgainAndDeletedDuringAnOutageIsNotExact(t *testing.T) {
+	if knownbug.ExpectFailure(t, `is_exact is true`) {
+		return
+	}
+	f := newGatewayFixture(t, 1)
+	f.addAndDeleteKefir()
+	f.requireTemporaryKefirIsNotExact()
+}
