@@ -165,7 +165,8 @@ paths:
                         reason:
                           type: string
                           enum: [gateway_replaced, rejected_transactions, no_transactions, damaged_log,
-                                 control_total_mismatch, second_gateway, wrong_clock, cleared, cleared_silence]
+                                 control_total_mismatch, second_gateway, wrong_clock, cleared, cleared_silence,
+                                 outdated_calendar]
                   rejected_count: {type: integer}
                   quarantined_count: {type: integer, description: Set aside since the last restore. Local callers only.}
                   warnings: {type: array, items: {type: string}}

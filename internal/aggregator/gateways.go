@@ -123,6 +123,10 @@ func (s *gatewaySession) receiveRequests() error {
 		if err := s.checkCatalogRevision(); err != nil {
 			return err
 		}
+		if refusal := s.buildCalendarRefusal(request); refusal != nil {
+			s.queueReply(refusal)
+			continue
+		}
 		if request.GetRestore() != nil {
 			if err := n.downloads.checkRetry(s.store); err != nil {
 				s.queueReply(buildRetryRefusal(request.RequestId, err))

@@ -25,8 +25,9 @@ const (
 	checkpointName                   = "checkpoint"
 	checkpointFormat encoding.Format = "SSGWCKP1"
 
-	gapReasonCount     = wire.Gap_CLEARED_SILENCE + 1
-	maxRangesPerReason = crdt.MaxSummaryRanges / int(gapReasonCount)
+	gapReasonCount = wire.Gap_OUTDATED_CALENDAR + 1
+	// A gateway lists neither REASON_UNSPECIFIED nor RESTORED_BACKUP.
+	maxRangesPerReason = crdt.MaxSummaryRanges / int(gapReasonCount-2)
 	maxSegmentBytes    = 64 << 20
 )
 
@@ -122,7 +123,7 @@ func (d *draft) addGaps(gaps []*wire.Gap) {
 	for _, gap := range gaps {
 		reason := gap.Reason
 		// In an adopted state, RESTORED_BACKUP means that the disk which knew the later state is lost too.
-		if reason < 0 || reason >= gapReasonCount {
+		if reason <= 0 || reason == wire.Gap_RESTORED_BACKUP || reason >= gapReasonCount {
 			reason = wire.Gap_GATEWAY_REPLACED
 		}
 		d.gaps[reason].add(cell.Day(gap.First), cell.Day(gap.Last))

@@ -278,7 +278,7 @@ func (g *Gateway) SetCatalog(catalog *chain.Catalog) error {
 	_, err := g.updateState(func(e *engine) error {
 		g.setCatalog(catalog)
 		e.buffer.SetCatalog(catalog, g.store.Code)
-		return e.refreshCaveats()
+		return errors.Join(e.listOutdatedCalendarDays(), e.refreshCaveats())
 	})
 	return err
 }

@@ -117,6 +117,9 @@ func (e *engine) recoverState() error {
 	} else {
 		err = scanRecords(e.log, txlog.Range{Start: e.state.Log.End, End: math.MaxInt64}, e.applyRecord)
 	}
+	if err == nil {
+		err = e.listOutdatedCalendarDays()
+	}
 	if err != nil || !needsSalvage && !isUpgrade {
 		return err
 	}

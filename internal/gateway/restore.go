@@ -26,6 +26,7 @@ func (e *engine) restoreFromCells(
 	e.buffer.AddPostedLate(base.PostedLate)
 	e.adoptCaveats(base)
 	held.joinPostedDays(e.buffer.ListPostedRanges())
+	held.joinOutdatedDays(e.draft.gaps[wire.Gap_OUTDATED_CALENDAR])
 	if err := e.summarizeCells(held, base, dropped); err != nil {
 		return err
 	}

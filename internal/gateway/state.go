@@ -40,6 +40,8 @@ type checkpointState struct {
 	// Digests has the digest of each version from the acked one on, as one entry per change.
 	Digests    []versionDigest `json:"digests,omitempty"`
 	Quarantine *quarantine     `json:"quarantine,omitempty"`
+	// CalendarDigest is that of the last calendar and time zone rules against which the log was checked.
+	CalendarDigest uint64 `json:"calendar_digest,omitempty"`
 	coverageState
 	caveatState
 

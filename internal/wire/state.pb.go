@@ -116,6 +116,8 @@ const (
 	Gap_CLEARED_SILENCE Gap_Reason = 9
 	// Only a restore from a backup writes it. The gateway's next state replaces it.
 	Gap_RESTORED_BACKUP Gap_Reason = 10
+	// Transactions are booked on the day or hour of an earlier calendar. Only a clearing ends it.
+	Gap_OUTDATED_CALENDAR Gap_Reason = 11
 )
 
 // Enum value maps for Gap_Reason.
@@ -132,6 +134,7 @@ var (
 		8:  "CLEARED",
 		9:  "CLEARED_SILENCE",
 		10: "RESTORED_BACKUP",
+		11: "OUTDATED_CALENDAR",
 	}
 	Gap_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -145,6 +148,7 @@ var (
 		"CLEARED":                8,
 		"CLEARED_SILENCE":        9,
 		"RESTORED_BACKUP":        10,
+		"OUTDATED_CALENDAR":      11,
 	}
 )
 
@@ -1134,11 +1138,11 @@ const file_state_proto_rawDesc = "" +
 	"minor_days\x18\x05 \x01(\fR\tminorDays\"4\n" +
 	"\bDayRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x05R\x04last\"\xd2\x02\n" +
+	"\x04last\x18\x02 \x01(\x05R\x04last\"\xe9\x02\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12/\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x17.storesum.v1.Gap.ReasonR\x06reason\"\xef\x01\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x17.storesum.v1.Gap.ReasonR\x06reason\"\x86\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10GATEWAY_REPLACED\x10\x01\x12\x19\n" +
@@ -1151,7 +1155,8 @@ const file_state_proto_rawDesc = "" +
 	"\aCLEARED\x10\b\x12\x13\n" +
 	"\x0fCLEARED_SILENCE\x10\t\x12\x13\n" +
 	"\x0fRESTORED_BACKUP\x10\n" +
-	"\"\x80\x02\n" +
+	"\x12\x15\n" +
+	"\x11OUTDATED_CALENDAR\x10\v\"\x80\x02\n" +
 	"\x05Block\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x05R\x03day\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
