@@ -143,6 +143,9 @@ type Store struct {
 	// AcceptedEpoch is the promised epoch at which the operator accepted what a restore from a backup has lost. A state
 	// of a lower epoch is that restore's. It needs catalog format 4, and a gateway's catalog has none.
 	AcceptedEpoch uint64 `json:"accepted_epoch,omitempty"`
+	// HasUnsyncedLoss marks a store whose gateway was replaced while the aggregators had no state of it, so that nothing
+	// else shows the loss to its successor. It needs catalog format 5.
+	HasUnsyncedLoss bool `json:"has_unsynced_loss,omitempty"`
 	// Removed marks a store that the chain file no longer lists. If it has recorded nothing, no answer expects it.
 	Removed bool `json:"removed,omitempty"`
 	// HasHistory marks a store that had sales at its removal, so that answers still expect it after a loss of its data.
@@ -169,6 +172,12 @@ func (c *Catalog) AddClearing(code StoreCode, clearing Clearing) {
 		return other.Version != clearing.Version || clearing.Contains(other.First) && clearing.Contains(other.Last)
 	}), clearing)
 	slices.SortFunc(store.Clearings, func(a, b Clearing) int { return cmp.Compare(a.First, b.First) })
+	c.Format = c.selectFormat()
+}
+
+// MarkUnsyncedLoss sets a store's HasUnsyncedLoss.
+func (c *Catalog) MarkUnsyncedLoss(code StoreCode) {
+	c.Stores[code].HasUnsyncedLoss = true
 	c.Format = c.selectFormat()
 }
 

@@ -26,6 +26,7 @@ func (c *compiler) compileStores() {
 			Opened: parseOptionalDay(entry.Opened), Closed: parseOptionalDay(entry.Closed), Weight: entry.Weight,
 			Calendar: buildCalendar(c.file, &entry), GatewayHosts: entry.GatewayHosts, Attributes: entry.Attributes,
 			Clearings: store.Clearings, AcceptedEpoch: store.AcceptedEpoch, FormerRegions: formerRegions,
+			HasUnsyncedLoss: store.HasUnsyncedLoss,
 		}
 		isListed[code] = true
 	}

@@ -1,6 +1,10 @@
 package gateway
 
-import "github.com/storesum/storesum/internal/wire"
+import (
+	"cmp"
+
+	"github.com/storesum/storesum/internal/wire"
+)
 
 // GetEpoch implements uplink.EpochStore.
 func (g *Gateway) GetEpoch() (epoch uint64, err error) {
@@ -14,6 +18,9 @@ func (g *Gateway) GetEpoch() (epoch uint64, err error) {
 // SaveEpoch implements uplink.EpochStore.
 func (g *Gateway) SaveEpoch(epoch uint64) error {
 	_, err := g.updateState(func(e *engine) error {
+		if e.state.Epoch == 0 && e.store.HasUnsyncedLoss { // No restore has preceded this first claim.
+			e.listFirstDayAsLost()
+		}
 		e.state.Epoch, e.state.FirstUnsent, e.state.UnverifiedSince, e.needsCheckpoint = epoch, 0, 0, true
 		g.hasClaimed, e.state.IsRefolded = true, false
 		return nil
@@ -24,6 +31,12 @@ func (g *Gateway) SaveEpoch(epoch uint64) error {
 		g.hasClaimed = false
 	}
 	return err
+}
+
+// listFirstDayAsLost makes a gap of the day on which this disk began to record. The earlier days precede the recording.
+func (e *engine) listFirstDayAsLost() {
+	day := e.getDay(cmp.Or(e.state.EmptyStart, e.clock.getStartTime().Unix()))
+	e.draft.gaps[wire.Gap_GATEWAY_REPLACED].add(day, day)
 }
 
 // listSuspectDays returns the days for which the gateway that wrote central may have held unreleased transactions.

@@ -22,6 +22,9 @@ func (o *Operator) ReplaceGateway(ctx context.Context, storeID string) error {
 	if err := o.Revoke(ctx, nodes); err != nil {
 		return err
 	}
+	if err := o.markUnsyncedLoss(ctx, storeID); err != nil {
+		return err
+	}
 	if err := o.directory.ReissueBundles(nodes, time.Now()); err != nil {
 		return err
 	}
@@ -39,6 +42,26 @@ func (o *Operator) ReplaceGateway(ctx context.Context, storeID string) error {
 	o.printLine("then run: storesum gateway --bundle BUNDLE --data-dir EMPTY_DIRECTORY --listen ADDRESS")
 	o.reportReplayDays(ctx, storeID)
 	return nil
+}
+
+// markUnsyncedLoss tells the next gateway of a store that it is a replacement, unless a central state will.
+func (o *Operator) markUnsyncedLoss(ctx context.Context, storeID string) error {
+	code := chain.NewIndex(o.directory.Catalog).Stores[storeID]
+	health, _ := o.getStoreHealth(ctx, storeID) // The mark is harmless if a state exists after all.
+	if health.Version > 0 || o.directory.Catalog.GetStore(code).HasUnsyncedLoss {
+		return nil
+	}
+	installed, _, err := o.fetchInstalledCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	next := o.directory.Catalog.Clone()
+	next.MarkUnsyncedLoss(code)
+	if o.directory.Catalog.Format < chain.BaseCatalogFormat || o.checkReaders(ctx, installed, next) != nil {
+		o.printLine("the chain is not fully upgraded, so no gap will list the sales that %s has lost today", storeID)
+		return nil
+	}
+	return o.publishCatalog(ctx, next)
 }
 
 func (o *Operator) reportReplayDays(ctx context.Context, storeID string) {
