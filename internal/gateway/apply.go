@@ -19,6 +19,7 @@ func (e *engine) applyRecord(r *record) error {
 	e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.time)
 	e.countActivity(r)
 	e.addLateDay(r)
+	e.countLateBuyer(r)
 	isHeld := len(r.Lines) > 0 && e.state.Quarantine != nil && e.holdIfSuspect(r, sale)
 	if len(r.Lines) > 0 && !isHeld {
 		e.addToFold(r, sale)

@@ -43,7 +43,8 @@ type engine struct {
 	state    checkpointState
 
 	// lateDays have gained transactions in closed hours since the last run.
-	lateDays daySet
+	lateDays   daySet
+	lateBuyers lateBuyers
 
 	// summary is the last durable version, and is never modified. draft is the next one.
 	summary *wire.Summary

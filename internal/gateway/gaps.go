@@ -56,7 +56,7 @@ type coverageState struct {
 // a gap ends together with the listing of what its day still withholds, and the change times no single transaction.
 func (e *engine) refreshCoverage() {
 	e.refreshPreviousHashes()
-	e.lateDays = nil
+	e.lateDays, e.lateBuyers = nil, nil
 	if agreed := e.clock.agreed; !agreed.IsZero() && e.draft.releasedThrough > agreed.Add(maxClockLead).Unix() {
 		e.draft.gaps[wire.Gap_WRONG_CLOCK].add(e.getDay(agreed.Unix()), e.getDay(e.draft.releasedThrough-1))
 	}

@@ -82,6 +82,7 @@ func (e *engine) recordBatches(group []*batch, reading clockReading) error {
 	if hasHistory || len(e.rejected.changes.Resolved) > 0 {
 		e.listLateDays()
 	}
+	e.listLateUploads()
 	e.flushRejections()
 	return e.saveLateDays()
 }

@@ -51,19 +51,25 @@ func TestSalesOfAFencedGatewayCountWithoutAReplay(t *testing.T) {
 	}
 }
 
-func TestLateSaleIsReportedBeforeTheNextRelease(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 looks complete with 2000 of 5000 cents`) {
+func TestLateSaleIsReportedBeforeTheNextRelease(t *testing.T) { requireLateSalesReported(t, 30) }
+
+func TestSingleLateSaleIsReportedBeforeTheNextRelease(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 looks complete with 2000 of 2100 cents`) {
 		return
 	}
+	requireLateSalesReported(t, 1)
+}
+
+func requireLateSalesReported(t *testing.T, count int64) {
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.tradeOnDay(1)
-	s.send(newSales("late", 30, time.Hour)...)
+	s.send(newSales("late", int(count), time.Hour)...)
 	s.syncCentral()
 	reported := newDraft(s.central.Summary)
 	isListed := slices.ContainsFunc(append(reported.gaps[:], reported.listUnreleasedDays()),
 		func(days daySet) bool { return days.contains(getTestDay(0)) })
-	if cents := s.sumCentralDay(0)[cell.SalesCents]; cents != 5000 && !isListed {
-		t.Errorf("day 0 looks complete with %d of 5000 cents", cents)
+	if cents := s.sumCentralDay(0)[cell.SalesCents]; cents != 2000+100*count && !isListed {
+		t.Errorf("day 0 looks complete with %d of %d cents", cents, 2000+100*count)
 	}
 }

@@ -1,0 +1,45 @@
+package gateway
+
+// A late sale for an ended day is reported at the next run, since an earlier version would show when it arrived. An
+// upload of k buyers shows nothing about one, so its day is listed in the commit that saves it. The aggregators then
+// neither call that day exact, nor overlook it if the disk is lost.
+
+import (
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/basket"
+)
+
+// lateBuyers has, by ended day, up to k of the buyers whose sales have arrived since the last run.
+type lateBuyers map[cell.Day]map[basket.Shopper]bool
+
+// countLateBuyer adds the shopper of r if r is a sale of an ended day.
+func (e *engine) countLateBuyer(r *record) {
+	if r.kind != kindSale || r.isDerived() || r.time >= e.draft.releasedThrough ||
+		len(e.lateBuyers[r.Day]) >= e.catalog.Privacy.MinShoppers || r.Day >= e.getDay(e.draft.releasedThrough) {
+		return
+	}
+	shopper := e.shoppers.selectCounted(r.Shopper, e.catalog.Privacy.DistinctAnonymous)
+	if shopper == basket.Anonymous && e.catalog.Privacy.DistinctAnonymous {
+		shopper = basket.Shopper(^r.Sequence)
+	}
+	if shopper == basket.Anonymous || r.sumLines().Cents == 0 {
+		return
+	}
+	if e.lateBuyers == nil {
+		e.lateBuyers = lateBuyers{}
+	}
+	if e.lateBuyers[r.Day] == nil {
+		e.lateBuyers[r.Day] = map[basket.Shopper]bool{}
+	}
+	e.lateBuyers[r.Day][shopper] = true
+}
+
+// listLateUploads lists as withheld each recorded day with k late buyers. The days before the recording are a gap.
+func (e *engine) listLateUploads() {
+	for day, buyers := range e.lateBuyers {
+		since := e.draft.recordingSince
+		if len(buyers) >= e.catalog.Privacy.MinShoppers && since != 0 && day >= e.getDay(since) {
+			e.draft.withholding.add(day, day)
+		}
+	}
+}
