@@ -9,10 +9,15 @@ type Member = { id: string; name?: string; region?: string; department?: string 
 /** A weekly closure has a weekday, from 0 for Sunday. */
 type Closure = DayRange & { weekday?: number };
 
+/** It applies from a business date until the next rule's. */
+type CalendarRule = { from: string; time_zone: string; start_hour?: number };
+
 type Store = Member & {
   region: string;
   time_zone: string;
   start_hour?: number;
+  /** Absent if time_zone and start_hour never change. */
+  calendar?: CalendarRule[];
   opened?: string;
   closed?: string;
   closures?: Closure[];

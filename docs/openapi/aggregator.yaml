@@ -488,8 +488,18 @@ components:
           id: {type: string}
           name: {type: string}
           region: {type: string, description: Of a store.}
-          time_zone: {type: string, description: Of a store.}
-          start_hour: {type: integer, description: "The local hour at which a store's business day starts, unless 0."}
+          time_zone: {type: string, description: "Of a store, today."}
+          start_hour: {type: integer, description: "The local hour at which a store's business day starts today, unless 0."}
+          calendar:
+            type: array
+            description: Present if a store's time_zone or start_hour ever changes. Each rule applies until the next one's date.
+            items:
+              type: object
+              required: [from, time_zone]
+              properties:
+                from: {$ref: "#/components/schemas/Date"}
+                time_zone: {type: string}
+                start_hour: {type: integer}
           opened: {$ref: "#/components/schemas/Date"}
           closed: {$ref: "#/components/schemas/Date"}
           closures:

@@ -1,7 +1,7 @@
 // Decodes the reply of POST /v1/batch.
 
 import { classifyGap } from './coverage.js';
-import { getLocalHour } from './dates.js';
+import { getFirstHour, getLocalHour } from './dates.js';
 import { compileRefinement } from './precision.js';
 
 /** @param {StoreSet} ranges */
@@ -32,12 +32,17 @@ function decodeResult(reply, query) {
 function decodeStores({ store_ids, stores, versions, coverage }, catalog, through) {
   /** @type {Map<string, string>} */
   const localHours = new Map();
-  /** @type {(instant: string | null, store: Store) => string} */
-  function getMissingFrom(instant, { time_zone }) {
-    if (!instant) return '';
+  /** @type {(instant: string, rule: { time_zone: string }) => string} */
+  function getCachedHour(instant, { time_zone }) {
     const hour = localHours.get(instant + time_zone) ?? getLocalHour(instant, time_zone);
     localHours.set(instant + time_zone, hour);
     return hour;
+  }
+  /** @type {(instant: string | null, store: Store) => string} */
+  function getMissingFrom(instant, store) {
+    if (!instant) return '';
+    const current = store.calendar?.findLast((rule) => getCachedHour(instant, rule) >= getFirstHour(rule.from, store));
+    return getCachedHour(instant, current ?? store);
   }
   /** @type {StoreCoverage[]} */
   const entries = [];

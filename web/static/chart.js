@@ -75,7 +75,7 @@ function createHatchPattern(plot) {
 export function classifyBand(point, measure) {
   if (getPlottedValue(point, { measure }) !== null) return '';
   if (hasAmount(point.row, measure) || point.absence === 'folded') return 'folded';
-  return point.missingCount > 0 ? 'missing' : '';
+  return point.missingCount > 0 || point.absence === 'cleared' ? 'missing' : '';
 }
 
 /** @type {(plot: uPlot, points: Point[], measure: Measure) => void} */

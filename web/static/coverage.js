@@ -50,6 +50,7 @@ export const ABSENCES = {
   missing: 'Not received',
   unrecorded: 'No data',
   folded: 'Folded or zero',
+  cleared: 'Lost or zero',
   moved: 'Posted late or zero',
   zero: '0',
   closed: 'Closed',
@@ -66,7 +67,9 @@ export function classifyStore(entry, range, firstHour = getFirstHour(range.from,
   if (entry.version === null) return 'unavailable';
   const gap = entry.gaps.find((candidate) => overlapsRange(candidate, range) && classifyGap(candidate) !== 'cleared');
   if (gap?.reason === 'before_recording') return 'unrecorded';
-  return gap || entry.missingFrom <= firstHour ? 'missing' : 'zero';
+  if (gap || entry.missingFrom <= firstHour) return 'missing';
+  // Clearing a silence accepts that nothing was sold. Clearing any other gap accepts a loss.
+  return entry.gaps.some((loss) => loss.reason === 'cleared' && overlapsRange(loss, range)) ? 'cleared' : 'zero';
 }
 
 /**
@@ -77,7 +80,7 @@ export function classifyAbsence(stores, { query, status, is_exact, has_unbounded
   const reasons = new Set(stores.map((entry) => classifyStore(entry, query)));
   if (status === 'partial' && stores.some(({ states }) => states.includes('behind'))) reasons.add('missing');
   if (status === 'partial' && stores.some(({ states }) => states.includes('withholding'))) reasons.add('folded');
-  if (has_unbounded_rows && reasons.has('zero')) reasons.add('folded');
+  if (has_unbounded_rows && (reasons.has('zero') || reasons.has('cleared'))) reasons.add('folded');
   if (!is_exact && stores.some(({ states }) => states.includes('posted_late'))) reasons.add('moved');
   return Object.keys(ABSENCES).find((reason) => reasons.has(reason)) ?? 'closed';
 }

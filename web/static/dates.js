@@ -34,8 +34,21 @@ export const isValidDay = (text) =>
 export const getBusinessHour = (day, hour, startHour = 0) =>
   `${hour < startHour ? addDays(day, 1) : day}T${String(hour).padStart(2, '0')}`;
 
+/** @type {(day: string, store: Store) => number} */
+export const getStartHour = (day, store) =>
+  (store.calendar?.findLast(({ from }) => from <= day) ?? store).start_hour ?? 0;
+
 /** @type {(day: string, store: Store) => string} */
-export const getFirstHour = (day, store) => getBusinessHour(day, store.start_hour ?? 0);
+export const getFirstHour = (day, store) => getBusinessHour(day, getStartHour(day, store));
+
+/**
+ * Returns the last local hour of a business day, which ends where the next one starts.
+ * @type {(day: string, store: Store) => string}
+ */
+export function getLastHour(day, store) {
+  const nextStartHour = getStartHour(store.calendar ? addDays(day, 1) : day, store); // addDays is slow.
+  return getBusinessHour(day, (nextStartHour + 23) % 24, nextStartHour);
+}
 
 /** @type {Map<string, Intl.DateTimeFormat>} */
 const localFormats = new Map();

@@ -3,7 +3,7 @@
 import { isTradingDuring } from './catalog.js';
 import { EmptyState, Legend, Panel, Segments, Stepper, StoreBadge } from './controls.js';
 import { ABSENCES, classifyAbsence, classifyStore, hasProblem } from './coverage.js';
-import { addDays, containsDay, formatShortDay, getBusinessHour, HOURS } from './dates.js';
+import { addDays, containsDay, formatShortDay, getBusinessHour, getStartHour, HOURS } from './dates.js';
 import { Absence, checkZero, FieldText, formatBounds, getSign, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
@@ -50,8 +50,9 @@ function HeatGrid(props) {
 
   /** @type {(entry: StoreCoverage, hour: number) => string} */
   function classifyEmptyHour(entry, hour) {
-    const { id, start_hour } = entry.store;
-    const reason = classifyStore(entry, heatHours.query, getBusinessHour(heatDay, hour, start_hour));
+    const { id } = entry.store;
+    const localHour = getBusinessHour(heatDay, hour, getStartHour(heatDay, entry.store));
+    const reason = classifyStore(entry, heatHours.query, localHour);
     const isWithholding =
       (dayRows.has(id) ? heatHours : heatStores).status === 'partial' && entry.states.includes('withholding');
     const canBeFolded =

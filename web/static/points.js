@@ -1,12 +1,15 @@
 // The points of the time series.
 
-import { ABSENCES, classifyAbsence, classifyStore } from './coverage.js';
+import { ABSENCES, classifyStore } from './coverage.js';
 import {
   addDays,
   formatHour,
   formatRange,
   formatShortDay,
   getBusinessHour,
+  getFirstHour,
+  getLastHour,
+  getStartHour,
   getWeekday,
   HOURS,
   listDays,
@@ -25,6 +28,7 @@ function listCohorts(stores, range) {
     const opened = store.opened && store.opened > range.from ? store.opened : '';
     const closed = store.closed && store.closed < range.to ? store.closed : '';
     let key = `${version === null} ${states.includes('behind')} ${missingFrom} ${store.start_hour} ${opened} ${closed}`;
+    for (const { from, start_hour } of store.calendar ?? []) key += ` ${from}${start_hour}`;
     for (const { from, to, reason } of gaps) key += ` ${from}${to}${reason}`;
     for (const closure of [...(store.closures ?? []), ...(store.weekly_closures ?? [])]) {
       if (overlapsRange(closure, range)) key += ` ${closure.from}${closure.to}${closure.weekday}`;
@@ -34,34 +38,40 @@ function listCohorts(stores, range) {
   return [...cohorts.values()];
 }
 
+/** @type {(day: string, store: Store, hour: string) => boolean} Reports whether a business day has a local hour. */
+const containsHour = (day, store, hour) => getFirstHour(day, store) <= hour && hour <= getLastHour(day, store);
+
 /**
- * Counts the stores that trade on day, and those that have not reported its clock hour, or by default its last hour.
- * @type {(cohorts: StoreCoverage[][], day: string, hour?: number) => PointCoverage}
+ * Counts the stores that trade on day, and those that have not reported a local hour, or by default its last hour.
+ * @type {(cohorts: StoreCoverage[][], day: string, hour?: string) => PointCoverage}
  */
 function measureCoverage(cohorts, day, hour) {
   const counts = Object.fromEntries(Object.keys(ABSENCES).map((reason) => [reason, 0]));
   for (const cohort of cohorts) {
-    const startHour = cohort[0].store.start_hour ?? 0;
-    const localHour = getBusinessHour(day, hour ?? (startHour + 23) % 24, startHour);
+    const { store } = cohort[0];
+    let localHour = hour ?? getLastHour(day, store);
+    if (hour && !containsHour(day, store, hour)) {
+      localHour = getBusinessHour(day, Number(hour.slice(11)), getStartHour(day, store));
+    }
     counts[classifyStore(cohort[0], { from: day, to: day }, localHour)] += cohort.length;
   }
   const missingCount = counts.unavailable + counts.missing + counts.unrecorded;
   const absence = Object.keys(counts).find((reason) => counts[reason] > 0) ?? 'closed';
-  return { missingCount, storeCount: missingCount + counts.zero, absence };
+  return { missingCount, storeCount: missingCount + counts.cleared + counts.zero, absence };
 }
 
 /** @type {(scope: Scope, cohorts: StoreCoverage[][]) => Point[]} */
 function listHours(scope, cohorts) {
   /** @type {Map<string, Point>} */
   const points = new Map();
-  for (const startHour of new Set(cohorts.map(([{ store }]) => store.start_hour))) {
-    for (const day of listDays(scope)) {
-      for (const hour of HOURS) {
-        const label = getBusinessHour(day, hour, startHour);
-        const tick = hour === (startHour ?? 0) && scope.dayCount > 1 ? formatShortDay(day) : `${label.slice(11)}:00`;
-        const coverage = measureCoverage(cohorts, day, hour);
-        points.set(label, { label, tick, title: formatHour(label), from: day, to: day, ...coverage });
-      }
+  for (const day of listDays(scope)) {
+    const stores = cohorts.map(([{ store }]) => store);
+    const firstHours = new Set(stores.map((store) => getFirstHour(day, store)));
+    for (const label of [day, addDays(day, 1)].flatMap((date) => HOURS.map((hour) => getBusinessHour(date, hour)))) {
+      if (!stores.some((store) => containsHour(day, store, label))) continue;
+      const tick = firstHours.has(label) && scope.dayCount > 1 ? formatShortDay(day) : `${label.slice(11)}:00`;
+      const coverage = measureCoverage(cohorts, day, label);
+      points.set(label, { label, tick, title: formatHour(label), from: day, to: day, ...coverage });
     }
   }
   return [...points.values()].sort((a, b) => (a.label < b.label ? -1 : 1));
@@ -100,7 +110,7 @@ export function listPoints({ results: { series }, stores, scope, catalog }) {
   const canBeFolded =
     rows.has(null) || series.has_unbounded_rows || stores.some(({ states }) => states.includes('withholding'));
   // A late posting takes sales from a day, and the reply does not say from which.
-  const canBeMoved = classifyAbsence(stores, series) === 'moved';
+  const canBeMoved = stores.some(({ states }) => states.includes('posted_late'));
   const points = scope.grain === 'hour' ? listHours(scope, cohorts) : listBuckets(scope, cohorts, catalog);
   return points.map((point) => {
     const row = rows.get(point.label);

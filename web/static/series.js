@@ -20,6 +20,7 @@ const EMPTY_MESSAGES = {
   missing: 'Nothing has been received for these dates.',
   unrecorded: 'No data for these dates.',
   folded: 'Too few shoppers so far to show anything.',
+  cleared: 'Nothing counts on these dates. Their sales, if any, were lost, and the operator has accepted that.',
   moved: 'Nothing counts on these dates. Their sales, if any, were posted on another day.',
   zero: 'Nothing was recorded on these dates.',
   closed: 'Closed on these dates.',

@@ -26,6 +26,7 @@ const (
 	// The kinds from causeCleared on make no row partial.
 	causeCleared
 	causePostedLate
+	causeClearedSilence
 	causeKindCount
 )
 
@@ -38,7 +39,10 @@ const (
 )
 
 var (
-	absences = [causeKindCount]string{"Unavailable", absenceMissing, absenceMissing, "No data", absenceWithheld}
+	absences = [causeKindCount]string{
+		causeUnavailable: "Unavailable", causeBehind: absenceMissing, causeGap: absenceMissing, causeUnrecorded: "No data",
+		causeWithholding: absenceWithheld, causeCleared: "Lost or zero", causePostedLate: "Posted late or zero",
+	}
 	// groupNotes describes a kind in a row of several stores. A store counts as incomplete as it does on the dashboard.
 	groupNotes = [causeKindCount]string{
 		causeGap: "%s incomplete", causeUnrecorded: "%s started recording later",
@@ -151,8 +155,10 @@ func classifyGap(reason string) causeKind {
 	switch reason {
 	case model.GapBeforeRecording:
 		return causeUnrecorded
-	case model.GapCleared, model.GapClearedSilence:
+	case model.GapCleared:
 		return causeCleared
+	case model.GapClearedSilence:
+		return causeClearedSilence
 	}
 	return causeGap
 }
@@ -161,6 +167,23 @@ func classifyGap(reason string) causeKind {
 func overlapsDays(r cell.DayRange, days []cell.Day, offset int) bool {
 	index, _ := slices.BinarySearch(days, r.First+cell.Day(offset))
 	return index < len(days) && days[index] <= r.Last+cell.Day(offset)
+}
+
+// canHideSales reports whether a row of dayCount days can lack sales for a cause of kind. An exact result has every
+// late posting within its range, but not on its own day.
+func (b *readableBuilder) canHideSales(kind causeKind, dayCount int) bool {
+	if kind == causePostedLate {
+		return !b.result.IsExact || dayCount < parseDayRange(b.result.From, b.result.To).CountDays()
+	}
+	return absences[kind] != absenceZero
+}
+
+// getGroupKind returns the kind under which groupNotes counts a store.
+func getGroupKind(kind causeKind) causeKind {
+	if kind == causeClearedSilence {
+		return causeCleared
+	}
+	return max(kind, causeGap)
 }
 
 // computeRowCoverage applies the causes on the ascending days, and on the days that they are compared with.
@@ -181,11 +204,12 @@ func (b *readableBuilder) computeRowCoverage(stores []*coveredStore, days []cell
 				continue
 			}
 			// A store can trade despite a closure, so a closure excuses only what the store has reported.
-			if isOwn && (isStoreTrading || c.kind <= causeBehind && slices.ContainsFunc(days, store.IsWithinDates)) {
+			isExpected := isStoreTrading || c.kind <= causeBehind && slices.ContainsFunc(days, store.IsWithinDates)
+			if isOwn && isExpected && b.canHideSales(c.kind, len(days)) {
 				absenceKind = min(absenceKind, c.kind)
 			}
 			row.isPartial = row.isPartial || c.kind < causeCleared
-			if kind := max(c.kind, causeGap); !b.hasStoreRows && groupNotes[kind] != "" {
+			if kind := getGroupKind(c.kind); !b.hasStoreRows && groupNotes[kind] != "" {
 				if !isCounted[kind] {
 					isCounted[kind] = true
 					storeCounts[kind]++

@@ -112,6 +112,10 @@ func (b *readableBuilder) addMeasures() (isBounded []bool) {
 		if name.canLackFoldedAmounts() && (mayHaveFoldedCells || b.hasComparisonBound(name)) {
 			b.markBoundedValues(name, values, isBounded)
 		}
+		isOwnFigure := name.canLackFoldedAmounts() && (name.statistic == "" || name.statistic == "_share_bp")
+		if isOwnFigure && b.query.CompareDays != 0 {
+			b.removeUnprovenZeros(values)
+		}
 		if b.isZeroWithoutRow(name, &measure) {
 			b.fillAbsentRows(values)
 		}
@@ -135,6 +139,15 @@ func (b *readableBuilder) isZeroWithoutRow(name measureName, column *model.Measu
 		(name.measure != model.MeasureFootfall || !slices.Contains(b.query.GroupBy, model.DimensionDepartment))
 	return !name.isRatio() && isDefined && (name.statistic == "" || name.statistic == "_share_bp") &&
 		!b.mayOmitFoldedRows()
+}
+
+// removeUnprovenZeros makes a row without amounts equal to an absent one. A comparison gives the result such rows.
+func (b *readableBuilder) removeUnprovenZeros(values []int64) {
+	for rowIndex := range b.result.RowCount {
+		if !b.hasAmounts[rowIndex] && b.coverages[rowIndex].absence != absenceZero {
+			values[rowIndex] = model.Null
+		}
+	}
 }
 
 func (b *readableBuilder) fillAbsentRows(values []int64) {

@@ -100,7 +100,7 @@ func (b *readableBuilder) addCoverageNotes() {
 		if !found {
 			note := coverage.note
 			if !key.hasAmounts && !strings.HasPrefix(note, coverage.absence) {
-				note = strings.TrimSuffix(coverage.absence+"; "+note, "; All received")
+				note = strings.Replace(coverage.absence+"; "+note, "; All received", "", 1)
 			}
 			code, notes = uint32(len(notes)), append(notes, note)
 			codesByKey[key] = code

@@ -43,6 +43,7 @@ type storeMember struct {
 	Region         string                `json:"region"`
 	TimeZone       string                `json:"time_zone"`
 	StartHour      int                   `json:"start_hour,omitempty"`
+	Calendar       chain.Calendar        `json:"calendar,omitempty"` // Every rule, if there are several.
 	Opened         *cell.Day             `json:"opened,omitempty"`
 	Closed         *cell.Day             `json:"closed,omitempty"`
 	Closures       []cell.DayRange       `json:"closures,omitempty"`
@@ -125,10 +126,16 @@ func buildDimensionsReply(
 		reply.Ranges[name], _ = catalog.ResolveRange(name, today) // It fails only for an unknown name.
 	}
 	for _, store := range catalog.Stores {
-		rule := store.Calendar[len(store.Calendar)-1]
+		rule, calendar := store.Calendar[0], chain.Calendar(nil)
+		for _, change := range store.Calendar[1:] {
+			calendar = store.Calendar
+			if change.From <= today {
+				rule = change
+			}
+		}
 		reply.Stores = append(reply.Stores, storeMember{
 			Named: store.Named, Region: catalog.Regions[store.Region].ID, Attributes: store.Attributes,
-			TimeZone: rule.TimeZone, StartHour: rule.StartHour,
+			TimeZone: rule.TimeZone, StartHour: rule.StartHour, Calendar: calendar,
 			Opened: store.Opened, Closed: store.Closed, Closures: store.Closures, WeeklyClosures: store.WeeklyClosures,
 		})
 	}
