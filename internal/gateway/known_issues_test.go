@@ -43,9 +43,6 @@ func TestNewLateSalesCountWithoutAReplayOfTheirDay(t *testing.T) {
 }
 
 func TestReplayedVoidKeepsNetSalesWithoutControlTotals(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the net amounts of .* gaps are "gateway_replaced 0..0"`) {
-		return
-	}
 	s, journal := newStoreWithRefundedVoid(t)
 	s.send(journal...)
 	s.requireCentralNet(journal)

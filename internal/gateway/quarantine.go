@@ -56,11 +56,17 @@ type margins struct {
 	Unlinked basket.Amount `json:"unlinked,omitzero"`
 	// UnadoptedCents is the part of Unlinked that is dated after the horizon.
 	UnadoptedCents int64 `json:"unadopted_cents,omitempty"`
+	// Guessed is the part of Voided's sales whose cancellations arrived after their hours had closed, as in a replay.
+	Guessed cell.Values `json:"guessed,omitzero"`
+	// Offset is what the cells count, in both sales and refunds, beyond quarantine.Counted. See computeVoidOffset.
+	Offset cell.Values `json:"offset,omitzero"`
 }
 
 func (m *margins) add(other margins) {
 	m.Negative.Add(&other.Negative)
 	m.Voided.Add(&other.Voided)
+	m.Guessed.Add(&other.Guessed)
+	m.Offset.Add(&other.Offset)
 	m.Unlinked = m.Unlinked.Add(other.Unlinked)
 	m.UnadoptedCents += other.UnadoptedCents
 }
@@ -137,6 +143,7 @@ func (e *engine) holdIfSuspect(r, sale *record) bool {
 	e.addToTotals(held.Held, r)
 	held.addMargins(r, sale)
 	held.addHeldRefund(r, sale)
+	e.addGuessedCancellation(r, sale)
 	held.HeldCount++
 	e.buffer.RestartIdleTimeout(r.ReceivedAt)
 	held.ChangedDays.add(r.Day, r.Day)

@@ -110,24 +110,30 @@ func (e *engine) addUnattributed(days cell.DayRange, values cell.Values) {
 // the same amount, so only control totals let it lower a sum.
 func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 	excess := held.computeExcess(days)
-	if excess == (cell.Values{}) {
-		return
-	}
 	var margin margins
-	isIntact, isReplayed := true, true
 	for day := days.First; day <= days.Last; day++ {
 		margin.add(held.Margins[day])
+	}
+	if excess == (cell.Values{}) && margin.Offset == (cell.Values{}) {
+		return
+	}
+	isIntact, isReplayed := true, true
+	for day := days.First; day <= days.Last; day++ {
 		totals := e.state.ControlTotals[day]
 		isIntact = isIntact && held.IntactDays.contains(day)
 		isReplayed = isReplayed && totals.canVerify() && totals.findDifferences(e.state.Received[day]) == nil
 	}
+	var offset cell.Values
 	if isReplayed && !e.hasRejectedVoid(days) {
 		margin.Negative.Add(&margin.Voided)
+		for measure, booked := range margin.Offset {
+			offset[measure] = -booked
+		}
+	} else if !isIntact {
+		offset = margin.computeVoidOffset(excess)
+		margin.Negative.Add(&offset)
 	}
-	isExplained := func(measures ...cell.Measure) bool {
-		isTooLow := func(measure cell.Measure) bool { return excess[measure] < -margin.Negative[measure] }
-		return isIntact || !slices.ContainsFunc(measures, isTooLow)
-	}
+	isExplained := func(measures ...cell.Measure) bool { return isIntact || margin.explainsShortfall(excess, measures...) }
 	accepted := splitRefunds(excess)
 	hasAllSales := isExplained(cell.SalesCents, cell.Units, cell.Footfall)
 	if !hasAllSales {
@@ -142,16 +148,19 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 	}
 	values := accepted.Paid.ToRefunds()
 	values.Add(&accepted.Sales)
-	if values == (cell.Values{}) {
+	if values == (cell.Values{}) && offset == (cell.Values{}) {
 		return
 	}
 	held.Counted.add(days.Last, accepted)
 	held.countUnlinkedRefunds(days.Last, accepted.Paid)
 	e.needsCheckpoint = true
 	// If only the way of booking voids differs, the adopted cells are right as they are.
-	if values[cell.Footfall] >= 0 || basket.GetSales(values) != accepted.Paid {
-		e.addUnattributed(days, values)
+	if values[cell.Footfall] < 0 && basket.GetSales(values) == accepted.Paid && margin.Offset == (cell.Values{}) {
+		return
 	}
+	values.Add(&offset)
+	held.addVoidOffset(days, offset)
+	e.addUnattributed(days, values)
 }
 
 // lacksEarlierDay reports whether this disk lacks adopted transactions of the correction window before day. A void of

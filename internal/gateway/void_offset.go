@@ -1,0 +1,71 @@
+package gateway
+
+// A replay guesses whether a void cancelled its sale. If the lost gateway had released that sale, the quarantined sums
+// fall short of the adopted ones. Counting the void as a refund instead adds one amount to both sales and refunds,
+// which gives the replay's net sales and lowers no adopted sum.
+
+import (
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/privacy"
+)
+
+// addGuessedCancellation notes r, a quarantined record, if it is a cancellation that arrived after its sale's hour had
+// closed. Only a settle releases a sale earlier.
+func (e *engine) addGuessedCancellation(r, sale *record) {
+	if r.kind != kindCancellation || sale == nil {
+		return
+	}
+	_, hourEnd := e.store.Calendar.GetSlotBounds(sale.Day, sale.Slot)
+	if r.ReceivedAt.After(hourEnd.Add(privacy.GracePeriod)) {
+		positive, _ := sumLinesBySign(r.Lines)
+		guessed := positive.ToSales()
+		guessed[cell.Footfall] = 1
+		margin := e.state.Quarantine.Margins[r.saleDay]
+		margin.Guessed.Add(&guessed)
+		e.state.Quarantine.Margins[r.saleDay] = margin
+	}
+}
+
+// explainsShortfall reports whether the negative lines, and the voids in m.Negative, explain each of measures of excess.
+func (m *margins) explainsShortfall(excess cell.Values, measures ...cell.Measure) bool {
+	for _, measure := range measures {
+		if excess[measure] < -m.Negative[measure] {
+			return false
+		}
+	}
+	return true
+}
+
+// computeVoidOffset returns the least of the guessed cancellations that, counted as sales and refunds, ends the shortfall of
+// excess. It is zero if excess needs none, or if they do not explain it.
+func (m margins) computeVoidOffset(excess cell.Values) cell.Values {
+	measures := []cell.Measure{cell.SalesCents, cell.Units, cell.Footfall, cell.RefundCents, cell.RefundUnits}
+	if m.explainsShortfall(excess, measures...) {
+		return cell.Values{}
+	}
+	limitShortfall := func(measure cell.Measure, lowestExcess int64) int64 {
+		return max(min(-lowestExcess, m.Guessed[measure]-m.Offset[measure]), 0)
+	}
+	amount := basket.Amount{
+		Cents: limitShortfall(cell.SalesCents, min(excess[cell.SalesCents], excess[cell.RefundCents])),
+		Units: limitShortfall(cell.Units, min(excess[cell.Units], excess[cell.RefundUnits])),
+	}
+	offset := amount.ToSales()
+	offset[cell.RefundCents], offset[cell.RefundUnits] = amount.Cents, amount.Units
+	offset[cell.Footfall] = limitShortfall(cell.Footfall, excess[cell.Footfall])
+	m.Negative.Add(&offset)
+	if !m.explainsShortfall(excess, measures...) {
+		return cell.Values{}
+	}
+	return offset
+}
+
+// addVoidOffset records that offset is booked for days. A negative one takes back the earlier ones.
+func (q *quarantine) addVoidOffset(days cell.DayRange, offset cell.Values) {
+	if offset != (cell.Values{}) {
+		margin := q.Margins[days.Last]
+		margin.Offset.Add(&offset)
+		q.Margins[days.Last] = margin
+	}
+}
