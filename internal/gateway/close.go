@@ -144,6 +144,9 @@ func (e *engine) checkControlTotals() {
 	}
 	if held := e.state.Quarantine; held != nil {
 		held.removeUnreconciled(&verified)
+		awaitedDays := e.listAwaitedReplayDays(held)
+		verified.removeAll(awaitedDays)
+		e.draft.gaps[held.Reason].addAll(awaitedDays)
 	}
 	if !slices.Equal(verified, e.state.VerifiedDays) {
 		e.state.VerifiedDays, e.needsCheckpoint = verified, true

@@ -152,7 +152,7 @@ func TestSaleOfABackupThatTheLostDiskCancelledMakesAGap(t *testing.T) {
 	s.syncCentral()
 	s.replaceDisk(backup)
 	s.syncCentral()
-	s.requireGaps("gateway_replaced 0..0, gateway_replaced 3..3")
+	s.requireGaps("gateway_replaced 0..3") // The void can be in the journal of any later day.
 	s.send(journal...)
 	s.requireCentralNet(journal)
 }

@@ -127,9 +127,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			e.rejected.resolveEntry(int64(line.Number))
 		}
 		// A duplicate counts too, since log damage can keep a transaction and lose the records that follow from it.
-		if saved.kind == kindSale || saved.kind == kindReturn {
-			unblockedVoids = append(unblockedVoids, e.rejected.takeWaitingVoids(saved.id)...)
-		}
+		unblockedVoids = append(unblockedVoids, e.rejected.takeWaitingVoids(saved.id)...)
 		linkedIDs, err = e.appendLinkedIDs(linkedIDs, saved)
 		if err != nil {
 			return nil, err

@@ -43,6 +43,7 @@ type quarantine struct {
 	// HeldCount counts the transactions quarantined so far.
 	HeldCount int64 `json:"held_count"`
 	saleDateState
+	dependencyState
 }
 
 // margins bounds how far the adopted sums can differ from the quarantined ones although those have every transaction.
@@ -130,6 +131,7 @@ func (q *quarantine) isOfIntactDay(r *record) bool {
 // holdIfSuspect quarantines r if the adopted cells may contain it. sale is the sale that r is linked to, or nil.
 func (e *engine) holdIfSuspect(r, sale *record) bool {
 	held := e.state.Quarantine
+	e.addVoidDay(r, sale)
 	isNew := held.isOfIntactDay(r)
 	if r.kind == kindCancellation {
 		if sale != nil && !held.canContain(sale) || isNew && held.IntactDays.contains(r.saleDay) {

@@ -160,6 +160,9 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 	}
 	values.Add(&offset)
 	held.addVoidOffset(days, offset)
+	if slices.Max(values[:]) > 0 {
+		held.GainedDays.add(days.First, days.Last)
+	}
 	e.addUnattributed(days, values)
 }
 

@@ -82,7 +82,7 @@ func TestRefundsOfAnotherDayDoNotHideAMissingRefund(t *testing.T) {
 		sent := slices.Concat(first, []simulate.Transaction{newReturn("missing", "a-0", 2*time.Hour, cents)})
 		s.send(sent...)
 		s.settle()
-		s.requireGaps("gateway_replaced 0..0")
+		s.requireGaps("gateway_replaced 0..1") // Day 1 may have a void of the missing refund.
 		s.send(second...)
 		s.requireVerified(slices.Concat(sent, second))
 	}

@@ -98,6 +98,7 @@ func (e *engine) listUnexplainedDays(held *quarantine, base *wire.Summary) {
 		days.add(day, day)
 	}
 	e.draft.gaps[held.Reason].addAll(days)
+	held.GainedDays.addAll(days)
 	// The control totals of a day that differs may precede the lost transactions.
 	quarantinedDays := slices.Clone(held.ChangedDays)
 	quarantinedDays.removeAll(held.IntactDays)

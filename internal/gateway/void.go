@@ -111,7 +111,7 @@ func (e *engine) findOriginal(id string) (*record, error) {
 // original arrives. It is rejected if it has none, if it may repeat the void of a deleted transaction, or if its
 // original may be in adopted cells and the quarantine would not compare it with them.
 func (e *engine) checkVoid(added *record) error {
-	if err := e.checkSharedOriginalID(added); err != nil {
+	if err := cmp.Or(e.checkSharedOriginalID(added), e.checkVoidedVoid(added)); err != nil {
 		return err
 	}
 	original, err := e.findOriginal(added.originalID)

@@ -19,7 +19,7 @@ func TestGapOfAQuarantinedVoidEndsWithTheReplayOfItsSale(t *testing.T) {
 	if !s.hasGapOnDay(0) {
 		t.Fatalf("control totals ended the gap of day 0; gaps are %q", s.formatGaps())
 	}
-	s.send(journal[:20]...)
+	s.send(journal...) // Day 1 may have a return of the voided sale.
 	s.settle()
 	s.syncCentral()
 	if cents := s.sumCentralDay(0)[cell.RefundCents]; cents != 100 || s.hasGapOnDay(0) || s.hasGapOnDay(1) {

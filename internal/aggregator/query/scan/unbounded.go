@@ -19,6 +19,8 @@ type figure struct {
 	offset cell.Day
 	// isRefund is false for sales, units and baskets.
 	isRefund bool
+	// isFootfall is set for the count of all transactions, which only the excess of a gateway's restore can lower.
+	isFootfall bool
 	// isCutByHour is set for a compared side with an unfinished day, which uses hours and no breakdown.
 	isCutByHour    bool
 	hasFoldedSales bool
@@ -76,7 +78,7 @@ func (t *Table) isUnbounded(f figure) bool {
 		hasSomeHours = hasSomeHours || hasHour
 	}
 	return p.hasCaveat(t.getReportedCaveats(), f.rowKey, f.offset, func(c *layout.Caveat) bool {
-		if !c.IsUnconditional && !f.hasFoldedSales {
+		if !c.IsUnconditional && (!f.hasFoldedSales || f.isFootfall) || f.isFootfall && c.Kind != wire.Caveat_NEGATIVE_HOUR {
 			return false
 		}
 		switch c.Kind {
@@ -157,6 +159,7 @@ func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statist
 		r, result := &b.rows[index], &results[index]
 		f := figure{
 			rowKey: &r.rowKey, isRefund: m == measureRefundCents || m == measureRefundUnits,
+			isFootfall:     m == measureFootfall && !r.isCategory,
 			isCutByHour:    s != sideAll && b.mayBeCutByHour(r, stat, comparison),
 			hasFoldedSales: r.hidden[b.sideOffsets[s]+b.positions[measureSales]] != 0,
 		}
@@ -164,7 +167,7 @@ func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statist
 			f.offset = b.offsets[comparison]
 		}
 		switch {
-		case m == measureFootfall && !r.isCategory, !b.table.isUnbounded(f):
+		case !b.table.isUnbounded(f):
 		case b.isEmpty(r, m, s):
 			*result = nullInterval
 		default:
