@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/operator/backup"
 	"github.com/storesum/storesum/internal/pki"
 )
@@ -36,7 +35,7 @@ func init() {
 			return errors.New("set --catalog to a fresh copy of catalog.json in the output directory: " +
 				"the backup and the bundle may lack a revocation, which a restore from them alone would undo")
 		}
-		catalog, err := catalogfile.Read(*catalogPath)
+		catalog, err := backup.ReadCatalog(*catalogPath)
 		if err != nil {
 			return err
 		}

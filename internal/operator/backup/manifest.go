@@ -155,3 +155,17 @@ func (b *Backup) ListLastDays() (map[string][]cell.Day, error) {
 	}
 	return lastDays, err
 }
+
+// ReadCatalog reads a catalog file of an output directory, a bundle or a backup. A backup's has no checksum of its own.
+func ReadCatalog(path string) (*chain.Catalog, error) {
+	directory := filepath.Dir(path)
+	_, err := os.Stat(filepath.Join(directory, manifestName))
+	if err != nil || filepath.Base(path) != catalogfile.FileName {
+		return catalogfile.Read(path)
+	}
+	b, err := Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	return b.Catalog, nil
+}
