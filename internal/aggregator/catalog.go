@@ -23,6 +23,8 @@ type activeCatalog struct {
 	digest  uint64
 	index   *chain.Index
 	links   map[string]*peerLink
+	// productDigests is catalog.ListProductDigests.
+	productDigests []uint64
 	// revokedSerials also has those that the bundle has saved from a later catalog.
 	revokedSerials []string
 	// sendTime is when peers that still lack the catalog are first sent it. They are probably decoding the operator's
@@ -56,7 +58,8 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 	n.config.Bundle.SetRevokedSerials(revocations.Serials)
 	active := &activeCatalog{
 		catalog: catalog, encoded: encoded, digest: xxh3.Hash(encoded), index: chain.NewIndex(catalog),
-		links: map[string]*peerLink{}, revokedSerials: revocations.Serials,
+		productDigests: catalog.ListProductDigests(),
+		links:          map[string]*peerLink{}, revokedSerials: revocations.Serials,
 	}
 	current := n.active.Load()
 	if current != nil {

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -120,7 +121,7 @@ func (s *gatewaySession) receiveRequests() error {
 		if !s.canSync() {
 			return errFirstRelease
 		}
-		if err := s.checkCatalogRevision(); err != nil {
+		if err := cmp.Or(s.checkCatalogRevision(), s.checkProductCodes()); err != nil {
 			return err
 		}
 		if refusal := s.buildCalendarRefusal(request); refusal != nil {

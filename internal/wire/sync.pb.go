@@ -94,7 +94,10 @@ type GatewayMessage struct {
 	// With hello: what the gateway holds of a catalog and of a reply. Absent if it takes no fragments.
 	Downloads []*Progress `protobuf:"bytes,21,rep,name=downloads,proto3" json:"downloads,omitempty"`
 	// With the first hello of a connection, and with a later one if it has changed.
-	Info          *GatewayInfo `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"`
+	Info *GatewayInfo `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"`
+	// With hello: the number of products in the gateway's catalog, and the digest of their ids. 0 from an earlier release.
+	ProductCount  uint32 `protobuf:"varint,31,opt,name=product_count,json=productCount,proto3" json:"product_count,omitempty"`
+	ProductDigest uint64 `protobuf:"fixed64,32,opt,name=product_digest,json=productDigest,proto3" json:"product_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +212,20 @@ func (x *GatewayMessage) GetInfo() *GatewayInfo {
 		return x.Info
 	}
 	return nil
+}
+
+func (x *GatewayMessage) GetProductCount() uint32 {
+	if x != nil {
+		return x.ProductCount
+	}
+	return 0
+}
+
+func (x *GatewayMessage) GetProductDigest() uint64 {
+	if x != nil {
+		return x.ProductDigest
+	}
+	return 0
 }
 
 type isGatewayMessage_Body interface {
@@ -788,7 +805,7 @@ var File_sync_proto protoreflect.FileDescriptor
 const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\xb0\x03\n" +
+	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\xfc\x03\n" +
 	"\x0eGatewayMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -800,7 +817,9 @@ const file_sync_proto_rawDesc = "" +
 	"fencedDays\x123\n" +
 	"\bfragment\x18\x14 \x01(\v2\x15.storesum.v1.FragmentH\x00R\bfragment\x123\n" +
 	"\tdownloads\x18\x15 \x03(\v2\x15.storesum.v1.ProgressR\tdownloads\x12,\n" +
-	"\x04info\x18\x1e \x01(\v2\x18.storesum.v1.GatewayInfoR\x04infoB\x06\n" +
+	"\x04info\x18\x1e \x01(\v2\x18.storesum.v1.GatewayInfoR\x04info\x12#\n" +
+	"\rproduct_count\x18\x1f \x01(\rR\fproductCount\x12%\n" +
+	"\x0eproduct_digest\x18  \x01(\x06R\rproductDigestB\x06\n" +
 	"\x04bodyJ\x04\b\x06\x10\a\"\xa1\x05\n" +
 	"\x11AggregatorMessage\x12\x1d\n" +
 	"\n" +

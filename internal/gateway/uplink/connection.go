@@ -218,10 +218,13 @@ func (c *connection) sendMessage(message *wire.GatewayMessage) {
 func (c *connection) sendHello() {
 	c.isAwaitingWelcome, c.helloSentAt = true, time.Now()
 	c.heartbeat.Reset(heartbeatInterval)
+	digests := c.config.Catalog.ListProductDigests()
 	c.sendMessage(&wire.GatewayMessage{
 		Body:      &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision},
 		Downloads: []*wire.Progress{c.catalogDownload.GetProgress(), c.replyDownload.GetProgress()},
 		Info:      c.takeChangedInfo(),
+
+		ProductCount: uint32(len(digests) - 1), ProductDigest: digests[len(digests)-1],
 	})
 }
 
