@@ -134,7 +134,7 @@ type Store struct {
 	Closures []cell.DayRange `json:"closures,omitempty"`
 	// WeeklyClosures needs catalog format 3.
 	WeeklyClosures []WeeklyClosure `json:"weekly_closures,omitempty"`
-	// FormerRegions ascend by their last day, and keep a move from changing the store's past closures. They need
+	// FormerRegions ascend by their last day, and keep a new region's past closures from the store. They need
 	// catalog format 5, and a gateway's catalog has none.
 	FormerRegions []FormerRegion `json:"former_regions,omitempty"`
 	// Clearings ascend by their first day. They come from storesum cluster clear-gaps, not from the chain file, and need
@@ -152,7 +152,7 @@ type Store struct {
 	HasHistory bool `json:"has_history,omitempty"`
 }
 
-// FormerRegion is a store's region through the day Last, and after the Last of the previous entry.
+// FormerRegion is a region that the chain file gave a store through the day Last.
 type FormerRegion struct {
 	Region int      `json:"region"` // Index into Catalog.Regions.
 	Last   cell.Day `json:"to"`

@@ -1,8 +1,10 @@
 package chain
 
 import (
-	"fmt"
+	"strings"
 	"testing"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
 func TestClosureListWithoutAValueIsAnError(t *testing.T) {
@@ -12,38 +14,41 @@ func TestClosureListWithoutAValueIsAnError(t *testing.T) {
 	}
 }
 
-func TestRegionalClosuresFollowTheRegionOfTheirDays(t *testing.T) {
+// S2 changes from south to north on Thursday, 2027-01-07.
+func TestChangeOfRegionKeepsOnlyThePastClosuresOfBothRegions(t *testing.T) {
 	const closures = `closures:
-  - {from: 2027-01-02, regions: [north]}
+  - {from: 2026-12-30, to: 2027-01-02, regions: [north]}
+  - {from: 2026-12-31, to: 2027-01-01, regions: [south]}
   - {from: 2027-01-04, regions: [south]}
   - {from: 2027-01-06, to: 2027-01-09, regions: [north]}
   - {from: 2027-01-06, stores: [S2]}
   - {from: 2027-01-20, regions: [south]}
-  - {from: 2027-01-01, weekdays: [sunday], regions: [south]}
+  - {from: 2026-12-20, weekdays: [sunday, tuesday], regions: [north]}
+  - {from: 2026-12-22, weekdays: [sunday], regions: [south]}
 `
-	describeClosures := func(catalog *Catalog) string {
-		return fmt.Sprint(catalog.Stores[1].Closures, catalog.Stores[1].WeeklyClosures)
-	}
-	movedFile := editExample("S2, region: south", "S2, region: north") + closures
-	expected := mustCompile(t, exampleFile+`closures:
-  - {from: 2027-01-04, stores: [S2]}
-  - {from: 2027-01-06, stores: [S2]}
-  - {from: 2027-01-08, to: 2027-01-09, stores: [S2]}
-  - {from: 2027-01-01, to: 2027-01-07, weekdays: [sunday], stores: [S2]}
-`, nil)
-	original := mustCompile(t, exampleFile+closures, nil)
-	moved := mustCompile(t, movedFile, original)
-	for _, catalog := range []*Catalog{moved, mustCompile(t, movedFile, moved)} {
-		if actual := describeClosures(catalog); actual != describeClosures(expected) {
-			t.Errorf("S2 has the closures %s after its move on 2027-01-07, expected %s", actual, describeClosures(expected))
+	requireClosedDays := func(catalog *Catalog, expected string) {
+		t.Helper()
+		var days []string
+		for day := cell.GetDay(testNow) - 18; day <= cell.GetDay(testNow)+13; day++ {
+			if !catalog.Stores[1].IsTradingDay(day) {
+				days = append(days, day.String()[len("2027-01-"):])
+			}
+		}
+		if actual := strings.Join(days, " "); actual != expected {
+			t.Errorf("S2 is closed on the days %s, expected %s", actual, expected)
 		}
 	}
-	if format := moved.ForStore(1).Format; format > 3 {
+	const southDays, changedDays = "27 31 01 03 04 06 10 17 20", "27 31 01 03 06 08 09 10 12 17 19"
+	original := mustCompile(t, exampleFile+closures, nil)
+	requireClosedDays(original, southDays)
+	changedFile := editExample("S2, region: south", "S2, region: north") + closures
+	changed := mustCompile(t, changedFile, original)
+	requireClosedDays(changed, changedDays)
+	requireClosedDays(mustCompile(t, changedFile, changed), changedDays)
+	requireClosedDays(mustCompile(t, exampleFile+closures, changed), southDays)
+	requireClosedDays(mustCompile(t, strings.ReplaceAll(exampleFile+closures, "south", "gulf"), original), southDays)
+	if format := changed.ForStore(1).Format; format > 3 {
 		t.Errorf("the gateway's catalog has format %d, expected at most 3", format)
-	}
-	reverted := mustCompile(t, exampleFile+closures, moved)
-	if actual := describeClosures(reverted); actual != describeClosures(original) {
-		t.Errorf("S2 has the closures %s after a move back, expected %s", actual, describeClosures(original))
 	}
 }
 

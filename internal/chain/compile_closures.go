@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 )
 
 // listFormerRegions returns the FormerRegions of store, which is from the previous catalog or new, once it is in
-// region. A move takes effect after the current business day. Only a regional closure makes it matter, so other chains
+// region. A change takes effect after the current business day. Only a regional closure makes it matter, so other chains
 // keep an earlier catalog format.
 func (c *compiler) listFormerRegions(store *Store, region int) []FormerRegion {
 	isRegional := func(closure FileClosure) bool { return len(closure.Regions) > 0 }
@@ -27,30 +28,47 @@ func (c *compiler) listFormerRegions(store *Store, region int) []FormerRegion {
 	return periods
 }
 
+// everyDay, as the Weekday of a WeeklyClosure, stands for all days of its range. No catalog has it.
+const everyDay time.Weekday = -1
+
+// parseClosure returns the days of a validated closure.
+func parseClosure(closure FileClosure) (parts []WeeklyClosure) {
+	days := cell.DayRange{First: *cmp.Or(parseOptionalDay(closure.From), new(cell.Day))}
+	if len(closure.Weekdays) == 0 {
+		days.Last = *cmp.Or(parseOptionalDay(closure.To), &days.First)
+		return []WeeklyClosure{{days, everyDay}}
+	}
+	days.Last = *cmp.Or(parseOptionalDay(closure.To), new(cell.MaxDay))
+	for _, name := range closure.Weekdays {
+		weekday, _ := parseWeekday(name)
+		parts = append(parts, WeeklyClosure{days, weekday})
+	}
+	return parts
+}
+
 func (c *compiler) compileClosures() {
 	closures := slices.Clone(c.file.Closures)
 	slices.SortFunc(closures, func(a, b FileClosure) int { return strings.Compare(a.From, b.From) })
+	byRegion := map[int][]WeeklyClosure{}
+	for _, region := range c.file.Regions {
+		byRegion[c.index.Regions[region.ID]] = nil
+	}
 	for _, closure := range closures {
-		days := cell.DayRange{First: *cmp.Or(parseOptionalDay(closure.From), new(cell.Day))}
-		days.Last = *cmp.Or(parseOptionalDay(closure.To), &days.First)
-		if closure.To == "" && len(closure.Weekdays) > 0 {
-			days.Last = cell.MaxDay
+		for _, id := range closure.Regions {
+			byRegion[c.index.Regions[id]] = append(byRegion[c.index.Regions[id]], parseClosure(closure)...)
 		}
+	}
+	for _, closure := range closures {
+		parts := parseClosure(closure)
 		for _, id := range closure.Stores {
-			c.catalog.Stores[c.index.Stores[id]].addClosure(days, closure.Weekdays)
+			c.catalog.Stores[c.index.Stores[id]].addClosures(parts)
 		}
 		for _, entry := range c.file.Stores {
 			store := &c.catalog.Stores[c.index.Stores[entry.ID]]
 			if closure.Regions == nil && closure.Stores == nil {
-				store.addClosure(days, closure.Weekdays)
-			}
-			first := days.First
-			for _, period := range append(slices.Clip(store.FormerRegions), FormerRegion{store.Region, cell.MaxDay}) {
-				last := min(days.Last, period.Last)
-				if first <= last && slices.Contains(closure.Regions, c.catalog.Regions[period.Region].ID) {
-					store.addClosure(cell.DayRange{First: first, Last: last}, closure.Weekdays)
-				}
-				first = max(first, period.Last+1)
+				store.addClosures(parts)
+			} else if slices.Contains(closure.Regions, entry.Region) {
+				store.addClosures(keepCertainDays(parts, store.FormerRegions, byRegion))
 			}
 		}
 	}
@@ -60,14 +78,49 @@ func (c *compiler) compileClosures() {
 	}
 }
 
-// addClosure leaves Closures unordered.
-func (s *Store) addClosure(days cell.DayRange, weekdays []string) {
-	for _, name := range weekdays {
-		weekday, _ := parseWeekday(name)
-		s.WeeklyClosures = append(s.WeeklyClosures, WeeklyClosure{days, weekday})
+// keepCertainDays returns the days of parts, which close a store's current region, on which each region that it may
+// then have had was closed too. A change of region can be a move or a correction, and a wrong closure would turn an
+// outage into an exact zero. A region that the file no longer lists counts as renamed.
+func keepCertainDays(
+	parts []WeeklyClosure, formerRegions []FormerRegion, byRegion map[int][]WeeklyClosure,
+) []WeeklyClosure {
+	for _, former := range formerRegions {
+		others, isListed := byRegion[former.Region]
+		if !isListed {
+			continue
+		}
+		var kept []WeeklyClosure
+		laterDays := cell.DayRange{First: former.Last + 1, Last: cell.MaxDay}
+		for _, part := range parts {
+			for _, other := range others {
+				other.Last = min(other.Last, former.Last)
+				kept = appendCommonDays(kept, part, other)
+			}
+			kept = appendCommonDays(kept, part, WeeklyClosure{laterDays, everyDay})
+		}
+		parts = kept
 	}
-	if len(weekdays) == 0 {
-		s.Closures = append(s.Closures, days)
+	return parts
+}
+
+func appendCommonDays(parts []WeeklyClosure, a, b WeeklyClosure) []WeeklyClosure {
+	days := cell.DayRange{First: max(a.First, b.First), Last: min(a.Last, b.Last)}
+	common := WeeklyClosure{days, max(a.Weekday, b.Weekday)}
+	isDisjoint := days.Last < days.First || a.Weekday != b.Weekday && min(a.Weekday, b.Weekday) != everyDay
+	if isDisjoint || slices.Contains(parts, common) {
+		return parts
+	}
+	return append(parts, common)
+}
+
+// addClosures leaves Closures unordered.
+func (s *Store) addClosures(parts []WeeklyClosure) {
+	for _, part := range parts {
+		if part.Weekday == everyDay {
+			s.Closures = append(s.Closures, part.DayRange)
+		} else {
+			s.WeeklyClosures = append(s.WeeklyClosures, part)
+		}
 	}
 }
 
