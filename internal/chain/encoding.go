@@ -24,7 +24,8 @@ const (
 // reading a catalog that uses nothing new.
 func (c *Catalog) selectFormat() int {
 	switch {
-	case slices.ContainsFunc(c.Stores, func(s Store) bool { return len(s.FormerRegions) > 0 || s.HasUnsyncedLoss }), c.FirstRetainedDay > 0:
+	case slices.ContainsFunc(c.Stores, func(s Store) bool { return len(s.FormerRegions) > 0 || s.HasUnsyncedLoss }),
+		c.FirstRetainedDay > 0:
 		return 5
 	case slices.ContainsFunc(c.Stores, func(s Store) bool { return s.AcceptedEpoch > 0 }),
 		c.EarlierHourlyRetentionDays > 0:
