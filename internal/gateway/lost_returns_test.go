@@ -168,8 +168,8 @@ func TestFirstRefundOfAStoreThatIsLostBeforeAnyReleaseIsReported(t *testing.T) {
 	s.requireRefunds(0, "0 inexact")
 }
 
-// countExactSaleDays settles, and requires the journal's net amount by sale date on each day that is reported as exact.
-func (s *randomStore) countExactSaleDays() (exactCount int) {
+// requireSaleDaysRightOrInexact settles, and compares each exact day's net amount by sale date with the journal.
+func (s *randomStore) requireSaleDaysRightOrInexact() {
 	s.t.Helper()
 	s.syncCentral()
 	s.settle()
@@ -186,7 +186,6 @@ func (s *randomStore) countExactSaleDays() (exactCount int) {
 		if inexactDays.contains(getTestDay(offset)) {
 			continue
 		}
-		exactCount++
 		sum, totals := s.sumCentralDay(offset), model.SumDays()[getTestDay(offset).String()]
 		expected := basket.Amount{Cents: totals.SalesCents - totals.RefundCents, Units: totals.Units - totals.RefundUnits}
 		if actual := basket.GetSales(sum).Subtract(basket.GetRefunds(sum)); actual != expected {
@@ -194,7 +193,6 @@ func (s *randomStore) countExactSaleDays() (exactCount int) {
 				offset, actual, expected, s.formatGaps())
 		}
 	}
-	return exactCount
 }
 
 func TestEachSaleDateIsRightOrInexactAfterRandomRestores(t *testing.T) {
@@ -217,13 +215,13 @@ func TestEachSaleDateIsRightOrInexactAfterRandomRestores(t *testing.T) {
 			s.advanceTo(s.getElapsed() + 70*time.Minute)
 			s.syncCentral()
 			s.failDisk(0)
-			s.countExactSaleDays()
+			s.requireSaleDaysRightOrInexact()
 			trade()
 			s.sendForCodes(false, s.journal[s.random.IntN(len(s.journal)):]...)
-			s.countExactSaleDays()
+			s.requireSaleDaysRightOrInexact()
 			s.send(s.journal...)
 			s.closeDaysWithTotals(s.listUnreversed())
-			s.countExactSaleDays()
+			s.requireSaleDaysRightOrInexact()
 			if days := s.listInexactRefundDays(); len(days) > 0 {
 				t.Errorf("the refunds of %v are inexact after a whole replay with control totals", days)
 			}

@@ -129,11 +129,12 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 		for measure, booked := range margin.Offset {
 			offset[measure] = -booked
 		}
-	} else if !isIntact {
+	} else if !isIntact && !e.mayHaveLostVoidEffects(held) {
 		offset = margin.computeVoidOffset(excess)
 		margin.Negative.Add(&offset)
 	}
-	isExplained := func(measures ...cell.Measure) bool { return isIntact || margin.explainsShortfall(excess, measures...) }
+	isWhole := isIntact || e.differsByDeletedVoids(days, excess)
+	isExplained := func(measures ...cell.Measure) bool { return isWhole || margin.explainsShortfall(excess, measures...) }
 	accepted := splitRefunds(excess)
 	hasAllSales := isExplained(cell.SalesCents, cell.Units, cell.Footfall)
 	if !hasAllSales {

@@ -94,12 +94,16 @@ func (t dayTotals) listReports() []tillTotals {
 	for _, voids := range t.LaterVoids {
 		report.refundCents += voids.RefundCents
 	}
+	earliest := report
 	reports := []tillTotals{booked, report}
 	for _, voids := range t.LaterVoids {
 		report.sales.add(voids.Sales.negate())
 		report.refundCents -= voids.RefundCents
 		reports = append(reports, report)
 	}
+	// A till may apply the later voids of only its sales, or of only its returns.
+	reports = append(reports,
+		tillTotals{earliest.sales, report.refundCents}, tillTotals{report.sales, earliest.refundCents})
 	return slices.Compact(reports)
 }
 

@@ -245,7 +245,7 @@ func (e *engine) updateLinks(ids []string, now time.Time) error {
 	return nil
 }
 
-// visitParts visits the transaction with id and, if it is or was voided, those of id/2, id/3 and so on that have its time.
+// visitParts visits the transaction with id and, if it has a void, those of id/2, id/3 and so on that have its time.
 func (e *engine) visitParts(id string, visit func(part *record, voidTime int64) error) error {
 	first, err := e.findOriginal(id)
 	if first == nil {

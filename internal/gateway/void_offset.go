@@ -5,9 +5,12 @@ package gateway
 // which gives the replay's net sales and lowers no adopted sum.
 
 import (
+	"slices"
+
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // addGuessedCancellation notes r, a quarantined record, if it is a cancellation that arrived after its sale's hour had
@@ -27,7 +30,7 @@ func (e *engine) addGuessedCancellation(r, sale *record) {
 	}
 }
 
-// explainsShortfall reports whether the negative lines, and the voids in m.Negative, explain each of measures of excess.
+// explainsShortfall reports whether none of measures of excess is further below zero than m.Negative allows.
 func (m *margins) explainsShortfall(excess cell.Values, measures ...cell.Measure) bool {
 	for _, measure := range measures {
 		if excess[measure] < -m.Negative[measure] {
@@ -37,8 +40,8 @@ func (m *margins) explainsShortfall(excess cell.Values, measures ...cell.Measure
 	return true
 }
 
-// computeVoidOffset returns the least of the guessed cancellations that, counted as sales and refunds, ends the shortfall of
-// excess. It is zero if excess needs none, or if they do not explain it.
+// computeVoidOffset returns the least of the guessed cancellations that, counted as sales and refunds, ends the
+// shortfall of excess. It is zero if excess needs none, or if they do not explain it.
 func (m margins) computeVoidOffset(excess cell.Values) cell.Values {
 	measures := []cell.Measure{cell.SalesCents, cell.Units, cell.Footfall, cell.RefundCents, cell.RefundUnits}
 	if m.explainsShortfall(excess, measures...) {
@@ -68,4 +71,21 @@ func (q *quarantine) addVoidOffset(days cell.DayRange, offset cell.Values) {
 		margin.Offset.Add(&offset)
 		q.Margins[days.Last] = margin
 	}
+}
+
+// mayHaveLostVoidEffects reports whether log damage may have lost the refund of a deleted sale. No replay restores
+// that, so the shortfall is no wrong guess.
+func (e *engine) mayHaveLostVoidEffects(held *quarantine) bool {
+	return held.Reason == wire.Gap_DAMAGED_LOG && len(e.state.Deleted) > 0
+}
+
+// differsByDeletedVoids reports whether excess only shows that the cells of days count, as sales and refunds, some
+// cancellations whose raw data is deleted. Those have no margins.
+func (e *engine) differsByDeletedVoids(days cell.DayRange, excess cell.Values) bool {
+	var cancelled voidTotals
+	for day := days.First; day <= days.Last; day++ {
+		cancelled.add(e.state.Deleted[day].Cancellations)
+	}
+	return basket.GetSales(excess) == basket.GetRefunds(excess) && slices.Max(excess[:]) <= 0 &&
+		excess[cell.SalesCents] >= -cancelled.Cents && excess[cell.Footfall] >= -cancelled.Count && cancelled.Count > 0
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -60,7 +61,8 @@ func TestReplayInPartsKeepsNetSalesBesideACancellation(t *testing.T) {
 		s.syncCentral()
 		s.send(slices.DeleteFunc(slices.Clone(journal), func(t simulate.Transaction) bool { return t.ID == lastID })...)
 		s.settle()
-		if recorded := s.getRecorded(); recorded.SalesCents < adopted.SalesCents || recorded.RefundCents < adopted.RefundCents {
+		recorded := s.getRecorded()
+		if recorded.SalesCents < adopted.SalesCents || recorded.RefundCents < adopted.RefundCents {
 			t.Errorf("a replay without %s lowers %+v to %+v", lastID, adopted, recorded)
 		}
 		s.send(journal...)
@@ -68,5 +70,59 @@ func TestReplayInPartsKeepsNetSalesBesideACancellation(t *testing.T) {
 		s.closeDaysWithTotals(journal)
 		s.requireCentralNet(journal)
 		s.requireGaps("")
+	}
+}
+
+func TestVerifiedDayWhoseVoidTheReplayDecidedOtherwiseSurvivesItsDeletionAndARebuild(t *testing.T) {
+	s, journal := newStoreWithRefundedVoid(t)
+	journal = journal[:21]
+	s.send(journal...)
+	s.closeDaysWithTotals(journal)
+	s.syncCentral()
+	for _, offset := range []int{1, 40, 41} {
+		s.tradeOnDay(offset)
+	}
+	s.requireDeleted("void")
+	s.rebuild()
+	s.requireCentralNet(slices.Concat(journal, newSales("later", 60, 0)))
+	if s.hasGapOnDay(0) {
+		t.Errorf("day 0 is a gap again: %q", s.formatGaps())
+	}
+}
+
+func TestLostRefundOfADeletedSaleIsNotTakenForAGuessedCancellation(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	s.tradeOnDay(2)
+	s.advanceTo(2*oneDay + 5*time.Hour)
+	s.send(newSale("late", 2*oneDay+time.Hour, 500), newVoid("cancellation", "late", 2*oneDay+time.Hour))
+	s.send(newVoid("refund", "d0-0", 2*oneDay+5*time.Hour))
+	effects, err := s.engine.findVoidRecords("d0-0")
+	s.requireNoError(err)
+	for _, offset := range []int{3, 32} {
+		s.tradeOnDay(offset)
+	}
+	s.requireDeleted("d0-0")
+	expected, files, position := s.getRecorded(), s.disk.CopyFiles(), int64(effects[1].Sequence)-1
+	for name, content := range files {
+		if start, isSegment := txlog.ParseSegmentName(name); isSegment && start == s.engine.state.Log.Start {
+			content[position-start+20] ^= 1
+		}
+	}
+	s.replaceDisk(files)
+	s.settle()
+	if recorded := s.getRecorded(); len(s.engine.state.LostRanges) == 0 || recorded != expected {
+		t.Errorf("with the lost ranges %v, the totals are %+v, expected %+v", s.engine.state.LostRanges, recorded, expected)
+	}
+}
+
+func TestControlTotalsMayKeepLaterVoidedSalesAndDropLaterVoidedReturns(t *testing.T) {
+	s := newTestStore(t)
+	s.advanceTo(oneDay - time.Minute)
+	s.send(append(newSales("a", 20, oneDay-time.Minute), newReturn("r", "", oneDay-time.Minute, 30))...)
+	s.send(newVoid("of-sale", "a-0", oneDay+time.Minute), newVoid("of-return", "r", oneDay+2*time.Minute))
+	s.advanceTo(oneDay + time.Hour)
+	if result := s.closeWithTotals(0, 2000, 0, 20); result.HasMismatch {
+		t.Errorf("the totals differ by %v", result.Differences)
 	}
 }
