@@ -254,8 +254,11 @@ type Summary struct {
 	// The last Conflict that the gateway has added to gaps.
 	AdoptedConflict *Conflict `protobuf:"bytes,15,opt,name=adopted_conflict,json=adoptedConflict,proto3" json:"adopted_conflict,omitempty"`
 	Caveats         []*Caveat `protobuf:"bytes,17,rep,name=caveats,proto3" json:"caveats,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The Claim.claimant of the gateway process that wrote in epoch, or 0 from an earlier release. Like epoch, it is no
+	// part of a version's content.
+	Writer        uint64 `protobuf:"fixed64,18,opt,name=writer,proto3" json:"writer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -391,6 +394,13 @@ func (x *Summary) GetCaveats() []*Caveat {
 		return x.Caveats
 	}
 	return nil
+}
+
+func (x *Summary) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
 }
 
 // Caveat names the business dates on which the cells of a product do not bound the finer figures. It has no amount.
@@ -1088,7 +1098,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\x92\x05\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xaa\x05\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1106,7 +1116,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0ereserved_hours\x18\x0e \x03(\x03R\rreservedHours\x128\n" +
 	"\foverdue_days\x18\x10 \x01(\v2\x15.storesum.v1.DayRangeR\voverdueDays\x12@\n" +
 	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\x12-\n" +
-	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\"\xaa\x03\n" +
+	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\x12\x16\n" +
+	"\x06writer\x18\x12 \x01(\x06R\x06writer\"\xaa\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +

@@ -36,12 +36,11 @@ func (n *Node) advancePush(s *store, r *request) {
 	// The two refusals come before the ack, which keeps C2: after a later promise, a claim may already have its answer.
 	// A restored state proves no other gateway, so the sender claims again and compares that state with its own.
 	case written > head.Epoch && !crdt.IsRestored(written, promised):
-		n.replyToRequest(r.session, &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Refusal{Refusal: &wire.Refusal{
-			Reason: wire.Refusal_FENCED, WrittenEpoch: written,
-			Message: fmt.Sprintf("epoch %d has replaced epoch %d", written, head.Epoch),
-		}}})
+		n.fenceGateway(r, written, fmt.Sprintf("epoch %d has replaced epoch %d", written, head.Epoch))
 	case promised > head.Epoch:
 		n.refuseRequest(r.session, wire.Refusal_SUPERSEDED, fmt.Sprintf("epoch %d is promised to another gateway", promised))
+	case hasOtherWriter(s.summary, delta.Summary):
+		n.fenceGateway(r, head.Epoch, fmt.Sprintf("another gateway has written in epoch %d", head.Epoch))
 	case errors.Is(order, crdt.ErrStale):
 		// Invariant W3: a push is acked only when a ready quorum has announced it, in entries that promise no later epoch.
 		if s.shard.isQuorum(s.selectAnnouncers(head) & s.selectReady()) {
@@ -66,6 +65,17 @@ func (n *Node) advancePush(s *store, r *request) {
 	case r.admission == admissionGranted:
 		n.writePush(s, r)
 	}
+}
+
+// hasOtherWriter reports whether two gateways have written in one epoch. Replicas that have all lost their disks can
+// grant an epoch that a disconnected gateway still uses.
+func hasOtherWriter(held, pushed *wire.Summary) bool {
+	return held.GetEpoch() == pushed.Epoch && held.GetWriter() != 0 && pushed.Writer != 0 && held.Writer != pushed.Writer
+}
+
+func (n *Node) fenceGateway(r *request, writtenEpoch uint64, message string) {
+	refusal := &wire.Refusal{Reason: wire.Refusal_FENCED, WrittenEpoch: writtenEpoch, Message: message}
+	n.replyToRequest(r.session, &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Refusal{Refusal: refusal}})
 }
 
 // writePush forwards the delta and writes it here in parallel, so a push waits for one fsync and not for two in series.

@@ -101,6 +101,9 @@ func (p *Protocol) applyGrant() error {
 		p.isRestoring = true
 		return nil
 	}
+	if newest.GetVersion() == 0 {
+		p.beganHistory, p.distrustsAcks = true, p.source.GetAckedVersion() > 0
+	}
 	if err := p.listUnverifiedRestart(newest); err != nil {
 		return fmt.Errorf("start epoch %d: %w", grant.Epoch, err)
 	}

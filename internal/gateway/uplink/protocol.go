@@ -42,7 +42,10 @@ type Protocol struct {
 	sentThrough, heldThrough int64
 	// centralTime is the clock of the last welcome, in Unix seconds, or 0.
 	centralTime int64
-	// needsCentralManifest is set from a fencing that follows a central restore until adopted has the central days.
+	// beganHistory is set if this process was granted an epoch over no state, which a central loss may have caused.
+	// distrustsAcks is set if a loss is certain.
+	beganHistory, distrustsAcks bool
+	// needsCentralManifest is set from a fencing that may follow a central loss until the central days are known.
 	needsCentralManifest bool
 	restored             restoredDays
 	// followsRestore is set from a grant over a state from a backup until the next ack. isForked is set once that state
@@ -143,7 +146,7 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		if p.detectRebuild() {
 			return p.PollRequest()
 		}
-		delta.Store, delta.Summary.Epoch = p.store, p.epoch
+		delta.Store, delta.Summary.Epoch, delta.Summary.Writer = p.store, p.epoch, p.claimant
 		p.sent, p.sentThrough, p.manifest = crdt.GetHead(delta.Summary), delta.Summary.ReleasedThrough, nil
 		request.Body = &wire.GatewayMessage_Push{Push: delta}
 	}
@@ -187,13 +190,19 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 // markFenced records that a gateway has written in writtenEpoch, which is 0 if it is not known. It returns ErrFenced.
 func (p *Protocol) markFenced(writtenEpoch uint64) error {
 	p.isFenced, p.grant = true, nil
-	// A central restore has lost the acks since its backup, so they prove nothing.
-	p.needsCentralManifest = crdt.IsRestored(p.previousEpoch, writtenEpoch)
+	// An ack proves nothing if the other gateway has not continued from it. That is so after a central restore, and
+	// after a central loss that has given the other one this epoch, or has let it keep a higher one.
+	p.distrustsAcks = p.distrustsAcks || crdt.IsRestored(p.previousEpoch, writtenEpoch) || writtenEpoch == p.previousEpoch
+	p.needsCentralManifest = p.distrustsAcks || p.beganHistory && writtenEpoch != 0
 	return ErrFenced
 }
 
 // saveCentralManifest keeps the central digests of the source's days. central has the days that differ.
 func (p *Protocol) saveCentralManifest(central *wire.Delta) {
+	if !p.distrustsAcks && !p.isOtherHistory(central.Summary) {
+		p.needsCentralManifest = false
+		return
+	}
 	own := p.source.GetManifest()
 	days := slices.DeleteFunc(slices.Clone(central.Blocks), func(block *wire.Block) bool {
 		return !slices.Contains(own.Days, block.Day)

@@ -121,10 +121,10 @@ func (s *storeState) applyDelta(delta *wire.Delta, seenAt time.Time) (*storeStat
 	return next, nil
 }
 
-// hasSameContent ignores the epoch, which names the sender.
+// hasSameContent ignores the epoch and the writer, which name the sender.
 func (s *storeState) hasSameContent(other *storeState) bool {
 	summary := proto.CloneOf(s.summary)
-	summary.Epoch = other.summary.GetEpoch()
+	summary.Epoch, summary.Writer = other.summary.GetEpoch(), other.summary.GetWriter()
 	return proto.Equal(summary, other.summary) && maps.EqualFunc(s.days, other.days, maps.Equal)
 }
 
