@@ -23,6 +23,8 @@ type activeCatalog struct {
 	digest  uint64
 	index   *chain.Index
 	links   map[string]*peerLink
+	// minPushRevision is the result of findMinPushRevision.
+	minPushRevision uint64
 	// productDigests is catalog.ListProductDigests.
 	productDigests []uint64
 	// revokedSerials also has those that the bundle has saved from a later catalog.
@@ -62,6 +64,7 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 		links:          map[string]*peerLink{}, revokedSerials: revocations.Serials,
 	}
 	current := n.active.Load()
+	active.minPushRevision = findMinPushRevision(current, catalog)
 	if current != nil {
 		active.sendTime = time.Now().Add(min(time.Second, installTimePerByte*time.Duration(len(encoded))))
 	}

@@ -124,7 +124,7 @@ func (s *gatewaySession) receiveRequests() error {
 		if err := cmp.Or(s.checkCatalogRevision(), s.checkProductCodes()); err != nil {
 			return err
 		}
-		if refusal := s.buildCalendarRefusal(request); refusal != nil {
+		if refusal := s.buildRevisionRefusal(request); refusal != nil {
 			s.queueReply(refusal)
 			continue
 		}

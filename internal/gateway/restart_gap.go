@@ -1,7 +1,7 @@
 package gateway
 
-// A disk that has been stopped since some time cannot be told from a backup of that time. Usually the aggregators' later
-// versions reveal a backup. After they have lost those, the doubt is a gap.
+// A disk that has been stopped since some time cannot be told from a backup of that time. Usually the aggregators'
+// later versions reveal a backup. After they have lost those, the doubt is a gap.
 
 import (
 	"cmp"
