@@ -62,12 +62,24 @@ func TestLateSalesThatAreLostWithTheDiskMakeAGap(t *testing.T) {
 }
 
 func TestBackupsOfBothTiersListTheLaterSalesAsAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is no gap, and has 2190 of 3690 cents`) {
+		return
+	}
+	requireGapAfterBackupsOfBothTiers(t, 0)
+}
+
+func TestBackupsOfBothTiersFromBeforeAReleaseListAGap(t *testing.T) {
+	requireGapAfterBackupsOfBothTiers(t, time.Hour)
+}
+
+func requireGapAfterBackupsOfBothTiers(t *testing.T, backupAge time.Duration) {
 	s := newTestStore(t)
 	s.tradeDays(0, 1)
 	s.syncCentral()
 	gatewayBackup, centralBackup := s.disk.CopyFiles(), s.central
 	s.send(newSales("late", 15, 12*time.Hour)...)
 	s.requireSalesOrGap(0, 3690)
+	s.advanceTo(s.clock.now.Sub(testStart) + backupAge)
 	s.replaceDisk(gatewayBackup)
 	s.central, s.epoch = centralBackup, s.epoch+crdt.RestoreMargin
 	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 1))

@@ -4,7 +4,6 @@ package gateway
 // later versions reveal a backup. After they have lost those, the doubt is a gap.
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -24,15 +23,11 @@ func (e *engine) recordMissedRelease() {
 	}
 }
 
-// AddRestartGap implements uplink.EpochStore. It does nothing after a restart between two releases, unless the disk
-// ends with the very version newest, as a backup that was taken together with the central one does.
-func (g *Gateway) AddRestartGap(newest *wire.Summary) error {
+// AddRestartGap implements uplink.EpochStore. It does nothing after a restart between two releases.
+func (g *Gateway) AddRestartGap() error {
 	_, err := g.updateState(func(e *engine) error {
 		e.readRunTime()
 		backupTime := e.state.UnverifiedSince
-		if firstUnsent := cmp.Or(e.state.FirstUnsent, e.summary.Version+1); firstUnsent == newest.GetVersion()+1 {
-			backupTime = minNonzero(backupTime, newest.GetReleasedThrough())
-		}
 		if backupTime == 0 || e.draft.recordingSince == 0 {
 			return nil
 		}

@@ -17,8 +17,8 @@ type EpochStore interface {
 	// GetRebuildCount rises when the source discards its versions after damage. It must then claim an epoch again.
 	GetRebuildCount() int
 	// AddRestartGap lists the days that the store may have changed on another disk, of which this one would be a backup.
-	// newest, which may be nil, is what a central loss has left. The call precedes SaveEpoch.
-	AddRestartGap(newest *wire.Summary) error
+	// The call follows a central loss, and precedes SaveEpoch.
+	AddRestartGap() error
 }
 
 // needsRestore reports whether newest, the central tier's newest version, is not from the source's disk.
@@ -124,7 +124,7 @@ func (p *Protocol) listUnverifiedRestart(newest *wire.Summary) error {
 	if !hasEpoch || p.previousEpoch != 0 || !hasLostVersions {
 		return nil
 	}
-	return store.AddRestartGap(newest)
+	return store.AddRestartGap()
 }
 
 func (p *Protocol) adoptState(central *wire.Delta) error {
