@@ -15,5 +15,6 @@
   receipt can need `writes_equal_rows`. At first that hit 22 of 4,882 generated cafe receipts in daily files of 30, so a till without
   quantities over 1 now counts as one that writes a row for each unit. One that has both quantities and equal rows still needs the key.
 - **Test.** `internal/importer`: TestReceiptsUnderAnotherLaneAreConflicts, TestSingleReceiptUnderAnotherIdentityIsAConflict,
+  TestReceiptAtAWholeMinuteUnderAnotherZoneIsAConflict,
   TestOverlapOfOneRowWithoutAHeaderIsRejected, TestReceiptOfEqualRowsNeedsEvidence, TestSubtotalShowsWhetherEqualRowsAreCopies;
   TestSmallOverlapOfATillWithEqualRowsCountsOnce (expected to fail).

@@ -141,9 +141,12 @@ func (r *csvReader) rejectOrphans() {
 		return
 	}
 	// Where a receipt's rows have one time, an orphan has its second. Otherwise it can lie between other rows.
-	step := int64(1)
-	if slices.ContainsFunc(e.receipts, func(c *csvReceipt) bool { return c.duration > 0 }) {
-		step = int64(maxUnnumberedMargin / time.Second)
+	step, startTimes := int64(1), map[string]time.Time{}
+	for _, c := range e.receipts {
+		startTimes[c.id] = cmp.Or(startTimes[c.id], c.time) // Pages are not joined yet.
+		if !c.lastTime.Equal(startTimes[c.id]) {
+			step = int64(maxUnnumberedMargin / time.Second)
+		}
 	}
 	receiptsByNumber, receiptsByTime := e.groupByNumber(), map[int64][]*csvReceipt{}
 	for _, c := range e.receipts {
@@ -157,6 +160,7 @@ func (r *csvReader) rejectOrphans() {
 			receiptsByNumber[cmp.Or(orphan.number, orphan.shiftedNumber)], receiptsByTime[orphan.time.Unix()/step])
 		if orphan.time.IsZero() && step > 1 && orphan.previous != nil {
 			candidates = append(candidates, receiptsByTime[orphan.previous.lastTime.Unix()/step]...)
+			candidates = append(candidates, orphan.previous.predecessor) // The neighbors' clock can be wrong.
 		}
 		if orphan.time.IsZero() && step > 1 && orphan.next != nil {
 			candidates = append(candidates, receiptsByTime[orphan.next.time.Unix()/step]...)
@@ -170,7 +174,7 @@ func (r *csvReader) rejectOrphans() {
 		row.originalIDs = orphan.originalIDs
 		rejection := row.buildRecord(codeInvalid, orphan.err.Error())
 		rejection.key = receiptKey{lane: orphan.lane, number: orphan.number}
-		rejection.dates = append(rejection.dates, orphan.date)
+		rejection.dates, rejection.ownDate = append(rejection.dates, orphan.date), orphan.date
 		rejection.isReused = r.mapping.ReceiptScope == scopeTime
 		r.rejections = append(r.rejections, rejection)
 	}

@@ -30,7 +30,8 @@ type rejectedRecord struct {
 	key   receiptKey
 	times []time.Time
 	// dates holds the dates of its originals, which it would revise, and its own if its time is unreadable.
-	dates []cell.Day
+	dates   []cell.Day
+	ownDate cell.Day
 	// originalIDs holds the receipts that it voids or returns, and originalDays their days, as addOriginalDays finds them.
 	originalIDs  []string
 	originalDays []cell.Day
@@ -51,7 +52,7 @@ func (e *entry) buildRecord(code, message string) rejectedRecord {
 	if !e.time.IsZero() {
 		r.times = []time.Time{e.time}
 	} else if date, hasDate := r.key.getDay(); hasDate {
-		r.dates = append(r.dates, date)
+		r.dates, r.ownDate = append(r.dates, date), date
 	}
 	for _, id := range e.originalIDs {
 		if date, hasDate := parseID(id).getDay(); hasDate && int(e.getDay()-date) <= e.source.catalog.CorrectionWindowDays {
@@ -257,6 +258,11 @@ func (g *gapReporter) describeRecord(r *rejectedRecord, instant time.Time) (patt
 		if isOuter && g.isValidDay(outerDay) && outerDay <= g.today &&
 			!slices.ContainsFunc(r.listStatedDays(instant), g.plausibleDays.Contains) {
 			days = append(days, outerDay)
+		}
+		// An export of the neighbors' days need not have a row of another date.
+		if instant.IsZero() && hasWholeKey && g.isValidDay(r.ownDate) && isOuter &&
+			(r.ownDate < pattern.firstDay || r.ownDate > pattern.lastDay) {
+			pattern.stretch = stretch{firstDay: r.ownDate, lastDay: r.ownDate}
 		}
 		if instant.IsZero() && hasWholeKey && !r.isReused && pattern.firstDay == pattern.lastDay {
 			pattern.laneHash, pattern.numberHash = hashField(r.key.lane), hashField(r.key.number)

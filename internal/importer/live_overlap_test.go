@@ -32,3 +32,20 @@ func TestHistoryThatOverlapsLiveSalesIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestNextDaysReceiptsDoNotEndTheGapOfARowWithADate(t *testing.T) {
+	const damaged, next = "1,2,2027-01-04 noon,,milk,1,9.00,sale\n", "1,%[1]d,2027-01-05 10:0%[1]d,,milk,1,1.00,sale"
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("100 2027-01-04 2027-01-05", "time of day", mapping, tillHeader+damaged+repeatRow(next, 1, 1))
+	s.checkImport("300 2027-01-04 2027-01-05", "stays a gap", mapping, tillHeader+repeatRow(next, 1, 3))
+	s.checkImport("1200", "", mapping, tillHeader+strings.Replace(damaged, "noon", "23:00", 1))
+}
+
+func TestReceiptAtAWholeMinuteUnderAnotherZoneIsAConflict(t *testing.T) {
+	s, mapping := newTestStore(t, testCatalog), readReadyMapping("square")
+	first := squareHeader + formatSquareRow("09:00:00", "T1", "1.00", "Payment")
+	s.checkImport("300", "", mapping+"time_zone: America/Chicago",
+		first+formatSquareRow("08:00:07", "T0", "2.00", "Payment"))
+	s.checkImport("1000 2027-01-04", "already recorded", mapping,
+		first+formatSquareRow("09:10:07", "T2", "3.00", "Payment")+formatSquareRow("09:20:07", "T3", "4.00", "Payment"))
+}

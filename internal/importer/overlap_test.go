@@ -113,3 +113,17 @@ func TestReceiptOnManyPagesKeepsTheLineLimit(t *testing.T) {
 	checkFiles(t, noTotals, "more than 5000 lines", readLineMapping(),
 		flagHeader+repeatRow(row, 1, 3000)+flagHeader+repeatRow(row, 3001, 3000))
 }
+
+func TestDamagedRowRejectsItsReceiptAcrossPagesAndWrongClocks(t *testing.T) {
+	const other = "2,7,2027-01-04 10:00:02,,milk,1,2.00,sale\n"
+	const last, unnumbered = "1,7,2027-01-04 10:00:11,,milk,1,4.00,sale\n", "1,,2027-01-04 10:00:01,,milk,1,1.00,sale\n"
+	later := strings.Replace(other, "00:02", "00:12", 1)
+	checkFiles(t, noTotals, "may belong", readSample("cases/till.yaml"),
+		tillHeader+strings.Join([]string{unnumbered, other, last, later}, tillHeader))
+	reset := strings.NewReplacer("2027-01-04", "2000-01-01").Replace
+	result := must(readContent(t, readSample("cases/till.yaml"), tillHeader+last+reset(other)+
+		"1,2027-01-04 10:00:20,,milk,1,1.00,sale\n"+reset(later)))
+	if len(result.entries) != 0 {
+		t.Errorf("%s is valid without its shifted row", result.entries[0].id)
+	}
+}

@@ -80,7 +80,7 @@ func (s *recordedSet) addEvidentChanges(entries []*entry, isEvident map[mappingC
 			found := evidences[change]
 			// Busy lanes have single receipts with one number, second and total, so one is evidence only after
 			// another, or at an end of the lane's day, where exports overlap.
-			isExact := r.time.Unix() == e.time.Add(change.shift).Unix() && !isWholeMinute(e.time) &&
+			isExact := r.time.Unix() == e.time.Add(change.shift).Unix() && !e.lacksSeconds && s.hasSeconds &&
 				(found.nextIndex == index || index == len(entries)-1)
 			if found.nextIndex != index {
 				found.runAmounts = nil
@@ -153,7 +153,8 @@ func (s *recordedSet) findCoincidence(entries []*entry, rule coincidenceRule) (i
 	for _, e := range entries {
 		candidates := s.listUnmatched(e.time)
 		index := slices.IndexFunc(candidates, func(r *recordedReceipt) bool {
-			return (!rule.needsSeconds || r.time.Unix() == e.time.Unix() && !e.lacksSeconds) && r.hasTotals(e.listTotals())
+			isExact := r.time.Unix() == e.time.Unix() && !isWholeMinute(e.time)
+			return (isExact || !rule.needsSeconds) && r.hasTotals(e.listTotals())
 		})
 		if index < 0 {
 			clear(runAmounts)
