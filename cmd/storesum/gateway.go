@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -84,9 +85,9 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 		return err
 	}
 	defer directory.Close()
-	if err := storeBundle.EnsureLocalSuffix(); err != nil {
-		logger.Warn("cannot save a local suffix in the bundle's "+pki.AdminTokenFile+", so no caller is local; "+
-			"make --bundle writable and restart", "error", err)
+	if err := storeBundle.EnsureLocalSuffix(options.dataDirectory); err != nil {
+		logger.Warn("cannot save the local "+pki.AdminTokenFile+" in both --bundle and --data-dir; "+
+			"local programs need the one that was saved", "error", err)
 	}
 	config.Directory = directory
 	config.Catalog, err = catalogfile.LoadOrKeep(options.dataDirectory, storeBundle.Catalog)
@@ -126,14 +127,18 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 		},
 	})
 	go renewer.Run(ctx, link.SendHeartbeat)
-	return serveGateway(ctx, options.listenAddress, node, link, storeBundle, logger)
+	return serveGateway(ctx, options, node, link, storeBundle, logger)
 }
 
 func serveGateway(
-	ctx context.Context, address string, node *gateway.Gateway, link *uplink.Client, storeBundle *pki.Bundle,
+	ctx context.Context, options gatewayOptions, node *gateway.Gateway, link *uplink.Client, storeBundle *pki.Bundle,
 	logger *slog.Logger,
 ) error {
-	listener, err := storeBundle.ListenHTTP(address)
+	dataDirectory, err := filepath.Abs(options.dataDirectory)
+	if err != nil {
+		return err
+	}
+	listener, err := storeBundle.ListenHTTP(options.listenAddress)
 	if err != nil {
 		return err
 	}
@@ -145,7 +150,8 @@ func serveGateway(
 		prometheus.NewGaugeFunc(expiry, func() float64 { return float64(storeBundle.GetCertificateExpiry().Unix()) }))
 	handler := server.NewHandler(server.Config{
 		Gateway: node, POSToken: storeBundle.POSToken, AdminToken: storeBundle.AdminToken,
-		LocalSuffix: storeBundle.LocalSuffix, Metrics: registry, Reconnect: link.Reconnect,
+		LocalSuffix: storeBundle.LocalSuffix, LocalTokenDirectory: dataDirectory,
+		Metrics: registry, Reconnect: link.Reconnect,
 		GetSyncStatus: func() server.SyncStatus {
 			status := link.GetStatus()
 			return server.SyncStatus{IsConnected: status.IsConnected, IsFenced: status.IsFenced, LastError: status.LastError}

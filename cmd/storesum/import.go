@@ -70,7 +70,9 @@ func (f *importFlags) runImport(command *cobra.Command, paths []string) error {
 	options := importer.Options{Catalog: store.Catalog, Format: f.format}
 	var gateway *client.Gateway
 	if !f.isDryRun {
-		access := inspect.Access{StoreBundle: f.bundleDirectory, Gateways: []string{f.gatewayAddress}}
+		access := inspect.Access{
+			StoreBundle: f.bundleDirectory, Gateways: []string{f.gatewayAddress}, SeeksLocalTokens: true,
+		}
 		nodes, err := access.OpenNodes(false, 0)
 		if err != nil {
 			return err

@@ -19,6 +19,7 @@ func init() {
 		Args: cobra.NoArgs,
 	}
 	access := addAccessFlags(command)
+	access.SeeksLocalTokens = true
 	addGatewayFlags(command, access)
 	skipWait := command.Flags().Bool("no-wait", false,
 		"do not wait for the aggregators' acknowledgement, as at an offline store")

@@ -105,7 +105,7 @@ paths:
       summary: Release everything recorded so far
       description: >-
         From another machine, it only closes the ended days, unless the store is past its closed date or has had no
-        transaction for 24 hours.
+        transaction for 24 hours. From the store's machine without the local admin.token, it gets 403.
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}
@@ -169,6 +169,7 @@ paths:
                                  outdated_calendar]
                   rejected_count: {type: integer}
                   quarantined_count: {type: integer, description: Set aside since the last restore. Local callers only.}
+                  local_token_directory: {type: string, description: It has the admin.token that would make this caller local.}
                   warnings: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/catalog:

@@ -1,7 +1,10 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/rand"
+	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -24,17 +27,37 @@ func splitAdminToken(content string) (adminToken, localSuffix string) {
 // isInOutputDirectory reports whether the bundle at path is the operator's own. It gets no local suffix, because every
 // copy of it would have the same one.
 func isInOutputDirectory(path string) bool {
-	return !isMissing(path + "/../../" + authorityDirectory + "/" + authorityKeyFile) // Join would not follow a symlink.
+	_, err := os.Stat(path + "/../../" + authorityDirectory + "/" + authorityKeyFile) // Join would not follow a symlink.
+	return err == nil
 }
 
-// EnsureLocalSuffix gives an installed store bundle a LocalSuffix, and saves it. After an error no caller has that
-// suffix. It must precede any concurrent use of the bundle.
-func (b *Bundle) EnsureLocalSuffix() error {
-	if b.LocalSuffix != "" || isInOutputDirectory(b.directory) {
+// ReadLocalSuffix returns the suffix that follows adminToken in the AdminTokenFile of directory, or empty text if that
+// file is unreadable, truncated or of another token.
+func ReadLocalSuffix(directory, adminToken string) string {
+	content, _ := ReadToken(filepath.Join(directory, AdminTokenFile))
+	token, localSuffix := splitAdminToken(content)
+	if token != adminToken || len(localSuffix) < len(generateLocalSuffix()) {
+		return ""
+	}
+	return localSuffix
+}
+
+// EnsureLocalSuffix gives an installed store bundle a LocalSuffix, and saves the whole token in the bundle and in
+// dataDirectory. The second copy serves a bundle that is read-only or copied again. The suffix applies even after an
+// error. It must precede any concurrent use of the bundle.
+func (b *Bundle) EnsureLocalSuffix(dataDirectory string) (err error) {
+	if b.LocalSuffix == "" && isInOutputDirectory(b.directory) {
 		return nil
 	}
-	b.LocalSuffix = generateLocalSuffix()
-	return vfs.ReplaceFile(filepath.Join(b.directory, AdminTokenFile), []byte(b.AdminToken+b.LocalSuffix+"\n"))
+	b.LocalSuffix = cmp.Or(b.LocalSuffix, ReadLocalSuffix(dataDirectory, b.AdminToken), generateLocalSuffix())
+	for _, directory := range []string{dataDirectory, b.directory} {
+		if ReadLocalSuffix(directory, b.AdminToken) != b.LocalSuffix {
+			content := []byte(b.AdminToken + b.LocalSuffix + "\n")
+			err = errors.Join(err, os.MkdirAll(directory, directoryMode),
+				vfs.ReplaceFile(filepath.Join(directory, AdminTokenFile), content))
+		}
+	}
+	return err
 }
 
 // addLocalSuffix returns adminToken for the bundle at path. It keeps the bundle's suffix, which a running gateway has.

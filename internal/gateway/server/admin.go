@@ -32,6 +32,10 @@ func buildVersionReply(version uint64, err error) (any, error) {
 }
 
 func (s *server) postSettle(_ http.ResponseWriter, request *http.Request) (any, error) {
+	if s.lacksLocalSuffix(request) { // A local program would take a remote settle for a forced release.
+		return nil, refusal.New(refusal.Forbidden, "a settle from the store's machine needs the admin.token in %s; "+
+			"through a proxy, send a Forwarded header to close only the ended days", s.LocalTokenDirectory)
+	}
 	defer s.Reconnect()
 	if !s.isLocal(request) {
 		return buildVersionReply(s.Gateway.SettleRemotely())
@@ -74,9 +78,13 @@ func (s *server) getStatus(_ http.ResponseWriter, request *http.Request) (any, e
 		gateway.Status
 		// QuarantinedCount hides the field of Status, which rises with each late sale, from a remote caller.
 		QuarantinedCount *int64 `json:"quarantined_count,omitempty"`
+		// LocalTokenDirectory lets a command that can read the gateway's files become local.
+		LocalTokenDirectory string `json:"local_token_directory,omitempty"`
 	}{SyncStatus: s.GetSyncStatus(), Status: s.Gateway.GetStatus()}
 	if s.isLocal(request) {
 		reply.QuarantinedCount = &reply.Status.QuarantinedCount
+	} else if s.lacksLocalSuffix(request) {
+		reply.LocalTokenDirectory = s.LocalTokenDirectory
 	}
 	return reply, nil
 }
@@ -104,7 +112,7 @@ func (s *server) checkCellReader(request *http.Request) error {
 func (s *server) listTransactions(writer http.ResponseWriter, request *http.Request) (any, error) {
 	if !s.isLocal(request) {
 		return nil, refusal.New(refusal.Forbidden, "%s is served only to a caller on the store's machine, with the "+
-			"admin.token of the bundle that the gateway loaded at its start", request.URL.Path)
+			"admin.token in the gateway's data directory", request.URL.Path)
 	}
 	var body struct {
 		Dates  []cell.Day `json:"dates"`

@@ -27,10 +27,10 @@ type SyncStatus struct {
 type Config struct {
 	Gateway              *gateway.Gateway
 	POSToken, AdminToken string
-	// LocalSuffix follows AdminToken in the token of a local caller.
-	LocalSuffix   string
-	Metrics       prometheus.Gatherer
-	GetSyncStatus func() SyncStatus
+	// LocalSuffix follows AdminToken in the token of a local caller. The admin.token in LocalTokenDirectory has both.
+	LocalSuffix, LocalTokenDirectory string
+	Metrics                          prometheus.Gatherer
+	GetSyncStatus                    func() SyncStatus
 	// Reconnect ends the sync client's backoff, so that a settle is delivered at once.
 	Reconnect func()
 }
@@ -133,6 +133,12 @@ func (s *server) guardCells(next route) route {
 // tokens too, so they must not reveal a basket, even through a TCP proxy, which connects like a local program.
 func (s *server) isLocal(request *http.Request) bool {
 	return strings.HasSuffix(httpapi.GetBearerToken(request), s.LocalSuffix) && hasLocalOrigin(request)
+}
+
+// lacksLocalSuffix reports whether only its token makes the caller remote. It is then a local program with the
+// operator's token, or the operator behind a TCP proxy.
+func (s *server) lacksLocalSuffix(request *http.Request) bool {
+	return hasLocalOrigin(request) && !s.isLocal(request)
 }
 
 // hasLocalOrigin reports whether the connection is from the store's machine, and no HTTP proxy has forwarded the

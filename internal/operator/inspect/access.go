@@ -2,10 +2,12 @@ package inspect
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"time"
@@ -29,6 +31,8 @@ type Access struct {
 	GatewaysPath string
 	// StoreBundle is a store's bundle directory, for use at the store. Gateways then holds one bare address.
 	StoreBundle string
+	// SeeksLocalTokens makes the command a local caller of each gateway whose data directory it can read.
+	SeeksLocalTokens bool
 }
 
 // OpenAnalyst returns a client of all aggregators.
@@ -123,6 +127,7 @@ func (a *Access) openStores() (stores []Store, err error) {
 	if err != nil {
 		return nil, err
 	}
+	var logins []gatewayLogin
 	for _, entry := range entries {
 		directory := cmp.Or(a.StoreBundle, filepath.Join(a.Directory, "stores", entry.storeID))
 		token, err := pki.ReadToken(filepath.Join(directory, pki.AdminTokenFile))
@@ -130,10 +135,45 @@ func (a *Access) openStores() (stores []Store, err error) {
 			return nil, fmt.Errorf("no admin token for store %q: check the store id and --chain-dir or --bundle (%w)",
 				entry.storeID, err)
 		}
-		gateway := client.NewGateway(entry.address, token, client.WithTLS(requireStore(config, entry.storeID)))
-		stores = append(stores, Store{entry.storeID, gateway})
+		logins = append(logins, gatewayLogin{entry, token, requireStore(config, entry.storeID)})
+	}
+	if a.SeeksLocalTokens {
+		// A gateway that does not answer keeps its token, and fails in the command itself.
+		for index, suffix := range callAll(context.Background(), localSuffixTimeout, logins, gatewayLogin.findLocalSuffix) {
+			logins[index].token += suffix.value
+		}
+	}
+	for _, login := range logins {
+		stores = append(stores, Store{login.storeID, login.openClient()})
 	}
 	return stores, nil
+}
+
+const localSuffixTimeout = 3 * time.Second
+
+// gatewayLogin holds the parameters of a gateway's client.
+type gatewayLogin struct {
+	gatewayEntry
+	token  string
+	config *tls.Config
+}
+
+func (l gatewayLogin) openClient() *client.Gateway {
+	return client.NewGateway(l.address, l.token, client.WithTLS(l.config))
+}
+
+// findLocalSuffix returns what the token lacks to be local, or empty text. The gateway names the directory, but only a
+// file that starts with that gateway's own token is used, so it can obtain no other secret.
+func (l gatewayLogin) findLocalSuffix(ctx context.Context) (string, error) {
+	gateway := l.openClient()
+	defer gateway.Close()
+	var status struct {
+		Directory string `json:"local_token_directory"`
+	}
+	if err := gateway.Call(ctx, http.MethodGet, "/v1/status", nil, &status); err != nil || status.Directory == "" {
+		return "", err
+	}
+	return pki.ReadLocalSuffix(status.Directory, l.token), nil
 }
 
 func (a *Access) listGatewayEntries() (entries []gatewayEntry, err error) {

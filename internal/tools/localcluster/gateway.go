@@ -50,7 +50,7 @@ func (g *Gateway) adoptLocalSuffix() error {
 	if err != nil {
 		return nil //nolint:nilerr // The process reports a bundle that does not load.
 	}
-	if err := bundle.EnsureLocalSuffix(); err != nil {
+	if err := bundle.EnsureLocalSuffix(g.DataDirectory); err != nil {
 		return err
 	}
 	if token := bundle.AdminToken + bundle.LocalSuffix; token != g.AdminToken {

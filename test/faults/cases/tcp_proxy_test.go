@@ -2,7 +2,9 @@ package cases
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/storesum/storesum/client"
@@ -52,4 +54,29 @@ func TestOperatorBehindATCPProxyListsNoReceiptsOfAGatewayInTheOutputDirectory(t 
 	}
 	f := startFixture(t, fixtureOptions{storeCount: 1, aggregatorCount: 1})
 	f.requireOperatorIsRemote(f.stores[0])
+}
+
+// A bundle that was copied again has no suffix in its file, like one that the gateway cannot write.
+func TestCommandsAtTheStoreStayLocalWithoutTheSuffixInTheBundle(t *testing.T) {
+	f := startFixture(t, fixtureOptions{storeCount: 1, aggregatorCount: 1})
+	s := f.stores[0]
+	issuedToken := s.AdminToken
+	s.BundleDirectory = f.copyDirectory(s.BundleDirectory)
+	f.requireNoError(s.Restart(f.ctx))
+	tokenPath := filepath.Join(s.BundleDirectory, pki.AdminTokenFile)
+	f.requireNoError(os.WriteFile(tokenPath, []byte(issuedToken+"\n"), 0o600))
+	s.recordHours(1)
+
+	_, err := client.NewGateway(s.HTTPAddress, issuedToken).Settle(f.ctx)
+	f.requireRefusal(err, http.StatusForbidden, client.CodeForbidden)
+	output := f.runCommand("settle", "--bundle", s.BundleDirectory, "--gateway", s.HTTPAddress)
+	if !strings.Contains(output, "withheld 0") {
+		t.Errorf("settle forced no release: %s", output)
+	}
+
+	f.requireNoError(s.Restart(f.ctx))
+	token, err := pki.ReadToken(tokenPath)
+	f.requireNoError(err)
+	_, err = client.NewGateway(s.HTTPAddress, token).ListTransactions(f.ctx, []string{formatDate(0)})
+	f.requireNoError(err)
 }
