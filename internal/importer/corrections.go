@@ -30,7 +30,8 @@ const secondsMargin = time.Minute - time.Second
 
 // gapPattern describes the correction of a rejection. Each of its three parts suffices, and is zero if unknown.
 type gapPattern struct {
-	// A receipt has this lane and number, at unixTime or, if that is 0, on firstDay.
+	// A receipt has this lane and number, at unixTime or, if that is 0, on firstDay. Without lastDay, that is the date
+	// that the file gives the receipt, and no business day.
 	laneHash, numberHash uint32
 	unixTime             int64
 	margin               time.Duration
@@ -255,6 +256,9 @@ func (c *correctionIndex) isCorrected(id string, day cell.Day) bool {
 		switch {
 		case key.lane != "" && p.laneHash != 0 && hashField(key.lane) != p.laneHash, e.isCancelledBefore(instant):
 			return false
+		case p.unixTime == 0 && p.lastDay == 0:
+			date, hasDate := key.getDay()
+			return date == p.firstDay || !hasDate && (cell.GetDay(e.time) == p.firstDay || e.getDay() == p.firstDay)
 		case p.unixTime == 0:
 			return p.firstDay == p.lastDay && e.getDay() == p.firstDay
 		}

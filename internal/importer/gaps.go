@@ -260,11 +260,11 @@ func (g *gapReporter) describeRecord(r *rejectedRecord, instant time.Time) (patt
 			days = append(days, outerDay)
 		}
 		// An export of the neighbors' days need not have a row of another date.
-		if instant.IsZero() && hasWholeKey && g.isValidDay(r.ownDate) && isOuter &&
-			(r.ownDate < pattern.firstDay || r.ownDate > pattern.lastDay) {
-			pattern.stretch = stretch{firstDay: r.ownDate, lastDay: r.ownDate}
+		hasOtherDate := isOuter && g.isValidDay(r.ownDate) && (r.ownDate < pattern.firstDay || r.ownDate > pattern.lastDay)
+		if instant.IsZero() && hasWholeKey && hasOtherDate {
+			pattern.stretch = stretch{firstDay: r.ownDate}
 		}
-		if instant.IsZero() && hasWholeKey && !r.isReused && pattern.firstDay == pattern.lastDay {
+		if instant.IsZero() && hasWholeKey && (hasOtherDate || !r.isReused && pattern.firstDay == pattern.lastDay) {
 			pattern.laneHash, pattern.numberHash = hashField(r.key.lane), hashField(r.key.number)
 		}
 		if isOuter && hasWrongClock {

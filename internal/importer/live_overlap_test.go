@@ -49,3 +49,11 @@ func TestReceiptAtAWholeMinuteUnderAnotherZoneIsAConflict(t *testing.T) {
 	s.checkImport("1000 2027-01-04", "already recorded", mapping,
 		first+formatSquareRow("09:10:07", "T2", "3.00", "Payment")+formatSquareRow("09:20:07", "T3", "4.00", "Payment"))
 }
+
+func TestReceiptAfterMidnightEndsTheGapOfItsRowWithoutATime(t *testing.T) {
+	s, mapping := newTestStore(t, caseCatalog), readReadyMapping("square")
+	s.checkImport("100 2027-01-03 2027-01-04", "time of day", mapping, squareHeader+
+		strings.Replace(formatSquareRow("20:00:07", "T1", "1.00", "Payment"), "01-04", "01-03", 1)+
+		formatSquareRow("night", "T2", "2.00", "Payment"))
+	s.checkImport("300", "", mapping, squareHeader+formatSquareRow("01:00:07", "T2", "2.00", "Payment"))
+}
