@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -611,7 +610,9 @@ type Entry struct {
 	AnnouncedEpoch   uint64 `protobuf:"varint,7,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`
 	AnnouncedVersion uint64 `protobuf:"varint,8,opt,name=announced_version,json=announcedVersion,proto3" json:"announced_version,omitempty"`
 	// The highest epoch of which the replica may have lost states that no other replica had.
-	LostEpoch     uint64 `protobuf:"varint,9,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
+	LostEpoch uint64 `protobuf:"varint,9,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
+	// Summary.digest of that version, or 0 from an earlier release.
+	Digest        uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +706,13 @@ func (x *Entry) GetAnnouncedVersion() uint64 {
 func (x *Entry) GetLostEpoch() uint64 {
 	if x != nil {
 		return x.LostEpoch
+	}
+	return 0
+}
+
+func (x *Entry) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
 	}
 	return 0
 }
@@ -833,7 +841,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bPREPARED\x10\x02\x12\r\n" +
 	"\tCOMMITTED\x10\x03\x12\x0e\n" +
 	"\n" +
-	"CANCELLING\x10\x04\"\x9b\x02\n" +
+	"CANCELLING\x10\x04\"\xb3\x02\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -844,7 +852,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x0fannounced_epoch\x18\a \x01(\x04R\x0eannouncedEpoch\x12+\n" +
 	"\x11announced_version\x18\b \x01(\x04R\x10announcedVersion\x12\x1d\n" +
 	"\n" +
-	"lost_epoch\x18\t \x01(\x04R\tlostEpoch\"\x92\x01\n" +
+	"lost_epoch\x18\t \x01(\x04R\tlostEpoch\x12\x16\n" +
+	"\x06digest\x18\n" +
+	" \x01(\x06R\x06digest\"\x92\x01\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12!\n" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x121\n" +

@@ -16,7 +16,7 @@ import (
 
 // forkState is what R4 knows about the local state of a store. A new local state resets it.
 type forkState struct {
-	// backupManifest is the local manifest, once a fetch has needed it.
+	// backupManifest is the local manifest, once the first fetch has read it.
 	backupManifest *wire.Manifest
 	// rejectedHeads lists the states of peers that lack days of the backup. They are not fetched again.
 	rejectedHeads []crdt.Head
@@ -29,9 +29,23 @@ func (s *store) holdsBackup() bool {
 		slices.ContainsFunc(s.summary.GetGaps(), func(gap *wire.Gap) bool { return gap.Reason == wire.Gap_RESTORED_BACKUP })
 }
 
+func (s *store) needsBackupManifest() bool {
+	return !s.local.isReady && s.backupManifest == nil && s.holdsBackup()
+}
+
+// hasRivalAtHead reports whether a peer has other cells under the head of the backup.
+func (s *store) hasRivalAtHead() bool {
+	return s.holdsBackup() && s.selectEntries(func(e *entry) bool {
+		return e.head == s.local.head && e.digest != 0 && e.digest != s.summary.Digest
+	}) != 0
+}
+
 // rejectFork reports whether R4 forbids the peer's delta, and records its head if so. A ready replica must follow its
 // peers, since it counts in their quorums.
 func (s *store) rejectFork(delta *wire.Delta) bool {
+	if s.needsBackupManifest() {
+		return true // A fetch brings the state again.
+	}
 	if s.local.isReady || !s.holdsBackup() ||
 		!crdt.IsOtherHistory(s.summary, delta.Summary) && !crdt.DeletesDay(delta, s.backupManifest) {
 		return false
@@ -58,7 +72,7 @@ func (s *store) selectSources() memberSet {
 
 // trackFork keeps shard.forkedStores current.
 func (s *store) trackFork() {
-	if len(s.rejectedHeads) > 0 && !s.local.isReady && s.isBehind() {
+	if !s.local.isReady && (len(s.rejectedHeads) > 0 && s.isBehind() || s.hasRivalAtHead()) {
 		s.shard.forkedStores[s.code] = true
 	} else {
 		delete(s.shard.forkedStores, s.code)

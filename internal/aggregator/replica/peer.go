@@ -189,6 +189,7 @@ func (n *Node) setPeerEntries(p *peer, entries []*wire.Entry) []*store {
 				promise:   crdt.Promise{Epoch: e.PromisedEpoch, Claimant: e.Claimant},
 				isReady:   e.Ready,
 				lostEpoch: e.LostEpoch,
+				digest:    e.Digest,
 			})
 			changed = append(changed, s)
 		}

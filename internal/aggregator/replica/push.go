@@ -54,6 +54,9 @@ func (n *Node) advancePush(s *store, r *request) {
 	case s.needsNewClaim(head.Epoch):
 		n.refuseRequest(r.session, wire.Refusal_SUPERSEDED, fmt.Sprintf("epoch %d was not granted over the restored state",
 			head.Epoch))
+	case s.holdsBackup() && crdt.IsOtherHistory(s.summary, delta.Summary):
+		n.refuseRequest(r.session, wire.Refusal_UNAVAILABLE,
+			"the restored backup has earlier days than this gateway; upgrade the gateway, which then adopts them")
 	case order != nil:
 		// Otherwise anti-entropy closes the gap.
 		if s.selectAhead()&n.selectResponsive(s.shard) == 0 || n.isRepairOverdue(s) {

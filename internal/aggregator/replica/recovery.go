@@ -49,7 +49,7 @@ func (n *Node) startIncarnation() {
 // head or promise, so it is enough to have merged from every peer or, by E2, from the in-sync set.
 func (n *Node) recoverStore(s *store) {
 	sh := s.shard
-	if !n.canRecover(sh) {
+	if !n.canRecover(sh) || s.hasRivalAtHead() {
 		return
 	}
 	merged := s.selectMerged()

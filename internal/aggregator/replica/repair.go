@@ -101,7 +101,8 @@ func (n *Node) startFetch(s *store) {
 		}
 		n.sendToPeer(source, wire.PriorityLive, &wire.PeerMessage{Body: &wire.PeerMessage_Fetch{Fetch: fetch}})
 	}
-	if s.isDiverged || s.summary == nil { // A damaged store has no summary, but keeps its intact days.
+	// A damaged store has no summary, but keeps its intact days.
+	if s.isDiverged || s.summary == nil || s.needsBackupManifest() {
 		n.Disk.ReadManifest(s.code, sendFetch)
 	} else {
 		sendFetch(nil, nil)

@@ -14,6 +14,7 @@ import (
 type entry struct {
 	head    crdt.Head
 	promise crdt.Promise
+	digest  uint64 // Of a peer's head, or 0 if it has reported none.
 	// announced is a head that the replica has fsynced and offers for reads; see announceHead.
 	announced crdt.Head
 	// lostEpoch is the highest epoch of which the replica may have lost states that no other replica had.
