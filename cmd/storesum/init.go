@@ -19,10 +19,8 @@ func init() {
 			"DIR holds the chain's private keys and numbering: keep it secret and back it up.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if !isCutoffConfirmed {
-				if err := operator.CheckInit(command.Context(), chainFilePath, outputDirectory); err != nil {
-					return err
-				}
+			if err := operator.PrepareInit(command.Context(), chainFilePath, outputDirectory, isCutoffConfirmed); err != nil {
+				return err
 			}
 			catalog, err := pki.Init(chainFilePath, outputDirectory)
 			if err != nil {
