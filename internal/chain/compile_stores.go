@@ -125,13 +125,19 @@ func (c *compiler) checkCalendars(previous *Catalog) {
 // checkPastDays refuses a calendar that would reinterpret a business day that may already have cells.
 func (c *compiler) checkPastDays(fileIndex int, store *Store, calendar Calendar) {
 	day, isChanged := store.Calendar.FindChangedDay(calendar, *cmp.Or(store.Opened, new(cell.Day)), c.now)
-	if isChanged {
+	if isChanged && !store.IsAfterRemoval(day) {
 		before, after := store.Calendar.getRule(day), calendar.getRule(day)
 		c.reportProblem(keyPath{"stores", fileIndex, "time_zone"},
 			"store %q would change from %s, start hour %d, to %s, start hour %d, for days that have begun (from %s); "+
 				"keep the old values and add an entry with a future date to time_zone_changes or business_day_start_hour_changes",
 			store.ID, before.TimeZone, before.StartHour, after.TimeZone, after.StartHour, day)
 	}
+}
+
+// IsAfterRemoval reports whether day follows the store's last one, and the chain file no longer lists it. Its calendar
+// has then missed the chain's changes.
+func (s *Store) IsAfterRemoval(day cell.Day) bool {
+	return s.Removed && s.Closed != nil && day > *s.Closed
 }
 
 // FindChangedDay returns a day from firstDay on that has begun by now, and to which next gives another time zone or

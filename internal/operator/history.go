@@ -58,7 +58,8 @@ func (c *changeList) addsStore() bool {
 func (o *Operator) checkRecordedDays(ctx context.Context, installed, next *chain.Catalog) error {
 	for _, store := range installed.Stores {
 		calendar := next.Stores[store.Code].Calendar
-		if _, isChanged := store.Calendar.FindChangedDay(calendar, 0, time.Now()); !isChanged {
+		changedDay, isChanged := store.Calendar.FindChangedDay(calendar, 0, time.Now())
+		if !isChanged || o.hasNoSalesSinceRemoval(ctx, &store, calendar, changedDay) {
 			continue
 		}
 		query := client.Query{
@@ -80,4 +81,23 @@ func (o *Operator) checkRecordedDays(ctx context.Context, installed, next *chain
 		}
 	}
 	return nil
+}
+
+// hasNoSalesSinceRemoval reports whether a removed store has no cell that calendar, which differs from changedDay on,
+// would reinterpret. The day before keeps its hours unless it gets shorter.
+func (o *Operator) hasNoSalesSinceRemoval(
+	ctx context.Context, store *chain.Store, calendar chain.Calendar, changedDay cell.Day,
+) bool {
+	if !store.IsAfterRemoval(changedDay) {
+		return false
+	}
+	previousStart, _ := store.Calendar.GetDayBounds(changedDay)
+	if start, _ := calendar.GetDayBounds(changedDay); start.Before(previousStart) {
+		changedDay--
+	}
+	query := client.Query{
+		From: changedDay.String(), To: cell.MaxDay.String(), Filter: client.Filter{Store: []string{store.ID}},
+	}
+	var result struct{ Total client.Totals }
+	return o.callAny(ctx, http.MethodPost, queryPath, query, &result) == nil && result.Total == client.Totals{}
 }
