@@ -3,6 +3,9 @@
 - **Found by** an independent tester (a model) of the fix for restores.
 - **Symptom.** Against empty aggregators it passed the backup's version. Rotation deleted three days, and after a restore the gateway overwrote them.
 - **Cause.** The first recorded day, by which the earlier fix tells histories apart, is the same on an old disk.
-- **Fix.** A day that a divergent state lacks is the evidence. `backup` then keeps its own state and fails, and after a restore the gateway adopts the central state. `verify --backup` asks for the backup's last two days of each store, since such a gateway skips the days up to its restart.
-- **Cost.** One query for each of those dates. `verify` also reports a day whose sales were all voided since, until the next backup. Neither check sees a fork that has sales on each of the backup's days.
-- **Test.** `cases.TestBackupKeepsDaysThatAnOldGatewayDiskLacks`, `cases.TestOldGatewayDiskAdoptsRestoredDays`, `cases.TestVerifyFindsDaysThatAnOldGatewayDiskLacks`
+- **Fix.** A day that a divergent state lacks is the evidence. `backup` then keeps its own state and fails, and after a restore the gateway adopts the central state.
+- **Later.** Another tester found a disk from the middle of the backup's last day, which lacks no whole day. `backup` and `verify --backup` now also take less footfall on a day that is a gap as evidence: within one history it falls only with control totals that end the gap.
+- **Open.** After a restore such a gateway still replaces that day, which is a gap; the backup keeps its state. A gateway sees only the digests of central days, and to adopt at each divergence would quarantine intact disks. A gateway of bba488e on an old disk replaces whole days too.
+- **Cost.** `verify` reads the backup's days that are gaps, and sends one query for each such store. A backup that finds such a day starts again. Neither check sees a fork with at least the backup's footfall on each day.
+- **Tried and rejected.** Checking in `verify` only that the backup's last two days have any cell: a day of only returns failed it, and a replay of those days passed it.
+- **Test.** `cases.TestBackupKeepsDaysThatAnOldGatewayDiskLacks`, `cases.TestOldGatewayDiskAdoptsRestoredDays`, `cases.TestVerifyFindsDaysThatAnOldGatewayDiskLacks`, `cases.TestBackupKeepsAnAfternoonThatAnOldGatewayDiskLacks`, `cases.TestVerifyPassesForADayOfOnlyReturns`; `cases.TestOldGatewayDiskAdoptsARestoredAfternoon`, expected to fail

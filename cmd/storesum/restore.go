@@ -39,7 +39,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		options := backup.RestoreOptions{Catalog: catalog}
+		options := backup.RestoreOptions{Catalog: catalog, Time: time.Now()}
 		if *issuedPath != "" {
 			options.Issued, err = pki.ReadIssued(*issuedPath)
 			if err != nil {

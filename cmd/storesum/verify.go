@@ -45,11 +45,8 @@ func init() {
 			if err != nil {
 				return err
 			}
-			options.Backup = selected.ListStores()
+			options.Backup, options.ReadBackupFootfall = selected.ListStores(), selected.ReadFootfall
 			options.BackupFirstDays, err = selected.ListFirstDays()
-			if err == nil {
-				options.BackupLastDays, err = selected.ListLastDays()
-			}
 			if err != nil {
 				return err
 			}

@@ -1,66 +1,62 @@
 package storage
 
 import (
-	"cmp"
-	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 
+	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// ReadImageLastDays returns, for each store of catalog, the last dayCount days on which the image has cells,
-// descending. It leaves out the days of a shard that have multi-day cells, and only reads the image.
-func ReadImageLastDays(path string, catalog *chain.Catalog, dayCount int) (map[chain.StoreCode][]cell.Day, error) {
+// ReadImageFootfall returns, by store code, the footfall of each day in ranges for which the image has cells. It leaves
+// out the days of a shard that have multi-day cells, and only reads the image.
+func ReadImageFootfall(
+	path string, catalog *chain.Catalog, ranges map[chain.StoreCode][]cell.DayRange,
+) (map[chain.StoreCode]map[cell.Day]int64, error) {
 	c, err := readImageCheckpoint(path)
 	if err != nil {
 		return nil, err
 	}
-	shardStores := map[chain.ShardCode][]chain.StoreCode{}
+	shardStores, footfall := map[chain.ShardCode][]chain.StoreCode{}, map[chain.StoreCode]map[cell.Day]int64{}
 	for _, store := range catalog.Stores {
-		shardStores[store.Shard] = append(shardStores[store.Shard], store.Code)
+		shardStores[store.Shard], footfall[store.Code] = append(shardStores[store.Shard], store.Code), map[cell.Day]int64{}
 	}
-	slices.SortFunc(c.Days, func(a, b checkpointDay) int { return cmp.Compare(b.Day, a.Day) })
-	lastDays := map[chain.StoreCode][]cell.Day{}
-	needsDay := func(store chain.StoreCode) bool { return len(lastDays[store]) < dayCount }
 	for _, saved := range c.Days {
-		if len(saved.SpanTotals) > 0 || !slices.ContainsFunc(shardStores[saved.Shard], needsDay) {
+		isSelected := func(store chain.StoreCode) bool {
+			return slices.ContainsFunc(ranges[store], func(days cell.DayRange) bool { return days.Contains(saved.Day) })
+		}
+		if len(saved.SpanTotals) > 0 || !slices.ContainsFunc(shardStores[saved.Shard], isSelected) {
 			continue
 		}
 		day := saved.toShardDay()
 		for _, s := range day.segments {
-			if err := s.loadEntries(filepath.Join(path, segmentDirectoryName)); err != nil {
-				return nil, err
-			}
-		}
-		for index, store := range shardStores[saved.Shard] {
-			parts, err := day.appendParts(nil, index, false)
+			data, err := os.ReadFile(filepath.Join(path, segmentDirectoryName, s.getFileName()))
 			if err != nil {
 				return nil, err
 			}
-			if needsDay(store) && describeParts(parts).digest != 0 {
-				lastDays[store] = append(lastDays[store], saved.Day)
+			s.setData(data)
+		}
+		for index, store := range shardStores[saved.Shard] {
+			if !isSelected(store) {
+				continue
+			}
+			footfall[store][saved.Day], err = day.sumFootfall(index)
+			if err != nil {
+				return nil, err
 			}
 		}
 	}
-	return lastDays, nil
+	return footfall, nil
 }
 
-// loadEntries makes the segment's entries readable, but not its blocks. A vfs.Directory would need write access.
-func (s *segment) loadEntries(directoryPath string) error {
-	file, err := os.Open(filepath.Join(directoryPath, s.getFileName()))
-	if err != nil {
-		return err
+func (d *shardDay) sumFootfall(storeIndex int) (int64, error) {
+	var total block.Values
+	var scratch block.Sums
+	parts, err := d.appendPartsFor(nil, storeIndex, cellAccess, new(readBuffer))
+	for index := 0; index < len(parts) && err == nil; index++ {
+		err = parts[index].block.AddTotal(&total, &scratch)
 	}
-	defer file.Close()
-	prefix := make([]byte, getEntryOffset(firstStoreEntry+s.StoreCount))
-	if _, err := io.ReadFull(file, prefix); err != nil {
-		return fmt.Errorf("read segment %s: %w", s.getFileName(), err)
-	}
-	s.checkHeader(int64(s.Size), prefix)
-	s.mapping.Store(&mapping{prefix})
-	return nil
+	return total[cell.Footfall], err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -19,16 +20,18 @@ const fetchTimeout = 2 * time.Minute
 
 // copier joins the visible states of replicas into a storage.DB. Concurrent calls must name different stores.
 type copier struct {
-	db               *storage.DB
-	nodes            *source
-	divergedStores   sync.Map // Set of chain.StoreCode.
-	supersededStores sync.Map // Likewise.
+	db             *storage.DB
+	nodes          *source
+	divergedStores sync.Map // Set of chain.StoreCode.
+	// supersededStores is a set too. It outlasts a start of the backup that has ended with errRegressed.
+	supersededStores *sync.Map
+	hasRegressed     atomic.Bool
 }
 
 // newCopier returns a copier for db, which was opened with the catalog of nodes, and publishes the states that db
 // holds.
-func newCopier(db *storage.DB, nodes *source) *copier {
-	c := &copier{db: db, nodes: nodes}
+func newCopier(db *storage.DB, nodes *source, supersededStores *sync.Map) *copier {
+	c := &copier{db: db, nodes: nodes, supersededStores: supersededStores}
 	for shard := range chain.ShardCode(len(nodes.catalog.Placement.Shards)) {
 		c.publishStores(db.GetSnapshot(shard).GetStoreCodes())
 	}
@@ -73,6 +76,7 @@ func (c *copier) copyStores(ctx context.Context, nodeID string, chainRevision ui
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	response, err := c.callReplica(ctx, nodeID, request)
+	before := map[*wire.Delta]*storage.ShardSnapshot{}
 	for _, delta := range response.GetDeltas() {
 		saved := c.db.GetRecord(delta.Store).Summary
 		if crdt.IsOtherHistory(saved, delta.Summary) || crdt.DeletesDay(delta, manifests[delta.Store]) {
@@ -80,6 +84,7 @@ func (c *copier) copyStores(ctx context.Context, nodeID string, chainRevision ui
 			continue
 		}
 		c.divergedStores.Delete(delta.Store)
+		before[delta] = c.getSnapshot(delta.Store)
 		if stageError := c.db.Stage(delta); stageError != nil {
 			c.divergedStores.Store(delta.Store, nil)
 			err = fmt.Errorf("join store code %d: %w", delta.Store, stageError)
@@ -87,6 +92,12 @@ func (c *copier) copyStores(ctx context.Context, nodeID string, chainRevision ui
 	}
 	err = errors.Join(err, c.db.Sync())
 	c.publishStores(stores)
+	for delta, snapshot := range before {
+		if c.lowersFootfall(delta, snapshot) {
+			c.supersededStores.Store(delta.Store, nil)
+			c.hasRegressed.Store(true)
+		}
+	}
 	return err
 }
 

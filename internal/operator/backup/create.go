@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/storesum/storesum/client"
@@ -65,11 +66,18 @@ func Create(ctx context.Context, options Options) (*Result, error) {
 		}
 	}
 	incompletePath := filepath.Join(options.Directory, incompleteName)
-	if err := os.RemoveAll(incompletePath); err != nil {
-		return nil, err
-	}
 	defer os.RemoveAll(incompletePath)
-	result, err := writeBackup(ctx, options, previous, incompletePath)
+	var result *Result
+	var supersededStores sync.Map
+	for {
+		if err := os.RemoveAll(incompletePath); err != nil {
+			return nil, err
+		}
+		result, err = writeBackup(ctx, options, previous, incompletePath, &supersededStores)
+		if !errors.Is(err, errRegressed) {
+			break
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("no backup was written: %w", err)
 	}
@@ -105,15 +113,20 @@ func buildNextName(names []string, startTime time.Time) string {
 }
 
 // writeBackup writes a backup at path. previous is empty if there is none to continue from.
-func writeBackup(ctx context.Context, options Options, previous *Backup, path string) (*Result, error) {
+func writeBackup(
+	ctx context.Context, options Options, previous *Backup, path string, supersededStores *sync.Map,
+) (*Result, error) {
 	result := &Result{Backup: Backup{Path: path, Manifest: Manifest{StartTime: time.Now().UTC().Truncate(time.Second)}}}
-	f, err := openFetcher(ctx, options, previous, filepath.Join(path, storageName))
+	f, err := openFetcher(ctx, options, previous, filepath.Join(path, storageName), supersededStores)
 	if err != nil {
 		return nil, err
 	}
 	defer f.db.Close()
 	if err := f.fetchShards(ctx); err != nil {
 		return nil, err
+	}
+	if f.copier.hasRegressed.Load() {
+		return nil, errRegressed
 	}
 	result.Catalog, result.FetchedBytes, result.source = f.catalog, f.fetchedBytes.Load(), f.source
 	result.Stores = make([]StoreState, len(f.catalog.Stores))
@@ -147,7 +160,9 @@ func writeBackup(ctx context.Context, options Options, previous *Backup, path st
 }
 
 // openFetcher returns a fetcher for a new DB at path that has the intact days of previous.
-func openFetcher(ctx context.Context, options Options, previous *Backup, path string) (*fetcher, error) {
+func openFetcher(
+	ctx context.Context, options Options, previous *Backup, path string, supersededStores *sync.Map,
+) (*fetcher, error) {
 	nodes := &source{endpoints: options.Aggregators}
 	if err := nodes.discoverNodes(ctx); err != nil {
 		return nil, err
@@ -166,7 +181,7 @@ func openFetcher(ctx context.Context, options Options, previous *Backup, path st
 	}
 	db.Scrub()
 	return &fetcher{
-		source: nodes, options: options, db: db, copier: newCopier(db, nodes),
+		source: nodes, options: options, db: db, copier: newCopier(db, nodes, supersededStores),
 		chainVersions: map[chain.StoreCode]uint64{}, conflicts: map[chain.StoreCode]*wire.Conflict{},
 		restoredEpochs: map[chain.StoreCode]uint64{},
 	}, nil

@@ -145,15 +145,18 @@ func (b *Backup) ListFirstDays() (map[string]cell.Day, error) {
 	return firstDays, err
 }
 
-// ListLastDays returns the last two days on which each store has cells, by id. A gateway that continues from an old
-// disk skips the days up to its restart, which follows the backup. So if it lacks any day, it lacks one of these.
-func (b *Backup) ListLastDays() (map[string][]cell.Day, error) {
-	daysByCode, err := storage.ReadImageLastDays(filepath.Join(b.Path, storageName), b.Catalog, 2)
-	lastDays := map[string][]cell.Day{}
-	for code, days := range daysByCode {
-		lastDays[b.Catalog.Stores[code].ID] = days
+// ReadFootfall returns, by store id, the footfall of the days in ranges for which the backup has cells.
+func (b *Backup) ReadFootfall(ranges map[string][]cell.DayRange) (map[string]map[cell.Day]int64, error) {
+	rangesByCode := map[chain.StoreCode][]cell.DayRange{}
+	for _, store := range b.Catalog.Stores {
+		rangesByCode[store.Code] = ranges[store.ID]
 	}
-	return lastDays, err
+	footfallByCode, err := storage.ReadImageFootfall(filepath.Join(b.Path, storageName), b.Catalog, rangesByCode)
+	footfall := map[string]map[cell.Day]int64{}
+	for code, days := range footfallByCode {
+		footfall[b.Catalog.Stores[code].ID] = days
+	}
+	return footfall, err
 }
 
 // ReadCatalog reads a catalog file of an output directory, a bundle or a backup. A backup's has no checksum of its own.

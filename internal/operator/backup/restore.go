@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/clearing"
 	"github.com/storesum/storesum/internal/aggregator/storage"
@@ -23,6 +24,8 @@ type RestoreOptions struct {
 	Catalog *chain.Catalog
 	// Issued lists every certificate of the chain. Without it, any store may have had a gateway since the backup.
 	Issued []pki.Identity
+	// Time is the time of the restore.
+	Time time.Time
 }
 
 // Restore writes and checks the shards of one aggregator in a data directory that has none, and returns their stores.
@@ -67,7 +70,7 @@ func (b *Backup) Restore(
 		})
 	}
 	if err == nil {
-		err = b.prepareStorage(incompletePath, catalog, stores, isRetired)
+		err = b.prepareStorage(incompletePath, catalog, stores, isRetired, b.computeMargin(options.Time))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was restored from %s: %w", b.Path, err)
@@ -76,6 +79,13 @@ func (b *Backup) Restore(
 		return nil, err
 	}
 	return stores, errors.Join(directory.Rename(incompleteName, storageName), directory.Sync())
+}
+
+// computeMargin returns the number of epochs that a restore at now promises. Nothing that survives need record an
+// earlier restore of this backup, so a later one outranks it by an epoch for each minute in between.
+func (b *Backup) computeMargin(now time.Time) uint64 {
+	const maxAge = 365 * 24 * time.Hour // A wrong clock must not exhaust the epochs.
+	return crdt.RestoreMargin + uint64(min(max(now.Sub(b.StartTime), 0), maxAge)/time.Minute)
 }
 
 // listRetiredStores returns true for the id of each store that can have no version after the backup, because all of
@@ -109,7 +119,7 @@ func (b *Backup) checkCatalog(bundle *pki.Bundle, catalog *chain.Catalog) error 
 
 // prepareStorage checks the copy at path against the manifest, and adds the promises and conflicts of stores.
 func (b *Backup) prepareStorage(
-	path string, catalog *chain.Catalog, stores []chain.StoreCode, isRetired map[string]bool,
+	path string, catalog *chain.Catalog, stores []chain.StoreCode, isRetired map[string]bool, margin uint64,
 ) (err error) {
 	db, err := storage.Open(path, storage.Options{Catalog: catalog, DisableWorkers: true})
 	if err != nil {
@@ -132,7 +142,7 @@ func (b *Backup) prepareStorage(
 		record, entry := db.GetRecord(store), &catalog.Stores[store]
 		promise := crdt.Promise{Epoch: max(record.Summary.GetEpoch(), record.Promise.Epoch, entry.AcceptedEpoch)}
 		if !isRetired[entry.ID] {
-			promise.Epoch += crdt.RestoreMargin
+			promise.Epoch += margin
 		}
 		if err := db.StagePromise(store, promise); err != nil {
 			return err

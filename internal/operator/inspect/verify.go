@@ -25,8 +25,8 @@ type VerifyOptions struct {
 	Backup map[string]client.StoreTotals
 	// BackupFirstDays holds the first day that each store had recorded in that backup.
 	BackupFirstDays map[string]cell.Day
-	// BackupLastDays holds the last days on which each store has cells in that backup.
-	BackupLastDays map[string][]cell.Day
+	// ReadBackupFootfall returns that backup's footfall on some days, by store id.
+	ReadBackupFootfall func(map[string][]cell.DayRange) (map[string]map[cell.Day]int64, error)
 	// ChainRevision is the output directory's, or 0. An aggregator with an older one may lack a revocation.
 	ChainRevision uint64
 }
@@ -48,7 +48,7 @@ type verifyRound struct {
 	isBehind, isUnavailable map[string]bool
 	// lacksHistory marks a store whose recording begins after that of the backup.
 	lacksHistory map[string]bool
-	// missingDays holds a date on which only the backup has sales.
+	// missingDays holds a date on which the backup has more sales.
 	missingDays map[string]string
 }
 
@@ -111,8 +111,7 @@ func (n *Nodes) readRound(ctx context.Context, stores []Store, options VerifyOpt
 		}
 	}
 	if len(r.nodeProblems) == 0 {
-		r.readCoverage(ctx, n, options.BackupFirstDays)
-		r.readMissingDays(ctx, n, options)
+		r.readMissingDays(ctx, n, options, r.readCoverage(ctx, n, options.BackupFirstDays))
 	}
 	return r
 }
@@ -166,8 +165,8 @@ func (r *verifyRound) readStatuses(ctx context.Context, n *Nodes, chainRevision 
 
 // readCoverage tells an empty store that should have data from one that, say, has not opened yet. It also finds the
 // stores that none of n.Aggregators holds, and those whose gateway has begun a new history, whose versions can be above
-// the backup's.
-func (r *verifyRound) readCoverage(ctx context.Context, n *Nodes, backupFirstDays map[string]cell.Day) {
+// the backup's. It returns the gaps.
+func (r *verifyRound) readCoverage(ctx context.Context, n *Nodes, backupFirstDays map[string]cell.Day) []client.Gap {
 	ctx, cancel := context.WithTimeout(ctx, n.Timeout)
 	defer cancel()
 	query := client.Query{From: cell.Day(0).String(), To: cell.MaxDay.String(), AllowPartial: true}
@@ -196,6 +195,7 @@ func (r *verifyRound) readCoverage(ctx context.Context, n *Nodes, backupFirstDay
 			r.lacksHistory[gap.Store] = true
 		}
 	}
+	return result.Coverage.Gaps
 }
 
 // checkStore returns the zero Problem if the store passes. backedUp is zero without a backup.
@@ -226,7 +226,7 @@ func (r *verifyRound) checkStore(id string, backedUp client.StoreTotals) Problem
 	case r.lacksHistory[id]:
 		return Problem{id, ProblemLost, "the backup has days from before the replicas' first recorded day"}
 	case r.missingDays[id] != "":
-		return Problem{id, ProblemLost, "the replicas have no sales on " + r.missingDays[id] + ", and the backup has some"}
+		return Problem{id, ProblemLost, "the replicas have fewer sales on " + r.missingDays[id] + " than the backup"}
 	case r.isUnavailable[id]:
 		return Problem{id, ProblemUnchecked, "it has no quorum, or its gateway has not reconnected since a restore"}
 	case replica.Version == 0 && r.isBehind[id]:

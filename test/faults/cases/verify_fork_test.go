@@ -4,7 +4,7 @@ import "testing"
 
 func TestVerifyFindsDaysThatAnOldGatewayDiskLacks(t *testing.T) {
 	backups, _ := startWithForkedGateway(t)
-	backups.requireCommandFailure("S0: lost: the replicas have no sales on "+formatDate(1),
+	backups.requireCommandFailure("S0: lost: the replicas have fewer sales on "+formatDate(1),
 		"verify", "--chain-dir", backups.BundleDirectory, "--backup", backups.path, "--wait", "1s")
 }
 

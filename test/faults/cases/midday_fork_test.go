@@ -1,0 +1,94 @@
+package cases
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
+)
+
+// startWithMiddayFork returns a backup of day 0, and a gateway that has since continued from a copy of that day's noon,
+// against empty aggregators, beyond the backup's version.
+func startWithMiddayFork(t *testing.T) (backupDirectory, *store) {
+	f, s := startTradingStore(t, getTime(0, 12))
+	backups, oldDisk := newBackupDirectory(f), f.backUpDisk(s.Node)
+	s.tradeUntil(getTime(1, 7))
+	s.waitUntilAcked()
+	backups.createBackup()
+	f.replaceDisk(s.Node, oldDisk)
+	f.startOnEmptyDisks()
+	s.returnable = nil
+	s.restartAtTillTime()
+	s.waitUntilAcked()
+	s.tradeUntil(getTime(3, 7))
+	s.waitUntilAcked()
+	return backups, s
+}
+
+func TestBackupKeepsAnAfternoonThatAnOldGatewayDiskLacks(t *testing.T) {
+	backups, _ := startWithMiddayFork(t)
+	backups.requireCommandFailure("newer state of store S0", backups.buildBackupArguments("--keep", "1")...)
+	backups.requireCommandFailure("S0: lost: the replicas have fewer sales on "+formatDate(0),
+		"verify", "--chain-dir", backups.BundleDirectory, "--backup", backups.path, "--wait", "1s")
+}
+
+// See journal/bug-old-gateway-disk-supersedes-backup.md.
+func TestOldGatewayDiskAdoptsARestoredAfternoon(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the answer has \d+ of \d+ cents of day 0`) {
+		return
+	}
+	backups, s := startWithMiddayFork(t)
+	backups.restoreAggregators(backups.Aggregators...)
+	s.requireRestoredDay(0)
+}
+
+func TestVerifyPassesForADayOfOnlyReturns(t *testing.T) {
+	f, s := startTradingStore(t, getTime(1, 12).Add(-6*time.Hour))
+	backups := newBackupDirectory(f)
+	s.now = getTime(1, 12)
+	s.advanceClock(0)
+	var returns []client.Transaction
+	for _, sale := range s.returnable[:30] {
+		returns = append(returns, client.Transaction{
+			ID: "return-" + sale.ID, Type: client.TypeReturn, Time: s.now, OriginalID: sale.ID, Shopper: sale.Shopper,
+			Lines: sale.Lines,
+		})
+	}
+	_, err := s.Client.SendTransactions(f.ctx, returns)
+	f.requireNoError(err)
+	s.now, s.returnable = getTime(2, 7), nil
+	s.advanceClock(0)
+	s.waitUntilAcked()
+	backups.createBackup()
+	s.tradeUntil(getTime(2, 12))
+	s.waitUntilAcked()
+	f.runCommand("verify", "--chain-dir", f.BundleDirectory, "--backup", backups.path, "--wait", "2s")
+}
+
+func TestEarlierGatewayCannotReplaceARestoredHistory(t *testing.T) {
+	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.ThirdCommit), "storesum")
+	backups, s := startWithSupersededHistory(t)
+	f := backups.fixture
+	f.requireNoError(s.Wipe())
+	f.startOnEmptyDisks()
+	s.Binary, s.returnable = binary, nil
+	s.restartAtTillTime()
+	s.waitUntilAcked()
+	s.tradeUntil(s.now.Add(2 * oneDay))
+	s.waitUntilAcked()
+	backups.restoreAggregators(f.Aggregators...)
+	s.tradeUntil(s.now.Add(time.Hour))
+	status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "upgrade the gateway") || status.AckedVersion > 1000*s.acked.Version
+	})
+	if status.Connected {
+		t.Fatalf("version %d has replaced the backup's history", status.AckedVersion)
+	}
+	s.Binary = clustertest.GetBinary(t)
+	s.restartAtTillTime()
+	s.requireRestoredDay(0)
+}
