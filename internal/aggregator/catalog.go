@@ -29,6 +29,9 @@ type activeCatalog struct {
 	productDigests []uint64
 	// revokedSerials also has those that the bundle has saved from a later catalog.
 	revokedSerials []string
+	// encodedRevocations is nil, and revocationsDigest 0, unless the node has a revocation that catalog lacks.
+	encodedRevocations []byte
+	revocationsDigest  uint64
 	// sendTime is when peers that still lack the catalog are first sent it. They are probably decoding the operator's
 	// copy until then, and another from each peer would delay that, and the probes on the same connection.
 	sendTime time.Time
@@ -44,6 +47,8 @@ type peerLink struct {
 	isUnresponsive atomic.Bool
 	// mismatchHandledAt is the Unix time in milliseconds of the last reaction to the peer's having another catalog.
 	mismatchHandledAt atomic.Int64
+	// revocationsDigest is that of the peer's last probe or status.
+	revocationsDigest atomic.Uint64
 }
 
 // buildActiveCatalog reuses the links of the current catalog where the address is unchanged.
@@ -52,16 +57,13 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 	if err != nil {
 		return nil, err
 	}
-	revocations := n.config.Bundle.ListRevocations(catalog)
-	if err := n.config.Bundle.SaveRevocations(revocations); err != nil {
-		n.config.Logger.Warn("cannot save the revocations in the bundle, so a loss of every data directory would undo "+
-			"them; make --bundle writable and restart", "error", err)
-	}
-	n.config.Bundle.SetRevokedSerials(revocations.Serials)
 	active := &activeCatalog{
 		catalog: catalog, encoded: encoded, digest: xxh3.Hash(encoded), index: chain.NewIndex(catalog),
 		productDigests: catalog.ListProductDigests(),
-		links:          map[string]*peerLink{}, revokedSerials: revocations.Serials,
+		links:          map[string]*peerLink{},
+	}
+	if err := n.setRevocations(active); err != nil {
+		return nil, err
 	}
 	current := n.active.Load()
 	active.minPushRevision = findMinPushRevision(current, catalog)

@@ -44,8 +44,6 @@ type Bundle struct {
 
 	// Set for an aggregator.
 	AnalystToken, OperatorToken string
-	// SavedRevocations are those that earlier runs of the node saved. An empty data directory lacks them.
-	SavedRevocations Revocations
 	// Set for a store.
 	POSToken, AdminToken string
 	// LocalSuffix follows AdminToken in the file of an installed bundle; see EnsureLocalSuffix.
@@ -58,6 +56,8 @@ type Bundle struct {
 	certificate    *certificateSource
 	sessions       tls.ClientSessionCache
 	revokedSerials atomic.Pointer[[]string]
+	// revocations are those that earlier runs of an aggregator saved, and that its peers have sent.
+	revocations atomic.Pointer[Revocations]
 	// durableRevocationCount is the number of revocations in the bundle's files.
 	durableRevocationCount int
 }

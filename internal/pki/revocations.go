@@ -35,35 +35,58 @@ func (r *Revocations) countEntries() int {
 }
 
 func (b *Bundle) loadRevocations() error {
+	saved := &Revocations{}
 	data, err := os.ReadFile(filepath.Join(b.directory, revocationsFile))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
-	case json.Unmarshal(data, &b.SavedRevocations) != nil || b.SavedRevocations.Format != revocationsFormat:
+	case json.Unmarshal(data, saved) != nil || saved.Format != revocationsFormat:
 		return fmt.Errorf("%s is damaged, or not of format %d; delete it, and copy the node's bundle again",
 			revocationsFile, revocationsFormat)
 	}
+	b.revocations.Store(saved)
 	b.durableRevocationCount = b.ListRevocations(b.Catalog).countEntries()
 	return nil
 }
 
-// ListRevocations returns those of catalog and of SavedRevocations.
-func (b *Bundle) ListRevocations(catalog *chain.Catalog) *Revocations {
-	var tokenDigests, sharedDigests []string
+// GetRevocations returns an aggregator's revocations that hold under any catalog. The pointer changes with them.
+func (b *Bundle) GetRevocations() *Revocations { return b.revocations.Load() }
+
+// AddRevocations adds a peer's to those of GetRevocations. Callers serialize calls.
+func (b *Bundle) AddRevocations(received *Revocations) {
+	b.revocations.Store(b.GetRevocations().mergeWith(received))
+}
+
+// ExceedsCatalog reports whether r, the result of ListRevocations for catalog, has a revocation that catalog lacks.
+func (r *Revocations) ExceedsCatalog(catalog *chain.Catalog) bool {
+	return len(r.Serials) > len(catalog.RevokedSerials) || len(r.TokenDigests) > len(listRevokedDigests(catalog)) ||
+		len(r.SharedDigests) > 0 && !catalog.SharedTokenRevoked
+}
+
+func listRevokedDigests(catalog *chain.Catalog) (digests []string) {
 	for _, token := range catalog.AnalystTokens {
 		if token.Revoked {
-			tokenDigests = append(tokenDigests, token.Digest)
+			digests = append(digests, token.Digest)
 		}
 	}
+	return digests
+}
+
+// ListRevocations returns those of catalog and of GetRevocations.
+func (b *Bundle) ListRevocations(catalog *chain.Catalog) *Revocations {
+	listed := &Revocations{Serials: catalog.RevokedSerials, TokenDigests: listRevokedDigests(catalog)}
 	if catalog.SharedTokenRevoked {
-		sharedDigests = []string{chain.HashToken(b.AnalystToken)}
+		listed.SharedDigests = []string{chain.HashToken(b.AnalystToken)}
 	}
-	saved := &b.SavedRevocations
+	return b.GetRevocations().mergeWith(listed)
+}
+
+func (r *Revocations) mergeWith(other *Revocations) *Revocations {
 	return &Revocations{
-		Format: revocationsFormat, Serials: computeUnion(saved.Serials, catalog.RevokedSerials),
-		TokenDigests:  computeUnion(saved.TokenDigests, tokenDigests),
-		SharedDigests: computeUnion(saved.SharedDigests, sharedDigests),
+		Format: revocationsFormat, Serials: computeUnion(r.Serials, other.Serials),
+		TokenDigests:  computeUnion(r.TokenDigests, other.TokenDigests),
+		SharedDigests: computeUnion(r.SharedDigests, other.SharedDigests),
 	}
 }
 

@@ -28,17 +28,20 @@ type Authenticator struct {
 	GetCatalog func() *chain.Catalog
 	// ConfirmCatalog is false while the catalog may lack a revocation. It may wait for a newer one.
 	ConfirmCatalog func(context.Context) bool
-	// SavedRevocations apply even if the catalog lacks them.
-	SavedRevocations pki.Revocations
+	// GetRevocations, if set, returns those that apply even if the catalog lacks them. It caches like GetCatalog.
+	GetRevocations func() *pki.Revocations
 
 	index atomic.Pointer[tokenIndex]
 }
 
 type tokenIndex struct {
-	catalog *chain.Catalog
+	catalog     *chain.Catalog
+	revocations *pki.Revocations
 	// principals is keyed by digest, so the duration of a look-up reveals nothing about a token.
 	principals map[string]*Principal
 }
+
+var noRevocations pki.Revocations
 
 // FindPrincipal returns the holder of token, which may be revoked, or nil if the token is unknown.
 func (a *Authenticator) FindPrincipal(token string) *Principal {
@@ -46,24 +49,28 @@ func (a *Authenticator) FindPrincipal(token string) *Principal {
 		return nil
 	}
 	index, catalog := a.index.Load(), a.GetCatalog()
-	if index == nil || index.catalog != catalog {
-		index = a.buildIndex(catalog)
+	revocations := &noRevocations
+	if a.GetRevocations != nil {
+		revocations = a.GetRevocations()
+	}
+	if index == nil || index.catalog != catalog || index.revocations != revocations {
+		index = a.buildIndex(catalog, revocations)
 		a.index.Store(index)
 	}
 	return index.principals[chain.HashToken(token)]
 }
 
-func (a *Authenticator) buildIndex(catalog *chain.Catalog) *tokenIndex {
+func (a *Authenticator) buildIndex(catalog *chain.Catalog, revocations *pki.Revocations) *tokenIndex {
 	sharedDigest := chain.HashToken(a.SharedToken)
-	isSharedRevoked := catalog.SharedTokenRevoked || slices.Contains(a.SavedRevocations.SharedDigests, sharedDigest)
+	isSharedRevoked := catalog.SharedTokenRevoked || slices.Contains(revocations.SharedDigests, sharedDigest)
 	// A later entry replaces an earlier one: once the shared token is revoked, the bundles hold a named token instead.
 	tokens := []chain.AnalystToken{
 		{Name: chain.SharedTokenName, Digest: sharedDigest, Revoked: isSharedRevoked},
 		{Name: chain.OperatorTokenName, Digest: chain.HashToken(a.OperatorToken)},
 	}
-	index := &tokenIndex{catalog: catalog, principals: map[string]*Principal{}}
+	index := &tokenIndex{catalog: catalog, revocations: revocations, principals: map[string]*Principal{}}
 	for _, token := range append(tokens, catalog.AnalystTokens...) {
-		token.Revoked = token.Revoked || slices.Contains(a.SavedRevocations.TokenDigests, token.Digest)
+		token.Revoked = token.Revoked || slices.Contains(revocations.TokenDigests, token.Digest)
 		getScope := sync.OnceValue(func() *Scope { return newScope(catalog, token.Regions) })
 		index.principals[token.Digest] = &Principal{token, getScope}
 	}

@@ -33,7 +33,7 @@ func (s *Service) IssueCertificate(
 		return nil, fmt.Errorf("store %q is not in catalog revision %d; run storesum cluster apply",
 			caller.ID, catalog.Revision)
 	case slices.Contains(catalog.RevokedSerials, caller.Serial),
-		slices.Contains(s.bundle.SavedRevocations.Serials, caller.Serial):
+		slices.Contains(s.bundle.GetRevocations().Serials, caller.Serial):
 		return nil, status.Error(codes.PermissionDenied, "the store's certificate or enrolment token is revoked")
 	}
 	reply, err := s.bundle.IssueCertificate(caller, request, catalog.Stores[code].GatewayHosts, time.Now())

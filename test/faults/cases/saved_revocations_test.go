@@ -100,3 +100,24 @@ func TestSoleReplicaAnswersANamedTokenDuringRevisions(t *testing.T) {
 	cancel()
 	f.requireNoError(callers.Wait())
 }
+
+func TestNodeThatWasDownLearnsRevocationsAfterTheLossOfAllDataDirectories(t *testing.T) {
+	f := newFixture(t, fixtureOptions{})
+	for _, aggregator := range f.Aggregators {
+		aggregator.BundleDirectory = f.copyDirectory(aggregator.BundleDirectory)
+	}
+	f.requireNoError(f.StartAggregators(f.ctx))
+	revoked := f.loadBundle(f.stores[0].BundleDirectory)
+	f.Aggregators[2].Kill()
+	f.runClusterCommand("revoke-token", chain.SharedTokenName)
+	f.runClusterCommand("revoke", "--store", revoked.ID)
+	for _, aggregator := range f.Aggregators {
+		f.requireNoError(aggregator.Wipe())
+	}
+	f.requireNoError(f.StartAggregators(f.ctx))
+	for _, aggregator := range f.Aggregators {
+		f.requireRefusal(f.callEndpoint(aggregator.Node, f.AnalystToken, http.MethodPost, "/v1/query", buildQuery(), nil),
+			http.StatusUnauthorized, client.CodeUnauthorized)
+		f.requireRevoked(revoked, aggregator)
+	}
+}
