@@ -36,6 +36,7 @@ type gapPattern struct {
 	unixTime             int64
 	margin               time.Duration
 	// A file covers stretch, and a receipt has receiptHash as its hashIdentity or hashAmount. One of them can be zero.
+	// A row without a number also needs a receipt at unixTime, if that is set.
 	stretch
 	receiptHash uint32
 	// A file has the same rows.
@@ -94,6 +95,16 @@ func hashAmount(number string, netCents int64) uint32 {
 func (e *entry) getMark() uint32 { return markReceipt(parseID(e.id).number, e.time) }
 
 func (e *entry) getDay() cell.Day { return e.source.getBusinessDay(e.time) }
+
+// matchesTime reports whether e can have a row at unixTime.
+func (p gapPattern) matchesTime(e *entry) bool {
+	instant, margin := time.Unix(p.unixTime, 0), p.margin
+	if !isWholeMinute(instant) && !isWholeMinute(e.time) { // Neither has lost its seconds.
+		margin -= secondsMargin
+	}
+	start := e.time.Truncate(time.Second)
+	return start.Sub(instant) <= margin && instant.Sub(e.time) <= e.duration+margin
+}
 
 func (p gapPattern) formatID() string {
 	return fmt.Sprintf(gapIDFormat, p.laneHash, p.numberHash, p.unixTime, p.margin/time.Second, p.firstDay, p.lastDay,
@@ -262,7 +273,7 @@ func (c *correctionIndex) isCorrected(id string, day cell.Day) bool {
 		case p.unixTime == 0:
 			return p.firstDay == p.lastDay && e.getDay() == p.firstDay
 		}
-		return e.time.Sub(instant) <= p.margin && instant.Sub(e.time) <= e.duration+p.margin
+		return p.matchesTime(e)
 	}
 	// The earlier release reported no neighbors, so its file must add a receipt with the row's readable fields.
 	isEarlierRow := func(e *entry) bool {
@@ -273,6 +284,9 @@ func (c *correctionIndex) isCorrected(id string, day cell.Day) bool {
 			(p.lastDay == 0 || p.firstDay <= e.getDay() && e.getDay() <= p.lastDay)
 	}
 	isCovered := slices.ContainsFunc(c.fileLayouts, func(l *fileLayout) bool { return l.covers(p.stretch) })
+	if p.unixTime != 0 && p.numberHash == 0 {
+		isCovered = isCovered && slices.ContainsFunc(c.importLayout.entries, p.matchesTime)
+	}
 	if p.receiptHash != 0 {
 		isCovered = c.receiptHashes[p.receiptHash] && (isCovered || p.count == 0)
 	}

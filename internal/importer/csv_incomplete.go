@@ -149,7 +149,9 @@ func (r *csvReader) rejectOrphans() {
 		}
 	}
 	receiptsByNumber, receiptsByTime := e.groupByNumber(), map[int64][]*csvReceipt{}
+	successors := map[*csvReceipt][]*csvReceipt{}
 	for _, c := range e.receipts {
+		successors[c.predecessor] = append(successors[c.predecessor], c)
 		start, end := c.time.Unix()-step+1, c.time.Add(min(c.duration, maxReceiptDuration)).Unix()+step-1
 		for key := start / step; key <= end/step; key++ {
 			receiptsByTime[key] = append(receiptsByTime[key], c)
@@ -164,6 +166,7 @@ func (r *csvReader) rejectOrphans() {
 		}
 		if orphan.time.IsZero() && step > 1 && orphan.next != nil {
 			candidates = append(candidates, receiptsByTime[orphan.next.time.Unix()/step]...)
+			candidates = append(candidates, successors[orphan.next]...)
 		}
 		for _, c := range candidates {
 			if orphan.canBelongTo(c) && c.err == nil {

@@ -246,6 +246,7 @@ func (g *gapReporter) describeRecord(r *rejectedRecord, instant time.Time) (patt
 	pattern.stretch = layout.findStretch(r.Lines[0], lastLine, !instant.IsZero())
 	switch {
 	case hasTime:
+		pattern.unixTime, pattern.margin = instant.Unix(), secondsMargin
 	case len(layout.entries) == 0:
 		days = slices.AppendSeq(append(days, g.today), maps.Keys(g.getImportLayout().marks))
 	case !layout.isInOrder:

@@ -57,3 +57,19 @@ func TestReceiptAfterMidnightEndsTheGapOfItsRowWithoutATime(t *testing.T) {
 		formatSquareRow("night", "T2", "2.00", "Payment"))
 	s.checkImport("300", "", mapping, squareHeader+formatSquareRow("01:00:07", "T2", "2.00", "Payment"))
 }
+
+func TestRefundWithinAMinuteDoesNotEndItsPaymentsGap(t *testing.T) {
+	s, mapping := newTestStore(t, testCatalog), readReadyMapping("square")
+	s.checkImport("0 2027-01-04", "is not a number", mapping,
+		squareHeader+formatSquareRow("11:59:10", "T", "x", "Payment"))
+	s.checkImport("-200 2027-01-04", "stays a gap", mapping,
+		squareHeader+formatSquareRow("11:59:30", "T", "-2.00", "Refund"))
+}
+
+func TestRowWithoutANumberNeedsAReceiptAtItsTime(t *testing.T) {
+	const unnumbered, row = "1,,2027-01-04 09:00,,milk,1,9.00,sale\n", "1,%[1]d,2027-01-04 10:0%[1]d,,milk,1,1.00,sale"
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("100 2027-01-04", "is empty", mapping, tillHeader+unnumbered+repeatRow(row, 2, 1))
+	s.checkImport("300 2027-01-04", "stays a gap", mapping, tillHeader+repeatRow(row, 2, 3))
+	s.checkImport("1200", "", mapping, tillHeader+strings.Replace(unnumbered, ",,", ",1,", 1)+repeatRow(row, 2, 3))
+}

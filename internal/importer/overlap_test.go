@@ -121,9 +121,10 @@ func TestDamagedRowRejectsItsReceiptAcrossPagesAndWrongClocks(t *testing.T) {
 	checkFiles(t, noTotals, "may belong", readSample("cases/till.yaml"),
 		tillHeader+strings.Join([]string{unnumbered, other, last, later}, tillHeader))
 	reset := strings.NewReplacer("2027-01-04", "2000-01-01").Replace
-	result := must(readContent(t, readSample("cases/till.yaml"), tillHeader+last+reset(other)+
-		"1,2027-01-04 10:00:20,,milk,1,1.00,sale\n"+reset(later)))
-	if len(result.entries) != 0 {
-		t.Errorf("%s is valid without its shifted row", result.entries[0].id)
+	shifted := reset(other) + "1,2027-01-04 10:00:20,,milk,1,1.00,sale\n" + reset(later)
+	for _, rows := range []string{last + shifted, shifted + last} {
+		if result := must(readContent(t, readSample("cases/till.yaml"), tillHeader+rows)); len(result.entries) != 0 {
+			t.Errorf("%s is valid without its shifted row", result.entries[0].id)
+		}
 	}
 }
