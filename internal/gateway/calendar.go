@@ -1,6 +1,6 @@
 package gateway
 
-// A record keeps the day and hour that the calendar gave it on arrival, and aggregators read them under the current one.
+// A record keeps the day and hour of the calendar at its arrival, and aggregators read them under the current one.
 // No cell is folded again, so the days on which the two calendars differ are a gap.
 
 import (

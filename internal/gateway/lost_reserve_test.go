@@ -13,7 +13,8 @@ import (
 func newStoreWithLostReserve(t *testing.T) (s *testStore, journal []simulate.Transaction) {
 	s, journal = newTestStore(t), slices.Concat(newSales("a", 16, 9*time.Hour), newSales("b", 20, 9*time.Hour))
 	for index := range journal[:12] {
-		journal[index].Lines = append(journal[index].Lines, simulate.Line{Category: getCategory(1), Units: 1, AmountCents: 50})
+		line := simulate.Line{Category: getCategory(1), Units: 1, AmountCents: 50}
+		journal[index].Lines = append(journal[index].Lines, line)
 	}
 	s.advanceTo(9 * time.Hour)
 	s.send(journal...)
@@ -24,12 +25,12 @@ func newStoreWithLostReserve(t *testing.T) (s *testStore, journal []simulate.Tra
 	return s, journal
 }
 
-// requireReleasedSales forces no release.
-func (s *testStore) requireReleasedSales(offset int, expectedCents int64) {
+// requireReleasedSales checks day 0, and forces no release.
+func (s *testStore) requireReleasedSales(expectedCents int64) {
 	s.t.Helper()
 	s.syncCentral()
-	if cents := s.sumCentralDay(offset)[cell.SalesCents]; cents != expectedCents {
-		s.t.Fatalf("day %d has released %d cents, expected %d", offset, cents, expectedCents)
+	if cents := s.sumCentralDay(0)[cell.SalesCents]; cents != expectedCents {
+		s.t.Fatalf("day 0 has released %d cents, expected %d", cents, expectedCents)
 	}
 }
 
@@ -38,16 +39,16 @@ func TestLostReserveLeavesWithItsControlTotals(t *testing.T) {
 	journal = append(journal, newSales("last", 2, 20*time.Hour)...)
 	s.send(journal...)
 	s.advanceTo(oneDay + 9*time.Hour)
-	s.requireReleasedSales(0, 3600)
+	s.requireReleasedSales(3600)
 	s.restart(s.disk.CopyAfterPowerLoss(nil))
 	s.closeWithTotals(0, 4400, 0, 38)
-	s.requireReleasedSales(0, 4400)
+	s.requireReleasedSales(4400)
 	if summary := s.central.Summary; summary.PostedLate != nil || s.hasGapOnDay(0) {
 		t.Errorf("summary is %v, expected no posting and no gap on day 0", summary)
 	}
 	s.send(newSale("late", 9*time.Hour, 777))
 	s.closeWithTotals(0, 5177, 0, 39)
-	s.requireReleasedSales(0, 4400)
+	s.requireReleasedSales(4400)
 }
 
 func TestRestOfALostReserveDoesNotLeaveAlone(t *testing.T) {
@@ -55,10 +56,10 @@ func TestRestOfALostReserveDoesNotLeaveAlone(t *testing.T) {
 	extra := newSale("extra", 9*time.Hour, 100)
 	s.send(append(slices.Clone(journal[1:]), extra)...)
 	s.settle()
-	s.requireReleasedSales(0, 4150)
+	s.requireReleasedSales(4150)
 	s.send(journal[0])
 	s.closeDaysWithTotals(append(journal, extra))
-	s.requireReleasedSales(0, 4150)
+	s.requireReleasedSales(4150)
 }
 
 func TestLostReserveWithACancelledSaleDoesNotLeaveAlone(t *testing.T) {
@@ -66,5 +67,5 @@ func TestLostReserveWithACancelledSaleDoesNotLeaveAlone(t *testing.T) {
 	journal = append(journal, newSale("extra", 9*time.Hour, 100), newVoid("v", journal[0].ID, 9*time.Hour))
 	s.send(journal...)
 	s.closeDaysWithTotals(journal)
-	s.requireReleasedSales(0, 3600)
+	s.requireReleasedSales(3600)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/storesum/storesum/internal/vfs/memfs"
 )
 
-var historyDays = flag.Int("history-days", 3, "dense days of TestHistoryReachesEmptyAggregators; 1,600 exceed one message")
+var historyDays = flag.Int("history-days", 3, "days of TestHistoryReachesEmptyAggregators; 1,700 exceed one message")
 
 func TestHistoryReachesEmptyAggregators(t *testing.T) {
 	runFixture(t, func(f *fixture) {
