@@ -18,3 +18,4 @@
   TestReceiptAtAWholeMinuteUnderAnotherZoneIsAConflict,
   TestOverlapOfOneRowWithoutAHeaderIsRejected, TestReceiptOfEqualRowsNeedsEvidence, TestSubtotalShowsWhetherEqualRowsAreCopies;
   TestSmallOverlapOfATillWithEqualRowsCountsOnce (expected to fail).
+- **Second tester.** A subtotal rejected two for the price of one despite other equal rows (`TestTwoForOneBesideOtherEqualRows`). A receipt that had grown in the second export counted its first rows twice; it is now rejected if its row times go back (`TestReceiptThatGrewInAnOverlapIsRejected`).

@@ -6,3 +6,4 @@
 - **Fix.** Successive receipts, and one with scan times, are also compared by their mapped fields. Any two would be too few in a report that is sorted by item.
 - **Cost.** 8 bytes for each row. An overlap of one receipt stays hidden by such a column.
 - **Test.** `importer.TestOverlapWithASourceColumnIsRejected`
+- **Second tester.** A report that was sorted by item had 223 of 400 receipts rejected. Three quarters of the receipts between the copies must now repeat (`TestExportThatIsSortedByItemIsNoOverlap`).

@@ -6,3 +6,4 @@
 - **Fix.** A number with two readings needs evidence other than `1.0`, and no contradiction in the file.
 - **Cost.** One more pass over a file that has such a number.
 - **Test.** `importer.TestAmbiguousNumberNeedsConsistentEvidence`
+- **Second tester.** Yen amounts such as `1,250` beside `1.0` were rejected. That quantity now suffices for a thousands separator (`TestDecimalQuantityShowsAThousandsComma`).

@@ -6,3 +6,4 @@
 - **Fix.** The margin is 59 seconds plus the span of the rejected rows, and 59 seconds for a conflict at another time.
 - **Cost.** A receipt whose time is corrected by more than that can need a resolution.
 - **Test.** `importer.TestRepeatDoesNotEndTheGapOfAReusedNumber`
+- **Second tester.** The finished copy of an open POSLog transaction has a later time, so that rejection keeps its hour (`TestPOSLogFinishedCopyEndsTheGapOfAnOpenTransaction`).

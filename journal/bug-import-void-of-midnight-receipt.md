@@ -6,3 +6,4 @@
 - **Fix.** The void is rejected until the import voids both halves.
 - **Cost.** Such a void needs a second row.
 - **Test.** `importer.TestVoidOfHalfAReceiptIsRejected`
+- **Second tester.** A void of three days later missed the second half, whose day was not listed (`TestLateVoidOfHalfAReceiptIsRejected`).

@@ -6,3 +6,4 @@
 - **Fix.** Its time does too: as a business day if the transaction has a business date, and otherwise as a calendar date.
 - **Cost.** None.
 - **Test.** `importer.TestPOSLogLinkIsDatedByItsTime`
+- **Second tester.** The chain's day start voided another day's receipt of a till with calendar dates. At night the transaction's own date and time now decide, or it is rejected (`TestPOSLogLinkAtNightFollowsTheTillsBusinessDate`).

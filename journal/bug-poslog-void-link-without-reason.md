@@ -6,3 +6,4 @@
 - **Fix.** The status does too if the transaction has no items. With items it is rejected.
 - **Cost.** That rejection.
 - **Test.** `importer.TestPOSLogVoidLinkWithoutAReason`
+- **Second tester.** An even exchange has a net amount of 0, and passed for a void without items. The lines now decide (`TestPOSLogVoidedEvenExchangeVoidsNothing`).

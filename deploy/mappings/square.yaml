@@ -6,6 +6,8 @@ receipt_scope: time
 stores: {Main Street: S0001}
 categories: {}
 # time_zone: America/New_York
+# Set this if you never join exports without their headers. Otherwise a sale of only equal rows can be rejected.
+# writes_equal_rows: true
 columns:
   store: Location
   receipt: Transaction ID

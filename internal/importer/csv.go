@@ -23,8 +23,9 @@ type csvReader struct {
 	names           columnNames
 	firstRowColumns []column
 	// getSeparator returns the decimal separator, or "" if neither the mapping nor the file gives it.
-	// getProvenSeparator is "" too unless the whole file agrees.
-	getSeparator, getProvenSeparator func() string
+	getSeparator func() string
+	// getAgreedSeparator is "" too unless the whole file agrees.
+	getAgreedSeparator func() (separator string, isProven bool)
 	// hasOriginalTimes reports whether columns.original_date has times of day, so that midnight is one too.
 	hasOriginalTimes func() bool
 	// getMinWidths returns the fewest fields that a row with a time has, by section.
@@ -59,7 +60,7 @@ func readCSV(s *source) (err error) {
 		shortRows: map[int]shortRow{}, statedStores: map[string]bool{},
 	}
 	r.getSeparator, r.hasOriginalTimes = sync.OnceValue(r.findSeparator), sync.OnceValue(r.findOriginalTime)
-	r.getMinWidths, r.getProvenSeparator = sync.OnceValue(r.findMinWidths), sync.OnceValue(r.findProvenSeparator)
+	r.getMinWidths, r.getAgreedSeparator = sync.OnceValue(r.findMinWidths), sync.OnceValues(r.findAgreedSeparator)
 	r.names, r.firstRowColumns, err = s.mapping.resolveColumns()
 	if err != nil {
 		return err
@@ -130,10 +131,10 @@ func (r *csvReader) findSeparator() string {
 	return separator
 }
 
-// findProvenSeparator ignores a quantity such as 1.0, which a program can write beside amounts that it keeps as text.
-func (r *csvReader) findProvenSeparator() string {
+// findAgreedSeparator takes no proof from a quantity such as 1.0, which a program can write beside amounts as text.
+func (r *csvReader) findAgreedSeparator() (string, bool) {
 	if r.mapping.DecimalSeparator != "" {
-		return r.mapping.DecimalSeparator
+		return r.mapping.DecimalSeparator, true
 	}
 	separator, isProven, isContradicted := r.getSeparator(), false, false
 	r.scanFields(numberColumns, func(field string) bool {
@@ -142,10 +143,10 @@ func (r *csvReader) findProvenSeparator() string {
 		}
 		return !isContradicted
 	})
-	if !isProven || isContradicted {
-		return ""
+	if isContradicted {
+		return "", false
 	}
-	return separator
+	return separator, isProven
 }
 
 func (r *csvReader) parseDate(text string) (cell.Day, error) {

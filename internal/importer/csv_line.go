@@ -263,7 +263,7 @@ func (r *csvReader) selectSeparator(c column) (string, error) {
 	if r.getSeparator() != "," && r.reader.Comma == ',' && strings.Contains(text, ".") && hasThreeDecimals {
 		return ".", nil
 	}
-	if separator := r.getProvenSeparator(); separator != "" {
+	if separator, isProven := r.getAgreedSeparator(); isProven || separator != "" && !strings.Contains(text, separator) {
 		return separator, nil
 	}
 	return "", fmt.Errorf("%s %.40q can have a decimal or a thousands separator; set decimal_separator in the mapping",

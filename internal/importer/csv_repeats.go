@@ -4,8 +4,10 @@ package importer
 // proves that a row is a repeat. Any other doubt rejects the receipt.
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/storesum/storesum/client"
 )
@@ -150,8 +152,12 @@ func (e *csvExport) rejectEqualRows() {
 			doubtful, numberedCount = append(doubtful, c), numberedCount+1
 		case !hasSubtotal:
 			doubtful = append(doubtful, c)
-		case 2*getMagnitude(subtotalCents) <= getMagnitude(c.sumItems()):
+		case 2*getMagnitude(subtotalCents) > getMagnitude(c.sumItems()):
+			isUsual = true
+		case c.firstRowType != "": // Its first row is repeated.
 			c.setError(errEqualRows)
+		default:
+			doubtful = append(doubtful, c)
 		}
 	}
 	// Each join of exports can repeat a whole receipt, but it seldom falls beside a discount.
@@ -201,6 +207,24 @@ func (c *csvReceipt) listJoins(hashes []uint64) (joins [][2]int) {
 	return joins
 }
 
+// goesBackInTime reports whether two different successive rows recur in a receipt whose rows return to an earlier time,
+// as when the first export ends inside it.
+func (c *csvReceipt) goesBackInTime() bool {
+	if c.hasLineNumbers() || slices.IsSorted(c.rowTimes) ||
+		slices.IsSortedFunc(c.rowTimes, func(a, b int64) int { return cmp.Compare(b, a) }) {
+		return false
+	}
+	isSeen := map[[2]uint64]bool{}
+	for index := 1; index < len(c.rowHashes); index++ {
+		pair := [2]uint64(c.rowHashes[index-1:])
+		if isSeen[pair] && pair[0] != pair[1] {
+			return true
+		}
+		isSeen[pair] = true
+	}
+	return false
+}
+
 // rejectOverlaps finds where exports were joined without a header: two receipts start again there, or one whose rows
 // have different times. It rejects every receipt with rows on both sides, since its second copy can differ.
 // The program that joined them can have added a column, so successive receipts need only equal mapped fields.
@@ -208,15 +232,25 @@ func (e *csvExport) rejectOverlaps() {
 	var joins [][2]int
 	var evidentLines []int // An export ends at or after each, and before the next row of the repeated receipt.
 	var previousJoins [][2]int
-	for _, c := range e.receipts {
+	repeatCounts := make([]int, len(e.receipts)+1) // The number of repeated receipts before each index.
+	for index, c := range e.receipts {
+		repeatCounts[index+1] = repeatCounts[index] + min(len(c.listJoins(c.mappedHashes)), 1)
+	}
+	for index, c := range e.receipts {
+		if c.goesBackInTime() {
+			c.setError(errRepeatedRows)
+		}
 		joins = append(joins, c.listJoins(c.rowHashes)...)
 		mappedJoins := c.listJoins(c.mappedHashes)
 		for _, join := range mappedJoins {
 			if c.lastTime.After(c.time) {
 				evidentLines = append(evidentLines, join[0], join[1]-1)
 			}
+			// In an overlap, most receipts that start before the second copy repeat too.
+			next := sort.Search(len(e.receipts), func(other int) bool { return e.receipts[other].fileLines[0] > join[1] })
+			isMostlyRepeated := 4*(repeatCounts[next]-repeatCounts[index]) > 3*(next-index)
 			for _, previous := range previousJoins {
-				if start, end := max(join[0], previous[0]), min(join[1], previous[1]); start < end {
+				if start, end := max(join[0], previous[0]), min(join[1], previous[1]); start < end && isMostlyRepeated {
 					evidentLines = append(evidentLines, start, end-1)
 				}
 			}

@@ -39,6 +39,8 @@ type totalReading struct {
 	isTaxIncluded bool
 	// outsideCents is the amount of the tips and gift cards that the total has and the subtotal lacks.
 	outsideCents int64
+	// shippingCents is 0 if the shipping was waived.
+	shippingCents int64
 }
 
 // listReadings returns the readings that give the total. A discount may have waived the shipping.
@@ -47,7 +49,7 @@ func (t csvTotals) listReadings(outsideOptions []int64) (readings []totalReading
 		for _, outsideCents := range outsideOptions {
 			rest := t.getMagnitude(columnTotal) - t.getMagnitude(columnSubtotal) - shippingCents - outsideCents
 			if rest == 0 || rest == t.getMagnitude(columnTotalTax) {
-				readings = append(readings, totalReading{rest != t.getMagnitude(columnTotalTax), outsideCents})
+				readings = append(readings, totalReading{rest != t.getMagnitude(columnTotalTax), outsideCents, shippingCents})
 			}
 		}
 	}
@@ -82,7 +84,7 @@ func (c *csvReceipt) applyTotals(mapping *Mapping, discountSign string) error {
 	if !hasSubtotal {
 		return errors.New("no row of the receipt has a value in columns.subtotal")
 	}
-	netCents, isTaxIncluded, err := c.computeItemTotal(getMagnitude(itemCents), mapping)
+	netCents, reading, err := c.computeItemTotal(getMagnitude(itemCents), mapping)
 	isOpposite := itemCents > 0 && subtotalCents < 0 // Tills differ only in the sign of a refund's subtotal.
 	switch {
 	case err != nil:
@@ -95,8 +97,8 @@ func (c *csvReceipt) applyTotals(mapping *Mapping, discountSign string) error {
 			itemCents, subtotalCents)
 	}
 	sign, taxCents := getSign(itemCents), int64(0)
-	if isTaxIncluded {
-		taxCents, err = c.totals.computeItemTax(netCents, mapping.ShippingIsTaxed)
+	if reading.isTaxIncluded {
+		taxCents, err = c.totals.computeItemTax(netCents, reading.shippingCents, mapping.ShippingIsTaxed)
 		statedSign := cmp.Or(getSign(c.totals[columnTotalTax])*getSign(subtotalCents), 1)
 		if err := cmp.Or(err, c.checkProratedTax(statedSign*taxCents, netCents)); err != nil {
 			return err
@@ -130,7 +132,7 @@ func (c *csvReceipt) checkRefundedAmount() error {
 }
 
 // computeItemTotal returns the part of the subtotal that pays for the items, whose prices sum to itemCents.
-func (c *csvReceipt) computeItemTotal(itemCents int64, mapping *Mapping) (_ int64, isTaxIncluded bool, _ error) {
+func (c *csvReceipt) computeItemTotal(itemCents int64, mapping *Mapping) (int64, totalReading, error) {
 	var chargedCents int64
 	outsideOptions := []int64{0}
 	for _, line := range c.lines {
@@ -146,6 +148,7 @@ func (c *csvReceipt) computeItemTotal(itemCents int64, mapping *Mapping) (_ int6
 		discountedCents -= getMagnitude(c.sumKinds(kindDiscount))
 	}
 	reading := totalReading{isTaxIncluded: hasTax && *cmp.Or(mapping.PricesIncludeTax, new(false))}
+	reading.shippingCents = c.totals.getMagnitude(columnShipping)
 	switch readings := c.totals.listReadings(outsideOptions); {
 	case hasTotal && readings != nil:
 		// The mapping rules out readings, and so does a subtotal that the items cannot reach.
@@ -161,31 +164,31 @@ func (c *csvReceipt) computeItemTotal(itemCents int64, mapping *Mapping) (_ int6
 		}
 		reading = readings[0]
 		if len(slices.Compact(readings)) > 1 {
-			return 0, false, errors.New("the total has two readings, since two of the shipping, the tax and a tip or gift " +
+			return 0, reading, errors.New("the total has two readings, since two of the shipping, the tax and a tip or gift " +
 				"card are equal; set prices_include_tax in the mapping, or set the shipping to 0 if it was waived")
 		}
 	case hasTotal && hasTax && mapping.PricesIncludeTax == nil:
-		return 0, false, errors.New("the total does not show whether the prices include tax; " +
+		return 0, reading, errors.New("the total does not show whether the prices include tax; " +
 			"set prices_include_tax in the mapping")
 	case chargedCents == 0, subtotalCents > itemCents, subtotalCents == discountedCents+chargedCents:
 	case subtotalCents == discountedCents, subtotalCents == itemCents:
 		reading.outsideCents = chargedCents
 	default:
-		return 0, false, errors.New("nothing shows whether the subtotal includes the tips and gift cards; " +
+		return 0, reading, errors.New("nothing shows whether the subtotal includes the tips and gift cards; " +
 			"map columns.total, or add the discount row")
 	}
-	return subtotalCents - chargedCents + reading.outsideCents, reading.isTaxIncluded, nil
+	return subtotalCents - chargedCents + reading.outsideCents, reading, nil
 }
 
 // computeItemTax returns the part of the receipt's tax that items with prices of itemCents include.
-func (t csvTotals) computeItemTax(itemCents int64, isShippingTaxed *bool) (int64, error) {
+func (t csvTotals) computeItemTax(itemCents, shippingCents int64, isShippingTaxed *bool) (int64, error) {
 	taxed := make([]tillLine, 2)
 	taxed[0].AmountCents = itemCents
-	if t[columnShipping] != 0 && isShippingTaxed == nil {
+	if shippingCents != 0 && isShippingTaxed == nil {
 		return 0, errors.New("the prices include tax, and part of it may be on shipping; " +
 			"set shipping_is_taxed in the mapping")
-	} else if t[columnShipping] != 0 && *isShippingTaxed {
-		taxed[1].AmountCents = t.getMagnitude(columnShipping)
+	} else if shippingCents != 0 && *isShippingTaxed {
+		taxed[1].AmountCents = shippingCents
 	}
 	taxCents := t.getMagnitude(columnTotalTax)
 	if taxCents > sumAmounts(taxed) {

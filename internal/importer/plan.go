@@ -131,8 +131,9 @@ func (p *importPlan) assignFreeID(e *entry, holder *recordedReceipt) bool {
 // rejectConflict also makes the day of recorded a gap, since either receipt can be the wrong one.
 func (p *importPlan) rejectConflict(e *entry, recorded *recordedReceipt, remedy string) {
 	rejection := e.buildRecord(codeConflict, fmt.Sprintf(
-		"the receipt is already recorded as %q, at %s and with %d minor units; %s",
-		recorded.id, recorded.time.In(e.time.Location()).Format(time.RFC3339), recorded.parts[0].amountCents, remedy))
+		"the receipt is already recorded as %q, at %s with %d minor units and a quantity of %d; %s",
+		recorded.id, recorded.time.In(e.time.Location()).Format(time.RFC3339), recorded.parts[0].amountCents,
+		recorded.parts[0].units, remedy))
 	rejection.recordedTime = recorded.time
 	if !canBeSameTime(recorded.time, e.time) {
 		rejection.duration = 0

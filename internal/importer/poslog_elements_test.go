@@ -37,9 +37,9 @@ func TestPOSLogReturnWithLinksToTwoSalesIsRejected(t *testing.T) {
 
 func TestPOSLogLinkIsDatedByItsTime(t *testing.T) {
 	for reason, body := range map[string]string{"Return": formatItem("Return", "milk", "1.00", ""), "PostVoid": ""} {
-		link := strings.ReplaceAll(formatLink(reason, 5, "2027-01-03T01:00:00"), "BusinessDayDate", "BeginDateTime")
+		link := strings.ReplaceAll(formatLink(reason, 5, "2027-01-03T15:00:00"), "BusinessDayDate", "BeginDateTime")
 		for header, expected := range map[string]string{
-			"": "1-20270103-5", "<BusinessDayDate>2027-01-04</BusinessDayDate>": "1-20270102-5",
+			"": "1-20270103-5", "<BusinessDayDate>2027-01-04</BusinessDayDate>": "1-20270103-5",
 		} {
 			result := must(newTestStore(t, caseCatalog).readFiles("shopper_id: none",
 				formatTransaction(6, header, "", body+link)))

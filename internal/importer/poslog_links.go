@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -47,14 +48,35 @@ func (c *posLogConverter) isLocalLink(link *posLogLink) bool {
 func (c *posLogConverter) buildLinkID(link *posLogLink, defaultDate string) (string, error) {
 	text := strings.TrimSpace(cmp.Or(link.EndDateTime, link.BeginDateTime))
 	parsed, err := parseTimestamp(text, func(date string) (cell.Day, error) { return parseDate(date, "") })
-	if err == nil && c.transaction.getDateText("") != "" && !isPlainDate(text) {
+	if err == nil && link.getDateText("") == "" && c.transaction.getDateText("") != "" && !isPlainDate(text) {
 		instant, _ := c.resolveTimestamp(parsed)
-		text = c.getBusinessDay(instant).String()
+		day, err := c.findTillDay(instant)
+		if err != nil {
+			return "", err
+		}
+		text = day.String()
 	}
 	if link.getDateText(cmp.Or(text, defaultDate)) == "" {
 		return "", errIncompleteKey
 	}
 	return link.buildID(cmp.Or(text, defaultDate))
+}
+
+// findTillDay returns the business date that the till gives instant. Its days need not start when the chain's do, so at
+// night only the transaction's own date and time show it.
+func (c *posLogConverter) findTillDay(instant time.Time) (cell.Day, error) {
+	const latestStartHour = 6
+	getTimeOfDay := func(t time.Time) time.Duration { return time.Duration(t.Hour()*60+t.Minute()) * time.Minute }
+	day, ownDay := cell.GetDay(instant), cell.GetDay(c.receipt.time)
+	lead := getTimeOfDay(c.receipt.time) - getTimeOfDay(instant)
+	ownDate, _ := parseDate(c.transaction.getDateText(""), "")
+	switch {
+	case ownDate == ownDay-1 && lead >= 0 && c.receipt.time.Hour() < latestStartHour:
+		return day - 1, nil
+	case ownDate == ownDay && lead <= time.Hour, instant.Hour() >= latestStartHour && c.getBusinessDay(instant) == day:
+		return day, nil
+	}
+	return 0, errors.New("the link's time can be on either of two business dates; add its BusinessDayDate")
 }
 
 // setOriginalID links a returned item to its sale. It leaves it unlinked if the link is to another store or lacks a

@@ -13,8 +13,6 @@ import (
 
 const reasonGiftCard = "gift cards"
 
-var posLogWeightUnits = []string{"LBR", "LB", "KGM", "KG", "GRM", "ONZ"}
-
 // lineActions holds the meanings of the Action of a LineItem, by normalizeStatus.
 var lineActions = map[string]lineKind{"add": kindSale, "sale": kindSale, "ignore": kindIgnored}
 
@@ -102,7 +100,7 @@ func (c *posLogConverter) convertTransaction() error {
 			return errors.New("the void cancels a transaction of another store")
 		case originalID == c.receipt.id:
 			c.isPostVoided = true
-		case link.ReasonCode == "" && c.transaction.estimateAmount(c.decimalCount) != 0:
+		case link.ReasonCode == "" && retail.hasItem():
 			return errors.New("the voided transaction has items and a link without a ReasonCode, so it can be the void " +
 				"or its original; give the link of a void the ReasonCode PostVoid, and remove any other")
 		case !status.isVoid() && posLogStatuses[normalizeStatus(link.ReasonCode)] == statusVoided &&
@@ -324,18 +322,18 @@ func (c *posLogConverter) resolveItem(item *posLogItem) string {
 // parseQuantity returns the item's count, or else its weight.
 func (i *posLogItem) parseQuantity() (quantity decimal, isWeight bool, _ error) {
 	quantity.integer = 1
-	hasCount := false
+	bestRank := 0
 	for _, stated := range i.Quantity {
 		parsed, err := parseDecimal(cmp.Or(strings.TrimSpace(stated.Text), "1"), ".")
-		hasWeightUnit := slices.Contains(posLogWeightUnits, strings.ToUpper(stated.UnitOfMeasureCode))
+		rank := cmp.Or(unitRanks[strings.ToUpper(stated.UnitOfMeasureCode)], rankOtherUnit)
 		switch {
 		case err != nil:
 			return quantity, false, err
-		case hasCount && !hasWeightUnit && parsed != quantity:
+		case rank == rankCount && bestRank == rankCount && parsed != quantity:
 			return quantity, false, errors.New("the item has two counts; keep one Quantity, apart from a weight")
-		case !hasCount:
-			quantity, isWeight, hasCount = parsed, hasWeightUnit, !hasWeightUnit
+		case rank > bestRank:
+			quantity, bestRank = parsed, rank
 		}
 	}
-	return quantity, isWeight, nil
+	return quantity, bestRank == rankWeight, nil
 }

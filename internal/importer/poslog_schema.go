@@ -11,6 +11,14 @@ import (
 // The values of TotalType that are read.
 const totalGrand, totalNet, totalTax = "TransactionGrandAmount", "TransactionNetAmount", "TransactionTaxAmount"
 
+// Of an item's quantities, the one whose unit has the highest rank counts.
+const rankWeight, rankOtherUnit, rankCount = 1, 2, 3
+
+var unitRanks = map[string]int{
+	"LBR": rankWeight, "LB": rankWeight, "KGM": rankWeight, "KG": rankWeight, "GRM": rankWeight, "ONZ": rankWeight,
+	"": rankCount, "EA": rankCount, "EACH": rankCount, "PCE": rankCount, "C62": rankCount,
+}
+
 // posLogKey identifies a transaction, in its header and in a link to it.
 type posLogKey struct {
 	RetailStoreID string
@@ -215,6 +223,13 @@ func (r *posLogRetail) getTotal(totalType string) string {
 		}
 	}
 	return ""
+}
+
+func (r *posLogRetail) hasItem() bool {
+	return slices.ContainsFunc(r.LineItem, func(line posLogLine) bool {
+		item, _ := line.getItem()
+		return item != nil
+	})
 }
 
 func (r *posLogRetail) isTendered() bool {

@@ -156,6 +156,7 @@ func (c *posLogConverter) checkWithoutTotals() error {
 	case c.unknownElement != "":
 		return fmt.Errorf("<%s> has an amount and is not read, and no total shows that it is no sale", c.unknownElement)
 	case hasEmptyTotal && !retail.isTendered() && len(c.details) > 0:
+		c.receipt.duration = maxInterruptedDuration // The finished copy has a later time.
 		return errors.New(totalGrand + " is empty and there is no tender, so the transaction may not have ended")
 	case slices.ContainsFunc(c.details, func(detail posLogDetail) bool { return detail.residual != 0 }):
 		return fmt.Errorf("an amount has more than %d decimals, and no total confirms its rounding; "+

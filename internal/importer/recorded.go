@@ -134,7 +134,7 @@ func (i *Import) listRelevantDates(entries []*entry) (dates []string) {
 				continue
 			}
 			if day, hasDay := parseID(p.originalID).getDay(); hasDay {
-				days[day-1], days[day] = true, true
+				days[day-1], days[day], days[day+1] = true, true, true
 			}
 		}
 	}

@@ -5,6 +5,7 @@ package importer
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -147,24 +148,41 @@ type coincidenceRule struct {
 // Within one minute, a busy store with few prices often has equal totals.
 var coincidenceRules = []coincidenceRule{{true, 10, minCoincidentAmountCount}, {false, 2, 10}}
 
-// findCoincidence returns the id of one of entries and that of its unmatched receipt, if they meet rule.
+// findCoincident returns an unmatched receipt that has the totals of e at instant, or nil.
+func (s *recordedSet) findCoincident(e *entry, instant time.Time, needsSeconds bool) *recordedReceipt {
+	for _, r := range s.listUnmatched(instant) {
+		isExact := r.time.Unix() == instant.Unix() && !isWholeMinute(e.time)
+		if (isExact || !needsSeconds) && r.hasTotals(e.listTotals()) {
+			return r
+		}
+	}
+	return nil
+}
+
+// findCoincidence returns the id of one of entries and that of its unmatched receipt, if they meet rule, and do so well
+// beyond the matches that they have by chance at another second.
 func (s *recordedSet) findCoincidence(entries []*entry, rule coincidenceRule) (ids [2]string, isMet bool) {
-	count, amounts, runAmounts := 0, map[int64]bool{}, map[int64]bool{}
+	const controlShift, chanceFactor, maxExpectedRunCount = 17 * time.Second, 2, 1e-4
+	chanceCount, count, runLength, amounts, runAmounts := 0, 0, 0, map[int64]bool{}, map[int64]bool{}
 	for _, e := range entries {
-		candidates := s.listUnmatched(e.time)
-		index := slices.IndexFunc(candidates, func(r *recordedReceipt) bool {
-			isExact := r.time.Unix() == e.time.Unix() && !isWholeMinute(e.time)
-			return (isExact || !rule.needsSeconds) && r.hasTotals(e.listTotals())
-		})
-		if index < 0 {
+		if rule.needsSeconds && s.findCoincident(e, e.time.Add(controlShift), true) != nil {
+			chanceCount++
+		}
+	}
+	chance := float64(chanceCount) / float64(len(entries))
+	for _, e := range entries {
+		r := s.findCoincident(e, e.time, rule.needsSeconds)
+		if r == nil {
 			clear(runAmounts)
+			runLength = 0
 			continue
 		}
-		count++
+		count, runLength = count+1, runLength+1
 		amounts[e.parts[0].amountCents], runAmounts[e.parts[0].amountCents] = true, true
-		if len(runAmounts) >= rule.runAmountCount ||
-			count*rule.shareRatio > len(entries) && len(amounts) >= minCoincidentAmountCount {
-			return [2]string{e.id, candidates[index].id}, true
+		isRunUnlikely := math.Pow(chance, float64(runLength))*float64(len(entries)) < maxExpectedRunCount
+		if len(runAmounts) >= rule.runAmountCount && isRunUnlikely ||
+			(count-chanceFactor*chanceCount)*rule.shareRatio > len(entries) && len(amounts) >= minCoincidentAmountCount {
+			return [2]string{e.id, r.id}, true
 		}
 	}
 	return ids, false
