@@ -10,8 +10,8 @@ import (
 )
 
 // listFormerRegions returns the FormerRegions of store, which is from the previous catalog or new, once it is in
-// region. A change takes effect after the current business day. Only a regional closure makes it matter, so other chains
-// keep an earlier catalog format.
+// region. A change takes effect after the current business day. Only a regional closure makes it matter, so other
+// chains keep an earlier catalog format.
 func (c *compiler) listFormerRegions(store *Store, region int) []FormerRegion {
 	isRegional := func(closure FileClosure) bool { return len(closure.Regions) > 0 }
 	if store.ID == "" || store.Region == region || !slices.ContainsFunc(c.file.Closures, isRegional) {
