@@ -42,7 +42,8 @@ const NEXT_STEPS = {
   control_total_mismatch: 'Send the missing transactions, or corrected control totals.',
   rejected_transactions: 'Correct the transactions that the gateway has rejected, and send them again.',
   restored_backup: 'Reconnect the gateway. It sends what the backup lacks.',
-  outdated_calendar: 'Some sales are on the day or hour of the earlier calendar. Accept that with "cluster clear-gaps".',
+  outdated_calendar:
+    'Some sales are on the day or hour of the earlier calendar. Accept that with "cluster clear-gaps".',
 };
 const timeFormat = new Intl.DateTimeFormat('en-GB', { dateStyle: 'medium', timeStyle: 'short' });
 
