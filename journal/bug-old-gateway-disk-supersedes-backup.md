@@ -8,4 +8,4 @@
 - **Open.** After a restore such a gateway still replaces that day, which is a gap; the backup keeps its state. A gateway sees only the digests of central days, and to adopt at each divergence would quarantine intact disks. A gateway of bba488e on an old disk replaces whole days too.
 - **Cost.** `verify` reads the backup's days that are gaps, and sends one query for each such store. A backup that finds such a day starts again. Neither check sees a fork with at least the backup's footfall on each day.
 - **Tried and rejected.** Checking in `verify` only that the backup's last two days have any cell: a day of only returns failed it, and a replay of those days passed it.
-- **Test.** `cases.TestBackupKeepsDaysThatAnOldGatewayDiskLacks`, `cases.TestOldGatewayDiskAdoptsRestoredDays`, `cases.TestVerifyFindsDaysThatAnOldGatewayDiskLacks`, `cases.TestBackupKeepsAnAfternoonThatAnOldGatewayDiskLacks`, `cases.TestVerifyPassesForADayOfOnlyReturns`; `cases.TestOldGatewayDiskAdoptsARestoredAfternoon`, expected to fail
+- **Test.** `cases.TestBackupKeepsDaysThatAnOldGatewayDiskLacks`, `cases.TestOldGatewayDiskAdoptsRestoredDays`, `cases.TestVerifyFindsDaysThatAnOldGatewayDiskLacks`, `cases.TestBackupKeepsAnAfternoonThatAnOldGatewayDiskLacks`, `cases.TestVerifyPassesForADayOfOnlyReturns`; `cases.TestOldGatewayDiskAdoptsARestoredAfternoon` and `cases.TestEarlierGatewayOnAnOldDiskAdoptsRestoredDays`, expected to fail

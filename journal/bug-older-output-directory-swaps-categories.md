@@ -6,4 +6,4 @@
 - **Fix.** `hello` carries the count and a digest of the gateway's product ids. An aggregator takes no request unless its own products begin with those. The manual says how to repeat the codes.
 - **Cost.** Two optional fields. A gateway with a new category cannot use a replica that lacks it yet. Gateways of earlier releases are not checked. The digest omits the members of folded products, which grow with revisions.
 - **Tried and rejected.** A check at the gateway: it gets no catalog of a lower or equal revision, and its first push precedes the welcome.
-- **Test.** `cases.TestGatewayWithOtherCategoryCodesIsRefused`
+- **Test.** `cases.TestGatewayWithOtherCategoryCodesIsRefused`; `cases.TestEarlierGatewayWithOtherCategoryCodesIsRefused`, expected to fail

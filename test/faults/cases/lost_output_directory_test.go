@@ -24,7 +24,10 @@ func TestRestoreTakesTheCatalogOfTheBackup(t *testing.T) {
 }
 
 func TestGatewayWithOtherCategoryCodesIsRefused(t *testing.T) {
-	f, s := startTradingStore(t, getTime(0, 12))
+	requireRefusalOfOtherCategoryCodes(startTradingStore(t, getTime(0, 12)))
+}
+
+func requireRefusalOfOtherCategoryCodes(f *fixture, s *store) {
 	backups, oldOutput, categories := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory), f.Chain.Categories
 	backups.createBackup()
 	applyCategories := func(ids ...string) {
@@ -51,7 +54,7 @@ func TestGatewayWithOtherCategoryCodesIsRefused(t *testing.T) {
 		return strings.Contains(status.SyncError, "other category codes") || status.AckedVersion > ackedVersion+100
 	})
 	if status.Connected {
-		t.Fatalf("version %d is acked under other category codes", status.AckedVersion)
+		f.t.Fatalf("version %d is acked under other category codes", status.AckedVersion)
 	}
 
 	restoreCentralSite()

@@ -54,7 +54,10 @@ func (s *store) requireDaySales(dayOffset int) {
 // startWithForkedGateway returns a backup of days 0 and 1, and a stopped gateway that has since continued from a copy
 // of day 0, against empty aggregators, beyond the backup's version.
 func startWithForkedGateway(t *testing.T) (backupDirectory, *store) {
-	f, s := startTradingStore(t, getTime(1, 7))
+	return forkGateway(startTradingStore(t, getTime(1, 7)))
+}
+
+func forkGateway(f *fixture, s *store) (backupDirectory, *store) {
 	backups, oldDisk := newBackupDirectory(f), f.backUpDisk(s.Node)
 	s.tradeUntil(getTime(2, 7))
 	s.waitUntilAcked()
