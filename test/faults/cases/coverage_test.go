@@ -179,12 +179,16 @@ func TestRejectedSalesAreAGapOnTheirDayOfArrival(t *testing.T) {
 		transaction.Time = time.Date(2000, 1, 1, 12, 0, 0, 0, time.UTC)
 		misdated = append(misdated, transaction.Transaction)
 	}
-	sendForRejections(misdated)
-	s.tradeUntil(getTime(2, 7))
+	sendForRejections(misdated[:salesPerHour])
+	s.tradeUntil(getTime(1, 14))
 	s.requireAckedDay(0, "exact")
+	sendForRejections(misdated[salesPerHour:]) // These returns would revise day 0.
+	s.tradeUntil(getTime(2, 7))
+	s.requireAckedDay(0, "partial rejected_transactions")
 	s.requireDay(1, "partial rejected_transactions")
 	s.sendTransactions(secondTill)
 	s.settle()
+	s.requireDay(0, "exact")
 	s.requireDay(1, "exact")
 }
 
