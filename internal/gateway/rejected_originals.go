@@ -19,20 +19,34 @@ func (e *engine) findRejectedOriginals() error {
 		if err != nil {
 			return err
 		}
-		if original != nil {
+		if original == nil {
+			continue
+		}
+		e.rejected.needsSnapshot = true
+		if entry.isReturnBefore(original) {
+			entry.OriginalID = ""
+		} else {
 			entry.OriginalDay, entry.IsMalformedVoid = original.Day, entry.IsMalformedVoid || entry.VoidedID != ""
 			e.rejected.addUnverifiedDays(daySet{{First: original.Day, Last: original.Day}})
-			e.rejected.needsSnapshot = true
 		}
 	}
 	return nil
 }
 
+// isReturnBefore reports whether the entry is a return that is dated too early to revise original. Its resubmission
+// would be booked at its own time.
+func (e *RejectedEntry) isReturnBefore(original *record) bool {
+	return e.Transaction != nil && e.Transaction.Type == pos.Return &&
+		precedesSale(&record{time: e.Transaction.Time.Unix()}, original)
+}
+
 func (e *RejectedEntry) lacksOriginalDay() bool { return e.OriginalID != "" && e.OriginalDay == 0 }
 
-// mayVoidAdoptedOriginal reports whether the entry is a void in the correction window whose original this disk lacks.
-func (e *RejectedEntry) mayVoidAdoptedOriginal() bool {
-	return e.lacksOriginalDay() && (e.isVoid() || e.IsMalformedVoid) && e.Code != CodeTooOld
+// mayVoidAdoptedOriginal reports whether entry is a void in the correction window whose original this disk has neither
+// saved nor rejected.
+func (l *rejectedList) mayVoidAdoptedOriginal(entry *RejectedEntry) bool {
+	return entry.lacksOriginalDay() && (entry.isVoid() || entry.IsMalformedVoid) && entry.Code != CodeTooOld &&
+		len(l.sequencesByID[entry.OriginalID]) == 0
 }
 
 // addOriginalDays adds to gapDays the original's day of each entry whose own day it has. The control totals of the

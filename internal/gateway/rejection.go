@@ -118,7 +118,7 @@ func (e *engine) listAwaitedDays(isSelected func(*RejectedEntry) bool) daySet {
 		case entry.isWaitingVoid() && isSelected(entry):
 			day := e.getDay(entry.Transaction.Time.Unix())
 			voidDays.add(day, day)
-		case entry.mayVoidAdoptedOriginal() && isSelected(entry):
+		case e.rejected.mayVoidAdoptedOriginal(entry) && isSelected(entry):
 			voidDays.add(entry.Day, entry.Day)
 		}
 	}
