@@ -19,25 +19,13 @@ func (e *engine) findRejectedOriginals() error {
 		if err != nil {
 			return err
 		}
-		if original == nil {
-			continue
-		}
-		e.rejected.needsSnapshot = true
-		if entry.isReturnBefore(original) {
-			entry.OriginalID = ""
-		} else {
+		if original != nil {
 			entry.OriginalDay, entry.IsMalformedVoid = original.Day, entry.IsMalformedVoid || entry.VoidedID != ""
 			e.rejected.addUnverifiedDays(daySet{{First: original.Day, Last: original.Day}})
+			e.rejected.needsSnapshot = true
 		}
 	}
 	return nil
-}
-
-// isReturnBefore reports whether the entry is a return that is dated too early to revise original. Its resubmission
-// would be booked at its own time.
-func (e *RejectedEntry) isReturnBefore(original *record) bool {
-	return e.Transaction != nil && e.Transaction.Type == pos.Return &&
-		precedesSale(&record{time: e.Transaction.Time.Unix()}, original)
 }
 
 func (e *RejectedEntry) lacksOriginalDay() bool { return e.OriginalID != "" && e.OriginalDay == 0 }

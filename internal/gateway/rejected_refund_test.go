@@ -100,12 +100,3 @@ func TestVoidOfARejectedSaleListsNoUnreplayedDay(t *testing.T) {
 	s.sendForCodes(false, newVoid("v", "s", 4*oneDay), newSale("s", 4*oneDay, 100))
 	s.requireGaps("gateway_replaced 2..2, rejected_transactions 2..2, rejected_transactions 4..4")
 }
-
-func TestRejectedReturnThatIsDatedLongBeforeItsSaleListsOnlyItsOwnDays(t *testing.T) {
-	s := newTestStore(t)
-	s.tradeOnDay(0)
-	s.tradeOnDay(1)
-	s.sendForCodes(false, newReturn("r", "d0-0", -400*oneDay, 10))
-	s.tradeOnDay(2)
-	s.requireGaps("rejected_transactions -400..-400, rejected_transactions 1..1")
-}
