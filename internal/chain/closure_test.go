@@ -47,6 +47,8 @@ func TestChangeOfRegionKeepsOnlyThePastClosuresOfBothRegions(t *testing.T) {
 	requireClosedDays(mustCompile(t, changedFile, changed), changedDays)
 	requireClosedDays(mustCompile(t, exampleFile+closures, changed), southDays)
 	requireClosedDays(mustCompile(t, strings.ReplaceAll(exampleFile+closures, "south", "gulf"), original), southDays)
+	mergedFile := strings.NewReplacer(", {id: south}", "", "south", "north").Replace(exampleFile + closures)
+	requireClosedDays(mustCompile(t, mergedFile, original), "06 08 09 10 12 17 19 20")
 	if format := changed.ForStore(1).Format; format > 3 {
 		t.Errorf("the gateway's catalog has format %d, expected at most 3", format)
 	}

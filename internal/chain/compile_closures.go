@@ -9,6 +9,23 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
+// listRenamedRegions returns the ids of the file's regions that take the place of one that it no longer lists: all
+// their known stores come from that one. It precedes the compilation of the stores.
+func (c *compiler) listRenamedRegions() map[string]bool {
+	isRenamed, origins := map[string]bool{}, map[string]string{}
+	for _, entry := range c.file.Stores {
+		if code, isKnown := c.index.Stores[entry.ID]; isKnown {
+			origin := c.catalog.Regions[c.catalog.Stores[code].Region].ID
+			if origins[entry.Region] == "" {
+				isListed := slices.ContainsFunc(c.file.Regions, func(region Named) bool { return region.ID == origin })
+				origins[entry.Region], isRenamed[entry.Region] = origin, !isListed
+			}
+			isRenamed[entry.Region] = isRenamed[entry.Region] && origins[entry.Region] == origin
+		}
+	}
+	return isRenamed
+}
+
 // listFormerRegions returns the FormerRegions of store, which is from the previous catalog or new, once it is in
 // region. A change takes effect after the current business day. Only a regional closure makes it matter, so other
 // chains keep an earlier catalog format.
@@ -50,9 +67,6 @@ func (c *compiler) compileClosures() {
 	closures := slices.Clone(c.file.Closures)
 	slices.SortFunc(closures, func(a, b FileClosure) int { return strings.Compare(a.From, b.From) })
 	byRegion := map[int][]WeeklyClosure{}
-	for _, region := range c.file.Regions {
-		byRegion[c.index.Regions[region.ID]] = nil
-	}
 	for _, closure := range closures {
 		for _, id := range closure.Regions {
 			byRegion[c.index.Regions[id]] = append(byRegion[c.index.Regions[id]], parseClosure(closure)...)
@@ -80,19 +94,15 @@ func (c *compiler) compileClosures() {
 
 // keepCertainDays returns the days of parts, which close a store's current region, on which each region that it may
 // then have had was closed too. A change of region can be a move or a correction, and a wrong closure would turn an
-// outage into an exact zero. A region that the file no longer lists counts as renamed.
+// outage into an exact zero.
 func keepCertainDays(
 	parts []WeeklyClosure, formerRegions []FormerRegion, byRegion map[int][]WeeklyClosure,
 ) []WeeklyClosure {
 	for _, former := range formerRegions {
-		others, isListed := byRegion[former.Region]
-		if !isListed {
-			continue
-		}
 		var kept []WeeklyClosure
 		laterDays := cell.DayRange{First: former.Last + 1, Last: cell.MaxDay}
 		for _, part := range parts {
-			for _, other := range others {
+			for _, other := range byRegion[former.Region] {
 				other.Last = min(other.Last, former.Last)
 				kept = appendCommonDays(kept, part, other)
 			}

@@ -16,11 +16,14 @@ func (c *compiler) compileStores() {
 		code := allocateCode(&catalog.Regions, c.index.Regions, region.ID)
 		catalog.Regions[code] = region
 	}
-	isListed := map[StoreCode]bool{}
+	isListed, isRenamed := map[StoreCode]bool{}, c.listRenamedRegions()
 	for _, entry := range c.file.Stores {
 		code := allocateCode(&catalog.Stores, c.index.Stores, entry.ID)
 		store := &catalog.Stores[code]
-		formerRegions := c.listFormerRegions(store, c.index.Regions[entry.Region])
+		formerRegions := store.FormerRegions
+		if !isRenamed[entry.Region] {
+			formerRegions = c.listFormerRegions(store, c.index.Regions[entry.Region])
+		}
 		*store = Store{
 			Named: Named{entry.ID, entry.Name}, Code: code, Region: c.index.Regions[entry.Region], Shard: store.Shard,
 			Opened: parseOptionalDay(entry.Opened), Closed: parseOptionalDay(entry.Closed), Weight: entry.Weight,
