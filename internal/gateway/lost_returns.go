@@ -4,10 +4,12 @@ package gateway
 // Their sales are whole, so they get a caveat and no gap.
 
 import (
+	"math"
 	"slices"
 
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -28,6 +30,9 @@ func (e *engine) listLostReturnCaveats() (entries []caveatDays) {
 	for _, reason := range lossReasons {
 		wholeDays.removeAll(e.draft.gaps[reason])
 	}
+	if held := e.state.Quarantine; held != nil { // Control totals need not count the void of an earlier day's sale.
+		wholeDays.removeAll(held.AwaitedRefunds.Days)
+	}
 	e.state.LostReturnDays.removeAll(wholeDays)
 	e.needsCheckpoint = e.needsCheckpoint || len(wholeDays) > 0
 	addCaveats := func(kind wire.Caveat_Kind, paidDays daySet) {
@@ -41,4 +46,27 @@ func (e *engine) listLostReturnCaveats() (entries []caveatDays) {
 		addCaveats(wire.Caveat_UNLINKED_RETURNS, held.UnlinkedDays)
 	}
 	return entries
+}
+
+// restoreLostLinks derives again the effect of each intact void that has none after log damage. An intact effect stays,
+// since it may account for a lost return.
+func (e *engine) restoreLostLinks() error {
+	if len(e.state.LostRanges) == 0 {
+		return nil
+	}
+	var ids []string
+	err := scanRecords(e.log, txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *record) error {
+		if r.isDerived() || r.kind != kindVoid || len(r.Lines) > 0 {
+			return nil
+		}
+		records, err := e.findVoidRecords(r.originalID)
+		if !slices.ContainsFunc(records, func(r *record) bool { return r.isDerived() || len(r.Lines) > 0 }) {
+			ids = append(ids, r.originalID)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return e.updateLinks(ids, e.clock.now)
 }

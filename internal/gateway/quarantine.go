@@ -40,6 +40,8 @@ type quarantine struct {
 	Exposure exposure `json:"exposure,omitzero"`
 	// Reserves has the adopted version's reserves that the excess of a whole replay includes.
 	Reserves map[cell.Day]lostReserve `json:"reserves,omitempty"`
+	// AwaitedRefunds bounds the refunds that the adopted version withheld, until one such refund is on this disk.
+	AwaitedRefunds exposure `json:"awaited_refunds,omitzero"`
 	// HeldCount counts the transactions quarantined so far.
 	HeldCount int64 `json:"held_count"`
 	saleDateState
@@ -132,6 +134,9 @@ func (q *quarantine) isOfIntactDay(r *record) bool {
 func (e *engine) holdIfSuspect(r, sale *record) bool {
 	held := e.state.Quarantine
 	e.addVoidDay(r, sale)
+	if awaited := held.AwaitedRefunds; r.kind != kindSale && r.time <= awaited.Before && awaited.Days.contains(r.Day) {
+		held.AwaitedRefunds = exposure{}
+	}
 	isNew := held.isOfIntactDay(r)
 	if r.kind == kindCancellation {
 		if sale != nil && !held.canContain(sale) || isNew && held.IntactDays.contains(r.saleDay) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -34,6 +35,7 @@ func (e *engine) restoreFromCells(
 	e.draft.gaps[reason].addAll(suspectDays)
 	if previous := e.state.Quarantine; previous != nil {
 		held.Exposure, held.VoidHorizon = previous.Exposure, previous.VoidHorizon
+		held.AwaitedRefunds = previous.AwaitedRefunds
 	}
 	if reason == wire.Gap_GATEWAY_REPLACED {
 		held.Exposure.Days.addAll(e.draft.gaps[reason])
@@ -62,6 +64,10 @@ func (e *engine) restoreFromCells(
 			held.ChangedDays.add(day, day)
 		}
 	}
+	if reason == wire.Gap_GATEWAY_REPLACED && base.HasPendingReturns {
+		held.AwaitedRefunds.Days.addAll(suspectDays)
+		held.AwaitedRefunds.Before = e.clock.now.Add(clockTolerance).Unix()
+	}
 	e.state.Quarantine, e.needsCheckpoint = held, true
 	maps.DeleteFunc(e.state.Activity, func(day cell.Day, _ *hourlyCounts) bool { return e.state.Deleted[day].IDSum == 0 })
 	e.draft.recordedThrough = base.RecordedThrough
@@ -78,7 +84,7 @@ func (e *engine) restoreFromCells(
 	if reason == wire.Gap_GATEWAY_REPLACED || len(e.state.LostRanges) > 0 {
 		e.addLostReturnDays(suspectDays, base)
 	}
-	if err := e.adoptCoverage(base); err != nil {
+	if err := cmp.Or(e.adoptCoverage(base), e.restoreLostLinks()); err != nil {
 		return err
 	}
 	// The log lacks the lost disk's arrivals and downtimes, so it cannot show that the store is idle.

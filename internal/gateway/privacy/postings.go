@@ -85,6 +85,24 @@ func (p postings) addRange(days cell.DayRange) cell.Day {
 	return days.Last
 }
 
+// listJoinedDays returns, ascending, the posted days that postings connect with day. Only their sum is exact.
+func (p postings) listJoinedDays(day cell.Day) (days []cell.Day) {
+	if p[day]&postedDay == 0 {
+		return nil
+	}
+	for p[day-1]&crossedDayEnd != 0 {
+		day--
+	}
+	for ; ; day++ {
+		if p[day]&postedDay != 0 {
+			days = append(days, day)
+		}
+		if p[day]&crossedDayEnd == 0 {
+			return days
+		}
+	}
+}
+
 // encode returns the wire form, which is nil for no postings. It adds the sales of awaitingDays, which will cross the
 // end of every closed day on their way to an open one. minorDays has those of them with few such sales.
 func (p postings) encode(awaitingDays, minorDays []cell.Day, closed closedDays) *wire.PostedLate {

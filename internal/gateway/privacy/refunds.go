@@ -199,6 +199,7 @@ func (r *run) releaseRefunds(batch []linkedRefund) {
 
 // findSaleCell returns the finest released cell that holds the sale of refund. A sale that was adopted in a restore,
 // or released as a total, has no route. The result is then a cell of its category, or else its day cell.
+// If that day has no sales, they were posted to another, whose day cell takes the refund.
 func (r *run) findSaleCell(refund *linkedRefund) (key cell.Key, found bool) {
 	day := refund.sold.day
 	candidates := []cell.Key{
@@ -212,5 +213,9 @@ func (r *run) findSaleCell(refund *linkedRefund) (key cell.Key, found bool) {
 	if index := slices.IndexFunc(candidates, r.cells.hasCell); index >= 0 {
 		return candidates[index], true
 	}
-	return getDayKey(day), saleRoute != nil || r.hasSales(day)
+	if saleRoute != nil || r.hasSales(day) {
+		return getDayKey(day), true
+	}
+	day, found = findNearestDay(r.postings.listJoinedDays(day), day, r.hasSales)
+	return getDayKey(day), found
 }
