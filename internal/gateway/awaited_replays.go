@@ -25,7 +25,10 @@ func (e *engine) addVoidDay(r, sale *record) {
 	switch {
 	case r.isUndo || r.ReceivedAt.Unix() < held.Horizon:
 		return
-	case r.kind == kindReturnVoid:
+	case r.kind == kindReturnVoid: // It has the day and the slot of its return.
+		if hourStart, _ := e.store.Calendar.GetSlotBounds(r.Day, r.Slot); hourStart.Unix() > held.Horizon {
+			return
+		}
 	case (r.kind == kindVoid || r.kind == kindCancellation) && sale != nil && sale.time <= held.Horizon:
 		originalDay = sale.Day
 	default:

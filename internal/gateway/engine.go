@@ -43,8 +43,7 @@ type engine struct {
 	state    checkpointState
 
 	// lateDays have gained transactions in closed hours since the last run.
-	lateDays   daySet
-	lateBuyers lateBuyers
+	lateDays daySet
 
 	// summary is the last durable version, and is never modified. draft is the next one.
 	summary *wire.Summary

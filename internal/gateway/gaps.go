@@ -48,6 +48,8 @@ type coverageState struct {
 	RemoteTotals remoteTotalsLog `json:"remote_totals,omitzero"`
 	// Downtimes has the intervals that can still extend a late window.
 	Downtimes []privacy.Downtime `json:"downtimes,omitempty"`
+	// LateBuyers is saved because a start applies only the log that follows the checkpoint.
+	LateBuyers lateBuyers `json:"late_buyers,omitempty"`
 	// lateFile is saved in a file of its own, between checkpoints.
 	lateFile lateDaysFile
 }
@@ -56,7 +58,8 @@ type coverageState struct {
 // a gap ends together with the listing of what its day still withholds, and the change times no single transaction.
 func (e *engine) refreshCoverage() {
 	e.refreshPreviousHashes()
-	e.lateDays, e.lateBuyers = nil, nil
+	e.needsCheckpoint = e.needsCheckpoint || len(e.state.LateBuyers) > 0
+	e.lateDays, e.state.LateBuyers = nil, nil
 	if agreed := e.clock.agreed; !agreed.IsZero() && e.draft.releasedThrough > agreed.Add(maxClockLead).Unix() {
 		e.draft.gaps[wire.Gap_WRONG_CLOCK].add(e.getDay(agreed.Unix()), e.getDay(e.draft.releasedThrough-1))
 	}
@@ -64,6 +67,7 @@ func (e *engine) refreshCoverage() {
 	for _, reason := range lossReasons {
 		e.draft.gaps[reason].removeAll(e.state.VerifiedDays)
 	}
+	e.rejected.forgetReconciledOriginals(e.listReconciledDays())
 	e.listRejectedDays()
 	silentDays := e.findSilentDays()
 	for day := range e.state.AdoptedSilentDays.iterateDays {

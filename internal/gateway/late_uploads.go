@@ -15,7 +15,7 @@ type lateBuyers map[cell.Day]map[basket.Shopper]bool
 // countLateBuyer adds the shopper of r if r is a sale of an ended day.
 func (e *engine) countLateBuyer(r *record) {
 	if r.kind != kindSale || r.isDerived() || r.time >= e.draft.releasedThrough ||
-		len(e.lateBuyers[r.Day]) >= e.catalog.Privacy.MinShoppers || r.Day >= e.getDay(e.draft.releasedThrough) {
+		len(e.state.LateBuyers[r.Day]) >= e.catalog.Privacy.MinShoppers || r.Day >= e.getDay(e.draft.releasedThrough) {
 		return
 	}
 	shopper := e.shoppers.selectCounted(r.Shopper, e.catalog.Privacy.DistinctAnonymous)
@@ -25,18 +25,18 @@ func (e *engine) countLateBuyer(r *record) {
 	if shopper == basket.Anonymous || r.sumLines().Cents == 0 {
 		return
 	}
-	if e.lateBuyers == nil {
-		e.lateBuyers = lateBuyers{}
+	if e.state.LateBuyers == nil {
+		e.state.LateBuyers = lateBuyers{}
 	}
-	if e.lateBuyers[r.Day] == nil {
-		e.lateBuyers[r.Day] = map[basket.Shopper]bool{}
+	if e.state.LateBuyers[r.Day] == nil {
+		e.state.LateBuyers[r.Day] = map[basket.Shopper]bool{}
 	}
-	e.lateBuyers[r.Day][shopper] = true
+	e.state.LateBuyers[r.Day][shopper] = true
 }
 
 // listLateUploads lists as withheld each recorded day with k late buyers. The days before the recording are a gap.
 func (e *engine) listLateUploads() {
-	for day, buyers := range e.lateBuyers {
+	for day, buyers := range e.state.LateBuyers {
 		since := e.draft.recordingSince
 		if len(buyers) >= e.catalog.Privacy.MinShoppers && since != 0 && day >= e.getDay(since) {
 			e.draft.withholding.add(day, day)

@@ -49,6 +49,19 @@ func (l *rejectedList) addOriginalDays(gapDays *daySet) {
 	gapDays.addAll(originalDays)
 }
 
+// forgetReconciledOriginals forgets the original of each rejected return whose own days are all in reconciledDays.
+// Their control totals count that refund, so it has been recorded.
+func (l *rejectedList) forgetReconciledOriginals(reconciledDays daySet) {
+	for index := range l.Entries {
+		entry := &l.Entries[index]
+		isReturn := !entry.isVoid() && !entry.IsMalformedVoid && entry.VoidedID == "" && entry.Code != CodeConflict
+		if isReturn && entry.OriginalDay != 0 && reconciledDays.contains(entry.Day) &&
+			(entry.OtherDay == 0 || reconciledDays.contains(entry.OtherDay)) {
+			entry.OriginalID, entry.OriginalDay, l.needsSnapshot = "", 0, true
+		}
+	}
+}
+
 // clearOriginalDay forgets the original if days has its day. If days has only the entry's day, the entry stays for the
 // original's.
 func (e *RejectedEntry) clearOriginalDay(days cell.DayRange) {

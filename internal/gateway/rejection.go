@@ -94,11 +94,17 @@ func (e *engine) flushRejections() {
 	}
 }
 
+// listReconciledDays returns the verified days whose control totals arrived after their last rejection.
+func (e *engine) listReconciledDays() daySet {
+	days := slices.Clone(e.state.VerifiedDays)
+	days.removeAll(e.rejected.UnverifiedDays)
+	days.removeAll(e.rejected.UnverifiedRefundDays)
+	return days
+}
+
 func (e *engine) listRejectedDays() {
-	days, verified := e.rejected.listDays(), slices.Clone(e.state.VerifiedDays)
-	verified.removeAll(e.rejected.UnverifiedDays)
-	verified.removeAll(e.rejected.UnverifiedRefundDays)
-	days.removeAll(verified)
+	days := e.rejected.listDays()
+	days.removeAll(e.listReconciledDays())
 	e.rejected.addOriginalDays(&days)
 	days.addAll(e.rejected.listVoidDays())
 	days.addAll(e.listAwaitedDays(func(*RejectedEntry) bool { return true }))

@@ -119,7 +119,8 @@ func (e *engine) updateReturnVoid(original *record, receiptVoidTime int64, now t
 	}
 	isApplied := voidTime == noVoid
 	for _, effect := range void.effects {
-		if effect.kind == kindReturnVoid && voidTime != noVoid {
+		// An effect of a reassigned void cannot stand for another void, since a later visit would undo it.
+		if effect.kind == kindReturnVoid && voidTime != noVoid && (!void.isReassigned || effect.time == voidTime) {
 			isApplied = true
 		} else if err := e.appendRecord(buildUndo(effect, now)); err != nil {
 			return err
