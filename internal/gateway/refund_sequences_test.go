@@ -123,3 +123,17 @@ func TestSaleDayOfARejectedReturnStaysInexactAfterADiskLoss(t *testing.T) {
 		t.Errorf("day 0 is exact without the rejected return; gaps are %q", s.formatGaps())
 	}
 }
+
+func TestVoidWithLinesVoidsAnExchangeThatPrecedesTheOwnerOfItsID(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 has net sales of 2090 cents, expected 2100`) {
+		return
+	}
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	s.advanceTo(6 * time.Hour)
+	s.send(newSale("x", 4*time.Hour, 100))
+	s.sendForCodes(false, newSale("x", 2*time.Hour, 1), newReturn("x/2", "", 2*time.Hour, 10))
+	s.sendForCodes(false, newVoidWithLines("v", "x", 3*time.Hour, 1))
+	s.resubmitConflicts()
+	s.requireExactNetOfFirstDay(2100)
+}

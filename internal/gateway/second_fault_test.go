@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterARebuild(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is exact with refunds of 1300 cents, expected 900`) {
+		return
+	}
+	s := newTestStore(t)
+	s.advanceTo(12 * time.Hour)
+	s.send(newSale("tv", 12*time.Hour, 900))
+	s.tradeDays(0, 0)
+	s.syncCentral()
+	backup := s.disk.CopyFiles()
+	s.advanceTo(oneDay + 12*time.Hour)
+	s.send(newReturn("r", "tv", oneDay+12*time.Hour, 400))
+	s.tradeDays(1, 1)
+	s.syncCentral()
+	s.replaceDisk(backup)
+	s.syncCentral()
+	s.tradeDays(2, 2)
+	s.send(newVoid("v", "tv", 3*oneDay+7*time.Hour))
+	s.tradeDays(3, 4)
+	s.syncCentral()
+	s.rebuild()
+	s.syncCentral()
+	s.tradeDays(5, 5)
+	for offset, refundCents := range []int64{0, 400, 0, 500, 0, 0} {
+		sum := s.sumCentralDay(min(offset, 4))
+		if offset == 5 {
+			sum[cell.SalesCents] += 20
+		}
+		s.closeWithTotals(offset, sum[cell.SalesCents], refundCents, sum[cell.Footfall])
+	}
+	s.settle()
+	s.syncCentral()
+	isExact := !s.hasGapOnDay(0) && !s.listInexactRefundDays().contains(getTestDay(0))
+	if cents := s.sumCentralDay(0)[cell.RefundCents]; cents != 900 && isExact {
+		t.Errorf("day 0 is exact with refunds of %d cents, expected 900", cents)
+	}
+}
+
+func TestReplayAfterARebuildEndsTheCaveatOfAnUnlinkedRefund(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the refunds of day 0 are "40 inexact", expected "40"`) {
+		return
+	}
+	s := newTestStore(t)
+	journal := s.tradeDays(0, 0)
+	s.advanceTo(oneDay + 9*time.Hour)
+	journal = append(journal, newSales("a", 20, oneDay+8*time.Hour)...)
+	journal = append(journal, newSales("b", 20, oneDay+9*time.Hour)...)
+	journal = append(journal, newReturn("r", journal[0].ID, oneDay+8*time.Hour, 40))
+	s.send(journal[20:]...)
+	s.advanceTo(oneDay + 11*time.Hour)
+	s.syncCentral()
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.send(journal[20:]...)
+	journal = append(journal, s.tradeDays(1, 2)...)
+	s.syncCentral()
+	s.rebuild()
+	s.syncCentral()
+	s.send(journal...)
+	journal = append(journal, s.tradeDays(3, 3)...)
+	s.closeDaysWithTotals(journal)
+	s.requireRefunds(0, "40")
+}
+
+func TestReplayOfAClearedDayOfAnOutdatedCalendarCountsNoSaleTwice(t *testing.T) {
+	if knownbug.ExpectFailure(t, `footfall is \d+, expected 85`) {
+		return
+	}
+	s, journal := newStoreWithNightSales(t)
+	s.requireNoError(s.SetCatalog(s.changeStartHour(2)))
+	_, err := s.ClearGaps(getTestDay(1), getTestDay(2))
+	s.requireNoError(err)
+	s.syncCentral()
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.send(journal...)
+	s.settle()
+	s.syncCentral()
+	if footfall := s.sumCentral(cell.ViewPartition).Footfall; footfall != int64(len(journal)) {
+		t.Errorf("footfall is %d, expected %d", footfall, len(journal))
+	}
+}
