@@ -4,6 +4,7 @@ package gateway
 // disk has whole can still depend on a later one that it lacks, and its control totals cannot show that.
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -43,6 +44,16 @@ func (e *engine) addVoidDay(r, sale *record) {
 	days := held.VoidDays[originalDay]
 	days.add(voidDay, voidDay)
 	held.VoidDays[originalDay] = days
+}
+
+// selectAwaitingVoidDays returns the entries of previous.VoidDays whose original's day is still a gap. The next
+// quarantine cannot derive them, because those voids precede its horizon.
+func (e *engine) selectAwaitingVoidDays(previous *quarantine) map[cell.Day]daySet {
+	voidDays := maps.Clone(previous.VoidDays)
+	maps.DeleteFunc(voidDays, func(day cell.Day, _ daySet) bool {
+		return !e.draft.gaps[wire.Gap_GATEWAY_REPLACED].contains(day) && !e.draft.gaps[wire.Gap_DAMAGED_LOG].contains(day)
+	})
+	return voidDays
 }
 
 // listUnreplayedBetween returns the unreplayed days from first to last that are in the correction window of first.

@@ -39,6 +39,17 @@ func (e *engine) listOutdatedCalendarDays() error {
 	return err
 }
 
+// listPossiblyOutdatedDays returns the days whose cells may follow another calendar. A cleared gap has lost its reason,
+// so that includes each cleared day that a change of the store's calendar can have affected.
+func (e *engine) listPossiblyOutdatedDays() (days daySet) {
+	if calendar := e.store.Calendar; len(calendar) > 1 {
+		days.addAll(e.draft.gaps[wire.Gap_CLEARED])
+		days.remove(0, calendar[1].From-2) // A change also moves the end of the day before it.
+	}
+	days.addAll(e.draft.gaps[wire.Gap_OUTDATED_CALENDAR])
+	return days
+}
+
 // joinOutdatedDays joins days, whose adopted cells have other days and hours than a replay of their transactions.
 func (q *quarantine) joinOutdatedDays(days daySet) {
 	for day := range days.iterateDays {

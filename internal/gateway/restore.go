@@ -27,7 +27,7 @@ func (e *engine) restoreFromCells(
 	e.buffer.AddPostedLate(base.PostedLate)
 	e.adoptCaveats(base)
 	held.joinPostedDays(e.buffer.ListPostedRanges())
-	held.joinOutdatedDays(e.draft.gaps[wire.Gap_OUTDATED_CALENDAR])
+	held.joinOutdatedDays(e.listPossiblyOutdatedDays())
 	if err := e.summarizeCells(held, base, dropped); err != nil {
 		return err
 	}
@@ -35,7 +35,7 @@ func (e *engine) restoreFromCells(
 	e.draft.gaps[reason].addAll(suspectDays)
 	if previous := e.state.Quarantine; previous != nil {
 		held.Exposure, held.VoidHorizon = previous.Exposure, previous.VoidHorizon
-		held.AwaitedRefunds = previous.AwaitedRefunds
+		held.AwaitedRefunds, held.VoidDays = previous.AwaitedRefunds, e.selectAwaitingVoidDays(previous)
 	}
 	if reason == wire.Gap_GATEWAY_REPLACED {
 		held.Exposure.Days.addAll(e.draft.gaps[reason])

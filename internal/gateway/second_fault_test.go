@@ -5,22 +5,46 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterARebuild(t *testing.T) {
+	s, journal := requireAwaitedReplayAfterFault(t, (*testStore).rebuild)
+	s.send(journal...)
+	s.requireRefunds(0, "900")
+	if s.hasGapOnDay(0) || s.hasGapOnDay(1) {
+		t.Errorf("gaps after the replay are %q, expected none on days 0 and 1", s.formatGaps())
+	}
+}
+
+func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterADiskLoss(t *testing.T) {
 	if knownbug.ExpectFailure(t, `day 0 is exact with refunds of 1300 cents, expected 900`) {
 		return
 	}
-	s := newTestStore(t)
+	requireAwaitedReplayAfterFault(t, func(s *testStore) {
+		s.replaceDisk(nil)
+		s.syncCentral()
+		s.send(append(newPricedSales("day-12h0m0s", 20, 12*time.Hour, 100), newSale("tv", 12*time.Hour, 900))...)
+	})
+}
+
+// requireAwaitedReplayAfterFault voids a sale of day 0 whose return is in the unreplayed day 1, calls injectFault, and
+// requires that control totals do not make day 0 exact with both refunds. journal has the transactions of day 1.
+func requireAwaitedReplayAfterFault(
+	t *testing.T, injectFault func(*testStore),
+) (s *testStore, journal []simulate.Transaction) {
+	s = newTestStore(t)
 	s.advanceTo(12 * time.Hour)
 	s.send(newSale("tv", 12*time.Hour, 900))
 	s.tradeDays(0, 0)
 	s.syncCentral()
 	backup := s.disk.CopyFiles()
 	s.advanceTo(oneDay + 12*time.Hour)
-	s.send(newReturn("r", "tv", oneDay+12*time.Hour, 400))
-	s.tradeDays(1, 1)
+	refund := newReturn("r", "tv", oneDay+12*time.Hour, 400)
+	s.send(refund)
+	journal = append(s.tradeDays(1, 1), refund)
 	s.syncCentral()
 	s.replaceDisk(backup)
 	s.syncCentral()
@@ -28,7 +52,7 @@ func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterARebuild(t *testing.T) {
 	s.send(newVoid("v", "tv", 3*oneDay+7*time.Hour))
 	s.tradeDays(3, 4)
 	s.syncCentral()
-	s.rebuild()
+	injectFault(s)
 	s.syncCentral()
 	s.tradeDays(5, 5)
 	for offset, refundCents := range []int64{0, 400, 0, 500, 0, 0} {
@@ -44,6 +68,7 @@ func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterARebuild(t *testing.T) {
 	if cents := s.sumCentralDay(0)[cell.RefundCents]; cents != 900 && isExact {
 		t.Errorf("day 0 is exact with refunds of %d cents, expected 900", cents)
 	}
+	return s, journal
 }
 
 func TestReplayAfterARebuildEndsTheCaveatOfAnUnlinkedRefund(t *testing.T) {
@@ -73,11 +98,26 @@ func TestReplayAfterARebuildEndsTheCaveatOfAnUnlinkedRefund(t *testing.T) {
 }
 
 func TestReplayOfAClearedDayOfAnOutdatedCalendarCountsNoSaleTwice(t *testing.T) {
+	s, journal := newStoreWithNightSales(t)
+	s.requireSingleCountAfterClearing(s.changeStartHour(2), journal)
+}
+
+// New time zone rules move hours without adding a rule to the calendar, as does another start hour in its only rule.
+func TestReplayOfAClearedDayOfOutdatedTimeZoneRulesCountsNoSaleTwice(t *testing.T) {
 	if knownbug.ExpectFailure(t, `footfall is \d+, expected 85`) {
 		return
 	}
 	s, journal := newStoreWithNightSales(t)
-	s.requireNoError(s.SetCatalog(s.changeStartHour(2)))
+	next := s.changeStartHour(2)
+	next.Stores[0].Calendar = next.Stores[0].Calendar[:1]
+	next.Stores[0].Calendar[0].StartHour = 4
+	s.requireSingleCountAfterClearing(next, journal)
+}
+
+// requireSingleCountAfterClearing applies next, clears its gap, loses the disk and replays journal.
+func (s *testStore) requireSingleCountAfterClearing(next *chain.Catalog, journal []simulate.Transaction) {
+	s.t.Helper()
+	s.requireNoError(s.SetCatalog(next))
 	_, err := s.ClearGaps(getTestDay(1), getTestDay(2))
 	s.requireNoError(err)
 	s.syncCentral()
@@ -87,6 +127,6 @@ func TestReplayOfAClearedDayOfAnOutdatedCalendarCountsNoSaleTwice(t *testing.T) 
 	s.settle()
 	s.syncCentral()
 	if footfall := s.sumCentral(cell.ViewPartition).Footfall; footfall != int64(len(journal)) {
-		t.Errorf("footfall is %d, expected %d", footfall, len(journal))
+		s.t.Errorf("footfall is %d, expected %d", footfall, len(journal))
 	}
 }
