@@ -6,5 +6,6 @@
 - **Fix, before those totals.** A shortfall that the guessed cancellations explain is added to both sales and refunds, as if that much of them were refunds. Net sales are then the replay's, and no adopted sum falls. Control totals take the offset back. Before, a shortfall of one basket also hid all of the day's unreleased sales.
 - **Failed.** Allowing every cancellation to explain a shortfall turned the baskets of a damaged log into refunds (`TestDamageIsNeverSilent`). Only one that arrived after its sale's hour had closed is a guess. One of 100 load seeds then had too high net sales, probably because log damage had lost the refund of a deleted sale, so such a log gets no offset (`TestLostRefundOfADeletedSaleIsNotTakenForAGuessedCancellation`).
 - **Cost.** A shortfall can also be a missing basket or the returns desk's journal, and no rule can tell. A replay that lacks less than the guessed cancellations therefore moves a gap day's net sales by that much, until the rest arrives. The documented whole replay was given priority. Two more margins in the checkpoint.
-- **Open, without a test.** In 1 of 100 further load seeds, a rebuild after log damage, an empty disk and whole replays added 6,374 cents of refunds and no sales. The answer was partial, and no control totals were sent. Bisection points to the offset. A guess, not confirmed: the cells count the void's refund under another day of payment, so the offset books it again.
-- **Test.** `gateway.TestControlTotalsCorrectAVoidThatTheReplayDecidesOtherwise`, `TestReplayedVoidKeepsNetSalesWithoutControlTotals`, `TestReplayedVoidThatWasUnreleasedHidesNoOtherSale`, `TestControlTotalsTakeBackTheOffsetOfAVoid`, `TestReplayInPartsKeepsNetSalesBesideACancellation`
+- **A fault of that fix.** In 1 of 100 further load seeds, a rebuild after a replay added 6,374 cents of refunds and no sales. The void was dated just after midnight, so the cells had its refund on the day after the sale.
+  The replay had compared both days together, but the rebuild forgot that, and the offset booked the refund again. Each guessed cancellation now joins its two days. That seed and 100 new ones pass.
+- **Test.** `gateway.TestControlTotalsCorrectAVoidThatTheReplayDecidesOtherwise`, `TestReplayedVoidKeepsNetSalesWithoutControlTotals`, `TestReplayedVoidThatWasUnreleasedHidesNoOtherSale`, `TestControlTotalsTakeBackTheOffsetOfAVoid`, `TestReplayInPartsKeepsNetSalesBesideACancellation`, `TestReplayedVoidOfTheNextDayKeepsNetSalesThroughARebuild`

@@ -27,6 +27,9 @@ func (e *engine) addGuessedCancellation(r, sale *record) {
 		margin := e.state.Quarantine.Margins[r.saleDay]
 		margin.Guessed.Add(&guessed)
 		e.state.Quarantine.Margins[r.saleDay] = margin
+		if r.Day > r.saleDay { // The adopted cells may have its refund on the void's day.
+			e.state.Quarantine.JoinedDays.add(r.saleDay+1, r.Day)
+		}
 	}
 }
 

@@ -126,3 +126,32 @@ func TestControlTotalsMayKeepLaterVoidedSalesAndDropLaterVoidedReturns(t *testin
 		t.Errorf("the totals differ by %v", result.Differences)
 	}
 }
+
+// The lost gateway paid the refund on the day after the sale, where the adopted cells have it.
+func TestReplayedVoidOfTheNextDayKeepsNetSalesThroughARebuild(t *testing.T) {
+	s := newTestStore(t)
+	_, dayEnd := s.store.Calendar.GetDayBounds(getTestDay(0))
+	untilDayEnd := dayEnd.Sub(testStart)
+	journal := newSales("a", 20, untilDayEnd-30*time.Minute)
+	s.advanceTo(untilDayEnd + time.Hour)
+	s.send(journal...)
+	s.requireExact(journal)
+	journal = append(append(journal, newVoid("void", "a-0", untilDayEnd+2*time.Minute)),
+		newSales("b", 20, untilDayEnd+time.Hour)...)
+	s.send(journal[20:]...)
+	s.advanceTo(untilDayEnd + 2*oneDay)
+	s.requireCentralNet(journal)
+	s.replaceDisk(nil)
+	s.syncCentral()
+	journal[1], journal[20] = journal[20], journal[1] // The replay then takes the void for a cancellation.
+	s.send(journal[:2]...)
+	s.send(journal[2:]...)
+	s.requireCentralNet(journal)
+	later := newSales("c", 20, untilDayEnd+2*oneDay+time.Hour)
+	s.advanceTo(untilDayEnd + 2*oneDay + 3*time.Hour)
+	s.send(later...)
+	journal = append(journal, later...)
+	s.requireCentralNet(journal)
+	s.rebuild()
+	s.requireCentralNet(journal)
+}
