@@ -75,15 +75,16 @@ func TestSlowTransferIsNotStalled(t *testing.T) {
 			})
 		}
 		f.waitUntil("agg-2 is ready", f.nodes[2].IsServing)
-		releaseDenseDays(source, 10)
+		byteCount := int64(releaseDenseDays(source, 10)) + remoteLink.nearBytes.Load()
 		f.startGateway(uplink.Config{Source: source, Dial: func(ctx context.Context, _ string) (net.Conn, error) {
 			return f.dialDirectly(ctx, formatAddress(0))
 		}})
-		duration := f.waitUntil("agg-2 has the version", func() bool {
+		// agg-2 may get the version sooner by a repair from agg-1, which is smaller than the delta that agg-0 forwards.
+		duration := f.waitUntil("agg-2 has the version, and the link has carried the delta", func() bool {
 			if ids := append(listStalledPeers(f.nodes[0]), listStalledPeers(f.nodes[1])...); ids != nil {
 				f.Fatalf("transfers to %v are reported as stalled", ids)
 			}
-			return f.nodes[2].GetSnapshot(0).GetVersions()[0] > 0
+			return f.nodes[2].GetSnapshot(0).GetVersions()[0] > 0 && remoteLink.nearBytes.Load() >= byteCount
 		})
 		if duration < 20*time.Second {
 			f.Fatalf("the transfer took %v, expected at least 20s", duration)
