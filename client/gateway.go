@@ -153,8 +153,23 @@ func (g *Gateway) WaitUntilAcked(ctx context.Context, version uint64) error {
 	}
 }
 
-// GetTotals returns the store's recorded, released and withheld totals.
-func (g *Gateway) GetTotals(ctx context.Context) (totals GatewayTotals, err error) {
+// GetTotals returns the store's recorded, released and withheld totals. On the store's machine it needs the gateway's
+// own admin.token: with another copy it returns the released totals and a CodeForbidden error.
+func (g *Gateway) GetTotals(ctx context.Context) (GatewayTotals, error) {
+	var reply struct {
+		GatewayTotals
+		LocalTokenDirectory string `json:"local_token_directory"`
+	}
+	err := g.Call(ctx, http.MethodGet, "/v1/totals", nil, &reply)
+	if err == nil && reply.LocalTokenDirectory != "" {
+		err = NewError(http.StatusForbidden, CodeForbidden, "the recorded and withheld totals need the admin.token in %s; "+
+			"GetReleasedTotals accepts any copy", reply.LocalTokenDirectory)
+	}
+	return reply.GatewayTotals, err
+}
+
+// GetReleasedTotals is GetTotals for a caller that reads neither Recorded nor Withheld, which may be zero.
+func (g *Gateway) GetReleasedTotals(ctx context.Context) (totals GatewayTotals, err error) {
 	err = g.Call(ctx, http.MethodGet, "/v1/totals", nil, &totals)
 	return totals, err
 }

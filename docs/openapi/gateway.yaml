@@ -206,6 +206,7 @@ paths:
                   recorded: {$ref: "#/components/schemas/Measures"}
                   released: {$ref: "#/components/schemas/Measures"}
                   withheld: {$ref: "#/components/schemas/Measures"}
+                  local_token_directory: {type: string, description: It has the admin.token that would get recorded and withheld.}
         default: {$ref: "#/components/responses/Error"}
   /v1/cells:
     get:

@@ -97,6 +97,8 @@ func (s *server) getTotals(_ http.ResponseWriter, request *http.Request) (any, e
 	}
 	if s.isLocal(request) {
 		reply["recorded"], reply["withheld"] = totals.Recorded, totals.Withheld
+	} else if s.lacksLocalSuffix(request) {
+		reply["local_token_directory"] = s.LocalTokenDirectory
 	}
 	return reply, cmp.Or(err, s.checkCellReader(request))
 }

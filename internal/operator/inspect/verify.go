@@ -97,7 +97,7 @@ func (n *Nodes) readRound(ctx context.Context, stores []Store, options VerifyOpt
 	}
 	// Statuses come first: until a replica is ready, its copies look empty.
 	r.readStatuses(ctx, n, options.ChainRevision)
-	for index, reply := range callAll(ctx, n.Timeout, stores, Store.GetTotals) {
+	for index, reply := range callAll(ctx, n.Timeout, stores, Store.GetReleasedTotals) {
 		id, totals := stores[index].ID, client.StoreTotals{Version: reply.value.Version, Totals: reply.value.Released}
 		r.copies[id], r.gatewayFailures[id] = nil, reply.err
 		if reply.err == nil {
