@@ -142,7 +142,7 @@ func (r *csvReader) parseLine() (line tillLine, err error) {
 		return line, nil
 	}
 	quantity, amountCents, err := r.parseQuantityAndAmount(line.kind)
-	line.AmountCents = amountCents
+	line.AmountCents, line.lacksQuantity = amountCents, r.fields[columnQuantity] == ""
 	if err == nil && quantity.isNegative && r.names[columnUnitPrice] != "" {
 		price, _ := r.parseDecimal(columnUnitPrice)
 		line.isNegatedTwice, line.isNegatedDiscount = price.isNegative, line.kind == kindDiscount && !line.hasVoidFlag

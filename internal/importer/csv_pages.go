@@ -124,6 +124,7 @@ func (c *csvReceipt) prependPart(before *csvReceipt) {
 	c.lines, c.fileLines = slices.Concat(before.lines, c.lines), slices.Concat(before.fileLines, c.fileLines)
 	c.numberedRows = slices.Concat(before.numberedRows, c.numberedRows)
 	c.rowHashes = slices.Concat(before.rowHashes, c.rowHashes)
+	c.mappedHashes = slices.Concat(before.mappedHashes, c.mappedHashes)
 	if before.shopper != "" && c.shopper != "" && !isSameShopper(before.shopper, c.shopper) {
 		c.setError(errReusedNumber)
 	}

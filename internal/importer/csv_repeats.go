@@ -111,17 +111,20 @@ func (c *csvReceipt) removeRepeatedRows(repeatedItemLines []int) {
 // nothing else shows can explain that: all of an unnumbered receipt repeats, or no numbered item is between the rows.
 func (c *csvReceipt) hasEqualRows(lastIndexes map[uint64]int) (hasEqualRows, isSmallOverlap bool) {
 	clear(lastIndexes)
-	lastItemIndex := -1
+	lastItemIndex, hashes := -1, c.rowHashes
+	if c.firstRowType != "" { // A first row recurs only in a copy, whatever column the joining program has added.
+		hashes = c.mappedHashes
+	}
 	for index, line := range c.lines {
 		if index < len(c.numberedRows) && c.numberedRows[index].isItem() {
 			lastItemIndex = index
 		} else if line.isCounted() && line.kind != kindVoid {
-			lastIndex, isSeen := lastIndexes[c.rowHashes[index]]
+			lastIndex, isSeen := lastIndexes[hashes[index]]
 			hasEqualRows, isSmallOverlap = hasEqualRows || isSeen, isSmallOverlap || isSeen && lastIndex > lastItemIndex
-			lastIndexes[c.rowHashes[index]] = index
+			lastIndexes[hashes[index]] = index
 		}
 	}
-	return hasEqualRows, isSmallOverlap && (c.hasLineNumbers() || c.listJoins(c.rowHashes) != nil)
+	return hasEqualRows, isSmallOverlap && (c.hasLineNumbers() || c.listJoins(hashes) != nil)
 }
 
 // sumItems returns the amount of the items, tips and gift cards, which a subtotal does not exceed.

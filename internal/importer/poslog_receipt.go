@@ -100,9 +100,9 @@ func (c *posLogConverter) convertTransaction() error {
 			return errors.New("the void cancels a transaction of another store")
 		case originalID == c.receipt.id:
 			c.isPostVoided = true
-		case link.ReasonCode == "" && retail.hasItem():
-			return errors.New("the voided transaction has items and a link without a ReasonCode, so it can be the void " +
-				"or its original; give the link of a void the ReasonCode PostVoid, and remove any other")
+		case link.ReasonCode == "" && (retail.hasItem() || c.transaction.hasReturnType(c.mapping)):
+			return errors.New("the voided transaction has items or the type of a return, and a link without a ReasonCode, " +
+				"so it can be a void or a voided receipt; give a void's link the ReasonCode PostVoid, and remove any other")
 		case !status.isVoid() && posLogStatuses[normalizeStatus(link.ReasonCode)] == statusVoided &&
 			c.transaction.estimateAmount(c.decimalCount) > 0:
 			return errors.New("the transaction sells items and links to a voided one, so it can be the void or a new " +

@@ -83,6 +83,12 @@ func (t *posLogTransaction) getStatus(mapping *Mapping) (status posLogStatus, er
 	return status, err
 }
 
+func (t *posLogTransaction) hasReturnType(mapping *Mapping) bool {
+	return slices.ContainsFunc(t.listTypes(), func(text string) bool {
+		return posLogStatuses[normalizeStatus(mapping.translateType(text))] == statusReturn
+	})
+}
+
 func (s posLogStatus) isVoid() bool { return s == statusVoided || s == statusPostVoided }
 
 // findSkipReason names the class of a transaction that moved no money, or returns "".

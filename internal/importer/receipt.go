@@ -55,6 +55,8 @@ type tillLine struct {
 	originalID  string
 	kind        lineKind
 	hasVoidFlag bool
+	// lacksQuantity marks a row with an empty quantity, which only a coupon or discount may have.
+	lacksQuantity bool
 	// isNegatedTwice marks a negative quantity at a negative price. Its amount is negative until reverseCoupons.
 	isNegatedTwice bool
 	// isNegatedDiscount marks a discount with a unit price and a negative quantity.

@@ -114,6 +114,8 @@ func (r *receipt) splitSides(discountSign string) (sold, returned receiptSide, e
 				line.AmountCents = -line.AmountCents
 			}
 			returned.lines = append(returned.lines, line)
+		case line.kind == kindReturn && line.lacksQuantity && line.AmountCents*returnSign > 0:
+			return sold, returned, errors.New("a returned item has no quantity; fill it, with 0 if only money was refunded")
 		case line.kind == kindReturn:
 			line.Units = r.getReturnUnits(line, returnSign)
 			line.AmountCents *= returnSign
