@@ -88,6 +88,8 @@ type RecordedTransaction struct {
 	ID   string    `json:"id"`
 	Type string    `json:"type"`
 	Time time.Time `json:"time"` // In whole seconds.
+	// OriginalID is nil from a gateway that does not list links.
+	OriginalID *string `json:"original_id"`
 	// Units and AmountCents sum the lines of a sale or return, and are 0 for a void.
 	Units       int64 `json:"units"`
 	AmountCents int64 `json:"amount_cents"`

@@ -6,4 +6,4 @@
 - **Fix.** The count is preferred, and two differing counts are rejected.
 - **Cost.** None.
 - **Test.** `importer.TestPOSLogItemWithACountAndAWeight`
-- **Second tester.** A volume was taken for a second count (`TestPOSLogItemWithACountAndAVolume`). A receipt that was recorded with 1 unit conflicts when it is imported again.
+- **Second tester.** A volume was taken for a second count (`TestPOSLogItemWithACountAndAVolume`). A receipt that was recorded with 1 unit [conflicted](bug-import-conflicts-with-earlier-reading.md) when it was imported again.

@@ -61,6 +61,7 @@ paths:
                         id: {type: string}
                         type: {type: string, enum: [sale, return, void]}
                         time: {type: string, format: date-time}
+                        original_id: {type: string, description: Empty for a sale or an unlinked return.}
                         units: {type: integer, description: The sum of the lines; 0 for a void.}
                         amount_cents: {type: integer, description: The sum of the lines; 0 for a void.}
         default: {$ref: "#/components/responses/Error"}

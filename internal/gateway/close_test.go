@@ -107,7 +107,7 @@ func TestListTransactionsPagesThroughTheLog(t *testing.T) {
 	s.requireNoError(err)
 	second, err := s.ListTransactions(days, first.NextCursor)
 	s.requireNoError(err)
-	expected := RecordedTransaction{ID: "r", Type: "return", Time: testStart, Units: 1, AmountCents: 40}
+	expected := RecordedTransaction{ID: "r", Type: "return", Time: testStart, OriginalID: "b-0", Units: 1, AmountCents: 40}
 	if len(first.Transactions) != pageRecordCount || second.NextCursor != 0 || second.Transactions[5] != expected {
 		t.Errorf("the first page has %d transactions, and the second is %+v", len(first.Transactions), second)
 	}

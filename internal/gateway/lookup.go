@@ -153,6 +153,8 @@ type RecordedTransaction struct {
 	ID   string    `json:"id"`
 	Type pos.Type  `json:"type"`
 	Time time.Time `json:"time"`
+	// OriginalID is never omitted, so that a client can tell an empty one from the reply of an earlier release.
+	OriginalID string `json:"original_id"`
 	// Units and AmountCents sum the lines of a sale or return, and are 0 for a void.
 	Units       int64 `json:"units"`
 	AmountCents int64 `json:"amount_cents"`
@@ -199,7 +201,9 @@ func (g *Gateway) ListTransactions(days []cell.Day, cursor int64) (TransactionPa
 
 func describeRecord(r *record) RecordedTransaction {
 	sum := r.sumLines()
-	described := RecordedTransaction{ID: r.id, Time: time.Unix(r.time, 0).UTC(), Units: sum.Units, AmountCents: sum.Cents}
+	described := RecordedTransaction{
+		ID: r.id, Time: time.Unix(r.time, 0).UTC(), OriginalID: r.originalID, Units: sum.Units, AmountCents: sum.Cents,
+	}
 	switch r.kind {
 	case kindSale:
 		described.Type = pos.Sale

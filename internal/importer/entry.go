@@ -39,6 +39,8 @@ type entry struct {
 	contentHash  uint64
 	isIdentified bool
 	tax          statedTax
+	// earlierUnitDifferences is that of the receipt.
+	earlierUnitDifferences [2]int64
 }
 
 // rowSpan describes the times of a receipt's rows.
@@ -162,7 +164,7 @@ func (s *source) addReceipts(receipts []*receipt, discountSign string) {
 			return e, r.err
 		}
 		r.omitIgnoredLines()
-		e.omissions, e.tax = r.omissions, r.tax
+		e.omissions, e.tax, e.earlierUnitDifferences = r.omissions, r.tax, r.earlierUnitDifferences
 		transactions, err := r.buildTransactions(discountSign)
 		r.lines = nil
 		for _, transaction := range transactions {

@@ -135,6 +135,12 @@ func isExactLongNumber(number string) bool {
 // canBeSameLane compares the lanes of two keys, either of which may be outside its receipt_scope.
 func canBeSameLane(a, b string) bool { return a == b || a == "" || b == "" }
 
+// canBeSameID compares two ids in the fields that both of their receipt_scopes have.
+func canBeSameID(a, b string) bool {
+	x, y := parseID(a), parseID(b)
+	return x.number == y.number && canBeSameLane(x.lane, y.lane) && (x.date == y.date || x.date == "" || y.date == "")
+}
+
 // isRoundingOf reports whether a spreadsheet may have turned exact into rounded.
 func isRoundingOf(rounded, exact string) bool {
 	const prefixLength = spreadsheetDigitCount - 1

@@ -11,14 +11,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// The remedies of a conflict with a recorded receipt.
-const (
-	remedyChanged = `if the recorded one is right, import that copy again; otherwise see "Conflicts" in docs/import.md`
-	remedyTakenID = "if the till reuses numbers, map columns.business_date or narrow receipt_scope, and import both " +
-		`receipts in one command; if it is the same receipt, see "Conflicts" in docs/import.md`
-	remedySimilar = "if it is the same receipt, restore the earlier mapping or export; otherwise pass --no-id-check"
-)
-
 // importPlan divides the entries of an import by what the gateway has.
 type importPlan struct {
 	*Import
@@ -98,25 +90,6 @@ func selectEntries(entries []*entry, isSelected func(*entry) bool) []*entry {
 	return slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return !isSelected(e) })
 }
 
-func (p *importPlan) addMatched(e *entry, recorded *recordedReceipt) {
-	if recorded.id != e.id {
-		p.gatewayIDs[e.id] = recorded.id
-	}
-	totals := e.listTotals()
-	switch {
-	case recorded.hasTotals(totals):
-		p.duplicates = append(p.duplicates, e)
-	// A later export can add a return to a recorded receipt.
-	case recorded.time.Unix() == e.time.Unix() &&
-		slices.Equal(recorded.parts, totals[:min(len(recorded.parts), len(totals))]):
-		extended := *e
-		extended.recordedPartCount = len(recorded.parts)
-		p.unsent = append(p.unsent, &extended)
-	default:
-		p.rejectConflict(e, recorded, remedyChanged)
-	}
-}
-
 // assignFreeID adds the time of day to the id of e, if the import shows that holder is another receipt.
 func (p *importPlan) assignFreeID(e *entry, holder *recordedReceipt) bool {
 	key := parseID(e.id)
@@ -126,25 +99,6 @@ func (p *importPlan) assignFreeID(e *entry, holder *recordedReceipt) bool {
 		p.gatewayIDs[e.id] = key.formatID()
 	}
 	return isFree
-}
-
-// rejectConflict also makes the day of recorded a gap, since either receipt can be the wrong one.
-func (p *importPlan) rejectConflict(e *entry, recorded *recordedReceipt, remedy string) {
-	rejection := e.buildRecord(codeConflict, fmt.Sprintf(
-		"the receipt is already recorded as %q, at %s with %d minor units and a quantity of %d; %s",
-		recorded.id, recorded.time.In(e.time.Location()).Format(time.RFC3339), recorded.parts[0].amountCents,
-		recorded.parts[0].units, remedy))
-	rejection.recordedTime = recorded.time
-	if !canBeSameTime(recorded.time, e.time) {
-		rejection.duration = 0
-	}
-	// Any other receipt can be a further sale under a reused number, which a repeat of the recorded one does not supply.
-	shift := recorded.time.Sub(e.time).Round(zoneStep)
-	if recorded.hasTotals(e.listTotals()) && canBeSameTime(recorded.time, e.time.Add(shift)) &&
-		(recorded.id != e.id || shift.Abs() <= maxZoneShift) {
-		rejection.recordedHash = hashIdentity(recorded.key, recorded.time)
-	}
-	p.allRejections = append(p.allRejections, rejection)
 }
 
 // linkOriginals gives the unsent receipts the gateway's ids. It rejects a void or return whose original is rejected,

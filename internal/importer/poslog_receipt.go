@@ -134,6 +134,7 @@ func (c *posLogConverter) convertSalesToReturns(retail *posLogRetail) error {
 			"map it to return or sale in the mapping's types")
 	}
 	c.receipt.lines, c.receipt.omissions, c.details, c.taxLineCents, c.isAllReturned = nil, nil, nil, 0, true
+	c.receipt.earlierUnitDifferences = [2]int64{}
 	return c.convertLines(retail)
 }
 
@@ -304,6 +305,13 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 	}
 	if strings.Contains(item.ItemType, "Gift") {
 		line.kind, line.Category = kindIgnored, reasonGiftCard
+	} else if len(item.Quantity) > 1 {
+		last, isWeight, _ := (&posLogItem{Quantity: item.Quantity[len(item.Quantity)-1:]}).parseQuantity()
+		difference := getMagnitude(last.toUnits(input.IsWeightItem || isWeight)) - getMagnitude(line.Units)
+		if input.VoidFlag {
+			difference = -difference
+		}
+		c.receipt.earlierUnitDifferences[line.kind] += difference
 	}
 	return c.addLine(line, posLogDetail{taxCents, discountCents, residual})
 }

@@ -77,6 +77,8 @@ type receipt struct {
 	shopper string
 	lines   []tillLine
 	tax     statedTax
+	// earlierUnitDifferences holds, for kindSale and kindReturn, the units that earlier releases read less those of lines.
+	earlierUnitDifferences [2]int64
 	omissions
 	// fileLines holds the 1-based line number of each row.
 	fileLines []int

@@ -20,6 +20,8 @@ type recordedReceipt struct {
 	key   receiptKey
 	time  time.Time
 	parts []partTotal
+	// originalIDs has the link of each part, unless the gateway lists none.
+	originalIDs []string
 	// isMatched is set once an entry of the import is known to be this receipt.
 	isMatched bool
 }
@@ -61,6 +63,9 @@ func newRecordedSet(transactions []client.RecordedTransaction) *recordedSet {
 			receipts = append(receipts, recorded)
 		}
 		recorded.parts = append(recorded.parts, partTotal{transactionKinds[t.Type], t.AmountCents, t.Units})
+		if t.OriginalID != nil {
+			recorded.originalIDs = append(recorded.originalIDs, *t.OriginalID)
+		}
 	}
 	for _, r := range receipts {
 		minute, number := r.time.Unix()/secondsPerMinute, numberDay{r.key.number, cell.GetDay(r.time.UTC())}
