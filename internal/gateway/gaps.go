@@ -50,6 +50,8 @@ type coverageState struct {
 	Downtimes []privacy.Downtime `json:"downtimes,omitempty"`
 	// LateBuyers is saved because a start applies only the log that follows the checkpoint.
 	LateBuyers lateBuyers `json:"late_buyers,omitempty"`
+	// CopiedDays may lack transactions because the directory is a copy of a running gateway's, until the next claim.
+	CopiedDays daySet `json:"copied_days,omitempty"`
 	// lateFile is saved in a file of its own, between checkpoints.
 	lateFile lateDaysFile
 }

@@ -53,6 +53,8 @@ type session struct {
 	published *wire.Summary
 	// hasClaimed is set once this process has checked its disk against the central state, and saved an epoch.
 	hasClaimed bool
+	// hasOwnMark and hasCopiedMark describe the file runningMarkName.
+	hasOwnMark, hasCopiedMark bool
 	// rebuildCount counts the rebuilds that damage has caused in this process, and lastDamage is the last cause.
 	rebuildCount int
 	lastDamage   error
@@ -86,6 +88,9 @@ func Open(config Config) (*Gateway, error) {
 		clock: trustedClock{reader: config.Clock, now: config.ManualTime},
 	}}
 	g.setCatalog(config.Catalog)
+	if err := g.readRunningMark(); err != nil {
+		return nil, err
+	}
 	if config.Rebuild {
 		if err := g.discardDerivedFiles(); err != nil {
 			return nil, err
@@ -94,7 +99,9 @@ func Open(config Config) (*Gateway, error) {
 	if err := g.recoverEngine(); err != nil {
 		return nil, err
 	}
-	_ = g.RunDueReleases() // It logs a failure. A gateway must start on a full disk.
+	if g.RunDueReleases() == nil { // It logs a failure. A gateway must start on a full disk.
+		g.ensureRunningMark()
+	}
 	return g, nil
 }
 
@@ -190,6 +197,7 @@ func (g *Gateway) updateLocked(change func(*engine) error, ingestMutex *sync.Mut
 	if hasWritten {
 		g.writeError = nil
 		g.publishVersion()
+		g.ensureRunningMark()
 	}
 	return g.engine.summary.Version, nil
 }
@@ -291,6 +299,7 @@ func (g *Gateway) Close() error {
 	defer g.mutex.Unlock()
 	e := g.engine
 	g.engine, g.isClosed = nil, true
+	defer g.removeRunningMark()
 	if e == nil {
 		return nil
 	}

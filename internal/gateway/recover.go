@@ -97,6 +97,7 @@ func (e *engine) recoverState() error {
 	if err != nil {
 		return err
 	}
+	e.addCopiedDays()
 	dropped, err := e.dropDamagedDays()
 	if err != nil {
 		return err

@@ -23,7 +23,7 @@ func (g *Gateway) SaveEpoch(epoch uint64) error {
 		}
 		e.state.Epoch, e.state.FirstUnsent, e.state.UnverifiedSince, e.needsCheckpoint = epoch, 0, 0, true
 		g.hasClaimed, e.state.IsRefolded = true, false
-		return nil
+		return e.listCopiedDaysAsLost()
 	})
 	if err != nil {
 		g.mutex.Lock()
@@ -56,7 +56,7 @@ func (e *engine) listSuspectDays(central *wire.Summary) daySet {
 func (e *engine) continueFromCentral(central *wire.Summary) error {
 	// A dropped day is whole again, unless central lacks some of it, which the quarantine then finds.
 	e.draft.gaps[wire.Gap_DAMAGED_LOG].removeAll(e.state.DroppedGaps)
-	e.state.DroppedDays, e.state.DroppedGaps = nil, nil
+	e.state.DroppedDays, e.state.DroppedGaps, e.state.CopiedDays = nil, nil, nil
 	suspectDays := e.listSuspectDays(central)
 	// The totals behind an adopted mismatch are lost, so the agreement of one other field must not end its gap.
 	suspectDays.addAll(newDraft(central).gaps[wire.Gap_CONTROL_TOTAL_MISMATCH])

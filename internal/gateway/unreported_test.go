@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/knownbug"
 )
 
+// A snapshot of the disk keeps the files' creation times. For a copy of the files, see running_mark_test.go.
 func TestRestartFromASnapshotListsTheLaterSalesAsAGap(t *testing.T) {
 	if knownbug.ExpectFailure(t, `day 1 is no gap, and has 2000 of 4500 cents`) {
 		return

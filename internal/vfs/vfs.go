@@ -30,6 +30,9 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	GetSize() (int64, error)
+	// GetCreationTime returns Unix nanoseconds, or 0 if the file system has no such time. A copy of the file has another
+	// one, while a rename, a change of owner and a snapshot of the disk keep it.
+	GetCreationTime() (int64, error)
 	Truncate(size int64) error
 	Sync() error
 	// Map maps the first size bytes read-only and without readahead. The mapping outlives Close, until unmap.

@@ -44,6 +44,13 @@ func (d *disk) CopyAfterPowerLoss(random *rand.Rand) map[string][]byte {
 	return files
 }
 
+// SetCreationTime sets that of every file, which is 0 on a new disk. Another one makes the files a file-level copy.
+func (d *disk) SetCreationTime(unixNanoseconds int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.creationTime = unixNanoseconds
+}
+
 // EnableReordering lets a power loss keep a file's later sectors and lose earlier ones, as a disk's write cache can.
 func (d *disk) EnableReordering() {
 	d.mutex.Lock()

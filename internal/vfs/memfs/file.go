@@ -64,6 +64,12 @@ func (f *file) GetSize() (int64, error) {
 	return int64(len(f.content)), nil
 }
 
+func (f *file) GetCreationTime() (int64, error) {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	return f.disk.creationTime, nil
+}
+
 func (f *file) Truncate(size int64) error {
 	return f.disk.runWrite(func() error {
 		f.resizeContent(int(size))

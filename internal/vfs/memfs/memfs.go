@@ -26,6 +26,7 @@ type disk struct {
 	files            map[string]*file
 	syncedFiles      map[string]*file
 	capacity         int
+	creationTime     int64
 	reordersSectors  bool
 	dropsFailedSyncs bool
 

@@ -109,6 +109,7 @@ func TestTillOutageOverMidnightIsAGapUntilItsSalesArrive(t *testing.T) {
 func TestRestartFromACopyThatLooksCurrentIsAGap(t *testing.T) {
 	f, s := startTradingStore(t, getTime(1, 9))
 	s.Link.Cut()
+	f.requireNoError(s.Stop()) // After a kill, the copy would not look current.
 	backup := f.backUpDisk(s.Node)
 	s.tradeUntil(getTime(1, 19))
 	f.replaceDisk(s.Node, backup)

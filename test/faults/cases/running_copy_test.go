@@ -2,15 +2,10 @@ package cases
 
 import (
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // The lost sales are of an hour that has others, so no silence shows them.
 func TestRestartFromACopyOfARunningGatewayIsAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `answers day 1 as "exact" with \d+ of \d+ cents`) {
-		return
-	}
 	f, s := startTradingStore(t, getTime(1, 12))
 	sales := s.sellUntil(getTime(1, 13))
 	s.sendTransactions(sales[:len(sales)/2])
