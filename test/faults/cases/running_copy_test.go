@@ -17,8 +17,9 @@ func TestRestartFromACopyOfARunningGatewayIsAGap(t *testing.T) {
 	f.requireNoError(s.Restart(f.ctx))
 	s.tradeUntil(getTime(2, 7))
 	s.requireAckedDay(1, "partial gateway_replaced")
-	s.requireDay(0, "exact")
+	s.requireDay(0, "complete") // Day 1 may have lost a refund of its sales.
 	s.replayGaps()
+	s.requireDay(0, "exact")
 }
 
 func TestMoveOfAStoppedGatewayIsNoGap(t *testing.T) {
