@@ -288,6 +288,9 @@ func (r *csvReader) findSkipReason() (string, error) {
 	}
 	number, category := r.fields[columnReceipt], r.fields[columnCategory]
 	switch {
+	case number == "" && category == "" && !r.hasTime() && slices.Contains(r.firstRowColumns, columnTime) &&
+		!strings.ContainsFunc(strings.Join(r.row, ""), unicode.IsLetter):
+		return "", errors.New("a row of only numbers can be a total or an item; remove it, or give it a category")
 	case number != "" && number != label, r.hasTime(), !strings.Contains(strings.ToLower(label), "total"):
 		return "", nil
 	// Under first_row_columns an item has no time either, and its name can contain the word.

@@ -162,6 +162,10 @@ func (t *table) readRow(names *columnNames) (isHeader bool, err error) {
 	if slices.ContainsFunc(t.row, t.containsRows) {
 		return false, fmt.Errorf("line %d: a quoted field contains whole rows; close its quote", t.line)
 	}
+	if len(t.row) > len(t.header) && strings.Contains(strings.TrimSpace(strings.Join(t.row, "")), "\r") {
+		return false, fmt.Errorf("line %d holds several rows that end with a carriage return; "+
+			"give that export as its own file", t.line)
+	}
 	if delimiter, isUnsplit := t.findUnsplitDelimiter(); isUnsplit {
 		return false, fmt.Errorf("line %d is a whole row with the delimiter %q that the header's delimiter %q does not "+
 			"split; import the file as the till exported it, and join only files with one delimiter",

@@ -4,6 +4,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -68,7 +69,7 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if err := checkOneCurrency(sources); err != nil {
+	if err := cmp.Or(checkOneCurrency(sources), shared.checkOwnStoreValues(sources)); err != nil {
 		return nil, err
 	}
 	i := &Import{settings: shared, sources: sources}
@@ -78,6 +79,7 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 	slices.SortStableFunc(i.entries, compareEntries)
 	i.removeCopies()
 	i.removeCopiesWithoutSeconds()
+	i.omitVoidsOfEmptyReceipts()
 	i.sumOmissions()
 	return i, nil
 }

@@ -37,6 +37,24 @@ func (o *omissions) addOmission(reason string, amountCents int64) {
 	o.add(omission{reason, 1, amountCents})
 }
 
+// omitVoidsOfEmptyReceipts empties the voids of receipts that never had an item, such as the sale of a gift card. They
+// would always wait at the gateway. The void of a receipt with voided items stays, since another export can sell them.
+func (i *Import) omitVoidsOfEmptyReceipts() {
+	isEmpty := map[string]bool{}
+	for _, e := range i.emptyEntries {
+		isEmpty[e.id] = !slices.ContainsFunc(e.omissions, func(o omission) bool {
+			return o.reason == reasonVoidedLine || o.reason == reasonCancelled
+		})
+	}
+	hasEffect := func(p part) bool { return p.kind != kindVoid || !isEmpty[p.originalID] }
+	i.entries = slices.DeleteFunc(i.entries, func(e *entry) bool {
+		if e.isReceipt() && !slices.ContainsFunc(e.parts, hasEffect) {
+			e.parts, i.emptyEntries = nil, append(i.emptyEntries, e)
+		}
+		return e.parts == nil
+	})
+}
+
 // sumOmissions sets the report's Skipped and SkippedCents. Copies of a receipt count once.
 func (i *Import) sumOmissions() {
 	var all omissions

@@ -201,7 +201,7 @@ func (c *posLogConverter) convertLines(retail *posLogRetail) error {
 			return fmt.Errorf("line item %d and its void have different amounts; "+
 				"set void_style: negative_line if the till voids parts of lines", index+1)
 		}
-		if line.isDiscarded() || action == kindIgnored || isVoided && !hasReversal ||
+		if line.isDiscarded() || line.isSuspended() || action == kindIgnored || isVoided && !hasReversal ||
 			(line.VoidFlag || isVoided) && voidStyle == voidFlaggedRow {
 			c.receipt.addOmission(reasonVoidedLine, line.estimateAmount(c.decimalCount))
 			continue

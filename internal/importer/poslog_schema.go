@@ -39,11 +39,16 @@ type posLogUnit struct {
 	TypeCode string `xml:",attr"`
 }
 
-// posLogFlags marks a transaction or line that the till discarded.
+// posLogFlags holds the flags of a transaction or line. Tills write each as an attribute or as an element.
 type posLogFlags struct {
-	CancelFlag    bool `xml:",attr"`
-	DeleteFlag    bool `xml:",attr"`
-	CancelElement bool `xml:"CancelFlag"`
+	CancelFlag, DeleteFlag, SuspendFlag, VoidFlag, TrainingModeFlag, OverringFlag bool `xml:",attr"`
+
+	CancelElement   bool `xml:"CancelFlag"`
+	DeleteElement   bool `xml:"DeleteFlag"`
+	SuspendElement  bool `xml:"SuspendFlag"`
+	VoidElement     bool `xml:"VoidFlag"`
+	TrainingElement bool `xml:"TrainingModeFlag"`
+	OverringElement bool `xml:"OverringFlag"`
 }
 
 type posLogLink struct {
@@ -55,11 +60,8 @@ type posLogLink struct {
 type posLogTransaction struct {
 	posLogKey
 	posLogFlags
-	TrainingModeFlag  bool   `xml:",attr"`
-	TrainingElement   bool   `xml:"TrainingModeFlag"`
 	TransactionStatus string `xml:",attr"`
 	TypeCode          string `xml:",attr"`
-	SuspendFlag       bool   `xml:",attr"`
 	ReceiptReprint    *struct{}
 	TransactionType   string
 	BeginDateTime     string
@@ -77,8 +79,6 @@ type posLogRetail struct {
 	TransactionStatus string `xml:",attr"`
 	StatusElement     string `xml:"TransactionStatus"`
 	TypeCode          string `xml:",attr"`
-	OverringFlag      bool   `xml:",attr"`
-	SuspendFlag       bool   `xml:",attr"`
 	ReceiptReprint    *struct{}
 	TransactionType   string
 	ReceiptDateTime   string
@@ -96,8 +96,6 @@ type posLogTotal struct {
 
 type posLogLine struct {
 	posLogFlags
-	VoidFlag       bool   `xml:",attr"`
-	VoidElement    bool   `xml:"VoidFlag"`
 	IsWeightItem   bool   `xml:"weightItem,attr"`
 	Action         string `xml:",attr"`
 	SequenceNumber string
@@ -161,7 +159,13 @@ type posLogTax struct {
 	}
 }
 
-func (f posLogFlags) isDiscarded() bool { return f.CancelFlag || f.DeleteFlag || f.CancelElement }
+func (f posLogFlags) isDiscarded() bool {
+	return f.CancelFlag || f.CancelElement || f.DeleteFlag || f.DeleteElement
+}
+
+func (f posLogFlags) isSuspended() bool { return f.SuspendFlag || f.SuspendElement }
+
+func (f posLogFlags) isTraining() bool { return f.TrainingModeFlag || f.TrainingElement }
 
 // getItem returns the item that the line sells or takes back, or nil.
 func (l *posLogLine) getItem() (item *posLogItem, isReturn bool) {

@@ -51,11 +51,16 @@ func (t *posLogTransaction) listTypes() []string {
 	retail := t.RetailTransaction
 	texts := []string{t.TransactionStatus, t.TransactionType, t.TypeCode, retail.TransactionStatus,
 		retail.StatusElement, retail.TransactionType, retail.TypeCode}
-	if t.SuspendFlag || retail.SuspendFlag {
-		texts = append(texts, "Suspended")
-	}
-	if retail.OverringFlag {
-		texts = append(texts, "Overring")
+	for _, flags := range [...]posLogFlags{t.posLogFlags, retail.posLogFlags} {
+		if flags.isSuspended() {
+			texts = append(texts, "Suspended")
+		}
+		if flags.VoidFlag || flags.VoidElement {
+			texts = append(texts, "Voided")
+		}
+		if flags.OverringFlag || flags.OverringElement {
+			texts = append(texts, "Overring")
+		}
 	}
 	if t.ReceiptReprint != nil || retail.ReceiptReprint != nil {
 		texts = append(texts, "ReceiptReprint")
@@ -108,7 +113,7 @@ func (t *posLogTransaction) findSkipReason(mapping *Mapping) string {
 	isVoid = isVoid || t.findUnexplainedVoidLink(status) != nil
 	isAmountDue := strings.Trim(retail.getTotal(totalGrand), "0.") != "" && !retail.isTendered()
 	switch {
-	case t.TrainingModeFlag || t.TrainingElement || status == statusTraining:
+	case t.isTraining() || retail.isTraining() || status == statusTraining:
 		return "training transactions"
 	case t.isDiscarded() || retail.isDiscarded() || status == statusUnfinished || status == statusCancelled,
 		!isVoid && (status == statusVoided || retail.isNCR() && isAmountDue):

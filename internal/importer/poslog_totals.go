@@ -158,6 +158,8 @@ func (c *posLogConverter) checkWithoutTotals() error {
 	case hasEmptyTotal && !retail.isTendered() && len(c.details) > 0:
 		c.receipt.duration = maxInterruptedDuration // The finished copy has a later time.
 		return errors.New(totalGrand + " is empty and there is no tender, so the transaction may not have ended")
+	case c.receipt.sumKinds(kindCoupon) > 0 && c.receipt.hasKind(kindSale):
+		return errors.New("an item's reward is positive, and no total shows that it raises the sale; give it a minus sign")
 	case slices.ContainsFunc(c.details, func(detail posLogDetail) bool { return detail.residual != 0 }):
 		return fmt.Errorf("an amount has more than %d decimals, and no total confirms its rounding; "+
 			"check the chain's currency_decimals", c.decimalCount)

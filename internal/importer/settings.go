@@ -28,6 +28,7 @@ type settings struct {
 	categoryAliases map[string]string
 	// storeAliases maps normalized till values to store ids.
 	storeAliases  map[string]string
+	isOwnIDMapped bool
 	lineItemCount atomic.Int64
 }
 
@@ -66,6 +67,7 @@ func (s *settings) buildAliases() error {
 	}
 	for value, id := range s.mapping.Stores {
 		s.storeAliases[normalizeCode(value)] = id
+		s.isOwnIDMapped = s.isOwnIDMapped || normalizeCode(value) == normalizeCode(store)
 	}
 	for _, value := range slices.Sorted(maps.Keys(s.mapping.Categories)) {
 		id := s.mapping.Categories[value]
@@ -92,6 +94,27 @@ func (s *settings) resolveCategory(values ...string) string {
 
 func (s *settings) isOwnStore(value string) bool {
 	return s.storeAliases[normalizeCode(value)] == s.store.ID
+}
+
+// checkOwnStoreValues fails if the files have both the store's chain id, which the mapping does not list, and a mapped
+// value that differs from it only in digits. The tills then have their own numbering, in which that id is any store.
+func (s *settings) checkOwnStoreValues(sources []*source) error {
+	const digits = "0123456789"
+	ownCode, hasOwnCode, mappedValue := normalizeCode(s.store.ID), false, ""
+	for _, file := range sources {
+		for value, isOwn := range file.storeMatches {
+			if code := normalizeCode(value); isOwn && code == ownCode {
+				hasOwnCode = true
+			} else if isOwn && code != "" && strings.Trim(code, digits) == strings.Trim(ownCode, digits) {
+				mappedValue = max(mappedValue, value)
+			}
+		}
+	}
+	if !hasOwnCode || mappedValue == "" || s.isOwnIDMapped {
+		return nil
+	}
+	return fmt.Errorf("the tills call this store %q, so their %[2]q can be another store; add %[2]q to stores in the "+
+		"mapping, with the chain's id of that store", mappedValue, s.store.ID)
 }
 
 func (s *settings) getBusinessDay(instant time.Time) cell.Day {
