@@ -12,6 +12,8 @@ type statedTax struct {
 	isStated bool
 	// minShare and maxShare bound the share of the prices that is tax, if the receipt gives only the whole tax.
 	minShare, maxShare float32
+	// largestCategoryShare is the share of the prices that the largest category has. It identifies the mix.
+	largestCategoryShare float32
 	// hasSeveralCategories is set if that tax is prorated over categories, whose rates can differ.
 	hasSeveralCategories bool
 }
@@ -36,39 +38,52 @@ func (t *statedTax) noteProratedTax(taxCents, priceCents int64, lines []tillLine
 		return
 	}
 	var roundingCents int64 // A till can round the tax of each unit.
-	isItem := func(line tillLine) bool { return line.kind != kindDiscount && line.AmountCents != 0 }
-	first := lines[max(slices.IndexFunc(lines, isItem), 0)]
+	categoryCents, itemCents, largestCents := map[string]int64{}, int64(0), int64(0)
 	for _, line := range lines {
 		roundingCents += max(getMagnitude(line.Units), 1)
-		t.hasSeveralCategories = t.hasSeveralCategories || isItem(line) && line.Category != first.Category
+		if magnitude := getMagnitude(line.AmountCents); line.kind != kindDiscount && magnitude != 0 {
+			categoryCents[line.Category] += magnitude
+			itemCents, largestCents = itemCents+magnitude, max(largestCents, categoryCents[line.Category])
+		}
 	}
+	t.hasSeveralCategories = len(categoryCents) > 1
+	t.largestCategoryShare = float32(largestCents) / float32(max(itemCents, 1))
 	t.minShare = float32(getMagnitude(taxCents)-roundingCents) / float32(getMagnitude(priceCents))
 	t.maxShare = float32(getMagnitude(taxCents)+roundingCents) / float32(getMagnitude(priceCents))
 }
 
+// allowsUsualRate reports whether a multiple of 0.5%, as nearly all tax rates are, gives a share in the range.
+func allowsUsualRate(minShare, maxShare float64) bool {
+	const stepCount = 200
+	return math.Floor(stepCount*maxShare/(1-maxShare)) >= stepCount*minShare/(1-minShare)
+}
+
 // checkTaxes fails if the mapping says that prices include tax and the file does not say how much. It rejects the
-// receipts whose tax is prorated over categories, if the file shows several rates.
+// receipts whose tax is prorated over categories, unless the file shows one rate: all receipts have one share of tax,
+// and that is a usual rate's or holds for several mixes of categories.
 func (s *source) checkTaxes() error {
 	minShare, maxShare := float32(0), float32(math.MaxFloat32)
-	hasItem, isStated := false, false
+	hasItem, isStated, mixes := false, false, map[float32]bool{}
 	for _, e := range s.entries {
 		hasItem = hasItem || e.isReceipt() && e.netCents != 0
 		isStated = isStated || e.tax.isStated
 		if e.tax.maxShare != 0 {
 			minShare, maxShare = max(minShare, e.tax.minShare), min(maxShare, e.tax.maxShare)
+			mixes[e.tax.largestCategoryShare] = true
 		}
 	}
 	if hasItem && !isStated && s.mapping.PricesIncludeTax != nil && *s.mapping.PricesIncludeTax {
 		return errors.New("prices_include_tax is true, and no valid receipt states a tax; export the taxes too, " +
 			"or set it to false if these items have none")
 	}
-	if minShare <= maxShare || s.mapping.ProratesTax {
+	hasOneRate := minShare <= maxShare && (len(mixes) > 1 || allowsUsualRate(float64(minShare), float64(maxShare)))
+	if hasOneRate || s.mapping.ProratesTax {
 		return nil
 	}
 	s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool {
 		if e.tax.hasSeveralCategories {
-			s.rejectRecord(e, errors.New("the receipt states one tax for several categories, and the file has several "+
-				"rates; export each item's tax or net amount, or set prorates_tax: true to accept inexact categories"))
+			s.rejectRecord(e, errors.New("the receipt states one tax for several categories, whose rates appear to "+
+				"differ; export each item's tax or net amount, or set prorates_tax: true to accept inexact categories"))
 		}
 		return e.tax.hasSeveralCategories
 	})
