@@ -121,7 +121,7 @@ func TestSalvageAtTheStartSendsNoUsedVersion(t *testing.T) {
 
 func TestRebuildKeepsTheEpoch(t *testing.T) {
 	s := newTestStore(t)
-	s.requireNoError(s.SaveEpoch(7))
+	s.requireNoError(s.SaveEpoch(7, 0))
 	s.rebuild()
 	if epoch, err := s.GetEpoch(); err != nil || epoch != 7 {
 		t.Errorf("the epoch is %d, expected 7; error %v", epoch, err)

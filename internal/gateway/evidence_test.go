@@ -45,7 +45,7 @@ func TestLogDamageListsTheDaysOfLostLateSales(t *testing.T) {
 		s.send(newSales("after", 2, 4*oneDay+7*time.Hour)...)
 		s.send(newSales("other", 1, 2*oneDay+12*time.Hour)...)
 		if hasCheckpoint {
-			s.requireNoError(s.SaveEpoch(5))
+			s.requireNoError(s.SaveEpoch(5, 0))
 		}
 		s.damageRecords("late-")
 		s.requireGaps("damaged_log 0..0, damaged_log 2..2, damaged_log 4..4")

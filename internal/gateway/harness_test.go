@@ -176,7 +176,7 @@ func (s *testStore) syncCentral() {
 		s.requireNoError(s.Rebase(s.epoch*crdt.VersionsPerEpoch, s.central.ReadDelta(0, s.GetManifest())))
 	}
 	if !s.hasClaimed {
-		err := s.SaveEpoch(s.epoch)
+		err := s.SaveEpoch(s.epoch, 0)
 		if err != nil && strings.Contains(err.Error(), syscall.EIO.Error()) {
 			return // An injected write failure keeps the gateway from starting an epoch.
 		}

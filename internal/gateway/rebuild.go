@@ -94,7 +94,7 @@ func (e *engine) dropDamagedDays() (dropped droppedCells, err error) {
 	dropped.unbookedRefunds, dropped.pendingRefunds = e.buffer.SumUnbookedRefunds(), e.buffer.ListLinkedRefunds()
 	dropped.logEnd, dropped.quarantine = e.state.Log.End, e.state.Quarantine
 	e.state.DroppedDays.addAll(dropped.days)
-	e.state.FirstUnsent, e.state.AdoptedVersion, e.state.IsRefolded = 1, 0, true
+	e.state.FirstUnsent, e.state.AdoptedVersion, e.state.Writers, e.state.IsRefolded = 1, 0, nil, true
 	e.forgetVersions(e.dayFileDamage)
 	return dropped, err
 }

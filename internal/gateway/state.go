@@ -54,6 +54,8 @@ type checkpointState struct {
 	UnverifiedSince int64 `json:"unverified_since,omitempty"`
 	// AdoptedVersion is the last central version that a restore adopted. The cells descend from it and its ancestors.
 	AdoptedVersion uint64 `json:"adopted_version,omitempty"`
+	// Writers has an entry for each of the latest claims, or none if it is not known which processes have sent versions.
+	Writers []writerRange `json:"writers,omitempty"`
 
 	ShopperKey         []byte `json:"shopper_key,omitempty"`
 	PreviousShopperKey []byte `json:"previous_shopper_key,omitempty"`

@@ -16,11 +16,12 @@ func (g *Gateway) GetEpoch() (epoch uint64, err error) {
 }
 
 // SaveEpoch implements uplink.EpochStore.
-func (g *Gateway) SaveEpoch(epoch uint64) error {
+func (g *Gateway) SaveEpoch(epoch, writer uint64) error {
 	_, err := g.updateState(func(e *engine) error {
 		if e.state.Epoch == 0 && e.store.HasUnsyncedLoss { // No restore has preceded this first claim.
 			e.listFirstDayAsLost()
 		}
+		e.addWriter(writer)
 		e.state.Epoch, e.state.FirstUnsent, e.state.UnverifiedSince, e.needsCheckpoint = epoch, 0, 0, true
 		g.hasClaimed, e.state.IsRefolded = true, false
 		return e.listCopiedDaysAsLost()
@@ -75,5 +76,6 @@ func (e *engine) continueFromCentral(central *wire.Summary) error {
 		"central_version", central.Version, "days", suspectDays)
 	err := e.restoreFromCells(central, wire.Gap_GATEWAY_REPLACED, suspectDays, droppedCells{})
 	e.state.Epoch, e.state.AdoptedVersion = central.Epoch, central.Version
+	e.state.Writers = []writerRange{{Last: central.Version}}
 	return err
 }

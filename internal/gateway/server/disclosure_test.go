@@ -32,7 +32,7 @@ func (s *testServer) requireCall(pattern, body string) {
 // one, and then extraLines. Its caller is remote.
 func newTradingServer(t *testing.T, extraLines string) *testServer {
 	s := newTestServer(t)
-	if err := s.config.Gateway.SaveEpoch(1); err != nil {
+	if err := s.config.Gateway.SaveEpoch(1, 0); err != nil {
 		t.Fatal(err)
 	}
 	s.requireCall(transactionsPattern, formatBaskets("a", 30, "2027-01-06T10:00", "milk", 100)+
@@ -117,7 +117,7 @@ func TestRemoteCallerGetsNoCellsBeforeTheFirstClaim(t *testing.T) {
 	s.requireCall(closePattern, "")
 	requireStatus(remoteAddress, http.StatusServiceUnavailable)
 	requireStatus("127.0.0.1:9", http.StatusOK)
-	if err := s.config.Gateway.SaveEpoch(1); err != nil {
+	if err := s.config.Gateway.SaveEpoch(1, 0); err != nil {
 		t.Fatal(err)
 	}
 	requireStatus(remoteAddress, http.StatusOK)

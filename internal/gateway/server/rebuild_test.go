@@ -17,7 +17,7 @@ func TestRebuiltCellsReachNoRemoteCallerBeforeTheFirstClaim(t *testing.T) {
 	}
 	requireStatus("127.0.0.1:1234", http.StatusOK)
 	requireStatus("192.0.2.1:1234", http.StatusServiceUnavailable)
-	if err := s.config.Gateway.SaveEpoch(2); err != nil {
+	if err := s.config.Gateway.SaveEpoch(2, 0); err != nil {
 		t.Fatal(err)
 	}
 	requireStatus("192.0.2.1:1234", http.StatusOK)

@@ -13,7 +13,9 @@ import (
 // copy of the disk that saved sales and released none, which changes neither the version nor the digest.
 type EpochStore interface {
 	GetEpoch() (uint64, error)
-	SaveEpoch(epoch uint64) error
+	SaveEpoch(epoch, writer uint64) error
+	// IsFromOtherDisk reports whether the writer of central shows that the source's history lacks that version.
+	IsFromOtherDisk(central *wire.Summary) (bool, error)
 	// GetRebuildCount rises when the source discards its versions after damage. It must then claim an epoch again.
 	GetRebuildCount() int
 	// AddRestartGap lists the days that the store may have changed on another disk, of which this one would be a backup.
@@ -27,11 +29,21 @@ func (p *Protocol) needsRestore(newest *wire.Summary) (bool, error) {
 	if !p.source.HasVersion(version, newest.GetDigest()) || version > own.GetVersion() {
 		return true, nil
 	}
-	if p.isOtherHistory(newest) {
-		return true, nil
+	if isFork, err := p.isRestoredFork(newest); isFork || err != nil || p.isOtherHistory(newest) {
+		return true, err
 	}
 	epoch, err := p.getSavedEpoch()
 	return epoch != 0 && newest.GetEpoch() > epoch, err
+}
+
+// isRestoredFork reports whether newest is a backup's state, and continues the source's history from an earlier version.
+// A history that began later must not replace the source's earlier days.
+func (p *Protocol) isRestoredFork(newest *wire.Summary) (bool, error) {
+	store, hasEpoch := p.source.(EpochStore)
+	if !hasEpoch || !p.followsRestore || newest.GetRecordingSince() != p.source.GetSummary().GetRecordingSince() {
+		return false, nil
+	}
+	return store.IsFromOtherDisk(newest)
 }
 
 // isOtherHistory reports whether newest has days from before the source's history, or days that it has skipped. A
@@ -90,8 +102,8 @@ func (p *Protocol) detectRebuild() bool {
 // applyGrant starts the epoch of p.grant, or the restore that must precede it. PollRequest repeats it after a failure.
 func (p *Protocol) applyGrant() error {
 	grant, newest := p.grant, p.grant.GetNewest()
-	needsRestore, err := p.needsRestore(newest)
 	p.followsRestore = crdt.IsRestored(newest.GetEpoch(), grant.Epoch)
+	needsRestore, err := p.needsRestore(newest)
 	switch {
 	case p.previousEpoch != 0 && newest.GetEpoch() > p.previousEpoch && (!p.followsRestore || p.isSupersededBy(newest)):
 		return p.markFenced(newest.GetEpoch())
@@ -152,7 +164,7 @@ func (p *Protocol) adoptState(central *wire.Delta) error {
 
 func (p *Protocol) startEpoch(epoch, centralVersion uint64) error {
 	if store, hasEpoch := p.source.(EpochStore); hasEpoch {
-		if err := store.SaveEpoch(epoch); err != nil {
+		if err := store.SaveEpoch(epoch, p.claimant); err != nil {
 			return fmt.Errorf("start epoch %d: %w", epoch, err)
 		}
 	}

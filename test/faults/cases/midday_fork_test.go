@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
@@ -36,11 +35,7 @@ func TestBackupKeepsAnAfternoonThatAnOldGatewayDiskLacks(t *testing.T) {
 		"verify", "--chain-dir", backups.BundleDirectory, "--backup", backups.path, "--wait", "1s")
 }
 
-// See journal/bug-old-gateway-disk-supersedes-backup.md.
 func TestOldGatewayDiskAdoptsARestoredAfternoon(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the answer has \d+ of \d+ cents of day 0`) {
-		return
-	}
 	backups, s := startWithMiddayFork(t)
 	backups.restoreAggregators(backups.Aggregators...)
 	s.requireRestoredDay(0)
