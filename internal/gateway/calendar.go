@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -33,19 +34,21 @@ func (e *engine) listOutdatedCalendarDays() error {
 		}
 		return nil
 	})
+	e.state.CalendarDigest, e.needsCheckpoint = digest, true
+	if err != nil || len(days) == 0 {
+		return err
+	}
+	caveat := privacy.Caveat{Kind: wire.Caveat_OUTDATED_CALENDAR}
+	e.state.Caveats = e.state.Caveats.join(caveatDays{caveat, days})
 	days.removeAll(e.draft.gaps[wire.Gap_CLEARED])
 	e.draft.gaps[wire.Gap_OUTDATED_CALENDAR].addAll(days)
-	e.state.CalendarDigest, e.needsCheckpoint = digest, true
-	return err
+	return e.refreshCaveats()
 }
 
 // listPossiblyOutdatedDays returns the days whose cells may follow another calendar. A cleared gap has lost its reason,
-// so that includes each cleared day that a change of the store's calendar can have affected.
-func (e *engine) listPossiblyOutdatedDays() (days daySet) {
-	if calendar := e.store.Calendar; len(calendar) > 1 {
-		days.addAll(e.draft.gaps[wire.Gap_CLEARED])
-		days.remove(0, calendar[1].From-2) // A change also moves the end of the day before it.
-	}
+// which the caveat keeps.
+func (e *engine) listPossiblyOutdatedDays() daySet {
+	days := e.listCaveatDays(wire.Caveat_OUTDATED_CALENDAR)
 	days.addAll(e.draft.gaps[wire.Gap_OUTDATED_CALENDAR])
 	return days
 }

@@ -148,7 +148,7 @@ func (e *engine) listCaveatDays(kind wire.Caveat_Kind) (days daySet) {
 	return days
 }
 
-// adoptCaveats keeps the caveats of adopted cells for good, since the lines behind those cells are unknown.
+// adoptCaveats keeps the caveats of adopted cells, since the lines behind those cells are unknown.
 func (e *engine) adoptCaveats(base *wire.Summary) {
 	var added []caveatDays
 	for _, caveat := range base.Caveats {

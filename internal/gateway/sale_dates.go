@@ -87,9 +87,40 @@ func (e *engine) moveRefundsToSaleDays(held *quarantine) {
 			e.moveRefunds(held, &errorsByDays[source], &errorsByDays[target])
 		}
 	}
+	e.endAdoptedUnlinkedCaveats(held, knownDays)
 	previous := slices.Clone(held.UnlinkedDays)
 	held.UnlinkedDays.removeAll(knownDays)
 	e.needsCheckpoint = e.needsCheckpoint || len(errorsByDays) > 0 || !slices.Equal(previous, held.UnlinkedDays)
+}
+
+// endAdoptedUnlinkedCaveats takes knownDays, whose refunds are now right, out of the adopted UNLINKED_RETURNS caveats.
+// It only shortens a range, whose sum must stay exact. A moved refund leaves a negative one in its day cell, so hours
+// and categories keep a caveat.
+func (e *engine) endAdoptedUnlinkedCaveats(held *quarantine, knownDays daySet) {
+	isRight := func(day cell.Day) bool {
+		_, hasCells := held.Counted[day]
+		_, hasHeld := held.Held[day]
+		return knownDays.contains(day) || !hasCells && !hasHeld && !e.state.DroppedDays.contains(day)
+	}
+	var ended daySet
+	for _, days := range e.listCaveatDays(wire.Caveat_UNLINKED_RETURNS) {
+		for day := days.Last; day >= days.First && isRight(day); day-- {
+			ended.add(day, day)
+		}
+	}
+	if len(ended) == 0 {
+		return
+	}
+	kept := caveatList{{privacy.Caveat{Kind: wire.Caveat_NEGATIVE_REFUND, IsUnconditional: true}, ended}}
+	for _, entry := range e.state.Caveats {
+		if entry.Kind == wire.Caveat_UNLINKED_RETURNS {
+			entry.Days.removeAll(ended)
+		}
+		if len(entry.Days) > 0 {
+			kept = append(kept, entry)
+		}
+	}
+	e.state.Caveats, e.needsCheckpoint = kept.join(), true
 }
 
 // moveRefunds moves, of each measure, as much as source has too much and target lacks.

@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterARebuild(t *testing.T) {
@@ -72,9 +73,6 @@ func requireAwaitedReplayAfterFault(
 }
 
 func TestReplayAfterARebuildEndsTheCaveatOfAnUnlinkedRefund(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds of day 0 are "40 inexact", expected "40"`) {
-		return
-	}
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 0)
 	s.advanceTo(oneDay + 9*time.Hour)
@@ -91,10 +89,37 @@ func TestReplayAfterARebuildEndsTheCaveatOfAnUnlinkedRefund(t *testing.T) {
 	s.syncCentral()
 	s.rebuild()
 	s.syncCentral()
+	s.requireRefunds(0, "0 inexact")
 	s.send(journal...)
 	journal = append(journal, s.tradeDays(3, 3)...)
 	s.closeDaysWithTotals(journal)
 	s.requireRefunds(0, "40")
+}
+
+func TestReplayAfterASecondDiskLossEndsTheCaveatOfAnUnlinkedReturn(t *testing.T) {
+	s := newTestStore(t)
+	journal := s.tradeDays(0, 0)
+	s.syncCentral()
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.advanceTo(oneDay + 12*time.Hour)
+	journal = append(journal, newReturn("r", journal[0].ID, oneDay+12*time.Hour, 40))
+	s.send(journal[20])
+	journal = append(journal, s.tradeDays(1, 2)...)
+	s.requireRefunds(1, "40 inexact")
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.send(journal[20:]...)
+	s.closeDaysWithTotals(journal)
+	s.requireRefunds(0, "0 inexact")
+	s.requireRefunds(1, "40 inexact")
+	s.send(journal...)
+	s.closeDaysWithTotals(journal)
+	s.requireRefunds(0, "40")
+	s.requireRefunds(1, "0")
+	if !s.engine.listCaveatDays(wire.Caveat_NEGATIVE_REFUND).contains(getTestDay(1)) {
+		t.Error("day 1 has no NEGATIVE_REFUND caveat, although a refund has moved out of its day cell")
+	}
 }
 
 func TestReplayOfAClearedDayOfAnOutdatedCalendarCountsNoSaleTwice(t *testing.T) {
@@ -104,9 +129,6 @@ func TestReplayOfAClearedDayOfAnOutdatedCalendarCountsNoSaleTwice(t *testing.T) 
 
 // New time zone rules move hours without adding a rule to the calendar, as does another start hour in its only rule.
 func TestReplayOfAClearedDayOfOutdatedTimeZoneRulesCountsNoSaleTwice(t *testing.T) {
-	if knownbug.ExpectFailure(t, `footfall is \d+, expected 85`) {
-		return
-	}
 	s, journal := newStoreWithNightSales(t)
 	next := s.changeStartHour(2)
 	next.Stores[0].Calendar = next.Stores[0].Calendar[:1]

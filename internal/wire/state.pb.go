@@ -44,6 +44,8 @@ const (
 	Caveat_UNLINKED_RETURNS Caveat_Kind = 7
 	// A lost disk or log record may have had a refund of a sale of these days, which no cell holds.
 	Caveat_LOST_RETURNS Caveat_Kind = 8
+	// The cells follow an earlier calendar. It outlasts the clearing of that gap, and only a restoring gateway reads it.
+	Caveat_OUTDATED_CALENDAR Caveat_Kind = 9
 )
 
 // Enum value maps for Caveat_Kind.
@@ -58,6 +60,7 @@ var (
 		6: "OUTDATED_CATALOG",
 		7: "UNLINKED_RETURNS",
 		8: "LOST_RETURNS",
+		9: "OUTDATED_CALENDAR",
 	}
 	Caveat_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -69,6 +72,7 @@ var (
 		"OUTDATED_CATALOG":         6,
 		"UNLINKED_RETURNS":         7,
 		"LOST_RETURNS":             8,
+		"OUTDATED_CALENDAR":        9,
 	}
 )
 
@@ -1117,14 +1121,14 @@ const file_state_proto_rawDesc = "" +
 	"\foverdue_days\x18\x10 \x01(\v2\x15.storesum.v1.DayRangeR\voverdueDays\x12@\n" +
 	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\x12-\n" +
 	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\x12\x16\n" +
-	"\x06writer\x18\x12 \x01(\x06R\x06writer\"\xaa\x03\n" +
+	"\x06writer\x18\x12 \x01(\x06R\x06writer\"\xc1\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x18.storesum.v1.Caveat.KindR\x04kind\x12\x18\n" +
 	"\aproduct\x18\x04 \x01(\rR\aproduct\x12)\n" +
 	"\x10is_unconditional\x18\x05 \x01(\bR\x0fisUnconditional\x12)\n" +
-	"\x10complete_members\x18\x06 \x01(\x04R\x0fcompleteMembers\"\xd7\x01\n" +
+	"\x10complete_members\x18\x06 \x01(\x04R\x0fcompleteMembers\"\xee\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18NEGATIVE_HOURLY_CATEGORY\x10\x01\x12\x1b\n" +
@@ -1134,7 +1138,8 @@ const file_state_proto_rawDesc = "" +
 	"\x14NEGATIVE_REFUND_PAID\x10\x05\x12\x14\n" +
 	"\x10OUTDATED_CATALOG\x10\x06\x12\x14\n" +
 	"\x10UNLINKED_RETURNS\x10\a\x12\x10\n" +
-	"\fLOST_RETURNS\x10\b\"L\n" +
+	"\fLOST_RETURNS\x10\b\x12\x15\n" +
+	"\x11OUTDATED_CALENDAR\x10\t\"L\n" +
 	"\bConflict\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x05R\x05first\x12\x12\n" +
