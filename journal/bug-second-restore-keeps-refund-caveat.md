@@ -1,7 +1,8 @@
-# A second restore makes a temporary refund caveat permanent (open)
+# A second restore made a temporary refund caveat permanent
 
-An independent tester (a model) found it. After a restore, a rebuild, a whole replay and agreeing totals, the day is right and has no gap, but stays inexact.
+An independent tester (a model) found it. After a restore, a rebuild, a whole replay and agreeing totals, the day was right and had no gap, but stayed inexact.
 
-- **Probable cause:** `adoptCaveats` keeps `UNLINKED_RETURNS` for good, and the summary does not say that `unlinked_days` set it.
-- **Not attempted:** There was no time.
-- **Test:** `gateway.TestReplayAfterARebuildEndsTheCaveatOfAnUnlinkedRefund` is expected to fail.
+- **Cause:** `adoptCaveats` kept `UNLINKED_RETURNS` for good.
+- **Fix:** Once the disk knows a day's refunds by sale date and has corrected its cells, the day leaves that caveat.
+- **Cost:** The correction is in the day cell, and the adopted refund may be in an hour or a category. So those days get `NEGATIVE_REFUND`: their totals are exact, and their refunds by hour or category have no bounds.
+- **Test:** `gateway.TestReplayAfterARebuildEndsTheCaveatOfAnUnlinkedRefund`, `TestReplayAfterASecondDiskLossEndsTheCaveatOfAnUnlinkedReturn`

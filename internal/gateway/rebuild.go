@@ -113,6 +113,25 @@ func (e *engine) countDroppedRefunds(held *quarantine, dropped daySet, refunds b
 	}
 }
 
+// keepUnsentDays returns central without the deletion of the days that a partial version has yet to bring, since a
+// rebuilt disk has their only copy. They must precede the correction window, so that they hold no later transaction.
+func (e *engine) keepUnsentDays(central *wire.Delta) *wire.Delta {
+	if !e.state.IsRefolded || central.GetSummary().GetRecordedThrough() == 0 {
+		return central
+	}
+	unsentDays := newDraft(central.Summary).withholding
+	unsentDays.remove(e.getFirstSaleDay(e.getDay(central.Summary.RecordedThrough)), cell.MaxDay)
+	kept := &wire.Delta{Summary: &wire.Summary{Digest: central.Summary.Digest}, Blocks: slices.Clone(central.Blocks)}
+	for _, info := range e.cells.ListDays() {
+		index := slices.IndexFunc(kept.Blocks, func(block *wire.Block) bool { return cell.Day(block.Day) == info.Day })
+		if index >= 0 && len(kept.Blocks[index].Cells) == 0 && unsentDays.contains(info.Day) {
+			kept.Blocks = slices.Delete(kept.Blocks, index, index+1)
+			kept.Summary.Digest += info.Digest
+		}
+	}
+	return kept
+}
+
 // listUnderivedGaps returns the gaps of summary that a rebuild cannot derive from the log and the rejected list.
 func listUnderivedGaps(summary *wire.Summary) []*wire.Gap {
 	return slices.DeleteFunc(slices.Clone(summary.GetGaps()), func(gap *wire.Gap) bool {

@@ -112,7 +112,7 @@ func (g *Gateway) Rebase(minVersion uint64, central *wire.Delta) error {
 			return nil
 		}
 		version := max(minVersion, e.summary.Version+1, central.GetSummary().GetVersion()+1)
-		err := e.cells.Adopt(central, version)
+		err := e.cells.Adopt(e.keepUnsentDays(central), version)
 		if errors.Is(err, crdt.ErrDiverged) || errors.Is(err, crdt.ErrInvalid) {
 			return errors.Join(refusal.New(refusal.Conflict, "the central state was not adopted"), err)
 		} else if err != nil {

@@ -25,6 +25,10 @@ type EpochStore interface {
 
 // needsRestore reports whether newest, the central tier's newest version, is not from the source's disk.
 func (p *Protocol) needsRestore(newest *wire.Summary) (bool, error) {
+	epoch, err := p.getSavedEpoch() // It fails for an unreadable disk, for which HasVersion is false.
+	if err != nil {
+		return false, err
+	}
 	version, own := newest.GetVersion(), p.source.GetSummary()
 	if !p.source.HasVersion(version, newest.GetDigest()) || version > own.GetVersion() {
 		return true, nil
@@ -32,11 +36,10 @@ func (p *Protocol) needsRestore(newest *wire.Summary) (bool, error) {
 	if isFork, err := p.isRestoredFork(newest); isFork || err != nil || p.isOtherHistory(newest) {
 		return true, err
 	}
-	epoch, err := p.getSavedEpoch()
-	return epoch != 0 && newest.GetEpoch() > epoch, err
+	return epoch != 0 && newest.GetEpoch() > epoch, nil
 }
 
-// isRestoredFork reports whether newest is a backup's state, and continues the source's history from an earlier version.
+// isRestoredFork reports whether newest is from a backup, and continues the source's history from an earlier version.
 // A history that began later must not replace the source's earlier days.
 func (p *Protocol) isRestoredFork(newest *wire.Summary) (bool, error) {
 	store, hasEpoch := p.source.(EpochStore)
