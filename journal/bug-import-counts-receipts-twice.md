@@ -19,3 +19,5 @@
   TestOverlapOfOneRowWithoutAHeaderIsRejected, TestReceiptOfEqualRowsNeedsEvidence, TestSubtotalShowsWhetherEqualRowsAreCopies;
   TestSmallOverlapOfATillWithEqualRowsCountsOnce (expected to fail).
 - **Second tester.** A subtotal rejected two for the price of one despite other equal rows (`TestTwoForOneBesideOtherEqualRows`). A receipt that had grown in the second export counted its first rows twice; it is now rejected if its row times go back (`TestReceiptThatGrewInAnOverlapIsRejected`).
+- **Second attempt, undone.** Only `writes_equal_rows` excused a receipt of equal rows. The marked test's file was then rejected, but so were 344 of 6,000 generated receipts of a till
+  with a row for each unit, and each of its 30 days was a gap. With the key set, as that till needs, the overlap counts twice again.

@@ -6,4 +6,4 @@
 - **Fix.** The listing has `original_id`. A copy that names an original which the recorded receipt does not is a conflict, and the days of
   both originals are gaps. A copy without a link stays a duplicate, and so does a link under another `receipt_scope`.
 - **Cost.** Returns that were recorded without links conflict once a mapping or a release reads their links. A gateway of an earlier release lists none, so there the copy is a duplicate as before.
-- **Test.** `importer.TestCopyWithAnotherOriginalIsAConflict`
+- **Test.** `importer.TestCopyWithAnotherOriginalIsAConflict`. `TestImportsOfAKnownLedger` had missed it; it now edits and compares links too.

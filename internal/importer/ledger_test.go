@@ -11,7 +11,7 @@ import (
 	"github.com/storesum/storesum/client"
 )
 
-var ledgerSeedCount = flag.Int("ledger-seed-count", 20, "the seeds of each case of TestImportsOfAKnownLedger")
+var ledgerSeedCount = flag.Int("ledger-seed-count", 40, "the seeds of each case of TestImportsOfAKnownLedger")
 
 // ledgerRun imports exports of one ledger, and compares the gateway with it.
 type ledgerRun struct {
@@ -39,16 +39,27 @@ func (l *ledgerRun) formatRange(first, end, damageRate int) (header, rows string
 	return l.style.formatExport(l.ledger[first:end], damages)
 }
 
-// editSale changes an amount of one of ledger[first:end], if the one that it picks is a sale.
-func (l *ledgerRun) editSale(first, end int) {
+// editReceipt changes one of ledger[first:end]: an amount of a sale, or the original of a return.
+func (l *ledgerRun) editReceipt(first, end int) {
 	index := first + l.random.IntN(end-first)
-	if r := l.ledger[index]; r.kind == client.TypeSale {
+	if l.random.IntN(2) == 0 { // Returns are too few to be picked by chance.
+		index = first + max(slices.IndexFunc(l.ledger[first:end],
+			func(r *ledgerReceipt) bool { return r.kind == client.TypeReturn }), 0)
+	}
+	switch r := l.ledger[index]; {
+	case r.kind == client.TypeSale:
 		r.amounts = slices.Clone(r.amounts)
 		r.amounts[0]++
-		_, isExported := l.exported[index]
-		l.isIrreparable = l.isIrreparable || isExported
+	case r.kind == client.TypeReturn && index > 1 && l.ledger[index-2].kind == client.TypeSale && l.hasLinks():
+		r.original = l.ledger[index-2]
+	default:
+		return
 	}
+	_, isExported := l.exported[index]
+	l.isIrreparable = l.isIrreparable || isExported
 }
+
+func (l *ledgerRun) hasLinks() bool { return l.style.format != "square" }
 
 // exportRange returns ledger[first:end] as two overlapping exports, in two files or joined in one. Unless isClean is
 // set, the overlap can be too small to be evident, and a joined file can have page headers.
@@ -59,7 +70,7 @@ func (l *ledgerRun) exportRange(first, end, damageRate int, isEdited, isClean bo
 	}
 	header, earlier := l.formatRange(first, middle+overlapLength, damageRate)
 	if isEdited {
-		l.editSale(middle, end)
+		l.editReceipt(middle, end)
 	}
 	_, later := l.formatRange(middle, end, damageRate)
 	isEvident := l.style.format == "csv" || l.style.hasLineNumbers || header == "" ||
@@ -96,7 +107,12 @@ func (l *ledgerRun) runImport(mappingText string, files []string) *Report {
 func (l *ledgerRun) checkDays() []string {
 	gapDates, expected, netCents := l.listGapDates(), map[string][]string{}, int64(0)
 	for _, r := range l.exported {
-		expected[r.date] = append(expected[r.date], fmt.Sprint(r.time.Unix(), r.kind, len(r.amounts), r.sumAmounts()))
+		originalKey := receiptKey{}
+		if r.original != nil && l.hasLinks() {
+			originalKey = parseID(r.original.formatID())
+		}
+		expected[r.date] = append(expected[r.date],
+			fmt.Sprintln(r.time.Unix(), r.kind, len(r.amounts), r.sumAmounts(), originalKey.lane, originalKey.number))
 		netCents += getNetCents(transactionKinds[r.kind], r.sumAmounts())
 		if r.kind == client.TypeVoid {
 			original := l.exported[slices.Index(l.ledger, r.original)]
@@ -106,7 +122,9 @@ func (l *ledgerRun) checkDays() []string {
 	for _, date := range []string{"2027-01-02", "2027-01-03", "2027-01-04", "2027-01-05", "2027-01-06"} {
 		var actual []string
 		for _, t := range must(l.gateway.ListTransactions(l.Context(), []string{date})) {
-			actual = append(actual, fmt.Sprint(t.Time.Unix(), t.Type, t.Units, t.AmountCents))
+			originalKey := parseID(*t.OriginalID) // Its date depends on the mapping.
+			actual = append(actual,
+				fmt.Sprintln(t.Time.Unix(), t.Type, t.Units, t.AmountCents, originalKey.lane, originalKey.number))
 		}
 		slices.Sort(actual)
 		slices.Sort(expected[date])
