@@ -7,6 +7,7 @@
 - **Cost.** Such a till needs item taxes, or `prorates_tax: true`.
 - **Second fix.** If all those receipts have one mix of categories, as a single one does, their rate must also be a multiple of 0.5%, within rounding.
   A shop with one other rate, such as 8.1%, needs `prorates_tax` for such a file.
+  At first a file without any prorated tax failed that check too, and an import without a mapping then crashed (`importer.TestJSONLinesNeedNoMapping`).
 - **Open.** A mix that gives such a rate, or several mixes that give one share, equal a file with one rate
   (`importer.TestTaxOfAFileWithOneMixOfRatesIsDividedExactly`, expected to fail).
 - **Test.** `importer.TestTaxOfSeveralRatesIsNotProrated`, `importer.TestTaxOfOneMixOfCategoriesNeedsAUsualRate`

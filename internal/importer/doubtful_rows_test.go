@@ -3,6 +3,8 @@ package importer
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -127,4 +129,13 @@ func TestTaxOfOneMixOfCategoriesNeedsAUsualRate(t *testing.T) {
 	// Another mix with the same share confirms any rate.
 	_, row, _ := strings.Cut(formatOrder("paid,,10.00,0.00,1.00,10.00", "Milk,milk,1,10.00"), "\n")
 	checkFiles(t, "{3600 3 0 0 2}", "", mapping, formatTaxedOrder("3.00")+"9"+row)
+}
+
+func TestJSONLinesNeedNoMapping(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "sales.jsonl")
+	must(0, os.WriteFile(path, []byte(`{"id":"1","type":"sale","time":"2027-01-04T10:00:00Z",`+
+		`"lines":[{"category":"milk","units":1,"amount_cents":300}]}`), 0o600))
+	if count := must(Read(t.Context(), []string{path}, Options{Catalog: testCatalog})).CountTransactions(); count != 1 {
+		t.Errorf("the import has %d transactions, expected 1", count)
+	}
 }

@@ -76,7 +76,7 @@ func (s *source) checkTaxes() error {
 		return errors.New("prices_include_tax is true, and no valid receipt states a tax; export the taxes too, " +
 			"or set it to false if these items have none")
 	}
-	hasOneRate := minShare <= maxShare && (len(mixes) > 1 || allowsUsualRate(float64(minShare), float64(maxShare)))
+	hasOneRate := minShare <= maxShare && (len(mixes) != 1 || allowsUsualRate(float64(minShare), float64(maxShare)))
 	if hasOneRate || s.mapping.ProratesTax {
 		return nil
 	}
