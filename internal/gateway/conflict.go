@@ -26,38 +26,50 @@ func (e *engine) findRenamed(transaction *pos.Transaction) (*record, error) {
 	return renamed[index], nil
 }
 
-// checkSharedOriginalID rejects void if it probably means a conflict: one with its original_id that is dated after the
-// id's first owner, and up to the void. A resubmission with a suffix makes it the void of the latest such conflict,
-// once that is saved.
+// listOriginals returns the sales and returns that were sent with id: its first owner, unless that is deleted, and then
+// the saved conflicts.
+func (e *engine) listOriginals(id string) ([]*record, error) {
+	renamed, err := e.listRenamed(id)
+	renamed = slices.DeleteFunc(renamed, func(r *record) bool { return r.kind == kindVoid || r.isDerived() })
+	owner, ownerErr := e.findOriginal(id)
+	if owner != nil {
+		renamed = slices.Insert(renamed, 0, owner)
+	}
+	return renamed, cmp.Or(err, ownerErr)
+}
+
+// selectOriginal returns the one of originals that a void at voidTime means, or nil: the latest up to that time, and
+// the first of equals. Only the id's first owner may follow the void, by clockTolerance.
+func selectOriginal(originals []*record, voidTime int64) (latest *record) {
+	void := &record{time: voidTime}
+	for _, r := range originals {
+		isCandidate := r.time <= voidTime || r.suffixBytes == 0 && !precedesOriginal(void, r)
+		if isCandidate && (latest == nil || r.time > latest.time) {
+			latest = r
+		}
+	}
+	return latest
+}
+
+// checkSharedOriginalID rejects void if it probably means a conflict, saved or not. A resubmission with a suffix saves
+// it under the id of that conflict, once that is saved.
 func (e *engine) checkSharedOriginalID(void *record) error {
 	const comparedCount = 16 // A till with one constant id fills the list with its conflicts.
-	renamed, err := e.listRenamed(void.originalID)
-	sequences := e.rejected.sequencesByID[void.originalID]
-	if err != nil || len(renamed)+len(sequences) == 0 {
-		return err
-	}
-	owner, err := e.findOriginal(void.originalID)
+	originals, err := e.listOriginals(void.originalID)
 	if err != nil {
 		return err
 	}
-	latest := owner
-	considerOriginal := func(candidate *record) {
-		if candidate.time <= void.time && (latest == nil || candidate.time > latest.time) {
-			latest = candidate
-		}
-	}
-	for _, r := range renamed {
-		if r.kind != kindVoid {
-			considerOriginal(r)
-		}
-	}
+	latest := selectOriginal(originals, void.time)
+	sequences := e.rejected.sequencesByID[void.originalID]
 	for _, sequence := range sequences[max(len(sequences)-comparedCount, 0):] {
 		if entry := e.rejected.getEntry(sequence); entry.Code == CodeConflict && entry.Transaction.Type != pos.Void {
-			considerOriginal(&record{time: entry.Transaction.Time.Unix()})
+			if unixTime := entry.Transaction.Time.Unix(); unixTime <= void.time && (latest == nil || unixTime > latest.time) {
+				latest = &record{time: unixTime}
+			}
 		}
 	}
 	switch {
-	case latest == owner:
+	case latest == nil || latest.id == void.originalID:
 		return nil
 	case void.suffixBytes > 0 && latest.suffixBytes > 0:
 		void.originalID = latest.id
@@ -69,16 +81,21 @@ func (e *engine) checkSharedOriginalID(void *record) error {
 	return rejected
 }
 
-// addVoidOfConflict marks rejected, the conflict of transaction with owner, if a void of owner has arrived first and
-// probably means transaction. It returns rejected, or the error of the lookup.
-func (e *engine) addVoidOfConflict(rejected *Rejection, transaction *pos.Transaction, owner *record) error {
-	conflictTime := transaction.Time.Unix()
-	if transaction.Type == pos.Void || conflictTime <= owner.time {
+// addVoidOfConflict marks rejected, the conflict of transaction, if a void that has arrived first was applied to an
+// earlier transaction with its id, and probably means this one. It returns rejected, or the error of the lookup.
+func (e *engine) addVoidOfConflict(rejected *Rejection, transaction *pos.Transaction) error {
+	if transaction.Type == pos.Void {
 		return e.addOriginalDay(rejected, transaction)
 	}
-	void, err := e.findVoid(owner)
+	conflictTime := transaction.Time.Unix()
+	originals, err := e.listOriginals(transaction.ID)
+	previous := selectOriginal(originals, conflictTime)
+	if err != nil || previous == nil || conflictTime <= previous.time {
+		return cmp.Or(err, error(rejected))
+	}
+	void, err := e.findVoid(previous)
 	if void.time != noVoid && conflictTime <= void.time {
-		rejected.isVoidedConflict, rejected.originalDay = true, e.getDay(void.time)
+		rejected.voidedID, rejected.originalDay = previous.id, e.getDay(void.time)
 	}
 	return cmp.Or(err, error(rejected))
 }
@@ -96,21 +113,40 @@ func (e *engine) findNextConflictTime(id string, unixTime int64) (int64, error) 
 	return nextTime, err
 }
 
-// findInheritedVoidTime returns the time of the earliest void that was saved before conflict, a renamed transaction,
-// and means it, or noVoid. nextTime is that of the next conflict with its id.
-func (e *engine) findInheritedVoidTime(conflict *record, nextTime int64) (int64, error) {
-	voidTime := int64(noVoid)
-	owner, err := e.findOriginal(conflict.getSentID())
-	if err != nil || owner != nil && owner.time >= conflict.time {
-		return voidTime, err
+// findInheritedVoids returns the state of the voids that were saved before conflict, a renamed transaction, and mean
+// it. They name the id that it was sent with or, if they were resubmitted, an earlier conflict. Their effects are those
+// that still count as returns of their own lines.
+func (e *engine) findInheritedVoids(conflict *record) (voidState, error) {
+	state := voidState{time: noVoid}
+	originals, err := e.listOriginals(conflict.getSentID())
+	if err != nil {
+		return state, err
 	}
-	voids, err := e.findVoidRecords(conflict.getSentID())
-	for _, void := range voids {
-		if !void.isDerived() && conflict.time <= void.time && void.time < nextTime {
-			voidTime = min(voidTime, void.time)
+	namedIDs := []string{conflict.getSentID()}
+	for _, r := range originals {
+		if r.suffixBytes > 0 && r.Sequence < conflict.Sequence && r.time < conflict.time {
+			namedIDs = append(namedIDs, r.id)
 		}
 	}
-	return voidTime, err
+	for index, id := range namedIDs {
+		records, err := e.findVoidRecords(id)
+		if err != nil {
+			return state, err
+		}
+		for _, r := range records {
+			if r.isUndo {
+				state.removeUndone(r)
+			} else if r.isDerived() || index > 0 && r.suffixBytes == 0 {
+				continue
+			} else if meant := selectOriginal(originals, r.time); meant != nil && meant.id == conflict.id {
+				state.time = min(state.time, r.time)
+				if r.hasOwnLines() {
+					state.effects = append(state.effects, r)
+				}
+			}
+		}
+	}
+	return state, nil
 }
 
 // findPart returns the part with number of the receipt that begins with first, renamed or not, or nil.

@@ -198,7 +198,7 @@ func (e *engine) findRepeated(transaction *pos.Transaction, idSuffix string) (*r
 	}
 	rejected := newRejection(CodeConflict, "id %q is already recorded with other content; "+
 		"ids must be unique within the store, such as lane-date-sequence", id)
-	return nil, e.addVoidOfConflict(rejected, transaction, existing)
+	return nil, e.addVoidOfConflict(rejected, transaction)
 }
 
 // addOriginalDay sets rejected.originalDay if transaction is the void of a recorded one. It returns rejected, or the

@@ -66,9 +66,6 @@ func TestTwoVoidsOfASharedIDVoidBothExchanges(t *testing.T) {
 }
 
 func TestResubmittedVoidMovesToALaterConflict(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 has net sales of 7001 cents, expected 2101`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.advanceTo(6 * time.Hour)
@@ -125,9 +122,6 @@ func TestSaleDayOfARejectedReturnStaysInexactAfterADiskLoss(t *testing.T) {
 }
 
 func TestVoidWithLinesVoidsAnExchangeThatPrecedesTheOwnerOfItsID(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 has net sales of 2090 cents, expected 2100`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.advanceTo(6 * time.Hour)

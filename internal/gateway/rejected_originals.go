@@ -77,8 +77,8 @@ func (e *RejectedEntry) clearOriginalDay(days cell.DayRange) {
 // getUnknownOriginalID returns the id of the transaction whose day the rejection of line changes and does not name.
 func getUnknownOriginalID(line *pos.Line, rejected *Rejection) string {
 	switch {
-	case rejected.isVoidedConflict:
-		return line.ID
+	case rejected.voidedID != "":
+		return rejected.voidedID
 	case line.Type == pos.Sale || rejected.lacksOriginal || rejected.originalDay != 0:
 		return ""
 	}

@@ -35,8 +35,8 @@ type Rejection struct {
 	hasRefund bool
 	// originalDay is the day of the transaction that a rejected void may mean, or 0.
 	originalDay cell.Day
-	// isVoidedConflict marks a conflict whose void was applied to the id's first owner. originalDay is that void's day.
-	isVoidedConflict bool
+	// voidedID names the transaction to which the void of a conflict was applied. originalDay is then that void's day.
+	voidedID string
 }
 
 func (r *Rejection) Error() string { return r.Message }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -44,9 +43,6 @@ func newReceiptsWithSharedID(random *rand.Rand) (uploads [][]simulate.Transactio
 }
 
 func TestVoidsOfASharedIDHaveOneResultInAnyOrderOfArrival(t *testing.T) {
-	if knownbug.ExpectFailure(t, `net sales are -?\d+ cents`) {
-		return
-	}
 	for seed := range uint64(*sharedIDSeeds) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		uploads, expectedCents := newReceiptsWithSharedID(random)
@@ -66,7 +62,7 @@ func TestVoidsOfASharedIDHaveOneResultInAnyOrderOfArrival(t *testing.T) {
 				resubmitAll()
 			}
 		}
-		for range 2 { // A void that precedes its conflict in the list is saved by the second.
+		for range 5 { // One suffix saves one conflict of an id, and a void must follow its conflict.
 			resubmitAll()
 		}
 		entries, err := s.ListRejected()
@@ -80,9 +76,6 @@ func TestVoidsOfASharedIDHaveOneResultInAnyOrderOfArrival(t *testing.T) {
 }
 
 func TestDayOfAConflictIsAGapWhileItsVoidMayMeanARejectedOne(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "rejected_transactions 2..2"`) {
-		return
-	}
 	s := newTestStore(t)
 	for offset := range 3 {
 		s.tradeOnDay(offset)

@@ -59,22 +59,21 @@ func (e *engine) findVoid(original *record) (voidState, error) {
 	nextReceiptTime, receiptErr := e.findNextConflictTime(original.getReceiptID(), original.time)
 	err = cmp.Or(err, receiptErr)
 	if err == nil && original.suffixBytes > 0 {
-		state.time, err = e.findInheritedVoidTime(original, nextTime)
+		state, err = e.findInheritedVoids(original)
 	}
 	for _, r := range records {
 		isLater := r.Sequence > original.Sequence
 		switch {
 		case r.isUndo:
-			if index := slices.IndexFunc(state.effects, r.isUndoOf); index >= 0 {
-				state.effects = slices.Delete(state.effects, index, index+1)
-			}
+			state.removeUndone(r)
 			if r.kind == kindSale && isLater {
 				state.reinstated = r
 			}
 		case precedesOriginal(r, original) && (!isLater || r.hasOwnLines()):
 		default:
-			// A void that names a conflict with its suffix is unambiguous, unlike the effects of the other voids.
-			if r.isDerived() && r.time >= min(nextTime, nextReceiptTime) || original.suffixBytes == 0 && r.time >= nextTime {
+			// A void that was sent with a conflict's suffix is unambiguous, unlike the other voids and their effects.
+			isAmbiguous := original.suffixBytes == 0 || r.suffixBytes > 0
+			if r.isDerived() && r.time >= min(nextTime, nextReceiptTime) || isAmbiguous && r.time >= nextTime {
 				state.isReassigned = true
 			} else {
 				state.time = min(state.time, r.time)
@@ -88,6 +87,12 @@ func (e *engine) findVoid(original *record) (voidState, error) {
 		}
 	}
 	return state, err
+}
+
+func (v *voidState) removeUndone(undo *record) {
+	if index := slices.IndexFunc(v.effects, undo.isUndoOf); index >= 0 {
+		v.effects = slices.Delete(v.effects, index, index+1)
+	}
 }
 
 func (r *record) isUndoOf(effect *record) bool {
