@@ -13,7 +13,6 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
 )
 
 const (
@@ -65,30 +64,6 @@ type sender struct {
 	needsProbes bool
 	// deletedDays holds the days for which the gateway has answered too_old.
 	deletedDays map[cell.Day]bool
-}
-
-// FetchCatalog returns the catalog under which to read files for gateway: the gateway's own if that is newer than
-// installed, the catalog of the store's bundle, which no revision updates.
-func FetchCatalog(ctx context.Context, gateway *client.Gateway, installed *chain.Catalog) (*chain.Catalog, error) {
-	s := &sender{gateway: gateway}
-	if err := s.readStatus(ctx); err != nil {
-		return nil, fmt.Errorf("read the gateway's status: %w", err)
-	}
-	if store := installed.Stores[0].ID; s.status.Store != store {
-		return nil, fmt.Errorf("--gateway is that of store %s, and --bundle that of store %s", s.status.Store, store)
-	}
-	if s.status.ChainRevision <= installed.Revision {
-		return installed, nil
-	}
-	var reply struct{ Catalog []byte }
-	err := callWithRetries(ctx, func(ctx context.Context) error {
-		return gateway.Call(ctx, http.MethodGet, "/v1/catalog", nil, &reply)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("the gateway has chain revision %d and --bundle has %d; upgrade the gateway, or copy "+
-			"the store's current bundle: %w", s.status.ChainRevision, installed.Revision, err)
-	}
-	return chain.DecodeCatalog(reply.Catalog)
 }
 
 // Send records the transactions at gateway, which must use the admin token. It reports the rejections first, so that
