@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/gateway/txlog"
@@ -22,11 +23,25 @@ func (e *engine) addLostReturnDays(days daySet, base *wire.Summary) {
 	}
 }
 
+// adoptRejectedDays takes over days, the rejected_transactions gaps of an adopted version, without their entries. A
+// rejected refund lists its sale's day too, so each day that follows another within the window may have had one.
+func (e *engine) adoptRejectedDays(days daySet) {
+	e.rejected.addEvictedDays(days)
+	for _, saleDays := range days {
+		lastPaidDay := saleDays.Last + cell.Day(e.catalog.CorrectionWindowDays)
+		paidDays := slices.Clone(days)
+		paidDays.remove(0, saleDays.First)
+		paidDays.remove(lastPaidDay+1, cell.MaxDay)
+		e.state.LostReturnDays.addAll(paidDays)
+	}
+}
+
 // listLostReturnCaveats returns the caveats of the refunds that may be lost, or booked on the day of their payment.
 // Control totals end a loss, and a clearing does not.
 func (e *engine) listLostReturnCaveats() (entries []caveatDays) {
 	wholeDays := slices.Clone(e.state.LostReturnDays)
 	wholeDays.removeAll(e.draft.gaps[wire.Gap_CLEARED])
+	wholeDays.removeAll(e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS])
 	for _, reason := range lossReasons {
 		wholeDays.removeAll(e.draft.gaps[reason])
 	}

@@ -101,8 +101,12 @@ func TestCaveatOfALostVoidSurvivesTheRestoreOfABackup(t *testing.T) {
 }
 
 func TestCaveatOfALostVoidSurvivesARebuild(t *testing.T) {
+	requireCaveatOfLostVoidAfter(t, (*testStore).rebuild)
+}
+
+func TestCaveatOfALostVoidSurvivesASecondDiskLoss(t *testing.T) {
 	if knownbug.ExpectFailure(t, `the refunds of day 0 are "0", expected "0 inexact"`) {
 		return
 	}
-	requireCaveatOfLostVoidAfter(t, (*testStore).rebuild)
+	requireCaveatOfLostVoidAfter(t, func(s *testStore) { s.replaceDisk(nil) })
 }

@@ -192,9 +192,11 @@ func (s *session) discardDerivedFiles() error {
 		rebuilt.Version, rebuilt.Log, rebuilt.ShopperKey = saved.state.Version, saved.state.Log, saved.state.ShopperKey
 		rebuilt.Deleted, rebuilt.DeletedThrough = saved.state.Deleted, saved.state.DeletedThrough
 		rebuilt.coverageState, rebuilt.Epoch = saved.state.coverageState, saved.state.Epoch
-		if held := saved.state.Quarantine; held != nil && len(held.VoidDays) > 0 {
-			// The log does not show which voids followed a restore. The salvage replaces the rest of the quarantine.
+		if held := saved.state.Quarantine; held != nil && len(held.VoidDays)+len(held.AwaitedRefunds.Days) > 0 {
+			// The log does not show which voids followed a restore, or which refunds it lost. The salvage replaces the rest
+			// of the quarantine.
 			rebuilt.Quarantine = &quarantine{dependencyState: dependencyState{VoidDays: held.VoidDays}}
+			rebuilt.Quarantine.AwaitedRefunds = held.AwaitedRefunds
 		}
 	case !errors.Is(err, encoding.ErrDamaged):
 		return err

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -104,9 +103,6 @@ func TestLateBuyersCountAcrossARestart(t *testing.T) {
 }
 
 func TestSaleDayOfARejectedReturnStaysInexactAfterADiskLoss(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is exact without the rejected return`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeOnDay(0)
 	s.tradeOnDay(1)
@@ -119,6 +115,11 @@ func TestSaleDayOfARejectedReturnStaysInexactAfterADiskLoss(t *testing.T) {
 	if !s.hasGapOnDay(0) && !s.listInexactRefundDays().contains(getTestDay(0)) {
 		t.Errorf("day 0 is exact without the rejected return; gaps are %q", s.formatGaps())
 	}
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.requireRefunds(0, "0 inexact")
+	s.closeWithTotals(1, 2000, 0, 20)
+	s.requireRefunds(0, "0")
 }
 
 func TestVoidWithLinesVoidsAnExchangeThatPrecedesTheOwnerOfItsID(t *testing.T) {

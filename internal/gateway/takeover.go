@@ -70,7 +70,7 @@ func (e *engine) continueFromCentral(central *wire.Summary) error {
 	e.state.AdoptedSilentDays.addAll(silentDays)
 	e.state.ExplainedDays.removeAll(silentDays)
 	e.draft.adoptedConflict = central.AdoptedConflict
-	e.rejected.addEvictedDays(newDraft(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
+	e.adoptRejectedDays(newDraft(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
 	e.logger.Warn("this disk is older than the central state; for the days listed as gaps, replay the tills' journals "+
 		"and send their control totals",
 		"central_version", central.Version, "days", suspectDays)
