@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -61,6 +62,18 @@ func (e *engine) listUnreplayedBetween(first, last cell.Day) daySet {
 	days := e.listUnreplayedDays(first + cell.Day(e.catalog.CorrectionWindowDays))
 	days.remove(last+1, cell.MaxDay)
 	return days
+}
+
+// listAwaitingVoidCaveats returns the caveats of the voids that may repeat an unreplayed refund. Unlike VoidDays they
+// are in the summary, so they outlast this disk, and only a replay ends them.
+func (e *engine) listAwaitingVoidCaveats(held *quarantine) (entries []caveatDays) {
+	for day, voidDays := range held.VoidDays {
+		if lastDay := voidDays[len(voidDays)-1].Last; len(e.listUnreplayedBetween(day, lastDay)) > 0 {
+			caveat := privacy.Caveat{Kind: wire.Caveat_UNLINKED_RETURNS, IsUnconditional: true}
+			entries = append(entries, caveatDays{caveat, daySet{{First: day, Last: lastDay}}})
+		}
+	}
+	return entries
 }
 
 // listAwaitedReplayDays returns the days that depend on unreplayed ones, and those. They are gaps until that replay or

@@ -192,6 +192,7 @@ func (e *engine) listUnlinkedCaveats() (entries []caveatDays) {
 	if held == nil {
 		return nil
 	}
+	entries = e.listAwaitingVoidCaveats(held)
 	for day, totals := range e.state.Received {
 		if totals.UnlinkedCount <= held.Held[day].UnlinkedCount {
 			continue

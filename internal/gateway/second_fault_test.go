@@ -21,14 +21,26 @@ func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterARebuild(t *testing.T) {
 }
 
 func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterADiskLoss(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is exact with refunds of 1300 cents, expected 900`) {
+	requireAwaitedReplayAfterFault(t, (*testStore).loseDiskAndReplayFirstDay)
+}
+
+func TestTotalsWithTheWholeVoidDoNotEndItsAwaitedReplayAfterADiskLoss(t *testing.T) {
+	if knownbug.ExpectFailure(t, `days 0 to 3 have no gap, and refunds of 1300 cents`) {
 		return
 	}
-	requireAwaitedReplayAfterFault(t, func(s *testStore) {
-		s.replaceDisk(nil)
-		s.syncCentral()
-		s.send(append(newPricedSales("day-12h0m0s", 20, 12*time.Hour, 100), newSale("tv", 12*time.Hour, 900))...)
-	})
+	s, _ := requireAwaitedReplayAfterFault(t, (*testStore).loseDiskAndReplayFirstDay)
+	sum := s.sumCentralDay(3)
+	s.closeWithTotals(3, sum[cell.SalesCents], 900, sum[cell.Footfall])
+	s.syncCentral()
+	if cents := s.sumCentralDay(0)[cell.RefundCents]; cents != 900 && s.formatGaps() == "" {
+		t.Errorf("days 0 to 3 have no gap, and refunds of %d cents, expected 900", cents)
+	}
+}
+
+func (s *testStore) loseDiskAndReplayFirstDay() {
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.send(append(newPricedSales("day-12h0m0s", 20, 12*time.Hour, 100), newSale("tv", 12*time.Hour, 900))...)
 }
 
 // requireAwaitedReplayAfterFault voids a sale of day 0 whose return is in the unreplayed day 1, calls injectFault, and
