@@ -139,6 +139,8 @@ type ResultReply = {
   pending_return_store_count: number;
   /** A product or an hour can have amounts although it has no row. */
   has_unbounded_rows?: boolean;
+  /** The rows whose returns by sale date may be lost or booked on another day. The index row_count is the total. */
+  inexact_return_rows?: number[];
   row_count: number;
   dimensions: Record<string, (string | number | null)[]>;
   measures: Record<string, (number | null)[]>;

@@ -29,6 +29,10 @@ type Result struct {
 	// HasUnboundedRows is set if a product or hour may have amounts that neither a row nor a bound shows. The query engine
 	// sets it, for readable exports and the dashboard. The Go client does not receive it.
 	HasUnboundedRows bool
+	// InexactReturnRows lists, ascending, the rows whose returns by sale date may be lost or booked on another day. The
+	// index RowCount is the total. InexactEarlierReturnRows does so for the compared ranges. Like HasUnboundedRows, they
+	// do not reach the Go client.
+	InexactReturnRows, InexactEarlierReturnRows []int
 	// From and To are the inclusive business dates that the result covers.
 	From, To      string
 	ChainRevision uint64

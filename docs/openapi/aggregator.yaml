@@ -458,7 +458,9 @@ components:
         results: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
     BatchResult:
       type: object
-      description: Either error, or every other property but has_unbounded_rows. Each column has row_count values.
+      description: >-
+        Either error, or every other property but has_unbounded_rows and inexact_return_rows.
+        Each column has row_count values.
       properties:
         error: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}}}
         status: {type: string, enum: [complete, partial]}
@@ -472,6 +474,11 @@ components:
         has_unbounded_rows:
           type: boolean
           description: Present, and true, if a store's caveat means that a product or an hour without a row may not be 0.
+        inexact_return_rows:
+          type: array
+          items: {type: integer}
+          description: >-
+            Present if a caveat makes returns by sale date inexact. It lists those rows; index row_count is the total.
         row_count: {type: integer}
         dimensions: {type: object, additionalProperties: {type: array, items: {nullable: true}}}
         measures:

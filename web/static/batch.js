@@ -2,12 +2,24 @@
 
 import { classifyGap } from './coverage.js';
 import { getFirstHour, getLocalHour } from './dates.js';
+import { getColumnName, MEASURES } from './measures.js';
 import { compileRefinement } from './precision.js';
 
 /** @param {StoreSet} ranges */
 function* iterateCodes(ranges) {
   for (const [first, last] of ranges) {
     for (let code = first; code <= last; code++) yield code;
+  }
+}
+
+/**
+ * Gives null bounds to a statistic of each measure with returns that has a value in row.
+ * @type {(row: Row, statistic: string) => void}
+ */
+function removeReturnBounds(row, statistic) {
+  for (const measure of Object.values(MEASURES)) {
+    if (!measure.hasReturns || typeof row[getColumnName({ measure, statistic })] !== 'number') continue;
+    for (const bound of ['_low', '_high']) row[getColumnName({ measure, statistic }, bound)] = null;
   }
 }
 
@@ -21,8 +33,13 @@ function decodeResult(reply, query) {
     row: refineRow(Object.fromEntries(columns.map(([name, values]) => [name, values[index]]))),
   }));
   // The API bounds a share's dividend and divisor independently. In the total they are one figure.
-  const total = Object.entries(reply.total).filter(([name]) => !/_share_bp_(low|high)$/.test(name));
-  return { ...reply, total: refineRow(Object.fromEntries(total)), query, rows };
+  const totalEntries = Object.entries(reply.total).filter(([name]) => !/_share_bp_(low|high)$/.test(name));
+  const total = refineRow(Object.fromEntries(totalEntries));
+  for (const index of reply.inexact_return_rows ?? []) removeReturnBounds(rows[index]?.row ?? total, '');
+  if (reply.inexact_return_rows?.includes(rows.length)) {
+    for (const { row } of rows) removeReturnBounds(row, '_share_bp');
+  }
+  return { ...reply, total, query, rows };
 }
 
 /**

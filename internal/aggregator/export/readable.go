@@ -31,11 +31,15 @@ type readableBuilder struct {
 	// coverages and hasAmounts are indexed by row.
 	coverages  []*rowCoverage
 	hasAmounts []bool
+	// These are the results of checkFilters.
+	filterNote       string
+	isSelectionEmpty bool
 }
 
 func buildReadableSheet(query *model.Query, result *model.Result, catalog *chain.Catalog) *sheet {
 	b := &readableBuilder{sheet: sheet{query: query, result: result}, catalog: catalog}
 	b.stores, b.hasStoreRows = b.listCoveredStores(), result.GetDimension(model.DimensionStore) != nil
+	b.filterNote, b.isSelectionEmpty = b.checkFilters()
 	b.extendDimensions()
 	b.coverages, b.hasAmounts = b.listRowCoverages(), b.listRowsWithAmounts()
 	for _, dimension := range b.dimensions {
@@ -136,9 +140,16 @@ func (b *readableBuilder) listExpectedMembers(dimension string) (ids []string) {
 }
 
 func (b *readableBuilder) listCategories() []chain.Product {
+	return slices.DeleteFunc(b.listSelectedCategories(), func(category chain.Product) bool {
+		return category.Retired || category.ID == chain.UnknownID
+	})
+}
+
+// listSelectedCategories includes the retired ones and the unknown one, which get no row without sales.
+func (b *readableBuilder) listSelectedCategories() []chain.Product {
 	passesCategory, passesDepartment := compileFilter(b.query.Filter.Category), compileFilter(b.query.Filter.Department)
 	return slices.DeleteFunc(slices.Clone(b.catalog.Products), func(product chain.Product) bool {
-		return !product.IsCategory() || product.Retired || product.ID == chain.UnknownID ||
+		return !product.IsCategory() ||
 			!passesCategory(product.ID) || !passesDepartment(b.catalog.Departments[product.Department].ID)
 	})
 }

@@ -87,7 +87,8 @@ func collectSelectedStores(result *model.Result) model.StoreSet {
 	return selected
 }
 
-// listCoveredStores returns the selected stores that are open during the range or that coverage names.
+// listCoveredStores returns the selected stores that are open during the range or that coverage names. A removed
+// store that has sent nothing, as after a mistyped id, was never open.
 func (b *readableBuilder) listCoveredStores() (stores []*coveredStore) {
 	coverage, days := &b.result.Coverage, parseDayRange(b.result.From, b.result.To)
 	selected, storesByID := collectSelectedStores(b.result), map[string]*coveredStore{}
@@ -98,9 +99,16 @@ func (b *readableBuilder) listCoveredStores() (stores []*coveredStore) {
 		}
 	}
 	b.addCauses(storesByID)
+	var reporting model.StoreSet
+	for code, version := range b.result.IterateVersions() {
+		if version > 0 {
+			reporting.Add(code)
+		}
+	}
 	stores = slices.DeleteFunc(stores, func(s *coveredStore) bool {
 		isOpen := *cmp.Or(s.Opened, &days.Last) <= days.Last && *cmp.Or(s.Closed, &days.First) >= days.First
-		return len(s.causes) == 0 && (s.Removed || !isOpen)
+		code, _ := b.result.Directory.GetStoreCode(s.ID)
+		return len(s.causes) == 0 && (s.Removed && !reporting.Contains(code) || !isOpen)
 	})
 	for index := 0; index < len(stores) && !coverage.HasEnded; index++ {
 		store := stores[index]

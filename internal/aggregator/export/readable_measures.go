@@ -97,6 +97,10 @@ func (n measureName) isRatio() bool {
 	return n.measure == "average_basket_cents" || strings.HasSuffix(n.measure, "_bp")
 }
 
+func (n measureName) hasReturns() bool {
+	return slices.Contains([]string{"refund_cents", "refund_units", "net_cents", "return_rate_bp"}, n.measure)
+}
+
 // canLackFoldedAmounts is false for a bound, and for the measures that describe the released cells themselves.
 func (n measureName) canLackFoldedAmounts() bool {
 	return n.bound == "" && n.measure != "folded_sales_cents" && !strings.HasSuffix(n.measure, "_count")
@@ -118,6 +122,12 @@ func (b *readableBuilder) addMeasures() (isBounded []bool) {
 		}
 		if b.isZeroWithoutRow(name, &measure) {
 			b.fillAbsentRows(values)
+		}
+		if isOwnFigure && name.hasReturns() {
+			b.removeInexactReturnZeros(values)
+		}
+		if b.isSelectionEmpty {
+			values = padRows(values[:0], b.rowCount, model.Null)
 		}
 		c := column{
 			name: name.formatHeader(b.query), valueType: typeNumber,
@@ -145,6 +155,14 @@ func (b *readableBuilder) isZeroWithoutRow(name measureName, column *model.Measu
 func (b *readableBuilder) removeUnprovenZeros(values []int64) {
 	for rowIndex := range b.result.RowCount {
 		if !b.hasAmounts[rowIndex] && b.coverages[rowIndex].absence != absenceZero {
+			values[rowIndex] = model.Null
+		}
+	}
+}
+
+func (b *readableBuilder) removeInexactReturnZeros(values []int64) {
+	for _, rowIndex := range b.result.InexactReturnRows {
+		if rowIndex < b.result.RowCount && values[rowIndex] == 0 {
 			values[rowIndex] = model.Null
 		}
 	}

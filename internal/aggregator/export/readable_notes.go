@@ -25,12 +25,14 @@ var foldingNotes = []string{
 
 const returnsNote = "Returns by sale date arrive for weeks, so recent ones compare too low; compare by return date"
 
+const inexactReturnsNote = "Returns and net sales by sale date are not exact"
+
 // comparesReturnsBySaleDate reports whether result needs returnsNote.
 func comparesReturnsBySaleDate(query *model.Query, result *model.Result) bool {
 	return query.RefundBasis != "return_date" && slices.ContainsFunc(result.Measures, func(c model.MeasureColumn) bool {
 		name := parseMeasureName(c.Name)
 		return (strings.Contains(name.statistic, "_change") || strings.Contains(name.statistic, "_previous")) &&
-			slices.Contains([]string{"refund_cents", "refund_units", "net_cents", "return_rate_bp"}, name.measure)
+			name.hasReturns()
 	})
 }
 
@@ -90,17 +92,27 @@ func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
 func (b *readableBuilder) addCoverageNotes() {
 	type noteKey struct {
 		*rowCoverage
-		hasAmounts bool
+		hasAmounts, hasInexactReturns bool
 	}
 	var notes []string
 	codes, codesByKey := make([]uint32, b.rowCount), map[noteKey]uint32{}
 	for rowIndex, coverage := range b.coverages {
-		key := noteKey{coverage, b.hasAmounts[rowIndex]}
+		_, isInexact := slices.BinarySearch(b.result.InexactReturnRows, rowIndex)
+		_, isEarlierInexact := slices.BinarySearch(b.result.InexactEarlierReturnRows, rowIndex)
+		key := noteKey{coverage, b.hasAmounts[rowIndex], rowIndex < b.result.RowCount && (isInexact || isEarlierInexact)}
 		code, found := codesByKey[key]
 		if !found {
 			note := coverage.note
 			if !key.hasAmounts && !strings.HasPrefix(note, coverage.absence) {
 				note = strings.Replace(coverage.absence+"; "+note, "; All received", "", 1)
+			}
+			if key.hasInexactReturns {
+				note += "; " + inexactReturnsNote
+			}
+			if b.isSelectionEmpty {
+				note = b.filterNote
+			} else if b.filterNote != "" {
+				note += "; " + b.filterNote
 			}
 			code, notes = uint32(len(notes)), append(notes, note)
 			codesByKey[key] = code
@@ -120,22 +132,26 @@ func (b *readableBuilder) addRowStatuses() {
 	b.addTextColumn("Row status", []string{model.StatusComplete, model.StatusPartial}, codes)
 }
 
+// formatMembers lists up to maxNamedMembers of ids, by name where namesByID has one.
+func formatMembers(ids []string, namesByID map[string]string) string {
+	var names []string
+	for _, id := range ids[:min(len(ids), maxNamedMembers)] {
+		names = append(names, cmp.Or(namesByID[id], id))
+	}
+	text := strings.Join(names, ", ")
+	if len(ids) > len(names) {
+		text += fmt.Sprintf(" and %d more", len(ids)-len(names))
+	}
+	return text
+}
+
 // addSelection names the query's filter, if it has one. That includes the regions of a limited token.
 func (b *readableBuilder) addSelection() {
 	var parts []string
 	addList := func(dimension string, ids []string) {
-		if len(ids) == 0 {
-			return
+		if len(ids) > 0 {
+			parts = append(parts, formatDimension(dimension)+": "+formatMembers(ids, indexNames(b.catalog, dimension)))
 		}
-		namesByID, names := indexNames(b.catalog, dimension), []string{}
-		for _, id := range ids[:min(len(ids), maxNamedMembers)] {
-			names = append(names, cmp.Or(namesByID[id], id))
-		}
-		part := formatDimension(dimension) + ": " + strings.Join(names, ", ")
-		if len(ids) > len(names) {
-			part += fmt.Sprintf(" and %d more", len(ids)-len(names))
-		}
-		parts = append(parts, part)
 	}
 	filter := &b.query.Filter
 	addList(model.DimensionRegion, filter.Region)

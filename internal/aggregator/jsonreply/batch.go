@@ -48,6 +48,13 @@ func WriteBatch(writer io.Writer, batch *query.Batch, options BatchOptions) erro
 		if result.HasUnboundedRows {
 			buffer = append(buffer, `,"has_unbounded_rows":true`...)
 		}
+		if len(result.InexactReturnRows) > 0 {
+			buffer = append(buffer, `,"inexact_return_rows":[`...)
+			for _, rowIndex := range result.InexactReturnRows {
+				buffer = append(strconv.AppendInt(buffer, int64(rowIndex), 10), ',')
+			}
+			buffer = closeList(buffer, ']')
+		}
 		if options.IsPacked {
 			buffer = packed.appendColumns(buffer, result)
 		} else {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/storesum/storesum/client"
@@ -46,6 +47,10 @@ func TestReturnsOfAdoptedSalesAreNotExactBySaleDate(t *testing.T) {
 	assertRows(t, f.execute(0, wholeRange), "[~ ~]")
 	wholeRange.To = "2027-01-03"
 	assertRows(t, f.execute(0, wholeRange), "[5960 5960]")
+	wholeRange.GroupBy = []string{"day"}
+	if result := f.execute(0, wholeRange); result.IsExact || !slices.Equal(result.InexactReturnRows, []int{0, 1, 2}) {
+		t.Errorf("IsExact is %t and InexactReturnRows is %v, expected each day", result.IsExact, result.InexactReturnRows)
+	}
 
 	// A replay of the sale's day gives the truth.
 	f.sendTransactions(0, sales)

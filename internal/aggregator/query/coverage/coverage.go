@@ -60,7 +60,7 @@ func (t *Tracker) ComputeCoverage(
 		lists.PostedLate.AddAll(a.Postings.Stores)
 		result.From, result.To = a.Scope.First.String(), a.Scope.Last.String()
 		result.IsExact = result.Status == model.StatusComplete && !hasClearedGap[index] &&
-			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated
+			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated && len(result.InexactReturnRows) == 0
 	}
 	lists.BehindSince, lists.Gaps = make([]int64, 0, lists.Behind.Count()), gaps.listGroups()
 	for code := range lists.Behind.IterateCodes() {

@@ -91,14 +91,46 @@ func (t *Table) isUnbounded(f figure) bool {
 		case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:
 			return f.isRefund && p.Spec.RefundsByReturnDate == (c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID) &&
 				(hasSomeHours && c.Product == cell.RestOfStore || t.isSplit(c, f.productGroup))
-		case wire.Caveat_UNLINKED_RETURNS:
+		case wire.Caveat_UNLINKED_RETURNS, wire.Caveat_LOST_RETURNS:
 			return f.isRefund && !p.Spec.RefundsByReturnDate &&
-				(hasSomeHours || t.isSplit(c, f.productGroup) || !p.sumsAllDays(f.bucket, c.Days))
-		case wire.Caveat_LOST_RETURNS:
-			return f.isRefund && !p.Spec.RefundsByReturnDate
+				(p.changesDailyReturns(c, f.bucket) || hasSomeHours || t.isSplit(c, f.productGroup))
 		}
 		return c.Kind == wire.Caveat_OUTDATED_CATALOG && t.isSplit(c, f.productGroup)
 	})
+}
+
+// changesDailyReturns reports whether caveat makes the returns by sale date of a bucket's days inexact, even over all
+// products and hours.
+func (p *Plan) changesDailyReturns(caveat *layout.Caveat, bucket *timeBucket) bool {
+	return caveat.Kind == wire.Caveat_LOST_RETURNS ||
+		caveat.Kind == wire.Caveat_UNLINKED_RETURNS && !p.sumsAllDays(bucket, caveat.Days)
+}
+
+// listInexactReturnRows returns the indexes of the rows for which changesDailyReturns holds, in the query's own range
+// and in a compared one. The index len(rows) is the total. Without a row there is no sale to return.
+func (t *Table) listInexactReturnRows(rows []row, buckets []*timeBucket) (own, earlier []int) {
+	p := t.plan
+	if len(rows) == 0 || !p.needsRefunds() || p.Spec.RefundsByReturnDate || !t.hasUnlinkedReturns() {
+		return nil, nil
+	}
+	addRow := func(index int, key *rowKey) {
+		isInexact := func(days cell.DayRange) bool {
+			return p.hasCaveat(t.getReportedCaveats(), key, p.First-days.First, func(c *layout.Caveat) bool {
+				return p.changesDailyReturns(c, key.bucket)
+			})
+		}
+		if isInexact(p.Ranges[0]) {
+			own = append(own, index)
+		}
+		if slices.ContainsFunc(p.Ranges[1:], isInexact) {
+			earlier = append(earlier, index)
+		}
+	}
+	for index, r := range rows {
+		addRow(index, &rowKey{bucket: buckets[r.groups[axisTime]], storeGroup: int(r.groups[axisStore])})
+	}
+	addRow(len(rows), new(p.getTotalKey()))
+	return own, earlier
 }
 
 // sumsAllDays reports whether a bucket, or for nil the total, has each of days. A comparison may leave some out.

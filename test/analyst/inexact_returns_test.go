@@ -1,0 +1,53 @@
+package analyst_test
+
+import (
+	"testing"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
+)
+
+func TestDashboardAndExportShowInexactReturns(t *testing.T) {
+	t.Parallel()
+	p := openPage(t)
+	file := buildDashboardChain(
+		chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
+		chain.FileStore{ID: "N2", Region: "north", TimeZone: "UTC"})
+	now := getInstant(5, 12, 0)
+	options := localcluster.Options{Chain: file, ManualClock: getInstant(1, 0, 0), AggregatorClock: now}
+	cluster := clustertest.Start(t, options)
+	for _, gateway := range cluster.Gateways {
+		for day := 1; day <= 3; day++ {
+			recordHour(t, gateway, buildSales(getInstant(day, 9, 0), 20, "milk", 1000))
+		}
+		releaseThrough(t, gateway, getInstant(4, 8, 30))
+	}
+	// N1 loses its disk, and then takes back sales of the first day.
+	replaced := cluster.Gateways[0]
+	replaced.Kill()
+	requireNoError(t, replaced.Wipe())
+	requireNoError(t, replaced.Restart(t.Context()))
+	releaseThrough(t, replaced, getInstant(4, 9, 30))
+	returns := buildSales(getInstant(1, 9, 0), 12, "milk", 1000)
+	for index := range returns {
+		r := &returns[index]
+		r.ID, r.OriginalID, r.Type, r.Time = "return-"+r.ID, r.ID, client.TypeReturn, getInstant(4, 11, 0)
+	}
+	recordHour(t, replaced, append(returns, buildSales(getInstant(4, 11, 0), 20, "milk", 1000)...))
+	for _, gateway := range cluster.Gateways {
+		releaseThrough(t, gateway, now)
+	}
+
+	const note = "Returns and net sales by sale date are not exact"
+	p.signIn(cluster)
+	p.openPage("from=2027-01-01&compare=none&measure=net&location_level=store")
+	p.waitForText("#coverage", note)
+	p.waitForText("#total-net", "≈ 400.00")
+	p.waitForText("#total-sales", "Sales 400.00")
+	p.waitForText(selectRow("location", "N1"), "≈ 200.00")
+	p.waitForCount(selectRow("location", "N2")+" [data-column=value] .sign", 0)
+	requireSubstrings(t, p.downloadCSV("location"),
+		",,complete,All received; "+note+",", ",0.00,complete,All received,complete")
+}
