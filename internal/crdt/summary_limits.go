@@ -30,5 +30,12 @@ func CheckSummaryLimits(summary *wire.Summary) error {
 		return fmt.Errorf("%w: posted_late, overdue_days or reserved_hours has a date outside %s to %s",
 			ErrInvalid, cell.Day(0), cell.MaxDay)
 	}
+	previousLast := int32(-1)
+	for _, days := range summary.GetSilentClosures() {
+		if isInvalidRange(days) || days.First <= previousLast {
+			return fmt.Errorf("%w: silent_closures has an invalid or unordered range {%v}", ErrInvalid, days)
+		}
+		previousLast = days.Last
+	}
 	return nil
 }

@@ -85,6 +85,7 @@ type draft struct {
 	adoptedConflict   *wire.Conflict
 	overdueDays       *wire.DayRange
 	withholding       daySet
+	silentClosures    daySet
 	reservedHours     []int64
 	hasPendingReturns bool
 	postedLate        *wire.PostedLate
@@ -101,6 +102,9 @@ func newDraft(summary *wire.Summary) draft {
 	}
 	d.addWithholding(summary.Withholding)
 	d.addGaps(summary.Gaps)
+	for _, days := range summary.SilentClosures {
+		d.silentClosures.add(cell.Day(days.First), cell.Day(days.Last))
+	}
 	return d
 }
 
@@ -130,6 +134,13 @@ func (d *draft) addGaps(gaps []*wire.Gap) {
 	}
 }
 
+func encodeRanges(set daySet) (ranges []*wire.DayRange) {
+	for _, days := range set {
+		ranges = append(ranges, &wire.DayRange{First: int32(days.First), Last: int32(days.Last)})
+	}
+	return ranges
+}
+
 // buildSummary returns the draft under the current version number.
 func (e *engine) buildSummary() *wire.Summary {
 	summary := &wire.Summary{
@@ -140,9 +151,7 @@ func (e *engine) buildSummary() *wire.Summary {
 		Caveats: e.draft.caveats,
 	}
 	e.draft.withholding.coalesceRanges(crdt.MaxSummaryRanges)
-	for _, days := range e.draft.withholding {
-		summary.Withholding = append(summary.Withholding, &wire.DayRange{First: int32(days.First), Last: int32(days.Last)})
-	}
+	summary.Withholding, summary.SilentClosures = encodeRanges(e.draft.withholding), encodeRanges(e.draft.silentClosures)
 	for reason := range gapReasonCount {
 		e.draft.gaps[reason].coalesceRanges(maxRangesPerReason)
 		for _, days := range e.draft.gaps[reason] {

@@ -10,6 +10,7 @@ package gateway
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -71,13 +72,7 @@ func (e *engine) refreshCoverage() {
 	}
 	e.rejected.forgetReconciledOriginals(e.listReconciledDays())
 	e.listRejectedDays()
-	silentDays := e.findSilentDays()
-	for day := range e.state.AdoptedSilentDays.iterateDays {
-		if e.store.IsTradingDay(day) && !e.state.ExplainedDays.contains(day) {
-			silentDays.add(day, day)
-		}
-	}
-	e.draft.gaps[wire.Gap_NO_TRANSACTIONS] = silentDays
+	e.draft.gaps[wire.Gap_NO_TRANSACTIONS], e.draft.silentClosures = e.classifySilence()
 	e.refreshRecordingSince()
 }
 
@@ -134,7 +129,9 @@ func minNonzero(a, b int64) int64 {
 func (e *engine) listLateDays() {
 	e.draft.withholding.addAll(e.lateDays)
 	if e.draft.recordingSince != e.summary.RecordingSince {
-		e.draft.gaps[wire.Gap_NO_TRANSACTIONS].addAll(e.findSilentDays())
+		gapDays, closureDays := e.classifySilence()
+		e.draft.gaps[wire.Gap_NO_TRANSACTIONS].addAll(gapDays)
+		e.draft.silentClosures.addAll(closureDays)
 	}
 }
 
@@ -169,8 +166,16 @@ func (e *engine) adoptCoverage(base *wire.Summary) error {
 	if lastDay := e.getDay(base.ReleasedThrough) - 1; days[0].Day <= lastDay {
 		explained := daySet{{First: days[0].Day, Last: lastDay}}
 		explained.removeAll(silentDays)
-		e.state.ExplainedDays.addAll(explained)
+		for day := range explained.iterateDays {
+			if e.store.IsTradingDay(day) { // An earlier release lists no silent closure.
+				e.state.ExplainedDays.add(day, day)
+			}
+		}
 	}
+	silentClosures := newDraft(base).silentClosures
+	e.state.ExplainedDays.removeAll(silentClosures)
+	e.state.AdoptedSilentDays.addAll(silentClosures)
+	e.draft.silentClosures.addAll(silentClosures)
 	return nil
 }
 
@@ -227,6 +232,13 @@ func (e *engine) clearGaps(days cell.DayRange) (cleared daySet) {
 		return nil
 	}
 	gaps := &e.draft.gaps
+	// The aggregators list the silence of a removed closure at once, so it can be cleared before the next run.
+	for day := range slices.Clone(e.draft.silentClosures).iterateDays {
+		if e.store.IsTradingDay(day) {
+			gaps[wire.Gap_NO_TRANSACTIONS].add(day, day)
+			e.draft.silentClosures.remove(day, day)
+		}
+	}
 	for reason := range gapReasonCount {
 		if reason.IsCleared() {
 			continue

@@ -39,8 +39,8 @@ func (e *engine) countActivity(r *record) {
 	}
 }
 
-// tradingHistory holds the days with a transaction before some day, oldest first. A day with none is never a
-// reference, so an outage of whole days does not become usual.
+// tradingHistory holds the trading days with a transaction before some day, oldest first. No other day is a
+// reference, so neither an outage of whole days nor the few transactions of a closure become usual.
 type tradingHistory struct {
 	activity         activity
 	days             []cell.Day
@@ -88,10 +88,35 @@ type silentRun struct {
 	days daySet
 }
 
+// classifySilence returns the silent trading days, and the other days that would be silent if they were trading days.
+// An aggregator needs those when a closure is removed while this gateway is offline or lost.
+func (e *engine) classifySilence() (gapDays, closureDays daySet) {
+	hasClosure := false
+	gapDays = e.findSilentDays(func(day cell.Day) bool {
+		isTradingDay := e.store.IsTradingDay(day)
+		hasClosure = hasClosure || !isTradingDay
+		return isTradingDay
+	})
+	adoptedDays := slices.Clone(e.state.AdoptedSilentDays)
+	adoptedDays.removeAll(e.state.ExplainedDays)
+	candidateDays := slices.Clone(adoptedDays)
+	if hasClosure {
+		candidateDays.addAll(e.findSilentDays(func(cell.Day) bool { return true }))
+	}
+	for day := range candidateDays.iterateDays {
+		if !e.store.IsTradingDay(day) {
+			closureDays.add(day, day)
+		} else if adoptedDays.contains(day) {
+			gapDays.add(day, day)
+		}
+	}
+	return gapDays, closureDays
+}
+
 // findSilentDays returns the days of the silent runs, before the released-through time, in which the store usually has
-// minUsualCount transactions. Until its history has that many in all, it returns each whole silent day. Closures and
-// ExplainedDays are skipped. The result depends only on the state, so late transactions revise it.
-func (e *engine) findSilentDays() (silentDays daySet) {
+// minUsualCount transactions. Until its history has that many in all, it returns each whole silent day. It skips
+// ExplainedDays and those for which isExpected is false. It reads only the state, so late transactions revise it.
+func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays daySet) {
 	if len(e.state.Activity) == 0 {
 		return nil
 	}
@@ -116,7 +141,7 @@ func (e *engine) findSilentDays() (silentDays daySet) {
 	for day := slices.Min(slices.Collect(maps.Keys(e.state.Activity))); day <= lastDay; day++ {
 		counts := e.state.Activity[day]
 		switch {
-		case !e.store.IsTradingDay(day) || e.state.ExplainedDays.contains(day):
+		case !isExpected(day) || e.state.ExplainedDays.contains(day):
 			if counts != nil {
 				run = silentRun{}
 			}
@@ -136,7 +161,7 @@ func (e *engine) findSilentDays() (silentDays daySet) {
 				silentDays.add(day, day)
 			}
 		}
-		if counts != nil {
+		if counts != nil && e.store.IsTradingDay(day) {
 			history.addDay(day, counts)
 		}
 	}

@@ -79,6 +79,35 @@ func TestClosureAndDayCloseExplainSilence(t *testing.T) {
 	s.requireGaps("")
 }
 
+func TestClosureDaysAreNoReferenceDays(t *testing.T) {
+	s := newTestStore(t)
+	s.editStore(func(store *chain.Store) {
+		store.Closures = []cell.DayRange{{First: getTestDay(2), Last: getTestDay(6)}}
+	})
+	s.tradePattern("TT11111T.T")
+	s.requireGaps("no_transactions 8..8")
+}
+
+func TestNewDiskListsTheSilenceOfARemovedClosure(t *testing.T) {
+	for _, isRemovedFirst := range []bool{false, true} {
+		s := newTestStore(t)
+		closure := cell.DayRange{First: getTestDay(2), Last: getTestDay(2)}
+		s.editStore(func(store *chain.Store) { store.Closures = []cell.DayRange{closure} })
+		s.tradePattern("TT.T")
+		s.advanceTo(4*oneDay + 7*time.Hour)
+		s.syncCentral()
+		removeClosure := func(store *chain.Store) { store.Closures = nil }
+		if isRemovedFirst {
+			s.editStore(removeClosure)
+		}
+		s.replaceDisk(nil)
+		s.syncCentral()
+		s.editStore(removeClosure)
+		s.advanceTo(4*oneDay + 9*time.Hour)
+		s.requireGaps("gateway_replaced 4..4, no_transactions 2..2")
+	}
+}
+
 func TestNewDiskKeepsTheSilenceAndTheUsualHours(t *testing.T) {
 	s := newTestStore(t)
 	s.tradePattern("TTmT")
@@ -128,6 +157,6 @@ func BenchmarkFindSilentDaysInThreeYears(b *testing.B) {
 		}
 	}
 	for b.Loop() {
-		s.engine.findSilentDays()
+		s.engine.classifySilence()
 	}
 }

@@ -260,9 +260,12 @@ type Summary struct {
 	Caveats         []*Caveat `protobuf:"bytes,17,rep,name=caveats,proto3" json:"caveats,omitempty"`
 	// The Claim.claimant of the gateway process that wrote in epoch, or 0 from an earlier release. Like epoch, it is no
 	// part of a version's content.
-	Writer        uint64 `protobuf:"fixed64,18,opt,name=writer,proto3" json:"writer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Writer uint64 `protobuf:"fixed64,18,opt,name=writer,proto3" json:"writer,omitempty"`
+	// Ascending and disjoint: the silent days that are no gap only because the gateway's catalog has a closure, or an
+	// opened or closed date. Each is a NO_TRANSACTIONS gap under a catalog in which it is a trading day.
+	SilentClosures []*DayRange `protobuf:"bytes,19,rep,name=silent_closures,json=silentClosures,proto3" json:"silent_closures,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -405,6 +408,13 @@ func (x *Summary) GetWriter() uint64 {
 		return x.Writer
 	}
 	return 0
+}
+
+func (x *Summary) GetSilentClosures() []*DayRange {
+	if x != nil {
+		return x.SilentClosures
+	}
+	return nil
 }
 
 // Caveat names the business dates on which the cells of a product do not bound the finer figures. It has no amount.
@@ -1102,7 +1112,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xaa\x05\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xea\x05\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1121,7 +1131,8 @@ const file_state_proto_rawDesc = "" +
 	"\foverdue_days\x18\x10 \x01(\v2\x15.storesum.v1.DayRangeR\voverdueDays\x12@\n" +
 	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\x12-\n" +
 	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\x12\x16\n" +
-	"\x06writer\x18\x12 \x01(\x06R\x06writer\"\xc1\x03\n" +
+	"\x06writer\x18\x12 \x01(\x06R\x06writer\x12>\n" +
+	"\x0fsilent_closures\x18\x13 \x03(\v2\x15.storesum.v1.DayRangeR\x0esilentClosures\"\xc1\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +
@@ -1238,16 +1249,17 @@ var file_state_proto_depIdxs = []int32{
 	7,  // 3: storesum.v1.Summary.overdue_days:type_name -> storesum.v1.DayRange
 	5,  // 4: storesum.v1.Summary.adopted_conflict:type_name -> storesum.v1.Conflict
 	4,  // 5: storesum.v1.Summary.caveats:type_name -> storesum.v1.Caveat
-	0,  // 6: storesum.v1.Caveat.kind:type_name -> storesum.v1.Caveat.Kind
-	1,  // 7: storesum.v1.Gap.reason:type_name -> storesum.v1.Gap.Reason
-	2,  // 8: storesum.v1.Block.encoding:type_name -> storesum.v1.Block.Encoding
-	3,  // 9: storesum.v1.Delta.summary:type_name -> storesum.v1.Summary
-	9,  // 10: storesum.v1.Delta.blocks:type_name -> storesum.v1.Block
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 6: storesum.v1.Summary.silent_closures:type_name -> storesum.v1.DayRange
+	0,  // 7: storesum.v1.Caveat.kind:type_name -> storesum.v1.Caveat.Kind
+	1,  // 8: storesum.v1.Gap.reason:type_name -> storesum.v1.Gap.Reason
+	2,  // 9: storesum.v1.Block.encoding:type_name -> storesum.v1.Block.Encoding
+	3,  // 10: storesum.v1.Delta.summary:type_name -> storesum.v1.Summary
+	9,  // 11: storesum.v1.Delta.blocks:type_name -> storesum.v1.Block
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

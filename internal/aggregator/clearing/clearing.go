@@ -29,10 +29,12 @@ func AdjustSummary(summary *wire.Summary, store *chain.Store) *wire.Summary {
 	if summary == nil {
 		summary = buildLostSummary(store)
 	}
-	if summary == nil || store.Closed == nil && len(store.Clearings) == 0 {
+	silenceGaps := listRemovedClosureGaps(summary, store)
+	if summary == nil || store.Closed == nil && len(store.Clearings)+len(silenceGaps) == 0 {
 		return summary
 	}
 	a := adjuster{proto.CloneOf(summary), store, map[cell.Day]wire.Gap_Reason{}}
+	a.summary.Gaps = append(a.summary.Gaps, silenceGaps...)
 	if store.Closed != nil {
 		a.applyClosedDate(*store.Closed)
 	}
@@ -44,6 +46,22 @@ func AdjustSummary(summary *wire.Summary, store *chain.Store) *wire.Summary {
 	}
 	a.appendClearedGaps()
 	return a.summary
+}
+
+// listRemovedClosureGaps returns the silent closures of summary that are now trading days of store.
+func listRemovedClosureGaps(summary *wire.Summary, store *chain.Store) (gaps []*wire.Gap) {
+	for _, days := range summary.GetSilentClosures() {
+		for day := days.First; day <= days.Last; day++ {
+			if !store.IsTradingDay(cell.Day(day)) {
+				continue
+			}
+			if len(gaps) == 0 || gaps[len(gaps)-1].Last+1 != day {
+				gaps = append(gaps, &wire.Gap{First: day, Reason: wire.Gap_NO_TRANSACTIONS})
+			}
+			gaps[len(gaps)-1].Last = day
+		}
+	}
+	return gaps
 }
 
 // buildLostSummary returns nil unless store, which has no state, is removed and has clearings for version 0. The
