@@ -3,6 +3,7 @@ package checker
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,7 +52,7 @@ type connectionRecorder struct {
 	caller         pki.Identity
 	aggregatorID   string
 	fencedDays     *wire.DayRange // Of the outstanding request.
-	mayDiverge     bool           // The last push is a patch that starts before a restored version.
+	mayDiverge     bool           // The last push is a patch whose base may differ at the replica.
 	lastFragmentID uint64
 }
 
@@ -136,7 +137,7 @@ func (c *connectionRecorder) decodeRequest(data []byte) *wire.Fragment {
 		if delta.FromVersion < restored.GetVersion() && delta.GetSummary().GetEpoch() > restored.GetEpoch() {
 			sent.RestoredVersion = restored.Version
 		}
-		c.mayDiverge = sent.RestoredVersion > 0 && delta.FromVersion > 0
+		c.mayDiverge = delta.FromVersion > 0 && (sent.RestoredVersion > 0 || c.isRestoreOutdated(delta))
 		c.pushes[c.caller.ID] = append(c.pushes[c.caller.ID], sent)
 		c.summaries[c.caller.ID] = delta.GetSummary()
 	}
@@ -144,6 +145,18 @@ func (c *connectionRecorder) decodeRequest(data []byte) *wire.Fragment {
 		c.fencedDays = days
 	}
 	return message.GetFragment()
+}
+
+// isRestoreOutdated reports whether delta starts a new epoch at the restored version, although an earlier epoch has
+// pushed a later version, which the replica may hold.
+func (c *connectionRecorder) isRestoreOutdated(delta *wire.Delta) bool {
+	restored, epoch := c.restored[c.caller.ID], delta.GetSummary().GetEpoch()
+	return delta.FromVersion == restored.GetVersion() && epoch > restored.GetEpoch() &&
+		slices.ContainsFunc(c.pushes[c.caller.ID], func(sent push) bool {
+			var earlier wire.Delta
+			return proto.Unmarshal(sent.Delta, &earlier) == nil &&
+				earlier.GetSummary().GetEpoch() < epoch && earlier.GetSummary().GetVersion() > delta.FromVersion
+		})
 }
 
 func (c *connectionRecorder) decodeReply(data []byte) *wire.Fragment {

@@ -59,3 +59,20 @@ func TestCaptureChecksReassembledMessages(t *testing.T) {
 		}
 	}
 }
+
+func TestDeltaFromRestoredVersionDivergesOnlyAfterALaterPush(t *testing.T) {
+	const restoredVersion = 25
+	for earlierVersion, expected := range map[uint64]bool{restoredVersion: false, restoredVersion + 2: true} {
+		connection := connectionRecorder{capture: newCapture(NewReport()), caller: pki.Identity{ID: "S1"}}
+		connection.restored["S1"] = &wire.Summary{Epoch: 1, Version: restoredVersion}
+		for _, delta := range []*wire.Delta{
+			{FromVersion: restoredVersion - 1, Summary: &wire.Summary{Epoch: 1, Version: earlierVersion}},
+			{FromVersion: restoredVersion, Summary: &wire.Summary{Epoch: 2, Version: 100}},
+		} {
+			connection.recordRequest(encodeMessage(t, &wire.GatewayMessage{Body: &wire.GatewayMessage_Push{Push: delta}}))
+		}
+		if connection.mayDiverge != expected {
+			t.Errorf("mayDiverge is %t after version %d, expected %t", connection.mayDiverge, earlierVersion, expected)
+		}
+	}
+}
