@@ -97,12 +97,17 @@ func (r *localRun) runAlternatingClone(ctx context.Context, t *till) error {
 	if err := t.gateway.waitUntilAcked(ctx, t.gateway.version); err != nil {
 		return err
 	}
-	cloneVersion := r.network.capture.getAckedVersion(t.store.ID)
-	for _, offline := range offlineBatches {
-		offline.RequiredVersion = cloneVersion + 1
-	}
+	// The clone can push another version until it is killed, and the first disk must push none before that is read.
+	reconnect = r.disconnectStore(t.store.ID)
+	defer reconnect()
 	if err := r.swapDisks(t); err != nil {
 		return err
+	}
+	pushedVersion := r.network.capture.getLatestSummary(t.store.ID).GetVersion()
+	cloneVersion := max(pushedVersion, r.network.capture.getAckedVersion(t.store.ID))
+	reconnect()
+	for _, offline := range offlineBatches {
+		offline.RequiredVersion = cloneVersion + 1
 	}
 	t.gateway.unreleasedBatches = offlineBatches
 	if err := t.gateway.waitUntilAcked(ctx, cloneVersion+1); err != nil {
