@@ -121,12 +121,15 @@ func allocateCode[Entry any, Code int | StoreCode | cell.Product](
 	return code
 }
 
+// compileProducts gives each category that is listed again a new folded product of its own, which no cell uses. That
+// shows the listing to a gateway that receives no revision before the category is deleted again.
 func (c *compiler) compileProducts() {
 	catalog, firstNewProduct := c.catalog, cell.Product(len(c.catalog.Products))
 	for _, department := range c.file.Departments {
 		code := allocateCode(&catalog.Departments, c.index.Departments, department.ID)
 		catalog.Departments[code].Named = department
 	}
+	previous := slices.Clone(catalog.Products)
 	for _, product := range c.index.Categories {
 		catalog.Products[product].Retired = product != c.index.UnknownCategory
 	}
@@ -150,6 +153,11 @@ func (c *compiler) compileProducts() {
 			catalog.Products = append(catalog.Products, Product{})
 		}
 		catalog.Products[department.Rest].Members = members[code]
+	}
+	for code := range previous {
+		if previous[code].Retired && !catalog.Products[code].Retired {
+			catalog.Products = append(catalog.Products, Product{Members: []cell.Product{cell.Product(code)}})
+		}
 	}
 	if len(catalog.Products) > maxProducts {
 		c.reportProblem(keyPath{"categories"},

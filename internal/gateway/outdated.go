@@ -30,10 +30,18 @@ func (e *engine) markOutdatedDays() error {
 	if !e.hasOtherCategories() {
 		return nil
 	}
+	// The compiler records a category that is listed again as a new folded product with only that member.
+	isRecorded := map[cell.Product]bool{}
+	for _, product := range e.catalog.Products[min(e.state.ProductCount, len(e.catalog.Products)):] {
+		if len(product.Members) == 1 {
+			isRecorded[product.Members[0]] = true
+		}
+	}
 	var added []caveatDays
 	for code, product := range e.catalog.Products {
 		// A new code was listed in some revision that this gateway has missed, even if it is retired by now.
-		isListedAgain := !product.Retired && slices.Contains(e.state.RetiredProducts, cell.Product(code))
+		isListedAgain := (!product.Retired || isRecorded[cell.Product(code)]) &&
+			slices.Contains(e.state.RetiredProducts, cell.Product(code))
 		if e.state.ProductCount > 0 && product.IsCategory() && (code >= e.state.ProductCount || isListedAgain) {
 			caveat := privacy.Caveat{Kind: wire.Caveat_OUTDATED_CATALOG, Product: cell.Product(code), IsUnconditional: true}
 			added = append(added, caveatDays{Caveat: caveat})

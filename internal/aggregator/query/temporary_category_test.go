@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // addAndDeleteKefir compiles two revisions. The gateway receives only the second.
@@ -35,11 +34,7 @@ func TestCategoryAddedAndDeletedDuringAnOutageIsNotExact(t *testing.T) {
 	newGatewayFixture(t, 1).requireTemporaryKefirIsNotExact()
 }
 
-// See journal/bug-offline-store-new-category.md.
 func TestCategoryListedAgainAndDeletedDuringAnOutageIsNotExact(t *testing.T) {
-	if knownbug.ExpectFailure(t, `is_exact is true`) {
-		return
-	}
 	f := newGatewayFixture(t, 1)
 	f.addAndDeleteKefir()
 	f.requireTemporaryKefirIsNotExact()
