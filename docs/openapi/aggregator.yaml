@@ -585,6 +585,8 @@ components:
           type: array
           items: {type: string}
           description: The stores whose restored state has days that the other replicas lack.
+        restored_store_count: {type: integer, description: The node's stores that have not synced since a restore.}
+        newer_gateway_revision: {type: integer, description: "The highest chain revision of a gateway, if it is above the node's."}
         ready: {type: boolean}
         chain_revision: {type: integer}
         placement_number: {type: integer}

@@ -83,26 +83,6 @@ func (s *gatewaySession) canSync() bool {
 var errFirstRelease = status.Error(codes.FailedPrecondition,
 	"this aggregator does not sync with a gateway of the first release; upgrade the gateway, which keeps recording")
 
-// checkCatalogRevision refuses a gateway that has a newer catalog, where no peer confirms this node's. After the loss
-// of every disk, a bundle's catalog can lack revocations, so the node takes no cells that a revoked token could read.
-// And the sole replica of a shard may be on a disk from before the shard had others. A catalog has no signature, so the
-// gateway's revision affects nothing but its own session.
-func (s *gatewaySession) checkCatalogRevision() error {
-	catalog, gatewayRevision := s.node.GetCatalog(), s.hello.Load().GetHello()
-	if gatewayRevision <= catalog.Revision {
-		return nil
-	}
-	source := "its bundle"
-	if catalog.Revision > s.node.config.Bundle.Catalog.Revision {
-		if len(catalog.Placement.Shards[catalog.Stores[s.store].Shard].ListMembers()) > 1 {
-			return nil
-		}
-		source = "its disk"
-	}
-	return status.Errorf(codes.FailedPrecondition, "aggregator %s has chain revision %d from %s, and the gateway "+
-		"has %d; run storesum cluster apply", s.node.GetID(), catalog.Revision, source, gatewayRevision)
-}
-
 func (s *gatewaySession) receiveRequests() error {
 	n := s.node
 	defer s.presence.Close()
@@ -121,10 +101,10 @@ func (s *gatewaySession) receiveRequests() error {
 		if !s.canSync() {
 			return errFirstRelease
 		}
-		if err := cmp.Or(s.checkCatalogRevision(), s.checkProductCodes()); err != nil {
+		if err := s.checkCatalogRevision(); err != nil {
 			return err
 		}
-		if refusal := s.buildRevisionRefusal(request); refusal != nil {
+		if refusal := cmp.Or(s.buildProductRefusal(request), s.buildRevisionRefusal(request)); refusal != nil {
 			s.queueReply(refusal)
 			continue
 		}
@@ -150,6 +130,7 @@ func (s *gatewaySession) receiveRequest() (*wire.GatewayMessage, error) {
 	switch body := message.GetBody().(type) {
 	case *wire.GatewayMessage_Hello:
 		s.hello.Store(message)
+		s.node.sessions.recordRevision(body.Hello)
 		s.presence.RecordHello(message.Info)
 		s.queueWelcome()
 		return nil, nil

@@ -13,9 +13,10 @@ import (
 )
 
 // findMinPushRevision returns the earliest revision known to book a transaction as catalog does. previous may be nil.
-// Other edits, such as the steps of a shard's move, must not make a slow upload start again.
+// Other edits, such as the steps of a shard's move, must not make a slow upload start again. A gateway may have a
+// revision that this node has skipped, whose content is unknown.
 func findMinPushRevision(previous *activeCatalog, catalog *chain.Catalog) uint64 {
-	if previous == nil {
+	if previous == nil || catalog.Revision > previous.catalog.Revision+1 {
 		return catalog.Revision
 	}
 	earlier := previous.catalog

@@ -15,6 +15,7 @@ func TestOnlyAnEditOfProductsOrCalendarsOutdatesAPush(t *testing.T) {
 		"retired category": {func(c *chain.Catalog) { c.Products[0].Retired = true }, 7},
 		"start hour":       {func(c *chain.Catalog) { c.Stores[0].Calendar[0].StartHour = 4 }, 7},
 		"time zone rules":  {func(c *chain.Catalog) { c.TimeZones = []chain.TimeZone{{Name: "UTC"}} }, 7},
+		"skipped revision": {func(c *chain.Catalog) { c.Revision++ }, 8},
 		"added store":      {func(c *chain.Catalog) { c.Stores = append(c.Stores, chain.Store{}) }, 3},
 		"placement":        {func(c *chain.Catalog) { c.Placement.Number++ }, 3},
 	} {

@@ -19,6 +19,14 @@ type sessionSet struct {
 	openedCount, closedCount atomic.Uint64
 	// restores holds, by store, the session with a restored state that it has not sent yet.
 	restores sync.Map
+	// highestRevision is the highest chain revision of any hello.
+	highestRevision atomic.Uint64
+}
+
+func (s *sessionSet) recordRevision(revision uint64) {
+	for highest := s.highestRevision.Load(); highest < revision; highest = s.highestRevision.Load() {
+		s.highestRevision.CompareAndSwap(highest, revision)
+	}
 }
 
 func (s *sessionSet) addSession(session *gatewaySession) {

@@ -31,6 +31,10 @@ type Status struct {
 	IsDiskFailing bool `json:"disk_failing,omitempty"`
 	// ForkedStores lists the stores whose restored state has days that the other replicas lack.
 	ForkedStores []string `json:"forked_stores,omitempty"`
+	// RestoredStoreCount counts the node's stores whose gateways have not synced since a restore.
+	RestoredStoreCount int `json:"restored_store_count,omitempty"`
+	// NewerGatewayRevision is the highest chain revision that a gateway has reported, if it is above ChainRevision.
+	NewerGatewayRevision uint64 `json:"newer_gateway_revision,omitempty"`
 
 	counters replica.Counters
 }
@@ -67,7 +71,10 @@ func (n *Node) GetStatus() Status {
 		GatewaySessionCount: n.sessions.countOpen(),
 		Peers:               []PeerStatus{}, Shards: []ShardStatus{}, counters: n.core.GetCounters(),
 		CatalogFormat: chain.CatalogFormat, CertificateExpiry: n.config.Bundle.GetCertificateExpiry(),
-		IsDiskFailing: n.core.IsDiskFailing(),
+		IsDiskFailing: n.core.IsDiskFailing(), RestoredStoreCount: len(*n.core.GetRestoredStores()),
+	}
+	if revision := n.sessions.highestRevision.Load(); revision > catalog.Revision {
+		status.NewerGatewayRevision = revision
 	}
 	for _, aggregator := range catalog.Aggregators {
 		if aggregator.ID != n.GetID() {

@@ -24,6 +24,20 @@ func (c *Catalog) CheckSuccessor(next *Catalog) error {
 	return nil
 }
 
+// BuildGatewaySuccessor returns the catalog that a gateway with c installs for next, which has a higher revision. An
+// older copy of the output directory cannot always repeat the lost edits, so next needs to keep only the codes that the
+// gateway's data uses. The result has the revocations of both.
+func (c *Catalog) BuildGatewaySuccessor(next *Catalog) (*Catalog, error) {
+	required, successor := *c, next.Clone()
+	required.Regions, required.Placement = nil, Placement{}
+	for _, serial := range c.RevokedSerials {
+		if !slices.Contains(next.RevokedSerials, serial) {
+			successor.RevokedSerials = append(successor.RevokedSerials, serial)
+		}
+	}
+	return successor, required.CheckSuccessor(successor)
+}
+
 func (c *Catalog) checkCodesKept(next *Catalog) error {
 	for code, region := range c.Regions {
 		if code >= len(next.Regions) || next.Regions[code].ID != region.ID {

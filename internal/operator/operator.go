@@ -33,6 +33,8 @@ type Operator struct {
 	previousAddresses []chain.Aggregator
 	// isForked means that some aggregator has other content under the committed revision, which the next one replaces.
 	isForked bool
+	// statuses are those of the aggregators that responded to checkCluster, until the next revision is published.
+	statuses []revisionStatus
 }
 
 // Open returns an Operator that reports its progress to output.
@@ -76,8 +78,13 @@ func (o *Operator) fetchInstalledCatalog(ctx context.Context) (newest *chain.Cat
 		if err != nil {
 			return err
 		}
+		var status revisionStatus
+		if err := o.cluster.callEndpoint(ctx, aggregator, http.MethodGet, statusPath, nil, &status); err != nil {
+			return err
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		o.statuses = append(o.statuses, status)
 		if err := remote.CheckSuccessor(local); err != nil {
 			forkError = fmt.Errorf("%w: %w", errCatalogConflict, err)
 			following := *local
@@ -137,8 +144,9 @@ func (o *Operator) publishCatalog(ctx context.Context, next *chain.Catalog) erro
 	if o.isForked {
 		o.printLine("two different catalogs have revision %d; this directory's replaces the other", previous.Revision)
 	}
-	if o.isForked || !next.Equal(previous) {
-		next.Revision, o.isForked = next.Revision+1, false
+	next.Revision = selectRevision(previous.Revision, o.isForked || !next.Equal(previous), o.statuses, time.Now())
+	if next.Revision > previous.Revision {
+		o.isForked, o.statuses = false, nil
 	}
 	if err := o.savePreviousAddresses(next); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/encoding"
@@ -44,17 +45,26 @@ func Load(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Catalog, e
 	return newest, Save(dataDirectory, newest)
 }
 
-// LoadOrKeep is Load, but returns the saved catalog if the newer one cannot be saved, as on a full disk. It suits a
-// gateway, which receives the newer one from the aggregators.
+// LoadOrKeep is Load for a gateway, which must keep recording, and receives each newer catalog from the aggregators.
+// It returns the saved catalog of the same store if the bundle's cannot be saved, as on a full disk, or has other
+// codes, as from an older copy of the output directory.
 func LoadOrKeep(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Catalog, error) {
 	newest, err := Load(dataDirectory, bundleCatalog)
-	if err == nil || newest == nil {
-		return newest, err
+	if err == nil {
+		return newest, nil
 	}
-	if saved, _, _ := ReadSaved(dataDirectory); saved != nil {
-		return saved, nil
+	isSameStore := func(a, b chain.Store) bool { return a.ID == b.ID && a.Code == b.Code }
+	saved, _, _ := ReadSaved(dataDirectory)
+	if saved == nil || saved.ChainID != bundleCatalog.ChainID ||
+		!slices.EqualFunc(saved.Stores, bundleCatalog.Stores, isSameStore) {
+		return nil, err
 	}
-	return nil, err
+	if bundleCatalog.Revision > saved.Revision {
+		if successor, err := saved.BuildGatewaySuccessor(bundleCatalog); err == nil && Save(dataDirectory, successor) == nil {
+			return successor, nil
+		}
+	}
+	return saved, nil
 }
 
 // Save durably and atomically replaces the catalog in dataDirectory, which it creates if needed.

@@ -33,3 +33,31 @@ func TestLoadOrKeepReturnsTheSavedCatalogIfTheNewerOneCannotBeSaved(t *testing.T
 		t.Errorf("LoadOrKeep failed with %v, or did not return revision %d", err, saved.Revision)
 	}
 }
+
+func TestLoadOrKeepIgnoresABundleOfTheSameStoreWithOtherCodes(t *testing.T) {
+	file := simulate.NewChain(simulate.Options{StoreCount: 2}).BuildFile()
+	file.Aggregators = []chain.FileAggregator{{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}}
+	saved, err := chain.Compile(file, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	directory, forked := t.TempDir(), saved.Clone()
+	if err := Save(directory, saved.ForStore(0)); err != nil {
+		t.Fatal(err)
+	}
+	forked.Revision, forked.Departments[1].ID = saved.Revision+1, "other"
+	if loaded, err := LoadOrKeep(directory, forked.ForStore(0)); err != nil || loaded.Revision != saved.Revision {
+		t.Errorf("LoadOrKeep failed with %v, or did not return revision %d", err, saved.Revision)
+	}
+	if _, err := LoadOrKeep(directory, forked.ForStore(1)); err == nil {
+		t.Error("LoadOrKeep accepted the bundle of another store")
+	}
+	forked.Departments, forked.Regions[0].ID = saved.Departments, "other"
+	if loaded, err := LoadOrKeep(directory, forked.ForStore(0)); err != nil || loaded.Revision != forked.Revision {
+		t.Errorf("LoadOrKeep failed with %v, or ignored a bundle that differs only in its regions", err)
+	}
+	forked.ChainID = "other"
+	if _, err := LoadOrKeep(directory, forked.ForStore(0)); err == nil {
+		t.Error("LoadOrKeep accepted the bundle of another chain")
+	}
+}

@@ -325,7 +325,7 @@ func (c *connection) installCatalog(encoded []byte) error {
 	if err != nil || catalog.Revision <= c.config.Catalog.Revision {
 		return err
 	}
-	err = c.config.Catalog.CheckSuccessor(catalog)
+	catalog, err = c.config.Catalog.BuildGatewaySuccessor(catalog)
 	if err == nil && c.config.OnCatalog != nil {
 		err = c.config.OnCatalog(catalog)
 	}

@@ -174,7 +174,9 @@ type aggregatorStatus struct {
 	WritesWaitFor     []string  `json:"writes_wait_for"`
 	IsDiskFailing     bool      `json:"disk_failing"`
 	ForkedStores      []string  `json:"forked_stores"`
-	Peers             []struct {
+	// NewerGatewayRevision is 0 unless it is above ChainRevision.
+	NewerGatewayRevision uint64 `json:"newer_gateway_revision"`
+	Peers                []struct {
 		ID                string `json:"id"`
 		IsResponsive      bool   `json:"responsive"`
 		IsTransferStalled bool   `json:"transfer_stalled"`
@@ -235,6 +237,9 @@ func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64)
 	if s.ChainRevision < chainRevision {
 		fmt.Fprintf(writer, "%s: it has chain revision %d, and the output directory has %d, so it may lack a revocation. "+
 			"Run storesum cluster apply.\n\n", s.Node, s.ChainRevision, chainRevision)
+	} else if s.NewerGatewayRevision > 0 {
+		fmt.Fprintf(writer, "%s: it has chain revision %d, and a gateway has %d. Run storesum cluster apply, and see "+
+			"docs/backup.md if the output directory is an older copy.\n\n", s.Node, s.ChainRevision, s.NewerGatewayRevision)
 	}
 	if s.IsDiskFailing {
 		fmt.Fprintf(writer, "%s: its disk is full, failing or hung. Free space, or restart the node on an empty disk.\n\n",

@@ -22,11 +22,8 @@ func startEarlierGateway(t *testing.T, end time.Time) (*fixture, *store) {
 	return f, s
 }
 
-// Its hello has no digest of its products.
+// Its hello has no digest of its products, so its own check of the newer catalog must precede its first push.
 func TestEarlierGatewayWithOtherCategoryCodesIsRefused(t *testing.T) {
-	if knownbug.ExpectFailure(t, `is acked under other category codes`) {
-		return
-	}
 	requireRefusalOfOtherCategoryCodes(startEarlierGateway(t, getTime(0, 12)))
 }
 

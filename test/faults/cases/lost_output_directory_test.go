@@ -1,7 +1,6 @@
 package cases
 
 import (
-	"encoding/json"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -48,10 +47,7 @@ func requireRefusalOfOtherCategoryCodes(f *fixture, s *store) {
 	applyCategories("apples", "kefir")
 	ackedVersion := s.acked.Version
 	s.tradeUntil(s.now.Add(time.Hour))
-	status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
-		return strings.Contains(status.SyncError, "other category codes") || status.AckedVersion > ackedVersion+100
-	})
-	if status.Connected {
+	if status := s.waitForCodeCheck(ackedVersion); status.AckedVersion > ackedVersion+100 {
 		f.t.Fatalf("version %d is acked under other category codes", status.AckedVersion)
 	}
 
@@ -61,9 +57,21 @@ func requireRefusalOfOtherCategoryCodes(f *fixture, s *store) {
 	s.waitUntilAcked()
 }
 
+// waitForCodeCheck waits until either side refuses the other's codes, or a restored replica acks the gateway.
+func (s *store) waitForCodeCheck(ackedVersion uint64) gatewayStatus {
+	return s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "other category codes") ||
+			strings.Contains(status.SyncError, "lost its id") || status.AckedVersion > ackedVersion+100
+	})
+}
+
+func (f *fixture) replaceOutputDirectory(oldOutput string) {
+	f.requireNoError(os.RemoveAll(f.BundleDirectory))
+	f.requireNoError(os.CopyFS(f.BundleDirectory, os.DirFS(oldOutput)))
+}
+
 func (d backupDirectory) restoreWithOutputDirectory(oldOutput string) {
-	d.requireNoError(os.RemoveAll(d.BundleDirectory))
-	d.requireNoError(os.CopyFS(d.BundleDirectory, os.DirFS(oldOutput)))
+	d.replaceOutputDirectory(oldOutput)
 	d.restoreAggregators(d.Aggregators...)
 }
 
@@ -86,23 +94,75 @@ func startWithLostEdits(t *testing.T, edits ...func(*chain.File)) (*fixture, *st
 func renameRegion(file *chain.File) { file.Regions[0].Name += "x" }
 
 func TestGatewayThatIsAheadOfAnOlderOutputDirectoryGetsItsEdits(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the gateway has synced without the category kefir`) {
-		return
-	}
 	f, s := startWithLostEdits(t, renameRegion, renameRegion, renameRegion)
 	f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
 	f.applyChain()
+	s.requireSyncWithKefir()
+}
+
+// The lost region keeps its code in the gateway's catalog, although the chain file no longer lists it.
+func TestGatewaySyncsAfterALostRegion(t *testing.T) {
+	f, s := startWithLostEdits(t,
+		func(file *chain.File) { file.Regions = append(file.Regions, chain.Named{ID: "islands"}) })
+	f.Chain.Regions = f.Chain.Regions[:len(f.Chain.Regions)-1]
+	f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+	f.applyChain()
+	s.requireSyncWithKefir()
+}
+
+func (s *store) requireSyncWithKefir() {
+	f, t := s.fixture, s.fixture.t
 	s.tradeUntil(s.now.Add(time.Hour))
 	s.waitUntilAcked()
-	var catalog json.RawMessage
-	f.requireNoError(s.Client.Call(f.ctx, http.MethodGet, "/v1/catalog", nil, &catalog))
-	if !strings.Contains(string(catalog), "kefir") {
+	var reply struct{ Catalog []byte }
+	f.requireNoError(s.Client.Call(f.ctx, http.MethodGet, "/v1/catalog", nil, &reply))
+	if !strings.Contains(string(reply.Catalog), "kefir") {
 		t.Error("the gateway has synced without the category kefir")
 	}
 }
 
+func TestGatewayThatIsAheadOfEmptyAggregatorsIsRefusedUntilApply(t *testing.T) {
+	runEditOnEmptyAggregators(t, 4)
+}
+
+// See journal/bug-older-output-directory-swaps-categories.md.
+func TestGatewayWithAReusedRevisionIsRefusedUntilApply(t *testing.T) {
+	if knownbug.ExpectFailure(t, `has synced without the new min_shoppers`) {
+		return
+	}
+	runEditOnEmptyAggregators(t, 2)
+}
+
+// runEditOnEmptyAggregators restores no store, so only the gateway's hello shows lostRevision. The gateway is down
+// during the first edit.
+func runEditOnEmptyAggregators(t *testing.T, lostRevision uint64) {
+	f, s := startTradingStore(t, getTime(0, 12))
+	oldOutput := f.copyDirectory(f.BundleDirectory)
+	f.startOnEmptyDisksWithOldBundles(func() {
+		for range lostRevision - 1 {
+			renameRegion(f.Chain)
+			f.applyChain()
+		}
+		s.waitForStatus("on lostRevision", func(status gatewayStatus) bool { return status.ChainRevision == lostRevision })
+		s.Kill()
+		f.replaceOutputDirectory(oldOutput)
+	})
+	f.Chain.Privacy.MinShoppers = 11
+	f.applyChain()
+	s.restartAtTillTime()
+	status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "run storesum cluster apply") || status.Connected
+	})
+	if status.Connected {
+		t.Fatal("the gateway has synced without the new min_shoppers")
+	}
+	f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+	f.applyChain()
+	s.requireSyncWithKefir()
+}
+
 func TestGatewaySyncsAfterALostMoveOfACategory(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the gateway is refused: .*other category codes`) {
+	if knownbug.ExpectFailure(t, `the gateway is refused: .*(other category codes|lost its id)`) {
 		return
 	}
 	moveTo := func(department string) func(*chain.File) {
@@ -113,10 +173,7 @@ func TestGatewaySyncsAfterALostMoveOfACategory(t *testing.T) {
 	f.applyChain()
 	ackedVersion := s.acked.Version
 	f.requireNoError(s.Restart(f.ctx))
-	status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
-		return strings.Contains(status.SyncError, "other category codes") || status.AckedVersion > ackedVersion+100
-	})
-	if !status.Connected {
+	if status := s.waitForCodeCheck(ackedVersion); !status.Connected {
 		t.Errorf("the gateway is refused: %s", status.SyncError)
 	}
 }

@@ -1,0 +1,51 @@
+package aggregator
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// checkCatalogRevision refuses a gateway that has a newer catalog, unless a peer is about to send that one.
+//   - After the loss of every disk, a bundle's catalog can lack revocations, so the node takes no cells that a revoked
+//     token could read.
+//   - The sole replica of a shard may be on a disk from before the shard had others.
+//   - A store that has not synced since a loss may have a revision that was lost with the output directory. It would
+//     take no edit of a lower revision.
+func (s *gatewaySession) checkCatalogRevision() error {
+	catalog, gatewayRevision := s.node.GetCatalog(), s.hello.Load().GetHello()
+	if gatewayRevision <= catalog.Revision {
+		return nil
+	}
+	source := "its bundle"
+	if catalog.Revision > s.node.config.Bundle.Catalog.Revision {
+		record := s.node.db.GetRecord(s.store)
+		hasSynced := record.Summary.GetVersion() > 0 && !crdt.IsRestored(record.Summary.GetEpoch(), record.Promise.Epoch)
+		if hasSynced && len(catalog.Placement.Shards[catalog.Stores[s.store].Shard].ListMembers()) > 1 {
+			return nil
+		}
+		source = "its disk"
+	}
+	return status.Errorf(codes.FailedPrecondition, "aggregator %s has chain revision %d from %s, and the gateway "+
+		"has %d; run storesum cluster apply", s.node.GetID(), catalog.Revision, source, gatewayRevision)
+}
+
+// buildProductRefusal returns nil if each of the gateway's product codes has the same meaning in this node's catalog,
+// and the gateway has or will get the others. An older copy of the output directory reuses codes, so one that this node
+// lacks may later get another id. A gateway of a lower revision has been sent the catalog before it reads the refusal.
+func (s *gatewaySession) buildProductRefusal(request *wire.GatewayMessage) *wire.AggregatorMessage {
+	active, hello := s.node.active.Load(), s.hello.Load()
+	count, ownCount := uint64(hello.GetProductCount()), uint64(len(active.catalog.Products))
+	isCountValid := count == ownCount || count < ownCount && hello.GetHello() < active.catalog.Revision
+	if count == 0 || isCountValid && active.productDigests[count] == hello.GetProductDigest() {
+		return nil
+	}
+	refusal := &wire.Refusal{Message: fmt.Sprintf("the gateway's chain revision %d has other category codes than "+
+		"revision %d of aggregator %s; run storesum cluster apply or, after a restore, see docs/backup.md",
+		hello.GetHello(), active.catalog.Revision, s.node.GetID())}
+	return &wire.AggregatorMessage{RequestId: request.RequestId, Body: &wire.AggregatorMessage_Refusal{Refusal: refusal}}
+}
