@@ -95,7 +95,7 @@ type GatewayMessage struct {
 	Downloads []*Progress `protobuf:"bytes,21,rep,name=downloads,proto3" json:"downloads,omitempty"`
 	// With the first hello of a connection, and with a later one if it has changed.
 	Info *GatewayInfo `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"`
-	// With hello: the number of products in the gateway's catalog, and the digest of their ids. 0 from an earlier release.
+	// With hello: the number of products in the gateway's catalog, and their digest. 0 from an earlier release.
 	ProductCount  uint32 `protobuf:"varint,31,opt,name=product_count,json=productCount,proto3" json:"product_count,omitempty"`
 	ProductDigest uint64 `protobuf:"fixed64,32,opt,name=product_digest,json=productDigest,proto3" json:"product_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
