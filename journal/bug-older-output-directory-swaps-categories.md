@@ -6,7 +6,7 @@
 - **Cause.** The older directory reused revisions and codes, and both sides compared only revision numbers.
 - **Fix.**
   - `hello` carries the count and a digest of the gateway's products, with the members that each folded one had when its code was allocated. An aggregator refuses each request unless its own products match.
-  - While a store is restored, or a gateway has reported a higher revision than the directory's, the next revision is the Unix time in milliseconds.
+  - While a store is restored or lost, or a gateway has reported a higher revision than the directory's, the next revision is the Unix time in milliseconds.
     Every gateway then receives that catalog and checks its codes, and a push of a skipped revision is refused. That covers earlier releases, which send no digest.
   - A gateway with a higher revision is refused until then, if its store is restored or has no state.
   - A gateway requires only the codes that its data uses. Otherwise the jump would cut it off at once for a lost region, shard move or revocation. It keeps recording beside a bundle with other codes.
@@ -21,4 +21,4 @@
   - A lost move that is not repeated keeps every gateway from syncing. Its cells use folded products that only the gateways' catalogs define. Those have no signature, so adopting one would let
     one store define codes for the chain, and cut off the others. No such fix was built; the operator repeats the move. `cases.TestGatewaySyncsAfterALostMoveOfACategory`
 - **Test.** `cases.TestGatewayWithOtherCategoryCodesIsRefused`, `cases.TestEarlierGatewayWithOtherCategoryCodesIsRefused`, `cases.TestGatewayThatIsAheadOfAnOlderOutputDirectoryGetsItsEdits`,
-  `cases.TestGatewayThatIsAheadOfEmptyAggregatorsIsRefusedUntilApply`, `cases.TestGatewaySyncsAfterALostRegion`, `chain.TestProductDigestsTellFoldedProductsApart`
+  `cases.TestGatewayThatIsAheadOfEmptyAggregatorsIsRefusedUntilApply`, `cases.TestInstalledBundlesKeepARevisionFromBeingReused`, `cases.TestGatewaySyncsAfterALostRegion`, `chain.TestProductDigestsTellFoldedProductsApart`

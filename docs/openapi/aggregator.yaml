@@ -585,6 +585,10 @@ components:
           type: array
           items: {type: string}
           description: The stores whose restored state has days that the other replicas lack.
+        lost_stores:
+          type: array
+          items: {type: string}
+          description: The stores that have synced, and of which the node has no state.
         restored_store_count: {type: integer, description: The node's stores that have not synced since a restore.}
         newer_gateway_revision: {type: integer, description: "The highest chain revision of a gateway, if it is above the node's."}
         ready: {type: boolean}

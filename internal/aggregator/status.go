@@ -31,6 +31,8 @@ type Status struct {
 	IsDiskFailing bool `json:"disk_failing,omitempty"`
 	// ForkedStores lists the stores whose restored state has days that the other replicas lack.
 	ForkedStores []string `json:"forked_stores,omitempty"`
+	// LostStores lists the stores that have synced, and of which the node has no state.
+	LostStores []string `json:"lost_stores,omitempty"`
 	// RestoredStoreCount counts the node's stores whose gateways have not synced since a restore.
 	RestoredStoreCount int `json:"restored_store_count,omitempty"`
 	// NewerGatewayRevision is the highest chain revision that a gateway has reported, if it is above ChainRevision.
@@ -72,6 +74,7 @@ func (n *Node) GetStatus() Status {
 		Peers:               []PeerStatus{}, Shards: []ShardStatus{}, counters: n.core.GetCounters(),
 		CatalogFormat: chain.CatalogFormat, CertificateExpiry: n.config.Bundle.GetCertificateExpiry(),
 		IsDiskFailing: n.core.IsDiskFailing(), RestoredStoreCount: len(*n.core.GetRestoredStores()),
+		LostStores: *n.recorder.lostIDs.Load(),
 	}
 	if revision := n.sessions.highestRevision.Load(); revision > catalog.Revision {
 		status.NewerGatewayRevision = revision

@@ -16,8 +16,9 @@ import (
 // That includes one that storesum init has removed, which cannot ask the aggregators. It also marks each store that
 // changes removes, and that the query cannot read.
 //
-// After a loss of all their disks, the aggregators have no version of a store that has synced. Only the operator can
-// tell it from one that never has: by confirming its removal, in an edit that cannot be the correction of an id.
+// After a loss of all their disks, the aggregators have no version of a store that has synced. Their bundles tell
+// it from one that never has. If those are lost too, only the operator can: by confirming its removal, in an edit that
+// cannot be the correction of an id.
 func (o *Operator) markRemovedHistory(ctx context.Context, next *chain.Catalog, changes *changeList) {
 	isUnmarked := func(store chain.Store) bool { return store.Removed && !store.HasHistory }
 	if !slices.ContainsFunc(next.Stores, isUnmarked) {
@@ -40,11 +41,15 @@ func (o *Operator) markRemovedHistory(ctx context.Context, next *chain.Catalog, 
 	}
 	for code, store := range next.Stores {
 		hasSales := func(row storeRow) bool { return row.Store == store.ID && row.Totals != client.Totals{} }
+		listsStore := func(status lossStatus) bool { return slices.Contains(status.LostStores, store.ID) }
 		mayHaveLostSales := err != nil || slices.Contains(result.Coverage.Unavailable, store.ID) ||
 			result.Versions[store.ID] == 0 && o.IsRemovalConfirmed && !changes.addsStore()
+		// The catalog of an old bundle may lack the store, and changes then omits its removal.
+		committed := o.directory.Catalog.GetStore(store.Code)
+		isRemovedNow := slices.Contains(changes.removedStoreIDs, store.ID) || committed != nil && !committed.Removed
 		if isUnmarked(store) {
 			next.Stores[code].HasHistory = store.AcceptedEpoch > 0 || slices.ContainsFunc(result.Rows, hasSales) ||
-				mayHaveLostSales && slices.Contains(changes.removedStoreIDs, store.ID)
+				mayHaveLostSales && isRemovedNow || result.Versions[store.ID] == 0 && slices.ContainsFunc(o.statuses, listsStore)
 		}
 	}
 }

@@ -34,7 +34,7 @@ type Operator struct {
 	// isForked means that some aggregator has other content under the committed revision, which the next one replaces.
 	isForked bool
 	// statuses are those of the aggregators that responded to checkCluster, until the next revision is published.
-	statuses []revisionStatus
+	statuses []lossStatus
 }
 
 // Open returns an Operator that reports its progress to output.
@@ -78,7 +78,7 @@ func (o *Operator) fetchInstalledCatalog(ctx context.Context) (newest *chain.Cat
 		if err != nil {
 			return err
 		}
-		var status revisionStatus
+		var status lossStatus
 		if err := o.cluster.callEndpoint(ctx, aggregator, http.MethodGet, statusPath, nil, &status); err != nil {
 			return err
 		}

@@ -2,11 +2,14 @@ package operator
 
 import "time"
 
-// revisionStatus is the part of an aggregator's status that shows which revisions the gateways may have.
-type revisionStatus struct {
-	ChainRevision        uint64 `json:"chain_revision"`
-	NewerGatewayRevision uint64 `json:"newer_gateway_revision"`
-	RestoredStoreCount   int    `json:"restored_store_count"`
+// lossStatus is the part of an aggregator's status that shows a loss of the aggregators' disks.
+type lossStatus struct {
+	ChainRevision        uint64   `json:"chain_revision"`
+	NewerGatewayRevision uint64   `json:"newer_gateway_revision"`
+	RestoredStoreCount   int      `json:"restored_store_count"`
+	LostStores           []string `json:"lost_stores"`
+	// IsReady is false while the node may still fetch LostStores from its peers.
+	IsReady bool `json:"ready"`
 }
 
 // selectRevision returns the revision under which to publish the committed catalog, or an edit of it if isEdited.
@@ -15,15 +18,15 @@ type revisionStatus struct {
 // revisions that followed it. A gateway compares only the numbers, so none may be used again. Nothing records them, and
 // a gateway's report has no signature, so the next revision is then the Unix time in milliseconds. Each gateway
 // receives that catalog, and checks that it keeps its codes.
-func selectRevision(committed uint64, isEdited bool, statuses []revisionStatus, now time.Time) uint64 {
-	var isGatewayAhead, hasRestoredStore, isInstalled bool
+func selectRevision(committed uint64, isEdited bool, statuses []lossStatus, now time.Time) uint64 {
+	var isGatewayAhead, hasLoss, isInstalled bool
 	for _, status := range statuses {
 		isGatewayAhead = isGatewayAhead || status.NewerGatewayRevision > committed
-		hasRestoredStore = hasRestoredStore || status.RestoredStoreCount > 0
+		hasLoss = hasLoss || status.RestoredStoreCount > 0 || status.IsReady && len(status.LostStores) > 0
 		isInstalled = isInstalled || status.ChainRevision == committed
 	}
 	switch {
-	case isGatewayAhead, hasRestoredStore && (isEdited || !isInstalled):
+	case isGatewayAhead, hasLoss && (isEdited || !isInstalled):
 		return max(committed+1, uint64(max(now.UnixMilli(), 0)))
 	case isEdited:
 		return committed + 1

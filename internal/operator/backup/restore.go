@@ -37,6 +37,17 @@ func (b *Backup) Restore(
 	if err := b.checkCatalog(bundle, catalog); err != nil {
 		return nil, err
 	}
+	records, err := bundle.ReadStoreRecords()
+	if err != nil {
+		return nil, err
+	}
+	// The gateways of an earlier restore have used the epochs that follow its promise, and no backup need have those.
+	raiseEpoch := func(storeID string, epoch uint64) uint64 {
+		if isRetired[storeID] {
+			return epoch
+		}
+		return max(epoch+b.computeMargin(options.Time), records[storeID].RestoredEpoch+crdt.RestoreMargin)
+	}
 	directory, err := vfs.Lock(dataDirectory)
 	if err != nil {
 		return nil, err
@@ -70,7 +81,7 @@ func (b *Backup) Restore(
 		})
 	}
 	if err == nil {
-		err = b.prepareStorage(incompletePath, catalog, stores, isRetired, b.computeMargin(options.Time))
+		err = b.prepareStorage(incompletePath, catalog, stores, raiseEpoch)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was restored from %s: %w", b.Path, err)
@@ -81,8 +92,8 @@ func (b *Backup) Restore(
 	return stores, errors.Join(directory.Rename(incompleteName, storageName), directory.Sync())
 }
 
-// computeMargin returns the number of epochs that a restore at now promises. Nothing that survives need record an
-// earlier restore of this backup, so a later one outranks it by an epoch for each minute in between.
+// computeMargin returns the number of epochs that a restore at now promises. The bundle that recorded an earlier
+// restore of this backup may be lost, so a later one outranks it by an epoch for each minute in between.
 func (b *Backup) computeMargin(now time.Time) uint64 {
 	const maxAge = 365 * 24 * time.Hour // A wrong clock must not exhaust the epochs.
 	return crdt.RestoreMargin + uint64(min(max(now.Sub(b.StartTime), 0), maxAge)/time.Minute)
@@ -119,7 +130,7 @@ func (b *Backup) checkCatalog(bundle *pki.Bundle, catalog *chain.Catalog) error 
 
 // prepareStorage checks the copy at path against the manifest, and adds the promises and conflicts of stores.
 func (b *Backup) prepareStorage(
-	path string, catalog *chain.Catalog, stores []chain.StoreCode, isRetired map[string]bool, margin uint64,
+	path string, catalog *chain.Catalog, stores []chain.StoreCode, raiseEpoch func(storeID string, epoch uint64) uint64,
 ) (err error) {
 	db, err := storage.Open(path, storage.Options{Catalog: catalog, DisableWorkers: true})
 	if err != nil {
@@ -141,9 +152,7 @@ func (b *Backup) prepareStorage(
 		// The backup has a promise if the store was still unavailable after an earlier restore.
 		record, entry := db.GetRecord(store), &catalog.Stores[store]
 		promise := crdt.Promise{Epoch: max(record.Summary.GetEpoch(), record.Promise.Epoch, entry.AcceptedEpoch)}
-		if !isRetired[entry.ID] {
-			promise.Epoch += margin
-		}
+		promise.Epoch = raiseEpoch(entry.ID, promise.Epoch)
 		if err := db.StagePromise(store, promise); err != nil {
 			return err
 		}

@@ -122,7 +122,7 @@ func (s *store) requireSyncWithKefir() {
 }
 
 func TestGatewayThatIsAheadOfEmptyAggregatorsIsRefusedUntilApply(t *testing.T) {
-	runEditOnEmptyAggregators(t, 4)
+	requireRefusalUntilApply(t, 4)
 }
 
 // See journal/bug-older-output-directory-swaps-categories.md.
@@ -130,13 +130,13 @@ func TestGatewayWithAReusedRevisionIsRefusedUntilApply(t *testing.T) {
 	if knownbug.ExpectFailure(t, `has synced without the new min_shoppers`) {
 		return
 	}
-	runEditOnEmptyAggregators(t, 2)
+	requireRefusalUntilApply(t, 2)
 }
 
-// runEditOnEmptyAggregators restores no store, so only the gateway's hello shows lostRevision. The gateway is down
-// during the first edit.
-func runEditOnEmptyAggregators(t *testing.T, lostRevision uint64) {
-	f, s := startTradingStore(t, getTime(0, 12))
+// editOnEmptyAggregators raises min_shoppers in an output directory of revision 1, after a loss without a backup. The
+// gateway has lostRevision, and is down during the edit.
+func editOnEmptyAggregators(s *store, lostRevision uint64) {
+	f := s.fixture
 	oldOutput := f.copyDirectory(f.BundleDirectory)
 	f.startOnEmptyDisksWithOldBundles(func() {
 		for range lostRevision - 1 {
@@ -150,6 +150,11 @@ func runEditOnEmptyAggregators(t *testing.T, lostRevision uint64) {
 	f.Chain.Privacy.MinShoppers = 11
 	f.applyChain()
 	s.restartAtTillTime()
+}
+
+func requireRefusalUntilApply(t *testing.T, lostRevision uint64) {
+	f, s := startTradingStore(t, getTime(0, 12))
+	editOnEmptyAggregators(s, lostRevision)
 	status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
 		return strings.Contains(status.SyncError, "run storesum cluster apply") || status.Connected
 	})

@@ -25,8 +25,7 @@ func (f *fixture) startOnEmptyDisksWithOldBundles(edit func()) {
 }
 
 // runRemovalAroundALoss removes a store that has sales, before or after the loss of all central disks.
-func runRemovalAroundALoss(t *testing.T, isRemovedFirst bool, applyArguments ...string) {
-	f := startFixture(t, fixtureOptions{})
+func runRemovalAroundALoss(f *fixture, isRemovedFirst bool, applyArguments ...string) {
 	trading, removed := f.stores[0], f.stores[1]
 	for _, s := range f.stores {
 		s.tradeUntil(getTime(1, 7))
@@ -47,19 +46,33 @@ func runRemovalAroundALoss(t *testing.T, isRemovedFirst bool, applyArguments ...
 }
 
 func TestRemovedStoreStaysExpectedAfterALossAndApply(t *testing.T) {
-	runRemovalAroundALoss(t, true, "apply", "--confirm-removal")
+	runRemovalAroundALoss(startFixture(t, fixtureOptions{}), true, "apply", "--confirm-removal")
 }
 
 func TestStoreRemovedAfterALossIsExpected(t *testing.T) {
-	runRemovalAroundALoss(t, false, "apply", "--confirm-removal")
+	runRemovalAroundALoss(startFixture(t, fixtureOptions{}), false, "apply", "--confirm-removal")
 }
 
-// See journal/bug-apply-erases-history-mark.md.
+func TestRemovedStoreThatTheOldBundlesLackIsExpected(t *testing.T) {
+	f, s := startTradingStore(t, getTime(1, 7))
+	added := f.Chain.Stores[0]
+	added.ID = "S9"
+	f.Chain.Stores = append(f.Chain.Stores, added)
+	f.startOnEmptyDisksWithOldBundles(func() { f.applyChain() })
+	f.waitForAnswer(f.Aggregators[0], buildQuery())
+	f.Chain.Stores = f.Chain.Stores[:1]
+	f.runOnEditedChain("apply", "--confirm-removal")
+	s.recordHours(1)
+	s.waitUntilAcked()
+	f.requireChainStatus(0, "partial")
+}
+
+// The bundles are installed again from the output directory. See journal/bug-apply-erases-history-mark.md.
 func TestStoreRemovedAfterALossWithoutConfirmationIsExpected(t *testing.T) {
 	if knownbug.ExpectFailure(t, `Status:complete IsExact:true`) {
 		return
 	}
-	runRemovalAroundALoss(t, false, "apply")
+	runRemovalAroundALoss(startFixture(t, fixtureOptions{}), false, "apply")
 }
 
 func TestBackupSucceedsWhileWritesWait(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 )
 
 // runTwoRestores restores one backup twice, interval apart, and loses the gateway with the second loss.
-func runTwoRestores(t *testing.T, interval time.Duration) {
-	f, s := startTradingStore(t, getTime(0, 10))
+func runTwoRestores(s *store, interval time.Duration) {
+	f, t := s.fixture, s.fixture.t
 	backups := newBackupDirectory(f)
 	backups.createBackup()
 	selected, err := backup.Open(backups.path)
@@ -49,12 +49,16 @@ func runTwoRestores(t *testing.T, interval time.Duration) {
 	}
 }
 
-func TestVersionRisesAtASecondRestoreOfOneBackup(t *testing.T) { runTwoRestores(t, time.Hour) }
+func TestVersionRisesAtASecondRestoreOfOneBackup(t *testing.T) {
+	_, s := startTradingStore(t, getTime(0, 10))
+	runTwoRestores(s, time.Hour)
+}
 
-// See journal/bug-second-restore-lowers-version.md.
+// No bundle keeps the first restore. See journal/bug-second-restore-lowers-version.md.
 func TestVersionRisesAtAnImmediateSecondRestore(t *testing.T) {
 	if knownbug.ExpectFailure(t, `version \d+ follows version \d+`) {
 		return
 	}
-	runTwoRestores(t, 0)
+	_, s := startTradingStore(t, getTime(0, 10))
+	runTwoRestores(s, 0)
 }

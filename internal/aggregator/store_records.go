@@ -1,0 +1,95 @@
+package aggregator
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/pki"
+)
+
+const storeRecordInterval = time.Second
+
+// storeRecorder keeps the pki.StoreRecord of each store in the node's bundle. No ack waits for it.
+type storeRecorder struct {
+	node    *Node
+	records map[string]pki.StoreRecord
+	isDirty bool
+	warning rate.Sometimes
+	// lostIDs is the last result of listLostStores.
+	lostIDs atomic.Pointer[[]string]
+}
+
+// openStoreRecorder saves the epochs that a restore has promised, before the node can grant a later one.
+func openStoreRecorder(n *Node) (*storeRecorder, error) {
+	records, err := n.config.Bundle.ReadStoreRecords()
+	if err != nil {
+		return nil, err
+	}
+	r := &storeRecorder{node: n, records: records, warning: rate.Sometimes{Interval: time.Hour}}
+	for _, store := range n.GetCatalog().Stores {
+		state, record := n.db.GetRecord(store.Code), records[store.ID]
+		if crdt.IsRestored(state.Summary.GetEpoch(), state.Promise.Epoch) && state.Promise.Epoch > record.RestoredEpoch {
+			record.RestoredEpoch = state.Promise.Epoch
+			records[store.ID], r.isDirty = record, true
+		}
+	}
+	r.updateRecords()
+	return r, nil
+}
+
+func (r *storeRecorder) runUpdates(ctx context.Context) {
+	ticks := time.Tick(storeRecordInterval)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			r.updateRecords()
+		}
+	}
+}
+
+// updateRecords marks each store that has a state, unless it was removed without sales and must leave no trace.
+func (r *storeRecorder) updateRecords() {
+	n := r.node
+	for _, store := range n.GetCatalog().Stores {
+		record, isExpected := r.records[store.ID], !store.Removed || store.HasHistory
+		if record.HasSynced != isExpected && n.db.GetRecord(store.Code).Summary.GetVersion() > 0 {
+			record.HasSynced = isExpected
+			r.records[store.ID], r.isDirty = record, true
+		}
+	}
+	r.lostIDs.Store(new(r.listLostStores()))
+	if !r.isDirty {
+		return
+	}
+	err := n.config.Bundle.SaveStoreRecords(r.records)
+	if r.isDirty = err != nil; r.isDirty {
+		r.warning.Do(func() {
+			n.config.Logger.Warn("cannot save "+pki.StoreRecordsFile+" in the bundle; make --bundle writable", "error", err)
+		})
+	}
+}
+
+// listLostStores returns the ids of the stores that have synced, and that the node's catalog or its own shards lack.
+func (r *storeRecorder) listLostStores() (ids []string) {
+	n, active := r.node, r.node.active.Load()
+	isHeld := make([]bool, len(active.catalog.Placement.Shards))
+	for code, shard := range active.catalog.Placement.Shards {
+		isHeld[code] = slices.Contains(shard.Replicas, n.GetID())
+	}
+	for id, record := range r.records {
+		code, isKnown := active.index.Stores[id]
+		if record.HasSynced &&
+			(!isKnown || isHeld[active.catalog.Stores[code].Shard] && n.db.GetRecord(code).Summary.GetVersion() == 0) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
