@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	codeInvalid, codeConflict, codeReported, codeTooOld = "invalid", "conflict", "reported", "too_old"
+	codeInvalid, codeConflict, codeReported = "invalid", "conflict", "reported"
 	// maxReportCount bounds the reports of single rejections, since the gateway keeps a limited number. Past it, each
 	// file gets one report a day.
 	maxReportCount = 2000

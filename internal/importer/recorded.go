@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -106,7 +107,8 @@ func (s *sender) listComparedTransactions(ctx context.Context) ([]client.Recorde
 	}
 	recorded, err := s.listTransactions(ctx, s.listRelevantDates(s.emptyEntries))
 	if isForbidden(err) {
-		s.needsProbes = true
+		s.Import.report.Warnings = append(s.Import.report.Warnings, fmt.Sprintf("%d receipts have no item left, and only "+
+			"an import on the gateway's machine shows whether an earlier export had them as sales", len(s.emptyEntries)))
 		return nil, nil
 	}
 	isEmpty := map[string]bool{}

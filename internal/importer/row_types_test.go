@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestRepeatDoesNotEndTheGapOfAReusedNumber(t *testing.T) {
@@ -24,6 +25,21 @@ func TestVoidedCopyIsComparedWithoutTheIDCheck(t *testing.T) {
 	report := must(must(s.readFiles(mapping, row+"true,false\n")).Send(t.Context(), s.gateway,
 		SendOptions{SkipsIDCheck: true, OnProgress: func(int) {}}))
 	checkOutcome(t, "import", strings.Join(s.listGapDates(), " "), joinMessages(report), "2027-01-04", "already recorded")
+}
+
+// A gateway does not tell a remote caller which receipts it has.
+func TestRemoteImportOfAVoidedCopyMakesAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the gaps are \[\] after "1 receipts have no item left`) {
+		return
+	}
+	const row = toastHeader + "Main Street,1,10,1/4/27 9:00 AM,milk,1,50.00,"
+	s, mapping := newTestStore(t, testCatalog), readReadyMapping("toast")
+	s.checkImport("5000", "", mapping, row+"false,false\n")
+	report := must(must(s.readFiles(mapping, row+"true,false\n")).Send(t.Context(), s.startRemoteProxy(),
+		SendOptions{SkipsIDCheck: true, OnProgress: func(int) {}}))
+	if dates := s.listGapDates(); len(dates) == 0 {
+		t.Errorf("the gaps are %v after %q, expected 2027-01-04", dates, joinMessages(report))
+	}
 }
 
 func TestRefundedSaleReturnsItsCoupon(t *testing.T) {

@@ -60,17 +60,12 @@ type sender struct {
 	rejectedDates map[string]bool
 	// isHistory stays set after the first batch of history, so that no link depends on where a batch ends.
 	isHistory bool
-	// needsProbes is set if the gateway has refused to list the days of emptyEntries.
-	needsProbes bool
-	// deletedDays holds the days for which the gateway has answered too_old.
-	deletedDays map[cell.Day]bool
 }
 
 // Send records the transactions at gateway, which must use the admin token. It reports the rejections first, so that
 // no day looks complete if the import is interrupted.
 func (i *Import) Send(ctx context.Context, gateway *client.Gateway, options SendOptions) (*Report, error) {
-	s := &sender{Import: i, SendOptions: options, gateway: gateway}
-	s.rejectedDates, s.deletedDays = map[string]bool{}, map[cell.Day]bool{}
+	s := &sender{Import: i, SendOptions: options, gateway: gateway, rejectedDates: map[string]bool{}}
 	if err := s.readStatus(ctx); err != nil {
 		return nil, fmt.Errorf("read the gateway's clock: %w", err)
 	}
@@ -115,11 +110,6 @@ func (s *sender) executePlan(ctx context.Context, plan *importPlan) error {
 			return fmt.Errorf("with %d of %d transactions left: %w", countParts(unsent), s.CountTransactions(), err)
 		}
 		unsent = unsent[length:]
-	}
-	if s.needsProbes {
-		if err := s.probeEmptyReceipts(ctx); err != nil {
-			return fmt.Errorf("compare the receipts that have no item: %w", err)
-		}
 	}
 	err := callWithRetries(ctx, func(ctx context.Context) error {
 		return s.resolveRejections(ctx, isReported, unsentReports, s.saved[len(plan.duplicates):])
@@ -187,9 +177,6 @@ func (s *sender) sendBatch(ctx context.Context, batch []*entry) error {
 		e := lineEntries[rejection.Line-1]
 		isRejected[e], s.rejectedDates[s.getBusinessDay(e.time).String()] = true, true
 		s.report.Rejected = append(s.report.Rejected, e.buildRejection(rejection.Code, rejection.Message))
-		if rejection.Code == codeTooOld {
-			s.deletedDays[e.getDay()] = true
-		}
 		// A gateway lists no gap for the void of an unknown id, but an export's void can misspell a recorded one.
 		if rejection.Code != codeInvalid || !slices.ContainsFunc(e.parts, func(p part) bool { return p.kind == kindVoid }) {
 			continue
