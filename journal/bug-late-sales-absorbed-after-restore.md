@@ -1,9 +1,10 @@
-# New late sales after a restore counted only after a replay (open without control totals)
+# New late sales after a restore count only after a replay (open)
 
 - **Found by** an independent tester (a model). They get 200, and their day is a gap until it is replayed. A clearing accepts it without them.
 - **Cause.** Without the ids in the adopted cells, a new sale and a replayed one look alike, and no id may leave the store.
-- **Fix.** They count at once on an intact day. On another, they leave the quarantine when all three control totals equal the adopted sums plus the quarantined ones. A partial replay that equals a lost amount in cents and baskets matches too. Its cents and footfall are then right, though perhaps not its units, which no control total checks.
-- **Cost.** One checkpoint field. Control totals that themselves count a partial replay twice are believed. As after a replay, the day stays a gap while a later day of its window is unreplayed, since that may hold a void.
-- **Open.** Without control totals, on joined days, or beside a quarantined refund or void, a replay is still needed.
 - **Why no rule passes the test.** Take two stores with equal adopted cells, of which one is then sent 15 of its old sales and the other 15 new ones with the same times and amounts. Their gateways differ only in ids that neither has seen, and the right totals differ. An encrypted list of ids at the aggregators would need a key that outlives the disk, and the central operator has everything that does.
-- **Test.** `gateway.TestControlTotalsCountNewLateSalesWithoutAReplay`, `TestOtherControlTotalsCountNoQuarantinedSale`; expected to fail: `gateway.TestNewLateSalesCountWithoutAReplayOfTheirDay`
+- **Fixed in part.** They count at once on an intact day.
+- **Failed attempt.** ed4fd87 counted the quarantined sales when all three control totals equalled the adopted sums plus theirs. It was reverted, because an independent tester (a model) found two regressions that are worse than this bug:
+  - The start of a replay can equal the lost sales in cents and footfall. It then left the quarantine irreversibly and counted twice: 147,190 cents for 146,840, with a gap that neither the whole replay nor correct totals ended.
+  - One late sale with its day's control totals made gaps of all 20 adopted days instead of one, and their own totals ended none.
+- **Test**, expected to fail. `gateway.TestNewLateSalesCountWithoutAReplayOfTheirDay`

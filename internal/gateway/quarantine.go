@@ -27,8 +27,6 @@ type quarantine struct {
 	// Counted sums the adopted cells and the differences released since. Held sums the quarantined transactions.
 	Counted dailyTotals `json:"counted"`
 	Held    dailyTotals `json:"held"`
-	// AdoptedSales has the adopted sums of each day of which the log had no quarantined transaction at the restore.
-	AdoptedSales map[cell.Day]cell.Values `json:"adopted_sales,omitempty"`
 	// Margins has an entry for some of the days of Held.
 	Margins map[cell.Day]margins `json:"margins,omitempty"`
 	// IntactDays are those of which the log had exactly the adopted sums at the restore, so that a later transaction

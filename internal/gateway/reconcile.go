@@ -17,7 +17,6 @@ func (e *engine) reconcileQuarantine() {
 	held.ChangedDays.removeAll(held.IntactDays)
 	e.draft.gaps[held.Reason].addAll(held.ChangedDays)
 	held.ChangedDays, e.needsCheckpoint = nil, e.needsCheckpoint || len(held.ChangedDays) > 0
-	e.countNewLateSales(held)
 	days := slices.AppendSeq(slices.Collect(maps.Keys(held.Held)), maps.Keys(held.Counted))
 	slices.Sort(days)
 	group := cell.DayRange{Last: -1}

@@ -57,11 +57,7 @@ func TestLateSalesAreNoReplay(t *testing.T) {
 			}
 			all := slices.Concat(sent, first, second)
 			s.closeDaysWithTotals(all)
-			if hasOnlyNewSales := sent[0].ID == late[0].ID; hasOnlyNewSales {
-				s.requireVerified(all)
-			} else {
-				s.requireGaps("gateway_replaced 0..0, control_total_mismatch 0..0")
-			}
+			s.requireGaps("gateway_replaced 0..0, control_total_mismatch 0..0")
 			s.send(all...)
 			s.requireVerified(all)
 		})

@@ -80,7 +80,6 @@ func (e *engine) restoreFromCells(
 			held.IntactDays.add(days.First, days.Last)
 		}
 	}
-	held.saveAdoptedSales()
 	e.listUnexplainedDays(held, base)
 	if reason == wire.Gap_GATEWAY_REPLACED || len(e.state.LostRanges) > 0 {
 		e.addLostReturnDays(suspectDays, base)
