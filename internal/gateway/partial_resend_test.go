@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -19,7 +20,8 @@ func TestRebuildDuringAPartialResendKeepsTheUnsentDays(t *testing.T) {
 	s.requireNoError(err)
 	unsentDay := partial.Blocks[0].Day
 	partial.Blocks, partial.Summary.Withholding = partial.Blocks[1:], []*wire.DayRange{{First: unsentDay, Last: unsentDay}}
-	partial.Summary.Digest -= s.GetManifest().Digests[0]
+	partial.Summary.UnsentDigest = s.GetManifest().Digests[0]
+	partial.Summary.Digest -= partial.Summary.UnsentDigest
 	partial.Summary.Epoch = s.epoch
 	partial.Summary.Version, err = s.ReserveVersion(partial.Summary.Digest)
 	s.requireNoError(err)
@@ -37,4 +39,18 @@ func TestRebuildDuringAPartialResendKeepsTheUnsentDays(t *testing.T) {
 	}
 	s.send(journal[len(journal)-40:]...)
 	s.requireExact(journal)
+}
+
+func TestRebuildAfterAnInterruptedHistoryImportCountsNoSaleTwice(t *testing.T) {
+	s := newTestStore(t)
+	journal := s.tradeDays(0, 0)
+	s.settle()
+	withheldSales, postedSales := newSales("withheld", 40, -50*oneDay), newSales("posted", 4, -51*oneDay)
+	s.sendForCodes(true, withheldSales...)
+	s.syncCentral()
+	s.sendForCodes(true, postedSales...)
+	s.settle()
+	s.rebuild()
+	s.syncCentral()
+	s.requireExact(slices.Concat(journal, withheldSales, postedSales, s.tradeDays(2, 2)))
 }

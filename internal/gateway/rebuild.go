@@ -115,6 +115,8 @@ func (e *engine) countDroppedRefunds(held *quarantine, dropped daySet, refunds b
 
 // keepUnsentDays returns central without the deletion of the days that a partial version has yet to bring, since a
 // rebuilt disk has their only copy. They must precede the correction window, so that they hold no later transaction.
+// They must match UnsentDigest: a day that was released after that version can hold amounts of other days, which the
+// log would record again.
 func (e *engine) keepUnsentDays(central *wire.Delta) *wire.Delta {
 	if !e.state.IsRefolded || central.GetSummary().GetRecordedThrough() == 0 {
 		return central
@@ -128,6 +130,9 @@ func (e *engine) keepUnsentDays(central *wire.Delta) *wire.Delta {
 			kept.Blocks = slices.Delete(kept.Blocks, index, index+1)
 			kept.Summary.Digest += info.Digest
 		}
+	}
+	if kept.Summary.Digest != central.Summary.Digest+central.Summary.UnsentDigest {
+		return central
 	}
 	return kept
 }
