@@ -69,7 +69,8 @@ func (r *storeRecorder) updateRecords() {
 		return
 	}
 	err := n.config.Bundle.SaveStoreRecords(r.records)
-	if r.isDirty = err != nil; r.isDirty {
+	r.isDirty = err != nil
+	if err != nil {
 		r.warning.Do(func() {
 			n.config.Logger.Warn("cannot save "+pki.StoreRecordsFile+" in the bundle; make --bundle writable", "error", err)
 		})
