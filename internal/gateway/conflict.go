@@ -38,13 +38,11 @@ func (e *engine) listOriginals(id string) ([]*record, error) {
 	return renamed, cmp.Or(err, ownerErr)
 }
 
-// selectOriginal returns the one of originals that a void at voidTime means, or nil: the latest up to that time, and
-// the first of equals. Only the id's first owner may follow the void, by clockTolerance.
+// selectOriginal returns the latest of originals up to voidTime, and the first of equals. A void at that time means it.
+// Only if it is nil can the void mean a later transaction: the id's first owner, within clockTolerance.
 func selectOriginal(originals []*record, voidTime int64) (latest *record) {
-	void := &record{time: voidTime}
 	for _, r := range originals {
-		isCandidate := r.time <= voidTime || r.suffixBytes == 0 && !precedesOriginal(void, r)
-		if isCandidate && (latest == nil || r.time > latest.time) {
+		if r.time <= voidTime && (latest == nil || r.time > latest.time) {
 			latest = r
 		}
 	}
@@ -81,8 +79,8 @@ func (e *engine) checkSharedOriginalID(void *record) error {
 	return rejected
 }
 
-// addVoidOfConflict marks rejected, the conflict of transaction, if a void that has arrived first was applied to an
-// earlier transaction with its id, and probably means this one. It returns rejected, or the error of the lookup.
+// addVoidOfConflict marks rejected, the conflict of transaction, if a void that has arrived first was applied to
+// another transaction with its id, and probably means this one. It returns rejected, or the error of the lookup.
 func (e *engine) addVoidOfConflict(rejected *Rejection, transaction *pos.Transaction) error {
 	if transaction.Type == pos.Void {
 		return e.addOriginalDay(rejected, transaction)
@@ -90,27 +88,43 @@ func (e *engine) addVoidOfConflict(rejected *Rejection, transaction *pos.Transac
 	conflictTime := transaction.Time.Unix()
 	originals, err := e.listOriginals(transaction.ID)
 	previous := selectOriginal(originals, conflictTime)
-	if err != nil || previous == nil || conflictTime <= previous.time {
+	voidTimeLimit := int64(noVoid)
+	if previous == nil && len(originals) > 0 {
+		previous, voidTimeLimit = originals[0], originals[0].time
+	}
+	if err != nil || previous == nil || conflictTime == previous.time {
 		return cmp.Or(err, error(rejected))
 	}
 	void, err := e.findVoid(previous)
-	if void.time != noVoid && conflictTime <= void.time {
+	if conflictTime <= void.time && void.time < voidTimeLimit {
 		rejected.voidedID, rejected.originalDay = previous.id, e.getDay(void.time)
 	}
 	return cmp.Or(err, error(rejected))
 }
 
-// findNextConflictTime returns the time of the first saved conflict with id that is dated after unixTime, or noVoid. A
-// void of id from then on means that conflict, or a later one.
-func (e *engine) findNextConflictTime(id string, unixTime int64) (int64, error) {
-	nextTime := int64(noVoid)
+// conflictTimes has the time of a transaction, and those of the first saved conflicts of an id that are dated before
+// and after it, or noVoid.
+type conflictTimes struct{ own, firstEarlier, firstLater int64 }
+
+// isVoidOfConflict reports whether a void of the id at voidTime means a conflict, by the rule of selectOriginal.
+func (c conflictTimes) isVoidOfConflict(voidTime int64) bool {
+	return voidTime >= c.firstLater || voidTime >= c.firstEarlier && voidTime < c.own
+}
+
+// findConflictTimes returns the conflictTimes of id for a transaction at unixTime.
+func (e *engine) findConflictTimes(id string, unixTime int64) (conflictTimes, error) {
+	times := conflictTimes{own: unixTime, firstEarlier: noVoid, firstLater: noVoid}
 	renamed, err := e.listRenamed(id)
 	for _, r := range renamed {
-		if r.kind != kindVoid && r.time > unixTime {
-			nextTime = min(nextTime, r.time)
+		switch {
+		case r.kind == kindVoid:
+		case r.time > unixTime:
+			times.firstLater = min(times.firstLater, r.time)
+		case r.time < unixTime:
+			times.firstEarlier = min(times.firstEarlier, r.time)
 		}
 	}
-	return nextTime, err
+	return times, err
 }
 
 // findInheritedVoids returns the state of the voids that were saved before conflict, a renamed transaction, and mean

@@ -119,7 +119,9 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		default:
 			report.Accepted++
 		}
-		e.rejected.resolveID(saved.id)
+		if err := e.resolveID(saved.id, &line.Transaction); err != nil {
+			return nil, err
+		}
 		if line.Type == pos.Void {
 			e.rejected.resolveVoidedID(line.OriginalID)
 		}

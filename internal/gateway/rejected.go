@@ -265,21 +265,6 @@ func (l *rejectedList) addResentID(day cell.Day, id string, deletedIDSum uint64)
 	l.needsSnapshot = true
 }
 
-// resolveID marks the entries that a saved transaction with id resolves: all with that id but conflicts.
-func (l *rejectedList) resolveID(id string) {
-	candidates := l.sequencesByID[id]
-	if len(candidates) == 0 {
-		return
-	}
-	l.sequencesByID[id] = slices.DeleteFunc(candidates, func(sequence int64) bool {
-		isResolved := l.getEntry(sequence).Code != CodeConflict
-		if isResolved {
-			l.resolveEntry(sequence)
-		}
-		return isResolved
-	})
-}
-
 // resolveEntry marks an entry for removal by logChanges.
 func (l *rejectedList) resolveEntry(sequence int64) {
 	l.changes.Resolved = append(l.changes.Resolved, sequence)

@@ -12,12 +12,14 @@ import (
 
 var sharedIDSeeds = flag.Int("shared-id-seeds", 400, "number of arrival orders of receipts that share an id")
 
-// newReceiptsWithSharedID returns receipts with the id "x", two hours apart, and the voids of some, in random order.
+// newReceiptsWithSharedID returns receipts with the id "x", interval apart, and the voids of some, in random order.
 // netCents is the net sales of those without a void.
-func newReceiptsWithSharedID(random *rand.Rand) (uploads [][]simulate.Transaction, netCents int64) {
+func newReceiptsWithSharedID(
+	random *rand.Rand, interval time.Duration,
+) (uploads [][]simulate.Transaction, netCents int64) {
 	cents := int64(1)
 	for index := range time.Duration(2 + random.IntN(3)) {
-		receiptTime := (1 + 2*index) * time.Hour
+		receiptTime := time.Hour + index*interval
 		receipt, receiptCents := []simulate.Transaction{newSale("x", receiptTime, cents)}, cents
 		switch random.IntN(5) {
 		case 0:
@@ -30,9 +32,9 @@ func newReceiptsWithSharedID(random *rand.Rand) (uploads [][]simulate.Transactio
 		uploads = append(uploads, receipt)
 		switch voidID := fmt.Sprint("v", int(index)); random.IntN(4) {
 		case 0:
-			uploads = append(uploads, []simulate.Transaction{newVoid(voidID, "x", receiptTime+time.Hour)})
+			uploads = append(uploads, []simulate.Transaction{newVoid(voidID, "x", receiptTime+interval/2)})
 		case 1:
-			uploads = append(uploads, []simulate.Transaction{newVoidWithLines(voidID, "x", receiptTime+time.Hour, cents)})
+			uploads = append(uploads, []simulate.Transaction{newVoidWithLines(voidID, "x", receiptTime+interval/2, cents)})
 		default:
 			netCents += receiptCents
 		}
@@ -43,9 +45,17 @@ func newReceiptsWithSharedID(random *rand.Rand) (uploads [][]simulate.Transactio
 }
 
 func TestVoidsOfASharedIDHaveOneResultInAnyOrderOfArrival(t *testing.T) {
+	requireOneResultForSharedID(t, 2*time.Hour)
+}
+
+func TestVoidOfASharedIDPrefersAnEarlierConflictToALaterOwner(t *testing.T) {
+	requireOneResultForSharedID(t, clockTolerance/2)
+}
+
+func requireOneResultForSharedID(t *testing.T, interval time.Duration) {
 	for seed := range uint64(*sharedIDSeeds) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		uploads, expectedCents := newReceiptsWithSharedID(random)
+		uploads, expectedCents := newReceiptsWithSharedID(random, interval)
 		s := newTestStore(t)
 		s.advanceTo(12 * time.Hour)
 		var steps []string
@@ -56,8 +66,8 @@ func TestVoidsOfASharedIDHaveOneResultInAnyOrderOfArrival(t *testing.T) {
 		}
 		for _, upload := range uploads {
 			first := upload[0]
-			steps = append(steps, fmt.Sprintf("%s at %d with %d parts and %d lines: %q",
-				first.Type, first.Time.Hour(), len(upload), len(first.Lines), s.sendForCodes(false, upload...)))
+			steps = append(steps, fmt.Sprintf("%s at %s with %d parts and %d lines: %q",
+				first.Type, first.Time.Sub(testStart), len(upload), len(first.Lines), s.sendForCodes(false, upload...)))
 			if random.IntN(2) == 0 {
 				resubmitAll()
 			}
@@ -87,4 +97,26 @@ func TestDayOfAConflictIsAGapWhileItsVoidMayMeanARejectedOne(t *testing.T) {
 	s.sendForCodes(false, newSale("x", 2*oneDay+4*time.Hour, 5000))
 	s.settle()
 	s.requireGaps("rejected_transactions 1..2")
+}
+
+func TestDayOfALaterOwnerIsAGapWhileItsVoidMayMeanARejectedConflict(t *testing.T) {
+	s := newTestStore(t)
+	for offset := range 3 {
+		s.tradeOnDay(offset)
+	}
+	s.send(newSale("x", 2*oneDay+time.Minute, 700), newVoid("v", "x", 2*oneDay-time.Minute))
+	s.sendForCodes(true, newSale("x", time.Hour, 30))
+	s.settle()
+	s.requireGaps("rejected_transactions 0..2")
+	s.resubmitConflicts()
+	s.settle()
+	s.requireGaps("")
+	s.requireRecordedNet(6700)
+}
+
+func (s *testStore) requireRecordedNet(expectedCents int64) {
+	s.t.Helper()
+	if recorded := s.getRecorded(); recorded.SalesCents-recorded.RefundCents != expectedCents {
+		s.t.Fatalf("recorded %+v, expected net sales of %d cents; gaps are %q", recorded, expectedCents, s.formatGaps())
+	}
 }

@@ -55,8 +55,8 @@ func (e *engine) findVoid(original *record) (voidState, error) {
 	if err != nil || len(records) == 0 && original.suffixBytes == 0 {
 		return state, err
 	}
-	nextTime, err := e.findNextConflictTime(original.getSentID(), original.time)
-	nextReceiptTime, receiptErr := e.findNextConflictTime(original.getReceiptID(), original.time)
+	conflicts, err := e.findConflictTimes(original.getSentID(), original.time)
+	receiptConflicts, receiptErr := e.findConflictTimes(original.getReceiptID(), original.time)
 	err = cmp.Or(err, receiptErr)
 	if err == nil && original.suffixBytes > 0 {
 		state, err = e.findInheritedVoids(original)
@@ -73,7 +73,8 @@ func (e *engine) findVoid(original *record) (voidState, error) {
 		default:
 			// A void that was sent with a conflict's suffix is unambiguous, unlike the other voids and their effects.
 			isAmbiguous := original.suffixBytes == 0 || r.suffixBytes > 0
-			if r.isDerived() && r.time >= min(nextTime, nextReceiptTime) || isAmbiguous && r.time >= nextTime {
+			if (r.isDerived() || isAmbiguous) && conflicts.isVoidOfConflict(r.time) ||
+				r.isDerived() && receiptConflicts.isVoidOfConflict(r.time) {
 				state.isReassigned = true
 			} else {
 				state.time = min(state.time, r.time)

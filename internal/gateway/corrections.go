@@ -1,0 +1,53 @@
+package gateway
+
+// A saved transaction corrects the rejected ones with its id, unless it may be another transaction that reuses the id.
+
+import (
+	"errors"
+
+	"github.com/storesum/storesum/internal/gateway/pos"
+)
+
+// resolveID marks the entries that saved, which is recorded under id, corrects.
+func (e *engine) resolveID(id string, saved *pos.Transaction) error {
+	candidates := e.rejected.sequencesByID[id]
+	if len(candidates) == 0 {
+		return nil
+	}
+	var unresolved []int64
+	for _, sequence := range candidates {
+		isCorrected, err := e.isCorrectedBy(e.rejected.getEntry(sequence), saved)
+		switch {
+		case err != nil:
+			return err
+		case isCorrected:
+			e.rejected.resolveEntry(sequence)
+		default:
+			unresolved = append(unresolved, sequence)
+		}
+	}
+	e.rejected.sequencesByID[id] = unresolved
+	return nil
+}
+
+// isCorrectedBy reports whether saved replaces entry, which has its id. A void that lacks only its original needs no
+// correction, so it keeps waiting, and becomes a conflict when that arrives. See checkVoid for the return that replaces
+// a void with lines.
+func (e *engine) isCorrectedBy(entry *RejectedEntry, saved *pos.Transaction) (bool, error) {
+	if !entry.isWaitingVoid() {
+		return entry.Code != CodeConflict, nil
+	}
+	void := entry.Transaction
+	if saved.OriginalID == void.OriginalID || saved.Type == pos.Return && len(void.Items) > 0 {
+		return true, nil
+	}
+	original, err := e.findOriginal(void.OriginalID)
+	if err != nil || original != nil {
+		return original != nil, err
+	}
+	err = e.checkVoidedVoid(&record{id: entry.ID, originalID: void.OriginalID})
+	if _, isVoidedVoid := errors.AsType[*Rejection](err); isVoidedVoid {
+		return true, nil
+	}
+	return false, err
+}

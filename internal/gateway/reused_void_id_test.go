@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+func TestWaitingVoidSurvivesTheReuseOfItsID(t *testing.T) {
+	type list = []simulate.Transaction
+	for name, test := range map[string]struct {
+		others        list
+		expectedCents int64
+	}{
+		"void":   {list{newVoid("v", "other", 0), newSale("other", 0, 30)}, 2000},
+		"sale":   {list{newSale("v", 0, 30)}, 2030},
+		"return": {list{newReturn("v", "", 0, 30)}, 1970},
+	} {
+		for index, order := range listPermutations(append(test.others, newVoid("v", "s", 0), newSale("s", 0, 700))) {
+			for firstBatchIndex := range order {
+				t.Run(fmt.Sprint(name, "/", index, "/", firstBatchIndex), func(t *testing.T) {
+					s := newTestStore(t)
+					s.tradeOnDay(0)
+					for _, transaction := range order[:firstBatchIndex] {
+						s.sendForCodes(false, transaction)
+						s.restart(s.disk.CopyFiles())
+					}
+					s.sendForCodes(false, order[firstBatchIndex:]...)
+					s.requireGaps("rejected_transactions 0..0")
+					s.resubmitConflicts()
+					s.requireGaps("")
+					s.requireRecordedNet(test.expectedCents)
+				})
+			}
+		}
+	}
+}
+
+func TestVoidWithACorrectedOriginalIDMakesNoGap(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	s.sendForCodes(false, newVoid("v", "mistyped", time.Hour))
+	s.send(newVoid("v", "d0-0", time.Hour))
+	s.settle()
+	s.requireGaps("")
+	s.requireRecordedNet(1900)
+}

@@ -1,0 +1,8 @@
+# A reused id dropped a void that waited for its original
+
+- **Found by** an independent tester (a model), on real processes. The void's sale later counted, in an exact answer.
+- **Cause.** Any saved transaction counted as the correction of the rejected ones with its id. A sale or return had that effect too.
+- **Fix.** A void that lacks only its original keeps waiting, and becomes a conflict when that arrives, as in the other order of arrival. It is still replaced by a transaction with its `original_id` or, if it has lines, by a return.
+- **Cost.** The entry of a void with a mistyped `original_id` outlasts the correction. It is a gap only after a restore or a resubmission, until it is resolved.
+- **Not changed.** Any other rejected transaction needs a correction, which a gateway cannot tell from a reuse of its id.
+- **Test.** `gateway.TestWaitingVoidSurvivesTheReuseOfItsID`, `gateway.TestVoidWithACorrectedOriginalIDMakesNoGap`
