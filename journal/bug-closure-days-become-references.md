@@ -5,3 +5,4 @@
 - **Fix:** Only trading days are references.
 - **Cost:** None.
 - **Test:** `gateway.TestClosureDaysAreNoReferenceDays`
+- **Failure:** The fix left the fault checker's model on the old rule, so `TestPromisesHoldUnderFaults` failed. The first disputed gap was a real till outage of two trading hours, with a usual count of 34, or 28 with a closure as a reference. The model now has the new rule.

@@ -137,14 +137,13 @@ func (m *storeModel) listSilentDays(counts hourlyCounts, state *storeState) (sil
 		}
 		runDays, runUsualCount = nil, 0
 	}
+	tradingCounts := maps.Clone(counts) // A closure is never a reference day.
+	maps.DeleteFunc(tradingCounts, func(day int, _ [24]int) bool { return m.store.hasClosure(day) })
 	lastDay, endHour := m.store.getDayHour(state.getReleasedThrough())
 	for day := max(firstDay, int(m.store.Opened)); day <= lastDay; day++ {
 		if m.store.hasClosure(day) {
-			if dayCounts, hasTransaction := counts[day]; hasTransaction {
+			if _, hasTransaction := counts[day]; hasTransaction {
 				endRun()
-				for _, count := range dayCounts {
-					earlierCount += count
-				}
 			}
 			continue
 		}
@@ -163,7 +162,7 @@ func (m *storeModel) listSilentDays(counts hourlyCounts, state *storeState) (sil
 			for hour < hourCount && dayCounts[hour] == 0 {
 				hour++
 			}
-			if usualCount := counts.computeUsualCount(day, first, hour); usualCount > 0 && !isNew {
+			if usualCount := tradingCounts.computeUsualCount(day, first, hour); usualCount > 0 && !isNew {
 				runDays, runUsualCount = append(runDays, date(day)), runUsualCount+usualCount
 			}
 		}
