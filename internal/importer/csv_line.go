@@ -285,11 +285,16 @@ func (r *csvReader) parseCategory() (string, error) {
 	return id, nil
 }
 
-func (r *csvReader) parseFlag(c column) (bool, error) {
-	if r.fields[c] == "" {
-		return false, nil
+func parseFlagValue(text string) (isSet, isKnown bool) {
+	if text == "" {
+		return false, true
 	}
-	isSet, isKnown := flagValues[normalizeNumber(strings.ToLower(r.fields[c]))]
+	isSet, isKnown = flagValues[normalizeNumber(strings.ToLower(text))]
+	return isSet, isKnown
+}
+
+func (r *csvReader) parseFlag(c column) (bool, error) {
+	isSet, isKnown := parseFlagValue(r.fields[c])
 	if !isKnown {
 		return false, fmt.Errorf("column %q has %.40q; expected true or false", r.names[c], r.fields[c])
 	}

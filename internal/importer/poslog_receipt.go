@@ -86,7 +86,7 @@ func (c *posLogConverter) setIdentity() (err error) {
 func (c *posLogConverter) convertTransaction() error {
 	retail := c.transaction.RetailTransaction
 	status, statusError := c.transaction.getStatus(c.mapping)
-	if err := cmp.Or(c.setIdentity(), statusError); err != nil {
+	if err := cmp.Or(c.setIdentity(), statusError, c.transaction.checkValues(), retail.checkValues()); err != nil {
 		return err
 	}
 	if c.transaction.LineItem != nil {
@@ -179,11 +179,15 @@ func (c *posLogConverter) convertLines(retail *posLogRetail) error {
 	isReversed, reversedCents := map[string]bool{}, map[string]int64{}
 	for index := range retail.LineItem {
 		line := &retail.LineItem[index]
-		line.VoidFlag = line.VoidFlag || line.VoidElement
+		if err := line.checkFlags(); err != nil {
+			return fmt.Errorf("line item %d: %w", index+1, err)
+		}
 		if number := strings.TrimSpace(line.VoidedSequenceNumber); number != "" && !line.isDiscarded() {
 			item, _ := line.getItem()
 			isReversed[number] = item != nil || line.Discount != nil || line.LoyaltyReward != nil
-			line.VoidFlag = line.VoidFlag || isReversed[number]
+			if isReversed[number] {
+				line.VoidFlag = "true"
+			}
 			reversedCents[number] += getMagnitude(line.estimateAmount(c.decimalCount))
 		}
 	}
@@ -202,7 +206,7 @@ func (c *posLogConverter) convertLines(retail *posLogRetail) error {
 				"set void_style: negative_line if the till voids parts of lines", index+1)
 		}
 		if line.isDiscarded() || line.isSuspended() || action == kindIgnored || isVoided && !hasReversal ||
-			(line.VoidFlag || isVoided) && voidStyle == voidFlaggedRow {
+			(line.hasVoidFlag() || isVoided) && voidStyle == voidFlaggedRow {
 			c.receipt.addOmission(reasonVoidedLine, line.estimateAmount(c.decimalCount))
 			continue
 		}
@@ -214,7 +218,7 @@ func (c *posLogConverter) convertLines(retail *posLogRetail) error {
 }
 
 func (c *posLogConverter) convertLine(input *posLogLine) (err error) {
-	line, amount, reward := tillLine{hasVoidFlag: input.VoidFlag}, "", input.LoyaltyReward
+	line, amount, reward := tillLine{hasVoidFlag: input.hasVoidFlag()}, "", input.LoyaltyReward
 	switch item, isReturn := input.getItem(); {
 	case item != nil:
 		return c.convertItem(input, item, isReturn)
@@ -222,7 +226,7 @@ func (c *posLogConverter) convertLine(input *posLogLine) (err error) {
 		line.kind, amount = kindDiscount, input.Discount.Amount
 	case input.GiftCertificate != nil:
 		line.kind, line.Category, amount = kindIgnored, reasonGiftCard, input.GiftCertificate.FaceValueAmount
-	case reward != nil && reward.RewardCategory == "Monetary" && (reward.IsDetail || !reward.IsSummary):
+	case reward != nil && reward.RewardCategory == "Monetary" && (reward.IsDetail.isSet() || !reward.IsSummary.isSet()):
 		line.kind, amount = kindDiscount, reward.ExtendedRewardAmount
 		if reward.RewardLevel == "Item" && len(reward.RewardBasis) > 0 {
 			line.kind, line.Category = kindCoupon, c.resolveItem(&reward.RewardBasis[0])
@@ -233,7 +237,7 @@ func (c *posLogConverter) convertLine(input *posLogLine) (err error) {
 	var detail posLogDetail
 	line.AmountCents, detail.residual, err = c.parseLineAmount(amount)
 	if input.Discount != nil {
-		line.AmountCents = toCredit(line.AmountCents, input.VoidFlag)
+		line.AmountCents = toCredit(line.AmountCents, input.hasVoidFlag())
 	}
 	return cmp.Or(err, c.addLine(line, detail))
 }
@@ -277,7 +281,7 @@ func (c *posLogConverter) addOtherLine(input *posLogLine) error {
 		if strings.EqualFold(tax.TypeCode, "Refund") {
 			taxCents = -getMagnitude(taxCents)
 		}
-		if !input.VoidFlag {
+		if !input.hasVoidFlag() {
 			c.taxLineCents += taxCents
 		}
 	}
@@ -289,16 +293,21 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 	amountCents, residual, amountError := c.parseLineAmount(item.ExtendedAmount)
 	discountCents, _, _ := c.parseLineAmount(cmp.Or(item.ExtendedDiscountAmount, "0")) // As for a rounding.
 	taxCents, taxError := c.sumTaxes(item.Tax)
-	if err := cmp.Or(quantityError, amountError, taxError); err != nil {
+	if err := cmp.Or(quantityError, amountError, taxError, input.IsWeightItem.checkValue("weightItem")); err != nil {
 		return err
 	}
-	c.isTaxIncluded = cmp.Or(item.TaxIncludedInPriceFlag, c.isTaxIncluded)
-	line := tillLine{hasVoidFlag: input.VoidFlag, Line: client.Line{
-		Category: c.resolveItem(item), Units: quantity.toUnits(input.IsWeightItem || hasWeightUnit),
+	if flag := item.TaxIncludedInPriceFlag; flag != nil {
+		if err := flag.checkValue("TaxIncludedInPriceFlag"); err != nil {
+			return err
+		}
+		c.isTaxIncluded = new(flag.isSet())
+	}
+	line := tillLine{hasVoidFlag: input.hasVoidFlag(), Line: client.Line{
+		Category: c.resolveItem(item), Units: quantity.toUnits(input.IsWeightItem.isSet() || hasWeightUnit),
 		AmountCents: amountCents,
 	}}
-	if isReturn || c.isAllReturned || line.Units < 0 && !input.VoidFlag {
-		line.kind, line.AmountCents = kindReturn, toCredit(amountCents, input.VoidFlag)
+	if isReturn || c.isAllReturned || line.Units < 0 && !input.hasVoidFlag() {
+		line.kind, line.AmountCents = kindReturn, toCredit(amountCents, input.hasVoidFlag())
 		if err := c.setOriginalID(&line, item); err != nil {
 			return err
 		}
@@ -307,8 +316,8 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 		line.kind, line.Category = kindIgnored, reasonGiftCard
 	} else if len(item.Quantity) > 1 {
 		last, isWeight, _ := (&posLogItem{Quantity: item.Quantity[len(item.Quantity)-1:]}).parseQuantity()
-		difference := getMagnitude(last.toUnits(input.IsWeightItem || isWeight)) - getMagnitude(line.Units)
-		if input.VoidFlag {
+		difference := getMagnitude(last.toUnits(input.IsWeightItem.isSet() || isWeight)) - getMagnitude(line.Units)
+		if input.hasVoidFlag() {
 			difference = -difference
 		}
 		c.receipt.earlierUnitDifferences[line.kind] += difference
@@ -325,23 +334,4 @@ func (c *posLogConverter) resolveItem(item *posLogItem) string {
 		}
 	}
 	return c.resolveCategory(values...)
-}
-
-// parseQuantity returns the item's count, or else its weight.
-func (i *posLogItem) parseQuantity() (quantity decimal, isWeight bool, _ error) {
-	quantity.integer = 1
-	bestRank := 0
-	for _, stated := range i.Quantity {
-		parsed, err := parseDecimal(cmp.Or(strings.TrimSpace(stated.Text), "1"), ".")
-		rank := cmp.Or(unitRanks[strings.ToUpper(stated.UnitOfMeasureCode)], rankOtherUnit)
-		switch {
-		case err != nil:
-			return quantity, false, err
-		case rank == rankCount && bestRank == rankCount && parsed != quantity:
-			return quantity, false, errors.New("the item has two counts; keep one Quantity, apart from a weight")
-		case rank > bestRank:
-			quantity, bestRank = parsed, rank
-		}
-	}
-	return quantity, bestRank == rankWeight, nil
 }

@@ -39,18 +39,6 @@ type posLogUnit struct {
 	TypeCode string `xml:",attr"`
 }
 
-// posLogFlags holds the flags of a transaction or line. Tills write each as an attribute or as an element.
-type posLogFlags struct {
-	CancelFlag, DeleteFlag, SuspendFlag, VoidFlag, TrainingModeFlag, OverringFlag bool `xml:",attr"`
-
-	CancelElement   bool `xml:"CancelFlag"`
-	DeleteElement   bool `xml:"DeleteFlag"`
-	SuspendElement  bool `xml:"SuspendFlag"`
-	VoidElement     bool `xml:"VoidFlag"`
-	TrainingElement bool `xml:"TrainingModeFlag"`
-	OverringElement bool `xml:"OverringFlag"`
-}
-
 type posLogLink struct {
 	posLogKey
 	ReasonCode                 string `xml:",attr"`
@@ -96,8 +84,8 @@ type posLogTotal struct {
 
 type posLogLine struct {
 	posLogFlags
-	IsWeightItem   bool   `xml:"weightItem,attr"`
-	Action         string `xml:",attr"`
+	IsWeightItem   posLogFlag `xml:"weightItem,attr"`
+	Action         string     `xml:",attr"`
 	SequenceNumber string
 
 	Sale, SaleForPickup, SaleForDelivery       *posLogItem
@@ -116,8 +104,8 @@ type posLogLine struct {
 	LoyaltyMembership struct{ LoyaltyID, HouseholdID string }
 	LoyaltyReward     *struct {
 		// A reward appears as detail, as a summary, or as both.
-		IsDetail                                          bool `xml:"detailedData,attr"`
-		IsSummary                                         bool `xml:"summarizedActivity,attr"`
+		IsDetail                                          posLogFlag `xml:"detailedData,attr"`
+		IsSummary                                         posLogFlag `xml:"summarizedActivity,attr"`
 		RewardLevel, RewardCategory, ExtendedRewardAmount string
 		RewardBasis                                       []posLogItem
 	}
@@ -147,7 +135,7 @@ type posLogItem struct {
 		UnitOfMeasureCode string `xml:",attr"`
 	}
 	Tax                    []posLogTax
-	TaxIncludedInPriceFlag *bool
+	TaxIncludedInPriceFlag *posLogFlag
 	TransactionLink        *posLogLink
 }
 
@@ -155,17 +143,9 @@ type posLogTax struct {
 	TaxType, TypeCode string `xml:",attr"`
 	Amount, Percent   string
 	TaxableAmount     struct {
-		IsTaxIncluded bool `xml:"TaxIncludedInTaxableAmountFlag,attr"`
+		IsTaxIncluded posLogFlag `xml:"TaxIncludedInTaxableAmountFlag,attr"`
 	}
 }
-
-func (f posLogFlags) isDiscarded() bool {
-	return f.CancelFlag || f.CancelElement || f.DeleteFlag || f.DeleteElement
-}
-
-func (f posLogFlags) isSuspended() bool { return f.SuspendFlag || f.SuspendElement }
-
-func (f posLogFlags) isTraining() bool { return f.TrainingModeFlag || f.TrainingElement }
 
 // getItem returns the item that the line sells or takes back, or nil.
 func (l *posLogLine) getItem() (item *posLogItem, isReturn bool) {
@@ -173,6 +153,25 @@ func (l *posLogLine) getItem() (item *posLogItem, isReturn bool) {
 		return sold, false
 	}
 	return cmp.Or(l.Return, l.ReturnForPickup, l.ReturnForDelivery), true
+}
+
+// parseQuantity returns the item's count, or else its weight.
+func (i *posLogItem) parseQuantity() (quantity decimal, isWeight bool, _ error) {
+	quantity.integer = 1
+	bestRank := 0
+	for _, stated := range i.Quantity {
+		parsed, err := parseDecimal(cmp.Or(strings.TrimSpace(stated.Text), "1"), ".")
+		rank := cmp.Or(unitRanks[strings.ToUpper(stated.UnitOfMeasureCode)], rankOtherUnit)
+		switch {
+		case err != nil:
+			return quantity, false, err
+		case rank == rankCount && bestRank == rankCount && parsed != quantity:
+			return quantity, false, errors.New("the item has two counts; keep one Quantity, apart from a weight")
+		case rank > bestRank:
+			quantity, bestRank = parsed, rank
+		}
+	}
+	return quantity, bestRank == rankWeight, nil
 }
 
 // listStoreIDs returns the ids that can name the store. Other business units are a region, a country or the like.

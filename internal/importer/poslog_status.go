@@ -51,14 +51,14 @@ func (t *posLogTransaction) listTypes() []string {
 	retail := t.RetailTransaction
 	texts := []string{t.TransactionStatus, t.TransactionType, t.TypeCode, retail.TransactionStatus,
 		retail.StatusElement, retail.TransactionType, retail.TypeCode}
-	for _, flags := range [...]posLogFlags{t.posLogFlags, retail.posLogFlags} {
+	for _, flags := range [...]*posLogFlags{&t.posLogFlags, &retail.posLogFlags} {
 		if flags.isSuspended() {
 			texts = append(texts, "Suspended")
 		}
-		if flags.VoidFlag || flags.VoidElement {
+		if flags.hasVoidFlag() {
 			texts = append(texts, "Voided")
 		}
-		if flags.OverringFlag || flags.OverringElement {
+		if flags.isOverring() {
 			texts = append(texts, "Overring")
 		}
 	}

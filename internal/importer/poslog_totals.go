@@ -29,7 +29,10 @@ func (c *posLogConverter) sumTaxes(taxes []posLogTax) (sum int64, err error) {
 		hasOnlyRate := strings.TrimSpace(tax.Amount) == "" && strings.ContainsAny(tax.Percent, "123456789")
 		c.hasOnlyRate = c.hasOnlyRate || hasOnlyRate
 		c.hasVAT = c.hasVAT || (taxCents != 0 || hasOnlyRate) && (tax.TaxType == "VAT" || tax.TaxType == "GST")
-		if tax.TaxableAmount.IsTaxIncluded && c.isTaxIncluded == nil {
+		if err := tax.TaxableAmount.IsTaxIncluded.checkValue("TaxIncludedInTaxableAmountFlag"); err != nil {
+			return 0, err
+		}
+		if tax.TaxableAmount.IsTaxIncluded.isSet() && c.isTaxIncluded == nil {
 			c.isTaxIncluded = new(true)
 		}
 	}
