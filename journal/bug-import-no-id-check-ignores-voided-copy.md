@@ -11,4 +11,4 @@
   the exact repeat conflicted and made a false gap, since a probe cannot compare the two times. Reused numbers are ordinary, so the fix was riskier than the bug.
 - **Considered.** A report that applies only to a recorded id would be a new way for a remote caller to [confirm ids](bug-remote-caller-confirms-a-receipt-id.md), and earlier gateways would refuse it.
 - **Cost.** One listing.
-- **Test.** `importer.TestVoidedCopyIsComparedWithoutTheIDCheck`
+- **Test.** `importer.TestVoidedCopyIsComparedWithoutTheIDCheck`. `importer.TestRemoteRepeatOfACancellationLeavesTheSaleWithItsNumberUnchanged` shows both regressions on the reverted code.

@@ -42,6 +42,25 @@ func TestRemoteImportOfAVoidedCopyMakesAGap(t *testing.T) {
 	}
 }
 
+func TestRemoteRepeatOfACancellationLeavesTheSaleWithItsNumberUnchanged(t *testing.T) {
+	cancelled := formatTransaction(7, "", "Canceled", formatItem("Sale", "milk", "5.00", ""))
+	for amount, expectedState := range map[string]string{"3.00": "{300 1 0 0 1}", "x": noTotals + " gap 2027-01-04"} {
+		s := newTestStore(t, testCatalog)
+		remote := s.startRemoteProxy()
+		importContent := func(content string) *Report {
+			return must(must(s.readFiles("shopper_id: none", content)).Send(t.Context(), remote,
+				SendOptions{SkipsIDCheck: true, OnProgress: func(int) {}}))
+		}
+		sale := formatTransaction(7, "", "", formatItem("Sale", "milk", amount, ""))
+		importContent(cancelled)
+		importContent(strings.Replace(sale, "T10:00", "T10:05", 1))
+		report := importContent(cancelled)
+		if state := describeGateway(t, s.gateway); state != expectedState || len(report.Rejected) > 0 {
+			t.Errorf("amount %s: got %s and rejections %v, expected %s and none", amount, state, report.Rejected, expectedState)
+		}
+	}
+}
+
 func TestRefundedSaleReturnsItsCoupon(t *testing.T) {
 	const rows = "H|A:milk,1,5.00,sale_and_return|A:milk,1,-1.00,coupon|"
 	checkFiles(t, "{400 1 400 1 1}", "", readSample("cases/till.yaml"), expandRows(rows))
