@@ -3,10 +3,12 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -22,6 +24,8 @@ const (
 	maxRecordBytes = 4 << 20
 	delimiters     = ",;\t|"
 )
+
+var clockTimePattern = regexp.MustCompile(`\d:\d`)
 
 var errRecordTooLarge = fmt.Errorf(
 	"one record exceeds the limit of %d bytes; check for an unclosed quote or element", maxRecordBytes)
@@ -57,6 +61,8 @@ type table struct {
 	headerLine int
 	// section counts the further headers so far.
 	section int
+	// headerError is set from a header that lacks mapped columns until the next whole one.
+	headerError error
 
 	// row, fields and line describe the current row. A field is trimmed, and empty if the row lacks it.
 	row    []string
@@ -75,6 +81,7 @@ func openTable(input io.Reader, names *columnNames) (*table, error) {
 		buffered = bufio.NewReader(transform.NewReader(buffered, runes.Map(replaceCarriageReturn)))
 	}
 	var missingNames []string
+	var skippedRowError error
 	for t.headerLine = 1; t.headerLine <= maxTitleLineCount; t.headerLine++ {
 		line, err := buffered.ReadString('\n')
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -85,8 +92,10 @@ func openTable(input io.Reader, names *columnNames) (*table, error) {
 			missing, err := t.setHeader(header, names)
 			if len(missing) == 0 {
 				t.reader = newCSVReader(buffered, delimiter)
-				return t, err
+				return t, cmp.Or(err, skippedRowError)
 			}
+			skippedRowError = cmp.Or(skippedRowError, t.checkRowHasHeader(header))
+			t.noteIncompleteHeader(t.headerLine, names, missing)
 			if missingNames == nil || len(missing) < len(missingNames) {
 				missingNames = missing
 			}
@@ -142,7 +151,7 @@ func (t *table) setHeader(row []string, names *columnNames) (missingNames []stri
 		}
 	}
 	if missingNames == nil {
-		t.header, t.indexes = header, indexes
+		t.header, t.indexes, t.headerError = header, indexes, nil
 	}
 	return missingNames, err
 }
@@ -178,15 +187,44 @@ func (t *table) readRow(names *columnNames) (isHeader bool, err error) {
 			t.fields[c] = strings.TrimSpace(t.row[index])
 		}
 	}
+	if err := t.checkRowHasHeader(t.row); err != nil {
+		return false, err
+	}
 	if t.hasTime() || strings.ContainsAny(t.fields[columnQuantity], "0123456789") {
 		return false, nil
 	}
 	missingNames, err := t.setHeader(t.row, names)
 	if missingNames != nil {
+		t.noteIncompleteHeader(t.line, names, missingNames)
 		return false, nil
 	}
 	t.section++
 	return true, err
+}
+
+// noteIncompleteHeader sets headerError if the row at line has most of names, with that of the receipt or the time.
+func (t *table) noteIncompleteHeader(line int, names *columnNames, missingNames []string) {
+	foundCount := 0
+	for _, name := range names {
+		if name != "" && !slices.Contains(missingNames, name) {
+			foundCount++
+		}
+	}
+	if foundCount > len(missingNames) &&
+		(!slices.Contains(missingNames, names[columnReceipt]) || !slices.Contains(missingNames, names[columnTime])) {
+		t.headerError = fmt.Errorf("line %d is a header without the columns %q; correct it, "+
+			"or import that export as its own file with its own mapping", line, missingNames)
+	}
+}
+
+// checkRowHasHeader returns headerError if row can be a line item, whose columns are then unknown. Titles and a header
+// of two lines pass.
+func (t *table) checkRowHasHeader(row []string) error {
+	const requiredColumnCount = 5
+	if t.headerError == nil || len(row) < requiredColumnCount || !slices.ContainsFunc(row, clockTimePattern.MatchString) {
+		return nil
+	}
+	return t.headerError
 }
 
 func (t *table) hasTime() bool { return strings.Contains(t.fields[columnTime], ":") }
