@@ -84,6 +84,20 @@ func TestTillValueThatEqualsTheChainIDNeedsAMapping(t *testing.T) {
 	checkFiles(t, "{600 2 0 0 2}", "", readReadyMapping("toast"), strings.Replace(content, "S0007", "Main Street", 1))
 }
 
+func TestFileWithOnlyTheChainIDNeedsAMappingIfTillsHaveOtherNumbers(t *testing.T) {
+	const content = toastHeader + "S0001,1,1,1/4/27 9:00 AM,milk,1,3.00,false,false\n"
+	for stores, expected := range map[string][2]string{
+		"S0007: S0001":               {"refused", `add "S0001" to stores`},
+		"S0007: S0001, S0001: S0002": {"refused", "no row belongs"},
+		"S0007: S0001, S0001: S0001": {"{300 1 0 0 1}"},
+		"S0007: S0002":               {"{300 1 0 0 1}"},
+		"7: S0001":                   {"{300 1 0 0 1}"},
+	} {
+		checkFiles(t, expected[0], expected[1], strings.Replace(readReadyMapping("toast"), "Main Street: S0001", stores, 1),
+			content)
+	}
+}
+
 func TestVoidOfAGiftCardSaleMakesNoGap(t *testing.T) {
 	const content = linkedHeader + "1,1,2027-01-04 10:00,,milk,1,3.00,sale,,,\n" +
 		"1,2,2027-01-04 10:01,,,1,50.00,gift card,,,\n1,3,2027-01-04 10:02,,,,,void,1,2027-01-04,2\n"

@@ -96,21 +96,27 @@ func (s *settings) isOwnStore(value string) bool {
 	return s.storeAliases[normalizeCode(value)] == s.store.ID
 }
 
-// checkOwnStoreValues fails if the files have both the store's chain id, which the mapping does not list, and a mapped
-// value that differs from it only in digits. The tills then have their own numbering, in which that id is any store.
+// checkOwnStoreValues fails if a file has the store's chain id, which the mapping does not list, and the mapping gives
+// the store a value that differs from it only in digits. The tills then have their own numbering, in which that id is
+// any store.
 func (s *settings) checkOwnStoreValues(sources []*source) error {
 	const digits = "0123456789"
 	ownCode, hasOwnCode, mappedValue := normalizeCode(s.store.ID), false, ""
 	for _, file := range sources {
-		for value, isOwn := range file.storeMatches {
-			if code := normalizeCode(value); isOwn && code == ownCode {
-				hasOwnCode = true
-			} else if isOwn && code != "" && strings.Trim(code, digits) == strings.Trim(ownCode, digits) {
-				mappedValue = max(mappedValue, value)
-			}
+		for value := range file.storeMatches {
+			hasOwnCode = hasOwnCode || normalizeCode(value) == ownCode
 		}
 	}
-	if !hasOwnCode || mappedValue == "" || s.isOwnIDMapped {
+	if !hasOwnCode || s.isOwnIDMapped || s.mapping == nil {
+		return nil
+	}
+	for value, id := range s.mapping.Stores {
+		code := normalizeCode(value)
+		if id == s.store.ID && code != "" && strings.Trim(code, digits) == strings.Trim(ownCode, digits) {
+			mappedValue = max(mappedValue, value)
+		}
+	}
+	if mappedValue == "" {
 		return nil
 	}
 	return fmt.Errorf("the tills call this store %q, so their %[2]q can be another store; add %[2]q to stores in the "+
