@@ -48,6 +48,8 @@ type csvReader struct {
 	identity rowIdentity
 	// rowCurrency is the last currency mark in the amounts of the row that addLine reads.
 	rowCurrency string
+	// blockSum restarts at each header and at each row that equals it.
+	blockSum, fileSum rowSum
 }
 
 func readCSV(s *source) (err error) {
@@ -86,6 +88,7 @@ func readCSV(s *source) (err error) {
 			return err
 		case isHeader:
 			r.export.startSection()
+			r.blockSum = rowSum{}
 		default:
 			if err := r.readLineItem(); err != nil {
 				return fmt.Errorf("line %d: %w", r.line, err)
@@ -190,6 +193,7 @@ func (r *csvReader) readLineItem() error {
 		return nil
 	}
 	r.truncation.addRow(r.table)
+	labelError = cmp.Or(labelError, r.checkRowSums())
 	statedType, statedStore := r.fields[columnType], r.fields[columnStore]
 	widthError := r.checkWidth(func(section int) int { return r.getMinWidths()[section] })
 	fillError := r.fillFromFirstRow()
@@ -274,9 +278,6 @@ func (r *csvReader) checkFirstRowType(current *csvReceipt, statedType string) er
 	return nil
 }
 
-// totalLabelPattern matches the labels that no item has.
-var totalLabelPattern = regexp.MustCompile(`(?i)^(?:sub|grand|receipt|order)?[ -]?totals?:?$`)
-
 // findSkipReason names the class of a row that holds no item, or returns "". It fails for a row that can be either.
 func (r *csvReader) findSkipReason() (string, error) {
 	index := slices.IndexFunc(r.row, isFilled)
@@ -287,16 +288,21 @@ func (r *csvReader) findSkipReason() (string, error) {
 		return "titles and notes", nil
 	}
 	number, category := r.fields[columnReceipt], r.fields[columnCategory]
+	hasCategory := category != "" && (category != label || r.categoryAliases[normalizeCode(category)] != "")
 	switch {
 	case number == "" && category == "" && !r.hasTime() && slices.Contains(r.firstRowColumns, columnTime) &&
 		!strings.ContainsFunc(strings.Join(r.row, ""), unicode.IsLetter):
 		return "", errors.New("a row of only numbers can be a total or an item; remove it, or give it a category")
-	case number != "" && number != label, r.hasTime(), !strings.Contains(strings.ToLower(label), "total"):
+	case number != "" && number != label, r.hasTime():
+		return "", nil
+	case !hasCategory && isTotalLabel(label):
+		return "total rows", nil
+	case !strings.Contains(strings.ToLower(label), "total"):
 		return "", nil
 	// Under first_row_columns an item has no time either, and its name can contain the word.
 	case number == label, !slices.Contains(r.firstRowColumns, columnTime), totalLabelPattern.MatchString(label):
 		return "total rows", nil
-	case category == "" || category == label && r.categoryAliases[normalizeCode(category)] == "":
+	case !hasCategory:
 		return "", fmt.Errorf("%.40q can be a total or an item; remove the row, or give it a category", label)
 	}
 	return "", nil

@@ -154,9 +154,6 @@ func (r *csvReader) parseLine() (line tillLine, err error) {
 		return line, err
 	}
 	line.Category, err = r.parseCategory()
-	isTotalLabel := func(field string) bool {
-		return strings.ContainsAny(field, "Ll") && totalLabelPattern.MatchString(strings.TrimSpace(field))
-	}
 	if _, isListed := r.index.Categories[line.Category]; err == nil && (!isListed && isTotalLabel(line.Category) ||
 		r.fields[columnCategory] == "" && slices.ContainsFunc(r.row, isTotalLabel)) {
 		err = errors.New("the row can be a total or an item; add a rule of type ignore for it, or give it a category")
