@@ -169,11 +169,11 @@ func (e *engine) isDeletedOriginalVoided(id string) (bool, error) {
 }
 
 // checkReusedID rejects a new sale or return if the void of a deleted transaction with its id could pass for its own.
-// After log damage, the earlier transaction may be lost instead, and added is then its replay.
 func (e *engine) checkReusedID(added *record) error {
 	records, err := e.findVoidRecords(added.id)
-	isAmbiguous := func(r *record) bool { return !r.isUndo && !r.hasOwnLines() && !precedesOriginal(r, added) }
-	if err == nil && len(e.state.LostRanges) == 0 && slices.ContainsFunc(records, isAmbiguous) {
+	isUnrelated := func(r *record) bool { return r.isUndo || r.hasOwnLines() || precedesOriginal(r, added) }
+	records = slices.DeleteFunc(records, isUnrelated)
+	if err == nil && len(records) > 0 && !e.mayHaveLostOriginal(records) {
 		return newRejection(CodeConflict, "id %q belongs to an earlier transaction, which is voided; "+
 			"ids must be unique within the store, such as lane-date-sequence", added.id)
 	}
