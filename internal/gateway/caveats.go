@@ -167,6 +167,7 @@ func (e *engine) adoptCaveats(base *wire.Summary) {
 
 // refreshCaveats sets the draft's caveats.
 func (e *engine) refreshCaveats() error {
+	e.recordWindow()
 	if err := e.markOutdatedDays(); err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type coverageState struct {
 	// AdoptedSilentDays were silent in an adopted version. They stay listed until they are explained, because the
 	// adopted cells may lack the usual hours with which later transactions would be compared.
 	AdoptedSilentDays daySet `json:"adopted_silent_days,omitempty"`
+	// Windows outlasts a rebuild, as do the losses that it bounds.
+	Windows windowHistory `json:"windows,omitzero"`
 	// Received sums every transaction that this disk has saved, quarantined or not.
 	Received      dailyTotals                `json:"received,omitempty"`
 	ControlTotals map[cell.Day]ControlTotals `json:"control_totals,omitempty"`

@@ -151,3 +151,41 @@ func TestDayFilesSurviveADamagedCheckpointAndACentralLoss(t *testing.T) {
 		t.Errorf("day 0 has %d of %d cents", cents, expectedCents)
 	}
 }
+
+func TestVoidCoversThePartsAfterAMissingOne(t *testing.T) {
+	if knownbug.ExpectFailure(t, `recorded \{SalesCents:2030 `) {
+		return
+	}
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	s.send(newSale("x", 0, 700), newSale("x/3", 0, 30), newVoid("v", "x", 0))
+	s.requireRecordedNet(2000)
+}
+
+func TestStartOfAReplayThatEqualsTheLostSalesCountsOnce(t *testing.T) {
+	requireSingleCountOfSplitReplay(t, func(*engine) {})
+}
+
+func TestStartOfAReplayThatAnEarlierReleaseTookAsNewCountsOnce(t *testing.T) {
+	if knownbug.ExpectFailure(t, `recorded \{SalesCents:4400 `) {
+		return
+	}
+	requireSingleCountOfSplitReplay(t, func(e *engine) { // Commit 2bed0dd made this change of state.
+		day, held := getTestDay(0), e.state.Quarantine.Held
+		e.addUnattributed(cell.DayRange{First: day, Last: day}, held[day].Sales)
+		delete(held, day)
+	})
+}
+
+// requireSingleCountOfSplitReplay replays a day in two batches, of which the first has the sums of the lost sales. It
+// calls changeState between them.
+func requireSingleCountOfSplitReplay(t *testing.T, changeState func(*engine)) {
+	adopted, lost := newSales("a", 20, time.Hour), newSales("lost", 12, 5*time.Hour)
+	s, journal := newRestoredStore(t, adopted), slices.Concat(adopted, lost)
+	s.closeDaysWithTotals(journal)
+	s.send(journal[:len(lost)]...)
+	changeState(s.engine)
+	s.settle()
+	s.send(journal...)
+	s.requireVerified(journal)
+}

@@ -65,7 +65,7 @@ func (e *engine) readLateDays() (daySet, error) {
 		return nil, nil
 	case errors.Is(err, encoding.ErrDamaged):
 		now := e.clock.now
-		return daySet{{First: e.getDay(now.Add(-e.getWindow()).Unix()), Last: e.getDay(now.Unix())}}, nil
+		return daySet{{First: e.getFirstAcceptedDay(now.Unix()), Last: e.getDay(now.Unix())}}, nil
 	case err == nil:
 		err = json.Unmarshal(payload, &saved)
 	}

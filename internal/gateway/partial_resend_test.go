@@ -6,10 +6,23 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 func TestRebuildDuringAPartialResendKeepsTheUnsentDays(t *testing.T) {
+	requireFirstDayAfterPartialResend(t, 1)
+}
+
+func TestRebuildKeepsOldUnsentDaysBesideOneInTheWindow(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 has 0 of 2190 cents; gaps are "gateway_replaced 0\.\.`) {
+		return
+	}
+	requireFirstDayAfterPartialResend(t, 15)
+}
+
+// requireFirstDayAfterPartialResend rebuilds a gateway of 41 days after a version that lacks the first unsentCount.
+func requireFirstDayAfterPartialResend(t *testing.T, unsentCount int) {
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 39)
 	s.syncCentral()
@@ -18,9 +31,11 @@ func TestRebuildDuringAPartialResendKeepsTheUnsentDays(t *testing.T) {
 
 	partial, err := s.ReadDelta(0, &wire.Manifest{})
 	s.requireNoError(err)
-	unsentDay := partial.Blocks[0].Day
-	partial.Blocks, partial.Summary.Withholding = partial.Blocks[1:], []*wire.DayRange{{First: unsentDay, Last: unsentDay}}
-	partial.Summary.UnsentDigest = s.GetManifest().Digests[0]
+	unsentDays := &wire.DayRange{First: partial.Blocks[0].Day, Last: partial.Blocks[unsentCount-1].Day}
+	partial.Blocks, partial.Summary.Withholding = partial.Blocks[unsentCount:], []*wire.DayRange{unsentDays}
+	for _, digest := range s.GetManifest().Digests[:unsentCount] {
+		partial.Summary.UnsentDigest += digest
+	}
 	partial.Summary.Digest -= partial.Summary.UnsentDigest
 	partial.Summary.Epoch = s.epoch
 	partial.Summary.Version, err = s.ReserveVersion(partial.Summary.Digest)

@@ -32,7 +32,7 @@ func (g *Gateway) AddRestartGap() error {
 			return nil
 		}
 		// The lost disk has accepted transactions of the whole correction window.
-		first := e.getDay(max(backupTime-int64(e.getWindow().Seconds()), e.draft.recordingSince))
+		first := max(e.getFirstAcceptedDay(backupTime), e.getDay(e.draft.recordingSince))
 		days := daySet{{First: first, Last: max(first, e.getDay(e.clock.getStartTime().Unix()))}}
 		return e.listPossiblyLostDays(days, "the aggregators have lost data, and cannot show that this disk is no backup")
 	})

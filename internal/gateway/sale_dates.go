@@ -173,5 +173,5 @@ func (e *engine) listDaysOfKnownRefunds(held *quarantine) (groups []cell.DayRang
 
 // getFirstSaleDay returns the first day whose sales a refund that is paid on paidDay can revise.
 func (e *engine) getFirstSaleDay(paidDay cell.Day) cell.Day {
-	return max(paidDay-cell.Day(e.catalog.CorrectionWindowDays), 0)
+	return max(paidDay-cell.Day(e.getLongestWindowDays(paidDay)), 0)
 }
