@@ -83,15 +83,19 @@ func describeParts(totals []partTotal, originalIDs []string) string {
 	return cmp.Or(strings.Join(texts, ", "), "no item")
 }
 
-// rejectConflict also makes gaps of the days of recorded and its originals, since either receipt can be the wrong one.
 func (p *importPlan) rejectConflict(e *entry, recorded *recordedReceipt, remedy string) {
-	both := *e
-	both.originalIDs = slices.DeleteFunc(slices.Concat(e.originalIDs, recorded.originalIDs),
-		func(id string) bool { return id == "" })
-	rejection := both.buildRecord(codeConflict, fmt.Sprintf(
+	p.addConflict(e, recorded, fmt.Sprintf(
 		"the receipt is already recorded as %q, at %s with %s, and this copy has %s; %s", recorded.id,
 		recorded.time.In(e.time.Location()).Format(time.RFC3339), describeParts(recorded.parts, recorded.originalIDs),
 		describeParts(e.listTotals(), e.originalIDs), remedy))
+}
+
+// addConflict also makes gaps of the days of recorded and its originals, since either receipt can be the wrong one.
+func (p *importPlan) addConflict(e *entry, recorded *recordedReceipt, message string) {
+	both := *e
+	both.originalIDs = slices.DeleteFunc(slices.Concat(e.originalIDs, recorded.originalIDs),
+		func(id string) bool { return id == "" })
+	rejection := both.buildRecord(codeConflict, message)
 	rejection.recordedTime = recorded.time
 	if !canBeSameTime(recorded.time, e.time) {
 		rejection.duration = 0

@@ -41,6 +41,10 @@ func (i *Import) buildPlan(set *recordedSet, skipsIDCheck bool) (*importPlan, er
 	if len(doubtful) == 1 && set.hasSeconds {
 		similar[doubtful[0]] = matches[doubtful[0].id]
 	}
+	var fileCopies map[*entry]fileCopy
+	if !skipsIDCheck {
+		fileCopies = i.findFileCopies()
+	}
 	for _, e := range entries {
 		switch recorded, holder := matches[e.id], set.byID[e.id]; {
 		case !e.isReceipt():
@@ -50,6 +54,8 @@ func (i *Import) buildPlan(set *recordedSet, skipsIDCheck bool) (*importPlan, er
 			p.rejectConflict(e, similar[e], remedySimilar)
 		case recorded != nil:
 			p.addMatched(e, recorded)
+		case fileCopies[e].entry != nil:
+			p.rejectFileCopy(e, fileCopies[e])
 		case holder != nil && !p.assignFreeID(e, holder):
 			p.rejectConflict(e, holder, remedyTakenID)
 		case len(e.parts) > 0:

@@ -68,15 +68,19 @@ func newRecordedSet(transactions []client.RecordedTransaction) *recordedSet {
 		}
 	}
 	for _, r := range receipts {
-		minute, number := r.time.Unix()/secondsPerMinute, numberDay{r.key.number, cell.GetDay(r.time.UTC())}
-		set.byMinute[minute], set.byNumber[number] = append(set.byMinute[minute], r), append(set.byNumber[number], r)
-		set.hasExactNumber[number.day] = set.hasExactNumber[number.day] || isExactLongNumber(number.number)
-		set.hasSeconds = set.hasSeconds || !isWholeMinute(r.time)
+		set.indexReceipt(r)
 		if strings.ContainsAny(r.id, respellingCharacters) {
 			set.byID[r.key.formatID()] = cmp.Or(set.byID[r.key.formatID()], r)
 		}
 	}
 	return set
+}
+
+func (s *recordedSet) indexReceipt(r *recordedReceipt) {
+	minute, number := r.time.Unix()/secondsPerMinute, numberDay{r.key.number, cell.GetDay(r.time.UTC())}
+	s.byMinute[minute], s.byNumber[number] = append(s.byMinute[minute], r), append(s.byNumber[number], r)
+	s.hasExactNumber[number.day] = s.hasExactNumber[number.day] || isExactLongNumber(number.number)
+	s.hasSeconds = s.hasSeconds || !isWholeMinute(r.time)
 }
 
 // listUnmatched returns the unmatched receipts whose time can be instant.
