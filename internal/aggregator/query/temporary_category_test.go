@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
@@ -38,4 +39,24 @@ func TestCategoryListedAgainAndDeletedDuringAnOutageIsNotExact(t *testing.T) {
 	f := newGatewayFixture(t, 1)
 	f.addAndDeleteKefir()
 	f.requireTemporaryKefirIsNotExact()
+}
+
+func TestDeletedCategoryKeepsItsSalesUntilTheGatewayHasTheCatalog(t *testing.T) {
+	f := newGatewayFixture(t, 1)
+	f.file.Aggregators = buildAggregators(len(f.nodes))
+	f.file.Categories = slices.DeleteFunc(f.file.Categories, func(c chain.FileCategory) bool { return c.ID == "milk" })
+	catalog := compileFile(t, f.file, f.catalog)
+	placeShards(catalog, len(f.nodes), len(f.gateways), func(code int) int { return code })
+	f.installCatalog(catalog)
+	f.advanceClock("01 10:10")
+	f.sendMilkSales(20, "01 10:10")
+	f.requireNoError(f.gateways[0].SetCatalog(catalog.ForStore(0)))
+	f.sendMilkSales(30, "01 10:10")
+	f.advanceClock("02 07:10")
+	for category, expected := range map[string]string{"milk": "[2000 2000]", chain.UnknownID: "[3000 3000]"} {
+		query := buildDayQuery(1, "sales_cents_low", "sales_cents_high")
+		query.Filter.Category = []string{category}
+		assertRows(t, f.execute(0, query), expected)
+	}
+	assertRows(t, f.execute(0, buildDayQuery(1, "sales_cents")), "[5000]")
 }
