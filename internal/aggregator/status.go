@@ -10,6 +10,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/buildinfo"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
 )
 
 // Status is the body of GET /v1/status.
@@ -64,6 +65,25 @@ type ShardStatus struct {
 
 // GetStatus returns the state of the node, its peers and its shards.
 func (n *Node) GetStatus() Status {
+	status := n.buildCoreStatus()
+	// The disk is read after IsReady, so a ready node reports no store that it has fetched from a peer.
+	status.RestoredStoreCount, status.LostStores = n.countRestoredStores(), n.recorder.listLostStores()
+	return status
+}
+
+// countRestoredStores confirms each store on the disk. After a start no state is visible yet, so GetRestoredStores
+// briefly lists every store that was ever restored.
+func (n *Node) countRestoredStores() (count int) {
+	for code := range n.GetRestoredStores() {
+		record := n.db.GetRecord(code)
+		if crdt.IsRestored(record.Summary.GetEpoch(), record.Promise.Epoch) {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *Node) buildCoreStatus() Status {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	catalog := n.GetCatalog()
@@ -73,8 +93,7 @@ func (n *Node) GetStatus() Status {
 		GatewaySessionCount: n.sessions.countOpen(),
 		Peers:               []PeerStatus{}, Shards: []ShardStatus{}, counters: n.core.GetCounters(),
 		CatalogFormat: chain.CatalogFormat, CertificateExpiry: n.config.Bundle.GetCertificateExpiry(),
-		IsDiskFailing: n.core.IsDiskFailing(), RestoredStoreCount: len(*n.core.GetRestoredStores()),
-		LostStores: *n.recorder.lostIDs.Load(),
+		IsDiskFailing: n.core.IsDiskFailing(),
 	}
 	if revision := n.sessions.highestRevision.Load(); revision > catalog.Revision {
 		status.NewerGatewayRevision = revision

@@ -20,7 +20,7 @@ type storeRecorder struct {
 	records map[string]pki.StoreRecord
 	isDirty bool
 	warning rate.Sometimes
-	// lostIDs is the last result of listLostStores.
+	// lostIDs has the stores that were lost at the last updateRecords.
 	lostIDs atomic.Pointer[[]string]
 }
 
@@ -64,7 +64,13 @@ func (r *storeRecorder) updateRecords() {
 			r.records[store.ID], r.isDirty = record, true
 		}
 	}
-	r.lostIDs.Store(new(r.listLostStores()))
+	var syncedIDs []string
+	for id, record := range r.records {
+		if record.HasSynced {
+			syncedIDs = append(syncedIDs, id)
+		}
+	}
+	r.lostIDs.Store(new(r.selectMissingStores(syncedIDs)))
 	if !r.isDirty {
 		return
 	}
@@ -77,17 +83,19 @@ func (r *storeRecorder) updateRecords() {
 	}
 }
 
-// listLostStores returns the ids of the stores that have synced, and that the node's catalog or its own shards lack.
-func (r *storeRecorder) listLostStores() (ids []string) {
+// listLostStores returns the ids of the stores that have synced and are still missing. It is safe for concurrent use.
+func (r *storeRecorder) listLostStores() []string { return r.selectMissingStores(*r.lostIDs.Load()) }
+
+// selectMissingStores returns, sorted, those of candidateIDs that the node's catalog or its own shards lack.
+func (r *storeRecorder) selectMissingStores(candidateIDs []string) (ids []string) {
 	n, active := r.node, r.node.active.Load()
 	isHeld := make([]bool, len(active.catalog.Placement.Shards))
 	for code, shard := range active.catalog.Placement.Shards {
 		isHeld[code] = slices.Contains(shard.Replicas, n.GetID())
 	}
-	for id, record := range r.records {
+	for _, id := range candidateIDs {
 		code, isKnown := active.index.Stores[id]
-		if record.HasSynced &&
-			(!isKnown || isHeld[active.catalog.Stores[code].Shard] && n.db.GetRecord(code).Summary.GetVersion() == 0) {
+		if !isKnown || isHeld[active.catalog.Stores[code].Shard] && n.db.GetRecord(code).Summary.GetVersion() == 0 {
 			ids = append(ids, id)
 		}
 	}
