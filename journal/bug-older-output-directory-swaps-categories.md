@@ -5,12 +5,12 @@
   A gateway that was ahead took no edit, so a new category was an exact 0.
 - **Cause.** The older directory reused revisions and codes, and both sides compared only revision numbers.
 - **Fix.**
-  - `hello` carries the count and a digest of the gateway's products, with the members that each folded one had when its code was allocated. An aggregator refuses each request unless its own products match.
+  - `hello` carries the count of the gateway's products, a digest of their ids, and one of the members that each folded one had when its code was allocated. An aggregator refuses each request unless its own products match.
   - While a store is restored or lost, or a gateway has reported a higher revision than the directory's, the next revision is the Unix time in milliseconds.
     Every gateway then receives that catalog and checks its codes, and a push of a skipped revision is refused. That covers earlier releases, which send no digest.
   - A gateway with a higher revision is refused until then, if its store is restored or has no state.
   - A gateway requires only the codes that its data uses. Otherwise the jump would cut it off at once for a lost region, shard move or revocation. It keeps recording beside a bundle with other codes.
-- **Cost.** Two optional fields in `hello`, and two in the status. Revisions have 13 digits after such an edit. A gateway with a new category cannot use a replica that lacks it yet.
+- **Cost.** Three optional fields in `hello`, and two in the status. Revisions have 13 digits after such an edit. A gateway with a new category cannot use a replica that lacks it yet.
 - **Tried and rejected.**
   - Only a check at the gateway: it gets no catalog of a lower or equal revision, and its first push precedes the welcome.
   - Ending the stream at a wrong digest. The compilers of 7c8327c and c96d0c9 added moved categories to a folded product, so a gateway with one of their older catalogs must still receive the newer one.

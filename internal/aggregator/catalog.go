@@ -26,7 +26,7 @@ type activeCatalog struct {
 	// minPushRevision is the result of findMinPushRevision.
 	minPushRevision uint64
 	// productDigests is catalog.ListProductDigests.
-	productDigests []uint64
+	productDigests []chain.ProductDigest
 	// revokedSerials also has those that the bundle has saved from a later catalog.
 	revokedSerials []string
 	// encodedRevocations is nil, and revocationsDigest 0, unless the node has a revocation that catalog lacks.

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -41,11 +42,16 @@ func (s *gatewaySession) buildProductRefusal(request *wire.GatewayMessage) *wire
 	active, hello := s.node.active.Load(), s.hello.Load()
 	count, ownCount := uint64(hello.GetProductCount()), uint64(len(active.catalog.Products))
 	isCountValid := count == ownCount || count < ownCount && hello.GetHello() < active.catalog.Revision
-	if count == 0 || isCountValid && active.productDigests[count] == hello.GetProductDigest() {
+	if count == 0 || isCountValid && hasProductDigest(hello, active.productDigests[count]) {
 		return nil
 	}
 	refusal := &wire.Refusal{Message: fmt.Sprintf("the gateway's chain revision %d has other category codes than "+
 		"revision %d of aggregator %s; run storesum cluster apply or, after a restore, see docs/backup.md",
 		hello.GetHello(), active.catalog.Revision, s.node.GetID())}
 	return &wire.AggregatorMessage{RequestId: request.RequestId, Body: &wire.AggregatorMessage_Refusal{Refusal: refusal}}
+}
+
+// hasProductDigest compares only the ids if hello is of an earlier release, which sends no member_digest.
+func hasProductDigest(hello *wire.GatewayMessage, digest chain.ProductDigest) bool {
+	return hello.ProductDigest == digest.IDs && (hello.MemberDigest == 0 || hello.MemberDigest == digest.Members)
 }

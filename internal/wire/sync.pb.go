@@ -95,9 +95,11 @@ type GatewayMessage struct {
 	Downloads []*Progress `protobuf:"bytes,21,rep,name=downloads,proto3" json:"downloads,omitempty"`
 	// With the first hello of a connection, and with a later one if it has changed.
 	Info *GatewayInfo `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"`
-	// With hello: the number of products in the gateway's catalog, and their digest. 0 from an earlier release.
+	// With hello: the number of products in the gateway's catalog, and the digest of their ids. 0 from an earlier release.
 	ProductCount  uint32 `protobuf:"varint,31,opt,name=product_count,json=productCount,proto3" json:"product_count,omitempty"`
 	ProductDigest uint64 `protobuf:"fixed64,32,opt,name=product_digest,json=productDigest,proto3" json:"product_digest,omitempty"`
+	// With hello: the digest of those products' members. 0 from an earlier release.
+	MemberDigest  uint64 `protobuf:"fixed64,33,opt,name=member_digest,json=memberDigest,proto3" json:"member_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *GatewayMessage) GetProductCount() uint32 {
 func (x *GatewayMessage) GetProductDigest() uint64 {
 	if x != nil {
 		return x.ProductDigest
+	}
+	return 0
+}
+
+func (x *GatewayMessage) GetMemberDigest() uint64 {
+	if x != nil {
+		return x.MemberDigest
 	}
 	return 0
 }
@@ -805,7 +814,7 @@ var File_sync_proto protoreflect.FileDescriptor
 const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\xfc\x03\n" +
+	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\xa1\x04\n" +
 	"\x0eGatewayMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -819,7 +828,8 @@ const file_sync_proto_rawDesc = "" +
 	"\tdownloads\x18\x15 \x03(\v2\x15.storesum.v1.ProgressR\tdownloads\x12,\n" +
 	"\x04info\x18\x1e \x01(\v2\x18.storesum.v1.GatewayInfoR\x04info\x12#\n" +
 	"\rproduct_count\x18\x1f \x01(\rR\fproductCount\x12%\n" +
-	"\x0eproduct_digest\x18  \x01(\x06R\rproductDigestB\x06\n" +
+	"\x0eproduct_digest\x18  \x01(\x06R\rproductDigest\x12#\n" +
+	"\rmember_digest\x18! \x01(\x06R\fmemberDigestB\x06\n" +
 	"\x04bodyJ\x04\b\x06\x10\a\"\xa1\x05\n" +
 	"\x11AggregatorMessage\x12\x1d\n" +
 	"\n" +

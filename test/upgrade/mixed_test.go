@@ -14,7 +14,7 @@ import (
 
 func TestPreviousReleaseRunsWithCurrentNodes(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{clustertest.PreviousCommit, clustertest.ThirdCommit} {
+	for _, commit := range []string{clustertest.PreviousCommit, clustertest.ThirdCommit, clustertest.LatestCommit} {
 		previous := buildRelease(t, commit)
 		// 4 aggregators have overlapping replica sets, and 6 have two disjoint ones.
 		for _, aggregatorCount := range []int{3, 4, 6} {

@@ -18,7 +18,9 @@ import (
 // TestReleasedDataOpensWhole opens each kind of data while no other copy is running, so that no repair hides a loss.
 func TestReleasedDataOpensWhole(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{clustertest.FirstCommit, clustertest.PreviousCommit, clustertest.ThirdCommit} {
+	for _, commit := range []string{
+		clustertest.FirstCommit, clustertest.PreviousCommit, clustertest.ThirdCommit, clustertest.LatestCommit,
+	} {
 		t.Run(commit[:7], func(t *testing.T) {
 			t.Parallel()
 			runOfflineUpgrade(startFixture(t, buildRelease(t, commit), 3))

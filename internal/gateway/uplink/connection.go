@@ -218,13 +218,13 @@ func (c *connection) sendMessage(message *wire.GatewayMessage) {
 func (c *connection) sendHello() {
 	c.isAwaitingWelcome, c.helloSentAt = true, time.Now()
 	c.heartbeat.Reset(heartbeatInterval)
-	digests := c.config.Catalog.ListProductDigests()
+	count, digests := len(c.config.Catalog.Products), c.config.Catalog.ListProductDigests()
 	c.sendMessage(&wire.GatewayMessage{
 		Body:      &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision},
 		Downloads: []*wire.Progress{c.catalogDownload.GetProgress(), c.replyDownload.GetProgress()},
 		Info:      c.takeChangedInfo(),
 
-		ProductCount: uint32(len(digests) - 1), ProductDigest: digests[len(digests)-1],
+		ProductCount: uint32(count), ProductDigest: digests[count].IDs, MemberDigest: digests[count].Members,
 	})
 }
 

@@ -2,9 +2,11 @@ package cases
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -25,6 +27,34 @@ func startEarlierGateway(t *testing.T, end time.Time) (*fixture, *store) {
 // Its hello has no digest of its products, so its own check of the newer catalog must precede its first push.
 func TestEarlierGatewayWithOtherCategoryCodesIsRefused(t *testing.T) {
 	requireRefusalOfOtherCategoryCodes(startEarlierGateway(t, getTime(0, 12)))
+}
+
+// The hello of LatestCommit has a digest of the products' ids, and none of their members.
+func TestGatewaySyncsWhenOneSideHasNoMemberDigest(t *testing.T) {
+	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.LatestCommit), "storesum")
+	for name, isGatewayEarlier := range map[string]bool{"earlier gateway": true, "earlier aggregators": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, fixtureOptions{storeCount: 1})
+			s := f.stores[0]
+			for _, node := range f.ListNodes() {
+				if (node == s.Node) == isGatewayEarlier {
+					node.Binary = binary
+				}
+			}
+			f.requireNoError(f.Start(f.ctx))
+			status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
+				return strings.Contains(status.SyncError, "other category codes") || status.AckedVersion > 0
+			})
+			if status.AckedVersion == 0 {
+				t.Fatalf("the gateway is refused: %s", status.SyncError)
+			}
+			f.Chain.Categories[0].Department = "bakery"
+			f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+			f.applyChain()
+			s.waitForStatus("on revision 2", func(status gatewayStatus) bool { return status.ChainRevision == 2 })
+			s.requireSyncWithKefir()
+		})
+	}
 }
 
 // It takes every lower central version for its ancestor.

@@ -166,6 +166,28 @@ func requireRefusalUntilApply(t *testing.T, lostRevision uint64) {
 	s.requireSyncWithKefir()
 }
 
+// Both catalogs have revision 2 and equal ids, so only member_digest differs.
+func TestGatewayWithOtherMembersIsRefused(t *testing.T) {
+	f, s := startTradingStore(t, getTime(0, 12))
+	oldOutput, categories := f.copyDirectory(f.BundleDirectory), f.Chain.Categories
+	f.startOnEmptyDisksWithOldBundles(func() {
+		categories[0].Department = "bakery"
+		f.applyChain()
+		s.waitForStatus("on revision 2", func(status gatewayStatus) bool { return status.ChainRevision == 2 })
+		s.Kill()
+		f.replaceOutputDirectory(oldOutput)
+	})
+	categories[0].Department, categories[2].Department = "dairy", "bakery"
+	f.applyChain()
+	s.restartAtTillTime()
+	status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "other category codes") || status.Connected
+	})
+	if status.Connected {
+		t.Error("the gateway has synced with other members in a folded product")
+	}
+}
+
 func TestGatewaySyncsAfterALostMoveOfACategory(t *testing.T) {
 	if knownbug.ExpectFailure(t, `the gateway is refused: .*(other category codes|lost its id)`) {
 		return
