@@ -201,6 +201,8 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 	if syntaxError, isSyntaxError := errors.AsType[*xml.SyntaxError](p.err); isSyntaxError {
 		syntaxError.Line += p.line - 1
 	}
+	transaction.normalizeLinks(r.mapping)
+	transaction.collectUnreadLines()
 	p.storeIDs, p.skipReason = transaction.listStoreIDs(), transaction.findSkipReason(r.mapping)
 	p.currency, p.estimatedCents = parseCurrency(transaction.CurrencyCode), transaction.estimateAmount(r.decimalCount)
 	converter := posLogConverter{source: r.source, transaction: &transaction, receipt: &receipt{fileLines: []int{p.line}}}

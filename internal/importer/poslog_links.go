@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -24,18 +25,69 @@ func (t *posLogTransaction) listLinks(isMatch func(reasonCode string) bool) (mat
 	return matches
 }
 
+func isVoidReason(reasonCode string) bool { return posLogStatuses[reasonCode].isVoid() }
+
+func isReturnReason(reasonCode string) bool { return posLogStatuses[reasonCode] == statusReturn }
+
+// isUnknownReason reports whether a link with reasonCode is none of a void, a return or a resumed transaction.
+func isUnknownReason(reasonCode string) bool {
+	return !isVoidReason(reasonCode) && !isReturnReason(reasonCode) && posLogStatuses[reasonCode] != statusUnfinished &&
+		!strings.Contains(reasonCode, "resume")
+}
+
+// normalizeLinks adds the links of a ControlTransaction to the header, and translates unknown reasons by mapping.Types.
+func (t *posLogTransaction) normalizeLinks(mapping *Mapping) {
+	t.TransactionLink = append(t.TransactionLink, t.ControlLinks...)
+	retail := cmp.Or(t.RetailTransaction, &posLogRetail{})
+	for _, links := range [...][]posLogLink{t.TransactionLink, retail.TransactionLink} {
+		for index, link := range links {
+			if link.ReasonCode != "" && isUnknownReason(normalizeStatus(link.ReasonCode)) {
+				links[index].ReasonCode = mapping.translateType(link.ReasonCode)
+			}
+		}
+	}
+}
+
 // findVoidLink returns the link to the transaction that this one voids, or nil.
-func (t *posLogTransaction) findVoidLink() *posLogLink {
-	return cmp.Or(t.listLinks(func(reasonCode string) bool { return posLogStatuses[reasonCode].isVoid() })...)
+func (t *posLogTransaction) findVoidLink() *posLogLink { return cmp.Or(t.listLinks(isVoidReason)...) }
+
+// listVoidLinks returns the links with the reason of a void, or else those that can be a void's under status.
+func (t *posLogTransaction) listVoidLinks(status posLogStatus) []*posLogLink {
+	if links := t.listLinks(isVoidReason); links != nil {
+		return links
+	}
+	return t.listLinks(func(reasonCode string) bool {
+		return isUnknownReason(reasonCode) && (strings.Contains(reasonCode, "void") || status == statusPostVoided ||
+			status == statusVoided && (reasonCode == "" || !t.RetailTransaction.hasItem()))
+	})
 }
 
-// findUnexplainedVoidLink returns a link without a reason if status is that of a void, or else nil.
-func (t *posLogTransaction) findUnexplainedVoidLink(status posLogStatus) *posLogLink {
-	return cmp.Or(t.listLinks(func(reasonCode string) bool { return reasonCode == "" && status.isVoid() })...)
+// checkVoidLinks requires links to name one transaction, with the reason of a void or with none.
+func (c *posLogConverter) checkVoidLinks(links []*posLogLink, defaultDate string) error {
+	var ids []string
+	for _, link := range links {
+		if reasonCode := normalizeStatus(link.ReasonCode); reasonCode != "" && !isVoidReason(reasonCode) {
+			return fmt.Errorf("a link with the ReasonCode %.40q can be a void; map it to void or ignore in the "+
+				"mapping's types", link.ReasonCode)
+		}
+		if id, err := c.buildLinkID(link, defaultDate); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	if len(slices.Compact(ids)) > 1 {
+		return errors.New("the void links to several transactions; give each link its own transaction")
+	}
+	return nil
 }
 
-func (t *posLogTransaction) listReturnLinks() []*posLogLink {
-	return t.listLinks(func(reasonCode string) bool { return posLogStatuses[reasonCode] == statusReturn })
+// listReturnLinks returns the links with the reason of a return, or else, beside a refund, those with an unknown one.
+func (c *posLogConverter) listReturnLinks() []*posLogLink {
+	isRefund := func(line posLogLine) bool { return line.estimateAmount(c.decimalCount) < 0 }
+	links := c.transaction.listLinks(isReturnReason)
+	if links == nil && (c.isAllReturned || slices.ContainsFunc(c.transaction.RetailTransaction.LineItem, isRefund)) {
+		return c.transaction.listLinks(isUnknownReason)
+	}
+	return links
 }
 
 func (c *posLogConverter) isLocalLink(link *posLogLink) bool {
@@ -84,7 +136,7 @@ func (c *posLogConverter) findTillDay(instant time.Time) (cell.Day, error) {
 func (c *posLogConverter) setOriginalID(line *tillLine, item *posLogItem) error {
 	links := []*posLogLink{item.TransactionLink}
 	if item.TransactionLink == nil {
-		links = c.transaction.listReturnLinks()
+		links = c.listReturnLinks()
 	}
 	for index, link := range links {
 		id, err := c.buildLinkID(link, "")
@@ -114,8 +166,10 @@ func (c *posLogConverter) listLinkedLines() (lines []tillLine) {
 	}
 	t := c.transaction
 	status, _ := t.getStatus(c.mapping)
-	addLink(cmp.Or(t.findVoidLink(), t.findUnexplainedVoidLink(status)), t.getDateText(t.getTimeText()))
-	for _, link := range t.listReturnLinks() {
+	for _, link := range t.listVoidLinks(status) {
+		addLink(link, t.getDateText(t.getTimeText()))
+	}
+	for _, link := range c.listReturnLinks() {
 		addLink(link, "")
 	}
 	for index := range t.RetailTransaction.LineItem {

@@ -90,11 +90,15 @@ func (c *posLogConverter) convertTransaction() error {
 		return err
 	}
 	if c.transaction.LineItem != nil {
-		return errors.New("<LineItem> is not inside a <RetailTransaction>")
+		return errors.New("<LineItem> is not directly inside a <RetailTransaction>")
 	}
 	c.isPostVoided = status == statusPostVoided
-	if link := cmp.Or(c.transaction.findVoidLink(), c.transaction.findUnexplainedVoidLink(status)); link != nil {
-		originalID, err := c.buildLinkID(link, c.transaction.getDateText(c.transaction.getTimeText()))
+	if links := c.transaction.listVoidLinks(status); links != nil {
+		link, date := links[0], c.transaction.getDateText(c.transaction.getTimeText())
+		if err := c.checkVoidLinks(links, date); err != nil {
+			return err
+		}
+		originalID, err := c.buildLinkID(link, date)
 		switch {
 		case !c.isLocalLink(link):
 			return errors.New("the void cancels a transaction of another store")

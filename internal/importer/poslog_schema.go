@@ -56,10 +56,12 @@ type posLogTransaction struct {
 	EndDateTime       string
 	CurrencyCode      string
 	TransactionLink   []posLogLink
+	ControlLinks      []posLogLink `xml:"ControlTransaction>TransactionLink"`
 	RetailTransaction *posLogRetail
 	// The lines of these are not recorded.
 	CustomerOrderTransaction *posLogRetail
 	LineItem                 []posLogLine
+	UnknownElements          []struct{ LineItem []posLogLine } `xml:",any"`
 }
 
 type posLogRetail struct {
@@ -71,6 +73,7 @@ type posLogRetail struct {
 	TransactionType   string
 	ReceiptDateTime   string
 	LineItem          []posLogLine
+	NestedLines       []posLogLine `xml:"LineItems>LineItem"`
 	Total             []posLogTotal
 	TransactionLink   []posLogLink
 	CustomerID        string `xml:"LoyaltyAccount>CustomerID"`
@@ -233,6 +236,19 @@ func (r *posLogRetail) hasItem() bool {
 		item, _ := line.getItem()
 		return item != nil
 	})
+}
+
+// collectUnreadLines adds to t.LineItem the items in unknown elements, so that they reject the transaction. Beside the
+// items of a RetailTransaction they are only an extension's copy.
+func (t *posLogTransaction) collectUnreadLines() {
+	retail := cmp.Or(t.RetailTransaction, &posLogRetail{})
+	unread := posLogRetail{LineItem: retail.NestedLines}
+	for _, element := range t.UnknownElements {
+		unread.LineItem = append(unread.LineItem, element.LineItem...)
+	}
+	if unread.hasItem() && !retail.hasItem() && t.findVoidLink() == nil {
+		t.LineItem = append(t.LineItem, unread.LineItem...)
+	}
 }
 
 func (r *posLogRetail) isTendered() bool {

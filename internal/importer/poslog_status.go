@@ -98,7 +98,7 @@ func (s posLogStatus) isVoid() bool { return s == statusVoided || s == statusPos
 
 // findSkipReason names the class of a transaction that moved no money, or returns "".
 func (t *posLogTransaction) findSkipReason(mapping *Mapping) string {
-	isVoid := t.findVoidLink() != nil
+	isVoid := t.listVoidLinks(statusFinished) != nil
 	switch {
 	case t.RetailTransaction != nil:
 	case t.CustomerOrderTransaction != nil:
@@ -110,7 +110,7 @@ func (t *posLogTransaction) findSkipReason(mapping *Mapping) string {
 	}
 	retail := t.RetailTransaction
 	status, _ := t.getStatus(mapping)
-	isVoid = isVoid || t.findUnexplainedVoidLink(status) != nil
+	isVoid = t.listVoidLinks(status) != nil
 	isAmountDue := strings.Trim(retail.getTotal(totalGrand), "0.") != "" && !retail.isTendered()
 	switch {
 	case t.isTraining() || retail.isTraining() || status == statusTraining:

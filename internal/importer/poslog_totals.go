@@ -14,6 +14,10 @@ type posLogTotals struct {
 	hasGrand, hasNet               bool
 	// isTaxSigned is set if taxCents has its true sign, which on an exchange can differ from that of the total.
 	isTaxSigned bool
+	// isTaxImplied is set if taxCents is only the grand total less the net total, which includes a cash rounding.
+	isTaxImplied bool
+	// taxError is set if taxCents is doubtful. The grand total confirms an added tax, but not an included one.
+	taxError error
 }
 
 // sumTaxes rounds each tax, since tills state the tax of an item with more decimals than the currency has.
@@ -55,10 +59,14 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 		itemTaxCents += detail.taxCents
 		unsignedTaxCents += getMagnitude(detail.taxCents)
 	}
-	if !hasTax {
-		if totals.hasGrand && totals.hasNet {
-			impliedTaxCents = totals.grandCents - totals.netCents
-		}
+	if totals.hasGrand && totals.hasNet {
+		impliedTaxCents = totals.grandCents - totals.netCents
+	}
+	if hasTax {
+		taxCents, totals.taxError = c.selectTaxTotal(taxCents, impliedTaxCents, itemTaxCents, c.taxLineCents)
+	} else {
+		totals.isTaxImplied = c.taxLineCents == 0 && itemTaxCents == 0 && impliedTaxCents != 0
+		totals.taxError = c.checkTaxLines(impliedTaxCents, itemTaxCents)
 		// An item's tax can be from before a basket discount, which lowers it.
 		if c.receipt.hasKind(kindDiscount) && impliedTaxCents != 0 &&
 			getMagnitude(impliedTaxCents) < getMagnitude(itemTaxCents) {
@@ -72,6 +80,47 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 		totals.taxCents, totals.isTaxSigned = itemTaxCents, true
 	}
 	return totals, err
+}
+
+// selectTaxTotal returns the first tax total or, if there is one for each rate, their sum. otherTaxCents holds the
+// transaction's other statements of its tax, which show that.
+func (c *posLogConverter) selectTaxTotal(firstCents int64, otherTaxCents ...int64) (int64, error) {
+	var sumCents, nonzeroCount int64
+	for _, total := range c.transaction.RetailTransaction.Total {
+		if total.TotalType != totalTax {
+			continue
+		}
+		amountCents, err := parseAmount(cmp.Or(strings.TrimSpace(total.Amount), "0"), c.decimalCount)
+		if err != nil {
+			return firstCents, err
+		} else if amountCents != 0 {
+			sumCents, nonzeroCount = sumCents+amountCents, nonzeroCount+1
+		}
+	}
+	for _, otherCents := range otherTaxCents {
+		for _, taxCents := range [...]int64{firstCents, sumCents} {
+			if otherCents != 0 && getMagnitude(otherCents) == getMagnitude(taxCents) {
+				return taxCents, nil
+			}
+		}
+	}
+	if sumCents == firstCents || nonzeroCount > 2 && sumCents == 2*firstCents {
+		return firstCents, nil
+	}
+	return firstCents, errors.New("nothing shows whether several " + totalTax + " totals add up; keep only the whole tax")
+}
+
+// checkTaxLines fails if tax lines that the items do not confirm exceed impliedTaxCents by more than rounding does.
+// They can be below it, since some tills leave fees out of the net total.
+func (c *posLogConverter) checkTaxLines(impliedTaxCents, itemTaxCents int64) error {
+	toleranceCents := c.roundingCents + int64(len(c.details))
+	if getMagnitude(impliedTaxCents) <= c.roundingCents || itemTaxCents != 0 && (c.receipt.isExchange() ||
+		getMagnitude(c.taxLineCents) == getMagnitude(itemTaxCents)) ||
+		getMagnitude(c.taxLineCents) <= getMagnitude(impliedTaxCents)+toleranceCents {
+		return nil
+	}
+	return fmt.Errorf("the tax lines sum to %d minor units, and the grand total less the net total is %d; "+
+		"remove a line that repeats the others", c.taxLineCents, impliedTaxCents)
 }
 
 // matchLines reports whether lines that sum to lineCents explain the totals, with tax added to them or included in
@@ -197,8 +246,14 @@ func (c *posLogConverter) reconcileTotals() error {
 		case isIncluded == nil && c.hasVAT:
 			return errors.New("nothing shows whether the prices include their VAT; set prices_include_tax in the mapping")
 		}
-		if isIncluded == nil || !*isIncluded {
+		isAdded := isIncluded == nil || !*isIncluded
+		switch {
+		case totals.taxError != nil && (!isAdded || totals.hasGrand && canBeIncluded):
+			return totals.taxError
+		case isAdded:
 			return nil
+		case totals.isTaxImplied:
+			taxCents -= reading.roundingCents
 		}
 		return c.removeTax(taxCents)
 	}
