@@ -54,15 +54,20 @@ type stretch struct {
 
 // fingerprint sums the hashes of a file's rows: once without their receipt numbers, and once without their times.
 // Only onlyTimes includes the rows whose fields may have shifted.
-type fingerprint struct{ withTimes, withNumbers, onlyTimes uint64 }
+type fingerprint struct {
+	withTimes, withNumbers, onlyTimes uint64
+	hasShiftedRow                     bool
+}
 
 // selectHash returns the hash that a correction of the times or of the numbers leaves unchanged.
 func (f fingerprint) selectHash(hasTime, hasNumber bool) uint64 {
 	switch {
 	case hasTime && hasNumber:
 		return f.withTimes + f.withNumbers
+	case hasTime && f.hasShiftedRow:
+		return f.onlyTimes
 	case hasTime:
-		return cmp.Or(f.withTimes, f.onlyTimes)
+		return f.withTimes
 	}
 	return f.withNumbers
 }
@@ -93,6 +98,9 @@ func hashAmount(number string, netCents int64) uint32 {
 }
 
 func (e *entry) getMark() uint32 { return markReceipt(parseID(e.id).number, e.time) }
+
+// getLaneMark is getMark with the lane, if the id has one. Lanes with daily numbers often share a number and a minute.
+func (e *entry) getLaneMark() uint32 { return (e.getMark() ^ hashField(parseID(e.id).lane)) | 1 }
 
 func (e *entry) getDay() cell.Day { return e.source.getBusinessDay(e.time) }
 
@@ -137,6 +145,8 @@ type fileLayout struct {
 	// entries is in the order of the file's lines.
 	entries []*entry
 	marks   map[cell.Day]map[uint32]bool
+	// laneMarks is built by the first call of covers.
+	laneMarks map[uint32]bool
 	// bounds holds the first and the last entry of each day.
 	bounds map[cell.Day][2]*entry
 	// isInOrder is set if the days ascend or descend.
@@ -196,7 +206,7 @@ func (l *fileLayout) findStretch(firstLine, lastLine int, hasTime bool) stretch 
 	if ends[0] == ends[1] {
 		ends = l.bounds[days[0]]
 	}
-	return stretch{min(days[0], days[1]), max(days[0], days[1]), ends[0].getMark(), ends[1].getMark(), count}
+	return stretch{min(days[0], days[1]), max(days[0], days[1]), ends[0].getLaneMark(), ends[1].getLaneMark(), count}
 }
 
 // newDayStretch returns the stretch of a day whose receipts have marks, which must not be empty.
@@ -205,8 +215,17 @@ func newDayStretch(day cell.Day, marks map[uint32]bool) stretch {
 	return stretch{day, day, slices.Min(listed), slices.Max(listed), len(listed)}
 }
 
+// covers also accepts marks without a lane, as in the stretch of a whole day and in those of earlier releases.
 func (l *fileLayout) covers(s stretch) bool {
-	hasMark := func(mark uint32) bool { return l.marks[s.firstDay][mark] || l.marks[s.lastDay][mark] }
+	if l.laneMarks == nil {
+		l.laneMarks = map[uint32]bool{}
+		for _, e := range l.entries {
+			l.laneMarks[e.getLaneMark()] = true
+		}
+	}
+	hasMark := func(mark uint32) bool {
+		return l.laneMarks[mark] || l.marks[s.firstDay][mark] || l.marks[s.lastDay][mark]
+	}
 	return hasMark(s.firstMark) && hasMark(s.lastMark) && l.countReceipts(s.firstDay, s.lastDay) >= s.count
 }
 

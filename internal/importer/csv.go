@@ -226,6 +226,8 @@ func (r *csvReader) readLineItem() error {
 	}
 	if widthError == nil {
 		r.addToFingerprint()
+	} else {
+		r.fingerprint.hasShiftedRow = true
 	}
 	if cmp.Or(widthError, identity.err) != nil {
 		r.export.orphans = append(r.export.orphans, r.buildOrphan(identity, identity.err, widthError))

@@ -1,0 +1,50 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+func TestAnotherLanesFileDoesNotEndTheGapOfARowWithoutATime(t *testing.T) {
+	content := expandRows("H|A:milk,1,1.00,sale|B:milk,1,2.00,sale|C:milk,1,4.00,sale|")
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("500 2027-01-04", "time", mapping, strings.Replace(content, "2027-01-04 11:00", "", 1))
+	otherLane := strings.NewReplacer("\n1,", "\n2,", ".00", ".50").Replace(content)
+	s.checkImport("1350 2027-01-04", "stays a gap", mapping, otherLane)
+	s.checkImport("1550", "", mapping, content)
+}
+
+func TestStretchWithoutLanesFromAnEarlierReleaseIsResolved(t *testing.T) {
+	content := expandRows("H|A:milk,1,1.00,sale|B:milk,1,2.00,sale|")
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	result := must(s.readFiles(mapping, content))
+	day := result.entries[0].getDay()
+	id := gapPattern{stretch: stretch{day, day, result.entries[0].getMark(), result.entries[1].getMark(), 2}}.formatID()
+	if !newCorrectionIndex(result.sources, result.entries, nil).isCorrected(id, day) {
+		t.Errorf("isCorrected(%q) is false, expected true", id)
+	}
+}
+
+func TestExportWithoutAShiftedRowDoesNotEndItsGap(t *testing.T) {
+	content := expandRows("H|A:milk,1,1.00,sale|")
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("100 2027-01-04", "has 9 fields", mapping, content+expandRows("B:milk,1,1,250.00,sale|"))
+	s.checkImport("100 2027-01-04", "stays a gap", mapping, content)
+	s.checkImport("125100", "", mapping, content+expandRows("B:milk,1,1250.00,sale|"))
+}
+
+func TestReusedNumberDoesNotEndAGapWithoutTheIDCheck(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the gaps are \[\]`) {
+		return
+	}
+	s := newTestStore(t, testCatalog)
+	for _, row := range []string{"A:milk,1,x,sale|", "1,1,2027-01-04 18:00,,milk,1,7.00,sale|"} {
+		must(must(s.readFiles(readSample("cases/till.yaml"), expandRows("H|"+row))).Send(t.Context(), s.gateway,
+			SendOptions{SkipsIDCheck: true, OnProgress: func(int) {}}))
+	}
+	if dates := s.listGapDates(); len(dates) == 0 {
+		t.Errorf("the gaps are %v, expected 2027-01-04", dates)
+	}
+}
