@@ -24,3 +24,9 @@ func TestTitleWithColumnNamesIsNoHeader(t *testing.T) {
 		checkFiles(t, "{300 1 0 0 1}", "", mapping, title+content)
 	}
 }
+
+func TestJoinedExportWithSpacesAfterAnotherDelimiterIsRefused(t *testing.T) {
+	content, mapping := expandRows("H|LA:milk,1,3.00,sale|"), readSample("cases/till.yaml")
+	checkFiles(t, "refused", "is a whole row", mapping, content+strings.ReplaceAll(content, ",", "; "))
+	checkFiles(t, "{300 1 0 0 1}", "", mapping, content+"Printed at 10:00; lanes 1; 2; 3\n")
+}

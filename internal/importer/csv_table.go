@@ -238,17 +238,19 @@ func (t *table) containsRows(field string) bool {
 
 // findUnsplitDelimiter detects a row of an export with another delimiter, and one that a spreadsheet has loaded into
 // one cell and saved in quotes. Either would pass for a note or for another store's row. A note's own punctuation
-// precedes a space, and does not count.
+// precedes a space, and counts only on a line with a time and the header's number of fields.
 func (t *table) findUnsplitDelimiter() (rune, bool) {
 	if len(t.row) >= len(t.header) && slices.ContainsFunc(t.row[1:], isFilled) {
 		return 0, false
 	}
 	for _, delimiter := range delimiters {
-		count := 0
+		count, spacedCount := 0, 0
 		for _, field := range t.row {
-			count += strings.Count(field, string(delimiter)) - strings.Count(field, string(delimiter)+" ")
+			count += strings.Count(field, string(delimiter))
+			spacedCount += strings.Count(field, string(delimiter)+" ")
 		}
-		if count >= len(t.header)-1 {
+		if count-spacedCount >= len(t.header)-1 ||
+			count == len(t.header)-1 && clockTimePattern.MatchString(t.row[0]) {
 			return delimiter, true
 		}
 	}

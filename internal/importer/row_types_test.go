@@ -165,3 +165,13 @@ func TestVoidOfPartOfAReturnIsNoSale(t *testing.T) {
 	checkFiles(t, noTotals, "reverses no sold item", mapping,
 		flagHeader+expandRows("A:milk,-3,15.00,,no|A:milk,1,-5.00,,yes|"))
 }
+
+func TestVoidThatAlsoListsNegativeItemsIsRejected(t *testing.T) {
+	const content = linkedHeader + "1,1,2027-01-04 10:00,,milk,1,3.00,sale,,,\n" +
+		"1,2,2027-01-04 10:05,,,,,void,1,2027-01-04,1\n1,2,2027-01-04 10:05,,milk,-1,-3.00,"
+	for _, mapping := range []string{linkedMapping + "returns: negative_receipt", linkedMapping + "returns: by_type"} {
+		s := newTestStore(t, testCatalog)
+		s.checkImport("300 2027-01-04", "can be the voided items", mapping, content+"item,,,\n")
+		s.checkImport("0", "", mapping, content+"void,1,2027-01-04,1\n")
+	}
+}

@@ -23,6 +23,11 @@ func (r *receipt) buildTransactions(discountSign string) ([]client.Transaction, 
 	if r.hasKind(kindVoid) && r.hasKind(kindCoupon) && !r.hasKind(kindSale) && !r.hasKind(kindReturn) {
 		return nil, errors.New("the receipt has only a void and coupons; remove their rows, or give them the type void")
 	}
+	isUnlinkedReturn := func(line tillLine) bool { return line.kind == kindReturn && line.originalID == "" }
+	if r.hasKind(kindVoid) && (r.sumKinds(kindSale) < 0 || slices.ContainsFunc(r.lines, isUnlinkedReturn)) {
+		return nil, errors.New("the receipt has a void, and negative or returned rows that can be the voided items; " +
+			"remove them, give them the type void, or name a return's own original")
+	}
 	slices.SortFunc(r.lines, compareLines)
 	sold, returned, err := r.splitSides(discountSign)
 	if err != nil {
