@@ -63,6 +63,8 @@ type margins struct {
 	Guessed cell.Values `json:"guessed,omitzero"`
 	// Offset is what the cells count, in both sales and refunds, beyond quarantine.Counted. See computeVoidOffset.
 	Offset cell.Values `json:"offset,omitzero"`
+	// Excess is what quarantine.Counted has gained since Offset was last zero, the shortfall behind Offset included.
+	Excess cell.Values `json:"excess,omitzero"`
 }
 
 func (m *margins) add(other margins) {
@@ -70,6 +72,7 @@ func (m *margins) add(other margins) {
 	m.Voided.Add(&other.Voided)
 	m.Guessed.Add(&other.Guessed)
 	m.Offset.Add(&other.Offset)
+	m.Excess.Add(&other.Excess)
 	m.Unlinked = m.Unlinked.Add(other.Unlinked)
 	m.UnadoptedCents += other.UnadoptedCents
 }

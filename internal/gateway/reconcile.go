@@ -123,15 +123,19 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 		isIntact = isIntact && held.IntactDays.contains(day)
 		isReplayed = isReplayed && totals.canVerify() && totals.findDifferences(e.state.Received[day]) == nil
 	}
-	var offset cell.Values
+	offset := margin.Offset
 	if isReplayed && !e.hasRejectedVoid(days) {
 		margin.Negative.Add(&margin.Voided)
-		for measure, booked := range margin.Offset {
-			offset[measure] = -booked
+		if excess != (cell.Values{}) || !differsOnlyByVoidBooking(margin.Excess) {
+			offset = cell.Values{}
 		}
-	} else if !isIntact && !e.mayHaveLostVoidEffects(held) {
-		offset = margin.computeVoidOffset(excess)
-		margin.Negative.Add(&offset)
+	} else if excess != (cell.Values{}) && !isIntact && !e.mayHaveLostVoidEffects(held) {
+		required, isSufficient := margin.computeVoidOffset(excess)
+		if isSufficient {
+			offset = required
+			margin.Negative.Add(&offset)
+			margin.Negative.Add(&margin.Excess)
+		}
 	}
 	isWhole := isIntact || e.differsByDeletedVoids(days, excess)
 	isExplained := func(measures ...cell.Measure) bool { return isWhole || margin.explainsShortfall(excess, measures...) }
@@ -149,18 +153,24 @@ func (e *engine) reconcileDays(held *quarantine, days cell.DayRange) {
 	}
 	values := accepted.Paid.ToRefunds()
 	values.Add(&accepted.Sales)
-	if values == (cell.Values{}) && offset == (cell.Values{}) {
+	if values == (cell.Values{}) && offset == margin.Offset {
 		return
 	}
 	held.Counted.add(days.Last, accepted)
 	held.countUnlinkedRefunds(days.Last, accepted.Paid)
 	e.needsCheckpoint = true
 	// If only the way of booking voids differs, the adopted cells are right as they are.
-	if values[cell.Footfall] < 0 && basket.GetSales(values) == accepted.Paid && margin.Offset == (cell.Values{}) {
+	if differsOnlyByVoidBooking(values) && offset == (cell.Values{}) && offset == margin.Offset {
 		return
 	}
-	values.Add(&offset)
-	held.addVoidOffset(days, offset)
+	margin.Excess.Add(&values)
+	held.setVoidOffset(days, offset, margin.Excess)
+	for measure := range values {
+		values[measure] += offset[measure] - margin.Offset[measure]
+	}
+	if values == (cell.Values{}) {
+		return
+	}
 	if slices.Max(values[:]) > 0 {
 		held.GainedDays.add(days.First, days.Last)
 	}

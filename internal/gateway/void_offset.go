@@ -44,14 +44,16 @@ func (m *margins) explainsShortfall(excess cell.Values, measures ...cell.Measure
 }
 
 // computeVoidOffset returns the least of the guessed cancellations that, counted as sales and refunds, ends the
-// shortfall of excess. It is zero if excess needs none, or if they do not explain it.
-func (m margins) computeVoidOffset(excess cell.Values) cell.Values {
+// shortfall of excess and m.Excess together, or false if they do not explain it. The result replaces m.Offset, since
+// the shortfall behind that may have been a part of the replay that has arrived since.
+func (m margins) computeVoidOffset(excess cell.Values) (cell.Values, bool) {
 	measures := []cell.Measure{cell.SalesCents, cell.Units, cell.Footfall, cell.RefundCents, cell.RefundUnits}
+	excess.Add(&m.Excess)
 	if m.explainsShortfall(excess, measures...) {
-		return cell.Values{}
+		return cell.Values{}, true
 	}
 	limitShortfall := func(measure cell.Measure, lowestExcess int64) int64 {
-		return max(min(-lowestExcess, m.Guessed[measure]-m.Offset[measure]), 0)
+		return max(min(-lowestExcess, m.Guessed[measure]), 0)
 	}
 	amount := basket.Amount{
 		Cents: limitShortfall(cell.SalesCents, min(excess[cell.SalesCents], excess[cell.RefundCents])),
@@ -61,17 +63,25 @@ func (m margins) computeVoidOffset(excess cell.Values) cell.Values {
 	offset[cell.RefundCents], offset[cell.RefundUnits] = amount.Cents, amount.Units
 	offset[cell.Footfall] = limitShortfall(cell.Footfall, excess[cell.Footfall])
 	m.Negative.Add(&offset)
-	if !m.explainsShortfall(excess, measures...) {
-		return cell.Values{}
-	}
-	return offset
+	return offset, m.explainsShortfall(excess, measures...)
 }
 
-// addVoidOffset records that offset is booked for days. A negative one takes back the earlier ones.
-func (q *quarantine) addVoidOffset(days cell.DayRange, offset cell.Values) {
+// differsOnlyByVoidBooking reports whether excess lacks baskets, and equal amounts of sales and refunds.
+func differsOnlyByVoidBooking(excess cell.Values) bool {
+	return excess[cell.Footfall] < 0 && basket.GetSales(excess) == basket.GetRefunds(excess)
+}
+
+// setVoidOffset replaces the sums of margins.Offset and margins.Excess over days.
+func (q *quarantine) setVoidOffset(days cell.DayRange, offset, excess cell.Values) {
+	for day := days.First; day <= days.Last; day++ {
+		if margin, exists := q.Margins[day]; exists {
+			margin.Offset, margin.Excess = cell.Values{}, cell.Values{}
+			q.Margins[day] = margin
+		}
+	}
 	if offset != (cell.Values{}) {
 		margin := q.Margins[days.Last]
-		margin.Offset.Add(&offset)
+		margin.Offset, margin.Excess = offset, excess
 		q.Margins[days.Last] = margin
 	}
 }
