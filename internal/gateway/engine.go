@@ -249,6 +249,10 @@ func (e *engine) saveCheckpoint() error {
 	if err != nil {
 		return err
 	}
+	deleted, err := json.Marshal(deletedSums{e.state.Log.Start, e.state.Deleted, e.state.DeletedThrough})
+	if err != nil {
+		return err
+	}
 	progress := e.encodeProgress()
 	// The checkpoint is complete without the copy, the compaction and the deletion, and the next one repeats them.
 	err = e.runUnlocked(nil, func() error {
@@ -257,7 +261,7 @@ func (e *engine) saveCheckpoint() error {
 		if err != nil {
 			return err
 		}
-		if err := writeReleasedCopy(e.directory, progress, cells); err != nil {
+		if err := writeReleasedCopy(e.directory, progress, cells, deleted); err != nil {
 			e.logger.Warn("writing the copy of the released state failed", "error", err)
 		} else if err := e.cells.Compact(); err != nil {
 			e.logger.Warn("writing day files failed", "error", err)

@@ -187,7 +187,7 @@ func (s *session) discardDerivedFiles() error {
 	rebuilt := checkpointState{Version: stateVersion, ChainID: s.catalog.ChainID, StoreID: s.store.ID, IsRebuilding: true}
 	rebuilt.IsRefolded, rebuilt.FirstUnsent = true, 1
 	rebuilt.Log.Start, _ = findLogStart(names)
-	progress, cells, err := readReleasedCopy(s.directory)
+	released, err := readReleasedCopy(s.directory)
 	if err != nil {
 		return err
 	}
@@ -206,6 +206,8 @@ func (s *session) discardDerivedFiles() error {
 	case !errors.Is(err, encoding.ErrDamaged):
 		return err
 	default:
+		rebuilt.Log.Start = max(rebuilt.Log.Start, released.deleted.LogStart) // A crash can leave a summed segment.
+		rebuilt.Deleted, rebuilt.DeletedThrough = released.deleted.Totals, released.deleted.Through
 		if !slices.Contains(names, shopperKeyName) {
 			rebuilt.Version = 0
 		}
@@ -213,5 +215,5 @@ func (s *session) discardDerivedFiles() error {
 			return err
 		}
 	}
-	return writeCheckpoint(s.directory, &rebuilt, progress, cells, nil)
+	return writeCheckpoint(s.directory, &rebuilt, released.progress, released.cells, nil)
 }
