@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -47,4 +48,23 @@ func TestReusedNumberDoesNotEndAGapWithoutTheIDCheck(t *testing.T) {
 	if dates := s.listGapDates(); len(dates) == 0 {
 		t.Errorf("the gaps are %v, expected 2027-01-04", dates)
 	}
+}
+
+func TestInterruptedImportMakesAGapOfTheDayThatAnUnsentVoidRevises(t *testing.T) {
+	const sale = `{"id":"a","type":"sale","time":"2027-01-01T15:00:00Z",` +
+		`"lines":[{"category":"milk","units":1,"amount_cents":700}]}` + "\n"
+	const void = `{"id":"b","type":"void","original_id":"a","time":"2027-01-03T20:00:00Z"}` + "\n"
+	s, content := newTestStore(t, testCatalog), formatLargeDay("2027-01-02")+void
+	s.checkImport("700", "", "shopper_id: none", sale)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := must(s.readFiles("shopper_id: none", content)).Send(ctx, s.gateway, SendOptions{OnProgress: func(count int) {
+		if count > 0 {
+			cancel()
+		}
+	}})
+	if dates := strings.Join(s.listGapDates(), " "); err == nil || dates != "2027-01-01 2027-01-03" {
+		t.Errorf("the gaps are %q after %v, expected 2027-01-01 and 2027-01-03", dates, err)
+	}
+	s.checkImport("200", "", "shopper_id: none", content)
 }

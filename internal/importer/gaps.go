@@ -330,15 +330,3 @@ func (g *gapReporter) addDailyReports(rejections []rejectedRecord) {
 		g.addReports(group.first, pattern.formatID(), slices.Collect(maps.Keys(group.days)))
 	}
 }
-
-// buildUnsentReports returns a report for each day of entries, which a whole import of those entries corrects.
-func buildUnsentReports(entries []*entry) (reports []client.RejectedReceipt) {
-	marks := newFileLayout(entries).marks
-	for _, day := range slices.Sorted(maps.Keys(marks)) {
-		reports = append(reports, client.RejectedReceipt{
-			ID: unsentPrefix + gapPattern{stretch: newDayStretch(day, marks[day])}.formatID(), Date: day.String(),
-			Message: "storesum import has not finished; run it again",
-		})
-	}
-	return reports
-}

@@ -268,6 +268,7 @@ func (c *posLogConverter) reconcileTotals() error {
 // removeTax subtracts each item's own tax, and prorates the rest of taxCents.
 func (c *posLogConverter) removeTax(taxCents int64) error {
 	r := c.receipt
+	r.tax.isIncluded = true
 	var itemTaxCents int64
 	for _, detail := range c.details {
 		itemTaxCents += detail.taxCents

@@ -28,3 +28,10 @@ func TestPOSLogIncludedTaxAgreesWithTheNetTotal(t *testing.T) {
 		})
 	}
 }
+
+func TestPOSLogTaxIncludedFlagNeedsAStatedTax(t *testing.T) {
+	content := formatTransaction(1, "", "",
+		formatItem("Sale", "milk", "12.00", "<TaxIncludedInPriceFlag>true</TaxIncludedInPriceFlag>"))
+	checkFiles(t, "refused", "no valid receipt states a tax", "shopper_id: none", content)
+	checkFiles(t, "{1200 1 0 0 1}", "", "shopper_id: none\nprices_include_tax: false", content)
+}

@@ -96,7 +96,10 @@ func (s *sender) executePlan(ctx context.Context, plan *importPlan) error {
 	reporter := gapReporter{Import: s.Import, today: s.getBusinessDay(s.status.Time), usesReceiptIDs: s.SkipsIDCheck}
 	gapReports := reporter.buildGapReports(plan.allRejections)
 	// The first batch can end the gaps of the days after it, so those are reported until they are sent.
-	unsentReports := buildUnsentReports(plan.unsent[s.getBatchLength(plan.unsent):])
+	unsentReports, err := s.buildUnsentReports(ctx, plan.unsent[s.getBatchLength(plan.unsent):])
+	if err != nil {
+		return fmt.Errorf("list the originals of the returns and voids: %w", err)
+	}
 	if err := s.reportRejections(ctx, slices.Concat(gapReports, unsentReports)); err != nil {
 		return fmt.Errorf("report the rejected receipts: %w", err)
 	}
@@ -111,7 +114,7 @@ func (s *sender) executePlan(ctx context.Context, plan *importPlan) error {
 		}
 		unsent = unsent[length:]
 	}
-	err := callWithRetries(ctx, func(ctx context.Context) error {
+	err = callWithRetries(ctx, func(ctx context.Context) error {
 		return s.resolveRejections(ctx, isReported, unsentReports, s.saved[len(plan.duplicates):])
 	})
 	if err != nil {

@@ -10,6 +10,8 @@ import (
 // statedTax is what a receipt says about the tax that its prices include.
 type statedTax struct {
 	isStated bool
+	// isIncluded is set for a POSLog transaction whose prices include tax.
+	isIncluded bool
 	// minShare and maxShare bound the share of the prices that is tax, if the receipt gives only the whole tax.
 	minShare, maxShare float32
 	// largestCategoryShare is the share of the prices that the largest category has. It identifies the mix.
@@ -64,17 +66,18 @@ func allowsUsualRate(minShare, maxShare float64) bool {
 func (s *source) checkTaxes() error {
 	minShare, maxShare := float32(0), float32(math.MaxFloat32)
 	hasItem, isStated, mixes := false, false, map[float32]bool{}
+	isIncluded := s.mapping != nil && s.mapping.PricesIncludeTax != nil && *s.mapping.PricesIncludeTax
 	for _, e := range s.entries {
 		hasItem = hasItem || e.isReceipt() && e.netCents != 0
-		isStated = isStated || e.tax.isStated
+		isStated, isIncluded = isStated || e.tax.isStated, isIncluded || e.tax.isIncluded
 		if e.tax.maxShare != 0 {
 			minShare, maxShare = max(minShare, e.tax.minShare), min(maxShare, e.tax.maxShare)
 			mixes[e.tax.largestCategoryShare] = true
 		}
 	}
-	if hasItem && !isStated && s.mapping.PricesIncludeTax != nil && *s.mapping.PricesIncludeTax {
-		return errors.New("prices_include_tax is true, and no valid receipt states a tax; export the taxes too, " +
-			"or set it to false if these items have none")
+	if hasItem && !isStated && isIncluded {
+		return errors.New("prices_include_tax or a flag in the file is true, and no valid receipt states a tax; " +
+			"export the taxes too, or set prices_include_tax: false if these items have none")
 	}
 	hasOneRate := minShare <= maxShare && (len(mixes) != 1 || allowsUsualRate(float64(minShare), float64(maxShare)))
 	if hasOneRate || s.mapping.ProratesTax {
