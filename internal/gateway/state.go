@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
-const stateVersion = 5
+const stateVersion = 6
 
 // checkpointState is the part of a checkpoint that the transactions after it bring up to date.
 type checkpointState struct {
