@@ -1,6 +1,9 @@
 package operator
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // lossStatus is the part of an aggregator's status that shows a loss of the aggregators' disks.
 type lossStatus struct {
@@ -19,10 +22,11 @@ type lossStatus struct {
 // a gateway's report has no signature, so the next revision is then the Unix time in milliseconds. Each gateway
 // receives that catalog, and checks that it keeps its codes.
 func selectRevision(committed uint64, isEdited bool, statuses []lossStatus, now time.Time) uint64 {
+	hasIntactNode := slices.ContainsFunc(statuses, func(status lossStatus) bool { return len(status.LostStores) == 0 })
 	var isGatewayAhead, hasLoss, isInstalled bool
 	for _, status := range statuses {
 		isGatewayAhead = isGatewayAhead || status.NewerGatewayRevision > committed
-		hasLoss = hasLoss || status.RestoredStoreCount > 0 || status.IsReady && len(status.LostStores) > 0
+		hasLoss = hasLoss || status.RestoredStoreCount > 0 || len(status.LostStores) > 0 && (status.IsReady || !hasIntactNode)
 		isInstalled = isInstalled || status.ChainRevision == committed
 	}
 	switch {
