@@ -20,5 +20,7 @@
     `cases.TestGatewayWithAReusedRevisionIsRefusedUntilApply`
   - A lost move that is not repeated keeps every gateway from syncing. Its cells use folded products that only the gateways' catalogs define. Those have no signature, so adopting one would let
     one store define codes for the chain, and cut off the others. No such fix was built; the operator repeats the move. `cases.TestGatewaySyncsAfterALostMoveOfACategory`
+  - A third tester found that lost stores must be added again in their original order too, which the manual now says.
+  - That tester also found that earlier releases allocate no code when a category is [listed again](bug-offline-store-new-category.md), so repeating their edits shifts later codes. The allocation stays, since it ends a silent wrong answer and this stall is reported. `cases.TestRepeatedRelistingOfAnEarlierReleaseKeepsTheProductCodes`
 - **Test.** `cases.TestGatewayWithOtherCategoryCodesIsRefused`, `cases.TestEarlierGatewayWithOtherCategoryCodesIsRefused`, `cases.TestGatewayThatIsAheadOfAnOlderOutputDirectoryGetsItsEdits`,
   `cases.TestGatewayThatIsAheadOfEmptyAggregatorsIsRefusedUntilApply`, `cases.TestInstalledBundlesKeepARevisionFromBeingReused`, `cases.TestGatewaySyncsAfterALostRegion`, `chain.TestProductDigestsTellFoldedProductsApart`
