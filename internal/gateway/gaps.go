@@ -74,8 +74,8 @@ func (e *engine) refreshCoverage() {
 	}
 	e.rejected.forgetReconciledOriginals(e.listReconciledDays())
 	e.listRejectedDays()
-	e.draft.gaps[wire.Gap_NO_TRANSACTIONS], e.draft.silentClosures = e.classifySilence()
 	e.refreshRecordingSince()
+	e.draft.gaps[wire.Gap_NO_TRANSACTIONS], e.draft.silentClosures = e.classifySilence()
 }
 
 func (e *engine) refreshRecordingSince() {

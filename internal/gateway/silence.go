@@ -39,7 +39,7 @@ func (e *engine) countActivity(r *record) {
 	}
 }
 
-// tradingHistory holds the trading days with a transaction before some day, oldest first. No other day is a
+// tradingHistory holds the trading days with a transaction on one side of some day, nearest last. No other day is a
 // reference, so neither an outage of whole days nor the few transactions of a closure become usual.
 type tradingHistory struct {
 	activity         activity
@@ -137,7 +137,7 @@ func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays dayS
 		}
 	}
 	through := e.draft.releasedThrough
-	lastDay := e.getDay(through)
+	firstRecordedDay, lastDay := e.getDay(e.draft.recordingSince), e.getDay(through)
 	for day := slices.Min(slices.Collect(maps.Keys(e.state.Activity))); day <= lastDay; day++ {
 		counts := e.state.Activity[day]
 		switch {
@@ -157,13 +157,42 @@ func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays dayS
 				}
 			}
 			extendRun(day)
-			if e.hasUnalignedOutage(day, &history) {
+			if e.hasUnalignedOutage(day, &history) || day == firstRecordedDay && e.hasUnrecordedTrade(day, lastDay) {
 				silentDays.add(day, day)
 			}
 		}
-		if counts != nil && e.store.IsTradingDay(day) {
-			history.addDay(day, counts)
-		}
+		e.addReferenceDay(&history, day)
 	}
 	return silentDays
+}
+
+// hasUnrecordedTrade reports whether the store usually has minUsualCount transactions in the hours of firstDay that
+// precede its recording. firstDay has no earlier day, so its references are the nearest later ones. lastDay is
+// unfinished and would lower a median, so it is a reference only if there is no other.
+func (e *engine) hasUnrecordedTrade(firstDay, lastDay cell.Day) bool {
+	if e.store.Opened != nil && *e.store.Opened == firstDay {
+		return false
+	}
+	var hours []cell.Slot
+	for _, hour := range e.store.Calendar.ListHours(firstDay) {
+		if hour.End.Unix() <= e.draft.recordingSince && hour.Slot < cell.HoursPerDay {
+			hours = append(hours, hour.Slot)
+		}
+	}
+	laterDays := tradingHistory{activity: e.state.Activity}
+	for day := lastDay - 1; day > firstDay; day-- {
+		e.addReferenceDay(&laterDays, day)
+	}
+	if len(laterDays.days) == 0 {
+		e.addReferenceDay(&laterDays, lastDay)
+	}
+	return laterDays.computeUsualCount(firstDay, hours) >= minUsualCount
+}
+
+// addReferenceDay adds day to history if it is a trading day with a transaction.
+func (e *engine) addReferenceDay(history *tradingHistory, day cell.Day) {
+	counts := e.state.Activity[day]
+	if counts != nil && e.store.IsTradingDay(day) {
+		history.addDay(day, counts)
+	}
 }

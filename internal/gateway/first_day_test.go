@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
+)
+
+// newStoreInstalledAt returns a store that opened a year ago. Its gateway first starts at hour of day 0, and records
+// that day's afternoon.
+func newStoreInstalledAt(t *testing.T, hour time.Duration) *testStore {
+	s := newTestStore(t)
+	s.editStore(func(store *chain.Store) { store.Opened = new(getTestDay(-365)) })
+	s.advanceTo(hour * time.Hour)
+	s.replaceDisk(nil)
+	s.send(newSales("live", 30, 15*time.Hour)...)
+	s.advanceTo(oneDay + 7*time.Hour)
+	return s
+}
+
+func (s *testStore) tradeUsualDay(offset int) {
+	s.sendDay("day", offset, 'T')
+	s.advanceTo(time.Duration(offset)*oneDay + 17*time.Hour)
+	s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+}
+
+func TestFirstDayWithUnrecordedTradingHoursIsAGap(t *testing.T) {
+	for name, resolveGap := range map[string]func(*testStore){
+		"late sales": func(s *testStore) { s.sendDay("late", 0, 'm') },
+		"opened":     func(s *testStore) { s.editStore(func(store *chain.Store) { store.Opened = new(getTestDay(0)) }) },
+		"control totals": func(s *testStore) {
+			_, err := s.CloseDay(getTestDay(0), ControlTotals{Footfall: new(int64(30))}, CloseOptions{})
+			s.requireNoError(err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStoreInstalledAt(t, 15)
+			for offset := 1; offset <= 16; offset++ {
+				s.tradeUsualDay(offset)
+				s.requireGaps("no_transactions 0..0")
+			}
+			resolveGap(s)
+			s.advanceTo(16*oneDay + 18*time.Hour)
+			s.requireGaps("")
+		})
+	}
+}
+
+func TestGatewayInstalledBeforeOpeningHasNoGap(t *testing.T) {
+	s := newStoreInstalledAt(t, 9)
+	s.send(newSales("morning", 30, 9*time.Hour)...)
+	s.tradeUsualDay(1)
+	s.requireGaps("")
+}
+
+func TestFirstDayIsComparedWithItsWeekday(t *testing.T) {
+	s := newStoreInstalledAt(t, 15)
+	for index, kind := range "TTTTTTaTTTTTTa" {
+		s.sendDay("day", index+1, kind)
+		s.advanceTo(time.Duration(index+2)*oneDay + time.Hour)
+	}
+	s.requireGaps("no_transactions 7..7")
+}
+
+// See journal/bug-partly-recorded-first-day-is-exact.md.
+func TestPartlyRecordedFirstDayIsAGapBeforeTheNextTradingDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "", expected "no_transactions 0..0"`) {
+		return
+	}
+	newStoreInstalledAt(t, 15).requireGaps("no_transactions 0..0")
+}
+
+// See journal/bug-partly-recorded-first-day-is-exact.md.
+func TestFirstDayOfTillsThatConnectAfterOpeningIsAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "", expected "no_transactions 0..0"`) {
+		return
+	}
+	s := newStoreInstalledAt(t, 7)
+	s.tradeUsualDay(1)
+	s.requireGaps("no_transactions 0..0")
+}
