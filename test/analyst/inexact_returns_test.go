@@ -50,4 +50,10 @@ func TestDashboardAndExportShowInexactReturns(t *testing.T) {
 	p.waitForCount(selectRow("location", "N2")+" [data-column=value] .sign", 0)
 	requireSubstrings(t, p.downloadCSV("location"),
 		",,complete,All received; "+note+",", ",0.00,complete,All received,complete")
+
+	p.openPage("from=2027-01-01&to=2027-01-02&grain=day&compare=none&measure=returns&location_level=store")
+	p.waitForText("#total-returns", "Unknown or zero")
+	p.waitForText(selectRow("location", "N1"), "Unknown or zero")
+	p.waitForText(selectRow("location", "N2")+" [data-column=value]", "0.00")
+	p.waitForCount(".chart-notice", 0)
 }

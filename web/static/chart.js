@@ -2,7 +2,7 @@
 
 import { useLayoutEffect, useRef, useState } from 'preact/hooks';
 import uPlot from 'uplot';
-import { Absence, FieldText, hasAmount } from './figures.js';
+import { Absence, FieldText, hasAmount, isUnprovenReturnZero } from './figures.js';
 import { html } from './html.js';
 import { formatCompact, formatCount, formatInteger, getUncomparedShare, isBounded, readFigure } from './measures.js';
 import { ComparisonLines } from './totals.js';
@@ -74,6 +74,7 @@ function createHatchPattern(plot) {
  */
 export function classifyBand(point, measure) {
   if (getPlottedValue(point, { measure }) !== null) return '';
+  if (isUnprovenReturnZero(readFigure(point.row ?? {}, { measure }), measure)) return 'missing';
   if (hasAmount(point.row, measure) || point.absence === 'folded') return 'folded';
   return point.missingCount > 0 || point.absence === 'cleared' ? 'missing' : '';
 }

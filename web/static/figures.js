@@ -64,6 +64,13 @@ function classifyFigure({ low, high }, { measure, statistic }) {
   return (high ?? 0) <= -MIN_COLORED_CHANGE ? 'unfavorable' : 'neutral';
 }
 
+/**
+ * Reports whether a figure with returns is 0 and has no bounds. A store's lost records can cause that, without folding.
+ * @type {(figure: Figure, measure: Measure) => boolean}
+ */
+export const isUnprovenReturnZero = ({ value, low, high }, { hasReturns }) =>
+  Boolean(hasReturns) && value === 0 && low === null && high === null;
+
 /** @param {{ reason: string, measure: Measure }} props */
 export const Absence = ({ reason, measure }) =>
   reason === 'zero'
@@ -85,7 +92,8 @@ export function FigureText({ figure: givenFigure, field, showsBounds }) {
     return html`<span class="figure muted" title=${boundsText}>–</span>${bounds}`;
   }
   if (value === null || (value === 0 && !isRelative)) {
-    return html`<span class="figure absent folded" title=${boundsText}>${ABSENCES.folded}</span>${bounds}`;
+    const label = isUnprovenReturnZero(figure, field.measure) ? 'Unknown or zero' : ABSENCES.folded;
+    return html`<span class="figure absent folded" title=${boundsText}>${label}</span>${bounds}`;
   }
   const sign = getSign(figure, field);
   return html`<span class=${`figure ${classifyFigure(figure, field)}`} title=${boundsText}>

@@ -52,6 +52,13 @@ func TestReturnsOfAdoptedSalesAreNotExactBySaleDate(t *testing.T) {
 		t.Errorf("IsExact is %t and InexactReturnRows is %v, expected each day", result.IsExact, result.InexactReturnRows)
 	}
 
+	refundsOnly := buildDayQuery(1, "refund_cents")
+	refundsOnly.GroupBy = []string{"store"}
+	flaggedRows := f.execute(0, refundsOnly).InexactReturnRows
+	if !slices.Equal(flaggedRows, []int{0, 1}) {
+		t.Errorf("InexactReturnRows is %v, expected the store's row without refunds and the total", flaggedRows)
+	}
+
 	// A replay of the sale's day gives the truth.
 	f.sendTransactions(0, sales)
 	totals := gateway.ControlTotals{SalesCents: new(int64(2000)), RefundCents: new(int64(0))}
