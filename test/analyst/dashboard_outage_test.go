@@ -25,6 +25,9 @@ func TestDashboardDuringOutages(t *testing.T) {
 	}
 	now := getInstant(8, 12, 20)
 	start := now.Truncate(time.Hour).Add(-hourCount * time.Hour)
+	for index := range stores {
+		stores[index].Opened = start.Format(time.DateOnly) // Otherwise that day's hours before start are a gap.
+	}
 	options := localcluster.Options{
 		ManualClock: start, AggregatorClock: now, UseLinks: true, Chain: buildDashboardChain(stores...),
 	}

@@ -117,6 +117,10 @@ func startReportChain(t *testing.T) *localcluster.Cluster {
 		}
 		recordHour(t, gateway, buildHourSales(getHour(-365, 12), 80))
 		recordDays(-364, -358, 80)
+		// Without control totals, the first day's unrecorded morning is a gap.
+		totals := &client.ControlTotals{SalesCents: 8960, Footfall: 32}
+		_, err := gateway.Client.CloseDay(t.Context(), "2023-01-28", totals)
+		requireNoError(t, err)
 		recordDays(-7, -1, 100)
 		recordDays(0, 3, pricePercent)
 		if gateway.ID == "N1" || gateway.ID == "S1" {
