@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/uplink"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -67,4 +68,40 @@ func TestGatewayFencedBeforeItsFirstAckReportsOnlyItsOwnDays(t *testing.T) {
 			}
 		})
 	}
+}
+
+// requireFencedDay requires that a fenced gateway has reported the day of saleTime if it saves sales at arrivalTime,
+// and stops before the release that follows releaseTime.
+func requireFencedDay(t *testing.T, releaseTime, arrivalTime, saleTime time.Duration) {
+	s := newTestStore(t)
+	s.tradeDays(0, 0)
+	s.advanceTo(4 * oneDay)
+	s.settle()
+	s.syncCentral()
+	s.replaceDisk(nil)
+	protocol := s.fenceAfterRestore()
+	s.advanceTo(releaseTime)
+	s.advanceTo(arrivalTime)
+	s.send(newSales("last", 3, saleTime)...)
+
+	request, err := protocol.PollRequest()
+	s.requireNoError(err)
+	saleDay := getTestDay(int(saleTime / oneDay))
+	if days := crdt.ToDayRange(request.GetFencedDays()); !days.Contains(saleDay) {
+		t.Errorf("the fenced days are %v, expected them to contain %v", days, saleDay)
+	}
+}
+
+func TestFencedGatewayReportsTheDayOfItsOpenHour(t *testing.T) {
+	const morning, midnight = 5*oneDay + 9*time.Hour + 30*time.Minute, 6 * oneDay
+	requireFencedDay(t, morning, morning, morning)
+	requireFencedDay(t, midnight-30*time.Minute, midnight+time.Minute, midnight+time.Minute)
+}
+
+func TestFencedGatewayReportsALateSaleBeforeTheNextRelease(t *testing.T) {
+	if knownbug.ExpectFailure(t, `expected them to contain 2027-01-05`) {
+		return
+	}
+	const morning = 5*oneDay + 9*time.Hour + 30*time.Minute
+	requireFencedDay(t, morning, morning, oneDay+9*time.Hour)
 }

@@ -1,13 +1,16 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/encoding"
+	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -122,4 +125,13 @@ func (g *Gateway) Rebase(minVersion uint64, central *wire.Delta) error {
 		return e.continueFromCentral(central.Summary)
 	})
 	return err
+}
+
+// ListCurrentDays implements uplink.CalendarSource.
+func (g *Gateway) ListCurrentDays(summary *wire.Summary) []int32 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	hourStart := time.Unix(cmp.Or(summary.ReleasedThrough, g.clock.now.Unix()), 0)
+	nextRelease := hourStart.Add(time.Hour + privacy.GracePeriod)
+	return []int32{int32(g.getDay(hourStart.Unix())), int32(g.getDay(nextRelease.Unix()))}
 }

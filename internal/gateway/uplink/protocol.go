@@ -19,6 +19,13 @@ var ErrFenced = errors.New("another gateway has claimed this store; stop one of 
 // maxSupersededCount is how many refusals in a row it takes to conclude that the claimant of a later epoch is dead.
 const maxSupersededCount = 6
 
+// CalendarSource is a crdt.Source that knows the store's business dates.
+type CalendarSource interface {
+	// ListCurrentDays returns the dates of summary.ReleasedThrough and of the next release. They depend on no
+	// transaction, so a report of them discloses none.
+	ListCurrentDays(summary *wire.Summary) []int32
+}
+
 // Protocol is the gateway's side of the sync protocol, without network or clock. Its owner calls Reset for each new
 // connection, sends what PollRequest returns, and drops the connection on an error or a timeout.
 // It is not safe for concurrent use.
@@ -210,7 +217,7 @@ func (p *Protocol) saveCentralManifest(central *wire.Delta) {
 	p.adopted, p.needsCentralManifest = restoredDays(days).extendManifest(own), false
 }
 
-// getUnackedDays returns the range of the dates that have unacked cells or unreleased sales, or nil if none has.
+// getUnackedDays returns the range of the dates that have unacked cells or may have unreleased sales, or nil.
 func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 	// Adopted cells have the version of the restore, which is unacked, so only their digests tell them from new ones.
 	delta, err := p.source.ReadDelta(p.source.GetAckedVersion(), p.adopted)
@@ -219,6 +226,9 @@ func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 	}
 	posted := delta.Summary.PostedLate
 	days := slices.Clone(posted.GetAwaitingDays())
+	if source, hasCalendar := p.source.(CalendarSource); hasCalendar { // The process may stop before its next version.
+		days = append(days, source.ListCurrentDays(delta.Summary)...)
+	}
 	for _, block := range delta.Blocks {
 		days = append(days, block.Day)
 	}
