@@ -35,6 +35,8 @@ type caveatState struct {
 	FirstUnconfirmed txlog.Position `json:"first_unconfirmed,omitempty"`
 	// LostReturnDays may have lost refunds of earlier days' sales.
 	LostReturnDays daySet `json:"lost_return_days,omitempty"`
+	// LostSaleDays may have had sales that this disk lacks. Unlike the gaps, it tells a cleared loss from other clearings.
+	LostSaleDays daySet `json:"lost_sale_days,omitempty"`
 }
 
 type caveatDays struct {
@@ -150,6 +152,7 @@ func (e *engine) listCaveatDays(kind wire.Caveat_Kind) (days daySet) {
 
 // adoptCaveats keeps the caveats of adopted cells, since the lines behind those cells are unknown.
 func (e *engine) adoptCaveats(base *wire.Summary) {
+	e.state.LostSaleDays.addAll(newDraft(base).gaps[wire.Gap_CLEARED]) // A summary lacks the reason of a cleared gap.
 	var added []caveatDays
 	for _, caveat := range base.Caveats {
 		if caveat.Kind == wire.Caveat_LOST_RETURNS { // It follows from the gaps, and ends with them.
@@ -171,6 +174,7 @@ func (e *engine) refreshCaveats() error {
 	if err := e.markOutdatedDays(); err != nil {
 		return err
 	}
+	e.refreshLostSaleDays()
 	e.draft.caveats = nil
 	temporary := slices.Concat(
 		convertCaveats(e.buffer.ListOpenCaveats()), e.listUnlinkedCaveats(), e.listLostReturnCaveats())
@@ -186,23 +190,40 @@ func (e *engine) refreshCaveats() error {
 	return nil
 }
 
-// listUnlinkedCaveats returns the caveats of the returns whose sales may be in adopted cells. A replay of those sales
+// refreshLostSaleDays sets LostSaleDays. Control totals end a loss, and a clearing does not.
+func (e *engine) refreshLostSaleDays() {
+	unclearedDays := slices.Clone(e.state.LostSaleDays)
+	unclearedDays.removeAll(e.draft.gaps[wire.Gap_CLEARED])
+	days := slices.Clone(e.state.LostSaleDays)
+	days.removeAll(unclearedDays)
+	for _, reason := range []wire.Gap_Reason{wire.Gap_GATEWAY_REPLACED, wire.Gap_DAMAGED_LOG, wire.Gap_SECOND_GATEWAY} {
+		days.addAll(e.draft.gaps[reason])
+	}
+	if !slices.Equal(days, e.state.LostSaleDays) {
+		e.state.LostSaleDays, e.needsCheckpoint = days, true
+	}
+}
+
+// listUnlinkedCaveats returns the caveats of the returns whose sales this disk may have lost. A replay of those sales
 // links the returns, and ends the caveats.
 func (e *engine) listUnlinkedCaveats() (entries []caveatDays) {
-	held := e.state.Quarantine
-	if held == nil {
-		return nil
+	var heldTotals dailyTotals
+	if held := e.state.Quarantine; held != nil {
+		entries, heldTotals = e.listAwaitingVoidCaveats(held), held.Held
 	}
-	entries = e.listAwaitingVoidCaveats(held)
 	for day, totals := range e.state.Received {
-		if totals.UnlinkedCount <= held.Held[day].UnlinkedCount {
+		if totals.UnlinkedCount <= heldTotals[day].UnlinkedCount {
 			continue
 		}
-		if days := e.listUnreplayedDays(day); len(days) > 0 {
-			days.add(days[0].First, day) // A sum over the whole range is exact.
-			caveat := privacy.Caveat{Kind: wire.Caveat_UNLINKED_RETURNS, IsUnconditional: true}
-			entries = append(entries, caveatDays{caveat, days})
+		saleDays := slices.Clone(e.state.LostSaleDays)
+		saleDays.remove(0, e.getFirstSaleDay(day)-1)
+		saleDays.addAll(e.listAdoptedOnlyDays(day))
+		if len(saleDays) == 0 || saleDays[0].First > day {
+			continue
 		}
+		caveat := privacy.Caveat{Kind: wire.Caveat_UNLINKED_RETURNS, IsUnconditional: true}
+		days := daySet{{First: saleDays[0].First, Last: day}} // A sum over the whole range is exact.
+		entries = append(entries, caveatDays{caveat, days})
 	}
 	return entries
 }

@@ -131,16 +131,22 @@ func (e *engine) listAwaitedDays(isSelected func(*RejectedEntry) bool) daySet {
 	return e.listCandidateDays(voidDays)
 }
 
-// listUnreplayedDays returns the days of the window up to lastDay whose adopted cells hold transactions that this disk
-// lacks, unless they are cleared.
-func (e *engine) listUnreplayedDays(lastDay cell.Day) (days daySet) {
+// listUnreplayedDays returns the days of listAdoptedOnlyDays that are not cleared.
+func (e *engine) listUnreplayedDays(lastDay cell.Day) daySet {
+	days := e.listAdoptedOnlyDays(lastDay)
+	days.removeAll(e.draft.gaps[wire.Gap_CLEARED])
+	return days
+}
+
+// listAdoptedOnlyDays returns the days of the window up to lastDay whose adopted cells hold transactions that this disk
+// lacks.
+func (e *engine) listAdoptedOnlyDays(lastDay cell.Day) (days daySet) {
 	held := e.state.Quarantine
 	for day := lastDay - cell.Day(e.catalog.CorrectionWindowDays); held != nil && day <= lastDay; day++ {
 		if !held.IntactDays.contains(day) && held.computeExcess(held.getJoinedDays(day)) != (cell.Values{}) {
 			days.add(day, day)
 		}
 	}
-	days.removeAll(e.draft.gaps[wire.Gap_CLEARED])
 	return days
 }
 

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// returnSaleOnDay3 trades on day 3, and returns 7 cents of sale on it.
+func (s *testStore) returnSaleOnDay3(sale simulate.Transaction) {
+	s.tradeDays(3, 3)
+	s.send(newReturn("r", sale.ID, 3*oneDay+12*time.Hour, 7))
+}
+
+// newStoreWithLostDay returns a restored store whose disk lacks the sales of day 1, and the journal of days 0 to 2.
+func newStoreWithLostDay(t *testing.T, isAcked bool) (*testStore, []simulate.Transaction) {
+	s := newTestStore(t)
+	journal := s.tradeDays(0, 0)
+	s.syncCentral()
+	backup := s.disk.CopyFiles()
+	s.advanceTo(oneDay + 9*time.Hour)
+	s.syncCentral()
+	journal = append(journal, s.tradeDays(1, 1)...)
+	if isAcked {
+		s.syncCentral()
+	}
+	s.replaceDisk(backup)
+	s.syncCentral()
+	return s, append(journal, s.tradeDays(2, 2)...)
+}
+
+func TestReturnOfAnUnackedLostSaleIsInexactUntilTheReplay(t *testing.T) {
+	s, journal := newStoreWithLostDay(t, false)
+	s.returnSaleOnDay3(journal[20])
+	s.requireRefunds(3, "7 inexact")
+	s.send(journal...)
+	s.requireRefunds(3, "0")
+}
+
+func TestReturnOfALostSaleStaysInexactAfterAClearing(t *testing.T) {
+	for _, isAcked := range []bool{false, true} {
+		s, journal := newStoreWithLostDay(t, isAcked)
+		s.send(journal[21]) // An acked day becomes a gap with its first replayed sale.
+		s.settle()
+		_, err := s.ClearGaps(getTestDay(0), getTestDay(2))
+		s.requireNoError(err)
+		s.returnSaleOnDay3(journal[20])
+		s.requireRefunds(1, "0 inexact")
+		s.requireRefunds(3, "7 inexact")
+	}
+}
+
+func TestReturnOfAFencedGatewaysSaleIsInexact(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeDays(0, 2)
+	saleDay := int32(getTestDay(1))
+	s.requireNoError(s.ReportSecondGateway(&wire.Conflict{Number: 1, First: saleDay, Last: saleDay}))
+	s.returnSaleOnDay3(newSale("fenced", oneDay, 100))
+	s.requireRefunds(3, "7 inexact")
+	_, err := s.ClearGaps(getTestDay(1), getTestDay(1))
+	s.requireNoError(err)
+	s.requireRefunds(3, "7 inexact")
+}

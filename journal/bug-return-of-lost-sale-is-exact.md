@@ -1,0 +1,8 @@
+# Returns of a lost day's sales made a later day exact and wrong
+
+- **Found by** an independent tester (a model). After a restore, 15 returns of lost sales were booked on their own day, whose net by sale date was exact and 15,000 cents low.
+- **Cause.** The `UNLINKED_RETURNS` caveat required an uncleared day whose adopted cells differ from the log. Unacked sales are in no cell, and a clearing does not bring any back.
+- **Fix.** The caveat also follows from each `gateway_replaced`, `damaged_log` or `second_gateway` gap in the return's window, cleared or not. The checkpoint keeps those days in the optional `lost_sale_days`.
+- **Cost.** Within the window after such a day, any return that names an unknown sale makes refunds by sale date inexact back to it. A summary lacks the reason of a cleared gap, so after a restore each one counts.
+- **Limit.** An unacked day that was cleared under an earlier release is not in `lost_sale_days`.
+- **Test.** `gateway.TestReturnOfAnUnackedLostSaleIsInexactUntilTheReplay`, `gateway.TestReturnOfALostSaleStaysInexactAfterAClearing`, `gateway.TestReturnOfAFencedGatewaysSaleIsInexact`
