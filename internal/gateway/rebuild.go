@@ -115,10 +115,11 @@ func (e *engine) countDroppedRefunds(held *quarantine, dropped daySet, refunds b
 
 // keepUnsentDays returns central without the deletion of the days that a partial version has yet to bring, since a
 // rebuilt disk has their only copy. They must precede the correction window, so that they hold no later transaction.
-// They must match UnsentDigest: a day that was released after that version can hold amounts of other days, which the
-// log would record again.
+// Their last change must precede that version: a later release can hold amounts of other days, which the log would
+// record again. A version above this disk's is another disk's, so its number shows no order.
 func (e *engine) keepUnsentDays(central *wire.Delta) *wire.Delta {
-	if !e.state.IsRefolded || central.GetSummary().GetRecordedThrough() == 0 {
+	if !e.state.IsRefolded || central.GetSummary().GetRecordedThrough() == 0 ||
+		central.Summary.Version >= e.summary.Version {
 		return central
 	}
 	unsentDays := newDraft(central.Summary).withholding
@@ -126,13 +127,11 @@ func (e *engine) keepUnsentDays(central *wire.Delta) *wire.Delta {
 	kept := &wire.Delta{Summary: &wire.Summary{Digest: central.Summary.Digest}, Blocks: slices.Clone(central.Blocks)}
 	for _, info := range e.cells.ListDays() {
 		index := slices.IndexFunc(kept.Blocks, func(block *wire.Block) bool { return cell.Day(block.Day) == info.Day })
-		if index >= 0 && len(kept.Blocks[index].Cells) == 0 && unsentDays.contains(info.Day) {
+		isUnsent := unsentDays.contains(info.Day) && info.Version < central.Summary.Version
+		if index >= 0 && len(kept.Blocks[index].Cells) == 0 && isUnsent {
 			kept.Blocks = slices.Delete(kept.Blocks, index, index+1)
 			kept.Summary.Digest += info.Digest
 		}
-	}
-	if kept.Summary.Digest != central.Summary.Digest+central.Summary.UnsentDigest {
-		return central
 	}
 	return kept
 }

@@ -264,10 +264,8 @@ type Summary struct {
 	// Ascending and disjoint: the silent days that are no gap only because the gateway's catalog has a closure, or an
 	// opened or closed date. Each is a NO_TRANSACTIONS gap under a catalog in which it is a trading day.
 	SilentClosures []*DayRange `protobuf:"bytes,19,rep,name=silent_closures,json=silentClosures,proto3" json:"silent_closures,omitempty"`
-	// In a partial version, the sum of the digests of the days that the gateway has and this version lacks. Otherwise 0.
-	UnsentDigest  uint64 `protobuf:"fixed64,20,opt,name=unsent_digest,json=unsentDigest,proto3" json:"unsent_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -417,13 +415,6 @@ func (x *Summary) GetSilentClosures() []*DayRange {
 		return x.SilentClosures
 	}
 	return nil
-}
-
-func (x *Summary) GetUnsentDigest() uint64 {
-	if x != nil {
-		return x.UnsentDigest
-	}
-	return 0
 }
 
 // Caveat names the business dates on which the cells of a product do not bound the finer figures. It has no amount.
@@ -1121,7 +1112,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\x8f\x06\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xea\x05\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1141,8 +1132,7 @@ const file_state_proto_rawDesc = "" +
 	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\x12-\n" +
 	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\x12\x16\n" +
 	"\x06writer\x18\x12 \x01(\x06R\x06writer\x12>\n" +
-	"\x0fsilent_closures\x18\x13 \x03(\v2\x15.storesum.v1.DayRangeR\x0esilentClosures\x12#\n" +
-	"\runsent_digest\x18\x14 \x01(\x06R\funsentDigest\"\xc1\x03\n" +
+	"\x0fsilent_closures\x18\x13 \x03(\v2\x15.storesum.v1.DayRangeR\x0esilentClosures\"\xc1\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +

@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -32,12 +31,6 @@ func (p *Protocol) limitDelta(delta *wire.Delta) (isPartial bool, err error) {
 	withheld := &wire.DayRange{First: delta.Blocks[0].Day, Last: delta.Blocks[start-1].Day}
 	for _, days := range summary.Withholding {
 		withheld.First, withheld.Last = min(withheld.First, days.First), max(withheld.Last, days.Last)
-	}
-	unsent := restoredDays(delta.Blocks[:start]).extendManifest(&wire.Manifest{})
-	for index, day := range unsent.Days {
-		if !slices.Contains(p.manifest.Days, day) {
-			summary.UnsentDigest += unsent.Digests[index]
-		}
 	}
 	delta.Blocks, summary.Withholding, summary.Digest = delta.Blocks[start:], []*wire.DayRange{withheld}, 0
 	for _, digest := range restoredDays(delta.Blocks).extendManifest(p.manifest).Digests {

@@ -41,9 +41,6 @@ func TestHistoryOverThePushLimitLeavesInParts(t *testing.T) {
 		if err := errors.Join(err, protocol.HandleMessage(reply)); err != nil {
 			t.Fatal(err)
 		}
-		if summary := central.Summary; summary != nil && summary.Digest+summary.UnsentDigest != source.GetSummary().Digest {
-			t.Fatalf("digest and unsent_digest of %v do not sum to %d", summary, source.GetSummary().Digest)
-		}
 		for _, day := range days[:len(days)-len(central.ListDays())] {
 			isListed := func(withheld *wire.DayRange) bool { return crdt.ToDayRange(withheld).Contains(day) }
 			if central.Summary != nil && !slices.ContainsFunc(central.Summary.Withholding, isListed) {
