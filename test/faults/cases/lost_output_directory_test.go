@@ -168,23 +168,38 @@ func requireRefusalUntilApply(t *testing.T, lostRevision uint64) {
 
 // Both catalogs have revision 2 and equal ids, so only member_digest differs.
 func TestGatewayWithOtherMembersIsRefused(t *testing.T) {
+	requireProductRefusal(t, func(file *chain.File, index int) { file.Categories[2*index].Department = "bakery" })
+}
+
+// Both catalogs have revision 2 and equal members, so only product_digest differs.
+func TestGatewayWithOtherCategoryIDsIsRefused(t *testing.T) {
+	requireProductRefusal(t, func(file *chain.File, index int) {
+		id := []string{"kefir", "apples"}[index]
+		file.Categories = append(file.Categories, chain.FileCategory{ID: id, Department: "dairy"})
+	})
+}
+
+// requireProductRefusal gives the gateway the edit with index 0, and the aggregators that with index 1, under one
+// revision. The gateway receives no catalog, so only the aggregators can refuse.
+func requireProductRefusal(t *testing.T, edit func(file *chain.File, index int)) {
 	f, s := startTradingStore(t, getTime(0, 12))
-	oldOutput, categories := f.copyDirectory(f.BundleDirectory), f.Chain.Categories
+	oldOutput, categories := f.copyDirectory(f.BundleDirectory), slices.Clone(f.Chain.Categories)
 	f.startOnEmptyDisksWithOldBundles(func() {
-		categories[0].Department = "bakery"
+		edit(f.Chain, 0)
 		f.applyChain()
 		s.waitForStatus("on revision 2", func(status gatewayStatus) bool { return status.ChainRevision == 2 })
 		s.Kill()
 		f.replaceOutputDirectory(oldOutput)
 	})
-	categories[0].Department, categories[2].Department = "dairy", "bakery"
+	f.Chain.Categories = categories
+	edit(f.Chain, 1)
 	f.applyChain()
 	s.restartAtTillTime()
 	status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
 		return strings.Contains(status.SyncError, "other category codes") || status.Connected
 	})
 	if status.Connected {
-		t.Error("the gateway has synced with other members in a folded product")
+		t.Error("the gateway has synced under other product codes")
 	}
 }
 
