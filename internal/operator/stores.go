@@ -76,7 +76,8 @@ func (o *Operator) publishClearing(
 	today, _ := store.Calendar.GetSlot(time.Now())
 	switch {
 	case clearing.Version == 0 && health.RestoredEpoch == 0 && !store.Removed:
-		return fmt.Errorf("store %q has never synced; correct its opened date in the chain file instead", store.ID)
+		return fmt.Errorf("the aggregators have no state of store %q; if it has never synced, correct its opened date "+
+			"in the chain file instead; if they lost their disks, restore a backup or replace its gateway", store.ID)
 	case clearing.Last >= today:
 		return fmt.Errorf("store %q is not connected, and its business day %s has not ended", store.ID, clearing.Last)
 	case o.directory.Catalog.Format < chain.BaseCatalogFormat:

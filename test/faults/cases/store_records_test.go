@@ -71,3 +71,11 @@ func TestInstalledBundlesKeepARevisionFromBeingReused(t *testing.T) {
 		return status.Connected && status.ChainRevision > 2
 	})
 }
+
+func TestClearGapsNamesALossAsACauseOfAMissingState(t *testing.T) {
+	f, s := startTradingStore(t, getTime(1, 7))
+	f.startOnEmptyDisksWithOldBundles(s.Kill)
+	f.waitForAnswer(f.Aggregators[0], buildQuery())
+	f.requireCommandFailure("restore a backup", "cluster", "--output-dir", f.BundleDirectory,
+		"clear-gaps", s.ID, "--from", formatDate(0), "--to", formatDate(0))
+}
