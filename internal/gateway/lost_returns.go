@@ -86,12 +86,19 @@ func (e *engine) restoreLostLinks() error {
 	return e.updateLinks(ids, e.clock.now)
 }
 
-// mayHaveLostOriginal reports whether log damage, and not retention, may have removed the original of voidRecords, so
-// that a transaction with its id is a replay. They are ascending, and the original preceded the last.
-func (e *engine) mayHaveLostOriginal(voidRecords []*record) bool {
+// mayReplayLostOriginal reports whether added may be the original of voidRecords, which log damage, and not retention,
+// has removed. They are ascending, and the original preceded the last.
+func (e *engine) mayReplayLostOriginal(added *record, voidRecords []*record) bool {
 	lastPosition := txlog.Position(voidRecords[len(voidRecords)-1].Sequence) - 1
 	precedesVoid := func(lost txlog.Range) bool { return lost.Start < lastPosition }
-	// The link of a kindReturnVoid is to the sale of its original.
-	hasDeletedOriginal := func(r *record) bool { return r.kind != kindReturnVoid && e.isSaleDeleted(r) }
-	return slices.ContainsFunc(e.state.LostRanges, precedesVoid) && !slices.ContainsFunc(voidRecords, hasDeletedOriginal)
+	hasOtherOriginal := func(r *record) bool {
+		switch {
+		case r.kind == kindReturnVoid: // It mirrors its return, including the link.
+			return added.kind != kindReturn || added.Day != r.Day
+		case r.isDerived() && r.saleSequence == 0: // Its sale was outside the correction window.
+			return added.kind != kindSale || e.isInWindow(r, added)
+		}
+		return e.isSaleDeleted(r)
+	}
+	return slices.ContainsFunc(e.state.LostRanges, precedesVoid) && !slices.ContainsFunc(voidRecords, hasOtherOriginal)
 }

@@ -173,7 +173,7 @@ func (e *engine) checkReusedID(added *record) error {
 	records, err := e.findVoidRecords(added.id)
 	isUnrelated := func(r *record) bool { return r.isUndo || r.hasOwnLines() || precedesOriginal(r, added) }
 	records = slices.DeleteFunc(records, isUnrelated)
-	if err == nil && len(records) > 0 && !e.mayHaveLostOriginal(records) {
+	if err == nil && len(records) > 0 && !e.mayReplayLostOriginal(added, records) {
 		return newRejection(CodeConflict, "id %q belongs to an earlier transaction, which is voided; "+
 			"ids must be unique within the store, such as lane-date-sequence", added.id)
 	}
