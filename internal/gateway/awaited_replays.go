@@ -96,7 +96,10 @@ func (e *engine) listAwaitedReplayDays(held *quarantine) (days daySet) {
 		}
 	}
 	for day, voidDays := range held.VoidDays {
-		if unreplayed := e.listUnreplayedBetween(day, voidDays[len(voidDays)-1].Last); len(unreplayed) > 0 {
+		unreplayed := e.listUnreplayedBetween(day, voidDays[len(voidDays)-1].Last)
+		_, isDeleted := e.state.Deleted[day]
+		// The caveat is saved if the original was deleted before the replay, which then cannot correct the void.
+		if len(unreplayed) > 0 || isDeleted && e.listCaveatDays(wire.Caveat_UNLINKED_RETURNS).contains(day) {
 			days.addAll(slices.Concat(unreplayed, voidDays, daySet{{First: day, Last: day}}))
 		}
 	}

@@ -56,6 +56,7 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 			oldest.lastDay >= min(e.buffer.GetEarliestPendingDay(), e.findFirstUnackedDay()) {
 			break
 		}
+		e.persistUnlinkedCaveats(oldest.totals)
 		if e.state.Deleted == nil {
 			e.state.Deleted = dailyTotals{}
 		}
@@ -73,6 +74,18 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 		_ = e.directory.Remove(damagedCheckpointName) // It has shopper hashes. Usually it does not exist.
 	}
 	return nil
+}
+
+// persistUnlinkedCaveats saves each UNLINKED_RETURNS caveat whose first or last day is in deleted. Those are the days
+// of the sale and of its refund, and a replay cannot correct the link without their raw data.
+func (e *engine) persistUnlinkedCaveats(deleted dailyTotals) {
+	for _, entry := range e.listUnlinkedCaveats() {
+		_, hasFirstDay := deleted[entry.Days[0].First]
+		_, hasLastDay := deleted[entry.Days[len(entry.Days)-1].Last]
+		if hasFirstDay || hasLastDay {
+			e.state.Caveats = e.state.Caveats.join(entry)
+		}
+	}
 }
 
 // findFirstUnackedDay returns the first date of a transaction that an unacked cell can hold, or a day past cell.MaxDay.

@@ -100,7 +100,8 @@ func (e *engine) endAdoptedUnlinkedCaveats(held *quarantine, knownDays daySet) {
 	isRight := func(day cell.Day) bool {
 		_, hasCells := held.Counted[day]
 		_, hasHeld := held.Held[day]
-		return knownDays.contains(day) || !hasCells && !hasHeld && !e.state.DroppedDays.contains(day)
+		_, isDeleted := e.state.Deleted[day]
+		return knownDays.contains(day) || !hasCells && !hasHeld && !isDeleted && !e.state.DroppedDays.contains(day)
 	}
 	var ended daySet
 	for _, days := range e.listCaveatDays(wire.Caveat_UNLINKED_RETURNS) {
