@@ -7,6 +7,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -113,6 +114,59 @@ func TestLostRefundOfADeletedSaleIsNotTakenForAGuessedCancellation(t *testing.T)
 	s.settle()
 	if recorded := s.getRecorded(); len(s.engine.state.LostRanges) == 0 || recorded != expected {
 		t.Errorf("with the lost ranges %v, the totals are %+v, expected %+v", s.engine.state.LostRanges, recorded, expected)
+	}
+}
+
+// newStoreWithDamageAfterAnOffset deletes the raw data of day 0. On day 32 a replay takes a refunded void for a
+// cancellation, the log then loses a sale, and the whole journal of that day is replayed again.
+func newStoreWithDamageAfterAnOffset(t *testing.T) (*testStore, []simulate.Transaction) {
+	const saleTime = 32*oneDay + time.Hour
+	s := newTestStore(t)
+	for _, offset := range []int{0, 1, 32} {
+		s.tradeOnDay(offset)
+	}
+	s.requireDeleted("d0-0")
+	backup := s.disk.CopyFiles()
+	journal := append(newSales("a", 20, saleTime+time.Hour), newVoid("void", "a-0", saleTime+time.Hour))
+	s.advanceTo(saleTime + 3*time.Hour)
+	s.send(journal[:20]...)
+	s.settle()
+	s.send(journal[20])
+	s.settle()
+	s.syncCentral()
+	s.advanceTo(saleTime + 4*time.Hour)
+	s.replaceDisk(backup)
+	s.syncCentral()
+	s.send(journal...)
+	s.settle()
+	s.syncCentral()
+	journal = append(journal, newSales("unreleased", 20, saleTime+time.Hour)...)
+	s.send(journal[21:]...)
+	s.damageRecords("a-7")
+	s.send(journal...)
+	return s, append(journal, newSales("earlier", 60, 0)...)
+}
+
+// See journal/bug-replay-after-restore-and-damage-falls-short.md.
+func TestReplayAfterARestoreAndLogDamageKeepsNetSales(t *testing.T) {
+	if knownbug.ExpectFailure(t, `net amounts of \{SalesCents:9900 Units:99 RefundCents:100 `) {
+		return
+	}
+	s, journal := newStoreWithDamageAfterAnOffset(t)
+	s.requireCentralNet(journal)
+}
+
+func TestControlTotalsCorrectAReplayAfterARestoreAndLogDamage(t *testing.T) {
+	s, journal := newStoreWithDamageAfterAnOffset(t)
+	s.settle()
+	if !s.hasGapOnDay(32) {
+		t.Fatalf("gaps are %q, expected one on day 32", s.formatGaps())
+	}
+	s.advanceTo(33 * oneDay)
+	s.closeWithTotals(32, 5900, 0, 59)
+	s.requireCentralNet(journal)
+	if s.hasGapOnDay(32) {
+		t.Errorf("gaps are %q, expected none on day 32", s.formatGaps())
 	}
 }
 
