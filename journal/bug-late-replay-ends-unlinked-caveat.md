@@ -4,5 +4,5 @@
 - **Cause.** The caveat followed from the unreplayed days alone, but a replay links only the returns that are still in the log.
 - **Same mistake.** A void that had refunded an unreplayed return again lost its caveat and gaps at such a replay, and kept both refunds.
 - **Fix.** When retention deletes raw data of a caveat's first or last day, the caveat is saved in the checkpoint. The days of such a void stay gaps until they are cleared.
-- **Cost.** Those days' refunds by sale date stay inexact. A replay still makes them exact while the return is retained.
+- **Cost.** Those days' refunds by sale date stay inexact, even if later control totals show that no sale was lost. A replay still makes them exact while no raw data of the two days is deleted.
 - **Test.** `gateway.TestHistoryReplayEndsOnlyTheCaveatOfARetainedReturn`, `gateway.TestHistoryReplayOfAReturnKeepsTheGapsOfADeletedVoid`

@@ -81,3 +81,30 @@ func TestFirstDayOfTillsThatConnectAfterOpeningIsAGap(t *testing.T) {
 	s.tradeUsualDay(1)
 	s.requireGaps("no_transactions 0..0")
 }
+
+// newStoreWithUnsyncedDiskLoss returns a store whose gateway loses the morning of day 0 with its disk, before its first
+// connection, and then records that afternoon and day 1.
+func newStoreWithUnsyncedDiskLoss(t *testing.T, openedOffset int) *testStore {
+	s := newTestStore(t)
+	s.editStore(func(store *chain.Store) { store.Opened = new(getTestDay(openedOffset)) })
+	s.advanceTo(9 * time.Hour)
+	s.send(newSales("lost", 30, 9*time.Hour)...)
+	s.advanceTo(15 * time.Hour)
+	s.replaceDisk(nil)
+	s.send(newSales("live", 30, 15*time.Hour)...)
+	s.advanceTo(oneDay + 7*time.Hour)
+	s.tradeUsualDay(1)
+	return s
+}
+
+func TestDiskLossBeforeTheFirstConnectionIsAGap(t *testing.T) {
+	newStoreWithUnsyncedDiskLoss(t, -365).requireGaps("no_transactions 0..0")
+}
+
+// See journal/bug-unsynced-disk-loss-is-exact.md.
+func TestDiskLossBeforeTheFirstConnectionIsAGapOnTheOpenedDate(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "", expected "no_transactions 0..0"`) {
+		return
+	}
+	newStoreWithUnsyncedDiskLoss(t, 0).requireGaps("no_transactions 0..0")
+}
