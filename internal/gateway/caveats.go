@@ -152,11 +152,11 @@ func (e *engine) listCaveatDays(kind wire.Caveat_Kind) (days daySet) {
 
 // adoptCaveats keeps the caveats of adopted cells, since the lines behind those cells are unknown.
 func (e *engine) adoptCaveats(base *wire.Summary) {
-	e.state.LostSaleDays.addAll(newDraft(base).gaps[wire.Gap_CLEARED]) // A summary lacks the reason of a cleared gap.
 	var added []caveatDays
 	for _, caveat := range base.Caveats {
 		if caveat.Kind == wire.Caveat_LOST_RETURNS { // It follows from the gaps, and ends with them.
 			e.state.LostReturnDays.addAll(daySet{crdt.ToDayRange(caveat)})
+			e.state.LostSaleDays.addAll(daySet{crdt.ToDayRange(caveat)}) // It is a summary's only mark of a cleared loss.
 			continue
 		}
 		key := privacy.Caveat{

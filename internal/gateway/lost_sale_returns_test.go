@@ -63,3 +63,52 @@ func TestReturnOfAFencedGatewaysSaleIsInexact(t *testing.T) {
 	s.requireNoError(err)
 	s.requireRefunds(3, "7 inexact")
 }
+
+func TestRebuildTakesNoClearedRejectionForALoss(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeDays(0, 0)
+	_, err := s.Ingest(parseLines(t, []byte("{\"malformed\n")), false)
+	s.requireNoError(err)
+	s.tradeDays(1, 2)
+	_, err = s.ClearGaps(getTestDay(0), getTestDay(1))
+	s.requireNoError(err)
+	s.returnSaleOnDay3(newSale("unknown", oneDay, 100))
+	s.tradeDays(4, 5)
+	s.requireRefunds(3, "7")
+	s.rebuild()
+	s.syncCentral()
+	if caveats := s.engine.listUnlinkedCaveats(); len(caveats) > 0 {
+		t.Errorf("the caveats of unlinked returns are %v, expected none", caveats)
+	}
+}
+
+func TestRebuildKeepsAClearedLoss(t *testing.T) {
+	s := newTestStore(t)
+	s.send(newReturn("first", s.tradeDays(0, 0)[0].ID, 13*time.Hour, 1))
+	s.tradeDays(1, 2)
+	saleDay := int32(getTestDay(1))
+	s.requireNoError(s.ReportSecondGateway(&wire.Conflict{Number: 1, First: saleDay, Last: saleDay}))
+	_, err := s.ClearGaps(getTestDay(1), getTestDay(1))
+	s.requireNoError(err)
+	s.syncCentral()
+	s.rebuild()
+	s.syncCentral()
+	s.returnSaleOnDay3(newSale("fenced", oneDay, 100))
+	s.requireRefunds(3, "7 inexact")
+	if days := s.engine.listUnlinkedCaveats()[0].Days; !days.contains(getTestDay(1)) {
+		t.Errorf("the caveat has the days %v, expected the cleared day %v too", days, getTestDay(1))
+	}
+}
+
+func TestControlTotalsEndTheCaveatOfAGapDayWithoutRawData(t *testing.T) {
+	s := newTestStore(t)
+	journal := append(s.tradeDays(0, 20), newReturn("r", "unknown", 20*oneDay+13*time.Hour, 7))
+	s.send(journal[len(journal)-1])
+	gapDay := int32(getTestDay(0))
+	s.requireNoError(s.ReportSecondGateway(&wire.Conflict{Number: 1, First: gapDay, Last: gapDay}))
+	s.requireRefunds(20, "7 inexact")
+	journal = append(journal, s.tradeDays(21, 40)...)
+	s.requireDeleted(journal[0].ID)
+	s.closeDaysWithTotals(journal)
+	s.requireRefunds(20, "7")
+}

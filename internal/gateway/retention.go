@@ -76,14 +76,20 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 	return nil
 }
 
-// persistUnlinkedCaveats saves each UNLINKED_RETURNS caveat whose first or last day is in deleted. Those are the days
-// of the sale and of its refund, and a replay cannot correct the link without their raw data.
+// persistUnlinkedCaveats saves each UNLINKED_RETURNS caveat that a replay would end without correcting the link, since
+// deleted has the day of the refund or of a void's original. A lost sale's day accepts no replay once it is deleted.
 func (e *engine) persistUnlinkedCaveats(deleted dailyTotals) {
-	for _, entry := range e.listUnlinkedCaveats() {
-		_, hasFirstDay := deleted[entry.Days[0].First]
-		_, hasLastDay := deleted[entry.Days[len(entry.Days)-1].Last]
-		if hasFirstDay || hasLastDay {
+	persistCaveat := func(entry caveatDays, day cell.Day) {
+		if _, isDeleted := deleted[day]; isDeleted {
 			e.state.Caveats = e.state.Caveats.join(entry)
+		}
+	}
+	for _, entry := range e.listUnlinkedCaveats() {
+		persistCaveat(entry, entry.Days[len(entry.Days)-1].Last)
+	}
+	if held := e.state.Quarantine; held != nil {
+		for _, entry := range e.listAwaitingVoidCaveats(held) {
+			persistCaveat(entry, entry.Days[0].First)
 		}
 	}
 }
