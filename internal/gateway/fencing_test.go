@@ -82,6 +82,10 @@ func requireFencedDay(t *testing.T, releaseTime, arrivalTime, saleTime time.Dura
 	protocol := s.fenceAfterRestore()
 	s.advanceTo(releaseTime)
 	s.advanceTo(arrivalTime)
+	saved := &wire.AggregatorMessage_ConflictSaved{ConflictSaved: true}
+	s.requireNoError(s.exchangeRequest(protocol, &wire.AggregatorMessage{Body: saved}))
+	isNotified := false
+	s.OnVersion(func() { isNotified = true })
 	s.send(newSales("last", 3, saleTime)...)
 
 	request, err := protocol.PollRequest()
@@ -89,6 +93,14 @@ func requireFencedDay(t *testing.T, releaseTime, arrivalTime, saleTime time.Dura
 	saleDay := getTestDay(int(saleTime / oneDay))
 	if days := crdt.ToDayRange(request.GetFencedDays()); !days.Contains(saleDay) {
 		t.Errorf("the fenced days are %v, expected them to contain %v", days, saleDay)
+	}
+	if !isNotified {
+		t.Error("the OnVersion function was not called for the sales")
+	}
+	s.requireNoError(protocol.HandleMessage(&wire.AggregatorMessage{RequestId: request.GetRequestId(), Body: saved}))
+	request, err = protocol.PollRequest()
+	if request != nil || err != nil {
+		t.Errorf("PollRequest after the saved report = %v, %v, expected no request", request, err)
 	}
 }
 
@@ -104,4 +116,18 @@ func TestFencedGatewayReportsALateSaleBeforeTheNextRelease(t *testing.T) {
 	}
 	const morning = 5*oneDay + 9*time.Hour + 30*time.Minute
 	requireFencedDay(t, morning, morning, oneDay+9*time.Hour)
+}
+
+func TestIdleFencedGatewayDoesNotReportTheCurrentDay(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeDays(0, 0)
+	s.syncCentral()
+	s.replaceDisk(nil)
+	protocol := s.fenceAfterRestore()
+	s.advanceTo(2*oneDay + 23*time.Hour + 20*time.Minute)
+	request, err := protocol.PollRequest()
+	s.requireNoError(err)
+	if days := crdt.ToDayRange(request.GetFencedDays()); days.Last >= getTestDay(2) {
+		t.Errorf("the fenced days are %v, expected none from %v on", days, getTestDay(2))
+	}
 }

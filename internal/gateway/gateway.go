@@ -9,6 +9,7 @@ package gateway
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -105,7 +106,8 @@ func Open(config Config) (*Gateway, error) {
 	return g, nil
 }
 
-// OnVersion sets a function that is called, and must not block, after each new durable version.
+// OnVersion sets a function that is called, and must not block, after each new durable version, and after
+// each change of ListOpenHourDays.
 func (g *Gateway) OnVersion(notify func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -267,13 +269,16 @@ func (g *Gateway) commitQueue(own *batch) (hasBacklog bool) {
 	err := g.ensureEngine()
 	e := g.engine
 	if err == nil {
-		previousCount := e.backlogCount
+		previousCount, previousDays := e.backlogCount, g.listOpenHourDays(g.published)
 		if e.isInStep {
 			err = e.ingestDuringStep(group)
 		} else {
 			_, err = g.updateLocked(func(e *engine) error { return e.ingestBatches(group) }, nil)
 		}
 		hasBacklog = err == nil && e.backlogCount > max(previousCount, maxBacklogCount)
+		if !slices.Equal(previousDays, g.listOpenHourDays(g.published)) {
+			g.onVersion()
+		}
 	}
 	for _, member := range group {
 		member.err, member.isDone = err, true

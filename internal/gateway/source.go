@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/encoding"
-	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -127,11 +125,18 @@ func (g *Gateway) Rebase(minVersion uint64, central *wire.Delta) error {
 	return err
 }
 
-// ListCurrentDays implements uplink.CalendarSource.
-func (g *Gateway) ListCurrentDays(summary *wire.Summary) []int32 {
+// ListOpenHourDays implements uplink.OpenHourSource.
+func (g *Gateway) ListOpenHourDays(summary *wire.Summary) []int32 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	hourStart := time.Unix(cmp.Or(summary.ReleasedThrough, g.clock.now.Unix()), 0)
-	nextRelease := hourStart.Add(time.Hour + privacy.GracePeriod)
-	return []int32{int32(g.getDay(hourStart.Unix())), int32(g.getDay(nextRelease.Unix()))}
+	return g.listOpenHourDays(summary)
+}
+
+// listOpenHourDays needs g.mutex.
+func (g *Gateway) listOpenHourDays(summary *wire.Summary) []int32 {
+	if g.engine == nil || g.engine.state.LatestTime < max(summary.ReleasedThrough, 1) {
+		return nil
+	}
+	latestTime := g.engine.state.LatestTime
+	return []int32{int32(g.getDay(cmp.Or(summary.ReleasedThrough, latestTime))), int32(g.getDay(latestTime))}
 }

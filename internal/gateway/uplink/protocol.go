@@ -19,11 +19,10 @@ var ErrFenced = errors.New("another gateway has claimed this store; stop one of 
 // maxSupersededCount is how many refusals in a row it takes to conclude that the claimant of a later epoch is dead.
 const maxSupersededCount = 6
 
-// CalendarSource is a crdt.Source that knows the store's business dates.
-type CalendarSource interface {
-	// ListCurrentDays returns the dates of summary.ReleasedThrough and of the next release. They depend on no
-	// transaction, so a report of them discloses none.
-	ListCurrentDays(summary *wire.Summary) []int32
+// OpenHourSource is a crdt.Source that saves transactions before a version reflects them.
+type OpenHourSource interface {
+	// ListOpenHourDays returns the dates that bound the transactions from summary.ReleasedThrough on, or nil.
+	ListOpenHourDays(summary *wire.Summary) []int32
 }
 
 // Protocol is the gateway's side of the sync protocol, without network or clock. Its owner calls Reset for each new
@@ -45,6 +44,8 @@ type Protocol struct {
 	rebuildCount    int
 	isFenced        bool
 	isSentPartial   bool // The last push lacked some days, so its ack covers no version of the source.
+	// reportedDays is the last report of a fenced gateway.
+	reportedDays *wire.DayRange
 	// sentThrough is the ReleasedThrough of the last push, and heldThrough that of the last grant or acked push.
 	sentThrough, heldThrough int64
 	// centralTime is the clock of the last welcome, in Unix seconds, or 0.
@@ -125,14 +126,14 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		usedEpoch := max(version/crdt.VersionsPerEpoch, savedEpoch, p.previousEpoch)
 		claim := &wire.Claim{Claimant: p.claimant, MinEpoch: usedEpoch + 1}
 		request.Body = &wire.GatewayMessage_Claim{Claim: claim}
-	case p.isConfirmed && version == p.fromVersion:
+	case p.isConfirmed && version == p.fromVersion && !p.hasUnreportedDay():
 		return nil, nil
 	case p.isFenced:
 		days, err := p.getUnackedDays()
 		if days == nil {
 			return nil, err
 		}
-		p.sent.Version = version
+		p.sent.Version, p.reportedDays = version, days
 		request.Body = &wire.GatewayMessage_FencedDays{FencedDays: days}
 	default:
 		delta, err := p.source.ReadDelta(p.fromVersion, p.manifest)
@@ -217,7 +218,7 @@ func (p *Protocol) saveCentralManifest(central *wire.Delta) {
 	p.adopted, p.needsCentralManifest = restoredDays(days).extendManifest(own), false
 }
 
-// getUnackedDays returns the range of the dates that have unacked cells or may have unreleased sales, or nil.
+// getUnackedDays returns the range of the dates that have unacked cells or unreleased sales, or nil if none has.
 func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 	// Adopted cells have the version of the restore, which is unacked, so only their digests tell them from new ones.
 	delta, err := p.source.ReadDelta(p.source.GetAckedVersion(), p.adopted)
@@ -225,10 +226,7 @@ func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 		return nil, fmt.Errorf("read the unacked cells: %w", err)
 	}
 	posted := delta.Summary.PostedLate
-	days := slices.Clone(posted.GetAwaitingDays())
-	if source, hasCalendar := p.source.(CalendarSource); hasCalendar { // The process may stop before its next version.
-		days = append(days, source.ListCurrentDays(delta.Summary)...)
-	}
+	days := slices.Concat(posted.GetAwaitingDays(), p.listOpenHourDays(delta.Summary))
 	for _, block := range delta.Blocks {
 		days = append(days, block.Day)
 	}
@@ -248,6 +246,19 @@ func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 		first--
 	}
 	return &wire.DayRange{First: first, Last: slices.Max(days)}, nil
+}
+
+func (p *Protocol) listOpenHourDays(summary *wire.Summary) []int32 {
+	if source, hasOpenHour := p.source.(OpenHourSource); hasOpenHour {
+		return source.ListOpenHourDays(summary)
+	}
+	return nil
+}
+
+// hasUnreportedDay reports whether a fenced gateway must not wait for its next version, before which it may stop.
+func (p *Protocol) hasUnreportedDay() bool {
+	isUnreported := func(day int32) bool { return day < p.reportedDays.GetFirst() || day > p.reportedDays.GetLast() }
+	return p.isFenced && slices.ContainsFunc(p.listOpenHourDays(p.source.GetSummary()), isUnreported)
 }
 
 func isDayEndCrossed(posted *wire.PostedLate, day int32) bool {
