@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // newStoreInstalledAt returns a store that opened a year ago. Its gateway first starts at hour of day 0, and records
@@ -107,4 +108,35 @@ func TestDiskLossBeforeTheFirstConnectionIsAGapOnTheOpenedDate(t *testing.T) {
 		return
 	}
 	newStoreWithUnsyncedDiskLoss(t, 0).requireGaps("no_transactions 0..0")
+}
+
+func TestOneEarlyReceiptDoesNotEndTheGapOfAFirstDay(t *testing.T) {
+	s := newStoreInstalledAt(t, 15)
+	s.send(newSales("queued", 1, 8*time.Hour)...)
+	s.tradeUsualDay(1)
+	s.requireGaps("no_transactions 0..0")
+}
+
+// See journal/bug-partly-recorded-first-day-is-exact.md.
+func TestReceiptOfThePreviousEveningDoesNotEndTheGapOfAFirstDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, `day 0 is no gap`) {
+		return
+	}
+	s := newStoreInstalledAt(t, 15)
+	s.send(newSales("queued", 1, -5*time.Hour)...)
+	s.tradeUsualDay(1)
+	s.syncCentral()
+	if !newDraft(s.central.Summary).gaps[wire.Gap_NO_TRANSACTIONS].contains(getTestDay(0)) {
+		t.Error("day 0 is no gap")
+	}
+}
+
+// See journal/bug-partly-recorded-first-day-is-exact.md.
+func TestWholeFirstDayThatOpensLateIsNoGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `gaps are "no_transactions 0..0", expected ""`) {
+		return
+	}
+	s := newStoreInstalledAt(t, 24+6) // The tills upload all of day 0, which had no morning.
+	s.tradeUsualDay(1)
+	s.requireGaps("")
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -166,16 +167,21 @@ func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays dayS
 	return silentDays
 }
 
-// hasUnrecordedTrade reports whether the store usually has minUsualCount transactions in the hours of firstDay that
-// precede its recording. firstDay has no earlier day, so its references are the nearest later ones. lastDay is
-// unfinished and would lower a median, so it is a reference only if there is no other.
+// hasUnrecordedTrade reports whether the store usually has minUsualCount transactions in the empty hours of firstDay
+// that precede the gateway's start. firstDay has no earlier day, so its references are the nearest later ones. lastDay
+// is unfinished and would lower a median, so it is a reference only if there is no other.
 func (e *engine) hasUnrecordedTrade(firstDay, lastDay cell.Day) bool {
 	if e.store.Opened != nil && *e.store.Opened == firstDay {
 		return false
 	}
+	start := e.draft.recordingSince
+	if e.getDay(e.state.EmptyStart) == firstDay {
+		start = max(start, e.state.EmptyStart) // One late transaction lowers recordingSince past empty hours.
+	}
+	counts := cmp.Or(e.state.Activity[firstDay], &hourlyCounts{})
 	var hours []cell.Slot
 	for _, hour := range e.store.Calendar.ListHours(firstDay) {
-		if hour.End.Unix() <= e.draft.recordingSince && hour.Slot < cell.HoursPerDay {
+		if hour.End.Unix() <= start && hour.Slot < cell.HoursPerDay && counts[hour.Slot] == 0 {
 			hours = append(hours, hour.Slot)
 		}
 	}
