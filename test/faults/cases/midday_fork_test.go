@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
@@ -46,16 +45,8 @@ func TestVerifyPassesForADayOfOnlyReturns(t *testing.T) {
 	backups := newBackupDirectory(f)
 	s.now = getTime(1, 12)
 	s.advanceClock(0)
-	var returns []client.Transaction
-	for _, sale := range s.returnable[:30] {
-		returns = append(returns, client.Transaction{
-			ID: "return-" + sale.ID, Type: client.TypeReturn, Time: s.now, OriginalID: sale.ID, Shopper: sale.Shopper,
-			Lines: sale.Lines,
-		})
-	}
-	_, err := s.Client.SendTransactions(f.ctx, returns)
-	f.requireNoError(err)
-	s.now, s.returnable = getTime(2, 7), nil
+	s.returnFirstSales()
+	s.now = getTime(2, 7)
 	s.advanceClock(0)
 	s.waitUntilAcked()
 	backups.createBackup()
