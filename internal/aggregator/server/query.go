@@ -8,8 +8,9 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"regexp"
+	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -177,16 +178,19 @@ func (h *handler) answerQuery(e *exchange) (outcome string, err error) {
 	return result.Status, e.writeResult(format, &request, result)
 }
 
+// resultMediaTypePattern matches the media type of any version of the binary encoding.
+var resultMediaTypePattern = regexp.MustCompile(`application/vnd\.storesum\.result\.[^\s,;]*`)
+
 func (e *exchange) writeResult(format export.Format, request *model.Query, result *model.Result) (err error) {
 	encode := func(writer io.Writer) error { return format.Write(writer, request, result) }
 	if format.Name != export.JSON.Name {
 		return e.writeFile("storesum", format, result, encode)
 	}
 	content := reply{mediaType: format.MediaType, timing: result.Timing, encode: encode}
-	switch accepted := e.request.Header.Get("Accept"); {
-	case strings.Contains(accepted, model.BinaryMediaTypeV2):
+	switch accepted := resultMediaTypePattern.FindAllString(e.request.Header.Get("Accept"), -1); {
+	case slices.Contains(accepted, model.BinaryMediaTypeV2):
 		content.mediaType, content.encode = model.BinaryMediaTypeV2, e.buildBinaryEncoder(result)
-	case strings.Contains(accepted, "application/vnd.storesum.result."):
+	case len(accepted) > 0:
 		return httpapi.NewInvalidError("this aggregator encodes results as JSON or %s; upgrade the client",
 			model.BinaryMediaTypeV2)
 	}
