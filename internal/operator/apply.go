@@ -80,6 +80,9 @@ func (o *Operator) reviewChanges(ctx context.Context, next *chain.Catalog) (resp
 	if err != nil {
 		return nil, err
 	}
+	if err := o.checkUnprovenLoss(next); err != nil {
+		return nil, err
+	}
 	if err := o.checkRecordedDays(ctx, installed, next); err != nil {
 		return nil, err
 	}

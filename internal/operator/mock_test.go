@@ -45,6 +45,7 @@ type mockNode struct {
 	isDown          bool
 	barrierAttempts int
 	passedPlacement uint64
+	loss            lossStatus
 }
 
 func newMockCluster(t *testing.T, nodeCount int) *mockCluster {
@@ -145,7 +146,11 @@ func (m *mockCluster) serveRequest(node *mockNode, request *http.Request, body [
 	case path == storesPath:
 		return client.StoreList{Stores: []client.StoreHealth{{Store: "S1", WithheldSince: m.withheldDay}}}, nil
 	case path == statusPath:
-		return map[string]any{"node": node.id, "peers": []any{map[string]any{"id": node.silentPeerID}}}, nil
+		return map[string]any{
+			"node": node.id, "peers": []any{map[string]any{"id": node.silentPeerID}}, "ready": node.loss.IsReady,
+			"lost_stores": node.loss.LostStores, "restored_store_count": node.loss.RestoredStoreCount,
+			"newer_gateway_revision": node.loss.NewerGatewayRevision,
+		}, nil
 	case path == barrierPath:
 		return nil, node.serveBarrier(body)
 	case request.Method == http.MethodPut:

@@ -144,7 +144,7 @@ func (o *Operator) publishCatalog(ctx context.Context, next *chain.Catalog) erro
 	if o.isForked {
 		o.printLine("two different catalogs have revision %d; this directory's replaces the other", previous.Revision)
 	}
-	next.Revision = selectRevision(previous.Revision, o.isForked || !next.Equal(previous), o.statuses, time.Now())
+	next.Revision = o.selectNextRevision(next, o.isForked || !next.Equal(previous))
 	if next.Revision > previous.Revision {
 		o.isForked, o.statuses = false, nil
 	}

@@ -20,20 +20,10 @@ func TestRevisionSkipsThoseThatGatewaysMayHave(t *testing.T) {
 		"restored store, rerun of init":  {lossStatus{ChainRevision: 4, RestoredStoreCount: 1}, now, now},
 	} {
 		for isEdited, expected := range map[bool]uint64{false: c.unedited, true: c.edited} {
-			statuses := []lossStatus{c.status, {ChainRevision: c.status.ChainRevision}}
-			actual := selectRevision(committed, isEdited, statuses, time.UnixMilli(now))
+			actual := selectRevision(committed, isEdited, []lossStatus{c.status}, time.UnixMilli(now))
 			if actual != expected {
 				t.Errorf("%s, isEdited %t: the revision is %d, expected %d", name, isEdited, actual, expected)
 			}
 		}
-	}
-}
-
-// Empty nodes are not ready until all replicas run.
-func TestRevisionJumpsIfEveryRespondingNodeHasLostStores(t *testing.T) {
-	const committed, now = 5, 1_800_000_000_000
-	empty := lossStatus{ChainRevision: committed, LostStores: []string{"S1"}}
-	if actual := selectRevision(committed, true, []lossStatus{empty, empty}, time.UnixMilli(now)); actual != now {
-		t.Errorf("the revision is %d, expected %d", actual, uint64(now))
 	}
 }
