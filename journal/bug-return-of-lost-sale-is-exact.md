@@ -5,5 +5,5 @@
 - **Fix.** The caveat also follows from each `gateway_replaced`, `damaged_log` or `second_gateway` gap in the return's window, cleared or not. The checkpoint keeps those days in the optional `lost_sale_days`.
 - **Cost.** Within the window after such a day, any return that names an unknown sale makes refunds by sale date inexact back to it.
 - **Failed attempt.** A restore took each cleared gap for a loss, so a cleared rejection made 30 days inexact. An independent tester (a model) found it. It now takes those within a `LOST_RETURNS` caveat. The same tester found that the deletion of a gap day's raw data made the caveat permanent, although control totals could still verify that day.
-- **Limit.** An unacked day that was cleared under an earlier release is not in `lost_sale_days`. Nor is it after another restore, if the store had paid no refund before the loss.
+- **Open.** An unacked day that was cleared under an earlier release is not in `lost_sale_days`. Nor is it after another restore, if the store had paid no refund before the loss: a summary does not say why a day was cleared. `gateway.TestRebuildKeepsAClearedLossOfAStoreWithoutRefunds`, expected to fail
 - **Test.** `gateway.TestReturnOfAnUnackedLostSaleIsInexactUntilTheReplay`, `gateway.TestReturnOfALostSaleStaysInexactAfterAClearing`, `gateway.TestReturnOfAFencedGatewaysSaleIsInexact`, `gateway.TestRebuildTakesNoClearedRejectionForALoss`, `gateway.TestRebuildKeepsAClearedLoss`, `gateway.TestControlTotalsEndTheCaveatOfAGapDayWithoutRawData`

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -82,9 +83,8 @@ func TestRebuildTakesNoClearedRejectionForALoss(t *testing.T) {
 	}
 }
 
-func TestRebuildKeepsAClearedLoss(t *testing.T) {
-	s := newTestStore(t)
-	s.send(newReturn("first", s.tradeDays(0, 0)[0].ID, 13*time.Hour, 1))
+// requireCaveatOfClearedLoss loses and clears day 1, rebuilds, and then returns a sale of that day.
+func (s *testStore) requireCaveatOfClearedLoss() {
 	s.tradeDays(1, 2)
 	saleDay := int32(getTestDay(1))
 	s.requireNoError(s.ReportSecondGateway(&wire.Conflict{Number: 1, First: saleDay, Last: saleDay}))
@@ -96,8 +96,14 @@ func TestRebuildKeepsAClearedLoss(t *testing.T) {
 	s.returnSaleOnDay3(newSale("fenced", oneDay, 100))
 	s.requireRefunds(3, "7 inexact")
 	if days := s.engine.listUnlinkedCaveats()[0].Days; !days.contains(getTestDay(1)) {
-		t.Errorf("the caveat has the days %v, expected the cleared day %v too", days, getTestDay(1))
+		s.t.Errorf("the caveat has the days %v, expected the cleared day %v too", days, getTestDay(1))
 	}
+}
+
+func TestRebuildKeepsAClearedLoss(t *testing.T) {
+	s := newTestStore(t)
+	s.send(newReturn("first", s.tradeDays(0, 0)[0].ID, 13*time.Hour, 1))
+	s.requireCaveatOfClearedLoss()
 }
 
 func TestControlTotalsEndTheCaveatOfAGapDayWithoutRawData(t *testing.T) {
@@ -111,4 +117,13 @@ func TestControlTotalsEndTheCaveatOfAGapDayWithoutRawData(t *testing.T) {
 	s.requireDeleted(journal[0].ID)
 	s.closeDaysWithTotals(journal)
 	s.requireRefunds(20, "7")
+}
+
+// See journal/bug-return-of-lost-sale-is-exact.md.
+func TestRebuildKeepsAClearedLossOfAStoreWithoutRefunds(t *testing.T) {
+	if knownbug.ExpectFailure(t, `expected the cleared day`) {
+		return
+	}
+	s := newTestStore(t)
+	s.requireCaveatOfClearedLoss()
 }

@@ -57,3 +57,22 @@ func TestDashboardAndExportShowInexactReturns(t *testing.T) {
 	p.waitForText(selectRow("location", "N2")+" [data-column=value]", "0.00")
 	p.waitForCount(".chart-notice", 0)
 }
+
+func TestDashboardNamesPendingReturns(t *testing.T) {
+	t.Parallel()
+	p := openPage(t)
+	file := buildDashboardChain(chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
+	now := getInstant(2, 12, 0)
+	cluster := clustertest.Start(t,
+		localcluster.Options{Chain: file, ManualClock: getInstant(1, 0, 0), AggregatorClock: now})
+	gateway, sales := cluster.Gateways[0], buildSales(getInstant(1, 9, 0), 20, "milk", 1000)
+	recordHour(t, gateway, sales)
+	r := sales[0]
+	r.ID, r.OriginalID, r.Type, r.Time = "return", r.ID, client.TypeReturn, getInstant(2, 9, 0)
+	recordHour(t, gateway, append(buildSales(r.Time, 20, "milk", 1000), r))
+	releaseThrough(t, gateway, now)
+
+	p.signIn(cluster)
+	p.openPage("from=2027-01-01&compare=none&measure=returns")
+	p.waitForText("#coverage", "Returns of any sale date may be unsent in 1 store.")
+}

@@ -100,6 +100,8 @@ export function CoverageBanner(props) {
   const foldedReason = openCount > 0 ? ' yet, for privacy. More detail comes when a day closes.' : ', for privacy.';
   const salesField = { measure: MEASURES.sales };
   const mayLackSales = scope.hasProductFilter && needsSign(readFigure(totals.total, salesField), salesField);
+  const hasSaleDateReturns = view.options.refund_basis === 'sale_date' && MEASURES[view.options.measure].hasReturns;
+  const pendingCount = hasSaleDateReturns ? totals.pending_return_store_count : 0;
   const notes = [
     totals.no_data_before && [`No data before ${formatDay(totals.no_data_before)}.`],
     !totals.has_ended && !isUnavailable && [hasStarted ? describeProgress(stores) : 'These dates have not ended.'],
@@ -107,6 +109,7 @@ export function CoverageBanner(props) {
     sales && foldedSales && [`${formatShare(foldedSales / sales)} of sales have no category${foldedReason}`, 'folded'],
     mayLackSales && ['Folded sales may also belong to these products.', 'bounds'],
     (totals.inexact_return_rows ?? series.inexact_return_rows) && [INEXACT_RETURNS_NOTE],
+    pendingCount > 0 && [`Returns of any sale date may be unsent in ${formatCount(pendingCount, 'store')}.`],
   ].filter(Array.isArray);
   const statusText = totals.status === 'complete' ? 'Complete' : 'Partial';
   const isOpen = view.options.coverage === 'open';

@@ -27,6 +27,8 @@ const returnsNote = "Returns by sale date arrive for weeks, so recent ones compa
 
 const inexactReturnsNote = "Returns and net sales by sale date are not exact"
 
+const pendingReturnsNote = "A selected store has returns that it has not sent yet"
+
 // comparesReturnsBySaleDate reports whether result needs returnsNote.
 func comparesReturnsBySaleDate(query *model.Query, result *model.Result) bool {
 	return query.RefundBasis != "return_date" && slices.ContainsFunc(result.Measures, func(c model.MeasureColumn) bool {
@@ -92,14 +94,17 @@ func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
 func (b *readableBuilder) addCoverageNotes() {
 	type noteKey struct {
 		*rowCoverage
-		hasAmounts, hasInexactReturns bool
+		hasAmounts, hasInexactReturns, awaitsReturns bool
 	}
 	var notes []string
 	codes, codesByKey := make([]uint32, b.rowCount), map[noteKey]uint32{}
 	for rowIndex, coverage := range b.coverages {
 		_, isInexact := slices.BinarySearch(b.result.InexactReturnRows, rowIndex)
 		_, isEarlierInexact := slices.BinarySearch(b.result.InexactEarlierReturnRows, rowIndex)
-		key := noteKey{coverage, b.hasAmounts[rowIndex], rowIndex < b.result.RowCount && (isInexact || isEarlierInexact)}
+		key := noteKey{
+			coverage, b.hasAmounts[rowIndex], rowIndex < b.result.RowCount && (isInexact || isEarlierInexact),
+			b.hasUnprovenZeroReturns(rowIndex),
+		}
 		code, found := codesByKey[key]
 		if !found {
 			note := coverage.note
@@ -108,6 +113,9 @@ func (b *readableBuilder) addCoverageNotes() {
 			}
 			if key.hasInexactReturns {
 				note += "; " + inexactReturnsNote
+			}
+			if key.awaitsReturns {
+				note += "; " + pendingReturnsNote
 			}
 			if b.isSelectionEmpty {
 				note = b.filterNote
@@ -120,6 +128,15 @@ func (b *readableBuilder) addCoverageNotes() {
 		codes[rowIndex] = code
 	}
 	b.addTextColumn("Coverage note", notes, codes)
+}
+
+// hasUnprovenZeroReturns reports whether a row has sales and no returns by sale date while returns wait for their
+// batch. A result names neither the stores nor the sale days of those, so any such row may have one.
+func (b *readableBuilder) hasUnprovenZeroReturns(rowIndex int) bool {
+	return b.result.Coverage.PendingReturnStoreCount > 0 && b.query.RefundBasis != "return_date" &&
+		b.hasAmounts[rowIndex] && slices.ContainsFunc(b.result.Measures, func(column model.MeasureColumn) bool {
+		return (column.Name == "refund_cents" || column.Name == "refund_units") && column.Values[rowIndex] == 0
+	})
 }
 
 func (b *readableBuilder) addRowStatuses() {

@@ -99,12 +99,12 @@ func getTableLabel(result *model.Result, rowIndex, columnIndex int) string {
 
 func writeCoverage(output io.Writer, result *model.Result) {
 	coverage := &result.Coverage
-	storeCount := 0
-	for range result.IterateVersions() {
-		storeCount++
+	var versions []string
+	for code, version := range result.IterateVersions() {
+		versions = append(versions, fmt.Sprintf("%s %d", result.Directory.GetStoreIDs()[code], version))
 	}
 	fmt.Fprintf(output, "\nstatus: %s (%d stores, through %s, chain revision %d)\n",
-		result.Status, storeCount, jsonreply.FormatTime(coverage.Through), result.ChainRevision)
+		result.Status, len(versions), jsonreply.FormatTime(coverage.Through), result.ChainRevision)
 	fmt.Fprintf(output, "exact: %t\n", result.IsExact)
 	if coverage.NoDataBefore != "" {
 		fmt.Fprintf(output, "No data before %s\n", coverage.NoDataBefore)
@@ -136,6 +136,7 @@ func writeCoverage(output io.Writer, result *model.Result) {
 	if count := coverage.PendingReturnStoreCount; count > 0 {
 		fmt.Fprintf(output, "stores with pending returns: %d\n", count)
 	}
+	writeList(output, "versions", versions)
 }
 
 func writeList(output io.Writer, name string, items []string) {
