@@ -10,5 +10,5 @@
   - Nothing shows the usual hours before the next trading day. A disk that is lost before then leaves the day exact. `gateway.TestPartlyRecordedFirstDayIsAGapBeforeTheNextTradingDay`
   - Hours in which the gateway ran before its tills were connected look like a late first opening. Comparing those too was not tried. `gateway.TestFirstDayOfTillsThatConnectAfterOpeningIsAGap`
   - A receipt of the evening before makes that the first day, and the only reference of the day of installation. No fix was tried. `gateway.TestReceiptOfThePreviousEveningDoesNotEndTheGapOfAFirstDay`
-  - A late opening on that date alone, before the gateway's start, looks like unrecorded hours. Its gap needs control totals. `gateway.TestWholeFirstDayThatOpensLateIsNoGap`
+  - A late opening or an early closing on that date alone, before the gateway's start, looks like unrecorded hours. Its gap needs control totals. `gateway.TestWholeFirstDayThatOpensLateIsNoGap`
 - **Test:** `gateway.TestFirstDayWithUnrecordedTradingHoursIsAGap`, `gateway.TestGatewayInstalledBeforeOpeningHasNoGap`, `gateway.TestFirstDayIsComparedWithItsWeekday`
