@@ -105,7 +105,7 @@ func (e *engine) endAdoptedUnlinkedCaveats(held *quarantine, knownDays daySet) {
 	}
 	var ended daySet
 	for _, days := range e.listCaveatDays(wire.Caveat_UNLINKED_RETURNS) {
-		for day := days.Last; day >= days.First && isRight(day); day-- {
+		for day := days.Last; day >= days.First && isRight(day) && !e.mayRefundDeletedSale(day, days.First); day-- {
 			ended.add(day, day)
 		}
 	}
@@ -122,6 +122,20 @@ func (e *engine) endAdoptedUnlinkedCaveats(held *quarantine, knownDays daySet) {
 		}
 	}
 	e.state.Caveats, e.needsCheckpoint = kept.join(), true
+}
+
+// mayRefundDeletedSale reports whether paidDay has an unlinked refund whose sale may be of a deleted day, from firstDay
+// on. No replay links such a refund.
+func (e *engine) mayRefundDeletedSale(paidDay, firstDay cell.Day) bool {
+	if e.state.Received[paidDay].UnlinkedCount <= 0 && e.state.Quarantine.Margins[paidDay].Unlinked.IsZero() {
+		return false
+	}
+	for day := max(firstDay, e.getFirstSaleDay(paidDay)); day < paidDay; day++ {
+		if _, isDeleted := e.state.Deleted[day]; isDeleted {
+			return true
+		}
+	}
+	return false
 }
 
 // moveRefunds moves, of each measure, as much as source has too much and target lacks.
