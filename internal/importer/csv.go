@@ -297,7 +297,7 @@ func (r *csvReader) findSkipReason() (string, error) {
 		return "", errors.New("a row of only numbers can be a total or an item; remove it, or give it a category")
 	case number != "" && number != label, r.hasTime():
 		return "", nil
-	case !hasCategory && isTotalLabel(label):
+	case category == "" && isTotalLabel(label):
 		return "total rows", nil
 	case !strings.Contains(strings.ToLower(label), "total"):
 		return "", nil

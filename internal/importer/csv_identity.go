@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -45,10 +46,16 @@ func (r *csvReader) getIdentity() *rowIdentity {
 	return identity
 }
 
+// errorValuePattern matches what a spreadsheet writes for a failed formula, or for a column that is too narrow.
+var errorValuePattern = regexp.MustCompile(`^#(?:#+|N/A|[A-Z/0]+[!?])$`)
+
 // parseNumber returns the normalized id in a column, or "" if the column is not mapped.
 func (r *csvReader) parseNumber(c column) (string, error) {
 	if r.names[c] != "" && r.fields[c] == "" {
 		return "", fmt.Errorf("column %q is empty", r.names[c])
+	}
+	if errorValuePattern.MatchString(r.fields[c]) {
+		return "", fmt.Errorf("column %q has a spreadsheet's error %.20q; restore its value", r.names[c], r.fields[c])
 	}
 	if err := checkNotRounded(r.names[c], r.fields[c]); err != nil {
 		return "", err

@@ -16,7 +16,7 @@ func TestTotalRowInAnotherLanguageIsNoItem(t *testing.T) {
 	for _, label := range []string{"Summe", "GESAMT:", "Zwischensumme", "Totaal", "Razem", "Итого", "合計"} {
 		checkFiles(t, "{500 2 0 0 2}", "", mapping, content+",,,"+label+",,2,5.00,,\n")
 		checkFiles(t, "{300 1 0 0 1}", "a total or an item", mapping, content+",,,,,2,5.00,,"+label+"\n")
-		checkFiles(t, "{500 2 0 0 2}", "", mapping, content+",,,,"+label+",2,5.00,,\n")
+		checkFiles(t, "{300 1 0 0 1}", "a total or an item", mapping, content+",,,,"+label+",2,5.00,,\n")
 		checkFiles(t, "{1000 4 0 0 2}", "", mapping, content+",,,,milk,2,5.00,,"+label+"\n")
 		checkFiles(t, "{1000 4 0 0 2}", "", mapping+fmt.Sprintf("categories: {%q: milk}", label),
 			content+",,,,"+label+",2,5.00,,\n")

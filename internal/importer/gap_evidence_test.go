@@ -68,3 +68,37 @@ func TestInterruptedImportMakesAGapOfTheDayThatAnUnsentVoidRevises(t *testing.T)
 	}
 	s.checkImport("200", "", "shopper_id: none", content)
 }
+
+// See journal/bug-import-gaps-that-need-a-resolve.md.
+func TestCorrectionEndsAGapAfterAChangeOfReceiptScope(t *testing.T) {
+	if knownbug.ExpectFailure(t, `stays a gap`) {
+		return
+	}
+	content := expandRows("H|A:milk,1,1.00,sale|B:milk,1,2.00,sale|C:milk,1,4.00,sale|")
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("500 2027-01-04", "receipt", mapping, strings.Replace(content, "\n1,2,", "\n1,,", 1))
+	s.checkImport("1500", "", mapping+"receipt_scope: day", content+"1,9,2027-01-04 18:00,,milk,1,8.00,sale\n")
+}
+
+// See journal/bug-import-shifted-time-is-a-stray-row.md.
+func TestExportWithoutARowWithAShiftedTimeDoesNotEndItsGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got 100 and ""`) {
+		return
+	}
+	content := expandRows("H|A:milk,1,1.00,sale|")
+	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+	s.checkImport("100 2027-01-04", "has 9 fields", mapping, content+"Front, left,2,2027-01-04 11:00,,milk,1,2.00,sale\n")
+	s.checkImport("100 2027-01-04", "stays a gap", mapping, content)
+}
+
+func TestSpreadsheetErrorIsNoLaneOrNumber(t *testing.T) {
+	content := expandRows("H|A:milk,1,1.00,sale|B:milk,1,2.00,sale|B:bread,1,8.00,sale|C:milk,1,4.00,sale|")
+	mapping := readSample("cases/till.yaml")
+	for _, fields := range []string{"#N/A,2", "1,#VALUE!", "1,########", "#DIV/0!,2", "1,#NAME?"} {
+		s := newTestStore(t, testCatalog)
+		damaged := strings.Replace(content, "\n1,2,", "\n"+fields+",", 1)
+		s.checkImport("500 2027-01-04", "a spreadsheet's error", mapping, damaged)
+		s.checkImport("1500", "", mapping, content)
+	}
+	checkFiles(t, "{1500 4 0 0 3}", "", mapping, strings.ReplaceAll(content, "\n1,", "\n1,#"))
+}

@@ -76,6 +76,9 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 	for _, s := range sources {
 		i.addSource(s)
 	}
+	if err := i.checkTaxFlags(); err != nil {
+		return nil, err
+	}
 	slices.SortStableFunc(i.entries, compareEntries)
 	i.removeCopies()
 	i.removeCopiesWithoutSeconds()

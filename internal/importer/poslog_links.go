@@ -36,13 +36,22 @@ func isUnknownReason(reasonCode string) bool {
 }
 
 // normalizeLinks adds the links of a ControlTransaction to the header, and translates unknown reasons by mapping.Types.
+// Types also has the types of transactions, so beside items it makes a void only of a link that can be one.
 func (t *posLogTransaction) normalizeLinks(mapping *Mapping) {
 	t.TransactionLink = append(t.TransactionLink, t.ControlLinks...)
 	retail := cmp.Or(t.RetailTransaction, &posLogRetail{})
+	canBeVoid := func(link *posLogLink) bool {
+		status, _ := t.getStatus(mapping)
+		return slices.Contains(t.listVoidLinks(status), link)
+	}
 	for _, links := range [...][]posLogLink{t.TransactionLink, retail.TransactionLink} {
 		for index, link := range links {
-			if link.ReasonCode != "" && isUnknownReason(normalizeStatus(link.ReasonCode)) {
-				links[index].ReasonCode = mapping.translateType(link.ReasonCode)
+			if link.ReasonCode == "" || !isUnknownReason(normalizeStatus(link.ReasonCode)) {
+				continue
+			}
+			target := mapping.translateType(link.ReasonCode)
+			if !isVoidReason(normalizeStatus(target)) || !retail.hasItem() || canBeVoid(&links[index]) {
+				links[index].ReasonCode = target
 			}
 		}
 	}

@@ -3,6 +3,8 @@ package importer
 import (
 	"strings"
 	"testing"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestPOSLogVoidLinkWithAnUnknownReasonIsRejected(t *testing.T) {
@@ -61,4 +63,21 @@ func TestPOSLogItemsInAnUnknownElementAreRejected(t *testing.T) {
 	}
 	checkFiles(t, noTotals, "", "shopper_id: none", strings.ReplaceAll(
 		formatTransaction(1, "", "", "<LineItem><ItemID>1</ItemID></LineItem>"), "Retail", "InventoryControl"))
+}
+
+func TestPOSLogTypeOfVoidsDoesNotTurnAReturnIntoAVoid(t *testing.T) {
+	newTestStore(t, testCatalog).checkImport("600", "", "shopper_id: none\ntypes: {\"2\": void}",
+		formatTransaction(1, "", "", formatItem("Sale", "milk", "10.00", ""))+
+			formatTransaction(2, "", "", formatItem("Return", "milk", "4.00", "")+formatLink("2", 1, "2027-01-04")))
+}
+
+// See journal/bug-import-gaps-that-need-a-resolve.md.
+func TestPOSLogControlVoidOfASuspendedSaleIsNoGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got 0 2027-01-04`) {
+		return
+	}
+	void := formatTransaction(2, "", "", formatLink("Voided", 1, "2027-01-04"))
+	newTestStore(t, testCatalog).checkImport("0", "", "shopper_id: none",
+		formatTransaction(1, "", "Suspended", formatItem("Sale", "milk", "5.00", ""))+
+			strings.ReplaceAll(void, "Retail", "Control"))
 }

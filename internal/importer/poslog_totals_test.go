@@ -35,3 +35,10 @@ func TestPOSLogTaxIncludedFlagNeedsAStatedTax(t *testing.T) {
 	checkFiles(t, "refused", "no valid receipt states a tax", "shopper_id: none", content)
 	checkFiles(t, "{1200 1 0 0 1}", "", "shopper_id: none\nprices_include_tax: false", content)
 }
+
+func TestPOSLogFileOfZeroRatedItemsImportsBesideATaxedOne(t *testing.T) {
+	const flag = "<TaxIncludedInPriceFlag>true</TaxIncludedInPriceFlag>"
+	newTestStore(t, testCatalog).checkImport("1500", "", "shopper_id: none",
+		formatTransaction(1, "", "", formatItem("Sale", "milk", "5.00", flag)),
+		formatTransaction(2, "", "", formatItem("Sale", "milk", "12.00", flag+"<Tax><Amount>2.00</Amount></Tax>")))
+}

@@ -107,6 +107,8 @@ func (s *recordedSet) findSimilar(newEntries []*entry) map[*entry]*recordedRecei
 	for _, entries := range groupByLaneDay(newEntries) {
 		s.addEvidentChanges(entries, isEvident)
 	}
+	// A whole minute can be a time without seconds, so it counts only in a lane's day that is renumbered.
+	wholeMinuteCopies, isRenumberedDay := map[*entry]*recordedReceipt{}, map[laneDay]bool{}
 	for _, e := range newEntries {
 		key := parseID(e.id)
 		for change, r := range s.listChanges(e, key) {
@@ -120,19 +122,32 @@ func (s *recordedSet) findSimilar(newEntries []*entry) map[*entry]*recordedRecei
 				!s.hasExactNumber[cell.GetDay(r.time.UTC())] && isRoundingOf(r.key.number, key.number)
 			// A lane that has one receipt in a second in this import does not have two.
 			isRenumbered := key.lane != "" && key.lane == r.key.lane && r.time.Unix() == e.time.Unix() &&
-				!isWholeMinute(e.time) && newCounts[laneSecond{key.lane, e.time.Unix()}] == 1
-			if (isRounded || isRenumbered) && r.hasTotals(e.listTotals()) {
+				newCounts[laneSecond{key.lane, e.time.Unix()}] == 1
+			switch {
+			case !isRounded && !isRenumbered || !r.hasTotals(e.listTotals()):
+			case isRounded:
 				similar[e] = r
+			case isWholeMinute(e.time):
+				wholeMinuteCopies[e] = r
+			default:
+				similar[e], isRenumberedDay[e.getLaneDay()] = r, true
 			}
+		}
+	}
+	for e, r := range wholeMinuteCopies {
+		if isRenumberedDay[e.getLaneDay()] {
+			similar[e] = r
 		}
 	}
 	return similar
 }
 
+func (e *entry) getLaneDay() laneDay { return laneDay{parseID(e.id).lane, cell.GetDay(e.time)} }
+
 func groupByLaneDay(entries []*entry) map[laneDay][]*entry {
 	groups := map[laneDay][]*entry{}
 	for _, e := range entries {
-		group := laneDay{parseID(e.id).lane, cell.GetDay(e.time)}
+		group := e.getLaneDay()
 		groups[group] = append(groups[group], e)
 	}
 	return groups

@@ -65,19 +65,17 @@ func allowsUsualRate(minShare, maxShare float64) bool {
 // and that is a usual rate's or holds for several mixes of categories.
 func (s *source) checkTaxes() error {
 	minShare, maxShare := float32(0), float32(math.MaxFloat32)
-	hasItem, isStated, mixes := false, false, map[float32]bool{}
-	isIncluded := s.mapping != nil && s.mapping.PricesIncludeTax != nil && *s.mapping.PricesIncludeTax
+	if s.mapping != nil && s.mapping.PricesIncludeTax != nil && *s.mapping.PricesIncludeTax {
+		if err := requireStatedTax(s.entries); err != nil {
+			return err
+		}
+	}
+	mixes := map[float32]bool{}
 	for _, e := range s.entries {
-		hasItem = hasItem || e.isReceipt() && e.netCents != 0
-		isStated, isIncluded = isStated || e.tax.isStated, isIncluded || e.tax.isIncluded
 		if e.tax.maxShare != 0 {
 			minShare, maxShare = max(minShare, e.tax.minShare), min(maxShare, e.tax.maxShare)
 			mixes[e.tax.largestCategoryShare] = true
 		}
-	}
-	if hasItem && !isStated && isIncluded {
-		return errors.New("prices_include_tax or a flag in the file is true, and no valid receipt states a tax; " +
-			"export the taxes too, or set prices_include_tax: false if these items have none")
 	}
 	hasOneRate := minShare <= maxShare && (len(mixes) != 1 || allowsUsualRate(float64(minShare), float64(maxShare)))
 	if hasOneRate || s.mapping.ProratesTax {
@@ -90,5 +88,23 @@ func (s *source) checkTaxes() error {
 		}
 		return e.tax.hasSeveralCategories
 	})
+	return nil
+}
+
+// checkTaxFlags judges the flags of all files together, since a file of one transaction can have only zero-rated items.
+func (i *Import) checkTaxFlags() error {
+	if !slices.ContainsFunc(i.entries, func(e *entry) bool { return e.tax.isIncluded }) {
+		return nil
+	}
+	return requireStatedTax(i.entries)
+}
+
+// requireStatedTax fails if entries, whose prices include tax, have an item and state no tax.
+func requireStatedTax(entries []*entry) error {
+	if slices.ContainsFunc(entries, func(e *entry) bool { return e.isReceipt() && e.netCents != 0 }) &&
+		!slices.ContainsFunc(entries, func(e *entry) bool { return e.tax.isStated }) {
+		return errors.New("prices_include_tax or a flag in the file is true, and no valid receipt states a tax; " +
+			"export the taxes too, or set prices_include_tax: false if these items have none")
+	}
 	return nil
 }

@@ -1,0 +1,6 @@
+# `#N/A` was a lane or a receipt number
+
+- **Found by** an independent tester (a model). Such a row split its receipt, so footfall was exact and too high.
+- **Cause.** Any text was an id.
+- **Fix.** A spreadsheet's error value is rejected like an empty field. Translations without `!` or `?`, such as `#NV`, look like ids and still pass.
+- **Test.** `importer.TestSpreadsheetErrorIsNoLaneOrNumber`

@@ -1,0 +1,5 @@
+# A shorter export ends the gap of a last row whose time has shifted (open)
+
+- **Found by** an independent tester (a model), with an unquoted comma before the time column.
+- **Cause.** The row has no readable time, and deleting such a stray row is a documented remedy. No fix was tried.
+- **Test.** `importer.TestExportWithoutARowWithAShiftedTimeDoesNotEndItsGap`, expected to fail

@@ -1,0 +1,6 @@
+# An entry of `types` turned a POSLog return into a void
+
+- **Found by** an independent tester (a model) of the fix for unknown link reasons.
+- **Cause.** A code that means a void as a transaction's type also translated a return link's reason.
+- **Fix.** Beside items, `types` makes a void only of a link that would otherwise be rejected as a possible one.
+- **Test.** `importer.TestPOSLogTypeOfVoidsDoesNotTurnAReturnIntoAVoid`

@@ -1,0 +1,6 @@
+# One POSLog file of zero-rated items stopped a whole import
+
+- **Found by** an independent tester (a model) of the check of tax flags.
+- **Cause.** Each file with such a flag had to state a tax, and a file can be one transaction.
+- **Fix.** The files of an import are judged together.
+- **Test.** `importer.TestPOSLogFileOfZeroRatedItemsImportsBesideATaxedOne`
