@@ -114,3 +114,10 @@ func TestRevisionJumpsOnceTheSilentNodeIsReplacedAsLost(t *testing.T) {
 		t.Errorf("the revision is %d, expected a Unix time in milliseconds", m.newest.Revision)
 	}
 }
+
+func TestUneditedCatalogWithoutALostStoreDoesNotJump(t *testing.T) {
+	status := &lossStatus{IsReady: true, NewerGatewayRevision: 2, LostStores: []string{"added-later"}}
+	m := newClusterWithStatuses(t, status, status, status)
+	requireNoError(t, m.applyFile())
+	m.expectRevision(1)
+}

@@ -53,9 +53,27 @@ func (o *Operator) listSilentAggregators(next *chain.Catalog) (ids []string) {
 	return ids
 }
 
+// listOmittedStores returns the stores that have synced before a loss, and that next lacks.
+func (o *Operator) listOmittedStores(next *chain.Catalog) (ids []string) {
+	for _, status := range o.statuses {
+		ids = append(ids, status.LostStores...)
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool {
+		return slices.ContainsFunc(next.Stores, func(store chain.Store) bool { return store.ID == id })
+	})
+}
+
 // selectNextRevision is selectRevision, but never jumps beside a silent aggregator, whose catalog a jump would replace.
+// Nor does an unedited catalog that omits a store jump: it would admit the other gateways, and make answers exact.
 func (o *Operator) selectNextRevision(next *chain.Catalog, isEdited bool) uint64 {
 	committed, now := o.directory.Catalog.Revision, time.Now()
+	if ids := o.listOmittedStores(next); len(ids) > 0 {
+		o.printLine("answers lack the stores %v, which have synced; repeat their addition to the chain file", ids)
+		if !isEdited {
+			return committed
+		}
+	}
 	revision := selectRevision(committed, isEdited, o.statuses, now)
 	consecutive, silentIDs := selectRevision(committed, isEdited, nil, now), o.listSilentAggregators(next)
 	if revision == consecutive || len(silentIDs) == 0 {
