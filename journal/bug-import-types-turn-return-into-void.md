@@ -2,5 +2,6 @@
 
 - **Found by** an independent tester (a model) of the fix for unknown link reasons.
 - **Cause.** A code that means a void as a transaction's type also translated a return link's reason.
-- **Fix.** Beside items, `types` makes a void only of a link that would otherwise be rejected as a possible one.
+- **Fix.** Beside a refund, `types` makes a void only of a link that would otherwise be rejected as a possible one.
+- **Failed attempt.** Applying that beside any items counted a void that repeats its items as a second sale, as another independent tester (a model) found. `importer.TestPOSLogVoidWithAMappedReasonAndItemsIsNoSale`
 - **Test.** `importer.TestPOSLogTypeOfVoidsDoesNotTurnAReturnIntoAVoid`

@@ -3,4 +3,5 @@
 - **Found by** an independent tester (a model) of the check of tax flags.
 - **Cause.** Each file with such a flag had to state a tax, and a file can be one transaction.
 - **Fix.** The files of an import are judged together.
+- **Open.** A file that omits its taxes looks zero-rated, so beside a taxed one it imports gross. `importer.TestPOSLogFileThatOmitsItsTaxesIsNoticedBesideATaxedOne`, expected to fail
 - **Test.** `importer.TestPOSLogFileOfZeroRatedItemsImportsBesideATaxedOne`

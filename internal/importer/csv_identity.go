@@ -54,7 +54,7 @@ func (r *csvReader) parseNumber(c column) (string, error) {
 	if r.names[c] != "" && r.fields[c] == "" {
 		return "", fmt.Errorf("column %q is empty", r.names[c])
 	}
-	if errorValuePattern.MatchString(r.fields[c]) {
+	if (c == columnLane || c == columnReceipt) && errorValuePattern.MatchString(r.fields[c]) {
 		return "", fmt.Errorf("column %q has a spreadsheet's error %.20q; restore its value", r.names[c], r.fields[c])
 	}
 	if err := checkNotRounded(r.names[c], r.fields[c]); err != nil {

@@ -102,3 +102,8 @@ func TestSpreadsheetErrorIsNoLaneOrNumber(t *testing.T) {
 	}
 	checkFiles(t, "{1500 4 0 0 3}", "", mapping, strings.ReplaceAll(content, "\n1,", "\n1,#"))
 }
+
+func TestSpreadsheetErrorAsAnOriginalLeavesAReturnUnlinked(t *testing.T) {
+	mapping := readSample("cases/till.yaml") + "  original_receipt: Extra\nreceipt_scope: store\n"
+	checkFiles(t, "{0 0 100 1 0}", "", mapping, flagHeader+expandRows("A:milk,1,1.00,return,#N/A|"))
+}

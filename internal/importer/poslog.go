@@ -201,7 +201,7 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 	if syntaxError, isSyntaxError := errors.AsType[*xml.SyntaxError](p.err); isSyntaxError {
 		syntaxError.Line += p.line - 1
 	}
-	transaction.normalizeLinks(r.mapping)
+	transaction.normalizeLinks(r.mapping, r.decimalCount)
 	transaction.collectUnreadLines()
 	p.storeIDs, p.skipReason = transaction.listStoreIDs(), transaction.findSkipReason(r.mapping)
 	p.currency, p.estimatedCents = parseCurrency(transaction.CurrencyCode), transaction.estimateAmount(r.decimalCount)

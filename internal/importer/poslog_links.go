@@ -36,13 +36,14 @@ func isUnknownReason(reasonCode string) bool {
 }
 
 // normalizeLinks adds the links of a ControlTransaction to the header, and translates unknown reasons by mapping.Types.
-// Types also has the types of transactions, so beside items it makes a void only of a link that can be one.
-func (t *posLogTransaction) normalizeLinks(mapping *Mapping) {
+// Types also has the types of transactions, so beside a refund it makes a void only of a link that can be one.
+func (t *posLogTransaction) normalizeLinks(mapping *Mapping, decimalCount int) {
 	t.TransactionLink = append(t.TransactionLink, t.ControlLinks...)
 	retail := cmp.Or(t.RetailTransaction, &posLogRetail{})
 	canBeVoid := func(link *posLogLink) bool {
 		status, _ := t.getStatus(mapping)
-		return slices.Contains(t.listVoidLinks(status), link)
+		hasRefund := status == statusReturn || retail.hasRefund(decimalCount)
+		return !hasRefund || slices.Contains(t.listVoidLinks(status), link)
 	}
 	for _, links := range [...][]posLogLink{t.TransactionLink, retail.TransactionLink} {
 		for index, link := range links {
@@ -89,11 +90,14 @@ func (c *posLogConverter) checkVoidLinks(links []*posLogLink, defaultDate string
 	return nil
 }
 
+func (r *posLogRetail) hasRefund(decimalCount int) bool {
+	return slices.ContainsFunc(r.LineItem, func(line posLogLine) bool { return line.estimateAmount(decimalCount) < 0 })
+}
+
 // listReturnLinks returns the links with the reason of a return, or else, beside a refund, those with an unknown one.
 func (c *posLogConverter) listReturnLinks() []*posLogLink {
-	isRefund := func(line posLogLine) bool { return line.estimateAmount(c.decimalCount) < 0 }
 	links := c.transaction.listLinks(isReturnReason)
-	if links == nil && (c.isAllReturned || slices.ContainsFunc(c.transaction.RetailTransaction.LineItem, isRefund)) {
+	if links == nil && (c.isAllReturned || c.transaction.RetailTransaction.hasRefund(c.decimalCount)) {
 		return c.transaction.listLinks(isUnknownReason)
 	}
 	return links

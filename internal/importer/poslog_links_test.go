@@ -71,6 +71,12 @@ func TestPOSLogTypeOfVoidsDoesNotTurnAReturnIntoAVoid(t *testing.T) {
 			formatTransaction(2, "", "", formatItem("Return", "milk", "4.00", "")+formatLink("2", 1, "2027-01-04")))
 }
 
+func TestPOSLogVoidWithAMappedReasonAndItemsIsNoSale(t *testing.T) {
+	milk := formatItem("Sale", "milk", "10.00", "")
+	checkFiles(t, "{1000 1 0 0 1}", "the void or a new sale", "shopper_id: none\ntypes: {Storno: void}",
+		formatTransaction(1, "", "", milk)+formatTransaction(2, "", "", milk+formatLink("Storno", 1, "2027-01-04")))
+}
+
 // See journal/bug-import-gaps-that-need-a-resolve.md.
 func TestPOSLogControlVoidOfASuspendedSaleIsNoGap(t *testing.T) {
 	if knownbug.ExpectFailure(t, `got 0 2027-01-04`) {

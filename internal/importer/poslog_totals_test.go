@@ -1,6 +1,10 @@
 package importer
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/storesum/storesum/internal/knownbug"
+)
 
 func TestPOSLogIncludedTaxAgreesWithTheNetTotal(t *testing.T) {
 	const taxLine = "<LineItem><Tax><Amount>26.00</Amount></Tax></LineItem>"
@@ -40,5 +44,16 @@ func TestPOSLogFileOfZeroRatedItemsImportsBesideATaxedOne(t *testing.T) {
 	const flag = "<TaxIncludedInPriceFlag>true</TaxIncludedInPriceFlag>"
 	newTestStore(t, testCatalog).checkImport("1500", "", "shopper_id: none",
 		formatTransaction(1, "", "", formatItem("Sale", "milk", "5.00", flag)),
+		formatTransaction(2, "", "", formatItem("Sale", "milk", "12.00", flag+"<Tax><Amount>2.00</Amount></Tax>")))
+}
+
+// See journal/bug-import-zero-rated-file-is-refused.md.
+func TestPOSLogFileThatOmitsItsTaxesIsNoticedBesideATaxedOne(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got 2200 and ""`) {
+		return
+	}
+	const flag = "<TaxIncludedInPriceFlag>true</TaxIncludedInPriceFlag>"
+	newTestStore(t, testCatalog).checkImport("1000 2027-01-04", "tax", "shopper_id: none",
+		formatTransaction(1, "", "", formatItem("Sale", "milk", "12.00", flag)),
 		formatTransaction(2, "", "", formatItem("Sale", "milk", "12.00", flag+"<Tax><Amount>2.00</Amount></Tax>")))
 }

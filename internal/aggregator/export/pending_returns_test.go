@@ -14,6 +14,8 @@ func TestZeroReturnsHaveANoteWhileReturnsArePending(t *testing.T) {
 	e.requireCSV(t, ",complete,All received,")
 	e.result.Coverage.PendingReturnStoreCount = 1
 	e.requireCSV(t, ",complete,All received; A selected store has returns that it has not sent yet,")
+	e.result.Measures = e.result.Measures[1:]
+	e.requireCSV(t, "; A selected store has returns that it has not sent yet,")
 	e.query.RefundBasis = "return_date"
 	e.requireCSV(t, ",complete,All received,")
 }

@@ -130,11 +130,11 @@ func (b *readableBuilder) addCoverageNotes() {
 	b.addTextColumn("Coverage note", notes, codes)
 }
 
-// hasUnprovenZeroReturns reports whether a row has sales and no returns by sale date while returns wait for their
+// hasUnprovenZeroReturns reports whether a result's row has no returns by sale date while returns wait for their
 // batch. A result names neither the stores nor the sale days of those, so any such row may have one.
 func (b *readableBuilder) hasUnprovenZeroReturns(rowIndex int) bool {
 	return b.result.Coverage.PendingReturnStoreCount > 0 && b.query.RefundBasis != "return_date" &&
-		b.hasAmounts[rowIndex] && slices.ContainsFunc(b.result.Measures, func(column model.MeasureColumn) bool {
+		rowIndex < b.result.RowCount && slices.ContainsFunc(b.result.Measures, func(column model.MeasureColumn) bool {
 		return (column.Name == "refund_cents" || column.Name == "refund_units") && column.Values[rowIndex] == 0
 	})
 }
