@@ -127,3 +127,33 @@ func TestRebuildKeepsAClearedLossOfAStoreWithoutRefunds(t *testing.T) {
 	s := newTestStore(t)
 	s.requireCaveatOfClearedLoss()
 }
+
+// See journal/bug-second-rebuild-takes-clearing-for-loss.md.
+func TestSecondRebuildTakesNoClearedRejectionForALoss(t *testing.T) {
+	if knownbug.ExpectFailure(t, `after 2 rebuilds, the caveats of unlinked returns are`) {
+		return
+	}
+	for _, rebuildCount := range []int{1, 2} {
+		s := newTestStore(t)
+		journal := s.tradeDays(0, 0)
+		_, err := s.Ingest(parseLines(t, []byte("{\"malformed\n")), false)
+		s.requireNoError(err)
+		s.tradeDays(1, 2)
+		_, err = s.ClearGaps(getTestDay(0), getTestDay(1))
+		s.requireNoError(err)
+		s.returnSaleOnDay3(journal[0])
+		s.tradeDays(4, 4)
+		s.syncCentral()
+		for range rebuildCount {
+			s.rebuild()
+			s.syncCentral()
+		}
+		s.closeWithTotals(5, sumTransactions(s.tradeDays(5, 5)).SalesCents, 0, 20)
+		s.send(newReturn("later", "unknown", 6*oneDay+7*time.Hour, 7))
+		s.settle()
+		if caveats := s.engine.listUnlinkedCaveats(); len(caveats) > 0 {
+			t.Fatalf("after %d rebuilds, the caveats of unlinked returns are %v, expected none; gaps are %q",
+				rebuildCount, caveats, s.formatGaps())
+		}
+	}
+}

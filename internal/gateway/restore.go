@@ -20,7 +20,7 @@ func (e *engine) restoreFromCells(
 ) error {
 	held := &quarantine{
 		Reason: reason, Horizon: base.RecordedThrough,
-		Slots: map[cell.Day]uint64{}, Counted: dailyTotals{}, Held: dailyTotals{},
+		Slots: map[cell.Day]uint64{}, Counted: dailyTotals{}, Held: dailyTotals{}, Margins: map[cell.Day]margins{},
 		saleDateState: saleDateState{RefundExcess: map[cell.Day]basket.Amount{}},
 	}
 	e.buffer, e.state.Recorded, e.state.Magnitude = privacy.NewBuffer(e.catalog, e.store.Code), e.cells.GetTotals(), 0
@@ -58,6 +58,8 @@ func (e *engine) restoreFromCells(
 		if totals.FirstRefund > held.Horizon {
 			e.addUnattributed(cell.DayRange{First: day, Last: day}, totals.Paid.ToRefunds())
 			totals.Paid = basket.Amount{}
+		} else if totals.UnlinkedVoids.Cents > 0 {
+			held.Margins[day] = margins{Unlinked: totals.UnlinkedVoids}
 		}
 		held.Held.add(day, totals)
 		if isUnsynced && (!totals.Sales.IsEmpty() || !totals.Paid.IsZero()) {

@@ -35,6 +35,8 @@ type dayTotals struct {
 	ReversedEarlierCents int64 `json:"reversed_earlier_cents,omitempty"`
 	// UnlinkedCount counts the returns of this day that name a sale and are not linked to one.
 	UnlinkedCount int64 `json:"unlinked_count,omitempty"`
+	// UnlinkedVoids is the part of Paid from voids that are linked to no sale. It outlives their margins.Unlinked.
+	UnlinkedVoids basket.Amount `json:"unlinked_voids,omitzero"`
 }
 
 type voidTotals struct {
@@ -146,6 +148,7 @@ func (t dailyTotals) add(day cell.Day, added dayTotals) {
 	totals.RefundedEarlierCents += added.RefundedEarlierCents
 	totals.ReversedEarlierCents += added.ReversedEarlierCents
 	totals.UnlinkedCount += added.UnlinkedCount
+	totals.UnlinkedVoids = totals.UnlinkedVoids.Add(added.UnlinkedVoids)
 	t[day] = totals
 }
 
@@ -178,6 +181,9 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 			added.UnlinkedCount = 1
 		} else if r.isCopy {
 			added.UnlinkedCount = -1
+		}
+		if r.kind == kindVoid && r.saleSequence == 0 {
+			added.UnlinkedVoids = sum
 		}
 		if r.kind == kindVoid && r.saleDay == r.Day {
 			added.RefundedVoids = voidTotals{sum.Cents, 1}

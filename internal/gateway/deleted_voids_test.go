@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"bytes"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+// newStoreWithDeletedReplayedVoid returns a store that has deleted a quarantined void with lines. The lost disk had
+// cancelled its sale, whose day was not replayed. netCents is the true sum of all days.
+func newStoreWithDeletedReplayedVoid(t *testing.T) (s *testStore, netCents int64) {
+	s = newTestStore(t)
+	sales := newSales("first", 20, 12*time.Hour)
+	s.advanceTo(12 * time.Hour)
+	s.send(sales...)
+	_, dayEnd := s.engine.store.Calendar.GetDayBounds(getTestDay(0))
+	saleTime, voidTime := dayEnd.Sub(testStart)-2*time.Minute, dayEnd.Sub(testStart)+time.Minute
+	s.advanceTo(saleTime)
+	s.send(newSale("cancelled", saleTime, 7777))
+	s.advanceTo(voidTime)
+	void := newVoidWithLines("void", "cancelled", voidTime, 7777)
+	s.send(void)
+	replayed := s.tradeDays(1, 1)
+	s.syncCentral()
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.send(void)
+	s.send(replayed...)
+	sales = append(append(sales, replayed...), s.tradeDays(2, 36)...)
+	s.syncCentral()
+	sales = append(sales, s.tradeDays(37, 37)...)
+	s.syncCentral()
+	s.requireDeleted("void")
+	netCents = sumTransactions(sales).SalesCents
+	s.requireRecordedNet(netCents)
+	return s, netCents
+}
+
+func TestRestoreDoesNotRefundADeletedVoidThatALostDiskCancelled(t *testing.T) {
+	s, netCents := newStoreWithDeletedReplayedVoid(t)
+	s.damageCheckpoint(s.disk.CopyFiles())
+	s.syncCentral()
+	s.settle()
+	s.requireRecordedNet(netCents)
+	s.rebuild()
+	s.syncCentral()
+	s.settle()
+	s.requireRecordedNet(netCents)
+}
+
+// See journal/bug-deleted-void-counts-twice.md.
+func TestRestoreDoesNotRefundAVoidThatAnEarlierReleaseDeleted(t *testing.T) {
+	if knownbug.ExpectFailure(t, `RefundCents:7777 .* expected net sales`) {
+		return
+	}
+	s, netCents := newStoreWithDeletedReplayedVoid(t)
+	totals := s.engine.state.Deleted[getTestDay(1)]
+	totals.UnlinkedVoids = basket.Amount{}
+	s.engine.state.Deleted[getTestDay(1)], s.engine.needsCheckpoint = totals, true
+	s.settle()
+	s.damageCheckpoint(s.disk.CopyFiles())
+	s.syncCentral()
+	s.settle()
+	s.requireRecordedNet(netCents)
+}
+
+// requireNetAfterLostVoidOfDeletedSale loses a released void of day 2 whose sale is deleted by day 32, and replays that
+// day, which also has a cancellation. injectFault receives a backup of day 1.
+func requireNetAfterLostVoidOfDeletedSale(t *testing.T, injectFault func(s *testStore, backup map[string][]byte)) {
+	s := newTestStore(t)
+	sales := s.tradeDays(0, 1)
+	s.syncCentral()
+	backup, noon := s.disk.CopyFiles(), 2*oneDay+12*time.Hour
+	s.advanceTo(noon)
+	replayed := append([]simulate.Transaction{
+		newSale("cancelled", noon, 500), newVoid("cancellation", "cancelled", noon), newVoid("lost-void", sales[0].ID, noon),
+	}, newSales("replayed", 20, noon)...)
+	s.send(replayed...)
+	s.advanceTo(3*oneDay + 7*time.Hour)
+	s.syncCentral()
+	s.advanceTo(32*oneDay + 7*time.Hour)
+	s.syncCentral()
+	injectFault(s, backup)
+	s.syncCentral()
+	s.advanceTo(32*oneDay + 9*time.Hour)
+	s.requireDeleted(sales[0].ID)
+	s.sendForCodes(true, replayed...)
+	s.settle()
+	s.syncCentral()
+	s.damageCheckpoint(s.disk.CopyFiles())
+	s.syncCentral()
+	s.settle()
+	s.requireRecordedNet(sumTransactions(append(sales[1:], replayed[3:]...)).SalesCents)
+}
+
+// See journal/bug-lost-void-becomes-offset.md.
+func TestRestoreAfterLogDamageKeepsTheVoidOfADeletedSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, `SalesCents:6500 .* expected net sales of 6300 cents`) {
+		return
+	}
+	requireNetAfterLostVoidOfDeletedSale(t, func(s *testStore, _ map[string][]byte) {
+		files := s.disk.CopyFiles()
+		damagedIDs := regexp.MustCompile(`lost-void|cancell|day-12h0m0s-0`) // An effect has the id of its original.
+		for name, content := range files {
+			if _, isSegment := txlog.ParseSegmentName(name); isSegment {
+				files[name] = damagedIDs.ReplaceAllFunc(content, bytes.ToUpper)
+			}
+		}
+		s.replaceDisk(files)
+	})
+}
+
+func TestReplayOnAnOldBackupKeepsTheVoidOfADeletedSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, `SalesCents:6500 .* expected net sales of 6300 cents`) {
+		return
+	}
+	requireNetAfterLostVoidOfDeletedSale(t, (*testStore).replaceDisk)
+}
+
+// See journal/bug-cancelled-sale-on-old-backup.md.
+func TestReplayOnAnOldBackupDoesNotCountADeletedCancelledSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, `SalesCents:2500 .* expected net sales of 2000 cents`) {
+		return
+	}
+	const noon = 12 * time.Hour
+	s := newTestStore(t)
+	s.advanceTo(noon)
+	s.syncCentral()
+	s.send(newSale("cancelled", noon, 500))
+	backup, void := s.disk.CopyFiles(), newVoid("void", "cancelled", noon+time.Minute)
+	s.send(void)
+	s.advanceTo(noon + time.Hour)
+	sales := newSales("replayed", 20, noon+time.Hour)
+	s.send(sales...)
+	s.advanceTo(32 * oneDay)
+	s.syncCentral()
+	s.replaceDisk(backup)
+	s.syncCentral()
+	s.advanceTo(33 * oneDay)
+	s.requireDeleted("cancelled")
+	s.sendForCodes(true, append(sales, void)...)
+	s.settle()
+	s.requireRecordedNet(sumTransactions(sales).SalesCents)
+}
