@@ -14,7 +14,7 @@ func TestWaitingVoidSurvivesTheReuseOfItsID(t *testing.T) {
 		others        list
 		expectedCents int64
 	}{
-		"void":   {list{newVoid("v", "other", 0), newSale("other", 0, 30)}, 2000},
+		"void":   {list{newVoid("v", "other", time.Minute), newSale("other", 0, 30)}, 2000},
 		"sale":   {list{newSale("v", 0, 30)}, 2030},
 		"return": {list{newReturn("v", "", 0, 30)}, 1970},
 	} {
@@ -46,4 +46,8 @@ func TestVoidWithACorrectedOriginalIDMakesNoGap(t *testing.T) {
 	s.settle()
 	s.requireGaps("")
 	s.requireRecordedNet(1900)
+	s.send(newSale("mistyped", time.Hour, 700))
+	s.settle()
+	s.requireGaps("")
+	s.requireRecordedNet(2600)
 }

@@ -107,3 +107,13 @@ func TestSpreadsheetErrorAsAnOriginalLeavesAReturnUnlinked(t *testing.T) {
 	mapping := readSample("cases/till.yaml") + "  original_receipt: Extra\nreceipt_scope: store\n"
 	checkFiles(t, "{0 0 100 1 0}", "", mapping, flagHeader+expandRows("A:milk,1,1.00,return,#N/A|"))
 }
+
+// See journal/bug-import-error-value-is-an-id.md.
+func TestSpreadsheetErrorIsNoOtherStore(t *testing.T) {
+	if knownbug.ExpectFailure(t, `got 100 and ""`) {
+		return
+	}
+	mapping := readSample("cases/till.yaml") + "  store: Extra\nstores: {Main: " + testCatalog.Stores[0].ID + "}\n"
+	newTestStore(t, testCatalog).checkImport("100 2027-01-04", "#N/A", mapping,
+		flagHeader+expandRows("A:milk,1,1.00,sale,Main|B:milk,1,2.00,sale,#N/A|"))
+}

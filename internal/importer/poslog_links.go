@@ -36,14 +36,15 @@ func isUnknownReason(reasonCode string) bool {
 }
 
 // normalizeLinks adds the links of a ControlTransaction to the header, and translates unknown reasons by mapping.Types.
-// Types also has the types of transactions, so beside a refund it makes a void only of a link that can be one.
+// Types also has the types of transactions, so in a pure refund it makes a void only of a link that can be one.
 func (t *posLogTransaction) normalizeLinks(mapping *Mapping, decimalCount int) {
 	t.TransactionLink = append(t.TransactionLink, t.ControlLinks...)
 	retail := cmp.Or(t.RetailTransaction, &posLogRetail{})
 	canBeVoid := func(link *posLogLink) bool {
 		status, _ := t.getStatus(mapping)
-		hasRefund := status == statusReturn || retail.hasRefund(decimalCount)
-		return !hasRefund || slices.Contains(t.listVoidLinks(status), link)
+		isSale := func(line posLogLine) bool { return line.estimateAmount(decimalCount) > 0 }
+		isRefund := status == statusReturn || retail.hasRefund(decimalCount) && !slices.ContainsFunc(retail.LineItem, isSale)
+		return !isRefund || slices.Contains(t.listVoidLinks(status), link)
 	}
 	for _, links := range [...][]posLogLink{t.TransactionLink, retail.TransactionLink} {
 		for index, link := range links {

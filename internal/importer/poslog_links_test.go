@@ -75,6 +75,9 @@ func TestPOSLogVoidWithAMappedReasonAndItemsIsNoSale(t *testing.T) {
 	milk := formatItem("Sale", "milk", "10.00", "")
 	checkFiles(t, "{1000 1 0 0 1}", "the void or a new sale", "shopper_id: none\ntypes: {Storno: void}",
 		formatTransaction(1, "", "", milk)+formatTransaction(2, "", "", milk+formatLink("Storno", 1, "2027-01-04")))
+	items := milk + formatItem("Return", "milk", "0.25", "")
+	checkFiles(t, "{1000 1 25 1 1}", "the void or a new sale", "shopper_id: none\ntypes: {Storno: void}",
+		formatTransaction(1, "", "", items)+formatTransaction(2, "", "", items+formatLink("Storno", 1, "2027-01-04")))
 }
 
 // See journal/bug-import-gaps-that-need-a-resolve.md.
