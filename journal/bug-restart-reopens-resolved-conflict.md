@@ -12,4 +12,15 @@ number plus 1: a false gap.
 **Wrong guess.** The developer first blamed the checker's 14-day replay, and extended it. The reviewer rejected that
 change, which hid the bug.
 
-**Test.** `replica.TestReportBeforeTheFirstCommitListsNoAdoptedDays`, marked as expected to fail.
+**Fix.** A report waits while the replica has fsynced an adoption that is not visible, and its visible state is behind
+its announced one (`isAdoptionPending`). To wait for the commit alone is not enough: `recordFencedDays` keeps the dates
+that the visible summary has not adopted. The report is unconfirmed while it waits, so F1 and F2 hold.
+
+**Cost.** Such a report waits for the publication and the next maintenance, which runs every 250 ms. No format changes.
+
+**Tests.** `replica.TestReportBeforeTheFirstCommitListsNoAdoptedDays` and
+`replica.TestReportWaitsForThePublicationOfTheAdoptionButNotOfLaterVersions` fail without the fix. With it, the
+exhaustive search of exclusion, 20,000 simulation seeds from 80400000 and the fenced-gateway tests of
+`test/faults/cases` pass. The checker's seed 804 was not rerun, and the case was not repeated on real processes.
+
+**Still open.** [A lagging replica](bug-lagging-replica-reopens-resolved-conflict.md) causes the same false gap.

@@ -111,6 +111,17 @@ func (n *Node) listConflicts() {
 	}
 }
 
+// isAdoptionPending reports whether s has fsynced an adoption that is not visible, and has an announced state that is
+// not visible either, as after a restart. A report recorded then would be merged with the adopted dates, and would
+// reopen their gap.
+//
+// To wait is equivalent to a late arrival of the unconfirmed report, so F1 and F2 hold. The wait ends no later than the
+// publication of the adoption, so steady writes do not prolong it.
+func (s *store) isAdoptionPending() bool {
+	return crdt.GetHead(s.visible).Less(s.local.announced) &&
+		!includesConflict(s.visible.GetAdoptedConflict(), s.summary.GetAdoptedConflict())
+}
+
 // advanceFencedDays records a fenced gateway's report, and confirms it once a quorum has saved it.
 func (n *Node) advanceFencedDays(s *store, r *request) {
 	days := r.message.GetFencedDays()
@@ -119,7 +130,7 @@ func (n *Node) advanceFencedDays(s *store, r *request) {
 		n.refuseRequest(r.session, wire.Refusal_INVALID, message)
 		return
 	}
-	if !s.local.isReady {
+	if !s.local.isReady || s.isAdoptionPending() {
 		return
 	}
 	isRecorded := func(conflict *wire.Conflict) bool {

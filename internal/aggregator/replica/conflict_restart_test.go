@@ -40,9 +40,6 @@ func newRestartedFixture(t *testing.T) *repairFixture {
 }
 
 func TestReportBeforeTheFirstCommitListsNoAdoptedDays(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the listed days are 4 to 100, expected 100 to 100`) {
-		return
-	}
 	f := newRestartedFixture(t)
 	f.reportFencedDays(100, 100)
 	f.receiveConflicts("b", 1, f)
@@ -55,4 +52,39 @@ func TestReportBeforeTheFirstCommitListsNoAdoptedDays(t *testing.T) {
 	if !f.isSetPrepared() {
 		t.Fatalf("replies are %v, expected conflict_saved", f.replies)
 	}
+}
+
+// deferredPublishDisk completes a publication only when finishPublish is called.
+type deferredPublishDisk struct {
+	Disk
+	finishPublish func()
+}
+
+func (d *deferredPublishDisk) Publish(_ []crdt.StoreHead, done func()) { d.finishPublish = done }
+
+func TestReportWaitsForThePublicationOfTheAdoptionButNotOfLaterVersions(t *testing.T) {
+	f := newRestartedFixture(t)
+	disk := &deferredPublishDisk{Disk: f.node.Disk}
+	f.node.Disk = disk
+	f.receiveConflicts("b", 1, f)
+	f.reportFencedDays(100, 100)
+	f.commitAdoption(2)
+	disk.finishPublish() // Of version 1. Version 2 stays unpublished.
+	f.advanceTime(maintenanceInterval)
+	f.requireListedDays(t, 100, 100)
+}
+
+func TestReportAtAReplicaThatMissedTheAdoptionListsNoAdoptedDays(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the listed days are 4 to 100, expected 100 to 100`) {
+		return
+	}
+	current, lagging := newRepairFixture(t, 1), newRepairFixture(t, 1)
+	current.reportFencedDays(4, 5)
+	current.receiveConflicts("b", 0, current)
+	lagging.receiveConflicts("c", 0, current)
+	current.commitAdoption(1)
+	lagging.reportFencedDays(100, 100)
+	current.receiveConflicts("c", 0, lagging)
+	current.reportFencedDays(100, 100)
+	current.requireListedDays(t, 100, 100)
 }
