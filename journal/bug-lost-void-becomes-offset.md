@@ -5,3 +5,4 @@
 - **Rejected, by reading.** Without the test of the reason, a store that has deleted any raw data gets no offset, so ordinary replays with voids fall short again. A test for a `damaged_log` gap does the same to each restore after log damage, and ends with a clearing. A test for a rejected void ends with the entry's eviction, which preceded the second fault here.
 - **A fix needs** a lasting record of the days that have a void without a known effect, which also survives checkpoint damage.
 - **Test.** `gateway.TestRestoreAfterLogDamageKeepsTheVoidOfADeletedSale`, `gateway.TestReplayOnAnOldBackupKeepsTheVoidOfADeletedSale`, expected to fail
+- **Possibly the same.** One of 100 seeds of an independent tester's random load, with log damage and later restores, ends 2,342 cents too high in a partial answer. It does so in 6 of 30 runs on 2bed0dd, and 3 of 30 on 7f8b42d. It was not traced.
