@@ -46,21 +46,29 @@ const (
 	Caveat_LOST_RETURNS Caveat_Kind = 8
 	// The cells follow an earlier calendar. It outlasts the clearing of that gap, and only a restoring gateway reads it.
 	Caveat_OUTDATED_CALENDAR Caveat_Kind = 9
+	// After a loss, a downtime or an import, no evidence shows that the cells of these days equal the tills' records.
+	// The days are complete, and no measure is exact. Only first and last have a meaning.
+	Caveat_UNVERIFIED Caveat_Kind = 10
+	// A replay's sales are booked without their hour or category, with any sign. The store's total of each day is
+	// unaffected, and its finer figures have no bounds and no comparison. Only first and last have a meaning.
+	Caveat_UNALLOCATED_REPLAY Caveat_Kind = 11
 )
 
 // Enum value maps for Caveat_Kind.
 var (
 	Caveat_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "NEGATIVE_HOURLY_CATEGORY",
-		2: "NEGATIVE_DAILY_CATEGORY",
-		3: "NEGATIVE_HOUR",
-		4: "NEGATIVE_REFUND",
-		5: "NEGATIVE_REFUND_PAID",
-		6: "OUTDATED_CATALOG",
-		7: "UNLINKED_RETURNS",
-		8: "LOST_RETURNS",
-		9: "OUTDATED_CALENDAR",
+		0:  "KIND_UNSPECIFIED",
+		1:  "NEGATIVE_HOURLY_CATEGORY",
+		2:  "NEGATIVE_DAILY_CATEGORY",
+		3:  "NEGATIVE_HOUR",
+		4:  "NEGATIVE_REFUND",
+		5:  "NEGATIVE_REFUND_PAID",
+		6:  "OUTDATED_CATALOG",
+		7:  "UNLINKED_RETURNS",
+		8:  "LOST_RETURNS",
+		9:  "OUTDATED_CALENDAR",
+		10: "UNVERIFIED",
+		11: "UNALLOCATED_REPLAY",
 	}
 	Caveat_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -73,6 +81,8 @@ var (
 		"UNLINKED_RETURNS":         7,
 		"LOST_RETURNS":             8,
 		"OUTDATED_CALENDAR":        9,
+		"UNVERIFIED":               10,
+		"UNALLOCATED_REPLAY":       11,
 	}
 )
 
@@ -264,6 +274,8 @@ type Summary struct {
 	// Ascending and disjoint: the silent days that are no gap only because the gateway's catalog has a closure, or an
 	// opened or closed date. Each is a NO_TRANSACTIONS gap under a catalog in which it is a trading day.
 	SilentClosures []*DayRange `protobuf:"bytes,19,rep,name=silent_closures,json=silentClosures,proto3" json:"silent_closures,omitempty"`
+	// The earliest business date that a transaction can still change. 0 if the gateway did not report it.
+	RevisableSince int32 `protobuf:"varint,20,opt,name=revisable_since,json=revisableSince,proto3" json:"revisable_since,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -415,6 +427,13 @@ func (x *Summary) GetSilentClosures() []*DayRange {
 		return x.SilentClosures
 	}
 	return nil
+}
+
+func (x *Summary) GetRevisableSince() int32 {
+	if x != nil {
+		return x.RevisableSince
+	}
+	return 0
 }
 
 // Caveat names the business dates on which the cells of a product do not bound the finer figures. It has no amount.
@@ -1112,7 +1131,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\xea\x05\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\x93\x06\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1132,14 +1151,15 @@ const file_state_proto_rawDesc = "" +
 	"\x10adopted_conflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\x0fadoptedConflict\x12-\n" +
 	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\x12\x16\n" +
 	"\x06writer\x18\x12 \x01(\x06R\x06writer\x12>\n" +
-	"\x0fsilent_closures\x18\x13 \x03(\v2\x15.storesum.v1.DayRangeR\x0esilentClosures\"\xc1\x03\n" +
+	"\x0fsilent_closures\x18\x13 \x03(\v2\x15.storesum.v1.DayRangeR\x0esilentClosures\x12'\n" +
+	"\x0frevisable_since\x18\x14 \x01(\x05R\x0erevisableSince\"\xe9\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x18.storesum.v1.Caveat.KindR\x04kind\x12\x18\n" +
 	"\aproduct\x18\x04 \x01(\rR\aproduct\x12)\n" +
 	"\x10is_unconditional\x18\x05 \x01(\bR\x0fisUnconditional\x12)\n" +
-	"\x10complete_members\x18\x06 \x01(\x04R\x0fcompleteMembers\"\xee\x01\n" +
+	"\x10complete_members\x18\x06 \x01(\x04R\x0fcompleteMembers\"\x96\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18NEGATIVE_HOURLY_CATEGORY\x10\x01\x12\x1b\n" +
@@ -1150,7 +1170,11 @@ const file_state_proto_rawDesc = "" +
 	"\x10OUTDATED_CATALOG\x10\x06\x12\x14\n" +
 	"\x10UNLINKED_RETURNS\x10\a\x12\x10\n" +
 	"\fLOST_RETURNS\x10\b\x12\x15\n" +
-	"\x11OUTDATED_CALENDAR\x10\t\"L\n" +
+	"\x11OUTDATED_CALENDAR\x10\t\x12\x0e\n" +
+	"\n" +
+	"UNVERIFIED\x10\n" +
+	"\x12\x16\n" +
+	"\x12UNALLOCATED_REPLAY\x10\v\"L\n" +
 	"\bConflict\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x05R\x05first\x12\x12\n" +
