@@ -32,7 +32,7 @@ type CatalogReply = {
   chain_revision: number;
   min_shoppers: number;
   currency_decimals: number;
-  correction_window_days?: number;
+  correction_window_days: number;
   latest_day: string | null;
   ranges: Record<string, DayRange>;
   fiscal_periods: FiscalPeriod[];

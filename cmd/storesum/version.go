@@ -8,11 +8,12 @@ import (
 
 	"github.com/storesum/storesum/internal/buildinfo"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 func init() {
-	rootCommand.Version = fmt.Sprintf("%s (%s, %s/%s, catalog format %d)",
-		buildinfo.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH, chain.CatalogFormat)
+	rootCommand.Version = fmt.Sprintf("%s (%s, %s/%s, protocol version %d, catalog format %d)",
+		buildinfo.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH, wire.ProtocolVersion, chain.CatalogFormat)
 	rootCommand.SetVersionTemplate("storesum {{.Version}}\n")
 	rootCommand.AddCommand(&cobra.Command{
 		Use:   "version",

@@ -51,7 +51,6 @@ func (s *gatewaySession) buildProductRefusal(request *wire.GatewayMessage) *wire
 	return &wire.AggregatorMessage{RequestId: request.RequestId, Body: &wire.AggregatorMessage_Refusal{Refusal: refusal}}
 }
 
-// hasProductDigest compares only the ids if hello is of an earlier release, which sends no member_digest.
 func hasProductDigest(hello *wire.GatewayMessage, digest chain.ProductDigest) bool {
-	return hello.ProductDigest == digest.IDs && (hello.MemberDigest == 0 || hello.MemberDigest == digest.Members)
+	return hello.ProductDigest == digest.IDs && hello.MemberDigest == digest.Members
 }

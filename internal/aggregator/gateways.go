@@ -74,14 +74,10 @@ func (s *syncServer) Connect(stream wire.Sync_ConnectServer) error {
 
 func (s *gatewaySession) isRevoked() bool { return s.node.active.Load().isRevoked(s.identity) }
 
-// canSync is false if the hello offers to take no fragments. It is then from a gateway that only asks for the time, or
-// from one of the first release.
-func (s *gatewaySession) canSync() bool {
+// acceptsCatalog is false for a gateway that only asks for the time, whose hello offers to take no fragments.
+func (s *gatewaySession) acceptsCatalog() bool {
 	return s.hello.Load() == nil || len(s.hello.Load().Downloads) > 0
 }
-
-var errFirstRelease = status.Error(codes.FailedPrecondition,
-	"this aggregator does not sync with a gateway of the first release; upgrade the gateway, which keeps recording")
 
 func (s *gatewaySession) receiveRequests() error {
 	n := s.node
@@ -97,9 +93,6 @@ func (s *gatewaySession) receiveRequests() error {
 		}
 		if request == nil {
 			continue
-		}
-		if !s.canSync() {
-			return errFirstRelease
 		}
 		if err := s.checkCatalogRevision(); err != nil {
 			return err
@@ -129,6 +122,9 @@ func (s *gatewaySession) receiveRequest() (*wire.GatewayMessage, error) {
 	message, err := s.stream.Recv()
 	switch body := message.GetBody().(type) {
 	case *wire.GatewayMessage_Hello:
+		if err := wire.CheckVersion("the gateway", message.GetSenderVersion(), wire.MinProtocolVersion); err != nil {
+			return nil, status.Errorf(codes.FailedPrecondition, "store %s: %v, which keeps recording", s.identity.ID, err)
+		}
 		s.hello.Store(message)
 		s.node.sessions.recordRevision(body.Hello)
 		s.presence.RecordHello(message.Info)
@@ -249,10 +245,12 @@ func (s *gatewaySession) sendRestoredState(ctx context.Context, reply *wire.Aggr
 
 // sendWelcome sends a newer catalog as a second welcome without the time, so that its encoding never changes.
 func (s *gatewaySession) sendWelcome() error {
-	welcome := wrapWelcome(&wire.Welcome{UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.store)})
+	welcome := wrapWelcome(&wire.Welcome{
+		UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.store), ProtocolVersion: wire.ProtocolVersion,
+	})
 	welcome.NextMessageMs = uint32(s.node.getReplyDelay().Milliseconds())
 	catalog := s.node.GetCatalog()
-	if !s.canSync() || max(s.sentRevision, s.hello.Load().GetHello()) >= catalog.Revision {
+	if !s.acceptsCatalog() || max(s.sentRevision, s.hello.Load().GetHello()) >= catalog.Revision {
 		return s.stream.Send(welcome)
 	}
 	s.sentRevision = catalog.Revision

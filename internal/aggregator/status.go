@@ -1,16 +1,18 @@
 package aggregator
 
 import (
-	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 	"slices"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/buildinfo"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // Status is the body of GET /v1/status.
@@ -23,6 +25,7 @@ type Status struct {
 	GatewaySessionCount int           `json:"gateway_session_count"`
 	Peers               []PeerStatus  `json:"peers"`
 	Shards              []ShardStatus `json:"shards"`
+	ProtocolVersion     int           `json:"protocol_version"`
 	// CatalogFormat is the newest catalog format that the node reads.
 	CatalogFormat     int       `json:"catalog_format"`
 	CertificateExpiry time.Time `json:"certificate_expiry"`
@@ -88,7 +91,7 @@ func (n *Node) buildCoreStatus() Status {
 	defer n.mutex.Unlock()
 	catalog := n.GetCatalog()
 	status := Status{
-		Node: n.GetID(), Software: buildinfo.GetVersion(),
+		Node: n.GetID(), Software: buildinfo.GetVersion(), ProtocolVersion: wire.ProtocolVersion,
 		IsReady: n.core.IsReady(), ChainRevision: catalog.Revision, PlacementNumber: catalog.Placement.Number,
 		GatewaySessionCount: n.sessions.countOpen(),
 		Peers:               []PeerStatus{}, Shards: []ShardStatus{}, counters: n.core.GetCounters(),

@@ -24,30 +24,26 @@ const (
 )
 
 func newClient(
-	address string, security credentials.TransportCredentials, dial DialFunc, options ...grpc.DialOption,
+	address string, config *tls.Config, dial DialFunc, options ...grpc.DialOption,
 ) (*grpc.ClientConn, error) {
 	if dial == nil {
 		dial = DialTCP
 	}
 	common := []grpc.DialOption{
-		grpc.WithTransportCredentials(security), grpc.WithContextDialer(dial), grpc.WithDisableRetry(),
+		grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithContextDialer(dial), grpc.WithDisableRetry(),
 	}
 	return grpc.NewClient("passthrough:///"+address, append(common, options...)...)
 }
 
-var gatewayOptions = []grpc.DialOption{
-	grpc.WithReadBufferSize(0), grpc.WithWriteBufferSize(gatewayWriteBytes),
-	grpc.WithStaticStreamWindowSize(gatewayWindowBytes), grpc.WithStaticConnWindowSize(gatewayWindowBytes),
-	grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxGatewayMessageBytes)),
-}
-
-// NewGatewayClient returns a gateway's gRPC connection to an aggregator. A nil dial uses TCP.
+// NewGatewayClient returns a store's gRPC connection to an aggregator. A nil dial uses TCP.
 func NewGatewayClient(address string, config *tls.Config, dial DialFunc) (*grpc.ClientConn, error) {
-	return newClient(address, credentials.NewTLS(config), dial, gatewayOptions...)
+	return newClient(address, config, dial, grpc.WithReadBufferSize(0), grpc.WithWriteBufferSize(gatewayWriteBytes),
+		grpc.WithStaticStreamWindowSize(gatewayWindowBytes), grpc.WithStaticConnWindowSize(gatewayWindowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxGatewayMessageBytes)))
 }
 
 func newPeerClient(address string, config *tls.Config, dial DialFunc) (*grpc.ClientConn, error) {
-	return newClient(address, credentials.NewTLS(config), dial,
+	return newClient(address, config, dial,
 		grpc.WithStaticStreamWindowSize(peerWindowBytes), grpc.WithStaticConnWindowSize(peerWindowBytes),
 		grpc.WithIdleTimeout(0),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxPeerMessageBytes)),

@@ -6,8 +6,6 @@ import (
 	"net"
 	"sync"
 
-	"google.golang.org/grpc/credentials/insecure"
-
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -31,7 +29,7 @@ func OpenGatewayStream(ctx context.Context, address string, config *tls.Config, 
 	context.AfterFunc(ctx, func() { connection.Close() })
 	socket := &bufferedSocket{Conn: connection, isHandshaking: true}
 	config = config.Clone()
-	config.NextProtos = []string{frameProtocol, "h2"}
+	config.NextProtos = []string{frameProtocol}
 	if config.ClientSessionCache != nil {
 		config.ClientSessionCache = ticketKeeper{config.ClientSessionCache, socket}
 	}
@@ -41,9 +39,6 @@ func OpenGatewayStream(ctx context.Context, address string, config *tls.Config, 
 		return nil, err
 	}
 	socket.isHandshaking = false
-	if secured.ConnectionState().NegotiatedProtocol != frameProtocol {
-		return openGRPCStream(ctx, flushingConnection{secured, socket})
-	}
 	stream := &clientFrames{bufferedSocket: socket, reader: frameReader{input: secured}, output: secured}
 	stream.hasInput = make(chan struct{})
 	go func() {
@@ -133,35 +128,3 @@ func (s *clientFrames) IsIdle() bool {
 		return true
 	}
 }
-
-// flushingConnection is a TLS connection that leaves nothing in its socket's buffer.
-type flushingConnection struct {
-	net.Conn
-	socket *bufferedSocket
-}
-
-func (c flushingConnection) Write(data []byte) (int, error) {
-	if _, err := c.Conn.Write(data); err != nil {
-		return 0, err
-	}
-	return len(data), c.socket.Flush()
-}
-
-// grpcStream is the stream to an aggregator of the second release. It is never idle: that aggregator sends a welcome to
-// each open stream when its catalog changes, and the time in it would be outdated when it was read.
-type grpcStream struct{ wire.Sync_ConnectClient }
-
-func openGRPCStream(ctx context.Context, secured net.Conn) (GatewayStream, error) {
-	dial := func(context.Context, string) (net.Conn, error) { return secured, nil }
-	client, err := newClient(secured.RemoteAddr().String(), insecure.NewCredentials(), dial, gatewayOptions...)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(ctx, func() { client.Close() })
-	stream, err := wire.NewSyncClient(client).Connect(ctx)
-	return grpcStream{stream}, err
-}
-
-func (grpcStream) Flush() error { return nil }
-
-func (grpcStream) IsIdle() bool { return false }

@@ -139,8 +139,10 @@ type PeerMessage struct {
 	Body isPeerMessage_Body `protobuf_oneof:"body"`
 	// Gateways' deltas, which may not be durable anywhere yet. They are processed before body.
 	Forwards []*Delta `protobuf:"bytes,14,rep,name=forwards,proto3" json:"forwards,omitempty"`
-	// The sender reads forwards. A peer that does not gets one forward message for each delta.
+	// Always true, for a receiver of protocol version 1.
 	AcceptsForwards bool `protobuf:"varint,15,opt,name=accepts_forwards,json=acceptsForwards,proto3" json:"accepts_forwards,omitempty"`
+	// Absent from version 1.
+	ProtocolVersion uint32 `protobuf:"varint,13,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Only with a probe or status, from a sender that has a revocation that its catalog lacks: the XXH3-64 of revocations.
 	RevocationsDigest uint64 `protobuf:"fixed64,16,opt,name=revocations_digest,json=revocationsDigest,proto3" json:"revocations_digest,omitempty"`
 	// All that the sender knows, as in the revocations.json of a bundle. Omitted once the receiver shows the same digest.
@@ -275,6 +277,13 @@ func (x *PeerMessage) GetAcceptsForwards() bool {
 	return false
 }
 
+func (x *PeerMessage) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 func (x *PeerMessage) GetRevocationsDigest() uint64 {
 	if x != nil {
 		return x.RevocationsDigest
@@ -302,7 +311,7 @@ type PeerMessage_Status struct {
 }
 
 type PeerMessage_Forward struct {
-	// One element of forwards.
+	// One element of forwards. Only protocol version 1 sends it, until it has seen accepts_forwards.
 	Forward *Delta `protobuf:"bytes,6,opt,name=forward,proto3,oneof"`
 }
 
@@ -811,7 +820,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\x1d\n" +
 	"\aPayload\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xb8\x04\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xe3\x04\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12%\n" +
@@ -824,7 +833,8 @@ const file_peer_proto_rawDesc = "" +
 	"\acatalog\x18\n" +
 	" \x01(\fH\x00R\acatalog\x12.\n" +
 	"\bforwards\x18\x0e \x03(\v2\x12.storesum.v1.DeltaR\bforwards\x12)\n" +
-	"\x10accepts_forwards\x18\x0f \x01(\bR\x0facceptsForwards\x12-\n" +
+	"\x10accepts_forwards\x18\x0f \x01(\bR\x0facceptsForwards\x12)\n" +
+	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersion\x12-\n" +
 	"\x12revocations_digest\x18\x10 \x01(\x06R\x11revocationsDigest\x12 \n" +
 	"\vrevocations\x18\x11 \x01(\fR\vrevocationsB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +

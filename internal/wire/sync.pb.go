@@ -91,17 +91,19 @@ type GatewayMessage struct {
 	//	*GatewayMessage_FencedDays
 	//	*GatewayMessage_Fragment
 	Body isGatewayMessage_Body `protobuf_oneof:"body"`
-	// With hello: what the gateway holds of a catalog and of a reply. Absent if it takes no fragments.
+	// With hello: what the gateway holds of a catalog and of a reply. Absent if it only asks for the time.
 	Downloads []*Progress `protobuf:"bytes,21,rep,name=downloads,proto3" json:"downloads,omitempty"`
 	// With the first hello of a connection, and with a later one if it has changed.
 	Info *GatewayInfo `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"`
-	// With hello: the number of products in the gateway's catalog, and the digest of their ids. 0 from an earlier release.
+	// With hello: the number of products in the gateway's catalog, and the digest of their ids.
 	ProductCount  uint32 `protobuf:"varint,31,opt,name=product_count,json=productCount,proto3" json:"product_count,omitempty"`
 	ProductDigest uint64 `protobuf:"fixed64,32,opt,name=product_digest,json=productDigest,proto3" json:"product_digest,omitempty"`
-	// With hello: the digest of those products' members. 0 from an earlier release.
-	MemberDigest  uint64 `protobuf:"fixed64,33,opt,name=member_digest,json=memberDigest,proto3" json:"member_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With hello: the digest of those products' members.
+	MemberDigest uint64 `protobuf:"fixed64,33,opt,name=member_digest,json=memberDigest,proto3" json:"member_digest,omitempty"`
+	// With hello. Absent from version 1.
+	ProtocolVersion uint32 `protobuf:"varint,29,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GatewayMessage) Reset() {
@@ -233,6 +235,13 @@ func (x *GatewayMessage) GetProductDigest() uint64 {
 func (x *GatewayMessage) GetMemberDigest() uint64 {
 	if x != nil {
 		return x.MemberDigest
+	}
+	return 0
+}
+
+func (x *GatewayMessage) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
 	}
 	return 0
 }
@@ -566,10 +575,12 @@ type Welcome struct {
 	UnixTime int64 `protobuf:"varint,1,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
 	// The store's catalog, if it is newer than the gateway's.
 	Catalog []byte `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	// What the aggregator holds of the store's last request. Absent if it takes no fragments.
-	Upload        *Progress `protobuf:"bytes,3,opt,name=upload,proto3" json:"upload,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// What the aggregator holds of the store's last request.
+	Upload *Progress `protobuf:"bytes,3,opt,name=upload,proto3" json:"upload,omitempty"`
+	// With unix_time. Absent from version 1.
+	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -621,6 +632,13 @@ func (x *Welcome) GetUpload() *Progress {
 		return x.Upload
 	}
 	return nil
+}
+
+func (x *Welcome) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 // Claim asks for a new epoch.
@@ -745,7 +763,7 @@ type Refusal struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With UNAVAILABLE: the replica is overloaded. The gateway keeps the connection, and repeats the request after this delay.
 	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	// With FENCED: the epoch that has written. An aggregator of an earlier release omits it.
+	// With FENCED: the epoch that has written.
 	WrittenEpoch  uint64 `protobuf:"varint,4,opt,name=written_epoch,json=writtenEpoch,proto3" json:"written_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -814,7 +832,7 @@ var File_sync_proto protoreflect.FileDescriptor
 const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\xa1\x04\n" +
+	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\xcc\x04\n" +
 	"\x0eGatewayMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -829,7 +847,8 @@ const file_sync_proto_rawDesc = "" +
 	"\x04info\x18\x1e \x01(\v2\x18.storesum.v1.GatewayInfoR\x04info\x12#\n" +
 	"\rproduct_count\x18\x1f \x01(\rR\fproductCount\x12%\n" +
 	"\x0eproduct_digest\x18  \x01(\x06R\rproductDigest\x12#\n" +
-	"\rmember_digest\x18! \x01(\x06R\fmemberDigestB\x06\n" +
+	"\rmember_digest\x18! \x01(\x06R\fmemberDigest\x12)\n" +
+	"\x10protocol_version\x18\x1d \x01(\rR\x0fprotocolVersionB\x06\n" +
 	"\x04bodyJ\x04\b\x06\x10\a\"\xa1\x05\n" +
 	"\x11AggregatorMessage\x12\x1d\n" +
 	"\n" +
@@ -850,11 +869,12 @@ const file_sync_proto_rawDesc = "" +
 	"\x0fnext_message_ms\x18\x16 \x01(\rR\rnextMessageMs\x121\n" +
 	"\bconflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\bconflictB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\v\"o\n" +
+	"\x10\v\"\x9a\x01\n" +
 	"\aWelcome\x12\x1b\n" +
 	"\tunix_time\x18\x01 \x01(\x03R\bunixTime\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12-\n" +
-	"\x06upload\x18\x03 \x01(\v2\x15.storesum.v1.ProgressR\x06upload\"@\n" +
+	"\x06upload\x18\x03 \x01(\v2\x15.storesum.v1.ProgressR\x06upload\x12)\n" +
+	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"@\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\bclaimant\x18\x01 \x01(\x06R\bclaimant\x12\x1b\n" +
 	"\tmin_epoch\x18\x02 \x01(\x04R\bminEpoch\"i\n" +

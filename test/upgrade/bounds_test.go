@@ -144,23 +144,21 @@ func (f *fixture) requireTrueBounds(stores []*store) {
 	}
 }
 
-// TestCategoryBoundsHoldTheTills upgrades all gateways but one before the aggregators, which then store marks that they
-// do not know.
+// TestCategoryBoundsHoldTheTills upgrades the aggregators, and then all gateways but one.
 func TestCategoryBoundsHoldTheTills(t *testing.T) {
 	t.Parallel()
 	options := simulate.Options{Seed: 1, StoreCount: *boundsStoreCount + 1, VeryLateShare: *boundsLateShare}
 	f := startChain(t, buildRelease(t, clustertest.PreviousCommit), 3, simulate.NewChain(options))
 	current, dayCount := f.stores[:*boundsStoreCount], cell.Day(*boundsDayCount)
 	requireNoError(t, f.runSteps(stepsPerDay))
+	for _, aggregator := range f.Aggregators {
+		f.upgradeNode(aggregator.Node)
+	}
 	for _, s := range current {
 		f.upgradeNode(s.Node) // Its day is half folded.
 	}
 	requireNoError(t, f.runSteps(stepsPerDay*(2**boundsDayCount+1)))
 	days := cell.DayRange{First: firstDay + dayCount, Last: firstDay + 2*dayCount - 1}
-	t.Logf("categories, previous aggregators: %+v", f.checkBounds(current, days, client.DimensionCategory))
-	for _, aggregator := range f.Aggregators {
-		f.upgradeNode(aggregator.Node)
-	}
 	requireNoError(t, f.runSteps(stepsPerDay))
 
 	for _, dimension := range []string{client.DimensionCategory, client.DimensionDepartment} {

@@ -14,15 +14,13 @@ import (
 
 func TestPreviousReleaseRunsWithCurrentNodes(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{clustertest.PreviousCommit, clustertest.ThirdCommit, clustertest.LatestCommit} {
-		previous := buildRelease(t, commit)
-		// 4 aggregators have overlapping replica sets, and 6 have two disjoint ones.
-		for _, aggregatorCount := range []int{3, 4, 6} {
-			t.Run(fmt.Sprint(commit[:7], " on ", aggregatorCount, " aggregators"), func(t *testing.T) {
-				t.Parallel()
-				runRollingUpgrade(startFixture(t, previous, aggregatorCount))
-			})
-		}
+	previous := buildRelease(t, clustertest.PreviousCommit)
+	// 4 aggregators have overlapping replica sets, and 6 have two disjoint ones.
+	for _, aggregatorCount := range []int{3, 4, 6} {
+		t.Run(fmt.Sprint(aggregatorCount, " aggregators"), func(t *testing.T) {
+			t.Parallel()
+			runRollingUpgrade(startFixture(t, previous, aggregatorCount))
+		})
 	}
 }
 

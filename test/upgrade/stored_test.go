@@ -19,7 +19,8 @@ import (
 func TestReleasedDataOpensWhole(t *testing.T) {
 	t.Parallel()
 	for _, commit := range []string{
-		clustertest.FirstCommit, clustertest.PreviousCommit, clustertest.ThirdCommit, clustertest.LatestCommit,
+		clustertest.FirstCommit, clustertest.SecondCommit, clustertest.ThirdCommit, clustertest.InterimCommit,
+		clustertest.PreviousCommit,
 	} {
 		t.Run(commit[:7], func(t *testing.T) {
 			t.Parallel()

@@ -19,8 +19,6 @@ export const HEAT_PAGE_SIZE = 20;
 export const MAX_SEARCH_MATCHES = 500;
 const DEFAULT_STORE_LIMIT = 200;
 const MAX_STORE_COUNT = 65_535;
-/** The default of correction_window_days, for an aggregator of the previous release, which does not report it. */
-const DEFAULT_WINDOW_DAYS = 30;
 
 /**
  * Reports whether the view compares returns by sale date that are still arriving. The earlier period has had longer to
@@ -28,7 +26,7 @@ const DEFAULT_WINDOW_DAYS = 30;
  * @type {(scope: Scope, catalog: Catalog) => boolean}
  */
 export function awaitsReturns({ to, options, comparisons }, catalog) {
-  const lastReturnDay = addDays(to, catalog.correction_window_days ?? DEFAULT_WINDOW_DAYS);
+  const lastReturnDay = addDays(to, catalog.correction_window_days);
   return comparisons.length > 0 && options.refund_basis === 'sale_date' && lastReturnDay > catalog.latestDay;
 }
 

@@ -32,7 +32,7 @@ type Session struct {
 
 // NewSession returns the session of a gateway's new stream. sendClearing must not block.
 func (s *Service) NewSession(store chain.StoreCode, identity pki.Identity, sendClearing func(*wire.DayRange)) *Session {
-	// A gateway of the first release reports nothing, so its certificate is the only source.
+	// The certificate is the only source until a hello has a GatewayInfo.
 	info := &wire.GatewayInfo{CertificateExpiry: identity.Expiry.Unix(), CertificateIssuer: identity.IssuerID}
 	return &Session{s, store, sendClearing, &wire.Contact{Info: info, Serial: identity.Serial}}
 }

@@ -34,10 +34,6 @@ func (s *Service) ClearGaps(ctx context.Context, storeID string, days cell.DayRa
 	case !health.IsConnected:
 		return nil, refusal.New(refusal.Conflict,
 			"store %q is not connected; if its gateway is gone for good, run storesum cluster clear-gaps", storeID)
-	// The first release takes no clearing, and the second would make the days exact. Neither reports a catalog format.
-	case health.CatalogFormat == 0:
-		return nil, refusal.New(refusal.Conflict,
-			"the gateway of store %q is of an earlier release; upgrade it first", storeID)
 	}
 	clearing := &wire.GapClearing{Store: code, Days: &wire.DayRange{First: int32(days.First), Last: int32(days.Last)}}
 	s.callAll(ctx, &wire.FleetRequest{Body: &wire.FleetRequest_ClearGaps{ClearGaps: clearing}})

@@ -101,8 +101,6 @@ func (s *Service) listSelectedStores(ctx context.Context, selection *wire.StoreS
 		for code, summary := range reply.Summaries {
 			order := cmp.Compare(summary.GetVersion(), summaries[code].GetVersion())
 			if cmp.Or(order, cmp.Compare(reply.RestoredEpochs[code], restoredEpochs[code])) >= 0 {
-				// An aggregator of the previous release does not leave out the cleared gaps.
-				summary.Gaps = slices.DeleteFunc(summary.Gaps, isCleared)
 				summaries[code], restoredEpochs[code] = summary, reply.RestoredEpochs[code]
 			}
 		}

@@ -305,3 +305,6 @@ func isQueryError(err error) bool {
 	code := refusal.GetCode(err)
 	return code == refusal.Invalid || code == refusal.TooManyRows || code == refusal.Expired
 }
+
+// mayBeOpen reports whether day may not have ended at now. No time zone and start hour delay its end by two days.
+func mayBeOpen(day cell.Day, now time.Time) bool { return cell.GetDay(now.UTC()) <= day+2 }

@@ -1,13 +1,11 @@
 package query
 
 import (
-	"context"
 	"testing"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // publishBreakdown gives a store a closed laterDay with 100 of milk and 30 of eggs, all in one rest of dairy. Only milk
@@ -51,38 +49,6 @@ func TestCategoryWithAColumnIsOutsideTheExclusiveSales(t *testing.T) {
 
 	query.GroupBy, query.Filter = []string{"category"}, model.Filter{Store: []string{"S0"}}
 	assertRows(t, c.execute(0, query), "[eggs ~ 30 3 ~ 0]", "[milk 100 100 10 10 0]", "[~ 30 30 3 ~ 30]")
-}
-
-// olderPeerNode calls peers that ignore the measures which commit c96d0c9 does not know.
-type olderPeerNode struct{ *testNode }
-
-func (n olderPeerNode) CallPeer(ctx context.Context, id string, encoded []byte) ([]byte, error) {
-	request := &querypb.Request{}
-	if err := decodeMessage(encoded, request); err != nil {
-		return nil, err
-	}
-	for _, spec := range request.Specs {
-		spec.Measures &= 1<<7 - 1
-	}
-	encoded, _ = encodeMessage(request)
-	return n.testNode.CallPeer(ctx, id, encoded)
-}
-
-func TestOlderPeerGivesWideBounds(t *testing.T) {
-	c := newSmallCluster(t, 6, nil)
-	for code := range chain.StoreCode(5) {
-		c.publishBreakdown(code, 30)
-	}
-	node := c.nodes[0]
-	node.Coordinator = c.newCoordinator(olderPeerNode{node})
-	for _, limit := range []int{0, 5} { // With a limit, a table also has the sum of its pruned records.
-		query := buildMilkQuery()
-		query.OrderBy, query.Limit = "sales_cents_high", limit
-		rows := formatRows(c.execute(0, query))
-		assertEqual(t, len(rows), 5)
-		assertEqual(t, rows[0][len("[S0"):], " 100 100 10 10 0]")
-		assertEqual(t, rows[4][len("[S0"):], " 100 130 13 ~ 0]")
-	}
 }
 
 // The sums are not rebuilt when a category moves, so its bounds must not depend on when they were built.

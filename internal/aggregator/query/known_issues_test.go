@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/knownbug"
@@ -56,9 +57,6 @@ func (n caveatlessNode) CallPeer(ctx context.Context, id string, encoded []byte)
 }
 
 func TestBoundsContainNegativeSalesThatAnEarlierAggregatorSummed(t *testing.T) {
-	if knownbug.ExpectFailure(t, `sales_cents_high on node 0 is 200, below the 300 of eggs`) {
-		return
-	}
 	const eggCents, couponCents = 300, -100
 	c := newSmallCluster(t, 5, nil)
 	summary := buildRecordedSummary(t, afterClose)
@@ -67,11 +65,11 @@ func TestBoundsContainNegativeSalesThatAnEarlierAggregatorSummed(t *testing.T) {
 	c.nodes[0].Coordinator = c.newCoordinator(caveatlessNode{c.nodes[0]})
 	query := buildDayQuery(7, "sales_cents_high")
 	query.Filter.Category = []string{"eggs"}
-	for _, nodeIndex := range []int{1, 0} {
-		if high := c.execute(nodeIndex, query).GetTotal("sales_cents_high"); high >= 0 && high < eggCents {
-			t.Fatalf("sales_cents_high on node %d is %d, below the %d of eggs", nodeIndex, high, eggCents)
-		}
+	if high := c.execute(1, query).GetTotal("sales_cents_high"); high >= 0 && high < eggCents {
+		t.Errorf("sales_cents_high is %d, below the %d of eggs", high, eggCents)
 	}
+	_, err := c.nodes[0].Execute(t.Context(), query)
+	assertRefusal(t, err, 503, client.CodeUnavailable, "retry")
 }
 
 // Each replica expires the hours at its own checkpoint. The answer is partial, since the store is behind.

@@ -11,6 +11,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
@@ -90,6 +91,12 @@ func (x *execution) executeRemotely(ctx context.Context, a assignment) (*shardRe
 	return result, nil
 }
 
+// pairingVersion is in each sub-query message since protocol version 1. An older node pairs store-days by other rules
+// and reports no caveats, so its sums must not enter an answer.
+const pairingVersion = 1
+
+var errUnsupportedPeer = wire.CheckVersion("the peer", 0, wire.MinProtocolVersion)
+
 // decodeResponse fills in result, whose statuses are those that the request named.
 func (x *execution) decodeResponse(encoded []byte, result *shardResult) error {
 	response := &querypb.Response{}
@@ -99,8 +106,8 @@ func (x *execution) decodeResponse(encoded []byte, result *shardResult) error {
 	if err := decodeRefusal(response.Refusal); err != nil {
 		return err
 	}
-	if err := x.checkPairingVersion(response.PairingVersion); err != nil {
-		return err
+	if response.PairingVersion != pairingVersion {
+		return errUnsupportedPeer
 	}
 	if len(response.Statuses) != len(result.statuses) || len(response.GapLists) != len(result.statuses) ||
 		!x.revision.IsValidStoreSet(response.UnavailableStores) {

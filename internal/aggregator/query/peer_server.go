@@ -72,6 +72,8 @@ func (c *Coordinator) planPeerRequest(request *querypb.Request, reservation *bud
 	l := c.getRevision()
 	shardCount := len(request.Shards)
 	switch {
+	case request.PairingVersion != pairingVersion:
+		return nil, errUnsupportedPeer
 	case request.ChainRevision != l.Catalog.Revision:
 		return nil, errRevisionMismatch
 	case shardCount == 0 || shardCount > len(l.Shards) || slices.Max(request.Shards) >= uint32(len(l.Shards)),
@@ -85,9 +87,6 @@ func (c *Coordinator) planPeerRequest(request *querypb.Request, reservation *bud
 			return nil, errMalformedRequest
 		}
 		x.jobs = append(x.jobs, newJob(scan.NewPlan(l.Layout, spec), reservation))
-	}
-	if err := x.checkPairingVersion(request.PairingVersion); err != nil {
-		return nil, err
 	}
 	if request.ReadsKnownSnapshots {
 		x.pinned = make([]reportedStatus, len(l.Shards))

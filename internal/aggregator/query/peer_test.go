@@ -17,10 +17,10 @@ import (
 // The messages of pinnedQuery on shard 1 of newLoadedCluster. Changing them needs a new formatVersion.
 const (
 	pinnedRequest = "020801121508d9a20110d9a2011848201f4201038801019001011a010122080000000000000000" +
-		"42080000000000000000"
+		"420800000000000000004801"
 	pinnedResponse = "02120f0a010112058096ffda063203d9a201225912570a370a1cb2c502a0d0fab30dfeffffffffffffffff01" +
 		"feffffffffffffffff011201001a141402000000000000000000000000000000000000" +
-		"121c000000000000000000000000000000000000000000000000000000003a00"
+		"121c000000000000000000000000000000000000000000000000000000003a004001"
 )
 
 var pinnedQuery = &model.Query{
@@ -65,7 +65,7 @@ func decodeHex(t testing.TB, text string) []byte {
 func TestSubqueryFormatIsPinned(t *testing.T) {
 	c, _ := newLoadedCluster(t, 1)
 	request, result, err := replayResponse(c, decodeHex(t, pinnedResponse))
-	assertEqual(t, hex.EncodeToString(request), pinnedRequest+"4801") // With pairing_version.
+	assertEqual(t, hex.EncodeToString(request), pinnedRequest)
 	assertEqual(t, err, nil)
 	if err == nil {
 		assertRows(t, result, "[2027-01-07T09 milk 10 1 0 0 0 10 10 1 1 0 0 0 0 0 0]")
@@ -76,7 +76,7 @@ func TestSubqueryFormatIsPinned(t *testing.T) {
 	assertEqual(t, decodeMessage(response, decoded), nil)
 	decoded.BarrierNanoseconds, decoded.QueueNanoseconds = 0, 0
 	response, _ = encodeMessage(decoded)
-	assertEqual(t, hex.EncodeToString(response), pinnedResponse+"4001")
+	assertEqual(t, hex.EncodeToString(response), pinnedResponse)
 
 	request[0]++
 	_, err = c.nodes[0].HandlePeerRequest(t.Context(), request)
@@ -87,6 +87,7 @@ func TestKnownStatusIsNotSentAgain(t *testing.T) {
 	c, _ := newLoadedCluster(t, 5)
 	request := &querypb.Request{
 		ChainRevision: 1, Shards: []uint32{1}, KnownFingerprints: []uint64{0}, KnownGapFingerprints: []uint64{0},
+		PairingVersion: pairingVersion,
 	}
 	getStatusSize := func() int {
 		response, err := c.nodes[1].answerPeer(t.Context(), request)

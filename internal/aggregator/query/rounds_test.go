@@ -40,7 +40,7 @@ func TestSlowBatchIsRepeatedAfterItsSnapshotIsLost(t *testing.T) {
 	assertRows(t, c.executeBatch(0, 0, buildHeatMapQueries(query)...).Results[2], "[S0 9 1]", "[S1 9 20]")
 }
 
-// earlierReleaseNode removes from its sub-queries what a node of the previous release does not send.
+// earlierReleaseNode removes from its sub-queries what a node from before protocol version 1 does not send.
 type earlierReleaseNode struct {
 	*testNode
 	// isCoordinatorEarlier is false if the peers are the earlier ones.
@@ -69,8 +69,6 @@ func TestComparisonDoesNotMixTheRulesOfTwoReleases(t *testing.T) {
 		c.publishPair(2, buildRecordedSummary(t, afterClose), 100, 110)
 		c.nodes[0].Coordinator = c.newCoordinator(&earlierReleaseNode{c.nodes[0], isCoordinatorEarlier})
 		query := buildComparison("sales_cents_total_change")
-		query.Filter.Store = []string{"S2"}
-		assertRows(t, c.execute(0, query), "[10]")
 		query.Filter.Store = []string{"S1", "S2"}
 		_, err := c.nodes[0].Execute(t.Context(), query)
 		assertRefusal(t, err, 503, client.CodeUnavailable, "retry")

@@ -21,9 +21,8 @@ type outbox struct {
 	isSubscribed bool
 	sentSequence uint64
 
-	forwards        [wire.PriorityCount][]*wire.Delta
-	acceptsForwards bool
-	nextBatchAt     time.Duration
+	forwards    [wire.PriorityCount][]*wire.Delta
+	nextBatchAt time.Duration
 
 	probeIDs    [maxProbesInFlight]uint64 // The last probes sent, ascending.
 	probeSentAt time.Duration
@@ -33,7 +32,7 @@ func (o *outbox) getLastProbeID() uint64 { return o.probeIDs[maxProbesInFlight-1
 
 // sendToPeer stamps message with the incarnation and the catalog, without which the receiver may not count it (R1).
 func (n *Node) sendToPeer(p *peer, priority wire.Priority, message *wire.PeerMessage) {
-	message.Incarnation, message.AcceptsForwards = n.incarnation, true
+	message.Incarnation, message.ProtocolVersion, message.AcceptsForwards = n.incarnation, wire.ProtocolVersion, true
 	message.ChainRevision, message.CatalogDigest = n.catalog.Revision, n.catalogDigest
 	n.Network.Send(p.id, priority, message)
 }
@@ -41,11 +40,7 @@ func (n *Node) sendToPeer(p *peer, priority wire.Priority, message *wire.PeerMes
 // forwardDelta queues a gateway's delta for the next batch to p.
 func (n *Node) forwardDelta(p *peer, priority wire.Priority, delta *wire.Delta) {
 	p.expectMessage(n.GetTime())
-	if p.acceptsForwards {
-		p.forwards[priority] = append(p.forwards[priority], delta)
-	} else {
-		n.sendToPeer(p, priority, &wire.PeerMessage{Body: &wire.PeerMessage_Forward{Forward: delta}})
-	}
+	p.forwards[priority] = append(p.forwards[priority], delta)
 }
 
 // flushPeer sends p the queued forwards and the changed entries, in at most one message for each priority.

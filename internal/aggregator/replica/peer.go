@@ -86,7 +86,7 @@ func (n *Node) HandlePeerMessage(nodeID string, message *wire.PeerMessage) {
 	if p == nil || message.CatalogDigest != n.catalogDigest {
 		return
 	}
-	p.acceptsForwards, p.stallDeadline = message.AcceptsForwards, 0
+	p.stallDeadline = 0
 	// Incarnations are random, so a delayed message from an old one looks like a restart. To discard is safe in both
 	// cases (R1). Without a report, a reply is left to handleStatus, since to discard would make that reply too old.
 	if message.Incarnation != p.incarnation && (p.hasReport || message.GetStatus().GetProbeId() == 0) {

@@ -117,7 +117,9 @@ func (c *connection) runStream(clientContext context.Context, isOpen bool) error
 // which may be the wrong one. It sends no data, takes no catalog, and believes only a time at which the certificate
 // is valid.
 func (c *connection) readCentralTime(notAfter time.Time) error {
-	_ = c.stream.Send(&wire.GatewayMessage{Body: &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision}})
+	_ = c.stream.Send(&wire.GatewayMessage{
+		Body: &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision}, ProtocolVersion: wire.ProtocolVersion,
+	})
 	_ = c.stream.Flush()
 	message, err := c.stream.Recv()
 	if err != nil {
@@ -222,7 +224,7 @@ func (c *connection) sendHello() {
 	c.sendMessage(&wire.GatewayMessage{
 		Body:      &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision},
 		Downloads: []*wire.Progress{c.catalogDownload.GetProgress(), c.replyDownload.GetProgress()},
-		Info:      c.takeChangedInfo(),
+		Info:      c.takeChangedInfo(), ProtocolVersion: wire.ProtocolVersion,
 
 		ProductCount: uint32(count), ProductDigest: digests[count].IDs, MemberDigest: digests[count].Members,
 	})
@@ -299,8 +301,10 @@ func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Durati
 	if welcome.UnixTime == 0 {
 		return nil
 	}
-	if welcome.Upload == nil {
-		return errors.New("the aggregator is of the first release; upgrade it")
+	// An older aggregator would ignore the caveats that it does not know, and call their days exact.
+	err := wire.CheckVersion("aggregator "+c.aggregatorID, welcome.GetSenderVersion(), wire.ProtocolVersion)
+	if err != nil {
+		return err
 	}
 	roundTrip := time.Since(c.helloSentAt)
 	if !c.hasWelcome || roundTrip < c.timeouts.roundTrip {

@@ -163,17 +163,16 @@ func (r *StatusReport) WriteTable(writer io.Writer) (unhealthyCount int) {
 
 // aggregatorStatus is the part of an aggregator's status that the commands read.
 type aggregatorStatus struct {
-	Node                string `json:"node"`
-	Software            string `json:"software"`
-	IsReady             bool   `json:"ready"`
-	ChainRevision       uint64 `json:"chain_revision"`
-	PlacementNumber     uint64 `json:"placement_number"`
-	GatewaySessionCount int    `json:"gateway_session_count"`
-	// CertificateExpiry is zero for a node of the previous release.
-	CertificateExpiry time.Time `json:"certificate_expiry"`
-	WritesWaitFor     []string  `json:"writes_wait_for"`
-	IsDiskFailing     bool      `json:"disk_failing"`
-	ForkedStores      []string  `json:"forked_stores"`
+	Node                string    `json:"node"`
+	Software            string    `json:"software"`
+	IsReady             bool      `json:"ready"`
+	ChainRevision       uint64    `json:"chain_revision"`
+	PlacementNumber     uint64    `json:"placement_number"`
+	GatewaySessionCount int       `json:"gateway_session_count"`
+	CertificateExpiry   time.Time `json:"certificate_expiry"`
+	WritesWaitFor       []string  `json:"writes_wait_for"`
+	IsDiskFailing       bool      `json:"disk_failing"`
+	ForkedStores        []string  `json:"forked_stores"`
 	// NewerGatewayRevision is 0 unless it is above ChainRevision.
 	NewerGatewayRevision uint64 `json:"newer_gateway_revision"`
 	Peers                []struct {

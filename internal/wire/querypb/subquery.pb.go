@@ -383,7 +383,7 @@ type Request struct {
 	ReadsKnownSnapshots bool `protobuf:"varint,7,opt,name=reads_known_snapshots,json=readsKnownSnapshots,proto3" json:"reads_known_snapshots,omitempty"`
 	// Aligned with shards: the gap_fingerprint of the status that the sender has, or 0.
 	KnownGapFingerprints []uint64 `protobuf:"fixed64,8,rep,packed,name=known_gap_fingerprints,json=knownGapFingerprints,proto3" json:"known_gap_fingerprints,omitempty"`
-	// Names the sender's rules for pairing store-days.
+	// Always 1. A node from before protocol version 1 omits it here and in Response, and is refused.
 	PairingVersion uint32 `protobuf:"varint,9,opt,name=pairing_version,json=pairingVersion,proto3" json:"pairing_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

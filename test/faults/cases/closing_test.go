@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
 )
 
 // waitForStatusOutput waits until the output of storesum status, whatever its exit status, has each of substrings.
@@ -157,41 +156,4 @@ func TestSalesAfterTheClosedDateKeepTheirDayOpen(t *testing.T) {
 	f.applyChain()
 	s.requireDay(1, "partial")
 	f.waitForStatusOutput(formatDate(1) + " to " + formatDate(1) + " unfinished")
-}
-
-func TestCatalogThatWouldCutOffANodeNeedsConfirmation(t *testing.T) {
-	f := startFixture(t, fixtureOptions{binary: buildPreviousBinary(t)})
-	dead, outdated := f.stores[0], f.stores[1]
-	dead.tradeUntil(getTime(0, 12))
-	dead.waitUntilAcked()
-	dead.Kill()
-	f.waitForStatusOutput("disconnected (1)")
-	requireRefusal := func(expected string, arguments ...string) {
-		t.Helper()
-		output, err := f.tryCommand(append([]string{"cluster", "--chain-dir", f.BundleDirectory}, arguments...)...)
-		if err == nil || !strings.Contains(output, expected) || !strings.Contains(output, "--confirm-cutoff") {
-			t.Fatalf("cluster %v ended with error %v, expected a refusal with %q:\n%s", arguments, err, expected, output)
-		}
-	}
-	clearing := []string{"clear-gaps", dead.ID, "--from", formatDate(0)}
-	requireRefusal("aggregator "+f.Aggregators[0].ID+": an earlier release", clearing...)
-
-	// A clearing concerns only the aggregators, so a gateway of the previous release keeps syncing.
-	for _, aggregator := range f.Aggregators {
-		f.upgradeNode(aggregator.Node)
-	}
-	f.waitForStatusOutput("stores: 1 of 2 connected")
-	f.runClusterCommand(clearing...)
-	dead.requireDay(0, "complete cleared")
-	f.requireNoError(outdated.Restart(f.ctx))
-	outdated.tradeUntil(getTime(1, 7))
-	outdated.requireAckedDay(0, "exact")
-
-	f.Chain.Closures = []chain.FileClosure{{Weekdays: []string{"sunday"}}}
-	f.writeChainFile()
-	requireRefusal("cut off store S0, store S1;", "apply", "--chain", f.ChainPath)
-	f.upgradeNode(outdated.Node)
-	outdated.waitUntilAcked()
-	requireRefusal("cut off store S0;", "apply", "--chain", f.ChainPath)
-	f.runOnEditedChain("apply", "--confirm-cutoff")
 }

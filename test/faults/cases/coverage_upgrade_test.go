@@ -3,7 +3,6 @@ package cases
 import (
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -12,7 +11,7 @@ import (
 )
 
 func buildPreviousBinary(t *testing.T) string {
-	return filepath.Join(clustertest.BuildRelease(t, clustertest.PreviousCommit), "storesum")
+	return buildBinary(t, clustertest.PreviousCommit)
 }
 
 func (f *fixture) upgradeNode(node *localcluster.Node) {
@@ -20,8 +19,16 @@ func (f *fixture) upgradeNode(node *localcluster.Node) {
 	f.requireNoError(node.Restart(f.ctx))
 }
 
+func (f *fixture) upgradeAggregatorsTogether() {
+	for _, aggregator := range f.Aggregators {
+		aggregator.Kill()
+		aggregator.Binary = clustertest.GetBinary(f.t)
+	}
+	f.requireNoError(f.StartAggregators(f.ctx))
+}
+
 func TestUpgradedGatewayKeepsItsGapsAndUsualHours(t *testing.T) {
-	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildPreviousBinary(t)})
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildBinary(t, clustertest.SecondCommit)})
 	s := f.stores[0]
 	s.tradeUntil(getTime(3, 14))
 	s.sellUntil(getTime(5, 0))
@@ -35,6 +42,7 @@ func TestUpgradedGatewayKeepsItsGapsAndUsualHours(t *testing.T) {
 	}
 	requireOldDays()
 
+	f.upgradeAggregatorsTogether()
 	f.upgradeNode(s.Node)
 	s.sellUntil(getTime(5, 14))
 	s.tradeUntil(getTime(7, 7))
@@ -42,27 +50,18 @@ func TestUpgradedGatewayKeepsItsGapsAndUsualHours(t *testing.T) {
 	s.requireDay(5, "partial no_transactions")
 	s.requireDay(6, "exact")
 
-	// An aggregator of the previous release knows no cleared gap, and must not call its day exact.
 	f.requireNoError(s.Client.Call(f.ctx, http.MethodDelete,
 		fmt.Sprintf("/v1/gaps?from=%s&to=%[1]s", formatDate(5)), nil, nil))
-	s.requireAckedDay(5, "partial 9")
-	for _, aggregator := range f.Aggregators {
-		f.upgradeNode(aggregator.Node)
-	}
+	s.requireAckedDay(5, "complete cleared_silence")
 	requireOldDays()
-	s.requireDay(5, "complete cleared_silence")
 }
 
 func TestGatewayOfTheFirstReleaseIsRefusedAndKeepsRecording(t *testing.T) {
-	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.FirstCommit), "storesum")
+	binary := buildBinary(t, clustertest.FirstCommit)
 	f := startFixture(t, fixtureOptions{storeCount: 1, binary: binary})
 	s := f.stores[0]
 	f.sellAndSync(2)
-	for _, aggregator := range f.Aggregators {
-		aggregator.Kill()
-		aggregator.Binary = clustertest.GetBinary(t)
-	}
-	f.requireNoError(f.StartAggregators(f.ctx))
+	f.upgradeAggregatorsTogether()
 	s.recordHours(2)
 	s.waitForStatus("refused", func(status gatewayStatus) bool {
 		return strings.Contains(status.SyncError, "upgrade the gateway")

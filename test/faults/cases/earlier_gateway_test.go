@@ -6,14 +6,35 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
-// startEarlierGateway is startTradingStore with a gateway of the third release, and current aggregators.
+func buildBinary(t *testing.T, commit string) string {
+	return filepath.Join(clustertest.BuildRelease(t, commit), "storesum")
+}
+
+// startRefusedGateway starts current aggregators and a gateway of commit, and returns once they have refused it.
+func startRefusedGateway(t *testing.T, commit string) (*fixture, *store) {
+	binary := buildBinary(t, commit)
+	f := newFixture(t, fixtureOptions{storeCount: 1, binary: binary})
+	for _, aggregator := range f.Aggregators {
+		aggregator.Binary = clustertest.GetBinary(t)
+	}
+	f.requireNoError(f.StartAggregators(f.ctx))
+	s := f.stores[0]
+	f.requireNoError(s.Restart(f.ctx))
+	status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "protocol version 0") || status.AckedVersion > 0
+	})
+	if status.AckedVersion > 0 || !strings.Contains(status.SyncError, "upgrade the gateway") {
+		t.Fatalf("version %d is acked, with error %q; expected a refusal", status.AckedVersion, status.SyncError)
+	}
+	return f, s
+}
+
+// startEarlierGateway is startTradingStore with a gateway of the previous release, and current aggregators.
 func startEarlierGateway(t *testing.T, end time.Time) (*fixture, *store) {
-	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.ThirdCommit), "storesum")
+	binary := buildPreviousBinary(t)
 	f := newFixture(t, fixtureOptions{storeCount: 1})
 	s := f.stores[0]
 	s.Binary = binary
@@ -24,46 +45,52 @@ func startEarlierGateway(t *testing.T, end time.Time) (*fixture, *store) {
 	return f, s
 }
 
-// Its hello has no digest of its products, so its own check of the newer catalog must precede its first push.
 func TestEarlierGatewayWithOtherCategoryCodesIsRefused(t *testing.T) {
 	requireRefusalOfOtherCategoryCodes(startEarlierGateway(t, getTime(0, 12)))
 }
 
-// The hello of LatestCommit has a digest of the products' ids, and none of their members.
-func TestGatewaySyncsWhenOneSideHasNoMemberDigest(t *testing.T) {
-	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.LatestCommit), "storesum")
-	for name, isGatewayEarlier := range map[string]bool{"earlier gateway": true, "earlier aggregators": false} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, fixtureOptions{storeCount: 1})
-			s := f.stores[0]
-			for _, node := range f.ListNodes() {
-				if (node == s.Node) == isGatewayEarlier {
-					node.Binary = binary
-				}
-			}
-			f.requireNoError(f.Start(f.ctx))
-			status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
-				return strings.Contains(status.SyncError, "other category codes") || status.AckedVersion > 0
-			})
-			if status.AckedVersion == 0 {
-				t.Fatalf("the gateway is refused: %s", status.SyncError)
-			}
-			f.Chain.Categories[0].Department = "bakery"
-			f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
-			f.applyChain()
-			s.waitForStatus("on revision 2", func(status gatewayStatus) bool { return status.ChainRevision == 2 })
-			s.requireSyncWithKefir()
-		})
-	}
+// The hello of InterimCommit differs from that of protocol version 1 only in member_digest.
+func TestGatewayWithoutAMemberDigestIsRefused(t *testing.T) {
+	f, s := startRefusedGateway(t, clustertest.InterimCommit)
+	s.recordHours(2)
+	f.upgradeNode(s.Node)
+	f.requireOracleTotals()
 }
 
-// It takes every lower central version for its ancestor.
+// A gateway from before protocol version 1 takes every lower central version for its ancestor, and is refused.
 func TestEarlierGatewayOnAnOldDiskAdoptsRestoredDays(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the answer has \d+ of \d+ cents of day 1`) {
-		return
-	}
 	backups, s := forkGateway(startEarlierGateway(t, getTime(1, 7)))
 	backups.restoreAggregators(backups.Aggregators...)
 	s.restartAtTillTime()
 	s.requireRestoredDay(1)
+}
+
+// A gateway of the third release never reports the end of its last day, so it may sync only after its upgrade.
+func TestStoreWithAnEarlierGatewayFinishesClosing(t *testing.T) {
+	f, s := startRefusedGateway(t, clustertest.ThirdCommit)
+	f.Chain.Stores[0].Closed = formatDate(0)
+	f.applyChain()
+	s.tradeUntil(getTime(1, 0))
+	s.Binary = clustertest.GetBinary(t)
+	s.restartAtTillTime()
+	s.waitForStatus("on a later revision", func(status gatewayStatus) bool { return status.ChainRevision > 1 })
+	s.closeDay(0)
+	for s.now.Before(getTime(2, 3)) {
+		s.advanceClock(time.Hour)
+	}
+	s.waitUntilAcked()
+	f.requireChainStatus(2, "exact")
+}
+
+func TestGatewayWaitsForTheUpgradeOfItsAggregators(t *testing.T) {
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildPreviousBinary(t)})
+	s := f.stores[0]
+	f.sellAndSync(2)
+	f.upgradeNode(s.Node)
+	s.recordHours(2)
+	s.waitForStatus("refusing", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "upgrade aggregator")
+	})
+	f.upgradeAggregatorsTogether()
+	f.requireOracleTotals()
 }

@@ -75,7 +75,7 @@ func TestRepeatedRelistingOfAnEarlierReleaseKeepsTheProductCodes(t *testing.T) {
 	if knownbug.ExpectFailure(t, `the repeated edits give other product codes`) {
 		return
 	}
-	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.LatestCommit), "storesum")
+	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.InterimCommit), "storesum")
 	f := newFixture(t, fixtureOptions{storeCount: 1})
 	repeated, original := f.readCommittedCatalog(), f.Chain.Categories
 	for _, categories := range [][]chain.FileCategory{original[1:], original} {

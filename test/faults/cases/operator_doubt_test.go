@@ -102,18 +102,3 @@ func TestBackupSucceedsWhileWritesWait(t *testing.T) {
 	}
 	backups.createBackup("--wait", "0")
 }
-
-func TestGatewayOfTheSecondReleaseIsNotAskedToClear(t *testing.T) {
-	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildPreviousBinary(t)})
-	s := f.stores[0]
-	for _, aggregator := range f.Aggregators {
-		f.upgradeNode(aggregator.Node)
-	}
-	s.tradeUntil(getTime(0, 14))
-	s.sellUntil(getTime(1, 0))
-	s.advanceClock(0)
-	s.closeDay(0)
-	s.requireAckedDay(0, "partial control_total_mismatch")
-	f.requireCommandFailure("of an earlier release",
-		"cluster", "clear-gaps", s.ID, "--from", formatDate(0), "--chain-dir", f.BundleDirectory)
-}

@@ -1,27 +1,13 @@
 package cases
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 	"github.com/storesum/storesum/internal/wire"
 )
-
-func TestEarlierAggregatorListsARestoredStoreAsAGap(t *testing.T) {
-	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.ThirdCommit), "storesum")
-	backups, _ := startWithLostVersion(t, func(*store) {})
-	for _, aggregator := range backups.Aggregators {
-		backups.requireNoError(aggregator.Wipe())
-		aggregator.Binary = binary
-	}
-	backups.resetMinVersions() // That release lets them fall.
-	backups.restoreAggregators(backups.Aggregators...)
-	backups.requireChainStatus(0, "partial")
-}
 
 func TestStateThatABackupKeptIsNotTakenForFinal(t *testing.T) {
 	backups, s := startWithLostVersion(t, func(*store) {})

@@ -16,8 +16,6 @@ const (
 	anyAggregator = "*"
 	// resetByteCount lets a connection carry one fragment in each direction, but not two.
 	resetByteCount = 7 << 10
-	// A proxy offers only gRPC on one connection in grpcConnectionInterval, as an aggregator of the second release does.
-	grpcConnectionInterval = 5
 )
 
 // link is one direction between two nodes, by id.
@@ -68,22 +66,18 @@ func (n *network) startProxy(ctx context.Context, aggregatorID, listenAddress, t
 	if err != nil {
 		return err
 	}
-	frameConfig, grpcConfig := target.BuildSyncServerTLS(), target.BuildSyncServerTLS()
-	frameConfig.NextProtos, grpcConfig.NextProtos = []string{frameProtocol, http2Protocol}, []string{http2Protocol}
+	config := target.BuildSyncServerTLS()
+	config.NextProtos = []string{frameProtocol, http2Protocol}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", listenAddress)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
 	n.goroutines.Go(func() {
-		for connectionCount := 1; ; connectionCount++ {
+		for {
 			connection, err := listener.Accept()
 			if err != nil {
 				return
-			}
-			config := frameConfig
-			if connectionCount%grpcConnectionInterval == 0 {
-				config = grpcConfig
 			}
 			n.goroutines.Go(func() { n.serveConnection(ctx, tls.Server(connection, config), aggregatorID, targetAddress) })
 		}

@@ -52,7 +52,9 @@ func TestStoreHoldsOneUnreadRestore(t *testing.T) {
 		releaseDenseDays(source, 20)
 		f.startGateway(uplink.Config{Source: source, Dial: f.dialDirectly})
 		f.waitForAck(source)
-		hello := &wire.GatewayMessage{Body: &wire.GatewayMessage_Hello{Hello: 1}, Downloads: []*wire.Progress{{}}}
+		hello := &wire.GatewayMessage{
+			Body: &wire.GatewayMessage_Hello{Hello: 1}, Downloads: []*wire.Progress{{}}, ProtocolVersion: wire.ProtocolVersion,
+		}
 		restore := &wire.GatewayMessage{RequestId: 1, Body: &wire.GatewayMessage_Restore{Restore: &wire.Manifest{}}}
 		var streams []wire.Sync_ConnectClient
 		for range 3 {

@@ -36,7 +36,7 @@ func (a *scriptedAggregator) Connect(stream wire.Sync_ConnectServer) error {
 }
 
 func buildWelcome(now time.Time) *wire.AggregatorMessage {
-	welcome := &wire.Welcome{UnixTime: now.Unix(), Upload: &wire.Progress{}}
+	welcome := &wire.Welcome{UnixTime: now.Unix(), Upload: &wire.Progress{}, ProtocolVersion: wire.ProtocolVersion}
 	return &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Welcome{Welcome: welcome}}
 }
 

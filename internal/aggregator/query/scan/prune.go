@@ -26,7 +26,8 @@ func (c outputColumn) dependsOnTotal() bool {
 func isValidTop(spec *querypb.Spec) bool {
 	column, found := getColumnsByName()[spec.Top.GetColumn()]
 	hasComparison := !column.needsComparison() || column.comparison < len(listOffsets(spec))
-	return spec.Top == nil || found && hasComparison && spec.Top.Limit > 0 && spec.Top.Limit <= 2*maxListedRows
+	return spec.Top == nil ||
+		found && hasComparison && !column.dependsOnTotal() && spec.Top.Limit > 0 && spec.Top.Limit <= 2*maxListedRows
 }
 
 // selectTopRows returns those of rows that can be among the plan's top rows. With several dimensions, those include
@@ -48,8 +49,7 @@ func (p *Plan) selectTopRows(rows []row, values []int64) (kept []row) {
 // PruneRecords removes the records that have none of the plan's top rows.
 func (t *Table) PruneRecords() {
 	top := t.plan.Spec.Top
-	// A coordinator of an earlier release also sets top for a total change.
-	if top == nil || getColumnsByName()[top.Column].dependsOnTotal() {
+	if top == nil {
 		return
 	}
 	buckets := t.sortBuckets()

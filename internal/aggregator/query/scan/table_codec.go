@@ -42,28 +42,10 @@ func EncodeTable(t *Table) (*querypb.Table, error) {
 // DecodeTable validates a peer's table of the plan p, and counts it in memory.
 func DecodeTable(message *querypb.Table, p *Plan, memory *MemoryReservation) (*Table, error) {
 	t := NewTable(p, memory)
-	// An older peer leaves out the excluded sales. They stay 0, which gives its stores the wide bounds.
-	lacksExcluded := p.excludedPosition >= 0 && len(message.GetTotals()) < len(t.totals)
-	readGroups := func(output []int64, groupsEnd int, readValue func() int64) {
-		for index := range output {
-			if !lacksExcluded || index >= groupsEnd || index%p.sideWidth != p.excludedPosition {
-				output[index] = readValue()
-			}
-		}
-	}
-	totalCount := 0
-	readTotal := func() int64 {
-		totalCount++
-		if totalCount > len(message.GetTotals()) {
-			return 0
-		}
-		return message.Totals[totalCount-1]
-	}
-	readGroups(t.totals[:len(t.totals)-len(t.getPrunedRecord())], 2*p.groupWidth, readTotal)
-	readGroups(t.getPrunedRecord(), p.pairCountsOffset, readTotal)
-	if totalCount != len(message.GetTotals()) {
+	if len(message.GetTotals()) != len(t.totals) {
 		return nil, errMalformedTable
 	}
+	copy(t.totals, message.Totals)
 	for _, encoded := range message.Buckets {
 		if len(encoded.Key) != len(timeKey{}) {
 			return nil, errMalformedTable
@@ -73,12 +55,9 @@ func DecodeTable(message *querypb.Table, p *Plan, memory *MemoryReservation) (*T
 			if int(group) >= len(bucket.records) {
 				return nil, errMalformedTable
 			}
-			if record := t.getRecord(bucket, group); lacksExcluded {
-				readGroups(record, p.pairCountsOffset, decoder.ReadVarint)
-			} else {
-				for index := range record {
-					record[index] = decoder.ReadVarint()
-				}
+			record := t.getRecord(bucket, group)
+			for index := range record {
+				record[index] = decoder.ReadVarint()
 			}
 		}
 		if !decoder.IsComplete() {

@@ -5,14 +5,12 @@ import (
 	"net"
 	"sync"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/transport"
@@ -23,7 +21,7 @@ import (
 type MessageFilter func(sourceID, targetID string, message proto.Message) bool
 
 // Proxy terminates TLS in front of each aggregator, with the cluster's own bundles, and filters single messages. It
-// joins fragments, so a filter sees whole messages, and forwards those whole. It forwards no sub-queries.
+// joins fragments, so a filter sees whole messages. It forwards no sub-queries.
 type Proxy struct {
 	// Bundles holds the bundle of each node, and Addresses the proxy's address for each aggregator, by id.
 	Bundles   map[string]*pki.Bundle
@@ -48,13 +46,9 @@ func StartProxy(t testing.TB, cluster *localcluster.Cluster) *Proxy {
 		if err != nil {
 			t.Fatal(err)
 		}
-		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(p.Bundles[aggregator.ID].BuildSyncServerTLS())),
-			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}))
 		handler := &proxyHandler{Proxy: p, target: aggregator}
-		wire.RegisterSyncServer(server, handler)
-		wire.RegisterPeerServer(server, handler)
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
+		config, acquirePermit := p.Bundles[aggregator.ID].BuildSyncServerTLS(), budget.New(2, nil).AcquireIngestPermit
+		go transport.Serve(t.Context(), listener, config, acquirePermit, handler, handler, func(net.Addr, error) {})
 		p.Addresses[aggregator.ID] = listener.Addr().String()
 	}
 	return p
@@ -82,8 +76,7 @@ type proxyHandler struct {
 
 // dialTarget connects to the target with the identity of the caller of an RPC.
 func (h *proxyHandler) dialTarget(ctx context.Context) (callerID string, connection *grpc.ClientConn, err error) {
-	caller, _ := peer.FromContext(ctx)
-	callerID = caller.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0].Subject.CommonName
+	callerID = transport.GetIdentity(ctx).ID
 	identity := credentials.NewTLS(h.Bundles[callerID].BuildSyncClientTLS(h.target.ID))
 	connection, err = grpc.NewClient("passthrough:///"+h.target.SyncAddress, grpc.WithTransportCredentials(identity))
 	return callerID, connection, err
@@ -142,7 +135,7 @@ func (h *proxyHandler) Connect(downstream wire.Sync_ConnectServer) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		reply.NextMessageMs = 0 // A filter can delay messages, so the aggregator's promise does not hold.
-		return downstream.Send(reply)
+		return sendInFragments(downstream, reply)
 	}
 	receiveRequest := joinFragments(downstream.Recv, (*wire.GatewayMessage).GetFragment,
 		func(request *wire.GatewayMessage, progress *wire.Progress) {
@@ -153,6 +146,19 @@ func (h *proxyHandler) Connect(downstream wire.Sync_ConnectServer) error {
 		func(*wire.AggregatorMessage, *wire.Progress) {})
 	go func() { _ = forwardMessages(h.Proxy, storeID, h.target.ID, receiveRequest, upstream.Send) }()
 	return forwardMessages(h.Proxy, h.target.ID, storeID, receiveReply, sendReply)
+}
+
+// sendInFragments sends a reply of any size in messages that fit a frame.
+func sendInFragments(stream wire.Sync_ConnectServer, reply *wire.AggregatorMessage) error {
+	if proto.Size(reply) <= transport.FragmentBytes {
+		return stream.Send(reply)
+	}
+	outgoing, err := transport.NewOutgoing(reply)
+	for offset := 0; err == nil && offset < proto.Size(reply); offset += transport.FragmentBytes {
+		body := &wire.AggregatorMessage_Fragment{Fragment: outgoing.GetFragment(offset, transport.FragmentBytes)}
+		err = stream.Send(&wire.AggregatorMessage{RequestId: reply.RequestId, Body: body})
+	}
+	return err
 }
 
 func (h *proxyHandler) Send(downstream wire.Peer_SendServer) error {
