@@ -39,6 +39,10 @@ type RejectedReceipt struct {
 	ID      string `json:"id"`
 	Date    string `json:"date"`    // The business date, as YYYY-MM-DD.
 	Message string `json:"message"` // Its first 300 characters are kept.
+	// OriginalDate is the business date of the receipt that this one voids or returns. It is a gap while Date is.
+	OriginalDate string `json:"original_date,omitempty"`
+	// IsVoid keeps control totals from ending the gaps, since they need not count the void of another day's sale.
+	IsVoid bool `json:"is_void,omitempty"`
 }
 
 // ReportRejections lists the receipts' days as gaps, until a transaction with each ID is sent or ResolveRejections
@@ -72,6 +76,8 @@ type RejectedEntry struct {
 	Code     string `json:"code"` // "reported" for one from ReportRejections.
 	Message  string `json:"message"`
 	Day      string `json:"day"` // The business date that is listed as a gap.
+	// IsMalformedVoid is set if control totals do not end the gap. Only a local caller gets it.
+	IsMalformedVoid bool `json:"is_malformed_void"`
 }
 
 // ListRejected returns the unresolved rejections, oldest first. Only a local caller gets ID and Message.

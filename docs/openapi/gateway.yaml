@@ -285,6 +285,8 @@ paths:
                       id: {type: string, maxLength: 128}
                       date: {type: string, format: date}
                       message: {type: string, description: Its first 300 characters are kept.}
+                      original_date: {type: string, format: date, description: "The day of the receipt that it voids or returns, which is a gap while `date` is."}
+                      is_void: {type: boolean, description: "If true, control totals do not end the gaps."}
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}

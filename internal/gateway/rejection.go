@@ -178,6 +178,10 @@ type RejectedReceipt struct {
 	ID      string   `json:"id"`
 	Day     cell.Day `json:"date"`
 	Message string   `json:"message"`
+	// OriginalDay, if not 0, is the day of the transaction that the receipt voids or returns. It is a gap while Day is.
+	OriginalDay cell.Day `json:"original_date,omitzero"`
+	// IsVoid keeps control totals from ending the gaps, since they need not count the void of another day's sale.
+	IsVoid bool `json:"is_void,omitempty"`
 }
 
 // ReportRejections lists the days of receipts as gaps, until a transaction with each id arrives or ResolveRejections
@@ -194,7 +198,7 @@ func (g *Gateway) ReportRejections(receipts []RejectedReceipt) (uint64, error) {
 		for _, receipt := range receipts {
 			e.rejected.addEntry(RejectedEntry{
 				ID: receipt.ID, Code: CodeReported, Message: fmt.Sprintf("%.300s", receipt.Message),
-				Day: receipt.Day, RejectedAt: now,
+				Day: receipt.Day, OriginalDay: receipt.OriginalDay, IsMalformedVoid: receipt.IsVoid, RejectedAt: now,
 			}, e.catalog.CorrectionWindowDays)
 		}
 		e.flushRejections()
