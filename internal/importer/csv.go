@@ -206,7 +206,8 @@ func (r *csvReader) readLineItem() error {
 			r.shortRows[r.line] = shortRow{strings.Clone(store), r.estimateAmount()}
 		}
 	}
-	if r.names[columnStore] != "" && (store != "" || isEmptyMapped) && widthError == nil && !r.matchStore(store) {
+	namesStore := r.names[columnStore] != "" && (store != "" || isEmptyMapped) && !isErrorValue(store)
+	if namesStore && widthError == nil && !r.matchStore(store) {
 		r.skipped.addOmission(reasonOtherStore, r.estimateAmount())
 		r.noteOtherStore(store)
 		if !r.statedStores[statedStore] {

@@ -49,12 +49,16 @@ func (r *csvReader) getIdentity() *rowIdentity {
 // errorValuePattern matches what a spreadsheet writes for a failed formula, or for a column that is too narrow.
 var errorValuePattern = regexp.MustCompile(`^#(?:#+|N/A|[A-Z/0]+[!?])$`)
 
+func isErrorValue(field string) bool {
+	return strings.HasPrefix(field, "#") && errorValuePattern.MatchString(field)
+}
+
 // parseNumber returns the normalized id in a column, or "" if the column is not mapped.
 func (r *csvReader) parseNumber(c column) (string, error) {
 	if r.names[c] != "" && r.fields[c] == "" {
 		return "", fmt.Errorf("column %q is empty", r.names[c])
 	}
-	if (c == columnLane || c == columnReceipt) && errorValuePattern.MatchString(r.fields[c]) {
+	if c != columnOriginalReceipt && isErrorValue(r.fields[c]) {
 		return "", fmt.Errorf("column %q has a spreadsheet's error %.20q; restore its value", r.names[c], r.fields[c])
 	}
 	if err := checkNotRounded(r.names[c], r.fields[c]); err != nil {

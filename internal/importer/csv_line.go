@@ -82,11 +82,14 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 	return current.addLine(line)
 }
 
-// parseCancelled reports whether the row's cancelled column has a date or time, or a flag that is set.
+// parseCancelled reports whether the row's cancelled column has a date, a time, a set flag or a word for it.
 func (r *csvReader) parseCancelled() (bool, error) {
 	text := r.fields[columnCancelled]
 	if isSet, err := r.parseFlag(columnCancelled); err == nil || isMissingValue(text) {
 		return isSet, nil
+	}
+	if posLogStatuses[normalizeStatus(text)] == statusCancelled {
+		return true, nil
 	}
 	for order := range numericLayouts {
 		if day, err := parseDate(text, order); err == nil && day > 0 { // Databases write day 0 for no date.

@@ -99,7 +99,7 @@ func (c *csvReceipt) removeRepeatedRows(repeatedItemLines []int) {
 			c.setError(errReusedNumber)
 		case row.isItem():
 			c.setError(errors.New("two rows have one line number, and the copies differ or a spreadsheet may have " +
-				"rounded it; keep only the latest copy of the receipt, or check columns.line"))
+				"rounded it; keep only the latest copy of the receipt, or remove columns.line if items can share a number"))
 		case isPartlyRepeated && line.isCounted():
 			c.setError(errors.New("overlapping exports start or end inside the receipt, and a row is no numbered item; " +
 				"keep only the latest copy of the receipt, or give each export as its own file"))

@@ -100,11 +100,12 @@ func (c *csvReceipt) applyTotals(mapping *Mapping, discountSign string) error {
 	if reading.isTaxIncluded {
 		taxCents, err = c.totals.computeItemTax(netCents, reading.shippingCents, mapping.ShippingIsTaxed)
 		statedSign := cmp.Or(getSign(c.totals[columnTotalTax])*getSign(subtotalCents), 1)
-		if err := cmp.Or(err, c.checkProratedTax(statedSign*taxCents, netCents)); err != nil {
+		err = cmp.Or(err, c.checkProratedTax(statedSign*taxCents, netCents),
+			mapping.checkProration(taxCents, netCents, lines))
+		if err != nil {
 			return err
 		}
 		c.addOmission(reasonIncludedTax, sign*taxCents)
-		c.tax.noteProratedTax(taxCents, netCents, lines)
 	}
 	subtractProrated(lines, itemCents-sign*(netCents-taxCents))
 	for index := range lines {

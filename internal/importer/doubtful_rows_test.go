@@ -132,19 +132,6 @@ func TestPositivePOSLogItemRewardNeedsATotal(t *testing.T) {
 	checkFiles(t, "{800 1 0 0 1}", "", "shopper_id: none", strings.Replace(content, ">2.00", ">-2.00", 1))
 }
 
-func TestTaxOfOneMixOfCategoriesNeedsAUsualRate(t *testing.T) {
-	mapping := readReadyMapping("shopify")
-	formatTaxedOrder := func(tax string) string {
-		return formatOrder("paid,,30.00,0.00,"+tax+",30.00", "Milk,milk,1,18.00", "Bread,bread,1,12.00")
-	}
-	checkFiles(t, noTotals, "prorates_tax", mapping, formatTaxedOrder("3.00"))
-	checkFiles(t, "{2700 2 0 0 1}", "", mapping+"prorates_tax: true", formatTaxedOrder("3.00"))
-	checkFiles(t, "{2500 2 0 0 1}", "", mapping, formatTaxedOrder("5.00"))
-	// Another mix with the same share confirms any rate.
-	_, row, _ := strings.Cut(formatOrder("paid,,10.00,0.00,1.00,10.00", "Milk,milk,1,10.00"), "\n")
-	checkFiles(t, "{3600 3 0 0 2}", "", mapping, formatTaxedOrder("3.00")+"9"+row)
-}
-
 func TestJSONLinesNeedNoMapping(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "sales.jsonl")
 	must(0, os.WriteFile(path, []byte(`{"id":"1","type":"sale","time":"2027-01-04T10:00:00Z",`+

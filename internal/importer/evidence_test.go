@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestSingleReceiptUnderAnotherIdentityIsAConflict(t *testing.T) {
@@ -88,17 +86,19 @@ func TestTaxOfSeveralRatesIsNotProrated(t *testing.T) {
 	} {
 		checkFiles(t, "{1000 1 0 0 1}", "prorates_tax", mapping, formatExport("2.00"))
 		checkFiles(t, "{3200 3 0 0 2}", "", mapping+"prorates_tax: true", formatExport("2.00"))
-		checkFiles(t, "{3000 3 0 0 2}", "", mapping, formatExport("4.00"))
+		checkFiles(t, "{1000 1 0 0 1}", "tax_rate", mapping, formatExport("4.00"))
+		checkFiles(t, "{1000 1 0 0 1}", "tax_rate", mapping+"tax_rate: 20", formatExport("2.00"))
+		checkFiles(t, "{3000 3 0 0 2}", "", mapping+"tax_rate: 20", formatExport("4.00"))
 	}
 }
 
 // Only milk has a tax, but the file equals that of two items at one lower rate.
 func TestTaxOfAFileWithOneMixOfRatesIsDividedExactly(t *testing.T) {
-	if knownbug.ExpectFailure(t, `\{bread,1,1100\},\{milk,1,1100\}`) {
-		return
-	}
 	content := formatOrder("paid,,24.00,0.00,2.00,24.00", "Milk,milk,1,12.00", "Bread,bread,1,12.00")
-	checkDescription(t, "order", readReadyMapping("shopify"), content, "{milk,1,1000}")
+	checkFiles(t, noTotals, "tax_rate", readReadyMapping("shopify"), content)
+	checkFiles(t, noTotals, "tax_rate", readReadyMapping("shopify")+"tax_rate: 20", content)
+	checkDescription(t, "both taxed", readReadyMapping("shopify")+"tax_rate: 20",
+		strings.Replace(content, ",2.00,", ",4.00,", 1), "{bread,1,1000},{milk,1,1000}")
 }
 
 func TestLastTextFieldThatIsCutIsRefused(t *testing.T) {

@@ -110,9 +110,6 @@ func TestSpreadsheetErrorAsAnOriginalLeavesAReturnUnlinked(t *testing.T) {
 
 // See journal/bug-import-error-value-is-an-id.md.
 func TestSpreadsheetErrorIsNoOtherStore(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got 100 and ""`) {
-		return
-	}
 	mapping := readSample("cases/till.yaml") + "  store: Extra\nstores: {Main: " + testCatalog.Stores[0].ID + "}\n"
 	newTestStore(t, testCatalog).checkImport("100 2027-01-04", "#N/A", mapping,
 		flagHeader+expandRows("A:milk,1,1.00,sale,Main|B:milk,1,2.00,sale,#N/A|"))

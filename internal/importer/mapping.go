@@ -31,6 +31,8 @@ const (
 	signNegative, signPositive                      = "negative", "positive"
 	voidNegativeLine, voidFlaggedRow                = "negative_line", "flagged_row"
 	fractionsWeight, fractionsShare                 = "weight", "share"
+	// typeReprint is the target in Types for a POSLog type or link reason that marks a copy.
+	typeReprint = "reprint"
 )
 
 // Mapping describes a chain's till exports. docs/import-mapping.md explains each key.
@@ -48,7 +50,9 @@ type Mapping struct {
 	TimeZone string `yaml:"time_zone"`
 	// PricesIncludeTax applies to receipts whose totals do not show it.
 	PricesIncludeTax *bool `yaml:"prices_include_tax"`
-	// ProratesTax accepts one rate for all items of a receipt that states only its whole included tax.
+	// TaxRate is the highest rate, in percent. A receipt whose whole included tax has it has no item at another rate.
+	TaxRate float64 `yaml:"tax_rate"`
+	// ProratesTax accepts one rate for all items of any other receipt that states only its whole included tax.
 	ProratesTax bool `yaml:"prorates_tax"`
 	// Types translates the values of a CSV type column, and the statuses and types of POSLog transactions.
 	Types map[string]string `yaml:"types"`
@@ -133,9 +137,9 @@ func parseMapping(input io.Reader) (*Mapping, error) {
 		}
 	}
 	for value, kind := range m.Types {
-		if _, isKnown := lineKinds[normalizeName(kind)]; !isKnown {
+		if _, isKnown := lineKinds[normalizeName(kind)]; !isKnown && normalizeName(kind) != typeReprint {
 			problems = append(problems, fmt.Errorf(
-				"types maps %q to %q; expected sale, return, sale_and_return, void, discount, coupon or ignore",
+				"types maps %q to %q; expected sale, return, sale_and_return, void, discount, coupon, reprint or ignore",
 				value, kind))
 		}
 	}
@@ -143,6 +147,9 @@ func parseMapping(input io.Reader) (*Mapping, error) {
 		if err := m.Rules[index].compile(m.Columns); err != nil {
 			problems = append(problems, fmt.Errorf("rule %d: %w", index+1, err))
 		}
+	}
+	if isValid := m.TaxRate >= 0 && m.TaxRate <= 100; !isValid {
+		problems = append(problems, fmt.Errorf("tax_rate is %g; expected a percentage such as 20", m.TaxRate))
 	}
 	m.Currency = strings.ToUpper(m.Currency)
 	if _, err := currency.ParseISO(m.Currency); m.Currency != "" && err != nil {

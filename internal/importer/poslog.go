@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -41,7 +42,7 @@ type pendingTransaction struct {
 	line       int
 	storeIDs   []string
 	skipReason string
-	currency   string
+	currencies []string
 	// estimatedCents is the amount that the report gives if the transaction is not recorded.
 	estimatedCents int64
 	// linkedLines replaces the lines of a rejected transaction, beside that amount.
@@ -152,8 +153,8 @@ func (r *posLogReader) addPending() error {
 			if p.finishedCopy != nil {
 				r.finishedCopies[first] = p.finishedCopy
 			}
-			if p.skipReason == "" {
-				first.setError(r.checkCurrency(p.currency))
+			for _, mark := range p.currencies {
+				cmp.Or(p.finishedCopy, first).setError(r.checkCurrency(mark))
 			}
 			if first.err != nil {
 				first.lines = append([]tillLine{{Line: client.Line{AmountCents: p.estimatedCents}}}, p.linkedLines...)
@@ -197,14 +198,15 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 		input = r.encoding.NewDecoder().Reader(input)
 	}
 	var transaction posLogTransaction
-	p.err = xml.NewTokenDecoder(&extensionFilter{decoder: xml.NewDecoder(input)}).Decode(&transaction)
+	filter := &tokenFilter{decoder: xml.NewDecoder(input)}
+	p.err = xml.NewTokenDecoder(filter).Decode(&transaction)
 	if syntaxError, isSyntaxError := errors.AsType[*xml.SyntaxError](p.err); isSyntaxError {
 		syntaxError.Line += p.line - 1
 	}
 	transaction.normalizeLinks(r.mapping, r.decimalCount)
 	transaction.collectUnreadLines()
 	p.storeIDs, p.skipReason = transaction.listStoreIDs(), transaction.findSkipReason(r.mapping)
-	p.currency, p.estimatedCents = parseCurrency(transaction.CurrencyCode), transaction.estimateAmount(r.decimalCount)
+	p.estimatedCents = transaction.estimateAmount(r.decimalCount)
 	converter := posLogConverter{source: r.source, transaction: &transaction, receipt: &receipt{fileLines: []int{p.line}}}
 	switch {
 	case p.err != nil:
@@ -220,5 +222,10 @@ func (r *posLogReader) decodeTransaction(p *pendingTransaction) {
 		if status == statusVoided && transaction.findVoidLink() == nil && converter.convertTransaction() == nil {
 			p.finishedCopy = converter.receipt
 		}
+	}
+	if p.err == nil && (p.skipReason == "" || p.finishedCopy != nil) {
+		converter.receipt.setError(filter.checkAttributes(r.mapping))
+		p.currencies = slices.Concat(filter.currencies,
+			[]string{parseCurrency(transaction.CurrencyCode), parseCurrency(transaction.RetailTransaction.CurrencyCode)})
 	}
 }

@@ -29,6 +29,10 @@ func isVoidReason(reasonCode string) bool { return posLogStatuses[reasonCode].is
 
 func isReturnReason(reasonCode string) bool { return posLogStatuses[reasonCode] == statusReturn }
 
+func isReprintReason(reasonCode string) bool {
+	return reasonCode == typeReprint || reasonCode == "receiptreprint"
+}
+
 // isUnknownReason reports whether a link with reasonCode is none of a void, a return or a resumed transaction.
 func isUnknownReason(reasonCode string) bool {
 	return !isVoidReason(reasonCode) && !isReturnReason(reasonCode) && posLogStatuses[reasonCode] != statusUnfinished &&
@@ -52,9 +56,13 @@ func (t *posLogTransaction) normalizeLinks(mapping *Mapping, decimalCount int) {
 				continue
 			}
 			target := mapping.translateType(link.ReasonCode)
-			if !isVoidReason(normalizeStatus(target)) || !retail.hasItem() || canBeVoid(&links[index]) {
-				links[index].ReasonCode = target
+			if isReprintReason(normalizeStatus(link.ReasonCode)) && normalizeName(target) == "ignore" {
+				continue // The same key makes a transaction with a ReceiptReprint element count for nothing.
 			}
+			if isVoidReason(normalizeStatus(target)) && retail.hasItem() && !canBeVoid(&links[index]) {
+				target = "Return"
+			}
+			links[index].ReasonCode = target
 		}
 	}
 }
@@ -89,6 +97,20 @@ func (c *posLogConverter) checkVoidLinks(links []*posLogLink, defaultDate string
 		return errors.New("the void links to several transactions; give each link its own transaction")
 	}
 	return nil
+}
+
+// checkLinkReasons fails if a transaction with items has a link whose reason is not understood, since it can then
+// repeat the items of the linked transaction.
+func (c *posLogConverter) checkLinkReasons() error {
+	link := cmp.Or(c.transaction.listLinks(func(reasonCode string) bool {
+		_, isListed := posLogStatuses[reasonCode]
+		return !isListed && isUnknownReason(reasonCode)
+	})...)
+	if link == nil || !c.transaction.RetailTransaction.hasItem() {
+		return nil
+	}
+	return fmt.Errorf("a link has the unknown ReasonCode %.40q; in the mapping's types, map it to reprint if the "+
+		"transaction repeats the linked one, to return if it returns its items, or else to ignore", link.ReasonCode)
 }
 
 func (r *posLogRetail) hasRefund(decimalCount int) bool {

@@ -90,3 +90,23 @@ func TestPOSLogControlVoidOfASuspendedSaleIsNoGap(t *testing.T) {
 		formatTransaction(1, "", "Suspended", formatItem("Sale", "milk", "5.00", ""))+
 			strings.ReplaceAll(void, "Retail", "Control"))
 }
+
+func TestPOSLogCopyWithALinkDoesNotCount(t *testing.T) {
+	for element, counted := range map[string]string{"Sale": "{500 1 0 0 1}", "Return": "{0 0 500 1 0}"} {
+		for _, test := range []struct{ reason, target, totals, message string }{
+			{"ReceiptReprint", "", noTotals, ""},
+			{"ReceiptReprint", "ignore", noTotals, ""},
+			{"RetrospectiveLoyalty", "", noTotals, `unknown ReasonCode "RetrospectiveLoyalty"`},
+			{"RetrospectiveLoyalty", "reprint", noTotals, ""},
+			{"LayAway", "ignore", counted, ""},
+			{"Resume", "", counted, ""},
+		} {
+			mapping := "shopper_id: none"
+			if test.target != "" {
+				mapping += "\ntypes: {" + test.reason + ": " + test.target + "}"
+			}
+			checkFiles(t, test.totals, test.message, mapping, formatTransaction(2, "", "",
+				formatItem(element, "milk", "5.00", "")+formatLink(test.reason, 1, "2027-01-04")))
+		}
+	}
+}

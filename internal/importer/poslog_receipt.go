@@ -47,7 +47,8 @@ type posLogConverter struct {
 	taxLineCents int64
 	// isTaxIncluded is what the transaction's flags say of its prices, or nil.
 	isTaxIncluded *bool
-	hasVAT        bool
+	// hasTaxedFlag is set if a flag accompanies a nonzero tax, and hasMixedTaxFlags if two such flags differ.
+	hasTaxedFlag, hasMixedTaxFlags, hasVAT bool
 	// hasOnlyRate is set if a tax has a Percent other than 0, and no amount.
 	hasOnlyRate bool
 	// unknownElement names a kind of line that has an amount and is not read.
@@ -117,7 +118,7 @@ func (c *posLogConverter) convertTransaction() error {
 		}
 	}
 	c.receipt.shopper = normalizeShopper(strings.TrimSpace(c.findShopper()))
-	if err := c.convertLines(retail); err != nil {
+	if err := cmp.Or(c.checkLinkReasons(), c.convertLines(retail)); err != nil {
 		return err
 	}
 	if status == statusReturn && !c.receipt.hasKind(kindReturn) && c.receipt.hasKind(kindSale) {
@@ -265,7 +266,7 @@ func (c *posLogConverter) addLine(line tillLine, detail posLogDetail) error {
 
 func (c *posLogConverter) addOtherLine(input *posLogLine) error {
 	for _, element := range input.UnknownElements {
-		if strings.ContainsAny(element.ExtendedAmount+element.Amount, "123456789") && input.Tender == nil {
+		if isNonzero(element.ExtendedAmount+element.Amount) && input.Tender == nil {
 			c.unknownElement = element.XMLName.Local
 		}
 	}
@@ -304,7 +305,11 @@ func (c *posLogConverter) convertItem(input *posLogLine, item *posLogItem, isRet
 		if err := flag.checkValue("TaxIncludedInPriceFlag"); err != nil {
 			return err
 		}
-		c.isTaxIncluded = new(flag.isSet())
+		if taxCents != 0 {
+			c.noteTaxFlag(flag.isSet())
+		} else if !c.hasTaxedFlag { // An untaxed item can have either flag.
+			c.isTaxIncluded = new(flag.isSet() || *cmp.Or(c.isTaxIncluded, new(false)))
+		}
 	}
 	line := tillLine{hasVoidFlag: input.hasVoidFlag(), Line: client.Line{
 		Category: c.resolveItem(item), Units: quantity.toUnits(input.IsWeightItem.isSet() || hasWeightUnit),

@@ -11,6 +11,9 @@ import (
 // The values of TotalType that are read.
 const totalGrand, totalNet, totalTax = "TransactionGrandAmount", "TransactionNetAmount", "TransactionTaxAmount"
 
+// totalIncludedTax is an extension, which tills write with or without a prefix.
+const totalIncludedTax = "TransactionTaxIncluded"
+
 // Of an item's quantities, the one whose unit has the highest rank counts.
 const rankWeight, rankOtherUnit, rankCount = 1, 2, 3
 
@@ -72,6 +75,7 @@ type posLogRetail struct {
 	ReceiptReprint    *struct{}
 	TransactionType   string
 	ReceiptDateTime   string
+	CurrencyCode      string
 	LineItem          []posLogLine
 	NestedLines       []posLogLine `xml:"LineItems>LineItem"`
 	Total             []posLogTotal
@@ -257,44 +261,3 @@ func (r *posLogRetail) isTendered() bool {
 
 // isNCR reports whether the transaction has the extensions of NCR ACS.
 func (r *posLogRetail) isNCR() bool { return r.getTotal("acs:GrossPositive") != "" }
-
-// extensionFilter drops an element that follows a sibling with its name in their parent's namespace, if it is in
-// another namespace. encoding/xml matches local names, and would take that extension for the standard's element.
-type extensionFilter struct {
-	decoder *xml.Decoder
-	// names holds each open element, followed by its children so far. starts holds the index of each open element.
-	names  []xml.Name
-	starts []int
-}
-
-func (f *extensionFilter) Token() (xml.Token, error) {
-	for {
-		token, err := f.decoder.Token()
-		switch element := token.(type) {
-		case xml.StartElement:
-			if f.isExtension(element.Name) {
-				if err := f.decoder.Skip(); err != nil {
-					return nil, err
-				}
-				continue
-			}
-			f.names, f.starts = append(f.names, element.Name), append(f.starts, len(f.names))
-		case xml.EndElement:
-			last := len(f.starts) - 1
-			f.names, f.starts = f.names[:f.starts[last]+1], f.starts[:last]
-		}
-		return token, err
-	}
-}
-
-func (f *extensionFilter) isExtension(name xml.Name) bool {
-	if len(f.starts) == 0 {
-		return false
-	}
-	// Only a few siblings are compared, so that the time stays linear.
-	const maxSiblingCount = 64
-	start := f.starts[len(f.starts)-1]
-	space, siblings := f.names[start].Space, f.names[start+1:]
-	return name.Space != space &&
-		slices.Contains(siblings[:min(len(siblings), maxSiblingCount)], xml.Name{Space: space, Local: name.Local})
-}

@@ -22,6 +22,8 @@ const (
 	// statusUnfinished marks a transaction that can be finished later under the same number.
 	statusUnfinished
 	statusTraining
+	// statusReprint marks a copy of another transaction under its own number.
+	statusReprint
 )
 
 // posLogStatuses is keyed by normalizeStatus.
@@ -36,6 +38,7 @@ var posLogStatuses = func() map[string]posLogStatus {
 		statusCancelled:  "cancel canceled cancelled abort aborted",
 		statusUnfinished: "suspend suspended suspendeddeleted suspendedretrieved inprocess failed nosale ignore",
 		statusTraining:   "training",
+		statusReprint:    typeReprint,
 	} {
 		for name := range strings.FieldsSeq(names) {
 			statuses[name] = status
@@ -115,6 +118,8 @@ func (t *posLogTransaction) findSkipReason(mapping *Mapping) string {
 	switch {
 	case t.isTraining() || retail.isTraining() || status == statusTraining:
 		return "training transactions"
+	case status == statusReprint || t.listLinks(isReprintReason) != nil:
+		return "reprints"
 	case t.isDiscarded() || retail.isDiscarded() || status == statusUnfinished || status == statusCancelled,
 		!isVoid && (status == statusVoided || retail.isNCR() && isAmountDue):
 		return reasonCancelled

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // posLogTotals holds what the till says that a transaction sums to.
@@ -20,29 +19,6 @@ type posLogTotals struct {
 	taxError error
 }
 
-// sumTaxes rounds each tax, since tills state the tax of an item with more decimals than the currency has.
-func (c *posLogConverter) sumTaxes(taxes []posLogTax) (sum int64, err error) {
-	for _, tax := range taxes {
-		amount, err := parseDecimal(cmp.Or(strings.TrimSpace(tax.Amount), "0"), ".")
-		if err != nil {
-			return 0, fmt.Errorf("tax %w", err)
-		}
-		taxCents, _ := amount.roundToMinorUnits(c.decimalCount)
-		sum += taxCents
-		c.receipt.tax.isStated = c.receipt.tax.isStated || strings.TrimSpace(tax.Amount) != ""
-		hasOnlyRate := strings.TrimSpace(tax.Amount) == "" && strings.ContainsAny(tax.Percent, "123456789")
-		c.hasOnlyRate = c.hasOnlyRate || hasOnlyRate
-		c.hasVAT = c.hasVAT || (taxCents != 0 || hasOnlyRate) && (tax.TaxType == "VAT" || tax.TaxType == "GST")
-		if err := tax.TaxableAmount.IsTaxIncluded.checkValue("TaxIncludedInTaxableAmountFlag"); err != nil {
-			return 0, err
-		}
-		if tax.TaxableAmount.IsTaxIncluded.isSet() && c.isTaxIncluded == nil {
-			c.isTaxIncluded = new(true)
-		}
-	}
-	return sum, nil
-}
-
 func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 	readTotal := func(totalType string) (int64, bool) {
 		text := c.transaction.RetailTransaction.getTotal(totalType)
@@ -52,8 +28,8 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 	}
 	totals.grandCents, totals.hasGrand = readTotal(totalGrand)
 	totals.netCents, totals.hasNet = readTotal(totalNet)
-	taxCents, hasTax := readTotal(totalTax)
-	c.receipt.tax.isStated = c.receipt.tax.isStated || hasTax || totals.hasGrand && totals.hasNet
+	taxType, taxTypeError := c.selectTaxType()
+	taxCents, hasTax := readTotal(taxType)
 	var itemTaxCents, unsignedTaxCents, impliedTaxCents int64
 	for _, detail := range c.details {
 		itemTaxCents += detail.taxCents
@@ -62,8 +38,10 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 	if totals.hasGrand && totals.hasNet {
 		impliedTaxCents = totals.grandCents - totals.netCents
 	}
+	// Equal totals state no tax, since a net total can include it.
+	c.receipt.tax.isStated = c.receipt.tax.isStated || hasTax || getMagnitude(impliedTaxCents) > c.roundingCents
 	if hasTax {
-		taxCents, totals.taxError = c.selectTaxTotal(taxCents, impliedTaxCents, itemTaxCents, c.taxLineCents)
+		taxCents, totals.taxError = c.selectTaxTotal(taxType, taxCents, impliedTaxCents, itemTaxCents, c.taxLineCents)
 	} else {
 		totals.isTaxImplied = c.taxLineCents == 0 && itemTaxCents == 0 && impliedTaxCents != 0
 		totals.taxError = c.checkTaxLines(impliedTaxCents, itemTaxCents)
@@ -79,48 +57,10 @@ func (c *posLogConverter) readTotals() (totals posLogTotals, err error) {
 	if c.receipt.isExchange() && (getMagnitude(taxCents) == getMagnitude(itemTaxCents) || taxCents == unsignedTaxCents) {
 		totals.taxCents, totals.isTaxSigned = itemTaxCents, true
 	}
-	return totals, err
-}
-
-// selectTaxTotal returns the first tax total or, if there is one for each rate, their sum. otherTaxCents holds the
-// transaction's other statements of its tax, which show that.
-func (c *posLogConverter) selectTaxTotal(firstCents int64, otherTaxCents ...int64) (int64, error) {
-	var sumCents, nonzeroCount int64
-	for _, total := range c.transaction.RetailTransaction.Total {
-		if total.TotalType != totalTax {
-			continue
-		}
-		amountCents, err := parseAmount(cmp.Or(strings.TrimSpace(total.Amount), "0"), c.decimalCount)
-		if err != nil {
-			return firstCents, err
-		} else if amountCents != 0 {
-			sumCents, nonzeroCount = sumCents+amountCents, nonzeroCount+1
-		}
+	if taxCents == 0 {
+		err = cmp.Or(err, c.checkUnreadTaxTotals())
 	}
-	for _, otherCents := range otherTaxCents {
-		for _, taxCents := range [...]int64{firstCents, sumCents} {
-			if otherCents != 0 && getMagnitude(otherCents) == getMagnitude(taxCents) {
-				return taxCents, nil
-			}
-		}
-	}
-	if sumCents == firstCents || nonzeroCount > 2 && sumCents == 2*firstCents {
-		return firstCents, nil
-	}
-	return firstCents, errors.New("nothing shows whether several " + totalTax + " totals add up; keep only the whole tax")
-}
-
-// checkTaxLines fails if tax lines that the items do not confirm exceed impliedTaxCents by more than rounding does.
-// They can be below it, since some tills leave fees out of the net total.
-func (c *posLogConverter) checkTaxLines(impliedTaxCents, itemTaxCents int64) error {
-	toleranceCents := c.roundingCents + int64(len(c.details))
-	if getMagnitude(impliedTaxCents) <= c.roundingCents || itemTaxCents != 0 && (c.receipt.isExchange() ||
-		getMagnitude(c.taxLineCents) == getMagnitude(itemTaxCents)) ||
-		getMagnitude(c.taxLineCents) <= getMagnitude(impliedTaxCents)+toleranceCents {
-		return nil
-	}
-	return fmt.Errorf("the tax lines sum to %d minor units, and the grand total less the net total is %d; "+
-		"remove a line that repeats the others", c.taxLineCents, impliedTaxCents)
+	return totals, cmp.Or(err, taxTypeError)
 }
 
 // matchLines reports whether lines that sum to lineCents explain the totals, with tax added to them or included in
@@ -135,8 +75,8 @@ func (t posLogTotals) matchLines(lineCents int64) (taxCents int64, canBeAdded, c
 	switch {
 	case t.hasGrand:
 		return t.taxCents, lineCents+t.taxCents == t.grandCents, lineCents == t.grandCents
-	case t.hasNet:
-		return t.taxCents, lineCents == t.netCents, lineCents-t.taxCents == t.netCents
+	case t.hasNet: // ARTS defines it with the included tax, and some tills write it without.
+		return t.taxCents, lineCents == t.netCents, lineCents == t.netCents || lineCents-t.taxCents == t.netCents
 	}
 	return t.taxCents, true, true
 }
@@ -241,8 +181,17 @@ func (c *posLogConverter) reconcileTotals() error {
 		}
 		isIncluded := cmp.Or(c.mapping.PricesIncludeTax, c.isTaxIncluded)
 		switch {
+		case canBeAdded != canBeIncluded && isIncluded != nil && *isIncluded != canBeIncluded &&
+			getMagnitude(taxCents) > c.roundingCents:
+			return fmt.Errorf("the totals imply prices_include_tax: %t, and the mapping or a flag in the file says %t; "+
+				"correct the key in the mapping", canBeIncluded, *isIncluded)
 		case canBeAdded != canBeIncluded:
 			isIncluded = &canBeIncluded
+		case c.hasMixedTaxFlags:
+			return errors.New("the flags say that only some prices include their tax; export the items without it")
+		case c.hasTaxedFlag && *c.isTaxIncluded != *isIncluded:
+			return fmt.Errorf("the mapping has prices_include_tax: %t, which a flag in the file contradicts; "+
+				"remove the key, or export %s", *isIncluded, totalGrand)
 		case isIncluded == nil && c.hasVAT:
 			return errors.New("nothing shows whether the prices include their VAT; set prices_include_tax in the mapping")
 		}
@@ -263,33 +212,4 @@ func (c *posLogConverter) reconcileTotals() error {
 	}
 	return fmt.Errorf("the lines sum to %d and tax is %d, but %s is %d minor units",
 		sumAmounts(c.receipt.lines), totals.taxCents, totalType, totalCents)
-}
-
-// removeTax subtracts each item's own tax, and prorates the rest of taxCents.
-func (c *posLogConverter) removeTax(taxCents int64) error {
-	r := c.receipt
-	r.tax.isIncluded = true
-	var itemTaxCents int64
-	for _, detail := range c.details {
-		itemTaxCents += detail.taxCents
-	}
-	if c.hasOnlyRate && taxCents == itemTaxCents {
-		return errors.New("the prices include a tax that has only a Percent; export its Amount, or " + totalTax)
-	}
-	if taxCents != 0 {
-		r.addOmission(reasonIncludedTax, taxCents)
-	}
-	for index, detail := range c.details {
-		r.lines[index].AmountCents -= detail.taxCents
-		taxCents -= detail.taxCents
-	}
-	r.omitIgnoredLines()
-	if err := r.checkProratedTax(taxCents, sumAmounts(r.lines)); err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(c.details, func(detail posLogDetail) bool { return detail.taxCents != 0 }) {
-		r.tax.noteProratedTax(taxCents, sumAmounts(r.lines), r.lines)
-	}
-	subtractProrated(r.lines, taxCents)
-	return nil
 }

@@ -175,3 +175,10 @@ func TestVoidThatAlsoListsNegativeItemsIsRejected(t *testing.T) {
 		s.checkImport("0", "", mapping, content+"void,1,2027-01-04,1\n")
 	}
 }
+
+func TestCancelledColumnTakesTheWord(t *testing.T) {
+	for _, word := range []string{"Cancelled", "CANCELED"} {
+		checkFiles(t, "{300 1 300 1 1}", "", readSample("cases/till.yaml")+"  cancelled: Extra\n",
+			flagHeader+expandRows("A:milk,1,3.00,sale,"+word+"|"))
+	}
+}

@@ -12,12 +12,6 @@ type statedTax struct {
 	isStated bool
 	// isIncluded is set for a POSLog transaction whose prices include tax.
 	isIncluded bool
-	// minShare and maxShare bound the share of the prices that is tax, if the receipt gives only the whole tax.
-	minShare, maxShare float32
-	// largestCategoryShare is the share of the prices that the largest category has. It identifies the mix.
-	largestCategoryShare float32
-	// hasSeveralCategories is set if that tax is prorated over categories, whose rates can differ.
-	hasSeveralCategories bool
 }
 
 // checkProratedTax fails if an included tax cannot be one rate of lines that sum to lineCents. On an exchange whose
@@ -34,61 +28,33 @@ func (r *receipt) checkProratedTax(taxCents, lineCents int64) error {
 	return nil
 }
 
-// noteProratedTax describes a tax of taxCents in prices of priceCents, which is about to be prorated over lines.
-func (t *statedTax) noteProratedTax(taxCents, priceCents int64, lines []tillLine) {
-	if taxCents == 0 {
-		return
-	}
+// checkProration fails if a tax of taxCents in prices of priceCents would be prorated over several categories, whose
+// rates can differ, unless the mapping declares one rate.
+func (m *Mapping) checkProration(taxCents, priceCents int64, lines []tillLine) error {
 	var roundingCents int64 // A till can round the tax of each unit.
-	categoryCents, itemCents, largestCents := map[string]int64{}, int64(0), int64(0)
+	categories := map[string]bool{}
 	for _, line := range lines {
 		roundingCents += max(getMagnitude(line.Units), 1)
-		if magnitude := getMagnitude(line.AmountCents); line.kind != kindDiscount && magnitude != 0 {
-			categoryCents[line.Category] += magnitude
-			itemCents, largestCents = itemCents+magnitude, max(largestCents, categoryCents[line.Category])
+		if line.kind != kindDiscount && line.AmountCents != 0 {
+			categories[line.Category] = true
 		}
 	}
-	t.hasSeveralCategories = len(categoryCents) > 1
-	t.largestCategoryShare = float32(largestCents) / float32(max(itemCents, 1))
-	t.minShare = float32(getMagnitude(taxCents)-roundingCents) / float32(getMagnitude(priceCents))
-	t.maxShare = float32(getMagnitude(taxCents)+roundingCents) / float32(getMagnitude(priceCents))
-}
-
-// allowsUsualRate reports whether a multiple of 0.5%, as nearly all tax rates are, gives a share in the range.
-func allowsUsualRate(minShare, maxShare float64) bool {
-	const stepCount = 200
-	return math.Floor(stepCount*maxShare/(1-maxShare)) >= stepCount*minShare/(1-minShare)
-}
-
-// checkTaxes fails if the mapping says that prices include tax and the file does not say how much. It rejects the
-// receipts whose tax is prorated over categories, unless the file shows one rate: all receipts have one share of tax,
-// and that is a usual rate's or holds for several mixes of categories.
-func (s *source) checkTaxes() error {
-	minShare, maxShare := float32(0), float32(math.MaxFloat32)
-	if s.mapping != nil && s.mapping.PricesIncludeTax != nil && *s.mapping.PricesIncludeTax {
-		if err := requireStatedTax(s.entries); err != nil {
-			return err
-		}
-	}
-	mixes := map[float32]bool{}
-	for _, e := range s.entries {
-		if e.tax.maxShare != 0 {
-			minShare, maxShare = max(minShare, e.tax.minShare), min(maxShare, e.tax.maxShare)
-			mixes[e.tax.largestCategoryShare] = true
-		}
-	}
-	hasOneRate := minShare <= maxShare && (len(mixes) != 1 || allowsUsualRate(float64(minShare), float64(maxShare)))
-	if hasOneRate || s.mapping.ProratesTax {
+	expectedCents := float64(getMagnitude(priceCents)) * m.TaxRate / (100 + m.TaxRate)
+	hasRate := m.TaxRate != 0 && math.Abs(expectedCents-float64(getMagnitude(taxCents))) <= float64(roundingCents)
+	if taxCents == 0 || len(categories) < 2 || hasRate || m.ProratesTax {
 		return nil
 	}
-	s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool {
-		if e.tax.hasSeveralCategories {
-			s.rejectRecord(e, errors.New("the receipt states one tax for several categories, whose rates appear to "+
-				"differ; export each item's tax or net amount, or set prorates_tax: true to accept inexact categories"))
-		}
-		return e.tax.hasSeveralCategories
-	})
-	return nil
+	return errors.New("the receipt states one tax for several categories, and it is not that of the mapping's " +
+		"tax_rate; set that key, or export each item's tax or net amount, or set prorates_tax: true to accept " +
+		"inexact categories")
+}
+
+// checkTaxes fails if the mapping says that prices include tax and the file does not say how much.
+func (s *source) checkTaxes() error {
+	if s.mapping == nil || s.mapping.PricesIncludeTax == nil || !*s.mapping.PricesIncludeTax {
+		return nil
+	}
+	return requireStatedTax(s.entries)
 }
 
 // checkTaxFlags judges the flags of all files together, since a file of one transaction can have only zero-rated items.

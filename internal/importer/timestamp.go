@@ -23,6 +23,13 @@ var (
 	numericDatePattern = regexp.MustCompile(`^(\d{1,2}[-/.]\d{1,2}[-/.](?:\d{4}|\d{1,2}))(?:\D|$)`)
 	dateSeparators     = strings.NewReplacer("-", " ", "/", " ", ".", " ", ",", " ")
 	timeNormalizer     = strings.NewReplacer(" ", "", "\u00a0", "", "\u202f", "", "UTC", "Z", "GMT", "Z")
+	// meridiemNormalizer translates the halves of the day, in upper case and without spaces. Longer spellings precede.
+	meridiemNormalizer = strings.NewReplacer(
+		"A.M.", "AM", "P.M.", "PM", "A.M", "AM", "P.M", "PM", "AM.", "AM", "PM.", "PM", "VORM.", "AM", "NACHM.", "PM",
+		"Π.Μ.", "AM", "Μ.Μ.", "PM", "ΠΜ", "AM", "ΜΜ", "PM", "ÖÖ", "AM", "ÖS", "PM", "ص", "AM", "م", "PM",
+		"上午", "AM", "下午", "PM", "午前", "AM", "午後", "PM", "오전", "AM", "오후", "PM")
+	// leadingMeridiemPattern matches a half of the day that precedes the time of day.
+	leadingMeridiemPattern = regexp.MustCompile(`(?i)(?:[AP]M|ÖÖ|ÖS|上午|下午|午前|午後|오전|오후)$`)
 	// offsetLayouts holds the layout of a UTC offset by its length.
 	offsetLayouts      = map[int]string{1: "Z07", 3: "Z07", 5: "Z0700", 6: "Z07:00"}
 	unambiguousLayouts = []string{
@@ -147,12 +154,18 @@ func (t timestamp) toInstant(location *time.Location) time.Time {
 
 // splitTimestamp divides text before its time of day, if it has one.
 func splitTimestamp(text string) (date, timeOfDay string) {
+	const separators = "Tt, \t\u00a0\u202f"
 	prefix, _, hasTime := strings.Cut(text, ":")
 	if !hasTime {
 		return text, ""
 	}
 	date = strings.TrimRightFunc(prefix, unicode.IsDigit)
-	return strings.TrimRight(date, "Tt, \t\u00a0\u202f"), text[len(date):]
+	date, timeOfDay = strings.TrimRight(date, separators), text[len(date):]
+	if date == "" || isDigits(date[len(date)-1:]) {
+		return date, timeOfDay
+	}
+	meridiem := leadingMeridiemPattern.FindString(date)
+	return strings.TrimRight(strings.TrimSuffix(date, meridiem), separators), timeOfDay + meridiem
 }
 
 // parseTimestamp reads a date with a time of day. parseDay reads the date.
@@ -165,7 +178,7 @@ func parseTimestamp(text string, parseDay func(string) (cell.Day, error)) (times
 	if err != nil {
 		return timestamp{}, err
 	}
-	timeOfDay = timeNormalizer.Replace(strings.ToUpper(timeOfDay))
+	timeOfDay = meridiemNormalizer.Replace(timeNormalizer.Replace(strings.ToUpper(timeOfDay)))
 	offsetStart := strings.IndexAny(timeOfDay+"Z", "Z+-")
 	layout := "15:04"
 	if strings.Count(timeOfDay[:offsetStart], ":") > 1 {
