@@ -38,21 +38,42 @@ var plantedBugs = []plantedBug{
 	{"a conflict is confirmed before it is saved", "conflict.go", "s.shard.isWriteQuorum(savers)", "true || savers != 0"},
 }
 
+var plantedRegisterBugs = []plantedBug{
+	{"a restarted node votes at once", "../control/vote.go", "!p.isMerged && n.isVoter(p.id)", "false"},
+	{"recovery counts a delayed report", "../control/vote.go", " && p.report.EchoedNonce == n.nonce", ""},
+	{"a proposer ignores an accepted proposal", "../control/round.go", "if !vote.hasProposal() {", "if true {"},
+	{"a proposer skips the promises", "../control/round.go", "n.hasQuorum(hasPromised)", "hasPromised != nil"},
+	{"a promise counts before its proposal is joined", "../control/round.go", " && n.state.includes(p.report.Vote)", ""},
+	{"a proposal needs no quorum", "../control/round.go", "n.hasQuorum(hasAccepted)", "hasAccepted != nil"},
+	{"half of the members are a quorum", "../control/record.go", "2*count > len", "2*count >= len"},
+	{"the expected version is ignored", "../control/request.go", "r.expected != n.state.Record.Version", "false"},
+	{"an ack precedes the majority", "../control/request.go", "n.isMajority(memberCount)", "memberCount >= 0"},
+	{"a fork is installed", "../control/learning.go", "n.value.CheckSuccessor(value)", "error(nil)"},
+}
+
 var failurePattern = regexp.MustCompile(`seed \d+: at .*`)
 
 // TestPlantedBugsAreCaught requires the seeds of TestPromisesHoldUnderFaults to fail on a build with each bug.
 func TestPlantedBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestPromisesHoldUnderFaults", plantedBugs)
+}
+
+func TestPlantedRegisterBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestRegisterHoldsUnderFaults", plantedRegisterBugs)
+}
+
+func requireFailures(t *testing.T, testName string, bugs []plantedBug) {
 	if testing.Short() {
 		t.Skip("skipped with -short")
 	}
-	for _, bug := range plantedBugs {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			overlayPath, err := bug.writeOverlay(t.TempDir())
 			if err != nil {
 				t.Fatal(err)
 			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-timeout=0",
-				"-run", "^TestPromisesHoldUnderFaults$", ".", "-stop-at-failure",
+				"-run", "^"+testName+"$", ".", "-stop-at-failure",
 				"-first-seed", fmt.Sprint(*firstSeed), "-seed-count", fmt.Sprint(*seedCount),
 			).CombinedOutput()
 			failure := failurePattern.Find(output)

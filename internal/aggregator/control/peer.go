@@ -1,0 +1,102 @@
+package control
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	heartbeatInterval = 400 * time.Millisecond
+	// retransmitInterval replaces heartbeatInterval while this node waits for a peer.
+	retransmitInterval = 50 * time.Millisecond
+	// responseTimeout is how long a peer counts as responsive after its last report.
+	responseTimeout = time.Second
+	// exclusionTimeout is how long a member is silent before the others exclude it.
+	exclusionTimeout = 2 * time.Second
+)
+
+// Report is a node's whole protocol state. Its State is fsynced.
+type Report struct {
+	State
+	IsReady bool `json:"ready,omitempty"`
+	// Index orders the reports of one Incarnation.
+	Incarnation uint64 `json:"incarnation"`
+	Index       uint64 `json:"index"`
+	// EchoedNonce is the Nonce of the receiver's last report. It proves that this report is the later one.
+	Nonce       uint64 `json:"nonce"`
+	EchoedNonce uint64 `json:"echoed_nonce,omitempty"`
+}
+
+// peer is what this node knows of another.
+type peer struct {
+	id      string
+	report  Report
+	heardAt time.Duration
+	// isMerged means that this node holds all that the peer held at some time after this node drew its nonce.
+	isMerged bool
+
+	reportSentAt time.Duration
+	isReportDue  bool
+	// sentProposal is the last value that the peer was sent, and proposalDueAt the time to repeat that.
+	sentProposal  Version
+	proposalDueAt time.Duration
+}
+
+func (n *Node[V]) loadPeers() {
+	var peers []*peer
+	for _, id := range n.value.ListNodes() {
+		if p := n.getPeer(id); p != nil {
+			peers = append(peers, p)
+		} else if id != n.ID {
+			peers = append(peers, &peer{id: id, heardAt: n.GetTime(), isReportDue: true})
+		}
+	}
+	n.peers = peers
+}
+
+func (n *Node[V]) getPeer(id string) *peer {
+	if index := slices.IndexFunc(n.peers, func(p *peer) bool { return p.id == id }); index >= 0 {
+		return n.peers[index]
+	}
+	return nil
+}
+
+func (n *Node[V]) isResponsive(p *peer) bool {
+	return p.report.Incarnation != 0 && n.GetTime() < p.heardAt+responseTimeout
+}
+
+// HandleReport records the report of the node nodeID. If it shows an older Version, the owner sends that node the
+// installed value, for its InstallValue.
+func (n *Node[V]) HandleReport(nodeID string, report Report) {
+	p := n.getPeer(nodeID)
+	if p == nil || report.Incarnation == p.report.Incarnation && report.Index <= p.report.Index {
+		return
+	}
+	if report.Incarnation != p.report.Incarnation && !n.isReady() {
+		n.restartRecovery()
+	}
+	p.isReportDue = p.isReportDue || report.Nonce != p.report.Nonce
+	p.report, p.heardAt = report, n.GetTime()
+}
+
+// sendReports sends each change at once, and repeats the report in case it was lost.
+func (n *Node[V]) sendReports() {
+	n.reportCount++
+	now, previous := n.GetTime(), n.sentReport
+	report := Report{
+		State: n.state, IsReady: n.isReady(), Incarnation: n.incarnation, Index: n.reportCount, Nonce: n.nonce,
+	}
+	hasChanged := report.IsReady != previous.IsReady || report.Nonce != previous.Nonce ||
+		report.Record.Compare(previous.Record) != 0 || !previous.includes(report.Vote)
+	n.sentReport = report
+	for _, p := range n.peers {
+		interval := heartbeatInterval
+		if !report.IsReady && !p.isMerged || n.round.ballot != (Ballot{}) {
+			interval = retransmitInterval
+		}
+		if hasChanged || p.isReportDue || now >= p.reportSentAt+interval {
+			report.EchoedNonce, p.isReportDue, p.reportSentAt = p.report.Nonce, false, now
+			n.Host.SendReport(p.id, report)
+		}
+	}
+}

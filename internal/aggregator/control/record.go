@@ -1,0 +1,83 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Value is the content of the register. It is immutable.
+type Value[V any] interface {
+	comparable
+	GetVersion() Version
+	// ListNodes returns the ids of all nodes that hold the register, and ListMembers those that vote.
+	ListNodes() []string
+	ListMembers() []string
+	// CheckSuccessor returns an error unless next has every signed edit of this value.
+	CheckSuccessor(next V) error
+}
+
+// Version identifies a value. Each commit raises it.
+type Version struct {
+	Generation uint64 `json:"generation"`
+	Revision   uint64 `json:"revision"`
+	Hash       string `json:"hash"`
+}
+
+// Compare orders versions. Generation, which is signed, comes first, since a total loss can reuse a revision. Hash
+// makes the nodes converge where it has.
+func (v Version) Compare(other Version) int {
+	return cmp.Or(cmp.Compare(v.Generation, other.Generation), cmp.Compare(v.Revision, other.Revision),
+		cmp.Compare(v.Hash, other.Hash))
+}
+
+// Record is one committed state of the register.
+//
+// Invariant K3: a quorum is a majority of all members, none of them excluded, so any two quorums of a record intersect.
+// A value's first record has Sequence 0 and excludes nobody. So a node that gets the bare value, as from its bundle,
+// votes in the same instance as the nodes that committed it.
+type Record struct {
+	Version Version `json:"version"`
+	// Sequence counts the changes of Excluded under Version.
+	Sequence uint64 `json:"sequence,omitempty"`
+	// Excluded lists silent members. They do not vote on the successor, so a restarted node need not wait for them.
+	Excluded []string `json:"excluded,omitempty"`
+}
+
+// Compare orders records as they were committed.
+func (r Record) Compare(other Record) int {
+	return cmp.Or(r.Version.Compare(other.Version), cmp.Compare(r.Sequence, other.Sequence))
+}
+
+func (n *Node[V]) isVoter(id string) bool {
+	return slices.Contains(n.value.ListMembers(), id) && !slices.Contains(n.state.Record.Excluded, id)
+}
+
+func (n *Node[V]) isMajority(count int) bool { return 2*count > len(n.value.ListMembers()) }
+
+// hasQuorum reports whether this node and the peers for which hasVoted is true are a quorum. Only a ready voter under
+// the same record counts.
+func (n *Node[V]) hasQuorum(hasVoted func(*peer) bool) bool {
+	count := 1
+	for _, p := range n.peers {
+		if n.isVoter(p.id) && p.report.IsReady && n.sharesRecord(p) && hasVoted(p) {
+			count++
+		}
+	}
+	return n.isVoter(n.ID) && n.isReady() && n.isMajority(count)
+}
+
+func (n *Node[V]) sharesRecord(p *peer) bool { return p.report.Record.Compare(n.state.Record) == 0 }
+
+// planExclusion returns the successor that excludes exactly the silent members, and whether one is needed and possible.
+func (n *Node[V]) planExclusion() (Record, bool) {
+	current := n.state.Record
+	next := Record{Version: current.Version, Sequence: current.Sequence + 1}
+	for _, p := range n.peers {
+		isSilent := n.GetTime() >= p.heardAt+exclusionTimeout || !n.isVoter(p.id) && !n.isResponsive(p)
+		if isSilent && slices.Contains(n.value.ListMembers(), p.id) {
+			next.Excluded = append(next.Excluded, p.id)
+		}
+	}
+	voterCount := len(n.value.ListMembers()) - len(next.Excluded)
+	return next, !slices.Equal(next.Excluded, current.Excluded) && n.isMajority(voterCount)
+}
