@@ -79,8 +79,11 @@ func (n *Node) HandleDisconnect(nodeID string) {
 	}
 }
 
-// HandlePeerMessage processes a message from the aggregator nodeID. It ignores one sent under another catalog;
+// HandlePeerMessage processes a message from the aggregator nodeID. It ignores one sent under another digest;
 // the owner delivers the newer catalog to the other side.
+//
+// Invariant B2: a node takes no state from a peer with a later revision. So a barrier ends only under a catalog as new
+// as those of a quorum, with their revocations and stores. The node still answers that peer, which keeps its quorum.
 func (n *Node) HandlePeerMessage(nodeID string, message *wire.PeerMessage) {
 	p := n.getPeer(nodeID)
 	if p == nil || message.CatalogDigest != n.catalogDigest {
@@ -92,6 +95,9 @@ func (n *Node) HandlePeerMessage(nodeID string, message *wire.PeerMessage) {
 	if message.Incarnation != p.incarnation && (p.hasReport || message.GetStatus().GetProbeId() == 0) {
 		p.incarnation = message.Incarnation
 		n.discardReport(p)
+	}
+	if message.ChainRevision > n.catalog.Revision && message.GetProbe() == nil && message.GetFetch() == nil {
+		return
 	}
 	for _, delta := range message.Forwards {
 		n.queueDelta(delta, false)

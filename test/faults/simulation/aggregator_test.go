@@ -83,7 +83,7 @@ func (a *aggregator) startProcess() {
 		ID: a.id, Disk: p, Network: p, SavedState: a.savedState, GetRandom: w.random.Uint64, Logger: discardLogger,
 		GetTime: func() time.Duration { return w.now }, MaxQueuedPushBytes: 128 << 20,
 		IsSaturated: func() bool { return false }, SoleReplicaDelay: 700 * time.Millisecond,
-	}, a.catalog, a.catalog.Revision)
+	}, a.catalog, a.catalog.Placement.Number)
 	p.dropForeignShards()
 	w.scheduleRepeatedly(60*time.Millisecond, func() bool {
 		if w.now >= a.pausedUntil {
@@ -158,7 +158,7 @@ func (p *process) installCatalog(catalog *chain.Catalog) {
 	if catalog.Revision > p.catalog.Revision {
 		p.catalog = catalog
 		p.db.SetCatalog(catalog)
-		p.node.SetCatalog(catalog, catalog.Revision)
+		p.node.SetCatalog(catalog, catalog.Placement.Number)
 		p.dropForeignShards()
 	}
 }
