@@ -18,15 +18,15 @@ type Value[V any] interface {
 
 // Version identifies a value. Each commit raises it.
 type Version struct {
-	Generation uint64 `json:"generation"`
-	Revision   uint64 `json:"revision"`
-	Hash       string `json:"hash"`
+	HeaderRevision uint64 `json:"header_revision"`
+	Revision       uint64 `json:"revision"`
+	Hash           string `json:"hash"`
 }
 
-// Compare orders versions. Generation, which is signed, comes first, since a total loss can reuse a revision. Hash
+// Compare orders versions. HeaderRevision is signed, and comes first since a total loss can reuse a revision. Hash
 // makes the nodes converge where it has.
 func (v Version) Compare(other Version) int {
-	return cmp.Or(cmp.Compare(v.Generation, other.Generation), cmp.Compare(v.Revision, other.Revision),
+	return cmp.Or(cmp.Compare(v.HeaderRevision, other.HeaderRevision), cmp.Compare(v.Revision, other.Revision),
 		cmp.Compare(v.Hash, other.Hash))
 }
 

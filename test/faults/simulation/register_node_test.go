@@ -52,9 +52,9 @@ func (w *registerWorld) buildSignedChild(parent *modelCatalog, merged ...*modelC
 	child.headers = new(big.Int).SetBit(parent.headers, w.headerCount, 1)
 	for _, other := range merged {
 		child.headers.Or(child.headers, other.headers)
-		child.version.Generation = max(child.version.Generation, other.version.Generation)
+		child.version.HeaderRevision = max(child.version.HeaderRevision, other.version.HeaderRevision)
 	}
-	child.version.Generation++
+	child.version.HeaderRevision++
 	return child
 }
 
@@ -170,7 +170,7 @@ func (n *registerNode) offerCatalog(offered *modelCatalog) bool {
 		return true
 	case offered.includes(n.catalog):
 		adopted := w.buildUnsignedChild(n.catalog)
-		adopted.headers, adopted.version.Generation = offered.headers, offered.version.Generation
+		adopted.headers, adopted.version.HeaderRevision = offered.headers, offered.version.HeaderRevision
 		n.commitCatalog(n.catalog, adopted, func() { w.recordEvent("catalog adopted", n.id) })
 	default:
 		w.recordFork(offered, n.catalog)
