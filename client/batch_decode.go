@@ -31,10 +31,12 @@ type batchReply struct {
 			Gap
 			Stores codeRanges
 		}
+		UnverifiedDays []StoreDays `json:"unverified_days"`
 	}
-	PackedStores []byte   `json:"packed_stores"`
-	GapReasons   []string `json:"gap_reasons"`
-	Results      []batchEntry
+	PackedStores  []byte   `json:"packed_stores"`
+	PackedCaveats []byte   `json:"packed_caveats"`
+	GapReasons    []string `json:"gap_reasons"`
+	Results       []batchEntry
 }
 
 type batchEntry struct {

@@ -34,7 +34,16 @@ func (r *batchReply) unpackShared(directory *Directory) (Result, error) {
 	if d.Err() != nil {
 		return Result{}, fmt.Errorf("packed_stores is malformed: %w", d.Err())
 	}
-	c.Gaps = expandGaps(groups, storeIDs)
+	c.Gaps, c.UnverifiedDays = expandGaps(groups, storeIDs), r.Coverage.UnverifiedDays
+	if r.PackedCaveats != nil {
+		d = encoding.NewDecoder(r.PackedCaveats)
+		for _, set := range c.IterateCaveatSets() {
+			*set = unpackStoreSet(&d, len(storeIDs))
+		}
+		if d.Err() != nil {
+			return Result{}, fmt.Errorf("packed_caveats is malformed: %w", d.Err())
+		}
+	}
 	return Result{Versions: packVersions(stores, versions), Coverage: c}, nil
 }
 

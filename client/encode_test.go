@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
 )
 
@@ -32,13 +33,18 @@ func getFingerprint(result *client.Result) uint64 {
 }
 
 func TestEncodingMatchesGoldenFile(t *testing.T) {
-	const path = "testdata/result_v2.hex"
+	_, result := resulttest.BuildExample()
+	checkGoldenFile(t, "testdata/result_v2.hex", result, model.AppendResultV2(nil, result, 0))
+	result.Coverage.Caveats = resulttest.BuildCaveats()
+	checkGoldenFile(t, "testdata/result_v3.hex", result, client.AppendResult(nil, result, 0))
+}
+
+func checkGoldenFile(t *testing.T, path string, result *client.Result, encoded []byte) {
+	t.Helper()
 	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, result := resulttest.BuildExample()
-	encoded := client.AppendResult(nil, result, 0)
 	if hex.EncodeToString(encoded) != strings.Join(strings.Fields(string(text)), "") {
 		t.Fatalf("the encoding differs from %s, which needs a new format version; got %x", path, encoded)
 	}

@@ -12,6 +12,8 @@ type (
 	Row             = model.Row
 	Coverage        = model.Coverage
 	Gap             = model.Gap
+	Caveats         = model.Caveats
+	StoreDays       = model.StoreDays
 	Directory       = model.Directory
 	VersionSegment  = model.VersionSegment
 	StoreSet        = model.StoreSet
@@ -50,6 +52,8 @@ const (
 	GapCleared               = model.GapCleared
 	GapClearedSilence        = model.GapClearedSilence
 	BinaryMediaTypeV2        = model.BinaryMediaTypeV2
+	BinaryMediaTypeV3        = model.BinaryMediaTypeV3
+	UnverifiedRemedy         = model.UnverifiedRemedy
 	DirectoryHeader          = model.DirectoryHeader
 )
 

@@ -140,7 +140,7 @@ type ResultReply = {
   /** A product or an hour can have amounts although it has no row. */
   has_unbounded_rows?: boolean;
   /** The rows whose returns by sale date may be lost or booked on another day. The index row_count is the total. */
-  inexact_return_rows?: number[];
+  unverified_rows?: number[];
   row_count: number;
   dimensions: Record<string, (string | number | null)[]>;
   measures: Record<string, (number | null)[]>;

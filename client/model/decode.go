@@ -13,11 +13,12 @@ import (
 // minColumnBytes is the least size of an encoded column, which bounds the lists of a decoded result.
 const minColumnBytes = 3
 
-// DecodeResult decodes the output of AppendResult. known is the Directory whose fingerprint the request named, or nil.
-// The result refers to data, which the caller must not reuse.
+// DecodeResult decodes the output of AppendResult or AppendResultV2. known is the Directory whose fingerprint the
+// request named, or nil. The result refers to data, which the caller must not reuse.
 func DecodeResult(data []byte, known *Directory) (*Result, error) {
 	r := &reader{encoding.NewDecoder(data)}
-	if magic := string(r.ReadFixed(len(binaryMagic))); magic != binaryMagic {
+	magic := string(r.ReadFixed(len(binaryMagic)))
+	if magic != binaryMagic && magic != binaryMagicV2 {
 		return nil, fmt.Errorf("result starts with %q, expected %q", magic, binaryMagic)
 	}
 	result := &Result{Directory: r.readDirectory(known)}
@@ -53,6 +54,9 @@ func DecodeResult(data []byte, known *Directory) (*Result, error) {
 	result.IsExact, result.Coverage.HasEnded = r.ReadCount(1) == 1, r.ReadCount(1) == 1
 	result.From, result.To, result.Coverage.NoDataBefore = r.ReadString(), r.ReadString(), r.ReadString()
 	result.Coverage.PostedLate = r.readStoreSet(len(result.Directory.ids))
+	if magic == binaryMagic {
+		result.Coverage.Caveats = r.readCaveats(len(result.Directory.ids))
+	}
 	r.Check(r.Len() == 0, "trailing bytes")
 	if r.Err() != nil {
 		return nil, fmt.Errorf("malformed result: %w", r.Err())
@@ -181,4 +185,14 @@ func (r *reader) readCoverage(storeCount int) Coverage {
 	}
 	coverage.PendingReturnStoreCount = r.ReadCount(math.MaxInt32)
 	return coverage
+}
+
+func (r *reader) readCaveats(storeCount int) (caveats Caveats) {
+	for _, stores := range caveats.IterateCaveatSets() {
+		*stores = r.readStoreSet(storeCount)
+	}
+	for range r.ReadCount(r.Len() / 3) {
+		caveats.UnverifiedDays = append(caveats.UnverifiedDays, StoreDays{r.ReadString(), r.ReadString(), r.ReadString()})
+	}
+	return caveats
 }

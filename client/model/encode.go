@@ -10,18 +10,37 @@ import (
 )
 
 const (
-	// BinaryMediaTypeV2 is the Accept and Content-Type value of the encoding in docs/formats/result.md.
+	// BinaryMediaTypeV3 is the Accept and Content-Type value of the encoding in docs/formats/result.md.
+	BinaryMediaTypeV3 = "application/vnd.storesum.result.v3"
+	// BinaryMediaTypeV2 is that of the encoding without Caveats.
 	BinaryMediaTypeV2 = "application/vnd.storesum.result.v2"
 	// DirectoryHeader is the request header with the decimal fingerprint of the Directory that the client holds.
 	DirectoryHeader = "Storesum-Directory"
 
-	binaryMagic = "SSR\x02"
+	binaryMagic, binaryMagicV2 = "SSR\x03", "SSR\x02"
 )
 
 // AppendResult appends the binary encoding of result to buffer. It omits the Directory if its fingerprint is
 // knownFingerprint.
 func AppendResult(buffer []byte, result *Result, knownFingerprint uint64) []byte {
-	buffer = appendContent(append(buffer, binaryMagic...), result, knownFingerprint)
+	buffer = appendV2Fields(append(buffer, binaryMagic...), result, knownFingerprint)
+	for _, stores := range result.Coverage.IterateCaveatSets() {
+		buffer = appendStoreSet(buffer, *stores)
+	}
+	buffer = appendCount(buffer, len(result.Coverage.UnverifiedDays))
+	for _, days := range result.Coverage.UnverifiedDays {
+		buffer = encoding.AppendBytes(encoding.AppendBytes(encoding.AppendBytes(buffer, days.Store), days.From), days.To)
+	}
+	return buffer
+}
+
+// AppendResultV2 is AppendResult for BinaryMediaTypeV2.
+func AppendResultV2(buffer []byte, result *Result, knownFingerprint uint64) []byte {
+	return appendV2Fields(append(buffer, binaryMagicV2...), result, knownFingerprint)
+}
+
+func appendV2Fields(buffer []byte, result *Result, knownFingerprint uint64) []byte {
+	buffer = appendContent(buffer, result, knownFingerprint)
 	buffer = appendFlag(appendFlag(buffer, result.IsExact), result.Coverage.HasEnded)
 	for _, date := range []string{result.From, result.To, result.Coverage.NoDataBefore} {
 		buffer = encoding.AppendBytes(buffer, date)

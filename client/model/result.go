@@ -23,16 +23,15 @@ const (
 type Result struct {
 	// Status says whether everything has arrived. Coverage names the cause of StatusPartial.
 	Status string
-	// IsExact is set if the result is complete and has no cleared gap, no sales may be unallocated, and no sale was posted
-	// across an end of the range.
+	// IsExact is set if the result is complete and has no cleared gap and no unverified day, no sales may be
+	// unallocated, and no sale was posted across an end of the range.
 	IsExact bool
 	// HasUnboundedRows is set if a product or hour may have amounts that neither a row nor a bound shows. The query engine
 	// sets it, for readable exports and the dashboard. The Go client does not receive it.
 	HasUnboundedRows bool
-	// InexactReturnRows lists, ascending, the rows whose returns by sale date may be lost or booked on another day. The
-	// index RowCount is the total. InexactEarlierReturnRows does so for the compared ranges. Like HasUnboundedRows, they
-	// do not reach the Go client.
-	InexactReturnRows, InexactEarlierReturnRows []int
+	// UnverifiedRows lists, ascending, the rows that have an unverified store-day. The index RowCount is the total.
+	// UnverifiedEarlierRows does so for the compared ranges. Like HasUnboundedRows, they do not reach the Go client.
+	UnverifiedRows, UnverifiedEarlierRows []int
 	// From and To are the inclusive business dates that the result covers.
 	From, To      string
 	ChainRevision uint64
@@ -94,6 +93,7 @@ type Coverage struct {
 	Unavailable             StoreSet
 	Gaps                    []Gap
 	PendingReturnStoreCount int
+	Caveats
 }
 
 const (

@@ -34,6 +34,7 @@ paths:
             Content-Disposition: {description: For an export. The file name has the range and the status., schema: {type: string}}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Result"}}
+            application/vnd.storesum.result.v3: {}
             application/vnd.storesum.result.v2: {}
             text/csv: {}
             application/vnd.openxmlformats-officedocument.spreadsheetml.sheet: {}
@@ -420,6 +421,24 @@ components:
                   reason: {type: string, example: gateway_replaced}
             unavailable: {$ref: "#/components/schemas/IDs"}
             pending_return_store_count: {type: integer}
+            unverified: {$ref: "#/components/schemas/IDs"}
+            unallocated_replay: {$ref: "#/components/schemas/IDs"}
+            uncompared: {$ref: "#/components/schemas/IDs"}
+            uncompared_2: {$ref: "#/components/schemas/IDs"}
+            unverified_days: {$ref: "#/components/schemas/UnverifiedDays"}
+            unverified_remedy: {type: string}
+    UnverifiedDays:
+      type: array
+      description: >-
+        The days of the stores in unverified, within the range and the compared ranges. No store is added after 256
+        entries, or 32,768 with coverage_details.
+      items:
+        type: object
+        required: [store, from, to]
+        properties:
+          store: {type: string}
+          from: {$ref: "#/components/schemas/Date"}
+          to: {$ref: "#/components/schemas/Date"}
     StoreSet:
       type: array
       description: Ascending, inclusive ranges of store codes. A store's code is its index in store_ids.
@@ -455,11 +474,17 @@ components:
                   from: {$ref: "#/components/schemas/Date"}
                   to: {$ref: "#/components/schemas/Date"}
                   reason: {type: string}
+            unverified: {$ref: "#/components/schemas/StoreSet"}
+            unallocated_replay: {$ref: "#/components/schemas/StoreSet"}
+            uncompared: {$ref: "#/components/schemas/StoreSet"}
+            uncompared_2: {$ref: "#/components/schemas/StoreSet"}
+            unverified_days: {$ref: "#/components/schemas/UnverifiedDays"}
+            unverified_remedy: {type: string}
         results: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
     BatchResult:
       type: object
       description: >-
-        Either error, or every other property but has_unbounded_rows and inexact_return_rows.
+        Either error, or every other property but has_unbounded_rows and unverified_rows.
         Each column has row_count values.
       properties:
         error: {type: object, required: [code, message], properties: {code: {type: string}, message: {type: string}}}
@@ -474,7 +499,7 @@ components:
         has_unbounded_rows:
           type: boolean
           description: Present, and true, if a store's caveat means that a product or an hour without a row may not be 0.
-        inexact_return_rows:
+        unverified_rows:
           type: array
           items: {type: integer}
           description: >-

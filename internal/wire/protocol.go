@@ -41,3 +41,9 @@ func (r Gap_Reason) IsCleared() bool { return r == Gap_CLEARED || r == Gap_CLEAR
 
 // IsSilence reports whether the gap rests on silence alone, so that its cells may be all that the store sold.
 func (r Gap_Reason) IsSilence() bool { return r == Gap_NO_TRANSACTIONS || r == Gap_CLEARED_SILENCE }
+
+// IsUnverified reports whether queries list the days of a caveat as unverified. Stored summaries, and gateways of the
+// previous release, have two kinds that claim a narrower doubt without evidence.
+func (k Caveat_Kind) IsUnverified() bool {
+	return k == Caveat_UNVERIFIED || k == Caveat_LOST_RETURNS || k == Caveat_UNLINKED_RETURNS
+}

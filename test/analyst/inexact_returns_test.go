@@ -40,7 +40,7 @@ func TestDashboardAndExportShowInexactReturns(t *testing.T) {
 		releaseThrough(t, gateway, now)
 	}
 
-	const note = "Returns and net sales by sale date are not exact"
+	const note = "Not verified against till totals"
 	p.signIn(cluster)
 	p.openPage("from=2027-01-01&compare=none&measure=net&location_level=store")
 	p.waitForText("#coverage", note)

@@ -10,7 +10,7 @@ import { html } from './html.js';
 import { formatCount, formatInteger, formatShare, MEASURES, readFigure } from './measures.js';
 
 const MAX_TABLE_ROWS = 200;
-const INEXACT_RETURNS_NOTE = 'Returns and net sales by sale date are not exact, since a store has lost records.';
+const UNVERIFIED_NOTE = 'Not verified against till totals.';
 
 /** @type {(matches: StoreCoverage[], description: string, topic?: string) => Markup} */
 function renderStores(matches, description, topic) {
@@ -108,7 +108,7 @@ export function CoverageBanner(props) {
     totals.has_ended && openCount > 0 && [`A day is still open in ${formatCount(openCount, 'store')}.`, 'withholding'],
     sales && foldedSales && [`${formatShare(foldedSales / sales)} of sales have no category${foldedReason}`, 'folded'],
     mayLackSales && ['Folded sales may also belong to these products.', 'bounds'],
-    (totals.inexact_return_rows ?? series.inexact_return_rows) && [INEXACT_RETURNS_NOTE],
+    (totals.unverified_rows ?? series.unverified_rows) && [UNVERIFIED_NOTE],
     pendingCount > 0 && [`Returns of any sale date may be unsent in ${formatCount(pendingCount, 'store')}.`],
   ].filter(Array.isArray);
   const statusText = totals.status === 'complete' ? 'Complete' : 'Partial';

@@ -35,8 +35,8 @@ function decodeResult(reply, query) {
   // The API bounds a share's dividend and divisor independently. In the total they are one figure.
   const totalEntries = Object.entries(reply.total).filter(([name]) => !/_share_bp_(low|high)$/.test(name));
   const total = refineRow(Object.fromEntries(totalEntries));
-  for (const index of reply.inexact_return_rows ?? []) removeReturnBounds(rows[index]?.row ?? total, '');
-  if (reply.inexact_return_rows?.includes(rows.length)) {
+  for (const index of reply.unverified_rows ?? []) removeReturnBounds(rows[index]?.row ?? total, '');
+  if (reply.unverified_rows?.includes(rows.length)) {
     for (const { row } of rows) removeReturnBounds(row, '_share_bp');
   }
   return { ...reply, total, query, rows };

@@ -150,7 +150,7 @@ func (s *Scope) RestrictResult(result *model.Result) error {
 	}
 	removeUnusedLabels(result)
 	coverage := &result.Coverage
-	err := s.renumberStores(result.ChainRevision,
+	err := s.renumberCoverage(result.ChainRevision, &coverage.Caveats,
 		&coverage.Behind, &coverage.Withholding, &coverage.PostedLate, &coverage.Unavailable)
 	if err != nil {
 		return err
@@ -195,8 +195,16 @@ func (s *Scope) RestrictBatch(batch *query.Batch) error {
 		}
 		batch.Gaps[index].Stores = slices.Collect(stores.IterateCodes())
 	}
-	return s.renumberStores(batch.ChainRevision,
+	return s.renumberCoverage(batch.ChainRevision, &batch.Caveats,
 		&batch.Stores, &batch.Behind, &batch.Withholding, &batch.PostedLate, &batch.Unavailable)
+}
+
+// renumberCoverage is renumberStores for sets and those of caveats.
+func (s *Scope) renumberCoverage(revision uint64, caveats *model.Caveats, sets ...*model.StoreSet) error {
+	for _, set := range caveats.IterateCaveatSets() {
+		sets = append(sets, set)
+	}
+	return s.renumberStores(revision, sets...)
 }
 
 // renumberStores refuses sets from another revision than the scope's, in which a store may have had another region.

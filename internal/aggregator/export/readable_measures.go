@@ -124,7 +124,7 @@ func (b *readableBuilder) addMeasures() (isBounded []bool) {
 			b.fillAbsentRows(values)
 		}
 		if isOwnFigure && name.hasReturns() {
-			b.removeInexactReturnZeros(values)
+			b.removeUnverifiedZeros(values)
 		}
 		if b.isSelectionEmpty {
 			values = padRows(values[:0], b.rowCount, model.Null)
@@ -160,8 +160,8 @@ func (b *readableBuilder) removeUnprovenZeros(values []int64) {
 	}
 }
 
-func (b *readableBuilder) removeInexactReturnZeros(values []int64) {
-	for _, rowIndex := range b.result.InexactReturnRows {
+func (b *readableBuilder) removeUnverifiedZeros(values []int64) {
+	for _, rowIndex := range b.result.UnverifiedRows {
 		if rowIndex < b.result.RowCount && values[rowIndex] == 0 {
 			values[rowIndex] = model.Null
 		}

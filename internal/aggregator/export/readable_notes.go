@@ -25,7 +25,7 @@ var foldingNotes = []string{
 
 const returnsNote = "Returns by sale date arrive for weeks, so recent ones compare too low; compare by return date"
 
-const inexactReturnsNote = "Returns and net sales by sale date are not exact"
+const unverifiedNote = "Not verified against till totals"
 
 const pendingReturnsNote = "A selected store has returns that it has not sent yet"
 
@@ -94,13 +94,13 @@ func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
 func (b *readableBuilder) addCoverageNotes() {
 	type noteKey struct {
 		*rowCoverage
-		hasAmounts, hasInexactReturns, awaitsReturns bool
+		hasAmounts, isUnverified, awaitsReturns bool
 	}
 	var notes []string
 	codes, codesByKey := make([]uint32, b.rowCount), map[noteKey]uint32{}
 	for rowIndex, coverage := range b.coverages {
-		_, isInexact := slices.BinarySearch(b.result.InexactReturnRows, rowIndex)
-		_, isEarlierInexact := slices.BinarySearch(b.result.InexactEarlierReturnRows, rowIndex)
+		_, isInexact := slices.BinarySearch(b.result.UnverifiedRows, rowIndex)
+		_, isEarlierInexact := slices.BinarySearch(b.result.UnverifiedEarlierRows, rowIndex)
 		key := noteKey{
 			coverage, b.hasAmounts[rowIndex], rowIndex < b.result.RowCount && (isInexact || isEarlierInexact),
 			b.hasUnprovenZeroReturns(rowIndex),
@@ -111,8 +111,8 @@ func (b *readableBuilder) addCoverageNotes() {
 			if !key.hasAmounts && !strings.HasPrefix(note, coverage.absence) {
 				note = strings.Replace(coverage.absence+"; "+note, "; All received", "", 1)
 			}
-			if key.hasInexactReturns {
-				note += "; " + inexactReturnsNote
+			if key.isUnverified {
+				note += "; " + unverifiedNote
 			}
 			if key.awaitsReturns {
 				note += "; " + pendingReturnsNote

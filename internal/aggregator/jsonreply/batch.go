@@ -48,9 +48,9 @@ func WriteBatch(writer io.Writer, batch *query.Batch, options BatchOptions) erro
 		if result.HasUnboundedRows {
 			buffer = append(buffer, `,"has_unbounded_rows":true`...)
 		}
-		if len(result.InexactReturnRows) > 0 {
-			buffer = append(buffer, `,"inexact_return_rows":[`...)
-			for _, rowIndex := range result.InexactReturnRows {
+		if len(result.UnverifiedRows) > 0 {
+			buffer = append(buffer, `,"unverified_rows":[`...)
+			for _, rowIndex := range result.UnverifiedRows {
 				buffer = append(strconv.AppendInt(buffer, int64(rowIndex), 10), ',')
 			}
 			buffer = closeList(buffer, ']')
@@ -117,7 +117,10 @@ func appendStoreLists(buffer []byte, lists *coverage.StoreLists) []byte {
 		buffer = appendCodeRanges(append(buffer, `{"stores":`...), slices.Values(group.Stores))
 		buffer = appendGapEnd(buffer, group.From, group.To, group.Reason)
 	}
-	return append(closeList(buffer, ']'), '}')
+	buffer = append(closeList(buffer, ']'), ',')
+	return closeList(appendCaveats(buffer, &lists.Caveats, func(buffer []byte, stores model.StoreSet) []byte {
+		return appendCodeRanges(buffer, stores.IterateCodes())
+	}), '}')
 }
 
 // appendCodeRanges appends ascending codes as a list of inclusive [first,last] ranges.

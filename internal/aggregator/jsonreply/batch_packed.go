@@ -52,10 +52,7 @@ func (e *packedEncoder) appendScratch(buffer []byte) []byte {
 func (e *packedEncoder) appendStores(buffer []byte, batch *query.Batch) []byte {
 	sets := []model.StoreSet{batch.Stores, batch.Behind, batch.Withholding, batch.PostedLate, batch.Unavailable}
 	for _, stores := range sets {
-		e.scratch = binary.AppendUvarint(e.scratch, uint64(len(stores)))
-		for _, word := range stores {
-			e.scratch = binary.LittleEndian.AppendUint64(e.scratch, word)
-		}
+		e.addStoreSet(stores)
 	}
 	e.scratch = encoding.AppendIntegers(encoding.AppendIntegers(e.scratch, batch.Versions, nil), batch.BehindSince, nil)
 	var reasons []string
@@ -76,7 +73,30 @@ func (e *packedEncoder) appendStores(buffer []byte, batch *query.Batch) []byte {
 		}
 	}
 	buffer = e.appendScratch(append(buffer, `,"packed_stores":`...))
-	return appendStrings(append(buffer, `,"gap_reasons":`...), e.stream, reasons)
+	buffer = appendStrings(append(buffer, `,"gap_reasons":`...), e.stream, reasons)
+	return e.appendCaveats(buffer, &batch.Caveats)
+}
+
+func (e *packedEncoder) addStoreSet(stores model.StoreSet) {
+	e.scratch = binary.AppendUvarint(e.scratch, uint64(len(stores)))
+	for _, word := range stores {
+		e.scratch = binary.LittleEndian.AppendUint64(e.scratch, word)
+	}
+}
+
+// appendCaveats appends nothing if caveats names no store.
+func (e *packedEncoder) appendCaveats(buffer []byte, caveats *model.Caveats) []byte {
+	wordCount := 0
+	for _, stores := range caveats.IterateCaveatSets() {
+		e.addStoreSet(*stores)
+		wordCount += len(*stores)
+	}
+	if wordCount == 0 {
+		e.scratch = e.scratch[:0]
+		return buffer
+	}
+	buffer = append(e.appendScratch(append(buffer, `,"packed_caveats":`...)), `,"coverage":{`...)
+	return closeList(appendUnverifiedDays(buffer, caveats), '}')
 }
 
 func (e *packedEncoder) appendColumns(buffer []byte, result *model.Result) []byte {

@@ -87,6 +87,18 @@ func TestPackedBatchMatchesGoldenFile(t *testing.T) {
 	}
 }
 
+func TestClientDecodesTheCaveatsOfABatch(t *testing.T) {
+	batch := buildBatch(9, 8)
+	batch.Caveats = resulttest.BuildCaveats()
+	decoded, err := decodeWithClient(t, encodeBatch(t, batch, true))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual := decoded.Results[0].Coverage.Caveats; !reflect.DeepEqual(actual, batch.Caveats) {
+		t.Errorf("Caveats is %+v, expected %+v", actual, batch.Caveats)
+	}
+}
+
 func TestClientDecodesPackedAndPlainBatchAlike(t *testing.T) {
 	for _, rowCount := range []int{0, 1, 7, 40_000} {
 		batch := buildBatch(200, rowCount)

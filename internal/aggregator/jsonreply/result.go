@@ -120,7 +120,27 @@ func AppendSummary(buffer []byte, query *model.Query, result *model.Result) []by
 		buffer = appendGapEnd(buffer, gap.From, gap.To, gap.Reason)
 	}
 	buffer = appendStoreIDs(append(closeList(buffer, ']'), `,"unavailable":`...), storeIDs, coverage.Unavailable)
-	return append(buffer, '}')
+	appendSet := func(buffer []byte, stores model.StoreSet) []byte { return appendStoreIDs(buffer, storeIDs, stores) }
+	return closeList(appendCaveats(append(buffer, ','), &coverage.Caveats, appendSet), '}')
+}
+
+// appendCaveats appends each member of caveats that is not empty, followed by a comma.
+func appendCaveats(buffer []byte, caveats *model.Caveats, appendSet func([]byte, model.StoreSet) []byte) []byte {
+	for name, stores := range caveats.IterateCaveatSets() {
+		if stores.Count() > 0 {
+			buffer = append(appendSet(appendKey(buffer, name), *stores), ',')
+		}
+	}
+	return appendUnverifiedDays(buffer, caveats)
+}
+
+func appendUnverifiedDays(buffer []byte, caveats *model.Caveats) []byte {
+	if len(caveats.UnverifiedDays) == 0 {
+		return buffer
+	}
+	days, _ := json.Marshal(caveats.UnverifiedDays) // Strings always encode.
+	buffer = append(append(appendKey(buffer, "unverified_days"), days...), `,"unverified_remedy":`...)
+	return append(appendString(buffer, model.UnverifiedRemedy), ',')
 }
 
 // appendGapEnd appends the last members of a gap's object, closes it and appends a comma.

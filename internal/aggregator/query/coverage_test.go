@@ -27,6 +27,7 @@ func describeCoverage(result *model.Result) string {
 	addIf(len(coverage.Unavailable) > 0, "unavailable=%v", result.ListStoreIDs(coverage.Unavailable))
 	addIf(len(coverage.PostedLate) > 0, "posted_late=%v", result.ListStoreIDs(coverage.PostedLate))
 	addIf(len(coverage.Gaps) > 0, "gaps=%v", coverage.Gaps)
+	addIf(len(coverage.Unverified) > 0, "unverified=%v", coverage.UnverifiedDays)
 	addIf(coverage.NoDataBefore != "", "no_data_before=%s", coverage.NoDataBefore)
 	return text
 }

@@ -3,7 +3,6 @@ package query
 import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
 )
 
@@ -20,11 +19,7 @@ func unwrapStatuses(reported []reportedStatus) []*coverage.Status {
 
 // setCaveats qualifies the rows of t with the statuses of its snapshots, which are indexed by shard.
 func (l *revisionState) setCaveats(t *scan.Table, statuses []reportedStatus, unavailable model.StoreSet) {
-	t.SetCaveats(func(scope *layout.Scope) []layout.Caveat {
-		return l.tracker.ListMissingDays(scope, unwrapStatuses(statuses), unavailable)
-	}, func(scope *layout.Scope) []layout.Caveat {
-		return l.tracker.ListReportedCaveats(scope, unwrapStatuses(statuses), unavailable)
-	}, func() bool { return coverage.HasUnlinkedReturns(unwrapStatuses(statuses)) })
+	t.SetDoubts(l.tracker.NewView(unwrapStatuses(statuses), unavailable))
 }
 
 // ComputeCoverage sets the coverage of each result, and returns the union of their store lists.
@@ -35,6 +30,7 @@ func (r *batchRun) computeCoverage(now coverage.ChainTime) coverage.StoreLists {
 		scope.Selection = entry.stores
 		answers = append(answers, coverage.Answer{
 			Result: entry.result, Scope: scope, Postings: entry.postings, HasUnallocated: entry.hasUnallocated,
+			HasDetails: entry.output.CoverageDetails,
 		})
 	}
 	return r.revision.tracker.ComputeCoverage(answers, r.listStatuses(), r.unavailable, now)
@@ -46,6 +42,7 @@ func (r *batchRun) addStoreLists(entry *batchEntry, now coverage.ChainTime) {
 	target := &entry.result.Coverage
 	target.Behind, target.Withholding, target.PostedLate = lists.Behind, lists.Withholding, lists.PostedLate
 	target.Unavailable, target.Gaps = lists.Unavailable, r.revision.tracker.ExpandGaps(lists.Gaps)
+	target.Caveats = lists.Caveats
 	if entry.output.CoverageDetails {
 		target.BehindSince = lists.BehindSince
 		target.WithheldDays = r.revision.tracker.ListWithheldDays(r.listStatuses(), lists.Withholding)

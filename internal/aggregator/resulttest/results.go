@@ -10,7 +10,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 )
 
-// BuildExample returns a small partial result that uses every field, and the query that it answers.
+// BuildExample returns a small partial result that uses every field but Caveats, and the query that it answers.
 func BuildExample() (*model.Query, *model.Result) {
 	query := &model.Query{
 		From: "2027-01-01", To: "2027-01-07", GroupBy: []string{"category", "day", "hour_of_day"},
@@ -41,6 +41,17 @@ func BuildExample() (*model.Query, *model.Result) {
 			},
 			PendingReturnStoreCount: 2,
 			PostedLate:              model.StoreSet{0b0001}, HasEnded: true, NoDataBefore: "2027-01-02",
+		},
+	}
+}
+
+// BuildCaveats returns caveats of the stores of BuildExample.
+func BuildCaveats() model.Caveats {
+	return model.Caveats{
+		Unverified: model.StoreSet{0b1001}, UnallocatedReplay: model.StoreSet{0b1000},
+		Uncompared: [2]model.StoreSet{{0b1000}, {0b0101}},
+		UnverifiedDays: []model.StoreDays{
+			{Store: "S0", From: "2027-01-02", To: "2027-01-02"}, {Store: "S3", From: "2027-01-04", To: "2027-01-07"},
 		},
 	}
 }

@@ -188,11 +188,13 @@ func (e *exchange) writeResult(format export.Format, request *model.Query, resul
 	}
 	content := reply{mediaType: format.MediaType, timing: result.Timing, encode: encode}
 	switch accepted := resultMediaTypePattern.FindAllString(e.request.Header.Get("Accept"), -1); {
+	case slices.Contains(accepted, model.BinaryMediaTypeV3):
+		content.mediaType, content.encode = model.BinaryMediaTypeV3, e.buildBinaryEncoder(result, model.AppendResult)
 	case slices.Contains(accepted, model.BinaryMediaTypeV2):
-		content.mediaType, content.encode = model.BinaryMediaTypeV2, e.buildBinaryEncoder(result)
+		content.mediaType, content.encode = model.BinaryMediaTypeV2, e.buildBinaryEncoder(result, model.AppendResultV2)
 	case len(accepted) > 0:
 		return httpapi.NewInvalidError("this aggregator encodes results as JSON or %s; upgrade the client",
-			model.BinaryMediaTypeV2)
+			model.BinaryMediaTypeV3)
 	}
 	content.class, err = e.admitEncoding(scan.EstimateResultBytes(result), false)
 	if err != nil {
@@ -211,13 +213,15 @@ func (e *exchange) admitEncoding(resultBytes int, isExport bool) (budget.Class, 
 }
 
 // buildBinaryEncoder returns a reply.encode for result, and reserves the memory of its output.
-func (e *exchange) buildBinaryEncoder(result *model.Result) func(io.Writer) error {
+func (e *exchange) buildBinaryEncoder(
+	result *model.Result, appendResult func([]byte, *model.Result, uint64) []byte,
+) func(io.Writer) error {
 	// An absent or malformed fingerprint matches no directory, so the directory is sent.
 	knownFingerprint, _ := strconv.ParseUint(e.request.Header.Get(model.DirectoryHeader), 10, 64)
 	e.reservation.AddBytes(scan.EstimateResultBytes(result))
 	return func(writer io.Writer) error {
 		buffer := bufferPool.Get().(*[]byte)
-		*buffer = model.AppendResult((*buffer)[:0], result, knownFingerprint)
+		*buffer = appendResult((*buffer)[:0], result, knownFingerprint)
 		_, err := writer.Write(*buffer)
 		if cap(*buffer) <= replyBufferBytes {
 			bufferPool.Put(buffer)

@@ -26,9 +26,11 @@ func findUnallocated(chain *catalog, source *answer, states map[*catalogStore]*s
 // sale date, or one of negative amounts under a filter of products or hours.
 func readsCaveat(q *query, states map[*catalogStore]*storeState) bool {
 	isSplit, isByReturnDate := q.Filter.hasProducts() || q.Filter.HourOfDay != nil, q.RefundBasis == "return_date"
+	isFinerThanDay := func(dimension string) bool {
+		return slices.Contains([]string{"department", "category", "hour", "hour_of_day", "utc_hour"}, dimension)
+	}
 	isRelevant := map[wire.Caveat_Kind]bool{
-		wire.Caveat_UNLINKED_RETURNS:         !isByReturnDate,
-		wire.Caveat_LOST_RETURNS:             !isByReturnDate,
+		wire.Caveat_UNALLOCATED_REPLAY:       isSplit || slices.ContainsFunc(q.GroupBy, isFinerThanDay),
 		wire.Caveat_NEGATIVE_REFUND:          isSplit && !isByReturnDate,
 		wire.Caveat_NEGATIVE_REFUND_PAID:     isSplit && isByReturnDate,
 		wire.Caveat_NEGATIVE_HOURLY_CATEGORY: isSplit,
@@ -38,7 +40,8 @@ func readsCaveat(q *query, states map[*catalogStore]*storeState) bool {
 	for _, state := range states {
 		for _, caveat := range state.summary.GetCaveats() {
 			for _, offset := range append(q.listOffsets(), 0) {
-				if isRelevant[caveat.Kind] && int(caveat.First) <= int(q.To)-offset && int(q.From)-offset <= int(caveat.Last) {
+				if (caveat.Kind.IsUnverified() || isRelevant[caveat.Kind]) &&
+					int(caveat.First) <= int(q.To)-offset && int(q.From)-offset <= int(caveat.Last) {
 					return true
 				}
 			}

@@ -19,6 +19,7 @@ type StoreLists struct {
 	Behind, Withholding, PostedLate, Unavailable model.StoreSet
 	BehindSince                                  []int64
 	Gaps                                         []GapGroup
+	model.Caveats
 }
 
 // Answer is a result with the rest of what its coverage depends on.
@@ -28,6 +29,8 @@ type Answer struct {
 	Postings LatePostings
 	// HasUnallocated is set if a cell of the range, or of a compared side, only overlaps the filter.
 	HasUnallocated bool
+	// HasDetails is model.Query.CoverageDetails.
+	HasDetails bool
 }
 
 // ComputeCoverage sets the status and the scalar coverage of each result, and returns the union of their store lists.
@@ -35,33 +38,36 @@ type Answer struct {
 func (t *Tracker) ComputeCoverage(
 	answers []Answer, statuses []*Status, unavailable model.StoreSet, now ChainTime,
 ) StoreLists {
-	lists := StoreLists{Unavailable: unavailable}
+	lists, view := StoreLists{Unavailable: unavailable}, t.NewView(statuses, unavailable)
 	gaps := gapCollector{
 		index: t.getGapIndex(statuses), first: cell.MaxDay, beforeRecording: map[gapKey]*model.StoreSet{},
 	}
 	for _, a := range answers {
 		gaps.first = min(gaps.first, a.Scope.First)
 	}
-	hasClearedGap := make([]bool, len(answers))
+	hasInexactDay := make([]bool, len(answers))
 	for index := range answers {
 		a, result := &answers[index], answers[index].Result
 		sameIndex := slices.IndexFunc(answers[:index], func(other Answer) bool { return a.Scope.HasSameScope(&other.Scope) })
 		if sameIndex >= 0 {
 			result.Status, result.Coverage = answers[sameIndex].Result.Status, answers[sameIndex].Result.Coverage
-			hasClearedGap[index] = hasClearedGap[sameIndex]
+			hasInexactDay[index] = hasInexactDay[sameIndex]
 		} else {
 			builder := coverageBuilder{
 				layout: t.layout, statuses: statuses, unavailable: unavailable, scope: &a.Scope, now: now,
 				lists: &lists, gaps: &gaps,
 			}
 			result.Status, result.Coverage = builder.coverScope()
-			hasClearedGap[index] = builder.hasClearedGap
+			isUnverified := view.addFlaggedStores(&lists.Unverified, &a.Scope, layout.FlagUnverified)
+			view.addFlaggedStores(&lists.UnallocatedReplay, &a.Scope, layout.FlagUnallocatedReplay)
+			hasInexactDay[index] = builder.hasClearedGap || isUnverified
 		}
 		lists.PostedLate.AddAll(a.Postings.Stores)
 		result.From, result.To = a.Scope.First.String(), a.Scope.Last.String()
-		result.IsExact = result.Status == model.StatusComplete && !hasClearedGap[index] &&
-			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated && len(result.InexactReturnRows) == 0
+		result.IsExact = result.Status == model.StatusComplete && !hasInexactDay[index] &&
+			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated
 	}
+	lists.UnverifiedDays = view.listUnverifiedDays(answers, lists.Unverified)
 	lists.BehindSince, lists.Gaps = make([]int64, 0, lists.Behind.Count()), gaps.listGroups()
 	for code := range lists.Behind.IterateCodes() {
 		store := &t.layout.StoreLayouts[code]

@@ -21,6 +21,24 @@ type shardGaps struct {
 	// fingerprint is that of the gapList that stores is built from.
 	fingerprint uint64
 	stores      storesByGap
+	// missing and silent hold the store-days that these gaps give layout.FlagMissing and layout.FlagSilent.
+	missing, silent timeline
+}
+
+func newShardGaps(l *layout.Layout, fingerprint uint64, stores storesByGap) shardGaps {
+	var missing, silent []storeRange
+	for gap, codes := range stores {
+		for _, code := range codes {
+			days := storeRange{storeIndex: l.StoreLayouts[code].IndexInShard, first: gap.first, last: gap.last}
+			if gap.reason != wire.Gap_CLEARED_SILENCE {
+				missing = append(missing, days)
+			}
+			if gap.reason == wire.Gap_NO_TRANSACTIONS {
+				silent = append(silent, days)
+			}
+		}
+	}
+	return shardGaps{fingerprint, stores, newTimeline(missing), newTimeline(silent)}
 }
 
 // getGapIndex returns an index with the gaps of statuses, which is indexed by shard. Its gaps for a shard without a
@@ -40,7 +58,7 @@ func (t *Tracker) getGapIndex(statuses []*Status) *gapIndex {
 	for _, shard := range staleShards {
 		gaps := statuses[shard].gaps
 		previous, current := cached.shards[shard].stores, groupShardGaps(t.layout, shard, gaps)
-		index.shards[shard] = shardGaps{gaps.fingerprint, current}
+		index.shards[shard] = newShardGaps(t.layout, gaps.fingerprint, current)
 		for _, stores := range []storesByGap{previous, current} {
 			for gap := range stores {
 				if !slices.Equal(previous[gap], current[gap]) {

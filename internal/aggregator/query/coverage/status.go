@@ -60,6 +60,8 @@ type gapList struct {
 	entries, caveats []int32
 	encoded          []byte
 	fingerprint      uint64
+	// indexCaveats is nil in the zero value.
+	indexCaveats func() *caveatIndex
 }
 
 func newGapList(entries, caveats []int32) gapList {
@@ -68,7 +70,12 @@ func newGapList(entries, caveats []int32) gapList {
 	}
 	// A message without strings always encodes.
 	encoded, _ := proto.Marshal(&querypb.GapList{Entries: entries, Caveats: caveats})
-	return gapList{entries, caveats, encoded, computeFingerprint(encoded)}
+	return newEncodedGapList(entries, caveats, encoded)
+}
+
+func newEncodedGapList(entries, caveats []int32, encoded []byte) gapList {
+	indexCaveats := sync.OnceValue(func() *caveatIndex { return newCaveatIndex(caveats) })
+	return gapList{entries, caveats, encoded, computeFingerprint(encoded), indexCaveats}
 }
 
 type releasedCount struct {
@@ -108,6 +115,7 @@ func (t *Tracker) GetLocalStatus(
 	canCopy := previous != nil && previous.conflicts == conflicts
 	if canCopy {
 		status.gaps.entries = make([]int32, 0, len(previous.gaps.entries))
+		status.gaps.caveats = make([]int32, 0, len(previous.gaps.caveats))
 	}
 	// A summary is immutable. Reading one costs several cache misses, so runs of unchanged stores are copied instead.
 	runStart := 0

@@ -28,7 +28,8 @@ func DecodeStatus(
 	fingerprint := computeFingerprint(encoded)
 	status := &Status{ShardStatus: message, GetEncoding: func() ([]byte, uint64) { return encoded, fingerprint }}
 	if len(encodedGaps) > 0 {
-		status.gaps = gapList{entries: gaps.Entries, caveats: gaps.Caveats, fingerprint: computeFingerprint(encodedGaps)}
+		status.gaps = newEncodedGapList(gaps.Entries, gaps.Caveats, encodedGaps)
+		status.gaps.encoded = nil // Only a local status is sent on.
 	} else if known != nil && message.GapFingerprint != 0 {
 		status.gaps = known.gaps
 	}

@@ -1,20 +1,35 @@
 package layout
 
 import (
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// The kinds of caveat that the aggregator derives. The others are reported by gateways.
+// DayFlag is a property of a whole store-day that limits what its sums prove.
+type DayFlag int32
+
 const (
-	// CaveatMissing marks days that have not arrived in full, so the absence of a cell is no zero.
-	CaveatMissing wire.Caveat_Kind = -1
-	// CaveatSilent marks those of them that are in a gap of silence, which a total comparison still counts.
-	CaveatSilent wire.Caveat_Kind = -2
+	// FlagMissing marks days that have not arrived in full, so the absence of a cell is no zero.
+	FlagMissing DayFlag = iota
+	// FlagSilent marks those of them that are in a gap of silence, which a total comparison still counts.
+	FlagSilent
+	// FlagUnverified and FlagUnallocatedReplay mark the days of the wire.Caveat kinds with those names.
+	FlagUnverified
+	FlagUnallocatedReplay
+	DayFlagCount
 )
 
-// Caveat says what the sums of some days of one selected store do not prove. Package coverage finds them, and package
-// scan applies them to rows.
+// Doubts says what the sums of a set of snapshots do not prove. Package coverage implements it, and package scan
+// applies it to rows.
+type Doubts interface {
+	// FindFlaggedGroups returns the groups of selection in which a store has flag on a day of ranges, or nil.
+	FindFlaggedGroups(selection *Selection, flag DayFlag, ranges []cell.DayRange) sums.Bitmap
+	// ListProductCaveats returns the caveats of the available stores of scope, other than those that are a DayFlag.
+	ListProductCaveats(scope *Scope) []Caveat
+}
+
+// Caveat says which finer figures the folded cells of some days of one selected store do not bound.
 type Caveat struct {
 	// Group is the store's group in the Selection.
 	Group uint32

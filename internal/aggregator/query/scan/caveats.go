@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/wire"
 )
 
 // rowKey says which stores, times and products a row has. In the total, bucket is nil, and each group is the number of
@@ -24,14 +24,15 @@ func (p *Plan) getTotalKey() rowKey {
 // caveatIndex holds the caveats of each store group, and last those of all groups. It is nil if there are none.
 type caveatIndex [][]layout.Caveat
 
-// SetCaveats qualifies the rows of t. It calls each function at most once, and only if a value depends on its result.
-func (t *Table) SetCaveats(
-	listMissingDays, listReported func(*layout.Scope) []layout.Caveat, hasUnlinked func() bool,
-) {
+// SetDoubts qualifies the rows of t. It consults doubts only where a value depends on them.
+func (t *Table) SetDoubts(doubts layout.Doubts) {
 	p := t.plan
-	t.hasUnlinkedReturns = hasUnlinked
-	t.getMissingDays = sync.OnceValue(func() caveatIndex { return p.indexCaveats(listMissingDays(&p.Scope)) })
-	t.getReportedCaveats = sync.OnceValue(func() caveatIndex { return p.indexCaveats(listReported(&p.Scope)) })
+	t.doubts, t.flaggedGroups = doubts, map[flaggedDays]sums.Bitmap{}
+	t.testedFlags, t.presentFlags = 0, 0
+	clear(t.lastFlagLookups[:])
+	t.getReportedCaveats = sync.OnceValue(func() caveatIndex {
+		return p.indexCaveats(doubts.ListProductCaveats(&p.Scope))
+	})
 }
 
 func listNoCaveats() caveatIndex { return nil }
@@ -110,9 +111,4 @@ func (p *Plan) hasCaveat(index caveatIndex, key *rowKey, offset cell.Day, isSele
 		}
 	}
 	return false
-}
-
-// hasMissingDay is hasCaveat for layout.CaveatMissing or layout.CaveatSilent.
-func (t *Table) hasMissingDay(key *rowKey, kind wire.Caveat_Kind, offset cell.Day) bool {
-	return t.plan.hasCaveat(t.getMissingDays(), key, offset, func(c *layout.Caveat) bool { return c.Kind == kind })
 }

@@ -172,9 +172,9 @@ func (b *rowBlock) findEmptyState(r *rowSums, m measure, stat statistic, compari
 		return sideFolded
 	case hourCount == 0 || openCount > 0,
 		// No count has a store-day that is wholly missing. The compared sides leave it out, unless it is silent.
-		stat == statisticValue && b.table.hasMissingDay(&r.rowKey, layout.CaveatMissing, 0),
-		stat == statisticCurrentTotal && b.table.hasMissingDay(&r.rowKey, layout.CaveatSilent, 0),
-		stat == statisticPreviousTotal && b.table.hasMissingDay(&r.rowKey, layout.CaveatSilent, b.offsets[comparison]):
+		stat == statisticValue && b.table.hasFlag(&r.rowKey, layout.FlagMissing, 0),
+		stat == statisticCurrentTotal && b.table.hasFlag(&r.rowKey, layout.FlagSilent, 0),
+		stat == statisticPreviousTotal && b.table.hasFlag(&r.rowKey, layout.FlagSilent, b.offsets[comparison]):
 		return sideOpen
 	}
 	return sideKnown

@@ -86,7 +86,8 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 		}
 	}
 	result := &model.Result{Directory: l.Directory, RowCount: len(rows), HasUnboundedRows: t.mayOmitUnboundedRows()}
-	result.InexactReturnRows, result.InexactEarlierReturnRows = t.listInexactReturnRows(rows, buckets)
+	result.UnverifiedRows = t.listUnverifiedRows(rows, buckets, t.plan.Ranges[:1])
+	result.UnverifiedEarlierRows = t.listUnverifiedRows(rows, buckets, t.plan.Ranges[1:])
 	values := make([]int64, len(output.columns)*len(rows))
 	list.total.computeColumns(values, output.columns, rows)
 	result.Measures = slices.Grow(result.Measures, len(output.columns))

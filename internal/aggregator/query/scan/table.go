@@ -4,6 +4,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 )
 
 // pageSize is the number of accumulators in a page, unless one record needs more.
@@ -20,9 +23,12 @@ type Table struct {
 	pages   [][]int64
 	// totals holds the results of getUnallocated, getUndated, getStoreFootfall for each side, and getPrunedRecord.
 	totals []int64
-	// SetCaveats replaces these.
-	getMissingDays, getReportedCaveats func() caveatIndex
-	hasUnlinkedReturns                 func() bool
+	// SetDoubts sets doubts, and the caches of it.
+	doubts                    layout.Doubts
+	getReportedCaveats        func() caveatIndex
+	flaggedGroups             map[flaggedDays]sums.Bitmap
+	lastFlagLookups           [layout.DayFlagCount]flagLookup
+	testedFlags, presentFlags uint8
 	// splitGroups caches the shares that isSplit computes, by the caveat's kind and product.
 	splitGroups map[[2]int][]memberShare
 }
@@ -42,7 +48,7 @@ func NewTable(p *Plan, memory *MemoryReservation) *Table {
 	}
 	return &Table{
 		plan: p, memory: memory, buckets: map[timeKey]*timeBucket{}, totals: make([]int64, totalCount),
-		getMissingDays: listNoCaveats, getReportedCaveats: listNoCaveats, hasUnlinkedReturns: func() bool { return false },
+		getReportedCaveats: listNoCaveats,
 	}
 }
 
@@ -62,8 +68,8 @@ func (t *Table) getPrunedRecord() []int64 { return t.totals[2*t.plan.groupWidth+
 // HasUnallocated reports whether a cell of any side only overlaps the filter, even if its amounts cancel out.
 func (t *Table) HasUnallocated() bool {
 	p := t.plan
-	mayHaveCaveat := p.hasProductFilter || p.hasHourFilter() || p.needsRefunds() && t.hasUnlinkedReturns()
-	return !isZero(t.getUnallocated()) || t.hasMisplacedSales() ||
+	mayHaveCaveat := p.hasProductFilter || p.hasHourFilter()
+	return !isZero(t.getUnallocated()) || t.hasMisplacedSales() || t.hasUnallocatedReplay() ||
 		mayHaveCaveat && t.hasUnboundedSums(new(p.getTotalKey()))
 }
 

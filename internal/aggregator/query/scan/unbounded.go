@@ -77,6 +77,10 @@ func (t *Table) isUnbounded(f figure) bool {
 		}
 		hasSomeHours = hasSomeHours || hasHour
 	}
+	if t.hasFlag(f.rowKey, layout.FlagUnallocatedReplay, f.offset) &&
+		(hasSomeHours || t.isSplit(&layout.Caveat{Product: cell.RestOfStore}, f.productGroup)) {
+		return true
+	}
 	return p.hasCaveat(t.getReportedCaveats(), f.rowKey, f.offset, func(c *layout.Caveat) bool {
 		if !c.IsUnconditional && (!f.hasFoldedSales || f.isFootfall) || f.isFootfall && c.Kind != wire.Caveat_NEGATIVE_HOUR {
 			return false
@@ -91,57 +95,15 @@ func (t *Table) isUnbounded(f figure) bool {
 		case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:
 			return f.isRefund && p.Spec.RefundsByReturnDate == (c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID) &&
 				(hasSomeHours && c.Product == cell.RestOfStore || t.isSplit(c, f.productGroup))
-		case wire.Caveat_UNLINKED_RETURNS, wire.Caveat_LOST_RETURNS:
-			return f.isRefund && !p.Spec.RefundsByReturnDate &&
-				(p.changesDailyReturns(c, f.bucket) || hasSomeHours || t.isSplit(c, f.productGroup))
 		}
 		return c.Kind == wire.Caveat_OUTDATED_CATALOG && t.isSplit(c, f.productGroup)
 	})
 }
 
-// changesDailyReturns reports whether caveat makes the returns by sale date of a bucket's days inexact, even over all
-// products and hours.
-func (p *Plan) changesDailyReturns(caveat *layout.Caveat, bucket *timeBucket) bool {
-	return caveat.Kind == wire.Caveat_LOST_RETURNS ||
-		caveat.Kind == wire.Caveat_UNLINKED_RETURNS && !p.sumsAllDays(bucket, caveat.Days)
-}
-
-// listInexactReturnRows returns the indexes of the rows for which changesDailyReturns holds, in the query's own range
-// and in a compared one. The index len(rows) is the total. Without a row there is no sale to return.
-func (t *Table) listInexactReturnRows(rows []row, buckets []*timeBucket) (own, earlier []int) {
-	p := t.plan
-	if len(rows) == 0 || !p.needsRefunds() || p.Spec.RefundsByReturnDate || !t.hasUnlinkedReturns() {
-		return nil, nil
-	}
-	addRow := func(index int, key *rowKey) {
-		isInexact := func(days cell.DayRange) bool {
-			return p.hasCaveat(t.getReportedCaveats(), key, p.First-days.First, func(c *layout.Caveat) bool {
-				return p.changesDailyReturns(c, key.bucket)
-			})
-		}
-		if isInexact(p.Ranges[0]) {
-			own = append(own, index)
-		}
-		if slices.ContainsFunc(p.Ranges[1:], isInexact) {
-			earlier = append(earlier, index)
-		}
-	}
-	for index, r := range rows {
-		addRow(index, &rowKey{bucket: buckets[r.groups[axisTime]], storeGroup: int(r.groups[axisStore])})
-	}
-	addRow(len(rows), new(p.getTotalKey()))
-	return own, earlier
-}
-
-// sumsAllDays reports whether a bucket, or for nil the total, has each of days. A comparison may leave some out.
-func (p *Plan) sumsAllDays(bucket *timeBucket, days cell.DayRange) bool {
-	summed, step := p.findBucketDays(bucket)
-	return len(p.Ranges) == 1 && step == 1 && summed.First <= days.First && days.Last <= min(summed.Last, p.Last)
-}
-
 // hasUnboundedSums reports whether a row may have amounts that no accumulator shows, in any of the query's ranges.
 func (t *Table) hasUnboundedSums(key *rowKey) bool {
-	return t.getReportedCaveats() != nil && slices.ContainsFunc(t.plan.Ranges, func(days cell.DayRange) bool {
+	mayHaveCaveat := t.getReportedCaveats() != nil || t.hasUnallocatedReplay()
+	return mayHaveCaveat && slices.ContainsFunc(t.plan.Ranges, func(days cell.DayRange) bool {
 		offset := t.plan.First - days.First
 		return t.isUnbounded(figure{rowKey: key, offset: offset}) ||
 			t.plan.needsRefunds() && t.isUnbounded(figure{rowKey: key, offset: offset, isRefund: true})
@@ -153,10 +115,12 @@ func (t *Table) mayOmitUnboundedRows() bool {
 	if !t.plan.hasProducts && !t.plan.isHourly {
 		return false
 	}
+	if t.hasUnallocatedReplay() {
+		return true
+	}
 	index := t.getReportedCaveats()
 	return index != nil && slices.ContainsFunc(index[len(index)-1], func(c layout.Caveat) bool {
-		isRefund := c.Kind == wire.Caveat_NEGATIVE_REFUND || c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID ||
-			c.Kind == wire.Caveat_UNLINKED_RETURNS || c.Kind == wire.Caveat_LOST_RETURNS
+		isRefund := c.Kind == wire.Caveat_NEGATIVE_REFUND || c.Kind == wire.Caveat_NEGATIVE_REFUND_PAID
 		return c.IsUnconditional && (!isRefund || t.plan.needsRefunds())
 	})
 }
@@ -180,10 +144,15 @@ func (t *Table) hasMisplacedSales() bool {
 	})
 }
 
-// removeFalseBounds sets to null the bounds of an accumulated measure that a caveat disproves, and its value where the
-// row has no cell.
+// hasUnallocatedReplay reports whether the query divides by product or hour a store-day whose replayed sales have none.
+func (t *Table) hasUnallocatedReplay() bool {
+	return (t.plan.hasProducts || t.plan.isHourly) && t.hasFlagInScope(layout.FlagUnallocatedReplay)
+}
+
+// removeFalseBounds sets to null the bounds of an accumulated measure that a doubt could falsify, and its value where
+// the row has no cell.
 func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statistic, comparison int) {
-	if !b.Spec.HasBounds || m.describesFolding() || b.table.getReportedCaveats() == nil {
+	if !b.Spec.HasBounds || m.describesFolding() {
 		return
 	}
 	s := getSide(stat, comparison)
@@ -199,7 +168,7 @@ func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statist
 			f.offset = b.offsets[comparison]
 		}
 		switch {
-		case !b.table.isUnbounded(f):
+		case !b.table.hasFlag(f.rowKey, layout.FlagUnverified, f.offset) && !b.table.isUnbounded(f):
 		case b.isEmpty(r, m, s):
 			*result = nullInterval
 		default:

@@ -1,0 +1,38 @@
+package model
+
+import "iter"
+
+// UnverifiedRemedy says how an operator ends Caveats.Unverified.
+const UnverifiedRemedy = "Send the tills' control totals of these days to the store's gateway, " +
+	"after a replay of the tills' journals if data was lost."
+
+// Caveats names the stores that qualify a result without making it partial. Each list covers the range and the ranges
+// that it is compared with.
+type Caveats struct {
+	// Unverified holds the stores with a day for which, after a loss, a downtime, a first day or an import, no evidence
+	// shows that the figures equal the tills' records. No measure of such a day is exact or bounded.
+	Unverified StoreSet
+	// UnverifiedDays dates Unverified, ascending by store code and date. Its length is limited, so it has either all
+	// days of a store or none. Query.CoverageDetails raises the limit.
+	UnverifiedDays []StoreDays
+	// UnallocatedReplay holds the stores with a day on which replayed sales lack their hour or category.
+	UnallocatedReplay StoreSet
+	// Uncompared holds, for Query.CompareDays and Query.AlsoCompareDays, the stores of which the total comparison leaves
+	// out a whole day.
+	Uncompared [2]StoreSet
+}
+
+// StoreDays is an inclusive range of one store's business dates.
+type StoreDays struct {
+	Store string `json:"store"`
+	From  string `json:"from"`
+	To    string `json:"to"`
+}
+
+// IterateCaveatSets yields each store set of c with its JSON name, in the order of the binary encodings.
+func (c *Caveats) IterateCaveatSets() iter.Seq2[string, *StoreSet] {
+	return func(yield func(string, *StoreSet) bool) {
+		_ = yield("unverified", &c.Unverified) && yield("unallocated_replay", &c.UnallocatedReplay) &&
+			yield("uncompared", &c.Uncompared[0]) && yield("uncompared_2", &c.Uncompared[1])
+	}
+}

@@ -1,0 +1,90 @@
+package scan
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// flaggedDays is a flag on each step-th of days.
+type flaggedDays struct {
+	days cell.DayRange
+	step cell.Day
+	flag layout.DayFlag
+}
+
+// hasFlag reports whether a store of a row has flag, offset days before one of the row's days.
+func (t *Table) hasFlag(key *rowKey, flag layout.DayFlag, offset cell.Day) bool {
+	if !t.hasFlagInScope(flag) {
+		return false
+	}
+	groups := t.getFlaggedGroups(key.bucket, flag, offset)
+	return len(groups) > 0 && (key.bucket == nil || groups.Contains(key.storeGroup))
+}
+
+// hasFlagInScope reports whether a selected store has flag in any of the query's ranges.
+func (t *Table) hasFlagInScope(flag layout.DayFlag) bool {
+	if t.testedFlags>>flag&1 == 0 && t.doubts != nil {
+		t.testedFlags |= 1 << flag
+		if len(t.doubts.FindFlaggedGroups(t.plan.Selection, flag, t.plan.Ranges)) > 0 {
+			t.presentFlags |= 1 << flag
+		}
+	}
+	return t.presentFlags>>flag&1 != 0
+}
+
+// flagLookup is the last call of getFlaggedGroups with one flag. Consecutive rows mostly share their bucket.
+type flagLookup struct {
+	bucket *timeBucket
+	offset cell.Day
+	isSet  bool
+	groups sums.Bitmap
+}
+
+func (t *Table) getFlaggedGroups(bucket *timeBucket, flag layout.DayFlag, offset cell.Day) sums.Bitmap {
+	last := &t.lastFlagLookups[flag]
+	if last.isSet && last.bucket == bucket && last.offset == offset {
+		return last.groups
+	}
+	days, step := t.plan.findBucketDays(bucket)
+	key := flaggedDays{days.Shift(-offset), step, flag}
+	groups, found := t.flaggedGroups[key]
+	if !found {
+		groups = t.doubts.FindFlaggedGroups(t.plan.Selection, flag, key.listRanges())
+		t.flaggedGroups[key] = groups
+	}
+	*last = flagLookup{bucket, offset, true, groups}
+	return groups
+}
+
+func (f flaggedDays) listRanges() (ranges []cell.DayRange) {
+	if f.step == 1 {
+		return []cell.DayRange{f.days}
+	}
+	for day := f.days.First; day <= f.days.Last; day += f.step {
+		ranges = append(ranges, cell.DayRange{First: day, Last: day})
+	}
+	return ranges
+}
+
+// listUnverifiedRows returns the indexes of the rows with an unverified store-day in any of ranges, which are among
+// those of the scope. The index len(rows) is the total.
+func (t *Table) listUnverifiedRows(rows []row, buckets []*timeBucket, ranges []cell.DayRange) (indexes []int) {
+	var flagged sums.Bitmap
+	for _, days := range ranges {
+		offset := t.plan.First - days.First
+		if !t.hasFlag(new(t.plan.getTotalKey()), layout.FlagUnverified, offset) {
+			continue
+		}
+		flagged.Add(len(rows))
+		for index, r := range rows {
+			key := rowKey{bucket: buckets[r.groups[axisTime]], storeGroup: int(r.groups[axisStore])}
+			if t.hasFlag(&key, layout.FlagUnverified, offset) {
+				flagged.Add(index)
+			}
+		}
+	}
+	return slices.Collect(flagged.IterateStores)
+}
