@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path/filepath"
 
 	"github.com/storesum/storesum/internal/encoding"
 )
@@ -68,15 +67,6 @@ func Replace(directory Directory, name string, content []byte) error {
 		return err
 	}
 	return directory.Rename(temporaryName, name)
-}
-
-// ReplaceFile atomically and durably replaces the operating system's file at path.
-func ReplaceFile(path string, content []byte) error {
-	directory := &osDirectory{path: filepath.Dir(path)}
-	if err := Replace(directory, filepath.Base(path), content); err != nil {
-		return err
-	}
-	return directory.Sync()
 }
 
 // WriteChecksummed is Replace with the content format.Encode(parts...).
