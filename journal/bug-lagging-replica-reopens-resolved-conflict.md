@@ -1,4 +1,4 @@
-# A fenced gateway's report at a lagging replica reopens resolved days (open)
+# A fenced gateway's report at a lagging replica reopened resolved days (fixed)
 
 **Finder.** A developer (a model), by reading, while fixing [the restart case](bug-restart-reopens-resolved-conflict.md).
 Only a unit test has shown it.
@@ -8,8 +8,10 @@ of day 100. Days 4 to 100 are then listed, also at an up-to-date replica: a fals
 
 **Cause.** The replica knows of no adoption, so it records the report in the old generation, whose range only grows.
 
-**Why it is open.** The fix of the restart case waits only for an adoption on the replica's own disk, and this test
-fails alike with and without it. A fix needs a read barrier before a report is recorded. That was not tried: it changes
-when every report can be recorded, and a mistake could delay a true gap.
+**Fix.** The fix of the restart case waits only for an adoption on the replica's own disk, so it did not help. A report now passes a read
+barrier before it is recorded. After the barrier's timeout of 1 s it is recorded anyway, so a true gap is never delayed longer, and the
+false gap remains possible only at a replica that cannot catch up in that time.
 
-**Test.** `replica.TestReportAtAReplicaThatMissedTheAdoptionListsNoAdoptedDays`, marked as expected to fail.
+**Cost.** One round trip between aggregators for each report of a fenced gateway.
+
+**Tests.** `replica.TestReportAtAReplicaThatMissedTheAdoptionListsNoAdoptedDays`, `replica.TestReportIsRecordedAfterItsBarrierTimesOut`.

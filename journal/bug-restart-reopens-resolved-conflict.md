@@ -23,4 +23,4 @@ that the visible summary has not adopted. The report is unconfirmed while it wai
 exhaustive search of exclusion, 20,000 simulation seeds from 80400000 and the fenced-gateway tests of
 `test/faults/cases` pass. The checker's seed 804 was not rerun, and the case was not repeated on real processes.
 
-**Still open.** [A lagging replica](bug-lagging-replica-reopens-resolved-conflict.md) causes the same false gap.
+[A lagging replica](bug-lagging-replica-reopens-resolved-conflict.md) caused the same false gap.

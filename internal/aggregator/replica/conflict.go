@@ -122,6 +122,23 @@ func (s *store) isAdoptionPending() bool {
 		!includesConflict(s.visible.GetAdoptedConflict(), s.summary.GetAdoptedConflict())
 }
 
+// passReportBarrier reports whether a read barrier has ended since the arrival of r, and starts one if none has. A
+// replica that has missed an adoption would otherwise merge the report with the adopted dates, and reopen their gap.
+// After a timeout the report is recorded anyway: a gap that is too wide is safe, and a lost report is not.
+func (n *Node) passReportBarrier(s *store, r *request) bool {
+	if !r.hasStartedBarrier {
+		r.hasStartedBarrier = true
+		shards := []chain.ShardCode{n.catalog.Stores[s.code].Shard}
+		n.StartBarrier(n.catalog.Placement.Number, shards, func(_ []chain.StoreCode, err error) {
+			r.hasStartedBarrier, r.hasFinishedBarrier = err == nil, err == nil
+			if err == nil && r.session.request == r {
+				n.advanceRequest(r.session)
+			}
+		})
+	}
+	return r.hasFinishedBarrier
+}
+
 // advanceFencedDays records a fenced gateway's report, and confirms it once a quorum has saved it.
 func (n *Node) advanceFencedDays(s *store, r *request) {
 	days := r.message.GetFencedDays()
@@ -130,7 +147,7 @@ func (n *Node) advanceFencedDays(s *store, r *request) {
 		n.refuseRequest(r.session, wire.Refusal_INVALID, message)
 		return
 	}
-	if !s.local.isReady || s.isAdoptionPending() {
+	if !s.local.isReady || !n.passReportBarrier(s, r) || s.isAdoptionPending() {
 		return
 	}
 	isRecorded := func(conflict *wire.Conflict) bool {

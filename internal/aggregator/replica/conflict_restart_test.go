@@ -5,7 +5,6 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -75,16 +74,27 @@ func TestReportWaitsForThePublicationOfTheAdoptionButNotOfLaterVersions(t *testi
 }
 
 func TestReportAtAReplicaThatMissedTheAdoptionListsNoAdoptedDays(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the listed days are 4 to 100, expected 100 to 100`) {
-		return
-	}
 	current, lagging := newRepairFixture(t, 1), newRepairFixture(t, 1)
 	current.reportFencedDays(4, 5)
 	current.receiveConflicts("b", 0, current)
 	lagging.receiveConflicts("c", 0, current)
 	current.commitAdoption(1)
-	lagging.reportFencedDays(100, 100)
+	lagging.sendFencedDays(100, 100)
+	lagging.receiveReply("b", []*wire.Entry{{Ready: true, Version: 1, AnnouncedVersion: 1}})
 	current.receiveConflicts("c", 0, lagging)
 	current.reportFencedDays(100, 100)
 	current.requireListedDays(t, 100, 100)
+
+	lagging.commitAdoption(1)
+	lagging.requireListedDays(t, 100, 100)
+}
+
+func TestReportIsRecordedAfterItsBarrierTimesOut(t *testing.T) {
+	f := newRepairFixture(t, 1)
+	f.sendFencedDays(100, 100)
+	for range barrierTimeout/maintenanceInterval + 1 {
+		f.receiveReply("b", []*wire.Entry{{Ready: true, Version: 1, AnnouncedVersion: 1}})
+		f.advanceTime(maintenanceInterval)
+	}
+	f.requireListedDays(t, 100, 100)
 }

@@ -13,8 +13,7 @@ func (*repairFixture) SaveState(_ *wire.ReplicaState, done func(error)) { done(n
 // A peer that is recovering may have forgotten a conflict with a higher number, which would replace the report.
 func TestOnlyAReadyPeerConfirmsAFencedGatewaysReport(t *testing.T) {
 	f := newRepairFixture(t, 1)
-	report := &wire.GatewayMessage_FencedDays{FencedDays: &wire.DayRange{First: 4, Last: 5}}
-	f.sendRequest(0, &wire.GatewayMessage{Body: report})
+	f.reportFencedDays(4, 5)
 	for _, isReady := range []bool{false, true} {
 		p := f.node.getPeer("b")
 		f.receiveMessage("b", &wire.PeerMessage{Body: &wire.PeerMessage_Status{Status: &wire.Status{
@@ -29,7 +28,14 @@ func TestOnlyAReadyPeerConfirmsAFencedGatewaysReport(t *testing.T) {
 
 func (*repairFixture) Publish(_ []crdt.StoreHead, done func()) { done() }
 
+// reportFencedDays sends a report, and lets peer b answer the probe of its barrier with no change.
 func (f *repairFixture) reportFencedDays(first, last int32) {
+	f.sendFencedDays(first, last)
+	f.receiveReply("b", nil)
+	f.node.Flush()
+}
+
+func (f *repairFixture) sendFencedDays(first, last int32) {
 	days := &wire.DayRange{First: first, Last: last}
 	f.sendRequest(0, &wire.GatewayMessage{Body: &wire.GatewayMessage_FencedDays{FencedDays: days}})
 }

@@ -43,7 +43,8 @@ type request struct {
 	admittedAt time.Duration
 	isDiverged bool
 
-	conflictNumber uint64 // Of a fenced gateway's report, once it is recorded.
+	conflictNumber                        uint64 // Of a fenced gateway's report, once it is recorded.
+	hasStartedBarrier, hasFinishedBarrier bool   // Likewise, before it is.
 }
 
 // NewSession returns a session for the authenticated gateway of store. send must not block.
