@@ -1,4 +1,4 @@
-# A TCP proxy on the store's machine made every caller local (fixed for installed bundles)
+# A TCP proxy on the store's machine made every caller local (fixed)
 
 - **Found by** the project's own docs, and confirmed on real processes by an independent tester (a model).
 - **Symptom.** Through a proxy that adds no header, the operator's admin token read the withheld totals and the receipts,
@@ -12,9 +12,11 @@
   token too, and `import` and `settle` ask the gateway where. I also took any error but "not found" as a sign of the output directory, which gave no suffix.
 - **Cost.** A local program with an earlier copy of the token must read it again. With that or the POS token, a close gets no `differences` and has 3 changes
   a day, and the totals lack `recorded` and `withheld`. An operator behind a TCP proxy must send `Forwarded` with a settle.
-- **Still open.** A gateway that runs inside the output directory. The operator and the store's programs then read one
-  file, so no rule on tokens can separate them, and a suffix there would be in every later copy. The deployment guide
-  never does that; the demo and trials on one machine do.
+- **A gateway inside the output directory** was left open at first: the operator and the store's programs read one file there,
+  and a suffix in it would be in every later copy. Its local token is now only in the data directory, as for a read-only bundle.
+  The deployment guide never runs a gateway there; the demo and trials on one machine do.
+- **What remains there.** The bundle's token still forces a settle from a local address, so behind such a proxy it can release a total of under 10 shoppers.
+  Refusing that too would break every trial script that settles by HTTP, on a machine where the operator already has the root key beside the gateway.
 - **Considered.**
   - The owner of the peer's socket: a proxy can run as the gateway's user, and a local script as another.
   - A second token in the data directory, or a Unix socket. It would cover the open case too, but every local program
@@ -23,5 +25,5 @@
   - A suffix for `pos.token`: tills have copies, which a replaced gateway would refuse.
 - **Test.** `server.TestCallerBehindATCPProxyGetsNoWithheldTotals`, `server.TestOnlyTheSuffixedTokenFromTheStoresMachineIsLocal`,
   `cases.TestOperatorBehindATCPProxyListsNoReceipts`, `pki.TestEachInstalledBundleKeepsItsOwnLocalSuffix`.
-  `cases.TestCommandsAtTheStoreStayLocalWithoutTheSuffixInTheBundle`, `pki.TestDataDirectoryKeepsTheSuffixOfAnUnwritableBundle`. Expected to fail:
+  `cases.TestCommandsAtTheStoreStayLocalWithoutTheSuffixInTheBundle`, `pki.TestDataDirectoryKeepsTheSuffixOfAnUnwritableBundle`.
   `cases.TestOperatorBehindATCPProxyListsNoReceiptsOfAGatewayInTheOutputDirectory`.

@@ -151,7 +151,8 @@ func serveGateway(
 	handler := server.NewHandler(server.Config{
 		Gateway: node, POSToken: storeBundle.POSToken, AdminToken: storeBundle.AdminToken,
 		LocalSuffix: storeBundle.LocalSuffix, LocalTokenDirectory: dataDirectory,
-		Metrics: registry, Reconnect: link.Reconnect,
+		SettlesWithoutSuffix: storeBundle.IsInOutputDirectory(),
+		Metrics:              registry, Reconnect: link.Reconnect,
 		GetSyncStatus: func() server.SyncStatus {
 			status := link.GetStatus()
 			return server.SyncStatus{IsConnected: status.IsConnected, IsFenced: status.IsFenced, LastError: status.LastError}

@@ -24,12 +24,15 @@ func splitAdminToken(content string) (adminToken, localSuffix string) {
 	return adminToken, content[len(adminToken):]
 }
 
-// isInOutputDirectory reports whether the bundle at path is the operator's own. It gets no local suffix, because every
-// copy of it would have the same one.
+// isInOutputDirectory reports whether the bundle at path is the operator's own. Its file gets no local suffix,
+// because every copy of it would have the same one.
 func isInOutputDirectory(path string) bool {
 	_, err := os.Stat(path + "/../../" + authorityDirectory + "/" + authorityKeyFile) // Join would not follow a symlink.
 	return err == nil
 }
+
+// IsInOutputDirectory reports whether b is the operator's own copy, as in a trial on one machine.
+func (b *Bundle) IsInOutputDirectory() bool { return isInOutputDirectory(b.directory) }
 
 // ReadLocalSuffix returns the suffix that follows adminToken in the AdminTokenFile of directory, or empty text if that
 // file is unreadable, truncated or of another token.
@@ -42,15 +45,16 @@ func ReadLocalSuffix(directory, adminToken string) string {
 	return localSuffix
 }
 
-// EnsureLocalSuffix gives an installed store bundle a LocalSuffix, and saves the whole token in the bundle and in
-// dataDirectory. The second copy serves a bundle that is read-only or copied again. The suffix applies even after an
-// error. It must precede any concurrent use of the bundle.
+// EnsureLocalSuffix gives a store bundle a LocalSuffix, and saves the whole token in dataDirectory and, unless it is
+// the operator's own, in the bundle. The first copy also serves a bundle that is read-only or copied again. The suffix
+// applies even after an error. It must precede any concurrent use of the bundle.
 func (b *Bundle) EnsureLocalSuffix(dataDirectory string) (err error) {
-	if b.LocalSuffix == "" && isInOutputDirectory(b.directory) {
-		return nil
+	directories := []string{dataDirectory, b.directory}
+	if b.IsInOutputDirectory() {
+		directories = directories[:1]
 	}
 	b.LocalSuffix = cmp.Or(b.LocalSuffix, ReadLocalSuffix(dataDirectory, b.AdminToken), generateLocalSuffix())
-	for _, directory := range []string{dataDirectory, b.directory} {
+	for _, directory := range directories {
 		if ReadLocalSuffix(directory, b.AdminToken) != b.LocalSuffix {
 			content := []byte(b.AdminToken + b.LocalSuffix + "\n")
 			err = errors.Join(err, os.MkdirAll(directory, directoryMode),

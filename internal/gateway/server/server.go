@@ -29,8 +29,10 @@ type Config struct {
 	POSToken, AdminToken string
 	// LocalSuffix follows AdminToken in the token of a local caller. The admin.token in LocalTokenDirectory has both.
 	LocalSuffix, LocalTokenDirectory string
-	Metrics                          prometheus.Gatherer
-	GetSyncStatus                    func() SyncStatus
+	// SettlesWithoutSuffix is set for a bundle in the output directory, whose admin.token can never have the suffix.
+	SettlesWithoutSuffix bool
+	Metrics              prometheus.Gatherer
+	GetSyncStatus        func() SyncStatus
 	// Reconnect ends the sync client's backoff, so that a settle is delivered at once.
 	Reconnect func()
 }

@@ -1,10 +1,14 @@
 package localcluster
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"os/exec"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +28,8 @@ type Gateway struct {
 	AggregatorAddresses map[string]string
 
 	manualClock atomic.Pointer[time.Time]
+	// localSuffix outlasts a wipe of the data directory, so that Client does too.
+	localSuffix string
 }
 
 // SetClock advances the manual clock and returns the store's version. A restart resumes from instant.
@@ -44,19 +50,35 @@ func (g *Gateway) Settle(ctx context.Context) (uint64, error) {
 	return version, nil
 }
 
-// adoptLocalSuffix keeps Client a local caller after BundleDirectory has changed.
+// adoptLocalSuffix makes Client a local caller of the next process.
 func (g *Gateway) adoptLocalSuffix() error {
 	bundle, err := pki.Load(g.BundleDirectory)
 	if err != nil {
 		return nil //nolint:nilerr // The process reports a bundle that does not load.
 	}
-	if err := bundle.EnsureLocalSuffix(g.DataDirectory); err != nil {
-		return err
+	if !bundle.IsInOutputDirectory() || hasProtocolVersion(g.Binary) {
+		bundle.LocalSuffix = cmp.Or(bundle.LocalSuffix, g.localSuffix)
+		if err := bundle.EnsureLocalSuffix(g.DataDirectory); err != nil {
+			return err
+		}
+		g.localSuffix = bundle.LocalSuffix
 	}
 	if token := bundle.AdminToken + bundle.LocalSuffix; token != g.AdminToken {
 		g.AdminToken, g.Client = token, client.NewGateway(g.HTTPAddress, token)
 	}
 	return nil
+}
+
+var versionOutputs sync.Map // By binary.
+
+// hasProtocolVersion is false for a binary of c5e1586 or earlier, which has no local suffix in the output directory.
+func hasProtocolVersion(binary string) bool {
+	output, isCached := versionOutputs.Load(binary)
+	if !isCached {
+		output, _ = exec.Command(binary, "version").Output() // Start reports a binary that does not run.
+		versionOutputs.Store(binary, output)
+	}
+	return bytes.Contains(output.([]byte), []byte("protocol version"))
 }
 
 func (g *Gateway) listArguments() []string {

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
@@ -47,11 +46,8 @@ func TestOperatorBehindATCPProxyListsNoReceipts(t *testing.T) {
 	f.requireNoError(err)
 }
 
-// The operator and the store's programs then read one file. See journal/bug-tcp-proxy-makes-callers-local.md.
+// Only the data directory then has the local token. See journal/bug-tcp-proxy-makes-callers-local.md.
 func TestOperatorBehindATCPProxyListsNoReceiptsOfAGatewayInTheOutputDirectory(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got error <nil>, expected status 403`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{storeCount: 1, aggregatorCount: 1})
 	f.requireOperatorIsRemote(f.stores[0])
 }
@@ -60,7 +56,7 @@ func TestOperatorBehindATCPProxyListsNoReceiptsOfAGatewayInTheOutputDirectory(t 
 func TestCommandsAtTheStoreStayLocalWithoutTheSuffixInTheBundle(t *testing.T) {
 	f := startFixture(t, fixtureOptions{storeCount: 1, aggregatorCount: 1})
 	s := f.stores[0]
-	issuedToken := s.AdminToken
+	issuedToken, _, _ := strings.Cut(s.AdminToken, ".local-")
 	s.BundleDirectory = f.copyDirectory(s.BundleDirectory)
 	f.requireNoError(s.Restart(f.ctx))
 	tokenPath := filepath.Join(s.BundleDirectory, pki.AdminTokenFile)

@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -109,6 +111,11 @@ func (r *localRun) startCluster(ctx context.Context, faultLog io.Writer) (err er
 	gatewayAddresses := map[string]string{}
 	for _, gateway := range r.cluster.Gateways {
 		gatewayAddresses[gateway.ID] = gateway.HTTPAddress
+		// A suffix in the bundle keeps the till a local caller on each of the store's disks.
+		localToken := []byte(gateway.AdminToken + ".local-" + strings.Repeat("A", 26))
+		if err := os.WriteFile(filepath.Join(gateway.BundleDirectory, pki.AdminTokenFile), localToken, 0o600); err != nil {
+			return err
+		}
 	}
 	r.session, err = newSession(
 		r.options.Seed, DefaultStepInterval, r.cluster.BundleDirectory, gatewayAddresses, faultLog)

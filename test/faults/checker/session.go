@@ -97,7 +97,7 @@ func (s *session) newTill(store *catalogStore, storeIndex int, gatewayAddress st
 	if gatewayAddress == "" {
 		return nil, fmt.Errorf("store %s has no gateway address", store.ID)
 	}
-	gateway := newEndpoint(s.client, store.ID, gatewayAddress, storeBundle.AdminToken)
+	gateway := newEndpoint(s.client, store.ID, gatewayAddress, storeBundle.AdminToken+storeBundle.LocalSuffix)
 	source := &till{
 		workload: workload{
 			catalog: s.newestCatalog.Load(), store: store, random: rand.New(rand.NewPCG(s.seed, uint64(storeIndex))),
