@@ -602,6 +602,7 @@ components:
       properties:
         node: {type: string}
         software: {type: string}
+        protocol_version: {type: integer, description: The version of the protocol between nodes.}
         catalog_format: {type: integer, description: The newest catalog format that the node reads.}
         certificate_expiry: {type: string, format: date-time}
         writes_wait_for: {$ref: "#/components/schemas/IDs"}

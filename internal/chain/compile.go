@@ -78,6 +78,10 @@ func (c *compiler) compileSettings() {
 	catalog.ReplicationFactor = cmp.Or(file.ReplicationFactor, min(defaultReplicationFactor, len(file.Aggregators)))
 	catalog.CorrectionWindowDays = cmp.Or(file.CorrectionWindowDays, defaultCorrectionWindowDays)
 	lowestRetentionDays, previousRetentionDays := catalog.GetLowestRetentionDays(), catalog.HourlyRetentionDays
+	if days := file.EarlierHourlyRetentionDays; days > 0 && (lowestRetentionDays == 0 || days < lowestRetentionDays) {
+		// No catalog recorded when it was raised, so that can have been as late as now.
+		lowestRetentionDays, previousRetentionDays = days, days
+	}
 	catalog.HourlyRetentionDays = cmp.Or(file.HourlyRetentionDays,
 		max(defaultHourlyRetentionDays, catalog.CorrectionWindowDays))
 	catalog.EarlierHourlyRetentionDays = 0

@@ -27,6 +27,7 @@ type File struct {
 
 	ReplicationFactor           int                `yaml:"replication_factor,omitempty"`
 	CorrectionWindowDays        int                `yaml:"correction_window_days,omitempty"`
+	EarlierHourlyRetentionDays  int                `yaml:"earlier_hourly_retention_days,omitempty"`
 	HourlyRetentionDays         int                `yaml:"hourly_retention_days,omitempty"`
 	BusinessDayStartHour        int                `yaml:"business_day_start_hour,omitempty"`
 	BusinessDayStartHourChanges []StartHourChange  `yaml:"business_day_start_hour_changes,omitempty"`

@@ -179,6 +179,7 @@ func (v *validator) checkSettings() {
 	v.checkInteger(keyPath{"replication_factor"}, f.ReplicationFactor, 1, max(1, len(f.Aggregators)))
 	v.checkInteger(keyPath{"correction_window_days"}, f.CorrectionWindowDays, 1, maxWindowDays)
 	v.checkInteger(keyPath{"hourly_retention_days"}, f.HourlyRetentionDays, windowDays, int(cell.MaxDay))
+	v.checkInteger(keyPath{"earlier_hourly_retention_days"}, f.EarlierHourlyRetentionDays, 1, int(cell.MaxDay))
 	v.checkInteger(keyPath{"business_day_start_hour"}, f.BusinessDayStartHour, 0, cell.HoursPerDay-1)
 	v.checkInteger(keyPath{"privacy", "min_shoppers"}, f.Privacy.MinShoppers, MinShoppersFloor, maxMinShoppers)
 	var dates []string

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +72,21 @@ func TestGatewayCannotExpireChangedDayWithinRetention(t *testing.T) {
 }
 
 func TestEmptyReplicaAcceptsDayThatAnEarlierRetentionExpired(t *testing.T) {
+	requireAcceptedExpiry(t, 0, 400, 20_000, 20_001)
+}
+
+// No catalog has the earlier retention, so the chain file states it.
+func TestEmptyReplicaAcceptsDayThatAnUnrecordedRetentionExpired(t *testing.T) {
+	push, empty := newReplicaWithHours(t).expireFirstDay(), newHarness(t, 1)
+	empty.raiseRetention()
+	if err := empty.db.Stage(push); err == nil || !strings.Contains(err.Error(), "earlier_hourly_retention_days") {
+		t.Errorf("got error %v, expected one that names earlier_hourly_retention_days", err)
+	}
+	requireAcceptedExpiry(t, 400, 20_000, 20_001)
+}
+
+// requireAcceptedExpiry compiles a catalog for each of retentionDays, and pushes a day that expired after 400 days.
+func requireAcceptedExpiry(t *testing.T, earlierRetentionDays int, retentionDays ...int) {
 	push, empty := newReplicaWithHours(t).expireFirstDay(), newHarness(t, 1)
 	file := &chain.File{
 		Regions: []chain.Named{{ID: "north"}}, Stores: []chain.FileStore{{ID: "S0", Region: "north", TimeZone: "UTC"}},
@@ -78,8 +94,8 @@ func TestEmptyReplicaAcceptsDayThatAnEarlierRetentionExpired(t *testing.T) {
 		Aggregators: []chain.FileAggregator{{ID: "a", SyncAddress: "a.invalid:1", HTTPAddress: "a.invalid:2"}},
 	}
 	var catalog *chain.Catalog
-	for _, days := range []int{400, 20_000, 20_001} {
-		file.HourlyRetentionDays = days
+	for _, days := range retentionDays {
+		file.HourlyRetentionDays, file.EarlierHourlyRetentionDays = days, earlierRetentionDays
 		next, err := chain.Compile(file, catalog)
 		requireNoError(t, err)
 		catalog = next

@@ -130,7 +130,8 @@ func (j *dayJoiner) joinDay(input *wire.Block) error {
 	l.part = part{version: input.Version, digest: inputDigest, isExpired: old.isExpired || input.Expired}
 	if input.Expired && !old.isExpired && !j.base.canExpire(input) {
 		if input.ExpiredDigest != old.digest || len(j.oldRows) == 0 && len(j.rows) > 0 {
-			return fmt.Errorf("%w: day %s is marked as expired, but is within hourly_retention_days=%d",
+			return fmt.Errorf("%w: day %s is marked as expired, but is within hourly_retention_days=%d; if that was "+
+				"once lower, set earlier_hourly_retention_days in the chain file",
 				crdt.ErrInvalid, day, j.base.catalog.HourlyRetentionDays)
 		}
 		// The sender took the day from a replica that had expired it. This one keeps the hours that it sums.
