@@ -49,6 +49,10 @@ type StoreHealth struct {
 	Software        string           `json:"software,omitempty"`
 	Gaps            []Gap            `json:"gaps"`
 	Certificate     StoreCertificate `json:"certificate,omitzero"`
+	// Unverified holds the store's latest ranges of unverified days, ascending. They are no problem, since they are
+	// complete. A query of the store names the earlier ones, which exist if HasEarlierUnverified is set.
+	Unverified           []DateRange `json:"unverified,omitempty"`
+	HasEarlierUnverified bool        `json:"has_earlier_unverified,omitempty"`
 	// CatalogFormat is the newest catalog format that the gateway reads, if it reports that.
 	CatalogFormat int `json:"catalog_format,omitempty"`
 	// Unfinished encloses the days that a store whose closed date has passed still withholds or has not released.

@@ -139,7 +139,7 @@ type ResultReply = {
   pending_return_store_count: number;
   /** A product or an hour can have amounts although it has no row. */
   has_unbounded_rows?: boolean;
-  /** The rows whose returns by sale date may be lost or booked on another day. The index row_count is the total. */
+  /** The rows that have an unverified store-day. The index row_count is the total. */
   unverified_rows?: number[];
   row_count: number;
   dimensions: Record<string, (string | number | null)[]>;
@@ -153,6 +153,7 @@ type Result = ResultReply & { query: Query; rows: { labels: (string | null)[]; r
 
 /** Inclusive ranges of indexes into the catalog's stores. */
 type StoreSet = [number, number][];
+type LeftOutSet = `${'uncompared' | 'not_like_for_like'}${'' | '_2'}`;
 type Gap = DayRange & { stores: StoreSet; reason: string };
 
 type BatchReply = {
@@ -160,10 +161,12 @@ type BatchReply = {
   store_ids?: string[];
   stores: StoreSet;
   versions: number[];
-  coverage: Record<'behind' | 'withholding' | 'posted_late' | 'unavailable', StoreSet> & {
-    behind_since: (string | null)[];
-    gaps: Gap[];
-  };
+  coverage: Record<'behind' | 'withholding' | 'posted_late' | 'unavailable', StoreSet> &
+    Partial<Record<'unverified' | 'unallocated_replay' | LeftOutSet, StoreSet>> & {
+      unverified_days?: (DayRange & { store: string })[];
+      behind_since: (string | null)[];
+      gaps: Gap[];
+    };
   results: ResultReply[];
 };
 
@@ -174,6 +177,8 @@ type PackedResultReply = Omit<ResultReply, 'dimensions' | 'measures' | 'total' |
 
 type PackedBatchReply = Pick<BatchReply, 'chain_revision' | 'store_ids'> & {
   packed_stores: string;
+  packed_caveats?: string;
+  coverage?: Pick<BatchReply['coverage'], 'unverified_days'>;
   gap_reasons: string[];
   results: (PackedResultReply | ResultReply)[];
 };
@@ -185,6 +190,10 @@ type StoreCoverage = {
   /** Keys of STORE_STATES, most severe first. A store that is up to date has none. */
   states: string[];
   gaps: Gap[];
+  /** Absent if the store has no unverified day, or the reply does not date them. */
+  unverifiedDays?: DayRange[];
+  /** The members of LeftOutSet that have the store. */
+  leftOutSets?: string[];
   /** The first local hour that the store may not have released. An empty string means every hour. */
   missingFrom: string;
 };
@@ -196,7 +205,16 @@ type Batch = { results: Record<string, Result>; batchStores: StoreCoverage[] };
 type PointCoverage = { missingCount: number; storeCount: number; absence: string };
 
 /** One hour, day or longer unit of the time series. isCut marks a unit that extends past the view's range. */
-type Point = DayRange & PointCoverage & { label: string; tick: string; title: string; isCut?: boolean; row?: Row };
+type Point = DayRange &
+  PointCoverage & {
+    label: string;
+    tick: string;
+    title: string;
+    isCut?: boolean;
+    row?: Row;
+    /** The comparisons that leave out a day of a selected store, which may be one of this point. */
+    partialComparisons?: Comparison[];
+  };
 
 /** The properties of a control, which follows the URL at once. */
 type ControlProps = { scope: Scope; catalog: Catalog; updateView: UpdateView };

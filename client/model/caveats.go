@@ -15,11 +15,25 @@ type Caveats struct {
 	// UnverifiedDays dates Unverified, ascending by store code and date. Its length is limited, so it has either all
 	// days of a store or none. Query.CoverageDetails raises the limit.
 	UnverifiedDays []StoreDays
-	// UnallocatedReplay holds the stores with a day on which replayed sales lack their hour or category.
+	// UnallocatedReplay holds the stores with a day on which replayed sales lack their hour or category. Comparisons
+	// leave out such a day.
 	UnallocatedReplay StoreSet
-	// Uncompared holds, for Query.CompareDays and Query.AlsoCompareDays, the stores of which the total comparison leaves
-	// out a whole day.
-	Uncompared [2]StoreSet
+	// LeftOut describes the comparisons of Query.CompareDays and Query.AlsoCompareDays.
+	LeftOut [2]LeftOutStores
+}
+
+// LeftOutStores names the stores of which a comparison leaves out a whole day that has sales on either side.
+type LeftOutStores struct {
+	// Uncompared holds those with a day that is not known well enough for the total or the like-for-like comparison.
+	Uncompared StoreSet
+	// NotLikeForLike holds those with sales that only the total comparison has, as against a shut or silent day.
+	NotLikeForLike StoreSet
+}
+
+// AddAll inserts the stores of other.
+func (s *LeftOutStores) AddAll(other LeftOutStores) {
+	s.Uncompared.AddAll(other.Uncompared)
+	s.NotLikeForLike.AddAll(other.NotLikeForLike)
 }
 
 // StoreDays is an inclusive range of one store's business dates.
@@ -33,6 +47,7 @@ type StoreDays struct {
 func (c *Caveats) IterateCaveatSets() iter.Seq2[string, *StoreSet] {
 	return func(yield func(string, *StoreSet) bool) {
 		_ = yield("unverified", &c.Unverified) && yield("unallocated_replay", &c.UnallocatedReplay) &&
-			yield("uncompared", &c.Uncompared[0]) && yield("uncompared_2", &c.Uncompared[1])
+			yield("uncompared", &c.LeftOut[0].Uncompared) && yield("not_like_for_like", &c.LeftOut[0].NotLikeForLike) &&
+			yield("uncompared_2", &c.LeftOut[1].Uncompared) && yield("not_like_for_like_2", &c.LeftOut[1].NotLikeForLike)
 	}
 }

@@ -30,8 +30,11 @@ type Result struct {
 	// sets it, for readable exports and the dashboard. The Go client does not receive it.
 	HasUnboundedRows bool
 	// UnverifiedRows lists, ascending, the rows that have an unverified store-day. The index RowCount is the total.
-	// UnverifiedEarlierRows does so for the compared ranges. Like HasUnboundedRows, they do not reach the Go client.
-	UnverifiedRows, UnverifiedEarlierRows []int
+	// Like HasUnboundedRows and AwaitsReturns, it does not reach the Go client.
+	UnverifiedRows []int
+	// AwaitsReturns is set if the result has a change of returns by sale date, and the range's returns are still arriving.
+	// It needs Query.CoverageDetails.
+	AwaitsReturns bool
 	// From and To are the inclusive business dates that the result covers.
 	From, To      string
 	ChainRevision uint64

@@ -424,7 +424,9 @@ components:
             unverified: {$ref: "#/components/schemas/IDs"}
             unallocated_replay: {$ref: "#/components/schemas/IDs"}
             uncompared: {$ref: "#/components/schemas/IDs"}
+            not_like_for_like: {$ref: "#/components/schemas/IDs"}
             uncompared_2: {$ref: "#/components/schemas/IDs"}
+            not_like_for_like_2: {$ref: "#/components/schemas/IDs"}
             unverified_days: {$ref: "#/components/schemas/UnverifiedDays"}
             unverified_remedy: {type: string}
     UnverifiedDays:
@@ -477,7 +479,9 @@ components:
             unverified: {$ref: "#/components/schemas/StoreSet"}
             unallocated_replay: {$ref: "#/components/schemas/StoreSet"}
             uncompared: {$ref: "#/components/schemas/StoreSet"}
+            not_like_for_like: {$ref: "#/components/schemas/StoreSet"}
             uncompared_2: {$ref: "#/components/schemas/StoreSet"}
+            not_like_for_like_2: {$ref: "#/components/schemas/StoreSet"}
             unverified_days: {$ref: "#/components/schemas/UnverifiedDays"}
             unverified_remedy: {type: string}
         results: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
@@ -503,7 +507,7 @@ components:
           type: array
           items: {type: integer}
           description: >-
-            Present if a caveat makes returns by sale date inexact. It lists those rows; index row_count is the total.
+            Present if the range has an unverified store-day. It lists the rows that have one; index row_count is the total.
         row_count: {type: integer}
         dimensions: {type: object, additionalProperties: {type: array, items: {nullable: true}}}
         measures:
@@ -678,6 +682,14 @@ components:
               from: {$ref: "#/components/schemas/Date"}
               to: {$ref: "#/components/schemas/Date"}
               reason: {type: string}
+        unverified:
+          type: array
+          description: The latest 3 ranges of unverified days, ascending. They are not a problem.
+          items:
+            type: object
+            required: [from, to]
+            properties: {from: {$ref: "#/components/schemas/Date"}, to: {$ref: "#/components/schemas/Date"}}
+        has_earlier_unverified: {type: boolean, description: A query of the store names the earlier ranges.}
         catalog_format: {type: integer, description: The newest catalog format that the gateway has reported to read.}
         withheld_since: {type: string, format: date, description: The first date that may have sales which the gateway has not released.}
         restored_epoch: {type: integer, description: Identifies the restore while the store has the problem restored.}

@@ -47,6 +47,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	limitSendQueue(connection)
 	return &limitedConnection{Conn: connection, logger: l.logger}, nil
 }
 

@@ -103,13 +103,13 @@ func (p *page) waitForCount(selector string, expectedCount int) {
 	p.waitForValue(expression, fmt.Sprint("[", expectedCount, "]"))
 }
 
-// Each day's cell of 60.00 may belong to the compared hour: 123.20 / 172.00 is -28.4%, and 183.20 / 112.00 is +63.6%.
+// The earlier day's cell of 60.00 may belong to the compared hour. Today's hour may lack any withheld amount.
 func checkOpenDayChanges(p *page) {
 	p.openPage("range=today&region=north&location_level=store&bounds=shown")
-	p.waitForText("#total-sales", "Like for like ≈ +10.0% -28.4% to +63.6% Total change ≈ +10.0%")
-	p.waitForText(selectRow("location", "N1"), "≈ +10.0% -28.4% to +63.6%")
+	p.waitForText("#total-sales", "≥ 224.00 up to 344.00 Like for like ≈ +10.0% Total change ≈ +10.0%")
+	p.waitForText(selectRow("location", "N1"), "≈ +10.0% ≈ +10.0%")
 	p.waitForCount(".favorable, .unfavorable", 0)
-	requireSubstrings(p.t, p.downloadCSV("location"), "(like for like): lower bound", ",-28.37,63.57,",
+	requireSubstrings(p.t, p.downloadCSV("location"), "(like for like): lower bound", ",10.00,10.00,11.20,,,,,,,partial,",
 		",May lack folded amounts,")
 	p.openPage("from=2027-01-09&location_level=store")
 	p.waitForText("#total-sales", "Like for like 0.0% Total change 0.0%")
@@ -143,8 +143,10 @@ func checkHeatMapSigns(p *page) {
 }
 
 func checkShareSigns(p *page) {
+	p.openPage("from=2027-01-09&store=N1&series=table&bounds=shown")
+	p.waitForText("#series", "≥ 39.4% up to 60.6%")
 	p.openPage("range=today&store=N1&bounds=shown")
-	p.waitForText(selectRow("product", "bakery")+" [data-column=share]", "≥")
+	p.waitForText(selectRow("product", "bakery")+" [data-column=share]", "≈")
 	// A total is its own whole, whatever its bounds are.
 	p.openPage("range=today&region=north&department=bakery&bounds=shown")
 	p.waitForValue(`'[' + document.querySelector('#location tfoot [data-column=share]')?.innerText + ']'`, "[100.0%]")
@@ -156,27 +158,30 @@ func checkRankingByBounds(p *page) {
 	p.waitForValue(rankedIDs, "[skyr")
 	p.waitForText(selectRow("product", "skyr")+" [data-column=change] .favorable", "≥ +")
 	p.openPage("range=today&region=north&location_level=store&location_rank=gain")
+	p.waitForText(selectRow("location", "N1")+" [data-column=change] .neutral", "≈ +10.0%")
+	p.waitForCount("#location .uncertain", 0)
+	p.openPage("from=2027-01-09&region=north&category=kefir&location_level=store&location_rank=gain")
 	p.waitForText("#location", "No store is certainly rising", "2 with no certain direction")
 	p.click("#location summary")
-	p.waitForText(selectRow("location", "N1"), "≈ +10.0%")
+	p.waitForText(selectRow("location", "N1"), "Folded or zero")
 }
 
 func checkExcludedSales(p *page) {
 	p.openPage("from=2027-01-11&region=north")
 	p.waitForText("#coverage", "Complete")
 	p.waitForText("#total-sales", "618.00 Part in both periods This period 284.00")
-	p.waitForText("#comparison-note", "days with a late posting of over 2% of their baskets (see Oak Street)")
+	p.waitForText("#comparison-note", "Both periods leave out days of Oak Street.")
 	p.waitForValue(`/hour/.test(document.querySelector('#comparison-note').innerText)`, "false")
 	p.openPage("from=2027-01-11&region=north&control=control")
 	p.waitForText("#lift thead", "on 46.0% of sales")
 	p.openPage("from=2027-01-03")
 	p.waitForText("#total-sales", "not compared")
-	p.waitForText("#comparison-note", "days before a store began recording")
+	p.waitForText("#comparison-note", "Both periods leave out days of N1, Oak Street, Mill Park.")
 }
 
 func checkFoldedSide(p *page) {
 	p.openPage("range=today&store=S1")
-	p.waitForText("#total-sales", "Part in both periods This period Folded or zero A week earlier 60.00")
+	p.waitForText("#total-sales", "Part in both periods This period not known A week earlier 60.00")
 	p.waitForText("#comparison-note", "sales without an hour, of a day that is still open") // S1 withholds nothing.
 }
 

@@ -149,7 +149,7 @@ func checkReleasedURLs(p *page) {
 		"&heat_day=2024-01-30&heat_order=coverage&heat_page=0&coverage=open&coverage_search=oak&live=off")
 	p.waitForText("#series h2", "Net sales by day: North · Oak Street · Dairy · Prémium milk")
 	p.waitForText("#total-sales", "A year earlier")
-	p.waitForText("#location", "Oak Street ≥ 3,264.00")
+	p.waitForText("#location", "Oak Street ≈ 3,264.00")
 	p.waitForText("#heat", "Tue 30 Jan", "No store with a problem")
 	p.waitForText("#store-table tbody", "Oak Street N2 North")
 	p.waitForText("#live", "Paused")

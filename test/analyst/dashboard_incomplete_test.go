@@ -33,7 +33,8 @@ func checkExportedAbsences(p *page) {
 	p.waitForText("#location", "NEW Behind Not received", "OFF Behind Not received")
 	content := p.downloadCSV("location")
 	requireSubstrings(p.t, content, ",partial,Closed,,complete,", ",partial,Not received; Nothing received,",
-		",partial,Not received; Nothing received since 2027-01-06T00:00:00Z,,partial,Category: </script><i>Bread</i>")
+		",partial,Not received; Nothing received since 2027-01-06 00:00 store time,,partial,"+
+			"Category: </script><i>Bread</i>")
 	if strings.Contains(content, "olded or zero") {
 		p.t.Errorf("a store without a row is called folded:\n%s", content)
 	}
@@ -64,7 +65,7 @@ func checkExportedRowStatuses(p *page) {
 
 	p.openPage(incompleteRange + "&heat_day=2027-01-05")
 	requireSubstrings(p.t, p.downloadCSV("heat"), "\nS00,S00,9,112.00,112.00,112.00,partial,All received,,complete,",
-		"\nGAP,GAP,9,112.00,112.00,112.00,partial,Gap from 2027-01-05 to 2027-01-05 (rejected transactions),,partial,")
+		"\nGAP,GAP,9,112.00,,,partial,Gap from 2027-01-05 to 2027-01-05 (rejected transactions),,partial,")
 }
 
 func checkHeatMapPages(p *page) {

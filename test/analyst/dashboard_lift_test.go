@@ -17,6 +17,9 @@ func checkLiftExport(p *page) {
 		"Control % change from 7 days earlier (like for like),Lift (%),Lift (%): lower bound,Lift (%): upper bound,",
 		"\nSales,4139.52,32.00,6406.40,10.00,20.00,20.00,20.00,complete,All received,,complete,Store group: Promotion,",
 		"\nFootfall,896.00,0.00,1664.00,0.00,0.00,", "\nAverage basket,4.62,32.00,3.85,10.00,20.00,")
+	// Last week's returns are still arriving, so the page and the file give their lift, and neither side's change.
+	p.waitForText("#lift [data-id=net]", "4,139.52 – 6,366.80 – +20.7%")
+	requireSubstrings(p.t, content, "\nNet sales,4139.52,,6366.80,,20.75,")
 
 	// The server selects the control stores as the page does. 1.1 / 1.32 is 0.8333.
 	for search, expected := range map[string][2]string{

@@ -23,9 +23,11 @@ func TestReadableExports(t *testing.T) {
 	basic := []string{"Authorization", "Basic " + base64.StdEncoding.EncodeToString([]byte("ann:"+f.AnalystToken))}
 	for parameters, expected := range map[string]string{
 		"range=yesterday&group_by=store&store=S1,N2&columns=sales_cents,sales_cents_change_bp&compare-days=7": `
-Store,Store ID,Sales,Sales % change from 7 days earlier (like for like),Report status,Coverage note,Row status,Selection
-Oak Street,N2,492.80,10.00,partial,All received,complete,"Store: Mill Park, Oak Street"
-Mill Park,S1,,,partial,Not received; Nothing received since 2027-01-08T00:00:00Z,partial,"Store: Mill Park, Oak Street"
+Store,Store ID,Sales,Sales % change from 7 days earlier (like for like),Report status,Coverage note,` +
+			`Row status,Selection,Comparison note
+Oak Street,N2,492.80,10.00,partial,All received,complete,"Store: Mill Park, Oak Street",
+Mill Park,S1,,,partial,Not received; Nothing received since 2027-01-08 00:00 store time,partial,` +
+			`"Store: Mill Park, Oak Street",The comparison with 7 days earlier leaves out days of S1
 `,
 		"from=2027-01-07&group_by=category&measures=sales_cents&order_by=-sales_cents": `
 Category,Category ID,Sales,Report status,Coverage note,Folding note,Row status

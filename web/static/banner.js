@@ -3,14 +3,13 @@
 import { getName, searchMembers } from './catalog.js';
 import { SearchBox, StoreBadge } from './controls.js';
 import { compareSeverity, describeStoreCoverage, formatStoreNames, hasProblem, selectStores } from './coverage.js';
-import { formatDay, formatHour } from './dates.js';
+import { formatDay, formatHour, formatRange } from './dates.js';
 import { needsSign } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { formatCount, formatInteger, formatShare, MEASURES, readFigure } from './measures.js';
 
 const MAX_TABLE_ROWS = 200;
-const UNVERIFIED_NOTE = 'Not verified against till totals.';
 
 /** @type {(matches: StoreCoverage[], description: string, topic?: string) => Markup} */
 function renderStores(matches, description, topic) {
@@ -39,6 +38,7 @@ function listCauses(stores, { no_data_before: firstDay }) {
     renderStores(selectStores(stores, 'gap'), 'with days that may lack sales'),
     renderStores(startedLater, 'started recording later'),
     renderStores(selectStores(stores, 'cleared'), 'with days that the operator has accepted as they are'),
+    renderStores(selectStores(stores, 'replayed'), 'with resent sales that have no hour or category', 'replayed'),
     renderStores(selectStores(stores, 'posted_late'), 'with a few sales posted on a later day', 'posted_late'),
   ].filter(Boolean);
 }
@@ -52,6 +52,19 @@ function describeProgress(stores) {
   if (!hours[0]) return 'These dates have not ended.';
   const laterZones = hours.length > 1 ? `, and to ${hours[hours.length - 1].slice(11)}:00 in the east` : '';
   return `In progress: sales up to ${formatHour(hours[0])} store time${laterZones}.`;
+}
+
+/**
+ * Names the days only if the stores share one range. The table of stores has the others.
+ * @param {StoreCoverage[]} stores
+ */
+function describeUnverified(stores) {
+  const [days] = stores[0].unverifiedDays ?? [];
+  const isShared = stores.every((entry) =>
+    entry.unverifiedDays?.every(({ from, to }) => from === days.from && to === days.to),
+  );
+  const dates = isShared ? formatRange(days) : 'some days';
+  return `Not yet checked against till totals: ${formatStoreNames(stores)}, ${dates}.`;
 }
 
 /** @param {PanelProps} props */
@@ -86,7 +99,7 @@ function StoreTable({ stores, catalog, view, updateView }) {
 /** @param {PanelProps} props */
 export function CoverageBanner(props) {
   const {
-    results: { totals, series },
+    results: { totals },
     stores,
     scope,
     view,
@@ -97,7 +110,9 @@ export function CoverageBanner(props) {
   const openCount = stores.filter((entry) => !hasProblem(entry) && entry.states.includes('withholding')).length;
   const hasStarted = stores.some((entry) => entry.missingFrom > scope.from);
   const causes = listCauses(stores, totals);
-  const foldedReason = openCount > 0 ? ' yet, for privacy. More detail comes when a day closes.' : ', for privacy.';
+  const unverified = selectStores(stores, 'unverified');
+  const cause = selectStores(stores, 'replayed').length > 0 ? 'for privacy or after a data loss' : 'for privacy';
+  const foldedReason = openCount > 0 ? ` yet, ${cause}. More detail comes when a day closes.` : `, ${cause}.`;
   const salesField = { measure: MEASURES.sales };
   const mayLackSales = scope.hasProductFilter && needsSign(readFigure(totals.total, salesField), salesField);
   const hasSaleDateReturns = view.options.refund_basis === 'sale_date' && MEASURES[view.options.measure].hasReturns;
@@ -108,7 +123,7 @@ export function CoverageBanner(props) {
     totals.has_ended && openCount > 0 && [`A day is still open in ${formatCount(openCount, 'store')}.`, 'withholding'],
     sales && foldedSales && [`${formatShare(foldedSales / sales)} of sales have no category${foldedReason}`, 'folded'],
     mayLackSales && ['Folded sales may also belong to these products.', 'bounds'],
-    (totals.unverified_rows ?? series.unverified_rows) && [UNVERIFIED_NOTE],
+    unverified.length > 0 && [describeUnverified(unverified), 'unverified'],
     pendingCount > 0 && [`Returns of any sale date may be unsent in ${formatCount(pendingCount, 'store')}.`],
   ].filter(Array.isArray);
   const statusText = totals.status === 'complete' ? 'Complete' : 'Partial';

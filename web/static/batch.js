@@ -5,6 +5,9 @@ import { getFirstHour, getLocalHour } from './dates.js';
 import { getColumnName, MEASURES } from './measures.js';
 import { compileRefinement } from './precision.js';
 
+/** @type {LeftOutSet[]} */
+const LEFT_OUT_SETS = ['uncompared', 'not_like_for_like', 'uncompared_2', 'not_like_for_like_2'];
+
 /** @param {StoreSet} ranges */
 function* iterateCodes(ranges) {
   for (const [first, last] of ranges) {
@@ -13,12 +16,12 @@ function* iterateCodes(ranges) {
 }
 
 /**
- * Gives null bounds to a statistic of each measure with returns that has a value in row.
+ * Gives null bounds to a statistic of each measure that has a value in row.
  * @type {(row: Row, statistic: string) => void}
  */
-function removeReturnBounds(row, statistic) {
+function removeBounds(row, statistic) {
   for (const measure of Object.values(MEASURES)) {
-    if (!measure.hasReturns || typeof row[getColumnName({ measure, statistic })] !== 'number') continue;
+    if (typeof row[getColumnName({ measure, statistic })] !== 'number') continue;
     for (const bound of ['_low', '_high']) row[getColumnName({ measure, statistic }, bound)] = null;
   }
 }
@@ -35,9 +38,14 @@ function decodeResult(reply, query) {
   // The API bounds a share's dividend and divisor independently. In the total they are one figure.
   const totalEntries = Object.entries(reply.total).filter(([name]) => !/_share_bp_(low|high)$/.test(name));
   const total = refineRow(Object.fromEntries(totalEntries));
-  for (const index of reply.unverified_rows ?? []) removeReturnBounds(rows[index]?.row ?? total, '');
+  for (const index of reply.unverified_rows ?? []) removeBounds(rows[index]?.row ?? total, '');
   if (reply.unverified_rows?.includes(rows.length)) {
-    for (const { row } of rows) removeReturnBounds(row, '_share_bp');
+    for (const { row } of rows) removeBounds(row, '_share_bp');
+  }
+  // A table shows the return rate beside any measure, so no absence explains one whose returns are all withheld.
+  const withholdsReturns = reply.status === 'partial' && reply.pending_return_store_count > 0;
+  for (const row of withholdsReturns ? [total, ...rows.map(({ row }) => row)] : []) {
+    if (row.return_rate_bp === 0) Object.assign(row, { return_rate_bp_low: null, return_rate_bp_high: null });
   }
   return { ...reply, total, query, rows };
 }
@@ -87,8 +95,18 @@ function decodeStores({ store_ids, stores, versions, coverage }, catalog, throug
       for (const entry of addState(gap.stores, state)) entry.gaps.push(gap);
     }
   }
+  const unverifiedDays = Map.groupBy(coverage.unverified_days ?? [], ({ store }) => store);
+  for (const entry of addState(coverage.unverified ?? [], 'unverified')) {
+    entry.unverifiedDays = unverifiedDays.get(entry.store.id);
+  }
+  addState(coverage.unallocated_replay ?? [], 'replayed');
   addState(coverage.posted_late, 'posted_late');
   addState(coverage.withholding, 'withholding');
+  for (const name of LEFT_OUT_SETS) {
+    for (const code of iterateCodes(coverage[name] ?? [])) {
+      entries[code].leftOutSets = [...(entries[code].leftOutSets ?? []), name];
+    }
+  }
   // A store that has sent nothing and is in no list is not expected, such as one that a mistyped id created.
   return entries.filter(({ version, states }) => version !== 0 || states.length > 0);
 }

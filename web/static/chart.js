@@ -2,7 +2,7 @@
 
 import { useLayoutEffect, useRef, useState } from 'preact/hooks';
 import uPlot from 'uplot';
-import { Absence, FieldText, hasAmount, isUnprovenReturnZero } from './figures.js';
+import { Absence, FieldText, hasAmount } from './figures.js';
 import { html } from './html.js';
 import { formatCompact, formatCount, formatInteger, getUncomparedShare, isBounded, readFigure } from './measures.js';
 import { ComparisonLines } from './totals.js';
@@ -74,9 +74,8 @@ function createHatchPattern(plot) {
  */
 export function classifyBand(point, measure) {
   if (getPlottedValue(point, { measure }) !== null) return '';
-  if (isUnprovenReturnZero(readFigure(point.row ?? {}, { measure }), measure)) return 'missing';
   if (hasAmount(point.row, measure) || point.absence === 'folded') return 'folded';
-  return point.missingCount > 0 || point.absence === 'cleared' ? 'missing' : '';
+  return point.missingCount > 0 || ['cleared', 'unverified'].includes(point.absence) ? 'missing' : '';
 }
 
 /** @type {(plot: uPlot, points: Point[], measure: Measure) => void} */
@@ -166,7 +165,8 @@ function Tooltip({ point, position, scope: { measure, comparisons } }) {
     : html`<${Absence} reason=${point.absence} measure=${measure} />`;
   const hasReports = hasAmount(row, measure) || missingCount < storeCount || storeCount === 0;
   const missingText = `${formatInteger(missingCount)} of ${formatCount(storeCount, 'store')} incomplete`;
-  const lines = comparisons.map((comparison) => html`<${ComparisonLines} ...${{ row, measure, comparison }} />`);
+  const lineProps = { row, measure, partialComparisons: point.partialComparisons };
+  const lines = comparisons.map((comparison) => html`<${ComparisonLines} ...${lineProps} comparison=${comparison} />`);
   return html`<div class=${`tooltip card ${position > 0.5 ? 'left' : ''}`} style=${{ '--position': position }}>
     <span class="muted">${point.title}</span>
     <strong>${value}</strong>

@@ -14,6 +14,8 @@ export const STORE_STATES = {
   gap: 'May lack sales',
   unrecorded: 'Started later',
   cleared: 'Gap cleared',
+  unverified: 'Unverified',
+  replayed: 'Lacks categories',
   posted_late: 'Posted late',
   withholding: 'Day still open',
   current: 'Up to date',
@@ -52,6 +54,8 @@ export const ABSENCES = {
   folded: 'Folded or zero',
   cleared: 'Lost or zero',
   moved: 'Posted late or zero',
+  unverified: 'Unknown or zero',
+  unreleased: 'Not released yet',
   zero: '0',
   closed: 'Closed',
 };
@@ -69,7 +73,9 @@ export function classifyStore(entry, range, firstHour = getFirstHour(range.from,
   if (gap?.reason === 'before_recording') return 'unrecorded';
   if (gap || entry.missingFrom <= firstHour) return 'missing';
   // Clearing a silence accepts that nothing was sold. Clearing any other gap accepts a loss.
-  return entry.gaps.some((loss) => loss.reason === 'cleared' && overlapsRange(loss, range)) ? 'cleared' : 'zero';
+  if (entry.gaps.some((loss) => loss.reason === 'cleared' && overlapsRange(loss, range))) return 'cleared';
+  const isUnverified = entry.unverifiedDays?.some((days) => overlapsRange(days, range));
+  return (isUnverified ?? entry.states.includes('unverified')) ? 'unverified' : 'zero';
 }
 
 /**
@@ -92,6 +98,17 @@ export const UNAVAILABLE_CAUSE =
 /** @type {(stores: StoreCoverage[], state: string) => StoreCoverage[]} */
 export const selectStores = (stores, state) => stores.filter(({ states }) => states.includes(state));
 
+/**
+ * Returns the stores of which a comparison leaves out a day. setName is a LeftOutSet without its suffix.
+ * @type {(stores: StoreCoverage[], comparison: Comparison, setName?: string) => StoreCoverage[]}
+ */
+export const selectLeftOutStores = (stores, { suffix }, setName = 'uncompared') =>
+  stores.filter(({ leftOutSets }) => leftOutSets?.includes(setName + suffix));
+
+/** @type {(stores: StoreCoverage[], scope: Scope) => Comparison[]} Returns those that leave out a day of a store. */
+export const listPartialComparisons = (stores, { comparisons }) =>
+  comparisons.filter((comparison) => selectLeftOutStores(stores, comparison).length > 0);
+
 const MAX_NAMED_STORES = 3;
 
 /** @param {StoreCoverage[]} stores */
@@ -102,12 +119,15 @@ export function formatStoreNames(stores) {
 }
 
 /** @param {StoreCoverage} entry */
-export function describeStoreCoverage({ states, missingFrom, gaps }) {
+export function describeStoreCoverage({ states, missingFrom, gaps, unverifiedDays }) {
   const behindText = missingFrom ? `nothing since ${formatHour(missingFrom)} store time` : 'nothing received yet';
   return [
     states.includes('unavailable') && `Every figure leaves it out. ${UNAVAILABLE_CAUSE}`,
     states.includes('behind') && behindText,
     ...gaps.map((gap) => `${gap.reason.replaceAll('_', ' ')}: ${formatRange(gap)}`),
+    states.includes('unverified') &&
+      `needs till totals for ${unverifiedDays?.map(formatRange).join(', ') ?? 'some days'}`,
+    states.includes('replayed') && 'sales that were resent after a data loss have no hour or category',
     states.includes('posted_late') && 'some sales count on another day than their own',
     states.includes('withholding') && 'sends its last sales when the day closes',
   ]

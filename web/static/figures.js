@@ -2,7 +2,15 @@
 
 import { ABSENCES } from './coverage.js';
 import { html } from './html.js';
-import { BASIS_POINTS, formatExact, formatField, getProvenSign, isBounded, readFigure } from './measures.js';
+import {
+  BASIS_POINTS,
+  formatExact,
+  formatField,
+  getProvenSign,
+  isBounded,
+  lacksBounds,
+  readFigure,
+} from './measures.js';
 
 /** A change of under 5 basis points is printed as 0.0%. */
 const MIN_COLORED_CHANGE = 5;
@@ -65,7 +73,7 @@ function classifyFigure({ low, high }, { measure, statistic }) {
 }
 
 /**
- * Reports whether a figure with returns is 0 and has no bounds. A store's lost records can cause that, without folding.
+ * Reports whether a figure with returns is 0 and has no bounds. An unverified day causes that, without folding.
  * @type {(figure: Figure, measure: Measure) => boolean}
  */
 export const isUnprovenReturnZero = ({ value, low, high }, { hasReturns }) =>
@@ -111,7 +119,7 @@ export const FieldText = ({ row, ...props }) =>
  */
 export function hasAmount(row, measure) {
   const figure = readFigure(row ?? {}, { measure });
-  return Boolean(figure.value) || isBounded(figure);
+  return Boolean(figure.value) || (isBounded(figure) && !lacksBounds(figure));
 }
 
 /**
@@ -120,7 +128,8 @@ export function hasAmount(row, measure) {
  */
 export function checkZero(absence, row, measure) {
   const isAlwaysDefined = !measure.isRatio && !measure.countsBaskets;
-  return absence === 'zero' && isAlwaysDefined && row?.[measure.column] === null ? 'folded' : absence;
+  const isUnproven = row?.[measure.column] !== undefined && lacksBounds(readFigure(row, { measure }));
+  return absence === 'zero' && isAlwaysDefined && isUnproven ? 'folded' : absence;
 }
 
 /** @typedef {{ id: string, header: Markup, row?: Row, getAbsence: () => string, isSelected?: boolean }} TableItem */
@@ -148,7 +157,7 @@ export function FigureTable({ scope, label, columns, items, footerItems, order, 
   function renderItem({ id, header, row, getAbsence, isSelected }) {
     const reason = hasAmount(row, measure) ? '' : checkZero(getAbsence(), row, measure);
     // A store that was shut, or sold nothing, still has a true change.
-    const hasFigures = row && ['', 'zero', 'moved', 'closed'].includes(reason);
+    const hasFigures = row && ['', 'zero', 'moved', 'unverified', 'closed'].includes(reason);
     const cells = columns.map((field) => hasFigures && html`<${FieldText} ...${{ row, field, showsBounds }} />`);
     if (reason && (reason !== 'zero' || !row)) cells[0] = html`<${Absence} reason=${reason} measure=${measure} />`;
     const style = { '--share': Math.max(row?.[measure.column] ?? 0, 0) / maxValue };

@@ -19,13 +19,15 @@ const buildGlossary = (minShoppers) => ({
     'The signs ≥, ≤ and ≈',
     `Folded sales may belong to this figure, so the true one is at least (≥), at most (≤) or on either side of (≈) the
     one shown. A figure without a sign is exact, or its bounds are at most 2% apart. "Show bounds" prints the lowest and
-    highest that it can be. A change has a color only if its direction is certain.`,
+    highest that it can be. A change has a color only if its direction is certain. While a day is open, missing or
+    unverified, a figure has no bounds, and a change is gray with ≈.`,
   ],
   change: [
     'Like for like and total change',
     `Like for like compares only the stores and hours that traded and reported in both periods. Total change also
     includes openings, closings and shut days. Both leave out, in both periods, the hours that a store has yet to send,
-    its days before it began recording, and its days with lost sales or a late posting of over 2% of the baskets.
+    its days before it began recording, and its days with lost or resent sales or a late posting of over 2% of the
+    baskets.
     So where a card shows "Part in both periods", the total change is that part's, and not the large figure's.`,
   ],
   own_days: [
@@ -52,6 +54,17 @@ const buildGlossary = (minShoppers) => ({
     'A store holds back a little of each day to protect privacy, and sends it when the day closes the next morning.',
   ],
   posted_late: ['Posted late', 'A few sales reached the store after their day had closed, and count on a later day.'],
+  unverified: [
+    'Unverified',
+    `After a restart, a data loss, a first day or an import, a store cannot tell whether it has every receipt. Its
+    figures are shown and compared, with ≈. They become exact when the operator sends the tills' daily totals, after
+    resending the receipts if data was lost. The banner's list of stores has the days.`,
+  ],
+  replayed: [
+    'Resent sales',
+    `Sales that were resent after a data loss count in the store's total for the day, but without their hour or
+    category. That would look like a fall, so comparisons leave the day out.`,
+  ],
   lift: ['Lift', 'How much more the test stores grew than the control stores, like for like.'],
 });
 

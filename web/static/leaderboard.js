@@ -21,7 +21,7 @@ import {
   formatCount,
   formatInteger,
   formatShare,
-  getProvenSign,
+  getRankedSign,
   isBounded,
   readFigure,
 } from './measures.js';
@@ -115,15 +115,16 @@ function BoardTable(props) {
       onClick=${() => selectMember(props, level, id)}>
       <span>${getName(catalog, level, id)}</span>${isLocation && renderProblems(entries, level)}
     </button>`;
-    const productAbsence = ['zero', 'moved'].includes(sharedAbsence) && rows.has(null) ? 'folded' : sharedAbsence;
+    const productAbsence =
+      ['zero', 'moved', 'unverified'].includes(sharedAbsence) && rows.has(null) ? 'folded' : sharedAbsence;
     const getAbsence = () => (isLocation ? classifyAbsence(entries, result) : productAbsence);
     return { id, header, row, getAbsence, isSelected };
   }
   /** @param {(change: Figure) => boolean} isListed */
   const listItems = (isListed) =>
     [...rows].flatMap(([id, row]) => (id && isListed(readFigure(row ?? {}, sortColumn)) ? buildItem(id, row) : []));
-  const items = listItems((change) => rank === 'value' || getProvenSign(change) === (rank === 'gain' ? 1 : -1));
-  const uncertainItems = listItems((change) => rank !== 'value' && isBounded(change) && !getProvenSign(change));
+  const items = listItems((change) => rank === 'value' || getRankedSign(change) === (rank === 'gain' ? 1 : -1));
+  const uncertainItems = listItems((change) => rank !== 'value' && isBounded(change) && !getRankedSign(change));
   const tableProps = { scope, label: capitalizeText(levelName), columns: board.columns };
   const showMore = () => updateView({ store_limit: String(result.rows.length * STORE_LIMIT_FACTOR) });
   const moreButton = isTruncated && html`<button class="more" onClick=${showMore}>Show more stores</button>`;

@@ -2,13 +2,13 @@
 
 import { compileFilter, formatFilter, getName, LOCATIONS, pickDimensions, pickHierarchy } from './catalog.js';
 import { Alert, Panel } from './controls.js';
-import { classifyAbsence, hasProblem, isExpected } from './coverage.js';
-import { Absence, FieldText, FigureText, hasAmount } from './figures.js';
+import { classifyAbsence, formatStoreNames, hasProblem, isExpected } from './coverage.js';
+import { Absence, checkZero, FieldText, FigureText, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { BASIS_POINTS, formatCount, MEASURES, readFigure } from './measures.js';
 import { awaitsReturns, getControlFilter } from './queries.js';
-import { formatComparedShare } from './totals.js';
+import { formatComparedShare, hasOnlyUnreleasedReturns } from './totals.js';
 
 /**
  * Returns the ratio of two growth factors as a change. All three are in basis points. The export has the same formula
@@ -53,10 +53,16 @@ function LiftTable({ results: { totals, control }, scope, catalog, stores, batch
     };
     // Returns that are still arriving lower both changes alike, which cancels only in the lift.
     const hasChange = !measure.hasReturns || !awaitsReturns(scope, catalog);
+    /** @type {(result: Result, entries: StoreCoverage[]) => Markup} */
+    function renderValue(result, entries) {
+      const reason = hasAmount(result.total, MEASURES.sales)
+        ? hasOnlyUnreleasedReturns(result, measure, catalog) && 'unreleased'
+        : checkZero(classifyAbsence(entries, result), result.total, MEASURES.sales);
+      if (reason) return html`<${Absence} reason=${reason} measure=${measure} />`;
+      return html`<${FieldText} row=${result.total} field=${{ measure }} showsBounds=${showsBounds} />`;
+    }
     const cells = sides.flatMap(({ result, entries }) => [
-      hasAmount(result.total, MEASURES.sales)
-        ? html`<${FieldText} row=${result.total} field=${{ measure }} showsBounds=${showsBounds} />`
-        : html`<${Absence} reason=${classifyAbsence(entries, result)} measure=${measure} />`,
+      renderValue(result, entries),
       html`<${FieldText} row=${hasChange ? result.total : {}} field=${field} showsBounds=${showsBounds} />`,
     ]);
     return html`<tr key=${name} data-id=${name}>
@@ -69,12 +75,15 @@ function LiftTable({ results: { totals, control }, scope, catalog, stores, batch
   function renderHeaders({ name, result, entries, filter }) {
     const share = formatComparedShare(result.total, comparison);
     const problemCount = entries.filter(hasProblem).length;
+    const leftOut = entries.filter(({ leftOutSets }) => leftOutSets?.some((setName) => !setName.endsWith('_2')));
     return html`<th class="number">
         ${name}, ${formatCount(entries.length, 'store')}
         ${problemCount > 0 && html` <span class="badge behind">${problemCount} incomplete</span>`}
         <p class="note">${formatFilter(catalog, pickHierarchy(filter, LOCATIONS))}</p>
       </th>
-      <th class="number">Like for like${share && html`<p class="note">on ${share} of sales</p>`}</th>`;
+      <th class="number">Like for like${share && html`<p class="note">on ${share} of sales</p>`}
+        ${leftOut.length > 0 && html`<p class="note">without days of ${formatStoreNames(leftOut)}</p>`}
+      </th>`;
   }
   return html`<div class="scroll"><table class="ruled">
     <thead><tr>

@@ -54,6 +54,15 @@ export function readFigure(row, field) {
 /** @param {Figure} figure */
 export const isBounded = ({ value, low, high }) => low !== value || high !== value;
 
+/** @param {Figure} figure */
+export const lacksBounds = ({ low, high }) => low === null && high === null;
+
+/**
+ * Returns the direction by which a ranking lists a change: the proven one or, without any bound, that of the value.
+ * @param {Figure} figure
+ */
+export const getRankedSign = (figure) => (lacksBounds(figure) ? Math.sign(figure.value ?? 0) : getProvenSign(figure));
+
 /**
  * Returns 1 or -1 if the bounds prove that a change is a rise or a fall, and otherwise 0.
  * @param {Figure} figure

@@ -2,6 +2,14 @@
 
 const DAY_MS = 86_400_000;
 const MAX_PREDICTOR = 2 ** 50;
+const CAVEAT_SETS = [
+  'unverified',
+  'unallocated_replay',
+  'uncompared',
+  'not_like_for_like',
+  'uncompared_2',
+  'not_like_for_like_2',
+];
 
 /** @typedef {(number | null)[]} Integers */
 
@@ -127,7 +135,7 @@ function unpackResult({ packed_dimensions, packed_measures, ...scalars }) {
  */
 export function unpackBatch(reply) {
   if (!('packed_stores' in reply)) return reply;
-  const { packed_stores, gap_reasons, results, ...chain } = reply;
+  const { packed_stores, packed_caveats, coverage, gap_reasons, results, ...chain } = reply;
   const reader = new Reader(packed_stores);
   const [stores, behind, withholding, posted_late, unavailable] = Array.from({ length: 5 }, () =>
     reader.readStoreSet(),
@@ -136,11 +144,14 @@ export function unpackBatch(reply) {
   const behind_since = reader
     .readIntegers(countStores(behind))
     .map((seconds) => (seconds ? new Date(seconds * 1000).toISOString().replace('.000', '') : null));
+  const caveatReader = new Reader(packed_caveats ?? '');
+  const caveats = packed_caveats && Object.fromEntries(CAVEAT_SETS.map((name) => [name, caveatReader.readStoreSet()]));
+  const gaps = readGaps(reader, gap_reasons);
   return {
     ...chain,
     stores,
     versions,
-    coverage: { behind, behind_since, withholding, posted_late, unavailable, gaps: readGaps(reader, gap_reasons) },
+    coverage: { ...coverage, ...caveats, behind, behind_since, withholding, posted_late, unavailable, gaps },
     results: results.map((result) => ('packed_measures' in result ? unpackResult(result) : result)),
   };
 }

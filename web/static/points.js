@@ -1,6 +1,6 @@
 // The points of the time series.
 
-import { ABSENCES, classifyStore } from './coverage.js';
+import { ABSENCES, classifyStore, listPartialComparisons } from './coverage.js';
 import {
   addDays,
   formatHour,
@@ -23,13 +23,14 @@ import { getBucket, getWeekdayIndex } from './grains.js';
  * @type {(stores: StoreCoverage[], range: DayRange) => StoreCoverage[][]}
  */
 function listCohorts(stores, range) {
-  const cohorts = Map.groupBy(stores, ({ store, version, states, missingFrom, gaps }) => {
+  const cohorts = Map.groupBy(stores, ({ store, version, states, missingFrom, gaps, unverifiedDays }) => {
     // Dates outside range are left out of the key: nearly every store has its own opening date.
     const opened = store.opened && store.opened > range.from ? store.opened : '';
     const closed = store.closed && store.closed < range.to ? store.closed : '';
     let key = `${version === null} ${states.includes('behind')} ${missingFrom} ${store.start_hour} ${opened} ${closed}`;
     for (const { from, start_hour } of store.calendar ?? []) key += ` ${from}${start_hour}`;
     for (const { from, to, reason } of gaps) key += ` ${from}${to}${reason}`;
+    if (states.includes('unverified')) key += ` unverified ${unverifiedDays?.map(({ from, to }) => from + to)}`;
     for (const closure of [...(store.closures ?? []), ...(store.weekly_closures ?? [])]) {
       if (overlapsRange(closure, range)) key += ` ${closure.from}${closure.to}${closure.weekday}`;
     }
@@ -57,7 +58,7 @@ function measureCoverage(cohorts, day, hour) {
   }
   const missingCount = counts.unavailable + counts.missing + counts.unrecorded;
   const absence = Object.keys(counts).find((reason) => counts[reason] > 0) ?? 'closed';
-  return { missingCount, storeCount: missingCount + counts.cleared + counts.zero, absence };
+  return { missingCount, storeCount: missingCount + counts.cleared + counts.unverified + counts.zero, absence };
 }
 
 /** @type {(scope: Scope, cohorts: StoreCoverage[][]) => Point[]} */
@@ -112,12 +113,18 @@ export function listPoints({ results: { series }, stores, scope, catalog }) {
   // A late posting takes sales from a day, and the reply does not say from which.
   const canBeMoved = stores.some(({ states }) => states.includes('posted_late'));
   const points = scope.grain === 'hour' ? listHours(scope, cohorts) : listBuckets(scope, cohorts, catalog);
+  const partialComparisons = listPartialComparisons(stores, scope);
   return points.map((point) => {
     const row = rows.get(point.label);
     // An hour that no store has reported still has a row of bounds if its day has a folded cell.
     const isUnreported = point.missingCount >= Math.max(point.storeCount, 1) && !row?.[scope.measure.column];
     const reportedAbsence = canBeMoved && point.absence === 'zero' ? 'moved' : point.absence;
     const absence = canBeFolded && point.missingCount < point.storeCount / 2 ? 'folded' : reportedAbsence;
-    return { ...point, row: isUnreported ? undefined : row, absence: checkZero(absence, row, scope.measure) };
+    return {
+      ...point,
+      partialComparisons,
+      row: isUnreported ? undefined : row,
+      absence: checkZero(absence, row, scope.measure),
+    };
   });
 }

@@ -132,6 +132,7 @@ export function resolveBoard(scope, catalog, hierarchy) {
   const sortColumn = columns.find(({ id }) => id === sort.replace(/^-/, '')) ?? columns[0];
   const isAscending = sort === sortColumn.id;
   // A ranking follows the change that the bounds prove, which exists even where the change itself is null.
+  // The aggregator ranks a change without any bound by its value.
   const sortBound = { gain: '_low', loss: '_high' }[rank] ?? '';
   return {
     level,

@@ -22,6 +22,7 @@ const EMPTY_MESSAGES = {
   folded: 'Too few shoppers so far to show anything.',
   cleared: 'Nothing counts on these dates. Their sales, if any, were lost, and the operator has accepted that.',
   moved: 'Nothing counts on these dates. Their sales, if any, were posted on another day.',
+  unverified: 'Nothing was recorded on these dates, which are not yet checked against till totals.',
   zero: 'Nothing was recorded on these dates.',
   closed: 'Closed on these dates.',
 };

@@ -51,6 +51,7 @@ const timeFormat = new Intl.DateTimeFormat('en-GB', { dateStyle: 'medium', timeS
 /**
  * @typedef {{ store: string, name?: string, region: string, problems: string[], connected: boolean, version: number,
  *   last_contact?: string, released_through?: string, software?: string, gaps: StoreGap[], unfinished?: DayRange,
+ *   unverified?: DayRange[], has_earlier_unverified?: boolean,
  *   certificate?: { expiry: string, self_renewing: boolean, renewal_error?: string } }} StoreHealth
  */
 /** @typedef {{ stores: StoreHealth[], unreachable_aggregators: string[] }} StoreList */
@@ -91,6 +92,16 @@ function ClearingStep({ health: { store, connected }, catalog, onClear, days, ga
     <button onClick=${() => onClear(gap)}>Clear</button></p>`;
 }
 
+/** @param {{ health: StoreHealth }} props */
+function UnverifiedDays({ health: { unverified, has_earlier_unverified } }) {
+  if (!unverified) return null;
+  return html`<div class="problem">
+    <span class="badge">Unverified</span> ${unverified.map(formatRange).join(', ')}
+    ${has_earlier_unverified && ', and earlier days'}
+    <p class="note">Send the tills' control totals of these days, after a replay if data was lost.</p>
+  </div>`;
+}
+
 /** @param {RowProps} props */
 function StoreState(props) {
   const { problems, gaps, connected, unfinished } = props.health;
@@ -125,7 +136,7 @@ function StoreRow(props) {
   return html`<tr data-store=${health.store}>
     <th scope="row">${health.store} <span class="muted">${health.name}</span>
       <p class="note">${getName(catalog, 'region', health.region)}</p></th>
-    <td><${StoreState} ...${props} /></td>
+    <td><${StoreState} ...${props} /><${UnverifiedDays} ...${props} /></td>
     ${details.map((detail, index) => html`<td data-label=${DETAILS[index]}>${detail}</td>`)}
   </tr>`;
 }

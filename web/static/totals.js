@@ -1,8 +1,14 @@
 // One card per measure. A click selects the measure for all panels.
 
-import { classifyAbsence, formatStoreNames, selectStores } from './coverage.js';
-import { formatRange } from './dates.js';
-import { Absence, FieldText, hasAmount } from './figures.js';
+import {
+  classifyAbsence,
+  formatStoreNames,
+  listPartialComparisons,
+  selectLeftOutStores,
+  selectStores,
+} from './coverage.js';
+import { addDays, formatRange } from './dates.js';
+import { Absence, checkZero, FieldText, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import { capitalizeText, formatShare, getUncomparedShare, isBounded, MEASURES, readFigure } from './measures.js';
@@ -11,13 +17,6 @@ import { awaitsReturns } from './queries.js';
 /** A like-for-like change that covers at least this share of sales needs no caveat. */
 const WHOLE_SHARE = 0.9995;
 const OPEN_DAY_TIMES = 'unfinished hours, and sales without an hour, of a day that is still open';
-/** @type {Record<string, string>} What a comparison leaves out of a store in each state. */
-const EXCLUDED_TIMES = {
-  behind: 'hours that a store has yet to send',
-  gap: 'days that have lost sales',
-  cleared: 'days whose loss the operator has accepted',
-  posted_late: 'days with a late posting of over 2% of their baskets',
-};
 const SALE_DATE_NOTE = `Returns of these dates' sales are still arriving, so returns and net sales are compared only
   by return date, which has no category. Choose "Returns by return date" to compare them in the chart and tables.`;
 
@@ -27,20 +26,23 @@ const renderLine = (label, figure) =>
 
 /**
  * Reports whether the earlier total is the counterpart of only a part of row's value, and must not be read against it.
- * @type {(row: Row, measure: Measure, comparison: Comparison) => boolean}
+ * @type {(row: Row, measure: Measure, comparison: Comparison, partialComparisons?: Comparison[]) => boolean}
  */
-function isPartlyCompared(row, measure, comparison) {
+function isPartlyCompared(row, measure, comparison, partialComparisons = []) {
   const { value, high } = readFigure(row, { measure, statistic: '_previous_total', comparison });
-  return (value ?? high) !== null && getUncomparedShare(row, measure, comparison) > 0;
+  const leavesOutDays = partialComparisons.some(({ suffix }) => suffix === comparison.suffix);
+  return (value ?? high) !== null && (leavesOutDays || getUncomparedShare(row, measure, comparison) > 0);
 }
 
 /**
- * The earlier period's value and the two changes from it.
- * @param {{ row: Row, measure: Measure, comparison: Comparison, showsBounds?: boolean }} props
+ * The earlier period's value and the two changes from it. partialComparisons leave out a day of some store, so their
+ * earlier total can be a part even where the current one is whole.
+ * @param {{ row: Row, measure: Measure, comparison: Comparison, partialComparisons?: Comparison[],
+ *   showsBounds?: boolean }} props
  */
-export function ComparisonLines({ row, measure, comparison, showsBounds }) {
+export function ComparisonLines({ row, measure, comparison, partialComparisons, showsBounds }) {
   const label = capitalizeText(comparison.label);
-  const isPart = isPartlyCompared(row, measure, comparison);
+  const isPart = isPartlyCompared(row, measure, comparison, partialComparisons);
   const statistics = {
     ...(isPart && { _current_total: 'This period' }),
     _previous_total: label,
@@ -73,14 +75,20 @@ function selectReturnDateRow(row = {}, measure) {
 
 /**
  * returnDateRow, if set, replaces total in the comparisons.
- * @param {{ total: Row, returnDateRow?: Row, measure: Measure, absence: string, scope: Scope }} props
+ * @param {{ total: Row, returnDateRow?: Row, measure: Measure, absence: string, scope: Scope,
+ *   partialComparisons: Comparison[] }} props
  */
-function TotalFigures({ total, returnDateRow, measure, absence, scope }) {
+function TotalFigures({ total, returnDateRow, measure, absence, scope, partialComparisons }) {
   if (absence) return html`<span class="total-value"><${Absence} reason=${absence} measure=${measure} /></span>`;
   if (measure.countsBaskets && !scope.hasBaskets) {
     return html`<span class="total-value muted">n/a</span><span class="note">Choose one category, or all.</span>`;
   }
-  const lineProps = { row: returnDateRow ?? total, measure, showsBounds: scope.options.bounds === 'shown' };
+  const lineProps = {
+    row: returnDateRow ?? total,
+    measure,
+    partialComparisons,
+    showsBounds: scope.options.bounds === 'shown',
+  };
   const basisLine =
     returnDateRow?.[measure.column] !== undefined &&
     renderLine('By return date', html`<${FieldText} row=${returnDateRow} field=${{ measure }} />`);
@@ -105,18 +113,38 @@ function describeComparison(total, comparison) {
   return `${capitalizeText(comparison.label)}: ${formatRange(comparison)}. ${caveat}`;
 }
 
+/** @type {(stores: StoreCoverage[], comparison: Comparison) => string} */
+function describeLeftOutStores(stores, comparison) {
+  const subjects = { uncompared: 'Both periods leave', not_like_for_like: 'Like for like leaves' };
+  const sentences = Object.entries(subjects).map(([setName, subject]) => {
+    const matches = selectLeftOutStores(stores, comparison, setName);
+    return matches.length > 0 ? `${subject} out days of ${formatStoreNames(matches)}. ` : '';
+  });
+  return sentences.join('');
+}
+
 /**
- * Lists the rules that can leave sales of stores out of a comparison, with the stores that each can apply to. Coverage
- * does not list the earlier days before a store's recording, so that rule is always named.
+ * Describes the parts of days that every comparison leaves out.
  * @type {(stores: StoreCoverage[], totals: Result) => string}
  */
-function describeExclusions(stores, { has_ended }) {
-  const rules = Object.entries(EXCLUDED_TIMES).flatMap(([state, text]) => {
-    const matches = selectStores(stores, state);
-    return matches.length > 0 ? `${text} (see ${formatStoreNames(matches)})` : [];
-  });
-  if (!has_ended || selectStores(stores, 'withholding').length > 0) rules.unshift(OPEN_DAY_TIMES);
-  return `Both periods leave out any ${[...rules, 'days before a store began recording'].join('; any ')}. `;
+function describeLeftOutHours(stores, { has_ended }) {
+  const behind = selectStores(stores, 'behind');
+  const rules = [
+    (!has_ended || selectStores(stores, 'withholding').length > 0) && OPEN_DAY_TIMES,
+    behind.length > 0 && `hours that a store has yet to send (see ${formatStoreNames(behind)})`,
+  ].filter(Boolean);
+  return rules.length > 0 ? `Both periods leave out any ${rules.join('; any ')}. ` : '';
+}
+
+/**
+ * Reports whether a measure of result is 0 only so far, because returns that may belong to it wait for their batch.
+ * @type {(result: Result, measure: Measure, catalog: Catalog) => boolean}
+ */
+export function hasOnlyUnreleasedReturns({ total, query, status, pending_return_store_count }, measure, catalog) {
+  const isRevisable =
+    query.refund_basis === 'sale_date' && addDays(query.to, catalog.correction_window_days) >= catalog.latestDay;
+  const isZero = Boolean(measure.hasReturns) && measure !== MEASURES.net && !hasAmount(total, MEASURES.returns);
+  return isZero && pending_return_store_count > 0 && (isRevisable || status === 'partial');
 }
 
 /** @param {PanelProps} props */
@@ -124,21 +152,29 @@ export function Totals({ results: { totals, returnDate }, stores, scope, catalog
   const isAwaiting = awaitsReturns(scope, catalog);
   const { total } = totals;
   const isEmpty = !hasAmount(total, MEASURES.sales) && !hasAmount(total, MEASURES.returns);
-  const reason = isEmpty ? classifyAbsence(stores, totals) : 'zero';
+  const reason = isEmpty ? checkZero(classifyAbsence(stores, totals), total, MEASURES.sales) : 'zero';
+  /** @param {Measure} measure */
+  function getAbsence(measure) {
+    if (reason !== 'zero') return reason;
+    return hasOnlyUnreleasedReturns(totals, measure, catalog) ? 'unreleased' : '';
+  }
+  const partialComparisons = listPartialComparisons(stores, scope);
   /** @type {(entry: [string, Measure], index: number) => Markup} */
   const renderCard = ([name, measure], index) => html`<button key=${name} id=${`total-${name}`} class="card"
     aria-pressed=${name === view.options.measure} aria-keyshortcuts=${index + 1}
     onClick=${() => updateView({ measure: name })}>
     <span class="total-label">${measure.label}</span>
-    <${TotalFigures} total=${total} measure=${measure} absence=${reason === 'zero' ? '' : reason} scope=${scope}
+    <${TotalFigures} ...${{ total, measure, scope, partialComparisons }} absence=${getAbsence(measure)}
       returnDateRow=${isAwaiting && measure.hasReturns ? selectReturnDateRow(returnDate?.total, measure) : undefined} />
   </button>`;
-  const notes = scope.comparisons.map((comparison) => describeComparison(total, comparison));
+  const notes = scope.comparisons.map(
+    (comparison) => describeComparison(total, comparison) + describeLeftOutStores(stores, comparison),
+  );
   if (scope.comparisons.some(({ to }) => to >= scope.from)) {
     notes.push('The periods overlap. "Compare with the weeks before" avoids that. ');
   }
   if (scope.comparisons.some((comparison) => getUncomparedShare(total, MEASURES.sales, comparison) > 0)) {
-    notes.push(`Only the part in both periods is compared. ${describeExclusions(stores, totals)}`);
+    notes.push(`Only the part in both periods is compared. ${describeLeftOutHours(stores, totals)}`);
   }
   if (isAwaiting) notes.push(SALE_DATE_NOTE);
   return html`<div id="totals" role="group" aria-label="Measure">${Object.entries(MEASURES).map(renderCard)}</div>

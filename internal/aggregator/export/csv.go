@@ -28,7 +28,7 @@ const formulaPrefixes = "=+@＝＋－＠-"
 func writeRawCSV(writer io.Writer, query *model.Query, result *model.Result) error {
 	s := buildRawSheet(query, result, nil)
 	records := []string{formatRecord(append(s.listNames(), metadataColumns...))}
-	for _, entry := range listMetadata(query, result) {
+	for _, entry := range splitLongEntries(listMetadata(query, result)) {
 		if !entry.isNumber {
 			entry.value = escapeFormula(entry.value)
 		}
@@ -45,29 +45,33 @@ func writeRawCSV(writer io.Writer, query *model.Query, result *model.Result) err
 	return err
 }
 
-// writeReadableCSV adds a last column with the store versions, so that the file stays one table with the query's rows.
+// writeReadableCSV adds the store versions as the last columns, so that the file stays one table with the query's rows.
+// One column is enough unless the versions fill more fields than there are rows.
 func writeReadableCSV(writer io.Writer, s *sheet) error {
-	parts := formatVersions(s, s.rowCount)
-	versions := column{name: "Store versions", labels: parts, codes: slices.Repeat([]uint32{model.NullCode}, s.rowCount)}
-	for rowIndex := range parts {
-		versions.codes[rowIndex] = uint32(rowIndex)
+	name, columnNumber := "Store versions", 1
+	for parts := range slices.Chunk(formatVersions(s), s.rowCount) {
+		versions := column{name: name, labels: parts, codes: slices.Repeat([]uint32{model.NullCode}, s.rowCount)}
+		for rowIndex := range parts {
+			versions.codes[rowIndex] = uint32(rowIndex)
+		}
+		columnNumber++
+		s.columns, name = append(s.columns, versions), fmt.Sprint("Store versions ", columnNumber)
 	}
-	s.columns = append(s.columns, versions)
 	if _, err := io.WriteString(writer, byteOrderMark+formatRecord(s.listNames())); err != nil {
 		return err
 	}
 	return writeCSVRows(writer, s, "\n")
 }
 
-// formatVersions returns the versions of s and its control as at most maxPartCount JSON objects. Each fits in a
-// spreadsheet's cell, unless there would be more.
-func formatVersions(s *sheet, maxPartCount int) (parts []string) {
+// formatVersions returns the versions of s and its control as JSON objects. Each fits in a spreadsheet's cell, which
+// is the smallest field limit of the usual CSV readers.
+func formatVersions(s *sheet) (parts []string) {
 	var part []byte
 	for ; s != nil; s = s.control {
 		for code, version := range s.result.IterateVersions() {
 			id, _ := json.Marshal(s.result.Directory.GetStoreIDs()[code]) // A string always encodes.
 			entry := fmt.Appendf(id, ":%d,", version)
-			if len(part)+len(entry) >= excelize.TotalCellChars && len(parts)+1 < maxPartCount {
+			if len(part)+len(entry) >= excelize.TotalCellChars {
 				parts, part = append(parts, "{"+string(part[:len(part)-1])+"}"), part[:0]
 			}
 			part = append(part, entry...)

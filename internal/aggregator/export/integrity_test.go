@@ -46,9 +46,9 @@ func TestReadableCSVHasEveryVersion(t *testing.T) {
 			t.Fatalf("no column has the versions: %q", records[0])
 		}
 		for _, record := range records[1:] {
-			if text := record[index]; text != "" {
+			for _, text := range slices.DeleteFunc(record[index:], func(text string) bool { return text == "" }) {
 				err := json.Unmarshal([]byte(text), &versions)
-				if err != nil || size.rowCount > 1 && len(text) > excelize.TotalCellChars {
+				if err != nil || len(text) > excelize.TotalCellChars {
 					t.Fatalf("a field of %d bytes gives error %v", len(text), err)
 				}
 			}
@@ -97,5 +97,30 @@ func TestLiftIsExactOnlyIfBothSidesAre(t *testing.T) {
 	}}
 	if lift.GetSummary().IsExact {
 		t.Error("the lift is exact, although its control is not")
+	}
+}
+
+func TestRawCSVContinuesALongQueryInFurtherRecords(t *testing.T) {
+	result, query := resulttest.BuildLarge(24_000, 1), &model.Query{}
+	query.Filter.Store = result.Directory.GetStoreIDs()
+	var content bytes.Buffer
+	writeError := export.CSV.Write(&content, query, result)
+	records, err := csv.NewReader(&content).ReadAll()
+	if err != nil || writeError != nil {
+		t.Fatal(writeError, err)
+	}
+	var text string
+	for _, record := range records {
+		value := record[len(record)-1]
+		if len(value) > excelize.TotalCellChars {
+			t.Fatalf("a field has %d bytes, expected at most %d", len(value), excelize.TotalCellChars)
+		}
+		if record[len(record)-3] == "query" {
+			text += value
+		}
+	}
+	var decoded model.Query
+	if err := json.Unmarshal([]byte(text), &decoded); err != nil || len(decoded.Filter.Store) != 24_000 {
+		t.Errorf("the query records give %d stores and error %v, expected 24000", len(decoded.Filter.Store), err)
 	}
 }

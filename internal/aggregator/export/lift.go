@@ -102,9 +102,14 @@ func (f Format) WriteLift(w io.Writer, lift *Lift, catalog *chain.Catalog) error
 	for index, sideName := range sideNames {
 		side := buildReadableSheet(&lift.Queries[index], lift.Results[index], catalog)
 		changeHeader := measureName{measure: "sales_cents", statistic: "_change_bp"}.formatHeader(s.query)
-		s.columns = append(s.columns,
-			side.transposeMeasures(sideName, ""),
-			side.transposeMeasures(strings.Replace(changeHeader, "Sales", sideName, 1), "_change_bp"))
+		changes := side.transposeMeasures(strings.Replace(changeHeader, "Sales", sideName, 1), "_change_bp")
+		// Returns that are still arriving lower both changes alike, which cancels only in the lift.
+		for rowIndex, measure := range liftMeasures {
+			if lift.Results[index].AwaitsReturns && (measureName{measure: measure}).hasReturns() {
+				changes.values[rowIndex] = model.Null
+			}
+		}
+		s.columns = append(s.columns, side.transposeMeasures(sideName, ""), changes)
 		for _, c := range side.columns {
 			if c.valueType == typeText && c.name != notes[0].name {
 				c.name, c.codes = sideName+" "+strings.ToLower(c.name), slices.Repeat(c.codes[:1], s.rowCount)

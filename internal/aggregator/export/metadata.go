@@ -2,10 +2,12 @@ package export
 
 import (
 	"encoding/json"
+	"slices"
 	"strconv"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/jsonreply"
+	"github.com/xuri/excelize/v2"
 )
 
 // metadataColumns name the fields of a metadataEntry in CSV and xlsx.
@@ -57,10 +59,36 @@ func listMetadata(query *model.Query, result *model.Result) (entries []metadataE
 	for _, id := range result.ListStoreIDs(coverage.Unavailable) {
 		addText("unavailable", id, "")
 	}
+	for name, stores := range coverage.IterateCaveatSets() {
+		for _, id := range result.ListStoreIDs(*stores) {
+			addText(name, id, "")
+		}
+	}
+	for _, days := range coverage.UnverifiedDays {
+		addText("unverified_days", days.Store, days.From+"/"+days.To)
+	}
+	if len(coverage.UnverifiedDays) > 0 {
+		addText("unverified_remedy", "", model.UnverifiedRemedy)
+	}
 	for code, version := range result.IterateVersions() {
 		addNumber("version", result.Directory.GetStoreIDs()[code], int64(version))
 	}
 	return entries
+}
+
+// splitLongEntries continues a value that may not fit in a cell, such as a query with many stores, in further entries.
+func splitLongEntries(entries []metadataEntry) (split []metadataEntry) {
+	const maxRuneCount = excelize.TotalCellChars / 2 // The limit counts UTF-16 code units.
+	for _, entry := range entries {
+		if len(entry.value) <= excelize.TotalCellChars {
+			split = append(split, entry)
+			continue
+		}
+		for part := range slices.Chunk([]rune(entry.value), maxRuneCount) {
+			split = append(split, metadataEntry{record: entry.record, key: entry.key, value: string(part)})
+		}
+	}
+	return split
 }
 
 // formatQuery returns the query as JSON, without MinVersions, which the result's own versions supersede.

@@ -3,9 +3,11 @@ package export
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -54,6 +56,9 @@ func buildReadableSheet(query *model.Query, result *model.Result, catalog *chain
 	if comparesReturnsBySaleDate(b.query, b.result) {
 		b.addTextColumn("Returns note", []string{returnsNote}, make([]uint32, b.rowCount))
 	}
+	if query.CompareDays != 0 {
+		b.addComparisonNotes()
+	}
 	b.moveNullRowLast()
 	return &b.sheet
 }
@@ -81,17 +86,49 @@ func moveToEnd[Value any](values []Value, index int) []Value {
 	return slices.Concat(values[:index], values[index+1:], values[index:index+1])
 }
 
-// extendDimensions gives each member of the first dimension a row. A sheet has at least one row, to carry the status.
+// extendDimensions gives each member of the first dimension a row, and each hour of a heat map. A sheet has at least
+// one row, to carry the status.
 func (b *readableBuilder) extendDimensions() {
-	b.rowCount = max(1, b.result.RowCount)
 	for index := range b.result.Dimensions {
-		dimension := b.result.Dimensions[index].Compact()
-		if index == 0 && !b.isTruncated() {
-			b.appendAbsentMembers(&dimension)
-			b.rowCount = max(b.rowCount, len(dimension.Codes))
+		b.dimensions = append(b.dimensions, b.result.Dimensions[index].Compact())
+	}
+	b.rowCount = max(1, b.result.RowCount)
+	if len(b.dimensions) > 0 && !b.isTruncated() {
+		if slices.Equal(b.query.GroupBy, []string{model.DimensionStore, model.DimensionHourOfDay}) && b.query.Limit == 0 {
+			b.appendAbsentHours(&b.dimensions[0], &b.dimensions[1])
 		}
-		dimension.Codes = padRows(dimension.Codes, b.rowCount, model.NullCode)
-		b.dimensions = append(b.dimensions, dimension)
+		b.appendAbsentMembers(&b.dimensions[0])
+		b.rowCount = max(b.rowCount, len(b.dimensions[0].Codes))
+	}
+	for index := range b.dimensions {
+		b.dimensions[index].Codes = padRows(b.dimensions[index].Codes, b.rowCount, model.NullCode)
+	}
+}
+
+// appendAbsentHours gives each store that has a row one for each selected hour.
+func (b *readableBuilder) appendAbsentHours(stores, hours *model.DimensionColumn) {
+	// Bit c of an element is set if that store has a row with hour code c. A shift by model.NullCode gives 0.
+	listedCodes := make([]uint32, len(stores.Labels))
+	for rowIndex, store := range stores.Codes {
+		listedCodes[store] |= 1 << hours.Codes[rowIndex]
+	}
+	var selectedCodes []uint32
+	for hour := range cell.HoursPerDay {
+		if filter := b.query.Filter.HourOfDay; filter != nil && !slices.Contains(filter, hour) {
+			continue
+		}
+		label := strconv.Itoa(hour)
+		if !slices.Contains(hours.Labels, label) {
+			hours.Labels = append(hours.Labels, label)
+		}
+		selectedCodes = append(selectedCodes, uint32(slices.Index(hours.Labels, label)))
+	}
+	for store, listed := range listedCodes {
+		for _, code := range selectedCodes {
+			if listed>>code&1 == 0 {
+				stores.Codes, hours.Codes = append(stores.Codes, uint32(store)), append(hours.Codes, code)
+			}
+		}
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 	// The kinds from causeCleared on make no row partial.
 	causeCleared
 	causePostedLate
+	causeUnverified
+	causeReplayed
 	causeClearedSilence
 	causeKindCount
 )
@@ -42,11 +44,13 @@ var (
 	absences = [causeKindCount]string{
 		causeUnavailable: "Unavailable", causeBehind: absenceMissing, causeGap: absenceMissing, causeUnrecorded: "No data",
 		causeWithholding: absenceWithheld, causeCleared: "Lost or zero", causePostedLate: "Posted late or zero",
+		causeUnverified: "Unknown or zero",
 	}
 	// groupNotes describes a kind in a row of several stores. A store counts as incomplete as it does on the dashboard.
 	groupNotes = [causeKindCount]string{
 		causeGap: "%s incomplete", causeUnrecorded: "%s started recording later",
 		causeWithholding: "%s with a day still open", causeCleared: "%s with a cleared gap",
+		causeReplayed: "%s with replayed sales that have no hour or category",
 	}
 	allDays = cell.DayRange{First: 0, Last: cell.MaxDay}
 )
@@ -55,6 +59,8 @@ type cause struct {
 	kind causeKind
 	days cell.DayRange
 	note string
+	// since, unless it is zero, is the end of the last hour that the cause does not apply to.
+	since time.Time
 }
 
 // coveredStore is a store that the result reports on.
@@ -63,12 +69,15 @@ type coveredStore struct {
 	causes []cause
 	// firstUnreleasedDay is the first day of which no hour is before Coverage.Through.
 	firstUnreleasedDay cell.Day
+	// code is the store's in the result's directory.
+	code uint32
 }
 
 // rowCoverage is the coverage of the stores and days of one row.
 type rowCoverage struct {
-	isPartial bool
-	note      string
+	isPartial, isUnverified bool
+	comparisonNote          string
+	note                    string
 	// absence applies if the row has no amounts.
 	absence string
 }
@@ -95,6 +104,7 @@ func (b *readableBuilder) listCoveredStores() (stores []*coveredStore) {
 	for index := range b.catalog.Stores {
 		store := &coveredStore{Store: &b.catalog.Stores[index], firstUnreleasedDay: cell.MaxDay}
 		if code, isVisible := b.result.Directory.GetStoreCode(store.ID); isVisible && selected.Contains(code) {
+			store.code = code
 			stores, storesByID[store.ID] = append(stores, store), store
 		}
 	}
@@ -107,8 +117,7 @@ func (b *readableBuilder) listCoveredStores() (stores []*coveredStore) {
 	}
 	stores = slices.DeleteFunc(stores, func(s *coveredStore) bool {
 		isOpen := *cmp.Or(s.Opened, &days.Last) <= days.Last && *cmp.Or(s.Closed, &days.First) >= days.First
-		code, _ := b.result.Directory.GetStoreCode(s.ID)
-		return len(s.causes) == 0 && (s.Removed && !reporting.Contains(code) || !isOpen)
+		return len(s.causes) == 0 && (s.Removed && !reporting.Contains(s.code) || !isOpen)
 	})
 	for index := 0; index < len(stores) && !coverage.HasEnded; index++ {
 		store := stores[index]
@@ -116,7 +125,7 @@ func (b *readableBuilder) listCoveredStores() (stores []*coveredStore) {
 		lastReleasedDay, _ := store.Calendar.GetSlot(coverage.Through.Add(-time.Second))
 		store.firstUnreleasedDay = lastReleasedDay + 1
 		unendedDays := cell.DayRange{First: min(firstUnendedDay, days.Last), Last: cell.MaxDay}
-		store.causes = append(store.causes, cause{causeUnended, unendedDays, "Range not ended"})
+		store.causes = append(store.causes, cause{kind: causeUnended, days: unendedDays, note: "Range not ended"})
 	}
 	return stores
 }
@@ -129,33 +138,49 @@ func (b *readableBuilder) addCauses(storesByID map[string]*coveredStore) {
 	}
 	coverage := &b.result.Coverage
 	for _, id := range b.result.ListStoreIDs(coverage.Unavailable) {
-		addCause(id, cause{causeUnavailable, allDays, "Unavailable"})
+		addCause(id, cause{kind: causeUnavailable, days: allDays, note: "Unavailable"})
 	}
 	for id, since := range jsonreply.IterateBehindStores(b.result) {
-		c := cause{causeBehind, allDays, "Nothing received"}
+		c := cause{kind: causeBehind, days: allDays, note: "Nothing received"}
 		if instant, err := time.Parse(time.RFC3339, since); err == nil && storesByID[id] != nil {
-			c.days.First, _ = storesByID[id].Calendar.GetSlot(instant)
-			c.note += " since " + since
+			calendar := storesByID[id].Calendar
+			c.days.First, _ = calendar.GetSlot(instant)
+			c.since = instant.In(calendar.GetLocation(c.days.First))
+			c.note += c.since.Format(" since 2006-01-02 15:04") + " store time"
 		}
 		addCause(id, c)
 	}
 	for _, gap := range coverage.Gaps {
 		note := fmt.Sprintf("Gap from %s to %s (%s)", gap.From, gap.To, strings.ReplaceAll(gap.Reason, "_", " "))
-		addCause(gap.Store, cause{classifyGap(gap.Reason), parseDayRange(gap.From, gap.To), note})
+		addCause(gap.Store, cause{kind: classifyGap(gap.Reason), days: parseDayRange(gap.From, gap.To), note: note})
 	}
 	const openNote = "A day is still open"
 	isDated := map[string]bool{}
 	for _, days := range coverage.WithheldDays {
 		isDated[days.Store] = true
-		addCause(days.Store, cause{causeWithholding, parseDayRange(days.From, days.To), openNote})
+		addCause(days.Store, cause{kind: causeWithholding, days: parseDayRange(days.From, days.To), note: openNote})
 	}
 	for _, id := range b.result.ListStoreIDs(coverage.Withholding) {
 		if !isDated[id] {
-			addCause(id, cause{causeWithholding, allDays, openNote})
+			addCause(id, cause{kind: causeWithholding, days: allDays, note: openNote})
 		}
 	}
 	for _, id := range b.result.ListStoreIDs(coverage.PostedLate) {
-		addCause(id, cause{causePostedLate, allDays, "Some sales posted late"})
+		addCause(id, cause{kind: causePostedLate, days: allDays, note: "Some sales posted late"})
+	}
+	for _, id := range b.result.ListStoreIDs(coverage.UnallocatedReplay) {
+		addCause(id, cause{kind: causeReplayed, days: allDays, note: "Some replayed sales have no hour or category"})
+	}
+	clear(isDated)
+	for _, days := range coverage.UnverifiedDays {
+		isDated[days.Store] = true
+		note := fmt.Sprintf("%s from %s to %s", days.Store, days.From, days.To)
+		addCause(days.Store, cause{kind: causeUnverified, days: parseDayRange(days.From, days.To), note: note})
+	}
+	for _, id := range b.result.ListStoreIDs(coverage.Unverified) {
+		if !isDated[id] {
+			addCause(id, cause{kind: causeUnverified, days: allDays, note: id})
+		}
 	}
 }
 
@@ -194,15 +219,25 @@ func getGroupKind(kind causeKind) causeKind {
 	return max(kind, causeGap)
 }
 
-// computeRowCoverage applies the causes on the ascending days, and on the days that they are compared with.
-func (b *readableBuilder) computeRowCoverage(stores []*coveredStore, days []cell.Day) (row rowCoverage) {
+// hasEndedBy reports whether an hourly slot of day has ended by instant.
+func (s *coveredStore) hasEndedBy(day cell.Day, slot cell.Slot, instant time.Time) bool {
+	_, end := s.Calendar.GetSlotBounds(day, slot)
+	return !end.After(instant)
+}
+
+// computeRowCoverage applies the causes on the ascending days, and on the days that they are compared with. slot is the
+// row's local hour, or cell.NoSlot.
+func (b *readableBuilder) computeRowCoverage(
+	stores []*coveredStore, days []cell.Day, slot cell.Slot,
+) (row rowCoverage) {
 	var storeCounts [causeKindCount]int
-	var notes []string
+	var notes, unverified []string
 	absenceKind, isTrading, hasStarted := causeKindCount, false, false
 	for _, store := range stores {
 		isStoreTrading := slices.ContainsFunc(days, store.IsTradingDay)
 		isTrading = isTrading || isStoreTrading
-		hasStarted = hasStarted || isStoreTrading && days[0] < store.firstUnreleasedDay
+		hasStarted = hasStarted || isStoreTrading && days[0] < store.firstUnreleasedDay &&
+			(slot == cell.NoSlot || b.result.Coverage.HasEnded || store.hasEndedBy(days[0], slot, b.result.Coverage.Through))
 		var isCounted [causeKindCount]bool
 		for _, c := range store.causes {
 			isOwn := overlapsDays(c.days, days, 0)
@@ -213,7 +248,8 @@ func (b *readableBuilder) computeRowCoverage(stores []*coveredStore, days []cell
 			}
 			// A store can trade despite a closure, so a closure excuses only what the store has reported.
 			isExpected := isStoreTrading || c.kind <= causeBehind && slices.ContainsFunc(days, store.IsWithinDates)
-			if isOwn && isExpected && b.canHideSales(c.kind, len(days)) {
+			hasArrived := slot != cell.NoSlot && !c.since.IsZero() && store.hasEndedBy(days[len(days)-1], slot, c.since)
+			if isOwn && isExpected && !hasArrived && b.canHideSales(c.kind, len(days)) {
 				absenceKind = min(absenceKind, c.kind)
 			}
 			row.isPartial = row.isPartial || c.kind < causeCleared
@@ -222,6 +258,8 @@ func (b *readableBuilder) computeRowCoverage(stores []*coveredStore, days []cell
 					isCounted[kind] = true
 					storeCounts[kind]++
 				}
+			} else if kind == causeUnverified {
+				unverified = append(unverified, c.note)
 			} else if !slices.Contains(notes, c.note) {
 				notes = append(notes, c.note)
 			}
@@ -238,6 +276,11 @@ func (b *readableBuilder) computeRowCoverage(stores []*coveredStore, days []cell
 	if !row.isPartial {
 		notes = append([]string{"All received"}, notes...)
 	}
+	row.isUnverified = len(unverified) > 0
+	if row.isUnverified {
+		notes = append(notes, fmt.Sprintf(unverifiedNote, formatMembers(unverified, nil)))
+	}
+	row.comparisonNote = b.describeLeftOutStores(stores)
 	row.note = strings.Join(notes, "; ")
 	switch {
 	case !isTrading && absenceKind > causeBehind:

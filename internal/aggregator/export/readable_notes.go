@@ -25,7 +25,7 @@ var foldingNotes = []string{
 
 const returnsNote = "Returns by sale date arrive for weeks, so recent ones compare too low; compare by return date"
 
-const unverifiedNote = "Not verified against till totals"
+const unverifiedNote = "Unverified until the tills' control totals are sent, after a replay if data was lost: %s"
 
 const pendingReturnsNote = "A selected store has returns that it has not sent yet"
 
@@ -70,13 +70,13 @@ func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
 		return
 	}
 	codes := slices.Repeat([]uint32{model.NullCode}, b.rowCount)
-	mayBeFolded := b.mayOmitFoldedRows()
+	mayBeFolded, hasFoldedCells := b.mayOmitFoldedRows(), b.mayHaveFoldedCells()
 	for rowIndex, coverage := range b.coverages {
 		switch {
 		case !b.hasAmounts[rowIndex] && coverage.absence != absenceZero:
 		case rowIndex >= len(isBounded) && mayBeFolded, rowIndex < len(isBounded) && b.isUnboundedRow(rowIndex):
 			codes[rowIndex] = noteAbsent
-		case rowIndex < len(isBounded) && isBounded[rowIndex]:
+		case rowIndex < len(isBounded) && isBounded[rowIndex] && (hasFoldedCells || !coverage.isUnverified):
 			codes[rowIndex] = noteBounded
 		}
 	}
@@ -94,25 +94,17 @@ func (b *readableBuilder) addFoldingNotes(isBounded []bool) {
 func (b *readableBuilder) addCoverageNotes() {
 	type noteKey struct {
 		*rowCoverage
-		hasAmounts, isUnverified, awaitsReturns bool
+		hasAmounts, awaitsReturns bool
 	}
 	var notes []string
 	codes, codesByKey := make([]uint32, b.rowCount), map[noteKey]uint32{}
 	for rowIndex, coverage := range b.coverages {
-		_, isInexact := slices.BinarySearch(b.result.UnverifiedRows, rowIndex)
-		_, isEarlierInexact := slices.BinarySearch(b.result.UnverifiedEarlierRows, rowIndex)
-		key := noteKey{
-			coverage, b.hasAmounts[rowIndex], rowIndex < b.result.RowCount && (isInexact || isEarlierInexact),
-			b.hasUnprovenZeroReturns(rowIndex),
-		}
+		key := noteKey{coverage, b.hasAmounts[rowIndex], b.hasUnprovenZeroReturns(rowIndex)}
 		code, found := codesByKey[key]
 		if !found {
 			note := coverage.note
 			if !key.hasAmounts && !strings.HasPrefix(note, coverage.absence) {
 				note = strings.Replace(coverage.absence+"; "+note, "; All received", "", 1)
-			}
-			if key.isUnverified {
-				note += "; " + unverifiedNote
 			}
 			if key.awaitsReturns {
 				note += "; " + pendingReturnsNote
@@ -128,6 +120,40 @@ func (b *readableBuilder) addCoverageNotes() {
 		codes[rowIndex] = code
 	}
 	b.addTextColumn("Coverage note", notes, codes)
+}
+
+// describeLeftOutStores names those of stores of which a comparison leaves out a day of the range.
+func (b *readableBuilder) describeLeftOutStores(stores []*coveredStore) string {
+	var notes []string
+	addNote := func(format string, offset int, set model.StoreSet) {
+		var ids []string
+		for index := 0; index < len(stores) && len(set) > 0; index++ {
+			if set.Contains(stores[index].code) {
+				ids = append(ids, stores[index].ID)
+			}
+		}
+		if len(ids) > 0 {
+			notes = append(notes, fmt.Sprintf(format, formatCount(offset, "day"), formatMembers(ids, nil)))
+		}
+	}
+	for index, offset := range []int{b.query.CompareDays, b.query.AlsoCompareDays} {
+		leftOut := b.result.Coverage.LeftOut[index]
+		addNote("The comparison with %s earlier leaves out days of %s", offset, leftOut.Uncompared)
+		addNote("Like for like with %s earlier leaves out days of %s", offset, leftOut.NotLikeForLike)
+	}
+	return strings.Join(notes, "; ")
+}
+
+func (b *readableBuilder) addComparisonNotes() {
+	var notes []string
+	codes, codesByNote := make([]uint32, b.rowCount), map[string]uint32{"": model.NullCode}
+	for rowIndex, coverage := range b.coverages {
+		if _, found := codesByNote[coverage.comparisonNote]; !found {
+			codesByNote[coverage.comparisonNote], notes = uint32(len(notes)), append(notes, coverage.comparisonNote)
+		}
+		codes[rowIndex] = codesByNote[coverage.comparisonNote]
+	}
+	b.addTextColumn("Comparison note", notes, codes)
 }
 
 // hasUnprovenZeroReturns reports whether a result's row has no returns by sale date while returns wait for their

@@ -3,6 +3,7 @@ package export
 import (
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -127,6 +128,18 @@ func (b *readableBuilder) listDayLabels(dimension string, day cell.Day, isNearHo
 	return slices.Compact(labels)
 }
 
+// getRowSlot returns the local hour of a row, or cell.NoSlot.
+func (b *readableBuilder) getRowSlot(rowIndex int) cell.Slot {
+	for _, dimension := range b.dimensions {
+		label, hasLabel := dimension.GetLabel(rowIndex)
+		if hasLabel && (dimension.Name == model.DimensionHour || dimension.Name == model.DimensionHourOfDay) {
+			hour, _ := strconv.Atoi(label[strings.IndexByte(label, 'T')+1:]) // The engine has formatted it.
+			return cell.Slot(hour)
+		}
+	}
+	return cell.NoSlot
+}
+
 // maxCachedCoverages bounds the memory of listRowCoverages for a result by store and hour.
 const maxCachedCoverages = 1 << 16
 
@@ -157,7 +170,8 @@ func (b *readableBuilder) listRowCoverages() []*rowCoverage {
 		if rowIndex == b.result.RowCount || len(cache) == maxCachedCoverages {
 			clear(cache) // After the result's rows, a null attribute means every store.
 		}
-		key = dayIndex.appendKey(storeIndex.appendKey(key[:0], rowIndex), rowIndex)
+		slot := b.getRowSlot(rowIndex)
+		key = dayIndex.appendKey(storeIndex.appendKey(append(key[:0], byte(slot)), rowIndex), rowIndex)
 		rows[rowIndex] = cache[string(key)]
 		if rows[rowIndex] != nil {
 			continue
@@ -167,7 +181,7 @@ func (b *readableBuilder) listRowCoverages() []*rowCoverage {
 		if len(rowDays) == 0 { // A clock change by less than an hour gives labels that listDayLabels lacks.
 			rowDays = days
 		}
-		coverage := b.computeRowCoverage(stores, rowDays)
+		coverage := b.computeRowCoverage(stores, rowDays, slot)
 		if distinct[coverage] == nil {
 			distinct[coverage] = new(coverage)
 		}

@@ -133,10 +133,29 @@ func writeCoverage(output io.Writer, result *model.Result) {
 	writeList(output, "posted late", result.ListStoreIDs(coverage.PostedLate))
 	writeList(output, "gaps", gaps)
 	writeList(output, "unavailable", result.ListStoreIDs(coverage.Unavailable))
+	writeCaveats(output, result)
 	if count := coverage.PendingReturnStoreCount; count > 0 {
 		fmt.Fprintf(output, "stores with pending returns: %d\n", count)
 	}
 	writeList(output, "versions", versions)
+}
+
+func writeCaveats(output io.Writer, result *model.Result) {
+	coverage := &result.Coverage
+	if storeCount := coverage.Unverified.Count(); storeCount > 0 {
+		var entries []string
+		for _, days := range coverage.UnverifiedDays {
+			entries = append(entries, fmt.Sprintf("%s %s to %s", days.Store, days.From, days.To))
+		}
+		writeList(output, fmt.Sprintf("unverified (%s)", formatCount(storeCount, "store")), entries)
+		fmt.Fprintln(output, " ", model.UnverifiedRemedy)
+	}
+	writeList(output, "replayed sales without an hour or category", result.ListStoreIDs(coverage.UnallocatedReplay))
+	for index, name := range []string{"the comparison", "the second comparison"} {
+		leftOut := coverage.LeftOut[index]
+		writeList(output, "days left out of "+name, result.ListStoreIDs(leftOut.Uncompared))
+		writeList(output, "days not like for like in "+name, result.ListStoreIDs(leftOut.NotLikeForLike))
+	}
 }
 
 func writeList(output io.Writer, name string, items []string) {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -147,21 +146,6 @@ func buildMetadataWorksheet(s *sheet) *worksheet {
 			values[2] = convertTextToCell(entry.value, entry.isNumber)
 		},
 	}
-}
-
-// splitLongEntries continues a value that may not fit in a cell, such as a query with many stores, in further entries.
-func splitLongEntries(entries []metadataEntry) (split []metadataEntry) {
-	const maxRuneCount = excelize.TotalCellChars / 2 // The limit counts UTF-16 code units.
-	for _, entry := range entries {
-		if len(entry.value) <= excelize.TotalCellChars {
-			split = append(split, entry)
-			continue
-		}
-		for part := range slices.Chunk([]rune(entry.value), maxRuneCount) {
-			split = append(split, metadataEntry{record: entry.record, key: entry.key, value: string(part)})
-		}
-	}
-	return split
 }
 
 // writeWorkbook holds at most excelize.StreamChunkSize of each sheet in memory, and the rest in a temporary file.

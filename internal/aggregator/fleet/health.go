@@ -61,10 +61,28 @@ func (s *Service) summarizeHeldStores(selection *wire.StoreSelection) map[chain.
 				Version: summary.GetVersion(), ReleasedThrough: summary.GetReleasedThrough(),
 				ChainRevision: summary.GetChainRevision(), Gaps: gaps, Withholding: summary.GetWithholding(),
 				PostedLate: &wire.PostedLate{AwaitingDays: summary.GetPostedLate().GetAwaitingDays()},
+				Caveats:    listLatestUnverified(summary.GetCaveats(), maxUnverifiedRanges+1),
 			}
 		}
 	}
 	return summaries
+}
+
+// maxUnverifiedRanges keeps the list of stores from growing with their history.
+const maxUnverifiedRanges = 3
+
+// listLatestUnverified returns the last maxCount of the maximal ranges of unverified days, ascending.
+func listLatestUnverified(caveats []*wire.Caveat, maxCount int) (merged []*wire.Caveat) {
+	caveats = slices.DeleteFunc(slices.Clone(caveats), func(c *wire.Caveat) bool { return !c.Kind.IsUnverified() })
+	slices.SortFunc(caveats, func(a, b *wire.Caveat) int { return cmp.Compare(a.First, b.First) })
+	for _, c := range caveats {
+		if last := len(merged) - 1; last >= 0 && c.First <= merged[last].Last+1 {
+			merged[last].Last = max(merged[last].Last, c.Last)
+		} else {
+			merged = append(merged, &wire.Caveat{First: c.First, Last: c.Last, Kind: wire.Caveat_UNVERIFIED})
+		}
+	}
+	return merged[max(0, len(merged)-maxCount):]
 }
 
 func isCleared(gap *wire.Gap) bool { return gap.Reason.IsCleared() }
@@ -159,6 +177,11 @@ func (s storeState) describeHealth(now time.Time) client.StoreHealth {
 			Reason: strings.ToLower(gap.Reason.String()),
 		})
 	}
+	for _, caveat := range listLatestUnverified(s.summary.GetCaveats(), maxUnverifiedRanges) {
+		days := client.DateRange{From: cell.Day(caveat.First).String(), To: cell.Day(caveat.Last).String()}
+		health.Unverified = append(health.Unverified, days)
+	}
+	health.HasEarlierUnverified = len(s.summary.GetCaveats()) > maxUnverifiedRanges
 	return health
 }
 

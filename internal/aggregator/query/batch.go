@@ -67,6 +67,7 @@ type batchEntry struct {
 	stores         *layout.Selection
 	result         *model.Result
 	postings       coverage.LatePostings
+	leftOut        [2]model.LeftOutStores
 	hasUnallocated bool
 	err            error
 }
@@ -116,6 +117,16 @@ func (r *batchRun) getToday() cell.Day {
 	return *r.today
 }
 
+// getOverdueThrough returns querypb.Spec.OverdueThrough for a range that starts on first. The chain's time can cost a
+// round trip, so it is read only if the clock has not reached the range, and so may be slow.
+func (r *batchRun) getOverdueThrough(first cell.Day) int64 {
+	now := r.now
+	if now.Before((first - 1).Time()) {
+		now = time.Unix(r.getClock(), 0)
+	}
+	return coverage.NewClockOnlyTime(now).Median
+}
+
 func (r *batchRun) planEntry(query *model.Query) batchEntry {
 	spec, output, err := scan.ResolveQuery(r.revision.Layout, query, r.getToday)
 	if err != nil {
@@ -124,6 +135,9 @@ func (r *batchRun) planEntry(query *model.Query) batchEntry {
 	last := cell.Day(spec.LastDay)
 	if spec.CompareDays != 0 && r.revision.FirstClosedDay < last && mayBeOpen(last, r.now) {
 		spec.ChainTime = r.getClock()
+	}
+	if spec.CompareDays != 0 {
+		spec.OverdueThrough = r.getOverdueThrough(cell.Day(spec.FirstDay))
 	}
 	p := scan.NewPlan(r.revision.Layout, spec)
 	return batchEntry{job: newJob(p, r.reservation), output: output, stores: p.Selection}
@@ -268,7 +282,7 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 				t = scan.NewTable(entry.plan, entry.memory)
 			}
 			r.revision.setCaveats(t, r.statuses, r.unavailable)
-			entry.postings, entry.err = sums[index].postings, sums[index].err
+			entry.postings, entry.leftOut, entry.err = sums[index].postings, sums[index].leftOut, sums[index].err
 			if entry.err == nil {
 				entry.result, entry.err = scan.BuildResult(t, entry.output)
 			}

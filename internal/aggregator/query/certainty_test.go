@@ -116,7 +116,8 @@ func TestRowWithoutCellsIsZeroOnlyIfEveryStoreHasSentItsDays(t *testing.T) {
 		c.publish(1, summary, nil)
 		query := buildComparison("sales_cents", "sales_cents_high", "sales_cents_change")
 		query.GroupBy, query.Filter.Store, query.AllowPartial = []string{"category"}, []string{"S0", "S1"}, true
-		assertRows(t, c.execute(0, query), example.expected, "[milk 7 7 7]")
+		milkRow := map[bool]string{true: "[milk 7 7 7]", false: "[milk 7 ~ 7]"}[name == "arrived"]
+		assertRows(t, c.execute(0, query), example.expected, milkRow)
 	}
 }
 
@@ -160,6 +161,7 @@ func TestExtraHoursOfALongDayHaveBounds(t *testing.T) {
 	})
 	query := &model.Query{From: laterDay, To: laterDay, GroupBy: []string{"hour"}}
 	query.Columns, query.Filter.HourOfDay = []string{"sales_cents", "sales_cents_high"}, []int{2}
+	query.Filter.Store = []string{"S0"}
 	assertRows(t, c.execute(0, query), "[2027-01-07T02 ~ 5]", "[2027-01-08T02 10 15]")
 }
 

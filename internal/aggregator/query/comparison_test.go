@@ -64,11 +64,12 @@ func TestRowsOfAFilterHaveTheirOwnBounds(t *testing.T) {
 	restOfDairy := c.buildKey(laterDay, 9, "")
 	restOfDairy.Product = c.catalog.Departments[c.index.Departments["dairy"]].Rest
 	folded := cell.Values{cell.SalesCents: 140, cell.RefundCents: 39, cell.Shoppers: 10}
-	c.publish(0, &wire.Summary{}, cellMap{restOfDairy: buildSale(99)})
-	c.publish(1, &wire.Summary{}, cellMap{restOfDairy: folded, c.buildKey(laterDay, 9, "eggs"): buildSale(30)})
-	c.publish(2, &wire.Summary{}, cellMap{c.buildKey(laterDay, 9, "eggs"): buildSale(7)})
+	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{restOfDairy: buildSale(99)})
+	c.publish(1, buildRecordedSummary(t, afterClose),
+		cellMap{restOfDairy: folded, c.buildKey(laterDay, 9, "eggs"): buildSale(30)})
+	c.publish(2, buildRecordedSummary(t, afterClose), cellMap{c.buildKey(laterDay, 9, "eggs"): buildSale(7)})
 	query := &model.Query{From: laterDay, To: laterDay, GroupBy: []string{"store"}, Measures: []string{"net_cents"}}
-	query.Filter.Category = []string{"eggs"}
+	query.Filter = model.Filter{Category: []string{"eggs"}, Store: []string{"S0", "S1", "S2"}}
 	assertRows(t, c.execute(0, query), "[S1 30 -9 170]", "[S2 7 7 7]")
 	query.Bounds = true
 	result := c.execute(0, query)
@@ -103,9 +104,9 @@ func TestUnfinishedDayComparesItsReleasedHours(t *testing.T) {
 	query := buildComparison()
 	query.Measures = salesOnly
 	// The columns are sales, current, previous, change, low, high, compared hours, and the own cells of each side.
-	assertRows(t, c.execute(0, query), "[190 190 200 -10 -10 -10 12 ~ ~]")
+	assertRows(t, c.execute(0, query), "[190 190 200 -10 ~ ~ 12 ~ ~]")
 	query.Filter.Category = []string{"milk"}
-	assertRows(t, c.execute(0, query), "[110 110 200 -90 -90 -10 12 1 1 110 190]")
+	assertRows(t, c.execute(0, query), "[110 110 200 -90 ~ ~ 12 1 1 ~ ~]")
 }
 
 func TestYesterdayIsComparedBeforeItCloses(t *testing.T) {

@@ -42,7 +42,7 @@ func TestCategoryWithAColumnIsOutsideTheExclusiveSales(t *testing.T) {
 	assertEqual(t, result.Measures[1].Total, 200)
 
 	c.publish(2, buildRecordedSummary(t, afterClose), cellMap{c.buildKey(laterDay, cell.NoSlot, ""): buildSale(7)})
-	query.Filter.Store = nil
+	query.Filter.Store = []string{"S0", "S1", "S2"}
 	result = c.execute(0, query)
 	assertRows(t, result, "[S0 100 100 10 10 0]", "[S1 100 130 13 ~ 0]", "[S2 100 107 14 ~ 0]")
 	assertEqual(t, result.Measures[1].Total, 337)

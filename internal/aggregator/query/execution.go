@@ -61,6 +61,7 @@ type jobSums struct {
 	// table is nil if the job selects none of the shards.
 	table    *scan.Table
 	postings coverage.LatePostings
+	leftOut  [2]model.LeftOutStores
 	// err is nil or satisfies isQueryError.
 	err error
 }
@@ -103,6 +104,9 @@ func (p *shardResult) merge(other *shardResult) {
 func (s *jobSums) merge(other jobSums) {
 	s.err = cmp.Or(s.err, other.err)
 	s.postings.Merge(other.postings)
+	for index, stores := range other.leftOut {
+		s.leftOut[index].AddAll(stores)
+	}
 	if s.table == nil {
 		s.table = other.table
 	} else if other.table != nil {

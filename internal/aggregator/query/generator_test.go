@@ -22,6 +22,8 @@ type generator struct {
 	file         *chain.File
 	first, last  cell.Day
 	hasBreakdown map[[2]int]bool // By store code and day.
+	// isHealthy limits incomplete days to one store. Any of them removes the bounds of each row that includes it.
+	isHealthy bool
 }
 
 func pick[T any](g *generator, values ...T) T { return values[g.IntN(len(values))] }
@@ -44,7 +46,7 @@ func newGenerator(t *testing.T, seed uint64) *generator {
 
 // newGeneratorWithNodes draws the number of nodes from nodeCounts.
 func newGeneratorWithNodes(t *testing.T, seed uint64, nodeCounts ...int) *generator {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), hasBreakdown: map[[2]int]bool{}}
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), hasBreakdown: map[[2]int]bool{}, isHealthy: seed%3 == 1}
 	// Both periods have a change of clocks in Chicago and in Lord Howe (by half an hour).
 	g.first = parseDay(t, pick(g, "2026-10-01", "2026-03-05"))
 	g.last = g.first + [...]cell.Day{34, 140}[seed%2]
@@ -204,6 +206,12 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 		day, slot := store.Calendar.GetSlot(time.Unix(summary.ReleasedThrough-cell.SecondsPerHour*(1+g.Int64N(12)), 0))
 		start, _ := store.Calendar.GetSlotBounds(day, slot)
 		summary.ReservedHours = []int64{start.Unix()}
+	}
+	if day := int32(g.pickDay()); g.IntN(4) == 0 {
+		summary.Caveats = []*wire.Caveat{{First: day, Last: day + pick[int32](g, 0, 9), Kind: wire.Caveat_UNVERIFIED}}
+	}
+	if g.isHealthy && code > 0 {
+		summary.RecordingSince, summary.Withholding, summary.Gaps, summary.Caveats = 1, nil, nil, nil
 	}
 	g.publish(code, summary, changes)
 }

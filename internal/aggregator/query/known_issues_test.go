@@ -26,7 +26,7 @@ func TestBoundsContainNegativeSalesThatAnEarlierGatewayFolded(t *testing.T) {
 		c.buildKey(laterDay, cell.NoSlot, ""): buildSale(eggCents + couponCents),
 	})
 	query := buildDayQuery(7, "sales_cents_high")
-	query.Filter.Category = []string{"eggs"}
+	query.Filter = model.Filter{Category: []string{"eggs"}, Store: []string{"S0"}}
 	if high := c.execute(0, query).GetTotal("sales_cents_high"); high >= 0 && high < eggCents {
 		t.Errorf("sales_cents_high is %d, below the %d of eggs", high, eggCents)
 	}
@@ -74,9 +74,6 @@ func TestBoundsContainNegativeSalesThatAnEarlierAggregatorSummed(t *testing.T) {
 
 // Each replica expires the hours at its own checkpoint. The answer is partial, since the store is behind.
 func TestComparisonOfADayThatStaysOpenUntilItExpiresDoesNotChange(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got +\[sales_cents_previous=~/~\]`) {
-		return
-	}
 	c := newSmallCluster(t, 1, nil)
 	placeShards(c.catalog, 1, 1, func(int) int { return 0 })
 	c = newTestCluster(t, t.TempDir(), c.catalog, 1)
@@ -95,9 +92,6 @@ func TestComparisonOfADayThatStaysOpenUntilItExpiresDoesNotChange(t *testing.T) 
 
 // A summary must not show that an hour has a few shoppers, so such an hour looks like an empty one until it is pooled.
 func TestBoundsOfAnOpenDayContainItsWithheldHour(t *testing.T) {
-	if knownbug.ExpectFailure(t, `sales_cents_change_high is -5000, below the true 4000`) {
-		return
-	}
 	f := newGatewayFixture(t, 1)
 	sendHour := func(day, hour, saleCount int, cents int64) {
 		tillTime := formatJanuaryTime(day, hour)

@@ -141,6 +141,10 @@ func (x *execution) decodeSums(message *querypb.Sums, j job) (sums jobSums, err 
 		return sums, errMalformedResponse
 	}
 	sums.postings = coverage.LatePostings{Stores: message.PostedLateStores, IsAcrossRangeEnd: message.IsPostedAcross}
+	sums.leftOut, err = decodeLeftOutStores(x.revision.Layout, message.LeftOut)
+	if err != nil {
+		return sums, err
+	}
 	if message.Table == nil {
 		return sums, decodeRefusal(message.Refusal)
 	}

@@ -149,7 +149,10 @@ func compareRows(result *model.Result, expected *reference) string {
 			return fmt.Sprintf("row %q is unexpected or repeated", key)
 		}
 		for _, column := range result.Measures {
-			if actual, value := column.Values[rowIndex], expected.evaluateColumn(missing[key], column.Name); actual != value {
+			actual, value := column.Values[rowIndex], expected.evaluateColumn(missing[key], column.Name)
+			// A UTC hour can be on two business dates, and loses its bounds if a store of the row lacks either.
+			mayBeNull := expected.isGrouped("utc_hour") && expected.columns[column.Name].bound != 0 && !result.IsExact
+			if actual != value && (actual != model.Null || !mayBeNull) {
 				return fmt.Sprintf("row %q has %s=%s, expected %s", key, column.Name, formatValue(actual), formatValue(value))
 			}
 		}
@@ -185,6 +188,29 @@ func (g *generator) getSortKey(label string) string {
 	return label
 }
 
+// listOrderValues returns the values that order the rows by column.
+// By a bound, a row that has neither is ordered by its value.
+func (g *generator) listOrderValues(query *model.Query, column model.MeasureColumn) []int64 {
+	parts := columnPattern.FindStringSubmatch(column.Name)
+	if parts[4] == "" {
+		return column.Values
+	}
+	getName := func(bound string) string { return parts[1] + parts[2] + bound + parts[5] }
+	extended := *query
+	if query.Columns != nil {
+		names := append([]string{getName(""), getName("_low"), getName("_high")}, query.Columns...)
+		extended.Columns = slices.Compact(slices.Sorted(slices.Values(names)))
+	}
+	result, values := g.execute(0, &extended), slices.Clone(column.Values)
+	low, high := result.GetMeasure(getName("_low")), result.GetMeasure(getName("_high"))
+	for index, value := range result.GetMeasure(getName("")).Values {
+		if low.Values[index] == model.Null && high.Values[index] == model.Null {
+			values[index] = value
+		}
+	}
+	return values
+}
+
 // checkOrder checks the default order of result, and that order_by, offset and limit give a part of its stable sort.
 func (g *generator) checkOrder(query *model.Query, result *model.Result) string {
 	positions, keys := make([]int, result.RowCount), make([][]string, result.RowCount)
@@ -201,6 +227,8 @@ func (g *generator) checkOrder(query *model.Query, result *model.Result) string 
 	if query.Columns == nil && strings.HasPrefix(column.Name, "own_cell_count_") {
 		return "" // Ordering by it makes the query compute it.
 	}
+	shownValues := column.Values
+	column.Values = g.listOrderValues(query, column)
 	slices.SortStableFunc(positions, func(a, b int) int {
 		if first, second := column.Values[a], column.Values[b]; first != model.Null && second != model.Null {
 			return sign * cmp.Compare(first, second)
@@ -220,7 +248,8 @@ func (g *generator) checkOrder(query *model.Query, result *model.Result) string 
 	isRatio := slices.ContainsFunc(ratioMeasures, func(name string) bool { return strings.HasPrefix(column.Name, name) })
 	if isRatio && !strings.Contains(column.Name, "_change_bp") { // Digits beyond the column's break its ties.
 		for index, value := range limited.GetMeasure(column.Name).Values {
-			if value != column.Values[positions[ordered.Offset+index]] {
+			if value != column.Values[positions[ordered.Offset+index]] &&
+				(value != model.Null || slices.Equal(shownValues, column.Values)) {
 				return fmt.Sprintf("order_by %s has %d in row %d", ordered.OrderBy, value, index)
 			}
 		}

@@ -155,12 +155,18 @@ func (r *reference) evaluateSide(row *referenceRow, side, measure string) estima
 			measure != "own_cell_count" && sums[[2]string{side, source}] != 0
 	}
 	result, sales := r.sumMeasure(row, side, measure), [2]string{side, "sales_cents"}
-	if hasAmounts(row.own) || side == "" && (r.hasAmounts(row.own, side) || row == r.total || describesFolding(measure)) {
-		return result
-	}
 	totalSuffix := "_total"
 	if strings.HasSuffix(side, "_2") {
 		totalSuffix += "_2"
+	}
+	hasCount := func(side, count string) bool { return row.hourCounts[[2]string{side, count}] > 0 }
+	isUnbounded := hasCount(side, "unreceived") || hasCount(side, "unverified") ||
+		hasCount(totalSuffix, "open") && hasCount(side, "incomplete")
+	if isUnbounded && !describesFolding(measure) {
+		result[1], result[2] = math.NaN(), math.NaN()
+	}
+	if hasAmounts(row.own) || side == "" && (r.hasAmounts(row.own, side) || row == r.total || describesFolding(measure)) {
+		return result
 	}
 	suffix := strings.TrimPrefix(strings.TrimPrefix(side, "_current"), "_previous")
 	switch {
@@ -172,8 +178,7 @@ func (r *reference) evaluateSide(row *referenceRow, side, measure string) estima
 	case describesFolding(measure):
 	case hasAmounts(row.hidden):
 		result[0] = math.NaN()
-	case row.hourCounts[[2]string{totalSuffix, "known"}] == 0 || row.hourCounts[[2]string{totalSuffix, "open"}] > 0,
-		row.hourCounts[[2]string{side, "unreceived"}] > 0:
+	case !hasCount(totalSuffix, "known") || hasCount(totalSuffix, "open") || isUnbounded:
 		return unknown
 	}
 	return result
@@ -213,7 +218,7 @@ func (r *reference) getUnallocated(name string) int64 {
 	c := r.columns[name]
 	sums := []string{"sales_cents", "units", "refund_cents", "refund_units", "folded_sales_cents", "net_cents"}
 	if !slices.Contains(sums, c.measure) || c.bound != 0 || len(c.sides) > 1 || c.statistic == "_share_bp" ||
-		math.IsNaN(r.evaluateSide(r.total, c.sides[0], c.measure)[1]) {
+		r.evaluateSide(r.total, c.sides[0], c.measure).isUnknown() {
 		return model.Null
 	}
 	if c.measure == "net_cents" {

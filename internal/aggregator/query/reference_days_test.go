@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -61,7 +62,8 @@ func (r *reference) describeDay(store *chain.Store, days storeDays, day cell.Day
 		return selectPassedHours(store, day, r.cluster.now), false
 	case !isWithinDates(store, day):
 		return func(cell.Key) bool { return true }, false
-	case hasGap(summary, day, false) || isPostedLate || !days.isRecorded(store, summary, day):
+	case hasGap(summary, day, false) || isPostedLate || !days.isRecorded(store, summary, day),
+		hasCaveat(summary, day, wire.Caveat_UNALLOCATED_REPLAY):
 		return func(cell.Key) bool { return false }, false
 	}
 	isWithheld, released := isWithheldDay(summary, day), time.Unix(summary.ReleasedThrough, 0)
@@ -100,25 +102,55 @@ func selectPassedHours(store *chain.Store, day cell.Day, instant time.Time) keyF
 	}
 }
 
-// countUnreceivedDay counts a store-day on each side that it keeps from being 0.
-func (r *reference) countUnreceivedDay(store *chain.Store, days storeDays, day cell.Day) {
-	summary := r.cluster.stores[store.Code].summary
-	isSilent := func(day cell.Day) bool { return store.IsTradingDay(day) && hasGap(summary, day, true) }
+// isUnreceived reports whether a store-day has not arrived in full.
+func (days storeDays) isUnreceived(store *chain.Store, summary *wire.Summary, day cell.Day) bool {
 	_, end := store.Calendar.GetDayBounds(day)
 	hasBegun := summary.GetRecordingSince() != 0 && summary.RecordingSince < end.Unix()
 	for earlier := range days {
 		hasBegun = hasBegun || summary.RecordingSince == 0 && earlier <= day
 	}
-	for side, isUnreceived := range map[string]bool{
-		"": isSilent(day) || hasGap(summary, day, false) || isWithheldDay(summary, day) ||
-			isWithinDates(store, day) && summary.GetReleasedThrough() < end.Unix() || store.IsTradingDay(day) && !hasBegun,
-		"_current_total": isSilent(day), "_previous_total": isSilent(day - cell.Day(r.query.CompareDays)),
-		"_current_total_2": isSilent(day), "_previous_total_2": isSilent(day - cell.Day(r.query.AlsoCompareDays)),
-	} {
-		if isUnreceived && r.query.CompareDays != 0 {
-			r.countHours(store, day, chain.Calendar{{TimeZone: "UTC"}}.ListHours(day), [2]string{side, "unreceived"})
+	return store.IsTradingDay(day) && (hasGap(summary, day, true) || !hasBegun) || hasGap(summary, day, false) ||
+		isWithheldDay(summary, day) || isWithinDates(store, day) && summary.GetReleasedThrough() < end.Unix()
+}
+
+// countUnreceivedDay counts a store-day on each side that it keeps from being 0, and from having bounds.
+func (r *reference) countUnreceivedDay(store *chain.Store, days storeDays, day cell.Day) {
+	summary := r.cluster.stores[store.Code].summary
+	for _, side := range r.sides {
+		source := day
+		if strings.HasPrefix(side, "_previous") && strings.HasSuffix(side, "_2") {
+			source -= cell.Day(r.query.AlsoCompareDays)
+		} else if strings.HasPrefix(side, "_previous") {
+			source -= cell.Day(r.query.CompareDays)
+		}
+		isUnreceived := days.isUnreceived(store, summary, source)
+		isSilent := store.IsTradingDay(source) && hasGap(summary, source, true)
+		for count, isCounted := range map[string]bool{
+			"unreceived": side == "" && isUnreceived || strings.Contains(side, "_total") && isSilent,
+			"incomplete": isUnreceived, "unverified": hasCaveat(summary, source, wire.Caveat_UNVERIFIED),
+		} {
+			if isCounted {
+				r.countWholeDay(store, day, [2]string{side, count})
+			}
 		}
 	}
+}
+
+// countWholeDay adds a store-day to one count of each row that may have a part of it, and of the total.
+func (r *reference) countWholeDay(store *chain.Store, day cell.Day, key [2]string) {
+	for _, slot := range append(r.listSlots(placement{store: store, day: day}), cell.NoSlot) {
+		r.getHourCounts(placement{store: store, day: day, slot: slot})[key]++
+		if !r.isHourly() {
+			break
+		}
+	}
+	r.total.hourCounts[key]++
+}
+
+func hasCaveat(summary *wire.Summary, day cell.Day, kind wire.Caveat_Kind) bool {
+	return slices.ContainsFunc(summary.GetCaveats(), func(caveat *wire.Caveat) bool {
+		return caveat.Kind == kind && cell.Day(caveat.First) <= day && day <= cell.Day(caveat.Last)
+	})
 }
 
 func (r *reference) compareDay(store *chain.Store, days storeDays, day cell.Day, offset int, suffix string) {

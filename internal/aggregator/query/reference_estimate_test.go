@@ -44,3 +44,5 @@ func (r *reference) subtractExcluded(row *referenceRow) {
 		}
 	}
 }
+
+func (a estimate) isUnknown() bool { return math.IsNaN(a[0]) && math.IsNaN(a[1]) }

@@ -13,6 +13,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
+	"github.com/storesum/storesum/internal/cell"
 )
 
 const (
@@ -71,12 +72,16 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 	releasePermit := sync.OnceFunc(func() { permit.Release() })
 	defer releasePermit()
 	short, long := &workQueue{class: budget.Interactive}, &workQueue{class: budget.Bulk}
-	err = cmp.Or(x.queueTasks(result, short, long), x.findPostings(result))
+	jobInputs := make([][]scan.ShardInput, len(x.jobs))
+	err = cmp.Or(x.queueTasks(result, jobInputs, short, long), x.findPostings(result))
 	if err == nil && len(long.units) > 0 {
 		err = x.reservation.ReserveBulk(long.cost)
 	}
 	if err == nil {
 		err = x.runQueue(ctx, short, result.sums, &permit)
+	}
+	if err == nil {
+		err = x.findLeftOutStores(result, jobInputs)
 	}
 	releasePermit()
 	result.queueTime = permit.QueueTime
@@ -86,10 +91,10 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 	return x.runQueue(ctx, long, result.sums, nil)
 }
 
-// queueTasks plans the reads of each job.
-func (x *execution) queueTasks(result *shardResult, short, long *workQueue) error {
+// queueTasks plans the reads of each job, and sets its element of jobInputs.
+func (x *execution) queueTasks(result *shardResult, jobInputs [][]scan.ShardInput, short, long *workQueue) error {
 	comparisons, snapshots := make([]scan.ComparisonCache, len(result.statuses)), x.applyChainTime(result)
-	plans, jobInputs := x.listPlans(), make([][]scan.ShardInput, len(x.jobs))
+	plans := x.listPlans()
 	for jobIndex, j := range x.jobs {
 		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, snapshots, comparisons)
 		jobInputs[jobIndex] = inputs
@@ -116,16 +121,25 @@ func (x *execution) queueTasks(result *shardResult, short, long *workQueue) erro
 	return nil
 }
 
-// applyChainTime returns the snapshots of result at the time of the jobs. Those of a batch that have a time have the
+// applyChainTime returns the snapshots of result at the time of the jobs. Those of a batch with a ChainTime have the
 // same one, and it changes no day that the others read.
 func (x *execution) applyChainTime(result *shardResult) *shardResult {
-	index := slices.IndexFunc(x.jobs, func(j job) bool { return j.plan.Spec.ChainTime != 0 })
-	if index < 0 {
+	var chainTime, overdueThrough int64
+	for _, j := range x.jobs {
+		chainTime, overdueThrough = max(chainTime, j.plan.Spec.ChainTime), max(overdueThrough, j.plan.Spec.OverdueThrough)
+	}
+	if chainTime == 0 && overdueThrough == 0 {
 		return result
 	}
+	// overdueThrough trails the coordinator's clock by up to 75 minutes. The rest allows for the other replicas' clocks.
+	const clockMargin = 2 * cell.SecondsPerHour
 	snapshots := &shardResult{statuses: slices.Clone(result.statuses), unavailable: result.unavailable}
 	for position, status := range result.statuses {
-		snapshots.statuses[position].snapshot = status.snapshot.CopyAtTime(x.jobs[index].plan.Spec.ChainTime)
+		snapshot := status.snapshot
+		if chainTime != 0 {
+			snapshot = snapshot.CopyAtTime(chainTime)
+		}
+		snapshots.statuses[position].snapshot = snapshot.CopyWithRetention(overdueThrough + clockMargin)
 	}
 	return snapshots
 }
@@ -135,10 +149,7 @@ func (x *execution) findPostings(result *shardResult) error {
 	for jobIndex, j := range x.jobs {
 		postings := &result.sums[jobIndex].postings
 		*postings = coverage.LatePostings{}
-		sameIndex := slices.IndexFunc(x.jobs[:jobIndex], func(other job) bool {
-			return j.plan.HasSameScope(&other.plan.Scope)
-		})
-		if sameIndex >= 0 {
+		if sameIndex := x.findSameScope(jobIndex); sameIndex >= 0 {
 			postings.Merge(result.sums[sameIndex].postings)
 			continue
 		}

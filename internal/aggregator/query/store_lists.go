@@ -30,7 +30,7 @@ func (r *batchRun) computeCoverage(now coverage.ChainTime) coverage.StoreLists {
 		scope.Selection = entry.stores
 		answers = append(answers, coverage.Answer{
 			Result: entry.result, Scope: scope, Postings: entry.postings, HasUnallocated: entry.hasUnallocated,
-			HasDetails: entry.output.CoverageDetails,
+			LeftOut: entry.leftOut, HasDetails: entry.output.CoverageDetails,
 		})
 	}
 	return r.revision.tracker.ComputeCoverage(answers, r.listStatuses(), r.unavailable, now)

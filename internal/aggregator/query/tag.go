@@ -47,6 +47,11 @@ func (r *batchRun) computeTag(now coverage.ChainTime) uint64 {
 			break
 		}
 	}
+	for _, entry := range r.entries {
+		if entry.plan != nil {
+			words = append(words, uint64(entry.plan.Spec.OverdueThrough))
+		}
+	}
 	for _, status := range r.statuses {
 		if status.Status != nil {
 			words = append(words, r.hashSelectedStores(status))

@@ -49,7 +49,9 @@ func BuildExample() (*model.Query, *model.Result) {
 func BuildCaveats() model.Caveats {
 	return model.Caveats{
 		Unverified: model.StoreSet{0b1001}, UnallocatedReplay: model.StoreSet{0b1000},
-		Uncompared: [2]model.StoreSet{{0b1000}, {0b0101}},
+		LeftOut: [2]model.LeftOutStores{
+			{Uncompared: model.StoreSet{0b1000}}, {Uncompared: model.StoreSet{0b0101}, NotLikeForLike: model.StoreSet{0b0001}},
+		},
 		UnverifiedDays: []model.StoreDays{
 			{Store: "S0", From: "2027-01-02", To: "2027-01-02"}, {Store: "S3", From: "2027-01-04", To: "2027-01-07"},
 		},

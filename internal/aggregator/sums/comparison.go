@@ -2,6 +2,7 @@ package sums
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -47,10 +48,11 @@ const (
 // The bitmaps of one day of a Comparison. The first pairMeasureCount have the stores that each measure counts.
 const (
 	// wholeStores has the pairs of which every slot is known, and unpairedStores those of them that are not compared like
-	// for like. missingStores has the pairs of which no slot is known.
+	// for like. missingStores has the pairs of which no slot is known, and omittedStores those of them with sales.
 	wholeStores = pairMeasureCount + iota
 	unpairedStores
 	missingStores
+	omittedStores
 	bitmapsPerDay
 )
 
@@ -84,6 +86,30 @@ func (c *Comparison) getStores(day cell.Day, bitmap int) Bitmap {
 // getFrom returns words that start with a bitmap of day, which is followed by the same bitmap of each later day.
 func (c *Comparison) getFrom(day cell.Day, bitmap int) Bitmap {
 	return c.words[(bitmap*len(c.unfinished)+int(day-c.Days.First))*c.wordCount:]
+}
+
+// FindLeftOutStores returns those of stores with sales in a pair of days that is wholly Missing, and those with
+// sales in one that is Unpaired. isDue must be false from a store's first day that has not begun, which is not missing.
+func (c *Comparison) FindLeftOutStores(
+	days cell.DayRange, stores Bitmap, isDue func(store int, day cell.Day) bool,
+) (missing, unpaired Bitmap) {
+	missing, unpaired = make(Bitmap, c.wordCount), make(Bitmap, c.wordCount)
+	unknown := c.getFrom(days.First, omittedStores)
+	known, paired := c.getFrom(days.First, KnownHours), c.getFrom(days.First, PairedHours)
+	for word := range missing {
+		undecided := stores.getWord(word)
+		for day, index := days.First, word; day <= days.Last; day, index = day+1, index+c.wordCount {
+			unpaired[word] |= known[index] &^ paired[index]
+			for members := unknown[index] & undecided; members != 0; members &= members - 1 {
+				if store := 64*word + bits.TrailingZeros64(members); isDue(store, day) {
+					missing.Add(store)
+				}
+			}
+			undecided &^= unknown[index]
+		}
+		unpaired[word] &= stores.getWord(word)
+	}
+	return missing, unpaired
 }
 
 // setUnfinished sets the unfinished pairs of day, which is later than those of earlier calls.
@@ -171,7 +197,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 				earlierStates.getWithheldWord(word)&^earlier.hasSales[word]
 		}
 		missing := c.getStores(day, missingStores).setDifference(all, whole.setDifference(whole, awaiting))
-		isRetained := isOffsetRetained && day-offset >= s.Schema.FirstRetainedDay
+		isRetained := isOffsetRetained && day-offset >= max(s.Schema.FirstRetainedDay, s.firstHourlyDay)
 		if isRetained && len(laterStates.unfinished)+len(earlierStates.unfinished) > 0 {
 			laterExpired, laterError := s.findExpiredStores(day, all)
 			earlierExpired, earlierError := s.findExpiredStores(day-offset, all)
@@ -191,6 +217,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 			paired := laterSales & earlierSales & laterStates.comparable.getWord(word) & earlierStates.comparable.getWord(word)
 			open := (laterSales | earlierSales) & (laterStates.open.getWord(word) | earlierStates.open.getWord(word))
 			words[unpairedStores*stride+word] = whole[word] &^ paired
+			words[omittedStores*stride+word] = (later.hasSales[word] | earlier.hasSales[word]) & missing[word]
 			words[KnownHours*stride+word], words[OpenHours*stride+word] = laterSales|earlierSales, open
 			words[PairedHours*stride+word], words[PairedDays*stride+word] = paired, paired
 			words[LaterDays*stride+word], words[EarlierDays*stride+word] = laterSales, earlierSales

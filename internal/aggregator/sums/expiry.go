@@ -43,3 +43,21 @@ func (s *Snapshot) findExpiredStores(day cell.Day, stores Bitmap) (expired Bitma
 	}
 	return expired, nil
 }
+
+// CopyWithRetention returns the snapshot in which no comparison uses hours that some replica may have expired at the
+// Unix time now. Each replica expires them at its own checkpoint, so what this one still has must not decide.
+func (s *Snapshot) CopyWithRetention(now int64) *Snapshot {
+	if s.Schema.HourlyRetentionDays == 0 {
+		return s
+	}
+	result := *s
+	result.firstHourlyDay = convertToDay(now) - 1 - s.Schema.HourlyRetentionDays // As in the merge policy of storage.
+	if s.prepared != nil {
+		for _, pair := range s.prepared.hourlyPairs {
+			if pair[0] < result.firstHourlyDay {
+				result.preparedEnd = min(result.preparedEnd, pair[1])
+			}
+		}
+	}
+	return &result
+}

@@ -37,6 +37,8 @@ type storeHistory struct {
 	unsettled cell.DayRange
 	// firstSalesDay is set if the summary does not say when the store's recording began.
 	firstSalesDay cell.Day
+	// replayedDays holds the days of each wire.Caveat_UNALLOCATED_REPLAY.
+	replayedDays []cell.DayRange
 }
 
 func convertToDay(instant int64) cell.Day {
@@ -53,6 +55,11 @@ func (s *Snapshot) describeStore(store int) *storeHistory {
 	h.unsettled = cell.DayRange{First: day - maxZoneDays - cell.Day(h.closeDelay/cell.SecondsPerDay), Last: day + 1}
 	if h.summary != nil && h.summary.RecordingSince == 0 {
 		h.firstSalesDay = s.findFirstSalesDay(store)
+	}
+	for _, caveat := range h.summary.GetCaveats() {
+		if caveat.Kind == wire.Caveat_UNALLOCATED_REPLAY {
+			h.replayedDays = append(h.replayedDays, crdt.ToDayRange(caveat))
+		}
 	}
 	return h
 }
@@ -80,7 +87,7 @@ func (h *storeHistory) describeDay(day cell.Day) dayState {
 	}
 	// A store can trade despite a closure, so those days too are known only as far as they are released.
 	isSilent, hasLoss := h.describeGaps(day)
-	if day > h.unsettled.Last || !h.isRecorded(day) || hasLoss || h.hasMajorPosting(day) {
+	if day > h.unsettled.Last || !h.isRecorded(day) || hasLoss || h.hasMajorPosting(day) || h.hasUnallocatedReplay(day) {
 		return dayState{}
 	}
 	isWithheld := func(days *wire.DayRange) bool { return crdt.ToDayRange(days).Contains(day) }
@@ -116,6 +123,12 @@ func (h *storeHistory) describeGaps(day cell.Day) (isSilent, hasLoss bool) {
 		}
 	}
 	return isSilent, hasLoss
+}
+
+// hasUnallocatedReplay reports whether a part of day's sales lost its hours and categories in a replay. Every hour and
+// category would seem to fall. The day's total is left out with them, so that the rows of a comparison sum to it.
+func (h *storeHistory) hasUnallocatedReplay(day cell.Day) bool {
+	return slices.ContainsFunc(h.replayedDays, func(days cell.DayRange) bool { return days.Contains(day) })
 }
 
 // getMajorPostings returns one byte of the bitmap of the days that have sales booked on another day, or are booked with
@@ -162,6 +175,9 @@ func (h *storeHistory) listChangeDays() []cell.Day {
 	}
 	for _, closure := range h.store.Closures {
 		addEnds(closure)
+	}
+	for _, replayed := range h.replayedDays {
+		addEnds(replayed)
 	}
 	for _, gap := range h.summary.GetGaps() {
 		addEnds(crdt.ToDayRange(gap))

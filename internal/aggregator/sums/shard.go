@@ -96,6 +96,8 @@ type Snapshot struct {
 	// prepared is nil or valid before preparedEnd, which is 0 if it is nil.
 	prepared    *preparation
 	preparedEnd cell.Day
+	// firstHourlyDay is 0 unless CopyWithRetention sets it.
+	firstHourlyDay cell.Day
 }
 
 func (s *Snapshot) findPeriod(day cell.Day) (index int, found bool) {

@@ -52,6 +52,12 @@ func writeStoreTable(writer io.Writer, stores []client.StoreHealth) {
 		if days := store.Unfinished; days.From != "" {
 			gaps = append(gaps, fmt.Sprintf("%s to %s %s", days.From, days.To, client.ProblemUnfinished))
 		}
+		if store.HasEarlierUnverified {
+			gaps = append(gaps, "earlier days unverified")
+		}
+		for _, days := range store.Unverified {
+			gaps = append(gaps, fmt.Sprintf("%s to %s unverified", days.From, days.To))
+		}
 		const minuteLayout = "2006-01-02T15:04Z"
 		certificate := formatTime(store.Certificate.Expiry, time.DateOnly)
 		if !store.Certificate.Expiry.IsZero() && !store.Certificate.IsSelfRenewing {
@@ -79,7 +85,9 @@ func formatTime(instant time.Time, layout string) string {
 
 func writeStoreSummary(writer io.Writer, list *client.StoreList) {
 	connectedCount, problemCounts, softwareCounts := 0, map[string]int{}, map[string]int{}
+	unverifiedCount := 0
 	for _, store := range list.Stores {
+		unverifiedCount += min(1, len(store.Unverified))
 		if store.IsConnected {
 			connectedCount++
 		}
@@ -90,6 +98,10 @@ func writeStoreSummary(writer io.Writer, list *client.StoreList) {
 	}
 	fmt.Fprintf(writer, "stores: %d of %d connected\nproblems: %s\nsoftware: %s\n",
 		connectedCount, len(list.Stores), formatCounts(problemCounts), formatCounts(softwareCounts))
+	if unverifiedCount > 0 {
+		fmt.Fprintf(writer, "stores with unverified days: %d (--stores lists them). %s\n",
+			unverifiedCount, client.UnverifiedRemedy)
+	}
 	if len(list.UnreachableAggregators) > 0 {
 		fmt.Fprintf(writer, "%s did not report, so a store that is connected there appears disconnected\n",
 			strings.Join(list.UnreachableAggregators, ", "))

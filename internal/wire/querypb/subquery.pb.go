@@ -57,9 +57,12 @@ type Spec struct {
 	AttributeFilters  []*AttributeFilter `protobuf:"bytes,21,rep,name=attribute_filters,json=attributeFilters,proto3" json:"attribute_filters,omitempty"`
 	GroupedAttributes []string           `protobuf:"bytes,22,rep,name=grouped_attributes,json=groupedAttributes,proto3" json:"grouped_attributes,omitempty"`
 	// Unix seconds, or 0 if the range has ended. A closed store's later hours are not compared.
-	ChainTime     int64 `protobuf:"varint,23,opt,name=chain_time,json=chainTime,proto3" json:"chain_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChainTime int64 `protobuf:"varint,23,opt,name=chain_time,json=chainTime,proto3" json:"chain_time,omitempty"`
+	// Unix seconds: by the coordinator's clock, the release of each hour that ended by then is overdue. 0 without a
+	// comparison.
+	OverdueThrough int64 `protobuf:"varint,24,opt,name=overdue_through,json=overdueThrough,proto3" json:"overdue_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -249,6 +252,13 @@ func (x *Spec) GetGroupedAttributes() []string {
 func (x *Spec) GetChainTime() int64 {
 	if x != nil {
 		return x.ChainTime
+	}
+	return 0
+}
+
+func (x *Spec) GetOverdueThrough() int64 {
+	if x != nil {
+		return x.OverdueThrough
 	}
 	return 0
 }
@@ -597,8 +607,10 @@ type Sums struct {
 	PostedLateStores []uint64 `protobuf:"varint,3,rep,packed,name=posted_late_stores,json=postedLateStores,proto3" json:"posted_late_stores,omitempty"`
 	// A sale was posted across an end of the range.
 	IsPostedAcross bool `protobuf:"varint,4,opt,name=is_posted_across,json=isPostedAcross,proto3" json:"is_posted_across,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// One for each comparison, or none from protocol version 1.
+	LeftOut       []*LeftOutStores `protobuf:"bytes,5,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sums) Reset() {
@@ -659,6 +671,68 @@ func (x *Sums) GetIsPostedAcross() bool {
 	return false
 }
 
+func (x *Sums) GetLeftOut() []*LeftOutStores {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+// LeftOutStores holds two bitmaps of store codes.
+type LeftOutStores struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both the total and the like-for-like comparison leave out a day of these stores.
+	Uncompared []uint64 `protobuf:"varint,1,rep,packed,name=uncompared,proto3" json:"uncompared,omitempty"`
+	// Only the like-for-like comparison does.
+	NotLikeForLike []uint64 `protobuf:"varint,2,rep,packed,name=not_like_for_like,json=notLikeForLike,proto3" json:"not_like_for_like,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LeftOutStores) Reset() {
+	*x = LeftOutStores{}
+	mi := &file_subquery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeftOutStores) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeftOutStores) ProtoMessage() {}
+
+func (x *LeftOutStores) ProtoReflect() protoreflect.Message {
+	mi := &file_subquery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeftOutStores.ProtoReflect.Descriptor instead.
+func (*LeftOutStores) Descriptor() ([]byte, []int) {
+	return file_subquery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LeftOutStores) GetUncompared() []uint64 {
+	if x != nil {
+		return x.Uncompared
+	}
+	return nil
+}
+
+func (x *LeftOutStores) GetNotLikeForLike() []uint64 {
+	if x != nil {
+		return x.NotLikeForLike
+	}
+	return nil
+}
+
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
@@ -669,7 +743,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_subquery_proto_msgTypes[6]
+	mi := &file_subquery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +755,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[6]
+	mi := &file_subquery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +768,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{6}
+	return file_subquery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusal) GetCode() string {
@@ -733,7 +807,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_subquery_proto_msgTypes[7]
+	mi := &file_subquery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +819,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[7]
+	mi := &file_subquery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +832,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{7}
+	return file_subquery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardStatus) GetVersions() []uint64 {
@@ -824,7 +898,7 @@ type GapList struct {
 
 func (x *GapList) Reset() {
 	*x = GapList{}
-	mi := &file_subquery_proto_msgTypes[8]
+	mi := &file_subquery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +910,7 @@ func (x *GapList) String() string {
 func (*GapList) ProtoMessage() {}
 
 func (x *GapList) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[8]
+	mi := &file_subquery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +923,7 @@ func (x *GapList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapList.ProtoReflect.Descriptor instead.
 func (*GapList) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{8}
+	return file_subquery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GapList) GetEntries() []int32 {
@@ -877,7 +951,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_subquery_proto_msgTypes[9]
+	mi := &file_subquery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +963,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[9]
+	mi := &file_subquery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +976,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{9}
+	return file_subquery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Table) GetBuckets() []*TimeBucket {
@@ -933,7 +1007,7 @@ type TimeBucket struct {
 
 func (x *TimeBucket) Reset() {
 	*x = TimeBucket{}
-	mi := &file_subquery_proto_msgTypes[10]
+	mi := &file_subquery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1019,7 @@ func (x *TimeBucket) String() string {
 func (*TimeBucket) ProtoMessage() {}
 
 func (x *TimeBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_subquery_proto_msgTypes[10]
+	mi := &file_subquery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1032,7 @@ func (x *TimeBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeBucket.ProtoReflect.Descriptor instead.
 func (*TimeBucket) Descriptor() ([]byte, []int) {
-	return file_subquery_proto_rawDescGZIP(), []int{10}
+	return file_subquery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TimeBucket) GetKey() []int64 {
@@ -986,7 +1060,7 @@ var File_subquery_proto protoreflect.FileDescriptor
 
 const file_subquery_proto_rawDesc = "" +
 	"\n" +
-	"\x0esubquery.proto\x12\x11storesum.query.v1\"\xc7\x06\n" +
+	"\x0esubquery.proto\x12\x11storesum.query.v1\"\xf0\x06\n" +
 	"\x04Spec\x12\x1b\n" +
 	"\tfirst_day\x18\x01 \x01(\x05R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x02 \x01(\x05R\alastDay\x12\x1e\n" +
@@ -1017,7 +1091,8 @@ const file_subquery_proto_rawDesc = "" +
 	"\x11attribute_filters\x18\x15 \x03(\v2\".storesum.query.v1.AttributeFilterR\x10attributeFilters\x12-\n" +
 	"\x12grouped_attributes\x18\x16 \x03(\tR\x11groupedAttributes\x12\x1d\n" +
 	"\n" +
-	"chain_time\x18\x17 \x01(\x03R\tchainTime\"=\n" +
+	"chain_time\x18\x17 \x01(\x03R\tchainTime\x12'\n" +
+	"\x0foverdue_through\x18\x18 \x01(\x03R\x0eoverdueThrough\"=\n" +
 	"\x0fAttributeFilter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\rR\x06values\"_\n" +
@@ -1046,12 +1121,18 @@ const file_subquery_proto_rawDesc = "" +
 	"\x13barrier_nanoseconds\x18\x05 \x01(\x03R\x12barrierNanoseconds\x12+\n" +
 	"\x11queue_nanoseconds\x18\x06 \x01(\x03R\x10queueNanoseconds\x12\x1b\n" +
 	"\tgap_lists\x18\a \x03(\fR\bgapLists\x12'\n" +
-	"\x0fpairing_version\x18\b \x01(\rR\x0epairingVersion\"\xc4\x01\n" +
+	"\x0fpairing_version\x18\b \x01(\rR\x0epairingVersion\"\x81\x02\n" +
 	"\x04Sums\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.storesum.query.v1.RefusalR\arefusal\x12.\n" +
 	"\x05table\x18\x02 \x01(\v2\x18.storesum.query.v1.TableR\x05table\x12,\n" +
 	"\x12posted_late_stores\x18\x03 \x03(\x04R\x10postedLateStores\x12(\n" +
-	"\x10is_posted_across\x18\x04 \x01(\bR\x0eisPostedAcross\"=\n" +
+	"\x10is_posted_across\x18\x04 \x01(\bR\x0eisPostedAcross\x12;\n" +
+	"\bleft_out\x18\x05 \x03(\v2 .storesum.query.v1.LeftOutStoresR\aleftOut\"Z\n" +
+	"\rLeftOutStores\x12\x1e\n" +
+	"\n" +
+	"uncompared\x18\x01 \x03(\x04R\n" +
+	"uncompared\x12)\n" +
+	"\x11not_like_for_like\x18\x02 \x03(\x04R\x0enotLikeForLike\"=\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessageJ\x04\b\x01\x10\x02\"\x90\x02\n" +
@@ -1088,7 +1169,7 @@ func file_subquery_proto_rawDescGZIP() []byte {
 	return file_subquery_proto_rawDescData
 }
 
-var file_subquery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_subquery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_subquery_proto_goTypes = []any{
 	(*Spec)(nil),            // 0: storesum.query.v1.Spec
 	(*AttributeFilter)(nil), // 1: storesum.query.v1.AttributeFilter
@@ -1096,26 +1177,28 @@ var file_subquery_proto_goTypes = []any{
 	(*Request)(nil),         // 3: storesum.query.v1.Request
 	(*Response)(nil),        // 4: storesum.query.v1.Response
 	(*Sums)(nil),            // 5: storesum.query.v1.Sums
-	(*Refusal)(nil),         // 6: storesum.query.v1.Refusal
-	(*ShardStatus)(nil),     // 7: storesum.query.v1.ShardStatus
-	(*GapList)(nil),         // 8: storesum.query.v1.GapList
-	(*Table)(nil),           // 9: storesum.query.v1.Table
-	(*TimeBucket)(nil),      // 10: storesum.query.v1.TimeBucket
+	(*LeftOutStores)(nil),   // 6: storesum.query.v1.LeftOutStores
+	(*Refusal)(nil),         // 7: storesum.query.v1.Refusal
+	(*ShardStatus)(nil),     // 8: storesum.query.v1.ShardStatus
+	(*GapList)(nil),         // 9: storesum.query.v1.GapList
+	(*Table)(nil),           // 10: storesum.query.v1.Table
+	(*TimeBucket)(nil),      // 11: storesum.query.v1.TimeBucket
 }
 var file_subquery_proto_depIdxs = []int32{
 	2,  // 0: storesum.query.v1.Spec.top:type_name -> storesum.query.v1.Top
 	1,  // 1: storesum.query.v1.Spec.attribute_filters:type_name -> storesum.query.v1.AttributeFilter
 	0,  // 2: storesum.query.v1.Request.specs:type_name -> storesum.query.v1.Spec
-	6,  // 3: storesum.query.v1.Response.refusal:type_name -> storesum.query.v1.Refusal
+	7,  // 3: storesum.query.v1.Response.refusal:type_name -> storesum.query.v1.Refusal
 	5,  // 4: storesum.query.v1.Response.sums:type_name -> storesum.query.v1.Sums
-	6,  // 5: storesum.query.v1.Sums.refusal:type_name -> storesum.query.v1.Refusal
-	9,  // 6: storesum.query.v1.Sums.table:type_name -> storesum.query.v1.Table
-	10, // 7: storesum.query.v1.Table.buckets:type_name -> storesum.query.v1.TimeBucket
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 5: storesum.query.v1.Sums.refusal:type_name -> storesum.query.v1.Refusal
+	10, // 6: storesum.query.v1.Sums.table:type_name -> storesum.query.v1.Table
+	6,  // 7: storesum.query.v1.Sums.left_out:type_name -> storesum.query.v1.LeftOutStores
+	11, // 8: storesum.query.v1.Table.buckets:type_name -> storesum.query.v1.TimeBucket
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_subquery_proto_init() }
@@ -1129,7 +1212,7 @@ func file_subquery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_subquery_proto_rawDesc), len(file_subquery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

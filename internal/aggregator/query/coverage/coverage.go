@@ -27,6 +27,7 @@ type Answer struct {
 	Result   *model.Result
 	Scope    layout.Scope
 	Postings LatePostings
+	LeftOut  [2]model.LeftOutStores
 	// HasUnallocated is set if a cell of the range, or of a compared side, only overlaps the filter.
 	HasUnallocated bool
 	// HasDetails is model.Query.CoverageDetails.
@@ -63,6 +64,9 @@ func (t *Tracker) ComputeCoverage(
 			hasInexactDay[index] = builder.hasClearedGap || isUnverified
 		}
 		lists.PostedLate.AddAll(a.Postings.Stores)
+		for comparison, stores := range a.LeftOut {
+			lists.LeftOut[comparison].AddAll(stores)
+		}
 		result.From, result.To = a.Scope.First.String(), a.Scope.Last.String()
 		result.IsExact = result.Status == model.StatusComplete && !hasInexactDay[index] &&
 			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated

@@ -14,8 +14,13 @@ import (
 )
 
 // BenchmarkCoverage times the coverage of one query on 24,000 stores, of which one in 160 is offline, and
-// one in 160 has a gap on each of 400 days.
+// one in 160 has a gap on each of 400 days. Under "unverified", each store also has one such day in every week.
 func BenchmarkCoverage(b *testing.B) {
+	b.Run("verified", func(b *testing.B) { runCoverageBenchmarks(b, 0) })
+	b.Run("unverified", func(b *testing.B) { runCoverageBenchmarks(b, 52) })
+}
+
+func runCoverageBenchmarks(b *testing.B, unverifiedDayCount int32) {
 	file := &chain.File{
 		Aggregators: []chain.FileAggregator{{ID: "a", SyncAddress: "127.0.0.1:100", HTTPAddress: "127.0.0.1:200"}},
 		Regions:     []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}},
@@ -32,16 +37,20 @@ func BenchmarkCoverage(b *testing.B) {
 	l, now := layout.New(catalog), cell.Day(today).Time().Add(14*time.Hour).Unix()
 	var statuses []*Status
 	for shard := range chain.ShardCode(len(l.Shards)) {
-		message, gaps := &querypb.ShardStatus{}, []int32{}
+		message, gaps, reported := &querypb.ShardStatus{}, []int32{}, &Status{}
 		for index, code := range l.Shards[shard].Stores {
 			message.Versions, message.FirstDays = append(message.Versions, 1), append(message.FirstDays, today-5)
 			message.ReleasedThrough = append(message.ReleasedThrough, now-int64(code%160/159)*9*cell.SecondsPerHour)
 			message.Withholding = append(message.Withholding, int32(index), today, today)
+			for week := range unverifiedDayCount {
+				day := today - 7*week - int32(code%7)
+				reported.addCaveat(int32(index), &wire.Caveat{First: day, Last: day, Kind: wire.Caveat_UNVERIFIED})
+			}
 			for day := today - 1 - int32(code%160); day >= today-400; day -= 160 {
 				gaps = append(gaps, int32(index), day, day, int32(wire.Gap_NO_TRANSACTIONS))
 			}
 		}
-		statuses = append(statuses, &Status{ShardStatus: message, gaps: newGapList(gaps, nil)})
+		statuses = append(statuses, &Status{ShardStatus: message, gaps: newGapList(gaps, reported.gaps.caveats)})
 		indexStatus(l, shard, statuses[shard])
 	}
 	for name, spec := range map[string]*querypb.Spec{

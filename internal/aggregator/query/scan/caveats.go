@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
@@ -79,6 +80,7 @@ func (p *Plan) findBucketDays(bucket *timeBucket) (days cell.DayRange, step cell
 		return cell.DayRange{First: p.First, Last: p.Last}, 1
 	}
 	first, localTime := cell.Day(bucket.key[0]), bucket.key.getValue(p.layout.Catalog, layout.DimensionHour)
+	utcTime := bucket.key.getValue(p.layout.Catalog, layout.DimensionUTCHour)
 	days = cell.DayRange{First: first, Last: p.getPeriod(first).Last}
 	switch {
 	case p.dimensions.Has(layout.DimensionDay):
@@ -89,6 +91,12 @@ func (p *Plan) findBucketDays(bucket *timeBucket) (days cell.DayRange, step cell
 			startHour := calendar.GetStartHour(cell.Day(localTime / cell.SecondsPerDay))
 			day := cell.Day((localTime - int64(startHour)*cell.SecondsPerHour) / cell.SecondsPerDay)
 			days = cell.DayRange{First: min(days.First, day), Last: max(days.Last, day)}
+		}
+	case utcTime != nullTime:
+		days = cell.DayRange{First: cell.MaxDay}
+		for _, calendar := range p.Selection.Calendars {
+			day, _ := calendar.Rules.GetSlot(time.Unix(utcTime, 0))
+			days = cell.DayRange{First: min(days.First, max(day, p.First)), Last: max(days.Last, min(day, p.Last))}
 		}
 	case p.dimensions.Has(layout.DimensionDayOfWeek):
 		return days, cell.DaysPerWeek

@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"slices"
-
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
@@ -69,22 +67,16 @@ func (f flaggedDays) listRanges() (ranges []cell.DayRange) {
 	return ranges
 }
 
-// listUnverifiedRows returns the indexes of the rows with an unverified store-day in any of ranges, which are among
-// those of the scope. The index len(rows) is the total.
-func (t *Table) listUnverifiedRows(rows []row, buckets []*timeBucket, ranges []cell.DayRange) (indexes []int) {
-	var flagged sums.Bitmap
-	for _, days := range ranges {
-		offset := t.plan.First - days.First
-		if !t.hasFlag(new(t.plan.getTotalKey()), layout.FlagUnverified, offset) {
-			continue
-		}
-		flagged.Add(len(rows))
-		for index, r := range rows {
-			key := rowKey{bucket: buckets[r.groups[axisTime]], storeGroup: int(r.groups[axisStore])}
-			if t.hasFlag(&key, layout.FlagUnverified, offset) {
-				flagged.Add(index)
-			}
+// listUnverifiedRows returns model.Result.UnverifiedRows.
+func (t *Table) listUnverifiedRows(rows []row, buckets []*timeBucket) (indexes []int) {
+	if !t.hasFlag(new(t.plan.getTotalKey()), layout.FlagUnverified, 0) {
+		return nil
+	}
+	for index, r := range rows {
+		key := rowKey{bucket: buckets[r.groups[axisTime]], storeGroup: int(r.groups[axisStore])}
+		if t.hasFlag(&key, layout.FlagUnverified, 0) {
+			indexes = append(indexes, index)
 		}
 	}
-	return slices.Collect(flagged.IterateStores)
+	return append(indexes, len(rows))
 }

@@ -178,7 +178,8 @@ func (b *rowBlock) describeColumn(c outputColumn) model.MeasureColumn {
 }
 
 // computeColumns sets values to the unrounded value of each of rows, column after column. b must be the total.
-func (b *rowBlock) computeColumns(values []int64, columns []outputColumn, rows []row) {
+// isOrder selects interval.getOrderValue.
+func (b *rowBlock) computeColumns(values []int64, columns []outputColumn, rows []row, isOrder bool) {
 	// Unless a comparison or a folded cell can list a row, every row has cells, so its value is an accumulator.
 	needsEvaluation := func(c outputColumn) bool {
 		return len(b.offsets) > 0 || b.Spec.HasFoldedRows || c != outputColumn{measure: c.measure} ||
@@ -204,7 +205,11 @@ func (b *rowBlock) computeColumns(values []int64, columns []outputColumn, rows [
 				results, evaluated = block.evaluateColumn(c), c
 			}
 			for position, result := range results[:len(target)] {
-				target[position] = result.getBound(c.bound)
+				if isOrder {
+					target[position] = result.getOrderValue(c.bound)
+				} else {
+					target[position] = result.getBound(c.bound)
+				}
 			}
 		}
 	}

@@ -30,6 +30,15 @@ func (a interval) getBound(b bound) int64 {
 	return a.value
 }
 
+// getOrderValue is getBound, except that an interval without either bound is ordered by its value. Otherwise no open or
+// unverified row would reach the top of a ranking by a bound.
+func (a interval) getOrderValue(b bound) int64 {
+	if a.low == model.Null && a.high == model.Null {
+		return a.value
+	}
+	return a.getBound(b)
+}
+
 func subtractValues(a, b int64) int64 {
 	if a == model.Null || b == model.Null {
 		return model.Null

@@ -15,13 +15,13 @@ import (
 
 // Presentation is the part of a query that only the coordinator needs.
 type Presentation struct {
-	dimensionNames  []string
-	columns         []outputColumn
-	orderBy         *outputColumn
-	isDescending    bool
-	offset, limit   int
-	CoverageDetails bool
-	awaitsReturns   bool // See resolvePendingReturns.
+	dimensionNames                  []string
+	columns                         []outputColumn
+	orderBy                         *outputColumn
+	isDescending                    bool
+	offset, limit                   int
+	CoverageDetails                 bool
+	awaitsReturns, withholdsReturns bool // See resolvePendingReturns.
 }
 
 func newInvalidError(format string, arguments ...any) error {

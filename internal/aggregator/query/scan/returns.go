@@ -22,8 +22,10 @@ func resolvePendingReturns(
 	lastReturnDay := cell.Day(spec.LastDay) + cell.Day(windowDays)
 	isOrdered := output.orderBy != nil && output.orderBy.comparesReturns()
 	hasChanges := isOrdered || slices.ContainsFunc(output.columns, outputColumn.comparesReturns)
-	output.awaitsReturns = query.RefundBasis == "" && hasChanges && getToday() <= lastReturnDay
-	if output.awaitsReturns && isOrdered {
+	needsToday := query.RefundBasis == "" || query.CoverageDetails // getToday can cost a round trip.
+	output.awaitsReturns = !spec.RefundsByReturnDate && hasChanges && needsToday && getToday() <= lastReturnDay
+	output.withholdsReturns = output.awaitsReturns && query.RefundBasis == ""
+	if output.withholdsReturns && isOrdered {
 		return newInvalidError("order_by %q compares returns that keep arriving until %s; "+
 			"set refund_basis to return_date, or to sale_date to compare those so far", query.OrderBy, lastReturnDay)
 	}
@@ -33,7 +35,7 @@ func resolvePendingReturns(
 // withholdReturnChanges sets the columns of result that resolvePendingReturns withholds to null.
 func (p *Presentation) withholdReturnChanges(result *model.Result) {
 	for index, column := range p.columns {
-		if measure := &result.Measures[index]; p.awaitsReturns && column.comparesReturns() {
+		if measure := &result.Measures[index]; p.withholdsReturns && column.comparesReturns() {
 			measure.Values, measure.Total = slices.Repeat([]int64{model.Null}, result.RowCount), model.Null
 		}
 	}

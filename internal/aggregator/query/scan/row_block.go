@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"sync"
 
-	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -170,11 +169,7 @@ func (b *rowBlock) findEmptyState(r *rowSums, m measure, stat statistic, compari
 		return sideUnknown
 	case b.hasAmounts(r.hidden, m, s), len(b.offsets) == 0 && !isZero(r.hidden[:b.sideWidth]):
 		return sideFolded
-	case hourCount == 0 || openCount > 0,
-		// No count has a store-day that is wholly missing. The compared sides leave it out, unless it is silent.
-		stat == statisticValue && b.table.hasFlag(&r.rowKey, layout.FlagMissing, 0),
-		stat == statisticCurrentTotal && b.table.hasFlag(&r.rowKey, layout.FlagSilent, 0),
-		stat == statisticPreviousTotal && b.table.hasFlag(&r.rowKey, layout.FlagSilent, b.offsets[comparison]):
+	case hourCount == 0 || openCount > 0 || b.hasUnknownAmounts(r, stat, comparison):
 		return sideOpen
 	}
 	return sideKnown

@@ -86,10 +86,9 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 		}
 	}
 	result := &model.Result{Directory: l.Directory, RowCount: len(rows), HasUnboundedRows: t.mayOmitUnboundedRows()}
-	result.UnverifiedRows = t.listUnverifiedRows(rows, buckets, t.plan.Ranges[:1])
-	result.UnverifiedEarlierRows = t.listUnverifiedRows(rows, buckets, t.plan.Ranges[1:])
+	result.UnverifiedRows, result.AwaitsReturns = t.listUnverifiedRows(rows, buckets), output.awaitsReturns
 	values := make([]int64, len(output.columns)*len(rows))
-	list.total.computeColumns(values, output.columns, rows)
+	list.total.computeColumns(values, output.columns, rows, false)
 	result.Measures = slices.Grow(result.Measures, len(output.columns))
 	for index, c := range output.columns {
 		column := list.total.describeColumn(c)
@@ -159,7 +158,7 @@ func (l *rowList) addRecord(record []int64, t *Table, bucket *timeBucket, templa
 // computeOrderValues returns each row's unrounded value of a column. It is valid until release.
 func (l *rowList) computeOrderValues(c outputColumn) []int64 {
 	l.orderValues = slices.Grow(l.orderValues[:0], len(l.rows))[:len(l.rows)]
-	l.total.computeColumns(l.orderValues, []outputColumn{c}, l.rows)
+	l.total.computeColumns(l.orderValues, []outputColumn{c}, l.rows, true)
 	return l.orderValues
 }
 

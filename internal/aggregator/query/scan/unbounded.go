@@ -11,7 +11,7 @@ import (
 )
 
 // Bounds assume that every part of a folded cell is positive, and that a category's sales are in no other category.
-// This file finds the rows for which a gateway has reported otherwise.
+// They also assume that the cells hold every amount. This file finds the rows for which any of that may be false.
 
 // figure describes one sum of a row, as far as the caveats depend on it.
 type figure struct {
@@ -21,6 +21,8 @@ type figure struct {
 	isRefund bool
 	// isFootfall is set for the count of all transactions, which only the excess of a gateway's restore can lower.
 	isFootfall bool
+	// isCompared is set for a side of a comparison.
+	isCompared bool
 	// isCutByHour is set for a compared side with an unfinished day, which uses hours and no breakdown.
 	isCutByHour    bool
 	hasFoldedSales bool
@@ -77,7 +79,7 @@ func (t *Table) isUnbounded(f figure) bool {
 		}
 		hasSomeHours = hasSomeHours || hasHour
 	}
-	if t.hasFlag(f.rowKey, layout.FlagUnallocatedReplay, f.offset) &&
+	if !f.isCompared && t.hasFlag(f.rowKey, layout.FlagUnallocatedReplay, f.offset) &&
 		(hasSomeHours || t.isSplit(&layout.Caveat{Product: cell.RestOfStore}, f.productGroup)) {
 		return true
 	}
@@ -149,6 +151,25 @@ func (t *Table) hasUnallocatedReplay() bool {
 	return (t.plan.hasProducts || t.plan.isHourly) && t.hasFlagInScope(layout.FlagUnallocatedReplay)
 }
 
+// getSideOffset returns the number of days by which the side of a statistic precedes the range.
+func (p *Plan) getSideOffset(stat statistic, comparison int) cell.Day {
+	if stat == statisticPrevious || stat == statisticPreviousTotal {
+		return p.offsets[comparison]
+	}
+	return 0
+}
+
+// hasUnknownAmounts reports whether a side of r sums a store-day with amounts that are withheld, unreceived or
+// unverified. Those can have any size and, as coupons and voids, either sign.
+func (b *rowBlock) hasUnknownAmounts(r *rowSums, stat statistic, comparison int) bool {
+	offset := b.getSideOffset(stat, comparison)
+	hasFlag := func(flag layout.DayFlag) bool { return b.table.hasFlag(&r.rowKey, flag, offset) }
+	// Of the days that have not arrived in full, a comparison keeps the open ones, and a total one the silent ones too.
+	return hasFlag(layout.FlagUnverified) ||
+		(stat == statisticValue || b.getPairCount(r, comparison, sums.OpenHours) > 0) && hasFlag(layout.FlagMissing) ||
+		stat >= statisticCurrentTotal && hasFlag(layout.FlagSilent)
+}
+
 // removeFalseBounds sets to null the bounds of an accumulated measure that a doubt could falsify, and its value where
 // the row has no cell.
 func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statistic, comparison int) {
@@ -160,15 +181,13 @@ func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statist
 		r, result := &b.rows[index], &results[index]
 		f := figure{
 			rowKey: &r.rowKey, isRefund: m == measureRefundCents || m == measureRefundUnits,
-			isFootfall:     m == measureFootfall && !r.isCategory,
+			isFootfall: m == measureFootfall && !r.isCategory,
+			offset:     b.getSideOffset(stat, comparison), isCompared: s != sideAll,
 			isCutByHour:    s != sideAll && b.mayBeCutByHour(r, stat, comparison),
 			hasFoldedSales: r.hidden[b.sideOffsets[s]+b.positions[measureSales]] != 0,
 		}
-		if stat == statisticPrevious || stat == statisticPreviousTotal {
-			f.offset = b.offsets[comparison]
-		}
 		switch {
-		case !b.table.hasFlag(f.rowKey, layout.FlagUnverified, f.offset) && !b.table.isUnbounded(f):
+		case !b.hasUnknownAmounts(r, stat, comparison) && !b.table.isUnbounded(f):
 		case b.isEmpty(r, m, s):
 			*result = nullInterval
 		default:

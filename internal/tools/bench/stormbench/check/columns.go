@@ -146,6 +146,17 @@ func (e *evaluation) hasExactBounds(key uint64) bool {
 		!slices.ContainsFunc(stores, func(store *timeline) bool { return store.openDay <= lastDay })
 }
 
+// getOrderValue returns what orders a row by column. By a bound, that is the value of a row that has neither bound.
+func (t *table) getOrderValue(column string, rowIndex int) int64 {
+	getBound := func(bound string) int64 {
+		return t.GetMeasure(strings.NewReplacer("_low", bound, "_high", bound).Replace(column)).Values[rowIndex]
+	}
+	if value := t.GetMeasure(column).Values[rowIndex]; value != client.Null || getBound("_low") != getBound("_high") {
+		return value
+	}
+	return getBound("")
+}
+
 // compareRowSet checks that a row with figures is absent only because of the query's order, offset and limit.
 func (e *evaluation) compareRowSet(actual *table) error {
 	isPresent := map[uint64]bool{}
@@ -165,7 +176,7 @@ func (e *evaluation) compareRowSet(actual *table) error {
 	}
 	lastRank := math.Inf(-1)
 	for index := 0; orderColumn != "" && index < len(actual.keys); index++ {
-		rank := toRank(float64(actual.GetMeasure(orderColumn).Values[index]))
+		rank := toRank(float64(actual.getOrderValue(orderColumn, index)))
 		if rank < lastRank {
 			return fmt.Errorf("row %d is out of order", index)
 		}

@@ -1,0 +1,56 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/query/scan"
+	"github.com/storesum/storesum/internal/wire/querypb"
+)
+
+// findLeftOutStores sets the stores that each job's comparisons leave out. It follows the interactive scans, which
+// have then computed most pairs in parallel.
+func (x *execution) findLeftOutStores(result *shardResult, jobInputs [][]scan.ShardInput) error {
+	statuses := x.revision.indexStatuses(result.statuses)
+	for jobIndex, j := range x.jobs {
+		leftOut := &result.sums[jobIndex].leftOut
+		if sameIndex := x.findSameScope(jobIndex); sameIndex >= 0 {
+			for comparison, stores := range result.sums[sameIndex].leftOut {
+				leftOut[comparison].AddAll(stores)
+			}
+			continue
+		}
+		for _, input := range jobInputs[jobIndex] {
+			if err := j.plan.AddLeftOutStores(leftOut, &input, statuses[input.Stores.Code].ReleasedThrough); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findSameScope returns the index of an earlier job with the scope of the one at jobIndex, or -1.
+func (x *execution) findSameScope(jobIndex int) int {
+	scope := &x.jobs[jobIndex].plan.Scope
+	return slices.IndexFunc(x.jobs[:jobIndex], func(other job) bool { return other.plan.HasSameScope(scope) })
+}
+
+func encodeLeftOutStores(leftOut []model.LeftOutStores) (messages []*querypb.LeftOutStores) {
+	for _, s := range leftOut {
+		messages = append(messages, &querypb.LeftOutStores{Uncompared: s.Uncompared, NotLikeForLike: s.NotLikeForLike})
+	}
+	return messages
+}
+
+func decodeLeftOutStores(
+	l *layout.Layout, messages []*querypb.LeftOutStores,
+) (leftOut [2]model.LeftOutStores, _ error) {
+	for index, m := range messages {
+		if index >= len(leftOut) || !l.IsValidStoreSet(m.Uncompared) || !l.IsValidStoreSet(m.NotLikeForLike) {
+			return leftOut, errMalformedResponse
+		}
+		leftOut[index] = model.LeftOutStores{Uncompared: m.Uncompared, NotLikeForLike: m.NotLikeForLike}
+	}
+	return leftOut, nil
+}
