@@ -160,7 +160,7 @@ func checkRankingByBounds(p *page) {
 	p.openPage("range=today&region=north&location_level=store&location_rank=gain")
 	p.waitForText(selectRow("location", "N1")+" [data-column=change] .neutral", "≈ +10.0%")
 	p.waitForCount("#location .uncertain", 0)
-	p.openPage("from=2027-01-09&region=north&category=kefir&location_level=store&location_rank=gain")
+	p.openPage("from=2027-01-09&region=north&category=skyr&location_level=store&location_rank=gain")
 	p.waitForText("#location", "No store is certainly rising", "2 with no certain direction")
 	p.click("#location summary")
 	p.waitForText(selectRow("location", "N1"), "Folded or zero")
