@@ -38,6 +38,7 @@ func TestUnreleasedReturnOfADroppedDayRevisesTheDayOfItsSale(t *testing.T) {
 					s.send(sales...)
 					s.advanceTo(2*oneDay + 5*time.Hour)
 					s.send(newWideSales(2 * oneDay)...)
+					s.send(newWideSales(2*oneDay + time.Hour)[40:]...) // A sixth hour, since the first is one cell.
 					if releasedCents != 0 {
 						s.send(newReturn("released", sales[1].ID, 2*oneDay+time.Hour, releasedCents))
 						s.settle()

@@ -16,6 +16,12 @@ func newStoreWithLostReserve(t *testing.T) (s *testStore, journal []simulate.Tra
 		line := simulate.Line{Category: getCategory(1), Units: 1, AmountCents: 50}
 		journal[index].Lines = append(journal[index].Lines, line)
 	}
+	for index := 26; index < len(journal); index++ { // The first hour qualifies both categories.
+		journal[index].Time = testStart.Add(8 * time.Hour)
+		journal[index].Lines = []simulate.Line{
+			{Category: getCategory(0), Units: 1, AmountCents: 50}, {Category: getCategory(1), Units: 1, AmountCents: 50},
+		}
+	}
 	s.advanceTo(9 * time.Hour)
 	s.send(journal...)
 	s.advanceTo(20 * time.Hour)

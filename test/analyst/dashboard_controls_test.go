@@ -66,7 +66,7 @@ func checkSearch(p *page) {
 	p.runActions(chromedp.SendKeys(chromedp.CSS("[name=product_search]"), "MILK premium"))
 	p.waitForText("#product", "The filter hides 1 search result", "No category matches within the filter")
 	p.click("#product .clear-filter")
-	p.waitForText("#product tbody", "Prémium milk ≥ 7,233.60")
+	p.waitForText("#product tbody", "Prémium milk 7,233.60")
 	p.click("#product [data-id=milk]")
 	p.waitForText("#product-path", "All products Dairy Prémium milk")
 	p.waitForText("#product tbody", "kefir")

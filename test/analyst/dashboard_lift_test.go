@@ -34,7 +34,7 @@ func checkLiftExport(p *page) {
 	p.openPage(reportWeek + "&store_group=promotion&control=control&category=kefir&bounds=shown")
 	p.waitForValue(`document.querySelector("#lift [data-id=sales] .lift")?.innerText`, "+20.0%")
 	requireSubstrings(p.t, p.downloadCSV("lift"), ",20.00,20.00,20.00,")
-	p.openPage(reportWeek + "&store_group=promotion&control=control&category=milk&bounds=shown")
+	p.openPage(reportWeek + "&store_group=promotion&control=control&category=milk&category=skyr&bounds=shown")
 	p.waitForText("#lift [data-id=sales] .lift", "≈ +20.0% -0.8% to +45.2%")
 	requireSubstrings(p.t, p.downloadCSV("lift"), ",20.00,-0.83,45.20,", "May lack folded amounts")
 	p.click("#lift .export-menu button")

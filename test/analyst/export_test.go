@@ -36,13 +36,13 @@ Milk,milk,720.00,complete,All received,,complete
 kefir,kefir,72.00,complete,All received,,complete
 quark,quark,72.00,complete,All received,,complete
 `,
-		"from=2027-01-07&group_by=category&department=dairy&hour_of_day=9&columns=sales_cents": strings.ReplaceAll(`
+		"from=2027-01-07&group_by=category&department=dairy&hour_of_day=10&columns=sales_cents": strings.ReplaceAll(`
 Category,Category ID,Sales,Report status,Coverage note,Folding note,Row status,Selection
 Milk,milk,180.00,complete,All received,May lack folded amounts,END
 kefir,kefir,,complete,All received,Folded or zero,END
 quark,quark,,complete,All received,Folded or zero,END
 (Folded),,36.00,complete,All received,Amounts with too few shoppers to show in more detail,END
-`, "END", "complete,Department: Dairy; Hour of day: 9"),
+`, "END", "complete,Department: Dairy; Hour of day: 10"),
 		"from=2027-01-08&group_by=day&region=south&columns=sales_cents": `
 Date,Sales,Report status,Coverage note,Row status,Selection
 ,,partial,Not received; 1 store incomplete,partial,Region: <b>South</b>

@@ -56,6 +56,7 @@ func startIncompleteChain(t *testing.T) *localcluster.Cluster {
 			}
 		}
 		if gateway.ID == "OPEN" {
+			recordHour(t, gateway, buildHourSales(getInstant(7, 6, 0), 100))
 			recordHour(t, gateway, buildHourSales(getInstant(7, 7, 0), 100))
 		}
 		releaseThrough(t, gateway, end)

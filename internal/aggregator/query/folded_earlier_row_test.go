@@ -33,5 +33,5 @@ func TestComparisonListsARowWhoseEarlierFoldedSalesCancelOut(t *testing.T) {
 	f.advanceClock("03 07:10")
 	query := buildDayQuery(2, "sales_cents_previous", "sales_cents_previous_high")
 	query.CompareDays, query.GroupBy = 1, []string{"category"}
-	assertRows(t, f.execute(0, query), "[bread 3400 3400]", "[coupon ~ ~]", "[eggs ~ ~]", "[milk 28000 ~]")
+	assertRows(t, f.execute(0, query), "[bread 3400 3400]", "[coupon ~ ~]", "[eggs ~ ~]", "[milk 28000 28000]")
 }

@@ -35,7 +35,8 @@ func TestCancelledFoldedSalesAreNeitherZeroNorExact(t *testing.T) {
 		assertEqual(t, describeCoverage(result), "complete")
 	}
 	query.Filter.Category, query.GroupBy = nil, []string{"category"}
-	assertRows(t, f.execute(0, query), "[bread 4600 4600 4600]", "[coupon ~ ~ ~]", "[eggs ~ ~ ~]", "[milk 28000 ~ ~]")
+	assertRows(t, f.execute(0, query),
+		"[bread 4600 4600 4600]", "[coupon ~ ~ ~]", "[eggs ~ ~ ~]", "[milk 28000 28000 28000]")
 	query.GroupBy = []string{"department"}
 	assertRows(t, f.execute(0, query), "[bakery 4600 4600 4600]", "[dairy 28000 28000 28000]")
 }

@@ -3,6 +3,7 @@ package privacy_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 
 func TestHourFoldsFromFineToCoarse(t *testing.T) {
 	s := newTestStore(t)
+	s.addFirstHour("7")
 	s.addSales(20, "7 10:00", "d0c0")
 	s.addSales(9, "7 10:00", "d0c1")
 	s.addSales(2, "7 10:00", "d0c2")
@@ -27,6 +29,7 @@ func TestHourFoldsFromFineToCoarse(t *testing.T) {
 
 func TestSmallRestTakesSmallestPart(t *testing.T) {
 	s := newTestStore(t)
+	s.addFirstHour("7")
 	s.addSales(20, "7 10:00", "d0c0")
 	s.addSales(11, "7 10:00", "d1c0")
 	s.addSales(1, "7 10:00", "d2c0")
@@ -76,6 +79,7 @@ func TestExpiredSalesAreReducedToSums(t *testing.T) {
 
 func TestArrivalsDuringRunAreRecordedAfterIt(t *testing.T) {
 	s := newTestStore(t)
+	s.addFirstHour("7")
 	closedSale, openSale := s.addSales(20, "7 10:00", "d0c0"), s.addSales(11, "7 11:00", "d0c0")
 	options := privacy.RunOptions{Now: s.parseTime("7 11:05")}
 	s.buffer.DeferArrivals(&options)
@@ -171,10 +175,19 @@ func TestBreakdownIsReleasedOnceAndRetractedWithItsSource(t *testing.T) {
 	s.advanceClock("8 06:05")
 	s.addFoldedDay()
 	s.settleStore()
-	s.expectCells(cell.ViewPartition, "7T10 d0 sales=3200 footfall=32", "7T11 d0 sales=3200 footfall=32")
+	s.expectCells(cell.ViewPartition,
+		"7T10 sales=1600 footfall=16", "7T10 d0 sales=1600 footfall=16", "7T11 d0 sales=3200 footfall=32")
 	s.expectCells(cell.ViewBreakdownIn, "7 d0c1 sales=1600", "7 d0c2 sales=1600")
-	s.expectCells(cell.ViewBreakdownOut, "7 d0 sales=-3200")
+	s.expectCells(cell.ViewBreakdownOut, "7 sales=-1600", "7 d0 sales=-1600")
 
+	// In a day that an earlier release folded, every row can be a rest of department.
+	day := getJanuaryDay(7)
+	s.released[day] = slices.DeleteFunc(s.released[day], func(c cell.Cell) bool { return c.Product == cell.RestOfStore })
+	for index := range s.released[day] {
+		if c := &s.released[day][index]; c.View == cell.ViewBreakdownOut {
+			c.Values[cell.SalesCents], c.Values[cell.Units] = -3200, -32
+		}
+	}
 	s.addSales(1, "7 10:00", "d0c1")
 	s.settleStore()
 	s.expectCells(cell.ViewBreakdownIn)
@@ -184,17 +197,19 @@ func TestBreakdownIsReleasedOnceAndRetractedWithItsSource(t *testing.T) {
 func TestRetractionSparesBreakdownIfItCan(t *testing.T) {
 	s := newTestStore(t)
 	s.addFoldedDay()
+	s.addSales(30, "7 10:00", "d1c0")
 	s.addSales(30, "7 12:00", "d1c0")
 	s.advanceClock("8 06:05")
 	s.addSales(1, "7 10:00", "d0c1")
 	s.settleStore()
-	s.expectCells(cell.ViewPartition, "7T10 d0 sales=1600 footfall=16", "7T11 d0 sales=1600 footfall=16",
+	s.expectCells(cell.ViewPartition, "7T10 sales=4600 footfall=46", "7T11 d0 sales=1600 footfall=16",
 		"7 sales=3100 footfall=31")
-	s.expectCells(cell.ViewBreakdownIn, "7 d0c1 sales=1600", "7 d0c2 sales=1600")
+	s.expectCells(cell.ViewBreakdownIn, "7 d0c1 sales=1600", "7 d0c2 sales=1600", "7 d1c0 sales=3000")
 }
 
 func TestNewBufferContinuesOverAdoptedCells(t *testing.T) {
 	s := newTestStore(t)
+	s.addFirstHour("7")
 	sale := s.addSales(5, "7 10:00", "d0c0")
 	s.addSales(5, "7 10:00", "d0c1")
 	s.addSales(20, "7 10:00", "d1c0")

@@ -29,6 +29,7 @@ func (c *carryover) addItems(items []item) {
 // its day cell, or else passes it on to the next day that closes with k shoppers.
 func (r *run) releaseSales() {
 	plans := r.planDays(false)
+	r.unfoldFinalDays(plans)
 	var carried carryover
 	r.postingDays, r.reservedHours = nil, nil
 	for _, plan := range plans {

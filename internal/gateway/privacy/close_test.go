@@ -16,6 +16,7 @@ func (s *testStore) addTradingDay(day string) {
 
 func TestReserveAbsorbsLastAndLateShoppersAtClose(t *testing.T) {
 	s := newTestStore(t)
+	s.addFirstHour("7")
 	s.addTradingDay("7")
 	s.advanceClock("7 21:30")
 	s.addSales(2, "7 21:30", "d2c0")
@@ -61,6 +62,7 @@ func TestSaleAfterCloseIsBookedOnNextDayThatCloses(t *testing.T) {
 	s.addTradingDay("7")
 	s.addTradingDay("8")
 	s.addTradingDay("9")
+	s.addFirstHour("9")
 	late := s.addSales(1, "7 20:00", "d0c0")
 	s.addSales(10, "8 09:00", "d2c0") // These have k shoppers, and revise their own day.
 	s.advanceClock("9 21:05")
@@ -70,7 +72,7 @@ func TestSaleAfterCloseIsBookedOnNextDayThatCloses(t *testing.T) {
 	s.expectStatus("withheld [] posted [7 9] crossed [7 8]")
 	s.expectCells(cell.ViewPartition,
 		"7T20 d0c0 sales=2000 footfall=31", "7T20 d1c0 sales=1100",
-		"8T20 d0c0 sales=2000 footfall=31", "8T20 d1c0 sales=1100", "8T9 d2c0 sales=1000 footfall=10",
+		"8T20 d0c0 sales=2000 footfall=31", "8T20 d1c0 sales=1100", "8T9 sales=1000 footfall=10",
 		"9T20 d0c0 sales=2000 footfall=31", "9 sales=1200 refunds=100 footfall=1")
 }
 
@@ -100,6 +102,7 @@ func TestForcedReleaseBooksRemainderOnItsOwnDay(t *testing.T) {
 	s := newTestStore(t)
 	s.addTradingDay("7")
 	s.addTradingDay("8")
+	s.addFirstHour("8")
 	s.addSales(1, "7 20:00", "d0c0")
 	s.settleStore()
 	s.expectCells(cell.ViewPartition, "7T20 d0c0 sales=2000 footfall=31", "7 sales=1200 footfall=1",

@@ -66,9 +66,9 @@ func TestRefundOfFoldedSaleGoesUnderItsDailyCategory(t *testing.T) {
 	s.advanceClock("8 06:04")
 	s.expectCells(cell.ViewRefundsPaid)
 	s.advanceClock("8 06:05")
-	s.expectCells(cell.ViewPartition, "7T10 d0 sales=1700 footfall=17", "7T11 d0 sales=1600 footfall=16", "7 refunds=3000")
+	s.expectCells(cell.ViewPartition, "7T10 sales=1700 footfall=17", "7T11 d0 sales=1600 footfall=16", "7 refunds=3000")
 	s.expectCells(cell.ViewBreakdownIn, "7 d0c1 sales=1700 refunds=3000", "7 d0c2 sales=1600")
-	s.expectCells(cell.ViewBreakdownOut, "7 d0 sales=-3300", "7 refunds=-3000")
+	s.expectCells(cell.ViewBreakdownOut, "7 d0 sales=-1600", "7 sales=-1700 refunds=-3000")
 }
 
 func TestReturnerWhoseRefundIsReversedDoesNotCount(t *testing.T) {
@@ -121,6 +121,6 @@ func TestReturnedBasketLeavesAsOneTotal(t *testing.T) {
 		s.addReturns(10, "9 10:00", other, "d0c0")
 		s.advanceClock("10 06:05")
 		s.expectCells(cell.ViewPartition, "7 refunds=300",
-			"7T10 d0c0 sales=1000 refunds=1000", "7T10 d0c1 sales=1000 footfall=10", "7T10 d1c0 sales=1000")
+			"7T10 d0c0 sales=1000 refunds=1000 footfall=10", "7T10 d0c1 sales=1000", "7T10 d1c0 sales=1000")
 	}
 }

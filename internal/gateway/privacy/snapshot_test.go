@@ -56,6 +56,24 @@ func TestSnapshotMatchesGoldenFile(t *testing.T) {
 	}
 }
 
+// The snapshot has hourly rests of department that no first hour precedes.
+func TestDayThatAnEarlierRuleFoldedGetsItsBreakdown(t *testing.T) {
+	snapshot, err := os.ReadFile("testdata/fold-snapshot-v4-c5e1586.bin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := newTestStore(t)
+	s.buffer, err = privacy.DecodeSnapshot(snapshot, s.catalog, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !bytes.Equal(s.buffer.AppendSnapshot(nil), snapshot) {
+		t.Error("the restored Buffer has another snapshot")
+	}
+	s.runBuffer(privacy.RunOptions{Now: s.parseTime("8 06:05")})
+	s.expectCells(cell.ViewBreakdownIn, "7 d0c1 sales=1600", "7 d0c2 sales=1600", "7 sales=993")
+}
+
 func TestVersion2SnapshotHasNoMinorPostings(t *testing.T) {
 	checkEarlierSnapshot(t, "testdata/fold-snapshot-v2.bin")
 }

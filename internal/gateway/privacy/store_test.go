@@ -24,6 +24,8 @@ type testStore struct {
 	isAnonymous bool
 }
 
+var allCategories = []string{"d0c0", "d0c1", "d0c2", "d1c0", "d1c1", "d1c2", "d2c0", "d2c1", "d2c2"}
+
 func newTestStore(t testing.TB) *testStore {
 	catalog := compileCatalog(t, 10, "UTC")
 	s := &testStore{t: t, catalog: catalog, buffer: privacy.NewBuffer(catalog, 0), released: privacy.MemoryCells{}}
@@ -63,6 +65,12 @@ func (s *testStore) addSales(count int, tillTime string, categories ...string) (
 	return sale
 }
 
+// firstHourCell is the end of the formatted cell of addFirstHour.
+const firstHourCell = "T5 sales=45000 footfall=50"
+
+// addFirstHour adds 50 sales of every category at 05:00 on a day of January, which qualify them for its later hours.
+func (s *testStore) addFirstHour(day string) { s.addSales(50, day+" 05:00", allCategories...) }
+
 func (s *testStore) addReturns(count int, tillTime string, original *basket.Transaction, category string) {
 	for range count {
 		s.buffer.AddReturn(s.buildTransaction(tillTime, category), original)
@@ -92,13 +100,14 @@ func (s *testStore) runBuffer(options privacy.RunOptions) privacy.Release {
 	return runBuffer(s.t, s.buffer, s.catalog, options, s.released)
 }
 
-// expectCells compares one view with lines of the form "7T10 d0c0 sales=1200 refunds=100 footfall=12".
+// expectCells compares one view with lines of the form "7T10 d0c0 sales=1200 refunds=100 footfall=12". It skips
+// firstHourCell.
 func (s *testStore) expectCells(view cell.View, expected ...string) {
 	s.t.Helper()
 	var actual []string
 	for _, cells := range s.released {
 		for _, c := range cells {
-			if c.View == view {
+			if c.View == view && !strings.HasSuffix(s.formatCell(c), firstHourCell) {
 				actual = append(actual, s.formatCell(c))
 			}
 		}

@@ -33,6 +33,11 @@ func (b bucket) covers(other bucket) bool {
 		(b.department == "" || b.department == other.department) && (b.category == "" || b.category == other.category)
 }
 
+func (b bucket) removeHour() bucket {
+	b.hour = noHour
+	return b
+}
+
 // compareBuckets orders each day's buckets so that one follows all that it covers.
 func compareBuckets(a, b bucket) int {
 	return cmp.Or(cmp.Compare(a.day, b.day), cmp.Compare(a.hour, b.hour),
@@ -56,6 +61,8 @@ type releaseAudit struct {
 	departments map[string]string // By category.
 	// sales holds the unreleased sales. refunds holds, under their sales' hours, those that may be unreleased.
 	sales, refunds rawLines
+	// foldedSales holds, by day and category, the sales that were released without their category.
+	foldedSales rawLines
 	// These hold the results of the previous queries.
 	seenSales, seenHourlyRefunds, seenDailyRefunds map[bucket]basket.Amount
 	seenRefundCents                                int64
@@ -65,6 +72,7 @@ type releaseAudit struct {
 func newReleaseAudit(s *session, store *Store) *releaseAudit {
 	a := &releaseAudit{
 		session: s, store: store, departments: map[string]string{}, sales: rawLines{}, refunds: rawLines{},
+		foldedSales:       rawLines{},
 		seenSales:         map[bucket]basket.Amount{},
 		seenHourlyRefunds: map[bucket]basket.Amount{},
 		seenDailyRefunds:  map[bucket]basket.Amount{},
@@ -187,10 +195,18 @@ func (a *releaseAudit) checkSales(ctx context.Context) error {
 		}
 		a.buyerCounts = append(a.buyerCounts, count)
 		for _, group := range groups {
+			if daily := group.removeHour(); key.category == "" && !a.hasFoldedShoppers(group) {
+				a.foldedSales[daily] = append(a.foldedSales[daily], a.sales[group]...)
+			}
 			delete(a.sales, group)
 		}
 	}
 	return err
+}
+
+// hasFoldedShoppers reports whether the category of group has the folded shoppers that an hourly cell requires.
+func (a *releaseAudit) hasFoldedShoppers(group bucket) bool {
+	return countShoppers(a.foldedSales[group.removeHour()]) >= minShoppers
 }
 
 // findSales returns the groups of unreleased sales that sum to gain, or nil. A release takes all that key covers, with
@@ -209,9 +225,9 @@ func (a *releaseAudit) findSales(key bucket, gain basket.Amount) []bucket {
 				continue
 			}
 			part, hour := group, bucket{day: group.day, hour: group.hour}
-			if countShoppers(lines) < minShoppers {
+			if countShoppers(lines) < minShoppers || !a.hasFoldedShoppers(group) {
 				part.category = ""
-			} else if key.department != "" { // A rest of department has only the categories under k.
+			} else if key.department != "" { // A rest of department has no category that can be a part.
 				continue
 			}
 			groups = append(groups, group)
