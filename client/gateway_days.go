@@ -39,8 +39,8 @@ type RejectedReceipt struct {
 	ID      string `json:"id"`
 	Date    string `json:"date"`    // The business date, as YYYY-MM-DD.
 	Message string `json:"message"` // Its first 300 characters are kept.
-	// OriginalDate is the business date of the receipt that this one voids or returns. It is a gap while Date is.
-	OriginalDate string `json:"original_date,omitempty"`
+	// OriginalID names the transaction that the receipt voids or returns. Once recorded, its day is a gap while Date is.
+	OriginalID string `json:"original_id,omitempty"`
 	// IsVoid keeps control totals from ending the gaps, since they need not count the void of another day's sale.
 	IsVoid bool `json:"is_void,omitempty"`
 }

@@ -84,6 +84,7 @@ paths:
                 sales_cents: {type: integer}
                 refund_cents: {type: integer, description: Refunds paid on the day.}
                 footfall: {type: integer}
+                transaction_count: {type: integer, description: "The sales, returns and voids that are dated on the day."}
       responses:
         "200":
           description: The day is closed.
@@ -95,11 +96,25 @@ paths:
                 properties:
                   version: {type: integer}
                   control_total_mismatch: {type: boolean, description: The day is a gap until the totals agree.}
-                  differing_fields: {type: array, items: {type: string, enum: [footfall, refund_cents, sales_cents]}}
+                  differing_fields: {type: array, items: {type: string, enum: [footfall, refund_cents, sales_cents, transaction_count]}}
                   differences:
                     type: object
                     description: By differing field, the control total minus the recorded one. Local callers only.
                     additionalProperties: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/days/unverified:
+    post:
+      summary: Make days inexact until their control totals agree
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                dates: {type: array, items: {type: string, format: date}}
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}
   /v1/settle:
     post:
@@ -168,6 +183,10 @@ paths:
                           enum: [gateway_replaced, rejected_transactions, no_transactions, damaged_log,
                                  control_total_mismatch, second_gateway, wrong_clock, cleared, cleared_silence,
                                  outdated_calendar]
+                  unverified:
+                    type: array
+                    description: The days that are not exact for lack of control totals.
+                    items: {type: object, properties: {from: {type: string, format: date}, to: {type: string, format: date}}}
                   rejected_count: {type: integer}
                   quarantined_count: {type: integer, description: Set aside since the last restore. Local callers only.}
                   local_token_directory: {type: string, description: It has the admin.token that would make this caller local.}
@@ -285,7 +304,7 @@ paths:
                       id: {type: string, maxLength: 128}
                       date: {type: string, format: date}
                       message: {type: string, description: Its first 300 characters are kept.}
-                      original_date: {type: string, format: date, description: "The day of the receipt that it voids or returns, which is a gap while `date` is."}
+                      original_id: {type: string, maxLength: 128, description: "The transaction that it voids or returns. Once that is recorded, its day is a gap while `date` is."}
                       is_void: {type: boolean, description: "If true, control totals do not end the gaps."}
       responses:
         "200": {$ref: "#/components/responses/Version"}

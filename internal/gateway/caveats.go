@@ -37,6 +37,8 @@ type caveatState struct {
 	LostReturnDays daySet `json:"lost_return_days,omitempty"`
 	// LostSaleDays may have had sales that this disk lacks. Unlike the gaps, it tells a cleared loss from other clearings.
 	LostSaleDays daySet `json:"lost_sale_days,omitempty"`
+	// UnverifiedDays are not exact until their control totals agree.
+	UnverifiedDays daySet `json:"unverified_days,omitempty"`
 }
 
 type caveatDays struct {
@@ -159,6 +161,10 @@ func (e *engine) adoptCaveats(base *wire.Summary) {
 			e.state.LostSaleDays.addAll(daySet{crdt.ToDayRange(caveat)}) // It is a summary's only mark of a cleared loss.
 			continue
 		}
+		if caveat.Kind == wire.Caveat_UNVERIFIED {
+			e.state.UnverifiedDays.addAll(daySet{crdt.ToDayRange(caveat)})
+			continue
+		}
 		key := privacy.Caveat{
 			Kind: caveat.Kind, Product: cell.Product(caveat.Product), IsUnconditional: caveat.IsUnconditional,
 			CompleteMembers: caveat.CompleteMembers,
@@ -177,7 +183,8 @@ func (e *engine) refreshCaveats() error {
 	e.refreshLostSaleDays()
 	e.draft.caveats = nil
 	temporary := slices.Concat(
-		convertCaveats(e.buffer.ListOpenCaveats()), e.listUnlinkedCaveats(), e.listLostReturnCaveats())
+		convertCaveats(e.buffer.ListOpenCaveats()), e.listUnlinkedCaveats(), e.listLostReturnCaveats(),
+		e.refreshUnverifiedCaveats())
 	for _, entry := range e.state.Caveats.join(temporary...) {
 		for _, days := range entry.Days {
 			e.draft.caveats = append(e.draft.caveats, &wire.Caveat{

@@ -18,6 +18,8 @@ type ControlTotals struct {
 	SalesCents  *int64 `json:"sales_cents,omitempty"`
 	RefundCents *int64 `json:"refund_cents,omitempty"` // By the day of the return.
 	Footfall    *int64 `json:"footfall,omitempty"`
+	// TransactionCount counts the sales, returns and voids that are dated on the day.
+	TransactionCount *int64 `json:"transaction_count,omitempty"`
 }
 
 // canVerify reports whether agreement with c shows that a day is whole.
@@ -36,6 +38,9 @@ func (c ControlTotals) findDifferences(received dayTotals) (fewest map[string]in
 			if control := fields[name]; control != nil && *control != sum {
 				differences[name] = *control - sum
 			}
+		}
+		if count := c.TransactionCount; count != nil && *count != received.TransactionCount && !received.LacksCount {
+			differences["transaction_count"] = *count - received.TransactionCount
 		}
 		if len(differences) == 0 {
 			return nil
@@ -114,7 +119,8 @@ func (e *engine) prepareClose(day cell.Day, totals ControlTotals, isCallerLocal 
 	}
 	earlier, sent := e.state.ControlTotals[day], totals
 	totals = ControlTotals{cmp.Or(totals.SalesCents, earlier.SalesCents),
-		cmp.Or(totals.RefundCents, earlier.RefundCents), cmp.Or(totals.Footfall, earlier.Footfall)}
+		cmp.Or(totals.RefundCents, earlier.RefundCents), cmp.Or(totals.Footfall, earlier.Footfall),
+		cmp.Or(totals.TransactionCount, earlier.TransactionCount)}
 	if !reflect.DeepEqual(totals, earlier) {
 		if !isCallerLocal {
 			if err := e.state.RemoteTotals.countChange(e.getDay(now.Unix()), day); err != nil {

@@ -14,7 +14,7 @@ var localCaller = CloseOptions{IsCallerLocal: true}
 
 func (s *testStore) closeWithTotals(offset int, salesCents, refundCents, footfall int64) DayClose {
 	s.t.Helper()
-	result, err := s.CloseDay(getTestDay(offset), ControlTotals{&salesCents, &refundCents, &footfall}, localCaller)
+	result, err := s.CloseDay(getTestDay(offset), ControlTotals{&salesCents, &refundCents, &footfall, nil}, localCaller)
 	s.requireNoError(err)
 	return result
 }

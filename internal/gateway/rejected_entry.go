@@ -48,9 +48,6 @@ func (e *RejectedEntry) isRepeatOf(other *RejectedEntry) bool {
 	if e.Code != other.Code || e.Day != other.Day || other.HidesNoAmount && !e.HidesNoAmount {
 		return false
 	}
-	if e.OriginalDay != 0 && e.OriginalDay != other.OriginalDay {
-		return false
-	}
 	if e.Transaction == nil || other.Transaction == nil {
 		addsVoidGap := e.IsMalformedVoid && (!other.IsMalformedVoid || e.OtherDay != other.OtherDay)
 		return e.Transaction == other.Transaction && !addsVoidGap && (e.OriginalID == "" || e.OriginalID == other.OriginalID)

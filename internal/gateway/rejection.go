@@ -178,8 +178,8 @@ type RejectedReceipt struct {
 	ID      string   `json:"id"`
 	Day     cell.Day `json:"date"`
 	Message string   `json:"message"`
-	// OriginalDay, if not 0, is the day of the transaction that the receipt voids or returns. It is a gap while Day is.
-	OriginalDay cell.Day `json:"original_date,omitzero"`
+	// OriginalID names the transaction that the receipt voids or returns. Once recorded, its day is a gap while Day is.
+	OriginalID string `json:"original_id,omitempty"`
 	// IsVoid keeps control totals from ending the gaps, since they need not count the void of another day's sale.
 	IsVoid bool `json:"is_void,omitempty"`
 }
@@ -188,8 +188,8 @@ type RejectedReceipt struct {
 // names it. It returns the version.
 func (g *Gateway) ReportRejections(receipts []RejectedReceipt) (uint64, error) {
 	for index, receipt := range receipts {
-		if receipt.ID == "" || len(receipt.ID) > pos.MaxIDBytes || receipt.Day == 0 {
-			return 0, refusal.New(refusal.Invalid, `/rejected/%d needs a "date" and an "id" of 1 to %d bytes`,
+		if receipt.ID == "" || max(len(receipt.ID), len(receipt.OriginalID)) > pos.MaxIDBytes || receipt.Day == 0 {
+			return 0, refusal.New(refusal.Invalid, `/rejected/%d needs a "date" and an "id", and ids of at most %d bytes`,
 				index, pos.MaxIDBytes)
 		}
 	}
@@ -198,11 +198,12 @@ func (g *Gateway) ReportRejections(receipts []RejectedReceipt) (uint64, error) {
 		for _, receipt := range receipts {
 			e.rejected.addEntry(RejectedEntry{
 				ID: receipt.ID, Code: CodeReported, Message: fmt.Sprintf("%.300s", receipt.Message),
-				Day: receipt.Day, OriginalDay: receipt.OriginalDay, IsMalformedVoid: receipt.IsVoid, RejectedAt: now,
+				Day: receipt.Day, OriginalID: receipt.OriginalID, IsMalformedVoid: receipt.IsVoid, RejectedAt: now,
 			}, e.catalog.CorrectionWindowDays)
 		}
+		err := e.findRejectedOriginals() // No release may follow.
 		e.flushRejections()
-		return nil
+		return err
 	})
 }
 

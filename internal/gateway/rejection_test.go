@@ -11,7 +11,7 @@ func TestReportedRefundKeepsItsOriginalsDayAGap(t *testing.T) {
 		s.advanceTo(9 * time.Hour)
 		s.send(append(newSales("a", 20, -2*oneDay), newSales("b", 20, -oneDay)...)...)
 		_, err := s.ReportRejections([]RejectedReceipt{
-			{ID: "row", Day: getTestDay(-1)}, {ID: "row", Day: getTestDay(-1), OriginalDay: getTestDay(-2), IsVoid: isVoid},
+			{ID: "row", Day: getTestDay(-1), OriginalID: "a-0", IsVoid: isVoid},
 		})
 		s.requireNoError(err)
 		s.closeWithTotals(-2, 2000, 0, 20)

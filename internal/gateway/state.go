@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
-const stateVersion = 6
+const stateVersion = 7
 
 // checkpointState is the part of a checkpoint that the transactions after it bring up to date.
 type checkpointState struct {
@@ -75,8 +75,31 @@ func (e *engine) upgradeState() error {
 			return err
 		}
 	}
+	if e.state.Version <= 6 {
+		if err := e.upgradeTransactionCounts(); err != nil {
+			return err
+		}
+	}
 	e.state.Version, e.needsCheckpoint = stateVersion, true
 	return nil
+}
+
+// upgradeTransactionCounts adds the counts that the daily totals before version 7 lack.
+func (e *engine) upgradeTransactionCounts() error {
+	retained := dailyTotals{}
+	err := scanRecords(e.log, e.state.Log, func(r *record) error {
+		e.addToTotals(retained, r)
+		return nil
+	})
+	for day, totals := range e.state.Deleted {
+		totals.LacksCount = totals.IDSum != 0
+		e.state.Deleted[day] = totals
+	}
+	for day, totals := range e.state.Received {
+		totals.TransactionCount, totals.LacksCount = retained[day].TransactionCount, e.state.Deleted[day].LacksCount
+		e.state.Received[day] = totals
+	}
+	return err
 }
 
 func (e *engine) upgradeToVersion4() error {

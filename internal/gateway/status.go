@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // maxCellCount bounds the reply of ReadCells.
@@ -25,7 +26,9 @@ type Status struct {
 	Withholding       []cell.DayRange `json:"withholding"`
 	HasPendingReturns bool            `json:"pending_returns"`
 	Gaps              []Gap           `json:"gaps"`
-	RejectedCount     int             `json:"rejected_count"`
+	// Unverified holds the days that are not exact for lack of control totals.
+	Unverified    []cell.DayRange `json:"unverified"`
+	RejectedCount int             `json:"rejected_count"`
 	// QuarantinedCount counts the transactions that were set aside since the last restore.
 	QuarantinedCount int64    `json:"quarantined_count"`
 	Warnings         []string `json:"warnings"`
@@ -48,6 +51,12 @@ func (g *Gateway) GetStatus() Status {
 		Time: reading.now.UTC(), IsClockConfirmed: reading.isConfirmed(),
 		ReleasedThrough: time.Unix(summary.ReleasedThrough, 0).UTC(), HasPendingReturns: summary.HasPendingReturns,
 		Withholding: append([]cell.DayRange{}, newDraft(summary).withholding...), Gaps: []Gap{}, Warnings: []string{},
+		Unverified: []cell.DayRange{},
+	}
+	for _, caveat := range summary.Caveats {
+		if caveat.Kind == wire.Caveat_UNVERIFIED {
+			status.Unverified = append(status.Unverified, crdt.ToDayRange(caveat))
+		}
 	}
 	for _, gap := range summary.Gaps {
 		days := crdt.ToDayRange(gap)

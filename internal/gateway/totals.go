@@ -20,6 +20,9 @@ type dayTotals struct {
 	FirstRefund int64 `json:"first_refund,omitempty"`
 	// IDSum is the sum of hashID over the transactions, modulo 2^64.
 	IDSum uint64 `json:"id_sum,omitempty"`
+	// TransactionCount counts them, unless LacksCount is set because a checkpoint before version 7 had deleted some.
+	TransactionCount int64 `json:"transaction_count,omitempty"`
+	LacksCount       bool  `json:"lacks_count,omitempty"`
 	// Cancellations are absent from Sales. RefundedVoids, of sales of the same day, are in both Sales and Paid.
 	Cancellations voidTotals `json:"cancellations,omitzero"`
 	RefundedVoids voidTotals `json:"refunded_voids,omitzero"`
@@ -138,6 +141,7 @@ func (t dailyTotals) add(day cell.Day, added dayTotals) {
 	totals.FirstSale = minNonzero(totals.FirstSale, added.FirstSale)
 	totals.FirstRefund = minNonzero(totals.FirstRefund, added.FirstRefund)
 	totals.IDSum += added.IDSum
+	totals.TransactionCount += added.TransactionCount
 	totals.Cancellations.add(added.Cancellations)
 	totals.RefundedVoids.add(added.RefundedVoids)
 	totals.LaterCancellations.add(added.LaterCancellations)
@@ -197,9 +201,9 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 	switch {
 	case r.isDerived():
 	case r.kind == kindCancellation || r.kind == kindReturnVoid:
-		totals.add(s.getDay(r.time), dayTotals{IDSum: hashID(r.id)})
+		totals.add(s.getDay(r.time), dayTotals{IDSum: hashID(r.id), TransactionCount: 1})
 	default:
-		added.IDSum = hashID(r.id)
+		added.IDSum, added.TransactionCount = hashID(r.id), 1
 	}
 	totals.add(day, added)
 	s.addLaterVoid(totals, r)

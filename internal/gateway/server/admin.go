@@ -188,6 +188,16 @@ func (s *server) postRejected(writer http.ResponseWriter, request *http.Request)
 	return buildVersionReply(s.Gateway.ReportRejections(body.Rejected))
 }
 
+func (s *server) postUnverified(writer http.ResponseWriter, request *http.Request) (any, error) {
+	var body struct {
+		Dates []cell.Day `json:"dates"`
+	}
+	if err := httpapi.DecodeJSON(writer, request, maxCommandBytes, &body); err != nil {
+		return nil, err
+	}
+	return buildVersionReply(s.Gateway.MarkUnverified(body.Dates))
+}
+
 func (s *server) postResolve(writer http.ResponseWriter, request *http.Request) (any, error) {
 	var body struct {
 		IDs []string `json:"ids"`

@@ -248,6 +248,7 @@ func TestOpenAPIFileMatchesRoutesAndReplies(t *testing.T) {
 		{"GET /v1/cells" + days + "&view=all"}, {"POST /v1/transactions/list", `{"dates":["2027-01-07"]}`},
 		{"POST /v1/rejected", `{"rejected":[{"id":"r","date":"2027-01-06"}]}`}, {"GET /v1/rejected"},
 		{"POST /v1/rejected/resolve", `{"ids":["r"]}`}, {"POST /v1/rejected/resubmit"}, {closePattern, `{"footfall":1}`},
+		{"POST /v1/days/unverified", `{"dates":["2027-01-06"]}`},
 		{"DELETE /v1/gaps" + days}, {"GET /healthz"}, {"GET /readyz"}, {"GET /metrics"},
 	} {
 		pattern, _, _ := strings.Cut(request[0], "?")

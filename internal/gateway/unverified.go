@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// MarkUnverified makes days inexact until their control totals agree, and returns the version. An import calls it
+// before it sends their transactions, so no version has those without the mark.
+func (g *Gateway) MarkUnverified(days []cell.Day) (uint64, error) {
+	return g.updateState(func(e *engine) error {
+		for _, day := range slices.Sorted(slices.Values(days)) {
+			e.state.UnverifiedDays.add(day, day)
+		}
+		e.needsCheckpoint = true
+		return e.refreshCaveats()
+	})
+}
+
+// refreshUnverifiedCaveats unmarks the verified days, whose totals each later release compares again, and returns the
+// caveat of the others.
+func (e *engine) refreshUnverifiedCaveats() []caveatDays {
+	days := slices.Clone(e.state.UnverifiedDays)
+	days.removeAll(e.state.VerifiedDays)
+	if !slices.Equal(days, e.state.UnverifiedDays) {
+		e.state.UnverifiedDays, e.needsCheckpoint = days, true
+	}
+	if len(days) == 0 {
+		return nil
+	}
+	return []caveatDays{{privacy.Caveat{Kind: wire.Caveat_UNVERIFIED, IsUnconditional: true}, days}}
+}
