@@ -18,29 +18,39 @@ import (
 )
 
 type importFlags struct {
-	bundleDirectory, gatewayAddress, mappingPath, format string
-	isDryRun, isJSON                                     bool
-	sendOptions                                          importer.SendOptions
+	bundleDirectory, gatewayAddress, mappingPath, totalsPath, format string
+	isDryRun, isJSON                                                 bool
+	sendOptions                                                      importer.SendOptions
 }
 
 func init() {
 	var options importFlags
 	command := &cobra.Command{
-		Use:   "import FILE...",
+		Use:   "import [FILE...]",
 		Short: "Record a store's till exports at its gateway",
 		Long: `Reads JSON Lines, line-item CSV or ARTS POSLog XML and records the transactions, oldest first,
 then closes the days that have ended. Give the files of all lanes in one command. Repeated and overlapping files
-count once. The exit status is 1 if any receipt was rejected; the others are recorded.
+count once.
+
+An imported day is exact only with --totals or --trust-files; otherwise it is unverified. A day that would differ
+from its totals is refused. --totals without files verifies the days of earlier imports.
+
+The exit status is 1 if a receipt was rejected or a day differs; everything else is recorded.
 docs/import-mapping.md describes the mapping file.`,
 		Example: `  storesum import --bundle bundles/stores/S0001 --mapping till.yaml --dry-run january.csv
-  storesum import --bundle bundles/stores/S0001 --mapping till.yaml --gateway 127.0.0.1:7600 january.csv`,
-		Args: cobra.MinimumNArgs(1),
+  storesum import --bundle bundles/stores/S0001 --mapping till.yaml --gateway 127.0.0.1:7600 \
+    --totals daily-reports.csv january.csv`,
+		Args: cobra.ArbitraryArgs,
 		RunE: options.runImport,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.bundleDirectory, "bundle", "", "the store's bundle directory")
 	flags.StringVar(&options.gatewayAddress, "gateway", "", "address of the store's gateway")
 	flags.StringVar(&options.mappingPath, "mapping", "", "mapping file, required for CSV and POSLog")
+	flags.StringVar(&options.totalsPath, "totals", "",
+		"CSV of the tills' daily reports: date, sales_cents, refund_cents, footfall and optionally transaction_count")
+	flags.BoolVar(&options.sendOptions.TrustsFiles, "trust-files", false,
+		"assert that the files have every transaction of their days, which are then exact without --totals")
 	flags.StringVar(&options.format, "format", "", "jsonl, csv or poslog (default: by each file's content)")
 	flags.BoolVar(&options.isDryRun, "dry-run", false,
 		"record nothing; report the identified share and the folding to expect")
@@ -51,11 +61,16 @@ docs/import-mapping.md describes the mapping file.`,
 		"do not search for receipts that the gateway has under other ids")
 	cobra.CheckErr(command.MarkFlagRequired("bundle"))
 	command.MarkFlagsOneRequired("gateway", "dry-run")
+	command.MarkFlagsMutuallyExclusive("no-close", "totals")
+	command.MarkFlagsMutuallyExclusive("no-close", "trust-files")
 	rootCommand.AddCommand(command)
 }
 
 func (f *importFlags) runImport(command *cobra.Command, paths []string) error {
-	if slices.Contains(paths, standardStreamPath) {
+	if len(paths) == 0 && f.totalsPath == "" {
+		return errors.New("import needs at least one FILE, or --totals")
+	}
+	if slices.Contains(paths, standardStreamPath) || f.totalsPath == standardStreamPath {
 		return errors.New("import does not take - for standard input, since it reads its input twice; save it to a file")
 	}
 	delayFirstCollection()
@@ -67,7 +82,7 @@ func (f *importFlags) runImport(command *cobra.Command, paths []string) error {
 		return fmt.Errorf("--bundle %s belongs to aggregator %s; expected a store's bundle",
 			f.bundleDirectory, store.ID)
 	}
-	options := importer.Options{Catalog: store.Catalog, Format: f.format}
+	options := importer.Options{Catalog: store.Catalog, Format: f.format, TotalsPath: f.totalsPath}
 	var gateway *client.Gateway
 	if !f.isDryRun {
 		access := inspect.Access{
@@ -109,9 +124,19 @@ func (f *importFlags) runImport(command *cobra.Command, paths []string) error {
 	} else if err := printIndentedJSON(command, report); err != nil {
 		return err
 	}
+	return checkImportReport(report)
+}
+
+// checkImportReport fails if the import has rejected a record, or a day differs from its totals.
+func checkImportReport(report *importer.Report) error {
+	if len(report.Mismatches) > 0 {
+		return fmt.Errorf("days that differ: %d; check the rejected and skipped records, that the files of all lanes are "+
+			"given whole, and that the totals exclude tax. %s", len(report.Mismatches), report.Mismatches[0])
+	}
 	if len(report.Rejected) > 0 {
-		return fmt.Errorf("rejected records: %d; correct them and run the import again, or end their gaps with "+
-			"POST /v1/rejected/resolve if they are no sales. The first: %s", len(report.Rejected), report.Rejected[0].Message)
+		return fmt.Errorf("rejected records: %d; correct them and run the import again with --totals, or end their "+
+			"gaps with POST /v1/rejected/resolve if they are no sales. The first: %s",
+			len(report.Rejected), report.Rejected[0].Message)
 	}
 	return nil
 }

@@ -73,22 +73,12 @@ func TestInvalidShortRowOfAnotherStoreIsSkipped(t *testing.T) {
 }
 
 func TestRemoteCorrectionEndsDailyReports(t *testing.T) {
-	returns := linkedHeader + repeatRow("1,%[1]d,2027-01-04 10:00:07,,milk,1,1.00,return,,,9%[1]d", 100, 70)
-	s, windowDayCount := newTestStore(t, testCatalog), testCatalog.CorrectionWindowDays+1
-	remote := s.startRemoteProxy()
-	for index, step := range []struct {
-		content, message string
-		gapCount         int
-	}{
-		{strings.ReplaceAll(returns, "1.00", "x"), "is not a number", windowDayCount},
-		{returns[:strings.Index(returns, "1,169,")], "stays a gap", windowDayCount},
-		{returns, "", 0},
-	} {
-		report := must(must(s.readFiles(linkedMapping+"receipt_scope: store", step.content)).Send(t.Context(), remote,
-			SendOptions{SkipsIDCheck: true, OnProgress: func(int) {}}))
-		checkOutcome(t, fmt.Sprint("import ", index), fmt.Sprint(len(s.listGapDates())), joinMessages(report),
-			fmt.Sprint(step.gapCount), step.message)
-	}
+	returns := linkedHeader + repeatRow("1,%[1]d,2027-01-04 10:00:07,,milk,1,1.00,return,,,9%[1]d", 1000, 2001)
+	s := newTestStore(t, testCatalog).withProxy().withTotals("2027-01-04,0,200100,0")
+	const mapping = linkedMapping + "receipt_scope: store"
+	s.checkImport("0 2027-01-04", "is not a number", mapping, strings.ReplaceAll(returns, "1.00", "x"))
+	s.checkImport("-200000 2027-01-04", "refund_cents", mapping, returns[:strings.Index(returns, "1,3000,")])
+	s.checkImport("-200100", "", mapping, returns)
 }
 
 func TestReturnThatIsRejectedBeforeItsSaleMakesItsWindowAGap(t *testing.T) {

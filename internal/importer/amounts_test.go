@@ -103,14 +103,14 @@ func TestRowWithoutANumberRejectsItsInterleavedReceipt(t *testing.T) {
 		"1,,2027-01-04 10:00:11,,milk,1,4.00,sale\n2,7,2027-01-04 10:00:12,,milk,1,8.00,sale\n"
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("1000 2027-01-04", "may belong", mapping, content)
-	s.checkImport("1500", "", mapping, strings.Replace(content, "\n1,,", "\n1,7,", 1))
+	s.checkCorrection("1500", mapping, strings.Replace(content, "\n1,,", "\n1,7,", 1))
 }
 
 func TestVoidWithoutItsOriginalMakesAGap(t *testing.T) {
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/linked.yaml")
 	header, _, _ := strings.Cut(readSample("cases/void_in_report.csv"), "\n")
 	const void = "\n1,2,2027-01-05 10:00,,,,,void,1,2027-01-04,1\n"
-	s.checkImport("0 2027-01-04 2027-01-05", "not a recorded sale", mapping, header+void)
+	s.checkImport("0 2027-01-05", "not a recorded sale", mapping, header+void)
 	s.checkImport("0", "", mapping, header+"\n1,1,2027-01-04 10:00,,milk,1,3.00,sale,,,\n")
 	checkFiles(t, noTotals, `"Original Lane" is empty`, mapping, header+strings.Replace(void, "void,1", "void,", 1))
 }

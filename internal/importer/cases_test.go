@@ -49,6 +49,9 @@ func joinMessages(report *Report) string {
 	for _, rejection := range report.Rejected {
 		messages = append(messages, rejection.Message)
 	}
+	for _, mismatch := range report.Mismatches {
+		messages = append(messages, mismatch.String())
+	}
 	return strings.Join(messages, "\n")
 }
 

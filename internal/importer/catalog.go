@@ -23,12 +23,9 @@ func FetchCatalog(ctx context.Context, gateway *client.Gateway, installed *chain
 		return installed, nil
 	}
 	var reply struct{ Catalog []byte }
-	err := callWithRetries(ctx, func(ctx context.Context) error {
-		return gateway.Call(ctx, http.MethodGet, "/v1/catalog", nil, &reply)
-	})
+	err := s.callGateway(ctx, http.MethodGet, "/v1/catalog", nil, &reply)
 	if err != nil {
-		return nil, fmt.Errorf("the gateway has chain revision %d and --bundle has %d; upgrade the gateway, or copy "+
-			"the store's current bundle: %w", s.status.ChainRevision, installed.Revision, err)
+		return nil, fmt.Errorf("read the gateway's catalog: %w", err)
 	}
 	return chain.DecodeCatalog(reply.Catalog)
 }

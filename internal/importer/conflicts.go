@@ -96,15 +96,7 @@ func (p *importPlan) addConflict(e *entry, recorded *recordedReceipt, message st
 	both.originalIDs = slices.DeleteFunc(slices.Concat(e.originalIDs, recorded.originalIDs),
 		func(id string) bool { return id == "" })
 	rejection := both.buildRecord(codeConflict, message)
-	rejection.recordedTime = recorded.time
-	if !canBeSameTime(recorded.time, e.time) {
-		rejection.duration = 0
-	}
-	// Any other receipt can be a further sale under a reused number, which a repeat of the recorded one does not supply.
-	shift := recorded.time.Sub(e.time).Round(zoneStep)
-	if recorded.hasTotals(e.listTotals()) && canBeSameTime(recorded.time, e.time.Add(shift)) &&
-		(recorded.id != e.id || shift.Abs() <= maxZoneShift) {
-		rejection.recordedHash = hashIdentity(recorded.key, recorded.time)
-	}
+	rejection.recordedDay = p.getBusinessDay(recorded.time)
+	rejection.isOutsideTotals = rejection.isOutsideTotals || p.hasOtherOriginal(e, recorded)
 	p.allRejections = append(p.allRejections, rejection)
 }

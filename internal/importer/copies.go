@@ -46,7 +46,7 @@ func (i *Import) removeCopies() {
 // removeCopiesWithoutSeconds removes the receipts of an export without seconds whose id under receipt_scope: time is
 // that of another copy without its seconds. It rejects those that have other totals.
 func (i *Import) removeCopiesWithoutSeconds() {
-	if i.mapping == nil || i.mapping.ReceiptScope != scopeTime {
+	if i.mapping.ReceiptScope != scopeTime {
 		return
 	}
 	getKey := func(e *entry) receiptKey {

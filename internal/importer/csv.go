@@ -11,8 +11,6 @@ import (
 	"sync"
 	"unicode"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -53,7 +51,7 @@ type csvReader struct {
 }
 
 func readCSV(s *source) (err error) {
-	if s.mapping == nil {
+	if s.mapping.ShopperID == "" {
 		return errors.New("a CSV file needs --mapping, which names its columns")
 	}
 	r := &csvReader{
@@ -222,14 +220,6 @@ func (r *csvReader) readLineItem() error {
 	if errors.Is(identity.err, errAmbiguousDate) {
 		return identity.err
 	}
-	if !identity.time.IsZero() {
-		r.fingerprint.onlyTimes += xxh3.HashStringSeed("", uint64(identity.time.Unix()))
-	}
-	if widthError == nil {
-		r.addToFingerprint()
-	} else {
-		r.fingerprint.hasShiftedRow = true
-	}
 	if cmp.Or(widthError, identity.err) != nil {
 		r.export.orphans = append(r.export.orphans, r.buildOrphan(identity, identity.err, widthError))
 		return nil
@@ -253,19 +243,6 @@ func (r *csvReader) checkShortRow() error {
 		}
 	}
 	return nil
-}
-
-// addToFingerprint leaves out the shopper, and the columns that a correction of ids or of times changes.
-func (r *csvReader) addToFingerprint() {
-	hashColumns := func(hash uint64, columns ...column) uint64 {
-		for _, c := range columns {
-			hash = xxh3.HashStringSeed(r.fields[c], hash)
-		}
-		return hash
-	}
-	itemHash := hashColumns(0, columnCategory, columnQuantity, columnAmount, columnAmountCents, columnUnitPrice)
-	r.fingerprint.withTimes += hashColumns(itemHash, columnDate, columnBusinessDate, columnTime)
-	r.fingerprint.withNumbers += hashColumns(itemHash, columnLane, columnReceipt)
 }
 
 // checkFirstRowType fails if a type that applies to the whole receipt has changed, as in a later copy of it.

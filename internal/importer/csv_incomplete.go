@@ -28,7 +28,7 @@ type orphanRow struct {
 	time           time.Time
 	date           cell.Day
 	amountCents    int64
-	originalIDs    []string
+	link           tillLine
 	err            error
 	previous, next *csvReceipt
 	// shiftedNumber is the receipt column of a row whose fields may have shifted. It can hold a shopper id.
@@ -46,10 +46,7 @@ func (r *csvReader) buildOrphan(identity *rowIdentity, err, widthError error) or
 		return orphan
 	}
 	orphan.lane, orphan.number = strings.Clone(identity.lane), strings.Clone(identity.number)
-	orphan.amountCents = r.estimateAmount()
-	if id, _ := r.parseOriginalID(); id != "" {
-		orphan.originalIDs = []string{id}
-	}
+	orphan.amountCents, orphan.link = r.estimateAmount(), r.estimateLink()
 	return orphan
 }
 
@@ -174,11 +171,11 @@ func (r *csvReader) rejectOrphans() {
 			}
 		}
 		row := &entry{source: r.source, fileLines: []int{orphan.line}, time: orphan.time, netCents: orphan.amountCents}
-		row.originalIDs = orphan.originalIDs
+		if id := orphan.link.originalID; id != "" {
+			row.originalIDs, row.canBeVoid = []string{id}, orphan.link.kind == kindVoid
+		}
 		rejection := row.buildRecord(codeInvalid, orphan.err.Error())
-		rejection.key = receiptKey{lane: orphan.lane, number: orphan.number}
-		rejection.dates, rejection.ownDate = append(rejection.dates, orphan.date), orphan.date
-		rejection.isReused = r.mapping.ReceiptScope == scopeTime
+		rejection.date = orphan.date
 		r.rejections = append(r.rejections, rejection)
 	}
 }

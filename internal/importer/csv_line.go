@@ -42,9 +42,7 @@ func (r *csvReader) addLine(current *csvReceipt) error {
 	line, err := r.parseLine()
 	if err != nil {
 		// The rejection reports the row's amount and original.
-		originalID, _ := r.parseOriginalID()
-		current.lines = append(current.lines,
-			tillLine{Line: client.Line{AmountCents: r.estimateAmount()}, originalID: originalID})
+		current.lines = append(current.lines, tillLine{Line: client.Line{AmountCents: r.estimateAmount()}}, r.estimateLink())
 		return err
 	}
 	r.export.addType(current, r.fields[columnType] != "", line.kind)
@@ -107,6 +105,16 @@ func (r *csvReader) parseCancelled() (bool, error) {
 func (r *csvReader) estimateAmount() int64 {
 	_, amountCents, _ := r.parseQuantityAndAmount(kindDiscount) // Its quantity is read only for a unit price.
 	return amountCents
+}
+
+// estimateLink returns a line without an amount, with the original of a row that is not recorded. A row of an unknown
+// type can be a void.
+func (r *csvReader) estimateLink() (link tillLine) {
+	link.originalID, _ = r.parseOriginalID()
+	if parsed, err := r.parseType(); err != nil || parsed.kind == kindVoid {
+		link.kind = kindVoid
+	}
+	return link
 }
 
 func isSameShopper(a, b string) bool {

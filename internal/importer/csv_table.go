@@ -27,6 +27,8 @@ const (
 
 var clockTimePattern = regexp.MustCompile(`\d:\d`)
 
+var errNoHeader = fmt.Errorf("no header in the first %d lines", maxTitleLineCount)
+
 var errRecordTooLarge = fmt.Errorf(
 	"one record exceeds the limit of %d bytes; check for an unclosed quote or element", maxRecordBytes)
 
@@ -107,9 +109,9 @@ func openTable(input io.Reader, names *columnNames) (*table, error) {
 			keys = append(keys, "columns."+columnKeys[c])
 		}
 	}
-	return nil, fmt.Errorf("no header in the first %d lines has the mapping's columns %q; correct %s in the mapping, "+
+	return nil, fmt.Errorf("%w has the mapping's columns %q; correct %s in the mapping, "+
 		"or, if the export has no such column, remove that key and its entries in first_row_columns and rules",
-		maxTitleLineCount, missingNames, strings.Join(keys, ", "))
+		errNoHeader, missingNames, strings.Join(keys, ", "))
 }
 
 func replaceCarriageReturn(character rune) rune {

@@ -3,8 +3,6 @@ package importer
 import (
 	"fmt"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func readFirstRowMapping() string {
@@ -38,15 +36,4 @@ func TestRowWithTheSumOfThePreviousRowsIsRejected(t *testing.T) {
 	s.checkImport("1000", "", mapping+"rules: [{when: {item: Umsatz.*}, type: ignore}]", content)
 	checkFiles(t, "{1000 10 0 0 5}", "", mapping, flagHeader+formatBlock(10, ",,,,milk,5,5.00,,Milk\n"))
 	checkFiles(t, "{900 6 0 0 5}", "", mapping, flagHeader+formatBlock(10, ",,,,,1,4.00,,Candle\n"))
-}
-
-func TestReceiptTotalWithAnUnknownLabelIsNoItem(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{1000 4 0 0 1\} and ""`) {
-		return
-	}
-	result, err := readContent(t, readFirstRowMapping(),
-		flagHeader+expandRows("A:milk,1,3.00,,Milk|,,,,bread,1,2.00,,Bread|,,,,,2,5.00,,Zu zahlen|"))
-	if totals, messages := runDryRun(t, result, err); messages == "" {
-		checkOutcome(t, "dry run", totals, messages, "{500 2 0 0 1}", "")
-	}
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -39,7 +41,8 @@ func (f *Folding) writeText(output io.Writer, identifiedShare float64) {
 	}
 }
 
-// DryRun reports what Send would record at an empty gateway, and folds the sales in memory as a gateway does.
+// DryRun reports what Send would record at an empty gateway, and folds the sales in memory as a gateway does. Its sums
+// include the days that differ from their totals.
 func (i *Import) DryRun(ctx context.Context, onProgress func(int)) (*Report, error) {
 	i.rejectImplausibleDates(time.Now(), false) // The gateway may have a manual clock.
 	plan, err := i.buildPlan(newRecordedSet(nil), false)
@@ -47,12 +50,22 @@ func (i *Import) DryRun(ctx context.Context, onProgress func(int)) (*Report, err
 		return nil, err
 	}
 	report, entries := i.newReport(plan.allRejections), plan.unsent
+	if len(plan.totals) > 0 {
+		_, sums := plan.sumDays(nil)
+		for _, day := range slices.Sorted(maps.Keys(plan.totals)) {
+			if differences := sums[day].FindDifferences(plan.totals[day]); differences != nil {
+				report.Mismatches = append(report.Mismatches, newRefusal(day, plan.totals[day], differences))
+			} else {
+				report.VerifiedDays = append(report.VerifiedDays, day.String())
+			}
+		}
+	}
 	report.Accepted = countParts(entries)
 	for _, e := range i.conflictingLines {
 		report.Rejected = append(report.Rejected,
 			e.buildRejection(codeConflict, "an earlier transaction has this id and other content"))
 	}
-	report.setTotals(entries)
+	report.setTotals(plan, entries)
 	p := &preview{
 		Import: i,
 		buffer: privacy.NewBuffer(i.catalog, i.store.Code), released: privacy.MemoryCells{},

@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/pos"
 )
@@ -34,6 +35,8 @@ type entry struct {
 	omissions         omissions
 	// originalIDs holds the receipts that this one voids or returns.
 	originalIDs []string
+	// canBeVoid is set if one of them is voided, or if the type of its row is unreadable.
+	canBeVoid bool
 	// netCents is the sales less the refunds. For an invalid entry it is an estimate.
 	netCents     int64
 	contentHash  uint64
@@ -74,15 +77,13 @@ var transactionKinds = map[string]lineKind{
 
 func (e *entry) isReceipt() bool { return !e.plainTime.IsZero() }
 
-// isCancelledBefore reports whether e was cancelled before instant. Its till can then have reused its number.
-func (e *entry) isCancelledBefore(instant time.Time) bool {
-	return len(e.parts) == 0 && e.time.Before(instant) &&
-		slices.ContainsFunc(e.omissions, func(o omission) bool { return o.reason == reasonCancelled })
-}
+func (e *entry) getDay() cell.Day { return e.source.getBusinessDay(e.time) }
 
-// isPredecessor reports whether e left its number to the receipt at instant, and cannot be a voided copy of it.
+// isPredecessor reports whether e was cancelled and left its number to the receipt at instant, and cannot be a voided
+// copy of it.
 func (e *entry) isPredecessor(instant time.Time) bool {
-	return e.isCancelledBefore(instant) && !e.lacksEndTime
+	return len(e.parts) == 0 && e.time.Before(instant) && !e.lacksEndTime &&
+		slices.ContainsFunc(e.omissions, func(o omission) bool { return o.reason == reasonCancelled })
 }
 
 // parseTransaction parses a JSON line, and sets Shopper as a gateway does, but without a key.
@@ -100,13 +101,14 @@ func (e *entry) addPart(encoded []byte) error {
 	if !e.isReceipt() {
 		link := struct {
 			OriginalID string `json:"original_id"`
-		}{transaction.OriginalID}
+			Type       pos.Type
+		}{transaction.OriginalID, transaction.Type}
 		if err != nil {
 			_ = json.Unmarshal(encoded, &link) // Whatever is unreadable stays empty.
 		}
 		e.id, e.time = transaction.ID, transaction.Time
 		if link.OriginalID != "" {
-			e.originalIDs = []string{link.OriginalID}
+			e.originalIDs, e.canBeVoid = []string{link.OriginalID}, link.Type != pos.Return
 		}
 	}
 	if err != nil {
@@ -157,7 +159,7 @@ func (s *source) addReceipts(receipts []*receipt, discountSign string) {
 		for _, line := range r.lines {
 			e.netCents += getNetCents(line.kind, line.AmountCents)
 			if line.originalID != "" {
-				e.originalIDs = append(e.originalIDs, line.originalID)
+				e.originalIDs, e.canBeVoid = append(e.originalIDs, line.originalID), e.canBeVoid || line.kind == kindVoid
 			}
 		}
 		if r.err != nil {
@@ -186,7 +188,7 @@ func (s *source) addEntries(count int, buildEntry func(index int) (*entry, error
 	s.entries = slices.Grow(s.entries, count)
 	for index, e := range entries {
 		if buildErrors[index] != nil {
-			s.rejectRecord(e, buildErrors[index])
+			s.rejections = append(s.rejections, e.buildRecord(codeInvalid, buildErrors[index].Error()))
 		} else {
 			e.rowTimes = nil
 			s.entries = append(s.entries, e)

@@ -2,110 +2,170 @@ package importer
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
-func TestSingleReceiptUnderAnotherIdentityIsAConflict(t *testing.T) {
-	const row = "1,%[1]d,2027-01-04 20:%[1]d:07,,milk,1,%[1]d.00,sale"
-	for _, test := range []struct{ name, changedRow, gapDates string }{
-		{"number", strings.Replace(row, "1,", "1,A", 1), "2027-01-04"},
-		{"lane", strings.Replace(row, "1,", "7,", 1), "2027-01-04"},
-		{"time zone", strings.Replace(row, "04 20:", "05 01:", 1), "2027-01-04 2027-01-05"},
+// checkUndecidable requires contents, which equal a valid export of other sales, to be refused under the true totals of
+// 2027-01-04, and to leave that day inexact without them.
+func checkUndecidable(t *testing.T, trueTotals, expectedDifference, mappingText string, contents ...string) {
+	t.Helper()
+	s := newTestStore(t, testCatalog).withTotals("2027-01-04," + trueTotals)
+	s.checkImport("0 2027-01-04", expectedDifference, mappingText, contents...)
+	s = newTestStore(t, testCatalog)
+	if report := must(s.importFiles(mappingText, contents...)); fmt.Sprint(report.UnverifiedDays) != "[2027-01-04]" {
+		t.Errorf("unverified_days is %v, expected 2027-01-04", report.UnverifiedDays)
+	}
+	s.checkExactness("2027-01-04", false)
+}
+
+// A prefix of whole rows is a valid export.
+func TestFileCutBetweenRowsIsNoticed(t *testing.T) {
+	checkUndecidable(t, "500,0,1", "sales_cents is 300, expected 500 (-200)", readSample("cases/till.yaml"),
+		expandRows("H|A:milk,1,3.00,sale|"))
+}
+
+// The repeated row of B equals a second scan of its item.
+func TestSmallOverlapOfATillWithEqualRowsCountsOnce(t *testing.T) {
+	checkUndecidable(t, "800,0,2", "sales_cents is 900, expected 800", readSample("cases/till.yaml"),
+		expandRows("H|A:milk,1,3.00,sale|A:milk,1,3.00,sale|B:milk,1,1.00,sale|B:milk,1,1.00,sale|B:bread,1,1.00,sale|"))
+}
+
+// The total equals an item without a category.
+func TestReceiptTotalWithAnUnknownLabelIsNoItem(t *testing.T) {
+	checkUndecidable(t, "500,0,1", "sales_cents is 1000, expected 500", readFirstRowMapping(),
+		flagHeader+expandRows("A:milk,1,3.00,,Milk|,,,,bread,1,2.00,,Bread|,,,,,2,5.00,,Zu zahlen|"))
+}
+
+// The first file equals a zero-rated sale.
+func TestPOSLogFileThatOmitsItsTaxesIsNoticedBesideATaxedOne(t *testing.T) {
+	const flag = "<TaxIncludedInPriceFlag>true</TaxIncludedInPriceFlag>"
+	checkUndecidable(t, "2000,0,2", "sales_cents is 2200, expected 2000", "shopper_id: none",
+		formatTransaction(1, "", "", formatItem("Sale", "milk", "12.00", flag)),
+		formatTransaction(2, "", "", formatItem("Sale", "milk", "12.00", flag+"<Tax><Amount>2.00</Amount></Tax>")))
+}
+
+// The second file equals another lane's sales.
+func TestRenumberedFilesWithoutLanesCountOnce(t *testing.T) {
+	checkUndecidable(t, "1500,0,5", "sales_cents is 3000, expected 1500",
+		readSample("cases/till.yaml")+"receipt_scope: store", formatNumberedExport(1), formatNumberedExport(101))
+}
+
+// The second export equals further sales with reused numbers.
+func TestJoinedExportsOfTwoTimeZonesCountOnce(t *testing.T) {
+	checkUndecidable(t, "4600,0,4", "footfall is 8, expected 4 (+4); sales_cents is 9200, expected 4600",
+		readReadyMapping("square"), formatSquareExport("10")+formatSquareExport("11"))
+}
+
+const (
+	firstDaySale  = "1,1,2027-01-03 10:00,,milk,1,3.00,sale,,,\n"
+	nextDaySale   = "1,1,2027-01-04 10:00,,milk,1,5.00,sale,,,\n"
+	nextDayReturn = "1,2,2027-01-04 11:00,,milk,1,1.00,return,1,2027-01-03,1\n"
+	nextDayVoid   = "1,3,2027-01-04 12:00,,,,,void,1,2027-01-03,1\n"
+)
+
+func TestTotalsAloneVerifyAnEarlierImport(t *testing.T) {
+	s := newTestStore(t, testCatalog)
+	s.checkImport("500", "", linkedMapping, linkedHeader+nextDaySale)
+	s.checkExactness("2027-01-04", false)
+	s.withTotals("2027-01-04,600,0,1").checkImport("500 2027-01-04", "is a gap: sales_cents is 500", linkedMapping)
+	s.withTotals("2027-01-04,500,0,1").checkImport("500", "", linkedMapping)
+	s.checkExactness("2027-01-04", true)
+	s.checkImport("500", "", linkedMapping, linkedHeader+nextDaySale)
+	s.checkExactness("2027-01-04", true)
+	s.checkImport("400 2027-01-04", "refund_cents", linkedMapping, linkedHeader+nextDayReturn)
+}
+
+func TestOnlyTheDifferingDayIsRefused(t *testing.T) {
+	s := newTestStore(t, testCatalog).withTotals("2027-01-03,700,0,2", "2027-01-04,500,100,1")
+	content := linkedHeader + firstDaySale + nextDaySale + nextDayReturn
+	s.checkImport("400 2027-01-03", "2027-01-03 is refused", linkedMapping, content)
+	s.checkImport("1100", "", linkedMapping, content, linkedHeader+"2,1,2027-01-03 12:00,,milk,1,4.00,sale,,,\n")
+	s.checkExactness("2027-01-03", true)
+	s.checkExactness("2027-01-04", true)
+	if rejected := must(s.gateway.ListRejected(t.Context())); len(rejected) > 0 {
+		t.Errorf("the gateway lists %v, expected no rejection", rejected)
+	}
+}
+
+func TestTotalsOfASalesDayDoNotHideItsUnrecordedRefund(t *testing.T) {
+	const content = linkedHeader + firstDaySale
+	typeRemover := strings.NewReplacer("return", "?", "void", "?")
+	for _, test := range []struct{ row, refundCents, netCents string }{
+		{nextDayReturn, "100", "700"}, {nextDayVoid, "0", "500"},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
-			s.checkImport("4600", "", mapping, tillHeader+repeatRow(row, 10, 4))
-			s.checkImport("10900 "+test.gapDates, "already recorded", mapping,
-				tillHeader+repeatRow(test.changedRow, 13, 1)+repeatRow(test.changedRow, 20, 3))
-		})
+		for _, faultyRows := range []string{test.row, nextDaySale + typeRemover.Replace(test.row)} {
+			s := newTestStore(t, testCatalog).withTotals("2027-01-03,300,0,1", "2027-01-04,500,"+test.refundCents+",1")
+			must(s.importFiles(linkedMapping, content+faultyRows))
+			must(s.importFiles(linkedMapping))
+			s.checkExactness("2027-01-03", false)
+			s.checkImport(test.netCents, "", linkedMapping, content+nextDaySale+test.row)
+			s.checkExactness("2027-01-03", true)
+		}
 	}
 }
 
-func TestAmbiguousNumberNeedsConsistentEvidence(t *testing.T) {
-	mapping := readSample("cases/till.yaml")
-	checkFiles(t, noTotals, "set decimal_separator", mapping, expandRows("H|A:milk,1.0,12.000,sale|"))
-	checkFiles(t, "{349 1 0 0 1}", "set decimal_separator", mapping,
-		expandRows(`H|A:milk,1,3.49,sale|B:milk,1,1.250,sale|C:milk,1,"0,50",sale|`))
-	checkFiles(t, "{1200 1 0 0 1}", "", mapping+`decimal_separator: "."`, expandRows("H|A:milk,1.0,12.000,sale|"))
+func TestTransactionCountShowsAMissingVoid(t *testing.T) {
+	s := newTestStore(t, testCatalog).withTotals("2027-01-04,500,0,1,2")
+	s.checkImport("300 2027-01-04", "transaction_count is 1, expected 2", linkedMapping,
+		linkedHeader+firstDaySale+nextDaySale)
+	report := s.checkImport("500", "", linkedMapping, linkedHeader+firstDaySale+nextDaySale+nextDayVoid)
+	checkOutcome(t, "days", fmt.Sprint(report.UnverifiedDays, report.VerifiedDays), "", "[2027-01-03] [2027-01-04]", "")
 }
 
-func TestOneMistypedDateDoesNotDecideTheDateOrder(t *testing.T) {
-	mapping := readSample("cases/till.yaml")
-	content := tillHeader + repeatRow("1,%d,01/04/2026 10:00,,milk,1,1.00,sale", 1, 3)
-	checkFiles(t, "refused", "set date_order", mapping, content+"1,4,21/04/2026 10:00,,milk,1,1.00,sale\n")
-	checkFiles(t, "{600 6 0 0 6}", "", mapping, content+repeatRow("1,%d,21/04/2026 10:00,,milk,1,1.00,sale", 4, 3))
+func TestRefusedCopyLeavesAVerifiedDayExact(t *testing.T) {
+	s := newTestStore(t, testCatalog).withTotals("2027-01-04,500,0,1")
+	s.checkImport("500", "", linkedMapping, linkedHeader+nextDaySale)
+	s.checkImport("500", "is refused", linkedMapping, linkedHeader+"2,7,2027-01-04 15:00,,milk,1,5.00,sale,,,\n")
+	s.checkExactness("2027-01-04", true)
 }
 
-func TestLastAmountCutAtAThousandsSeparatorIsRefused(t *testing.T) {
-	const content = "Lane;Receipt;Time;Shopper;Category;Qty;Type;Amount\n1;1;2027-01-04 10:00;;milk;1;sale;3,49\n" +
-		"1;2;2027-01-04 11:00;;milk;1;sale;1.234"
-	checkFiles(t, "refused", "may have been cut", readSample("cases/till.yaml"), content)
-	checkFiles(t, "{123799 2 0 0 2}", "", readSample("cases/till.yaml"), content+",50")
+func TestTrustedFilesMustHaveTheWholeDay(t *testing.T) {
+	const otherLane = "2,7,2027-01-04 15:00,,milk,1,2.00,sale,,,\n"
+	s := newTestStore(t, testCatalog).withTrust()
+	s.checkImport("500 2027-01-04", "is not a number", linkedMapping,
+		linkedHeader+nextDaySale+strings.Replace(otherLane, "2.00", "x", 1))
+	s.checkImport("500 2027-01-04", "transaction_count is 2, expected 1", linkedMapping, linkedHeader+otherLane)
+	s.checkImport("700", "", linkedMapping, linkedHeader+nextDaySale+otherLane)
+	s.checkExactness("2027-01-04", true)
 }
 
-func TestSeveralCutRowsAreRejected(t *testing.T) {
-	mapping, whole := readSample("cases/till.yaml"), repeatRow("2,%[1]d,2027-01-04 09:%[1]d,,milk,1,1.00,sale", 10, 20)
-	checkFiles(t, "{2000 20 0 0 20}", "may have been cut", mapping, expandRows("H|A:milk,1,12|B:milk,1,12|")+whole)
-	checkFiles(t, "{4400 22 0 0 22}", "", mapping, expandRows("H|A:milk,1,12,|B:milk,1,12,|")+whole)
-	checkFiles(t, "refused", "may have been cut", mapping, expandRows("H|A:milk,1,12|"+whole+"B:milk,1,12"))
+func TestTotalsOfTodayAreComparedAndVerifyNothing(t *testing.T) {
+	s, content := newTestStore(t, testCatalog), linkedHeader+"1,1,2027-01-07 06:00,,milk,1,3.00,sale,,,\n"
+	s.withTotals("2027-01-07,400,0,1").checkImport("0 2027-01-07", "is refused", linkedMapping, content)
+	report := s.withTotals("2027-01-07,300,0,1").checkImport("300", "", linkedMapping, content)
+	checkOutcome(t, "days", fmt.Sprint(report.UnverifiedDays, report.VerifiedDays), "", "[2027-01-07] []", "")
 }
 
-func TestPOSLogReturnLinkWithoutAReadableDate(t *testing.T) {
-	formatReturn := func(date string) string {
-		return formatTransaction(6, "", "", formatItem("Return", "milk", "5.00", "")+formatLink("Return", 5, date))
+func TestGatewayThatCannotMarkDaysIsRefused(t *testing.T) {
+	earlier := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/v1/status" {
+			t.Errorf("the import called %s, expected only /v1/status", request.URL)
+		}
+		fmt.Fprint(writer, `{"store":"S0001","time":"2027-01-07T12:00:00Z","withholding":[],"gaps":[]}`)
+	}))
+	defer earlier.Close()
+	s := newTestStore(t, testCatalog)
+	s.gateway = client.NewGateway(earlier.URL, "admin")
+	_, err := s.importFiles(linkedMapping, linkedHeader+nextDaySale)
+	checkOutcome(t, "import", "", fmt.Sprint(err), "", "upgrade it first")
+}
+
+// The repeated row equals a second unit that a discount has made free, and no daily total counts units.
+func TestOverlapInsideAReceiptWithASubtotalKeepsItsUnits(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the day is exact with 3 units`) {
+		return
 	}
-	checkFiles(t, noTotals, "is not a date", "shopper_id: none", formatReturn("2027-01-0x"))
-	checkDryRun(t, "no date", "shopper_id: none", formatReturn(""), "{0 0 500 1 0}", "links that name no receipt: 1")
-}
-
-func TestIncludedTaxMustBeStated(t *testing.T) {
-	const mapping = "shopper_id: none\nprices_include_tax: true"
-	untaxed := formatTransaction(1, "", "", formatItem("Sale", "milk", "12.00", ""))
-	checkFiles(t, "refused", "states a tax", mapping, untaxed)
-	checkFiles(t, "{2200 2 0 0 2}", "", mapping, untaxed+
-		formatTransaction(2, "", "", formatItem("Sale", "milk", "12.00", "")+formatTotal("Tax", "2.00")))
-	shopify := readReadyMapping("shopify") + "prices_include_tax: true"
-	checkFiles(t, "refused", "states a tax", shopify, formatOrder("paid,,12.00,0.00,,12.00", "Milk,milk,2,6.00"))
-	checkFiles(t, "{1200 2 0 0 1}", "", shopify, formatOrder("paid,,12.00,0.00,0.00,12.00", "Milk,milk,2,6.00"))
-}
-
-func TestTaxOfSeveralRatesIsNotProrated(t *testing.T) {
-	milk, bread := formatItem("Sale", "milk", "12.00", ""), formatItem("Sale", "bread", "12.00", "")
-	formatPOSLog := func(tax string) string {
-		return formatTransaction(1, "", "", milk+formatTotal("Grand", "12.00")+formatTotal("Tax", "2.00")) +
-			formatTransaction(2, "", "", milk+bread+formatTotal("Grand", "24.00")+formatTotal("Tax", tax))
-	}
-	formatShopify := func(tax string) string {
-		_, rows, _ := strings.Cut(formatOrder(fmt.Sprintf("paid,,24.00,0.00,%s,24.00", tax), "Milk,milk,1,12.00",
-			"Bread,bread,1,12.00"), "\n")
-		return formatOrder("paid,,12.00,0.00,2.00,12.00", "Milk,milk,1,12.00") + strings.ReplaceAll(rows, "#1", "#2")
-	}
-	for mapping, formatExport := range map[string]func(string) string{
-		"shopper_id: none\n": formatPOSLog, readReadyMapping("shopify"): formatShopify,
-	} {
-		checkFiles(t, "{1000 1 0 0 1}", "prorates_tax", mapping, formatExport("2.00"))
-		checkFiles(t, "{3200 3 0 0 2}", "", mapping+"prorates_tax: true", formatExport("2.00"))
-		checkFiles(t, "{1000 1 0 0 1}", "tax_rate", mapping, formatExport("4.00"))
-		checkFiles(t, "{1000 1 0 0 1}", "tax_rate", mapping+"tax_rate: 20", formatExport("2.00"))
-		checkFiles(t, "{3000 3 0 0 2}", "", mapping+"tax_rate: 20", formatExport("4.00"))
-	}
-}
-
-// Only milk has a tax, but the file equals that of two items at one lower rate.
-func TestTaxOfAFileWithOneMixOfRatesIsDividedExactly(t *testing.T) {
-	content := formatOrder("paid,,24.00,0.00,2.00,24.00", "Milk,milk,1,12.00", "Bread,bread,1,12.00")
-	checkFiles(t, noTotals, "tax_rate", readReadyMapping("shopify"), content)
-	checkFiles(t, noTotals, "tax_rate", readReadyMapping("shopify")+"tax_rate: 20", content)
-	checkDescription(t, "both taxed", readReadyMapping("shopify")+"tax_rate: 20",
-		strings.Replace(content, ",2.00,", ",4.00,", 1), "{bread,1,1000},{milk,1,1000}")
-}
-
-func TestLastTextFieldThatIsCutIsRefused(t *testing.T) {
-	const content = "Lane,Receipt,Time,Shopper,Qty,Amount,Type,Category\n1,1,2027-01-04 10:00,,1,3.00,sale,bread\n" +
-		"1,2,2027-01-04 11:00,,1,1.00,sale,"
-	checkFiles(t, "refused", "may have been cut", readSample("cases/till.yaml"), content+"bre")
-	for _, end := range []string{"bread", "milk", "bre\n"} {
-		checkFiles(t, "{400 2 0 0 2}", "", readSample("cases/till.yaml"), content+end)
+	const bread = "Bread,bread,1,2.00"
+	s := newTestStore(t, testCatalog).withTotals("2027-01-04,1200,0,1")
+	report := must(s.importFiles(readReadyMapping("shopify"),
+		formatOrder("paid,,12.00,0.00,0.00,12.00", "Milk,milk,1,10.00", bread, bread)))
+	if s.isExact("2027-01-04") && report.Totals.Units != 2 {
+		t.Errorf("the day is exact with %d units, expected 2", report.Totals.Units)
 	}
 }

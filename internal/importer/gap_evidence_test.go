@@ -4,8 +4,6 @@ import (
 	"context"
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestAnotherLanesFileDoesNotEndTheGapOfARowWithoutATime(t *testing.T) {
@@ -14,18 +12,7 @@ func TestAnotherLanesFileDoesNotEndTheGapOfARowWithoutATime(t *testing.T) {
 	s.checkImport("500 2027-01-04", "time", mapping, strings.Replace(content, "2027-01-04 11:00", "", 1))
 	otherLane := strings.NewReplacer("\n1,", "\n2,", ".00", ".50").Replace(content)
 	s.checkImport("1350 2027-01-04", "stays a gap", mapping, otherLane)
-	s.checkImport("1550", "", mapping, content)
-}
-
-func TestStretchWithoutLanesFromAnEarlierReleaseIsResolved(t *testing.T) {
-	content := expandRows("H|A:milk,1,1.00,sale|B:milk,1,2.00,sale|")
-	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
-	result := must(s.readFiles(mapping, content))
-	day := result.entries[0].getDay()
-	id := gapPattern{stretch: stretch{day, day, result.entries[0].getMark(), result.entries[1].getMark(), 2}}.formatID()
-	if !newCorrectionIndex(result.sources, result.entries, nil).isCorrected(id, day) {
-		t.Errorf("isCorrected(%q) is false, expected true", id)
-	}
+	s.checkCorrection("1550", mapping, content, otherLane)
 }
 
 func TestExportWithoutAShiftedRowDoesNotEndItsGap(t *testing.T) {
@@ -33,13 +20,10 @@ func TestExportWithoutAShiftedRowDoesNotEndItsGap(t *testing.T) {
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("100 2027-01-04", "has 9 fields", mapping, content+expandRows("B:milk,1,1,250.00,sale|"))
 	s.checkImport("100 2027-01-04", "stays a gap", mapping, content)
-	s.checkImport("125100", "", mapping, content+expandRows("B:milk,1,1250.00,sale|"))
+	s.checkCorrection("125100", mapping, content+expandRows("B:milk,1,1250.00,sale|"))
 }
 
 func TestReusedNumberDoesNotEndAGapWithoutTheIDCheck(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the gaps are \[\]`) {
-		return
-	}
 	s := newTestStore(t, testCatalog)
 	for _, row := range []string{"A:milk,1,x,sale|", "1,1,2027-01-04 18:00,,milk,1,7.00,sale|"} {
 		must(must(s.readFiles(readSample("cases/till.yaml"), expandRows("H|"+row))).Send(t.Context(), s.gateway,
@@ -71,24 +55,20 @@ func TestInterruptedImportMakesAGapOfTheDayThatAnUnsentVoidRevises(t *testing.T)
 
 // See journal/bug-import-gaps-that-need-a-resolve.md.
 func TestCorrectionEndsAGapAfterAChangeOfReceiptScope(t *testing.T) {
-	if knownbug.ExpectFailure(t, `stays a gap`) {
-		return
-	}
 	content := expandRows("H|A:milk,1,1.00,sale|B:milk,1,2.00,sale|C:milk,1,4.00,sale|")
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
-	s.checkImport("500 2027-01-04", "receipt", mapping, strings.Replace(content, "\n1,2,", "\n1,,", 1))
-	s.checkImport("1500", "", mapping+"receipt_scope: day", content+"1,9,2027-01-04 18:00,,milk,1,8.00,sale\n")
+	s.checkImport("500 2027-01-04", "Receipt", mapping, strings.Replace(content, "\n1,2,", "\n1,,", 1))
+	s.withTotals("2027-01-04,1500,0,4").checkImport("1500", "", mapping+"receipt_scope: day",
+		content+"1,9,2027-01-04 18:00,,milk,1,8.00,sale\n")
 }
 
 // See journal/bug-import-shifted-time-is-a-stray-row.md.
 func TestExportWithoutARowWithAShiftedTimeDoesNotEndItsGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got 100 and ""`) {
-		return
-	}
 	content := expandRows("H|A:milk,1,1.00,sale|")
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
-	s.checkImport("100 2027-01-04", "has 9 fields", mapping, content+"Front, left,2,2027-01-04 11:00,,milk,1,2.00,sale\n")
-	s.checkImport("100 2027-01-04", "stays a gap", mapping, content)
+	s.checkImport("0 2027-01-04 2027-01-05", "has 9 fields", mapping,
+		content+"Front, left,2,2027-01-04 11:00,,milk,1,2.00,sale\n")
+	s.checkImport("100 2027-01-04 2027-01-05", "stays a gap", mapping, content)
 }
 
 func TestSpreadsheetErrorIsNoLaneOrNumber(t *testing.T) {
@@ -98,7 +78,7 @@ func TestSpreadsheetErrorIsNoLaneOrNumber(t *testing.T) {
 		s := newTestStore(t, testCatalog)
 		damaged := strings.Replace(content, "\n1,2,", "\n"+fields+",", 1)
 		s.checkImport("500 2027-01-04", "a spreadsheet's error", mapping, damaged)
-		s.checkImport("1500", "", mapping, content)
+		s.checkCorrection("1500", mapping, content)
 	}
 	checkFiles(t, "{1500 4 0 0 3}", "", mapping, strings.ReplaceAll(content, "\n1,", "\n1,#"))
 }

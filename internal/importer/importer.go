@@ -6,7 +6,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"runtime"
 	"slices"
 
@@ -14,6 +13,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/importer/dayreport"
 )
 
 // Options configures Read.
@@ -24,6 +24,8 @@ type Options struct {
 	Mapping *Mapping
 	// Format is jsonl, csv or poslog. If it is empty, each file's first character selects the format.
 	Format string
+	// TotalsPath names the file with the tills' daily reports, or is empty.
+	TotalsPath string
 }
 
 // Import holds the transactions of some files.
@@ -39,6 +41,8 @@ type Import struct {
 	// conflictingLines holds the JSON lines that reuse the id of an entry. The gateway rejects them and keeps them for
 	// a resubmission.
 	conflictingLines []*entry
+	// statedTotals holds the rows of the totals file, and is nil without one.
+	statedTotals map[cell.Day]dayreport.Totals
 	// plausibleDays is set by rejectImplausibleDates.
 	plausibleDays cell.DayRange
 	// report holds the counts that do not depend on the gateway.
@@ -55,24 +59,23 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 	sources := make([]*source, len(paths))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
+	totalsFile := newSource(ctx, shared, options.TotalsPath)
+	if options.TotalsPath != "" {
+		group.Go(func() error { return totalsFile.readFile(readTotals) })
+	}
 	for index, path := range paths {
-		s := &source{settings: shared, ctx: ctx, path: path}
-		s.storeMatches, s.currencies = map[string]bool{}, map[string]bool{}
-		sources[index] = s
+		sources[index] = newSource(ctx, shared, path)
 		group.Go(func() error {
-			if err := s.readFile(options.Format); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
-			return nil
+			return sources[index].readFile(func(s *source) error { return s.readExport(options.Format) })
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkOneCurrency(sources), shared.checkOwnStoreValues(sources)); err != nil {
+	if err := cmp.Or(checkOneCurrency(append(sources, totalsFile)), shared.checkOwnStoreValues(sources)); err != nil {
 		return nil, err
 	}
-	i := &Import{settings: shared, sources: sources}
+	i := &Import{settings: shared, sources: sources, statedTotals: totalsFile.totals}
 	for _, s := range sources {
 		i.addSource(s)
 	}

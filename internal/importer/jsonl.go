@@ -10,7 +10,6 @@ import (
 )
 
 func readJSONLines(s *source) error {
-	s.hasOwnIDs = true
 	scanner := bufio.NewScanner(s.openBytes())
 	scanner.Buffer(nil, maxRecordBytes)
 	var texts [][]byte
@@ -29,7 +28,6 @@ func readJSONLines(s *source) error {
 		if err := s.countLines(max(1, bytes.Count(text, []byte("{"))-1)); err != nil {
 			return err
 		}
-		s.fingerprint.addRecord(text)
 		texts, fileLines = append(texts, bytes.Clone(text)), append(fileLines, line)
 	}
 	last := len(texts) - 1

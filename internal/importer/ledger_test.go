@@ -11,7 +11,7 @@ import (
 	"github.com/storesum/storesum/client"
 )
 
-var ledgerSeedCount = flag.Int("ledger-seed-count", 40, "the seeds of each case of TestImportsOfAKnownLedger")
+var ledgerSeedCount = flag.Int("ledger-seed-count", 40, "the seeds of each format in the tests that call runLedgers")
 
 // ledgerRun imports exports of one ledger, and compares the gateway with it.
 type ledgerRun struct {
@@ -98,7 +98,7 @@ func (l *ledgerRun) addPageHeaders(header, rows string) (content string) {
 
 func (l *ledgerRun) runImport(mappingText string, files []string) *Report {
 	l.Logf("import with\n%s%s", mappingText, strings.Join(files, "----\n"))
-	report := sendImport(l.T, l.gateway, must(l.readFiles(mappingText, files...)))
+	report := must(l.importFiles(mappingText, files...))
 	l.Logf("rejections %v after\n%s", must(l.gateway.ListRejected(l.Context())), joinMessages(report))
 	return report
 }
@@ -177,27 +177,39 @@ func (l *ledgerRun) importFaultyFiles() {
 	}
 	header, rows := l.formatRange(0, len(l.ledger), 0)
 	l.runImport(mapping, []string{header + rows})
-	if gapDates := l.checkDays(); gapDates != nil && !l.isIrreparable {
-		l.Fatalf("the whole clean export left the gaps %v", gapDates)
+	l.checkDays()
+	if l.isIrreparable {
+		return
+	}
+	l.testStore = l.withTotals(l.formatTotalsRows(false, true)...)
+	l.runImport(mapping, nil)
+	if gapDates := l.checkDays(); gapDates != nil {
+		l.Fatalf("the whole clean export and its totals left the gaps %v", gapDates)
 	}
 }
 
-func TestImportsOfAKnownLedger(t *testing.T) {
+// runLedgers calls runCase with a new store and ledger for each format and seed.
+func runLedgers(t *testing.T, runCase func(run *ledgerRun, seed uint64)) {
 	for _, format := range []string{"csv", "poslog", "jsonl", "square", "toast", "shopify"} {
 		for seed := range uint64(*ledgerSeedCount) {
 			t.Run(fmt.Sprint(format, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(seed, 27))
-				run := &ledgerRun{
+				runCase(&ledgerRun{
 					testStore: newTestStore(t, caseCatalog), random: random, style: generateStyle(random, format),
 					ledger: restrictLedger(generateLedger(random), format), exported: map[int]ledgerReceipt{},
-				}
-				if seed%4 == 0 {
-					run.importCleanFiles()
-				} else {
-					run.importFaultyFiles()
-				}
+				}, seed)
 			})
 		}
 	}
+}
+
+func TestImportsOfAKnownLedger(t *testing.T) {
+	runLedgers(t, func(run *ledgerRun, seed uint64) {
+		if seed%4 == 0 {
+			run.importCleanFiles()
+		} else {
+			run.importFaultyFiles()
+		}
+	})
 }

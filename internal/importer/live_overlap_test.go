@@ -38,7 +38,7 @@ func TestNextDaysReceiptsDoNotEndTheGapOfARowWithADate(t *testing.T) {
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("100 2027-01-04 2027-01-05", "time of day", mapping, tillHeader+damaged+repeatRow(next, 1, 1))
 	s.checkImport("300 2027-01-04 2027-01-05", "stays a gap", mapping, tillHeader+repeatRow(next, 1, 3))
-	s.checkImport("1200", "", mapping, tillHeader+strings.Replace(damaged, "noon", "23:00", 1))
+	s.checkCorrection("1200", mapping, tillHeader+strings.Replace(damaged, "noon", "23:00", 1)+repeatRow(next, 1, 3))
 }
 
 func TestReceiptAtAWholeMinuteUnderAnotherZoneIsAConflict(t *testing.T) {
@@ -55,7 +55,8 @@ func TestReceiptAfterMidnightEndsTheGapOfItsRowWithoutATime(t *testing.T) {
 	s.checkImport("100 2027-01-03 2027-01-04", "time of day", mapping, squareHeader+
 		strings.Replace(formatSquareRow("20:00:07", "T1", "1.00", "Payment"), "01-04", "01-03", 1)+
 		formatSquareRow("night", "T2", "2.00", "Payment"))
-	s.checkImport("300", "", mapping, squareHeader+formatSquareRow("01:00:07", "T2", "2.00", "Payment"))
+	s.withTotals("2027-01-03,300,0,2", "2027-01-04,0,0,0").checkImport("300", "", mapping,
+		squareHeader+formatSquareRow("01:00:07", "T2", "2.00", "Payment"))
 }
 
 func TestRefundWithinAMinuteDoesNotEndItsPaymentsGap(t *testing.T) {
@@ -71,5 +72,5 @@ func TestRowWithoutANumberNeedsAReceiptAtItsTime(t *testing.T) {
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("100 2027-01-04", "is empty", mapping, tillHeader+unnumbered+repeatRow(row, 2, 1))
 	s.checkImport("300 2027-01-04", "stays a gap", mapping, tillHeader+repeatRow(row, 2, 3))
-	s.checkImport("1200", "", mapping, tillHeader+strings.Replace(unnumbered, ",,", ",1,", 1)+repeatRow(row, 2, 3))
+	s.checkCorrection("1200", mapping, tillHeader+strings.Replace(unnumbered, ",,", ",1,", 1)+repeatRow(row, 2, 3))
 }

@@ -78,7 +78,7 @@ func TestPOSLogFinishedCopyEndsTheGapOfAnOpenTransaction(t *testing.T) {
 	s, milk := newTestStore(t, testCatalog), formatItem("Sale", "milk", "5.00", "")
 	s.checkImport("0 2027-01-04", "may not have ended", "shopper_id: none",
 		formatTransaction(1, "", "", milk+formatTotal("Grand", "")))
-	s.checkImport("500", "", "shopper_id: none",
+	s.checkCorrection("500", "shopper_id: none",
 		strings.Replace(formatTransaction(1, "", "", milk+formatTotal("Grand", "5.00")), "T10:00", "T10:03", 1))
 }
 

@@ -8,12 +8,12 @@ import (
 // Each return is reported for each day of the correction window, so that their reports exceed maxReportCount.
 func TestRemoteCorrectionEndsTheGapsOfManyRejectedReturns(t *testing.T) {
 	s := newTestStore(t, testCatalog)
-	remote := s.startRemoteProxy()
+	remote := s.withProxy().withTrust()
 	const refund = `{"id":"r%[1]d","type":"return","original_id":"s%[1]d","time":"2027-01-04T15:00:00Z",` +
 		`"lines":[{"category":"milk","units":1,"amount_cents":-100}]}`
-	damaged := repeatRow(refund, 1, maxReportCount/testCatalog.CorrectionWindowDays+1)
+	damaged := repeatRow(refund, 1, maxReportCount+1)
 	for _, content := range []string{damaged, strings.ReplaceAll(damaged, ":-100", ":100")} {
-		sendImport(t, remote, must(s.readFiles("shopper_id: none", content)))
+		must(remote.importFiles("shopper_id: none", content))
 	}
 	if dates := s.listGapDates(); len(dates) != 0 {
 		t.Errorf("%d dates are gaps after the correction, expected none", len(dates))

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/importer/dayreport"
 )
 
 // importPlan divides the entries of an import by what the gateway has.
@@ -20,6 +23,12 @@ type importPlan struct {
 	// unsent is in the order of Import.entries, with the ids that the gateway knows.
 	unsent     []*entry
 	duplicates []*entry
+	// getEntryDays returns the business day of each entry, by id.
+	getEntryDays func() map[string]cell.Day
+	// refused holds the entries that are not sent because their day would differ from its totals.
+	refused []*entry
+	// totals holds the control totals with which to close days.
+	totals map[cell.Day]dayreport.Totals
 	// allRejections holds the rejections of the files, and then those of the plan.
 	allRejections []rejectedRecord
 }
@@ -27,6 +36,14 @@ type importPlan struct {
 // buildPlan compares the import with set, which has only the ids of empty entries if skipsIDCheck is set.
 func (i *Import) buildPlan(set *recordedSet, skipsIDCheck bool) (*importPlan, error) {
 	p := &importPlan{Import: i, recorded: set, gatewayIDs: map[string]string{}, allRejections: slices.Clip(i.rejections)}
+	p.getEntryDays = sync.OnceValue(func() map[string]cell.Day {
+		days := make(map[string]cell.Day, len(i.entries))
+		for _, e := range i.entries {
+			days[e.id] = e.getDay()
+		}
+		return days
+	})
+	p.totals = maps.Collect(maps.All(i.statedTotals))
 	entries := slices.Concat(i.entries, i.emptyEntries)
 	matches := set.matchEntries(entries)
 	isNew := func(e *entry) bool {
@@ -113,8 +130,8 @@ func (p *importPlan) linkOriginals() error {
 	isUnknown := map[string]bool{}
 	for _, r := range p.allRejections {
 		recorded := p.recorded.byID[r.ID]
-		isUnknown[r.ID] = isUnknown[r.ID] || recorded == nil || len(r.times) != 1 ||
-			!canBeSameTime(recorded.time, r.times[0])
+		isUnknown[r.ID] = isUnknown[r.ID] || recorded == nil || r.duration > maxInterruptedDuration ||
+			!canBeSameTime(recorded.time, r.time)
 	}
 	var linked []*entry
 	findUnvoidedHalf := p.newHalfFinder()
@@ -233,6 +250,14 @@ func (p *importPlan) translateOriginalID(id string) string {
 	return ""
 }
 
+// getGatewayIDs returns the ids under which the gateway knows a part of e and its original.
+func (p *importPlan) getGatewayIDs(e *entry, index int) (id, originalID string) {
+	if !e.isReceipt() {
+		return e.id, e.parts[index].originalID
+	}
+	return formatPartID(cmp.Or(p.gatewayIDs[e.id], e.id), index), p.translateOriginalID(e.parts[index].originalID)
+}
+
 // translateIDs returns e, or a copy whose transactions have the gateway's ids.
 func (p *importPlan) translateIDs(e *entry) (*entry, error) {
 	hasOtherOriginal := func(other part) bool { return p.translateOriginalID(other.originalID) != other.originalID }
@@ -247,8 +272,7 @@ func (p *importPlan) translateIDs(e *entry) (*entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		transaction.ID = formatPartID(cmp.Or(p.gatewayIDs[e.id], e.id), index)
-		transaction.OriginalID = p.translateOriginalID(transaction.OriginalID)
+		transaction.ID, transaction.OriginalID = p.getGatewayIDs(e, index)
 		translated.parts[index].encoded, err = json.Marshal(&transaction)
 		if err != nil {
 			return nil, err

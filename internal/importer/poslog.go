@@ -53,7 +53,7 @@ type pendingTransaction struct {
 }
 
 func readPOSLog(s *source) error {
-	if s.mapping == nil {
+	if s.mapping.ShopperID == "" {
 		return errors.New("a POSLog file needs --mapping, whose shopper_id names the chain's kind of shopper id")
 	}
 	limiter := &recordLimiter{Reader: s.openBytes()}
@@ -111,7 +111,6 @@ func (r *posLogReader) queueTransaction(placeholder xml.StartElement, line int) 
 		pending.text = r.splitter.elements[index.Value]
 		delete(r.splitter.elements, index.Value)
 	}
-	r.fingerprint.addRecord(pending.text)
 	r.pending = append(r.pending, pending)
 	r.pendingBytes += len(pending.text)
 	if r.pendingBytes < maxPendingBytes {

@@ -29,8 +29,12 @@ func TestPOSLogVoidLinkWithoutAReason(t *testing.T) {
 
 func TestPOSLogReturnWithLinksToTwoSalesIsRejected(t *testing.T) {
 	body := formatItem("Return", "milk", "1.00", "") + formatLink("Return", 1, "2027-01-02")
-	newTestStore(t, testCatalog).checkImport("0 2027-01-02 2027-01-03 2027-01-04", "several receipts", "shopper_id: none",
+	s := newTestStore(t, testCatalog)
+	s.checkImport("0 2027-01-04", "several receipts", "shopper_id: none",
 		formatTransaction(2, "", "", body+formatLink("Return", 1, "2027-01-03")))
+	sale := formatTransaction(1, "", "", formatItem("Sale", "milk", "1.00", ""))
+	s.checkImport("200 2027-01-02 2027-01-03 2027-01-04", "stays a gap", "shopper_id: none",
+		strings.Replace(sale, "01-04", "01-02", 1)+strings.Replace(sale, "01-04", "01-03", 1))
 	checkFiles(t, "{0 0 100 1 0}", "", "shopper_id: none",
 		formatTransaction(2, "", "", body+formatLink("Return", 1, "2027-01-02")))
 }

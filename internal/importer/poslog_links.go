@@ -194,23 +194,23 @@ func (c *posLogConverter) setOriginalID(line *tillLine, item *posLogItem) error 
 
 // listLinkedLines returns a line without an amount for each receipt that the transaction voids or returns.
 func (c *posLogConverter) listLinkedLines() (lines []tillLine) {
-	addLink := func(link *posLogLink, defaultDate string) {
+	addLink := func(kind lineKind, link *posLogLink, defaultDate string) {
 		if link != nil && c.isLocalLink(link) {
 			id, _ := c.buildLinkID(link, defaultDate)
-			lines = append(lines, tillLine{originalID: id})
+			lines = append(lines, tillLine{kind: kind, originalID: id})
 		}
 	}
 	t := c.transaction
 	status, _ := t.getStatus(c.mapping)
 	for _, link := range t.listVoidLinks(status) {
-		addLink(link, t.getDateText(t.getTimeText()))
+		addLink(kindVoid, link, t.getDateText(t.getTimeText()))
 	}
 	for _, link := range c.listReturnLinks() {
-		addLink(link, "")
+		addLink(kindReturn, link, "")
 	}
 	for index := range t.RetailTransaction.LineItem {
 		if item, _ := t.RetailTransaction.LineItem[index].getItem(); item != nil {
-			addLink(item.TransactionLink, "")
+			addLink(kindReturn, item.TransactionLink, "")
 		}
 	}
 	return lines

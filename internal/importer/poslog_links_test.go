@@ -3,8 +3,6 @@ package importer
 import (
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestPOSLogVoidLinkWithAnUnknownReasonIsRejected(t *testing.T) {
@@ -33,7 +31,7 @@ func TestPOSLogVoidOfTwoTransactionsIsRejected(t *testing.T) {
 	sale := formatTransaction(1, "", "", formatItem("Sale", "milk", "5.00", ""))
 	link := formatLink("PostVoid", 1, "2027-01-04")
 	s := newTestStore(t, testCatalog)
-	s.checkImport("500 2027-01-03 2027-01-04", "several transactions", "shopper_id: none",
+	s.checkImport("500 2027-01-04", "several transactions", "shopper_id: none",
 		sale+formatTransaction(2, "", "", link+formatLink("PostVoid", 1, "2027-01-03")))
 	s.checkImport("0", "", "shopper_id: none", sale+formatTransaction(2, link, "", link))
 }
@@ -82,13 +80,12 @@ func TestPOSLogVoidWithAMappedReasonAndItemsIsNoSale(t *testing.T) {
 
 // See journal/bug-import-gaps-that-need-a-resolve.md.
 func TestPOSLogControlVoidOfASuspendedSaleIsNoGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got 0 2027-01-04`) {
-		return
-	}
 	void := formatTransaction(2, "", "", formatLink("Voided", 1, "2027-01-04"))
-	newTestStore(t, testCatalog).checkImport("0", "", "shopper_id: none",
+	s := newTestStore(t, testCatalog).withTotals("2027-01-04,0,0,0")
+	s.checkImport("0", "original_id", "shopper_id: none",
 		formatTransaction(1, "", "Suspended", formatItem("Sale", "milk", "5.00", ""))+
 			strings.ReplaceAll(void, "Retail", "Control"))
+	s.checkExactness("2027-01-04", true)
 }
 
 func TestPOSLogCopyWithALinkDoesNotCount(t *testing.T) {

@@ -148,7 +148,6 @@ func (c *posLogConverter) checkWithoutTotals() error {
 	case c.unknownElement != "":
 		return fmt.Errorf("<%s> has an amount and is not read, and no total shows that it is no sale", c.unknownElement)
 	case hasEmptyTotal && !retail.isTendered() && len(c.details) > 0:
-		c.receipt.duration = maxInterruptedDuration // The finished copy has a later time.
 		return errors.New(totalGrand + " is empty and there is no tender, so the transaction may not have ended")
 	case c.receipt.sumKinds(kindCoupon) > 0 && c.receipt.hasKind(kindSale):
 		return errors.New("an item's reward is positive, and no total shows that it raises the sale; give it a minus sign")

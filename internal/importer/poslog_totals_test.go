@@ -2,8 +2,6 @@ package importer
 
 import (
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestPOSLogIncludedTaxAgreesWithTheNetTotal(t *testing.T) {
@@ -44,16 +42,5 @@ func TestPOSLogFileOfZeroRatedItemsImportsBesideATaxedOne(t *testing.T) {
 	const flag = "<TaxIncludedInPriceFlag>true</TaxIncludedInPriceFlag>"
 	newTestStore(t, testCatalog).checkImport("1500", "", "shopper_id: none",
 		formatTransaction(1, "", "", formatItem("Sale", "milk", "5.00", flag)),
-		formatTransaction(2, "", "", formatItem("Sale", "milk", "12.00", flag+"<Tax><Amount>2.00</Amount></Tax>")))
-}
-
-// See journal/bug-import-zero-rated-file-is-refused.md.
-func TestPOSLogFileThatOmitsItsTaxesIsNoticedBesideATaxedOne(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got 2200 and ""`) {
-		return
-	}
-	const flag = "<TaxIncludedInPriceFlag>true</TaxIncludedInPriceFlag>"
-	newTestStore(t, testCatalog).checkImport("1000 2027-01-04", "tax", "shopper_id: none",
-		formatTransaction(1, "", "", formatItem("Sale", "milk", "12.00", flag)),
 		formatTransaction(2, "", "", formatItem("Sale", "milk", "12.00", flag+"<Tax><Amount>2.00</Amount></Tax>")))
 }

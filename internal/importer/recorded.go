@@ -3,8 +3,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -20,7 +18,7 @@ type recordedReceipt struct {
 	key   receiptKey
 	time  time.Time
 	parts []partTotal
-	// originalIDs has the link of each part, unless the gateway lists none.
+	// originalIDs has the link of each part.
 	originalIDs []string
 	// isMatched is set once an entry of the import is known to be this receipt.
 	isMatched bool
@@ -44,30 +42,34 @@ type recordedSet struct {
 	hasSeconds     bool
 }
 
+// joinParts sorts transactions, and groups them into receipts.
+func joinParts(transactions []client.RecordedTransaction) (receipts []*recordedReceipt) {
+	// ID sorts before ID/2, and ID/9 before ID/10.
+	slices.SortFunc(transactions, func(a, b client.RecordedTransaction) int {
+		return cmp.Or(cmp.Compare(len(a.ID), len(b.ID)), cmp.Compare(a.ID, b.ID))
+	})
+	byID := make(map[string]*recordedReceipt, len(transactions))
+	for _, t := range transactions {
+		recorded := byID[getBaseID(t.ID)]
+		if recorded == nil || t.Type == client.TypeSale || // Only the first part is a sale.
+			t.ID != formatPartID(recorded.id, len(recorded.parts)) || !t.Time.Equal(recorded.time) {
+			recorded = &recordedReceipt{id: t.ID, time: t.Time}
+			byID[t.ID] = recorded
+			receipts = append(receipts, recorded)
+		}
+		recorded.parts = append(recorded.parts, partTotal{transactionKinds[t.Type], t.AmountCents, t.Units})
+		recorded.originalIDs = append(recorded.originalIDs, *t.OriginalID)
+	}
+	return receipts
+}
+
 func newRecordedSet(transactions []client.RecordedTransaction) *recordedSet {
 	set := &recordedSet{
 		byID: map[string]*recordedReceipt{}, byMinute: map[int64][]*recordedReceipt{},
 		byNumber: map[numberDay][]*recordedReceipt{}, hasExactNumber: map[cell.Day]bool{},
 	}
-	// ID sorts before ID/2, and ID/9 before ID/10.
-	slices.SortFunc(transactions, func(a, b client.RecordedTransaction) int {
-		return cmp.Or(cmp.Compare(len(a.ID), len(b.ID)), cmp.Compare(a.ID, b.ID))
-	})
-	var receipts []*recordedReceipt
-	for _, t := range transactions {
-		recorded := set.byID[getBaseID(t.ID)]
-		if recorded == nil || t.Type == client.TypeSale || // Only the first part is a sale.
-			t.ID != formatPartID(recorded.id, len(recorded.parts)) || !t.Time.Equal(recorded.time) {
-			recorded = &recordedReceipt{id: t.ID, key: parseID(t.ID), time: t.Time}
-			set.byID[t.ID] = recorded
-			receipts = append(receipts, recorded)
-		}
-		recorded.parts = append(recorded.parts, partTotal{transactionKinds[t.Type], t.AmountCents, t.Units})
-		if t.OriginalID != nil {
-			recorded.originalIDs = append(recorded.originalIDs, *t.OriginalID)
-		}
-	}
-	for _, r := range receipts {
+	for _, r := range joinParts(transactions) {
+		r.key, set.byID[r.id] = parseID(r.id), r
 		set.indexReceipt(r)
 		if strings.ContainsAny(r.id, respellingCharacters) {
 			set.byID[r.key.formatID()] = cmp.Or(set.byID[r.key.formatID()], r)
@@ -110,11 +112,6 @@ func (s *sender) listComparedTransactions(ctx context.Context) ([]client.Recorde
 		return s.listTransactions(ctx, s.listRelevantDates(slices.Concat(s.entries, s.emptyEntries)))
 	}
 	recorded, err := s.listTransactions(ctx, s.listRelevantDates(s.emptyEntries))
-	if isForbidden(err) {
-		s.Import.report.Warnings = append(s.Import.report.Warnings, fmt.Sprintf("%d receipts have no item left, and only "+
-			"an import on the gateway's machine shows whether an earlier export had them as sales", len(s.emptyEntries)))
-		return nil, nil
-	}
 	isEmpty := map[string]bool{}
 	for _, e := range s.emptyEntries {
 		isEmpty[e.id] = true
@@ -122,13 +119,8 @@ func (s *sender) listComparedTransactions(ctx context.Context) ([]client.Recorde
 	return slices.DeleteFunc(recorded, func(t client.RecordedTransaction) bool { return !isEmpty[t.ID] }), err
 }
 
-func isForbidden(err error) bool {
-	refusal, isRefusal := errors.AsType[*client.Error](err)
-	return isRefusal && refusal.Code == client.CodeForbidden
-}
-
 // listRelevantDates returns the business dates on which entries, or their originals, can be recorded.
-func (i *Import) listRelevantDates(entries []*entry) (dates []string) {
+func (i *Import) listRelevantDates(entries []*entry) []string {
 	days := map[cell.Day]bool{}
 	for _, e := range entries {
 		if !e.isReceipt() {
@@ -147,6 +139,11 @@ func (i *Import) listRelevantDates(entries []*entry) (dates []string) {
 			}
 		}
 	}
+	return formatDates(days)
+}
+
+// formatDates returns the representable ones of days, in order.
+func formatDates(days map[cell.Day]bool) (dates []string) {
 	for _, day := range slices.Sorted(maps.Keys(days)) {
 		if day >= 0 && day <= cell.MaxDay {
 			dates = append(dates, day.String())

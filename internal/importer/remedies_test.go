@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/cell"
 )
 
 const linkedHeader = "Lane,Receipt,Time,Shopper,Category,Qty,Amount,Type,Original Lane,Original Date,Original\n"
@@ -39,7 +36,7 @@ func TestRejectedReturnMakesItsSalesDayAGap(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, damaged := newTestStore(t, testCatalog), strings.Replace(test.refund, test.old, test.damaged, 1)
 			s.checkImport("300 2027-01-03 2027-01-04", test.message, test.mapping, test.sale, damaged)
-			s.checkImport("200", "", test.mapping, test.refund)
+			s.withTotals("2027-01-04,0,100,0").checkImport("200", "", test.mapping, test.refund)
 			s = newTestStore(t, testCatalog)
 			s.checkImport("300", "", test.mapping, test.sale)
 			s.checkImport("300 2027-01-03 2027-01-04", test.message, test.mapping, damaged)
@@ -55,7 +52,7 @@ func TestEarlierExportDoesNotEndTheGapOfAResetTill(t *testing.T) {
 	s.checkImport("1100 2027-01-04", "stays a gap", mapping, tillHeader+morning)
 	s.checkImport("1100 2027-01-04", "stays a gap", mapping, tillHeader+morning+noon+evening)
 	corrected := strings.Replace(reset, "2000-01-01 00", "2027-01-04 14", 1)
-	s.checkImport("1500", "", mapping+"receipt_scope: time", tillHeader+morning+noon+corrected+evening)
+	s.checkCorrection("1500", mapping+"receipt_scope: time", tillHeader+morning+noon+corrected+evening)
 }
 
 func TestReceiptsOfTwoDaysWithOneResetClockMakeBothDaysGaps(t *testing.T) {
@@ -66,7 +63,7 @@ func TestReceiptsOfTwoDaysWithOneResetClockMakeBothDaysGaps(t *testing.T) {
 	s, mapping := newTestStore(t, caseCatalog), readSample("cases/till.yaml")
 	s.checkImport("600 2027-01-03 2027-01-04", "distant times", mapping,
 		formatExport("2000-01-01 10:00", "2000-01-01 18:00"))
-	s.checkImport("1400", "", mapping, formatExport("2027-01-03 10:00", "2027-01-04 18:00"))
+	s.checkCorrection("1400", mapping, formatExport("2027-01-03 10:00", "2027-01-04 18:00"))
 }
 
 func TestEarlierExportEndsOnlyTheConflictsOfItsOwnReceipts(t *testing.T) {
@@ -76,7 +73,7 @@ func TestEarlierExportEndsOnlyTheConflictsOfItsOwnReceipts(t *testing.T) {
 	for _, repeated := range []string{strings.ReplaceAll(first, " 10:", " 16:"),
 		strings.ReplaceAll(first, "\n1,", "\n7,")} {
 		s.checkImport("4600 2027-01-04", "already recorded", mapping, repeated)
-		s.checkImport("4600", "", mapping, first)
+		s.checkCorrection("4600", mapping, first)
 	}
 	s.checkImport("4600 2027-01-04", "already recorded", mapping,
 		tillHeader+"1,10,2027-01-04 16:03:41,,milk,1,10.00,sale\n")
@@ -87,14 +84,14 @@ func TestCorrectedFileEndsTheGapOfShiftedRows(t *testing.T) {
 	content := tillHeader + repeatRow("1,%[1]d,2027-01-04 10:%[1]d,,milk,1,1.25,sale", 10, 3)
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("0 2027-01-04", "has 9 fields", mapping, strings.ReplaceAll(content, ".", ","))
-	s.checkImport("375", "", mapping, content)
+	s.checkCorrection("375", mapping, content)
 }
 
 func TestCorrectedFileEndsTheGapOfAReusedNumber(t *testing.T) {
 	const content = tillHeader + "1,1,2027-01-04 10:00,,milk,1,1.00,sale\n1,2,2027-01-04 18:00,,milk,1,2.00,sale\n"
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("0 2027-01-04", "distant times", mapping, strings.Replace(content, "\n1,2,", "\n1,1,", 1))
-	s.checkImport("300", "", mapping, content)
+	s.checkCorrection("300", mapping, content)
 }
 
 func TestDailyReportOfAnOriginalsDayEndsWithItsReturn(t *testing.T) {
@@ -104,17 +101,7 @@ func TestDailyReportOfAnOriginalsDayEndsWithItsReturn(t *testing.T) {
 	s.checkImport("0 2027-01-03 2027-01-04", "is not a number", linkedMapping,
 		strings.ReplaceAll(sales+refund, "1.00", "x"))
 	s.checkImport("200100 2027-01-03 2027-01-04", "stays a gap", linkedMapping, sales)
-	s.checkImport("200000", "", linkedMapping, sales+refund)
-}
-
-func TestEarlierReleasesRowWithoutANumberIsResolved(t *testing.T) {
-	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
-	content := expandRows("H|A:milk,1,3.00,sale|B:milk,1,2.00,sale|")
-	second, day := must(s.readFiles(mapping, content)).entries[1], must(cell.ParseDay("2027-01-04"))
-	id := fmt.Sprintf("row:%x:0:%d:%d:%[3]d:%x", hashField("1"), second.time.Unix(), day, hashField(second.source.path))
-	must(0, s.gateway.ReportRejections(t.Context(), []client.RejectedReceipt{{ID: id, Date: day.String()}}))
-	s.checkImport("300 2027-01-04", "stays a gap", mapping, expandRows("H|A:milk,1,3.00,sale|"))
-	s.checkImport("500", "", mapping, content)
+	s.checkCorrection("200000", linkedMapping, sales+refund)
 }
 
 func TestSplitNumberIsNotSentWithoutTheIDCheck(t *testing.T) {
@@ -136,13 +123,12 @@ func TestVoidSparesASplitNumberOfAnotherTime(t *testing.T) {
 	s.checkImport("800", "", linkedMapping, linkedHeader+"1,6,2027-01-04 11:00,,,,,void,1,2027-01-04,5\n")
 }
 
-func TestRemoteImportMakesTheWindowOfARejectedReturnAGap(t *testing.T) {
-	s := newTestStore(t, testCatalog)
-	const refund = `{"id":"b","type":"return","original_id":"a","time":"2027-01-04T15:00:00Z","lines":[]}`
-	sendImport(t, s.startRemoteProxy(), must(s.readFiles("shopper_id: none", refund)))
-	if dates := s.listGapDates(); len(dates) != testCatalog.CorrectionWindowDays+1 {
-		t.Errorf("the gaps are %v, expected 2027-01-04 and the correction window before it", dates)
-	}
+func TestRemoteImportMakesTheSalesDayOfARejectedReturnAGap(t *testing.T) {
+	s := newTestStore(t, testCatalog).withProxy().withTrust()
+	s.checkImport("0 2027-01-04", "lines", "shopper_id: none",
+		`{"id":"b","type":"return","original_id":"a","time":"2027-01-04T15:00:00Z","lines":[]}`)
+	s.checkImport("300 2026-12-20 2027-01-04", "stays a gap", "shopper_id: none",
+		`{"id":"a","type":"sale","time":"2026-12-20T15:00:00Z","lines":[{"category":"milk","units":1,"amount_cents":300}]}`)
 }
 
 func TestNeighborsDoNotEndTheGapOfARowWithANumberAndTime(t *testing.T) {
@@ -151,5 +137,5 @@ func TestNeighborsDoNotEndTheGapOfARowWithANumberAndTime(t *testing.T) {
 	s.checkImport("200 2027-01-04", `"Lane" is empty`, mapping,
 		expandRows("H|A:"+item+",9,2027-01-04 10:30,,"+item+"B:"+item))
 	s.checkImport("200 2027-01-04", "stays a gap", mapping, expandRows("H|A:"+item+"B:"+item))
-	s.checkImport("300", "", mapping, expandRows("H|1,9,2027-01-04 10:30,,"+item))
+	s.withTotals("2027-01-04,300,0,3").checkImport("300", "", mapping, expandRows("H|1,9,2027-01-04 10:30,,"+item))
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // formatNumberedExport returns 5 sales of one lane, which sum to 15.00. The first is at a whole minute.
@@ -22,16 +20,7 @@ func TestRenumberedReceiptAtAWholeMinuteCountsOnce(t *testing.T) {
 	mapping, first, second := readSample("cases/till.yaml"), formatNumberedExport(1), formatNumberedExport(101)
 	s := newTestStore(t, testCatalog)
 	s.checkImport("0 2027-01-04", "under another id", mapping, first, second)
-	s.checkImport("1500", "", mapping, first)
+	s.checkCorrection("1500", mapping, first)
 	s.checkImport("1500 2027-01-04", "already recorded", mapping, second)
-	s.checkImport("1500", "", mapping, first)
-}
-
-// See journal/bug-import-renumbered-whole-minutes.md.
-func TestRenumberedFilesWithoutLanesCountOnce(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got 3000 and ""`) {
-		return
-	}
-	newTestStore(t, testCatalog).checkImport("0 2027-01-04", "under another id",
-		readSample("cases/till.yaml")+"receipt_scope: store", formatNumberedExport(1), formatNumberedExport(101))
+	s.checkCorrection("1500", mapping, first)
 }

@@ -6,8 +6,11 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/importer/dayreport"
 )
 
 // maxPrintedCount bounds each list in the text form of a Report.
@@ -36,8 +39,42 @@ type Report struct {
 	Warnings    []string    `json:"warnings"`
 	// ClosedDays holds the business dates that the import closed.
 	ClosedDays []string `json:"closed_days"`
+	// VerifiedDays holds the dates whose totals agree, and UnverifiedDays those that are not exact for lack of totals.
+	VerifiedDays   []string   `json:"verified_days"`
+	UnverifiedDays []string   `json:"unverified_days"`
+	Mismatches     []Mismatch `json:"mismatches"`
 	// Folding is set by a dry run.
 	Folding *Folding `json:"folding,omitempty"`
+}
+
+// Mismatch describes a day that differs from its totals. It has the fields of the gateway's reply to a close.
+type Mismatch struct {
+	Date string `json:"date"`
+	// IsRefused is set if the day's new transactions were not sent.
+	IsRefused       bool             `json:"refused"`
+	Totals          dayreport.Totals `json:"totals"`
+	DifferingFields []string         `json:"differing_fields"`
+	// Differences holds each total less the sum of the transactions. A remote import gets none.
+	Differences dayreport.Totals `json:"differences,omitempty"`
+}
+
+func newRefusal(day cell.Day, totals, differences dayreport.Totals) Mismatch {
+	return Mismatch{day.String(), true, totals, slices.Sorted(maps.Keys(differences)), differences}
+}
+
+func (m Mismatch) String() string {
+	fields := slices.Clone(m.DifferingFields)
+	for index, field := range fields {
+		if total, isStated := m.Totals[field]; isStated && m.Differences != nil {
+			fields[index] = fmt.Sprintf("%s is %d, expected %d (%+d)", field, total-m.Differences[field], total,
+				-m.Differences[field])
+		}
+	}
+	outcome := "differs from its totals and is a gap"
+	if m.IsRefused {
+		outcome = "is refused, since it would differ from its totals"
+	}
+	return fmt.Sprintf("%s %s: %s", m.Date, outcome, strings.Join(fields, "; "))
 }
 
 // Rejection describes the rows of one receipt or transaction that was not recorded.
@@ -58,6 +95,7 @@ func (i *Import) newReport(rejections []rejectedRecord) *Report {
 		Duplicates: i.report.Duplicates, Skipped: i.report.Skipped, SkippedCents: i.report.SkippedCents,
 		Warnings:          append([]string{}, i.report.Warnings...),
 		UnknownCategories: map[string]int{}, Rejected: []Rejection{}, Voids: []string{}, ClosedDays: []string{},
+		VerifiedDays: []string{}, UnverifiedDays: []string{}, Mismatches: []Mismatch{},
 	}
 	report.OtherStores = slices.Compact(append([]string{}, slices.Sorted(slices.Values(i.report.OtherStores))...))
 	for _, rejection := range rejections {
@@ -66,49 +104,43 @@ func (i *Import) newReport(rejections []rejectedRecord) *Report {
 	return report
 }
 
-// setTotals sums the entries that the gateway has.
-func (r *Report) setTotals(entries []*entry) {
-	isVoided := map[string]bool{}
-	for _, e := range entries {
-		for _, p := range e.parts {
-			if p.kind == kindVoid {
-				isVoided[p.originalID] = true
-			}
-		}
-		for _, category := range e.unknownCategories {
-			r.UnknownCategories[category]++
+// setTotals sums the entries of plan that the gateway has.
+func (r *Report) setTotals(plan *importPlan, entries []*entry) {
+	addTransaction := func(t *client.RecordedTransaction, sign int64) {
+		if t.Type == client.TypeSale {
+			r.Totals.SalesCents += sign * t.AmountCents
+			r.Totals.Units += sign * t.Units
+			r.Totals.Footfall += sign
+		} else {
+			r.Totals.RefundCents += sign * t.AmountCents
+			r.Totals.RefundUnits += sign * t.Units
 		}
 	}
-	r.Voids = append(r.Voids, slices.Sorted(maps.Keys(isVoided))...)
-	returned := map[string]partTotal{} // By the id of a voided sale.
-	for _, e := range entries {
-		for index, p := range e.parts {
-			if p.kind != kindReturn || isVoided[e.id] || isVoided[formatPartID(e.id, index)] {
-				continue
-			}
-			r.Totals.RefundCents += p.amountCents
-			r.Totals.RefundUnits += p.units
-			if sum := returned[p.originalID]; isVoided[p.originalID] {
-				returned[p.originalID] = partTotal{kindReturn, sum.amountCents + p.amountCents, sum.units + p.units}
-			}
+	transactions, isCancelled := plan.describeParts(entries), map[string]bool{}
+	for _, t := range transactions {
+		if t.Type == client.TypeVoid {
+			r.Voids = append(r.Voids, *t.OriginalID)
+		} else {
+			addTransaction(&t, 1)
+		}
+	}
+	slices.Sort(r.Voids)
+	r.Voids = slices.Compact(r.Voids)
+	for _, v := range dayreport.ListVoided(transactions) {
+		if v.HasReturn { // The void refunds the rest.
+			addTransaction(&client.RecordedTransaction{AmountCents: v.RestCents, Units: v.RestUnits}, 1)
+		} else {
+			addTransaction(v.RecordedTransaction, -1)
+			isCancelled[v.ID] = true
 		}
 	}
 	identifiedCount := 0
 	for _, e := range entries {
-		sale := e.parts[0]
-		refund, hasReturn := returned[e.id]
-		if sale.kind != kindSale || isVoided[e.id] && !hasReturn {
-			continue
-		}
-		if hasReturn { // The void refunds the rest.
-			r.Totals.RefundCents += max(sale.amountCents-refund.amountCents, 0)
-			r.Totals.RefundUnits += max(sale.units-refund.units, 0)
-		}
-		r.Totals.SalesCents += sale.amountCents
-		r.Totals.Units += sale.units
-		r.Totals.Footfall++
-		if e.isIdentified {
+		if id, _ := plan.getGatewayIDs(e, 0); e.isIdentified && e.parts[0].kind == kindSale && !isCancelled[id] {
 			identifiedCount++
+		}
+		for _, category := range e.unknownCategories {
+			r.UnknownCategories[category]++
 		}
 	}
 	r.IdentifiedShare = float64(identifiedCount) / float64(max(r.Totals.Footfall, 1))
@@ -143,14 +175,24 @@ func (r *Report) WriteText(output io.Writer) {
 			category, r.UnknownCategories[category])
 	})
 	writeList(output, r.Voids, func(id string) string { return fmt.Sprintf("Void of %q", id) })
-	if count := len(r.ClosedDays); count > 0 {
-		fmt.Fprintf(output, "Closed days: %d, from %s to %s\n", count, r.ClosedDays[0], r.ClosedDays[count-1])
-	}
+	writeDates(output, "Closed days", r.ClosedDays, "")
+	writeDates(output, "Verified days", r.VerifiedDays, "")
+	writeDates(output, "Unverified days", r.UnverifiedDays, ". Their answers are not exact. "+
+		"To verify a day that has ended:\n  run storesum import --totals FILE with the tills' daily reports "+
+		"(date,sales_cents,refund_cents,footfall),\n"+
+		"  or repeat this import with --trust-files if its files have whole days.")
+	writeList(output, r.Mismatches, Mismatch.String)
 	writeList(output, r.Warnings, func(warning string) string { return "Warning: " + warning })
 	writeList(output, r.Rejected, func(rejection Rejection) string {
 		return fmt.Sprintf("Rejected %s:%d (id %q, %s): %s",
 			rejection.File, rejection.Lines[0], rejection.ID, rejection.Code, rejection.Message)
 	})
+}
+
+func writeDates(output io.Writer, label string, dates []string, advice string) {
+	if count := len(dates); count > 0 {
+		fmt.Fprintf(output, "%s: %d, from %s to %s%s\n", label, count, dates[0], dates[count-1], advice)
+	}
 }
 
 func writeList[T any](output io.Writer, items []T, format func(T) string) {

@@ -1,11 +1,11 @@
 package importer
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestRepeatDoesNotEndTheGapOfAReusedNumber(t *testing.T) {
@@ -27,30 +27,24 @@ func TestVoidedCopyIsComparedWithoutTheIDCheck(t *testing.T) {
 	checkOutcome(t, "import", strings.Join(s.listGapDates(), " "), joinMessages(report), "2027-01-04", "already recorded")
 }
 
-// A gateway does not tell a remote caller which receipts it has.
+// A gateway does not tell a remote caller which receipts it has, so only totals show the recorded copy.
 func TestRemoteImportOfAVoidedCopyMakesAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the gaps are \[\] after "1 receipts have no item left`) {
-		return
-	}
 	const row = toastHeader + "Main Street,1,10,1/4/27 9:00 AM,milk,1,50.00,"
 	s, mapping := newTestStore(t, testCatalog), readReadyMapping("toast")
 	s.checkImport("5000", "", mapping, row+"false,false\n")
-	report := must(must(s.readFiles(mapping, row+"true,false\n")).Send(t.Context(), s.startRemoteProxy(),
-		SendOptions{SkipsIDCheck: true, OnProgress: func(int) {}}))
-	if dates := s.listGapDates(); len(dates) == 0 {
-		t.Errorf("the gaps are %v after %q, expected 2027-01-04", dates, joinMessages(report))
-	}
+	_, err := s.withProxy().importFiles(mapping, row+"true,false\n")
+	checkOutcome(t, "without totals", "", fmt.Sprint(err), "", "pass --totals")
+	report := must(s.withProxy().withTotals("2027-01-04,0,0,0").importFiles(mapping, row+"true,false\n"))
+	checkOutcome(t, "with totals", fmt.Sprint(s.listGapDates()), joinMessages(report), "[2027-01-04]",
+		"differs from its totals and is a gap")
 }
 
 func TestRemoteRepeatOfACancellationLeavesTheSaleWithItsNumberUnchanged(t *testing.T) {
 	cancelled := formatTransaction(7, "", "Canceled", formatItem("Sale", "milk", "5.00", ""))
 	for amount, expectedState := range map[string]string{"3.00": "{300 1 0 0 1}", "x": noTotals + " gap 2027-01-04"} {
 		s := newTestStore(t, testCatalog)
-		remote := s.startRemoteProxy()
-		importContent := func(content string) *Report {
-			return must(must(s.readFiles("shopper_id: none", content)).Send(t.Context(), remote,
-				SendOptions{SkipsIDCheck: true, OnProgress: func(int) {}}))
-		}
+		remote := s.withProxy().withTrust()
+		importContent := func(content string) *Report { return must(remote.importFiles("shopper_id: none", content)) }
 		sale := formatTransaction(7, "", "", formatItem("Sale", "milk", amount, ""))
 		importContent(cancelled)
 		importContent(strings.Replace(sale, "T10:00", "T10:05", 1))
@@ -88,8 +82,8 @@ func TestVoidOfHalfAReceiptIsRejected(t *testing.T) {
 		"1,5,2027-01-05 00:00:10,,milk,1,9.00,sale,,,\n"
 	const void = "1,6,2027-01-05 00:02:00,,,,,void,1,2027-01-04,5\n"
 	s := newTestStore(t, caseCatalog)
-	s.checkImport("1000 2027-01-03 2027-01-04", "cross midnight", linkedMapping, sale+void)
-	s.checkImport("1000 2027-01-03 2027-01-04", "cross midnight", linkedMapping, linkedHeader+void)
+	s.checkImport("1000 2027-01-04", "cross midnight", linkedMapping, sale+void)
+	s.checkImport("1000 2027-01-04", "cross midnight", linkedMapping, linkedHeader+void)
 	s.checkImport("0", "", linkedMapping, sale+void+strings.Replace(void, "01-04", "01-05", 1))
 }
 

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/storesum/storesum/client"
@@ -33,6 +32,8 @@ type SendOptions struct {
 	SkipsIDCheck bool
 	// KeepsDaysOpen omits the close of the days that have ended.
 	KeepsDaysOpen bool
+	// TrustsFiles is the operator's assertion that the files have every transaction of their days.
+	TrustsFiles bool
 	// OnProgress gets the transaction count of each batch. It must not be nil.
 	OnProgress func(int)
 }
@@ -45,6 +46,14 @@ type gatewayStatus struct {
 	IsClockConfirmed bool `json:"clock_confirmed"`
 	// Withholding includes the ended days that are still open.
 	Withholding []cell.DayRange
+	Gaps        []flaggedDays
+	// Unverified is nil from a gateway that cannot mark days.
+	Unverified []cell.DayRange
+}
+
+type flaggedDays struct {
+	cell.DayRange
+	Reason string
 }
 
 // sender records one import.
@@ -56,76 +65,122 @@ type sender struct {
 	report  *Report
 	// saved holds the entries that the gateway has.
 	saved []*entry
-	// rejectedDates holds the business dates that have a rejection.
-	rejectedDates map[string]bool
+	// rejectedDates holds the business dates that have a rejection or are refused, and reportedIDs their reports.
+	rejectedDates, reportedIDs map[string]bool
+	// isRemote is set if the gateway lists neither transactions nor ids to this caller.
+	isRemote bool
 	// isHistory stays set after the first batch of history, so that no link depends on where a batch ends.
 	isHistory bool
 }
 
-// Send records the transactions at gateway, which must use the admin token. It reports the rejections first, so that
-// no day looks complete if the import is interrupted.
+// Send records the transactions at gateway, which must use the admin token, and closes their days with their totals.
 func (i *Import) Send(ctx context.Context, gateway *client.Gateway, options SendOptions) (*Report, error) {
-	s := &sender{Import: i, SendOptions: options, gateway: gateway, rejectedDates: map[string]bool{}}
-	if err := s.readStatus(ctx); err != nil {
-		return nil, fmt.Errorf("read the gateway's clock: %w", err)
+	s := &sender{Import: i, SendOptions: options, gateway: gateway}
+	s.rejectedDates, s.reportedIDs = map[string]bool{}, map[string]bool{}
+	if err := s.checkGateway(ctx); err != nil {
+		return nil, err
 	}
 	i.rejectImplausibleDates(s.status.Time, s.status.IsClockConfirmed)
 	recorded, err := s.listComparedTransactions(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("list the recorded receipts: %w; run the import on the gateway's machine, "+
-			"or pass --no-id-check if the mapping and the spelling of ids are those of earlier imports", err)
+		return nil, fmt.Errorf("list the recorded receipts: %w", err)
 	}
 	plan, err := i.buildPlan(newRecordedSet(recorded), s.SkipsIDCheck)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.addOriginalDays(ctx, plan.allRejections); err != nil {
-		return nil, fmt.Errorf("list the originals of the rejected receipts: %w", err)
-	}
-	s.report, s.saved = i.newReport(plan.allRejections), plan.duplicates
+	s.report, s.saved = i.newReport(plan.allRejections), slices.Clip(plan.duplicates)
 	s.report.Duplicates += countParts(plan.duplicates)
 	s.OnProgress(countParts(plan.duplicates))
 	if err := s.executePlan(ctx, plan); err != nil {
 		return nil, fmt.Errorf("%w; it is safe to run the same import again", err)
 	}
-	s.report.setTotals(s.saved)
+	s.report.setTotals(plan, s.saved)
 	return s.report, nil
 }
 
-func (s *sender) executePlan(ctx context.Context, plan *importPlan) error {
-	reporter := gapReporter{Import: s.Import, today: s.getBusinessDay(s.status.Time), usesReceiptIDs: s.SkipsIDCheck}
-	gapReports := reporter.buildGapReports(plan.allRejections)
-	// The first batch can end the gaps of the days after it, so those are reported until they are sent.
-	unsentReports, err := s.buildUnsentReports(ctx, plan.unsent[s.getBatchLength(plan.unsent):])
-	if err != nil {
-		return fmt.Errorf("list the originals of the returns and voids: %w", err)
+func (s *sender) hasEvidence() bool { return s.TrustsFiles || s.statedTotals != nil }
+
+func (s *sender) getToday() cell.Day { return s.getBusinessDay(s.status.Time) }
+
+// checkGateway sets status and isRemote, and fails if the import could make a day exact without evidence there.
+func (s *sender) checkGateway(ctx context.Context) error {
+	if err := s.readStatus(ctx); err != nil {
+		return fmt.Errorf("read the gateway's status: %w", err)
 	}
-	if err := s.reportRejections(ctx, slices.Concat(gapReports, unsentReports)); err != nil {
+	if s.status.Unverified == nil {
+		return errors.New("the gateway is of an earlier release, which takes imported days for exact; upgrade it first")
+	}
+	// One page shows whether the caller is local.
+	err := s.callGateway(ctx, http.MethodPost, "/v1/transactions/list",
+		map[string]any{"dates": []cell.Day{s.getToday()}}, nil)
+	refusal, isRefusal := errors.AsType[*client.Error](err)
+	s.isRemote = isRefusal && refusal.Code == client.CodeForbidden
+	switch {
+	case !s.isRemote:
+		return err
+	case !s.SkipsIDCheck && slices.ContainsFunc(slices.Concat(s.entries, s.emptyEntries), (*entry).isReceipt):
+		return fmt.Errorf("list the recorded receipts: %w; run the import on the gateway's machine, or pass --totals "+
+			"and --no-id-check if the mapping and the spelling of ids are those of earlier imports", err)
+	case !s.hasEvidence():
+		return errors.New("a remote import cannot see what the gateway has recorded; pass --totals or --trust-files, " +
+			"or run it on the gateway's machine")
+	}
+	return nil
+}
+
+// noteReports keeps this import from resolving reports, and from closing their days without stated totals.
+func (s *sender) noteReports(reports reportSet) {
+	for report := range reports {
+		s.reportedIDs[report.ID], s.rejectedDates[report.Date] = true, true
+	}
+}
+
+// reportUnrecorded compares the evidence, and reports all but the first batch as gaps, so that no day looks complete if
+// the import is interrupted.
+func (s *sender) reportUnrecorded(ctx context.Context, plan *importPlan) error {
+	reports := plan.buildRejectionReports(s.getToday())
+	s.noteReports(reports)
+	if err := s.compareEvidence(ctx, plan); err != nil {
+		return err
+	}
+	refused := plan.buildDayReports(plan.refused, "storesum import refused the day, whose totals differ")
+	unsent := plan.buildDayReports(plan.unsent[s.getBatchLength(plan.unsent):],
+		"storesum import has not finished; run it again")
+	s.noteReports(refused)
+	maps.Copy(reports, refused)
+	maps.Copy(reports, unsent)
+	if err := s.sendReports(ctx, reports); err != nil {
 		return fmt.Errorf("report the rejected receipts: %w", err)
 	}
-	isReported := map[string]bool{}
-	for _, gapReport := range gapReports {
-		isReported[gapReport.ID], s.rejectedDates[gapReport.Date] = true, true
+	return nil
+}
+
+func (s *sender) executePlan(ctx context.Context, plan *importPlan) error {
+	if err := s.reportUnrecorded(ctx, plan); err != nil {
+		return err
 	}
 	for unsent := slices.Concat(plan.unsent, s.conflictingLines); len(unsent) > 0; {
 		length := s.getBatchLength(unsent)
-		if err := s.sendBatch(ctx, unsent[:length]); err != nil {
+		if err := s.sendBatch(ctx, plan, unsent[:length]); err != nil {
 			return fmt.Errorf("with %d of %d transactions left: %w", countParts(unsent), s.CountTransactions(), err)
 		}
 		unsent = unsent[length:]
 	}
-	err = callWithRetries(ctx, func(ctx context.Context) error {
-		return s.resolveRejections(ctx, isReported, unsentReports, s.saved[len(plan.duplicates):])
-	})
-	if err != nil {
+	days := slices.AppendSeq(slices.Collect(maps.Keys(plan.totals)), maps.Keys(countPartsByDay(s.saved)))
+	days = slices.Compact(slices.Sorted(slices.Values(days)))
+	if err := s.closeDays(ctx, days, plan.totals); err != nil {
+		return err
+	}
+	if err := callWithRetries(ctx, func(ctx context.Context) error { return s.resolveReports(ctx, plan) }); err != nil {
 		return fmt.Errorf("resolve the rejections of earlier imports: %w", err)
 	}
-	return s.closeDays(ctx)
+	return s.describeInexactDays(ctx, slices.AppendSeq(days, maps.Keys(countPartsByDay(s.emptyEntries))))
 }
 
 func (s *sender) listTransactions(ctx context.Context, dates []string) (recorded []client.RecordedTransaction,
 	err error) {
-	if len(dates) == 0 {
+	if len(dates) == 0 || s.isRemote {
 		return nil, nil
 	}
 	err = callWithRetries(ctx, func(ctx context.Context) (err error) {
@@ -151,7 +206,7 @@ func (s *sender) getBatchLength(entries []*entry) int {
 }
 
 // sendBatch sends a batch as history if it may be older than the correction window, by the gateway's clock.
-func (s *sender) sendBatch(ctx context.Context, batch []*entry) error {
+func (s *sender) sendBatch(ctx context.Context, plan *importPlan, batch []*entry) error {
 	var lines [][]byte
 	var lineEntries []*entry
 	for _, e := range batch {
@@ -166,16 +221,14 @@ func (s *sender) sendBatch(ctx context.Context, batch []*entry) error {
 		path += "?history=true"
 	}
 	var reply client.IngestReport
-	err := callWithRetries(ctx, func(ctx context.Context) error {
-		return s.gateway.Call(ctx, http.MethodPost, path, body, &reply)
-	})
+	err := s.callGateway(ctx, http.MethodPost, path, body, &reply)
 	if err != nil {
 		return err
 	}
 	s.report.Accepted += reply.Accepted
 	s.report.Duplicates += reply.Duplicates
 	isRejected := map[*entry]bool{}
-	var voidReports []client.RejectedReceipt
+	voidReports := reportSet{}
 	for _, rejection := range reply.Rejected {
 		e := lineEntries[rejection.Line-1]
 		isRejected[e], s.rejectedDates[s.getBusinessDay(e.time).String()] = true, true
@@ -185,10 +238,9 @@ func (s *sender) sendBatch(ctx context.Context, batch []*entry) error {
 			continue
 		}
 		record := e.buildRecord(rejection.Code, rejection.Message)
-		for _, day := range record.listStatedDays(e.time) {
-			s.rejectedDates[day.String()] = true
-			voidReports = append(voidReports, record.buildReport(rejection.ID, day))
-		}
+		record.reportID = rejection.ID // The gateway resolves that id when the original arrives.
+		originalIDs := plan.listOriginalIDs(&record, func(day cell.Day) bool { return day == e.getDay() })
+		voidReports.add(&record, e.getDay(), originalIDs, record.formatReportMessage())
 	}
 	for _, e := range batch {
 		if !isRejected[e] {
@@ -196,106 +248,18 @@ func (s *sender) sendBatch(ctx context.Context, batch []*entry) error {
 		}
 	}
 	s.OnProgress(len(lines))
-	return s.reportRejections(ctx, voidReports)
-}
-
-func (s *sender) reportRejections(ctx context.Context, reports []client.RejectedReceipt) error {
-	return callWithRetries(ctx, func(ctx context.Context) error { return s.gateway.ReportRejections(ctx, reports) })
-}
-
-// resolveRejections clears sentReports, and what earlier imports reported and this one has corrected. The gateway
-// lists ids only to a local caller.
-func (s *sender) resolveRejections(ctx context.Context, isReported map[string]bool,
-	sentReports []client.RejectedReceipt, newEntries []*entry) error {
-	rejected, err := s.gateway.ListRejected(ctx)
-	if err != nil {
-		return err
-	}
-	isResolved := map[string]bool{}
-	for _, sent := range sentReports {
-		isResolved[sent.ID] = true
-	}
-	getCorrections := sync.OnceValue(func() *correctionIndex {
-		return newCorrectionIndex(s.sources, slices.Concat(s.saved, s.emptyEntries), newEntries)
-	})
-	unlistedDays := map[cell.Day]bool{}
-	for _, r := range rejected {
-		switch day, err := cell.ParseDay(r.Day); {
-		case err != nil || r.Code != codeReported || isReported[r.ID] || isResolved[r.ID]:
-		case r.ID == "":
-			unlistedDays[day] = true
-		case getCorrections().isCorrected(r.ID, day):
-			isResolved[r.ID] = true
-		}
-	}
-	for day := range unlistedDays {
-		for _, id := range getCorrections().listDailyIDs(day) {
-			if !isReported[id] {
-				isResolved[id] = true
-			}
-		}
-	}
-	for _, r := range rejected { // A resolution removes every entry with the id, and the gateway's own must stay.
-		if r.Code != codeReported {
-			delete(isResolved, r.ID)
-		}
-	}
-	if err := s.gateway.ResolveRejections(ctx, slices.Sorted(maps.Keys(isResolved))); err != nil {
-		return err
-	}
-	if len(unlistedDays) > 0 {
-		rejected, err = s.gateway.ListRejected(ctx)
-		if err != nil {
-			return err
-		}
-	}
-	index := slices.IndexFunc(rejected, func(r client.RejectedEntry) bool {
-		day, err := cell.ParseDay(r.Day)
-		return err == nil && r.Code == codeReported && (r.ID != "" || !s.rejectedDates[r.Day]) && !isReported[r.ID] &&
-			!isResolved[r.ID] && getCorrections().importLayout.marks[day] != nil
-	})
-	if index >= 0 {
-		s.report.Warnings = append(s.report.Warnings, rejected[index].Day+" stays a gap because of an earlier rejection; "+
-			"see GET /v1/rejected, and import its correction or name it in POST /v1/rejected/resolve")
-	}
-	return nil
+	s.noteReports(voidReports)
+	return s.sendReports(ctx, voidReports)
 }
 
 func (s *sender) readStatus(ctx context.Context) error {
-	return callWithRetries(ctx, func(ctx context.Context) error {
-		return s.gateway.Call(ctx, http.MethodGet, "/v1/status", nil, &s.status)
-	})
+	return s.callGateway(ctx, http.MethodGet, "/v1/status", nil, &s.status)
 }
 
-// closeDays closes the days that have ended. A day with a rejection stays open for its correction.
-//
-// A close costs the gateway time in proportion to its whole history. The first one also releases every day that is past
-// its late window, so only the days that are open after it need their own.
-func (s *sender) closeDays(ctx context.Context) error {
-	days, today := map[cell.Day]bool{}, s.getBusinessDay(s.status.Time)
-	for _, e := range s.saved {
-		days[s.getBusinessDay(e.time)] = true
-	}
-	for _, day := range slices.Sorted(maps.Keys(days)) {
-		if s.KeepsDaysOpen || day >= today || s.rejectedDates[day.String()] {
-			continue
-		}
-		isFirst := len(s.report.ClosedDays) == 0
-		containsDay := func(withheld cell.DayRange) bool { return withheld.Contains(day) }
-		if isFirst || slices.ContainsFunc(s.status.Withholding, containsDay) {
-			err := callWithRetries(ctx, func(ctx context.Context) error {
-				return s.gateway.Call(ctx, http.MethodPost, "/v1/days/"+day.String()+"/close?import=true", nil, nil)
-			})
-			if err == nil && isFirst {
-				err = s.readStatus(ctx)
-			}
-			if err != nil {
-				return fmt.Errorf("close %s: %w", day, err)
-			}
-		}
-		s.report.ClosedDays = append(s.report.ClosedDays, day.String())
-	}
-	return nil
+func (s *sender) callGateway(ctx context.Context, method, path string, request, reply any) error {
+	return callWithRetries(ctx, func(ctx context.Context) error {
+		return s.gateway.Call(ctx, method, path, request, reply)
+	})
 }
 
 func callWithRetries(ctx context.Context, call func(context.Context) error) error {

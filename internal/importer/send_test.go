@@ -60,7 +60,7 @@ func TestSequencesOfImports(t *testing.T) {
 	for name, steps := range map[string][]step{
 		"scope widened": {
 			{"till.yaml no_lane.csv", "", "{300 1 0 0 1} gap 2027-01-04", `"Lane" is empty`},
-			{"store_scope.yaml no_lane.csv", "", "{500 2 0 0 2}", ""},
+			{"store_scope.yaml no_lane.csv", "", "{500 2 0 0 2} gap 2027-01-04", "stays a gap"},
 		},
 		"scope narrowed": {
 			{"store_scope.yaml one_sale.csv", "", "{300 1 0 0 1}", ""},
@@ -82,7 +82,7 @@ func TestSequencesOfImports(t *testing.T) {
 		},
 		"row without a lane": {
 			{"till.yaml empty_lane.csv", "", "{0 0 0 0 0} gap 2027-01-04", `"Lane" is empty`},
-			{"till.yaml empty_lane_corrected.csv", "", "{500 2 0 0 1}", ""},
+			{"till.yaml empty_lane_corrected.csv", "", "{500 2 0 0 1} gap 2027-01-04", "stays a gap"},
 		},
 		"reset clock": {
 			{"till.yaml ten_shoppers.csv clock_reset.csv", "", ten + " gap 2027-01-04 gap 2027-01-07",
@@ -196,7 +196,7 @@ func TestRowWithoutATimeMakesItsNeighborsDayAGap(t *testing.T) {
 	for _, step := range []struct{ rows, state, message string }{
 		{"H|A:" + item + "1,2,noon,," + item, "{300 1 0 0 1} gap 2027-01-04", "noon"},
 		{"H|2,2,2027-01-04 11:00,,milk,1,4.00,sale|", "{700 2 0 0 2} gap 2027-01-04", "stays a gap"},
-		{"H|B:" + item, "{1000 3 0 0 3}", ""},
+		{"H|B:" + item, "{1000 3 0 0 3} gap 2027-01-04", "stays a gap"},
 	} {
 		report := sendImport(t, store, must(readContent(t, mapping, expandRows(step.rows))))
 		checkOutcome(t, step.rows, describeGateway(t, store), joinMessages(report), step.state, step.message)

@@ -3,73 +3,16 @@ package importer
 import (
 	"context"
 	"fmt"
-	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
 
 const squareHeader = "Date,Time,Category,Item,Qty,Net Sales,Transaction ID,Location,Customer ID,Event Type\n"
 
 const toastHeader = "Location,Order Id,Item Selection Id,Order Date,Sales Category,Qty,Net Price,Void?,Deferred\n"
-
-// testStore is a gateway whose till overwrites its exports, so that every import has the same paths.
-type testStore struct {
-	*testing.T
-	catalog   *chain.Catalog
-	gateway   *client.Gateway
-	directory string
-}
-
-func newTestStore(t *testing.T, catalog *chain.Catalog) *testStore {
-	return &testStore{t, catalog, startGateway(t, catalog), t.TempDir()}
-}
-
-func (s *testStore) readFiles(mappingText string, contents ...string) (*Import, error) {
-	var paths []string
-	for index, content := range contents {
-		paths = append(paths, filepath.Join(s.directory, fmt.Sprint("export-", index)))
-		must(0, os.WriteFile(paths[index], []byte(content), 0o600))
-	}
-	mapping := must(parseMapping(strings.NewReader(mappingText)))
-	return Read(s.Context(), paths, Options{Catalog: s.catalog, Mapping: mapping})
-}
-
-// listGapDates returns each date that has a gap of rejected transactions.
-func (s *testStore) listGapDates() (dates []string) {
-	var status struct {
-		Gaps []struct {
-			cell.DayRange
-			Reason string
-		}
-	}
-	must(0, s.gateway.Call(s.Context(), http.MethodGet, "/v1/status", nil, &status))
-	for _, gap := range status.Gaps {
-		for day := gap.First; gap.Reason == "rejected_transactions" && day <= gap.Last; day++ {
-			dates = append(dates, day.String())
-		}
-	}
-	return dates
-}
-
-// checkImport imports contents. expectedState has the recorded sales less refunds, and then the dates of the gaps.
-func (s *testStore) checkImport(expectedState, expectedMessage, mappingText string, contents ...string) *Report {
-	s.Helper()
-	report, err := must(s.readFiles(mappingText, contents...)).Send(s.Context(), s.gateway,
-		SendOptions{OnProgress: func(int) {}})
-	if err != nil {
-		s.Fatalf("Send returned %v", err)
-	}
-	recorded := must(s.gateway.GetTotals(s.Context())).Recorded
-	state := fmt.Sprint(recorded.SalesCents-recorded.RefundCents, " ", strings.Join(s.listGapDates(), " "))
-	checkOutcome(s.T, "import", strings.TrimSpace(state), joinMessages(report), expectedState, expectedMessage)
-	return report
-}
 
 // repeatRow returns count lines of format, whose one argument counts from first.
 func repeatRow(format string, first, count int) string {
@@ -101,7 +44,7 @@ func TestCorrectedTimeZoneGivesConflicts(t *testing.T) {
 	content := squareHeader + repeatRow("2027-01-04,10:%[1]d:07,milk,Milk,1,%[1]d.00,T%[1]d,Main Street,,Payment", 10, 4)
 	s.checkImport("4600", "", mapping+"time_zone: America/Chicago", content)
 	s.checkImport("4600 2027-01-04", "already recorded", mapping+"time_zone: America/Denver", content)
-	s.checkImport("4600", "", mapping+"time_zone: America/Chicago", content)
+	s.checkCorrection("4600", mapping+"time_zone: America/Chicago", content)
 }
 
 func TestCorrectedDateOrderUnderATimeZoneGivesConflicts(t *testing.T) {
@@ -140,7 +83,7 @@ func TestOtherReceiptsDoNotResolveARejection(t *testing.T) {
 	first := tillHeader + repeatRow(row, 10, 2)
 	s.checkImport("200 2027-01-04", `"Receipt" is empty`, mapping, first+unnumbered)
 	s.checkImport("400 2027-01-04", "stays a gap", mapping, tillHeader+repeatRow(row, 30, 2))
-	s.checkImport("1300", "", mapping, first+strings.Replace(unnumbered, ",,", ",99,", 1))
+	s.checkCorrection("1300", mapping, first+strings.Replace(unnumbered, ",,", ",99,", 1)+repeatRow(row, 30, 2))
 }
 
 func TestRefundDoesNotResolveItsRejectedPayment(t *testing.T) {
@@ -157,15 +100,15 @@ func TestOneReceiptDoesNotResolveThousandsOfRejections(t *testing.T) {
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("0 2027-01-04", "is unknown", mapping, tillHeader+repeatRow(row+"kiosk", 1, 2001))
 	s.checkImport("100 2027-01-04", "stays a gap", mapping, tillHeader+repeatRow(row+"sale", 5000, 1))
-	s.checkImport("200200", "", mapping, tillHeader+repeatRow(row+"sale", 1, 2001))
+	s.checkCorrection("200200", mapping, tillHeader+repeatRow(row+"sale", 1, 2001)+repeatRow(row+"sale", 5000, 1))
 }
 
 func TestReusedNumberMakesBothDaysGaps(t *testing.T) {
 	const first, second = "1,7,2027-01-04 10:00,,milk,1,1.00,sale\n", "1,7,2027-01-05 10:00,,milk,1,2.00,sale\n"
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
 	s.checkImport("0 2027-01-04 2027-01-05", "receipt_scope", mapping+"receipt_scope: store", tillHeader+first+second)
-	s.checkImport("200 2027-01-04", "", mapping+"receipt_scope: store", tillHeader+second)
-	s.checkImport("300", "", mapping, tillHeader+first+second)
+	s.checkCorrection("200 2027-01-04", mapping+"receipt_scope: store", tillHeader+second)
+	s.checkCorrection("300", mapping, tillHeader+first+second)
 }
 
 func TestReceiptsOfAResetClockMakeTheirNeighborsDayAGap(t *testing.T) {
@@ -173,14 +116,11 @@ func TestReceiptsOfAResetClockMakeTheirNeighborsDayAGap(t *testing.T) {
 	catalog := *testCatalog
 	catalog.Stores = []chain.Store{catalog.Stores[0]}
 	catalog.Stores[0].Opened = nil
-	for _, test := range [][2]string{
-		{"2000-01-01", "2000-01-01 2027-01-04"}, {"1970-01-01", "2027-01-04"},
-		{"2027-02-01", "2027-01-04 2027-02-01"}, {"2072-01-07", "2027-01-04 2072-01-07"},
-	} {
+	for _, date := range []string{"2000-01-01", "1970-01-01", "2027-02-01", "2072-01-07"} {
 		s, mapping := newTestStore(t, &catalog), readSample("cases/till.yaml")
 		const format = tillHeader + before + "2,1,%s 10:30,,milk,1,5.00,sale\n" + after
-		s.checkImport("200 "+test[1], "time", mapping, fmt.Sprintf(format, test[0]))
-		s.checkImport("700", "", mapping, fmt.Sprintf(format, "2027-01-04"))
+		s.checkImport("200 2027-01-04", "time", mapping, fmt.Sprintf(format, date))
+		s.checkCorrection("700", mapping, fmt.Sprintf(format, "2027-01-04"))
 	}
 }
 
@@ -213,7 +153,7 @@ func TestVoidOfARejectedReceiptIsWithheld(t *testing.T) {
 	content := nightHeader + firstNightSale + "1,22,2027-01-04,2027-01-03,00:31,,void,21,2027-01-04,2027-01-03,,\n" +
 		secondDaySale
 	s.checkImport("0 2027-01-03 2027-01-04", "which is rejected", calendarMapping, content)
-	s.checkImport("1000", "", businessMapping, content)
+	s.checkCorrection("1000", businessMapping, content)
 }
 
 func TestAddedBusinessDateRecordsReceiptsWhoseIDIsTaken(t *testing.T) {
@@ -271,12 +211,11 @@ func TestImportUsesTheGatewaysNewerCatalog(t *testing.T) {
 }
 
 func TestRejectionsOfTheEarlierReleaseAreResolved(t *testing.T) {
-	s := newTestStore(t, testCatalog)
-	day := must(cell.ParseDay("2027-01-04"))
-	must(0, s.gateway.ReportRejections(t.Context(), []client.RejectedReceipt{
-		{ID: "20270104-1", Date: day.String()},
-		{ID: fmt.Sprintf("row:0:%x:0:%d:%[2]d:1", hashField("2"), day), Date: day.String()},
-	}))
-	s.checkImport("300 2027-01-04", "stays a gap", readSample("cases/till.yaml"), expandRows("H|A:milk,1,3.00,sale|"))
-	s.checkImport("600", "", readSample("cases/till.yaml"), expandRows("H|B:milk,1,3.00,sale|"))
+	const pattern = "import:1f:2b:1799074800:59:20822:20822:3:5:2:0:9a"
+	for _, id := range []string{"20270104-1", "row:0:2b:0:20822:20822:1", pattern, "unsent-" + pattern} {
+		s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
+		must(0, s.gateway.ReportRejections(t.Context(), []client.RejectedReceipt{{ID: id, Date: "2027-01-04"}}))
+		s.checkImport("300 2027-01-04", "stays a gap", mapping, expandRows("H|A:milk,1,3.00,sale|"))
+		s.withTotals("2027-01-04,300,0,1").checkImport("300", "", mapping)
+	}
 }

@@ -21,6 +21,7 @@ type settings struct {
 	catalog *chain.Catalog
 	store   *chain.Store
 	index   *chain.Index
+	// mapping is empty if the import has none.
 	mapping *Mapping
 	// decimalCount is the number of decimals of the chain's currency.
 	decimalCount int
@@ -33,9 +34,10 @@ type settings struct {
 }
 
 func newSettings(catalog *chain.Catalog, mapping *Mapping) (*settings, error) {
+	mapping = cmp.Or(mapping, &Mapping{})
 	s := &settings{catalog: catalog, store: &catalog.Stores[0], index: chain.NewIndex(catalog), mapping: mapping}
 	s.decimalCount = catalog.GetCurrencyDecimals()
-	if mapping != nil && mapping.CurrencyDecimals != nil && *mapping.CurrencyDecimals != s.decimalCount {
+	if mapping.CurrencyDecimals != nil && *mapping.CurrencyDecimals != s.decimalCount {
 		return nil, fmt.Errorf("mapping: currency_decimals is %d, and the chain file's is %d; correct the chain file, "+
 			"or remove the key from the mapping", *mapping.CurrencyDecimals, s.decimalCount)
 	}
@@ -61,9 +63,6 @@ func (s *settings) buildAliases() error {
 			}
 		}
 		maps.Copy(s.categoryAliases, aliases)
-	}
-	if s.mapping == nil {
-		return nil
 	}
 	for value, id := range s.mapping.Stores {
 		s.storeAliases[normalizeCode(value)] = id
@@ -107,7 +106,7 @@ func (s *settings) checkOwnStoreValues(sources []*source) error {
 			hasOwnCode = hasOwnCode || normalizeCode(value) == ownCode
 		}
 	}
-	if !hasOwnCode || s.isOwnIDMapped || s.mapping == nil {
+	if !hasOwnCode || s.isOwnIDMapped {
 		return nil
 	}
 	for value, id := range s.mapping.Stores {

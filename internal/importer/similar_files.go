@@ -50,7 +50,7 @@ func (i *Import) findFileCopies() map[*entry]fileCopy {
 	return copies
 }
 
-// rejectFileCopy rejects e, since either copy can be the wrong one. An import of only one ends the gaps of both.
+// rejectFileCopy rejects e, since either copy can be the wrong one.
 func (p *importPlan) rejectFileCopy(e *entry, other fileCopy) {
 	p.addConflict(e, other.receipt, fmt.Sprintf("%s:%d may be this receipt under another id, after a change of the time "+
 		"zone or the number; import only one of the exports, or pass --no-id-check if they are two receipts",

@@ -3,8 +3,6 @@ package importer
 import (
 	"strings"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // formatSquareExport returns 4 sales in the hour, which sum to 46.00.
@@ -24,9 +22,9 @@ func TestFilesOfOneImportThatRepeatReceiptsUnderOtherIDsAreRejected(t *testing.T
 			for index := range contents {
 				s := newTestStore(t, testCatalog)
 				s.checkImport("0 2027-01-04", "under another id", mapping, contents[index], contents[1-index])
-				s.checkImport("4600", "", mapping, contents[index])
+				s.checkCorrection("4600", mapping, contents[index])
 				s.checkImport("4600 2027-01-04", "under another id", mapping, contents[:]...)
-				s.checkImport("4600", "", mapping, contents[index])
+				s.checkCorrection("4600", mapping, contents[index])
 			}
 			s := newTestStore(t, testCatalog)
 			must(must(s.readFiles(mapping, contents[:]...)).Send(t.Context(), s.gateway,
@@ -46,15 +44,5 @@ func TestFilesWithOtherLanesDaysOrFewEqualAmountsAreNoCopies(t *testing.T) {
 		{onePrice, strings.ReplaceAll(onePrice, " 10:", " 16:")},
 	} {
 		newTestStore(t, testCatalog).checkImport("9200", "", mapping, contents...)
-	}
-}
-
-func TestJoinedExportsOfTwoTimeZonesCountOnce(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got \{9200 8 0 0 8\} and ""`) {
-		return
-	}
-	result, err := readContent(t, readReadyMapping("square"), formatSquareExport("10")+formatSquareExport("11"))
-	if totals, messages := runDryRun(t, result, err); messages == "" {
-		checkOutcome(t, "dry run", totals, messages, "{4600 4 0 0 4}", "")
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/importer/dayreport"
 )
 
 var (
@@ -40,26 +41,42 @@ type source struct {
 	dateOrder string
 	// currencies holds the currency marks of the file's receipts, and whether the mapping allows each.
 	currencies map[string]bool
-	// hasOwnIDs is set if the file states its transaction ids, and hasExactNumber if no spreadsheet has rounded its
-	// receipt numbers.
-	hasOwnIDs, hasExactNumber bool
+	// hasExactNumber is set if no spreadsheet has rounded the file's receipt numbers.
+	hasExactNumber bool
 	// hasCalendarDates is set if the date in an id is no business date.
 	hasCalendarDates bool
-	fingerprint      fingerprint
 
 	entries    []*entry
 	rejections []rejectedRecord
 	skipped    omissions
 	warnings   []string
+	// totals is set only for the totals file.
+	totals map[cell.Day]dayreport.Totals
 }
 
-func (s *source) readFile(format string) error {
+func newSource(ctx context.Context, shared *settings, path string) *source {
+	return &source{settings: shared, ctx: ctx, path: path, storeMatches: map[string]bool{}, currencies: map[string]bool{}}
+}
+
+// readFile opens the file for readContent, and requires a file that names stores to name this one.
+func (s *source) readFile(readContent func(*source) error) error {
 	file, err := os.Open(s.path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	s.file = file
+	if err := readContent(s); err != nil {
+		return fmt.Errorf("%s: %w", s.path, err)
+	}
+	if !s.hasOwnStore && s.otherStore != "" {
+		return fmt.Errorf("%s: no row belongs to store %[2]s; if the till calls it %[3]q, add stores: {%[3]q: %[2]s} "+
+			"to the mapping", s.path, s.store.ID, s.otherStore)
+	}
+	return nil
+}
+
+func (s *source) readExport(format string) (err error) {
 	if format == "" {
 		format, err = s.detectFormat()
 		if err != nil {
@@ -72,10 +89,6 @@ func (s *source) readFile(format string) error {
 	}
 	if err := readFormat(s); err != nil {
 		return err
-	}
-	if !s.hasOwnStore && s.otherStore != "" {
-		return fmt.Errorf("no row belongs to store %[1]s; if the till calls it %[2]q, add stores: {%[2]q: %[1]s} "+
-			"to the mapping", s.store.ID, s.otherStore)
 	}
 	return s.checkTaxes()
 }

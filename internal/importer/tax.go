@@ -51,7 +51,7 @@ func (m *Mapping) checkProration(taxCents, priceCents int64, lines []tillLine) e
 
 // checkTaxes fails if the mapping says that prices include tax and the file does not say how much.
 func (s *source) checkTaxes() error {
-	if s.mapping == nil || s.mapping.PricesIncludeTax == nil || !*s.mapping.PricesIncludeTax {
+	if s.mapping.PricesIncludeTax == nil || !*s.mapping.PricesIncludeTax {
 		return nil
 	}
 	return requireStatedTax(s.entries)

@@ -109,7 +109,17 @@ func TestRealInvoicesReconcileWithoutASettle(t *testing.T) {
 	}
 }
 
-func TestRejectedReceiptMakesItsDayPartialUntilItIsCorrected(t *testing.T) {
+// importStep is one import of files in testdata/cases, and the answer for 2027-01-04 after it.
+type importStep struct {
+	// totalsRow has sales_cents, refund_cents and footfall, or is "" for an import without --totals.
+	arguments, totalsRow string
+	followsDiskLoss      bool
+	expectedOutput       string
+	// expectedResult has the exit status, and the answer's status, is_exact and sales_cents.
+	expectedResult string
+}
+
+func runImportSteps(t *testing.T, steps []importStep) {
 	t.Parallel()
 	const directory = importDataDirectory + "cases/"
 	ctx := newContext(t)
@@ -119,24 +129,57 @@ func TestRejectedReceiptMakesItsDayPartialUntilItIsCorrected(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{Chain: file, ManualClock: clock})
 	gateway, analyst := cluster.Gateways[0], client.NewAnalyst(cluster.ListHTTPAddresses(), cluster.AnalystToken)
 	defer analyst.Close()
-	for _, step := range []struct {
-		name, status       string
-		exitCode, gapCount int
-	}{{"empty_lane.csv", "partial", 1, 1}, {"empty_lane_corrected.csv", "complete", 0, 0}} {
-		command := exec.CommandContext(ctx, clustertest.GetBinary(t), "import", "--bundle", gateway.BundleDirectory,
-			"--gateway", gateway.HTTPAddress, "--mapping", directory+"till.yaml",
-			directory+"ten_shoppers.csv", directory+step.name)
+	for _, step := range steps {
+		if step.followsDiskLoss {
+			gateway.Kill()
+			requireNoError(t, gateway.Wipe())
+			requireNoError(t, gateway.Restart(ctx))
+			_, err = gateway.Settle(ctx)
+			requireNoError(t, err)
+		}
+		arguments := append(strings.Fields("import --mapping till.yaml "+step.arguments),
+			"--bundle", gateway.BundleDirectory, "--gateway", gateway.HTTPAddress)
+		if step.totalsRow != "" {
+			arguments = append(arguments, "--totals",
+				writeFile(t, "totals.csv", "date,sales_cents,refund_cents,footfall\n2027-01-04,"+step.totalsRow))
+		}
+		command := exec.CommandContext(ctx, clustertest.GetBinary(t), arguments...)
+		command.Dir = directory
 		output, _ := command.CombinedOutput()
 		_, err := gateway.Settle(ctx)
 		requireNoError(t, err)
 		result, err := analyst.Query(ctx, &client.Query{From: "2027-01-04", To: "2027-01-04"})
 		requireNoError(t, err)
-		if command.ProcessState.ExitCode() != step.exitCode || result.Status != step.status ||
-			len(result.Coverage.Gaps) != step.gapCount {
-			t.Errorf("got status %s with %+v, expected %+v; the import printed\n%s",
-				result.Status, result.Coverage, step, output)
+		actual := fmt.Sprintf("%d %s %t %d", command.ProcessState.ExitCode(), result.Status, result.IsExact,
+			queryStoreTotals(ctx, t, cluster, "2027-01-04", "2027-01-04")["S0001"].SalesCents)
+		if actual != step.expectedResult || !strings.Contains(string(output), step.expectedOutput) {
+			t.Errorf("got %q with %+v, expected %+v; the import printed\n%s", actual, result.Coverage, step, output)
 		}
 	}
+}
+
+func TestRejectedReceiptMakesItsDayPartialUntilItIsCorrected(t *testing.T) {
+	runImportSteps(t, []importStep{
+		{"ten_shoppers.csv empty_lane.csv", "", false, `"Lane" is empty`, "1 partial false 1000"},
+		{"ten_shoppers.csv empty_lane_corrected.csv", "", false, "stays a gap", "0 partial false 1500"},
+		{"", "1500,0,11", false, "Verified days: 1", "0 complete true 1500"},
+	})
+}
+
+func TestImportedDayIsExactOnlyWithItsTotals(t *testing.T) {
+	runImportSteps(t, []importStep{
+		{"ten_shoppers.csv", "1100,0,10", false, "sales_cents is 1000, expected 1100 (-100)", "1 partial false 0"},
+		{"ten_shoppers.csv", "", false, "storesum import --totals FILE", "0 complete false 1000"},
+		{"", "1000,0,10", false, "Verified days: 1", "0 complete true 1000"},
+	})
+}
+
+func TestImportReplaysADayAfterADiskLoss(t *testing.T) {
+	runImportSteps(t, []importStep{
+		{"--trust-files ten_shoppers.csv", "", false, "Verified days: 1", "0 complete true 1000"},
+		{"ten_shoppers.csv", "1000,0,10", true, "10 accepted", "0 complete true 1000"},
+		{"--trust-files ten_shoppers.csv", "", true, "10 accepted", "0 complete true 1000"},
+	})
 }
 
 func TestShopifyExportGivesNetSalesOfDistinctShoppers(t *testing.T) {

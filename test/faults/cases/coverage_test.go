@@ -125,7 +125,7 @@ func TestRestartFromACopyThatLooksCurrentIsAGap(t *testing.T) {
 	s.replayJournal(formatDate(1))
 	s.requireAckedDay(1, "partial no_transactions")
 	s.journal = journal
-	s.replayJournal(formatDate(1))
+	s.replayJournal(formatDate(1), "--trust-files")
 	s.settle()
 	s.requireDay(1, "exact")
 }

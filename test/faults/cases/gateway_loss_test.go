@@ -21,7 +21,7 @@ import (
 )
 
 // replayJournal sends the till's journal from firstDate on with storesum import.
-func (s *store) replayJournal(firstDate string) {
+func (s *store) replayJournal(firstDate string, flags ...string) {
 	f := s.fixture
 	f.t.Helper()
 	var content bytes.Buffer
@@ -31,7 +31,7 @@ func (s *store) replayJournal(firstDate string) {
 		})))
 	path := filepath.Join(f.t.TempDir(), "journal.jsonl")
 	f.requireNoError(os.WriteFile(path, content.Bytes(), 0o600))
-	f.runCommand("import", "--bundle", s.BundleDirectory, "--gateway", s.HTTPAddress, path)
+	f.runCommand(append([]string{"import", "--bundle", s.BundleDirectory, "--gateway", s.HTTPAddress, path}, flags...)...)
 }
 
 // requireNoOvercount requires central totals that are at least previous and at most the oracle's.

@@ -43,7 +43,7 @@ func TestImportOfYearsNeedsFewCloses(t *testing.T) {
 	s.waitUntilAcked()
 
 	result := f.waitForAnswer(f.Aggregators[0], client.Query{From: formatDate(-dayCount), To: formatDate(-1)})
-	if !result.IsExact || s.acked.Released.SalesCents != 100*dayCount*shoppersPerDay {
+	if result.Status != "complete" || s.acked.Released.SalesCents != 100*dayCount*shoppersPerDay {
 		t.Errorf("after the import, the gateway has %+v, and the answer is %+v", s.acked, result)
 	}
 	if closeCount.Load() > maxCloseCount {
