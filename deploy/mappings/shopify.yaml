@@ -4,7 +4,8 @@ receipt_scope: store
 # Set these two for your chain. An online order has no location. The export has no category, so map each SKU.
 stores: {Main Street: S0001, "": online}
 categories: {}
-# If your prices include tax, say whether your shipping rates are taxed too.
+# If your prices include tax, give its highest rate, and say whether your shipping rates are taxed too.
+# tax_rate: 20
 # shipping_is_taxed: true
 columns:
   store: Location

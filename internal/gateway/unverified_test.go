@@ -24,3 +24,22 @@ func TestMarkedDayIsUnverifiedUntilItsTotalsAndCountAgree(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradeCountsTheRetainedTransactions(t *testing.T) {
+	s := newTestStore(t)
+	s.advanceTo(9 * time.Hour)
+	s.send(newSales("a", 20, -oneDay)...)
+	_, err := s.updateState(func(e *engine) error {
+		totals := e.state.Received[getTestDay(-1)]
+		totals.TransactionCount = 0
+		e.state.Received[getTestDay(-1)], e.state.Version, e.needsCheckpoint = totals, 6, true
+		return nil
+	})
+	s.requireNoError(err)
+	s.send(newSales("b", 3, -oneDay)...)
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
+	result, err := s.CloseDay(getTestDay(-1), ControlTotals{TransactionCount: new(int64(0))}, localCaller)
+	if err != nil || result.Differences["transaction_count"] != -23 {
+		t.Errorf("CloseDay returned %+v and %v, expected a difference of -23", result, err)
+	}
+}
