@@ -92,7 +92,7 @@ func (c *compiler) compileSettings() {
 		catalog.FirstRetainedDay = max(catalog.FirstRetainedDay, cell.GetDay(c.now.UTC())-cell.Day(previousRetentionDays))
 	}
 	catalog.LateWindowHours = file.LateWindowHours
-	catalog.CurrencyDecimals = file.CurrencyDecimals
+	catalog.Currency, catalog.CurrencyDecimals = strings.ToUpper(file.Currency), file.CurrencyDecimals
 	catalog.Fiscal = FiscalCalendar{
 		Pattern:       file.FiscalCalendar.Pattern,
 		EndMonthIndex: max(0, file.FiscalCalendar.YearEndMonth-1),

@@ -29,7 +29,7 @@ func (c *compiler) compileStores() {
 			Opened: parseOptionalDay(entry.Opened), Closed: parseOptionalDay(entry.Closed), Weight: entry.Weight,
 			Calendar: buildCalendar(c.file, &entry), GatewayHosts: entry.GatewayHosts, Attributes: entry.Attributes,
 			Clearings: store.Clearings, AcceptedEpoch: store.AcceptedEpoch, FormerRegions: formerRegions,
-			HasUnsyncedLoss: store.HasUnsyncedLoss,
+			HasUnsyncedLoss: store.HasUnsyncedLoss, TillsRetry: *cmp.Or(entry.TillsRetry, &c.file.TillsRetry),
 		}
 		isListed[code] = true
 	}

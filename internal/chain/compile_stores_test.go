@@ -24,6 +24,8 @@ closures:
 		"store_groups: [{id: a, stores: [S9]}]":          `line 13: store_groups[0].stores[0]: "S9" is not listed`,
 		"closures: [{from: 2027-01-02, to: 2027-01-01}]": "is before from",
 		"closures: [{weekdays: [sun]}]":                  `"sun" is not a weekday name`,
+		"currency: dollars":                              "is not an ISO 4217 code",
+		"tills_retry: always":                            "expected true or false",
 		"late_window_hours: 200":                         "expected 0 to 168",
 		"privacy: {refund_detail: hour}":                 "expected cell or day",
 	} {
@@ -45,5 +47,21 @@ func TestWeeklyClosureNeedsFormat3OnlyInItsStores(t *testing.T) {
 	}
 	if expected := "3 2 3 true false true false"; actual != expected {
 		t.Errorf("formats and trading days are %s, expected %s", actual, expected)
+	}
+}
+
+func TestTillsRetryAndCurrencyReachTheGateway(t *testing.T) {
+	text := editExample("id: S1,", "id: S1, tills_retry: false,")
+	compiled := mustCompile(t, text+"tills_retry: true\ncurrency: eur", nil)
+	for code, expected := range []bool{false, true} {
+		encoded, _ := EncodeCatalog(compiled.ForStore(StoreCode(code)))
+		catalog, err := DecodeCatalog(encoded)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := catalog.Stores[0].TillsRetry; actual != expected || catalog.Currency != "EUR" {
+			t.Errorf("store %d has tills_retry %t and currency %q, expected %t and EUR",
+				code, actual, catalog.Currency, expected)
+		}
 	}
 }

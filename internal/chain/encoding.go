@@ -9,7 +9,7 @@ import (
 
 const (
 	// CatalogFormat is the newest version of the encoding in docs/formats/catalog.md. Earlier ones lack some fields.
-	CatalogFormat = 5
+	CatalogFormat = 6
 	// BaseCatalogFormat is the format of a compiled catalog that needs no field of a later one.
 	BaseCatalogFormat = 2
 	// MaxCatalogBytes is the largest encoded catalog.
@@ -24,6 +24,8 @@ const (
 // reading a catalog that uses nothing new.
 func (c *Catalog) selectFormat() int {
 	switch {
+	case c.Currency != "", slices.ContainsFunc(c.Stores, func(s Store) bool { return s.TillsRetry }):
+		return 6
 	case slices.ContainsFunc(c.Stores, func(s Store) bool { return len(s.FormerRegions) > 0 || s.HasUnsyncedLoss }),
 		c.FirstRetainedDay > 0:
 		return 5

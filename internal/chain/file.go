@@ -34,6 +34,8 @@ type File struct {
 	WeekStart                   string             `yaml:"week_start,omitempty"`
 	Privacy                     FilePrivacy        `yaml:"privacy,omitempty"`
 	LateWindowHours             *int               `yaml:"late_window_hours,omitempty"`
+	TillsRetry                  bool               `yaml:"tills_retry,omitempty"`
+	Currency                    string             `yaml:"currency,omitempty"`
 	CurrencyDecimals            *int               `yaml:"currency_decimals,omitempty"`
 	FiscalCalendar              FileFiscalCalendar `yaml:"fiscal_calendar,omitempty"`
 	// TimeZoneDatabase is a zoneinfo directory that replaces this release's time zone rules.
@@ -55,6 +57,7 @@ type FileStore struct {
 	Weight          float64           `yaml:"weight,omitempty"`
 	GatewayHosts    []string          `yaml:"gateway_hosts,omitempty"`
 	Attributes      map[string]string `yaml:"attributes,omitempty"`
+	TillsRetry      *bool             `yaml:"tills_retry,omitempty"` // Nil selects File.TillsRetry.
 }
 
 // FileStoreGroup is one entry of the store_groups list.
@@ -143,6 +146,7 @@ var decoderMessages = []struct {
 }{
 	{regexp.MustCompile(`field (.*) not found in type \S+`), `unknown key "$1"`},
 	{regexp.MustCompile(`cannot unmarshal !!(.*) into (int|float64)$`), `found $1; expected a number without quotes`},
+	{regexp.MustCompile(`cannot unmarshal !!(.*) into bool$`), `found $1; expected true or false`},
 	{regexp.MustCompile(`cannot unmarshal !!(.*) into \[\]\S+$`), `found $1; expected a list`},
 	{regexp.MustCompile(`cannot unmarshal !!(.*) into (chain|map)\S+$`), `found $1; expected a mapping of keys to values`},
 	{

@@ -41,6 +41,9 @@ const (
 	maxAttributes       = 32
 )
 
+// currencyPattern checks only the form of an ISO 4217 code, since the standard gains codes between releases.
+var currencyPattern = regexp.MustCompile(`^[A-Za-z]{3}$`)
+
 func newValidator(file *File) *validator {
 	return &validator{file: file, locations: map[string]*time.Location{}}
 }
@@ -197,6 +200,9 @@ func (v *validator) checkSettings() {
 	v.checkChoice(keyPath{"fiscal_calendar", "year_end"}, f.FiscalCalendar.YearEnd, "nearest", "last")
 	v.checkChoice(keyPath{"fiscal_calendar", "year_name"}, f.FiscalCalendar.YearName, "start", "end")
 	v.checkInteger(keyPath{"fiscal_calendar", "year_end_month"}, f.FiscalCalendar.YearEndMonth, 1, int(time.December))
+	if f.Currency != "" && !currencyPattern.MatchString(f.Currency) {
+		v.reportProblem(keyPath{"currency"}, "%q is not an ISO 4217 code, such as USD or EUR", f.Currency)
+	}
 	if f.CurrencyDecimals != nil {
 		v.checkInteger(keyPath{"currency_decimals"}, *f.CurrencyDecimals, 0, maxCurrencyDecimals)
 	}
