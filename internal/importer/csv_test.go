@@ -102,17 +102,20 @@ func TestNormalizeNumber(t *testing.T) {
 }
 
 func TestCurrencies(t *testing.T) {
+	catalog := *testCatalog
+	catalog.Currency = ""
+	s := &testStore{T: t, catalog: &catalog, directory: t.TempDir()}
 	for _, test := range []struct{ mappingLine, first, second, totals, message string }{
 		{"", "10.00 USD", "200.00 MXN", "refused", "has amounts in MXN"},
 		{"", "$10.00", "€2.00", "refused", "set currency"},
 		{"", "US$10.00", "CA$2.00", "refused", "set currency"},
-		{"", "$10.00", "2.00 CAD", "{1200 2 0 0 2}", ""},
-		{"", "10.00 EUR", "€2.00", "{1200 2 0 0 2}", ""},
+		{"", "$10.00", "2.00 CAD", "{1200 2 0 0 2}", "names no currency"},
+		{"", "10.00 EUR", "€2.00", "{1200 2 0 0 2}", "names no currency"},
 		{"currency: USD", "$10.00", "200.00 MXN", "{1000 1 0 0 1}", "the amount is in MXN"},
 	} {
 		first, second := expandRows("A:milk,1,"+test.first+",sale|"), expandRows("B:milk,1,"+test.second+",sale|")
 		for _, files := range [][]string{{tillHeader + first + second}, {tillHeader + first, tillHeader + second}} {
-			result, err := readContent(t, readSample("cases/till.yaml")+test.mappingLine, files...)
+			result, err := s.readFiles(readSample("cases/till.yaml")+test.mappingLine, files...)
 			totals, messages := runDryRun(t, result, err)
 			checkOutcome(t, test, totals, messages, test.totals, test.message)
 		}

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -74,20 +75,34 @@ func canBeSameCurrency(a, b string) bool {
 	return a == b || getCurrencySymbol(a) == b || getCurrencySymbol(b) == a
 }
 
-// checkCurrency notes that a receipt has the currency mark, and fails if the mapping names another currency.
+// checkCurrency notes that a receipt has the currency mark, and fails if the chain or the mapping names another currency.
 func (s *source) checkCurrency(mark string) error {
 	if mark == "" {
 		return nil
 	}
 	isAllowed, isNoted := s.currencies[mark]
 	if !isNoted {
-		isAllowed = s.mapping.Currency == "" || canBeSameCurrency(mark, s.mapping.Currency)
+		isAllowed = s.currency == "" || canBeSameCurrency(mark, s.currency)
 		s.currencies[strings.Clone(mark)] = isAllowed
 	}
 	if !isAllowed {
-		return fmt.Errorf("the amount is in %.20s, and the mapping's currency is %s", mark, s.mapping.Currency)
+		return fmt.Errorf("the amount is in %.20s, and the import's currency is %s", mark, s.currency)
 	}
 	return nil
+}
+
+// checkChainCurrency fails if the mapping or an export names a currency and the chain file does not. An import sees one
+// store, so nothing then shows that the other stores' amounts can be added to its own.
+func (i *Import) checkChainCurrency() error {
+	mark := i.currency
+	for _, s := range i.sources {
+		mark = cmp.Or(mark, cmp.Or(slices.Sorted(maps.Keys(s.currencies))...))
+	}
+	if mark == "" || i.catalog.Currency != "" {
+		return nil
+	}
+	return fmt.Errorf("the amounts are in %.20s and the chain file names no currency, so their days cannot be verified; "+
+		"add a line such as currency: USD to the chain file, and run storesum cluster apply", mark)
 }
 
 // checkOneCurrency refuses an import whose receipts are in several currencies, since they cannot be summed.

@@ -82,6 +82,9 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 	if err := i.checkTaxFlags(); err != nil {
 		return nil, err
 	}
+	if err := i.checkChainCurrency(); err != nil {
+		i.report.Warnings = append(i.report.Warnings, err.Error())
+	}
 	slices.SortStableFunc(i.entries, compareEntries)
 	i.removeCopies()
 	i.removeCopiesWithoutSeconds()

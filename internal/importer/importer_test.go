@@ -27,6 +27,7 @@ var testCatalog = func() *chain.Catalog {
 	file := simulate.NewChain(simulate.Options{}).BuildFile()
 	file.Categories = append(file.Categories,
 		chain.FileCategory{ID: "creme", Name: "Crème fraîche", Department: "dairy"})
+	file.Currency = "USD"
 	file.Aggregators = []chain.FileAggregator{
 		{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"},
 	}
@@ -102,7 +103,7 @@ func TestCSVSpellingsGiveTheSameTransactions(t *testing.T) {
 			unicode.UseBOM).NewEncoder().String(replace(",", "\t"))),
 		"title and empty rows": "Sales \"export\n\n" + strings.Replace(sample, "\n2,102",
 			"\n,,,\n"+header+"\n2,102", 1) + "Total,,,,,,,1240.56\n",
-		"decimal comma": replace(",", ";", "1234.50", "1.234,50 €", ".", ","),
+		"decimal comma": replace(",", ";", "1234.50", "1.234,50 $", ".", ","),
 		"accounting": replace("1234.50", `"$1,234.50"`, "-3.49", "(3.49)", "-0.50", "-$0.50", "-1.00",
 			"1.00-"),
 		"letter case": replace(header, strings.ToUpper(strings.ReplaceAll(header, " ", "_")), "Milk", " MILK ",

@@ -75,7 +75,8 @@ func TestShopifyNetSales(t *testing.T) {
 		{"pending", "", formatOrder("pending,,12.00,0.00,0.00,12.00", milk), whole, ""},
 		{"partial refund", "", formatOrder("partially_refunded,,24.00,0.00,0.00,24.00", milk, milk), zero,
 			"rejected records: 2400"},
-		{"other currency", "currency: CAD", formatOrder("paid,,12.00,0.00,0.00,12.00", milk), zero, "is in USD"},
+		{"other currency", "", strings.Replace(formatOrder("paid,,12.00,0.00,0.00,12.00", milk), "USD", "CAD", 1), zero,
+			"is in CAD"},
 	} {
 		checkDryRun(t, test.name, readReadyMapping("shopify")+test.mappingLine, test.content, test.totals, test.text)
 	}

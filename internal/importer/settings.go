@@ -23,6 +23,8 @@ type settings struct {
 	index   *chain.Index
 	// mapping is empty if the import has none.
 	mapping *Mapping
+	// currency is the ISO 4217 code of the chain file, or else of the mapping, or "".
+	currency string
 	// decimalCount is the number of decimals of the chain's currency.
 	decimalCount int
 	// categoryAliases maps normalized till values, ids and names to category ids.
@@ -36,7 +38,11 @@ type settings struct {
 func newSettings(catalog *chain.Catalog, mapping *Mapping) (*settings, error) {
 	mapping = cmp.Or(mapping, &Mapping{})
 	s := &settings{catalog: catalog, store: &catalog.Stores[0], index: chain.NewIndex(catalog), mapping: mapping}
-	s.decimalCount = catalog.GetCurrencyDecimals()
+	s.currency, s.decimalCount = cmp.Or(catalog.Currency, mapping.Currency), catalog.GetCurrencyDecimals()
+	if mapping.Currency != "" && mapping.Currency != s.currency {
+		return nil, fmt.Errorf("mapping: currency is %s, and the chain file's is %s; convert the amounts, or give the "+
+			"store a chain of its own", mapping.Currency, s.currency)
+	}
 	if mapping.CurrencyDecimals != nil && *mapping.CurrencyDecimals != s.decimalCount {
 		return nil, fmt.Errorf("mapping: currency_decimals is %d, and the chain file's is %d; correct the chain file, "+
 			"or remove the key from the mapping", *mapping.CurrencyDecimals, s.decimalCount)

@@ -39,7 +39,7 @@ type source struct {
 	storeMatches map[string]bool
 	// dateOrder is the order in which the file's numeric dates were read, or "" if it has none.
 	dateOrder string
-	// currencies holds the currency marks of the file's receipts, and whether the mapping allows each.
+	// currencies holds the currency marks of the file's receipts, and whether each can be the import's currency.
 	currencies map[string]bool
 	// hasExactNumber is set if no spreadsheet has rounded the file's receipt numbers.
 	hasExactNumber bool

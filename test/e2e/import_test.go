@@ -195,7 +195,7 @@ func TestShopifyExportGivesNetSalesOfDistinctShoppers(t *testing.T) {
 		content := "Name,Email,Location,Created at,Currency,Lineitem discount,Financial Status,Cancelled at,Subtotal," +
 			"Shipping,Taxes,Total,Lineitem name,Lineitem sku,Lineitem quantity,Lineitem price\n"
 		for index := 10 * step; index < 10*step+10; index++ {
-			start := fmt.Sprintf("#%d,%chopper%d@example.com,Main Street,2027-01-04 10:00:00 -0600,EUR,0.00,",
+			start := fmt.Sprintf("#%d,%chopper%d@example.com,Main Street,2027-01-04 10:00:00 -0600,USD,0.00,",
 				index, "sS"[index%2], index/2)
 			content += start + "pending,,13.00,0.00,2.00,13.00,Milk,milk,2,6.00\n" + start + ",,,,,,Tip,,1,1.00\n"
 		}
