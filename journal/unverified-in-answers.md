@@ -25,6 +25,17 @@ The sub-query format did not change for this, so a peer of the previous release 
 | Today | 0.085 ms | 0.163 ms |
 | A year | 0.395 ms | 0.581 ms |
 
+`BenchmarkPage -stores 24000 -days 9 -baskets-per-store 300`, mean of 200 pages, two runs each. It includes the lists of left-out stores and the test for missing days:
+
+| Build | Quiet | While releases drain |
+|---|---|---|
+| The previous release | 43, 37 ms | 51, 50 ms |
+| No unverified day | 34, 39 ms | 51, 53 ms |
+| `-unverified-weeks 52` | 41, 39 ms | 68, 68 ms |
+| The same, and statuses share an unchanged list of caveats | Not run | 63, 56 ms |
+
+Each new snapshot had copied and compared its shard's 500 KB of caveats. Now only those of the stores that released are read.
+
 ## The reply
 
 The stores are a bitmap, 3 KB at most, and always complete. The days are limited to 256 entries of whole stores, so a store without an

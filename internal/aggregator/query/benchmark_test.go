@@ -34,6 +34,7 @@ var (
 	benchmarkBaskets   = flag.Int("baskets-per-store", 16700, "mean baskets per store-day of the benchmarks")
 	benchmarkSlowPage  = flag.Duration("slow-page", time.Hour, "CPU time from which BenchmarkPage prints a page")
 	benchmarkPageText  = flag.String("page-text", "", "limits BenchmarkPage to the pages whose description has this text")
+	benchmarkRestarts  = flag.Int("unverified-weeks", 0, "number of weeks in which every store has an unverified day")
 	benchmarkDirectory = flag.String("history-dir", "", "keeps the history between runs with the same flags")
 )
 
@@ -89,6 +90,11 @@ func (c benchmarkChain) publishHours(first, stride int, hourCount uint64) {
 		if !c.model.Profiles[store].IsDisconnected {
 			delta, _ := c.model.BuildDelta(store, summary, summary.Version+hourCount)
 			summary, delta.Summary.Epoch = delta.Summary, 1
+			summary.Caveats = nil
+			for week := range int32(*benchmarkRestarts) {
+				day := int32(benchmarkToday) - cell.DaysPerWeek*week - int32(store%cell.DaysPerWeek)
+				summary.Caveats = append(summary.Caveats, &wire.Caveat{First: day, Last: day, Kind: wire.Caveat_UNVERIFIED})
+			}
 			err = errors.Join(err, c.db.Stage(delta))
 		}
 		heads = append(heads, crdt.StoreHead{Store: store, Head: crdt.GetHead(summary)})

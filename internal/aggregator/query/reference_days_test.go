@@ -62,8 +62,7 @@ func (r *reference) describeDay(store *chain.Store, days storeDays, day cell.Day
 		return selectPassedHours(store, day, r.cluster.now), false
 	case !isWithinDates(store, day):
 		return func(cell.Key) bool { return true }, false
-	case hasGap(summary, day, false) || isPostedLate || !days.isRecorded(store, summary, day),
-		hasCaveat(summary, day, wire.Caveat_UNALLOCATED_REPLAY):
+	case hasGap(summary, day, false) || isPostedLate || !days.isRecorded(store, summary, day):
 		return func(cell.Key) bool { return false }, false
 	}
 	isWithheld, released := isWithheldDay(summary, day), time.Unix(summary.ReleasedThrough, 0)
@@ -127,7 +126,7 @@ func (r *reference) countUnreceivedDay(store *chain.Store, days storeDays, day c
 		isSilent := store.IsTradingDay(source) && hasGap(summary, source, true)
 		for count, isCounted := range map[string]bool{
 			"unreceived": side == "" && isUnreceived || strings.Contains(side, "_total") && isSilent,
-			"incomplete": isUnreceived, "unverified": hasCaveat(summary, source, wire.Caveat_UNVERIFIED),
+			"incomplete": isUnreceived, "unverified": isUnverified(summary, source),
 		} {
 			if isCounted {
 				r.countWholeDay(store, day, [2]string{side, count})
@@ -147,9 +146,9 @@ func (r *reference) countWholeDay(store *chain.Store, day cell.Day, key [2]strin
 	r.total.hourCounts[key]++
 }
 
-func hasCaveat(summary *wire.Summary, day cell.Day, kind wire.Caveat_Kind) bool {
+func isUnverified(summary *wire.Summary, day cell.Day) bool {
 	return slices.ContainsFunc(summary.GetCaveats(), func(caveat *wire.Caveat) bool {
-		return caveat.Kind == kind && cell.Day(caveat.First) <= day && day <= cell.Day(caveat.Last)
+		return caveat.Kind == wire.Caveat_UNVERIFIED && cell.Day(caveat.First) <= day && day <= cell.Day(caveat.Last)
 	})
 }
 

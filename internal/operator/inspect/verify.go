@@ -165,16 +165,17 @@ func (r *verifyRound) readStatuses(ctx context.Context, n *Nodes, chainRevision 
 
 // readCoverage tells an empty store that should have data from one that, say, has not opened yet. It also finds the
 // stores that none of n.Aggregators holds, and those whose gateway has begun a new history, whose versions can be above
-// the backup's. It returns the gaps.
+// the backup's. It returns the gaps and the unverified days, which may lack sales too.
 func (r *verifyRound) readCoverage(ctx context.Context, n *Nodes, backupFirstDays map[string]cell.Day) []client.Gap {
 	ctx, cancel := context.WithTimeout(ctx, n.Timeout)
 	defer cancel()
-	query := client.Query{From: cell.Day(0).String(), To: cell.MaxDay.String(), AllowPartial: true}
+	query := client.Query{From: cell.Day(0).String(), To: cell.MaxDay.String(), AllowPartial: true, CoverageDetails: true}
 	var result struct {
 		Versions map[string]uint64
 		Coverage struct {
-			Behind, Unavailable []string
-			Gaps                []client.Gap
+			Behind, Unavailable, Unverified []string
+			UnverifiedDays                  []client.Gap `json:"unverified_days"`
+			Gaps                            []client.Gap
 		}
 	}
 	r.addFailure(n.Aggregators[0], n.Aggregators[0].Call(ctx, http.MethodPost, "/v1/query", query, &result))
@@ -195,7 +196,16 @@ func (r *verifyRound) readCoverage(ctx context.Context, n *Nodes, backupFirstDay
 			r.lacksHistory[gap.Store] = true
 		}
 	}
-	return result.Coverage.Gaps
+	ranges, isDated := append(result.Coverage.Gaps, result.Coverage.UnverifiedDays...), map[string]bool{}
+	for _, days := range result.Coverage.UnverifiedDays {
+		isDated[days.Store] = true
+	}
+	for _, id := range result.Coverage.Unverified {
+		if !isDated[id] {
+			ranges = append(ranges, client.Gap{Store: id, From: query.From, To: query.To})
+		}
+	}
+	return ranges
 }
 
 // checkStore returns the zero Problem if the store passes. backedUp is zero without a backup.

@@ -3,6 +3,7 @@ package coverage
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
@@ -50,14 +51,45 @@ func newCaveatIndex(caveats []int32) *caveatIndex {
 	return &caveatIndex{newTimeline(unverified), newTimeline(replayed), others}
 }
 
-func (s *Status) addCaveat(storeIndex int32, caveat *wire.Caveat) {
-	var flag int32
-	if caveat.IsUnconditional {
-		flag = 1
+// listCaveats returns querypb.GapList.Caveats for summaries, which are indexed by store. Most releases change no
+// caveat, so it then returns the list of previous, which may be nil, without a copy.
+func listCaveats(summaries []*wire.Summary, previous *Status) (entries []int32, isUnchanged bool) {
+	var old, current []int32
+	if previous != nil {
+		old, isUnchanged = previous.gaps.caveats, true
 	}
-	s.gaps.caveats = append(s.gaps.caveats,
-		storeIndex, caveat.First, caveat.Last, int32(caveat.Product), flag,
-		int32(caveat.CompleteMembers), int32(caveat.CompleteMembers>>32), max(0, int32(caveat.Kind)))
+	for index, start, end := 0, 0, 0; index < len(summaries); index, start = index+1, end {
+		end += caveatWidth * sort.Search((len(old)-start)/caveatWidth, func(entry int) bool {
+			return int(old[start+entry*caveatWidth]) > index
+		})
+		storeEntries := old[start:end]
+		if previous == nil || summaries[index] != previous.summaries[index] {
+			current = appendCaveats(current[:0], int32(index), summaries[index].GetCaveats()...)
+			if isUnchanged && !slices.Equal(current, storeEntries) {
+				entries, isUnchanged = append(make([]int32, 0, len(old)+len(current)), old[:start]...), false
+			}
+			storeEntries = current
+		}
+		if !isUnchanged {
+			entries = append(entries, storeEntries...)
+		}
+	}
+	if isUnchanged {
+		return old, true
+	}
+	return entries, false
+}
+
+func appendCaveats(entries []int32, storeIndex int32, caveats ...*wire.Caveat) []int32 {
+	for _, caveat := range caveats {
+		var flag int32
+		if caveat.IsUnconditional {
+			flag = 1
+		}
+		entries = append(entries, storeIndex, caveat.First, caveat.Last, int32(caveat.Product), flag,
+			int32(caveat.CompleteMembers), int32(caveat.CompleteMembers>>32), max(0, int32(caveat.Kind)))
+	}
+	return entries
 }
 
 // ListProductCaveats implements layout.Doubts.

@@ -37,20 +37,20 @@ func runCoverageBenchmarks(b *testing.B, unverifiedDayCount int32) {
 	l, now := layout.New(catalog), cell.Day(today).Time().Add(14*time.Hour).Unix()
 	var statuses []*Status
 	for shard := range chain.ShardCode(len(l.Shards)) {
-		message, gaps, reported := &querypb.ShardStatus{}, []int32{}, &Status{}
+		message, gaps, caveats := &querypb.ShardStatus{}, []int32{}, []int32{}
 		for index, code := range l.Shards[shard].Stores {
 			message.Versions, message.FirstDays = append(message.Versions, 1), append(message.FirstDays, today-5)
 			message.ReleasedThrough = append(message.ReleasedThrough, now-int64(code%160/159)*9*cell.SecondsPerHour)
 			message.Withholding = append(message.Withholding, int32(index), today, today)
 			for week := range unverifiedDayCount {
 				day := today - 7*week - int32(code%7)
-				reported.addCaveat(int32(index), &wire.Caveat{First: day, Last: day, Kind: wire.Caveat_UNVERIFIED})
+				caveats = appendCaveats(caveats, int32(index), &wire.Caveat{First: day, Last: day, Kind: wire.Caveat_UNVERIFIED})
 			}
 			for day := today - 1 - int32(code%160); day >= today-400; day -= 160 {
 				gaps = append(gaps, int32(index), day, day, int32(wire.Gap_NO_TRANSACTIONS))
 			}
 		}
-		statuses = append(statuses, &Status{ShardStatus: message, gaps: newGapList(gaps, reported.gaps.caveats)})
+		statuses = append(statuses, &Status{ShardStatus: message, gaps: newGapList(gaps, caveats)})
 		indexStatus(l, shard, statuses[shard])
 	}
 	for name, spec := range map[string]*querypb.Spec{

@@ -115,7 +115,6 @@ func (t *Tracker) GetLocalStatus(
 	canCopy := previous != nil && previous.conflicts == conflicts
 	if canCopy {
 		status.gaps.entries = make([]int32, 0, len(previous.gaps.entries))
-		status.gaps.caveats = make([]int32, 0, len(previous.gaps.caveats))
 	}
 	// A summary is immutable. Reading one costs several cache misses, so runs of unchanged stores are copied instead.
 	runStart := 0
@@ -143,11 +142,11 @@ func (t *Tracker) GetLocalStatus(
 		}
 	}
 	status.copyStores(previous, runStart, len(codes))
-	if previous != nil && slices.Equal(status.gaps.entries, previous.gaps.entries) &&
-		slices.Equal(status.gaps.caveats, previous.gaps.caveats) {
+	caveats, isUnchanged := listCaveats(status.summaries, previous)
+	if isUnchanged && slices.Equal(status.gaps.entries, previous.gaps.entries) {
 		status.gaps = previous.gaps
 	} else {
-		status.gaps = newGapList(status.gaps.entries, status.gaps.caveats)
+		status.gaps = newGapList(status.gaps.entries, caveats)
 	}
 	if summaries := status.summaries; previous != nil && slices.EqualFunc(summaries, previous.summaries, hasSameMarks) {
 		status.getPostingIndex = previous.getPostingIndex
@@ -181,7 +180,6 @@ func (s *Status) copyStores(previous *Status, start, end int) {
 	}
 	s.Withholding = appendEntries(s.Withholding, previous.Withholding, withholdingWidth)
 	s.gaps.entries = appendEntries(s.gaps.entries, previous.gaps.entries, gapWidth)
-	s.gaps.caveats = appendEntries(s.gaps.caveats, previous.gaps.caveats, caveatWidth)
 	s.PendingReturns = appendEntries(s.PendingReturns, previous.PendingReturns, 1)
 	s.UndatedReturns = appendEntries(s.UndatedReturns, previous.UndatedReturns, 1)
 }
@@ -197,9 +195,6 @@ func (s *Status) addSummary(index int32, store *layout.Store, summary *wire.Summ
 	}
 	for _, gap := range summary.Gaps {
 		s.addGap(index, gap.GetFirst(), gap.GetLast(), gap.GetReason())
-	}
-	for _, caveat := range summary.Caveats {
-		s.addCaveat(index, caveat)
 	}
 	if summary.HasPendingReturns {
 		s.PendingReturns = append(s.PendingReturns, index)

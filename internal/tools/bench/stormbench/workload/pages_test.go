@@ -34,7 +34,7 @@ func compareTemplates(t *testing.T, mix string, attributes map[string]string) {
 	members := []map[string]any{{"id": "id", "attributes": attributes}}
 	reply, _ := json.Marshal(map[string]any{
 		"ranges": ranges, "stores": members, "categories": members,
-		"fiscal_periods": []cell.DayRange{{Last: cell.MaxDay}},
+		"fiscal_periods": []cell.DayRange{{Last: cell.MaxDay}}, "correction_window_days": 30,
 	})
 	command := exec.Command("node", "pages.mjs", mix)
 	command.Stdin, command.Stderr = bytes.NewReader(reply), os.Stderr
