@@ -37,9 +37,12 @@ func (f *fixture) listReportQueries() (queries []json.RawMessage) {
 	}
 	addAllTimeQuery(`"group_by":["store","day","category"]`)
 	addAllTimeQuery(`"group_by":["attribute.format","fiscal_week"],"columns":["net_cents","footfall"]`)
-	addAllTimeQuery(`"group_by":["category"],"columns":["sales_cents","sales_cents_low","sales_cents_high"]`)
+	addAllTimeQuery(`"group_by":["category"],"columns":["sales_cents","folded_sales_cents"]`)
 	addAllTimeQuery(fmt.Sprintf(`"group_by":["day_of_week"],"filter":{"category":[%q]},`+
 		`"columns":["units","folded_sales_cents","own_cell_count"]`, f.Chain.Categories[0].ID))
+	// Only days that have arrived in full have bounds. These stores have no gap.
+	addQuery(firstDay+1, firstDay+2, fmt.Sprintf(`"group_by":["category"],"filter":{"store":[%q,%q]},`+
+		`"columns":["sales_cents","sales_cents_low","sales_cents_high"]`, f.stores[2].ID, f.stores[3].ID))
 	// Every store but the small one has closed the first three days.
 	var storeIDs []string
 	for _, s := range f.stores[1:] {
@@ -70,14 +73,20 @@ func (f *fixture) readReports(aggregator *localcluster.Aggregator) (reports []re
 	return reports
 }
 
-// requireEmptyComparison requires the comparison to leave out all stores, as it does after a central restore until they
-// have reconnected. It returns the other reports.
+// requireEmptyComparison requires the comparison to leave out all stores, and the bounds to be null, as after a central
+// restore until the stores have reconnected. It returns the other reports.
 func (f *fixture) requireEmptyComparison(reports []report) []report {
 	f.t.Helper()
 	if f.previous.isFirst {
 		return reports
 	}
-	comparison := f.readReports(f.Aggregators[0])[len(reports)-1]
+	actual := f.readReports(f.Aggregators[0])
+	bounds, comparison := actual[len(reports)-2], actual[len(reports)-1]
+	for _, row := range append(bounds.Rows, bounds.Total) {
+		if row["sales_cents_low"] != nil || row["sales_cents_high"] != nil {
+			f.t.Fatalf("a row has bounds after a restore: %v", row)
+		}
+	}
 	for _, row := range append(comparison.Rows, comparison.Total) {
 		for column, value := range row {
 			if column != "department" && value != nil && (column != "compared_count" || value != 0.0) {
@@ -85,7 +94,7 @@ func (f *fixture) requireEmptyComparison(reports []report) []report {
 			}
 		}
 	}
-	return reports[:len(reports)-1]
+	return reports[:len(reports)-2]
 }
 
 // requireReports requires the aggregator to repeat expected, which may lack the last reports.
