@@ -68,6 +68,12 @@ func (f *fixture) readReports(aggregator *localcluster.Aggregator) (reports []re
 		if len(result.Rows) == 0 {
 			f.t.Fatalf("%s has no rows for %s", aggregator.ID, query)
 		}
+		for _, row := range result.Rows {
+			// A compared side without cells is null on an unverified day, where the earlier releases have 0.
+			if _, isCompared := row["compared_count"]; isCompared && row["department"] == nil {
+				maps.DeleteFunc(row, func(_ string, value any) bool { return value == nil || value == 0.0 })
+			}
+		}
 		reports = append(reports, result)
 	}
 	return reports
