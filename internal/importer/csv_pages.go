@@ -110,7 +110,7 @@ func (e *csvExport) joinPages() {
 		case slices.Equal(before.lines, current.lines):
 			before.setError(errEqualParts)
 			current.setError(errEqualParts)
-		default: // If they are pages, one rejection has the receipt's amount, by which a correction can be found.
+		default: // If they are pages, one rejection has the times of the whole receipt, as its correction does.
 			current.prependPart(before)
 			current.setError(errDifferingParts)
 		}

@@ -75,7 +75,7 @@ func canBeSameCurrency(a, b string) bool {
 	return a == b || getCurrencySymbol(a) == b || getCurrencySymbol(b) == a
 }
 
-// checkCurrency notes that a receipt has the currency mark, and fails if the chain or the mapping names another currency.
+// checkCurrency notes that a receipt has the currency mark, and fails if the import has another currency.
 func (s *source) checkCurrency(mark string) error {
 	if mark == "" {
 		return nil
