@@ -43,3 +43,17 @@ func TestUpgradeCountsTheRetainedTransactions(t *testing.T) {
 		t.Errorf("CloseDay returned %+v and %v, expected a difference of -23", result, err)
 	}
 }
+
+func TestUnsyncedMarkSurvivesADamagedCheckpoint(t *testing.T) {
+	s := newTestStore(t)
+	s.advanceTo(9 * time.Hour)
+	_, err := s.MarkUnverified([]cell.Day{getTestDay(-1)})
+	s.requireNoError(err)
+	s.send(newSales("a", 20, -oneDay)...)
+	files := s.disk.CopyFiles()
+	files[checkpointName][20] ^= 1
+	s.replaceDisk(files)
+	if unverified := s.GetStatus().Unverified; !daySet(unverified).contains(getTestDay(-1)) {
+		t.Errorf("the unverified days are %v after the rebuild, expected the marked one", unverified)
+	}
+}
