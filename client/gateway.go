@@ -28,6 +28,8 @@ type Transaction struct {
 	Time       time.Time `json:"time"`
 	Shopper    string    `json:"shopper,omitempty"`
 	Lines      []Line    `json:"lines,omitempty"`
+	// Currency is an optional ISO 4217 code. The gateway rejects one that differs from the chain's.
+	Currency string `json:"currency,omitempty"`
 }
 
 // Line is one line of a Transaction. The amounts of a return are positive.

@@ -17,6 +17,8 @@ type ControlTotals struct {
 	SalesCents  int64 `json:"sales_cents"`
 	RefundCents int64 `json:"refund_cents"` // By the day of the return.
 	Footfall    int64 `json:"footfall"`
+	// TransactionCount counts the sales, returns and voids that are dated on the day. Nil is not compared.
+	TransactionCount *int64 `json:"transaction_count,omitempty"`
 }
 
 // DayClose is the reply of POST /v1/days/{date}/close.

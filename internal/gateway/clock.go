@@ -41,7 +41,11 @@ type trustedClock struct {
 	// One wrong aggregator cannot set it. It is zero before that, and with a manual clock.
 	agreed time.Time
 	// downtimes has, ascending, the intervals that now has skipped.
-	downtimes             []privacy.Downtime
+	downtimes []privacy.Downtime
+	// restart runs from the previous process's last saved time to this one's start, however short that is. Its end is an
+	// estimate until isRestartMeasured. It is zero after a first start, or if a manual clock has not moved.
+	restart               privacy.Downtime
+	isRestartMeasured     bool
 	elapsed, startElapsed time.Duration
 	manualStart           time.Time
 	isStarted             bool
@@ -73,6 +77,7 @@ func (c *trustedClock) startFromSaved(saved time.Time, downtimes []privacy.Downt
 	if c.reader == nil {
 		if start.After(saved) {
 			c.stepTo(start)
+			c.beginRestart(saved)
 		}
 		c.manualStart = c.now
 		return
@@ -82,6 +87,30 @@ func (c *trustedClock) startFromSaved(saved time.Time, downtimes []privacy.Downt
 	if downtime := wall.Sub(saved); saved.IsZero() || downtime >= 0 && downtime <= time.Hour+clockTolerance {
 		c.stepTo(wall)
 	}
+	c.beginRestart(saved)
+}
+
+func (c *trustedClock) beginRestart(saved time.Time) {
+	if !saved.IsZero() {
+		c.restart = privacy.Downtime{Start: saved.Unix(), End: c.now.Unix()}
+	}
+}
+
+// measureRestart moves the end of restart toward the start time that wall implies. It stops at the trusted time, so
+// that it covers each day before its release, and a wrong wall clock marks no future day.
+func (c *trustedClock) measureRestart(wall time.Time) {
+	if c.restart.Start != 0 && !c.isRestartMeasured {
+		c.restart.End = max(c.restart.End, minTime(c.now, wall.Add(c.startElapsed-c.elapsed)).Unix())
+		c.isRestartMeasured = c.now.Equal(wall)
+	}
+}
+
+// listDowntimes returns the restart and the recent forward steps, which a suspended machine makes. They may overlap.
+func (c *trustedClock) listDowntimes() []privacy.Downtime {
+	if c.restart.Start == 0 {
+		return c.downtimes
+	}
+	return append(slices.Clip(c.downtimes), c.restart)
 }
 
 // stepTo sets the trusted time without any running time having passed.
@@ -115,6 +144,7 @@ func (c *trustedClock) readTime() clockReading {
 	} else if doClocksAgree(c.now, wall) {
 		c.stepTo(wall)
 	}
+	c.measureRestart(wall)
 	return clockReading{c.now, wall, cmp.Or(c.central, c.now)}
 }
 

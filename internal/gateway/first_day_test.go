@@ -4,9 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
-	"github.com/storesum/storesum/internal/wire"
 )
 
 // newStoreInstalledAt returns a store that opened a year ago. Its gateway first starts at hour of day 0, and records
@@ -27,28 +26,6 @@ func (s *testStore) tradeUsualDay(offset int) {
 	s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
 }
 
-func TestFirstDayWithUnrecordedTradingHoursIsAGap(t *testing.T) {
-	for name, resolveGap := range map[string]func(*testStore){
-		"late sales": func(s *testStore) { s.sendDay("late", 0, 'm') },
-		"opened":     func(s *testStore) { s.editStore(func(store *chain.Store) { store.Opened = new(getTestDay(0)) }) },
-		"control totals": func(s *testStore) {
-			_, err := s.CloseDay(getTestDay(0), ControlTotals{Footfall: new(int64(30))}, CloseOptions{})
-			s.requireNoError(err)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStoreInstalledAt(t, 15)
-			for offset := 1; offset <= 16; offset++ {
-				s.tradeUsualDay(offset)
-				s.requireGaps("no_transactions 0..0")
-			}
-			resolveGap(s)
-			s.advanceTo(16*oneDay + 18*time.Hour)
-			s.requireGaps("")
-		})
-	}
-}
-
 func TestGatewayInstalledBeforeOpeningHasNoGap(t *testing.T) {
 	s := newStoreInstalledAt(t, 9)
 	s.send(newSales("morning", 30, 9*time.Hour)...)
@@ -56,31 +33,14 @@ func TestGatewayInstalledBeforeOpeningHasNoGap(t *testing.T) {
 	s.requireGaps("")
 }
 
-func TestFirstDayIsComparedWithItsWeekday(t *testing.T) {
-	s := newStoreInstalledAt(t, 15)
-	for index, kind := range "TTTTTTaTTTTTTa" {
-		s.sendDay("day", index+1, kind)
-		s.advanceTo(time.Duration(index+2)*oneDay + time.Hour)
-	}
-	s.requireGaps("no_transactions 7..7")
-}
-
-// See journal/bug-partly-recorded-first-day-is-exact.md.
 func TestPartlyRecordedFirstDayIsAGapBeforeTheNextTradingDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "", expected "no_transactions 0..0"`) {
-		return
-	}
-	newStoreInstalledAt(t, 15).requireGaps("no_transactions 0..0")
+	newStoreInstalledAt(t, 15).requireUnverified("0..0")
 }
 
-// See journal/bug-partly-recorded-first-day-is-exact.md.
 func TestFirstDayOfTillsThatConnectAfterOpeningIsAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "", expected "no_transactions 0..0"`) {
-		return
-	}
 	s := newStoreInstalledAt(t, 7)
 	s.tradeUsualDay(1)
-	s.requireGaps("no_transactions 0..0")
+	s.requireUnverified("0..0")
 }
 
 // newStoreWithUnsyncedDiskLoss returns a store whose gateway loses the morning of day 0 with its disk, before its first
@@ -99,44 +59,58 @@ func newStoreWithUnsyncedDiskLoss(t *testing.T, openedOffset int) *testStore {
 }
 
 func TestDiskLossBeforeTheFirstConnectionIsAGap(t *testing.T) {
-	newStoreWithUnsyncedDiskLoss(t, -365).requireGaps("no_transactions 0..0")
+	newStoreWithUnsyncedDiskLoss(t, -365).requireUnverified("0..0")
 }
 
-// See journal/bug-unsynced-disk-loss-is-exact.md.
 func TestDiskLossBeforeTheFirstConnectionIsAGapOnTheOpenedDate(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "", expected "no_transactions 0..0"`) {
-		return
-	}
-	newStoreWithUnsyncedDiskLoss(t, 0).requireGaps("no_transactions 0..0")
+	newStoreWithUnsyncedDiskLoss(t, 0).requireUnverified("0..0")
 }
 
 func TestOneEarlyReceiptDoesNotEndTheGapOfAFirstDay(t *testing.T) {
 	s := newStoreInstalledAt(t, 15)
 	s.send(newSales("queued", 1, 8*time.Hour)...)
 	s.tradeUsualDay(1)
-	s.requireGaps("no_transactions 0..0")
+	s.requireUnverified("0..0")
 }
 
-// See journal/bug-partly-recorded-first-day-is-exact.md.
 func TestReceiptOfThePreviousEveningDoesNotEndTheGapOfAFirstDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is no gap`) {
-		return
-	}
 	s := newStoreInstalledAt(t, 15)
 	s.send(newSales("queued", 1, -5*time.Hour)...)
 	s.tradeUsualDay(1)
-	s.syncCentral()
-	if !newDraft(s.central.Summary).gaps[wire.Gap_NO_TRANSACTIONS].contains(getTestDay(0)) {
-		t.Error("day 0 is no gap")
-	}
+	s.requireUnverified("-1..0")
 }
 
-// See journal/bug-partly-recorded-first-day-is-exact.md.
 func TestWholeFirstDayThatOpensLateIsNoGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "no_transactions 0..0", expected ""`) {
-		return
-	}
 	s := newStoreInstalledAt(t, 24+6) // The tills upload all of day 0, which had no morning.
 	s.tradeUsualDay(1)
 	s.requireGaps("")
+}
+
+func TestOnlyControlTotalsVerifyAFirstDay(t *testing.T) {
+	s := newTestStore(t)
+	s.editStore(func(store *chain.Store) { store.Opened, store.TillsRetry = new(getTestDay(0)), true })
+	for offset := range 16 {
+		s.tradeUsualDay(offset)
+		s.requireUnverified("0..0")
+	}
+	sales := s.engine.state.Received[getTestDay(0)].Sales
+	_, err := s.CloseDay(getTestDay(0), ControlTotals{Footfall: &sales[cell.Footfall]}, localCaller)
+	s.requireNoError(err)
+	s.requireUnverified("0..0")
+	s.closeWithTotals(0, sales[cell.SalesCents]+1, 0, sales[cell.Footfall])
+	s.requireUnverified("0..0")
+	s.closeWithTotals(0, sales[cell.SalesCents], 0, sales[cell.Footfall])
+	s.requireUnverified("")
+}
+
+func TestFirstLiveDayAfterHistoryIsUnverified(t *testing.T) {
+	s := newTestStore(t)
+	s.sendForCodes(true, newSales("history", 30, -oneDay)...)
+	s.closeWithTotals(-1, 3000, 0, 30)
+	s.requireUnverified("")
+	s.advanceTo(2 * oneDay)
+	s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
+	s.tradeUsualDay(2)
+	s.tradeUsualDay(3)
+	s.requireUnverified("2..2")
 }

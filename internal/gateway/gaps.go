@@ -28,6 +28,7 @@ var lossReasons = []wire.Gap_Reason{
 
 // coverageState is the part of a checkpoint that tells which days are whole.
 type coverageState struct {
+	downtimeState
 	// EarliestTime is the earliest transaction time, in Unix seconds, or 0.
 	EarliestTime int64 `json:"earliest_time,omitempty"`
 	// EmptyStart is the start, in Unix seconds, of the last process that ran before the first transaction, or 0.

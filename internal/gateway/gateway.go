@@ -54,6 +54,8 @@ type session struct {
 	published *wire.Summary
 	// hasClaimed is set once this process has checked its disk against the central state, and saved an epoch.
 	hasClaimed bool
+	// failedBatchDays are the days on which this process failed to save a batch. For a till, that is a downtime.
+	failedBatchDays daySet
 	// hasOwnMark and hasCopiedMark describe the file runningMarkName.
 	hasOwnMark, hasCopiedMark bool
 	// rebuildCount counts the rebuilds that damage has caused in this process, and lastDamage is the last cause.
@@ -279,6 +281,10 @@ func (g *Gateway) commitQueue(own *batch) (hasBacklog bool) {
 		if !slices.Equal(previousDays, g.listOpenHourDays(g.published)) {
 			g.onVersion()
 		}
+	}
+	if err != nil {
+		today := g.getDay(g.clock.readTime().now.Unix())
+		g.failedBatchDays.add(today, today)
 	}
 	for _, member := range group {
 		member.err, member.isDone = err, true

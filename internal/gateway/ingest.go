@@ -153,6 +153,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 // ingestLine records one line, with idSuffix after its id. It returns added, which it fills in, or else the record that
 // the line repeats. A *Rejection error changes nothing.
 func (e *engine) ingestLine(line *pos.Line, idSuffix string, added *record, arrived *arrival) (*record, error) {
+	line.CheckCurrency(e.catalog.Currency)
 	if line.Err != nil {
 		return nil, e.addOriginalDay(newRejection(CodeInvalid, "%v", line.Err), &line.Transaction)
 	}
@@ -176,6 +177,7 @@ func (e *engine) ingestLine(line *pos.Line, idSuffix string, added *record, arri
 	if arrived.isHistory && isEarliest && added.Day != e.getDay(e.draft.recordingSince) {
 		e.extendRecordingToDay(added.Day) // An export has whole days.
 	}
+	e.markFirstLiveDay(added, arrived.isHistory)
 	return added, e.appendRecord(added)
 }
 

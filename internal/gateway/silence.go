@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -35,6 +34,9 @@ func (a activity) getCounts(day cell.Day) *hourlyCounts {
 
 func (e *engine) countActivity(r *record) {
 	if !r.isDerived() {
+		if e.state.Activity[r.Day] == nil {
+			e.markFirstDay(r)
+		}
 		e.state.Activity.getCounts(r.Day)[r.Slot%cell.HoursPerDay]++
 		e.markInterval(r)
 	}
@@ -138,7 +140,7 @@ func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays dayS
 		}
 	}
 	through := e.draft.releasedThrough
-	firstRecordedDay, lastDay := e.getDay(e.draft.recordingSince), e.getDay(through)
+	lastDay := e.getDay(through)
 	for day := slices.Min(slices.Collect(maps.Keys(e.state.Activity))); day <= lastDay; day++ {
 		counts := e.state.Activity[day]
 		switch {
@@ -158,41 +160,13 @@ func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays dayS
 				}
 			}
 			extendRun(day)
-			if e.hasUnalignedOutage(day, &history) || day == firstRecordedDay && e.hasUnrecordedTrade(day, lastDay) {
+			if e.hasUnalignedOutage(day, &history) {
 				silentDays.add(day, day)
 			}
 		}
 		e.addReferenceDay(&history, day)
 	}
 	return silentDays
-}
-
-// hasUnrecordedTrade reports whether the store usually has minUsualCount transactions in the empty hours of firstDay
-// that precede the gateway's start. firstDay has no earlier day, so its references are the nearest later ones. lastDay
-// is unfinished and would lower a median, so it is a reference only if there is no other.
-func (e *engine) hasUnrecordedTrade(firstDay, lastDay cell.Day) bool {
-	if e.store.Opened != nil && *e.store.Opened == firstDay {
-		return false
-	}
-	start := e.draft.recordingSince
-	if e.getDay(e.state.EmptyStart) == firstDay {
-		start = max(start, e.state.EmptyStart) // One late transaction lowers recordingSince past empty hours.
-	}
-	counts := cmp.Or(e.state.Activity[firstDay], &hourlyCounts{})
-	var hours []cell.Slot
-	for _, hour := range e.store.Calendar.ListHours(firstDay) {
-		if hour.End.Unix() <= start && hour.Slot < cell.HoursPerDay && counts[hour.Slot] == 0 {
-			hours = append(hours, hour.Slot)
-		}
-	}
-	laterDays := tradingHistory{activity: e.state.Activity}
-	for day := lastDay - 1; day > firstDay; day-- {
-		e.addReferenceDay(&laterDays, day)
-	}
-	if len(laterDays.days) == 0 {
-		e.addReferenceDay(&laterDays, lastDay)
-	}
-	return laterDays.computeUsualCount(firstDay, hours) >= minUsualCount
 }
 
 // addReferenceDay adds day to history if it is a trading day with a transaction.

@@ -23,6 +23,7 @@ func (g *Gateway) MarkUnverified(days []cell.Day) (uint64, error) {
 // refreshUnverifiedCaveats unmarks the verified days, whose totals each later release compares again, and returns the
 // caveat of the others.
 func (e *engine) refreshUnverifiedCaveats() []caveatDays {
+	e.markDowntimes()
 	days := slices.Clone(e.state.UnverifiedDays)
 	days.removeAll(e.state.VerifiedDays)
 	if !slices.Equal(days, e.state.UnverifiedDays) {

@@ -2,7 +2,9 @@ package pos
 
 import (
 	"bytes"
+	"fmt"
 	"runtime"
+	"strings"
 	"sync"
 
 	"github.com/storesum/storesum/internal/refusal"
@@ -24,6 +26,13 @@ type Line struct {
 	Transaction
 	Err  error
 	text []byte
+}
+
+// CheckCurrency makes l malformed if it names another currency than expected, the chain's. An empty one matches any.
+func (l *Line) CheckCurrency(expected string) {
+	if l.Err == nil && expected != "" && l.Currency != "" && !strings.EqualFold(l.Currency, expected) {
+		l.Err = fmt.Errorf(`"currency" is not %q, the chain's; convert the amounts and send the line again`, expected)
+	}
 }
 
 // EstimateLineCount returns an upper bound on the number of lines that ParseBatch returns for body.

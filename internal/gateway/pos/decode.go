@@ -13,8 +13,8 @@ import (
 
 // decodedLine is one line as a till sends it, before validation.
 type decodedLine struct {
-	id, kind, originalID, time, shopper string
-	items                               []Item
+	id, kind, originalID, time, shopper, currency string
+	items                                         []Item
 }
 
 // lineDecoder reads a line. It continues after a value of the wrong type, because the id and the time decide which
@@ -30,7 +30,7 @@ type lineDecoder struct {
 }
 
 var (
-	lineFields = []string{"id", "type", "original_id", "time", "shopper", "lines"}
+	lineFields = []string{"id", "type", "original_id", "time", "shopper", "lines", "currency"}
 	itemFields = []string{"category", "units", "amount_cents"}
 	decoders   = sync.Pool{New: func() any { return &lineDecoder{} }}
 )
@@ -42,10 +42,13 @@ func decodeLine(text []byte) (line decodedLine, err error) {
 	d.text, d.offset, d.items, d.err = text, 0, d.items[:0], nil
 	targets := [...]*string{&line.id, &line.kind, &line.originalID, &line.time, &line.shopper}
 	d.readObject(lineFields, func(index int) {
-		if index < len(targets) {
+		switch {
+		case index < len(targets):
 			*targets[index] = string(d.requireString())
-		} else {
+		case lineFields[index] == "lines":
 			d.readItems()
+		default:
+			line.currency = d.readCurrency()
 		}
 	})
 	d.peekByte()
@@ -115,6 +118,15 @@ func (d *lineDecoder) requireString() []byte {
 		d.rejectValue("must be a string")
 	}
 	return content
+}
+
+// readCurrency accepts any value, since a chain without a currency ignores the field. One that is not a string becomes
+// the ISO 4217 code for no currency.
+func (d *lineDecoder) readCurrency() string {
+	if code, isString := d.readString(); isString {
+		return string(code)
+	}
+	return "XXX"
 }
 
 func (d *lineDecoder) internCategory(id []byte) string {

@@ -53,12 +53,14 @@ type Transaction struct {
 	// CasedShopper is the hash of an id with capitals as it was sent, which stored records can have, or 0.
 	CasedShopper basket.Shopper `json:"-"`
 	Items        []Item         `json:"lines"`
+	// Currency is the code as sent, or empty. It is checked on arrival, and is no part of the content.
+	Currency string `json:"-"`
 	// itemsHash is hashItems(Items), or 0 if not computed. Parse sets it, since it runs outside the gateway's lock.
 	itemsHash uint64
 }
 
-// HashContent returns a hash of everything but ID and ShopperID. It ignores the spelling of the time and the order of
-// the items.
+// HashContent returns a hash of everything but ID, ShopperID and Currency. It ignores the spelling of the time and the
+// order of the items.
 func (t *Transaction) HashContent() uint64 {
 	itemsHash := t.itemsHash
 	if itemsHash == 0 {
@@ -106,7 +108,7 @@ func Parse(line []byte) (Transaction, error) {
 		return transaction, err
 	}
 	transaction.Type, transaction.OriginalID = Type(input.kind), input.originalID
-	transaction.ShopperID, transaction.Items = input.shopper, input.items
+	transaction.ShopperID, transaction.Items, transaction.Currency = input.shopper, input.items, input.currency
 	transaction.itemsHash = hashItems(input.items)
 	return transaction, nil
 }

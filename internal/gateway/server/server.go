@@ -90,6 +90,7 @@ func NewHandler(config Config) http.Handler {
 	till := httpapi.Token{Name: "POS", Value: config.POSToken}
 	mux := httpapi.NewMux(config.Gateway.CheckReady, prometheus.GathererFunc(s.gatherMetrics))
 	for pattern, handler := range s.listRoutes() {
+		handler = checkParameters(pattern, handler)
 		if pattern != transactionsPattern {
 			handler = s.admission.limitCommand(handler)
 		}

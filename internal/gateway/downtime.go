@@ -1,0 +1,65 @@
+package gateway
+
+// A gateway cannot see what the tills did while it recorded nothing, so it never judges such a period by its length or
+// by the usual trade. Each day of it is unverified. The chain file's tills_retry asserts that a downtime loses nothing.
+// It does not cover a first day, on which the tills may have traded before they were connected.
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// downtimeState is the part of a checkpoint that describes the start of the recording.
+type downtimeState struct {
+	// FirstArrival is when the store's first transaction arrived, in Unix seconds, or 0 if this disk has not seen that.
+	// All earlier time is a downtime.
+	FirstArrival int64 `json:"first_arrival,omitempty"`
+	// HasOnlyHistory is set while every transaction of the store has arrived as history.
+	HasOnlyHistory bool `json:"has_only_history,omitempty"`
+}
+
+// markDowntimes marks the days of the downtimes that this process knows. It is idempotent, and precedes each commit,
+// because a commit can replace the saved time from which a restart's downtime follows.
+func (e *engine) markDowntimes() {
+	if e.store.TillsRetry || len(e.state.Activity) == 0 {
+		return
+	}
+	days := slices.Clone(e.failedBatchDays)
+	for _, downtime := range e.clock.listDowntimes() {
+		days.add(e.getDay(downtime.Start), e.getDay(downtime.End))
+	}
+	days.removeAll(e.state.UnverifiedDays)
+	days.removeAll(e.state.VerifiedDays)
+	for day := range days.iterateDays {
+		if e.store.IsTradingDay(day) || e.state.Activity[day] != nil {
+			e.state.UnverifiedDays.add(day, day)
+			e.needsCheckpoint = true
+		}
+	}
+}
+
+// markFirstDay marks the day of r, that day's first transaction, if it is the store's first day or began before the
+// first arrival. It needs no checkpoint, since recovery applies r again.
+func (e *engine) markFirstDay(r *record) {
+	recordedDays := slices.Collect(maps.Keys(e.state.Activity))
+	if len(recordedDays) == 0 {
+		e.state.FirstArrival = r.ReceivedAt.Unix()
+	}
+	isFirstDay := !slices.ContainsFunc(recordedDays, func(day cell.Day) bool { return day < r.Day })
+	if isFirstDay || !e.store.TillsRetry && r.Day <= e.getDay(e.state.FirstArrival) {
+		e.state.UnverifiedDays.add(r.Day, r.Day)
+	}
+}
+
+// markFirstLiveDay marks the day of added, a new transaction, if it is the first from the tills of a store that began
+// with history.
+func (e *engine) markFirstLiveDay(added *record, isHistory bool) {
+	if isHistory && len(e.state.Activity) == 0 {
+		e.state.HasOnlyHistory, e.needsCheckpoint = true, true
+	} else if !isHistory && e.state.HasOnlyHistory {
+		e.state.HasOnlyHistory, e.needsCheckpoint = false, true
+		e.state.UnverifiedDays.add(added.Day, added.Day)
+	}
+}

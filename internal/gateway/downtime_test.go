@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// requireUnverified compares the unverified days, as ranges of offsets from testStart, with expected.
+func (s *testStore) requireUnverified(expected string) {
+	s.t.Helper()
+	var ranges []string
+	for _, days := range s.GetStatus().Unverified {
+		ranges = append(ranges, fmt.Sprintf("%d..%d", days.First-getTestDay(0), days.Last-getTestDay(0)))
+	}
+	if actual := strings.Join(ranges, ", "); actual != expected {
+		s.t.Fatalf("unverified days are %q, expected %q", actual, expected)
+	}
+}
+
+// newVerifiedStore returns a store at noon of day 1, whose first day is verified.
+func newVerifiedStore(t *testing.T) *testStore {
+	s := newTestStore(t)
+	s.send(newSales("first", 30, 9*time.Hour)...)
+	s.advanceTo(36 * time.Hour)
+	s.closeWithTotals(0, 3000, 0, 30)
+	s.requireUnverified("")
+	return s
+}
+
+func TestDowntimeIsUnverifiedUntilControlTotalsAgree(t *testing.T) {
+	closure := []cell.DayRange{{First: getTestDay(2), Last: getTestDay(2)}}
+	for name, test := range map[string]struct {
+		downtime time.Duration
+		store    chain.Store
+		expected string
+	}{
+		"one second":  {time.Second, chain.Store{}, "1..1"},
+		"two days":    {2 * oneDay, chain.Store{}, "1..3"},
+		"closure":     {2 * oneDay, chain.Store{Closures: closure}, "1..1, 3..3"},
+		"tills_retry": {2 * oneDay, chain.Store{TillsRetry: true}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newVerifiedStore(t)
+			s.editStore(func(store *chain.Store) {
+				store.Closures, store.TillsRetry = test.store.Closures, test.store.TillsRetry
+			})
+			s.config.ManualTime = s.clock.now.Add(test.downtime)
+			for range 2 { // The second process knows the downtime only from the disk.
+				s.restart(s.disk.CopyAfterPowerLoss(nil))
+			}
+			s.editStore(func(store *chain.Store) { store.TillsRetry = true }) // It covers only later downtimes.
+			s.advanceTo(5 * oneDay)
+			s.requireUnverified(test.expected)
+			for offset := 1; offset <= 3; offset++ {
+				s.closeWithTotals(offset, 0, 0, 0)
+			}
+			s.requireUnverified("")
+		})
+	}
+}
+
+func TestDowntimeFollowsTheSystemClock(t *testing.T) {
+	for downtime, expected := range map[time.Duration]string{0: "1..1", time.Hour: "1..1", oneDay: "1..2"} {
+		s := newVerifiedStore(t)
+		start, elapsed := s.clock.now.Add(downtime), time.Duration(0)
+		s.config.Clock = func() (time.Time, time.Duration) { return start.Add(elapsed), elapsed }
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		elapsed = 4 * oneDay // No aggregator confirms the clock.
+		s.requireNoError(s.RunDueReleases())
+		s.requireUnverified(expected)
+	}
+}
