@@ -12,3 +12,4 @@
   - A receipt of the evening before makes that the first day, and the only reference of the day of installation. No fix was tried. `gateway.TestReceiptOfThePreviousEveningDoesNotEndTheGapOfAFirstDay`
   - A late opening or an early closing on that date alone, before the gateway's start, looks like unrecorded hours. Its gap needs control totals. `gateway.TestWholeFirstDayThatOpensLateIsNoGap`
 - **Test:** `gateway.TestFirstDayWithUnrecordedTradingHoursIsAGap`, `gateway.TestGatewayInstalledBeforeOpeningHasNoGap`, `gateway.TestFirstDayIsComparedWithItsWeekday`
+- **Replaced.** Every first day is now [unverified until its control totals agree](downtime-and-first-day.md). The comparison with later days and its two tests are deleted, and the marked tests pass.

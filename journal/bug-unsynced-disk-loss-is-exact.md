@@ -5,3 +5,4 @@
 - **Fix.** The check of a [partly recorded first day](bug-partly-recorded-first-day-is-exact.md) makes it a gap once the next trading day shows the usual hours.
 - **Open.** The day is exact until then. It stays exact if the lost hours usually have under 30 transactions, or on the store's `opened` date. A gap on that date would flag each store whose first day starts late.
 - **Test.** `gateway.TestDiskLossBeforeTheFirstConnectionIsAGap`, and `gateway.TestDiskLossBeforeTheFirstConnectionIsAGapOnTheOpenedDate`, which is marked as expected to fail.
+- **Replaced.** Every first day is now [unverified until its control totals agree](downtime-and-first-day.md). The comparison with later days and its two tests are deleted, and the marked tests pass.

@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: storesum gateway
   version: "1"
-  description: The API of one store's gateway, for tills and the store's operator. See docs/gateway.md.
+  description: The API of one store's gateway, for tills and the store's operator. See docs/gateway.md. Under /v1, an unknown or repeated query parameter gets 400.
 servers:
   - url: http://127.0.0.1:7600
     description: Plain HTTP on a loopback address, TLS on any other.
@@ -441,6 +441,7 @@ components:
         type: {type: string, enum: [sale, return, void]}
         original_id: {type: string, description: "The sale of a return, or the sale or return of a void. A void needs it."}
         time: {type: string, format: date-time}
+        currency: {type: string, description: "ISO 4217, in any letter case. One that differs from the chain file's is invalid."}
         shopper:
           type: string
           description: A loyalty id or a payment token of at most 1,024 bytes, in any letter case. Only its keyed hash is stored.

@@ -22,6 +22,7 @@ func TestConfirmedCatalogLeavesNoCaveat(t *testing.T) {
 		}
 		s.send(sales...)
 		s.advanceTo(32 * time.Hour)
+		s.closeWithTotals(0, 1200, 0, 12)
 		for _, isFirst := range welcomes {
 			s.ObserveWelcome(isFirst)
 		}

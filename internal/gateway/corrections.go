@@ -31,15 +31,15 @@ func (e *engine) resolveID(id string, saved *pos.Transaction) error {
 }
 
 // isCorrectedBy reports whether saved replaces entry, which has its id. A void that lacks only its original needs no
-// correction, so it keeps waiting, and becomes a conflict when that arrives. A void with its time is the same one with
-// a corrected original_id. See checkVoid for the return that replaces a void with lines.
+// correction, so it keeps waiting, and becomes a conflict when that arrives. Another void with its id and time may be its
+// correction or a second void, which only the operator knows.
+// See checkVoid for the return that replaces a void with lines.
 func (e *engine) isCorrectedBy(entry *RejectedEntry, saved *pos.Transaction) (bool, error) {
 	if !entry.isWaitingVoid() {
 		return entry.Code != CodeConflict, nil
 	}
 	void := entry.Transaction
-	if saved.OriginalID == void.OriginalID || saved.Type == pos.Return && len(void.Items) > 0 ||
-		saved.Type == pos.Void && saved.Time.Equal(void.Time) {
+	if saved.OriginalID == void.OriginalID || saved.Type == pos.Return && len(void.Items) > 0 {
 		return true, nil
 	}
 	original, err := e.findOriginal(void.OriginalID)

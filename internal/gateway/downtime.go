@@ -16,7 +16,8 @@ type downtimeState struct {
 	// FirstArrival is when the store's first transaction arrived, in Unix seconds, or 0 if this disk has not seen that.
 	// All earlier time is a downtime.
 	FirstArrival int64 `json:"first_arrival,omitempty"`
-	// HasOnlyHistory is set while every transaction of the store has arrived as history.
+	// HasOnlyHistory is set from the first transaction until one arrives that is not history. The log does not tell
+	// the two apart, so a crash before the next checkpoint sets it again, which can only mark one more day.
 	HasOnlyHistory bool `json:"has_only_history,omitempty"`
 }
 
@@ -45,7 +46,7 @@ func (e *engine) markDowntimes() {
 func (e *engine) markFirstDay(r *record) {
 	recordedDays := slices.Collect(maps.Keys(e.state.Activity))
 	if len(recordedDays) == 0 {
-		e.state.FirstArrival = r.ReceivedAt.Unix()
+		e.state.FirstArrival, e.state.HasOnlyHistory = r.ReceivedAt.Unix(), true
 	}
 	isFirstDay := !slices.ContainsFunc(recordedDays, func(day cell.Day) bool { return day < r.Day })
 	if isFirstDay || !e.store.TillsRetry && r.Day <= e.getDay(e.state.FirstArrival) {
@@ -53,13 +54,12 @@ func (e *engine) markFirstDay(r *record) {
 	}
 }
 
-// markFirstLiveDay marks the day of added, a new transaction, if it is the first from the tills of a store that began
-// with history.
-func (e *engine) markFirstLiveDay(added *record, isHistory bool) {
-	if isHistory && len(e.state.Activity) == 0 {
-		e.state.HasOnlyHistory, e.needsCheckpoint = true, true
-	} else if !isHistory && e.state.HasOnlyHistory {
-		e.state.HasOnlyHistory, e.needsCheckpoint = false, true
-		e.state.UnverifiedDays.add(added.Day, added.Day)
+// markFirstLiveDay follows each new transaction of day that is not history. Imported days say nothing about when the
+// tills were connected.
+func (e *engine) markFirstLiveDay(day cell.Day) {
+	if e.state.HasOnlyHistory && !e.state.UnverifiedDays.contains(day) {
+		e.state.UnverifiedDays.add(day, day)
+		e.needsCheckpoint = true
 	}
+	e.state.HasOnlyHistory = false
 }

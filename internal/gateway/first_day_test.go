@@ -109,8 +109,9 @@ func TestFirstLiveDayAfterHistoryIsUnverified(t *testing.T) {
 	s.closeWithTotals(-1, 3000, 0, 30)
 	s.requireUnverified("")
 	s.advanceTo(2 * oneDay)
+	s.send(newSales("first", 30, 2*oneDay)...)
 	s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
-	s.tradeUsualDay(2)
-	s.tradeUsualDay(3)
+	s.send(newSales("second", 30, 3*oneDay)...)
+	s.advanceTo(4 * oneDay)
 	s.requireUnverified("2..2")
 }

@@ -118,6 +118,9 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			report.Duplicates++
 		default:
 			report.Accepted++
+			if !member.isHistory {
+				e.markFirstLiveDay(saved.Day)
+			}
 		}
 		if err := e.resolveID(saved.id, &line.Transaction); err != nil {
 			return nil, err
@@ -177,7 +180,6 @@ func (e *engine) ingestLine(line *pos.Line, idSuffix string, added *record, arri
 	if arrived.isHistory && isEarliest && added.Day != e.getDay(e.draft.recordingSince) {
 		e.extendRecordingToDay(added.Day) // An export has whole days.
 	}
-	e.markFirstLiveDay(added, arrived.isHistory)
 	return added, e.appendRecord(added)
 }
 

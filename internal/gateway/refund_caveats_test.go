@@ -31,6 +31,9 @@ func TestRefundThatArrivesBeforeItsSaleLeavesNoCaveat(t *testing.T) {
 		s.send(refund)
 		s.advanceTo(3 * time.Hour)
 		s.send(newSales("a", 20, time.Hour)...)
+		s.settle()
+		s.advanceTo(oneDay)
+		s.closeWithTotals(0, 2000, 100, 20)
 		if kinds := s.listCaveatKinds(); len(kinds) > 0 {
 			t.Errorf("a %s before its sale gives the caveats %v, expected none", refund.Type, kinds)
 		}

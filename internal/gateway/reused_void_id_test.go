@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -39,6 +38,16 @@ func TestWaitingVoidSurvivesTheReuseOfItsID(t *testing.T) {
 	}
 }
 
+func TestWaitingVoidSurvivesAnotherWithItsIDAndTime(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	s.sendForCodes(false, newVoid("v", "s", time.Hour))
+	s.send(newVoid("v", "d0-0", time.Hour))
+	s.send(newSale("s", time.Hour, 700))
+	s.settle()
+	s.requireGaps("rejected_transactions 0..0")
+}
+
 func TestVoidWithACorrectedOriginalIDMakesNoGap(t *testing.T) {
 	s := newTestStore(t)
 	s.tradeOnDay(0)
@@ -47,22 +56,10 @@ func TestVoidWithACorrectedOriginalIDMakesNoGap(t *testing.T) {
 	s.settle()
 	s.requireGaps("")
 	s.requireRecordedNet(1900)
+	_, err := s.ResolveRejections([]string{"v"})
+	s.requireNoError(err)
 	s.send(newSale("mistyped", time.Hour, 700))
 	s.settle()
 	s.requireGaps("")
 	s.requireRecordedNet(2600)
-}
-
-// See journal/bug-reused-id-drops-waiting-void.md.
-func TestWaitingVoidSurvivesAnotherWithItsIDAndTime(t *testing.T) {
-	if knownbug.ExpectFailure(t, `gaps are "", expected "rejected_transactions 0..0"`) {
-		return
-	}
-	s := newTestStore(t)
-	s.tradeOnDay(0)
-	s.sendForCodes(false, newVoid("v", "s", time.Hour))
-	s.send(newVoid("v", "d0-0", time.Hour))
-	s.send(newSale("s", time.Hour, 700))
-	s.settle()
-	s.requireGaps("rejected_transactions 0..0")
 }

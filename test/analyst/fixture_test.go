@@ -83,7 +83,11 @@ func replayDay(t testing.TB, gateway *localcluster.Gateway, day int) {
 	}
 	_, err := gateway.SetClock(t.Context(), getInstant(day+1, 0, 30))
 	requireNoError(t, err)
-	closed, err := gateway.Client.CloseDay(t.Context(), getInstant(day, 0, 0).Format(time.DateOnly), nil)
+	var totals *client.ControlTotals
+	if day == 1 { // A first day is exact only with control totals.
+		totals = &client.ControlTotals{SalesCents: 4 * ordinaryHourCents, Footfall: 128, TransactionCount: new(int64(128))}
+	}
+	closed, err := gateway.Client.CloseDay(t.Context(), getInstant(day, 0, 0).Format(time.DateOnly), totals)
 	requireNoError(t, err)
 	if day >= lastDay-1 {
 		requireNoError(t, gateway.Client.WaitUntilAcked(t.Context(), closed.Version))

@@ -57,6 +57,8 @@ func (s *session) checkClosedDay(ctx context.Context, store *Store, date string,
 	switch {
 	case !isComplete && !isSparse:
 		return fmt.Errorf("the closed day has status %s, with coverage %+v", result.Status, result.Coverage)
+	case result.Coverage.Unverified.Count() > 0 && !isSparse:
+		return fmt.Errorf("the closed day is unverified, with coverage %+v", result.Coverage)
 	case isPostedLate && !isSparse && !s.hasVeryLateUploads:
 		return fmt.Errorf("the day is listed as posted late, although every upload came within %s", closeDelay)
 	case isComplete && actual == expected:

@@ -39,6 +39,9 @@ type Store struct {
 	feed *simulate.Feed
 	// unsent holds the uploads that the gateway has not confirmed.
 	unsent []simulate.Transaction
+	// firstDay is the first day with sales, and firstDayTotals the last control totals sent for it.
+	firstDay       cell.Day
+	firstDayTotals client.ControlTotals
 	// audit, if set, receives each new transaction.
 	audit *releaseAudit
 }
@@ -68,6 +71,26 @@ func (s *Store) Advance(ctx context.Context, end time.Time) error {
 	if _, err := s.Gateway.SetClock(ctx, end); err != nil {
 		return fmt.Errorf("store %s: %w", s.ID, err)
 	}
+	return s.verifyFirstDay(ctx, end)
+}
+
+// verifyFirstDay sends the control totals without which a store's first day is not exact. It waits until that day has
+// closed by itself, and repeats them after a very late upload.
+func (s *Store) verifyFirstDay(ctx context.Context, now time.Time) error {
+	date := s.firstDay.String()
+	sums := s.Oracle.GetTillTotals(date)
+	totals := client.ControlTotals{SalesCents: sums.SalesCents, RefundCents: sums.RefundCents, Footfall: sums.Footfall}
+	if s.getFirstOpenDay(now) <= s.firstDay || totals == s.firstDayTotals {
+		return nil
+	}
+	closed, err := s.Gateway.Client.CloseDay(ctx, date, &totals)
+	if err != nil {
+		return fmt.Errorf("store %s: %w", s.ID, err)
+	}
+	if closed.HasMismatch {
+		return fmt.Errorf("store %s: the control totals of %s differ by %+v", s.ID, date, closed.Differences)
+	}
+	s.firstDayTotals = totals
 	return nil
 }
 
@@ -106,10 +129,11 @@ func NewReplay(cluster *localcluster.Cluster, chain *simulate.Chain, start time.
 	replay := &Replay{Cluster: cluster, Start: start, Now: start, chain: chain}
 	for index, store := range chain.Stores {
 		replay.Stores = append(replay.Stores, &Store{
-			Store:   store,
-			Gateway: cluster.Gateways[index],
-			Oracle:  oracle.NewStore(store.Location),
-			feed:    chain.NewFeed(index, start),
+			Store:    store,
+			Gateway:  cluster.Gateways[index],
+			Oracle:   oracle.NewStore(store.Location),
+			feed:     chain.NewFeed(index, start),
+			firstDay: cell.GetDay(start.In(store.Location)),
 		})
 	}
 	return replay
@@ -118,7 +142,8 @@ func NewReplay(cluster *localcluster.Cluster, chain *simulate.Chain, start time.
 // skipPartialDay makes each store's first sale follow its next midnight. Call it before Advance.
 func (r *Replay) skipPartialDay() {
 	for index, store := range r.Stores {
-		store.feed = r.chain.NewFeed(index, store.GetDayStart(r.getFirstWholeDay(store)))
+		store.firstDay = r.getFirstWholeDay(store)
+		store.feed = r.chain.NewFeed(index, store.GetDayStart(store.firstDay))
 	}
 }
 
