@@ -73,6 +73,7 @@ func TestDashboardLaysOutEachDayByItsOwnCalendarRule(t *testing.T) {
 		recordHour(t, cluster.Gateways[0], buildSales(getInstant(day, 2, 0), 10, "milk", int64(100*day)))
 	}
 	releaseThrough(t, cluster.Gateways[0], now)
+	verifyFirstDay(t, cluster.Gateways[0], "2027-01-06", buildSales(getInstant(6, 2, 0), 10, "milk", 600))
 
 	p.signIn(cluster)
 	for day, expected := range map[string][]string{

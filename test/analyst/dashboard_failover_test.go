@@ -116,6 +116,7 @@ func TestDashboardFailsOverWithTLS(t *testing.T) {
 	for _, gateway := range cluster.Gateways {
 		recordHour(t, gateway, buildHourSales(getInstant(4, 9, 0), 100))
 		releaseThrough(t, gateway, now)
+		verifyFirstDay(t, gateway, "2027-01-04", buildHourSales(getInstant(4, 9, 0), 100))
 	}
 	p.installRefreshTimer()
 	const view = "from=2027-01-04&live=off"

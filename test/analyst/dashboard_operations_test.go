@@ -40,6 +40,7 @@ func startTwoStores(t *testing.T) *localcluster.Cluster {
 	for _, gateway := range cluster.Gateways {
 		recordHour(t, gateway, buildHourSales(getInstant(4, 9, 0), 100))
 		releaseThrough(t, gateway, now)
+		verifyFirstDay(t, gateway, "2027-01-04", buildHourSales(getInstant(4, 9, 0), 100))
 	}
 	return cluster
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
@@ -26,13 +27,16 @@ func TestDashboardDuringOutages(t *testing.T) {
 	now := getInstant(8, 12, 20)
 	start := now.Truncate(time.Hour).Add(-hourCount * time.Hour)
 	for index := range stores {
-		stores[index].Opened = start.Format(time.DateOnly) // Otherwise that day's hours before start are a gap.
+		stores[index].Opened = start.Format(time.DateOnly)
 	}
 	options := localcluster.Options{
 		ManualClock: start, AggregatorClock: now, UseLinks: true, Chain: buildDashboardChain(stores...),
 	}
 	cluster := clustertest.Start(t, options)
 	for index, gateway := range cluster.Gateways {
+		location, err := time.LoadLocation(stores[index].TimeZone)
+		requireNoError(t, err)
+		var firstDaySales []client.Transaction
 		// The last hour has no sales, so that the released total does not depend on the minute. With 12 baskets an hour,
 		// that silence is no gap.
 		for hourIndex := range hourCount - 1 {
@@ -41,7 +45,13 @@ func TestDashboardDuringOutages(t *testing.T) {
 				releaseThrough(t, gateway, hour)
 				gateway.Link.Cut()
 			}
-			recordHour(t, gateway, buildHourSales(hour, 100)[:12])
+			sales := buildHourSales(hour, 100)[:12]
+			recordHour(t, gateway, sales)
+			if hour.In(location).Format(time.DateOnly) == stores[index].Opened {
+				firstDaySales = append(firstDaySales, sales...)
+			} else if hourIndex == 24 {
+				verifyFirstDay(t, gateway, stores[index].Opened, firstDaySales)
+			}
 		}
 	}
 	for _, gateway := range cluster.Gateways[:2] {

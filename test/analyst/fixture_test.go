@@ -83,11 +83,10 @@ func replayDay(t testing.TB, gateway *localcluster.Gateway, day int) {
 	}
 	_, err := gateway.SetClock(t.Context(), getInstant(day+1, 0, 30))
 	requireNoError(t, err)
-	var totals *client.ControlTotals
-	if day == 1 { // A first day is exact only with control totals.
-		totals = &client.ControlTotals{SalesCents: 4 * ordinaryHourCents, Footfall: 128, TransactionCount: new(int64(128))}
+	if day == 1 {
+		verifyFirstDay(t, gateway, "2027-01-01", sales)
 	}
-	closed, err := gateway.Client.CloseDay(t.Context(), getInstant(day, 0, 0).Format(time.DateOnly), totals)
+	closed, err := gateway.Client.CloseDay(t.Context(), getInstant(day, 0, 0).Format(time.DateOnly), nil)
 	requireNoError(t, err)
 	if day >= lastDay-1 {
 		requireNoError(t, gateway.Client.WaitUntilAcked(t.Context(), closed.Version))

@@ -60,6 +60,7 @@ func startIncompleteChain(t *testing.T) *localcluster.Cluster {
 			recordHour(t, gateway, buildHourSales(getInstant(7, 7, 0), 100))
 		}
 		releaseThrough(t, gateway, end)
+		verifyFirstDay(t, gateway, "2027-01-03", buildHourSales(getInstant(3, 9, 0), 100))
 		if end != now {
 			closed, err := gateway.Client.CloseDay(t.Context(), "2027-01-05", nil)
 			requireNoError(t, err)

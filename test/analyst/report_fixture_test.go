@@ -71,6 +71,22 @@ func releaseThrough(t *testing.T, gateway *localcluster.Gateway, instant time.Ti
 	requireNoError(t, gateway.Client.WaitUntilAcked(t.Context(), version))
 }
 
+// verifyFirstDay sends the control totals of sales, without which a store's first day is not exact.
+func verifyFirstDay(t testing.TB, gateway *localcluster.Gateway, date string, sales []client.Transaction) {
+	t.Helper()
+	totals := &client.ControlTotals{Footfall: int64(len(sales)), TransactionCount: new(int64(len(sales)))}
+	for _, sale := range sales {
+		for _, line := range sale.Lines {
+			totals.SalesCents += line.AmountCents
+		}
+	}
+	closed, err := gateway.Client.CloseDay(t.Context(), date, totals)
+	if err != nil || closed.HasMismatch {
+		t.Fatalf("CloseDay gives %+v and error %v", closed, err)
+	}
+	requireNoError(t, gateway.Client.WaitUntilAcked(t.Context(), closed.Version))
+}
+
 // reportWeek selects week 53 of the NRF's fiscal 2023.
 const reportWeek = "from=2024-01-28&to=2024-02-03"
 
@@ -117,10 +133,7 @@ func startReportChain(t *testing.T) *localcluster.Cluster {
 		}
 		recordHour(t, gateway, buildHourSales(getHour(-365, 12), 80))
 		recordDays(-364, -358, 80)
-		// Without control totals, the first day's unrecorded morning is a gap.
-		totals := &client.ControlTotals{SalesCents: 8960, Footfall: 32}
-		_, err := gateway.Client.CloseDay(t.Context(), "2023-01-28", totals)
-		requireNoError(t, err)
+		verifyFirstDay(t, gateway, "2023-01-28", buildHourSales(getHour(-365, 12), 80))
 		recordDays(-7, -1, 100)
 		recordDays(0, 3, pricePercent)
 		if gateway.ID == "N1" || gateway.ID == "S1" {

@@ -28,7 +28,7 @@ func TestExcessThatHidesACancellationRemovesHourlyBoundsOfFootfall(t *testing.T)
 	f.requireNoError(err)
 	f.advanceClock("02 08:10")
 	query := buildDayQuery(1, "footfall", "footfall_low", "footfall_high")
-	assertRows(t, f.execute(0, query), "[40 ~ ~]")
+	assertRows(t, f.execute(0, query), "[40 40 40]")
 	query.Filter.HourOfDay = []int{10}
 	assertRows(t, f.execute(0, query), "[20 ~ ~]")
 }

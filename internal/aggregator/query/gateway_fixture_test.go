@@ -30,6 +30,8 @@ type gatewayFixture struct {
 	// sentVersions is indexed by store code.
 	sentVersions     []uint64
 	transactionCount int
+	// journals has the tills' own records, by store code.
+	journals [][]client.Transaction
 }
 
 func newGatewayFixture(t *testing.T, storeCount int) *gatewayFixture {
@@ -51,6 +53,7 @@ func newGatewayFixture(t *testing.T, storeCount int) *gatewayFixture {
 		opened, err := gateway.Open(config)
 		f.requireNoError(err)
 		f.configs, f.gateways = append(f.configs, config), append(f.gateways, opened)
+		f.journals = append(f.journals, nil)
 	}
 	return f
 }
@@ -90,6 +93,7 @@ func (f *gatewayFixture) sendTransactions(code int, transactions []client.Transa
 	var body bytes.Buffer
 	for _, transaction := range transactions {
 		f.requireNoError(json.NewEncoder(&body).Encode(transaction))
+		f.journals[code] = append(f.journals[code], transaction)
 	}
 	lines, err := pos.ParseBatch(body.Bytes())
 	f.requireNoError(err)
@@ -111,6 +115,9 @@ func (f *gatewayFixture) advanceClock(text string) {
 	for code, store := range f.gateways {
 		_, err := store.SetManualClock(f.now)
 		f.requireNoError(err)
+		if f.now.After(parseJanuaryTime(f.t, "02 06:05")) {
+			f.verifyFirstDay(code)
+		}
 		delta, err := store.ReadDelta(f.sentVersions[code], nil)
 		f.requireNoError(err)
 		if delta.Summary.Version == f.sentVersions[code] {
@@ -119,6 +126,33 @@ func (f *gatewayFixture) advanceClock(text string) {
 		delta.Store, delta.Summary.Epoch, f.sentVersions[code] = chain.StoreCode(code), 1, delta.Summary.Version
 		f.requireNoError(errors.Join(crdt.CheckShape(delta), f.db.Stage(delta), f.db.Sync()))
 		f.db.Publish([]crdt.StoreHead{{Store: delta.Store, Head: crdt.GetHead(delta.Summary)}})
+	}
+}
+
+// verifyFirstDay sends the control totals of 1 January, without which that day is not exact.
+func (f *gatewayFixture) verifyFirstDay(code int) {
+	day := *f.catalog.Stores[code].Opened
+	var sums client.Totals
+	netCents := map[string]int64{}
+	for _, transaction := range f.journals[code] {
+		var cents int64
+		for _, line := range transaction.Lines {
+			cents += line.AmountCents
+		}
+		switch {
+		case cell.GetDay(transaction.Time) != day:
+		case transaction.Type == client.TypeSale:
+			sums.SalesCents, netCents[transaction.ID] = sums.SalesCents+cents, cents
+		case transaction.Type == client.TypeReturn:
+			sums.RefundCents, netCents[transaction.ID] = sums.RefundCents+cents, -cents
+		default:
+			sums.RefundCents += netCents[transaction.OriginalID]
+		}
+	}
+	totals := gateway.ControlTotals{SalesCents: &sums.SalesCents, RefundCents: &sums.RefundCents}
+	closed, err := f.gateways[code].CloseDay(day, totals, gateway.CloseOptions{IsCallerLocal: true})
+	if err != nil || closed.HasMismatch {
+		f.t.Fatalf("CloseDay gives %+v and error %v", closed, err)
 	}
 }
 
