@@ -93,8 +93,11 @@ func (e *endpoint) sendRequest(ctx context.Context, method, path string, body []
 	return json.Unmarshal(received.body, reply)
 }
 
-// retryRequest repeats sendRequest while its outcome is unknown and ctx has not ended. It returns the retry count.
+// retryRequest repeats sendRequest while its outcome is unknown, for at most progressTimeout. It returns the retry
+// count.
 func (e *endpoint) retryRequest(ctx context.Context, method, path string, body []byte, reply any) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
 	for retryCount := 0; ; retryCount++ {
 		err := e.sendRequest(ctx, method, path, body, reply)
 		if !errors.Is(err, errUnknownOutcome) || !sleepFor(ctx, retryInterval) {

@@ -275,9 +275,9 @@ func (s *session) requireProgress(ctx context.Context, excludedID string) bool {
 }
 
 // finishRun settles the stores, checks agreement, cancels ctx, and checks the whole history. No fault may be active.
+// Each request and each wait has progressTimeout. Their sum has no limit: the slowest till first runs the steps by
+// which it lags, and on a loaded machine their count grows with the length of the run.
 func (s *session) finishRun(ctx context.Context, cancel context.CancelFunc) *History {
-	timer := time.AfterFunc(3*progressTimeout, cancel)
-	defer timer.Stop()
 	s.isLoadStopped.Store(true)
 	if s.tillGroup.Wait() == nil { // A till reports its own failure.
 		s.settleStores(ctx)
@@ -298,7 +298,6 @@ func (s *session) finishRun(ctx context.Context, cancel context.CancelFunc) *His
 }
 
 func (s *session) settleStores(ctx context.Context) {
-	s.faultLog.Print("settling")
 	lastDay := firstDay
 	for _, source := range s.listAllTills() {
 		day, _ := getStepHour(source.getStep())

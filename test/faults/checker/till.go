@@ -273,7 +273,9 @@ func (t *till) readCells(ctx context.Context, day int) error {
 // settleThrough trades to the end of lastDay, and forces a release. It first moves the clock 24 hours past the last
 // transaction of every time zone, because a remote settle forces nothing earlier.
 func (t *till) settleThrough(ctx context.Context, lastDay int) error {
-	if err := t.runSteps(ctx, (lastDay+1-firstDay)*hoursPerDay-t.getStep(), t.gateway); err != nil {
+	stepCount := (lastDay+1-firstDay)*hoursPerDay - t.getStep()
+	t.session.faultLog.Println("settle", t.store.ID, "after", stepCount, "more steps")
+	if err := t.runSteps(ctx, stepCount, t.gateway); err != nil {
 		return err
 	}
 	t.LastUnforcedVersion = t.gateway.version
