@@ -82,10 +82,11 @@ func TestChecksFindTooFewBuyersAndMissingSale(t *testing.T) {
 		if auditError == nil || !strings.Contains(auditError.Error(), "buyers") {
 			t.Errorf("the audit returned %v, expected too few buyers", auditError)
 		}
+		err := s.advanceHours(ctx, 30)
+		// The sale follows the control totals, so only the check can find it.
 		unsent := s.chain.GenerateExactSales(0, s.getFirstWholeDay(store), 1)
 		unsent[0].ID = "unsent"
 		store.Oracle.Record(unsent)
-		err := s.advanceHours(ctx, 30)
 		if _, err := s.checkClosedDays(ctx); err == nil || !strings.Contains(err.Error(), "but the oracle has") {
 			t.Errorf("the check of closed days returned %v, expected a mismatch", err)
 		}

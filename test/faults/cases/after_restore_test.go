@@ -50,6 +50,7 @@ func TestFailedBackupDoesNotAffectTheRestoreOfAStoreThatRetiresLater(t *testing.
 	backups.requireCommandFailure("have lost data", backups.buildBackupArguments()...)
 	s.restartAtTillTime()
 	s.tradeUntil(getTime(1, 9))
+	s.closeDay(0)
 	s.waitUntilAcked()
 	s.Kill()
 	f.runClusterCommand("revoke", "--store", s.ID)

@@ -53,11 +53,13 @@ func (f *fixture) requireChainStatus(lastDayOffset int, expected string) {
 
 // startWithDeadStore returns a chain on day 3, in which one gateway was killed at deathTime.
 func startWithDeadStore(t *testing.T, deathTime time.Time) (f *fixture, trading, dead *store) {
-	f = startFixture(t, fixtureOptions{hasManualAggregatorClock: true})
+	f = startFixture(t, fixtureOptions{hasManualAggregatorClock: true, tillsRetry: true})
 	f.requireNoError(f.SetAggregatorClock(f.ctx, getTime(3, 7)))
 	trading, dead = f.stores[0], f.stores[1]
 	trading.tradeUntil(getTime(3, 7))
 	dead.tradeUntil(deathTime)
+	trading.closeDay(0)
+	dead.closeDay(0)
 	trading.settle()
 	dead.waitUntilAcked()
 	dead.Kill()
@@ -128,6 +130,7 @@ func TestDeadStoresDaysAreClearedAndLeftOutOfComparisons(t *testing.T) {
 
 func TestNothingIsExpectedAfterAClosedDateThatWasAppliedLate(t *testing.T) {
 	f, s := startTradingStore(t, getTime(1, 0))
+	s.closeDay(0)
 	for s.now.Before(getTime(2, 3)) {
 		s.advanceClock(oneDay / 24)
 	}

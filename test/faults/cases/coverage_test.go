@@ -84,10 +84,14 @@ func (s *store) requireAckedDay(dayOffset int, expected string) {
 	s.requireDay(dayOffset, expected)
 }
 
-// startTradingStore returns the only store of a chain, after it has traded until end.
+// startTradingStore returns the only store of a chain, after it has traded until end. Its first day is verified if
+// that has closed by then.
 func startTradingStore(t *testing.T, end time.Time) (*fixture, *store) {
 	f := startFixture(t, fixtureOptions{storeCount: 1})
 	f.stores[0].tradeUntil(end)
+	if !end.Before(getTime(1, 7)) {
+		f.stores[0].closeDay(0)
+	}
 	f.stores[0].waitUntilAcked()
 	return f, f.stores[0]
 }
@@ -161,7 +165,27 @@ func TestDayStaysOpenForTheLateWindowAfterADowntime(t *testing.T) {
 	s.tradeUntil(getTime(1, 13))
 	s.requireAckedDay(0, "partial")
 	s.tradeUntil(getTime(1, 15))
+	s.requireAckedDay(0, "complete")
+	s.closeDay(0)
 	s.requireAckedDay(0, "exact")
+}
+
+func TestDowntimeIsExactOnlyOnEvidence(t *testing.T) {
+	for tillsRetry, expected := range map[bool]string{false: "complete", true: "exact"} {
+		t.Run(fmt.Sprint("tills_retry=", tillsRetry), func(t *testing.T) {
+			s := startFixture(t, fixtureOptions{storeCount: 1, tillsRetry: tillsRetry}).stores[0]
+			s.tradeUntil(getTime(1, 12))
+			s.Kill()
+			queued := s.sellUntil(getTime(1, 13))
+			s.restartAtTillTime()
+			s.sendTransactions(queued)
+			s.tradeUntil(getTime(2, 7))
+			s.requireAckedDay(0, "complete")
+			s.requireDay(1, expected)
+			s.closeDay(1)
+			s.requireAckedDay(1, "exact")
+		})
+	}
 }
 
 func TestRejectedSalesAreAGapOnTheirDayOfArrival(t *testing.T) {

@@ -38,6 +38,7 @@ func formatDate(dayOffset int) string {
 }
 
 type fixtureOptions struct {
+	tillsRetry           bool
 	storeCount           int    // Default 2.
 	aggregatorCount      int    // Default 3.
 	correctionWindowDays int    // Default 30.
@@ -65,6 +66,7 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 	file := &chain.File{
 		Regions:     []chain.Named{{ID: "north"}, {ID: "south"}},
 		Departments: []chain.Named{{ID: "dairy"}, {ID: "bakery"}},
+		TillsRetry:  options.tillsRetry,
 	}
 	file.CorrectionWindowDays, file.ReplicationFactor = options.correctionWindowDays, options.replicationFactor
 	for index, id := range categoryIDs {

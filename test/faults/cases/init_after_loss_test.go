@@ -55,6 +55,7 @@ func TestStoreThatInitRemovesAfterALossIsExpected(t *testing.T) {
 	f.installAggregatorBundles()
 	for _, s := range f.stores {
 		s.tradeUntil(getTime(1, 7))
+		s.closeDay(0)
 		s.waitUntilAcked()
 	}
 	trading, removed := f.stores[0], f.stores[1]

@@ -29,6 +29,7 @@ func runRemovalAroundALoss(f *fixture, isRemovedFirst bool, applyArguments ...st
 	trading, removed := f.stores[0], f.stores[1]
 	for _, s := range f.stores {
 		s.tradeUntil(getTime(1, 7))
+		s.closeDay(0)
 		s.waitUntilAcked()
 	}
 	removed.Kill()

@@ -44,6 +44,7 @@ func startWithLostVersion(t *testing.T, prepare func(*store)) (backupDirectory, 
 	s.sendTransactions(s.generateHour())
 	s.now = getTime(1, 8)
 	s.advanceClock(0)
+	s.closeDay(0)
 	s.settle()
 	s.Kill()
 	return backups, s

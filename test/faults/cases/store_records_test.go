@@ -43,6 +43,7 @@ func TestStoreRemovedWithoutSalesLeavesNoTraceAfterALoss(t *testing.T) {
 	f.installAggregatorBundles()
 	trading, removed := f.stores[0], f.stores[1]
 	trading.tradeUntil(getTime(1, 7))
+	trading.closeDay(0)
 	trading.waitUntilAcked()
 	removed.Kill()
 	f.Chain.Stores = f.Chain.Stores[:1]
