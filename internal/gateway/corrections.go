@@ -31,8 +31,8 @@ func (e *engine) resolveID(id string, saved *pos.Transaction) error {
 }
 
 // isCorrectedBy reports whether saved replaces entry, which has its id. A void that lacks only its original needs no
-// correction, so it keeps waiting, and becomes a conflict when that arrives. Another void with its id and time may be its
-// correction or a second void, which only the operator knows.
+// correction, so it keeps waiting, and becomes a conflict when that arrives. Another void with its id and time may be
+// its correction or a second void, which only the operator knows.
 // See checkVoid for the return that replaces a void with lines.
 func (e *engine) isCorrectedBy(entry *RejectedEntry, saved *pos.Transaction) (bool, error) {
 	if !entry.isWaitingVoid() {

@@ -139,8 +139,8 @@ func (f *gatewayFixture) verifyFirstDay(code int) {
 		for _, line := range transaction.Lines {
 			cents += line.AmountCents
 		}
-		switch {
-		case cell.GetDay(transaction.Time) != day:
+		switch _, isReplayed := netCents[transaction.ID]; {
+		case isReplayed, cell.GetDay(transaction.Time) != day:
 		case transaction.Type == client.TypeSale:
 			sums.SalesCents, netCents[transaction.ID] = sums.SalesCents+cents, cents
 		case transaction.Type == client.TypeReturn:

@@ -206,6 +206,8 @@ func TestRejectedSalesAreAGapOnTheirDayOfArrival(t *testing.T) {
 	}
 	sendForRejections(misdated[:salesPerHour])
 	s.tradeUntil(getTime(1, 14))
+	s.requireAckedDay(0, "complete")
+	s.closeDay(0)
 	s.requireAckedDay(0, "exact")
 	sendForRejections(misdated[salesPerHour:]) // These returns would revise day 0.
 	s.tradeUntil(getTime(2, 7))
