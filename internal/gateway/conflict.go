@@ -6,7 +6,6 @@ package gateway
 import (
 	"cmp"
 	"slices"
-	"strconv"
 
 	"github.com/storesum/storesum/internal/gateway/pos"
 )
@@ -161,18 +160,6 @@ func (e *engine) findInheritedVoids(conflict *record) (voidState, error) {
 		}
 	}
 	return state, nil
-}
-
-// findPart returns the part with number of the receipt that begins with first, renamed or not, or nil.
-func (e *engine) findPart(first *record, number int) (*record, error) {
-	id := first.getSentID() + "/" + strconv.Itoa(number)
-	part, err := e.findOriginal(id)
-	if err != nil || part == nil || part.time == first.time {
-		return part, err
-	}
-	return e.findFirstRecord(getRenamedKey(hashID(id)), func(r *record) bool {
-		return r.getSentID() == id && r.time == first.time && r.kind != kindVoid
-	})
 }
 
 // appendRenamedIDs appends the ids of the conflicts that were sent with one of ids.

@@ -152,16 +152,6 @@ func TestDayFilesSurviveADamagedCheckpointAndACentralLoss(t *testing.T) {
 	}
 }
 
-func TestVoidCoversThePartsAfterAMissingOne(t *testing.T) {
-	if knownbug.ExpectFailure(t, `recorded \{SalesCents:2030 `) {
-		return
-	}
-	s := newTestStore(t)
-	s.tradeOnDay(0)
-	s.send(newSale("x", 0, 700), newSale("x/3", 0, 30), newVoid("v", "x", 0))
-	s.requireRecordedNet(2000)
-}
-
 func TestStartOfAReplayThatEqualsTheLostSalesCountsOnce(t *testing.T) {
 	requireSingleCountOfSplitReplay(t, func(*engine) {})
 }

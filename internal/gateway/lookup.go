@@ -39,18 +39,22 @@ func getDerivedKey(idHash uint64) uint64 { return ^getReturnKey(idHash) }
 // getRenamedKey returns the key of the conflicts that were resubmitted with a suffix to the id whose key is idHash.
 func getRenamedKey(idHash uint64) uint64 { return bits.RotateLeft64(idHash, 16) }
 
+// getPartKey returns the key of the parts, dated at unixTime, of the receipt whose own key is idHash. Without the time,
+// all ids such as lane3/123 would share one key.
+func getPartKey(idHash uint64, unixTime int64) uint64 {
+	return xxh3.HashSeed(nil, idHash+uint64(unixTime))
+}
+
 // indexTransaction adds the transaction record at position to the id index.
 func (e *engine) indexTransaction(position txlog.Position, payload []byte) error {
 	id, originalID := decodeIDs(payload)
 	if len(id) > 0 {
 		e.ids.Insert(hashID(id), position)
 	}
-	if payload[0]&renamedFlag != 0 {
-		var renamed record
-		if err := renamed.decode(position, payload); err != nil {
+	if payload[0]&renamedFlag != 0 || slices.Contains(id, '/') {
+		if err := e.indexSentID(position, payload); err != nil {
 			return err
 		}
-		e.ids.Insert(getRenamedKey(hashID(renamed.getSentID())), position)
 	}
 	if len(originalID) == 0 {
 		return nil
@@ -63,6 +67,26 @@ func (e *engine) indexTransaction(position txlog.Position, payload []byte) error
 	if recordKind(payload[0]&kindMask) == kindReturn {
 		key = getReturnKey(hashID(originalID))
 	}
+	return e.insertBounded(key, position)
+}
+
+// indexSentID indexes a renamed conflict, or a part of a receipt, under the id by which a void can name it.
+func (e *engine) indexSentID(position txlog.Position, payload []byte) error {
+	var r record
+	if err := r.decode(position, payload); err != nil {
+		return err
+	}
+	if r.suffixBytes > 0 {
+		e.ids.Insert(getRenamedKey(hashID(r.getSentID())), position)
+	}
+	if !r.mayFollowMissingPart() {
+		return nil
+	}
+	return e.insertBounded(getPartKey(hashID(r.getReceiptID()), r.time), position)
+}
+
+// insertBounded indexes position under a key that any number of transactions can share.
+func (e *engine) insertBounded(key uint64, position txlog.Position) error {
 	earlier, err := e.ids.Find(key)
 	if len(earlier) < maxIndexedReturnCount {
 		e.ids.Insert(key, position)

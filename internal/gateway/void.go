@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -180,12 +179,6 @@ func (e *engine) checkReusedID(added *record) error {
 	return err
 }
 
-// getReceiptID returns the id of the first part of an exchange if r may be a later one, and otherwise "".
-func (r *record) getReceiptID() string {
-	id := r.getSentID()
-	return id[:max(strings.LastIndexByte(id, '/'), 0)]
-}
-
 // appendLinkedIDs appends the ids whose links r, a transaction from a till, can change. It leaves out those that no
 // record refers to, which are nearly all.
 func (e *engine) appendLinkedIDs(ids []string, r *record) ([]string, error) {
@@ -249,22 +242,6 @@ func (e *engine) updateLinks(ids []string, now time.Time) error {
 		}
 	}
 	return nil
-}
-
-// visitParts visits the transaction with id and, if it has a void, those of id/2, id/3 and so on that have its time.
-func (e *engine) visitParts(id string, visit func(part *record, voidTime int64) error) error {
-	first, err := e.findOriginal(id)
-	if first == nil {
-		return err
-	}
-	void, err := e.findVoid(first)
-	for part, number := first, 2; err == nil && part != nil; number++ {
-		if err := visit(part, void.time); err != nil || void.time == noVoid && !void.isReassigned {
-			return err
-		}
-		part, err = e.findPart(first, number)
-	}
-	return err
 }
 
 // updateSale brings the void of sale and the links of its returns up to date.
