@@ -149,10 +149,7 @@ func compareRows(result *model.Result, expected *reference) string {
 			return fmt.Sprintf("row %q is unexpected or repeated", key)
 		}
 		for _, column := range result.Measures {
-			actual, value := column.Values[rowIndex], expected.evaluateColumn(missing[key], column.Name)
-			// A UTC hour can be on two business dates, and loses its bounds if a store of the row lacks either.
-			mayBeNull := expected.isGrouped("utc_hour") && expected.columns[column.Name].bound != 0 && !result.IsExact
-			if actual != value && (actual != model.Null || !mayBeNull) {
+			if actual, value := column.Values[rowIndex], expected.evaluateColumn(missing[key], column.Name); actual != value {
 				return fmt.Sprintf("row %q has %s=%s, expected %s", key, column.Name, formatValue(actual), formatValue(value))
 			}
 		}
@@ -227,7 +224,6 @@ func (g *generator) checkOrder(query *model.Query, result *model.Result) string 
 	if query.Columns == nil && strings.HasPrefix(column.Name, "own_cell_count_") {
 		return "" // Ordering by it makes the query compute it.
 	}
-	shownValues := column.Values
 	column.Values = g.listOrderValues(query, column)
 	slices.SortStableFunc(positions, func(a, b int) int {
 		if first, second := column.Values[a], column.Values[b]; first != model.Null && second != model.Null {
@@ -247,9 +243,8 @@ func (g *generator) checkOrder(query *model.Query, result *model.Result) string 
 	limited := g.execute(0, &ordered)
 	isRatio := slices.ContainsFunc(ratioMeasures, func(name string) bool { return strings.HasPrefix(column.Name, name) })
 	if isRatio && !strings.Contains(column.Name, "_change_bp") { // Digits beyond the column's break its ties.
-		for index, value := range limited.GetMeasure(column.Name).Values {
-			if value != column.Values[positions[ordered.Offset+index]] &&
-				(value != model.Null || slices.Equal(shownValues, column.Values)) {
+		for index, value := range g.listOrderValues(&ordered, *limited.GetMeasure(column.Name)) {
+			if value != column.Values[positions[ordered.Offset+index]] {
 				return fmt.Sprintf("order_by %s has %d in row %d", ordered.OrderBy, value, index)
 			}
 		}

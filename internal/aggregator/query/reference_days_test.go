@@ -144,6 +144,62 @@ func (r *reference) countWholeDay(store *chain.Store, day cell.Day, key [2]strin
 		}
 	}
 	r.total.hourCounts[key]++
+	r.wholeDays = append(r.wholeDays, wholeDay{store, day, key})
+}
+
+// wholeDay holds the arguments of one call of countWholeDay.
+type wholeDay struct {
+	store *chain.Store
+	day   cell.Day
+	key   [2]string
+}
+
+// countDaysOfUTCHours adds to each row of a UTC hour the counts of its stores, on each date that the hour may have.
+func (r *reference) countDaysOfUTCHours() {
+	if !r.isGrouped("utc_hour") {
+		return
+	}
+	stores, byDay := r.listStores(), map[cell.Day][]wholeDay{}
+	for _, counted := range r.wholeDays {
+		byDay[counted.day] = append(byDay[counted.day], counted)
+	}
+	for _, row := range r.rows {
+		if row.origin.slot == cell.NoSlot {
+			continue
+		}
+		days := r.findHourDays(row.origin, stores)
+		for day := days.First; day <= days.Last; day++ {
+			for _, counted := range byDay[day] {
+				other := row.origin
+				other.store = counted.store
+				if row.hourCounts[counted.key] == 0 && !slices.ContainsFunc(r.query.GroupBy, func(name string) bool {
+					return name != "department" && r.getLabel(other, name) != r.getLabel(row.origin, name)
+				}) {
+					row.hourCounts[counted.key]++
+				}
+			}
+		}
+	}
+}
+
+// findHourDays returns the business dates that the hour of p has in any of stores: its local hour if the query groups
+// by that, and else its UTC hour.
+func (r *reference) findHourDays(p placement, stores []*chain.Store) cell.DayRange {
+	days := cell.DayRange{First: p.day, Last: p.day}
+	if r.isGrouped("day") {
+		return days
+	}
+	start, _ := p.store.Calendar.GetSlotBounds(p.day, p.slot)
+	localTime, _ := time.Parse("2006-01-02T15", p.store.Calendar.FormatHour(p.day, p.slot))
+	for _, store := range stores {
+		day, _ := store.Calendar.GetSlot(start)
+		if r.isGrouped("hour") {
+			startHour := store.Calendar.ListHours(cell.GetDay(localTime))[0].Slot.HourOfDay()
+			day = cell.GetDay(localTime.Add(-time.Duration(startHour) * time.Hour))
+		}
+		days = cell.DayRange{First: min(days.First, day), Last: max(days.Last, day)}
+	}
+	return days
 }
 
 func isUnverified(summary *wire.Summary, day cell.Day) bool {

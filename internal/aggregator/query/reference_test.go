@@ -33,6 +33,7 @@ type reference struct {
 	// hourCounts counts store-hours by row key without product dimensions, and then by comparison and "known" or "open".
 	// Under a side and "store_days", it has the divisor of own_cell_rate_bp.
 	hourCounts map[string]referenceSums
+	wholeDays  []wholeDay
 }
 
 // referenceSums is keyed by side and measure. A side is named by its suffix, such as "_previous_total_2".
@@ -43,6 +44,8 @@ type referenceRow struct {
 	own, hidden, hourCounts referenceSums
 	// labels is nil in the total.
 	labels []string
+	// origin is the first placement in the row.
+	origin placement
 }
 
 // placement locates a cell, or a part that it may contain.
@@ -154,6 +157,7 @@ func evaluateReference(cluster *testCluster, query *model.Query, columns []model
 			r.compareDay(store, days, day, query.AlsoCompareDays, "_2")
 		}
 	}
+	r.countDaysOfUTCHours()
 	for _, row := range r.rows {
 		r.subtractExcluded(row)
 	}
@@ -273,7 +277,7 @@ func (r *reference) getRow(p placement) *referenceRow {
 	labels := r.listLabels(p)
 	key := strings.Join(labels, " ")
 	if r.rows[key] == nil {
-		r.rows[key] = &referenceRow{referenceSums{}, referenceSums{}, r.getHourCounts(p), labels}
+		r.rows[key] = &referenceRow{referenceSums{}, referenceSums{}, r.getHourCounts(p), labels, p}
 	}
 	return r.rows[key]
 }
