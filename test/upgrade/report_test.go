@@ -68,15 +68,21 @@ func (f *fixture) readReports(aggregator *localcluster.Aggregator) (reports []re
 		if len(result.Rows) == 0 {
 			f.t.Fatalf("%s has no rows for %s", aggregator.ID, query)
 		}
-		for _, row := range result.Rows {
-			// A compared side without cells is null on an unverified day, where the earlier releases have 0.
-			if _, isCompared := row["compared_count"]; isCompared && row["department"] == nil {
-				maps.DeleteFunc(row, func(_ string, value any) bool { return value == nil || value == 0.0 })
-			}
-		}
 		reports = append(reports, result)
 	}
 	return reports
+}
+
+// expectUnverifiedComparison edits the reports of a release whose caveats of lost returns now make their days
+// unverified. On those days, a compared side without cells is null instead of 0. Only the folded row has such sides.
+func expectUnverifiedComparison(reports []report) {
+	for _, row := range reports[len(reports)-1].Rows {
+		for column, value := range row {
+			if row["department"] == nil && value == 0.0 {
+				row[column] = nil
+			}
+		}
+	}
 }
 
 // requireEmptyComparison requires the comparison to leave out all stores, and the bounds to be null, as after a central

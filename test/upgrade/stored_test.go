@@ -24,12 +24,13 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 	} {
 		t.Run(commit[:7], func(t *testing.T) {
 			t.Parallel()
-			runOfflineUpgrade(startFixture(t, buildRelease(t, commit), 3))
+			hasReturnCaveats := commit == clustertest.InterimCommit || commit == clustertest.PreviousCommit
+			runOfflineUpgrade(startFixture(t, buildRelease(t, commit), 3), hasReturnCaveats)
 		})
 	}
 }
 
-func runOfflineUpgrade(f *fixture) {
+func runOfflineUpgrade(f *fixture, hasReturnCaveats bool) {
 	binary := clustertest.GetBinary(f.t)
 	offline, rejecting, replaced := f.stores[1], f.stores[4], f.stores[5]
 	requireTokens := func() {}
@@ -39,6 +40,9 @@ func runOfflineUpgrade(f *fixture) {
 	f.writeReleasedData(offline, rejecting, replaced)
 	rejectionGaps, replacementGaps := f.listGaps(rejecting), f.listGaps(replaced)
 	reports, copies := f.readReports(f.Aggregators[0]), f.readReplicaCopies()
+	if hasReturnCaveats {
+		expectUnverifiedComparison(reports)
+	}
 	backupDirectory := filepath.Join(f.t.TempDir(), "backups")
 	backup := []string{"backup", "--chain-dir", f.BundleDirectory, "--to", backupDirectory}
 	if !f.previous.isFirst {
