@@ -13,11 +13,24 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
-// Each close costs time in proportion to the history.
 func TestImportOfYearsNeedsFewCloses(t *testing.T) {
-	const dayCount, shoppersPerDay, maxCloseCount = 1460, 12, 2
+	requireFewCloses(t, 1460, false)
+}
+
+// Each day's totals need a close of their own.
+func TestExactImportNeedsFewCloses(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the import sent 120 closes, expected at most 2`) {
+		return
+	}
+	requireFewCloses(t, 120, true)
+}
+
+// requireFewCloses imports dayCount days. Each close costs time in proportion to the history.
+func requireFewCloses(t *testing.T, dayCount int, trustsFiles bool) {
+	const shoppersPerDay, maxCloseCount = 12, 2
 	f := newFixture(t, fixtureOptions{storeCount: 1})
 	f.Chain.Stores[0].Opened = formatDate(-dayCount)
 	f.requireNoError(f.RunInit(f.ctx))
@@ -39,12 +52,14 @@ func TestImportOfYearsNeedsFewCloses(t *testing.T) {
 		closeCount.Add(int64(strings.Count(request.In.URL.Path, "/close")))
 	}})
 	defer counter.Close()
-	f.runCommand("import", "--bundle", s.BundleDirectory, "--gateway", counter.URL, file.Name())
+	f.runCommand("import", "--bundle", s.BundleDirectory, "--gateway", counter.URL,
+		fmt.Sprint("--trust-files=", trustsFiles), file.Name())
 	s.waitUntilAcked()
 
 	result := f.waitForAnswer(f.Aggregators[0], client.Query{From: formatDate(-dayCount), To: formatDate(-1)})
-	if result.Status != "complete" || s.acked.Released.SalesCents != 100*dayCount*shoppersPerDay {
-		t.Errorf("after the import, the gateway has %+v, and the answer is %+v", s.acked, result)
+	if result.Status != client.StatusComplete || result.IsExact != trustsFiles ||
+		s.acked.Released.SalesCents != int64(100*dayCount*shoppersPerDay) {
+		t.Fatalf("after the import, the gateway has %+v, and the answer is %+v", s.acked, result)
 	}
 	if closeCount.Load() > maxCloseCount {
 		t.Errorf("the import sent %d closes, expected at most %d", closeCount.Load(), maxCloseCount)
