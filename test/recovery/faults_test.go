@@ -1,0 +1,117 @@
+package recovery
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// snapshot is a backup of both tiers. A fault restores one of them.
+type snapshot struct {
+	files   map[string][]byte
+	summary *wire.Summary
+	central central
+}
+
+func (r *runner) pickSnapshot(random *rand.Rand) *snapshot {
+	if len(r.snapshots) == 0 {
+		return nil
+	}
+	return &r.snapshots[pickOne(random, len(r.snapshots)-1, random.IntN(len(r.snapshots)))]
+}
+
+func (r *runner) injectFault(s step, random *rand.Rand) {
+	var isInjected bool
+	switch s.action {
+	case faultPowerLoss:
+		r.startGateway(r.disk.CopyAfterPowerLoss(random), false)
+		isInjected = true
+	case faultEmptyCentral, faultOldCentral:
+		isInjected = r.failCentral(s.action, random)
+	default:
+		isInjected = r.failDisk(s, random)
+	}
+	if isInjected {
+		r.counters[string(s.action)]++
+	} else {
+		r.writeTrace("    skipped")
+	}
+}
+
+// failCentral loses the central state, while the gateway is connected and can send it again.
+func (r *runner) failCentral(fault action, random *rand.Rand) (isInjected bool) {
+	backup := r.pickSnapshot(random)
+	if r.now < r.reconnectTime || fault == faultOldCentral && backup == nil {
+		return false
+	}
+	r.central = central{hasRestarted: true}
+	if fault == faultOldCentral {
+		r.central.state, r.central.promisedEpoch = backup.central.state, backup.central.promisedEpoch+crdt.RestoreMargin
+	}
+	r.protocol.Reset()
+	return true
+}
+
+// failDisk restarts the gateway on a faulty disk. It skips a loss that the central state cannot reveal, since the
+// gateway's input is then that of a first start or of a restart.
+func (r *runner) failDisk(s step, random *rand.Rand) (isInjected bool) {
+	files, newest := r.disk.CopyFiles(), r.central.state.Summary
+	switch s.action {
+	case faultEmptyDisk:
+		files, isInjected = nil, newest.GetRecordingSince() != 0
+	case faultOldDisk:
+		if backup := r.pickSnapshot(random); backup != nil {
+			files, isInjected = backup.files, newest.GetVersion() > backup.summary.GetVersion()
+		}
+	case faultLogDamage:
+		isInjected = r.damageFile(files, "log1-", random)
+	case faultCheckpointDamage:
+		isInjected = r.damageFile(files, "checkpoint", random)
+	case faultDayFileDamage:
+		isInjected = r.damageFile(files, "cells-", random)
+	default:
+		isInjected = true
+	}
+	if isInjected {
+		r.startGateway(files, s.action == faultRebuild)
+		r.awaitsAdoption, r.replayTime, r.replaySeed = true, r.now+s.duration, s.seed
+	}
+	return isInjected
+}
+
+// damageFile removes, truncates or corrupts one of the files whose names have prefix, if there is one.
+func (r *runner) damageFile(files map[string][]byte, prefix string, random *rand.Rand) (isDamaged bool) {
+	countUsedBytes := func(name string) int { return len(bytes.TrimRight(files[name], "\x00")) }
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
+		return !strings.HasPrefix(name, prefix) || countUsedBytes(name) == 0
+	})
+	if len(names) == 0 {
+		return false
+	}
+	name := pickOne(random, names[len(names)-1], pickOne(random, names...))
+	offset, damage := random.IntN(countUsedBytes(name)), pickOne(random, "remove", "truncate", "corrupt", "corrupt")
+	r.writeTrace("    %s %s, file %d of %d, offset %d of %d", damage, name, slices.Index(names, name)+1, len(names),
+		offset, countUsedBytes(name))
+	switch damage {
+	case "remove":
+		delete(files, name)
+	case "truncate":
+		files[name] = files[name][:offset]
+	default:
+		files[name][offset] ^= 1
+	}
+	return true
+}
+
+// recordAdoption notes what the first sync after a disk fault may flag: the days that the lost disk could still change,
+// and those that can have a refund of a lost sale.
+func (r *runner) recordAdoption() {
+	lastSyncDay, today := getUnixDay(r.latest.summary.GetReleasedThrough()), getDay(r.now)
+	r.affectedDays |= newDaySet(lastSyncDay-windowDays-1, today+windowDays+1)
+	r.adoptedDays, r.awaitsAdoption = newDaySet(0, today), false
+}

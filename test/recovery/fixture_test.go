@@ -1,0 +1,106 @@
+package recovery
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/storesum/storesum/internal/wire"
+)
+
+var (
+	fixtureDirectory = flag.String("fixture-directory", "testdata", "the directory of the fixtures")
+	writesFixtures   = flag.Bool("write-fixtures", false, "write one fixture for each seed; see testdata/README.md")
+)
+
+// fixture is both tiers and the tills' journal at one moment. Its file is gzipped JSON.
+type fixture struct {
+	Time    time.Duration
+	Files   map[string][]byte
+	Central []byte // A wire.Delta from the empty state.
+	Journal []*transaction
+}
+
+// writeFixture runs a history with partial replays until shortly after a disk fault, and saves the result.
+func writeFixture(seed uint64) {
+	g := newGenerator(2*seed + 1)
+	// A clearing is permanent. So is the earlier release's cancellation by a later day's void, which the oracle rejects.
+	g.faultRate, g.clearRate, g.hasLaterDayVoids = pickOne(g.random, 0.001, 0.04), 0, false
+	g.generateUntil(2*oneDay + g.pickDuration(8*oneDay))
+	fault := pickOne(g.random, faultEmptyDisk, faultOldDisk, faultLogDamage, faultRebuild, faultDayFileDamage)
+	g.addStep(step{action: fault})
+	g.hasFault, g.replayRate = true, pickOne(g.random, 0, 0.4)
+	r := newRunner(g.generateUntil(g.now+g.pickDuration(2*oneDay)), nil)
+	if *traces {
+		r.trace = os.Stdout
+	}
+	r.startGateway(nil, false)
+	r.runSteps()
+	if r.counters[string(fault)] == 0 {
+		return
+	}
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	centralState := requireValue(proto.Marshal(r.central.state.ReadDelta(0, &wire.Manifest{})))
+	requireNoError(json.NewEncoder(writer).Encode(fixture{r.now, r.disk.CopyFiles(), centralState, r.journal}))
+	requireNoError(writer.Close())
+	path := filepath.Join(*fixtureDirectory, fmt.Sprintf("%s-%d.json.gz", fault, seed))
+	requireNoError(os.WriteFile(path, compressed.Bytes(), 0o644))
+}
+
+// continueFixture starts this release on the fixture at path, replays the journal whole, and trades for two more days.
+func continueFixture(t *testing.T, path string) {
+	var saved fixture
+	reader := requireValue(gzip.NewReader(bytes.NewReader(requireValue(os.ReadFile(path)))))
+	requireNoError(json.NewDecoder(reader).Decode(&saved))
+	delta := &wire.Delta{}
+	requireNoError(proto.Unmarshal(saved.Central, delta))
+
+	g := newGenerator(2 * uint64(len(saved.Journal)))
+	g.now, g.keyPrefix, g.faultRate, g.laneOutageRate = saved.Time+10*time.Minute, "new-", 0, 0
+	r := newRunner(g.generateUntil(saved.Time+2*oneDay), nil)
+	if *traces {
+		r.trace = t.Output()
+	}
+	r.now, r.journal, r.journalLengths = saved.Time, saved.Journal, []int{len(saved.Journal)}
+	r.central.state, r.central.promisedEpoch = requireValue(r.central.state.Join(delta)), delta.Summary.Epoch
+	r.latest, r.startCount, r.lastAcceptTime = readVersion(r.central.state), 1000, r.now
+	r.writeTrace("%s: %s", formatTime(r.now), r.latest.formatCoverage())
+	// The directory may have an unsent settle and an unresolved conflict.
+	r.affectedDays, r.hasForcedRelease, r.hasConflict = newDaySet(0, getDay(r.now)), true, true
+	r.awaitsAdoption, r.replayTime, r.replaySeed = true, r.now, uint64(len(saved.Journal))
+	r.startGateway(saved.Files, false)
+	r.runSteps()
+	r.finishHistory()
+}
+
+func TestQuarantinedDirectoriesEndExactAfterAWholeReplay(t *testing.T) {
+	if *writesFixtures {
+		for _, seed := range listSeeds() {
+			if err := catchFailure(func() { writeFixture(seed) }); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+		}
+		return
+	}
+	paths, err := filepath.Glob(filepath.Join(*fixtureDirectory, "*.json.gz"))
+	if len(paths) == 0 {
+		t.Fatalf("%s has no fixture: %v", *fixtureDirectory, err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			if err := catchFailure(func() { continueFixture(t, path) }); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -1,0 +1,149 @@
+package recovery
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	faultDayCount = 14
+	totalDayCount = faultDayCount + windowDays + 1
+	laneCount     = 3
+	// maxStepInterval bounds the time between two uploads, and so the operator's delay in correcting a rejection.
+	maxStepInterval = 10 * time.Hour
+	maxOutage       = 2 * oneDay
+)
+
+var allFaults = []action{
+	faultEmptyDisk, faultEmptyDisk, faultEmptyDisk, faultOldDisk, faultOldDisk, faultOldDisk, faultLogDamage,
+	faultLogDamage, faultRebuild, faultCheckpointDamage, faultDayFileDamage, faultPowerLoss, faultEmptyCentral,
+	faultOldCentral,
+}
+
+// lane is a till that queues its transactions until reconnectTime.
+type lane struct {
+	queue         []*transaction
+	reconnectTime time.Duration
+}
+
+type generator struct {
+	*tills
+	history
+	now    time.Duration
+	lanes  [laneCount]lane
+	faults []action
+
+	faultRate, laneOutageRate, disconnectRate, settleRate, clearRate, replayRate float64
+
+	maxReceiptCount int
+	// tillClockLead is how far the tills' clocks are ahead of the gateway's.
+	tillClockLead time.Duration
+	hasFault      bool
+}
+
+// newGenerator chooses the parameters of a history. Even seeds have whole replays, and odd ones partial replays.
+func newGenerator(seed uint64) *generator {
+	random := rand.New(rand.NewPCG(seed, 0))
+	g := &generator{
+		tills: newTills(random), history: history{hasWholeReplays: seed%2 == 0, hasDailyCloses: random.IntN(4) == 0},
+		faults: allFaults, faultRate: pickOne(random, 0, 0.02, 0.02, 0.05, 0.05, 0.05, 0.12, 0.12),
+		laneOutageRate: pickOne(random, 0, 0.02, 0.08), disconnectRate: pickOne(random, 0, 0.04),
+		settleRate: pickOne(random, 0, 0, 0, 0.03), maxReceiptCount: pickOne(random, 4, 10, 10, 24),
+		tillClockLead: pickOne(random, 0, 0, 0, 4*time.Minute),
+	}
+	if !g.hasWholeReplays {
+		g.replayRate, g.clearRate = pickOne(random, 0.05, 0.2), pickOne(random, 0, 0, 0.03)
+	}
+	return g
+}
+
+func (g *generator) pickDuration(limit time.Duration) time.Duration {
+	return time.Duration(1+g.random.Int64N(int64(limit/time.Minute))) * time.Minute
+}
+
+func (g *generator) addStep(added step) {
+	added.time, added.seed = g.now, g.random.Uint64()
+	g.steps = append(g.steps, added)
+}
+
+// generateUntil extends the history to end. Faults and outages begin only in the first faultDayCount days.
+func (g *generator) generateUntil(end time.Duration) history {
+	for g.now < end {
+		interval := g.pickDuration(pickOne(g.random, time.Hour, maxStepInterval, maxStepInterval, maxStepInterval))
+		g.now += interval
+		g.addUpload(min(interval, 40*time.Minute))
+		if getDay(g.now) < faultDayCount {
+			g.addFaults()
+		}
+		g.addOperatorSteps()
+	}
+	return g.history
+}
+
+// addUpload adds the transactions of the last period, and uploads those of the connected lanes.
+func (g *generator) addUpload(period time.Duration) {
+	receiptCount := 1 + g.random.IntN(g.maxReceiptCount)
+	for index := range receiptCount {
+		age := (period * time.Duration(receiptCount-1-index) / time.Duration(receiptCount)).Truncate(time.Second)
+		lane := &g.lanes[index%laneCount]
+		latestArrival := g.now
+		if lane.reconnectTime > g.now {
+			latestArrival = lane.reconnectTime + maxStepInterval
+		}
+		if g.malformedRate+g.conflictRate > 0 {
+			latestArrival += maxStepInterval
+		}
+		lane.queue = append(lane.queue, g.generateReceipt(g.now+g.tillClockLead-age, latestArrival+g.tillClockLead)...)
+	}
+	var uploaded []*transaction
+	for index := range g.lanes {
+		if lane := &g.lanes[index]; lane.reconnectTime <= g.now {
+			uploaded, lane.queue = slices.Concat(uploaded, lane.queue), nil
+		}
+	}
+	g.addStep(step{action: actionUpload, transactions: uploaded})
+}
+
+func (g *generator) addFaults() {
+	// Lane 0 stays connected, so that the store is never idle, which would force a release.
+	for index := 1; index < laneCount; index++ {
+		if lane := &g.lanes[index]; lane.reconnectTime <= g.now && g.drawEvent(g.laneOutageRate) {
+			lane.reconnectTime = g.now + g.pickDuration(maxOutage)
+		}
+	}
+	if g.drawEvent(g.disconnectRate) {
+		g.addStep(step{action: actionDisconnect, duration: g.pickDuration(maxOutage)})
+	}
+	if g.drawEvent(g.faultRate) {
+		g.addStep(step{action: pickOne(g.random, g.faults...), duration: g.pickDuration(oneDay)})
+		g.hasFault = true
+	}
+	if g.faultRate > 0 && g.drawEvent(0.1) {
+		g.addStep(step{action: actionTakeSnapshot})
+	}
+}
+
+func (g *generator) addOperatorSteps() {
+	today := getDay(g.now)
+	if g.hasFault && g.drawEvent(g.replayRate) {
+		var days daySet
+		for day := today - pickOne(g.random, 0, 1, 3, 8, totalDayCount); day <= today; day++ {
+			if g.drawEvent(0.9) {
+				days |= newDaySet(day, day)
+			}
+		}
+		if g.drawEvent(0.9) {
+			g.addStep(step{action: actionReplay, days: days, share: pickOne(g.random, 0.5, 0.95, 1, 1)})
+		}
+		if g.drawEvent(0.8) {
+			g.addStep(step{action: actionCloseDays, days: days})
+		}
+	}
+	if g.hasFault && g.drawEvent(g.clearRate) {
+		g.addStep(step{action: actionClearGaps, days: newDaySet(today-g.random.IntN(2*windowDays), today)})
+	}
+	if g.drawEvent(g.settleRate) {
+		g.addStep(step{action: actionSettle})
+	}
+}

@@ -1,0 +1,174 @@
+package recovery
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/storesum/storesum/internal/gateway"
+	"github.com/storesum/storesum/internal/gateway/pos"
+)
+
+// operator holds the outstanding tasks of the manual's procedures. They are no steps, so shrinking cannot omit them.
+type operator struct {
+	malformed   []*transaction
+	hasConflict bool
+	// replayTime is when the whole replay is due, or 0.
+	replayTime time.Duration
+	replaySeed uint64
+	// adoptedDays are those up to the last adoption, and unclosedDays those whose control totals are due when they end.
+	adoptedDays, unclosedDays daySet
+	// sentTotals has the last control totals of each day, as JSON.
+	sentTotals map[int]string
+}
+
+type batchOptions struct{ isFirstUpload, isHistory bool }
+
+func (r *runner) sendBatch(transactions []*transaction, options batchOptions) {
+	if len(transactions) == 0 {
+		return
+	}
+	lines := make([]pos.Line, len(transactions))
+	for index, t := range transactions {
+		line := &lines[index]
+		line.Number, line.ID, line.Time = index+1, t.getID(), startTime.Add(t.Time)
+		line.Type, line.OriginalID = t.Type, t.OriginalID
+		if t.IsMalformed && options.isFirstUpload {
+			line.Err, r.malformed = errors.New(`"units" is not an integer`), append(r.malformed, t)
+		} else {
+			line.ShopperID, line.Items = t.Shopper, t.Lines
+		}
+	}
+	report := requireValue(r.gateway.Ingest(lines, options.isHistory))
+	if report.Accepted > 0 && options.isFirstUpload {
+		r.lastAcceptTime = r.now
+	}
+	for _, rejection := range report.Rejected {
+		t := transactions[rejection.Line-1]
+		r.writeTrace("      rejected %s: %s: %.70s", t.Key, rejection.Code, rejection.Message)
+		r.counters["rejected_"+rejection.Code]++
+		r.hasConflict = r.hasConflict || rejection.Code == gateway.CodeConflict
+		r.affectedDays |= newDaySet(getDay(t.Time)-windowDays, getDay(max(r.now, t.Time)))
+	}
+}
+
+func (r *runner) runOperator() {
+	if len(r.malformed) > 0 {
+		r.writeTrace("    %s: the operator corrects %d malformed lines", formatTime(r.now), len(r.malformed))
+		r.sendBatch(r.malformed, batchOptions{})
+		r.malformed = nil
+	}
+	if r.hasWholeReplays && r.replayTime != 0 && r.now >= r.replayTime && !r.awaitsAdoption {
+		r.writeTrace("    %s: the operator replays every day", formatTime(r.now))
+		r.replayDays(newDaySet(0, maxDay), 1, r.replaySeed)
+		r.replayTime, r.unclosedDays = 0, r.unclosedDays|r.adoptedDays
+		r.counters["whole_replays"]++
+	}
+	r.resubmitConflicts()
+	if r.hasDailyCloses && r.sentTotals[getDay(r.now)-1] == "" {
+		r.unclosedDays |= newDaySet(getDay(r.now)-1, getDay(r.now)-1)
+	}
+	if r.hasWholeReplays || r.hasDailyCloses {
+		r.closeDays(r.unclosedDays | r.listOutdatedTotals())
+	}
+	r.syncCentral()
+}
+
+// requireTotals notes that days may be flagged until the tills send their control totals.
+func (r *runner) requireTotals(days daySet) {
+	r.affectedDays |= days
+	r.unclosedDays |= days
+}
+
+// replayDays sends share of the journal of days, one batch a day. seed selects the transactions and their order.
+func (r *runner) replayDays(days daySet, share float64, seed uint64) {
+	batches := make([][]*transaction, maxDay+1)
+	for _, t := range r.journal {
+		// The selection of one transaction does not depend on the others, which shrinking removes.
+		if day := getDay(t.Time); days.contains(day) && float64(xxh3.HashStringSeed(t.Key, seed)) <= share*math.MaxUint64 {
+			batches[day] = append(batches[day], t)
+		}
+	}
+	random, order := rand.New(rand.NewPCG(seed, 1)), days.listDays()
+	isShuffled, syncsEachDay := random.IntN(3) == 0, random.IntN(4) == 0
+	if isShuffled {
+		random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	}
+	r.writeTrace("      shuffled: %t, a release after each day: %t", isShuffled, syncsEachDay)
+	for _, day := range order {
+		if isShuffled {
+			slices.Reverse(batches[day])
+		}
+		isHistory := time.Duration(day)*oneDay < r.now-window
+		r.sendBatch(batches[day], batchOptions{isHistory: isHistory})
+		if syncsEachDay && len(batches[day]) > 0 {
+			requireValue(r.gateway.SetManualClock(startTime.Add(r.now)))
+			r.syncCentral()
+		}
+	}
+}
+
+// resubmitConflicts records each conflict as another transaction. That can turn a waiting void into a conflict.
+func (r *runner) resubmitConflicts() {
+	for hasProgress := r.hasConflict; hasProgress; {
+		var sequences []int64
+		for _, entry := range requireValue(r.gateway.ListRejected()) {
+			if entry.Code == gateway.CodeConflict {
+				sequences = append(sequences, entry.Sequence)
+			}
+		}
+		if len(sequences) == 0 {
+			return
+		}
+		options := gateway.ResubmitOptions{Sequences: sequences, IsHistory: true, IDSuffix: "-b"}
+		report := requireValue(r.gateway.Resubmit(options))
+		r.writeTrace("    %s: the operator resubmits the conflicts: %+v", formatTime(r.now), report)
+		hasProgress = report.Accepted+report.Duplicates > 0
+	}
+}
+
+// formatTotals returns the body of a day close, from tills that count each void of a sale as a refund.
+func (r *runner) formatTotals(day int) string {
+	expected := &r.getOracle(len(r.journal))[day]
+	return fmt.Sprintf(`{"sales_cents":%d,"refund_cents":%d,"footfall":%d,"transaction_count":%d}`,
+		expected.sales.cents, expected.refundsPaid.cents, expected.sales.footfall, expected.transactionCount)
+}
+
+// listOutdatedTotals returns the days that an upload has changed since their control totals were sent.
+func (r *runner) listOutdatedTotals() (days daySet) {
+	for day, sent := range r.sentTotals {
+		if sent != r.formatTotals(day) {
+			days |= newDaySet(day, day)
+		}
+	}
+	return days
+}
+
+// closeDays sends the control totals of those of days that have ended.
+func (r *runner) closeDays(days daySet) {
+	days &= newDaySet(0, getDay(r.now)-1)
+	r.unclosedDays &^= days
+	for _, day := range days.listDays() {
+		var totals gateway.ControlTotals
+		r.sentTotals[day] = r.formatTotals(day)
+		requireNoError(json.Unmarshal([]byte(r.sentTotals[day]), &totals))
+		result := requireValue(r.gateway.CloseDay(toDate(day), totals, gateway.CloseOptions{IsCallerLocal: true}))
+		if result.HasMismatch {
+			r.writeTrace("      the totals of day %d differ by %v", day, result.Differences)
+			if r.awaitsAdoption || r.adoptedDays.contains(day) {
+				r.affectedDays |= newDaySet(day, day)
+			}
+		}
+		r.journalLengths = []int{len(r.journal)}
+		r.syncCentral()
+	}
+	if days != 0 {
+		r.writeTrace("    %s: the tills have closed days %v", formatTime(r.now), days)
+	}
+}

@@ -1,0 +1,73 @@
+package recovery
+
+import (
+	"flag"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/sourcegraph/conc/iter"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first history")
+	seedCount = flag.Int("seed-count", 100, "the number of histories; -short runs a fifth of them")
+	shrinks   = flag.Bool("shrink", false, "shrink each failing history, and print its steps and versions")
+	traces    = flag.Bool("print-history", false, "print the steps and versions of each failing history")
+)
+
+// maxReportedCount is how many failures of one property are printed.
+const maxReportedCount = 4
+
+func listSeeds() []uint64 {
+	seeds := make([]uint64, *seedCount)
+	for index := range seeds {
+		seeds[index] = *firstSeed + uint64(index)
+	}
+	if testing.Short() {
+		return seeds[:(len(seeds)+4)/5]
+	}
+	return seeds
+}
+
+func TestRandomHistoriesKeepEveryProperty(t *testing.T) {
+	var mutex sync.Mutex
+	seeds, counters := listSeeds(), map[string]int{}
+	results := iter.Map(seeds, func(seed *uint64) error {
+		r := newRunner(newGenerator(*seed).generateUntil(totalDayCount*oneDay), nil)
+		err := r.runHistory()
+		mutex.Lock()
+		defer mutex.Unlock()
+		for name, count := range r.counters {
+			counters[name] += count
+		}
+		return err
+	})
+	failedSeeds := map[string][]uint64{}
+	for index, err := range results {
+		if property := getProperty(err); err != nil {
+			failedSeeds[property] = append(failedSeeds[property], seeds[index])
+			if len(failedSeeds[property]) <= maxReportedCount {
+				reportFailure(t, seeds[index], err)
+			}
+		}
+	}
+	for _, property := range slices.Sorted(maps.Keys(failedSeeds)) {
+		failed := failedSeeds[property]
+		t.Errorf("%d of %d seeds violate %s, first %v", len(failed), len(seeds), property, failed[:min(len(failed), 20)])
+	}
+	t.Logf("%d histories: %v", len(seeds), counters)
+}
+
+func reportFailure(t *testing.T, seed uint64, err error) {
+	h := newGenerator(seed).generateUntil(totalDayCount * oneDay)
+	if *shrinks {
+		h = shrinkHistory(h, getProperty(err))
+	}
+	if *shrinks || *traces {
+		t.Logf("seed %d: whole replays: %t, daily closes: %t", seed, h.hasWholeReplays, h.hasDailyCloses)
+		err = newRunner(h, t.Output()).runHistory()
+	}
+	t.Errorf("seed %d: %v", seed, err)
+}
