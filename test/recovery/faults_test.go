@@ -33,6 +33,8 @@ func (r *runner) injectFault(s step, random *rand.Rand) {
 		isInjected = true
 	case faultEmptyCentral, faultOldCentral:
 		isInjected = r.failCentral(s.action, random)
+	case faultBothTiers:
+		isInjected = r.failBothTiers(s, random)
 	default:
 		isInjected = r.failDisk(s, random)
 	}
@@ -57,6 +59,18 @@ func (r *runner) failCentral(fault action, random *rand.Rand) (isInjected bool) 
 	return true
 }
 
+func (r *runner) failBothTiers(s step, random *rand.Rand) (isInjected bool) {
+	centralFault := pickOne(random, faultEmptyCentral, faultOldCentral)
+	s.action = pickOne(random, faultEmptyDisk, faultOldDisk, faultLogDamage, faultCheckpointDamage, faultRebuild)
+	r.writeTrace("    %s and %s", centralFault, s.action)
+	if !r.failCentral(centralFault, random) || !r.failDisk(s, random) {
+		return false
+	}
+	// The difference from a lost version is a documented disclosure. The snapshots may be of the lost branch.
+	r.affectedDays, r.isPrivacyExempt, r.snapshots = r.affectedDays|newDaySet(0, getDay(r.now)), true, nil
+	return true
+}
+
 // failDisk restarts the gateway on a faulty disk. It skips a loss that the central state cannot reveal, since the
 // gateway's input is then that of a first start or of a restart.
 func (r *runner) failDisk(s step, random *rand.Rand) (isInjected bool) {
@@ -72,8 +86,6 @@ func (r *runner) failDisk(s step, random *rand.Rand) (isInjected bool) {
 		isInjected = r.damageFile(files, "log1-", random)
 	case faultCheckpointDamage:
 		isInjected = r.damageFile(files, "checkpoint", random)
-	case faultDayFileDamage:
-		isInjected = r.damageFile(files, "cells-", random)
 	default:
 		isInjected = true
 	}

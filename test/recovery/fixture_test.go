@@ -35,7 +35,7 @@ func writeFixture(seed uint64) {
 	// A clearing is permanent. So is the earlier release's cancellation by a later day's void, which the oracle rejects.
 	g.faultRate, g.clearRate, g.hasLaterDayVoids = pickOne(g.random, 0.001, 0.04), 0, false
 	g.generateUntil(2*oneDay + g.pickDuration(8*oneDay))
-	fault := pickOne(g.random, faultEmptyDisk, faultOldDisk, faultLogDamage, faultRebuild, faultDayFileDamage)
+	fault := pickOne(g.random, faultEmptyDisk, faultOldDisk, faultLogDamage, faultRebuild, faultCheckpointDamage)
 	g.addStep(step{action: fault})
 	g.hasFault, g.replayRate = true, pickOne(g.random, 0, 0.4)
 	r := newRunner(g.generateUntil(g.now+g.pickDuration(2*oneDay)), nil)
@@ -75,7 +75,7 @@ func continueFixture(t *testing.T, path string) {
 	r.latest, r.startCount, r.lastAcceptTime = readVersion(r.central.state), 1000, r.now
 	r.writeTrace("%s: %s", formatTime(r.now), r.latest.formatCoverage())
 	// The directory may have an unsent settle and an unresolved conflict.
-	r.affectedDays, r.hasForcedRelease, r.hasConflict = newDaySet(0, getDay(r.now)), true, true
+	r.affectedDays, r.isPrivacyExempt, r.hasConflict = newDaySet(0, getDay(r.now)), true, true
 	r.awaitsAdoption, r.replayTime, r.replaySeed = true, r.now, uint64(len(saved.Journal))
 	r.startGateway(saved.Files, false)
 	r.runSteps()

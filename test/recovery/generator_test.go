@@ -17,8 +17,7 @@ const (
 
 var allFaults = []action{
 	faultEmptyDisk, faultEmptyDisk, faultEmptyDisk, faultOldDisk, faultOldDisk, faultOldDisk, faultLogDamage,
-	faultLogDamage, faultRebuild, faultCheckpointDamage, faultDayFileDamage, faultPowerLoss, faultEmptyCentral,
-	faultOldCentral,
+	faultLogDamage, faultRebuild, faultCheckpointDamage, faultPowerLoss, faultEmptyCentral, faultOldCentral,
 }
 
 // lane is a till that queues its transactions until reconnectTime.
@@ -38,8 +37,9 @@ type generator struct {
 
 	maxReceiptCount int
 	// tillClockLead is how far the tills' clocks are ahead of the gateway's.
-	tillClockLead time.Duration
-	hasFault      bool
+	tillClockLead    time.Duration
+	maxDisconnection time.Duration
+	hasFault         bool
 }
 
 // newGenerator chooses the parameters of a history. Even seeds have whole replays, and odd ones partial replays.
@@ -50,9 +50,14 @@ func newGenerator(seed uint64) *generator {
 		faults: allFaults, faultRate: pickOne(random, 0, 0.02, 0.02, 0.05, 0.05, 0.05, 0.12, 0.12),
 		laneOutageRate: pickOne(random, 0, 0.02, 0.08), disconnectRate: pickOne(random, 0, 0.04),
 		settleRate: pickOne(random, 0, 0, 0, 0.03), maxReceiptCount: pickOne(random, 4, 10, 10, 24),
-		tillClockLead: pickOne(random, 0, 0, 0, 4*time.Minute),
+		tillClockLead: pickOne(random, 0, 0, 0, 4*time.Minute), maxDisconnection: maxOutage,
 	}
-	if !g.hasWholeReplays {
+	g.hasCountsOnly = random.IntN(4) == 0 && !*writesFixtures
+	if random.IntN(5) == 0 && !*writesFixtures {
+		g.faults = slices.Concat(allFaults, slices.Repeat([]action{faultBothTiers}, 4))
+	}
+	if !g.hasWholeReplays { // These can leave a flag that no replay ends.
+		g.maxDisconnection, g.voidsOldReturns = pickOne(random, maxOutage, 2*window), true
 		g.replayRate, g.clearRate = pickOne(random, 0.05, 0.2), pickOne(random, 0, 0, 0.03)
 	}
 	return g
@@ -113,7 +118,7 @@ func (g *generator) addFaults() {
 		}
 	}
 	if g.drawEvent(g.disconnectRate) {
-		g.addStep(step{action: actionDisconnect, duration: g.pickDuration(maxOutage)})
+		g.addStep(step{action: actionDisconnect, duration: g.pickDuration(g.maxDisconnection)})
 	}
 	if g.drawEvent(g.faultRate) {
 		g.addStep(step{action: pickOne(g.random, g.faults...), duration: g.pickDuration(oneDay)})

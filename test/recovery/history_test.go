@@ -106,10 +106,11 @@ const (
 	faultOldDisk          action = "old_disk"
 	faultLogDamage        action = "log_damage"
 	faultCheckpointDamage action = "checkpoint_damage"
-	faultDayFileDamage    action = "day_file_damage"
 	faultRebuild          action = "rebuild"
 	faultEmptyCentral     action = "empty_central"
 	faultOldCentral       action = "old_central"
+	// faultBothTiers is a central loss with a disk fault before the next sync.
+	faultBothTiers action = "both_tiers"
 )
 
 // step is one event. Any subsequence of a history's steps, or of a step's transactions, is a valid history too.
@@ -150,4 +151,6 @@ type history struct {
 	hasWholeReplays bool
 	// hasDailyCloses makes the tills send the control totals of each day once it has ended.
 	hasDailyCloses bool
+	// hasCountsOnly leaves the amounts out of the control totals.
+	hasCountsOnly bool
 }

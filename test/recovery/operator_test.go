@@ -136,6 +136,9 @@ func (r *runner) resubmitConflicts() {
 // formatTotals returns the body of a day close, from tills that count each void of a sale as a refund.
 func (r *runner) formatTotals(day int) string {
 	expected := &r.getOracle(len(r.journal))[day]
+	if r.hasCountsOnly {
+		return fmt.Sprintf(`{"transaction_count":%d}`, expected.transactionCount)
+	}
 	return fmt.Sprintf(`{"sales_cents":%d,"refund_cents":%d,"footfall":%d,"transaction_count":%d}`,
 		expected.sales.cents, expected.refundsPaid.cents, expected.sales.footfall, expected.transactionCount)
 }

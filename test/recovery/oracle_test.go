@@ -104,11 +104,11 @@ func (o *oracle) addVoid(original, void *transaction, isEarliest bool, returnedL
 	}
 }
 
-// addRefunds books lines on the day of sale or, if sale is nil, on that of payment.
+// addRefunds books lines on the day of sale or, if sale is nil or before the window, on that of payment.
 func (o *oracle) addRefunds(sale, payment *transaction, isSuperseded bool, lines ...pos.Item) {
 	paidDay := getDay(payment.Time)
 	saleDay := paidDay
-	if sale != nil {
+	if sale != nil && payment.Time-sale.Time <= window {
 		saleDay = getDay(sale.Time)
 	}
 	for _, line := range lines {

@@ -66,7 +66,8 @@ func reportFailure(t *testing.T, seed uint64, err error) {
 		h = shrinkHistory(h, getProperty(err))
 	}
 	if *shrinks || *traces {
-		t.Logf("seed %d: whole replays: %t, daily closes: %t", seed, h.hasWholeReplays, h.hasDailyCloses)
+		t.Logf("seed %d: whole replays: %t, daily closes: %t, counts only: %t",
+			seed, h.hasWholeReplays, h.hasDailyCloses, h.hasCountsOnly)
 		err = newRunner(h, t.Output()).runHistory()
 	}
 	t.Errorf("seed %d: %v", seed, err)

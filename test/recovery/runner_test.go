@@ -98,9 +98,9 @@ type runner struct {
 	affectedDays daySet
 	// awaitsAdoption is set from a disk fault until the next sync.
 	awaitsAdoption bool
-	// hasForcedRelease exempts the next sync from the privacy check.
-	hasForcedRelease bool
-	lastAcceptTime   time.Duration
+	// isPrivacyExempt is set if the next sync may have a forced release, or follows a lost version.
+	isPrivacyExempt bool
+	lastAcceptTime  time.Duration
 
 	counters map[string]int
 	trace    io.Writer // Nil for no trace.
@@ -170,7 +170,7 @@ func (r *runner) runStep(s step, random *rand.Rand) {
 func (r *runner) advanceClock(end time.Duration) {
 	for r.now < end {
 		r.now = min(end, r.now+maxStepInterval)
-		r.hasForcedRelease = r.hasForcedRelease || r.now > r.lastAcceptTime+idleTimeout
+		r.isPrivacyExempt = r.isPrivacyExempt || r.now > r.lastAcceptTime+idleTimeout
 		requireValue(r.gateway.SetManualClock(startTime.Add(r.now)))
 		r.journalLengths = []int{len(r.journal)}
 		r.syncCentral()
@@ -191,7 +191,7 @@ func (r *runner) uploadTransactions(transactions []*transaction) {
 
 func (r *runner) settleStore() {
 	requireValue(r.gateway.Settle())
-	r.hasForcedRelease, r.journalLengths = true, []int{len(r.journal)}
+	r.isPrivacyExempt, r.journalLengths = true, []int{len(r.journal)}
 }
 
 // syncCentral runs the sync protocol until it is idle, unless the store is disconnected, and checks each new version.
@@ -205,7 +205,7 @@ func (r *runner) syncCentral() {
 	for range maxRequestCount {
 		request := requireValue(r.protocol.PollRequest())
 		if request == nil {
-			r.hasForcedRelease = r.now > r.lastAcceptTime+idleTimeout
+			r.isPrivacyExempt = r.now > r.lastAcceptTime+idleTimeout
 			return
 		}
 		previous := r.central.state.Summary
@@ -230,7 +230,7 @@ func (r *runner) getOracle(journalLength int) *oracle {
 func (r *runner) checkVersion(current *version) {
 	previous := r.latest
 	r.latest = current
-	if r.trace != nil && current.formatChanges(previous) != "" {
+	if r.trace != nil && len(r.journal) > 0 && current.formatChanges(previous) != "" {
 		r.writeTrace("        %s, version %d: %s", formatTime(r.now), current.summary.Version,
 			current.formatChanges(previous))
 	}
@@ -245,7 +245,7 @@ func (r *runner) checkVersion(current *version) {
 		}
 	}
 	requireNoError(cmp.Or(totalsError, checkSums(current), checkFlags(current, r.affectedDays)))
-	if !r.hasForcedRelease && current.summary.Digest != previous.summary.GetDigest() {
+	if !r.isPrivacyExempt && current.summary.Digest != previous.summary.GetDigest() {
 		requireNoError(checkPrivacy(previous, current, r.journal, r.adoptedDays))
 	}
 	r.counters["versions"]++

@@ -33,6 +33,8 @@ type tills struct {
 
 	maxLineCount, shopperCount int
 	hasLaterDayVoids           bool
+	// voidsOldReturns allows the void of a return whose sale has left the window.
+	voidsOldReturns bool
 }
 
 func newTills(random *rand.Rand) *tills {
@@ -47,16 +49,8 @@ func newTills(random *rand.Rand) *tills {
 
 func (g *tills) drawEvent(rate float64) bool { return g.random.Float64() < rate }
 
-// pickOriginal returns a recent receipt, or nil if that one's saleTime is not after minSaleTime.
-func (g *tills) pickOriginal(minSaleTime time.Duration) *receipt {
-	if len(g.receipts) == 0 {
-		return nil
-	}
-	age := g.random.IntN(min(len(g.receipts), pickOne(g.random, 3, 15, 60, 250)))
-	if original := g.receipts[len(g.receipts)-1-age]; original.saleTime > minSaleTime {
-		return original
-	}
-	return nil
+func (g *tills) pickRecentReceipt() *receipt {
+	return g.receipts[len(g.receipts)-1-g.random.IntN(min(len(g.receipts), pickOne(g.random, 3, 15, 60, 250)))]
 }
 
 func (g *tills) addReceipt(kind pos.Type, now time.Duration, original *receipt) *receipt {
@@ -126,10 +120,15 @@ func (g *tills) addConflict(now time.Duration, first *receipt) *receipt {
 }
 
 // generateReceipt returns one transaction, or the two parts of an exchange. The gateway gets them by latestArrival. No
-// link is to a sale that has left the window by then, since its effect would depend on when raw data is deleted.
+// linked original has left the window by then, since the effect would depend on when its raw data is deleted.
 func (g *tills) generateReceipt(now, latestArrival time.Duration) []*transaction {
-	original := g.pickOriginal(latestArrival - window)
-	isReturnable := original != nil && len(original.returnableLines) > 0
+	if len(g.receipts) == 0 {
+		return []*transaction{g.addBasket(pos.Sale, now).transaction}
+	}
+	original, windowStart := g.pickRecentReceipt(), latestArrival-window
+	isRetained := original.saleTime > windowStart ||
+		g.voidsOldReturns && original.Type == pos.Return && original.Time > windowStart
+	isReturnable := len(original.returnableLines) > 0 && (isRetained || now-original.Time > window)
 	switch {
 	case g.drawEvent(g.returnRate / 8):
 		added := g.addBasket(pos.Return, now)
@@ -146,7 +145,7 @@ func (g *tills) generateReceipt(now, latestArrival time.Duration) []*transaction
 			slices.Reverse(parts)
 		}
 		return parts
-	case original == nil:
+	case !isRetained:
 	case original.isVoidable && g.drawEvent(0.3) && (g.hasLaterDayVoids || getDay(original.Time) == getDay(now)):
 		return []*transaction{g.addVoid(now, original).transaction}
 	case original.Type == pos.Sale && !original.isReferenced && !original.IsMalformed && g.drawEvent(g.conflictRate):
