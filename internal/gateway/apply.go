@@ -18,11 +18,19 @@ func (e *engine) applyRecord(r *record) error {
 	e.state.LatestTime = max(e.state.LatestTime, r.time)
 	e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.time)
 	e.countActivity(r)
-	e.addLateDay(r)
 	e.countLateBuyer(r)
-	isHeld := len(r.Lines) > 0 && e.state.Quarantine != nil && e.holdIfSuspect(r, sale)
-	if len(r.Lines) > 0 && !isHeld {
+	switch {
+	case len(r.Lines) == 0:
+	case e.belongsInBalance(r, sale):
+		e.addToBalance(r, sale)
+	default:
 		e.addToFold(r, sale)
+	}
+	if r.kind == kindVoid && sale != nil && sale.Day < r.Day {
+		e.state.Recovery.AddVoid(r.Day, sale.Day)
+	}
+	if len(r.Lines) > 0 && r.time < e.draft.releasedThrough {
+		e.lateDays.add(r.Day, r.Day)
 	}
 	e.addToTotals(e.state.Received, r)
 	return nil
@@ -30,7 +38,7 @@ func (e *engine) applyRecord(r *record) error {
 
 func (e *engine) addToFold(r, sale *record) {
 	counted := r.Transaction
-	counted.IsTotalOnly = e.state.Quarantine.isTotalOnly(r)
+	counted.IsTotalOnly = e.state.Recovery.Exposure.contains(r) || e.cells.IsExpired(r.Day)
 	counted.Shopper = e.shoppers.selectCounted(r.Shopper, e.catalog.Privacy.DistinctAnonymous)
 	switch {
 	case r.kind == kindSale:
@@ -50,7 +58,6 @@ func (e *engine) addToFold(r, sale *record) {
 	effect := r.getEffect()
 	e.state.Recorded.Add(&effect)
 	if r.time < e.draft.releasedThrough {
-		e.lateDays.add(r.Day, r.Day)
 		e.backlogCount, e.backlogDay = e.backlogCount+1, r.Day
 	}
 }

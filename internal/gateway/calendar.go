@@ -10,7 +10,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/wire"
@@ -25,7 +24,7 @@ func (e *engine) listOutdatedCalendarDays() error {
 		return err
 	}
 	var days daySet
-	err = scanRecords(e.log, txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *record) error {
+	err = e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *record) error {
 		if r.isDerived() || r.kind == kindReturnVoid || len(r.Lines) == 0 { // The first two have another record's day.
 			return nil
 		}
@@ -51,14 +50,4 @@ func (e *engine) listPossiblyOutdatedDays() daySet {
 	days := e.listCaveatDays(wire.Caveat_OUTDATED_CALENDAR)
 	days.addAll(e.draft.gaps[wire.Gap_OUTDATED_CALENDAR])
 	return days
-}
-
-// joinOutdatedDays joins days, whose adopted cells have other days and hours than a replay of their transactions.
-func (q *quarantine) joinOutdatedDays(days daySet) {
-	for day := range days.iterateDays {
-		q.Slots[day] = allSlots
-		if days.contains(day - 1) {
-			q.joinPostedDays([]cell.DayRange{{First: day - 1, Last: day}})
-		}
-	}
 }

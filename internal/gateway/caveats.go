@@ -33,10 +33,6 @@ type caveatState struct {
 	RetiredProducts []cell.Product `json:"retired_products,omitempty"`
 	// FirstUnconfirmed is the log position from which an aggregator may have had a newer catalog than the gateway.
 	FirstUnconfirmed txlog.Position `json:"first_unconfirmed,omitempty"`
-	// LostReturnDays may have lost refunds of earlier days' sales.
-	LostReturnDays daySet `json:"lost_return_days,omitempty"`
-	// LostSaleDays may have had sales that this disk lacks. Unlike the gaps, it tells a cleared loss from other clearings.
-	LostSaleDays daySet `json:"lost_sale_days,omitempty"`
 	// UnverifiedDays are not exact until their control totals agree.
 	UnverifiedDays daySet `json:"unverified_days,omitempty"`
 }
@@ -156,13 +152,7 @@ func (e *engine) listCaveatDays(kind wire.Caveat_Kind) (days daySet) {
 func (e *engine) adoptCaveats(base *wire.Summary) {
 	var added []caveatDays
 	for _, caveat := range base.Caveats {
-		if caveat.Kind == wire.Caveat_LOST_RETURNS { // It follows from the gaps, and ends with them.
-			e.state.LostReturnDays.addAll(daySet{crdt.ToDayRange(caveat)})
-			e.state.LostSaleDays.addAll(daySet{crdt.ToDayRange(caveat)}) // It is a summary's only mark of a cleared loss.
-			continue
-		}
-		if caveat.Kind == wire.Caveat_UNVERIFIED {
-			e.state.UnverifiedDays.addAll(daySet{crdt.ToDayRange(caveat)})
+		if isFlagCaveat(caveat.Kind) { // The ledger takes it over, and evidence ends it.
 			continue
 		}
 		key := privacy.Caveat{
@@ -176,15 +166,12 @@ func (e *engine) adoptCaveats(base *wire.Summary) {
 
 // refreshCaveats sets the draft's caveats.
 func (e *engine) refreshCaveats() error {
-	e.recordWindow()
 	if err := e.markOutdatedDays(); err != nil {
 		return err
 	}
-	e.refreshLostSaleDays()
 	e.draft.caveats = nil
 	temporary := slices.Concat(
-		convertCaveats(e.buffer.ListOpenCaveats()), e.listUnlinkedCaveats(), e.listLostReturnCaveats(),
-		e.refreshUnverifiedCaveats())
+		convertCaveats(e.buffer.ListOpenCaveats()), e.listRecoveryCaveats(), e.refreshUnverifiedCaveats())
 	for _, entry := range e.state.Caveats.join(temporary...) {
 		for _, days := range entry.Days {
 			e.draft.caveats = append(e.draft.caveats, &wire.Caveat{
@@ -195,42 +182,4 @@ func (e *engine) refreshCaveats() error {
 		}
 	}
 	return nil
-}
-
-// refreshLostSaleDays sets LostSaleDays. Control totals end a loss, and a clearing does not.
-func (e *engine) refreshLostSaleDays() {
-	unclearedDays := slices.Clone(e.state.LostSaleDays)
-	unclearedDays.removeAll(e.draft.gaps[wire.Gap_CLEARED])
-	days := slices.Clone(e.state.LostSaleDays)
-	days.removeAll(unclearedDays)
-	for _, reason := range []wire.Gap_Reason{wire.Gap_GATEWAY_REPLACED, wire.Gap_DAMAGED_LOG, wire.Gap_SECOND_GATEWAY} {
-		days.addAll(e.draft.gaps[reason])
-	}
-	if !slices.Equal(days, e.state.LostSaleDays) {
-		e.state.LostSaleDays, e.needsCheckpoint = days, true
-	}
-}
-
-// listUnlinkedCaveats returns the caveats of the returns whose sales this disk may have lost. A replay of those sales
-// links the returns, and ends the caveats.
-func (e *engine) listUnlinkedCaveats() (entries []caveatDays) {
-	var heldTotals dailyTotals
-	if held := e.state.Quarantine; held != nil {
-		entries, heldTotals = e.listAwaitingVoidCaveats(held), held.Held
-	}
-	for day, totals := range e.state.Received {
-		if totals.UnlinkedCount <= heldTotals[day].UnlinkedCount {
-			continue
-		}
-		saleDays := slices.Clone(e.state.LostSaleDays)
-		saleDays.remove(0, e.getFirstSaleDay(day)-1)
-		saleDays.addAll(e.listAdoptedOnlyDays(day))
-		if len(saleDays) == 0 || saleDays[0].First > day {
-			continue
-		}
-		caveat := privacy.Caveat{Kind: wire.Caveat_UNLINKED_RETURNS, IsUnconditional: true}
-		days := daySet{{First: saleDays[0].First, Last: day}} // A sum over the whole range is exact.
-		entries = append(entries, caveatDays{caveat, days})
-	}
-	return entries
 }

@@ -23,7 +23,9 @@ type ControlTotals struct {
 }
 
 // canVerify reports whether agreement with c shows that a day is whole.
-func (c ControlTotals) canVerify() bool { return c.SalesCents != nil && c.RefundCents != nil }
+func (c ControlTotals) canVerify() bool {
+	return c.TransactionCount != nil || c.SalesCents != nil && c.RefundCents != nil
+}
 
 // findDifferences returns, for each field that differs, the control total minus the sum of the day's transactions. A
 // till cannot know how the gateway booked a void, so the result is for the way of counting voids with the fewest
@@ -101,7 +103,7 @@ func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals, options CloseOpti
 			e.state.ExplainedDays.add(day, day)
 		}
 		err := e.runRelease(privacy.RunOptions{CloseDay: &day})
-		result.Differences = e.findControlDifferences(day)
+		result.Differences = e.findControlDifferences(day, e.countWaitingVoids()[day])
 		return err
 	})
 	result.HasMismatch, result.DifferingFields = result.Differences != nil, slices.Sorted(maps.Keys(result.Differences))
@@ -133,26 +135,31 @@ func (e *engine) prepareClose(day cell.Day, totals ControlTotals, isCallerLocal 
 	return nil
 }
 
+// findControlDifferences compares the control totals of day with this disk's own transactions. The tills' count may
+// include the waitingVoidCount voids of the day that lack only their originals.
+func (e *engine) findControlDifferences(day cell.Day, waitingVoidCount int64) map[string]int64 {
+	totals, received := e.state.ControlTotals[day], e.state.Received[day]
+	if count := totals.TransactionCount; count != nil && *count == received.TransactionCount+waitingVoidCount {
+		received.TransactionCount = *count
+	}
+	return totals.findDifferences(received)
+}
+
 // checkControlTotals lists the days whose control totals differ now, and no others, and finds the verified days. Totals
 // that agree are kept, since a later transaction can change their day.
 func (e *engine) checkControlTotals() {
 	var verified daySet
+	waitingVoidCounts := e.countWaitingVoids()
 	mismatched := &e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH]
 	for day, totals := range e.state.ControlTotals {
-		if e.findControlDifferences(day) != nil {
+		if e.findControlDifferences(day, waitingVoidCounts[day]) != nil {
 			mismatched.add(day, day)
 			continue
 		}
 		mismatched.remove(day, day)
-		if totals.canVerify() {
+		if totals.canVerify() && e.state.Recovery.IsProven(day) {
 			verified.add(day, day)
 		}
-	}
-	if held := e.state.Quarantine; held != nil {
-		held.removeUnreconciled(&verified)
-		awaitedDays := e.listAwaitedReplayDays(held)
-		verified.removeAll(awaitedDays)
-		e.draft.gaps[held.Reason].addAll(awaitedDays)
 	}
 	if !slices.Equal(verified, e.state.VerifiedDays) {
 		e.state.VerifiedDays, e.needsCheckpoint = verified, true

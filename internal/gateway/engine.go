@@ -82,6 +82,7 @@ type draft struct {
 	releasedThrough   int64
 	recordedThrough   int64
 	recordingSince    int64
+	revisableSince    cell.Day
 	adoptedConflict   *wire.Conflict
 	overdueDays       *wire.DayRange
 	withholding       daySet
@@ -98,7 +99,7 @@ func newDraft(summary *wire.Summary) draft {
 		releasedThrough: summary.ReleasedThrough, recordedThrough: summary.RecordedThrough,
 		recordingSince: summary.RecordingSince, adoptedConflict: summary.AdoptedConflict, overdueDays: summary.OverdueDays,
 		hasPendingReturns: summary.HasPendingReturns, postedLate: summary.PostedLate, reservedHours: summary.ReservedHours,
-		caveats: summary.Caveats,
+		caveats: summary.Caveats, revisableSince: cell.Day(summary.RevisableSince),
 	}
 	d.addWithholding(summary.Withholding)
 	d.addGaps(summary.Gaps)
@@ -148,7 +149,7 @@ func (e *engine) buildSummary() *wire.Summary {
 		ReleasedThrough: e.draft.releasedThrough, RecordedThrough: e.draft.recordedThrough,
 		RecordingSince: e.draft.recordingSince, AdoptedConflict: e.draft.adoptedConflict, OverdueDays: e.draft.overdueDays,
 		HasPendingReturns: e.draft.hasPendingReturns, PostedLate: e.draft.postedLate, ReservedHours: e.draft.reservedHours,
-		Caveats: e.draft.caveats,
+		Caveats: e.draft.caveats, RevisableSince: int32(e.draft.revisableSince),
 	}
 	e.draft.withholding.coalesceRanges(crdt.MaxSummaryRanges)
 	summary.Withholding, summary.SilentClosures = encodeRanges(e.draft.withholding), encodeRanges(e.draft.silentClosures)

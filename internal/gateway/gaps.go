@@ -26,6 +26,12 @@ var lossReasons = []wire.Gap_Reason{
 	wire.Gap_GATEWAY_REPLACED, wire.Gap_DAMAGED_LOG, wire.Gap_SECOND_GATEWAY, wire.Gap_WRONG_CLOCK,
 }
 
+func (e *engine) hasLossGap(day cell.Day) bool {
+	return slices.ContainsFunc(lossReasons, func(reason wire.Gap_Reason) bool {
+		return e.draft.gaps[reason].contains(day)
+	})
+}
+
 // coverageState is the part of a checkpoint that tells which days are whole.
 type coverageState struct {
 	// EarliestTime is the earliest transaction time, in Unix seconds, or 0.
@@ -41,9 +47,7 @@ type coverageState struct {
 	// AdoptedSilentDays were silent in an adopted version. They stay listed until they are explained, because the
 	// adopted cells may lack the usual hours with which later transactions would be compared.
 	AdoptedSilentDays daySet `json:"adopted_silent_days,omitempty"`
-	// Windows outlasts a rebuild, as do the losses that it bounds.
-	Windows windowHistory `json:"windows,omitzero"`
-	// Received sums every transaction that this disk has saved, quarantined or not.
+	// Received sums the log, and what has been deleted from it since the last adoption.
 	Received      dailyTotals                `json:"received,omitempty"`
 	ControlTotals map[cell.Day]ControlTotals `json:"control_totals,omitempty"`
 	// VerifiedDays had control totals of sales and refunds that agreed at the last run.
@@ -55,8 +59,6 @@ type coverageState struct {
 	LateBuyers lateBuyers `json:"late_buyers,omitempty"`
 	// CopiedDays may lack transactions because the directory is a copy of a running gateway's, until the next claim.
 	CopiedDays daySet `json:"copied_days,omitempty"`
-	// lateFile is saved in a file of its own, between checkpoints.
-	lateFile lateDaysFile
 }
 
 // refreshCoverage updates the parts of the summary that say which days are whole. It follows each run of the fold, so
@@ -185,12 +187,8 @@ func (e *engine) adoptCoverage(base *wire.Summary) error {
 func (g *Gateway) ReportSecondGateway(conflict *wire.Conflict) error {
 	_, err := g.updateState(func(e *engine) error {
 		if !proto.Equal(conflict, e.draft.adoptedConflict) {
-			days := daySet{crdt.ToDayRange(conflict)}
-			e.draft.gaps[wire.Gap_SECOND_GATEWAY].addAll(days)
-			e.discardControlTotals(days)
-			e.addLostReturnDays(days, e.summary)
 			e.draft.adoptedConflict = proto.CloneOf(conflict)
-			return e.refreshCaveats()
+			return e.markPossiblyLost(daySet{crdt.ToDayRange(conflict)}, wire.Gap_SECOND_GATEWAY)
 		}
 		return nil
 	})

@@ -61,11 +61,7 @@ func (e *engine) ingestBatches(group []*batch) error {
 		return refusal.New(refusal.Overloaded, "the gateway is at its limit of %d unreleased transactions or %d bytes "+
 			"of log; see GET /v1/status, or POST /v1/settle", maxPendingCount, maxLogBytes)
 	}
-	return e.recordBatches(group, e.clock.readTime())
-}
-
-// recordBatches is ingestBatches without the limits on pending transactions and log size.
-func (e *engine) recordBatches(group []*batch, reading clockReading) error {
+	reading := e.clock.readTime()
 	hasHistory := false
 	var linkedIDs []string
 	for _, member := range group {
@@ -84,7 +80,7 @@ func (e *engine) recordBatches(group []*batch, reading clockReading) error {
 	}
 	e.listLateUploads()
 	e.flushRejections()
-	return e.saveLateDays()
+	return nil
 }
 
 // ingestBatch records member and the voids that waited for it, and returns the ids for updateLinks.

@@ -91,7 +91,7 @@ func (e *engine) findRecords(isMatch func(*record) bool, keys ...uint64) (matche
 		if err != nil {
 			return nil, err
 		}
-		if isMatch(candidate) && !candidate.isOrphaned(e.log) {
+		if isMatch(candidate) && !candidate.isOrphaned(e.log, e.state.Recovery.LogStart) {
 			matches = append(matches, candidate)
 		}
 	}
@@ -106,7 +106,7 @@ func (e *engine) findFirstRecord(key uint64, isMatch func(*record) bool) (*recor
 		if err != nil {
 			return nil, err
 		}
-		if isMatch(candidate) && !candidate.isOrphaned(e.log) {
+		if isMatch(candidate) && !candidate.isOrphaned(e.log, e.state.Recovery.LogStart) {
 			return candidate, nil
 		}
 	}
@@ -181,7 +181,7 @@ func (g *Gateway) ListTransactions(days []cell.Day, cursor int64) (TransactionPa
 		if cursor > e.state.Log.Start && !e.log.HasRecord(cursor) {
 			return refusal.New(refusal.Invalid, "cursor %d is not the next_cursor of a page", cursor)
 		}
-		return scanRecords(e.log, positions, func(r *record) error {
+		return e.scanRecords(positions, func(r *record) error {
 			recordCount++
 			if recordCount > pageRecordCount {
 				page.NextCursor = int64(r.Sequence) - 1

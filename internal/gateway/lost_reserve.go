@@ -1,7 +1,7 @@
 package gateway
 
-// The quarantine's excess has no shoppers, so it cannot leave alone. But a version that lists a reserved hour has k
-// buyers of that hour in no cell, and the excess of a whole replay has all of them.
+// A correction has no shoppers, so it cannot leave alone. But a version that lists a reserved hour has k buyers of that
+// hour in no cell, and the correction from a whole log has all of them.
 
 import (
 	"maps"
@@ -15,42 +15,45 @@ import (
 // lostReserve is a part of an open day that the adopted version held back.
 type lostReserve struct {
 	Slot cell.Slot `json:"slot"`
-	// AdoptedCents is the day's sales in the adopted cells.
-	AdoptedCents int64 `json:"adopted_cents"`
+	// IsCorrected is set once a correction of the day's sales has become pending.
+	IsCorrected bool `json:"is_corrected,omitempty"`
 }
 
-// findLostReserves returns, by day, the reserves of base whose whole hour held quarantines.
-func (e *engine) findLostReserves(held *quarantine, base *wire.Summary) map[cell.Day]lostReserve {
+// findLostReserves returns, by day, the reserves of base whose whole hours belong in the balance.
+func (e *engine) findLostReserves(base *wire.Summary) map[cell.Day]lostReserve {
 	reserves := map[cell.Day]lostReserve{}
 	for _, hourStart := range base.ReservedHours {
 		day, slot := e.store.Calendar.GetSlot(time.Unix(hourStart, 0))
-		_, hourEnd := e.store.Calendar.GetSlotBounds(day, slot)
-		if held.Slots[day]&(1<<slot) != 0 && hourEnd.Unix()-1 <= held.Horizon {
-			reserves[day] = lostReserve{slot, held.Counted[day].Sales[cell.SalesCents]}
+		if _, hourEnd := e.store.Calendar.GetSlotBounds(day, slot); hourEnd.Unix()-1 <= e.state.Recovery.Horizon {
+			reserves[day] = lostReserve{Slot: slot}
 		}
 	}
 	return reserves
 }
 
-// discardReserve follows void, a quarantined cancellation, which may take a buyer out of a reserve. sale may be nil.
-func (q *quarantine) discardReserve(void, sale *record) {
-	if sale == nil || sale.Slot == q.Reserves[void.saleDay].Slot {
-		delete(q.Reserves, void.saleDay)
+// discardReserve follows void, a cancellation in the balance, which may take a buyer out of a reserve. sale may be nil.
+func (c *recovery) discardReserve(void, sale *record) {
+	if sale == nil || sale.Slot == c.Reserves[void.saleDay].Slot {
+		delete(c.Reserves, void.saleDay)
 	}
 }
 
-// listReplayedReserves returns the days whose pending excess includes their whole reserve: control totals show a whole
-// replay, and nothing of the excess has left yet.
-func (e *engine) listReplayedReserves(held *quarantine) []cell.Day {
+// addToReserve precedes a correction of the sales of day. If an earlier one has left, it took a part of the reserve.
+func (e *engine) addToReserve(day cell.Day) {
+	reserves := e.state.Recovery.Reserves
+	if reserve, found := reserves[day]; reserve.IsCorrected && !e.buffer.HasSalesCorrection(day) {
+		delete(reserves, day)
+	} else if found {
+		reserves[day] = lostReserve{Slot: reserve.Slot, IsCorrected: true}
+	}
+}
+
+// listReplayedReserves returns the days whose pending correction includes their whole reserve.
+func (e *engine) listReplayedReserves() []cell.Day {
 	if e.catalog.Privacy.EarlierMinShoppers != 0 { // The reserve may be of a lower threshold.
 		return nil
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(held.Reserves)), func(day cell.Day) bool {
-		days, totals := held.getJoinedDays(day), e.state.ControlTotals[day]
-		if days.First < days.Last || !totals.canVerify() || totals.findDifferences(e.state.Received[day]) != nil {
-			return true
-		}
-		excessCents := held.Held[day].Sales[cell.SalesCents] - held.Reserves[day].AdoptedCents
-		return excessCents <= 0 || excessCents != e.buffer.SumAdjustedCents(day)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.state.Recovery.Reserves)), func(day cell.Day) bool {
+		return !e.state.Recovery.IsProven(day) || !e.buffer.HasSalesCorrection(day)
 	})
 }

@@ -52,7 +52,7 @@ func (e *engine) markOutdatedDays() error {
 		isUnknown := func(line basket.Line) bool { return line.Category == e.index.UnknownCategory }
 		end := e.log.GetEnd()
 		positions := txlog.Range{Start: min(max(e.state.FirstUnconfirmed, e.state.Log.Start), end), End: end}
-		err := scanRecords(e.log, positions, func(r *record) error {
+		err := e.scanRecords(positions, func(r *record) error {
 			if slices.ContainsFunc(r.Lines, isUnknown) {
 				days.add(r.Day, r.Day)
 			}

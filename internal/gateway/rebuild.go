@@ -8,8 +8,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/encoding"
-	"github.com/storesum/storesum/internal/gateway/basket"
-	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -35,82 +33,20 @@ func (s *session) forgetVersions(damage error) {
 	s.clock.resetStartTime()
 }
 
-// droppedCells describes the days that one recovery has dropped. Its zero value stands for none.
-type droppedCells struct {
-	days daySet
-	// unbookedRefunds is the refunds by sale date minus those by return date, before the days were dropped.
-	unbookedRefunds basket.Amount
-	// pendingRefunds has the checkpoint's unreleased lines of linked returns and voids, by record.Sequence.
-	pendingRefunds map[uint64][]basket.Line
-	// logEnd and quarantine are the checkpoint's. quarantine may be nil.
-	logEnd     txlog.Position
-	quarantine *quarantine
-}
-
-// listUnreleasedLines returns the lines of r, a linked return or void, that are known to be in no cell.
-func (d *droppedCells) listUnreleasedLines(r *record) []basket.Line {
-	isAfterCheckpoint := len(d.days) > 0 && txlog.Position(r.Sequence) > d.logEnd
-	if isAfterCheckpoint && (d.quarantine == nil || d.quarantine.isOfIntactDay(r) || !d.quarantine.canContain(r)) {
-		return r.Lines
-	}
-	return d.pendingRefunds[r.Sequence]
-}
-
-// reapplyRecord is applyRecord for a restore. The quarantine's excess has no sale day, so the lines of a quarantined
-// refund that are known to be unreleased are folded, and counted so that they are no excess.
-func (e *engine) reapplyRecord(r *record, dropped *droppedCells) error {
-	held := e.state.Quarantine
-	previousCount := held.HeldCount
-	if err := e.applyRecord(r); err != nil {
-		return err
-	}
-	if held.HeldCount == previousCount || r.kind != kindReturn && r.kind != kindVoid {
-		return nil
-	}
-	unreleased := *r
-	unreleased.Lines = dropped.listUnreleasedLines(r)
-	if len(unreleased.Lines) == 0 {
-		return nil
-	}
-	sale, err := e.readSale(r)
-	if err == nil && sale != nil {
-		e.addToFold(&unreleased, sale)
-		held.Counted.add(r.Day, dayTotals{Paid: unreleased.sumLines()})
-		held.countRefunds(sale.Day, unreleased.sumLines())
-	}
-	return err
-}
-
 // dropDamagedDays keeps the intact days, which may be the last copy, and disowns every version so that the next claim
 // fetches the others. Those are gaps until then. The caller records the log again.
-func (e *engine) dropDamagedDays() (dropped droppedCells, err error) {
+func (e *engine) dropDamagedDays() (dropped daySet, err error) {
 	if e.dayFileDamage == nil {
 		return dropped, nil
 	}
 	days, err := e.cells.DropDamagedDays()
 	for _, day := range days {
-		dropped.days.add(day, day)
+		dropped.add(day, day)
 	}
-	dropped.unbookedRefunds, dropped.pendingRefunds = e.buffer.SumUnbookedRefunds(), e.buffer.ListLinkedRefunds()
-	dropped.logEnd, dropped.quarantine = e.state.Log.End, e.state.Quarantine
-	e.state.DroppedDays.addAll(dropped.days)
+	e.state.DroppedDays.addAll(dropped)
 	e.state.FirstUnsent, e.state.AdoptedVersion, e.state.Writers, e.state.IsRefolded = 1, 0, nil, true
 	e.forgetVersions(e.dayFileDamage)
 	return dropped, err
-}
-
-// countDroppedRefunds counts refunds on the dropped days. refunds is what those days held by return date minus what
-// they held by sale date, so their excess is the refunds that no remaining cell holds. The share of each is unknown.
-func (e *engine) countDroppedRefunds(held *quarantine, dropped daySet, refunds basket.Amount) {
-	days := cell.DayRange{First: dropped[0].First, Last: dropped[len(dropped)-1].Last}
-	if days.First < days.Last {
-		held.JoinedDays.add(days.First+1, days.Last)
-	}
-	held.LastRefundDay = max(held.LastRefundDay, held.getJoinedDays(days.Last).Last)
-	if !refunds.IsZero() {
-		held.Counted.add(days.Last, dayTotals{Paid: refunds})
-		e.buffer.AddAdoptedRefund(days, refunds)
-	}
 }
 
 // keepUnsentDays returns central without the deletion of the days that a partial version has yet to bring, since a
@@ -123,7 +59,7 @@ func (e *engine) keepUnsentDays(central *wire.Delta) *wire.Delta {
 		return central
 	}
 	unsentDays := newDraft(central.Summary).withholding
-	unsentDays.remove(e.getFirstSaleDay(e.getDay(central.Summary.RecordedThrough)), cell.MaxDay)
+	unsentDays.remove(e.getFirstRevisableDay(central.Summary.RecordedThrough), cell.MaxDay)
 	kept := &wire.Delta{Summary: &wire.Summary{Digest: central.Summary.Digest}, Blocks: slices.Clone(central.Blocks)}
 	for _, info := range e.cells.ListDays() {
 		index := slices.IndexFunc(kept.Blocks, func(block *wire.Block) bool { return cell.Day(block.Day) == info.Day })
@@ -196,12 +132,7 @@ func (s *session) discardDerivedFiles() error {
 		rebuilt.Version, rebuilt.Log, rebuilt.ShopperKey = saved.state.Version, saved.state.Log, saved.state.ShopperKey
 		rebuilt.Deleted, rebuilt.DeletedThrough = saved.state.Deleted, saved.state.DeletedThrough
 		rebuilt.coverageState, rebuilt.Epoch = saved.state.coverageState, saved.state.Epoch
-		if held := saved.state.Quarantine; held != nil && len(held.VoidDays)+len(held.AwaitedRefunds.Days) > 0 {
-			// The log does not show which voids followed a restore, or which refunds it lost. The salvage replaces the rest
-			// of the quarantine.
-			rebuilt.Quarantine = &quarantine{dependencyState: dependencyState{VoidDays: held.VoidDays}}
-			rebuilt.Quarantine.AwaitedRefunds = held.AwaitedRefunds
-		}
+		rebuilt.Recovery = saved.state.Recovery
 	case !errors.Is(err, encoding.ErrDamaged):
 		return err
 	default:

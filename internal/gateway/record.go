@@ -171,14 +171,15 @@ func (r *record) getMagnitude() int64 {
 	return magnitude
 }
 
-// isOrphaned reports whether log damage has left r without a record that it needs, so that it must have no effect. An
-// undo needs its target. The undo and the copy that relink a return are adjacent, and need each other while the target
-// counts.
-func (r *record) isOrphaned(log *txlog.Log) bool {
+// isOrphaned reports whether r lacks a record that it needs, so that it must have no effect. Log damage loses records,
+// and an adoption forgets those before adoptedStart. An undo needs its target. The undo and the copy that relink a
+// return are adjacent, and need each other while the target counts.
+func (r *record) isOrphaned(log *txlog.Log, adoptedStart txlog.Position) bool {
 	if r.targetSequence == 0 {
 		return false
 	}
-	isTargetLost := log.IsLost(txlog.Position(r.targetSequence) - 1)
+	target := txlog.Position(r.targetSequence) - 1
+	isTargetLost := target < adoptedStart || log.IsLost(target)
 	if r.isCopy {
 		return !isTargetLost && log.IsLost(txlog.Position(r.Sequence)-2)
 	}
@@ -186,13 +187,17 @@ func (r *record) isOrphaned(log *txlog.Log) bool {
 }
 
 // scanRecords visits the transactions in positions that are not orphaned. The record is valid only during the call.
-func scanRecords(log *txlog.Log, positions txlog.Range, visit func(*record) error) error {
+func (e *engine) scanRecords(positions txlog.Range, visit func(*record) error) error {
+	return scanLog(e.log, e.state.Recovery.LogStart, positions, visit)
+}
+
+func scanLog(log *txlog.Log, adoptedStart txlog.Position, positions txlog.Range, visit func(*record) error) error {
 	var current record
 	return log.Scan(positions, func(position txlog.Position, payload []byte) error {
 		if kind := recordKind(payload[0]); kind == kindProgress || kind == kindRejections {
 			return nil
 		}
-		if err := current.decode(position, payload); err != nil || current.isOrphaned(log) {
+		if err := current.decode(position, payload); err != nil || current.isOrphaned(log, adoptedStart) {
 			return err
 		}
 		return visit(&current)

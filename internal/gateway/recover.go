@@ -113,10 +113,13 @@ func (e *engine) recoverState() error {
 		}
 	}
 	needsSalvage := len(newlyLost) > 0 || e.state.IsRebuilding || e.dayFileDamage != nil
-	if needsSalvage {
+	switch {
+	case needsSalvage:
 		err = e.salvageLog(newlyLost, dropped)
-	} else {
-		err = scanRecords(e.log, txlog.Range{Start: e.state.Log.End, End: math.MaxInt64}, e.applyRecord)
+	case e.state.Quarantine != nil:
+		err = e.adoptCells(adoption{base: e.summary})
+	default:
+		err = e.scanRecords(txlog.Range{Start: e.state.Log.End, End: math.MaxInt64}, e.applyRecord)
 	}
 	if err == nil {
 		err = e.listOutdatedCalendarDays()
@@ -239,16 +242,15 @@ func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 
 // salvageLog continues after committed records were lost. A lost transaction was either released, and a replay must
 // not count it again, or pending, and only a replay can recover it. That is the situation of a restored disk.
-func (e *engine) salvageLog(lost []txlog.Range, dropped droppedCells) error {
+func (e *engine) salvageLog(lost []txlog.Range, dropped daySet) error {
 	var suspectDays daySet
 	hasLostRecords := len(lost) > 0
 	if hasLostRecords {
 		e.logger.Error("the log is damaged; intact transactions are kept, and the days that may lack some are "+
 			"listed as gaps", "lost_ranges", lost)
-		var err error
-		suspectDays, err = e.listUnreleasedDaysOfLog()
-		if err != nil {
-			return err
+		suspectDays = e.draft.listUnreleasedDays()
+		for _, day := range e.buffer.ListPendingDays() {
+			suspectDays.add(day, day)
 		}
 	}
 	previousDay := e.getDay(e.clock.now.Unix())
@@ -258,7 +260,7 @@ func (e *engine) salvageLog(lost []txlog.Range, dropped droppedCells) error {
 	}
 	// Transactions arrive roughly in time order, so a lost one is most likely dated between its neighbors.
 	hasPrevious := false
-	err := scanRecords(e.log, txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(next *record) error {
+	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(next *record) error {
 		for ; len(lost) > 0 && lost[0].Start < int64(next.Sequence); lost = lost[1:] {
 			if !hasPrevious {
 				previousDay = next.Day
@@ -275,12 +277,12 @@ func (e *engine) salvageLog(lost []txlog.Range, dropped droppedCells) error {
 		suspectDays.add(min(previousDay, today), max(previousDay, today))
 	}
 	e.keepLoggedGaps()
-	awaitsRestore := e.state.IsRebuilding || len(dropped.days) > 0
+	awaitsRestore := e.state.IsRebuilding || len(dropped) > 0
 	e.state.IsRebuilding = false
-	suspectDays.addAll(dropped.days)
-	e.discardControlTotals(suspectDays)
+	suspectDays.addAll(dropped)
+	e.state.Quarantine = nil // The loss voids what an earlier release knew to be intact.
 	earlierGaps := slices.Clone(e.draft.gaps[wire.Gap_DAMAGED_LOG])
-	err = e.restoreFromCells(e.summary, wire.Gap_DAMAGED_LOG, suspectDays, dropped)
+	err = e.adoptCells(adoption{e.summary, suspectDays, wire.Gap_DAMAGED_LOG})
 	if hasLostRecords { // The other copy of a lost record may have been an unacked cell of a dropped day.
 		e.state.DroppedGaps = nil
 	} else if awaitsRestore {
@@ -289,17 +291,4 @@ func (e *engine) salvageLog(lost []txlog.Range, dropped droppedCells) error {
 		e.state.DroppedGaps.addAll(addedGaps)
 	}
 	return err
-}
-
-// listUnreleasedDaysOfLog returns the ended days of which the log had, or may have had, an unreleased transaction.
-func (e *engine) listUnreleasedDaysOfLog() (daySet, error) {
-	days, err := e.readLateDays()
-	days.addAll(e.draft.listUnreleasedDays())
-	for _, day := range e.buffer.ListPendingDays(math.MaxInt64) {
-		days.add(day, day)
-	}
-	if held := e.state.Quarantine; held != nil {
-		days.addAll(held.ChangedDays)
-	}
-	return days, err
 }

@@ -30,13 +30,6 @@ func (e *engine) findRejectedOriginals() error {
 
 func (e *RejectedEntry) lacksOriginalDay() bool { return e.OriginalID != "" && e.OriginalDay == 0 }
 
-// mayVoidAdoptedOriginal reports whether entry is a void in the correction window whose original this disk has neither
-// saved nor rejected.
-func (l *rejectedList) mayVoidAdoptedOriginal(entry *RejectedEntry) bool {
-	return entry.lacksOriginalDay() && (entry.isVoid() || entry.IsMalformedVoid) && entry.Code != CodeTooOld &&
-		len(l.sequencesByID[entry.OriginalID]) == 0
-}
-
 // addOriginalDays adds to gapDays the original's day of each entry whose own day it has. The control totals of the
 // original's day do not count the refund, so only those of the entry's day can end that gap.
 func (l *rejectedList) addOriginalDays(gapDays *daySet) {

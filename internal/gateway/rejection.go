@@ -31,8 +31,6 @@ type Rejection struct {
 
 	// isDeletedHistory marks history of a day whose raw data is gone, and lacksOriginal a void of an unknown id.
 	isDeletedHistory, lacksOriginal bool
-	// hasRefund marks a void of an unknown id whose own lines would otherwise count.
-	hasRefund bool
 	// originalDay is the day of the transaction that a rejected void may mean, or 0.
 	originalDay cell.Day
 	// voidedID names the transaction to which the void of a conflict was applied. originalDay is then that void's day.
@@ -49,7 +47,7 @@ func newRejection(code, format string, arguments ...any) *Rejection {
 // day of its arrival is a gap too, unless it is history. resubmitted is the entry that the line comes from, or nil.
 func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arrival, resubmitted *RejectedEntry) {
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
-	entry.HidesNoAmount = rejected.lacksOriginal && !rejected.hasRefund
+	entry.HidesNoAmount = rejected.lacksOriginal
 	entry.OriginalID = getUnknownOriginalID(line, rejected)
 	if line.ID == "" && line.Type == pos.Void {
 		entry.VoidedID = line.OriginalID
@@ -107,47 +105,7 @@ func (e *engine) listRejectedDays() {
 	days.removeAll(e.listReconciledDays())
 	e.rejected.addOriginalDays(&days)
 	days.addAll(e.rejected.listVoidDays())
-	days.addAll(e.listAwaitedDays(func(*RejectedEntry) bool { return true }))
-	days.addAll(e.listCandidateDays(e.state.Quarantine.listUnadoptedVoidDays()))
 	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
-}
-
-// listAwaitedDays returns the days that the selected rejected voids would change if their originals were in adopted
-// cells.
-func (e *engine) listAwaitedDays(isSelected func(*RejectedEntry) bool) daySet {
-	if e.state.Quarantine == nil {
-		return nil
-	}
-	var voidDays daySet
-	for index := range e.rejected.Entries {
-		switch entry := &e.rejected.Entries[index]; {
-		case entry.isWaitingVoid() && isSelected(entry):
-			day := e.getDay(entry.Transaction.Time.Unix())
-			voidDays.add(day, day)
-		case e.rejected.mayVoidAdoptedOriginal(entry) && isSelected(entry):
-			voidDays.add(entry.Day, entry.Day)
-		}
-	}
-	return e.listCandidateDays(voidDays)
-}
-
-// listUnreplayedDays returns the days of listAdoptedOnlyDays that are not cleared.
-func (e *engine) listUnreplayedDays(lastDay cell.Day) daySet {
-	days := e.listAdoptedOnlyDays(lastDay)
-	days.removeAll(e.draft.gaps[wire.Gap_CLEARED])
-	return days
-}
-
-// listAdoptedOnlyDays returns the days of the window up to lastDay whose adopted cells hold transactions that this disk
-// lacks.
-func (e *engine) listAdoptedOnlyDays(lastDay cell.Day) (days daySet) {
-	held := e.state.Quarantine
-	for day := lastDay - cell.Day(e.catalog.CorrectionWindowDays); held != nil && day <= lastDay; day++ {
-		if !held.IntactDays.contains(day) && held.computeExcess(held.getJoinedDays(day)) != (cell.Values{}) {
-			days.add(day, day)
-		}
-	}
-	return days
 }
 
 // evictRejections evicts the entries that were rejected before windowStart. One that a slow clock rejected stays while
@@ -158,9 +116,12 @@ func (e *engine) evictRejections(windowStart time.Time) {
 		isAwaited := entry.isWaitingVoid() && !entry.Transaction.Time.Add(clockTolerance).Before(windowStart)
 		return entry.RejectedAt.Before(windowStart) && !window.Contains(entry.OtherDay) && !isAwaited
 	}
-	awaitedDays := e.listAwaitedDays(isExpired)
-	e.rejected.addEvictedDays(awaitedDays)
-	e.rejected.addUnverifiedDays(awaitedDays)
+	for index := range e.rejected.Entries {
+		if entry := &e.rejected.Entries[index]; entry.isWaitingVoid() && isExpired(entry) {
+			day := e.getDay(entry.Transaction.Time.Unix())
+			e.state.Recovery.AddVoid(day, day-cell.Day(e.catalog.CorrectionWindowDays)) // Its day stays dependent.
+		}
+	}
 	e.rejected.evictEntries(isExpired)
 }
 

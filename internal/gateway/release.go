@@ -57,10 +57,7 @@ func (e *engine) readRunTime() clockReading {
 func (e *engine) runRelease(options privacy.RunOptions) error {
 	reading := e.readRunTime()
 	options.Now = reading.now
-	e.reconcileQuarantine()
-	if err := e.resubmitUnknownVoids(reading); err != nil {
-		return err
-	}
+	e.reconcileBalance(options)
 	through, err := e.foldPending(options)
 	if err != nil {
 		return err
@@ -73,6 +70,9 @@ func (e *engine) runRelease(options privacy.RunOptions) error {
 	status := e.buffer.GetStatus(time.Unix(e.draft.releasedThrough, 0))
 	e.draft.withholding, e.draft.hasPendingReturns, e.draft.postedLate = nil, status.HasPendingReturns, status.PostedLate
 	e.draft.reservedHours = status.ReservedHours
+	// Raw data is deleted a day at a time, so a refund can still be linked to a sale of the day before the window.
+	e.draft.revisableSince = min(max(e.getFirstRevisableDay(e.draft.releasedThrough)-1, 0),
+		e.buffer.GetEarliestPendingDay())
 	for _, day := range status.WithheldDays {
 		e.draft.withholding.add(day, day)
 	}

@@ -32,7 +32,7 @@ func (g *Gateway) AddRestartGap() error {
 			return nil
 		}
 		// The lost disk has accepted transactions of the whole correction window.
-		first := max(e.getFirstAcceptedDay(backupTime), e.getDay(e.draft.recordingSince))
+		first := max(e.getFirstRevisableDay(backupTime), e.getDay(e.draft.recordingSince))
 		days := daySet{{First: first, Last: max(first, e.getDay(e.clock.getStartTime().Unix()))}}
 		return e.listPossiblyLostDays(days, "the aggregators have lost data, and cannot show that this disk is no backup")
 	})
@@ -41,10 +41,7 @@ func (g *Gateway) AddRestartGap() error {
 
 // listPossiblyLostDays makes gaps of days, which another disk may have changed. cause is for the log.
 func (e *engine) listPossiblyLostDays(days daySet, cause string) error {
-	e.draft.gaps[wire.Gap_GATEWAY_REPLACED].addAll(days)
-	e.discardControlTotals(days)
-	e.addLostReturnDays(days, e.summary)
 	e.logger.Warn(cause+"; for the days listed as gaps, send the tills' control totals, and replay the journals of "+
 		"those that differ", "days", days)
-	return e.refreshCaveats()
+	return e.markPossiblyLost(days, wire.Gap_GATEWAY_REPLACED)
 }

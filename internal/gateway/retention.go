@@ -20,9 +20,9 @@ type segmentSummary struct {
 
 func (e *engine) summarizeSegment(positions txlog.Range) (*segmentSummary, error) {
 	summary := &segmentSummary{positions: positions, totals: dailyTotals{}}
-	log := e.log.CopyForScan()
+	log, adoptedStart := e.log.CopyForScan(), e.state.Recovery.LogStart
 	return summary, e.runUnlocked(nil, func() error {
-		return scanRecords(log, positions, func(r *record) error {
+		return scanLog(log, adoptedStart, positions, func(r *record) error {
 			e.addToTotals(summary.totals, r)
 			summary.lastDay, summary.latestTime = max(summary.lastDay, r.Day), max(summary.latestTime, r.time)
 			summary.latestActivity = max(summary.latestActivity, r.time, r.ReceivedAt.Unix())
@@ -36,6 +36,9 @@ func (e *engine) summarizeSegment(positions txlog.Range) (*segmentSummary, error
 // The files are removed after the checkpoint that records this.
 func (e *engine) deleteExpired(windowStart time.Time) error {
 	e.buffer.Prune(e.getDay(windowStart.Unix()))
+	if e.clock.now.Unix() < e.state.Recovery.RetainUntil {
+		return nil
+	}
 	e.evictRejections(windowStart)
 	start := e.state.Log.Start
 	for _, end := range e.log.ListSegmentStarts() {
@@ -56,7 +59,6 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 			oldest.lastDay >= min(e.buffer.GetEarliestPendingDay(), e.findFirstUnackedDay()) {
 			break
 		}
-		e.persistUnlinkedCaveats(oldest.totals)
 		if e.state.Deleted == nil {
 			e.state.Deleted = dailyTotals{}
 		}
@@ -74,24 +76,6 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 		_ = e.directory.Remove(damagedCheckpointName) // It has shopper hashes. Usually it does not exist.
 	}
 	return nil
-}
-
-// persistUnlinkedCaveats saves each UNLINKED_RETURNS caveat that a replay would end without correcting the link, since
-// deleted has the day of the refund or of a void's original. A lost sale's day accepts no replay once it is deleted.
-func (e *engine) persistUnlinkedCaveats(deleted dailyTotals) {
-	persistCaveat := func(entry caveatDays, day cell.Day) {
-		if _, isDeleted := deleted[day]; isDeleted {
-			e.state.Caveats = e.state.Caveats.join(entry)
-		}
-	}
-	for _, entry := range e.listUnlinkedCaveats() {
-		persistCaveat(entry, entry.Days[len(entry.Days)-1].Last)
-	}
-	if held := e.state.Quarantine; held != nil {
-		for _, entry := range e.listAwaitingVoidCaveats(held) {
-			persistCaveat(entry, entry.Days[0].First)
-		}
-	}
 }
 
 // findFirstUnackedDay returns the first date of a transaction that an unacked cell can hold, or a day past cell.MaxDay.

@@ -64,7 +64,7 @@ func (e *engine) listReturns(sale *record, saleVoid *voidState) (returns []*reco
 	for _, r := range slices.Backward(records) {
 		isOutdated := isListed[r.id]
 		isListed[r.id] = true
-		if isOutdated || e.isSaleDeleted(r) || r.saleSequence == 0 && precedesSale(r, sale) {
+		if isOutdated || e.isSaleDeleted(r) && r.saleDay != sale.Day || r.saleSequence == 0 && precedesSale(r, sale) {
 			continue
 		}
 		void, err := e.findVoid(r)

@@ -155,7 +155,7 @@ func (e *engine) generateShopperKey() ([]byte, error) {
 			usedTags[entry.Transaction.Shopper&keyTagMask] = true
 		}
 	}
-	err := scanRecords(e.log, txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *record) error {
+	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *record) error {
 		usedTags[r.Shopper&keyTagMask] = true
 		return nil
 	})

@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
-const stateVersion = 7
+const stateVersion = 8
 
 // checkpointState is the part of a checkpoint that the transactions after it bring up to date.
 type checkpointState struct {
@@ -39,6 +39,7 @@ type checkpointState struct {
 	DeletedThrough int64       `json:"deleted_through,omitempty"`
 	// Digests has the digest of each version from the acked one on, as one entry per change.
 	Digests    []versionDigest `json:"digests,omitempty"`
+	Recovery   recovery        `json:"recovery,omitzero"`
 	Quarantine *quarantine     `json:"quarantine,omitempty"`
 	// CalendarDigest is that of the last calendar and time zone rules against which the log was checked.
 	CalendarDigest uint64 `json:"calendar_digest,omitempty"`
@@ -80,6 +81,7 @@ func (e *engine) upgradeState() error {
 			return err
 		}
 	}
+	e.upgradeRecovery()
 	e.state.Version, e.needsCheckpoint = stateVersion, true
 	return nil
 }
@@ -87,7 +89,7 @@ func (e *engine) upgradeState() error {
 // upgradeTransactionCounts adds the counts that the daily totals before version 7 lack.
 func (e *engine) upgradeTransactionCounts() error {
 	retained := dailyTotals{}
-	err := scanRecords(e.log, e.state.Log, func(r *record) error {
+	err := e.scanRecords(e.state.Log, func(r *record) error {
 		e.addToTotals(retained, r)
 		return nil
 	})
@@ -111,23 +113,21 @@ func (e *engine) upgradeToVersion4() error {
 		return err
 	}
 	if e.state.Version <= 2 {
-		if err := e.upgradeVersion2(); err != nil {
-			return err
-		}
+		return e.upgradeVersion2()
 	}
-	return e.upgradeQuarantine()
+	return nil
 }
 
 // upgradeLaterVoids adds the sums that the daily totals of versions 2 and 3 lack.
 func (e *engine) upgradeLaterVoids() error {
-	return scanRecords(e.log, e.state.Log, func(r *record) error {
+	return e.scanRecords(e.state.Log, func(r *record) error {
 		e.addLaterVoid(e.state.Received, r)
 		return nil
 	})
 }
 
 func (e *engine) upgradeVersion2() error {
-	err := scanRecords(e.log, e.state.Log, func(r *record) error {
+	err := e.scanRecords(e.state.Log, func(r *record) error {
 		e.countActivity(r)
 		return nil
 	})
@@ -149,24 +149,9 @@ func (e *engine) upgradeVersion1() error {
 	}
 	e.flushRejections()
 	maps.Copy(e.state.Received, e.state.Deleted)
-	return scanRecords(e.log, e.state.Log, func(r *record) error {
+	return e.scanRecords(e.state.Log, func(r *record) error {
 		e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.time)
 		e.addToTotals(e.state.Received, r)
 		return nil
-	})
-}
-
-// upgradeQuarantine adds the margins, which no version before 4 has.
-func (e *engine) upgradeQuarantine() error {
-	held := e.state.Quarantine
-	if held == nil {
-		return nil
-	}
-	return scanRecords(e.log, e.state.Log, func(r *record) error {
-		sale, err := e.readSale(r)
-		if len(r.Lines) > 0 && held.canContain(r) && (r.kind != kindCancellation || sale == nil || held.canContain(sale)) {
-			held.addMargins(r, sale)
-		}
-		return err
 	})
 }

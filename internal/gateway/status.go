@@ -29,7 +29,7 @@ type Status struct {
 	// Unverified holds the days that are not exact for lack of control totals.
 	Unverified    []cell.DayRange `json:"unverified"`
 	RejectedCount int             `json:"rejected_count"`
-	// QuarantinedCount counts the transactions that were set aside since the last restore.
+	// QuarantinedCount counts the transactions since the last restore that the adopted cells may hold.
 	QuarantinedCount int64    `json:"quarantined_count"`
 	Warnings         []string `json:"warnings"`
 }
@@ -76,9 +76,7 @@ func (g *Gateway) GetStatus() Status {
 	}
 	if e := g.engine; e != nil {
 		status.RejectedCount = len(e.rejected.Entries)
-		if e.state.Quarantine != nil {
-			status.QuarantinedCount = e.state.Quarantine.HeldCount
-		}
+		status.QuarantinedCount = e.state.Recovery.ArrivalCount
 		if e.lacksShopperIDs {
 			status.Warnings = append(status.Warnings, "sales are withheld because too few baskets have a shopper id; "+
 				"send ids, or set privacy.anonymous_baskets to distinct")

@@ -55,26 +55,22 @@ func (e *engine) listSuspectDays(central *wire.Summary) daySet {
 
 // continueFromCentral restores from the version central, whose cells have been adopted.
 func (e *engine) continueFromCentral(central *wire.Summary) error {
-	// A dropped day is whole again, unless central lacks some of it, which the quarantine then finds.
+	// A dropped day is whole again, unless central lacks some of it, which the balance then shows.
 	e.draft.gaps[wire.Gap_DAMAGED_LOG].removeAll(e.state.DroppedGaps)
 	e.state.DroppedDays, e.state.DroppedGaps, e.state.CopiedDays = nil, nil, nil
 	suspectDays := e.listSuspectDays(central)
 	// The totals behind an adopted mismatch are lost, so the agreement of one other field must not end its gap.
 	suspectDays.addAll(newDraft(central).gaps[wire.Gap_CONTROL_TOTAL_MISMATCH])
 	e.draft.addGaps(central.Gaps)
-	e.discardControlTotals(suspectDays)
-	for _, days := range newDraft(central).gaps { // The lost disk had later evidence about these days.
-		e.discardControlTotals(days)
-	}
 	silentDays := newDraft(central).gaps[wire.Gap_NO_TRANSACTIONS]
 	e.state.AdoptedSilentDays.addAll(silentDays)
 	e.state.ExplainedDays.removeAll(silentDays)
 	e.draft.adoptedConflict = central.AdoptedConflict
-	e.adoptRejectedDays(newDraft(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
+	e.rejected.addEvictedDays(newDraft(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
 	e.logger.Warn("this disk is older than the central state; for the days listed as gaps, replay the tills' journals "+
 		"and send their control totals",
 		"central_version", central.Version, "days", suspectDays)
-	err := e.restoreFromCells(central, wire.Gap_GATEWAY_REPLACED, suspectDays, droppedCells{})
+	err := e.adoptCells(adoption{central, suspectDays, wire.Gap_GATEWAY_REPLACED})
 	e.state.Epoch, e.state.AdoptedVersion = central.Epoch, central.Version
 	e.state.Writers = []writerRange{{Last: central.Version}}
 	return err

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/storesum/storesum/internal/gateway/privacy"
 )
 
 // noVoid is the void time of a transaction that is not voided.
@@ -114,8 +116,7 @@ func (e *engine) findOriginal(id string) (*record, error) {
 }
 
 // checkVoid drops the lines of a new void that has an original. Any other is a return of its own lines until its
-// original arrives. It is rejected if it has none, if it may repeat the void of a deleted transaction, or if its
-// original may be in adopted cells and the quarantine would not compare it with them.
+// original arrives. It is rejected if it has none, or if it may repeat the void of a deleted transaction.
 func (e *engine) checkVoid(added *record) error {
 	if err := cmp.Or(e.checkSharedOriginalID(added), e.checkVoidedVoid(added)); err != nil {
 		return err
@@ -133,14 +134,6 @@ func (e *engine) checkVoid(added *record) error {
 	case original != nil && !precedesOriginal(added, original):
 		added.Lines = nil
 		return nil
-	case isReturn && original == nil && len(e.listUnreplayedDays(added.Day)) > 0 &&
-		(e.state.Quarantine.IntactDays.contains(added.Day) || !e.state.Quarantine.canContain(added)):
-		rejected := newRejection(CodeInvalid, "original_id %q of the void is not a recorded sale or return, and may be "+
-			"one from before the gateway's restore; send the journal of its day again, or send the refund as a return "+
-			"with the void's id, which replaces the void",
-			added.originalID)
-		rejected.lacksOriginal, rejected.hasRefund = true, true
-		return rejected
 	case isReturn:
 		return nil
 	case original != nil:
@@ -319,11 +312,19 @@ func (e *engine) buildSaleVoid(saleID string, sale *record, returns []*record, v
 	void.Shopper, void.ReceivedAt, void.Lines = sale.Shopper, now, subtractReturned(sale.Lines, returned)
 	if e.isInWindow(void, sale) {
 		void.linkSale(sale)
-		if len(returned) == 0 {
+		if len(returned) == 0 && e.mayCancel(void, sale) {
 			void.kind = kindCancellation // applyRecord turns it back if the sale has been released.
 		}
 	}
 	return void
+}
+
+// mayCancel reports whether void is dated before the hour of sale closes, on the same day. A replay then decides as the
+// live gateway did, and no day's net sales depend on the decision. Adopted cells hold no void after their horizon.
+func (e *engine) mayCancel(void, sale *record) bool {
+	_, hourEnd := e.store.Calendar.GetSlotBounds(sale.Day, sale.Slot)
+	return void.Day == sale.Day && void.time < hourEnd.Add(privacy.GracePeriod).Unix() &&
+		(e.state.Recovery.mayHold(void) || !e.state.Recovery.mayHold(sale))
 }
 
 // buildUndo returns the record that reverses effect, a refund.

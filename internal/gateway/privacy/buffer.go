@@ -202,28 +202,6 @@ func (b *Buffer) applyArrival(added *arrival) {
 	}
 }
 
-// NegativeParts says which sums of an adjustment may include a negative amount of some category or hour.
-type NegativeParts struct{ InSales, InRefunds bool }
-
-// AddAdjustment records sales, refunds and footfall that belong to days, but to no known shopper, hour or category.
-// They count as a leftover of the last day, and as posted late from each of the others.
-func (b *Buffer) AddAdjustment(days cell.DayRange, values cell.Values, negative NegativeParts) {
-	b.postings.addRange(days)
-	base := entry{hour: hour{days.Last, cell.NoSlot}, isWithheld: true, receivedAt: max(b.lastReceivedAt, b.lastRunAt)}
-	if sold := basket.GetSales(values); !sold.IsZero() || values[cell.Footfall] != 0 {
-		sales := base
-		sales.footfall, sales.lines = values[cell.Footfall], []line{{Amount: sold}}
-		sales.hidesNegativeLine = negative.InSales
-		b.others = append(b.others, sales)
-	}
-	if refunded := basket.GetRefunds(values); !refunded.IsZero() {
-		refunds := base
-		refunds.isReturn, refunds.lines = true, []line{{Amount: refunded}}
-		refunds.hidesNegativeLine = negative.InRefunds
-		b.others = append(b.others, refunds)
-	}
-}
-
 func (b *Buffer) findSale(sequence uint64) (index int, isPending bool) {
 	return slices.BinarySearchFunc(b.sales, sequence, func(e entry, sequence uint64) int {
 		return cmp.Compare(e.sequence, sequence)

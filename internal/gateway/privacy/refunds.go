@@ -133,7 +133,7 @@ func (r *run) releaseInterimBatch(refunds []linkedRefund) {
 }
 
 // routeRefunds sets the keys of the refunds that are ready, and returns apart those that would show a category or an
-// hour. The others stay pending, as unlinked returns if no cell holds their sale.
+// hour. The others stay pending. One whose sale no cell holds is posted to the day of its payment.
 func (r *run) routeRefunds(refunds []linkedRefund) (detailed, totals []linkedRefund) {
 	for _, refund := range refunds {
 		if r.isSalePending(&refund) {
@@ -147,7 +147,10 @@ func (r *run) routeRefunds(refunds []linkedRefund) (detailed, totals []linkedRef
 		}
 		refund.key = key
 		switch {
+		case !found && r.HasSalesCorrection(refund.sold.day):
+			r.holdRefunds(refund)
 		case !found:
+			r.addPosting(refund.sold.day, refund.paid.day, 1)
 			r.others = append(r.others, refund.toUnlinked())
 		case allowsDetail && !r.isCategory(key.Product) && !r.isFinal(key.Day) && !r.isFinal(refund.paid.day):
 			r.holdRefunds(refund) // The breakdown of the sale's day may still give it a category.

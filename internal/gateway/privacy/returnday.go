@@ -46,19 +46,6 @@ func (b *Buffer) AddUnbookedRefund(day cell.Day, refunded basket.Amount) {
 	b.unbookedRefunds[day] = b.unbookedRefunds[day].Add(refunded)
 }
 
-// AddAdoptedRefund is AddUnbookedRefund for refunds that may have been paid on any of days, which become posted late.
-func (b *Buffer) AddAdoptedRefund(days cell.DayRange, refunded basket.Amount) {
-	b.AddUnbookedRefund(b.postings.addRange(days), refunded)
-}
-
-// SumUnbookedRefunds returns the refunds that released cells hold by sale date but not by return date.
-func (b *Buffer) SumUnbookedRefunds() (sum basket.Amount) {
-	for _, refunded := range b.unbookedRefunds {
-		sum = sum.Add(refunded)
-	}
-	return sum
-}
-
 // bookPaidRefunds releases the queued refunds in the view by return date.
 func (r *run) bookPaidRefunds() {
 	for _, paidDay := range slices.Sorted(maps.Keys(r.unbookedRefunds)) {

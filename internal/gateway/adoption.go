@@ -1,0 +1,197 @@
+package gateway
+
+// After an empty disk, an old disk, log damage or a rebuild, the gateway adopts cells whose transactions it may lack.
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/gateway/balance"
+	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// adoption holds the parameters of adoptCells.
+type adoption struct {
+	// base is the version whose cells the engine has.
+	base *wire.Summary
+	// suspectDays probably lack transactions, and become gaps of reason.
+	suspectDays daySet
+	reason      wire.Gap_Reason
+}
+
+// adoptCells continues from the current cells as a gateway that has nothing pending and no evidence, and applies the
+// log again.
+func (e *engine) adoptCells(a adoption) error {
+	previous := e.state.Recovery
+	e.buffer, e.state.Recorded, e.state.Magnitude = privacy.NewBuffer(e.catalog, e.store.Code), e.cells.GetTotals(), 0
+	e.buffer.AddPostedLate(a.base.PostedLate)
+	e.adoptCaveats(a.base)
+	e.draft.gaps[a.reason].addAll(a.suspectDays)
+	e.draft.recordedThrough, e.needsCheckpoint = a.base.RecordedThrough, true
+	e.state.Recovery = recovery{Exposure: previous.Exposure, LogStart: e.state.Log.Start, Archived: e.archiveDeletedDays()}
+	if a.reason == wire.Gap_GATEWAY_REPLACED {
+		e.state.Recovery.Exposure.Days.addAll(e.draft.gaps[a.reason])
+		e.state.Recovery.Exposure.Before = e.clock.getStartTime().Unix()
+	}
+	if err := e.openLedger(a); err != nil {
+		return err
+	}
+	e.markAdoptedDays(a, previous.FindLastUnprovenDay())
+
+	maps.DeleteFunc(e.state.Activity, func(day cell.Day, _ *hourlyCounts) bool { return e.state.Deleted[day].IDSum == 0 })
+	e.state.Received, e.state.Deleted, e.state.Quarantine = dailyTotals{}, nil, nil
+	if err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, e.applyRecord); err != nil {
+		return err
+	}
+	if err := cmp.Or(e.adoptCoverage(a.base), e.restoreLostLinks()); err != nil {
+		return err
+	}
+	e.recoverArchivedDays()
+	e.state.Recovery.IsLogApplied = true
+	// The log lacks the lost disk's arrivals and downtimes, so it cannot show that the store is idle.
+	e.buffer.RestartIdleTimeout(e.clock.readTime().now)
+	return e.runRelease(privacy.RunOptions{})
+}
+
+// openLedger sets each group's balance to minus its cells, and finds the bounds of the transactions in those.
+func (e *engine) openLedger(a adoption) error {
+	current := &e.state.Recovery
+	sums, err := e.sumCellsByDay()
+	if err != nil {
+		return err
+	}
+	for _, posted := range e.buffer.ListPostedRanges() {
+		current.JoinDays(posted.First, posted.Last)
+	}
+	for _, days := range e.listPossiblyOutdatedDays() { // A replay dates their transactions by another calendar.
+		current.joinRange(days)
+	}
+	current.FirstDay, current.Horizon = cell.MaxDay, max(a.base.RecordedThrough, e.state.DeletedThrough)
+	if a.base.RecordingSince != 0 {
+		current.FirstDay = e.getDay(a.base.RecordingSince)
+	}
+	for day := range current.Archived {
+		current.FirstDay = min(current.FirstDay, day)
+	}
+	var total balance.Amounts
+	for _, day := range slices.Sorted(maps.Keys(sums)) {
+		current.AddCounted(day, sums[day])
+		current.RequireSales(day, e.state.Quarantine.getCertainFootfall(day, sums[day].Footfall))
+		current.FirstDay, total = min(current.FirstDay, day), total.Add(sums[day])
+		if _, dayEnd := e.store.Calendar.GetDayBounds(day); a.base.RecordedThrough == 0 { // The first release has none.
+			current.Horizon = max(current.Horizon, dayEnd.Unix()-1)
+		}
+	}
+	e.queueUnbookedRefunds(a, sums, total.Refunds.Subtract(total.Paid))
+	current.Reserves = e.findLostReserves(a.base)
+	return nil
+}
+
+// sumCellsByDay also joins the days of each multi-day cell, and adds the cells' magnitudes to the state.
+func (e *engine) sumCellsByDay() (map[cell.Day]balance.Amounts, error) {
+	sums := map[cell.Day]balance.Amounts{}
+	for _, info := range e.cells.ListDays() {
+		cells, err := e.cells.ReadDay(info.Day)
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range cells {
+			e.state.Recovery.joinRange(cell.DayRange{First: c.Day, Last: c.LastDay()})
+			switch refunds := basket.GetRefunds(c.Values); c.View {
+			case cell.ViewRefundsPaid:
+				sums[c.Day] = sums[c.Day].Add(balance.Amounts{Paid: refunds})
+			case cell.ViewPartition:
+				sums[c.Day] = sums[c.Day].Add(toSalesAmounts(c.Values)).Add(balance.Amounts{Refunds: refunds})
+				e.state.Magnitude += max(slices.Max(c.Values[:]), -slices.Min(c.Values[:]))
+			}
+		}
+	}
+	return sums, nil
+}
+
+// queueUnbookedRefunds makes pending the refunds that the cells hold by sale date only. Their day of payment had no
+// cell, and is a guess among the flagged days, which the balance corrects.
+func (e *engine) queueUnbookedRefunds(a adoption, sums map[cell.Day]balance.Amounts, unbooked basket.Amount) {
+	if unbooked.IsZero() {
+		return
+	}
+	paidDay, candidates := e.getDay(e.state.Recovery.Horizon), newDraft(a.base).withholding
+	candidates.addAll(a.suspectDays)
+	for day := range candidates.iterateDays {
+		if _, hasCells := sums[day]; !hasCells {
+			paidDay = min(paidDay, day)
+		}
+	}
+	e.buffer.AddUnbookedRefund(paidDay, unbooked)
+	e.state.Recovery.AddCounted(paidDay, balance.Amounts{Paid: unbooked})
+	e.state.Recovery.FlagDay(paidDay)
+}
+
+// markAdoptedDays makes every day up to the adoption unproven, and flags those that a lost transaction can have changed
+// or that were in doubt before. lastUnprovenDay is that of an earlier adoption on this disk.
+func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
+	current, adopted := &e.state.Recovery, newDraft(a.base)
+	lastTime := max(e.clock.getStartTime().Add(clockTolerance).Unix(), current.Horizon, a.base.ReleasedThrough)
+	days := cell.DayRange{First: current.FirstDay, Last: max(e.getDay(lastTime), lastUnprovenDay)}
+	for _, suspect := range a.suspectDays {
+		days = cell.DayRange{First: min(days.First, suspect.First), Last: max(days.Last, suspect.Last)}
+	}
+	revisableSince := e.getFirstRevisableDay(cmp.Or(a.base.ReleasedThrough, lastTime))
+	flaggedDays := daySet{{First: min(cmp.Or(adopted.revisableSince, revisableSince), revisableSince), Last: days.Last}}
+	flaggedDays.addAll(slices.Concat(a.suspectDays, adopted.listUnreleasedDays()))
+	for _, reason := range lossReasons {
+		flaggedDays.addAll(e.draft.gaps[reason])
+	}
+	for _, caveat := range a.base.Caveats {
+		if isFlagCaveat(caveat.Kind) {
+			flaggedDays.addAll(daySet{crdt.ToDayRange(caveat)})
+		}
+	}
+	for day := days.First; day <= days.Last; day++ {
+		if !e.isWholeDespiteQuarantine(day) {
+			current.MarkUnproven(day)
+		}
+		if flaggedDays.contains(day) {
+			current.FlagDay(day)
+		}
+	}
+	if e.state.Quarantine == nil { // An upgrade loses nothing, so its evidence holds.
+		clear(e.state.ControlTotals)
+	}
+	e.state.VerifiedDays = nil
+	e.postponeDeletion()
+}
+
+// archiveDeletedDays returns recovery.Archived for the next adoption. A day may have been replayed since the last one,
+// in whole or in part, so it keeps the totals with more sales.
+func (e *engine) archiveDeletedDays() map[cell.Day]balance.Amounts {
+	archived := map[cell.Day]balance.Amounts{}
+	maps.Copy(archived, e.state.Recovery.Archived)
+	for day, deleted := range e.state.Deleted {
+		for _, totals := range []dayTotals{deleted, e.state.Received[day]} {
+			if totals.TransactionCount+totals.Sales[cell.Footfall] > 0 && totals.Sales[cell.Footfall] >= archived[day].Footfall {
+				archived[day] = totals.toAmounts()
+			}
+		}
+	}
+	return archived
+}
+
+// recoverArchivedDays makes pending the sales that neither the cells nor the log have any more: those that were
+// withheld for longer than the correction window, and those of lost cells.
+func (e *engine) recoverArchivedDays() {
+	deleted := map[cell.Day]balance.Amounts{}
+	for day, archived := range e.state.Recovery.Archived {
+		if lacking := archived.Subtract(e.state.Received[day].toAmounts()); lacking.Footfall > 0 {
+			deleted[day] = lacking
+		}
+	}
+	e.applyCorrections(e.state.Recovery.RecoverDeleted(deleted))
+}

@@ -1,0 +1,194 @@
+package balance
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// DayFacts is what a gateway knows about one day, apart from the ledger.
+type DayFacts struct {
+	// HasEvidence is set if the tills' own record of the day agrees with the log.
+	HasEvidence bool
+	// SaleCount counts the log's sales, including the cancelled ones.
+	SaleCount int64
+	// IsFinal is set if the day's refunds can leave in this release.
+	IsFinal bool
+	// IsDeleted is set if raw data of the day has been deleted since the adoption.
+	IsDeleted bool
+	// HasUnlinkedReturn and HasUnlinkedVoid are set if such a transaction names an original that the log lacks.
+	HasUnlinkedReturn, HasUnlinkedVoid bool
+}
+
+// Corrections has, by the day that books them, amounts that have left the balance. The caller makes them pending.
+type Corrections map[cell.Day]Amounts
+
+func (c Corrections) takeFromBalance(g *group, taken Amounts) {
+	day := g.getLastDay()
+	g.Balance, c[day] = g.Balance.Subtract(taken), c[day].Add(taken)
+	if c[day] == (Amounts{}) {
+		delete(c, day)
+	}
+}
+
+// takeIfCertain takes a correction of any sign from a proven group. In another, a negative measure may only mean that
+// the log lacks transactions.
+func (c Corrections) takeIfCertain(g *group, taken Amounts) {
+	if g.isProven() || !taken.hasNegativeMeasure() {
+		c.takeFromBalance(g, taken)
+	}
+}
+
+// RecoverDeleted returns the sales that only deleted has, with their days' refunds paid, and flags their groups.
+// deleted has, by day, the effects of the transactions that have left the log. They stay out of the balance, since a
+// replay brings them again.
+func (l *Ledger) RecoverDeleted(deleted map[cell.Day]Amounts) Corrections {
+	corrections := Corrections{}
+	for _, g := range l.Groups {
+		excess := g.Balance
+		for _, day := range g.Days {
+			excess = excess.Add(deleted[day])
+		}
+		if excess != g.Balance && (excess.Footfall > 0 || g.IsFlagged) {
+			g.setFlag()
+			corrections.takeIfCertain(g, excess.SelectSales())
+			corrections.takeIfCertain(g, excess.selectPaid())
+		}
+	}
+	return corrections
+}
+
+// reconciliation is the working state of one call of Reconcile.
+type reconciliation struct {
+	*Ledger
+	getFacts    func(cell.Day) DayFacts
+	windowDays  cell.Day
+	corrections Corrections
+	// wholeSince is the day from which the log has every transaction.
+	wholeSince cell.Day
+	hasChanged bool
+}
+
+// Reconcile applies the evidence, and returns what may be released. windowDays is the longest time from a sale to a
+// refund that revises it. hasChanged reports whether the ledger must be saved.
+func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ Corrections, hasChanged bool) {
+	r := &reconciliation{Ledger: l, getFacts: getFacts, windowDays: cell.Day(windowDays), corrections: Corrections{}}
+	r.applyDeletions()
+	for _, g := range l.Groups {
+		r.applyEvidence(g)
+	}
+	r.wholeSince = max(l.FindLastUnprovenDay()+1, l.LinkableSince)
+	r.flagDependentDays()
+	for _, g := range l.Groups {
+		if g.Balance.Footfall > 0 { // The log has a sale that the cells lack, such as imported history.
+			r.flagGroup(g)
+		}
+		if g.IsFlagged || r.isKnown(g) {
+			r.correctSalesAndPaid(g)
+		}
+	}
+	r.correctSaleDates()
+	maps.DeleteFunc(l.VoidedDays, func(_, saleDay cell.Day) bool { return saleDay >= r.wholeSince })
+	return r.corrections, r.hasChanged || len(r.corrections) > 0
+}
+
+func (r *reconciliation) flagGroup(g *group) {
+	r.hasChanged = r.hasChanged || !g.IsFlagged
+	g.setFlag()
+}
+
+func (r *reconciliation) isDeleted(day cell.Day) bool { return r.getFacts(day).IsDeleted }
+
+func (r *reconciliation) isFinal(g *group) bool { return r.getFacts(g.getLastDay()).IsFinal }
+
+func (r *reconciliation) applyDeletions() {
+	lastUnprovenDay := r.FindLastUnprovenDay()
+	for _, g := range r.Groups {
+		for _, day := range g.Days {
+			if r.LinkableSince <= day && day <= lastUnprovenDay && r.isDeleted(day) {
+				r.LinkableSince, r.hasChanged = day+1, true
+			}
+		}
+	}
+}
+
+// applyEvidence refuses evidence that would remove a released sale: a journal and its totals can lack the same till.
+func (r *reconciliation) applyEvidence(g *group) {
+	hasEvidence := func(day cell.Day) bool { return r.getFacts(day).HasEvidence }
+	if !slices.ContainsFunc(g.UnprovenDays, hasEvidence) {
+		return
+	}
+	var saleCount int64
+	for _, day := range g.Days {
+		saleCount += r.getFacts(day).SaleCount
+	}
+	remaining := slices.DeleteFunc(slices.Clone(g.UnprovenDays), hasEvidence)
+	if len(remaining) > 0 || saleCount >= g.MinSaleCount {
+		g.UnprovenDays, r.hasChanged = remaining, true
+	}
+}
+
+// mayLackOriginals reports whether an original that a refund of day names can be of a day that is not whole.
+func (r *reconciliation) mayLackOriginals(day cell.Day) bool {
+	return max(day-r.windowDays, 0) < r.wholeSince
+}
+
+// isDependent reports whether a transaction that the log may lack would change the effect of a refund of day.
+func (r *reconciliation) isDependent(day cell.Day) bool {
+	facts := r.getFacts(day)
+	saleDay, hasVoid := r.VoidedDays[day]
+	return hasVoid && saleDay < r.wholeSince ||
+		(facts.HasUnlinkedReturn || facts.HasUnlinkedVoid) && r.mayLackOriginals(day)
+}
+
+// flagDependentDays leaves out the groups that were never flagged: their refunds were booked before the loss.
+func (r *reconciliation) flagDependentDays() {
+	for day := r.wholeSince; r.mayLackOriginals(day); day++ {
+		if g := r.findGroup(day); (g == nil || g.WasFlagged) && r.isDependent(day) {
+			r.flagGroup(r.ensureGroup(day))
+		}
+	}
+}
+
+// isKnown reports whether the log determines every measure of g. A refund of any later day can revise it.
+func (r *reconciliation) isKnown(g *group) bool {
+	return g.Days[0] >= r.wholeSince && r.isFinal(g) &&
+		!slices.ContainsFunc(g.Days, r.isDeleted) && !slices.ContainsFunc(g.Days, r.isDependent)
+}
+
+// correctSalesAndPaid books the refunds paid on their own day by sale date too, so both bases keep the same sum. They
+// wait while a void lacks its original, since that may have been a return, or a sale that the void cancelled.
+func (r *reconciliation) correctSalesAndPaid(g *group) {
+	r.corrections.takeIfCertain(g, g.Balance.SelectSales())
+	awaitsOriginal := func(day cell.Day) bool { return r.getFacts(day).HasUnlinkedVoid && r.mayLackOriginals(day) }
+	if r.isFinal(g) && !slices.ContainsFunc(g.Days, awaitsOriginal) {
+		r.corrections.takeIfCertain(g, g.Balance.selectPaid())
+	}
+}
+
+// correctSaleDates moves refunds to the days of their sales, and ends the flags of the known groups. What those gain in
+// all leaves the latest group that stays flagged. Without one, every group that would change waits with a flag.
+func (r *reconciliation) correctSaleDates() {
+	var known []*group
+	var source *group
+	var remainder Amounts
+	for _, g := range r.Groups {
+		if r.isKnown(g) {
+			known, remainder.Refunds = append(known, g), remainder.Refunds.Subtract(g.Balance.Refunds)
+		} else if g.IsFlagged && r.isFinal(g) && (source == nil || g.getLastDay() > source.getLastDay()) {
+			source = g
+		}
+	}
+	if source != nil {
+		r.corrections.takeFromBalance(source, remainder)
+	}
+	for _, g := range known {
+		if source == nil && !remainder.Refunds.IsZero() && !g.Balance.Refunds.IsZero() {
+			r.flagGroup(g)
+			continue
+		}
+		r.corrections.takeFromBalance(g, Amounts{Refunds: g.Balance.Refunds})
+		g.IsFlagged, r.hasChanged = false, r.hasChanged || g.IsFlagged
+	}
+}

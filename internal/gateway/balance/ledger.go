@@ -1,0 +1,179 @@
+// Package balance corrects cells that a gateway has adopted without their transactions. It does no I/O and reads no
+// clock. For each group of days and each measure, the invariant is
+//
+//	cells + pending + balance = the effects of the log
+//
+// So once the log is whole, releasing the balance is exact, whatever was released before. No sum shows that the log is
+// whole: only evidence does, and only evidence ends a flag. See "Restore" in docs/gateway.md.
+package balance
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/basket"
+)
+
+// Amounts holds signed sums. Refunds is by sale date, and Paid by return date.
+type Amounts struct {
+	Sales    basket.Amount `json:"sales,omitzero"`
+	Footfall int64         `json:"footfall,omitempty"`
+	Refunds  basket.Amount `json:"refunds,omitzero"`
+	Paid     basket.Amount `json:"paid,omitzero"`
+}
+
+// Add returns a plus other.
+func (a Amounts) Add(other Amounts) Amounts {
+	return Amounts{a.Sales.Add(other.Sales), a.Footfall + other.Footfall,
+		a.Refunds.Add(other.Refunds), a.Paid.Add(other.Paid)}
+}
+
+// Subtract returns a minus other.
+func (a Amounts) Subtract(other Amounts) Amounts {
+	return Amounts{a.Sales.Subtract(other.Sales), a.Footfall - other.Footfall,
+		a.Refunds.Subtract(other.Refunds), a.Paid.Subtract(other.Paid)}
+}
+
+// SelectSales returns a without its refunds.
+func (a Amounts) SelectSales() Amounts { return Amounts{Sales: a.Sales, Footfall: a.Footfall} }
+
+// selectPaid returns the refunds paid, with the day of their payment as their sale date.
+func (a Amounts) selectPaid() Amounts { return Amounts{Refunds: a.Paid, Paid: a.Paid} }
+
+func (a Amounts) hasNegativeMeasure() bool {
+	return min(a.Sales.Cents, a.Sales.Units, a.Footfall, a.Refunds.Cents, a.Refunds.Units, a.Paid.Cents, a.Paid.Units) < 0
+}
+
+// group holds days between which the adopted cells have moved amounts, so that only their sum has a balance.
+type group struct {
+	Days []cell.Day `json:"days"` // Ascending. The last one books the corrections.
+	// UnprovenDays may have transactions that the log lacks.
+	UnprovenDays []cell.Day `json:"unproven_days,omitempty"`
+	Balance      Amounts    `json:"balance,omitzero"`
+	// MinSaleCount is the number of sales that the days are known to have had.
+	MinSaleCount int64 `json:"min_sale_count,omitempty"`
+	// IsFlagged is set while the cells may be wrong, and WasFlagged from then on. The cells of any other group are right
+	// as they are, so a partial replay must not change them.
+	IsFlagged  bool `json:"is_flagged,omitempty"`
+	WasFlagged bool `json:"was_flagged,omitempty"`
+	// HasArrival is set once a transaction has arrived that may be new as well as replayed.
+	HasArrival bool `json:"has_arrival,omitempty"`
+}
+
+func (g *group) getLastDay() cell.Day { return g.Days[len(g.Days)-1] }
+
+func (g *group) isProven() bool { return len(g.UnprovenDays) == 0 }
+
+func (g *group) setFlag() { g.IsFlagged, g.WasFlagged = true, true }
+
+// Ledger is the state of a recovery, which its JSON encoding preserves. The zero value has no balance and no flag.
+type Ledger struct {
+	Groups []*group `json:"groups,omitempty"`
+	// VoidedDays has, by the day of a void, the earliest day of a sale that it refunds. What such a void refunds
+	// depends on the returns of each day between the two.
+	VoidedDays map[cell.Day]cell.Day `json:"voided_days,omitempty"`
+	// LinkableSince follows the last day that was deleted while a replay could still bring a refund of its sales.
+	LinkableSince cell.Day `json:"linkable_since,omitzero"`
+
+	groupsByDay map[cell.Day]*group
+}
+
+func (l *Ledger) findGroup(day cell.Day) *group {
+	if l.groupsByDay == nil {
+		l.groupsByDay = map[cell.Day]*group{}
+		for _, g := range l.Groups {
+			for _, member := range g.Days {
+				l.groupsByDay[member] = g
+			}
+		}
+	}
+	return l.groupsByDay[day]
+}
+
+func (l *Ledger) ensureGroup(day cell.Day) *group {
+	g := l.findGroup(day)
+	if g == nil {
+		g = &group{Days: []cell.Day{day}}
+		l.Groups, l.groupsByDay[day] = append(l.Groups, g), g
+	}
+	return g
+}
+
+// JoinDays puts two days in one group. All its calls precede those of the other methods.
+func (l *Ledger) JoinDays(first, second cell.Day) {
+	kept, merged := l.ensureGroup(first), l.ensureGroup(second)
+	if kept == merged {
+		return
+	}
+	kept.Days = slices.Sorted(slices.Values(append(kept.Days, merged.Days...)))
+	for _, day := range merged.Days {
+		l.groupsByDay[day] = kept
+	}
+	l.Groups = slices.DeleteFunc(l.Groups, func(g *group) bool { return g == merged })
+}
+
+// AddCounted records amounts of day that are in the cells or pending, and have not come from the log.
+func (l *Ledger) AddCounted(day cell.Day, counted Amounts) {
+	g := l.ensureGroup(day)
+	g.Balance = g.Balance.Subtract(counted)
+}
+
+// RequireSales makes the ledger refuse evidence for the group of day unless the log has saleCount more sales of it.
+func (l *Ledger) RequireSales(day cell.Day, saleCount int64) {
+	l.ensureGroup(day).MinSaleCount += saleCount
+}
+
+// AddEffect records the effect on day of a log record that the adopted cells may hold. isArrival is false for a record
+// that the log had at the adoption.
+func (l *Ledger) AddEffect(day cell.Day, effect Amounts, isArrival bool) {
+	g := l.ensureGroup(day)
+	g.Balance, g.IsFlagged, g.HasArrival = g.Balance.Add(effect), g.WasFlagged, g.HasArrival || isArrival
+}
+
+// AddVoid records that a void of voidDay refunds a sale of saleDay.
+func (l *Ledger) AddVoid(voidDay, saleDay cell.Day) {
+	if earlier, found := l.VoidedDays[voidDay]; l.findGroup(saleDay) == nil || found && earlier <= saleDay {
+		return
+	}
+	if l.VoidedDays == nil {
+		l.VoidedDays = map[cell.Day]cell.Day{}
+	}
+	l.VoidedDays[voidDay] = saleDay
+}
+
+// MarkUnproven records that the log may lack transactions of day.
+func (l *Ledger) MarkUnproven(day cell.Day) {
+	if g := l.ensureGroup(day); !slices.Contains(g.UnprovenDays, day) {
+		g.UnprovenDays = append(g.UnprovenDays, day)
+	}
+}
+
+// FlagDay records that the cells of the group of day may be wrong.
+func (l *Ledger) FlagDay(day cell.Day) { l.ensureGroup(day).setFlag() }
+
+// IsProven reports whether the log has every transaction of the group of day.
+func (l *Ledger) IsProven(day cell.Day) bool {
+	g := l.findGroup(day)
+	return g == nil || g.isProven()
+}
+
+// FindLastUnprovenDay returns the last day that the log may not have whole, or -1.
+func (l *Ledger) FindLastUnprovenDay() cell.Day {
+	last := cell.Day(-1)
+	for _, g := range l.Groups {
+		for _, day := range g.UnprovenDays {
+			last = max(last, day)
+		}
+	}
+	return last
+}
+
+// ListUnverifiedDays returns the days that must not count as exact, in no order.
+func (l *Ledger) ListUnverifiedDays() (days []cell.Day) {
+	for _, g := range l.Groups {
+		if g.IsFlagged || g.HasArrival && !g.isProven() {
+			days = append(days, g.Days...)
+		}
+	}
+	return days
+}

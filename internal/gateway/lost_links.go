@@ -1,0 +1,51 @@
+package gateway
+
+// After an adoption, the log can have a void without its effect, or an effect without its original.
+
+import (
+	"math"
+	"slices"
+
+	"github.com/storesum/storesum/internal/gateway/txlog"
+)
+
+// restoreLostLinks derives again the effect of each intact void that has none after log damage. An intact effect stays,
+// since it may account for a lost return.
+func (e *engine) restoreLostLinks() error {
+	if len(e.state.LostRanges) == 0 {
+		return nil
+	}
+	var ids []string
+	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *record) error {
+		if r.isDerived() || r.kind != kindVoid || len(r.Lines) > 0 {
+			return nil
+		}
+		records, err := e.findVoidRecords(r.originalID)
+		if !slices.ContainsFunc(records, func(r *record) bool { return r.isDerived() || len(r.Lines) > 0 }) {
+			ids = append(ids, r.originalID)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return e.updateLinks(ids, e.clock.now)
+}
+
+// mayReplayLostOriginal reports whether added may be the original of voidRecords, which log damage has removed, or
+// retention before an adoption. They are ascending, and the original preceded the last.
+func (e *engine) mayReplayLostOriginal(added *record, voidRecords []*record) bool {
+	lastPosition := txlog.Position(voidRecords[len(voidRecords)-1].Sequence) - 1
+	precedesVoid := func(lost txlog.Range) bool { return lost.Start < lastPosition }
+	hasOtherOriginal := func(r *record) bool {
+		switch {
+		case r.kind == kindReturnVoid: // It mirrors its return, including the link.
+			return added.kind != kindReturn || added.Day != r.Day
+		case r.isDerived() && r.saleSequence == 0: // Its sale was outside the correction window.
+			return added.kind != kindSale || e.isInWindow(r, added)
+		}
+		return e.isSaleDeleted(r) && r.saleDay != added.Day
+	}
+	mayBeReplayed := e.state.Recovery.mayHold(added) || slices.ContainsFunc(e.state.LostRanges, precedesVoid)
+	return mayBeReplayed && !slices.ContainsFunc(voidRecords, hasOtherOriginal)
+}

@@ -1,0 +1,62 @@
+package gateway
+
+// Up to state version 7, a restore kept a quarantine. The upgrade of an unfinished one is an adoption of the disk's own
+// cells, so the balance also reverses whatever that release had booked wrongly.
+
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// quarantine has the fields that the upgrade reads. The state has one only until the upgrade's adoption.
+type quarantine struct {
+	// Horizon is a time, in Unix seconds, after which no transaction was in the adopted cells.
+	Horizon int64 `json:"horizon"`
+	// Counted sums the adopted cells and the excess of the replays.
+	Counted dailyTotals `json:"counted"`
+	// IntactDays are those of which the log had exactly the adopted sums.
+	IntactDays daySet   `json:"intact_days"`
+	Exposure   exposure `json:"exposure"`
+}
+
+// upgradeRecovery leaves a quarantine in the state if an adoption must follow.
+func (e *engine) upgradeRecovery() {
+	held := e.state.Quarantine
+	isUnfinished := slices.ContainsFunc(e.summary.Caveats, func(c *wire.Caveat) bool {
+		return isFlagCaveat(c.Kind) && c.Kind != wire.Caveat_UNVERIFIED
+	})
+	e.state.Caveats = slices.DeleteFunc(e.state.Caveats, func(c caveatDays) bool { return isFlagCaveat(c.Kind) })
+	switch {
+	case held == nil && isUnfinished:
+		e.state.Quarantine = &quarantine{}
+	case held == nil:
+	case isUnfinished || held.Horizon > e.state.DeletedThrough ||
+		len(e.draft.gaps[wire.Gap_GATEWAY_REPLACED])+len(e.draft.gaps[wire.Gap_DAMAGED_LOG]) > 0:
+		e.state.Recovery.Exposure = held.Exposure
+	default: // The adopted days have left the log, and accept no transaction, like any other day without raw data.
+		for day := range held.Counted {
+			e.state.Deleted.add(day, dayTotals{})
+		}
+		e.state.Quarantine = nil
+	}
+}
+
+// isWholeDespiteQuarantine reports whether this adoption is an upgrade, and the log has all of day.
+func (e *engine) isWholeDespiteQuarantine(day cell.Day) bool {
+	held := e.state.Quarantine
+	if _, isDeleted := e.state.Deleted[day]; held == nil || isDeleted || e.hasLossGap(day) {
+		return false
+	}
+	dayStart, _ := e.store.Calendar.GetDayBounds(day)
+	return dayStart.Unix() > held.Horizon || held.IntactDays.contains(day)
+}
+
+// getCertainFootfall returns the part of the footfall of day that no guess about a void has added. q may be nil.
+func (q *quarantine) getCertainFootfall(day cell.Day, footfall int64) int64 {
+	if q == nil {
+		return footfall
+	}
+	return min(footfall, q.Counted[day].Sales[cell.Footfall])
+}

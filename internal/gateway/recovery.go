@@ -1,0 +1,203 @@
+package gateway
+
+// This file connects the log and the fold to the ledger of package balance.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/balance"
+	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// recovery is the part of a checkpoint that follows from the last adoption and the losses since. It is zero without.
+type recovery struct {
+	balance.Ledger
+	// The adopted cells hold only transactions that are dated from FirstDay to Horizon, in Unix seconds.
+	FirstDay cell.Day `json:"first_day,omitzero"`
+	Horizon  int64    `json:"horizon,omitempty"`
+	// LogStart is the start of the log at the adoption. A replay may bring the transactions before it again.
+	LogStart txlog.Position `json:"log_start,omitempty"`
+	// IsLogApplied is set once the adoption has applied the log. ArrivalCount counts the balance's transactions since.
+	IsLogApplied bool  `json:"is_log_applied,omitempty"`
+	ArrivalCount int64 `json:"arrival_count,omitempty"`
+	// RetainUntil, in Unix seconds, keeps the originals of the refunds that a replay may bring.
+	RetainUntil int64 `json:"retain_until,omitempty"`
+	// Archived has the sales and the refunds paid of each day that had lost raw data to retention before an adoption.
+	Archived map[cell.Day]balance.Amounts `json:"archived,omitempty"`
+	// Exposure bounds the transactions that a lost gateway may have sent in versions that the central tier never saved.
+	Exposure exposure                 `json:"exposure,omitzero"`
+	Reserves map[cell.Day]lostReserve `json:"reserves,omitempty"`
+	// UnallocatedDays have sales that have lost their hour and category since the adoption.
+	UnallocatedDays daySet `json:"unallocated_days,omitempty"`
+}
+
+// exposure is the transactions of Days that are dated before Before, in Unix seconds.
+type exposure struct {
+	Days   daySet `json:"days"`
+	Before int64  `json:"before"`
+}
+
+// contains reports whether r must leave in a day total: a second fold of an hour that an observer has seen could differ
+// from the first by one basket.
+func (x exposure) contains(r *record) bool { return r.time < x.Before && x.Days.contains(r.Day) }
+
+// mayHold reports whether the adopted cells can hold the effect of r. Only its date decides.
+func (c *recovery) mayHold(r *record) bool { return r.time <= c.Horizon && r.Day >= c.FirstDay }
+
+func (c *recovery) joinRange(days cell.DayRange) {
+	for day := days.First; day < days.Last; day++ {
+		c.JoinDays(day, day+1)
+	}
+}
+
+func toSalesAmounts(values cell.Values) balance.Amounts {
+	return balance.Amounts{Sales: basket.GetSales(values), Footfall: values[cell.Footfall]}
+}
+
+func (t dayTotals) toAmounts() balance.Amounts {
+	return toSalesAmounts(t.Sales).Add(balance.Amounts{Paid: t.Paid})
+}
+
+// belongsInBalance reports whether the effect of r must not be folded. sale is the sale that r is linked to, or nil.
+// A cancellation follows its sale, and the fold cannot cancel a lost one.
+func (e *engine) belongsInBalance(r, sale *record) bool {
+	if r.kind == kindCancellation {
+		return sale == nil || e.state.Recovery.mayHold(sale)
+	}
+	return e.state.Recovery.mayHold(r)
+}
+
+func (e *engine) addToBalance(r, sale *record) {
+	current := &e.state.Recovery
+	switch r.kind {
+	case kindSale:
+		current.AddEffect(r.Day, toSalesAmounts(r.getEffect()), current.IsLogApplied)
+	case kindCancellation:
+		current.AddEffect(r.saleDay, toSalesAmounts(r.getEffect()), current.IsLogApplied)
+		current.discardReserve(r, sale)
+	default:
+		saleDay := r.Day
+		if sale != nil {
+			saleDay = sale.Day
+		}
+		current.AddEffect(r.Day, balance.Amounts{Paid: r.sumLines()}, current.IsLogApplied)
+		current.AddEffect(saleDay, balance.Amounts{Refunds: r.sumLines()}, false)
+	}
+	if current.IsLogApplied && !r.isDerived() {
+		current.ArrivalCount++
+	}
+	e.buffer.RestartIdleTimeout(r.ReceivedAt)
+}
+
+// reconcileBalance makes pending the corrections that may leave in the run with options.
+func (e *engine) reconcileBalance(options privacy.RunOptions) {
+	if len(e.state.Recovery.Groups) == 0 {
+		return
+	}
+	isFinal, waitingVoidCounts := e.buffer.PlanFinalDays(options), e.countWaitingVoids()
+	getFacts := func(day cell.Day) balance.DayFacts {
+		received := e.state.Received[day]
+		_, isDeleted := e.state.Deleted[day]
+		return balance.DayFacts{
+			HasEvidence: !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
+			SaleCount:   received.Sales[cell.Footfall] + received.Cancellations.Count,
+			IsFinal:     isFinal(day), IsDeleted: isDeleted, HasUnlinkedReturn: received.UnlinkedCount > 0,
+			HasUnlinkedVoid: !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day] > 0,
+		}
+	}
+	corrections, hasChanged := e.state.Recovery.Reconcile(getFacts, e.catalog.CorrectionWindowDays)
+	e.applyCorrections(corrections)
+	e.needsCheckpoint = e.needsCheckpoint || hasChanged
+	e.buffer.SetReplayedReserves(e.listReplayedReserves())
+}
+
+// hasEvidence reports whether the control totals of day agree with this disk's own transactions. For a day with no
+// totals, no transaction and no gap, the chain file's closure is the operator's statement that there were none.
+func (e *engine) hasEvidence(day cell.Day, waitingVoidCount int64) bool {
+	if totals := e.state.ControlTotals[day]; totals.canVerify() {
+		return e.findControlDifferences(day, waitingVoidCount) == nil
+	}
+	return !e.hasLossGap(day) && e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
+}
+
+// countWaitingVoids returns, by their own days, the voids in the rejected list that lack only their originals.
+func (e *engine) countWaitingVoids() map[cell.Day]int64 {
+	counts := map[cell.Day]int64{}
+	for index := range e.rejected.Entries {
+		if entry := &e.rejected.Entries[index]; entry.isWaitingVoid() {
+			counts[e.getDay(entry.Transaction.Time.Unix())]++
+		}
+	}
+	return counts
+}
+
+func (e *engine) applyCorrections(corrections balance.Corrections) {
+	for _, day := range slices.Sorted(maps.Keys(corrections)) {
+		amounts := corrections[day]
+		values, refunds := amounts.Sales.ToSales(), amounts.Refunds.ToRefunds()
+		values[cell.Footfall] = amounts.Footfall
+		if !values.IsEmpty() {
+			e.state.Recovery.UnallocatedDays.add(day, day)
+			e.addToReserve(day)
+		}
+		values.Add(&refunds)
+		e.buffer.AddCorrection(day, values, amounts.Paid)
+		e.state.Recorded.Add(&values)
+	}
+}
+
+// markPossiblyLost makes gaps of days, of which another disk may have transactions. A refund among those would revise
+// any day of the correction window before them.
+func (e *engine) markPossiblyLost(days daySet, reason wire.Gap_Reason) error {
+	e.draft.gaps[reason].addAll(days)
+	e.discardControlTotals(days)
+	for _, lost := range days {
+		firstSaleDay := max(lost.First-cell.Day(e.catalog.CorrectionWindowDays), e.getDay(e.draft.recordingSince))
+		if e.draft.recordingSince == 0 {
+			firstSaleDay = lost.First
+		}
+		for day := min(firstSaleDay, lost.First); day <= lost.Last; day++ {
+			e.state.Recovery.FlagDay(day)
+		}
+	}
+	for day := range days.iterateDays {
+		e.state.Recovery.MarkUnproven(day)
+	}
+	e.postponeDeletion()
+	return e.refreshCaveats()
+}
+
+func (e *engine) postponeDeletion() {
+	e.state.Recovery.RetainUntil = e.clock.readTime().getLatest().Add(e.getWindow()).Unix()
+}
+
+// getFirstRevisableDay returns the first date of a transaction that is accepted, other than as history, from unixTime.
+func (e *engine) getFirstRevisableDay(unixTime int64) cell.Day {
+	return e.getDay(max(unixTime-int64(e.getWindow()/time.Second), 0))
+}
+
+func (e *engine) listRecoveryCaveats() (entries []caveatDays) {
+	var unverifiedDays daySet
+	for _, day := range e.state.Recovery.ListUnverifiedDays() {
+		unverifiedDays.add(day, day)
+	}
+	for kind, days := range map[wire.Caveat_Kind]daySet{
+		wire.Caveat_UNVERIFIED: unverifiedDays, wire.Caveat_UNALLOCATED_REPLAY: e.state.Recovery.UnallocatedDays,
+	} {
+		if len(days) > 0 {
+			entries = append(entries, caveatDays{privacy.Caveat{Kind: kind, IsUnconditional: true}, days})
+		}
+	}
+	return entries
+}
+
+// isFlagCaveat reports whether kind marks days that only evidence makes exact. Earlier releases wrote the last two.
+func isFlagCaveat(kind wire.Caveat_Kind) bool {
+	return kind == wire.Caveat_UNVERIFIED || kind == wire.Caveat_LOST_RETURNS || kind == wire.Caveat_UNLINKED_RETURNS
+}
