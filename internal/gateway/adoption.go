@@ -29,20 +29,24 @@ type adoption struct {
 // adoptCells continues from the current cells as a gateway that has nothing pending and no evidence, and applies the
 // log again.
 func (e *engine) adoptCells(a adoption) error {
-	previous := e.state.Recovery
+	previous, deleted := e.state.Recovery, e.state.Deleted
 	e.buffer, e.state.Recorded, e.state.Magnitude = privacy.NewBuffer(e.catalog, e.store.Code), e.cells.GetTotals(), 0
 	e.buffer.AddPostedLate(a.base.PostedLate)
 	e.adoptCaveats(a.base)
 	e.draft.gaps[a.reason].addAll(a.suspectDays)
 	e.draft.recordedThrough, e.needsCheckpoint = a.base.RecordedThrough, true
-	e.state.Recovery = recovery{Exposure: previous.Exposure, LogStart: e.state.Log.Start, Archived: e.archiveDeletedDays()}
+	e.state.Recovery = recovery{
+		Reason: a.reason, Exposure: previous.Exposure, LogStart: e.state.Log.Start, Archived: previous.Archived,
+	}
 	if a.reason == wire.Gap_GATEWAY_REPLACED {
 		e.state.Recovery.Exposure.Days.addAll(e.draft.gaps[a.reason])
 		e.state.Recovery.Exposure.Before = e.clock.getStartTime().Unix()
 	}
-	if err := e.openLedger(a); err != nil {
+	sums, err := e.sumCellsByDay()
+	if err != nil {
 		return err
 	}
+	e.openLedger(a, sums)
 	e.markAdoptedDays(a, previous.FindLastUnprovenDay())
 
 	maps.DeleteFunc(e.state.Activity, func(day cell.Day, _ *hourlyCounts) bool { return e.state.Deleted[day].IDSum == 0 })
@@ -53,7 +57,8 @@ func (e *engine) adoptCells(a adoption) error {
 	if err := cmp.Or(e.adoptCoverage(a.base), e.restoreLostLinks()); err != nil {
 		return err
 	}
-	e.recoverArchivedDays()
+	e.archiveDeletedDays(deleted, sums)
+	e.recoverArchivedSales()
 	e.state.Recovery.IsLogApplied = true
 	// The log lacks the lost disk's arrivals and downtimes, so it cannot show that the store is idle.
 	e.buffer.RestartIdleTimeout(e.clock.readTime().now)
@@ -61,14 +66,11 @@ func (e *engine) adoptCells(a adoption) error {
 }
 
 // openLedger sets each group's balance to minus its cells, and finds the bounds of the transactions in those.
-func (e *engine) openLedger(a adoption) error {
+func (e *engine) openLedger(a adoption, sums map[cell.Day]balance.Amounts) {
 	current := &e.state.Recovery
-	sums, err := e.sumCellsByDay()
-	if err != nil {
-		return err
-	}
 	for _, posted := range e.buffer.ListPostedRanges() {
 		current.JoinDays(posted.First, posted.Last)
+		current.SaleDays.addAll(daySet{{First: posted.First, Last: posted.First}, {First: posted.Last, Last: posted.Last}})
 	}
 	for _, days := range e.listPossiblyOutdatedDays() { // A replay dates their transactions by another calendar.
 		current.joinRange(days)
@@ -77,7 +79,9 @@ func (e *engine) openLedger(a adoption) error {
 	if a.base.RecordingSince != 0 {
 		current.FirstDay = e.getDay(a.base.RecordingSince)
 	}
-	for day := range current.Archived {
+	// The deleted transactions count as adopted.
+	for _, day := range slices.AppendSeq(slices.Collect(maps.Keys(e.state.Deleted)), maps.Keys(current.Archived)) {
+		current.SaleDays.add(day, day)
 		current.FirstDay = min(current.FirstDay, day)
 	}
 	var total balance.Amounts
@@ -91,7 +95,6 @@ func (e *engine) openLedger(a adoption) error {
 	}
 	e.queueUnbookedRefunds(a, sums, total.Refunds.Subtract(total.Paid))
 	current.Reserves = e.findLostReserves(a.base)
-	return nil
 }
 
 // sumCellsByDay also joins the days of each multi-day cell, and adds the cells' magnitudes to the state.
@@ -169,29 +172,34 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
 	e.postponeDeletion()
 }
 
-// archiveDeletedDays returns recovery.Archived for the next adoption. A day may have been replayed since the last one,
-// in whole or in part, so it keeps the totals with more sales.
-func (e *engine) archiveDeletedDays() map[cell.Day]balance.Amounts {
-	archived := map[cell.Day]balance.Amounts{}
-	maps.Copy(archived, e.state.Recovery.Archived)
-	for day, deleted := range e.state.Deleted {
-		for _, totals := range []dayTotals{deleted, e.state.Received[day]} {
-			if totals.TransactionCount+totals.Sales[cell.Footfall] > 0 && totals.Sales[cell.Footfall] >= archived[day].Footfall {
-				archived[day] = totals.toAmounts()
-			}
+// archiveDeletedDays updates recovery.Archived. deleted sums what has left the log since the last adoption, and sums
+// the adopted cells. A day may have been replayed since then, in whole or in part, so the most sales count.
+func (e *engine) archiveDeletedDays(deleted dailyTotals, sums map[cell.Day]balance.Amounts) {
+	current := &e.state.Recovery
+	if current.Archived == nil {
+		current.Archived = map[cell.Day]balance.Amounts{}
+	}
+	for day, totals := range deleted {
+		others := e.state.Received[day].toAmounts()
+		if totals.FirstSale > e.draft.recordedThrough && sums[day].Footfall > others.Footfall {
+			others = sums[day]
+		}
+		known := totals.toAmounts().Add(others).Subtract(balance.Amounts{Paid: totals.UnlinkedVoids})
+		if known.Footfall > current.Archived[day].Footfall {
+			current.Archived[day] = known
 		}
 	}
-	return archived
 }
 
-// recoverArchivedDays makes pending the sales that neither the cells nor the log have any more: those that were
+// recoverArchivedSales makes pending the sales that neither the cells nor the log have any more: those that were
 // withheld for longer than the correction window, and those of lost cells.
-func (e *engine) recoverArchivedDays() {
-	deleted := map[cell.Day]balance.Amounts{}
-	for day, archived := range e.state.Recovery.Archived {
-		if lacking := archived.Subtract(e.state.Received[day].toAmounts()); lacking.Footfall > 0 {
-			deleted[day] = lacking
+func (e *engine) recoverArchivedSales() {
+	current := &e.state.Recovery
+	lacking := map[cell.Day]balance.Amounts{}
+	for day, archived := range current.Archived {
+		if amounts := archived.Subtract(e.state.Received[day].toAmounts()); amounts.Footfall > 0 {
+			lacking[day] = amounts
 		}
 	}
-	e.applyCorrections(e.state.Recovery.RecoverDeleted(deleted))
+	e.applyCorrections(current.RecoverDeleted(lacking))
 }

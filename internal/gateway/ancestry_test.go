@@ -138,7 +138,7 @@ func TestUnackedDaysSurviveADamagedCheckpoint(t *testing.T) {
 	s.config.Rebuild = true
 	s.replaceDisk(files)
 	s.requireExact(journal)
-	s.advanceTo(41 * oneDay)
+	s.advanceTo(71 * oneDay) // An adoption postpones deletion by one correction window.
 	if _, isDeleted := s.engine.state.Deleted[getTestDay(5)]; !isDeleted {
 		t.Error("the raw data of day 5 was kept after its ack")
 	}

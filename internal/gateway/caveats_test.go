@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,7 +50,9 @@ func TestCaveatsSurviveALostDisk(t *testing.T) {
 	expected := fmt.Sprint(s.central.Summary.Caveats)
 	s.replaceDisk(nil)
 	s.syncCentral()
-	if caveats := s.central.Summary.Caveats; len(caveats) == 0 || fmt.Sprint(caveats) != expected {
+	isFlag := func(caveat *wire.Caveat) bool { return caveat.Kind == wire.Caveat_UNVERIFIED }
+	caveats := slices.DeleteFunc(slices.Clone(s.central.Summary.Caveats), isFlag)
+	if len(caveats) == 0 || fmt.Sprint(caveats) != expected {
 		t.Errorf("the caveats are %v, expected %s", caveats, expected)
 	}
 }

@@ -87,9 +87,6 @@ func TestLossAfterALoweredWindowHasTheShorterCaveat(t *testing.T) {
 }
 
 func TestWindowThatIsLoweredBeforeAGatewayIsReplacedHidesNoLostReturn(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds of day 1 are "0", expected "0 inexact"`) {
-		return
-	}
 	s := newStoreWithUnreleasedReturn(t)
 	s.setCorrectionWindow(7)
 	s.replaceDisk(nil)

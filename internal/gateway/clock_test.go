@@ -67,7 +67,8 @@ func TestConfirmedJumpMovesTheWindow(t *testing.T) {
 	_, err := s.ConfirmClock(testStart.Add(clock.offset))
 	s.requireNoError(err)
 	s.requireReleasedThrough(45 * oneDay)
-	s.requireExact(sales) // Raw data is deleted at the first run after its ack.
+	s.requireExact(sales)
+	s.settle() // Raw data is deleted at the first run after its ack.
 	if codes := s.sendForCodes(false, sales[0]); codes != CodeTooOld {
 		t.Errorf("after the jump forward, codes = %q", codes)
 	}

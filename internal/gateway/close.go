@@ -135,10 +135,19 @@ func (e *engine) prepareClose(day cell.Day, totals ControlTotals, isCallerLocal 
 	return nil
 }
 
-// findControlDifferences compares the control totals of day with this disk's own transactions. The tills' count may
-// include the waitingVoidCount voids of the day that lack only their originals.
+// findControlDifferences is compareControlTotals, but totals with fewer sales than adopted cells have differ too.
 func (e *engine) findControlDifferences(day cell.Day, waitingVoidCount int64) map[string]int64 {
+	if count := e.state.Recovery.CountLackingSales(day); count > 0 {
+		return map[string]int64{"footfall": -count}
+	}
+	return e.compareControlTotals(day, waitingVoidCount)
+}
+
+// compareControlTotals compares the control totals of day with this disk's own transactions. The tills' count may
+// include the waitingVoidCount voids of the day that lack only their originals.
+func (e *engine) compareControlTotals(day cell.Day, waitingVoidCount int64) map[string]int64 {
 	totals, received := e.state.ControlTotals[day], e.state.Received[day]
+	waitingVoidCount += received.EvictedVoidCount
 	if count := totals.TransactionCount; count != nil && *count == received.TransactionCount+waitingVoidCount {
 		received.TransactionCount = *count
 	}

@@ -38,7 +38,7 @@ func TestReplayRepairsAnyDamagedRecordOfALink(t *testing.T) {
 			files[fmt.Sprintf("log1-%016x", segmentStart)][position-segmentStart] ^= 1
 			s.central, s.epoch, s.config.ManualTime = source.central, source.epoch, source.clock.now
 			s.restart(files)
-			s.send(journal...)
+			s.replayWithCounts(slices.Concat(newSales("d0", 20, time.Hour), journal))
 			if recorded := s.getRecorded(); recorded.SalesCents-recorded.RefundCents != 4000 {
 				t.Errorf("%s, damage at position %d: net cents of %+v, expected 4000", name, position, recorded)
 			}

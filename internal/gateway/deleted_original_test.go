@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -24,7 +23,7 @@ func TestReplayOfAReturnWhoseSaleIsDeletedKeepsTheAdoptedCaveat(t *testing.T) {
 	s.requireRefunds(0, "0 inexact")
 	s.replaceDisk(backup)
 	s.syncCentral()
-	for offset := 5; offset <= 32; offset++ {
+	for offset := 5; offset <= 35; offset++ {
 		s.tradeOnDay(offset)
 	}
 	s.requireDeleted(sale.ID)
@@ -59,11 +58,11 @@ func replayAfterDeletion(t *testing.T, buildRefund func(string, time.Duration) s
 	s.syncCentral()
 	s.replaceDisk(backup)
 	s.syncCentral()
-	for offset := 3; offset <= 32; offset++ {
+	for offset := 3; offset <= 33; offset++ {
 		s.tradeOnDay(offset)
 	}
 	s.requireDeleted(sale.ID)
-	if !s.listInexactRefundDays().contains(getTestDay(0)) {
+	if !s.listUnverifiedDays().contains(getTestDay(0)) {
 		t.Fatal("day 0 has no caveat before the replay")
 	}
 	s.sendForCodes(true, append(journal, refund)...)
@@ -73,9 +72,6 @@ func replayAfterDeletion(t *testing.T, buildRefund func(string, time.Duration) s
 }
 
 func TestLostReturnThatIsReplayedAfterItsSaleIsDeletedKeepsACaveat(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds of day 0 are "0", expected "0 inexact"`) {
-		return
-	}
 	s := replayAfterDeletion(t, func(saleID string, sinceStart time.Duration) simulate.Transaction {
 		return newReturn("r", saleID, sinceStart, 65)
 	})
@@ -84,9 +80,6 @@ func TestLostReturnThatIsReplayedAfterItsSaleIsDeletedKeepsACaveat(t *testing.T)
 }
 
 func TestLostVoidThatIsReplayedAfterItsSaleIsDeletedKeepsACaveat(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds of day 0 are "0", expected "0 inexact"`) {
-		return
-	}
 	s := replayAfterDeletion(t, func(saleID string, sinceStart time.Duration) simulate.Transaction {
 		return newVoid("v", saleID, sinceStart)
 	})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/txlog"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -56,9 +55,6 @@ func TestRestoreDoesNotRefundADeletedVoidThatALostDiskCancelled(t *testing.T) {
 
 // See journal/bug-deleted-void-counts-twice.md.
 func TestRestoreDoesNotRefundAVoidThatAnEarlierReleaseDeleted(t *testing.T) {
-	if knownbug.ExpectFailure(t, `RefundCents:7777 .* expected net sales`) {
-		return
-	}
 	s, netCents := newStoreWithDeletedReplayedVoid(t)
 	totals := s.engine.state.Deleted[getTestDay(1)]
 	totals.UnlinkedVoids = basket.Amount{}
@@ -89,7 +85,6 @@ func requireNetAfterLostVoidOfDeletedSale(t *testing.T, injectFault func(s *test
 	injectFault(s, backup)
 	s.syncCentral()
 	s.advanceTo(32*oneDay + 9*time.Hour)
-	s.requireDeleted(sales[0].ID)
 	s.sendForCodes(true, replayed...)
 	s.settle()
 	s.syncCentral()
@@ -101,9 +96,6 @@ func requireNetAfterLostVoidOfDeletedSale(t *testing.T, injectFault func(s *test
 
 // See journal/bug-lost-void-becomes-offset.md.
 func TestRestoreAfterLogDamageKeepsTheVoidOfADeletedSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `SalesCents:6500 .* expected net sales of 6300 cents`) {
-		return
-	}
 	requireNetAfterLostVoidOfDeletedSale(t, func(s *testStore, _ map[string][]byte) {
 		files := s.disk.CopyFiles()
 		damagedIDs := regexp.MustCompile(`lost-void|cancell|day-12h0m0s-0`) // An effect has the id of its original.
@@ -117,17 +109,11 @@ func TestRestoreAfterLogDamageKeepsTheVoidOfADeletedSale(t *testing.T) {
 }
 
 func TestReplayOnAnOldBackupKeepsTheVoidOfADeletedSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `SalesCents:6500 .* expected net sales of 6300 cents`) {
-		return
-	}
 	requireNetAfterLostVoidOfDeletedSale(t, (*testStore).replaceDisk)
 }
 
 // See journal/bug-cancelled-sale-on-old-backup.md.
 func TestReplayOnAnOldBackupDoesNotCountADeletedCancelledSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `SalesCents:2500 .* expected net sales of 2000 cents`) {
-		return
-	}
 	const noon = 12 * time.Hour
 	s := newTestStore(t)
 	s.advanceTo(noon)
@@ -143,8 +129,8 @@ func TestReplayOnAnOldBackupDoesNotCountADeletedCancelledSale(t *testing.T) {
 	s.replaceDisk(backup)
 	s.syncCentral()
 	s.advanceTo(33 * oneDay)
-	s.requireDeleted("cancelled")
 	s.sendForCodes(true, append(sales, void)...)
+	s.closeWithCounts(append(sales, void, newSale("cancelled", noon, 500)), 0, 0)
 	s.settle()
 	s.requireRecordedNet(sumTransactions(sales).SalesCents)
 }

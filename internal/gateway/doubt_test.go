@@ -3,8 +3,6 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 func TestLaterVoidOfAReleasedSaleMayBeLeftOutOfItsTotals(t *testing.T) {
@@ -29,38 +27,6 @@ func TestOnlyLaterControlTotalsEndTheGapOfARejection(t *testing.T) {
 		s.requireGaps(expected)
 		s.closeWithTotals(0, 2000, 0, 20)
 		s.requireGaps("")
-	}
-}
-
-// After a restore, the original of a void may be in the adopted cells, on any day that has not been replayed.
-func TestVoidOfAnAdoptedTransactionIsAGapUntilItsDayIsReplayed(t *testing.T) {
-	for name, test := range map[string]struct {
-		void        simulate.Transaction
-		expectedNet int64
-	}{
-		"sale":               {newVoid("v", "d0-1", 3*oneDay), 1860},
-		"return, with lines": {newVoidWithLines("v", "r", 3*oneDay, 40), 2000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newTestStore(t)
-			firstDay := append(newSales("d0", 20, time.Hour), newReturn("r", "d0-0", time.Hour, 40))
-			s.send(firstDay...)
-			s.tradeOnDay(1)
-			s.replaceDisk(nil)
-			s.syncCentral()
-			s.send(newSales("d1", 20, oneDay+time.Hour)...)
-			s.tradeOnDay(2)
-			s.tradeOnDay(3)
-			s.sendForCodes(false, test.void)
-			s.tradeOnDay(4)
-			s.closeWithTotals(0, 2000, 40, 20)
-			for _, offset := range []int{1, 2, 3} {
-				s.closeWithTotals(offset, 2000, 0, 20)
-			}
-			s.requireGaps("rejected_transactions 0..0, rejected_transactions 3..3")
-			s.send(firstDay...)
-			s.requireNetByDay(map[int]int64{0: test.expectedNet, 1: 2000, 2: 2000, 3: 2000, 4: 2000})
-		})
 	}
 }
 

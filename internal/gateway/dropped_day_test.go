@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,7 +56,7 @@ func TestDroppedDaysKeepEachRefundOnce(t *testing.T) {
 					t.Errorf("refunds are %d cents by sale date and %d by return date, expected 25", bySale, byReturn)
 				}
 				for offset, expected := range []int64{1, 20, 4, 0} {
-					isGap := isCentralLost && offsets[0] <= offset && offset <= offsets[len(offsets)-1]
+					isGap := isCentralLost && slices.Contains(offsets, offset)
 					cents := s.sumCentralDay(offset)[cell.RefundCents]
 					if s.hasGapOnDay(offset) != isGap || cents != expected && (!isGap || len(offsets) == 1) {
 						t.Errorf("day %d has refunds of %d cents, expected %d; gaps are %q", offset, cents, expected, s.formatGaps())
@@ -104,8 +105,8 @@ func TestDroppedDayKeepsTheGapOfEarlierAndLaterLogDamage(t *testing.T) {
 		}
 		s.syncCentral()
 		s.settle()
-		if !s.hasGapOnDay(0) {
-			t.Errorf("isLogFirst=%t: day 0 lacks a saved sale and is no gap; gaps are %q", isLogFirst, s.formatGaps())
+		if !s.isFlagged(0) {
+			t.Errorf("isLogFirst=%t: day 0 lacks a saved sale and is exact; gaps are %q", isLogFirst, s.formatGaps())
 		}
 	}
 }

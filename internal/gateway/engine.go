@@ -250,21 +250,14 @@ func (e *engine) saveCheckpoint() error {
 	if err != nil {
 		return err
 	}
-	deleted, err := json.Marshal(deletedSums{e.state.Log.Start, e.state.Deleted, e.state.DeletedThrough})
-	if err != nil {
-		return err
-	}
 	progress := e.encodeProgress()
 	// The checkpoint is complete without the copy, the compaction and the deletion, and the next one repeats them.
 	err = e.runUnlocked(nil, func() error {
-		cells := e.cells.Encode()
-		err := writeCheckpoint(e.directory, json.RawMessage(state), progress, cells, e.buffer.AppendSnapshot(nil))
-		if err != nil {
+		isCopied, err := e.writeCheckpoint(json.RawMessage(state), progress, e.cells.Encode(), e.buffer.AppendSnapshot(nil))
+		if !isCopied {
 			return err
 		}
-		if err := writeReleasedCopy(e.directory, progress, cells, deleted); err != nil {
-			e.logger.Warn("writing the copy of the released state failed", "error", err)
-		} else if err := e.cells.Compact(); err != nil {
+		if err := e.cells.Compact(); err != nil {
 			e.logger.Warn("writing day files failed", "error", err)
 		}
 		return nil
@@ -278,18 +271,21 @@ func (e *engine) saveCheckpoint() error {
 	return nil
 }
 
-// writeCheckpoint takes as state a *checkpointState, or its JSON as a json.RawMessage.
-func writeCheckpoint(directory vfs.Directory, state any, progress, cells, buffer []byte) error {
+// writeCheckpoint writes the checkpoint and its copy. state is a *checkpointState, or its JSON as a json.RawMessage.
+func (s *session) writeCheckpoint(state any, progress, cells, buffer []byte) (isCopied bool, err error) {
 	encodedState, err := json.Marshal(state)
 	if err != nil {
-		return err
+		return false, err
 	}
 	head := encoding.AppendBytes(encoding.AppendBytes(encoding.AppendBytes(nil, encodedState), progress), cells)
 	head = binary.AppendUvarint(head, uint64(len(buffer)))
-	if err := vfs.WriteChecksummed(directory, checkpointName, checkpointFormat, head, buffer); err != nil {
-		return err
+	if err := vfs.WriteChecksummed(s.directory, checkpointName, checkpointFormat, head, buffer); err != nil {
+		return false, err
 	}
-	return directory.Sync()
+	if err := s.directory.Sync(); err != nil {
+		return false, err
+	}
+	return s.writeReleasedCopy(head, buffer), nil
 }
 
 // spillIDs moves older ids out of memory. If the disk refuses them, they stay.

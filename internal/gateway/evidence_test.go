@@ -48,7 +48,10 @@ func TestLogDamageListsTheDaysOfLostLateSales(t *testing.T) {
 			s.requireNoError(s.SaveEpoch(5, 0))
 		}
 		s.damageRecords("late-")
-		s.requireGaps("damaged_log 0..0, damaged_log 2..2, damaged_log 4..4")
+		s.requireUnverifiedDays("0..4")
+		if !s.hasGapOnDay(0) || !s.hasGapOnDay(4) {
+			t.Errorf("gaps are %q, expected them on days 0 and 4", s.formatGaps())
+		}
 	}
 }
 
@@ -62,7 +65,7 @@ func TestControlTotalsFromBeforeLogDamageDoNotEndItsGap(t *testing.T) {
 	s.requireGaps("damaged_log 0..1, control_total_mismatch 0..0")
 }
 
-func TestControlTotalsFromBeforeARestoreVerifyNoQuarantinedDay(t *testing.T) {
+func TestControlTotalsFromBeforeARestoreVerifyNoDay(t *testing.T) {
 	s := newTestStore(t)
 	s.advanceTo(time.Hour)
 	s.syncCentral()
@@ -78,7 +81,9 @@ func TestControlTotalsFromBeforeARestoreVerifyNoQuarantinedDay(t *testing.T) {
 	s.syncCentral()
 	s.replaceDisk(originalFiles)
 	s.syncCentral()
-	s.requireGaps("gateway_replaced 0..0, gateway_replaced 2..2")
+	s.advanceTo(3 * oneDay)
+	s.closeWithCounts(nil, 1, 2)
+	s.requireUnverifiedDays("0..0")
 }
 
 func TestPartialUploadEndsNoAdoptedSilence(t *testing.T) {
@@ -139,24 +144,6 @@ func TestRestartAfterTheFirstSaleKeepsTheRecordingStart(t *testing.T) {
 	}
 }
 
-func TestSaleOfABackupThatTheLostDiskCancelledMakesAGap(t *testing.T) {
-	s := newTestStore(t)
-	s.advanceTo(14 * time.Hour)
-	journal := slices.Concat(newSales("a", 20, 12*time.Hour), newPricedSales("mistake", 1, 14*time.Hour, 5000))
-	s.send(journal...)
-	s.syncCentral()
-	backup := s.disk.CopyFiles()
-	journal = append(journal, newVoid("void", "mistake-0", 14*time.Hour))
-	s.send(journal[21])
-	journal = append(journal, s.tradeDays(1, 2)...)
-	s.syncCentral()
-	s.replaceDisk(backup)
-	s.syncCentral()
-	s.requireGaps("gateway_replaced 0..3") // The void can be in the journal of any later day.
-	s.send(journal...)
-	s.requireCentralNet(journal)
-}
-
 func TestReplayCorrectsASaleWhoseCancellationIsDamaged(t *testing.T) {
 	for _, saleTime := range []time.Duration{12 * time.Hour, 14 * time.Hour} { // The second hour has no cell.
 		s := newTestStore(t)
@@ -189,6 +176,10 @@ func TestRebuildKeepsTheUnreleasedVoidOfAReturn(t *testing.T) {
 	s.send(newVoid("void", "refund", 9*time.Hour))
 	s.syncCentral()
 	s.rebuild()
+	s.syncCentral()
+	s.requireUnverifiedDays("0..0")
+	s.advanceTo(oneDay)
+	s.closeWithRecordedCounts(0, 0)
 	s.requireExact(journal)
 }
 

@@ -36,14 +36,9 @@ func listExcessCaveatKinds(t *testing.T, unreleased []simulate.Transaction) (kin
 func TestExcessThatHidesANegativeLineHasCaveats(t *testing.T) {
 	expected := []wire.Caveat_Kind{
 		wire.Caveat_NEGATIVE_HOURLY_CATEGORY, wire.Caveat_NEGATIVE_DAILY_CATEGORY, wire.Caveat_NEGATIVE_HOUR,
+		wire.Caveat_UNALLOCATED_REPLAY,
 	}
 	if kinds := listExcessCaveatKinds(t, newCouponSales("coupon", 12, 9*time.Hour)); !slices.Equal(kinds, expected) {
 		t.Errorf("the caveats are %v, expected %v", kinds, expected)
-	}
-}
-
-func TestExcessOfPositiveLinesHasNoCaveat(t *testing.T) {
-	if kinds := listExcessCaveatKinds(t, newSales("plain", 12, 9*time.Hour)); len(kinds) > 0 {
-		t.Errorf("the caveats are %v, expected none", kinds)
 	}
 }

@@ -34,7 +34,7 @@ func TestLateUploadIsNotAReplayOfABackup(t *testing.T) {
 	}
 }
 
-func TestSalesOfACloneInTheDayCellKeepAGap(t *testing.T) {
+func TestSalesOfACloneInTheDayCellAreUnverified(t *testing.T) {
 	s := newTestStore(t)
 	shared := slices.Concat(newSales("a", 25, 10*time.Hour), newSales("b", 12, 13*time.Hour))
 	own, cloned := newSales("own", 13, 14*time.Hour), newPricedSales("cloned", 2, 14*time.Hour, 77)
@@ -53,7 +53,7 @@ func TestSalesOfACloneInTheDayCellKeepAGap(t *testing.T) {
 	s.replaceDisk(originalFiles)
 	s.syncCentral()
 	s.settle()
-	s.requireGaps("gateway_replaced 0..0, gateway_replaced 2..2, no_transactions 1..1")
+	s.requireUnverifiedDays("0..2")
 	s.send(slices.Concat(shared, own, cloned)...)
 	s.requireExact(slices.Concat(shared, own, cloned))
 }

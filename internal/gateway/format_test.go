@@ -29,12 +29,12 @@ func TestGoldenFormats(t *testing.T) {
 		{"transaction", hex.EncodeToString(saved.encode(nil)),
 			`0301720173010000000000000002000000000000008084d7b30d78d6a20109ac02d5a2010402ba05`},
 		{"state", string(files[checkpointName][:8]) + string(sections.ReadBytes()),
-			`SSGWCKP1{"version":7,"chain_id":"test","store_id":"S0001","log":{"start":0,"end":0},` +
+			`SSGWCKP1{"version":8,"chain_id":"test","store_id":"S0001","log":{"start":0,"end":0},` +
 				`"recorded":[0,0,0,0,0,0,0],"magnitude":0,"latest_time":0,"digests":[{"first":1,"last":0,"digest":0}],` +
 				`"calendar_digest":10043148947831373185,` +
-				`"empty_start":1799020800,"windows":{"day_count":30},"product_count":526,"first_unsent":1,"shopper_key":"a2V5"}`},
+				`"empty_start":1799020800,"product_count":526,"first_unsent":1,"shopper_key":"a2V5"}`},
 		{"progress", hex.EncodeToString(sections.ReadBytes()),
-			`018080d0f8d9f8b3f731000a100120f0a5ebd9064001`},
+			`018080d0f8d9f8b3f731000f100120f0a5ebd9064001a001b6a201`},
 		{"rejected", string(files[rejectedName][:len(files[rejectedName])-4]),
 			`SSGWREJ1{"last_sequence":1,"entries":[{"sequence":1,"id":"old-0","code":"too_old","message":"time ` +
 				`2026-11-25T00:00:00Z is before the correction window, which starts at 2026-12-05T00:00:00Z ` +

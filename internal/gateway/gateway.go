@@ -31,7 +31,7 @@ type Config struct {
 	// Clock is nil for a manual clock, which starts at ManualTime or at the saved time if that is later.
 	Clock      ClockReader
 	ManualTime time.Time
-	// Rebuild discards the checkpoint, and records the log's transactions again. Damage to it has the same effect.
+	// Rebuild discards the checkpoint, and records the log's transactions again.
 	Rebuild bool
 	// PreviousShopperKey is the bundle's key, if it has one. Only the upgrade of a version 1 directory uses it.
 	PreviousShopperKey []byte

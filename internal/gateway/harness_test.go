@@ -252,16 +252,20 @@ func (s *testStore) closeDaysWithTotals(journal []simulate.Transaction) {
 	s.advanceTo(time.Duration(dayCount) * oneDay)
 	for offset := range dayCount {
 		totals := s.getTillTotals(journal, offset)
-		s.closeWithTotals(offset, totals.SalesCents, totals.RefundCents, totals.Footfall)
+		_, err := s.CloseDay(getTestDay(offset), ControlTotals{SalesCents: &totals.SalesCents, Footfall: &totals.Footfall,
+			RefundCents: &totals.RefundCents, TransactionCount: new(countTransactions(journal, offset))}, localCaller)
+		s.requireNoError(err)
 	}
 }
 
-// requireVerified requires that the totals equal those of journal, and that its control totals leave no gap.
+// requireVerified requires that the control totals of journal make the totals exact, and leave no gap or flag.
 func (s *testStore) requireVerified(journal []simulate.Transaction) {
 	s.t.Helper()
-	s.requireExact(journal)
+	s.syncCentral()
 	s.closeDaysWithTotals(journal)
+	s.requireExact(journal)
 	s.requireGaps("")
+	s.requireUnverifiedDays("")
 }
 
 // formatGaps returns the gaps as "reason first-last", with days as offsets from testStart.

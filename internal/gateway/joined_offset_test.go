@@ -3,15 +3,10 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // See journal/bug-unreplayed-joined-day-becomes-refund.md.
 func TestReplayThatOmitsAJoinedDayAddsNoRefund(t *testing.T) {
-	if knownbug.ExpectFailure(t, `RefundCents:300 .* after the replay from day 1`) {
-		return
-	}
 	const noon = 12 * time.Hour
 	s := newTestStore(t)
 	// The only sale of day 0 is posted to day 1, which joins the two days at the restore.

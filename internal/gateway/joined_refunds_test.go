@@ -3,14 +3,9 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestReplayOfJoinedDaysKeepsTheCaveatOfAnUnmovedRefund(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds of day 1 are "0", expected "65"`) {
-		return
-	}
 	const returnTime = 2*oneDay + 8*time.Hour
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 1)
@@ -31,7 +26,7 @@ func TestReplayOfJoinedDaysKeepsTheCaveatOfAnUnmovedRefund(t *testing.T) {
 	s.settle()
 	s.syncCentral()
 	s.requireGaps("")
-	if !s.listInexactRefundDays().contains(getTestDay(1)) {
+	if !s.listUnverifiedDays().contains(getTestDay(1)) {
 		s.requireRefunds(1, "65")
 	}
 }

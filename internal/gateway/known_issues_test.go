@@ -7,6 +7,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/gateway/balance"
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/knownbug"
 )
@@ -21,12 +22,12 @@ func (s *testStore) sumCentralDay(offset int) (sum cell.Values) {
 	return sum
 }
 
-// requireSalesOrGap settles, and requires that a day has expectedCents of sales or is a gap.
+// requireSalesOrGap settles, and requires that a day has expectedCents of sales or is a gap or unverified.
 func (s *testStore) requireSalesOrGap(offset int, expectedCents int64) {
 	s.t.Helper()
 	s.settle()
 	s.syncCentral()
-	isGap := slices.ContainsFunc(s.GetStatus().Gaps, func(gap Gap) bool { return gap.Contains(getTestDay(offset)) })
+	isGap := s.hasGapOnDay(offset) || s.listUnverifiedDays().contains(getTestDay(offset))
 	if cents := s.sumCentralDay(offset)[cell.SalesCents]; cents != expectedCents && !isGap {
 		s.t.Fatalf("day %d is no gap, and has %d of %d cents", offset, cents, expectedCents)
 	}
@@ -42,16 +43,7 @@ func TestNewLateSalesCountWithoutAReplayOfTheirDay(t *testing.T) {
 	s.requireExact(slices.Concat(journal, late))
 }
 
-func TestReplayedVoidKeepsNetSalesWithoutControlTotals(t *testing.T) {
-	s, journal := newStoreWithRefundedVoid(t)
-	s.send(journal...)
-	s.requireCentralNet(journal)
-}
-
 func TestLateSalesThatAreLostWithTheDiskMakeAGap(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 0 is no gap, and has 2190 of 3690 cents`) {
-		return
-	}
 	s := newTestStore(t)
 	s.tradeDays(0, 3)
 	s.syncCentral()
@@ -163,28 +155,32 @@ func TestVoidCoversThePartsAfterAMissingOne(t *testing.T) {
 }
 
 func TestStartOfAReplayThatEqualsTheLostSalesCountsOnce(t *testing.T) {
-	requireSingleCountOfSplitReplay(t, func(*engine) {})
+	requireSingleCountOfSplitReplay(t, func(*testStore) {})
 }
 
 func TestStartOfAReplayThatAnEarlierReleaseTookAsNewCountsOnce(t *testing.T) {
-	if knownbug.ExpectFailure(t, `recorded \{SalesCents:4400 `) {
-		return
-	}
-	requireSingleCountOfSplitReplay(t, func(e *engine) { // Commit 2bed0dd made this change of state.
-		day, held := getTestDay(0), e.state.Quarantine.Held
-		e.addUnattributed(cell.DayRange{First: day, Last: day}, held[day].Sales)
-		delete(held, day)
+	requireSingleCountOfSplitReplay(t, func(s *testStore) { // Commit 2bed0dd left this state.
+		day, e := getTestDay(0), s.engine
+		e.applyCorrections(balance.Corrections{day: e.state.Received[day].toAmounts()})
+		s.settle()
+		counted := dailyTotals{day: {Sales: cell.Values{cell.Footfall: 20}}}
+		e.state.Quarantine = &quarantine{Horizon: e.state.Recovery.Horizon, Counted: counted}
+		e.state.Version, e.state.Recovery = 6, recovery{}
+		e.ingestMutex = nil
+		s.requireNoError(e.saveCheckpoint())
+		s.restart(s.disk.CopyFiles())
+		s.requireCentralFootfall(32)
 	})
 }
 
 // requireSingleCountOfSplitReplay replays a day in two batches, of which the first has the sums of the lost sales. It
 // calls changeState between them.
-func requireSingleCountOfSplitReplay(t *testing.T, changeState func(*engine)) {
+func requireSingleCountOfSplitReplay(t *testing.T, changeState func(*testStore)) {
 	adopted, lost := newSales("a", 20, time.Hour), newSales("lost", 12, 5*time.Hour)
 	s, journal := newRestoredStore(t, adopted), slices.Concat(adopted, lost)
 	s.closeDaysWithTotals(journal)
 	s.send(journal[:len(lost)]...)
-	changeState(s.engine)
+	changeState(s)
 	s.settle()
 	s.send(journal...)
 	s.requireVerified(journal)

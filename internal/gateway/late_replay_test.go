@@ -31,6 +31,7 @@ func TestHistoryReplayEndsOnlyTheCaveatOfARetainedReturn(t *testing.T) {
 				t.Fatalf("codes = %q, expected no rejection", codes)
 			}
 			s.closeWithTotals(0, 2190, 0, 20)
+			s.closeWithTotals(1, 0, 0, 0)
 			s.requireRefunds(0, test.expectedSaleDay)
 			s.requireRefunds(test.returnOffset, test.expectedPaymentDay)
 			s.requireRefunds(test.returnOffset+1, "0")
@@ -38,7 +39,7 @@ func TestHistoryReplayEndsOnlyTheCaveatOfARetainedReturn(t *testing.T) {
 	}
 }
 
-func TestHistoryReplayOfAReturnKeepsTheGapsOfADeletedVoid(t *testing.T) {
+func TestHistoryReplayOfAReturnKeepsTheFlagsOfADeletedVoid(t *testing.T) {
 	const noon = oneDay + 12*time.Hour
 	s := newTestStore(t)
 	sale := s.tradeDays(0, 0)[0]
@@ -65,7 +66,5 @@ func TestHistoryReplayOfAReturnKeepsTheGapsOfADeletedVoid(t *testing.T) {
 	}
 	s.closeWithTotals(1, 2210, 40, 20)
 	s.requireRefunds(0, "140 inexact")
-	if !s.hasGapOnDay(0) || s.hasGapOnDay(1) || !s.hasGapOnDay(2) {
-		t.Errorf("gaps are %q, expected them on days 0 and 2, and not on day 1", s.formatGaps())
-	}
+	s.requireUnverifiedDays("0..2")
 }

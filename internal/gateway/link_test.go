@@ -171,7 +171,7 @@ func TestReturnWithTheIDOfADeletedCancelledSale(t *testing.T) {
 	s.advanceTo(oneDay - 10*time.Minute)
 	s.send(append(newSales("a", 20, oneDay-10*time.Minute), newSale("s", oneDay-10*time.Minute, 500))...)
 	s.advanceTo(oneDay + 10*time.Minute)
-	s.send(newVoid("v", "s", oneDay+10*time.Minute))
+	s.send(newVoid("v", "s", oneDay-5*time.Minute))
 	s.tradeOnDay(1)
 	s.advanceTo(2 * oneDay)
 	s.syncCentral()

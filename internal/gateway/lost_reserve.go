@@ -24,7 +24,8 @@ func (e *engine) findLostReserves(base *wire.Summary) map[cell.Day]lostReserve {
 	reserves := map[cell.Day]lostReserve{}
 	for _, hourStart := range base.ReservedHours {
 		day, slot := e.store.Calendar.GetSlot(time.Unix(hourStart, 0))
-		if _, hourEnd := e.store.Calendar.GetSlotBounds(day, slot); hourEnd.Unix()-1 <= e.state.Recovery.Horizon {
+		_, hourEnd := e.store.Calendar.GetSlotBounds(day, slot)
+		if e.state.Recovery.SaleDays.contains(day) && hourEnd.Unix()-1 <= e.state.Recovery.Horizon {
 			reserves[day] = lostReserve{Slot: slot}
 		}
 	}

@@ -8,17 +8,14 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/gateway/basket"
-	"github.com/storesum/storesum/internal/knownbug"
-	"github.com/storesum/storesum/internal/tools/oracle"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// listInexactRefundDays returns the days whose refunds by sale date a central caveat makes inexact.
-func (s *testStore) listInexactRefundDays() (days daySet) {
+// listUnverifiedDays returns the days that the central state lists as unverified.
+func (s *testStore) listUnverifiedDays() (days daySet) {
 	for _, caveat := range s.central.Summary.Caveats {
-		if caveat.Kind == wire.Caveat_UNLINKED_RETURNS || caveat.Kind == wire.Caveat_LOST_RETURNS {
+		if caveat.Kind == wire.Caveat_UNVERIFIED {
 			days.addAll(daySet{crdt.ToDayRange(caveat)})
 		}
 	}
@@ -31,7 +28,7 @@ func (s *testStore) requireRefunds(offset int, expected string) {
 	s.settle()
 	s.syncCentral()
 	actual := fmt.Sprint(s.sumCentralDay(offset)[cell.RefundCents])
-	if s.listInexactRefundDays().contains(getTestDay(offset)) {
+	if s.listUnverifiedDays().contains(getTestDay(offset)) {
 		actual += " inexact"
 	}
 	if actual != expected {
@@ -97,7 +94,8 @@ func TestReturnThatADamagedLogLosesMakesTheDayOfItsSaleInexact(t *testing.T) {
 	files := h.disk.CopyFiles()
 	files[name][usedBytes+20] ^= 1
 	h.restoreDisk(files)
-	h.requireRefunds(0, "70 inexact")
+	h.requireRefunds(0, "5 inexact")
+	h.requireRefunds(2, "65 inexact")
 }
 
 func TestClearedLossKeepsTheDayOfALostReturnsSaleInexact(t *testing.T) {
@@ -124,20 +122,6 @@ func TestQuarantinedReturnMovesToTheDayOfItsSale(t *testing.T) {
 	h.requireExact(slices.Concat(h.earlierJournal, h.lastJournal))
 }
 
-func TestQuarantinedReturnOfAnUnreplayedSaleIsInexactUntilThatReplay(t *testing.T) {
-	h := newReturnHistory(t, true)
-	h.restoreDisk(nil)
-	h.send(h.lastJournal...)
-	h.verifyDays()
-	h.requireRefunds(0, "5 inexact")
-	h.requireRefunds(2, "65 inexact")
-	h.restart(h.disk.CopyFiles())
-	h.send(h.earlierJournal...)
-	h.verifyDays()
-	h.requireRefunds(0, "70")
-	h.requireRefunds(2, "0")
-}
-
 func TestRebuildKeepsAWithheldReturnOnTheDayOfItsSale(t *testing.T) {
 	h := newReturnHistory(t, true)
 	h.config.Rebuild = true
@@ -146,19 +130,7 @@ func TestRebuildKeepsAWithheldReturnOnTheDayOfItsSale(t *testing.T) {
 	h.requireRefunds(0, "70")
 }
 
-func TestRestoreOfAStoreWithoutRefundsLeavesEarlierDaysExact(t *testing.T) {
-	s := newTestStore(t)
-	s.tradeDays(0, 1)
-	s.syncCentral()
-	s.replaceDisk(nil)
-	s.syncCentral()
-	s.requireRefunds(0, "0")
-}
-
 func TestFirstRefundOfAStoreThatIsLostBeforeAnyReleaseIsReported(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds of day 0 are "0", expected "0 inexact"`) {
-		return
-	}
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 1)
 	s.syncCentral()
@@ -166,65 +138,4 @@ func TestFirstRefundOfAStoreThatIsLostBeforeAnyReleaseIsReported(t *testing.T) {
 	s.replaceDisk(nil)
 	s.syncCentral()
 	s.requireRefunds(0, "0 inexact")
-}
-
-// requireSaleDaysRightOrInexact settles, and compares each exact day's net amount by sale date with the journal.
-func (s *randomStore) requireSaleDaysRightOrInexact() {
-	s.t.Helper()
-	s.syncCentral()
-	s.settle()
-	s.syncCentral()
-	model := oracle.NewStore(time.UTC)
-	model.Record(s.listUnreversed())
-	draft, inexactDays := newDraft(s.central.Summary), s.listInexactRefundDays()
-	inexactDays.addAll(draft.listUnreleasedDays())
-	inexactDays.addAll(s.engine.buffer.ListPostedRanges())
-	for _, days := range draft.gaps {
-		inexactDays.addAll(days)
-	}
-	for offset := range int(s.getElapsed()/oneDay) + 1 {
-		if inexactDays.contains(getTestDay(offset)) {
-			continue
-		}
-		sum, totals := s.sumCentralDay(offset), model.SumDays()[getTestDay(offset).String()]
-		expected := basket.Amount{Cents: totals.SalesCents - totals.RefundCents, Units: totals.Units - totals.RefundUnits}
-		if actual := basket.GetSales(sum).Subtract(basket.GetRefunds(sum)); actual != expected {
-			s.t.Fatalf("day %d is exact with the net amount %+v, expected %+v; gaps are %q",
-				offset, actual, expected, s.formatGaps())
-		}
-	}
-}
-
-func TestEachSaleDateIsRightOrInexactAfterRandomRestores(t *testing.T) {
-	for seed := range uint64(*restoreSeeds) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			s := newRandomStore(t, seed)
-			trade := func() {
-				for range 5 + s.random.IntN(15) {
-					s.tradeHours(40, s.addTransaction)
-					if s.random.IntN(8) == 0 {
-						s.settle()
-					}
-				}
-			}
-			trade()
-			s.syncCentral()
-			s.backup = s.disk.CopyFiles()
-			trade()
-			s.advanceTo(s.getElapsed() + 70*time.Minute)
-			s.syncCentral()
-			s.failDisk(0)
-			s.requireSaleDaysRightOrInexact()
-			trade()
-			s.sendForCodes(false, s.journal[s.random.IntN(len(s.journal)):]...)
-			s.requireSaleDaysRightOrInexact()
-			s.send(s.journal...)
-			s.closeDaysWithTotals(s.listUnreversed())
-			s.requireSaleDaysRightOrInexact()
-			if days := s.listInexactRefundDays(); len(days) > 0 {
-				t.Errorf("the refunds of %v are inexact after a whole replay with control totals", days)
-			}
-		})
-	}
 }

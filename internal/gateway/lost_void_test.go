@@ -3,8 +3,6 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestReturnOfAPostedSaleRevisesTheDayThatBookedItAfterARebuild(t *testing.T) {
@@ -18,6 +16,8 @@ func TestReturnOfAPostedSaleRevisesTheDayThatBookedItAfterARebuild(t *testing.T)
 	s.syncCentral()
 	s.advanceTo(3*oneDay + 12*time.Hour)
 	s.send(append(newSales("last", 20, 3*oneDay+12*time.Hour), newReturn("r", "few-0", 3*oneDay+12*time.Hour, 70))...)
+	s.advanceTo(4 * oneDay)
+	s.closeWithRecordedCounts(0, 3)
 	s.requireRefunds(1, "70")
 }
 
@@ -41,6 +41,7 @@ func TestVoidWhoseEffectIsDamagedTakesEffectAgain(t *testing.T) {
 	s.replaceDisk(files)
 	s.tradeDays(1, 1)
 	s.closeWithTotals(1, 2210, 0, 20)
+	s.closeWithTotals(0, 2000, 0, 20)
 	s.requireRefunds(0, "100")
 }
 
@@ -54,13 +55,11 @@ func TestTotalsWithoutALostVoidDoNotEndTheCaveatOfItsSale(t *testing.T) {
 	s.restart(s.disk.CopyFiles())
 	s.requireRefunds(0, "0 inexact")
 	s.send(append(newSales("d0", 20, time.Hour), newVoid("v", "d0-0", oneDay+8*time.Hour))...)
+	s.closeWithTotals(0, 2000, 0, 20)
 	s.requireRefunds(0, "100")
 }
 
 func TestVoidThatIsLostBeforeAnyReleaseOutlastsTotalsThatOmitIt(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds of day 0 are "5", expected "5 inexact"`) {
-		return
-	}
 	s := newTestStore(t)
 	s.send(newReturn("r", "", 0, 5))
 	s.tradeOnDay(0)
@@ -105,8 +104,8 @@ func TestCaveatOfALostVoidSurvivesARebuild(t *testing.T) {
 }
 
 func TestCaveatOfALostVoidSurvivesASecondDiskLoss(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds of day 0 are "0", expected "0 inexact"`) {
-		return
-	}
-	requireCaveatOfLostVoidAfter(t, func(s *testStore) { s.replaceDisk(nil) })
+	requireCaveatOfLostVoidAfter(t, func(s *testStore) {
+		s.replaceDisk(nil)
+		s.send(newPricedSales("day-36h0m0s", 20, 36*time.Hour, 101)...)
+	})
 }

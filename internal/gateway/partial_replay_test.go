@@ -47,27 +47,3 @@ func TestRestOfAReplayCountsOnceBesideACancellation(t *testing.T) {
 		}
 	}
 }
-
-func TestVoidOffsetOfAnEarlierReleaseStaysUntilControlTotals(t *testing.T) {
-	s, journal := newStoreWithLostVoid(t)
-	s.send(journal...)
-	s.settle()
-	expected := s.getRecorded()
-	_, err := s.updateState(func(e *engine) error {
-		margin := e.state.Quarantine.Margins[getTestDay(0)]
-		clear(margin.Excess[:])
-		e.state.Quarantine.Margins[getTestDay(0)], e.needsCheckpoint = margin, true
-		return nil
-	})
-	s.requireNoError(err)
-	s.restart(s.disk.CopyFiles())
-	s.settle()
-	if recorded := s.getRecorded(); recorded != expected || recorded.RefundUnits == 0 {
-		t.Errorf("the restart has recorded %+v, expected %+v with a refund", recorded, expected)
-	}
-	s.closeDaysWithTotals(journal)
-	s.requireCentralNet(journal)
-	if refundUnits := s.getRecorded().RefundUnits; refundUnits != 0 {
-		t.Errorf("RefundUnits is %d after the control totals, expected 0", refundUnits)
-	}
-}

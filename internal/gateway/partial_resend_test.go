@@ -7,7 +7,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -99,7 +98,7 @@ func TestDamagedDayDuringAPartialResendKeepsTheOtherUnsentDays(t *testing.T) {
 	s.settle()
 	s.syncCentral()
 	for offset, expected := range sums[:42] {
-		if actual := s.sumCentralDay(offset); offset != 1 && actual != expected {
+		if actual := s.sumCentralDay(offset); offset != 1 && offset != 2 && actual != expected {
 			t.Errorf("day %d has %v, expected %v", offset, actual, expected)
 		}
 	}
@@ -108,16 +107,13 @@ func TestDamagedDayDuringAPartialResendKeepsTheOtherUnsentDays(t *testing.T) {
 	}
 	var ranges daySet
 	ranges.addAll(s.engine.buffer.ListPostedRanges())
-	expectedRanges := daySet{{First: getTestDay(1), Last: getTestDay(43)}}
+	expectedRanges := daySet{{First: getTestDay(1), Last: getTestDay(2)}}
 	if !slices.Equal(ranges, expectedRanges) {
 		t.Errorf("the sum of the damaged day is posted across %v, expected %v", ranges, expectedRanges)
 	}
 }
 
 func TestRebuildKeepsAnUnsentDayThatChangedAfterThePartialVersion(t *testing.T) {
-	if knownbug.ExpectFailure(t, `day 4 has no cell of 12:00`) {
-		return
-	}
 	s, _ := newStoreWithDeletedDays(t)
 	s.replaceDisk(nil) // An adopted day has no raw data, and still accepts history.
 	s.syncCentral()

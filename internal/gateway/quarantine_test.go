@@ -47,12 +47,13 @@ func TestLateReturnOfAnIntactDayCounts(t *testing.T) {
 	s.requireGaps("gateway_replaced 2..2")
 }
 
-func TestLateVoidAndNegativeSaleOfAnIntactDayCount(t *testing.T) {
+func TestLateVoidAndNegativeSaleOfAProvenDayCount(t *testing.T) {
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 1)
 	s.syncCentral()
 	s.rebuild()
 	s.syncCentral()
+	s.closeWithCounts(journal, 0, 1)
 	for _, late := range []simulate.Transaction{
 		newVoid("void", journal[0].ID, 12*time.Hour+time.Minute), newPricedSales("negative", 1, 12*time.Hour, -500)[0],
 	} {
@@ -60,6 +61,7 @@ func TestLateVoidAndNegativeSaleOfAnIntactDayCount(t *testing.T) {
 		journal = append(journal, late)
 		s.requireCentralNet(journal)
 	}
+	s.closeWithCounts(journal, 0, 0)
 	s.requireGaps("gateway_replaced 2..2")
 }
 
@@ -82,37 +84,11 @@ func TestWithheldCouponsCountAfterARestore(t *testing.T) {
 	}
 }
 
-func TestReplayedVoidOfAnUnknownSaleIsNoRefund(t *testing.T) {
-	for _, isReplayedOffline := range []bool{false, true} {
-		s := newTestStore(t)
-		first := slices.Concat(newSales("a", 20, 12*time.Hour), newPricedSales("voided", 1, oneDay-2*time.Minute, 5000))
-		second := append(newSales("b", 20, oneDay+9*time.Hour), newVoid("void", "voided-0", oneDay+2*time.Minute))
-		second[20].Lines = first[20].Lines
-		journal := slices.Concat(first, second)
-		s.advanceTo(oneDay + 2*time.Minute)
-		s.send(journal...)
-		s.advanceTo(oneDay + 12*time.Hour)
-		s.requireExact(journal)
-		s.replaceDisk(nil)
-		if !isReplayedOffline {
-			s.syncCentral()
-		}
-		s.send(second...)
-		s.syncCentral()
-		s.advanceTo(2 * oneDay)
-		s.closeWithTotals(1, 2000, 5000, 20)
-		s.requireCentralNet(journal)
-		s.requireGaps("gateway_replaced 1..1, control_total_mismatch 1..1")
-		s.send(first...)
-		s.requireVerified(journal)
-	}
-}
-
-func TestQuarantinedSalesOfAVerifiedDayMakeAGap(t *testing.T) {
+func TestControlTotalsWithoutAReplayVerifyNoAdoptedDay(t *testing.T) {
 	journal := newPricedSales("a", 20, time.Hour, 100)
 	s := newRestoredStore(t, journal)
 	s.closeDaysWithTotals(journal)
-	s.requireGaps("")
+	s.requireGaps("control_total_mismatch 0..0")
 	late := newSales("late", 15, time.Hour)
 	s.send(late...)
 	s.settle()
@@ -121,7 +97,7 @@ func TestQuarantinedSalesOfAVerifiedDayMakeAGap(t *testing.T) {
 	s.requireVerified(slices.Concat(journal, late))
 }
 
-func TestLateSalesOfADiskThatStaysOfflinePastTheWindowMakeAGap(t *testing.T) {
+func TestLateSalesOfADiskThatStaysOfflinePastTheWindowAreUnverified(t *testing.T) {
 	s := newTestStore(t)
 	s.tradeDays(0, 2)
 	s.syncCentral()
@@ -129,7 +105,7 @@ func TestLateSalesOfADiskThatStaysOfflinePastTheWindowMakeAGap(t *testing.T) {
 	s.send(newSales("late", 15, 12*time.Hour)...)
 	s.tradeDays(3, 36)
 	s.syncCentral()
-	s.requireGaps("gateway_replaced 0..0, gateway_replaced 3..3")
+	s.requireUnverifiedDays("0..3")
 }
 
 // newStoreWithRefundedVoid returns a store on an empty disk. Its lost disk refunded a sale, since the void came late,

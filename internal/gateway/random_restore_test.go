@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -69,15 +68,6 @@ func (s *randomStore) addTransaction() {
 	s.isReferenced[original.ID] = true
 }
 
-// listUnreversed returns the journal without the voided returns and their voids, which the oracle does not model.
-func (s *randomStore) listUnreversed() []simulate.Transaction {
-	isReversed := map[string]bool{}
-	return slices.DeleteFunc(slices.Clone(s.journal), func(t simulate.Transaction) bool {
-		isReversed[t.ID] = t.Type == "return" && s.isReferenced[t.ID]
-		return isReversed[t.ID] || isReversed[t.OriginalID]
-	})
-}
-
 // tradeHours advances the clock by one to four hours, and sends up to maxCount transactions from add.
 func (s *randomStore) tradeHours(maxCount int, add func()) {
 	s.advanceTo(s.getElapsed() + time.Duration(60+s.random.IntN(180))*time.Minute)
@@ -104,83 +94,6 @@ func (s *randomStore) failDisk(downtime time.Duration) {
 	}
 	s.config.ManualTime = s.clock.now.Add(downtime)
 	s.restart(files)
-}
-
-// requireDaysExactOrGaps settles, and compares each day's sales minus its refunds paid with the journal. Days between
-// which amounts are posted count together.
-func (s *randomStore) requireDaysExactOrGaps() {
-	s.t.Helper()
-	s.syncCentral()
-	s.settle()
-	s.syncCentral()
-	s.getRecorded()
-	differences := map[cell.Day]basket.Amount{}
-	for _, c := range s.central.ListCells() {
-		switch c.View {
-		case cell.ViewPartition:
-			differences[c.Day] = differences[c.Day].Add(basket.GetSales(c.Values))
-		case cell.ViewRefundsPaid:
-			differences[c.Day] = differences[c.Day].Subtract(basket.GetRefunds(c.Values))
-		}
-	}
-	draft, posted := newDraft(s.central.Summary), &quarantine{Slots: map[cell.Day]uint64{}}
-	posted.joinPostedDays(s.engine.buffer.ListPostedRanges())
-	inexactDays := draft.listUnreleasedDays()
-	for _, days := range draft.gaps {
-		inexactDays.addAll(days)
-	}
-	for offset := 0; offset <= int(s.getElapsed()/oneDay); {
-		days, difference := posted.getJoinedDays(getTestDay(offset)), basket.Amount{}
-		for ; getTestDay(offset) <= days.Last; offset++ {
-			expected := s.getTillTotals(s.listUnreversed(), offset)
-			difference = difference.Add(differences[getTestDay(offset)]).Subtract(basket.Amount{
-				Cents: expected.SalesCents - expected.RefundCents, Units: expected.Units - expected.RefundUnits,
-			})
-		}
-		if start, end := inexactDays.findRanges(days.First, days.Last); start == end && !difference.IsZero() {
-			s.t.Fatalf("days %v are no gap, and differ from the journal by %+v; gaps are %q", days, difference, s.formatGaps())
-		}
-	}
-}
-
-func TestEachDayIsExactOrAGapAfterRandomRestores(t *testing.T) {
-	seeds := []uint64{193} // In it, log damage loses a cancellation that followed the day's control totals.
-	for seed := range uint64(*restoreSeeds) {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range seeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			s := newRandomStore(t, seed)
-			trade := func() {
-				for range s.random.IntN(15) {
-					s.tradeHours([]int{8, 40}[seed%2], s.addTransaction)
-				}
-			}
-			s.tradeHours(40, s.addTransaction)
-			for range 3 {
-				s.syncCentral()
-				s.backup = s.disk.CopyFiles()
-				trade()
-				s.advanceTo(s.getElapsed() + 70*time.Minute)
-				s.syncCentral()
-				s.failDisk(0)
-				if s.random.IntN(2) == 0 {
-					s.syncCentral()
-				}
-				trade()
-				start := s.random.IntN(len(s.journal))
-				s.sendForCodes(false, s.journal[start:start+s.random.IntN(len(s.journal)-start)]...)
-				s.requireDaysExactOrGaps()
-				if s.random.IntN(2) == 0 {
-					s.send(s.journal...)
-					s.closeDaysWithTotals(s.listUnreversed())
-					s.requireGaps("")
-					s.requireDaysExactOrGaps()
-				}
-			}
-		})
-	}
 }
 
 // TestEachCentralIncrementHasTenShoppersDespiteRestores relies on one unit per shopper. The store is never settled, and

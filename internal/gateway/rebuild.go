@@ -1,8 +1,8 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
-	"io/fs"
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -15,8 +15,8 @@ import (
 // damagedCheckpointName is the last checkpoint that was unreadable. It is kept for diagnosis.
 const damagedCheckpointName = "damaged-checkpoint"
 
-// startRebuild discards the checkpoint after damage to it. That loses no transaction: the log has the unacked ones, and
-// both the aggregators and the day files have the others.
+// startRebuild discards the checkpoint after damage to it and its copy. That loses no transaction: the log has the
+// unacked ones, and the aggregators have the others.
 func (s *session) startRebuild(damage error) error {
 	if err := s.discardDerivedFiles(); err != nil {
 		return errors.Join(damage, err)
@@ -113,7 +113,7 @@ func (g *Gateway) GetRebuildCount() int {
 }
 
 // discardDerivedFiles starts a rebuild. It keeps what a readable checkpoint knows about the log and deleted raw data.
-// The cells of releasedCopyName stay until a restore replaces them, since the aggregators may have lost theirs.
+// Its cells stay until a restore replaces them, since the aggregators may have lost theirs.
 func (s *session) discardDerivedFiles() error {
 	names, err := s.directory.List()
 	if err != nil {
@@ -122,28 +122,25 @@ func (s *session) discardDerivedFiles() error {
 	rebuilt := checkpointState{Version: stateVersion, ChainID: s.catalog.ChainID, StoreID: s.store.ID, IsRebuilding: true}
 	rebuilt.IsRefolded, rebuilt.FirstUnsent = true, 1
 	rebuilt.Log.Start, _ = findLogStart(names)
-	released, err := readReleasedCopy(s.directory)
-	if err != nil {
-		return err
-	}
 	saved, err := s.readCheckpoint()
 	switch {
 	case err == nil:
 		rebuilt.Version, rebuilt.Log, rebuilt.ShopperKey = saved.state.Version, saved.state.Log, saved.state.ShopperKey
-		rebuilt.Deleted, rebuilt.DeletedThrough = saved.state.Deleted, saved.state.DeletedThrough
 		rebuilt.coverageState, rebuilt.Epoch = saved.state.coverageState, saved.state.Epoch
-		rebuilt.Recovery = saved.state.Recovery
 	case !errors.Is(err, encoding.ErrDamaged):
 		return err
 	default:
-		rebuilt.Log.Start = max(rebuilt.Log.Start, released.deleted.LogStart) // A crash can leave a summed segment.
-		rebuilt.Deleted, rebuilt.DeletedThrough = released.deleted.Totals, released.deleted.Through
+		saved, err = readPartialCopy(s.directory)
+		if err := cmp.Or(err, s.keepDamagedCheckpoint()); err != nil {
+			return err
+		}
+		rebuilt.Log.Start = max(rebuilt.Log.Start, saved.state.Log.Start) // A crash can leave a summed segment.
 		if !slices.Contains(names, shopperKeyName) {
 			rebuilt.Version = 0
 		}
-		if err := s.directory.Rename(checkpointName, damagedCheckpointName); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
 	}
-	return writeCheckpoint(s.directory, &rebuilt, released.progress, released.cells, nil)
+	rebuilt.Deleted, rebuilt.DeletedThrough = saved.state.Deleted, saved.state.DeletedThrough
+	rebuilt.Recovery = saved.state.Recovery
+	_, err = s.writeCheckpoint(&rebuilt, saved.progress, saved.cells, nil)
+	return err
 }

@@ -25,13 +25,3 @@ func TestRebuildKeepsUnackedGaps(t *testing.T) {
 		s.requireGaps("gateway_replaced 4..4, damaged_log 2..2, control_total_mismatch 2..2, cleared 0..0")
 	}
 }
-
-func TestUpgradeGivesAnEarlierQuarantineItsMargins(t *testing.T) {
-	s, journal := newStoreWithRefundedVoid(t)
-	s.send(journal...)
-	s.engine.state.Version, s.engine.state.Quarantine.Margins = 3, nil
-	s.requireNoError(s.engine.saveCheckpoint())
-	s.restart(s.disk.CopyFiles())
-	s.closeDaysWithTotals(journal)
-	s.requireCentralNet(journal)
-}

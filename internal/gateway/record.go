@@ -58,6 +58,8 @@ type record struct {
 	// In the undo of a cancellation, saleDay is the day of the void.
 	saleSequence uint64
 	saleDay      cell.Day
+	// replacesLost marks a copy whose target is lost, so that it stands for the return itself. scanLog sets it.
+	replacesLost bool
 	// nextPosition is set by decode.
 	nextPosition txlog.Position
 }
@@ -171,15 +173,19 @@ func (r *record) getMagnitude() int64 {
 	return magnitude
 }
 
-// isOrphaned reports whether r lacks a record that it needs, so that it must have no effect. Log damage loses records,
-// and an adoption forgets those before adoptedStart. An undo needs its target. The undo and the copy that relink a
-// return are adjacent, and need each other while the target counts.
+// isTargetLost reports whether log damage has lost the target of r, or an adoption at adoptedStart has forgotten it.
+func (r *record) isTargetLost(log *txlog.Log, adoptedStart txlog.Position) bool {
+	target := txlog.Position(r.targetSequence) - 1
+	return r.targetSequence != 0 && (target < adoptedStart || log.IsLost(target))
+}
+
+// isOrphaned reports whether r lacks a record that it needs, so that it must have no effect. An undo needs its target.
+// The undo and the copy that relink a return are adjacent, and need each other while the target counts.
 func (r *record) isOrphaned(log *txlog.Log, adoptedStart txlog.Position) bool {
 	if r.targetSequence == 0 {
 		return false
 	}
-	target := txlog.Position(r.targetSequence) - 1
-	isTargetLost := target < adoptedStart || log.IsLost(target)
+	isTargetLost := r.isTargetLost(log, adoptedStart)
 	if r.isCopy {
 		return !isTargetLost && log.IsLost(txlog.Position(r.Sequence)-2)
 	}
@@ -200,6 +206,7 @@ func scanLog(log *txlog.Log, adoptedStart txlog.Position, positions txlog.Range,
 		if err := current.decode(position, payload); err != nil || current.isOrphaned(log, adoptedStart) {
 			return err
 		}
+		current.replacesLost = current.isCopy && current.isTargetLost(log, adoptedStart)
 		return visit(&current)
 	})
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/storesum/storesum/internal/gateway/idindex"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/gateway/txlog"
-	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -39,7 +38,7 @@ func decodeCheckpoint(payload []byte) (*checkpoint, error) {
 
 // readCheckpoint returns this store's checkpoint, or a new one if the directory has no data.
 func (s *session) readCheckpoint() (*checkpoint, error) {
-	payload, err := vfs.ReadChecksummed(s.directory, checkpointName, checkpointFormat)
+	payload, err := s.readCheckpointPayload()
 	if errors.Is(err, fs.ErrNotExist) {
 		names, err := s.directory.List()
 		if err != nil {
@@ -50,7 +49,8 @@ func (s *session) readCheckpoint() (*checkpoint, error) {
 			return nil, fmt.Errorf("the data directory is %w: file %s is missing", encoding.ErrDamaged, checkpointName)
 		}
 		created := &checkpoint{state: checkpointState{Version: stateVersion, ChainID: s.catalog.ChainID, StoreID: s.store.ID}}
-		return created, writeCheckpoint(s.directory, &created.state, nil, nil, nil)
+		_, err = s.writeCheckpoint(&created.state, nil, nil, nil)
+		return created, err
 	} else if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func (e *engine) recoverState() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(e.loadShopperKey(), e.repairReleasedCopy()); err != nil {
+	if err := e.loadShopperKey(); err != nil {
 		return err
 	}
 	e.refreshPreviousHashes()

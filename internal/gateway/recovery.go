@@ -3,6 +3,7 @@ package gateway
 // This file connects the log and the fold to the ledger of package balance.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,9 +19,13 @@ import (
 // recovery is the part of a checkpoint that follows from the last adoption and the losses since. It is zero without.
 type recovery struct {
 	balance.Ledger
+	// Reason is that of the adoption's gaps, or 0 for an upgrade.
+	Reason wire.Gap_Reason `json:"reason,omitempty"`
 	// The adopted cells hold only transactions that are dated from FirstDay to Horizon, in Unix seconds.
 	FirstDay cell.Day `json:"first_day,omitzero"`
 	Horizon  int64    `json:"horizon,omitempty"`
+	// SaleDays are the days of which they can hold a sale. One of any other day keeps its shopper, and so its day.
+	SaleDays daySet `json:"sale_days,omitempty"`
 	// LogStart is the start of the log at the adoption. A replay may bring the transactions before it again.
 	LogStart txlog.Position `json:"log_start,omitempty"`
 	// IsLogApplied is set once the adoption has applied the log. ArrivalCount counts the balance's transactions since.
@@ -48,9 +53,13 @@ type exposure struct {
 func (x exposure) contains(r *record) bool { return r.time < x.Before && x.Days.contains(r.Day) }
 
 // mayHold reports whether the adopted cells can hold the effect of r. Only its date decides.
-func (c *recovery) mayHold(r *record) bool { return r.time <= c.Horizon && r.Day >= c.FirstDay }
+func (c *recovery) mayHold(r *record) bool {
+	return r.time <= c.Horizon && r.Day >= c.FirstDay && (r.kind != kindSale || c.SaleDays.contains(r.Day))
+}
 
+// joinRange records that the adopted cells can have a sale of any of days on any other.
 func (c *recovery) joinRange(days cell.DayRange) {
+	c.SaleDays.add(days.First, days.Last)
 	for day := days.First; day < days.Last; day++ {
 		c.JoinDays(day, day+1)
 	}
@@ -108,11 +117,16 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 			HasEvidence: !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
 			SaleCount:   received.Sales[cell.Footfall] + received.Cancellations.Count,
 			IsFinal:     isFinal(day), IsDeleted: isDeleted, HasUnlinkedReturn: received.UnlinkedCount > 0,
-			HasUnlinkedVoid: !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day] > 0,
+			HasUnlinkedVoid: !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day]+received.EvictedVoidCount > 0,
 		}
 	}
 	corrections, hasChanged := e.state.Recovery.Reconcile(getFacts, e.catalog.CorrectionWindowDays)
 	e.applyCorrections(corrections)
+	for _, day := range e.state.Recovery.ListWaitingDays() {
+		if !e.draft.gaps[wire.Gap_CLEARED].contains(day) {
+			e.draft.gaps[cmp.Or(e.state.Recovery.Reason, wire.Gap_GATEWAY_REPLACED)].add(day, day)
+		}
+	}
 	e.needsCheckpoint = e.needsCheckpoint || hasChanged
 	e.buffer.SetReplayedReserves(e.listReplayedReserves())
 }
@@ -121,7 +135,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 // totals, no transaction and no gap, the chain file's closure is the operator's statement that there were none.
 func (e *engine) hasEvidence(day cell.Day, waitingVoidCount int64) bool {
 	if totals := e.state.ControlTotals[day]; totals.canVerify() {
-		return e.findControlDifferences(day, waitingVoidCount) == nil
+		return e.compareControlTotals(day, waitingVoidCount) == nil
 	}
 	return !e.hasLossGap(day) && e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
 }
@@ -153,7 +167,7 @@ func (e *engine) applyCorrections(corrections balance.Corrections) {
 }
 
 // markPossiblyLost makes gaps of days, of which another disk may have transactions. A refund among those would revise
-// any day of the correction window before them.
+// any retained day of the correction window before them.
 func (e *engine) markPossiblyLost(days daySet, reason wire.Gap_Reason) error {
 	e.draft.gaps[reason].addAll(days)
 	e.discardControlTotals(days)
@@ -163,7 +177,9 @@ func (e *engine) markPossiblyLost(days daySet, reason wire.Gap_Reason) error {
 			firstSaleDay = lost.First
 		}
 		for day := min(firstSaleDay, lost.First); day <= lost.Last; day++ {
-			e.state.Recovery.FlagDay(day)
+			if _, isDeleted := e.state.Deleted[day]; !isDeleted {
+				e.state.Recovery.FlagDay(day)
+			}
 		}
 	}
 	for day := range days.iterateDays {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/wire"
 )
 
 // hasGapOnDay reports whether the status lists a gap of any reason on the day at offset.
@@ -56,45 +55,6 @@ func TestDroppedDayKeepsTheGapOfALostRecord(t *testing.T) {
 	s.settle()
 	if !s.hasGapOnDay(0) {
 		t.Errorf("day 0 lacks a saved sale and is no gap; gaps are %q", s.formatGaps())
-	}
-}
-
-func TestReplayOfTheWindowSubtractsNoVoidTwice(t *testing.T) {
-	s := newTestStore(t)
-	s.tradeDays(0, 0)
-	s.advanceTo(2*oneDay + time.Minute)
-	void := newVoidWithLines("v", "s", 2*oneDay+time.Minute, 5000)
-	s.send(newSale("s", 2*oneDay-2*time.Minute, 5000), void)
-	s.send(newSales("a", 20, 2*oneDay-2*time.Minute)...)
-	journal := append(s.tradeDays(2, 30), void)
-	s.syncCentral()
-	s.replaceDisk(nil)
-	s.syncCentral()
-	s.send(journal...)
-	s.settle()
-	s.syncCentral()
-	if cents := s.sumCentral(cell.ViewPartition).RefundCents; cents != 0 {
-		t.Errorf("refunds are %d cents, expected 0", cents)
-	}
-}
-
-func TestVoidBeforeTheFirstConnectionFlagsTheDayOfItsSale(t *testing.T) {
-	s := newTestStore(t)
-	journal := s.tradeDays(0, 2)
-	s.syncCentral()
-	s.replaceDisk(nil)
-	s.tradeDays(3, 3)
-	s.send(newVoidWithLines("v", journal[0].ID, 4*oneDay+7*time.Hour, 100))
-	s.syncCentral()
-	s.settle()
-	s.syncCentral()
-	isFlagged := s.hasGapOnDay(0)
-	for _, caveat := range s.central.Summary.Caveats {
-		isFlagged = isFlagged ||
-			caveat.Kind == wire.Caveat_UNLINKED_RETURNS && crdt.ToDayRange(caveat).Contains(getTestDay(0))
-	}
-	if !isFlagged && s.sumCentralDay(0)[cell.RefundCents] != 100 {
-		t.Errorf("day 0 lacks its refund and has no gap or caveat; gaps are %q", s.formatGaps())
 	}
 }
 

@@ -18,10 +18,12 @@ func TestVoidOfAReturnFromAfterARestoreIsNoGap(t *testing.T) {
 	s.advanceTo(oneDay + 5*time.Hour)
 	s.send(newReturn("r", "", oneDay+5*time.Hour, 50))
 	s.tradeOnDay(2)
+	s.send(newSales("d1", 20, oneDay+time.Hour)...)
 	s.closeWithTotals(1, 2000, 50, 20)
 	s.requireGaps("")
 	s.send(newVoid("v", "r", 2*oneDay+time.Hour))
 	s.tradeOnDay(3)
+	s.requireUnverifiedDays("0..0")
 	s.requireGaps("")
 }
 
@@ -112,14 +114,18 @@ func TestSaleDayOfARejectedReturnStaysInexactAfterADiskLoss(t *testing.T) {
 	s.syncCentral()
 	s.closeWithTotals(0, 2000, 0, 20)
 	s.tradeOnDay(3)
-	if !s.hasGapOnDay(0) && !s.listInexactRefundDays().contains(getTestDay(0)) {
+	if !s.hasGapOnDay(0) && !s.listUnverifiedDays().contains(getTestDay(0)) {
 		t.Errorf("day 0 is exact without the rejected return; gaps are %q", s.formatGaps())
 	}
 	s.replaceDisk(nil)
 	s.syncCentral()
 	s.requireRefunds(0, "0 inexact")
-	s.closeWithTotals(1, 2000, 0, 20)
-	s.requireRefunds(0, "0")
+	journal := []simulate.Transaction{newReturn("r", "d0-0", oneDay+time.Hour, 10)}
+	for offset := range 4 {
+		journal = append(journal, newSales(fmt.Sprint("d", offset), 20, time.Duration(offset)*oneDay+time.Hour)...)
+	}
+	s.replayWithCounts(journal)
+	s.requireRefunds(0, "10")
 }
 
 func TestVoidWithLinesVoidsAnExchangeThatPrecedesTheOwnerOfItsID(t *testing.T) {

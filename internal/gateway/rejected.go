@@ -165,7 +165,7 @@ func (l *rejectedList) acceptControlTotals(day cell.Day, totals ControlTotals) {
 	for days, total := range map[*daySet]*int64{
 		&l.UnverifiedDays: totals.SalesCents, &l.UnverifiedRefundDays: totals.RefundCents,
 	} {
-		if total != nil && days.contains(day) {
+		if cmp.Or(total, totals.TransactionCount) != nil && days.contains(day) {
 			days.remove(day, day)
 			l.needsSnapshot = true
 		}

@@ -41,7 +41,8 @@ func TestMalformedVoidListsTheDayOfAnAdoptedSale(t *testing.T) {
 	s.replaceDisk(nil)
 	s.syncCentral()
 	s.sendMalformed("v", "void", journal[0].ID)
-	s.requireGaps("gateway_replaced 2..2, rejected_transactions 0..2")
+	s.requireGaps("gateway_replaced 2..2, rejected_transactions 1..2")
+	s.requireUnverifiedDays("0..2")
 }
 
 func TestRejectedReturnListsTheDayOfItsSaleWhileItsOwnDayIsAGap(t *testing.T) {

@@ -118,8 +118,8 @@ func (e *engine) evictRejections(windowStart time.Time) {
 	}
 	for index := range e.rejected.Entries {
 		if entry := &e.rejected.Entries[index]; entry.isWaitingVoid() && isExpired(entry) {
-			day := e.getDay(entry.Transaction.Time.Unix())
-			e.state.Recovery.AddVoid(day, day-cell.Day(e.catalog.CorrectionWindowDays)) // Its day stays dependent.
+			e.state.Received.add(e.getDay(entry.Transaction.Time.Unix()), dayTotals{EvictedVoidCount: 1})
+			e.needsCheckpoint = true
 		}
 	}
 	e.rejected.evictEntries(isExpired)

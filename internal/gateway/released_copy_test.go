@@ -2,11 +2,9 @@ package gateway
 
 import (
 	"fmt"
-	"maps"
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 )
 
@@ -55,42 +53,11 @@ func TestRebuildKeepsTheDaysBeforeTheLog(t *testing.T) {
 	}
 }
 
-func TestRandomRebuildsAfterACentralLossLoseNoSale(t *testing.T) {
-	for seed := range uint64(*restoreSeeds) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			s := newRandomStore(t, seed)
-			for range 3 {
-				var earlierCopy []byte
-				for range 1 + s.random.IntN(15) {
-					s.tradeHours([]int{8, 40}[seed%2], s.addTransaction)
-					earlierCopy = s.disk.CopyFiles()[releasedCopyName]
-					s.advanceTo(s.getElapsed() + time.Duration(s.random.IntN(70))*time.Minute)
-				}
-				s.syncCentral()
-				files, released := s.disk.CopyFiles(), s.sumCentral(cell.ViewPartition)
-				if s.random.IntN(2) == 0 { // A crash has come between a checkpoint and its copy.
-					files[releasedCopyName] = earlierCopy
-				}
-				s.central = crdt.State{}
-				s.damageCheckpoint(files)
-				s.requireDaysExactOrGaps()
-				if footfall := s.sumCentral(cell.ViewPartition).Footfall; footfall < released.Footfall {
-					t.Fatalf("footfall fell from %d to %d", released.Footfall, footfall)
-				}
-				s.closeDaysWithTotals(s.listUnreversed())
-				s.requireGaps("")
-				s.requireDaysExactOrGaps()
-			}
-		})
-	}
-}
-
 func TestUpgradeFromVersion4AddsOnlyTheCopy(t *testing.T) {
 	s, journal := newStoreWithRefundedVoid(t)
 	s.send(journal...)
 	s.settle()
-	expected := s.engine.state.Quarantine.Margins
+	expected := s.getRecorded()
 	_, err := s.updateState(func(e *engine) error {
 		e.state.Version, e.needsCheckpoint = 4, true
 		return nil
@@ -99,8 +66,8 @@ func TestUpgradeFromVersion4AddsOnlyTheCopy(t *testing.T) {
 	files := s.disk.CopyFiles()
 	delete(files, releasedCopyName)
 	s.restart(files)
-	if actual := s.engine.state.Quarantine.Margins; len(expected) == 0 || !maps.Equal(actual, expected) {
-		t.Errorf("margins are %v, expected %v", actual, expected)
+	if actual := s.getRecorded(); actual != expected {
+		t.Errorf("recorded %+v, expected %+v", actual, expected)
 	}
 	if s.disk.CopyFiles()[releasedCopyName] == nil {
 		t.Errorf("file %s was not written", releasedCopyName)

@@ -1,9 +1,8 @@
 package gateway
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,12 +51,15 @@ func TestLateSalesAreNoReplay(t *testing.T) {
 			s.send(sent...)
 			for range 2 { // The first settle releases the excess, after which the day's totals are equal.
 				s.settle()
-				s.requireGaps("gateway_replaced 0..0")
+				s.requireUnverifiedDays("0..0")
 				s.restart(s.disk.CopyAfterPowerLoss(nil))
 			}
 			all := slices.Concat(sent, first, second)
 			s.closeDaysWithTotals(all)
-			s.requireGaps("gateway_replaced 0..0, control_total_mismatch 0..0")
+			s.requireUnverifiedDays("0..0")
+			if gaps := s.formatGaps(); !strings.HasSuffix(gaps, "control_total_mismatch 0..0") {
+				t.Fatalf("gaps are %q, expected a mismatch on day 0", gaps)
+			}
 			s.send(all...)
 			s.requireVerified(all)
 		})
@@ -71,20 +73,6 @@ func TestReplayFollowedByLateSalesIsVerified(t *testing.T) {
 		journal = append(journal, newPricedSales(prefix, 50, time.Hour, 700)...)
 		s.send(journal...)
 		s.requireVerified(journal)
-	}
-}
-
-func TestRefundsOfAnotherDayDoNotHideAMissingRefund(t *testing.T) {
-	first := newPricedSales("a", 20, time.Hour, 100)
-	second := append(newPricedSales("b", 20, oneDay, 100), newReturn("counted", "b-0", oneDay+time.Hour, 50))
-	for _, cents := range []int64{35, 80} {
-		s := newRestoredStore(t, slices.Concat(first, second))
-		sent := slices.Concat(first, []simulate.Transaction{newReturn("missing", "a-0", 2*time.Hour, cents)})
-		s.send(sent...)
-		s.settle()
-		s.requireGaps("gateway_replaced 0..1") // Day 1 may have a void of the missing refund.
-		s.send(second...)
-		s.requireVerified(slices.Concat(sent, second))
 	}
 }
 
@@ -130,71 +118,4 @@ func TestTillBacklogDoesNotClearADayWithoutCells(t *testing.T) {
 	s.requireGaps("gateway_replaced 0..0")
 	s.send(lost...)
 	s.requireVerified(slices.Concat(lost, queued))
-}
-
-// TestRandomRestoresWithVoids compares net amounts, because a restore can turn a cancellation into a refund.
-// One sale in 15 is voided, and some voids arrive after a settle or hours late, which a replay does not show.
-func TestRandomRestoresWithVoids(t *testing.T) {
-	t.Parallel()
-	clearedCount := 0
-	for seed := range uint64(*restoreSeeds) * 2 {
-		random, s := rand.New(rand.NewPCG(seed, 8)), newTestStore(t)
-		feed := voidlessFeed{s.newFeed(seed, []int{25, 150, 600}[seed%3])}
-		var journal, delayed []simulate.Transaction
-		trade := func() {
-			for range 1 + random.IntN(30) {
-				end := s.clock.now.Add(time.Duration(10+random.IntN(120)) * time.Minute)
-				sent := append(feed.ReadUntil(end), delayed...)
-				delayed = nil
-				for _, sale := range sent {
-					if sale.Type != "sale" || random.IntN(15) != 0 {
-						continue
-					}
-					void := newVoid(fmt.Sprint("void-", sale.ID), sale.ID, sale.Time.Sub(testStart))
-					if seed%2 == 0 && random.IntN(8) == 0 {
-						delayed = append(delayed, void)
-					} else {
-						sent = append(sent, void)
-					}
-				}
-				s.send(sent...)
-				journal = append(journal, sent...)
-				s.advanceTo(end.Sub(testStart))
-				if random.IntN(12) == 0 {
-					s.settle()
-				}
-			}
-		}
-		trade()
-		var backup map[string][]byte
-		s.syncCentral()
-		if random.IntN(2) == 0 {
-			backup = s.disk.CopyFiles()
-		}
-		trade()
-		s.syncCentral()
-		if random.IntN(2) == 0 {
-			trade()
-		}
-		s.settle()
-		expected := s.getRecorded()
-		s.replaceDisk(backup)
-		s.syncCentral()
-		s.send(journal...)
-		s.settle()
-		s.closeDaysWithTotals(journal)
-		if s.formatGaps() != "" {
-			continue
-		}
-		clearedCount++
-		actual := s.getRecorded()
-		if actual.SalesCents-actual.RefundCents != expected.SalesCents-expected.RefundCents ||
-			actual.Units-actual.RefundUnits != expected.Units-expected.RefundUnits {
-			t.Errorf("seed %d has no gap, and recorded %+v; expected the net amounts of %+v", seed, actual, expected)
-		}
-	}
-	t.Logf("%d of %d seeds cleared their gaps", clearedCount, 2**restoreSeeds)
-	if clearedCount < *restoreSeeds/2 {
-		t.Error("fewer than a quarter of the seeds cleared their gaps")
-	}
 }

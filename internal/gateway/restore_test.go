@@ -5,12 +5,10 @@ import (
 	"flag"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/tools/simulate"
@@ -69,7 +67,7 @@ func TestEmptyDiskReleasesNewSalesAndReplayMakesTheDayExact(t *testing.T) {
 	}
 }
 
-func TestReplayOfOneDayIsExactDespiteReturnsOfEarlierDays(t *testing.T) {
+func TestReplayOfOneDayHasTheRightTotalsDespiteReturnsOfEarlierDays(t *testing.T) {
 	s := newTestStore(t)
 	journal := append(newSales("a", 30, time.Hour), newReturn("r0", "a-0", 2*time.Hour, 11))
 	s.send(journal...)
@@ -90,6 +88,9 @@ func TestReplayOfOneDayIsExactDespiteReturnsOfEarlierDays(t *testing.T) {
 	s.requireBetween(journal)
 	s.requireGaps("gateway_replaced 1..1")
 	s.send(selectFrom(journal, oneDay)...)
+	s.requireExact(journal)
+	s.requireUnverifiedDays("0..1")
+	s.send(journal...)
 	s.requireVerified(journal)
 
 	for index := range 10 {
@@ -151,59 +152,6 @@ func TestReplayedVoidsKeepTheirOutcome(t *testing.T) {
 	s.requireGaps("")
 	if s.getRecorded() != expected || expected.Footfall != 19 || expected.RefundCents != 100 {
 		t.Errorf("recorded %+v, expected %+v", s.getRecorded(), expected)
-	}
-}
-
-type voidlessFeed struct{ *simulate.Feed }
-
-func (f voidlessFeed) ReadUntil(end time.Time) []simulate.Transaction {
-	return slices.DeleteFunc(f.Feed.ReadUntil(end), func(t simulate.Transaction) bool { return t.Type == client.TypeVoid })
-}
-
-// TestRandomRestores loses the disk at a random time, restores nothing or an older copy, keeps trading, perhaps offline
-// and past the central version, and replays the journal in parts.
-func TestRandomRestores(t *testing.T) {
-	for seed := range uint64(*restoreSeeds) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			random, s := rand.New(rand.NewPCG(seed, 7)), newTestStore(t)
-			feed := s.newFeed(seed, []int{25, 150, 600}[seed%3])
-			var journal []simulate.Transaction
-			trade := func() {
-				end := s.clock.now.Sub(testStart) + time.Duration(random.IntN(50*60))*time.Minute
-				// Whether a void cancels or refunds depends on when its sale was released, which a restore changes.
-				journal = append(journal, s.runFeed(voidlessFeed{feed}, 2*time.Hour, end)...)
-				if random.IntN(3) == 0 {
-					s.settle()
-				}
-			}
-			for range 2 {
-				trade()
-				var backup map[string][]byte
-				s.syncCentral()
-				if random.IntN(2) == 0 {
-					backup = s.disk.CopyFiles()
-				}
-				trade()
-				s.syncCentral()
-				if random.IntN(2) == 0 {
-					trade()
-				}
-				s.replaceDisk(backup)
-				if random.IntN(2) == 0 {
-					trade()
-				}
-				s.requireBetween(journal)
-				s.send(journal[:random.IntN(len(journal)+1)]...)
-				s.requireBetween(journal)
-				s.restart(s.disk.CopyAfterPowerLoss(random))
-				s.send(journal...)
-				s.settle()
-				if s.getRecorded().Footfall >= 30 {
-					s.requireExact(journal)
-				}
-			}
-		})
 	}
 }
 

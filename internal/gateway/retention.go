@@ -36,7 +36,8 @@ func (e *engine) summarizeSegment(positions txlog.Range) (*segmentSummary, error
 // The files are removed after the checkpoint that records this.
 func (e *engine) deleteExpired(windowStart time.Time) error {
 	e.buffer.Prune(e.getDay(windowStart.Unix()))
-	if e.clock.now.Unix() < e.state.Recovery.RetainUntil {
+	// A replay may follow a loss, and until its next claim a disk that has missed a release may be an old one.
+	if e.clock.now.Unix() < e.state.Recovery.RetainUntil || e.state.UnverifiedSince != 0 {
 		return nil
 	}
 	e.evictRejections(windowStart)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -25,9 +24,6 @@ func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterADiskLoss(t *testing.T) {
 }
 
 func TestTotalsWithTheWholeVoidDoNotEndItsAwaitedReplayAfterADiskLoss(t *testing.T) {
-	if knownbug.ExpectFailure(t, `days 0 to 3 have no gap, and refunds of 1300 cents`) {
-		return
-	}
 	s, _ := requireAwaitedReplayAfterFault(t, (*testStore).loseDiskAndReplayFirstDay)
 	sum := s.sumCentralDay(3)
 	s.closeWithTotals(3, sum[cell.SalesCents], 900, sum[cell.Footfall])
@@ -77,7 +73,7 @@ func requireAwaitedReplayAfterFault(
 	}
 	s.settle()
 	s.syncCentral()
-	isExact := !s.hasGapOnDay(0) && !s.listInexactRefundDays().contains(getTestDay(0))
+	isExact := !s.hasGapOnDay(0) && !s.listUnverifiedDays().contains(getTestDay(0))
 	if cents := s.sumCentralDay(0)[cell.RefundCents]; cents != 900 && isExact {
 		t.Errorf("day 0 is exact with refunds of %d cents, expected 900", cents)
 	}

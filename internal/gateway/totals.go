@@ -36,9 +36,11 @@ type dayTotals struct {
 	RefundedEarlierCents  int64 `json:"refunded_earlier_cents,omitempty"`
 	// ReversedEarlierCents sums the refunds of other days that the voids of this day have reversed.
 	ReversedEarlierCents int64 `json:"reversed_earlier_cents,omitempty"`
+	// EvictedVoidCount counts the voids of this day that have left the rejected list without their originals.
+	EvictedVoidCount int64 `json:"evicted_void_count,omitempty"`
 	// UnlinkedCount counts the returns of this day that name a sale and are not linked to one.
 	UnlinkedCount int64 `json:"unlinked_count,omitempty"`
-	// UnlinkedVoids is the part of Paid from voids that are linked to no sale. It outlives their margins.Unlinked.
+	// UnlinkedVoids is the part of Paid from voids that are linked to no sale.
 	UnlinkedVoids basket.Amount `json:"unlinked_voids,omitzero"`
 }
 
@@ -151,6 +153,7 @@ func (t dailyTotals) add(day cell.Day, added dayTotals) {
 	totals.CancelledEarlierCents += added.CancelledEarlierCents
 	totals.RefundedEarlierCents += added.RefundedEarlierCents
 	totals.ReversedEarlierCents += added.ReversedEarlierCents
+	totals.EvictedVoidCount += added.EvictedVoidCount
 	totals.UnlinkedCount += added.UnlinkedCount
 	totals.UnlinkedVoids = totals.UnlinkedVoids.Add(added.UnlinkedVoids)
 	t[day] = totals
@@ -183,7 +186,7 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 		}
 		if r.kind == kindReturn && r.originalID != "" && r.saleSequence == 0 {
 			added.UnlinkedCount = 1
-		} else if r.isCopy {
+		} else if r.isCopy && !r.replacesLost {
 			added.UnlinkedCount = -1
 		}
 		if r.kind == kindVoid && r.saleSequence == 0 {
@@ -199,7 +202,7 @@ func (s *session) addToTotals(totals dailyTotals, r *record) {
 		}
 	}
 	switch {
-	case r.isDerived():
+	case r.isDerived() && !r.replacesLost:
 	case r.kind == kindCancellation || r.kind == kindReturnVoid:
 		totals.add(s.getDay(r.time), dayTotals{IDSum: hashID(r.id), TransactionCount: 1})
 	default:

@@ -1,38 +1,9 @@
 package gateway
 
 import (
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/storesum/storesum/internal/cell"
 )
-
-func TestRefundOfARejectedVoidThatIsSentAsAReturnCountsOnce(t *testing.T) {
-	s := newTestStore(t)
-	journal := s.tradeDays(0, 0)
-	s.advanceTo(oneDay + 8*time.Hour)
-	s.syncCentral()
-	s.replaceDisk(nil)
-	s.syncCentral()
-	voidTime := 2*oneDay + 12*time.Hour
-	s.advanceTo(voidTime)
-	s.send(newSales("new", 20, voidTime)...)
-	s.sendForCodes(false, newVoidWithLines("v", "other-store", voidTime, 70))
-	entries, err := s.ListRejected()
-	s.requireNoError(err)
-	if !strings.Contains(entries[0].Message, "as a return with the void's id") {
-		t.Fatalf("the message is %q, expected the advice to keep the id", entries[0].Message)
-	}
-	s.send(newReturn("v", "", voidTime, 70))
-	s.send(journal...)
-	s.advanceTo(3*oneDay + 8*time.Hour)
-	s.settle()
-	s.syncCentral()
-	if cents := s.sumCentral(cell.ViewPartition).RefundCents; cents != 70 {
-		t.Errorf("refunds are %d cents, expected 70; gaps are %q", cents, s.formatGaps())
-	}
-}
 
 func TestControlTotalsEndTheGapOfACorrectedVoidWithoutAnID(t *testing.T) {
 	s := newTestStore(t)

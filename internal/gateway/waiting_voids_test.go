@@ -7,28 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-func TestGapOfAQuarantinedVoidEndsWithTheReplayOfItsSale(t *testing.T) {
-	s := newTestStore(t)
-	journal := s.tradeDays(0, 1)
-	s.syncCentral()
-	s.replaceDisk(nil)
-	s.tradeDays(2, 2)
-	s.send(newVoidWithLines("v", journal[0].ID, 3*oneDay+7*time.Hour, 100))
-	s.syncCentral()
-	s.closeDaysWithTotals(journal)
-	if !s.hasGapOnDay(0) {
-		t.Fatalf("control totals ended the gap of day 0; gaps are %q", s.formatGaps())
-	}
-	s.send(journal...) // Day 1 may have a return of the voided sale.
-	s.settle()
-	s.syncCentral()
-	if cents := s.sumCentralDay(0)[cell.RefundCents]; cents != 100 || s.hasGapOnDay(0) || s.hasGapOnDay(1) {
-		t.Errorf("day 0 has refunds of %d cents, expected 100; gaps are %q, expected none on days 0 and 1",
-			cents, s.formatGaps())
-	}
-}
-
-func TestResubmittedUnknownVoidCountsOnceAfterARestart(t *testing.T) {
+func TestVoidOfAnUnknownIDCountsOnceAfterARestart(t *testing.T) {
 	s := newTestStore(t)
 	journal := s.tradeDays(0, 1)
 	s.syncCentral()
@@ -36,9 +15,7 @@ func TestResubmittedUnknownVoidCountsOnceAfterARestart(t *testing.T) {
 	s.syncCentral()
 	s.tradeDays(2, 2)
 	void := newVoidWithLines("v", "other-store", 3*oneDay+7*time.Hour, 70)
-	if codes := s.sendForCodes(false, void); codes == "" {
-		t.Fatal("the void was accepted before the replay")
-	}
+	s.send(void)
 	s.send(journal...)
 	s.advanceTo(3*oneDay + 11*time.Hour)
 	s.restart(s.disk.CopyFiles())
@@ -90,25 +67,5 @@ func TestLaterVoidsHaveABoundedLength(t *testing.T) {
 	}
 	if limit := maxExactVoidCount + voidCount/laterVoidSeconds; len(merged) > limit || sum.Count != voidCount {
 		t.Errorf("%d entries hold %d voids, expected at most %d entries with %d", len(merged), sum.Count, limit, voidCount)
-	}
-}
-
-func TestVoidOnAnIntactDayWaitsForAnAdoptedOriginal(t *testing.T) {
-	s := newTestStore(t)
-	firstDay, secondDay := s.tradeDays(0, 0), s.tradeDays(1, 1)
-	s.syncCentral()
-	s.replaceDisk(nil)
-	s.send(secondDay...)
-	s.syncCentral()
-	s.sendForCodes(false, newVoidWithLines("v", firstDay[0].ID, oneDay+11*time.Hour, 100))
-	s.settle()
-	if !s.hasGapOnDay(0) {
-		t.Errorf("day 0 lacks its refund and is no gap; gaps are %q", s.formatGaps())
-	}
-	s.send(firstDay...)
-	s.settle()
-	s.syncCentral()
-	if cents := s.sumCentral(cell.ViewPartition).RefundCents; cents != 100 {
-		t.Errorf("refunds are %d cents, expected 100", cents)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
@@ -29,7 +30,9 @@ func (r *runner) injectFault(s step, random *rand.Rand) {
 	var isInjected bool
 	switch s.action {
 	case faultPowerLoss:
-		r.startGateway(r.disk.CopyAfterPowerLoss(random), false)
+		files := r.disk.CopyAfterPowerLoss(random)
+		r.damageFile(files, pickOne(random, "checkpoint", "released", "no file"), random) // That loses nothing.
+		r.startGateway(files, false)
 		isInjected = true
 	case faultEmptyCentral, faultOldCentral:
 		isInjected = r.failCentral(s.action, random)
@@ -86,6 +89,7 @@ func (r *runner) failDisk(s step, random *rand.Rand) (isInjected bool) {
 		isInjected = r.damageFile(files, "log1-", random)
 	case faultCheckpointDamage:
 		isInjected = r.damageFile(files, "checkpoint", random)
+		r.damageFile(files, "released", random)
 	default:
 		isInjected = true
 	}
@@ -123,7 +127,8 @@ func (r *runner) damageFile(files map[string][]byte, prefix string, random *rand
 // recordAdoption notes what the first sync after a disk fault may flag: the days that the lost disk could still change,
 // and those that can have a refund of a lost sale.
 func (r *runner) recordAdoption() {
-	lastSyncDay, today := getUnixDay(r.latest.summary.GetReleasedThrough()), getDay(r.now)
-	r.affectedDays |= newDaySet(lastSyncDay-windowDays-1, today+windowDays+1)
+	const clockTolerance = 10 * time.Minute
+	lastSyncDay, today := getUnixDay(r.latest.summary.GetReleasedThrough()), getDay(r.now+clockTolerance)
+	r.affectedDays |= newDaySet(lastSyncDay-windowDays-1, today+windowDays+1) | newDaySet(0, today)&^r.latest.finalDays
 	r.adoptedDays, r.awaitsAdoption = newDaySet(0, today), false
 }

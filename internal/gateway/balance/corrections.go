@@ -67,7 +67,9 @@ type reconciliation struct {
 	corrections Corrections
 	// wholeSince is the day from which the log has every transaction.
 	wholeSince cell.Day
-	hasChanged bool
+	// correctableSince follows the last day that was deleted with a flag. Its refunds may belong to any earlier day.
+	correctableSince cell.Day
+	hasChanged       bool
 }
 
 // Reconcile applies the evidence, and returns what may be released. windowDays is the longest time from a sale to a
@@ -81,7 +83,8 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 	r.wholeSince = max(l.FindLastUnprovenDay()+1, l.LinkableSince)
 	r.flagDependentDays()
 	for _, g := range l.Groups {
-		if g.Balance.Footfall > 0 { // The log has a sale that the cells lack, such as imported history.
+		// The log has a sale or a refund that the cells lack, such as imported history.
+		if g.Balance.Footfall > 0 || g.Balance.Paid.Cents > 0 && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
 			r.flagGroup(g)
 		}
 		if g.IsFlagged || r.isKnown(g) {
@@ -109,6 +112,9 @@ func (r *reconciliation) applyDeletions() {
 			if r.LinkableSince <= day && day <= lastUnprovenDay && r.isDeleted(day) {
 				r.LinkableSince, r.hasChanged = day+1, true
 			}
+			if g.IsFlagged && r.isDeleted(day) {
+				r.correctableSince = max(r.correctableSince, day+1)
+			}
 		}
 	}
 }
@@ -116,16 +122,18 @@ func (r *reconciliation) applyDeletions() {
 // applyEvidence refuses evidence that would remove a released sale: a journal and its totals can lack the same till.
 func (r *reconciliation) applyEvidence(g *group) {
 	hasEvidence := func(day cell.Day) bool { return r.getFacts(day).HasEvidence }
+	g.LackingSaleCount = 0
 	if !slices.ContainsFunc(g.UnprovenDays, hasEvidence) {
 		return
 	}
-	var saleCount int64
+	lackingCount := g.MinSaleCount
 	for _, day := range g.Days {
-		saleCount += r.getFacts(day).SaleCount
+		lackingCount -= r.getFacts(day).SaleCount
 	}
-	remaining := slices.DeleteFunc(slices.Clone(g.UnprovenDays), hasEvidence)
-	if len(remaining) > 0 || saleCount >= g.MinSaleCount {
+	if remaining := slices.DeleteFunc(slices.Clone(g.UnprovenDays), hasEvidence); len(remaining) > 0 || lackingCount <= 0 {
 		g.UnprovenDays, r.hasChanged = remaining, true
+	} else {
+		g.LackingSaleCount = lackingCount
 	}
 }
 
@@ -153,16 +161,20 @@ func (r *reconciliation) flagDependentDays() {
 
 // isKnown reports whether the log determines every measure of g. A refund of any later day can revise it.
 func (r *reconciliation) isKnown(g *group) bool {
-	return g.Days[0] >= r.wholeSince && r.isFinal(g) &&
+	return g.Days[0] >= max(r.wholeSince, r.correctableSince) && r.isFinal(g) &&
 		!slices.ContainsFunc(g.Days, r.isDeleted) && !slices.ContainsFunc(g.Days, r.isDependent)
 }
 
-// correctSalesAndPaid books the refunds paid on their own day by sale date too, so both bases keep the same sum. They
-// wait while a void lacks its original, since that may have been a return, or a sale that the void cancelled.
+// awaitsOriginal reports whether a void of day lacks an original that a replay may bring. That can be a return, or a
+// sale that the void cancels, so the day's refunds paid are unknown.
+func (r *reconciliation) awaitsOriginal(day cell.Day) bool {
+	return r.getFacts(day).HasUnlinkedVoid && r.mayLackOriginals(day)
+}
+
+// correctSalesAndPaid books the refunds paid on their own day by sale date too, so both bases keep the same sum.
 func (r *reconciliation) correctSalesAndPaid(g *group) {
 	r.corrections.takeIfCertain(g, g.Balance.SelectSales())
-	awaitsOriginal := func(day cell.Day) bool { return r.getFacts(day).HasUnlinkedVoid && r.mayLackOriginals(day) }
-	if r.isFinal(g) && !slices.ContainsFunc(g.Days, awaitsOriginal) {
+	if r.isFinal(g) && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
 		r.corrections.takeIfCertain(g, g.Balance.selectPaid())
 	}
 }

@@ -52,6 +52,8 @@ type group struct {
 	Balance      Amounts    `json:"balance,omitzero"`
 	// MinSaleCount is the number of sales that the days are known to have had.
 	MinSaleCount int64 `json:"min_sale_count,omitempty"`
+	// LackingSaleCount is how many of those the log lacks although each day has evidence.
+	LackingSaleCount int64 `json:"lacking_sale_count,omitempty"`
 	// IsFlagged is set while the cells may be wrong, and WasFlagged from then on. The cells of any other group are right
 	// as they are, so a partial replay must not change them.
 	IsFlagged  bool `json:"is_flagged,omitempty"`
@@ -176,4 +178,22 @@ func (l *Ledger) ListUnverifiedDays() (days []cell.Day) {
 		}
 	}
 	return days
+}
+
+// ListWaitingDays returns, in no order, the days with an arrival whose correction waits for evidence.
+func (l *Ledger) ListWaitingDays() (days []cell.Day) {
+	for _, g := range l.Groups {
+		if g.HasArrival && !g.isProven() && g.Balance != (Amounts{Refunds: g.Balance.Refunds}) {
+			days = append(days, g.Days...)
+		}
+	}
+	return days
+}
+
+// CountLackingSales returns the number of adopted sales for whose lack the evidence of the group of day was refused.
+func (l *Ledger) CountLackingSales(day cell.Day) int64 {
+	if g := l.findGroup(day); g != nil {
+		return g.LackingSaleCount
+	}
+	return 0
 }

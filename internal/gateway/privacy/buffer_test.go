@@ -222,8 +222,8 @@ func TestNewBufferContinuesOverAdoptedCells(t *testing.T) {
 	s.expectCells(cell.ViewPartition, "7T10 d0 sales=1000", "7 refunds=100", "7T10 d1c0 sales=2000 footfall=30")
 
 	s.addReturns(1, "7 11:00", lostSale, "d0c0")
-	s.buffer.AddAdjustment(cell.DayRange{First: sale.Day, Last: sale.Day},
-		cell.Values{cell.SalesCents: 7, cell.RefundCents: 5, cell.Footfall: 3}, privacy.NegativeParts{})
+	s.buffer.AddCorrection(sale.Day, cell.Values{cell.SalesCents: 7, cell.RefundCents: 5, cell.Footfall: 3},
+		basket.Amount{Cents: 5})
 	s.settleStore()
 	s.expectCells(cell.ViewPartition, "7T10 d1c0 sales=2000 footfall=30", "7 sales=1007 refunds=205 footfall=3")
 	s.expectCells(cell.ViewRefundsPaid, "7 refunds=205")

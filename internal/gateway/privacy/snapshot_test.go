@@ -30,8 +30,7 @@ func buildGoldenStore(t testing.TB) *testStore {
 	s.advanceClock("7 13:05")
 	s.addReturns(1, "7 13:05", oldSale, "d1c0")
 	s.addReturns(1, "7 13:05", nil, "d1c0")
-	s.buffer.AddAdjustment(cell.DayRange{First: oldSale.Day, Last: oldSale.Day + 1}, cell.Values{cell.SalesCents: -7},
-		privacy.NegativeParts{})
+	s.buffer.AddCorrection(oldSale.Day+1, cell.Values{cell.SalesCents: -7}, basket.Amount{})
 	s.buffer.AddUnbookedRefund(oldSale.Day, basket.Amount{Cents: 5})
 	return s
 }
