@@ -57,7 +57,7 @@ func (e *engine) adoptCells(a adoption) error {
 	if err := cmp.Or(e.adoptCoverage(a.base), e.restoreLostLinks()); err != nil {
 		return err
 	}
-	e.archiveDeletedDays(deleted, sums)
+	e.archiveDeletedDays(deleted)
 	e.recoverArchivedSales()
 	e.state.Recovery.IsLogApplied = true
 	// The log lacks the lost disk's arrivals and downtimes, so it cannot show that the store is idle.
@@ -170,36 +170,4 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
 	}
 	e.state.VerifiedDays = nil
 	e.postponeDeletion()
-}
-
-// archiveDeletedDays updates recovery.Archived. deleted sums what has left the log since the last adoption, and sums
-// the adopted cells. A day may have been replayed since then, in whole or in part, so the most sales count.
-func (e *engine) archiveDeletedDays(deleted dailyTotals, sums map[cell.Day]balance.Amounts) {
-	current := &e.state.Recovery
-	if current.Archived == nil {
-		current.Archived = map[cell.Day]balance.Amounts{}
-	}
-	for day, totals := range deleted {
-		others := e.state.Received[day].toAmounts()
-		if totals.FirstSale > e.draft.recordedThrough && sums[day].Footfall > others.Footfall {
-			others = sums[day]
-		}
-		known := totals.toAmounts().Add(others).Subtract(balance.Amounts{Paid: totals.UnlinkedVoids})
-		if known.Footfall > current.Archived[day].Footfall {
-			current.Archived[day] = known
-		}
-	}
-}
-
-// recoverArchivedSales makes pending the sales that neither the cells nor the log have any more: those that were
-// withheld for longer than the correction window, and those of lost cells.
-func (e *engine) recoverArchivedSales() {
-	current := &e.state.Recovery
-	lacking := map[cell.Day]balance.Amounts{}
-	for day, archived := range current.Archived {
-		if amounts := archived.Subtract(e.state.Received[day].toAmounts()); amounts.Footfall > 0 {
-			lacking[day] = amounts
-		}
-	}
-	e.applyCorrections(current.RecoverDeleted(lacking))
 }

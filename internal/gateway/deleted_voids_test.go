@@ -60,7 +60,7 @@ func TestRestoreDoesNotRefundAVoidThatAnEarlierReleaseDeleted(t *testing.T) {
 	totals.UnlinkedVoids = basket.Amount{}
 	s.engine.state.Deleted[getTestDay(1)], s.engine.needsCheckpoint = totals, true
 	s.settle()
-	s.damageCheckpoint(s.disk.CopyFiles())
+	s.rebuild()
 	s.syncCentral()
 	s.settle()
 	s.requireRecordedNet(netCents)
@@ -88,7 +88,7 @@ func requireNetAfterLostVoidOfDeletedSale(t *testing.T, injectFault func(s *test
 	s.sendForCodes(true, replayed...)
 	s.settle()
 	s.syncCentral()
-	s.damageCheckpoint(s.disk.CopyFiles())
+	s.rebuild()
 	s.syncCentral()
 	s.settle()
 	s.requireRecordedNet(sumTransactions(append(sales[1:], replayed[3:]...)).SalesCents)

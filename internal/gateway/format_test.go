@@ -44,7 +44,7 @@ func TestGoldenFormats(t *testing.T) {
 				`"lines":[{"category":"soft-drinks","units":1,"amount_cents":100}]}}],"evicted_days":null,` +
 				`"unverified_days":[{"from":"2026-11-25","to":"2026-11-25"},{"from":"2027-01-04","to":"2027-01-04"}],` +
 				`"unverified_refund_days":[{"from":"2026-11-25","to":"2026-11-25"},{"from":"2027-01-04","to":"2027-01-04"}],` +
-				`"commit":{"log_end":54}}`},
+				`"commit":{"log_end":59}}`},
 	} {
 		if format.actual != format.expected {
 			t.Errorf("%s = %s", format.name, format.actual)

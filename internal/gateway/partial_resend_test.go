@@ -27,9 +27,7 @@ func requireFirstDayAfterPartialResend(t *testing.T, unsentCount int) {
 	s.syncCentral()
 	s.sendPartialVersion(unsentCount)
 
-	files := s.disk.CopyFiles()
-	files[checkpointName][20] ^= 1
-	s.replaceDisk(files)
+	s.rebuild()
 	s.adoptPartialVersion()
 	if cents := s.sumCentralDay(0)[cell.SalesCents]; cents != 2190 {
 		t.Fatalf("day 0 has %d of 2190 cents; gaps are %q", cents, s.formatGaps())

@@ -89,6 +89,7 @@ func (s *randomStore) failDisk(downtime time.Duration) {
 		files = maps.Clone(s.backup)
 	case 2:
 		files[checkpointName][20] ^= 1
+		delete(files, releasedCopyName)
 	case 3:
 		files[name] = files[name][:s.random.IntN(usedBytes+1)]
 	}

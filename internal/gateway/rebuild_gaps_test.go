@@ -17,6 +17,7 @@ func TestRebuildKeepsUnackedGaps(t *testing.T) {
 		s.requireGaps("control_total_mismatch 2..2, cleared 0..0")
 		if files := s.disk.CopyFiles(); isCheckpointDamaged {
 			files[checkpointName][20] ^= 1
+			delete(files, releasedCopyName)
 			s.replaceDisk(files)
 		} else {
 			s.rebuild()

@@ -34,7 +34,7 @@ type recovery struct {
 	// RetainUntil, in Unix seconds, keeps the originals of the refunds that a replay may bring.
 	RetainUntil int64 `json:"retain_until,omitempty"`
 	// Archived has the sales and the refunds paid of each day that had lost raw data to retention before an adoption.
-	Archived map[cell.Day]balance.Amounts `json:"archived,omitempty"`
+	Archived map[cell.Day]archivedDay `json:"archived,omitempty"`
 	// Exposure bounds the transactions that a lost gateway may have sent in versions that the central tier never saved.
 	Exposure exposure                 `json:"exposure,omitzero"`
 	Reserves map[cell.Day]lostReserve `json:"reserves,omitempty"`

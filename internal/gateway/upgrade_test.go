@@ -99,9 +99,11 @@ func TestShopperCountsOnceAcrossTheChangeOfKey(t *testing.T) {
 		for _, count := range []int{9, 10} {
 			s := newTestStore(t)
 			files := s.loadVersion1()
-			s.config.Rebuild = isRebuild
+			if isRebuild {
+				files[checkpointName][20] ^= 1
+			}
 			s.restart(files)
-			s.config.PreviousShopperKey, s.config.Rebuild = nil, false
+			s.config.PreviousShopperKey = nil
 			s.restart(s.disk.CopyAfterPowerLoss(nil))
 			s.send(newMilkSales("cover", 10, 2*oneDay, "other-%d")...) // Day 2 then posts nothing to day 3.
 			s.send(newMilkSales("again", count, 3*oneDay+9*time.Hour, "0070%d")...)

@@ -48,11 +48,11 @@ func TestDamagedCheckpointKeepsSalesThatAreWithheldPastTheWindow(t *testing.T) {
 				}
 				s.damageCheckpoint(files)
 				s.syncCentral()
-				s.damageCheckpoint(s.disk.CopyFiles())
+				s.rebuild()
 				s.syncCentral()
 				journal = append(journal, s.tradeDays(40, 40)...)
 				s.requireExact(journal)
-				s.damageCheckpoint(s.disk.CopyFiles()) // The sums are released by now.
+				s.rebuild() // The sums are released by now.
 				s.syncCentral()
 				s.requireExact(append(journal, s.tradeDays(41, 41)...))
 			})
