@@ -188,7 +188,7 @@ paths:
                     description: The days that are not exact for lack of control totals.
                     items: {type: object, properties: {from: {type: string, format: date}, to: {type: string, format: date}}}
                   rejected_count: {type: integer}
-                  quarantined_count: {type: integer, description: Set aside since the last restore. Local callers only.}
+                  quarantined_count: {type: integer, description: Compared with adopted cells since the last restore. Local callers only.}
                   local_token_directory: {type: string, description: It has the admin.token that would make this caller local.}
                   warnings: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
