@@ -43,6 +43,9 @@ func (e *engine) addToFold(r, sale *record) {
 	switch {
 	case r.kind == kindSale:
 		e.buffer.AddSale(&counted)
+		if counted.IsTotalOnly {
+			e.state.Recovery.UnallocatedDays.add(r.Day, r.Day)
+		}
 	case sale == nil:
 		if r.kind == kindCancellation { // The sale's record is lost, so only a refund can offset it.
 			r.kind = kindVoid

@@ -6,7 +6,6 @@ import (
 
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/uplink"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func (s *testStore) setCorrectionWindow(dayCount int) {
@@ -18,9 +17,6 @@ func (s *testStore) setCorrectionWindow(dayCount int) {
 }
 
 func TestDuplicateMovesNoRefundAfterTheWindowIsRaised(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds of day 7 are "0", expected "40"`) {
-		return
-	}
 	s := newTestStore(t)
 	s.setCorrectionWindow(7)
 	s.tradeOnDay(0)

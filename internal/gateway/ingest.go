@@ -124,8 +124,11 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		if resubmitted != nil {
 			e.rejected.resolveEntry(int64(line.Number))
 		}
-		// A duplicate counts too, since log damage can keep a transaction and lose the records that follow from it.
 		unblockedVoids = append(unblockedVoids, e.rejected.takeWaitingVoids(saved.id)...)
+		// Log damage can keep a transaction and lose the records that follow from it. Any other duplicate changes no link.
+		if saved != &scratch && e.state.Recovery.IsProven(e.getDay(saved.time)) {
+			continue
+		}
 		linkedIDs, err = e.appendLinkedIDs(linkedIDs, saved)
 		if err != nil {
 			return nil, err

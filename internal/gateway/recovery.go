@@ -157,7 +157,9 @@ func (e *engine) applyCorrections(corrections balance.Corrections) {
 		values, refunds := amounts.Sales.ToSales(), amounts.Refunds.ToRefunds()
 		values[cell.Footfall] = amounts.Footfall
 		if !values.IsEmpty() {
-			e.state.Recovery.UnallocatedDays.add(day, day)
+			for _, member := range e.state.Recovery.ListGroupDays(day) {
+				e.state.Recovery.UnallocatedDays.add(member, member)
+			}
 			e.addToReserve(day)
 		}
 		values.Add(&refunds)

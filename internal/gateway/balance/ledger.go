@@ -153,6 +153,9 @@ func (l *Ledger) MarkUnproven(day cell.Day) {
 // FlagDay records that the cells of the group of day may be wrong.
 func (l *Ledger) FlagDay(day cell.Day) { l.ensureGroup(day).setFlag() }
 
+// ListGroupDays returns the days to which a correction that day books may belong, ascending.
+func (l *Ledger) ListGroupDays(day cell.Day) []cell.Day { return slices.Clone(l.ensureGroup(day).Days) }
+
 // IsProven reports whether the log has every transaction of the group of day.
 func (l *Ledger) IsProven(day cell.Day) bool {
 	g := l.findGroup(day)

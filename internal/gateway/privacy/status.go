@@ -115,7 +115,7 @@ func (r *run) classifyRemaining() {
 		arrivalDay, _ := r.calendar.GetSlot(time.Unix(e.receivedAt, 0))
 		e.awaitsPosting = hasSales[e.day] && !r.closed.contains(max(arrivalDay, e.day+1))
 		if e.awaitsPosting {
-			awaitingCounts[e.day]++
+			awaitingCounts[e.day] += e.countTransactions()
 		}
 	}
 	maps.DeleteFunc(awaitingCounts, func(day cell.Day, count int) bool { return !r.isMinorPosting(day, count) })
