@@ -1,10 +1,12 @@
 // Package balance corrects cells that a gateway has adopted without their transactions. It does no I/O and reads no
-// clock. For each group of days and each measure, the invariant is
+// clock. See docs/gateway-recovery.md. Its invariants are:
 //
-//	cells + pending + balance = the effects of the log
-//
-// So once the log is whole, releasing the balance is exact, whatever was released before. No sum shows that the log is
-// whole: only evidence does, and only evidence ends a flag. See "Restore" in docs/gateway.md.
+//  1. For each group of days and each measure, cells + pending + balance = the effects of the log. So once the log is
+//     whole, releasing the balance is exact, whatever was released before.
+//  2. Only evidence proves that the log has a day whole. No sum does.
+//  3. A correction of an unproven group lowers neither sales nor refunds paid, since the log may lack transactions.
+//  4. A group that is not unverified counts exactly its transactions, whatever the unproven days hold.
+//  5. The corrections of one call of Reconcile add the same amount to both refund bases.
 package balance
 
 import (
