@@ -33,6 +33,7 @@ func (e *engine) archiveDeletedDays(deleted dailyTotals) {
 
 // recoverArchivedSales makes pending what neither the cells nor the log have.
 func (e *engine) recoverArchivedSales() {
+	e.reconcileBalance(privacy.RunOptions{Now: e.clock.now}) // The balances of these days are about to become negative.
 	current, uncertain := &e.state.Recovery, map[cell.Day]balance.Amounts{}
 	for day, archived := range current.Archived {
 		switch deleted := archived.Subtract(e.state.Received[day].toAmounts()); {
