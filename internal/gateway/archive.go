@@ -6,6 +6,7 @@ package gateway
 import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/balance"
+	"github.com/storesum/storesum/internal/gateway/privacy"
 )
 
 // archivedDay holds the sales and the refunds paid that a day is known to have had.
