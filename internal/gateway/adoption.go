@@ -47,13 +47,14 @@ func (e *engine) adoptCells(a adoption) error {
 		return err
 	}
 	e.openLedger(a, sums)
-	e.markAdoptedDays(a, previous.FindLastUnprovenDay())
 
 	maps.DeleteFunc(e.state.Activity, func(day cell.Day, _ *hourlyCounts) bool { return e.state.Deleted[day].IDSum == 0 })
-	e.state.Received, e.state.Deleted, e.state.Quarantine = dailyTotals{}, nil, nil
+	e.state.Received = dailyTotals{}
 	if err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, e.applyRecord); err != nil {
 		return err
 	}
+	e.markAdoptedDays(a, previous.FindLastUnprovenDay())
+	e.state.Deleted, e.state.Quarantine = nil, nil
 	if err := cmp.Or(e.adoptCoverage(a.base), e.restoreLostLinks()); err != nil {
 		return err
 	}
@@ -143,10 +144,13 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
 	current, adopted := &e.state.Recovery, newDraft(a.base)
 	lastTime := max(e.clock.getStartTime().Add(clockTolerance).Unix(), current.Horizon, a.base.ReleasedThrough)
 	days := cell.DayRange{First: current.FirstDay, Last: max(e.getDay(lastTime), lastUnprovenDay)}
+	if e.state.EarliestTime != 0 {
+		days.First = min(days.First, e.getDay(e.state.EarliestTime))
+	}
 	for _, suspect := range a.suspectDays {
 		days = cell.DayRange{First: min(days.First, suspect.First), Last: max(days.Last, suspect.Last)}
 	}
-	revisableSince := e.getFirstRevisableDay(cmp.Or(a.base.ReleasedThrough, lastTime))
+	revisableSince := e.getFirstRevisableDay(a.base.ReleasedThrough) // Without a version, every day is in doubt.
 	flaggedDays := daySet{{First: min(cmp.Or(adopted.revisableSince, revisableSince), revisableSince), Last: days.Last}}
 	flaggedDays.addAll(slices.Concat(a.suspectDays, adopted.listUnreleasedDays()))
 	for _, reason := range lossReasons {

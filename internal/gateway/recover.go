@@ -7,8 +7,8 @@ import (
 	"io/fs"
 	"math"
 	"slices"
-	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -256,7 +256,8 @@ func (e *engine) salvageLog(lost []txlog.Range, dropped daySet) error {
 	previousDay := e.getDay(e.clock.now.Unix())
 	if len(lost) > 0 && e.draft.releasedThrough > 0 {
 		openDay := e.getDay(e.draft.releasedThrough)
-		suspectDays.add(openDay, max(openDay, e.getDay(e.draft.releasedThrough+int64(time.Hour/time.Second))))
+		lastTime := min(e.draft.releasedThrough+cell.SecondsPerHour, e.clock.readTime().getLatest().Unix())
+		suspectDays.add(openDay, max(openDay, e.getDay(lastTime)))
 	}
 	// Transactions arrive roughly in time order, so a lost one is most likely dated between its neighbors.
 	hasPrevious := false

@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -128,7 +129,8 @@ func (r *runner) damageFile(files map[string][]byte, prefix string, random *rand
 // and those that can have a refund of a lost sale.
 func (r *runner) recordAdoption() {
 	const clockTolerance = 10 * time.Minute
-	lastSyncDay, today := getUnixDay(r.latest.summary.GetReleasedThrough()), getDay(r.now+clockTolerance)
-	r.affectedDays |= newDaySet(lastSyncDay-windowDays-1, today+windowDays+1) | newDaySet(0, today)&^r.latest.finalDays
+	today := getDay(r.now + clockTolerance)
+	firstPendingDay := bits.TrailingZeros64(^uint64(r.latest.finalDays))
+	r.affectedDays |= newDaySet(firstPendingDay-windowDays-1, today+windowDays+1)
 	r.adoptedDays, r.awaitsAdoption = newDaySet(0, today), false
 }
