@@ -114,6 +114,9 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			report.Duplicates++
 		default:
 			report.Accepted++
+			if !member.isHistory {
+				e.markFirstLiveDay(saved.Day)
+			}
 		}
 		if err := e.resolveID(saved.id, &line.Transaction); err != nil {
 			return nil, err
@@ -149,6 +152,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 // ingestLine records one line, with idSuffix after its id. It returns added, which it fills in, or else the record that
 // the line repeats. A *Rejection error changes nothing.
 func (e *engine) ingestLine(line *pos.Line, idSuffix string, added *record, arrived *arrival) (*record, error) {
+	line.CheckCurrency(e.catalog.Currency)
 	if line.Err != nil {
 		return nil, e.addOriginalDay(newRejection(CodeInvalid, "%v", line.Err), &line.Transaction)
 	}
