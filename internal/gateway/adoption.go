@@ -50,9 +50,11 @@ func (e *engine) adoptCells(a adoption) error {
 
 	maps.DeleteFunc(e.state.Activity, func(day cell.Day, _ *hourlyCounts) bool { return e.state.Deleted[day].IDSum == 0 })
 	e.state.Received = dailyTotals{}
+	unverifiedDays, recordingStart := slices.Clone(e.state.UnverifiedDays), e.state.downtimeState
 	if err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, e.applyRecord); err != nil {
 		return err
 	}
+	e.state.UnverifiedDays, e.state.downtimeState = unverifiedDays, recordingStart // The log's first day is no new one.
 	e.markAdoptedDays(a, previous.FindLastUnprovenDay())
 	e.state.Deleted, e.state.Quarantine = nil, nil
 	if err := cmp.Or(e.adoptCoverage(a.base), e.restoreLostLinks()); err != nil {

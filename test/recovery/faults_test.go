@@ -85,6 +85,7 @@ func (r *runner) failDisk(s step, random *rand.Rand) (isInjected bool) {
 	case faultOldDisk:
 		if backup := r.pickSnapshot(random); backup != nil {
 			files, isInjected = backup.files, newest.GetVersion() > backup.summary.GetVersion()
+			r.affectedDays |= newDaySet(getUnixDay(backup.summary.GetReleasedThrough()), getDay(r.now)) // Its downtime.
 		}
 	case faultLogDamage:
 		isInjected = r.damageFile(files, "log1-", random)
