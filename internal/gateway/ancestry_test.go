@@ -20,6 +20,7 @@ func (s *testStore) tradeDays(firstOffset, lastOffset time.Duration) (journal []
 		sales := newPricedSales("day-"+noon.String(), 20, noon, 100+int64(offset))
 		s.advanceTo(noon)
 		s.send(sales...)
+		s.unmarkFirstDay()
 		journal = append(journal, sales...)
 	}
 	s.advanceTo((lastOffset+1)*oneDay + 7*time.Hour)

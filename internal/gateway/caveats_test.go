@@ -46,6 +46,7 @@ func TestCaveatsSurviveALostDisk(t *testing.T) {
 	sales[0].Lines[0].AmountCents = -100
 	s.advanceTo(10 * time.Hour)
 	s.send(sales...)
+	s.unmarkFirstDay()
 	s.advanceTo(32 * time.Hour)
 	s.syncCentral()
 	expected := fmt.Sprint(s.central.Summary.Caveats)

@@ -32,6 +32,7 @@ func (s *testStore) tradeOnDay(offset int) {
 	sinceStart := time.Duration(offset)*oneDay + time.Hour
 	s.advanceTo(sinceStart)
 	s.send(newSales(fmt.Sprint("d", offset), 20, sinceStart)...)
+	s.unmarkFirstDay()
 	s.settle()
 	s.syncCentral()
 }

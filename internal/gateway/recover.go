@@ -7,8 +7,8 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"time"
 
-	"github.com/storesum/storesum/internal/cell"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/cell"

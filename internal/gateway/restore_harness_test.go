@@ -72,3 +72,14 @@ func (s *testStore) closeWithRecordedCounts(firstOffset, lastOffset int) {
 func (s *testStore) isFlagged(offset int) bool {
 	return s.hasGapOnDay(offset) || daySet(s.GetStatus().Unverified).contains(getTestDay(offset))
 }
+
+// unmarkFirstDay removes the flag that day 0 has as the store's first day, which would hide the lack of a loss's flag.
+func (s *testStore) unmarkFirstDay() {
+	s.t.Helper()
+	_, err := s.updateState(func(e *engine) error {
+		e.needsCheckpoint = e.needsCheckpoint || e.state.UnverifiedDays.contains(getTestDay(0))
+		e.state.UnverifiedDays.remove(getTestDay(0), getTestDay(0))
+		return nil
+	})
+	s.requireNoError(err)
+}
