@@ -83,6 +83,9 @@ func replayDay(t testing.TB, gateway *localcluster.Gateway, day int) {
 	}
 	_, err := gateway.SetClock(t.Context(), getInstant(day+1, 0, 30))
 	requireNoError(t, err)
+	if day == 1 {
+		verifyFirstDay(t, gateway, "2027-01-01", sales)
+	}
 	closed, err := gateway.Client.CloseDay(t.Context(), getInstant(day, 0, 0).Format(time.DateOnly), nil)
 	requireNoError(t, err)
 	if day >= lastDay-1 {
