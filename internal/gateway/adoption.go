@@ -167,6 +167,10 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
 		if !e.isWholeDespiteQuarantine(day) {
 			current.MarkUnproven(day)
 		}
+		_, isDeleted := e.state.Deleted[day]
+		if _, isArchived := current.Archived[day]; e.state.Received[day].TransactionCount > 0 && !isDeleted && !isArchived {
+			current.MarkRecorded(day)
+		}
 		if flaggedDays.contains(day) {
 			current.FlagDay(day)
 		}

@@ -76,11 +76,10 @@ func (o *Operator) reportReplayDays(ctx context.Context, storeID string) {
 			"BEFORE you start the gateway, and otherwise replay the till's whole journal with storesum import",
 			storeID, replayLookbackDays)
 	default:
+		// The lost disk may have changed any day of its window, and the refunds of those name sales of the window before.
 		o.printLine("once it is connected, replay the till's journal for business dates %s to %s with storesum import, "+
-			"and send each day's control totals", first, today)
-		// Nothing outside the lost disk shows a late sale that arrived after its last release.
-		o.printLine("send those of each earlier day from %s on too, and replay each day that differs: "+
-			"the lost disk may have had late sales of it", today-cell.Day(catalog.CorrectionWindowDays))
+			"and send each day's control totals; the days from %s on lack sales until then",
+			first-cell.Day(2*catalog.CorrectionWindowDays+1), today, first)
 	}
 }
 

@@ -176,7 +176,7 @@ func TestRemoveRefusesToLoseRedundancy(t *testing.T) {
 
 func TestReplaceGateway(t *testing.T) {
 	for withheldDay, expectedFirst := range map[string]string{
-		"": formatPastDay(3), formatPastDay(2): formatPastDay(3), formatPastDay(6): formatPastDay(6),
+		"": formatPastDay(64), formatPastDay(2): formatPastDay(64), formatPastDay(6): formatPastDay(67),
 	} {
 		m := newMockCluster(t, 3)
 		m.releasedDay, m.withheldDay = formatPastDay(3), withheldDay

@@ -62,6 +62,8 @@ type group struct {
 	WasFlagged bool `json:"was_flagged,omitempty"`
 	// HasArrival is set once a transaction has arrived that may be new as well as replayed.
 	HasArrival bool `json:"has_arrival,omitempty"`
+	// HasRecord is set if the log had a transaction at the adoption, and retention had deleted none of its day.
+	HasRecord bool `json:"has_record,omitempty"`
 }
 
 func (g *group) getLastDay() cell.Day { return g.Days[len(g.Days)-1] }
@@ -134,6 +136,9 @@ func (l *Ledger) AddEffect(day cell.Day, effect Amounts, isArrival bool) {
 	g.Balance, g.IsFlagged, g.HasArrival = g.Balance.Add(effect), g.WasFlagged, g.HasArrival || isArrival
 }
 
+// MarkRecorded records that the log had a transaction of day at the adoption. Another disk may have released the day.
+func (l *Ledger) MarkRecorded(day cell.Day) { l.ensureGroup(day).HasRecord = true }
+
 // AddVoid records that a void of voidDay refunds a sale of saleDay.
 func (l *Ledger) AddVoid(voidDay, saleDay cell.Day) {
 	if earlier, found := l.VoidedDays[voidDay]; l.findGroup(saleDay) == nil || found && earlier <= saleDay {
@@ -185,10 +190,10 @@ func (l *Ledger) ListUnverifiedDays() (days []cell.Day) {
 	return days
 }
 
-// ListWaitingDays returns, in no order, the days with an arrival whose correction waits for evidence.
+// ListWaitingDays returns, in no order, the days with a transaction whose correction waits for evidence.
 func (l *Ledger) ListWaitingDays() (days []cell.Day) {
 	for _, g := range l.Groups {
-		if g.HasArrival && !g.isProven() && g.Balance != (Amounts{Refunds: g.Balance.Refunds}) {
+		if (g.HasArrival || g.HasRecord) && !g.isProven() && g.Balance != (Amounts{Refunds: g.Balance.Refunds}) {
 			days = append(days, g.Days...)
 		}
 	}

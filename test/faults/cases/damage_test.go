@@ -231,8 +231,8 @@ func TestEachGatewayFileIsRebuiltOrReplayed(t *testing.T) {
 				}
 				s.advanceClock(time.Hour)
 				s.waitUntilAcked()
-				if gaps := f.listGaps(); len(gaps) > 0 {
-					s.replayJournal(gaps[0].From)
+				if len(f.listGaps()) > 0 {
+					s.replayJournal(formatDate(0))
 				}
 				f.requireOracleTotalsWithoutGaps()
 			}

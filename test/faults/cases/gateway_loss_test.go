@@ -50,15 +50,14 @@ func (f *fixture) listGaps() []client.Gap {
 	return f.waitForAnswer(f.Aggregators[0], buildQuery()).Coverage.Gaps
 }
 
-// replayGaps requires coverage.gaps to list days, replays from the first of them, and requires exact totals.
+// replayGaps requires coverage.gaps to list days, replays the whole journal, and requires exact totals.
 func (s *store) replayGaps() {
 	f := s.fixture
 	f.t.Helper()
-	gaps := f.listGaps()
-	if len(gaps) == 0 {
+	if len(f.listGaps()) == 0 {
 		f.t.Fatalf("store %s has lost sales, but coverage.gaps is empty", s.ID)
 	}
-	s.replayJournal(gaps[0].From)
+	s.replayJournal(formatDate(0))
 	f.requireOracleTotalsWithoutGaps()
 }
 
@@ -76,6 +75,11 @@ func (f *fixture) requireOracleTotalsWithoutGaps() {
 	f.requireOracleTotals()
 	if len(f.listGaps()) > 0 {
 		f.t.Fatalf("coverage.gaps is %+v after the replay and its control totals", f.listGaps())
+	}
+	for _, s := range f.stores {
+		s.waitForStatus("without an ended day that is unverified", func(status gatewayStatus) bool {
+			return len(status.Unverified) == 0 || status.Unverified[0].From >= s.now.Format(time.DateOnly)
+		})
 	}
 }
 

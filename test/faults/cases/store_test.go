@@ -115,10 +115,11 @@ func (s *store) sellDays(dayCount int) {
 
 type gatewayStatus struct {
 	client.GatewayStatus
-	IsFenced      bool         `json:"fenced"`
-	ChainRevision uint64       `json:"chain_revision"`
-	SyncError     string       `json:"sync_error"`
-	Gaps          []client.Gap `json:"gaps"`
+	IsFenced      bool                    `json:"fenced"`
+	ChainRevision uint64                  `json:"chain_revision"`
+	SyncError     string                  `json:"sync_error"`
+	Gaps          []client.Gap            `json:"gaps"`
+	Unverified    []struct{ From string } `json:"unverified"`
 }
 
 func (s *store) waitForStatus(description string, isExpected func(gatewayStatus) bool) (status gatewayStatus) {
