@@ -82,6 +82,7 @@ type draft struct {
 	releasedThrough   int64
 	recordedThrough   int64
 	recordingSince    int64
+	revisableSince    cell.Day
 	adoptedConflict   *wire.Conflict
 	overdueDays       *wire.DayRange
 	withholding       daySet
@@ -98,7 +99,7 @@ func newDraft(summary *wire.Summary) draft {
 		releasedThrough: summary.ReleasedThrough, recordedThrough: summary.RecordedThrough,
 		recordingSince: summary.RecordingSince, adoptedConflict: summary.AdoptedConflict, overdueDays: summary.OverdueDays,
 		hasPendingReturns: summary.HasPendingReturns, postedLate: summary.PostedLate, reservedHours: summary.ReservedHours,
-		caveats: summary.Caveats,
+		caveats: summary.Caveats, revisableSince: cell.Day(summary.RevisableSince),
 	}
 	d.addWithholding(summary.Withholding)
 	d.addGaps(summary.Gaps)
@@ -148,7 +149,7 @@ func (e *engine) buildSummary() *wire.Summary {
 		ReleasedThrough: e.draft.releasedThrough, RecordedThrough: e.draft.recordedThrough,
 		RecordingSince: e.draft.recordingSince, AdoptedConflict: e.draft.adoptedConflict, OverdueDays: e.draft.overdueDays,
 		HasPendingReturns: e.draft.hasPendingReturns, PostedLate: e.draft.postedLate, ReservedHours: e.draft.reservedHours,
-		Caveats: e.draft.caveats,
+		Caveats: e.draft.caveats, RevisableSince: int32(e.draft.revisableSince),
 	}
 	e.draft.withholding.coalesceRanges(crdt.MaxSummaryRanges)
 	summary.Withholding, summary.SilentClosures = encodeRanges(e.draft.withholding), encodeRanges(e.draft.silentClosures)
@@ -250,21 +251,14 @@ func (e *engine) saveCheckpoint() error {
 	if err != nil {
 		return err
 	}
-	deleted, err := json.Marshal(deletedSums{e.state.Log.Start, e.state.Deleted, e.state.DeletedThrough})
-	if err != nil {
-		return err
-	}
 	progress := e.encodeProgress()
 	// The checkpoint is complete without the copy, the compaction and the deletion, and the next one repeats them.
 	err = e.runUnlocked(nil, func() error {
-		cells := e.cells.Encode()
-		err := writeCheckpoint(e.directory, json.RawMessage(state), progress, cells, e.buffer.AppendSnapshot(nil))
-		if err != nil {
+		isCopied, err := e.writeCheckpoint(json.RawMessage(state), progress, e.cells.Encode(), e.buffer.AppendSnapshot(nil))
+		if !isCopied {
 			return err
 		}
-		if err := writeReleasedCopy(e.directory, progress, cells, deleted); err != nil {
-			e.logger.Warn("writing the copy of the released state failed", "error", err)
-		} else if err := e.cells.Compact(); err != nil {
+		if err := e.cells.Compact(); err != nil {
 			e.logger.Warn("writing day files failed", "error", err)
 		}
 		return nil
@@ -278,18 +272,21 @@ func (e *engine) saveCheckpoint() error {
 	return nil
 }
 
-// writeCheckpoint takes as state a *checkpointState, or its JSON as a json.RawMessage.
-func writeCheckpoint(directory vfs.Directory, state any, progress, cells, buffer []byte) error {
+// writeCheckpoint writes the checkpoint and its copy. state is a *checkpointState, or its JSON as a json.RawMessage.
+func (s *session) writeCheckpoint(state any, progress, cells, buffer []byte) (isCopied bool, err error) {
 	encodedState, err := json.Marshal(state)
 	if err != nil {
-		return err
+		return false, err
 	}
 	head := encoding.AppendBytes(encoding.AppendBytes(encoding.AppendBytes(nil, encodedState), progress), cells)
 	head = binary.AppendUvarint(head, uint64(len(buffer)))
-	if err := vfs.WriteChecksummed(directory, checkpointName, checkpointFormat, head, buffer); err != nil {
-		return err
+	if err := vfs.WriteChecksummed(s.directory, checkpointName, checkpointFormat, head, buffer); err != nil {
+		return false, err
 	}
-	return directory.Sync()
+	if err := s.directory.Sync(); err != nil {
+		return false, err
+	}
+	return s.writeReleasedCopy(head, buffer), nil
 }
 
 // spillIDs moves older ids out of memory. If the disk refuses them, they stay.
