@@ -172,7 +172,8 @@ func (e *engine) adoptCoverage(base *wire.Summary) error {
 		explained := daySet{{First: days[0].Day, Last: lastDay}}
 		explained.removeAll(silentDays)
 		for day := range explained.iterateDays {
-			if e.store.IsTradingDay(day) { // An earlier release lists no silent closure.
+			// A release that sets revisable_since lists each unexplained silent closure. An earlier one may list none.
+			if e.store.IsTradingDay(day) || base.RevisableSince != 0 {
 				e.state.ExplainedDays.add(day, day)
 			}
 		}

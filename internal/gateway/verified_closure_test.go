@@ -6,14 +6,10 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // See journal/bug-removed-closure-hides-outage.md.
 func TestNewDiskKeepsTheControlTotalsOfARemovedClosure(t *testing.T) {
-	if knownbug.ExpectFailure(t, `no_transactions 2..2", expected`) {
-		return
-	}
 	s := newTestStore(t)
 	closure := cell.DayRange{First: getTestDay(2), Last: getTestDay(2)}
 	s.editStore(func(store *chain.Store) { store.Closures = []cell.DayRange{closure} })
