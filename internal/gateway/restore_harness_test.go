@@ -43,7 +43,7 @@ func (s *testStore) replayWithCounts(journal []simulate.Transaction) {
 	s.closeWithCounts(journal, 0, today)
 }
 
-// requireUnverifiedDays compares the unverified days with expected, which has ranges such as "0..2", separated by spaces.
+// requireUnverifiedDays compares the unverified days with expected, such as "0..2 5..5".
 func (s *testStore) requireUnverifiedDays(expected string) {
 	s.t.Helper()
 	var ranges []string
