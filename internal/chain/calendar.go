@@ -2,6 +2,7 @@ package chain
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -115,6 +116,11 @@ func (c Calendar) HasFallBackAcrossDayStart() bool {
 
 // GetLocation returns the time zone in effect on a business date.
 func (c Calendar) GetLocation(day cell.Day) *time.Location { return c.getRule(day).getLocation() }
+
+// UsesTimeZone reports whether any rule has the time zone with name.
+func (c Calendar) UsesTimeZone(name string) bool {
+	return slices.ContainsFunc(c, func(rule CalendarRule) bool { return rule.TimeZone == name })
+}
 
 // ListHours returns the hours of a business date in time order, which is not slot order.
 func (c Calendar) ListHours(day cell.Day) []Hour {

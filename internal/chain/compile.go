@@ -26,14 +26,15 @@ func compileAt(file *File, previous *Catalog, now time.Time) (*Catalog, error) {
 		previous = newEmptyCatalog()
 	}
 	c := &compiler{validator: validator, catalog: previous.Clone(), index: NewIndex(previous), now: now}
+	if err := c.catalog.UpgradeFormat(); err != nil {
+		return nil, err
+	}
 	c.compileSettings()
 	c.compileProducts()
 	existingStoreCount := len(previous.Stores)
 	c.compileStores()
 	c.compileStoreGroups()
-	c.compileClosures()
-	c.catalog.Format = c.catalog.selectFormat()
-	if err := c.compileTimeZones(); err != nil {
+	if err := cmp.Or(c.compileClosures(), c.compileTimeZones()); err != nil {
 		return nil, err
 	}
 	c.checkCalendars(previous)

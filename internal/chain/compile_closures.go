@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -27,8 +26,7 @@ func (c *compiler) listRenamedRegions() map[string]bool {
 }
 
 // listFormerRegions returns the FormerRegions of store, which is from the previous catalog or new, once it is in
-// region. A change takes effect after the current business day. Only a regional closure makes it matter, so other
-// chains keep an earlier catalog format.
+// region. A change takes effect after the current business day. Only a regional closure makes it matter.
 func (c *compiler) listFormerRegions(store *Store, region int) []FormerRegion {
 	isRegional := func(closure FileClosure) bool { return len(closure.Regions) > 0 }
 	if store.ID == "" || store.Region == region || !slices.ContainsFunc(c.file.Closures, isRegional) {
@@ -45,9 +43,6 @@ func (c *compiler) listFormerRegions(store *Store, region int) []FormerRegion {
 	return periods
 }
 
-// everyDay, as the Weekday of a WeeklyClosure, stands for all days of its range. No catalog has it.
-const everyDay time.Weekday = -1
-
 // parseClosure returns the days of a validated closure.
 func parseClosure(closure FileClosure) (parts []WeeklyClosure) {
 	days := cell.DayRange{First: *cmp.Or(parseOptionalDay(closure.From), new(cell.Day))}
@@ -63,86 +58,25 @@ func parseClosure(closure FileClosure) (parts []WeeklyClosure) {
 	return parts
 }
 
-func (c *compiler) compileClosures() {
+func (c *compiler) compileClosures() error {
 	closures := slices.Clone(c.file.Closures)
-	slices.SortFunc(closures, func(a, b FileClosure) int { return strings.Compare(a.From, b.From) })
-	byRegion := map[int][]WeeklyClosure{}
-	for _, closure := range closures {
-		for _, id := range closure.Regions {
-			byRegion[c.index.Regions[id]] = append(byRegion[c.index.Regions[id]], parseClosure(closure)...)
-		}
-	}
+	slices.SortStableFunc(closures, func(a, b FileClosure) int { return strings.Compare(a.From, b.From) })
+	c.catalog.ClosureRules = nil
 	for _, closure := range closures {
 		parts := parseClosure(closure)
 		for _, id := range closure.Stores {
-			c.catalog.Stores[c.index.Stores[id]].addClosures(parts)
+			store := &c.catalog.Stores[c.index.Stores[id]]
+			store.OwnClosures = append(store.OwnClosures, parts...)
 		}
-		for _, entry := range c.file.Stores {
-			store := &c.catalog.Stores[c.index.Stores[entry.ID]]
-			if closure.Regions == nil && closure.Stores == nil {
-				store.addClosures(parts)
-			} else if slices.Contains(closure.Regions, entry.Region) {
-				store.addClosures(keepCertainDays(parts, store.FormerRegions, byRegion))
+		var regions []int
+		for _, id := range closure.Regions {
+			regions = append(regions, c.index.Regions[id])
+		}
+		if len(regions) > 0 || closure.Regions == nil && closure.Stores == nil {
+			for _, part := range parts {
+				c.catalog.ClosureRules = append(c.catalog.ClosureRules, ClosureRule{part, regions})
 			}
 		}
 	}
-	for _, entry := range c.file.Stores {
-		store := &c.catalog.Stores[c.index.Stores[entry.ID]]
-		store.Closures = mergeDayRanges(store.Closures)
-	}
-}
-
-// keepCertainDays returns the days of parts, which close a store's current region, on which each region that it may
-// then have had was closed too. A change of region can be a move or a correction, and a wrong closure would turn an
-// outage into an exact zero.
-func keepCertainDays(
-	parts []WeeklyClosure, formerRegions []FormerRegion, byRegion map[int][]WeeklyClosure,
-) []WeeklyClosure {
-	for _, former := range formerRegions {
-		var kept []WeeklyClosure
-		laterDays := cell.DayRange{First: former.Last + 1, Last: cell.MaxDay}
-		for _, part := range parts {
-			for _, other := range byRegion[former.Region] {
-				other.Last = min(other.Last, former.Last)
-				kept = appendCommonDays(kept, part, other)
-			}
-			kept = appendCommonDays(kept, part, WeeklyClosure{laterDays, everyDay})
-		}
-		parts = kept
-	}
-	return parts
-}
-
-func appendCommonDays(parts []WeeklyClosure, a, b WeeklyClosure) []WeeklyClosure {
-	days := cell.DayRange{First: max(a.First, b.First), Last: min(a.Last, b.Last)}
-	common := WeeklyClosure{days, max(a.Weekday, b.Weekday)}
-	isDisjoint := days.Last < days.First || a.Weekday != b.Weekday && min(a.Weekday, b.Weekday) != everyDay
-	if isDisjoint || slices.Contains(parts, common) {
-		return parts
-	}
-	return append(parts, common)
-}
-
-// addClosures leaves Closures unordered.
-func (s *Store) addClosures(parts []WeeklyClosure) {
-	for _, part := range parts {
-		if part.Weekday == everyDay {
-			s.Closures = append(s.Closures, part.DayRange)
-		} else {
-			s.WeeklyClosures = append(s.WeeklyClosures, part)
-		}
-	}
-}
-
-// mergeDayRanges sorts ranges, and returns their days as ranges that neither overlap nor touch.
-func mergeDayRanges(ranges []cell.DayRange) (merged []cell.DayRange) {
-	slices.SortFunc(ranges, func(a, b cell.DayRange) int { return cmp.Compare(a.First, b.First) })
-	for _, days := range ranges {
-		if lastIndex := len(merged) - 1; lastIndex >= 0 && merged[lastIndex].Last+1 >= days.First {
-			merged[lastIndex].Last = max(merged[lastIndex].Last, days.Last)
-		} else {
-			merged = append(merged, days)
-		}
-	}
-	return merged
+	return c.catalog.ExpandClosures()
 }

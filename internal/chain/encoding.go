@@ -10,7 +10,7 @@ import (
 const (
 	// CatalogFormat is the newest version of the encoding in docs/formats/catalog.md. Earlier ones lack some fields.
 	CatalogFormat = 5
-	// BaseCatalogFormat is the format of a compiled catalog that needs no field of a later one.
+	// BaseCatalogFormat is temporary.
 	BaseCatalogFormat = 2
 	// MaxCatalogBytes is the largest encoded catalog.
 	MaxCatalogBytes = 64 << 20
@@ -20,47 +20,58 @@ const (
 	maxProducts    = 1<<16 - productSlack
 )
 
-// selectFormat returns the lowest format that has the catalog's fields, so that nodes of the previous release keep
-// reading a catalog that uses nothing new.
-func (c *Catalog) selectFormat() int {
-	switch {
-	case slices.ContainsFunc(c.Stores, func(s Store) bool { return len(s.FormerRegions) > 0 || s.HasUnsyncedLoss }),
-		c.FirstRetainedDay > 0:
-		return 5
-	case slices.ContainsFunc(c.Stores, func(s Store) bool { return s.AcceptedEpoch > 0 }),
-		c.EarlierHourlyRetentionDays > 0:
-		return 4
-	case slices.ContainsFunc(c.Stores, func(s Store) bool { return len(s.WeeklyClosures)+len(s.Clearings) > 0 }):
-		return 3
-	}
-	return BaseCatalogFormat
-}
 
 // EncodeCatalog returns the catalog as JSON. Equal catalogs have equal encodings.
-func EncodeCatalog(catalog *Catalog) ([]byte, error) { return json.Marshal(catalog) }
+func EncodeCatalog(catalog *Catalog) ([]byte, error) {
+	stored := *catalog
+	if catalog.Format >= CatalogFormat {
+		stored.Stores = slices.Clone(catalog.Stores)
+		for index := range stored.Stores {
+			stored.Stores[index].Closures, stored.Stores[index].WeeklyClosures = nil, nil
+		}
+	}
+	return json.Marshal(&stored)
+}
 
 // DecodeCatalog parses and validates a full or a ForStore catalog.
 func DecodeCatalog(data []byte) (*Catalog, error) {
-	if len(data) > MaxCatalogBytes {
-		return nil, fmt.Errorf("catalog has %d bytes; the limit is %d", len(data), MaxCatalogBytes)
-	}
-	if count := countListEntries(data); count > maxListEntries {
-		return nil, fmt.Errorf("catalog has %d list entries; the limit is %d", count, maxListEntries)
+	if err := CheckDecodingLimits(data); err != nil {
+		return nil, err
 	}
 	catalog := &Catalog{}
 	if err := json.Unmarshal(data, catalog); err != nil {
 		return nil, fmt.Errorf("decode catalog: %w", err)
 	}
-	if catalog.Format < 1 || catalog.Format > CatalogFormat {
-		return nil, fmt.Errorf("catalog has format %d; this build reads formats 1 to %d", catalog.Format, CatalogFormat)
-	}
-	if err := catalog.bindTimeZones(); err != nil {
-		return nil, fmt.Errorf("invalid catalog: %w", err)
-	}
-	if err := catalog.Validate(); err != nil {
+	if err := catalog.Resolve(); err != nil {
 		return nil, err
 	}
 	return catalog, nil
+}
+
+// Resolve derives the fields that are not encoded, and validates the catalog.
+func (c *Catalog) Resolve() error {
+	if c.Format < 1 || c.Format > CatalogFormat {
+		return fmt.Errorf("catalog has format %d; this build reads formats 1 to %d", c.Format, CatalogFormat)
+	}
+	err := c.bindTimeZones()
+	if err == nil && c.Format == CatalogFormat {
+		err = c.ExpandClosures()
+	}
+	if err != nil {
+		return fmt.Errorf("invalid catalog: %w", err)
+	}
+	return c.Validate()
+}
+
+// CheckDecodingLimits refuses JSON that would take too much memory to decode as a catalog.
+func CheckDecodingLimits(data []byte) error {
+	if len(data) > MaxCatalogBytes {
+		return fmt.Errorf("catalog has %d bytes; the limit is %d", len(data), MaxCatalogBytes)
+	}
+	if count := countListEntries(data); count > maxListEntries {
+		return fmt.Errorf("catalog has %d list entries; the limit is %d", count, maxListEntries)
+	}
+	return nil
 }
 
 // countListEntries returns the number of array elements in valid JSON, plus its empty arrays and objects. Each value
@@ -102,5 +113,7 @@ func (c *Catalog) Clone() *Catalog {
 	clone.TimeZones = slices.Clone(c.TimeZones)
 	clone.RevokedSerials = slices.Clone(c.RevokedSerials)
 	clone.AnalystTokens = slices.Clone(c.AnalystTokens)
+	clone.RevokedTokenDigests = slices.Clone(c.RevokedTokenDigests)
+	clone.Certificates = slices.Clone(c.Certificates)
 	return &clone
 }

@@ -44,6 +44,26 @@ func (c *Catalog) checkCodesKept(next *Catalog) error {
 			return fmt.Errorf("region %q lost code %d", region.ID, code)
 		}
 	}
+	if err := c.CheckProductsKept(next); err != nil {
+		return err
+	}
+	for _, store := range c.Stores {
+		nextStore := next.GetStore(store.Code)
+		if nextStore == nil || nextStore.Shard != store.Shard ||
+			nextStore.ID != store.ID && !store.HasPlaceholderID() && !nextStore.HasPlaceholderID() {
+			return fmt.Errorf("store %q lost code %d or shard %d", store.ID, store.Code, store.Shard)
+		}
+	}
+	for _, serial := range c.RevokedSerials {
+		if !slices.Contains(next.RevokedSerials, serial) {
+			return fmt.Errorf("certificate %s is no longer revoked", serial)
+		}
+	}
+	return nil
+}
+
+// CheckProductsKept returns an error unless each department and product code of c has the same meaning in next.
+func (c *Catalog) CheckProductsKept(next *Catalog) error {
 	for code, department := range c.Departments {
 		if code >= len(next.Departments) || next.Departments[code].ID != department.ID {
 			return fmt.Errorf("department %q lost code %d", department.ID, code)
@@ -53,17 +73,6 @@ func (c *Catalog) checkCodesKept(next *Catalog) error {
 		if code >= len(next.Products) || next.Products[code].ID != product.ID ||
 			!isSubset(product.Members, next.Products[code].Members) {
 			return fmt.Errorf("product %d lost its id %q or a member", code, product.ID)
-		}
-	}
-	for _, store := range c.Stores {
-		nextStore := next.GetStore(store.Code)
-		if nextStore == nil || nextStore.ID != store.ID || nextStore.Shard != store.Shard {
-			return fmt.Errorf("store %q lost code %d or shard %d", store.ID, store.Code, store.Shard)
-		}
-	}
-	for _, serial := range c.RevokedSerials {
-		if !slices.Contains(next.RevokedSerials, serial) {
-			return fmt.Errorf("certificate %s is no longer revoked", serial)
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@
 package pki
 
 import (
+	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
@@ -114,6 +115,12 @@ func (b *Bundle) loadFiles(directory string) (err error) {
 	}
 	b.ShopperKey = shopperKey
 	return err
+}
+
+// GetRootKey returns the key that verifies the chain's signed catalogs.
+func (b *Bundle) GetRootKey() *ecdsa.PublicKey {
+	key, _ := b.certificate.getCurrent().root.PublicKey.(*ecdsa.PublicKey)
+	return key
 }
 
 // ReadToken returns the content of a token file without surrounding space. An empty file is an error.

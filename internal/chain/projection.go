@@ -1,0 +1,50 @@
+package chain
+
+import "slices"
+
+// ForStore returns the catalog that a gateway holds: the same revision, with only its own store and time zones, and
+// without the central sections.
+func (c *Catalog) ForStore(code StoreCode) *Catalog {
+	scoped := *c
+	scoped.Stores = []Store{*c.GetStore(code)}
+	scoped.StoreGroups, scoped.AnalystTokens, scoped.Certificates, scoped.IsCentralMissing = nil, nil, nil, false
+	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone TimeZone) bool {
+		return !scoped.Stores[0].Calendar.UsesTimeZone(zone.Name)
+	})
+	if c.Format < CatalogFormat {
+		scoped.EarlierHourlyRetentionDays, scoped.FirstRetainedDay = 0, 0
+		scoped.Stores[0].Clearings, scoped.Stores[0].AcceptedEpoch, scoped.Stores[0].FormerRegions = nil, 0, nil
+	}
+	return &scoped
+}
+
+// ProjectFormat5 returns the catalog as the previous release reads it: with expanded closures.
+func (c *Catalog) ProjectFormat5() *Catalog {
+	if c.Format < CatalogFormat {
+		return c
+	}
+	projected := c.Clone()
+	projected.Format, projected.Format6Sections = CatalogFormat-1, Format6Sections{}
+	for index := range projected.Stores {
+		projected.Stores[index].OwnClosures, projected.Stores[index].IsMissing = nil, false
+	}
+	return projected
+}
+
+// UpgradeFormat converts a clone of a catalog to CatalogFormat, with the same meaning.
+func (c *Catalog) UpgradeFormat() error {
+	if c.Format == CatalogFormat {
+		return nil
+	}
+	c.Format = CatalogFormat
+	for index := range c.Stores {
+		store := &c.Stores[index]
+		store.OwnClosures = store.listExpandedClosures()
+		for _, rule := range store.Calendar { // Format 1 has no time zones.
+			if !slices.ContainsFunc(c.TimeZones, func(zone TimeZone) bool { return zone.Name == rule.TimeZone }) {
+				c.TimeZones = append(c.TimeZones, TimeZone{Name: rule.TimeZone}.replaceOffsets(0, rule.getLocation()))
+			}
+		}
+	}
+	return c.bindTimeZones()
+}
