@@ -2,43 +2,40 @@ package aggregator
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/storesum/storesum/internal/aggregator/register"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/pki"
-	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/transport"
 )
 
 // activeCatalog is a catalog and what the node derives from it. It is immutable.
 type activeCatalog struct {
 	catalog *chain.Catalog
-	encoded []byte
-	digest  uint64
-	index   *chain.Index
-	links   map[string]*peerLink
+	// snapshot is nil until the chain is signed. headerHash is then that of its head, and encodedUnsigned is nil.
+	snapshot        *signed.Snapshot
+	headerHash      []byte
+	encodedUnsigned []byte
+	// digest is equal on the nodes that count each other; see computeQuorumDigest.
+	digest uint64
+	index  *chain.Index
+	links  map[string]*peerLink
 	// minPushRevision is the result of findMinPushRevision.
 	minPushRevision uint64
 	// productDigests is catalog.ListProductDigests.
 	productDigests []chain.ProductDigest
-	// revokedSerials also has those that the bundle has saved from a later catalog.
-	revokedSerials []string
-	// encodedRevocations is nil, and revocationsDigest 0, unless the node has a revocation that catalog lacks.
-	encodedRevocations []byte
-	revocationsDigest  uint64
-	// sendTime is when peers that still lack the catalog are first sent it. They are probably decoding the operator's
-	// copy until then, and another from each peer would delay that, and the probes on the same connection.
-	sendTime time.Time
+	// revocations also has those of the forks and of the bundle.
+	revocations *pki.Revocations
+	// tokenRefusal is the result of buildTokenRefusal.
+	tokenRefusal error
 }
-
-// installTimePerByte is about what a busy node takes to decode and save a catalog.
-const installTimePerByte = 200 * time.Nanosecond
 
 type peerLink struct {
 	*transport.Link
@@ -47,29 +44,24 @@ type peerLink struct {
 	isUnresponsive atomic.Bool
 	// mismatchHandledAt is the Unix time in milliseconds of the last reaction to the peer's having another catalog.
 	mismatchHandledAt atomic.Int64
-	// revocationsDigest is that of the peer's last probe or status.
-	revocationsDigest atomic.Uint64
+	// hasRegister is false unless the peer's last message had a protocol version above 1.
+	hasRegister atomic.Bool
 }
 
 // buildActiveCatalog reuses the links of the current catalog where the address is unchanged.
-func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error) {
-	encoded, err := chain.EncodeCatalog(catalog)
-	if err != nil {
-		return nil, err
-	}
+func (n *Node) buildActiveCatalog(content register.Content) (*activeCatalog, error) {
+	catalog := content.Catalog
 	active := &activeCatalog{
-		catalog: catalog, encoded: encoded, digest: xxh3.Hash(encoded), index: chain.NewIndex(catalog),
+		catalog: catalog, snapshot: content.Snapshot, index: chain.NewIndex(catalog), links: map[string]*peerLink{},
 		productDigests: catalog.ListProductDigests(),
-		links:          map[string]*peerLink{},
+		revocations:    n.listRevocations(content), tokenRefusal: buildTokenRefusal(content),
 	}
-	if err := n.setRevocations(active); err != nil {
+	if err := active.computeQuorumDigest(); err != nil {
 		return nil, err
 	}
+	n.config.Bundle.SetRevokedSerials(active.revocations.Serials)
 	current := n.active.Load()
 	active.minPushRevision = findMinPushRevision(current, catalog)
-	if current != nil {
-		active.sendTime = time.Now().Add(min(time.Second, installTimePerByte*time.Duration(len(encoded))))
-	}
 	for _, aggregator := range catalog.Aggregators {
 		if aggregator.ID == n.GetID() {
 			continue
@@ -80,9 +72,8 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 			continue
 		}
 		clientTLS := n.config.Bundle.BuildSyncClientTLS(aggregator.ID)
-		// A request can precede the first catalog, and the peer then repeats it.
-		onCatalogRequest := func() { sendCatalog(n.active.Load(), aggregator.ID) }
-		link, err := transport.NewLink(aggregator.SyncAddress, clientTLS, n.config.Dial, onCatalogRequest)
+		link, err := transport.NewLink(aggregator.SyncAddress, clientTLS, n.config.Dial,
+			func() { n.handleCatalogRequest(aggregator.ID) })
 		if err != nil {
 			return nil, fmt.Errorf("connect to aggregator %s: %w", aggregator.ID, err)
 		}
@@ -91,40 +82,41 @@ func (n *Node) buildActiveCatalog(catalog *chain.Catalog) (*activeCatalog, error
 	return active, nil
 }
 
+// computeQuorumDigest hashes only what defines the quorums, so that other edits leave them intact. For an unsigned
+// catalog it hashes everything, as a peer of protocol version 1 does.
+func (v *activeCatalog) computeQuorumDigest() (err error) {
+	if v.snapshot == nil {
+		v.encodedUnsigned, err = chain.EncodeCatalog(v.catalog)
+		v.digest = xxh3.Hash(v.encodedUnsigned)
+		return err
+	}
+	isLost := map[string]bool{}
+	for _, aggregator := range v.catalog.Aggregators {
+		isLost[aggregator.ID] = aggregator.Lost
+	}
+	encoded, err := json.Marshal([]any{v.catalog.Placement, isLost})
+	v.digest, v.headerHash = xxh3.Hash(encoded), new(v.snapshot.HeadHash())[:]
+	return err
+}
+
 // GetCatalog returns the catalog in force.
 func (n *Node) GetCatalog() *chain.Catalog { return n.active.Load().catalog }
 
-// ConfirmCatalog reports whether peers have recently answered under the node's catalog. If only a newer catalog
-// prevents that, it waits for it, as a query does.
-func (n *Node) ConfirmCatalog(ctx context.Context) bool {
-	const timeout, pollInterval = 2 * time.Second, 5 * time.Millisecond
-	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
-		n.mutex.Lock()
-		isConfirmed, expectsCatalog := n.core.IsCatalogConfirmed(), n.core.ExpectsCatalog()
-		n.mutex.Unlock()
-		if isConfirmed || !expectsCatalog || ctx.Err() != nil || time.Now().After(deadline) {
-			return isConfirmed
-		}
-	}
+// GetRegister returns the register through which the catalog changes.
+func (n *Node) GetRegister() *register.Register { return n.register }
+
+// OfferSnapshot is register.Register.Offer.
+func (n *Node) OfferSnapshot(ctx context.Context, snapshot *signed.Snapshot) error {
+	return n.register.Offer(ctx, snapshot)
 }
 
-// InstallCatalog makes a newer catalog durable, and switches to it. A peer gets it in reply to a message under an older
-// one, or on request. It accepts the catalog in force again.
-func (n *Node) InstallCatalog(catalog *chain.Catalog) error {
+// activateCatalog switches to what the register has made durable.
+func (n *Node) activateCatalog(content register.Content) error {
 	defer n.dropForeignShards()
 	n.installMutex.Lock()
 	defer n.installMutex.Unlock()
-	current := n.active.Load()
-	if err := current.catalog.CheckSuccessor(catalog); err != nil {
-		return refusal.New(refusal.Conflict, "%v", err)
-	}
-	if catalog.Revision == current.catalog.Revision {
-		return nil
-	}
-	if err := catalogfile.Save(n.config.DataDirectory, catalog); err != nil {
-		return err
-	}
-	active, err := n.buildActiveCatalog(catalog)
+	current, catalog := n.active.Load(), content.Catalog
+	active, err := n.buildActiveCatalog(content)
 	if err != nil {
 		return err
 	}
@@ -132,8 +124,8 @@ func (n *Node) InstallCatalog(catalog *chain.Catalog) error {
 		n.db.SetCatalog(catalog)
 		n.active.Store(active)
 		n.core.SetCatalog(catalog, active.digest)
-		n.sessions.queueWelcomes()
 	})
+	n.sessions.queueWelcomes()
 	for id, link := range current.links {
 		if active.links[id] != link {
 			link.Close()
@@ -155,8 +147,4 @@ func (n *Node) dropForeignShards() {
 			n.config.Logger.Error("cannot delete a shard that has moved", "shard", code, "error", err)
 		}
 	}
-}
-
-func (v *activeCatalog) isRevoked(identity pki.Identity) bool {
-	return identity.IsRevoked(v.revokedSerials)
 }

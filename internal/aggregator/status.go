@@ -11,6 +11,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/buildinfo"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -35,14 +36,43 @@ type Status struct {
 	IsDiskFailing bool `json:"disk_failing,omitempty"`
 	// ForkedStores lists the stores whose restored state has days that the other replicas lack.
 	ForkedStores []string `json:"forked_stores,omitempty"`
-	// LostStores lists the stores that have synced, and of which the node has no state.
-	LostStores []string `json:"lost_stores,omitempty"`
 	// RestoredStoreCount counts the node's stores whose gateways have not synced since a restore.
 	RestoredStoreCount int `json:"restored_store_count,omitempty"`
 	// NewerGatewayRevision is the highest chain revision that a gateway has reported, if it is above ChainRevision.
-	NewerGatewayRevision uint64 `json:"newer_gateway_revision,omitempty"`
+	NewerGatewayRevision uint64        `json:"newer_gateway_revision,omitempty"`
+	Catalog              CatalogStatus `json:"catalog"`
 
 	counters replica.Counters
+}
+
+// CatalogStatus describes the node's catalog, and its part in the register.
+type CatalogStatus struct {
+	IsSigned   bool        `json:"signed"`
+	Header     signed.Hash `json:"header,omitzero"`
+	Generation uint64      `json:"generation,omitempty"`
+	// HasQuorum means that an edit can commit through this node. WaitsFor lists the silent voters otherwise.
+	HasQuorum         bool     `json:"quorum"`
+	WaitsFor          []string `json:"waits_for,omitempty"`
+	IsCentralMissing  bool     `json:"central_missing,omitempty"`
+	MissingStoreCount int      `json:"missing_store_count,omitempty"`
+	// Unmerged has the head of each fork.
+	Unmerged []signed.Hash `json:"unmerged,omitempty"`
+}
+
+func (n *Node) buildCatalogStatus() CatalogStatus {
+	current := n.register.GetStatus()
+	status := CatalogStatus{HasQuorum: current.HasQuorum, IsCentralMissing: current.Catalog.IsCentralMissing}
+	if !current.HasQuorum {
+		status.WaitsFor = current.SilentIDs
+	}
+	if snapshot := current.Snapshot; snapshot != nil {
+		status.IsSigned, status.Header, status.Generation = true, snapshot.HeadHash(), snapshot.Head().Generation
+		status.MissingStoreCount = snapshot.CountMissingStores()
+	}
+	for _, fork := range current.Forks {
+		status.Unmerged = append(status.Unmerged, fork.HeadHash())
+	}
+	return status
 }
 
 // PeerStatus describes another aggregator, as this node sees it.
@@ -70,7 +100,7 @@ type ShardStatus struct {
 func (n *Node) GetStatus() Status {
 	status := n.buildCoreStatus()
 	// The disk is read after IsReady, so a ready node reports no store that it has fetched from a peer.
-	status.RestoredStoreCount, status.LostStores = n.countRestoredStores(), n.recorder.listLostStores()
+	status.RestoredStoreCount, status.Catalog = n.countRestoredStores(), n.buildCatalogStatus()
 	return status
 }
 
@@ -156,6 +186,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge("replica_disk_failing", "1 if the last write failed, or writes do not end.", indicator[status.IsDiskFailing])
 	sendGauge("replica_behind_stores", "Stores for which a peer has a newer state.", float64(behindCount))
 	sendGauge("replica_unready_stores", "Stores that the node has not yet recovered.", float64(unreadyCount))
+	sendGauge("catalog_incomplete", "1 if the catalog has a fork, or has lost its central sections or a store's entry.",
+		indicator[status.Catalog.IsCentralMissing || status.Catalog.MissingStoreCount+len(status.Catalog.Unmerged) > 0])
 	sendGauge("gateway_sessions", "Connected gateways.", float64(status.GatewaySessionCount))
 	sendGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
 		float64(status.CertificateExpiry.Unix()))

@@ -57,10 +57,7 @@ type Bundle struct {
 	certificate    *certificateSource
 	sessions       tls.ClientSessionCache
 	revokedSerials atomic.Pointer[[]string]
-	// revocations are those that earlier runs of an aggregator saved, and that its peers have sent.
-	revocations atomic.Pointer[Revocations]
-	// durableRevocationCount is the number of revocations in the bundle's files.
-	durableRevocationCount int
+	revocations    *Revocations
 }
 
 // Load reads and checks the bundle in directory.

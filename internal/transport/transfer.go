@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -77,8 +78,10 @@ func (q *transferQueue) isInTransit(repair *wire.Delta) bool {
 
 // hasCatalogOf reports whether message is a catalog that is already queued.
 func (q *transferQueue) hasCatalogOf(message *wire.PeerMessage) bool {
-	return message.GetCatalog() != nil && slices.ContainsFunc(q.messages, func(queued *transfer) bool {
-		return queued.message.GetCatalog() != nil && queued.message.ChainRevision == message.ChainRevision
+	isCatalog := message.GetCatalog() != nil || message.GetRegister() != nil
+	return isCatalog && slices.ContainsFunc(q.messages, func(queued *transfer) bool {
+		return bytes.Equal(queued.message.GetCatalog(), message.GetCatalog()) &&
+			bytes.Equal(queued.message.GetRegister(), message.GetRegister())
 	})
 }
 

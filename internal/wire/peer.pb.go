@@ -124,10 +124,13 @@ func (x *Payload) GetData() []byte {
 
 type PeerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random. It changes whenever the sender may have lost state, and with its catalog.
+	// Random. It changes whenever the sender may have lost state, and with its catalog_digest.
 	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	ChainRevision uint64 `protobuf:"varint,2,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
+	// The XXH3-64 of the placement and the aggregators' ids, or of the whole catalog if that is unsigned.
 	CatalogDigest uint64 `protobuf:"fixed64,3,opt,name=catalog_digest,json=catalogDigest,proto3" json:"catalog_digest,omitempty"`
+	// The hash of the sender's newest signed header, if it has one.
+	HeaderHash []byte `protobuf:"bytes,12,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*PeerMessage_Probe
@@ -136,6 +139,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Fetch
 	//	*PeerMessage_Repair
 	//	*PeerMessage_Catalog
+	//	*PeerMessage_Register
 	Body isPeerMessage_Body `protobuf_oneof:"body"`
 	// Gateways' deltas, which may not be durable anywhere yet. They are processed before body.
 	Forwards []*Delta `protobuf:"bytes,14,rep,name=forwards,proto3" json:"forwards,omitempty"`
@@ -143,12 +147,8 @@ type PeerMessage struct {
 	AcceptsForwards bool `protobuf:"varint,15,opt,name=accepts_forwards,json=acceptsForwards,proto3" json:"accepts_forwards,omitempty"`
 	// Absent from version 1.
 	ProtocolVersion uint32 `protobuf:"varint,13,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	// Only with a probe or status, from a sender that has a revocation that its catalog lacks: the XXH3-64 of revocations.
-	RevocationsDigest uint64 `protobuf:"fixed64,16,opt,name=revocations_digest,json=revocationsDigest,proto3" json:"revocations_digest,omitempty"`
-	// All that the sender knows, as in the revocations.json of a bundle. Omitted once the receiver shows the same digest.
-	Revocations   []byte `protobuf:"bytes,17,opt,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -200,6 +200,13 @@ func (x *PeerMessage) GetCatalogDigest() uint64 {
 		return x.CatalogDigest
 	}
 	return 0
+}
+
+func (x *PeerMessage) GetHeaderHash() []byte {
+	if x != nil {
+		return x.HeaderHash
+	}
+	return nil
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -263,6 +270,15 @@ func (x *PeerMessage) GetCatalog() []byte {
 	return nil
 }
 
+func (x *PeerMessage) GetRegister() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_Register); ok {
+			return x.Register
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetForwards() []*Delta {
 	if x != nil {
 		return x.Forwards
@@ -282,20 +298,6 @@ func (x *PeerMessage) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
-}
-
-func (x *PeerMessage) GetRevocationsDigest() uint64 {
-	if x != nil {
-		return x.RevocationsDigest
-	}
-	return 0
-}
-
-func (x *PeerMessage) GetRevocations() []byte {
-	if x != nil {
-		return x.Revocations
-	}
-	return nil
 }
 
 type isPeerMessage_Body interface {
@@ -325,8 +327,13 @@ type PeerMessage_Repair struct {
 }
 
 type PeerMessage_Catalog struct {
-	// An encoded catalog, for a peer with an older revision.
+	// An unsigned catalog, for a peer with an older revision.
 	Catalog []byte `protobuf:"bytes,10,opt,name=catalog,proto3,oneof"`
+}
+
+type PeerMessage_Register struct {
+	// A message of the catalog's register; see docs/formats/register.md.
+	Register []byte `protobuf:"bytes,11,opt,name=register,proto3,oneof"`
 }
 
 func (*PeerMessage_Probe) isPeerMessage_Body() {}
@@ -340,6 +347,8 @@ func (*PeerMessage_Fetch) isPeerMessage_Body() {}
 func (*PeerMessage_Repair) isPeerMessage_Body() {}
 
 func (*PeerMessage_Catalog) isPeerMessage_Body() {}
+
+func (*PeerMessage_Register) isPeerMessage_Body() {}
 
 // Probe asks for the entries that changed after known_sequence of known_incarnation.
 type Probe struct {
@@ -820,25 +829,26 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\x1d\n" +
 	"\aPayload\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xe3\x04\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xdd\x04\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12%\n" +
-	"\x0ecatalog_digest\x18\x03 \x01(\x06R\rcatalogDigest\x12*\n" +
+	"\x0ecatalog_digest\x18\x03 \x01(\x06R\rcatalogDigest\x12\x1f\n" +
+	"\vheader_hash\x18\f \x01(\fR\n" +
+	"headerHash\x12*\n" +
 	"\x05probe\x18\x04 \x01(\v2\x12.storesum.v1.ProbeH\x00R\x05probe\x12-\n" +
 	"\x06status\x18\x05 \x01(\v2\x13.storesum.v1.StatusH\x00R\x06status\x12.\n" +
 	"\aforward\x18\x06 \x01(\v2\x12.storesum.v1.DeltaH\x00R\aforward\x12*\n" +
 	"\x05fetch\x18\a \x01(\v2\x12.storesum.v1.FetchH\x00R\x05fetch\x12,\n" +
 	"\x06repair\x18\b \x01(\v2\x12.storesum.v1.DeltaH\x00R\x06repair\x12\x1a\n" +
 	"\acatalog\x18\n" +
-	" \x01(\fH\x00R\acatalog\x12.\n" +
+	" \x01(\fH\x00R\acatalog\x12\x1c\n" +
+	"\bregister\x18\v \x01(\fH\x00R\bregister\x12.\n" +
 	"\bforwards\x18\x0e \x03(\v2\x12.storesum.v1.DeltaR\bforwards\x12)\n" +
 	"\x10accepts_forwards\x18\x0f \x01(\bR\x0facceptsForwards\x12)\n" +
-	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersion\x12-\n" +
-	"\x12revocations_digest\x18\x10 \x01(\x06R\x11revocationsDigest\x12 \n" +
-	"\vrevocations\x18\x11 \x01(\fR\vrevocationsB\x06\n" +
+	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersionB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
-	"\"k\n" +
+	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"k\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11known_incarnation\x18\x02 \x01(\x06R\x10knownIncarnation\x12%\n" +
@@ -973,6 +983,7 @@ func file_peer_proto_init() {
 		(*PeerMessage_Fetch)(nil),
 		(*PeerMessage_Repair)(nil),
 		(*PeerMessage_Catalog)(nil),
+		(*PeerMessage_Register)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -9,6 +9,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/refusal"
 )
 
 // Principal is the holder of a token under one chain revision.
@@ -30,6 +31,8 @@ type Authenticator struct {
 	ConfirmCatalog func(context.Context) bool
 	// GetRevocations, if set, returns those that apply even if the catalog lacks them. It caches like GetCatalog.
 	GetRevocations func() *pki.Revocations
+	// CheckCatalogComplete, if set, returns a refusal while the catalog lacks something that answers depend on.
+	CheckCatalogComplete func() error
 
 	index atomic.Pointer[tokenIndex]
 }
@@ -58,6 +61,18 @@ func (a *Authenticator) FindPrincipal(token string) *Principal {
 		a.index.Store(index)
 	}
 	return index.principals[chain.HashToken(token)]
+}
+
+// CheckAvailable returns a refusal while a loss has left it unknown what principal may see.
+func (a *Authenticator) CheckAvailable(principal *Principal) error {
+	switch {
+	case principal.IsOperator() || a.CheckCatalogComplete == nil:
+		return nil
+	case principal.GetScope().hasUnknownRegions:
+		return refusal.New(refusal.Unavailable, "the aggregators have lost the last edit of some stores, whose regions "+
+			"are unknown until their gateways connect or the operator runs storesum cluster apply")
+	}
+	return a.CheckCatalogComplete()
 }
 
 func (a *Authenticator) buildIndex(catalog *chain.Catalog, revocations *pki.Revocations) *tokenIndex {

@@ -28,6 +28,8 @@ type Scope struct {
 	directory *model.Directory
 	// labels holds the values that the visible stores have, by dimension of stores.
 	labels map[string]map[string]bool
+	// hasUnknownRegions means that a store outside the scope has lost its current entry, which may have moved it inside.
+	hasUnknownRegions bool
 }
 
 func newScope(catalog *chain.Catalog, regions []string) *Scope {
@@ -42,6 +44,7 @@ func newScope(catalog *chain.Catalog, regions []string) *Scope {
 	var storeIDs []string
 	for code, store := range catalog.Stores {
 		if !s.HasStore(&catalog.Stores[code]) {
+			s.hasUnknownRegions = s.hasUnknownRegions || store.IsMissing
 			continue
 		}
 		storeIDs = append(storeIDs, store.ID)
@@ -73,10 +76,12 @@ func (s *Scope) IsWholeChain() bool { return len(s.regions) == 0 }
 // HasRegion reports whether the stores of the region with id are visible.
 func (s *Scope) HasRegion(id string) bool { return s.IsWholeChain() || slices.Contains(s.regions, id) }
 
-// HasStore reports whether a store is visible. It may be of a later revision, since region codes never change.
+// HasStore reports whether a store is visible. It may be of a later revision, since region codes never change. A
+// placeholder may be in any region, and reveals nothing.
 func (s *Scope) HasStore(store *chain.Store) bool {
 	regions := s.Catalog.Regions
-	return s.IsWholeChain() || store.Region < len(regions) && s.HasRegion(regions[store.Region].ID)
+	return s.IsWholeChain() || store.HasPlaceholderID() ||
+		store.Region < len(regions) && s.HasRegion(regions[store.Region].ID)
 }
 
 // RestrictContext returns the context for the scope's queries, whose answers then depend on no other store.

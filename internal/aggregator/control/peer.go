@@ -75,7 +75,8 @@ func (n *Node[V]) HandleReport(nodeID string, report Report) {
 	if report.Incarnation != p.report.Incarnation && !n.isReady() {
 		n.restartRecovery()
 	}
-	p.isReportDue = p.isReportDue || report.Nonce != p.report.Nonce
+	hasNewValue := report.Record.Version != p.report.Record.Version && report.Record.Version != n.state.Record.Version
+	p.isReportDue = p.isReportDue || report.Nonce != p.report.Nonce || hasNewValue
 	p.report, p.heardAt = report, n.GetTime()
 }
 

@@ -32,8 +32,7 @@ func (s *Service) IssueCertificate(
 	case !isKnown:
 		return nil, fmt.Errorf("store %q is not in catalog revision %d; run storesum cluster apply",
 			caller.ID, catalog.Revision)
-	case slices.Contains(catalog.RevokedSerials, caller.Serial),
-		slices.Contains(s.bundle.GetRevocations().Serials, caller.Serial):
+	case slices.Contains(s.node.GetRevocations().Serials, caller.Serial):
 		return nil, status.Error(codes.PermissionDenied, "the store's certificate or enrolment token is revoked")
 	}
 	reply, err := s.bundle.IssueCertificate(caller, request, catalog.Stores[code].GatewayHosts, time.Now())

@@ -31,6 +31,7 @@ const (
 type Node interface {
 	GetCatalog() *chain.Catalog
 	GetConflicts() *replica.Conflicts
+	GetRevocations() *pki.Revocations
 	GetRestoredStores() replica.RestoredStores
 	GetSnapshot(chain.ShardCode) *storage.ShardSnapshot
 	// CallFleetPeer runs Service.HandleRequest on the aggregator nodeID.

@@ -15,7 +15,7 @@ import (
 )
 
 // settleDuration is how long after a new revision a query waits for unavailable stores. Replicas count each other only
-// under one catalog, so a quorum is missing until its slowest member has installed it.
+// under one placement, so a quorum is missing until its slowest member has installed it.
 const settleDuration = 3 * time.Second
 
 var errRevisionSettling = errors.New("some replicas are still installing the chain revision")
@@ -29,6 +29,8 @@ type revisionState struct {
 	remoteShards    []remoteShard // By shard code.
 	pinnedSnapshots sync.Map      // pinKey to reportedStatus.
 	todayCache      layout.Cache[cell.Day]
+	// missingStores lists the stores that have lost their catalog entry. No query answers for them.
+	missingStores []chain.StoreCode
 	// settleTime is zero for the revision that the node started with.
 	settleTime time.Time
 	// hasIncomingCells is set once the shards that are moving to this node have been copied.
@@ -52,6 +54,11 @@ func newRevisionState(catalog *chain.Catalog, previous *revisionState) *revision
 		l.Layout = layout.New(catalog)
 		l.tracker, l.remoteShards = coverage.NewTracker(l.Layout), make([]remoteShard, len(l.Shards))
 	}
+	for _, store := range catalog.Stores {
+		if store.IsMissing {
+			l.missingStores = append(l.missingStores, store.Code)
+		}
+	}
 	if previous != nil {
 		l.settleTime = time.Now().Add(settleDuration)
 	}
@@ -62,7 +69,7 @@ func newRevisionState(catalog *chain.Catalog, previous *revisionState) *revision
 func hasSameContent(a, b chain.Catalog) bool {
 	hasSameShards := len(a.Placement.Shards) == len(b.Placement.Shards)
 	a.Revision, a.Aggregators, a.Placement, a.RevokedSerials = b.Revision, b.Aggregators, b.Placement, b.RevokedSerials
-	a.AnalystTokens = b.AnalystTokens
+	a.AnalystTokens, a.RevokedTokenDigests, a.Certificates = b.AnalystTokens, b.RevokedTokenDigests, b.Certificates
 	return hasSameShards && reflect.DeepEqual(&a, &b)
 }
 

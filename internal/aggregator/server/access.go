@@ -73,6 +73,9 @@ func (h *handler) serveCaller(c *caller, route route, writer http.ResponseWriter
 	if err == nil && needsConfirmedCatalog(c.Principal, route) {
 		err = h.confirmCaller(request.Context(), c, route)
 	}
+	if err == nil && route.pattern != "GET /v1/status" {
+		err = h.Tokens.CheckAvailable(c.Principal)
+	}
 	if err == nil {
 		err = route.serve(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, c)))
 	}
@@ -138,7 +141,7 @@ func (h *handler) executeInScope(
 	if c.Revoked {
 		return nil, errRevokedToken
 	}
-	return c.GetScope(), nil
+	return c.GetScope(), h.Tokens.CheckAvailable(c.Principal)
 }
 
 // executeQuery returns the result that the caller may see, and sets request to the query that it answers.

@@ -22,7 +22,6 @@ func (h *handler) serveCatalog(writer http.ResponseWriter, _ *http.Request) erro
 }
 
 func (h *handler) installCatalog(e *exchange) error {
-	const catalogSizeFactor = 4
 	encoded, err := e.readBody(chain.MaxCatalogBytes, catalogSizeFactor)
 	if err != nil {
 		return err
@@ -31,7 +30,7 @@ func (h *handler) installCatalog(e *exchange) error {
 	if err != nil {
 		return httpapi.NewInvalidError("%v", err)
 	}
-	if err := h.Node.InstallCatalog(catalog); err != nil {
+	if err := h.Register.InstallUnsigned(e.request.Context(), catalog); err != nil {
 		return err
 	}
 	return httpapi.WriteJSON(e.writer, map[string]uint64{"chain_revision": h.Node.GetCatalog().Revision})

@@ -16,9 +16,11 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/fleet"
 	"github.com/storesum/storesum/internal/aggregator/query"
+	"github.com/storesum/storesum/internal/aggregator/register"
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogapi"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/web"
@@ -28,7 +30,6 @@ import (
 type Node interface {
 	GetID() string
 	GetCatalog() *chain.Catalog
-	InstallCatalog(*chain.Catalog) error
 	GetSnapshot(chain.ShardCode) *storage.ShardSnapshot
 	GetConflicts() *replica.Conflicts
 	GetRestoredStores() replica.RestoredStores
@@ -51,6 +52,7 @@ type Config struct {
 	Budget   *budget.Budget
 	Clock    *Clock
 	Fleet    *fleet.Service
+	Register *register.Register
 	// GetStatus returns the body of GET /v1/status.
 	GetStatus func() any
 	Tokens    *access.Authenticator
@@ -104,6 +106,10 @@ func (h *handler) listRoutes() []route {
 		{"POST /v1/admin/gaps/clear", permitOperator, h.clearGaps},
 		{"GET /v1/admin/catalog", permitOperator, h.serveCatalog},
 		{"PUT /v1/admin/catalog", permitOperator, h.admitRequests(h.installCatalog)},
+		{"GET " + catalogapi.RecordPath, permitOperator, h.admitRequests(h.serveRecord)},
+		{"PUT " + catalogapi.RecordPath, permitOperator, h.serveUpdate(h.commitRecord)},
+		{"POST " + catalogapi.RecoverPath, permitOperator, h.serveUpdate(h.recoverRecord)},
+		{"POST " + catalogapi.OfferPath, permitOperator, h.serveUpdate(h.offerRecord)},
 		{"POST /v1/admin/barrier", permitOperator, h.serveBarrier},
 		{"POST /v1/admin/backup", permitOperator, h.admitRequests(h.serveBackupRead)},
 		{"POST /v1/admin/backup/completed", permitOperator, h.recordBackup},

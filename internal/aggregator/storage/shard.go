@@ -58,13 +58,10 @@ func (db *DB) GetSnapshot(code chain.ShardCode) *ShardSnapshot {
 	return nil
 }
 
-// SetCatalog adopts a later revision of the catalog, and adds its new shards and stores.
+// SetCatalog adopts a successor of the catalog, and adds its new shards and stores.
 func (db *DB) SetCatalog(catalog *chain.Catalog) {
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
-	if db.catalog != nil && catalog.Revision < db.catalog.Revision {
-		return
-	}
 	shards := slices.Clone(db.listShards())
 	for code, storeCodes := range groupStoresByShard(catalog) {
 		if code == len(shards) {

@@ -59,7 +59,8 @@ type ClassStores struct {
 	SingleCount int
 }
 
-// listSelectedStores returns the codes of the stores inside the filter of spec, ascending.
+// listSelectedStores returns the codes of the stores inside the filter of spec, ascending. A store that has
+// lost its entry may have any region and attributes.
 func (l *Layout) listSelectedStores(spec *querypb.Spec) []chain.StoreCode {
 	var grouped model.StoreSet
 	for _, group := range spec.StoreGroups {
@@ -81,10 +82,12 @@ func (l *Layout) listSelectedStores(spec *querypb.Spec) []chain.StoreCode {
 	}
 	for _, filter := range spec.AttributeFilters {
 		ranks := l.Attributes[filter.Name].Ranks
-		codes = slices.DeleteFunc(codes, func(code chain.StoreCode) bool { return !PassesFilter(filter.Values, ranks[code]) })
+		codes = slices.DeleteFunc(codes, func(code chain.StoreCode) bool {
+			return !PassesFilter(filter.Values, ranks[code]) && !l.Catalog.Stores[code].IsMissing
+		})
 	}
 	return slices.DeleteFunc(codes, func(code chain.StoreCode) bool {
-		return !PassesFilter(spec.Regions, l.StoreLayouts[code].region)
+		return !PassesFilter(spec.Regions, l.StoreLayouts[code].region) && !l.Catalog.Stores[code].IsMissing
 	})
 }
 

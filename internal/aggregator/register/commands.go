@@ -1,0 +1,182 @@
+package register
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/control"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogapi"
+	"github.com/storesum/storesum/internal/chain/signed"
+	"github.com/storesum/storesum/internal/refusal"
+)
+
+// confirmationTimeout is how long a read waits for a quorum before it returns the node's own copy.
+const confirmationTimeout = 2 * time.Second
+
+func (r *Register) newQuorumError() error {
+	return refusal.New(refusal.Unavailable, "%v; silent: %v", control.ErrNoQuorum, r.GetStatus().SilentIDs)
+}
+
+// compareAndSwap returns a refusal, with the code Conflict if the register no longer holds expected.
+func (r *Register) compareAndSwap(ctx context.Context, expected, next *Value) (*catalogapi.CommitResult, error) {
+	// A sole member has no peer to recover from, and its disk may be from before the chain had others.
+	for start := time.Now(); len(expected.memberIDs) == 1 && !r.config.IsStartConfirmed(); {
+		if time.Sleep(control.TickInterval); time.Since(start) > confirmationTimeout {
+			return nil, r.newQuorumError()
+		}
+	}
+	installedIDs, err := runTask(ctx, r, func(finish func([]string, error)) {
+		r.core.CompareAndSwap(expected.version, next, finish)
+	})
+	switch {
+	case errors.Is(err, control.ErrConflict):
+		return nil, refusal.New(refusal.Conflict, "%v since revision %d", err, expected.Catalog.Revision)
+	case err != nil:
+		return nil, refusal.New(refusal.Unavailable, "%v", err)
+	}
+	return next.buildResult(installedIDs...), nil
+}
+
+func (v *Value) buildResult(installedIDs ...string) *catalogapi.CommitResult {
+	return &catalogapi.CommitResult{Tag: v.getTag(), Revision: v.Catalog.Revision, InstalledIDs: installedIDs}
+}
+
+// Read returns the newest value, without the objects that a holder of the header since has.
+func (r *Register) Read(ctx context.Context, since signed.Hash) (state *catalogapi.State, err error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	var value *Value
+	for value == nil || refusal.GetCode(err) == refusal.Conflict {
+		value = r.GetStatus().Value
+		_, err = r.compareAndSwap(ctx, value, value)
+	}
+	status := r.GetStatus()
+	state = &catalogapi.State{
+		Tag: value.getTag(), Revision: value.Catalog.Revision, Placement: value.Catalog.Placement, IsCommitted: err == nil,
+	}
+	if !state.IsCommitted {
+		state.WaitsFor = status.SilentIDs
+	}
+	if value.Snapshot == nil {
+		state.Unsigned, err = chain.EncodeCatalog(value.Catalog)
+		return state, err
+	}
+	if state.IsWhole = !value.Snapshot.IsComplete() || !value.Snapshot.Contains(since); state.IsWhole {
+		since = signed.Hash{}
+	}
+	state.Update = value.Snapshot.BuildUpdateSince(since)
+	for _, fork := range status.Forks {
+		state.Unmerged = append(state.Unmerged, fork.BuildUpdate(nil))
+	}
+	return state, nil
+}
+
+// Commit applies update to the value with tag, if the register still holds that.
+func (r *Register) Commit(ctx context.Context, tag string, update *signed.Update) (*catalogapi.CommitResult, error) {
+	current := r.GetStatus().Value
+	if tag != current.getTag() {
+		return nil, refusal.New(refusal.Conflict, "If-Match is %.80q, and aggregator %s has the tag %q",
+			tag, r.config.Bundle.ID, current.getTag())
+	}
+	next, err := r.buildSuccessor(current, update)
+	if err != nil {
+		return nil, refusal.New(refusal.Invalid, "%v", err)
+	}
+	return r.compareAndSwap(ctx, current, next)
+}
+
+func (r *Register) buildSuccessor(current *Value, update *signed.Update) (*Value, error) {
+	snapshot, err := current.Snapshot.Apply(update, r.config.Bundle.GetRootKey())
+	switch {
+	case err != nil:
+		return nil, err
+	case current.Snapshot.Includes(snapshot):
+		return current, nil
+	case snapshot.HeadHash() == current.Snapshot.HeadHash():
+		return current.buildAdoption(snapshot)
+	}
+	next, err := newSignedValue(snapshot, nil)
+	if err != nil {
+		return nil, err
+	}
+	return next, current.Catalog.CheckSuccessor(next.Catalog)
+}
+
+// CommitPlacement changes the placement of the signed value expected, if the register still holds that. It needs no key.
+func (r *Register) CommitPlacement(ctx context.Context, expected *Value, placement chain.Placement) error {
+	next, err := newSignedValue(expected.Snapshot, &unsignedPart{expected.Catalog.Revision + 1, placement})
+	if err == nil {
+		err = expected.Catalog.CheckSuccessor(next.Catalog)
+	}
+	if err == nil {
+		_, err = r.compareAndSwap(ctx, expected, next)
+	}
+	return err
+}
+
+func (r *Register) verifyWholeUpdate(update *signed.Update) (*signed.Snapshot, error) {
+	snapshot, err := (*signed.Snapshot)(nil).Apply(update, r.config.Bundle.GetRootKey())
+	if err != nil {
+		return nil, refusal.New(refusal.Invalid, "%v", err)
+	}
+	return snapshot, nil
+}
+
+// OfferUpdate verifies a whole update, and passes it to Offer.
+func (r *Register) OfferUpdate(ctx context.Context, update *signed.Update) (*catalogapi.CommitResult, error) {
+	snapshot, err := r.verifyWholeUpdate(update)
+	if err == nil {
+		err = r.Offer(ctx, snapshot)
+	}
+	return r.GetStatus().buildResult(r.config.Bundle.ID), err
+}
+
+// Recover installs a whole update on the authority of its signature, without a quorum. If a quorum commits another
+// edit meanwhile, the result is a fork, so neither is overwritten.
+func (r *Register) Recover(ctx context.Context, update *signed.Update) (*catalogapi.CommitResult, error) {
+	snapshot, err := r.verifyWholeUpdate(update)
+	if err != nil {
+		return nil, err
+	}
+	return r.installValue(ctx, func(current *Value) (*Value, error) {
+		if current.Snapshot != nil && !snapshot.Contains(current.Snapshot.HeadHash()) {
+			return nil, errors.New("the catalog lacks the aggregator's newest header")
+		}
+		joined, err := signed.Join(snapshot, current.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		return newSignedValue(joined, nil)
+	})
+}
+
+// InstallUnsigned installs a catalog from a peer or a command of protocol version 1, whose chains have no header.
+func (r *Register) InstallUnsigned(ctx context.Context, catalog *chain.Catalog) error {
+	_, err := r.installValue(ctx, func(current *Value) (*Value, error) {
+		if current.Snapshot != nil {
+			return nil, errors.New("the chain's catalog is signed, and this one is not; upgrade the storesum command")
+		}
+		return newUnsignedValue(catalog)
+	})
+	return err
+}
+
+// installValue installs the result of build if it is later than the installed value.
+func (r *Register) installValue(
+	ctx context.Context, build func(current *Value) (*Value, error),
+) (*catalogapi.CommitResult, error) {
+	return runTask(ctx, r, func(finish func(*catalogapi.CommitResult, error)) {
+		next, err := build(r.content.Value)
+		if err == nil {
+			err = r.content.CheckSuccessor(next)
+		}
+		if err != nil {
+			finish(nil, refusal.New(refusal.Conflict, "%v", err))
+			return
+		}
+		err = r.core.InstallValue(next)
+		finish(r.content.buildResult(r.config.Bundle.ID), err)
+	})
+}

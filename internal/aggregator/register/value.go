@@ -1,0 +1,137 @@
+package register
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/control"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/signed"
+)
+
+// Value is one content of the register: the signed objects, a revision and a placement. It is immutable, and implements
+// control.Value.
+type Value struct {
+	// Snapshot is nil until the chain has its first header.
+	Snapshot *signed.Snapshot
+	// Catalog is that of Snapshot, with the revision and the placement that the aggregators have committed.
+	Catalog *chain.Catalog
+
+	version            control.Version
+	nodeIDs, memberIDs []string
+}
+
+// unsignedPart is the part of a Value that aggregators can change without the root key.
+type unsignedPart struct {
+	Revision  uint64          `json:"revision"`
+	Placement chain.Placement `json:"placement"`
+}
+
+// newValue takes the bytes that, with the revisions, identify the value.
+func newValue(snapshot *signed.Snapshot, catalog *chain.Catalog, identity []byte) *Value {
+	const hashBytes = 16
+	v, hash := &Value{Snapshot: snapshot, Catalog: catalog}, sha256.Sum256(identity)
+	v.version = control.Version{Revision: catalog.Revision, Hash: hex.EncodeToString(hash[:hashBytes])}
+	if snapshot != nil {
+		v.version.HeaderRevision = snapshot.Head().Revision
+	}
+	// A node that holds no shard may not be running yet, so it is no member.
+	for _, aggregator := range catalog.Aggregators {
+		if aggregator.Lost {
+			continue
+		}
+		v.nodeIDs = append(v.nodeIDs, aggregator.ID)
+		isReplica := func(shard chain.Shard) bool { return slices.Contains(shard.Replicas, aggregator.ID) }
+		if slices.ContainsFunc(catalog.Placement.Shards, isReplica) {
+			v.memberIDs = append(v.memberIDs, aggregator.ID)
+		}
+	}
+	return v
+}
+
+func newUnsignedValue(catalog *chain.Catalog) (*Value, error) {
+	encoded, err := chain.EncodeCatalog(catalog)
+	return newValue(nil, catalog, encoded), err
+}
+
+// newSignedValue takes the revision and the placement from part, or from the head if part is nil.
+func newSignedValue(snapshot *signed.Snapshot, part *unsignedPart) (*Value, error) {
+	catalog, err := snapshot.BuildCatalog()
+	if err == nil && part != nil {
+		catalog.Revision, catalog.Placement = part.Revision, part.Placement
+		err = catalog.Validate()
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Two complete snapshots of one head can differ in objects that it no longer uses.
+	content := snapshot.HeadHash()
+	if !snapshot.IsComplete() {
+		content = snapshot.Digest()
+	}
+	placement, err := json.Marshal(catalog.Placement)
+	return newValue(snapshot, catalog, append(content[:], placement...)), err
+}
+
+// getUnsignedPart returns nil if the value is as its head was signed.
+func (v *Value) getUnsignedPart() *unsignedPart {
+	if v.version.Revision == v.version.HeaderRevision {
+		return nil
+	}
+	return &unsignedPart{v.Catalog.Revision, v.Catalog.Placement}
+}
+
+// GetVersion implements control.Value.
+func (v *Value) GetVersion() control.Version { return v.version }
+
+// ListNodes implements control.Value.
+func (v *Value) ListNodes() []string { return v.nodeIDs }
+
+// ListMembers implements control.Value.
+func (v *Value) ListMembers() []string { return v.memberIDs }
+
+func (v *Value) getTag() string { return fmt.Sprintf("%d-%s", v.version.Revision, v.version.Hash) }
+
+// CheckSuccessor implements control.Value. An unsigned catalog has no header to descend from, so its codes are compared.
+func (v *Value) CheckSuccessor(next *Value) error {
+	switch {
+	case v.Snapshot == nil:
+		required := *v.Catalog
+		if next.Catalog.IsCentralMissing {
+			required.AnalystTokens = nil
+		}
+		return required.CheckSuccessor(next.Catalog)
+	case !next.Snapshot.Contains(v.Snapshot.HeadHash()):
+		return signed.ErrFork
+	}
+	return nil
+}
+
+// buildAdoption returns the successor with joined, which includes v.Snapshot. A shard keeps its replicas unless one has
+// been removed: they may hold acked or restored data, which only a move carries to the replicas that were signed.
+func (v *Value) buildAdoption(joined *signed.Snapshot) (*Value, error) {
+	catalog, err := joined.BuildCatalog()
+	if err != nil {
+		return nil, err
+	}
+	part := &unsignedPart{max(v.Catalog.Revision, catalog.Revision) + 1, v.Catalog.Clone().Placement}
+	isRemoved := func(id string) bool { return catalog.GetAggregator(id) == nil }
+	for code, shard := range catalog.Placement.Shards {
+		if code == len(part.Placement.Shards) {
+			part.Placement.Shards = append(part.Placement.Shards, shard)
+		} else if slices.ContainsFunc(part.Placement.Shards[code].ListMembers(), isRemoved) {
+			part.Placement.Shards[code] = shard
+		} else {
+			continue
+		}
+		part.Placement.Number = max(v.Catalog.Placement.Number, catalog.Placement.Number) + 1
+	}
+	next, err := newSignedValue(joined, part)
+	if err != nil {
+		return nil, err
+	}
+	return next, v.CheckSuccessor(next)
+}

@@ -1,0 +1,24 @@
+package signed
+
+// ListRevocations returns all that the headers of s revoke, and whether it revokes the shared analyst token.
+func (s *Snapshot) ListRevocations() (serials, tokenDigests []string, isSharedTokenRevoked bool) {
+	serials, tokenDigests = s.history.listRevocations()
+	return serials, tokenDigests, s.shared.value.SharedTokenRevoked
+}
+
+// AddsStoresTo reports whether a header of s that base lacks has added a store.
+func (s *Snapshot) AddsStoresTo(base *Snapshot) bool {
+	return s.history.findLastIndex(func(header *decodedHeader) bool {
+		return len(header.NewStoreShards) > 0 && !base.Contains(header.hash)
+	}) >= 0
+}
+
+// Includes reports whether Join would add nothing of other to s. s may be nil.
+func (s *Snapshot) Includes(other *Snapshot) bool {
+	if !s.Contains(other.HeadHash()) {
+		return false
+	}
+	joined := *s
+	joined.addObjects(other)
+	return joined.Digest() == s.Digest()
+}
