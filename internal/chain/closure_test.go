@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -49,14 +50,23 @@ func TestChangeOfRegionKeepsOnlyThePastClosuresOfBothRegions(t *testing.T) {
 	requireClosedDays(mustCompile(t, strings.ReplaceAll(exampleFile+closures, "south", "gulf"), original), southDays)
 	mergedFile := strings.NewReplacer(", {id: south}", "", "south", "north").Replace(exampleFile + closures)
 	requireClosedDays(mustCompile(t, mergedFile, original), "06 08 09 10 12 17 19 20")
-	if format := changed.ForStore(1).Format; format > 3 {
-		t.Errorf("the gateway's catalog has format %d, expected at most 3", format)
-	}
 }
 
-func TestMoveWithoutRegionalClosuresKeepsTheCatalogFormat(t *testing.T) {
-	moved := mustCompile(t, editExample("S2, region: south", "S2, region: north"), mustCompile(t, exampleFile, nil))
-	if moved.Format != BaseCatalogFormat {
-		t.Errorf("format is %d, expected %d", moved.Format, BaseCatalogFormat)
+func TestClosuresAreEncodedAsRules(t *testing.T) {
+	catalog := mustCompile(t, exampleFile+"closures: [{from: 2027-12-25}, {from: 2027-01-06, regions: [south]}]", nil)
+	removed := mustCompile(t, editExample("  - {id: S2", "#"), catalog)
+	for expectedCount, original := range map[int]*Catalog{1: catalog, 2: catalog.ProjectFormat5()} {
+		encoded, _ := EncodeCatalog(original)
+		decoded, err := DecodeCatalog(encoded)
+		if count := strings.Count(string(encoded), `"from":"2027-12-25"`); err != nil || count != expectedCount {
+			t.Fatalf("format %d has the holiday %d times (error %v), expected %d", original.Format, count, err, expectedCount)
+		}
+		if err := decoded.UpgradeFormat(); err != nil || decoded.Resolve() != nil {
+			t.Fatalf("format %d does not upgrade: %v", original.Format, err)
+		}
+		closures := [][]cell.DayRange{decoded.Stores[0].Closures, decoded.Stores[1].Closures, removed.Stores[1].Closures}
+		if len(closures[0]) != 1 || len(closures[1]) != 2 || !slices.Equal(closures[1], closures[2]) {
+			t.Errorf("S1, S2 and the removed S2 have the closures %v, expected 1, 2 and the same 2", closures)
+		}
 	}
 }

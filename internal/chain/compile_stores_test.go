@@ -32,18 +32,18 @@ closures:
 	}
 }
 
-func TestWeeklyClosureNeedsFormat3OnlyInItsStores(t *testing.T) {
+func TestWeeklyClosureSurvivesEncoding(t *testing.T) {
 	compiled := mustCompile(t, exampleFile+"closures: [{weekdays: [Sunday, monday], from: 2027-01-04, stores: [S2]}]", nil)
 	encoded, _ := EncodeCatalog(compiled)
 	catalog, err := DecodeCatalog(encoded)
 	if err != nil {
 		t.Fatal(err)
 	}
-	actual := fmt.Sprint(catalog.Format, catalog.ForStore(0).Format, catalog.ForStore(1).Format)
+	var actual string
 	for _, date := range []string{"2027-01-03", "2027-01-04", "2027-01-05", "2040-01-01"} {
 		actual += fmt.Sprint(" ", catalog.Stores[1].IsTradingDay(*parseOptionalDay(date)))
 	}
-	if expected := "3 2 3 true false true false"; actual != expected {
-		t.Errorf("formats and trading days are %s, expected %s", actual, expected)
+	if expected := " true false true false"; actual != expected {
+		t.Errorf("trading days are %s, expected %s", actual, expected)
 	}
 }

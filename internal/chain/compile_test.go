@@ -60,7 +60,7 @@ func expectError(t *testing.T, err error, expected string) {
 }
 
 func TestCatalogEncodingIsPinned(t *testing.T) {
-	const path = "testdata/catalog-v2.json"
+	const path = "testdata/catalog-v6.json"
 	catalog := mustCompile(t, exampleFile+"business_day_start_hour_changes: [{from: 2027-03-01, hour: 4}]", nil)
 	catalog.ChainID = "GOLDEN"
 	encoded, _ := EncodeCatalog(catalog)
@@ -75,19 +75,21 @@ func TestCatalogEncodingIsPinned(t *testing.T) {
 	}
 }
 
-// Peers compare catalogs by their bytes, so a catalog of format 1 must not change until the operator compiles it.
-func TestFormat1CatalogKeepsItsBytesAndUpgrades(t *testing.T) {
-	released, _ := os.ReadFile("testdata/catalog-v1.json")
-	catalog, err := DecodeCatalog(released)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if encoded, _ := EncodeCatalog(catalog); string(encoded) != string(released) {
-		t.Errorf("encoding is %s, expected %s", encoded, released)
-	}
-	next := mustCompile(t, exampleFile+"business_day_start_hour_changes: [{from: 2027-03-01, hour: 4}]", catalog)
-	if err := catalog.CheckSuccessor(next); err != nil || next.Format != 2 || next.Revision != catalog.Revision+1 {
-		t.Errorf("format %d, revision %d, error %v; expected the next revision in format 2", next.Format, next.Revision, err)
+// Peers compare unsigned catalogs by their bytes, so one must not change until the operator compiles it.
+func TestEarlierFormatKeepsItsBytesAndUpgrades(t *testing.T) {
+	for _, path := range []string{"testdata/catalog-v1.json", "testdata/catalog-v2.json"} {
+		released, _ := os.ReadFile(path)
+		catalog, err := DecodeCatalog(released)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if encoded, _ := EncodeCatalog(catalog); string(encoded) != string(released) {
+			t.Errorf("encoding is %s, expected %s", encoded, released)
+		}
+		next := mustCompile(t, exampleFile+"business_day_start_hour_changes: [{from: 2027-03-01, hour: 4}]", catalog)
+		if next.Format != CatalogFormat || next.Revision != catalog.Revision+1 {
+			t.Errorf("format %d, revision %d; expected the next revision in the current format", next.Format, next.Revision)
+		}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 const (
 	// CatalogFormat is the newest version of the encoding in docs/formats/catalog.md. Earlier ones lack some fields.
-	CatalogFormat = 5
+	CatalogFormat = 6
 	// BaseCatalogFormat is temporary.
 	BaseCatalogFormat = 2
 	// MaxCatalogBytes is the largest encoded catalog.
@@ -19,7 +19,6 @@ const (
 	maxListEntries = 1 << 20
 	maxProducts    = 1<<16 - productSlack
 )
-
 
 // EncodeCatalog returns the catalog as JSON. Equal catalogs have equal encodings.
 func EncodeCatalog(catalog *Catalog) ([]byte, error) {

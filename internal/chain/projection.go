@@ -48,3 +48,11 @@ func (c *Catalog) UpgradeFormat() error {
 	}
 	return c.bindTimeZones()
 }
+
+// HasSameContent reports whether c, a compiled successor of previous, differs from it at most in its format.
+func (c *Catalog) HasSameContent(previous *Catalog) bool {
+	upgraded := previous.Clone()
+	upgraded.Revision = c.Revision
+	return c.Revision == previous.Revision ||
+		previous.Format < CatalogFormat && upgraded.UpgradeFormat() == nil && c.ProjectFormat5().Equal(upgraded.ProjectFormat5())
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 )
 
 // PrepareInit precedes a rerun of storesum init. Any later command, or a node with a new bundle, spreads that catalog.
@@ -37,7 +38,7 @@ func PrepareInit(ctx context.Context, chainFilePath, outputDirectory string, isC
 	}
 	o.markRemovedHistory(ctx, next, listChanges(installed, next))
 	next.Revision = o.directory.Catalog.Revision + 1
-	return o.directory.Commit(next)
+	return o.directory.SaveCache(catalogfile.Content{Catalog: next})
 }
 
 // needsRunningChain reports whether next raises a format, removes a store or changes a calendar's past.

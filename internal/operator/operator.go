@@ -14,6 +14,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/pki"
 )
 
@@ -151,7 +152,7 @@ func (o *Operator) publishCatalog(ctx context.Context, next *chain.Catalog) erro
 	if err := o.savePreviousAddresses(next); err != nil {
 		return err
 	}
-	if err := o.directory.Commit(next); err != nil {
+	if err := o.directory.SaveCache(catalogfile.Content{Catalog: next}); err != nil {
 		return err
 	}
 	if err := o.directory.WriteBundles(pki.ListNodes(next)[:len(next.Aggregators)]); err != nil {

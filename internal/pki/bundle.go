@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 )
 
@@ -40,8 +39,8 @@ const shopperKeyBytes = 32
 type Bundle struct {
 	ID           string
 	IsAggregator bool
-	// Catalog is the revision that the bundle was written with; see catalogfile.Load. A store has a ForStore catalog.
-	Catalog *chain.Catalog
+	// Content is the catalog that the bundle was written with. A store's has only that store.
+	catalogfile.Content
 
 	// Set for an aggregator.
 	AnalystToken, OperatorToken string
@@ -83,7 +82,7 @@ func (b *Bundle) loadFiles(directory string) (err error) {
 	if err != nil {
 		return err
 	}
-	b.Catalog, err = catalogfile.Read(filepath.Join(directory, catalogfile.FileName))
+	b.Content, err = catalogfile.ReadContent(filepath.Join(directory, catalogfile.FileName))
 	if err != nil {
 		return err
 	}
@@ -119,8 +118,7 @@ func (b *Bundle) loadFiles(directory string) (err error) {
 
 // GetRootKey returns the key that verifies the chain's signed catalogs.
 func (b *Bundle) GetRootKey() *ecdsa.PublicKey {
-	key, _ := b.certificate.getCurrent().root.PublicKey.(*ecdsa.PublicKey)
-	return key
+	return b.certificate.getCurrent().root.PublicKey.(*ecdsa.PublicKey)
 }
 
 // ReadToken returns the content of a token file without surrounding space. An empty file is an error.

@@ -12,7 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
 )
 
 const chainText = `regions: [{id: north}]
@@ -43,6 +45,21 @@ func runInit(t testing.TB, text, outputDirectory string) error {
 	requireNoError(t, os.WriteFile(path, []byte(text), fileMode))
 	_, err := Init(path, outputDirectory)
 	return err
+}
+
+// applyEdit changes outputDirectory as storesum cluster apply does.
+func applyEdit(t *testing.T, text, outputDirectory string) {
+	directory, err := OpenDirectory(outputDirectory)
+	requireNoError(t, err)
+	defer directory.Close()
+	file, err := chain.ParseFile([]byte(text))
+	requireNoError(t, err)
+	catalog, err := chain.Compile(file, directory.Catalog)
+	requireNoError(t, err)
+	snapshot, err := signed.Sign(directory.Snapshot, catalog, directory.GetSigner())
+	requireNoError(t, err)
+	requireNoError(t, directory.SaveCache(catalogfile.Content{Catalog: catalog, Snapshot: snapshot}))
+	requireNoError(t, directory.WriteBundles(ListNodes(catalog)))
 }
 
 func createChain(t testing.TB) (outputDirectory string) {
@@ -131,7 +148,8 @@ func TestRerunKeepsKeys(t *testing.T) {
 		t.Fatal("a rerun with the same chain file changed the output directory")
 	}
 	edited := strings.Replace(chainText, "till.example", "lane.example", 1) + "  - {id: S3, region: north, time_zone: UTC}"
-	requireNoError(t, runInit(t, edited, directory))
+	expectError(t, runInit(t, edited, directory), "init edits no chain")
+	applyEdit(t, edited, directory)
 	after := readTree(t, directory)
 	for path, content := range before {
 		mustChange := filepath.Ext(path) == ".json" || path == "stores/agg-0/node.pem"
@@ -234,7 +252,7 @@ func TestHTTPCertificateCoversHosts(t *testing.T) {
 func TestLoadCatalog(t *testing.T) {
 	directory, dataDirectory := createChain(t), filepath.Join(t.TempDir(), "data")
 	first := mustLoad(t, directory, "stores/S1").Catalog
-	requireNoError(t, runInit(t, chainText+"week_start: monday", directory))
+	applyEdit(t, chainText+"week_start: monday", directory)
 	second := mustLoad(t, directory, "stores/S1").Catalog
 	expectRevision := func(expected uint64) {
 		t.Helper()
@@ -277,7 +295,7 @@ func TestFileFormatsArePinned(t *testing.T) {
 	requireNoError(t, os.WriteFile(path, []byte(golden), fileMode))
 	decoded, err := catalogfile.Read(path)
 	requireNoError(t, err)
-	if encoded, _ := catalogfile.Encode(decoded); string(encoded) != golden {
+	if encoded, _ := (catalogfile.Content{Catalog: decoded}).Encode(); string(encoded) != golden {
 		t.Errorf("catalog file = %s, expected %s", encoded, golden)
 	}
 	const issuedStart = `{"format":1,"certificates":[{"is_aggregator":true,"id":"agg-0","serial":"`

@@ -3,6 +3,8 @@ package pki
 import (
 	"fmt"
 	"testing"
+
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 )
 
 func TestCatalogThatNoReaderAcceptsIsNotCommitted(t *testing.T) {
@@ -14,7 +16,7 @@ func TestCatalogThatNoReaderAcceptsIsNotCommitted(t *testing.T) {
 	for serial := range 1 << 20 {
 		next.RevokedSerials = append(next.RevokedSerials, fmt.Sprint(serial))
 	}
-	expectError(t, directory.Commit(next), "list entries")
+	expectError(t, directory.SaveCache(catalogfile.Content{Catalog: next}), "list entries")
 	requireNoError(t, directory.Close())
 	directory, err = OpenDirectory(path)
 	requireNoError(t, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/vfs"
 )
 
@@ -17,11 +18,11 @@ import (
 // no revocation, and so would accept whatever a stolen issuer signs. No aggregator's certificate is from an issuer.
 const AnalystAuthorityFile = "analyst-ca.pem"
 
-// Directory is the operator's output directory: the catalog's single writer, the certificate authority and all
-// bundles. It is locked against other processes until Close. It is not safe for concurrent use.
+// Directory is the operator's output directory: the certificate authority, all bundles, and a cache of the cluster's
+// catalog. It is locked against other processes until Close. It is not safe for concurrent use.
 type Directory struct {
-	// Catalog is the newest committed revision.
-	Catalog                     *chain.Catalog
+	// Content is the newest catalog that this copy of the directory has seen.
+	catalogfile.Content
 	AnalystToken, OperatorToken string
 
 	path      string
@@ -29,8 +30,8 @@ type Directory struct {
 	authority *authority
 }
 
-// Init compiles the chain file against the catalog in outputDirectory, if it has one, and writes every node's bundle.
-// It keeps existing keys and tokens.
+// Init makes a new chain in outputDirectory, and writes every node's bundle. A rerun writes missing bundles and tokens
+// again. It refuses to edit a chain, which only its cluster can do.
 func Init(chainFilePath, outputDirectory string) (*chain.Catalog, error) {
 	file, err := chain.ReadFile(chainFilePath)
 	if err != nil {
@@ -48,13 +49,53 @@ func Init(chainFilePath, outputDirectory string) (*chain.Catalog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("chain file %s: %w", chainFilePath, err)
 	}
-	if err := directory.Commit(catalog); err != nil {
-		return nil, err
+	// Both files are written after the first signed catalog, and before any bundle.
+	if directory.Snapshot == nil && isMissing(filepath.Join(outputDirectory, AuthorityFile)) &&
+		isMissing(filepath.Join(outputDirectory, OperatorTokenFile)) {
+		err = directory.createChain(catalog)
+		return directory.Catalog, err
+	}
+	if !catalog.HasSameContent(directory.Catalog) {
+		return nil, fmt.Errorf("%s holds a chain that differs from %s, and init edits no chain: run storesum cluster "+
+			"apply or, if no node has ever started, delete the directory", outputDirectory, chainFilePath)
 	}
 	if err := directory.loadSecrets(); err != nil {
 		return nil, err
 	}
-	return catalog, directory.WriteBundles(ListNodes(catalog))
+	return directory.Catalog, directory.WriteBundles(ListNodes(directory.Catalog))
+}
+
+func (d *Directory) createChain(catalog *chain.Catalog) (err error) {
+	// An interrupted run must find the chain id that the root certificate has.
+	if err := catalogfile.Save(d.path, catalog); err != nil {
+		return err
+	}
+	authorityPath := filepath.Join(d.path, authorityDirectory)
+	if isMissing(filepath.Join(authorityPath, authorityKeyFile)) {
+		catalog.Revision = 1
+		if err := createAuthority(authorityPath, catalog.ChainID); err != nil {
+			return err
+		}
+	}
+	if d.authority, err = loadAuthority(authorityPath); err != nil {
+		return err
+	}
+	bundles, err := d.PrepareBundles(catalog, ListNodes(catalog))
+	if err != nil {
+		return err
+	}
+	d.AddCertificates(catalog)
+	if d.Snapshot, err = signed.Sign(nil, catalog, d.GetSigner()); err != nil {
+		return err
+	}
+	d.Catalog = catalog
+	if err := d.Save(d.path); err != nil {
+		return err
+	}
+	if err := d.loadSecrets(); err != nil {
+		return err
+	}
+	return d.WritePreparedBundles(bundles)
 }
 
 // OpenDirectory opens an output directory that Init has written.
@@ -85,29 +126,25 @@ func lockDirectory(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	catalog, _, err := catalogfile.ReadSaved(path)
-	if err == nil && catalog == nil && !isMissing(filepath.Join(path, authorityDirectory)) {
+	content, _, err := catalogfile.ReadSaved(path)
+	if err == nil && content.Catalog == nil && !isMissing(filepath.Join(path, authorityDirectory)) {
 		err = fmt.Errorf("%s has keys but no %s", path, catalogfile.FileName)
 	}
 	if err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("%w; copy %s from an aggregator's data directory", err, catalogfile.FileName)
 	}
-	return &Directory{Catalog: catalog, path: path, lock: lock}, nil
+	return &Directory{Content: content, path: path, lock: lock}, nil
 }
 
-// loadSecrets creates the authority of a new chain, and any missing token.
+// loadSecrets creates any missing token.
 func (d *Directory) loadSecrets() (err error) {
 	authorityPath := filepath.Join(d.path, authorityDirectory)
-	if isMissing(filepath.Join(authorityPath, authorityKeyFile)) && isMissing(filepath.Join(d.path, AuthorityFile)) {
-		if err := createAuthority(authorityPath, d.Catalog.ChainID); err != nil {
-			return err
-		}
-	}
 	d.authority, err = loadAuthority(authorityPath)
 	if err != nil {
 		return fmt.Errorf("%w; restore %s from a backup", err, authorityPath)
 	}
+	d.authority.learnIssued(d.Catalog.Certificates)
 	d.AnalystToken, err = ensureToken(filepath.Join(d.path, AnalystTokenFile), vfs.ReplaceFile)
 	if err != nil {
 		return err
@@ -155,26 +192,6 @@ func (d *Directory) UpgradeAuthority() error {
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lock.Close() }
 
-// Commit durably makes next the directory's Catalog. A revision is committed before any node sees it, so that a
-// revision number never names two catalogs.
-func (d *Directory) Commit(next *chain.Catalog) error {
-	// A catalog past the limits of decoding would leave the directory unreadable.
-	encoded, err := chain.EncodeCatalog(next)
-	if err == nil {
-		_, err = chain.DecodeCatalog(encoded)
-	}
-	if err == nil && d.Catalog != nil {
-		err = d.Catalog.CheckSuccessor(next)
-	}
-	if err == nil {
-		err = catalogfile.Save(d.path, next)
-	}
-	if err == nil {
-		d.Catalog = next
-	}
-	return err
-}
-
 // BuildClientTLS is BuildHTTPClientTLS for the directory's authority and committed catalog.
 func (d *Directory) BuildClientTLS() *tls.Config {
 	return BuildHTTPClientTLS(d.authority.roots, d.Catalog.RevokedSerials)
@@ -210,14 +227,16 @@ func (d *Directory) ListIssuedAggregators() (nodes []Node) {
 	return nodes
 }
 
-// ListNodes returns the aggregators and then the stores of catalog.
+// ListNodes returns the aggregators and then the stores of catalog, except those whose entry is missing.
 func ListNodes(catalog *chain.Catalog) []Node {
 	var nodes []Node
 	for _, aggregator := range catalog.Aggregators {
 		nodes = append(nodes, Node{IsAggregator: true, ID: aggregator.ID})
 	}
 	for _, store := range catalog.Stores {
-		nodes = append(nodes, Node{ID: store.ID})
+		if !store.IsMissing {
+			nodes = append(nodes, Node{ID: store.ID})
+		}
 	}
 	return nodes
 }

@@ -123,7 +123,7 @@ func (e *Enrolment) buildFiles(reply *wire.CertificateReply, path string) (map[s
 		return nil, errors.New("the operator token was rotated after this enrolment token was created; ask for a new one")
 	}
 	posToken, adminToken, _ := strings.Cut(string(tokens), " ")
-	encodedCatalog, err := catalogfile.Encode(catalog)
+	encodedCatalog, err := catalogfile.Content{Catalog: catalog}.Encode()
 	return map[string][]byte{
 		AuthorityFile:        encodeCertificates(e.token.Authority),
 		originFile:           e.origin.encodePEM(),

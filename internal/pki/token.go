@@ -37,7 +37,7 @@ func (d *Directory) CreateEnrolmentTokens(storeIDs []string, expiry time.Time) (
 	if !permitsIssuers(d.authority.Leaf) {
 		return nil, ErrAuthorityOutdated
 	}
-	bundles, err := d.resolveNodes(ListStores(storeIDs))
+	bundles, err := resolveNodes(d.Catalog, ListStores(storeIDs))
 	if err != nil {
 		return nil, err
 	}

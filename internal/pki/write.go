@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,7 @@ import (
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 )
 
-// WriteBundles brings the bundles of nodes up to the committed catalog. It issues a certificate only where the bundle
+// WriteBundles brings the bundles of nodes up to the cached catalog. It issues a certificate only where the bundle
 // has none that covers the node's hosts, and never to a revoked node.
 func (d *Directory) WriteBundles(nodes []Node) error {
 	return d.writeBundles(nodes, time.Now(), false)
@@ -48,17 +49,25 @@ func (d *Directory) readNodeCredential(node Node) (*credential, error) {
 	return readCredential(filepath.Join(d.GetBundlePath(node), CertificateFile), d.authority.roots)
 }
 
-// ListRevokedNodes maps each node to whether its most recently issued certificate is revoked.
-func (d *Directory) ListRevokedNodes() map[Node]bool {
-	revoked := map[Node]bool{}
-	for _, identity := range d.authority.issued.Certificates {
-		revoked[identity.GetNode()] = identity.IsRevoked(d.Catalog.RevokedSerials)
-	}
-	return revoked
+// ListRevokedNodes maps each node to whether all its certificates are revoked.
+func (d *Directory) ListRevokedNodes() map[Node]bool { return d.listRevokedNodes(d.Catalog) }
+
+func (d *Directory) listRevokedNodes(catalog *chain.Catalog) map[Node]bool {
+	return ListRevokedNodes(d.authority.issued.Certificates, catalog.RevokedSerials)
 }
 
-// pendingBundle is one bundle between the two phases of writeBundles.
-type pendingBundle struct {
+// ListRevokedNodes maps each holder of one of certificates to whether revokedSerials has all of its own.
+func ListRevokedNodes(certificates []Identity, revokedSerials []string) map[Node]bool {
+	isRevoked := map[Node]bool{}
+	for _, identity := range certificates {
+		areOthersRevoked, hasOthers := isRevoked[identity.GetNode()]
+		isRevoked[identity.GetNode()] = (areOthersRevoked || !hasOthers) && identity.IsRevoked(revokedSerials)
+	}
+	return isRevoked
+}
+
+// PreparedBundle is a bundle whose new certificates are issued, and not written yet.
+type PreparedBundle struct {
 	node  Node
 	store *chain.Store // Nil for an aggregator.
 	hosts []string
@@ -67,19 +76,40 @@ type pendingBundle struct {
 }
 
 func (d *Directory) writeBundles(nodes []Node, now time.Time, shouldReissue bool) error {
-	bundles, err := d.resolveNodes(nodes)
+	bundles, err := d.prepareBundles(d.Catalog, nodes, now, shouldReissue)
 	if err != nil {
 		return err
 	}
-	isRevoked := d.ListRevokedNodes()
-	err = runParallel(bundles, func(bundle *pendingBundle) error {
+	return d.WritePreparedBundles(bundles)
+}
+
+// PrepareBundles issues the certificates that WriteBundles would under catalog, so that catalog can list them.
+func (d *Directory) PrepareBundles(catalog *chain.Catalog, nodes []Node) ([]PreparedBundle, error) {
+	return d.prepareBundles(catalog, nodes, time.Now(), false)
+}
+
+// WritePreparedBundles writes bundles with the cached catalog.
+func (d *Directory) WritePreparedBundles(bundles []PreparedBundle) error {
+	encodeWholeCatalog := sync.OnceValues(d.Encode)
+	return runParallel(bundles, func(bundle *PreparedBundle) error { return d.writeBundle(bundle, encodeWholeCatalog) })
+}
+
+func (d *Directory) prepareBundles(
+	catalog *chain.Catalog, nodes []Node, now time.Time, shouldReissue bool,
+) ([]PreparedBundle, error) {
+	bundles, err := resolveNodes(catalog, nodes)
+	if err != nil {
+		return nil, err
+	}
+	isRevoked := d.listRevokedNodes(catalog)
+	err = runParallel(bundles, func(bundle *PreparedBundle) error {
 		if isRevoked[bundle.node] && !shouldReissue {
 			return nil
 		}
-		return d.issueCredentials(bundle, now, shouldReissue)
+		return d.issueCredentials(catalog, bundle, now, shouldReissue)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var issued []Identity
 	for _, bundle := range bundles {
@@ -88,20 +118,20 @@ func (d *Directory) writeBundles(nodes []Node, now time.Time, shouldReissue bool
 		}
 	}
 	if len(issued) > 0 {
-		if err := d.authority.recordIssued(issued); err != nil {
-			return err
-		}
+		err = d.authority.recordIssued(issued)
 	}
-	return runParallel(bundles, d.writeBundle)
+	return bundles, err
 }
 
-func (d *Directory) issueCredentials(bundle *pendingBundle, now time.Time, shouldReissue bool) (err error) {
+func (d *Directory) issueCredentials(
+	catalog *chain.Catalog, bundle *PreparedBundle, now time.Time, shouldReissue bool,
+) (err error) {
 	templates := map[string]*x509.Certificate{}
-	if shouldReissue || !d.hasUsableCertificate(bundle) {
+	if shouldReissue || !d.hasUsableCertificate(catalog, bundle) {
 		templates[CertificateFile] = buildNodeTemplate(bundle.node, bundle.hosts, now, bundleValidity)
 	}
-	if d.HasIssuer(bundle.node) && (len(templates) > 0 || d.NeedsIssuer(bundle.node.ID, d.Catalog)) {
-		templates[IssuerFile] = d.authority.buildIssuerTemplate(bundle.node.ID, listIssuerHosts(d.Catalog), now)
+	if d.HasIssuer(bundle.node) && (len(templates) > 0 || d.NeedsIssuer(bundle.node.ID, catalog)) {
+		templates[IssuerFile] = d.authority.buildIssuerTemplate(bundle.node.ID, listIssuerHosts(catalog), now)
 	}
 	bundle.credentials = map[string]*credential{}
 	for name, template := range templates {
@@ -133,16 +163,16 @@ func (d *Directory) readIssuer(node Node) (*credential, error) {
 	return readSigner(filepath.Join(d.GetBundlePath(node), IssuerFile))
 }
 
-func (d *Directory) resolveNodes(nodes []Node) ([]pendingBundle, error) {
-	storeCodes := chain.NewIndex(d.Catalog).Stores
-	bundles := make([]pendingBundle, len(nodes))
+func resolveNodes(catalog *chain.Catalog, nodes []Node) ([]PreparedBundle, error) {
+	storeCodes := chain.NewIndex(catalog).Stores
+	bundles := make([]PreparedBundle, len(nodes))
 	for index, node := range nodes {
-		if aggregator := d.Catalog.GetAggregator(node.ID); node.IsAggregator && aggregator != nil {
+		if aggregator := catalog.GetAggregator(node.ID); node.IsAggregator && aggregator != nil {
 			host, _, _ := net.SplitHostPort(aggregator.HTTPAddress)
-			bundles[index] = pendingBundle{node: node, hosts: []string{host}}
-		} else if code, found := storeCodes[node.ID]; !node.IsAggregator && found {
-			store := d.Catalog.GetStore(code)
-			bundles[index] = pendingBundle{node: node, store: store, hosts: store.GatewayHosts}
+			bundles[index] = PreparedBundle{node: node, hosts: []string{host}}
+		} else if code, found := storeCodes[node.ID]; !node.IsAggregator && found && !catalog.Stores[code].IsMissing {
+			store := catalog.GetStore(code)
+			bundles[index] = PreparedBundle{node: node, store: store, hosts: store.GatewayHosts}
 		} else {
 			return nil, fmt.Errorf("the chain has no %s", node)
 		}
@@ -150,13 +180,13 @@ func (d *Directory) resolveNodes(nodes []Node) ([]pendingBundle, error) {
 	return bundles, nil
 }
 
-func (d *Directory) hasUsableCertificate(bundle *pendingBundle) bool {
+func (d *Directory) hasUsableCertificate(catalog *chain.Catalog, bundle *PreparedBundle) bool {
 	current, err := d.readNodeCredential(bundle.node)
 	return err == nil && current.identity.GetNode() == bundle.node && current.coversHosts(bundle.hosts) &&
-		!current.identity.IsRevoked(d.Catalog.RevokedSerials)
+		!current.identity.IsRevoked(catalog.RevokedSerials)
 }
 
-func (d *Directory) writeBundle(bundle *pendingBundle) (err error) {
+func (d *Directory) writeBundle(bundle *PreparedBundle, encodeCatalog func() ([]byte, error)) (err error) {
 	path := d.GetBundlePath(bundle.node)
 	if err := os.MkdirAll(path, directoryMode); err != nil {
 		return err
@@ -165,16 +195,15 @@ func (d *Directory) writeBundle(bundle *pendingBundle) (err error) {
 	for name, created := range bundle.credentials {
 		files[name] = created.encodePEM()
 	}
-	catalog := d.Catalog
 	if bundle.store == nil {
 		files[AnalystTokenFile], files[OperatorTokenFile] = []byte(d.AnalystToken+"\n"), []byte(d.OperatorToken+"\n")
 	} else {
-		catalog = catalog.ForStore(bundle.store.Code)
+		encodeCatalog = d.ForStore(bundle.store.Code).Encode
 		if _, _, err := ensureStoreTokens(path); err != nil {
 			return err
 		}
 	}
-	files[catalogfile.FileName], err = catalogfile.Encode(catalog)
+	files[catalogfile.FileName], err = encodeCatalog()
 	if err != nil {
 		return err
 	}
@@ -186,7 +215,7 @@ func (d *Directory) writeBundle(bundle *pendingBundle) (err error) {
 	return nil
 }
 
-func runParallel(bundles []pendingBundle, process func(*pendingBundle) error) error {
+func runParallel(bundles []PreparedBundle, process func(*PreparedBundle) error) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range bundles {

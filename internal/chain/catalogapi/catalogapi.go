@@ -25,6 +25,9 @@ type State struct {
 	// Tag is the value for If-Match.
 	Tag      string `json:"tag"`
 	Revision uint64 `json:"revision"`
+	// Origin is a random id that the first record on empty disks gets, and each later one keeps. It changes only when
+	// every aggregator has lost its disk.
+	Origin string `json:"origin,omitempty"`
 	// IsCommitted means that a quorum has just confirmed this record as the newest. Otherwise WaitsFor lists the silent
 	// voters.
 	IsCommitted bool     `json:"committed"`

@@ -2,6 +2,8 @@
 package catalogfile
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/vfs"
 )
@@ -25,7 +28,8 @@ const catalogBackupFile = "catalog.backup.json"
 // Load returns the newer of bundleCatalog and the catalog saved in dataDirectory, and saves it there. It refuses
 // a directory of another chain or another store. If only the saving fails, it returns the catalog with the error.
 func Load(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Catalog, error) {
-	saved, isIntact, err := ReadSaved(dataDirectory)
+	content, isIntact, err := ReadSaved(dataDirectory)
+	saved := content.Catalog
 	if err != nil {
 		return nil, fmt.Errorf("%w; replace it with %s from a bundle of the current revision", err, FileName)
 	}
@@ -54,7 +58,8 @@ func LoadOrKeep(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Cata
 		return newest, nil
 	}
 	isSameStore := func(a, b chain.Store) bool { return a.ID == b.ID && a.Code == b.Code }
-	saved, _, _ := ReadSaved(dataDirectory)
+	content, _, _ := ReadSaved(dataDirectory)
+	saved := content.Catalog
 	if saved == nil || saved.ChainID != bundleCatalog.ChainID ||
 		!slices.EqualFunc(saved.Stores, bundleCatalog.Stores, isSameStore) {
 		return nil, err
@@ -67,64 +72,138 @@ func LoadOrKeep(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Cata
 	return saved, nil
 }
 
-// Save durably and atomically replaces the catalog in dataDirectory, which it creates if needed.
-// The caller serializes calls and checks that catalog is a successor.
-func Save(dataDirectory string, catalog *chain.Catalog) error {
-	data, err := Encode(catalog)
+// Content is what a catalog file holds.
+type Content struct {
+	Catalog *chain.Catalog
+	// Snapshot is nil if the catalog is unsigned. Otherwise only it is stored, and Catalog is built from it.
+	Snapshot *signed.Snapshot
+}
+
+// NewContent builds the catalog of snapshot: a gateway's, if snapshot is from ForStore.
+func NewContent(snapshot *signed.Snapshot) (Content, error) {
+	buildCatalog := snapshot.BuildCatalog
+	if snapshot.IsForStore() {
+		buildCatalog = snapshot.BuildStoreCatalog
+	}
+	catalog, err := buildCatalog()
+	if err != nil {
+		return Content{}, err
+	}
+	return Content{catalog, snapshot}, nil
+}
+
+// ForStore returns the content of the bundle of the store with code.
+func (c Content) ForStore(code chain.StoreCode) Content {
+	scoped := Content{Catalog: c.Catalog.ForStore(code)}
+	if c.Snapshot != nil {
+		scoped.Snapshot = c.Snapshot.ForStore(code)
+	}
+	return scoped
+}
+
+// Save is Content.Save for an unsigned catalog.
+func Save(directory string, catalog *chain.Catalog) error {
+	return Content{Catalog: catalog}.Save(directory)
+}
+
+// SaveSnapshot is Content.Save for a signed catalog.
+func SaveSnapshot(directory string, snapshot *signed.Snapshot) error {
+	return Content{Snapshot: snapshot}.Save(directory)
+}
+
+// Save durably and atomically replaces the catalog in directory, which it creates if needed. The caller serializes
+// calls and checks that c is a successor.
+func (c Content) Save(directory string) error {
+	data, err := c.Encode()
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	for _, name := range []string{FileName, catalogBackupFile} {
-		if err := vfs.ReplaceFile(filepath.Join(dataDirectory, name), data); err != nil {
-			return fmt.Errorf("save catalog revision %d: %w", catalog.Revision, err)
+		if err := vfs.ReplaceFile(filepath.Join(directory, name), data); err != nil {
+			return fmt.Errorf("save catalog: %w", err)
 		}
 	}
 	return nil
 }
 
-// ReadSaved returns nil if directory has no catalog. isIntact reports that both copies have the same revision.
-func ReadSaved(directory string) (catalog *chain.Catalog, isIntact bool, err error) {
-	primary, primaryErr := Read(filepath.Join(directory, FileName))
-	backup, backupErr := Read(filepath.Join(directory, catalogBackupFile))
-	switch {
-	case primaryErr == nil:
-		return primary, backupErr == nil && backup.Revision == primary.Revision, nil
-	case backupErr == nil:
-		return backup, false, nil
-	case errors.Is(primaryErr, fs.ErrNotExist) && errors.Is(backupErr, fs.ErrNotExist):
-		return nil, false, nil
+// ReadSaved returns the zero Content if directory has no catalog. isIntact reports that both copies are equal.
+func ReadSaved(directory string) (content Content, isIntact bool, err error) {
+	primaryPath, backupPath := filepath.Join(directory, FileName), filepath.Join(directory, catalogBackupFile)
+	content, primaryData, primaryErr := readFile(primaryPath)
+	if primaryErr == nil {
+		backupData, _ := os.ReadFile(backupPath) // An unreadable copy differs.
+		return content, bytes.Equal(primaryData, backupData), nil
 	}
-	return nil, false, primaryErr
+	content, backupErr := ReadContent(backupPath)
+	if backupErr == nil || errors.Is(primaryErr, fs.ErrNotExist) && errors.Is(backupErr, fs.ErrNotExist) {
+		return content, false, nil
+	}
+	return Content{}, false, primaryErr
 }
 
-// Encode returns the content of a catalog file.
-func Encode(catalog *chain.Catalog) ([]byte, error) {
-	data, err := chain.EncodeCatalog(catalog)
-	if err != nil {
+// Encode returns the bytes of a catalog file. It refuses a catalog that could not be read again.
+func (c Content) Encode() (data []byte, err error) {
+	signedField := ""
+	if c.Snapshot != nil {
+		data, signedField = c.Snapshot.BuildUpdate(nil).Encode(), `"is_signed":true,`
+	} else {
+		data, err = chain.EncodeCatalog(c.Catalog)
+	}
+	if err := cmp.Or(err, chain.CheckDecodingLimits(data)); err != nil {
 		return nil, err
 	}
-	return fmt.Appendf(nil, "{\"crc32c\":%d,\"catalog\":%s}\n", crc32.Checksum(data, encoding.CRCTable), data), nil
+	checksum := crc32.Checksum(data, encoding.CRCTable)
+	return fmt.Appendf(nil, "{\"crc32c\":%d,%s\"catalog\":%s}\n", checksum, signedField, data), nil
 }
 
-// Read reads and verifies one catalog file. It takes no lock; writers replace the file atomically.
+// Read is ReadContent for a caller that needs only the catalog.
 func Read(path string) (*chain.Catalog, error) {
-	data, err := os.ReadFile(path)
+	content, err := ReadContent(path)
+	return content.Catalog, err
+}
+
+// ReadContent reads one catalog file. It checks the checksum and the hashes, but no signature: whoever can write the
+// file can replace the root certificate too. It takes no lock; writers replace the file atomically.
+func ReadContent(path string) (Content, error) {
+	content, _, err := readFile(path)
+	return content, err
+}
+
+func readFile(path string) (content Content, data []byte, err error) {
+	data, err = os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return Content{}, nil, err
 	}
 	var envelope struct {
 		Checksum uint32          `json:"crc32c"`
+		IsSigned bool            `json:"is_signed"`
 		Catalog  json.RawMessage `json:"catalog"`
 	}
 	if json.Unmarshal(data, &envelope) != nil || crc32.Checksum(envelope.Catalog, encoding.CRCTable) != envelope.Checksum {
-		return nil, fmt.Errorf("%s is damaged or was edited: checksum mismatch", path)
+		return Content{}, nil, fmt.Errorf("%s is damaged or was edited: checksum mismatch", path)
 	}
-	catalog, err := chain.DecodeCatalog(envelope.Catalog)
+	if envelope.IsSigned {
+		content, err = decodeSigned(envelope.Catalog)
+	} else {
+		content.Catalog, err = chain.DecodeCatalog(envelope.Catalog)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return Content{}, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return catalog, nil
+	return content, data, nil
+}
+
+func decodeSigned(data []byte) (Content, error) {
+	update, err := signed.DecodeUpdate(data)
+	if err != nil {
+		return Content{}, err
+	}
+	snapshot, err := signed.NewSnapshot(update, nil)
+	if err != nil {
+		return Content{}, err
+	}
+	return NewContent(snapshot)
 }

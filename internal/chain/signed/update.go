@@ -75,10 +75,7 @@ func (s *Snapshot) BuildUpdateSince(headerHash Hash) *Update {
 	if s.central != nil && s.central.hash != held.Central {
 		update.Central = s.central.encoded
 	}
-	isLater := map[string]bool{}
-	for _, header := range s.listHeadersSince(held.hash) {
-		isLater[header.EditID] = true
-	}
+	isLater := s.listEditsSince(headerHash)
 	for _, entry := range s.entries {
 		if isLater[entry.EditID] {
 			update.Entries = append(update.Entries, entry.Entry)
@@ -100,6 +97,15 @@ func (s *Snapshot) listHeadersSince(hash Hash) []*decodedHeader {
 	return s.history.listHeadersSince(hash)
 }
 
+// listEditsSince returns true for the edit id of each header that a holder of the one with hash lacks.
+func (s *Snapshot) listEditsSince(hash Hash) map[string]bool {
+	isLater := map[string]bool{}
+	for _, header := range s.listHeadersSince(hash) {
+		isLater[header.EditID] = true
+	}
+	return isLater
+}
+
 // startUpdate returns the objects that every holder needs to get from the header held to the head.
 func (s *Snapshot) startUpdate(held *decodedHeader) *Update {
 	update := &Update{Format: chain.CatalogFormat}
@@ -113,6 +119,11 @@ func (s *Snapshot) startUpdate(held *decodedHeader) *Update {
 		update.Placement = s.placement.encoded
 	}
 	return update
+}
+
+// NewSnapshot is Snapshot.Apply for a whole update.
+func NewSnapshot(update *Update, key *ecdsa.PublicKey) (*Snapshot, error) {
+	return (*Snapshot)(nil).Apply(update, key)
 }
 
 // Apply verifies the objects of update, and returns them with those of s that they do not replace. s is nil for a whole
