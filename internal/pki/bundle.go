@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
+	"github.com/storesum/storesum/internal/vfs"
 )
 
 // The files of a bundle. The output directory has the catalog and the first three too.
@@ -116,6 +118,19 @@ func (b *Bundle) loadFiles(directory string) (err error) {
 // GetRootKey returns the key that verifies the chain's signed catalogs.
 func (b *Bundle) GetRootKey() *ecdsa.PublicKey {
 	return b.certificate.getCurrent().root.PublicKey.(*ecdsa.PublicKey)
+}
+
+// SaveSnapshot replaces the catalog file of an aggregator's bundle, unless that is in the output directory, where the
+// operator's commands keep it current. It leaves Content as it was loaded. Callers serialize calls.
+func (b *Bundle) SaveSnapshot(snapshot *signed.Snapshot) error {
+	if isInOutputDirectory(b.directory) {
+		return nil
+	}
+	data, err := catalogfile.Content{Snapshot: snapshot}.Encode()
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(filepath.Join(b.directory, catalogfile.FileName), data)
 }
 
 // ReadToken returns the content of a token file without surrounding space. An empty file is an error.

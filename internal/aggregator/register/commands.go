@@ -3,6 +3,7 @@ package register
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/control"
@@ -55,6 +56,7 @@ func (r *Register) Read(ctx context.Context, since signed.Hash) (state *cataloga
 	status := r.GetStatus()
 	state = &catalogapi.State{
 		Tag: value.getTag(), Revision: value.Catalog.Revision, Placement: value.Catalog.Placement, IsCommitted: err == nil,
+		Origin: strconv.FormatInt(status.origin, 16),
 	}
 	if !state.IsCommitted {
 		state.WaitsFor = status.SilentIDs
@@ -66,10 +68,7 @@ func (r *Register) Read(ctx context.Context, since signed.Hash) (state *cataloga
 	if state.IsWhole = !value.Snapshot.IsComplete() || !value.Snapshot.Contains(since); state.IsWhole {
 		since = signed.Hash{}
 	}
-	state.Update = value.Snapshot.BuildUpdateSince(since)
-	for _, fork := range status.Forks {
-		state.Unmerged = append(state.Unmerged, fork.BuildUpdate(nil))
-	}
+	state.Update, state.Unmerged = value.Snapshot.BuildUpdateSince(since), listUpdates(status.Forks)
 	return state, nil
 }
 
@@ -104,7 +103,7 @@ func (r *Register) buildSuccessor(current *Value, update *signed.Update) (*Value
 	return next, current.Catalog.CheckSuccessor(next.Catalog)
 }
 
-// CommitPlacement changes the placement of the signed value expected, if the register still holds that. It needs no key.
+// CommitPlacement changes the placement of the signed value expected, if the register holds that. It needs no key.
 func (r *Register) CommitPlacement(ctx context.Context, expected *Value, placement chain.Placement) error {
 	next, err := newSignedValue(expected.Snapshot, &unsignedPart{expected.Catalog.Revision + 1, placement})
 	if err == nil {
@@ -117,7 +116,7 @@ func (r *Register) CommitPlacement(ctx context.Context, expected *Value, placeme
 }
 
 func (r *Register) verifyWholeUpdate(update *signed.Update) (*signed.Snapshot, error) {
-	snapshot, err := (*signed.Snapshot)(nil).Apply(update, r.config.Bundle.GetRootKey())
+	snapshot, err := signed.NewSnapshot(update, r.config.Bundle.GetRootKey())
 	if err != nil {
 		return nil, refusal.New(refusal.Invalid, "%v", err)
 	}
@@ -144,11 +143,7 @@ func (r *Register) Recover(ctx context.Context, update *signed.Update) (*catalog
 		if current.Snapshot != nil && !snapshot.Contains(current.Snapshot.HeadHash()) {
 			return nil, errors.New("the catalog lacks the aggregator's newest header")
 		}
-		joined, err := signed.Join(snapshot, current.Snapshot)
-		if err != nil {
-			return nil, err
-		}
-		return newSignedValue(joined, nil)
+		return current.buildDescendant(snapshot)
 	})
 }
 

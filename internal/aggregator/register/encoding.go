@@ -64,7 +64,8 @@ func findValue(values []*Value, version control.Version) *Value {
 type message struct {
 	Report *control.Report `json:"report,omitempty"`
 	// Heads goes with Report. It has the hash of the sender's head, and then those of the forks that it has recorded.
-	Heads []signed.Hash `json:"heads,omitempty"`
+	Heads  []signed.Hash `json:"heads,omitempty"`
+	Origin int64         `json:"origin,omitempty"` // It goes with Report too.
 	// Installed is the sender's value, for a peer that has reported an older one.
 	Installed *encodedValue `json:"installed,omitempty"`
 	Proposed  *encodedValue `json:"proposed,omitempty"`

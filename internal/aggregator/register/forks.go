@@ -36,6 +36,6 @@ func (r *Register) recordFork(snapshot *signed.Snapshot) error {
 	}
 	forks = append(forks, snapshot)
 	_ = r.logError("a holder of the catalog has another branch", signed.ErrFork, "header", snapshot.HeadHash())
-	_ = r.logError("cannot save the catalog's forks", r.saveForks(forks))
+	_ = r.logError("cannot save the catalog's forks", r.writeFile(forksFile, listUpdates(forks)))
 	return r.setContent(Content{r.content.Value, forks})
 }

@@ -56,7 +56,7 @@ func (h host) SendReport(id string, report control.Report) {
 	for _, fork := range h.content.Forks {
 		heads = append(heads, fork.HeadHash())
 	}
-	h.sendMessage(id, &message{Report: &report, Heads: heads})
+	h.sendMessage(id, &message{Report: &report, Heads: heads, Origin: h.origin})
 }
 
 func (h host) SendProposal(id string, proposed *Value) {
@@ -144,6 +144,7 @@ func (r *Register) handleMessage(id string, data []byte) error {
 func (r *Register) handleReport(id string, m *message) {
 	p := r.getPeer(id)
 	p.version, p.heads = m.Report.Record.Version, m.Heads
+	r.mergeOrigin(m.Origin)
 	r.core.HandleReport(id, *m.Report)
 	switch order := p.version.Compare(r.content.version); {
 	case order < 0 && m.Report.Proposal.Version != r.content.version:

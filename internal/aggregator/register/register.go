@@ -1,5 +1,5 @@
-// Package register holds an aggregator's catalog. It runs package control on a real disk, network and clock, with signed
-// catalogs as the values, and adopts what other holders of the catalog hand back after a loss.
+// Package register holds an aggregator's catalog. It runs package control on a real disk, network and clock, with
+// signed catalogs as the values, and adopts what other holders of the catalog hand back after a loss.
 package register
 
 import (
@@ -59,6 +59,9 @@ type Register struct {
 	content Content
 	// recent ends with the installed value. Each has all the objects of the one before it, or their successors.
 	recent []*Value
+	// bundleSnapshot is what the bundle's file holds.
+	bundleSnapshot *signed.Snapshot
+	origin         int64
 	// received is the last proposal that was decoded.
 	received *Value
 	peers    map[string]*peer
@@ -70,12 +73,15 @@ type Register struct {
 func Open(config Config) (*Register, error) {
 	r := &Register{
 		config: config, tasks: make(chan func(), maxQueuedTasks), stopped: make(chan struct{}), peers: map[string]*peer{},
-		errorLog: rate.Sometimes{First: 10, Interval: time.Second},
+		errorLog: rate.Sometimes{First: 10, Interval: time.Second}, bundleSnapshot: config.Bundle.Snapshot,
 	}
-	var err error
-	if r.content, err = r.loadContent(); err != nil {
+	value, err := r.loadValue()
+	if err != nil {
 		return nil, err
 	}
+	r.content = Content{value, dropMergedForks(r.loadForks(), value)}
+	r.saveInBundle(value)
+	r.loadOrigin()
 	state, proposed := r.loadState()
 	start := time.Now()
 	r.recent = []*Value{r.content.Value}
@@ -131,6 +137,8 @@ type Status struct {
 	Content
 	// IsAdopting means that the node has been offered a later header than it has installed.
 	IsAdopting bool
+	// origin is the Unix time, in nanoseconds, at which the oldest known data directory was created.
+	origin int64
 }
 
 // GetStatus does not wait for the disk.
@@ -138,7 +146,7 @@ func (r *Register) GetStatus() *Status { return r.status.Load() }
 
 func (r *Register) publishStatus() {
 	isLater := func(o *offer) bool { return !r.content.Snapshot.Contains(o.snapshot.HeadHash()) }
-	r.status.Store(&Status{r.core.GetStatus(), r.content, slices.ContainsFunc(r.adoption.offers, isLater)})
+	r.status.Store(&Status{r.core.GetStatus(), r.content, slices.ContainsFunc(r.adoption.offers, isLater), r.origin})
 }
 
 func (r *Register) setContent(content Content) error {
@@ -170,12 +178,11 @@ func (h host) SaveValue(value *Value) error {
 		return h.logError("cannot install the catalog", err, "revision", value.Catalog.Revision)
 	}
 	// A cluster that has recovered from gateways can lack objects that this node has kept.
-	if previous.Snapshot != nil && !value.Snapshot.IsComplete() && !value.Snapshot.Includes(previous.Snapshot) {
+	if previous.Snapshot != nil && !value.supersedes(previous.Snapshot) {
 		h.recent = nil
 		h.addOffer(previous.Snapshot)
-	} else {
-		h.saveInBundle(value)
 	}
+	h.saveInBundle(value)
 	h.recent = append(slices.Clone(h.recent[max(0, len(h.recent)+1-maxRecentValues):]), value)
 	return nil
 }

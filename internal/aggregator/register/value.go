@@ -95,7 +95,7 @@ func (v *Value) ListMembers() []string { return v.memberIDs }
 
 func (v *Value) getTag() string { return fmt.Sprintf("%d-%s", v.version.Revision, v.version.Hash) }
 
-// CheckSuccessor implements control.Value. An unsigned catalog has no header to descend from, so its codes are compared.
+// CheckSuccessor implements control.Value. An unsigned catalog has no header, so its codes are compared.
 func (v *Value) CheckSuccessor(next *Value) error {
 	switch {
 	case v.Snapshot == nil:
@@ -108,6 +108,20 @@ func (v *Value) CheckSuccessor(next *Value) error {
 		return signed.ErrFork
 	}
 	return nil
+}
+
+// supersedes reports whether v has every object of other, or a later one in its place.
+func (v *Value) supersedes(other *signed.Snapshot) bool {
+	return v.Snapshot.Contains(other.HeadHash()) && (v.Snapshot.IsComplete() || v.Snapshot.Includes(other))
+}
+
+// buildDescendant returns the value of snapshot as it was signed, completed with the objects of v.
+func (v *Value) buildDescendant(snapshot *signed.Snapshot) (*Value, error) {
+	joined, err := signed.Join(snapshot, v.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	return newSignedValue(joined, nil)
 }
 
 // buildAdoption returns the successor with joined, which includes v.Snapshot. A shard keeps its replicas unless one has

@@ -1,0 +1,188 @@
+package register
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/control"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
+	"github.com/storesum/storesum/internal/encoding"
+	"github.com/storesum/storesum/internal/vfs"
+)
+
+// The files beside catalog.json; see docs/formats/register.md.
+const (
+	fileFormat = encoding.Format("SSREGST1")
+
+	voteFile     = "register-vote"
+	unsignedFile = "register-placement"
+	forksFile    = "register-forks"
+	originFile   = "register-origin"
+)
+
+// savedVote is the content of voteFile.
+type savedVote struct {
+	control.State
+	Proposed *encodedValue `json:"proposed,omitempty"`
+}
+
+func (r *Register) writeFile(name string, content any) error {
+	encoded, err := json.Marshal(content)
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(filepath.Join(r.config.DataDirectory, name), fileFormat.Encode(encoded))
+}
+
+// readFile treats a damaged file as a missing one. That is an old disk, from which the node recovers anyway.
+func (r *Register) readFile(name string, content any) {
+	data, err := os.ReadFile(filepath.Join(r.config.DataDirectory, name))
+	if err == nil {
+		data, err = fileFormat.Decode(name, data)
+	}
+	if err == nil {
+		err = json.Unmarshal(data, content)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		_ = r.logError("ignoring a file of the catalog's register", err)
+	}
+}
+
+// loadValue returns the later of the data directory's catalog and the bundle's, and saves it in the data directory.
+func (r *Register) loadValue() (*Value, error) {
+	directory, bundle := r.config.DataDirectory, r.config.Bundle.Content
+	saved, isIntact, err := catalogfile.ReadSaved(directory)
+	if err != nil {
+		return nil, fmt.Errorf("%w; replace it with %s from a bundle of the current revision", err, catalogfile.FileName)
+	}
+	current, err := r.buildSavedValue(cmp.Or(saved, bundle))
+	if err != nil {
+		return nil, err
+	}
+	newest, err := selectNewest(current, bundle)
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s does not belong to this bundle: %w", directory, err)
+	}
+	if newest == current && isIntact {
+		return newest, nil
+	}
+	return newest, r.saveValue(newest, current)
+}
+
+func (r *Register) buildSavedValue(saved catalogfile.Content) (*Value, error) {
+	if saved.Snapshot == nil {
+		return newUnsignedValue(saved.Catalog)
+	}
+	var parts map[signed.Hash]*unsignedPart
+	r.readFile(unsignedFile, &parts)
+	return newSignedValue(saved.Snapshot, parts[saved.Snapshot.Digest()])
+}
+
+// selectNewest returns current unless bundle is later. Open offers a signed bundle in any case, which records a fork.
+func selectNewest(current *Value, bundle catalogfile.Content) (newest *Value, err error) {
+	switch {
+	case bundle.Catalog.ChainID != current.Catalog.ChainID,
+		current.Snapshot == nil && bundle.Snapshot == nil && bundle.Catalog.Revision <= current.Catalog.Revision:
+		return current, bundle.Catalog.CheckSuccessor(current.Catalog)
+	case current.Snapshot == nil && bundle.Snapshot == nil:
+		newest, err = newUnsignedValue(bundle.Catalog)
+	case bundle.Snapshot == nil, current.Snapshot.Contains(bundle.Snapshot.HeadHash()),
+		isFork(current.Snapshot, bundle.Snapshot):
+		return current, nil
+	default:
+		newest, err = current.buildDescendant(bundle.Snapshot)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return newest, current.CheckSuccessor(newest)
+}
+
+// saveValue first saves the unsigned parts of both values, so that the catalog file finds its own after any crash.
+func (r *Register) saveValue(value, previous *Value) error {
+	if part := value.getUnsignedPart(); value.Snapshot != nil && part != nil {
+		parts := map[signed.Hash]*unsignedPart{}
+		if previous.Snapshot != nil {
+			parts[previous.Snapshot.Digest()] = previous.getUnsignedPart()
+		}
+		parts[value.Snapshot.Digest()] = part
+		if err := r.writeFile(unsignedFile, parts); err != nil {
+			return err
+		}
+	}
+	return catalogfile.Content{Catalog: value.Catalog, Snapshot: value.Snapshot}.Save(r.config.DataDirectory)
+}
+
+// saveInBundle lets the catalog outlive the data directory. It never replaces an object that value lacks.
+func (r *Register) saveInBundle(value *Value) {
+	snapshot, held := value.Snapshot, r.bundleSnapshot
+	if snapshot == nil || held != nil && (held.Includes(snapshot) || !value.supersedes(held)) {
+		return
+	}
+	if err := r.config.Bundle.SaveSnapshot(snapshot); err != nil {
+		r.config.Logger.Warn("cannot save the catalog in the bundle, so a loss of every data directory would leave its "+
+			"revocations only with the gateways; make --bundle writable and restart", "error", err)
+		return
+	}
+	r.bundleSnapshot = snapshot
+}
+
+func (h host) SaveState(state control.State, proposed *Value) error {
+	saved := savedVote{State: state}
+	if proposed != nil {
+		saved.Proposed = encodeValue(proposed, h.content.Value)
+	}
+	return h.logError("cannot save a vote on the catalog", h.writeFile(voteFile, saved))
+}
+
+func (r *Register) loadState() (control.State, *Value) {
+	var saved savedVote
+	r.readFile(voteFile, &saved)
+	if saved.Proposed == nil || saved.Record.Version != r.content.version {
+		return saved.State, nil
+	}
+	proposed, err := saved.Proposed.decode([]*Value{r.content.Value}, nil)
+	if r.logError("ignoring the saved vote on the catalog", err) != nil {
+		return control.State{}, nil
+	}
+	return saved.State, proposed
+}
+
+func listUpdates(snapshots []*signed.Snapshot) (updates []*signed.Update) {
+	for _, snapshot := range snapshots {
+		updates = append(updates, snapshot.BuildUpdate(nil))
+	}
+	return updates
+}
+
+func (r *Register) loadForks() (forks []*signed.Snapshot) {
+	var updates []*signed.Update
+	r.readFile(forksFile, &updates)
+	for _, update := range updates {
+		if fork, err := signed.NewSnapshot(update, nil); r.logError("ignoring a saved fork of the catalog", err) == nil {
+			forks = append(forks, fork)
+		}
+	}
+	return forks
+}
+
+func (r *Register) loadOrigin() {
+	if r.readFile(originFile, &r.origin); r.origin == 0 {
+		r.mergeOrigin(time.Now().UnixNano())
+	}
+}
+
+// mergeOrigin keeps the lowest origin of any node. So it changes when every data directory has been lost.
+func (r *Register) mergeOrigin(origin int64) {
+	if origin != 0 && (r.origin == 0 || origin < r.origin) {
+		r.origin = origin
+		_ = r.logError("cannot save the origin of the data directories", r.writeFile(originFile, origin))
+	}
+}
