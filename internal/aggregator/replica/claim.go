@@ -56,7 +56,7 @@ func (n *Node) advanceClaim(s *store, r *request) {
 func (n *Node) isPromisedTo(s *store, claim *wire.Claim, epoch uint64) bool {
 	promise := crdt.Promise{Epoch: epoch, Claimant: claim.Claimant}
 	candidates := s.selectEntries(func(e *entry) bool { return e.promise == promise || e.getMinEpoch() < epoch })
-	return claim.Claimant != 0 && max(claim.MinEpoch, n.catalog.MinEpoch) <= epoch && s.local.promise == promise &&
+	return claim.Claimant != 0 && claim.MinEpoch <= epoch && s.local.promise == promise &&
 		candidates.includes(s.selectReady()&n.selectResponsive(s.shard))
 }
 
@@ -73,7 +73,7 @@ func (s *store) isUnanimous(voters memberSet) bool {
 // for a promise that is no vote.
 func (n *Node) startClaim(s *store, r *request, minEpoch uint64) {
 	claim := r.message.GetClaim()
-	promise := crdt.Promise{Epoch: max(minEpoch, claim.MinEpoch, n.catalog.MinEpoch), Claimant: claim.Claimant}
+	promise := crdt.Promise{Epoch: max(minEpoch, claim.MinEpoch), Claimant: claim.Claimant}
 	if promise.Epoch > crdt.MaxEpoch || promise.Claimant == 0 {
 		message := fmt.Sprintf("claimant is 0 or epoch %d is over %d", promise.Epoch, uint64(crdt.MaxEpoch))
 		n.refuseRequest(r.session, wire.Refusal_INVALID, message)

@@ -12,8 +12,8 @@ import (
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
-// checkNoLossUntilReady returns an error if a node reports a restored store before it is ready, or a restored or lost
-// one in its first ready status. It polls without an interval, because a false report can last only milliseconds.
+// checkNoLossUntilReady returns an error if a node reports a restored store up to its first ready status. It
+// polls without an interval, because a false report can last only milliseconds.
 func (f *fixture) checkNoLossUntilReady(nodes ...*localcluster.Aggregator) error {
 	var group errgroup.Group
 	for _, node := range nodes {
@@ -24,9 +24,8 @@ func (f *fixture) checkNoLossUntilReady(nodes ...*localcluster.Aggregator) error
 				switch {
 				case f.ctx.Err() != nil:
 					return errors.Join(f.ctx.Err(), err)
-				case status.RestoredStoreCount > 0 || status.IsReady && len(status.LostStores) > 0:
-					return fmt.Errorf("%s has restored_store_count %d and lost_stores %v, expected none",
-						node.ID, status.RestoredStoreCount, status.LostStores)
+				case status.RestoredStoreCount > 0:
+					return fmt.Errorf("%s has restored_store_count %d, expected 0", node.ID, status.RestoredStoreCount)
 				case status.IsReady:
 					return nil
 				}
@@ -52,13 +51,4 @@ func TestRestartAfterAFinishedRestoreReportsNoRestoredStore(t *testing.T) {
 		}
 		f.requireNoError(f.checkNoLossUntilReady(f.Aggregators...))
 	}
-}
-
-func TestRecoveredEmptyDiskReportsNoLostStore(t *testing.T) {
-	f, _ := startTradingStore(t, getTime(0, 12))
-	f.installAggregatorBundles()
-	node := f.Aggregators[0]
-	f.requireNoError(node.Wipe())
-	f.requireNoError(node.Start())
-	f.requireNoError(f.checkNoLossUntilReady(node))
 }

@@ -31,7 +31,7 @@ func (f *fixture) buildRevision(revision uint64) *chain.Catalog {
 // startOnCatalog starts a node whose disk has catalog and no cells, and returns its data directory.
 func (f *fixture) startOnCatalog(index int, catalog *chain.Catalog, dial transport.DialFunc) string {
 	bundle, dataDirectory := f.loadBundle(fmt.Sprint("aggregators/agg-", index)), f.TempDir()
-	bundle.Catalog = catalog
+	bundle.Catalog, bundle.Snapshot = catalog, f.signCatalog(catalog)
 	node, err := aggregator.Open(aggregator.Config{
 		Bundle: bundle, DataDirectory: dataDirectory, Dial: dial,
 		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(), Budget: budget.New(2, nil),
@@ -65,6 +65,11 @@ func (f *fixture) waitForRevision(node *aggregator.Node, revision uint64) {
 
 func TestDiskOfSingleReplicaChainCatchesUpBeforeItAnswers(t *testing.T) {
 	runFixture(t, func(f *fixture) {
+		single := f.buildRevision(2)
+		single.Aggregators, single.ReplicationFactor = single.Aggregators[:1], 1
+		single.Placement.Shards[0].Replicas = []string{"agg-0"}
+		f.signCatalog(single)
+
 		// The other two have acked a version without agg-0.
 		pair := f.buildRevision(5)
 		pair.Placement.Shards[0].Replicas, pair.ReplicationFactor = []string{"agg-1", "agg-2"}, 2
@@ -86,12 +91,9 @@ func TestDiskOfSingleReplicaChainCatchesUpBeforeItAnswers(t *testing.T) {
 		_, stopGateway := f.startGateway(uplink.Config{Source: source, Dial: dial})
 		f.waitForAck(source)
 		stopGateway()
-		f.requireNoError(f.nodes[1].InstallCatalog(f.buildRevision(6)))
+		f.installCatalog(1, f.buildRevision(6))
 		time.Sleep(10 * time.Second)
 
-		single := f.buildRevision(1)
-		single.Aggregators, single.ReplicationFactor = single.Aggregators[:1], 1
-		single.Placement.Shards[0].Replicas = []string{"agg-0"}
 		f.startOnCatalog(0, single, f.dialDirectly)
 		toFirst.reset(shaper.Shape{RoundTrip: 20 * time.Millisecond, BitsPerSecond: 1e8}, false)
 		f.waitUntil("agg-0 answers", func() bool {
@@ -113,24 +115,27 @@ func (l *link) isRefusing() bool {
 
 func TestNodeThatReachesNoPeerGetsTheCatalog(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		outdated := f.buildRevision(1)
+		outdated := f.buildRevision(2)
 		outdated.Aggregators[1].SyncAddress, outdated.Aggregators[2].SyncAddress = "old-1.test:7400", "old-2.test:7400"
-		f.startOnCatalog(1, f.buildRevision(3), f.dialDirectly)
-		f.startOnCatalog(2, f.buildRevision(3), f.dialDirectly)
+		f.signCatalog(outdated)
+		f.startOnCatalog(1, f.buildRevision(4), f.dialDirectly)
+		f.startOnCatalog(2, f.buildRevision(4), f.dialDirectly)
 		f.startOnCatalog(0, outdated, func(ctx context.Context, address string) (net.Conn, error) {
 			if f.listeners[address] == nil {
 				return nil, errors.New("connection refused")
 			}
 			return f.dialDirectly(ctx, address)
 		})
-		f.waitForRevision(f.nodes[0], 3)
+		f.waitForRevision(f.nodes[0], 4)
 	})
 }
 
 func TestCatalogResumesBetweenAggregators(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		outdated, remoteLink := f.buildRevision(1), f.newLink()
-		f.writeBundles(10 * categoryCount)
+		outdated, remoteLink := f.buildRevision(2), f.newLink()
+		f.signCatalog(outdated)
+		current := f.compileCategories(10 * categoryCount)
+		current.Revision, current.Placement.Number = 3, 3
 		remoteLink.applyProfile(linkProfile{Shape: shaper.Shape{BitsPerSecond: 400_000}, uptime: 3 * time.Second})
 		dial := func(ctx context.Context, address string) (net.Conn, error) {
 			if address == formatAddress(2) {
@@ -138,26 +143,26 @@ func TestCatalogResumesBetweenAggregators(t *testing.T) {
 			}
 			return f.dialDirectly(ctx, address)
 		}
-		f.startOnCatalog(0, f.buildRevision(2), dial)
-		f.startOnCatalog(1, f.buildRevision(2), dial)
+		f.startOnCatalog(0, current, dial)
+		f.startOnCatalog(1, current, dial)
 		f.startOnCatalog(2, outdated, f.dialDirectly)
-		f.waitForRevision(f.nodes[2], 2)
+		f.waitForRevision(f.nodes[2], 3)
 	})
 }
 
 func TestNodeThatCannotSaveTheCatalogIsNotServing(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		obstacle := f.startOnCatalog(0, f.buildRevision(1), f.dialDirectly) + "/staging-catalog.json.tmp"
-		f.startOnCatalog(1, f.buildRevision(1), f.dialDirectly)
-		f.startOnCatalog(2, f.buildRevision(1), f.dialDirectly)
-		f.waitForRevision(f.nodes[0], 1)
+		obstacle := f.startOnCatalog(0, f.buildRevision(2), f.dialDirectly) + "/staging-catalog.json.tmp"
+		f.startOnCatalog(1, f.buildRevision(2), f.dialDirectly)
+		f.startOnCatalog(2, f.buildRevision(2), f.dialDirectly)
+		f.waitForRevision(f.nodes[0], 2)
 		f.requireNoError(os.MkdirAll(obstacle+"/entry", 0o700))
-		f.requireNoError(f.nodes[1].InstallCatalog(f.buildRevision(2)))
+		f.installCatalog(1, f.buildRevision(3))
 		time.Sleep(5 * time.Second)
 		if f.nodes[0].IsServing() || f.nodes[0].GetStatus().IsReady {
 			f.Fatalf("agg-0 is serving under revision %d", f.nodes[0].GetCatalog().Revision)
 		}
 		f.requireNoError(os.RemoveAll(obstacle))
-		f.waitForRevision(f.nodes[0], 2)
+		f.waitForRevision(f.nodes[0], 3)
 	})
 }

@@ -22,6 +22,8 @@ import (
 	"github.com/storesum/storesum/internal/aggregator"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/pki"
@@ -44,6 +46,8 @@ type fixture struct {
 	directory string
 	listeners map[string]*bufconn.Listener // By sync address.
 	nodes     [aggregatorCount]*aggregator.Node
+	// signed holds the results of signCatalog.
+	signed []*signed.Snapshot
 }
 
 func formatAddress(index int) string { return fmt.Sprintf("agg-%d.test:7400", index) }
@@ -58,7 +62,8 @@ func runFixture(t *testing.T, test func(*fixture)) {
 		for index := range aggregatorCount {
 			f.listeners[formatAddress(index)] = bufconn.Listen(64 << 10)
 		}
-		f.writeBundles(categoryCount)
+		_, err := pki.Init(f.writeChainFile(categoryCount), f.directory)
+		f.requireNoError(err)
 		test(f)
 	})
 }
@@ -70,7 +75,7 @@ func (f *fixture) requireNoError(err error) {
 	}
 }
 
-func (f *fixture) writeBundles(categoryCount int) {
+func (f *fixture) writeChainFile(categoryCount int) string {
 	text := "regions: [{id: north}]\nstores: [{id: S1, region: north, time_zone: UTC}]\naggregators:\n"
 	for index := range aggregatorCount {
 		text += fmt.Sprintf("- {id: agg-%d, sync_address: %q, http_address: \"agg-%[1]d.test:7500\"}\n",
@@ -82,7 +87,38 @@ func (f *fixture) writeBundles(categoryCount int) {
 	}
 	path := filepath.Join(f.TempDir(), "chain.yaml")
 	f.requireNoError(os.WriteFile(path, []byte(text), 0o600))
-	_, err := pki.Init(path, f.directory)
+	return path
+}
+
+// compileCategories returns the bundles' catalog with categoryCount categories, under the next revision.
+func (f *fixture) compileCategories(categoryCount int) *chain.Catalog {
+	file, err := chain.ReadFile(f.writeChainFile(categoryCount))
+	f.requireNoError(err)
+	catalog, err := chain.Compile(file, f.loadBundle("aggregators/agg-0").Catalog)
+	f.requireNoError(err)
+	return catalog
+}
+
+// signCatalog returns catalog as a child of the last one that it has signed with a lower revision, or of the bundles'.
+func (f *fixture) signCatalog(catalog *chain.Catalog) *signed.Snapshot {
+	directory, err := pki.OpenDirectory(f.directory)
+	f.requireNoError(err)
+	defer directory.Close()
+	parent := directory.Snapshot
+	for _, earlier := range f.signed {
+		if revision := earlier.Head().Revision; parent.Head().Revision < revision && revision < catalog.Revision {
+			parent = earlier
+		}
+	}
+	snapshot, err := signed.Sign(parent, catalog, directory.GetSigner())
+	f.requireNoError(err)
+	f.signed = append(f.signed, snapshot)
+	return snapshot
+}
+
+// installCatalog installs catalog on one node, from which it spreads.
+func (f *fixture) installCatalog(index int, catalog *chain.Catalog) {
+	_, err := f.nodes[index].GetRegister().Recover(f.ctx, f.signCatalog(catalog).BuildUpdate(nil))
 	f.requireNoError(err)
 }
 

@@ -150,8 +150,7 @@ func TestCatalogResumes(t *testing.T) {
 			return nil
 		}
 		f.startGateway(uplink.Config{Source: &crdttest.Source{}, Dial: storeLink.dial, OnCatalog: saveCatalog})
-		f.writeBundles(10 * categoryCount)
-		f.requireNoError(f.nodes[0].InstallCatalog(f.loadBundle("aggregators/agg-0").Catalog))
+		f.installCatalog(0, f.compileCategories(10*categoryCount))
 		duration := f.waitUntil("the gateway has the catalog", func() bool { return received.Load() != nil })
 		encoded, err := chain.EncodeCatalog(received.Load())
 		f.requireNoError(err)

@@ -89,7 +89,7 @@ func TestStandbyConnectionEndsAtRevocation(t *testing.T) {
 			catalog := *f.nodes[0].GetCatalog()
 			catalog.Revision++
 			catalog.RevokedSerials = []string{f.loadBundle(revoked).GetIdentity().Serial}
-			f.requireNoError(f.nodes[0].InstallCatalog(&catalog))
+			f.installCatalog(0, &catalog)
 			time.Sleep(time.Second)
 			log.closeConnection(0)
 			releaseSale(source, 200)
