@@ -180,8 +180,10 @@ func (m *Merge) mergeStores(base *Snapshot, baseStores []chain.Store) error {
 		if err != nil {
 			return err
 		}
-		if int(code) < len(baseStores) && !isSameStore(&baseStores[code], &store) {
+		isContested := slices.ContainsFunc(m.branches, func(fork *Snapshot) bool { return isAllocatedTwice(base, fork, code) })
+		if int(code) < len(baseStores) && (isContested || !isSameStore(&baseStores[code], &store)) {
 			store = baseStores[code]
+			store.IsMissing = store.HasPlaceholderID() // Otherwise the fork's entry could take the code later.
 		} else if _, isListed := codesByID[store.ID]; isListed {
 			m.Conflicts = append(m.Conflicts, fmt.Sprintf("store %q has the codes %d and %d", store.ID, codesByID[store.ID], code))
 			store.ID, store.IsMissing, store.Removed, store.HasHistory = chain.FormatPlaceholderID(code), false, true, false

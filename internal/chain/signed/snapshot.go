@@ -142,11 +142,16 @@ func (s *Snapshot) BuildCatalog() (*chain.Catalog, error) {
 	catalog := s.buildSections()
 	catalog.IsCentralMissing = !s.HasCentral()
 	catalog.Stores = make([]chain.Store, s.Head().StoreCount)
-	for index := range catalog.Stores {
-		var err error
-		if catalog.Stores[index], err = s.buildStore(chain.StoreCode(index)); err != nil {
+	isListed := make(map[string]bool, len(catalog.Stores))
+	for code := range chain.StoreCode(len(catalog.Stores)) {
+		store, err := s.buildStore(code)
+		if err != nil {
 			return nil, err
 		}
+		if isListed[store.ID] { // Two forks have added the store, and one of its entries returned after their merge.
+			store = buildPlaceholder(code, store.Shard, store.Calendar)
+		}
+		isListed[store.ID], catalog.Stores[code] = true, store
 	}
 	return catalog, catalog.Resolve()
 }
@@ -192,8 +197,12 @@ func (s *Snapshot) buildStore(code chain.StoreCode) (chain.Store, error) {
 		return chain.Store{}, fmt.Errorf("revision %d lacks the entry of store code %d, which every aggregator's bundle has",
 			s.Head().Revision, code)
 	}
+	return buildPlaceholder(code, shard, s.entries[0].store.Calendar), nil
+}
+
+func buildPlaceholder(code chain.StoreCode, shard chain.ShardCode, calendar chain.Calendar) chain.Store {
 	return chain.Store{
-		Named: chain.Named{ID: chain.FormatPlaceholderID(code)}, Code: code, Shard: shard,
-		Calendar: s.entries[0].store.Calendar, IsMissing: true,
-	}, nil
+		Named: chain.Named{ID: chain.FormatPlaceholderID(code)}, Code: code, Shard: shard, Calendar: calendar,
+		IsMissing: true,
+	}
 }
