@@ -139,7 +139,14 @@ func (e *Endpoint) sendRequest(
 // Call sends request and decodes the JSON response into response. A []byte request is sent as it is, and
 // any other as JSON. A *[]byte response gets the body as it is. Either argument may be nil. A refusal is returned as
 // an *Error.
-func (e *Endpoint) Call(ctx context.Context, method, path string, request, response any) (err error) {
+func (e *Endpoint) Call(ctx context.Context, method, path string, request, response any) error {
+	return e.CallWithHeader(ctx, method, path, nil, request, response)
+}
+
+// CallWithHeader is Call with further request header fields.
+func (e *Endpoint) CallWithHeader(
+	ctx context.Context, method, path string, header http.Header, request, response any,
+) (err error) {
 	body, isEncoded := request.([]byte)
 	if !isEncoded && request != nil {
 		body, err = json.Marshal(request)
@@ -147,7 +154,7 @@ func (e *Endpoint) Call(ctx context.Context, method, path string, request, respo
 			return err
 		}
 	}
-	reply, err := e.sendRequest(ctx, method, path, nil, body)
+	reply, err := e.sendRequest(ctx, method, path, header.Clone(), body)
 	if err != nil {
 		return err
 	}

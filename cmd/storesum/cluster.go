@@ -11,15 +11,7 @@ import (
 var clusterCommand = &cobra.Command{
 	Use:   "cluster",
 	Short: "Change a running chain: its chain file, aggregators, gateways and certificates",
-	Long:  "Change a running chain from the output directory of storesum init. Rerun an interrupted command to resume it.",
-}
-
-// isCutoffConfirmed is the value of the flag that addCutoffFlag adds.
-var isCutoffConfirmed bool
-
-func addCutoffFlag(command *cobra.Command) {
-	command.Flags().BoolVar(&isCutoffConfirmed, "confirm-cutoff", false,
-		"accept a catalog format that some nodes may not read; they stop syncing until they are upgraded")
+	Long:  "Change a running chain from any copy of the output directory. Rerun an interrupted command to resume it.",
 }
 
 type clusterProcedure func(ctx context.Context, o *operator.Operator, arguments []string) error
@@ -34,7 +26,7 @@ func addClusterCommand(use, summary string, check cobra.PositionalArgs, procedur
 			return err
 		}
 		defer o.Close()
-		o.IsCutoffConfirmed = isCutoffConfirmed
+		o.Warnings = command.ErrOrStderr()
 		return procedure(command.Context(), o, arguments)
 	}
 	addChainDirectoryFlag(command, &outputDirectory)
@@ -48,15 +40,16 @@ func addClusterCommand(use, summary string, check cobra.PositionalArgs, procedur
 func init() {
 	rootCommand.AddCommand(clusterCommand)
 	var chainFilePath string
-	var isRemovalConfirmed, isDryRun, isLost bool
+	var isRemovalConfirmed, isOverwriteConfirmed, isDryRun, isLost bool
 	addCommand := func(use, summary string, check cobra.PositionalArgs, procedure clusterProcedure) *cobra.Command {
 		command := addClusterCommand(use, summary, check,
 			func(ctx context.Context, o *operator.Operator, arguments []string) error {
-				o.IsRemovalConfirmed = isRemovalConfirmed
+				o.IsRemovalConfirmed, o.IsOverwriteConfirmed = isRemovalConfirmed, isOverwriteConfirmed
 				return procedure(ctx, o, arguments)
 			})
 		addChainFlag(command, &chainFilePath)
-		addCutoffFlag(command)
+		command.Flags().BoolVar(&isOverwriteConfirmed, "confirm-overwrite", false,
+			"accept a chain file that overwrites edits from another copy of the output directory")
 		command.Flags().BoolVar(&isRemovalConfirmed, "confirm-removal", false,
 			"accept a chain file that no longer lists a store or category that has data")
 		return command

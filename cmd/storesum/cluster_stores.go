@@ -24,6 +24,11 @@ func init() {
 			return o.ReplaceGateway(ctx, ids[0])
 		})
 
+	addClusterCommand("purge-store STORE_ID", "Stop expecting a removed store that never traded, such as a mistyped id",
+		cobra.ExactArgs(1), func(ctx context.Context, o *operator.Operator, ids []string) error {
+			return o.PurgeStore(ctx, ids[0])
+		})
+
 	var from, to string
 	clearGaps := addClusterCommand("clear-gaps STORE_ID", "Declare a store's days as complete as they will get",
 		cobra.ExactArgs(1), func(ctx context.Context, o *operator.Operator, ids []string) error {
@@ -37,7 +42,6 @@ func init() {
 			}
 			return o.ClearGaps(ctx, ids[0], cell.DayRange{First: first, Last: last})
 		})
-	addCutoffFlag(clearGaps)
 	clearGaps.Flags().StringVar(&from, "from", "", "first business date, YYYY-MM-DD")
 	clearGaps.Flags().StringVar(&to, "to", "", "last business date (default: --from)")
 	cobra.CheckErr(clearGaps.MarkFlagRequired("from"))
@@ -47,14 +51,14 @@ func addInviteCommand() {
 	var includeAll bool
 	var validDays int
 	command := addClusterCommand("invite STORE_ID...", "Print a one-time enrolment token for each store",
-		cobra.ArbitraryArgs, func(_ context.Context, o *operator.Operator, ids []string) error {
+		cobra.ArbitraryArgs, func(ctx context.Context, o *operator.Operator, ids []string) error {
 			if includeAll == (len(ids) > 0) {
 				return errors.New("expected either store ids or --all")
 			}
 			if validDays < 1 || validDays > maxTokenDays {
 				return fmt.Errorf("--valid-days is %d; expected 1 to %d", validDays, maxTokenDays)
 			}
-			return o.InviteStores(ids, time.Now().AddDate(0, 0, validDays))
+			return o.InviteStores(ctx, ids, time.Now().AddDate(0, 0, validDays))
 		})
 	command.Flags().BoolVar(&includeAll, "all", false, "invite every unrevoked store in the chain file")
 	command.Flags().IntVar(&validDays, "valid-days", operator.DefaultTokenDays, "days until an unused token expires")
@@ -75,7 +79,7 @@ func addCertificateCommands() {
 	renew := addClusterCommand("renew", "Issue new certificates to the named nodes, or to all that expire soon",
 		cobra.NoArgs, func(ctx context.Context, o *operator.Operator, _ []string) error {
 			if nodes := listNodes(); len(nodes) > 0 {
-				return o.Renew(nodes)
+				return o.Renew(ctx, nodes)
 			}
 			return o.RenewExpiring(ctx, time.Now().AddDate(0, 0, withinDays))
 		})

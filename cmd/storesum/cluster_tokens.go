@@ -30,5 +30,5 @@ func init() {
 			return o.RevokeToken(ctx, names[0])
 		})
 	addClusterCommand("list-tokens", "List the analyst tokens", cobra.NoArgs,
-		func(_ context.Context, o *operator.Operator, _ []string) error { return o.ReportTokens() })
+		func(ctx context.Context, o *operator.Operator, _ []string) error { return o.ReportTokens(ctx) })
 }

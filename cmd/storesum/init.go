@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/storesum/storesum/internal/operator"
 	"github.com/storesum/storesum/internal/pki"
 )
 
@@ -13,15 +12,12 @@ func init() {
 	var chainFilePath, outputDirectory string
 	command := &cobra.Command{
 		Use:   "init --chain FILE --output-dir DIR",
-		Short: "Validate a chain file and write a bundle for each node",
-		Long: "Validate a chain file and write a bundle for each node.\n\n" +
-			"A rerun keeps existing keys, tokens and codes. " +
-			"DIR holds the chain's private keys and numbering: keep it secret and back it up.",
+		Short: "Make a new chain, and write a bundle for each node",
+		Long: "Make a new chain, and write a bundle for each node.\n\n" +
+			"A rerun only repairs the bundles; storesum cluster apply edits a chain. " +
+			"DIR holds the chain's private keys: keep it secret and back it up.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := operator.PrepareInit(command.Context(), chainFilePath, outputDirectory, isCutoffConfirmed); err != nil {
-				return err
-			}
 			catalog, err := pki.Init(chainFilePath, outputDirectory)
 			if err != nil {
 				return err
@@ -32,7 +28,6 @@ func init() {
 		},
 	}
 	addChainFlag(command, &chainFilePath)
-	addCutoffFlag(command)
 	command.Flags().StringVar(&outputDirectory, "output-dir", "", "directory of the chain's catalog, keys and bundles")
 	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
 	rootCommand.AddCommand(command)

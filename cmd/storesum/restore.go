@@ -3,10 +3,12 @@ package main
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/storesum/storesum/internal/operator"
 	"github.com/storesum/storesum/internal/operator/backup"
 	"github.com/storesum/storesum/internal/pki"
 )
@@ -15,36 +17,29 @@ func init() {
 	command := &cobra.Command{
 		Use:   "restore",
 		Short: "Write and check one aggregator's data directory from a backup",
-		Long: "Write and check one aggregator's data directory from a backup. It contacts no node and overwrites nothing.\n" +
-			"Run it for each aggregator, and then start them. The stores send what is newer than the backup.",
-		Example: "  storesum restore --from /mnt/backups --catalog catalog.json --issued issued.json \\\n" +
+		Long: "Write and check one aggregator's data directory from a backup. It overwrites nothing.\n" +
+			"Run storesum cluster recover --backup once, and this for each aggregator, and then start them.\n" +
+			"The stores send what is newer than the backup.",
+		Example: "  storesum restore --from /mnt/backups --catalog catalog.json \\\n" +
 			"    --bundle /etc/storesum/bundle --data-dir /var/lib/storesum",
 		Args: cobra.NoArgs,
 	}
-	source := command.Flags().String("from", "", "a backup, or a directory of backups for the newest one")
-	catalogPath := command.Flags().String("catalog", "", "a fresh copy of catalog.json in the output directory (required)")
-	issuedPath := command.Flags().String("issued", "",
-		"a fresh copy of authority/issued.json in the output directory, which shows the stores that were retired")
-	bundleDirectory := command.Flags().String("bundle", "", "the aggregator's bundle directory")
-	dataDirectory := command.Flags().String("data-dir", "", "the aggregator's new data directory")
-	cobra.CheckErr(errors.Join(
+	var options backup.RestoreOptions
+	flags := command.Flags()
+	source := flags.String("from", "", "a backup, or a directory of backups for the newest one")
+	catalogPath := flags.String("catalog", "",
+		"a copy of the output directory's catalog.json after cluster recover; for that file itself, restore runs it")
+	bundleDirectory := flags.String("bundle", "", "the aggregator's bundle directory")
+	dataDirectory := flags.String("data-dir", "", "the aggregator's new data directory")
+	flags.BoolVar(&options.SkipsRecovery, "skip-recover", false,
+		"do without cluster recover: to test a backup, or if every copy of the root key is lost")
+	flags.String("issued", "", "")
+	cobra.CheckErr(errors.Join(flags.MarkDeprecated("issued", "the catalog lists the certificates"),
 		command.MarkFlagRequired("from"), command.MarkFlagRequired("bundle"), command.MarkFlagRequired("data-dir")))
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *catalogPath == "" {
-			return errors.New("set --catalog to a fresh copy of catalog.json in the output directory: " +
-				"the backup and the bundle may lack a revocation, which a restore from them alone would undo")
-		}
-		catalog, err := backup.ReadCatalog(*catalogPath)
-		if err != nil {
-			return err
-		}
-		options := backup.RestoreOptions{Catalog: catalog, Time: time.Now()}
-		if *issuedPath != "" {
-			options.Issued, err = pki.ReadIssued(*issuedPath)
-			if err != nil {
-				return err
-			}
+			return fmt.Errorf("set --catalog, because the backup and the bundle may lack a revocation: %w", backup.ErrNotRecovered)
 		}
 		nodeBundle, err := pki.Load(*bundleDirectory)
 		if err != nil {
@@ -54,6 +49,14 @@ func init() {
 		if err != nil {
 			return err
 		}
+		if directory := filepath.Dir(*catalogPath); !options.SkipsRecovery && pki.IsOutputDirectory(directory) {
+			if err := recoverForRestore(command, directory, selected); err != nil {
+				return err
+			}
+		}
+		if options.Content, err = backup.ReadCatalog(*catalogPath); err != nil {
+			return err
+		}
 		stores, err := selected.Restore(nodeBundle, options, *dataDirectory)
 		if err != nil {
 			return err
@@ -61,8 +64,17 @@ func init() {
 		fmt.Fprintf(command.OutOrStdout(), "restored and checked the %d stores of %s as of %s, from %s\n",
 			len(stores), nodeBundle.ID, selected.StartTime.Format(time.RFC3339), selected.Path)
 		fmt.Fprintln(command.OutOrStdout(), "each is unavailable until its gateway reconnects or you clear its gaps, "+
-			"unless --issued shows that it was revoked before the backup")
+			"unless it was revoked before the backup")
 		return nil
 	}
 	rootCommand.AddCommand(command)
+}
+
+func recoverForRestore(command *cobra.Command, outputDirectory string, selected *backup.Backup) error {
+	o, err := operator.Open(outputDirectory, command.OutOrStdout())
+	if err != nil {
+		return err
+	}
+	defer o.Close()
+	return o.Recover(command.Context(), operator.RecoverOptions{Backup: selected})
 }

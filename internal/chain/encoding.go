@@ -10,8 +10,6 @@ import (
 const (
 	// CatalogFormat is the newest version of the encoding in docs/formats/catalog.md. Earlier ones lack some fields.
 	CatalogFormat = 6
-	// BaseCatalogFormat is temporary.
-	BaseCatalogFormat = 2
 	// MaxCatalogBytes is the largest encoded catalog.
 	MaxCatalogBytes = 64 << 20
 

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,25 +13,19 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/pki"
 )
 
 // Apply compiles the chain file and sends the result to the aggregators, which pass it on to the gateways.
 // It moves no shard.
 func (o *Operator) Apply(ctx context.Context, chainFilePath string) error {
-	_, next, err := o.compileFile(chainFilePath)
+	err := o.applyFile(ctx, chainFilePath, func(_ *chain.File, next *chain.Catalog) error { return checkAddresses(next) })
 	if err != nil {
 		return err
 	}
-	if err := checkAddresses(next); err != nil {
-		return err
-	}
-	if _, err := o.reviewChanges(ctx, next); err != nil {
-		return err
-	}
-	if err := o.publishCatalog(ctx, next); err != nil {
-		return err
-	}
+	next := o.directory.Catalog
 	for _, aggregator := range next.Aggregators {
 		if aggregator.Leaving {
 			o.printLine("%s is not in the chain file but still holds shards; run storesum cluster remove-aggregator",
@@ -39,20 +34,67 @@ func (o *Operator) Apply(ctx context.Context, chainFilePath string) error {
 			o.printLine("%s holds no shard; run storesum cluster add-aggregator", aggregator.ID)
 		}
 	}
-	return o.directory.WriteBundles(pki.ListNodes(next))
+	return nil
+}
+
+// applyFile commits the compiled chain file, as adjust has changed it, and writes the bundles that it changes.
+func (o *Operator) applyFile(
+	ctx context.Context, chainFilePath string, adjust func(*chain.File, *chain.Catalog) error,
+) error {
+	file, err := chain.ReadFile(chainFilePath)
+	if err != nil {
+		return err
+	}
+	applied, err := o.directory.ReadApplied()
+	if err != nil {
+		return err
+	}
+	err = o.commitEdit(ctx, func(current *record, next *chain.Catalog) ([]pki.Node, error) {
+		compiled, err := compileFile(file, chainFilePath, current)
+		if err != nil {
+			return nil, err
+		}
+		*next = *compiled
+		if err := adjust(file, next); err != nil {
+			return nil, err
+		}
+		return listOutdatedBundles(applied, next), o.reviewChanges(ctx, applied, current, next)
+	})
+	if err != nil {
+		return err
+	}
+	return o.directory.MarkApplied()
+}
+
+// listOutdatedBundles returns the stores whose bundles, last written under applied, lack more than headers of next. If
+// there is none, it returns all, so that a plain apply repairs every bundle.
+func listOutdatedBundles(applied catalogfile.Content, next *chain.Catalog) []pki.Node {
+	if ids := signed.ListChangedStores(applied.Snapshot, next); len(ids) > 0 {
+		return pki.ListStores(ids)
+	}
+	return pki.ListAllStores(next)
 }
 
 // PreviewChanges reports what Apply would change, and changes nothing.
 func (o *Operator) PreviewChanges(ctx context.Context, chainFilePath string) error {
-	_, next, err := o.compileFile(chainFilePath)
+	file, fileErr := chain.ReadFile(chainFilePath)
+	applied, err := o.directory.ReadApplied()
+	if err := cmp.Or(fileErr, err); err != nil {
+		return err
+	}
+	current, err := o.syncCache(ctx, 0)
+	if err != nil {
+		return err
+	}
+	next, err := compileFile(file, chainFilePath, current)
 	if err != nil {
 		return err
 	}
 	if err := checkAddresses(next); err != nil {
 		return err
 	}
-	_, err = o.reviewChanges(ctx, next)
-	if errors.Is(err, errUnconfirmedRemoval) || errors.Is(err, errUnconfirmedCutoff) {
+	err = o.reviewChanges(ctx, applied, current, next)
+	if errors.Is(err, errUnconfirmedRemoval) || errors.Is(err, errUnconfirmedOverwrite) {
 		o.printLine("without --dry-run, the command would refuse: %v", err)
 	} else if err != nil {
 		return err
@@ -61,30 +103,30 @@ func (o *Operator) PreviewChanges(ctx context.Context, chainFilePath string) err
 	return nil
 }
 
-func (o *Operator) compileFile(chainFilePath string) (*chain.File, *chain.Catalog, error) {
-	file, err := chain.ReadFile(chainFilePath)
-	if err != nil {
-		return nil, nil, err
+// compileFile allocates no code while a gateway may hand back a store or category that the chain file lists.
+func compileFile(file *chain.File, path string, current *record) (*chain.Catalog, error) {
+	if len(current.state.Unmerged) > 0 {
+		return nil, fmt.Errorf("nothing was changed: %w", signed.ErrFork)
 	}
-	next, err := chain.Compile(file, o.directory.Catalog)
+	next, err := chain.Compile(file, current.Catalog)
 	if err != nil {
-		return nil, nil, fmt.Errorf("chain file %s: %w", chainFilePath, err)
+		return nil, fmt.Errorf("chain file %s: %w", path, err)
 	}
-	return file, next, nil
+	if ids := listStoreIDs(next, (*chain.Store).HasPlaceholderID); ids != "" && len(next.Stores) > len(current.Catalog.Stores) {
+		return nil, fmt.Errorf("nothing was changed: store %q may be one whose entry was lost (%s); connect that store's "+
+			"gateway, or pass its catalog.json to storesum cluster recover --catalog. If both are lost, run storesum "+
+			"cluster purge-store", next.Stores[len(current.Catalog.Stores)].ID, ids)
+	}
+	return next, nil
 }
 
-// reviewChanges is checkCluster that also reports what next changes, and refuses an unconfirmed removal or cutoff. It
-// compares with the cluster's catalog, because storesum init can have committed the same edit to the output directory.
-func (o *Operator) reviewChanges(ctx context.Context, next *chain.Catalog) (responsiveIDs []string, err error) {
-	installed, responsiveIDs, err := o.fetchInstalledCatalog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := o.checkUnprovenLoss(next); err != nil {
-		return nil, err
-	}
+// reviewChanges reports what next changes, and refuses an unconfirmed removal or overwrite.
+func (o *Operator) reviewChanges(
+	ctx context.Context, applied catalogfile.Content, current *record, next *chain.Catalog,
+) error {
+	installed := current.Catalog
 	if err := o.checkRecordedDays(ctx, installed, next); err != nil {
-		return nil, err
+		return err
 	}
 	changes := listChanges(installed, next)
 	isRevoked := o.directory.ListRevokedNodes()
@@ -100,10 +142,11 @@ func (o *Operator) reviewChanges(ctx context.Context, next *chain.Catalog) (resp
 	for _, kind := range changes.kinds {
 		o.printLine("%s:\n  %s", kind, strings.Join(changes.details[kind], "\n  "))
 	}
-	o.markRemovedHistory(ctx, next, changes)
-	return responsiveIDs, errors.Join(
-		o.checkRemovals(ctx, changes), o.checkReaders(ctx, installed, next), o.checkNewShards(ctx, installed, next),
-	)
+	var overwriteErr error
+	if !o.IsOverwriteConfirmed && (current.Snapshot == nil || current.Snapshot != applied.Snapshot) {
+		overwriteErr = checkOverwrites(applied.Catalog, installed, next)
+	}
+	return errors.Join(overwriteErr, o.checkRemovals(ctx, changes), o.checkNewShards(ctx, installed, next))
 }
 
 var errUnconfirmedRemoval = errors.New("restore each id in the chain file, or pass --confirm-removal")

@@ -21,18 +21,17 @@ const DefaultTokenDays = 7
 // Revoke makes the aggregators refuse every certificate and enrolment token issued so far to nodes, and each renewal
 // of them. Renew or InviteStores readmits a node.
 func (o *Operator) Revoke(ctx context.Context, nodes []pki.Node) error {
-	next := o.directory.Catalog.Clone()
-	for _, node := range nodes {
-		if len(o.directory.ListSerials(node)) == 0 {
-			return fmt.Errorf("the chain has no %s", node)
+	err := o.editCatalog(ctx, func(next *chain.Catalog) error {
+		storeCodes := chain.NewIndex(next).Stores
+		for _, node := range nodes {
+			if _, isStore := storeCodes[node.ID]; len(o.directory.ListSerials(node)) == 0 && (node.IsAggregator || !isStore) {
+				return fmt.Errorf("the chain has no %s", node)
+			}
+			revokeSerials(next, o.directory.ListSerials(node)...)
 		}
-		revokeSerials(next, o.directory.ListSerials(node)...)
-	}
-	if _, err := o.checkCluster(ctx); err != nil {
-		return err
-	}
-	o.revokeReportedSerials(ctx, next, nodes)
-	if err := o.publishCatalog(ctx, next); err != nil {
+		return o.revokeReportedSerials(ctx, next, nodes)
+	})
+	if err != nil {
 		return err
 	}
 	for _, node := range nodes {
@@ -41,22 +40,40 @@ func (o *Operator) Revoke(ctx context.Context, nodes []pki.Node) error {
 	return nil
 }
 
-// revokeReportedSerials covers a store's certificate that an output directory from a backup does not know, and that
-// would otherwise renew itself for ever.
-func (o *Operator) revokeReportedSerials(ctx context.Context, next *chain.Catalog, nodes []pki.Node) {
-	list, _ := o.listStores(ctx) // It fails on aggregators of the first release, which renew nothing.
+// revokeReportedSerials covers a store's certificate whose record a central loss has taken, and that would otherwise
+// renew itself for ever.
+func (o *Operator) revokeReportedSerials(ctx context.Context, next *chain.Catalog, nodes []pki.Node) error {
+	list, _ := o.listStores(ctx) // The recorded certificates are revoked in any case.
+	isReported := map[pki.Node]bool{}
 	for _, store := range list.Stores {
 		// A known serial is this store's, and revoked already, or another node's that a stolen issuer has named.
-		serial := store.Certificate.Serial
-		if serial != "" && slices.Contains(nodes, pki.Node{ID: store.Store}) && !o.directory.HasIssued(serial) {
+		node, serial := pki.Node{ID: store.Store}, store.Certificate.Serial
+		if serial != "" && slices.Contains(nodes, node) && !o.directory.HasIssued(serial) {
+			isReported[node] = true
 			revokeSerials(next, serial)
 		}
 	}
+	for _, node := range nodes {
+		if !isReported[node] && len(o.directory.ListSerials(node)) == 0 {
+			return fmt.Errorf("the record of the certificates of %s was lost; revoke it once its gateway has connected", node)
+		}
+	}
+	return nil
 }
 
-// Renew writes a new certificate and key to the bundle of each of nodes. It contacts no node, so it also works for
+// publishCertificates lists the certificates that this output directory has issued in the cluster's catalog. Issuing
+// must work while no aggregator does, so a failure is only a warning.
+func (o *Operator) publishCertificates(ctx context.Context) {
+	if err := o.editCatalog(ctx, func(*chain.Catalog) error { return nil }); err != nil {
+		fmt.Fprintf(o.Warnings, "warning: only this copy of the output directory can revoke the new certificates, "+
+			"until it runs storesum cluster apply: %v\n", err)
+	}
+}
+
+// Renew writes a new certificate and key to the bundle of each of nodes. It needs no node, so it also works for
 // one whose certificate has expired. Earlier certificates stay valid until they expire.
-func (o *Operator) Renew(nodes []pki.Node) error {
+func (o *Operator) Renew(ctx context.Context, nodes []pki.Node) error {
+	o.refreshCache(ctx)
 	var paths []string
 	for _, node := range nodes {
 		paths = append(paths, filepath.Join(o.directory.GetBundlePath(node), pki.CertificateFile))
@@ -67,6 +84,7 @@ func (o *Operator) Renew(nodes []pki.Node) error {
 	if err := o.directory.ReissueBundles(nodes, time.Now()); err != nil {
 		return err
 	}
+	o.publishCertificates(ctx)
 	o.printLine("%s", strings.Join(paths, "\n"))
 	o.printLine("renewed %d certificates; copy each file above into its node's bundle (no restart is needed)", len(nodes))
 	return nil
@@ -77,6 +95,7 @@ func (o *Operator) Renew(nodes []pki.Node) error {
 // renewed without a message. For an aggregator both count, because the last renewal may never have been copied
 // to it.
 func (o *Operator) RenewExpiring(ctx context.Context, deadline time.Time) error {
+	o.refreshCache(ctx)
 	list, err := o.listStores(ctx)
 	if err != nil {
 		o.printLine("cannot tell which stores have renewed by themselves: %v", err)
@@ -107,10 +126,13 @@ func (o *Operator) RenewExpiring(ctx context.Context, deadline time.Time) error 
 		return err
 	}
 	if len(nodes) == 0 {
+		if len(spareNodes) > 0 {
+			o.publishCertificates(ctx)
+		}
 		o.printLine("no certificate expires before %s", deadline.Format(time.DateOnly))
 		return nil
 	}
-	return o.Renew(nodes)
+	return o.Renew(ctx, nodes)
 }
 
 // listExpiringAggregators returns those that respond, and whose certificate in use expires before deadline.
@@ -132,12 +154,13 @@ func (o *Operator) listExpiringAggregators(ctx context.Context, deadline time.Ti
 }
 
 // InviteStores reports a line with the id and a new enrolment token for each of storeIDs or, if that is empty, for each
-// unrevoked store in the chain file. It contacts no node.
-func (o *Operator) InviteStores(storeIDs []string, expiry time.Time) error {
+// unrevoked store in the chain file. It needs no node.
+func (o *Operator) InviteStores(ctx context.Context, storeIDs []string, expiry time.Time) error {
+	o.refreshCache(ctx)
 	if len(storeIDs) == 0 {
 		isRevoked := o.directory.ListRevokedNodes()
 		for _, store := range o.directory.Catalog.Stores {
-			if !store.Removed && !isRevoked[pki.Node{ID: store.ID}] {
+			if !store.Removed && !store.IsMissing && !isRevoked[pki.Node{ID: store.ID}] {
 				storeIDs = append(storeIDs, store.ID)
 			}
 		}
@@ -146,6 +169,7 @@ func (o *Operator) InviteStores(storeIDs []string, expiry time.Time) error {
 	if err != nil {
 		return err
 	}
+	o.publishCertificates(ctx)
 	for index, id := range storeIDs {
 		o.printLine("%s\t%s", id, tokens[index])
 	}

@@ -16,8 +16,8 @@ import (
 const (
 	storeAdded            = "New stores. Each gets a bundle, and is behind from its opened date until its gateway connects"
 	storeAddedWithoutDate = "New stores without an opened date. EVERY PAST TOTAL BECOMES PARTIAL until you set one"
-	storeRemoved          = "Removed stores. They close today and their history stays. One that has never synced " +
-		"leaves no trace, unless you pass --confirm-removal and add no store"
+	storeRemoved          = "Removed stores. They close today, and answers still expect their earlier days. For a " +
+		"mistyped id, also run storesum cluster purge-store"
 	storeRestored      = "Stores that are listed again. They continue their history"
 	storeRegrouped     = "Regrouped stores. Their whole history is reported under the new values"
 	tradingDaysChanged = "Trading days. No amount changes, but past days can become partial or complete, and " +
@@ -37,7 +37,7 @@ const (
 	currencyChanged  = "Currency. The dashboard and readable exports rescale all history; stored amounts stay"
 	labelChanged     = "Names, regions and departments. Only labels change"
 	issuerChanged    = "New issuers. Copy each issuer.pem into its aggregator's bundle (no restart is needed)"
-	formatChanged    = "Catalog format. A node of an earlier release stops syncing until it is upgraded"
+	formatChanged    = "Catalog format. No aggregator can return to an earlier release"
 )
 
 // maxListedMembers bounds the ids on one line, such as that of a chain-wide closure.

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -17,7 +16,6 @@ import (
 
 const (
 	requestTimeout = 10 * time.Second
-	catalogPath    = "/v1/admin/catalog"
 	queryPath      = "/v1/query"
 	barrierPath    = "/v1/admin/barrier"
 	statusPath     = "/v1/status"
@@ -25,77 +23,50 @@ const (
 	clearGapsPath  = "/v1/admin/gaps/clear"
 )
 
-// errCatalogConflict is permanent, unlike the other failures of a request.
-var errCatalogConflict = errors.New("the aggregator does not accept the output directory's catalog " +
-	"(is the directory a stale copy? see docs/operations.md)")
-
 // cluster calls the aggregators' HTTP endpoints.
 type cluster struct{ directory *pki.Directory }
 
 func (c *cluster) callEndpoint(
 	ctx context.Context, aggregator chain.Aggregator, method, path string, request, response any,
 ) error {
+	return c.callWithHeader(ctx, aggregator, method, path, nil, request, response)
+}
+
+func (c *cluster) callWithHeader(
+	ctx context.Context, aggregator chain.Aggregator, method, path string, header http.Header, request, response any,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	endpoint := client.NewAggregator(aggregator.HTTPAddress, c.directory.OperatorToken,
 		client.WithTLS(c.directory.BuildClientTLS()))
 	defer endpoint.Close()
-	return endpoint.Call(ctx, method, path, request, response)
+	return endpoint.CallWithHeader(ctx, method, path, header, request, response)
 }
 
-// callNode is callEndpoint for a request whose success counts as that of aggregator itself. Another aggregator can have
-// its address, and a loopback connection has no certificate to tell them apart.
+// callNode is callEndpoint for a request whose success counts as that of aggregator itself.
 func (c *cluster) callNode(
 	ctx context.Context, aggregator chain.Aggregator, method, path string, request, response any,
 ) error {
-	var status struct{ Node string }
-	if err := c.callEndpoint(ctx, aggregator, http.MethodGet, statusPath, nil, &status); err != nil {
+	if _, err := c.fetchStatus(ctx, aggregator); err != nil {
 		return err
-	}
-	if status.Node != aggregator.ID {
-		return fmt.Errorf("aggregator %s answers at %s", status.Node, aggregator.HTTPAddress)
 	}
 	return c.callEndpoint(ctx, aggregator, method, path, request, response)
 }
 
-func (c *cluster) getCatalog(ctx context.Context, aggregator chain.Aggregator) (*chain.Catalog, error) {
-	var encoded json.RawMessage
-	if err := c.callNode(ctx, aggregator, http.MethodGet, catalogPath, nil, &encoded); err != nil {
-		return nil, err
-	}
-	return chain.DecodeCatalog(encoded)
-}
-
-func (c *cluster) putCatalog(ctx context.Context, aggregator chain.Aggregator, catalog *chain.Catalog) error {
-	encoded, err := chain.EncodeCatalog(catalog)
-	if err != nil {
-		return err
-	}
-	err = c.callNode(ctx, aggregator, http.MethodPut, catalogPath, encoded, nil)
-	if isConflict(err) {
-		return fmt.Errorf("%w: %w", errCatalogConflict, err)
-	}
-	return err
-}
-
-// passBarrier succeeds if the aggregator has caught up with a quorum under the placement of catalog. It sends catalog
-// to an aggregator that has another placement.
+// passBarrier succeeds if the aggregator has caught up with a quorum under the placement of catalog.
 func (c *cluster) passBarrier(ctx context.Context, aggregator chain.Aggregator, catalog *chain.Catalog) error {
 	request := map[string]uint64{"placement_number": catalog.Placement.Number}
-	err := c.callNode(ctx, aggregator, http.MethodPost, barrierPath, request, nil)
-	if isConflict(err) {
-		return errors.Join(err, c.putCatalog(ctx, aggregator, catalog))
-	}
-	return err
+	return c.callNode(ctx, aggregator, http.MethodPost, barrierPath, request, nil)
 }
 
-func isConflict(err error) bool {
+func isConflict(err error) bool { return hasStatus(err, http.StatusConflict) }
+
+func hasStatus(err error, status int) bool {
 	refusal, isRefusal := errors.AsType[*client.Error](err)
-	return isRefusal && refusal.Status == http.StatusConflict
+	return isRefusal && refusal.Status == status
 }
 
-// callAll runs call concurrently for each aggregator that is not lost. err is set if any call reports
-// errCatalogConflict, or if none succeeds.
+// callAll runs call concurrently for each aggregator that is not lost. err is set if none succeeds.
 func callAll(
 	ctx context.Context, aggregators []chain.Aggregator, call func(chain.Aggregator) error,
 ) (succeededIDs []string, failures []error, err error) {
@@ -111,11 +82,7 @@ func callAll(
 			succeededIDs = append(succeededIDs, aggregators[index].ID)
 			continue
 		}
-		failure := fmt.Errorf("%s: %w", aggregators[index].ID, result)
-		if errors.Is(failure, errCatalogConflict) {
-			return nil, nil, failure
-		}
-		failures = append(failures, failure)
+		failures = append(failures, fmt.Errorf("%s: %w", aggregators[index].ID, result))
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, nil, err

@@ -30,6 +30,7 @@ func (o *Operator) ReplaceGateway(ctx context.Context, storeID string) error {
 	}
 	bundlePath := o.directory.GetBundlePath(nodes[0])
 	tokens, err := o.directory.CreateEnrolmentTokens([]string{storeID}, time.Now().AddDate(0, 0, DefaultTokenDays))
+	o.publishCertificates(ctx)
 	switch {
 	case errors.Is(err, pki.ErrAuthorityOutdated):
 		o.printLine("copy %s to the new machine", bundlePath)
@@ -51,17 +52,10 @@ func (o *Operator) markUnsyncedLoss(ctx context.Context, storeID string) error {
 	if health.Version > 0 || o.directory.Catalog.GetStore(code).HasUnsyncedLoss {
 		return nil
 	}
-	installed, _, err := o.fetchInstalledCatalog(ctx)
-	if err != nil {
-		return err
-	}
-	next := o.directory.Catalog.Clone()
-	next.MarkUnsyncedLoss(code)
-	if o.directory.Catalog.Format < chain.BaseCatalogFormat || o.checkReaders(ctx, installed, next) != nil {
-		o.printLine("the chain is not fully upgraded, so no gap will list the sales that %s has lost today", storeID)
+	return o.editCatalog(ctx, func(next *chain.Catalog) error {
+		next.MarkUnsyncedLoss(code)
 		return nil
-	}
-	return o.publishCatalog(ctx, next)
+	})
 }
 
 func (o *Operator) reportReplayDays(ctx context.Context, storeID string) {
@@ -93,8 +87,7 @@ func (o *Operator) findFirstReplayDay(
 		Filter: client.Filter{Store: []string{storeID}},
 	}
 	var result struct {
-		Rows     []struct{ Day *cell.Day }
-		Coverage struct{ Withholding []string }
+		Rows []struct{ Day *cell.Day }
 	}
 	health, err := o.getStoreHealth(ctx, storeID)
 	if err := errors.Join(err, o.callAny(ctx, http.MethodPost, queryPath, query, &result)); err != nil {
@@ -106,9 +99,6 @@ func (o *Operator) findFirstReplayDay(
 		}
 	}
 	if health.WithheldSince == "" {
-		if len(result.Coverage.Withholding) > 0 {
-			return 0, false, errors.New("the aggregators are of an earlier release")
-		}
 		return first, isFound, nil
 	}
 	withheld, err := cell.ParseDay(health.WithheldSince)

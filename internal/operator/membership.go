@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -58,29 +59,24 @@ func (o *Operator) changeMembership(
 	ctx context.Context, chainFilePath string, change MembershipChange,
 	planTargets func(*chain.Catalog) ([][]string, error),
 ) error {
-	file, next, err := o.compileFile(chainFilePath)
+	var responsiveIDs []string
+	var targets [][]string
+	err := o.applyFile(ctx, chainFilePath, func(file *chain.File, next *chain.Catalog) (err error) {
+		if err := o.checkMembershipChange(file, next, change); err != nil {
+			return err
+		}
+		responsiveIDs, _, err = callAll(ctx, o.directory.Catalog.Aggregators, func(aggregator chain.Aggregator) error {
+			_, err := o.cluster.fetchStatus(ctx, aggregator)
+			return err
+		})
+		cancelAbandonedMoves(next)
+		if err := cmp.Or(err, markLost(next, change, responsiveIDs), checkAddresses(next)); err != nil {
+			return err
+		}
+		targets, err = planTargets(next)
+		return err
+	})
 	if err != nil {
-		return err
-	}
-	if err := o.checkMembershipChange(file, next, change); err != nil {
-		return err
-	}
-	responsiveIDs, err := o.reviewChanges(ctx, next)
-	if err != nil {
-		return err
-	}
-	cancelAbandonedMoves(next)
-	if err := markLost(next, change, responsiveIDs); err != nil {
-		return err
-	}
-	if err := checkAddresses(next); err != nil {
-		return err
-	}
-	targets, err := planTargets(next)
-	if err != nil {
-		return err
-	}
-	if err := o.publishCatalog(ctx, next); err != nil {
 		return err
 	}
 	for _, id := range change.AddedIDs {
@@ -170,18 +166,20 @@ func checkAddresses(next *chain.Catalog) error {
 
 // dropDrainedAggregators ends a membership change, and updates the store bundles to the final placement.
 func (o *Operator) dropDrainedAggregators(ctx context.Context) error {
-	previous, next := o.directory.Catalog, o.directory.Catalog.Clone()
-	next.DropDrainedAggregators()
-	if !next.Equal(previous) {
-		if err := o.publishCatalog(ctx, next); err != nil {
-			return err
-		}
+	previous := o.directory.Catalog
+	err := o.commitEdit(ctx, func(_ *record, next *chain.Catalog) ([]pki.Node, error) {
+		next.DropDrainedAggregators()
+		return pki.ListAllStores(next), nil
+	})
+	if err != nil {
+		return err
 	}
+	next := o.directory.Catalog
 	for _, aggregator := range previous.Aggregators {
 		if next.GetAggregator(aggregator.ID) == nil {
 			o.printLine("%s is removed and its certificate is revoked; it can be shut down", aggregator.ID)
 		}
 	}
 	o.printLine("placement %d is complete", next.Placement.Number)
-	return o.directory.WriteBundles(pki.ListNodes(next))
+	return nil
 }

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -27,7 +26,7 @@ func (o *Operator) moveShards(ctx context.Context, targets [][]string) error {
 				lostIDs = append(lostIDs, aggregator.ID)
 			}
 		}
-		for code, shard := range next.Placement.Shards {
+		for code, shard := range next.Placement.Shards[:len(targets)] { // Another command may have added shards.
 			step := placement.GetNextStep(shard.Replicas, targets[code], lostIDs)
 			if !slices.Equal(step, slices.Sorted(slices.Values(shard.Replicas))) {
 				next.Placement.Shards[code].Next = step
@@ -39,8 +38,10 @@ func (o *Operator) moveShards(ctx context.Context, targets [][]string) error {
 		}
 		// A joint quorum that includes a stopped node would tolerate one failure less.
 		err := o.waitForAll(ctx, slices.Clone(members), "respond", func(aggregator chain.Aggregator) error {
-			if err := o.cluster.putCatalog(ctx, aggregator, o.directory.Catalog); err != nil {
+			if status, err := o.cluster.fetchStatus(ctx, aggregator); err != nil {
 				return err
+			} else if status.ChainRevision < next.Revision {
+				return fmt.Errorf("its peers have not sent it revision %d", next.Revision)
 			}
 			return o.checkPeers(ctx, aggregator, members)
 		})
@@ -48,11 +49,21 @@ func (o *Operator) moveShards(ctx context.Context, targets [][]string) error {
 			return err
 		}
 		o.printLine("moving one replica of each of %d shards", shardCount)
-		next.Placement.Number++
-		if err := o.publishCatalog(ctx, next); err != nil {
+		if err := o.commitPlacement(ctx, next.Placement); err != nil {
 			return err
 		}
 	}
+}
+
+// commitPlacement commits an edited placement under the next number, unless another command has changed it meanwhile.
+func (o *Operator) commitPlacement(ctx context.Context, edited chain.Placement) error {
+	return o.editCatalog(ctx, func(next *chain.Catalog) error {
+		if next.Placement.Number != edited.Number {
+			return fmt.Errorf("another command has changed placement %d to %d", edited.Number, next.Placement.Number)
+		}
+		next.Placement = chain.Placement{Number: edited.Number + 1, Shards: edited.Shards}
+		return nil
+	})
 }
 
 // finishStep completes the moves in progress, if any, or cancels them where they have stalled.
@@ -81,8 +92,7 @@ func (o *Operator) finishStep(ctx context.Context) error {
 	for code, shard := range next.Placement.Shards {
 		next.Placement.Shards[code] = chain.Shard{Replicas: shard.GetFinalReplicas()}
 	}
-	next.Placement.Number++
-	return o.publishCatalog(ctx, next)
+	return o.commitPlacement(ctx, next.Placement)
 }
 
 // cancelStalledMoves returns shards to their replicas, whose majority then serves them, and finishes the other moves.
@@ -93,8 +103,7 @@ func (o *Operator) cancelStalledMoves(ctx context.Context, shards []chain.ShardC
 	for _, code := range shards {
 		next.Placement.Shards[code].Next = nil
 	}
-	next.Placement.Number++
-	if err := o.publishCatalog(ctx, next); err != nil {
+	if err := o.commitPlacement(ctx, next.Placement); err != nil {
 		return err
 	}
 	// A node presumes its peers responsive for a moment after each revision, which would restart the moves at once.
@@ -139,10 +148,7 @@ func (o *Operator) waitForAll(
 ) error {
 	var reportedAt time.Time
 	for {
-		succeededIDs, failures, err := callAll(ctx, pending, check)
-		if errors.Is(err, errCatalogConflict) {
-			return err
-		}
+		succeededIDs, failures, _ := callAll(ctx, pending, check) // Each failure is retried.
 		pending = slices.DeleteFunc(pending, func(aggregator chain.Aggregator) bool {
 			return slices.Contains(succeededIDs, aggregator.ID)
 		})

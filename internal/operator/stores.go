@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -22,6 +21,9 @@ func (o *Operator) listStores(ctx context.Context) (list client.StoreList, err e
 // other store the catalog records the decision, which also covers the days that it withholds or has not released,
 // and accepts what a restore from a backup has lost.
 func (o *Operator) ClearGaps(ctx context.Context, storeID string, days cell.DayRange) error {
+	if _, err := o.syncCache(ctx, 0); err != nil {
+		return err
+	}
 	code, isKnown := chain.NewIndex(o.directory.Catalog).Stores[storeID]
 	if !isKnown {
 		return fmt.Errorf("the chain has no store %q", storeID)
@@ -80,24 +82,49 @@ func (o *Operator) publishClearing(
 			"in the chain file instead; if they lost their disks, restore a backup or replace its gateway", store.ID)
 	case clearing.Last >= today:
 		return fmt.Errorf("store %q is not connected, and its business day %s has not ended", store.ID, clearing.Last)
-	case o.directory.Catalog.Format < chain.BaseCatalogFormat:
-		return errors.New("the catalog is of the first release; run storesum cluster apply first")
 	}
-	installed, _, err := o.fetchInstalledCatalog(ctx)
-	if err != nil {
-		return err
+	return o.editCatalog(ctx, func(next *chain.Catalog) error {
+		if health.RestoredEpoch > 0 {
+			next.AcceptRestore(code, health.RestoredEpoch)
+		}
+		if clearing.Version > 0 || store.Removed {
+			next.AddClearing(code, clearing)
+		}
+		return nil
+	})
+}
+
+// PurgeStore makes answers stop expecting a store that has never traded: a mistyped id that the chain file no longer
+// lists, or a placeholder whose gateway will not return. Its code is never allocated again.
+func (o *Operator) PurgeStore(ctx context.Context, storeID string) error {
+	err := o.editCatalog(ctx, func(next *chain.Catalog) error {
+		code, isKnown := chain.NewIndex(next).Stores[storeID]
+		if !isKnown {
+			return fmt.Errorf("the chain has no store %q", storeID)
+		}
+		store := &next.Stores[code]
+		if store.HasPlaceholderID() {
+			store.IsMissing, store.Removed, store.Closed = false, true, new(cell.Day)
+			return nil
+		} else if !store.Removed {
+			return fmt.Errorf("the chain file still lists store %q; delete its entry, and apply the file first", storeID)
+		}
+		health, err := o.getStoreHealth(ctx, storeID)
+		switch {
+		case err != nil:
+			return err
+		case health.Version > 0:
+			return fmt.Errorf("store %q has synced, so its history stays", storeID)
+		case slices.Contains(health.Problems, client.ProblemUnavailable):
+			return fmt.Errorf("no replica of store %q responds", storeID)
+		}
+		store.HasHistory, store.AcceptedEpoch = false, max(store.AcceptedEpoch, health.RestoredEpoch)
+		return nil
+	})
+	if err == nil {
+		o.printLine("no answer expects %s any more", storeID)
 	}
-	next := o.directory.Catalog.Clone()
-	if health.RestoredEpoch > 0 {
-		next.AcceptRestore(code, health.RestoredEpoch)
-	}
-	if clearing.Version > 0 || store.Removed {
-		next.AddClearing(code, clearing)
-	}
-	if err := o.checkReaders(ctx, installed, next); err != nil {
-		return err
-	}
-	return o.publishCatalog(ctx, next)
+	return err
 }
 
 func (o *Operator) reportRemainingDays(code chain.StoreCode, health client.StoreHealth, cleared cell.DayRange) {

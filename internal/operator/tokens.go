@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,32 +17,41 @@ import (
 
 // AddToken publishes a new analyst token and returns it. Only its digest is stored.
 func (o *Operator) AddToken(ctx context.Context, name string, regions []string) (token string, err error) {
-	next, err := o.cloneTokenCatalog(ctx)
-	if err != nil {
-		return "", err
-	}
-	if next.FindToken(name) != nil {
-		return "", fmt.Errorf("token %q exists; to replace it, revoke it first", name)
-	}
-	token = appendToken(next, name, regions)
-	return token, o.publishCatalog(ctx, next)
+	token = rand.Text()
+	return token, o.editCatalog(ctx, func(next *chain.Catalog) error {
+		if next.FindToken(name) != nil {
+			return fmt.Errorf("token %q exists; to replace it, revoke it first", name)
+		}
+		appendToken(next, name, token, regions)
+		return nil
+	})
 }
 
-func appendToken(next *chain.Catalog, name string, regions []string) (token string) {
-	token = rand.Text()
+func appendToken(next *chain.Catalog, name, token string, regions []string) {
 	next.AnalystTokens = append(next.AnalystTokens, chain.AnalystToken{
 		Name: name, Digest: chain.HashToken(token), Regions: regions, Created: cell.GetDay(time.Now().UTC()),
 	})
-	return token
 }
 
 // RevokeToken revokes the token with name. If that is the output directory's, it gives the directory a new one, which
-// keeps the client commands working. It publishes an earlier revocation again.
+// keeps the client commands working.
 func (o *Operator) RevokeToken(ctx context.Context, name string) error {
-	next, err := o.cloneTokenCatalog(ctx)
-	if err != nil {
+	replacement := rand.Text()
+	if err := o.editCatalog(ctx, func(next *chain.Catalog) error { return o.revokeToken(next, name, replacement) }); err != nil {
 		return err
 	}
+	token := o.directory.Catalog.FindToken(chain.DirectoryTokenName)
+	if token == nil || token.Digest != chain.HashToken(replacement) {
+		return nil
+	}
+	if err := o.directory.SaveAnalystToken(replacement); err != nil {
+		return err
+	}
+	o.printLine("%s in the output directory now has the new token %q", pki.AnalystTokenFile, chain.DirectoryTokenName)
+	return o.directory.WriteBundles(pki.ListAggregators(o.directory.Catalog))
+}
+
+func (o *Operator) revokeToken(next *chain.Catalog, name, replacement string) error {
 	hasName := func(token chain.AnalystToken) bool { return token.Name == name }
 	if name == chain.SharedTokenName {
 		next.SharedTokenRevoked = true
@@ -55,36 +63,20 @@ func (o *Operator) RevokeToken(ctx context.Context, name string) error {
 	isDirectoryToken := func(token chain.AnalystToken) bool {
 		return !token.Revoked && token.Digest == chain.HashToken(o.directory.AnalystToken)
 	}
-	if next.SharedTokenRevoked && !slices.ContainsFunc(next.AnalystTokens, isDirectoryToken) {
-		if err := o.replaceDirectoryToken(next); err != nil {
-			return err
+	// Another copy of the directory may hold the active token, which the revocation of a third one must leave alone.
+	if next.SharedTokenRevoked && !slices.ContainsFunc(next.AnalystTokens, isDirectoryToken) &&
+		(name == chain.SharedTokenName || next.FindToken(chain.DirectoryTokenName) == nil) {
+		if token := next.FindToken(chain.DirectoryTokenName); token != nil {
+			token.Revoked = true
 		}
+		appendToken(next, chain.DirectoryTokenName, replacement, nil)
 	}
-	return o.publishCatalog(ctx, next)
-}
-
-func (o *Operator) replaceDirectoryToken(next *chain.Catalog) error {
-	if token := next.FindToken(chain.DirectoryTokenName); token != nil {
-		token.Revoked = true
-	}
-	if err := o.directory.SaveAnalystToken(appendToken(next, chain.DirectoryTokenName, nil)); err != nil {
-		return err
-	}
-	o.printLine("%s in the output directory now has the new token %q", pki.AnalystTokenFile, chain.DirectoryTokenName)
 	return nil
 }
 
-// cloneTokenCatalog returns a clone of the committed catalog, if the cluster can take a change to its tokens.
-func (o *Operator) cloneTokenCatalog(ctx context.Context) (*chain.Catalog, error) {
-	if o.directory.Catalog.Format < chain.BaseCatalogFormat {
-		return nil, errors.New("named tokens need catalog format 2: upgrade every node, then run storesum cluster apply")
-	}
-	_, err := o.checkCluster(ctx)
-	return o.directory.Catalog.Clone(), err
-}
-
-// ReportTokens lists the analyst tokens of the committed catalog.
-func (o *Operator) ReportTokens() error {
+// ReportTokens lists the analyst tokens of the cluster's catalog or, if no aggregator responds, of the cached one.
+func (o *Operator) ReportTokens(ctx context.Context) error {
+	o.refreshCache(ctx)
 	catalog := o.directory.Catalog
 	states := map[bool]string{false: "active", true: "revoked"}
 	table := tabwriter.NewWriter(o.output, 0, 0, 2, ' ', 0)

@@ -227,12 +227,21 @@ func (d *Directory) ListIssuedAggregators() (nodes []Node) {
 	return nodes
 }
 
-// ListNodes returns the aggregators and then the stores of catalog, except those whose entry is missing.
+// ListNodes returns ListAggregators and then ListAllStores.
 func ListNodes(catalog *chain.Catalog) []Node {
-	var nodes []Node
+	return append(ListAggregators(catalog), ListAllStores(catalog)...)
+}
+
+// ListAggregators returns the aggregators of catalog.
+func ListAggregators(catalog *chain.Catalog) (nodes []Node) {
 	for _, aggregator := range catalog.Aggregators {
 		nodes = append(nodes, Node{IsAggregator: true, ID: aggregator.ID})
 	}
+	return nodes
+}
+
+// ListAllStores returns the stores of catalog, except those whose entry is missing.
+func ListAllStores(catalog *chain.Catalog) (nodes []Node) {
 	for _, store := range catalog.Stores {
 		if !store.IsMissing {
 			nodes = append(nodes, Node{ID: store.ID})

@@ -84,9 +84,6 @@ func TestEmptyReplicaAcceptsDayThatAnEarlierRetentionExpired(t *testing.T) {
 		requireNoError(t, err)
 		catalog = next
 	}
-	if format := catalog.ForStore(0).Format; format != chain.BaseCatalogFormat {
-		t.Errorf("the gateway's catalog has format %d, expected %d", format, chain.BaseCatalogFormat)
-	}
 	empty.db.SetCatalog(catalog)
 	empty.requireAdoptedState(push, true)
 }

@@ -2,9 +2,11 @@
 package catalogapi
 
 import (
+	"crypto/ecdsa"
 	"encoding/json"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/chain/signed"
 )
 
@@ -48,4 +50,28 @@ type CommitResult struct {
 	Tag          string   `json:"tag"`
 	Revision     uint64   `json:"revision"`
 	InstalledIDs []string `json:"installed"`
+}
+
+// BuildContent returns the record's catalog, with its revision and placement. cached is nil, or the caller's snapshot,
+// which the result shares if nothing has changed. A nil key skips the signatures.
+func (s *State) BuildContent(cached *signed.Snapshot, key *ecdsa.PublicKey) (content catalogfile.Content, err error) {
+	if s.Unsigned != nil {
+		content.Catalog, err = chain.DecodeCatalog(s.Unsigned)
+		return content, err
+	}
+	base := cached
+	if s.IsWhole {
+		base = nil
+	}
+	if content.Snapshot, err = base.Apply(s.Update, key); err != nil {
+		return content, err
+	}
+	if cached != nil && cached.Digest() == content.Snapshot.Digest() {
+		content.Snapshot = cached
+	}
+	if content.Catalog, err = content.Snapshot.BuildCatalog(); err != nil {
+		return content, err
+	}
+	content.Catalog.Revision, content.Catalog.Placement = s.Revision, s.Placement
+	return content, content.Catalog.Validate()
 }

@@ -92,6 +92,19 @@ func NewContent(snapshot *signed.Snapshot) (Content, error) {
 	return Content{catalog, snapshot}, nil
 }
 
+// CheckSuccessor returns an error unless next is c or descends from it, and keeps its codes. Of two signed catalogs it
+// compares the headers, because a central loss can lower the numbers that only the aggregators had raised.
+func (c Content) CheckSuccessor(next Content) error {
+	required := *c.Catalog
+	if c.Snapshot != nil {
+		if !next.Snapshot.Contains(c.Snapshot.HeadHash()) && required.ChainID == next.Catalog.ChainID {
+			return fmt.Errorf("catalog revision %d does not descend from revision %d", next.Catalog.Revision, required.Revision)
+		}
+		required.Revision, required.Placement, required.Regions, required.AnalystTokens = 0, chain.Placement{}, nil, nil
+	}
+	return required.CheckSuccessor(next.Catalog)
+}
+
 // ForStore returns the content of the bundle of the store with code.
 func (c Content) ForStore(code chain.StoreCode) Content {
 	scoped := Content{Catalog: c.Catalog.ForStore(code)}

@@ -16,6 +16,8 @@ type Merge struct {
 	Catalog *chain.Catalog
 	// Conflicts describes each code to which a fork has given another meaning than the base.
 	Conflicts []string
+	// IsCentralMissing means that no holder had the central sections of some merged head.
+	IsCentralMissing bool
 
 	// branches ascend by their last change of the shared sections. None contains another.
 	branches []*Snapshot
@@ -48,6 +50,7 @@ func MergeSnapshots(base *Snapshot, others ...*Snapshot) (*Merge, error) {
 	catalog.AnalystTokens, catalog.StoreGroups = baseCatalog.AnalystTokens, baseCatalog.StoreGroups
 	for _, branch := range branches {
 		m.mergeSections(branch.buildSections())
+		m.IsCentralMissing = m.IsCentralMissing || !branch.HasCentral()
 	}
 	catalog.ClosureRules = slices.Clone(catalog.ClosureRules)
 	for index, rule := range catalog.ClosureRules {
@@ -220,8 +223,6 @@ func isSameStore(held, candidate *chain.Store) bool {
 
 // isAllocatedTwice reports whether base has code, and fork has added it in an edit that base lacks.
 func isAllocatedTwice(base, fork *Snapshot, code chain.StoreCode) bool {
-	first := fork.history.headers[slices.IndexFunc(fork.history.headers, func(header *decodedHeader) bool {
-		return int(code) < header.StoreCount
-	})]
-	return int(code) < base.Head().StoreCount && len(first.Parents) > 0 && !base.Contains(first.hash)
+	index := slices.IndexFunc(fork.history.headers, func(header *decodedHeader) bool { return int(code) < header.StoreCount })
+	return int(code) < base.Head().StoreCount && index > 0 && !base.Contains(fork.history.headers[index].hash)
 }

@@ -38,6 +38,21 @@ func Sign(parent *Snapshot, next *chain.Catalog, key crypto.Signer) (*Snapshot, 
 	return child, nil
 }
 
+// ListChangedStores returns the id of each store whose gateway needs more than headers to get from previous, which may
+// be nil, to next.
+func ListChangedStores(previous *Snapshot, next *chain.Catalog) (ids []string) {
+	if previous != nil {
+		sections := splitSections(previous, next)
+		if sections.shared.hash != previous.shared.hash || sections.placement.hash != previous.placement.hash {
+			previous = nil
+		}
+	}
+	for _, entry := range listChangedEntries(previous, next) {
+		ids = append(ids, entry.store.ID)
+	}
+	return ids
+}
+
 func newEmptySnapshot() *Snapshot {
 	return &Snapshot{history: newHistory(nil), shared: &object[sharedSections]{}}
 }

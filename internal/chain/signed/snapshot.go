@@ -77,19 +77,6 @@ func (s *Snapshot) CountMissingStores() int {
 // IsComplete reports whether s has the central sections and every entry of its head.
 func (s *Snapshot) IsComplete() bool { return s.HasCentral() && s.CountMissingStores() == 0 }
 
-// ListChangedStores returns the stores for which ForStore has other objects than under the header with headerHash.
-// That is every store if s does not contain it.
-func (s *Snapshot) ListChangedStores(headerHash Hash) (ids []string) {
-	held, isLater := s.history.byHash[headerHash], s.listEditsSince(headerHash)
-	changesAll := held == nil || held.Shared != s.shared.hash || held.Placement != s.placement.hash
-	for _, entry := range s.entries {
-		if !entry.isStale && (changesAll || isLater[entry.EditID]) {
-			ids = append(ids, entry.store.ID)
-		}
-	}
-	return ids
-}
-
 // FindStore returns the code of the store with id, if s has an entry of it.
 func (s *Snapshot) FindStore(id string) (code chain.StoreCode, found bool) {
 	for _, entry := range s.entries {

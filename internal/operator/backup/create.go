@@ -14,6 +14,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -91,13 +92,29 @@ func Create(ctx context.Context, options Options) (*Result, error) {
 			"backup keeps; run storesum restore", ErrChainLostData, formatStores(result.Catalog, result.lostStores))
 	}
 	result.source.reportSuccess(ctx, options.Logger)
-	for ; options.KeepCount > 0 && len(names) >= options.KeepCount; names = names[1:] {
+	for _, name := range listExpiredBackups(options, append(names, name)) {
 		// The rename keeps an interrupted deletion from leaving part of a backup under its name.
-		if err := errors.Join(directory.Rename(names[0], incompleteName), os.RemoveAll(incompletePath)); err != nil {
-			return result, fmt.Errorf("delete backup %s: %w", names[0], err)
+		if err := errors.Join(directory.Rename(name, incompleteName), os.RemoveAll(incompletePath)); err != nil {
+			return result, fmt.Errorf("delete backup %s: %w", name, err)
 		}
 	}
 	return result, nil
+}
+
+// listExpiredBackups returns all of names but the last options.KeepCount, and but the last backup of each generation.
+// No comparison of states proves that a later generation has all the data of an earlier one.
+func listExpiredBackups(options Options, names []string) (expired []string) {
+	for index := 0; options.KeepCount > 0 && index < len(names)-options.KeepCount; index++ {
+		candidate := &Backup{Path: filepath.Join(options.Directory, names[index])}
+		next := &Backup{Path: filepath.Join(options.Directory, names[index+1])}
+		if candidate.readManifest() == nil &&
+			(next.readManifest() != nil || candidate.Generation != next.Generation || candidate.Origin != next.Origin) {
+			options.Logger.Info("keeping the last backup before a loss, recovery or upgrade", "path", candidate.Path)
+		} else {
+			expired = append(expired, names[index])
+		}
+	}
+	return expired
 }
 
 func wrapPreviousError(err error) error {
@@ -129,6 +146,7 @@ func writeBackup(
 		return nil, errRegressed
 	}
 	result.Catalog, result.FetchedBytes, result.source = f.catalog, f.fetchedBytes.Load(), f.source
+	result.Snapshot, result.Origin = f.snapshot, f.origin
 	result.Stores = make([]StoreState, len(f.catalog.Stores))
 	copy(result.Stores, previous.Stores)
 	var damagedStores []chain.StoreCode
@@ -168,7 +186,7 @@ func openFetcher(
 		return nil, err
 	}
 	if previous.Catalog != nil {
-		if err := previous.Catalog.CheckSuccessor(nodes.catalog); err != nil {
+		if err := previous.CheckSuccessor(catalogfile.Content{Catalog: nodes.catalog, Snapshot: nodes.snapshot}); err != nil {
 			return nil, fmt.Errorf("the aggregators' catalog does not continue that of backup %s: %w", previous.Path, err)
 		}
 		if err := storage.LinkImage(filepath.Join(previous.Path, storageName), path, nil); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
@@ -25,6 +26,8 @@ import (
 const (
 	manifestName                   = "manifest"
 	manifestFormat encoding.Format = "SSBCKUP1"
+	// signedCatalogName has the signed objects of the backup's catalog.
+	signedCatalogName = "signed-catalog.json"
 	// storageName is the storage directory of a backup, and of an aggregator's data directory.
 	storageName = "storage"
 	// incompleteName is the directory that a backup or a restore writes, and renames once it is complete.
@@ -36,8 +39,8 @@ var namePattern = regexp.MustCompile(`^(\d{6})-\d{8}T\d{6}Z$`)
 
 // Backup is one complete backup.
 type Backup struct {
-	Path    string
-	Catalog *chain.Catalog
+	Path string
+	catalogfile.Content
 	Manifest
 }
 
@@ -46,6 +49,11 @@ type Manifest struct {
 	// StartTime precedes every read barrier of the backup.
 	StartTime   time.Time `json:"start_time"`
 	CatalogHash uint64    `json:"catalog_hash"`
+	// SignedCatalogHash is 0 if the chain was unsigned.
+	SignedCatalogHash uint64 `json:"signed_catalog_hash,omitempty"`
+	// Generation and Origin identify the cluster's history. One of them changes with each recovery and each total loss.
+	Generation uint64 `json:"generation,omitempty"`
+	Origin     string `json:"origin,omitempty"`
 	// Stores is indexed by store code.
 	Stores []StoreState `json:"stores"`
 }
@@ -67,7 +75,10 @@ func Open(path string) (*Backup, error) {
 		path = filepath.Join(path, names[len(names)-1])
 	}
 	b := &Backup{Path: path}
-	if err := b.readManifest(); err != nil {
+	if err = b.readManifest(); err == nil {
+		err = b.readCatalog()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s is not an intact backup: %w", path, err)
 	}
 	return b, nil
@@ -93,29 +104,51 @@ func (b *Backup) readManifest() error {
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(payload, &b.Manifest); err != nil {
+	return json.Unmarshal(payload, &b.Manifest)
+}
+
+func (b *Backup) readFile(name string, expectedHash uint64) ([]byte, error) {
+	content, err := os.ReadFile(filepath.Join(b.Path, name))
+	if err == nil && xxh3.Hash(content) != expectedHash {
+		err = fmt.Errorf("%s is %w", name, encoding.ErrDamaged)
+	}
+	return content, err
+}
+
+func (b *Backup) readCatalog() error {
+	content, err := b.readFile(catalogfile.FileName, b.CatalogHash)
+	if err == nil {
+		b.Catalog, err = chain.DecodeCatalog(content)
+	}
+	if err != nil || b.SignedCatalogHash == 0 {
 		return err
 	}
-	content, err = os.ReadFile(filepath.Join(b.Path, catalogfile.FileName))
-	if err != nil {
+	if content, err = b.readFile(signedCatalogName, b.SignedCatalogHash); err != nil {
 		return err
 	}
-	if xxh3.Hash(content) != b.CatalogHash {
-		return fmt.Errorf("%s is %w", catalogfile.FileName, encoding.ErrDamaged)
+	update, err := signed.DecodeUpdate(content)
+	if err == nil {
+		b.Snapshot, err = signed.NewSnapshot(update, nil)
 	}
-	b.Catalog, err = chain.DecodeCatalog(content)
 	return err
+}
+
+func (b *Backup) writeFile(name string, content []byte) (hash uint64, err error) {
+	return xxh3.Hash(content), vfs.ReplaceFile(filepath.Join(b.Path, name), content)
 }
 
 func (b *Backup) writeManifest() error {
 	content, err := chain.EncodeCatalog(b.Catalog)
+	if err == nil {
+		b.CatalogHash, err = b.writeFile(catalogfile.FileName, content)
+	}
+	if err == nil && b.Snapshot != nil {
+		b.Generation = b.Snapshot.Head().Generation
+		b.SignedCatalogHash, err = b.writeFile(signedCatalogName, b.Snapshot.BuildUpdate(nil).Encode())
+	}
 	if err != nil {
 		return err
 	}
-	if err := vfs.ReplaceFile(filepath.Join(b.Path, catalogfile.FileName), content); err != nil {
-		return err
-	}
-	b.CatalogHash = xxh3.Hash(content)
 	payload, err := json.Marshal(b.Manifest)
 	if err != nil {
 		return err
@@ -160,15 +193,15 @@ func (b *Backup) ReadFootfall(ranges map[string][]cell.DayRange) (map[string]map
 }
 
 // ReadCatalog reads a catalog file of an output directory, a bundle or a backup. A backup's has no checksum of its own.
-func ReadCatalog(path string) (*chain.Catalog, error) {
+func ReadCatalog(path string) (catalogfile.Content, error) {
 	directory := filepath.Dir(path)
 	_, err := os.Stat(filepath.Join(directory, manifestName))
 	if err != nil || filepath.Base(path) != catalogfile.FileName {
-		return catalogfile.Read(path)
+		return catalogfile.ReadContent(path)
 	}
 	b, err := Open(directory)
 	if err != nil {
-		return nil, err
+		return catalogfile.Content{}, err
 	}
-	return b.Catalog, nil
+	return b.Content, nil
 }

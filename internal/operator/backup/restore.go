@@ -18,14 +18,29 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// RestoreOptions holds fresh copies of files from the output directory.
+// ErrNotRecovered means that no restore of the backup has been signed into a catalog.
+var ErrNotRecovered = errors.New("run storesum cluster recover --backup BACKUP, and pass a fresh copy of the output " +
+	"directory's catalog.json")
+
+// RestoreOptions configures Restore.
 type RestoreOptions struct {
-	// Catalog is required. The backup's and the bundle's can both predate a revocation, and nothing in them shows it.
-	Catalog *chain.Catalog
-	// Issued lists every certificate of the chain. Without it, any store may have had a gateway since the backup.
-	Issued []pki.Identity
-	// Time is the time of the restore.
-	Time time.Time
+	// Content is the catalog that storesum cluster recover has signed for this restore.
+	catalogfile.Content
+	// SkipsRecovery accepts any catalog that continues the backup's. A second restore can then repeat versions.
+	SkipsRecovery bool
+}
+
+// ComputeMinEpoch returns the epoch for catalog to promise in a restore of b at now. It is above every epoch of b, and
+// of the gateways that followed each earlier restore that catalog records. The record of one may be lost with the
+// output directory, so a later restore also outranks it by an epoch for each minute in between.
+func (b *Backup) ComputeMinEpoch(catalog *chain.Catalog, now time.Time) (uint64, error) {
+	const maxAge = 365 * 24 * time.Hour // A wrong clock must not exhaust the epochs.
+	summaries, err := storage.ReadImageSummaries(filepath.Join(b.Path, storageName))
+	epoch := catalog.MinEpoch
+	for _, store := range catalog.Stores {
+		epoch = max(epoch, store.AcceptedEpoch, summaries[store.Code].GetEpoch())
+	}
+	return epoch + crdt.RestoreMargin + uint64(min(max(now.Sub(b.StartTime), 0), maxAge)/time.Minute), err
 }
 
 // Restore writes and checks the shards of one aggregator in a data directory that has none, and returns their stores.
@@ -33,20 +48,18 @@ type RestoreOptions struct {
 func (b *Backup) Restore(
 	bundle *pki.Bundle, options RestoreOptions, dataDirectory string,
 ) (stores []chain.StoreCode, err error) {
-	catalog, isRetired := options.Catalog, b.listRetiredStores(options.Issued)
-	if err := b.checkCatalog(bundle, catalog); err != nil {
+	catalog, isRetired := options.Catalog, b.listRetiredStores(options.Catalog)
+	if err := b.checkCatalog(bundle, options.Content); err != nil {
 		return nil, err
 	}
-	records, err := bundle.ReadStoreRecords()
-	if err != nil {
-		return nil, err
+	if catalog.MinEpoch <= b.Catalog.MinEpoch && !options.SkipsRecovery {
+		return nil, fmt.Errorf("--catalog is not signed for a restore of %s: %w", b.Path, ErrNotRecovered)
 	}
-	// The gateways of an earlier restore have used the epochs that follow its promise, and no backup need have those.
 	raiseEpoch := func(storeID string, epoch uint64) uint64 {
-		if isRetired[storeID] {
+		if isRetired[pki.Node{ID: storeID}] {
 			return epoch
 		}
-		return max(epoch+b.computeMargin(options.Time), records[storeID].RestoredEpoch+crdt.RestoreMargin)
+		return max(epoch+crdt.RestoreMargin, catalog.MinEpoch)
 	}
 	directory, err := vfs.Lock(dataDirectory)
 	if err != nil {
@@ -74,7 +87,7 @@ func (b *Backup) Restore(
 	if err == nil {
 		// An aggregator of an earlier release ignores the promise, and answers from the summary alone.
 		err = storage.EditImageSummaries(incompletePath, func(code chain.StoreCode, summary *wire.Summary) *wire.Summary {
-			if store := &catalog.Stores[code]; !isRetired[store.ID] {
+			if store := &catalog.Stores[code]; !isRetired[pki.Node{ID: store.ID}] {
 				return clearing.AddRestoreGap(summary, store)
 			}
 			return summary
@@ -86,43 +99,34 @@ func (b *Backup) Restore(
 	if err != nil {
 		return nil, fmt.Errorf("nothing was restored from %s: %w", b.Path, err)
 	}
-	if err := catalogfile.Save(dataDirectory, catalog); err != nil {
+	if err := options.Save(dataDirectory); err != nil {
 		return nil, err
 	}
 	return stores, errors.Join(directory.Rename(incompleteName, storageName), directory.Sync())
 }
 
-// computeMargin returns the number of epochs that a restore at now promises. The bundle that recorded an earlier
-// restore of this backup may be lost, so a later one outranks it by an epoch for each minute in between.
-func (b *Backup) computeMargin(now time.Time) uint64 {
-	const maxAge = 365 * 24 * time.Hour // A wrong clock must not exhaust the epochs.
-	return crdt.RestoreMargin + uint64(min(max(now.Sub(b.StartTime), 0), maxAge)/time.Minute)
-}
-
-// listRetiredStores returns true for the id of each store that can have no version after the backup, because all of
+// listRetiredStores returns true for each store that can have no version after the backup, because all of
 // its certificates were revoked by then. A closed or removed store's gateway can still send late sales.
-func (b *Backup) listRetiredStores(issued []pki.Identity) map[string]bool {
-	isRetired := map[string]bool{}
-	for _, identity := range issued {
-		if areEarlierRevoked, hasEarlier := isRetired[identity.ID]; !identity.IsAggregator {
-			isRetired[identity.ID] = (areEarlierRevoked || !hasEarlier) && identity.IsRevoked(b.Catalog.RevokedSerials)
-		}
+func (b *Backup) listRetiredStores(catalog *chain.Catalog) map[pki.Node]bool {
+	var issued []pki.Identity
+	for _, certificate := range catalog.Certificates {
+		issued = append(issued, pki.DescribeCertificate(certificate))
 	}
-	return isRetired
+	return pki.ListRevokedNodes(issued, b.Catalog.RevokedSerials)
 }
 
 // checkCatalog requires that catalog descends from the backup's and the bundle's, and has the bundle's aggregator.
-func (b *Backup) checkCatalog(bundle *pki.Bundle, catalog *chain.Catalog) error {
+func (b *Backup) checkCatalog(bundle *pki.Bundle, content catalogfile.Content) error {
 	if !bundle.IsAggregator {
 		return fmt.Errorf("the bundle belongs to store %s and not to an aggregator", bundle.ID)
 	}
-	if err := b.Catalog.CheckSuccessor(catalog); err != nil {
+	if err := b.CheckSuccessor(content); err != nil {
 		return fmt.Errorf("--catalog does not continue the catalog of backup %s: %w", b.Path, err)
 	}
-	if err := bundle.Catalog.CheckSuccessor(catalog); err != nil {
+	if err := bundle.CheckSuccessor(content); err != nil {
 		return fmt.Errorf("--catalog does not continue the catalog in the bundle of %s: %w", bundle.ID, err)
 	}
-	if aggregator := catalog.GetAggregator(bundle.ID); aggregator == nil || aggregator.Lost {
+	if aggregator := content.Catalog.GetAggregator(bundle.ID); aggregator == nil || aggregator.Lost {
 		return fmt.Errorf("aggregator %s has been removed from the chain", bundle.ID)
 	}
 	return nil

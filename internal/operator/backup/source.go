@@ -13,6 +13,10 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogapi"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // controlTimeout bounds a request that carries no cells.
@@ -25,47 +29,62 @@ type source struct {
 	catalog      *chain.Catalog
 	nodes        map[string]*client.Endpoint
 	fetchedBytes atomic.Int64
+	// snapshot is nil if catalog is unsigned. origin is as in catalogapi.State.
+	snapshot *signed.Snapshot
+	origin   string
 }
 
 // discoverNodes sets catalog and nodes. It fails if no aggregator responds.
 func (s *source) discoverNodes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	count := len(s.endpoints)
-	ids, catalogs, failures := make([]string, count), make([]*chain.Catalog, count), make([]error, count)
+	nodes, failures := make([]nodeDescription, len(s.endpoints)), make([]error, len(s.endpoints))
 	var group sync.WaitGroup
 	for index, endpoint := range s.endpoints {
-		group.Go(func() { ids[index], catalogs[index], failures[index] = describeNode(ctx, endpoint) })
+		group.Go(func() { nodes[index], failures[index] = describeNode(ctx, endpoint) })
 	}
 	group.Wait()
 	if !slices.Contains(failures, nil) {
 		return fmt.Errorf("no aggregator sent its catalog: %w", errors.Join(failures...))
 	}
-	for _, catalog := range catalogs {
-		if catalog != nil && (s.catalog == nil || catalog.Revision > s.catalog.Revision) {
-			s.catalog = catalog
+	for index, node := range nodes {
+		if failures[index] == nil && (s.catalog == nil || node.Catalog.Revision > s.catalog.Revision ||
+			node.Catalog.Revision == s.catalog.Revision && node.state.IsCommitted) {
+			s.catalog, s.snapshot, s.origin = node.Catalog, node.Snapshot, node.state.Origin
 		}
 	}
 	s.nodes = map[string]*client.Endpoint{}
-	for index, catalog := range catalogs {
-		if catalog != nil && catalog.Equal(s.catalog) {
-			s.nodes[ids[index]] = s.endpoints[index]
+	for index, node := range nodes {
+		if failures[index] == nil && node.Catalog.Equal(s.catalog) {
+			s.nodes[node.id] = s.endpoints[index]
 		}
 	}
 	return nil
 }
 
-func describeNode(ctx context.Context, endpoint *client.Endpoint) (id string, catalog *chain.Catalog, err error) {
-	var status struct{ Node string }
+type nodeDescription struct {
+	id    string
+	state catalogapi.State
+	catalogfile.Content
+}
+
+func describeNode(ctx context.Context, endpoint *client.Endpoint) (node nodeDescription, err error) {
+	var status struct {
+		Node            string `json:"node"`
+		ProtocolVersion int    `json:"protocol_version"`
+	}
 	if err := endpoint.Call(ctx, http.MethodGet, "/v1/status", nil, &status); err != nil {
-		return "", nil, err
+		return node, err
 	}
-	var encoded []byte
-	if err := endpoint.Call(ctx, http.MethodGet, "/v1/admin/catalog", nil, &encoded); err != nil {
-		return "", nil, err
+	if node.id = status.Node; status.ProtocolVersion < wire.ProtocolVersion { // A rolling upgrade is in progress.
+		err = endpoint.Call(ctx, http.MethodGet, "/v1/admin/catalog", nil, &node.state.Unsigned)
+	} else {
+		err = endpoint.Call(ctx, http.MethodGet, catalogapi.RecordPath, nil, &node.state)
 	}
-	catalog, err = chain.DecodeCatalog(encoded)
-	return status.Node, catalog, err
+	if err == nil {
+		node.Content, err = node.state.BuildContent(nil, nil) // A restore verifies the signatures.
+	}
+	return node, err
 }
 
 // selectReplica returns a responding replica of shard. Consecutive attempts get different ones.
@@ -81,9 +100,6 @@ func (s *source) selectReplica(shard chain.ShardCode, attempt int) (string, erro
 // callNode sends an encoded wire.BackupRequest to the aggregator nodeID.
 func (s *source) callNode(ctx context.Context, nodeID string, request []byte) (response []byte, err error) {
 	err = s.nodes[nodeID].Call(ctx, http.MethodPost, "/v1/admin/backup", request, &response)
-	if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.Status == http.StatusNotFound {
-		return nil, errors.New("its release serves no backups; upgrade it")
-	}
 	s.fetchedBytes.Add(int64(len(response)))
 	return response, err
 }
