@@ -61,6 +61,7 @@ func TestEachEditIsListedWithItsEffect(t *testing.T) {
 		{setting, "week_start: monday", periodsChanged, "Monday"},
 		{setting, "fiscal_calendar: {pattern: 4-4-5}", periodsChanged, "4-4-5"},
 		{setting, "hourly_retention_days: 60", retentionReduced, "400 -> 60"},
+		{setting, "hourly_retention_days: 600", settingChanged, "400 -> 600"},
 		{setting, "late_window_hours: 9", settingChanged, "6 -> 9"},
 		{setting, "privacy: {min_shoppers: 20}", settingChanged, "20"},
 		{"a.example:2", "a.example:3", addressChanged, "a http_address"},
@@ -69,16 +70,6 @@ func TestEachEditIsListedWithItsEffect(t *testing.T) {
 		after := compileText(t, strings.Replace(changesChain, edit.from, edit.to, 1), before)
 		expectOneChange(t, before, after, edit.kind, edit.detail)
 	}
-}
-
-func TestRaisedRetentionIsListedWithItsCatalogFormat(t *testing.T) {
-	before := compileText(t, changesChain, nil)
-	after := compileText(t, strings.Replace(changesChain, "week_start: sunday", "hourly_retention_days: 600", 1), before)
-	if after.Format != 5 {
-		t.Errorf("the format is %d, expected 5", after.Format)
-	}
-	before.Format = after.Format
-	expectOneChange(t, before, after, settingChanged, "400 -> 600")
 }
 
 func TestTimeZoneRuleUpdateIsListed(t *testing.T) {

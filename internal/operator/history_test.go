@@ -7,7 +7,7 @@ import (
 	"github.com/storesum/storesum/client"
 )
 
-func TestConfirmedCorrectionOfAnIDLeavesNoTrace(t *testing.T) {
+func TestPurgedMistypedIDLeavesNoTrace(t *testing.T) {
 	p := startProcesses(t)
 	day, stores := p.sellOnPastDay(), p.Chain.Stores
 	p.Chain.Stores = slices.Clone(stores)
@@ -16,5 +16,7 @@ func TestConfirmedCorrectionOfAnIDLeavesNoTrace(t *testing.T) {
 	p.waitForStatus(day, client.StatusPartial)
 	p.Chain.Stores = stores
 	p.runClusterCommand("apply", "--chain", p.writeChainFile(), "--confirm-removal")
+	p.waitForStatus(day, client.StatusPartial)
+	p.runClusterCommand("purge-store", "SI")
 	p.waitForStatus(day, client.StatusComplete)
 }

@@ -2,8 +2,10 @@ package operator
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -18,8 +20,12 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogapi"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // mockCluster serves the operator endpoints of several aggregators, and checks each revision against the move protocol.
@@ -31,9 +37,15 @@ type mockCluster struct {
 	// releasedDay and withheldDay describe the store that a query selects.
 	releasedDay, withheldDay string
 
-	mutex  sync.Mutex
-	nodes  map[string]*mockNode
-	newest *chain.Catalog
+	mutex sync.Mutex
+	nodes map[string]*mockNode
+	// newest is the catalog of snapshot, which every node that is up has.
+	newest   *chain.Catalog
+	snapshot *signed.Snapshot
+	unmerged []*signed.Update
+	// losesReply makes the next successful commit look like a timeout.
+	losesReply           bool
+	newerGatewayRevision uint64
 	// onRequest runs under mutex before each request.
 	onRequest func(path string)
 }
@@ -41,11 +53,10 @@ type mockCluster struct {
 type mockNode struct {
 	silentPeerID    string
 	id              string
-	catalog         *chain.Catalog
+	isOutdated      bool
 	isDown          bool
 	barrierAttempts int
 	passedPlacement uint64
-	loss            lossStatus
 }
 
 func newMockCluster(t *testing.T, nodeCount int) *mockCluster {
@@ -60,13 +71,16 @@ func newMockCluster(t *testing.T, nodeCount int) *mockCluster {
 	for index := range nodeCount {
 		m.addNode(fmt.Sprint("agg-", index))
 	}
-	catalog, err := pki.Init(m.writeFile(), m.outputDirectory)
+	_, err := pki.Init(m.writeFile(), m.outputDirectory)
 	requireNoError(t, err)
-	m.newest = catalog
-	for _, node := range m.nodes {
-		node.catalog = catalog
-	}
+	requireNoError(t, m.installSnapshot(m.readCache().Snapshot))
 	return m
+}
+
+func (m *mockCluster) readCache() catalogfile.Content {
+	content, _, err := catalogfile.ReadSaved(m.outputDirectory)
+	requireNoError(m.t, err)
+	return content
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -84,7 +98,7 @@ func expectError(t *testing.T, err error, expected string) {
 }
 
 func (m *mockCluster) addNode(id string) *mockNode {
-	node := &mockNode{id: id, catalog: m.newest}
+	node := &mockNode{id: id}
 	server := httptest.NewServer(httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		body, err := io.ReadAll(request.Body)
 		if err != nil {
@@ -126,7 +140,7 @@ func (m *mockCluster) runProcedure(procedure func(*Operator) error) error {
 	o, err := Open(m.outputDirectory, &m.output)
 	requireNoError(m.t, err)
 	defer o.Close()
-	o.pollInterval = time.Millisecond
+	o.pollInterval, o.quorumTimeout = time.Millisecond, 0
 	return procedure(o)
 }
 
@@ -147,16 +161,60 @@ func (m *mockCluster) serveRequest(node *mockNode, request *http.Request, body [
 		return client.StoreList{Stores: []client.StoreHealth{{Store: "S1", WithheldSince: m.withheldDay}}}, nil
 	case path == statusPath:
 		return map[string]any{
-			"node": node.id, "peers": []any{map[string]any{"id": node.silentPeerID}}, "ready": node.loss.IsReady,
-			"lost_stores": node.loss.LostStores, "restored_store_count": node.loss.RestoredStoreCount,
-			"newer_gateway_revision": node.loss.NewerGatewayRevision,
+			"node": node.id, "peers": []any{map[string]any{"id": node.silentPeerID}}, "chain_revision": m.newest.Revision,
+			"newer_gateway_revision": m.newerGatewayRevision,
+			"protocol_version":       map[bool]int{false: wire.ProtocolVersion}[node.isOutdated],
 		}, nil
 	case path == barrierPath:
-		return nil, node.serveBarrier(body)
-	case request.Method == http.MethodPut:
-		return nil, m.installCatalog(node, body)
+		return nil, node.serveBarrier(body, m.newest.Placement.Number)
+	case request.Method == http.MethodGet:
+		return m.buildState(), nil
 	}
-	return node.catalog, nil
+	return m.serveUpdate(request, body)
+}
+
+func (m *mockCluster) buildState() catalogapi.State {
+	state := catalogapi.State{
+		Tag: m.snapshot.Digest().String(), Revision: m.newest.Revision, Update: m.snapshot.BuildUpdate(nil), IsWhole: true,
+		Placement: m.newest.Placement, Unmerged: m.unmerged,
+	}
+	voterCount := 0
+	for _, aggregator := range m.newest.Aggregators {
+		if m.newest.HoldsShards(aggregator.ID) {
+			if voterCount++; m.nodes[aggregator.ID].isDown {
+				state.WaitsFor = append(state.WaitsFor, aggregator.ID)
+			}
+		}
+	}
+	state.IsCommitted = 2*len(state.WaitsFor) < voterCount
+	return state
+}
+
+func (m *mockCluster) serveUpdate(request *http.Request, body []byte) (any, error) {
+	if request.Method == http.MethodPut && request.Header.Get("If-Match") != m.snapshot.Digest().String() {
+		return nil, client.NewError(http.StatusConflict, client.CodeConflict, "stale tag")
+	}
+	update, err := signed.DecodeUpdate(body)
+	if err != nil {
+		return nil, err
+	}
+	next, err := m.snapshot.Apply(update, nil)
+	if errors.Is(err, signed.ErrFork) {
+		m.unmerged = append(m.unmerged, update)
+		return nil, client.NewError(http.StatusConflict, client.CodeConflict, "%v", err)
+	} else if err == nil {
+		err = m.installSnapshot(next)
+	}
+	switch {
+	case err != nil:
+		return nil, client.NewError(http.StatusBadRequest, client.CodeInvalid, "%v", err)
+	case m.losesReply:
+		m.losesReply = false
+		return nil, client.NewError(http.StatusServiceUnavailable, client.CodeUnavailable, "timeout")
+	case request.URL.Path == catalogapi.RecoverPath:
+		m.unmerged = nil
+	}
+	return catalogapi.CommitResult{InstalledIDs: slices.Sorted(maps.Keys(m.nodes))}, nil
 }
 
 func (m *mockCluster) serveQuery(body []byte) (any, error) {
@@ -171,32 +229,28 @@ func (m *mockCluster) serveQuery(body []byte) (any, error) {
 }
 
 // serveBarrier passes on every second attempt.
-func (n *mockNode) serveBarrier(body []byte) error {
-	if string(body) != fmt.Sprintf(`{"placement_number":%d}`, n.catalog.Placement.Number) {
+func (n *mockNode) serveBarrier(body []byte, placementNumber uint64) error {
+	if string(body) != fmt.Sprintf(`{"placement_number":%d}`, placementNumber) {
 		return client.NewError(http.StatusConflict, client.CodeConflict, "other placement")
 	}
 	n.barrierAttempts++
 	if n.barrierAttempts%2 == 1 {
 		return client.NewError(http.StatusServiceUnavailable, client.CodeUnavailable, "not caught up")
 	}
-	n.passedPlacement = n.catalog.Placement.Number
+	n.passedPlacement = placementNumber
 	return nil
 }
 
-func (m *mockCluster) installCatalog(node *mockNode, body []byte) error {
-	catalog, err := chain.DecodeCatalog(body)
-	if err == nil {
-		err = node.catalog.CheckSuccessor(catalog)
-	}
-	if err != nil {
-		return client.NewError(http.StatusConflict, client.CodeConflict, "%v", err)
-	}
-	node.catalog = catalog
-	if catalog.Revision > m.newest.Revision {
+func (m *mockCluster) installSnapshot(snapshot *signed.Snapshot) error {
+	catalog, err := snapshot.BuildCatalog()
+	if err == nil && m.newest != nil {
+		err = m.newest.CheckSuccessor(catalog)
 		m.checkMoves(m.newest, catalog)
-		m.newest = catalog
 	}
-	return nil
+	if err == nil {
+		m.snapshot, m.newest = snapshot, catalog
+	}
+	return err
 }
 
 func (m *mockCluster) checkMoves(previous, next *chain.Catalog) {

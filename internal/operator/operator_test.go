@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -45,32 +44,11 @@ func TestApplyReachesResponsiveNodesAndMovesNothing(t *testing.T) {
 	for range 2 {
 		requireNoError(t, m.applyFile())
 	}
-	if m.nodes["agg-1"].catalog.Revision != 2 || m.nodes["agg-2"].catalog.Revision != 1 ||
-		!reflect.DeepEqual(m.newest.Placement, before.Placement) {
+	if m.newest.Revision != 2 || !reflect.DeepEqual(m.newest.Placement, before.Placement) {
 		t.Errorf("unexpected catalog %+v", m.newest)
 	}
 	_, err := pki.Load(filepath.Join(m.outputDirectory, "stores", "new"))
 	requireNoError(t, err)
-}
-
-func TestApplyRefusesStaleOutputDirectory(t *testing.T) {
-	for expected, edit := range map[string]func(*mockNode){
-		"is older than the current revision 5": func(node *mockNode) { node.catalog.Revision = 5 },
-		"two different catalogs":               func(node *mockNode) { node.catalog.WeekStart = 3 },
-		"belongs to chain":                     func(node *mockNode) { node.catalog.ChainID = "other" },
-		"no aggregator responded":              func(node *mockNode) { node.isDown = true },
-	} {
-		m := newMockCluster(t, 1)
-		edit(m.nodes["agg-0"])
-		m.file.WeekStart = "monday"
-		expectError(t, m.applyFile(), expected)
-		requireNoError(t, m.runProcedure(func(o *Operator) error {
-			if revision := o.directory.Catalog.Revision; revision != 1 {
-				return fmt.Errorf("a refused apply committed revision %d", revision)
-			}
-			return nil
-		}))
-	}
 }
 
 func TestAddRemoveAndAddAgain(t *testing.T) {
@@ -181,7 +159,7 @@ func TestReplaceGateway(t *testing.T) {
 		m := newMockCluster(t, 3)
 		m.releasedDay, m.withheldDay = formatPastDay(3), withheldDay
 		serials := []string{m.readSerial("stores/S1")}
-		requireNoError(t, m.runProcedure(func(o *Operator) error { return o.Renew([]pki.Node{{ID: "S1"}}) }))
+		requireNoError(t, m.runProcedure(func(o *Operator) error { return o.Renew(t.Context(), []pki.Node{{ID: "S1"}}) }))
 		serials = append(serials, m.readSerial("stores/S1"))
 		requireNoError(t, m.runProcedure(func(o *Operator) error { return o.ReplaceGateway(t.Context(), "S1") }))
 		if !slices.Equal(m.newest.RevokedSerials, serials) || m.isRevoked("stores/S1") {

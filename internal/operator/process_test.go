@@ -192,11 +192,11 @@ func TestNodeThatReceivesShardsPassesReadiness(t *testing.T) {
 	p.startAggregators("new-0")
 	p.runProcedure(func(o *Operator) error {
 		p.Aggregators[1].Kill() // The copy needs every next replica, so it cannot finish.
-		_, next, err := o.compileFile(p.ChainPath)
-		requireNoError(t, err)
-		next.Placement.Shards[0].Next = []string{p.Aggregators[1].ID, p.Aggregators[2].ID, "new-0"}
-		next.Placement.Number++
-		return o.publishCatalog(p.ctx, next)
+		return o.applyFile(p.ctx, p.ChainPath, func(_ *chain.File, next *chain.Catalog) error {
+			next.Placement.Shards[0].Next = []string{p.Aggregators[1].ID, p.Aggregators[2].ID, "new-0"}
+			next.Placement.Number++
+			return nil
+		})
 	})
 	endpoint := client.NewAggregator(p.Aggregators[3].HTTPAddress, p.AnalystToken)
 	defer endpoint.Close()

@@ -25,7 +25,7 @@ func TestBundleOfAReadmittedStoreIsNotRevoked(t *testing.T) {
 	m := newMockCluster(t, 1)
 	requireNoError(t, m.runProcedure(func(o *Operator) error { return o.Revoke(t.Context(), []pki.Node{{ID: "S1"}}) }))
 	requireNoError(t, m.runProcedure(func(o *Operator) error {
-		return o.InviteStores([]string{"S1"}, time.Now().Add(time.Hour))
+		return o.InviteStores(t.Context(), []string{"S1"}, time.Now().Add(time.Hour))
 	}))
 	requireNoError(t, m.applyFile())
 	if m.isRevoked("stores/S1") {

@@ -27,7 +27,12 @@ func splitAdminToken(content string) (adminToken, localSuffix string) {
 // isInOutputDirectory reports whether the bundle at path is the operator's own. Its file gets no local suffix,
 // because every copy of it would have the same one.
 func isInOutputDirectory(path string) bool {
-	_, err := os.Stat(path + "/../../" + authorityDirectory + "/" + authorityKeyFile) // Join would not follow a symlink.
+	return IsOutputDirectory(path + "/../..")
+}
+
+// IsOutputDirectory reports whether the directory at path has the root key.
+func IsOutputDirectory(path string) bool {
+	_, err := os.Stat(path + "/" + authorityDirectory + "/" + authorityKeyFile) // Join would not follow a symlink.
 	return err == nil
 }
 

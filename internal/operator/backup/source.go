@@ -82,7 +82,7 @@ func describeNode(ctx context.Context, endpoint *client.Endpoint) (node nodeDesc
 		err = endpoint.Call(ctx, http.MethodGet, catalogapi.RecordPath, nil, &node.state)
 	}
 	if err == nil {
-		node.Content, err = node.state.BuildContent(nil, nil) // A restore verifies the signatures.
+		node.Content, err = node.state.BuildContent(nil, nil) // cluster recover verifies the signatures.
 	}
 	return node, err
 }

@@ -175,7 +175,12 @@ type aggregatorStatus struct {
 	ForkedStores        []string  `json:"forked_stores"`
 	// NewerGatewayRevision is 0 unless it is above ChainRevision.
 	NewerGatewayRevision uint64 `json:"newer_gateway_revision"`
-	Peers                []struct {
+	Catalog              struct {
+		IsCentralMissing  bool     `json:"central_missing"`
+		MissingStoreCount int      `json:"missing_store_count"`
+		UnmergedHeaders   []string `json:"unmerged"`
+	} `json:"catalog"`
+	Peers []struct {
 		ID                string `json:"id"`
 		IsResponsive      bool   `json:"responsive"`
 		IsTransferStalled bool   `json:"transfer_stalled"`
@@ -216,7 +221,11 @@ func describeAggregator(encoded json.RawMessage) (line string, isHealthy bool, e
 		unreadyCount, behindCount, status.GatewaySessionCount, cmp.Or(status.Software, "-"), strings.Join(silentPeers, ","))
 	canSync := len(status.WritesWaitFor) == 0 && !status.IsDiskFailing && !status.expiresWithin(0) &&
 		len(status.listStalledPeers()) == 0
-	return line, status.IsReady && noQuorumCount == 0 && canSync, err
+	return line, status.IsReady && noQuorumCount == 0 && canSync && !status.needsRecovery(), err
+}
+
+func (s *aggregatorStatus) needsRecovery() bool {
+	return s.Catalog.IsCentralMissing || len(s.Catalog.UnmergedHeaders) > 0
 }
 
 func (s *aggregatorStatus) listStalledPeers() (ids []string) {
@@ -237,8 +246,16 @@ func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64)
 		fmt.Fprintf(writer, "%s: it has chain revision %d, and the output directory has %d, so it may lack a revocation. "+
 			"Run storesum cluster apply.\n\n", s.Node, s.ChainRevision, chainRevision)
 	} else if s.NewerGatewayRevision > 0 {
-		fmt.Fprintf(writer, "%s: it has chain revision %d, and a gateway has %d. Run storesum cluster apply, and see "+
-			"docs/backup.md if the output directory is an older copy.\n\n", s.Node, s.ChainRevision, s.NewerGatewayRevision)
+		fmt.Fprintf(writer, "%s: it has chain revision %d, and a gateway has %d. Run storesum cluster recover.\n\n",
+			s.Node, s.ChainRevision, s.NewerGatewayRevision)
+	}
+	if s.needsRecovery() {
+		fmt.Fprintf(writer, "%s: its catalog has forked, or has lost its analyst tokens. Run storesum cluster recover.\n\n",
+			s.Node)
+	}
+	if count := s.Catalog.MissingStoreCount; count > 0 {
+		fmt.Fprintf(writer, "%s: its catalog lacks the entries of %d stores. Connect their gateways, or see "+
+			"docs/backup.md.\n\n", s.Node, count)
 	}
 	if s.IsDiskFailing {
 		fmt.Fprintf(writer, "%s: its disk is full, failing or hung. Free space, or restart the node on an empty disk.\n\n",

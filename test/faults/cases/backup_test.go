@@ -32,7 +32,6 @@ func (d backupDirectory) buildRestoreArguments(aggregator *localcluster.Aggregat
 	return []string{
 		"restore", "--from", d.path, "--bundle", aggregator.BundleDirectory, "--data-dir", dataDirectory,
 		"--catalog", filepath.Join(d.BundleDirectory, catalogfile.FileName),
-		"--issued", filepath.Join(d.BundleDirectory, "authority", "issued.json"),
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -24,24 +23,6 @@ func TestFutureOpenedDateUnlocksNoTimeZone(t *testing.T) {
 	f.writeChainFile()
 	f.requireCommandFailure("has recorded sales since "+formatDate(0),
 		"cluster", "apply", "--chain", f.ChainPath, "--chain-dir", f.BundleDirectory)
-}
-
-func TestStoreThatInitRemovedIsExpectedAfterApply(t *testing.T) {
-	f := startFixture(t, fixtureOptions{})
-	f.sellAndSync(3)
-	f.Chain.Stores = f.Chain.Stores[:1]
-	f.writeChainFile()
-	f.runCommand("init", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory)
-	for _, aggregator := range f.Aggregators {
-		f.requireNoError(aggregator.Restart(f.ctx))
-	}
-	f.waitForAnswer(f.Aggregators[0], buildQuery())
-	f.applyChain()
-	catalog, err := catalogfile.Read(filepath.Join(f.BundleDirectory, catalogfile.FileName))
-	f.requireNoError(err)
-	if !catalog.Stores[1].HasHistory {
-		t.Errorf("the removed store %+v has no has_history", catalog.Stores[1])
-	}
 }
 
 func TestVerifyNamesTheStoresOfAnOmittedReplicaGroup(t *testing.T) {
@@ -79,13 +60,37 @@ func TestConnectedGatewayEndsARestoreOfAnotherReplicaAtOnce(t *testing.T) {
 	f.requireAckedState()
 }
 
-// The bundles are lost too, and are installed again from copies that precede the revocation.
-func TestRevocationsSurviveTheLossOfAllDisks(t *testing.T) {
-	if knownbug.ExpectFailure(t, `got error <nil>, expected status 401`) {
-		return
-	}
+// loseRevocation revokes the shared token, stops the gateway, and starts the aggregators on empty disks. Their bundles
+// are lost too, and are installed again from copies that precede the revocation.
+func loseRevocation(t *testing.T) (*fixture, *store) {
 	f := startFixture(t, fixtureOptions{storeCount: 1})
-	f.startOnEmptyDisksWithOldBundles(func() { f.runClusterCommand("revoke-token", "shared") })
-	f.requireRefusal(f.callEndpoint(f.Aggregators[0].Node, f.AnalystToken, http.MethodGet, "/v1/catalog", nil, nil),
-		http.StatusUnauthorized, client.CodeUnauthorized)
+	s := f.stores[0]
+	f.startOnEmptyDisksWithOldBundles(func() {
+		f.runClusterCommand("revoke-token", "shared")
+		s.waitForStatus("on revision 2", func(status gatewayStatus) bool { return status.ChainRevision == 2 })
+		s.Kill()
+	})
+	return f, s
+}
+
+func (f *fixture) requireSharedTokenRevoked() {
+	for _, aggregator := range f.Aggregators {
+		f.requireRefusal(f.callEndpoint(aggregator.Node, f.AnalystToken, http.MethodGet, "/v1/catalog", nil, nil),
+			http.StatusUnauthorized, client.CodeUnauthorized)
+	}
+}
+
+func TestRevocationsSurviveTheLossOfAllDisks(t *testing.T) {
+	f, s := loseRevocation(t)
+	f.requireNoError(s.Restart(f.ctx))
+	s.waitForStatus("connected", func(status gatewayStatus) bool { return status.Connected })
+	f.requireSharedTokenRevoked()
+}
+
+// This is a limit: the aggregators' inputs equal those of a new chain's first start, which must accept the token.
+func TestRevocationLapsesWhileNoHolderIsReachable(t *testing.T) {
+	f, _ := loseRevocation(t)
+	f.requireNoError(f.callEndpoint(f.Aggregators[0].Node, f.AnalystToken, http.MethodGet, "/v1/catalog", nil, nil))
+	f.runClusterCommand("list-tokens") // The output directory is a holder too.
+	f.requireSharedTokenRevoked()
 }

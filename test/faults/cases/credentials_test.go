@@ -106,22 +106,20 @@ func TestRestoreKeepsRevocationsThatFollowTheBackup(t *testing.T) {
 	backups.acceptLoss(-1, revoked)
 	f.runCommand("verify", "--chain-dir", f.BundleDirectory, "--backup", backups.path)
 
-	// An operator can still pass an old catalog, or start every aggregator on an empty disk.
+	// Without the output directory, the catalog that each aggregator has kept in its bundle has the revocations.
 	for _, aggregator := range f.Aggregators {
 		f.requireNoError(aggregator.Wipe())
 		f.runCommand(append(backups.buildRestoreArguments(aggregator, aggregator.DataDirectory),
-			"--catalog", filepath.Join(aggregator.BundleDirectory, catalogfile.FileName))...)
+			"--skip-recover", "--catalog", filepath.Join(aggregator.BundleDirectory, catalogfile.FileName))...)
 	}
 	f.requireNoError(f.StartAggregators(f.ctx))
-	f.requireCommandFailure("outdated: has chain revision", "verify", "--chain-dir", f.BundleDirectory, "--wait", "0")
-	f.applyChain()
 	f.requireRevoked(f.loadBundle(revoked.BundleDirectory), first)
 	backups.createBackup()
-	f.requireCommandFailure("is older than", append(backups.buildRestoreArguments(first, t.TempDir()),
-		"--catalog", filepath.Join(first.BundleDirectory, catalogfile.FileName))...)
+	f.requireCommandFailure("does not descend from", append(backups.buildRestoreArguments(first, t.TempDir()),
+		"--catalog", backups.listFiles("*/" + catalogfile.FileName)[0])...)
 }
 
-func TestEmptyAggregatorsWithOldBundlesGetNoCellsUntilApply(t *testing.T) {
+func TestEmptyAggregatorsWithOldBundlesShowNoCellsToARevokedToken(t *testing.T) {
 	f := startFixture(t, fixtureOptions{})
 	tokenFields := strings.Fields(f.runClusterCommand("add-token", "ann"))
 	token := tokenFields[len(tokenFields)-1]
@@ -141,25 +139,16 @@ func TestEmptyAggregatorsWithOldBundlesGetNoCellsUntilApply(t *testing.T) {
 	f.resetMinVersions()
 	f.requireNoError(f.StartAggregators(f.ctx))
 	for _, s := range f.stores {
-		s.waitForStatus("refused", func(status gatewayStatus) bool {
-			return strings.Contains(status.SyncError, "run storesum cluster apply")
-		})
 		s.recordHours(1)
+		s.waitUntilAcked()
 	}
 	for _, aggregator := range f.Aggregators {
-		var result struct {
-			Status string
-			Total  client.Totals
-		}
-		f.waitUntil(func() error {
-			return f.callEndpoint(aggregator.Node, token, http.MethodPost, "/v1/query", buildQuery(), &result)
-		})
-		if result.Status != client.StatusPartial || result.Total != (client.Totals{}) {
-			t.Errorf("%s answered %+v to the revoked token, expected a partial answer without sales", aggregator.ID, result)
+		if f.callEndpoint(aggregator.Node, token, http.MethodPost, "/v1/query", buildQuery(), nil) == nil {
+			t.Errorf("%s has answered the revoked token", aggregator.ID)
 		}
 	}
-	if output, _ := f.tryCommand("status", "--chain-dir", f.BundleDirectory); !strings.Contains(output, "cluster apply") {
-		t.Errorf("status does not advise cluster apply:\n%s", output)
+	if output, _ := f.tryCommand("status", "--chain-dir", f.BundleDirectory); !strings.Contains(output, "cluster recover") {
+		t.Errorf("status does not advise cluster recover:\n%s", output)
 	}
 
 	f.applyChain()

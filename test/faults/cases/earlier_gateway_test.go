@@ -2,10 +2,12 @@ package cases
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
@@ -34,10 +36,11 @@ func startRefusedGateway(t *testing.T, commit string) (*fixture, *store) {
 
 // startEarlierGateway is startTradingStore with a gateway of the previous release, and current aggregators.
 func startEarlierGateway(t *testing.T, end time.Time) (*fixture, *store) {
-	binary := buildPreviousBinary(t)
-	f := newFixture(t, fixtureOptions{storeCount: 1})
+	f := newFixture(t, fixtureOptions{storeCount: 1, binary: buildPreviousBinary(t)})
+	for _, aggregator := range f.Aggregators {
+		aggregator.Binary = clustertest.GetBinary(t)
+	}
 	s := f.stores[0]
-	s.Binary = binary
 	f.requireNoError(f.Start(f.ctx))
 	s.waitUntilAcked()
 	s.tradeUntil(end)
@@ -45,8 +48,42 @@ func startEarlierGateway(t *testing.T, end time.Time) (*fixture, *store) {
 	return f, s
 }
 
+// A gateway of the previous release hands no catalog back, so the lost edits must be repeated in their order.
 func TestEarlierGatewayWithOtherCategoryCodesIsRefused(t *testing.T) {
-	requireRefusalOfOtherCategoryCodes(startEarlierGateway(t, getTime(0, 12)))
+	f, s := startEarlierGateway(t, getTime(0, 12))
+	backups, oldOutput, categories := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory), f.Chain.Categories
+	backups.createBackup()
+	applyCategories := func(ids ...string) {
+		f.Chain.Categories = slices.Clone(categories)
+		for _, id := range ids {
+			f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: id, Department: categories[0].Department})
+		}
+		f.applyChain()
+	}
+	applyCategories("kefir")
+	applyCategories("apples", "kefir")
+	s.waitForStatus("on revision 3", func(status gatewayStatus) bool { return status.ChainRevision == 3 })
+
+	backups.restoreWithOutputDirectory(oldOutput)
+	applyCategories("apples", "kefir")
+	ackedVersion := s.acked.Version
+	s.tradeUntil(s.now.Add(time.Hour))
+	if status := s.waitForCodeCheck(ackedVersion); status.AckedVersion > ackedVersion+100 {
+		f.t.Fatalf("version %d is acked under other category codes", status.AckedVersion)
+	}
+
+	backups.restoreWithOutputDirectory(oldOutput)
+	applyCategories("kefir")
+	applyCategories("apples", "kefir")
+	s.waitUntilAcked()
+}
+
+// waitForCodeCheck waits until either side refuses the other's codes, or a restored replica acks the gateway.
+func (s *store) waitForCodeCheck(ackedVersion uint64) gatewayStatus {
+	return s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "other category codes") ||
+			strings.Contains(status.SyncError, "lost its id") || status.AckedVersion > ackedVersion+100
+	})
 }
 
 // The hello of InterimCommit differs from that of protocol version 1 only in member_digest.

@@ -1,6 +1,7 @@
 package cases
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -8,18 +9,18 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
-// runInitAfterALoss wipes the aggregators, and returns the catalog that init then compiles from f.Chain.
+// runInitAfterALoss wipes the aggregators, and returns the catalog that is left once init has refused f.Chain.
 func (f *fixture) runInitAfterALoss() *chain.Catalog {
 	for _, aggregator := range f.Aggregators {
 		f.requireNoError(aggregator.Wipe())
 	}
 	f.resetMinVersions()
 	f.writeChainFile()
-	f.runCommand("init", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory)
+	f.requireCommandFailure("init edits no chain", "init", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory)
 	return f.readCommittedCatalog()
 }
 
@@ -29,28 +30,19 @@ func (f *fixture) readCommittedCatalog() *chain.Catalog {
 	return catalog
 }
 
-// See journal/bug-init-after-a-central-loss.md.
 func TestInitAfterALossReusesNoRevision(t *testing.T) {
-	if knownbug.ExpectFailure(t, `init has reused revision 2`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{storeCount: 1})
 	oldOutput := f.copyDirectory(f.BundleDirectory)
 	renameRegion(f.Chain)
 	f.applyChain()
-	lostRevision := f.readCommittedCatalog().Revision
 	f.replaceOutputDirectory(oldOutput)
 	renameRegion(f.Chain)
-	if revision := f.runInitAfterALoss().Revision; revision <= lostRevision {
+	if revision := f.runInitAfterALoss().Revision; revision != 1 {
 		t.Errorf("init has reused revision %d", revision)
 	}
 }
 
-// See journal/bug-init-after-a-central-loss.md.
 func TestStoreThatInitRemovesAfterALossIsExpected(t *testing.T) {
-	if knownbug.ExpectFailure(t, `IsExact:true.*expected partial`) {
-		return
-	}
 	f := startFixture(t, fixtureOptions{})
 	f.installAggregatorBundles()
 	for _, s := range f.stores {
@@ -60,35 +52,48 @@ func TestStoreThatInitRemovesAfterALossIsExpected(t *testing.T) {
 	trading, removed := f.stores[0], f.stores[1]
 	removed.Kill()
 	f.Chain.Stores = f.Chain.Stores[:1]
-	catalog := f.runInitAfterALoss()
-	for _, aggregator := range f.Aggregators {
-		f.requireNoError(catalogfile.Save(aggregator.BundleDirectory, catalog))
-	}
+	f.runInitAfterALoss()
 	f.requireNoError(f.StartAggregators(f.ctx))
+	f.applyChain()
 	trading.recordHours(1)
 	trading.waitUntilAcked()
 	f.requireChainStatus(0, "partial")
 }
 
-// See journal/bug-older-output-directory-swaps-categories.md.
+// That release gives a category that is listed again no product code, so repeating its edits would give other codes.
 func TestRepeatedRelistingOfAnEarlierReleaseKeepsTheProductCodes(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the repeated edits give other product codes`) {
-		return
-	}
 	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.InterimCommit), "storesum")
 	f := newFixture(t, fixtureOptions{storeCount: 1})
-	repeated, original := f.readCommittedCatalog(), f.Chain.Categories
-	for _, categories := range [][]chain.FileCategory{original[1:], original} {
+	runInit := func(categories []chain.FileCategory) {
 		f.Chain.Categories = categories
 		f.writeChainFile()
 		f.requireNoError(exec.CommandContext(f.ctx, binary,
 			"init", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory).Run())
-		file, err := chain.ReadFile(f.ChainPath)
-		f.requireNoError(err)
-		repeated, err = chain.Compile(file, repeated)
-		f.requireNoError(err)
 	}
-	if !slices.Equal(repeated.ListProductDigests(), f.readCommittedCatalog().ListProductDigests()) {
+	// The chain is that release's from its start, and keeps the fixture's tokens.
+	for _, name := range []string{catalogfile.FileName, "catalog.backup.json", "authority", pki.AuthorityFile} {
+		f.requireNoError(os.RemoveAll(filepath.Join(f.BundleDirectory, name)))
+	}
+	original := f.Chain.Categories
+	runInit(original)
+	oldOutput := f.copyDirectory(f.BundleDirectory)
+	runInit(original[1:])
+	runInit(append(original, chain.FileCategory{ID: "kefir", Department: "dairy"}))
+	expected := f.readCommittedCatalog().ListProductDigests()
+	f.requireNoError(f.StartAggregators(f.ctx))
+	f.applyChain()
+	s := f.stores[0]
+	f.requireNoError(s.Restart(f.ctx))
+	s.waitForStatus("connected", func(status gatewayStatus) bool { return status.Connected })
+
+	s.Kill()
+	f.replaceOutputDirectory(oldOutput)
+	f.startOnEmptyDisks()
+	f.requireNoError(s.Restart(f.ctx))
+	s.waitForStatus("connected", func(status gatewayStatus) bool { return status.Connected })
+	f.runClusterCommand("recover")
+	f.applyChain()
+	if !slices.Equal(expected, f.readCommittedCatalog().ListProductDigests()) {
 		t.Error("the repeated edits give other product codes")
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestRestoreTakesTheCatalogOfTheBackup(t *testing.T) {
@@ -20,49 +19,46 @@ func TestRestoreTakesTheCatalogOfTheBackup(t *testing.T) {
 	backups.createBackup()
 	arguments := backups.buildRestoreArguments(f.Aggregators[0], dataDirectory)
 	arguments[slices.Index(arguments, "--catalog")+1] = backups.listFiles("*/" + catalogfile.FileName)[0]
-	f.runCommand(arguments...)
+	f.requireCommandFailure("run storesum cluster recover --backup", arguments...)
+	f.runCommand(append(arguments, "--skip-recover")...)
 	_, err := catalogfile.Read(filepath.Join(dataDirectory, catalogfile.FileName))
 	f.requireNoError(err)
 }
 
-func TestGatewayWithOtherCategoryCodesIsRefused(t *testing.T) {
-	requireRefusalOfOtherCategoryCodes(startTradingStore(t, getTime(0, 12)))
-}
-
-func requireRefusalOfOtherCategoryCodes(f *fixture, s *store) {
-	backups, oldOutput, categories := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory), f.Chain.Categories
+// The manual's procedure: the aggregators' machines get copies of the backup and of catalog.json.
+func TestRestoreTakesACopyOfTheRecoveredCatalog(t *testing.T) {
+	f, s := startTradingStore(t, getTime(0, 12))
+	f.installAggregatorBundles()
+	backups := newBackupDirectory(f)
 	backups.createBackup()
-	applyCategories := func(ids ...string) {
-		f.Chain.Categories = slices.Clone(categories)
-		for _, id := range ids {
-			f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: id, Department: categories[0].Department})
-		}
-		f.applyChain()
+	for _, aggregator := range f.Aggregators {
+		f.requireNoError(aggregator.Wipe())
 	}
-	applyCategories("kefir")
-	applyCategories("apples", "kefir")
-	s.waitForStatus("on revision 3", func(status gatewayStatus) bool { return status.ChainRevision == 3 })
-
-	backups.restoreWithOutputDirectory(oldOutput)
-	applyCategories("apples", "kefir")
-	ackedVersion := s.acked.Version
-	s.tradeUntil(s.now.Add(time.Hour))
-	if status := s.waitForCodeCheck(ackedVersion); status.AckedVersion > ackedVersion+100 {
-		f.t.Fatalf("version %d is acked under other category codes", status.AckedVersion)
+	f.runClusterCommand("recover", "--backup", backups.path)
+	catalogPath := filepath.Join(t.TempDir(), catalogfile.FileName)
+	f.requireNoError(os.Link(filepath.Join(f.BundleDirectory, catalogfile.FileName), catalogPath))
+	for _, aggregator := range f.Aggregators {
+		f.runCommand(append(backups.buildRestoreArguments(aggregator, aggregator.DataDirectory), "--catalog", catalogPath)...)
 	}
-
-	backups.restoreWithOutputDirectory(oldOutput)
-	applyCategories("kefir")
-	applyCategories("apples", "kefir")
+	f.requireNoError(f.StartAggregators(f.ctx))
+	s.recordHours(1)
 	s.waitUntilAcked()
+	f.requireAckedState()
 }
 
-// waitForCodeCheck waits until either side refuses the other's codes, or a restored replica acks the gateway.
-func (s *store) waitForCodeCheck(ackedVersion uint64) gatewayStatus {
-	return s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
-		return strings.Contains(status.SyncError, "other category codes") ||
-			strings.Contains(status.SyncError, "lost its id") || status.AckedVersion > ackedVersion+100
-	})
+// Compiling the last chain file against revision 1 would swap the two categories' codes.
+func TestRecoverKeepsTheCategoryCodesOfAGateway(t *testing.T) {
+	prependCategory := func(id string) func(*chain.File) {
+		return func(file *chain.File) {
+			file.Categories = slices.Insert(file.Categories, 0, chain.FileCategory{ID: id, Department: "dairy"})
+		}
+	}
+	f, s := startWithLostEdits(t, prependCategory("kefir"), prependCategory("apples"))
+	f.applyChain()
+	s.requireSyncWithKefir()
+	if codes := chain.NewIndex(f.readCommittedCatalog()).Categories; codes["kefir"] > codes["apples"] {
+		t.Errorf("the categories have the codes %v, expected kefir before apples", codes)
+	}
 }
 
 func (f *fixture) replaceOutputDirectory(oldOutput string) {
@@ -71,23 +67,44 @@ func (f *fixture) replaceOutputDirectory(oldOutput string) {
 }
 
 func (d backupDirectory) restoreWithOutputDirectory(oldOutput string) {
+	for _, aggregator := range d.Aggregators {
+		aggregator.Kill()
+	}
 	d.replaceOutputDirectory(oldOutput)
 	d.restoreAggregators(d.Aggregators...)
 }
 
-// startWithLostEdits returns a restored chain at revision 1, whose gateway has the revisions of edits.
-func startWithLostEdits(t *testing.T, edits ...func(*chain.File)) (*fixture, *store) {
-	f, s := startTradingStore(t, getTime(0, 12))
-	backups, oldOutput := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory)
-	backups.createBackup()
+// applyEdits applies each of edits to a chain at revision 1, and waits until the gateway has them all.
+func (s *store) applyEdits(edits ...func(*chain.File)) {
 	for _, edit := range edits {
-		edit(f.Chain)
-		f.applyChain()
+		edit(s.fixture.Chain)
+		s.fixture.applyChain()
 	}
 	s.waitForStatus("on the last revision", func(status gatewayStatus) bool {
 		return status.ChainRevision == uint64(1+len(edits))
 	})
+}
+
+// waitForFork waits until the aggregators refuse the gateway, whose catalog has forked from theirs.
+func (s *store) waitForFork() {
+	s.waitForStatus("refused", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "cluster recover") && !status.Connected
+	})
+}
+
+func (s *store) recoverFork() (output string) {
+	s.waitForFork()
+	return s.fixture.runClusterCommand("recover")
+}
+
+// startWithLostEdits returns a chain that was restored at revision 1, and has recovered edits from its gateway.
+func startWithLostEdits(t *testing.T, edits ...func(*chain.File)) (*fixture, *store) {
+	f, s := startTradingStore(t, getTime(0, 12))
+	backups, oldOutput := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory)
+	backups.createBackup()
+	s.applyEdits(edits...)
 	backups.restoreWithOutputDirectory(oldOutput)
+	s.recoverFork()
 	return f, s
 }
 
@@ -125,11 +142,7 @@ func TestGatewayThatIsAheadOfEmptyAggregatorsIsRefusedUntilApply(t *testing.T) {
 	requireRefusalUntilApply(t, 4)
 }
 
-// See journal/bug-older-output-directory-swaps-categories.md.
 func TestGatewayWithAReusedRevisionIsRefusedUntilApply(t *testing.T) {
-	if knownbug.ExpectFailure(t, `has synced without the new min_shoppers`) {
-		return
-	}
 	requireRefusalUntilApply(t, 2)
 }
 
@@ -139,11 +152,7 @@ func editOnEmptyAggregators(s *store, lostRevision uint64) {
 	f := s.fixture
 	oldOutput := f.copyDirectory(f.BundleDirectory)
 	f.startOnEmptyDisksWithOldBundles(func() {
-		for range lostRevision - 1 {
-			renameRegion(f.Chain)
-			f.applyChain()
-		}
-		s.waitForStatus("on lostRevision", func(status gatewayStatus) bool { return status.ChainRevision == lostRevision })
+		s.applyEdits(slices.Repeat([]func(*chain.File){renameRegion}, int(lostRevision-1))...)
 		s.Kill()
 		f.replaceOutputDirectory(oldOutput)
 	})
@@ -156,11 +165,12 @@ func requireRefusalUntilApply(t *testing.T, lostRevision uint64) {
 	f, s := startTradingStore(t, getTime(0, 12))
 	editOnEmptyAggregators(s, lostRevision)
 	status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
-		return strings.Contains(status.SyncError, "run storesum cluster apply") || status.Connected
+		return strings.Contains(status.SyncError, "cluster recover") || status.Connected
 	})
 	if status.Connected {
 		t.Fatal("the gateway has synced without the new min_shoppers")
 	}
+	s.recoverFork()
 	f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
 	f.applyChain()
 	s.requireSyncWithKefir()
@@ -180,7 +190,7 @@ func TestGatewayWithOtherCategoryIDsIsRefused(t *testing.T) {
 }
 
 // requireProductRefusal gives the gateway the edit with index 0, and the aggregators that with index 1, under one
-// revision. The gateway receives no catalog, so only the aggregators can refuse.
+// revision.
 func requireProductRefusal(t *testing.T, edit func(file *chain.File, index int)) {
 	f, s := startTradingStore(t, getTime(0, 12))
 	oldOutput, categories := f.copyDirectory(f.BundleDirectory), slices.Clone(f.Chain.Categories)
@@ -196,17 +206,25 @@ func requireProductRefusal(t *testing.T, edit func(file *chain.File, index int))
 	f.applyChain()
 	s.restartAtTillTime()
 	status := s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
-		return strings.Contains(status.SyncError, "other category codes") || status.Connected
+		return strings.Contains(status.SyncError, "cluster recover") || status.Connected
 	})
 	if status.Connected {
-		t.Error("the gateway has synced under other product codes")
+		t.Fatal("the gateway has synced under other product codes")
+	}
+	if output := s.recoverFork(); !strings.Contains(output, "other category codes") {
+		t.Errorf("recover does not report the conflict:\n%s", output)
+	}
+	s.restartAtTillTime()
+	status = s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "other category codes") || strings.Contains(status.SyncError, "lost its id") ||
+			status.Connected
+	})
+	if status.Connected {
+		t.Error("the gateway has synced under other product codes after the merge")
 	}
 }
 
 func TestGatewaySyncsAfterALostMoveOfACategory(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the gateway is refused: .*(other category codes|lost its id)`) {
-		return
-	}
 	moveTo := func(department string) func(*chain.File) {
 		return func(file *chain.File) { file.Categories[0].Department = department }
 	}
@@ -215,7 +233,7 @@ func TestGatewaySyncsAfterALostMoveOfACategory(t *testing.T) {
 	f.applyChain()
 	ackedVersion := s.acked.Version
 	f.requireNoError(s.Restart(f.ctx))
-	if status := s.waitForCodeCheck(ackedVersion); !status.Connected {
-		t.Errorf("the gateway is refused: %s", status.SyncError)
-	}
+	s.waitForStatus("acked by a restored replica", func(status gatewayStatus) bool {
+		return status.Connected && status.AckedVersion > ackedVersion+100
+	})
 }

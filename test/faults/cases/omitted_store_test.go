@@ -2,8 +2,6 @@ package cases
 
 import (
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // applyStoreAddition adds a store S9 to the running chain.
@@ -14,11 +12,7 @@ func (f *fixture) applyStoreAddition(openedDate string) {
 	f.applyChain()
 }
 
-// See journal/bug-older-output-directory-omits-a-store.md.
 func TestStoreThatAnOlderOutputDirectoryOmitsIsExpected(t *testing.T) {
-	if knownbug.ExpectFailure(t, `IsExact:true.*expected partial`) {
-		return
-	}
 	f, s := startTradingStore(t, getTime(1, 7))
 	backups, oldOutput := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory)
 	backups.createBackup()
@@ -32,6 +26,7 @@ func TestStoreThatAnOlderOutputDirectoryOmitsIsExpected(t *testing.T) {
 	gateway.Kill()
 	f.Chain.Stores, f.stores = f.Chain.Stores[:1], f.stores[:1]
 	backups.restoreWithOutputDirectory(oldOutput)
+	s.recoverFork()
 	f.Chain.Stores[0].Name = "Renamed"
 	f.applyChain()
 	s.recordHours(1)
@@ -39,11 +34,7 @@ func TestStoreThatAnOlderOutputDirectoryOmitsIsExpected(t *testing.T) {
 	f.requireChainStatus(0, "partial")
 }
 
-// See journal/bug-unopened-store-blocks-edits.md.
 func TestUnopenedStoreBlocksNoEditAfterARestore(t *testing.T) {
-	if knownbug.ExpectFailure(t, `aggregators have lost data`) {
-		return
-	}
 	f, s := startTradingStore(t, getTime(0, 12))
 	f.applyStoreAddition(formatDate(60))
 	backups := newBackupDirectory(f)

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -69,9 +68,6 @@ func TestRemovedStoreThatTheOldBundlesLackIsExpected(t *testing.T) {
 
 // The bundles are installed again from the output directory. See journal/bug-apply-erases-history-mark.md.
 func TestStoreRemovedAfterALossWithoutConfirmationIsExpected(t *testing.T) {
-	if knownbug.ExpectFailure(t, `Status:complete IsExact:true`) {
-		return
-	}
 	runRemovalAroundALoss(startFixture(t, fixtureOptions{}), false, "apply")
 }
 

@@ -1,11 +1,11 @@
 package cases
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // returnFirstSales returns the store's first 30 returnable sales, without telling the oracle.
@@ -23,11 +23,7 @@ func (s *store) returnFirstSales() []client.Transaction {
 	return returns
 }
 
-// See journal/bug-backup-rotates-lost-refunds.md.
 func TestBackupKeepsRefundsThatAnOldGatewayDiskLacks(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the backup with the refunds was rotated`) {
-		return
-	}
 	f, s := startTradingStore(t, getTime(1, 12))
 	backups, oldDisk := newBackupDirectory(f), f.backUpDisk(s.Node)
 	s.returnFirstSales()
@@ -40,8 +36,11 @@ func TestBackupKeepsRefundsThatAnOldGatewayDiskLacks(t *testing.T) {
 	s.waitUntilAcked()
 	s.tradeUntil(getTime(3, 7))
 	s.waitUntilAcked()
-	if _, err := f.tryCommand(backups.buildBackupArguments("--keep", "1")...); err == nil {
-		t.Error("the backup with the refunds was rotated")
+	for range 2 {
+		backups.createBackup("--keep", "1")
+	}
+	if paths := backups.listFiles("*"); len(paths) != 2 || !strings.Contains(paths[0], "000001-") {
+		t.Errorf("the directory holds %v, expected the backup with the refunds and the newest", paths)
 	}
 }
 

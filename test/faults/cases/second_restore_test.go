@@ -1,36 +1,19 @@
 package cases
 
 import (
-	"path/filepath"
+	"errors"
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/operator/backup"
-	"github.com/storesum/storesum/internal/pki"
 )
 
-// runTwoRestores restores one backup twice, interval apart, and loses the gateway with the second loss.
-func runTwoRestores(s *store, interval time.Duration) {
+// runTwoRestores restores one backup twice, and loses the gateway with the second loss.
+func runTwoRestores(s *store) {
 	f, t := s.fixture, s.fixture.t
 	backups := newBackupDirectory(f)
 	backups.createBackup()
-	selected, err := backup.Open(backups.path)
-	f.requireNoError(err)
-	catalog, err := catalogfile.Read(filepath.Join(f.BundleDirectory, catalogfile.FileName))
-	f.requireNoError(err)
-	restoreAt := func(now time.Time) {
-		for _, aggregator := range f.Aggregators {
-			f.requireNoError(aggregator.Wipe())
-			bundle, err := pki.Load(aggregator.BundleDirectory)
-			f.requireNoError(err)
-			_, err = selected.Restore(bundle, backup.RestoreOptions{Catalog: catalog, Time: now}, aggregator.DataDirectory)
-			f.requireNoError(err)
-		}
-		f.requireNoError(f.StartAggregators(f.ctx))
-	}
-	restoreAt(selected.StartTime)
+	backups.restoreAggregators(f.Aggregators...)
 	s.tradeUntil(getTime(0, 16))
 	s.waitUntilAcked()
 	s.tradeUntil(getTime(0, 20))
@@ -41,7 +24,7 @@ func runTwoRestores(s *store, interval time.Duration) {
 		aggregator.Kill()
 	}
 	f.resetMinVersions()
-	restoreAt(selected.StartTime.Add(interval))
+	backups.restoreAggregators(f.Aggregators...)
 	s.restartAtTillTime()
 	status := s.waitForStatus("acked", func(status gatewayStatus) bool { return status.Connected })
 	if status.AckedVersion <= lostVersion {
@@ -49,16 +32,22 @@ func runTwoRestores(s *store, interval time.Duration) {
 	}
 }
 
-func TestVersionRisesAtASecondRestoreOfOneBackup(t *testing.T) {
-	_, s := startTradingStore(t, getTime(0, 10))
-	runTwoRestores(s, time.Hour)
+// The record of the first restore is lost with the output directory.
+func TestMinEpochRisesWithTheAgeOfABackup(t *testing.T) {
+	f, _ := startTradingStore(t, getTime(0, 10))
+	backups := newBackupDirectory(f)
+	backups.createBackup()
+	selected, err := backup.Open(backups.path)
+	f.requireNoError(err)
+	first, firstErr := selected.ComputeMinEpoch(selected.Catalog, selected.StartTime)
+	second, err := selected.ComputeMinEpoch(selected.Catalog, selected.StartTime.Add(time.Hour))
+	if f.requireNoError(errors.Join(firstErr, err)); second != first+60 {
+		t.Errorf("min_epoch %d follows %d after an hour, expected 60 more", second, first)
+	}
 }
 
 // No bundle keeps the first restore. See journal/bug-second-restore-lowers-version.md.
 func TestVersionRisesAtAnImmediateSecondRestore(t *testing.T) {
-	if knownbug.ExpectFailure(t, `version \d+ follows version \d+`) {
-		return
-	}
 	_, s := startTradingStore(t, getTime(0, 10))
-	runTwoRestores(s, 0)
+	runTwoRestores(s)
 }

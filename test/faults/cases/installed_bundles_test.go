@@ -1,10 +1,7 @@
 package cases
 
 import (
-	"fmt"
 	"testing"
-
-	"github.com/storesum/storesum/internal/pki"
 )
 
 // installAggregatorBundles restarts each aggregator on a copy of its bundle, as on a machine of its own.
@@ -14,22 +11,6 @@ func (f *fixture) installAggregatorBundles() {
 		aggregator.BundleDirectory = f.copyDirectory(aggregator.BundleDirectory)
 	}
 	f.requireNoError(f.StartAggregators(f.ctx))
-	for _, s := range f.stores {
-		f.waitForStoreRecord(s.ID, true)
-	}
-}
-
-func (f *fixture) waitForStoreRecord(id string, hasSynced bool) {
-	for _, aggregator := range f.Aggregators {
-		bundle := f.loadBundle(aggregator.BundleDirectory)
-		f.waitUntil(func() error {
-			records, err := bundle.ReadStoreRecords()
-			if err == nil && records[id].HasSynced != hasSynced {
-				return fmt.Errorf("%s of %s has %+v", pki.StoreRecordsFile, aggregator.ID, records)
-			}
-			return err
-		})
-	}
 }
 
 func TestInstalledBundlesShowThatARemovedStoreHadSynced(t *testing.T) {
@@ -38,35 +19,23 @@ func TestInstalledBundlesShowThatARemovedStoreHadSynced(t *testing.T) {
 	runRemovalAroundALoss(f, false, "apply")
 }
 
-func TestStoreRemovedWithoutSalesLeavesNoTraceAfterALoss(t *testing.T) {
-	f := startFixture(t, fixtureOptions{})
-	f.installAggregatorBundles()
-	trading, removed := f.stores[0], f.stores[1]
-	trading.tradeUntil(getTime(1, 7))
-	trading.waitUntilAcked()
-	removed.Kill()
-	f.Chain.Stores = f.Chain.Stores[:1]
-	f.waitForAnswer(f.Aggregators[0], buildQuery())
-	f.runOnEditedChain("apply", "--confirm-removal")
-	f.waitForStoreRecord(removed.ID, false)
-	f.startOnEmptyDisksWithOldBundles(func() {})
-	f.waitForAnswer(f.Aggregators[0], buildQuery())
-	f.applyChain()
-	trading.recordHours(1)
-	trading.waitUntilAcked()
-	f.requireChainStatus(0, "exact")
-}
-
 func TestInstalledBundlesRaiseTheVersionAtAnImmediateSecondRestore(t *testing.T) {
 	f, s := startTradingStore(t, getTime(0, 10))
 	f.installAggregatorBundles()
-	runTwoRestores(s, 0)
+	runTwoRestores(s)
 }
 
 func TestInstalledBundlesKeepARevisionFromBeingReused(t *testing.T) {
 	f, s := startTradingStore(t, getTime(0, 12))
 	f.installAggregatorBundles()
-	editOnEmptyAggregators(s, 2)
+	oldOutput := f.copyDirectory(f.BundleDirectory)
+	s.applyEdits(renameRegion)
+	s.Kill()
+	f.replaceOutputDirectory(oldOutput)
+	f.startOnEmptyDisks()
+	f.Chain.Privacy.MinShoppers = 11
+	f.applyChain()
+	s.restartAtTillTime()
 	s.waitForStatus("on a new revision", func(status gatewayStatus) bool {
 		return status.Connected && status.ChainRevision > 2
 	})
