@@ -29,6 +29,13 @@ groups:
         annotations:
           summary: "{{ $value }} closed stores on {{ $labels.instance }} keep the chain's totals partial"
           action: Connect each gateway once more, or clear the days that "storesum status" lists.
+      - alert: StoresumCatalogIncomplete
+        expr: storesum_catalog_incomplete == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The catalog of {{ $labels.instance }} has a fork, or has lost some of its objects"
+          action: Run storesum cluster recover.
       - alert: StoresumBackupOld
         expr: time() - max(storesum_last_backup_timestamp_seconds) > 2 * 86400
         for: 1h

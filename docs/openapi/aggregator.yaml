@@ -185,7 +185,7 @@ paths:
         "403": {$ref: "#/components/responses/Error"}
     put:
       operationId: installCatalog
-      summary: Install a catalog revision, which then spreads to peers and gateways
+      summary: Install a revision of a chain that is not yet signed, which then spreads to peers and gateways
       security: [{operatorToken: []}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Catalog"}}}}
       responses:
@@ -194,6 +194,63 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [chain_revision], properties: {chain_revision: {type: integer}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+        "507": {$ref: "#/components/responses/Error"}
+  /v1/admin/record:
+    get:
+      operationId: getRecord
+      summary: Get the signed catalog, confirmed by a majority if one answers within 2 s
+      security: [{operatorToken: []}]
+      parameters:
+        - {name: since, in: query, description: The hash of a header whose objects the caller has., schema: {type: string}}
+      responses:
+        "200": {description: The record., content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+    put:
+      operationId: commitRecord
+      summary: Commit a signed edit on a majority. After a 503 it may still commit.
+      security: [{operatorToken: []}]
+      parameters:
+        - {name: If-Match, in: header, required: true, description: The tag of the edited record., schema: {type: string}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CatalogUpdate"}}}}
+      responses:
+        "200": {description: The installed record., content: {application/json: {schema: {$ref: "#/components/schemas/RecordResult"}}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/admin/record/offer:
+    post:
+      operationId: offerRecord
+      summary: Hand back a whole signed catalog. A fork is recorded, and gets a 409.
+      security: [{operatorToken: []}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CatalogUpdate"}}}}
+      responses:
+        "200": {description: The installed record., content: {application/json: {schema: {$ref: "#/components/schemas/RecordResult"}}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/admin/record/recover:
+    post:
+      operationId: recoverRecord
+      summary: Install a whole signed descendant of the node's catalog, without a quorum
+      security: [{operatorToken: []}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CatalogUpdate"}}}}
+      responses:
+        "200": {description: The installed record., content: {application/json: {schema: {$ref: "#/components/schemas/RecordResult"}}}}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
@@ -610,10 +667,18 @@ components:
           type: array
           items: {type: string}
           description: The stores whose restored state has days that the other replicas lack.
-        lost_stores:
-          type: array
-          items: {type: string}
-          description: The stores that have synced, and of which the node has no state.
+        catalog:
+          type: object
+          required: [signed, quorum]
+          properties:
+            signed: {type: boolean}
+            header: {type: string, description: The hash of the newest header.}
+            generation: {type: integer, description: It rises with each restore and each cluster recover.}
+            quorum: {type: boolean, description: An edit can commit through this node.}
+            waits_for: {$ref: "#/components/schemas/IDs"}
+            central_missing: {type: boolean, description: The tokens and store groups are lost.}
+            missing_store_count: {type: integer, description: The stores whose entries are lost.}
+            unmerged: {type: array, items: {type: string}, description: The hash of each fork's newest header.}
         restored_store_count: {type: integer, description: The node's stores that have not synced since a restore.}
         newer_gateway_revision: {type: integer, description: "The highest chain revision of a gateway, if it is above the node's."}
         ready: {type: boolean}
@@ -715,6 +780,30 @@ components:
       required: [format, chain_id, revision]
       properties: {format: {type: integer}, chain_id: {type: string}, revision: {type: integer}}
       additionalProperties: true
+    CatalogUpdate:
+      type: object
+      description: Signed objects, as in docs/formats/catalog.md.
+    Record:
+      type: object
+      required: [tag, revision, committed, placement]
+      properties:
+        tag: {type: string, description: The value for If-Match.}
+        revision: {type: integer}
+        origin: {type: string, description: It changes when every data directory has been lost.}
+        committed: {type: boolean, description: A majority has confirmed that this is the newest record.}
+        waits_for: {$ref: "#/components/schemas/IDs"}
+        update: {$ref: "#/components/schemas/CatalogUpdate"}
+        is_whole: {type: boolean, description: The update ignores since.}
+        placement: {type: object}
+        unmerged: {type: array, items: {$ref: "#/components/schemas/CatalogUpdate"}, description: The forks.}
+        unsigned: {$ref: "#/components/schemas/Catalog"}
+    RecordResult:
+      type: object
+      required: [tag, revision, installed]
+      properties:
+        tag: {type: string}
+        revision: {type: integer}
+        installed: {$ref: "#/components/schemas/IDs"}
     Barrier:
       type: object
       required: [placement_number]

@@ -1,0 +1,65 @@
+# The register that holds the catalog
+
+## Problem
+
+The output directory was the catalog's only writer, and a revision was a bare number. Twelve known issues followed: a
+stale directory reused revisions and codes, and a total loss undid revocations. The catalog needs compare-and-swap on
+the aggregators, whose disks can return old or empty without any sign of it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Raft | Not built. A voter must keep its log. |
+| A second `replica.Node` with one synthetic store | Not built; judged by reading. It needs a `Disk` with deltas, manifests and summaries for one small value, and a client that claims and pushes. It ties every edit to shard 0, and its members come from the catalog that it is deciding. |
+| One instance of Paxos for each record, with the vote as a join | Chosen. `control` has about 700 lines with comments. |
+
+The vote is (highest promise, proposal of the highest ballot), and nodes join votes by maximum. That rule is the
+acceptor in both phases, and also recovery: a restarted node is ready once it has joined a fresh report of every voter.
+Each record names the voters of its successor, so a change of members needs no joint quorum. The same fact gives
+exclusion almost for free: after 2 s of silence the others commit a record without that voter, and a survivor can then
+restart. The replicas need four phases for that.
+
+Values from outside (a bundle, a restore, `cluster recover`) are installed like values learned from a peer. That is safe
+only because a value's first record follows from the value alone: sequence 0, nobody excluded. A first sketch gave such
+values a record of their own. On paper, a node that lost its disk and kept its bundle then opened a second instance
+beside the committed one, and both could choose. Forks left the record for the same reason, since no bundle has them.
+They only grow, so they spread without a vote.
+
+## Simulation
+
+`TestRegisterHoldsUnderFaults` runs 3 to 5 members and a spare, two operators that edit the same revision, and three
+gateways. It injects crashes, pauses, one-way cuts, full disks, old and empty disks, stale directories, restores and
+total losses. A model stands for the signed catalog; the tests of package `register` use the real one.
+
+- **Wrong guess:** that readiness could be a predicate of the current voters alone. Many of the first 3,000 seeds ended
+  with no edit beside a dead member. Each edit drops the exclusion, so a survivor that had restarted became unready again
+  and could not vote to renew it. Now a node that recovers while no voter has a proposal stays ready for good.
+- The same run showed that a node outside the voters never became ready beside an abandoned promise.
+- After both fixes, 50,000 new seeds pass.
+- Each of ten planted bugs is caught within the default 300 seeds. The latest was seed 148, for a promise that counts
+  before its proposal is joined.
+- Asking all peers again after one restarts (`restartRecovery`) comes from a counterexample on paper, with five members
+  and two lost disks. No planted bug covers it.
+
+## Edits that keep the quorum
+
+Replicas counted each other only under equal catalogs, so each edit started a new incarnation. Now the digest covers only
+the placement and the aggregators. A node ignores the statuses of a peer with a later revision, which keeps the rule that
+a read barrier teaches it every revocation, but it still answers that peer's probes. `TestPromisesHoldDuringCatalogEdits`
+adds edits and new stores to the replicas' simulation.
+
+## What was left out
+
+- **Replicas do not enforce `min_epoch` in a grant.** It was built, in two lines, and removed on reading its effects. An
+  epoch far above a store's state is how every node recognizes a restore. So each live or new store of a chain that was
+  ever restored would have been taken for restored at its next claim, which also relaxes its fencing. A restore writes
+  `min_epoch` as the promise of each restored store instead, and no replica grants less than a promise.
+- **Adoption does not take the signed placement.** The empty cluster may have acked or restored data under the older one,
+  which a jump would drop. A shard changes replicas only if one of them has been removed.
+
+## Costs
+
+An edit now needs a majority, and a restart needs every voter that is not excluded. So with three members, edits wait in
+the same cases as writes do. `cluster recover` needs no quorum. Each edit renews an exclusion, which leaves a window of
+one round in which a survivor's restart makes later edits wait for the dead member.
