@@ -24,7 +24,8 @@ func (r *Register) newQuorumError() error {
 func (r *Register) compareAndSwap(ctx context.Context, expected, next *Value) (*catalogapi.CommitResult, error) {
 	// A sole member has no peer to recover from, and its disk may be from before the chain had others.
 	for start := time.Now(); len(expected.memberIDs) == 1 && !r.config.IsStartConfirmed(); {
-		if time.Sleep(control.TickInterval); time.Since(start) > confirmationTimeout {
+		time.Sleep(control.TickInterval)
+		if time.Since(start) > confirmationTimeout {
 			return nil, r.newQuorumError()
 		}
 	}
@@ -65,7 +66,8 @@ func (r *Register) Read(ctx context.Context, since signed.Hash) (state *cataloga
 		state.Unsigned, err = chain.EncodeCatalog(value.Catalog)
 		return state, err
 	}
-	if state.IsWhole = !value.Snapshot.IsComplete() || !value.Snapshot.Contains(since); state.IsWhole {
+	state.IsWhole = !value.Snapshot.IsComplete() || !value.Snapshot.Contains(since)
+	if state.IsWhole {
 		since = signed.Hash{}
 	}
 	state.Update, state.Unmerged = value.Snapshot.BuildUpdateSince(since), listUpdates(status.Forks)

@@ -174,7 +174,8 @@ func (r *Register) loadForks() (forks []*signed.Snapshot) {
 }
 
 func (r *Register) loadOrigin() {
-	if r.readFile(originFile, &r.origin); r.origin == 0 {
+	r.readFile(originFile, &r.origin)
+	if r.origin == 0 {
 		r.mergeOrigin(time.Now().UnixNano())
 	}
 }

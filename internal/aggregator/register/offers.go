@@ -86,7 +86,8 @@ func (r *Register) advanceOffers() {
 	case slices.Contains(current.memberIDs, r.config.Bundle.ID):
 		a.isCommitting = true
 		r.core.CompareAndSwap(current.version, next, func(_ []string, err error) {
-			if a.isCommitting = false; err == nil {
+			a.isCommitting = false
+			if err == nil {
 				r.config.Logger.Warn("adopted signed catalog objects that the aggregators had lost",
 					"header_revision", next.version.HeaderRevision, "missing_store_count", joined.CountMissingStores())
 				r.finishOffers(batch, nil)

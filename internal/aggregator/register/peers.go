@@ -118,7 +118,8 @@ func (r *Register) handleMessage(id string, data []byte) error {
 		r.handleReport(id, m)
 	case isNew(m.Proposed):
 		if r.received == nil || r.received.version != m.Proposed.Version {
-			if r.received, err = m.Proposed.decode(r.recent, key); err != nil {
+			r.received, err = m.Proposed.decode(r.recent, key)
+			if err != nil {
 				return err
 			}
 		}

@@ -24,6 +24,8 @@ func TestEachBodyIsReadAtItsLimitAndRefusedPastIt(t *testing.T) {
 	limits := map[string]int{
 		"POST /v1/query": maxQueryBytes, "POST /v1/batch": maxQueryBytes, "POST /v1/export": maxQueryBytes,
 		"PUT /v1/admin/catalog": chain.MaxCatalogBytes, "POST /v1/admin/backup": maxBackupRequestBytes,
+		"PUT /v1/admin/record": chain.MaxCatalogBytes, "POST /v1/admin/record/offer": chain.MaxCatalogBytes,
+		"POST /v1/admin/record/recover": chain.MaxCatalogBytes,
 	}
 	for _, route := range (&handler{}).listRoutes() {
 		method, path, _ := strings.Cut(route.pattern, " ")

@@ -81,10 +81,8 @@ func TestSoleReplicaAnswersANamedTokenDuringRevisions(t *testing.T) {
 	first := f.Aggregators[0]
 	bundle := f.loadBundle(first.BundleDirectory)
 	catalog := bundle.Catalog
-	catalog.Revision++ // Only the first node gets it from the operator.
-	encoded, err := chain.EncodeCatalog(catalog)
-	f.requireNoError(err)
-	f.requireNoError(f.callEndpoint(first.Node, bundle.OperatorToken, http.MethodPut, "/v1/admin/catalog", encoded, nil))
+	catalog.Revision++
+	f.addToken("sam") // Only one node gets it from the operator.
 	for _, aggregator := range f.Aggregators {
 		f.waitUntil(func() error {
 			var status struct {
