@@ -49,6 +49,10 @@ the placement and the aggregators. A node ignores the statuses of a peer with a 
 a read barrier teaches it every revocation, but it still answers that peer's probes. `TestPromisesHoldDuringCatalogEdits`
 adds edits and new stores to the replicas' simulation.
 
+Reading the wiring again found a hole that the model cannot show, since it has no codes. After a merge, the header of the
+losing branch is an ancestor, so a node of that branch would have installed the merge and been counted, with cells under
+other codes. The digest now has the generation, and a node checks its codes as well as the descent.
+
 ## What was left out
 
 - **Replicas do not enforce `min_epoch` in a grant.** It was built, in two lines, and removed on reading its effects. An

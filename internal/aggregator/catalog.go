@@ -82,8 +82,9 @@ func (n *Node) buildActiveCatalog(content register.Content) (*activeCatalog, err
 	return active, nil
 }
 
-// computeQuorumDigest hashes only what defines the quorums, so that other edits leave them intact. For an unsigned
-// catalog it hashes everything, as a peer of protocol version 1 does.
+// computeQuorumDigest hashes only what defines the quorums, so that other edits leave them intact. It adds the
+// generation, because a merged fork is an ancestor whose codes may mean something else. For an unsigned catalog it
+// hashes everything, as a peer of protocol version 1 does.
 func (v *activeCatalog) computeQuorumDigest() (err error) {
 	if v.snapshot == nil {
 		v.encodedUnsigned, err = chain.EncodeCatalog(v.catalog)
@@ -94,7 +95,7 @@ func (v *activeCatalog) computeQuorumDigest() (err error) {
 	for _, aggregator := range v.catalog.Aggregators {
 		isLost[aggregator.ID] = aggregator.Lost
 	}
-	encoded, err := json.Marshal([]any{v.catalog.Placement, isLost})
+	encoded, err := json.Marshal([]any{v.catalog.Placement, isLost, v.snapshot.Head().Generation})
 	v.digest, v.headerHash = xxh3.Hash(encoded), new(v.snapshot.HeadHash())[:]
 	return err
 }

@@ -82,8 +82,8 @@ func (l *Link) IsTransferStalled() bool {
 }
 
 // Call sends a sub-query.
-func (l *Link) Call(ctx context.Context, request []byte) ([]byte, error) {
-	response, err := l.callClient.Call(ctx, &wire.Payload{Data: request})
+func (l *Link) Call(ctx context.Context, request *wire.Payload) ([]byte, error) {
+	response, err := l.callClient.Call(ctx, request)
 	l.redialer.recordError(err)
 	return response.GetData(), err
 }

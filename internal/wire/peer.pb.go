@@ -79,8 +79,11 @@ func (Exclusion_Phase) EnumDescriptor() ([]byte, []int) {
 }
 
 type Payload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Those of the sender of a sub-query, as in PeerMessage.
+	ChainRevision uint64 `protobuf:"varint,2,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
+	HeaderHash    []byte `protobuf:"bytes,3,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,12 +125,26 @@ func (x *Payload) GetData() []byte {
 	return nil
 }
 
+func (x *Payload) GetChainRevision() uint64 {
+	if x != nil {
+		return x.ChainRevision
+	}
+	return 0
+}
+
+func (x *Payload) GetHeaderHash() []byte {
+	if x != nil {
+		return x.HeaderHash
+	}
+	return nil
+}
+
 type PeerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random. It changes whenever the sender may have lost state, and with its catalog_digest.
 	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	ChainRevision uint64 `protobuf:"varint,2,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
-	// The XXH3-64 of the placement and the aggregators' ids, or of the whole catalog if that is unsigned.
+	// The XXH3-64 of the placement, the aggregators' ids and the generation, or of the whole of an unsigned catalog.
 	CatalogDigest uint64 `protobuf:"fixed64,3,opt,name=catalog_digest,json=catalogDigest,proto3" json:"catalog_digest,omitempty"`
 	// The hash of the sender's newest signed header, if it has one.
 	HeaderHash []byte `protobuf:"bytes,12,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
@@ -827,9 +844,12 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\x1d\n" +
+	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"e\n" +
 	"\aPayload\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xdd\x04\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12%\n" +
+	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12\x1f\n" +
+	"\vheader_hash\x18\x03 \x01(\fR\n" +
+	"headerHash\"\xdd\x04\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12%\n" +

@@ -95,19 +95,22 @@ func (v *Value) ListMembers() []string { return v.memberIDs }
 
 func (v *Value) getTag() string { return fmt.Sprintf("%d-%s", v.version.Revision, v.version.Hash) }
 
-// CheckSuccessor implements control.Value. An unsigned catalog has no header, so its codes are compared.
+// CheckSuccessor implements control.Value. Descent is not enough: an unsigned catalog has no header, and the merge of
+// two forks keeps a contested code for only one of them.
 func (v *Value) CheckSuccessor(next *Value) error {
+	required := *v.Catalog
 	switch {
+	case v.Snapshot == nil && next.Catalog.IsCentralMissing:
+		required.AnalystTokens = nil
 	case v.Snapshot == nil:
-		required := *v.Catalog
-		if next.Catalog.IsCentralMissing {
-			required.AnalystTokens = nil
-		}
-		return required.CheckSuccessor(next.Catalog)
 	case !next.Snapshot.Contains(v.Snapshot.HeadHash()):
 		return signed.ErrFork
+	default: // Stored cells depend only on these.
+		required = chain.Catalog{
+			ChainID: required.ChainID, Departments: required.Departments, Products: required.Products, Stores: required.Stores,
+		}
 	}
-	return nil
+	return required.CheckSuccessor(next.Catalog)
 }
 
 // supersedes reports whether v has every object of other, or a later one in its place.
