@@ -15,7 +15,8 @@ func init() {
 	command := addClusterCommand("recover", "Merge the chain's catalogs and sign a new generation, for a restore or a fork",
 		cobra.NoArgs, func(ctx context.Context, o *operator.Operator, _ []string) (err error) {
 			if backupPath != "" {
-				if options.Backup, err = backup.Open(backupPath); err != nil {
+				options.Backup, err = backup.Open(backupPath)
+				if err != nil {
 					return err
 				}
 			}

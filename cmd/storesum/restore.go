@@ -54,7 +54,8 @@ func init() {
 				return err
 			}
 		}
-		if options.Content, err = backup.ReadCatalog(*catalogPath); err != nil {
+		options.Content, err = backup.ReadCatalog(*catalogPath)
+		if err != nil {
 			return err
 		}
 		stores, err := selected.Restore(nodeBundle, options, *dataDirectory)

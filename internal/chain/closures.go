@@ -49,7 +49,8 @@ func (c *Catalog) ExpandClosures() error {
 		if !store.Removed && !store.IsMissing {
 			parts = slices.Concat(parts, chainWide, keepCertainDays(byRegion[store.Region], store.FormerRegions, byRegion))
 		}
-		if expandedCount += len(parts); expandedCount > maxExpandedClosures {
+		expandedCount += len(parts)
+		if expandedCount > maxExpandedClosures {
 			return fmt.Errorf("the closures expand to more than %d ranges of days", maxExpandedClosures)
 		}
 		store.setClosures(parts)

@@ -66,7 +66,7 @@ func (c *Catalog) validateTokens() error {
 	return nil
 }
 
-// checkTokensKept prevents a stale copy of the output directory from undoing a revocation.
+// checkTokensKept prevents a successor from undoing a revocation.
 func (c *Catalog) checkTokensKept(next *Catalog) error {
 	if c.SharedTokenRevoked && !next.SharedTokenRevoked {
 		return fmt.Errorf("token %q is no longer revoked", SharedTokenName)

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -64,7 +65,9 @@ func (o *Operator) revokeReportedSerials(ctx context.Context, next *chain.Catalo
 // publishCertificates lists the certificates that this output directory has issued in the cluster's catalog. Issuing
 // must work while no aggregator does, so a failure is only a warning.
 func (o *Operator) publishCertificates(ctx context.Context) {
-	if err := o.editCatalog(ctx, func(*chain.Catalog) error { return nil }); err != nil {
+	silent := *o
+	silent.output = io.Discard // Scripts read the enrolment tokens from the output.
+	if err := silent.editCatalog(ctx, func(*chain.Catalog) error { return nil }); err != nil {
 		fmt.Fprintf(o.Warnings, "warning: only this copy of the output directory can revoke the new certificates, "+
 			"until it runs storesum cluster apply: %v\n", err)
 	}

@@ -98,10 +98,12 @@ func (o *Operator) buildProposal(ctx context.Context, current *record, edit cata
 	}
 	o.directory.AddCertificates(next)
 	next.Revision = selectRevision(current.Catalog.Revision, current.source.NewerGatewayRevision > current.Catalog.Revision)
-	if proposed.Snapshot, err = signed.Sign(current.Snapshot, next, o.directory.GetSigner()); err != nil {
+	proposed.Snapshot, err = signed.Sign(current.Snapshot, next, o.directory.GetSigner())
+	if err != nil {
 		return nil, err
 	}
-	if proposed.Catalog = current.Catalog; proposed.Snapshot != current.Snapshot {
+	proposed.Catalog = current.Catalog
+	if proposed.Snapshot != current.Snapshot {
 		proposed.Catalog, err = proposed.Snapshot.BuildCatalog()
 	}
 	return proposed, err

@@ -81,7 +81,8 @@ func TestAnyCopyRevokesTheCertificatesOfAnother(t *testing.T) {
 	requireNoError(t, m.runProcedure(func(o *Operator) error { return o.Renew(t.Context(), nodes) }))
 	swapDirectories()
 	requireNoError(t, m.runProcedure(func(o *Operator) error { return o.Revoke(t.Context(), nodes) }))
-	if swapDirectories(); !m.isRevoked("stores/S1") {
+	swapDirectories()
+	if !m.isRevoked("stores/S1") {
 		t.Error("the certificate from the other copy is not revoked")
 	}
 }

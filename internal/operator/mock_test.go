@@ -181,7 +181,8 @@ func (m *mockCluster) buildState() catalogapi.State {
 	voterCount := 0
 	for _, aggregator := range m.newest.Aggregators {
 		if m.newest.HoldsShards(aggregator.ID) {
-			if voterCount++; m.nodes[aggregator.ID].isDown {
+			voterCount++
+			if m.nodes[aggregator.ID].isDown {
 				state.WaitsFor = append(state.WaitsFor, aggregator.ID)
 			}
 		}

@@ -147,7 +147,7 @@ func (p *processFixture) startAggregators(ids ...string) {
 		_, err := p.AddAggregator(chain.FileAggregator{ID: id})
 		requireNoError(p.t, err)
 	}
-	requireNoError(p.t, p.RunInit(p.ctx))
+	requireNoError(p.t, p.ApplyChain(p.ctx))
 	for _, aggregator := range p.Aggregators[firstNew:] {
 		requireNoError(p.t, aggregator.Start())
 	}

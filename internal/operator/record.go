@@ -53,7 +53,8 @@ var errNotUpgraded = errors.New("it runs an earlier release; upgrade every aggre
 // fetchRecord returns the verified record of one aggregator.
 func (c *cluster) fetchRecord(ctx context.Context, aggregator chain.Aggregator) (r *record, err error) {
 	r = &record{}
-	if r.source, err = c.fetchStatus(ctx, aggregator); err != nil {
+	r.source, err = c.fetchStatus(ctx, aggregator)
+	if err != nil {
 		return nil, err
 	} else if r.source.ProtocolVersion < wire.ProtocolVersion {
 		return nil, errNotUpgraded
@@ -65,7 +66,8 @@ func (c *cluster) fetchRecord(ctx context.Context, aggregator chain.Aggregator) 
 	if err := c.callEndpoint(ctx, aggregator, http.MethodGet, path, nil, &r.state); err != nil {
 		return nil, err
 	}
-	if r.Content, err = r.state.BuildContent(cache.Snapshot, c.directory.GetRootKey()); err != nil {
+	r.Content, err = r.state.BuildContent(cache.Snapshot, c.directory.GetRootKey())
+	if err != nil {
 		return nil, err
 	}
 	if r.Catalog.ChainID != cache.Catalog.ChainID {
@@ -129,7 +131,8 @@ func (o *Operator) syncCache(ctx context.Context, timeout time.Duration) (*recor
 		case current.state.IsCommitted && !isOffered && o.directory.Snapshot != nil:
 			err := o.cluster.callEndpoint(ctx, current.source.aggregator, http.MethodPost, catalogapi.OfferPath,
 				o.directory.Snapshot.BuildUpdate(nil), nil)
-			if isOffered = err == nil || isConflict(err); !isOffered && time.Now().After(deadline) {
+			isOffered = err == nil || isConflict(err)
+			if !isOffered && time.Now().After(deadline) {
 				return nil, fmt.Errorf("hand revision %d back to the aggregators: %w", o.directory.Catalog.Revision, err)
 			}
 		case current.state.IsCommitted:

@@ -53,7 +53,8 @@ func (o *Operator) Recover(ctx context.Context, options RecoverOptions) error {
 	}
 	var installedIDs []string
 	if len(records) > 0 {
-		if installedIDs, err = o.cluster.forceSnapshot(ctx, endpoints, recovered.Snapshot); err != nil {
+		installedIDs, err = o.cluster.forceSnapshot(ctx, endpoints, recovered.Snapshot)
+		if err != nil {
 			return fmt.Errorf("revision %d is saved but not installed; rerun the command: %w", recovered.Catalog.Revision, err)
 		}
 	}
@@ -162,20 +163,24 @@ func (o *Operator) signRecovery(holders []catalogfile.Content, options RecoverOp
 		slices.Equal(inForce.Aggregators, next.Aggregators) && len(inForce.Placement.Shards) == len(next.Placement.Shards) {
 		next.Placement = inForce.Placement
 	}
-	if next.Aggregators, err = readAddresses(options.ChainFilePath, next.Aggregators); err != nil {
+	next.Aggregators, err = readAddresses(options.ChainFilePath, next.Aggregators)
+	if err != nil {
 		return nil, err
 	}
 	if options.Backup != nil {
-		if next.MinEpoch, err = options.Backup.ComputeMinEpoch(next, time.Now()); err != nil {
+		next.MinEpoch, err = options.Backup.ComputeMinEpoch(next, time.Now())
+		if err != nil {
 			return nil, err
 		}
 	}
 	recovered := &proposal{}
-	if recovered.bundles, err = o.directory.PrepareBundles(next, pki.ListAggregators(next)); err != nil {
+	recovered.bundles, err = o.directory.PrepareBundles(next, pki.ListAggregators(next))
+	if err != nil {
 		return nil, err
 	}
 	o.directory.AddCertificates(next)
-	if recovered.Snapshot, err = merge.Recover(o.directory.GetSigner()); err != nil {
+	recovered.Snapshot, err = merge.Recover(o.directory.GetSigner())
+	if err != nil {
 		return nil, err
 	}
 	for _, conflict := range merge.Conflicts {

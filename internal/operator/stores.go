@@ -109,16 +109,16 @@ func (o *Operator) PurgeStore(ctx context.Context, storeID string) error {
 		} else if !store.Removed {
 			return fmt.Errorf("the chain file still lists store %q; delete its entry, and apply the file first", storeID)
 		}
-		health, err := o.getStoreHealth(ctx, storeID)
-		switch {
-		case err != nil:
-			return err
-		case health.Version > 0:
-			return fmt.Errorf("store %q has synced, so its history stays", storeID)
-		case slices.Contains(health.Problems, client.ProblemUnavailable):
-			return fmt.Errorf("no replica of store %q responds", storeID)
+		query := client.Query{
+			From: cell.Day(0).String(), To: cell.MaxDay.String(), Filter: client.Filter{Store: []string{storeID}},
 		}
-		store.HasHistory, store.AcceptedEpoch = false, max(store.AcceptedEpoch, health.RestoredEpoch)
+		var result struct{ Total client.Totals }
+		if err := o.callAny(ctx, http.MethodPost, queryPath, query, &result); err != nil {
+			return fmt.Errorf("cannot tell whether store %q has sales: %w", storeID, err)
+		} else if result.Total != (client.Totals{}) {
+			return fmt.Errorf("store %q has sales, so its history stays", storeID)
+		}
+		store.HasHistory = false
 		return nil
 	})
 	if err == nil {

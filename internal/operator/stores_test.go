@@ -150,18 +150,24 @@ func TestMistypedStoreIDLeavesNoTrace(t *testing.T) {
 	expectError(t, err, "--confirm-removal")
 	output, err = applyStores(stores)
 	requireNoError(t, err)
-	expectOutput(t, output, "matches revision 1", "revision 1 is installed")
+	expectOutput(t, output, "matches revision 1", "revision 1 is the newest")
 
 	_, err = applyStores(mistyped, "--confirm-removal")
 	requireNoError(t, err)
 	p.waitForStatus(day, client.StatusPartial)
 	_, err = applyStores(stores)
 	requireNoError(t, err)
+	p.waitForStatus(day, client.StatusPartial)
+	p.runClusterCommand("purge-store", "SI")
 	p.waitForStatus(day, client.StatusComplete)
 
 	// The same holds if a gateway was started for the mistyped id, and sold nothing.
 	_, err = applyStores(mistyped, "--confirm-removal")
 	requireNoError(t, err)
+	for id, expected := range map[string]string{"S1": "has sales", "SI": "still lists", "S99": "no store"} {
+		_, err = p.tryClusterCommand("purge-store", id)
+		expectError(t, err, expected)
+	}
 	gateway, err := p.AddGateway("SI")
 	requireNoError(t, err)
 	requireNoError(t, gateway.Restart(p.ctx))
@@ -169,14 +175,15 @@ func TestMistypedStoreIDLeavesNoTrace(t *testing.T) {
 	gateway.Kill()
 	_, err = applyStores(stores, "--confirm-removal")
 	requireNoError(t, err)
+	p.runClusterCommand("purge-store", "SI")
 	p.waitForStatus(day, client.StatusComplete)
 }
 
-func TestRemovingSoldCategoryNeedsConfirmationAfterInit(t *testing.T) {
+func TestRemovingSoldCategoryNeedsConfirmation(t *testing.T) {
 	p := startProcesses(t)
 	requireNoError(t, p.sellBatch())
 	p.Chain.Categories = []chain.FileCategory{{ID: "mlik", Department: "dairy"}}
-	requireNoError(t, p.RunInit(p.ctx))
+	p.writeChainFile()
 	_, err := p.tryClusterCommand("rebalance", "--chain", p.ChainPath)
 	expectError(t, err, "have data: category milk;")
 	p.runClusterCommand("apply", "--chain", p.ChainPath, "--confirm-removal")

@@ -50,8 +50,9 @@ func Init(chainFilePath, outputDirectory string) (*chain.Catalog, error) {
 		return nil, fmt.Errorf("chain file %s: %w", chainFilePath, err)
 	}
 	// Both files are written after the first signed catalog, and before any bundle.
-	if directory.Snapshot == nil && isMissing(filepath.Join(outputDirectory, AuthorityFile)) &&
-		isMissing(filepath.Join(outputDirectory, OperatorTokenFile)) {
+	isUnused := isMissing(filepath.Join(outputDirectory, AuthorityFile)) &&
+		isMissing(filepath.Join(outputDirectory, OperatorTokenFile))
+	if directory.Catalog == nil || directory.Snapshot == nil && isUnused {
 		err = directory.createChain(catalog)
 		return directory.Catalog, err
 	}
@@ -77,7 +78,8 @@ func (d *Directory) createChain(catalog *chain.Catalog) (err error) {
 			return err
 		}
 	}
-	if d.authority, err = loadAuthority(authorityPath); err != nil {
+	d.authority, err = loadAuthority(authorityPath)
+	if err != nil {
 		return err
 	}
 	bundles, err := d.PrepareBundles(catalog, ListNodes(catalog))
@@ -85,7 +87,8 @@ func (d *Directory) createChain(catalog *chain.Catalog) (err error) {
 		return err
 	}
 	d.AddCertificates(catalog)
-	if d.Snapshot, err = signed.Sign(nil, catalog, d.GetSigner()); err != nil {
+	d.Snapshot, err = signed.Sign(nil, catalog, d.GetSigner())
+	if err != nil {
 		return err
 	}
 	d.Catalog = catalog

@@ -63,13 +63,15 @@ func (s *State) BuildContent(cached *signed.Snapshot, key *ecdsa.PublicKey) (con
 	if s.IsWhole {
 		base = nil
 	}
-	if content.Snapshot, err = base.Apply(s.Update, key); err != nil {
+	content.Snapshot, err = base.Apply(s.Update, key)
+	if err != nil {
 		return content, err
 	}
 	if cached != nil && cached.Digest() == content.Snapshot.Digest() {
 		content.Snapshot = cached
 	}
-	if content.Catalog, err = content.Snapshot.BuildCatalog(); err != nil {
+	content.Catalog, err = content.Snapshot.BuildCatalog()
+	if err != nil {
 		return content, err
 	}
 	content.Catalog.Revision, content.Catalog.Placement = s.Revision, s.Placement

@@ -119,7 +119,8 @@ func (h *history) listHeadersSince(hash Hash) []*decodedHeader {
 	// While each header is the only parent of the next, every earlier one is its ancestor.
 	index := len(h.headers) - 1
 	for index > 0 && slices.Equal(h.headers[index].Parents, []Hash{h.headers[index-1].hash}) {
-		if index--; h.headers[index].hash == hash {
+		index--
+		if h.headers[index].hash == hash {
 			return h.headers[index+1:]
 		}
 	}

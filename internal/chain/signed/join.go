@@ -19,7 +19,8 @@ func Join(a, b *Snapshot) (*Snapshot, error) {
 	case a.Head().ChainID != b.Head().ChainID:
 		return nil, fmt.Errorf("the catalog belongs to chain %s, not to chain %s", b.Head().ChainID, a.Head().ChainID)
 	case !a.Contains(b.HeadHash()):
-		if a, b = b, a; !a.Contains(b.HeadHash()) {
+		a, b = b, a
+		if !a.Contains(b.HeadHash()) {
 			return nil, ErrFork
 		}
 	}

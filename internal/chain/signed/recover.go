@@ -207,7 +207,8 @@ func (m *Merge) mergeStores(base *Snapshot, baseStores []chain.Store) error {
 				continue
 			}
 			m.Conflicts = append(m.Conflicts, fmt.Sprintf("store %q has lost its code %d to another store", store.ID, code))
-			if store.Code = chain.StoreCode(len(m.Catalog.Stores)); branch.getEntry(code) == nil {
+			store.Code = chain.StoreCode(len(m.Catalog.Stores))
+			if branch.getEntry(code) == nil {
 				store.ID = chain.FormatPlaceholderID(store.Code)
 			}
 			codesByID[store.ID], m.Catalog.Stores = store.Code, append(m.Catalog.Stores, store)

@@ -174,7 +174,8 @@ func signEdit(header *decodedHeader, entries []*decodedEntry, key crypto.Signer)
 	header.EditID = base64.RawURLEncoding.EncodeToString(digest.Sum(nil)[:editIDBytes])
 	for _, entry := range entries {
 		entry.EditID = header.EditID
-		if entry.Signature, err = signHash(entry.computeHash(), key); err != nil {
+		entry.Signature, err = signHash(entry.computeHash(), key)
+		if err != nil {
 			return err
 		}
 	}

@@ -75,7 +75,8 @@ func Open(path string) (*Backup, error) {
 		path = filepath.Join(path, names[len(names)-1])
 	}
 	b := &Backup{Path: path}
-	if err = b.readManifest(); err == nil {
+	err = b.readManifest()
+	if err == nil {
 		err = b.readCatalog()
 	}
 	if err != nil {
@@ -123,7 +124,8 @@ func (b *Backup) readCatalog() error {
 	if err != nil || b.SignedCatalogHash == 0 {
 		return err
 	}
-	if content, err = b.readFile(signedCatalogName, b.SignedCatalogHash); err != nil {
+	content, err = b.readFile(signedCatalogName, b.SignedCatalogHash)
+	if err != nil {
 		return err
 	}
 	update, err := signed.DecodeUpdate(content)

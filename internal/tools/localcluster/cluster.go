@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +58,7 @@ type Cluster struct {
 	// Aggregators and Gateways are in the order of the chain file.
 	Aggregators []*Aggregator
 	Gateways    []*Gateway
-	// Chain is the chain file with its addresses. After a change, RunInit writes it to ChainPath again.
+	// Chain is the chain file with its addresses. After a change, RunInit or ApplyChain writes it to ChainPath again.
 	Chain     *chain.File
 	ChainPath string
 	// BundleDirectory is the output directory of storesum init.
@@ -118,8 +119,27 @@ func (c *Cluster) initializeChain(ctx context.Context) (err error) {
 	return nil
 }
 
-// RunInit writes Chain to ChainPath and runs storesum init.
+// RunInit makes a new chain from Chain, with the tokens of any earlier one. No node may have started.
 func (c *Cluster) RunInit(ctx context.Context) error {
+	if pki.IsOutputDirectory(c.BundleDirectory) {
+		for _, name := range []string{
+			"authority", "catalog.json", "catalog.backup.json", pki.AuthorityFile, pki.AnalystAuthorityFile,
+		} {
+			if err := os.RemoveAll(filepath.Join(c.BundleDirectory, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return c.runChainCommand(ctx, "init")
+}
+
+// ApplyChain runs storesum cluster apply with Chain.
+func (c *Cluster) ApplyChain(ctx context.Context) error {
+	return c.runChainCommand(ctx, "cluster", "apply")
+}
+
+// runChainCommand writes Chain to ChainPath, and passes that file to a command.
+func (c *Cluster) runChainCommand(ctx context.Context, arguments ...string) error {
 	content, err := yaml.Marshal(c.Chain)
 	if err != nil {
 		return err
@@ -128,15 +148,15 @@ func (c *Cluster) RunInit(ctx context.Context) error {
 		return err
 	}
 	command := exec.CommandContext(ctx, c.options.Binary,
-		"init", "--chain", c.ChainPath, "--output-dir", c.BundleDirectory)
+		append(arguments, "--chain", c.ChainPath, "--output-dir", c.BundleDirectory)...)
 	output, err := command.CombinedOutput()
 	if err != nil {
-		return fmt.Errorf("storesum init: %w: %s", err, output)
+		return fmt.Errorf("storesum %s: %w: %s", strings.Join(arguments, " "), err, output)
 	}
 	return nil
 }
 
-// AddAggregator appends entry, with free addresses, to Chain and Aggregators. It can start after RunInit.
+// AddAggregator appends entry, with free addresses, to Chain and Aggregators. RunInit or ApplyChain follows.
 func (c *Cluster) AddAggregator(entry chain.FileAggregator) (*Aggregator, error) {
 	node, err := c.newNode("aggregators", entry.ID)
 	if err != nil {

@@ -41,7 +41,8 @@ func TestMinEpochRisesWithTheAgeOfABackup(t *testing.T) {
 	f.requireNoError(err)
 	first, firstErr := selected.ComputeMinEpoch(selected.Catalog, selected.StartTime)
 	second, err := selected.ComputeMinEpoch(selected.Catalog, selected.StartTime.Add(time.Hour))
-	if f.requireNoError(errors.Join(firstErr, err)); second != first+60 {
+	f.requireNoError(errors.Join(firstErr, err))
+	if second != first+60 {
 		t.Errorf("min_epoch %d follows %d after an hour, expected 60 more", second, first)
 	}
 }
