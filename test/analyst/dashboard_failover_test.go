@@ -83,7 +83,7 @@ func startTLSAggregators(t *testing.T, cluster *localcluster.Cluster) *page {
 		cluster.Chain.Aggregators[index].HTTPAddress = aggregator.ID + ".localhost:" + port
 		aggregator.ExtraArguments = []string{"--http-listen", "0.0.0.0:" + port} // A loopback listener has no TLS.
 	}
-	requireNoError(t, cluster.RunInit(t.Context()))
+	requireNoError(t, cluster.RecreateChain(t.Context()))
 	p := openTrustingPage(t, filepath.Join(cluster.BundleDirectory, pki.AnalystAuthorityFile))
 	for _, aggregator := range cluster.Aggregators {
 		requireNoError(t, aggregator.Start())

@@ -102,7 +102,7 @@ func (c *steadyChain) releaseAt(gateway *localcluster.Gateway, instant time.Time
 
 func (c *steadyChain) restartWithEditedChain() {
 	c.t.Helper()
-	requireNoError(c.t, c.RunInit(c.ctx))
+	requireNoError(c.t, c.ApplyChain(c.ctx))
 	for _, aggregator := range c.Aggregators {
 		requireNoError(c.t, aggregator.Restart(c.ctx))
 	}

@@ -58,7 +58,7 @@ type Cluster struct {
 	// Aggregators and Gateways are in the order of the chain file.
 	Aggregators []*Aggregator
 	Gateways    []*Gateway
-	// Chain is the chain file with its addresses. After a change, RunInit or ApplyChain writes it to ChainPath again.
+	// Chain is the chain file with its addresses. After a change, RecreateChain or ApplyChain writes it to ChainPath.
 	Chain     *chain.File
 	ChainPath string
 	// BundleDirectory is the output directory of storesum init.
@@ -119,18 +119,19 @@ func (c *Cluster) initializeChain(ctx context.Context) (err error) {
 	return nil
 }
 
-// RunInit makes a new chain from Chain, with the tokens of any earlier one. No node may have started.
-func (c *Cluster) RunInit(ctx context.Context) error {
-	if pki.IsOutputDirectory(c.BundleDirectory) {
-		for _, name := range []string{
-			"authority", "catalog.json", "catalog.backup.json", pki.AuthorityFile, pki.AnalystAuthorityFile,
-		} {
-			if err := os.RemoveAll(filepath.Join(c.BundleDirectory, name)); err != nil {
-				return err
-			}
+// RunInit runs storesum init with Chain.
+func (c *Cluster) RunInit(ctx context.Context) error { return c.runChainCommand(ctx, "init") }
+
+// RecreateChain replaces a chain of which no node has started with a new one from Chain. It keeps the tokens.
+func (c *Cluster) RecreateChain(ctx context.Context) error {
+	for _, name := range []string{
+		"authority", "catalog.json", "catalog.backup.json", pki.AuthorityFile, pki.AnalystAuthorityFile,
+	} {
+		if err := os.RemoveAll(filepath.Join(c.BundleDirectory, name)); err != nil {
+			return err
 		}
 	}
-	return c.runChainCommand(ctx, "init")
+	return c.RunInit(ctx)
 }
 
 // ApplyChain runs storesum cluster apply with Chain.
@@ -156,7 +157,7 @@ func (c *Cluster) runChainCommand(ctx context.Context, arguments ...string) erro
 	return nil
 }
 
-// AddAggregator appends entry, with free addresses, to Chain and Aggregators. RunInit or ApplyChain follows.
+// AddAggregator appends entry, with free addresses, to Chain and Aggregators. RecreateChain or ApplyChain follows.
 func (c *Cluster) AddAggregator(entry chain.FileAggregator) (*Aggregator, error) {
 	node, err := c.newNode("aggregators", entry.ID)
 	if err != nil {

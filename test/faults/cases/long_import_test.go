@@ -20,7 +20,7 @@ func TestImportOfYearsNeedsFewCloses(t *testing.T) {
 	const dayCount, shoppersPerDay, maxCloseCount = 1460, 12, 2
 	f := newFixture(t, fixtureOptions{storeCount: 1})
 	f.Chain.Stores[0].Opened = formatDate(-dayCount)
-	f.requireNoError(f.RunInit(f.ctx))
+	f.requireNoError(f.RecreateChain(f.ctx))
 	f.requireNoError(f.Start(f.ctx))
 	s := f.stores[0]
 	s.waitUntilAcked()

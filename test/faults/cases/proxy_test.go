@@ -14,7 +14,7 @@ func startProxy(f *fixture) *clustertest.Proxy {
 		f.Chain.Aggregators[index].SyncAddress = proxy.Addresses[aggregator.ID]
 		aggregator.ExtraArguments = []string{"--sync-listen", aggregator.SyncAddress}
 	}
-	f.requireNoError(f.RunInit(f.ctx))
+	f.requireNoError(f.RecreateChain(f.ctx))
 	return proxy
 }
 
