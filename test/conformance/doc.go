@@ -7,7 +7,7 @@
 //
 //	init COUNT CLOCK CHAIN     Creates a chain with COUNT aggregators. CHAIN overrides keys of defaultChain.
 //	                           CLOCK is the gateways' --manual-clock, or "system".
-//	reinit CHAIN               Overrides keys of the chain file, and runs storesum init again.
+//	apply CHAIN                Overrides keys of the chain file, and runs storesum cluster apply.
 //	start NODE...              Starts nodes together, and waits for /readyz.
 //	kill NODE...               Sends SIGKILL.
 //	send STORE COUNT BODY      Posts COUNT copies of a transaction, with "$n" replaced by 0, 1 and so on.

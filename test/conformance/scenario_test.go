@@ -128,7 +128,7 @@ func (s *scenario) runCommand(words []string) []reply {
 	switch words[0] {
 	case "init":
 		s.createCluster(words[1], words[2], joinFrom(3))
-	case "reinit":
+	case "apply":
 		s.editChain(joinFrom(1))
 	case "start":
 		for _, id := range words[1:] {
@@ -187,7 +187,7 @@ func (s *scenario) createCluster(aggregatorCount, clock, overrides string) {
 
 func (s *scenario) editChain(overrides string) {
 	s.decodeChain(overrides, s.cluster.Chain)
-	s.requireNoError(s.cluster.RunInit(s.ctx))
+	s.requireNoError(s.cluster.ApplyChain(s.ctx))
 	for _, store := range s.cluster.Chain.Stores {
 		if s.findGateway(store.ID) == nil {
 			_, err := s.cluster.AddGateway(store.ID)

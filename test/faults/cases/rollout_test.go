@@ -10,13 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
-	"github.com/storesum/storesum/internal/wire"
 )
 
 // editChain reorders every list, inserts a category and a store at the front, and moves S0 to the south.
@@ -45,39 +42,26 @@ func (f *fixture) requireRegion(
 	return result.ChainRevision
 }
 
-// The operator reruns init, and restarts one node at a time on its new bundle. The proxy keeps the catalog from
-// spreading.
+// One aggregator and one gateway miss an edit, and return on their earlier bundles.
 func TestChainFilesDifferDuringRollout(t *testing.T) {
-	f := startFixture(t, fixtureOptions{useProxy: true})
+	f := startFixture(t, fixtureOptions{})
 	f.sellAndSync(2)
-	f.proxy.SetFilter(func(_, _ string, message proto.Message) bool {
-		peerMessage, _ := message.(*wire.PeerMessage)
-		reply, _ := message.(*wire.AggregatorMessage)
-		return peerMessage.GetCatalog() == nil && reply.GetWelcome().GetCatalog() == nil
-	})
 	oldRevision := f.waitForAnswer(f.Aggregators[0], buildQuery()).ChainRevision
 	regions := map[uint64]string{oldRevision: "north", oldRevision + 1: "south"}
+	outdatedNodes := []*localcluster.Node{f.stores[0].Node, f.Aggregators[2].Node}
+	for _, node := range outdatedNodes {
+		node.Kill()
+		node.BundleDirectory = f.copyDirectory(node.BundleDirectory)
+	}
 	f.editChain()
-	f.requireNoError(f.RunInit(f.ctx))
-
-	// A gateway that is ahead of all aggregators, and then of a majority.
-	f.requireNoError(f.stores[1].Restart(f.ctx))
-	for upgradedCount := range 3 {
-		if upgradedCount > 0 {
-			f.Aggregators[upgradedCount-1].Kill()
-			f.requireNoError(f.Aggregators[upgradedCount-1].Start())
-		}
+	f.applyChain()
+	for _, node := range append(outdatedNodes, f.stores[1].Node) {
+		f.requireNoError(node.Restart(f.ctx))
 		for _, s := range f.stores {
 			s.recordHours(1)
-		}
-		if upgradedCount < 2 {
-			f.stores[0].waitUntilAcked()
-			if revision := f.requireRegion(f.Aggregators[2], f.stores[0], regions); revision != oldRevision {
-				t.Fatalf("%s answered under revision %d, expected %d", f.Aggregators[2].ID, revision, oldRevision)
-			}
+			s.waitUntilAcked()
 		}
 	}
-	f.proxy.SetFilter(nil)
 	f.requireOracleTotals()
 	for _, aggregator := range f.Aggregators {
 		if revision := f.requireRegion(aggregator, f.stores[0], regions); revision != oldRevision+1 {
