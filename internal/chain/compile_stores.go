@@ -36,8 +36,9 @@ func (c *compiler) compileStores() {
 	// A store that is no longer listed closes today. Otherwise every later answer would list it as behind.
 	for code := range catalog.Stores {
 		store := &catalog.Stores[code]
-		if !isListed[store.Code] && !store.Removed && !store.IsMissing {
-			store.Removed, store.HasHistory, store.OwnClosures = true, true, store.listExpandedClosures()
+		if !isListed[store.Code] && !store.Removed && !store.HasPlaceholderID() {
+			store.Removed, store.HasHistory, store.IsMissing = true, true, false
+			store.OwnClosures = store.listExpandedClosures()
 		}
 		if store.Removed && store.Closed == nil {
 			today, _ := store.Calendar.GetSlot(c.now)

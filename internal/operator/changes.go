@@ -125,8 +125,10 @@ func (c *changeList) compareStore(before, after *chain.Store) {
 
 func (c *changeList) compareSets(kind, subject string, before, after []string) {
 	addDifference := func(verb string, members, others []string) {
+		others = slices.Sorted(slices.Values(others))
 		members = slices.DeleteFunc(slices.Clone(members), func(member string) bool {
-			return slices.Contains(others, member)
+			_, found := slices.BinarySearch(others, member)
+			return found
 		})
 		if len(members) > 0 {
 			c.addChange(kind, "%s: %s %s", subject, verb, strings.Join(truncateList(members), ", "))

@@ -27,6 +27,8 @@ type catalogEdit func(current *record, next *chain.Catalog) (stores []pki.Node, 
 type proposal struct {
 	catalogfile.Content
 	bundles []pki.PreparedBundle
+	// parentTag is the tag of the only record that it can replace.
+	parentTag string
 }
 
 // editCatalog is commitEdit for an edit that needs no store's bundle.
@@ -39,11 +41,14 @@ func (o *Operator) commitEdit(ctx context.Context, edit catalogEdit) error {
 	var undecided []*proposal
 	for deadline := time.Now().Add(commitTimeout); ; time.Sleep(rand.N(o.pollInterval)) {
 		current, err := o.syncCache(ctx, o.quorumTimeout)
-		for _, sent := range undecided {
-			if err == nil && current.state.IsCommitted && current.Snapshot.Contains(sent.Snapshot.HeadHash()) {
-				o.printLine("revision %d is committed", sent.Catalog.Revision)
-				return o.directory.WritePreparedBundles(sent.bundles)
+		if err == nil && current.state.IsCommitted {
+			for _, sent := range undecided {
+				if current.Snapshot.Contains(sent.Snapshot.HeadHash()) {
+					o.printLine("revision %d is committed", sent.Catalog.Revision)
+					return o.directory.WritePreparedBundles(sent.bundles)
+				}
 			}
+			undecided = slices.DeleteFunc(undecided, func(sent *proposal) bool { return sent.parentTag != current.state.Tag })
 		}
 		var proposed *proposal
 		if err == nil {
@@ -91,7 +96,7 @@ func (o *Operator) buildProposal(ctx context.Context, current *record, edit cata
 			revokeSerials(next, o.directory.ListSerials(node)...)
 		}
 	}
-	proposed := &proposal{}
+	proposed := &proposal{parentTag: current.state.Tag}
 	proposed.bundles, err = o.directory.PrepareBundles(next, append(stores, pki.ListAggregators(next)...))
 	if err != nil {
 		return nil, err

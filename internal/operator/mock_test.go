@@ -53,7 +53,6 @@ type mockCluster struct {
 type mockNode struct {
 	silentPeerID    string
 	id              string
-	isOutdated      bool
 	isDown          bool
 	barrierAttempts int
 	passedPlacement uint64
@@ -163,7 +162,7 @@ func (m *mockCluster) serveRequest(node *mockNode, request *http.Request, body [
 		return map[string]any{
 			"node": node.id, "peers": []any{map[string]any{"id": node.silentPeerID}}, "chain_revision": m.newest.Revision,
 			"newer_gateway_revision": m.newerGatewayRevision,
-			"protocol_version":       map[bool]int{false: wire.ProtocolVersion}[node.isOutdated],
+			"protocol_version":       wire.ProtocolVersion,
 		}, nil
 	case path == barrierPath:
 		return nil, node.serveBarrier(body, m.newest.Placement.Number)

@@ -67,6 +67,19 @@ func ReadImageSummaries(path string) (map[chain.StoreCode]*wire.Summary, error) 
 	return c.decodeSummaries()
 }
 
+// ReadImageMaxEpoch returns the highest epoch of any state or promise in an image.
+func ReadImageMaxEpoch(path string) (epoch uint64, err error) {
+	c, err := readImageCheckpoint(path)
+	if err != nil {
+		return 0, err
+	}
+	summaries, err := c.decodeSummaries()
+	for _, store := range c.Stores {
+		epoch = max(epoch, store.Epoch, summaries[store.Store].GetEpoch())
+	}
+	return epoch, err
+}
+
 // EditImageSummaries replaces each summary of an image with the result of edit, which must keep its head and digest.
 func EditImageSummaries(path string, edit func(chain.StoreCode, *wire.Summary) *wire.Summary) error {
 	c, err := readImageCheckpoint(path)

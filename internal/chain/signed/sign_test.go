@@ -2,6 +2,8 @@ package signed
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,4 +32,31 @@ func TestHeaderOfAScatteredEditStaysSmall(t *testing.T) {
 	second := signFile(first, exampleFile+strings.ReplaceAll(text.String(), "N1", "Renamed"))
 	expectEqual(t, "changed_stores", fmt.Sprint(second.Head().ChangedStores), "[[3 1001]]")
 	expectEqual(t, "completeness", transferUpdate(first, second.BuildUpdate(first)).IsComplete(), true)
+}
+
+func BenchmarkRenameOneOf24000Stores(b *testing.B) {
+	var text strings.Builder
+	for index := range 24_000 {
+		fmt.Fprintf(&text, "  - {id: T%d, region: north, time_zone: UTC}\n", index)
+	}
+	first := signFile(nil, exampleFile+text.String())
+	next := requireValue(first.BuildCatalog())
+	next.Stores[0].Name = "Renamed"
+	second := requireValue(Sign(first, next, rootKey))
+	update, whole := second.BuildUpdate(first), second.BuildUpdate(nil)
+	steps := map[string]func(){
+		"sign edit":     func() { requireValue(Sign(first, next, rootKey)) },
+		"sign whole":    func() { requireValue(Sign(nil, next, rootKey)) },
+		"verify edit":   func() { transferUpdate(first, update) },
+		"verify whole":  func() { requireValue(NewSnapshot(whole, &rootKey.PublicKey)) },
+		"build catalog": func() { requireValue(second.BuildCatalog()) },
+	}
+	for _, name := range slices.Sorted(maps.Keys(steps)) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				steps[name]()
+			}
+			b.ReportMetric(float64(len(second.ForStore(1).BuildUpdateSince(first.HeadHash()).Encode())), "B/gateway")
+		})
+	}
 }

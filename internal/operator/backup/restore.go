@@ -35,10 +35,10 @@ type RestoreOptions struct {
 // output directory, so a later restore also outranks it by an epoch for each minute in between.
 func (b *Backup) ComputeMinEpoch(catalog *chain.Catalog, now time.Time) (uint64, error) {
 	const maxAge = 365 * 24 * time.Hour // A wrong clock must not exhaust the epochs.
-	summaries, err := storage.ReadImageSummaries(filepath.Join(b.Path, storageName))
-	epoch := catalog.MinEpoch
+	epoch, err := storage.ReadImageMaxEpoch(filepath.Join(b.Path, storageName))
+	epoch = max(epoch, catalog.MinEpoch)
 	for _, store := range catalog.Stores {
-		epoch = max(epoch, store.AcceptedEpoch, summaries[store.Code].GetEpoch())
+		epoch = max(epoch, store.AcceptedEpoch)
 	}
 	return epoch + crdt.RestoreMargin + uint64(min(max(now.Sub(b.StartTime), 0), maxAge)/time.Minute), err
 }
@@ -52,14 +52,20 @@ func (b *Backup) Restore(
 	if err := b.checkCatalog(bundle, options.Content); err != nil {
 		return nil, err
 	}
-	if catalog.MinEpoch <= b.Catalog.MinEpoch && !options.SkipsRecovery {
-		return nil, fmt.Errorf("--catalog is not signed for a restore of %s: %w", b.Path, ErrNotRecovered)
+	minEpoch := catalog.MinEpoch
+	if options.SkipsRecovery {
+		minEpoch, err = b.ComputeMinEpoch(catalog, time.Now())
+	} else if minEpoch <= b.Catalog.MinEpoch {
+		err = fmt.Errorf("--catalog is not signed for a restore of %s: %w", b.Path, ErrNotRecovered)
+	}
+	if err != nil {
+		return nil, err
 	}
 	raiseEpoch := func(storeID string, epoch uint64) uint64 {
 		if isRetired[pki.Node{ID: storeID}] {
 			return epoch
 		}
-		return max(epoch+crdt.RestoreMargin, catalog.MinEpoch)
+		return max(epoch+crdt.RestoreMargin, minEpoch)
 	}
 	directory, err := vfs.Lock(dataDirectory)
 	if err != nil {

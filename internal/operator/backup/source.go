@@ -76,7 +76,8 @@ func describeNode(ctx context.Context, endpoint *client.Endpoint) (node nodeDesc
 	if err := endpoint.Call(ctx, http.MethodGet, "/v1/status", nil, &status); err != nil {
 		return node, err
 	}
-	if node.id = status.Node; status.ProtocolVersion < wire.ProtocolVersion { // A rolling upgrade is in progress.
+	node.id = status.Node
+	if status.ProtocolVersion < wire.ProtocolVersion { // A rolling upgrade is in progress.
 		err = endpoint.Call(ctx, http.MethodGet, "/v1/admin/catalog", nil, &node.state.Unsigned)
 	} else {
 		err = endpoint.Call(ctx, http.MethodGet, catalogapi.RecordPath, nil, &node.state)

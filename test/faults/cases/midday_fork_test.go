@@ -52,12 +52,11 @@ func TestVerifyPassesForADayOfOnlyReturns(t *testing.T) {
 }
 
 func TestEarlierGatewayCannotReplaceARestoredHistory(t *testing.T) {
-	binary := buildPreviousBinary(t)
-	backups, s := startWithSupersededHistory(t)
+	backups, s := supersedeHistory(startEarlierGateway(t, getTime(1, 7)))
 	f := backups.fixture
 	f.requireNoError(s.Wipe())
 	f.startOnEmptyDisks()
-	s.Binary, s.returnable = binary, nil
+	s.returnable = nil
 	s.restartAtTillTime()
 	s.waitUntilAcked()
 	s.tradeUntil(s.now.Add(2 * oneDay))

@@ -11,8 +11,8 @@ func TestRotationAfterARestoreKeepsAnUnavailableStore(t *testing.T) {
 	backups, s := startWithLostVersion(t, func(*store) {})
 	backups.restoreAggregators(backups.Aggregators...)
 	backups.createBackup("--keep", "1")
-	if paths := backups.listFiles("*"); len(paths) != 1 {
-		t.Fatalf("the directory holds %v, expected one backup", paths)
+	if paths := backups.listFiles("*"); len(paths) != 2 {
+		t.Fatalf("the directory holds %v, expected one backup of each generation", paths)
 	}
 	backups.restoreAggregators(backups.Aggregators...)
 	s.requireUnavailable()

@@ -135,10 +135,9 @@ func (d backupDirectory) acceptLoss(dayOffset int, stores ...*store) {
 	}
 }
 
-// startWithSupersededHistory returns a backup of day 0, and a stopped gateway that has begun a new history against
+// supersedeHistory returns a backup of day 0, and a stopped gateway that has begun a new history against
 // empty aggregators.
-func startWithSupersededHistory(t *testing.T) (backupDirectory, *store) {
-	f, s := startTradingStore(t, getTime(1, 7))
+func supersedeHistory(f *fixture, s *store) (backupDirectory, *store) {
 	backups := newBackupDirectory(f)
 	backups.createBackup()
 	f.requireNoError(s.Wipe())
@@ -154,7 +153,7 @@ func startWithSupersededHistory(t *testing.T) (backupDirectory, *store) {
 }
 
 func TestBackupKeepsHistoryThatAnEmptyGatewaySuperseded(t *testing.T) {
-	backups, _ := startWithSupersededHistory(t)
+	backups, _ := supersedeHistory(startTradingStore(t, getTime(1, 7)))
 	f := backups.fixture
 	f.requireCommandFailure("S0: lost",
 		"verify", "--chain-dir", f.BundleDirectory, "--backup", backups.path, "--wait", "1s")
@@ -167,7 +166,7 @@ func TestBackupKeepsHistoryThatAnEmptyGatewaySuperseded(t *testing.T) {
 }
 
 func TestGatewayWithANewHistoryAdoptsTheRestoredOne(t *testing.T) {
-	backups, s := startWithSupersededHistory(t)
+	backups, s := supersedeHistory(startTradingStore(t, getTime(1, 7)))
 	backups.restoreAggregators(backups.Aggregators...)
 	s.restartAtTillTime()
 	s.waitUntilAcked()

@@ -21,7 +21,7 @@ func (s *store) requireRestoredDay(dayOffset int) {
 }
 
 func TestRollingRestoreReturnsHistoryThatAnEmptyGatewayLacks(t *testing.T) {
-	backups, s := startWithSupersededHistory(t)
+	backups, s := supersedeHistory(startTradingStore(t, getTime(1, 7)))
 	backups.restoreOneAtATime()
 	s.restartAtTillTime()
 	s.requireRestoredDay(0)
@@ -41,7 +41,7 @@ func TestRollingRestoreReturnsDaysThatARunningOldGatewayDiskLacks(t *testing.T) 
 }
 
 func TestRestoreOfOneReplicaDeletesNeitherHistory(t *testing.T) {
-	backups, s := startWithSupersededHistory(t)
+	backups, s := supersedeHistory(startTradingStore(t, getTime(1, 7)))
 	restored := backups.Aggregators[2]
 	backups.requireNoError(restored.Wipe())
 	backups.waitForExclusion(backups.Aggregators[:2], restored.ID)

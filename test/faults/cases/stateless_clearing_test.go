@@ -40,6 +40,7 @@ func TestStoreThatIsRemovedBesideAnUnavailableOneLeavesNoTrace(t *testing.T) {
 	trading.requireUnavailable()
 	f.Chain.Stores[1].ID = "corrected"
 	f.runOnEditedChain("apply", "--confirm-removal")
+	f.runClusterCommand("purge-store", mistyped.ID)
 
 	query := client.Query{From: formatDate(0), To: formatDate(0), AllowPartial: true}
 	var result struct{ Coverage struct{ Behind []string } }
