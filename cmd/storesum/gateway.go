@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/enrolment"
@@ -89,11 +88,11 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 		logger.Warn("cannot save the local "+pki.AdminTokenFile+" in both --bundle and --data-dir; "+
 			"local programs need the one that was saved", "error", err)
 	}
-	config.Directory = directory
-	config.Catalog, err = catalogfile.LoadOrKeep(options.dataDirectory, storeBundle.Catalog)
+	content, err := catalogfile.LoadForGateway(options.dataDirectory, storeBundle.Content)
 	if err != nil {
 		return err
 	}
+	config.Directory, config.Catalog = directory, content.Catalog
 	for id := range options.aggregatorAddresses {
 		if config.Catalog.GetAggregator(id) == nil {
 			logger.Warn("--aggregator-address names an aggregator that the chain does not have yet", "aggregator", id)
@@ -108,8 +107,9 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 	storeBundle.SetRevokedSerials(config.Catalog.RevokedSerials)
 	renewer := enrolment.NewRenewer(storeBundle, config.Catalog, options.aggregatorAddresses, logger)
 	link := uplink.New(uplink.Config{
-		Source: node, Bundle: storeBundle, Catalog: config.Catalog, AddressOverrides: options.aggregatorAddresses,
-		Logger: logger, GetInfo: renewer.GetInfo, OnRevoked: renewer.HandleRevocation, OnWelcome: node.ObserveWelcome,
+		Source: node, Bundle: storeBundle, Catalog: content.Catalog, Snapshot: content.Snapshot,
+		AddressOverrides: options.aggregatorAddresses, Logger: logger,
+		GetInfo: renewer.GetInfo, OnRevoked: renewer.HandleRevocation, OnWelcome: node.ObserveWelcome,
 		OnCentralTime: func(now time.Time) {
 			node.ObserveCentralTime(now)
 			renewer.ObserveCentralTime(now)
@@ -117,13 +117,13 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 		// A failed write is logged, and the aggregators keep listing the gap themselves.
 		OnConflict:  func(conflict *wire.Conflict) { _ = node.ReportSecondGateway(conflict) },
 		OnClearGaps: func(days *wire.DayRange) { _ = node.ClearListedGaps(days) },
-		OnCatalog: func(catalog *chain.Catalog) error {
-			if err := catalogfile.Save(options.dataDirectory, catalog); err != nil {
+		OnCatalog: func(current, next catalogfile.Content) error {
+			if err := current.SaveGatewaySuccessor(options.dataDirectory, next); err != nil {
 				return err
 			}
-			storeBundle.SetRevokedSerials(catalog.RevokedSerials)
-			renewer.SetCatalog(catalog)
-			return node.SetCatalog(catalog)
+			storeBundle.SetRevokedSerials(next.Catalog.RevokedSerials)
+			renewer.SetCatalog(next.Catalog)
+			return node.SetCatalog(next.Catalog)
 		},
 	})
 	go renewer.Run(ctx, link.SendHeartbeat)

@@ -16,7 +16,7 @@ import (
 	"github.com/storesum/storesum/internal/transport"
 )
 
-// activeCatalog is a catalog and what the node derives from it. It is immutable.
+// activeCatalog is a catalog and what the node derives from it. It is immutable, but for the cache updates.
 type activeCatalog struct {
 	catalog *chain.Catalog
 	// snapshot is nil until the chain is signed. headerHash is then that of its head, and encodedUnsigned is nil.
@@ -35,6 +35,7 @@ type activeCatalog struct {
 	revocations *pki.Revocations
 	// tokenRefusal is the result of buildTokenRefusal.
 	tokenRefusal error
+	updates      updateCache
 }
 
 type peerLink struct {
@@ -61,7 +62,7 @@ func (n *Node) buildActiveCatalog(content register.Content) (*activeCatalog, err
 	}
 	n.config.Bundle.SetRevokedSerials(active.revocations.Serials)
 	current := n.active.Load()
-	active.minPushRevision = findMinPushRevision(current, catalog)
+	active.minPushRevision = findMinPushRevision(current, active)
 	for _, aggregator := range catalog.Aggregators {
 		if aggregator.ID == n.GetID() {
 			continue
@@ -126,7 +127,7 @@ func (n *Node) activateCatalog(content register.Content) error {
 		n.active.Store(active)
 		n.core.SetCatalog(catalog, active.digest)
 	})
-	n.sessions.queueWelcomes()
+	n.startBroadcast()
 	for id, link := range current.links {
 		if active.links[id] != link {
 			link.Close()

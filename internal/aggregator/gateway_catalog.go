@@ -1,56 +1,180 @@
 package aggregator
 
-import (
-	"fmt"
+// A gateway gets the objects that its header lacks. See journal/catalog-distribution.md.
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/chain/signed"
+	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// checkCatalogRevision refuses a gateway that has a newer catalog, unless a peer is about to send that one.
-//   - After the loss of every disk, a bundle's catalog can lack revocations, so the node takes no cells that a revoked
-//     token could read.
-//   - The sole replica of a shard may be on a disk from before the shard had others.
-//   - A store that has not synced since a loss may have a revision that was lost with the output directory. It would
-//     take no edit of a lower revision.
-func (s *gatewaySession) checkCatalogRevision() error {
-	catalog, gatewayRevision := s.node.GetCatalog(), s.hello.Load().GetHello()
-	if gatewayRevision <= catalog.Revision {
+const (
+	// An edit is announced at broadcastBytesPerSecond. A session counts as at least minSessionBytes, for its system call
+	// and its wake-ups, which makes 8,192 sessions a second.
+	broadcastBytesPerSecond = 32 << 20
+	minSessionBytes         = 4 << 10
+	minBroadcastBurstBytes  = 32 * minSessionBytes
+	// maxCachedUpdates bounds the headers for which an update stays encoded. Most gateways hold one of a few.
+	maxCachedUpdates = 16
+)
+
+// gatewayVersion identifies a gateway's catalog. header is zero if that is unsigned.
+type gatewayVersion struct {
+	revision uint64
+	header   signed.Hash
+}
+
+func getHelloVersion(hello *wire.GatewayMessage) gatewayVersion {
+	return gatewayVersion{hello.GetHello(), signed.ParseHash(hello.GetHeaderHash())}
+}
+
+// getGatewayVersion ignores the revisions that aggregators have committed without a header.
+func (v *activeCatalog) getGatewayVersion() gatewayVersion {
+	if v.snapshot == nil {
+		return gatewayVersion{revision: v.catalog.Revision}
+	}
+	return gatewayVersion{v.snapshot.Head().Revision, v.snapshot.HeadHash()}
+}
+
+// listUnsignedReplicas returns the members of the store's shard, or nil if the signed placement has the same.
+func (v *activeCatalog) listUnsignedReplicas(store chain.StoreCode) []string {
+	if v.getGatewayVersion().revision == v.catalog.Revision {
 		return nil
 	}
-	source := "its bundle"
-	if catalog.Revision > s.node.config.Bundle.Catalog.Revision {
-		record := s.node.db.GetRecord(s.store)
-		hasSynced := record.Summary.GetVersion() > 0 && !crdt.IsRestored(record.Summary.GetEpoch(), record.Promise.Epoch)
-		if hasSynced && len(catalog.Placement.Shards[catalog.Stores[s.store].Shard].ListMembers()) > 1 {
-			return nil
+	shard := v.catalog.Stores[store].Shard
+	if ids := v.catalog.Placement.Shards[shard].ListMembers(); !slices.Equal(ids, v.snapshot.ListShardMembers(shard)) {
+		return ids
+	}
+	return nil
+}
+
+// commonUpdate is what all holders of one header lack. welcome is the encoded message that carries only it.
+type commonUpdate struct {
+	encoded []byte
+	welcome *transport.Outgoing
+}
+
+// updateCache holds the updates to one head, by the header that they start from. The zero value is empty.
+type updateCache struct {
+	mutex    sync.Mutex
+	byHeader map[signed.Hash]func() (commonUpdate, error)
+}
+
+func (v *activeCatalog) getCommonUpdate(held signed.Hash) (commonUpdate, error) {
+	cache := &v.updates
+	cache.mutex.Lock()
+	encodeOnce := cache.byHeader[held]
+	if encodeOnce == nil {
+		if len(cache.byHeader)%maxCachedUpdates == 0 {
+			cache.byHeader = map[signed.Hash]func() (commonUpdate, error){}
 		}
-		source = "its disk"
+		encodeOnce = sync.OnceValues(func() (update commonUpdate, err error) {
+			update.encoded = v.snapshot.WithoutStores().BuildUpdateSince(held).Encode()
+			update.welcome, err = transport.NewOutgoing(wrapWelcome(&wire.Welcome{CommonUpdate: update.encoded}))
+			return update, err
+		})
+		cache.byHeader[held] = encodeOnce
 	}
-	return status.Errorf(codes.FailedPrecondition, "aggregator %s has chain revision %d from %s, and the gateway "+
-		"has %d; run storesum cluster apply", s.node.GetID(), catalog.Revision, source, gatewayRevision)
+	cache.mutex.Unlock()
+	return encodeOnce()
 }
 
-// buildProductRefusal returns nil if each of the gateway's product codes has the same meaning in this node's catalog,
-// and the gateway has or will get the others. An older copy of the output directory reuses codes, so one that this node
-// lacks may later get another id. A gateway of a lower revision has been sent the catalog before it reads the refusal.
-func (s *gatewaySession) buildProductRefusal(request *wire.GatewayMessage) *wire.AggregatorMessage {
-	active, hello := s.node.active.Load(), s.hello.Load()
-	count, ownCount := uint64(hello.GetProductCount()), uint64(len(active.catalog.Products))
-	isCountValid := count == ownCount || count < ownCount && hello.GetHello() < active.catalog.Revision
-	if count == 0 || isCountValid && hasProductDigest(hello, active.productDigests[count]) {
-		return nil
+// lacksCatalog reports whether the session has yet to send the gateway's part of active.
+func (s *gatewaySession) lacksCatalog(active *activeCatalog) bool {
+	hello, held, next := s.hello.Load(), *s.heldVersion.Load(), active.getGatewayVersion()
+	if active.snapshot == nil || !readsSignedCatalog(hello.GetSenderVersion()) {
+		return acceptsCatalog(hello) && held.revision < next.revision
 	}
-	refusal := &wire.Refusal{Message: fmt.Sprintf("the gateway's chain revision %d has other category codes than "+
-		"revision %d of aggregator %s; run storesum cluster apply or, after a restore, see docs/backup.md",
-		hello.GetHello(), active.catalog.Revision, s.node.GetID())}
-	return &wire.AggregatorMessage{RequestId: request.RequestId, Body: &wire.AggregatorMessage_Refusal{Refusal: refusal}}
+	return acceptsCatalog(hello) && held.header != next.header && held.revision <= next.revision
 }
 
-func hasProductDigest(hello *wire.GatewayMessage, digest chain.ProductDigest) bool {
-	return hello.ProductDigest == digest.IDs && hello.MemberDigest == digest.Members
+// acceptsCatalog is false for a gateway that only asks for the time, whose hello offers to take no fragments.
+func acceptsCatalog(hello *wire.GatewayMessage) bool { return len(hello.GetDownloads()) > 0 }
+
+// sendCatalog assumes that the gateway installs it. One that cannot ends the stream.
+func (s *gatewaySession) sendCatalog(active *activeCatalog) error {
+	held := s.heldVersion.Swap(new(active.getGatewayVersion())).header
+	if active.snapshot == nil || !readsSignedCatalog(s.hello.Load().GetSenderVersion()) {
+		release := s.node.config.Budget.AcquireIngestPermit()
+		encoded, err := active.encodeUnsignedCatalog(s.store)
+		release()
+		if err != nil {
+			return err
+		}
+		return s.sendResumably(wrapWelcome(&wire.Welcome{Catalog: encoded}))
+	}
+	common, err := active.getCommonUpdate(held)
+	if err != nil {
+		return err
+	}
+	welcome := &wire.Welcome{}
+	if update := active.snapshot.BuildStoreUpdateSince(s.store, held); !update.IsEmpty() {
+		welcome.StoreUpdate = update.Encode()
+	}
+	if common.welcome.GetSize()+proto.Size(wrapWelcome(welcome)) <= transport.FragmentBytes {
+		welcome.CommonUpdate = common.encoded
+		return s.stream.Send(wrapWelcome(welcome))
+	}
+	outgoing, err := common.welcome.MergeMessage(wrapWelcome(welcome))
+	if err != nil {
+		return err
+	}
+	return s.sendFragments(outgoing, 0)
+}
+
+// EncodeStoreCatalog implements fleet.Node.
+func (n *Node) EncodeStoreCatalog(store chain.StoreCode, protocolVersion uint32) (unsigned, update []byte, err error) {
+	active := n.active.Load()
+	if err := active.checkEntry(store); err != nil {
+		return nil, nil, err
+	}
+	if active.snapshot != nil && readsSignedCatalog(protocolVersion) {
+		return nil, active.snapshot.ForStore(store).BuildUpdate(nil).Encode(), nil
+	}
+	unsigned, err = active.encodeUnsignedCatalog(store)
+	return unsigned, nil, err
+}
+
+// runBroadcasts announces each change of the gateways' catalog or of the placement, until ctx ends. A session sends
+// what is newest when its turn comes, so edits in quick succession share one message.
+func (n *Node) runBroadcasts(ctx context.Context) {
+	for previous := n.active.Load(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.catalogChanged:
+		}
+		active := n.active.Load()
+		hasMoved := active.catalog.Placement.Number != previous.catalog.Placement.Number
+		sessionBytes := minSessionBytes
+		if active.snapshot != nil {
+			update, _ := active.getCommonUpdate(previous.snapshot.HeadHash()) // The sessions report an error.
+			sessionBytes = max(sessionBytes, len(update.encoded))
+		}
+		limiter := rate.NewLimiter(broadcastBytesPerSecond, max(sessionBytes, minBroadcastBurstBytes))
+		for key := range n.sessions.sessions.Range {
+			if session := key.(*gatewaySession); hasMoved || session.lacksCatalog(active) {
+				if limiter.WaitN(ctx, sessionBytes) != nil {
+					return
+				}
+				session.queueWelcome()
+			}
+		}
+		previous = active
+	}
+}
+
+func (n *Node) startBroadcast() {
+	select {
+	case n.catalogChanged <- struct{}{}:
+	default:
+	}
 }

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/fleet"
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
@@ -40,8 +42,8 @@ type gatewaySession struct {
 	// uploadProgress holds only the newest report, because each supersedes the last.
 	uploadProgress chan *wire.AggregatorMessage
 
-	// sentRevision is the last catalog sent. The sending goroutine owns it.
-	sentRevision uint64
+	// heldVersion is the last catalog sent, or else that of the first hello.
+	heldVersion atomic.Pointer[gatewayVersion]
 }
 
 type syncServer struct {
@@ -54,9 +56,13 @@ func (s *syncServer) Connect(stream wire.Sync_ConnectServer) error {
 	if identity.IsToken {
 		return status.Error(codes.PermissionDenied, "an enrolment token cannot sync; pass it to storesum enrol")
 	}
-	store, isKnown := s.node.active.Load().index.Stores[identity.ID]
-	if !isKnown {
-		return status.Errorf(codes.NotFound, "store %s is not in this aggregator's catalog", identity.ID)
+	hello, err := stream.Recv() // A standby connection waits here.
+	if err != nil {
+		return err
+	}
+	store, err := s.node.admitGateway(stream, identity, hello)
+	if err != nil {
+		return err
 	}
 	ctx, stop := context.WithCancelCause(stream.Context())
 	defer stop(nil)
@@ -68,16 +74,48 @@ func (s *syncServer) Connect(stream wire.Sync_ConnectServer) error {
 	}
 	session.pendingTimer.Stop()
 	session.presence = s.node.fleet.NewSession(store, identity, session.queueGapClearing)
+	session.hello.Store(hello)
+	session.heldVersion.Store(new(getHelloVersion(hello)))
 	go func() { stop(session.receiveRequests()) }()
 	return session.sendReplies(ctx)
 }
 
-func (s *gatewaySession) isRevoked() bool { return s.node.active.Load().isRevoked(s.identity) }
-
-// acceptsCatalog is false for a gateway that only asks for the time, whose hello offers to take no fragments.
-func (s *gatewaySession) acceptsCatalog() bool {
-	return s.hello.Load() == nil || len(s.hello.Load().Downloads) > 0
+func checkHello(identity pki.Identity, hello *wire.GatewayMessage) error {
+	if err := wire.CheckVersion("the gateway", hello.GetSenderVersion(), wire.MinProtocolVersion); err != nil {
+		return status.Errorf(codes.FailedPrecondition, "store %s: %v, which keeps recording", identity.ID, err)
+	}
+	return nil
 }
+
+// admitGateway returns the code of the store whose stream starts with hello, after any hand-back.
+func (n *Node) admitGateway(
+	stream wire.Sync_ConnectServer, identity pki.Identity, hello *wire.GatewayMessage,
+) (chain.StoreCode, error) {
+	if n.active.Load().isRevoked(identity) {
+		return 0, errRevoked
+	}
+	if _, isHello := hello.Body.(*wire.GatewayMessage_Hello); !isHello {
+		return 0, status.Error(codes.InvalidArgument, "the first message of a stream must be a hello")
+	}
+	if err := checkHello(identity, hello); err != nil {
+		return 0, err
+	}
+	if len(hello.HeaderHash) > 0 {
+		err := (&handBack{n, stream, identity.ID, signed.ParseHash(hello.HeaderHash)}).adoptSnapshot()
+		if err != nil {
+			return 0, status.Errorf(codes.FailedPrecondition, "aggregator %s cannot adopt the gateway's chain revision %d: %s",
+				n.GetID(), hello.GetHello(), status.Convert(err).Message())
+		}
+	}
+	active := n.active.Load()
+	store, isKnown := active.index.Stores[identity.ID]
+	if !isKnown {
+		return 0, status.Errorf(codes.NotFound, "store %s is not in this aggregator's catalog", identity.ID)
+	}
+	return store, active.checkEntry(store)
+}
+
+func (s *gatewaySession) isRevoked() bool { return s.node.active.Load().isRevoked(s.identity) }
 
 func (s *gatewaySession) receiveRequests() error {
 	n := s.node
@@ -86,6 +124,7 @@ func (s *gatewaySession) receiveRequests() error {
 	n.sessions.addSession(s)
 	defer n.sessions.removeSession(s)
 	defer n.queueGatewayUpdate(func() { n.core.CloseSession(coreSession) })
+	s.recordHello(s.hello.Load())
 	for !s.isRevoked() {
 		request, err := s.receiveRequest()
 		if err != nil {
@@ -94,10 +133,10 @@ func (s *gatewaySession) receiveRequests() error {
 		if request == nil {
 			continue
 		}
-		if err := s.checkCatalogRevision(); err != nil {
+		if refusal, err := s.buildCatalogRefusal(request); err != nil {
 			return err
-		}
-		if refusal := cmp.Or(s.buildProductRefusal(request), s.buildRevisionRefusal(request)); refusal != nil {
+		} else if refusal != nil {
+			s.queueWelcome() // The gateway gets the catalog before the refusal, even if no broadcast has reached it.
 			s.queueReply(refusal)
 			continue
 		}
@@ -117,18 +156,42 @@ func (s *gatewaySession) receiveRequests() error {
 	return errRevoked
 }
 
+// buildCatalogRefusal returns nil unless the gateway's catalog disqualifies request. An error ends the session.
+func (s *gatewaySession) buildCatalogRefusal(request *wire.GatewayMessage) (*wire.AggregatorMessage, error) {
+	active, hello := s.node.active.Load(), s.hello.Load()
+	var cause error
+	err := active.checkEntry(s.store)
+	if len(hello.HeaderHash) == 0 {
+		cause, err = s.checkProducts(active), cmp.Or(err, s.checkCatalogRevision(active))
+	} else if !active.snapshot.IsInGeneration(signed.ParseHash(hello.HeaderHash)) {
+		// The gateway sends another hello if it can install the recovered catalog, which may have changed its codes.
+		return buildRetryRefusal(request.RequestId, errors.New("install the recovered catalog first")), err
+	}
+	if cause = cmp.Or(cause, active.checkPushRevision(request)); cause == nil {
+		return nil, err
+	}
+	body := &wire.AggregatorMessage_Refusal{Refusal: &wire.Refusal{Message: cause.Error()}}
+	return &wire.AggregatorMessage{RequestId: request.RequestId, Body: body}, err
+}
+
+func (s *gatewaySession) recordHello(hello *wire.GatewayMessage) {
+	s.hello.Store(hello)
+	if len(hello.HeaderHash) == 0 {
+		s.node.sessions.recordRevision(hello.GetHello())
+	}
+	s.presence.RecordHello(hello.Info)
+	s.queueWelcome()
+}
+
 // receiveRequest receives one message. It returns nil unless that is, or completes, a request for the core.
 func (s *gatewaySession) receiveRequest() (*wire.GatewayMessage, error) {
 	message, err := s.stream.Recv()
 	switch body := message.GetBody().(type) {
 	case *wire.GatewayMessage_Hello:
-		if err := wire.CheckVersion("the gateway", message.GetSenderVersion(), wire.MinProtocolVersion); err != nil {
-			return nil, status.Errorf(codes.FailedPrecondition, "store %s: %v, which keeps recording", s.identity.ID, err)
+		if err := checkHello(s.identity, message); err != nil {
+			return nil, err
 		}
-		s.hello.Store(message)
-		s.node.sessions.recordRevision(body.Hello)
-		s.presence.RecordHello(message.Info)
-		s.queueWelcome()
+		s.recordHello(message)
 		return nil, nil
 	case *wire.GatewayMessage_Fragment:
 		return s.receiveFragment(message.RequestId, body.Fragment)
@@ -140,7 +203,7 @@ func (s *gatewaySession) receiveFragment(requestID uint64, fragment *wire.Fragme
 	if err := transport.CheckFragmentSize(fragment, transport.MaxGatewayMessageBytes); err != nil {
 		return nil, err
 	}
-	content, progress, err := s.node.uploads.addFragment(s.store, requestID, fragment)
+	content, progress, err := s.node.uploads.addFragment(s.identity.ID, requestID, fragment)
 	switch {
 	case err != nil:
 		s.queueReply(buildRetryRefusal(requestID, err))
@@ -220,7 +283,7 @@ func (s *gatewaySession) sendReply(ctx context.Context, reply *wire.AggregatorMe
 	if refusal := reply.GetRefusal(); refusal != nil {
 		s.node.limitRedirects(refusal)
 	} else if !reply.GetPending() {
-		s.node.uploads.finishRequest(s.store, reply.RequestId)
+		s.node.uploads.finishRequest(s.identity.ID, reply.RequestId)
 	}
 	if reply.GetState() != nil {
 		return s.sendRestoredState(ctx, reply)
@@ -245,23 +308,19 @@ func (s *gatewaySession) sendRestoredState(ctx context.Context, reply *wire.Aggr
 
 // sendWelcome sends a newer catalog as a second welcome without the time, so that its encoding never changes.
 func (s *gatewaySession) sendWelcome() error {
+	active := s.node.active.Load()
+	if err := active.checkEntry(s.store); err != nil { // A welcome without a catalog would confirm the gateway's.
+		return err
+	}
 	welcome := wrapWelcome(&wire.Welcome{
-		UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.store), ProtocolVersion: wire.ProtocolVersion,
+		UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.identity.ID), ProtocolVersion: wire.ProtocolVersion,
+		ReplicaIds: active.listUnsignedReplicas(s.store),
 	})
 	welcome.NextMessageMs = uint32(s.node.getReplyDelay().Milliseconds())
-	catalog := s.node.GetCatalog()
-	if !s.acceptsCatalog() || max(s.sentRevision, s.hello.Load().GetHello()) >= catalog.Revision {
-		return s.stream.Send(welcome)
-	}
-	s.sentRevision = catalog.Revision
-	encoded, err := chain.EncodeCatalog(catalog.ForStore(s.store))
-	if err != nil {
+	if err := s.stream.Send(welcome); err != nil || !s.lacksCatalog(active) {
 		return err
 	}
-	if err := s.stream.Send(welcome); err != nil {
-		return err
-	}
-	return s.sendResumably(wrapWelcome(&wire.Welcome{Catalog: encoded}))
+	return s.sendCatalog(active)
 }
 
 // sendResumably sends a large reply as fragments, without those that the gateway's hello reported.
@@ -275,15 +334,20 @@ func (s *gatewaySession) sendResumably(reply *wire.AggregatorMessage) error {
 	if err != nil {
 		return err
 	}
+	return s.sendFragments(outgoing, requestID)
+}
+
+func (s *gatewaySession) sendFragments(outgoing *transport.Outgoing, requestID uint64) error {
 	offset := 0
 	for _, progress := range s.hello.Load().GetDownloads() {
 		offset = max(offset, outgoing.GetResumeOffset(progress))
 	}
-	for ; ; offset += transport.FragmentBytes {
+	for {
 		body := &wire.AggregatorMessage_Fragment{Fragment: outgoing.GetFragment(offset, transport.FragmentBytes)}
 		err := s.stream.Send(&wire.AggregatorMessage{RequestId: requestID, Body: body})
 		if err != nil || body.Fragment.IsLast() {
 			return err
 		}
+		offset += len(body.Fragment.Data)
 	}
 }

@@ -9,15 +9,17 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// findMinPushRevision returns the earliest revision known to book a transaction as catalog does. previous may be nil.
+// findMinPushRevision returns the earliest revision known to book a transaction as active does. previous may be nil.
 // Other edits, such as the steps of a shard's move, must not make a slow upload start again. A gateway may have a
 // revision that this node has skipped, whose content is unknown.
-func findMinPushRevision(previous *activeCatalog, catalog *chain.Catalog) uint64 {
-	if previous == nil || catalog.Revision > previous.catalog.Revision+1 {
-		return catalog.Revision
+func findMinPushRevision(previous, active *activeCatalog) uint64 {
+	catalog, revision := active.catalog, active.getGatewayVersion().revision
+	if previous == nil || hasSkippedRevision(previous, active) {
+		return revision
 	}
 	earlier := previous.catalog
 	isSameProduct := func(a, b chain.Product) bool { return a.Retired == b.Retired }
@@ -30,17 +32,23 @@ func findMinPushRevision(previous *activeCatalog, catalog *chain.Catalog) uint64
 		reflect.DeepEqual(earlier.TimeZones, catalog.TimeZones) {
 		return previous.minPushRevision
 	}
-	return catalog.Revision
+	return revision
 }
 
-// buildRevisionRefusal returns a refusal if request is a push of an outdated revision, and otherwise nil. The gateway
-// has been sent the catalog before it reads the refusal.
-func (s *gatewaySession) buildRevisionRefusal(request *wire.GatewayMessage) *wire.AggregatorMessage {
-	revision, minRevision := request.GetPush().GetSummary().GetChainRevision(), s.node.active.Load().minPushRevision
-	if revision == 0 || revision >= minRevision {
+func hasSkippedRevision(previous, active *activeCatalog) bool {
+	before, after := previous.getGatewayVersion(), active.getGatewayVersion()
+	if previous.snapshot == nil {
+		return after.revision > before.revision+1
+	}
+	return after != before && !slices.Equal(active.snapshot.Head().Parents, []signed.Hash{before.header})
+}
+
+// checkPushRevision refuses request if it is a push of an outdated revision.
+func (v *activeCatalog) checkPushRevision(request *wire.GatewayMessage) error {
+	revision := request.GetPush().GetSummary().GetChainRevision()
+	if revision == 0 || revision >= v.minPushRevision {
 		return nil
 	}
-	refusal := &wire.Refusal{Message: fmt.Sprintf("the push is of chain revision %d, whose categories or calendar may "+
-		"be outdated; install revision %d first", revision, minRevision)}
-	return &wire.AggregatorMessage{RequestId: request.RequestId, Body: &wire.AggregatorMessage_Refusal{Refusal: refusal}}
+	return fmt.Errorf("the push is of chain revision %d, whose categories or calendar may be outdated; "+
+		"install revision %d first", revision, v.minPushRevision)
 }

@@ -26,7 +26,7 @@ func TestOnlyAnEditOfProductsOrCalendarsOutdatesAPush(t *testing.T) {
 		}
 		previous, next := &activeCatalog{catalog: newCatalog(6), minPushRevision: 3}, newCatalog(7)
 		c.edit(next)
-		if actual := findMinPushRevision(previous, next); actual != c.expected {
+		if actual := findMinPushRevision(previous, &activeCatalog{catalog: next}); actual != c.expected {
 			t.Errorf("%s: the minimum revision is %d, expected %d", name, actual, c.expected)
 		}
 	}

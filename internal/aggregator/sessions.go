@@ -19,7 +19,7 @@ type sessionSet struct {
 	openedCount, closedCount atomic.Uint64
 	// restores holds, by store, the session with a restored state that it has not sent yet.
 	restores sync.Map
-	// highestRevision is the highest chain revision of any hello.
+	// highestRevision is the highest chain revision of any hello without a header.
 	highestRevision atomic.Uint64
 }
 
@@ -43,12 +43,6 @@ func (s *sessionSet) removeSession(session *gatewaySession) {
 func (s *sessionSet) countOpen() int {
 	closedCount := s.closedCount.Load()
 	return int(s.openedCount.Load() - closedCount)
-}
-
-func (s *sessionSet) queueWelcomes() {
-	for session := range s.sessions.Range {
-		session.(*gatewaySession).queueWelcome()
-	}
 }
 
 // stopRestored ends the sessions of the stores that only after has. An idle gateway would otherwise leave its store

@@ -128,7 +128,7 @@ func (n *Node) buildCoreStatus() Status {
 		CatalogFormat: chain.CatalogFormat, CertificateExpiry: n.config.Bundle.GetCertificateExpiry(),
 		IsDiskFailing: n.core.IsDiskFailing(),
 	}
-	if revision := n.sessions.highestRevision.Load(); revision > catalog.Revision {
+	if revision := n.sessions.highestRevision.Load(); revision > n.active.Load().getGatewayVersion().revision {
 		status.NewerGatewayRevision = revision
 	}
 	for _, aggregator := range catalog.Aggregators {

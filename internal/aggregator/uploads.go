@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -30,23 +29,23 @@ type uploadTable struct {
 	refusedCount atomic.Uint64
 
 	mutex         sync.Mutex
-	byStore       map[chain.StoreCode]*upload
+	byStore       map[string]*upload
 	byActivity    list.List // Each *upload, least recently active first.
 	reservedBytes int
 }
 
 type upload struct {
 	transport.Assembler
-	store     chain.StoreCode
+	storeID   string
 	requestID uint64
 	activeAt  time.Time
 	element   *list.Element
 }
 
-func (t *uploadTable) getProgress(store chain.StoreCode) *wire.Progress {
+func (t *uploadTable) getProgress(storeID string) *wire.Progress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if current := t.byStore[store]; current != nil {
+	if current := t.byStore[storeID]; current != nil {
 		return current.GetProgress()
 	}
 	return &wire.Progress{}
@@ -54,16 +53,16 @@ func (t *uploadTable) getProgress(store chain.StoreCode) *wire.Progress {
 
 // addFragment returns the encoded request once it is complete, and otherwise any progress to report.
 func (t *uploadTable) addFragment(
-	store chain.StoreCode, requestID uint64, fragment *wire.Fragment,
+	storeID string, requestID uint64, fragment *wire.Fragment,
 ) (content []byte, report *wire.Progress, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current := t.byStore[store]
+	current := t.byStore[storeID]
 	if current == nil || !current.IsAssembling(fragment) {
 		if fragment.Offset > 0 { // Its start was refused, or a newer connection has replaced it.
 			return nil, nil, nil
 		}
-		current, err = t.startUpload(store, int(fragment.Size))
+		current, err = t.startUpload(storeID, int(fragment.Size))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -78,8 +77,8 @@ func (t *uploadTable) addFragment(
 	return nil, current.PollProgress(isSenderBlocked), nil
 }
 
-func (t *uploadTable) startUpload(store chain.StoreCode, size int) (*upload, error) {
-	if previous := t.byStore[store]; previous != nil {
+func (t *uploadTable) startUpload(storeID string, size int) (*upload, error) {
+	if previous := t.byStore[storeID]; previous != nil {
 		t.removeUpload(previous)
 	}
 	for size > smallUploadBytes && t.reservedBytes > 0 && t.reservedBytes+size > t.maxBytes {
@@ -91,26 +90,26 @@ func (t *uploadTable) startUpload(store chain.StoreCode, size int) (*upload, err
 		t.removeUpload(oldest)
 	}
 	if t.byStore == nil {
-		t.byStore = map[chain.StoreCode]*upload{}
+		t.byStore = map[string]*upload{}
 	}
-	started := &upload{store: store}
+	started := &upload{storeID: storeID}
 	started.element = t.byActivity.PushBack(started)
-	t.byStore[store] = started
+	t.byStore[storeID] = started
 	t.reservedBytes += size
 	return started, nil
 }
 
 // finishRequest frees the upload of a request that has its answer.
-func (t *uploadTable) finishRequest(store chain.StoreCode, requestID uint64) {
+func (t *uploadTable) finishRequest(storeID string, requestID uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if current := t.byStore[store]; current != nil && current.requestID <= requestID {
+	if current := t.byStore[storeID]; current != nil && current.requestID <= requestID {
 		t.removeUpload(current)
 	}
 }
 
 func (t *uploadTable) removeUpload(removed *upload) {
-	delete(t.byStore, removed.store)
+	delete(t.byStore, removed.storeID)
 	t.byActivity.Remove(removed.element)
 	t.reservedBytes -= removed.GetSize()
 }

@@ -24,18 +24,25 @@ func (c *Catalog) CheckSuccessor(next *Catalog) error {
 	return nil
 }
 
-// BuildGatewaySuccessor returns the catalog that a gateway with c installs for next, which has a higher revision. An
-// older copy of the output directory cannot always repeat the lost edits, so next needs to keep only the codes that the
-// gateway's data uses. The result has the revocations of both.
+// BuildGatewaySuccessor returns the catalog that a gateway with c installs for next, which is later. An unsigned catalog
+// or a merge of forks can lack some edits of c, so next needs to keep only the codes that the gateway's data uses. The
+// result has the revocations of both.
 func (c *Catalog) BuildGatewaySuccessor(next *Catalog) (*Catalog, error) {
-	required, successor := *c, next.Clone()
-	required.Regions, required.Placement = nil, Placement{}
-	for _, serial := range c.RevokedSerials {
-		if !slices.Contains(next.RevokedSerials, serial) {
-			successor.RevokedSerials = append(successor.RevokedSerials, serial)
+	required, successor := *c, *next
+	required.Revision, required.Regions, required.Placement = 0, nil, Placement{}
+	successor.AddRevokedSerials(c.RevokedSerials)
+	return &successor, required.CheckSuccessor(&successor)
+}
+
+// AddRevokedSerials adds those of serials that c lacks. It changes no slice that c shares.
+func (c *Catalog) AddRevokedSerials(serials []string) {
+	known := slices.Sorted(slices.Values(c.RevokedSerials))
+	c.RevokedSerials = slices.Clip(c.RevokedSerials)
+	for _, serial := range serials {
+		if _, isKnown := slices.BinarySearch(known, serial); !isKnown {
+			c.RevokedSerials = append(c.RevokedSerials, serial)
 		}
 	}
-	return successor, required.CheckSuccessor(successor)
 }
 
 func (c *Catalog) checkCodesKept(next *Catalog) error {

@@ -251,22 +251,23 @@ func TestHTTPCertificateCoversHosts(t *testing.T) {
 
 func TestLoadCatalog(t *testing.T) {
 	directory, dataDirectory := createChain(t), filepath.Join(t.TempDir(), "data")
-	first := mustLoad(t, directory, "stores/S1").Catalog
+	first := mustLoad(t, directory, "stores/S1").Content
 	applyEdit(t, chainText+"week_start: monday", directory)
-	second := mustLoad(t, directory, "stores/S1").Catalog
+	second := mustLoad(t, directory, "stores/S1").Content
 	expectRevision := func(expected uint64) {
 		t.Helper()
-		if catalog, err := catalogfile.Load(dataDirectory, first); err != nil || catalog.Revision != expected {
-			t.Fatalf("catalog = %+v, error %v; expected revision %d", catalog, err, expected)
+		content, err := catalogfile.LoadForGateway(dataDirectory, first)
+		if err != nil || content.Snapshot.Head().Revision != expected {
+			t.Fatalf("catalog = %+v, error %v; expected revision %d", content.Catalog, err, expected)
 		}
 	}
 	expectRevision(1)
-	_, err := catalogfile.Load(dataDirectory, second)
+	_, err := catalogfile.LoadForGateway(dataDirectory, second)
 	requireNoError(t, err)
 	expectRevision(2)
-	_, err = catalogfile.Load(dataDirectory, mustLoad(t, createChain(t), "stores/S1").Catalog)
+	_, err = catalogfile.LoadForGateway(dataDirectory, mustLoad(t, createChain(t), "stores/S1").Content)
 	expectError(t, err, "belongs to chain")
-	_, err = catalogfile.Load(dataDirectory, mustLoad(t, directory, "stores/agg-0").Catalog)
+	_, err = catalogfile.LoadForGateway(dataDirectory, mustLoad(t, directory, "stores/agg-0").Content)
 	expectError(t, err, "does not belong to this bundle")
 
 	intact := readTree(t, dataDirectory)[catalogfile.FileName]
@@ -283,7 +284,7 @@ func TestLoadCatalog(t *testing.T) {
 	}
 	damageFile(catalogfile.FileName)
 	damageFile("catalog.backup.json")
-	_, err = catalogfile.Load(dataDirectory, first)
+	_, err = catalogfile.LoadForGateway(dataDirectory, first)
 	expectError(t, err, "checksum mismatch")
 }
 

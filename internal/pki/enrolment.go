@@ -13,6 +13,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -113,7 +114,7 @@ func ensureKey(directory vfs.Directory, name string) (*ecdsa.PrivateKey, error) 
 
 // buildFiles returns the files of the bundle at path, other than CertificateFile.
 func (e *Enrolment) buildFiles(reply *wire.CertificateReply, path string) (map[string][]byte, error) {
-	catalog, catalogErr := chain.DecodeCatalog(reply.Catalog)
+	catalog, catalogErr := e.decodeCatalog(reply)
 	aead, cipherErr := newTokenCipher(reply.TokenKey)
 	if err := errors.Join(catalogErr, cipherErr); err != nil {
 		return nil, err
@@ -123,7 +124,7 @@ func (e *Enrolment) buildFiles(reply *wire.CertificateReply, path string) (map[s
 		return nil, errors.New("the operator token was rotated after this enrolment token was created; ask for a new one")
 	}
 	posToken, adminToken, _ := strings.Cut(string(tokens), " ")
-	encodedCatalog, err := catalogfile.Content{Catalog: catalog}.Encode()
+	encodedCatalog, err := catalog.Encode()
 	return map[string][]byte{
 		AuthorityFile:        encodeCertificates(e.token.Authority),
 		originFile:           e.origin.encodePEM(),
@@ -131,4 +132,20 @@ func (e *Enrolment) buildFiles(reply *wire.CertificateReply, path string) (map[s
 		POSTokenFile:         []byte(posToken + "\n"),
 		AdminTokenFile:       []byte(addLocalSuffix(adminToken, path) + "\n"),
 	}, err
+}
+
+func (e *Enrolment) decodeCatalog(reply *wire.CertificateReply) (content catalogfile.Content, err error) {
+	if len(reply.SignedCatalog) == 0 {
+		content.Catalog, err = chain.DecodeCatalog(reply.Catalog)
+		return content, err
+	}
+	update, err := signed.DecodeUpdate(reply.SignedCatalog)
+	if err != nil {
+		return content, err
+	}
+	snapshot, err := signed.NewSnapshot(update, e.origin.root.PublicKey.(*ecdsa.PublicKey))
+	if err != nil {
+		return content, err
+	}
+	return catalogfile.NewContent(snapshot)
 }

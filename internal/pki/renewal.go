@@ -72,7 +72,8 @@ func requestCertificate(
 		return nil, nil, err
 	}
 	request := &wire.CertificateRequest{
-		PublicKey: publicKey, Origin: origin.Leaf.Raw, Signature: signature, KeySignature: keySignature,
+		ProtocolVersion: wire.ProtocolVersion,
+		PublicKey:       publicKey, Origin: origin.Leaf.Raw, Signature: signature, KeySignature: keySignature,
 	}
 	reply, err := sendRequest(request)
 	if err != nil {

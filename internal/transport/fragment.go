@@ -26,31 +26,43 @@ const (
 
 // Outgoing is an encoded message to send as fragments.
 type Outgoing struct {
-	id      uint64
-	content []byte
+	id uint64
+	// The encoding is prefix and then suffix. Several messages can share a prefix.
+	prefix, suffix []byte
 }
 
 // NewOutgoing encodes message. Its id is the hash of the encoding, so any sender of an equal message can resume it.
 func NewOutgoing(message proto.Message) (*Outgoing, error) {
 	content, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
-	return &Outgoing{xxh3.Hash(content), content}, err
+	return &Outgoing{id: xxh3.Hash(content), prefix: content}, err
+}
+
+// MergeMessage returns the merge of a result of NewOutgoing with message, without a copy of its encoding. Protobuf
+// decodes concatenated encodings as their merge.
+func (o *Outgoing) MergeMessage(message proto.Message) (*Outgoing, error) {
+	suffix, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	return &Outgoing{xxh3.HashSeed(suffix, o.id), o.prefix, suffix}, err
 }
 
 // GetSize returns the size of the encoding.
-func (o *Outgoing) GetSize() int { return len(o.content) }
+func (o *Outgoing) GetSize() int { return len(o.prefix) + len(o.suffix) }
 
 // GetResumeOffset returns the number of bytes of this message that the sender of progress holds.
 func (o *Outgoing) GetResumeOffset(progress *wire.Progress) int {
 	if progress.GetId() != o.id {
 		return 0
 	}
-	return int(min(progress.GetOffset(), uint64(len(o.content))))
+	return int(min(progress.GetOffset(), uint64(o.GetSize())))
 }
 
 // GetFragment returns up to maxBytes bytes from offset.
 func (o *Outgoing) GetFragment(offset, maxBytes int) *wire.Fragment {
-	data := o.content[offset:min(offset+maxBytes, len(o.content))]
-	return &wire.Fragment{Id: o.id, Size: uint64(len(o.content)), Offset: uint64(offset), Data: data}
+	data := o.prefix[min(offset, len(o.prefix)):]
+	if len(data) == 0 {
+		data = o.suffix[offset-len(o.prefix):]
+	}
+	data = data[:min(maxBytes, len(data))]
+	return &wire.Fragment{Id: o.id, Size: uint64(o.GetSize()), Offset: uint64(offset), Data: data}
 }
 
 // Window limits a sender's unconfirmed bytes. It doubles with each round trip on a fast link. On a slow one, it bounds

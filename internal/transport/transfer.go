@@ -185,7 +185,7 @@ func (q *transferQueue) runStream(ctx context.Context, cancel context.CancelFunc
 			return ctx.Err()
 		}
 		err = withEncoding(next.message, next.size, func(content []byte) error {
-			return sender.sendMessage(ctx, &Outgoing{id, content}, progress)
+			return sender.sendMessage(ctx, &Outgoing{id: id, prefix: content}, progress)
 		})
 	}
 	return err

@@ -112,9 +112,11 @@ type CertificateRequest struct {
 	Origin    []byte `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The signature of the new key, which proves that the caller has it. A gateway of format 1 sends none.
-	KeySignature  []byte `protobuf:"bytes,4,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeySignature []byte `protobuf:"bytes,4,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
+	// Absent from version 1.
+	ProtocolVersion uint32 `protobuf:"varint,5,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CertificateRequest) Reset() {
@@ -175,13 +177,22 @@ func (x *CertificateRequest) GetKeySignature() []byte {
 	return nil
 }
 
+func (x *CertificateRequest) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 type CertificateReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new certificate and then its issuer's, as DER.
 	Certificates [][]byte `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// For an enrolment: the store's catalog, and the key of EnrolmentToken.encrypted_tokens.
-	Catalog       []byte `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	TokenKey      []byte `protobuf:"bytes,3,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
+	Catalog  []byte `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	TokenKey []byte `protobuf:"bytes,3,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
+	// The store's whole signed update. It replaces catalog from protocol version 2 on, if the chain is signed.
+	SignedCatalog []byte `protobuf:"bytes,4,opt,name=signed_catalog,json=signedCatalog,proto3" json:"signed_catalog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +244,13 @@ func (x *CertificateReply) GetCatalog() []byte {
 func (x *CertificateReply) GetTokenKey() []byte {
 	if x != nil {
 		return x.TokenKey
+	}
+	return nil
+}
+
+func (x *CertificateReply) GetSignedCatalog() []byte {
+	if x != nil {
+		return x.SignedCatalog
 	}
 	return nil
 }
@@ -758,17 +776,19 @@ const file_fleet_proto_rawDesc = "" +
 	"\x10encrypted_tokens\x18\x05 \x01(\fR\x0fencryptedTokens\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x01\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12#\n" +
-	"\rkey_signature\x18\x04 \x01(\fR\fkeySignature\"m\n" +
+	"\rkey_signature\x18\x04 \x01(\fR\fkeySignature\x12)\n" +
+	"\x10protocol_version\x18\x05 \x01(\rR\x0fprotocolVersion\"\x94\x01\n" +
 	"\x10CertificateReply\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12\x1b\n" +
-	"\ttoken_key\x18\x03 \x01(\fR\btokenKey\"\xfd\x01\n" +
+	"\ttoken_key\x18\x03 \x01(\fR\btokenKey\x12%\n" +
+	"\x0esigned_catalog\x18\x04 \x01(\fR\rsignedCatalog\"\xfd\x01\n" +
 	"\vGatewayInfo\x12\x1a\n" +
 	"\bsoftware\x18\x01 \x01(\tR\bsoftware\x12-\n" +
 	"\x12certificate_expiry\x18\x02 \x01(\x03R\x11certificateExpiry\x12-\n" +

@@ -75,7 +75,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{5, 0}
+	return file_sync_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type GatewayMessage struct {
@@ -89,16 +89,19 @@ type GatewayMessage struct {
 	//	*GatewayMessage_Push
 	//	*GatewayMessage_Restore
 	//	*GatewayMessage_FencedDays
+	//	*GatewayMessage_HandBack
 	//	*GatewayMessage_Fragment
 	Body isGatewayMessage_Body `protobuf_oneof:"body"`
 	// With hello: what the gateway holds of a catalog and of a reply. Absent if it only asks for the time.
 	Downloads []*Progress `protobuf:"bytes,21,rep,name=downloads,proto3" json:"downloads,omitempty"`
 	// With the first hello of a connection, and with a later one if it has changed.
 	Info *GatewayInfo `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"`
-	// With hello: the number of products in the gateway's catalog, and the digest of their ids.
+	// With hello: the hash of the newest header of the gateway's catalog. Absent if that is unsigned.
+	HeaderHash []byte `protobuf:"bytes,7,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	// With a hello without header_hash: the number of products in the gateway's catalog, and the digest of their ids.
 	ProductCount  uint32 `protobuf:"varint,31,opt,name=product_count,json=productCount,proto3" json:"product_count,omitempty"`
 	ProductDigest uint64 `protobuf:"fixed64,32,opt,name=product_digest,json=productDigest,proto3" json:"product_digest,omitempty"`
-	// With hello: the digest of those products' members.
+	// With product_count: the digest of those products' members.
 	MemberDigest uint64 `protobuf:"fixed64,33,opt,name=member_digest,json=memberDigest,proto3" json:"member_digest,omitempty"`
 	// With hello. Absent from version 1.
 	ProtocolVersion uint32 `protobuf:"varint,29,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
@@ -195,6 +198,15 @@ func (x *GatewayMessage) GetFencedDays() *DayRange {
 	return nil
 }
 
+func (x *GatewayMessage) GetHandBack() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*GatewayMessage_HandBack); ok {
+			return x.HandBack
+		}
+	}
+	return nil
+}
+
 func (x *GatewayMessage) GetFragment() *Fragment {
 	if x != nil {
 		if x, ok := x.Body.(*GatewayMessage_Fragment); ok {
@@ -214,6 +226,13 @@ func (x *GatewayMessage) GetDownloads() []*Progress {
 func (x *GatewayMessage) GetInfo() *GatewayInfo {
 	if x != nil {
 		return x.Info
+	}
+	return nil
+}
+
+func (x *GatewayMessage) GetHeaderHash() []byte {
+	if x != nil {
+		return x.HeaderHash
 	}
 	return nil
 }
@@ -275,6 +294,11 @@ type GatewayMessage_FencedDays struct {
 	FencedDays *DayRange `protobuf:"bytes,15,opt,name=fenced_days,json=fencedDays,proto3,oneof"`
 }
 
+type GatewayMessage_HandBack struct {
+	// The reply to hand_back_request: a signed update. It always travels as fragments, with request_id 0.
+	HandBack []byte `protobuf:"bytes,16,opt,name=hand_back,json=handBack,proto3,oneof"`
+}
+
 type GatewayMessage_Fragment struct {
 	// Part of a GatewayMessage without request_id. The last one delivers the request.
 	Fragment *Fragment `protobuf:"bytes,20,opt,name=fragment,proto3,oneof"`
@@ -289,6 +313,8 @@ func (*GatewayMessage_Push) isGatewayMessage_Body() {}
 func (*GatewayMessage_Restore) isGatewayMessage_Body() {}
 
 func (*GatewayMessage_FencedDays) isGatewayMessage_Body() {}
+
+func (*GatewayMessage_HandBack) isGatewayMessage_Body() {}
 
 func (*GatewayMessage_Fragment) isGatewayMessage_Body() {}
 
@@ -306,6 +332,7 @@ type AggregatorMessage struct {
 	//	*AggregatorMessage_Refusal
 	//	*AggregatorMessage_Pending
 	//	*AggregatorMessage_ConflictSaved
+	//	*AggregatorMessage_HandBackRequest
 	//	*AggregatorMessage_Fragment
 	//	*AggregatorMessage_Progress
 	//	*AggregatorMessage_ClearGaps
@@ -444,6 +471,15 @@ func (x *AggregatorMessage) GetConflictSaved() bool {
 	return false
 }
 
+func (x *AggregatorMessage) GetHandBackRequest() *HandBackRequest {
+	if x != nil {
+		if x, ok := x.Body.(*AggregatorMessage_HandBackRequest); ok {
+			return x.HandBackRequest
+		}
+	}
+	return nil
+}
+
 func (x *AggregatorMessage) GetFragment() *Fragment {
 	if x != nil {
 		if x, ok := x.Body.(*AggregatorMessage_Fragment); ok {
@@ -530,6 +566,11 @@ type AggregatorMessage_ConflictSaved struct {
 	ConflictSaved bool `protobuf:"varint,14,opt,name=conflict_saved,json=conflictSaved,proto3,oneof"`
 }
 
+type AggregatorMessage_HandBackRequest struct {
+	// Precedes the first welcome, and is repeated as a progress report. Requests before that welcome are discarded.
+	HandBackRequest *HandBackRequest `protobuf:"bytes,16,opt,name=hand_back_request,json=handBackRequest,proto3,oneof"`
+}
+
 type AggregatorMessage_Fragment struct {
 	// Part of an AggregatorMessage without request_id.
 	Fragment *Fragment `protobuf:"bytes,20,opt,name=fragment,proto3,oneof"`
@@ -563,6 +604,8 @@ func (*AggregatorMessage_Pending) isAggregatorMessage_Body() {}
 
 func (*AggregatorMessage_ConflictSaved) isAggregatorMessage_Body() {}
 
+func (*AggregatorMessage_HandBackRequest) isAggregatorMessage_Body() {}
+
 func (*AggregatorMessage_Fragment) isAggregatorMessage_Body() {}
 
 func (*AggregatorMessage_Progress) isAggregatorMessage_Body() {}
@@ -573,10 +616,16 @@ type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 in a welcome that carries only a catalog.
 	UnixTime int64 `protobuf:"varint,1,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
-	// The store's catalog, if it is newer than the gateway's.
+	// The store's unsigned catalog, if it is newer than the gateway's. Only for version 1, or if the chain is unsigned.
 	Catalog []byte `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// What the aggregator holds of the store's last request.
 	Upload *Progress `protobuf:"bytes,3,opt,name=upload,proto3" json:"upload,omitempty"`
+	// A signed update with the headers, the shared sections and the placement that the gateway lacks.
+	CommonUpdate []byte `protobuf:"bytes,4,opt,name=common_update,json=commonUpdate,proto3" json:"common_update,omitempty"`
+	// With common_update: a signed update with the store's entry and time zones, if they may have changed.
+	StoreUpdate []byte `protobuf:"bytes,5,opt,name=store_update,json=storeUpdate,proto3" json:"store_update,omitempty"`
+	// With unix_time: the aggregators that hold the store's shard, if the signed placement lists others.
+	ReplicaIds []string `protobuf:"bytes,6,rep,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
 	// With unix_time. Absent from version 1.
 	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -634,11 +683,86 @@ func (x *Welcome) GetUpload() *Progress {
 	return nil
 }
 
+func (x *Welcome) GetCommonUpdate() []byte {
+	if x != nil {
+		return x.CommonUpdate
+	}
+	return nil
+}
+
+func (x *Welcome) GetStoreUpdate() []byte {
+	if x != nil {
+		return x.StoreUpdate
+	}
+	return nil
+}
+
+func (x *Welcome) GetReplicaIds() []string {
+	if x != nil {
+		return x.ReplicaIds
+	}
+	return nil
+}
+
 func (x *Welcome) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+// HandBackRequest asks for the gateway's entry and time zones, and its other signed objects after header_hash.
+type HandBackRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	HeaderHash []byte                 `protobuf:"bytes,1,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	// What the aggregator holds of the reply.
+	Upload        *Progress `protobuf:"bytes,2,opt,name=upload,proto3" json:"upload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandBackRequest) Reset() {
+	*x = HandBackRequest{}
+	mi := &file_sync_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandBackRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandBackRequest) ProtoMessage() {}
+
+func (x *HandBackRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandBackRequest.ProtoReflect.Descriptor instead.
+func (*HandBackRequest) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HandBackRequest) GetHeaderHash() []byte {
+	if x != nil {
+		return x.HeaderHash
+	}
+	return nil
+}
+
+func (x *HandBackRequest) GetUpload() *Progress {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
 }
 
 // Claim asks for a new epoch.
@@ -652,7 +776,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_sync_proto_msgTypes[3]
+	mi := &file_sync_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +788,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[3]
+	mi := &file_sync_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +801,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{3}
+	return file_sync_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Claim) GetClaimant() uint64 {
@@ -708,7 +832,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_sync_proto_msgTypes[4]
+	mi := &file_sync_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +844,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[4]
+	mi := &file_sync_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +857,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{4}
+	return file_sync_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grant) GetEpoch() uint64 {
@@ -771,7 +895,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_sync_proto_msgTypes[5]
+	mi := &file_sync_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +907,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[5]
+	mi := &file_sync_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +920,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{5}
+	return file_sync_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -832,7 +956,7 @@ var File_sync_proto protoreflect.FileDescriptor
 const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\xcc\x04\n" +
+	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\x8c\x05\n" +
 	"\x0eGatewayMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -841,15 +965,18 @@ const file_sync_proto_rawDesc = "" +
 	"\x04push\x18\x04 \x01(\v2\x12.storesum.v1.DeltaH\x00R\x04push\x121\n" +
 	"\arestore\x18\x05 \x01(\v2\x15.storesum.v1.ManifestH\x00R\arestore\x128\n" +
 	"\vfenced_days\x18\x0f \x01(\v2\x15.storesum.v1.DayRangeH\x00R\n" +
-	"fencedDays\x123\n" +
+	"fencedDays\x12\x1d\n" +
+	"\thand_back\x18\x10 \x01(\fH\x00R\bhandBack\x123\n" +
 	"\bfragment\x18\x14 \x01(\v2\x15.storesum.v1.FragmentH\x00R\bfragment\x123\n" +
 	"\tdownloads\x18\x15 \x03(\v2\x15.storesum.v1.ProgressR\tdownloads\x12,\n" +
-	"\x04info\x18\x1e \x01(\v2\x18.storesum.v1.GatewayInfoR\x04info\x12#\n" +
+	"\x04info\x18\x1e \x01(\v2\x18.storesum.v1.GatewayInfoR\x04info\x12\x1f\n" +
+	"\vheader_hash\x18\a \x01(\fR\n" +
+	"headerHash\x12#\n" +
 	"\rproduct_count\x18\x1f \x01(\rR\fproductCount\x12%\n" +
 	"\x0eproduct_digest\x18  \x01(\x06R\rproductDigest\x12#\n" +
 	"\rmember_digest\x18! \x01(\x06R\fmemberDigest\x12)\n" +
 	"\x10protocol_version\x18\x1d \x01(\rR\x0fprotocolVersionB\x06\n" +
-	"\x04bodyJ\x04\b\x06\x10\a\"\xa1\x05\n" +
+	"\x04bodyJ\x04\b\x06\x10\a\"\xed\x05\n" +
 	"\x11AggregatorMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x120\n" +
@@ -861,7 +988,8 @@ const file_sync_proto_rawDesc = "" +
 	"\x05state\x18\a \x01(\v2\x12.storesum.v1.DeltaH\x00R\x05state\x120\n" +
 	"\arefusal\x18\b \x01(\v2\x14.storesum.v1.RefusalH\x00R\arefusal\x12\x1a\n" +
 	"\apending\x18\t \x01(\bH\x00R\apending\x12'\n" +
-	"\x0econflict_saved\x18\x0e \x01(\bH\x00R\rconflictSaved\x123\n" +
+	"\x0econflict_saved\x18\x0e \x01(\bH\x00R\rconflictSaved\x12J\n" +
+	"\x11hand_back_request\x18\x10 \x01(\v2\x1c.storesum.v1.HandBackRequestH\x00R\x0fhandBackRequest\x123\n" +
 	"\bfragment\x18\x14 \x01(\v2\x15.storesum.v1.FragmentH\x00R\bfragment\x123\n" +
 	"\bprogress\x18\x15 \x01(\v2\x15.storesum.v1.ProgressH\x00R\bprogress\x126\n" +
 	"\n" +
@@ -869,12 +997,20 @@ const file_sync_proto_rawDesc = "" +
 	"\x0fnext_message_ms\x18\x16 \x01(\rR\rnextMessageMs\x121\n" +
 	"\bconflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\bconflictB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\v\"\x9a\x01\n" +
+	"\x10\v\"\x83\x02\n" +
 	"\aWelcome\x12\x1b\n" +
 	"\tunix_time\x18\x01 \x01(\x03R\bunixTime\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12-\n" +
-	"\x06upload\x18\x03 \x01(\v2\x15.storesum.v1.ProgressR\x06upload\x12)\n" +
-	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"@\n" +
+	"\x06upload\x18\x03 \x01(\v2\x15.storesum.v1.ProgressR\x06upload\x12#\n" +
+	"\rcommon_update\x18\x04 \x01(\fR\fcommonUpdate\x12!\n" +
+	"\fstore_update\x18\x05 \x01(\fR\vstoreUpdate\x12\x1f\n" +
+	"\vreplica_ids\x18\x06 \x03(\tR\n" +
+	"replicaIds\x12)\n" +
+	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"a\n" +
+	"\x0fHandBackRequest\x12\x1f\n" +
+	"\vheader_hash\x18\x01 \x01(\fR\n" +
+	"headerHash\x12-\n" +
+	"\x06upload\x18\x02 \x01(\v2\x15.storesum.v1.ProgressR\x06upload\"@\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\bclaimant\x18\x01 \x01(\x06R\bclaimant\x12\x1b\n" +
 	"\tmin_epoch\x18\x02 \x01(\x04R\bminEpoch\"i\n" +
@@ -911,55 +1047,58 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_sync_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: storesum.v1.Refusal.Reason
 	(*GatewayMessage)(nil),     // 1: storesum.v1.GatewayMessage
 	(*AggregatorMessage)(nil),  // 2: storesum.v1.AggregatorMessage
 	(*Welcome)(nil),            // 3: storesum.v1.Welcome
-	(*Claim)(nil),              // 4: storesum.v1.Claim
-	(*Grant)(nil),              // 5: storesum.v1.Grant
-	(*Refusal)(nil),            // 6: storesum.v1.Refusal
-	(*Delta)(nil),              // 7: storesum.v1.Delta
-	(*Manifest)(nil),           // 8: storesum.v1.Manifest
-	(*DayRange)(nil),           // 9: storesum.v1.DayRange
-	(*Fragment)(nil),           // 10: storesum.v1.Fragment
-	(*Progress)(nil),           // 11: storesum.v1.Progress
-	(*GatewayInfo)(nil),        // 12: storesum.v1.GatewayInfo
-	(*Conflict)(nil),           // 13: storesum.v1.Conflict
-	(*Summary)(nil),            // 14: storesum.v1.Summary
-	(*CertificateRequest)(nil), // 15: storesum.v1.CertificateRequest
-	(*CertificateReply)(nil),   // 16: storesum.v1.CertificateReply
+	(*HandBackRequest)(nil),    // 4: storesum.v1.HandBackRequest
+	(*Claim)(nil),              // 5: storesum.v1.Claim
+	(*Grant)(nil),              // 6: storesum.v1.Grant
+	(*Refusal)(nil),            // 7: storesum.v1.Refusal
+	(*Delta)(nil),              // 8: storesum.v1.Delta
+	(*Manifest)(nil),           // 9: storesum.v1.Manifest
+	(*DayRange)(nil),           // 10: storesum.v1.DayRange
+	(*Fragment)(nil),           // 11: storesum.v1.Fragment
+	(*Progress)(nil),           // 12: storesum.v1.Progress
+	(*GatewayInfo)(nil),        // 13: storesum.v1.GatewayInfo
+	(*Conflict)(nil),           // 14: storesum.v1.Conflict
+	(*Summary)(nil),            // 15: storesum.v1.Summary
+	(*CertificateRequest)(nil), // 16: storesum.v1.CertificateRequest
+	(*CertificateReply)(nil),   // 17: storesum.v1.CertificateReply
 }
 var file_sync_proto_depIdxs = []int32{
-	4,  // 0: storesum.v1.GatewayMessage.claim:type_name -> storesum.v1.Claim
-	7,  // 1: storesum.v1.GatewayMessage.push:type_name -> storesum.v1.Delta
-	8,  // 2: storesum.v1.GatewayMessage.restore:type_name -> storesum.v1.Manifest
-	9,  // 3: storesum.v1.GatewayMessage.fenced_days:type_name -> storesum.v1.DayRange
-	10, // 4: storesum.v1.GatewayMessage.fragment:type_name -> storesum.v1.Fragment
-	11, // 5: storesum.v1.GatewayMessage.downloads:type_name -> storesum.v1.Progress
-	12, // 6: storesum.v1.GatewayMessage.info:type_name -> storesum.v1.GatewayInfo
+	5,  // 0: storesum.v1.GatewayMessage.claim:type_name -> storesum.v1.Claim
+	8,  // 1: storesum.v1.GatewayMessage.push:type_name -> storesum.v1.Delta
+	9,  // 2: storesum.v1.GatewayMessage.restore:type_name -> storesum.v1.Manifest
+	10, // 3: storesum.v1.GatewayMessage.fenced_days:type_name -> storesum.v1.DayRange
+	11, // 4: storesum.v1.GatewayMessage.fragment:type_name -> storesum.v1.Fragment
+	12, // 5: storesum.v1.GatewayMessage.downloads:type_name -> storesum.v1.Progress
+	13, // 6: storesum.v1.GatewayMessage.info:type_name -> storesum.v1.GatewayInfo
 	3,  // 7: storesum.v1.AggregatorMessage.welcome:type_name -> storesum.v1.Welcome
-	5,  // 8: storesum.v1.AggregatorMessage.grant:type_name -> storesum.v1.Grant
-	8,  // 9: storesum.v1.AggregatorMessage.diverged:type_name -> storesum.v1.Manifest
-	7,  // 10: storesum.v1.AggregatorMessage.state:type_name -> storesum.v1.Delta
-	6,  // 11: storesum.v1.AggregatorMessage.refusal:type_name -> storesum.v1.Refusal
-	10, // 12: storesum.v1.AggregatorMessage.fragment:type_name -> storesum.v1.Fragment
-	11, // 13: storesum.v1.AggregatorMessage.progress:type_name -> storesum.v1.Progress
-	9,  // 14: storesum.v1.AggregatorMessage.clear_gaps:type_name -> storesum.v1.DayRange
-	13, // 15: storesum.v1.AggregatorMessage.conflict:type_name -> storesum.v1.Conflict
-	11, // 16: storesum.v1.Welcome.upload:type_name -> storesum.v1.Progress
-	14, // 17: storesum.v1.Grant.newest:type_name -> storesum.v1.Summary
-	0,  // 18: storesum.v1.Refusal.reason:type_name -> storesum.v1.Refusal.Reason
-	1,  // 19: storesum.v1.Sync.Connect:input_type -> storesum.v1.GatewayMessage
-	15, // 20: storesum.v1.Sync.IssueCertificate:input_type -> storesum.v1.CertificateRequest
-	2,  // 21: storesum.v1.Sync.Connect:output_type -> storesum.v1.AggregatorMessage
-	16, // 22: storesum.v1.Sync.IssueCertificate:output_type -> storesum.v1.CertificateReply
-	21, // [21:23] is the sub-list for method output_type
-	19, // [19:21] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 8: storesum.v1.AggregatorMessage.grant:type_name -> storesum.v1.Grant
+	9,  // 9: storesum.v1.AggregatorMessage.diverged:type_name -> storesum.v1.Manifest
+	8,  // 10: storesum.v1.AggregatorMessage.state:type_name -> storesum.v1.Delta
+	7,  // 11: storesum.v1.AggregatorMessage.refusal:type_name -> storesum.v1.Refusal
+	4,  // 12: storesum.v1.AggregatorMessage.hand_back_request:type_name -> storesum.v1.HandBackRequest
+	11, // 13: storesum.v1.AggregatorMessage.fragment:type_name -> storesum.v1.Fragment
+	12, // 14: storesum.v1.AggregatorMessage.progress:type_name -> storesum.v1.Progress
+	10, // 15: storesum.v1.AggregatorMessage.clear_gaps:type_name -> storesum.v1.DayRange
+	14, // 16: storesum.v1.AggregatorMessage.conflict:type_name -> storesum.v1.Conflict
+	12, // 17: storesum.v1.Welcome.upload:type_name -> storesum.v1.Progress
+	12, // 18: storesum.v1.HandBackRequest.upload:type_name -> storesum.v1.Progress
+	15, // 19: storesum.v1.Grant.newest:type_name -> storesum.v1.Summary
+	0,  // 20: storesum.v1.Refusal.reason:type_name -> storesum.v1.Refusal.Reason
+	1,  // 21: storesum.v1.Sync.Connect:input_type -> storesum.v1.GatewayMessage
+	16, // 22: storesum.v1.Sync.IssueCertificate:input_type -> storesum.v1.CertificateRequest
+	2,  // 23: storesum.v1.Sync.Connect:output_type -> storesum.v1.AggregatorMessage
+	17, // 24: storesum.v1.Sync.IssueCertificate:output_type -> storesum.v1.CertificateReply
+	23, // [23:25] is the sub-list for method output_type
+	21, // [21:23] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -975,6 +1114,7 @@ func file_sync_proto_init() {
 		(*GatewayMessage_Push)(nil),
 		(*GatewayMessage_Restore)(nil),
 		(*GatewayMessage_FencedDays)(nil),
+		(*GatewayMessage_HandBack)(nil),
 		(*GatewayMessage_Fragment)(nil),
 	}
 	file_sync_proto_msgTypes[1].OneofWrappers = []any{
@@ -987,6 +1127,7 @@ func file_sync_proto_init() {
 		(*AggregatorMessage_Refusal)(nil),
 		(*AggregatorMessage_Pending)(nil),
 		(*AggregatorMessage_ConflictSaved)(nil),
+		(*AggregatorMessage_HandBackRequest)(nil),
 		(*AggregatorMessage_Fragment)(nil),
 		(*AggregatorMessage_Progress)(nil),
 		(*AggregatorMessage_ClearGaps)(nil),
@@ -997,7 +1138,7 @@ func file_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,7 +37,7 @@ func (s *Service) IssueCertificate(
 	}
 	reply, err := s.bundle.IssueCertificate(caller, request, catalog.Stores[code].GatewayHosts, time.Now())
 	if err == nil && caller.IsToken {
-		reply.Catalog, err = chain.EncodeCatalog(catalog.ForStore(code))
+		reply.Catalog, reply.SignedCatalog, err = s.node.EncodeStoreCatalog(code, request.ProtocolVersion)
 	}
 	if err == nil && caller.IsToken {
 		binding := &wire.TokenBinding{Serial: caller.Serial, PublicKey: request.PublicKey}

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/signed"
@@ -24,53 +23,6 @@ const FileName = "catalog.json"
 
 // catalogBackupFile is a second copy. A damaged catalog cannot be rebuilt offline, and stored cells depend on it.
 const catalogBackupFile = "catalog.backup.json"
-
-// Load returns the newer of bundleCatalog and the catalog saved in dataDirectory, and saves it there. It refuses
-// a directory of another chain or another store. If only the saving fails, it returns the catalog with the error.
-func Load(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Catalog, error) {
-	content, isIntact, err := ReadSaved(dataDirectory)
-	saved := content.Catalog
-	if err != nil {
-		return nil, fmt.Errorf("%w; replace it with %s from a bundle of the current revision", err, FileName)
-	}
-	newest := bundleCatalog
-	if saved != nil {
-		older := saved
-		if saved.Revision >= bundleCatalog.Revision {
-			older, newest = bundleCatalog, saved
-		}
-		if err := older.CheckSuccessor(newest); err != nil {
-			return nil, fmt.Errorf("data directory %s does not belong to this bundle: %w", dataDirectory, err)
-		}
-	}
-	if newest == saved && isIntact {
-		return newest, nil
-	}
-	return newest, Save(dataDirectory, newest)
-}
-
-// LoadOrKeep is Load for a gateway, which must keep recording, and receives each newer catalog from the aggregators.
-// It returns the saved catalog of the same store if the bundle's cannot be saved, as on a full disk, or has other
-// codes, as from an older copy of the output directory.
-func LoadOrKeep(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Catalog, error) {
-	newest, err := Load(dataDirectory, bundleCatalog)
-	if err == nil {
-		return newest, nil
-	}
-	isSameStore := func(a, b chain.Store) bool { return a.ID == b.ID && a.Code == b.Code }
-	content, _, _ := ReadSaved(dataDirectory)
-	saved := content.Catalog
-	if saved == nil || saved.ChainID != bundleCatalog.ChainID ||
-		!slices.EqualFunc(saved.Stores, bundleCatalog.Stores, isSameStore) {
-		return nil, err
-	}
-	if bundleCatalog.Revision > saved.Revision {
-		if successor, err := saved.BuildGatewaySuccessor(bundleCatalog); err == nil && Save(dataDirectory, successor) == nil {
-			return successor, nil
-		}
-	}
-	return saved, nil
-}
 
 // Content is what a catalog file holds.
 type Content struct {

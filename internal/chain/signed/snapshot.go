@@ -106,7 +106,7 @@ func (s *Snapshot) getEntry(code chain.StoreCode) *decodedEntry {
 
 // ForStore returns what a gateway holds: no central sections, and only the entry and time zones of the store with code.
 func (s *Snapshot) ForStore(code chain.StoreCode) *Snapshot {
-	scoped := &Snapshot{history: s.history, shared: s.shared, placement: s.placement}
+	scoped := s.WithoutStores()
 	if entry := s.getEntry(code); entry != nil {
 		scoped.entries = []*decodedEntry{entry}
 		for _, zone := range s.zones {

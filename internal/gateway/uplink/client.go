@@ -16,6 +16,8 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/transport"
@@ -33,11 +35,13 @@ type Config struct {
 	Bundle *pki.Bundle
 	// Catalog is the newest store-scoped catalog that the gateway has.
 	Catalog *chain.Catalog
+	// Snapshot has the signed objects of Catalog. It is nil if that is unsigned.
+	Snapshot *signed.Snapshot
 	// AddressOverrides replaces the sync addresses of aggregators, by id.
 	AddressOverrides map[string]string
 	Dial             transport.DialFunc
-	// OnCatalog makes a newer catalog durable.
-	OnCatalog func(*chain.Catalog) error
+	// OnCatalog durably replaces current with next.
+	OnCatalog func(current, next catalogfile.Content) error
 	// OnCentralTime receives an aggregator's clock, on connection and then periodically.
 	OnCentralTime func(time.Time)
 	// OnWelcome is called for each reply to a heartbeat, before any catalog that follows it.
@@ -76,6 +80,8 @@ type Client struct {
 	timeouts                       timeoutPolicy
 	request                        *request
 	catalogDownload, replyDownload transport.Assembler
+	// replicaIDs is Welcome.replica_ids of the last welcome. After a restart any aggregator supplies it again.
+	replicaIDs []string
 	// hasProgressed means that the last connection carried part of a transfer.
 	hasProgressed bool
 	// shouldDialHolder means that the next connection goes to the holder of the transfer.
@@ -215,7 +221,7 @@ func (c *Client) Run(ctx context.Context) error {
 func (c *Client) listAggregators(includeOthers bool) []chain.Aggregator {
 	catalog := c.config.Catalog
 	store := catalog.Stores[0]
-	ids := catalog.Placement.Shards[store.Shard].ListMembers()
+	ids := c.listReplicaIDs()
 	// The multiplier decorrelates the choice from patterns in how codes fall into regions.
 	offset := int(store.Code*2654435761>>16) % len(ids)
 	var aggregators []chain.Aggregator

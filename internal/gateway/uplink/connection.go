@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -32,6 +33,8 @@ type connection struct {
 	watchdog  watchdog
 	// expiry is set by the handshake if the aggregator's certificate has expired by the store's clock.
 	expiry time.Time
+	// identity is set by the handshake, from the aggregator's certificate.
+	identity pki.Identity
 	// isStandby means that the goroutine that opened the stream in advance has ended.
 	isStandby atomic.Bool
 
@@ -48,6 +51,8 @@ type connection struct {
 	wasPushRejected bool
 	// attempt is nil until the request is sent on this connection.
 	attempt *attempt
+	// handBack is set from a request for the signed catalog until the first welcome.
+	handBack *handBack
 	// retryTimer is set while an overloaded aggregator has asked for a delay.
 	retryTimer <-chan time.Time
 }
@@ -60,6 +65,11 @@ func (c *Client) newConnection(ctx context.Context, target endpoint) *connection
 	c.config.Bundle.SetRevokedSerials(c.config.Catalog.RevokedSerials)
 	recordExpiry := func(notAfter time.Time) { created.expiry = notAfter }
 	created.tlsConfig = c.config.Bundle.BuildGatewayTLS(target.aggregatorID, recordExpiry)
+	verifyConnection := created.tlsConfig.VerifyConnection
+	created.tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		created.identity, _ = pki.ParseIdentity(state.PeerCertificates[0]) // verifyConnection reports the error.
+		return verifyConnection(state)
+	}
 	return created
 }
 
@@ -200,6 +210,8 @@ func (c *connection) receiveMessages(ctx context.Context, messages chan<- *wire.
 // getTimeout returns how long the aggregator may now be silent, or 0 if no message is due.
 func (c *connection) getTimeout() time.Duration {
 	switch a := c.attempt; {
+	case c.handBack != nil:
+		return c.timeouts.getTimeout(connectTimeout, 0, transport.MinWindowBytes)
 	case !c.hasWelcome:
 		return c.timeouts.getConnectTimeout()
 	case a != nil:
@@ -220,14 +232,13 @@ func (c *connection) sendMessage(message *wire.GatewayMessage) {
 func (c *connection) sendHello() {
 	c.isAwaitingWelcome, c.helloSentAt = true, time.Now()
 	c.heartbeat.Reset(heartbeatInterval)
-	count, digests := len(c.config.Catalog.Products), c.config.Catalog.ListProductDigests()
-	c.sendMessage(&wire.GatewayMessage{
+	hello := &wire.GatewayMessage{
 		Body:      &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision},
 		Downloads: []*wire.Progress{c.catalogDownload.GetProgress(), c.replyDownload.GetProgress()},
 		Info:      c.takeChangedInfo(), ProtocolVersion: wire.ProtocolVersion,
-
-		ProductCount: uint32(count), ProductDigest: digests[count].IDs, MemberDigest: digests[count].Members,
-	})
+	}
+	c.describeCatalog(hello)
+	c.sendMessage(hello)
 }
 
 func (c *connection) takeChangedInfo() *wire.GatewayInfo {
@@ -254,6 +265,8 @@ func (c *connection) handleMessage(message *wire.AggregatorMessage) (err error) 
 	switch {
 	case message.GetWelcome() != nil:
 		return c.handleWelcome(message.GetWelcome(), promisedDelay)
+	case message.GetHandBackRequest() != nil:
+		return c.continueHandBack(message.GetHandBackRequest())
 	case message.GetClearGaps() != nil && c.config.OnClearGaps != nil:
 		c.config.OnClearGaps(message.GetClearGaps())
 	case c.attempt == nil || message.RequestId != c.request.message.RequestId:
@@ -295,7 +308,7 @@ func (c *connection) handleAnswer(message *wire.AggregatorMessage) error {
 }
 
 func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Duration) error {
-	if err := c.installCatalog(welcome.Catalog); err != nil {
+	if err := c.installCatalog(welcome); err != nil {
 		return fmt.Errorf("install the aggregator's catalog: %w", err)
 	}
 	if welcome.UnixTime == 0 {
@@ -318,23 +331,6 @@ func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Durati
 		c.config.OnCentralTime(time.Unix(welcome.UnixTime, 0))
 	}
 	c.heldUpload, c.protocol.centralTime = welcome.Upload, welcome.UnixTime
+	c.handBack, c.replicaIDs = nil, welcome.ReplicaIds
 	return c.planResumption()
-}
-
-func (c *connection) installCatalog(encoded []byte) error {
-	if len(encoded) == 0 {
-		return nil
-	}
-	catalog, err := chain.DecodeCatalog(encoded)
-	if err != nil || catalog.Revision <= c.config.Catalog.Revision {
-		return err
-	}
-	catalog, err = c.config.Catalog.BuildGatewaySuccessor(catalog)
-	if err == nil && c.config.OnCatalog != nil {
-		err = c.config.OnCatalog(catalog)
-	}
-	if err == nil {
-		c.config.Catalog = catalog
-	}
-	return err
 }

@@ -50,6 +50,12 @@ type attempt struct {
 	promisedDelay, extraTimeout time.Duration
 }
 
+func (a *attempt) confirmOffset(offset int) {
+	offset = min(offset, a.sentOffset)
+	a.window.ConfirmBytes(offset - a.confirmedOffset)
+	a.confirmedOffset = offset
+}
+
 func newRequest(message *wire.GatewayMessage) (created *request, err error) {
 	created = &request{message: message, size: proto.Size(message)}
 	if created.size > transport.FragmentBytes {
@@ -64,6 +70,9 @@ func (r *request) isResumable() bool {
 
 // advanceRequest takes the protocol's next request, and sends as much of it as the window allows.
 func (c *connection) advanceRequest() error {
+	if c.handBack != nil {
+		return nil
+	}
 	if c.request == nil {
 		message, err := c.protocol.PollRequest()
 		if message == nil {
@@ -82,7 +91,7 @@ func (c *connection) advanceRequest() error {
 	if c.attempt == nil {
 		c.startAttempt()
 	}
-	c.sendFragments()
+	c.sendFragments(c.attempt, c.request.upload, c.request.message.RequestId)
 	return nil
 }
 
@@ -99,14 +108,13 @@ func (c *connection) startAttempt() {
 	c.heldUpload = nil
 }
 
-func (c *connection) sendFragments() {
-	a := c.attempt
+func (c *connection) sendFragments(a *attempt, upload *transport.Outgoing, requestID uint64) {
 	for !a.isSent && a.sentOffset < a.confirmedOffset+a.window.GetSize() {
-		fragment := c.request.upload.GetFragment(a.sentOffset, transport.FragmentBytes)
+		fragment := upload.GetFragment(a.sentOffset, transport.FragmentBytes)
 		a.sentOffset += len(fragment.Data)
 		a.isSent = fragment.IsLast()
 		body := &wire.GatewayMessage_Fragment{Fragment: fragment}
-		c.sendMessage(&wire.GatewayMessage{RequestId: c.request.message.RequestId, Body: body})
+		c.sendMessage(&wire.GatewayMessage{RequestId: requestID, Body: body})
 	}
 }
 
@@ -186,9 +194,7 @@ func (c *connection) recordProgress() {
 
 func (c *connection) confirmUpload(progress *wire.Progress) {
 	if c.request.upload != nil {
-		offset := min(c.request.upload.GetResumeOffset(progress), c.attempt.sentOffset)
-		c.attempt.window.ConfirmBytes(offset - c.attempt.confirmedOffset)
-		c.attempt.confirmedOffset = offset
+		c.attempt.confirmOffset(c.request.upload.GetResumeOffset(progress))
 		c.recordProgress()
 	}
 }

@@ -8,11 +8,10 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// endpoint holds everything that a handshake depends on. A standby connection serves only an equal one, so a new
-// address, a renewed certificate and a revocation, which is a new revision, each take a new handshake.
+// endpoint holds the gateway's inputs to a handshake. A standby connection serves only an equal one, so a new address
+// and a renewed certificate each take a new handshake.
 type endpoint struct {
 	aggregatorID, address, serial string
-	revision                      uint64
 }
 
 // keepStandby connects, unless it has, to the replica that the gateway would fail over to, and sends nothing. When an
@@ -44,10 +43,16 @@ func (c *connection) keepStandby(ctx context.Context) {
 // takeConnection returns the standby connection if it is open to aggregator, and otherwise one that is not open yet.
 func (c *Client) takeConnection(ctx context.Context, aggregator chain.Aggregator) (_ *connection, isOpen bool) {
 	address := cmp.Or(c.config.AddressOverrides[aggregator.ID], aggregator.SyncAddress)
-	target := endpoint{aggregator.ID, address, c.config.Bundle.GetIdentity().Serial, c.config.Catalog.Revision}
-	if s := c.standby; s != nil && s.endpoint == target && s.isStandby.Load() && s.ctx.Err() == nil && s.stream.IsIdle() {
+	target := endpoint{aggregator.ID, address, c.config.Bundle.GetIdentity().Serial}
+	if s := c.standby; s != nil && s.endpoint == target && s.isUsableStandby() {
 		c.standby = nil
 		return s, true
 	}
 	return c.newConnection(ctx, target), false
+}
+
+// isUsableStandby depends on no edit of the catalog but the revocation of this aggregator's certificate.
+func (c *connection) isUsableStandby() bool {
+	return c.isStandby.Load() && c.ctx.Err() == nil && c.stream.IsIdle() &&
+		!c.identity.IsRevoked(c.config.Catalog.RevokedSerials)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
@@ -145,8 +146,8 @@ func TestCatalogResumes(t *testing.T) {
 		storeLink := f.newLink()
 		storeLink.applyProfile(profile)
 		var received atomic.Pointer[chain.Catalog]
-		saveCatalog := func(catalog *chain.Catalog) error {
-			received.Store(catalog)
+		saveCatalog := func(_, next catalogfile.Content) error {
+			received.Store(next.Catalog)
 			return nil
 		}
 		f.startGateway(uplink.Config{Source: &crdttest.Source{}, Dial: storeLink.dial, OnCatalog: saveCatalog})

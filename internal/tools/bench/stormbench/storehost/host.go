@@ -180,7 +180,7 @@ func (h *Host) startStore(script *Script, shape shaper.Shape) (*store, error) {
 		s.ackTimes, s.acked = append(s.ackTimes, time.Time{}), append(s.acked, make(chan struct{}))
 	}
 	s.client = uplink.New(uplink.Config{
-		Source: s.source, Bundle: loaded, Catalog: loaded.Catalog, Dial: s.link.dial,
+		Source: s.source, Bundle: loaded, Catalog: loaded.Catalog, Snapshot: loaded.Snapshot, Dial: s.link.dial,
 		OnAck: s.recordAck, Logger: slog.New(slog.DiscardHandler),
 	})
 	go func() { h.fail(s.client.Run(h.ctx)) }()

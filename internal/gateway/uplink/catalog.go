@@ -1,0 +1,108 @@
+package uplink
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
+	"github.com/storesum/storesum/internal/transport"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// describeCatalog sets the fields of hello that identify the gateway's catalog.
+func (c *Client) describeCatalog(hello *wire.GatewayMessage) {
+	if c.config.Snapshot != nil {
+		hello.HeaderHash = new(c.config.Snapshot.HeadHash())[:]
+		return
+	}
+	count, digests := len(c.config.Catalog.Products), c.config.Catalog.ListProductDigests()
+	hello.ProductCount, hello.ProductDigest, hello.MemberDigest = uint32(count), digests[count].IDs, digests[count].Members
+}
+
+func (c *connection) installCatalog(welcome *wire.Welcome) error {
+	received, err := c.decodeCatalog(welcome)
+	if err != nil || received.Catalog == nil {
+		return err
+	}
+	current := catalogfile.Content{Catalog: c.config.Catalog, Snapshot: c.config.Snapshot}
+	next, err := current.BuildGatewaySuccessor(received)
+	if err != nil || next == current {
+		return err
+	}
+	if c.config.OnCatalog != nil {
+		if err := c.config.OnCatalog(current, next); err != nil {
+			return err
+		}
+	}
+	c.config.Catalog, c.config.Snapshot = next.Catalog, next.Snapshot
+	// The aggregator takes no request until a hello shows that the gateway has accepted the codes of this generation.
+	if next.Snapshot != nil && !next.Snapshot.IsInGeneration(current.Snapshot.HeadHash()) {
+		c.sendHello()
+	}
+	return nil
+}
+
+// decodeCatalog returns the zero Content if welcome has no catalog.
+func (c *Client) decodeCatalog(welcome *wire.Welcome) (content catalogfile.Content, err error) {
+	if len(welcome.CommonUpdate) == 0 {
+		if len(welcome.Catalog) > 0 {
+			content.Catalog, err = chain.DecodeCatalog(welcome.Catalog)
+		}
+		return content, err
+	}
+	update, err := signed.DecodeSplitUpdate(welcome.CommonUpdate, welcome.StoreUpdate)
+	if err != nil {
+		return content, err
+	}
+	snapshot, err := c.config.Snapshot.Apply(update, c.config.Bundle.GetRootKey())
+	if err != nil {
+		return content, err
+	}
+	store := c.config.Catalog.Stores[0]
+	content.Snapshot = snapshot.ForStore(store.Code)
+	if !content.Snapshot.HasCurrentEntry(store.ID) {
+		return content, errors.New("store " + store.ID + " has lost its code to another store; see docs/backup.md")
+	}
+	content.Catalog, err = content.Snapshot.BuildStoreCatalog()
+	return content, err
+}
+
+// listReplicaIDs prefers the last welcome's list to the catalog's. The list is unsigned, so it can only select among the
+// catalog's aggregators.
+func (c *Client) listReplicaIDs() []string {
+	catalog := c.config.Catalog
+	isUnknown := func(id string) bool { return catalog.GetAggregator(id) == nil }
+	if len(c.replicaIDs) == 0 || slices.ContainsFunc(c.replicaIDs, isUnknown) {
+		return catalog.Placement.Shards[catalog.Stores[0].Shard].ListMembers()
+	}
+	return c.replicaIDs
+}
+
+// handBack is the upload of the gateway's snapshot on one connection.
+type handBack struct {
+	upload *transport.Outgoing
+	attempt
+}
+
+// continueHandBack sends what the window allows. The aggregator discards every request until its welcome.
+func (c *connection) continueHandBack(request *wire.HandBackRequest) error {
+	if c.config.Snapshot == nil || c.hasWelcome {
+		return errors.New("the aggregator has sent an unexpected request for the signed catalog")
+	}
+	if c.handBack == nil {
+		update := c.config.Snapshot.BuildHandBack(signed.ParseHash(request.HeaderHash))
+		upload, err := transport.NewOutgoing(&wire.GatewayMessage{
+			Body: &wire.GatewayMessage_HandBack{HandBack: update.Encode()},
+		})
+		if err != nil {
+			return err
+		}
+		offset := upload.GetResumeOffset(request.Upload)
+		c.attempt, c.handBack = nil, &handBack{upload, attempt{sentOffset: offset, confirmedOffset: offset}}
+	}
+	c.handBack.confirmOffset(c.handBack.upload.GetResumeOffset(request.Upload))
+	c.sendFragments(&c.handBack.attempt, c.handBack.upload, 0)
+	return nil
+}
