@@ -39,7 +39,8 @@ func init() {
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *catalogPath == "" {
-			return fmt.Errorf("set --catalog, because the backup and the bundle may lack a revocation: %w", backup.ErrNotRecovered)
+			return fmt.Errorf("set --catalog, because the backup and the bundle may lack a revocation: %w",
+				backup.ErrNotRecovered)
 		}
 		nodeBundle, err := pki.Load(*bundleDirectory)
 		if err != nil {

@@ -53,6 +53,6 @@ func (c *Catalog) UpgradeFormat() error {
 func (c *Catalog) HasSameContent(previous *Catalog) bool {
 	upgraded := previous.Clone()
 	upgraded.Revision = c.Revision
-	return c.Revision == previous.Revision ||
-		previous.Format < CatalogFormat && upgraded.UpgradeFormat() == nil && c.ProjectFormat5().Equal(upgraded.ProjectFormat5())
+	return c.Revision == previous.Revision || previous.Format < CatalogFormat &&
+		upgraded.UpgradeFormat() == nil && c.ProjectFormat5().Equal(upgraded.ProjectFormat5())
 }

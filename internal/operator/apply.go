@@ -112,7 +112,8 @@ func compileFile(file *chain.File, path string, current *record) (*chain.Catalog
 	if err != nil {
 		return nil, fmt.Errorf("chain file %s: %w", path, err)
 	}
-	if ids := listStoreIDs(next, (*chain.Store).HasPlaceholderID); ids != "" && len(next.Stores) > len(current.Catalog.Stores) {
+	ids := listStoreIDs(next, (*chain.Store).HasPlaceholderID)
+	if ids != "" && len(next.Stores) > len(current.Catalog.Stores) {
 		return nil, fmt.Errorf("nothing was changed: store %q may be one whose entry was lost (%s); connect that store's "+
 			"gateway, or pass its catalog.json to storesum cluster recover --catalog. If both are lost, run storesum "+
 			"cluster purge-store", next.Stores[len(current.Catalog.Stores)].ID, ids)

@@ -19,7 +19,7 @@ import (
 // commitTimeout bounds the retries of an edit that other operators' edits precede, or whose outcome is unknown.
 const commitTimeout = 30 * time.Second
 
-// catalogEdit changes next, a clone of the cluster's catalog, which o.directory also has. It runs again whenever another
+// catalogEdit changes next, a clone of the cluster's catalog, which o.directory also has. It runs again if another
 // operator commits first. It returns the stores whose bundles must be written; the aggregators' always are.
 type catalogEdit func(current *record, next *chain.Catalog) (stores []pki.Node, err error)
 
@@ -102,7 +102,8 @@ func (o *Operator) buildProposal(ctx context.Context, current *record, edit cata
 		return nil, err
 	}
 	o.directory.AddCertificates(next)
-	next.Revision = selectRevision(current.Catalog.Revision, current.source.NewerGatewayRevision > current.Catalog.Revision)
+	revision := current.Catalog.Revision
+	next.Revision = selectRevision(revision, current.source.NewerGatewayRevision > revision)
 	proposed.Snapshot, err = signed.Sign(current.Snapshot, next, o.directory.GetSigner())
 	if err != nil {
 		return nil, err

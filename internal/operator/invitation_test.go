@@ -37,7 +37,9 @@ func TestInvitationOfAllStoresSkipsRevokedOnes(t *testing.T) {
 	m := newMockCluster(t, 1)
 	requireNoError(t, m.runProcedure(func(o *Operator) error { return o.Revoke(t.Context(), []pki.Node{{ID: "S1"}}) }))
 	m.output.Reset()
-	requireNoError(t, m.runProcedure(func(o *Operator) error { return o.InviteStores(t.Context(), nil, time.Now().Add(time.Hour)) }))
+	requireNoError(t, m.runProcedure(func(o *Operator) error {
+		return o.InviteStores(t.Context(), nil, time.Now().Add(time.Hour))
+	}))
 	if output := m.output.String(); strings.Count(output, "\t") != 7 || strings.Contains(output, "S1\t") {
 		t.Errorf("%d tokens, expected 7 and none for S1", strings.Count(output, "\t"))
 	}

@@ -160,6 +160,7 @@ func (r *record) lacksObjectsOf(cache catalogfile.Content) bool {
 // refreshCache precedes a command that also works while no aggregator responds.
 func (o *Operator) refreshCache(ctx context.Context) {
 	if current, err := o.syncCache(ctx, 0); err != nil || !current.state.IsCommitted {
-		fmt.Fprintf(o.Warnings, "warning: no quorum confirms the output directory's revision %d\n", o.directory.Catalog.Revision)
+		fmt.Fprintf(o.Warnings, "warning: no quorum confirms the output directory's revision %d\n",
+			o.directory.Catalog.Revision)
 	}
 }

@@ -37,7 +37,8 @@ func appendToken(next *chain.Catalog, name, token string, regions []string) {
 // keeps the client commands working.
 func (o *Operator) RevokeToken(ctx context.Context, name string) error {
 	replacement := rand.Text()
-	if err := o.editCatalog(ctx, func(next *chain.Catalog) error { return o.revokeToken(next, name, replacement) }); err != nil {
+	err := o.editCatalog(ctx, func(next *chain.Catalog) error { return o.revokeToken(next, name, replacement) })
+	if err != nil {
 		return err
 	}
 	token := o.directory.Catalog.FindToken(chain.DirectoryTokenName)

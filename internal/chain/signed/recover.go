@@ -89,7 +89,9 @@ func joinBranches(snapshots []*Snapshot) (branches []*Snapshot, err error) {
 
 func (h *history) findLastSharedChange() *decodedHeader {
 	return h.headers[h.findLastIndex(func(header *decodedHeader) bool {
-		return !slices.ContainsFunc(header.Parents, func(parent Hash) bool { return h.byHash[parent].Shared == header.Shared })
+		return !slices.ContainsFunc(header.Parents, func(parent Hash) bool {
+			return h.byHash[parent].Shared == header.Shared
+		})
 	})]
 }
 
@@ -183,12 +185,15 @@ func (m *Merge) mergeStores(base *Snapshot, baseStores []chain.Store) error {
 		if err != nil {
 			return err
 		}
-		isContested := slices.ContainsFunc(m.branches, func(fork *Snapshot) bool { return isAllocatedTwice(base, fork, code) })
+		isContested := slices.ContainsFunc(m.branches, func(fork *Snapshot) bool {
+			return isAllocatedTwice(base, fork, code)
+		})
 		if int(code) < len(baseStores) && (isContested || !isSameStore(&baseStores[code], &store)) {
 			store = baseStores[code]
 			store.IsMissing = store.HasPlaceholderID() // Otherwise the fork's entry could take the code later.
 		} else if _, isListed := codesByID[store.ID]; isListed {
-			m.Conflicts = append(m.Conflicts, fmt.Sprintf("store %q has the codes %d and %d", store.ID, codesByID[store.ID], code))
+			m.Conflicts = append(m.Conflicts,
+				fmt.Sprintf("store %q has the codes %d and %d", store.ID, codesByID[store.ID], code))
 			store.ID, store.IsMissing, store.Removed, store.HasHistory = chain.FormatPlaceholderID(code), false, true, false
 		}
 		codesByID[store.ID], m.Catalog.Stores = code, append(m.Catalog.Stores, store)
@@ -224,6 +229,8 @@ func isSameStore(held, candidate *chain.Store) bool {
 
 // isAllocatedTwice reports whether base has code, and fork has added it in an edit that base lacks.
 func isAllocatedTwice(base, fork *Snapshot, code chain.StoreCode) bool {
-	index := slices.IndexFunc(fork.history.headers, func(header *decodedHeader) bool { return int(code) < header.StoreCount })
+	index := slices.IndexFunc(fork.history.headers, func(header *decodedHeader) bool {
+		return int(code) < header.StoreCount
+	})
 	return int(code) < base.Head().StoreCount && index > 0 && !base.Contains(fork.history.headers[index].hash)
 }

@@ -147,7 +147,8 @@ func TestEmptyAggregatorsWithOldBundlesShowNoCellsToARevokedToken(t *testing.T) 
 			t.Errorf("%s has answered the revoked token", aggregator.ID)
 		}
 	}
-	if output, _ := f.tryCommand("status", "--chain-dir", f.BundleDirectory); !strings.Contains(output, "cluster recover") {
+	output, _ := f.tryCommand("status", "--chain-dir", f.BundleDirectory)
+	if !strings.Contains(output, "cluster recover") {
 		t.Errorf("status does not advise cluster recover:\n%s", output)
 	}
 

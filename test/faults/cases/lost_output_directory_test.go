@@ -216,8 +216,8 @@ func requireProductRefusal(t *testing.T, edit func(file *chain.File, index int))
 	}
 	s.restartAtTillTime()
 	status = s.waitForStatus("refused or acked", func(status gatewayStatus) bool {
-		return strings.Contains(status.SyncError, "other category codes") || strings.Contains(status.SyncError, "lost its id") ||
-			status.Connected
+		return strings.Contains(status.SyncError, "other category codes") ||
+			strings.Contains(status.SyncError, "lost its id") || status.Connected
 	})
 	if status.Connected {
 		t.Error("the gateway has synced under other product codes after the merge")
