@@ -43,7 +43,7 @@ var (
 
 // fixture is a chain that a released binary has created and started.
 type fixture struct {
-	// releasedDirectory, if set, is a copy of the output directory from before its catalog needed a newer format.
+	// releasedDirectory is a copy of the output directory from before its catalog needed a newer format.
 	releasedDirectory string
 
 	*localcluster.Cluster

@@ -56,6 +56,7 @@ func runRollingUpgrade(f *fixture) {
 		}
 	}
 
+	f.copyReleasedDirectory()
 	// A gateway of the previous release must keep syncing under a catalog that the current binary wrote.
 	f.Chain.Stores[1].Region = f.Chain.Stores[0].Region
 	f.Chain.Stores[1].Name += " East"

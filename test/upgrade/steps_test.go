@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -46,10 +45,15 @@ func (f *fixture) requireClosedDays(stores []*store) {
 	}
 }
 
+// copyReleasedDirectory precedes the first signed catalog, which no released CLI reads.
+func (f *fixture) copyReleasedDirectory() {
+	f.releasedDirectory = filepath.Join(f.t.TempDir(), "bundles")
+	requireNoError(f.t, os.CopyFS(f.releasedDirectory, os.DirFS(f.BundleDirectory)))
+}
+
 // requireOldCommands settles with the released CLI, and compares its answers with the tills.
 func (f *fixture) requireOldCommands() {
-	// The first release cannot read the addresses from a catalog of format 2.
-	directory := cmp.Or(f.releasedDirectory, f.BundleDirectory)
+	directory := f.releasedDirectory
 	access := []string{"--chain-dir", directory, "--aggregator", strings.Join(f.ListHTTPAddresses(), ",")}
 	var gateways []string
 	for _, s := range f.stores {
@@ -105,8 +109,6 @@ func (f *fixture) restoreAggregators(backupDirectory string) {
 
 // acceptRestore makes the restored stores available without their gateways.
 func (f *fixture) acceptRestore() {
-	f.releasedDirectory = filepath.Join(f.t.TempDir(), "bundles")
-	requireNoError(f.t, os.CopyFS(f.releasedDirectory, os.DirFS(f.BundleDirectory)))
 	endpoint := client.NewEndpoint(f.Aggregators[0].HTTPAddress, f.AnalystToken)
 	defer endpoint.Close()
 	requireNoError(f.t, localcluster.WaitUntil(f.ctx, func() error {

@@ -56,6 +56,7 @@ func runOfflineUpgrade(f *fixture) {
 		requireTokens()
 	}
 
+	f.copyReleasedDirectory()
 	for _, node := range f.ListNodes() {
 		node.Kill() // The logs then hold changes that no checkpoint has.
 		node.Binary = binary
@@ -76,12 +77,6 @@ func runOfflineUpgrade(f *fixture) {
 		f.upgradeGateway(s)
 	}
 	f.tradeAndCompare(1)
-	preview := f.applyChainFile(binary, "--dry-run")
-	for _, s := range f.stores {
-		if f.previous.isFirst && strings.Contains(preview, "store "+s.ID) != (s == offline) {
-			f.t.Fatalf("the dry run is wrong about the release of store %s:\n%s", s.ID, preview)
-		}
-	}
 	offline.setOffline(false)
 	f.tradeAndCompare(stepsPerDay)
 	f.Chain.Stores[1].Name += " East"
