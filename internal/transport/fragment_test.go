@@ -3,13 +3,14 @@ package transport
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
 // TestAssemblerYieldsOnlyWholeMessages mixes overlapping and misplaced fragments of two messages.
 func TestAssemblerYieldsOnlyWholeMessages(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	messages := []*Outgoing{id: {1, prefix: []byte("the first message")}, {2, []byte("THE OTHER MESSAGE")}}
+	messages := []*Outgoing{{1, []byte("the first message"), nil}, {2, []byte("THE OTHER "), []byte("MESSAGE")}}
 	var assembler Assembler
 	completedCount := 0
 	for range 10_000 {
@@ -23,8 +24,8 @@ func TestAssemblerYieldsOnlyWholeMessages(t *testing.T) {
 			continue
 		}
 		completedCount++
-		if !bytes.Equal(content, message.content) {
-			t.Fatalf("assembled %q, expected %q", content, message.content)
+		if expected := slices.Concat(message.prefix, message.suffix); !bytes.Equal(content, expected) {
+			t.Fatalf("assembled %q, expected %q", content, expected)
 		}
 	}
 	if completedCount < 100 {

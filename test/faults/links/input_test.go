@@ -36,6 +36,13 @@ func (f *fixture) sendRequests(requests ...*wire.GatewayMessage) wire.Sync_Conne
 	return stream
 }
 
+// newHello returns the hello of a gateway with the unsigned revision 1.
+func newHello() *wire.GatewayMessage {
+	return &wire.GatewayMessage{
+		Body: &wire.GatewayMessage_Hello{Hello: 1}, Downloads: []*wire.Progress{{}}, ProtocolVersion: wire.ProtocolVersion,
+	}
+}
+
 // readUntilError returns the status code with which a stream ends.
 func readUntilError[Message any](receive func() (Message, error)) codes.Code {
 	for {
@@ -52,13 +59,10 @@ func TestStoreHoldsOneUnreadRestore(t *testing.T) {
 		releaseDenseDays(source, 20)
 		f.startGateway(uplink.Config{Source: source, Dial: f.dialDirectly})
 		f.waitForAck(source)
-		hello := &wire.GatewayMessage{
-			Body: &wire.GatewayMessage_Hello{Hello: 1}, Downloads: []*wire.Progress{{}}, ProtocolVersion: wire.ProtocolVersion,
-		}
 		restore := &wire.GatewayMessage{RequestId: 1, Body: &wire.GatewayMessage_Restore{Restore: &wire.Manifest{}}}
 		var streams []wire.Sync_ConnectClient
 		for range 3 {
-			streams = append(streams, f.sendRequests(hello, restore))
+			streams = append(streams, f.sendRequests(newHello(), restore))
 			time.Sleep(time.Second)
 		}
 		for index, expected := range []codes.Code{codes.Aborted, codes.Aborted, codes.DeadlineExceeded} {
@@ -83,7 +87,7 @@ func TestMalformedFragmentsChangeNothing(t *testing.T) {
 			{&wire.Fragment{}, codes.DeadlineExceeded},
 		} {
 			body := &wire.GatewayMessage_Fragment{Fragment: test.fragment}
-			gatewayCode := readUntilError(f.sendRequests(&wire.GatewayMessage{RequestId: 1, Body: body}).Recv)
+			gatewayCode := readUntilError(f.sendRequests(newHello(), &wire.GatewayMessage{RequestId: 1, Body: body}).Recv)
 			ctx, cancel := context.WithTimeout(f.ctx, time.Second)
 			transfer, err := wire.NewPeerClient(f.openConnection("aggregators/agg-1")).Transfer(ctx)
 			f.requireNoError(err)
