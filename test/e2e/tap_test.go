@@ -26,7 +26,7 @@ type syncTap struct {
 // startSyncTap routes the gateway's sync traffic through a tap from its next start.
 func startSyncTap(t *testing.T, cluster *localcluster.Cluster, gateway *localcluster.Gateway) *syncTap {
 	tap := &syncTap{}
-	proxy := clustertest.StartProxy(t, cluster)
+	proxy := clustertest.StartProxy(t, cluster, nil)
 	proxy.SetFilter(tap.filterMessage)
 	maps.Copy(gateway.AggregatorAddresses, proxy.Addresses)
 	return tap

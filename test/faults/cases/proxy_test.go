@@ -9,13 +9,13 @@ import (
 
 // startProxy makes the proxy's addresses the chain file's sync addresses.
 func startProxy(f *fixture) *clustertest.Proxy {
-	proxy := clustertest.StartProxy(f.t, f.Cluster)
-	for index, aggregator := range f.Aggregators {
-		f.Chain.Aggregators[index].SyncAddress = proxy.Addresses[aggregator.ID]
-		aggregator.ExtraArguments = []string{"--sync-listen", aggregator.SyncAddress}
-	}
-	f.requireNoError(f.RecreateChain(f.ctx))
-	return proxy
+	return clustertest.StartProxy(f.t, f.Cluster, func(addresses map[string]string) {
+		for index, aggregator := range f.Aggregators {
+			f.Chain.Aggregators[index].SyncAddress = addresses[aggregator.ID]
+			aggregator.ExtraArguments = []string{"--sync-listen", aggregator.SyncAddress}
+		}
+		f.requireNoError(f.RecreateChain(f.ctx))
+	})
 }
 
 // carriesDelta reports whether message passes a store's cells from one aggregator to another.

@@ -31,9 +31,21 @@ type Proxy struct {
 	filter MessageFilter
 }
 
-// StartProxy starts a proxy that runs until the test ends. The caller points nodes at its Addresses.
-func StartProxy(t testing.TB, cluster *localcluster.Cluster) *Proxy {
+// StartProxy starts a proxy that runs until the test ends. The caller points nodes at its Addresses. onListen,
+// unless it is nil, gets those before the bundles are loaded, and so may recreate the chain.
+func StartProxy(t testing.TB, cluster *localcluster.Cluster, onListen func(addresses map[string]string)) *Proxy {
 	p := &Proxy{Bundles: map[string]*pki.Bundle{}, Addresses: map[string]string{}}
+	listeners := map[string]net.Listener{}
+	for _, aggregator := range cluster.Aggregators {
+		listener, err := net.Listen("tcp4", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		listeners[aggregator.ID], p.Addresses[aggregator.ID] = listener, listener.Addr().String()
+	}
+	if onListen != nil {
+		onListen(p.Addresses)
+	}
 	for _, node := range cluster.ListNodes() {
 		bundle, err := pki.Load(node.BundleDirectory)
 		if err != nil {
@@ -42,14 +54,9 @@ func StartProxy(t testing.TB, cluster *localcluster.Cluster) *Proxy {
 		p.Bundles[node.ID] = bundle
 	}
 	for _, aggregator := range cluster.Aggregators {
-		listener, err := net.Listen("tcp4", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		handler := &proxyHandler{Proxy: p, target: aggregator}
+		listener, handler := listeners[aggregator.ID], &proxyHandler{Proxy: p, target: aggregator}
 		config, acquirePermit := p.Bundles[aggregator.ID].BuildSyncServerTLS(), budget.New(2, nil).AcquireIngestPermit
 		go transport.Serve(t.Context(), listener, config, acquirePermit, handler, handler, func(net.Addr, error) {})
-		p.Addresses[aggregator.ID] = listener.Addr().String()
 	}
 	return p
 }
