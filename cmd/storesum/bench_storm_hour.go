@@ -81,7 +81,7 @@ func (f *stormHourFlags) addLoadFlags(flags *pflag.FlagSet) {
 		"stores that reconnect with 9 hours each (default a quarter of the stores)")
 	flags.IntVar(&o.ReturnsPerRelease, "returns", o.ReturnsPerRelease, "late returns in each release of a live store")
 	flags.StringVar(&o.Scenario, "scenario", o.Scenario,
-		"storm, reconnect (no burst from the live stores) or steady (no stores)")
+		"storm, reconnect (no burst from the live stores), steady (no stores) or rename (cluster apply of one name)")
 	flags.Float64Var(&o.Rate, "rate", o.Rate, "dashboard queries per second; a page has about six")
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "duration of the untimed queries before the window")
 	flags.DurationVar(&o.Window, "window", o.Window,

@@ -165,7 +165,9 @@ func (s *gatewaySession) buildCatalogRefusal(request *wire.GatewayMessage) (*wir
 		cause, err = s.checkProducts(active), cmp.Or(err, s.checkCatalogRevision(active))
 	} else if !active.snapshot.IsInGeneration(signed.ParseHash(hello.HeaderHash)) {
 		// The gateway sends another hello if it can install the recovered catalog, which may have changed its codes.
-		return buildRetryRefusal(request.RequestId, errors.New("install the recovered catalog first")), err
+		refusal := buildRetryRefusal(request.RequestId, errors.New("install the recovered catalog first"))
+		refusal.GetRefusal().RetryAfterMs = uint32(minReplyDelay.Milliseconds())
+		return refusal, err
 	}
 	if cause = cmp.Or(cause, active.checkPushRevision(request)); cause == nil {
 		return nil, err

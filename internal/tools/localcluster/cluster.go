@@ -141,13 +141,23 @@ func (c *Cluster) ApplyChain(ctx context.Context) error {
 
 // runChainCommand writes Chain to ChainPath, and passes that file to a command.
 func (c *Cluster) runChainCommand(ctx context.Context, arguments ...string) error {
+	if err := c.WriteChainFile(); err != nil {
+		return err
+	}
+	return c.RunOnChainFile(ctx, arguments...)
+}
+
+// WriteChainFile writes Chain to ChainPath.
+func (c *Cluster) WriteChainFile() error {
 	content, err := yaml.Marshal(c.Chain)
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(c.ChainPath, content, 0o600); err != nil {
-		return err
-	}
+	return os.WriteFile(c.ChainPath, content, 0o600)
+}
+
+// RunOnChainFile runs a command with ChainPath and BundleDirectory.
+func (c *Cluster) RunOnChainFile(ctx context.Context, arguments ...string) error {
 	command := exec.CommandContext(ctx, c.options.Binary,
 		append(arguments, "--chain", c.ChainPath, "--output-dir", c.BundleDirectory)...)
 	output, err := command.CombinedOutput()

@@ -32,6 +32,8 @@ type Target struct {
 	DebugAddresses []string
 	// injectFault, unless nil, is called shortly after the storm starts.
 	injectFault func()
+	// prepareRename is nil unless the aggregators are local.
+	prepareRename func() (applyChain func(context.Context) error, err error)
 }
 
 // Driver generates the load on a Target.
@@ -50,6 +52,9 @@ type Driver struct {
 func newDriver(options Options, target Target) (*Driver, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
+	}
+	if options.Scenario == ScenarioRename && target.prepareRename == nil {
+		return nil, fmt.Errorf("scenario=%s needs local aggregators", ScenarioRename)
 	}
 	catalog, catalogError := catalogfile.Read(filepath.Join(target.InitDirectory, catalogfile.FileName))
 	token, tokenError := pki.ReadToken(filepath.Join(target.InitDirectory, pki.AnalystTokenFile))
@@ -177,7 +182,7 @@ func (d *Driver) buildScripts(versions []uint64, report *Report) ([]storehost.Sc
 		}
 		script := &scripts[store]
 		script.BundleDirectory = filepath.Join(d.target.InitDirectory, "stores", model.Catalog.Stores[store].ID)
-		script.IsOffline = model.IsOffline(store)
+		script.IsOffline = model.IsOffline(store) && d.options.Scenario != ScenarioRename
 		summary := model.BuildSummary(store, model.GetVersion(), d.getHistoryDigest(store))
 		if versions[store] > summary.Version {
 			delta, _ := model.BuildDelta(store, summary, versions[store])

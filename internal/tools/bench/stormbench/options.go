@@ -20,6 +20,8 @@ const (
 	ScenarioReconnect = "reconnect"
 	// ScenarioSteady has queries and no stores.
 	ScenarioSteady = "steady"
+	// ScenarioRename renames one store with cluster apply, while all stores are connected and release nothing.
+	ScenarioRename = "rename"
 )
 
 // The values of LocalOptions.Fault.
@@ -109,8 +111,9 @@ func GetPreset(name string) (Options, LocalOptions, error) {
 
 func (o *Options) validate() error {
 	switch {
-	case !slices.Contains([]string{ScenarioStorm, ScenarioReconnect, ScenarioSteady}, o.Scenario):
-		return fmt.Errorf("scenario=%q must be %s, %s or %s", o.Scenario, ScenarioStorm, ScenarioReconnect, ScenarioSteady)
+	case !slices.Contains([]string{ScenarioStorm, ScenarioReconnect, ScenarioSteady, ScenarioRename}, o.Scenario):
+		return fmt.Errorf("scenario=%q must be %s, %s, %s or %s",
+			o.Scenario, ScenarioStorm, ScenarioReconnect, ScenarioSteady, ScenarioRename)
 	case !(o.Rate >= 0 && o.Rate <= maxRate):
 		return fmt.Errorf("rate=%g must be from 0 to %d", o.Rate, maxRate)
 	case o.MachineNumber < 0 || o.MachineNumber > o.StoreMachines && o.Scenario != ScenarioSteady:

@@ -19,8 +19,9 @@ const maxListedErrors = 5
 
 // Report is the result of one run. bench/README.md defines each field.
 type Report struct {
-	Options Options      `json:"options"`
-	Local   *LocalReport `json:"local,omitempty"`
+	Options Options       `json:"options"`
+	Local   *LocalReport  `json:"local,omitempty"`
+	Rename  *RenameReport `json:"rename,omitempty"`
 
 	HistoryCells   int64   `json:"history_cells"`
 	CellsPerDay    int64   `json:"cells_per_day"`

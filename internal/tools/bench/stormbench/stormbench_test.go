@@ -60,6 +60,25 @@ func TestLocalRunWithKillAndRebuild(t *testing.T) {
 	}
 }
 
+func TestRenameCostsEachStoreOneHeader(t *testing.T) {
+	t.Parallel()
+	options, local := buildTestOptions(t)
+	options.Scenario = ScenarioRename
+	report, err := RunLocal(t.Context(), options, local)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The renamed store also gets its entry and its time zone.
+	const maxBytesPerStore, maxEntryBytes = 1000, 4000
+	if r := report.Rename; r.StoreCount != options.Stores-1 || r.DialCount != 0 || r.ReceivedBytes == 0 ||
+		r.ReceivedBytes > int64(r.StoreCount*maxBytesPerStore+maxEntryBytes) {
+		t.Errorf("got %+v, expected no dial and at most %d bytes for each store", r, maxBytesPerStore)
+	}
+	if err := report.CheckAnswers(); err != nil || report.RefusedCount > 0 {
+		t.Errorf("got the refusals %q and the error %v, expected none", report.Refusals, err)
+	}
+}
+
 func TestExploreMix(t *testing.T) {
 	t.Parallel()
 	options, local := buildTestOptions(t)

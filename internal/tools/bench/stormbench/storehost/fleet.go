@@ -24,6 +24,8 @@ type Pipe struct {
 
 // Fleet is the parent's handle on the child processes.
 type Fleet struct {
+	StoreCount int
+
 	processes []*exec.Cmd
 	clients   []*rpc.Client
 }
@@ -31,7 +33,7 @@ type Fleet struct {
 // StartFleet starts enough processes of command, each of which must call Serve on its standard streams, and divides
 // request between them. It returns when the stores are ready for the storm. The caller must call Close.
 func StartFleet(ctx context.Context, command []string, request PrepareRequest) (*Fleet, error) {
-	fleet := &Fleet{}
+	fleet := &Fleet{StoreCount: len(request.Scripts)}
 	requests := make([]PrepareRequest, (len(request.Scripts)+maxStoresPerProcess-1)/maxStoresPerProcess)
 	for index, script := range request.Scripts {
 		part := &requests[index%len(requests)]

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/shaper"
@@ -118,9 +119,10 @@ const AckTimeout = 3 * time.Minute
 
 // Host is the RPC service of one child process.
 type Host struct {
-	ctx    context.Context
-	fail   context.CancelCauseFunc
-	stores []*store
+	ctx      context.Context
+	fail     context.CancelCauseFunc
+	stores   []*store
+	counters trafficCounters
 }
 
 // Serve runs a Host on connection until the parent closes it.
@@ -171,7 +173,8 @@ func (h *Host) startStore(script *Script, shape shaper.Shape) (*store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &store{id: loaded.ID, isOffline: script.IsOffline, link: link{shaper: shaper.Link{Shape: shape}}}
+	s := &store{id: loaded.ID, isOffline: script.IsOffline}
+	s.link = link{shaper: shaper.Link{Shape: shape}, counters: &h.counters}
 	s.source, err = newScriptedSource(script, func(err error) { h.fail(fmt.Errorf("store %s: %w", s.id, err)) })
 	if err != nil {
 		return nil, err
@@ -182,6 +185,10 @@ func (h *Host) startStore(script *Script, shape shaper.Shape) (*store, error) {
 	s.client = uplink.New(uplink.Config{
 		Source: s.source, Bundle: loaded, Catalog: loaded.Catalog, Snapshot: loaded.Snapshot, Dial: s.link.dial,
 		OnAck: s.recordAck, Logger: slog.New(slog.DiscardHandler),
+		OnCatalog: func(_, _ catalogfile.Content) error {
+			h.counters.installedCatalogCount.Add(1)
+			return nil
+		},
 	})
 	go func() { h.fail(s.client.Run(h.ctx)) }()
 	return s, nil

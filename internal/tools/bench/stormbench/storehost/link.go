@@ -14,7 +14,8 @@ var errLinkDown = errors.New("the store's link is down")
 
 // link is one store's network access.
 type link struct {
-	shaper shaper.Link
+	shaper   shaper.Link
+	counters *trafficCounters
 
 	mutex       sync.Mutex
 	isDown      bool
@@ -42,7 +43,8 @@ func (l *link) dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, errors.Join(errLinkDown, connection.Close())
 	}
 	l.connections = append(l.connections, connection)
-	return l.shaper.WrapConnection(connection), nil
+	l.counters.dialCount.Add(1)
+	return countedConnection{l.shaper.WrapConnection(connection), l.counters}, nil
 }
 
 // setDown closes the link's connections and refuses new ones, or accepts new ones again.
