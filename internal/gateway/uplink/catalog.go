@@ -102,7 +102,10 @@ func (c *connection) continueHandBack(request *wire.HandBackRequest) error {
 		offset := upload.GetResumeOffset(request.Upload)
 		c.attempt, c.handBack = nil, &handBack{upload, attempt{sentOffset: offset, confirmedOffset: offset}}
 	}
-	c.handBack.confirmOffset(c.handBack.upload.GetResumeOffset(request.Upload))
+	if offset := c.handBack.upload.GetResumeOffset(request.Upload); offset > c.handBack.confirmedOffset {
+		c.handBack.confirmOffset(offset)
+		c.handBackHolderID = c.aggregatorID
+	}
 	c.sendFragments(&c.handBack.attempt, c.handBack.upload, 0)
 	return nil
 }

@@ -86,6 +86,8 @@ type Client struct {
 	hasProgressed bool
 	// shouldDialHolder means that the next connection goes to the holder of the transfer.
 	shouldDialHolder bool
+	// handBackHolderID is the aggregator of the last connection, if that has advanced a hand-back without finishing it.
+	handBackHolderID string
 	// standby is the connection for the next failover, or nil.
 	standby         *connection
 	hasTriedStandby bool
@@ -189,6 +191,10 @@ func (c *Client) Run(ctx context.Context) error {
 			if c.hasProgressed {
 				backoff = 0
 			}
+			if c.handBackHolderID != "" {
+				backoff, failedID = 0, ""
+				break
+			}
 			if c.request != nil && c.shouldDialHolder {
 				if !wasDialingHolder { // The link works, so the backoff of an outage no longer applies.
 					backoff = 0
@@ -231,8 +237,12 @@ func (c *Client) listAggregators(includeOthers bool) []chain.Aggregator {
 	if store.Code*2654435761>>24%2 == 1 {
 		slices.Reverse(aggregators[1:]) // A failed replica's stores split between the others.
 	}
+	holderID := c.handBackHolderID
+	if holderID == "" && c.request != nil {
+		holderID = c.request.holderID
+	}
 	for index, aggregator := range aggregators {
-		if c.request != nil && aggregator.ID == c.request.holderID {
+		if aggregator.ID == holderID {
 			aggregators[0], aggregators[index] = aggregator, aggregators[0]
 		}
 	}

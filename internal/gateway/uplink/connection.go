@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/chain"
@@ -19,8 +21,6 @@ import (
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
-
-const heartbeatInterval = 20 * time.Second
 
 // connection is one stream to one aggregator.
 type connection struct {
@@ -81,7 +81,7 @@ func (c *Client) runConnection(ctx context.Context, aggregator chain.Aggregator)
 		c.request = nil
 		c.protocol.Reset()
 	}
-	c.hasProgressed, c.shouldDialHolder = false, false
+	c.hasProgressed, c.shouldDialHolder, c.handBackHolderID = false, false, ""
 	session, isOpen := c.takeConnection(ctx, aggregator)
 	defer session.cancel(nil)
 	defer session.watchdog.setTimeout(0)
@@ -89,6 +89,9 @@ func (c *Client) runConnection(ctx context.Context, aggregator chain.Aggregator)
 	err = cmp.Or(context.Cause(session.ctx), err)
 	if errors.Is(err, errTimeout) {
 		c.timeouts.timeoutCount++
+	}
+	if grpcstatus.Code(err) == codes.FailedPrecondition { // The aggregator has refused the hand-back.
+		c.handBackHolderID = ""
 	}
 	session.guessHolder(err)
 	return err
@@ -229,30 +232,6 @@ func (c *connection) sendMessage(message *wire.GatewayMessage) {
 	_ = c.stream.Send(message) // Recv reports the cause of a broken stream.
 }
 
-func (c *connection) sendHello() {
-	c.isAwaitingWelcome, c.helloSentAt = true, time.Now()
-	c.heartbeat.Reset(heartbeatInterval)
-	hello := &wire.GatewayMessage{
-		Body:      &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision},
-		Downloads: []*wire.Progress{c.catalogDownload.GetProgress(), c.replyDownload.GetProgress()},
-		Info:      c.takeChangedInfo(), ProtocolVersion: wire.ProtocolVersion,
-	}
-	c.describeCatalog(hello)
-	c.sendMessage(hello)
-}
-
-func (c *connection) takeChangedInfo() *wire.GatewayInfo {
-	if c.config.GetInfo == nil {
-		return nil
-	}
-	info := c.config.GetInfo()
-	if proto.Equal(info, c.sentInfo) {
-		return nil
-	}
-	c.sentInfo = info
-	return info
-}
-
 func (c *connection) handleMessage(message *wire.AggregatorMessage) (err error) {
 	if message.GetFragment() != nil {
 		message, err = c.assembleReply(message)
@@ -305,32 +284,4 @@ func (c *connection) handleAnswer(message *wire.AggregatorMessage) error {
 	}
 	c.heldUpload = nil // The answer has freed it.
 	return err
-}
-
-func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Duration) error {
-	if err := c.installCatalog(welcome); err != nil {
-		return fmt.Errorf("install the aggregator's catalog: %w", err)
-	}
-	if welcome.UnixTime == 0 {
-		return nil
-	}
-	// An older aggregator would ignore the caveats that it does not know, and call their days exact.
-	err := wire.CheckVersion("aggregator "+c.aggregatorID, welcome.GetSenderVersion(), wire.ProtocolVersion)
-	if err != nil {
-		return err
-	}
-	roundTrip := time.Since(c.helloSentAt)
-	if !c.hasWelcome || roundTrip < c.timeouts.roundTrip {
-		c.timeouts.roundTrip = roundTrip
-	}
-	if c.config.OnWelcome != nil {
-		c.config.OnWelcome(!c.hasWelcome)
-	}
-	c.hasWelcome, c.isAwaitingWelcome, c.timeouts.replyDelay = true, false, replyDelay
-	if c.config.OnCentralTime != nil {
-		c.config.OnCentralTime(time.Unix(welcome.UnixTime, 0))
-	}
-	c.heldUpload, c.protocol.centralTime = welcome.Upload, welcome.UnixTime
-	c.handBack, c.replicaIDs = nil, welcome.ReplicaIds
-	return c.planResumption()
 }

@@ -166,7 +166,9 @@ func (f *fixture) startAggregator(index int, dial transport.DialFunc) {
 // startGateway completes config and runs a sync client until stop.
 func (f *fixture) startGateway(config uplink.Config) (client *uplink.Client, stop func()) {
 	config.Bundle = f.loadBundle("stores/S1")
-	config.Catalog, config.Snapshot = config.Bundle.Catalog, config.Bundle.Snapshot
+	if config.Catalog == nil {
+		config.Catalog, config.Snapshot = config.Bundle.Catalog, config.Bundle.Snapshot
+	}
 	client = uplink.New(config)
 	ctx, stop := context.WithCancel(f.ctx)
 	f.workers.Go(func() { _ = client.Run(ctx) })

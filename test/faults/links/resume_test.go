@@ -13,7 +13,6 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
@@ -145,15 +144,10 @@ func TestCatalogResumes(t *testing.T) {
 		f.startAggregators(nil)
 		storeLink := f.newLink()
 		storeLink.applyProfile(profile)
-		var received atomic.Pointer[chain.Catalog]
-		saveCatalog := func(_, next catalogfile.Content) error {
-			received.Store(next.Catalog)
-			return nil
-		}
-		f.startGateway(uplink.Config{Source: &crdttest.Source{}, Dial: storeLink.dial, OnCatalog: saveCatalog})
+		_, received := f.startObservedGateway(uplink.Config{Dial: storeLink.dial})
 		f.installCatalog(0, f.compileCategories(10*categoryCount))
 		duration := f.waitUntil("the gateway has the catalog", func() bool { return received.Load() != nil })
-		encoded, err := chain.EncodeCatalog(received.Load())
+		encoded, err := chain.EncodeCatalog(received.Load().Catalog)
 		f.requireNoError(err)
 		f.checkOverhead(storeLink.nearBytes.Load(), len(encoded), duration)
 	})
