@@ -1,4 +1,4 @@
-# After a loss of all disks, `cluster apply` hid a deleted store (fixed if the bundles survive)
+# After a loss of all disks, `cluster apply` hid a deleted store
 
 - **Found by** an independent tester (a model).
 - **Symptom.** The answer was exact with 130,189 of 255,659 cents.
@@ -10,3 +10,4 @@
 - **Cost.** A store that never synced, and is deleted with the flag in an edit that adds none, keeps its days partial. Each aggregator reads its stores' versions once a second, and writes its bundle when a store first syncs.
 - **Tried and rejected.** Marking every removal: a mistyped id would make all past totals partial for good. Taking the flag alone: scripts that always pass it could no longer correct an id.
 - **Test.** `cases.TestInstalledBundlesShowThatARemovedStoreHadSynced`, `cases.TestStoreRemovedWithoutSalesLeavesNoTraceAfterALoss`, `cases.TestRemovedStoreThatTheOldBundlesLackIsExpected`, `cases.TestRemovedStoreStaysExpectedAfterALossAndApply`, `cases.TestStoreRemovedAfterALossIsExpected`, `operator.TestConfirmedCorrectionOfAnIDLeavesNoTrace`; `cases.TestStoreRemovedAfterALossWithoutConfirmationIsExpected`, expected to fail
+- **Later.** [A redesign](stale-chain-files.md) replaced these rules, and the tests above lost their expected failures.

@@ -24,3 +24,4 @@
   - That tester also found that earlier releases allocate no code when a category is [listed again](bug-offline-store-new-category.md), so repeating their edits shifts later codes. The allocation stays, since it ends a silent wrong answer and this stall is reported. `cases.TestRepeatedRelistingOfAnEarlierReleaseKeepsTheProductCodes`
 - **Test.** `cases.TestGatewayWithOtherCategoryCodesIsRefused`, `cases.TestEarlierGatewayWithOtherCategoryCodesIsRefused`, `cases.TestGatewayThatIsAheadOfAnOlderOutputDirectoryGetsItsEdits`,
   `cases.TestGatewayThatIsAheadOfEmptyAggregatorsIsRefusedUntilApply`, `cases.TestInstalledBundlesKeepARevisionFromBeingReused`, `cases.TestGatewaySyncsAfterALostRegion`, `chain.TestProductDigestsTellFoldedProductsApart`
+- **Later.** [A redesign](signed-catalog.md) replaced these rules, and the tests above lost their expected failures.

@@ -1,4 +1,4 @@
-# A version fell at the second restore of one backup (fixed if the bundles survive)
+# A version fell at the second restore of one backup
 
 - **Found by** an independent tester (a model), in random runs.
 - **Symptom.** Version 9003000000026 followed 9003000000053, with no accepted loss.
@@ -8,3 +8,4 @@
 - **Cost.** A restore reads the clock, and a wrong one gives the earlier behaviour. One of a year-old backup uses 6% of a store's epochs.
 - **Tried and rejected.** A margin by catalog revision: no revision need lie between the restores. An epoch for each second: 104 days would use all of them. A record written by `restore` itself: each test of a backup would use epochs.
 - **Test.** `cases.TestInstalledBundlesRaiseTheVersionAtAnImmediateSecondRestore`, `cases.TestVersionRisesAtASecondRestoreOfOneBackup`; `cases.TestVersionRisesAtAnImmediateSecondRestore`, expected to fail
+- **Later.** [A redesign](signed-restore.md) replaced these rules, and the tests above lost their expected failures.

@@ -9,3 +9,4 @@
 - **Open:** In doubt, other commands take the consecutive revision, which a gateway may have. A refusal would block a revocation or a dead node's replacement.
   `operator.TestRevocationBesideASilentNodeReusesNoRevision`, expected to fail.
 - **Test:** `operator.TestEditIsRefusedWhileACentralLossIsUnproven`, `operator.TestRevocationDoesNotJumpWhileACentralLossIsUnproven`
+- **Later.** [A redesign](catalog-register.md) replaced these rules, and the tests above lost their expected failures.
