@@ -24,9 +24,10 @@ func (c *Catalog) ProjectFormat5() *Catalog {
 		return c
 	}
 	projected := c.Clone()
-	projected.Format, projected.Format6Sections = CatalogFormat-1, Format6Sections{}
+	projected.Format, projected.Currency, projected.Format6Sections = CatalogFormat-1, "", Format6Sections{}
 	for index := range projected.Stores {
-		projected.Stores[index].OwnClosures, projected.Stores[index].IsMissing = nil, false
+		store := &projected.Stores[index]
+		store.OwnClosures, store.IsMissing, store.TillsRetry = nil, false, false
 	}
 	return projected
 }
@@ -51,8 +52,15 @@ func (c *Catalog) UpgradeFormat() error {
 
 // HasSameContent reports whether c, a compiled successor of previous, differs from it at most in its format.
 func (c *Catalog) HasSameContent(previous *Catalog) bool {
-	upgraded := previous.Clone()
-	upgraded.Revision = c.Revision
-	return c.Revision == previous.Revision || previous.Format < CatalogFormat &&
-		upgraded.UpgradeFormat() == nil && c.ProjectFormat5().Equal(upgraded.ProjectFormat5())
+	if previous.Format == CatalogFormat {
+		return c.Revision == previous.Revision
+	}
+	// Under an earlier format, the encoding has the expanded closures in place of the rules.
+	expanded := c.Clone()
+	expanded.Format, expanded.Revision, expanded.ClosureRules = previous.Format, previous.Revision, nil
+	expanded.TimeZones = previous.TimeZones // Another release has other built-in rules, or none.
+	for index := range expanded.Stores {
+		expanded.Stores[index].OwnClosures = nil
+	}
+	return expanded.Equal(previous)
 }

@@ -117,6 +117,7 @@ func (c *changeList) compareStore(before, after *chain.Store) {
 		c.compareValue(tradingDaysChanged, id+" opened", before.Opened, after.Opened)
 		c.compareValue(tradingDaysChanged, id+" closed", before.Closed, after.Closed)
 		c.compareValue(calendarChanged, id, before.Calendar, after.Calendar)
+		c.compareValue(settingChanged, id+" tills_retry", before.TillsRetry, after.TillsRetry)
 		c.compareValue(hostsChanged, id, before.GatewayHosts, after.GatewayHosts)
 		c.compareValue(placementChanged, id+" weight", cmp.Or(before.Weight, 1), cmp.Or(after.Weight, 1))
 		c.compareValue(labelChanged, "store "+id, before.Name, after.Name)
@@ -253,6 +254,7 @@ func (c *changeList) compareSettings() {
 	}
 	compareRetention("hourly_retention_days", before.HourlyRetentionDays, after.HourlyRetentionDays)
 	compareRetention("correction_window_days", before.CorrectionWindowDays, after.CorrectionWindowDays)
+	c.compareValue(settingChanged, "currency", before.Currency, after.Currency)
 	c.compareValue(currencyChanged, "currency_decimals", before.GetCurrencyDecimals(), after.GetCurrencyDecimals())
 	c.compareValue(settingChanged, "late_window_hours", before.GetLateWindow().Hours(), after.GetLateWindow().Hours())
 	c.compareValue(settingChanged, "privacy", before.Privacy, after.Privacy)

@@ -62,6 +62,8 @@ func TestEachEditIsListedWithItsEffect(t *testing.T) {
 		{setting, "fiscal_calendar: {pattern: 4-4-5}", periodsChanged, "4-4-5"},
 		{setting, "hourly_retention_days: 60", retentionReduced, "400 -> 60"},
 		{setting, "hourly_retention_days: 600", settingChanged, "400 -> 600"},
+		{setting, "currency: eur", settingChanged, `currency: none -> "EUR"`},
+		{store, store + " tills_retry: true,", settingChanged, "S1 tills_retry: false -> true"},
 		{setting, "late_window_hours: 9", settingChanged, "6 -> 9"},
 		{setting, "privacy: {min_shoppers: 20}", settingChanged, "20"},
 		{"a.example:2", "a.example:3", addressChanged, "a http_address"},

@@ -21,7 +21,11 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogapi"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
 // checkedServer sends requests to one aggregator and validates each exchange against the OpenAPI file.
@@ -29,6 +33,7 @@ type checkedServer struct {
 	t         *testing.T
 	document  *openapi3.T
 	address   string
+	recordTag string // For If-Match.
 	succeeded map[*openapi3.Operation]bool
 }
 
@@ -64,6 +69,9 @@ func (s *checkedServer) callEndpoint(target, token, body string, expectedStatus 
 	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+s.address+path, strings.NewReader(body))
 	requireNoError(t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}}
+	if path == catalogapi.RecordPath {
+		request.Header.Set("If-Match", s.recordTag)
+	}
 	if path == "/v1/admin/backup" {
 		request.Header.Set("Content-Type", "application/octet-stream")
 	}
@@ -97,6 +105,32 @@ func (s *checkedServer) callEndpoint(target, token, body string, expectedStatus 
 	return string(reply), response.Header
 }
 
+func (s *checkedServer) callRecordEndpoints(token string) {
+	for _, target := range []string{
+		"PUT " + catalogapi.RecordPath, "POST " + catalogapi.OfferPath, "POST " + catalogapi.RecoverPath,
+	} {
+		var state catalogapi.State
+		encoded, _ := s.callEndpoint("GET "+catalogapi.RecordPath, token, "", 200)
+		requireNoError(s.t, json.Unmarshal([]byte(encoded), &state))
+		s.recordTag = state.Tag
+		s.callEndpoint(target, token, string(state.Update.Encode()), 200)
+	}
+}
+
+// putUnsignedCatalog starts another aggregator, on an unsigned catalog as during a rolling upgrade.
+func (s *checkedServer) putUnsignedCatalog(file chain.File) {
+	file.Aggregators = nil
+	cluster := clustertest.New(s.t, localcluster.Options{Chain: &file, AggregatorCount: 1, OmitGateways: true})
+	bundle, err := pki.Load(cluster.Aggregators[0].BundleDirectory)
+	requireNoError(s.t, err)
+	requireNoError(s.t, catalogfile.Save(cluster.Aggregators[0].BundleDirectory, bundle.Catalog.ProjectFormat5()))
+	requireNoError(s.t, cluster.StartAggregators(s.t.Context()))
+	unsigned := *s
+	unsigned.address = cluster.Aggregators[0].HTTPAddress
+	encoded, _ := unsigned.callEndpoint("GET /v1/admin/catalog", bundle.OperatorToken, "", 200)
+	unsigned.callEndpoint("PUT /v1/admin/catalog", bundle.OperatorToken, encoded, 200)
+}
+
 func requireSubstrings(t testing.TB, text string, substrings ...string) {
 	t.Helper()
 	for _, substring := range substrings {
@@ -124,7 +158,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	analyst := cluster.AnalystToken
 	operator, err := pki.ReadToken(filepath.Join(cluster.BundleDirectory, pki.OperatorTokenFile))
 	requireNoError(t, err)
-	server := &checkedServer{t, loadDocument(t), cluster.Aggregators[0].HTTPAddress, map[*openapi3.Operation]bool{}}
+	server := &checkedServer{t, loadDocument(t), cluster.Aggregators[0].HTTPAddress, "", map[*openapi3.Operation]bool{}}
 	const dates = `"from":"2027-01-08","to":"2027-01-08"`
 
 	properties := server.document.Components.Schemas["Query"].Value.Properties
@@ -175,7 +209,9 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	encoded, _ := server.callEndpoint("GET /v1/admin/catalog", operator, "", 200)
 	catalog, err := chain.DecodeCatalog([]byte(encoded))
 	requireNoError(t, err)
-	server.callEndpoint("PUT /v1/admin/catalog", operator, encoded, 200)
+	server.callEndpoint("PUT /v1/admin/catalog", operator, encoded, 409)
+	server.callRecordEndpoints(operator)
+	server.putUnsignedCatalog(*cluster.Chain)
 	server.callEndpoint("PUT /v1/admin/catalog", operator, "{}", 400)
 	server.callEndpoint("POST /v1/admin/barrier", operator,
 		fmt.Sprintf(`{"placement_number":%d}`, catalog.Placement.Number), 200)

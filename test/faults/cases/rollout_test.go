@@ -71,11 +71,13 @@ func TestChainFilesDifferDuringRollout(t *testing.T) {
 	f.requireMilkOracle()
 }
 
-// requireMilkOracle compares the category that every sale contains, and so is never folded, with the journals.
+// requireMilkOracle compares the category that every sale contains, with the journals, once its days have closed.
 func (f *fixture) requireMilkOracle() {
 	f.t.Helper()
 	var expectedCents int64
 	for _, s := range f.stores {
+		s.advanceClock(2 * oneDay)
+		s.waitUntilAcked()
 		for _, transaction := range s.journal {
 			if transaction.Type == client.TypeSale {
 				expectedCents += transaction.Lines[0].AmountCents
