@@ -37,7 +37,7 @@ total losses. A model stands for the signed catalog; the tests of package `regis
   and could not vote to renew it. Now a node that recovers while no voter has a proposal stays ready for good.
 - The same run showed that a node outside the voters never became ready beside an abandoned promise.
 - After both fixes, 50,000 new seeds pass.
-- Each of ten planted bugs is caught within the default 300 seeds. The latest was seed 148, for a promise that counts
+- Each of ten planted bugs is caught within the default 300 seeds. The latest was seed 293, for a promise that counts
   before its proposal is joined.
 - Asking all peers again after one restarts (`restartRecovery`) comes from a counterexample on paper, with five members
   and two lost disks. No planted bug covers it.
@@ -48,6 +48,10 @@ Replicas counted each other only under equal catalogs, so each edit started a ne
 the placement and the aggregators. A node ignores the statuses of a peer with a later revision, which keeps the rule that
 a read barrier teaches it every revocation, but it still answers that peer's probes. `TestPromisesHoldDuringCatalogEdits`
 adds edits and new stores to the replicas' simulation.
+
+Renaming one of 24,000 stores, on six aggregators that share four cores, with no gateway and no cells, took 2.6 to 2.9 s in
+five runs, against 10.4 to 15.1 s at c5e1586. That includes the command's own work. Neither refused a query, so this setup
+does not reproduce the refusals, which need connected gateways.
 
 Reading the wiring again found a hole that the model cannot show, since it has no codes. After a merge, the header of the
 losing branch is an ancestor, so a node of that branch would have installed the merge and been counted, with cells under
@@ -63,6 +67,16 @@ other codes. The digest now has the generation, and a node checks its codes as w
   which a jump would drop. A shard changes replicas only if one of them has been removed.
 
 ## Costs
+
+Reports were JSON at first, repeated every 50 ms during a round or a recovery, and each peer message had the whole header
+hash. `links.TestRepairResumes` failed. Reports are now Protocol Buffers, repeated only by the heartbeat, and the hash is
+cut to 8 bytes. The three changes were measured only together, on a 256 kbit/s link that carries two pairs of peers:
+
+| | Idle link, bytes a second | Repair of 1 MB, s |
+|---|---|---|
+| Without the register | 8,500 | 52 |
+| JSON | 20,100 | 139 |
+| Now, two runs | 11,000 and 11,800 | 56 and 58 |
 
 An edit now needs a majority, and a restart needs every voter that is not excluded. So with three members, edits wait in
 the same cases as writes do. `cluster recover` needs no quorum. Each edit renews an exclusion, which leaves a window of

@@ -19,10 +19,12 @@ import (
 // activeCatalog is a catalog and what the node derives from it. It is immutable, but for the cache updates.
 type activeCatalog struct {
 	catalog *chain.Catalog
-	// snapshot is nil until the chain is signed. headerHash is then that of its head, and encodedUnsigned is nil.
+	// snapshot is nil until the chain is signed, and encodedUnsigned from then on.
 	snapshot        *signed.Snapshot
-	headerHash      []byte
 	encodedUnsigned []byte
+	// headerDigest is the prefix of the head's hash, and knownHeaders also has those of its ancestors.
+	headerDigest uint64
+	knownHeaders map[uint64]bool
 	// digest is equal on the nodes that count each other; see computeQuorumDigest.
 	digest uint64
 	index  *chain.Index
@@ -97,7 +99,8 @@ func (v *activeCatalog) computeQuorumDigest() (err error) {
 		isLost[aggregator.ID] = aggregator.Lost
 	}
 	encoded, err := json.Marshal([]any{v.catalog.Placement, isLost, v.snapshot.Head().Generation})
-	v.digest, v.headerHash = xxh3.Hash(encoded), new(v.snapshot.HeadHash())[:]
+	v.digest = xxh3.Hash(encoded)
+	v.headerDigest, v.knownHeaders = v.snapshot.HeadHash().GetPrefix(), v.snapshot.IndexHeaderPrefixes()
 	return err
 }
 

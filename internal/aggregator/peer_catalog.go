@@ -1,14 +1,12 @@
 package aggregator
 
 import (
-	"bytes"
 	"context"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -25,8 +23,8 @@ func (n *Node) handlePeerMessage(peerID string, message *wire.PeerMessage) {
 		link.hasRegister.Store(message.ProtocolVersion > 0)
 	}
 	switch {
-	case message.GetRegister() != nil:
-		n.register.HandleMessage(peerID, message.GetRegister())
+	case message.GetRegister() != nil || message.GetRegisterReport() != nil:
+		n.register.HandleMessage(peerID, message)
 	case message.GetCatalog() != nil:
 		n.receiveUnsignedCatalog(peerID, message)
 	case active.snapshot == nil && message.CatalogDigest != active.digest && !active.lacksCatalogOf(message):
@@ -53,17 +51,17 @@ func (n *Node) deliverToCore(peerID string, message *wire.PeerMessage) {
 
 // lacksCatalogOf reports whether the sender of message has a header that v lacks, or a later revision under v's head.
 func (v *activeCatalog) lacksCatalogOf(message *wire.PeerMessage) bool {
-	if bytes.Equal(message.HeaderHash, v.headerHash) {
+	if message.HeaderDigest == v.headerDigest {
 		return message.ChainRevision > v.catalog.Revision
 	}
-	return len(message.HeaderHash) == len(signed.Hash{}) && !v.snapshot.Contains(signed.Hash(message.HeaderHash))
+	return message.HeaderDigest != 0 && !v.knownHeaders[message.HeaderDigest]
 }
 
 // sendRegisterMessage spares a peer of protocol version 1, which would take the message for a restart.
-func (n *Node) sendRegisterMessage(peerID string, encoded []byte) {
+func (n *Node) sendRegisterMessage(peerID string, message *wire.PeerMessage) {
 	active := n.active.Load()
 	if link := active.links[peerID]; link != nil && (active.snapshot != nil || link.hasRegister.Load()) {
-		active.sendCatalogMessage(link, &wire.PeerMessage{Body: &wire.PeerMessage_Register{Register: encoded}})
+		active.sendCatalogMessage(link, message)
 	}
 }
 
@@ -72,7 +70,7 @@ func (v *activeCatalog) sendCatalogMessage(link *peerLink, message *wire.PeerMes
 	if proto.Size(message) > maxLiveCatalogBytes {
 		priority = wire.PriorityBacklog
 	}
-	message.ChainRevision, message.HeaderHash = v.catalog.Revision, v.headerHash
+	message.ChainRevision, message.HeaderDigest = v.catalog.Revision, v.headerDigest
 	message.ProtocolVersion = wire.ProtocolVersion
 	link.Send(priority, message)
 }

@@ -75,7 +75,7 @@ func (x Exclusion_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Exclusion_Phase.Descriptor instead.
 func (Exclusion_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5, 0}
+	return file_peer_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Payload struct {
@@ -83,7 +83,7 @@ type Payload struct {
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// Those of the sender of a sub-query, as in PeerMessage.
 	ChainRevision uint64 `protobuf:"varint,2,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
-	HeaderHash    []byte `protobuf:"bytes,3,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	HeaderDigest  uint64 `protobuf:"fixed64,3,opt,name=header_digest,json=headerDigest,proto3" json:"header_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,11 +132,11 @@ func (x *Payload) GetChainRevision() uint64 {
 	return 0
 }
 
-func (x *Payload) GetHeaderHash() []byte {
+func (x *Payload) GetHeaderDigest() uint64 {
 	if x != nil {
-		return x.HeaderHash
+		return x.HeaderDigest
 	}
-	return nil
+	return 0
 }
 
 type PeerMessage struct {
@@ -146,8 +146,8 @@ type PeerMessage struct {
 	ChainRevision uint64 `protobuf:"varint,2,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
 	// The XXH3-64 of the placement, the aggregators' ids and the generation, or of the whole of an unsigned catalog.
 	CatalogDigest uint64 `protobuf:"fixed64,3,opt,name=catalog_digest,json=catalogDigest,proto3" json:"catalog_digest,omitempty"`
-	// The hash of the sender's newest signed header, if it has one.
-	HeaderHash []byte `protobuf:"bytes,12,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	// The first 8 bytes, little-endian, of the hash of the sender's newest signed header, or 0 without one.
+	HeaderDigest uint64 `protobuf:"fixed64,12,opt,name=header_digest,json=headerDigest,proto3" json:"header_digest,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*PeerMessage_Probe
@@ -157,6 +157,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Repair
 	//	*PeerMessage_Catalog
 	//	*PeerMessage_Register
+	//	*PeerMessage_RegisterReport
 	Body isPeerMessage_Body `protobuf_oneof:"body"`
 	// Gateways' deltas, which may not be durable anywhere yet. They are processed before body.
 	Forwards []*Delta `protobuf:"bytes,14,rep,name=forwards,proto3" json:"forwards,omitempty"`
@@ -219,11 +220,11 @@ func (x *PeerMessage) GetCatalogDigest() uint64 {
 	return 0
 }
 
-func (x *PeerMessage) GetHeaderHash() []byte {
+func (x *PeerMessage) GetHeaderDigest() uint64 {
 	if x != nil {
-		return x.HeaderHash
+		return x.HeaderDigest
 	}
-	return nil
+	return 0
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -296,6 +297,15 @@ func (x *PeerMessage) GetRegister() []byte {
 	return nil
 }
 
+func (x *PeerMessage) GetRegisterReport() *RegisterReport {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_RegisterReport); ok {
+			return x.RegisterReport
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetForwards() []*Delta {
 	if x != nil {
 		return x.Forwards
@@ -349,8 +359,12 @@ type PeerMessage_Catalog struct {
 }
 
 type PeerMessage_Register struct {
-	// A message of the catalog's register; see docs/formats/register.md.
+	// Signed objects for the catalog's register; see docs/formats/register.md.
 	Register []byte `protobuf:"bytes,11,opt,name=register,proto3,oneof"`
+}
+
+type PeerMessage_RegisterReport struct {
+	RegisterReport *RegisterReport `protobuf:"bytes,18,opt,name=register_report,json=registerReport,proto3,oneof"`
 }
 
 func (*PeerMessage_Probe) isPeerMessage_Body() {}
@@ -367,6 +381,151 @@ func (*PeerMessage_Catalog) isPeerMessage_Body() {}
 
 func (*PeerMessage_Register) isPeerMessage_Body() {}
 
+func (*PeerMessage_RegisterReport) isPeerMessage_Body() {}
+
+// RegisterReport is a node's whole state in the catalog's register. The fields are those of control.Report.
+type RegisterReport struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Record         *RegisterReport_Record `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	PromisedNumber uint64                 `protobuf:"varint,2,opt,name=promised_number,json=promisedNumber,proto3" json:"promised_number,omitempty"`
+	PromisedId     uint64                 `protobuf:"fixed64,3,opt,name=promised_id,json=promisedId,proto3" json:"promised_id,omitempty"`
+	AcceptedNumber uint64                 `protobuf:"varint,4,opt,name=accepted_number,json=acceptedNumber,proto3" json:"accepted_number,omitempty"`
+	AcceptedId     uint64                 `protobuf:"fixed64,5,opt,name=accepted_id,json=acceptedId,proto3" json:"accepted_id,omitempty"`
+	Proposal       *RegisterReport_Record `protobuf:"bytes,6,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Ready          bool                   `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
+	Incarnation    uint64                 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Index          uint64                 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
+	Nonce          uint64                 `protobuf:"fixed64,10,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	EchoedNonce    uint64                 `protobuf:"fixed64,11,opt,name=echoed_nonce,json=echoedNonce,proto3" json:"echoed_nonce,omitempty"`
+	// As in the file register-origin.
+	Origin int64 `protobuf:"fixed64,12,opt,name=origin,proto3" json:"origin,omitempty"`
+	// For each fork that the sender has recorded, as PeerMessage.header_digest.
+	ForkDigests   []uint64 `protobuf:"fixed64,13,rep,packed,name=fork_digests,json=forkDigests,proto3" json:"fork_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterReport) Reset() {
+	*x = RegisterReport{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterReport) ProtoMessage() {}
+
+func (x *RegisterReport) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterReport.ProtoReflect.Descriptor instead.
+func (*RegisterReport) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RegisterReport) GetRecord() *RegisterReport_Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *RegisterReport) GetPromisedNumber() uint64 {
+	if x != nil {
+		return x.PromisedNumber
+	}
+	return 0
+}
+
+func (x *RegisterReport) GetPromisedId() uint64 {
+	if x != nil {
+		return x.PromisedId
+	}
+	return 0
+}
+
+func (x *RegisterReport) GetAcceptedNumber() uint64 {
+	if x != nil {
+		return x.AcceptedNumber
+	}
+	return 0
+}
+
+func (x *RegisterReport) GetAcceptedId() uint64 {
+	if x != nil {
+		return x.AcceptedId
+	}
+	return 0
+}
+
+func (x *RegisterReport) GetProposal() *RegisterReport_Record {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+func (x *RegisterReport) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *RegisterReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RegisterReport) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RegisterReport) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RegisterReport) GetEchoedNonce() uint64 {
+	if x != nil {
+		return x.EchoedNonce
+	}
+	return 0
+}
+
+func (x *RegisterReport) GetOrigin() int64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *RegisterReport) GetForkDigests() []uint64 {
+	if x != nil {
+		return x.ForkDigests
+	}
+	return nil
+}
+
 // Probe asks for the entries that changed after known_sequence of known_incarnation.
 type Probe struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -379,7 +538,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +550,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +563,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -445,7 +604,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +616,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +629,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Status) GetFromSequence() uint64 {
@@ -529,7 +688,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +700,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +713,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaState) GetExclusions() []*Exclusion {
@@ -593,7 +752,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +764,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +777,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Exclusion) GetShard() uint32 {
@@ -672,7 +831,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +843,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +856,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Entry) GetStore() uint32 {
@@ -783,7 +942,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +954,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +967,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fetch) GetStore() uint32 {
@@ -839,23 +998,97 @@ func (x *Fetch) GetFromEpoch() uint64 {
 	return 0
 }
 
+type RegisterReport_Record struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	HeaderRevision uint64                 `protobuf:"varint,1,opt,name=header_revision,json=headerRevision,proto3" json:"header_revision,omitempty"`
+	Revision       uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Hash           string                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Sequence       uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Excluded       []string               `protobuf:"bytes,5,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RegisterReport_Record) Reset() {
+	*x = RegisterReport_Record{}
+	mi := &file_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterReport_Record) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterReport_Record) ProtoMessage() {}
+
+func (x *RegisterReport_Record) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterReport_Record.ProtoReflect.Descriptor instead.
+func (*RegisterReport_Record) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *RegisterReport_Record) GetHeaderRevision() uint64 {
+	if x != nil {
+		return x.HeaderRevision
+	}
+	return 0
+}
+
+func (x *RegisterReport_Record) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RegisterReport_Record) GetHash() string {
+	if x != nil {
+		return x.Hash
+	}
+	return ""
+}
+
+func (x *RegisterReport_Record) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RegisterReport_Record) GetExcluded() []string {
+	if x != nil {
+		return x.Excluded
+	}
+	return nil
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"e\n" +
+	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"i\n" +
 	"\aPayload\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12%\n" +
-	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12\x1f\n" +
-	"\vheader_hash\x18\x03 \x01(\fR\n" +
-	"headerHash\"\xdd\x04\n" +
+	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12#\n" +
+	"\rheader_digest\x18\x03 \x01(\x06R\fheaderDigest\"\xa9\x05\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12%\n" +
-	"\x0ecatalog_digest\x18\x03 \x01(\x06R\rcatalogDigest\x12\x1f\n" +
-	"\vheader_hash\x18\f \x01(\fR\n" +
-	"headerHash\x12*\n" +
+	"\x0ecatalog_digest\x18\x03 \x01(\x06R\rcatalogDigest\x12#\n" +
+	"\rheader_digest\x18\f \x01(\x06R\fheaderDigest\x12*\n" +
 	"\x05probe\x18\x04 \x01(\v2\x12.storesum.v1.ProbeH\x00R\x05probe\x12-\n" +
 	"\x06status\x18\x05 \x01(\v2\x13.storesum.v1.StatusH\x00R\x06status\x12.\n" +
 	"\aforward\x18\x06 \x01(\v2\x12.storesum.v1.DeltaH\x00R\aforward\x12*\n" +
@@ -863,12 +1096,36 @@ const file_peer_proto_rawDesc = "" +
 	"\x06repair\x18\b \x01(\v2\x12.storesum.v1.DeltaH\x00R\x06repair\x12\x1a\n" +
 	"\acatalog\x18\n" +
 	" \x01(\fH\x00R\acatalog\x12\x1c\n" +
-	"\bregister\x18\v \x01(\fH\x00R\bregister\x12.\n" +
+	"\bregister\x18\v \x01(\fH\x00R\bregister\x12F\n" +
+	"\x0fregister_report\x18\x12 \x01(\v2\x1b.storesum.v1.RegisterReportH\x00R\x0eregisterReport\x12.\n" +
 	"\bforwards\x18\x0e \x03(\v2\x12.storesum.v1.DeltaR\bforwards\x12)\n" +
 	"\x10accepts_forwards\x18\x0f \x01(\bR\x0facceptsForwards\x12)\n" +
 	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersionB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
-	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"k\n" +
+	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xfe\x04\n" +
+	"\x0eRegisterReport\x12:\n" +
+	"\x06record\x18\x01 \x01(\v2\".storesum.v1.RegisterReport.RecordR\x06record\x12'\n" +
+	"\x0fpromised_number\x18\x02 \x01(\x04R\x0epromisedNumber\x12\x1f\n" +
+	"\vpromised_id\x18\x03 \x01(\x06R\n" +
+	"promisedId\x12'\n" +
+	"\x0faccepted_number\x18\x04 \x01(\x04R\x0eacceptedNumber\x12\x1f\n" +
+	"\vaccepted_id\x18\x05 \x01(\x06R\n" +
+	"acceptedId\x12>\n" +
+	"\bproposal\x18\x06 \x01(\v2\".storesum.v1.RegisterReport.RecordR\bproposal\x12\x14\n" +
+	"\x05ready\x18\a \x01(\bR\x05ready\x12 \n" +
+	"\vincarnation\x18\b \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05index\x18\t \x01(\x04R\x05index\x12\x14\n" +
+	"\x05nonce\x18\n" +
+	" \x01(\x06R\x05nonce\x12!\n" +
+	"\fechoed_nonce\x18\v \x01(\x06R\vechoedNonce\x12\x16\n" +
+	"\x06origin\x18\f \x01(\x10R\x06origin\x12!\n" +
+	"\ffork_digests\x18\r \x03(\x06R\vforkDigests\x1a\x99\x01\n" +
+	"\x06Record\x12'\n" +
+	"\x0fheader_revision\x18\x01 \x01(\x04R\x0eheaderRevision\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\tR\x04hash\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bexcluded\x18\x05 \x03(\tR\bexcluded\"k\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11known_incarnation\x18\x02 \x01(\x06R\x10knownIncarnation\x12%\n" +
@@ -940,53 +1197,58 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_peer_proto_goTypes = []any{
-	(Exclusion_Phase)(0), // 0: storesum.v1.Exclusion.Phase
-	(*Payload)(nil),      // 1: storesum.v1.Payload
-	(*PeerMessage)(nil),  // 2: storesum.v1.PeerMessage
-	(*Probe)(nil),        // 3: storesum.v1.Probe
-	(*Status)(nil),       // 4: storesum.v1.Status
-	(*ReplicaState)(nil), // 5: storesum.v1.ReplicaState
-	(*Exclusion)(nil),    // 6: storesum.v1.Exclusion
-	(*Entry)(nil),        // 7: storesum.v1.Entry
-	(*Fetch)(nil),        // 8: storesum.v1.Fetch
-	nil,                  // 9: storesum.v1.ReplicaState.ConflictsEntry
-	(*Delta)(nil),        // 10: storesum.v1.Delta
-	(*Manifest)(nil),     // 11: storesum.v1.Manifest
-	(*Conflict)(nil),     // 12: storesum.v1.Conflict
-	(*Fragment)(nil),     // 13: storesum.v1.Fragment
-	(*FleetRequest)(nil), // 14: storesum.v1.FleetRequest
-	(*Progress)(nil),     // 15: storesum.v1.Progress
-	(*FleetReply)(nil),   // 16: storesum.v1.FleetReply
+	(Exclusion_Phase)(0),          // 0: storesum.v1.Exclusion.Phase
+	(*Payload)(nil),               // 1: storesum.v1.Payload
+	(*PeerMessage)(nil),           // 2: storesum.v1.PeerMessage
+	(*RegisterReport)(nil),        // 3: storesum.v1.RegisterReport
+	(*Probe)(nil),                 // 4: storesum.v1.Probe
+	(*Status)(nil),                // 5: storesum.v1.Status
+	(*ReplicaState)(nil),          // 6: storesum.v1.ReplicaState
+	(*Exclusion)(nil),             // 7: storesum.v1.Exclusion
+	(*Entry)(nil),                 // 8: storesum.v1.Entry
+	(*Fetch)(nil),                 // 9: storesum.v1.Fetch
+	(*RegisterReport_Record)(nil), // 10: storesum.v1.RegisterReport.Record
+	nil,                           // 11: storesum.v1.ReplicaState.ConflictsEntry
+	(*Delta)(nil),                 // 12: storesum.v1.Delta
+	(*Manifest)(nil),              // 13: storesum.v1.Manifest
+	(*Conflict)(nil),              // 14: storesum.v1.Conflict
+	(*Fragment)(nil),              // 15: storesum.v1.Fragment
+	(*FleetRequest)(nil),          // 16: storesum.v1.FleetRequest
+	(*Progress)(nil),              // 17: storesum.v1.Progress
+	(*FleetReply)(nil),            // 18: storesum.v1.FleetReply
 }
 var file_peer_proto_depIdxs = []int32{
-	3,  // 0: storesum.v1.PeerMessage.probe:type_name -> storesum.v1.Probe
-	4,  // 1: storesum.v1.PeerMessage.status:type_name -> storesum.v1.Status
-	10, // 2: storesum.v1.PeerMessage.forward:type_name -> storesum.v1.Delta
-	8,  // 3: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
-	10, // 4: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
-	10, // 5: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
-	7,  // 6: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
-	5,  // 7: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
-	6,  // 8: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
-	9,  // 9: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
-	0,  // 10: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
-	11, // 11: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
-	12, // 12: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
-	2,  // 13: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
-	13, // 14: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
-	1,  // 15: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
-	14, // 16: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
-	1,  // 17: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
-	15, // 18: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
-	1,  // 19: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
-	16, // 20: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 0: storesum.v1.PeerMessage.probe:type_name -> storesum.v1.Probe
+	5,  // 1: storesum.v1.PeerMessage.status:type_name -> storesum.v1.Status
+	12, // 2: storesum.v1.PeerMessage.forward:type_name -> storesum.v1.Delta
+	9,  // 3: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
+	12, // 4: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
+	3,  // 5: storesum.v1.PeerMessage.register_report:type_name -> storesum.v1.RegisterReport
+	12, // 6: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
+	10, // 7: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
+	10, // 8: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
+	8,  // 9: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
+	6,  // 10: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
+	7,  // 11: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
+	11, // 12: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
+	0,  // 13: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
+	13, // 14: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
+	14, // 15: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
+	2,  // 16: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
+	15, // 17: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
+	1,  // 18: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
+	16, // 19: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
+	1,  // 20: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
+	17, // 21: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
+	1,  // 22: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
+	18, // 23: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1004,6 +1266,7 @@ func file_peer_proto_init() {
 		(*PeerMessage_Repair)(nil),
 		(*PeerMessage_Catalog)(nil),
 		(*PeerMessage_Register)(nil),
+		(*PeerMessage_RegisterReport)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1011,7 +1274,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -7,8 +7,6 @@ import (
 
 const (
 	heartbeatInterval = 400 * time.Millisecond
-	// retransmitInterval replaces heartbeatInterval while this node waits for a peer.
-	retransmitInterval = 50 * time.Millisecond
 	// responseTimeout is how long a peer counts as responsive after its last report.
 	responseTimeout = time.Second
 	// exclusionTimeout is how long a member is silent before the others exclude it.
@@ -91,11 +89,7 @@ func (n *Node[V]) sendReports() {
 		report.Record.Compare(previous.Record) != 0 || !previous.includes(report.Vote)
 	n.sentReport = report
 	for _, p := range n.peers {
-		interval := heartbeatInterval
-		if !report.IsReady && !p.isMerged || n.round.ballot != (Ballot{}) {
-			interval = retransmitInterval
-		}
-		if hasChanged || p.isReportDue || now >= p.reportSentAt+interval {
+		if hasChanged || p.isReportDue || now >= p.reportSentAt+heartbeatInterval {
 			report.EchoedNonce, p.isReportDue, p.reportSentAt = p.report.Nonce, false, now
 			n.Host.SendReport(p.id, report)
 		}

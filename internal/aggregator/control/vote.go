@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// proposalRetransmitInterval is longer than retransmitInterval, because a value can be large.
+// proposalRetransmitInterval is longer than heartbeatInterval, because a value can be large.
 const proposalRetransmitInterval = time.Second
 
 // Ballot identifies one round. ID is random, so not even a node on an empty disk uses a ballot twice.

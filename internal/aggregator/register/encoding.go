@@ -10,6 +10,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/control"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/signed"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // encodedValue is a signed Value in a message or a file.
@@ -60,12 +61,8 @@ func findValue(values []*Value, version control.Version) *Value {
 	return nil
 }
 
-// message travels between two registers, as JSON.
+// message carries signed objects between two registers, as JSON.
 type message struct {
-	Report *control.Report `json:"report,omitempty"`
-	// Heads goes with Report. It has the hash of the sender's head, and then those of the forks that it has recorded.
-	Heads  []signed.Hash `json:"heads,omitempty"`
-	Origin int64         `json:"origin,omitempty"` // It goes with Report too.
 	// Installed is the sender's value, for a peer that has reported an older one.
 	Installed *encodedValue `json:"installed,omitempty"`
 	Proposed  *encodedValue `json:"proposed,omitempty"`
@@ -79,4 +76,35 @@ func decodeMessage(data []byte) (*message, error) {
 	}
 	decoded := &message{}
 	return decoded, json.Unmarshal(data, decoded)
+}
+
+// encodeReport does not use JSON, which would triple the size of each heartbeat.
+func encodeReport(report control.Report) *wire.RegisterReport {
+	encodeRecord := func(r control.Record) *wire.RegisterReport_Record {
+		return &wire.RegisterReport_Record{
+			HeaderRevision: r.Version.HeaderRevision, Revision: r.Version.Revision, Hash: r.Version.Hash,
+			Sequence: r.Sequence, Excluded: r.Excluded,
+		}
+	}
+	return &wire.RegisterReport{
+		Record: encodeRecord(report.Record), Proposal: encodeRecord(report.Proposal), Ready: report.IsReady,
+		PromisedNumber: report.Promised.Number, PromisedId: report.Promised.ID,
+		AcceptedNumber: report.Accepted.Number, AcceptedId: report.Accepted.ID,
+		Incarnation: report.Incarnation, Index: report.Index, Nonce: report.Nonce, EchoedNonce: report.EchoedNonce,
+	}
+}
+
+func decodeReport(encoded *wire.RegisterReport) control.Report {
+	decodeRecord := func(r *wire.RegisterReport_Record) control.Record {
+		version := control.Version{HeaderRevision: r.GetHeaderRevision(), Revision: r.GetRevision(), Hash: r.GetHash()}
+		return control.Record{Version: version, Sequence: r.GetSequence(), Excluded: r.GetExcluded()}
+	}
+	report := control.Report{
+		IsReady: encoded.Ready, Incarnation: encoded.Incarnation, Index: encoded.Index,
+		Nonce: encoded.Nonce, EchoedNonce: encoded.EchoedNonce,
+	}
+	report.Record, report.Proposal = decodeRecord(encoded.Record), decodeRecord(encoded.Proposal)
+	report.Promised = control.Ballot{Number: encoded.PromisedNumber, ID: encoded.PromisedId}
+	report.Accepted = control.Ballot{Number: encoded.AcceptedNumber, ID: encoded.AcceptedId}
+	return report
 }

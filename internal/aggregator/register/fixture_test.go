@@ -12,10 +12,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 const storeCount = 50
@@ -92,8 +95,8 @@ func (f *fixture) restartNode(index int) {
 	r, err := Open(Config{
 		Bundle: bundle, DataDirectory: node.dataDirectory, Logger: slog.New(slog.DiscardHandler),
 		Activate: func(Content) error { return nil }, IsStartConfirmed: func() bool { return true },
-		Send: func(id string, message []byte) {
-			for size := int64(len(message)); size > f.maxMessageBytes.Load(); {
+		Send: func(id string, message *wire.PeerMessage) {
+			for size := int64(proto.Size(message)); size > f.maxMessageBytes.Load(); {
 				size = max(size, f.maxMessageBytes.Swap(size))
 			}
 			if target := f.getRegister(int(id[1] - '0')); target != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/control"
 	"github.com/storesum/storesum/internal/chain/signed"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 // peer is what the register knows of another node's catalog, and what it has sent there.
 type peer struct {
 	version                      control.Version
-	heads                        []signed.Hash
+	forkDigests                  []uint64
 	installed, proposed, offered sendLimit
 }
 
@@ -39,7 +40,7 @@ func (r *Register) getPeer(id string) *peer {
 func (r *Register) sendMessage(id string, m *message) (size int) {
 	encoded, err := json.Marshal(m)
 	if r.logError("cannot encode a catalog message", err) == nil {
-		r.config.Send(id, encoded)
+		r.config.Send(id, &wire.PeerMessage{Body: &wire.PeerMessage_Register{Register: encoded}})
 	}
 	return len(encoded)
 }
@@ -52,11 +53,12 @@ func (r *Register) sendLimited(id string, limit *sendLimit, key string, build fu
 }
 
 func (h host) SendReport(id string, report control.Report) {
-	heads := []signed.Hash{h.content.Snapshot.HeadHash()}
+	encoded := encodeReport(report)
+	encoded.Origin = h.origin
 	for _, fork := range h.content.Forks {
-		heads = append(heads, fork.HeadHash())
+		encoded.ForkDigests = append(encoded.ForkDigests, fork.HeadHash().GetPrefix())
 	}
-	h.sendMessage(id, &message{Report: &report, Heads: heads, Origin: h.origin})
+	h.config.Send(id, &wire.PeerMessage{Body: &wire.PeerMessage_RegisterReport{RegisterReport: encoded}})
 }
 
 func (h host) SendProposal(id string, proposed *Value) {
@@ -73,7 +75,7 @@ func (r *Register) sendOffer(id string, snapshot *signed.Snapshot) {
 // recorded them as a fork.
 func (r *Register) sendInstalled(id string) {
 	p, value := r.getPeer(id), r.content.Value
-	if value.Snapshot != nil && slices.Index(p.heads, value.Snapshot.HeadHash()) <= 0 {
+	if value.Snapshot != nil && !slices.Contains(p.forkDigests, value.Snapshot.HeadHash().GetPrefix()) {
 		r.sendLimited(id, &p.installed, value.getTag(), func() *message {
 			return &message{Installed: encodeValue(value, findValue(r.recent, p.version))}
 		})
@@ -97,15 +99,17 @@ func (r *Register) SendCatalog(nodeID string) {
 }
 
 // HandleMessage takes a message that the register of the aggregator nodeID has sent. It does not block.
-func (r *Register) HandleMessage(nodeID string, data []byte) {
+func (r *Register) HandleMessage(nodeID string, received *wire.PeerMessage) {
 	r.queueTask(func() {
-		if err := r.handleMessage(nodeID, data); !errors.Is(err, errUnknownBase) {
+		if report := received.GetRegisterReport(); report != nil {
+			r.handleReport(nodeID, report)
+		} else if err := r.handleObjects(received.GetRegister()); !errors.Is(err, errUnknownBase) {
 			_ = r.logError("cannot use a peer's catalog message", err, "peer", nodeID)
 		}
 	})
 }
 
-func (r *Register) handleMessage(id string, data []byte) error {
+func (r *Register) handleObjects(data []byte) error {
 	m, err := decodeMessage(data)
 	key := r.config.Bundle.GetRootKey()
 	isNew := func(encoded *encodedValue) bool {
@@ -114,8 +118,6 @@ func (r *Register) handleMessage(id string, data []byte) error {
 	switch {
 	case err != nil:
 		return err
-	case m.Report != nil:
-		r.handleReport(id, m)
 	case isNew(m.Proposed):
 		if r.received == nil || r.received.version != m.Proposed.Version {
 			r.received, err = m.Proposed.decode(r.recent, key)
@@ -142,17 +144,17 @@ func (r *Register) handleMessage(id string, data []byte) error {
 	return nil
 }
 
-func (r *Register) handleReport(id string, m *message) {
-	p := r.getPeer(id)
-	p.version, p.heads = m.Report.Record.Version, m.Heads
-	r.mergeOrigin(m.Origin)
-	r.core.HandleReport(id, *m.Report)
+func (r *Register) handleReport(id string, encoded *wire.RegisterReport) {
+	p, report := r.getPeer(id), decodeReport(encoded)
+	p.version, p.forkDigests = report.Record.Version, encoded.ForkDigests
+	r.mergeOrigin(encoded.Origin)
+	r.core.HandleReport(id, report)
 	switch order := p.version.Compare(r.content.version); {
-	case order < 0 && m.Report.Proposal.Version != r.content.version:
+	case order < 0 && report.Proposal.Version != r.content.version:
 		r.sendInstalled(id)
 	case order == 0:
 		for _, fork := range r.content.Forks {
-			if !slices.Contains(p.heads, fork.HeadHash()) {
+			if !slices.Contains(p.forkDigests, fork.HeadHash().GetPrefix()) {
 				r.sendOffer(id, fork)
 			}
 		}

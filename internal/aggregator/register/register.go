@@ -16,6 +16,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/control"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 const (
@@ -34,7 +35,7 @@ type Config struct {
 	// Activate puts a durable change into force.
 	Activate func(Content) error
 	// Send leads to HandleMessage at the aggregator nodeID. It never blocks, and may drop the message.
-	Send func(nodeID string, message []byte)
+	Send func(nodeID string, message *wire.PeerMessage)
 	// IsStartConfirmed reports whether running aggregators have had the time to send a newer catalog.
 	IsStartConfirmed func() bool
 }

@@ -1,5 +1,7 @@
 package signed
 
+import "encoding/binary"
+
 // ListRevocations returns all that the headers of s revoke, and whether it revokes the shared analyst token.
 func (s *Snapshot) ListRevocations() (serials, tokenDigests []string, isSharedTokenRevoked bool) {
 	serials, tokenDigests = s.history.listRevocations()
@@ -21,4 +23,16 @@ func (s *Snapshot) Includes(other *Snapshot) bool {
 	joined := *s
 	joined.addObjects(other)
 	return joined.Digest() == s.Digest()
+}
+
+// GetPrefix returns the first 8 bytes, which identify a header among trusted peers.
+func (h Hash) GetPrefix() uint64 { return binary.LittleEndian.Uint64(h[:]) }
+
+// IndexHeaderPrefixes returns the set of the prefixes of the head and its ancestors.
+func (s *Snapshot) IndexHeaderPrefixes() map[uint64]bool {
+	prefixes := make(map[uint64]bool, len(s.history.headers))
+	for _, header := range s.history.headers {
+		prefixes[header.hash.GetPrefix()] = true
+	}
+	return prefixes
 }
