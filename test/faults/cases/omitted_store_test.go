@@ -1,7 +1,11 @@
 package cases
 
 import (
+	"net/http"
+	"slices"
 	"testing"
+
+	"github.com/storesum/storesum/client"
 )
 
 // applyStoreAddition adds a store S9 to the running chain.
@@ -23,7 +27,8 @@ func TestStoreThatAnOlderOutputDirectoryOmitsIsExpected(t *testing.T) {
 	f.addStore(gateway)
 	f.stores[1].tradeUntil(getTime(1, 7))
 	f.stores[1].waitUntilAcked()
-	gateway.Kill()
+	omitted := f.stores[1]
+	omitted.Kill()
 	f.Chain.Stores, f.stores = f.Chain.Stores[:1], f.stores[:1]
 	backups.restoreWithOutputDirectory(oldOutput)
 	s.recoverFork()
@@ -31,7 +36,24 @@ func TestStoreThatAnOlderOutputDirectoryOmitsIsExpected(t *testing.T) {
 	f.applyChain()
 	s.recordHours(1)
 	s.waitUntilAcked()
-	f.requireChainStatus(0, "partial")
+	query := client.Query{From: formatDate(0), To: formatDate(0), AllowPartial: true}
+	var result struct {
+		Status   string
+		Coverage struct{ Unavailable []string }
+	}
+	sendQuery := func() error {
+		return f.callEndpoint(f.Aggregators[0].Node, f.AnalystToken, http.MethodPost, "/v1/query", query, &result)
+	}
+	f.waitUntil(sendQuery)
+	if result.Status != client.StatusPartial || !slices.Contains(result.Coverage.Unavailable, "unknown-store-1") {
+		t.Fatalf("the answer is %+v, expected partial, with the omitted store unavailable", result)
+	}
+	query.AllowPartial = false
+	f.requireRefusal(sendQuery(), http.StatusServiceUnavailable, client.CodeUnavailable)
+
+	f.stores = append(f.stores, omitted)
+	omitted.restartAtTillTime()
+	f.requireOracleTotals()
 }
 
 func TestUnopenedStoreBlocksNoEditAfterARestore(t *testing.T) {
