@@ -69,6 +69,9 @@ func TestTokenEnrolsOneGateway(t *testing.T) {
 	p.waitForHealth("S0", func(client.StoreHealth) bool { return true })
 	expectError(t, p.enrolElsewhere(token), "already used")
 
+	if bundle, err := pki.Load(directory); err != nil || bundle.Snapshot == nil {
+		t.Fatalf("the enrolled bundle has no signed catalog: %v", err)
+	}
 	p.Gateways[0].BundleDirectory = directory
 	requireNoError(t, p.Gateways[0].Restart(p.ctx))
 	requireNoError(t, p.sellBatch())

@@ -59,6 +59,6 @@ func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Durati
 		c.config.OnCentralTime(time.Unix(welcome.UnixTime, 0))
 	}
 	c.heldUpload, c.protocol.centralTime = welcome.Upload, welcome.UnixTime
-	c.handBack, c.replicaIDs = nil, welcome.ReplicaIds
+	c.handBack, c.handBackHolderID, c.replicaIDs = nil, "", welcome.ReplicaIds
 	return c.planResumption()
 }

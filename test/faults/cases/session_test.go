@@ -58,9 +58,10 @@ func (f *fixture) exchangeRequest(
 	if err != nil {
 		return nil, err
 	}
+	_ = stream.Send(&wire.GatewayMessage{Body: &wire.GatewayMessage_Hello{}, ProtocolVersion: wire.ProtocolVersion})
 	_ = stream.Send(request) // Recv reports the cause of a broken stream.
 	for {
-		if reply, err := stream.Recv(); err != nil || !reply.GetPending() {
+		if reply, err := stream.Recv(); err != nil || !reply.GetPending() && reply.GetWelcome() == nil {
 			return reply, err
 		}
 	}
