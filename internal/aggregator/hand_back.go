@@ -66,7 +66,8 @@ func (t *handBackTable) joinQueue(header signed.Hash) (tryUpload func() bool, le
 	return tryUpload, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		if queue.gatewayCount--; queue.gatewayCount == 0 {
+		queue.gatewayCount--
+		if queue.gatewayCount == 0 {
 			delete(t.byHeader, header)
 		}
 	}

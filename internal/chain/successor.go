@@ -24,8 +24,8 @@ func (c *Catalog) CheckSuccessor(next *Catalog) error {
 	return nil
 }
 
-// BuildGatewaySuccessor returns the catalog that a gateway with c installs for next, which is later. An unsigned catalog
-// or a merge of forks can lack some edits of c, so next needs to keep only the codes that the gateway's data uses. The
+// BuildGatewaySuccessor returns the catalog that a gateway with c installs for next, which is later. An unsigned
+// catalog or a merge can lack some edits of c, so next needs to keep only the codes that the gateway's data uses. The
 // result has the revocations of both.
 func (c *Catalog) BuildGatewaySuccessor(next *Catalog) (*Catalog, error) {
 	required, successor := *c, *next

@@ -69,8 +69,8 @@ func (c *Client) decodeCatalog(welcome *wire.Welcome) (content catalogfile.Conte
 	return content, err
 }
 
-// listReplicaIDs prefers the last welcome's list to the catalog's. The list is unsigned, so it can only select among the
-// catalog's aggregators.
+// listReplicaIDs prefers the last welcome's list to the catalog's. The list is unsigned, so it can only select among
+// the catalog's aggregators.
 func (c *Client) listReplicaIDs() []string {
 	catalog := c.config.Catalog
 	isUnknown := func(id string) bool { return catalog.GetAggregator(id) == nil }

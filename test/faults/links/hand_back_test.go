@@ -73,7 +73,8 @@ func TestGatewaysWithOneHeaderUploadItInTurn(t *testing.T) {
 		f.requireNoError(f.nodes[0].OfferSnapshot(f.ctx, lost.ForStore(0)))
 		time.Sleep(10 * time.Second)
 		if requestCount.Load() != 2 || welcomeCount.Load() != streamCount-2 {
-			f.Errorf("got %d requests and %d welcomes, expected 2 and %d", requestCount.Load(), welcomeCount.Load(), streamCount-2)
+			f.Errorf("got %d requests and %d welcomes, expected 2 and %d",
+				requestCount.Load(), welcomeCount.Load(), streamCount-2)
 		}
 	})
 }
