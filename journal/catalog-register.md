@@ -69,7 +69,7 @@ other codes. The digest now has the generation, and a node checks its codes as w
 ## Costs
 
 Reports were JSON at first, repeated every 50 ms during a round or a recovery, and each peer message had the whole header
-hash. `links.TestRepairResumes` failed. Reports are now Protocol Buffers, repeated only by the heartbeat, and the hash is
+hash. `links.TestRepairResumes` failed. Reports are now Protocol Buffers, repeated every 400 ms (100 ms in a recovery), and the hash is
 cut to 8 bytes. The three changes were measured only together, on a 256 kbit/s link that carries two pairs of peers:
 
 | | Idle link, bytes a second | Repair of 1 MB, s |
@@ -77,6 +77,9 @@ cut to 8 bytes. The three changes were measured only together, on a 256 kbit/s l
 | Without the register | 8,500 | 52 |
 | JSON | 20,100 | 139 |
 | Now, two runs | 11,000 and 11,800 | 56 and 58 |
+
+A process test killed a node just after all three had passed `/readyz`, before the register had recovered, and the next edit
+had no quorum. `/readyz` now waits up to 1 s for the register too.
 
 An edit now needs a majority, and a restart needs every voter that is not excluded. So with three members, edits wait in
 the same cases as writes do. `cluster recover` needs no quorum. Each edit renews an exclusion, which leaves a window of

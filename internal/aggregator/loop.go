@@ -72,6 +72,9 @@ func (n *Node) updateCore(update func()) {
 	}
 	n.core.Flush()
 	n.isServing.Store(n.core.IsServing())
+	if n.isServing.Load() && n.servingSince.Load() == nil {
+		n.servingSince.Store(new(time.Now()))
+	}
 }
 
 func (n *Node) runTick() {

@@ -7,6 +7,8 @@ import (
 
 const (
 	heartbeatInterval = 400 * time.Millisecond
+	// recoveryInterval replaces heartbeatInterval while this node's recovery waits for the peer.
+	recoveryInterval = 100 * time.Millisecond
 	// responseTimeout is how long a peer counts as responsive after its last report.
 	responseTimeout = time.Second
 	// exclusionTimeout is how long a member is silent before the others exclude it.
@@ -89,7 +91,11 @@ func (n *Node[V]) sendReports() {
 		report.Record.Compare(previous.Record) != 0 || !previous.includes(report.Vote)
 	n.sentReport = report
 	for _, p := range n.peers {
-		if hasChanged || p.isReportDue || now >= p.reportSentAt+heartbeatInterval {
+		interval := heartbeatInterval
+		if !report.IsReady && !p.isMerged {
+			interval = recoveryInterval
+		}
+		if hasChanged || p.isReportDue || now >= p.reportSentAt+interval {
 			report.EchoedNonce, p.isReportDue, p.reportSentAt = p.report.Nonce, false, now
 			n.Host.SendReport(p.id, report)
 		}
