@@ -37,8 +37,8 @@ total losses. A model stands for the signed catalog; the tests of package `regis
   and could not vote to renew it. Now a node that recovers while no voter has a proposal stays ready for good.
 - The same run showed that a node outside the voters never became ready beside an abandoned promise.
 - After both fixes, 50,000 new seeds pass.
-- Each of ten planted bugs is caught within the default 300 seeds. The latest was seed 293, for a promise that counts
-  before its proposal is joined.
+- Each of ten planted bugs is caught within the default 300 seeds. One, a promise that counts before its proposal
+  is joined, needed 148 seeds, then 293, and then escaped after a change of a timer. The network now loses more proposals.
 - Asking all peers again after one restarts (`restartRecovery`) comes from a counterexample on paper, with five members
   and two lost disks. No planted bug covers it.
 
@@ -79,7 +79,7 @@ cut to 8 bytes. The three changes were measured only together, on a 256 kbit/s l
 | Now, two runs | 11,000 and 11,800 | 56 and 58 |
 
 A process test killed a node just after all three had passed `/readyz`, before the register had recovered, and the next edit
-had no quorum. `/readyz` now waits up to 1 s for the register too.
+had no quorum. `/readyz` now waits up to 1 s for the register too, and a replica's first reply triggers its recovery.
 
 An edit now needs a majority, and a restart needs every voter that is not excluded. So with three members, edits wait in
 the same cases as writes do. `cluster recover` needs no quorum. Each edit renews an exclusion, which leaves a window of

@@ -22,6 +22,9 @@ func (n *Node) handlePeerMessage(peerID string, message *wire.PeerMessage) {
 	if link := active.links[peerID]; link != nil {
 		link.hasRegister.Store(message.ProtocolVersion > 0)
 	}
+	if message.GetStatus().GetProbeId() != 0 {
+		n.register.HandleContact(peerID)
+	}
 	switch {
 	case message.GetRegister() != nil || message.GetRegisterReport() != nil:
 		n.register.HandleMessage(peerID, message)

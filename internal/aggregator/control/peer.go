@@ -80,6 +80,13 @@ func (n *Node[V]) HandleReport(nodeID string, report Report) {
 	p.report, p.heardAt = report, n.GetTime()
 }
 
+// HandleContact notes that messages pass between this node and nodeID, so that a recovery need not wait for its timer.
+func (n *Node[V]) HandleContact(nodeID string) {
+	if p := n.getPeer(nodeID); p != nil && !p.isMerged && p.report.EchoedNonce != n.nonce {
+		p.isReportDue = true
+	}
+}
+
 // sendReports sends each change at once, and repeats the report in case it was lost.
 func (n *Node[V]) sendReports() {
 	n.reportCount++

@@ -98,6 +98,14 @@ func (r *Register) SendCatalog(nodeID string) {
 	})
 }
 
+// HandleContact notes that the aggregator nodeID has answered a replica's probe. The register then recovers together
+// with the replicas. Otherwise that node could die in between, and edits would wait for it although writes do not.
+func (r *Register) HandleContact(nodeID string) {
+	if status := r.GetStatus(); !status.IsReady && status.Snapshot != nil {
+		r.queueTask(func() { r.core.HandleContact(nodeID) })
+	}
+}
+
 // HandleMessage takes a message that the register of the aggregator nodeID has sent. It does not block.
 func (r *Register) HandleMessage(nodeID string, received *wire.PeerMessage) {
 	r.queueTask(func() {

@@ -158,7 +158,11 @@ func (n *registerNode) SendReport(id string, report control.Report) {
 	})
 }
 
+// SendProposal also loses proposals whose reports arrive, since a large value travels on another connection.
 func (n *registerNode) SendProposal(id string, proposed *modelCatalog) {
+	if w := n.world; !w.isHealed && w.random.IntN(3) == 0 {
+		return
+	}
 	n.sendToNode(id, func(target *registerNode) { target.process.HandleProposal(proposed) })
 }
 
