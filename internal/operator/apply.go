@@ -66,13 +66,13 @@ func (o *Operator) applyFile(
 	return o.directory.MarkApplied()
 }
 
-// listOutdatedBundles returns the stores whose bundles, last written under applied, lack more than headers of next. If
-// there is none, it returns all, so that a plain apply repairs every bundle.
+// listOutdatedBundles returns the aggregators, and the stores whose bundles, last written under applied, lack more than
+// headers of next. If no store's does, it returns all nodes, so that a plain apply repairs every bundle.
 func listOutdatedBundles(applied catalogfile.Content, next *chain.Catalog) []pki.Node {
 	if ids := signed.ListChangedStores(applied.Snapshot, next); len(ids) > 0 {
-		return pki.ListStores(ids)
+		return append(pki.ListAggregators(next), pki.ListStores(ids)...)
 	}
-	return pki.ListAllStores(next)
+	return pki.ListNodes(next)
 }
 
 // PreviewChanges reports what Apply would change, and changes nothing.

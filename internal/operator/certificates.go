@@ -67,7 +67,8 @@ func (o *Operator) revokeReportedSerials(ctx context.Context, next *chain.Catalo
 func (o *Operator) publishCertificates(ctx context.Context) {
 	silent := *o
 	silent.output = io.Discard // Scripts read the enrolment tokens from the output.
-	if err := silent.editCatalog(ctx, func(*chain.Catalog) error { return nil }); err != nil {
+	err := silent.commitEdit(ctx, func(*record, *chain.Catalog) ([]pki.Node, error) { return nil, nil })
+	if err != nil {
 		fmt.Fprintf(o.Warnings, "warning: only this copy of the output directory can revoke the new certificates, "+
 			"until it runs storesum cluster apply: %v\n", err)
 	}

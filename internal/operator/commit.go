@@ -20,8 +20,8 @@ import (
 const commitTimeout = 30 * time.Second
 
 // catalogEdit changes next, a clone of the cluster's catalog, which o.directory also has. It runs again if another
-// operator commits first. It returns the stores whose bundles must be written; the aggregators' always are.
-type catalogEdit func(current *record, next *chain.Catalog) (stores []pki.Node, err error)
+// operator commits first. It returns the nodes whose bundles must be written.
+type catalogEdit func(current *record, next *chain.Catalog) ([]pki.Node, error)
 
 // proposal is a signed edit. Any node would adopt it, so it stays in memory until the cluster has committed it.
 type proposal struct {
@@ -31,9 +31,11 @@ type proposal struct {
 	parentTag string
 }
 
-// editCatalog is commitEdit for an edit that needs no store's bundle.
+// editCatalog is commitEdit for an edit that needs only the aggregators' bundles.
 func (o *Operator) editCatalog(ctx context.Context, edit func(next *chain.Catalog) error) error {
-	return o.commitEdit(ctx, func(_ *record, next *chain.Catalog) ([]pki.Node, error) { return nil, edit(next) })
+	return o.commitEdit(ctx, func(_ *record, next *chain.Catalog) ([]pki.Node, error) {
+		return pki.ListAggregators(next), edit(next)
+	})
 }
 
 // commitEdit commits edit by compare-and-swap, and then writes the result to the output directory.
@@ -83,7 +85,7 @@ func (o *Operator) buildProposal(ctx context.Context, current *record, edit cata
 		return nil, err
 	}
 	next := current.Catalog.Clone()
-	stores, err := edit(current, next)
+	nodes, err := edit(current, next)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +99,7 @@ func (o *Operator) buildProposal(ctx context.Context, current *record, edit cata
 		}
 	}
 	proposed := &proposal{parentTag: current.state.Tag}
-	proposed.bundles, err = o.directory.PrepareBundles(next, append(stores, pki.ListAggregators(next)...))
+	proposed.bundles, err = o.directory.PrepareBundles(next, nodes)
 	if err != nil {
 		return nil, err
 	}

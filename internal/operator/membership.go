@@ -169,7 +169,7 @@ func (o *Operator) dropDrainedAggregators(ctx context.Context) error {
 	previous := o.directory.Catalog
 	err := o.commitEdit(ctx, func(_ *record, next *chain.Catalog) ([]pki.Node, error) {
 		next.DropDrainedAggregators()
-		return pki.ListAllStores(next), nil
+		return pki.ListNodes(next), nil
 	})
 	if err != nil {
 		return err

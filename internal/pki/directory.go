@@ -230,9 +230,9 @@ func (d *Directory) ListIssuedAggregators() (nodes []Node) {
 	return nodes
 }
 
-// ListNodes returns ListAggregators and then ListAllStores.
+// ListNodes returns the aggregators and then the stores of catalog.
 func ListNodes(catalog *chain.Catalog) []Node {
-	return append(ListAggregators(catalog), ListAllStores(catalog)...)
+	return append(ListAggregators(catalog), listAllStores(catalog)...)
 }
 
 // ListAggregators returns the aggregators of catalog.
@@ -243,8 +243,8 @@ func ListAggregators(catalog *chain.Catalog) (nodes []Node) {
 	return nodes
 }
 
-// ListAllStores returns the stores of catalog, except those whose entry is missing.
-func ListAllStores(catalog *chain.Catalog) (nodes []Node) {
+// listAllStores returns the stores of catalog, except those whose entry is missing.
+func listAllStores(catalog *chain.Catalog) (nodes []Node) {
 	for _, store := range catalog.Stores {
 		if !store.IsMissing {
 			nodes = append(nodes, Node{ID: store.ID})

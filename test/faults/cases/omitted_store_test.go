@@ -23,6 +23,7 @@ func TestStoreThatAnOlderOutputDirectoryOmitsIsExpected(t *testing.T) {
 	f.applyStoreAddition(formatDate(0))
 	gateway, err := f.AddGateway("S9")
 	f.requireNoError(err)
+	gateway.BundleDirectory = f.copyDirectory(gateway.BundleDirectory)
 	f.requireNoError(gateway.Restart(f.ctx))
 	f.addStore(gateway)
 	f.stores[1].tradeUntil(getTime(1, 7))
