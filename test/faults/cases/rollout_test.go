@@ -57,6 +57,13 @@ func TestChainFilesDifferDuringRollout(t *testing.T) {
 	f.applyChain()
 	for _, node := range append(outdatedNodes, f.stores[1].Node) {
 		f.requireNoError(node.Restart(f.ctx))
+		answering := f.Aggregators[2] // Even its first answer must have the edit.
+		if node == f.stores[0].Node {
+			answering = f.Aggregators[0]
+		}
+		if revision := f.requireRegion(answering, f.stores[0], regions); revision != oldRevision+1 {
+			t.Fatalf("%s answered under revision %d, expected %d", answering.ID, revision, oldRevision+1)
+		}
 		for _, s := range f.stores {
 			s.recordHours(1)
 			s.waitUntilAcked()
