@@ -115,10 +115,11 @@ func (s *gatewaySession) sendCatalog(active *activeCatalog) error {
 	if err != nil {
 		return err
 	}
-	welcome := &wire.Welcome{}
-	if update := active.snapshot.BuildStoreUpdateSince(s.store, held); !update.IsEmpty() {
+	welcome, snapshot := &wire.Welcome{}, active.snapshot.ForStore(s.store)
+	if update := snapshot.BuildStoreUpdateSince(held, s.heldZoneDigest); !update.IsEmpty() {
 		welcome.StoreUpdate = update.Encode()
 	}
+	s.heldZoneDigest = snapshot.ComputeZoneDigest()
 	if common.welcome.GetSize()+proto.Size(wrapWelcome(welcome)) <= transport.FragmentBytes {
 		welcome.CommonUpdate = common.encoded
 		return s.stream.Send(wrapWelcome(welcome))

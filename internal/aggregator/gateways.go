@@ -41,6 +41,8 @@ type gatewaySession struct {
 
 	// heldVersion is the last catalog sent, or else that of the first hello.
 	heldVersion atomic.Pointer[gatewayVersion]
+	// heldZoneDigest belongs to heldVersion. The sending goroutine owns it.
+	heldZoneDigest uint64
 }
 
 type syncServer struct {
@@ -67,7 +69,7 @@ func (s *syncServer) Connect(stream wire.Sync_ConnectServer) error {
 		node: s.node, stream: stream, identity: identity, store: store, ctx: ctx, stop: stop,
 		replies:        make(chan *wire.AggregatorMessage, maxQueuedReplies),
 		uploadProgress: make(chan *wire.AggregatorMessage, 1),
-		pendingTimer:   time.NewTimer(time.Hour),
+		pendingTimer:   time.NewTimer(time.Hour), heldZoneDigest: hello.ZoneDigest,
 	}
 	session.pendingTimer.Stop()
 	session.presence = s.node.fleet.NewSession(store, identity, session.queueGapClearing)

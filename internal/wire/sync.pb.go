@@ -98,6 +98,8 @@ type GatewayMessage struct {
 	Info *GatewayInfo `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"`
 	// With hello: the hash of the newest header of the gateway's catalog. Absent if that is unsigned.
 	HeaderHash []byte `protobuf:"bytes,7,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	// With header_hash: the XOR of the first 8 bytes, little-endian, of the hash of each of the gateway's time zones.
+	ZoneDigest uint64 `protobuf:"fixed64,8,opt,name=zone_digest,json=zoneDigest,proto3" json:"zone_digest,omitempty"`
 	// With a hello without header_hash: the number of products in the gateway's catalog, and the digest of their ids.
 	ProductCount  uint32 `protobuf:"varint,31,opt,name=product_count,json=productCount,proto3" json:"product_count,omitempty"`
 	ProductDigest uint64 `protobuf:"fixed64,32,opt,name=product_digest,json=productDigest,proto3" json:"product_digest,omitempty"`
@@ -235,6 +237,13 @@ func (x *GatewayMessage) GetHeaderHash() []byte {
 		return x.HeaderHash
 	}
 	return nil
+}
+
+func (x *GatewayMessage) GetZoneDigest() uint64 {
+	if x != nil {
+		return x.ZoneDigest
+	}
+	return 0
 }
 
 func (x *GatewayMessage) GetProductCount() uint32 {
@@ -622,7 +631,7 @@ type Welcome struct {
 	Upload *Progress `protobuf:"bytes,3,opt,name=upload,proto3" json:"upload,omitempty"`
 	// A signed update with the headers, the shared sections and the placement that the gateway lacks.
 	CommonUpdate []byte `protobuf:"bytes,4,opt,name=common_update,json=commonUpdate,proto3" json:"common_update,omitempty"`
-	// With common_update: a signed update with the store's entry and time zones, if they may have changed.
+	// With common_update: a signed update with the store's entry and time zones, if they have changed.
 	StoreUpdate []byte `protobuf:"bytes,5,opt,name=store_update,json=storeUpdate,proto3" json:"store_update,omitempty"`
 	// With unix_time: the aggregators that hold the store's shard, if the signed placement lists others.
 	ReplicaIds []string `protobuf:"bytes,6,rep,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
@@ -956,7 +965,7 @@ var File_sync_proto protoreflect.FileDescriptor
 const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\x8c\x05\n" +
+	"sync.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"\xad\x05\n" +
 	"\x0eGatewayMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -971,7 +980,9 @@ const file_sync_proto_rawDesc = "" +
 	"\tdownloads\x18\x15 \x03(\v2\x15.storesum.v1.ProgressR\tdownloads\x12,\n" +
 	"\x04info\x18\x1e \x01(\v2\x18.storesum.v1.GatewayInfoR\x04info\x12\x1f\n" +
 	"\vheader_hash\x18\a \x01(\fR\n" +
-	"headerHash\x12#\n" +
+	"headerHash\x12\x1f\n" +
+	"\vzone_digest\x18\b \x01(\x06R\n" +
+	"zoneDigest\x12#\n" +
 	"\rproduct_count\x18\x1f \x01(\rR\fproductCount\x12%\n" +
 	"\x0eproduct_digest\x18  \x01(\x06R\rproductDigest\x12#\n" +
 	"\rmember_digest\x18! \x01(\x06R\fmemberDigest\x12)\n" +

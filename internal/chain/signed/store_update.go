@@ -1,6 +1,7 @@
 package signed
 
 import (
+	"encoding/binary"
 	"encoding/json"
 
 	"github.com/storesum/storesum/internal/chain"
@@ -27,16 +28,25 @@ func (s *Snapshot) HasCurrentEntry(id string) bool {
 	return found && !s.getEntry(code).isStale
 }
 
-// BuildStoreUpdateSince returns what the gateway of the store with code needs beyond the BuildUpdateSince of
-// WithoutStores: its entry and its time zones, if they may have changed after headerHash. Recover can supply objects
-// that were missing without changing a hash.
-func (s *Snapshot) BuildStoreUpdateSince(code chain.StoreCode, headerHash Hash) *Update {
-	update, entry := &Update{Format: chain.CatalogFormat}, s.getEntry(code)
-	if entry == nil || s.IsInGeneration(headerHash) && s.history.byHash[headerHash].Shared == s.shared.hash &&
-		!s.listEditsSince(headerHash)[entry.EditID] {
-		return update
+// ComputeZoneDigest identifies the time zones of s.
+func (s *Snapshot) ComputeZoneDigest() (digest uint64) {
+	for _, zone := range s.zones {
+		digest ^= binary.LittleEndian.Uint64(zone.hash[:])
 	}
-	return s.ForStore(code).setStoreObjects(update)
+	return digest
+}
+
+// BuildStoreUpdateSince returns what a gateway with headerHash and zoneDigest lacks of s, a result of ForStore with an
+// entry, beyond the BuildUpdateSince of WithoutStores.
+func (s *Snapshot) BuildStoreUpdateSince(headerHash Hash, zoneDigest uint64) *Update {
+	update := s.setStoreObjects(&Update{Format: chain.CatalogFormat})
+	if !s.listEditsSince(headerHash)[s.entries[0].EditID] {
+		update.Entries = nil
+	}
+	if zoneDigest == s.ComputeZoneDigest() {
+		update.TimeZones = nil
+	}
+	return update
 }
 
 // BuildHandBack returns a gateway's snapshot for a holder of headerHash that may lack its entry and its time zones.

@@ -14,7 +14,7 @@ import (
 // describeCatalog sets the fields of hello that identify the gateway's catalog.
 func (c *Client) describeCatalog(hello *wire.GatewayMessage) {
 	if c.config.Snapshot != nil {
-		hello.HeaderHash = new(c.config.Snapshot.HeadHash())[:]
+		hello.HeaderHash, hello.ZoneDigest = new(c.config.Snapshot.HeadHash())[:], c.config.Snapshot.ComputeZoneDigest()
 		return
 	}
 	count, digests := len(c.config.Catalog.Products), c.config.Catalog.ListProductDigests()

@@ -19,7 +19,7 @@ func TestLinkDownClosesAndRefusesConnections(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	var l link
+	l := link{counters: &trafficCounters{}}
 	connection, err := l.dial(t.Context(), listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
