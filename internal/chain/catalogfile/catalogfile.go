@@ -2,6 +2,8 @@
 package catalogfile
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,9 +11,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/vfs"
 )
@@ -22,109 +24,151 @@ const FileName = "catalog.json"
 // catalogBackupFile is a second copy. A damaged catalog cannot be rebuilt offline, and stored cells depend on it.
 const catalogBackupFile = "catalog.backup.json"
 
-// Load returns the newer of bundleCatalog and the catalog saved in dataDirectory, and saves it there. It refuses
-// a directory of another chain or another store. If only the saving fails, it returns the catalog with the error.
-func Load(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Catalog, error) {
-	saved, isIntact, err := ReadSaved(dataDirectory)
+// Content is what a catalog file holds.
+type Content struct {
+	Catalog *chain.Catalog
+	// Snapshot is nil if the catalog is unsigned. Otherwise only it is stored, and Catalog is built from it.
+	Snapshot *signed.Snapshot
+}
+
+// NewContent builds the catalog of snapshot: a gateway's, if snapshot is from ForStore.
+func NewContent(snapshot *signed.Snapshot) (Content, error) {
+	buildCatalog := snapshot.BuildCatalog
+	if snapshot.IsForStore() {
+		buildCatalog = snapshot.BuildStoreCatalog
+	}
+	catalog, err := buildCatalog()
 	if err != nil {
-		return nil, fmt.Errorf("%w; replace it with %s from a bundle of the current revision", err, FileName)
+		return Content{}, err
 	}
-	newest := bundleCatalog
-	if saved != nil {
-		older := saved
-		if saved.Revision >= bundleCatalog.Revision {
-			older, newest = bundleCatalog, saved
-		}
-		if err := older.CheckSuccessor(newest); err != nil {
-			return nil, fmt.Errorf("data directory %s does not belong to this bundle: %w", dataDirectory, err)
-		}
-	}
-	if newest == saved && isIntact {
-		return newest, nil
-	}
-	return newest, Save(dataDirectory, newest)
+	return Content{catalog, snapshot}, nil
 }
 
-// LoadOrKeep is Load for a gateway, which must keep recording, and receives each newer catalog from the aggregators.
-// It returns the saved catalog of the same store if the bundle's cannot be saved, as on a full disk, or has other
-// codes, as from an older copy of the output directory.
-func LoadOrKeep(dataDirectory string, bundleCatalog *chain.Catalog) (*chain.Catalog, error) {
-	newest, err := Load(dataDirectory, bundleCatalog)
-	if err == nil {
-		return newest, nil
-	}
-	isSameStore := func(a, b chain.Store) bool { return a.ID == b.ID && a.Code == b.Code }
-	saved, _, _ := ReadSaved(dataDirectory)
-	if saved == nil || saved.ChainID != bundleCatalog.ChainID ||
-		!slices.EqualFunc(saved.Stores, bundleCatalog.Stores, isSameStore) {
-		return nil, err
-	}
-	if bundleCatalog.Revision > saved.Revision {
-		if successor, err := saved.BuildGatewaySuccessor(bundleCatalog); err == nil && Save(dataDirectory, successor) == nil {
-			return successor, nil
+// CheckSuccessor returns an error unless next is c or descends from it, and keeps its codes. Of two signed catalogs it
+// compares the headers, because a central loss can lower the numbers that only the aggregators had raised.
+func (c Content) CheckSuccessor(next Content) error {
+	required := *c.Catalog
+	if c.Snapshot != nil {
+		if !next.Snapshot.Contains(c.Snapshot.HeadHash()) && required.ChainID == next.Catalog.ChainID {
+			return fmt.Errorf("catalog revision %d does not descend from revision %d", next.Catalog.Revision, required.Revision)
 		}
+		required.Revision, required.Placement, required.Regions, required.AnalystTokens = 0, chain.Placement{}, nil, nil
 	}
-	return saved, nil
+	return required.CheckSuccessor(next.Catalog)
 }
 
-// Save durably and atomically replaces the catalog in dataDirectory, which it creates if needed.
-// The caller serializes calls and checks that catalog is a successor.
-func Save(dataDirectory string, catalog *chain.Catalog) error {
-	data, err := Encode(catalog)
+// ForStore returns the content of the bundle of the store with code.
+func (c Content) ForStore(code chain.StoreCode) Content {
+	scoped := Content{Catalog: c.Catalog.ForStore(code)}
+	if c.Snapshot != nil {
+		scoped.Snapshot = c.Snapshot.ForStore(code)
+	}
+	return scoped
+}
+
+// Save is Content.Save for an unsigned catalog.
+func Save(directory string, catalog *chain.Catalog) error {
+	return Content{Catalog: catalog}.Save(directory)
+}
+
+// SaveSnapshot is Content.Save for a signed catalog.
+func SaveSnapshot(directory string, snapshot *signed.Snapshot) error {
+	return Content{Snapshot: snapshot}.Save(directory)
+}
+
+// Save durably and atomically replaces the catalog in directory, which it creates if needed. The caller serializes
+// calls and checks that c is a successor.
+func (c Content) Save(directory string) error {
+	data, err := c.Encode()
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	for _, name := range []string{FileName, catalogBackupFile} {
-		if err := vfs.ReplaceFile(filepath.Join(dataDirectory, name), data); err != nil {
-			return fmt.Errorf("save catalog revision %d: %w", catalog.Revision, err)
+		if err := vfs.ReplaceFile(filepath.Join(directory, name), data); err != nil {
+			return fmt.Errorf("save catalog: %w", err)
 		}
 	}
 	return nil
 }
 
-// ReadSaved returns nil if directory has no catalog. isIntact reports that both copies have the same revision.
-func ReadSaved(directory string) (catalog *chain.Catalog, isIntact bool, err error) {
-	primary, primaryErr := Read(filepath.Join(directory, FileName))
-	backup, backupErr := Read(filepath.Join(directory, catalogBackupFile))
-	switch {
-	case primaryErr == nil:
-		return primary, backupErr == nil && backup.Revision == primary.Revision, nil
-	case backupErr == nil:
-		return backup, false, nil
-	case errors.Is(primaryErr, fs.ErrNotExist) && errors.Is(backupErr, fs.ErrNotExist):
-		return nil, false, nil
+// ReadSaved returns the zero Content if directory has no catalog. isIntact reports that both copies are equal.
+func ReadSaved(directory string) (content Content, isIntact bool, err error) {
+	primaryPath, backupPath := filepath.Join(directory, FileName), filepath.Join(directory, catalogBackupFile)
+	content, primaryData, primaryErr := readFile(primaryPath)
+	if primaryErr == nil {
+		backupData, _ := os.ReadFile(backupPath) // An unreadable copy differs.
+		return content, bytes.Equal(primaryData, backupData), nil
 	}
-	return nil, false, primaryErr
+	content, backupErr := ReadContent(backupPath)
+	if backupErr == nil || errors.Is(primaryErr, fs.ErrNotExist) && errors.Is(backupErr, fs.ErrNotExist) {
+		return content, false, nil
+	}
+	return Content{}, false, primaryErr
 }
 
-// Encode returns the content of a catalog file.
-func Encode(catalog *chain.Catalog) ([]byte, error) {
-	data, err := chain.EncodeCatalog(catalog)
-	if err != nil {
+// Encode returns the bytes of a catalog file. It refuses a catalog that could not be read again.
+func (c Content) Encode() (data []byte, err error) {
+	signedField := ""
+	if c.Snapshot != nil {
+		data, signedField = c.Snapshot.BuildUpdate(nil).Encode(), `"is_signed":true,`
+	} else {
+		data, err = chain.EncodeCatalog(c.Catalog)
+	}
+	if err := cmp.Or(err, chain.CheckDecodingLimits(data)); err != nil {
 		return nil, err
 	}
-	return fmt.Appendf(nil, "{\"crc32c\":%d,\"catalog\":%s}\n", crc32.Checksum(data, encoding.CRCTable), data), nil
+	checksum := crc32.Checksum(data, encoding.CRCTable)
+	return fmt.Appendf(nil, "{\"crc32c\":%d,%s\"catalog\":%s}\n", checksum, signedField, data), nil
 }
 
-// Read reads and verifies one catalog file. It takes no lock; writers replace the file atomically.
+// Read is ReadContent for a caller that needs only the catalog.
 func Read(path string) (*chain.Catalog, error) {
-	data, err := os.ReadFile(path)
+	content, err := ReadContent(path)
+	return content.Catalog, err
+}
+
+// ReadContent reads one catalog file. It checks the checksum and the hashes, but no signature: whoever can write the
+// file can replace the root certificate too. It takes no lock; writers replace the file atomically.
+func ReadContent(path string) (Content, error) {
+	content, _, err := readFile(path)
+	return content, err
+}
+
+func readFile(path string) (content Content, data []byte, err error) {
+	data, err = os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return Content{}, nil, err
 	}
 	var envelope struct {
 		Checksum uint32          `json:"crc32c"`
+		IsSigned bool            `json:"is_signed"`
 		Catalog  json.RawMessage `json:"catalog"`
 	}
 	if json.Unmarshal(data, &envelope) != nil || crc32.Checksum(envelope.Catalog, encoding.CRCTable) != envelope.Checksum {
-		return nil, fmt.Errorf("%s is damaged or was edited: checksum mismatch", path)
+		return Content{}, nil, fmt.Errorf("%s is damaged or was edited: checksum mismatch", path)
 	}
-	catalog, err := chain.DecodeCatalog(envelope.Catalog)
+	if envelope.IsSigned {
+		content, err = decodeSigned(envelope.Catalog)
+	} else {
+		content.Catalog, err = chain.DecodeCatalog(envelope.Catalog)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return Content{}, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return catalog, nil
+	return content, data, nil
+}
+
+func decodeSigned(data []byte) (Content, error) {
+	update, err := signed.DecodeUpdate(data)
+	if err != nil {
+		return Content{}, err
+	}
+	snapshot, err := signed.NewSnapshot(update, nil)
+	if err != nil {
+		return Content{}, err
+	}
+	return NewContent(snapshot)
 }

@@ -144,16 +144,10 @@ func TestCatalogResumes(t *testing.T) {
 		f.startAggregators(nil)
 		storeLink := f.newLink()
 		storeLink.applyProfile(profile)
-		var received atomic.Pointer[chain.Catalog]
-		saveCatalog := func(catalog *chain.Catalog) error {
-			received.Store(catalog)
-			return nil
-		}
-		f.startGateway(uplink.Config{Source: &crdttest.Source{}, Dial: storeLink.dial, OnCatalog: saveCatalog})
-		f.writeBundles(10 * categoryCount)
-		f.requireNoError(f.nodes[0].InstallCatalog(f.loadBundle("aggregators/agg-0").Catalog))
+		_, received := f.startObservedGateway(uplink.Config{Dial: storeLink.dial})
+		f.installCatalog(0, f.compileCategories(10*categoryCount))
 		duration := f.waitUntil("the gateway has the catalog", func() bool { return received.Load() != nil })
-		encoded, err := chain.EncodeCatalog(received.Load())
+		encoded, err := chain.EncodeCatalog(received.Load().Catalog)
 		f.requireNoError(err)
 		f.checkOverhead(storeLink.nearBytes.Load(), len(encoded), duration)
 	})
