@@ -94,6 +94,7 @@ func (c *compiler) compileSettings() {
 	}
 	catalog.LateWindowHours = file.LateWindowHours
 	catalog.Currency, catalog.CurrencyDecimals = strings.ToUpper(file.Currency), file.CurrencyDecimals
+	catalog.BoundsFrom = *cmp.Or(parseOptionalDay(file.BoundsFrom), new(cell.Day))
 	catalog.Fiscal = FiscalCalendar{
 		Pattern:       file.FiscalCalendar.Pattern,
 		EndMonthIndex: max(0, file.FiscalCalendar.YearEndMonth-1),

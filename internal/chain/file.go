@@ -35,6 +35,7 @@ type File struct {
 	Privacy                     FilePrivacy        `yaml:"privacy,omitempty"`
 	LateWindowHours             *int               `yaml:"late_window_hours,omitempty"`
 	TillsRetry                  bool               `yaml:"tills_retry,omitempty"`
+	BoundsFrom                  string             `yaml:"bounds_from,omitempty"`
 	Currency                    string             `yaml:"currency,omitempty"`
 	CurrencyDecimals            *int               `yaml:"currency_decimals,omitempty"`
 	FiscalCalendar              FileFiscalCalendar `yaml:"fiscal_calendar,omitempty"`

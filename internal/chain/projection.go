@@ -25,6 +25,7 @@ func (c *Catalog) ProjectFormat5() *Catalog {
 	}
 	projected := c.Clone()
 	projected.Format, projected.Currency, projected.Format6Sections = CatalogFormat-1, "", Format6Sections{}
+	projected.BoundsFrom = 0
 	for index := range projected.Stores {
 		store := &projected.Stores[index]
 		store.OwnClosures, store.IsMissing, store.TillsRetry = nil, false, false

@@ -203,6 +203,9 @@ func (v *validator) checkSettings() {
 	if f.Currency != "" && !currencyPattern.MatchString(f.Currency) {
 		v.reportProblem(keyPath{"currency"}, "%q is not an ISO 4217 code, such as USD or EUR", f.Currency)
 	}
+	if f.BoundsFrom != "" {
+		v.checkDate(keyPath{"bounds_from"}, f.BoundsFrom)
+	}
 	if f.CurrencyDecimals != nil {
 		v.checkInteger(keyPath{"currency_decimals"}, *f.CurrencyDecimals, 0, maxCurrencyDecimals)
 	}

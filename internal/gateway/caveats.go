@@ -174,6 +174,19 @@ func (e *engine) adoptCaveats(base *wire.Summary) {
 	e.state.Caveats = e.state.Caveats.join(added...)
 }
 
+// addUnreportedCaveats gives every negative part to the days with cells, which a gateway folded that reported none.
+func (e *engine) addUnreportedCaveats() {
+	infos := e.cells.ListDays()
+	if len(infos) == 0 {
+		return
+	}
+	for _, kind := range wire.NegativePartKinds {
+		caveat := privacy.Caveat{Kind: kind, Product: cell.RestOfStore, IsUnconditional: true}
+		days := daySet{{First: infos[0].Day, Last: infos[len(infos)-1].Day}}
+		e.state.Caveats = e.state.Caveats.join(caveatDays{caveat, days})
+	}
+}
+
 // refreshCaveats sets the draft's caveats.
 func (e *engine) refreshCaveats() error {
 	e.recordWindow()

@@ -71,6 +71,7 @@ type versionDigest struct {
 // checkpoint.
 func (e *engine) upgradeState() error {
 	if e.state.Version <= 3 {
+		e.addUnreportedCaveats()
 		if err := e.upgradeToVersion4(); err != nil {
 			return err
 		}

@@ -257,6 +257,7 @@ func (c *changeList) compareSettings() {
 	c.compareValue(settingChanged, "currency", before.Currency, after.Currency)
 	c.compareValue(currencyChanged, "currency_decimals", before.GetCurrencyDecimals(), after.GetCurrencyDecimals())
 	c.compareValue(settingChanged, "late_window_hours", before.GetLateWindow().Hours(), after.GetLateWindow().Hours())
+	c.compareValue(settingChanged, "bounds_from", before.BoundsFrom.String(), after.BoundsFrom.String())
 	c.compareValue(settingChanged, "privacy", before.Privacy, after.Privacy)
 	c.compareValue(periodsChanged, "week_start",
 		time.Weekday(before.WeekStart).String(), time.Weekday(after.WeekStart).String())

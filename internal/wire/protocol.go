@@ -47,3 +47,9 @@ func (r Gap_Reason) IsSilence() bool { return r == Gap_NO_TRANSACTIONS || r == G
 func (k Caveat_Kind) IsUnverified() bool {
 	return k == Caveat_UNVERIFIED || k == Caveat_LOST_RETURNS || k == Caveat_UNLINKED_RETURNS
 }
+
+// NegativePartKinds are the caveats that a folded cell can need if nothing is known about its lines.
+var NegativePartKinds = []Caveat_Kind{
+	Caveat_NEGATIVE_HOURLY_CATEGORY, Caveat_NEGATIVE_DAILY_CATEGORY, Caveat_NEGATIVE_HOUR,
+	Caveat_NEGATIVE_REFUND, Caveat_NEGATIVE_REFUND_PAID,
+}

@@ -94,6 +94,7 @@ func appendCaveats(entries []int32, storeIndex int32, caveats ...*wire.Caveat) [
 
 // ListProductCaveats implements layout.Doubts.
 func (v *View) ListProductCaveats(scope *layout.Scope) (caveats []layout.Caveat) {
+	caveats = v.listUnreportedCaveats(scope)
 	for _, stores := range scope.Selection.Shards {
 		if v.statuses[stores.Code] == nil {
 			continue
@@ -108,6 +109,23 @@ func (v *View) ListProductCaveats(scope *layout.Scope) (caveats []layout.Caveat)
 					CompleteMembers: uint64(uint32(entry[5])) | uint64(entry[6])<<32,
 				})
 			}
+		}
+	}
+	return caveats
+}
+
+// listUnreportedCaveats returns every negative part for the days before the chain's bounds_from. Their gateways
+// reported none, and their cells cannot show one.
+func (v *View) listUnreportedCaveats(scope *layout.Scope) (caveats []layout.Caveat) {
+	days := cell.DayRange{Last: v.layout.Catalog.BoundsFrom - 1}
+	if days.Last < 0 || !slices.ContainsFunc(scope.Ranges, days.Overlaps) {
+		return nil
+	}
+	for group := range scope.Selection.GroupStores {
+		for _, kind := range wire.NegativePartKinds {
+			caveats = append(caveats, layout.Caveat{
+				Group: uint32(group), Days: days, Product: cell.RestOfStore, IsUnconditional: true, Kind: kind,
+			})
 		}
 	}
 	return caveats
