@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,12 +46,15 @@ func TestCaveatsSurviveALostDisk(t *testing.T) {
 	sales[0].Lines[0].AmountCents = -100
 	s.advanceTo(10 * time.Hour)
 	s.send(sales...)
+	s.unmarkFirstDay()
 	s.advanceTo(32 * time.Hour)
 	s.syncCentral()
 	expected := fmt.Sprint(s.central.Summary.Caveats)
 	s.replaceDisk(nil)
 	s.syncCentral()
-	if caveats := s.central.Summary.Caveats; len(caveats) == 0 || fmt.Sprint(caveats) != expected {
+	isFlag := func(caveat *wire.Caveat) bool { return caveat.Kind == wire.Caveat_UNVERIFIED }
+	caveats := slices.DeleteFunc(slices.Clone(s.central.Summary.Caveats), isFlag)
+	if len(caveats) == 0 || fmt.Sprint(caveats) != expected {
 		t.Errorf("the caveats are %v, expected %s", caveats, expected)
 	}
 }

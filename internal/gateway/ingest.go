@@ -61,11 +61,7 @@ func (e *engine) ingestBatches(group []*batch) error {
 		return refusal.New(refusal.Overloaded, "the gateway is at its limit of %d unreleased transactions or %d bytes "+
 			"of log; see GET /v1/status, or POST /v1/settle", maxPendingCount, maxLogBytes)
 	}
-	return e.recordBatches(group, e.clock.readTime())
-}
-
-// recordBatches is ingestBatches without the limits on pending transactions and log size.
-func (e *engine) recordBatches(group []*batch, reading clockReading) error {
+	reading := e.clock.readTime()
 	hasHistory := false
 	var linkedIDs []string
 	for _, member := range group {
@@ -84,7 +80,7 @@ func (e *engine) recordBatches(group []*batch, reading clockReading) error {
 	}
 	e.listLateUploads()
 	e.flushRejections()
-	return e.saveLateDays()
+	return nil
 }
 
 // ingestBatch records member and the voids that waited for it, and returns the ids for updateLinks.
@@ -131,8 +127,11 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		if resubmitted != nil {
 			e.rejected.resolveEntry(int64(line.Number))
 		}
-		// A duplicate counts too, since log damage can keep a transaction and lose the records that follow from it.
 		unblockedVoids = append(unblockedVoids, e.rejected.takeWaitingVoids(saved.id)...)
+		// Log damage can keep a transaction and lose the records that follow from it. Any other duplicate changes no link.
+		if saved != &scratch && e.state.Recovery.IsProven(e.getDay(saved.time)) {
+			continue
+		}
 		linkedIDs, err = e.appendLinkedIDs(linkedIDs, saved)
 		if err != nil {
 			return nil, err

@@ -30,6 +30,7 @@ func (o *Operator) ReplaceGateway(ctx context.Context, storeID string) error {
 	}
 	bundlePath := o.directory.GetBundlePath(nodes[0])
 	tokens, err := o.directory.CreateEnrolmentTokens([]string{storeID}, time.Now().AddDate(0, 0, DefaultTokenDays))
+	o.publishCertificates(ctx)
 	switch {
 	case errors.Is(err, pki.ErrAuthorityOutdated):
 		o.printLine("copy %s to the new machine", bundlePath)
@@ -51,17 +52,10 @@ func (o *Operator) markUnsyncedLoss(ctx context.Context, storeID string) error {
 	if health.Version > 0 || o.directory.Catalog.GetStore(code).HasUnsyncedLoss {
 		return nil
 	}
-	installed, _, err := o.fetchInstalledCatalog(ctx)
-	if err != nil {
-		return err
-	}
-	next := o.directory.Catalog.Clone()
-	next.MarkUnsyncedLoss(code)
-	if o.directory.Catalog.Format < chain.BaseCatalogFormat || o.checkReaders(ctx, installed, next) != nil {
-		o.printLine("the chain is not fully upgraded, so no gap will list the sales that %s has lost today", storeID)
+	return o.editCatalog(ctx, func(next *chain.Catalog) error {
+		next.MarkUnsyncedLoss(code)
 		return nil
-	}
-	return o.publishCatalog(ctx, next)
+	})
 }
 
 func (o *Operator) reportReplayDays(ctx context.Context, storeID string) {
@@ -76,11 +70,10 @@ func (o *Operator) reportReplayDays(ctx context.Context, storeID string) {
 			"BEFORE you start the gateway, and otherwise replay the till's whole journal with storesum import",
 			storeID, replayLookbackDays)
 	default:
+		// The lost disk may have changed any day of its window, and the refunds of those name sales of the window before.
 		o.printLine("once it is connected, replay the till's journal for business dates %s to %s with storesum import, "+
-			"and send each day's control totals", first, today)
-		// Nothing outside the lost disk shows a late sale that arrived after its last release.
-		o.printLine("send those of each earlier day from %s on too, and replay each day that differs: "+
-			"the lost disk may have had late sales of it", today-cell.Day(catalog.CorrectionWindowDays))
+			"and send each day's control totals; the days from %s on lack sales until then",
+			first-cell.Day(2*catalog.CorrectionWindowDays+1), today, first)
 	}
 }
 
@@ -93,8 +86,7 @@ func (o *Operator) findFirstReplayDay(
 		Filter: client.Filter{Store: []string{storeID}},
 	}
 	var result struct {
-		Rows     []struct{ Day *cell.Day }
-		Coverage struct{ Withholding []string }
+		Rows []struct{ Day *cell.Day }
 	}
 	health, err := o.getStoreHealth(ctx, storeID)
 	if err := errors.Join(err, o.callAny(ctx, http.MethodPost, queryPath, query, &result)); err != nil {
@@ -106,9 +98,6 @@ func (o *Operator) findFirstReplayDay(
 		}
 	}
 	if health.WithheldSince == "" {
-		if len(result.Coverage.Withholding) > 0 {
-			return 0, false, errors.New("the aggregators are of an earlier release")
-		}
 		return first, isFound, nil
 	}
 	withheld, err := cell.ParseDay(health.WithheldSince)

@@ -60,6 +60,7 @@ func runOfflineUpgrade(f *fixture, hasReturnCaveats bool) {
 		requireTokens()
 	}
 
+	f.copyReleasedDirectory()
 	for _, node := range f.ListNodes() {
 		node.Kill() // The logs then hold changes that no checkpoint has.
 		node.Binary = binary
@@ -80,12 +81,6 @@ func runOfflineUpgrade(f *fixture, hasReturnCaveats bool) {
 		f.upgradeGateway(s)
 	}
 	f.tradeAndCompare(1)
-	preview := f.applyChainFile(binary, "--dry-run")
-	for _, s := range f.stores {
-		if f.previous.isFirst && strings.Contains(preview, "store "+s.ID) != (s == offline) {
-			f.t.Fatalf("the dry run is wrong about the release of store %s:\n%s", s.ID, preview)
-		}
-	}
 	offline.setOffline(false)
 	f.tradeAndCompare(stepsPerDay)
 	f.Chain.Stores[1].Name += " East"

@@ -7,8 +7,8 @@ import (
 
 const (
 	heartbeatInterval = 400 * time.Millisecond
-	// retransmitInterval replaces heartbeatInterval while this node waits for a peer.
-	retransmitInterval = 50 * time.Millisecond
+	// recoveryInterval replaces heartbeatInterval while this node's recovery waits for the peer.
+	recoveryInterval = 100 * time.Millisecond
 	// responseTimeout is how long a peer counts as responsive after its last report.
 	responseTimeout = time.Second
 	// exclusionTimeout is how long a member is silent before the others exclude it.
@@ -75,8 +75,16 @@ func (n *Node[V]) HandleReport(nodeID string, report Report) {
 	if report.Incarnation != p.report.Incarnation && !n.isReady() {
 		n.restartRecovery()
 	}
-	p.isReportDue = p.isReportDue || report.Nonce != p.report.Nonce
+	hasNewValue := report.Record.Version != p.report.Record.Version && report.Record.Version != n.state.Record.Version
+	p.isReportDue = p.isReportDue || report.Nonce != p.report.Nonce || hasNewValue
 	p.report, p.heardAt = report, n.GetTime()
+}
+
+// HandleContact notes that messages pass between this node and nodeID, so that a recovery need not wait for its timer.
+func (n *Node[V]) HandleContact(nodeID string) {
+	if p := n.getPeer(nodeID); p != nil && !p.isMerged && p.report.EchoedNonce != n.nonce {
+		p.isReportDue = true
+	}
 }
 
 // sendReports sends each change at once, and repeats the report in case it was lost.
@@ -91,8 +99,8 @@ func (n *Node[V]) sendReports() {
 	n.sentReport = report
 	for _, p := range n.peers {
 		interval := heartbeatInterval
-		if !report.IsReady && !p.isMerged || n.round.ballot != (Ballot{}) {
-			interval = retransmitInterval
+		if !report.IsReady && !p.isMerged {
+			interval = recoveryInterval
 		}
 		if hasChanged || p.isReportDue || now >= p.reportSentAt+interval {
 			report.EchoedNonce, p.isReportDue, p.reportSentAt = p.report.Nonce, false, now

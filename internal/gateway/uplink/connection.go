@@ -12,14 +12,14 @@ import (
 	"syscall"
 	"time"
 
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
-
-const heartbeatInterval = 20 * time.Second
 
 // connection is one stream to one aggregator.
 type connection struct {
@@ -32,6 +32,8 @@ type connection struct {
 	watchdog  watchdog
 	// expiry is set by the handshake if the aggregator's certificate has expired by the store's clock.
 	expiry time.Time
+	// identity is set by the handshake, from the aggregator's certificate.
+	identity pki.Identity
 	// isStandby means that the goroutine that opened the stream in advance has ended.
 	isStandby atomic.Bool
 
@@ -48,6 +50,8 @@ type connection struct {
 	wasPushRejected bool
 	// attempt is nil until the request is sent on this connection.
 	attempt *attempt
+	// handBack is set from a request for the signed catalog until the first welcome.
+	handBack *handBack
 	// retryTimer is set while an overloaded aggregator has asked for a delay.
 	retryTimer <-chan time.Time
 }
@@ -60,6 +64,11 @@ func (c *Client) newConnection(ctx context.Context, target endpoint) *connection
 	c.config.Bundle.SetRevokedSerials(c.config.Catalog.RevokedSerials)
 	recordExpiry := func(notAfter time.Time) { created.expiry = notAfter }
 	created.tlsConfig = c.config.Bundle.BuildGatewayTLS(target.aggregatorID, recordExpiry)
+	verifyConnection := created.tlsConfig.VerifyConnection
+	created.tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		created.identity, _ = pki.ParseIdentity(state.PeerCertificates[0]) // verifyConnection reports the error.
+		return verifyConnection(state)
+	}
 	return created
 }
 
@@ -71,7 +80,7 @@ func (c *Client) runConnection(ctx context.Context, aggregator chain.Aggregator)
 		c.request = nil
 		c.protocol.Reset()
 	}
-	c.hasProgressed, c.shouldDialHolder = false, false
+	c.hasProgressed, c.shouldDialHolder, c.handBackHolderID = false, false, ""
 	session, isOpen := c.takeConnection(ctx, aggregator)
 	defer session.cancel(nil)
 	defer session.watchdog.setTimeout(0)
@@ -79,6 +88,9 @@ func (c *Client) runConnection(ctx context.Context, aggregator chain.Aggregator)
 	err = cmp.Or(context.Cause(session.ctx), err)
 	if errors.Is(err, errTimeout) {
 		c.timeouts.timeoutCount++
+	}
+	if grpcstatus.Code(err) == codes.FailedPrecondition { // The aggregator has refused the hand-back.
+		c.handBackHolderID = ""
 	}
 	session.guessHolder(err)
 	return err
@@ -200,6 +212,8 @@ func (c *connection) receiveMessages(ctx context.Context, messages chan<- *wire.
 // getTimeout returns how long the aggregator may now be silent, or 0 if no message is due.
 func (c *connection) getTimeout() time.Duration {
 	switch a := c.attempt; {
+	case c.handBack != nil:
+		return c.timeouts.getTimeout(connectTimeout, 0, transport.MinWindowBytes)
 	case !c.hasWelcome:
 		return c.timeouts.getConnectTimeout()
 	case a != nil:
@@ -217,31 +231,6 @@ func (c *connection) sendMessage(message *wire.GatewayMessage) {
 	_ = c.stream.Send(message) // Recv reports the cause of a broken stream.
 }
 
-func (c *connection) sendHello() {
-	c.isAwaitingWelcome, c.helloSentAt = true, time.Now()
-	c.heartbeat.Reset(heartbeatInterval)
-	count, digests := len(c.config.Catalog.Products), c.config.Catalog.ListProductDigests()
-	c.sendMessage(&wire.GatewayMessage{
-		Body:      &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision},
-		Downloads: []*wire.Progress{c.catalogDownload.GetProgress(), c.replyDownload.GetProgress()},
-		Info:      c.takeChangedInfo(), ProtocolVersion: wire.ProtocolVersion,
-
-		ProductCount: uint32(count), ProductDigest: digests[count].IDs, MemberDigest: digests[count].Members,
-	})
-}
-
-func (c *connection) takeChangedInfo() *wire.GatewayInfo {
-	if c.config.GetInfo == nil {
-		return nil
-	}
-	info := c.config.GetInfo()
-	if proto.Equal(info, c.sentInfo) {
-		return nil
-	}
-	c.sentInfo = info
-	return info
-}
-
 func (c *connection) handleMessage(message *wire.AggregatorMessage) (err error) {
 	if message.GetFragment() != nil {
 		message, err = c.assembleReply(message)
@@ -254,6 +243,8 @@ func (c *connection) handleMessage(message *wire.AggregatorMessage) (err error) 
 	switch {
 	case message.GetWelcome() != nil:
 		return c.handleWelcome(message.GetWelcome(), promisedDelay)
+	case message.GetHandBackRequest() != nil:
+		return c.continueHandBack(message.GetHandBackRequest())
 	case message.GetClearGaps() != nil && c.config.OnClearGaps != nil:
 		c.config.OnClearGaps(message.GetClearGaps())
 	case c.attempt == nil || message.RequestId != c.request.message.RequestId:
@@ -291,50 +282,5 @@ func (c *connection) handleAnswer(message *wire.AggregatorMessage) error {
 		}
 	}
 	c.heldUpload = nil // The answer has freed it.
-	return err
-}
-
-func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Duration) error {
-	if err := c.installCatalog(welcome.Catalog); err != nil {
-		return fmt.Errorf("install the aggregator's catalog: %w", err)
-	}
-	if welcome.UnixTime == 0 {
-		return nil
-	}
-	// An older aggregator would ignore the caveats that it does not know, and call their days exact.
-	err := wire.CheckVersion("aggregator "+c.aggregatorID, welcome.GetSenderVersion(), wire.ProtocolVersion)
-	if err != nil {
-		return err
-	}
-	roundTrip := time.Since(c.helloSentAt)
-	if !c.hasWelcome || roundTrip < c.timeouts.roundTrip {
-		c.timeouts.roundTrip = roundTrip
-	}
-	if c.config.OnWelcome != nil {
-		c.config.OnWelcome(!c.hasWelcome)
-	}
-	c.hasWelcome, c.isAwaitingWelcome, c.timeouts.replyDelay = true, false, replyDelay
-	if c.config.OnCentralTime != nil {
-		c.config.OnCentralTime(time.Unix(welcome.UnixTime, 0))
-	}
-	c.heldUpload, c.protocol.centralTime = welcome.Upload, welcome.UnixTime
-	return c.planResumption()
-}
-
-func (c *connection) installCatalog(encoded []byte) error {
-	if len(encoded) == 0 {
-		return nil
-	}
-	catalog, err := chain.DecodeCatalog(encoded)
-	if err != nil || catalog.Revision <= c.config.Catalog.Revision {
-		return err
-	}
-	catalog, err = c.config.Catalog.BuildGatewaySuccessor(catalog)
-	if err == nil && c.config.OnCatalog != nil {
-		err = c.config.OnCatalog(catalog)
-	}
-	if err == nil {
-		c.config.Catalog = catalog
-	}
 	return err
 }

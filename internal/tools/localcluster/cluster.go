@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +58,7 @@ type Cluster struct {
 	// Aggregators and Gateways are in the order of the chain file.
 	Aggregators []*Aggregator
 	Gateways    []*Gateway
-	// Chain is the chain file with its addresses. After a change, RunInit writes it to ChainPath again.
+	// Chain is the chain file with its addresses. After a change, RecreateChain or ApplyChain writes it to ChainPath.
 	Chain     *chain.File
 	ChainPath string
 	// BundleDirectory is the output directory of storesum init.
@@ -118,25 +119,55 @@ func (c *Cluster) initializeChain(ctx context.Context) (err error) {
 	return nil
 }
 
-// RunInit writes Chain to ChainPath and runs storesum init.
-func (c *Cluster) RunInit(ctx context.Context) error {
+// RunInit runs storesum init with Chain.
+func (c *Cluster) RunInit(ctx context.Context) error { return c.runChainCommand(ctx, "init") }
+
+// RecreateChain replaces a chain of which no node has started with a new one from Chain. It keeps the tokens.
+func (c *Cluster) RecreateChain(ctx context.Context) error {
+	for _, name := range []string{
+		"authority", "catalog.json", "catalog.backup.json", pki.AuthorityFile, pki.AnalystAuthorityFile,
+	} {
+		if err := os.RemoveAll(filepath.Join(c.BundleDirectory, name)); err != nil {
+			return err
+		}
+	}
+	return c.RunInit(ctx)
+}
+
+// ApplyChain runs storesum cluster apply with Chain.
+func (c *Cluster) ApplyChain(ctx context.Context) error {
+	return c.runChainCommand(ctx, "cluster", "apply")
+}
+
+// runChainCommand writes Chain to ChainPath, and passes that file to a command.
+func (c *Cluster) runChainCommand(ctx context.Context, arguments ...string) error {
+	if err := c.WriteChainFile(); err != nil {
+		return err
+	}
+	return c.RunOnChainFile(ctx, arguments...)
+}
+
+// WriteChainFile writes Chain to ChainPath.
+func (c *Cluster) WriteChainFile() error {
 	content, err := yaml.Marshal(c.Chain)
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(c.ChainPath, content, 0o600); err != nil {
-		return err
-	}
+	return os.WriteFile(c.ChainPath, content, 0o600)
+}
+
+// RunOnChainFile runs a command with ChainPath and BundleDirectory.
+func (c *Cluster) RunOnChainFile(ctx context.Context, arguments ...string) error {
 	command := exec.CommandContext(ctx, c.options.Binary,
-		"init", "--chain", c.ChainPath, "--output-dir", c.BundleDirectory)
+		append(arguments, "--chain", c.ChainPath, "--output-dir", c.BundleDirectory)...)
 	output, err := command.CombinedOutput()
 	if err != nil {
-		return fmt.Errorf("storesum init: %w: %s", err, output)
+		return fmt.Errorf("storesum %s: %w: %s", strings.Join(arguments, " "), err, output)
 	}
 	return nil
 }
 
-// AddAggregator appends entry, with free addresses, to Chain and Aggregators. It can start after RunInit.
+// AddAggregator appends entry, with free addresses, to Chain and Aggregators. RecreateChain or ApplyChain follows.
 func (c *Cluster) AddAggregator(entry chain.FileAggregator) (*Aggregator, error) {
 	node, err := c.newNode("aggregators", entry.ID)
 	if err != nil {

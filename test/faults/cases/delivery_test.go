@@ -90,7 +90,7 @@ func TestMonthOldDeltasReplayedAfterCompaction(t *testing.T) {
 		}
 		return true
 	})
-	f.sellAndSync(1)
+	f.sellAndSync(2) // The reserve withholds all of the first hour.
 	f.sellAndSync(1)
 	f.proxy.SetFilter(nil)
 	if len(pushes) < 2 {

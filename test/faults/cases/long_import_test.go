@@ -33,7 +33,7 @@ func requireFewCloses(t *testing.T, dayCount int, trustsFiles bool) {
 	const shoppersPerDay, maxCloseCount = 12, 2
 	f := newFixture(t, fixtureOptions{storeCount: 1})
 	f.Chain.Stores[0].Opened = formatDate(-dayCount)
-	f.requireNoError(f.RunInit(f.ctx))
+	f.requireNoError(f.RecreateChain(f.ctx))
 	f.requireNoError(f.Start(f.ctx))
 	s := f.stores[0]
 	s.waitUntilAcked()
