@@ -131,6 +131,8 @@ func checkRefundBasis(p *page) {
 	// Refunds by return date have no category, so the net sales of milk can be lower than its own cells say.
 	p.openPage("from=2024-02-02&refund_basis=return_date&store=S1&category=milk")
 	p.waitForText("#total-net", "≤ 264.00 224.40 to 264.00")
+	p.openPage("from=2024-02-02&refund_basis=return_date&store=S1&category=milk&category=skyr") // Skyr is folded.
+	p.waitForText("#total-net", "≈ 264.00 224.40 to 290.40")
 }
 
 func checkLift(p *page) {

@@ -3,6 +3,9 @@ package query
 import (
 	"slices"
 	"testing"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 func TestComparisonListsARowWithOnlyFoldedEarlierSales(t *testing.T) {
@@ -34,4 +37,24 @@ func TestComparisonListsARowWhoseEarlierFoldedSalesCancelOut(t *testing.T) {
 	query := buildDayQuery(2, "sales_cents_previous", "sales_cents_previous_high")
 	query.CompareDays, query.GroupBy = 1, []string{"category"}
 	assertRows(t, f.execute(0, query), "[bread 3400 3400]", "[coupon ~ ~]", "[eggs ~ ~]", "[milk 28000 28000]")
+}
+
+// A category has an hourly cell and no daily column on a day that an earlier release folded.
+func TestCategoryWithOnlyAnHourlyCellHasNoBoundsBesideCancelledFoldedSales(t *testing.T) {
+	c, summary := newSmallCluster(t, 1, nil), buildRecordedSummary(t, afterClose)
+	for _, kind := range []wire.Caveat_Kind{wire.Caveat_NEGATIVE_HOURLY_CATEGORY, wire.Caveat_NEGATIVE_DAILY_CATEGORY} {
+		day := int32(parseDay(t, earlierDay))
+		summary.Caveats = append(summary.Caveats,
+			&wire.Caveat{First: day, Last: day, Kind: kind, Product: uint32(cell.RestOfStore), IsUnconditional: true})
+	}
+	c.publish(0, summary, cellMap{
+		c.buildKey(earlierDay, 10, "milk"): buildSale(28000), c.buildKey(earlierDay, 10, ""): buildSale(0),
+		c.buildKey(laterDay, 10, "milk"): buildSale(2000),
+	})
+	query := buildComparison("sales_cents_previous", "sales_cents_previous_low", "sales_cents_previous_high",
+		"sales_cents_current_high")
+	query.Filter.Store, query.Filter.Category = []string{"S0"}, []string{"milk"}
+	assertRows(t, c.execute(0, query), "[28000 ~ ~ 2000]")
+	query.From, query.To, query.CompareDays, query.Columns = earlierDay, earlierDay, 0, salesBounds
+	assertRows(t, c.execute(0, query), "[28000 ~ ~]")
 }
