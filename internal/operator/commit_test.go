@@ -130,3 +130,13 @@ func TestRevocationBesideASilentNodeReusesNoRevision(t *testing.T) {
 		t.Error("the gateway's revision 2 is reused")
 	}
 }
+
+func TestApplyRefusesTheClusterOfAnotherChain(t *testing.T) {
+	m, other := newMockCluster(t, 1), newMockCluster(t, 1)
+	m.snapshot, m.newest = other.snapshot, other.newest
+	m.file.WeekStart = "monday"
+	expectError(t, m.applyFile(), "not signed by the chain's root key")
+	if cached, served := m.readCache().Catalog.Revision, m.newest.Revision; cached != 1 || served != 1 {
+		t.Errorf("the output directory has revision %d, and the cluster %d; expected 1 in both", cached, served)
+	}
+}

@@ -2,6 +2,7 @@ package cases
 
 import (
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -143,9 +144,14 @@ func TestEmptyAggregatorsWithOldBundlesShowNoCellsToARevokedToken(t *testing.T) 
 		s.waitUntilAcked()
 	}
 	for _, aggregator := range f.Aggregators {
-		if f.callEndpoint(aggregator.Node, token, http.MethodPost, "/v1/query", buildQuery(), nil) == nil {
-			t.Errorf("%s has answered the revoked token", aggregator.ID)
-		}
+		f.waitUntil(func() error {
+			err := f.callEndpoint(aggregator.Node, token, http.MethodPost, "/v1/query", buildQuery(), nil)
+			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == client.CodeUnavailable {
+				return err // This node has not adopted the gateways' header yet.
+			}
+			f.requireRefusal(err, http.StatusUnauthorized, client.CodeUnauthorized)
+			return nil
+		})
 	}
 	output, _ := f.tryCommand("status", "--chain-dir", f.BundleDirectory)
 	if !strings.Contains(output, "cluster recover") {

@@ -52,3 +52,12 @@ func TestRestartAfterAFinishedRestoreReportsNoRestoredStore(t *testing.T) {
 		f.requireNoError(f.checkNoLossUntilReady(f.Aggregators...))
 	}
 }
+
+func TestRecoveredEmptyDiskReportsNoRestoredStore(t *testing.T) {
+	f, _ := startTradingStore(t, getTime(0, 12))
+	f.installAggregatorBundles()
+	node := f.Aggregators[0]
+	f.requireNoError(node.Wipe())
+	f.requireNoError(node.Start())
+	f.requireNoError(f.checkNoLossUntilReady(node))
+}

@@ -10,10 +10,13 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // editChain reorders every list, inserts a category and a store at the front, and moves S0 to the south.
@@ -74,6 +77,39 @@ func TestChainFilesDifferDuringRollout(t *testing.T) {
 		if revision := f.requireRegion(aggregator, f.stores[0], regions); revision != oldRevision+1 {
 			t.Fatalf("%s answered under revision %d, expected %d", aggregator.ID, revision, oldRevision+1)
 		}
+	}
+	f.requireMilkOracle()
+}
+
+// The proxy keeps an edit from a running aggregator, which the gateways and its peers are ahead of.
+func TestAggregatorThatCannotGetAnEditGivesNoOutdatedAnswer(t *testing.T) {
+	f := startFixture(t, fixtureOptions{useProxy: true})
+	f.sellAndSync(2)
+	outdated := f.Aggregators[2]
+	oldRevision := f.waitForAnswer(outdated, buildQuery()).ChainRevision
+	regions := map[uint64]string{oldRevision + 1: "south"}
+	f.proxy.SetFilter(func(_, targetID string, message proto.Message) bool {
+		peerMessage, _ := message.(*wire.PeerMessage)
+		request, _ := message.(*wire.GatewayMessage)
+		return targetID != outdated.ID || peerMessage.GetRegister() == nil && request.GetHandBack() == nil
+	})
+	outdated.Kill()
+	outdated.BundleDirectory = f.copyDirectory(outdated.BundleDirectory)
+	f.editChain()
+	f.applyChain()
+	f.requireNoError(outdated.Start())
+	f.requireNoError(f.stores[1].Restart(f.ctx))
+	for range 3 {
+		f.sellAndSync(1)
+		f.requireRegion(f.Aggregators[0], f.stores[0], regions)
+		f.requireUnready(outdated.Node)
+		f.requireRefusal(f.callEndpoint(outdated.Node, f.AnalystToken, http.MethodPost, "/v1/query", buildQuery(), nil),
+			http.StatusServiceUnavailable, client.CodeUnavailable)
+	}
+	f.proxy.SetFilter(nil)
+	f.requireOracleTotals()
+	for _, aggregator := range f.Aggregators {
+		f.requireRegion(aggregator, f.stores[0], regions)
 	}
 	f.requireMilkOracle()
 }
