@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/wire"
@@ -24,11 +25,11 @@ func (e *engine) listOutdatedCalendarDays() error {
 		return err
 	}
 	var days daySet
-	err = e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *record) error {
-		if r.isDerived() || r.kind == kindReturnVoid || len(r.Lines) == 0 { // The first two have another record's day.
+	err = e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *link.Record) error {
+		if r.IsDerived() || r.Kind == link.KindReturnVoid || len(r.Lines) == 0 { // The first two have another record's day.
 			return nil
 		}
-		if day, slot := e.store.Calendar.GetSlot(time.Unix(r.time, 0)); day != r.Day || slot != r.Slot {
+		if day, slot := e.store.Calendar.GetSlot(time.Unix(r.Time, 0)); day != r.Day || slot != r.Slot {
 			days.add(min(day, r.Day), max(day, r.Day))
 		}
 		return nil

@@ -5,6 +5,7 @@ package gateway
 import (
 	"errors"
 
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
 )
 
@@ -42,11 +43,11 @@ func (e *engine) isCorrectedBy(entry *RejectedEntry, saved *pos.Transaction) (bo
 	if saved.OriginalID == void.OriginalID || saved.Type == pos.Return && len(void.Items) > 0 {
 		return true, nil
 	}
-	original, err := e.findOriginal(void.OriginalID)
+	original, err := e.links.FindOriginal(void.OriginalID)
 	if err != nil || original != nil {
 		return original != nil, err
 	}
-	err = e.checkVoidedVoid(&record{id: entry.ID, originalID: void.OriginalID})
+	err = e.checkVoidedVoid(&link.Record{ID: entry.ID, OriginalID: void.OriginalID})
 	if _, isVoidedVoid := errors.AsType[*Rejection](err); isVoidedVoid {
 		return true, nil
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/link"
 )
 
 // TestDamageIsNeverSilent damages each file in each way. The gateway must start, and keep every sale or list a
@@ -101,14 +102,14 @@ func TestAnotherStoresDirectoryIsRefused(t *testing.T) {
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	f.Add((&record{kind: kindSale, id: "a",
-		Transaction: basket.Transaction{Lines: []basket.Line{{Units: 1}}}}).encode(nil))
+	f.Add((&link.Record{Kind: link.KindSale, ID: "a",
+		Transaction: basket.Transaction{Lines: []basket.Line{{Units: 1}}}}).Encode(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		var first, second record
-		if len(payload) == 0 || first.decode(0, payload) != nil {
+		var first, second link.Record
+		if len(payload) == 0 || first.Decode(0, payload) != nil {
 			return
 		}
-		if err := second.decode(0, first.encode(nil)); err != nil || !bytes.Equal(first.encode(nil), second.encode(nil)) {
+		if err := second.Decode(0, first.Encode(nil)); err != nil || !bytes.Equal(first.Encode(nil), second.Encode(nil)) {
 			t.Fatalf("%+v became %+v: %v", first, second, err)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
@@ -33,7 +34,7 @@ func TestReplayRepairsAnyDamagedRecordOfALink(t *testing.T) {
 			source.send(transaction)
 		}
 		positions := txlog.Range{Start: start, End: math.MaxInt64}
-		source.requireNoError(source.engine.scanRecords(positions, func(r *record) error {
+		source.requireNoError(source.engine.scanRecords(positions, func(r *link.Record) error {
 			s, files, position := newTestStore(t), source.disk.CopyFiles(), int64(r.Sequence)-1
 			files[fmt.Sprintf("log1-%016x", segmentStart)][position-segmentStart] ^= 1
 			s.central, s.epoch, s.config.ManualTime = source.central, source.epoch, source.clock.now

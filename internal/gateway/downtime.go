@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
 )
 
 // downtimeState is the part of a checkpoint that describes the start of the recording.
@@ -43,7 +44,7 @@ func (e *engine) markDowntimes() {
 
 // markFirstDay marks the day of r, that day's first transaction, if it is the store's first day or began before the
 // first arrival. It needs no checkpoint, since recovery applies r again.
-func (e *engine) markFirstDay(r *record) {
+func (e *engine) markFirstDay(r *link.Record) {
 	recordedDays := slices.Collect(maps.Keys(e.state.Activity))
 	if len(recordedDays) == 0 {
 		e.state.FirstArrival, e.state.HasOnlyHistory = r.ReceivedAt.Unix(), true

@@ -15,6 +15,7 @@ import (
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/cellstore"
 	"github.com/storesum/storesum/internal/gateway/idindex"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/vfs"
@@ -36,6 +37,7 @@ type engine struct {
 	*session
 	log      *txlog.Log
 	ids      *idindex.Index
+	links    *link.Linker
 	cells    *cellstore.Store
 	buffer   *privacy.Buffer
 	rejected *rejectedList
@@ -233,7 +235,7 @@ func (e *engine) recordDigest(next *wire.Summary) {
 // encodeProgress returns the log record of the clock, the acked version and the summary.
 func (e *engine) encodeProgress() []byte {
 	e.savedClock, e.savedAckedVersion = e.clock.now, e.ackedVersion
-	output := binary.AppendVarint([]byte{byte(kindProgress)}, e.savedClock.UnixNano())
+	output := binary.AppendVarint([]byte{byte(link.KindProgress)}, e.savedClock.UnixNano())
 	output = binary.AppendUvarint(output, e.savedAckedVersion)
 	summary, _ := proto.Marshal(e.summary) // A message without strings always encodes.
 	return encoding.AppendBytes(output, summary)

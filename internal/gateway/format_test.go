@@ -7,12 +7,13 @@ import (
 
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/link"
 )
 
 func TestGoldenFormats(t *testing.T) {
-	saved := record{
-		kind: kindReturn, id: "r", originalID: "s", contentHash: 1, time: testStart.Unix(),
-		saleSequence: 300, saleDay: getTestDay(-1),
+	saved := link.Record{
+		Kind: link.KindReturn, ID: "r", OriginalID: "s", ContentHash: 1, Time: testStart.Unix(),
+		SaleSequence: 300, SaleDay: getTestDay(-1),
 		Transaction: basket.Transaction{
 			Shopper: 2, Day: getTestDay(0), Slot: 9, ReceivedAt: testStart.Add(time.Minute),
 			Lines: []basket.Line{{Category: 4, Units: 1, AmountCents: 349}},
@@ -26,7 +27,7 @@ func TestGoldenFormats(t *testing.T) {
 	s.requireNoError(err)
 	sections := encoding.NewDecoder(payload)
 	for _, format := range []struct{ name, actual, expected string }{
-		{"transaction", hex.EncodeToString(saved.encode(nil)),
+		{"transaction", hex.EncodeToString(saved.Encode(nil)),
 			`0301720173010000000000000002000000000000008084d7b30d78d6a20109ac02d5a2010402ba05`},
 		{"state", string(files[checkpointName][:8]) + string(sections.ReadBytes()),
 			`SSGWCKP1{"version":8,"chain_id":"test","store_id":"S0001","log":{"start":0,"end":0},` +

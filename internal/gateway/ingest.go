@@ -10,6 +10,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/idindex"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -71,7 +72,7 @@ func (e *engine) ingestBatches(group []*batch) error {
 		}
 		linkedIDs, hasHistory = append(linkedIDs, ids...), hasHistory || member.isHistory && !member.isResubmission
 	}
-	if err := e.updateLinks(linkedIDs, reading.now); err != nil {
+	if err := e.links.UpdateLinks(linkedIDs, reading.now); err != nil {
 		return err
 	}
 	// The time of an import says nothing about a shopper.
@@ -83,11 +84,11 @@ func (e *engine) ingestBatches(group []*batch) error {
 	return nil
 }
 
-// ingestBatch records member and the voids that waited for it, and returns the ids for updateLinks.
+// ingestBatch records member and the voids that waited for it, and returns the ids for UpdateLinks.
 func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []string, err error) {
 	arrived := &arrival{reading, member.isHistory, reading.getEarliest().Add(-e.getWindow())}
 	report := IngestReport{Rejected: []Rejection{}}
-	var scratch record
+	var scratch link.Record
 	var unblockedVoids []int64
 	// A void that precedes its original gets a second try at the end of the queue.
 	queue := slices.Clip(member.lines)
@@ -118,7 +119,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 				e.markFirstLiveDay(saved.Day)
 			}
 		}
-		if err := e.resolveID(saved.id, &line.Transaction); err != nil {
+		if err := e.resolveID(saved.ID, &line.Transaction); err != nil {
 			return nil, err
 		}
 		if line.Type == pos.Void {
@@ -127,12 +128,12 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		if resubmitted != nil {
 			e.rejected.resolveEntry(int64(line.Number))
 		}
-		unblockedVoids = append(unblockedVoids, e.rejected.takeWaitingVoids(saved.id)...)
+		unblockedVoids = append(unblockedVoids, e.rejected.takeWaitingVoids(saved.ID)...)
 		// Log damage can keep a transaction and lose the records that follow from it. Any other duplicate changes no link.
-		if saved != &scratch && e.state.Recovery.IsProven(e.getDay(saved.time)) {
+		if saved != &scratch && e.state.Recovery.IsProven(e.getDay(saved.Time)) {
 			continue
 		}
-		linkedIDs, err = e.appendLinkedIDs(linkedIDs, saved)
+		linkedIDs, err = e.links.AppendLinkedIDs(linkedIDs, saved)
 		if err != nil {
 			return nil, err
 		}
@@ -154,7 +155,9 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 
 // ingestLine records one line, with idSuffix after its id. It returns added, which it fills in, or else the record that
 // the line repeats. A *Rejection error changes nothing.
-func (e *engine) ingestLine(line *pos.Line, idSuffix string, added *record, arrived *arrival) (*record, error) {
+func (e *engine) ingestLine(
+	line *pos.Line, idSuffix string, added *link.Record, arrived *arrival,
+) (*link.Record, error) {
 	line.CheckCurrency(e.catalog.Currency)
 	if line.Err != nil {
 		return nil, e.addOriginalDay(newRejection(CodeInvalid, "%v", line.Err), &line.Transaction)
@@ -164,18 +167,18 @@ func (e *engine) ingestLine(line *pos.Line, idSuffix string, added *record, arri
 		return existing, err
 	}
 	e.fillRecord(added, &transaction, arrived.now)
-	added.id, added.suffixBytes = line.ID+idSuffix, len(idSuffix)
+	added.ID, added.SuffixBytes = line.ID+idSuffix, len(idSuffix)
 	if rejected := e.checkTime(added, line.Time, arrived); rejected != nil {
 		return nil, rejected
 	}
 	if err := e.checkLinks(added); err != nil {
 		return nil, err
 	}
-	if added.getMagnitude() > e.getMagnitudeLimit() {
+	if added.GetMagnitude() > e.getMagnitudeLimit() {
 		return nil, newRejection(CodeInvalid, `the absolute "amount_cents" or "units" of the lines sum to so much that `+
 			"they could overflow the store's totals")
 	}
-	isEarliest := e.state.EarliestTime == 0 || added.time < e.state.EarliestTime
+	isEarliest := e.state.EarliestTime == 0 || added.Time < e.state.EarliestTime
 	if arrived.isHistory && isEarliest && added.Day != e.getDay(e.draft.recordingSince) {
 		e.extendRecordingToDay(added.Day) // An export has whole days.
 	}
@@ -191,9 +194,9 @@ func (e *engine) getMagnitudeLimit() int64 {
 
 // findRepeated returns the record that transaction repeats, or nil if its id, with idSuffix, is free. A conflict that
 // has been resubmitted is a repeat under any suffix or none.
-func (e *engine) findRepeated(transaction *pos.Transaction, idSuffix string) (*record, error) {
+func (e *engine) findRepeated(transaction *pos.Transaction, idSuffix string) (*link.Record, error) {
 	id := transaction.ID + idSuffix
-	existing, err := e.findTransaction(id)
+	existing, err := e.links.FindTransaction(id)
 	if err != nil || existing != nil && e.shoppers.hasSameContent(existing, *transaction) {
 		return existing, err
 	}
@@ -212,7 +215,7 @@ func (e *engine) addOriginalDay(rejected *Rejection, transaction *pos.Transactio
 	if transaction.Type != pos.Void || transaction.OriginalID == "" {
 		return rejected
 	}
-	original, err := e.findOriginal(transaction.OriginalID)
+	original, err := e.links.FindOriginal(transaction.OriginalID)
 	if err != nil {
 		return err
 	}
@@ -223,27 +226,27 @@ func (e *engine) addOriginalDay(rejected *Rejection, transaction *pos.Transactio
 }
 
 // checkLinks checks a new record against those that it refers to, or that refer to its id, and links a return.
-func (e *engine) checkLinks(added *record) error {
-	if added.kind == kindVoid {
+func (e *engine) checkLinks(added *link.Record) error {
+	if added.Kind == link.KindVoid {
 		return e.checkVoid(added)
 	}
-	if err := e.checkReusedID(added); err != nil || added.kind != kindReturn {
+	if err := e.checkReusedID(added); err != nil || added.Kind != link.KindReturn {
 		return err
 	}
-	return e.linkReturn(added)
+	return e.links.LinkReturn(added)
 }
 
 // fillRecord sets r to transaction, not yet linked to its original, and reuses the memory of r.Lines.
-func (e *engine) fillRecord(r *record, transaction *pos.Transaction, now time.Time) {
-	*r = record{
-		kind: kindSale, id: transaction.ID, contentHash: transaction.HashContent(), time: transaction.Time.Unix(),
+func (e *engine) fillRecord(r *link.Record, transaction *pos.Transaction, now time.Time) {
+	*r = link.Record{
+		Kind: link.KindSale, ID: transaction.ID, ContentHash: transaction.HashContent(), Time: transaction.Time.Unix(),
 		Transaction: basket.Transaction{Shopper: transaction.Shopper, ReceivedAt: now, Lines: r.Lines[:0]},
 	}
 	switch transaction.Type {
 	case pos.Return:
-		r.kind, r.originalID, r.linksAllLines = kindReturn, transaction.OriginalID, true
+		r.Kind, r.OriginalID, r.LinksAllLines = link.KindReturn, transaction.OriginalID, true
 	case pos.Void:
-		r.kind, r.originalID = kindVoid, transaction.OriginalID
+		r.Kind, r.OriginalID = link.KindVoid, transaction.OriginalID
 	}
 	r.Day, r.Slot = e.store.Calendar.GetSlot(transaction.Time)
 	for _, item := range transaction.Items {
@@ -253,7 +256,7 @@ func (e *engine) fillRecord(r *record, transaction *pos.Transaction, now time.Ti
 }
 
 // checkTime applies the store's dates and the correction window. While clocks disagree, a time that suits any passes.
-func (e *engine) checkTime(added *record, instant time.Time, arrived *arrival) *Rejection {
+func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arrival) *Rejection {
 	_, isDayDeleted := e.state.Deleted[added.Day]
 	switch opened, closed := e.store.Opened, e.store.Closed; {
 	case instant.Sub(arrived.getLatest()) > maxFutureTime:
@@ -267,7 +270,7 @@ func (e *engine) checkTime(added *record, instant time.Time, arrived *arrival) *
 		return newRejection(CodeStoreClosed, `business date %s is before the store's "opened", %s`, added.Day, *opened)
 	case closed != nil && added.Day > *closed:
 		return newRejection(CodeStoreClosed, `business date %s is after the store's "closed", %s`, added.Day, *closed)
-	case isDayDeleted && added.time <= e.state.DeletedThrough || e.cells.IsExpired(added.Day):
+	case isDayDeleted && added.Time <= e.state.DeletedThrough || e.cells.IsExpired(added.Day):
 		rejected := newRejection(CodeTooOld,
 			"the raw data of %s has been released and deleted, so a repeated transaction could not be recognized", added.Day)
 		rejected.isDeletedHistory = arrived.isHistory
@@ -277,11 +280,11 @@ func (e *engine) checkTime(added *record, instant time.Time, arrived *arrival) *
 }
 
 // appendRecord applies a new record and adds it to the log and the index.
-func (e *engine) appendRecord(r *record) error {
+func (e *engine) appendRecord(r *link.Record) error {
 	r.Sequence = uint64(e.log.GetEnd()) + 1
 	if err := e.applyRecord(r); err != nil {
 		return err
 	}
-	e.encodeBuffer = r.encode(e.encodeBuffer[:0])
-	return e.indexTransaction(e.log.Append(e.encodeBuffer), e.encodeBuffer)
+	e.encodeBuffer = r.Encode(e.encodeBuffer[:0])
+	return e.links.IndexTransaction(e.log.Append(e.encodeBuffer), e.encodeBuffer)
 }

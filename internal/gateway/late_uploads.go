@@ -7,14 +7,15 @@ package gateway
 import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/link"
 )
 
 // lateBuyers has, by ended day, up to k of the buyers whose sales have arrived since the last run.
 type lateBuyers map[cell.Day]map[basket.Shopper]bool
 
 // countLateBuyer adds the shopper of r if r is a sale of an ended day.
-func (e *engine) countLateBuyer(r *record) {
-	if r.kind != kindSale || r.isDerived() || r.time >= e.draft.releasedThrough ||
+func (e *engine) countLateBuyer(r *link.Record) {
+	if r.Kind != link.KindSale || r.IsDerived() || r.Time >= e.draft.releasedThrough ||
 		len(e.state.LateBuyers[r.Day]) >= e.catalog.Privacy.MinShoppers || r.Day >= e.getDay(e.draft.releasedThrough) {
 		return
 	}
@@ -22,7 +23,7 @@ func (e *engine) countLateBuyer(r *record) {
 	if shopper == basket.Anonymous && e.catalog.Privacy.DistinctAnonymous {
 		shopper = basket.Shopper(^r.Sequence)
 	}
-	if shopper == basket.Anonymous || r.sumLines().Cents == 0 {
+	if shopper == basket.Anonymous || r.SumLines().Cents == 0 {
 		return
 	}
 	if e.state.LateBuyers == nil {

@@ -39,7 +39,7 @@ func (s *testStore) tradeOnDay(offset int) {
 
 func (s *testStore) requireDeleted(id string) {
 	s.t.Helper()
-	if retained, err := s.engine.findTransaction(id); retained != nil || err != nil {
+	if retained, err := s.engine.links.FindTransaction(id); retained != nil || err != nil {
 		s.t.Fatalf("transaction %q is not deleted: %v", id, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
@@ -16,35 +17,35 @@ func (e *engine) restoreLostLinks() error {
 		return nil
 	}
 	var ids []string
-	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *record) error {
-		if r.isDerived() || r.kind != kindVoid || len(r.Lines) > 0 {
+	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *link.Record) error {
+		if r.IsDerived() || r.Kind != link.KindVoid || len(r.Lines) > 0 {
 			return nil
 		}
-		records, err := e.findVoidRecords(r.originalID)
-		if !slices.ContainsFunc(records, func(r *record) bool { return r.isDerived() || len(r.Lines) > 0 }) {
-			ids = append(ids, r.originalID)
+		records, err := e.links.FindVoidRecords(r.OriginalID)
+		if !slices.ContainsFunc(records, func(r *link.Record) bool { return r.IsDerived() || len(r.Lines) > 0 }) {
+			ids = append(ids, r.OriginalID)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return e.updateLinks(ids, e.clock.now)
+	return e.links.UpdateLinks(ids, e.clock.now)
 }
 
 // mayReplayLostOriginal reports whether added may be the original of voidRecords, which log damage has removed, or
 // retention before an adoption. They are ascending, and the original preceded the last.
-func (e *engine) mayReplayLostOriginal(added *record, voidRecords []*record) bool {
+func (e *engine) mayReplayLostOriginal(added *link.Record, voidRecords []*link.Record) bool {
 	lastPosition := txlog.Position(voidRecords[len(voidRecords)-1].Sequence) - 1
 	precedesVoid := func(lost txlog.Range) bool { return lost.Start < lastPosition }
-	hasOtherOriginal := func(r *record) bool {
+	hasOtherOriginal := func(r *link.Record) bool {
 		switch {
-		case r.kind == kindReturnVoid: // It mirrors its return, including the link.
-			return added.kind != kindReturn || added.Day != r.Day
-		case r.isDerived() && r.saleSequence == 0: // Its sale was outside the correction window.
-			return added.kind != kindSale || e.isInWindow(r, added)
+		case r.Kind == link.KindReturnVoid: // It mirrors its return, including the link.
+			return added.Kind != link.KindReturn || added.Day != r.Day
+		case r.IsDerived() && r.SaleSequence == 0: // Its sale was outside the correction window.
+			return added.Kind != link.KindSale || e.links.IsInWindow(r, added)
 		}
-		return e.isSaleDeleted(r) && r.saleDay != added.Day
+		return e.isSaleDeleted(r) && r.SaleDay != added.Day
 	}
 	mayBeReplayed := e.state.Recovery.mayHold(added) || slices.ContainsFunc(e.state.LostRanges, precedesVoid)
 	return mayBeReplayed && !slices.ContainsFunc(voidRecords, hasOtherOriginal)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -33,9 +34,9 @@ func (e *engine) findLostReserves(base *wire.Summary) map[cell.Day]lostReserve {
 }
 
 // discardReserve follows void, a cancellation in the balance, which may take a buyer out of a reserve. sale may be nil.
-func (c *recovery) discardReserve(void, sale *record) {
-	if sale == nil || sale.Slot == c.Reserves[void.saleDay].Slot {
-		delete(c.Reserves, void.saleDay)
+func (c *recovery) discardReserve(void, sale *link.Record) {
+	if sale == nil || sale.Slot == c.Reserves[void.SaleDay].Slot {
+		delete(c.Reserves, void.SaleDay)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
 )
 
 const (
@@ -16,9 +17,9 @@ const (
 type busyIntervals [cell.HoursPerDay]uint16
 
 // markInterval sets the bit of r. The hour that repeats at the end of summer time has none.
-func (e *engine) markInterval(r *record) {
+func (e *engine) markInterval(r *link.Record) {
 	hourStart, _ := e.store.Calendar.GetSlotBounds(r.Day, r.Slot)
-	interval := (r.time - hourStart.Unix()) / intervalSeconds
+	interval := (r.Time - hourStart.Unix()) / intervalSeconds
 	if r.Slot >= cell.HoursPerDay || interval < 0 || interval >= intervalsPerHour {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/wire"
@@ -52,7 +53,7 @@ func (e *engine) markOutdatedDays() error {
 		isUnknown := func(line basket.Line) bool { return line.Category == e.index.UnknownCategory }
 		end := e.log.GetEnd()
 		positions := txlog.Range{Start: min(max(e.state.FirstUnconfirmed, e.state.Log.Start), end), End: end}
-		err := e.scanRecords(positions, func(r *record) error {
+		err := e.scanRecords(positions, func(r *link.Record) error {
 			if slices.ContainsFunc(r.Lines, isUnknown) {
 				days.add(r.Day, r.Day)
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/cellstore"
 	"github.com/storesum/storesum/internal/gateway/idindex"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/wire"
@@ -140,6 +141,7 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 		return nil, err
 	}
 	e.ids = idindex.New(e.state.Log.Start)
+	e.links = link.New(linkStore{e}, e.ids)
 	known := e.state.LostRanges
 	e.log, e.state.LostRanges, err = txlog.Open(e.directory, e.state.Log, known, e.indexRecord)
 	if err != nil {
@@ -223,16 +225,16 @@ func (e *engine) decodeProgress(payload []byte) error {
 
 // indexRecord is the first pass over the log: it indexes ids, and applies the other records after the checkpoint.
 func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
-	switch kind := recordKind(payload[0]); {
-	case kind != kindProgress && kind != kindRejections:
-		return e.indexTransaction(position, payload)
-	case kind == kindProgress && e.state.IsRebuilding:
+	switch kind := link.Kind(payload[0]); {
+	case kind != link.KindProgress && kind != link.KindRejections:
+		return e.links.IndexTransaction(position, payload)
+	case kind == link.KindProgress && e.state.IsRebuilding:
 		logged := engine{session: e.session}
 		err := logged.decodeProgress(payload)
 		e.loggedGaps = listUnderivedGaps(logged.summary)
 		e.minVersion = max(e.minVersion, logged.summary.GetVersion()+1) // keepUnsentDays orders releases by version.
 		return err
-	case kind == kindRejections:
+	case kind == link.KindRejections:
 		return e.rejected.replayChanges(payload, position < e.state.Log.End)
 	case position < e.state.Log.End:
 		return nil
@@ -261,7 +263,7 @@ func (e *engine) salvageLog(lost []txlog.Range, dropped daySet) error {
 	}
 	// Transactions arrive roughly in time order, so a lost one is most likely dated between its neighbors.
 	hasPrevious := false
-	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(next *record) error {
+	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(next *link.Record) error {
 		for ; len(lost) > 0 && lost[0].Start < int64(next.Sequence); lost = lost[1:] {
 			if !hasPrevious {
 				previousDay = next.Day

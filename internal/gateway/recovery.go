@@ -11,6 +11,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/balance"
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/wire"
@@ -50,11 +51,11 @@ type exposure struct {
 
 // contains reports whether r must leave in a day total: a second fold of an hour that an observer has seen could differ
 // from the first by one basket.
-func (x exposure) contains(r *record) bool { return r.time < x.Before && x.Days.contains(r.Day) }
+func (x exposure) contains(r *link.Record) bool { return r.Time < x.Before && x.Days.contains(r.Day) }
 
 // mayHold reports whether the adopted cells can hold the effect of r. Only its date decides.
-func (c *recovery) mayHold(r *record) bool {
-	return r.time <= c.Horizon && r.Day >= c.FirstDay && (r.kind != kindSale || c.SaleDays.contains(r.Day))
+func (c *recovery) mayHold(r *link.Record) bool {
+	return r.Time <= c.Horizon && r.Day >= c.FirstDay && (r.Kind != link.KindSale || c.SaleDays.contains(r.Day))
 }
 
 // joinRange records that the adopted cells can have a sale of any of days on any other.
@@ -75,30 +76,30 @@ func (t dayTotals) toAmounts() balance.Amounts {
 
 // belongsInBalance reports whether the effect of r must not be folded. sale is the sale that r is linked to, or nil.
 // A cancellation follows its sale, and the fold cannot cancel a lost one.
-func (e *engine) belongsInBalance(r, sale *record) bool {
-	if r.kind == kindCancellation {
+func (e *engine) belongsInBalance(r, sale *link.Record) bool {
+	if r.Kind == link.KindCancellation {
 		return sale == nil || e.state.Recovery.mayHold(sale)
 	}
 	return e.state.Recovery.mayHold(r)
 }
 
-func (e *engine) addToBalance(r, sale *record) {
+func (e *engine) addToBalance(r, sale *link.Record) {
 	current := &e.state.Recovery
-	switch r.kind {
-	case kindSale:
-		current.AddEffect(r.Day, toSalesAmounts(r.getEffect()), current.IsLogApplied)
-	case kindCancellation:
-		current.AddEffect(r.saleDay, toSalesAmounts(r.getEffect()), current.IsLogApplied)
+	switch r.Kind {
+	case link.KindSale:
+		current.AddEffect(r.Day, toSalesAmounts(r.GetEffect()), current.IsLogApplied)
+	case link.KindCancellation:
+		current.AddEffect(r.SaleDay, toSalesAmounts(r.GetEffect()), current.IsLogApplied)
 		current.discardReserve(r, sale)
 	default:
 		saleDay := r.Day
 		if sale != nil {
 			saleDay = sale.Day
 		}
-		current.AddEffect(r.Day, balance.Amounts{Paid: r.sumLines()}, current.IsLogApplied)
-		current.AddEffect(saleDay, balance.Amounts{Refunds: r.sumLines()}, false)
+		current.AddEffect(r.Day, balance.Amounts{Paid: r.SumLines()}, current.IsLogApplied)
+		current.AddEffect(saleDay, balance.Amounts{Refunds: r.SumLines()}, false)
 	}
-	if current.IsLogApplied && !r.isDerived() {
+	if current.IsLogApplied && !r.IsDerived() {
 		current.ArrivalCount++
 	}
 	e.buffer.RestartIdleTimeout(r.ReceivedAt)

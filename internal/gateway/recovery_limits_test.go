@@ -48,7 +48,7 @@ func TestDroppedDayKeepsTheGapOfALostRecord(t *testing.T) {
 	files[name][usedBytes+20] ^= 1
 	files["cells-2027-01-04"][20] ^= 1
 	s.replaceDisk(files)
-	if late, err := s.engine.findTransaction("late"); late != nil || err != nil {
+	if late, err := s.engine.links.FindTransaction("late"); late != nil || err != nil {
 		t.Fatalf("the damage has not destroyed the late sale: %v", err)
 	}
 	s.syncCentral()

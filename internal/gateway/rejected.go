@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
@@ -257,7 +258,7 @@ func (l *rejectedList) clearDays(days cell.DayRange) {
 // addResentID notes refused history of a deleted day. The day is a gap until the refused ids are the deleted ones,
 // whose hashes sum to deletedIDSum.
 func (l *rejectedList) addResentID(day cell.Day, id string, deletedIDSum uint64) {
-	l.ResentIDSums[day] += hashID(id)
+	l.ResentIDSums[day] += link.HashID(id)
 	l.addUnverifiedDays(daySet{{First: day, Last: day}})
 	if l.ResentIDSums[day] == deletedIDSum {
 		delete(l.ResentIDSums, day)
@@ -308,7 +309,7 @@ func (c rejectedChanges) appendTo(log *txlog.Log) bool {
 	if err != nil || len(encoded) >= txlog.MaxRecordBytes {
 		return false
 	}
-	log.Append(append([]byte{byte(kindRejections)}, encoded...))
+	log.Append(append([]byte{byte(link.KindRejections)}, encoded...))
 	return true
 }
 

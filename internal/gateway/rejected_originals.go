@@ -15,7 +15,7 @@ func (e *engine) findRejectedOriginals() error {
 		if !entry.lacksOriginalDay() {
 			continue
 		}
-		original, err := e.findOriginal(entry.OriginalID)
+		original, err := e.links.FindOriginal(entry.OriginalID)
 		if err != nil {
 			return err
 		}

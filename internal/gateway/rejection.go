@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
@@ -113,7 +114,7 @@ func (e *engine) listRejectedDays() {
 func (e *engine) evictRejections(windowStart time.Time) {
 	window := cell.DayRange{First: e.getDay(windowStart.Unix()), Last: e.getDay(e.clock.now.Add(maxFutureTime).Unix())}
 	isExpired := func(entry *RejectedEntry) bool {
-		isAwaited := entry.isWaitingVoid() && !entry.Transaction.Time.Add(clockTolerance).Before(windowStart)
+		isAwaited := entry.isWaitingVoid() && !entry.Transaction.Time.Add(link.MaxVoidLead).Before(windowStart)
 		return entry.RejectedAt.Before(windowStart) && !window.Contains(entry.OtherDay) && !isAwaited
 	}
 	for index := range e.rejected.Entries {

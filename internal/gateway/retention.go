@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
@@ -22,10 +23,10 @@ func (e *engine) summarizeSegment(positions txlog.Range) (*segmentSummary, error
 	summary := &segmentSummary{positions: positions, totals: dailyTotals{}}
 	log, adoptedStart := e.log.CopyForScan(), e.state.Recovery.LogStart
 	return summary, e.runUnlocked(nil, func() error {
-		return scanLog(log, adoptedStart, positions, func(r *record) error {
+		return scanLog(log, adoptedStart, positions, func(r *link.Record) error {
 			e.addToTotals(summary.totals, r)
-			summary.lastDay, summary.latestTime = max(summary.lastDay, r.Day), max(summary.latestTime, r.time)
-			summary.latestActivity = max(summary.latestActivity, r.time, r.ReceivedAt.Unix())
+			summary.lastDay, summary.latestTime = max(summary.lastDay, r.Day), max(summary.latestTime, r.Time)
+			summary.latestActivity = max(summary.latestActivity, r.Time, r.ReceivedAt.Unix())
 			return nil
 		})
 	})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/vfs"
@@ -108,14 +109,14 @@ func (h *shopperHasher) selectCounted(shopper basket.Shopper, isAnonymousDistinc
 
 // hasSameContent reports whether transaction repeats existing. Their shoppers are compared unless one has a hash that
 // is not under the store's key.
-func (h *shopperHasher) hasSameContent(existing *record, transaction pos.Transaction) bool {
+func (h *shopperHasher) hasSameContent(existing *link.Record, transaction pos.Transaction) bool {
 	if transaction.Shopper != basket.Anonymous && existing.Shopper != basket.Anonymous &&
 		(!h.isCurrent(transaction.Shopper) || !h.isCurrent(existing.Shopper) ||
 			transaction.CasedShopper == existing.Shopper) &&
-		transaction.HashContent() != existing.contentHash {
+		transaction.HashContent() != existing.ContentHash {
 		transaction.Shopper = existing.Shopper
 	}
-	return transaction.HashContent() == existing.contentHash
+	return transaction.HashContent() == existing.ContentHash
 }
 
 // loadShopperKey sets up the hasher. The key is generated here and never leaves the data directory. It has one copy in
@@ -155,7 +156,7 @@ func (e *engine) generateShopperKey() ([]byte, error) {
 			usedTags[entry.Transaction.Shopper&keyTagMask] = true
 		}
 	}
-	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *record) error {
+	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *link.Record) error {
 		usedTags[r.Shopper&keyTagMask] = true
 		return nil
 	})

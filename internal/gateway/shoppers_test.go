@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
 )
 
@@ -24,7 +25,7 @@ func TestEmailAddressCountsOnceInAnyLetterCase(t *testing.T) {
 func TestStoredHashOfAnEmailAddressWithCapitals(t *testing.T) {
 	hasher, sent := newShopperHasher([]byte("key"), nil), pos.Transaction{ShopperID: "Ada@example.com"}
 	stored := pos.Transaction{Shopper: hasher.hashShopper(sent.ShopperID)}
-	existing := &record{contentHash: stored.HashContent(), Transaction: basket.Transaction{Shopper: stored.Shopper}}
+	existing := &link.Record{ContentHash: stored.HashContent(), Transaction: basket.Transaction{Shopper: stored.Shopper}}
 	if !hasher.hasSameContent(existing, hasher.hashTransaction(sent)) {
 		t.Error("a repeat of the stored transaction is a conflict")
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
 )
 
 const (
@@ -32,8 +33,8 @@ func (a activity) getCounts(day cell.Day) *hourlyCounts {
 	return counts
 }
 
-func (e *engine) countActivity(r *record) {
-	if !r.isDerived() {
+func (e *engine) countActivity(r *link.Record) {
+	if !r.IsDerived() {
 		if e.state.Activity[r.Day] == nil {
 			e.markFirstDay(r)
 		}

@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
@@ -30,7 +31,7 @@ type checkpointState struct {
 	DroppedGaps daySet `json:"dropped_gaps,omitempty"`
 
 	Recorded cell.Values `json:"recorded"`
-	// Magnitude is the sum of record.getMagnitude.
+	// Magnitude is the sum of Record.GetMagnitude.
 	Magnitude int64 `json:"magnitude"`
 	// LatestTime is the latest transaction time, in Unix seconds.
 	LatestTime int64 `json:"latest_time"`
@@ -90,7 +91,7 @@ func (e *engine) upgradeState() error {
 // upgradeTransactionCounts adds the counts that the daily totals before version 7 lack.
 func (e *engine) upgradeTransactionCounts() error {
 	retained := dailyTotals{}
-	err := e.scanRecords(e.state.Log, func(r *record) error {
+	err := e.scanRecords(e.state.Log, func(r *link.Record) error {
 		e.addToTotals(retained, r)
 		return nil
 	})
@@ -121,14 +122,14 @@ func (e *engine) upgradeToVersion4() error {
 
 // upgradeLaterVoids adds the sums that the daily totals of versions 2 and 3 lack.
 func (e *engine) upgradeLaterVoids() error {
-	return e.scanRecords(e.state.Log, func(r *record) error {
+	return e.scanRecords(e.state.Log, func(r *link.Record) error {
 		e.addLaterVoid(e.state.Received, r)
 		return nil
 	})
 }
 
 func (e *engine) upgradeVersion2() error {
-	err := e.scanRecords(e.state.Log, func(r *record) error {
+	err := e.scanRecords(e.state.Log, func(r *link.Record) error {
 		e.countActivity(r)
 		return nil
 	})
@@ -150,8 +151,8 @@ func (e *engine) upgradeVersion1() error {
 	}
 	e.flushRejections()
 	maps.Copy(e.state.Received, e.state.Deleted)
-	return e.scanRecords(e.state.Log, func(r *record) error {
-		e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.time)
+	return e.scanRecords(e.state.Log, func(r *link.Record) error {
+		e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.Time)
 		e.addToTotals(e.state.Received, r)
 		return nil
 	})

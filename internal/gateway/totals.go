@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/link"
 )
 
 // dayTotals sums transactions or cells for one business date.
@@ -18,7 +19,7 @@ type dayTotals struct {
 	FirstSale int64 `json:"first_sale,omitempty"`
 	// FirstRefund is the same for the refunds in Paid.
 	FirstRefund int64 `json:"first_refund,omitempty"`
-	// IDSum is the sum of hashID over the transactions, modulo 2^64.
+	// IDSum is the sum of link.HashID over the transactions, modulo 2^64.
 	IDSum uint64 `json:"id_sum,omitempty"`
 	// TransactionCount counts them, unless LacksCount is set because a checkpoint before version 7 had deleted some.
 	TransactionCount int64 `json:"transaction_count,omitempty"`
@@ -160,80 +161,80 @@ func (t dailyTotals) add(day cell.Day, added dayTotals) {
 }
 
 // addToTotals adds r to the day that it changes, and its id to the day of its own time.
-func (s *session) addToTotals(totals dailyTotals, r *record) {
+func (s *session) addToTotals(totals dailyTotals, r *link.Record) {
 	var added dayTotals
-	day, sum := r.Day, r.sumLines()
-	switch r.kind {
-	case kindSale:
-		added.Sales, added.FirstSale = r.getEffect(), r.time
-		if r.isUndo {
+	day, sum := r.Day, r.SumLines()
+	switch r.Kind {
+	case link.KindSale:
+		added.Sales, added.FirstSale = r.GetEffect(), r.Time
+		if r.IsUndo {
 			added.Cancellations = voidTotals{-sum.Cents, -1}
 		}
-		if r.isUndo && r.saleDay != 0 && r.saleDay != day {
+		if r.IsUndo && r.SaleDay != 0 && r.SaleDay != day {
 			added.LaterCancellations = added.Cancellations
-			totals.add(r.saleDay, dayTotals{CancelledEarlierCents: -sum.Cents})
+			totals.add(r.SaleDay, dayTotals{CancelledEarlierCents: -sum.Cents})
 		}
-	case kindCancellation:
-		day, added.Sales, added.Cancellations = r.saleDay, r.getEffect(), voidTotals{sum.Cents, 1}
-		if voidDay := s.getDay(r.time); voidDay != day {
+	case link.KindCancellation:
+		day, added.Sales, added.Cancellations = r.SaleDay, r.GetEffect(), voidTotals{sum.Cents, 1}
+		if voidDay := s.getDay(r.Time); voidDay != day {
 			added.LaterCancellations = added.Cancellations
 			totals.add(voidDay, dayTotals{CancelledEarlierCents: sum.Cents})
 		}
 	default:
 		added.Paid = sum
 		if len(r.Lines) > 0 {
-			added.FirstRefund = r.time
+			added.FirstRefund = r.Time
 		}
-		if r.kind == kindReturn && r.originalID != "" && r.saleSequence == 0 {
+		if r.Kind == link.KindReturn && r.OriginalID != "" && r.SaleSequence == 0 {
 			added.UnlinkedCount = 1
-		} else if r.isCopy && !r.replacesLost {
+		} else if r.IsCopy && !r.ReplacesLost {
 			added.UnlinkedCount = -1
 		}
-		if r.kind == kindVoid && r.saleSequence == 0 {
+		if r.Kind == link.KindVoid && r.SaleSequence == 0 {
 			added.UnlinkedVoids = sum
 		}
-		if r.kind == kindVoid && r.saleDay == r.Day {
+		if r.Kind == link.KindVoid && r.SaleDay == r.Day {
 			added.RefundedVoids = voidTotals{sum.Cents, 1}
-		} else if r.kind == kindVoid {
+		} else if r.Kind == link.KindVoid {
 			added.RefundedEarlierCents = sum.Cents
 		}
-		if r.isUndo {
+		if r.IsUndo {
 			added.RefundedVoids.Count *= -1
 		}
 	}
 	switch {
-	case r.isDerived() && !r.replacesLost:
-	case r.kind == kindCancellation || r.kind == kindReturnVoid:
-		totals.add(s.getDay(r.time), dayTotals{IDSum: hashID(r.id), TransactionCount: 1})
+	case r.IsDerived() && !r.ReplacesLost:
+	case r.Kind == link.KindCancellation || r.Kind == link.KindReturnVoid:
+		totals.add(s.getDay(r.Time), dayTotals{IDSum: link.HashID(r.ID), TransactionCount: 1})
 	default:
-		added.IDSum, added.TransactionCount = hashID(r.id), 1
+		added.IDSum, added.TransactionCount = link.HashID(r.ID), 1
 	}
 	totals.add(day, added)
 	s.addLaterVoid(totals, r)
 }
 
 // addLaterVoid notes r if it is the effect, or the undo, of a void of a transaction of another day.
-func (s *session) addLaterVoid(totals dailyTotals, r *record) {
-	day, voids := r.saleDay, laterVoids{Time: r.time}
+func (s *session) addLaterVoid(totals dailyTotals, r *link.Record) {
+	day, voids := r.SaleDay, laterVoids{Time: r.Time}
 	switch {
-	case r.kind == kindReturnVoid:
-		day, voids.RefundCents = r.Day, -r.sumLines().Cents
-	case r.kind == kindSale && r.saleDay != 0: // It undoes a cancellation, of which it has only the day.
-		voidDayStart, _ := s.store.Calendar.GetDayBounds(r.saleDay)
-		day, voids = r.Day, laterVoids{Time: voidDayStart.Unix(), Sales: voidTotals{-r.sumLines().Cents, -1}}
-	case r.kind == kindReturn || r.saleSequence == 0:
+	case r.Kind == link.KindReturnVoid:
+		day, voids.RefundCents = r.Day, -r.SumLines().Cents
+	case r.Kind == link.KindSale && r.SaleDay != 0: // It undoes a cancellation, of which it has only the day.
+		voidDayStart, _ := s.store.Calendar.GetDayBounds(r.SaleDay)
+		day, voids = r.Day, laterVoids{Time: voidDayStart.Unix(), Sales: voidTotals{-r.SumLines().Cents, -1}}
+	case r.Kind == link.KindReturn || r.SaleSequence == 0:
 		return
-	case r.isUndo:
-		voids.Sales = voidTotals{r.sumLines().Cents, -1}
+	case r.IsUndo:
+		voids.Sales = voidTotals{r.SumLines().Cents, -1}
 	default:
-		voids.Sales = voidTotals{r.sumLines().Cents, 1}
+		voids.Sales = voidTotals{r.SumLines().Cents, 1}
 	}
 	voidDay := s.getDay(voids.Time)
 	if voidDay == day {
 		return
 	}
 	totals.add(day, dayTotals{LaterVoids: []laterVoids{voids}})
-	if r.kind == kindReturnVoid {
+	if r.Kind == link.KindReturnVoid {
 		totals.add(voidDay, dayTotals{ReversedEarlierCents: voids.RefundCents})
 	}
 }

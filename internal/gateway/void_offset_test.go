@@ -90,7 +90,7 @@ func TestLostRefundOfADeletedSaleIsNotTakenForAGuessedCancellation(t *testing.T)
 	s.advanceTo(2*oneDay + 5*time.Hour)
 	s.send(newSale("late", 2*oneDay+time.Hour, 500), newVoid("cancellation", "late", 2*oneDay+time.Hour))
 	s.send(newVoid("refund", "d0-0", 2*oneDay+5*time.Hour))
-	effects, err := s.engine.findVoidRecords("d0-0")
+	effects, err := s.engine.links.FindVoidRecords("d0-0")
 	s.requireNoError(err)
 	for _, offset := range []int{3, 32} {
 		s.tradeOnDay(offset)

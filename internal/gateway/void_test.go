@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/tools/oracle"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
@@ -143,12 +144,12 @@ func TestRetryCompletesAnInterruptedVoid(t *testing.T) {
 
 func TestReturnsWithOneConstantOriginalIDAreIndexedUpToALimit(t *testing.T) {
 	s := newTestStore(t)
-	returns := newSales("r", 2*maxIndexedReturnCount, 0)
+	returns := newSales("r", 2*link.MaxIndexedCount, 0)
 	for index := range returns {
 		returns[index].Type, returns[index].OriginalID = client.TypeReturn, "none"
 	}
 	s.send(returns...)
-	if positions, _ := s.engine.ids.Find(getReturnKey(hashID("none"))); len(positions) != maxIndexedReturnCount {
+	if positions, _ := s.engine.ids.Find(link.GetReturnKey(link.HashID("none"))); len(positions) != link.MaxIndexedCount {
 		t.Errorf("%d returns are indexed", len(positions))
 	}
 }

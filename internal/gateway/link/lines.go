@@ -1,4 +1,4 @@
-package gateway
+package link
 
 import (
 	"maps"
@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
-func haveEqualSums(a, b []basket.Line) bool { return maps.Equal(sumByCategory(a), sumByCategory(b)) }
+func haveEqualSums(a, b []basket.Line) bool { return maps.Equal(SumByCategory(a), SumByCategory(b)) }
 
 func negateLines(lines []basket.Line) (negated []basket.Line) {
 	for _, line := range lines {
@@ -17,7 +17,7 @@ func negateLines(lines []basket.Line) (negated []basket.Line) {
 	return negated
 }
 
-func sumByCategory(lines []basket.Line) map[cell.Product]basket.Amount {
+func SumByCategory(lines []basket.Line) map[cell.Product]basket.Amount {
 	sums := map[cell.Product]basket.Amount{}
 	for _, line := range lines {
 		sums[line.Category] = sums[line.Category].Add(basket.Amount{Cents: line.AmountCents, Units: line.Units})

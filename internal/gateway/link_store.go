@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/gateway/link"
+	"github.com/storesum/storesum/internal/gateway/txlog"
+)
+
+// linkStore adapts the engine to link.Store.
+type linkStore struct{ *engine }
+
+func (s linkStore) ReadRecord(position txlog.Position) (*link.Record, error) {
+	return s.readRecord(position)
+}
+
+func (s linkStore) IsOrphaned(r *link.Record) bool {
+	return r.IsOrphaned(s.log, s.state.Recovery.LogStart)
+}
+
+func (s linkStore) AppendRecord(r *link.Record) error { return s.appendRecord(r) }
+func (s linkStore) IsSaleDeleted(r *link.Record) bool { return s.isSaleDeleted(r) }
+func (s linkStore) MayBeAdopted(r *link.Record) bool  { return s.state.Recovery.mayHold(r) }
+func (s linkStore) IsExpired(day cell.Day) bool       { return s.cells.IsExpired(day) }
+func (s linkStore) GetCalendar() chain.Calendar       { return s.store.Calendar }
+func (s linkStore) GetWindow() time.Duration          { return s.getWindow() }
