@@ -25,7 +25,8 @@ func (e *engine) archiveDeletedDays(deleted dailyTotals) {
 	}
 	for day, totals := range deleted {
 		known := totals.toAmounts().Add(e.state.Received[day].toAmounts())
-		known.Paid = known.Paid.Subtract(totals.UnlinkedVoids) // Their originals may have been cancelled.
+		known.Paid = known.Paid.Subtract(totals.UnlinkedVoids)                  // Their originals may have been cancelled.
+		known.Paid = known.Paid.Subtract(e.state.Received[day].ReplacedReturns) // Both sums have them.
 		if known.Footfall > current.Archived[day].Footfall {
 			current.Archived[day] = archivedDay{known, totals.FirstSale}
 		}

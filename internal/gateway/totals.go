@@ -39,6 +39,8 @@ type dayTotals struct {
 	ReversedEarlierCents int64 `json:"reversed_earlier_cents,omitempty"`
 	// EvictedVoidCount counts the voids of this day that have left the rejected list without their originals.
 	EvictedVoidCount int64 `json:"evicted_void_count,omitempty"`
+	// ReplacedReturns is the part of Paid from copies whose returns are lost, or were deleted before an adoption.
+	ReplacedReturns basket.Amount `json:"-"`
 	// UnlinkedCount counts the returns of this day that name a sale and are not linked to one.
 	UnlinkedCount int64 `json:"unlinked_count,omitempty"`
 	// UnlinkedVoids is the part of Paid from voids that are linked to no sale.
@@ -155,6 +157,7 @@ func (t dailyTotals) add(day cell.Day, added dayTotals) {
 	totals.RefundedEarlierCents += added.RefundedEarlierCents
 	totals.ReversedEarlierCents += added.ReversedEarlierCents
 	totals.EvictedVoidCount += added.EvictedVoidCount
+	totals.ReplacedReturns = totals.ReplacedReturns.Add(added.ReplacedReturns)
 	totals.UnlinkedCount += added.UnlinkedCount
 	totals.UnlinkedVoids = totals.UnlinkedVoids.Add(added.UnlinkedVoids)
 	t[day] = totals
@@ -182,6 +185,9 @@ func (s *session) addToTotals(totals dailyTotals, r *link.Record) {
 		}
 	default:
 		added.Paid = sum
+		if r.ReplacesLost {
+			added.ReplacedReturns = sum
+		}
 		if len(r.Lines) > 0 {
 			added.FirstRefund = r.Time
 		}

@@ -46,6 +46,10 @@ func (r *runner) sendBatch(transactions []*transaction, options batchOptions) {
 		}
 	}
 	report := requireValue(r.gateway.Ingest(lines, options.isHistory))
+	if r.counters["accepted"] == 0 { // Nothing shows that the days up to the first transaction are whole.
+		r.requireTotals(newDaySet(0, getDay(max(r.now, transactions[0].Time))))
+	}
+	r.counters["accepted"] += report.Accepted
 	if report.Accepted > 0 && options.isFirstUpload {
 		r.lastAcceptTime = r.now
 	}

@@ -179,9 +179,6 @@ func (r *runner) advanceClock(end time.Duration) {
 }
 
 func (r *runner) uploadTransactions(transactions []*transaction) {
-	if len(r.journal) == 0 { // Nothing shows that the first day is whole.
-		r.requireTotals(newDaySet(0, getDay(r.now)))
-	}
 	r.journal = append(r.journal, transactions...)
 	r.journalLengths = append(r.journalLengths, len(r.journal))
 	r.affectedDays |= r.listOutdatedTotals()
