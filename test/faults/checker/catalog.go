@@ -47,6 +47,7 @@ type catalogStore struct {
 	Closures       []struct{ From, To date }
 	WeeklyClosures []struct{ Weekday time.Weekday } `json:"weekly_closures"` // chain.yaml gives them no dates.
 	Attributes     map[string]string
+	TillsRetry     bool `json:"tills_retry"`
 	location       *time.Location
 }
 

@@ -22,7 +22,11 @@ func (m *storeModel) checkCaveats() {
 func (m *storeModel) hasCaveatCause(state *storeState, caveat *wire.Caveat) bool {
 	switch caveat.GetKind() {
 	case wire.Caveat_UNLINKED_RETURNS, wire.Caveat_LOST_RETURNS:
-		return m.store.isUnreliable()
+		return false // Only earlier releases write these.
+	case wire.Caveat_UNVERIFIED:
+		return m.hasCauses(state, caveat, causeFirstDay, causeDowntime, causeLoss, causeReplay)
+	case wire.Caveat_UNALLOCATED_REPLAY:
+		return m.hasCauses(state, caveat, causeLoss)
 	case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:
 		return true // A void or return that precedes its sale gets one, at any store.
 	case wire.Caveat_OUTDATED_CATALOG:

@@ -2,11 +2,11 @@
 regions: [{id: north}, {id: south}]
 stores:
   - {id: S1, region: north, time_zone: UTC}
-  - {id: S2, region: north, time_zone: America/Denver} # It skips an hour on 2027-03-14.
+  - {id: S2, region: north, time_zone: America/Denver, tills_retry: true} # It skips an hour on 2027-03-14.
   - {id: S3, region: south, time_zone: Asia/Kolkata}
-  - {id: S4, region: south, time_zone: Australia/Adelaide} # It repeats an hour on 2027-04-04.
+  - {id: S4, region: south, time_zone: Australia/Adelaide, tills_retry: true} # It repeats an hour on 2027-04-04.
   # These stores lose disks, run twice and have wrong clocks. S5 ends its gaps with control totals; S6 clears them.
-  - {id: S5, region: north, time_zone: UTC, attributes: {gateway: unreliable}}
+  - {id: S5, region: north, time_zone: UTC, tills_retry: true, attributes: {gateway: unreliable}}
   - {id: S6, region: south, time_zone: Asia/Kolkata, attributes: {gateway: unreliable, recovery: clear}}
 closures:
   - {weekdays: [wednesday], stores: [S3]}

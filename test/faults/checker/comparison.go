@@ -47,9 +47,8 @@ func classifyDay(source *answer, store *catalogStore, state *storeState, day int
 	start, since := store.getTime(day, 0, 0), state.summary.GetRecordingSince()
 	// checkGapListing has compared these with state. Only the answer has a conflict that no version has adopted.
 	reasons := source.listReasons(store.ID, day)
-	hasLoss := slices.ContainsFunc(reasons, func(reason string) bool {
-		return reason != reasonSilence && reason != reasonClearedSilence
-	})
+	isLoss := func(reason string) bool { return reason != reasonSilence && reason != reasonClearedSilence }
+	hasLoss := state.hasCaveat(wire.Caveat_UNALLOCATED_REPLAY, day) || slices.ContainsFunc(reasons, isLoss)
 	isMinor := hasPostedLateBit(state.summary, (*wire.PostedLate).GetMinorDays, day)
 	if since == 0 || since > start.Unix() && day != int(store.Opened) || hasLoss || state.isPostedLate(day) && !isMinor {
 		return comparedDay{}

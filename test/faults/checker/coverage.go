@@ -22,15 +22,18 @@ func findUnallocated(chain *catalog, source *answer, states map[*catalogStore]*s
 	return unallocated
 }
 
-// readsCaveat reports whether q reads a day with a caveat that can make its total inexact: one of unlinked returns by
-// sale date, or one of negative amounts under a filter of products or hours.
+// isFinerThanDays reports whether q filters or groups by product or hour.
+func (q *query) isFinerThanDays() bool {
+	return q.Filter.hasProducts() || q.Filter.HourOfDay != nil ||
+		slices.ContainsFunc([]string{"department", "category", "hour", "hour_of_day", "utc_hour"}, q.hasDimension)
+}
+
+// readsCaveat reports whether q reads a day with a caveat that can make its total inexact.
 func readsCaveat(q *query, states map[*catalogStore]*storeState) bool {
 	isSplit, isByReturnDate := q.Filter.hasProducts() || q.Filter.HourOfDay != nil, q.RefundBasis == "return_date"
-	isFinerThanDay := func(dimension string) bool {
-		return slices.Contains([]string{"department", "category", "hour", "hour_of_day", "utc_hour"}, dimension)
-	}
 	isRelevant := map[wire.Caveat_Kind]bool{
-		wire.Caveat_UNALLOCATED_REPLAY:       isSplit || slices.ContainsFunc(q.GroupBy, isFinerThanDay),
+		wire.Caveat_UNALLOCATED_REPLAY:       q.isFinerThanDays(),
+		wire.Caveat_UNVERIFIED:               true,
 		wire.Caveat_NEGATIVE_REFUND:          isSplit && !isByReturnDate,
 		wire.Caveat_NEGATIVE_REFUND_PAID:     isSplit && isByReturnDate,
 		wire.Caveat_NEGATIVE_HOURLY_CATEGORY: isSplit,
@@ -40,7 +43,7 @@ func readsCaveat(q *query, states map[*catalogStore]*storeState) bool {
 	for _, state := range states {
 		for _, caveat := range state.summary.GetCaveats() {
 			for _, offset := range append(q.listOffsets(), 0) {
-				if (caveat.Kind.IsUnverified() || isRelevant[caveat.Kind]) &&
+				if isRelevant[caveat.Kind] &&
 					int(caveat.First) <= int(q.To)-offset && int(q.From)-offset <= int(caveat.Last) {
 					return true
 				}
@@ -73,7 +76,7 @@ func checkStatus(source *answer, unallocated measures, hasCaveat bool) error {
 // listReasons returns the reasons of the gaps that the answer lists for a store-day.
 func (a *answer) listReasons(storeID string, day int) (reasons []string) {
 	for _, listed := range a.Coverage.Gaps {
-		if listed.Store == storeID && int(listed.From) <= day && day <= int(listed.To) {
+		if listed.Store == storeID && listed.containsDay(day) {
 			reasons = append(reasons, listed.Reason)
 		}
 	}
@@ -116,7 +119,7 @@ func (m *storeModel) checkListing(source *answer, state *storeState) error {
 	case !source.IsBatched && !isWithholding && hasEnded && slices.Contains(listed.Withholding, id):
 		return errors.New("is wrongly in withholding")
 	}
-	return m.checkBehind(source, state.getReleasedThrough(), hasEnded)
+	return cmp.Or(m.checkUnverifiedListing(source, state), m.checkBehind(source, state.getReleasedThrough(), hasEnded))
 }
 
 // checkGapListing requires that the answer lists exactly the gaps of state on day, and has their status.

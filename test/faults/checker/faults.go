@@ -202,9 +202,9 @@ func (r *localRun) pickStoreFault(ctx context.Context) fault {
 	}
 	switch r.roundCount % 7 {
 	case 0:
-		return buildKillFault("gateway_kill", gateway)
+		return buildDowntimeFault("gateway_kill", source, gateway)
 	case 4:
-		kill, delay := buildKillFault("gateway_kill_in_batch", gateway), r.pickDuration(maxBatchDuration)
+		kill, delay := buildDowntimeFault("gateway_kill_in_batch", source, gateway), r.pickDuration(maxBatchDuration)
 		return fault{kill.kind, kill.target, func(wait func()) error {
 			select {
 			case <-source.batchStarted:

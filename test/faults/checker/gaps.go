@@ -49,6 +49,7 @@ func (m *storeModel) checkGapTransitions(observations []observation) {
 	previous := m.states[0]
 	for _, version := range slices.Sorted(maps.Keys(reported)) {
 		state := m.states[version]
+		m.checkRequiredDays(state)
 		for _, listed := range previous.summary.GetGaps() {
 			isLoss := listed.GetReason() == wire.Gap_GATEWAY_REPLACED || listed.GetReason() == wire.Gap_SECOND_GATEWAY
 			for day := int(listed.GetFirst()); day <= int(listed.GetLast()); day++ {
@@ -93,9 +94,6 @@ func (m *storeModel) checkSilence() {
 	counts, batches := hourlyCounts{}, m.Batches
 	for _, version := range slices.Sorted(maps.Keys(m.states)) {
 		state := m.states[version]
-		if len(m.Resolutions) > 0 && m.Resolutions[0].SentAt.Before(state.firstSeenAt) {
-			return // The final settle closes the silent days, and requires that no gap remains.
-		}
 		for ; len(batches) > 0 && batches[0].LateRequiredVersion <= version; batches = batches[1:] {
 			counts.addBatch(m.store, batches[0])
 		}
@@ -110,6 +108,10 @@ func (m *storeModel) checkSilence() {
 		}
 		slices.Sort(actual)
 		expected := m.listSilentDays(counts, state)
+		isClosed := func(day date) bool { return m.hasResolution(state, int(day), false) }
+		if version > m.LastUnforcedVersion && slices.ContainsFunc(expected, isClosed) {
+			return // The final settle closes the silent days, and requires that no gap remains.
+		}
 		// The reply to the release that follows a batch can be lost, and its retry can report a later version.
 		if !slices.Equal(actual, expected) && len(batches) > 0 && batches[0].SentAt.Before(state.firstSeenAt) {
 			laterCounts := maps.Clone(counts)

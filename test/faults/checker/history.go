@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	historyFormat   = 3
+	historyFormat   = 4
 	historyFileName = "history.json.gz"
 	reportFileName  = "report.txt"
 )
@@ -38,6 +38,7 @@ type storeRecord struct {
 	Pushes              []push
 	Acks                []observation
 	Resolutions         []resolution
+	Causes              []cause
 	// ShutDays are the closure days on which the store did not trade.
 	ShutDays []int
 }

@@ -29,6 +29,9 @@ type batchReply struct {
 		Behind, Withholding, Unavailable storeRanges
 		BehindSince                      []*time.Time `json:"behind_since"`
 		PostedLate                       storeRanges  `json:"posted_late"`
+		Unverified                       storeRanges
+		UnverifiedDays                   []storeDays `json:"unverified_days"`
+		UnallocatedReplay                storeRanges `json:"unallocated_replay"`
 		Gaps                             []struct {
 			gap
 			Stores storeRanges
@@ -142,13 +145,15 @@ func (r *batchReply) buildCoverage(result batchResult) coverage {
 		Through: result.Through, HasEnded: result.HasEnded, BehindSince: map[string]*time.Time{},
 		Behind: r.listIDs(r.Coverage.Behind), Withholding: r.listIDs(r.Coverage.Withholding),
 		Unavailable: r.listIDs(r.Coverage.Unavailable), PostedLate: r.listIDs(r.Coverage.PostedLate),
+		Unverified: r.listIDs(r.Coverage.Unverified), UnverifiedDays: r.Coverage.UnverifiedDays,
+		UnallocatedReplay: r.listIDs(r.Coverage.UnallocatedReplay),
 	}
 	for index, id := range built.Behind {
 		built.BehindSince[id] = r.Coverage.BehindSince[index]
 	}
 	for _, shared := range r.Coverage.Gaps {
 		for _, id := range r.listIDs(shared.Stores) {
-			built.Gaps = append(built.Gaps, gap{id, shared.Reason, shared.From, shared.To})
+			built.Gaps = append(built.Gaps, gap{storeDays{id, shared.daySpan}, shared.Reason})
 		}
 	}
 	return built

@@ -52,11 +52,19 @@ type coverage struct {
 	BehindSince                      map[string]*time.Time `json:"behind_since"`
 	PostedLate                       []string              `json:"posted_late"`
 	Gaps                             []gap
+	Unverified                       []string
+	UnverifiedDays                   []storeDays `json:"unverified_days"`
+	UnallocatedReplay                []string    `json:"unallocated_replay"`
+}
+
+type storeDays struct {
+	Store string
+	daySpan
 }
 
 type gap struct {
-	Store, Reason string
-	From, To      date
+	storeDays
+	Reason string
 }
 
 func (a *answer) isComplete() bool { return a.Status == "complete" }

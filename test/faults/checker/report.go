@@ -31,6 +31,7 @@ const (
 	checkComparison   = "comparison"
 	checkBounds       = "bounds"
 	checkGaps         = "gaps"
+	checkUnverified   = "unverified"
 	checkCrash        = "crash"
 )
 

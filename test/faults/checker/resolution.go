@@ -2,24 +2,26 @@ package checker
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
 )
 
-// resolveGaps ends the gaps through lastDay as "Restore" in docs/gateway.md says, and requires that none remains.
-func (t *till) resolveGaps(ctx context.Context, lastDay int) error {
-	resolve := t.sendControlTotals
+// resolveDays ends the gaps and the unverified days through lastDay as "Restore" in docs/gateway.md says, and requires
+// that none remains.
+func (t *till) resolveDays(ctx context.Context, lastDay int) error {
+	resolve := t.verifyListedDays
 	if t.store.clearsGaps() {
 		resolve = t.clearGaps
 	}
 	if err := resolve(ctx, lastDay); err != nil {
 		return err
 	}
-	firstGapDay, gaps, err := t.findFirstGapDay(ctx, lastDay)
-	if err == nil && firstGapDay <= lastDay {
-		t.addViolation(checkGaps, "has the gaps %+v at version %d, after a replay and their resolution through %s",
-			gaps, t.gateway.version, date(lastDay))
+	status, err := t.gateway.fetchStatus(ctx)
+	if err == nil && status.findFirstListedDay(lastDay) <= lastDay {
+		t.addViolation(checkGaps, "has the status %+v after a replay and the resolution of the days through %s",
+			status, date(lastDay))
 	}
 	return err
 }
@@ -31,20 +33,26 @@ func (t *till) resolveOldGaps(ctx context.Context) error {
 		return nil
 	}
 	day, _ := getStepHour(t.getStep())
-	return t.sendControlTotals(ctx, day-verifiedReplayDayCount/2)
+	return t.verifyListedDays(ctx, day-finalDayAge)
 }
 
-// findFirstGapDay returns lastDay+1 unless the gateway lists an earlier gap that is not cleared.
-func (t *till) findFirstGapDay(ctx context.Context, lastDay int) (day int, gaps []gap, err error) {
-	var status gatewayStatus
-	_, err = t.gateway.retryRequest(ctx, http.MethodGet, "/v1/status", nil, &status)
-	day = lastDay + 1
-	for _, listed := range status.Gaps {
+// findFirstListedDay returns lastDay+1 unless an earlier day is unverified, or has a gap that is not cleared.
+func (s *gatewayStatus) findFirstListedDay(lastDay int) int {
+	day := lastDay + 1
+	for _, listed := range s.Gaps {
 		if !isCleared(listed.Reason) {
-			day, gaps = min(day, int(listed.From)), append(gaps, listed)
+			day = min(day, int(listed.From))
 		}
 	}
-	return day, gaps, err
+	for _, listed := range s.Unverified {
+		day = min(day, int(listed.From))
+	}
+	return day
+}
+
+func (g *gatewayClient) fetchStatus(ctx context.Context) (status gatewayStatus, err error) {
+	_, err = g.retryRequest(ctx, http.MethodGet, "/v1/status", nil, &status)
+	return status, err
 }
 
 // clearGaps includes the day after lastDay, on which the replay arrived.
@@ -54,14 +62,21 @@ func (t *till) clearGaps(ctx context.Context, lastDay int) error {
 	return t.requestVersion(ctx, t.gateway, http.MethodDelete, path, nil)
 }
 
-// sendControlTotals closes the days from the first gap through lastDay with the totals of the tills' record.
-func (t *till) sendControlTotals(ctx context.Context, lastDay int) error {
-	firstGapDay, gaps, err := t.findFirstGapDay(ctx, lastDay)
-	if err != nil || firstGapDay > lastDay {
+// verifyListedDays sends control totals from the first gap or unverified day through lastDay.
+func (t *till) verifyListedDays(ctx context.Context, lastDay int) error {
+	status, err := t.gateway.fetchStatus(ctx)
+	startDay := status.findFirstListedDay(lastDay)
+	if err != nil || startDay > lastDay {
 		return err
 	}
-	startDay, totals := t.findFirstLinkedDay(firstGapDay), map[int]measures{}
-	t.session.faultLog.Println("control totals", t.store.ID, date(startDay), "to", date(lastDay), "for", gaps)
+	t.session.faultLog.Println(t.store.ID, "has the gaps", status.Gaps, "and the unverified days", status.Unverified)
+	return t.sendControlTotals(ctx, t.findFirstLinkedDay(startDay), lastDay)
+}
+
+// sendControlTotals closes the days from startDay through lastDay with the totals of the tills' record.
+func (t *till) sendControlTotals(ctx context.Context, startDay, lastDay int) error {
+	t.session.faultLog.Println("control totals", t.store.ID, date(startDay), "to", date(lastDay))
+	totals := map[int]measures{}
 	for _, entry := range t.effects {
 		day, _ := t.store.getDayHour(entry.Time)
 		sum := totals[day]
@@ -69,9 +84,10 @@ func (t *till) sendControlTotals(ctx context.Context, lastDay int) error {
 		totals[day] = sum
 	}
 	for day := startDay; day <= lastDay; day++ {
-		body := fmt.Appendf(nil, `{"sales_cents":%d,"refund_cents":%d,"footfall":%d}`,
-			totals[day].SalesCents, totals[day].RefundCents, totals[day].Footfall)
-		if err := t.closeDay(ctx, day, body); err != nil {
+		fields := map[string]int64{
+			"sales_cents": totals[day].SalesCents, "refund_cents": totals[day].RefundCents, "footfall": totals[day].Footfall,
+		}
+		if err := t.closeDay(ctx, day, fields); err != nil {
 			return err
 		}
 		t.session.report.addEvents("control_totals", 1)
@@ -79,14 +95,15 @@ func (t *till) sendControlTotals(ctx context.Context, lastDay int) error {
 	return nil
 }
 
-func (t *till) closeDay(ctx context.Context, day int, controlTotals []byte) error {
+func (t *till) closeDay(ctx context.Context, day int, controlTotals map[string]int64) error {
 	t.Resolutions = append(t.Resolutions, resolution{day, day, false, time.Now()})
 	var reply struct {
 		Version     uint64
 		Differences map[string]int64
 	}
 	path := "/v1/days/" + formatDay(day) + "/close"
-	if _, err := t.gateway.retryRequest(ctx, http.MethodPost, path, controlTotals, &reply); err != nil {
+	body, _ := json.Marshal(controlTotals) // The type always encodes.
+	if _, err := t.gateway.retryRequest(ctx, http.MethodPost, path, body, &reply); err != nil {
 		return err
 	}
 	if len(reply.Differences) > 0 {
@@ -96,11 +113,6 @@ func (t *till) closeDay(ctx context.Context, day int, controlTotals []byte) erro
 	return nil
 }
 
-// findFirstLinkedDay returns the first of the days that late postings link to day. They are verified only together.
 func (t *till) findFirstLinkedDay(day int) int {
-	summary := t.session.network.capture.getLatestSummary(t.store.ID)
-	for isCrossed(summary, day-1) {
-		day--
-	}
-	return max(day, firstDay)
+	return max(int(findLinkedDays(t.session.network.capture.getLatestSummary(t.store.ID), day).From), firstDay)
 }

@@ -96,7 +96,7 @@ func (t *till) recoverByReplay(ctx context.Context) error {
 	if !t.store.clearsGaps() {
 		startDay = t.findFirstLinkedDay(lastDay - verifiedReplayDayCount)
 		if t.random.IntN(2) == 0 { // The days that lack sales must stay gaps.
-			if err := t.sendControlTotals(ctx, lastDay-1); err != nil {
+			if err := t.verifyListedDays(ctx, lastDay-1); err != nil {
 				return err
 			}
 		}
@@ -127,6 +127,7 @@ type gatewayStatus struct {
 	Connected, Fenced bool
 	SyncError         string `json:"sync_error"`
 	Gaps              []gap
+	Unverified        []daySpan
 }
 
 // waitUntilAckedOrFenced waits until the gateway is fenced, or its current version is acked and at least minVersion.

@@ -21,13 +21,21 @@ type storeModel struct {
 	store       *catalogStore
 	groupsByDay map[int]lineSet
 	states      map[uint64]*storeState // By version, with the empty version 0.
+	// evidenceTimes has, by day, the times at which its control totals were sent.
+	evidenceTimes map[int][]time.Time
 }
 
 func newStoreModel(report *Report, chain *catalog, store *catalogStore, record storeRecord) *storeModel {
 	model := &storeModel{
 		storeRecord: record, report: report, catalog: chain, store: store,
-		groupsByDay: groupLines(chain, store, record.Batches),
-		states:      map[uint64]*storeState{0: {days: map[int]dayCells{}}},
+		groupsByDay:   groupLines(chain, store, record.Batches),
+		states:        map[uint64]*storeState{0: {days: map[int]dayCells{}}},
+		evidenceTimes: map[int][]time.Time{},
+	}
+	for _, sent := range record.Resolutions {
+		if !sent.IsClearing {
+			model.evidenceTimes[sent.From] = append(model.evidenceTimes[sent.From], sent.SentAt)
+		}
 	}
 	model.rebuildStates()
 	report.addEvents("wire_versions", len(model.states)-1)

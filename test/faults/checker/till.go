@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -31,6 +32,9 @@ type till struct {
 	// completedStepCount and lastVersion are read by other goroutines.
 	completedStepCount atomic.Int64
 	lastVersion        atomic.Uint64
+	// savedClock is the gateway's time, or nil while a request may be changing it.
+	savedClock atomic.Pointer[time.Time]
+	causeMutex sync.Mutex // It guards Causes.
 	// batchStarted wakes a waiting receiver just before a new batch is sent.
 	batchStarted chan struct{}
 
@@ -90,8 +94,11 @@ func (t *till) recordHour(ctx context.Context, gateway *gatewayClient, step int)
 	if err := t.advanceClock(ctx, gateway, step); err != nil {
 		return err
 	}
-	if t.staysShut(step) {
-		return nil
+	if err := t.verifyFinalDay(ctx, step); err != nil || t.staysShut(step) {
+		return err
+	}
+	if day, _ := getStepHour(step); len(t.Batches) == 0 {
+		t.addCause(cause{causeFirstDay, time.Now(), newDaySpan(day, day), newDaySpan(day, day), noVersion})
 	}
 	t.catalog = t.session.newestCatalog.Load()
 	t.corrector.catalog = t.catalog
@@ -153,9 +160,13 @@ func (t *till) advanceClock(ctx context.Context, gateway *gatewayClient, step in
 }
 
 func (t *till) setClock(ctx context.Context, gateway *gatewayClient, instant time.Time) error {
+	t.savedClock.Store(nil)
+	sentAt := time.Now()
 	if err := t.requestVersion(ctx, gateway, http.MethodPost, "/v1/clock", encodeClock(instant)); err != nil {
 		return err
 	}
+	t.savedClock.Store(&instant)
+	t.requirePendingCauses(sentAt, gateway.version)
 	for _, released := range gateway.unreleasedBatches {
 		released.LateRequiredVersion = gateway.version
 	}
@@ -293,7 +304,7 @@ func (t *till) settleStore(ctx context.Context, lastDay int) error {
 	for _, settled := range t.Batches {
 		settled.LateRequiredVersion = min(settled.LateRequiredVersion, t.gateway.version)
 	}
-	if err := t.resolveGaps(ctx, lastDay); err != nil {
+	if err := t.resolveDays(ctx, lastDay); err != nil {
 		return err
 	}
 	return t.readTotals(ctx)

@@ -1,0 +1,135 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// daySpan is an inclusive range of days.
+type daySpan struct{ From, To date }
+
+func newDaySpan(first, last int) daySpan { return daySpan{date(first), date(last)} }
+
+func (s daySpan) containsDay(day int) bool { return int(s.From) <= day && day <= int(s.To) }
+
+// The kinds of cause, from "Unverified days" in docs/coverage.md.
+const causeFirstDay, causeDowntime, causeLoss, causeReplay = "first day", "downtime", "loss", "replay"
+
+// cause is an event after which a gateway cannot know that it has each transaction of some days exactly once.
+type cause struct {
+	Kind      string
+	StartedAt time.Time
+	// AllowedDays may be unverified, with the days that late postings link to them.
+	AllowedDays daySpan
+	// RequiredDays must be unverified from RequiredVersion on, until control totals that were sent after StartedAt.
+	RequiredDays    daySpan
+	RequiredVersion uint64
+}
+
+// addCause may be called by any goroutine.
+func (t *till) addCause(next cause) {
+	t.causeMutex.Lock()
+	defer t.causeMutex.Unlock()
+	t.Causes = append(t.Causes, next)
+}
+
+func (s *storeState) hasCaveat(kind wire.Caveat_Kind, day int) bool {
+	return slices.ContainsFunc(s.summary.GetCaveats(), func(caveat *wire.Caveat) bool {
+		return caveat.Kind == kind && int(caveat.First) <= day && day <= int(caveat.Last)
+	})
+}
+
+func (s *storeState) isUnverified(day int) bool { return s.hasCaveat(wire.Caveat_UNVERIFIED, day) }
+
+// findLinkedDays returns the days that late postings link to day. They are verified only together.
+func findLinkedDays(summary *wire.Summary, day int) daySpan {
+	first, last := day, day
+	for isCrossed(summary, first-1) {
+		first--
+	}
+	for isCrossed(summary, last) {
+		last++
+	}
+	return newDaySpan(first, last)
+}
+
+// hasCauses reports whether each day of caveat is allowed by a cause of one of kinds that precedes state.
+func (m *storeModel) hasCauses(state *storeState, caveat *wire.Caveat, kinds ...string) bool {
+	for day := int(caveat.First); day <= int(caveat.Last); day++ {
+		linked := findLinkedDays(state.summary, day)
+		if !slices.ContainsFunc(m.Causes, func(next cause) bool {
+			return slices.Contains(kinds, next.Kind) && next.StartedAt.Before(state.firstSeenAt) &&
+				next.AllowedDays.From <= linked.To && linked.From <= next.AllowedDays.To
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasEvidence reports whether control totals of day were sent after start, and before state left the store.
+func (m *storeModel) hasEvidence(state *storeState, day int, start time.Time) bool {
+	return slices.ContainsFunc(m.evidenceTimes[day], func(sentAt time.Time) bool {
+		return sentAt.After(start) && sentAt.Before(state.firstSeenAt)
+	})
+}
+
+// findOpenCause returns a cause that requires day to be unverified in state, or nil.
+func (m *storeModel) findOpenCause(state *storeState, day int) *cause {
+	for index := range m.Causes {
+		next := &m.Causes[index]
+		if next.RequiredDays.containsDay(day) && state.getVersion() >= next.RequiredVersion &&
+			!m.hasEvidence(state, day, next.StartedAt) {
+			return next
+		}
+	}
+	return nil
+}
+
+// checkRequiredDays requires that each cause marks its days in state, and that only evidence ends the mark.
+func (m *storeModel) checkRequiredDays(state *storeState) {
+	for day := range m.groupsByDay {
+		open := m.findOpenCause(state, day)
+		if open == nil {
+			continue
+		}
+		m.report.addEvents("required_unverified_days", 1)
+		if !state.isUnverified(day) {
+			m.addViolation(checkUnverified, "version %d has %s verified, with no control totals since %+v",
+				state.getVersion(), date(day), *open)
+			return
+		}
+	}
+}
+
+// checkUnverifiedListing requires that the answer lists exactly the marks of state, and is not exact with an unverified
+// day. A run has too few ranges to reach the limit of unverified_days.
+func (m *storeModel) checkUnverifiedListing(source *answer, state *storeState) error {
+	id, listed := m.store.ID, source.Coverage
+	var isUnverified, isUnallocated bool
+	for _, offset := range append(source.Query.listOffsets(), 0) {
+		for day := int(source.Query.From) - offset; day <= int(source.Query.To)-offset; day++ {
+			isListed := slices.ContainsFunc(listed.UnverifiedDays, func(days storeDays) bool {
+				return days.Store == id && days.containsDay(day)
+			})
+			if isListed != state.isUnverified(day) {
+				return fmt.Errorf("has %s wrongly in or absent from unverified_days", date(day))
+			}
+			isUnverified = isUnverified || isListed
+			isUnallocated = isUnallocated || state.hasCaveat(wire.Caveat_UNALLOCATED_REPLAY, day)
+		}
+	}
+	isWrong := func(ids []string, isExpected bool) bool {
+		return slices.Contains(ids, id) != isExpected && (isExpected || !source.IsBatched)
+	}
+	switch {
+	case source.IsExact && (isUnverified || isUnallocated && source.Query.isFinerThanDays()):
+		return fmt.Errorf("is exact with the caveats %v", state.summary.GetCaveats())
+	case isWrong(listed.Unverified, isUnverified) || isWrong(listed.UnallocatedReplay, isUnallocated):
+		return fmt.Errorf("is expected in unverified: %t, and in unallocated_replay: %t", isUnverified, isUnallocated)
+	}
+	return nil
+}
