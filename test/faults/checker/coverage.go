@@ -25,7 +25,7 @@ func findUnallocated(chain *catalog, source *answer, states map[*catalogStore]*s
 // isFinerThanDays reports whether q filters or groups by product or hour.
 func (q *query) isFinerThanDays() bool {
 	return q.Filter.hasProducts() || q.Filter.HourOfDay != nil ||
-		slices.ContainsFunc([]string{"department", "category", "hour", "hour_of_day", "utc_hour"}, q.hasDimension)
+		q.hasDimension("department", "category", "hour", "hour_of_day", "utc_hour")
 }
 
 // readsCaveat reports whether q reads a day with a caveat that can make its total inexact.
@@ -164,9 +164,10 @@ func (m *storeModel) checkBehind(source *answer, releasedThrough time.Time, hasE
 
 // isRequired reports whether an answer with state must count the group or list its day.
 func (g *lineGroup) isRequired(source *answer, state *storeState) bool {
+	isLossKnown := g.batch.UnverifiedVersion != 0 && state.getVersion() >= g.batch.UnverifiedVersion
 	return !g.hourEnd.After(state.getReleasedThrough()) && source.Start.After(g.batch.RequiredAt) &&
 		state.getVersion() >= g.batch.RequiredVersion &&
-		(!g.isLate() || state.getVersion() >= g.batch.LateRequiredVersion)
+		(!g.isLate() || state.getVersion() >= g.batch.LateRequiredVersion || isLossKnown && !state.isUnverified(g.day))
 }
 
 // dayBounds compares released totals with the tills'. Refunds are by the day paid. Of the lines that were sent but are

@@ -3,22 +3,27 @@ package checker
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
 )
 
-// resolveDays ends the gaps and the unverified days through lastDay as "Restore" in docs/gateway.md says, and requires
-// that none remains.
-func (t *till) resolveDays(ctx context.Context, lastDay int) error {
-	resolve := t.verifyListedDays
+// resolveDays follows "Restore" in docs/gateway.md, and requires that no gap remains through lastDay. No unverified day
+// may remain either, except at the store that clears its gaps, whose replays are partial.
+func (t *till) resolveDays(ctx context.Context, firstReplayedDay, lastDay int) (err error) {
 	if t.store.clearsGaps() {
-		resolve = t.clearGaps
+		err = errors.Join(t.clearGaps(ctx, lastDay), t.sendControlTotals(ctx, firstReplayedDay, lastDay))
+	} else {
+		err = errors.Join(t.sendControlTotals(ctx, firstReplayedDay, lastDay), t.verifyListedDays(ctx, lastDay))
 	}
-	if err := resolve(ctx, lastDay); err != nil {
+	if err != nil {
 		return err
 	}
 	status, err := t.gateway.fetchStatus(ctx)
+	if t.store.clearsGaps() {
+		status.Unverified = nil
+	}
 	if err == nil && status.findFirstListedDay(lastDay) <= lastDay {
 		t.addViolation(checkGaps, "has the status %+v after a replay and the resolution of the days through %s",
 			status, date(lastDay))
@@ -73,7 +78,8 @@ func (t *till) verifyListedDays(ctx context.Context, lastDay int) error {
 	return t.sendControlTotals(ctx, t.findFirstLinkedDay(startDay), lastDay)
 }
 
-// sendControlTotals closes the days from startDay through lastDay with the totals of the tills' record.
+// sendControlTotals closes the days from startDay through lastDay with the totals of the tills' record. An
+// unreliable store sends their amounts, their transaction counts, or both.
 func (t *till) sendControlTotals(ctx context.Context, startDay, lastDay int) error {
 	t.session.faultLog.Println("control totals", t.store.ID, date(startDay), "to", date(lastDay))
 	totals := map[int]measures{}
@@ -83,9 +89,20 @@ func (t *till) sendControlTotals(ctx context.Context, startDay, lastDay int) err
 		sum.add(entry.sumTotals())
 		totals[day] = sum
 	}
+	counts := map[int]int64{}
+	for _, entry := range t.listTransactionsFrom(startDay) {
+		day, _ := t.store.getDayHour(entry.Time)
+		counts[day]++
+	}
 	for day := startDay; day <= lastDay; day++ {
 		fields := map[string]int64{
 			"sales_cents": totals[day].SalesCents, "refund_cents": totals[day].RefundCents, "footfall": totals[day].Footfall,
+		}
+		if form := t.corrector.random.IntN(3); t.store.isUnreliable() && form > 0 {
+			if form == 1 {
+				clear(fields)
+			}
+			fields["transaction_count"] = counts[day]
 		}
 		if err := t.closeDay(ctx, day, fields); err != nil {
 			return err

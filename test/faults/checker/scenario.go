@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -9,10 +10,10 @@ import (
 )
 
 const (
-	// replayDayCount covers the days that one scenario can affect, and is inside the correction window.
-	replayDayCount = 22
-	// verifiedReplayDayCount covers them too, and leaves room for the earlier days that late postings link to them.
-	verifiedReplayDayCount = 14
+	// partialReplayDayCount covers the transactions that one scenario can lose, but not all of its unverified days.
+	partialReplayDayCount = 22
+	// recoveryDayCount bounds the days from a loss to its replay.
+	recoveryDayCount = 2
 	// maxOutageStepCount keeps an outage over a night under the 24 hours that force a release.
 	maxOutageStepCount = 3
 )
@@ -80,6 +81,23 @@ func runStoppedClock(ctx context.Context, t *till) error {
 	return t.recoverByReplay(ctx)
 }
 
+// recoverFromLoss ends a scenario in which a disk was lost or fenced. requiredVersion is the first that knows of it.
+func (t *till) recoverFromLoss(ctx context.Context, requiredVersion uint64) error {
+	lastDay, _ := getStepHour(t.getStep() - 1)
+	firstLostDay := t.scenarioFirstDay - maxLateDayCount
+	t.addCause(cause{Kind: causeLostSales, StartedAt: t.scenarioStartedAt, AllowedDays: newDaySpan(firstLostDay, lastDay)})
+	// A lost refund can be of a sale of the window before it, and a later refund can be of a lost sale.
+	t.addCause(cause{
+		Kind: causeLostRefunds, StartedAt: t.scenarioStartedAt, RequiredVersion: requiredVersion,
+		AllowedDays:  newDaySpan(firstLostDay-correctionWindowDays, lastDay+recoveryDayCount),
+		RequiredDays: newDaySpan(lastDay-correctionWindowDays+1, lastDay-1),
+	})
+	for _, sent := range t.Batches {
+		sent.UnverifiedVersion = cmp.Or(sent.UnverifiedVersion, requiredVersion)
+	}
+	return t.recoverByReplay(ctx)
+}
+
 // recoverByReplay first trades until the affected days have closed centrally, so that queries can see what they lack.
 // It then follows "Restore" in docs/gateway.md.
 func (t *till) recoverByReplay(ctx context.Context) error {
@@ -92,9 +110,9 @@ func (t *till) recoverByReplay(ctx context.Context) error {
 		}
 	}
 	lastDay, _ := t.store.getDayHour(t.gateway.clock)
-	startDay := lastDay - replayDayCount
+	startDay := t.findFirstLinkedDay(lastDay - partialReplayDayCount)
 	if !t.store.clearsGaps() {
-		startDay = t.findFirstLinkedDay(lastDay - verifiedReplayDayCount)
+		startDay = t.findFirstLinkedDay(t.scenarioFirstDay - 2*correctionWindowDays)
 		if t.random.IntN(2) == 0 { // The days that lack sales must stay gaps.
 			if err := t.verifyListedDays(ctx, lastDay-1); err != nil {
 				return err
@@ -102,11 +120,12 @@ func (t *till) recoverByReplay(ctx context.Context) error {
 		}
 	}
 	t.session.faultLog.Println("replay", t.store.ID, "from", formatDay(startDay), "at version", t.gateway.version)
+	t.addCause(cause{Kind: causeReplay, StartedAt: time.Now(), AllowedDays: newDaySpan(startDay, lastDay)})
 	if err := t.postTransactions(ctx, t.gateway, t.listTransactionsFrom(startDay), true); err != nil {
 		return err
 	}
 	t.needsReplay, t.replayedAt = false, t.gateway.clock
-	return t.settleStore(ctx, lastDay-1)
+	return t.settleStore(ctx, startDay, lastDay-1)
 }
 
 func (t *till) listTransactionsFrom(day int) (transactions []transaction) {

@@ -169,6 +169,8 @@ func (s *session) runTill(ctx context.Context, source *till, scenarios []scenari
 		next := scenarios[scenarioIndex%len(scenarios)]
 		s.recordFault(next.kind, fmt.Sprint(source.store.ID, " after ", source.gateway.clock))
 		err := source.resolveOldGaps(ctx)
+		source.scenarioFirstDay, _ = source.store.getDayHour(source.gateway.clock)
+		source.scenarioStartedAt = time.Now()
 		if err == nil {
 			err = next.run(ctx, source)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,10 +46,12 @@ type till struct {
 	// backlog holds the transactions of an outage, which the next batch sends.
 	backlog []transaction
 	// needsReplay is set while the gateway may lack transactions that the till has sent.
-	needsReplay    bool
-	replayedAt     time.Time // The simulated time of the last replay.
-	clockOffset    time.Duration
-	isClockStopped bool
+	needsReplay       bool
+	scenarioStartedAt time.Time
+	scenarioFirstDay  int
+	replayedAt        time.Time // The simulated time of the last replay.
+	clockOffset       time.Duration
+	isClockStopped    bool
 }
 
 type totalsReply struct {
@@ -202,14 +205,15 @@ func (t *till) postTransactions(ctx context.Context, gateway *gatewayClient, sen
 		Rejected             []rejection
 	}
 	body := encodeTransactions(sent)
+	path := "/v1/transactions?history=" + strconv.FormatBool(isReplay && t.needsReplay && !t.store.clearsGaps())
 	isAbandoned := t.random.IntN(6) == 0
 	if isAbandoned {
 		// The till abandons a request and retries at once, possibly while the gateway is still saving the first one.
 		abandonedContext, cancel := context.WithTimeout(ctx, time.Duration(t.random.Int64N(int64(maxBatchDuration))))
-		_ = gateway.sendRequest(abandonedContext, http.MethodPost, "/v1/transactions", body, new([]byte))
+		_ = gateway.sendRequest(abandonedContext, http.MethodPost, path, body, new([]byte))
 		cancel()
 	}
-	retryCount, err := gateway.retryRequest(ctx, http.MethodPost, "/v1/transactions", body, &reply)
+	retryCount, err := gateway.retryRequest(ctx, http.MethodPost, path, body, &reply)
 	if err != nil {
 		return err
 	}
@@ -293,18 +297,18 @@ func (t *till) settleThrough(ctx context.Context, lastDay int) error {
 	if err := t.setClock(ctx, t.gateway, time.Unix(int64(lastDay+1)*secondsPerDay, 0).Add(23*time.Hour)); err != nil {
 		return err
 	}
-	return t.settleStore(ctx, lastDay)
+	return t.settleStore(ctx, lastDay+1, lastDay)
 }
 
 // settleStore also ends the gaps through lastDay. The till must have sent everything.
-func (t *till) settleStore(ctx context.Context, lastDay int) error {
+func (t *till) settleStore(ctx context.Context, firstReplayedDay, lastDay int) error {
 	if err := t.requestVersion(ctx, t.gateway, http.MethodPost, "/v1/settle", nil); err != nil {
 		return err
 	}
 	for _, settled := range t.Batches {
 		settled.LateRequiredVersion = min(settled.LateRequiredVersion, t.gateway.version)
 	}
-	if err := t.resolveDays(ctx, lastDay); err != nil {
+	if err := t.resolveDays(ctx, firstReplayedDay, lastDay); err != nil {
 		return err
 	}
 	return t.readTotals(ctx)

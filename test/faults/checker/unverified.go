@@ -16,7 +16,13 @@ func newDaySpan(first, last int) daySpan { return daySpan{date(first), date(last
 func (s daySpan) containsDay(day int) bool { return int(s.From) <= day && day <= int(s.To) }
 
 // The kinds of cause, from "Unverified days" in docs/coverage.md.
-const causeFirstDay, causeDowntime, causeLoss, causeReplay = "first day", "downtime", "loss", "replay"
+const (
+	causeFirstDay    = "first day"
+	causeDowntime    = "downtime"
+	causeLostSales   = "lost sales"
+	causeLostRefunds = "lost refunds"
+	causeReplay      = "replay"
+)
 
 // cause is an event after which a gateway cannot know that it has each transaction of some days exactly once.
 type cause struct {

@@ -18,6 +18,7 @@ const (
 	identifierMarker = "kq7xz"
 	shopperCount     = 60
 	noVersion        = math.MaxUint64
+	maxLateDayCount  = 3
 	// maxReturnAge is well inside the correction window.
 	maxReturnAge = 8 * 24 * time.Hour
 )
@@ -91,7 +92,7 @@ func (t *transaction) sumTotals() (sum measures) {
 	return sum
 }
 
-// batch is the body of one POST /v1/transactions. Its last three fields say from when the central tier can know of it,
+// batch is the body of one POST /v1/transactions. Its last four fields say from when the central tier can know of it,
 // and must therefore count it or list its day.
 type batch struct {
 	Transactions []transaction
@@ -103,6 +104,9 @@ type batch struct {
 	RequiredVersion uint64
 	// LateRequiredVersion applies to the late transactions. It is the version of the gateway's next release.
 	LateRequiredVersion uint64
+	// UnverifiedVersion, unless 0, is the first version after the next loss. From then on, a day that lacks any of the
+	// transactions must at least be unverified.
+	UnverifiedVersion uint64
 }
 
 func encodeTransactions(transactions []transaction) []byte {
@@ -142,7 +146,7 @@ func (w *workload) generateTransactions(step int) []transaction {
 	returns := w.generateReturns(step, returnCount)
 	sales := w.generateSales(step, basketCount)
 	if step > w.firstStep && w.random.IntN(5) == 0 {
-		lateStep := step - 1 - w.random.IntN(min(step-w.firstStep, 3*hoursPerDay))
+		lateStep := step - 1 - w.random.IntN(min(step-w.firstStep, maxLateDayCount*hoursPerDay))
 		// A replay must cover all days between which sales were posted late, so such a sequence of days is kept short.
 		if !w.store.isUnreliable() || day%8 < 3 {
 			sales = append(sales, w.generateSales(lateStep, []int{1, 3, 14}[w.random.IntN(3)])...)
