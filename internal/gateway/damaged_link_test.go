@@ -33,12 +33,12 @@ func TestReplayRepairsAnyDamagedRecordOfALink(t *testing.T) {
 			source.send(transaction)
 		}
 		positions := txlog.Range{Start: start, End: math.MaxInt64}
-		source.requireNoError(scanRecords(source.engine.log, positions, func(r *record) error {
+		source.requireNoError(source.engine.scanRecords(positions, func(r *record) error {
 			s, files, position := newTestStore(t), source.disk.CopyFiles(), int64(r.Sequence)-1
 			files[fmt.Sprintf("log1-%016x", segmentStart)][position-segmentStart] ^= 1
 			s.central, s.epoch, s.config.ManualTime = source.central, source.epoch, source.clock.now
 			s.restart(files)
-			s.send(journal...)
+			s.replayWithCounts(slices.Concat(newSales("d0", 20, time.Hour), journal))
 			if recorded := s.getRecorded(); recorded.SalesCents-recorded.RefundCents != 4000 {
 				t.Errorf("%s, damage at position %d: net cents of %+v, expected 4000", name, position, recorded)
 			}
