@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"slices"
 	"sort"
 )
@@ -33,6 +34,20 @@ func listObservations(storeID string, answers []*answer) (observations []observa
 		}
 	}
 	return observations
+}
+
+// listReportedStates returns the states that answers report, by version.
+func (m *storeModel) listReportedStates(observations []observation) (states []*storeState) {
+	isReported := map[uint64]bool{}
+	for _, seen := range observations {
+		isReported[seen.Version] = true
+	}
+	for _, version := range slices.Sorted(maps.Keys(m.states)) {
+		if isReported[version] {
+			states = append(states, m.states[version])
+		}
+	}
+	return states
 }
 
 // checkAnswerContent compares an answer's figures and coverage with the stores' states at the versions that it reports.

@@ -203,6 +203,11 @@ func (c *capture) getAckedVersion(storeID string) (version uint64) {
 	return version
 }
 
+// getHighestVersion returns the version of the latest push, or a higher acked one.
+func (c *capture) getHighestVersion(storeID string) uint64 {
+	return max(c.getLatestSummary(storeID).GetVersion(), c.getAckedVersion(storeID))
+}
+
 // requireConflict returns an error unless the conflicts that were saved after start include all of days.
 func (c *capture) requireConflict(storeID string, start time.Time, days []int) error {
 	c.mutex.Lock()

@@ -164,10 +164,10 @@ func (m *storeModel) checkBehind(source *answer, releasedThrough time.Time, hasE
 
 // isRequired reports whether an answer with state must count the group or list its day.
 func (g *lineGroup) isRequired(source *answer, state *storeState) bool {
-	isLossKnown := g.batch.UnverifiedVersion != 0 && state.getVersion() >= g.batch.UnverifiedVersion
 	return !g.hourEnd.After(state.getReleasedThrough()) && source.Start.After(g.batch.RequiredAt) &&
 		state.getVersion() >= g.batch.RequiredVersion &&
-		(!g.isLate() || state.getVersion() >= g.batch.LateRequiredVersion || isLossKnown && !state.isUnverified(g.day))
+		(!g.isLate() || state.getVersion() >= g.batch.LateRequiredVersion ||
+			g.batch.precedesKnownLoss(state) && !state.isUnverified(g.day))
 }
 
 // dayBounds compares released totals with the tills'. Refunds are by the day paid. Of the lines that were sent but are

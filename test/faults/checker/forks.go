@@ -56,6 +56,7 @@ func (r *localRun) runDiskLoss(ctx context.Context, t *till, isCopy bool) error 
 	if err := t.runSteps(ctx, t.random.IntN(2)*t.random.IntN(2*hoursPerDay), t.gateway); err != nil {
 		return err
 	}
+	lostVersion := r.network.capture.getHighestVersion(t.store.ID)
 	defer r.network.resetLinks(listStoreLinks(t.store.ID))()
 	reconnect()
 	// The versions of the lost disk, and of the new one before its restore, never reach an aggregator.
@@ -66,7 +67,7 @@ func (r *localRun) runDiskLoss(ctx context.Context, t *till, isCopy bool) error 
 	if err := t.gateway.waitUntilAcked(ctx, ackedVersion+1); err != nil {
 		return err
 	}
-	return t.recoverByReplay(ctx)
+	return t.recoverFromLoss(ctx, lostVersion+1)
 }
 
 // runAlternatingClone records the same hours on an offline disk and then on its connected clone, with different
@@ -103,8 +104,7 @@ func (r *localRun) runAlternatingClone(ctx context.Context, t *till) error {
 	if err := r.swapDisks(t); err != nil {
 		return err
 	}
-	pushedVersion := r.network.capture.getLatestSummary(t.store.ID).GetVersion()
-	cloneVersion := max(pushedVersion, r.network.capture.getAckedVersion(t.store.ID))
+	cloneVersion := r.network.capture.getHighestVersion(t.store.ID)
 	reconnect()
 	for _, offline := range offlineBatches {
 		offline.RequiredVersion = cloneVersion + 1
@@ -113,7 +113,7 @@ func (r *localRun) runAlternatingClone(ctx context.Context, t *till) error {
 	if err := t.gateway.waitUntilAcked(ctx, cloneVersion+1); err != nil {
 		return err
 	}
-	return t.recoverByReplay(ctx)
+	return t.recoverFromLoss(ctx, cloneVersion+1)
 }
 
 // runTwoGateways trades on two gateways at once, and then keeps the disk of either.
@@ -146,7 +146,7 @@ func (r *localRun) runTwoGateways(ctx context.Context, t *till, isCopy bool) err
 	if err := t.gateway.waitUntilAcked(ctx, ackedVersion); err != nil {
 		return err
 	}
-	return t.recoverByReplay(ctx)
+	return t.recoverFromLoss(ctx, r.network.capture.getAckedVersion(t.store.ID)+1)
 }
 
 // tradeOnBothGateways requires that one gateway is fenced, and that a majority saves the dates of its sales.

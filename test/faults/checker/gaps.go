@@ -39,17 +39,10 @@ func listSummaryReasons(summary *wire.Summary, day int) (reasons []string) {
 
 // checkGapTransitions follows the gaps through the versions that answers report. Only control totals or a clearing end
 // a lost disk's or a second gateway's gap, only a clearing makes a gap cleared, and a cleared gap stays listed.
-func (m *storeModel) checkGapTransitions(observations []observation) {
-	reported := map[uint64]bool{}
-	for _, seen := range observations {
-		if m.states[seen.Version] != nil {
-			reported[seen.Version] = true
-		}
-	}
+func (m *storeModel) checkGapTransitions(states []*storeState) {
 	previous := m.states[0]
-	for _, version := range slices.Sorted(maps.Keys(reported)) {
-		state := m.states[version]
-		m.checkRequiredDays(state)
+	for _, state := range states {
+		version := state.getVersion()
 		for _, listed := range previous.summary.GetGaps() {
 			isLoss := listed.GetReason() == wire.Gap_GATEWAY_REPLACED || listed.GetReason() == wire.Gap_SECOND_GATEWAY
 			for day := int(listed.GetFirst()); day <= int(listed.GetLast()); day++ {

@@ -83,15 +83,20 @@ func (h *History) Check(report *Report) {
 	lastCatalog := h.Catalogs[len(h.Catalogs)-1]
 	for index, store := range lastCatalog.Stores {
 		model := newStoreModel(report, lastCatalog, store, h.Stores[index])
+		observations := listObservations(store.ID, h.Answers)
+		reportedStates := model.listReportedStates(observations)
 		if !store.isUnreliable() {
 			model.checkGatewayReplies()
 			model.checkReleases()
 			model.checkSilence()
 		} else {
 			model.matchWholeDays()
+			model.checkRefundsBySaleDate(reportedStates)
 		}
-		observations := listObservations(store.ID, h.Answers)
-		model.checkGapTransitions(observations)
+		model.checkGapTransitions(reportedStates)
+		for _, state := range reportedStates {
+			model.checkRequiredDays(state)
+		}
 		model.checkCaveats()
 		model.checkRunningTotals()
 		models = append(models, model)

@@ -109,6 +109,10 @@ type batch struct {
 	UnverifiedVersion uint64
 }
 
+func (b *batch) precedesKnownLoss(state *storeState) bool {
+	return b.UnverifiedVersion != 0 && state.getVersion() >= b.UnverifiedVersion
+}
+
 func encodeTransactions(transactions []transaction) []byte {
 	var body bytes.Buffer
 	for _, entry := range transactions {
