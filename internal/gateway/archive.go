@@ -6,6 +6,7 @@ package gateway
 import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/balance"
+	"github.com/storesum/storesum/internal/gateway/privacy"
 )
 
 // archivedDay holds the sales and the refunds paid that a day is known to have had.
@@ -33,6 +34,7 @@ func (e *engine) archiveDeletedDays(deleted dailyTotals) {
 
 // recoverArchivedSales makes pending what neither the cells nor the log have.
 func (e *engine) recoverArchivedSales() {
+	e.reconcileBalance(privacy.RunOptions{Now: e.clock.now}) // The balances of these days are about to become negative.
 	current, uncertain := &e.state.Recovery, map[cell.Day]balance.Amounts{}
 	for day, archived := range current.Archived {
 		switch deleted := archived.Subtract(e.state.Received[day].toAmounts()); {
