@@ -90,10 +90,12 @@ func isWithholding(a *answer) bool { return !a.IsBatched && len(a.Coverage.Withh
 
 func hasPostedLate(a *answer) bool { return !a.IsBatched && len(a.Coverage.PostedLate) > 0 }
 
-var plantedErrors = []struct {
+type plantedError struct {
 	name, expectedCheck string
 	plant               func(historyEditor)
-}{
+}
+
+var plantedErrors = []plantedError{
 	{"version falls", checkMonotonic, historyEditor.repeatAnswer},
 	{"acked version is lost", checkAckDurable, func(e historyEditor) {
 		record := &e.Stores[reliableIndex]
@@ -283,7 +285,7 @@ func testPlantedErrors(t *testing.T, correct *History) {
 	if report := checkCopy(t, func(historyEditor) {}); !report.HasPassed() {
 		t.Fatalf("the unedited copy failed:\n%v", report)
 	}
-	for _, planted := range plantedErrors {
+	for _, planted := range slices.Concat(plantedErrors, plantedUnverifiedErrors) {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
 			if report := checkCopy(t, planted.plant); report.violationCounts[planted.expectedCheck] == 0 {

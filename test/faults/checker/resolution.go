@@ -81,6 +81,9 @@ func (t *till) verifyListedDays(ctx context.Context, lastDay int) error {
 // sendControlTotals closes the days from startDay through lastDay with the totals of the tills' record. An
 // unreliable store sends their amounts, their transaction counts, or both.
 func (t *till) sendControlTotals(ctx context.Context, startDay, lastDay int) error {
+	if startDay > lastDay {
+		return nil
+	}
 	t.session.faultLog.Println("control totals", t.store.ID, date(startDay), "to", date(lastDay))
 	totals := map[int]measures{}
 	for _, entry := range t.effects {
