@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -40,8 +39,10 @@ type gatewaySession struct {
 	// uploadProgress holds only the newest report, because each supersedes the last.
 	uploadProgress chan *wire.AggregatorMessage
 
-	// sentRevision is the last catalog sent. The sending goroutine owns it.
-	sentRevision uint64
+	// heldVersion is the last catalog sent, or else that of the first hello.
+	heldVersion atomic.Pointer[gatewayVersion]
+	// heldZoneDigest belongs to heldVersion. The sending goroutine owns it.
+	heldZoneDigest uint64
 }
 
 type syncServer struct {
@@ -54,9 +55,13 @@ func (s *syncServer) Connect(stream wire.Sync_ConnectServer) error {
 	if identity.IsToken {
 		return status.Error(codes.PermissionDenied, "an enrolment token cannot sync; pass it to storesum enrol")
 	}
-	store, isKnown := s.node.active.Load().index.Stores[identity.ID]
-	if !isKnown {
-		return status.Errorf(codes.NotFound, "store %s is not in this aggregator's catalog", identity.ID)
+	hello, err := stream.Recv() // A standby connection waits here.
+	if err != nil {
+		return err
+	}
+	store, err := s.node.admitGateway(stream, identity, hello)
+	if err != nil {
+		return err
 	}
 	ctx, stop := context.WithCancelCause(stream.Context())
 	defer stop(nil)
@@ -64,20 +69,17 @@ func (s *syncServer) Connect(stream wire.Sync_ConnectServer) error {
 		node: s.node, stream: stream, identity: identity, store: store, ctx: ctx, stop: stop,
 		replies:        make(chan *wire.AggregatorMessage, maxQueuedReplies),
 		uploadProgress: make(chan *wire.AggregatorMessage, 1),
-		pendingTimer:   time.NewTimer(time.Hour),
+		pendingTimer:   time.NewTimer(time.Hour), heldZoneDigest: hello.ZoneDigest,
 	}
 	session.pendingTimer.Stop()
 	session.presence = s.node.fleet.NewSession(store, identity, session.queueGapClearing)
+	session.hello.Store(hello)
+	session.heldVersion.Store(new(getHelloVersion(hello)))
 	go func() { stop(session.receiveRequests()) }()
 	return session.sendReplies(ctx)
 }
 
 func (s *gatewaySession) isRevoked() bool { return s.node.active.Load().isRevoked(s.identity) }
-
-// acceptsCatalog is false for a gateway that only asks for the time, whose hello offers to take no fragments.
-func (s *gatewaySession) acceptsCatalog() bool {
-	return s.hello.Load() == nil || len(s.hello.Load().Downloads) > 0
-}
 
 func (s *gatewaySession) receiveRequests() error {
 	n := s.node
@@ -86,6 +88,7 @@ func (s *gatewaySession) receiveRequests() error {
 	n.sessions.addSession(s)
 	defer n.sessions.removeSession(s)
 	defer n.queueGatewayUpdate(func() { n.core.CloseSession(coreSession) })
+	s.recordHello(s.hello.Load())
 	for !s.isRevoked() {
 		request, err := s.receiveRequest()
 		if err != nil {
@@ -94,10 +97,10 @@ func (s *gatewaySession) receiveRequests() error {
 		if request == nil {
 			continue
 		}
-		if err := s.checkCatalogRevision(); err != nil {
+		if refusal, err := s.buildCatalogRefusal(request); err != nil {
 			return err
-		}
-		if refusal := cmp.Or(s.buildProductRefusal(request), s.buildRevisionRefusal(request)); refusal != nil {
+		} else if refusal != nil {
+			s.queueWelcome() // The gateway gets the catalog before the refusal, even if no broadcast has reached it.
 			s.queueReply(refusal)
 			continue
 		}
@@ -117,18 +120,24 @@ func (s *gatewaySession) receiveRequests() error {
 	return errRevoked
 }
 
+func (s *gatewaySession) recordHello(hello *wire.GatewayMessage) {
+	s.hello.Store(hello)
+	if len(hello.HeaderHash) == 0 {
+		s.node.sessions.recordRevision(hello.GetHello())
+	}
+	s.presence.RecordHello(hello.Info)
+	s.queueWelcome()
+}
+
 // receiveRequest receives one message. It returns nil unless that is, or completes, a request for the core.
 func (s *gatewaySession) receiveRequest() (*wire.GatewayMessage, error) {
 	message, err := s.stream.Recv()
 	switch body := message.GetBody().(type) {
 	case *wire.GatewayMessage_Hello:
-		if err := wire.CheckVersion("the gateway", message.GetSenderVersion(), wire.MinProtocolVersion); err != nil {
-			return nil, status.Errorf(codes.FailedPrecondition, "store %s: %v, which keeps recording", s.identity.ID, err)
+		if err := checkHello(s.identity, message); err != nil {
+			return nil, err
 		}
-		s.hello.Store(message)
-		s.node.sessions.recordRevision(body.Hello)
-		s.presence.RecordHello(message.Info)
-		s.queueWelcome()
+		s.recordHello(message)
 		return nil, nil
 	case *wire.GatewayMessage_Fragment:
 		return s.receiveFragment(message.RequestId, body.Fragment)
@@ -140,7 +149,7 @@ func (s *gatewaySession) receiveFragment(requestID uint64, fragment *wire.Fragme
 	if err := transport.CheckFragmentSize(fragment, transport.MaxGatewayMessageBytes); err != nil {
 		return nil, err
 	}
-	content, progress, err := s.node.uploads.addFragment(s.store, requestID, fragment)
+	content, progress, err := s.node.uploads.addFragment(s.identity.ID, requestID, fragment)
 	switch {
 	case err != nil:
 		s.queueReply(buildRetryRefusal(requestID, err))
@@ -220,7 +229,7 @@ func (s *gatewaySession) sendReply(ctx context.Context, reply *wire.AggregatorMe
 	if refusal := reply.GetRefusal(); refusal != nil {
 		s.node.limitRedirects(refusal)
 	} else if !reply.GetPending() {
-		s.node.uploads.finishRequest(s.store, reply.RequestId)
+		s.node.uploads.finishRequest(s.identity.ID, reply.RequestId)
 	}
 	if reply.GetState() != nil {
 		return s.sendRestoredState(ctx, reply)
@@ -245,23 +254,19 @@ func (s *gatewaySession) sendRestoredState(ctx context.Context, reply *wire.Aggr
 
 // sendWelcome sends a newer catalog as a second welcome without the time, so that its encoding never changes.
 func (s *gatewaySession) sendWelcome() error {
+	active := s.node.active.Load()
+	if err := active.checkEntry(s.store); err != nil { // A welcome without a catalog would confirm the gateway's.
+		return err
+	}
 	welcome := wrapWelcome(&wire.Welcome{
-		UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.store), ProtocolVersion: wire.ProtocolVersion,
+		UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.identity.ID), ProtocolVersion: wire.ProtocolVersion,
+		ReplicaIds: active.listUnsignedReplicas(s.store),
 	})
 	welcome.NextMessageMs = uint32(s.node.getReplyDelay().Milliseconds())
-	catalog := s.node.GetCatalog()
-	if !s.acceptsCatalog() || max(s.sentRevision, s.hello.Load().GetHello()) >= catalog.Revision {
-		return s.stream.Send(welcome)
-	}
-	s.sentRevision = catalog.Revision
-	encoded, err := chain.EncodeCatalog(catalog.ForStore(s.store))
-	if err != nil {
+	if err := s.stream.Send(welcome); err != nil || !s.lacksCatalog(active) {
 		return err
 	}
-	if err := s.stream.Send(welcome); err != nil {
-		return err
-	}
-	return s.sendResumably(wrapWelcome(&wire.Welcome{Catalog: encoded}))
+	return s.sendCatalog(active)
 }
 
 // sendResumably sends a large reply as fragments, without those that the gateway's hello reported.
@@ -275,15 +280,20 @@ func (s *gatewaySession) sendResumably(reply *wire.AggregatorMessage) error {
 	if err != nil {
 		return err
 	}
+	return s.sendFragments(outgoing, requestID)
+}
+
+func (s *gatewaySession) sendFragments(outgoing *transport.Outgoing, requestID uint64) error {
 	offset := 0
 	for _, progress := range s.hello.Load().GetDownloads() {
 		offset = max(offset, outgoing.GetResumeOffset(progress))
 	}
-	for ; ; offset += transport.FragmentBytes {
+	for {
 		body := &wire.AggregatorMessage_Fragment{Fragment: outgoing.GetFragment(offset, transport.FragmentBytes)}
 		err := s.stream.Send(&wire.AggregatorMessage{RequestId: requestID, Body: body})
 		if err != nil || body.Fragment.IsLast() {
 			return err
 		}
+		offset += len(body.Fragment.Data)
 	}
 }

@@ -16,8 +16,8 @@ import (
 const (
 	storeAdded            = "New stores. Each gets a bundle, and is behind from its opened date until its gateway connects"
 	storeAddedWithoutDate = "New stores without an opened date. EVERY PAST TOTAL BECOMES PARTIAL until you set one"
-	storeRemoved          = "Removed stores. They close today and their history stays. One that has never synced " +
-		"leaves no trace, unless you pass --confirm-removal and add no store"
+	storeRemoved          = "Removed stores. They close today, and answers still expect their earlier days. For a " +
+		"mistyped id, also run storesum cluster purge-store"
 	storeRestored      = "Stores that are listed again. They continue their history"
 	storeRegrouped     = "Regrouped stores. Their whole history is reported under the new values"
 	tradingDaysChanged = "Trading days. No amount changes, but past days can become partial or complete, and " +
@@ -37,7 +37,7 @@ const (
 	currencyChanged  = "Currency. The dashboard and readable exports rescale all history; stored amounts stay"
 	labelChanged     = "Names, regions and departments. Only labels change"
 	issuerChanged    = "New issuers. Copy each issuer.pem into its aggregator's bundle (no restart is needed)"
-	formatChanged    = "Catalog format. A node of an earlier release stops syncing until it is upgraded"
+	formatChanged    = "Catalog format. No aggregator can return to an earlier release"
 )
 
 // maxListedMembers bounds the ids on one line, such as that of a chain-wide closure.
@@ -117,6 +117,7 @@ func (c *changeList) compareStore(before, after *chain.Store) {
 		c.compareValue(tradingDaysChanged, id+" opened", before.Opened, after.Opened)
 		c.compareValue(tradingDaysChanged, id+" closed", before.Closed, after.Closed)
 		c.compareValue(calendarChanged, id, before.Calendar, after.Calendar)
+		c.compareValue(settingChanged, id+" tills_retry", before.TillsRetry, after.TillsRetry)
 		c.compareValue(hostsChanged, id, before.GatewayHosts, after.GatewayHosts)
 		c.compareValue(placementChanged, id+" weight", cmp.Or(before.Weight, 1), cmp.Or(after.Weight, 1))
 		c.compareValue(labelChanged, "store "+id, before.Name, after.Name)
@@ -125,8 +126,10 @@ func (c *changeList) compareStore(before, after *chain.Store) {
 
 func (c *changeList) compareSets(kind, subject string, before, after []string) {
 	addDifference := func(verb string, members, others []string) {
+		others = slices.Sorted(slices.Values(others))
 		members = slices.DeleteFunc(slices.Clone(members), func(member string) bool {
-			return slices.Contains(others, member)
+			_, found := slices.BinarySearch(others, member)
+			return found
 		})
 		if len(members) > 0 {
 			c.addChange(kind, "%s: %s %s", subject, verb, strings.Join(truncateList(members), ", "))
@@ -251,8 +254,10 @@ func (c *changeList) compareSettings() {
 	}
 	compareRetention("hourly_retention_days", before.HourlyRetentionDays, after.HourlyRetentionDays)
 	compareRetention("correction_window_days", before.CorrectionWindowDays, after.CorrectionWindowDays)
+	c.compareValue(settingChanged, "currency", before.Currency, after.Currency)
 	c.compareValue(currencyChanged, "currency_decimals", before.GetCurrencyDecimals(), after.GetCurrencyDecimals())
 	c.compareValue(settingChanged, "late_window_hours", before.GetLateWindow().Hours(), after.GetLateWindow().Hours())
+	c.compareValue(settingChanged, "bounds_from", before.BoundsFrom.String(), after.BoundsFrom.String())
 	c.compareValue(settingChanged, "privacy", before.Privacy, after.Privacy)
 	c.compareValue(periodsChanged, "week_start",
 		time.Weekday(before.WeekStart).String(), time.Weekday(after.WeekStart).String())

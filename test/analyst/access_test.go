@@ -84,14 +84,18 @@ func TestNamedTokens(t *testing.T) {
 	f.checkTagsIgnoreNorth(south, whole)
 	f.checkRevocation(south, whole)
 
-	requireNoError(t, f.Aggregators[0].Stop())
-	log, err := os.ReadFile(filepath.Join(f.Aggregators[0].DataDirectory, "audit", "requests-v1.jsonl"))
-	requireNoError(t, err)
+	var log []byte
+	for _, aggregator := range f.Aggregators { // A command sends its edit to any one of them.
+		requireNoError(t, aggregator.Stop())
+		lines, err := os.ReadFile(filepath.Join(aggregator.DataDirectory, "audit", "requests-v1.jsonl"))
+		requireNoError(t, err)
+		log = append(log, lines...)
+	}
 	for _, pattern := range []string{
 		`"token":"sam".*"POST /v1/query","format":"csv","outcome":"ok","row_count":1,.*"filter":{"region":\["south"\]}`,
 		`"token":"sam".*"outcome":"forbidden".*"store":\["N1"\]`,
 		`"token":"sam".*"outcome":"unauthorized"`,
-		`"token":"operator".*"PUT /v1/admin/catalog"`,
+		`"token":"operator".*"PUT /v1/admin/record"`,
 	} {
 		if !regexp.MustCompile(pattern).Match(log) || strings.Contains(string(log), south) {
 			t.Errorf("the audit log has a token, or lacks %s:\n%s", pattern, log)

@@ -16,6 +16,8 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/transport"
@@ -33,11 +35,13 @@ type Config struct {
 	Bundle *pki.Bundle
 	// Catalog is the newest store-scoped catalog that the gateway has.
 	Catalog *chain.Catalog
+	// Snapshot has the signed objects of Catalog. It is nil if that is unsigned.
+	Snapshot *signed.Snapshot
 	// AddressOverrides replaces the sync addresses of aggregators, by id.
 	AddressOverrides map[string]string
 	Dial             transport.DialFunc
-	// OnCatalog makes a newer catalog durable.
-	OnCatalog func(*chain.Catalog) error
+	// OnCatalog durably replaces current with next.
+	OnCatalog func(current, next catalogfile.Content) error
 	// OnCentralTime receives an aggregator's clock, on connection and then periodically.
 	OnCentralTime func(time.Time)
 	// OnWelcome is called for each reply to a heartbeat, before any catalog that follows it.
@@ -76,10 +80,14 @@ type Client struct {
 	timeouts                       timeoutPolicy
 	request                        *request
 	catalogDownload, replyDownload transport.Assembler
+	// replicaIDs is Welcome.replica_ids of the last welcome. After a restart any aggregator supplies it again.
+	replicaIDs []string
 	// hasProgressed means that the last connection carried part of a transfer.
 	hasProgressed bool
 	// shouldDialHolder means that the next connection goes to the holder of the transfer.
 	shouldDialHolder bool
+	// handBackHolderID is the aggregator of the last connection, if that has advanced a hand-back without finishing it.
+	handBackHolderID string
 	// standby is the connection for the next failover, or nil.
 	standby         *connection
 	hasTriedStandby bool
@@ -183,6 +191,10 @@ func (c *Client) Run(ctx context.Context) error {
 			if c.hasProgressed {
 				backoff = 0
 			}
+			if c.handBackHolderID != "" {
+				backoff, failedID = 0, ""
+				break
+			}
 			if c.request != nil && c.shouldDialHolder {
 				if !wasDialingHolder { // The link works, so the backoff of an outage no longer applies.
 					backoff = 0
@@ -215,7 +227,7 @@ func (c *Client) Run(ctx context.Context) error {
 func (c *Client) listAggregators(includeOthers bool) []chain.Aggregator {
 	catalog := c.config.Catalog
 	store := catalog.Stores[0]
-	ids := catalog.Placement.Shards[store.Shard].ListMembers()
+	ids := c.listReplicaIDs()
 	// The multiplier decorrelates the choice from patterns in how codes fall into regions.
 	offset := int(store.Code*2654435761>>16) % len(ids)
 	var aggregators []chain.Aggregator
@@ -225,8 +237,12 @@ func (c *Client) listAggregators(includeOthers bool) []chain.Aggregator {
 	if store.Code*2654435761>>24%2 == 1 {
 		slices.Reverse(aggregators[1:]) // A failed replica's stores split between the others.
 	}
+	holderID := c.handBackHolderID
+	if holderID == "" && c.request != nil {
+		holderID = c.request.holderID
+	}
 	for index, aggregator := range aggregators {
-		if c.request != nil && aggregator.ID == c.request.holderID {
+		if aggregator.ID == holderID {
 			aggregators[0], aggregators[index] = aggregator, aggregators[0]
 		}
 	}

@@ -1,9 +1,11 @@
 package cases
 
 import (
+	"net/http"
+	"slices"
 	"testing"
 
-	"github.com/storesum/storesum/internal/knownbug"
+	"github.com/storesum/storesum/client"
 )
 
 // applyStoreAddition adds a store S9 to the running chain.
@@ -14,36 +16,48 @@ func (f *fixture) applyStoreAddition(openedDate string) {
 	f.applyChain()
 }
 
-// See journal/bug-older-output-directory-omits-a-store.md.
 func TestStoreThatAnOlderOutputDirectoryOmitsIsExpected(t *testing.T) {
-	if knownbug.ExpectFailure(t, `IsExact:true.*expected partial`) {
-		return
-	}
 	f, s := startTradingStore(t, getTime(1, 7))
 	backups, oldOutput := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory)
 	backups.createBackup()
 	f.applyStoreAddition(formatDate(0))
 	gateway, err := f.AddGateway("S9")
 	f.requireNoError(err)
+	gateway.BundleDirectory = f.copyDirectory(gateway.BundleDirectory)
 	f.requireNoError(gateway.Restart(f.ctx))
 	f.addStore(gateway)
 	f.stores[1].tradeUntil(getTime(1, 7))
 	f.stores[1].waitUntilAcked()
-	gateway.Kill()
+	omitted := f.stores[1]
+	omitted.Kill()
 	f.Chain.Stores, f.stores = f.Chain.Stores[:1], f.stores[:1]
 	backups.restoreWithOutputDirectory(oldOutput)
+	s.recoverFork()
 	f.Chain.Stores[0].Name = "Renamed"
 	f.applyChain()
 	s.recordHours(1)
 	s.waitUntilAcked()
-	f.requireChainStatus(0, "partial")
+	query := client.Query{From: formatDate(0), To: formatDate(0), AllowPartial: true}
+	var result struct {
+		Status   string
+		Coverage struct{ Unavailable []string }
+	}
+	sendQuery := func() error {
+		return f.callEndpoint(f.Aggregators[0].Node, f.AnalystToken, http.MethodPost, "/v1/query", query, &result)
+	}
+	f.waitUntil(sendQuery)
+	if result.Status != client.StatusPartial || !slices.Contains(result.Coverage.Unavailable, "unknown-store-1") {
+		t.Fatalf("the answer is %+v, expected partial, with the omitted store unavailable", result)
+	}
+	query.AllowPartial = false
+	f.requireRefusal(sendQuery(), http.StatusServiceUnavailable, client.CodeUnavailable)
+
+	f.stores = append(f.stores, omitted)
+	omitted.restartAtTillTime()
+	f.requireOracleTotals()
 }
 
-// See journal/bug-unopened-store-blocks-edits.md.
 func TestUnopenedStoreBlocksNoEditAfterARestore(t *testing.T) {
-	if knownbug.ExpectFailure(t, `aggregators have lost data`) {
-		return
-	}
 	f, s := startTradingStore(t, getTime(0, 12))
 	f.applyStoreAddition(formatDate(60))
 	backups := newBackupDirectory(f)
