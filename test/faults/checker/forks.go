@@ -210,6 +210,7 @@ func getSpareDirectory(dataDirectory string) string { return dataDirectory + ".s
 func (r *localRun) restartGateway(t *till, changeDisk func(dataDirectory string) error) error {
 	node := r.getGatewayNode(t)
 	node.Kill()
+	t.restartDay, _ = getStepHour(t.getStep() - 1)
 	node.ExtraArguments = []string{"--manual-clock", t.getStepTime(t.getStep() - 1).Format(time.RFC3339)}
 	return errors.Join(changeDisk(node.DataDirectory), node.Start())
 }

@@ -90,7 +90,7 @@ func (t *till) recoverFromLoss(ctx context.Context, requiredVersion uint64) erro
 	t.addCause(cause{
 		Kind: causeLostRefunds, StartedAt: t.scenarioStartedAt, RequiredVersion: requiredVersion,
 		AllowedDays:  newDaySpan(firstLostDay-correctionWindowDays, lastDay+recoveryDayCount),
-		RequiredDays: newDaySpan(lastDay-correctionWindowDays+1, lastDay-1),
+		RequiredDays: newDaySpan(t.restartDay-correctionWindowDays+1, t.restartDay-1),
 	})
 	for _, sent := range t.Batches {
 		sent.UnverifiedVersion = cmp.Or(sent.UnverifiedVersion, requiredVersion)

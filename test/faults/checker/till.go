@@ -48,6 +48,7 @@ type till struct {
 	// needsReplay is set while the gateway may lack transactions that the till has sent.
 	needsReplay       bool
 	scenarioStartedAt time.Time
+	restartDay        int // Of the last start of an unreliable store's gateway.
 	scenarioFirstDay  int
 	replayedAt        time.Time // The simulated time of the last replay.
 	clockOffset       time.Duration
