@@ -58,8 +58,8 @@ func (s *session) compareTotals(ctx context.Context, lastDay int) error {
 			if err != nil {
 				return fmt.Errorf("%v: %w", result, err)
 			}
-			if !result.isComplete() {
-				return fmt.Errorf("expected a complete answer: %v", result)
+			if revision := s.revisionLog.getAckedRevision(); !result.isComplete() || result.ChainRevision < revision {
+				return fmt.Errorf("expected a complete answer of revision %d or later: %v", revision, result)
 			}
 			request.Filter.Store = exactStoreIDs
 			result, err = s.answerLog.sendQuery(ctx, aggregator, request)

@@ -1,14 +1,17 @@
 package checker
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 	_ "time/tzdata" // The checker may run on a machine without a zone database.
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 )
 
@@ -24,7 +27,7 @@ type catalog struct {
 	Regions     []struct{ ID string }
 	Departments []struct{ ID string }
 	Products    []struct {
-		ID         string
+		ID, Name   string
 		Department int
 		Members    []int
 	}
@@ -34,36 +37,54 @@ type catalog struct {
 		SyncAddress string `json:"sync_address"`
 		HTTPAddress string `json:"http_address"`
 	}
-	ReplicationFactor int `json:"replication_factor"`
+	ReplicationFactor int           `json:"replication_factor"`
+	ClosureRules      []closureRule `json:"closure_rules"`
+	digest            uint64        // Of the whole plain form.
 }
 
 type catalogStore struct {
-	ID       string
+	ID, Name string
 	Region   int
 	Opened   date // 0 if the store has always been open.
 	Calendar []struct {
 		TimeZone string `json:"time_zone"`
 	}
-	Closures       []struct{ From, To date }
-	WeeklyClosures []struct{ Weekday time.Weekday } `json:"weekly_closures"` // chain.yaml gives them no dates.
-	Attributes     map[string]string
-	location       *time.Location
+	OwnClosures []closureRule `json:"own_closures"`
+	Attributes  map[string]string
+	location    *time.Location
+	closures    []closureRule
 }
 
+// closureRule closes the days of a weekday, or every day if Weekday is -1. Without Regions, it closes every store.
+type closureRule struct {
+	From, To date
+	Weekday  time.Weekday
+	Regions  []int
+}
+
+// readCatalog lets the product unpack the signed objects of an output directory.
 func readCatalog(bundleDirectory string) (*catalog, error) {
-	path := filepath.Join(bundleDirectory, catalogfile.FileName)
-	data, err := os.ReadFile(path)
+	unpacked, err := catalogfile.Read(filepath.Join(bundleDirectory, catalogfile.FileName))
 	if err != nil {
 		return nil, err
 	}
-	var file struct{ Catalog catalog }
-	if err := json.Unmarshal(data, &file); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	content, err := chain.EncodeCatalog(unpacked)
+	if err != nil {
+		return nil, err
 	}
-	return &file.Catalog, file.Catalog.loadLocations()
+	return decodeCatalog(content)
 }
 
-func (c *catalog) loadLocations() error {
+func decodeCatalog(content []byte) (*catalog, error) {
+	decoded := &catalog{digest: xxh3.Hash(bytes.TrimSpace(content))}
+	if err := json.Unmarshal(content, decoded); err != nil {
+		return nil, fmt.Errorf("catalog: %w", err)
+	}
+	return decoded, decoded.prepareStores()
+}
+
+// prepareStores sets each store's unexported fields.
+func (c *catalog) prepareStores() error {
 	for _, store := range c.Stores {
 		if len(store.Calendar) != 1 {
 			return fmt.Errorf("store %s must have one time zone and start hour", store.ID)
@@ -72,7 +93,12 @@ func (c *catalog) loadLocations() error {
 		if err != nil {
 			return err
 		}
-		store.location = location
+		store.location, store.closures = location, slices.Clone(store.OwnClosures)
+		for _, rule := range c.ClosureRules {
+			if rule.Regions == nil || slices.Contains(rule.Regions, store.Region) {
+				store.closures = append(store.closures, rule)
+			}
+		}
 	}
 	return nil
 }
@@ -148,17 +174,10 @@ func (s *catalogStore) hasRepeatedHour(day int) bool {
 }
 
 func (s *catalogStore) hasClosure(day int) bool {
-	for _, closure := range s.Closures {
-		if int(closure.From) <= day && day <= int(closure.To) {
-			return true
-		}
-	}
-	for _, closure := range s.WeeklyClosures {
-		if closure.Weekday == s.getTime(day, openingHour, 0).Weekday() {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(s.closures, func(rule closureRule) bool {
+		return int(rule.From) <= day && day <= int(rule.To) &&
+			(rule.Weekday < 0 || rule.Weekday == s.getTime(day, openingHour, 0).Weekday())
+	})
 }
 
 func formatDay(day int) string {

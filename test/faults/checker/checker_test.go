@@ -26,7 +26,7 @@ func createRunDirectory(t *testing.T) string {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	options := LocalOptions{Seed: 1, Binary: clustertest.GetBinary(t), Directory: createRunDirectory(t), FaultCount: 145}
+	options := LocalOptions{Seed: 1, Binary: clustertest.GetBinary(t), Directory: createRunDirectory(t), FaultCount: 175}
 	if testing.Short() {
 		options.FaultCount = 30 // Three phases, which have every kind of process fault.
 	}

@@ -19,8 +19,9 @@ func (r *localRun) editCatalog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	previousRevision := max(previous.Revision, r.revisionLog.getAckedRevision())
 	kind, target := r.editStoresOrProducts()
-	if err := r.writeChainFile(); err != nil {
+	if err := writeChainFile(r.cluster.ChainPath, r.cluster.Chain); err != nil {
 		return err
 	}
 	r.recordFault(kind, target)
@@ -38,9 +39,10 @@ func (r *localRun) editCatalog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if edited.Revision != previous.Revision+1 {
-		return fmt.Errorf("%s made revision %d of revision %d", kind, edited.Revision, previous.Revision)
+	if edited.Revision != previousRevision+1 {
+		return fmt.Errorf("%s made revision %d of revision %d", kind, edited.Revision, previousRevision)
 	}
+	r.revisionLog.addCatalog("the output directory", edited)
 	if len(edited.Stores) > len(previous.Stores) {
 		if err := r.startAddedStore(ctx, edited); err != nil {
 			return err

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	historyFormat   = 3
+	historyFormat   = 4
 	historyFileName = "history.json.gz"
 	reportFileName  = "report.txt"
 )
@@ -23,9 +23,10 @@ const (
 type History struct {
 	Format int
 	// Catalogs has the first catalog, and the one after each edit of its stores or products.
-	Catalogs []*catalog
-	Stores   []storeRecord // Aligned with the stores of the last catalog.
-	Answers  []*answer
+	Catalogs  []*catalog
+	Stores    []storeRecord // Aligned with the stores of the last catalog.
+	Answers   []*answer
+	Revisions *revisionLog
 }
 
 // storeRecord is the part of a History that concerns one store.
@@ -78,6 +79,7 @@ func (h *History) findCatalog(revision uint64) (found *catalog) {
 
 // Check compares the history with the promises, and adds the findings to report. It does not modify the history.
 func (h *History) Check(report *Report) {
+	h.Revisions.checkRevisions(report)
 	var models []*storeModel
 	lastCatalog := h.Catalogs[len(h.Catalogs)-1]
 	for index, store := range lastCatalog.Stores {
@@ -147,7 +149,7 @@ func ReadHistory(path string) (*History, error) {
 		return nil, fmt.Errorf("%s has format %d, expected %d", path, history.Format, historyFormat)
 	}
 	for _, chain := range history.Catalogs {
-		err = errors.Join(err, chain.loadLocations())
+		err = errors.Join(err, chain.prepareStores())
 	}
 	return &history, err
 }

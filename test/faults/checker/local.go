@@ -51,6 +51,7 @@ type localRun struct {
 	random       *rand.Rand
 	reservations []io.Closer
 	gateways     []*localcluster.Gateway // Aligned with tills.
+	copies       [copyCount]directoryCopy
 	// oldSums has an earlier content of each file of sums, by file name.
 	oldSums sync.Map
 	// members are the running aggregators. departing, if set, is the one that a membership change removes.
@@ -122,6 +123,9 @@ func (r *localRun) startCluster(ctx context.Context, faultLog io.Writer) (err er
 	if err != nil {
 		return err
 	}
+	if err := r.copyOutputDirectory(); err != nil {
+		return err
+	}
 	for _, aggregator := range r.cluster.Aggregators {
 		if err := r.startAggregator(ctx, aggregator); err != nil {
 			return err
@@ -157,8 +161,9 @@ func (r *localRun) startAggregator(ctx context.Context, aggregator *localcluster
 // injectFaults cycles through the phases, and requires progress after each.
 func (r *localRun) injectFaults(ctx context.Context) error {
 	phases := []func(context.Context) error{
-		r.runStaleMajorityFault, r.editCatalog, r.runRounds, r.editCatalog, r.runDoubleFault, r.changeMembership,
-		r.runCentralRestore, r.editCatalog, r.runRounds, r.runMinorityFault,
+		r.runStaleMajorityFault, r.editCatalog, r.runRounds, r.editFromCopies, r.editCatalog, r.runDoubleFault,
+		r.editFromCopies, r.changeMembership, r.editFromCopies, r.runCentralRestore, r.editFromCopies,
+		r.editCatalog, r.runRounds, r.runMinorityFault,
 	}
 	for index := 0; ; index++ {
 		if !r.requireProgress(ctx, "") || !r.report.HasPassed() || r.report.CountFaults() >= r.options.FaultCount {

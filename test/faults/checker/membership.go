@@ -86,15 +86,15 @@ func (r *localRun) editChainFile() (kind string, arguments []string, joining *lo
 		r.removeMember(r.departing)
 		kind, arguments, r.departing = kind+"-lost", append(arguments, "--lost"), nil
 	}
-	return kind, arguments, joining, r.writeChainFile()
+	return kind, arguments, joining, writeChainFile(r.cluster.ChainPath, r.cluster.Chain)
 }
 
-func (r *localRun) writeChainFile() error {
-	content, err := yaml.Marshal(r.cluster.Chain)
+func writeChainFile(path string, file *chain.File) error {
+	content, err := yaml.Marshal(file)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(r.cluster.ChainPath, content, 0o600)
+	return os.WriteFile(path, content, 0o600)
 }
 
 // runClusterCommand kills the command after each of interruptDelays, and then repeats it until it succeeds.

@@ -201,6 +201,12 @@ var plantedErrors = []struct {
 			}
 		}
 	}},
+	{"revision has two contents", checkCatalog, func(e historyEditor) {
+		e.Revisions.Contents[1].Revision = e.Revisions.Contents[0].Revision
+	}},
+	{"acknowledged edit is lost", checkCatalog, func(e historyEditor) {
+		e.Revisions.addEdit(ackedEdit{Name: "lost", Revision: e.Catalogs[1].Revision})
+	}},
 	{"replay counts a sale twice", checkExactlyOnce, func(e historyEditor) {
 		first := e.Stores[unreliableIndex].Batches[0]
 		first.Transactions = first.Transactions[1:]
@@ -240,7 +246,7 @@ var plantedErrors = []struct {
 	{"closure is compared like for like", checkComparison, func(e historyEditor) {
 		for _, chain := range e.Catalogs {
 			store := chain.Stores[reliableIndex]
-			store.Closures = append(store.Closures, struct{ From, To date }{firstDay, firstDay + 30})
+			store.closures = append(store.closures, closureRule{From: firstDay, To: firstDay + 30, Weekday: -1})
 		}
 	}},
 	{"one returner's category is shown", checkRefunds, func(e historyEditor) {

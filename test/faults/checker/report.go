@@ -28,6 +28,7 @@ const (
 	checkDayClose     = "day_close"
 	checkRefunds      = "refunds"
 	checkMissingSales = "missing_sales"
+	checkCatalog      = "catalog"
 	checkComparison   = "comparison"
 	checkBounds       = "bounds"
 	checkGaps         = "gaps"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 
@@ -35,6 +36,10 @@ func (r *localRun) runCentralRestore(ctx context.Context) error {
 	for _, member := range r.members {
 		member.Kill()
 	}
+	err = r.runCommand(ctx, "cluster", "recover", "--backup", backupDirectory, "--chain-dir", r.cluster.BundleDirectory)
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	for _, member := range r.members {
 		group.Go(func() error { return r.restoreAggregator(ctx, member, backupDirectory) })
@@ -58,9 +63,12 @@ func (r *localRun) restoreAggregator(ctx context.Context, member *localcluster.A
 	if err := member.Wipe(); err != nil {
 		return err
 	}
-	return r.runCommand(ctx, "restore", "--from", backups, "--bundle", member.BundleDirectory,
-		"--catalog", filepath.Join(r.cluster.BundleDirectory, catalogfile.FileName),
-		"--issued", filepath.Join(r.cluster.BundleDirectory, "authority", "issued.json"),
+	catalogPath := member.DataDirectory + "." + catalogfile.FileName
+	content, err := os.ReadFile(filepath.Join(r.cluster.BundleDirectory, catalogfile.FileName))
+	if err := errors.Join(err, os.WriteFile(catalogPath, content, 0o600)); err != nil {
+		return err
+	}
+	return r.runCommand(ctx, "restore", "--from", backups, "--bundle", member.BundleDirectory, "--catalog", catalogPath,
 		"--data-dir", member.DataDirectory)
 }
 

@@ -38,6 +38,7 @@ type session struct {
 	faultLog      *log.Logger
 	network       *network
 	answerLog     *answerLog
+	revisionLog   revisionLog
 	tills         []*till // Of the first catalog's stores.
 	addedTills    []*till // Only the goroutine that injects faults reads it.
 
@@ -190,6 +191,7 @@ func (s *session) addAggregator(ctx context.Context, id, httpAddress string) {
 		s.readerGroup.Go(func() { s.runReader(ctx, aggregator, rand.New(rand.NewPCG(s.seed, stream+index))) })
 	}
 	operator := newEndpoint(s.client, id, httpAddress, s.operatorToken)
+	s.readerGroup.Go(func() { s.runCatalogReader(ctx, operator) })
 	s.readerGroup.Go(func() { s.runClock(ctx, operator, rand.New(rand.NewPCG(s.seed, stream+readersPerAggregator))) })
 }
 
@@ -287,7 +289,9 @@ func (s *session) finishRun(ctx context.Context, cancel context.CancelFunc) *His
 	s.network.goroutines.Wait()
 	s.client.CloseIdleConnections()
 
-	history := &History{Format: historyFormat, Catalogs: s.catalogs, Answers: s.answerLog.answers}
+	history := &History{
+		Format: historyFormat, Catalogs: s.catalogs, Answers: s.answerLog.answers, Revisions: &s.revisionLog,
+	}
 	for _, source := range s.listAllTills() {
 		source.Pushes = s.network.capture.pushes[source.store.ID]
 		source.Acks = s.network.capture.acks[source.store.ID]
