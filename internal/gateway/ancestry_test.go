@@ -20,6 +20,7 @@ func (s *testStore) tradeDays(firstOffset, lastOffset time.Duration) (journal []
 		sales := newPricedSales("day-"+noon.String(), 20, noon, 100+int64(offset))
 		s.advanceTo(noon)
 		s.send(sales...)
+		s.unmarkFirstDay()
 		journal = append(journal, sales...)
 	}
 	s.advanceTo((lastOffset+1)*oneDay + 7*time.Hour)
@@ -138,7 +139,7 @@ func TestUnackedDaysSurviveADamagedCheckpoint(t *testing.T) {
 	s.config.Rebuild = true
 	s.replaceDisk(files)
 	s.requireExact(journal)
-	s.advanceTo(41 * oneDay)
+	s.advanceTo(71 * oneDay) // An adoption postpones deletion by one correction window.
 	if _, isDeleted := s.engine.state.Deleted[getTestDay(5)]; !isDeleted {
 		t.Error("the raw data of day 5 was kept after its ack")
 	}

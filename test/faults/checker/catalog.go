@@ -51,6 +51,7 @@ type catalogStore struct {
 	}
 	OwnClosures []closureRule `json:"own_closures"`
 	Attributes  map[string]string
+	TillsRetry  bool `json:"tills_retry"`
 	location    *time.Location
 	closures    []closureRule
 }

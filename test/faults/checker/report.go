@@ -32,6 +32,7 @@ const (
 	checkComparison   = "comparison"
 	checkBounds       = "bounds"
 	checkGaps         = "gaps"
+	checkUnverified   = "unverified"
 	checkCrash        = "crash"
 )
 
