@@ -1,10 +1,12 @@
 // Package balance corrects cells that a gateway has adopted without their transactions. It does no I/O and reads no
-// clock. For each group of days and each measure, the invariant is
+// clock. See docs/gateway-recovery.md. Its invariants are:
 //
-//	cells + pending + balance = the effects of the log
-//
-// So once the log is whole, releasing the balance is exact, whatever was released before. No sum shows that the log is
-// whole: only evidence does, and only evidence ends a flag. See "Restore" in docs/gateway.md.
+//  1. For each group of days and each measure, cells + pending + balance = the effects of the log. So once the log is
+//     whole, releasing the balance is exact, whatever was released before.
+//  2. Only evidence proves that the log has a day whole. No sum does.
+//  3. A correction of an unproven group lowers neither sales nor refunds paid, since the log may lack transactions.
+//  4. A group that is not unverified counts exactly its transactions, whatever the unproven days hold.
+//  5. The corrections of one call of Reconcile add the same amount to both refund bases.
 package balance
 
 import (
@@ -60,6 +62,8 @@ type group struct {
 	WasFlagged bool `json:"was_flagged,omitempty"`
 	// HasArrival is set once a transaction has arrived that may be new as well as replayed.
 	HasArrival bool `json:"has_arrival,omitempty"`
+	// HasRecord is set if the log had a transaction at the adoption, and retention had deleted none of its day.
+	HasRecord bool `json:"has_record,omitempty"`
 }
 
 func (g *group) getLastDay() cell.Day { return g.Days[len(g.Days)-1] }
@@ -132,6 +136,9 @@ func (l *Ledger) AddEffect(day cell.Day, effect Amounts, isArrival bool) {
 	g.Balance, g.IsFlagged, g.HasArrival = g.Balance.Add(effect), g.WasFlagged, g.HasArrival || isArrival
 }
 
+// MarkRecorded records that the log had a transaction of day at the adoption. Another disk may have released the day.
+func (l *Ledger) MarkRecorded(day cell.Day) { l.ensureGroup(day).HasRecord = true }
+
 // AddVoid records that a void of voidDay refunds a sale of saleDay.
 func (l *Ledger) AddVoid(voidDay, saleDay cell.Day) {
 	if earlier, found := l.VoidedDays[voidDay]; l.findGroup(saleDay) == nil || found && earlier <= saleDay {
@@ -152,6 +159,9 @@ func (l *Ledger) MarkUnproven(day cell.Day) {
 
 // FlagDay records that the cells of the group of day may be wrong.
 func (l *Ledger) FlagDay(day cell.Day) { l.ensureGroup(day).setFlag() }
+
+// ListGroupDays returns the days to which a correction that day books may belong, ascending.
+func (l *Ledger) ListGroupDays(day cell.Day) []cell.Day { return slices.Clone(l.ensureGroup(day).Days) }
 
 // IsProven reports whether the log has every transaction of the group of day.
 func (l *Ledger) IsProven(day cell.Day) bool {
@@ -180,10 +190,10 @@ func (l *Ledger) ListUnverifiedDays() (days []cell.Day) {
 	return days
 }
 
-// ListWaitingDays returns, in no order, the days with an arrival whose correction waits for evidence.
+// ListWaitingDays returns, in no order, the days with a transaction whose correction waits for evidence.
 func (l *Ledger) ListWaitingDays() (days []cell.Day) {
 	for _, g := range l.Groups {
-		if g.HasArrival && !g.isProven() && g.Balance != (Amounts{Refunds: g.Balance.Refunds}) {
+		if (g.HasArrival || g.HasRecord) && !g.isProven() && g.Balance != (Amounts{Refunds: g.Balance.Refunds}) {
 			days = append(days, g.Days...)
 		}
 	}
