@@ -29,19 +29,26 @@ type Outgoing struct {
 	id uint64
 	// The encoding is prefix and then suffix. Several messages can share a prefix.
 	prefix, suffix []byte
+	// prefixHasher has consumed prefix.
+	prefixHasher xxh3.Hasher
 }
 
 // NewOutgoing encodes message. Its id is the hash of the encoding, so any sender of an equal message can resume it.
 func NewOutgoing(message proto.Message) (*Outgoing, error) {
 	content, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
-	return &Outgoing{id: xxh3.Hash(content), prefix: content}, err
+	created := &Outgoing{prefix: content}
+	_, _ = created.prefixHasher.Write(content) // It never fails.
+	created.id = created.prefixHasher.Sum64()
+	return created, err
 }
 
 // MergeMessage returns the merge of a result of NewOutgoing with message, without a copy of its encoding. Protobuf
 // decodes concatenated encodings as their merge.
 func (o *Outgoing) MergeMessage(message proto.Message) (*Outgoing, error) {
 	suffix, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
-	return &Outgoing{xxh3.HashSeed(suffix, o.id), o.prefix, suffix}, err
+	hasher := o.prefixHasher
+	_, _ = hasher.Write(suffix) // It never fails.
+	return &Outgoing{id: hasher.Sum64(), prefix: o.prefix, suffix: suffix}, err
 }
 
 // GetSize returns the size of the encoding.

@@ -10,7 +10,9 @@ import (
 // TestAssemblerYieldsOnlyWholeMessages mixes overlapping and misplaced fragments of two messages.
 func TestAssemblerYieldsOnlyWholeMessages(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	messages := []*Outgoing{{1, []byte("the first message"), nil}, {2, []byte("THE OTHER "), []byte("MESSAGE")}}
+	messages := []*Outgoing{
+		{id: 1, prefix: []byte("the first message")}, {id: 2, prefix: []byte("THE OTHER "), suffix: []byte("MESSAGE")},
+	}
 	var assembler Assembler
 	completedCount := 0
 	for range 10_000 {
