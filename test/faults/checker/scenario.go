@@ -78,7 +78,7 @@ func runStoppedClock(ctx context.Context, t *till) error {
 		return err
 	}
 	t.isClockStopped = false
-	return t.recoverByReplay(ctx)
+	return t.recoverByReplay(ctx, false)
 }
 
 // recoverFromLoss ends a scenario in which a disk was lost or fenced. requiredVersion is the first that knows of it.
@@ -95,12 +95,12 @@ func (t *till) recoverFromLoss(ctx context.Context, requiredVersion uint64) erro
 	for _, sent := range t.Batches {
 		sent.UnverifiedVersion = cmp.Or(sent.UnverifiedVersion, requiredVersion)
 	}
-	return t.recoverByReplay(ctx)
+	return t.recoverByReplay(ctx, !t.store.clearsGaps())
 }
 
 // recoverByReplay first trades until the affected days have closed centrally, so that queries can see what they lack.
-// It then follows "Restore" in docs/gateway.md.
-func (t *till) recoverByReplay(ctx context.Context) error {
+// It then follows "Restore" in docs/gateway.md. If isWhole, the replay starts a window before the first listed day.
+func (t *till) recoverByReplay(ctx context.Context, isWhole bool) error {
 	for _, stepCount := range []int{hoursPerDay + 1, 2} {
 		if err := t.runSteps(ctx, stepCount, t.gateway); err != nil {
 			return err
@@ -111,12 +111,16 @@ func (t *till) recoverByReplay(ctx context.Context) error {
 	}
 	lastDay, _ := t.store.getDayHour(t.gateway.clock)
 	startDay := t.findFirstLinkedDay(lastDay - partialReplayDayCount)
-	if !t.store.clearsGaps() {
-		startDay = t.findFirstLinkedDay(t.scenarioFirstDay - 2*correctionWindowDays)
-		if t.random.IntN(2) == 0 { // The days that lack sales must stay gaps.
-			if err := t.verifyListedDays(ctx, lastDay-1); err != nil {
-				return err
-			}
+	if isWhole {
+		status, err := t.gateway.fetchStatus(ctx)
+		if err != nil {
+			return err
+		}
+		startDay = max(firstDay, status.findFirstListedDay(lastDay)-correctionWindowDays)
+	}
+	if !t.store.clearsGaps() && t.random.IntN(2) == 0 { // The days that lack sales must stay gaps.
+		if err := t.verifyListedDays(ctx, lastDay-1); err != nil {
+			return err
 		}
 	}
 	t.session.faultLog.Println("replay", t.store.ID, "from", formatDay(startDay), "at version", t.gateway.version)
