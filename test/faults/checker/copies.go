@@ -78,7 +78,8 @@ func (r *localRun) applyFromCopy(ctx context.Context, source directoryCopy, name
 		fileMutex.Lock()
 		err := source.writeChainFile(sourcePath, name)
 		fileMutex.Unlock()
-		if sourcePath = r.cluster.ChainPath; err != nil {
+		sourcePath = r.cluster.ChainPath
+		if err != nil {
 			return err
 		}
 		return r.runCommand(ctx, "cluster", "apply", "--chain", source.chainPath, "--output-dir", source.outputDirectory)
