@@ -90,10 +90,12 @@ func isWithholding(a *answer) bool { return !a.IsBatched && len(a.Coverage.Withh
 
 func hasPostedLate(a *answer) bool { return !a.IsBatched && len(a.Coverage.PostedLate) > 0 }
 
-var plantedErrors = []struct {
+type plantedError struct {
 	name, expectedCheck string
 	plant               func(historyEditor)
-}{
+}
+
+var plantedErrors = []plantedError{
 	{"version falls", checkMonotonic, historyEditor.repeatAnswer},
 	{"acked version is lost", checkAckDurable, func(e historyEditor) {
 		record := &e.Stores[reliableIndex]
@@ -201,6 +203,12 @@ var plantedErrors = []struct {
 			}
 		}
 	}},
+	{"revision has two contents", checkCatalog, func(e historyEditor) {
+		e.Revisions.Contents[1].Revision = e.Revisions.Contents[0].Revision
+	}},
+	{"acknowledged edit is lost", checkCatalog, func(e historyEditor) {
+		e.Revisions.addEdit(ackedEdit{Name: "lost", Revision: e.Catalogs[1].Revision})
+	}},
 	{"replay counts a sale twice", checkExactlyOnce, func(e historyEditor) {
 		first := e.Stores[unreliableIndex].Batches[0]
 		first.Transactions = first.Transactions[1:]
@@ -240,7 +248,7 @@ var plantedErrors = []struct {
 	{"closure is compared like for like", checkComparison, func(e historyEditor) {
 		for _, chain := range e.Catalogs {
 			store := chain.Stores[reliableIndex]
-			store.Closures = append(store.Closures, struct{ From, To date }{firstDay, firstDay + 30})
+			store.closures = append(store.closures, closureRule{From: firstDay, To: firstDay + 30, Weekday: -1})
 		}
 	}},
 	{"one returner's category is shown", checkRefunds, func(e historyEditor) {
@@ -283,7 +291,7 @@ func testPlantedErrors(t *testing.T, correct *History) {
 	if report := checkCopy(t, func(historyEditor) {}); !report.HasPassed() {
 		t.Fatalf("the unedited copy failed:\n%v", report)
 	}
-	for _, planted := range plantedErrors {
+	for _, planted := range slices.Concat(plantedErrors, plantedUnverifiedErrors) {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
 			if report := checkCopy(t, planted.plant); report.violationCounts[planted.expectedCheck] == 0 {

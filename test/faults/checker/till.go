@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -31,6 +33,9 @@ type till struct {
 	// completedStepCount and lastVersion are read by other goroutines.
 	completedStepCount atomic.Int64
 	lastVersion        atomic.Uint64
+	// savedClock is the gateway's time, or nil while a request may be changing it.
+	savedClock atomic.Pointer[time.Time]
+	causeMutex sync.Mutex // It guards Causes.
 	// batchStarted wakes a waiting receiver just before a new batch is sent.
 	batchStarted chan struct{}
 
@@ -41,10 +46,13 @@ type till struct {
 	// backlog holds the transactions of an outage, which the next batch sends.
 	backlog []transaction
 	// needsReplay is set while the gateway may lack transactions that the till has sent.
-	needsReplay    bool
-	replayedAt     time.Time // The simulated time of the last replay.
-	clockOffset    time.Duration
-	isClockStopped bool
+	needsReplay       bool
+	scenarioStartedAt time.Time
+	restartDay        int // Of the last start of an unreliable store's gateway.
+	scenarioFirstDay  int
+	replayedAt        time.Time // The simulated time of the last replay.
+	clockOffset       time.Duration
+	isClockStopped    bool
 }
 
 type totalsReply struct {
@@ -90,8 +98,11 @@ func (t *till) recordHour(ctx context.Context, gateway *gatewayClient, step int)
 	if err := t.advanceClock(ctx, gateway, step); err != nil {
 		return err
 	}
-	if t.staysShut(step) {
-		return nil
+	if err := t.verifyFinalDay(ctx, step); err != nil || t.staysShut(step) {
+		return err
+	}
+	if day, _ := getStepHour(step); len(t.Batches) == 0 {
+		t.addCause(cause{causeFirstDay, time.Now(), newDaySpan(day, day), newDaySpan(day, day), noVersion})
 	}
 	t.catalog = t.session.newestCatalog.Load()
 	t.corrector.catalog = t.catalog
@@ -153,9 +164,13 @@ func (t *till) advanceClock(ctx context.Context, gateway *gatewayClient, step in
 }
 
 func (t *till) setClock(ctx context.Context, gateway *gatewayClient, instant time.Time) error {
+	t.savedClock.Store(nil)
+	sentAt := time.Now()
 	if err := t.requestVersion(ctx, gateway, http.MethodPost, "/v1/clock", encodeClock(instant)); err != nil {
 		return err
 	}
+	t.savedClock.Store(&instant)
+	t.requirePendingCauses(sentAt, gateway.version)
 	for _, released := range gateway.unreleasedBatches {
 		released.LateRequiredVersion = gateway.version
 	}
@@ -191,14 +206,15 @@ func (t *till) postTransactions(ctx context.Context, gateway *gatewayClient, sen
 		Rejected             []rejection
 	}
 	body := encodeTransactions(sent)
+	path := "/v1/transactions?history=" + strconv.FormatBool(isReplay && t.needsReplay && !t.store.clearsGaps())
 	isAbandoned := t.random.IntN(6) == 0
 	if isAbandoned {
 		// The till abandons a request and retries at once, possibly while the gateway is still saving the first one.
 		abandonedContext, cancel := context.WithTimeout(ctx, time.Duration(t.random.Int64N(int64(maxBatchDuration))))
-		_ = gateway.sendRequest(abandonedContext, http.MethodPost, "/v1/transactions", body, new([]byte))
+		_ = gateway.sendRequest(abandonedContext, http.MethodPost, path, body, new([]byte))
 		cancel()
 	}
-	retryCount, err := gateway.retryRequest(ctx, http.MethodPost, "/v1/transactions", body, &reply)
+	retryCount, err := gateway.retryRequest(ctx, http.MethodPost, path, body, &reply)
 	if err != nil {
 		return err
 	}
@@ -282,18 +298,18 @@ func (t *till) settleThrough(ctx context.Context, lastDay int) error {
 	if err := t.setClock(ctx, t.gateway, time.Unix(int64(lastDay+1)*secondsPerDay, 0).Add(23*time.Hour)); err != nil {
 		return err
 	}
-	return t.settleStore(ctx, lastDay)
+	return t.settleStore(ctx, lastDay+1, lastDay)
 }
 
 // settleStore also ends the gaps through lastDay. The till must have sent everything.
-func (t *till) settleStore(ctx context.Context, lastDay int) error {
+func (t *till) settleStore(ctx context.Context, firstReplayedDay, lastDay int) error {
 	if err := t.requestVersion(ctx, t.gateway, http.MethodPost, "/v1/settle", nil); err != nil {
 		return err
 	}
 	for _, settled := range t.Batches {
 		settled.LateRequiredVersion = min(settled.LateRequiredVersion, t.gateway.version)
 	}
-	if err := t.resolveGaps(ctx, lastDay); err != nil {
+	if err := t.resolveDays(ctx, firstReplayedDay, lastDay); err != nil {
 		return err
 	}
 	return t.readTotals(ctx)
