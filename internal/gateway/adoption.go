@@ -49,7 +49,10 @@ func (e *engine) adoptCells(a adoption) error {
 	e.openLedger(a, sums)
 
 	maps.DeleteFunc(e.state.Activity, func(day cell.Day, _ *hourlyCounts) bool { return e.state.Deleted[day].IDSum == 0 })
-	e.state.Received = dailyTotals{}
+	for day, totals := range e.state.Received { // The log has no evicted void.
+		e.state.Received[day] = dayTotals{EvictedVoidCount: totals.EvictedVoidCount}
+	}
+	maps.DeleteFunc(e.state.Received, func(_ cell.Day, totals dayTotals) bool { return totals.EvictedVoidCount == 0 })
 	unverifiedDays, recordingStart := slices.Clone(e.state.UnverifiedDays), e.state.downtimeState
 	if err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, e.applyRecord); err != nil {
 		return err
@@ -149,15 +152,16 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
 	if e.state.EarliestTime != 0 {
 		days.First = min(days.First, e.getDay(e.state.EarliestTime))
 	}
-	for _, suspect := range a.suspectDays {
+	lostDays := slices.Clone(a.suspectDays)
+	for _, reason := range lossReasons {
+		lostDays.addAll(e.draft.gaps[reason])
+	}
+	for _, suspect := range lostDays {
 		days = cell.DayRange{First: min(days.First, suspect.First), Last: max(days.Last, suspect.Last)}
 	}
 	revisableSince := e.getFirstRevisableDay(a.base.ReleasedThrough) // Without a version, every day is in doubt.
 	flaggedDays := daySet{{First: min(cmp.Or(adopted.revisableSince, revisableSince), revisableSince), Last: days.Last}}
-	flaggedDays.addAll(slices.Concat(a.suspectDays, adopted.listUnreleasedDays()))
-	for _, reason := range lossReasons {
-		flaggedDays.addAll(e.draft.gaps[reason])
-	}
+	flaggedDays.addAll(slices.Concat(lostDays, adopted.listUnreleasedDays()))
 	for _, caveat := range a.base.Caveats {
 		if isFlagCaveat(caveat.Kind) {
 			flaggedDays.addAll(daySet{crdt.ToDayRange(caveat)})

@@ -147,8 +147,14 @@ func (e *engine) findControlDifferences(day cell.Day, waitingVoidCount int64) ma
 // include the waitingVoidCount voids of the day that lack only their originals.
 func (e *engine) compareControlTotals(day cell.Day, waitingVoidCount int64) map[string]int64 {
 	totals, received := e.state.ControlTotals[day], e.state.Received[day]
-	waitingVoidCount += received.EvictedVoidCount
-	if count := totals.TransactionCount; count != nil && *count == received.TransactionCount+waitingVoidCount {
+	withWaiting := received.TransactionCount + waitingVoidCount
+	count := totals.TransactionCount
+	if count != nil && (*count == withWaiting || *count == withWaiting+received.EvictedVoidCount) {
+		// On a replay's first days, a void lacks its sale, and so its amount. The ledger treats that day as dependent.
+		lacksOriginals := day-cell.Day(e.catalog.CorrectionWindowDays) <= e.state.Recovery.FindLastUnprovenDay()
+		if *count > received.TransactionCount && lacksOriginals {
+			totals.RefundCents = nil
+		}
 		received.TransactionCount = *count
 	}
 	return totals.findDifferences(received)

@@ -84,7 +84,8 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 	r.flagDependentDays()
 	for _, g := range l.Groups {
 		// The log has a sale or a refund that the cells lack, such as imported history.
-		if g.Balance.Footfall > 0 || g.Balance.Paid.Cents > 0 && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
+		hasNewRefund := g.Balance.Paid.Cents > 0 && (g.HasArrival || g.HasRecord)
+		if g.Balance.Footfall > 0 || hasNewRefund && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
 			r.flagGroup(g)
 		}
 		if g.IsFlagged || r.isKnown(g) {
