@@ -11,7 +11,7 @@ import (
 
 const (
 	testDayCount   cell.Day = 8
-	testWindowDays          = 3
+	testWindowDays int      = 3
 )
 
 func newSales(cents, footfall int64) Amounts {

@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+// TestRestoreProcedureEndsExact follows "Restore" in docs/gateway.md. The history is longer than the replay.
+func TestRestoreProcedureEndsExact(t *testing.T) {
+	const lossOffset = 70
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newTestStore(t)
+			feed := s.newFeed(seed, []int{60, 300}[seed%2])
+			var journal []simulate.Transaction
+			for offset := range time.Duration(lossOffset + 1) {
+				journal = append(journal, s.runFeed(feed, 4*time.Hour, offset*oneDay+14*time.Hour)...)
+				s.syncCentral()
+			}
+			s.adoptOnEmptyDisk()
+			// The store's first day is unverified too, for another reason.
+			unverified := s.GetStatus().Unverified
+			firstOffset := int(unverified[1].First-getTestDay(0)) - s.catalog.CorrectionWindowDays
+			s.sendForCodes(true, slices.DeleteFunc(slices.Clone(journal), func(x simulate.Transaction) bool {
+				return x.Time.Before(testStart.AddDate(0, 0, firstOffset))
+			})...)
+			journal = append(journal, s.runFeed(feed, 4*time.Hour, (lossOffset+4)*oneDay)...)
+			for offset := firstOffset; offset <= lossOffset; offset++ {
+				totals := ControlTotals{TransactionCount: new(countTransactions(journal, offset))}
+				if result, err := s.CloseDay(getTestDay(offset), totals, localCaller); err != nil || result.HasMismatch {
+					t.Errorf("day %d: differences=%v error=%v", offset, result.Differences, err)
+				}
+			}
+			s.requireExact(journal)
+			if actual := s.GetStatus().Unverified; !slices.Equal(actual, unverified[:1]) {
+				t.Errorf("the unverified days are %v after a replay from %s, expected %v",
+					actual, getTestDay(firstOffset), unverified[:1])
+			}
+			s.requireGaps("")
+		})
+	}
+}
