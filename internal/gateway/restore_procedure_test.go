@@ -45,3 +45,22 @@ func TestRestoreProcedureEndsExact(t *testing.T) {
 		})
 	}
 }
+
+func TestFastClockAtAnAdoptionPostponesDeletionByOneWindowOnly(t *testing.T) {
+	s, clock := newRealClockStore(t)
+	clock.elapsed = 2 * time.Hour
+	sales := newSales("replayed", 20, time.Hour)
+	s.send(sales...)
+	s.requireExact(sales)
+	s.restart(nil)
+	clock.offset = 365 * oneDay
+	s.syncCentral()
+	clock.offset = 0
+	s.send(sales...)
+	for range s.catalog.CorrectionWindowDays + 2 {
+		clock.elapsed += oneDay
+		s.requireNoError(s.RunDueReleases())
+		s.syncCentral()
+	}
+	s.requireDeleted(sales[0].ID)
+}
