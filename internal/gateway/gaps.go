@@ -75,6 +75,7 @@ func (e *engine) refreshCoverage() {
 	for _, reason := range lossReasons {
 		e.draft.gaps[reason].removeAll(e.state.VerifiedDays)
 	}
+	e.addWaitingGaps()
 	e.rejected.forgetReconciledOriginals(e.listReconciledDays())
 	e.listRejectedDays()
 	e.refreshRecordingSince()

@@ -122,13 +122,17 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 	}
 	corrections, hasChanged := e.state.Recovery.Reconcile(getFacts, e.catalog.CorrectionWindowDays)
 	e.applyCorrections(corrections)
+	e.needsCheckpoint = e.needsCheckpoint || hasChanged
+	e.buffer.SetReplayedReserves(e.listReplayedReserves())
+}
+
+// addWaitingGaps makes gaps of the days with a saved transaction that may not count yet, verified or not.
+func (e *engine) addWaitingGaps() {
 	for _, day := range e.state.Recovery.ListWaitingDays() {
 		if !e.draft.gaps[wire.Gap_CLEARED].contains(day) {
 			e.draft.gaps[cmp.Or(e.state.Recovery.Reason, wire.Gap_GATEWAY_REPLACED)].add(day, day)
 		}
 	}
-	e.needsCheckpoint = e.needsCheckpoint || hasChanged
-	e.buffer.SetReplayedReserves(e.listReplayedReserves())
 }
 
 // hasEvidence reports whether the control totals of day agree with this disk's own transactions. For a day with no

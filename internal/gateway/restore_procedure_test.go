@@ -64,3 +64,24 @@ func TestFastClockAtAnAdoptionPostponesDeletionByOneWindowOnly(t *testing.T) {
 	}
 	s.requireDeleted(sales[0].ID)
 }
+
+func TestProvenDayIsAGapWhileItsRefundAwaitsAnOriginal(t *testing.T) {
+	s := newTestStore(t)
+	journal := s.tradeDays(0, 0)
+	s.syncCentral()
+	void := newVoid("void", journal[0].ID, oneDay+6*time.Hour)
+	void.Lines = journal[0].Lines
+	s.send(void)
+	s.adoptOnEmptyDisk()
+	s.send(void)
+	sales := s.tradeDays(1, 1)
+	if result := s.closeWithTotals(1, sumTransactions(sales).SalesCents, 100, 20); result.HasMismatch {
+		t.Fatalf("the totals differ by %v", result.Differences)
+	}
+	s.requireGaps("gateway_replaced 1..1")
+	s.send(journal...)
+	s.requireRefunds(1, "100 inexact")
+	s.requireGaps("")
+	s.closeWithTotals(0, sumTransactions(journal).SalesCents, 0, 20)
+	s.requireRefunds(0, "100")
+}

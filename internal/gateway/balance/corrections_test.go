@@ -11,7 +11,7 @@ import (
 
 const (
 	testDayCount   cell.Day = 8
-	testWindowDays int      = 3
+	testWindowDays cell.Day = 3
 )
 
 func newSales(cents, footfall int64) Amounts {
@@ -54,7 +54,7 @@ func (l *testLedger) proveDays(first, last cell.Day) {
 }
 
 func (l *testLedger) reconcileFacts() (Corrections, bool) {
-	return l.Reconcile(func(day cell.Day) DayFacts { return l.facts[day] }, testWindowDays)
+	return l.Reconcile(func(day cell.Day) DayFacts { return l.facts[day] }, int(testWindowDays))
 }
 
 func (l *testLedger) requireResult(expected Corrections, expectedUnverifiedDays ...cell.Day) {

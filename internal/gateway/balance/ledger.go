@@ -185,10 +185,12 @@ func (l *Ledger) ListUnverifiedDays() (days []cell.Day) {
 	return days
 }
 
-// ListWaitingDays returns, in no order, the days with an arrival whose correction waits for evidence.
+// ListWaitingDays returns, in no order, the days with an arrival whose correction waits: for their evidence, or
+// for the original of a void.
 func (l *Ledger) ListWaitingDays() (days []cell.Day) {
 	for _, g := range l.Groups {
-		if g.HasArrival && !g.isProven() && g.Balance != (Amounts{Refunds: g.Balance.Refunds}) {
+		awaitsOwnEvidence := !g.isProven() && g.Balance != (Amounts{Refunds: g.Balance.Refunds})
+		if g.HasArrival && (awaitsOwnEvidence || g.IsFlagged && g.Balance.Paid.Cents > 0) {
 			days = append(days, g.Days...)
 		}
 	}

@@ -54,7 +54,7 @@ func newRandomRecovery(t *testing.T, seed uint64, random *rand.Rand) *randomReco
 	r := &randomRecovery{testLedger: newTestLedger(t, firstFlaggedDay, posted), seed: seed}
 	for range 30 {
 		x := testTransaction{day: drawDay(), cents: random.Int64N(1000) - 300, isRefund: random.IntN(3) == 0}
-		x.saleDay = max(x.day-cell.Day(random.IntN(testWindowDays+1)), 0)
+		x.saleDay = max(x.day-cell.Day(random.IntN(int(testWindowDays)+1)), 0)
 		r.unreplayed = append(r.unreplayed, x)
 		x.visitEffects(r.expected.addAmounts)
 		if isLost := x.saleDay >= firstFlaggedDay && random.IntN(3) == 0; isLost {
