@@ -24,18 +24,25 @@ func (c *Catalog) CheckSuccessor(next *Catalog) error {
 	return nil
 }
 
-// BuildGatewaySuccessor returns the catalog that a gateway with c installs for next, which has a higher revision. An
-// older copy of the output directory cannot always repeat the lost edits, so next needs to keep only the codes that the
-// gateway's data uses. The result has the revocations of both.
+// BuildGatewaySuccessor returns the catalog that a gateway with c installs for next, which is later. An unsigned
+// catalog or a merge can lack some edits of c, so next needs to keep only the codes that the gateway's data uses. The
+// result has the revocations of both.
 func (c *Catalog) BuildGatewaySuccessor(next *Catalog) (*Catalog, error) {
-	required, successor := *c, next.Clone()
-	required.Regions, required.Placement = nil, Placement{}
-	for _, serial := range c.RevokedSerials {
-		if !slices.Contains(next.RevokedSerials, serial) {
-			successor.RevokedSerials = append(successor.RevokedSerials, serial)
+	required, successor := *c, *next
+	required.Revision, required.Regions, required.Placement = 0, nil, Placement{}
+	successor.AddRevokedSerials(c.RevokedSerials)
+	return &successor, required.CheckSuccessor(&successor)
+}
+
+// AddRevokedSerials adds those of serials that c lacks. It changes no slice that c shares.
+func (c *Catalog) AddRevokedSerials(serials []string) {
+	known := slices.Sorted(slices.Values(c.RevokedSerials))
+	c.RevokedSerials = slices.Clip(c.RevokedSerials)
+	for _, serial := range serials {
+		if _, isKnown := slices.BinarySearch(known, serial); !isKnown {
+			c.RevokedSerials = append(c.RevokedSerials, serial)
 		}
 	}
-	return successor, required.CheckSuccessor(successor)
 }
 
 func (c *Catalog) checkCodesKept(next *Catalog) error {
@@ -44,6 +51,26 @@ func (c *Catalog) checkCodesKept(next *Catalog) error {
 			return fmt.Errorf("region %q lost code %d", region.ID, code)
 		}
 	}
+	if err := c.CheckProductsKept(next); err != nil {
+		return err
+	}
+	for _, store := range c.Stores {
+		nextStore := next.GetStore(store.Code)
+		if nextStore == nil || nextStore.Shard != store.Shard ||
+			nextStore.ID != store.ID && !store.HasPlaceholderID() && !nextStore.HasPlaceholderID() {
+			return fmt.Errorf("store %q lost code %d or shard %d", store.ID, store.Code, store.Shard)
+		}
+	}
+	for _, serial := range c.RevokedSerials {
+		if !slices.Contains(next.RevokedSerials, serial) {
+			return fmt.Errorf("certificate %s is no longer revoked", serial)
+		}
+	}
+	return nil
+}
+
+// CheckProductsKept returns an error unless each department and product code of c has the same meaning in next.
+func (c *Catalog) CheckProductsKept(next *Catalog) error {
 	for code, department := range c.Departments {
 		if code >= len(next.Departments) || next.Departments[code].ID != department.ID {
 			return fmt.Errorf("department %q lost code %d", department.ID, code)
@@ -53,17 +80,6 @@ func (c *Catalog) checkCodesKept(next *Catalog) error {
 		if code >= len(next.Products) || next.Products[code].ID != product.ID ||
 			!isSubset(product.Members, next.Products[code].Members) {
 			return fmt.Errorf("product %d lost its id %q or a member", code, product.ID)
-		}
-	}
-	for _, store := range c.Stores {
-		nextStore := next.GetStore(store.Code)
-		if nextStore == nil || nextStore.ID != store.ID || nextStore.Shard != store.Shard {
-			return fmt.Errorf("store %q lost code %d or shard %d", store.ID, store.Code, store.Shard)
-		}
-	}
-	for _, serial := range c.RevokedSerials {
-		if !slices.Contains(next.RevokedSerials, serial) {
-			return fmt.Errorf("certificate %s is no longer revoked", serial)
 		}
 	}
 	return nil

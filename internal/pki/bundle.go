@@ -2,6 +2,7 @@
 package pki
 
 import (
+	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
@@ -12,8 +13,9 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/signed"
+	"github.com/storesum/storesum/internal/vfs"
 )
 
 // The files of a bundle. The output directory has the catalog and the first three too.
@@ -39,8 +41,8 @@ const shopperKeyBytes = 32
 type Bundle struct {
 	ID           string
 	IsAggregator bool
-	// Catalog is the revision that the bundle was written with; see catalogfile.Load. A store has a ForStore catalog.
-	Catalog *chain.Catalog
+	// Content is the catalog that the bundle was written with. A store's has only that store.
+	catalogfile.Content
 
 	// Set for an aggregator.
 	AnalystToken, OperatorToken string
@@ -56,10 +58,7 @@ type Bundle struct {
 	certificate    *certificateSource
 	sessions       tls.ClientSessionCache
 	revokedSerials atomic.Pointer[[]string]
-	// revocations are those that earlier runs of an aggregator saved, and that its peers have sent.
-	revocations atomic.Pointer[Revocations]
-	// durableRevocationCount is the number of revocations in the bundle's files.
-	durableRevocationCount int
+	revocations    *Revocations
 }
 
 // Load reads and checks the bundle in directory.
@@ -82,7 +81,7 @@ func (b *Bundle) loadFiles(directory string) (err error) {
 	if err != nil {
 		return err
 	}
-	b.Catalog, err = catalogfile.Read(filepath.Join(directory, catalogfile.FileName))
+	b.Content, err = catalogfile.ReadContent(filepath.Join(directory, catalogfile.FileName))
 	if err != nil {
 		return err
 	}
@@ -114,6 +113,24 @@ func (b *Bundle) loadFiles(directory string) (err error) {
 	}
 	b.ShopperKey = shopperKey
 	return err
+}
+
+// GetRootKey returns the key that verifies the chain's signed catalogs.
+func (b *Bundle) GetRootKey() *ecdsa.PublicKey {
+	return b.certificate.getCurrent().root.PublicKey.(*ecdsa.PublicKey)
+}
+
+// SaveSnapshot replaces the catalog file of an aggregator's bundle, unless that is in the output directory, where the
+// operator's commands keep it current. It leaves Content as it was loaded. Callers serialize calls.
+func (b *Bundle) SaveSnapshot(snapshot *signed.Snapshot) error {
+	if isInOutputDirectory(b.directory) {
+		return nil
+	}
+	data, err := catalogfile.Content{Snapshot: snapshot}.Encode()
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(filepath.Join(b.directory, catalogfile.FileName), data)
 }
 
 // ReadToken returns the content of a token file without surrounding space. An empty file is an error.
