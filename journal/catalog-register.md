@@ -40,7 +40,8 @@ total losses. A model stands for the signed catalog; the tests of package `regis
 - Each of ten planted bugs is caught within the default 300 seeds. One, a promise that counts before its proposal
   is joined, needed 148 seeds, then 293, and then escaped after a change of a timer. The network now loses more proposals.
 - Asking all peers again after one restarts (`restartRecovery`) comes from a counterexample on paper, with five members
-  and two lost disks. No planted bug covers it.
+  and two lost disks. No planted bug covers it. At first every newly seen peer triggered it, so a node discarded the report
+  of a peer that had since died, and edits waited while writes did not. Now only a peer that is not ready does.
 
 ## Edits that keep the quorum
 

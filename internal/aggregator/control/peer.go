@@ -72,7 +72,7 @@ func (n *Node[V]) HandleReport(nodeID string, report Report) {
 	if p == nil || report.Incarnation == p.report.Incarnation && report.Index <= p.report.Index {
 		return
 	}
-	if report.Incarnation != p.report.Incarnation && !n.isReady() {
+	if report.Incarnation != p.report.Incarnation && !report.IsReady && !n.isReady() {
 		n.restartRecovery()
 	}
 	hasNewValue := report.Record.Version != p.report.Record.Version && report.Record.Version != n.state.Record.Version

@@ -83,8 +83,8 @@ func (n *Node[V]) isReady() bool {
 	return n.isRecovered || !slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.isMerged && n.isVoter(p.id) })
 }
 
-// restartRecovery asks every peer again, because one has restarted. That one may be a proposer that has lost its disk,
-// after its round had reached a peer that this node has already merged.
+// restartRecovery asks every peer again, because one is recovering too. That one may be a proposer that has lost its
+// disk, after its round had reached a peer that this node has already merged.
 func (n *Node[V]) restartRecovery() {
 	n.nonce = n.GetRandom()
 	for _, p := range n.peers {
