@@ -79,6 +79,10 @@ cut to 8 bytes. The three changes were measured only together, on a 256 kbit/s l
 | JSON | 20,100 | 139 |
 | Now, two runs | 11,000 and 11,800 | 56 and 58 |
 
+That was not the whole cause: 5 of 32 runs still sent the repair twice, against 0 of 32 without the register. A trace showed
+fetches arriving about 1 s late, and so after the confirmation of the transfer that they repeat. The race was old, and the
+extra traffic had widened it. The sender now ignores a repeat for a moment after a slow transfer: 0 of 64 runs.
+
 A process test killed a node just after all three had passed `/readyz`, before the register had recovered, and the next edit
 had no quorum. `/readyz` now waits up to 1 s for the register too, and a replica's first reply triggers its recovery.
 

@@ -119,7 +119,7 @@ func (q *liveQueue) addMessage(message *wire.PeerMessage) {
 	}
 	size := proto.Size(message)
 	select {
-	case q.messages <- transfer{message, size}:
+	case q.messages <- transfer{message: message, size: size}:
 		q.queuedBytes.Add(int64(size))
 	default:
 	}

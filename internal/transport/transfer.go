@@ -21,6 +21,9 @@ const (
 	maxUnconfirmedFragments = 1024
 	// transferStallTimeout is how long the peer may receive no fragment before the status says so.
 	transferStallTimeout = 10 * time.Second
+	// A request can be late by a fraction of the time that its reply took, since both wait for the same link.
+	lateFetchDivisor  = 8
+	maxLateFetchDelay = 5 * time.Second
 )
 
 // transferQueue is the backlog queue. It keeps each message until the peer has it, and resumes after a reset.
@@ -33,16 +36,21 @@ type transferQueue struct {
 	firstID     uint64
 	queuedBytes int
 	// deltas holds the deltas in messages, by store.
-	deltas        map[uint32][]*wire.Delta
-	isUnreachable bool
+	deltas map[uint32][]*wire.Delta
+	// lastRepair, without its cells, counts as in transit until lastRepairUntil. A fetch that the peer repeated just
+	// before the end of the transfer can arrive after the confirmation, which takes another connection.
+	lastRepair      *wire.Delta
+	lastRepairUntil time.Time
+	isUnreachable   bool
 	// waitingSince is when the peer last received a byte, or was given work after none. It is zero while there is none.
 	waitingSince time.Time
 	lastProgress *wire.Progress
 }
 
 type transfer struct {
-	message *wire.PeerMessage
-	size    int
+	message  *wire.PeerMessage
+	size     int
+	queuedAt time.Time // Only in a transferQueue.
 }
 
 func newTransferQueue() *transferQueue {
@@ -62,7 +70,7 @@ func (q *transferQueue) addMessage(message *wire.PeerMessage) {
 	if isFull || q.isUnreachable || q.isInTransit(message.GetRepair()) || q.hasCatalogOf(message) {
 		return
 	}
-	q.messages = append(q.messages, &transfer{message, size})
+	q.messages = append(q.messages, &transfer{message, size, time.Now()})
 	q.queuedBytes += size
 	for _, delta := range message.ListDeltas() {
 		q.deltas[delta.Store] = append(q.deltas[delta.Store], delta)
@@ -71,9 +79,12 @@ func (q *transferQueue) addMessage(message *wire.PeerMessage) {
 }
 
 func (q *transferQueue) isInTransit(repair *wire.Delta) bool {
-	return repair != nil && slices.ContainsFunc(q.deltas[repair.Store], func(queued *wire.Delta) bool {
-		return queued.FromVersion <= repair.FromVersion && repair.FromVersion < queued.Summary.GetVersion()
-	})
+	includesStart := func(sent *wire.Delta) bool {
+		return sent.Store == repair.Store &&
+			sent.FromVersion <= repair.FromVersion && repair.FromVersion < sent.Summary.GetVersion()
+	}
+	return repair != nil && (slices.ContainsFunc(q.deltas[repair.Store], includesStart) ||
+		time.Now().Before(q.lastRepairUntil) && includesStart(q.lastRepair))
 }
 
 // hasCatalogOf reports whether message is a catalog that is already queued.
@@ -124,6 +135,10 @@ func (q *transferQueue) removeDelivered(progress *wire.Progress) (nextID uint64)
 	}
 	for _, delivered := range q.messages[:count] {
 		q.queuedBytes -= delivered.size
+		if repair := delivered.message.GetRepair(); repair != nil && time.Since(delivered.queuedAt) > maxLateFetchDelay {
+			q.lastRepair = &wire.Delta{Store: repair.Store, FromVersion: repair.FromVersion, Summary: repair.Summary}
+			q.lastRepairUntil = time.Now().Add(min(time.Since(delivered.queuedAt)/lateFetchDivisor, maxLateFetchDelay))
+		}
 		for _, delta := range delivered.message.ListDeltas() {
 			q.deltas[delta.Store] = slices.Delete(q.deltas[delta.Store], 0, 1)
 		}
