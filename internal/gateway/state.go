@@ -5,10 +5,11 @@ import (
 	"maps"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
-const stateVersion = 7
+const stateVersion = 8
 
 // checkpointState is the part of a checkpoint that the transactions after it bring up to date.
 type checkpointState struct {
@@ -30,7 +31,7 @@ type checkpointState struct {
 	DroppedGaps daySet `json:"dropped_gaps,omitempty"`
 
 	Recorded cell.Values `json:"recorded"`
-	// Magnitude is the sum of record.getMagnitude.
+	// Magnitude is the sum of Record.GetMagnitude.
 	Magnitude int64 `json:"magnitude"`
 	// LatestTime is the latest transaction time, in Unix seconds.
 	LatestTime int64 `json:"latest_time"`
@@ -39,6 +40,7 @@ type checkpointState struct {
 	DeletedThrough int64       `json:"deleted_through,omitempty"`
 	// Digests has the digest of each version from the acked one on, as one entry per change.
 	Digests    []versionDigest `json:"digests,omitempty"`
+	Recovery   recovery        `json:"recovery,omitzero"`
 	Quarantine *quarantine     `json:"quarantine,omitempty"`
 	// CalendarDigest is that of the last calendar and time zone rules against which the log was checked.
 	CalendarDigest uint64 `json:"calendar_digest,omitempty"`
@@ -71,6 +73,7 @@ type versionDigest struct {
 // checkpoint.
 func (e *engine) upgradeState() error {
 	if e.state.Version <= 3 {
+		e.addUnreportedCaveats()
 		if err := e.upgradeToVersion4(); err != nil {
 			return err
 		}
@@ -80,6 +83,7 @@ func (e *engine) upgradeState() error {
 			return err
 		}
 	}
+	e.upgradeRecovery()
 	e.state.Version, e.needsCheckpoint = stateVersion, true
 	return nil
 }
@@ -87,7 +91,7 @@ func (e *engine) upgradeState() error {
 // upgradeTransactionCounts adds the counts that the daily totals before version 7 lack.
 func (e *engine) upgradeTransactionCounts() error {
 	retained := dailyTotals{}
-	err := scanRecords(e.log, e.state.Log, func(r *record) error {
+	err := e.scanRecords(e.state.Log, func(r *link.Record) error {
 		e.addToTotals(retained, r)
 		return nil
 	})
@@ -111,23 +115,21 @@ func (e *engine) upgradeToVersion4() error {
 		return err
 	}
 	if e.state.Version <= 2 {
-		if err := e.upgradeVersion2(); err != nil {
-			return err
-		}
+		return e.upgradeVersion2()
 	}
-	return e.upgradeQuarantine()
+	return nil
 }
 
 // upgradeLaterVoids adds the sums that the daily totals of versions 2 and 3 lack.
 func (e *engine) upgradeLaterVoids() error {
-	return scanRecords(e.log, e.state.Log, func(r *record) error {
+	return e.scanRecords(e.state.Log, func(r *link.Record) error {
 		e.addLaterVoid(e.state.Received, r)
 		return nil
 	})
 }
 
 func (e *engine) upgradeVersion2() error {
-	err := scanRecords(e.log, e.state.Log, func(r *record) error {
+	err := e.scanRecords(e.state.Log, func(r *link.Record) error {
 		e.countActivity(r)
 		return nil
 	})
@@ -149,24 +151,9 @@ func (e *engine) upgradeVersion1() error {
 	}
 	e.flushRejections()
 	maps.Copy(e.state.Received, e.state.Deleted)
-	return scanRecords(e.log, e.state.Log, func(r *record) error {
-		e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.time)
+	return e.scanRecords(e.state.Log, func(r *link.Record) error {
+		e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.Time)
 		e.addToTotals(e.state.Received, r)
 		return nil
-	})
-}
-
-// upgradeQuarantine adds the margins, which no version before 4 has.
-func (e *engine) upgradeQuarantine() error {
-	held := e.state.Quarantine
-	if held == nil {
-		return nil
-	}
-	return scanRecords(e.log, e.state.Log, func(r *record) error {
-		sale, err := e.readSale(r)
-		if len(r.Lines) > 0 && held.canContain(r) && (r.kind != kindCancellation || sale == nil || held.canContain(sale)) {
-			held.addMargins(r, sale)
-		}
-		return err
 	})
 }
