@@ -229,11 +229,11 @@ func (f *fixture) tradeAndCompare(stepCount int) {
 	f.requireAgreement()
 }
 
-// applyChainFile runs cluster apply with the current f.Chain, and returns its output.
-func (f *fixture) applyChainFile(binary string, flags ...string) string {
+// applyChainFile runs cluster apply with the current f.Chain.
+func (f *fixture) applyChainFile(binary string, flags ...string) {
 	f.t.Helper()
 	content, err := yaml.Marshal(f.Chain)
 	requireNoError(f.t, errors.Join(err, os.WriteFile(f.ChainPath, content, 0o600)))
 	arguments := []string{"cluster", "apply", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory}
-	return f.runCommand(binary, append(arguments, flags...)...)
+	f.runCommand(binary, append(arguments, flags...)...)
 }
