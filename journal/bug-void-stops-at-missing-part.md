@@ -5,5 +5,5 @@
 - **Rejected.** An index by prefix would also void an unrelated `12/345` with the time of `12`, and a fixed number of further lookups would only move the limit.
 - **Also rejected.** A `receipt_id` field is unambiguous, but leaves the wrong total to every till that follows the documented ids.
 - **Fix.** The index by prefix after all, with the time in its key. The first objection needs a transaction with the bare id `12` in the same second, and already held for `12/2`. A number with a leading zero is no part.
-- **Cost.** An id that ends in `/N`, with N from 3 on, takes a second decoding, one more lookup and one more index entry. That was not timed. Other ids take a search for the slash.
+- **Cost.** An id that ends in `/N`, with N from 3 on, takes a second decoding, one more lookup and one more index entry. In three runs of 90,000 one-line sales, on an in-memory disk and a loaded machine, recording one took 3.2 to 4.0 µs instead of 2.5 to 2.9. With other ids it took 2.3 to 2.8 µs, against 2.5 to 2.9.
 - **Test.** `gateway.TestVoidCoversThePartsAfterAMissingOne`

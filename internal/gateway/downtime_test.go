@@ -1,8 +1,7 @@
 package gateway
 
 import (
-	"fmt"
-	"strings"
+	"math"
 	"testing"
 	"time"
 
@@ -10,25 +9,13 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// requireUnverified compares the unverified days, as ranges of offsets from testStart, with expected.
-func (s *testStore) requireUnverified(expected string) {
-	s.t.Helper()
-	var ranges []string
-	for _, days := range s.GetStatus().Unverified {
-		ranges = append(ranges, fmt.Sprintf("%d..%d", days.First-getTestDay(0), days.Last-getTestDay(0)))
-	}
-	if actual := strings.Join(ranges, ", "); actual != expected {
-		s.t.Fatalf("unverified days are %q, expected %q", actual, expected)
-	}
-}
-
 // newVerifiedStore returns a store at noon of day 1, whose first day is verified.
 func newVerifiedStore(t *testing.T) *testStore {
 	s := newTestStore(t)
 	s.send(newSales("first", 30, 9*time.Hour)...)
 	s.advanceTo(36 * time.Hour)
 	s.closeWithTotals(0, 3000, 0, 30)
-	s.requireUnverified("")
+	s.requireUnverifiedDays("")
 	return s
 }
 
@@ -41,7 +28,7 @@ func TestDowntimeIsUnverifiedUntilControlTotalsAgree(t *testing.T) {
 	}{
 		"one second":  {time.Second, chain.Store{}, "1..1"},
 		"two days":    {2 * oneDay, chain.Store{}, "1..3"},
-		"closure":     {2 * oneDay, chain.Store{Closures: closure}, "1..1, 3..3"},
+		"closure":     {2 * oneDay, chain.Store{Closures: closure}, "1..1 3..3"},
 		"tills_retry": {2 * oneDay, chain.Store{TillsRetry: true}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,11 +42,11 @@ func TestDowntimeIsUnverifiedUntilControlTotalsAgree(t *testing.T) {
 			}
 			s.editStore(func(store *chain.Store) { store.TillsRetry = true }) // It covers only later downtimes.
 			s.advanceTo(5 * oneDay)
-			s.requireUnverified(test.expected)
+			s.requireUnverifiedDays(test.expected)
 			for offset := 1; offset <= 3; offset++ {
 				s.closeWithTotals(offset, 0, 0, 0)
 			}
-			s.requireUnverified("")
+			s.requireUnverifiedDays("")
 		})
 	}
 }
@@ -72,6 +59,17 @@ func TestDowntimeFollowsTheSystemClock(t *testing.T) {
 		s.restart(s.disk.CopyAfterPowerLoss(nil))
 		elapsed = 4 * oneDay // No aggregator confirms the clock.
 		s.requireNoError(s.RunDueReleases())
-		s.requireUnverified(expected)
+		s.requireUnverifiedDays(expected)
 	}
+}
+
+func TestFailedBatchIsADowntime(t *testing.T) {
+	s := newVerifiedStore(t)
+	s.disk.FailWrites(s.disk.GetWriteCount()+1, math.MaxInt)
+	if _, err := s.Ingest(encodeLines(t, newSales("lost", 1, 36*time.Hour)), false); err == nil {
+		t.Fatal("Ingest succeeded on a failing disk")
+	}
+	s.disk.FailWrites(0, 0)
+	s.advanceTo(3 * oneDay)
+	s.requireUnverifiedDays("1..1")
 }

@@ -34,13 +34,13 @@ func TestGatewayInstalledBeforeOpeningHasNoGap(t *testing.T) {
 }
 
 func TestPartlyRecordedFirstDayIsAGapBeforeTheNextTradingDay(t *testing.T) {
-	newStoreInstalledAt(t, 15).requireUnverified("0..0")
+	newStoreInstalledAt(t, 15).requireUnverifiedDays("0..0")
 }
 
 func TestFirstDayOfTillsThatConnectAfterOpeningIsAGap(t *testing.T) {
 	s := newStoreInstalledAt(t, 7)
 	s.tradeUsualDay(1)
-	s.requireUnverified("0..0")
+	s.requireUnverifiedDays("0..0")
 }
 
 // newStoreWithUnsyncedDiskLoss returns a store whose gateway loses the morning of day 0 with its disk, before its first
@@ -59,25 +59,25 @@ func newStoreWithUnsyncedDiskLoss(t *testing.T, openedOffset int) *testStore {
 }
 
 func TestDiskLossBeforeTheFirstConnectionIsAGap(t *testing.T) {
-	newStoreWithUnsyncedDiskLoss(t, -365).requireUnverified("0..0")
+	newStoreWithUnsyncedDiskLoss(t, -365).requireUnverifiedDays("0..0")
 }
 
 func TestDiskLossBeforeTheFirstConnectionIsAGapOnTheOpenedDate(t *testing.T) {
-	newStoreWithUnsyncedDiskLoss(t, 0).requireUnverified("0..0")
+	newStoreWithUnsyncedDiskLoss(t, 0).requireUnverifiedDays("0..0")
 }
 
 func TestOneEarlyReceiptDoesNotEndTheGapOfAFirstDay(t *testing.T) {
 	s := newStoreInstalledAt(t, 15)
 	s.send(newSales("queued", 1, 8*time.Hour)...)
 	s.tradeUsualDay(1)
-	s.requireUnverified("0..0")
+	s.requireUnverifiedDays("0..0")
 }
 
 func TestReceiptOfThePreviousEveningDoesNotEndTheGapOfAFirstDay(t *testing.T) {
 	s := newStoreInstalledAt(t, 15)
 	s.send(newSales("queued", 1, -5*time.Hour)...)
 	s.tradeUsualDay(1)
-	s.requireUnverified("-1..0")
+	s.requireUnverifiedDays("-1..0")
 }
 
 func TestWholeFirstDayThatOpensLateIsNoGap(t *testing.T) {
@@ -91,27 +91,27 @@ func TestOnlyControlTotalsVerifyAFirstDay(t *testing.T) {
 	s.editStore(func(store *chain.Store) { store.Opened, store.TillsRetry = new(getTestDay(0)), true })
 	for offset := range 16 {
 		s.tradeUsualDay(offset)
-		s.requireUnverified("0..0")
+		s.requireUnverifiedDays("0..0")
 	}
 	sales := s.engine.state.Received[getTestDay(0)].Sales
 	_, err := s.CloseDay(getTestDay(0), ControlTotals{Footfall: &sales[cell.Footfall]}, localCaller)
 	s.requireNoError(err)
-	s.requireUnverified("0..0")
+	s.requireUnverifiedDays("0..0")
 	s.closeWithTotals(0, sales[cell.SalesCents]+1, 0, sales[cell.Footfall])
-	s.requireUnverified("0..0")
+	s.requireUnverifiedDays("0..0")
 	s.closeWithTotals(0, sales[cell.SalesCents], 0, sales[cell.Footfall])
-	s.requireUnverified("")
+	s.requireUnverifiedDays("")
 }
 
 func TestFirstLiveDayAfterHistoryIsUnverified(t *testing.T) {
 	s := newTestStore(t)
 	s.sendForCodes(true, newSales("history", 30, -oneDay)...)
 	s.closeWithTotals(-1, 3000, 0, 30)
-	s.requireUnverified("")
+	s.requireUnverifiedDays("")
 	s.advanceTo(2 * oneDay)
 	s.send(newSales("first", 30, 2*oneDay)...)
 	s.replaceDisk(s.disk.CopyAfterPowerLoss(nil))
 	s.send(newSales("second", 30, 3*oneDay)...)
 	s.advanceTo(4 * oneDay)
-	s.requireUnverified("2..2")
+	s.requireUnverifiedDays("2..2")
 }
