@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -69,6 +70,20 @@ func TestRestoreDoesNotRefundAVoidThatAnEarlierReleaseDeleted(t *testing.T) {
 // requireNetAfterLostVoidOfDeletedSale loses a released void of day 2 whose sale is deleted by day 32, and replays that
 // day, which also has a cancellation. injectFault receives a backup of day 1.
 func requireNetAfterLostVoidOfDeletedSale(t *testing.T, injectFault func(s *testStore, backup map[string][]byte)) {
+	requireNetAfterLostVoid(t, false, injectFault)
+	requireNetAfterLostVoid(t, true, injectFault)
+}
+
+// advanceUntilDeleted passes the correction window by which a restore postpones the deletion of the transaction id.
+func (s *testStore) advanceUntilDeleted(id string) {
+	s.t.Helper()
+	s.advanceTo(s.clock.now.Sub(testStart) + 30*oneDay)
+	s.syncCentral()
+	s.settle()
+	s.requireDeleted(id)
+}
+
+func requireNetAfterLostVoid(t *testing.T, isReplayLate bool, injectFault func(*testStore, map[string][]byte)) {
 	s := newTestStore(t)
 	sales := s.tradeDays(0, 1)
 	s.syncCentral()
@@ -85,6 +100,9 @@ func requireNetAfterLostVoidOfDeletedSale(t *testing.T, injectFault func(s *test
 	injectFault(s, backup)
 	s.syncCentral()
 	s.advanceTo(32*oneDay + 9*time.Hour)
+	if isReplayLate {
+		s.advanceUntilDeleted(sales[0].ID)
+	}
 	s.sendForCodes(true, replayed...)
 	s.settle()
 	s.syncCentral()
@@ -114,6 +132,22 @@ func TestReplayOnAnOldBackupKeepsTheVoidOfADeletedSale(t *testing.T) {
 
 // See journal/bug-cancelled-sale-on-old-backup.md.
 func TestReplayOnAnOldBackupDoesNotCountADeletedCancelledSale(t *testing.T) {
+	replayCancellationOnOldBackup(t, false).requireRecordedNet(2000)
+}
+
+func TestLateReplayOnAnOldBackupDoesNotCountADeletedCancelledSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, `SalesCents:2500 .* expected net sales of 2000 cents`) {
+		return
+	}
+	replayCancellationOnOldBackup(t, true).requireRecordedNet(2000)
+}
+
+func TestLateReplayOnAnOldBackupFlagsADeletedCancelledSale(t *testing.T) {
+	replayCancellationOnOldBackup(t, true).requireNetOrFlag(map[int]int64{0: 2000})
+}
+
+// replayCancellationOnOldBackup restores a backup that has a sale without its void, and replays the rest of that day.
+func replayCancellationOnOldBackup(t *testing.T, isReplayLate bool) *testStore {
 	const noon = 12 * time.Hour
 	s := newTestStore(t)
 	s.advanceTo(noon)
@@ -129,8 +163,11 @@ func TestReplayOnAnOldBackupDoesNotCountADeletedCancelledSale(t *testing.T) {
 	s.replaceDisk(backup)
 	s.syncCentral()
 	s.advanceTo(33 * oneDay)
+	if isReplayLate {
+		s.advanceUntilDeleted("cancelled")
+	}
 	s.sendForCodes(true, append(sales, void)...)
 	s.closeWithCounts(append(sales, void, newSale("cancelled", noon, 500)), 0, 0)
 	s.settle()
-	s.requireRecordedNet(sumTransactions(sales).SalesCents)
+	return s
 }

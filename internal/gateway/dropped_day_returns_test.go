@@ -30,8 +30,8 @@ func (s *testStore) requireRefundsBySaleDay(expectedCents ...int64) {
 func TestUnreleasedReturnOfADroppedDayRevisesTheDayOfItsSale(t *testing.T) {
 	for _, releasedCents := range []int64{0, 30} {
 		for _, isCheckpointed := range []bool{true, false} {
-			for _, damagedOffset := range []int{2, 0} {
-				t.Run(fmt.Sprint(releasedCents, isCheckpointed, damagedOffset), func(t *testing.T) {
+			for _, damagedDays := range [][]int{{2}, {0}, {2, 2}} {
+				t.Run(fmt.Sprint(releasedCents, isCheckpointed, damagedDays), func(t *testing.T) {
 					s := newTestStore(t)
 					s.advanceTo(5 * time.Hour)
 					sales := newWideSales(0)
@@ -49,9 +49,11 @@ func TestUnreleasedReturnOfADroppedDayRevisesTheDayOfItsSale(t *testing.T) {
 						s.send(newSales("later", 20, 2*oneDay+7*time.Hour)...)
 						s.advanceTo(2*oneDay + 9*time.Hour)
 					}
-					s.syncCentral()
-					s.central = crdt.State{}
-					s.damageDayFiles(damagedOffset)
+					for _, offset := range damagedDays {
+						s.syncCentral()
+						s.central = crdt.State{}
+						s.damageDayFiles(offset)
+					}
 					s.syncCentral()
 					s.advanceTo(3*oneDay + 8*time.Hour)
 					s.closeWithRecordedCounts(0, 2)

@@ -119,6 +119,10 @@ func TestDamagedDayFileDeletesNoOtherDay(t *testing.T) {
 		isGap := strings.Contains(s.formatGaps(), "damaged_log 0..")
 		first, second := s.sumCentralDay(0)[cell.SalesCents], s.sumCentralDay(1)[cell.SalesCents]
 		// Without the central copy, the sum of day 0 is posted to day 1.
+		isPosted := daySet(s.engine.buffer.ListPostedRanges()).contains(getTestDay(1))
+		if second != dayCents && !isPosted {
+			t.Errorf("isCentralLost=%t: day 1 has %d of %d cents, and no late posting", isCentralLost, second, dayCents)
+		}
 		if first+second != 2*dayCents || isGap != isCentralLost || !isGap && first != dayCents {
 			t.Errorf("isCentralLost=%t: days 0 and 1 have %d and %d of %d cents; gaps are %q",
 				isCentralLost, first, second, dayCents, s.formatGaps())
