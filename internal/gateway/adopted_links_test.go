@@ -25,6 +25,8 @@ func (s *testStore) requireNetOrFlag(expectedCents map[int]int64) {
 // gives expectedCents without a flag.
 func (s *testStore) requireRecovery(journal []simulate.Transaction, expectedCents map[int]int64) {
 	s.t.Helper()
+	s.syncCentral()
+	s.unmarkFirstDay()
 	s.requireNetOrFlag(expectedCents)
 	today := int(s.clock.now.Sub(testStart) / oneDay)
 	s.advanceTo(time.Duration(today+1) * oneDay)

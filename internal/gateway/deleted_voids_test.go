@@ -153,6 +153,7 @@ func replayCancellationOnOldBackup(t *testing.T, isReplayLate bool) *testStore {
 	s.advanceTo(noon)
 	s.syncCentral()
 	s.send(newSale("cancelled", noon, 500))
+	s.unmarkFirstDay()
 	backup, void := s.disk.CopyFiles(), newVoid("void", "cancelled", noon+time.Minute)
 	s.send(void)
 	s.advanceTo(noon + time.Hour)

@@ -11,6 +11,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
@@ -18,8 +19,19 @@ import (
 // A gateway of an earlier release reports no caveat, and nothing in its cells shows a negative part. Its upgrade
 // adds one; if c5e1586 has already upgraded it, only the chain file can name its days.
 func TestBoundsContainNegativeSalesThatAnEarlierGatewayFolded(t *testing.T) {
+	checkBoundsOfUnreportedNegativeSales(t, (parseDay(t, laterDay) + 1).String())
+}
+
+func TestBoundsContainUnreportedNegativeSalesWithoutBoundsFrom(t *testing.T) {
+	if knownbug.ExpectFailure(t, `sales_cents_high is 200, below the 300 of eggs`) {
+		return
+	}
+	checkBoundsOfUnreportedNegativeSales(t, "")
+}
+
+func checkBoundsOfUnreportedNegativeSales(t *testing.T, boundsFrom string) {
 	const eggCents, couponCents = 300, -100
-	c := newSmallCluster(t, 1, func(file *chain.File) { file.BoundsFrom = (parseDay(t, laterDay) + 1).String() })
+	c := newSmallCluster(t, 1, func(file *chain.File) { file.BoundsFrom = boundsFrom })
 	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{
 		c.buildKey(laterDay, cell.NoSlot, ""): buildSale(eggCents + couponCents),
 	})
