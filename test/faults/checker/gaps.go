@@ -39,16 +39,10 @@ func listSummaryReasons(summary *wire.Summary, day int) (reasons []string) {
 
 // checkGapTransitions follows the gaps through the versions that answers report. Only control totals or a clearing end
 // a lost disk's or a second gateway's gap, only a clearing makes a gap cleared, and a cleared gap stays listed.
-func (m *storeModel) checkGapTransitions(observations []observation) {
-	reported := map[uint64]bool{}
-	for _, seen := range observations {
-		if m.states[seen.Version] != nil {
-			reported[seen.Version] = true
-		}
-	}
+func (m *storeModel) checkGapTransitions(states []*storeState) {
 	previous := m.states[0]
-	for _, version := range slices.Sorted(maps.Keys(reported)) {
-		state := m.states[version]
+	for _, state := range states {
+		version := state.getVersion()
 		for _, listed := range previous.summary.GetGaps() {
 			isLoss := listed.GetReason() == wire.Gap_GATEWAY_REPLACED || listed.GetReason() == wire.Gap_SECOND_GATEWAY
 			for day := int(listed.GetFirst()); day <= int(listed.GetLast()); day++ {
@@ -93,9 +87,6 @@ func (m *storeModel) checkSilence() {
 	counts, batches := hourlyCounts{}, m.Batches
 	for _, version := range slices.Sorted(maps.Keys(m.states)) {
 		state := m.states[version]
-		if len(m.Resolutions) > 0 && m.Resolutions[0].SentAt.Before(state.firstSeenAt) {
-			return // The final settle closes the silent days, and requires that no gap remains.
-		}
 		for ; len(batches) > 0 && batches[0].LateRequiredVersion <= version; batches = batches[1:] {
 			counts.addBatch(m.store, batches[0])
 		}
@@ -110,6 +101,10 @@ func (m *storeModel) checkSilence() {
 		}
 		slices.Sort(actual)
 		expected := m.listSilentDays(counts, state)
+		isClosed := func(day date) bool { return m.hasResolution(state, int(day), false) }
+		if version > m.LastUnforcedVersion && slices.ContainsFunc(expected, isClosed) {
+			return // The final settle closes the silent days, and requires that no gap remains.
+		}
 		// The reply to the release that follows a batch can be lost, and its retry can report a later version.
 		if !slices.Equal(actual, expected) && len(batches) > 0 && batches[0].SentAt.Before(state.firstSeenAt) {
 			laterCounts := maps.Clone(counts)
