@@ -40,7 +40,8 @@ total losses. A model stands for the signed catalog; the tests of package `regis
 - Each of ten planted bugs is caught within the default 300 seeds. One, a promise that counts before its proposal
   is joined, needed 148 seeds, then 293, and then escaped after a change of a timer. The network now loses more proposals.
 - Asking all peers again after one restarts (`restartRecovery`) comes from a counterexample on paper, with five members
-  and two lost disks. No planted bug covers it.
+  and two lost disks. No planted bug covers it. At first every newly seen peer triggered it, so a node discarded the report
+  of a peer that had since died, and edits waited while writes did not. Now only a peer that is not ready does.
 
 ## Edits that keep the quorum
 
@@ -77,6 +78,10 @@ cut to 8 bytes. The three changes were measured only together, on a 256 kbit/s l
 | Without the register | 8,500 | 52 |
 | JSON | 20,100 | 139 |
 | Now, two runs | 11,000 and 11,800 | 56 and 58 |
+
+That was not the whole cause: 5 of 32 runs still sent the repair twice, against 0 of 32 without the register. A trace showed
+fetches arriving about 1 s late, and so after the confirmation of the transfer that they repeat. The race was old, and the
+extra traffic had widened it. The sender now ignores a repeat for a moment after a slow transfer: 0 of 64 runs.
 
 A process test killed a node just after all three had passed `/readyz`, before the register had recovered, and the next edit
 had no quorum. `/readyz` now waits up to 1 s for the register too, and a replica's first reply triggers its recovery.
