@@ -32,13 +32,14 @@ func (s *testStore) tradeOnDay(offset int) {
 	sinceStart := time.Duration(offset)*oneDay + time.Hour
 	s.advanceTo(sinceStart)
 	s.send(newSales(fmt.Sprint("d", offset), 20, sinceStart)...)
+	s.unmarkFirstDay()
 	s.settle()
 	s.syncCentral()
 }
 
 func (s *testStore) requireDeleted(id string) {
 	s.t.Helper()
-	if retained, err := s.engine.findTransaction(id); retained != nil || err != nil {
+	if retained, err := s.engine.links.FindTransaction(id); retained != nil || err != nil {
 		s.t.Fatalf("transaction %q is not deleted: %v", id, err)
 	}
 }
@@ -171,7 +172,7 @@ func TestReturnWithTheIDOfADeletedCancelledSale(t *testing.T) {
 	s.advanceTo(oneDay - 10*time.Minute)
 	s.send(append(newSales("a", 20, oneDay-10*time.Minute), newSale("s", oneDay-10*time.Minute, 500))...)
 	s.advanceTo(oneDay + 10*time.Minute)
-	s.send(newVoid("v", "s", oneDay+10*time.Minute))
+	s.send(newVoid("v", "s", oneDay-5*time.Minute))
 	s.tradeOnDay(1)
 	s.advanceTo(2 * oneDay)
 	s.syncCentral()
