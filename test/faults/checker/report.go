@@ -28,9 +28,11 @@ const (
 	checkDayClose     = "day_close"
 	checkRefunds      = "refunds"
 	checkMissingSales = "missing_sales"
+	checkCatalog      = "catalog"
 	checkComparison   = "comparison"
 	checkBounds       = "bounds"
 	checkGaps         = "gaps"
+	checkUnverified   = "unverified"
 	checkCrash        = "crash"
 )
 
