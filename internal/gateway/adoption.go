@@ -171,14 +171,16 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
 		if !e.isWholeDespiteQuarantine(day) {
 			current.MarkUnproven(day)
 		}
-		_, isDeleted := e.state.Deleted[day]
-		if _, isArchived := current.Archived[day]; e.state.Received[day].TransactionCount > 0 && !isDeleted && !isArchived {
-			current.MarkRecorded(day)
-		}
 		if flaggedDays.contains(day) {
 			current.FlagDay(day)
 		}
 	}
+	hasRecord := func(day cell.Day) bool { return e.state.Received[day].TransactionCount > 0 }
+	current.MarkRecorded(hasRecord, func(day cell.Day) bool {
+		_, isDeleted := e.state.Deleted[day]
+		_, isArchived := current.Archived[day]
+		return isDeleted || isArchived
+	})
 	if e.state.Quarantine == nil { // An upgrade loses nothing, so its evidence holds.
 		clear(e.state.ControlTotals)
 	}

@@ -77,6 +77,7 @@ func (e *engine) refreshCoverage() {
 	}
 	e.addWaitingGaps()
 	e.rejected.forgetReconciledOriginals(e.listReconciledDays())
+	e.rejected.forgetEvictedDays(e.listReconciledDays())
 	e.listRejectedDays()
 	e.refreshRecordingSince()
 	e.draft.gaps[wire.Gap_NO_TRANSACTIONS], e.draft.silentClosures = e.classifySilence()

@@ -47,6 +47,7 @@ func (e *engine) mayReplayLostOriginal(added *link.Record, voidRecords []*link.R
 		}
 		return e.isSaleDeleted(r) && r.SaleDay != added.Day
 	}
-	mayBeReplayed := e.state.Recovery.mayHold(added) || slices.ContainsFunc(e.state.LostRanges, precedesVoid)
+	mayBeReplayed := e.state.Recovery.mayHold(added) || !e.state.Recovery.IsProven(added.Day) ||
+		slices.ContainsFunc(e.state.LostRanges, precedesVoid)
 	return mayBeReplayed && !slices.ContainsFunc(voidRecords, hasOtherOriginal)
 }

@@ -232,6 +232,7 @@ func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 		logged := engine{session: e.session}
 		err := logged.decodeProgress(payload)
 		e.loggedGaps = listUnderivedGaps(logged.summary)
+		e.state.EarliestTime = minNonzero(e.state.EarliestTime, logged.summary.GetRecordingSince())
 		e.minVersion = max(e.minVersion, logged.summary.GetVersion()+1) // keepUnsentDays orders releases by version.
 		return err
 	case kind == link.KindRejections:

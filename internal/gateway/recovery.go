@@ -207,7 +207,7 @@ func (e *engine) getFirstRevisableDay(unixTime int64) cell.Day {
 
 func (e *engine) listRecoveryCaveats() (entries []caveatDays) {
 	var unverifiedDays daySet
-	for _, day := range e.state.Recovery.ListUnverifiedDays() {
+	for _, day := range append(e.state.Recovery.ListUnverifiedDays(), e.listRefundsOfRejectedSales()...) {
 		unverifiedDays.add(day, day)
 	}
 	for kind, days := range map[wire.Caveat_Kind]daySet{

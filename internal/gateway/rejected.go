@@ -234,6 +234,13 @@ func (l *rejectedList) addEvictedDays(days daySet) {
 	l.needsSnapshot = true
 }
 
+// forgetEvictedDays follows control totals that account for the evicted entries of days.
+func (l *rejectedList) forgetEvictedDays(days daySet) {
+	previous := slices.Clone(l.EvictedDays)
+	l.EvictedDays.removeAll(days)
+	l.needsSnapshot = l.needsSnapshot || !slices.Equal(previous, l.EvictedDays)
+}
+
 // clearDays forgets every rejection of days. An entry that has another day outside them stays for that day, and a
 // void keeps waiting for its original.
 func (l *rejectedList) clearDays(days cell.DayRange) {
@@ -245,6 +252,7 @@ func (l *rejectedList) clearDays(days cell.DayRange) {
 			entry.Day, entry.OtherDay = entry.OtherDay, 0
 		}
 		entry.clearOriginalDay(days)
+		entry.ReturnedSaleDays = slices.DeleteFunc(slices.Clone(entry.ReturnedSaleDays), days.Contains)
 		if entry.isWaitingVoid() && days.Contains(entry.Day) {
 			entry.HidesNoAmount = true
 		}

@@ -3,8 +3,11 @@ package gateway
 // A rejected void or return would have changed the day of its original, so that day is a gap too.
 
 import (
+	"slices"
+
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // findRejectedOriginals sets the OriginalDay of each entry whose original is on this disk by now. It precedes each new
@@ -12,6 +15,9 @@ import (
 func (e *engine) findRejectedOriginals() error {
 	for index := range e.rejected.Entries {
 		entry := &e.rejected.Entries[index]
+		if err := e.findReturnedSaleDays(entry); err != nil {
+			return err
+		}
 		if !entry.lacksOriginalDay() {
 			continue
 		}
@@ -26,6 +32,33 @@ func (e *engine) findRejectedOriginals() error {
 		}
 	}
 	return nil
+}
+
+func (e *engine) findReturnedSaleDays(entry *RejectedEntry) error {
+	if entry.ReceiptID == "" {
+		return nil
+	}
+	days, err := e.links.ListReturnedSaleDays(entry.ReceiptID)
+	for _, day := range days {
+		if !slices.Contains(entry.ReturnedSaleDays, day) && !e.draft.gaps[wire.Gap_CLEARED].contains(day) {
+			entry.ReturnedSaleDays, e.rejected.needsSnapshot = append(entry.ReturnedSaleDays, day), true
+		}
+	}
+	return err
+}
+
+// listRefundsOfRejectedSales returns the days with a refund whose unknown original may be a rejected transaction.
+func (e *engine) listRefundsOfRejectedSales() (days []cell.Day) {
+	waitingVoidCounts := e.countWaitingVoids()
+	for _, rejected := range e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] {
+		for day := rejected.Last + 1; day <= rejected.Last+cell.Day(e.catalog.CorrectionWindowDays); day++ {
+			received := e.state.Received[day]
+			if received.UnlinkedCount > 0 || !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day] > 0 {
+				days = append(days, day)
+			}
+		}
+	}
+	return days
 }
 
 func (e *RejectedEntry) lacksOriginalDay() bool { return e.OriginalID != "" && e.OriginalDay == 0 }

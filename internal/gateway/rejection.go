@@ -50,6 +50,9 @@ func (e *engine) saveRejection(line *pos.Line, rejected *Rejection, arrived *arr
 	entry := RejectedEntry{ID: line.ID, Code: rejected.Code, Message: rejected.Message, RejectedAt: arrived.now.UTC()}
 	entry.HidesNoAmount = rejected.lacksOriginal
 	entry.OriginalID = getUnknownOriginalID(line, rejected)
+	if line.Type == pos.Void && !entry.HidesNoAmount {
+		entry.ReceiptID = line.OriginalID
+	}
 	if line.ID == "" && line.Type == pos.Void {
 		entry.VoidedID = line.OriginalID
 	}

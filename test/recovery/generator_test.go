@@ -11,8 +11,9 @@ const (
 	totalDayCount = faultDayCount + windowDays + 1
 	laneCount     = 3
 	// maxStepInterval bounds the time between two uploads, and so the operator's delay in correcting a rejection.
-	maxStepInterval = 10 * time.Hour
-	maxOutage       = 2 * oneDay
+	maxStepInterval  = 10 * time.Hour
+	maxTillClockLead = 4 * time.Minute
+	maxOutage        = 2 * oneDay
 )
 
 var allFaults = []action{
@@ -50,7 +51,7 @@ func newGenerator(seed uint64) *generator {
 		faults: allFaults, faultRate: pickOne(random, 0, 0.02, 0.02, 0.05, 0.05, 0.05, 0.12, 0.12),
 		laneOutageRate: pickOne(random, 0, 0.02, 0.08), disconnectRate: pickOne(random, 0, 0.04),
 		settleRate: pickOne(random, 0, 0, 0, 0.03), maxReceiptCount: pickOne(random, 4, 10, 10, 24),
-		tillClockLead: pickOne(random, 0, 0, 0, 4*time.Minute), maxDisconnection: maxOutage,
+		tillClockLead: pickOne(random, 0, 0, 0, maxTillClockLead), maxDisconnection: maxOutage,
 	}
 	g.hasCountsOnly = random.IntN(4) == 0 && !*writesFixtures
 	if random.IntN(5) == 0 && !*writesFixtures {

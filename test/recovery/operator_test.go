@@ -17,8 +17,8 @@ import (
 
 // operator holds the outstanding tasks of the manual's procedures. They are no steps, so shrinking cannot omit them.
 type operator struct {
-	malformed   []*transaction
-	hasConflict bool
+	malformed                    []*transaction
+	hasConflict, hasEarlyRestart bool
 	// replayTime is when the whole replay is due, or 0.
 	replayTime time.Duration
 	replaySeed uint64
@@ -46,8 +46,10 @@ func (r *runner) sendBatch(transactions []*transaction, options batchOptions) {
 		}
 	}
 	report := requireValue(r.gateway.Ingest(lines, options.isHistory))
-	if r.counters["accepted"] == 0 { // Nothing shows that the days up to the first transaction are whole.
-		r.requireTotals(newDaySet(0, getDay(max(r.now, transactions[0].Time))))
+	// Nothing shows that the days up to the first transaction are whole. A restart before any release can add one more.
+	if r.counters["accepted"] == 0 || r.hasEarlyRestart {
+		r.hasEarlyRestart = report.Accepted == 0
+		r.requireTotals(newDaySet(0, getDay(r.now+maxTillClockLead)))
 	}
 	r.counters["accepted"] += report.Accepted
 	if report.Accepted > 0 && options.isFirstUpload {
@@ -58,7 +60,7 @@ func (r *runner) sendBatch(transactions []*transaction, options batchOptions) {
 		r.writeTrace("      rejected %s: %s: %.70s", t.Key, rejection.Code, rejection.Message)
 		r.counters["rejected_"+rejection.Code]++
 		r.hasConflict = r.hasConflict || rejection.Code == gateway.CodeConflict
-		r.affectedDays |= newDaySet(getDay(t.Time)-windowDays, getDay(max(r.now, t.Time)))
+		r.affectedDays |= newDaySet(getDay(t.Time)-windowDays, getDay(max(r.now, t.Time))+windowDays)
 	}
 }
 

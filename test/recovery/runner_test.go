@@ -130,6 +130,7 @@ func (r *runner) startGateway(files map[string][]byte, isRebuild bool) {
 	r.disk = memfs.New(files)
 	r.gateway = requireValue(gateway.Open(gateway.Config{Directory: r.disk, Catalog: getCatalog(),
 		ManualTime: startTime.Add(r.now), Rebuild: isRebuild, Logger: slog.New(slog.DiscardHandler)}))
+	r.hasEarlyRestart = r.hasEarlyRestart || r.gateway.GetSummary().GetDigest() == 0
 	r.startCount++
 	r.protocol = uplink.NewProtocol(0, r.gateway, r.startCount)
 }

@@ -136,8 +136,13 @@ func (l *Ledger) AddEffect(day cell.Day, effect Amounts, isArrival bool) {
 	g.Balance, g.IsFlagged, g.HasArrival = g.Balance.Add(effect), g.WasFlagged, g.HasArrival || isArrival
 }
 
-// MarkRecorded records that the log had a transaction of day at the adoption. Another disk may have released the day.
-func (l *Ledger) MarkRecorded(day cell.Day) { l.ensureGroup(day).HasRecord = true }
+// MarkRecorded notes the groups of which the log has a transaction at the adoption, and retention has deleted none.
+// Another disk may have released those days.
+func (l *Ledger) MarkRecorded(hasRecord, isDeleted func(cell.Day) bool) {
+	for _, g := range l.Groups {
+		g.HasRecord = slices.ContainsFunc(g.Days, hasRecord) && !slices.ContainsFunc(g.Days, isDeleted)
+	}
+}
 
 // AddVoid records that a void of voidDay refunds a sale of saleDay.
 func (l *Ledger) AddVoid(voidDay, saleDay cell.Day) {

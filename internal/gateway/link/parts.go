@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // The parts of a receipt have one time, and the ids ID, ID/2, ID/3 and so on. A void of ID voids each that is saved.
@@ -76,4 +78,22 @@ func (l *Linker) visitParts(id string, visit func(part *Record, voidTime int64) 
 		}
 	}
 	return err
+}
+
+// ListReturnedSaleDays returns the days of the sales that the returns of the receipt with id revise.
+func (l *Linker) ListReturnedSaleDays(id string) (days []cell.Day, err error) {
+	first, err := l.FindOriginal(id)
+	if first == nil {
+		return nil, err
+	}
+	laterParts, err := l.listLaterParts(first)
+	for _, part := range append(laterParts, first) {
+		if err == nil && part.Kind == KindReturn {
+			part, err = l.findCurrentReturn(part)
+		}
+		if err == nil && part.SaleSequence != 0 {
+			days = append(days, part.SaleDay)
+		}
+	}
+	return days, err
 }

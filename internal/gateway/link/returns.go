@@ -120,7 +120,9 @@ func (l *Linker) updateReturnVoid(original *Record, receiptVoidTime int64, now t
 	isApplied := voidTime == NoVoid
 	for _, effect := range void.effects {
 		// An effect of a reassigned void cannot stand for another void, since a later visit would undo it.
-		if effect.Kind == KindReturnVoid && voidTime != NoVoid && (!void.isReassigned || effect.Time == voidTime) {
+		// One that precedes a replayed return mirrors the lost record, whose link may differ.
+		isCurrent := effect.Kind == KindReturnVoid && effect.Sequence > original.Sequence
+		if isCurrent && voidTime != NoVoid && (!void.isReassigned || effect.Time == voidTime) {
 			isApplied = true
 		} else if err := l.store.AppendRecord(buildUndo(effect, now)); err != nil {
 			return err
