@@ -48,7 +48,7 @@ func TestLogDamageListsTheDaysOfLostLateSales(t *testing.T) {
 			s.requireNoError(s.SaveEpoch(5, 0))
 		}
 		s.damageRecords("late-")
-		s.requireUnverified("0..4")
+		s.requireUnverifiedDays("0..4")
 		if !s.hasGapOnDay(0) || !s.hasGapOnDay(4) {
 			t.Errorf("gaps are %q, expected them on days 0 and 4", s.formatGaps())
 		}
@@ -83,7 +83,7 @@ func TestControlTotalsFromBeforeARestoreVerifyNoDay(t *testing.T) {
 	s.syncCentral()
 	s.advanceTo(3 * oneDay)
 	s.closeWithCounts(nil, 1, 2)
-	s.requireUnverified("0..0")
+	s.requireUnverifiedDays("0..0")
 }
 
 func TestPartialUploadEndsNoAdoptedSilence(t *testing.T) {
@@ -177,7 +177,7 @@ func TestRebuildKeepsTheUnreleasedVoidOfAReturn(t *testing.T) {
 	s.syncCentral()
 	s.rebuild()
 	s.syncCentral()
-	s.requireUnverified("0..0")
+	s.requireUnverifiedDays("0..0")
 	s.advanceTo(oneDay)
 	s.closeWithRecordedCounts(0, 0)
 	s.requireExact(journal)

@@ -53,7 +53,7 @@ func TestSalesOfACloneInTheDayCellAreUnverified(t *testing.T) {
 	s.replaceDisk(originalFiles)
 	s.syncCentral()
 	s.settle()
-	s.requireUnverified("0..2")
+	s.requireUnverifiedDays("0..2")
 	s.send(slices.Concat(shared, own, cloned)...)
 	s.requireExact(slices.Concat(shared, own, cloned))
 }

@@ -265,7 +265,7 @@ func (s *testStore) requireVerified(journal []simulate.Transaction) {
 	s.closeDaysWithTotals(journal)
 	s.requireExact(journal)
 	s.requireGaps("")
-	s.requireUnverified("")
+	s.requireUnverifiedDays("")
 }
 
 // formatGaps returns the gaps as "reason first-last", with days as offsets from testStart.

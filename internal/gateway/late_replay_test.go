@@ -66,5 +66,5 @@ func TestHistoryReplayOfAReturnKeepsTheFlagsOfADeletedVoid(t *testing.T) {
 	}
 	s.closeWithTotals(1, 2210, 40, 20)
 	s.requireRefunds(0, "140 inexact")
-	s.requireUnverified("0..2")
+	s.requireUnverifiedDays("0..2")
 }

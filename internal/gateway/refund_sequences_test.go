@@ -23,7 +23,7 @@ func TestVoidOfAReturnFromAfterARestoreIsNoGap(t *testing.T) {
 	s.requireGaps("")
 	s.send(newVoid("v", "r", 2*oneDay+time.Hour))
 	s.tradeOnDay(3)
-	s.requireUnverified("0..0")
+	s.requireUnverifiedDays("0..0")
 	s.requireGaps("")
 }
 

@@ -42,7 +42,7 @@ func TestMalformedVoidListsTheDayOfAnAdoptedSale(t *testing.T) {
 	s.syncCentral()
 	s.sendMalformed("v", "void", journal[0].ID)
 	s.requireGaps("gateway_replaced 2..2, rejected_transactions 1..2")
-	s.requireUnverified("0..2")
+	s.requireUnverifiedDays("0..2")
 }
 
 func TestRejectedReturnListsTheDayOfItsSaleWhileItsOwnDayIsAGap(t *testing.T) {

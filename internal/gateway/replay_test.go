@@ -51,12 +51,12 @@ func TestLateSalesAreNoReplay(t *testing.T) {
 			s.send(sent...)
 			for range 2 { // The first settle releases the excess, after which the day's totals are equal.
 				s.settle()
-				s.requireUnverified("0..0")
+				s.requireUnverifiedDays("0..0")
 				s.restart(s.disk.CopyAfterPowerLoss(nil))
 			}
 			all := slices.Concat(sent, first, second)
 			s.closeDaysWithTotals(all)
-			s.requireUnverified("0..0")
+			s.requireUnverifiedDays("0..0")
 			if gaps := s.formatGaps(); !strings.HasSuffix(gaps, "control_total_mismatch 0..0") {
 				t.Fatalf("gaps are %q, expected a mismatch on day 0", gaps)
 			}

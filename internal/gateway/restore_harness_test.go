@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -39,6 +41,18 @@ func (s *testStore) replayWithCounts(journal []simulate.Transaction) {
 	today := int(s.clock.now.Add(clockTolerance).Sub(testStart) / oneDay)
 	s.advanceTo(time.Duration(today+1) * oneDay)
 	s.closeWithCounts(journal, 0, today)
+}
+
+// requireUnverifiedDays compares the unverified days with expected, such as "0..2 5..5".
+func (s *testStore) requireUnverifiedDays(expected string) {
+	s.t.Helper()
+	var ranges []string
+	for _, days := range s.GetStatus().Unverified {
+		ranges = append(ranges, fmt.Sprintf("%d..%d", days.First-getTestDay(0), days.Last-getTestDay(0)))
+	}
+	if actual := strings.Join(ranges, " "); actual != expected {
+		s.t.Fatalf("the unverified days are %q, expected %q; gaps are %q", actual, expected, s.formatGaps())
+	}
 }
 
 // closeWithRecordedCounts is closeWithCounts for days of which the test has lost no transaction.

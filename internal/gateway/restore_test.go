@@ -89,7 +89,7 @@ func TestReplayOfOneDayHasTheRightTotalsDespiteReturnsOfEarlierDays(t *testing.T
 	s.requireGaps("gateway_replaced 1..1")
 	s.send(selectFrom(journal, oneDay)...)
 	s.requireExact(journal)
-	s.requireUnverified("0..1")
+	s.requireUnverifiedDays("0..1")
 	s.send(journal...)
 	s.requireVerified(journal)
 

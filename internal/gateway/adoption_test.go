@@ -105,7 +105,7 @@ func TestLateSalesOfADiskThatStaysOfflinePastTheWindowAreUnverified(t *testing.T
 	s.send(newSales("late", 15, 12*time.Hour)...)
 	s.tradeDays(3, 36)
 	s.syncCentral()
-	s.requireUnverified("0..3")
+	s.requireUnverifiedDays("0..3")
 }
 
 // newStoreWithRefundedVoid returns a store on an empty disk. Its lost disk refunded a sale, since the void came late,
