@@ -162,7 +162,7 @@ func (r *localRun) startAggregator(ctx context.Context, aggregator *localcluster
 func (r *localRun) injectFaults(ctx context.Context) error {
 	phases := []func(context.Context) error{
 		r.runStaleMajorityFault, r.editCatalog, r.runRounds, r.editFromCopies, r.editCatalog, r.runDoubleFault,
-		r.editFromCopies, r.changeMembership, r.editFromCopies, r.runCentralRestore, r.editFromCopies,
+		r.editFromCopies, r.changeMembership, r.runCentralRestore, r.editFromCopies,
 		r.editCatalog, r.runRounds, r.runMinorityFault,
 	}
 	for index := 0; ; index++ {

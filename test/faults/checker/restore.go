@@ -24,6 +24,9 @@ func (r *localRun) runCentralRestore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.editFromCopies(ctx); err != nil {
+		return err
+	}
 	r.scenarioMutex.Lock()
 	defer r.scenarioMutex.Unlock()
 	if !r.requireProgress(ctx, "") {
@@ -36,8 +39,11 @@ func (r *localRun) runCentralRestore(ctx context.Context) error {
 	for _, member := range r.members {
 		member.Kill()
 	}
-	err = r.runCommand(ctx, "cluster", "recover", "--backup", backupDirectory, "--chain-dir", r.cluster.BundleDirectory)
-	if err != nil {
+	arguments := []string{"cluster", "recover", "--backup", backupDirectory, "--chain-dir", r.cluster.BundleDirectory}
+	for _, source := range r.copies { // The backup and the output directory lack their last edits.
+		arguments = append(arguments, "--catalog", filepath.Join(source.outputDirectory, catalogfile.FileName))
+	}
+	if err := r.runCommand(ctx, arguments...); err != nil {
 		return err
 	}
 	var group errgroup.Group
