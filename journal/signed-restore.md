@@ -17,6 +17,10 @@ delete the only backup with data that a later history lacked. The manual had thr
 shards as restored. `restore` cannot tell a second use of one signed catalog from a retry, so the manual says to sign
 each restore. `--skip-recover` remains because a backup must be restorable when the root key is lost.
 
+That first missed a store that only a fork had added. It had no promise, so a test's monitor saw its version fall to 0
+between the return of its entry and of its cells, in 4 of 4 runs. The merge's header shows those stores, and storage takes
+their promise from the catalog.
+
 The revision still jumps, but only for gateways of the previous release, which compare numbers: in a recovery of a chain
 that began unsigned, and when such a gateway reports a higher revision.
 

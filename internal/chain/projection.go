@@ -8,6 +8,7 @@ func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	scoped := *c
 	scoped.Stores = []Store{*c.GetStore(code)}
 	scoped.StoreGroups, scoped.AnalystTokens, scoped.Certificates, scoped.IsCentralMissing = nil, nil, nil, false
+	scoped.OmittedPromises = nil
 	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone TimeZone) bool {
 		return !scoped.Stores[0].Calendar.UsesTimeZone(zone.Name)
 	})

@@ -105,6 +105,7 @@ func (o *Operator) PurgeStore(ctx context.Context, storeID string) error {
 		store := &next.Stores[code]
 		if store.HasPlaceholderID() {
 			store.IsMissing, store.Removed, store.Closed = false, true, new(cell.Day)
+			store.AcceptedEpoch = next.MinEpoch
 			return nil
 		} else if !store.Removed {
 			return fmt.Errorf("the chain file still lists store %q; delete its entry, and apply the file first", storeID)

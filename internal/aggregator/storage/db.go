@@ -207,6 +207,9 @@ func (db *DB) GetRecord(store chain.StoreCode) Record {
 		return Record{Store: store}
 	}
 	state := s.stores[storeIndex].rewindToSequence(db.wal.durableBytes.Load())
+	if epoch := db.catalog.OmittedPromises[store]; state.promise.Epoch < epoch { // It is as durable as the catalog.
+		return Record{store, state.summary, crdt.Promise{Epoch: epoch}}
+	}
 	return Record{store, state.summary, state.promise}
 }
 

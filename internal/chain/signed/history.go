@@ -190,3 +190,22 @@ func (h *history) listRevocations() (serials, tokenDigests []string) {
 	}
 	return listAdditions(nil, serials), listAdditions(nil, tokenDigests) // Two forks can list the same one.
 }
+
+// listOmittedPromises returns, for each store that a merge has added to a branch with a later restore than another
+// branch, the epoch of that restore.
+func (h *history) listOmittedPromises() map[chain.StoreCode]uint64 {
+	promises := map[chain.StoreCode]uint64{}
+	for _, header := range h.headers {
+		for _, hash := range header.Parents {
+			parent := h.byHash[hash]
+			lacksRestore := func(other Hash) bool { return h.byHash[other].MinEpoch < parent.MinEpoch }
+			if !slices.ContainsFunc(header.Parents, lacksRestore) {
+				continue
+			}
+			for code := chain.StoreCode(parent.StoreCount); int(code) < header.StoreCount; code++ {
+				promises[code] = max(promises[code], parent.MinEpoch)
+			}
+		}
+	}
+	return promises
+}

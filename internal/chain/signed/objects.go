@@ -84,7 +84,7 @@ type sharedSections struct {
 func extractShared(catalog *chain.Catalog) chain.Catalog {
 	shared := *catalog
 	shared.Revision, shared.MinEpoch, shared.RevokedSerials, shared.RevokedTokenDigests = 0, 0, nil, nil
-	shared.Placement, shared.Stores, shared.TimeZones = chain.Placement{}, nil, nil
+	shared.Placement, shared.Stores, shared.TimeZones, shared.OmittedPromises = chain.Placement{}, nil, nil, nil
 	shared.StoreGroups, shared.AnalystTokens, shared.Certificates, shared.IsCentralMissing = nil, nil, nil, false
 	return shared
 }

@@ -40,6 +40,14 @@ func TestRecoverExpectsBothStoresOfOneCode(t *testing.T) {
 	}
 }
 
+func TestStoreThatARestoreOmittedGetsItsPromise(t *testing.T) {
+	first := signFile(nil, exampleFile)
+	restored := signFile(first, exampleFile, func(catalog *chain.Catalog) { catalog.MinEpoch = 3001 })
+	recovered, _ := recoverSnapshots(restored, signFile(first, exampleFile+storeS2).ForStore(2))
+	catalog := requireValue(signFile(recovered, exampleFile+storeS2+storeS3).BuildCatalog())
+	expectEqual(t, "omitted_promises", fmt.Sprint(catalog.OmittedPromises), "map[2:3001]")
+}
+
 func signRandomEdit(random *rand.Rand, parent *Snapshot) *Snapshot {
 	region := fmt.Sprint("r", random.IntN(3))
 	text := editExample("south", region, "milk", fmt.Sprint("c", random.IntN(2)),

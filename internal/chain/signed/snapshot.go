@@ -127,7 +127,7 @@ func (s *Snapshot) BuildCatalog() (*chain.Catalog, error) {
 		return nil, errors.New("the catalog has no store entry")
 	}
 	catalog := s.buildSections()
-	catalog.IsCentralMissing = !s.HasCentral()
+	catalog.IsCentralMissing, catalog.OmittedPromises = !s.HasCentral(), s.history.listOmittedPromises()
 	catalog.Stores = make([]chain.Store, s.Head().StoreCount)
 	isListed := make(map[string]bool, len(catalog.Stores))
 	for code := range chain.StoreCode(len(catalog.Stores)) {

@@ -2,10 +2,12 @@ package cases
 
 import (
 	"net/http"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
 )
 
 // applyStoreAddition adds a store S9 to the running chain.
@@ -16,7 +18,8 @@ func (f *fixture) applyStoreAddition(openedDate string) {
 	f.applyChain()
 }
 
-func TestStoreThatAnOlderOutputDirectoryOmitsIsExpected(t *testing.T) {
+// startWithOmittedStore returns a chain that was restored without a store that had synced, and whose gateway is down.
+func startWithOmittedStore(t *testing.T) (*fixture, *store) {
 	f, s := startTradingStore(t, getTime(1, 7))
 	backups, oldOutput := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory)
 	backups.createBackup()
@@ -37,6 +40,23 @@ func TestStoreThatAnOlderOutputDirectoryOmitsIsExpected(t *testing.T) {
 	f.applyChain()
 	s.recordHours(1)
 	s.waitUntilAcked()
+	return f, omitted
+}
+
+func TestOmittedStoreIsUnavailableUntilItsCellsReturn(t *testing.T) {
+	f, omitted := startWithOmittedStore(t)
+	f.runClusterCommand("recover", "--catalog", filepath.Join(omitted.BundleDirectory, catalogfile.FileName))
+	omitted.requireUnavailable()
+}
+
+func TestPurgedPlaceholderIsNotExpected(t *testing.T) {
+	f, _ := startWithOmittedStore(t)
+	f.runClusterCommand("purge-store", "unknown-store-1")
+	f.requireChainStatus(0, "exact")
+}
+
+func TestStoreThatAnOlderOutputDirectoryOmitsIsExpected(t *testing.T) {
+	f, omitted := startWithOmittedStore(t)
 	query := client.Query{From: formatDate(0), To: formatDate(0), AllowPartial: true}
 	var result struct {
 		Status   string
