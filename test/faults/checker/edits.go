@@ -39,11 +39,14 @@ func (r *localRun) editCatalog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if edited.Revision != previousRevision+1 {
+	// A command that fails after its commit has saved no bundle. Its rerun commits another certificate for the store.
+	addsStore := len(edited.Stores) > len(previous.Stores)
+	if edited.Revision <= previousRevision || edited.Revision > previousRevision+1 && !addsStore {
 		return fmt.Errorf("%s made revision %d of revision %d", kind, edited.Revision, previousRevision)
 	}
 	r.revisionLog.addCatalog("the output directory", edited)
-	if len(edited.Stores) > len(previous.Stores) {
+	edited.Revision = previousRevision + 1 // Answers have the edit from this revision on.
+	if addsStore {
 		if err := r.startAddedStore(ctx, edited); err != nil {
 			return err
 		}

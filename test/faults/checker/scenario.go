@@ -123,13 +123,33 @@ func (t *till) recoverByReplay(ctx context.Context, isWhole bool) error {
 			return err
 		}
 	}
-	t.session.faultLog.Println("replay", t.store.ID, "from", formatDay(startDay), "at version", t.gateway.version)
-	t.addCause(cause{Kind: causeReplay, StartedAt: time.Now(), AllowedDays: newDaySpan(startDay, lastDay)})
-	if err := t.postTransactions(ctx, t.gateway, t.listTransactionsFrom(startDay), true); err != nil {
+	err := t.sendReplay(ctx, startDay, lastDay)
+	if err == nil && isWhole {
+		startDay, err = t.extendReplay(ctx, startDay, lastDay)
+	}
+	if err != nil {
 		return err
 	}
 	t.needsReplay, t.replayedAt = false, t.gateway.clock
 	return t.settleStore(ctx, startDay, lastDay-1)
+}
+
+func (t *till) sendReplay(ctx context.Context, startDay, lastDay int) error {
+	t.session.faultLog.Println("replay", t.store.ID, "from", formatDay(startDay), "at version", t.gateway.version)
+	t.addCause(cause{Kind: causeReplay, StartedAt: time.Now(), AllowedDays: newDaySpan(startDay, lastDay)})
+	return t.postTransactions(ctx, t.gateway, t.listTransactionsFrom(startDay), true)
+}
+
+// extendReplay sends the earlier days that late postings link to startDay, which the gateway lists from its next
+// release on. It returns the first replayed day.
+func (t *till) extendReplay(ctx context.Context, startDay, lastDay int) (int, error) {
+	settleErr := t.requestVersion(ctx, t.gateway, http.MethodPost, "/v1/settle", nil)
+	status, err := t.gateway.fetchStatus(ctx)
+	listedDay := status.findFirstListedDay(lastDay)
+	if err := cmp.Or(settleErr, err); err != nil || listedDay >= startDay {
+		return startDay, err
+	}
+	return listedDay, t.sendReplay(ctx, listedDay, lastDay)
 }
 
 func (t *till) listTransactionsFrom(day int) (transactions []transaction) {
