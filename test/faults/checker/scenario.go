@@ -78,6 +78,10 @@ func runStoppedClock(ctx context.Context, t *till) error {
 		return err
 	}
 	t.isClockStopped = false
+	// A return of a rejected sale counts on its own day until the replay.
+	lastDay, _ := getStepHour(t.getStep() - 1)
+	days := newDaySpan(t.scenarioFirstDay-maxLateDayCount, lastDay+recoveryDayCount)
+	t.addCause(cause{Kind: causeRejection, StartedAt: t.scenarioStartedAt, AllowedDays: days})
 	return t.recoverByReplay(ctx, false)
 }
 

@@ -21,6 +21,7 @@ const (
 	causeDowntime    = "downtime"
 	causeLostSales   = "lost sales"
 	causeLostRefunds = "lost refunds"
+	causeRejection   = "rejection"
 	causeReplay      = "replay"
 )
 
