@@ -48,3 +48,5 @@ The first version went to the next replica after a reset, as for any failed conn
 With 3 days of history and everything on four cores, it took 10.2 s, with 16.4 MB, no refusal, and 424 dials whose cause was not traced.
 
 The goal of 3 s is missed, and the stores are not the cause: they finish 0.2 to 0.7 s after the command. Without any store, `cluster apply` takes 3.3 s on four cores. Of its 3.2 s of CPU, 0.8 s parse the 3.5 MB of YAML, 0.4 s encode and 0.3 s read the 8 MB catalog file, 0.3 s compile, and 0.2 s list the changes. Each is linear in the stores.
+
+**Tried and reverted: keeping the query layout when only store names change.** A profile showed a fifth of an aggregator's CPU preparing its sums again. With the layout kept, three runs took 3.9, 4.1 and 6.5 s on a less contended host, which is no clear gain. The pages' p99 was 614 to 801 ms, against 151 to 234 ms before.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,17 +65,12 @@ func newRevisionState(catalog *chain.Catalog, previous *revisionState) *revision
 	return l
 }
 
-// hasSameContent reports whether two catalogs differ only in their nodes, replicas, credentials and store names.
+// hasSameContent reports whether two catalogs differ only in their nodes, replicas and credentials.
 func hasSameContent(a, b chain.Catalog) bool {
 	hasSameShards := len(a.Placement.Shards) == len(b.Placement.Shards)
 	a.Revision, a.Aggregators, a.Placement, a.RevokedSerials = b.Revision, b.Aggregators, b.Placement, b.RevokedSerials
 	a.AnalystTokens, a.RevokedTokenDigests, a.Certificates = b.AnalystTokens, b.RevokedTokenDigests, b.Certificates
-	hasSameStores := slices.EqualFunc(a.Stores, b.Stores, func(before, after chain.Store) bool {
-		before.Name = after.Name
-		return reflect.DeepEqual(&before, &after)
-	})
-	a.Stores = b.Stores
-	return hasSameShards && hasSameStores && reflect.DeepEqual(&a, &b)
+	return hasSameShards && reflect.DeepEqual(&a, &b)
 }
 
 // getToday caches Catalog.GetToday, which reads every store's calendar.
