@@ -136,6 +136,13 @@ func runImportSteps(t *testing.T, steps []importStep) {
 			requireNoError(t, gateway.Restart(ctx))
 			_, err = gateway.Settle(ctx)
 			requireNoError(t, err)
+			// Each day up to the loss needs totals too, since it could have a refund of 4 January.
+			clock = clock.AddDate(0, 0, 1)
+			_, err = gateway.SetClock(ctx, clock)
+			for day := 5; day < clock.Day() && err == nil; day++ {
+				_, err = gateway.Client.CloseDay(ctx, fmt.Sprintf("2027-01-%02d", day), &client.ControlTotals{})
+			}
+			requireNoError(t, err)
 		}
 		arguments := append(strings.Fields("import --mapping till.yaml "+step.arguments),
 			"--bundle", gateway.BundleDirectory, "--gateway", gateway.HTTPAddress)

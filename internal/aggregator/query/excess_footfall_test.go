@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/vfs/memfs"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -26,7 +27,12 @@ func TestExcessThatHidesACancellationRemovesHourlyBoundsOfFootfall(t *testing.T)
 	f.sendTransactions(0, append(journal, f.buildSales(1, "01 10:10", buildLine("milk", 900))...))
 	_, err = f.gateways[0].Settle()
 	f.requireNoError(err)
-	f.advanceClock("02 08:10")
+	f.advanceClock("03 00:10")
+	// The day of the loss could have a refund of day 1.
+	_, err = f.gateways[0].CloseDay(*f.catalog.Stores[0].Opened+1,
+		gateway.ControlTotals{TransactionCount: new(int64(0))}, gateway.CloseOptions{})
+	f.requireNoError(err)
+	f.advanceClock("03 01:10")
 	query := buildDayQuery(1, "footfall", "footfall_low", "footfall_high")
 	assertRows(t, f.execute(0, query), "[40 40 40]")
 	query.Filter.HourOfDay = []int{10}

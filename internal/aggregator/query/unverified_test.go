@@ -104,6 +104,7 @@ func TestSaleDayOfALostReturnIsUnverified(t *testing.T) {
 	f.configs[0].Directory, f.configs[0].ManualTime = memfs.New(nil), f.now
 	f.restartGateway(0)
 	f.requireNoError(f.gateways[0].Rebase(1000, central))
+	f.sendTransactions(0, sales)
 	f.advanceClock("02 12:10")
 	assertEqual(t, describeCoverage(f.execute(0, buildDayQuery(1, "net_cents"))),
 		"complete unverified=[{S0 2027-01-01 2027-01-01}]")

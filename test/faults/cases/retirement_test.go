@@ -33,8 +33,8 @@ func TestReplayDatesIncludeLateSales(t *testing.T) {
 	f, s := startTradingStore(t, getTime(2, 10))
 	s.sendLateSales(0)
 	s.Kill()
-	if output := f.runClusterCommand("replace-gateway", s.ID); !strings.Contains(output, "dates "+formatDate(0)+" to") {
-		t.Errorf("the replay does not start on %s: %s", formatDate(0), output)
+	if output := f.runClusterCommand("replace-gateway", s.ID); !strings.Contains(output, "dates "+formatDate(-61)+" to") {
+		t.Errorf("the replay does not start two windows before %s: %s", formatDate(-1), output)
 	}
 }
 
