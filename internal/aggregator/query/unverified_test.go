@@ -96,7 +96,9 @@ func TestSaleDayOfALostReturnIsUnverified(t *testing.T) {
 	sales := f.buildSales(20, "01 10:10", buildLine("milk", 100))
 	f.sendTransactions(0, sales)
 	f.advanceClock("02 10:10")
-	f.sendTransactions(0, []client.Transaction{buildRefund(client.TypeReturn, sales[0])})
+	lost := buildRefund(client.TypeReturn, sales[0])
+	lost.Time = f.now
+	f.sendTransactions(0, []client.Transaction{lost})
 	f.advanceClock("02 11:10")
 	central, err := f.gateways[0].ReadDelta(0, &wire.Manifest{})
 	f.requireNoError(err)

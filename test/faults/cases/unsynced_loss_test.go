@@ -15,6 +15,7 @@ func TestReplacementOfAGatewayThatNeverSyncedListsItsFirstDay(t *testing.T) {
 	s.Link.Restore()
 	f.requireNoError(s.Restart(f.ctx))
 	s.sellDays(1)
+	s.waitUntilAcked()
 	if gaps := f.listGaps(); len(gaps) != 1 || gaps[0].Reason != "gateway_replaced" || gaps[0].From != formatDate(0) {
 		t.Fatalf("gaps are %+v, expected gateway_replaced on %s", gaps, formatDate(0))
 	}
