@@ -30,7 +30,9 @@ func (e *engine) applyRecord(r *link.Record) error {
 	if r.Kind == link.KindVoid && sale != nil && sale.Day < r.Day {
 		e.state.Recovery.AddVoid(r.Day, sale.Day)
 	}
-	if len(r.Lines) > 0 && r.Time < e.draft.releasedThrough {
+	// The void of a return changes the day of that return, whatever its own time.
+	isLate := r.Time < e.draft.releasedThrough || r.Kind == link.KindReturnVoid && r.Day < e.getDay(r.Time)
+	if len(r.Lines) > 0 && isLate {
 		e.lateDays.add(r.Day, r.Day)
 	}
 	e.addToTotals(e.state.Received, r)

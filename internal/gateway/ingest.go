@@ -195,6 +195,12 @@ func (e *engine) getMagnitudeLimit() int64 {
 // findRepeated returns the record that transaction repeats, or nil if its id, with idSuffix, is free. A conflict that
 // has been resubmitted is a repeat under any suffix or none.
 func (e *engine) findRepeated(transaction *pos.Transaction, idSuffix string) (*link.Record, error) {
+	if idSuffix != "" { // After a loss, a replay can have made the conflict the first owner of its id.
+		owner, err := e.links.FindTransaction(transaction.ID)
+		if err != nil || owner != nil && e.shoppers.hasSameContent(owner, *transaction) {
+			return owner, err
+		}
+	}
 	id := transaction.ID + idSuffix
 	existing, err := e.links.FindTransaction(id)
 	if err != nil || existing != nil && e.shoppers.hasSameContent(existing, *transaction) {

@@ -10,22 +10,18 @@ import (
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
-// restoreLostLinks derives again the effect of each intact void that has none after log damage. An intact effect stays,
-// since it may account for a lost return.
+// restoreLostLinks derives every link again after log damage. Control totals count only the tills' transactions, so
+// they cannot show that a derived record is lost.
 func (e *engine) restoreLostLinks() error {
 	if len(e.state.LostRanges) == 0 {
 		return nil
 	}
 	var ids []string
 	err := e.scanRecords(txlog.Range{Start: e.state.Log.Start, End: math.MaxInt64}, func(r *link.Record) error {
-		if r.IsDerived() || r.Kind != link.KindVoid || len(r.Lines) > 0 {
-			return nil
-		}
-		records, err := e.links.FindVoidRecords(r.OriginalID)
-		if !slices.ContainsFunc(records, func(r *link.Record) bool { return r.IsDerived() || len(r.Lines) > 0 }) {
+		if !r.IsDerived() && r.OriginalID != "" {
 			ids = append(ids, r.OriginalID)
 		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return err

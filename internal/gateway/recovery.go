@@ -117,8 +117,9 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 		return balance.DayFacts{
 			HasEvidence: !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
 			SaleCount:   received.Sales[cell.Footfall] + received.Cancellations.Count,
-			IsFinal:     isFinal(day), IsDeleted: isDeleted, HasUnlinkedReturn: received.UnlinkedCount > 0,
-			HasUnlinkedVoid: !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day]+received.EvictedVoidCount > 0,
+			IsFinal:     isFinal(day), IsDeleted: isDeleted || received.EvictedVoidCount > 0,
+			HasUnlinkedReturn: received.UnlinkedCount > 0,
+			HasUnlinkedVoid:   !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day]+received.EvictedVoidCount > 0,
 		}
 	}
 	corrections, hasChanged := e.state.Recovery.Reconcile(getFacts, e.catalog.CorrectionWindowDays)

@@ -15,7 +15,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-var restoreSeeds = flag.Int("restore-seeds", 12, "seeds of TestRandomRestores")
+var restoreSeeds = flag.Int("restore-seeds", 12, "seeds of the tests of random restores")
 
 func selectFrom(transactions []simulate.Transaction, sinceStart time.Duration) []simulate.Transaction {
 	return slices.DeleteFunc(slices.Clone(transactions), func(t simulate.Transaction) bool {

@@ -153,6 +153,7 @@ func (r *runner) runStep(s step, random *rand.Rand) {
 	case actionCloseDays:
 		r.closeDays(s.days)
 	case actionClearGaps:
+		r.resubmitConflicts() // A clearing discards them, and the void of one then means the first owner of its id.
 		days := s.days.listDays()
 		requireValue(r.gateway.ClearGaps(toDate(slices.Min(days)), toDate(slices.Max(days))))
 	case actionSettle:

@@ -93,7 +93,9 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 		}
 	}
 	r.correctSaleDates()
-	maps.DeleteFunc(l.VoidedDays, func(_, saleDay cell.Day) bool { return saleDay >= r.wholeSince })
+	maps.DeleteFunc(l.VoidedDays, func(_, saleDay cell.Day) bool {
+		return saleDay >= max(r.wholeSince, r.correctableSince)
+	})
 	return r.corrections, r.hasChanged || len(r.corrections) > 0
 }
 
@@ -147,7 +149,7 @@ func (r *reconciliation) mayLackOriginals(day cell.Day) bool {
 func (r *reconciliation) isDependent(day cell.Day) bool {
 	facts := r.getFacts(day)
 	saleDay, hasVoid := r.VoidedDays[day]
-	return hasVoid && saleDay < r.wholeSince ||
+	return hasVoid && saleDay < max(r.wholeSince, r.correctableSince) ||
 		(facts.HasUnlinkedReturn || facts.HasUnlinkedVoid) && r.mayLackOriginals(day)
 }
 
