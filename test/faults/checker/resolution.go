@@ -101,7 +101,8 @@ func (t *till) sendControlTotals(ctx context.Context, startDay, lastDay int) err
 		fields := map[string]int64{
 			"sales_cents": totals[day].SalesCents, "refund_cents": totals[day].RefundCents, "footfall": totals[day].Footfall,
 		}
-		if form := t.corrector.random.IntN(3); t.store.isUnreliable() && form > 0 {
+		// A gateway keeps the last value of each field, so each close of a day has the same fields.
+		if form := day % 3; t.store.isUnreliable() && form > 0 {
 			if form == 1 {
 				clear(fields)
 			}

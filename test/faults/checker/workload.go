@@ -19,8 +19,9 @@ const (
 	shopperCount     = 60
 	noVersion        = math.MaxUint64
 	maxLateDayCount  = 3
-	// maxReturnAge is well inside the correction window.
-	maxReturnAge = 8 * 24 * time.Hour
+	// maxReturnDayCount is well inside the correction window.
+	maxReturnDayCount = 8
+	maxReturnAge      = maxReturnDayCount * 24 * time.Hour
 )
 
 const typeSale, typeReturn, typeVoid = "sale", "return", "void"
