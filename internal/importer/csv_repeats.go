@@ -17,6 +17,8 @@ var (
 		"map columns.line, or give each export as its own file, with each receipt's rows together under one header")
 	errEqualRows = errors.New("the receipt has equal rows, as repeated items or discounts or by overlapping exports; " +
 		"remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
+	errDiscountedRepeat = errors.New("the items exceed the subtotal by a repeated row or more, as after a discount or " +
+		"overlapping exports; remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
 )
 
 // numberedRow is a row of a file with a line column. In a valid receipt it has the index of its line and its hash.
@@ -63,6 +65,7 @@ func (e *csvExport) resolveRepeatedRows(writesEqualRows bool) {
 		}
 	}
 	if !writesEqualRows {
+		e.rejectDiscountedRepeats()
 		e.rejectEqualRows()
 	}
 }
@@ -107,14 +110,18 @@ func (c *csvReceipt) removeRepeatedRows(repeatedItemLines []int) {
 	}
 }
 
+func (c *csvReceipt) getComparedHashes() []uint64 {
+	if c.firstRowType != "" { // A first row recurs only in a copy, whatever column the joining program has added.
+		return c.mappedHashes
+	}
+	return c.rowHashes
+}
+
 // hasEqualRows reports whether two rows that count are equal. isSmallOverlap is set if an overlap of exports that
 // nothing else shows can explain that: all of an unnumbered receipt repeats, or no numbered item is between the rows.
 func (c *csvReceipt) hasEqualRows(lastIndexes map[uint64]int) (hasEqualRows, isSmallOverlap bool) {
 	clear(lastIndexes)
-	lastItemIndex, hashes := -1, c.rowHashes
-	if c.firstRowType != "" { // A first row recurs only in a copy, whatever column the joining program has added.
-		hashes = c.mappedHashes
-	}
+	lastItemIndex, hashes := -1, c.getComparedHashes()
 	for index, line := range c.lines {
 		if index < len(c.numberedRows) && c.numberedRows[index].isItem() {
 			lastItemIndex = index
@@ -135,6 +142,49 @@ func (c *csvReceipt) sumItems() (sum int64) {
 		}
 	}
 	return sum
+}
+
+// summarizeRepeats returns the lowest nonzero amount of an item row that equals an earlier row, or 0, and the sum of
+// the distinct discount and coupon rows. Both are magnitudes.
+func (c *csvReceipt) summarizeRepeats() (minRepeatedCents, discountCents int64) {
+	isSeen, hashes := map[uint64]bool{}, c.getComparedHashes()
+	for index, line := range c.lines {
+		amountCents, isRepeat := getMagnitude(line.AmountCents), isSeen[hashes[index]]
+		isDiscount := line.kind == kindDiscount || line.kind == kindCoupon
+		if isDiscount && !isRepeat {
+			discountCents += amountCents
+		} else if !isDiscount && isRepeat && line.isCounted() && amountCents != 0 {
+			minRepeatedCents = min(cmp.Or(minRepeatedCents, amountCents), amountCents)
+		}
+		isSeen[hashes[index]] = true
+	}
+	return minRepeatedCents, discountCents
+}
+
+// rejectDiscountedRepeats rejects the receipts whose items reach the subtotal without a repeated row, unless discount
+// rows state the excess. Proration would hide such a copy from every daily total, and keep its units. The repeats count
+// if the till routinely writes equal rows, which only receipts whose subtotals need them can prove.
+func (e *csvExport) rejectDiscountedRepeats() {
+	var doubtful []*csvReceipt
+	provenCount := 0
+	for _, c := range e.receipts {
+		if _, hasSubtotal := c.totals[columnSubtotal]; !hasSubtotal || c.err != nil || c.hasLineNumbers() {
+			continue
+		}
+		excessCents := getMagnitude(c.sumItems()) - c.totals.getMagnitude(columnSubtotal)
+		switch minRepeatedCents, discountCents := c.summarizeRepeats(); {
+		case minRepeatedCents == 0 || excessCents < 0:
+		case excessCents < minRepeatedCents || excessCents == discountCents:
+			provenCount++
+		default:
+			doubtful = append(doubtful, c)
+		}
+	}
+	if provenCount*rareRowRatio <= len(e.receipts) {
+		for _, c := range doubtful {
+			c.setError(errDiscountedRepeat)
+		}
+	}
 }
 
 // rejectEqualRows rejects the receipts whose equal rows can be a small overlap, unless a subtotal rules out a second

@@ -158,14 +158,27 @@ func TestGatewayThatCannotMarkDaysIsRefused(t *testing.T) {
 
 // The repeated row equals a second unit that a discount has made free, and no daily total counts units.
 func TestOverlapInsideAReceiptWithASubtotalKeepsItsUnits(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the day is exact with 3 units`) {
-		return
-	}
 	const bread = "Bread,bread,1,2.00"
 	s := newTestStore(t, testCatalog).withTotals("2027-01-04,1200,0,1")
 	report := must(s.importFiles(readReadyMapping("shopify"),
 		formatOrder("paid,,12.00,0.00,0.00,12.00", "Milk,milk,1,10.00", bread, bread)))
 	if s.isExact("2027-01-04") && report.Totals.Units != 2 {
 		t.Errorf("the day is exact with %d units, expected 2", report.Totals.Units)
+	}
+	s.checkImport("1200", "", readReadyMapping("shopify"),
+		formatOrder("paid,,12.00,0.00,0.00,12.00", "Milk,milk,1,10.00", bread))
+	s.checkExactness("2027-01-04", true)
+}
+
+// The second row of A is a copy. The file equals that of TestTwoForOneBesideOtherEqualRows, in which it is a free unit.
+func TestOverlapOfATillWithEqualRowsAndSubtotalsKeepsItsUnits(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the day is exact with 4 units`) {
+		return
+	}
+	s := newTestStore(t, testCatalog).withTotals("2027-01-04,900,0,2")
+	report := must(s.importFiles(readSample("cases/till.yaml")+"  subtotal: Extra", flagHeader+expandRows(
+		strings.Repeat("A:milk,1,3.00,sale,3.00|", 2)+strings.Repeat("B:milk,1,3.00,sale,6.00|", 2))))
+	if s.isExact("2027-01-04") && report.Totals.Units != 3 {
+		t.Errorf("the day is exact with %d units, expected 3", report.Totals.Units)
 	}
 }

@@ -75,9 +75,6 @@ func (l *ledgerRun) exportUndetectableFault() []string {
 func (l *ledgerRun) listEffects(transactions []client.RecordedTransaction) []string {
 	effects := map[string]string{}
 	for _, t := range transactions {
-		if l.style.format == "shopify" { // See TestOverlapInsideAReceiptWithASubtotalKeepsItsUnits.
-			t.Units = 0
-		}
 		effects[t.ID] = fmt.Sprint(t.Type, t.AmountCents, t.Units)
 	}
 	all := maps.Clone(effects)

@@ -72,6 +72,22 @@ func TestSubtotalShowsWhetherEqualRowsAreCopies(t *testing.T) {
 		flagHeader+expandRows("A:milk,1,3.00,sale,5.50|A:milk,1,3.00,sale,5.50|"))
 }
 
+func TestRepeatedRowWithinTheDiscountIsRejected(t *testing.T) {
+	const milk, bread, cause = "Milk,milk,1,10.00", "Bread,bread,1,2.00", "exceed the subtotal by a repeated row"
+	for _, test := range []struct{ subtotal, mappingLine, totals, message string }{
+		{"14.00", "", "{1400 3 0 0 1}", ""},
+		{"12.01", "", "{1201 3 0 0 1}", ""},
+		{"12.00", "", noTotals, cause},
+		{"11.00", "", noTotals, cause},
+		{"12.00", "writes_equal_rows: true", "{1200 3 0 0 1}", ""},
+	} {
+		checkFiles(t, test.totals, test.message, readReadyMapping("shopify")+test.mappingLine,
+			formatOrder("paid,,"+test.subtotal+",0.00,0.00,"+test.subtotal, milk, bread, bread))
+	}
+	checkFiles(t, "{400 3 0 0 1}", "", readSample("cases/till.yaml")+"  subtotal: Extra", flagHeader+expandRows(
+		"A:bread,1,1.00,sale,4.00|A:milk,1,3.00,sale,4.00|A:milk,1,3.00,sale,4.00|A:,,-3.00,discount,4.00|"))
+}
+
 // Each sequence of up to five rows is cut into two exports in every way that overlaps, and joined without a header.
 func TestNumberedOverlapCountsOnceOrIsRejected(t *testing.T) {
 	expandLetters := strings.NewReplacer("1", "A:milk,1,50.00,sale,1|", "2", "A:bread,1,20.00,sale,2|",
