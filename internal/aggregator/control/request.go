@@ -9,7 +9,7 @@ import (
 
 const (
 	requestTimeout = 5 * time.Second
-	// installTimeout is how long a request waits for responsive nodes beyond the majority.
+	// installTimeout is how long a request waits for the nodes beyond the majority to install or be excluded.
 	installTimeout = 2 * time.Second
 )
 
@@ -46,13 +46,16 @@ func (n *Node[V]) finishRequests() { n.requests = slices.DeleteFunc(n.requests, 
 //
 // Invariant K4: an acknowledged value is installed on a majority of the members. So a node that hears from a majority
 // learns of it, without a round. The wait for the other responsive nodes only makes the edit take effect everywhere.
+// A change ends every exclusion (K3), so it also waits until the silent voters are excluded again: its caller may
+// restart a node next, which would otherwise have no vote until they return.
 func (n *Node[V]) finishRequest(r *request[V]) bool {
 	now := n.GetTime()
 	installedIDs, memberCount, isAwaited := n.listInstalled(r.value.GetVersion())
 	switch {
 	case r.isCommitted && n.isMajority(memberCount):
 		r.deadline = min(r.deadline, now+installTimeout)
-		if isAwaited && now < r.deadline {
+		awaitsExclusion := r.isChange() && len(n.GetStatus().SilentIDs) > 0
+		if (isAwaited || awaitsExclusion) && now < r.deadline {
 			return false
 		}
 		r.done(installedIDs, nil)

@@ -224,3 +224,27 @@ func TestSeedReproducesRegisterRun(t *testing.T) {
 		t.Errorf("events %v, then %v", first.counts, second.counts)
 	}
 }
+
+// An address change restarts a node as soon as its edit is acknowledged.
+func TestRestartAfterAnEditKeepsTheQuorumBesideADeadMember(t *testing.T) {
+	runSeeds(t, func(seed uint64) *scheduler {
+		w := newRegisterWorld(seed)
+		w.isHealed, w.isEditing = true, false
+		w.runUntilTrue("convergence", w.isConverged)
+		dead, proposer, restarted := w.nodes[0], w.nodes[1], w.nodes[1+w.random.IntN(2)]
+		dead.process = nil
+		w.runUntil(w.now + 500*time.Millisecond + w.drawDuration(4*time.Second))
+		proposer.runStep(func() {
+			proposer.commitCatalog(proposer.catalog, w.buildSignedChild(proposer.catalog), func() {
+				w.recordEvent("restart", restarted.id)
+				w.schedule(0, func() {
+					restarted.process = nil
+					restarted.startProcess()
+				})
+			})
+		})
+		w.runUntilTrue("restart", func() bool { return w.counts["restart"] > 0 })
+		w.requireEdit("edit after the restart")
+		return w.scheduler
+	}, "restart", "edit")
+}
