@@ -90,7 +90,7 @@ func (o *Operator) buildProposal(ctx context.Context, current *record, edit cata
 		return nil, err
 	}
 	if !current.state.IsCommitted && !o.restoresQuorum(current, next) {
-		return nil, fmt.Errorf("nothing was changed: the catalog has no quorum without %v. Start those aggregators, or "+
+		return nil, fmt.Errorf("the catalog has no quorum without %v. Start those aggregators, or "+
 			"change their addresses in an edit that changes nothing else", current.state.WaitsFor)
 	}
 	for _, node := range o.directory.ListIssuedAggregators() {
