@@ -89,5 +89,9 @@ had no quorum. `/readyz` now waits up to 1 s for the register too, and a replica
 An edit now needs a majority, and a restart needs every voter that is not excluded. So with three members, edits wait in
 the same cases as writes do. `cluster recover` needs no quorum. Each edit renews an exclusion, which leaves a window of
 one round in which a survivor's restart makes later edits wait for the dead member. The documented address change
-hit that window in 3 of 3 runs, because it restarts a node right after its edit. An edit is now acknowledged only after the
+hits that window in simulation, because it restarts a node right after its edit. An edit is now acknowledged only after the
 renewal, or after 2 s. That adds a round to an edit beside a dead member. A crash within the command can still hit the window.
+
+That window was the first, wrong guess at why an address change beside a dead member failed on real processes in 4 of 4 runs.
+The cause was that a node closed its link when it installed the peer's new address, so the report that acknowledges the edit
+never arrived. A link now keeps its open connections, and dials the new address once they end.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"slices"
 	"sync/atomic"
 
@@ -42,7 +43,10 @@ type activeCatalog struct {
 
 type peerLink struct {
 	*transport.Link
-	id, address string
+	id string
+	// address is where the next connection is dialled. An open one outlasts a change, because the peer listens on its
+	// old address until it restarts, and the quorum that acknowledges the change may need it.
+	address atomic.Pointer[string]
 	// isUnresponsive is the state of the peer at the last tick.
 	isUnresponsive atomic.Bool
 	// mismatchHandledAt is the Unix time in milliseconds of the last reaction to the peer's having another catalog.
@@ -51,7 +55,7 @@ type peerLink struct {
 	hasRegister atomic.Bool
 }
 
-// buildActiveCatalog reuses the links of the current catalog where the address is unchanged.
+// buildActiveCatalog reuses the links of the current catalog.
 func (n *Node) buildActiveCatalog(content register.Content) (*activeCatalog, error) {
 	catalog := content.Catalog
 	active := &activeCatalog{
@@ -69,20 +73,31 @@ func (n *Node) buildActiveCatalog(content register.Content) (*activeCatalog, err
 		if aggregator.ID == n.GetID() {
 			continue
 		}
-		if current != nil && current.links[aggregator.ID] != nil &&
-			current.links[aggregator.ID].address == aggregator.SyncAddress {
+		if current != nil && current.links[aggregator.ID] != nil {
 			active.links[aggregator.ID] = current.links[aggregator.ID]
+			active.links[aggregator.ID].address.Store(&aggregator.SyncAddress)
 			continue
 		}
-		clientTLS := n.config.Bundle.BuildSyncClientTLS(aggregator.ID)
-		link, err := transport.NewLink(aggregator.SyncAddress, clientTLS, n.config.Dial,
-			func() { n.handleCatalogRequest(aggregator.ID) })
+		link, err := n.openPeerLink(aggregator)
 		if err != nil {
 			return nil, fmt.Errorf("connect to aggregator %s: %w", aggregator.ID, err)
 		}
-		active.links[aggregator.ID] = &peerLink{Link: link, id: aggregator.ID, address: aggregator.SyncAddress}
+		active.links[aggregator.ID] = link
 	}
 	return active, nil
+}
+
+func (n *Node) openPeerLink(peer chain.Aggregator) (link *peerLink, err error) {
+	link = &peerLink{id: peer.ID}
+	link.address.Store(&peer.SyncAddress)
+	dial := n.config.Dial
+	if dial == nil {
+		dial = transport.DialTCP
+	}
+	dialCurrentAddress := func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx, *link.address.Load()) }
+	link.Link, err = transport.NewLink(peer.SyncAddress, n.config.Bundle.BuildSyncClientTLS(peer.ID), dialCurrentAddress,
+		func() { n.handleCatalogRequest(peer.ID) })
+	return link, err
 }
 
 // computeQuorumDigest hashes only what defines the quorums, so that other edits leave them intact. It adds the

@@ -179,6 +179,27 @@ func TestAggregatorAddressesChangeOneAtATime(t *testing.T) {
 	f.requireOracleTotals()
 }
 
+func TestSyncAddressesChangeWhileAnAggregatorIsDown(t *testing.T) {
+	f := startFixture(t, fixtureOptions{storeCount: 1})
+	s := f.stores[0]
+	clear(s.AggregatorAddresses)
+	f.requireNoError(s.Restart(f.ctx))
+	dead, survivors := f.Aggregators[0], f.Aggregators[1:]
+	dead.Kill()
+	f.waitForExclusion(survivors, dead.ID)
+	for index, aggregator := range survivors {
+		f.sellAndSync(1)
+		entry := &f.Chain.Aggregators[index+1]
+		entry.SyncAddress = f.reserveAddress()
+		f.applyChain()
+		aggregator.SyncAddress = entry.SyncAddress
+		f.requireNoError(aggregator.Restart(f.ctx))
+	}
+	f.sellAndSync(1)
+	f.requireNoError(dead.Restart(f.ctx))
+	f.requireOracleTotals()
+}
+
 func (f *fixture) reserveAddress() string {
 	f.t.Helper()
 	address, reservation, err := localcluster.ReserveAddress()
