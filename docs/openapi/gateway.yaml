@@ -77,30 +77,36 @@ paths:
       requestBody:
         content:
           application/json:
-            schema:
-              type: object
-              description: Each field that is present is compared. The totals never leave the store.
-              properties:
-                sales_cents: {type: integer}
-                refund_cents: {type: integer, description: Refunds paid on the day.}
-                footfall: {type: integer}
-                transaction_count: {type: integer, description: "The sales, returns and voids that are dated on the day."}
+            schema: {$ref: "#/components/schemas/ControlTotals"}
       responses:
         "200":
           description: The day is closed.
           content:
             application/json:
+              schema: {$ref: "#/components/schemas/DayClose"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/days/close:
+    post:
+      summary: Close several days in one commit, or none if the close of one would be refused
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [days]
+              properties:
+                days: {type: object, description: By date., additionalProperties: {$ref: "#/components/schemas/ControlTotals"}}
+      responses:
+        "200":
+          description: The days are closed.
+          content:
+            application/json:
               schema:
                 type: object
-                required: [version, control_total_mismatch]
+                required: [days]
                 properties:
-                  version: {type: integer}
-                  control_total_mismatch: {type: boolean, description: The day is a gap until the totals agree.}
-                  differing_fields: {type: array, items: {type: string, enum: [footfall, refund_cents, sales_cents, transaction_count]}}
-                  differences:
-                    type: object
-                    description: By differing field, the control total minus the recorded one. Local callers only.
-                    additionalProperties: {type: integer}
+                  days: {type: object, description: By date., additionalProperties: {$ref: "#/components/schemas/DayClose"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/days/unverified:
     post:
@@ -433,6 +439,25 @@ components:
                   code: {type: string}
                   message: {type: string}
   schemas:
+    ControlTotals:
+      type: object
+      description: Each field that is present is compared. The totals never leave the store.
+      properties:
+        sales_cents: {type: integer}
+        refund_cents: {type: integer, description: Refunds paid on the day.}
+        footfall: {type: integer}
+        transaction_count: {type: integer, description: "The sales, returns and voids that are dated on the day."}
+    DayClose:
+      type: object
+      required: [version, control_total_mismatch]
+      properties:
+        version: {type: integer}
+        control_total_mismatch: {type: boolean, description: The day is a gap until the totals agree.}
+        differing_fields: {type: array, items: {type: string, enum: [footfall, refund_cents, sales_cents, transaction_count]}}
+        differences:
+          type: object
+          description: By differing field, the control total minus the recorded one. Local callers only.
+          additionalProperties: {type: integer}
     RejectionCode: {type: string, enum: [invalid, conflict, too_old, future_time, store_closed, reported]}
     Transaction:
       type: object

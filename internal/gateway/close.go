@@ -64,16 +64,19 @@ type remoteTotalsLog struct {
 	Counts map[cell.Day]int `json:"counts"`
 }
 
-func (l *remoteTotalsLog) countChange(today, day cell.Day) error {
-	if today > l.Day || l.Counts == nil {
-		*l = remoteTotalsLog{today, map[cell.Day]int{}}
-	}
-	if l.Counts[day] >= maxRemoteTotalsCount {
+func (l *remoteTotalsLog) checkLimit(today, day cell.Day) error {
+	if today <= l.Day && l.Counts[day] >= maxRemoteTotalsCount {
 		return refusal.New(refusal.Conflict, "the control totals of %s have been changed %d times today; "+
 			"send them from the store's machine, or on the next business day", day, maxRemoteTotalsCount)
 	}
-	l.Counts[day]++
 	return nil
+}
+
+func (l *remoteTotalsLog) countChange(today, day cell.Day) {
+	if today > l.Day || l.Counts == nil {
+		*l = remoteTotalsLog{today, map[cell.Day]int{}}
+	}
+	l.Counts[day]++
 }
 
 // DayClose is the result of CloseDay.
@@ -91,47 +94,73 @@ type CloseOptions struct {
 	IsCallerLocal bool
 }
 
-// CloseDay closes a business day that has ended, without waiting for its late window. Each field of totals that is
-// set replaces that field of the day's earlier control totals. The totals, the count of remote changes and the close
-// are one commit, so no version shows a mismatched day as complete, and no reply precedes its count.
-func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals, options CloseOptions) (result DayClose, err error) {
-	result.Version, err = g.updateState(func(e *engine) error {
-		if err := e.prepareClose(day, totals, options.IsCallerLocal); err != nil {
-			return err
-		}
-		if totals.SalesCents != nil || totals.Footfall != nil { // If they differ, the day is a gap for that reason.
-			e.state.ExplainedDays.add(day, day)
-		}
-		err := e.runRelease(privacy.RunOptions{CloseDay: &day})
-		result.Differences = e.findControlDifferences(day, e.countWaitingVoids()[day])
-		return err
-	})
-	result.HasMismatch, result.DifferingFields = result.Differences != nil, slices.Sorted(maps.Keys(result.Differences))
-	if !options.IsCallerLocal {
-		result.Differences = nil // They would reveal the recorded totals.
-	}
-	return result, err
+// CloseDay is CloseDays for one day.
+func (g *Gateway) CloseDay(day cell.Day, totals ControlTotals, options CloseOptions) (DayClose, error) {
+	results, err := g.CloseDays(map[cell.Day]ControlTotals{day: totals}, options)
+	return results[day], err
 }
 
-func (e *engine) prepareClose(day cell.Day, totals ControlTotals, isCallerLocal bool) error {
-	now := e.clock.readTime().now
-	if _, dayEnd := e.store.Calendar.GetDayBounds(day); now.Before(dayEnd) {
-		return refusal.New(refusal.Conflict, "business day %s ends at %s, and the gateway's clock shows %s",
-			day, dayEnd.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
-	}
-	earlier, sent := e.state.ControlTotals[day], totals
-	totals = ControlTotals{cmp.Or(totals.SalesCents, earlier.SalesCents),
-		cmp.Or(totals.RefundCents, earlier.RefundCents), cmp.Or(totals.Footfall, earlier.Footfall),
-		cmp.Or(totals.TransactionCount, earlier.TransactionCount)}
-	if !reflect.DeepEqual(totals, earlier) {
-		if !isCallerLocal {
-			if err := e.state.RemoteTotals.countChange(e.getDay(now.Unix()), day); err != nil {
-				return err
-			}
+// CloseDays closes business days that have ended, without waiting for their late windows. Each field of a day's totals
+// that is set replaces that field of its earlier control totals. The totals, the count of remote changes and the closes
+// are one release and one commit, so no version shows a mismatched day as complete, and no reply precedes its count.
+func (g *Gateway) CloseDays(totals map[cell.Day]ControlTotals, options CloseOptions) (map[cell.Day]DayClose, error) {
+	days, differences := slices.Sorted(maps.Keys(totals)), map[cell.Day]map[string]int64{}
+	version, err := g.updateState(func(e *engine) error {
+		if err := e.prepareCloses(days, totals, options.IsCallerLocal); err != nil {
+			return err
 		}
-		e.state.ControlTotals[day] = totals
+		err := e.runRelease(privacy.RunOptions{CloseDays: days})
+		waitingVoidCounts := e.countWaitingVoids()
+		for _, day := range days {
+			differences[day] = e.findControlDifferences(day, waitingVoidCounts[day])
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	e.rejected.acceptControlTotals(day, sent)
+	results := map[cell.Day]DayClose{}
+	for day, fields := range differences {
+		result := DayClose{Version: version, HasMismatch: fields != nil, DifferingFields: slices.Sorted(maps.Keys(fields))}
+		if options.IsCallerLocal { // The differences reveal the recorded totals.
+			result.Differences = fields
+		}
+		results[day] = result
+	}
+	return results, nil
+}
+
+// prepareCloses stores the sent totals of days. A refusal is not rolled back, so every check precedes the first change.
+func (e *engine) prepareCloses(days []cell.Day, sent map[cell.Day]ControlTotals, isCallerLocal bool) error {
+	now := e.clock.readTime().now
+	today, changed := e.getDay(now.Unix()), map[cell.Day]ControlTotals{}
+	for _, day := range days {
+		if _, dayEnd := e.store.Calendar.GetDayBounds(day); now.Before(dayEnd) {
+			return refusal.New(refusal.Conflict, "business day %s ends at %s, and the gateway's clock shows %s",
+				day, dayEnd.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		}
+		earlier, totals := e.state.ControlTotals[day], sent[day]
+		totals = ControlTotals{cmp.Or(totals.SalesCents, earlier.SalesCents),
+			cmp.Or(totals.RefundCents, earlier.RefundCents), cmp.Or(totals.Footfall, earlier.Footfall),
+			cmp.Or(totals.TransactionCount, earlier.TransactionCount)}
+		if reflect.DeepEqual(totals, earlier) {
+			continue
+		}
+		if err := e.state.RemoteTotals.checkLimit(today, day); err != nil && !isCallerLocal {
+			return err
+		}
+		changed[day] = totals
+	}
+	maps.Copy(e.state.ControlTotals, changed)
+	for _, day := range days {
+		if _, isChanged := changed[day]; isChanged && !isCallerLocal {
+			e.state.RemoteTotals.countChange(today, day)
+		}
+		e.rejected.acceptControlTotals(day, sent[day])
+		if sent[day].SalesCents != nil || sent[day].Footfall != nil { // If they differ, the day is a gap for that reason.
+			e.state.ExplainedDays.add(day, day)
+		}
+	}
 	return nil
 }
 

@@ -11,43 +11,44 @@ import (
 	"github.com/storesum/storesum/internal/importer/dayreport"
 )
 
+// maxCloseDayCount keeps the body of a close, with four totals of 20 characters a day, under the gateway's 1 MiB.
+const maxCloseDayCount = 5000
+
 // closeDays closes those of days that have ended. Without stated totals, a day with a rejection stays open for its
-// correction.
-//
-// A close costs the gateway time in proportion to its whole history. The first one also releases every day that is past
-// its late window, so only the days that are open after it, or have totals, need their own.
+// correction. A request costs the gateway time in proportion to its whole history, so the days share one.
 func (s *sender) closeDays(ctx context.Context, days []cell.Day, totals map[cell.Day]dayreport.Totals) error {
-	for _, day := range days {
+	days = slices.DeleteFunc(slices.Clone(days), func(day cell.Day) bool {
 		hasStatedTotals := totals[day] != nil && s.statedTotals[day] != nil
-		if s.KeepsDaysOpen || day >= s.getToday() || s.rejectedDates[day.String()] && !hasStatedTotals {
-			continue
+		return s.KeepsDaysOpen || day >= s.getToday() || s.rejectedDates[day.String()] && !hasStatedTotals
+	})
+	for batch := range slices.Chunk(days, maxCloseDayCount) {
+		if err := s.closeBatch(ctx, batch, totals); err != nil {
+			return fmt.Errorf("close %s to %s: %w", batch[0], batch[len(batch)-1], err)
 		}
-		isFirst := len(s.report.ClosedDays) == 0
-		containsDay := func(withheld cell.DayRange) bool { return withheld.Contains(day) }
-		if isFirst || totals[day] != nil || slices.ContainsFunc(s.status.Withholding, containsDay) {
-			err := s.closeDay(ctx, day, totals[day])
-			if err == nil && isFirst {
-				err = s.readStatus(ctx)
-			}
-			if err != nil {
-				return fmt.Errorf("close %s: %w", day, err)
-			}
-		}
-		s.report.ClosedDays = append(s.report.ClosedDays, day.String())
 	}
 	return nil
 }
 
-// closeDay adds the result of the gateway's comparison to the report. Without totals, it compares any earlier ones.
-func (s *sender) closeDay(ctx context.Context, day cell.Day, totals dayreport.Totals) error {
-	mismatch := Mismatch{Date: day.String(), Totals: maps.Collect(maps.All(totals))}
-	err := s.callGateway(ctx, http.MethodPost, "/v1/days/"+day.String()+"/close", mismatch.Totals, &mismatch)
-	if len(mismatch.DifferingFields) > 0 {
-		s.report.Mismatches = append(s.report.Mismatches, mismatch)
-	} else if totals != nil {
-		s.report.VerifiedDays = append(s.report.VerifiedDays, day.String())
+// closeBatch adds the gateway's comparisons to the report. For a day without totals, it compares any earlier ones.
+func (s *sender) closeBatch(ctx context.Context, days []cell.Day, totals map[cell.Day]dayreport.Totals) error {
+	sent := map[cell.Day]dayreport.Totals{}
+	for _, day := range days {
+		sent[day] = maps.Collect(maps.All(totals[day]))
 	}
-	return err
+	var reply struct{ Days map[cell.Day]Mismatch }
+	if err := s.callGateway(ctx, http.MethodPost, "/v1/days/close", map[string]any{"days": sent}, &reply); err != nil {
+		return err
+	}
+	for _, day := range days {
+		if mismatch := reply.Days[day]; len(mismatch.DifferingFields) > 0 {
+			mismatch.Date, mismatch.Totals = day.String(), sent[day]
+			s.report.Mismatches = append(s.report.Mismatches, mismatch)
+		} else if totals[day] != nil {
+			s.report.VerifiedDays = append(s.report.VerifiedDays, day.String())
+		}
+		s.report.ClosedDays = append(s.report.ClosedDays, day.String())
+	}
+	return nil
 }
 
 // describeInexactDays adds to the report those of days that the gateway lists as unverified, and the first that is a

@@ -44,9 +44,7 @@ type gatewayStatus struct {
 	ChainRevision    uint64 `json:"chain_revision"`
 	Time             time.Time
 	IsClockConfirmed bool `json:"clock_confirmed"`
-	// Withholding includes the ended days that are still open.
-	Withholding []cell.DayRange
-	Gaps        []flaggedDays
+	Gaps             []flaggedDays
 	// Unverified is nil from a gateway that cannot mark days.
 	Unverified []cell.DayRange
 }

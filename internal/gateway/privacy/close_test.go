@@ -37,7 +37,7 @@ func TestEarlyCloseReleasesReserveAndSurvivesRestart(t *testing.T) {
 	s := newTestStore(t)
 	s.addTradingDay("7")
 	s.advanceClock("8 00:01")
-	s.runBuffer(privacy.RunOptions{Now: s.now, CloseDay: new(getJanuaryDay(7))})
+	s.runBuffer(privacy.RunOptions{Now: s.now, CloseDays: []cell.Day{getJanuaryDay(7)}})
 	s.expectCells(cell.ViewPartition, "7T20 d0c0 sales=2000 footfall=31", "7T20 d1c0 sales=1100")
 	s.expectStatus("withheld [] posted [] crossed []")
 	s.buffer = restartBuffer(t, s.buffer, s.catalog)

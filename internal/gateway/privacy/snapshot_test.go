@@ -21,7 +21,7 @@ func buildGoldenStore(t testing.TB) *testStore {
 	s := newTestStore(t)
 	s.catalog.LateWindowHours = new(24)
 	oldSale := s.addSales(10, "6 10:00", "d1c0")
-	s.runBuffer(privacy.RunOptions{Now: s.now, CloseDay: &oldSale.Day})
+	s.runBuffer(privacy.RunOptions{Now: s.now, CloseDays: []cell.Day{oldSale.Day}})
 	s.advanceClock("7 12:00")
 	s.addFoldedDay()
 	s.addReturns(1, "8 09:00", oldSale, "d1c0")

@@ -57,6 +57,20 @@ func (s *server) postClose(writer http.ResponseWriter, request *http.Request) (a
 	return s.Gateway.CloseDay(day, totals, options)
 }
 
+func (s *server) postCloses(writer http.ResponseWriter, request *http.Request) (any, error) {
+	var body struct {
+		Days map[cell.Day]gateway.ControlTotals `json:"days"`
+	}
+	if err := httpapi.DecodeJSON(writer, request, maxCommandBytes, &body); err != nil {
+		return nil, err
+	}
+	if len(body.Days) == 0 {
+		return nil, httpapi.NewInvalidError("days is empty; map each date to its control totals, or to {}")
+	}
+	results, err := s.Gateway.CloseDays(body.Days, gateway.CloseOptions{IsCallerLocal: s.isLocal(request)})
+	return map[string]any{"days": results}, err
+}
+
 func buildClockRoute(apply func(time.Time) (uint64, error)) route {
 	return func(writer http.ResponseWriter, request *http.Request) (any, error) {
 		var body struct {

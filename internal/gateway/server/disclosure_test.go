@@ -53,6 +53,7 @@ func (s *testServer) listRemoteReplies() (replies []string) {
 		transactionsPattern: formatBaskets("d", 1, "2027-01-07T15:00", "milk", 101) + `{"id":"huge","type":"sale",` +
 			`"time":"2027-01-07T15:00:00-06:00","lines":[` + strings.Repeat(hugeLine+",", 3) + hugeLine + "]}",
 		closePattern:                 `{"sales_cents":1,"footfall":1}`,
+		"POST /v1/days/close":        `{"days":{"2027-01-06":{"sales_cents":2,"footfall":2}}}`,
 		"POST /v1/transactions/list": `{"dates":["2027-01-06","2027-01-07"]}`,
 		"POST /v1/clock":             `{"time":"2027-01-07T23:10:00Z"}`,
 		"POST /v1/clock/confirm":     `{"time":"2027-01-07T23:10:00Z"}`,

@@ -73,6 +73,7 @@ func (s *server) listRoutes() map[string]route {
 		"GET /v1/catalog":            s.getCatalog,
 		"GET /v1/totals":             s.guardCells(s.getTotals),
 		"GET /v1/cells":              s.admission.limitListing(s.guardCells(s.getCells)),
+		"POST /v1/days/close":        s.postCloses,
 		"POST /v1/days/unverified":   s.postUnverified,
 		"GET /v1/rejected":           s.admission.limitListing(s.getRejected),
 		"POST /v1/rejected":          s.postRejected,

@@ -13,18 +13,13 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestImportOfYearsNeedsFewCloses(t *testing.T) {
 	requireFewCloses(t, 1460, false)
 }
 
-// Each day's totals need a close of their own.
 func TestExactImportNeedsFewCloses(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the import sent 120 closes, expected at most 2`) {
-		return
-	}
 	requireFewCloses(t, 120, true)
 }
 

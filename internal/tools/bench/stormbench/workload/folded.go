@@ -80,7 +80,7 @@ func foldDay(catalog *chain.Catalog, salesByHour *[hoursPerDay][]basket.Transact
 		}
 		options := privacy.RunOptions{Now: StormDay.Time().Add(time.Duration(hour+1)*time.Hour + privacy.GracePeriod)}
 		if hour == hoursPerDay-1 {
-			options.IsSettle, options.CloseDay = true, new(StormDay)
+			options.IsSettle, options.CloseDays = true, []cell.Day{StormDay}
 		}
 		release, err := buffer.Run(options, released)
 		if err != nil {
