@@ -44,9 +44,10 @@ The first version went to the next replica after a reset, as for any failed conn
 |---|---|---|---|---|---|---|
 | c5e1586 | | 18 s | 1.15 GB | | 40 refused | 50 s in all six |
 | Objects by hash, 3 runs | 4.7, 5.4, 6.2 s | 4.5, 4.7, 5.8 s | 16.0 to 16.1 MB | 0 | 0 of 1,311 | 6.3, 9.1, 9.9 s |
+| The same on a quieter host, 3 runs | 3.6, 4.0, 4.8 s | 3.3, 3.6, 4.2 s | 15.9 to 16.0 MB | 0 | 0 of 1,311 | 4.9, 5.0, 5.5 s |
 
 With 3 days of history and everything on four cores, it took 10.2 s, with 16.4 MB, no refusal, and 424 dials whose cause was not traced.
 
 The goal of 3 s is missed, and the stores are not the cause: they finish 0.2 to 0.7 s after the command. Without any store, `cluster apply` takes 3.3 s on four cores. Of its 3.2 s of CPU, 0.8 s parse the 3.5 MB of YAML, 0.4 s encode and 0.3 s read the 8 MB catalog file, 0.3 s compile, and 0.2 s list the changes. Each is linear in the stores.
 
-**Tried and reverted: keeping the query layout when only store names change.** A profile showed a fifth of an aggregator's CPU preparing its sums again. With the layout kept, three runs took 3.9, 4.1 and 6.5 s on a less contended host, which is no clear gain. The pages' p99 was 614 to 801 ms, against 151 to 234 ms before.
+**Tried and reverted: keeping the query layout when only store names change.** A profile showed a fifth of an aggregator's CPU preparing its sums again. With the layout kept, three runs took 3.9, 4.1 and 6.5 s, which is no gain. The pages' p99 was 614 to 801 ms, against 151 to 234 ms before and 104 to 144 ms after the revert. The cause was not traced. An edit of tokens or replicas keeps the layout too, and was not measured.
