@@ -11,6 +11,8 @@ rows sum to the excess. A receipt that needs its repeats to reach its subtotal p
 If over a tenth of a file's receipts do, or the mapping has `writes_equal_rows`, every row counts.
 
 With units compared, the property test failed for 31 of 500 Shopify seeds before the rule, and for none after it.
+The first version counted rows that `void_style: flagged_row` drops, and the unsigned returns of an exchange, as excess.
+It so rejected valid receipts (`TestVoidedAndReturnedRowsAreNoExcessOverTheSubtotal`).
 
 **Options that were not built.**
 - Reject without the file's proof. That rejects each two-for-one offer of a till with a row for each scan

@@ -21,7 +21,8 @@ Seconds for `--trust-files` with 12 sales a day, on 4 cores and a disk that othe
 | 5,840 | not run | 9.26, 23.08 | 11.40, 16.25 |
 
 The step between 1,460 and 2,920 days occurs without totals too, and was not profiled. It is mostly system and waiting
-time: the user time of the five sizes was 0.11, 0.19, 0.34, 1.03 and 2.69 s.
+time: the user time of the five sizes was 0.11, 0.19, 0.34, 1.03 and 2.69 s. The probable cause is that the cell store
+writes a file for each day once it has over `maxOverlayCells` (2,048) changed cells.
 
 **Not built.** An incremental close would still cost a request and a durable commit for each day, and needs another
 checkpoint format.

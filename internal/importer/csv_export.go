@@ -150,7 +150,7 @@ func (r *csvReader) finishExport() {
 	e.rejectOverlaps()
 	e.joinPages()
 	e.rejectReusedNumbers(r.mapping.ReceiptScope == scopeLaneDay, r.hasExactNumber)
-	e.resolveRepeatedRows(r.mapping.WritesEqualRows)
+	e.resolveRepeatedRows(r.mapping)
 	isEmptyTypeAmbiguous := r.isEmptyTypeAmbiguous()
 	receipts := make([]*receipt, len(e.receipts))
 	for index, c := range e.receipts {

@@ -57,15 +57,15 @@ func (e *csvExport) listRepeatedItemLines() (fileLines []int) {
 }
 
 // resolveRepeatedRows removes the rows that line numbers show to be copies, and rejects receipts with doubtful ones.
-func (e *csvExport) resolveRepeatedRows(writesEqualRows bool) {
+func (e *csvExport) resolveRepeatedRows(mapping *Mapping) {
 	repeatedItemLines := e.listRepeatedItemLines()
 	for _, c := range e.receipts {
 		if c.err == nil && c.hasLineNumbers() {
 			c.removeRepeatedRows(repeatedItemLines)
 		}
 	}
-	if !writesEqualRows {
-		e.rejectDiscountedRepeats()
+	if !mapping.WritesEqualRows {
+		e.rejectDiscountedRepeats(mapping.VoidStyle)
 		e.rejectEqualRows()
 	}
 }
@@ -144,36 +144,40 @@ func (c *csvReceipt) sumItems() (sum int64) {
 	return sum
 }
 
-// summarizeRepeats returns the lowest nonzero amount of an item row that equals an earlier row, or 0, and the sum of
-// the distinct discount and coupon rows. Both are magnitudes.
-func (c *csvReceipt) summarizeRepeats() (minRepeatedCents, discountCents int64) {
+// summarizeRepeats returns three magnitudes: the lowest nonzero amount of an item row that equals an earlier row, or 0,
+// the sum of the item rows, and that of the distinct discount and coupon rows.
+func (c *csvReceipt) summarizeRepeats(voidStyle string) (minRepeatedCents, itemCents, discountCents int64) {
 	isSeen, hashes := map[uint64]bool{}, c.getComparedHashes()
 	for index, line := range c.lines {
 		amountCents, isRepeat := getMagnitude(line.AmountCents), isSeen[hashes[index]]
-		isDiscount := line.kind == kindDiscount || line.kind == kindCoupon
-		if isDiscount && !isRepeat {
-			discountCents += amountCents
-		} else if !isDiscount && isRepeat && line.isCounted() && amountCents != 0 {
-			minRepeatedCents = min(cmp.Or(minRepeatedCents, amountCents), amountCents)
-		}
 		isSeen[hashes[index]] = true
+		switch {
+		case !line.isCounted(), line.hasVoidFlag && voidStyle == voidFlaggedRow:
+		case line.kind != kindDiscount && line.kind != kindCoupon:
+			itemCents += line.AmountCents
+			if isRepeat && amountCents != 0 {
+				minRepeatedCents = min(cmp.Or(minRepeatedCents, amountCents), amountCents)
+			}
+		case !isRepeat:
+			discountCents += amountCents
+		}
 	}
-	return minRepeatedCents, discountCents
+	return minRepeatedCents, getMagnitude(itemCents), discountCents
 }
 
 // rejectDiscountedRepeats rejects the receipts whose items reach the subtotal without a repeated row, unless discount
 // rows state the excess. Proration would hide such a copy from every daily total, and keep its units. The repeats count
 // if the till routinely writes equal rows, which only receipts whose subtotals need them can prove.
-func (e *csvExport) rejectDiscountedRepeats() {
+func (e *csvExport) rejectDiscountedRepeats(voidStyle string) {
 	var doubtful []*csvReceipt
 	provenCount := 0
 	for _, c := range e.receipts {
 		if _, hasSubtotal := c.totals[columnSubtotal]; !hasSubtotal || c.err != nil || c.hasLineNumbers() {
 			continue
 		}
-		excessCents := getMagnitude(c.sumItems()) - c.totals.getMagnitude(columnSubtotal)
-		switch minRepeatedCents, discountCents := c.summarizeRepeats(); {
-		case minRepeatedCents == 0 || excessCents < 0:
+		minRepeatedCents, itemCents, discountCents := c.summarizeRepeats(voidStyle)
+		switch excessCents := itemCents - c.totals.getMagnitude(columnSubtotal); {
+		case minRepeatedCents == 0, excessCents < 0, c.isExchange(): // applyTotals allows an exchange no excess.
 		case excessCents < minRepeatedCents || excessCents == discountCents:
 			provenCount++
 		default:

@@ -88,6 +88,15 @@ func TestRepeatedRowWithinTheDiscountIsRejected(t *testing.T) {
 		"A:bread,1,1.00,sale,4.00|A:milk,1,3.00,sale,4.00|A:milk,1,3.00,sale,4.00|A:,,-3.00,discount,4.00|"))
 }
 
+func TestVoidedAndReturnedRowsAreNoExcessOverTheSubtotal(t *testing.T) {
+	mapping := readSample("cases/till.yaml") + "  subtotal: Subtotal\n  void: Void\nvoid_style: flagged_row"
+	header := strings.Replace(tillHeader, "\n", ",Subtotal,Void\n", 1)
+	const sales = "A:bread,1,1.00,sale,,|A:milk,1,3.00,sale,,|A:milk,1,3.00,sale,,|"
+	checkFiles(t, "{700 3 0 0 1}", "", mapping, header+expandRows(sales+"A:milk,1,5.00,sale,7.00,Y|"))
+	checkFiles(t, "{700 3 500 1 1}", "", mapping, header+expandRows(sales+"A:milk,1,5.00,return,2.00,|"))
+	checkFiles(t, noTotals, "by a repeated row", mapping, header+expandRows(sales+"A:milk,1,5.00,sale,4.00,Y|"))
+}
+
 // Each sequence of up to five rows is cut into two exports in every way that overlaps, and joined without a header.
 func TestNumberedOverlapCountsOnceOrIsRejected(t *testing.T) {
 	expandLetters := strings.NewReplacer("1", "A:milk,1,50.00,sale,1|", "2", "A:bread,1,20.00,sale,2|",
