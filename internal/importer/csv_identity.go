@@ -85,7 +85,7 @@ func (r *csvReader) parseTime(identity *rowIdentity) (cell.Day, error) {
 		return cell.GetDay(identity.time), nil
 	}
 	businessDay := cell.GetDay(parsed.written)
-	bookedDay, _ := r.store.Calendar.GetSlot(identity.time)
+	bookedDay := r.getBusinessDay(identity.time)
 	parsed.written = parsed.written.AddDate(0, 0, int(businessDay-bookedDay))
 	identity.time, _ = r.resolveTimestamp(parsed)
 	return businessDay, nil

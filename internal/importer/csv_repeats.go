@@ -134,16 +134,6 @@ func (c *csvReceipt) hasEqualRows(lastIndexes map[uint64]int) (hasEqualRows, isS
 	return hasEqualRows, isSmallOverlap && (c.hasLineNumbers() || c.listJoins(hashes) != nil)
 }
 
-// sumItems returns the amount of the items, tips and gift cards, which a subtotal does not exceed.
-func (c *csvReceipt) sumItems() (sum int64) {
-	for _, line := range c.lines {
-		if line.isCounted() && line.kind != kindDiscount && line.kind != kindCoupon {
-			sum += line.AmountCents
-		}
-	}
-	return sum
-}
-
 // summarizeRepeats returns three magnitudes: the lowest nonzero amount of an item row that equals an earlier row, or 0,
 // the sum of the item rows, and that of the distinct discount and coupon rows.
 func (c *csvReceipt) summarizeRepeats(voidStyle string) (minRepeatedCents, itemCents, discountCents int64) {
@@ -201,15 +191,17 @@ func (e *csvExport) rejectEqualRows() {
 			continue
 		}
 		hasEqualRows, isSmallOverlap := c.hasEqualRows(lastIndexes)
-		subtotalCents, hasSubtotal := c.totals[columnSubtotal]
-		switch {
-		case !isSmallOverlap:
+		if !isSmallOverlap {
 			isUsual = isUsual || hasEqualRows
+			continue
+		}
+		subtotalCents, hasSubtotal := c.totals[columnSubtotal]
+		switch _, itemCents, _ := c.summarizeRepeats(""); {
 		case c.hasLineNumbers():
 			doubtful, numberedCount = append(doubtful, c), numberedCount+1
 		case !hasSubtotal:
 			doubtful = append(doubtful, c)
-		case 2*getMagnitude(subtotalCents) > getMagnitude(c.sumItems()):
+		case 2*getMagnitude(subtotalCents) > itemCents:
 			isUsual = true
 		case c.firstRowType != "": // Its first row is repeated.
 			c.setError(errEqualRows)

@@ -108,9 +108,6 @@ func cutAffixes(text string) (digits string, affixes decimal, isValid bool) {
 		unicode.IsLetter(last) && isNotDigit(rune(text[start])) {
 		return "", affixes, false
 	}
-	if start == 0 && end == len(text) {
-		return text, affixes, true
-	}
 	signs, mark := make([]byte, 0, 8), make([]byte, 0, 16)
 	for _, character := range text[:start] + "|" + text[end:] {
 		if strings.ContainsRune("+-−().|", character) {

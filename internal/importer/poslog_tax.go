@@ -16,11 +16,10 @@ var taxTotalPattern, taxBasePattern = regexp.MustCompile(`(?i:tax)|VAT|Vat|GST|G
 // sumTaxes rounds each tax, since tills state the tax of an item with more decimals than the currency has.
 func (c *posLogConverter) sumTaxes(taxes []posLogTax) (sum int64, err error) {
 	for _, tax := range taxes {
-		amount, err := parseDecimal(cmp.Or(strings.TrimSpace(tax.Amount), "0"), ".")
+		taxCents, _, err := c.parseLineAmount(cmp.Or(strings.TrimSpace(tax.Amount), "0"))
 		if err != nil {
 			return 0, fmt.Errorf("tax %w", err)
 		}
-		taxCents, _ := amount.roundToMinorUnits(c.decimalCount)
 		sum += taxCents
 		c.receipt.tax.isStated = c.receipt.tax.isStated || strings.TrimSpace(tax.Amount) != ""
 		hasOnlyRate := strings.TrimSpace(tax.Amount) == "" && isNonzero(tax.Percent)
