@@ -28,7 +28,7 @@ func (e *engine) checkVoid(added *link.Record) error {
 		return err
 	case original != nil && !link.PrecedesOriginal(added, original):
 		added.Lines = nil
-		return nil
+		return e.checkDeletedVoidedSale(original)
 	case isReturn:
 		return nil
 	case original != nil:
@@ -41,6 +41,25 @@ func (e *engine) checkVoid(added *link.Record) error {
 	rejected := newRejection(CodeInvalid, "original_id %q of the void is not a recorded sale or return; "+
 		"the void takes effect when that arrives", added.OriginalID)
 	rejected.lacksOriginal = true
+	return rejected
+}
+
+// checkDeletedVoidedSale rejects the void of original if that is a return whose sale is voided and deleted. The sale's
+// void would have to refund more, and the lines for that are gone.
+func (e *engine) checkDeletedVoidedSale(original *link.Record) error {
+	if original.Kind != link.KindReturn || original.SaleSequence == 0 {
+		return nil
+	}
+	if sale, err := e.links.FindOriginal(original.OriginalID); sale != nil || err != nil {
+		return err
+	}
+	saleVoids, err := e.links.FindVoidRecords(original.OriginalID)
+	if _, isDeleted := e.state.Deleted[original.SaleDay]; len(saleVoids) == 0 || !isDeleted {
+		return err
+	}
+	rejected := newRejection(CodeTooOld, "the sale %q of the return is voided, and its raw data is deleted; "+
+		"the net amount is unchanged, so clear the gaps", original.OriginalID)
+	rejected.originalDay, rejected.voidedID = e.getDay(saleVoids[0].Time), original.ID
 	return rejected
 }
 
