@@ -40,6 +40,9 @@ The two refund bases differ correctly while a return is pending. The shopper che
 
 ## Open
 
+- A second 10,000 seeds (200000 to 209999, 245 seconds on 4 cores, 11.4 million transactions) gave 5 violations, none fixed. Two are wrong amounts in unflagged days:
+  201893 (a replay that is partly `too_old` moves a refund from day 2 to day 0), and 206890 (a voided conflict, log damage, and a replay in another order).
+  In 209012 a whole replay leaves flags. In 200445 and 209884 a day is `unverified` that the oracle considers unaffected.
 - Seed 103873 (`TestVoidOfADeletedConflictSurvivesAReplayInAnotherOrder`): two sales share an id, the second is voided, both are deleted, and a replay sends them in the other order.
 - Of 632 data directories that the previous release wrote in mid-quarantine, 626 end exact after a whole replay; six of those are fixtures.
   Five end with `CONTROL_TOTAL_MISMATCH`, and one with a wrong refund. Their causes are not traced.
