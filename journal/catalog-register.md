@@ -91,6 +91,7 @@ the same cases as writes do. `cluster recover` needs no quorum. Each edit renews
 one round in which a survivor's restart makes later edits wait for the dead member. The documented address change
 hits that window in simulation, because it restarts a node right after its edit. An edit is now acknowledged only after the
 renewal, or after 2 s. That adds a round to an edit beside a dead member. A crash within the command can still hit the window.
+Waiting for a first exclusion too was tried: it delayed by up to 1 s the cancelling of a move whose node had just died.
 
 That window was the first, wrong guess at why an address change beside a dead member failed on real processes in 4 of 4 runs.
 The cause was that a node closed its link when it installed the peer's new address, so the report that acknowledges the edit

@@ -54,8 +54,8 @@ func (n *Node[V]) finishRequest(r *request[V]) bool {
 	switch {
 	case r.isCommitted && n.isMajority(memberCount):
 		r.deadline = min(r.deadline, now+installTimeout)
-		awaitsExclusion := r.isChange() && len(n.GetStatus().SilentIDs) > 0
-		if (isAwaited || awaitsExclusion) && now < r.deadline {
+		_, needsExclusion := n.planExclusion()
+		if (isAwaited || r.isChange() && needsExclusion) && now < r.deadline {
 			return false
 		}
 		r.done(installedIDs, nil)

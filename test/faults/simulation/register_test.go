@@ -233,7 +233,7 @@ func TestRestartAfterAnEditKeepsTheQuorumBesideADeadMember(t *testing.T) {
 		w.runUntilTrue("convergence", w.isConverged)
 		dead, proposer, restarted := w.nodes[0], w.nodes[1], w.nodes[1+w.random.IntN(2)]
 		dead.process = nil
-		w.runUntil(w.now + 500*time.Millisecond + w.drawDuration(4*time.Second))
+		w.runUntilTrue("exclusion", func() bool { return len(proposer.getRecord().Excluded) > 0 })
 		proposer.runStep(func() {
 			proposer.commitCatalog(proposer.catalog, w.buildSignedChild(proposer.catalog), func() {
 				w.recordEvent("restart", restarted.id)
