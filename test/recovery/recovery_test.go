@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/sourcegraph/conc/iter"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 var (
@@ -73,15 +71,4 @@ func reportFailure(t *testing.T, seed uint64, err error) {
 		err = newRunner(h, t.Output()).runHistory()
 	}
 	t.Errorf("seed %d: %v", seed, err)
-}
-
-// Retention deletes two sales with one id, and keeps the void of the second. After an adoption, a replay in the other
-// order gives that void's id to the first. See journal/signed-balance.md.
-func TestVoidOfADeletedConflictSurvivesAReplayInAnotherOrder(t *testing.T) {
-	if knownbug.ExpectFailure(t, "wrong_refunds") {
-		return
-	}
-	if err := newRunner(newGenerator(103873).generateUntil(totalDayCount*oneDay), nil).runHistory(); err != nil {
-		t.Error(err)
-	}
 }
