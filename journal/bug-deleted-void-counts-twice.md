@@ -6,3 +6,4 @@
 - **Cost.** A restore now withholds what the quarantine withheld before it, even where accepting it was right by chance. Of 83 random runs with two faults, one changed: its total is 1,373 cents high over days that are gaps, as it is without the second fault.
 - **Open.** The sums that an earlier release deleted lack the field. `refunded_earlier_cents` cannot replace it, since it includes linked voids and has no units. `gateway.TestRestoreDoesNotRefundAVoidThatAnEarlierReleaseDeleted`, expected to fail
 - **Test.** `gateway.TestRestoreDoesNotRefundADeletedVoidThatALostDiskCancelled`
+- **Later.** The marked test passes since [the signed balance](signed-balance.md) replaced these rules.

@@ -21,3 +21,4 @@
 - **Second tester.** A subtotal rejected two for the price of one despite other equal rows (`TestTwoForOneBesideOtherEqualRows`). A receipt that had grown in the second export counted its first rows twice; it is now rejected if its row times go back (`TestReceiptThatGrewInAnOverlapIsRejected`).
 - **Second attempt, undone.** Only `writes_equal_rows` excused a receipt of equal rows. The marked test's file was then rejected, but so were 344 of 6,000 generated receipts of a till
   with a row for each unit, and each of its 30 days was a gap. With the key set, as that till needs, the overlap counts twice again.
+- **Later.** An imported day is [exact only on evidence](import-exact-on-evidence.md), so the marked test now requires a refusal with true totals and an unverified day without them, and passes.

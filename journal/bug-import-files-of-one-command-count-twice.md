@@ -7,3 +7,4 @@
 - **Open.** Exports that are joined in one file are not compared (`importer.TestJoinedExportsOfTwoTimeZonesCountOnce`, expected to fail), nor are different lanes, whose receipts can look alike.
 - **Cost.** Dry runs of about 230,000 generated receipts in 20 to 28 files took 11 to 32% longer on a shared machine, and up to 6% more memory. None was rejected.
 - **Test.** `importer.TestFilesOfOneImportThatRepeatReceiptsUnderOtherIDsAreRejected`, `importer.TestFilesWithOtherLanesDaysOrFewEqualAmountsAreNoCopies`
+- **Later.** An imported day is [exact only on evidence](import-exact-on-evidence.md), so the marked test now requires a refusal with true totals and an unverified day without them, and passes.

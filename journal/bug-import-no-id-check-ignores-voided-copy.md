@@ -12,3 +12,4 @@
 - **Considered.** A report that applies only to a recorded id would be a new way for a remote caller to [confirm ids](bug-remote-caller-confirms-a-receipt-id.md), and earlier gateways would refuse it.
 - **Cost.** One listing.
 - **Test.** `importer.TestVoidedCopyIsComparedWithoutTheIDCheck`. `importer.TestRemoteRepeatOfACancellationLeavesTheSaleWithItsNumberUnchanged` shows both regressions on the reverted code.
+- **Later.** The marked test passes with totals, since an imported day is [exact only on evidence](import-exact-on-evidence.md).

@@ -24,3 +24,5 @@ A separate model of each rule read 1,000 generated files for each of 1, 2, 3 and
 | That, or a multiple of 0.5% (chosen) | 0, 0, 0, 0 | 177, 58, 14, 0 |
 
 Only the second is never wrong, and it rejects most small exports of an ordinary shop.
+
+- **Later.** The marked test passes: such a receipt is rejected unless the [mapping](../docs/import-mapping.md) sets `tax_rate` or `prorates_tax`.

@@ -5,3 +5,4 @@
 - **Cause.** Such a rejection is reported under the receipt's id, which the gateway resolves when any transaction has it.
 - **Open.** No fix was tried. A remote importer cannot list rejections, so under another id a true correction would leave its gap. Comparing times at the gateway needs a new field in the request and in the stored rejections.
 - **Test.** `importer.TestReusedNumberDoesNotEndAGapWithoutTheIDCheck`, expected to fail
+- **Later.** The marked test passes: an import's gap [ends only on evidence](import-gaps-end-on-evidence.md).

@@ -12,3 +12,4 @@
   (`TestLastTextFieldThatIsCutIsRefused`).
 - **Cost.** A whole file that ends so needs a line break.
 - **Test.** `internal/importer`: TestDamagedStoreNameIsRejected; TestFileCutBetweenRowsIsNoticed (expected to fail).
+- **Later.** An imported day is [exact only on evidence](import-exact-on-evidence.md), so the marked test now requires a refusal with true totals and an unverified day without them, and passes.

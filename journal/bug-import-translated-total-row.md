@@ -7,3 +7,4 @@
 - **Open.** A single receipt's total under an unknown label still counts (`importer.TestReceiptTotalWithAnUnknownLabelIsNoItem`, expected to fail). An item often costs the sum of the few before it, so comparing within a receipt would reject ordinary files.
 - **Cost.** Amounts are parsed twice if the receipt and time are in `first_row_columns`.
 - **Test.** `importer.TestTotalRowInAnotherLanguageIsNoItem`, `importer.TestRowWithTheSumOfThePreviousRowsIsRejected`
+- **Later.** An imported day is [exact only on evidence](import-exact-on-evidence.md), so the marked test now requires a refusal with true totals and an unverified day without them, and passes.

@@ -1,4 +1,4 @@
-# Lost late sales made no gap (open for a lost disk that had not reported them)
+# Lost late sales made no gap (fixed later)
 
 - **Found by** an independent tester (a model). Their day stayed complete and exact.
 - **Cause.** No version lists a late sale before the next run, and the salvage guessed its day from its neighbors.
@@ -7,3 +7,4 @@
 - **Still open.** For fewer buyers, or an offline store, the successor and the aggregators have the same bytes as if no late sale had come. The only rule that lists the day lists the whole window at every replacement, which makes 30 ordinary days partial. `replace-gateway` asks for their control totals instead.
 - **Cost.** One small file and two fsyncs for the first late transaction of a day after each checkpoint.
 - **Test.** `gateway.TestLogDamageListsTheDaysOfLostLateSales`, `TestLateUploadOfAConnectedStoreMakesAGapIfTheDiskIsLost`; expected to fail: `TestLateSalesThatAreLostWithTheDiskMakeAGap`
+- **Later.** The marked test passes: under [the signed balance](signed-balance.md), a restore leaves its correction window unverified until it is proven.

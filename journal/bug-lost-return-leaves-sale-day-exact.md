@@ -1,4 +1,4 @@
-# A return that is lost with the disk left its sale's day exact (one case is open)
+# A return that is lost with the disk left its sale's day exact (fixed later)
 
 An independent tester (a model) found it. A saved return waited for its batch when the disk was lost. Only its own day became a gap. In a load with recoveries, 15 of 90 seeds had an exact day with too high net sales.
 
@@ -8,3 +8,4 @@ An independent tester (a model) found it. A saved return waited for its batch wh
 - **Cost:** Until the control totals arrive, or for good after a clearing, net sales of up to a window of days are complete and not exact. An aggregator of an earlier release ignores the caveat.
 - **Open:** A store that has never reported a refund gets no caveat, so its first one can be lost unnoticed within an hour. The central state equals that of a store without refunds, whose earlier days must stay exact. Expected to fail: `gateway.TestFirstRefundOfAStoreThatIsLostBeforeAnyReleaseIsReported`.
 - **Tests:** `gateway.TestLostReturnMakesTheDayOfItsSaleInexactUntilItIsReplayed`, `TestReturnThatADamagedLogLosesMakesTheDayOfItsSaleInexact`, `TestClearedLossKeepsTheDayOfALostReturnsSaleInexact`, `query.TestLostReturnsAreNotExactBySaleDate`
+- **Later.** The marked test passes: under [the signed balance](signed-balance.md), a restore leaves its correction window unverified until it is proven.

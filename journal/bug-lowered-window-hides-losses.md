@@ -6,3 +6,4 @@
 - **Cost.** A loss up to a day after the change has the longer range.
 - **Open.** A disk that never had the larger window, or whose checkpoint is lost, cannot know it. The catalog or the summary would have to carry that history, which was not tried.
 - **Test.** `gateway.TestLoweredWindowKeepsTheCaveatOfALostReturn`, `gateway.TestLoweredWindowHidesNoLostLateSales`, `gateway.TestLossAfterALoweredWindowHasTheShorterCaveat`. `gateway.TestWindowThatIsLoweredBeforeAGatewayIsReplacedHidesNoLostReturn` is expected to fail.
+- **Later.** The marked test passes: under [the signed balance](signed-balance.md), a restore leaves its correction window unverified until it is proven.

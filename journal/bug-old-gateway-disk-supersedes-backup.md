@@ -10,3 +10,4 @@
 - **Cost.** `verify` reads the backup's days that are gaps, and sends one query for each such store. A backup that finds such a day starts again. Neither check sees a fork with at least the backup's footfall on each day.
 - **Tried and rejected.** Checking in `verify` only that the backup's last two days have any cell: a day of only returns failed it, and a replay of those days passed it.
 - **Test.** `cases.TestBackupKeepsDaysThatAnOldGatewayDiskLacks`, `cases.TestOldGatewayDiskAdoptsRestoredDays`, `cases.TestVerifyFindsDaysThatAnOldGatewayDiskLacks`, `cases.TestBackupKeepsAnAfternoonThatAnOldGatewayDiskLacks`, `cases.TestVerifyPassesForADayOfOnlyReturns`, `cases.TestOldGatewayDiskAdoptsARestoredAfternoon`, `gateway.TestNoSentVersionIsFromAnotherDisk`; `cases.TestEarlierGatewayOnAnOldDiskAdoptsRestoredDays`, expected to fail
+- **Later.** The marked test now runs c5e1586 and passes, since a gateway of bba488e is refused by its [protocol version](protocol-version.md) until it is upgraded.

@@ -1,4 +1,4 @@
-# An open day's comparison takes a withheld hour for an empty one (open)
+# An open day's comparison takes a withheld hour for an empty one (fixed later)
 
 An independent tester (a model) found it. An hour had 10 shoppers a week ago and has 9 today, who wait in the pool. The change was -20% with bounds of no width, for a true +16%.
 The answer is `partial` and lists the store under `withholding`. At most `min_shoppers` - 1 shoppers of a store-day are missing, so it matters at small stores and early in the day.
@@ -10,6 +10,7 @@ The answer is `partial` and lists the store under `withholding`. At most `min_sh
     No fall of today would have a direction, even chain-wide, and *Falling* would be empty for each range with today in it.
   - Stopping before the first hour without a cell that usually has one. A store with a borderline first hour would drop out of today's comparison on many ordinary days.
 - **Test:** `TestBoundsOfAnOpenDayContainItsWithheldHour` is expected to fail.
+- **Later.** The marked test passes: a side with an open day has [no bounds](bounds-of-unknown-amounts.md).
 
 ## A fix that was built and rejected
 

@@ -7,3 +7,4 @@
 - **Cost.** Those days are still gaps until control totals or a clearing.
 - **Open.** An unsent day that changes between the partial version and the rebuild loses its cells, since keeping it can count twice. `gateway.TestRebuildKeepsAnUnsentDayThatChangedAfterThePartialVersion` is expected to fail.
 - **Test.** `gateway.TestRebuildDuringAPartialResendKeepsTheUnsentDays`, `gateway.TestRebuildAfterAnInterruptedHistoryImportCountsNoSaleTwice`
+- **Later.** The marked test passes under [the signed balance](signed-balance.md), but the rule is unchanged, so the limit remains with `--rebuild` or two damaged checkpoint copies.

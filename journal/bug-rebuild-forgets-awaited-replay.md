@@ -1,4 +1,4 @@
-# A rebuild forgot that a void awaits a replay (one case is open)
+# A rebuild forgot that a void awaits a replay (fixed later)
 
 An independent tester (a model) found it. After a restore, a void refunds again what an adopted return has refunded, and its days are gaps. After a rebuild, true control totals made the sale's day exact with both refunds.
 
@@ -8,3 +8,4 @@ An independent tester (a model) found it. After a restore, a void refunds again 
 - **Cost:** After that second fault, those days' refunds by sale date are inexact until they and the later days are replayed. No format changes.
 - **Open:** That caveat leaves a sum over its whole range exact. The void's day is a gap only while its control totals differ from the whole void. Expected to fail: `gateway.TestTotalsWithTheWholeVoidDoNotEndItsAwaitedReplayAfterADiskLoss`.
 - **Test:** `gateway.TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterARebuild`, `TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterADiskLoss`
+- **Later.** The marked test passes: under [the signed balance](signed-balance.md), a restore leaves its correction window unverified until it is proven.

@@ -7,3 +7,4 @@ An independent tester (a model) found it. A return or sale of one day was voided
 - **Cost:** The replay of an earlier day that finds lost transactions needs the later days too. Three tests had expected those to be no gaps. One more checkpoint field.
 - **Open:** A later day counts as replayed if the disk has its adopted sums. A void that is that day's only missing transaction changes none of them, and is not noticed. Waiting for every later day would need a replay of days that the backup has whole, whose end the gateway cannot see. Expected to fail: `gateway.TestVoidThatIsTheOnlyLostTransactionOfItsDayIsNoticed`.
 - **Test:** `gateway.TestTransactionThatAnUnreplayedDayVoidedKeepsItsDayAGap`
+- **Later.** The marked test passes: under [the signed balance](signed-balance.md), a restore leaves its correction window unverified until it is proven.

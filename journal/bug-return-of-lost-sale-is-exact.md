@@ -7,3 +7,4 @@
 - **Failed attempt.** A restore took each cleared gap for a loss, so a cleared rejection made 30 days inexact. An independent tester (a model) found it. It now takes those within a `LOST_RETURNS` caveat. The same tester found that the deletion of a gap day's raw data made the caveat permanent, although control totals could still verify that day.
 - **Open.** An unacked day that was cleared under an earlier release is not in `lost_sale_days`. Nor is it after another restore, if the store had paid no refund before the loss: a summary does not say why a day was cleared. `gateway.TestRebuildKeepsAClearedLossOfAStoreWithoutRefunds`, expected to fail
 - **Test.** `gateway.TestReturnOfAnUnackedLostSaleIsInexactUntilTheReplay`, `gateway.TestReturnOfALostSaleStaysInexactAfterAClearing`, `gateway.TestReturnOfAFencedGatewaysSaleIsInexact`, `gateway.TestRebuildTakesNoClearedRejectionForALoss`, `gateway.TestRebuildKeepsAClearedLoss`, `gateway.TestControlTotalsEndTheCaveatOfAGapDayWithoutRawData`
+- **Later.** The marked test passes: under [the signed balance](signed-balance.md), a restore leaves its correction window unverified until it is proven.

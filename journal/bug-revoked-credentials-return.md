@@ -18,3 +18,4 @@
   - Signed revisions from the gateways: they help only once another gateway has connected, which the existing refusal covers.
 - **Test.** `cases.TestInstalledBundlesKeepRevocationsThroughTheLossOfAllDataDirectories`,
   `cases.TestNodeThatWasDownLearnsRevocationsAfterTheLossOfAllDataDirectories`. Expected to fail: `cases.TestRevocationsSurviveTheLossOfAllDisks`.
+- **Later.** The marked test passes since gateways [hand the catalog back](catalog-distribution.md), but a revocation still lapses while no holder is reachable (`cases.TestRevocationLapsesWhileNoHolderIsReachable`).

@@ -1,4 +1,4 @@
-# The sales of an unreplayed joined day also count as refunds (open)
+# The sales of an unreplayed joined day also count as refunds (fixed later)
 
 - **Found by** the fault checker with seed 814. After a disk loss and a replay, a store's refunds were 1,012,544,873 cents too high, with sales and footfall right. It depends on timing: two reruns of the seed passed.
 - **Cause.** The day before the replay's first had 5 sales of exactly that sum, which were posted late, so it was compared together with the next five days. Those had 5 replayed cancellations of a slightly larger sum. `computeVoidOffset` took the shortfall for cancellations that the lost gateway had refunded. The replayed days are a gap, which the checker cleared.
@@ -7,3 +7,4 @@
 - **Rejected, by reading.** No offset while a joined day has no quarantined transaction. A joined day may have had no transactions, and a whole replay would then lose its offset, and so its [right net sales](bug-replayed-void-changes-net-sales.md).
 - **A fix needs** to tell a joined day that awaits its replay from one without transactions, although neither has a cell.
 - **Test.** `gateway.TestReplayThatOmitsAJoinedDayAddsNoRefund`, expected to fail
+- **Later.** The marked test passes since [the signed balance](signed-balance.md) replaced these rules.

@@ -1,4 +1,4 @@
-# A disk loss before the first connection left the day exact (partly open)
+# A disk loss before the first connection left the day exact (fixed later)
 
 - **Found by** an independent tester (a model), on real processes. A gateway that had never connected restarted on an empty disk at noon. The day was exact with 40,000 of 100,000 cents.
 - **Cause.** No node has a record of the first disk, so the restart cannot be told from an installation at noon.

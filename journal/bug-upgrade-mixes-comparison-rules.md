@@ -7,3 +7,4 @@ An independent tester (a model) found it. Each node paired its own shards' days 
 - **Cost:** Such comparisons can get 503 until the upgrade ends.
 - **Still open:** Beside c96d0c9, an old and a new aggregator give different comparisons, even with three nodes and no sub-query. No change to the new node can alter the old one's answer, and a refusal only sends the client to the old one. `TestComparisonIsTheSameBesideTheSecondRelease` is expected to fail.
 - **Test:** `TestComparisonDoesNotMixTheRulesOfTwoReleases`
+- **Later.** The marked test passes: an aggregator of c96d0c9 is refused by its [protocol version](protocol-version.md).

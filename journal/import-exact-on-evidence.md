@@ -23,7 +23,7 @@ exact day had a wrong amount or count, and all 3,000 runs ended exact. Its first
 showed what totals cannot see:
 
 - A sale that is lost together with its void, a second void, and another amount of a voided sale. None changes a figure, so the test now compares effects.
-- A repeated row inside a Shopify order passes for a discount, since the subtotal is unchanged. Amounts are right and units too high. This remains a known issue.
+- A repeated row inside a Shopify order passes for a discount, since the subtotal is unchanged. Amounts are right and units too high. It is [now rejected](bug-import-repeated-row-as-discount.md), unless the till routinely writes equal rows.
 - A missing void of another day's sale needs `transaction_count`, which the test then supplies.
 
 **Cost.** A year of 374,361 transactions as JSON Lines, twice each, on 4 shared cores:

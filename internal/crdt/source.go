@@ -23,7 +23,7 @@ type Source interface {
 	HasVersion(version, digest uint64) bool
 	// Rebase durably creates a version of at least minVersion. With a nil central it has the current cells. Otherwise
 	// this disk is old or empty, and central turns the state described by manifest (an earlier result of GetManifest)
-	// into the majority's newest state: the source adopts those cells, and quarantines the records that may be in them.
+	// into the majority's newest state: the source adopts those cells, and compares its records with them.
 	// It returns ErrDiverged, unchanged, if the result does not have central's digest because a release came in between.
 	// After it, a ReadDelta from a version before the rebase may be incomplete; the receiver's digest check detects that.
 	Rebase(minVersion uint64, central *wire.Delta) error

@@ -11,7 +11,7 @@ import (
 )
 
 // listExcessCaveatKinds loses the disk after a first batch of sales, and replays that batch with unreleased. It returns
-// the kinds of the day's unconditional caveats once the quarantine has released its excess.
+// the kinds of the day's unconditional caveats once the balance has posted its correction.
 func listExcessCaveatKinds(t *testing.T, unreleased []simulate.Transaction) (kinds []wire.Caveat_Kind) {
 	s := newTestStore(t)
 	journal := newSales("released", 30, 9*time.Hour)

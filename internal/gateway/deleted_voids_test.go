@@ -12,7 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
-// newStoreWithDeletedReplayedVoid returns a store that has deleted a quarantined void with lines. The lost disk had
+// newStoreWithDeletedReplayedVoid returns a store that has deleted a replayed void with lines. The lost disk had
 // cancelled its sale, whose day was not replayed. netCents is the true sum of all days.
 func newStoreWithDeletedReplayedVoid(t *testing.T) (s *testStore, netCents int64) {
 	s = newTestStore(t)

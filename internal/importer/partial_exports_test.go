@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// Each return is reported for each day of the correction window, so that their reports exceed maxReportCount.
+// The rejected returns exceed maxReportCount.
 func TestRemoteCorrectionEndsTheGapsOfManyRejectedReturns(t *testing.T) {
 	s := newTestStore(t, testCatalog)
 	remote := s.withProxy().withTrust()

@@ -234,7 +234,7 @@ func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 		days = append(days, withheld.First, withheld.Last)
 	}
 	for _, gap := range delta.Summary.Gaps {
-		if p.adopted != nil && gap.Reason == wire.Gap_GATEWAY_REPLACED { // A quarantined sale may change no cell.
+		if p.adopted != nil && gap.Reason == wire.Gap_GATEWAY_REPLACED { // A replayed sale may change no cell.
 			days = append(days, gap.First, gap.Last)
 		}
 	}

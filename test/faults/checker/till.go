@@ -138,7 +138,7 @@ func (t *till) recordHour(ctx context.Context, gateway *gatewayClient, step int)
 			return err
 		}
 	}
-	// A late sale from before a restore may be quarantined. The recorded totals have it from the next release on.
+	// A late sale from before a restore may enter the balance. The recorded totals have it from the next release on.
 	if slices.ContainsFunc(next.Transactions, func(entry transaction) bool { return entry.Time.Before(t.replayedAt) }) {
 		return nil
 	}
