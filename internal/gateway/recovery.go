@@ -160,7 +160,7 @@ func (e *engine) countWaitingVoids() map[cell.Day]int64 {
 func (e *engine) applyCorrections(corrections balance.Corrections) {
 	for _, day := range slices.Sorted(maps.Keys(corrections)) {
 		amounts := corrections[day]
-		values, refunds := amounts.Sales.ToSales(), amounts.Refunds.ToRefunds()
+		values, refunds := amounts.Sales.ToSales(), amounts.Paid.ToRefunds()
 		values[cell.Footfall] = amounts.Footfall
 		if !values.IsEmpty() {
 			for _, member := range e.state.Recovery.ListGroupDays(day) {
@@ -170,8 +170,22 @@ func (e *engine) applyCorrections(corrections balance.Corrections) {
 		}
 		values.Add(&refunds)
 		e.buffer.AddCorrection(day, values, amounts.Paid)
+		moved := amounts.Refunds.Subtract(amounts.Paid).ToRefunds()
+		e.buffer.AddCorrection(e.findBookingDay(day), moved, basket.Amount{})
 		e.state.Recorded.Add(&values)
+		e.state.Recorded.Add(&moved)
 	}
+}
+
+// findBookingDay returns day or, if it has no cell, the next day with one to which its amounts can have been posted.
+// A move between sale dates must leave on both days at once, and a day without a cell would wait for another posting.
+func (e *engine) findBookingDay(day cell.Day) cell.Day {
+	for _, posted := range e.buffer.ListPostedRanges() {
+		if posted.First == day && !e.cells.HasDay(day) {
+			day = posted.Last
+		}
+	}
+	return day
 }
 
 // markPossiblyLost makes gaps of days, of which another disk may have transactions. A refund among those would revise

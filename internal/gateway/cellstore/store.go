@@ -71,6 +71,12 @@ func (s *Store) GetDigest() (digest uint64) {
 	return digest
 }
 
+// HasDay reports whether day has a cell.
+func (s *Store) HasDay(day cell.Day) bool {
+	index, found := s.findDay(day)
+	return found && s.days[index].Digest != 0
+}
+
 func (s *Store) findDay(day cell.Day) (int, bool) {
 	return slices.BinarySearchFunc(s.days, day, func(info crdt.DayInfo, day cell.Day) int {
 		return cmp.Compare(info.Day, day)
