@@ -161,7 +161,7 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
 	}
 	revisableSince := e.getFirstRevisableDay(a.base.ReleasedThrough) // Without a version, every day is in doubt.
 	flaggedDays := daySet{{First: min(cmp.Or(adopted.revisableSince, revisableSince), revisableSince), Last: days.Last}}
-	flaggedDays.addAll(slices.Concat(lostDays, adopted.listUnreleasedDays()))
+	flaggedDays.addAll(slices.Concat(lostDays, adopted.listUnreleasedDays(), e.listDaysRevisableAtQuarantine()))
 	for _, caveat := range a.base.Caveats {
 		if isFlagCaveat(caveat.Kind) {
 			flaggedDays.addAll(daySet{crdt.ToDayRange(caveat)})
@@ -181,9 +181,11 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
 		_, isArchived := current.Archived[day]
 		return isDeleted || isArchived
 	})
-	if e.state.Quarantine == nil { // An upgrade loses nothing, so its evidence holds.
-		clear(e.state.ControlTotals)
-	}
+	// An upgrade discards only the sums of the deleted transactions, so its other evidence holds, as does each mismatch.
+	maps.DeleteFunc(e.state.ControlTotals, func(day cell.Day, _ ControlTotals) bool {
+		_, isDeleted := e.state.Deleted[day]
+		return e.state.Quarantine == nil || isDeleted && !e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].contains(day)
+	})
 	e.state.VerifiedDays = nil
 	e.postponeDeletion()
 }

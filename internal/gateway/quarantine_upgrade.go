@@ -53,6 +53,16 @@ func (e *engine) isWholeDespiteQuarantine(day cell.Day) bool {
 	return dayStart.Unix() > held.Horizon || held.IntactDays.contains(day)
 }
 
+// listDaysRevisableAtQuarantine returns, for an upgrade, the correction window that ends at the quarantine's Horizon.
+// Retention continued during a quarantine, so a replayed refund can lack the link to a sale of those days.
+func (e *engine) listDaysRevisableAtQuarantine() daySet {
+	held := e.state.Quarantine
+	if held == nil {
+		return nil
+	}
+	return daySet{{First: e.getFirstRevisableDay(held.Horizon), Last: e.getDay(held.Horizon)}}
+}
+
 // getCertainFootfall returns the part of the footfall of day that no guess about a void has added. q may be nil.
 func (q *quarantine) getCertainFootfall(day cell.Day, footfall int64) int64 {
 	if q == nil {

@@ -56,8 +56,8 @@ func writeFixture(seed uint64) {
 	requireNoError(os.WriteFile(path, compressed.Bytes(), 0o644))
 }
 
-// continueFixture starts this release on the fixture at path, replays the journal whole, and trades for two more days.
-func continueFixture(t *testing.T, path string) {
+// openFixture starts this release on the fixture at path. The runner has a whole replay and two more days to run.
+func openFixture(t *testing.T, path string) *runner {
 	var saved fixture
 	reader := requireValue(gzip.NewReader(bytes.NewReader(requireValue(os.ReadFile(path)))))
 	requireNoError(json.NewDecoder(reader).Decode(&saved))
@@ -78,8 +78,23 @@ func continueFixture(t *testing.T, path string) {
 	r.affectedDays, r.isPrivacyExempt, r.hasConflict = newDaySet(0, getDay(r.now)), true, true
 	r.awaitsAdoption, r.replayTime, r.replaySeed = true, r.now, uint64(len(saved.Journal))
 	r.startGateway(saved.Files, false)
+	return r
+}
+
+func continueFixture(t *testing.T, path string) {
+	r := openFixture(t, path)
 	r.runSteps()
 	r.finishHistory()
+}
+
+// The control totals of all 11 days of this fixture agree, and retention has deleted the first 7 days.
+func TestUpgradeAddsNoMismatchToDeletedDays(t *testing.T) {
+	r := openFixture(t, filepath.Join("testdata", "log_damage-184.json.gz"))
+	for _, gap := range r.gateway.GetSummary().Gaps {
+		if gap.Reason == wire.Gap_CONTROL_TOTAL_MISMATCH {
+			t.Errorf("the upgraded summary has the gap %v, expected no mismatch", gap)
+		}
+	}
 }
 
 func TestQuarantinedDirectoriesEndExactAfterAWholeReplay(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -142,10 +143,14 @@ func (r *runner) resubmitConflicts() {
 
 // formatTotals returns the body of a day close, from tills that count each void of a sale as a refund.
 func (r *runner) formatTotals(day int) string {
-	expected := &r.getOracle(len(r.journal))[day]
 	if r.hasCountsOnly {
-		return fmt.Sprintf(`{"transaction_count":%d}`, expected.transactionCount)
+		return fmt.Sprintf(`{"transaction_count":%d}`, r.getOracle(len(r.journal))[day].transactionCount)
 	}
+	return r.formatAllTotals(day)
+}
+
+func (r *runner) formatAllTotals(day int) string {
+	expected := &r.getOracle(len(r.journal))[day]
 	return fmt.Sprintf(`{"sales_cents":%d,"refund_cents":%d,"footfall":%d,"transaction_count":%d}`,
 		expected.sales.cents, expected.refundsPaid.cents, expected.sales.footfall, expected.transactionCount)
 }
@@ -160,15 +165,24 @@ func (r *runner) listOutdatedTotals() (days daySet) {
 	return days
 }
 
+func (r *runner) sendTotals(day int, body string) gateway.DayClose {
+	var totals gateway.ControlTotals
+	requireNoError(json.Unmarshal([]byte(body), &totals))
+	return requireValue(r.gateway.CloseDay(toDate(day), totals, gateway.CloseOptions{IsCallerLocal: true}))
+}
+
 // closeDays sends the control totals of those of days that have ended.
 func (r *runner) closeDays(days daySet) {
 	days &= newDaySet(0, getDay(r.now)-1)
 	r.unclosedDays &^= days
 	for _, day := range days.listDays() {
-		var totals gateway.ControlTotals
 		r.sentTotals[day] = r.formatTotals(day)
-		requireNoError(json.Unmarshal([]byte(r.sentTotals[day]), &totals))
-		result := requireValue(r.gateway.CloseDay(toDate(day), totals, gateway.CloseOptions{IsCallerLocal: true}))
+		result := r.sendTotals(day, r.sentTotals[day])
+		// A close replaces only the fields that it has, and a fixture can have outdated values of the others.
+		isOmitted := func(field string) bool { return !strings.Contains(r.sentTotals[day], field) }
+		if slices.ContainsFunc(result.DifferingFields, isOmitted) {
+			result = r.sendTotals(day, r.formatAllTotals(day))
+		}
 		if result.HasMismatch {
 			r.writeTrace("      the totals of day %d differ by %v", day, result.Differences)
 			if r.awaitsAdoption || r.adoptedDays.contains(day) {
