@@ -6,7 +6,7 @@ One person wrote both, so a misreading of the rule could be in both. [A second r
 
 ```
 go test ./test/recovery -run Random -first-seed 200000 -seed-count 10000
-go test ./test/recovery -run Random -first-seed 103873 -seed-count 1 -shrink -print-history
+go test ./test/recovery -run Random -first-seed 209884 -seed-count 1 -shrink -print-history
 ```
 
 ## Can it fail?
@@ -18,7 +18,7 @@ go test ./test/recovery -run Random -first-seed 103873 -seed-count 1 -shrink -pr
 
 ## Counterexamples
 
-The first 10,000 new seeds gave 12 violations: 10 were fixed in the engine, one was the test's error, and one is open. With those of development:
+The first 10,000 new seeds gave 12 violations: 10 were fixed in the engine, one was the test's error, and one (103873) was fixed later. With those of development:
 
 | History | Rule now |
 |---|---|
@@ -33,6 +33,16 @@ The first 10,000 new seeds gave 12 violations: 10 were fixed in the engine, one 
 | Log damage left links to lost records. | Every link is derived again. |
 | The void of a return whose sale is voided and deleted changed the net amount. | It is rejected, `too_old`. |
 
+A second 10,000 seeds (200000 to 209999, 245 seconds on 4 cores, 11.4 million transactions) gave 5 violations. Two are open. `counterexamples_test.go` runs them all.
+
+| Seed | Cause | Rule now |
+|---|---|---|
+| 201893 | A replayed return of day 3 was deleted before its sale of day 2 was replayed. Day 3 had no flag, so day 2 counted as known, and lost the refund. | A deleted day with a balance of refunds by sale date blocks earlier days too. |
+| 206890, 209012 | While the voided owner of an id was absent from the log, an earlier conflict inherited its void, and kept it after the owner's replay. | The owner can take a void over, as a conflict can. |
+| 103873 | A resubmitted void named `t4-b`, and a replay in the other order gave that id to the other sale. | A resubmitted void means the latest original before it, whichever has the suffix. |
+
+The `too_old` rejections of 201893 were a wrong guess at its cause: they only follow from the deletion. `-shrink` reduces 209012 to an unrelated `BEFORE_RECORDING` flag.
+
 ## Wrong guesses in the test
 
 An exhaustive subset sum for "no sale counts twice" ran for 10 minutes; it is now exact up to 10 terms, and a bound above that.
@@ -40,10 +50,11 @@ The two refund bases differ correctly while a return is pending. The shopper che
 
 ## Open
 
-- A second 10,000 seeds (200000 to 209999, 245 seconds on 4 cores, 11.4 million transactions) gave 5 violations, none fixed. Two are wrong amounts in unflagged days:
-  201893 (a replay that is partly `too_old` moves a refund from day 2 to day 0), and 206890 (a voided conflict, log damage, and a replay in another order).
-  In 209012 a whole replay leaves flags. In 200445 and 209884 a day is `unverified` that the oracle considers unaffected.
-- Seed 103873 (`TestVoidOfADeletedConflictSurvivesAReplayInAnotherOrder`): two sales share an id, the second is voided, both are deleted, and a replay sends them in the other order.
+- Seed 209884 (`TestRecoveryLeavesNoFlagWithoutACause`): a disk of day 2, restored on day 11, has a return of day 1 without its void of day 4. The balance of refunds paid
+  is then +200 cents, as for a refund that the cells lack. So day 1, which was right, gets that refund again, with a flag.
+  Seed 301464 makes day 1 a gap after a similar history; its cause is not confirmed.
+- Seed 200445 (the same test): `markFirstLiveDay` causes no checkpoint if its day is marked already. A power loss then sets `HasOnlyHistory` again, and the next day is
+  flagged as the first live one. An unconditional checkpoint passes this seed, but loses the `no_transactions` gap of `TestReportedReceiptIsAGapUntilItArrivesOrIsResolved`.
 - Of 632 data directories that the previous release wrote in mid-quarantine, 626 end exact after a whole replay; six of those are fixtures.
   Five end with `CONTROL_TOTAL_MISMATCH`, and one with a wrong refund. Their causes are not traced.
 - A load script on real processes passes on five of six seeds, where the previous release passed on one. The sixth has one wrong comparison of a closed store, not traced.

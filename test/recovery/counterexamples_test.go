@@ -20,31 +20,25 @@ func checkSeed(t *testing.T, seed uint64) {
 // Retention deletes two sales with one id, and keeps the void of the second. After an adoption, a replay in the other
 // order gives that void's id to the first.
 func TestVoidOfADeletedConflictSurvivesAReplayInAnotherOrder(t *testing.T) {
-	if knownbug.ExpectFailure(t, regexp.QuoteMeta("wrong_refunds: days [0] lack {cents 0, units -1/1/-966,")) {
-		return
-	}
 	checkSeed(t, 103873)
 }
 
+// A replayed return is deleted before its sale is replayed, so the log never links the two.
 func TestPartlyRejectedReplayKeepsRefundsOnTheirDays(t *testing.T) {
-	if knownbug.ExpectFailure(t, regexp.QuoteMeta("wrong_refunds: days [2] lack {cents 500,")) {
-		return
-	}
 	checkSeed(t, 201893)
 }
 
+// Log damage loses the voided owner of an id, and keeps its void and an earlier conflict.
 func TestVoidedConflictSurvivesLogDamageAndAShuffledReplay(t *testing.T) {
-	if knownbug.ExpectFailure(t, regexp.QuoteMeta("wrong_refunds_paid: days [6 7 8 9] lack {cents -700,")) {
-		return
-	}
 	checkSeed(t, 206890)
 }
 
 func TestRecoveryLeavesNoFlagWithoutACause(t *testing.T) {
+	t.Run("seed_209012", func(t *testing.T) { checkSeed(t, 209012) })
 	for seed, symptom := range map[uint64]string{
 		200445: "flag_without_fault: days [1] have UNVERIFIED",
-		209012: "flag_after_whole_replay: flags [CONTROL_TOTAL_MISMATCH:[6] DAMAGED_LOG:[6 7]",
 		209884: "flag_without_fault: days [1] have UNVERIFIED",
+		301464: "flag_without_fault: days [1] have GATEWAY_REPLACED",
 	} {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			if knownbug.ExpectFailure(t, regexp.QuoteMeta(symptom)) {

@@ -67,7 +67,8 @@ type reconciliation struct {
 	corrections Corrections
 	// wholeSince is the day from which the log has every transaction.
 	wholeSince cell.Day
-	// correctableSince follows the last day that was deleted with a flag. Its refunds may belong to any earlier day.
+	// correctableSince follows the last deleted day with uncertain sale dates. Its refunds may belong to any earlier
+	// day, and can no longer be linked.
 	correctableSince cell.Day
 	hasChanged       bool
 }
@@ -115,7 +116,7 @@ func (r *reconciliation) applyDeletions() {
 			if r.LinkableSince <= day && day <= lastUnprovenDay && r.isDeleted(day) {
 				r.LinkableSince, r.hasChanged = day+1, true
 			}
-			if g.IsFlagged && r.isDeleted(day) {
+			if g.hasUncertainSaleDates() && r.isDeleted(day) {
 				r.correctableSince = max(r.correctableSince, day+1)
 			}
 		}

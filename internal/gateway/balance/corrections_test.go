@@ -150,6 +150,20 @@ func TestDayThatIsDeletedBeforeALaterOneIsProvenKeepsItsFlag(t *testing.T) {
 	l.requireResult(nil, 6)
 }
 
+func TestDeletedUnlinkedReturnKeepsItsRefundOnTheSaleDay(t *testing.T) {
+	l := newTestLedger(t, testDayCount)
+	l.FlagDay(0)
+	l.AddCounted(2, newRefunds(500, 0))
+	l.AddCounted(3, newRefunds(0, 500))
+	l.AddEffect(3, newRefunds(500, 500), true)
+	l.facts[3].HasUnlinkedReturn = true
+	l.proveDays(3, 7)
+	l.requireResult(nil, 0)
+	l.facts[3].IsDeleted = true
+	l.proveDays(1, 2)
+	l.requireResult(nil, 0)
+}
+
 func TestRecoveredSumsCountOnceAfterTheirReplay(t *testing.T) {
 	l := newTestLedger(t, 7)
 	l.AddCounted(1, newSales(1000, 10))

@@ -70,6 +70,10 @@ func (g *group) getLastDay() cell.Day { return g.Days[len(g.Days)-1] }
 
 func (g *group) isProven() bool { return len(g.UnprovenDays) == 0 }
 
+// hasUncertainSaleDates reports whether the log may book a refund on g that belongs to a sale of another day. In a
+// group without a flag the cells are right, so a balance of refunds is an error of the log.
+func (g *group) hasUncertainSaleDates() bool { return g.IsFlagged || !g.Balance.Refunds.IsZero() }
+
 func (g *group) setFlag() { g.IsFlagged, g.WasFlagged = true, true }
 
 // Ledger is the state of a recovery, which its JSON encoding preserves. The zero value has no balance and no flag.

@@ -36,11 +36,11 @@ func SelectOriginal(originals []*Record, voidTime int64) (latest *Record) {
 	return latest
 }
 
-// conflictTimes has the time of a transaction, and those of the first saved conflicts of an id that are dated before
-// and after it, or NoVoid.
+// conflictTimes has the time of a transaction, and those of the first originals of an id that are dated before and
+// after it, or NoVoid. The id's owner is among them: after a loss, it can arrive after its conflicts.
 type conflictTimes struct{ own, firstEarlier, firstLater int64 }
 
-// isVoidOfConflict reports whether a void of the id at voidTime means a conflict, by the rule of SelectOriginal.
+// isVoidOfConflict reports whether a void of the id at voidTime means another original, by the rule of SelectOriginal.
 func (c conflictTimes) isVoidOfConflict(voidTime int64) bool {
 	return voidTime >= c.firstLater || voidTime >= c.firstEarlier && voidTime < c.own
 }
@@ -48,10 +48,9 @@ func (c conflictTimes) isVoidOfConflict(voidTime int64) bool {
 // findConflictTimes returns the conflictTimes of id for a transaction at unixTime.
 func (l *Linker) findConflictTimes(id string, unixTime int64) (conflictTimes, error) {
 	times := conflictTimes{own: unixTime, firstEarlier: NoVoid, firstLater: NoVoid}
-	renamed, err := l.ListRenamed(id)
-	for _, r := range renamed {
+	originals, err := l.ListOriginals(id)
+	for _, r := range originals {
 		switch {
-		case r.Kind == KindVoid:
 		case r.Time > unixTime:
 			times.firstLater = min(times.firstLater, r.Time)
 		case r.Time < unixTime:
@@ -61,40 +60,37 @@ func (l *Linker) findConflictTimes(id string, unixTime int64) (conflictTimes, er
 	return times, err
 }
 
-// findInheritedVoids returns the state of the voids that were saved before conflict, a renamed transaction, and mean
-// it. They name the id that it was sent with or, if they were resubmitted, an earlier conflict. Their effects are those
-// that still count as returns of their own lines.
-func (l *Linker) findInheritedVoids(conflict *Record) (VoidState, error) {
+// findInheritedVoids returns the state of the voids that mean original and name another id: the one that it was sent
+// with or, if they were resubmitted, that of a conflict. So it does not matter which original has which suffix, which
+// a replay can change. Their effects are those that still count as returns of their own lines.
+func (l *Linker) findInheritedVoids(original *Record) (VoidState, error) {
 	state := VoidState{Time: NoVoid}
-	originals, err := l.ListOriginals(conflict.getSentID())
-	if err != nil {
-		return state, err
+	originals, err := l.ListOriginals(original.getSentID())
+	var records []*Record
+	if err == nil && original.SuffixBytes > 0 {
+		records, err = l.FindVoidRecords(original.getSentID())
 	}
-	namedIDs := []string{conflict.getSentID()}
-	for _, r := range originals {
-		if r.SuffixBytes > 0 && r.Sequence < conflict.Sequence && r.Time < conflict.Time {
-			namedIDs = append(namedIDs, r.ID)
+	for _, conflict := range originals {
+		if err != nil || conflict.SuffixBytes == 0 || conflict.Time == original.Time {
+			continue
 		}
+		var named []*Record
+		named, err = l.FindVoidRecords(conflict.ID)
+		records = append(records, slices.DeleteFunc(named, func(r *Record) bool {
+			return !r.IsUndo && (r.SuffixBytes == 0 || PrecedesOriginal(r, conflict))
+		})...)
 	}
-	for index, id := range namedIDs {
-		records, err := l.FindVoidRecords(id)
-		if err != nil {
-			return state, err
-		}
-		for _, r := range records {
-			if r.IsUndo {
-				state.removeUndone(r)
-			} else if r.IsDerived() || index > 0 && r.SuffixBytes == 0 {
-				continue
-			} else if meant := SelectOriginal(originals, r.Time); meant != nil && meant.ID == conflict.ID {
-				state.Time = min(state.Time, r.Time)
-				if r.HasOwnLines() {
-					state.effects = append(state.effects, r)
-				}
+	for _, r := range records {
+		if r.IsUndo {
+			state.removeUndone(r)
+		} else if meant := SelectOriginal(originals, r.Time); !r.IsDerived() && meant != nil && meant.ID == original.ID {
+			state.Time = min(state.Time, r.Time)
+			if r.HasOwnLines() {
+				state.effects = append(state.effects, r)
 			}
 		}
 	}
-	return state, nil
+	return state, err
 }
 
 // appendRenamedIDs appends the ids of the conflicts that were sent with one of ids.

@@ -22,7 +22,7 @@ type VoidState struct {
 	reinstated *Record
 	// cancelledSequences has the sequences under which the sale was cancelled.
 	cancelledSequences []uint64
-	// isReassigned is set if a void that was saved for this transaction means a conflict that was saved after it.
+	// isReassigned is set if a void that was saved for this transaction means another with the same sent id.
 	isReassigned bool
 }
 
@@ -46,17 +46,15 @@ func (l *Linker) FindVoidRecords(originalID string) ([]*Record, error) {
 }
 
 func (l *Linker) FindVoid(original *Record) (VoidState, error) {
-	state := VoidState{Time: NoVoid}
+	state, inheritedErr := l.findInheritedVoids(original)
 	records, err := l.FindVoidRecords(original.ID)
-	if err != nil || len(records) == 0 && original.SuffixBytes == 0 {
+	err = cmp.Or(inheritedErr, err)
+	if err != nil || len(records) == 0 {
 		return state, err
 	}
 	conflicts, err := l.findConflictTimes(original.getSentID(), original.Time)
 	receiptConflicts, receiptErr := l.findConflictTimes(original.getReceiptID(), original.Time)
 	err = cmp.Or(err, receiptErr)
-	if err == nil && original.SuffixBytes > 0 {
-		state, err = l.findInheritedVoids(original)
-	}
 	for _, r := range records {
 		isLater := r.Sequence > original.Sequence
 		switch {
@@ -123,7 +121,8 @@ func (l *Linker) AppendLinkedIDs(ids []string, r *Record) ([]string, error) {
 			continue
 		}
 		idHash := HashID(id)
-		positions, err := l.findPositions(GetVoidKey(idHash), GetReturnKey(idHash), getDerivedKey(idHash))
+		positions, err := l.findPositions(GetVoidKey(idHash), GetReturnKey(idHash), getDerivedKey(idHash),
+			getRenamedKey(idHash))
 		if err != nil {
 			return nil, err
 		}
