@@ -41,6 +41,7 @@ A second 10,000 seeds (200000 to 209999, 245 seconds on 4 cores, 11.4 million tr
 | 206890, 209012 | While the voided owner of an id was absent from the log, an earlier conflict inherited its void, and kept it after the owner's replay. | The owner can take a void over, as a conflict can. |
 | 103873 | A resubmitted void named `t4-b`, and a replay in the other order gave that id to the other sale. | A resubmitted void means the latest original before it, whichever has the suffix. |
 
+With these rules, 2,598 of the seeds 300000 to 302599 pass. The other two, 300306 and 301464, have an extra flag, and have it without these rules too.
 The `too_old` rejections of 201893 were a wrong guess at its cause: they only follow from the deletion. `-shrink` reduces 209012 to an unrelated `BEFORE_RECORDING` flag.
 
 ## Wrong guesses in the test
@@ -55,6 +56,7 @@ The two refund bases differ correctly while a return is pending. The shopper che
   Seed 301464 makes day 1 a gap after a similar history; its cause is not confirmed.
 - Seed 200445 (the same test): `markFirstLiveDay` causes no checkpoint if its day is marked already. A power loss then sets `HasOnlyHistory` again, and the next day is
   flagged as the first live one. An unconditional checkpoint passes this seed, but loses the `no_transactions` gap of `TestReportedReceiptIsAGapUntilItArrivesOrIsResolved`.
+  It also passes seed 300306, in which day 14 stays flagged after a whole replay.
 - Of 632 data directories that the previous release wrote in mid-quarantine, 626 end exact after a whole replay; six of those are fixtures.
   Five end with `CONTROL_TOTAL_MISMATCH`, and one with a wrong refund. Their causes are not traced.
 - A load script on real processes passes on five of six seeds, where the previous release passed on one. The sixth has one wrong comparison of a closed store, not traced.

@@ -38,6 +38,7 @@ func TestRecoveryLeavesNoFlagWithoutACause(t *testing.T) {
 	for seed, symptom := range map[uint64]string{
 		200445: "flag_without_fault: days [1] have UNVERIFIED",
 		209884: "flag_without_fault: days [1] have UNVERIFIED",
+		300306: "flag_after_whole_replay: flags [UNVERIFIED:[14]]",
 		301464: "flag_without_fault: days [1] have GATEWAY_REPLACED",
 	} {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
