@@ -14,5 +14,5 @@ The latency of one transaction differs by less than the noise. Batches are 12% t
 profiled: a sale takes 7 index lookups instead of 2, and each return has its sale's links checked at the commit. The
 second build also had that hour's fixes of restores.
 
-On an idle machine, the median loss was 21%; see [the figures](../docs/performance.md#cost-of-the-latest-fixes). In those runs the storm benchmark's
+On an idle machine, the median loss was 21%; see [the figures](fourth-release-figures.md). In those runs the storm benchmark's
 oracle, which still had the old comparison rules, refused 13 to 20 of about 50 checked answers. It was corrected afterward, and the timings were not repeated.
