@@ -23,6 +23,13 @@ func (f *fixture) startOnEmptyDisksWithOldBundles(edit func()) {
 	f.requireNoError(f.StartAggregators(f.ctx))
 }
 
+// waitForHandBack returns once empty aggregators have the gateway's catalog, which precedes its cells. A query cannot
+// show that, since tokens are refused while an adopted catalog lacks its central sections.
+func (s *store) waitForHandBack() {
+	s.recordHours(1)
+	s.waitUntilAcked()
+}
+
 // runRemovalAroundALoss removes a store that has sales, before or after the loss of all central disks.
 func runRemovalAroundALoss(f *fixture, isRemovedFirst bool, applyArguments ...string) {
 	trading, removed := f.stores[0], f.stores[1]
@@ -38,7 +45,7 @@ func runRemovalAroundALoss(f *fixture, isRemovedFirst bool, applyArguments ...st
 			f.runOnEditedChain("apply", "--confirm-removal")
 		}
 	})
-	f.waitForAnswer(f.Aggregators[0], buildQuery())
+	trading.waitForHandBack()
 	f.runOnEditedChain(applyArguments...)
 	trading.recordHours(1)
 	trading.waitUntilAcked()
@@ -59,7 +66,7 @@ func TestRemovedStoreThatTheOldBundlesLackIsExpected(t *testing.T) {
 	added.ID = "S9"
 	f.Chain.Stores = append(f.Chain.Stores, added)
 	f.startOnEmptyDisksWithOldBundles(func() { f.applyChain() })
-	f.waitForAnswer(f.Aggregators[0], buildQuery())
+	s.waitForHandBack()
 	f.Chain.Stores = f.Chain.Stores[:1]
 	f.runOnEditedChain("apply", "--confirm-removal")
 	s.recordHours(1)
