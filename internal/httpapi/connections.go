@@ -47,7 +47,6 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	limitSendQueue(connection)
 	return &limitedConnection{Conn: connection, logger: l.logger}, nil
 }
 

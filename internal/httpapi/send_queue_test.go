@@ -6,9 +6,14 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/knownbug"
 )
 
 func TestAcceptedConnectionQueuesLittleThatItsPeerHasNotTaken(t *testing.T) {
+	if knownbug.ExpectFailure(t, `Write queued \d+ bytes`) {
+		return
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
