@@ -6,5 +6,7 @@
 - **Wrong guess.** I first blamed the guessed day of payment in `queueUnbookedRefunds`. The versions showed the excess before that adoption.
 - **Fix.** A move between sale dates is booked on the next day with a cell to which the day's amounts can have been posted (`findBookingDay`), so both sides leave in one version.
   Changing `findRefundDay` would do it too, but for every quiet day, with no loss.
+- **That fix was incomplete,** and the checker failed again. After a settle, the day with the cell can be open, and the subtraction waited for its close.
+  A correction of refunds now leaves on an open day too (`gateway.TestRefundThatMovesFromAnOpenDayCountsOnce`).
 - **Test.** `gateway.TestRefundThatMovesFromADayWithoutCellsCountsOnce` has 80 cents for 40 without the fix.
   Of 2,500 new histories (from 300000), two have an extra flag, with and without the fix: 300306 and 301464.

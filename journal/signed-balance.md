@@ -51,6 +51,7 @@ The two refund bases differ correctly while a return is pending. The shopper che
 
 ## Open
 
+- A third 10,000 seeds (from 400000) gave 5 untraced violations: wrong refunds paid on an unflagged day in 408707, and extra flags in 403484, 403690, 408252 and 409222.
 - Seed 209884 (`TestRecoveryLeavesNoFlagWithoutACause`): a disk of day 2, restored on day 11, has a return of day 1 without its void of day 4. The balance of refunds paid
   is then +200 cents, as for a refund that the cells lack. So day 1, which was right, gets that refund again, with a flag.
   Seed 301464 makes day 1 a gap after a similar history; its cause is not confirmed.

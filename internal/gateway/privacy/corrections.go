@@ -35,10 +35,13 @@ func (b *Buffer) addToCorrection(day cell.Day, isReturn bool, added basket.Amoun
 	}
 }
 
-// findCorrection returns the index in b.others of the entry of day that has no transaction and no shopper, or -1.
+// isCorrection reports whether e has no transaction and no shopper.
+func (e *entry) isCorrection() bool { return e.sequence == 0 && e.shopper == basket.Anonymous }
+
+// findCorrection returns the index in b.others of the correction of day, or -1.
 func (b *Buffer) findCorrection(day cell.Day, isReturn bool) int {
 	return slices.IndexFunc(b.others, func(e entry) bool {
-		return e.day == day && e.isReturn == isReturn && e.sequence == 0 && e.shopper == basket.Anonymous
+		return e.day == day && e.isReturn == isReturn && e.isCorrection()
 	})
 }
 

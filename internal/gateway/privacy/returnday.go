@@ -20,7 +20,10 @@ func (r *run) releaseUnlinkedReturns() {
 	}
 	// The leftovers come second, since a later day's part may be the only cell that covers them.
 	for _, plan := range plans {
-		if !r.isFinal(plan.day) || len(plan.leftover) == 0 {
+		if !r.isFinal(plan.day) { // A correction does not wait, since its counterpart on another day leaves now.
+			plan.leftover = slices.DeleteFunc(plan.leftover, func(i item) bool { return !i.entry.isCorrection() })
+		}
+		if len(plan.leftover) == 0 {
 			continue
 		}
 		if day, found := r.findRefundDay(plan.day); found {
