@@ -20,7 +20,7 @@ This is reasoning, not a measurement. A correction by category is the log minus 
 of which a category can have one buyer. For the hours after the horizon, the lost gateway may have sent a version that no aggregator saved; a new daily breakdown minus its
 hourly cells has the same fault. So categories survive only on days that had no adopted cell and are no gap of the loss, and for sales after the restart.
 
-## Refunds that revise a day before `revisable_since`: open
+## Refunds that revise a day before `revisable_since`
 
 A return can follow its sale by one correction window, and its void can follow later still. If that void is lost, the sale's day has no flag.
 
@@ -28,6 +28,12 @@ A return can follow its sale by one correction window, and its void can follow l
 |---|---|
 | Reject such a transaction unless it is history | Built, in about 50 lines. It broke `TestLinkWindowIsMeasuredFromTheReturn` and `TestVoidOfAReturnOutlivesItsSale`. Each such refund makes up to three days gaps at a store that has lost nothing. |
 | Flag two correction windows at an adoption | Not built. It doubles the unverified days, and the replay grows from two windows to three. |
-| Accept it, as now | The sale's day is wrong and unflagged from the loss until the replay, which corrects it. |
+| Accept it | The sale's day is wrong and unflagged from the loss until the replay, which corrects it. |
+| Mark the earlier window's days that have refunds, until no later day is flagged | **Chosen.** 45 lines. A real store has refunds on every day, so its unverified days double until the replay. The replay stays at two windows (`TestRestoreProcedureEndsExact`). |
 
-The last stays, since the fault needs both such a refund and a loss before its release. `TestLostRefundFlagsItsSaleDayBeforeTheWindow` records it.
+Rejection was a wrong guess in a second way: the rejected list is lost with the disk too, so the sale's day would be as wrong, and as unflagged.
+The marked days need no evidence, because a lost void leaves a balance of refunds on its return's day, and that day keeps its flag until the sale's day is known.
+A day without refunds needs no mark. A lost late return of its sale is one that the lost gateway could also have booked on the return's own day.
+
+Two cases are left, by reasoning: a lost void and a lost late return with equal cents and units, whose sales are on two marked days, cancel in the balance; and a return that was
+linked under a window since lowered can reach further back than the marks.

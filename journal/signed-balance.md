@@ -44,6 +44,15 @@ A second 10,000 seeds (200000 to 209999, 245 seconds on 4 cores, 11.4 million tr
 With these rules, 2,598 of the seeds 300000 to 302599 pass. The other two, 300306 and 301464, have an extra flag, and have it without these rules too.
 The `too_old` rejections of 201893 were a wrong guess at its cause: they only follow from the deletion. `-shrink` reduces 209012 to an unrelated `BEFORE_RECORDING` flag.
 
+A third 10,000 seeds (from 400000) gave 5 violations.
+
+| Seed | Cause | Rule now |
+|---|---|---|
+| 408707 | The void of a sale refunds what its returns leave. So the rejected void of an exchange would have raised the refund of a void on a third day, which had no flag. | A rejected void or return also lists the days of its sale's voids. The case of the return was found by symmetry. |
+| 200445, 300306 | `markFirstLiveDay` caused no checkpoint if its day was marked already. A power loss then flagged the next day as the first live one. | It always causes one. |
+
+The seeds 403484, 403690, 408252 and 409222 pass with these two rules and the marks of reversible days; which of the three ends each was not traced.
+
 ## Wrong guesses in the test
 
 An exhaustive subset sum for "no sale counts twice" ran for 10 minutes; it is now exact up to 10 terms, and a bound above that.
@@ -51,13 +60,9 @@ The two refund bases differ correctly while a return is pending. The shopper che
 
 ## Open
 
-- A third 10,000 seeds (from 400000) gave 5 untraced violations: wrong refunds paid on an unflagged day in 408707, and extra flags in 403484, 403690, 408252 and 409222.
-- Seed 209884 (`TestRecoveryLeavesNoFlagWithoutACause`): a disk of day 2, restored on day 11, has a return of day 1 without its void of day 4. The balance of refunds paid
-  is then +200 cents, as for a refund that the cells lack. So day 1, which was right, gets that refund again, with a flag.
-  Seed 301464 makes day 1 a gap after a similar history; its cause is not confirmed.
-- Seed 200445 (the same test): `markFirstLiveDay` causes no checkpoint if its day is marked already. A power loss then sets `HasOnlyHistory` again, and the next day is
-  flagged as the first live one. An unconditional checkpoint passes this seed, but loses the `no_transactions` gap of `TestReportedReceiptIsAGapUntilItArrivesOrIsResolved`.
-  It also passes seed 300306, in which day 14 stays flagged after a whole replay.
+- Seed 209884: a disk of day 2, restored on day 11, has a return of day 1 without its void of day 4. The balance of refunds paid
+  is then +200 cents, as for a refund that the cells lack. So day 1, which was right, gets that refund again until the replay. It is flagged, and the seed passes
+  only because day 1 may now be unverified for its refunds.
 - Of 632 data directories that the previous release wrote in mid-quarantine, 626 end exact after a whole replay; six of those are fixtures.
   Five end with `CONTROL_TOTAL_MISMATCH`, and one with a wrong refund. Their causes are not traced.
 - A load script on real processes passes on five of six seeds, where the previous release passed on one. The sixth has one wrong comparison of a closed store, not traced.

@@ -286,7 +286,7 @@ paths:
                         original_id: {type: string, description: "A transaction whose day the entry would change."}
                         original_day: {type: string, format: date, description: "That day, also a gap, once a release has found it."}
                         receipt_id: {type: string, description: "The original_id of a void."}
-                        returned_sale_days: {type: array, items: {type: string, format: date}, description: "The days that the returns of that receipt revise, also gaps."}
+                        revised_days: {type: array, items: {type: string, format: date}, description: "Other days that the entry would change, also gaps."}
                         rejected_at: {type: string, format: date-time}
                         transaction:
                           type: object

@@ -58,7 +58,9 @@ func (e *engine) adoptCells(a adoption) error {
 		return err
 	}
 	e.state.UnverifiedDays, e.state.downtimeState = unverifiedDays, recordingStart // The log's first day is no new one.
-	e.markAdoptedDays(a, previous.FindLastUnprovenDay())
+	if err := e.markAdoptedDays(a, previous.FindLastUnprovenDay()); err != nil {
+		return err
+	}
 	e.state.Deleted, e.state.Quarantine = nil, nil
 	if err := cmp.Or(e.adoptCoverage(a.base), e.restoreLostLinks()); err != nil {
 		return err
@@ -145,7 +147,7 @@ func (e *engine) queueUnbookedRefunds(a adoption, sums map[cell.Day]balance.Amou
 
 // markAdoptedDays makes every day up to the adoption unproven, and flags those that a lost transaction can have changed
 // or that were in doubt before. lastUnprovenDay is that of an earlier adoption on this disk.
-func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
+func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 	current, adopted := &e.state.Recovery, newDraft(a.base)
 	lastTime := max(e.clock.getStartTime().Add(clockTolerance).Unix(), current.Horizon, a.base.ReleasedThrough)
 	days := cell.DayRange{First: current.FirstDay, Last: max(e.getDay(lastTime), lastUnprovenDay)}
@@ -160,7 +162,8 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
 		days = cell.DayRange{First: min(days.First, suspect.First), Last: max(days.Last, suspect.Last)}
 	}
 	revisableSince := e.getFirstRevisableDay(a.base.ReleasedThrough) // Without a version, every day is in doubt.
-	flaggedDays := daySet{{First: min(cmp.Or(adopted.revisableSince, revisableSince), revisableSince), Last: days.Last}}
+	revisableSince = min(cmp.Or(adopted.revisableSince, revisableSince), revisableSince)
+	flaggedDays := daySet{{First: revisableSince, Last: days.Last}}
 	flaggedDays.addAll(slices.Concat(lostDays, adopted.listUnreleasedDays(), e.listDaysRevisableAtQuarantine()))
 	for _, caveat := range a.base.Caveats {
 		if isFlagCaveat(caveat.Kind) {
@@ -188,4 +191,5 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) {
 	})
 	e.state.VerifiedDays = nil
 	e.postponeDeletion()
+	return e.markReversibleDays(cell.DayRange{First: revisableSince, Last: revisableSince})
 }

@@ -78,7 +78,8 @@ func TestLossAfterALoweredWindowHasTheShorterCaveat(t *testing.T) {
 	s.syncCentral()
 	s.replaceDisk(backup)
 	s.syncCentral()
-	s.requireRefunds(1, "40")
+	s.requireRefunds(1, "40 inexact") // The void of the return of day 12 may be lost.
+	s.requireRefunds(2, "0")
 	s.requireRefunds(10, "0 inexact")
 }
 

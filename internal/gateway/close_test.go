@@ -67,13 +67,15 @@ func TestReportedReceiptIsAGapUntilItArrivesOrIsResolved(t *testing.T) {
 		t.Errorf("rejected_count = %d", count)
 	}
 	s.send(newSales("a", 1, -2*oneDay)...)
+	s.requireGaps("rejected_transactions -90..-90")
 	s.restart(s.disk.CopyAfterPowerLoss(nil))
-	s.requireGaps("rejected_transactions -90..-90, no_transactions -1..-1")
+	s.requireGaps("rejected_transactions -90..-90")
 	if withholding := s.GetStatus().Withholding; !daySet(withholding).contains(getTestDay(-2)) {
 		t.Errorf("the gap ended, and the day of its unreleased sale is not in %v", withholding)
 	}
 	_, err := s.ResolveRejections([]string{"row"})
 	s.requireNoError(err)
+	s.advanceTo(11 * time.Hour)
 	s.requireGaps("no_transactions -1..-1")
 }
 

@@ -58,7 +58,7 @@ func (e *engine) markFirstDay(r *link.Record) {
 // markFirstLiveDay follows each new transaction of day that is not history. Imported days say nothing about when the
 // tills were connected.
 func (e *engine) markFirstLiveDay(day cell.Day) {
-	if e.state.HasOnlyHistory && !e.state.UnverifiedDays.contains(day) {
+	if e.state.HasOnlyHistory {
 		e.state.UnverifiedDays.add(day, day)
 		e.needsCheckpoint = true
 	}

@@ -203,12 +203,37 @@ func (e *engine) markPossiblyLost(days daySet, reason wire.Gap_Reason) error {
 				e.state.Recovery.FlagDay(day)
 			}
 		}
+		if err := e.markReversibleDays(cell.DayRange{First: firstSaleDay, Last: lost.First}); err != nil {
+			return err
+		}
 	}
 	for day := range days.iterateDays {
 		e.state.Recovery.MarkUnproven(day)
 	}
 	e.postponeDeletion()
 	return e.refreshCaveats()
+}
+
+// markReversibleDays marks each day that has refunds which a return of returnDays may have made. A return can follow
+// its sale by a correction window, and its void by another. An unreleased return sums to zero with its void.
+func (e *engine) markReversibleDays(returnDays cell.DayRange) error {
+	windowDays := cell.Day(e.catalog.CorrectionWindowDays)
+	saleDays := cell.DayRange{First: returnDays.First - windowDays, Last: returnDays.Last - 1}
+	for _, info := range e.cells.ListDays() {
+		if !saleDays.Contains(info.Day) {
+			continue
+		}
+		cells, err := e.cells.ReadDay(info.Day)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(cells, func(c cell.Cell) bool {
+			return c.View == cell.ViewPartition && !basket.GetRefunds(c.Values).IsZero()
+		}) {
+			e.state.Recovery.MarkReversible(info.Day)
+		}
+	}
+	return nil
 }
 
 func (e *engine) postponeDeletion() {

@@ -252,7 +252,7 @@ func (l *rejectedList) clearDays(days cell.DayRange) {
 			entry.Day, entry.OtherDay = entry.OtherDay, 0
 		}
 		entry.clearOriginalDay(days)
-		entry.ReturnedSaleDays = slices.DeleteFunc(slices.Clone(entry.ReturnedSaleDays), days.Contains)
+		entry.RevisedDays = slices.DeleteFunc(slices.Clone(entry.RevisedDays), days.Contains)
 		if entry.isWaitingVoid() && days.Contains(entry.Day) {
 			entry.HidesNoAmount = true
 		}

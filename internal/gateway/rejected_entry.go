@@ -27,10 +27,10 @@ type RejectedEntry struct {
 	// it, and is a gap too.
 	OriginalID  string   `json:"original_id,omitempty"`
 	OriginalDay cell.Day `json:"original_day,omitzero"`
-	// ReceiptID is the original_id of a void. ReturnedSaleDays are the days that the returns of that receipt revise, as
-	// of the last release. They are gaps too.
-	ReceiptID        string     `json:"receipt_id,omitempty"`
-	ReturnedSaleDays []cell.Day `json:"returned_sale_days,omitempty"`
+	// ReceiptID is the original_id of a void. RevisedDays are the other days that the entry would change through its
+	// original's links, as of the last release. They are gaps too.
+	ReceiptID   string     `json:"receipt_id,omitempty"`
+	RevisedDays []cell.Day `json:"revised_days,omitempty"`
 	// Transaction is nil for a malformed line, whose shopper id cannot be located and hashed.
 	Transaction *pos.Transaction `json:"transaction,omitempty"`
 }
@@ -68,7 +68,7 @@ func (e *RejectedEntry) addDaysTo(days *daySet) {
 	if e.HidesNoAmount {
 		return
 	}
-	for _, day := range e.ReturnedSaleDays {
+	for _, day := range e.RevisedDays {
 		days.add(day, day)
 	}
 	days.add(e.Day, e.Day)

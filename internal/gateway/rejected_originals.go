@@ -3,6 +3,7 @@ package gateway
 // A rejected void or return would have changed the day of its original, so that day is a gap too.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -15,7 +16,7 @@ import (
 func (e *engine) findRejectedOriginals() error {
 	for index := range e.rejected.Entries {
 		entry := &e.rejected.Entries[index]
-		if err := e.findReturnedSaleDays(entry); err != nil {
+		if err := e.findRevisedDays(entry); err != nil {
 			return err
 		}
 		if !entry.lacksOriginalDay() {
@@ -34,14 +35,15 @@ func (e *engine) findRejectedOriginals() error {
 	return nil
 }
 
-func (e *engine) findReturnedSaleDays(entry *RejectedEntry) error {
-	if entry.ReceiptID == "" {
+func (e *engine) findRevisedDays(entry *RejectedEntry) error {
+	id := cmp.Or(entry.ReceiptID, entry.OriginalID)
+	if id == "" {
 		return nil
 	}
-	days, err := e.links.ListReturnedSaleDays(entry.ReceiptID)
+	days, err := e.links.ListRevisedDays(id, entry.ReceiptID != "")
 	for _, day := range days {
-		if !slices.Contains(entry.ReturnedSaleDays, day) && !e.draft.gaps[wire.Gap_CLEARED].contains(day) {
-			entry.ReturnedSaleDays, e.rejected.needsSnapshot = append(entry.ReturnedSaleDays, day), true
+		if !slices.Contains(entry.RevisedDays, day) && !e.draft.gaps[wire.Gap_CLEARED].contains(day) {
+			entry.RevisedDays, e.rejected.needsSnapshot = append(entry.RevisedDays, day), true
 		}
 	}
 	return err
@@ -69,7 +71,9 @@ func (l *rejectedList) addOriginalDays(gapDays *daySet) {
 	var originalDays daySet
 	for index := range l.Entries {
 		if entry := &l.Entries[index]; entry.OriginalDay != 0 && gapDays.contains(entry.Day) {
-			originalDays.add(entry.OriginalDay, entry.OriginalDay)
+			for _, day := range append([]cell.Day{entry.OriginalDay}, entry.RevisedDays...) {
+				originalDays.add(day, day)
+			}
 		}
 	}
 	gapDays.addAll(originalDays)
@@ -83,7 +87,7 @@ func (l *rejectedList) forgetReconciledOriginals(reconciledDays daySet) {
 		isReturn := !entry.isVoid() && !entry.IsMalformedVoid && entry.VoidedID == "" && entry.Code != CodeConflict
 		if isReturn && entry.OriginalDay != 0 && reconciledDays.contains(entry.Day) &&
 			(entry.OtherDay == 0 || reconciledDays.contains(entry.OtherDay)) {
-			entry.OriginalID, entry.OriginalDay, l.needsSnapshot = "", 0, true
+			entry.OriginalID, entry.OriginalDay, entry.RevisedDays, l.needsSnapshot = "", 0, nil, true
 		}
 	}
 }

@@ -101,3 +101,18 @@ func TestVoidOfARejectedSaleListsNoUnreplayedDay(t *testing.T) {
 	s.sendForCodes(false, newVoid("v", "s", 4*oneDay), newSale("s", 4*oneDay, 100))
 	s.requireGaps("gateway_replaced 2..2, rejected_transactions 2..2, rejected_transactions 4..4")
 }
+
+func TestRejectedReturnListsTheDayOfItsSalesVoid(t *testing.T) {
+	s := newTestStore(t)
+	s.tradeOnDay(0)
+	s.tradeOnDay(1)
+	s.sendMalformed("r", "return", "d0-0")
+	s.tradeOnDay(2)
+	s.tradeOnDay(3)
+	s.send(newVoid("v", "d0-0", 3*oneDay+time.Hour))
+	s.tradeOnDay(4)
+	s.requireGaps("rejected_transactions 0..1, rejected_transactions 3..3")
+	s.send(newReturn("corrected", "d0-0", oneDay+time.Hour, 10))
+	s.closeWithTotals(1, 2000, 10, 20)
+	s.requireGaps("")
+}

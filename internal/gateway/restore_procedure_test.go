@@ -25,7 +25,7 @@ func TestRestoreProcedureEndsExact(t *testing.T) {
 			s.adoptOnEmptyDisk()
 			// The store's first day is unverified too, for another reason.
 			unverified := s.GetStatus().Unverified
-			firstOffset := int(unverified[1].First-getTestDay(0)) - s.catalog.CorrectionWindowDays
+			firstOffset := lossOffset - 2*s.catalog.CorrectionWindowDays - 1
 			s.sendForCodes(true, slices.DeleteFunc(slices.Clone(journal), func(x simulate.Transaction) bool {
 				return x.Time.Before(testStart.AddDate(0, 0, firstOffset))
 			})...)

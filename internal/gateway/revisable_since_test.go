@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -25,11 +24,9 @@ func loseVoidOfAnOldSalesReturn(t *testing.T) (*testStore, []simulate.Transactio
 }
 
 func TestLostRefundFlagsItsSaleDayBeforeTheWindow(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds of day 1 are "40", expected "40 inexact"`) {
-		return
-	}
 	s, _ := loseVoidOfAnOldSalesReturn(t)
 	s.requireRefunds(1, "40 inexact")
+	s.requireRefunds(0, "0")
 }
 
 func TestReplayCorrectsASaleDayBeforeTheWindow(t *testing.T) {
@@ -37,4 +34,11 @@ func TestReplayCorrectsASaleDayBeforeTheWindow(t *testing.T) {
 	s.sendForCodes(true, journal...)
 	s.closeDaysWithTotals(journal)
 	s.requireRefunds(1, "0")
+}
+
+func TestReplayWithoutTheSaleKeepsItsDayUnverified(t *testing.T) {
+	s, journal := loseVoidOfAnOldSalesReturn(t)
+	s.sendForCodes(true, journal[40:]...)
+	s.closeDaysWithTotals(journal[40:])
+	s.requireRefunds(1, "40 inexact")
 }

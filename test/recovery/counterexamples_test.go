@@ -33,19 +33,19 @@ func TestVoidedConflictSurvivesLogDamageAndAShuffledReplay(t *testing.T) {
 	checkSeed(t, 206890)
 }
 
+// The rejected void of an exchange would raise the refund of another day's void.
+func TestUnflaggedDayHasItsRefundsPaid(t *testing.T) {
+	checkSeed(t, 408707)
+}
+
 func TestRecoveryLeavesNoFlagWithoutACause(t *testing.T) {
-	t.Run("seed_209012", func(t *testing.T) { checkSeed(t, 209012) })
-	for seed, symptom := range map[uint64]string{
-		200445: "flag_without_fault: days [1] have UNVERIFIED",
-		209884: "flag_without_fault: days [1] have UNVERIFIED",
-		300306: "flag_after_whole_replay: flags [UNVERIFIED:[14]]",
-		301464: "flag_without_fault: days [1] have GATEWAY_REPLACED",
-	} {
-		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
-			if knownbug.ExpectFailure(t, regexp.QuoteMeta(symptom)) {
-				return
-			}
-			checkSeed(t, seed)
-		})
+	for _, seed := range []uint64{200445, 209012, 209884, 300306} {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) { checkSeed(t, seed) })
 	}
+	t.Run("seed_301464", func(t *testing.T) {
+		if knownbug.ExpectFailure(t, regexp.QuoteMeta("flag_without_fault: days [1] have GATEWAY_REPLACED")) {
+			return
+		}
+		checkSeed(t, 301464)
+	})
 }

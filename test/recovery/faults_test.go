@@ -127,11 +127,16 @@ func (r *runner) damageFile(files map[string][]byte, prefix string, random *rand
 }
 
 // recordAdoption notes what the first sync after a disk fault may flag: the days that the lost disk could still change,
-// and those that can have a refund of a lost sale.
+// those whose refunds a lost void could reverse, and those that can have a refund of a lost sale.
 func (r *runner) recordAdoption() {
 	const clockTolerance = 10 * time.Minute
 	today := getDay(r.now + clockTolerance)
 	firstPendingDay := bits.TrailingZeros64(^uint64(r.latest.finalDays))
 	r.affectedDays |= newDaySet(firstPendingDay-windowDays-1, today+windowDays+1)
+	for day := max(firstPendingDay-2*windowDays-1, 0); day < firstPendingDay; day++ {
+		if r.latest.days[day].refunds != (amount{}) {
+			r.reversibleDays |= newDaySet(day, day)
+		}
+	}
 	r.adoptedDays, r.awaitsAdoption = newDaySet(0, today), false
 }

@@ -122,10 +122,13 @@ func countVoidableLines(transactions []*transaction, days daySet) (lineCount int
 	return lineCount
 }
 
-// checkFlags checks that only the groups of affectedDays are flagged.
-func checkFlags(v *version, affectedDays daySet) error {
+// checkFlags checks that only the groups of affectedDays are flagged, and those of reversibleDays unverified.
+func checkFlags(v *version, affectedDays, reversibleDays daySet) error {
 	for flag, days := range v.daysByFlag {
 		days &^= v.extendToGroups(affectedDays)
+		if flag == "UNVERIFIED" {
+			days &^= v.extendToGroups(reversibleDays)
+		}
 		if days != 0 && flag != "BEFORE_RECORDING" {
 			return newViolation("flag_without_fault", "days %v have %s, and only %v are affected", days, flag, affectedDays)
 		}

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/sourcegraph/conc/iter"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 var (
@@ -73,14 +71,4 @@ func reportFailure(t *testing.T, seed uint64, err error) {
 		err = newRunner(h, t.Output()).runHistory()
 	}
 	t.Errorf("seed %d: %v", seed, err)
-}
-
-// The cause is not traced. See journal/signed-balance.md.
-func TestUnflaggedDayHasItsRefundsPaid(t *testing.T) {
-	if knownbug.ExpectFailure(t, "wrong_refunds_paid") {
-		return
-	}
-	if err := newRunner(newGenerator(408707).generateUntil(totalDayCount*oneDay), nil).runHistory(); err != nil {
-		t.Error(err)
-	}
 }

@@ -96,6 +96,8 @@ type runner struct {
 	latest *version
 	// affectedDays are those that a fault, a rejection or outdated control totals may flag.
 	affectedDays daySet
+	// reversibleDays may be unverified, but no gap, because a lost void could reverse one of their refunds.
+	reversibleDays daySet
 	// awaitsAdoption is set from a disk fault until the next sync.
 	awaitsAdoption bool
 	// isPrivacyExempt is set if the next sync may have a forced release, or follows a lost version.
@@ -243,7 +245,7 @@ func (r *runner) checkVersion(current *version) {
 			break
 		}
 	}
-	requireNoError(cmp.Or(totalsError, checkSums(current), checkFlags(current, r.affectedDays)))
+	requireNoError(cmp.Or(totalsError, checkSums(current), checkFlags(current, r.affectedDays, r.reversibleDays)))
 	if !r.isPrivacyExempt && current.summary.Digest != previous.summary.GetDigest() {
 		requireNoError(checkPrivacy(previous, current, r.journal, r.adoptedDays))
 	}

@@ -94,6 +94,7 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 		}
 	}
 	r.correctSaleDates()
+	r.verifyReversibleDays()
 	maps.DeleteFunc(l.VoidedDays, func(_, saleDay cell.Day) bool {
 		return saleDay >= max(r.wholeSince, r.correctableSince)
 	})
@@ -207,4 +208,15 @@ func (r *reconciliation) correctSaleDates() {
 		r.corrections.takeFromBalance(g, Amounts{Refunds: g.Balance.Refunds})
 		g.IsFlagged, r.hasChanged = false, r.hasChanged || g.IsFlagged
 	}
+}
+
+func (r *reconciliation) verifyReversibleDays() {
+	dayCount := len(r.ReversibleDays)
+	r.ReversibleDays = slices.DeleteFunc(r.ReversibleDays, func(day cell.Day) bool {
+		if g := r.findGroup(day); g != nil && r.isKnown(g) {
+			return true
+		}
+		return !slices.ContainsFunc(r.Groups, func(g *group) bool { return g.IsFlagged && g.getLastDay() > day })
+	})
+	r.hasChanged = r.hasChanged || len(r.ReversibleDays) < dayCount
 }

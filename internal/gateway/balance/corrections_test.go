@@ -174,3 +174,22 @@ func TestRecoveredSumsCountOnceAfterTheirReplay(t *testing.T) {
 	l.AddEffect(1, newSales(1300, 13), true)
 	l.requireResult(nil, 1, 7)
 }
+
+func TestReversibleDayNeedsOnlyTheEvidenceOfLaterDays(t *testing.T) {
+	l := newTestLedger(t, 6)
+	l.MarkReversible(4)
+	l.requireResult(Corrections{}, 4, 6, 7)
+	l.proveDays(6, 7)
+	l.requireResult(Corrections{})
+}
+
+func TestReversibleDayStaysUnverifiedUntilALostReversalReachesIt(t *testing.T) {
+	l := newTestLedger(t, 6)
+	l.MarkReversible(4)
+	l.AddCounted(4, newRefunds(40, 0))
+	l.AddCounted(6, newRefunds(0, 40))
+	l.proveDays(6, 7)
+	l.requireResult(Corrections{6: newRefunds(-40, -40)}, 4, 6)
+	l.proveDays(4, 5)
+	l.requireResult(Corrections{4: newRefunds(-40, 0), 6: newRefunds(40, 0)})
+}

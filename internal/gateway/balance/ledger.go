@@ -84,6 +84,9 @@ type Ledger struct {
 	VoidedDays map[cell.Day]cell.Day `json:"voided_days,omitempty"`
 	// LinkableSince follows the last day that was deleted while a replay could still bring a refund of its sales.
 	LinkableSince cell.Day `json:"linkable_since,omitzero"`
+	// ReversibleDays have refunds that a lost void of a later day's return would reverse. Unlike a flagged day, such a day
+	// needs no evidence of its own: that void leaves a balance or a dependence on the later day, which keeps its flag.
+	ReversibleDays []cell.Day `json:"reversible_days,omitempty"`
 
 	groupsByDay map[cell.Day]*group
 }
@@ -169,6 +172,13 @@ func (l *Ledger) MarkUnproven(day cell.Day) {
 // FlagDay records that the cells of the group of day may be wrong.
 func (l *Ledger) FlagDay(day cell.Day) { l.ensureGroup(day).setFlag() }
 
+// MarkReversible makes day unverified until the log determines it, or no later day is flagged.
+func (l *Ledger) MarkReversible(day cell.Day) {
+	if !slices.Contains(l.ReversibleDays, day) {
+		l.ReversibleDays = append(l.ReversibleDays, day)
+	}
+}
+
 // ListGroupDays returns the days to which a correction that day books may belong, ascending.
 func (l *Ledger) ListGroupDays(day cell.Day) []cell.Day { return slices.Clone(l.ensureGroup(day).Days) }
 
@@ -189,14 +199,17 @@ func (l *Ledger) FindLastUnprovenDay() cell.Day {
 	return last
 }
 
-// ListUnverifiedDays returns the days that must not count as exact, in no order.
-func (l *Ledger) ListUnverifiedDays() (days []cell.Day) {
+// ListUnverifiedDays returns the days that must not count as exact, ascending.
+func (l *Ledger) ListUnverifiedDays() []cell.Day {
+	days := slices.Clone(l.ReversibleDays)
+	isReversible := func(day cell.Day) bool { return slices.Contains(l.ReversibleDays, day) }
 	for _, g := range l.Groups {
-		if g.IsFlagged || g.HasArrival && !g.isProven() {
+		if g.IsFlagged || g.HasArrival && !g.isProven() || slices.ContainsFunc(g.Days, isReversible) {
 			days = append(days, g.Days...)
 		}
 	}
-	return days
+	slices.Sort(days)
+	return slices.Compact(days)
 }
 
 // ListWaitingDays returns, in no order, the days with a transaction whose correction waits: for their evidence, or

@@ -80,11 +80,16 @@ func (l *Linker) visitParts(id string, visit func(part *Record, voidTime int64) 
 	return err
 }
 
-// ListReturnedSaleDays returns the days of the sales that the returns of the receipt with id revise.
-func (l *Linker) ListReturnedSaleDays(id string) (days []cell.Day, err error) {
+// ListRevisedDays returns the days, other than the receipt's own, that a void or return of the receipt with id can
+// change: those of the sales that its returns revise, and those of the voids of these sales and of its own. The void of
+// a sale refunds what the returns leave.
+func (l *Linker) ListRevisedDays(id string, isVoid bool) (days []cell.Day, err error) {
 	first, err := l.FindOriginal(id)
 	if first == nil {
 		return nil, err
+	}
+	if !isVoid {
+		return l.appendVoidDays(nil, id)
 	}
 	laterParts, err := l.listLaterParts(first)
 	for _, part := range append(laterParts, first) {
@@ -92,8 +97,16 @@ func (l *Linker) ListReturnedSaleDays(id string) (days []cell.Day, err error) {
 			part, err = l.findCurrentReturn(part)
 		}
 		if err == nil && part.SaleSequence != 0 {
-			days = append(days, part.SaleDay)
+			days, err = l.appendVoidDays(append(days, part.SaleDay), part.OriginalID)
 		}
+	}
+	return days, err
+}
+
+func (l *Linker) appendVoidDays(days []cell.Day, saleID string) ([]cell.Day, error) {
+	voids, err := l.FindVoidRecords(saleID)
+	for _, void := range voids {
+		days = append(days, void.Day)
 	}
 	return days, err
 }
