@@ -500,7 +500,7 @@ components:
         last_day: {type: string, format: date}
         hour: {type: [string, "null"], description: "Store-local, such as 2027-01-07T14. Null for a cell of whole days."}
         slot: {type: integer, description: "0 to 23; 24 more for a repeated hour; 48 for whole days."}
-        view: {type: string, enum: [partition, breakdown_in, breakdown_out, refunds_paid]}
+        view: {type: string, enum: [partition, breakdown_in, breakdown_out, refunds_paid, weekly_in, weekly_out]}
         product: {type: integer, description: The catalog's code for the category or the folded set.}
         category: {type: [string, "null"], description: Null for a folded cell.}
         department: {type: [string, "null"], description: Null for the rest of the store.}
@@ -511,4 +511,5 @@ components:
         footfall: {type: integer, description: "Baskets credited to this cell; only sums over all products are meaningful."}
         baskets: {type: integer, description: Baskets that contain the category.}
         exclusive_sales_cents: {type: integer, description: "In the breakdown_in cell of a rest of department, sales_cents again: no category with a breakdown_in cell of its own is in it."}
+        exclusion_change_cents: {type: integer, description: "In the weekly_out cell of a category, the change of the week's folded sales that are known not to be of it."}
         shoppers: {type: integer, description: A lower bound on distinct shoppers.}

@@ -67,7 +67,7 @@ type Product uint16
 // RestOfStore is the Product of a cell that may contain any category.
 const RestOfStore Product = 0
 
-// View separates the cells that partition a store's sales from the daily views derived from them.
+// View separates the cells that partition a store's sales from the views derived from them.
 type View uint8
 
 const (
@@ -81,7 +81,15 @@ const (
 	ViewBreakdownOut
 	// ViewRefundsPaid cells hold refunds under the day or span on which they were paid (RestOfStore).
 	ViewRefundsPaid
+	// ViewWeeklyIn cells hold, by category or rest of department, sales that ViewBreakdownIn has in rests of department
+	// on the days of GetWeek(Key.Day). They have no refunds, and apply only to sums over all of those days.
+	ViewWeeklyIn
+	// ViewWeeklyOut cells hold the same amounts, negated, under those rests. That of a category has ExclusionChange.
+	ViewWeeklyOut
 )
+
+// IsWeekly reports whether v is one of the two views of a weekly breakdown.
+func (v View) IsWeekly() bool { return v == ViewWeeklyIn || v == ViewWeeklyOut }
 
 // Key identifies a cell within one store.
 type Key struct {
@@ -137,6 +145,10 @@ const (
 // ExclusiveSales replaces Baskets in a folded cell. It is 0, or in ViewBreakdownIn it repeats SalesCents, to say that
 // none of those sales belong to a category that has a ViewBreakdownIn cell on that day.
 const ExclusiveSales = Baskets
+
+// ExclusionChange replaces Baskets in a category's ViewWeeklyOut cell. It is the amount by which the weekly breakdown
+// changes the week's folded sales that are known not to belong to the category.
+const ExclusionChange = Baskets
 
 // Values holds the absolute measures of a cell. The zero value is an absent or retracted cell.
 type Values [MeasureCount]int64

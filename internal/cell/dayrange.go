@@ -21,3 +21,6 @@ func (r DayRange) CountDays() int { return max(0, int(r.Last)-int(r.First)+1) }
 func (r DayRange) Shift(dayCount Day) DayRange {
 	return DayRange{r.First + dayCount, r.Last + dayCount}
 }
+
+// GetWeek returns the DaysPerWeek dates from first on.
+func GetWeek(first Day) DayRange { return DayRange{first, first + DaysPerWeek - 1} }

@@ -32,9 +32,12 @@ func (r Rules) Validate(cells []Cell) error {
 		if shifted >= 2*MaxStoreMagnitude {
 			return fmt.Errorf("cell %+v has a measure outside ±%d", c.Key, MaxStoreMagnitude)
 		}
-		isBreakdown := c.View == ViewBreakdownIn || c.View == ViewBreakdownOut
+		isBreakdown := c.View == ViewBreakdownIn || c.View == ViewBreakdownOut || c.View.IsWeekly()
 		if isBreakdown && c.Values[Footfall] != 0 {
 			return fmt.Errorf("breakdown cell %+v has footfall", c.Key)
+		}
+		if c.View.IsWeekly() && c.Values[RefundCents]|c.Values[RefundUnits] != 0 {
+			return fmt.Errorf("weekly cell %+v has refunds", c.Key)
 		}
 		if isBreakdown && c.Product == RestOfStore && c.Values[ExclusiveSales] != 0 {
 			return fmt.Errorf("breakdown cell %+v of the rest of store has exclusive sales", c.Key)
@@ -55,6 +58,8 @@ func (k *Key) isWellFormed() bool {
 		return k.Slot == NoSlot && k.Span == 0
 	case ViewRefundsPaid:
 		return isSpan
+	case ViewWeeklyIn, ViewWeeklyOut:
+		return k.Slot == NoSlot && k.Span == 0 && k.Product != RestOfStore
 	}
 	return false
 }

@@ -138,6 +138,8 @@ type Cell struct {
 	Shoppers int64 `json:"shoppers"`
 	// ExclusiveSalesCents is cell.ExclusiveSales.
 	ExclusiveSalesCents int64 `json:"exclusive_sales_cents,omitempty"`
+	// ExclusionChangeCents is cell.ExclusionChange.
+	ExclusionChangeCents int64 `json:"exclusion_change_cents,omitempty"`
 }
 
 // Cells is the reply of GET /v1/cells.
@@ -149,6 +151,7 @@ type Cells struct {
 var viewNames = [...]string{
 	cell.ViewPartition: "partition", cell.ViewBreakdownIn: "breakdown_in",
 	cell.ViewBreakdownOut: "breakdown_out", cell.ViewRefundsPaid: "refunds_paid",
+	cell.ViewWeeklyIn: "weekly_in", cell.ViewWeeklyOut: "weekly_out",
 }
 
 // ReadCells returns the released cells that overlap the days first to last: cell.ViewPartition only, unless
@@ -187,6 +190,12 @@ func (s *session) describeCell(c *cell.Cell) Cell {
 	}
 	if c.Slot != cell.NoSlot {
 		described.Hour = new(s.store.Calendar.FormatHour(c.Day, c.Slot))
+	}
+	if c.View.IsWeekly() {
+		described.LastDay = cell.GetWeek(c.Day).Last
+	}
+	if c.View == cell.ViewWeeklyOut {
+		described.Baskets, described.ExclusionChangeCents = 0, c.Values[cell.ExclusionChange]
 	}
 	if int(c.Product) >= len(s.catalog.Products) {
 		return described

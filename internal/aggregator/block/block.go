@@ -188,7 +188,7 @@ func (b *Block) addLanes(values *Values, firstGroup uint32, laneCount int, scrat
 
 // ListSpanRows returns the rows that cover several days.
 func (b *Block) ListSpanRows() (rows []Row, err error) {
-	spanPlanes := [...][2]uint32{{uint32(cell.NoSlot) + 1, breakdownInPlane}, {refundsPaidPlane + 1, planeCount}}
+	spanPlanes := [...][2]uint32{{uint32(cell.NoSlot) + 1, breakdownInPlane}, {refundsPaidPlane + 1, weeklyInPlane}}
 	for _, planes := range spanPlanes {
 		if err == nil && b.HasGroups(getPlaneStart(planes[0]), (planes[1]-planes[0])*planeStride) {
 			rows, err = b.decodePlanes(rows, new(group), planes[0], planes[1])

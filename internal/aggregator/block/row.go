@@ -17,7 +17,8 @@ const (
 	breakdownInPlane  = uint32(cell.NoSlot) + 1<<16
 	breakdownOutPlane = breakdownInPlane + 1
 	refundsPaidPlane  = breakdownOutPlane + 1
-	planeCount        = refundsPaidPlane + 1<<16
+	weeklyInPlane     = refundsPaidPlane + 1<<16
+	planeCount        = weeklyInPlane + 2
 )
 
 func makeKey(plane uint32, product int) Key { return Key(plane)<<16 | Key(product) }
@@ -27,6 +28,9 @@ func GetKey(key *cell.Key) Key {
 	plane := uint32(key.Slot)
 	if key.View != cell.ViewPartition {
 		plane = breakdownInPlane + uint32(key.View-cell.ViewBreakdownIn)
+		if key.View.IsWeekly() {
+			plane = weeklyInPlane + uint32(key.View-cell.ViewWeeklyIn)
+		}
 	}
 	return makeKey(plane+uint32(key.Span), int(key.Product))
 }
@@ -46,6 +50,8 @@ func (k Key) ToCellKey(day cell.Day) cell.Key {
 		key.Span = uint16(plane - uint32(cell.NoSlot))
 	case plane < refundsPaidPlane:
 		key.View = cell.ViewBreakdownIn + cell.View(plane-breakdownInPlane)
+	case k.IsWeekly():
+		key.View = cell.ViewWeeklyIn + cell.View(plane-weeklyInPlane)
 	default:
 		key.View, key.Span = cell.ViewRefundsPaid, uint16(plane-refundsPaidPlane)
 	}

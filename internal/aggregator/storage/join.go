@@ -150,7 +150,7 @@ func (j *dayJoiner) joinDay(input *wire.Block) error {
 	j.addMagnitudes(j.rows, 1)
 
 	difference := j.subtractOldRows()
-	var breakdown block.Values
+	var breakdown breakdownSums
 	l.describeRows(difference, &breakdown)
 	j.blockData = j.codec.Encode(j.blockData[:0], difference, block.BySlot)
 	j.addLayer(&l, j.blockData, difference, &breakdown)
@@ -170,7 +170,7 @@ func (j *dayJoiner) adoptNewDay(input *wire.Block) (isAdopted bool, err error) {
 	if err != nil || !isAdopted {
 		return false, err
 	}
-	var breakdown block.Values
+	var breakdown breakdownSums
 	_, l.digest, err = j.validateColumns(input, func(rows []block.Row) {
 		l.describeRows(rows, &breakdown)
 		j.addMagnitudes(rows, 1)
@@ -184,8 +184,8 @@ func (j *dayJoiner) adoptNewDay(input *wire.Block) (isAdopted bool, err error) {
 }
 
 // addLayer appends l to layerData. breakdown is the sum of its breakdown rows, which must keep the day's at zero.
-func (j *dayJoiner) addLayer(l *layer, blockData []byte, rows []block.Row, breakdown *block.Values) {
-	j.isBalanced = j.isBalanced && breakdown[cell.SalesCents] == 0 && breakdown[cell.Units] == 0
+func (j *dayJoiner) addLayer(l *layer, blockData []byte, rows []block.Row, breakdown *breakdownSums) {
+	j.isBalanced = j.isBalanced && breakdown.isBalanced()
 	j.layerData = appendLayer(j.layerData, l, blockData)
 	rowStart := len(j.smallRows)
 	if len(rows) <= maxDecodedRowCount {
@@ -293,11 +293,20 @@ func (j *dayJoiner) subtractOldRows() []block.Row {
 	return j.mergedRows
 }
 
+// breakdownSums holds the sums of the rows of each kind of breakdown.
+type breakdownSums struct{ daily, weekly block.Values }
+
+func (s *breakdownSums) isBalanced() bool {
+	return s.daily[cell.SalesCents]|s.daily[cell.Units]|s.weekly[cell.SalesCents]|s.weekly[cell.Units] == 0
+}
+
 // describeRows adds rows of the layer's block to its row count, and its breakdown rows to breakdown.
-func (l *layer) describeRows(rows []block.Row, breakdown *block.Values) {
+func (l *layer) describeRows(rows []block.Row, breakdown *breakdownSums) {
 	for index := range rows {
 		if row := &rows[index]; row.Key.IsBreakdown() {
-			breakdown.Add(&row.Values)
+			breakdown.daily.Add(&row.Values)
+		} else if row.Key.IsWeekly() {
+			breakdown.weekly.Add(&row.Values)
 		}
 	}
 	l.rowCount += len(rows)

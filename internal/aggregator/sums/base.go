@@ -138,6 +138,8 @@ type baseHeader struct {
 	DayStores, HasSales [PeriodDays]Bitmap
 	BySlot              [PeriodDays][SlotCount]table
 	Occupied            [PeriodDays]Occupancy
+	// Weeks is indexed by a week's first day.
+	Weeks [PeriodDays]weekTable
 }
 
 // compactBitmaps moves the bitmaps that long ranges read into one array, which saves a cache miss for each day.

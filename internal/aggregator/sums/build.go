@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"errors"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,7 @@ type builder struct {
 	header *baseHeader
 
 	cellReader block.CellReader
+	weekReader weekReader
 	encoders   [sectionCount]pageEncoder
 	staging    Vector
 	// current holds the stores' rows of the table that is being built, and total those of the period. series holds the
@@ -83,7 +85,7 @@ func (b *builder) buildBase(
 	b.firstCells = slices.Grow(b.firstCells[:0], len(schema.Stores))[:len(schema.Stores)]
 	for index := range PeriodDays {
 		if day := first + cell.Day(index); cells.HasDay(day) {
-			if err := b.addDay(day, index); err != nil {
+			if err := errors.Join(b.addDay(day, index), b.addWeek(day, index)); err != nil {
 				return nil, nil, err
 			}
 		}

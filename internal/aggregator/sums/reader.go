@@ -46,6 +46,8 @@ type Reader struct {
 	storeRows storeRows
 	setHours  setHoursQueue
 	cells     cellReader
+	// weekReader is not kept across Close, since few readers need it.
+	weekReader weekReader
 	// tables is a buffer for appendTables, and parts for selectCells.
 	tables []signedTable
 	parts  []slotStores

@@ -57,6 +57,7 @@ func isBreakdown(c cell.Cell) bool {
 
 func (r *run) retractBreakdown(day cell.Day) {
 	r.retractedBreakdowns = append(r.retractedBreakdowns, day)
+	r.retractWeeklyBreakdowns(day)
 	for _, c := range r.cells.listCells(day) {
 		if isBreakdown(c) {
 			r.cells.setValues(c.Key, cell.Values{})
@@ -90,13 +91,15 @@ func (r *run) releaseBreakdowns() {
 // routes later refunds to its columns.
 func (r *run) releaseBreakdown(day cell.Day, rows []foldedRow) {
 	t := newTable(r.Buffer, rows, r.cells.listCells(day))
-	t.protectCuts(baseStepLimit + stepLimitPerLine*len(t.lines))
+	r.deferCategories(day, t)
+	t.protectCuts(t.getStepLimit())
 	cells := t.listCells(day)
 	if !slices.ContainsFunc(t.lines, isRefined) || !r.cells.canAddCells(day, len(cells)) {
 		r.caveats.addRows(rows...)
 		return
 	}
 	r.addBreakdownCaveats(t, rows)
+	r.recordWeeklyRows(day, t)
 	for _, c := range cells {
 		r.cells.addValues(c.Key, c.Values)
 	}

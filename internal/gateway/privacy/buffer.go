@@ -28,6 +28,8 @@ type Buffer struct {
 	unbookedRefunds map[cell.Day]basket.Amount
 	// foldedRows are the released folded parts of the open days.
 	foldedRows []foldedRow
+	// weeklyRows are the released daily rests of department of the open weeks.
+	weeklyRows []foldedRow
 	routes     map[hour][]route
 	postings   postings
 	// postedCounts holds the number of transactions that have left or entered each day of postings, as far as known.

@@ -111,7 +111,7 @@ func (r *run) addBatchCaveats(batch []linkedRefund) {
 // hasKnownNegativeSales reports whether a released cell or caveat of day shows negative sales.
 func (r *run) hasKnownNegativeSales(day cell.Day) bool {
 	for c := range r.cells.iterateCells(day) {
-		if c.View != cell.ViewBreakdownOut && isNegative(basket.GetSales(c.Values)) {
+		if c.View != cell.ViewBreakdownOut && !c.View.IsWeekly() && isNegative(basket.GetSales(c.Values)) {
 			return true
 		}
 	}
@@ -172,18 +172,27 @@ func (r *run) addPartCaveats(p *part) {
 	}
 }
 
+// newColumnRow returns the amounts and categories of lines, the column of product on day, as a row.
+func newColumnRow(day cell.Day, product cell.Product, lines []*tableLine) foldedRow {
+	row := foldedRow{key: cell.Key{Day: day, Product: product}}
+	for _, l := range lines {
+		row.lines = append(row.lines, foldedLine{product: l.category, Amount: l.Amount})
+	}
+	return row
+}
+
 // addBreakdownCaveats adds the daily caveats of rows, which t has broken down: those of its folded columns, and of the
 // rows that it has removed.
 func (r *run) addBreakdownCaveats(t *table, rows []foldedRow) {
 	isInTable, columns := map[int32]bool{}, t.groupLines(getColumn)
 	for product, lines := range columns {
-		column := foldedRow{key: cell.Key{Day: rows[0].key.Day, Product: cell.Product(product)}}
 		for _, l := range lines {
 			isInTable[l.row] = true
-			if !r.isCategory(l.column) {
-				column.lines = append(column.lines, foldedLine{product: l.category, Amount: l.Amount})
-			}
 		}
+		if r.isCategory(cell.Product(product)) {
+			continue
+		}
+		column := newColumnRow(rows[0].key.Day, cell.Product(product), lines)
 		// Queries can subtract only the column's cents from a complete member's bounds, so negative units still count.
 		added, unitCount := caveatSet{}, int64(0)
 		for _, l := range column.lines {

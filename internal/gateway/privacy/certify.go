@@ -46,6 +46,8 @@ type edge struct {
 	shoppers []int32
 }
 
+func (v *vertex) isRow() bool { return v.edges[0].row == v }
+
 func (e *edge) getOpposite(v *vertex) *vertex {
 	if v == e.row {
 		return e.column

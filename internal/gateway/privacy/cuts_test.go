@@ -135,6 +135,19 @@ func (c *checker) listObservedSets() (sales, refunds lineSets) {
 	return sales, refunds
 }
 
+// checkCombinations requires that no linear combination of the observed sums covers fewer than k shoppers.
+func (c *checker) checkCombinations() {
+	shoppers := make([]basket.Shopper, len(c.lines))
+	for _, l := range c.lines {
+		shoppers[l.index] = l.owner.transaction.Shopper
+	}
+	sales, refunds := c.listObservedSets()
+	for name, sets := range map[string]lineSets{"buyers": sales, "returners": refunds} {
+		exposed, found := findExposedShoppers(slices.Collect(maps.Values(sets)), shoppers, c.minShoppers)
+		c.require(!found, "a combination covers only the %s %v, with k=%d", name, exposed, c.minShoppers)
+	}
+}
+
 // TestNoCombinationOfVersionsExposesFewShoppers checks the sales and refunds of all cells of all versions together.
 func TestNoCombinationOfVersionsExposesFewShoppers(t *testing.T) {
 	t.Parallel()
@@ -151,16 +164,7 @@ func TestNoCombinationOfVersionsExposesFewShoppers(t *testing.T) {
 		})
 		h.catalog.Privacy.DistinctAnonymous = false
 		c := checkHistory(t, seed, h, map[string]int{})
-		shoppers := make([]basket.Shopper, len(h.lines))
-		for _, l := range h.lines {
-			shoppers[l.index] = l.owner.transaction.Shopper
-		}
-		sales, refunds := c.listObservedSets()
-		for name, sets := range map[string]lineSets{"buyers": sales, "returners": refunds} {
-			if exposed, found := findExposedShoppers(slices.Collect(maps.Values(sets)), shoppers, minShoppers); found {
-				t.Fatalf("seed %d: a combination covers only the %s %v, with k=%d", seed, name, exposed, minShoppers)
-			}
-		}
+		c.checkCombinations()
 		for name := range c.caseCounts {
 			historyCounts[name]++
 		}

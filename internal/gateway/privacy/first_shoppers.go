@@ -22,22 +22,29 @@ type firstShoppers struct {
 	byProduct [][]basket.Shopper
 }
 
+func newFirstShoppers(b *Buffer) *firstShoppers {
+	return &firstShoppers{b, make([][]basket.Shopper, len(b.catalog.Products))}
+}
+
 // findFirstShoppers returns the first shoppers in the released folded parts of day. It returns nil, which qualifies
 // every product, if the pending lines will enter no breakdown: they are returns, or day already has one.
 func (r *run) findFirstShoppers(day cell.Day, isReturn bool) *firstShoppers {
 	if isReturn || r.closed.contains(day) && slices.ContainsFunc(r.cells.listCells(day), isBreakdown) {
 		return nil
 	}
-	first := &firstShoppers{r.Buffer, make([][]basket.Shopper, len(r.catalog.Products))}
+	first := newFirstShoppers(r.Buffer)
 	for _, row := range r.foldedRows {
-		if row.key.Day != day {
-			continue
-		}
-		for _, l := range row.lines {
-			first.addLine(l.shopper, l.product, l.Cents)
+		if row.key.Day == day {
+			first.addRow(row)
 		}
 	}
 	return first
+}
+
+func (f *firstShoppers) addRow(row foldedRow) {
+	for _, l := range row.lines {
+		f.addLine(l.shopper, l.product, l.Cents)
+	}
 }
 
 // addParts adds the lines of those parts that are folded.

@@ -32,7 +32,7 @@ func compileCatalog(t testing.TB, minShoppers int, timeZone string) *chain.Catal
 	if err != nil {
 		t.Fatal(err)
 	}
-	catalog.Privacy.MinShoppers = minShoppers
+	catalog.Privacy.MinShoppers, catalog.WeekStart = minShoppers, int(time.Monday)
 	return catalog
 }
 
@@ -48,6 +48,9 @@ const (
 	closeEvent
 	// remoteSettleEvent closes the ended days, and forces nothing.
 	remoteSettleEvent
+	// restoreEvent loses the Buffer and keeps the cells. rollbackEvent also loses the last version, which was observed.
+	restoreEvent
+	rollbackEvent
 )
 
 // event is one step of a history. Its transaction has no Lines: each replay chooses their amounts.
@@ -74,6 +77,8 @@ type history struct {
 	events       []*event
 	lines        []*rawLine
 	hasReversals bool
+	// hasRestores means that lines can be lost, so only the privacy properties hold.
+	hasRestores bool
 }
 
 // profile gives the shape of a random history. Rates are probabilities per transaction.

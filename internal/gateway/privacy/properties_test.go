@@ -50,6 +50,7 @@ func TestPropertiesHoldOnRandomHistories(t *testing.T) {
 		"line awaiting posting", "breakdown line", "hourly unlinked return",
 		"refund in an hourly cell", "refund in a breakdown", "refund in a day cell", "batch of an open day",
 		"store under k", "exact hourly footfall", "exact closed day", "complete category", "shared rest of store",
+		"weekly line",
 	} {
 		if caseCounts[name] == 0 {
 			t.Errorf("no history had the case %q", name)
@@ -84,7 +85,7 @@ type checker struct {
 }
 
 // lineKeys maps each released line to its cell in each view.
-type lineKeys struct{ sales, refunds, paid, in, out map[*rawLine]cell.Key }
+type lineKeys struct{ sales, refunds, paid, in, out, weeklyIn, weeklyOut map[*rawLine]cell.Key }
 
 func checkHistory(t *testing.T, seed uint64, h *history, caseCounts map[string]int) *checker {
 	c := &checker{
@@ -112,9 +113,13 @@ func checkHistory(t *testing.T, seed uint64, h *history, caseCounts map[string]i
 		}
 		c.previous, c.current = c.current, c.locateLines(v)
 		c.checkThreshold(v)
+		c.checkSaleIncrements(v)
+		c.checkWeeklyViews(v)
+		if h.hasRestores {
+			continue
+		}
 		c.checkPartition(v)
 		c.checkFootfall(v)
-		c.checkSaleIncrements(v)
 		c.checkRefundIncrements(v)
 		c.checkDailyViews(v)
 		c.checkExclusiveSales(v)
@@ -138,6 +143,13 @@ func (c *checker) countCase(name string, isPresent bool) {
 }
 
 func (c *checker) recordEvent(e *event) {
+	if e.kind >= restoreEvent {
+		c.lastArrival = e.now
+		c.countCase("restore", true)
+	}
+	if e.kind == rollbackEvent {
+		c.current = c.previous
+	}
 	if e.kind >= runEvent {
 		return
 	}
@@ -176,7 +188,7 @@ func (c *checker) listUnlinked(refunds []*rawLine) []*rawLine {
 
 func (c *checker) locateLines(v *version) lineKeys {
 	p := lineKeys{}
-	for _, keys := range []*map[*rawLine]cell.Key{&p.sales, &p.refunds, &p.paid, &p.in, &p.out} {
+	for _, keys := range []*map[*rawLine]cell.Key{&p.sales, &p.refunds, &p.paid, &p.in, &p.out, &p.weeklyIn, &p.weeklyOut} {
 		*keys = map[*rawLine]cell.Key{}
 	}
 	for key, traced := range v.cells {
@@ -187,8 +199,8 @@ func (c *checker) locateLines(v *version) lineKeys {
 				keys[l] = key
 			}
 		}
-		addLines([]map[*rawLine]cell.Key{p.sales, p.in, p.out, nil}[key.View], traced.sales)
-		addLines([]map[*rawLine]cell.Key{p.refunds, p.in, p.out, p.paid}[key.View], traced.refunds)
+		addLines([]map[*rawLine]cell.Key{p.sales, p.in, p.out, nil, p.weeklyIn, p.weeklyOut}[key.View], traced.sales)
+		addLines([]map[*rawLine]cell.Key{p.refunds, p.in, p.out, p.paid, nil, nil}[key.View], traced.refunds)
 	}
 	return p
 }

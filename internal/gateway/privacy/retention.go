@@ -78,7 +78,7 @@ func (b *Buffer) ListShoppers() map[basket.Shopper]bool {
 	for _, refund := range b.linkedRefunds {
 		shoppers[refund.shopper] = true
 	}
-	for _, row := range b.foldedRows {
+	for _, row := range slices.Concat(b.foldedRows, b.weeklyRows) {
 		for _, l := range row.lines {
 			shoppers[l.shopper] = true
 		}

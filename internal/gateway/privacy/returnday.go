@@ -89,7 +89,7 @@ func (r *run) findRefundDay(paidDay cell.Day) (day cell.Day, found bool) {
 // countDayShoppers returns the number of shoppers, up to k, that the released cells show day to have.
 func (r *run) countDayShoppers(day cell.Day) (count int) {
 	for c := range r.cells.iterateCells(day) {
-		if c.Span == 0 {
+		if c.Span == 0 && !c.View.IsWeekly() {
 			count = max(count, int(c.Values[cell.Shoppers]))
 		}
 		if count >= r.minShoppers {

@@ -14,7 +14,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
-const snapshotVersion = 4
+const snapshotVersion = 5
 
 // ErrMalformedSnapshot reports input that AppendSnapshot cannot have produced under the catalog.
 var ErrMalformedSnapshot = errors.New("malformed fold snapshot")
@@ -214,6 +214,13 @@ func (c *snapshotCodec) codeFoldedRow(row *foldedRow) {
 	})
 }
 
+func (c *snapshotCodec) codeWeeklyRow(row *foldedRow) {
+	c.codeFoldedRow(row)
+	lacksCategory := func(l foldedLine) bool { return !c.isCategory(l.product) }
+	c.require(len(c.catalog.Products[row.key.Product].Members) > 0 && !slices.ContainsFunc(row.lines, lacksCategory),
+		"weekly row is not a rest of department")
+}
+
 func (c *snapshotCodec) codeRoute(r *route) {
 	c.codeSequence(&r.lastSequence)
 	codeList(c, &r.keys, c.codeKey)
@@ -264,4 +271,7 @@ func (c *snapshotCodec) codeBuffer() {
 			c.postings[*day], c.postedCounts[*day] = flags, count
 		}
 	})
+	if c.version > 4 {
+		codeList(c, &c.weeklyRows, c.codeWeeklyRow)
+	}
 }

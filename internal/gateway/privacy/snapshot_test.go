@@ -12,7 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/privacy"
 )
 
-const goldenPath = "testdata/fold-snapshot-v4.bin"
+const goldenPath = "testdata/fold-snapshot-v5.bin"
 
 var updateGolden = flag.Bool("update", false, "rewrite "+goldenPath)
 
@@ -20,6 +20,7 @@ var updateGolden = flag.Bool("update", false, "rewrite "+goldenPath)
 func buildGoldenStore(t testing.TB) *testStore {
 	s := newTestStore(t)
 	s.catalog.LateWindowHours = new(24)
+	s.addSlowDay(5, 2, 2, 2)
 	oldSale := s.addSales(10, "6 10:00", "d1c0")
 	s.runBuffer(privacy.RunOptions{Now: s.now, CloseDays: []cell.Day{oldSale.Day}})
 	s.advanceClock("7 12:00")
@@ -66,8 +67,8 @@ func TestDayThatAnEarlierRuleFoldedGetsItsBreakdown(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !bytes.Equal(s.buffer.AppendSnapshot(nil), snapshot) {
-		t.Error("the restored Buffer has another snapshot")
+	if !bytes.Equal(s.buffer.AppendSnapshot(nil)[1:], append(snapshot[1:], 0)) {
+		t.Error("the restored Buffer's snapshot differs in more than its version and its empty list of weekly rows")
 	}
 	s.runBuffer(privacy.RunOptions{Now: s.parseTime("8 06:05")})
 	s.expectCells(cell.ViewBreakdownIn, "7 d0c1 sales=1600", "7 d0c2 sales=1600", "7 sales=993")
@@ -124,7 +125,7 @@ func TestVersion1SnapshotReleasesAllThatItWithheld(t *testing.T) {
 func TestDecodeSnapshotRejectsMalformedInput(t *testing.T) {
 	s := buildGoldenStore(t)
 	snapshot := s.buffer.AppendSnapshot(nil)
-	inputs := [][]byte{append(bytes.Clone(snapshot), 0), append([]byte{5}, snapshot[1:]...)}
+	inputs := [][]byte{append(bytes.Clone(snapshot), 0), append([]byte{6}, snapshot[1:]...)}
 	for length := range snapshot {
 		inputs = append(inputs, snapshot[:length])
 	}

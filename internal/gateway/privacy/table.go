@@ -59,6 +59,8 @@ func newTable(b *Buffer, rows []foldedRow, released []cell.Cell) *table {
 	return t
 }
 
+func (t *table) getStepLimit() int { return baseStepLimit + stepLimitPerLine*len(t.lines) }
+
 // countLineShoppers starts a new set in t.shoppers with lines, and returns its count.
 func (t *table) countLineShoppers(lines []*tableLine) int {
 	t.shoppers.reset()
@@ -124,23 +126,28 @@ func (t *table) demoteLines(lines []*tableLine) {
 	}
 }
 
-// mergeSmallColumns removes the columns under k, from fine to coarse.
-func (t *table) mergeSmallColumns() {
-	isSmall := func(lines []*tableLine) bool {
-		return len(lines) > 0 && t.countLineShoppers(lines) < t.catalog.Privacy.MinShoppers
-	}
+func (t *table) isSmall(column []*tableLine) bool {
+	return len(column) > 0 && t.countLineShoppers(column) < t.catalog.Privacy.MinShoppers
+}
+
+func (t *table) demoteSmallCategories() {
 	for product, lines := range t.groupLines(getColumn) {
-		if t.isCategory(cell.Product(product)) && isSmall(lines) {
+		if t.isCategory(cell.Product(product)) && t.isSmall(lines) {
 			t.demoteLines(lines)
 		}
 	}
+}
+
+// mergeSmallColumns removes the columns under k, from fine to coarse.
+func (t *table) mergeSmallColumns() {
+	t.demoteSmallCategories()
 
 	// A remainder that takes in a category keeps its department exact, but shows that it is not empty. The k shoppers of
 	// an hourly row hide who is in it. The day cell does not: it could list the departments of one late basket.
 	columns := t.groupLines(getColumn)
 	for index, lines := range columns {
 		product := cell.Product(index)
-		if product == cell.RestOfStore || t.isCategory(product) || !isSmall(lines) {
+		if product == cell.RestOfStore || t.isCategory(product) || !t.isSmall(lines) {
 			continue
 		}
 		if !slices.ContainsFunc(lines, isInHourlyRow) || !t.absorbSmallestColumn(columns, product) {
@@ -148,7 +155,7 @@ func (t *table) mergeSmallColumns() {
 		}
 	}
 	columns = t.groupLines(getColumn)
-	if isSmall(columns[cell.RestOfStore]) {
+	if t.isSmall(columns[cell.RestOfStore]) {
 		t.absorbSmallestColumn(columns, cell.RestOfStore)
 	}
 }
@@ -177,28 +184,34 @@ func (t *table) absorbSmallestColumn(columns [][]*tableLine, remainder cell.Prod
 
 // listCells returns the column sums and the negated row sums. Each rest of department is exclusive. The rest of store
 // is never marked, even if it is: the mark would say what the under k shoppers of a weak cut bought.
-func (t *table) listCells(day cell.Day) (cells []cell.Cell) {
-	appendSums := func(view cell.View, sign int64, groups [][]*tableLine) {
-		for index, lines := range groups {
-			if len(lines) == 0 {
-				continue
-			}
-			c := cell.Cell{Key: getBreakdownKey(day, view, cell.Product(index))}
-			for _, l := range lines {
-				c.Values[cell.SalesCents] += sign * l.Cents
-				c.Values[cell.Units] += sign * l.Units
-			}
-			// Every row has k shoppers, even if their lines cancel out in a sum of rows.
-			c.Values[cell.Shoppers] = int64(max(t.countLineShoppers(lines), t.catalog.Privacy.MinShoppers))
-			if t.isCategory(c.Product) {
-				c.Values[cell.Baskets] = int64(len(lines))
-			} else if view == cell.ViewBreakdownIn && c.Product != cell.RestOfStore {
-				c.Values[cell.ExclusiveSales] = c.Values[cell.SalesCents]
-			}
-			cells = append(cells, c)
+func (t *table) listCells(day cell.Day) []cell.Cell {
+	columns := t.sumGroups(getBreakdownKey(day, cell.ViewBreakdownIn, 0), 1, getColumn)
+	for index := range columns {
+		if c := &columns[index]; c.Product != cell.RestOfStore && !t.isCategory(c.Product) {
+			c.Values[cell.ExclusiveSales] = c.Values[cell.SalesCents]
 		}
 	}
-	appendSums(cell.ViewBreakdownIn, 1, t.groupLines(getColumn))
-	appendSums(cell.ViewBreakdownOut, -1, t.groupLines(getRowProduct))
+	return append(columns, t.sumGroups(getBreakdownKey(day, cell.ViewBreakdownOut, 0), -1, getRowProduct)...)
+}
+
+// sumGroups returns a cell for each product that getProduct gives a line. It has key, with that product.
+func (t *table) sumGroups(key cell.Key, sign int64, getProduct func(*tableLine) cell.Product) (cells []cell.Cell) {
+	for index, lines := range t.groupLines(getProduct) {
+		if len(lines) == 0 {
+			continue
+		}
+		key.Product = cell.Product(index)
+		c := cell.Cell{Key: key}
+		for _, l := range lines {
+			c.Values[cell.SalesCents] += sign * l.Cents
+			c.Values[cell.Units] += sign * l.Units
+		}
+		// Every row has k shoppers, even if their lines cancel out in a sum of rows.
+		c.Values[cell.Shoppers] = int64(max(t.countLineShoppers(lines), t.catalog.Privacy.MinShoppers))
+		if t.isCategory(c.Product) {
+			c.Values[cell.Baskets] = int64(len(lines))
+		}
+		cells = append(cells, c)
+	}
 	return cells
 }

@@ -23,6 +23,7 @@ const (
 
 // catalog is the part of docs/formats/catalog.md that the checker needs.
 type catalog struct {
+	WeekStart   time.Weekday `json:"week_start"`
 	Revision    uint64
 	Regions     []struct{ ID string }
 	Departments []struct{ ID string }

@@ -89,7 +89,11 @@ func computeSides(
 			isCompared = isCompared || isLikeForLike && endRank > 0
 			for index := range sides {
 				for key, values := range getCells(state, day-index%2*offset) {
-					if getSlotRank(key.slot) < endRank && (isLikeForLike || index >= 2) {
+					isKept := getSlotRank(key.slot) < endRank && (isLikeForLike || index >= 2)
+					if key.isWeekly() {
+						isKept = comparesWeek(source, store, state, day, offset, index >= 2)
+					}
+					if isKept {
 						key.day = day
 						sides[index].addCell(chain, &source.Query, store, key, values)
 					}

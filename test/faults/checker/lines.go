@@ -25,7 +25,7 @@ type lineGroup struct {
 	negativeCents       int64      // The sum of the negative lines in totals.
 	shoppers            uint64     // Bit set of the identified shoppers.
 	// cells has, for each view, the cell that releaseTracker has found to hold the group.
-	cells [viewRefundsPaid + 1]*cellKey
+	cells [viewWeeklyOut + 1]*cellKey
 }
 
 func (g *lineGroup) isSale() bool { return !g.isRefund }

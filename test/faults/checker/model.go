@@ -88,9 +88,12 @@ func (t *table) addCell(chain *catalog, q *query, store *catalogStore, key cellK
 	if key.product >= len(chain.Products) {
 		key.product = 0 // The gateway has a later chain revision than the answer.
 	}
+	if key.view == viewWeeklyOut {
+		values.baskets = 0 // That measure concerns only the bounds.
+	}
 	amounts, isRead := q.getAmounts(key, values)
 	cellOverlap := q.getOverlap(chain, key)
-	if !isRead || cellOverlap == overlapNone {
+	if !isRead || cellOverlap == overlapNone || key.isWeekly() && !q.usesWeeks(chain) {
 		return
 	}
 	if cellOverlap == overlapPartial {

@@ -89,7 +89,7 @@ func (t *releaseTracker) listChangedKeys() (keys []cellKey) {
 func (t *releaseTracker) attributeCell(key cellKey) error {
 	values, before := t.state.days[key.day][key], t.previous.days[key.day][key]
 	sign := int64(1)
-	if key.view == viewBreakdownOut {
+	if key.view == viewBreakdownOut || key.view == viewWeeklyOut {
 		sign = -1
 	}
 	salesChange := amount{sign * (values.SalesCents - before.SalesCents), sign * (values.Units - before.Units)}
@@ -152,6 +152,9 @@ func (t *releaseTracker) canHoldSale(key cellKey, group *lineGroup) bool {
 func (t *releaseTracker) canFoldInto(key cellKey, group *lineGroup) bool {
 	if key.view == viewRefundsPaid || !t.catalog.mayContain(key.product, group.category) {
 		return false
+	}
+	if key.isWeekly() {
+		return canBeInWeeklyCell(key, group)
 	}
 	if key.view != viewPartition {
 		// The breakdown repeats lines that the day's folded cells hold.

@@ -24,6 +24,8 @@ type Group struct {
 	sides, boundedSides uint16
 	// counted is the plan that counts the most pairs. The pairOffsets and pair counts of the others are prefixes of its.
 	counted *Plan
+	// hasWeeks is set if a plan uses the weekly breakdowns.
+	hasWeeks bool
 }
 
 // GroupPlans divides plans into groups. It leaves out nil plans.
@@ -65,6 +67,7 @@ func (g *Group) planReads() {
 			measures[target.column] |= p.inputMeasures
 		}
 		g.measures |= p.inputMeasures
+		g.hasWeeks = g.hasWeeks || p.usesWeeks()
 		for s := range sideCount {
 			if p.needsSide(s) {
 				g.sides |= 1 << s

@@ -50,6 +50,7 @@ func ResolveQuery(
 		return nil, nil, err
 	}
 	resolveTop(spec, output)
+	resolveWeeks(l, getToday, spec)
 	return spec, output, nil
 }
 

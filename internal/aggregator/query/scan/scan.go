@@ -153,6 +153,9 @@ func (s *Scanner) scanSides() error {
 			return err
 		}
 	}
+	if err := s.scanWeeks(); err != nil {
+		return err
+	}
 	for comparison := range s.counted.pairOffsets {
 		s.vector.Reset(1<<s.counted.pairCountWidth-1, s.laneCount)
 		for index, part := range s.step.parts {

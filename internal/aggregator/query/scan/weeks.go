@@ -1,0 +1,106 @@
+package scan
+
+import (
+	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/wire/querypb"
+)
+
+// weeklyBreakdownBit, in querypb.Spec.Measures, asks for the weekly breakdowns. An older coordinator does not set it,
+// and an older peer ignores it. Neither meets a weekly cell, since gateways are upgraded last.
+const weeklyBreakdownBit = 1 << 13
+
+// maxOpenRangeDays is the longest range that uses them if it ends today. A year to date is whole weeks on one day in
+// seven, and must not cost a read for each week then.
+const maxOpenRangeDays = 6 * cell.DaysPerWeek
+
+// resolveWeeks asks for the weekly breakdowns if the query is about categories over whole weeks.
+func resolveWeeks(l *layout.Layout, getToday func() cell.Day, spec *querypb.Spec) {
+	first, end := cell.Day(spec.FirstDay), cell.Day(spec.LastDay+1)
+	if canUseWeeks(spec) && l.Catalog.GetWeekStart(first) == first && l.Catalog.GetWeekStart(end) == end &&
+		(end-first <= maxOpenRangeDays || end-1 != getToday()) {
+		spec.Measures |= weeklyBreakdownBit
+	}
+}
+
+// canUseWeeks reports whether spec reads single categories, and has no dimension or filter that divides every week.
+func canUseWeeks(spec *querypb.Spec) bool {
+	dimensions := layout.DimensionSet(spec.Dimensions)
+	return (len(spec.Categories) > 0 || dimensions.Has(layout.DimensionCategory)) &&
+		spec.Hours == 0 && dimensions&(layout.DailyDimensions|layout.HourDimensions) == 0
+}
+
+func (p *Plan) usesWeeks() bool {
+	return p.Spec.Measures&weeklyBreakdownBit != 0 && canUseWeeks(p.Spec)
+}
+
+// weeklySide says which breakdowns one side of a step has.
+type weeklySide struct {
+	statistic statistic
+	isEarlier bool
+	// leftOut is the last kind of cells that the side leaves out.
+	leftOut sums.Kind
+}
+
+var comparedWeeklySides = [...]weeklySide{
+	{statisticCurrentTotal, false, sums.Missing}, {statisticCurrent, false, sums.Unpaired},
+	{statisticPreviousTotal, true, sums.Missing}, {statisticPrevious, true, sums.Unpaired},
+}
+
+// scanWeeks adds the breakdown of each store and week to the sides that hold all of its days. Both sides of a comparison
+// have the same stores and weeks, so an offset that is no multiple of a week leaves both without any.
+func (s *Scanner) scanWeeks() error {
+	if !s.hasWeeks {
+		return nil
+	}
+	err := s.scanWeeklySide(weeklySide{statistic: statisticValue}, 0)
+	for comparison, offset := range s.counted.offsets {
+		for _, compared := range comparedWeeklySides {
+			if err == nil && offset%cell.DaysPerWeek == 0 && s.needsSide(getSide(compared.statistic, comparison)) {
+				err = s.scanWeeklySide(compared, comparison)
+			}
+		}
+	}
+	return err
+}
+
+// scanWeeklySide reads the weeks that start in the step, and that go to a single row.
+func (s *Scanner) scanWeeklySide(weekly weeklySide, comparison int) error {
+	p, days := s.plans[0], s.step.days
+	s.vector.Reset(s.measures, s.laneCount*s.columns.Width)
+	firstWeek := cell.GetWeek(p.layout.Catalog.GetWeekStart(days.First + cell.DaysPerWeek - 1))
+	for week := firstWeek; week.First <= days.Last; week = week.Shift(cell.DaysPerWeek) {
+		for index := 0; index < len(s.step.parts) && week.Last <= p.getPeriod(week.First).Last; index++ {
+			if err := s.readWeek(&s.step.parts[index], week, weekly, comparison); err != nil {
+				return err
+			}
+		}
+	}
+	for index := range s.writers {
+		if w := &s.writers[index]; w.plan.usesWeeks() {
+			w.addSide(getSide(weekly.statistic, comparison))
+		}
+	}
+	return s.checkLimits()
+}
+
+func (s *Scanner) readWeek(of *part, week cell.DayRange, weekly weeklySide, comparison int) error {
+	stores, firstDay, axis, lane := of.Stores, week.First, s.step.axis, 0
+	if axis == sums.ByDay {
+		axis, lane = sums.NoAxis, int(week.First-s.step.days.First)
+	}
+	if weekly.statistic != statisticValue {
+		offset := s.counted.offsets[comparison]
+		pairs, err := of.input.getComparison(week, offset)
+		if err != nil {
+			return err
+		}
+		stores = pairs.SelectWholeWeek(stores, week, weekly.leftOut)
+		if weekly.isEarlier {
+			firstDay -= offset
+		}
+	}
+	s.reader.Snapshot = of.input.Snapshot
+	return s.reader.AddWeek(s.vector, firstDay, stores, s.columns, axis, lane)
+}

@@ -1,0 +1,142 @@
+package sums
+
+import (
+	"math/bits"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// A weekly breakdown moves sales from rests of department to their categories. It is true only of a sum over all days
+// of its week, so no other table includes it, and Reader.AddWeek adds it on request.
+
+// weekTable holds the weekly breakdowns of the weeks that start on one day.
+type weekTable struct {
+	Table table
+	// Stores has those with weekly cells.
+	Stores Bitmap
+}
+
+// weekReader reads weekly cells from storage, and keeps its buffers between calls.
+type weekReader struct {
+	reader block.CellReader
+	rows   []block.Row
+}
+
+// visitWeek calls visit with each weekly cell of a store's firstDay, in the measures of a sum. Those of a later
+// catalog's products count as AnyCategory.
+func (w *weekReader) visitWeek(
+	cells *storage.ShardSnapshot, columns *Columns, store int, firstDay cell.Day,
+	visit func(product int, values *block.Values),
+) error {
+	w.rows = w.rows[:0]
+	err := cells.VisitBlocks(store, firstDay, func(input *block.Block) (err error) {
+		w.rows, err = w.reader.AppendWeeklyRows(w.rows, input)
+		return err
+	})
+	w.reader = block.CellReader{}
+	for index := range w.rows {
+		key, values := w.rows[index].Key, &w.rows[index].Values
+		third := values[cell.Baskets]
+		*values = block.Values{cell.SalesCents: values[cell.SalesCents], cell.Units: values[cell.Units]}
+		switch {
+		case columns.getProduct(key.GetProduct()).IsFolded:
+			values[FoldedSales] = values[cell.SalesCents]
+		case key.ToCellKey(firstDay).View == cell.ViewWeeklyIn:
+			values[Transactions] = third
+		default:
+			values[ExcludedSales] = third
+		}
+		visit(key.GetProduct(), values)
+	}
+	return err
+}
+
+// addWeek encodes the weekTable of the weeks that start on day, if any store has one.
+func (b *builder) addWeek(day cell.Day, index int) error {
+	h, columns := b.header, b.schema.Columns
+	var stores Bitmap
+	b.current = resetRows(b.current, h.StoreCount)
+	for store := range h.StoreCount {
+		err := b.weekReader.visitWeek(b.cells, columns, store, day, func(product int, values *block.Values) {
+			b.denseRow[columns.getProduct(product).Own].Add(values)
+			h.HasUnknownProducts = h.HasUnknownProducts || product >= len(columns.Products)
+		})
+		if err != nil {
+			return err
+		}
+		if len(b.weekReader.rows) > 0 {
+			stores.Add(store)
+			b.current[store].moveFrom(b.denseRow)
+		}
+	}
+	if stores != nil {
+		h.Weeks[index] = weekTable{b.addTable(b.current, rowsSection), stores}
+	}
+	return nil
+}
+
+// AddWeek adds to output the weekly breakdowns of stores that start on firstDay. They go only to the columns of single
+// products, so columns must not stand for a product by its department. axis is ByStore, or NoAxis for the given lane.
+// It fails as Add does.
+func (r *Reader) AddWeek(
+	output *Vector, firstDay cell.Day, stores Bitmap, columns *ColumnList, axis Axis, lane int,
+) error {
+	r.startRead(output, stores, columns, axis)
+	index, found := r.findPeriod(firstDay)
+	if !found || r.stores.isEmpty() {
+		return nil
+	}
+	r.period = r.periods[index]
+	if r.base, r.err = r.period.base.get(); r.err != nil {
+		return r.err
+	}
+	// The overlay has no weekly sums. The stores that it lists are read from storage, until the next base.
+	changed, week := r.bitmaps.allocate(), &r.base.Weeks[firstDay-r.period.first]
+	if live := r.period.days[firstDay-r.period.first].live; live != nil {
+		changed.setIntersection(r.stores, live.stores)
+	}
+	if week.Table.IsStored {
+		r.finishRead(func() { r.queueWeek(week, r.stores.setDifference(r.stores, changed), lane) })
+	}
+	for store := range changed.IterateStores {
+		if r.err != nil {
+			break
+		}
+		r.err = r.weekReader.visitWeek(r.Cells, r.Schema.Columns, store, firstDay, func(product int, values *block.Values) {
+			if index := columns.GetIndex(r.Schema.Columns.getProduct(product).Own); index >= 0 {
+				output.addValues(r.getFirstIndex(lane, store)+index, values, 1)
+			}
+		})
+	}
+	return r.err
+}
+
+func (r *Reader) queueWeek(week *weekTable, stores Bitmap, lane int) {
+	b, c := r.base, r.newCover()
+	r.coverStores(&c, r.period.classes, stores, week.Stores)
+	for sets := c.sets; sets != 0; sets &= sets - 1 {
+		firstPage := b.getSetPage(week.Table, bits.TrailingZeros8(sets))
+		r.queueRow(b.getMainPages(), firstPage, r.getPlan(b.Columns), lane*r.columns.Width, 1)
+	}
+	r.queueStoreRows([]signedTable{{week.Table, 1, r.period, b}}, &c, lane)
+}
+
+// SelectWholeWeek returns those of stores of which a side of c leaves out no cell with sales during week, which is in
+// c.Days. leftOut is Missing for a side of the total comparison, and Unpaired for one that is like for like.
+func (c *Comparison) SelectWholeWeek(stores Bitmap, week cell.DayRange, leftOut Kind) Bitmap {
+	whole := make(Bitmap, c.wordCount)
+	copy(whole, stores)
+	for day := week.First; day <= week.Last; day++ {
+		known, unpaired := c.getStores(day, wholeStores), c.getStores(day, unpairedStores)
+		for word := range whole {
+			hasSales := c.getStores(day, KnownHours)[word] | c.getStores(day, omittedStores)[word]
+			whole[word] &= known[word] | ^hasSales
+			if leftOut == Unpaired {
+				whole[word] &^= unpaired[word] & hasSales
+			}
+		}
+	}
+	return whole
+}
