@@ -8,10 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/storesum/storesum/internal/tools/demo"
+	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 func init() {
 	var options demo.Options
+	options.Chain.Profile = simulate.Grocery
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a simulated chain on this machine and serve its dashboard",
@@ -49,7 +51,7 @@ func addClusterFlags(command *cobra.Command, options *demo.ClusterOptions, store
 }
 
 func completeClusterOptions(command *cobra.Command, options *demo.ClusterOptions) (err error) {
-	if err := checkSimulationFlags(options.Chain); err != nil {
+	if err := checkSimulationFlags(command, options.Chain); err != nil {
 		return err
 	}
 	options.Progress = command.ErrOrStderr()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -20,7 +21,7 @@ const (
 )
 
 func init() {
-	var options demo.SimulationOptions
+	options := demo.SimulationOptions{Chain: simulate.Options{Profile: simulate.Grocery}}
 	var firstDate string
 	var access *inspect.Access
 	command := &cobra.Command{
@@ -43,7 +44,7 @@ gateways of a chain that was initialized from that chain.yaml.`,
 					return fmt.Errorf("--from: %w", err)
 				}
 			}
-			if err := checkSimulationFlags(options.Chain); err != nil {
+			if err := checkSimulationFlags(command, options.Chain); err != nil {
 				return err
 			}
 			nodes, err := access.OpenNodes(false, 0)
@@ -57,7 +58,7 @@ gateways of a chain that was initialized from that chain.yaml.`,
 			return demo.RunSimulation(command.Context(), options, command.OutOrStdout())
 		},
 	}
-	addSimulationFlags(command, &options.Chain, 3, 3000)
+	addSimulationFlags(command, &options.Chain, 3, 0)
 	flags := command.Flags()
 	flags.IntVar(&options.DayCount, "days", 7, "number of days")
 	flags.StringVar(&firstDate, "from", "", "first date, YYYY-MM-DD (default: the days end yesterday)")
@@ -70,13 +71,18 @@ gateways of a chain that was initialized from that chain.yaml.`,
 func addSimulationFlags(command *cobra.Command, options *simulate.Options, storeCount, basketsPerDay int) {
 	flags := command.Flags()
 	flags.IntVar(&options.StoreCount, "stores", storeCount, "number of stores")
-	flags.IntVar(&options.BasketsPerDay, "baskets-per-day", basketsPerDay, "mean baskets per store and day")
-	flags.Float64Var(&options.IdentifiedShare, "identified-share", simulate.DefaultIdentifiedShare,
-		"fraction of baskets with a shopper id")
+	flags.IntVar(&options.BasketsPerDay, "baskets-per-day", basketsPerDay,
+		"mean baskets per store and day; without it, a small grocery chain has stores of 800 to 16,700")
+	flags.StringVar((*string)(&options.Profile), "profile", string(cmp.Or(options.Profile, simulate.Reference)),
+		"kind of baskets: grocery (fitted to real ones) or reference (those of the storm benchmark)")
+	flags.BoolVar(&options.HasCouponCategory, "coupon-category", false,
+		"book a grocery chain's coupons in a category of their own")
+	flags.Float64Var(&options.IdentifiedShare, "identified-share", 0,
+		"fraction of baskets with a shopper id (default 0.6 for grocery, 0.85 for reference)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
 }
 
-func checkSimulationFlags(options simulate.Options) (err error) {
+func checkSimulationFlags(command *cobra.Command, options simulate.Options) (err error) {
 	if options.StoreCount < 1 || options.StoreCount > chain.MaxStores {
 		err = fmt.Errorf("--stores is %d; expected 1 to %d", options.StoreCount, chain.MaxStores)
 	}
@@ -84,7 +90,13 @@ func checkSimulationFlags(options simulate.Options) (err error) {
 		err = errors.Join(err, fmt.Errorf("--baskets-per-day is %d; expected 1 to %d",
 			options.BasketsPerDay, maxSimulatedBasketsPerDay))
 	}
-	if isValid := options.IdentifiedShare > 0 && options.IdentifiedShare <= 1; !isValid {
+	if profile := cmp.Or(options.Profile, simulate.Reference); profile != simulate.Reference && profile != simulate.Grocery {
+		err = errors.Join(err, fmt.Errorf("--profile is %q; expected grocery or reference", profile))
+	} else if options.HasCouponCategory && profile != simulate.Grocery {
+		err = errors.Join(err, errors.New("--coupon-category needs --profile grocery"))
+	}
+	isValid := options.IdentifiedShare > 0 && options.IdentifiedShare <= 1
+	if !isValid && command.Flags().Changed("identified-share") {
 		err = errors.Join(err, fmt.Errorf("--identified-share is %g; expected a fraction above 0, up to 1",
 			options.IdentifiedShare))
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/tools/oracle"
+	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 const (
@@ -51,7 +52,9 @@ func Run(ctx context.Context, options Options) error {
 			options.DayCount = smallChainDayCount
 		}
 	}
-	if options.Chain.BasketsPerDay == 0 {
+	hasProfileSizes := options.Chain.Profile == simulate.Grocery &&
+		options.Chain.StoreCount*options.DayCount <= DefaultStoreCount*smallChainDayCount
+	if options.Chain.BasketsPerDay == 0 && !hasProfileSizes {
 		storeDayCount := max(options.Chain.StoreCount*options.DayCount, 1)
 		options.Chain.BasketsPerDay = min(max(basketBudget/storeDayCount, minBasketsPerDay), maxBasketsPerDay)
 	}
@@ -59,8 +62,11 @@ func Run(ctx context.Context, options Options) error {
 	// 03:00 UTC precedes midnight in every simulated zone, so all stores start on the same business day.
 	start := end.UTC().AddDate(0, 0, -options.DayCount).Truncate(24 * time.Hour).Add(3 * time.Hour)
 	return runSession(ctx, options.ClusterOptions, start, func(s *session) error {
-		s.printProgress("Replaying %d days at a mean of %d baskets per store-day",
-			options.DayCount, options.Chain.BasketsPerDay)
+		var meanBasketCount float64
+		for _, store := range s.Stores {
+			meanBasketCount += store.BasketsPerDay / float64(len(s.Stores))
+		}
+		s.printProgress("Replaying %d days at a mean of %.0f baskets per store-day", options.DayCount, meanBasketCount)
 		s.skipPartialDay()
 		if err := s.replayUntil(ctx, end, options.KillAggregator); err != nil {
 			return err

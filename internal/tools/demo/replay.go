@@ -42,8 +42,9 @@ type Store struct {
 	// firstDay is the first day with sales, and firstDayTotals the last control totals sent for it.
 	firstDay       cell.Day
 	firstDayTotals client.ControlTotals
-	// audit, if set, receives each new transaction.
-	audit *releaseAudit
+	// audit and categorySales, if set, receive each new transaction.
+	audit         *releaseAudit
+	categorySales oracle.CategorySales
 }
 
 // Upload sends the transactions that the tills upload before end. A rejection is an error. After an error, the
@@ -53,6 +54,9 @@ func (s *Store) Upload(ctx context.Context, end time.Time) error {
 	added := s.Oracle.Record(transactions)
 	if s.audit != nil {
 		s.audit.addTransactions(added)
+	}
+	if s.categorySales != nil {
+		s.categorySales.Record(added)
 	}
 	s.unsent = append(s.unsent, transactions...)
 	s.UploadCount += len(transactions)

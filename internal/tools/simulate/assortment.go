@@ -1,6 +1,8 @@
 package simulate
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"strings"
 )
@@ -73,15 +75,20 @@ type Category struct {
 }
 
 // buildAssortment returns the departments, and the categories in descending order of popularity.
-func buildAssortment() (departments []Department, categories []Category) {
+func buildAssortment(profile Profile) (departments []Department, categories []Category) {
 	var popularitySum float64
 	for _, tier := range tiers {
 		for _, product := range products {
+			rank, count := len(categories), len(tiers)*len(products)
+			popularity := math.Pow(computePopularity(popularityKnots, rank, count), popularityExponent)
+			if profile == Grocery {
+				popularity = computePopularity(groceryKnots, rank, count)
+				product.department = cmp.Or(groceryDepartments[product.department], product.department)
+			}
 			department := Department{ID: makeID(product.department), Name: product.department}
 			if !slices.Contains(departments, department) {
 				departments = append(departments, department)
 			}
-			popularity := computePopularity(len(categories), len(tiers)*len(products))
 			popularitySum += popularity
 			name := product.name + tier.suffix
 			priceCents := product.priceCents * tier.pricePercent / 100

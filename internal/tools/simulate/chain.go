@@ -12,14 +12,29 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
+// Profile selects the kind of baskets.
+type Profile string
+
+const (
+	// Reference has 85% identified shoppers, few popular categories and no negative line. The storm benchmark and the
+	// fault tests use it, so its output must not change. It is the default.
+	Reference Profile = "reference"
+	// Grocery follows real baskets: 60% identified shoppers, a flat popularity curve, one large department, coupons that
+	// can exceed their line, and stores of 800 to 16,700 baskets a day unless Options.BasketsPerDay is set.
+	Grocery Profile = "grocery"
+)
+
 // Options configures NewChain. A zero field selects its default.
 type Options struct {
-	Seed uint64
+	Seed    uint64
+	Profile Profile
+	// HasCouponCategory books the coupons of Grocery in CouponCategory, and not in that of their line.
+	HasCouponCategory bool
 	// StoreCount defaults to 1.
 	StoreCount int
 	// BasketsPerDay is the mean over stores and weekdays, default 3,000. A chain of one store has exactly this mean.
 	BasketsPerDay int
-	// IdentifiedShare is the fraction of baskets with a shopper id, default DefaultIdentifiedShare.
+	// IdentifiedShare is the fraction of baskets with a shopper id, by default that of the Profile.
 	// A negative value makes every basket anonymous.
 	IdentifiedShare float64
 	// VeryLateShare is the fraction of sales that are uploaded up to 72 hours late, beside the usual late uploads.
@@ -28,7 +43,7 @@ type Options struct {
 	HasEqualStores bool
 }
 
-// DefaultIdentifiedShare is the default of Options.IdentifiedShare.
+// DefaultIdentifiedShare is the default of Options.IdentifiedShare under Reference.
 const DefaultIdentifiedShare = 0.85
 
 // storeSizeSigma is the standard deviation of the logarithm of a store's size.
@@ -68,9 +83,13 @@ type Chain struct {
 	Regions     []Region
 	Stores      []Store
 	Departments []Department
-	// Categories has 500 entries, in descending order of popularity.
+	// Categories has 500 entries, in descending order of popularity, and then any CouponCategory.
 	Categories []Category
+	// DemandChanges applies under Grocery. Set it before generating any sale.
+	DemandChanges []DemandChange
 
+	profile              Profile
+	hasCouponCategory    bool
 	seed                 uint64
 	identifiedShare      float64
 	veryLateShare        float64
@@ -81,12 +100,21 @@ type Chain struct {
 func NewChain(options Options) *Chain {
 	storeCount := max(options.StoreCount, 1)
 	c := &Chain{
-		Regions:         regions[:min((storeCount+storesPerRegion-1)/storesPerRegion, len(regions))],
-		seed:            options.Seed,
-		veryLateShare:   options.VeryLateShare,
-		identifiedShare: cmp.Or(options.IdentifiedShare, DefaultIdentifiedShare),
+		Regions:           regions[:min((storeCount+storesPerRegion-1)/storesPerRegion, len(regions))],
+		seed:              options.Seed,
+		profile:           options.Profile,
+		hasCouponCategory: options.HasCouponCategory,
+		veryLateShare:     options.VeryLateShare,
+		identifiedShare:   cmp.Or(options.IdentifiedShare, DefaultIdentifiedShare),
 	}
-	c.Departments, c.Categories = buildAssortment()
+	c.Departments, c.Categories = buildAssortment(c.profile)
+	if c.profile == Grocery {
+		c.identifiedShare = cmp.Or(options.IdentifiedShare, groceryIdentifiedShare)
+	}
+	if c.hasCouponCategory {
+		c.Departments = append(c.Departments, Department{CouponCategory, "Coupons"})
+		c.Categories = append(c.Categories, Category{ID: CouponCategory, Name: "Coupons", Department: CouponCategory})
+	}
 	lineShares := make([]float64, len(c.Categories))
 	for index, category := range c.Categories {
 		lineShares[index] = category.LineShare
@@ -120,6 +148,9 @@ func NewChain(options Options) *Chain {
 	}
 	for index := range c.Stores {
 		c.Stores[index].BasketsPerDay *= float64(cmp.Or(options.BasketsPerDay, 3000)*storeCount) / sizeSum
+		if c.profile == Grocery && options.BasketsPerDay == 0 && !options.HasEqualStores {
+			c.Stores[index].BasketsPerDay = groceryStoreSizes[index%len(groceryStoreSizes)]
+		}
 	}
 	return c
 }

@@ -18,8 +18,10 @@ var weekdayFactors = [7]float64{1.24, 1.00, 0.90, 0.89, 0.89, 0.94, 1.14}
 // unitWeights is the number of lines per thousand with 1, 2, 3, ... units.
 var unitWeights = []float64{802, 147, 28, 15, 4, 4}
 
+type knot struct{ rank, lineCount float64 }
+
 // popularityKnots samples the line counts of the 307 observed categories by rank.
-var popularityKnots = []struct{ rank, lineCount float64 }{
+var popularityKnots = []knot{
 	{0, 3331}, {1, 2475}, {4, 1900}, {6, 1394}, {12, 1058}, {24, 695}, {50, 423}, {100, 220}, {150, 79},
 	{200, 33}, {250, 10}, {280, 3}, {306, 1},
 }
@@ -52,17 +54,16 @@ func computeBasketSizeWeights() []float64 {
 
 // computePopularity returns the relative line count of the category at rank, with the observed curve
 // stretched over categoryCount ranks and interpolated geometrically between knots.
-func computePopularity(rank, categoryCount int) float64 {
-	last := len(popularityKnots) - 1
-	observedRank := float64(rank) * popularityKnots[last].rank / float64(categoryCount-1)
+func computePopularity(knots []knot, rank, categoryCount int) float64 {
+	last := len(knots) - 1
+	observedRank := float64(rank) * knots[last].rank / float64(categoryCount-1)
 	index := 1
-	for index < last && popularityKnots[index].rank < observedRank {
+	for index < last && knots[index].rank < observedRank {
 		index++
 	}
-	lower, upper := popularityKnots[index-1], popularityKnots[index]
+	lower, upper := knots[index-1], knots[index]
 	fraction := (observedRank - lower.rank) / (upper.rank - lower.rank)
-	lineCount := lower.lineCount * math.Pow(upper.lineCount/lower.lineCount, fraction)
-	return math.Pow(lineCount, popularityExponent)
+	return lower.lineCount * math.Pow(upper.lineCount/lower.lineCount, fraction)
 }
 
 // distribution holds the cumulative weights of a discrete distribution over indexes.

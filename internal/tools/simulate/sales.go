@@ -29,6 +29,8 @@ const (
 	streamSales = iota
 	streamEvents
 	streamReturnedLines
+	streamStoreMix
+	streamDaypartMix
 )
 
 func (c *Chain) newRandom(storeIndex int, day cell.Day, stream uint64) *rand.Rand {
@@ -56,6 +58,11 @@ func (c *Chain) generateSales(random *rand.Rand, storeIndex int, day cell.Day, b
 		instants[index] = sampleInstant(random, store, day)
 	}
 	slices.SortFunc(instants, time.Time.Compare)
+	sampleLines := func(int) []Line { return c.sampleLines(random) }
+	if c.profile == Grocery {
+		mix := c.buildLineMix(storeIndex, day)
+		sampleLines = func(hour int) []Line { return c.sampleGroceryLines(random, mix[hour]) }
+	}
 	date := day.Time().Format("-20060102-")
 	sales := make([]Transaction, basketCount)
 	for index, instant := range instants {
@@ -64,7 +71,7 @@ func (c *Chain) generateSales(random *rand.Rand, storeIndex int, day cell.Day, b
 			Type:    client.TypeSale,
 			Time:    instant,
 			Shopper: c.sampleShopper(random, store),
-			Lines:   c.sampleLines(random),
+			Lines:   sampleLines(instant.Hour()),
 		}, instant}
 	}
 	return sales
@@ -103,8 +110,12 @@ func (c *Chain) sampleLines(random *rand.Rand) []Line {
 		case variate < couponRate:
 			lines = append(lines, Line{Category: line.Category, AmountCents: -line.AmountCents / 5})
 		case variate < couponRate+voidedLineRate:
-			lines = append(lines, Line{Category: line.Category, Units: -line.Units, AmountCents: -line.AmountCents})
+			lines = append(lines, reverseLine(line))
 		}
 	}
 	return lines
+}
+
+func reverseLine(line Line) Line {
+	return Line{Category: line.Category, Units: -line.Units, AmountCents: -line.AmountCents}
 }
