@@ -90,7 +90,8 @@ func checkSimulationFlags(command *cobra.Command, options simulate.Options) (err
 		err = errors.Join(err, fmt.Errorf("--baskets-per-day is %d; expected 1 to %d",
 			options.BasketsPerDay, maxSimulatedBasketsPerDay))
 	}
-	if profile := cmp.Or(options.Profile, simulate.Reference); profile != simulate.Reference && profile != simulate.Grocery {
+	profile := cmp.Or(options.Profile, simulate.Reference)
+	if profile != simulate.Reference && profile != simulate.Grocery {
 		err = errors.Join(err, fmt.Errorf("--profile is %q; expected grocery or reference", profile))
 	} else if options.HasCouponCategory && profile != simulate.Grocery {
 		err = errors.Join(err, errors.New("--coupon-category needs --profile grocery"))

@@ -192,8 +192,11 @@ func TestEveryCellAndIncrementSentHasTenShoppers(t *testing.T) {
 
 func checkTaggedCells(t *testing.T, state observedState) {
 	for key, values := range state.cells {
-		if key.View == cell.ViewBreakdownOut {
+		if key.View == cell.ViewBreakdownOut || key.View == cell.ViewWeeklyOut {
 			values[cell.SalesCents], values[cell.Units] = -values[cell.SalesCents], -values[cell.Units]
+		}
+		if key.View == cell.ViewWeeklyOut && values[cell.SalesCents] == 0 && values[cell.Units] == 0 {
+			continue // It has only cell.ExclusionChange, which follows from the other cells.
 		}
 		count := countTaggedShoppers(values[cell.SalesCents], values[cell.Units])
 		if key.View != cell.ViewRefundsPaid && (count < minShoppers || values[cell.Shoppers] > int64(count)) {
@@ -290,12 +293,15 @@ func countRawShoppers(transactions []simulate.Transaction, key cell.Key, storeBu
 				return products[member].ID == line.Category
 			})
 	}
-	shoppers := map[string]bool{}
+	shoppers, days := map[string]bool{}, cell.DayRange{First: key.Day, Last: key.Day}
+	if key.View.IsWeekly() {
+		days = cell.GetWeek(key.Day)
+	}
 	for _, transaction := range transactions {
 		if key.Slot != cell.NoSlot && transaction.Time.Hour() != key.Slot.HourOfDay() {
 			continue
 		}
-		if transaction.Shopper != "" && cell.GetDay(transaction.Time) == key.Day &&
+		if transaction.Shopper != "" && days.Contains(cell.GetDay(transaction.Time)) &&
 			slices.ContainsFunc(transaction.Lines, isInside) {
 			shoppers[transaction.Shopper] = true
 		}

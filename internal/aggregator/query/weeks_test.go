@@ -18,7 +18,8 @@ type weeklyKey struct {
 	day             int
 }
 
-// tradeSlowDay sends a day in which only milk has 10 shoppers, apart from a few days of eggs. Cake stays under 10 a week.
+// tradeSlowDay sends a day in which only milk has 10 shoppers, apart from a few days of eggs. Cake stays under 10 a
+// week.
 func (f *gatewayFixture) tradeSlowDay(random *rand.Rand, code, day int, sales weeklySales) {
 	for hour := 10; hour < 13; hour++ {
 		baskets := f.buildSales(12, formatJanuaryTime(day, hour))
@@ -38,8 +39,8 @@ func (f *gatewayFixture) tradeSlowDay(random *rand.Rand, code, day int, sales we
 	}
 }
 
-// checkBounds requires that each row's bounds of column contain the sales of the selected store-days. Dairy has a weekly
-// column for each category, so its bounds must be equal in the stores that isExact accepts.
+// checkBounds requires that each row's bounds of column contain the sales of the selected store-days. Dairy has a
+// weekly column for each category, so its bounds must be equal in the stores that isExact accepts.
 func (s weeklySales) checkBounds(
 	t *testing.T, result *model.Result, column string, isSelected func(weeklyKey) bool, isExact func(store string) bool,
 ) {

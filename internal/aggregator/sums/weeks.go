@@ -89,7 +89,8 @@ func (r *Reader) AddWeek(
 		return nil
 	}
 	r.period = r.periods[index]
-	if r.base, r.err = r.period.base.get(); r.err != nil {
+	r.base, r.err = r.period.base.get()
+	if r.err != nil {
 		return r.err
 	}
 	// The overlay has no weekly sums. The stores that it lists are read from storage, until the next base.

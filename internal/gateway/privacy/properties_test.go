@@ -188,7 +188,9 @@ func (c *checker) listUnlinked(refunds []*rawLine) []*rawLine {
 
 func (c *checker) locateLines(v *version) lineKeys {
 	p := lineKeys{}
-	for _, keys := range []*map[*rawLine]cell.Key{&p.sales, &p.refunds, &p.paid, &p.in, &p.out, &p.weeklyIn, &p.weeklyOut} {
+	for _, keys := range []*map[*rawLine]cell.Key{
+		&p.sales, &p.refunds, &p.paid, &p.in, &p.out, &p.weeklyIn, &p.weeklyOut,
+	} {
 		*keys = map[*rawLine]cell.Key{}
 	}
 	for key, traced := range v.cells {

@@ -23,8 +23,8 @@ func (r *run) releaseWeeklyBreakdowns() {
 	}
 }
 
-// isWeekComplete reports whether week expects no further row. All days of imported history are closed from the start, so
-// such a week waits while its days keep arriving.
+// isWeekComplete reports whether week expects no further row. All days of imported history are closed from the start,
+// so such a week waits while its days keep arriving.
 func (r *run) isWeekComplete(week cell.DayRange) bool {
 	for day := week.First; day <= week.Last; day++ {
 		if !r.closed.contains(day) || r.isArriving(day) {

@@ -77,8 +77,8 @@ func (r *run) recordWeeklyRows(day cell.Day, t *table) {
 }
 
 // deferCategories moves to its rest of department each category of t, the table of day, that a pending row of the same
-// week may contain, unless those rows have k of its shoppers. Otherwise a category with one slow day would get no weekly
-// column, and that day's whole rest would widen its bounds.
+// week may contain, unless those rows have k of its shoppers. Otherwise a category with one slow day would get no
+// weekly column, and that day's whole rest would widen its bounds.
 //
 // Released cells show which rows may contain a category, so the result does not distinguish 0 shoppers from k-1. A
 // category with an hourly cell keeps its column, as firstShoppers promises.

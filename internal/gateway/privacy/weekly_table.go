@@ -15,7 +15,8 @@ import (
 // b+c is constant over the lines of one daily column and category, so a is constant over each day's core rows (see
 // findCoreRows). On their lines, the combination is then one of the weekly table's rows and columns. That table is
 // certified with the shoppers of core rows only, so c is constant in each of its components, and so within each daily
-// column. What remains is a combination of hourly rows and daily columns, which the daily certificate shows to be empty.
+// column. What remains is a combination of hourly rows and daily columns, which the daily certificate shows to be
+// empty.
 type weeklyTable struct {
 	*table
 	rest cell.Product

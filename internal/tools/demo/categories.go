@@ -85,7 +85,8 @@ func RunCategories(ctx context.Context, options ClusterOptions) (CategoryReport,
 			&report.WeekByStore:     {client.DimensionCategory, client.DimensionStore},
 			&report.DayCategories:   {client.DimensionCategory, client.DimensionDay},
 		} {
-			if *summary, err = s.summarizeBounds(ctx, groupBy); err != nil {
+			*summary, err = s.summarizeBounds(ctx, groupBy)
+			if err != nil {
 				return err
 			}
 		}
@@ -160,7 +161,7 @@ func (s *session) summarizeBounds(ctx context.Context, groupBy []string) (summar
 		case low == client.Null || high == client.Null:
 			summary.NullCount++
 		case cents < low || cents > high:
-			return summary, fmt.Errorf("the tills sold %d cents in row %q, outside its bounds %d to %d", cents, labels, low, high)
+			return summary, fmt.Errorf("the tills sold %d cents in row %q, outside %d to %d", cents, labels, low, high)
 		case (high-low)*boundedRatio <= max(low, -high):
 			summary.BoundedCount++
 			boundedCents += max(cents, -cents)

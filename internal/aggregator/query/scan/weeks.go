@@ -48,8 +48,8 @@ var comparedWeeklySides = [...]weeklySide{
 	{statisticPreviousTotal, true, sums.Missing}, {statisticPrevious, true, sums.Unpaired},
 }
 
-// scanWeeks adds the breakdown of each store and week to the sides that hold all of its days. Both sides of a comparison
-// have the same stores and weeks, so an offset that is no multiple of a week leaves both without any.
+// scanWeeks adds the breakdown of each store and week to the sides that hold all of its days. Both sides of a
+// comparison have the same stores and weeks, so an offset that is no multiple of a week leaves both without any.
 func (s *Scanner) scanWeeks() error {
 	if !s.hasWeeks {
 		return nil
