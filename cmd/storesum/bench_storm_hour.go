@@ -71,6 +71,7 @@ func (f *stormHourFlags) addDataFlags(flags *pflag.FlagSet) {
 		"multiplies the categories and the baskets, and so the cells")
 	flags.BoolVar(&o.IsTidy, "tidy", false, "one time zone, and no gaps, openings, closings or stalled stores")
 	flags.StringVar(&o.Mix, "mix", o.Mix, "pages (the dashboard's presets), "+
+		"managers (its polls for one store or district, with districts in the chain file), "+
 		"explore (its custom dates and store lists, with 50 store groups in the chain file) or queries (Q1 to Q5)")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the data and the queries")
 }

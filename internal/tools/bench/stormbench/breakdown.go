@@ -54,6 +54,9 @@ func (r *Report) addBreakdown(samples []sample, duration time.Duration) {
 	r.PageRate = roundFigure(float64(len(pages)) / duration.Seconds())
 	for _, page := range pages {
 		r.MeanPageBytes += page.bodyBytes
+		if page.isUnchanged {
+			r.UnchangedPageCount++
+		}
 	}
 	r.MeanPageBytes /= max(len(pages), 1)
 }

@@ -41,6 +41,7 @@ type sample struct {
 type reply struct {
 	serverTiming client.Timing
 	bodyBytes    int
+	isUnchanged  bool
 }
 
 // sender sends queries through the client library, and keeps every sample and answer.
@@ -52,6 +53,7 @@ type sender struct {
 	// checkEvery is the stride of the answers that keep what the oracle needs.
 	checkEvery   int64
 	requestCount atomic.Int64
+	lastAnswers  sync.Map // Each polled *workload.Query to its lastAnswer.
 
 	mutex          sync.Mutex
 	samples        []sample
@@ -97,7 +99,7 @@ func (s *sender) runQuery(ctx context.Context, query *workload.Query) (*check.An
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.answers = append(s.answers, answer)
-	if isChecked {
+	if isChecked && !details.isUnchanged {
 		s.checkedAnswers = append(s.checkedAnswers, answer)
 	}
 	return answer, details, nil
@@ -113,10 +115,15 @@ func (s *sender) sendRequest(ctx context.Context, query *workload.Query, isCheck
 		answer, err := s.recorder.Record(query, result, sent, time.Now())
 		return answer, reply{serverTiming: result.Timing}, err
 	}
-	batch, err := s.analyst.QueryBatch(ctx, query.Batch, nil)
+	last := s.getLastAnswer(query)
+	batch, err := s.analyst.QueryBatch(ctx, query.Batch, last.batch)
 	received := time.Now()
 	if err != nil {
 		return nil, reply{}, err
+	}
+	details := reply{batch.Timing, batch.BodyBytes, batch.IsUnchanged}
+	if batch.IsUnchanged {
+		return last.buildConfirmedAnswer(query, sent, received), details, nil
 	}
 	if queryError := cmp.Or(batch.Errors...); queryError != nil {
 		return nil, reply{}, queryError
@@ -125,7 +132,10 @@ func (s *sender) sendRequest(ctx context.Context, query *workload.Query, isCheck
 		return nil, reply{}, fmt.Errorf("%d stores are unavailable", count)
 	}
 	answer := s.recorder.RecordPage(query, batch.Results, sent, received, isChecked)
-	return answer, reply{batch.Timing, batch.BodyBytes}, nil
+	if query.IsPolled {
+		s.setLastAnswer(query, *batch, answer)
+	}
+	return answer, details, nil
 }
 
 // sendSchedule sends the schedule's queries at their offsets from start, whatever their latency. It returns when the

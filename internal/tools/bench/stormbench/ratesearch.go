@@ -59,10 +59,13 @@ func (d *Driver) searchRate(ctx context.Context, report *Report) error {
 }
 
 func (d *Driver) runRateStep(ctx context.Context, rate float64) (RateStep, error) {
+	schedule := d.newSchedule(rate)
+	if err := d.loadOpenPages(ctx, schedule); err != nil {
+		return RateStep{}, err
+	}
 	before := d.readUsage(ctx)
 	start := time.Now()
 	measuredStart := start.Add(rateStepWarmUp)
-	schedule := d.newSchedule(rate)
 	end := measuredStart.Add(rateStepDuration)
 	if err := d.sender.sendSchedule(ctx, schedule, start, end, func() bool { return true }); err != nil {
 		return RateStep{}, err

@@ -33,6 +33,7 @@ type Report struct {
 	PageRate       float64 `json:"page_rate"`
 	MeanPageBytes  int     `json:"mean_page_bytes"`
 	RefusalP99Ms   float64 `json:"refusal_p99_ms"`
+	GeneratorCores float64 `json:"generator_cores"`
 	SendDelayP99Ms float64 `json:"send_delay_p99_ms"`
 
 	Queries      map[workload.Kind]Latencies `json:"queries"`
@@ -66,6 +67,7 @@ type Report struct {
 	MaxPageRate         float64 `json:"max_page_rate,omitempty"`
 	DefaultPageBytes    int     `json:"default_page_bytes"`
 	UnchangedPageBytes  int     `json:"unchanged_page_bytes"`
+	UnchangedPageCount  int     `json:"unchanged_page_count"`
 	AnswerCount         int     `json:"answer_count"`
 	CheckedAnswerCount  int     `json:"checked_answer_count"`
 	WrongAnswerCount    int     `json:"wrong_answer_count"`

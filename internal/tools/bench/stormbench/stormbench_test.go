@@ -90,6 +90,21 @@ func TestExploreMix(t *testing.T) {
 	checkReport(t, options, report)
 }
 
+func TestManagerMixPollsWithEntityTags(t *testing.T) {
+	t.Parallel()
+	options, local := buildTestOptions(t)
+	options.Mix, options.Rate, options.WarmUp = workload.ManagerMix, 300, 0
+	report, err := RunLocal(t.Context(), options, local)
+	if err != nil {
+		t.Fatal(err)
+	}
+	pageCount := report.Queries[workload.Page].Count
+	if err := report.CheckAnswers(); err != nil || report.UnchangedPageCount == 0 ||
+		report.UnchangedPageCount == pageCount {
+		t.Errorf("%d of %d pages were unchanged, expected some but not all: %v", report.UnchangedPageCount, pageCount, err)
+	}
+}
+
 func TestCachedHistoryServesBothMixes(t *testing.T) {
 	t.Parallel()
 	options, localOptions := buildTestOptions(t)
@@ -164,7 +179,7 @@ func TestSlowestPagesStartAtTheP99(t *testing.T) {
 		latency := time.Duration(index+1) * time.Millisecond
 		samples[index] = sample{Query: page, scheduled: stormStart.Add(-latency), latency: latency}
 	}
-	samples[197].reply = reply{client.Timing{Queue: 8 * time.Millisecond, Scan: 90 * time.Millisecond}, 500}
+	samples[197].reply = reply{client.Timing{Queue: 8 * time.Millisecond, Scan: 90 * time.Millisecond}, 500, false}
 	samples[199].refusal = errTooManyInFlight
 	expected := SlowPage{
 		StormOffsetMs: -198, LatencyMs: summarizeSamples(samples, isPage).P99Ms, ReplyBytes: 500,

@@ -34,8 +34,11 @@ func (h History) newSimulatedChain() *simulate.Chain {
 // BuildChainFile returns the benchmark's chain, without aggregators. Regions hold consecutive stores.
 func (s Shape) BuildChainFile() *chain.File {
 	file := s.buildBaseChainFile()
-	if s.Mix == ExploreMix {
+	switch s.Mix {
+	case ExploreMix:
 		s.addExploreDimensions(file)
+	case ManagerMix:
+		addDistricts(file)
 	}
 	return file
 }

@@ -85,6 +85,9 @@ func NewModel(shape Shape, catalog *chain.Catalog) (*Model, error) {
 	if err != nil {
 		return nil, err
 	}
+	if shape.Mix == ManagerMix && catalog.Stores[0].Attributes[districtAttribute] == "" {
+		return nil, fmt.Errorf("the chain has no attribute %q, which mix=%s needs", districtAttribute, ManagerMix)
+	}
 	if groupCount := len(catalog.StoreGroups); shape.Mix == ExploreMix && groupCount != exploreGroupCount {
 		return nil, fmt.Errorf("the chain has %d store groups, but mix=%s needs the %d of chain --mix %[2]s",
 			groupCount, shape.Mix, exploreGroupCount)

@@ -1,6 +1,6 @@
 // Prints a seeded sample of views, one JSON object to a line, with the batch that the dashboard's own modules build for
 // each. Standard input is a reply of GET /v1/catalog. Filter ids are placeholders, which pages.go replaces.
-// The argument is the mix: pages, or explore, whose views have custom dates that end yesterday.
+// The argument is the mix: pages, managers, or explore, whose views have custom dates that end yesterday.
 
 import { createHash } from 'node:crypto';
 import { readFileSync } from 'node:fs';
@@ -41,8 +41,15 @@ const EXPLORE_LOCATION_DRILLS = [
   [0.03, { store_group: ['test', 'control'] }],
   [0.05, { store_group: 'test', control: 'control' }],
 ];
+/** They replace LOCATION_DRILLS under the managers mix. */
+const MANAGER_LOCATION_DRILLS = [
+  [0.8, { store: 'id', location_level: 'store' }],
+  [0.2, { 'attribute.district': 'id', location_level: 'store' }],
+];
 const MAX_EXPLORE_DAYS = 366;
-const isExploreMix = process.argv[2] === 'explore';
+const mix = process.argv[2];
+const isExploreMix = mix === 'explore';
+const DRILLS_BY_MIX = { pages: LOCATION_DRILLS, explore: EXPLORE_LOCATION_DRILLS, managers: MANAGER_LOCATION_DRILLS };
 
 let drawCount = 0;
 const drawUniform = () => createHash('sha256').update(String(drawCount++)).digest().readUInt32LE() / 2 ** 32;
@@ -79,7 +86,7 @@ function drawView(catalog) {
   for (const hierarchy of [LOCATIONS, PRODUCTS]) {
     if (drawUniform() < 0.4) changes[`${hierarchy.name}_level`] = drawElement(listLevels(catalog, hierarchy).slice(1));
   }
-  const locationDrill = drawDrill(isExploreMix ? EXPLORE_LOCATION_DRILLS : LOCATION_DRILLS);
+  const locationDrill = drawDrill(DRILLS_BY_MIX[mix]);
   let view = applyChanges('', { ...changes, ...locationDrill, ...drawDrill(PRODUCT_DRILLS) });
   if (isExploreMix) view = applyChanges(view, drawCustomPeriods(catalog));
   for (const hierarchy of [LOCATIONS, PRODUCTS]) {
@@ -93,7 +100,7 @@ function drawView(catalog) {
 const catalog = indexCatalog(JSON.parse(readFileSync(0, 'utf8')));
 const problemStoreIDs = Array(15).fill('id');
 for (let index = 0; index < VIEW_COUNT; index++) {
-  const view = index === 0 && !isExploreMix ? '' : drawView(catalog);
+  const view = index === 0 && mix === 'pages' ? '' : drawView(catalog);
   const queries = buildQueries(resolveView(parseView(view), catalog), catalog, problemStoreIDs);
   // The dates are only in the queries, where they are moved.
   const undatedView = applyChanges(view, { from: '', to: '' });

@@ -23,6 +23,7 @@ func TestPagesEqualTheDashboard(t *testing.T) {
 	}
 	compareTemplates(t, PageMix, map[string]string{FormatAttribute: "id"})
 	compareTemplates(t, ExploreMix, map[string]string{FormatAttribute: "id", bannerAttribute: "id"})
+	compareTemplates(t, ManagerMix, map[string]string{FormatAttribute: "id", districtAttribute: "id"})
 }
 
 func compareTemplates(t *testing.T, mix string, attributes map[string]string) {

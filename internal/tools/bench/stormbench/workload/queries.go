@@ -61,6 +61,8 @@ type Query struct {
 	// without custom dates.
 	Batch []client.Query
 	View  string
+	// IsPolled is set for a page that a Schedule returns repeatedly, to be sent with the tag of its last answer.
+	IsPolled bool
 }
 
 // CountQueries returns the number of queries in the request.

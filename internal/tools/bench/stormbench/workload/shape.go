@@ -52,8 +52,8 @@ type History struct {
 // Shape determines the chain file, the history and all later releases.
 type Shape struct {
 	History
-	// Mix is the mix of the dashboard queries. ExploreMix adds store groups and an attribute to the chain file, and such
-	// a chain serves every mix.
+	// Mix is the mix of the dashboard queries. ExploreMix adds store groups and an attribute to the chain file, and
+	// ManagerMix another attribute. Every chain serves PageMix and QueryMix.
 	Mix string `json:"mix"`
 	// OfflineStores is the number of stores that miss OfflineHours releases and reconnect in the storm.
 	OfflineStores int `json:"offline_stores"`
@@ -76,8 +76,8 @@ func (s Shape) Validate() error {
 		return fmt.Errorf("baskets_per_store=%d must be positive", s.BasketsPerStore)
 	case s.CellMultiplier < 1 || s.CellMultiplier > maxCellMultiplier:
 		return fmt.Errorf("cell_multiplier=%d must be from 1 to %d", s.CellMultiplier, maxCellMultiplier)
-	case !slices.Contains([]string{"", PageMix, ExploreMix, QueryMix}, s.Mix):
-		return fmt.Errorf("mix=%q must be %s, %s or %s", s.Mix, PageMix, ExploreMix, QueryMix)
+	case !slices.Contains([]string{"", PageMix, ExploreMix, ManagerMix, QueryMix}, s.Mix):
+		return fmt.Errorf("mix=%q must be %s, %s, %s or %s", s.Mix, PageMix, ExploreMix, ManagerMix, QueryMix)
 	case s.OfflineStores < 0 || s.OfflineStores > s.Stores:
 		return fmt.Errorf("offline_stores=%d must be from 0 to stores=%d", s.OfflineStores, s.Stores)
 	case s.ReturnsPerRelease < 0 || s.Corrections < 0:
