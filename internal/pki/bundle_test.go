@@ -244,8 +244,14 @@ func TestHTTPCertificateCoversHosts(t *testing.T) {
 	listener, err := store.ListenHTTP("127.0.0.1:0")
 	requireNoError(t, err)
 	defer listener.Close()
-	if _, isPlain := listener.(*net.TCPListener); !isPlain {
-		t.Errorf("a loopback listener is a %T, expected plain TCP", listener)
+	peer, err := net.Dial("tcp", listener.Addr().String())
+	requireNoError(t, err)
+	defer peer.Close()
+	connection, err := listener.Accept()
+	requireNoError(t, err)
+	defer connection.Close()
+	if _, isTLS := connection.(*tls.Conn); isTLS {
+		t.Error("a loopback listener uses TLS, expected plain TCP")
 	}
 }
 

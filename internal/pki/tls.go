@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/storesum/storesum/internal/httpapi"
 )
 
 // BuildSyncServerTLS returns the configuration of an aggregator's sync listener. It admits any unexpired certificate
@@ -93,7 +95,7 @@ func BuildHTTPClientTLS(roots *x509.CertPool, revokedSerials []string) *tls.Conf
 
 // ListenHTTP listens on address: in plain text if it is a loopback address, and with TLS otherwise.
 func (b *Bundle) ListenHTTP(address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := httpapi.Listen(address)
 	if err != nil {
 		return nil, err
 	}
