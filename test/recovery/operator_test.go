@@ -62,7 +62,18 @@ func (r *runner) sendBatch(transactions []*transaction, options batchOptions) {
 		r.counters["rejected_"+rejection.Code]++
 		r.hasConflict = r.hasConflict || rejection.Code == gateway.CodeConflict
 		r.affectedDays |= newDaySet(getDay(t.Time)-windowDays, getDay(max(r.now, t.Time))+windowDays)
+		r.affectedDays |= r.listOriginalDays(t)
 	}
+}
+
+// listOriginalDays returns the day of the original of t, and of that original's own.
+func (r *runner) listOriginalDays(t *transaction) daySet {
+	for _, original := range r.journal {
+		if original.Key == t.OriginalKey {
+			return newDaySet(getDay(original.Time), getDay(original.Time)) | r.listOriginalDays(original)
+		}
+	}
+	return 0
 }
 
 func (r *runner) runOperator() {
