@@ -60,6 +60,11 @@ The two refund bases differ correctly while a return is pending. The shopper che
 
 ## Open
 
+- A fourth 10,000 seeds (from 500000) gave 3 violations. In 502459 the test was wrong: the day that it did not allow was the sale's day of a rejected void's return.
+- Seed 509233: the tills send only a count, which omits an offline lane. The replay lacks two sales, that lane then uploads two, and the count agrees. The gateway's input equals that of
+  a whole replay with a true count, so no rule can flag it. Amounts beside the count make it unlikely, and lane cursors exclude it.
+- Seed 504176: an old disk keeps the void of the conflict `t96-b`, whose sale is deleted. A shuffled replay makes the other sale the conflict, and its resubmission with the same suffix is refused. The day stays a gap.
+- Seed 301464: both checkpoints are lost, and with them the knowledge that retention has deleted part of day 1. That day is then a gap. The cause is from reading the reduced history.
 - Seed 209884: a disk of day 2, restored on day 11, has a return of day 1 without its void of day 4. The balance of refunds paid
   is then +200 cents, as for a refund that the cells lack. So day 1, which was right, gets that refund again until the replay. It is flagged, and the seed passes
   only because day 1 may now be unverified for its refunds.

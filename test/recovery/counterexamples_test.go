@@ -39,13 +39,27 @@ func TestUnflaggedDayHasItsRefundsPaid(t *testing.T) {
 }
 
 func TestRecoveryLeavesNoFlagWithoutACause(t *testing.T) {
-	for _, seed := range []uint64{200445, 209012, 209884, 300306} {
+	for _, seed := range []uint64{200445, 209012, 209884, 300306, 502459} {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) { checkSeed(t, seed) })
 	}
-	t.Run("seed_301464", func(t *testing.T) {
-		if knownbug.ExpectFailure(t, regexp.QuoteMeta("flag_without_fault: days [1] have GATEWAY_REPLACED")) {
-			return
-		}
-		checkSeed(t, 301464)
-	})
+	// journal/signed-balance.md has each cause.
+	for seed, symptom := range map[uint64]string{
+		301464: "flag_without_fault: days [1] have GATEWAY_REPLACED",
+		504176: "flag_after_whole_replay: flags [CONTROL_TOTAL_MISMATCH:[3]",
+	} {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
+			if knownbug.ExpectFailure(t, regexp.QuoteMeta(symptom)) {
+				return
+			}
+			checkSeed(t, seed)
+		})
+	}
+}
+
+// The count omits a lane that is offline. Its two late sales then stand for two that the replay lacks.
+func TestCountThatOmitsALaneProvesNoDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, regexp.QuoteMeta("wrong_sales: days [11 12]")) {
+		return
+	}
+	checkSeed(t, 509233)
 }
