@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"github.com/gofrs/flock"
-	"golang.org/x/sys/unix"
 )
 
 // LockedDirectory is an operating system directory under an exclusive advisory lock.
@@ -25,7 +25,7 @@ func Lock(path string) (*LockedDirectory, error) {
 	if err != nil {
 		return nil, err
 	}
-	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
+	lock := newDirectoryLock(path)
 	isLocked, err := lock.TryLock()
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock directory %s: %w", path, err)
@@ -51,18 +51,10 @@ func createDirectory(path string) (Directory, error) {
 	}
 	// An unreadable parent was prepared by an administrator, and one that cannot sync is read-only.
 	err := syncDirectory(filepath.Join(path, ".."))
-	if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, unix.EINVAL) {
+	if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
 		return nil, err
 	}
 	return &osDirectory{path: path}, nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (d *osDirectory) Open(name string) (File, error) { return d.openFile(name, os.O_RDWR) }
@@ -113,12 +105,3 @@ func (d *osDirectory) OpenSubdirectory(name string) (Directory, error) {
 type osFile struct{ *os.File }
 
 func (f osFile) GetSize() (int64, error) { return f.Seek(0, io.SeekEnd) }
-
-func (f osFile) Map(size int) ([]byte, func(), error) {
-	data, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		return nil, nil, fmt.Errorf("cannot map %s (check vm.max_map_count): %w", f.Name(), err)
-	}
-	_ = unix.Madvise(data, unix.MADV_RANDOM) // Only a hint.
-	return data, func() { _ = unix.Munmap(data) }, nil
-}
