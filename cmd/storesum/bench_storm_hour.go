@@ -102,7 +102,9 @@ func (f *stormHourFlags) addLocalFlags(flags *pflag.FlagSet) {
 	l := &f.local
 	flags.IntVar(&l.Aggregators, "aggregators", l.Aggregators, "number of aggregator processes")
 	flags.StringVar(&l.Fault, "fault", l.Fault,
-		"none, kill or pause: hits one aggregator 50 ms into the storm, until the window ends")
+		strings.Join(stormbench.Faults, ", ")+": hits one aggregator or site 50 ms into the storm, until the window ends")
+	flags.DurationSliceVar(&l.SiteRoundTrips, "site-round-trips", nil,
+		"put the aggregators in three sites, with these round trips between sites 0 and 1, 0 and 2, and 1 and 2")
 	flags.IntVar(&l.CoresPerAggregator, "cores", l.CoresPerAggregator,
 		"cores to pin each aggregator to, if the machine has enough; 0 disables pinning")
 	flags.IntVar(&l.FirstCore, "first-core", 0, "first CPU number given to the aggregators")
@@ -123,7 +125,9 @@ func (f *stormHourFlags) applyPreset(command *cobra.Command) (err error) {
 			explicit[flag] = flag.Value.String()
 		}
 	})
+	lists := f.local
 	f.options, f.local, err = stormbench.GetPreset(f.preset)
+	f.local.AggregatorFlags, f.local.SiteRoundTrips = lists.AggregatorFlags, lists.SiteRoundTrips
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -94,7 +95,9 @@ func (n *Node) openPeerLink(peer chain.Aggregator) (link *peerLink, err error) {
 	if dial == nil {
 		dial = transport.DialTCP
 	}
-	dialCurrentAddress := func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx, *link.address.Load()) }
+	dialCurrentAddress := func(ctx context.Context, _ string) (net.Conn, error) {
+		return dial(ctx, cmp.Or(n.config.PeerAddresses[peer.ID], *link.address.Load()))
+	}
 	link.Link, err = transport.NewLink(peer.SyncAddress, n.config.Bundle.BuildSyncClientTLS(peer.ID), dialCurrentAddress,
 		func() { n.handleCatalogRequest(peer.ID) })
 	return link, err

@@ -2,16 +2,18 @@
 package shaper
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // Shape describes a network link. The zero value adds no delay and no limit.
 type Shape struct {
 	RoundTrip time.Duration
-	// BitsPerSecond applies to each direction, and is shared by all its connections.
+	// BitsPerSecond applies to each direction, and is shared by all its connections. 0 means no limit.
 	BitsPerSecond int
 }
 
@@ -19,13 +21,21 @@ const (
 	segmentBytes = 1460
 	// maxSegmentsInFlight bounds the bytes that one direction of a shaped connection holds, like a socket buffer.
 	maxSegmentsInFlight = 64
+	// Without a bandwidth limit, the buffer must not limit the bytes of a round trip either.
+	unlimitedSegmentBytes, maxUnlimitedSegments = 64 << 10, 1024
 )
 
 // Link shapes connections.
 type Link struct {
 	Shape
 	upstream, downstream direction
+	replacement          atomic.Pointer[Shape]
 }
+
+// SetShape replaces Shape for the bytes that the link has not yet read, also on open connections.
+func (l *Link) SetShape(shape Shape) { l.replacement.Store(&shape) }
+
+func (l *Link) getShape() Shape { return *cmp.Or(l.replacement.Load(), &l.Shape) }
 
 // WrapConnection returns connection as seen from the other end of the link.
 func (l *Link) WrapConnection(connection net.Conn) net.Conn {
@@ -33,9 +43,31 @@ func (l *Link) WrapConnection(connection net.Conn) net.Conn {
 		return connection
 	}
 	nearEnd, linkEnd := net.Pipe()
-	go l.upstream.forwardBytes(l.Shape, linkEnd, connection)
-	go l.downstream.forwardBytes(l.Shape, connection, linkEnd)
+	l.joinConnections(linkEnd, connection, maxSegmentsInFlight)
 	return nearEnd
+}
+
+// ServeProxy forwards the connections of listener to targetAddress over the link, until listener is closed.
+func (l *Link) ServeProxy(listener net.Listener, targetAddress string) {
+	for {
+		nearEnd, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			time.Sleep(l.getShape().RoundTrip) // The TCP handshake.
+			if farEnd, err := net.Dial("tcp", targetAddress); err == nil {
+				l.joinConnections(nearEnd, farEnd, maxUnlimitedSegments)
+			} else {
+				nearEnd.Close()
+			}
+		}()
+	}
+}
+
+func (l *Link) joinConnections(nearEnd, farEnd net.Conn, maxSegments int) {
+	go l.upstream.forwardBytes(l.getShape, nearEnd, farEnd, maxSegments)
+	go l.downstream.forwardBytes(l.getShape, farEnd, nearEnd, maxSegments)
 }
 
 // direction serializes the bytes that one direction of a link carries.
@@ -46,6 +78,9 @@ type direction struct {
 
 // reserveBandwidth returns when byteCount bytes, sent now, arrive at the other end.
 func (d *direction) reserveBandwidth(shape Shape, byteCount int) time.Time {
+	if shape.BitsPerSecond == 0 {
+		return time.Now().Add(shape.RoundTrip / 2)
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if now := time.Now(); d.busyUntil.Before(now) {
@@ -56,12 +91,12 @@ func (d *direction) reserveBandwidth(shape Shape, byteCount int) time.Time {
 }
 
 // forwardBytes copies source to target with the link's delays, and closes both when either fails.
-func (d *direction) forwardBytes(shape Shape, source, target net.Conn) {
+func (d *direction) forwardBytes(getShape func() Shape, source, target net.Conn, maxSegments int) {
 	type segment struct {
 		data    []byte
 		arrival time.Time
 	}
-	segments := make(chan segment, maxSegmentsInFlight)
+	segments := make(chan segment, maxSegments)
 	go func() {
 		defer target.Close()
 		for next := range segments {
@@ -72,11 +107,19 @@ func (d *direction) forwardBytes(shape Shape, source, target net.Conn) {
 		}
 	}()
 	defer close(segments)
-	buffer := make([]byte, segmentBytes)
+	var buffer []byte
 	for {
+		readBytes := segmentBytes
+		if getShape().BitsPerSecond == 0 {
+			readBytes = unlimitedSegmentBytes
+		}
+		for getShape().BitsPerSecond > 0 && len(segments) > maxSegmentsInFlight {
+			time.Sleep(time.Millisecond)
+		}
+		buffer = slices.Grow(buffer[:0], readBytes)[:readBytes]
 		byteCount, err := source.Read(buffer)
 		if byteCount > 0 {
-			segments <- segment{slices.Clone(buffer[:byteCount]), d.reserveBandwidth(shape, byteCount)}
+			segments <- segment{slices.Clone(buffer[:byteCount]), d.reserveBandwidth(getShape(), byteCount)}
 		}
 		if err != nil {
 			return

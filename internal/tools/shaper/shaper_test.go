@@ -11,9 +11,9 @@ import (
 
 func TestShapedLinkDelaysAndLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // The clock is simulated, so the duration is exact.
-		sender, source := net.Pipe()
 		target, receiver := net.Pipe()
-		go new(direction).forwardBytes(Shape{RoundTrip: 600 * time.Millisecond, BitsPerSecond: 256_000}, source, target)
+		link := &Link{Shape: Shape{RoundTrip: 600 * time.Millisecond, BitsPerSecond: 256_000}}
+		sender := link.WrapConnection(target)
 		sent := bytes.Repeat([]byte("0123456789"), 32_000)
 		go func() {
 			_, _ = sender.Write(sent)

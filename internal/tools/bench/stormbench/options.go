@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
@@ -22,13 +23,6 @@ const (
 	ScenarioSteady = "steady"
 	// ScenarioRename renames one store with cluster apply, while all stores are connected and release nothing.
 	ScenarioRename = "rename"
-)
-
-// The values of LocalOptions.Fault.
-const (
-	FaultNone  = "none"
-	FaultKill  = "kill"
-	FaultPause = "pause"
 )
 
 // Options configures the load.
@@ -65,6 +59,8 @@ type Options struct {
 type LocalOptions struct {
 	Aggregators int    `json:"aggregators"`
 	Fault       string `json:"fault"`
+	// SiteRoundTrips, unless empty, puts the aggregators in three zones; see sites.go.
+	SiteRoundTrips []time.Duration `json:"site_round_trips_ns,omitempty"`
 	// CoresPerAggregator CPUs, counted from FirstCore, are given to each aggregator, or to all of them if SharesCores
 	// is set.
 	CoresPerAggregator int  `json:"cores_per_aggregator"`
@@ -138,8 +134,12 @@ func (o *LocalOptions) validate() error {
 	switch {
 	case o.Aggregators < 1:
 		return fmt.Errorf("aggregators=%d must be positive", o.Aggregators)
-	case !slices.Contains([]string{FaultNone, FaultKill, FaultPause}, o.Fault):
-		return fmt.Errorf("fault=%q must be %s, %s or %s", o.Fault, FaultNone, FaultKill, FaultPause)
+	case !slices.Contains(Faults, o.Fault):
+		return fmt.Errorf("fault=%q must be one of %s", o.Fault, strings.Join(Faults, ", "))
+	case o.hasSites() && (len(o.SiteRoundTrips) != siteCount || slices.Min(o.SiteRoundTrips) < 0):
+		return fmt.Errorf("site_round_trips=%v must be %d durations that are not negative", o.SiteRoundTrips, siteCount)
+	case o.hasSites() && o.Aggregators%siteCount != 0:
+		return fmt.Errorf("aggregators=%d must be a multiple of %d with site_round_trips", o.Aggregators, siteCount)
 	case o.Aggregators < 3 && (o.Fault != FaultNone || o.MeasuresRebuild):
 		return fmt.Errorf("aggregators=%d must be at least 3 for a fault or a rebuild", o.Aggregators)
 	case o.CoresPerAggregator < 0 || o.FirstCore < 0:

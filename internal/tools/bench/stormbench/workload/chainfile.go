@@ -98,12 +98,19 @@ func addStore(file *chain.File, regionIndex int, weight float64, profile Profile
 // CompileCatalog returns the first revision of the benchmark's chain, with a fixed ChainID and with placeholder
 // addresses for aggregators agg-0, agg-1, ...
 func (s Shape) CompileCatalog(aggregatorCount int) (*chain.Catalog, error) {
+	aggregators := make([]chain.FileAggregator, aggregatorCount)
+	for index := range aggregators {
+		aggregators[index].ID = FormatAggregatorID(index)
+	}
+	return s.CompileCatalogFor(aggregators)
+}
+
+// CompileCatalogFor is CompileCatalog with the ids and zones of aggregators.
+func (s Shape) CompileCatalogFor(aggregators []chain.FileAggregator) (*chain.Catalog, error) {
 	file := s.BuildChainFile()
-	for index := range aggregatorCount {
-		id := FormatAggregatorID(index)
-		file.Aggregators = append(file.Aggregators, chain.FileAggregator{
-			ID: id, SyncAddress: id + ".invalid:1", HTTPAddress: id + ".invalid:2",
-		})
+	for _, entry := range aggregators {
+		entry.SyncAddress, entry.HTTPAddress = entry.ID+".invalid:1", entry.ID+".invalid:2"
+		file.Aggregators = append(file.Aggregators, entry)
 	}
 	catalog, err := chain.Compile(file, nil)
 	if err != nil {
