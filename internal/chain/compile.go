@@ -76,7 +76,8 @@ type compiler struct {
 
 func (c *compiler) compileSettings() {
 	file, catalog := c.file, c.catalog
-	catalog.ReplicationFactor = cmp.Or(file.ReplicationFactor, min(defaultReplicationFactor, len(file.Aggregators)))
+	catalog.ReplicationFactor = cmp.Or(file.ReplicationFactor, min(defaultReplicationFactor, file.countRegularAggregators()))
+	catalog.ReplaceAfterSeconds, _ = parseReplaceAfter(file.ReplaceAfter)
 	catalog.CorrectionWindowDays = cmp.Or(file.CorrectionWindowDays, defaultCorrectionWindowDays)
 	lowestRetentionDays, previousRetentionDays := catalog.GetLowestRetentionDays(), catalog.HourlyRetentionDays
 	if days := file.EarlierHourlyRetentionDays; days > 0 && (lowestRetentionDays == 0 || days < lowestRetentionDays) {
@@ -188,7 +189,7 @@ func (c *compiler) compileAggregators() {
 	}
 	for fileIndex, entry := range c.file.Aggregators {
 		aggregator := Aggregator{
-			ID: entry.ID, SyncAddress: entry.SyncAddress, HTTPAddress: entry.HTTPAddress, Zone: entry.Zone,
+			ID: entry.ID, SyncAddress: entry.SyncAddress, HTTPAddress: entry.HTTPAddress, Zone: entry.Zone, Spare: entry.Spare,
 		}
 		if existing := catalog.GetAggregator(entry.ID); existing == nil {
 			catalog.Aggregators = append(catalog.Aggregators, aggregator)

@@ -26,6 +26,7 @@ type File struct {
 	Closures    []FileClosure    `yaml:"closures,omitempty"`
 
 	ReplicationFactor           int                `yaml:"replication_factor,omitempty"`
+	ReplaceAfter                string             `yaml:"replace_after,omitempty"`
 	CorrectionWindowDays        int                `yaml:"correction_window_days,omitempty"`
 	EarlierHourlyRetentionDays  int                `yaml:"earlier_hourly_retention_days,omitempty"`
 	HourlyRetentionDays         int                `yaml:"hourly_retention_days,omitempty"`
@@ -101,6 +102,7 @@ type FileAggregator struct {
 	SyncAddress string `yaml:"sync_address"`
 	HTTPAddress string `yaml:"http_address"`
 	Zone        string `yaml:"zone,omitempty"`
+	Spare       bool   `yaml:"spare,omitempty"`
 }
 
 // FilePrivacy is the privacy section.

@@ -27,6 +27,9 @@ func (c *Catalog) ProjectFormat5() *Catalog {
 	projected := c.Clone()
 	projected.Format, projected.Currency, projected.Format6Sections = CatalogFormat-1, "", Format6Sections{}
 	projected.BoundsFrom = 0
+	for index := range projected.Aggregators {
+		projected.Aggregators[index].Spare = false
+	}
 	for index := range projected.Stores {
 		store := &projected.Stores[index]
 		store.OwnClosures, store.IsMissing, store.TillsRetry = nil, false, false

@@ -90,7 +90,7 @@ func (c *Catalog) listPlacementStores(firstNewCode int) []placement.Store {
 // listPlacementNodes treats the host of a node without a zone as its zone, which separates replicas by machine.
 func (c *Catalog) listPlacementNodes() (nodes []placement.Node) {
 	for _, aggregator := range c.Aggregators {
-		if !aggregator.Leaving {
+		if !aggregator.Leaving && !aggregator.Spare {
 			host, _, _ := net.SplitHostPort(aggregator.SyncAddress)
 			nodes = append(nodes, placement.Node{ID: aggregator.ID, Zone: cmp.Or(aggregator.Zone, host)})
 		}

@@ -151,6 +151,8 @@ func (v *validator) checkChangeDates(path keyPath, dates []string) {
 func (v *validator) checkAggregators() {
 	if count := len(v.file.Aggregators); count == 0 || count > maxAggregators {
 		v.reportProblem(keyPath{"aggregators"}, "has %d entries; expected 1 to %d", count, maxAggregators)
+	} else if v.file.countRegularAggregators() == 0 {
+		v.reportProblem(keyPath{"aggregators"}, "has only spares; expected at least one aggregator without spare: true")
 	}
 	seen, addresses := map[string]bool{}, map[string]bool{}
 	for index, aggregator := range v.file.Aggregators {
@@ -179,7 +181,11 @@ func (v *validator) checkAddress(path keyPath, address string, seen map[string]b
 func (v *validator) checkSettings() {
 	f := v.file
 	windowDays := cmp.Or(f.CorrectionWindowDays, defaultCorrectionWindowDays)
-	v.checkInteger(keyPath{"replication_factor"}, f.ReplicationFactor, 1, max(1, len(f.Aggregators)))
+	v.checkInteger(keyPath{"replication_factor"}, f.ReplicationFactor, 1, max(1, f.countRegularAggregators()))
+	if _, isValid := parseReplaceAfter(f.ReplaceAfter); !isValid {
+		v.reportProblem(keyPath{"replace_after"}, "is %q; expected never, or whole seconds from %s, such as 90s, 30m or 2h",
+			f.ReplaceAfter, minReplaceAfter)
+	}
 	v.checkInteger(keyPath{"correction_window_days"}, f.CorrectionWindowDays, 1, maxWindowDays)
 	v.checkInteger(keyPath{"hourly_retention_days"}, f.HourlyRetentionDays, windowDays, int(cell.MaxDay))
 	v.checkInteger(keyPath{"earlier_hourly_retention_days"}, f.EarlierHourlyRetentionDays, 1, int(cell.MaxDay))
