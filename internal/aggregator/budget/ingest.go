@@ -90,6 +90,13 @@ func (b *Budget) awaitPause() (busyDuration time.Duration) {
 	return busyDuration
 }
 
+// HasInteractiveRequests reports whether an interactive request or sub-query is in progress.
+func (b *Budget) HasInteractiveRequests() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.interactiveCount > 0
+}
+
 // IsShedding reports whether the node has just refused a request for lack of CPU time.
 func (b *Budget) IsShedding() bool {
 	b.mutex.Lock()

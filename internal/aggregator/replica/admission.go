@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/pace"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -13,7 +14,14 @@ import (
 // is acked when the last of them has written it. See journal/peer-batching.md.
 var minWindowBytes = [wire.PriorityCount]int{wire.PriorityLive: 160 << 10, wire.PriorityBacklog: 160 << 10}
 
+// drainTimes is how long a queue may take while queries are in progress. Without any, it drains as fast as it can.
+var drainTimes = [wire.PriorityCount]time.Duration{
+	wire.PriorityLive: 1100 * time.Millisecond, wire.PriorityBacklog: 4 * time.Second,
+}
+
 const (
+	// maxLiveAdvance is the most released time that a live push covers. A store that sends more was offline.
+	maxLiveAdvance = 3 * time.Hour
 	// pushOverheadBytes is the fixed work and memory of a push, as the bytes of cells that cost the same.
 	pushOverheadBytes = 1 << 10
 	// saturatedWindowScale widens the windows while each step of a round waits for the scheduler. Ingest would otherwise
@@ -32,6 +40,7 @@ type pushQueue struct {
 	// changes few shards, and their stores share its snapshots and sums. See journal/storm-cost.md.
 	sweep, arrivals             []*request
 	waitingBytes, admittedBytes int
+	pacer                       pace.Pacer
 }
 
 type admissionState int
@@ -44,10 +53,20 @@ const (
 
 func (r *request) getCostBytes() int { return r.size + pushOverheadBytes }
 
+// selectQueue returns the backlog queue for a large push, and for the small one of a store that has been offline.
+func (n *Node) selectQueue(r *request) *pushQueue {
+	heldThrough := r.session.store.summary.GetReleasedThrough()
+	advanceSeconds := r.message.GetPush().Summary.GetReleasedThrough() - heldThrough
+	if heldThrough > 0 && advanceSeconds > int64(maxLiveAdvance.Seconds()) {
+		return &n.pushQueues[wire.PriorityBacklog]
+	}
+	return &n.pushQueues[getPriority(r.size)]
+}
+
 // queuePush makes r wait for the window. If the queue is full it refuses r, which loses nothing: the gateway keeps its
 // state. The retry delay is random, so that refused gateways do not return together.
 func (n *Node) queuePush(r *request) {
-	queue := &n.pushQueues[getPriority(r.size)]
+	queue := n.selectQueue(r)
 	if queue.waitingBytes >= n.MaxQueuedPushBytes {
 		n.counters.ShedPushes++
 		delay := retryDelay + time.Duration(n.GetRandom()%uint64(retryDelay))
@@ -55,7 +74,7 @@ func (n *Node) queuePush(r *request) {
 		n.replyToRequest(r.session, &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Refusal{Refusal: refusal}})
 		return
 	}
-	r.admission = admissionQueued
+	r.admission, r.queue = admissionQueued, queue
 	queue.arrivals = append(queue.arrivals, r)
 	queue.waitingBytes += r.getCostBytes()
 }
@@ -68,11 +87,11 @@ func (n *Node) admitPushes() {
 	if live.waitingBytes+backlog.waitingBytes > 0 && n.IsSaturated() {
 		scale = saturatedWindowScale
 	}
-	n.fillWindow(live, max(scale*minWindowBytes[wire.PriorityLive], getLiveWindowBytes(live.waitingBytes)))
+	n.fillWindow(wire.PriorityLive, max(scale*minWindowBytes[wire.PriorityLive], getLiveWindowBytes(live.waitingBytes)))
 	if live.waitingBytes > 0 {
-		n.fillWindow(backlog, 1)
+		n.fillWindow(wire.PriorityBacklog, 1)
 	} else {
-		n.fillWindow(backlog, scale*minWindowBytes[wire.PriorityBacklog])
+		n.fillWindow(wire.PriorityBacklog, scale*minWindowBytes[wire.PriorityBacklog])
 	}
 }
 
@@ -84,9 +103,14 @@ func getLiveWindowBytes(waitingBytes int) int {
 }
 
 // fillWindow admits the next push while less than windowBytes is admitted. It ignores that push's size, or one larger
-// than the window would wait forever.
-func (n *Node) fillWindow(queue *pushQueue, windowBytes int) {
+// than the window would wait forever. While queries are in progress, it admits only the pushes that are due.
+func (n *Node) fillWindow(priority wire.Priority, windowBytes int) {
+	queue := &n.pushQueues[priority]
 	for queue.waitingBytes > 0 && queue.admittedBytes < windowBytes {
+		now := n.GetTime()
+		if !queue.pacer.IsDue(now) && n.HasQueries != nil && n.HasQueries() {
+			return
+		}
 		if len(queue.sweep) == 0 {
 			queue.sweep, queue.arrivals = queue.arrivals, nil
 			slices.SortStableFunc(queue.sweep, func(a, b *request) int {
@@ -97,7 +121,8 @@ func (n *Node) fillWindow(queue *pushQueue, windowBytes int) {
 		queue.sweep[0], queue.sweep = nil, queue.sweep[1:]
 		queue.waitingBytes -= r.getCostBytes()
 		if r.admission == admissionQueued {
-			r.admission, r.admittedAt = admissionGranted, n.GetTime()
+			r.admission, r.admittedAt = admissionGranted, now
+			queue.pacer.RecordEntry(now, drainTimes[priority], r.getCostBytes(), queue.waitingBytes)
 			queue.admittedBytes += r.getCostBytes()
 			n.advanceRequest(r.session)
 		}
@@ -108,7 +133,7 @@ func (n *Node) fillWindow(queue *pushQueue, windowBytes int) {
 // middle would cost the queue's length.
 func (n *Node) releaseAdmission(r *request) {
 	if r.admission == admissionGranted {
-		n.pushQueues[getPriority(r.size)].admittedBytes -= r.getCostBytes()
+		r.queue.admittedBytes -= r.getCostBytes()
 	}
 	r.admission = admissionNone
 }

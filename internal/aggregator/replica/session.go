@@ -40,6 +40,7 @@ type request struct {
 
 	size       int // Of a push.
 	admission  admissionState
+	queue      *pushQueue
 	admittedAt time.Duration
 	isDiverged bool
 

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/storesum/storesum/internal/cores"
 )
 
 // maxStoresPerProcess keeps a process under a limit of 20,000 file descriptors, even with a connection to each replica.
@@ -61,7 +63,14 @@ func (f *Fleet) startProcess(command []string) error {
 	if err := errors.Join(inputError, outputError); err != nil {
 		return err
 	}
-	if err := process.Start(); err != nil {
+	// Real stores have cores of their own, so their handshakes must not delay the query generator. A process inherits the
+	// priority of the thread that starts it.
+	started := make(chan error)
+	go func() {
+		cores.LowerPriority()
+		started <- process.Start()
+	}()
+	if err := <-started; err != nil {
 		return err
 	}
 	f.processes, f.clients = append(f.processes, process), append(f.clients, rpc.NewClient(Pipe{output, input}))
