@@ -14,23 +14,32 @@ func (s *server) postTransactions(writer http.ResponseWriter, request *http.Requ
 	if err != nil && query.Has("history") {
 		return nil, httpapi.NewInvalidError("history is %q; expected true or false", query.Get("history"))
 	}
-	body, releaseBody, err := s.admission.readBody(writer, request, MaxBatchBytes, func(head []byte) bool {
+	return nil, s.admission.admitBatch(writer, request, func(writer http.ResponseWriter, body []byte) error {
+		return s.saveBatch(writer, body, isHistory)
+	})
+}
+
+// admitBatch calls save, which writes the reply, with the request's body once there is memory for it.
+func (a *admission) admitBatch(
+	writer http.ResponseWriter, request *http.Request, save func(http.ResponseWriter, []byte) error,
+) error {
+	body, releaseBody, err := a.readBody(writer, request, MaxBatchBytes, func(head []byte) bool {
 		return pos.EstimateLineCount(head) <= maxSmallBatchLines
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if releaseBody == nil {
-		return nil, s.saveBatch(writer, body, isHistory)
+		return save(writer, body)
 	}
 	// The reply can be larger than the batch, so the reservations last until it is written.
 	defer releaseBody()
 	lineCount := int64(pos.EstimateLineCount(body))
-	if err := acquireWithTimeout(request.Context(), s.admission.lines, lineCount); err != nil {
-		return nil, err
+	if err := acquireWithTimeout(request.Context(), a.lines, lineCount); err != nil {
+		return err
 	}
-	defer s.admission.lines.Release(lineCount)
-	return nil, s.saveBatch(guardClient(writer), body, isHistory)
+	defer a.lines.Release(lineCount)
+	return save(guardClient(writer), body)
 }
 
 func (s *server) saveBatch(writer http.ResponseWriter, body []byte, isHistory bool) error {
