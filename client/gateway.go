@@ -44,6 +44,20 @@ type IngestReport struct {
 	Accepted   int         `json:"accepted"`
 	Duplicates int         `json:"duplicates"`
 	Rejected   []Rejection `json:"rejected"`
+	// CopyCount is the number of machines that have the batch, 1 or 2. Only a relay sets it.
+	CopyCount int `json:"copies,omitempty"`
+}
+
+// RelayStatus is the reply of a relay's GET /v1/status.
+type RelayStatus struct {
+	Lane string `json:"lane"`
+	// CopyCount is 2 if the relay and its peer each have every transaction that the other has confirmed.
+	CopyCount int `json:"copies"`
+	// The outbox has every transaction of the lane from Since, and a gateway has them until DeliveredThrough.
+	Since            time.Time `json:"since"`
+	DeliveredThrough time.Time `json:"delivered_through,omitzero"`
+	PeerError        string    `json:"peer_error,omitempty"`
+	GatewayError     string    `json:"gateway_error,omitempty"`
 }
 
 // Rejection describes one rejected transaction.

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/gateway/lane"
+	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/gateway/relay"
+	"github.com/storesum/storesum/internal/gateway/server"
+	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/outbox"
+	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/vfs"
+)
+
+type relayOptions struct {
+	bundleDirectory, dataDirectory, keyPath string
+	lane, listenAddress, peerAddress        string
+	gatewayAddresses                        []string
+	manualClock                             string
+	maxMebibytes                            uint32
+	retentionDays                           uint16
+	trustsPeerSilence                       bool
+}
+
+func init() {
+	var options relayOptions
+	command := &cobra.Command{
+		Use:   "relay",
+		Short: "Save till transactions on two machines, and deliver them to the store's active gateway",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return runRelay(command.Context(), options) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.bundleDirectory, "bundle", "", "the store's bundle directory")
+	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for the outbox; it may be empty or old")
+	flags.StringVar(&options.keyPath, "key-file", "",
+		"file with a secret that both relays share, as from openssl rand -hex 32")
+	flags.StringVar(&options.lane, "lane", "", "this relay's lane, from the store's lanes in the chain file")
+	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:7601",
+		"address for tills and the peer; TLS unless it is a loopback address")
+	flags.StringSliceVar(&options.gatewayAddresses, "gateway", []string{"127.0.0.1:7600"},
+		"address of the store's gateway, and of its standby (repeatable)")
+	flags.StringVar(&options.peerAddress, "peer", "", "address of the relay that keeps the second copy")
+	flags.BoolVar(&options.trustsPeerSilence, "trust-peer-silence", false,
+		"assert that no till reaches a peer that this relay cannot reach, so that the loss of its disk flags no day")
+	flags.Uint32Var(&options.maxMebibytes, "max-outbox-mib", uint32(outbox.DefaultMaxBytes>>20),
+		"size limit of the outbox")
+	flags.Uint16Var(&options.retentionDays, "retention-days", 0,
+		"how long delivered transactions stay (default: three correction windows and 8 days)")
+	flags.StringVar(&options.manualClock, "manual-clock", "",
+		"start a simulated clock at this RFC 3339 time; POST /v1/clock advances it")
+	for _, name := range []string{"bundle", "data-dir", "key-file", "lane"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	rootCommand.AddCommand(command)
+}
+
+func buildRelayConfig(options relayOptions, storeBundle *pki.Bundle) (config relay.Config, err error) {
+	if err := lane.CheckID(options.lane); err != nil {
+		return config, fmt.Errorf("--lane %w", err)
+	}
+	if len(options.gatewayAddresses) == 0 {
+		return config, errors.New("--gateway is empty; expected the address of the store's gateway")
+	}
+	key, err := os.ReadFile(options.keyPath)
+	if err != nil {
+		return config, fmt.Errorf("--key-file: %w", err)
+	}
+	roots, err := pki.ReadRoots(filepath.Join(options.bundleDirectory, pki.AuthorityFile))
+	if err != nil {
+		return config, err
+	}
+	retentionDays := int(options.retentionDays)
+	if retentionDays == 0 {
+		retentionDays = 3*int(storeBundle.Catalog.CorrectionWindowDays) + 8
+	}
+	config = relay.Config{
+		Lane: options.lane, TrustsPeerSilence: options.trustsPeerSilence,
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("store", storeBundle.ID, "lane", options.lane),
+		Outbox: outbox.Config{
+			Key: bytes.TrimSpace(key), MaxBytes: int64(options.maxMebibytes) << 20,
+			Retention: time.Duration(retentionDays) * 24 * time.Hour,
+		},
+	}
+	withTLS := client.WithTLS(pki.BuildHTTPClientTLS(roots, storeBundle.Catalog.RevokedSerials))
+	for _, address := range options.gatewayAddresses {
+		config.Gateways = append(config.Gateways, client.NewGateway(address, storeBundle.POSToken, withTLS))
+	}
+	if options.peerAddress != "" {
+		config.Peer = client.NewGateway(options.peerAddress, relay.DerivePeerToken(config.Outbox.Key), withTLS)
+	}
+	if options.manualClock != "" {
+		config.ManualTime, err = pos.ParseTime(options.manualClock)
+		if err != nil {
+			return config, fmt.Errorf("--manual-clock: %w", err)
+		}
+	}
+	return config, nil
+}
+
+func runRelay(ctx context.Context, options relayOptions) (err error) {
+	storeBundle, err := pki.Load(options.bundleDirectory)
+	if err != nil {
+		return err
+	}
+	if storeBundle.IsAggregator {
+		return fmt.Errorf("--bundle %s is an aggregator's; expected a store's", options.bundleDirectory)
+	}
+	config, err := buildRelayConfig(options, storeBundle)
+	if err != nil {
+		return err
+	}
+	directory, err := vfs.Lock(options.dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	config.Outbox.Directory = directory
+	node, err := relay.Open(config)
+	if err != nil {
+		return fmt.Errorf("open %s: %w", options.dataDirectory, err)
+	}
+	defer func() { err = errors.Join(err, node.Close()) }()
+	listener, err := storeBundle.ListenHTTP(options.listenAddress)
+	if err != nil {
+		return err
+	}
+	handler := server.NewRelayHandler(node, storeBundle.POSToken, storeBundle.AdminToken, storeBundle.LocalSuffix,
+		relay.DerivePeerToken(config.Outbox.Key))
+	config.Logger.Info("relay listening", "address", listener.Addr())
+	return node.Run(ctx, func(ctx context.Context) error { return httpapi.Serve(ctx, listener, handler, config.Logger) })
+}

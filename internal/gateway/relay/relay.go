@@ -1,0 +1,241 @@
+// Package relay serves a gateway's POS endpoint from an outbox, for tills that have none. Two relays replicate to each
+// other, so a confirmed transaction survives the loss of either machine. See docs/relay.md.
+package relay
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/gateway/relay/lease"
+	"github.com/storesum/storesum/internal/outbox"
+	"github.com/storesum/storesum/internal/refusal"
+)
+
+// closeTimeout bounds a forwarded day close.
+const closeTimeout = 10 * time.Second
+
+// Config holds the parameters of Open.
+type Config struct {
+	Outbox   outbox.Config
+	Lane     string
+	Gateways []*client.Gateway
+	// Peer is the other relay, with the token of DerivePeerToken. Without one, every transaction has one copy.
+	Peer outbox.Gateway
+	// TrustsPeerSilence asserts that no till reaches a peer that this relay cannot reach. With it, the days between a
+	// machine's silent death and its replacement are exact without control totals. It is off because a partition that
+	// ends in a disk loss would then lose sales with no flag. Set it if the tills and both machines share one switch.
+	// See journal/relay-replication.md.
+	TrustsPeerSilence bool
+	// ManualTime, unless zero, starts a simulated clock.
+	ManualTime time.Time
+	Logger     *slog.Logger
+}
+
+// Relay is one relay process.
+type Relay struct {
+	config     Config
+	outbox     *outbox.Outbox
+	sender     *outbox.Sender
+	replicator *replicator // Nil without a peer.
+	reports    reportRouter
+	manualTime atomic.Pointer[time.Time]
+}
+
+// Open opens the relay's outbox.
+func Open(config Config) (r *Relay, err error) {
+	r = &Relay{}
+	config.Outbox.GetTime = time.Now
+	if !config.ManualTime.IsZero() {
+		r.manualTime.Store(&config.ManualTime)
+		config.Outbox.GetTime = func() time.Time { return *r.manualTime.Load() }
+	}
+	r.config = config
+	r.outbox, err = outbox.Open(config.Outbox)
+	if err != nil {
+		return nil, err
+	}
+	if r.outbox.IsDamaged() {
+		config.Logger.Warn("the outbox is damaged; its intact transactions are kept")
+	}
+	delivery := outbox.SenderConfig{Lane: config.Lane, OnReport: r.reports.routeReport}
+	for _, gateway := range config.Gateways {
+		delivery.Gateways = append(delivery.Gateways, gateway)
+	}
+	if config.Peer == nil {
+		delivery.CopyCount = 1
+	} else {
+		r.replicator, err = newReplicator(config, r.outbox)
+		if err != nil {
+			return nil, errors.Join(err, r.outbox.Close())
+		}
+		delivery.GetReplication, r.replicator.onChange = r.replicator.getReplication, func() { r.sender.Wake() }
+	}
+	r.sender = outbox.NewSender(r.outbox, delivery)
+	return r, nil
+}
+
+// Close closes the outbox. It follows Run.
+func (r *Relay) Close() error { return r.outbox.Close() }
+
+// Run replicates and delivers, and runs each of sources, until ctx ends or one of them or the disk fails. Only sources
+// may call SaveBatch. The relay's address must already accept connections, since its peer takes a refusal as evidence.
+func (r *Relay) Run(ctx context.Context, sources ...func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if r.replicator != nil {
+		r.replicator.grantor = lease.NewGrantor(time.Now())
+		group.Go(func() error { r.replicator.run(ctx); return nil })
+	}
+	group.Go(func() error { return r.sender.Run(ctx) })
+	for _, source := range sources {
+		group.Go(func() error { return source(ctx) })
+	}
+	return group.Wait()
+}
+
+// SaveBatch returns once body, which is JSON Lines, is durable. The peer and the gateway write at the same time as
+// this machine. A malformed line is saved too, since the gateway must list its day as a gap.
+func (r *Relay) SaveBatch(body []byte) (reply IngestReply, err error) {
+	parsed, err := pos.ParseBatch(body)
+	if err != nil {
+		return reply, err
+	}
+	lines, latestTime := extractLines(body, parsed)
+	pending := newPendingReport(parsed)
+	defer r.reports.removePending(pending)
+	err = r.outbox.Stage(lines, latestTime, func(first uint64) { r.reports.addPending(pending, first) })
+	if errors.Is(err, outbox.ErrFull) {
+		return reply, refusal.New(refusal.Unavailable, "%v", err)
+	} else if err != nil {
+		return reply, err
+	}
+	end := pending.first + uint64(len(lines))
+	if err := r.outbox.CommitBefore(end); err != nil {
+		r.sender.Wake() // The sender ends the process, so that a restart reopens the log.
+		return reply, err
+	}
+	deadline := time.Now().Add(reportTimeout)
+	copyCount := 1
+	if r.replicator != nil {
+		copyCount = r.replicator.waitForCopies(end)
+	}
+	if r.sender.CheckConnection() != nil {
+		deadline = time.Now()
+	}
+	reply = pending.waitForReply(deadline)
+	reply.CopyCount = copyCount
+	return reply, nil
+}
+
+// extractLines returns the text of each of parsed, and their latest time.
+func extractLines(body []byte, parsed []pos.Line) (lines [][]byte, latestTime time.Time) {
+	number := 0
+	for text := range bytes.Lines(bytes.TrimPrefix(body, []byte("\ufeff"))) {
+		number++
+		if len(lines) == len(parsed) || parsed[len(lines)].Number != number {
+			continue
+		}
+		if instant := parsed[len(lines)].Time; instant.After(latestTime) {
+			latestTime = instant
+		}
+		text = bytes.TrimSpace(text)
+		if len(text) > pos.MaxLineBytes {
+			text = bytes.Repeat([]byte("x"), pos.MaxLineBytes+1) // The gateway rejects it unread.
+		} else if bytes.HasPrefix(text, []byte("\ufeff")) {
+			text = append([]byte(" "), text...) // The line must mean the same at the start of a batch.
+		}
+		lines = append(lines, text)
+	}
+	return lines, latestTime
+}
+
+// CloseDay forwards a till's day close to the active gateway, after the transactions that its totals count.
+func (r *Relay) CloseDay(ctx context.Context, path string, body []byte) (reply json.RawMessage, err error) {
+	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	if err := r.sender.Flush(ctx); err != nil {
+		return nil, refusal.New(refusal.Unavailable, "%v", err)
+	}
+	for _, gateway := range r.sender.ListConnected() {
+		err = gateway.Call(ctx, http.MethodPost, path, body, &reply)
+		if err == nil || isRefusal(err) {
+			return reply, err
+		}
+	}
+	return nil, refusal.New(refusal.Unavailable, "no gateway is active: %v", cmp.Or(err, r.sender.CheckConnection()))
+}
+
+// SetManualClock advances the simulated clock.
+func (r *Relay) SetManualClock(instant time.Time) error {
+	current := r.manualTime.Load()
+	if current == nil {
+		return refusal.New(refusal.Conflict, "the relay follows the system clock; start it with --manual-clock")
+	}
+	if instant.Before(*current) || !r.manualTime.CompareAndSwap(current, &instant) {
+		return refusal.New(refusal.Conflict, "the clock is at %s, and only advances", r.manualTime.Load())
+	}
+	r.sender.Wake()
+	return nil
+}
+
+// GetStatus returns the reply of GET /v1/status.
+func (r *Relay) GetStatus() client.RelayStatus {
+	status := client.RelayStatus{
+		Lane: r.config.Lane, CopyCount: 1, Since: r.outbox.GetStatus().Since,
+		// The exact time of a claim would be that of the last sale.
+		DeliveredThrough: r.sender.GetDeliveredThrough().Truncate(time.Minute),
+	}
+	if err := r.sender.CheckConnection(); err != nil {
+		status.GatewayError = err.Error()
+	}
+	if r.replicator != nil {
+		_, status.CopyCount = r.replicator.getReplication()
+		r.replicator.mutex.Lock()
+		defer r.replicator.mutex.Unlock()
+		if err := r.replicator.lastError; err != nil {
+			status.PeerError = err.Error()
+		}
+	}
+	return status
+}
+
+// CheckReady returns the error of a failed disk.
+func (r *Relay) CheckReady() error { return r.outbox.GetStatus().Failure }
+
+// ReceivePush serves the body of the peer's POST to PeerPath.
+func (r *Relay) ReceivePush(body []byte) (any, error) {
+	if r.replicator == nil {
+		return nil, refusal.New(refusal.Conflict, "the relay of lane %s has no --peer", r.config.Lane)
+	}
+	var request push
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, refusal.New(refusal.Invalid, "the push is malformed: %v", err)
+	}
+	return r.replicator.receivePush(request)
+}
+
+// DerivePeerToken returns the bearer token of PeerPath. It comes from the relays' key, which the central operator lacks.
+func DerivePeerToken(key []byte) string {
+	hash := hmac.New(sha256.New, key)
+	hash.Write([]byte("storesum relay peer 1"))
+	return hex.EncodeToString(hash.Sum(nil))
+}
+
+// isRefusal reports whether err is a server's reply, as opposed to a failure of the network.
+func isRefusal(err error) bool {
+	_, isReply := errors.AsType[*client.Error](err)
+	return isReply
+}

@@ -1,0 +1,318 @@
+package relay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/storesum/storesum/internal/gateway/relay/lease"
+	"github.com/storesum/storesum/internal/outbox"
+	"github.com/storesum/storesum/internal/refusal"
+)
+
+const (
+	// PeerPath is the endpoint to which a relay pushes its entries.
+	PeerPath = "/v1/peer"
+	// probeInterval leaves room for several late probes in one lease.Duration.
+	probeInterval = 100 * time.Millisecond
+	pushTimeout   = 5 * time.Second
+	// replicationTimeout is how long a till waits for the second copy before the relay stops granting leases.
+	replicationTimeout = 200 * time.Millisecond
+	peerAnnotation     = "peer"
+)
+
+// push is the body of POST /v1/peer. Transactions only ever travel in requests, to the configured peer, so no endpoint
+// of a relay returns one.
+type push struct {
+	Lane        string `json:"lane"`
+	Incarnation uint64 `json:"incarnation"`
+	// A receiver with another incarnation than ReceiverIncarnation saves nothing, and replies with its vector.
+	ReceiverIncarnation uint64         `json:"receiver_incarnation"`
+	Entries             []outbox.Entry `json:"entries,omitempty"`
+	// Recovery is set if the receiver is not known to be reconciled, and with Entries has all of the sender's outbox.
+	Recovery *recovery `json:"recovery,omitempty"`
+}
+
+// peerState is what a relay last saw of its reconciled peer.
+type peerState struct {
+	Cursor outbox.Cursor `json:"cursor"`
+	Since  time.Time     `json:"since"`
+}
+
+// recovery lets a relay that has just started decide whether it has lost anything.
+type recovery struct {
+	peerState
+	// HasEverything is the sender's lease.Witness.
+	HasEverything bool `json:"has_everything"`
+}
+
+type pushReply struct {
+	Incarnation uint64        `json:"incarnation"`
+	Vector      outbox.Vector `json:"vector,omitempty"`
+	// State is nil until the receiver is reconciled.
+	State    *peerState `json:"state,omitempty"`
+	HasLease bool       `json:"has_lease"`
+	// IsReplicated means that the sender has every transaction that the receiver has confirmed.
+	IsReplicated bool `json:"is_replicated"`
+}
+
+// replicator keeps the outboxes of two relays equal as sets: each pushes what the other's vector lacks.
+type replicator struct {
+	config    Config
+	outbox    *outbox.Outbox
+	startedAt time.Time
+	// onChange is called when the result of getReplication may have changed.
+	onChange func()
+
+	mutex   sync.Mutex
+	grantor lease.Grantor
+	witness lease.Witness
+	// isReconciled is set once this incarnation has the peer's entries, and has corrected its outbox's Since.
+	isReconciled bool
+	lastSeen     peerState
+	// The peer's incarnation has the entries of peerVector, and durably all before replicatedSequence.
+	peerIncarnation    uint64
+	peerVector         outbox.Vector
+	replicatedSequence uint64
+	isPeerReconciled   bool
+	// No confirmed entry from singleCopySequence on lacks its second copy.
+	singleCopySequence uint64
+	// progressed is closed and replaced when replicatedSequence rises.
+	progressed chan struct{}
+	// isCurrent is set if the last push showed both copies to be current.
+	isCurrent bool
+	lastError error
+}
+
+func newReplicator(config Config, queue *outbox.Outbox) (*replicator, error) {
+	r := &replicator{
+		config: config, outbox: queue, startedAt: config.Outbox.GetTime(), progressed: make(chan struct{}),
+	}
+	if saved := queue.GetAnnotations()[peerAnnotation]; saved != nil {
+		return r, json.Unmarshal(saved, &r.lastSeen)
+	}
+	return r, nil
+}
+
+// getReplication implements outbox.SenderConfig.GetReplication.
+func (r *replicator) getReplication() (isReconciled bool, copyCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isCurrent && !r.grantor.IsDegraded && r.witness.HasEverything(time.Now()) {
+		return r.isReconciled, 2
+	}
+	return r.isReconciled, 1
+}
+
+// run pushes after each append and each probeInterval, until ctx ends.
+func (r *replicator) run(ctx context.Context) {
+	for reportedCount := 1; ctx.Err() == nil; {
+		appended := r.outbox.GetStatus().Appended
+		isDrained, err := r.pushEntries(ctx)
+		r.mutex.Lock()
+		r.lastError, r.isCurrent = err, r.isCurrent && err == nil
+		r.mutex.Unlock()
+		if _, copyCount := r.getReplication(); copyCount != reportedCount {
+			reportedCount = copyCount
+			r.config.Logger.Info("the number of copies has changed", "copies", copyCount, "error", err)
+			r.onChange()
+		}
+		if err != nil {
+			appended = nil
+		} else if !isDrained {
+			continue
+		}
+		select {
+		case <-appended:
+		case <-time.After(probeInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *replicator) pushEntries(ctx context.Context) (isDrained bool, err error) {
+	request, end, isDrained, err := r.buildPush()
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
+	defer cancel()
+	var reply pushReply
+	sentAt := time.Now()
+	if err := r.config.Peer.Call(ctx, http.MethodPost, PeerPath, request, &reply); err != nil {
+		r.observeFailure(sentAt, err)
+		return false, err
+	}
+	if reply.Incarnation != request.ReceiverIncarnation {
+		end, isDrained = r.outbox.FindMissing(reply.Vector), false
+	}
+	if r.applyReply(sentAt, reply, end, isDrained) {
+		err = r.outbox.Commit()
+	}
+	return isDrained, err
+}
+
+// buildPush returns the next request, and the sequence number before which the peer then has everything.
+func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err error) {
+	// Only this goroutine writes peerIncarnation and replicatedSequence.
+	request = push{Lane: r.config.Lane, Incarnation: r.outbox.GetIncarnation(), ReceiverIncarnation: r.peerIncarnation}
+	if r.peerIncarnation == 0 || r.lastError != nil {
+		return request, r.replicatedSequence, false, nil // A backlog is not read again for each failing probe.
+	}
+	// The witness speaks only for the entries that the outbox has by then.
+	r.mutex.Lock()
+	evidence := recovery{r.lastSeen, r.witness.HasEverything(time.Now())}
+	r.mutex.Unlock()
+	status := r.outbox.GetStatus()
+	first, entries, err := r.outbox.Read(r.replicatedSequence)
+	end = first + uint64(len(entries))
+	isDrained = end >= status.NextSequence
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	request.Entries = slices.DeleteFunc(entries, func(entry outbox.Entry) bool {
+		return entry.Counter <= r.peerVector[entry.Writer]
+	})
+	if isDrained && !r.isPeerReconciled {
+		if status.Since.After(evidence.Since) {
+			evidence.Since = status.Since
+		}
+		request.Recovery = &evidence
+	}
+	return request, end, isDrained, err
+}
+
+func (r *replicator) observeFailure(sentAt time.Time, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		r.witness.Observe(sentAt, time.Now())
+	} else if r.config.TrustsPeerSilence && !isRefusal(err) && r.witness.HasEverything(sentAt) {
+		r.witness.Reset(time.Now())
+	}
+}
+
+// applyReply reports whether it has staged a change that must not wait for the next commit.
+func (r *replicator) applyReply(sentAt time.Time, reply pushReply, end uint64, isDrained bool) (needsCommit bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if reply.Incarnation != r.peerIncarnation {
+		r.peerIncarnation, r.peerVector = reply.Incarnation, outbox.Vector{}
+		maps.Copy(r.peerVector, reply.Vector)
+		r.singleCopySequence = r.outbox.GetStatus().NextSequence // The peer's disk may be empty.
+	}
+	r.replicatedSequence, r.isPeerReconciled = end, reply.State != nil
+	r.grantor.IsDegraded = r.grantor.IsDegraded && !isDrained
+	close(r.progressed)
+	r.progressed = make(chan struct{})
+	hasEverything := reply.HasLease && reply.IsReplicated && r.isPeerReconciled
+	if hasEverything {
+		r.witness.Reset(sentAt)
+	} else if reply.HasLease {
+		r.witness.Observe(sentAt, time.Now())
+	}
+	r.isCurrent = hasEverything && r.isReconciled && end >= r.singleCopySequence
+	if reply.State != nil {
+		needsCommit = reply.State.Cursor.Incarnation != r.lastSeen.Cursor.Incarnation
+		r.lastSeen = *reply.State
+		encoded, _ := json.Marshal(r.lastSeen) // It was decoded from JSON.
+		r.outbox.StageAnnotation(peerAnnotation, encoded)
+	}
+	return needsCommit
+}
+
+// receivePush serves POST /v1/peer. Everything that the reply describes is durable.
+func (r *replicator) receivePush(request push) (reply pushReply, err error) {
+	if request.Lane == r.config.Lane {
+		return reply, refusal.New(refusal.Conflict, "both relays have --lane %s; each needs its own", request.Lane)
+	}
+	reply.Incarnation = r.outbox.GetIncarnation()
+	if request.ReceiverIncarnation != reply.Incarnation {
+		reply.Vector, request.Entries, request.Recovery = r.outbox.GetVector(), nil, nil
+	}
+	if err := r.outbox.StageCopies(request.Entries); err != nil {
+		return reply, err
+	}
+	if err := r.outbox.CommitBefore(r.outbox.GetStatus().NextSequence); err != nil {
+		return reply, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if request.Recovery != nil && !r.isReconciled {
+		if err := r.reconcile(*request.Recovery); err != nil {
+			return reply, err
+		}
+	}
+	if request.Incarnation == r.peerIncarnation && r.peerVector != nil {
+		for _, entry := range request.Entries {
+			r.peerVector[entry.Writer] = max(r.peerVector[entry.Writer], entry.Counter)
+		}
+		reply.IsReplicated = r.replicatedSequence >= r.singleCopySequence
+	}
+	if status := r.outbox.GetStatus(); r.isReconciled {
+		cursor := outbox.Cursor{Incarnation: reply.Incarnation, Sequence: status.CommittedSequence}
+		reply.State = &peerState{cursor, status.Since}
+	}
+	reply.HasLease = r.grantor.Grant(time.Now())
+	return reply, nil
+}
+
+// reconcile runs once the outbox has all of the peer's entries. A directory that lacks what the peer last saw of it is
+// empty, old or damaged. It regains its lane's history only if the peer proves that it has all of it.
+func (r *replicator) reconcile(evidence recovery) error {
+	if evidence.Cursor.Incarnation != 0 && !r.outbox.HasCursor(evidence.Cursor) {
+		if evidence.HasEverything {
+			r.config.Logger.Info("restored the outbox from the peer", "since", evidence.Since)
+		} else {
+			evidence.Since = r.startedAt
+			r.config.Logger.Warn("restored the outbox from the peer, but transactions with one copy may be lost; " +
+				"their days need control totals")
+		}
+		r.outbox.StageSince(evidence.Since)
+		if err := r.outbox.Commit(); err != nil {
+			return err
+		}
+	}
+	r.isReconciled = true
+	r.onChange()
+	return nil
+}
+
+// waitForCopies returns 2 once the peer has the entries before end, or 1 once they may be confirmed without it.
+func (r *replicator) waitForCopies(end uint64) int {
+	deadline, isOverdue := time.Now().Add(replicationTimeout), false
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	defer func() {
+		if isOverdue {
+			r.grantor.OverdueCount--
+		}
+	}()
+	for r.replicatedSequence < end {
+		remaining := time.Until(deadline)
+		if !isOverdue && (remaining <= 0 || r.grantor.IsDegraded) {
+			isOverdue, r.grantor.IsDegraded = true, true
+			r.grantor.OverdueCount++
+		}
+		if isOverdue {
+			remaining = r.grantor.GetRemaining(time.Now())
+		}
+		if remaining <= 0 {
+			r.singleCopySequence = max(r.singleCopySequence, end)
+			return 1
+		}
+		progressed := r.progressed
+		r.mutex.Unlock()
+		select {
+		case <-progressed:
+		case <-time.After(remaining):
+		}
+		r.mutex.Lock()
+	}
+	return 2
+}

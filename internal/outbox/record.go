@@ -1,0 +1,88 @@
+package outbox
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/storesum/storesum/internal/encoding"
+	"github.com/storesum/storesum/internal/gateway/txlog"
+)
+
+// The first byte of a record.
+const (
+	kindState      = 1
+	kindEntry      = 2
+	kindAnnotation = 3
+)
+
+// The first byte of a fragment has these flags. A record is one or more fragments of one commit, since a line can
+// exceed txlog.MaxRecordBytes.
+const (
+	flagFirst = 1 << iota
+	flagLast
+)
+
+// Entry is one line of a batch. Writer and Counter identify it in every outbox that has a copy.
+type Entry struct {
+	// Writer is the incarnation that accepted the line from a till, and Counter its sequence number there, plus 1.
+	Writer  uint64 `json:"writer"`
+	Counter uint64 `json:"counter"`
+	// Time is no earlier than the line's arrival, in Unix seconds. Retention counts from it.
+	Time       int64  `json:"time"`
+	Ciphertext []byte `json:"ciphertext"`
+}
+
+func encodeEntry(entry Entry) []byte {
+	record := make([]byte, 0, 32+len(entry.Ciphertext))
+	record = binary.LittleEndian.AppendUint64(append(record, kindEntry), entry.Writer)
+	record = binary.AppendVarint(binary.AppendUvarint(record, entry.Counter), entry.Time)
+	return append(record, entry.Ciphertext...)
+}
+
+// decodeEntry returns an Entry that aliases record.
+func decodeEntry(record []byte) (Entry, error) {
+	decoder := encoding.NewDecoder(record[1:])
+	entry := Entry{Writer: decoder.ReadUint64(), Counter: decoder.ReadUvarint(), Time: decoder.ReadVarint()}
+	entry.Ciphertext = decoder.ReadFixed(decoder.Len())
+	if err := decoder.Err(); err != nil {
+		return entry, fmt.Errorf("an outbox entry is %w: %w", encoding.ErrDamaged, err)
+	}
+	return entry, nil
+}
+
+// appendRecord buffers record in log, and returns the position of its first fragment.
+func appendRecord(log *txlog.Log, record []byte) txlog.Position {
+	position := log.GetEnd()
+	for flags := byte(flagFirst); len(record) > 0; flags = 0 {
+		size := min(len(record), txlog.MaxRecordBytes-1)
+		if size == len(record) {
+			flags |= flagLast
+		}
+		log.Append(append([]byte{flags}, record[:size]...))
+		record = record[size:]
+	}
+	return position
+}
+
+// joinFragments returns a visitor of fragments that calls visit with each whole, non-empty record, which visit may
+// keep. It drops a record that has lost a fragment.
+func joinFragments(visit txlog.Visitor) txlog.Visitor {
+	var record []byte
+	start, expected := txlog.Position(0), txlog.Position(-1)
+	return func(position txlog.Position, fragment []byte) error {
+		if fragment[0]&flagFirst != 0 {
+			start, record = position, nil
+		} else if position != expected {
+			return nil
+		}
+		record, expected = append(record, fragment[1:]...), txlog.GetNextPosition(position, fragment)
+		if fragment[0]&flagLast == 0 || len(record) == 0 {
+			return nil
+		}
+		expected = -1
+		return visit(start, record)
+	}
+}
+
+func roundUpToSecond(instant time.Time) int64 { return instant.Unix() + 1 }

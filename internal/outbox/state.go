@@ -1,0 +1,137 @@
+package outbox
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/encoding"
+	"github.com/storesum/storesum/internal/gateway/txlog"
+)
+
+const (
+	headerName                   = "outbox"
+	headerFormat encoding.Format = "SSOUTBX1"
+	// maxIncarnationCount bounds state.Incarnations. A receiver with an older cursor is sent everything again.
+	maxIncarnationCount = 1024
+)
+
+// Vector maps each Entry.Writer to its highest Entry.Counter. Every outbox has a writer's entries in the order of their
+// counters, so a Vector describes a set of entries.
+type Vector map[uint64]uint64
+
+// Cursor names the first Sequence entries of an outbox. The same Cursor names the same entries in every copy of the
+// directory, because each Open starts a new incarnation.
+type Cursor struct {
+	Incarnation uint64 `json:"incarnation"`
+	Sequence    uint64 `json:"sequence"`
+}
+
+// state is the content of a state record, which starts each segment and each incarnation. Later records update it.
+type state struct {
+	NextSequence uint64 `json:"next_sequence"`
+	// Incarnations has the first sequence number of each. The last is the current one.
+	Incarnations []Cursor `json:"incarnations"`
+	Vector       Vector   `json:"vector"`
+	// The outbox has every line of its lane that is dated from both Since and DeletedBefore.
+	Since         time.Time `json:"since"`
+	DeletedBefore time.Time `json:"deleted_before"`
+	// DeliveredSequence follows the last entry that some gateway has saved.
+	DeliveredSequence uint64         `json:"delivered_sequence"`
+	Start             txlog.Position `json:"start"`
+	Lost              []txlog.Range  `json:"lost"`
+	// After damage, a writer's counters have holes that no Vector describes. So the entries before Salvage.Sequence
+	// count as written by Salvage.Incarnation.
+	Salvage     Cursor            `json:"salvage"`
+	Annotations map[string][]byte `json:"annotations"`
+}
+
+func (s *state) encodeRecord() ([]byte, error) {
+	text, err := json.Marshal(s)
+	return append([]byte{kindState}, text...), err
+}
+
+func (s *state) addEntry(entry Entry) {
+	s.NextSequence++
+	s.Vector[entry.Writer] = entry.Counter
+}
+
+func (s *state) setAnnotation(name string, value []byte) {
+	if len(value) == 0 {
+		delete(s.Annotations, name)
+	} else {
+		s.Annotations[name] = value
+	}
+}
+
+// relabelEntry returns the entry with sequence under the identity that it has now.
+func (c Cursor) relabelEntry(sequence uint64, entry Entry) Entry {
+	if sequence < c.Sequence {
+		entry.Writer, entry.Counter = c.Incarnation, sequence+1
+	}
+	return entry
+}
+
+func (s *state) applyRecord(record []byte) error {
+	switch record[0] {
+	case kindState:
+		*s = state{}
+		err := json.Unmarshal(record[1:], s)
+		if err != nil || s.Vector == nil || s.Annotations == nil {
+			return errors.Join(fmt.Errorf("a state record of the outbox is %w", encoding.ErrDamaged), err)
+		}
+		return nil
+	case kindEntry:
+		entry, err := decodeEntry(record)
+		s.addEntry(entry)
+		return err
+	case kindAnnotation:
+		decoder := encoding.NewDecoder(record[1:])
+		s.setAnnotation(decoder.ReadString(), decoder.ReadBytes())
+		return decoder.Err()
+	}
+	return fmt.Errorf("the outbox has %w: record kind %d", encoding.ErrOtherFormat, record[0])
+}
+
+// startIncarnation updates a state that was read from a log with the lost ranges.
+func (s *state) startIncarnation(lost []txlog.Range, now time.Time) (isDamaged bool) {
+	// A range that has become readable again changes the numbering too.
+	isDamaged = s.countLostBytes(lost) != s.countLostBytes(s.Lost)
+	if isDamaged || len(s.Incarnations) == 0 {
+		// The sequence numbers have changed, so no earlier cursor is valid.
+		s.Since, s.Incarnations, s.Vector = now, nil, Vector{}
+		s.Salvage, s.DeliveredSequence = Cursor{generateIncarnation(), s.NextSequence}, 0
+		clear(s.Annotations)
+		if s.NextSequence > 0 {
+			s.Vector[s.Salvage.Incarnation] = s.NextSequence
+		}
+	}
+	s.Lost = lost
+	s.Incarnations = append(s.Incarnations, Cursor{generateIncarnation(), s.NextSequence})
+	s.Incarnations = s.Incarnations[max(len(s.Incarnations)-maxIncarnationCount, 0):]
+	return isDamaged
+}
+
+func (s *state) countLostBytes(ranges []txlog.Range) (byteCount int64) {
+	for _, lost := range ranges {
+		byteCount += max(lost.End, s.Start) - max(lost.Start, s.Start)
+	}
+	return byteCount
+}
+
+// generateIncarnation never returns 0, which stands for none.
+func generateIncarnation() uint64 { return rand.Uint64() | 1 }
+
+func (s *state) hasCursor(cursor Cursor) bool {
+	end := s.NextSequence
+	for _, start := range slices.Backward(s.Incarnations) {
+		if start.Incarnation == cursor.Incarnation {
+			return cursor.Sequence <= end
+		}
+		end = start.Sequence
+	}
+	return false
+}
