@@ -30,6 +30,7 @@ func (c *compiler) compileStores() {
 			Calendar: buildCalendar(c.file, &entry), GatewayHosts: entry.GatewayHosts, Attributes: entry.Attributes,
 			Clearings: store.Clearings, AcceptedEpoch: store.AcceptedEpoch, FormerRegions: formerRegions,
 			HasUnsyncedLoss: store.HasUnsyncedLoss, TillsRetry: *cmp.Or(entry.TillsRetry, &c.file.TillsRetry),
+			Lanes: compileLanes(entry.Lanes),
 		}
 		isListed[code] = true
 	}

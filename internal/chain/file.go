@@ -57,6 +57,7 @@ type FileStore struct {
 	Opened          string            `yaml:"opened,omitempty"`
 	Closed          string            `yaml:"closed,omitempty"`
 	Weight          float64           `yaml:"weight,omitempty"`
+	Lanes           []FileLane        `yaml:"lanes,omitempty"`
 	GatewayHosts    []string          `yaml:"gateway_hosts,omitempty"`
 	Attributes      map[string]string `yaml:"attributes,omitempty"`
 	TillsRetry      *bool             `yaml:"tills_retry,omitempty"` // Nil selects File.TillsRetry.

@@ -32,7 +32,7 @@ func (c *Catalog) ProjectFormat5() *Catalog {
 	}
 	for index := range projected.Stores {
 		store := &projected.Stores[index]
-		store.OwnClosures, store.IsMissing, store.TillsRetry = nil, false, false
+		store.OwnClosures, store.IsMissing, store.TillsRetry, store.Lanes = nil, false, false, nil
 	}
 	return projected
 }

@@ -22,6 +22,8 @@ type Store struct {
 	// TillsRetry is the operator's assertion that every till resends each transaction until the gateway acknowledges it,
 	// so that a downtime of the gateway loses none.
 	TillsRetry bool `json:"tills_retry,omitempty"`
+	// Lanes lists the sources of all the store's transactions, or is empty if its tills post to the gateway directly.
+	Lanes []Lane `json:"lanes,omitempty"`
 	// GatewayHosts lists the names and IP addresses under which tills reach the gateway over TLS.
 	GatewayHosts []string `json:"gateway_hosts,omitempty"`
 	// Attributes maps a name, such as format or banner, to the store's value.

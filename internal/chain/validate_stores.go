@@ -37,6 +37,7 @@ func (v *validator) checkStores(regions map[string]bool) (storeIDs map[string]bo
 		if store.Weight < 0 || store.Weight > maxWeight || math.IsNaN(store.Weight) {
 			v.reportProblem(path.extend("weight"), "is %v; expected a positive number up to %g", store.Weight, maxWeight)
 		}
+		v.checkLanes(path.extend("lanes"), store.Lanes)
 		v.checkAttributes(path.extend("attributes"), store.Attributes)
 	}
 	return seen

@@ -118,6 +118,7 @@ func (c *changeList) compareStore(before, after *chain.Store) {
 		c.compareValue(tradingDaysChanged, id+" closed", before.Closed, after.Closed)
 		c.compareValue(calendarChanged, id, before.Calendar, after.Calendar)
 		c.compareValue(settingChanged, id+" tills_retry", before.TillsRetry, after.TillsRetry)
+		c.compareValue(settingChanged, id+" lanes", before.Lanes, after.Lanes)
 		c.compareValue(hostsChanged, id, before.GatewayHosts, after.GatewayHosts)
 		c.compareValue(placementChanged, id+" weight", cmp.Or(before.Weight, 1), cmp.Or(after.Weight, 1))
 		c.compareValue(labelChanged, "store "+id, before.Name, after.Name)

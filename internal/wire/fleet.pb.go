@@ -267,6 +267,8 @@ type GatewayInfo struct {
 	RenewalError      string `protobuf:"bytes,5,opt,name=renewal_error,json=renewalError,proto3" json:"renewal_error,omitempty"`
 	// The newest catalog format that the gateway reads. Absent means 2.
 	CatalogFormat uint32 `protobuf:"varint,6,opt,name=catalog_format,json=catalogFormat,proto3" json:"catalog_format,omitempty"`
+	// The number of the store's machines that save a transaction before it is confirmed: 1 or 2. Absent means 1.
+	CopyCount     uint32 `protobuf:"varint,7,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *GatewayInfo) GetRenewalError() string {
 func (x *GatewayInfo) GetCatalogFormat() uint32 {
 	if x != nil {
 		return x.CatalogFormat
+	}
+	return 0
+}
+
+func (x *GatewayInfo) GetCopyCount() uint32 {
+	if x != nil {
+		return x.CopyCount
 	}
 	return 0
 }
@@ -788,14 +797,16 @@ const file_fleet_proto_rawDesc = "" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12\x1b\n" +
 	"\ttoken_key\x18\x03 \x01(\fR\btokenKey\x12%\n" +
-	"\x0esigned_catalog\x18\x04 \x01(\fR\rsignedCatalog\"\xfd\x01\n" +
+	"\x0esigned_catalog\x18\x04 \x01(\fR\rsignedCatalog\"\x9c\x02\n" +
 	"\vGatewayInfo\x12\x1a\n" +
 	"\bsoftware\x18\x01 \x01(\tR\bsoftware\x12-\n" +
 	"\x12certificate_expiry\x18\x02 \x01(\x03R\x11certificateExpiry\x12-\n" +
 	"\x12certificate_issuer\x18\x03 \x01(\tR\x11certificateIssuer\x12(\n" +
 	"\x10is_self_renewing\x18\x04 \x01(\bR\x0eisSelfRenewing\x12#\n" +
 	"\rrenewal_error\x18\x05 \x01(\tR\frenewalError\x12%\n" +
-	"\x0ecatalog_format\x18\x06 \x01(\rR\rcatalogFormat\"c\n" +
+	"\x0ecatalog_format\x18\x06 \x01(\rR\rcatalogFormat\x12\x1d\n" +
+	"\n" +
+	"copy_count\x18\a \x01(\rR\tcopyCount\"c\n" +
 	"\aContact\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\x04info\x18\x02 \x01(\v2\x18.storesum.v1.GatewayInfoR\x04info\x12\x16\n" +

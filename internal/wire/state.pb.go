@@ -132,6 +132,8 @@ const (
 	Gap_RESTORED_BACKUP Gap_Reason = 10
 	// Transactions are booked on the day or hour of an earlier calendar. Only a clearing ends it.
 	Gap_OUTDATED_CALENDAR Gap_Reason = 11
+	// A lane of the chain file has not reported the whole day.
+	Gap_MISSING_LANE Gap_Reason = 12
 )
 
 // Enum value maps for Gap_Reason.
@@ -149,6 +151,7 @@ var (
 		9:  "CLEARED_SILENCE",
 		10: "RESTORED_BACKUP",
 		11: "OUTDATED_CALENDAR",
+		12: "MISSING_LANE",
 	}
 	Gap_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -163,6 +166,7 @@ var (
 		"CLEARED_SILENCE":        9,
 		"RESTORED_BACKUP":        10,
 		"OUTDATED_CALENDAR":      11,
+		"MISSING_LANE":           12,
 	}
 )
 
@@ -276,8 +280,11 @@ type Summary struct {
 	SilentClosures []*DayRange `protobuf:"bytes,19,rep,name=silent_closures,json=silentClosures,proto3" json:"silent_closures,omitempty"`
 	// The earliest business date that a transaction can still change. 0 if the gateway did not report it.
 	RevisableSince int32 `protobuf:"varint,20,opt,name=revisable_since,json=revisableSince,proto3" json:"revisable_since,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unix seconds. Until a majority has saved a later value, the writer sends no cell with a transaction that is dated
+	// after this time. 0 if it makes no such promise. Like epoch, it is no part of a version's content.
+	AnnouncedThrough int64 `protobuf:"varint,25,opt,name=announced_through,json=announcedThrough,proto3" json:"announced_through,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -432,6 +439,13 @@ func (x *Summary) GetSilentClosures() []*DayRange {
 func (x *Summary) GetRevisableSince() int32 {
 	if x != nil {
 		return x.RevisableSince
+	}
+	return 0
+}
+
+func (x *Summary) GetAnnouncedThrough() int64 {
+	if x != nil {
+		return x.AnnouncedThrough
 	}
 	return 0
 }
@@ -1131,7 +1145,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\vstoresum.v1\"\x93\x06\n" +
+	"\vstate.proto\x12\vstoresum.v1\"\xc0\x06\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1152,7 +1166,8 @@ const file_state_proto_rawDesc = "" +
 	"\acaveats\x18\x11 \x03(\v2\x13.storesum.v1.CaveatR\acaveats\x12\x16\n" +
 	"\x06writer\x18\x12 \x01(\x06R\x06writer\x12>\n" +
 	"\x0fsilent_closures\x18\x13 \x03(\v2\x15.storesum.v1.DayRangeR\x0esilentClosures\x12'\n" +
-	"\x0frevisable_since\x18\x14 \x01(\x05R\x0erevisableSince\"\xe9\x03\n" +
+	"\x0frevisable_since\x18\x14 \x01(\x05R\x0erevisableSince\x12+\n" +
+	"\x11announced_through\x18\x19 \x01(\x03R\x10announcedThrough\"\xe9\x03\n" +
 	"\x06Caveat\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12,\n" +
@@ -1189,11 +1204,11 @@ const file_state_proto_rawDesc = "" +
 	"minor_days\x18\x05 \x01(\fR\tminorDays\"4\n" +
 	"\bDayRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x05R\x04last\"\xe9\x02\n" +
+	"\x04last\x18\x02 \x01(\x05R\x04last\"\xfb\x02\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04last\x12/\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x17.storesum.v1.Gap.ReasonR\x06reason\"\x86\x02\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x17.storesum.v1.Gap.ReasonR\x06reason\"\x98\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10GATEWAY_REPLACED\x10\x01\x12\x19\n" +
@@ -1207,7 +1222,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0fCLEARED_SILENCE\x10\t\x12\x13\n" +
 	"\x0fRESTORED_BACKUP\x10\n" +
 	"\x12\x15\n" +
-	"\x11OUTDATED_CALENDAR\x10\v\"\x80\x02\n" +
+	"\x11OUTDATED_CALENDAR\x10\v\x12\x10\n" +
+	"\fMISSING_LANE\x10\f\"\x80\x02\n" +
 	"\x05Block\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x05R\x03day\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
