@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/storesum/storesum/internal/gateway/lane"
+	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/outbox"
 	"github.com/storesum/storesum/internal/vfs"
 )

@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/gateway/lane"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/relay"
 	"github.com/storesum/storesum/internal/gateway/server"
 	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/outbox"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/vfs"

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/storesum/storesum/internal/gateway/lane"
+	"github.com/storesum/storesum/internal/lane"
 )
 
 const (

@@ -35,8 +35,8 @@ func TestTiersDoNotImportEachOtherOrTools(t *testing.T) {
 			t.Fatalf("list the dependencies of %s: %v", tree, err)
 		}
 		for dependency := range strings.FieldsSeq(string(output)) {
-			// Both tiers import the client, whose outbox needs these two. Neither can decode a transaction.
-			if dependency == internalPrefix+"gateway/txlog" || dependency == internalPrefix+"gateway/lane" {
+			// Both tiers import the client, whose outbox needs the record log. That cannot decode a transaction.
+			if dependency == internalPrefix+"gateway/txlog" {
 				continue
 			}
 			for _, forbidden := range forbiddenTrees {

@@ -25,8 +25,12 @@ import (
 	"github.com/storesum/storesum/internal/refusal"
 )
 
-// closeTimeout bounds a forwarded day close.
-const closeTimeout = 10 * time.Second
+const (
+	// closeTimeout bounds a forwarded day close.
+	closeTimeout = 10 * time.Second
+	// timeoutPerLine extends the waits for the peer and the gateway, which need longer for a large batch.
+	timeoutPerLine = 100 * time.Microsecond
+)
 
 // Config holds the parameters of Open.
 type Config struct {
@@ -127,16 +131,20 @@ func (r *Relay) SaveBatch(body []byte) (reply IngestReply, err error) {
 		r.sender.Wake() // The sender ends the process, so that a restart reopens the log.
 		return reply, err
 	}
-	deadline := time.Now().Add(reportTimeout)
+	deadline := time.Now().Add(reportTimeout + time.Duration(len(lines))*timeoutPerLine)
 	copyCount := 1
 	if r.replicator != nil {
-		copyCount = r.replicator.waitForCopies(end)
+		copyCount = r.replicator.waitForCopies(end, replicationTimeout+time.Duration(len(lines))*timeoutPerLine)
 	}
-	if r.sender.CheckConnection() != nil {
+	expectsReport := !r.reports.isStalled.Load() && r.sender.CheckConnection() == nil
+	if !expectsReport {
 		deadline = time.Now()
 	}
 	reply = pending.waitForReply(deadline)
 	reply.CopyCount = copyCount
+	if expectsReport && !reply.IsDelivered && r.outbox.GetStatus().DeliveredSequence < end {
+		r.reports.isStalled.Store(true)
+	}
 	return reply, nil
 }
 

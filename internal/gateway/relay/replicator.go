@@ -284,8 +284,8 @@ func (r *replicator) reconcile(evidence recovery) error {
 }
 
 // waitForCopies returns 2 once the peer has the entries before end, or 1 once they may be confirmed without it.
-func (r *replicator) waitForCopies(end uint64) int {
-	deadline, isOverdue := time.Now().Add(replicationTimeout), false
+func (r *replicator) waitForCopies(end uint64, timeout time.Duration) int {
+	deadline, isOverdue := time.Now().Add(timeout), false
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	defer func() {

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/storesum/storesum/client"
@@ -67,8 +68,12 @@ func (p *pendingReport) addBatch(first uint64, lineCount int, report outbox.Repo
 func (p *pendingReport) waitForReply(deadline time.Time) IngestReply {
 	select {
 	case <-p.completed:
-		return IngestReply{p.report, true}
 	case <-time.After(time.Until(deadline)):
+	}
+	select {
+	case <-p.completed:
+		return IngestReply{p.report, true}
+	default:
 	}
 	report := client.IngestReport{Rejected: []client.Rejection{}}
 	for _, line := range p.lines {
@@ -85,6 +90,8 @@ func (p *pendingReport) waitForReply(deadline time.Time) IngestReply {
 type reportRouter struct {
 	mutex   sync.Mutex
 	pending []*pendingReport
+	// isStalled is set from a timeout until the next report, so that a gateway that hangs delays few tills.
+	isStalled atomic.Bool
 }
 
 func (r *reportRouter) addPending(pending *pendingReport, first uint64) {
@@ -103,6 +110,7 @@ func (r *reportRouter) removePending(pending *pendingReport) {
 func (r *reportRouter) routeReport(first uint64, lineCount int, report outbox.Report) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.isStalled.Store(false)
 	for _, pending := range r.pending {
 		pending.addBatch(first, lineCount, report)
 	}
