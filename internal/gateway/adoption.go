@@ -33,6 +33,7 @@ func (e *engine) adoptCells(a adoption) error {
 	e.buffer, e.state.Recorded, e.state.Magnitude = privacy.NewBuffer(e.catalog, e.store.Code), e.cells.GetTotals(), 0
 	e.buffer.AddPostedLate(a.base.PostedLate)
 	e.adoptCaveats(a.base)
+	e.adoptLaneCoverage(a)
 	e.draft.gaps[a.reason].addAll(a.suspectDays)
 	e.draft.recordedThrough, e.needsCheckpoint = a.base.RecordedThrough, true
 	e.state.Recovery = recovery{
@@ -145,6 +146,15 @@ func (e *engine) queueUnbookedRefunds(a adoption, sums map[cell.Day]balance.Amou
 	e.state.Recovery.FlagDay(paidDay)
 }
 
+func listFlaggedDays(summary *wire.Summary) (days daySet) {
+	for _, caveat := range summary.Caveats {
+		if isFlagCaveat(caveat.Kind) {
+			days.addAll(daySet{crdt.ToDayRange(caveat)})
+		}
+	}
+	return days
+}
+
 // markAdoptedDays makes every day up to the adoption unproven, and flags those that a lost transaction can have changed
 // or that were in doubt before. lastUnprovenDay is that of an earlier adoption on this disk.
 func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
@@ -165,11 +175,7 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 	revisableSince = min(cmp.Or(adopted.revisableSince, revisableSince), revisableSince)
 	flaggedDays := daySet{{First: revisableSince, Last: days.Last}}
 	flaggedDays.addAll(slices.Concat(lostDays, adopted.listUnreleasedDays(), e.listDaysRevisableAtQuarantine()))
-	for _, caveat := range a.base.Caveats {
-		if isFlagCaveat(caveat.Kind) {
-			flaggedDays.addAll(daySet{crdt.ToDayRange(caveat)})
-		}
-	}
+	flaggedDays.addAll(slices.Concat(listFlaggedDays(a.base), adopted.gaps[wire.Gap_MISSING_LANE]))
 	for day := days.First; day <= days.Last; day++ {
 		if !e.isWholeDespiteQuarantine(day) {
 			current.MarkUnproven(day)
@@ -178,7 +184,9 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 			current.FlagDay(day)
 		}
 	}
-	hasRecord := func(day cell.Day) bool { return e.state.Received[day].TransactionCount > 0 }
+	hasRecord := func(day cell.Day) bool {
+		return e.state.Received[day].TransactionCount > 0 && !e.state.Lanes.isSettled(day)
+	}
 	current.MarkRecorded(hasRecord, func(day cell.Day) bool {
 		_, isDeleted := e.state.Deleted[day]
 		_, isArchived := current.Archived[day]

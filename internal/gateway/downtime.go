@@ -35,7 +35,7 @@ func (e *engine) markDowntimes() {
 	days.removeAll(e.state.UnverifiedDays)
 	days.removeAll(e.state.VerifiedDays)
 	for day := range days.iterateDays {
-		if e.store.IsTradingDay(day) || e.state.Activity[day] != nil {
+		if !e.hasLanes(day) && (e.store.IsTradingDay(day) || e.state.Activity[day] != nil) {
 			e.state.UnverifiedDays.add(day, day)
 			e.needsCheckpoint = true
 		}

@@ -26,7 +26,7 @@ const (
 	checkpointName                   = "checkpoint"
 	checkpointFormat encoding.Format = "SSGWCKP1"
 
-	gapReasonCount = wire.Gap_OUTDATED_CALENDAR + 1
+	gapReasonCount = wire.Gap_MISSING_LANE + 1
 	// A gateway lists neither REASON_UNSPECIFIED nor RESTORED_BACKUP.
 	maxRangesPerReason = crdt.MaxSummaryRanges / int(gapReasonCount-2)
 	maxSegmentBytes    = 64 << 20

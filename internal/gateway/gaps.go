@@ -2,7 +2,8 @@ package gateway
 
 // A day is a gap for one of three kinds of evidence. See "Gaps" in docs/coverage.md.
 //
-//   - Silence (silence.go) and control total mismatches (close.go) are derived from the state at each run.
+//   - Silence (silence.go), missing lanes (lane_coverage.go) and control total mismatches (close.go) are derived from
+//     the state at each run.
 //   - Rejections are derived from the rejected list at each change of it.
 //   - The other losses are added to the draft when they are detected, and leave it only when control totals verify
 //     their day, or the operator clears it.
@@ -75,6 +76,7 @@ func (e *engine) refreshCoverage() {
 	for _, reason := range lossReasons {
 		e.draft.gaps[reason].removeAll(e.state.VerifiedDays)
 	}
+	e.refreshLaneCoverage()
 	e.addWaitingGaps()
 	e.rejected.forgetReconciledOriginals(e.listReconciledDays())
 	e.rejected.forgetEvictedDays(e.listReconciledDays())

@@ -245,7 +245,13 @@ var errNotCommitted = refusal.New(refusal.Unavailable, "the batch was not saved;
 // Ingest records lines and returns once they are durable. Concurrent calls share one fsync.
 // With isHistory, transactions older than the correction window are accepted.
 func (g *Gateway) Ingest(lines []pos.Line, isHistory bool) (IngestReport, error) {
-	own := &batch{lines: lines, isHistory: isHistory, err: errNotCommitted}
+	own := &batch{lines: lines, isHistory: isHistory}
+	err := g.saveBatch(own)
+	return own.report, err
+}
+
+func (g *Gateway) saveBatch(own *batch) error {
+	own.err = errNotCommitted
 	g.queueMutex.Lock()
 	g.queue = append(g.queue, own)
 	g.queueMutex.Unlock()
@@ -253,7 +259,7 @@ func (g *Gateway) Ingest(lines []pos.Line, isHistory bool) (IngestReport, error)
 	if hasBacklog := g.commitQueue(own); hasBacklog {
 		_, _ = g.updateState((*engine).releaseBacklog) // It logs a failure, which does not affect the saved batches.
 	}
-	return own.report, own.err
+	return own.err
 }
 
 // commitQueue saves the queued batches, unless an earlier call has saved own. It reports whether they added to a
@@ -268,6 +274,12 @@ func (g *Gateway) commitQueue(own *batch) (hasBacklog bool) {
 	group := g.queue
 	g.queue = nil
 	g.queueMutex.Unlock()
+	group = slices.DeleteFunc(group, func(member *batch) bool {
+		if err := g.checkLanes(member); err != nil {
+			member.err, member.isDone = err, true
+		}
+		return member.isDone
+	})
 	err := g.ensureEngine()
 	e := g.engine
 	if err == nil {

@@ -43,15 +43,19 @@ type batch struct {
 	isResubmission bool
 	// idSuffixes has, by line number, what to append to the id of a resubmitted conflict.
 	idSuffixes map[int]string
-	report     IngestReport
-	err        error
-	isDone     bool
+	// lane is nil unless the batch is an outbox's. isReplay is set if that is sending all its lines again.
+	lane           *laneBatch
+	isReplay       bool
+	duplicateLines []int
+	report         IngestReport
+	err            error
+	isDone         bool
 }
 
 // arrival is the circumstances in which a transaction is recorded.
 type arrival struct {
 	clockReading
-	isHistory bool
+	isHistory, isFromLane bool
 	// windowStart begins the correction window. While clocks disagree, it is by the earliest of them.
 	windowStart time.Time
 }
@@ -66,7 +70,11 @@ func (e *engine) ingestBatches(group []*batch) error {
 	hasHistory := false
 	var linkedIDs []string
 	for _, member := range group {
-		ids, err := e.ingestBatch(member, reading)
+		ingest := e.ingestBatch
+		if member.lane != nil {
+			ingest = e.ingestLaneBatch
+		}
+		ids, err := ingest(member, reading)
 		if err != nil {
 			return err
 		}
@@ -86,7 +94,8 @@ func (e *engine) ingestBatches(group []*batch) error {
 
 // ingestBatch records member and the voids that waited for it, and returns the ids for UpdateLinks.
 func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []string, err error) {
-	arrived := &arrival{reading, member.isHistory, reading.getEarliest().Add(-e.getWindow())}
+	windowStart := reading.getEarliest().Add(-e.getWindow())
+	arrived := &arrival{reading, member.isHistory || member.isReplay, member.lane != nil, windowStart}
 	report := IngestReport{Rejected: []Rejection{}}
 	var scratch link.Record
 	var unblockedVoids []int64
@@ -94,6 +103,10 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 	queue := slices.Clip(member.lines)
 	for index := 0; index < len(queue); index++ {
 		line := &queue[index]
+		if member.isReplay && e.isObsolete(line) {
+			member.countDuplicate(&report, line)
+			continue
+		}
 		var resubmitted *RejectedEntry
 		if member.isResubmission {
 			resubmitted = e.rejected.getEntry(int64(line.Number))
@@ -112,7 +125,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		case err != nil:
 			return nil, err
 		case saved != &scratch:
-			report.Duplicates++
+			member.countDuplicate(&report, line)
 		default:
 			report.Accepted++
 			if !member.isHistory {
@@ -145,12 +158,19 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 	if len(unblockedVoids) == 0 {
 		return linkedIDs, nil
 	}
-	voids, err := e.selectRejected(ResubmitOptions{Sequences: unblockedVoids, IsHistory: member.isHistory})
+	voids, err := e.selectRejected(ResubmitOptions{Sequences: unblockedVoids, IsHistory: arrived.isHistory})
 	if err != nil {
 		return nil, err
 	}
 	voidedIDs, err := e.ingestBatch(voids, reading)
 	return append(linkedIDs, voidedIDs...), err
+}
+
+func (b *batch) countDuplicate(report *IngestReport, line *pos.Line) {
+	report.Duplicates++
+	if b.lane != nil {
+		b.duplicateLines = append(b.duplicateLines, line.Number)
+	}
 }
 
 // ingestLine records one line, with idSuffix after its id. It returns added, which it fills in, or else the record that
@@ -179,7 +199,7 @@ func (e *engine) ingestLine(
 			"they could overflow the store's totals")
 	}
 	isEarliest := e.state.EarliestTime == 0 || added.Time < e.state.EarliestTime
-	if arrived.isHistory && isEarliest && added.Day != e.getDay(e.draft.recordingSince) {
+	if arrived.isHistory && !arrived.isFromLane && isEarliest && added.Day != e.getDay(e.draft.recordingSince) {
 		e.extendRecordingToDay(added.Day) // An export has whole days.
 	}
 	return added, e.appendRecord(added)
@@ -263,12 +283,11 @@ func (e *engine) fillRecord(r *link.Record, transaction *pos.Transaction, now ti
 
 // checkTime applies the store's dates and the correction window. While clocks disagree, a time that suits any passes.
 func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arrival) *Rejection {
-	_, isDayDeleted := e.state.Deleted[added.Day]
 	switch opened, closed := e.store.Opened, e.store.Closed; {
 	case instant.Sub(arrived.getLatest()) > maxFutureTime:
 		return newRejection(CodeFutureTime, "time %s is more than 24 hours after the gateway's clock, %s",
 			instant.Format(time.RFC3339), arrived.now.UTC().Format(time.RFC3339))
-	case instant.Before(arrived.windowStart) && !arrived.isHistory:
+	case instant.Before(arrived.windowStart) && !arrived.isHistory && (!arrived.isFromLane || !e.isAwaited(added.Day)):
 		return newRejection(CodeTooOld,
 			"time %s is before the correction window, which starts at %s (correction_window_days=%d)",
 			instant.Format(time.RFC3339), arrived.windowStart.UTC().Format(time.RFC3339), e.catalog.CorrectionWindowDays)
@@ -276,13 +295,19 @@ func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arriv
 		return newRejection(CodeStoreClosed, `business date %s is before the store's "opened", %s`, added.Day, *opened)
 	case closed != nil && added.Day > *closed:
 		return newRejection(CodeStoreClosed, `business date %s is after the store's "closed", %s`, added.Day, *closed)
-	case isDayDeleted && added.Time <= e.state.DeletedThrough || e.cells.IsExpired(added.Day):
+	case e.isRawDataDeleted(added.Day, added.Time):
 		rejected := newRejection(CodeTooOld,
 			"the raw data of %s has been released and deleted, so a repeated transaction could not be recognized", added.Day)
 		rejected.isDeletedHistory = arrived.isHistory
 		return rejected
 	}
 	return nil
+}
+
+// isRawDataDeleted reports whether retention can have deleted a transaction of day that is dated unixTime.
+func (e *engine) isRawDataDeleted(day cell.Day, unixTime int64) bool {
+	_, isDayDeleted := e.state.Deleted[day]
+	return isDayDeleted && unixTime <= e.state.DeletedThrough || e.cells.IsExpired(day)
 }
 
 // appendRecord applies a new record and adds it to the log and the index.

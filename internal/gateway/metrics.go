@@ -35,6 +35,8 @@ func (g *Gateway) Collect(metrics chan<- prometheus.Metric) {
 		prometheus.GaugeValue, float64(gapDayCount))
 	send("warnings", "Warnings in GET /v1/status: a clock jump, a failing disk or too few shopper ids.",
 		prometheus.GaugeValue, float64(len(status.Warnings)))
+	send("copies", "The number of the store's machines, up to 2, that a transaction now reaches.",
+		prometheus.GaugeValue, float64(status.CopyCount))
 	send("rebuilds_total", "Rebuilds after damage to the checkpoint or a cell file, since the start.",
 		prometheus.CounterValue, float64(g.GetRebuildCount()))
 	send("write_failures_total", "Commits that failed and were rolled back.",

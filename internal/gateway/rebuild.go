@@ -75,7 +75,8 @@ func (e *engine) keepUnsentDays(central *wire.Delta) *wire.Delta {
 // listUnderivedGaps returns the gaps of summary that a rebuild cannot derive from the log and the rejected list.
 func listUnderivedGaps(summary *wire.Summary) []*wire.Gap {
 	return slices.DeleteFunc(slices.Clone(summary.GetGaps()), func(gap *wire.Gap) bool {
-		return gap.Reason == wire.Gap_NO_TRANSACTIONS || gap.Reason == wire.Gap_REJECTED_TRANSACTIONS
+		return gap.Reason == wire.Gap_NO_TRANSACTIONS || gap.Reason == wire.Gap_REJECTED_TRANSACTIONS ||
+			gap.Reason == wire.Gap_MISSING_LANE
 	})
 }
 

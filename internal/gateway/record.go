@@ -13,7 +13,7 @@ func (e *engine) scanRecords(positions txlog.Range, visit func(*link.Record) err
 func scanLog(log *txlog.Log, adoptedStart txlog.Position, positions txlog.Range, visit func(*link.Record) error) error {
 	var current link.Record
 	return log.Scan(positions, func(position txlog.Position, payload []byte) error {
-		if kind := link.Kind(payload[0]); kind == link.KindProgress || kind == link.KindRejections {
+		if !link.Kind(payload[0]).IsTransaction() {
 			return nil
 		}
 		if err := current.Decode(position, payload); err != nil || current.IsOrphaned(log, adoptedStart) {

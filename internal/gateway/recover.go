@@ -226,7 +226,7 @@ func (e *engine) decodeProgress(payload []byte) error {
 // indexRecord is the first pass over the log: it indexes ids, and applies the other records after the checkpoint.
 func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 	switch kind := link.Kind(payload[0]); {
-	case kind != link.KindProgress && kind != link.KindRejections:
+	case kind.IsTransaction():
 		return e.links.IndexTransaction(position, payload)
 	case kind == link.KindProgress && e.state.IsRebuilding:
 		logged := engine{session: e.session}
@@ -239,6 +239,8 @@ func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 		return e.rejected.replayChanges(payload, position < e.state.Log.End)
 	case position < e.state.Log.End:
 		return nil
+	case kind == link.KindLaneCursor:
+		return e.state.Lanes.applyRecord(payload)
 	}
 	return e.decodeProgress(payload)
 }

@@ -85,18 +85,19 @@ func (e *engine) belongsInBalance(r, sale *link.Record) bool {
 
 func (e *engine) addToBalance(r, sale *link.Record) {
 	current := &e.state.Recovery
+	isArrival := current.IsLogApplied && !e.state.Lanes.isSettled(r.Day)
 	switch r.Kind {
 	case link.KindSale:
-		current.AddEffect(r.Day, toSalesAmounts(r.GetEffect()), current.IsLogApplied)
+		current.AddEffect(r.Day, toSalesAmounts(r.GetEffect()), isArrival)
 	case link.KindCancellation:
-		current.AddEffect(r.SaleDay, toSalesAmounts(r.GetEffect()), current.IsLogApplied)
+		current.AddEffect(r.SaleDay, toSalesAmounts(r.GetEffect()), isArrival)
 		current.discardReserve(r, sale)
 	default:
 		saleDay := r.Day
 		if sale != nil {
 			saleDay = sale.Day
 		}
-		current.AddEffect(r.Day, balance.Amounts{Paid: r.SumLines()}, current.IsLogApplied)
+		current.AddEffect(r.Day, balance.Amounts{Paid: r.SumLines()}, isArrival)
 		current.AddEffect(saleDay, balance.Amounts{Refunds: r.SumLines()}, false)
 	}
 	if current.IsLogApplied && !r.IsDerived() {
@@ -137,13 +138,13 @@ func (e *engine) addWaitingGaps() {
 	}
 }
 
-// hasEvidence reports whether the control totals of day agree with this disk's own transactions. For a day with no
-// totals, no transaction and no gap, the chain file's closure is the operator's statement that there were none.
+// hasEvidence reports whether the control totals of day agree with this disk's own transactions. Without totals, the
+// lanes' cursors are evidence. So is the chain file's closure, for a day with no transaction and no gap.
 func (e *engine) hasEvidence(day cell.Day, waitingVoidCount int64) bool {
 	if totals := e.state.ControlTotals[day]; totals.canVerify() {
 		return e.compareControlTotals(day, waitingVoidCount) == nil
 	}
-	return !e.hasLossGap(day) && e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
+	return e.hasLaneEvidence(day) || !e.hasLossGap(day) && e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
 }
 
 // countWaitingVoids returns, by their own days, the voids in the rejected list that lack only their originals.
@@ -193,6 +194,7 @@ func (e *engine) findBookingDay(day cell.Day) cell.Day {
 func (e *engine) markPossiblyLost(days daySet, reason wire.Gap_Reason) error {
 	e.draft.gaps[reason].addAll(days)
 	e.discardControlTotals(days)
+	e.discardLaneClaims()
 	for _, lost := range days {
 		firstSaleDay := max(lost.First-cell.Day(e.catalog.CorrectionWindowDays), e.getDay(e.draft.recordingSince))
 		if e.draft.recordingSince == 0 {

@@ -48,12 +48,17 @@ type rejectedChanges struct {
 
 // listDays returns the days that may lack a rejected transaction.
 func (l *rejectedList) listDays() daySet {
-	days := slices.Clone(l.EvictedDays)
-	for index := range l.Entries {
-		l.Entries[index].addDaysTo(&days)
-	}
+	days := l.listEntryDays()
+	days.addAll(l.EvictedDays)
 	for day := range l.ResentIDSums {
 		days.add(day, day)
+	}
+	return days
+}
+
+func (l *rejectedList) listEntryDays() (days daySet) {
+	for index := range l.Entries {
+		l.Entries[index].addDaysTo(&days)
 	}
 	return days
 }

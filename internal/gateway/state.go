@@ -43,7 +43,8 @@ type checkpointState struct {
 	Recovery   recovery        `json:"recovery,omitzero"`
 	Quarantine *quarantine     `json:"quarantine,omitempty"`
 	// CalendarDigest is that of the last calendar and time zone rules against which the log was checked.
-	CalendarDigest uint64 `json:"calendar_digest,omitempty"`
+	CalendarDigest uint64    `json:"calendar_digest,omitempty"`
+	Lanes          laneState `json:"lanes,omitzero"`
 	coverageState
 	caveatState
 

@@ -32,6 +32,10 @@ type Status struct {
 	// QuarantinedCount counts the transactions since the last restore that the adopted cells may hold.
 	QuarantinedCount int64    `json:"quarantined_count"`
 	Warnings         []string `json:"warnings"`
+	// CopyCount is the number of the store's machines, up to 2, that a transaction now reaches.
+	CopyCount int `json:"copies"`
+	// Lanes must not leave the store's machine.
+	Lanes []LaneStatus `json:"lanes,omitempty"`
 }
 
 // Gap is a range of days that may lack sales.
@@ -51,8 +55,9 @@ func (g *Gateway) GetStatus() Status {
 		Time: reading.now.UTC(), IsClockConfirmed: reading.isConfirmed(),
 		ReleasedThrough: time.Unix(summary.ReleasedThrough, 0).UTC(), HasPendingReturns: summary.HasPendingReturns,
 		Withholding: append([]cell.DayRange{}, newDraft(summary).withholding...), Gaps: []Gap{}, Warnings: []string{},
-		Unverified: []cell.DayRange{},
+		Unverified: []cell.DayRange{}, Lanes: g.listLanes(reading.getLatest()),
 	}
+	status.CopyCount = countCopies(status.Lanes)
 	for _, caveat := range summary.Caveats {
 		if caveat.Kind == wire.Caveat_UNVERIFIED {
 			status.Unverified = append(status.Unverified, crdt.ToDayRange(caveat))

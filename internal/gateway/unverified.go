@@ -26,6 +26,7 @@ func (e *engine) refreshUnverifiedCaveats() []caveatDays {
 	e.markDowntimes()
 	days := slices.Clone(e.state.UnverifiedDays)
 	days.removeAll(e.state.VerifiedDays)
+	days.removeAll(e.state.Lanes.CoveredDays)
 	if !slices.Equal(days, e.state.UnverifiedDays) {
 		e.state.UnverifiedDays, e.needsCheckpoint = days, true
 	}

@@ -16,7 +16,8 @@ type Kind byte
 
 // The kinds of log records.
 const (
-	KindProgress Kind = iota + 1
+	KindLaneCursor Kind = iota
+	KindProgress
 	KindSale
 	KindReturn
 	// KindVoid is a void that acts as a return. It carries the lines that it refunds, or none if a derived record does.
@@ -35,6 +36,11 @@ const (
 	renamedFlag       = 0x40
 	undoFlag          = 0x80
 )
+
+// IsTransaction reports whether a log record with the first byte k is a Record.
+func (k Kind) IsTransaction() bool {
+	return k != KindLaneCursor && k != KindProgress && k != KindRejections
+}
 
 // Record is one saved transaction. Its Sequence is its log position plus 1.
 type Record struct {

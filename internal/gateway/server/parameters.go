@@ -9,11 +9,12 @@ import (
 	"strings"
 
 	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/lane"
 )
 
 // queryParameters has the query parameters of each route that accepts any.
 var queryParameters = map[string][]string{
-	transactionsPattern: {"history"},
+	transactionsPattern: append([]string{"history"}, lane.Parameters...),
 	"GET /v1/cells":     {"from", "to", "view"},
 	"DELETE /v1/gaps":   {"from", "to"},
 }

@@ -2,14 +2,19 @@ package server
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/lane"
 )
 
 func (s *server) postTransactions(writer http.ResponseWriter, request *http.Request) (any, error) {
 	query := request.URL.Query()
+	if slices.ContainsFunc(lane.Parameters, query.Has) {
+		return nil, s.postLaneBatch(writer, request)
+	}
 	isHistory, err := strconv.ParseBool(query.Get("history"))
 	if err != nil && query.Has("history") {
 		return nil, httpapi.NewInvalidError("history is %q; expected true or false", query.Get("history"))

@@ -1,0 +1,124 @@
+package gateway
+
+// What the lanes' cursors show about days. See docs/lanes.md.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// laneState is the part of a checkpoint that describes the lanes. It is zero in a store that never had any.
+type laneState struct {
+	laneCursors
+	// CoveredDays have ended, and every lane has reported them whole, to this gateway or to one whose cells it adopted.
+	CoveredDays daySet `json:"covered_days,omitempty"`
+	// LossTime is when this disk last learned that it may lack transactions, in Unix seconds, or 0.
+	LossTime int64 `json:"loss_time,omitempty"`
+	// RevisableSince is the first day that a lane could still change at the last adoption, unless it was awaited.
+	RevisableSince cell.Day `json:"revisable_since,omitzero"`
+}
+
+func (s *session) hasLanes(day cell.Day) bool {
+	return slices.ContainsFunc(s.store.Lanes, func(listed chain.Lane) bool { return listed.IsExpected(day) })
+}
+
+// isCoveredUntil reports whether day has lanes, and each has reported its time before limit, in Unix seconds.
+func (e *engine) isCoveredUntil(day cell.Day, limit int64) bool {
+	if !e.hasLanes(day) || day < e.state.Lanes.ReplayStart {
+		return false
+	}
+	start, end := e.store.Calendar.GetDayBounds(day)
+	start, end = minTime(start, time.Unix(limit, 0)), minTime(end, time.Unix(limit, 0))
+	return !slices.ContainsFunc(e.store.Lanes, func(listed chain.Lane) bool {
+		return listed.IsExpected(day) && !e.state.Lanes.Cursors[listed.ID].Covers(start, end)
+	})
+}
+
+// hasLaneEvidence reports whether the log has each transaction of day that another disk can have had. What a lane
+// confirms after the loss reaches this disk as on any day, so the day need not have ended.
+func (e *engine) hasLaneEvidence(day cell.Day) bool {
+	_, isDeleted := e.state.Deleted[day]
+	if isDeleted || !e.isCoveredUntil(day, e.state.Lanes.LossTime) || e.cells.IsExpired(day) {
+		return false
+	}
+	return !e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS].contains(day) || !e.rejected.listEntryDays().contains(day)
+}
+
+// isSettled reports whether the adopted cells of day are known to be right, so that its replay is no new information.
+func (l *laneState) isSettled(day cell.Day) bool {
+	return day < l.RevisableSince && l.CoveredDays.contains(day)
+}
+
+// refreshLaneCoverage is the part of refreshCoverage that follows from the cursors.
+func (e *engine) refreshLaneCoverage() {
+	gaps, through := &e.draft.gaps, e.draft.releasedThrough
+	gaps[wire.Gap_MISSING_LANE] = nil
+	if len(e.store.Lanes) == 0 || e.draft.recordingSince == 0 {
+		return
+	}
+	var days daySet
+	if first, last := e.getDay(e.draft.recordingSince), e.getDay(through-1); first <= last {
+		days.add(first, last)
+	}
+	days.removeAll(e.state.Lanes.CoveredDays)
+	for day := range days.iterateDays {
+		switch isCovered := e.isCoveredUntil(day, through); {
+		case isCovered && day < e.getDay(through):
+			e.state.Lanes.CoveredDays.add(day, day)
+			e.state.ExplainedDays.add(day, day)
+			e.needsCheckpoint = true
+		case isCovered, !e.hasLanes(day), e.state.VerifiedDays.contains(day), gaps[wire.Gap_CLEARED].contains(day):
+		case e.store.IsTradingDay(day) || e.state.Activity[day] != nil:
+			gaps[wire.Gap_MISSING_LANE].add(day, day)
+		}
+	}
+	for _, reason := range []wire.Gap_Reason{wire.Gap_GATEWAY_REPLACED, wire.Gap_DAMAGED_LOG, wire.Gap_SECOND_GATEWAY} {
+		for day := range slices.Clone(gaps[reason]).iterateDays {
+			if e.state.Recovery.IsProven(day) && e.hasLaneEvidence(day) {
+				gaps[reason].remove(day, day)
+			}
+		}
+	}
+}
+
+// discardLaneClaims follows a loss. A lane can confirm a late transaction that is dated within an earlier claim, and
+// only the lost disk may have received it, so each lane must report again.
+func (e *engine) discardLaneClaims() {
+	lanes := &e.state.Lanes
+	if len(e.store.Lanes) == 0 && len(lanes.Cursors) == 0 {
+		return
+	}
+	lanes.LossTime, e.needsCheckpoint = e.clock.readTime().getLatest().Unix(), true
+	for id, cursor := range maps.Clone(lanes.Cursors) {
+		cursor.Spans = nil
+		lanes.Cursors[id] = cursor
+	}
+}
+
+// adoptLaneCoverage precedes the other effects of a on the state. The outboxes start again if the log lacks any line
+// that they have delivered.
+func (e *engine) adoptLaneCoverage(a adoption) {
+	lanes, adopted := &e.state.Lanes, newDraft(a.base)
+	e.discardLaneClaims()
+	if a.reason != wire.Gap_GATEWAY_REPLACED || len(e.state.Deleted) > 0 {
+		lanes.laneCursors = laneCursors{}
+	}
+	lanes.CoveredDays = nil
+	if len(e.store.Lanes) == 0 || a.base.RecordingSince == 0 {
+		return
+	}
+	lanes.RevisableSince = adopted.revisableSince
+	for day := e.getDay(a.base.RecordingSince); day < e.getDay(a.base.ReleasedThrough); day++ {
+		if e.hasLanes(day) {
+			lanes.CoveredDays.add(day, day)
+		}
+	}
+	for _, days := range append(adopted.gaps[:], adopted.silentClosures, listFlaggedDays(a.base)) {
+		lanes.CoveredDays.removeAll(days)
+	}
+}

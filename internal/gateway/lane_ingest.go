@@ -1,0 +1,135 @@
+package gateway
+
+// This file connects the batches of outboxes to the cursors of package lane. A cursor is a log record in the commit of
+// its batch, so neither is durable without the other.
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/gateway/link"
+	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/lane"
+	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// A loss flags one correction window. A lost void can reverse a return of the window before it, whose sale is another
+// window older. An outbox keeps four more days, so that a replay starts with a whole day in every lane.
+const replayWindowCount, replayMarginDays = 3, 4
+
+// LaneReport is the result of a lane's batch.
+type LaneReport struct {
+	IngestReport
+	lane.Reply
+	// IsOutOfSequence is set if the batch does not continue from the cursor. Nothing of it is then saved.
+	IsOutOfSequence bool `json:"-"`
+}
+
+// laneBatch is the part of a batch that only a lane's has.
+type laneBatch struct {
+	header          lane.Header
+	reply           lane.Reply
+	isOutOfSequence bool
+}
+
+// IngestLane is Ingest for a batch of an outbox.
+func (g *Gateway) IngestLane(header lane.Header, lines []pos.Line) (LaneReport, error) {
+	if header.IsHandshake() && len(lines) > 0 {
+		return LaneReport{}, refusal.New(refusal.Invalid, "a batch of lane %q needs outbox and first", header.Lane)
+	}
+	own := &batch{lines: lines, lane: &laneBatch{header: header}}
+	err := g.saveBatch(own)
+	own.lane.reply.DuplicateLines = own.duplicateLines
+	return LaneReport{own.report, own.lane.reply, own.lane.isOutOfSequence}, err
+}
+
+// checkLanes refuses a batch of a lane that the catalog lacks. On a day with lanes it also refuses a till's batch
+// without one: no outbox would bring it back after a loss, and the lanes would still prove the day.
+func (s *session) checkLanes(member *batch) error {
+	if member.lane != nil {
+		id := member.lane.header.Lane
+		if !slices.ContainsFunc(s.store.Lanes, func(listed chain.Lane) bool { return listed.ID == id }) {
+			return refusal.New(refusal.Invalid, "lane %q is not among the lanes of store %s in chain revision %d",
+				id, s.store.ID, s.catalog.Revision)
+		}
+		return nil
+	}
+	if member.isHistory || len(s.store.Lanes) == 0 {
+		return nil
+	}
+	for index := range member.lines {
+		if line := &member.lines[index]; line.Err == nil && s.hasLanes(s.getDay(line.Time.Unix())) {
+			return refusal.New(refusal.Conflict, "line %d is dated %s, on which store %s has lanes; nothing was saved; "+
+				"send the batch to a relay, or through an outbox", line.Number, s.getDay(line.Time.Unix()), s.store.ID)
+		}
+	}
+	return nil
+}
+
+// ingestLaneBatch is ingestBatch for a lane.
+func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs []string, err error) {
+	header, lanes := member.lane.header, &e.state.Lanes
+	cursor := lanes.Cursors[header.Lane]
+	member.report = IngestReport{Rejected: []Rejection{}}
+	if cursor.Accepts(header) {
+		if lanes.ReplayStart == 0 {
+			dayCount := replayWindowCount*e.catalog.CorrectionWindowDays + replayMarginDays
+			lanes.ReplayStart = max(e.getDay(reading.getEarliest().Unix())-cell.Day(dayCount), 1)
+		}
+		member.isReplay = header.IsRestart || cursor.IsReplaying
+		linkedIDs, err = e.ingestBatch(member, reading)
+		cursor = cursor.Advance(header, len(member.lines), reading.getLatest())
+		changed := laneCursors{map[string]lane.Cursor{header.Lane: cursor}, lanes.ReplayStart}
+		encoded, _ := json.Marshal(changed) // It has only strings and integers.
+		e.log.Append(append([]byte{byte(link.KindLaneCursor)}, encoded...))
+		lanes.mergeCursors(changed)
+	} else {
+		member.lane.isOutOfSequence = !header.IsHandshake()
+	}
+	member.lane.reply = lane.Reply{
+		Lane: cursor.Position, Time: reading.getLatest().UTC(), CorrectionWindowDays: e.catalog.CorrectionWindowDays,
+		TillsRetry: e.store.TillsRetry,
+	}
+	return linkedIDs, err
+}
+
+// laneCursors is part of a checkpoint and, with one cursor, the payload of a link.KindLaneCursor record.
+type laneCursors struct {
+	Cursors map[string]lane.Cursor `json:"cursors,omitempty"`
+	// ReplayStart is the first day of which a replay is recorded, and so the first that a cursor can cover.
+	ReplayStart cell.Day `json:"replay_start,omitzero"`
+}
+
+func (c *laneCursors) mergeCursors(changed laneCursors) {
+	if c.Cursors == nil {
+		c.Cursors = map[string]lane.Cursor{}
+	}
+	maps.Copy(c.Cursors, changed.Cursors)
+	c.ReplayStart = changed.ReplayStart
+}
+
+func (c *laneCursors) applyRecord(payload []byte) error {
+	var changed laneCursors
+	err := json.Unmarshal(payload[1:], &changed)
+	c.mergeCursors(changed)
+	return err
+}
+
+// isObsolete reports whether line, of a replay, counts as a duplicate because it is too old to be looked up. In a day
+// that lacks a lane it may be new, so there it is rejected instead.
+func (e *engine) isObsolete(line *pos.Line) bool {
+	if line.Time.IsZero() {
+		return false
+	}
+	day := e.getDay(line.Time.Unix())
+	return day < e.state.Lanes.ReplayStart || e.isRawDataDeleted(day, line.Time.Unix()) && !e.isAwaited(day)
+}
+
+// isAwaited reports whether day is listed as lacking a lane, which may therefore change it at any age.
+func (e *engine) isAwaited(day cell.Day) bool {
+	return e.draft.gaps[wire.Gap_MISSING_LANE].contains(day)
+}
