@@ -171,6 +171,10 @@ func ParseFile(data []byte) (*File, error) {
 	if len(data) > MaxFileBytes {
 		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", MaxFileBytes)
 	}
+	// Node.Decode cannot refuse unknown keys, so line numbers need a second pass, which runs beside the first.
+	var tree yaml.Node
+	treeResult := make(chan error, 1)
+	go func() { treeResult <- yaml.Unmarshal(data, &tree) }()
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	file := &File{}
@@ -195,12 +199,10 @@ func ParseFile(data []byte) (*File, error) {
 			return nil, errors.New("the file has a second YAML document; remove the --- separator")
 		}
 	}
-	// Node.Decode cannot refuse unknown keys, so line numbers need a second pass.
-	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
+	if err := <-treeResult; err != nil {
 		return nil, err
 	}
-	file.root = document.Content[0]
+	file.root = tree.Content[0]
 	if err := newValidator(file).validate(); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
@@ -41,15 +42,24 @@ func (o *Operator) Apply(ctx context.Context, chainFilePath string) error {
 func (o *Operator) applyFile(
 	ctx context.Context, chainFilePath string, adjust func(*chain.File, *chain.Catalog) error,
 ) error {
-	file, err := chain.ReadFile(chainFilePath)
-	if err != nil {
-		return err
-	}
+	// The file is parsed while the cluster's record is verified. Its error cancels the wait for that record.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	readFile := sync.OnceValues(func() (*chain.File, error) { return chain.ReadFile(chainFilePath) })
+	go func() {
+		if _, err := readFile(); err != nil {
+			cancel()
+		}
+	}()
 	applied, err := o.directory.ReadApplied()
 	if err != nil {
 		return err
 	}
 	err = o.commitEdit(ctx, func(current *record, next *chain.Catalog) ([]pki.Node, error) {
+		file, err := readFile()
+		if err != nil {
+			return nil, err
+		}
 		compiled, err := compileFile(file, chainFilePath, current)
 		if err != nil {
 			return nil, err
@@ -60,8 +70,8 @@ func (o *Operator) applyFile(
 		}
 		return listOutdatedBundles(applied, next), o.reviewChanges(ctx, applied, current, next)
 	})
-	if err != nil {
-		return err
+	if _, fileErr := readFile(); err != nil {
+		return cmp.Or(fileErr, err)
 	}
 	return o.directory.MarkApplied()
 }

@@ -24,7 +24,10 @@ const (
 )
 
 // cluster calls the aggregators' HTTP endpoints.
-type cluster struct{ directory *pki.Directory }
+type cluster struct {
+	directory  *pki.Directory
+	buildMutex sync.Mutex
+}
 
 func (c *cluster) callEndpoint(
 	ctx context.Context, aggregator chain.Aggregator, method, path string, request, response any,

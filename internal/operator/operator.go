@@ -39,7 +39,7 @@ func Open(outputDirectory string, output io.Writer) (*Operator, error) {
 	}
 	const pollInterval = 200 * time.Millisecond
 	return &Operator{
-		Warnings: io.Discard, directory: directory, cluster: &cluster{directory}, output: output,
+		Warnings: io.Discard, directory: directory, cluster: &cluster{directory: directory}, output: output,
 		pollInterval: pollInterval, quorumTimeout: quorumTimeout,
 	}, nil
 }

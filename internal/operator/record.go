@@ -66,6 +66,12 @@ func (c *cluster) fetchRecord(ctx context.Context, aggregator chain.Aggregator) 
 	if err := c.callEndpoint(ctx, aggregator, http.MethodGet, path, nil, &r.state); err != nil {
 		return nil, err
 	}
+	// One record is built at a time, since the first committed one cancels the other requests.
+	c.buildMutex.Lock()
+	defer c.buildMutex.Unlock()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	r.Content, err = r.state.BuildContent(cache.Snapshot, c.directory.GetRootKey())
 	if err != nil {
 		return nil, err
