@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"time"
@@ -20,17 +22,20 @@ import (
 	"github.com/storesum/storesum/internal/gateway/footprint"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/server"
-	"github.com/storesum/storesum/internal/gateway/uplink"
+	"github.com/storesum/storesum/internal/gateway/standby"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/vfs"
-	"github.com/storesum/storesum/internal/wire"
 )
+
+const minTakeoverTimeout = 100 * time.Millisecond
 
 type gatewayOptions struct {
 	bundleDirectory, dataDirectory string
 	listenAddress, manualClock     string
 	aggregatorAddresses            map[string]string
+	peerURL                        string
+	takeoverTimeout                time.Duration
 	shouldRebuild                  bool
 }
 
@@ -53,6 +58,10 @@ func init() {
 		"start a simulated clock at this RFC 3339 time; POST /v1/clock advances it")
 	flags.BoolVar(&options.shouldRebuild, "rebuild", false,
 		"discard a damaged checkpoint; recover from the log, the released cells and the aggregators")
+	flags.StringVar(&options.peerURL, "peer", "",
+		"URL of the store's other gateway; one of the two is active, and the other a standby")
+	flags.DurationVar(&options.takeoverTimeout, "takeover-timeout", 2*time.Minute,
+		"how long --peer must be silent before this gateway takes over")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("bundle"), command.MarkFlagRequired("data-dir")))
 	rootCommand.AddCommand(command)
 }
@@ -98,75 +107,101 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 			logger.Warn("--aggregator-address names an aggregator that the chain does not have yet", "aggregator", id)
 		}
 	}
-	node, err := gateway.Open(config)
+	options.dataDirectory, err = filepath.Abs(options.dataDirectory)
 	if err != nil {
-		return fmt.Errorf("open %s: %w", options.dataDirectory, err)
+		return err
 	}
-	defer func() { err = errors.Join(err, node.Close()) }()
-
 	storeBundle.SetRevokedSerials(config.Catalog.RevokedSerials)
-	renewer := enrolment.NewRenewer(storeBundle, config.Catalog, options.aggregatorAddresses, logger)
-	link := uplink.New(uplink.Config{
-		Source: node, Bundle: storeBundle, Catalog: content.Catalog, Snapshot: content.Snapshot,
-		AddressOverrides: options.aggregatorAddresses, Logger: logger,
-		GetInfo: renewer.GetInfo, OnRevoked: renewer.HandleRevocation, OnWelcome: node.ObserveWelcome,
-		OnCentralTime: func(now time.Time) {
-			node.ObserveCentralTime(now)
-			renewer.ObserveCentralTime(now)
-		},
-		// A failed write is logged, and the aggregators keep listing the gap themselves.
-		OnConflict:  func(conflict *wire.Conflict) { _ = node.ReportSecondGateway(conflict) },
-		OnClearGaps: func(days *wire.DayRange) { _ = node.ClearListedGaps(days) },
-		OnCatalog: func(current, next catalogfile.Content) error {
-			if err := current.SaveGatewaySuccessor(options.dataDirectory, next); err != nil {
-				return err
-			}
-			storeBundle.SetRevokedSerials(next.Catalog.RevokedSerials)
-			renewer.SetCatalog(next.Catalog)
-			return node.SetCatalog(next.Catalog)
-		},
-	})
-	go renewer.Run(ctx, link.SendHeartbeat)
-	return serveGateway(ctx, options, node, link, storeBundle, logger)
+	process := &gatewayProcess{
+		options: options, config: config, bundle: storeBundle, tuner: footprint.Start(), metrics: prometheus.NewRegistry(),
+		renewer: enrolment.NewRenewer(storeBundle, config.Catalog, options.aggregatorAddresses, logger),
+	}
+	return process.serveGateway(ctx)
 }
 
-func serveGateway(
-	ctx context.Context, options gatewayOptions, node *gateway.Gateway, link *uplink.Client, storeBundle *pki.Bundle,
-	logger *slog.Logger,
-) error {
-	dataDirectory, err := filepath.Abs(options.dataDirectory)
+func (p *gatewayProcess) serveGateway(ctx context.Context) (err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	supervisor, err := p.startMember(ctx)
 	if err != nil {
 		return err
 	}
-	listener, err := storeBundle.ListenHTTP(options.listenAddress)
+	defer func() { err = errors.Join(err, p.member.SetRole(ctx, standby.Standby)) }()
+	p.registerMetrics()
+	listener, err := p.bundle.ListenHTTP(p.options.listenAddress)
 	if err != nil {
 		return err
 	}
-	registry := prometheus.NewRegistry()
+	p.tuner.Trim()
+	p.config.Logger.Info("gateway listening", "address", listener.Addr(), "role", p.member.GetState().Role)
+	go p.renewer.Run(ctx, p.sendHeartbeat)
+	group.Go(func() error { return httpapi.Serve(ctx, listener, p.tuner.WrapHandler(p.member), p.config.Logger) })
+	if supervisor != nil {
+		group.Go(func() error { return supervisor.Run(ctx) })
+	}
+	return group.Wait()
+}
+
+// startMember starts a standby and returns its supervisor. Without --peer, it starts the gateway and returns nil.
+func (p *gatewayProcess) startMember(ctx context.Context) (*standby.Supervisor, error) {
+	if p.options.peerURL == "" {
+		p.member = standby.NewMember(0, p.config.ManualTime, p.startGateway)
+		return nil, p.member.SetRole(ctx, standby.Active)
+	}
+	peerURL, err := url.Parse(p.options.peerURL)
+	switch {
+	case err != nil || peerURL.Host == "" || peerURL.Scheme != "http" && peerURL.Scheme != "https":
+		return nil, fmt.Errorf("--peer is %q; expected a URL such as https://gateway-b.example.com:7600", p.options.peerURL)
+	case p.options.takeoverTimeout < minTakeoverTimeout:
+		return nil, fmt.Errorf("--takeover-timeout is %v; expected at least %v", p.options.takeoverTimeout, minTakeoverTimeout)
+	case len(p.config.Catalog.Stores[0].Lanes) == 0:
+		return nil, fmt.Errorf("--peer needs lanes, whose outboxes supply the standby, and store %s has none in chain "+
+			"revision %d; add them, and let this gateway sync once or give it a new bundle",
+			p.bundle.ID, p.config.Catalog.Revision)
+	}
+	epoch, err := gateway.ReadEpoch(p.config)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", p.options.dataDirectory, err)
+	}
+	p.member = standby.NewMember(epoch, p.config.ManualTime, p.startGateway)
+	p.member.StandbyHandler = server.NewStandbyHandler(server.StandbyConfig{
+		POSToken: p.bundle.POSToken, AdminToken: p.bundle.AdminToken, LocalSuffix: p.bundle.LocalSuffix,
+		Metrics: p.metrics, GetState: p.member.GetState, SetManualClock: p.member.SetManualClock,
+	})
+	transport := &http.Transport{TLSClientConfig: p.bundle.BuildPeerTLS(p.config.Catalog.RevokedSerials)}
+	peer := standby.Peer{
+		URL: peerURL.JoinPath("v1", "role").String(), POSToken: p.bundle.POSToken, Client: &http.Client{Transport: transport},
+	}
+	go p.renewAsStandby(ctx)
+	return &standby.Supervisor{
+		Member: p.member, FetchPeer: peer.FetchState, Timeout: p.options.takeoverTimeout, Logger: p.config.Logger,
+	}, nil
+}
+
+// renewAsStandby uses the machine's own clock, since a standby hears from no aggregator.
+func (p *gatewayProcess) renewAsStandby(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-time.After(time.Hour):
+			if p.member.GetState().Role == standby.Standby {
+				p.renewer.ObserveCentralTime(now)
+			}
+		}
+	}
+}
+
+func (p *gatewayProcess) registerMetrics() {
 	expiry := prometheus.GaugeOpts{
 		Name: "storesum_certificate_expiry_timestamp_seconds", Help: "End of the validity of the node's certificate.",
 	}
-	registry.MustRegister(node, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.NewGaugeFunc(expiry, func() float64 { return float64(storeBundle.GetCertificateExpiry().Unix()) }))
-	handler := server.NewHandler(server.Config{
-		Gateway: node, POSToken: storeBundle.POSToken, AdminToken: storeBundle.AdminToken,
-		LocalSuffix: storeBundle.LocalSuffix, LocalTokenDirectory: dataDirectory,
-		SettlesWithoutSuffix: storeBundle.IsInOutputDirectory(),
-		Metrics:              registry, Reconnect: link.Reconnect,
-		GetSyncStatus: func() server.SyncStatus {
-			status := link.GetStatus()
-			return server.SyncStatus{IsConnected: status.IsConnected, IsFenced: status.IsFenced, LastError: status.LastError}
-		},
-	})
-	tuner := footprint.Start()
-	node.OnVersion(func() {
-		link.Notify()
-		tuner.ScheduleTrim()
-	})
-	logger.Info("gateway listening", "address", listener.Addr(), "version", node.GetStatus().Version)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return httpapi.Serve(ctx, listener, tuner.WrapHandler(handler), logger) })
-	group.Go(func() error { return link.Run(ctx) })
-	group.Go(func() error { node.RunSchedule(ctx); return nil })
-	return group.Wait()
+	isActive := prometheus.GaugeOpts{Name: "storesum_gateway_active", Help: "0 for a standby, and otherwise 1."}
+	p.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(expiry, func() float64 { return float64(p.bundle.GetCertificateExpiry().Unix()) }),
+		prometheus.NewGaugeFunc(isActive, func() float64 {
+			if p.member.GetState().Role == standby.Active {
+				return 1
+			}
+			return 0
+		}))
 }

@@ -21,6 +21,14 @@ paths:
           in: query
           description: Accept transactions older than the correction window. Needs the admin token.
           schema: {type: boolean}
+        - {name: lane, in: query, schema: {type: string}, description: "The sender's lane. Alone, it asks for the cursor."}
+        - {name: outbox, in: query, schema: {type: string}, description: The id of the sender's outbox.}
+        - {name: previous_outbox, in: query, schema: {type: string}, description: "The cursor's id, if it is another."}
+        - {name: first, in: query, schema: {type: integer}, description: The sequence number of the first line.}
+        - {name: restart, in: query, schema: {type: boolean}, description: The batch starts at the outbox's oldest line.}
+        - {name: since, in: query, schema: {type: string, format: date-time}, description: The start of the lane's claim.}
+        - {name: through, in: query, schema: {type: string, format: date-time}, description: The end of the lane's claim.}
+        - {name: copies, in: query, schema: {type: integer, enum: [1, 2]}, description: The copies of a sale at its reply.}
       requestBody:
         required: true
         content:
@@ -28,6 +36,10 @@ paths:
             schema: {$ref: "#/components/schemas/Transaction"}
       responses:
         "200": {$ref: "#/components/responses/IngestReport"}
+        "409":
+          description: >-
+            Nothing was saved. If the batch does not continue from its lane's cursor, the reply has lane, time,
+            correction_window_days and tills_retry beside error. Otherwise the batch lacks the lane that its days need.
         default: {$ref: "#/components/responses/Error"}
   /v1/transactions/list:
     post:
@@ -147,6 +159,26 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/role:
+    get:
+      summary: Whether this gateway is active or a standby
+      security: [{posToken: []}, {adminToken: []}]
+      responses:
+        "200":
+          description: The role. The other fields are as of the previous call.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [role]
+                properties:
+                  role: {type: string, enum: [active, standby]}
+                  epoch: {type: integer, description: The last epoch in which this disk was the store's writer.}
+                  process_id: {type: string, description: Random.}
+                  fenced: {type: boolean}
+                  failing: {type: boolean, description: The disk fails.}
+                  time: {type: string, format: date-time, description: Only with a manual clock.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       summary: Version, sync state, gaps and warnings
@@ -188,11 +220,22 @@ paths:
                           type: string
                           enum: [gateway_replaced, rejected_transactions, no_transactions, damaged_log,
                                  control_total_mismatch, second_gateway, wrong_clock, cleared, cleared_silence,
-                                 outdated_calendar]
+                                 outdated_calendar, missing_lane]
                   unverified:
                     type: array
                     description: The days that are not exact for lack of control totals.
                     items: {type: object, properties: {from: {type: string, format: date}, to: {type: string, format: date}}}
+                  copies: {type: integer, description: "The store's machines, up to 2, that a transaction now reaches."}
+                  lanes:
+                    type: array
+                    description: The lanes that are expected today. Local callers only.
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        covered_through: {type: string, format: date-time}
+                        silent: {type: boolean, description: It does not cover the time of three minutes ago.}
+                        one_copy: {type: boolean, description: It confirms sales that only its own machine has.}
                   rejected_count: {type: integer}
                   quarantined_count: {type: integer, description: Compared with adopted cells since the last restore. Local callers only.}
                   local_token_directory: {type: string, description: It has the admin.token that would make this caller local.}
@@ -413,6 +456,14 @@ components:
             properties:
               accepted: {type: integer}
               duplicates: {type: integer}
+              lane:
+                type: object
+                description: The cursor. Only the reply to a lane has this field and the next four.
+                properties: {outbox: {type: string}, next_sequence: {type: integer}}
+              time: {type: string, format: date-time, description: The gateway's clock.}
+              correction_window_days: {type: integer}
+              tills_retry: {type: boolean}
+              duplicate_lines: {type: array, items: {type: integer}}
               rejected:
                 type: array
                 items:

@@ -40,8 +40,7 @@ func (e *engine) adoptCells(a adoption) error {
 		Reason: a.reason, Exposure: previous.Exposure, LogStart: e.state.Log.Start, Archived: previous.Archived,
 	}
 	if a.reason == wire.Gap_GATEWAY_REPLACED {
-		e.state.Recovery.Exposure.Days.addAll(e.draft.gaps[a.reason])
-		e.state.Recovery.Exposure.Before = e.clock.getStartTime().Unix()
+		e.extendExposure(a.base)
 	}
 	sums, err := e.sumCellsByDay()
 	if err != nil {

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 
+	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -51,6 +53,43 @@ func (e *engine) listSuspectDays(central *wire.Summary) daySet {
 	}
 	days.add(firstDay, max(firstDay, lastDay))
 	return days
+}
+
+// extendExposure adds what the writer of central may have sent in later versions. Without its promise, that is
+// everything up to this process's start.
+func (e *engine) extendExposure(central *wire.Summary) {
+	exposed := &e.state.Recovery.Exposure
+	exposed.Days.addAll(e.draft.gaps[wire.Gap_GATEWAY_REPLACED])
+	if central.AnnouncedThrough == 0 {
+		exposed.Before = e.clock.getStartTime().Unix()
+		return
+	}
+	exposed.Before = max(exposed.Before, central.AnnouncedThrough+1)
+	lastDay := e.getDay(central.AnnouncedThrough)
+	exposed.Days.add(min(e.getDay(central.ReleasedThrough), lastDay), lastDay)
+}
+
+// GetExposedThrough implements uplink.AnnouncingSource.
+func (g *Gateway) GetExposedThrough() (unixTime int64, shouldAnnounce bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.engine == nil {
+		return g.clock.getStartTime().Unix(), len(g.store.Lanes) > 0
+	}
+	return g.engine.state.Recovery.Exposure.Before - 1, len(g.store.Lanes) > 0
+}
+
+// ReadEpoch returns the epoch of a data directory that is not open, or 0 if it is damaged.
+func ReadEpoch(config Config) (uint64, error) {
+	s := &session{directory: config.Directory, logger: config.Logger}
+	s.setCatalog(config.Catalog)
+	saved, err := s.readCheckpoint()
+	if errors.Is(err, encoding.ErrDamaged) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return saved.state.Epoch, nil
 }
 
 // continueFromCentral restores from the version central, whose cells have been adopted.

@@ -93,6 +93,11 @@ func BuildHTTPClientTLS(roots *x509.CertPool, revokedSerials []string) *tls.Conf
 	}}
 }
 
+// BuildPeerTLS returns the configuration for calling the HTTP address of the store's other gateway.
+func (b *Bundle) BuildPeerTLS(revokedSerials []string) *tls.Config {
+	return BuildHTTPClientTLS(b.roots, revokedSerials)
+}
+
 // ListenHTTP listens on address: in plain text if it is a loopback address, and with TLS otherwise.
 func (b *Bundle) ListenHTTP(address string) (net.Listener, error) {
 	listener, err := httpapi.Listen(address)

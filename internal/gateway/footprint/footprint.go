@@ -36,11 +36,10 @@ func LimitRuntime() {
 	}
 }
 
-// Start applies the quiet settings and returns the memory that startup used.
+// Start returns a tuner, and schedules its first trim.
 func Start() *GCTuner {
 	tuner := &GCTuner{}
-	tuner.trim()
-	tuner.timer = time.AfterFunc(trimDelay, tuner.trim)
+	tuner.timer = time.AfterFunc(trimDelay, tuner.Trim)
 	return tuner
 }
 
@@ -53,7 +52,8 @@ func setGCPercent(percent int) {
 // ScheduleTrim returns unused memory to the system once no further call has come for two seconds. It does not block.
 func (t *GCTuner) ScheduleTrim() { t.timer.Reset(trimDelay) }
 
-func (t *GCTuner) trim() {
+// Trim applies the quiet settings and returns unused memory to the system.
+func (t *GCTuner) Trim() {
 	t.mutex.Lock()
 	t.isBulk = false
 	setGCPercent(quietGCPercent)

@@ -98,7 +98,10 @@ func (s *server) getStatus(_ http.ResponseWriter, request *http.Request) (any, e
 	}{SyncStatus: s.GetSyncStatus(), Status: s.Gateway.GetStatus()}
 	if s.isLocal(request) {
 		reply.QuarantinedCount = &reply.Status.QuarantinedCount
-	} else if s.lacksLocalSuffix(request) {
+		return reply, nil
+	}
+	reply.Lanes = nil
+	if s.lacksLocalSuffix(request) {
 		reply.LocalTokenDirectory = s.LocalTokenDirectory
 	}
 	return reply, nil

@@ -14,7 +14,7 @@ func TestIgnoredQueryParameterIsRefused(t *testing.T) {
 		"GET /v1/totals?from=2027-01-07;to=2027-01-07":              "is malformed",
 	}
 	for _, pattern := range s.listPatterns() {
-		expectedMessages[pattern+"?lane=3"] = `lane\" is unknown`
+		expectedMessages[pattern+"?till=3"] = `till\" is unknown`
 	}
 	for pattern, expected := range expectedMessages {
 		status, reply := s.call("admin", pattern, nil)

@@ -12,6 +12,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/storesum/storesum/internal/gateway"
+	"github.com/storesum/storesum/internal/gateway/standby"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -33,6 +34,7 @@ type Config struct {
 	SettlesWithoutSuffix bool
 	Metrics              prometheus.Gatherer
 	GetSyncStatus        func() SyncStatus
+	GetState             func() standby.State
 	// Reconnect ends the sync client's backoff, so that a settle is delivered at once.
 	Reconnect func()
 }
@@ -58,6 +60,7 @@ func (r route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // The routes that accept the POS token as well as the admin token.
 const (
 	transactionsPattern = "POST /v1/transactions"
+	rolePattern         = "GET /v1/role"
 	closePattern        = "POST /v1/days/{date}/close"
 )
 
@@ -69,6 +72,7 @@ func (s *server) listRoutes() map[string]route {
 		"POST /v1/settle":            s.postSettle,
 		"POST /v1/clock":             buildClockRoute(s.Gateway.SetManualClock),
 		"POST /v1/clock/confirm":     buildClockRoute(s.Gateway.ConfirmClock),
+		rolePattern:                  s.getRole,
 		"GET /v1/status":             s.getStatus,
 		"GET /v1/catalog":            s.getCatalog,
 		"GET /v1/totals":             s.guardCells(s.getTotals),
@@ -96,7 +100,7 @@ func NewHandler(config Config) http.Handler {
 			handler = s.admission.limitCommand(handler)
 		}
 		forAdmin := httpapi.RequireToken([]httpapi.Token{admin, local}, []httpapi.Token{till}, handler)
-		if pattern != transactionsPattern && pattern != closePattern {
+		if pattern != transactionsPattern && pattern != closePattern && pattern != rolePattern {
 			mux.Handle(pattern, forAdmin)
 			continue
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
+	"github.com/storesum/storesum/internal/gateway/standby"
 	"github.com/storesum/storesum/internal/vfs"
 )
 
@@ -68,6 +69,7 @@ func openTestServer(t *testing.T, isRebuild bool) *testServer {
 	s.config = Config{
 		Gateway: node, POSToken: "pos", AdminToken: "admin", Metrics: registry,
 		GetSyncStatus: func() SyncStatus { return SyncStatus{LastError: "offline"} }, Reconnect: func() {},
+		GetState: func() standby.State { return standby.State{Role: standby.Active} },
 	}
 	s.handler = NewHandler(s.config)
 	return s
@@ -245,6 +247,7 @@ func TestOpenAPIFileMatchesRoutesAndReplies(t *testing.T) {
 		{transactionsPattern, formatSales(30) + "{}\n" + strings.Replace(formatSales(1), "698", "1", 1)},
 		{"POST /v1/clock", `{"time":"2027-01-07T23:00:00Z"}`}, {"GET /v1/status"}, {"POST /v1/settle"},
 		{"POST /v1/clock/confirm", `{"time":"2027-01-07T23:00:00Z"}`}, {"GET /v1/totals"}, {"GET /v1/catalog"},
+		{rolePattern},
 		{"GET /v1/cells" + days + "&view=all"}, {"POST /v1/transactions/list", `{"dates":["2027-01-07"]}`},
 		{"POST /v1/rejected", `{"rejected":[{"id":"r","date":"2027-01-06"}]}`}, {"GET /v1/rejected"},
 		{"POST /v1/rejected/resolve", `{"ids":["r"]}`}, {"POST /v1/rejected/resubmit"}, {closePattern, `{"footfall":1}`},

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -128,7 +130,7 @@ func (p *Protocol) applyGrant() error {
 			return fmt.Errorf("start epoch %d: %w", grant.Epoch, err)
 		}
 	}
-	return p.startEpoch(grant.Epoch, newest.GetVersion())
+	return p.startEpoch(grant.Epoch, newest)
 }
 
 // listUnverifiedRestart makes a gap if newest cannot show that this process has started on the store's latest disk,
@@ -148,6 +150,10 @@ func (p *Protocol) adoptState(central *wire.Delta) error {
 		p.grant, p.isRestoring = nil, false
 		return fmt.Errorf("restore: state %+v does not belong to the granted epoch %d", head, grant.GetEpoch())
 	}
+	if p.followsRestore { // Later announcements are lost.
+		central.Summary = proto.CloneOf(central.Summary)
+		central.Summary.AnnouncedThrough = 0
+	}
 	p.restored = p.restored.mergeBlocks(central.Blocks)
 	merged := &wire.Delta{Store: central.Store, Summary: central.Summary, Blocks: p.restored}
 	adopted := p.restored.extendManifest(p.source.GetManifest()) // Rebase may release cells of its own.
@@ -162,16 +168,17 @@ func (p *Protocol) adoptState(central *wire.Delta) error {
 		return fmt.Errorf("restore version %d: %w", head.Version, err)
 	}
 	p.isRestoring, p.isForked, p.followsRestore, p.adopted = false, false, false, adopted
-	return p.startEpoch(grant.Epoch, head.Version)
+	return p.startEpoch(grant.Epoch, central.Summary)
 }
 
-func (p *Protocol) startEpoch(epoch, centralVersion uint64) error {
+func (p *Protocol) startEpoch(epoch uint64, central *wire.Summary) error {
 	if store, hasEpoch := p.source.(EpochStore); hasEpoch {
 		if err := store.SaveEpoch(epoch, p.claimant); err != nil {
 			return fmt.Errorf("start epoch %d: %w", epoch, err)
 		}
 	}
 	p.grant, p.heldThrough = nil, p.source.GetSummary().GetReleasedThrough()
-	p.epoch, p.previousEpoch, p.fromVersion, p.supersededCount = epoch, epoch, centralVersion, 0
+	p.epoch, p.previousEpoch, p.fromVersion, p.supersededCount = epoch, epoch, central.GetVersion(), 0
+	p.announcer = announcer{exposed: central}
 	return nil
 }

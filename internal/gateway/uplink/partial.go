@@ -16,7 +16,7 @@ type PartialSource interface {
 // limitDelta cuts delta, which has the days that differ from p.manifest, to p.maxPushBytes, and reports whether it did.
 // The result is a version of its own, which has the latest days and lists the others as withheld.
 func (p *Protocol) limitDelta(delta *wire.Delta) (isPartial bool, err error) {
-	source, canReserve := p.source.(PartialSource)
+	_, canReserve := p.source.(PartialSource)
 	start := len(delta.Blocks)
 	for byteCount := 0; start > 0; start-- {
 		byteCount += len(delta.Blocks[start-1].Cells)
@@ -27,21 +27,29 @@ func (p *Protocol) limitDelta(delta *wire.Delta) (isPartial bool, err error) {
 	if !canReserve || start == 0 {
 		return false, nil
 	}
+	return true, p.cutDelta(delta, start)
+}
+
+// cutDelta makes delta a version of its own, which lists the days of the blocks before start as withheld.
+func (p *Protocol) cutDelta(delta *wire.Delta, start int) (err error) {
 	summary := delta.Summary
-	withheld := &wire.DayRange{First: delta.Blocks[0].Day, Last: delta.Blocks[start-1].Day}
-	for _, days := range summary.Withholding {
-		withheld.First, withheld.Last = min(withheld.First, days.First), max(withheld.Last, days.Last)
+	if start > 0 {
+		withheld := &wire.DayRange{First: delta.Blocks[0].Day, Last: delta.Blocks[start-1].Day}
+		for _, days := range summary.Withholding {
+			withheld.First, withheld.Last = min(withheld.First, days.First), max(withheld.Last, days.Last)
+		}
+		summary.Withholding = []*wire.DayRange{withheld}
 	}
-	delta.Blocks, summary.Withholding, summary.Digest = delta.Blocks[start:], []*wire.DayRange{withheld}, 0
+	delta.Blocks, summary.Digest = delta.Blocks[start:], 0
 	for _, digest := range restoredDays(delta.Blocks).extendManifest(p.manifest).Digests {
 		summary.Digest += digest
 	}
-	summary.Version, err = source.ReserveVersion(summary.Digest)
+	summary.Version, err = p.source.(PartialSource).ReserveVersion(summary.Digest)
 	if err != nil {
-		return false, fmt.Errorf("reserve a version for %d days: %w", len(delta.Blocks), err)
+		return fmt.Errorf("reserve a version for %d days: %w", len(delta.Blocks), err)
 	}
 	for _, block := range delta.Blocks {
 		block.Version = summary.Version
 	}
-	return true, nil
+	return nil
 }

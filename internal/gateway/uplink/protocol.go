@@ -63,6 +63,8 @@ type Protocol struct {
 	grant       *wire.Grant
 	isRestoring bool // The source must adopt the central state before it can use grant.
 
+	announcer
+
 	// The remaining fields describe the current connection.
 	requestID   uint64
 	isWaiting   bool
@@ -86,7 +88,10 @@ func (p *Protocol) Resume() { p.isConfirmed = false }
 // AssumePushDelivered abandons the outstanding push, and starts the next one from its version. That saves sending a
 // large push again when only its ack was lost. A replica that lacks it answers with a rewind.
 func (p *Protocol) AssumePushDelivered() {
-	p.isWaiting, p.isConfirmed, p.fromVersion = false, false, p.sent.Version
+	p.isWaiting, p.isConfirmed = false, false
+	if !p.isSentAnnouncement {
+		p.fromVersion = p.sent.Version
+	}
 }
 
 // IsWaiting reports whether a request is outstanding.
@@ -140,15 +145,7 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read delta from version %d: %w", p.fromVersion, err)
 		}
-		// A restore gives every adopted day a new version. The replica has those days, and otherwise answers with its
-		// manifest, which selects only the ones that differ.
-		p.isSentPartial = false
-		if p.manifest != nil {
-			p.isSentPartial, err = p.limitDelta(delta)
-		} else if proto.Size(delta) > p.maxPushBytes {
-			delta.Blocks = nil
-		}
-		if err != nil {
+		if err := p.prepareDelta(delta); err != nil {
 			return nil, err
 		}
 		if p.detectRebuild() {
@@ -160,6 +157,22 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 	}
 	p.requestID, p.isWaiting = request.RequestId, true
 	return request, nil
+}
+
+// prepareDelta reduces delta to what may be sent now.
+func (p *Protocol) prepareDelta(delta *wire.Delta) (err error) {
+	p.isSentPartial = false
+	p.isSentAnnouncement, err = p.announceDelta(delta)
+	switch {
+	case p.isSentAnnouncement:
+	case p.manifest != nil:
+		p.isSentPartial, err = p.limitDelta(delta)
+	case proto.Size(delta) > p.maxPushBytes:
+		// A restore gives every adopted day a new version. The replica has those days, and otherwise answers with its
+		// manifest, which selects only the ones that differ.
+		delta.Blocks = nil
+	}
+	return err
 }
 
 // HandleMessage processes a message from the replica.
@@ -178,6 +191,11 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 		}
 		p.saveCentralManifest(body.State)
 	case *wire.AggregatorMessage_Ack:
+		p.announcedThrough = p.sentAnnouncement
+		if p.isSentAnnouncement {
+			p.supersededCount = 0
+			return nil
+		}
 		p.fromVersion, p.isConfirmed, p.supersededCount = p.sent.Version, true, 0
 		p.adopted, p.followsRestore, p.heldThrough = nil, false, p.sentThrough
 		if !p.detectRebuild() && !p.isSentPartial {

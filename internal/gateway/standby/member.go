@@ -1,0 +1,110 @@
+package standby
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/storesum/storesum/internal/refusal"
+)
+
+// Service is an active gateway.
+type Service struct {
+	Handler http.Handler
+	// ReadState sets Epoch, IsFenced, IsFailing and Time. It may wait for a long release.
+	ReadState func() State
+	Stop      func() error
+}
+
+// Member is one process's gateway in either role. Only one goroutine may call SetRole.
+type Member struct {
+	// StandbyHandler serves the requests while no service runs. It must be set before the first.
+	StandbyHandler http.Handler
+	start          func(ctx context.Context, manualTime time.Time) (*Service, error)
+
+	mutex        sync.Mutex
+	service      *Service
+	state        State
+	isRefreshing bool
+}
+
+// NewMember returns a standby. epoch is that of its disk, and manualTime is zero for the system clock.
+func NewMember(epoch uint64, manualTime time.Time, start func(context.Context, time.Time) (*Service, error)) *Member {
+	return &Member{start: start, state: State{Role: Standby, Epoch: epoch, ProcessID: rand.Text(), Time: manualTime}}
+}
+
+func (m *Member) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	m.mutex.Lock()
+	handler := m.StandbyHandler
+	if m.service != nil {
+		handler = m.service.Handler
+	}
+	m.mutex.Unlock()
+	handler.ServeHTTP(writer, request)
+}
+
+// GetState returns the state as of about the previous call. It never waits for the service, since the peer would take a
+// long release for silence.
+func (m *Member) GetState() State {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.service != nil && !m.isRefreshing {
+		m.isRefreshing = true
+		go m.refreshState(m.service)
+	}
+	return m.state
+}
+
+func (m *Member) refreshState(service *Service) {
+	current := service.ReadState()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isRefreshing = false
+	if m.service == service {
+		m.state.Epoch, m.state.IsFenced, m.state.IsFailing = current.Epoch, current.IsFenced, current.IsFailing
+		m.advanceManualClock(current.Time)
+	}
+}
+
+// SetRole starts or stops the service.
+func (m *Member) SetRole(ctx context.Context, role Role) (err error) {
+	state := m.GetState()
+	if state.Role == role {
+		return nil
+	}
+	previous, next := m.service, (*Service)(nil)
+	if role == Active {
+		next, err = m.start(ctx, state.Time)
+		if err != nil {
+			return err
+		}
+	}
+	m.mutex.Lock()
+	m.service, m.state.Role, m.state.IsFenced, m.state.IsFailing = next, role, false, false
+	m.mutex.Unlock()
+	if previous != nil {
+		return previous.Stop()
+	}
+	m.refreshState(next)
+	return nil
+}
+
+// SetManualClock advances the time at which the next service starts.
+func (m *Member) SetManualClock(now time.Time) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.state.Time.IsZero() {
+		return refusal.New(refusal.Conflict, "the gateway was started without --manual-clock")
+	}
+	m.advanceManualClock(now)
+	return nil
+}
+
+// advanceManualClock needs m.mutex.
+func (m *Member) advanceManualClock(now time.Time) {
+	if !m.state.Time.IsZero() && now.After(m.state.Time) {
+		m.state.Time = now
+	}
+}
