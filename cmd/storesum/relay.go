@@ -83,7 +83,7 @@ func buildRelayConfig(options relayOptions, storeBundle *pki.Bundle) (config rel
 	}
 	retentionDays := int(options.retentionDays)
 	if retentionDays == 0 {
-		retentionDays = 3*int(storeBundle.Catalog.CorrectionWindowDays) + 8
+		retentionDays = 3*storeBundle.Catalog.CorrectionWindowDays + 8
 	}
 	config = relay.Config{
 		Lane: options.lane, TrustsPeerSilence: options.trustsPeerSilence,

@@ -11,6 +11,8 @@ const (
 	MaxSignOff = 31 * 24 * time.Hour
 	// maxSpanCount bounds a cursor. Dropping the oldest span can only make a day missing.
 	maxSpanCount = 16
+	// MaxExceptCount bounds Header.Except, so that a cursor holds all of one claim.
+	MaxExceptCount = maxSpanCount - 1
 )
 
 // Span is the time from Since until Through, in Unix milliseconds.
@@ -45,7 +47,12 @@ func (c Cursor) Advance(header Header, lineCount int, now time.Time) Cursor {
 		return c
 	}
 	claim := Span{header.Since.UnixMilli(), min(header.Through.UnixMilli(), now.Add(MaxSignOff).UnixMilli())}
-	c.IsReplaying, c.Spans = false, addSpan(cutSpans(c.Spans, now.UnixMilli()), claim)
+	c.IsReplaying, c.Spans = false, cutSpans(c.Spans, now.UnixMilli())
+	for _, excepted := range slices.SortedFunc(slices.Values(header.Except), compareSpans) {
+		c.Spans = addSpan(c.Spans, Span{claim.Since, min(claim.Through, excepted.Since)})
+		claim.Since = max(claim.Since, excepted.Through)
+	}
+	c.Spans = addSpan(c.Spans, claim)
 	return c
 }
 
@@ -63,6 +70,8 @@ func (c Cursor) GetThrough() time.Time {
 	}
 	return time.UnixMilli(c.Spans[len(c.Spans)-1].Through).UTC()
 }
+
+func compareSpans(a, b Span) int { return cmp.Compare(a.Since, b.Since) }
 
 // cutSpans returns a copy of spans without the time after end.
 func cutSpans(spans []Span, end int64) (kept []Span) {
@@ -88,6 +97,6 @@ func addSpan(spans []Span, added Span) []Span {
 		}
 	}
 	apart = append(apart, added)
-	slices.SortFunc(apart, func(a, b Span) int { return cmp.Compare(a.Since, b.Since) })
+	slices.SortFunc(apart, compareSpans)
 	return apart[max(len(apart)-maxSpanCount, 0):]
 }

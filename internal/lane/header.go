@@ -13,11 +13,14 @@ import (
 	"net/url"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 )
 
 // Parameters lists the query parameters of a Header.
-var Parameters = []string{"lane", "outbox", "previous_outbox", "first", "restart", "since", "through", "copies"}
+var Parameters = []string{
+	"lane", "outbox", "previous_outbox", "first", "restart", "since", "through", "except", "copies",
+}
 
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
 
@@ -41,6 +44,8 @@ type Header struct {
 	// Since and Through claim that the outbox, up to the end of this batch, has every transaction that the lane
 	// confirmed from Since until Through. Both are zero without a claim. A Through in the future is a sign-off.
 	Since, Through time.Time
+	// Except has up to MaxExceptCount spans that the claim leaves out, in any order.
+	Except []Span
 	// CopyCount is the number of machines on which the sender now saves a transaction before it confirms it, or 0.
 	CopyCount int
 }
@@ -83,6 +88,13 @@ func (h Header) Encode() url.Values {
 		query.Set("since", h.Since.UTC().Format(time.RFC3339Nano))
 		query.Set("through", h.Through.UTC().Format(time.RFC3339Nano))
 	}
+	if len(h.Except) > 0 {
+		var spans []string
+		for _, span := range h.Except {
+			spans = append(spans, fmt.Sprintf("%d-%d", span.Since, span.Through))
+		}
+		query.Set("except", strings.Join(spans, ","))
+	}
 	if h.CopyCount != 0 {
 		query.Set("copies", strconv.Itoa(h.CopyCount))
 	}
@@ -117,11 +129,31 @@ func ParseHeader(query url.Values) (h Header, err error) {
 	if h.CopyCount != 1 && h.CopyCount != 2 && query.Has("copies") {
 		return h, fmt.Errorf("copies is %.80q; expected 1 or 2", query.Get("copies"))
 	}
-	if query.Has("since") || query.Has("through") {
+	if query.Has("except") {
+		h.Except, err = parseSpans(query.Get("except"))
+		if err != nil {
+			return h, err
+		}
+	}
+	if query.Has("since") || query.Has("through") || query.Has("except") {
 		h.Since, h.Through, err = parseClaim(query)
 		return h, err
 	}
 	return h, nil
+}
+
+func parseSpans(list string) (spans []Span, err error) {
+	for text := range strings.SplitSeq(list, ",") {
+		sinceText, throughText, _ := strings.Cut(text, "-")
+		since, sinceError := strconv.ParseInt(sinceText, 10, 64)
+		through, throughError := strconv.ParseInt(throughText, 10, 64)
+		if sinceError != nil || throughError != nil || through < since || len(spans) == MaxExceptCount {
+			return nil, fmt.Errorf("except has %.80q; expected up to %d spans START-END in Unix milliseconds",
+				text, MaxExceptCount)
+		}
+		spans = append(spans, Span{since, through})
+	}
+	return spans, nil
 }
 
 func parseClaim(query url.Values) (since, through time.Time, err error) {

@@ -197,7 +197,7 @@ func (o *Outbox) Close() error {
 	err := o.Commit()
 	o.logMutex.Lock()
 	defer o.logMutex.Unlock()
-	o.setFailure(fs.ErrClosed)
+	_ = o.setFailure(fs.ErrClosed)
 	return errors.Join(err, o.log.Close())
 }
 
@@ -212,8 +212,7 @@ type Status struct {
 	// The outbox has the entries from FirstSequence up to NextSequence. Those before CommittedSequence are durable, and
 	// those before DeliveredSequence were saved by some gateway.
 	FirstSequence, DeliveredSequence, CommittedSequence, NextSequence uint64
-	// Since is the time from which the outbox has every line of its lane.
-	Since time.Time
+	Coverage
 	// Appended is closed by the next Stage.
 	Appended <-chan struct{}
 	// Failure is the error of a failed write or read.
@@ -226,7 +225,7 @@ func (o *Outbox) GetStatus() Status {
 	defer o.mutex.Unlock()
 	return Status{
 		o.firstSequence, max(o.state.DeliveredSequence, o.firstSequence), o.committedSequence, o.state.NextSequence,
-		getLater(o.state.Since, o.state.DeletedBefore), o.appended, o.failure,
+		o.state.Coverage.TrimBefore(o.state.DeletedBefore), o.appended, o.failure,
 	}
 }
 

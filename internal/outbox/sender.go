@@ -29,9 +29,7 @@ type Gateway interface {
 // Report is a gateway's reply to a batch.
 type Report struct {
 	lane.Reply
-	// DuplicateLines, like Rejection.Line, counts from 1.
-	DuplicateLines []int       `json:"duplicate_lines"`
-	Rejected       []Rejection `json:"rejected"`
+	Rejected []Rejection `json:"rejected"`
 }
 
 // Rejection has the fields of client.Rejection.
@@ -47,7 +45,7 @@ type SenderConfig struct {
 	Lane     string
 	Gateways []Gateway
 	// GetReplication is nil unless a peer has a second copy of the outbox, from which it recovers after a rollback. It
-	// returns whether Status.Since is known to hold, and the number of copies that a new line gets.
+	// returns whether Status.Coverage is known to hold, and the number of copies that a new line gets.
 	GetReplication func() (isReconciled bool, copyCount int)
 	// CopyCount is reported without GetReplication. It is 0 for a till, which confirms to no one.
 	CopyCount int
@@ -172,7 +170,7 @@ func (s *Sender) Flush(ctx context.Context) error {
 }
 
 func (s *Sender) serveGateway(ctx context.Context, index int) {
-	var cursor *lane.Position // Nil until the handshake.
+	var cursor *lane.Reply // Nil until the handshake.
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
 		s.mutex.Lock()
 		woken := s.woken
@@ -198,7 +196,7 @@ func (s *Sender) serveGateway(ctx context.Context, index int) {
 		if err != nil {
 			cursor, status.Appended, delay, retryDelay = nil, nil, retryDelay, min(2*retryDelay, maxRetryDelay)
 		} else {
-			cursor, retryDelay = &report.Lane, minRetryDelay
+			cursor, retryDelay = &report.Reply, minRetryDelay
 		}
 		if err != nil || isDrained {
 			select {
@@ -220,7 +218,7 @@ func (s *Sender) buildHeader(cursor lane.Position) (header lane.Header, entries 
 		header.First = cursor.NextSequence
 	} else if cursor.Outbox != "" && s.config.GetReplication == nil {
 		// The gateway has lines of this lane that the outbox has lost, so another gateway would not get them.
-		s.outbox.StageSince(s.outbox.config.GetTime())
+		s.outbox.StageCoverage(Coverage{Since: s.outbox.config.GetTime()})
 		if err := s.outbox.Commit(); err != nil {
 			return header, nil, err
 		}
@@ -234,7 +232,7 @@ func (s *Sender) buildHeader(cursor lane.Position) (header lane.Header, entries 
 }
 
 func (s *Sender) sendBatch(
-	ctx context.Context, gateway Gateway, cursor lane.Position,
+	ctx context.Context, gateway Gateway, previous lane.Reply,
 ) (report Report, isDrained bool, err error) {
 	// The claim's time is read before the entries, so each line that was confirmed until then is among them.
 	s.mutex.Lock()
@@ -245,7 +243,7 @@ func (s *Sender) sendBatch(
 		mayClaim, copyCount = s.config.GetReplication()
 	}
 	stagedEnd := s.outbox.GetStatus().NextSequence
-	header, entries, err := s.buildHeader(cursor)
+	header, entries, err := s.buildHeader(previous.Lane)
 	if err != nil {
 		return report, false, err
 	}
@@ -255,10 +253,7 @@ func (s *Sender) sendBatch(
 	}
 	header.CopyCount, isDrained = copyCount, end >= stagedEnd
 	if isDrained && mayClaim {
-		header.Since, header.Through = s.outbox.GetStatus().Since, through
-		if header.Since.Round(0).After(through) {
-			header.Since = through
-		}
+		s.outbox.GetStatus().setClaim(&header, through, previous.TillsRetry)
 	}
 	body, err := s.encodeBody(entries)
 	if err == nil && s.config.GetReplication == nil {

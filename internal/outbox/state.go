@@ -36,8 +36,8 @@ type state struct {
 	// Incarnations has the first sequence number of each. The last is the current one.
 	Incarnations []Cursor `json:"incarnations"`
 	Vector       Vector   `json:"vector"`
-	// The outbox has every line of its lane that is dated from both Since and DeletedBefore.
-	Since         time.Time `json:"since"`
+	Coverage     Coverage `json:"coverage"`
+	// DeletedBefore follows the arrival and the date of each deleted line.
 	DeletedBefore time.Time `json:"deleted_before"`
 	// DeliveredSequence follows the last entry that some gateway has saved.
 	DeliveredSequence uint64         `json:"delivered_sequence"`
@@ -102,7 +102,7 @@ func (s *state) startIncarnation(lost []txlog.Range, now time.Time) (isDamaged b
 	isDamaged = s.countLostBytes(lost) != s.countLostBytes(s.Lost)
 	if isDamaged || len(s.Incarnations) == 0 {
 		// The sequence numbers have changed, so no earlier cursor is valid.
-		s.Since, s.Incarnations, s.Vector = now, nil, Vector{}
+		s.Coverage, s.Incarnations, s.Vector = Coverage{Since: now}, nil, Vector{}
 		s.Salvage, s.DeliveredSequence = Cursor{generateIncarnation(), s.NextSequence}, 0
 		clear(s.Annotations)
 		if s.NextSequence > 0 {

@@ -92,11 +92,11 @@ func (o *Outbox) StageAnnotation(name string, value []byte) {
 	}
 }
 
-// StageSince replaces the time from which the outbox has every line that it has not deleted.
-func (o *Outbox) StageSince(since time.Time) {
+// StageCoverage replaces the time for which the outbox has every line that it has not deleted.
+func (o *Outbox) StageCoverage(coverage Coverage) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.state.Since, o.isStateChanged = since, true
+	o.state.Coverage, o.isStateChanged = coverage, true
 }
 
 // Commit makes everything durable that was staged before the call.

@@ -79,14 +79,15 @@ func Open(config Config) (r *Relay, err error) {
 	for _, gateway := range config.Gateways {
 		delivery.Gateways = append(delivery.Gateways, gateway)
 	}
+	lastDowntime := readDowntime(r.outbox, config.Outbox.GetTime())
 	if config.Peer == nil {
-		delivery.CopyCount = 1
+		delivery.CopyCount, err = 1, recordDowntime(r.outbox, lastDowntime)
 	} else {
-		r.replicator, err = newReplicator(config, r.outbox)
-		if err != nil {
-			return nil, errors.Join(err, r.outbox.Close())
-		}
+		r.replicator, err = newReplicator(config, r.outbox, lastDowntime)
 		delivery.GetReplication, r.replicator.onChange = r.replicator.getReplication, func() { r.sender.Wake() }
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.outbox.Close())
 	}
 	r.sender = outbox.NewSender(r.outbox, delivery)
 	return r, nil
@@ -104,6 +105,7 @@ func (r *Relay) Run(ctx context.Context, sources ...func(context.Context) error)
 		group.Go(func() error { r.replicator.run(ctx); return nil })
 	}
 	group.Go(func() error { return r.sender.Run(ctx) })
+	group.Go(func() error { r.recordUptime(ctx); return nil })
 	for _, source := range sources {
 		group.Go(func() error { return source(ctx) })
 	}
@@ -235,7 +237,7 @@ func (r *Relay) ReceivePush(body []byte) (any, error) {
 	return r.replicator.receivePush(request)
 }
 
-// DerivePeerToken returns the bearer token of PeerPath. It comes from the relays' key, which the central operator lacks.
+// DerivePeerToken returns the bearer token of PeerPath. The central operator lacks the relays' key.
 func DerivePeerToken(key []byte) string {
 	hash := hmac.New(sha256.New, key)
 	hash.Write([]byte("storesum relay peer 1"))

@@ -39,19 +39,6 @@ type push struct {
 	Recovery *recovery `json:"recovery,omitempty"`
 }
 
-// peerState is what a relay last saw of its reconciled peer.
-type peerState struct {
-	Cursor outbox.Cursor `json:"cursor"`
-	Since  time.Time     `json:"since"`
-}
-
-// recovery lets a relay that has just started decide whether it has lost anything.
-type recovery struct {
-	peerState
-	// HasEverything is the sender's lease.Witness.
-	HasEverything bool `json:"has_everything"`
-}
-
 type pushReply struct {
 	Incarnation uint64        `json:"incarnation"`
 	Vector      outbox.Vector `json:"vector,omitempty"`
@@ -64,18 +51,20 @@ type pushReply struct {
 
 // replicator keeps the outboxes of two relays equal as sets: each pushes what the other's vector lacks.
 type replicator struct {
-	config    Config
-	outbox    *outbox.Outbox
-	startedAt time.Time
+	config   Config
+	outbox   *outbox.Outbox
+	downtime downtime
 	// onChange is called when the result of getReplication may have changed.
 	onChange func()
 
 	mutex   sync.Mutex
 	grantor lease.Grantor
 	witness lease.Witness
-	// isReconciled is set once this incarnation has the peer's entries, and has corrected its outbox's Since.
+	// isReconciled is set once this incarnation has the peer's entries, and has corrected its outbox's coverage.
 	isReconciled bool
-	lastSeen     peerState
+	lastSeen     observation
+	// hasSeenPeer is set once this incarnation has updated lastSeen.
+	hasSeenPeer bool
 	// The peer's incarnation has the entries of peerVector, and durably all before replicatedSequence.
 	peerIncarnation    uint64
 	peerVector         outbox.Vector
@@ -90,9 +79,9 @@ type replicator struct {
 	lastError error
 }
 
-func newReplicator(config Config, queue *outbox.Outbox) (*replicator, error) {
+func newReplicator(config Config, queue *outbox.Outbox, lastDowntime downtime) (*replicator, error) {
 	r := &replicator{
-		config: config, outbox: queue, startedAt: config.Outbox.GetTime(), progressed: make(chan struct{}),
+		config: config, outbox: queue, downtime: lastDowntime, progressed: make(chan struct{}),
 	}
 	if saved := queue.GetAnnotations()[peerAnnotation]; saved != nil {
 		return r, json.Unmarshal(saved, &r.lastSeen)
@@ -167,7 +156,7 @@ func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err 
 	}
 	// The witness speaks only for the entries that the outbox has by then.
 	r.mutex.Lock()
-	evidence := recovery{r.lastSeen, r.witness.HasEverything(time.Now())}
+	evidence := r.buildRecovery()
 	r.mutex.Unlock()
 	status := r.outbox.GetStatus()
 	first, entries, err := r.outbox.Read(r.replicatedSequence)
@@ -179,9 +168,7 @@ func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err 
 		return entry.Counter <= r.peerVector[entry.Writer]
 	})
 	if isDrained && !r.isPeerReconciled {
-		if status.Since.After(evidence.Since) {
-			evidence.Since = status.Since
-		}
+		evidence.Coverage = evidence.Coverage.TrimBefore(status.Since)
 		request.Recovery = &evidence
 	}
 	return request, end, isDrained, err
@@ -219,7 +206,10 @@ func (r *replicator) applyReply(sentAt time.Time, reply pushReply, end uint64, i
 	r.isCurrent = hasEverything && r.isReconciled && end >= r.singleCopySequence
 	if reply.State != nil {
 		needsCommit = reply.State.Cursor.Incarnation != r.lastSeen.Cursor.Incarnation
-		r.lastSeen = *reply.State
+		r.lastSeen.peerState, r.hasSeenPeer = *reply.State, true
+		if hasEverything {
+			r.lastSeen.WitnessedAt = reply.State.Time
+		}
 		encoded, _ := json.Marshal(r.lastSeen) // It was decoded from JSON.
 		r.outbox.StageAnnotation(peerAnnotation, encoded)
 	}
@@ -256,31 +246,10 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 	}
 	if status := r.outbox.GetStatus(); r.isReconciled {
 		cursor := outbox.Cursor{Incarnation: reply.Incarnation, Sequence: status.CommittedSequence}
-		reply.State = &peerState{cursor, status.Since}
+		reply.State = &peerState{cursor, status.Coverage, r.config.Outbox.GetTime().Truncate(time.Minute)}
 	}
 	reply.HasLease = r.grantor.Grant(time.Now())
 	return reply, nil
-}
-
-// reconcile runs once the outbox has all of the peer's entries. A directory that lacks what the peer last saw of it is
-// empty, old or damaged. It regains its lane's history only if the peer proves that it has all of it.
-func (r *replicator) reconcile(evidence recovery) error {
-	if evidence.Cursor.Incarnation != 0 && !r.outbox.HasCursor(evidence.Cursor) {
-		if evidence.HasEverything {
-			r.config.Logger.Info("restored the outbox from the peer", "since", evidence.Since)
-		} else {
-			evidence.Since = r.startedAt
-			r.config.Logger.Warn("restored the outbox from the peer, but transactions with one copy may be lost; " +
-				"their days need control totals")
-		}
-		r.outbox.StageSince(evidence.Since)
-		if err := r.outbox.Commit(); err != nil {
-			return err
-		}
-	}
-	r.isReconciled = true
-	r.onChange()
-	return nil
 }
 
 // waitForCopies returns 2 once the peer has the entries before end, or 1 once they may be confirmed without it.

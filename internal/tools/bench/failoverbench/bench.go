@@ -119,6 +119,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	b.now.Store(new(b.store.GetDayStart(b.firstDay)))
 	file := b.chain.BuildFile()
 	file.Stores[faultStoreIndex].Lanes, file.Stores[relayStoreIndex].Lanes = localcluster.PairLanes, localcluster.PairLanes
+	file.Stores[faultStoreIndex].TillsRetry = new(true)
 	cluster, err := localcluster.New(ctx, localcluster.Options{
 		Binary: options.Binary, Directory: options.Directory, Chain: file, ManualClock: *b.now.Load(), UseLinks: true,
 	})
