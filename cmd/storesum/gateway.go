@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -113,8 +114,9 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 	}
 	storeBundle.SetRevokedSerials(config.Catalog.RevokedSerials)
 	process := &gatewayProcess{
-		options: options, config: config, bundle: storeBundle, tuner: footprint.Start(), metrics: prometheus.NewRegistry(),
-		renewer: enrolment.NewRenewer(storeBundle, config.Catalog, options.aggregatorAddresses, logger),
+		options: options, config: config, bundle: storeBundle, metrics: prometheus.NewRegistry(),
+		getTuner: sync.OnceValue(footprint.Start),
+		renewer:  enrolment.NewRenewer(storeBundle, config.Catalog, options.aggregatorAddresses, logger),
 	}
 	return process.serveGateway(ctx)
 }
@@ -131,10 +133,10 @@ func (p *gatewayProcess) serveGateway(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	p.tuner.Trim()
+	handler := p.getTuner().WrapHandler(p.member)
 	p.config.Logger.Info("gateway listening", "address", listener.Addr(), "role", p.member.GetState().Role)
 	go p.renewer.Run(ctx, p.sendHeartbeat)
-	group.Go(func() error { return httpapi.Serve(ctx, listener, p.tuner.WrapHandler(p.member), p.config.Logger) })
+	group.Go(func() error { return httpapi.Serve(ctx, listener, handler, p.config.Logger) })
 	if supervisor != nil {
 		group.Go(func() error { return supervisor.Run(ctx) })
 	}

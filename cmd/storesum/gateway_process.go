@@ -27,9 +27,10 @@ type gatewayProcess struct {
 	config  gateway.Config
 	bundle  *pki.Bundle
 	renewer *enrolment.Renewer
-	tuner   *footprint.GCTuner
-	metrics *prometheus.Registry
-	member  *standby.Member
+	// getTuner starts the tuner, whose settings would slow the first recovery.
+	getTuner func() *footprint.GCTuner
+	metrics  *prometheus.Registry
+	member   *standby.Member
 	// link is that of the last active period, or nil.
 	link atomic.Pointer[uplink.Client]
 }
@@ -48,9 +49,10 @@ func (p *gatewayProcess) startGateway(ctx context.Context, manualTime time.Time)
 	p.config.Rebuild = false
 	link := p.buildUplink(node, content)
 	p.link.Store(link)
+	tuner := p.getTuner()
 	node.OnVersion(func() {
 		link.Notify()
-		p.tuner.ScheduleTrim()
+		tuner.ScheduleTrim()
 	})
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup

@@ -36,10 +36,11 @@ func LimitRuntime() {
 	}
 }
 
-// Start returns a tuner, and schedules its first trim.
+// Start applies the quiet settings and returns the memory that startup used.
 func Start() *GCTuner {
 	tuner := &GCTuner{}
-	tuner.timer = time.AfterFunc(trimDelay, tuner.Trim)
+	tuner.trim()
+	tuner.timer = time.AfterFunc(trimDelay, tuner.trim)
 	return tuner
 }
 
@@ -52,8 +53,7 @@ func setGCPercent(percent int) {
 // ScheduleTrim returns unused memory to the system once no further call has come for two seconds. It does not block.
 func (t *GCTuner) ScheduleTrim() { t.timer.Reset(trimDelay) }
 
-// Trim applies the quiet settings and returns unused memory to the system.
-func (t *GCTuner) Trim() {
+func (t *GCTuner) trim() {
 	t.mutex.Lock()
 	t.isBulk = false
 	setGCPercent(quietGCPercent)

@@ -119,7 +119,7 @@ func TestEveryRouteChecksItsToken(t *testing.T) {
 	s := newTestServer(t)
 	for _, pattern := range append(s.listPatterns(), transactionsPattern+"?history=true") {
 		expected := map[string]int{"": 401, "wrong": 401, "pos": 403}
-		if pattern == transactionsPattern || pattern == closePattern {
+		if pattern == transactionsPattern || pattern == closePattern || pattern == rolePattern {
 			expected["pos"] = http.StatusOK
 		}
 		for token, expectedStatus := range expected {
