@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -77,10 +76,6 @@ func buildRelayConfig(options relayOptions, storeBundle *pki.Bundle) (config rel
 	if err != nil {
 		return config, fmt.Errorf("--key-file: %w", err)
 	}
-	roots, err := pki.ReadRoots(filepath.Join(options.bundleDirectory, pki.AuthorityFile))
-	if err != nil {
-		return config, err
-	}
 	retentionDays := int(options.retentionDays)
 	if retentionDays == 0 {
 		retentionDays = 3*storeBundle.Catalog.CorrectionWindowDays + 8
@@ -93,7 +88,7 @@ func buildRelayConfig(options relayOptions, storeBundle *pki.Bundle) (config rel
 			Retention: time.Duration(retentionDays) * 24 * time.Hour,
 		},
 	}
-	withTLS := client.WithTLS(pki.BuildHTTPClientTLS(roots, storeBundle.Catalog.RevokedSerials))
+	withTLS := client.WithTLS(storeBundle.BuildPeerTLS(storeBundle.Catalog.RevokedSerials))
 	for _, address := range options.gatewayAddresses {
 		config.Gateways = append(config.Gateways, client.NewGateway(address, storeBundle.POSToken, withTLS))
 	}

@@ -58,11 +58,13 @@ func (o *Outbox) stageEntries(entries []Entry, prepare func()) error {
 	byteCount := countEntryBytes(entries...)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if len(entries) > 0 && o.usedBytes+byteCount > o.config.MaxBytes {
+	// A deletion's own state record, or another caller, can take the space that it has freed.
+	for o.failure == nil && len(entries) > 0 && o.usedBytes+byteCount > o.config.MaxBytes {
+		start := o.state.Start
 		o.mutex.Unlock()
 		err := o.deleteSegments(byteCount)
 		o.mutex.Lock()
-		if err == nil && o.usedBytes+byteCount > o.config.MaxBytes {
+		if err == nil && o.state.Start == start && o.usedBytes+byteCount > o.config.MaxBytes {
 			return fmt.Errorf("%w: %d more bytes exceed its limit of %d", ErrFull, byteCount, o.config.MaxBytes)
 		}
 	}

@@ -62,7 +62,7 @@ func (c *Cluster) AddPair(gateway *Gateway, hasProxies bool) (*Pair, error) {
 	for index, machine := range pair.Machines {
 		other := pair.Machines[1-index]
 		machine.Gateway.ExtraArguments = append(machine.Gateway.ExtraArguments,
-			"--peer", other.gatewayAddress, "--takeover-timeout", "1s")
+			"--peer", "http://"+other.gatewayAddress, "--takeover-timeout", "1s")
 		machine.Relay.buildArguments = func() []string {
 			arguments := []string{
 				"relay", "--lane", PairLanes[index].ID, "--key-file", keyPath, "--listen", machine.Relay.HTTPAddress,
