@@ -5,6 +5,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/outbox"
@@ -28,6 +29,8 @@ type observation struct {
 	peerState
 	// The relay has every transaction that the peer confirmed until WitnessedAt, by the peer's clock.
 	WitnessedAt time.Time `json:"witnessed_at"`
+	// WitnessedStart, unless zero, is in a later incarnation of the peer, at whose start the relay had all of them.
+	WitnessedStart outbox.Cursor `json:"witnessed_start,omitzero"`
 }
 
 // downtime contains every time at which a relay has been down since it was last reconciled.
@@ -39,18 +42,18 @@ type downtime struct {
 // recovery is the evidence for a relay that has just started.
 type recovery struct {
 	observation
-	// HasEverything is the sender's lease.Witness.
-	HasEverything bool `json:"has_everything"`
 	// Downtime is the sender's. It is nil if the sender was running before the receiver stopped.
 	Downtime *downtime `json:"downtime,omitempty"`
 }
 
-// correctCoverage returns the coverage of a relay that has all of the sender's entries. hasCursor is false if its
-// directory lacks what the sender last saw of it, and so is empty, old or damaged.
-func (e recovery) correctCoverage(coverage outbox.Coverage, hasCursor bool, own downtime) outbox.Coverage {
-	if !hasCursor {
+// correctCoverage returns the coverage of a relay that has all of the sender's entries. A directory that lacks what the
+// sender last saw of it is empty, old or damaged.
+func (e recovery) correctCoverage(
+	coverage outbox.Coverage, hasCursor func(outbox.Cursor) bool, own downtime,
+) outbox.Coverage {
+	if e.Cursor.Incarnation != 0 && !hasCursor(e.Cursor) {
 		coverage = e.Coverage
-		if !e.HasEverything {
+		if !hasCursor(e.WitnessedStart) {
 			coverage.Losses = outbox.AppendSpan(coverage.Losses, e.WitnessedAt, own.End)
 		}
 	}
@@ -68,7 +71,7 @@ func (e recovery) correctCoverage(coverage outbox.Coverage, hasCursor bool, own 
 
 // buildRecovery needs the mutex.
 func (r *replicator) buildRecovery() recovery {
-	evidence := recovery{observation: r.lastSeen, HasEverything: r.witness.HasEverything(time.Now())}
+	evidence := recovery{observation: r.lastSeen}
 	if !r.hasSeenPeer {
 		evidence.Downtime = &r.downtime
 	}
@@ -77,14 +80,13 @@ func (r *replicator) buildRecovery() recovery {
 
 // reconcile needs the mutex.
 func (r *replicator) reconcile(evidence recovery) error {
-	hasCursor := evidence.Cursor.Incarnation == 0 || r.outbox.HasCursor(evidence.Cursor)
-	if !hasCursor && evidence.HasEverything {
-		r.config.Logger.Info("restored the outbox from the peer")
-	} else if !hasCursor {
-		r.config.Logger.Warn("restored the outbox from the peer, but transactions with one copy may be lost; "+
+	coverage := evidence.correctCoverage(r.outbox.GetStatus().Coverage, r.outbox.HasCursor, r.downtime)
+	if !slices.Equal(coverage.Losses, evidence.Coverage.Losses) && evidence.Cursor.Incarnation != 0 {
+		r.config.Logger.Warn("this disk is empty, old or damaged, and transactions with one copy may be lost; "+
 			"their days need control totals", "from", evidence.WitnessedAt, "to", r.downtime.End)
 	}
-	r.outbox.StageCoverage(evidence.correctCoverage(r.outbox.GetStatus().Coverage, hasCursor, r.downtime))
+	r.config.Logger.Info("the outbox has all of the peer's transactions", "since", coverage.Since)
+	r.outbox.StageCoverage(coverage)
 	stageUptime(r.outbox, r.config.Outbox.GetTime())
 	if err := r.outbox.Commit(); err != nil {
 		return err

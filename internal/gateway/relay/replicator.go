@@ -42,6 +42,7 @@ type push struct {
 type pushReply struct {
 	Incarnation uint64        `json:"incarnation"`
 	Vector      outbox.Vector `json:"vector,omitempty"`
+	Uptime      time.Duration `json:"uptime_ns"`
 	// State is nil until the receiver is reconciled.
 	State    *peerState `json:"state,omitempty"`
 	HasLease bool       `json:"has_lease"`
@@ -54,6 +55,10 @@ type replicator struct {
 	config   Config
 	outbox   *outbox.Outbox
 	downtime downtime
+	// openedAt is by the system clock, like all times of the lease.
+	openedAt time.Time
+	// peerRestarted holds a value after a push from an unknown incarnation.
+	peerRestarted chan struct{}
 	// onChange is called when the result of getReplication may have changed.
 	onChange func()
 
@@ -82,6 +87,7 @@ type replicator struct {
 func newReplicator(config Config, queue *outbox.Outbox, lastDowntime downtime) (*replicator, error) {
 	r := &replicator{
 		config: config, outbox: queue, downtime: lastDowntime, progressed: make(chan struct{}),
+		openedAt: time.Now(), peerRestarted: make(chan struct{}, 1),
 	}
 	if saved := queue.GetAnnotations()[peerAnnotation]; saved != nil {
 		return r, json.Unmarshal(saved, &r.lastSeen)
@@ -119,6 +125,7 @@ func (r *replicator) run(ctx context.Context) {
 		}
 		select {
 		case <-appended:
+		case <-r.peerRestarted:
 		case <-time.After(probeInterval):
 		case <-ctx.Done():
 		}
@@ -192,6 +199,9 @@ func (r *replicator) applyReply(sentAt time.Time, reply pushReply, end uint64, i
 		r.peerIncarnation, r.peerVector = reply.Incarnation, outbox.Vector{}
 		maps.Copy(r.peerVector, reply.Vector)
 		r.singleCopySequence = r.outbox.GetStatus().NextSequence // The peer's disk may be empty.
+		if reply.State == nil && r.witness.HasEverything(time.Now().Add(-reply.Uptime)) {
+			r.lastSeen.WitnessedStart, needsCommit = outbox.Cursor{Incarnation: reply.Incarnation}, true
+		}
 	}
 	r.replicatedSequence, r.isPeerReconciled = end, reply.State != nil
 	r.grantor.IsDegraded = r.grantor.IsDegraded && !isDrained
@@ -206,13 +216,13 @@ func (r *replicator) applyReply(sentAt time.Time, reply pushReply, end uint64, i
 	r.isCurrent = hasEverything && r.isReconciled && end >= r.singleCopySequence
 	if reply.State != nil {
 		needsCommit = reply.State.Cursor.Incarnation != r.lastSeen.Cursor.Incarnation
-		r.lastSeen.peerState, r.hasSeenPeer = *reply.State, true
+		r.lastSeen.peerState, r.lastSeen.WitnessedStart, r.hasSeenPeer = *reply.State, outbox.Cursor{}, true
 		if hasEverything {
 			r.lastSeen.WitnessedAt = reply.State.Time
 		}
-		encoded, _ := json.Marshal(r.lastSeen) // It was decoded from JSON.
-		r.outbox.StageAnnotation(peerAnnotation, encoded)
 	}
+	encoded, _ := json.Marshal(r.lastSeen) // It was decoded from JSON.
+	r.outbox.StageAnnotation(peerAnnotation, encoded)
 	return needsCommit
 }
 
@@ -221,7 +231,7 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 	if request.Lane == r.config.Lane {
 		return reply, refusal.New(refusal.Conflict, "both relays have --lane %s; each needs its own", request.Lane)
 	}
-	reply.Incarnation = r.outbox.GetIncarnation()
+	reply.Incarnation, reply.Uptime = r.outbox.GetIncarnation(), time.Since(r.openedAt)
 	if request.ReceiverIncarnation != reply.Incarnation {
 		reply.Vector, request.Entries, request.Recovery = r.outbox.GetVector(), nil, nil
 	}
@@ -243,6 +253,8 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 			r.peerVector[entry.Writer] = max(r.peerVector[entry.Writer], entry.Counter)
 		}
 		reply.IsReplicated = r.replicatedSequence >= r.singleCopySequence
+	} else if len(r.peerRestarted) == 0 {
+		r.peerRestarted <- struct{}{}
 	}
 	if status := r.outbox.GetStatus(); r.isReconciled {
 		cursor := outbox.Cursor{Incarnation: reply.Incarnation, Sequence: status.CommittedSequence}

@@ -12,7 +12,7 @@ import "time"
 
 const (
 	// Duration is also the longest that a lease delays a till.
-	Duration = 800 * time.Millisecond
+	Duration = 600 * time.Millisecond
 	// driftMargin allows for clocks that run at different rates.
 	driftMargin = Duration / 20
 )
@@ -43,21 +43,22 @@ func (g *Grantor) GetRemaining(now time.Time) time.Duration { return g.expiry.Su
 
 // Witness is the side that watches. The zero value knows nothing.
 type Witness struct {
-	isUnbroken bool
+	// lastSentAt is the last link of an unbroken chain of observations.
 	lastSentAt time.Time
 }
 
 // Observe records a request that was sent at sentAt, and had a grant or a refused connection by now.
 func (w *Witness) Observe(sentAt, now time.Time) {
-	w.isUnbroken, w.lastSentAt = w.HasEverything(now), sentAt
+	if w.HasEverything(now) {
+		w.lastSentAt = sentAt
+	}
 }
 
 // Reset records a grant from a peer that has lost nothing, and whose confirmed transactions the witness all has.
-func (w *Witness) Reset(sentAt time.Time) { w.isUnbroken, w.lastSentAt = true, sentAt }
+func (w *Witness) Reset(sentAt time.Time) { w.lastSentAt = sentAt }
 
-// HasEverything reports whether the witness provably has each transaction that the peer has confirmed until now.
-func (w *Witness) HasEverything(now time.Time) bool {
+// HasEverything reports whether the witness provably has each transaction that the peer confirmed until instant.
+func (w *Witness) HasEverything(instant time.Time) bool {
 	// The monotonic clock stops while a machine is suspended, and the wall clock can be set back.
-	elapsed := max(now.Sub(w.lastSentAt), now.Round(0).Sub(w.lastSentAt))
-	return w.isUnbroken && elapsed < Duration-driftMargin
+	return max(instant.Sub(w.lastSentAt), instant.Round(0).Sub(w.lastSentAt)) < Duration-driftMargin
 }

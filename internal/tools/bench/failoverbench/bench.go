@@ -171,9 +171,9 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 		queues[index] = make(chan receipt, maxQueuedCount)
 		group.Go(func() error { return b.history.runTill(ctx, b.pair, index, queues[index]) })
 	}
-	var isFinished atomic.Bool
+	var haveFaultsEnded, isFinished atomic.Bool
 	group.Go(func() error {
-		defer isFinished.Store(true)
+		defer haveFaultsEnded.Store(true)
 		return b.injectFaults(ctx)
 	})
 	for _, machine := range b.pair.Machines {
@@ -192,18 +192,30 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 			})
 		}
 	}
-	group.Go(func() error { return b.generateSales(ctx, queues, &isFinished) })
+	group.Go(func() error {
+		defer isFinished.Store(true)
+		return b.generateSales(ctx, queues, &haveFaultsEnded)
+	})
 	return group.Wait()
 }
 
-func (b *benchmark) generateSales(ctx context.Context, queues []chan receipt, isFinished *atomic.Bool) error {
+// generateSales advances the clock and queues the sales, until the end of the day on which the faults end.
+func (b *benchmark) generateSales(ctx context.Context, queues []chan receipt, haveFaultsEnded *atomic.Bool) error {
 	for _, queue := range queues {
 		defer close(queue)
 	}
 	feed := b.chain.NewFeed(faultStoreIndex, *b.now.Load())
 	b.now.Store(new(b.now.Load().Add(12 * time.Hour))) // A short run has traffic too.
-	for tick, receiptCount := 0, 0; tick == 0 || !isFinished.Load(); tick++ {
-		b.now.Store(new(b.now.Load().Add(clockStep)))
+	for tick, receiptCount := 0, 0; ; tick++ {
+		now, step := *b.now.Load(), clockStep
+		if haveFaultsEnded.Load() {
+			dayEnd := b.store.GetDayStart(b.firstDay + cell.Day(len(b.listDates(now))) + 1)
+			step = min(10*clockStep, dayEnd.Sub(now)-time.Second)
+		}
+		if step <= 0 {
+			return nil
+		}
+		b.now.Store(new(now.Add(step)))
 		transactions := feed.ReadUntil(*b.now.Load())
 		for _, added := range b.expected.Record(transactions) {
 			if added.Type == client.TypeVoid {
@@ -228,5 +240,4 @@ func (b *benchmark) generateSales(ctx context.Context, queues []chan receipt, is
 			return err
 		}
 	}
-	return nil
 }

@@ -13,8 +13,10 @@ import (
 
 const (
 	// A till tries its other address after attemptTimeout, and after any error.
-	attemptTimeout = time.Second
+	attemptTimeout = 400 * time.Millisecond
 	retryDelay     = 10 * time.Millisecond
+	// It returns to its first address after failbackDelay.
+	failbackDelay = 5 * time.Second
 	// maxQueuedCount is the number of receipts at which a till holds up the simulation.
 	maxQueuedCount = 1024
 )
@@ -67,7 +69,7 @@ func (h *history) runTill(ctx context.Context, pair *localcluster.Pair, tillInde
 				h.recordConfirmation(receipts, report.CopyCount)
 				break
 			}
-			relayIndex, preferAt = relayIndex+1, time.Now().Add(5*attemptTimeout)
+			relayIndex, preferAt = relayIndex+1, time.Now().Add(failbackDelay)
 			if err := sleep(ctx, retryDelay); err != nil {
 				return err
 			}
