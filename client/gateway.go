@@ -58,6 +58,7 @@ type RelayStatus struct {
 	DeliveredThrough time.Time `json:"delivered_through,omitzero"`
 	PeerError        string    `json:"peer_error,omitempty"`
 	GatewayError     string    `json:"gateway_error,omitempty"`
+	WatchError       string    `json:"watch_error,omitempty"`
 }
 
 // Rejection describes one rejected transaction.

@@ -16,6 +16,8 @@ import (
 	"github.com/storesum/storesum/internal/gateway/relay"
 	"github.com/storesum/storesum/internal/gateway/server"
 	"github.com/storesum/storesum/internal/httpapi"
+	"github.com/storesum/storesum/internal/importer"
+	"github.com/storesum/storesum/internal/importer/watch"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/outbox"
 	"github.com/storesum/storesum/internal/pki"
@@ -30,6 +32,8 @@ type relayOptions struct {
 	maxMebibytes                            uint32
 	retentionDays                           uint16
 	trustsPeerSilence                       bool
+	mappingPath                             string
+	watch                                   watch.Config
 }
 
 func init() {
@@ -59,6 +63,12 @@ func init() {
 		"how long delivered transactions stay (default: three correction windows and 8 days)")
 	flags.StringVar(&options.manualClock, "manual-clock", "",
 		"start a simulated clock at this RFC 3339 time; POST /v1/clock advances it")
+	flags.StringVar(&options.watch.Directory, "watch-directory", "",
+		"directory in which tills append and rotate JSON Lines, CSV or POSLog files")
+	flags.StringVar(&options.watch.Pattern, "watch-pattern", "*", "shell pattern of the names to read in that directory")
+	flags.DurationVar(&options.watch.IdleTimeout, "watch-idle-timeout", 15*time.Minute,
+		"time without a change after which the last receipts of a CSV file are whole")
+	flags.StringVar(&options.mappingPath, "mapping", "", "mapping file, required for CSV and POSLog")
 	for _, name := range []string{"bundle", "data-dir", "key-file", "lane"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -81,7 +91,7 @@ func buildRelayConfig(options relayOptions, storeBundle *pki.Bundle) (config rel
 		retentionDays = 3*storeBundle.Catalog.CorrectionWindowDays + 8
 	}
 	config = relay.Config{
-		Lane: options.lane, TrustsPeerSilence: options.trustsPeerSilence,
+		Lane: options.lane, TrustsPeerSilence: options.trustsPeerSilence, HasFileSource: options.watch.Directory != "",
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("store", storeBundle.ID, "lane", options.lane),
 		Outbox: outbox.Config{
 			Key: bytes.TrimSpace(key), MaxBytes: int64(options.maxMebibytes) << 20,
@@ -127,6 +137,15 @@ func runRelay(ctx context.Context, options relayOptions) (err error) {
 		return fmt.Errorf("open %s: %w", options.dataDirectory, err)
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
+	var sources []func(context.Context) error
+	if options.watch.Directory != "" {
+		options.watch.Options.Catalog, options.watch.Logger = storeBundle.Catalog, config.Logger
+		watcher, err := newWatcher(options, node)
+		if err != nil {
+			return fmt.Errorf("--watch-directory: %w", err)
+		}
+		sources = append(sources, watcher.Run)
+	}
 	listener, err := storeBundle.ListenHTTP(options.listenAddress)
 	if err != nil {
 		return err
@@ -134,5 +153,16 @@ func runRelay(ctx context.Context, options relayOptions) (err error) {
 	handler := server.NewRelayHandler(node, storeBundle.POSToken, storeBundle.AdminToken, storeBundle.LocalSuffix,
 		relay.DerivePeerToken(config.Outbox.Key))
 	config.Logger.Info("relay listening", "address", listener.Addr())
-	return node.Run(ctx, func(ctx context.Context) error { return httpapi.Serve(ctx, listener, handler, config.Logger) })
+	serve := func(ctx context.Context) error { return httpapi.Serve(ctx, listener, handler, config.Logger) }
+	return node.Run(ctx, append(sources, serve)...)
+}
+
+func newWatcher(options relayOptions, node *relay.Relay) (_ *watch.Watcher, err error) {
+	if options.mappingPath != "" {
+		options.watch.Options.Mapping, err = importer.ReadMapping(options.mappingPath)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return watch.New(options.watch, node)
 }

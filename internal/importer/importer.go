@@ -72,6 +72,10 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	return combineSources(shared, sources, totalsFile)
+}
+
+func combineSources(shared *settings, sources []*source, totalsFile *source) (*Import, error) {
 	if err := cmp.Or(checkOneCurrency(append(sources, totalsFile)), shared.checkOwnStoreValues(sources)); err != nil {
 		return nil, err
 	}

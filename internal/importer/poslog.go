@@ -63,7 +63,8 @@ func readPOSLog(s *source) error {
 	decoder.CharsetReader = r.setEncoding
 	for hasRoot := false; ; limiter.reset() {
 		token, err := decoder.Token()
-		if errors.Is(err, io.EOF) && hasRoot {
+		syntaxError, isSyntaxError := errors.AsType[*xml.SyntaxError](err)
+		if errors.Is(err, io.EOF) && hasRoot || s.isGrowing && isSyntaxError && syntaxError.Msg == "unexpected EOF" {
 			return r.finishFile()
 		} else if err != nil {
 			return fmt.Errorf("read XML: %w", err)

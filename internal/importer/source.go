@@ -45,6 +45,8 @@ type source struct {
 	hasExactNumber bool
 	// hasCalendarDates is set if the date in an id is no business date.
 	hasCalendarDates bool
+	// isGrowing is set if the file is cut after a whole record, so that its XML root may lack the end tag.
+	isGrowing bool
 
 	entries    []*entry
 	rejections []rejectedRecord
@@ -58,7 +60,7 @@ func newSource(ctx context.Context, shared *settings, path string) *source {
 	return &source{settings: shared, ctx: ctx, path: path, storeMatches: map[string]bool{}, currencies: map[string]bool{}}
 }
 
-// readFile opens the file for readContent, and requires a file that names stores to name this one.
+// readFile opens the file for readContent.
 func (s *source) readFile(readContent func(*source) error) error {
 	file, err := os.Open(s.path)
 	if err != nil {
@@ -66,7 +68,12 @@ func (s *source) readFile(readContent func(*source) error) error {
 	}
 	defer file.Close()
 	s.file = file
-	if err := readContent(s); err != nil {
+	return s.readContent(readContent)
+}
+
+// readContent calls read, and requires a file that names stores to name this one.
+func (s *source) readContent(read func(*source) error) error {
+	if err := read(s); err != nil {
 		return fmt.Errorf("%s: %w", s.path, err)
 	}
 	if !s.hasOwnStore && s.otherStore != "" {

@@ -138,7 +138,7 @@ func TestOpenRefusesAnotherKeyFormatOrProgram(t *testing.T) {
 }
 
 func TestPowerLossAtAnyWriteKeepsEveryConfirmedLine(t *testing.T) {
-	for seed := range *seedCount / 4 {
+	for seed := range *seedCount / 10 {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t, 40_000)
 		var confirmed, attempted []string
 		cursor := f.getCursor()

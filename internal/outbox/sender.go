@@ -70,6 +70,8 @@ type Sender struct {
 	// lastErrors has each gateway's last result.
 	lastErrors       []error
 	deliveredThrough time.Time
+	// claimLimit is nil unless SetClaimLimit was called.
+	claimLimit *time.Time
 }
 
 // NewSender returns a Sender that does nothing until Run.
@@ -150,6 +152,13 @@ func (s *Sender) SetSignOff(until time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.signOffTime, s.signOffSequence = until, s.outbox.GetStatus().NextSequence
+}
+
+// SetClaimLimit ends later claims at limit, because the lane has transactions from then on that are not staged yet.
+func (s *Sender) SetClaimLimit(limit time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.claimLimit = &limit
 }
 
 // Flush waits until a gateway has saved every line so far, and a claim that reaches the time of the call.
@@ -237,8 +246,11 @@ func (s *Sender) sendBatch(
 	// The claim's time is read before the entries, so each line that was confirmed until then is among them.
 	s.mutex.Lock()
 	round, signOffTime, signOffSequence := s.requestedRound, s.signOffTime, s.signOffSequence
-	s.mutex.Unlock()
 	through, mayClaim, copyCount := s.outbox.config.GetTime(), true, s.config.CopyCount
+	if s.claimLimit != nil && s.claimLimit.Before(through) {
+		through = *s.claimLimit
+	}
+	s.mutex.Unlock()
 	if s.config.GetReplication != nil {
 		mayClaim, copyCount = s.config.GetReplication()
 	}
@@ -252,7 +264,7 @@ func (s *Sender) sendBatch(
 		through = getLater(through, signOffTime)
 	}
 	header.CopyCount, isDrained = copyCount, end >= stagedEnd
-	if isDrained && mayClaim {
+	if isDrained && mayClaim && !through.IsZero() {
 		s.outbox.GetStatus().setClaim(&header, through, previous.TillsRetry)
 	}
 	body, err := s.encodeBody(entries)

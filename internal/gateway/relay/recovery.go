@@ -72,6 +72,8 @@ func (e recovery) correctCoverage(
 // buildRecovery needs the mutex.
 func (r *replicator) buildRecovery() recovery {
 	evidence := recovery{observation: r.lastSeen}
+	// The peer's entries are durable before the observation that follows them.
+	evidence.Cursor.Sequence = max(evidence.Cursor.Sequence, r.outbox.GetVector()[evidence.Cursor.Incarnation])
 	if !r.hasSeenPeer {
 		evidence.Downtime = &r.downtime
 	}
@@ -80,6 +82,9 @@ func (r *replicator) buildRecovery() recovery {
 
 // reconcile needs the mutex.
 func (r *replicator) reconcile(evidence recovery) error {
+	if r.config.HasFileSource {
+		evidence.WitnessedStart = outbox.Cursor{}
+	}
 	coverage := evidence.correctCoverage(r.outbox.GetStatus().Coverage, r.outbox.HasCursor, r.downtime)
 	if !slices.Equal(coverage.Losses, evidence.Coverage.Losses) && evidence.Cursor.Incarnation != 0 {
 		r.config.Logger.Warn("this disk is empty, old or damaged, and transactions with one copy may be lost; "+

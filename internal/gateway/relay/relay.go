@@ -44,6 +44,8 @@ type Config struct {
 	// ends in a disk loss would then lose sales with no flag. Set it if the tills and both machines share one switch.
 	// See journal/relay-replication.md.
 	TrustsPeerSilence bool
+	// HasFileSource is set if tills write files, which can be lost with this machine before the relay has read them.
+	HasFileSource bool
 	// ManualTime, unless zero, starts a simulated clock.
 	ManualTime time.Time
 	Logger     *slog.Logger
@@ -57,6 +59,7 @@ type Relay struct {
 	replicator *replicator // Nil without a peer.
 	reports    reportRouter
 	manualTime atomic.Pointer[time.Time]
+	source     atomic.Pointer[sourceStatus]
 }
 
 // Open opens the relay's outbox.
@@ -210,6 +213,9 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	}
 	if err := r.sender.CheckConnection(); err != nil {
 		status.GatewayError = err.Error()
+	}
+	if source := r.source.Load(); source != nil && source.problem != nil {
+		status.WatchError = "a watched file cannot be read or saved; the relay's log has the reason"
 	}
 	if r.replicator != nil {
 		_, status.CopyCount = r.replicator.getReplication()

@@ -199,7 +199,9 @@ func (r *replicator) applyReply(sentAt time.Time, reply pushReply, end uint64, i
 		r.peerIncarnation, r.peerVector = reply.Incarnation, outbox.Vector{}
 		maps.Copy(r.peerVector, reply.Vector)
 		r.singleCopySequence = r.outbox.GetStatus().NextSequence // The peer's disk may be empty.
-		if reply.State == nil && r.witness.HasEverything(time.Now().Add(-reply.Uptime)) {
+		isWitnessed := r.witness.HasEverything(time.Now().Add(-reply.Uptime)) ||
+			r.config.TrustsPeerSilence && r.witness.HasEverything(sentAt)
+		if reply.State == nil && isWitnessed {
 			r.lastSeen.WitnessedStart, needsCommit = outbox.Cursor{Incarnation: reply.Incarnation}, true
 		}
 	}
