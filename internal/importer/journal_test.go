@@ -13,7 +13,7 @@ import (
 const journalLines = `{"id":"1","type":"sale","time":"2025-01-13T09:00:00Z","lines":[{"category":"milk","units":1,` +
 	`"amount_cents":100}]}` + "\r\n" + `{"id":"2","type":"void","original_id":"1","time":"2025-01-13T09:01:00Z"}`
 
-var journalOptions = Options{Catalog: caseCatalog, Mapping: must(ReadMapping("testdata/till.yaml"))}
+var journalOptions = Options{Catalog: testCatalog, Mapping: must(ReadMapping("testdata/till.yaml"))}
 
 // readWholeReceipts returns the receipts of content that a relay would save.
 func readWholeReceipts(t *testing.T, content string, isFinished bool) (receipts []string, err error) {
@@ -30,12 +30,13 @@ func readWholeReceipts(t *testing.T, content string, isFinished bool) (receipts 
 func TestNoPrefixOfAJournalGivesHalfAReceipt(t *testing.T) {
 	encoder := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder()
 	for name, content := range map[string]string{
-		"csv": readSample("till.csv"), "poslog": readSample("till.xml"), "jsonl": journalLines,
+		"csv": readSample("till.csv"), "jsonl": journalLines,
+		"poslog":            strings.ReplaceAll(readSample("till.xml"), ` VoidFlag="true"`, ""),
 		"utf-16":            must(encoder.String(readSample("till.csv"))),
 		"quoted line break": strings.ReplaceAll(readSample("till.csv"), "tok1", "\"tok\n1\""),
 	} {
 		var expected []string
-		whole := must((&testStore{T: t, catalog: caseCatalog, directory: t.TempDir()}).readFiles(
+		whole := must((&testStore{T: t, catalog: testCatalog, directory: t.TempDir()}).readFiles(
 			readSample("till.yaml"), content))
 		for _, e := range whole.entries {
 			var encoded []byte

@@ -183,10 +183,12 @@ func TestOutboxesRefillAWipedGateway(t *testing.T) {
 	s.requireSuccess(gateway.Restart(s.ctx))
 	runTill("a", s.sales[:100])
 	runTill("b", s.sales[100:200])
-	s.requireSuccess(gateway.Wipe(), gateway.Restart(s.ctx))
+	_, err := gateway.Settle(s.ctx)
+	s.requireSuccess(err, gateway.Wipe(), gateway.Restart(s.ctx))
+	s.requireSuccess(gateway.Client.WaitUntilAcked(s.ctx, 1)) // The adoption discards earlier sign-offs.
 	runTill("a", s.sales[200:])
 	runTill("b", nil)
-	_, err := gateway.SetClock(s.ctx, s.dayStart.Add(31*time.Hour))
+	_, err = gateway.SetClock(s.ctx, s.dayStart.Add(31*time.Hour))
 	s.requireSuccess(err)
 	s.requireClosedDay(600, "")
 }

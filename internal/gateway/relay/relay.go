@@ -71,6 +71,7 @@ func Open(config Config) (r *Relay, err error) {
 		config.Outbox.GetTime = func() time.Time { return *r.manualTime.Load() }
 	}
 	r.config = config
+	openedAt := time.Now() // The directory is locked, so the previous process has ended. Reading the log can take long.
 	r.outbox, err = outbox.Open(config.Outbox)
 	if err != nil {
 		return nil, err
@@ -86,7 +87,7 @@ func Open(config Config) (r *Relay, err error) {
 	if config.Peer == nil {
 		delivery.CopyCount, err = 1, recordDowntime(r.outbox, lastDowntime)
 	} else {
-		r.replicator, err = newReplicator(config, r.outbox, lastDowntime)
+		r.replicator, err = newReplicator(config, r.outbox, lastDowntime, openedAt)
 		delivery.GetReplication, r.replicator.onChange = r.replicator.getReplication, func() { r.sender.Wake() }
 	}
 	if err != nil {

@@ -84,10 +84,12 @@ type replicator struct {
 	lastError error
 }
 
-func newReplicator(config Config, queue *outbox.Outbox, lastDowntime downtime) (*replicator, error) {
+func newReplicator(
+	config Config, queue *outbox.Outbox, lastDowntime downtime, openedAt time.Time,
+) (*replicator, error) {
 	r := &replicator{
 		config: config, outbox: queue, downtime: lastDowntime, progressed: make(chan struct{}),
-		openedAt: time.Now(), peerRestarted: make(chan struct{}, 1),
+		openedAt: openedAt, peerRestarted: make(chan struct{}, 1),
 	}
 	if saved := queue.GetAnnotations()[peerAnnotation]; saved != nil {
 		return r, json.Unmarshal(saved, &r.lastSeen)

@@ -119,7 +119,9 @@ func (m *machine) hasSale(s sale) bool {
 
 func (m *machine) isCovered(instant time.Time, tillsRetry bool) bool {
 	coverage := m.relay.Load().outbox.GetStatus().Coverage
-	contains := func(span lane.Span) bool { return span.Since <= instant.UnixMilli() && instant.UnixMilli() <= span.Through }
+	contains := func(span lane.Span) bool {
+		return span.Since <= instant.UnixMilli() && instant.UnixMilli() <= span.Through
+	}
 	return instant.After(coverage.Since) && !slices.ContainsFunc(coverage.Losses, contains) &&
 		(tillsRetry || !slices.ContainsFunc(coverage.Downtimes, contains))
 }

@@ -21,17 +21,17 @@ import (
 
 const (
 	idleTimeout = time.Minute
-	header      = "Lane,Receipt,Time,Category,Amount\n"
-	mappingText = "shopper_id: none\ntime_zone: UTC\n" +
-		"columns: {lane: Lane, receipt: Receipt, time: Time, category: Category, amount: Amount}\n"
+	header      = "Lane,Receipt,Time,Category,Units,Amount\n"
+	mappingText = "shopper_id: none\ntime_zone: UTC\nwrites_equal_rows: true\n" +
+		"columns: {lane: Lane, receipt: Receipt, time: Time, category: Category, quantity: Units, amount: Amount}\n"
 )
 
-var saleTime = time.Date(2025, 1, 13, 15, 0, 0, 0, time.UTC)
+var saleTime = time.Date(2026, 1, 13, 15, 0, 0, 0, time.UTC)
 
 // formatRows returns one row of 100 cents on lane 1 for each of the receipt numbers.
 func formatRows(numbers ...int) (rows string) {
 	for _, number := range numbers {
-		rows += fmt.Sprintf("1,%d,2025-01-13 15:%02d:07,milk,1.00\n", number, number)
+		rows += fmt.Sprintf("1,%d,2026-01-13 15:%02d:07,milk,1,1.00\n", number, number)
 	}
 	return rows
 }
@@ -67,7 +67,7 @@ func (f *fixture) SaveLines(lines [][]byte) error {
 		transaction, _ := pos.Parse(line) // An invalid one has no item.
 		for _, item := range transaction.Items {
 			cents += item.AmountCents
-			description = fmt.Sprint(strings.TrimPrefix(transaction.ID, "1-20250113-"), ":", cents)
+			description = fmt.Sprint(strings.TrimPrefix(transaction.ID, "1-20260113-"), ":", cents)
 		}
 		f.saved = append(f.saved, description)
 	}
@@ -169,7 +169,7 @@ func TestWhatCannotBeSavedBecomesAGap(t *testing.T) {
 	runWatcher(t, func(f *fixture) {
 		f.requireSuccess(os.Truncate(f.getPath("journal"), 0))
 		f.requireSaved(idleTimeout, "gap", true)
-		f.appendText("journal", header+formatRows(3)+"1,3,2025-01-13 15:03:07,milk,free\n"+formatRows(4))
+		f.appendText("journal", header+formatRows(3)+"1,3,2026-01-13 15:03:07,milk,1,free\n"+formatRows(4))
 		f.requireSaved(idleTimeout, "gap 4:100", true)
 		f.appendText("notes", "no export\n")
 		f.requireSaved(2*idleTimeout, "", false)
