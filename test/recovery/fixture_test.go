@@ -99,7 +99,7 @@ func TestUpgradeAddsNoMismatchToDeletedDays(t *testing.T) {
 
 func TestQuarantinedDirectoriesEndExactAfterAWholeReplay(t *testing.T) {
 	if *writesFixtures {
-		for _, seed := range listSeeds() {
+		for _, seed := range listSeeds(*seedCount) {
 			if err := catchFailure(func() { writeFixture(seed) }); err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}

@@ -64,7 +64,7 @@ func newGenerator(seed uint64) *generator {
 	return g
 }
 
-func (g *generator) pickDuration(limit time.Duration) time.Duration {
+func (g *tills) pickDuration(limit time.Duration) time.Duration {
 	return time.Duration(1+g.random.Int64N(int64(limit/time.Minute))) * time.Minute
 }
 

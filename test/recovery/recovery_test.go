@@ -11,17 +11,18 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first history")
-	seedCount = flag.Int("seed-count", 100, "the number of histories; -short runs a fifth of them")
-	shrinks   = flag.Bool("shrink", false, "shrink each failing history, and print its steps and versions")
-	traces    = flag.Bool("print-history", false, "print the steps and versions of each failing history")
+	firstSeed         = flag.Uint64("first-seed", 0, "the seed of the first history")
+	seedCount         = flag.Int("seed-count", 100, "the number of histories; -short runs a fifth of them")
+	failoverSeedCount = flag.Int("failover-seed-count", 20, "-seed-count for the histories with two gateways")
+	shrinks           = flag.Bool("shrink", false, "shrink each failing history, and print its steps and versions")
+	traces            = flag.Bool("print-history", false, "print the steps and versions of each failing history")
 )
 
 // maxReportedCount is how many failures of one property are printed.
 const maxReportedCount = 4
 
-func listSeeds() []uint64 {
-	seeds := make([]uint64, *seedCount)
+func listSeeds(count int) []uint64 {
+	seeds := make([]uint64, count)
 	for index := range seeds {
 		seeds[index] = *firstSeed + uint64(index)
 	}
@@ -32,14 +33,23 @@ func listSeeds() []uint64 {
 }
 
 func TestRandomHistoriesKeepEveryProperty(t *testing.T) {
+	runSeeds(t, listSeeds(*seedCount), func(seed uint64) (map[string]int, error) {
+		r := newRunner(newGenerator(seed).generateUntil(totalDayCount*oneDay), nil)
+		return r.counters, r.runHistory()
+	}, reportFailure)
+}
+
+// runSeeds calls run, which returns the counters of a history, for each seed, and report for the first failures.
+func runSeeds(
+	t *testing.T, seeds []uint64, run func(uint64) (map[string]int, error), report func(*testing.T, uint64, error),
+) {
 	var mutex sync.Mutex
-	seeds, counters := listSeeds(), map[string]int{}
+	counters := map[string]int{}
 	results := iter.Map(seeds, func(seed *uint64) error {
-		r := newRunner(newGenerator(*seed).generateUntil(totalDayCount*oneDay), nil)
-		err := r.runHistory()
+		historyCounters, err := run(*seed)
 		mutex.Lock()
 		defer mutex.Unlock()
-		for name, count := range r.counters {
+		for name, count := range historyCounters {
 			counters[name] += count
 		}
 		return err
@@ -49,7 +59,7 @@ func TestRandomHistoriesKeepEveryProperty(t *testing.T) {
 		if property := getProperty(err); err != nil {
 			failedSeeds[property] = append(failedSeeds[property], seeds[index])
 			if len(failedSeeds[property]) <= maxReportedCount {
-				reportFailure(t, seeds[index], err)
+				report(t, seeds[index], err)
 			}
 		}
 	}
