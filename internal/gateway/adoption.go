@@ -184,7 +184,7 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 		}
 	}
 	hasRecord := func(day cell.Day) bool {
-		return e.state.Received[day].TransactionCount > 0 && !e.state.Lanes.isSettled(day)
+		return e.state.Received[day].TransactionCount > 0 && !e.state.Lanes.SettledDays.contains(day)
 	}
 	current.MarkRecorded(hasRecord, func(day cell.Day) bool {
 		_, isDeleted := e.state.Deleted[day]

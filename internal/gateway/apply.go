@@ -32,7 +32,7 @@ func (e *engine) applyRecord(r *link.Record) error {
 	}
 	// The void of a return changes the day of that return, whatever its own time.
 	isLate := r.Time < e.draft.releasedThrough || r.Kind == link.KindReturnVoid && r.Day < e.getDay(r.Time)
-	if len(r.Lines) > 0 && isLate {
+	if len(r.Lines) > 0 && isLate && !e.state.Lanes.SettledDays.contains(r.Day) {
 		e.lateDays.add(r.Day, r.Day)
 	}
 	e.addToTotals(e.state.Received, r)

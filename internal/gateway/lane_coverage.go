@@ -3,7 +3,7 @@ package gateway
 // What the lanes' cursors show about days. See docs/lanes.md.
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +12,9 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
+// laneLossReasons are the lossReasons whose gaps the lanes end.
+var laneLossReasons = []wire.Gap_Reason{wire.Gap_GATEWAY_REPLACED, wire.Gap_DAMAGED_LOG, wire.Gap_SECOND_GATEWAY}
+
 // laneState is the part of a checkpoint that describes the lanes. It is zero in a store that never had any.
 type laneState struct {
 	laneCursors
@@ -19,8 +22,8 @@ type laneState struct {
 	CoveredDays daySet `json:"covered_days,omitempty"`
 	// LossTime is when this disk last learned that it may lack transactions, in Unix seconds, or 0.
 	LossTime int64 `json:"loss_time,omitempty"`
-	// RevisableSince is the first day that a lane could still change at the last adoption, unless it was awaited.
-	RevisableSince cell.Day `json:"revisable_since,omitzero"`
+	// SettledDays were covered, exact and too old to change in the adopted version. Their replay is no new information.
+	SettledDays daySet `json:"settled_days,omitempty"`
 }
 
 func (s *session) hasLanes(day cell.Day) bool {
@@ -49,11 +52,6 @@ func (e *engine) hasLaneEvidence(day cell.Day) bool {
 	return !e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS].contains(day) || !e.rejected.listEntryDays().contains(day)
 }
 
-// isSettled reports whether the adopted cells of day are known to be right, so that its replay is no new information.
-func (l *laneState) isSettled(day cell.Day) bool {
-	return day < l.RevisableSince && l.CoveredDays.contains(day)
-}
-
 // refreshLaneCoverage is the part of refreshCoverage that follows from the cursors.
 func (e *engine) refreshLaneCoverage() {
 	gaps, through := &e.draft.gaps, e.draft.releasedThrough
@@ -61,10 +59,7 @@ func (e *engine) refreshLaneCoverage() {
 	if len(e.store.Lanes) == 0 || e.draft.recordingSince == 0 {
 		return
 	}
-	var days daySet
-	if first, last := e.getDay(e.draft.recordingSince), e.getDay(through-1); first <= last {
-		days.add(first, last)
-	}
+	days := e.selectLaneDays(e.getDay(e.draft.recordingSince), e.getDay(through-1))
 	days.removeAll(e.state.Lanes.CoveredDays)
 	for day := range days.iterateDays {
 		switch isCovered := e.isCoveredUntil(day, through); {
@@ -72,12 +67,12 @@ func (e *engine) refreshLaneCoverage() {
 			e.state.Lanes.CoveredDays.add(day, day)
 			e.state.ExplainedDays.add(day, day)
 			e.needsCheckpoint = true
-		case isCovered, !e.hasLanes(day), e.state.VerifiedDays.contains(day), gaps[wire.Gap_CLEARED].contains(day):
+		case isCovered, e.state.VerifiedDays.contains(day), gaps[wire.Gap_CLEARED].contains(day):
 		case e.store.IsTradingDay(day) || e.state.Activity[day] != nil:
 			gaps[wire.Gap_MISSING_LANE].add(day, day)
 		}
 	}
-	for _, reason := range []wire.Gap_Reason{wire.Gap_GATEWAY_REPLACED, wire.Gap_DAMAGED_LOG, wire.Gap_SECOND_GATEWAY} {
+	for _, reason := range laneLossReasons {
 		for day := range slices.Clone(gaps[reason]).iterateDays {
 			if e.state.Recovery.IsProven(day) && e.hasLaneEvidence(day) {
 				gaps[reason].remove(day, day)
@@ -94,31 +89,50 @@ func (e *engine) discardLaneClaims() {
 		return
 	}
 	lanes.LossTime, e.needsCheckpoint = e.clock.readTime().getLatest().Unix(), true
-	for id, cursor := range maps.Clone(lanes.Cursors) {
+	for id, cursor := range lanes.Cursors {
 		cursor.Spans = nil
 		lanes.Cursors[id] = cursor
 	}
 }
 
-// adoptLaneCoverage precedes the other effects of a on the state. The outboxes start again if the log lacks any line
-// that they have delivered.
+// adoptLaneCoverage takes over what the writer of the adopted version knew from its lanes. The outboxes start again if
+// this disk lacks any line that they have delivered to it.
 func (e *engine) adoptLaneCoverage(a adoption) {
 	lanes, adopted := &e.state.Lanes, newDraft(a.base)
 	e.discardLaneClaims()
-	if a.reason != wire.Gap_GATEWAY_REPLACED || len(e.state.Deleted) > 0 {
-		lanes.laneCursors = laneCursors{}
-	}
 	lanes.CoveredDays = nil
-	if len(e.store.Lanes) == 0 || a.base.RecordingSince == 0 {
-		return
+	if a.base.RecordingSince != 0 {
+		lanes.CoveredDays = e.selectLaneDays(e.getDay(a.base.RecordingSince), e.getDay(a.base.ReleasedThrough)-1)
 	}
-	lanes.RevisableSince = adopted.revisableSince
-	for day := e.getDay(a.base.RecordingSince); day < e.getDay(a.base.ReleasedThrough); day++ {
-		if e.hasLanes(day) {
-			lanes.CoveredDays.add(day, day)
+	lanes.CoveredDays.removeAll(slices.Concat(adopted.gaps[wire.Gap_MISSING_LANE], adopted.gaps[wire.Gap_CLEARED],
+		adopted.gaps[wire.Gap_NO_TRANSACTIONS], adopted.silentClosures))
+	lanes.SettledDays = slices.Clone(lanes.CoveredDays)
+	lanes.SettledDays.remove(adopted.revisableSince, cell.MaxDay)
+	lanes.SettledDays.removeAll(slices.Concat(slices.Concat(adopted.gaps[:]...), listFlaggedDays(a.base), a.suspectDays))
+	// A replay brings the rejected transactions again, so it accounts for the entries that are gone.
+	replayedDays := e.selectLaneDays(e.getReplayStart(), e.getDay(lanes.LossTime))
+	var evictedDays daySet
+	for day := range replayedDays.iterateDays {
+		if e.rejected.EvictedDays.contains(day) {
+			evictedDays.add(day, day)
 		}
 	}
-	for _, days := range append(adopted.gaps[:], adopted.silentClosures, listFlaggedDays(a.base)) {
-		lanes.CoveredDays.removeAll(days)
+	e.rejected.forgetEvictedDays(slices.Concat(evictedDays, lanes.SettledDays))
+	e.draft.gaps[cmp.Or(a.reason, wire.Gap_GATEWAY_REPLACED)].addAll(evictedDays)
+	for _, reason := range laneLossReasons { // This disk's own doubts about those days are outdated.
+		e.draft.gaps[reason].removeAll(lanes.SettledDays)
 	}
+	if a.reason != wire.Gap_GATEWAY_REPLACED || len(e.state.Deleted)+len(evictedDays) > 0 {
+		lanes.laneCursors = laneCursors{}
+	}
+}
+
+// selectLaneDays returns the days from first to last that have lanes.
+func (s *session) selectLaneDays(first, last cell.Day) (days daySet) {
+	for day := first; day <= last; day++ {
+		if s.hasLanes(day) {
+			days.add(day, day)
+		}
+	}
+	return days
 }

@@ -77,8 +77,7 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 	member.report = IngestReport{Rejected: []Rejection{}}
 	if cursor.Accepts(header) {
 		if lanes.ReplayStart == 0 {
-			dayCount := replayWindowCount*e.catalog.CorrectionWindowDays + replayMarginDays
-			lanes.ReplayStart = max(e.getDay(reading.getEarliest().Unix())-cell.Day(dayCount), 1)
+			lanes.ReplayStart = e.getReplayStart()
 		}
 		member.isReplay = header.IsRestart || cursor.IsReplaying
 		linkedIDs, err = e.ingestBatch(member, reading)
@@ -95,6 +94,11 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		TillsRetry: e.store.TillsRetry,
 	}
 	return linkedIDs, err
+}
+
+func (s *session) getReplayStart() cell.Day {
+	dayCount := replayWindowCount*s.catalog.CorrectionWindowDays + replayMarginDays
+	return max(s.getDay(s.clock.readTime().getEarliest().Unix())-cell.Day(dayCount), 1)
 }
 
 // laneCursors is part of a checkpoint and, with one cursor, the payload of a link.KindLaneCursor record.

@@ -85,7 +85,7 @@ func (e *engine) belongsInBalance(r, sale *link.Record) bool {
 
 func (e *engine) addToBalance(r, sale *link.Record) {
 	current := &e.state.Recovery
-	isArrival := current.IsLogApplied && !e.state.Lanes.isSettled(r.Day)
+	isArrival := current.IsLogApplied && !e.state.Lanes.SettledDays.contains(r.Day)
 	switch r.Kind {
 	case link.KindSale:
 		current.AddEffect(r.Day, toSalesAmounts(r.GetEffect()), isArrival)

@@ -53,6 +53,8 @@ type failoverRunner struct {
 	faultRate, pushLossRate float64
 	maxReceiptCount         int
 	losesOutboxes           bool
+	// written has the transactions that the writer of some saved version had received.
+	written map[*transaction]bool
 	// observedCells has each value of an hour's cell in any push, even one that was refused or lost.
 	observedCells map[cell.Key][]cell.Cell
 }
@@ -64,6 +66,7 @@ func newFailoverRunner(seed uint64, trace io.Writer) *failoverRunner {
 		runner: newRunner(history{}, trace), tills: newTills(random), losesOutboxes: seed%2 == 1,
 		faultRate: pickOne(random, 0.02, 0.1, 0.3, 0.6), pushLossRate: pickOne(random, 0, 0.05, 0.3),
 		maxReceiptCount: pickOne(random, 10, 24, 60), observedCells: map[cell.Key][]cell.Cell{},
+		written: map[*transaction]bool{},
 	}
 	r.conflictRate, r.malformedRate = 0, 0 // They need an operator, and these histories have none.
 	for index, name := range []string{"A", "B"} {
@@ -137,7 +140,10 @@ func (r *failoverRunner) runMachine(m *machine) {
 				maxLineCount = r.random.IntN(200)
 			}
 			if o := &r.outboxes[index]; r.now >= o.reconnectTime {
-				o.deliverBatch(m, r.now, maxLineCount)
+				for _, rejection := range o.deliverBatch(m, r.now, maxLineCount) {
+					r.writeTrace("      %s rejects %s: %s: %.70s", m.name, rejection.ID, rejection.Code, rejection.Message)
+					r.counters["rejected_"+rejection.Code]++
+				}
 			}
 		}
 		requireValue(m.gateway.SetManualClock(startTime.Add(r.now)))
@@ -173,7 +179,7 @@ func (r *failoverRunner) syncMachine(m *machine) {
 			r.stopMachine(m)
 			r.ensureActiveMachine()
 			return
-		} else if reply.GetRefusal() == nil {
+		} else if reply.GetRefusal() == nil && reply.GetState() == nil { // The other gateway can overtake a restore.
 			requireNoError(err)
 		}
 	}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"maps"
 	"math/bits"
 	"slices"
 	"testing"
@@ -66,11 +67,12 @@ func (r *failoverRunner) checkWrittenVersion(m *machine, current *version) {
 }
 
 // checkExactDays requires each transaction of an exact day, even one that never reached m. Of the other days, whose
-// refunds revise it, only what m has received can count.
+// refunds revise it, only what a writer has received can count.
 func (r *failoverRunner) checkExactDays(m *machine, current *version) {
+	maps.Copy(r.written, m.released)
 	exactDays := current.finalDays &^ current.flaggedDays
 	expected := computeOracle(slices.DeleteFunc(slices.Clone(r.journal), func(t *transaction) bool {
-		return !m.released[t] && !exactDays.contains(getDay(t.Time))
+		return !r.written[t] && !exactDays.contains(getDay(t.Time))
 	}))
 	for _, group := range current.groups {
 		if current.isExact(group) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	protocol "github.com/storesum/storesum/internal/lane"
 )
@@ -34,7 +35,7 @@ func (o *outbox) loseDisk(now time.Duration) {
 }
 
 // deliverBatch sends m up to maxLineCount lines from its cursor on, and a claim if those are all.
-func (o *outbox) deliverBatch(m *machine, now time.Duration, maxLineCount int) {
+func (o *outbox) deliverBatch(m *machine, now time.Duration, maxLineCount int) []gateway.Rejection {
 	cursor := requireValue(m.gateway.IngestLane(protocol.Header{Lane: o.laneID}, nil)).Lane
 	header := protocol.Header{Lane: o.laneID, Outbox: fmt.Sprint("outbox-", o.lossCount), First: cursor.NextSequence}
 	if cursor.Outbox != header.Outbox || cursor.NextSequence < o.firstSequence {
@@ -57,4 +58,5 @@ func (o *outbox) deliverBatch(m *machine, now time.Duration, maxLineCount int) {
 	if report.IsOutOfSequence || report.Lane.NextSequence != header.First+uint64(len(batch)) {
 		requireNoError(newViolation("wrong_cursor", "the reply to %+v with %d lines is %+v", header, len(batch), report))
 	}
+	return report.Rejected
 }
