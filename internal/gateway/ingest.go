@@ -94,8 +94,11 @@ func (e *engine) ingestBatches(group []*batch) error {
 
 // ingestBatch records member and the voids that waited for it, and returns the ids for UpdateLinks.
 func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []string, err error) {
-	windowStart := reading.getEarliest().Add(-e.getWindow())
-	arrived := &arrival{reading, member.isHistory || member.isReplay, member.lane != nil, windowStart}
+	windowEnd := reading.getEarliest()
+	if member.lane != nil {
+		windowEnd = minTime(windowEnd, member.lane.claimTime)
+	}
+	arrived := &arrival{reading, member.isHistory || member.isReplay, member.lane != nil, windowEnd.Add(-e.getWindow())}
 	report := IngestReport{Rejected: []Rejection{}}
 	var scratch link.Record
 	var unblockedVoids []int64
@@ -158,7 +161,8 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 	if len(unblockedVoids) == 0 {
 		return linkedIDs, nil
 	}
-	voids, err := e.selectRejected(ResubmitOptions{Sequences: unblockedVoids, IsHistory: arrived.isHistory})
+	isHistory := member.isHistory || member.lane != nil
+	voids, err := e.selectRejected(ResubmitOptions{Sequences: unblockedVoids, IsHistory: isHistory})
 	if err != nil {
 		return nil, err
 	}
@@ -287,7 +291,7 @@ func (e *engine) checkTime(added *link.Record, instant time.Time, arrived *arriv
 	case instant.Sub(arrived.getLatest()) > maxFutureTime:
 		return newRejection(CodeFutureTime, "time %s is more than 24 hours after the gateway's clock, %s",
 			instant.Format(time.RFC3339), arrived.now.UTC().Format(time.RFC3339))
-	case instant.Before(arrived.windowStart) && !arrived.isHistory && (!arrived.isFromLane || !e.isAwaited(added.Day)):
+	case instant.Before(arrived.windowStart) && !arrived.isHistory:
 		return newRejection(CodeTooOld,
 			"time %s is before the correction window, which starts at %s (correction_window_days=%d)",
 			instant.Format(time.RFC3339), arrived.windowStart.UTC().Format(time.RFC3339), e.catalog.CorrectionWindowDays)

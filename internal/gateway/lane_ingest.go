@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -34,6 +35,8 @@ type laneBatch struct {
 	header          lane.Header
 	reply           lane.Reply
 	isOutOfSequence bool
+	// claimTime ends the batch's correction window. Since then, another gateway may have accepted its lines.
+	claimTime time.Time
 }
 
 // IngestLane is Ingest for a batch of an outbox.
@@ -79,7 +82,8 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		if lanes.ReplayStart == 0 {
 			lanes.ReplayStart = e.getReplayStart()
 		}
-		member.isReplay = header.IsRestart || cursor.IsReplaying
+		member.isReplay = header.IsRestart || cursor.ClaimTime == 0
+		member.lane.claimTime = time.UnixMilli(cursor.ClaimTime)
 		linkedIDs, err = e.ingestBatch(member, reading)
 		cursor = cursor.Advance(header, len(member.lines), reading.getLatest())
 		changed := laneCursors{map[string]lane.Cursor{header.Lane: cursor}, lanes.ReplayStart}
@@ -130,10 +134,6 @@ func (e *engine) isObsolete(line *pos.Line) bool {
 		return false
 	}
 	day := e.getDay(line.Time.Unix())
-	return day < e.state.Lanes.ReplayStart || e.isRawDataDeleted(day, line.Time.Unix()) && !e.isAwaited(day)
-}
-
-// isAwaited reports whether day is listed as lacking a lane, which may therefore change it at any age.
-func (e *engine) isAwaited(day cell.Day) bool {
-	return e.draft.gaps[wire.Gap_MISSING_LANE].contains(day)
+	return day < e.state.Lanes.ReplayStart ||
+		e.isRawDataDeleted(day, line.Time.Unix()) && !e.draft.gaps[wire.Gap_MISSING_LANE].contains(day)
 }

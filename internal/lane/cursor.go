@@ -24,8 +24,9 @@ type Span struct {
 // Cursor is what a gateway knows of one lane. Its JSON encoding preserves it, and the zero value knows nothing.
 type Cursor struct {
 	Position
-	// IsReplaying is set from a restart until the next claim. The lines between the two can be repeats of any age.
-	IsReplaying bool `json:"is_replaying,omitempty"`
+	// ClaimTime is the gateway's clock at the last claim, in Unix milliseconds. The lane confirmed each later line after
+	// it. It is 0 from a restart until the next claim, since the lines between the two can be of any age.
+	ClaimTime int64 `json:"claim_time,omitempty"`
 	// Spans are ascending, and neither overlap nor touch. The gateway has each transaction that the lane confirmed in them.
 	Spans []Span `json:"spans,omitempty"`
 	// CopyCount is that of the last batch.
@@ -41,13 +42,15 @@ func (c Cursor) Accepts(header Header) bool {
 // Advance returns the cursor after an accepted batch of lineCount lines. now is the gateway's clock.
 func (c Cursor) Advance(header Header, lineCount int, now time.Time) Cursor {
 	c.Position, c.CopyCount = Position{header.Outbox, header.First + uint64(lineCount)}, header.CopyCount
+	c.Spans = cutSpans(c.Spans, now.UnixMilli()) // A lane that sends is no longer signed off.
+	if header.IsRestart {
+		c.ClaimTime = 0
+	}
 	if header.Through.IsZero() {
-		c.IsReplaying = c.IsReplaying || header.IsRestart
-		c.Spans = cutSpans(c.Spans, now.UnixMilli()) // A lane that sends is no longer signed off.
 		return c
 	}
 	claim := Span{header.Since.UnixMilli(), min(header.Through.UnixMilli(), now.Add(MaxSignOff).UnixMilli())}
-	c.IsReplaying, c.Spans = false, cutSpans(c.Spans, now.UnixMilli())
+	c.ClaimTime = now.UnixMilli()
 	for _, excepted := range slices.SortedFunc(slices.Values(header.Except), compareSpans) {
 		c.Spans = addSpan(c.Spans, Span{claim.Since, min(claim.Through, excepted.Since)})
 		claim.Since = max(claim.Since, excepted.Through)

@@ -75,6 +75,8 @@ func (r *failoverRunner) checkExactDays(m *machine, current *version) {
 		return !r.written[t] && !exactDays.contains(getDay(t.Time))
 	}))
 	for _, group := range current.groups {
+		days := group.listDays()
+		r.hasLongGroup = r.hasLongGroup || group&current.flaggedDays != 0 && days[len(days)-1]-days[0] > windowDays
 		if current.isExact(group) {
 			r.counters["exact_day_checks"] += bits.OnesCount64(uint64(group))
 			requireNoError(checkExactGroup(group, current.sumDays(group), expected.sumDays(group), exactDays))
@@ -82,7 +84,7 @@ func (r *failoverRunner) checkExactDays(m *machine, current *version) {
 	}
 }
 
-// finishHistory ends the last day and settles. Unless an outbox was lost, every day must then be exact.
+// finishHistory ends the last day and settles. If the outboxes had everything, every day must then be exact.
 func (r *failoverRunner) finishHistory() {
 	lastDay := getDay(r.now)
 	r.now = time.Duration(lastDay+1)*oneDay + time.Hour
@@ -99,8 +101,8 @@ func (r *failoverRunner) finishHistory() {
 	case days&^r.latest.finalDays != 0:
 		requireNoError(newViolation("withheld_after_settle", "%s", r.latest.formatCoverage()))
 	case days&r.latest.flaggedDays == 0:
-	case r.counters[string(faultLostOutbox)] == 0:
-		requireNoError(newViolation("flag_without_lost_outbox", "%s", r.latest.formatCoverage()))
+	case r.counters[string(faultLostOutbox)] == 0 && !r.hasLongGroup:
+		requireNoError(newViolation("flag_after_whole_replay", "%s", r.latest.formatCoverage()))
 	default:
 		r.counters["histories_with_final_flag"]++
 	}
