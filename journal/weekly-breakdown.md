@@ -33,6 +33,7 @@ Queries use the table only over whole weeks. Using every whole week inside any r
 - The prototype let a weak cut spill lines to a weekly rest of store. That changes department sums, and it splits a category over two columns, which the proof in `weekly_table.go` does not allow.
   Now a category moves whole, or a row leaves.
 - A category with an hourly cell is never deferred. Otherwise the day after a stock-out would lose the column of a category with hundreds of shoppers.
+  Nor is one with 2k shoppers: a dashboard test showed a slow category that 50 shoppers bought on one day, and deferral hid that rise.
 - An import's days are all closed, so the prototype would have released a table after each day, with one row and no use. A week now waits while its days arrive.
 - Retractions were ignored. A retracted daily breakdown now takes its week's table with it.
 

@@ -43,7 +43,7 @@ func TestCaveatsSurviveALostDisk(t *testing.T) {
 	for index := range sales {
 		sales[index].Lines[0].Category = getCategory(index)
 	}
-	sales[0].Lines[0].AmountCents = -100
+	sales[0].Lines[0].AmountCents = -500
 	s.advanceTo(10 * time.Hour)
 	s.send(sales...)
 	s.unmarkFirstDay()

@@ -138,8 +138,8 @@ func checkHeatMapSigns(p *page) {
 	p.waitForText("#heat [data-id=S1] .value", "60")
 	p.waitForValue(`document.querySelector('#heat [data-id=S1] .value').title + '$'`, "9:00: 60.00$")
 	p.openPage("from=2027-01-09&department=bakery")
-	p.waitForText("#heat [data-id=N1] .value", "≥40")
-	p.waitForValue(`document.querySelector('#heat [data-id=N1] .value').title`, "≥40.00, up to 100.00")
+	p.waitForText("#heat [data-id=N1] .value", "≈40")
+	p.waitForValue(`document.querySelector('#heat [data-id=N1] .value').title`, "≈40.00, 10.00 to 130.00")
 }
 
 func checkShareSigns(p *page) {

@@ -35,8 +35,8 @@ func checkLiftExport(p *page) {
 	p.waitForValue(`document.querySelector("#lift [data-id=sales] .lift")?.innerText`, "+20.0%")
 	requireSubstrings(p.t, p.downloadCSV("lift"), ",20.00,20.00,20.00,")
 	p.openPage(reportWeek + "&store_group=promotion&control=control&category=milk&category=skyr&bounds=shown")
-	p.waitForText("#lift [data-id=sales] .lift", "≈ +20.0% -0.8% to +45.2%")
-	requireSubstrings(p.t, p.downloadCSV("lift"), ",20.00,-0.83,45.20,", "May lack folded amounts")
+	p.waitForText("#lift [data-id=sales] .lift", "≈ +20.0% +9.7% to +31.2%")
+	requireSubstrings(p.t, p.downloadCSV("lift"), ",20.00,9.73,31.24,", "May lack folded amounts")
 	p.click("#lift .export-menu button")
 	p.waitForValue("document.querySelector('#lift textarea').value", "&control=control")
 }

@@ -130,9 +130,9 @@ func checkRefundBasis(p *page) {
 
 	// Refunds by return date have no category, so the net sales of milk can be lower than its own cells say.
 	p.openPage("from=2024-02-02&refund_basis=return_date&store=S1&category=milk")
-	p.waitForText("#total-net", "≤ 264.00 224.40 to 264.00")
+	p.waitForText("#total-net", "≈ 264.00 204.60 to 283.80")
 	p.openPage("from=2024-02-02&refund_basis=return_date&store=S1&category=milk&category=skyr") // Skyr is folded.
-	p.waitForText("#total-net", "≈ 264.00 224.40 to 290.40")
+	p.waitForText("#total-net", "≈ 264.00 191.40 to 323.40")
 }
 
 func checkLift(p *page) {
@@ -155,10 +155,13 @@ func checkLift(p *page) {
 }
 
 func checkFoldedFigures(p *page) {
-	p.openPage(reportWeek + "&category=skyr&location_level=store&bounds=shown")
-	p.waitForText("#total-sales .total-value", "Folded or zero up to 723.36")
+	// Skyr is known for each week, and for no day.
+	p.openPage(reportWeek + "&category=skyr&store=S1")
+	p.waitForText("#total-sales", "Sales 30.80 A week earlier 28.00 Like for like +10.0%")
+	p.openPage("from=2024-01-28&to=2024-01-31&category=skyr&location_level=store&bounds=shown")
+	p.waitForText("#total-sales .total-value", "Folded or zero -221.76 to 665.28")
 	p.waitForText("#coverage", "Complete", "Folded sales may also belong")
-	p.waitForText(selectRow("location", "S1"), "Mill Park Folded or zero up to 184.80")
+	p.waitForText(selectRow("location", "S1"), "Mill Park Folded or zero -52.80 to 158.40")
 	p.openPage(reportWeek + "&category=bread")
 	p.waitForText("#total-sales", "Sales 4,822.40 A week earlier")
 

@@ -212,7 +212,7 @@ func (b *readableBuilder) markBoundedValues(name measureName, values []int64, is
 	}
 	value, low, high := findBound(""), findBound("_low"), findBound("_high")
 	if low == nil && !isChange && name.measure != "net_cents" && !name.isRatio() {
-		low = value // Folded cells can only add to a sum.
+		low = value // The upper bound of a sum is farther from its value than the lower one.
 	}
 	hasBounds := value != nil && low != nil && high != nil
 	// The bounds of a measure say nothing about the total that its share is divided by.

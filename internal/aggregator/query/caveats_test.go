@@ -55,7 +55,7 @@ func TestCaveatsOfManyDaysLeaveTheDaysBetweenExact(t *testing.T) {
 }
 
 func TestCompleteCategoryKeepsItsBoundsBesideCoupons(t *testing.T) {
-	for _, couponCents := range []int64{-10, -500} {
+	for couponCents, eggs := range map[int64]string{-10: "[~ -330 990]", -40: "[~ ~ ~]", -500: "[~ ~ ~]"} {
 		f := newGatewayFixture(t, 2)
 		f.advanceClock("01 10:10")
 		for _, tillTime := range []string{"01 10:10", "01 11:10"} {
@@ -68,10 +68,10 @@ func TestCompleteCategoryKeepsItsBoundsBesideCoupons(t *testing.T) {
 		query := buildDayQuery(1, salesBounds...)
 		query.Filter.Category = []string{"milk"}
 		for nodeIndex := range f.nodes {
-			assertRows(t, f.execute(nodeIndex, query), "[1200 1200 1320]")
+			assertRows(t, f.execute(nodeIndex, query), "[1200 1140 1380]")
 		}
 		query.Filter.Category = []string{"eggs"}
-		assertRows(t, f.execute(0, query), "[~ ~ ~]")
+		assertRows(t, f.execute(0, query), eggs)
 	}
 }
 
@@ -132,15 +132,22 @@ func TestCaveatsDoNotShowWhetherAVoidedBasketHadACoupon(t *testing.T) {
 	assertEqual(t, len(f.listCaveats(0)), len(f.listCaveats(1)))
 }
 
+func TestCaveatsDoNotShowTheHourOfOneCoupon(t *testing.T) { checkCouponSetsNoCaveat(t, 50) }
+
 // A true bound needs the caveat in the same version as its cell, so no fix is known that keeps the other bounds.
-func TestCaveatsDoNotShowTheHourOfOneCoupon(t *testing.T) {
+func TestCaveatsDoNotShowTheHourOfACouponBeyondTheLimit(t *testing.T) {
 	if knownbug.ExpectFailure(t, `only one store has a caveat`) {
 		return
 	}
+	checkCouponSetsNoCaveat(t, 601)
+}
+
+// checkCouponSetsNoCaveat hides a coupon in a folded cell of 1,200 cents.
+func checkCouponSetsNoCaveat(t *testing.T, couponCents int64) {
 	f := newGatewayFixture(t, 2)
 	f.advanceClock("01 10:10")
 	for code, lines := range [][]client.Line{
-		{buildLine("eggs", 100)}, {buildLine("eggs", 150), {Category: "coupon", AmountCents: -50}},
+		{buildLine("eggs", 100)}, {buildLine("eggs", 100+couponCents), {Category: "coupon", AmountCents: -couponCents}},
 	} {
 		f.sendTransactions(code, slices.Concat(f.buildSales(5, "01 10:10", buildLine("eggs", 100)),
 			f.buildSales(1, "01 10:10", lines...), f.buildSales(6, "01 10:10", buildLine("milk", 100)),

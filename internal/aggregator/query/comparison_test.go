@@ -70,11 +70,11 @@ func TestRowsOfAFilterHaveTheirOwnBounds(t *testing.T) {
 	c.publish(2, buildRecordedSummary(t, afterClose), cellMap{c.buildKey(laterDay, 9, "eggs"): buildSale(7)})
 	query := &model.Query{From: laterDay, To: laterDay, GroupBy: []string{"store"}, Measures: []string{"net_cents"}}
 	query.Filter = model.Filter{Category: []string{"eggs"}, Store: []string{"S0", "S1", "S2"}}
-	assertRows(t, c.execute(0, query), "[S1 30 -9 170]", "[S2 7 7 7]")
+	assertRows(t, c.execute(0, query), "[S1 30 -98 259]", "[S2 7 7 7]")
 	query.Bounds = true
 	result := c.execute(0, query)
-	assertRows(t, result, "[S0 ~ 0 99]", "[S1 30 -9 170]", "[S2 7 7 7]")
-	assertEqual(t, formatTotals(result), "[net_cents=37/200 net_cents_low=-2/~ net_cents_high=276/~]")
+	assertRows(t, result, "[S0 ~ -49 148]", "[S1 30 -98 259]", "[S2 7 7 7]")
+	assertEqual(t, formatTotals(result), "[net_cents=37/200 net_cents_low=-140/~ net_cents_high=414/~]")
 	query.Filter.Category = []string{"bread"}
 	assertRows(t, c.execute(0, query))
 }

@@ -44,11 +44,11 @@ func TestCategoryWithAColumnIsOutsideTheExclusiveSales(t *testing.T) {
 	c.publish(2, buildRecordedSummary(t, afterClose), cellMap{c.buildKey(laterDay, cell.NoSlot, ""): buildSale(7)})
 	query.Filter.Store = []string{"S0", "S1", "S2"}
 	result = c.execute(0, query)
-	assertRows(t, result, "[S0 100 100 10 10 0]", "[S1 100 130 13 ~ 0]", "[S2 100 107 14 ~ 0]")
-	assertEqual(t, result.Measures[1].Total, 337)
+	assertRows(t, result, "[S0 100 100 10 10 0]", "[S1 100 145 14 ~ 0]", "[S2 100 110 16 ~ 0]")
+	assertEqual(t, result.Measures[1].Total, 355)
 
 	query.GroupBy, query.Filter = []string{"category"}, model.Filter{Store: []string{"S0"}}
-	assertRows(t, c.execute(0, query), "[eggs ~ 30 3 ~ 0]", "[milk 100 100 10 10 0]", "[~ 30 30 3 ~ 30]")
+	assertRows(t, c.execute(0, query), "[eggs ~ 45 4 ~ 0]", "[milk 100 100 10 10 0]", "[~ 30 30 3 ~ 30]")
 }
 
 // The sums are not rebuilt when a category moves, so its bounds must not depend on when they were built.

@@ -17,7 +17,7 @@ func TestComparisonListsARowWithOnlyFoldedEarlierSales(t *testing.T) {
 	query := buildComparison("sales_cents_previous_total", "sales_cents_previous_total_high")
 	query.Filter.Category, query.GroupBy = []string{"milk"}, []string{"store"}
 	result := c.execute(0, query)
-	assertEqual(t, result.GetTotal("sales_cents_previous_total_high"), 150)
+	assertEqual(t, result.GetTotal("sales_cents_previous_total_high"), 175)
 	if result.RowCount != 2 {
 		t.Errorf("the result has %d rows, expected 2", result.RowCount)
 	}

@@ -19,18 +19,22 @@ import (
 // A gateway of an earlier release reports no caveat, and nothing in its cells shows a negative part. Its upgrade
 // adds one; if c5e1586 has already upgraded it, only the chain file can name its days.
 func TestBoundsContainNegativeSalesThatAnEarlierGatewayFolded(t *testing.T) {
-	checkBoundsOfUnreportedNegativeSales(t, (parseDay(t, laterDay) + 1).String())
+	checkBoundsOfUnreportedNegativeSales(t, (parseDay(t, laterDay) + 1).String(), -101)
 }
 
 func TestBoundsContainUnreportedNegativeSalesWithoutBoundsFrom(t *testing.T) {
-	if knownbug.ExpectFailure(t, `sales_cents_high is 200, below the 300 of eggs`) {
-		return
-	}
-	checkBoundsOfUnreportedNegativeSales(t, "")
+	checkBoundsOfUnreportedNegativeSales(t, "", -100)
 }
 
-func checkBoundsOfUnreportedNegativeSales(t *testing.T, boundsFrom string) {
-	const eggCents, couponCents = 300, -100
+func TestBoundsContainUnreportedNegativeSalesBeyondTheLimit(t *testing.T) {
+	if knownbug.ExpectFailure(t, `sales_cents_high is 298, below the 300 of eggs`) {
+		return
+	}
+	checkBoundsOfUnreportedNegativeSales(t, "", -101)
+}
+
+func checkBoundsOfUnreportedNegativeSales(t *testing.T, boundsFrom string, couponCents int64) {
+	const eggCents = 300
 	c := newSmallCluster(t, 1, func(file *chain.File) { file.BoundsFrom = boundsFrom })
 	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{
 		c.buildKey(laterDay, cell.NoSlot, ""): buildSale(eggCents + couponCents),
@@ -67,7 +71,7 @@ func (n caveatlessNode) CallPeer(ctx context.Context, id string, encoded []byte)
 }
 
 func TestBoundsContainNegativeSalesThatAnEarlierAggregatorSummed(t *testing.T) {
-	const eggCents, couponCents = 300, -100
+	const eggCents, couponCents = 300, -101
 	c := newSmallCluster(t, 5, nil)
 	summary := buildRecordedSummary(t, afterClose)
 	summary.Caveats = []*wire.Caveat{{Last: int32(cell.MaxDay), Kind: wire.Caveat_NEGATIVE_DAILY_CATEGORY}}

@@ -88,10 +88,11 @@ func (r *reference) isOneCategory(row *referenceRow) bool {
 	return r.isSingleCategory()
 }
 
-// isMostlyFolded reports whether a side of a category's row may have folded sales, and has under 80% own cells.
+// isMostlyFolded reports whether a side of a category's row may lack over 2% of its sales, and has under 80% own cells.
 func (r *reference) isMostlyFolded(row *referenceRow, side string) bool {
 	ownCount, dayCount := row.own[[2]string{side, "own_cell_count"}], row.hourCounts[[2]string{side, "store_days"}]
-	return r.isOneCategory(row) && row.hidden[[2]string{side, "sales_cents"}] != 0 && 5*ownCount < 4*dayCount
+	own, hidden := row.own[[2]string{side, "sales_cents"}], row.hidden[[2]string{side, "sales_cents"}]
+	return r.isOneCategory(row) && hidden != 0 && (hidden < 0 || 50*hidden > own) && 5*ownCount < 4*dayCount
 }
 
 func (r *reference) hasAmounts(sums referenceSums, side string) bool {
@@ -122,7 +123,11 @@ func (r *reference) sumMeasure(row *referenceRow, side, measure string) estimate
 	case describesFolding(measure):
 		hidden = 0
 	}
-	return estimate{own, min(own, own+hidden), max(own, own+hidden)}
+	var margin float64
+	if (r.hasProductFilter() || r.isGrouped("category", "department")) && measure != "footfall" && measure != "baskets" {
+		margin = math.Floor(max(hidden, 0) / 2)
+	}
+	return estimate{own, min(own, own+hidden) - margin, max(own, own+hidden) + margin}
 }
 
 func (r *reference) evaluateSide(row *referenceRow, side, measure string) estimate {

@@ -17,7 +17,7 @@ func (a estimate) divide(b estimate, scale float64) estimate {
 	if b[0] > 0 {
 		result[0] = math.Round(a[0] * scale / b[0])
 	}
-	for bound := 1; bound <= 2 && b[1] >= 0; bound++ {
+	for bound := 1; bound <= 2 && (b[1] >= 0 || b[1] < 0 && a[1] > 0); bound++ {
 		divisor := b[3-bound]
 		if a[bound] < 0 {
 			divisor = b[bound]

@@ -23,27 +23,46 @@ type DatedCaveat struct {
 	Day cell.Day
 }
 
-// caveatSet notes the folded cells with a negative part, which would otherwise give queries false bounds. It names
+// caveatSet notes the folded cells whose negative parts would give queries false bounds: categories beyond
+// cell.GetNegativeLimit, or any hour. It names
 // only cells that are released, and no category or amount.
 type caveatSet map[DatedCaveat]bool
 
 func isNegative(amount basket.Amount) bool { return amount.Cents < 0 || amount.Units < 0 }
 
-// addIfMixed adds a caveat of the cell with key if lines, which enter it, have a negative sum under one group key.
-func addIfMixed[K comparable](
-	s caveatSet, kind wire.Caveat_Kind, key cell.Key, lines []foldedLine, getGroup func(index int) K,
-) {
+// signedSum is a total of parts, and the total of the negative ones, negated.
+type signedSum struct{ total, negative basket.Amount }
+
+func (s signedSum) addPart(part basket.Amount) signedSum {
+	negative := basket.Amount{Cents: min(part.Cents, 0), Units: min(part.Units, 0)}
+	return signedSum{s.total.Add(part), s.negative.Subtract(negative)}
+}
+
+// exceedsLimit reports whether a set of the parts can lie outside the bounds that queries give a set of categories.
+func (s signedSum) exceedsLimit() bool {
+	return s.negative.Cents > cell.GetNegativeLimit(s.total.Cents) ||
+		s.negative.Units > cell.GetNegativeLimit(s.total.Units)
+}
+
+// sumParts sums lines, of which those with the same key are one part.
+func sumParts[K comparable](lines []foldedLine, getKey func(index int) K) (sum signedSum) {
 	if !slices.ContainsFunc(lines, func(l foldedLine) bool { return isNegative(l.Amount) }) {
-		return
+		return sum // No caller needs the total then.
 	}
-	sums, totalCents := map[K]basket.Amount{}, int64(0)
+	parts := map[K]basket.Amount{}
 	for index := range lines {
-		group := getGroup(index)
-		sums[group], totalCents = sums[group].Add(lines[index].Amount), totalCents+lines[index].Cents
+		key := getKey(index)
+		parts[key] = parts[key].Add(lines[index].Amount)
 	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(sums)), isNegative) {
-		s[DatedCaveat{Caveat{Kind: kind, Product: key.Product, IsUnconditional: totalCents <= 0}, key.Day}] = true
+	for _, part := range parts {
+		sum = sum.addPart(part)
 	}
+	return sum
+}
+
+// addSum adds a caveat of the cell with key, which sum enters.
+func (s caveatSet) addSum(kind wire.Caveat_Kind, key cell.Key, sum signedSum) {
+	s[DatedCaveat{Caveat{Kind: kind, Product: key.Product, IsUnconditional: sum.total.Cents <= 0}, key.Day}] = true
 }
 
 // addUnconditional adds a caveat of each of kinds.
@@ -101,8 +120,13 @@ func (r *run) addBatchCaveats(batch []linkedRefund) {
 			r.addRefundCaveats(refund.key, refund.paid.day)
 		}
 	}
+	hours := map[sumKey]signedSum{}
 	for key, sum := range sums {
-		if isNegative(sum) {
+		key.category = cell.RestOfStore
+		hours[key] = hours[key].addPart(sum)
+	}
+	for key, sum := range hours {
+		if sum.exceedsLimit() { // So does any negative total.
 			r.addRefundCaveats(key.cell, key.paid.day)
 		}
 	}
@@ -126,8 +150,9 @@ func (r *run) hasKnownNegativeSales(day cell.Day) bool {
 // addRows adds the daily caveats of rows that no breakdown refines.
 func (s caveatSet) addRows(rows ...foldedRow) {
 	for _, row := range rows {
-		addIfMixed(s, wire.Caveat_NEGATIVE_DAILY_CATEGORY, row.key, row.lines,
-			func(index int) cell.Product { return row.lines[index].product })
+		if sum := sumParts(row.lines, func(index int) cell.Product { return row.lines[index].product }); sum.exceedsLimit() {
+			s.addSum(wire.Caveat_NEGATIVE_DAILY_CATEGORY, row.key, sum)
+		}
 	}
 }
 
@@ -165,10 +190,12 @@ func (r *run) addPartCaveats(p *part) {
 	}
 	// The hours come from the entries: a posted line has no slot in its row, and would offset those of other hours.
 	lines, getHour := r.newFoldedRow(p).lines, func(index int) hour { return p.items[index].entry.hour }
-	addIfMixed(r.caveats, wire.Caveat_NEGATIVE_HOURLY_CATEGORY, p.key, lines,
-		func(index int) hourlyCategory { return hourlyCategory{getHour(index), lines[index].product} })
-	if p.key.Slot == cell.NoSlot {
-		addIfMixed(r.caveats, wire.Caveat_NEGATIVE_HOUR, p.key, lines, getHour)
+	getCategory := func(index int) hourlyCategory { return hourlyCategory{getHour(index), lines[index].product} }
+	if sum := sumParts(lines, getCategory); sum.exceedsLimit() {
+		r.caveats.addSum(wire.Caveat_NEGATIVE_HOURLY_CATEGORY, p.key, sum)
+	}
+	if sum := sumParts(lines, getHour); p.key.Slot == cell.NoSlot && !sum.negative.IsZero() {
+		r.caveats.addSum(wire.Caveat_NEGATIVE_HOUR, p.key, sum)
 	}
 }
 

@@ -81,7 +81,8 @@ func (r *run) recordWeeklyRows(day cell.Day, t *table) {
 // weekly column, and that day's whole rest would widen its bounds.
 //
 // Released cells show which rows may contain a category, so the result does not distinguish 0 shoppers from k-1. A
-// category with an hourly cell keeps its column, as firstShoppers promises.
+// category with an hourly cell keeps its column, as firstShoppers promises. So does one with 2k shoppers, or the first
+// day of a promotion would not show.
 func (r *run) deferCategories(day cell.Day, t *table) {
 	folded, mayBeFolded := newFirstShoppers(r.Buffer), make([]bool, len(r.catalog.Products))
 	for _, row := range r.weeklyRows {
@@ -95,7 +96,8 @@ func (r *run) deferCategories(day cell.Day, t *table) {
 	}
 	for index, lines := range t.groupLines(getColumn) {
 		product := cell.Product(index)
-		if mayBeFolded[product] && !folded.isQualified(product) && t.hourlyBaskets[product] == 0 {
+		if mayBeFolded[product] && !folded.isQualified(product) && t.hourlyBaskets[product] == 0 &&
+			t.countLineShoppers(lines) < 2*r.minShoppers {
 			t.demoteLines(lines)
 		}
 	}

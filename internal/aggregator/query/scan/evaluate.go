@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // ratioPrecision is the factor by which ratios are finer than their columns, so that rounding affects neither their
@@ -15,6 +16,10 @@ const ratioPrecision = 10_000
 // minOwnCellPercent is the share of its store-days on which a category needs a cell of its own to have a change. Below
 // it, the days on which the category happens to reach the privacy threshold outweigh any real movement.
 const minOwnCellPercent = 80
+
+// minOwnSalesRatio is the ratio of a category's sales to those that may be folded into it, from which its store-days do
+// not matter. A weekly breakdown can give a category nearly all its sales, and no store-day.
+const minOwnSalesRatio = 50
 
 // isRounded reports whether the results of evaluateColumn are ratioPrecision times the column's values.
 func (c outputColumn) isRounded() bool {
@@ -38,7 +43,11 @@ func (p *Plan) countStoreDays(r *rowSums, stat statistic, comparison int) int64 
 // hasEnoughOwnCells reports whether folding leaves enough of a category's side to compute a change or a share from it.
 func (p *Plan) hasEnoughOwnCells(r *rowSums, stat statistic, comparison int) bool {
 	offset := p.sideOffsets[getSide(stat, comparison)]
-	return !r.isCategory || offset < 0 || r.hidden[offset+p.positions[measureSales]] == 0 ||
+	if !r.isCategory || offset < 0 {
+		return true
+	}
+	own, hidden := r.own[offset+p.positions[measureSales]], r.hidden[offset+p.positions[measureSales]]
+	return hidden == 0 || hidden > 0 && hidden <= own/minOwnSalesRatio ||
 		100*r.own[offset+p.positions[measureOwnCells]] >= minOwnCellPercent*p.countStoreDays(r, stat, comparison)
 }
 
@@ -106,6 +115,9 @@ func (b *rowBlock) sumMeasure(results []interval, m measure, s side) {
 	default:
 		for index := range rows {
 			results[index] = newInterval(rows[index].own[position], rows[index].hidden[position])
+		}
+		for index := 0; index < len(rows) && b.hasProducts && m != measureFootfall; index++ {
+			results[index] = results[index].widen(cell.GetNegativeLimit(rows[index].hidden[position]))
 		}
 		for index := 0; index < len(rows) && m == measureFootfall; index++ {
 			if value := results[index].value; !rows[index].hasFootfall {

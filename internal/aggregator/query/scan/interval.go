@@ -20,6 +20,10 @@ func newInterval(value, hidden int64) interval {
 	return interval{value, value + min(0, hidden), value + max(0, hidden)}
 }
 
+func (a interval) widen(margin int64) interval {
+	return interval{a.value, a.low - margin, a.high + margin}
+}
+
 func (a interval) getBound(b bound) int64 {
 	switch b {
 	case boundLow:
@@ -61,10 +65,11 @@ func divideValues(a, b, scale int64) int64 {
 	return int64(quotient + math.Copysign(belowHalf, quotient))
 }
 
-// divide returns scale*a/b. A quotient has no bounds if b may be negative.
+// divide returns scale*a/b. A quotient exists only for a positive b. If b may be negative, only a positive a gives
+// it a bound, the lower one: that is a rise whatever the sign of b.
 func (a interval) divide(b interval, scale int64) interval {
 	value := divideValues(a.value, b.value, scale)
-	if b.low < 0 {
+	if b.low == model.Null || b.low < 0 && a.low <= 0 {
 		return interval{value, model.Null, model.Null}
 	}
 	if a.low == a.value && a.high == a.value && b.low == b.value && b.high == b.value {
