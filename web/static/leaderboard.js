@@ -12,7 +12,7 @@ import {
 } from './catalog.js';
 import { EmptyState, Panel, SearchBox, Segments, StoreBadge } from './controls.js';
 import { classifyAbsence, hasProblem, isExpected } from './coverage.js';
-import { FigureTable } from './figures.js';
+import { FigureTable, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import {
@@ -120,11 +120,17 @@ function BoardTable(props) {
     const getAbsence = () => (isLocation ? classifyAbsence(entries, result) : productAbsence);
     return { id, header, row, getAbsence, isSelected };
   }
-  /** @param {(change: Figure) => boolean} isListed */
+  /** @param {(change: Figure, row: Row) => boolean} isListed */
   const listItems = (isListed) =>
-    [...rows].flatMap(([id, row]) => (id && isListed(readFigure(row ?? {}, sortColumn)) ? buildItem(id, row) : []));
+    [...rows].flatMap(([id, row]) =>
+      id && isListed(readFigure(row ?? {}, sortColumn), row ?? {}) ? buildItem(id, row) : [],
+    );
+  /** @param {Row} row A change between two folded sides has no bounds, since either can be negative. */
+  const isFolded = (row) => !row[scope.measure.column] && hasAmount(row, scope.measure);
   const items = listItems((change) => rank === 'value' || getRankedSign(change) === (rank === 'gain' ? 1 : -1));
-  const uncertainItems = listItems((change) => rank !== 'value' && isBounded(change) && !getRankedSign(change));
+  const uncertainItems = listItems(
+    (change, row) => rank !== 'value' && (isBounded(change) || isFolded(row)) && !getRankedSign(change),
+  );
   const tableProps = { scope, label: capitalizeText(levelName), columns: board.columns };
   const showMore = () => updateView({ store_limit: String(result.rows.length * STORE_LIMIT_FACTOR) });
   const moreButton = isTruncated && html`<button class="more" onClick=${showMore}>Show more stores</button>`;
@@ -143,7 +149,7 @@ function BoardTable(props) {
       <button onClick=${() => updateView({ [`${hierarchy.name}_rank`]: '' })}>Show all</button>
     </p>`;
   if (items.length === 0) {
-    const isCompared = listItems((change) => change.value !== null || isBounded(change)).length > 0;
+    const isCompared = uncertainTable || listItems((change) => change.value !== null || isBounded(change)).length > 0;
     const direction = `${uncertainTable ? 'certainly ' : ''}${rank === 'gain' ? 'rising' : 'falling'}`;
     const rankText = isCompared ? `is ${direction}` : 'can be compared';
     const condition = rank === 'value' ? 'matches' : `${rankText}, like for like`;
