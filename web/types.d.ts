@@ -211,10 +211,19 @@ type Point = DayRange &
     tick: string;
     title: string;
     isCut?: boolean;
+    estimatedSales?: number;
     row?: Row;
     /** The comparisons that leave out a day of a selected store, which may be one of this point. */
     partialComparisons?: Comparison[];
   };
+
+type StockOutsReply = {
+  checked_store_count: number;
+  store_count: number;
+  stock_outs: { store: string; category: string; since: string; usual_sales_cents: number }[];
+};
+
+type HourlyEstimatesReply = { hours: { hour: string; estimated_sales_cents: number }[] };
 
 /** The properties of a control, which follows the URL at once. */
 type ControlProps = { scope: Scope; catalog: Catalog; updateView: UpdateView };

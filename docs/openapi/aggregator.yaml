@@ -44,6 +44,42 @@ paths:
         "403": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
+  /v1/estimates/stock-outs:
+    post:
+      operationId: listStockOuts
+      summary: List the categories that have probably run out on one day
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/EstimateRequest"}}
+      responses:
+        "200":
+          description: See docs/estimates.md.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/StockOuts"}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/estimates/hourly-sales:
+    post:
+      operationId: estimateHourlySales
+      summary: Estimate one category's hourly sales on up to 7 closed days
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/EstimateRequest"}}
+      responses:
+        "200":
+          description: See docs/estimates.md.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/HourlyEstimates"}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
   /v1/export:
     parameters:
       - {name: format, in: query, schema: {type: string, enum: [csv, xlsx, parquet], default: csv}}
@@ -372,17 +408,7 @@ components:
                 enum: [region, store, store_group, department, category, day, week, month, day_of_week, fiscal_week,
                        fiscal_period, fiscal_quarter, fiscal_year, hour, hour_of_day, utc_hour]
               - {type: string, pattern: '^attribute\..+$'}
-        filter:
-          type: object
-          additionalProperties: false
-          properties:
-            region: {$ref: "#/components/schemas/IDs"}
-            store: {$ref: "#/components/schemas/IDs"}
-            department: {$ref: "#/components/schemas/IDs"}
-            category: {$ref: "#/components/schemas/IDs"}
-            hour_of_day: {type: array, items: {type: integer, minimum: 0, maximum: 23}}
-            store_group: {$ref: "#/components/schemas/IDs"}
-            attribute: {type: object, additionalProperties: {$ref: "#/components/schemas/IDs"}}
+        filter: {$ref: "#/components/schemas/Filter"}
         measures:
           type: array
           description: The default is the first five.
@@ -408,6 +434,56 @@ components:
           minimum: 0
           description: In a batch, keep only the stores in the rows of the earlier query with this index.
         coverage_details: {type: boolean, default: false, description: Add coverage.behind_since.}
+    Filter:
+      type: object
+      additionalProperties: false
+      properties:
+        region: {$ref: "#/components/schemas/IDs"}
+        store: {$ref: "#/components/schemas/IDs"}
+        department: {$ref: "#/components/schemas/IDs"}
+        category: {$ref: "#/components/schemas/IDs"}
+        hour_of_day: {type: array, items: {type: integer, minimum: 0, maximum: 23}}
+        store_group: {$ref: "#/components/schemas/IDs"}
+        attribute: {type: object, additionalProperties: {$ref: "#/components/schemas/IDs"}}
+    EstimateRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        range: {type: string, description: As in a query.}
+        filter: {$ref: "#/components/schemas/Filter"}
+    StockOuts:
+      type: object
+      required: [day, checked_store_count, store_count, stock_outs]
+      properties:
+        day: {type: string, format: date}
+        checked_store_count: {type: integer}
+        store_count: {type: integer, description: The selected stores with sales on the day.}
+        stock_outs:
+          type: array
+          items:
+            type: object
+            required: [store, category, since, usual_sales_cents]
+            properties:
+              store: {type: string}
+              category: {type: string}
+              since: {type: string, description: "Store-local, such as 2027-01-07T14."}
+              usual_sales_cents: {type: integer, description: The mean of the same hours on the 7 days before.}
+    HourlyEstimates:
+      type: object
+      required: [status, hours]
+      properties:
+        status: {type: string, enum: [complete, partial]}
+        hours:
+          type: array
+          items:
+            type: object
+            required: [hour, sales_cents, estimated_sales_cents]
+            properties:
+              hour: {type: string, description: "Store-local, such as 2027-01-07T14."}
+              sales_cents: {type: integer, description: The figure of a query.}
+              estimated_sales_cents: {type: integer}
     Measures:
       type: object
       description: >-

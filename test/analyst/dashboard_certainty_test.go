@@ -176,12 +176,13 @@ func checkExcludedSales(p *page) {
 	p.waitForText("#lift thead", "on 46.0% of sales")
 	p.openPage("from=2027-01-03")
 	p.waitForText("#total-sales", "not compared")
-	p.waitForText("#comparison-note", "Both periods leave out days of N1, Oak Street, Mill Park.")
+	p.waitForText("#comparison-note", "No data a week earlier: recording began on Fri 1 Jan 2027.")
 }
 
 func checkFoldedSide(p *page) {
 	p.openPage("range=today&store=S1")
 	p.waitForText("#total-sales", "Part in both periods This period not known A week earlier 60.00")
+	p.click("#comparison-note summary")
 	p.waitForText("#comparison-note", "sales without an hour, of a day that is still open") // S1 withholds nothing.
 }
 

@@ -81,6 +81,7 @@ func checkComparisonLabels(p *page) {
 	p.openPage("from=2024-01-21&to=2024-02-03&compare=364&store=N2")
 	p.waitForText("#total-sales",
 		"6,092.80 Part in both periods This period 2,956.80 A year earlier 2,508.80", "Total change +17.9%")
+	p.click("#comparison-note summary")
 	p.waitForText("#comparison-note", "Only the part in both periods is compared")
 }
 

@@ -204,6 +204,11 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 		server.callEndpoint(target, analyst, "", 200)
 	}
 	server.callEndpoint("GET /v1/stores", analyst, "", 200)
+	for _, target := range []string{"POST /v1/estimates/stock-outs", "POST /v1/estimates/hourly-sales"} {
+		server.callEndpoint(target, analyst, `{"from":"2027-01-07","to":"2027-01-07","filter":{"category":["milk"]}}`, 200)
+		server.callEndpoint(target, analyst, `{"range":"last_8_days","filter":{"category":["milk"]}}`, 400)
+		server.callEndpoint(target, analyst, `{"range":"today","filter":{"category":["milk"],"hour_of_day":[9]}}`, 400)
+	}
 	server.callEndpoint("POST /v1/admin/gaps/clear", operator, `{"store":"N1",`+dates+`}`, 200)
 	server.callEndpoint("POST /v1/admin/gaps/clear", operator, `{"store":"X9",`+dates+`}`, 400)
 	encoded, _ := server.callEndpoint("GET /v1/admin/catalog", operator, "", 200)

@@ -7,6 +7,9 @@ const TOKEN_KEY = 'storesum.token';
 const DEFAULT_MAX_SILENCE_MS = 10_000;
 const STALL_NOTICE_DELAY_MS = 3500;
 const REQUEST_TIMEOUT_MS = 70_000;
+const RETRY_INTERVAL_MS = 5000;
+/** The interval for figures that change at most hourly, and that are not a part of the view's batch. */
+export const SLOW_REFRESH_INTERVAL_MS = 300_000;
 const REFUSAL_STATUSES = [400, 403, 404];
 export const SESSION_EVENT = 'storesum-session';
 
@@ -80,9 +83,23 @@ export async function sendRequest(options, signal = new AbortController().signal
 
   const { status } = reply.response;
   if (status < 400) return reply;
-  if (status === 401) setToken('', 'The server did not accept that token.');
+  // Of the page's headers, only a pasted token can be too large.
+  if (status === 401 || status === 431) setToken('', 'The server did not accept that token.');
   const body = await new Response(reply.content).json().catch(() => null);
   throw new Error(body?.error?.message ?? `The server answered with HTTP status ${status}.`, { cause: status });
+}
+
+/**
+ * Returns one sentence for the analyst about an error of sendRequest, and the server's own text for the operator.
+ * @param {Error} failure
+ */
+function explainFailure({ message, cause }) {
+  if (!cause) return { error: message, detail: '' };
+  const sentences = {
+    400: 'The page cannot show this choice of dates and filters.',
+    403: 'Your token does not cover these stores.',
+  };
+  return { error: sentences[/** @type {400} */ (cause)] ?? 'The servers cannot answer right now.', detail: message };
 }
 
 /**
@@ -93,7 +110,7 @@ export const isRefusal = ({ cause }) => REFUSAL_STATUSES.includes(Number(cause))
 
 /**
  * @template T
- * @typedef {{ data?: T, error?: string, loadedAt?: Date }} ResourceState
+ * @typedef {{ data?: T, error?: string, detail?: string, isRefused?: boolean, loadedAt?: Date }} ResourceState
  */
 
 /**
@@ -122,7 +139,7 @@ export function useResource(path, body, intervalMs, checkData, parseData = JSON.
     const updateState = ({ fallback, ...update }) =>
       setState((previous) => {
         const kept = previous.key === key ? previous : {};
-        return { ...kept, data: kept.data ?? fallback, ...update, key };
+        return { ...kept, data: kept.data ?? fallback, detail: '', isRefused: false, ...update, key };
       });
 
     async function fetchUpdate() {
@@ -139,17 +156,15 @@ export function useResource(path, body, intervalMs, checkData, parseData = JSON.
     async function loadResource() {
       timer = setTimeout(updateState, STALL_NOTICE_DELAY_MS, { error: 'No server has answered yet. Still trying.' });
       const update = await fetchUpdate().catch((error) => {
-        if (!isRefusal(error)) return { error: error.message };
+        if (!isRefusal(error)) return explainFailure(error);
         entityTag = '';
-        return { error: error.message, data: undefined, loadedAt: undefined };
+        return { ...explainFailure(error), isRefused: true, data: undefined, loadedAt: undefined };
       });
       if (controller.signal.aborted) return;
       clearTimeout(timer);
       updateState(update);
-      scheduleRefresh();
-    }
-    function scheduleRefresh() {
-      if (intervalMs) timer = setTimeout(loadWhenVisible, intervalMs);
+      const hasFailed = update.error && !('isRefused' in update);
+      if (intervalMs) timer = setTimeout(loadWhenVisible, hasFailed ? RETRY_INTERVAL_MS : intervalMs);
     }
     function loadWhenVisible() {
       if (!document.hidden) loadResource();

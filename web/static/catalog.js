@@ -76,8 +76,19 @@ export function compileFilter(filter, hierarchy) {
     selections.every(([dimension, ids]) => listMemberIDs(member, dimension).some((id) => id && ids.includes(id)));
 }
 
+/**
+ * How a plain keyboard spells the lower-case characters that Unicode does not decompose.
+ * @type {Record<string, string>}
+ */
+const SPELLINGS = { ß: 'ss', ł: 'l', ø: 'o', đ: 'd', ð: 'd', ı: 'i', æ: 'ae', œ: 'oe', þ: 'th', '‘': "'", '’': "'" };
+
 /** @param {string} text */
-const normalizeText = (text) => text.normalize('NFD').replace(/\p{M}/gu, '').toLowerCase();
+const normalizeText = (text) =>
+  text
+    .normalize('NFKD')
+    .replace(/\p{M}/gu, '')
+    .toLowerCase()
+    .replace(/\P{ASCII}/gu, (character) => SPELLINGS[character] ?? character);
 
 /**
  * Returns a predicate for the names that together contain every word of text, in any order, case and accents.

@@ -4,7 +4,15 @@ import { useLayoutEffect, useRef, useState } from 'preact/hooks';
 import uPlot from 'uplot';
 import { Absence, FieldText, hasAmount } from './figures.js';
 import { html } from './html.js';
-import { formatCompact, formatCount, formatInteger, getUncomparedShare, isBounded, readFigure } from './measures.js';
+import {
+  formatCompact,
+  formatCount,
+  formatExact,
+  formatInteger,
+  getUncomparedShare,
+  isBounded,
+  readFigure,
+} from './measures.js';
 import { ComparisonLines } from './totals.js';
 
 const HEIGHT = 250;
@@ -56,6 +64,7 @@ function buildData(scope, points) {
     ...comparisons.map((comparison) =>
       listValues({ measure, statistic: '_previous_total', comparison }, isEarlierDrawn),
     ),
+    points.map((point) => point.estimatedSales ?? null),
   ];
 }
 
@@ -125,6 +134,7 @@ function buildSeries(scope, points) {
       : buildLine('accent', { width: 2, fill: () => getColor('accent-area') }),
     { ...bars, stroke: () => getColor('missing'), fill: createHatchPattern },
     ...colors.map((color) => (hasBars ? buildMarkers(color) : buildLine(color, { width: 1.25, dash: [4, 4] }))),
+    buildLine('folded', { width: 2, dash: [2, 3] }),
   ];
 }
 
@@ -159,7 +169,7 @@ function buildAxes({ grain, measure }, points) {
 
 /** @param {{ point: Point, position: number, scope: Scope }} props */
 function Tooltip({ point, position, scope: { measure, comparisons } }) {
-  const { row, missingCount, storeCount } = point;
+  const { row, missingCount, storeCount, estimatedSales } = point;
   const value = hasAmount(row, measure)
     ? html`<${FieldText} row=${row} field=${{ measure }} showsBounds />`
     : html`<${Absence} reason=${point.absence} measure=${measure} />`;
@@ -170,6 +180,7 @@ function Tooltip({ point, position, scope: { measure, comparisons } }) {
   return html`<div class=${`tooltip card ${position > 0.5 ? 'left' : ''}`} style=${{ '--position': position }}>
     <span class="muted">${point.title}</span>
     <strong>${value}</strong>
+    ${estimatedSales !== undefined && html`<span class="sign">Estimate ${formatExact(estimatedSales, measure)}</span>`}
     ${hasReports && missingCount > 0 && html`<span class="badge behind">${missingText}</span>`}
     ${hasReports && row && lines}
   </div>`;

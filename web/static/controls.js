@@ -86,12 +86,14 @@ export const Alert = ({ children }) => html`<div class="alert" role="alert">${ch
  * The reason why a resource is not current, with the time of what is still shown.
  * @param {{ resource: ReturnType<typeof import('./api.js').useResource> }} props
  */
-export function ResourceAlert({ resource: { error, loadedAt, reload } }) {
+export function ResourceAlert({ resource: { error, detail, isRefused, loadedAt, reload } }) {
   if (!error) return null;
   const time = loadedAt?.toLocaleString('en-GB', { dateStyle: 'medium', timeStyle: 'medium' });
+  const retryButton = html`<button onClick=${reload}>Retry</button>`;
   return html`<div id="connection" class="alert" role="alert">
     <span>${time && html`<strong>Not updated since ${time}. </strong>`}${error}</span>
-    <button onClick=${reload}>Retry</button>
+    ${detail && html`<details><summary>For your operator</summary>${detail}</details>`}
+    ${isRefused && location.search ? html`<a href=${location.pathname}>Remove all choices</a>` : retryButton}
   </div>`;
 }
 

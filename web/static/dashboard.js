@@ -1,7 +1,7 @@
 // The signed-in page: one view, one batch, and the panels that show its answer.
 
 import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
-import { useResource } from './api.js';
+import { setToken, useResource } from './api.js';
 import { CoverageBanner } from './banner.js';
 import { decodeBatch } from './batch.js';
 import {
@@ -13,6 +13,7 @@ import {
   PRODUCTS,
   pickHierarchy,
 } from './catalog.js';
+import { ClosedDays } from './closed.js';
 import { Alert, ResourceAlert, StickyBar } from './controls.js';
 import { hasProblem, isExpected, UNAVAILABLE_CAUSE } from './coverage.js';
 import { PAGE_URL, preferAggregators, rotateAggregators, setAggregators } from './failover.js';
@@ -27,6 +28,7 @@ import { MEASURES, setCurrencyDecimals } from './measures.js';
 import { unpackBatch } from './packed.js';
 import { buildQueries, encodeBatch, getPanelScope } from './queries.js';
 import { SeriesPanel } from './series.js';
+import { StockOutPanel } from './stockouts.js';
 import { StoresPage } from './stores.js';
 import { Brand, FilterBar, Toolbar } from './toolbar.js';
 import { Totals } from './totals.js';
@@ -127,8 +129,10 @@ function Panels(props) {
   const emptyNotice = html`<${Alert}>No store that trades on these dates matches all of the chosen filters.<//>`;
   return html`${stores.length > 0 ? html`<${CoverageBanner} ...${props} />` : emptyNotice}
     <${Totals} ...${props} />
+    <${ClosedDays} ...${props} />
     ${results.control && html`<${LiftPanel} ...${props} />`}
     <${SeriesPanel} ...${props} scope=${panelScope} />
+    <${StockOutPanel} ...${props} />
     <div class=${`boards ${scope.comparisons.length > 1 || scope.options.bounds === 'shown' ? 'wide' : ''}`}>
       <${Leaderboard} ...${props} scope=${panelScope} hierarchy=${LOCATIONS} />
       <${Leaderboard} ...${props} scope=${panelScope} hierarchy=${PRODUCTS} />
@@ -137,7 +141,8 @@ function Panels(props) {
 }
 
 /**
- * Loads the batch of scope. While it loads, answer is the previous one, together with the scope that it answers.
+ * Loads the batch of scope. While it loads or no server responds, answer is the previous one, together with the
+ * scope that it answers.
  * @param {Scope} scope
  * @param {Catalog} catalog
  */
@@ -169,8 +174,13 @@ function useAnswer(scope, catalog) {
 
   const answer = useRef(/** @type {(typeof batch & { scope: Scope }) | null} */ (null));
   if (batch) answer.current = { ...batch, scope };
-  else if (resource.error || !path) answer.current = null;
-  return { resource, answer: answer.current, isLoading: Boolean(path) && !batch && !resource.error };
+  else if (resource.isRefused || !path) answer.current = null;
+  return {
+    resource,
+    answer: answer.current,
+    isLoading: Boolean(path) && !batch && !resource.error,
+    isOutdated: Boolean(resource.error && answer.current && !batch),
+  };
 }
 
 /** @param {{ view: View, updateView: UpdateView, catalog: Catalog, reloadCatalog: () => void }} props */
@@ -178,7 +188,7 @@ function Report({ view, updateView, catalog, reloadCatalog }) {
   const scope = useMemo(() => resolveView(view, catalog), [view, catalog]);
   const props = { scope, catalog, updateView };
   useShortcuts(props);
-  const { resource, answer, isLoading } = useAnswer(scope, catalog);
+  const { resource, answer, isLoading, isOutdated } = useAnswer(scope, catalog);
   const revision = resource.data?.chain_revision ?? 0;
   useLayoutEffect(() => {
     if (revision > catalog.chain_revision) reloadCatalog();
@@ -199,6 +209,7 @@ function Report({ view, updateView, catalog, reloadCatalog }) {
   return html`<${Toolbar} ...${props} isStale=${Boolean(resource.error)} />
     <${StickyBar}><${FilterBar} ...${props} /><${ResourceAlert} resource=${resource} /><//>
     <main tabindex="-1" aria-busy=${isLoading}>
+      ${isOutdated && html`<${Alert}>Your last choice has not loaded. These are the figures from before it.<//>`}
       ${unknownParameters.length > 0 && unknownAlert}${invalidParameters.length > 0 ? invalidAlert : content}
     </main>
     <${HelpPopovers} catalog=${catalog} />`;
@@ -217,7 +228,12 @@ export function Dashboard() {
     setCurrencyDecimals(resource.data?.currency_decimals);
     return resource.data && indexCatalog(resource.data);
   }, [resource.data]);
-  if (!catalog) return html`<header class="toolbar"><${Brand} /></header><${ResourceAlert} resource=${resource} />`;
-  if (view.options.page === 'stores') return html`<${StoresPage} catalog=${catalog} updateView=${updateView} />`;
+  if (!catalog) {
+    return html`<header class="toolbar">
+        <${Brand} /><div class="toolbar-end"><button class="plain" onClick=${() => setToken('')}>Sign out</button></div>
+      </header>
+      <${ResourceAlert} resource=${resource} />`;
+  }
+  if (view.options.page === 'stores') return html`<${StoresPage} ...${{ catalog, view, updateView }} />`;
   return html`<${Report} view=${view} updateView=${updateView} catalog=${catalog} reloadCatalog=${resource.reload} />`;
 }

@@ -1,5 +1,6 @@
 // Figures with their bounds, and tables of them.
 
+import { useLayoutEffect, useRef } from 'preact/hooks';
 import { ABSENCES } from './coverage.js';
 import { html } from './html.js';
 import {
@@ -42,7 +43,12 @@ export function getSign(figure, field) {
  * @type {(figure: Figure, field: Field, formatBound?: (bound: number) => string) => string}
  */
 export function formatBounds(figure, field, formatBound) {
-  const { value, low, high } = figure;
+  // The API bounds a share's dividend and divisor independently. A bound outside 0 to 100% says nothing.
+  const isShare = field.statistic === '_share_bp';
+  const [low, high] = [figure.low, figure.high].map((bound) =>
+    isShare && bound !== null && (bound < 0 || bound > BASIS_POINTS) ? null : bound,
+  );
+  const { value } = figure;
   /** @param {number} bound */
   const format = (bound) => formatBound?.(bound) ?? formatField(bound, field);
   if (!isBounded(figure)) return '';
@@ -56,7 +62,7 @@ export function formatBounds(figure, field, formatBound) {
  * Gives a change without a value the bound that proves its direction, if one does.
  * @type {(figure: Figure) => Figure}
  */
-const substituteProvenBound = (figure) => ({
+export const substituteProvenBound = (figure) => ({
   ...figure,
   value: figure.value ?? [figure.high, null, figure.low][getProvenSign(figure) + 1],
 });
@@ -146,9 +152,13 @@ function ColumnHeader({ column: { id, label }, order }) {
 
 /**
  * @param {{ scope: Scope, label: string, columns: TableColumn[], items: TableItem[], footerItems: TableItem[],
- *   order?: TableOrder, children?: Markup }} props
+ *   order?: TableOrder, isRanked?: boolean, children?: Markup }} props
  */
-export function FigureTable({ scope, label, columns, items, footerItems, order, children }) {
+export function FigureTable({ scope, label, columns, items, footerItems, order, isRanked, children }) {
+  const scroller = useRef(/** @type {HTMLElement | null} */ (null));
+  useLayoutEffect(() => {
+    scroller.current?.scrollTo({ top: 0 });
+  }, [order?.column.id, order?.isAscending, isRanked, label]);
   const { measure, comparisons } = scope;
   const showsBounds = scope.options.bounds === 'shown';
   const maxValue = items.reduce((max, { row }) => Math.max(max, row?.[measure.column] ?? 0), 1);
@@ -171,8 +181,8 @@ export function FigureTable({ scope, label, columns, items, footerItems, order, 
     const columnCount = columns.filter((column) => column.comparison === comparison).length;
     return html`<th scope="colgroup" colspan=${columnCount}>${comparison && `Change from ${comparison.label}`}</th>`;
   }
-  return html`<div class="scroll" tabindex="0" role="region" aria-label=${label}>
-    <table class="figures">
+  return html`<div class="scroll" ref=${scroller} tabindex="0" role="region" aria-label=${label}>
+    <table class=${`figures ${isRanked ? 'ranked' : ''}`}>
       <thead>
         ${comparisons.length > 0 && html`<tr><th />${[undefined, ...comparisons].map(renderGroupHeader)}</tr>`}
         <tr>

@@ -148,10 +148,13 @@ export function HeatMapPanel(props) {
       onChange=${(/** @type {string} */ heat_order) => updateView({ heat_order })} />`;
   // The hours cover only the page's stores that have a row, so their status omits the stores that have sent nothing.
   const result = results.heatHours && { ...results.heatHours, status: results.heatStores.status };
+  const { filter } = results.totals.query;
+  const problemIDs = props.stores.filter(hasProblem).map(({ store }) => store.id);
+  const exportFilter = scope.options.heat_order === 'coverage' ? { ...filter, store: problemIDs } : filter;
   const hasHours = result && !explainUndefinedMeasure(scope, { hasHours: true });
   return html`<${Panel} id="heat" title=${`${scope.measure.label} by store and local hour`} filter=${scope.filter}
     catalog=${catalog} result=${result} controls=${controls} notice=${explainUndefinedMeasure(scope, {})}
-    exportQuery=${hasHours ? { ...results.heatHours.query, filter: results.totals.query.filter } : null}>
+    exportQuery=${hasHours ? { ...results.heatHours.query, filter: exportFilter } : null}>
     <${HeatGrid} ...${props} />
     <footer><${Legend} items=${LEGEND} /><${HeatPager} ...${props} /></footer>
   <//>`;

@@ -13,7 +13,8 @@ const buildGlossary = (minShoppers) => ({
   folded: [
     'Folded',
     `A store names a category or an hour only if at least ${minShoppers} shoppers bought in it. Other sales are folded:
-    they count in the store's total for the day, but without their category or hour.`,
+    they count in the store's total for the day, but without their category or hour. Whole weeks, such as
+    "Last week", have far fewer sales without a category.`,
   ],
   bounds: [
     'The signs ≥, ≤ and ≈',
@@ -33,7 +34,7 @@ const buildGlossary = (minShoppers) => ({
   own_days: [
     'Own days',
     `The store-days on which a category had enough shoppers to be named. It has a change only if that is 80% of them in
-    both periods; otherwise it shows the least rise (≥) or fall (≤) that is certain, if there is one.
+    both periods, or little else can belong to it; otherwise it shows the least rise (≥) or fall (≤) that is certain.
     One that is named far less often than before has probably fallen, or run out of stock.`,
   ],
   year: ['A week and a year earlier', 'The same weekdays, 7 and 364 days earlier.'],
@@ -64,6 +65,17 @@ const buildGlossary = (minShoppers) => ({
     'Resent sales',
     `Sales that were resent after a data loss count in the store's total for the day, but without their hour or
     category. That would look like a fall, so comparisons leave the day out.`,
+  ],
+  estimate: [
+    'Estimate',
+    `Each store's sales of the category that are known only for the day are spread over the hours in which it was
+    folded, in step with the store's other sales. It has only closed days, cannot show a stock-out in those hours, and
+    is in no total or export.`,
+  ],
+  stock_outs: [
+    'Probably out of stock',
+    `The category has had fewer than ${minShoppers} shoppers in each hour since the time shown, far below the same hours
+    of the 7 days before. The end of a promotion can look the same.`,
   ],
   lift: ['Lift', 'How much more the test stores grew than the control stores, like for like.'],
 });

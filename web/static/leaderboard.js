@@ -12,20 +12,23 @@ import {
 } from './catalog.js';
 import { EmptyState, Panel, SearchBox, Segments, StoreBadge } from './controls.js';
 import { classifyAbsence, hasProblem, isExpected } from './coverage.js';
-import { FigureTable, hasAmount } from './figures.js';
+import { FigureTable, hasAmount, substituteProvenBound } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
 import {
   BASIS_POINTS,
   capitalizeText,
   formatCount,
+  formatExact,
   formatInteger,
   formatShare,
   getRankedSign,
   isBounded,
+  MEASURES,
   readFigure,
 } from './measures.js';
 import { listLevels, listOwnRateFields, MAX_SEARCH_MATCHES, resolveBoard } from './queries.js';
+import { useStoppedCategories } from './stockouts.js';
 import { explainUndefinedMeasure } from './view.js';
 
 /** @type {Record<string, string>} */
@@ -90,6 +93,21 @@ const explainUndefinedBoard = (scope, hierarchy, level) =>
     hierarchy === LOCATIONS ? {} : { hasCategories: true, hasBaskets: level === 'category' },
   );
 
+/**
+ * Returns the rows of result in the order of the figures that the board prints. The aggregator puts a change that has
+ * only a bound last.
+ * @type {(result: Result, board: BoardProps['board']) => Result['rows']}
+ */
+function sortAsShown({ rows }, { rank, sortColumn, isAscending }) {
+  if (rank !== 'value' || !sortColumn.comparison) return rows;
+  /** @param {{ row: Row }} entry */
+  function getKey({ row }) {
+    const { value } = substituteProvenBound(readFigure(row, sortColumn));
+    return value === null ? Number.MAX_VALUE : value * (isAscending ? 1 : -1);
+  }
+  return rows.toSorted((a, b) => getKey(a) - getKey(b));
+}
+
 /** @param {BoardProps} props */
 function BoardTable(props) {
   const { hierarchy, board, scope, catalog, stores, updateView } = props;
@@ -98,11 +116,12 @@ function BoardTable(props) {
   const levelName = formatDimension(level);
   const isLocation = hierarchy === LOCATIONS;
   const noMatchText = `No ${levelName} matches${board.outsideCount > 0 ? ' within the filter' : ''}.`;
+  const stoppedSales = useStoppedCategories(rank === 'loss' && !scope.measure.isNeutral ? result : undefined, catalog);
   if (!result) return html`<${EmptyState}>${noMatchText}<//>`;
 
   const storesByMember = groupStores(props);
   /** @type {Map<string | null | undefined, Row | undefined>} */
-  const rows = new Map(result.rows.map(({ labels, row }) => [labels[0], row]));
+  const rows = new Map(sortAsShown(result, board).map(({ labels, row }) => [labels[0], row]));
   const isTruncated = result.rows.length === result.query.limit;
   for (const id of isTruncated ? [] : storesByMember.keys()) rows.set(id, rows.get(id));
   const sharedAbsence = classifyAbsence(stores, result);
@@ -111,9 +130,11 @@ function BoardTable(props) {
   function buildItem(id, row) {
     const entries = storesByMember.get(id) ?? [];
     const isSelected = scope.filter[level]?.includes(id) ?? false;
+    const usualSales = stoppedSales.get(id);
     const header = html`<button data-id=${id} title=${id} aria-pressed=${isSelected}
       onClick=${() => selectMember(props, level, id)}>
       <span>${getName(catalog, level, id)}</span>${isLocation && renderProblems(entries, level)}
+      ${usualSales && html`<span class="badge behind">Stopped? Was ${formatExact(usualSales, MEASURES.sales)}</span>`}
     </button>`;
     const productAbsence =
       ['zero', 'moved', 'unverified'].includes(sharedAbsence) && rows.has(null) ? 'folded' : sharedAbsence;
@@ -123,11 +144,14 @@ function BoardTable(props) {
   /** @param {(change: Figure, row: Row) => boolean} isListed */
   const listItems = (isListed) =>
     [...rows].flatMap(([id, row]) =>
-      id && isListed(readFigure(row ?? {}, sortColumn), row ?? {}) ? buildItem(id, row) : [],
+      id && !stoppedSales.has(id) && isListed(readFigure(row ?? {}, sortColumn), row ?? {}) ? buildItem(id, row) : [],
     );
   /** @param {Row} row A change between two folded sides has no bounds, since either can be negative. */
   const isFolded = (row) => !row[scope.measure.column] && hasAmount(row, scope.measure);
-  const items = listItems((change) => rank === 'value' || getRankedSign(change) === (rank === 'gain' ? 1 : -1));
+  const items = [
+    ...[...stoppedSales.keys()].map((id) => buildItem(id, rows.get(id))),
+    ...listItems((change) => rank === 'value' || getRankedSign(change) === (rank === 'gain' ? 1 : -1)),
+  ];
   const uncertainItems = listItems(
     (change, row) => rank !== 'value' && (isBounded(change) || isFolded(row)) && !getRankedSign(change),
   );
@@ -169,7 +193,7 @@ function BoardTable(props) {
   /** @param {string} sort */
   const onSort = (sort) => updateView({ [`${hierarchy.name}_sort`]: sort, [`${hierarchy.name}_rank`]: '' });
   return html`${hiddenNote}<${FigureTable} ...${tableProps}
-    items=${items} footerItems=${footerItems.filter(({ row }) => row && !searchText)}
+    isRanked=${rank !== 'value'} items=${items} footerItems=${footerItems.filter(({ row }) => row && !searchText)}
     order=${{ column: sortColumn, isAscending: board.isAscending, onSort }}>
     ${items.length === result.query.limit && moreButton}
   <//>${uncertainTable}`;

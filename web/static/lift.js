@@ -22,7 +22,7 @@ function computeLift(test, control) {
 
 /** @param {PanelProps} props */
 function LiftTable({ results: { totals, control }, scope, catalog, stores, batchStores }) {
-  const [comparison] = scope.comparisons;
+  const [comparison, second] = scope.comparisons;
   if (!comparison) return html`<${Alert}>Choose a period to compare with: lift is a difference in growth.<//>`;
   const controlFilter = getControlFilter(scope);
   const isControl = compileFilter(controlFilter, LOCATIONS);
@@ -92,7 +92,8 @@ function LiftTable({ results: { totals, control }, scope, catalog, stores, batch
       <th class="number">Lift<${HelpButton} topic="lift" /></th>
     </tr></thead>
     <tbody>${Object.entries(MEASURES).map(renderMeasure)}</tbody>
-  </table></div>`;
+  </table></div>
+  ${second && html`<p class="note">For the lift from ${second.label}, choose "Compare with ${second.label}".</p>`}`;
 }
 
 /** @param {PanelProps} props */

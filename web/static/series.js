@@ -1,6 +1,7 @@
 // The measure over time, as a chart or a table.
 
 import { useMemo } from 'preact/hooks';
+import { SLOW_REFRESH_INTERVAL_MS, useResource } from './api.js';
 import { Chart, classifyBand, getPlottedValue, isUnfinished } from './chart.js';
 import { EmptyState, Legend, Panel, Segments, Select } from './controls.js';
 import { classifyAbsence, UNAVAILABLE_CAUSE } from './coverage.js';
@@ -9,7 +10,7 @@ import { FigureTable, hasAmount } from './figures.js';
 import { GRAINS, isGrainAvailable } from './grains.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
-import { capitalizeText, formatExact } from './measures.js';
+import { capitalizeText, formatExact, MEASURES } from './measures.js';
 import { listPoints } from './points.js';
 import { listTableColumns } from './queries.js';
 import { explainUndefinedMeasure } from './view.js';
@@ -28,6 +29,28 @@ const EMPTY_MESSAGES = {
 };
 
 /** @typedef {PanelProps & { points: Point[], hourlessRow?: Row, onSelect?: (point: Point) => void }} SeriesProps */
+
+const MAX_ESTIMATE_DAYS = 7;
+
+/** @param {Scope} scope */
+const canEstimate = ({ grain, measure, filter, dayCount }) =>
+  grain === 'hour' && measure === MEASURES.sales && filter.category?.length === 1 && dayCount <= MAX_ESTIMATE_DAYS;
+
+/**
+ * Returns points with their estimated sales, if the view shows them, and why there are none.
+ * @param {SeriesProps} props
+ */
+function useEstimates({ results: { series }, scope, points }) {
+  const { from, to, filter } = series.query;
+  const path = canEstimate(scope) && scope.options.estimate === 'shown' ? 'v1/estimates/hourly-sales' : '';
+  /** @type {ReturnType<typeof useResource<HourlyEstimatesReply>>} */
+  const { data, error } = useResource(path, JSON.stringify({ from, to, filter }), SLOW_REFRESH_INTERVAL_MS);
+  const estimatedPoints = useMemo(() => {
+    const sales = new Map(data?.hours.map(({ hour, estimated_sales_cents }) => [hour, estimated_sales_cents]));
+    return points.map((point) => ({ ...point, estimatedSales: sales.get(point.label) }));
+  }, [points, data]);
+  return { points: estimatedPoints, problem: data?.hours.length === 0 ? 'Only closed days have an estimate.' : error };
+}
 
 /** @param {SeriesProps} props */
 function SeriesTable({ scope, points, hourlessRow, results: { series }, stores, onSelect }) {
@@ -49,7 +72,9 @@ function SeriesTable({ scope, points, hourlessRow, results: { series }, stores, 
 }
 
 /** @param {SeriesProps} props */
-function SeriesChart({ scope, points, results: { totals }, onSelect }) {
+function SeriesChart(props) {
+  const { scope, results, onSelect, updateView } = props;
+  const { points, problem } = useEstimates(props);
   const { measure, comparisons } = scope;
   const [previousText, secondText] = comparisons.map((comparison) => {
     const field = { measure, statistic: '_previous_total', comparison };
@@ -58,6 +83,7 @@ function SeriesChart({ scope, points, results: { totals }, onSelect }) {
   const bands = new Set(points.map((point) => classifyBand(point, measure)));
   const legend = {
     current: measure.label,
+    estimate: points.some((point) => point.estimatedSales) && 'Estimate, with folded hours',
     previous: previousText,
     'previous-2': secondText,
     missing: points.some(isUnfinished) && 'Part only: lacks some stores, hours or days',
@@ -66,15 +92,20 @@ function SeriesChart({ scope, points, results: { totals }, onSelect }) {
   };
   // The total includes each day's category breakdown, which an hourly query does not read.
   const drawnSum = points.reduce((sum, { row }) => sum + (row?.[measure.column] ?? 0), 0);
-  const hourlessAmount = measure.isRatio ? 0 : (totals.total[measure.column] ?? 0) - drawnSum;
+  const hourlessAmount = measure.isRatio ? 0 : (results.totals.total[measure.column] ?? 0) - drawnSum;
   const note = html`<span class="note">
     Another ${formatExact(hourlessAmount, measure)} has no hour, and is not drawn.<${HelpButton} topic="folded" />
   </span>`;
   const isAllFolded = bands.has('folded') && !points.some((point) => getPlottedValue(point, { measure }));
   const foldedText = `Too few shoppers in any one ${scope.grain === 'hour' ? 'hour. Try "By day".' : 'day.'}`;
-  return html`${isAllFolded && html`<p class="chart-notice">${foldedText}</p>`}
+  const isEstimated = scope.options.estimate === 'shown';
+  const estimateButton = html`<span class="note">${problem} <button id="estimate" aria-pressed=${isEstimated}
+    onClick=${() => updateView({ estimate: isEstimated ? '' : 'shown' })}>Estimate the folded hours</button></span>`;
+  return html`${isAllFolded && !legend.estimate && html`<p class="chart-notice">${foldedText}</p>`}
     <${Chart} scope=${scope} points=${points} onSelect=${onSelect} />
-    <footer><${Legend} items=${legend} />${hourlessAmount !== 0 && note}</footer>`;
+    <footer>
+      <${Legend} items=${legend} />${hourlessAmount !== 0 && note}${canEstimate(scope) && estimateButton}
+    </footer>`;
 }
 
 /** @param {PanelProps} props */

@@ -141,10 +141,13 @@ function StoreRow(props) {
   </tr>`;
 }
 
-/** @param {{ stores: StoreHealth[], catalog: Catalog, onClear: (gap: StoreGap) => void }} props */
-function StoreTable({ stores, catalog, onClear }) {
-  const [problem, setProblem] = useState('');
-  const [search, setSearch] = useState('');
+/** @param {PageProps & { stores: StoreHealth[], onClear: (gap: StoreGap) => void }} props */
+function StoreTable({ stores, catalog, view, updateView, onClear }) {
+  const { health_problem: problem, health_search: search } = view.options;
+  /** @param {string} health_problem */
+  const setProblem = (health_problem) => updateView({ health_problem });
+  /** @param {string} health_search */
+  const setSearch = (health_search) => updateView({ health_search }, 'health_search');
   const [rowLimit, setRowLimit] = useState(PAGE_SIZE);
   /** @param {string} name */
   const selectStores = (name) => stores.filter(({ problems }) => !name || problems.includes(name));
@@ -200,8 +203,10 @@ function ClearingOutcome({ gap, error, stores }) {
   </div>`;
 }
 
-/** @param {{ catalog: Catalog, updateView: UpdateView }} props */
-export function StoresPage({ catalog, updateView }) {
+/** @typedef {{ catalog: Catalog, view: View, updateView: UpdateView }} PageProps */
+
+/** @param {PageProps} props */
+export function StoresPage({ catalog, view, updateView }) {
   /** @type {ReturnType<typeof useResource<StoreList>>} */
   const resource = useResource('v1/stores', undefined, REFRESH_INTERVAL_MS);
   const { data, reload } = resource;
@@ -236,6 +241,6 @@ export function StoresPage({ catalog, updateView }) {
       ${silenceNotice && html`<${Alert}>${silenceNotice}<//>`}
     <//>
     <main aria-busy=${!data}>
-      ${data && html`<${StoreTable} stores=${data.stores} catalog=${catalog} onClear=${clearGap} />`}
+      ${data && html`<${StoreTable} stores=${data.stores} ...${{ catalog, view, updateView }} onClear=${clearGap} />`}
     </main>`;
 }

@@ -1,5 +1,6 @@
 // One card per measure. A click selects the measure for all panels.
 
+import { useResource } from './api.js';
 import {
   classifyAbsence,
   formatStoreNames,
@@ -7,7 +8,7 @@ import {
   selectLeftOutStores,
   selectStores,
 } from './coverage.js';
-import { addDays, formatRange } from './dates.js';
+import { addDays, formatDay, formatRange } from './dates.js';
 import { Absence, checkZero, FieldText, hasAmount } from './figures.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
@@ -18,7 +19,8 @@ import { awaitsReturns } from './queries.js';
 const WHOLE_SHARE = 0.9995;
 const OPEN_DAY_TIMES = 'unfinished hours, and sales without an hour, of a day that is still open';
 const SALE_DATE_NOTE = `Returns of these dates' sales are still arriving, so returns and net sales are compared only
-  by return date, which has no category. Choose "Returns by return date" to compare them in the chart and tables.`;
+  by return date. Choose "Returns by return date" to compare them in the chart and tables.`;
+const PRODUCT_RETURNS_NOTE = "These products' returns are still arriving, so returns and net sales are not compared.";
 
 /** @type {(label: string, figure: Markup) => Markup} */
 const renderLine = (label, figure) =>
@@ -109,7 +111,7 @@ export function formatComparedShare(total, comparison) {
 /** @type {(total: Row, comparison: Comparison) => string} */
 function describeComparison(total, comparison) {
   const share = formatComparedShare(total, comparison);
-  const caveat = share && `Like for like uses the stores and days with data in both periods: ${share} of sales. `;
+  const caveat = share && `Like for like covers ${share} of sales. `;
   return `${capitalizeText(comparison.label)}: ${formatRange(comparison)}. ${caveat}`;
 }
 
@@ -121,6 +123,21 @@ function describeLeftOutStores(stores, comparison) {
     return matches.length > 0 ? `${subject} out days of ${formatStoreNames(matches)}. ` : '';
   });
   return sentences.join('');
+}
+
+/**
+ * Says what a comparison covers. If that is nothing, it asks whether the earlier dates precede the stores' recording.
+ * @param {{ totals: Result, stores: StoreCoverage[], comparison: Comparison }} props
+ */
+function ComparisonNote({ totals: { total, query }, stores, comparison }) {
+  const { from, to, label, suffix } = comparison;
+  const path = total[`sales_cents_previous_total${suffix}`] === null && total.sales_cents ? 'v1/query' : '';
+  const body = JSON.stringify({ from, to, filter: query.filter, columns: ['sales_cents'], allow_partial: true });
+  /** @type {ReturnType<typeof useResource<{ coverage: { no_data_before?: string } }>>} */
+  const { data } = useResource(path, body, 0);
+  const firstDay = data?.coverage.no_data_before ?? '';
+  if (firstDay >= to) return `No data ${label}: recording began on ${formatDay(firstDay)}. `;
+  return describeComparison(total, comparison) + describeLeftOutStores(stores, comparison);
 }
 
 /**
@@ -167,16 +184,20 @@ export function Totals({ results: { totals, returnDate }, stores, scope, catalog
     <${TotalFigures} ...${{ total, measure, scope, partialComparisons }} absence=${getAbsence(measure)}
       returnDateRow=${isAwaiting && measure.hasReturns ? selectReturnDateRow(returnDate?.total, measure) : undefined} />
   </button>`;
-  const notes = scope.comparisons.map(
-    (comparison) => describeComparison(total, comparison) + describeLeftOutStores(stores, comparison),
-  );
+  /** @type {Markup[]} */
+  const notes = scope.comparisons.map((comparison) => html`<${ComparisonNote} ...${{ totals, stores, comparison }} />`);
+  const reasons = [];
   if (scope.comparisons.some(({ to }) => to >= scope.from)) {
     notes.push('The periods overlap. "Compare with the weeks before" avoids that. ');
   }
   if (scope.comparisons.some((comparison) => getUncomparedShare(total, MEASURES.sales, comparison) > 0)) {
-    notes.push(`Only the part in both periods is compared. ${describeLeftOutHours(stores, totals)}`);
+    reasons.push(`Only the part in both periods is compared. ${describeLeftOutHours(stores, totals)}`);
   }
-  if (isAwaiting) notes.push(SALE_DATE_NOTE);
+  if (isAwaiting) reasons.push(scope.hasProductFilter ? PRODUCT_RETURNS_NOTE : SALE_DATE_NOTE);
+  const note = html`<div id="comparison-note" class="note">
+    ${notes}<${HelpButton} topic="change" />
+    ${reasons.length > 0 && html`<details><summary>What is left out</summary>${reasons}</details>`}
+  </div>`;
   return html`<div id="totals" role="group" aria-label="Measure">${Object.entries(MEASURES).map(renderCard)}</div>
-    ${notes.length > 0 && html`<p id="comparison-note" class="note">${notes}<${HelpButton} topic="change" /></p>`}`;
+    ${notes.length > 0 && note}`;
 }

@@ -54,6 +54,8 @@ export const CHOICES = {
   refund_basis: ['sale_date', 'return_date'],
   series: ['chart', 'table'],
   bounds: ['hidden', 'shown'],
+  estimate: ['hidden', 'shown'],
+  stock_outs: ['automatic', 'shown'],
   location_rank: ['value', 'gain', 'loss'],
   product_rank: ['value', 'gain', 'loss'],
   heat_order: ['value', 'coverage'],
@@ -62,7 +64,16 @@ export const CHOICES = {
 };
 const DATES = ['from', 'to', 'heat_day'];
 const BOARD_TEXTS = ['level', 'search', 'sort'].flatMap((name) => [`location_${name}`, `product_${name}`]);
-const TEXTS = [...BOARD_TEXTS, 'store_limit', 'control', 'coverage_search', 'heat_page', 'page'];
+const TEXTS = [
+  ...BOARD_TEXTS,
+  'store_limit',
+  'control',
+  'coverage_search',
+  'heat_page',
+  'page',
+  'health_problem',
+  'health_search',
+];
 const OPTIONS = [...Object.keys(CHOICES), ...DATES, ...TEXTS];
 const FILTERS = ['store_group', 'region', 'store', 'department', 'category'];
 

@@ -46,20 +46,22 @@ type Promotion struct {
 
 // CategoryReport holds the results of RunCategories. Each summary is of the whole chain, unless it is by store.
 type CategoryReport struct {
-	Seed             uint64        `json:"seed"`
-	TransactionCount int           `json:"transaction_count"`
-	WeekCategories   BoundsSummary `json:"week_categories"`
-	WeekDepartments  BoundsSummary `json:"week_departments"`
-	WeekByStore      BoundsSummary `json:"week_categories_by_store"`
-	DayCategories    BoundsSummary `json:"day_categories"`
-	Promotions       []Promotion   `json:"promotions"`
+	Seed             uint64          `json:"seed"`
+	TransactionCount int             `json:"transaction_count"`
+	WeekCategories   BoundsSummary   `json:"week_categories"`
+	WeekDepartments  BoundsSummary   `json:"week_departments"`
+	WeekByStore      BoundsSummary   `json:"week_categories_by_store"`
+	DayCategories    BoundsSummary   `json:"day_categories"`
+	Promotions       []Promotion     `json:"promotions"`
+	StockOuts        StockOutSummary `json:"stock_outs"`
+	HourlyErrors     HourlyErrors    `json:"hourly_category_errors"`
 }
 
-// RunCategories replays two weeks hour by hour, with no settle, and measures the category figures of the second against
-// the tills. A bound that excludes the tills' figure is an error.
+// RunCategories replays two weeks and a day hour by hour, with no settle, and measures the category figures of the
+// second week against the tills. A bound that excludes the tills' figure is an error.
 func RunCategories(ctx context.Context, options ClusterOptions) (CategoryReport, error) {
 	report := CategoryReport{Seed: options.Chain.Seed}
-	// 03:00 UTC precedes midnight in every simulated zone, and 15:00 UTC follows the previous day's close.
+	// 03:00 UTC precedes midnight in every simulated zone.
 	start := (measuredWeek.First - cell.DaysPerWeek).Time().Add(3*time.Hour + ReleaseDelay)
 	err := runSession(ctx, options, start, func(s *session) (err error) {
 		s.skipPartialDay()
@@ -72,13 +74,20 @@ func RunCategories(ctx context.Context, options ClusterOptions) (CategoryReport,
 				})
 			}
 		}
-		if err := s.advanceHours(ctx, 2*cell.DaysPerWeek*cell.HoursPerDay+12); err != nil {
+		trial := plantStockOuts(s, options.Chain.Seed)
+		for end := s.Stores[0].GetDayStart(stockOutDay).Add(22 * time.Hour); s.Now.Before(end); {
+			if err := s.advanceHours(ctx, 1); err != nil {
+				return err
+			}
+			if err := trial.readList(ctx); err != nil {
+				return err
+			}
+		}
+		report.TransactionCount, report.StockOuts = s.CountUploads(), trial.summarizeLists()
+		report.HourlyErrors, err = s.measureHourlyErrors(ctx)
+		if err != nil {
 			return err
 		}
-		if err := waitUntilAcked(ctx, s.Stores); err != nil {
-			return err
-		}
-		report.TransactionCount = s.CountUploads()
 		for summary, groupBy := range map[*BoundsSummary][]string{
 			&report.WeekCategories:  {client.DimensionCategory},
 			&report.WeekDepartments: {client.DimensionDepartment},

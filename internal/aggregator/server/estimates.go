@@ -1,0 +1,40 @@
+package server
+
+import (
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/estimate"
+	"github.com/storesum/storesum/internal/httpapi"
+)
+
+// outcomeEstimate is the outcome of an estimate that is answered.
+const outcomeEstimate = "estimate"
+
+func (h *handler) answerStockOuts(e *exchange) (outcome string, err error) {
+	return h.answerEstimate(e, func(execute estimate.ExecuteFunc, request *model.EstimateRequest) (any, error) {
+		return estimate.ListStockOuts(execute, request, h.Node.GetCatalog().Privacy.MinShoppers)
+	})
+}
+
+func (h *handler) answerHourlyEstimates(e *exchange) (outcome string, err error) {
+	return h.answerEstimate(e, func(execute estimate.ExecuteFunc, request *model.EstimateRequest) (any, error) {
+		return estimate.EstimateHourlySales(execute, request)
+	})
+}
+
+// answerEstimate runs the queries of compute under the caller's token. The audit log gets the request as one query.
+func (h *handler) answerEstimate(
+	e *exchange, compute func(estimate.ExecuteFunc, *model.EstimateRequest) (any, error),
+) (outcome string, err error) {
+	var request model.EstimateRequest
+	if err := e.decodeBody(&request); err != nil {
+		return "", err
+	}
+	reply, err := compute(func(query *model.Query) (*model.Result, error) { return h.executeQuery(e, query) }, &request)
+	e.getCaller().record.Queries = []model.Query{
+		{From: request.From, To: request.To, Range: request.Range, Filter: request.Filter},
+	}
+	if err != nil {
+		return "", err
+	}
+	return outcomeEstimate, httpapi.WriteJSON(e.writer, reply)
+}

@@ -1,0 +1,47 @@
+// An open day leaves a range without bounds. This line gives the figures of the range's other days.
+
+import { SLOW_REFRESH_INTERVAL_MS, useResource } from './api.js';
+import { addDays, formatRange } from './dates.js';
+import { FieldText } from './figures.js';
+import { html } from './html.js';
+import { getColumnName, lacksBounds, MEASURES, readFigure } from './measures.js';
+
+/**
+ * Loads the fields of the totals up to the day to, if isNeeded. total is set once they have arrived with bounds, and
+ * isUnbounded once they have arrived without.
+ * @param {PanelProps} props
+ * @param {{ fields: Field[], to: string, isNeeded: boolean }} options
+ */
+function useBoundedTotal({ results: { totals }, scope }, { fields, to, isNeeded }) {
+  const columns = fields.flatMap((field) => ['', '_low', '_high'].map((bound) => getColumnName(field, bound)));
+  /** @type {ReturnType<typeof useResource<{ total: Row }>>} */
+  const { data } = useResource(
+    isNeeded && to >= scope.from ? 'v1/query' : '',
+    JSON.stringify({ ...totals.query, to, columns, also_compare_days: undefined }),
+    scope.options.live === 'on' ? SLOW_REFRESH_INTERVAL_MS : 0,
+  );
+  const isUnbounded = Boolean(data && lacksBounds(readFigure(data.total, fields[0])));
+  return { to, total: isUnbounded ? undefined : data?.total, isUnbounded };
+}
+
+/** @param {PanelProps} props */
+export function ClosedDays(props) {
+  const { results, scope, catalog, updateView } = props;
+  const measure = MEASURES.sales;
+  const changes = scope.comparisons.slice(0, 1).map((comparison) => ({ measure, statistic: '_change_bp', comparison }));
+  const fields = [{ measure }, ...changes];
+  const today = catalog.ranges.today.to;
+  const isNeeded = scope.to >= today && results.totals.status === 'partial';
+  const latest = useBoundedTotal(props, { fields, to: addDays(today, -1), isNeeded });
+  // Yesterday is still open in the early morning, or a store has yet to send it.
+  const earlier = useBoundedTotal(props, { fields, to: addDays(today, -2), isNeeded: latest.isUnbounded });
+  const { to, total } = latest.total ? latest : earlier;
+  if (!total) return null;
+  const [sales, change] = fields.map((field) => html`<${FieldText} row=${total} field=${field} showsBounds />`);
+  return html`<p id="closed-days" class="note">
+    <span>
+      <strong>Closed days, ${formatRange({ from: scope.from, to })}:</strong> sales ${sales}${change && [', like for like ', change]}.
+    </span>
+    <button onClick=${() => updateView({ from: scope.from, to })}>Show only these days</button>
+  </p>`;
+}
