@@ -50,4 +50,8 @@ With 3 days of history and everything on four cores, it took 10.2 s, with 16.4 M
 
 The goal of 3 s is missed, and the stores are not the cause: they finish 0.2 to 0.7 s after the command. Without any store, `cluster apply` takes 3.3 s on four cores. Of its 3.2 s of CPU, 0.8 s parse the 3.5 MB of YAML, 0.4 s encode and 0.3 s read the 8 MB catalog file, 0.3 s compile, and 0.2 s list the changes. Each is linear in the stores.
 
+**Overlapping the command's steps.** Both YAML passes now run beside the check of the cluster's record, and only one of the six records is built. On a loaded machine without stores, that took the command from 2.8 and 3.0 s to 2.4 to 2.8 s.
+Its timeline is then 0.34 s to open the directory, 0.45 to parse, 0.3 to compile, 0.2 to list the changes, 0.14 to sign, 0.35 to commit and 0.46 to save. Two guesses failed: `reflect.DeepEqual` before
+formatting a change took 0.56 s against 0.12, because it walks each time zone's rules; and writing the entries' JSON by hand saved only 0.07 s.
+
 **Tried and reverted: keeping the query layout when only store names change.** A profile showed a fifth of an aggregator's CPU preparing its sums again. With the layout kept, three runs took 3.9, 4.1 and 6.5 s, which is no gain. The pages' p99 was 614 to 801 ms, against 151 to 234 ms before and 104 to 144 ms after the revert. The cause was not traced. An edit of tokens or replicas keeps the layout too, and was not measured.

@@ -99,6 +99,10 @@ func (f *fixture) restoreAggregators(backupDirectory string) {
 	for _, s := range f.stores {
 		s.Kill()
 	}
+	f.restoreFromBackup(backupDirectory)
+}
+
+func (f *fixture) restoreFromBackup(backupDirectory string) {
 	f.wipeAggregators()
 	for _, node := range f.Aggregators {
 		f.runCommand(node.Binary, "restore", "--from", backupDirectory, "--bundle", node.BundleDirectory,
