@@ -88,11 +88,15 @@ func (c *changeList) compareValue(kind, subject string, before, after any) {
 }
 
 func formatValue(value any) string {
-	encoded, _ := json.Marshal(value) // Every part of a catalog encodes.
-	if slices.Contains([]string{"null", `""`, "[]", "{}"}, string(encoded)) {
+	var output strings.Builder
+	encoder := json.NewEncoder(&output)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(value) // Every part of a catalog encodes.
+	encoded := strings.TrimSpace(output.String())
+	if slices.Contains([]string{"null", `""`, "[]", "{}"}, encoded) {
 		return "none"
 	}
-	return string(encoded)
+	return encoded
 }
 
 // compareStore takes a nil before for a new store.

@@ -144,6 +144,8 @@ func checkStoreLeavesRegion(p *page, cluster *localcluster.Cluster) {
 	p.waitForText("#total-sales", "Sales 112.00")
 	cluster.Chain.Stores[1].Region = "south"
 	applyChain(p, cluster)
+	p.waitForText("[role=alert]", "Your token does not cover these stores.")
+	p.click("[role=alert] summary")
 	p.waitForText("[role=alert]", "N2")
 	p.waitForCount(".figure", 0)
 }

@@ -227,7 +227,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	server.callEndpoint("POST /v1/admin/backup/completed", operator, "", 204)
 
 	metrics, _ := server.callEndpoint("GET /metrics", "", "", 200)
-	requireSubstrings(t, metrics, `storesum_http_queries_total{outcome="invalid"} 5`)
+	requireSubstrings(t, metrics, `storesum_http_queries_total{outcome="invalid"} 9`)
 	checkAlertMetrics(t, metrics, cluster.Gateways[0].HTTPAddress)
 
 	for path, item := range server.document.Paths.Map() {

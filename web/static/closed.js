@@ -38,9 +38,10 @@ export function ClosedDays(props) {
   const { to, total } = latest.total ? latest : earlier;
   if (!total) return null;
   const [sales, change] = fields.map((field) => html`<${FieldText} row=${total} field=${field} showsBounds />`);
+  const changeText = change && [', like for like ', change];
   return html`<p id="closed-days" class="note">
     <span>
-      <strong>Closed days, ${formatRange({ from: scope.from, to })}:</strong> sales ${sales}${change && [', like for like ', change]}.
+      <strong>Closed days, ${formatRange({ from: scope.from, to })}:</strong> sales ${sales}${changeText}.
     </span>
     <button onClick=${() => updateView({ from: scope.from, to })}>Show only these days</button>
   </p>`;

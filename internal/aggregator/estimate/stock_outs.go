@@ -154,11 +154,12 @@ func (c *storeCells) findStockOuts(minShoppers int) (stockOuts []model.StockOut)
 		hour, _ := strconv.Atoi(label[len(label)-2:])
 		usual, current := c.usual[hour], c.current[label]
 		slices.SortStableFunc(usual, func(a, b usualSales) int { return cmp.Compare(b.basketCount, a.basketCount) })
+		thresholdBaskets := findThresholdBaskets(usual, current)
 		for _, u := range usual {
 			if 2*u.dayCount <= usual[0].dayCount {
 				continue // It is usually folded in this hour.
 			}
-			ratio := u.getMeanBaskets() / usual[min(len(current), len(usual))-1].getMeanBaskets()
+			ratio := u.getMeanBaskets() / thresholdBaskets
 			a := absences[u.category]
 			a.Category, a.Since = u.category, cmp.Or(a.Since, label)
 			a.UsualSalesCents += u.cents / u.dayCount
@@ -175,6 +176,22 @@ func (c *storeCells) findStockOuts(minShoppers int) (stockOuts []model.StockOut)
 		}
 	}
 	return stockOuts
+}
+
+// findThresholdBaskets returns the usual baskets of a category that just reached the privacy threshold in an hour whose
+// cells are those of current. A category that is missing although it outranks most of those does not raise it.
+func findThresholdBaskets(usual []usualSales, current []string) float64 {
+	var ranks []int
+	for rank, u := range usual {
+		if slices.Contains(current, u.category) {
+			ranks = append(ranks, rank)
+		}
+	}
+	if len(ranks) == 0 {
+		return math.MaxFloat64
+	}
+	missingCount := ranks[(len(ranks)-1)/2] - (len(ranks)-1)/2
+	return usual[len(ranks)-1+missingCount].getMeanBaskets()
 }
 
 // computeChanceBelow returns the probability that a Poisson variate with a positive mean is below limit.
