@@ -41,6 +41,8 @@ type LocalOptions struct {
 	Directory string
 	// FaultCount is the least number of faults to inject. The run ends earlier at a violation.
 	FaultCount int
+	// HasSites puts the aggregators in three distant zones, and HasSlowNodes adds a phase; see sites.go.
+	HasSites, HasSlowNodes bool
 }
 
 // localRun is a session on processes that the checker starts and injects faults into.
@@ -57,6 +59,7 @@ type localRun struct {
 	// members are the running aggregators. departing, if set, is the one that a membership change removes.
 	members   []*localcluster.Aggregator
 	departing *localcluster.Aggregator
+	zones     map[string]string // By aggregator id.
 	// isDiskLost is set while an aggregator that lost its disk is being replaced.
 	isDiskLost  bool
 	roundCount  int
@@ -79,6 +82,9 @@ func recordLocalHistory(ctx context.Context, options LocalOptions) (*History, *R
 	if err := yaml.Unmarshal(chainFile, &clusterOptions.Chain); err != nil {
 		return nil, nil, err
 	}
+	if options.HasSites {
+		clusterOptions.Chain.Aggregators = listSiteAggregators()
+	}
 	cluster, err := localcluster.New(ctx, clusterOptions)
 	if err != nil {
 		return nil, nil, err
@@ -91,7 +97,7 @@ func recordLocalHistory(ctx context.Context, options LocalOptions) (*History, *R
 	defer logFile.Close()
 	run := &localRun{
 		options: options, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 1<<32)),
-		gateways: slices.Clone(cluster.Gateways),
+		gateways: slices.Clone(cluster.Gateways), zones: map[string]string{},
 	}
 	defer func() {
 		for _, reservation := range run.reservations {
@@ -150,6 +156,7 @@ func (r *localRun) startAggregator(ctx context.Context, aggregator *localcluster
 	aggregator.ExtraArguments = []string{
 		"--sync-listen", listenAddress, "--manual-clock", initialClock.Format(time.RFC3339),
 	}
+	r.addPeerLinks(aggregator.ID)
 	if err := r.network.startProxy(ctx, aggregator.ID, aggregator.SyncAddress, listenAddress); err != nil {
 		return err
 	}
@@ -164,6 +171,9 @@ func (r *localRun) injectFaults(ctx context.Context) error {
 		r.runStaleMajorityFault, r.editCatalog, r.runRounds, r.editFromCopies, r.editCatalog, r.runDoubleFault,
 		r.editFromCopies, r.changeMembership, r.runCentralRestore, r.editFromCopies,
 		r.editCatalog, r.runRounds, r.runMinorityFault,
+	}
+	if r.options.HasSlowNodes {
+		phases = slices.Insert(phases, 2, r.runSlowNodeFaults)
 	}
 	for index := 0; ; index++ {
 		if !r.requireProgress(ctx, "") || !r.report.HasPassed() || r.report.CountFaults() >= r.options.FaultCount {

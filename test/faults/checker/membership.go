@@ -76,7 +76,8 @@ func (r *localRun) editChainFile() (kind string, arguments []string, joining *lo
 		r.cluster.Chain.Aggregators = slices.DeleteFunc(r.cluster.Chain.Aggregators, isDeparting)
 	}
 	if kind != "remove-aggregator" {
-		joining, err = r.cluster.AddAggregator(chain.FileAggregator{ID: fmt.Sprintf("new-%d", r.changeCount)})
+		entry := chain.FileAggregator{ID: fmt.Sprintf("new-%d", r.changeCount), Zone: r.pickJoiningZone()}
+		joining, err = r.cluster.AddAggregator(entry)
 		if err != nil {
 			return "", nil, nil, err
 		}

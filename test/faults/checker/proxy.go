@@ -27,6 +27,8 @@ type network struct {
 	bundleDirectory string
 	capture         *capture
 	goroutines      sync.WaitGroup
+	// shapers maps a link between aggregators to its *shaper.Link, in a run with sites or slow nodes.
+	shapers sync.Map
 
 	mutex   sync.Mutex
 	bundles map[pki.Node]*pki.Bundle
@@ -103,15 +105,17 @@ func (n *network) serveConnection(ctx context.Context, front *tls.Conn, aggregat
 	config, protocol := callerBundle.BuildSyncClientTLS(aggregatorID), front.ConnectionState().NegotiatedProtocol
 	config.NextProtos = []string{protocol}
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: requestTimeout}, Config: config}
-	back, err := dialer.DialContext(ctx, "tcp", targetAddress)
+	secured, err := dialer.DialContext(ctx, "tcp", targetAddress)
 	if err != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	back := n.shapeConnection(secured, link{caller.ID, aggregatorID})
 	context.AfterFunc(ctx, func() {
 		front.NetConn().Close()
-		back.(*tls.Conn).NetConn().Close()
+		secured.(*tls.Conn).NetConn().Close()
+		back.Close()
 	})
 	recorder := &connectionRecorder{capture: n.capture, caller: caller, aggregatorID: aggregatorID}
 	requestParser, replyParser := recorder.newParsers(protocol)

@@ -2,8 +2,6 @@ package stormbench
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +15,7 @@ const (
 	FaultNone  = "none"
 	FaultKill  = "kill"
 	FaultPause = "pause"
-	// FaultThrottle stops the process for throttledTime after each runningTime.
+	// FaultThrottle is localcluster.Node.Throttle.
 	FaultThrottle = "throttle"
 	// FaultDelay and FaultNarrow change the links to the other aggregators; see linkFaults.
 	FaultDelay  = "delay"
@@ -26,8 +24,6 @@ const (
 
 // Faults lists the values of LocalOptions.Fault.
 var Faults = []string{FaultNone, FaultKill, FaultPause, FaultThrottle, FaultDelay, FaultNarrow}
-
-const throttledTime, runningTime = 90 * time.Millisecond, 10 * time.Millisecond
 
 var linkFaults = map[string]shaper.Shape{
 	FaultDelay:  {RoundTrip: 400 * time.Millisecond},
@@ -53,37 +49,20 @@ func (l *Local) injectFault() {
 		l.forEachFaultyNode((*localcluster.Node).Kill)
 	case FaultPause:
 		l.forEachFaultyNode((*localcluster.Node).Pause)
-		l.endFault = func() { l.forEachFaultyNode((*localcluster.Node).Resume) }
+		l.undoSteps = append(l.undoSteps, func() { l.forEachFaultyNode((*localcluster.Node).Resume) })
 	case FaultThrottle:
-		l.endFault = l.throttleFaultyNodes()
+		l.forEachFaultyNode(func(node *localcluster.Node) { l.undoSteps = append(l.undoSteps, node.Throttle()) })
 	case FaultDelay, FaultNarrow:
 		l.shapeFaultyLinks(linkFaults[l.report.Fault])
-		l.endFault = func() { l.shapeFaultyLinks(shaper.Shape{}) }
+		l.undoSteps = append(l.undoSteps, func() { l.shapeFaultyLinks(shaper.Shape{}) })
 	}
 }
 
 func (l *Local) undoFault() {
-	if l.endFault != nil {
-		l.endFault()
-		l.endFault = nil
+	for _, undo := range l.undoSteps {
+		undo()
 	}
-}
-
-func (l *Local) throttleFaultyNodes() (stop func()) {
-	var isStopped atomic.Bool
-	var group sync.WaitGroup
-	group.Go(func() {
-		for !isStopped.Load() {
-			l.forEachFaultyNode((*localcluster.Node).Pause)
-			time.Sleep(throttledTime)
-			l.forEachFaultyNode((*localcluster.Node).Resume)
-			time.Sleep(runningTime)
-		}
-	})
-	return func() {
-		isStopped.Store(true)
-		group.Wait()
-	}
+	l.undoSteps = nil
 }
 
 // shapeFaultyLinks never shortens the round trip between two sites.

@@ -59,6 +59,8 @@ func newLocalCommand() *cobra.Command {
 	flags.StringVar(&options.Directory, "directory", os.TempDir(), "parent of each run's files, kept if it fails")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the first run; each later run adds 1")
 	flags.IntVar(&options.FaultCount, "faults", 400, "least number of faults in each run")
+	flags.BoolVar(&options.HasSites, "sites", false, "use three sites, with round trips of 30, 50 and 70 ms")
+	flags.BoolVar(&options.HasSlowNodes, "slow-nodes", false, "add throttled aggregators, and slow links between them")
 	flags.IntVar(&runCount, "runs", 4, "number of runs, each on a new cluster")
 	flags.IntVar(&parallelCount, "parallel", 4, "number of clusters at a time")
 	return command
