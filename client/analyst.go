@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -67,8 +68,8 @@ func (a *Analyst) Query(ctx context.Context, query *Query) (*Result, error) {
 	})
 }
 
-// rankReplicas returns the preferred nodes in round-robin order, followed by the others. The second goes first
-// if it has fewer pending queries, which avoids a busy node.
+// rankReplicas returns the preferred nodes in round-robin order, followed by the others. They are then sorted by load,
+// which avoids a busy or slow node.
 func (a *Analyst) rankReplicas() []*replica {
 	now := time.Now()
 	var preferred, avoided []*replica
@@ -86,9 +87,7 @@ func (a *Analyst) rankReplicas() []*replica {
 			ranked = append(ranked, group[(sequence+uint64(index))%uint64(len(group))])
 		}
 	}
-	if len(preferred) > 1 && ranked[1].GetPendingCount() < ranked[0].GetPendingCount() {
-		ranked[0], ranked[1] = ranked[1], ranked[0]
-	}
+	slices.SortStableFunc(ranked[:len(preferred)], func(a, b *replica) int { return a.getLoad() - b.getLoad() })
 	return ranked
 }
 

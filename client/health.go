@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/hedge"
 )
 
@@ -19,10 +21,13 @@ const (
 	probeGrace = 2 * time.Millisecond
 	// probeTimeout ends a probe. Until then it also waits for a paused node to resume.
 	probeTimeout = 2 * time.Second
-	// recoveryProbeInterval separates the probes of a node that is marked as down.
+	// recoveryProbeInterval separates the probes of a node that is marked as down or slow.
 	recoveryProbeInterval = 100 * time.Millisecond
 	// refusalPenalty is how long a node is avoided after it refused a query that another node answered.
 	refusalPenalty = 5 * time.Second
+	// slowNodeLoad is the number of pending queries that each other node has before a slow one gets any. Under overload,
+	// its capacity is needed.
+	slowNodeLoad = 16
 )
 
 // replica is one aggregator with what the client has observed of its health.
@@ -37,6 +42,26 @@ type replica struct {
 	isProbing    bool
 	roundTrip    roundTripEstimate
 	isDown       bool // Cleared when /readyz succeeds.
+	// isSlow means that the last successful response had model.SlowHeader.
+	isSlow atomic.Bool
+}
+
+func (r *replica) sendRequest(
+	ctx context.Context, method, path string, header http.Header, body []byte,
+) (*http.Response, error) {
+	response, err := r.Endpoint.sendRequest(ctx, method, path, header, body)
+	if err == nil {
+		r.isSlow.Store(response.Header.Get(model.SlowHeader) != "")
+	}
+	return response, err
+}
+
+// getLoad returns the number of queries that a new one would wait behind.
+func (r *replica) getLoad() int {
+	if r.isSlow.Load() {
+		return r.GetPendingCount() + slowNodeLoad
+	}
+	return r.GetPendingCount()
 }
 
 // recordResponse notes that the node is alive if err is nil or a refusal.
@@ -66,11 +91,11 @@ func (r *replica) markDown() {
 	r.isDown = true
 }
 
-// isPreferred reports whether new queries should go to the node. It probes a node that is down.
+// isPreferred reports whether new queries should go to the node. It probes a node that is down or slow.
 func (r *replica) isPreferred(ctx context.Context, now time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isDown && now.Sub(r.lastProbe) >= recoveryProbeInterval {
+	if (r.isDown || r.isSlow.Load()) && now.Sub(r.lastProbe) >= recoveryProbeInterval {
 		r.startProbeLocked(ctx, now)
 	}
 	return !r.isDown && !r.HasPenalty()
@@ -101,7 +126,8 @@ func (r *replica) getToleratedSilence() time.Duration {
 	return max(silenceThreshold, r.roundTrip.mean)
 }
 
-// startProbeLocked sends GET /readyz, unless a probe is pending. All queries share the probe.
+// startProbeLocked sends a probe, unless one is pending. All queries share the probe. Only a node that is down gets
+// GET /readyz, which waits for its peers.
 func (r *replica) startProbeLocked(ctx context.Context, now time.Time) {
 	// An answer that was in flight when the node stopped can arrive after the pending probe was sent.
 	if r.silentSince.IsZero() {
@@ -111,12 +137,16 @@ func (r *replica) startProbeLocked(ctx context.Context, now time.Time) {
 		return
 	}
 	r.isProbing, r.lastProbe = true, now
+	path, checksReadiness := "/healthz", r.isDown
+	if checksReadiness {
+		path = "/readyz"
+	}
 	go func() {
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		// A new connection's handshakes are no part of the round trip. GotConn runs on this goroutine.
 		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { now = time.Now() }}
-		response, err := r.sendRequest(httptrace.WithClientTrace(probeContext, trace), http.MethodGet, "/readyz", nil, nil)
+		response, err := r.sendRequest(httptrace.WithClientTrace(probeContext, trace), http.MethodGet, path, nil, nil)
 		if err == nil {
 			_, err = io.Copy(io.Discard, response.Body)
 			response.Body.Close()
@@ -124,9 +154,9 @@ func (r *replica) startProbeLocked(ctx context.Context, now time.Time) {
 		hasResponded, roundTrip := r.recordResponse(err), time.Since(now)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.isProbing, r.isDown = false, err != nil
+		r.isProbing, r.isDown = false, err != nil || r.isDown && !checksReadiness
 		// A first probe that waited out a pause is not a round trip.
-		if hasResponded && roundTrip < unconditionalHedgeDelay {
+		if hasResponded && !checksReadiness && roundTrip < unconditionalHedgeDelay {
 			r.roundTrip.addSample(roundTrip)
 		}
 	}()

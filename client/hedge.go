@@ -24,8 +24,9 @@ const (
 	retryBurst = 32
 )
 
-// call runs one request with failover and hedging. A request is hedged when its node is silent, never because
-// it is slow: a node that is busy with a long query still answers a probe. See journal/client-hedging.md.
+// call runs one request with failover and hedging. A request is hedged when its node is silent or reports
+// that it is slow, never for its own duration: a node that is busy with a long query still answers a probe.
+// See journal/client-hedging.md.
 type call[T any] struct {
 	analyst *Analyst
 	send    func(context.Context, *replica) (T, error)
@@ -62,7 +63,7 @@ func (c *call[T]) tryReplicas(ctx context.Context, replicas []*replica) outcome[
 	if len(replicas) == 0 {
 		return outcome[T]{}
 	}
-	a := &attempt{analyst: c.analyst, replica: replicas[0], start: time.Now()}
+	a := &attempt{analyst: c.analyst, replica: replicas[0], start: time.Now(), wasSlow: replicas[0].isSlow.Load()}
 	a.backups.Store(new(replicas[1:]))
 	hedged := hedge.Call[outcome[T]]{
 		Replica: &a.replica.Replica, Limiter: &c.analyst.retryLimiter,
@@ -72,7 +73,8 @@ func (c *call[T]) tryReplicas(ctx context.Context, replicas []*replica) outcome[
 		Combine: func(primary, backup outcome[T]) outcome[T] { return combineOutcomes(a.replica, primary, backup) },
 		Delay:   silenceThreshold,
 		Check: func() (hedge.Progress, time.Duration) {
-			return a.checkLiveness(c.hasRefusal.Load()), max(minCheckInterval, time.Since(a.start)/16)
+			progress := max(a.checkLiveness(c.hasRefusal.Load()), a.checkSlowness())
+			return progress, max(minCheckInterval, time.Since(a.start)/16)
 		},
 	}
 	return hedged.Run(ctx)
@@ -123,8 +125,19 @@ type attempt struct {
 	analyst *Analyst
 	replica *replica
 	start   time.Time
+	wasSlow bool // At start.
 	// backups holds the untried nodes in order of preference.
 	backups atomic.Pointer[[]*replica]
+}
+
+// checkSlowness moves a request from a node that has become slow since its start. One that started on a slow node had
+// no better choice.
+func (a *attempt) checkSlowness() hedge.Progress {
+	backups := *a.backups.Load()
+	if !a.wasSlow && a.replica.isSlow.Load() && len(backups) > 0 && backups[0].getLoad() < slowNodeLoad {
+		return hedge.Late
+	}
+	return hedge.Working
 }
 
 // checkLiveness probes a silent node, and diagnoses the request.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
 	"github.com/storesum/storesum/internal/httpapi"
 )
@@ -26,6 +27,7 @@ type nodeBehavior struct {
 	queryTime  time.Duration
 	bodyTime   time.Duration // From the first half of an answer to the second, which a new stallUntil also delays.
 	refusal    *client.Error
+	isSlow     bool
 }
 
 // fakeNode is an aggregator and its own net.Listener.
@@ -62,6 +64,9 @@ func (n *fakeNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		n.probeCount.Add(1)
 	}
 	sleepOrCancel(request.Context(), max(time.Until(behavior.stallUntil), 0)+behavior.delay)
+	if behavior.isSlow {
+		writer.Header().Set(model.SlowHeader, "?1")
+	}
 	if !isQuery {
 		return
 	}

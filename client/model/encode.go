@@ -16,6 +16,8 @@ const (
 	BinaryMediaTypeV2 = "application/vnd.storesum.result.v2"
 	// DirectoryHeader is the request header with the decimal fingerprint of the Directory that the client holds.
 	DirectoryHeader = "Storesum-Directory"
+	// SlowHeader is in each response of an aggregator that is much slower than the other replicas of its shards.
+	SlowHeader = "Storesum-Slow"
 
 	binaryMagic, binaryMagicV2 = "SSR\x03", "SSR\x02"
 )

@@ -48,8 +48,7 @@ type peerLink struct {
 	// address is where the next connection is dialled. An open one outlasts a change, because the peer listens on its
 	// old address until it restarts, and the quorum that acknowledges the change may need it.
 	address atomic.Pointer[string]
-	// isUnresponsive is the state of the peer at the last tick.
-	isUnresponsive atomic.Bool
+	peerHealth
 	// mismatchHandledAt is the Unix time in milliseconds of the last reaction to the peer's having another catalog.
 	mismatchHandledAt atomic.Int64
 	// hasRegister is false unless the peer's last message had a protocol version above 1.

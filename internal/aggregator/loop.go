@@ -80,7 +80,5 @@ func (n *Node) updateCore(update func()) {
 func (n *Node) runTick() {
 	runQueued(n.updates) // A peer whose reply is waiting here has not timed out.
 	n.core.Tick()
-	for id, link := range n.active.Load().links {
-		link.isUnresponsive.Store(!n.core.IsPeerResponsive(id))
-	}
+	n.updatePeerHealth()
 }

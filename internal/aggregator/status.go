@@ -34,6 +34,8 @@ type Status struct {
 	WritesWaitFor []string `json:"writes_wait_for,omitempty"`
 	// IsDiskFailing means that the node's last write failed, or that its writes do not end.
 	IsDiskFailing bool `json:"disk_failing,omitempty"`
+	// IsSlow means that the node sends queries and gateways to the other replicas.
+	IsSlow bool `json:"slow,omitempty"`
 	// ForkedStores lists the stores whose restored state has days that the other replicas lack.
 	ForkedStores []string `json:"forked_stores,omitempty"`
 	// RestoredStoreCount counts the node's stores whose gateways have not synced since a restore.
@@ -126,7 +128,7 @@ func (n *Node) buildCoreStatus() Status {
 		GatewaySessionCount: n.sessions.countOpen(),
 		Peers:               []PeerStatus{}, Shards: []ShardStatus{}, counters: n.core.GetCounters(),
 		CatalogFormat: chain.CatalogFormat, CertificateExpiry: n.config.Bundle.GetCertificateExpiry(),
-		IsDiskFailing: n.core.IsDiskFailing(),
+		IsDiskFailing: n.core.IsDiskFailing(), IsSlow: n.core.IsSlow(),
 	}
 	if revision := n.sessions.highestRevision.Load(); revision > n.active.Load().getGatewayVersion().revision {
 		status.NewerGatewayRevision = revision
@@ -184,6 +186,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge("replica_ready", "1 if the node has recovered every store that it holds.", indicator[status.IsReady])
 	sendGauge("replica_disk_failing", "1 if the last write failed, or writes do not end.", indicator[status.IsDiskFailing])
+	sendGauge("replica_slow", "1 if the node lacks a quorum, or is much slower than its peers.", indicator[status.IsSlow])
 	sendGauge("replica_behind_stores", "Stores for which a peer has a newer state.", float64(behindCount))
 	sendGauge("replica_unready_stores", "Stores that the node has not yet recovered.", float64(unreadyCount))
 	sendGauge("catalog_incomplete", "1 if the catalog has a fork, or has lost its central sections or a store's entry.",
@@ -206,6 +209,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		status.counters.DigestMismatches)
 	sendCounter("replica_disk_failures_total", "Writes that the disk failed.", status.counters.DiskFailures)
 	sendCounter("replica_fetches_total", "Anti-entropy requests sent.", status.counters.Fetches)
+	sendCounter("replica_redirects_total", "Pushes sent to a faster replica.", status.counters.RedirectedPushes)
 	sendShed := func(work, resource string, count uint64) {
 		labels := prometheus.Labels{"work": work, "resource": resource}
 		sendMetric(prometheus.CounterValue, "shed_total", budget.ShedHelp, float64(count), labels)

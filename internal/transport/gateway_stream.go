@@ -30,12 +30,19 @@ func OpenGatewayStream(ctx context.Context, address string, config *tls.Config, 
 	socket := &bufferedSocket{Conn: connection, isHandshaking: true}
 	config = config.Clone()
 	config.NextProtos = []string{frameProtocol}
+	tickets := &ticketKeeper{ClientSessionCache: config.ClientSessionCache, discardTicket: func() {}}
 	if config.ClientSessionCache != nil {
-		config.ClientSessionCache = ticketKeeper{config.ClientSessionCache, socket}
+		config.ClientSessionCache = tickets
 	}
 	secured := tls.Client(socket, config)
 	if err := secured.Handshake(); err != nil { //nolint:noctx // The end of ctx closes the connection.
 		_ = socket.Flush() // It holds the alert, for the aggregator's log.
+		if isShedAlert(err) {
+			return nil, ErrHandshakeShed
+		}
+		if !socket.hasFailedHandshake {
+			tickets.discardTicket()
+		}
 		return nil, err
 	}
 	socket.isHandshaking = false
@@ -52,11 +59,14 @@ func OpenGatewayStream(ctx context.Context, address string, config *tls.Config, 
 // so an overloaded aggregator would get full handshakes, at twice the cost, from the gateways that it had kept waiting.
 type ticketKeeper struct {
 	tls.ClientSessionCache
-	socket *bufferedSocket
+	// discardTicket does what TLS has asked for.
+	discardTicket func()
 }
 
-func (k ticketKeeper) Put(key string, session *tls.ClientSessionState) {
-	if !k.socket.hasFailedHandshake {
+func (k *ticketKeeper) Put(key string, session *tls.ClientSessionState) {
+	if session == nil {
+		k.discardTicket = func() { k.ClientSessionCache.Put(key, nil) }
+	} else {
 		k.ClientSessionCache.Put(key, session)
 	}
 }

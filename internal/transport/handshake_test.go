@@ -2,6 +2,8 @@ package transport
 
 import (
 	"bufio"
+	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -54,23 +56,23 @@ func TestNewHandshakeIsRefusedAfterMaxHandshakeWait(t *testing.T) {
 		limiter, start := newHandshakeLimiter(nil), time.Now()
 		limiter.entrance <- struct{}{}
 		_, err := limiter.acquireFirstPermit(t.Context())
-		if !errors.Is(err, ErrHandshakeQueueTimeout) || time.Since(start) != maxHandshakeWait {
-			t.Errorf("got %v after %s, expected %v after %s", err, time.Since(start), ErrHandshakeQueueTimeout, maxHandshakeWait)
+		if !errors.Is(err, ErrHandshakeShed) || time.Since(start) != maxHandshakeWait {
+			t.Errorf("got %v after %s, expected %v after %s", err, time.Since(start), ErrHandshakeShed, maxHandshakeWait)
 		}
 	})
 }
 
 func TestClosedConnectionLeavesHandshakeQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter, start := newHandshakeLimiter(nil), time.Now()
-		limiter.entrance <- struct{}{}
+		handshakes, start := newHandshaker(&tls.Config{}, nil), time.Now()
+		handshakes.gateways.entrance <- struct{}{}
 		client, server := net.Pipe()
+		go func() { _ = tls.Client(client, &tls.Config{ServerName: "a"}).HandshakeContext(t.Context()) }()
 		go func() {
-			_, _ = client.Write([]byte("hello"))
 			time.Sleep(maxHandshakeWait / 3)
 			client.Close()
 		}()
-		_, err := limiter.runHandshake(t.Context(), server, nil)
+		_, err := handshakes.runHandshake(t.Context(), server)
 		if !errors.Is(err, io.EOF) || time.Since(start) != maxHandshakeWait/3 {
 			t.Errorf("got %v after %s, expected %v after %s", err, time.Since(start), io.EOF, maxHandshakeWait/3)
 		}
@@ -81,7 +83,7 @@ func TestConnectionHoldsPermitOnlyBetweenReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		acquirePermit, permits := newSinglePermit()
 		client, server := net.Pipe()
-		connection := &throttledConnection{Conn: server, reader: bufio.NewReader(server), acquirePermit: acquirePermit}
+		connection := &throttledConnection{Conn: server, reader: bufio.NewReader(server), releasePermit: func() {}}
 		expectPermitCount := func(step string, expected int) {
 			t.Helper()
 			synctest.Wait()
@@ -96,14 +98,14 @@ func TestConnectionHoldsPermitOnlyBetweenReads(t *testing.T) {
 			}
 		}
 		go func() {
-			if err := newHandshakeLimiter(acquirePermit).admitConnection(t.Context(), connection); err != nil {
+			readText("hello")
+			if err := newHandshakeLimiter(acquirePermit).admitConnection(connection); err != nil {
 				t.Error(err)
 			}
 		}()
 		expectPermitCount("before the hello", 0)
 		_, _ = client.Write([]byte("hello"))
 		expectPermitCount("after the hello", 1)
-		readText("hello")
 		connection.isSecured = true
 		go readText("push")
 		expectPermitCount("during a read", 0)
@@ -112,5 +114,38 @@ func TestConnectionHoldsPermitOnlyBetweenReads(t *testing.T) {
 		client.Close()
 		_, _ = connection.Read(make([]byte, 1))
 		expectPermitCount("after the end of the stream", 0)
+	})
+}
+
+func TestFullQueueShedsAGatewayAtOnceAndAdmitsAPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errAdmitted, start := errors.New("the handshake has passed the queue"), time.Now()
+		handshakes := newHandshaker(&tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return nil, errAdmitted },
+		}, nil)
+		handshakes.gateways.queuedCount.Store(maxQueuedHandshakes)
+		serverErrors := make(chan error, 1)
+		dial := func(context.Context, string) (net.Conn, error) {
+			client, server := net.Pipe()
+			go func() {
+				defer server.Close()
+				_, err := handshakes.runHandshake(t.Context(), server)
+				serverErrors <- err
+			}()
+			return client, nil
+		}
+		_, err := OpenGatewayStream(t.Context(), "a:1", &tls.Config{ServerName: "a"}, dial)
+		if !errors.Is(err, ErrHandshakeShed) || !errors.Is(<-serverErrors, ErrHandshakeShed) || time.Since(start) > 0 {
+			t.Errorf("the gateway got %v after %s, expected %v at once", err, time.Since(start), ErrHandshakeShed)
+		}
+		peer, err := newPeerClient("a:1", &tls.Config{ServerName: "a"}, dial)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer peer.Close()
+		peer.Connect()
+		if err := <-serverErrors; !errors.Is(err, errAdmitted) {
+			t.Errorf("the peer's handshake ended with %v, expected %v", err, errAdmitted)
+		}
 	})
 }

@@ -9,11 +9,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -401,6 +402,7 @@ type RegisterReport struct {
 	Origin int64 `protobuf:"fixed64,12,opt,name=origin,proto3" json:"origin,omitempty"`
 	// For each fork that the sender has recorded, as PeerMessage.header_digest.
 	ForkDigests   []uint64 `protobuf:"fixed64,13,rep,packed,name=fork_digests,json=forkDigests,proto3" json:"fork_digests,omitempty"`
+	NeedsReply    bool     `protobuf:"varint,14,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +528,13 @@ func (x *RegisterReport) GetForkDigests() []uint64 {
 	return nil
 }
 
+func (x *RegisterReport) GetNeedsReply() bool {
+	if x != nil {
+		return x.NeedsReply
+	}
+	return false
+}
+
 // Probe asks for the entries that changed after known_sequence of known_incarnation.
 type Probe struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -597,7 +606,11 @@ type Status struct {
 	ProbeId          uint64 `protobuf:"varint,4,opt,name=probe_id,json=probeId,proto3" json:"probe_id,omitempty"`
 	ProbeIncarnation uint64 `protobuf:"fixed64,5,opt,name=probe_incarnation,json=probeIncarnation,proto3" json:"probe_incarnation,omitempty"`
 	// Set if it changed in the interval.
-	State         *ReplicaState `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	State *ReplicaState `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	// The time that the sender needs to hear from a quorum, rounded up. 0 means unknown.
+	DelayMs uint32 `protobuf:"varint,7,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// Queries should prefer other replicas, and writes need not wait for the sender.
+	IsSlow        bool `protobuf:"varint,8,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +685,20 @@ func (x *Status) GetState() *ReplicaState {
 		return x.State
 	}
 	return nil
+}
+
+func (x *Status) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *Status) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
 }
 
 // ReplicaState is the rarely changing part of a replica's protocol state. It is also the payload of the file "replica".
@@ -1102,7 +1129,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x10accepts_forwards\x18\x0f \x01(\bR\x0facceptsForwards\x12)\n" +
 	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersionB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
-	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xfe\x04\n" +
+	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\x9f\x05\n" +
 	"\x0eRegisterReport\x12:\n" +
 	"\x06record\x18\x01 \x01(\v2\".storesum.v1.RegisterReport.RecordR\x06record\x12'\n" +
 	"\x0fpromised_number\x18\x02 \x01(\x04R\x0epromisedNumber\x12\x1f\n" +
@@ -1119,7 +1146,9 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\x06R\x05nonce\x12!\n" +
 	"\fechoed_nonce\x18\v \x01(\x06R\vechoedNonce\x12\x16\n" +
 	"\x06origin\x18\f \x01(\x10R\x06origin\x12!\n" +
-	"\ffork_digests\x18\r \x03(\x06R\vforkDigests\x1a\x99\x01\n" +
+	"\ffork_digests\x18\r \x03(\x06R\vforkDigests\x12\x1f\n" +
+	"\vneeds_reply\x18\x0e \x01(\bR\n" +
+	"needsReply\x1a\x99\x01\n" +
 	"\x06Record\x12'\n" +
 	"\x0fheader_revision\x18\x01 \x01(\x04R\x0eheaderRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -1129,7 +1158,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11known_incarnation\x18\x02 \x01(\x06R\x10knownIncarnation\x12%\n" +
-	"\x0eknown_sequence\x18\x03 \x01(\x04R\rknownSequence\"\xf5\x01\n" +
+	"\x0eknown_sequence\x18\x03 \x01(\x04R\rknownSequence\"\xa9\x02\n" +
 	"\x06Status\x12#\n" +
 	"\rfrom_sequence\x18\x01 \x01(\x04R\ffromSequence\x12\x1f\n" +
 	"\vto_sequence\x18\x02 \x01(\x04R\n" +
@@ -1137,7 +1166,9 @@ const file_peer_proto_rawDesc = "" +
 	"\aentries\x18\x03 \x03(\v2\x12.storesum.v1.EntryR\aentries\x12\x19\n" +
 	"\bprobe_id\x18\x04 \x01(\x04R\aprobeId\x12+\n" +
 	"\x11probe_incarnation\x18\x05 \x01(\x06R\x10probeIncarnation\x12/\n" +
-	"\x05state\x18\x06 \x01(\v2\x19.storesum.v1.ReplicaStateR\x05state\"\xfe\x01\n" +
+	"\x05state\x18\x06 \x01(\v2\x19.storesum.v1.ReplicaStateR\x05state\x12\x19\n" +
+	"\bdelay_ms\x18\a \x01(\rR\adelayMs\x12\x17\n" +
+	"\ais_slow\x18\b \x01(\bR\x06isSlow\"\xfe\x01\n" +
 	"\fReplicaState\x126\n" +
 	"\n" +
 	"exclusions\x18\x01 \x03(\v2\x16.storesum.v1.ExclusionR\n" +

@@ -176,7 +176,7 @@ func TestDashboardDropsARemovedAggregator(t *testing.T) {
 		const [kept, removed] = ['kept', 'removed'].map((path) => ({ url: location.origin + '/' + path + '/' }));
 		const [signal, calledURLs] = [new AbortController().signal, []];
 		setAggregators([kept, removed]);
-		const pending = raceAggregators(async () => ({ response: { status: 200 } }), 1e4, signal);
+		const pending = raceAggregators(async () => ({ response: new Response() }), 1e4, signal);
 		setAggregators([kept]);
 		await pending;
 		await raceAggregators(async (url) => calledURLs.push(url) && null, 1e4, signal);

@@ -1,7 +1,8 @@
 // Chooses the aggregator that answers a request.
 //
 // A paused aggregator keeps its connections open, and so looks like a long query or a slow link. Probes tell them
-// apart: a request is repeated elsewhere only if its aggregator ignores a probe while another one answers.
+// apart: a request is repeated elsewhere only if its aggregator ignores a probe while another one answers, or
+// reports that it is slow while another one does not.
 
 /** The silence after which a pending request's aggregator is probed, unless its round trip is longer. */
 const MIN_PROBE_DELAY_MS = 25;
@@ -17,6 +18,7 @@ const WARM_UP_INTERVAL_MS = 60_000;
 const PROBE_TIMEOUT_MS = 10_000;
 const PROBE_PATH = 'v1/batch';
 const PROBE_STATUS = 204;
+const SLOW_HEADER = 'Storesum-Slow';
 
 export const PAGE_URL = new URL('.', location.href).href;
 /** The base URLs of the aggregators, in the order in which a request tries them. */
@@ -25,6 +27,8 @@ let baseURLs = [PAGE_URL];
 const roundTripsMs = new Map();
 /** @type {Map<string, Promise<unknown>>} */
 const pendingProbes = new Map();
+/** @type {Set<string>} The aggregators whose last response had SLOW_HEADER. They are tried last. */
+const slowURLs = new Set();
 let hedgeTokenCount = HEDGE_BURST;
 let lastWarmUpTime = Number.NEGATIVE_INFINITY;
 
@@ -43,6 +47,12 @@ function recordRoundTrip(entry) {
 // Unlike a timer in a callback, the browser's own timing excludes the time in which the page renders.
 new PerformanceObserver((entries) => entries.getEntries().forEach(recordRoundTrip)).observe({ type: 'resource' });
 
+/** @type {(baseURL: string, response: Response) => void} */
+function recordSlowness(baseURL, response) {
+  if (response.headers.has(SLOW_HEADER)) slowURLs.add(baseURL);
+  else slowURLs.delete(baseURL);
+}
+
 /**
  * Resolves once the aggregator has answered or refused, or after PROBE_TIMEOUT_MS. The probe has the URL and header
  * names of a batch, so it leaves an open connection and a cached CORS preflight for one. It needs no token.
@@ -53,6 +63,7 @@ function probeAggregator(baseURL) {
   const probe =
     pendingProbes.get(baseURL) ??
     fetch(baseURL + PROBE_PATH, { method: 'OPTIONS', headers, signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) })
+      .then((response) => recordSlowness(baseURL, response))
       .catch(() => {})
       .finally(() => pendingProbes.delete(baseURL));
   pendingProbes.set(baseURL, probe);
@@ -105,7 +116,8 @@ async function checkAttempt(attempt, otherURLs) {
   const otherURL = await Promise.race(otherURLs.map((url) => probeAggregator(url).then(() => url)));
   // If the browser's own link is slower than usual, the other probe has taken longer too.
   await Promise.race([probe, Promise.all([timeout, sleep((performance.now() - startTime) / 2)])]);
-  if (isAnswered || attempt.isEnded || attempt.lastProgressTime > startTime) return undefined;
+  const isSlower = slowURLs.has(attempt.baseURL) && !slowURLs.has(otherURL) && hedgeTokenCount >= 1;
+  if ((isAnswered && !isSlower) || attempt.isEnded || attempt.lastProgressTime > startTime) return undefined;
   hedgeTokenCount = Math.max(hedgeTokenCount - 1, 0);
   return otherURL;
 }
@@ -136,7 +148,9 @@ export async function raceAggregators(fetchReply, maxSilenceMs, signal) {
   hedgeTokenCount = Math.min(hedgeTokenCount + 1 / REQUESTS_PER_HEDGE, HEDGE_BURST);
   /** @type {Map<Attempt, Promise<{ attempt: Attempt, reply: Reply | null }>>} */
   const outcomes = new Map();
-  let untriedURLs = baseURLs;
+  const avoidedURLs = baseURLs.filter((url) => slowURLs.has(url));
+  for (const url of avoidedURLs) probeAggregator(url);
+  let untriedURLs = [...baseURLs.filter((url) => !slowURLs.has(url)), ...avoidedURLs];
   /** @type {Promise<string>[]} The monitor of the latest attempt, while an aggregator is untried. */
   let monitors = [];
   /** @param {string} baseURL */
@@ -147,6 +161,7 @@ export async function raceAggregators(fetchReply, maxSilenceMs, signal) {
     };
     const outcome = fetchReply(baseURL, signal, recordProgress).then((reply) => {
       attempt.isEnded = true;
+      if (reply) recordSlowness(baseURL, reply.response);
       return { attempt, reply };
     });
     outcomes.set(attempt, outcome);
@@ -155,7 +170,7 @@ export async function raceAggregators(fetchReply, maxSilenceMs, signal) {
   }
 
   let lastReply = null;
-  startAttempt(baseURLs[0]);
+  startAttempt(untriedURLs[0]);
   while (outcomes.size > 0) {
     const event = await Promise.race([...outcomes.values(), ...monitors]);
     if (signal.aborted) break;
@@ -164,8 +179,9 @@ export async function raceAggregators(fetchReply, maxSilenceMs, signal) {
       lastReply = event.reply ?? lastReply;
     }
     if (typeof event === 'object' && event.reply && event.reply.response.status < 500) {
-      // The aggregators that failed or stalled go last.
-      preferAggregators([event.attempt.baseURL, ...untriedURLs]);
+      // The aggregators that failed or stalled go last. A slow one keeps its index for when it has recovered.
+      const earlierURLs = baseURLs.slice(0, baseURLs.indexOf(event.attempt.baseURL));
+      preferAggregators([...earlierURLs.filter((url) => slowURLs.has(url)), event.attempt.baseURL, ...untriedURLs]);
       warmUpConnections();
       break;
     }

@@ -2,8 +2,10 @@ package budget
 
 import (
 	"context"
+	"runtime"
 	"time"
 
+	"github.com/storesum/storesum/internal/cores"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -148,6 +150,13 @@ func (r *Reservation) AcquirePermit(ctx context.Context, class Class) (Permit, e
 func (r *Reservation) acquireInOrder(ctx context.Context, class Class, orderTime time.Time) (Permit, error) {
 	permit, isAcquired := r.TryAcquirePermit(class)
 	if isAcquired {
+		if class == Interactive && !cores.HasSpareProcessors() {
+			// The holders occupy all processors, so the other requests would wait in the runtime's queue, where no backlog is
+			// seen and the read barrier waits behind them. This lets them reach the permits' queue first.
+			// See journal/hedge-collapse.md.
+			runtime.Gosched()
+			permit.start = time.Now()
+		}
 		return permit, nil
 	}
 	arrival := time.Now()

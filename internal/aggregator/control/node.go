@@ -50,7 +50,8 @@ type Node[V Value[V]] struct {
 	// isRecovered means that the node is ready under every later record (K2).
 	isRecovered bool
 	// sentReport is the report that every peer has been sent.
-	sentReport Report
+	sentReport     Report
+	nextRotationAt time.Duration
 
 	requests []*request[V]
 	round    round

@@ -6,9 +6,6 @@ import (
 )
 
 const (
-	heartbeatInterval = 400 * time.Millisecond
-	// recoveryInterval replaces heartbeatInterval while this node's recovery waits for the peer.
-	recoveryInterval = 100 * time.Millisecond
 	// responseTimeout is how long a peer counts as responsive after its last report.
 	responseTimeout = time.Second
 	// exclusionTimeout is how long a member is silent before the others exclude it.
@@ -25,6 +22,8 @@ type Report struct {
 	// EchoedNonce is the Nonce of the receiver's last report. It proves that this report is the later one.
 	Nonce       uint64 `json:"nonce"`
 	EchoedNonce uint64 `json:"echoed_nonce,omitempty"`
+	// NeedsReply asks for a report, which a receiver that finds the sender settled would not send by itself.
+	NeedsReply bool `json:"needs_reply,omitempty"`
 }
 
 // peer is what this node knows of another.
@@ -32,6 +31,9 @@ type peer struct {
 	id      string
 	report  Report
 	heardAt time.Duration
+	// presumedAt is when the peer was last settled; see heartbeat.go.
+	presumedAt  time.Duration
+	isNeighbour bool
 	// isMerged means that this node holds all that the peer held at some time after this node drew its nonce.
 	isMerged bool
 
@@ -44,7 +46,8 @@ type peer struct {
 
 func (n *Node[V]) loadPeers() {
 	var peers []*peer
-	for _, id := range n.value.ListNodes() {
+	ids := n.value.ListNodes()
+	for _, id := range ids {
 		if p := n.getPeer(id); p != nil {
 			peers = append(peers, p)
 		} else if id != n.ID {
@@ -52,6 +55,9 @@ func (n *Node[V]) loadPeers() {
 		}
 	}
 	n.peers = peers
+	for _, p := range peers {
+		p.isNeighbour = areNeighbours(slices.Index(ids, p.id), slices.Index(ids, n.ID), len(ids))
+	}
 }
 
 func (n *Node[V]) getPeer(id string) *peer {
@@ -62,7 +68,7 @@ func (n *Node[V]) getPeer(id string) *peer {
 }
 
 func (n *Node[V]) isResponsive(p *peer) bool {
-	return p.report.Incarnation != 0 && n.GetTime() < p.heardAt+responseTimeout
+	return p.report.Incarnation != 0 && n.GetTime() < n.getAliveTime(p)+responseTimeout
 }
 
 // HandleReport records the report of the node nodeID. If it shows an older Version, the owner sends that node the
@@ -78,6 +84,7 @@ func (n *Node[V]) HandleReport(nodeID string, report Report) {
 	hasNewValue := report.Record.Version != p.report.Record.Version && report.Record.Version != n.state.Record.Version
 	p.isReportDue = p.isReportDue || report.Nonce != p.report.Nonce || hasNewValue
 	p.report, p.heardAt = report, n.GetTime()
+	p.isReportDue = p.isReportDue || report.NeedsReply && n.isSettled(p)
 }
 
 // HandleContact notes that messages pass between this node and nodeID, so that a recovery need not wait for its timer.
@@ -97,12 +104,10 @@ func (n *Node[V]) sendReports() {
 	hasChanged := report.IsReady != previous.IsReady || report.Nonce != previous.Nonce ||
 		report.Record.Compare(previous.Record) != 0 || !previous.includes(report.Vote)
 	n.sentReport = report
+	n.scheduleHeartbeats(now)
 	for _, p := range n.peers {
-		interval := heartbeatInterval
-		if !report.IsReady && !p.isMerged {
-			interval = recoveryInterval
-		}
-		if hasChanged || p.isReportDue || now >= p.reportSentAt+interval {
+		if hasChanged || p.isReportDue {
+			report.NeedsReply = !p.isNeighbour && !n.isSettled(p)
 			report.EchoedNonce, p.isReportDue, p.reportSentAt = p.report.Nonce, false, now
 			n.Host.SendReport(p.id, report)
 		}

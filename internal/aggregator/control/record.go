@@ -73,7 +73,7 @@ func (n *Node[V]) planExclusion() (Record, bool) {
 	current := n.state.Record
 	next := Record{Version: current.Version, Sequence: current.Sequence + 1}
 	for _, p := range n.peers {
-		isSilent := n.GetTime() >= p.heardAt+exclusionTimeout || !n.isVoter(p.id) && !n.isResponsive(p)
+		isSilent := n.GetTime() >= n.getAliveTime(p)+exclusionTimeout || !n.isVoter(p.id) && !n.isResponsive(p)
 		if isSilent && slices.Contains(n.value.ListMembers(), p.id) {
 			next.Excluded = append(next.Excluded, p.id)
 		}

@@ -62,9 +62,9 @@ type testNode struct {
 	id      string
 	catalog atomic.Pointer[chain.Catalog]
 	// isDown fails calls to the node, and isPaused blocks them.
-	isDown, isPaused, isUnresponsive, isRecovering atomic.Bool
-	isBarrierBlocked                               atomic.Bool
-	unavailable                                    sync.Map // chain.StoreCode to nil.
+	isDown, isPaused, isUnresponsive, isRecovering, isSlow atomic.Bool
+	isBarrierBlocked                                       atomic.Bool
+	unavailable                                            sync.Map // chain.StoreCode to nil.
 	// panicMethod names a method of Node that panics.
 	panicMethod                atomic.Value
 	barrierCount, requestCount atomic.Int64
@@ -240,6 +240,8 @@ func (*testNode) GetRestoredStores() replica.RestoredStores { return nil }
 
 func (n *testNode) GetConflicts() *replica.Conflicts { return n.cluster.conflicts }
 func (n *testNode) IsServing() bool                  { return !n.isRecovering.Load() }
+
+func (n *testNode) IsSlow(id string) bool { return n.cluster.getNode(id).isSlow.Load() }
 
 func (n *testNode) IsPeerResponsive(id string) bool {
 	n.injectPanic("IsPeerResponsive")

@@ -23,7 +23,8 @@ const (
 	maxHedgeBurst = 200
 	// maxHedgeBacklog is the local backlog above which the peers are presumed overloaded too, so a hedge only adds load.
 	maxHedgeBacklog = 100 * time.Millisecond
-	// barrierHedgeDelay is the wait for the local barrier after which a hedge needs no token.
+	// barrierHedgeDelay is the wait for the local barrier after which any attempt is late. Its hedge still needs a
+	// token, since an overload delays the barriers of all nodes. See journal/hedge-collapse.md.
 	barrierHedgeDelay = 250 * time.Millisecond
 	// peerHedgeDelay, plus several times the scan's estimate, is the same for a peer that still answers heartbeats.
 	peerHedgeDelay = 2 * time.Second
@@ -167,7 +168,7 @@ func (a *attempt) checkProgress() hedge.Progress {
 	case !isLocal && a.router.getReplica(a.nodeID).HasAnsweredWithin(a.router.getHedgeDelay()):
 		return hedge.Working // It answers other sub-queries, so a hedge would only repeat the most expensive scans.
 	case isLocal && elapsed > barrierHedgeDelay:
-		return hedge.Stalled
+		return hedge.Late
 	case !a.isFirst, a.pinned != nil, a.getCost() >= a.longScanCost, elapsed <= 2*a.getCost():
 		return hedge.Working
 	}

@@ -38,6 +38,7 @@ type assignment struct {
 // The preference for a node, best first.
 const (
 	rankLocal = iota
+	rankSameZone
 	rankResponsive
 	rankSlow
 	rankRecovering
@@ -48,7 +49,7 @@ func (r *router) rankLocalNode() int {
 	switch {
 	case !r.node.IsServing():
 		return rankRecovering
-	case r.isBuildingSums.Load():
+	case r.isBuildingSums.Load(), r.node.IsSlow(r.node.GetID()):
 		return rankSlow
 	}
 	return rankLocal
@@ -61,10 +62,19 @@ func (r *router) rankNode(nodeID string) int {
 	if !r.node.IsPeerResponsive(nodeID) {
 		return rankUnresponsive
 	}
-	if r.getReplica(nodeID).HasPenalty() {
+	if r.getReplica(nodeID).HasPenalty() || r.node.IsSlow(nodeID) {
 		return rankSlow
 	}
+	if r.isInLocalZone(nodeID) {
+		return rankSameZone
+	}
 	return rankResponsive
+}
+
+func (r *router) isInLocalZone(nodeID string) bool {
+	catalog := r.node.GetCatalog()
+	local, peer := catalog.GetAggregator(r.node.GetID()), catalog.GetAggregator(nodeID)
+	return local != nil && peer != nil && local.Zone == peer.Zone
 }
 
 // isLocal reports whether this node can answer for shard.

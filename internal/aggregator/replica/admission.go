@@ -27,6 +27,8 @@ const (
 	// saturatedWindowScale widens the windows while each step of a round waits for the scheduler. Ingest would otherwise
 	// leave its share of the cores unused.
 	saturatedWindowScale = 8
+	// maxWindowBytes bounds the other reasons to widen a window.
+	maxWindowBytes = 4 << 20
 	// A gateway that finds the queue full retries after one to two times retryDelay, about the time to drain it.
 	retryDelay = 2 * time.Second
 )
@@ -41,6 +43,8 @@ type pushQueue struct {
 	sweep, arrivals             []*request
 	waitingBytes, admittedBytes int
 	pacer                       pace.Pacer
+	// distantWindowBytes is the window that the distance to a quorum calls for, as far as it has opened.
+	distantWindowBytes int
 }
 
 type admissionState int
@@ -87,18 +91,30 @@ func (n *Node) admitPushes() {
 	if live.waitingBytes+backlog.waitingBytes > 0 && n.IsSaturated() {
 		scale = saturatedWindowScale
 	}
-	n.fillWindow(wire.PriorityLive, max(scale*minWindowBytes[wire.PriorityLive], getLiveWindowBytes(live.waitingBytes)))
+	n.fillWindow(wire.PriorityLive, max(scale*minWindowBytes[wire.PriorityLive], getLiveWindowBytes(live.waitingBytes),
+		live.distantWindowBytes))
 	if live.waitingBytes > 0 {
 		n.fillWindow(wire.PriorityBacklog, 1)
 	} else {
-		n.fillWindow(wire.PriorityBacklog, scale*minWindowBytes[wire.PriorityBacklog])
+		n.fillWindow(wire.PriorityBacklog, max(scale*minWindowBytes[wire.PriorityBacklog], backlog.distantWindowBytes))
+	}
+}
+
+// widenWindows runs at each tick. A push stays in the window for two round trips, so the window holds minWindowBytes
+// for each tick of that time. It opens at the same rate: a burst would delay the probes behind it, and the acks would
+// repeat it in each round. See journal/sites.md.
+func (n *Node) widenWindows() {
+	for priority := range n.pushQueues {
+		queue, stepBytes := &n.pushQueues[priority], minWindowBytes[priority]
+		stepCount := 1 + int(2*n.quorumRoundTrip/TickInterval)
+		queue.distantWindowBytes = min(stepCount*stepBytes, queue.admittedBytes+stepBytes, maxWindowBytes)
 	}
 }
 
 // getLiveWindowBytes widens the window for a long queue. On busy cores a round of replication takes far longer
 // than on idle ones, whatever its size, so the number of rounds must not grow with the number of stores.
 func getLiveWindowBytes(waitingBytes int) int {
-	const queueDivisor, maxWindowBytes = 16, 4 << 20
+	const queueDivisor = 16
 	return min(waitingBytes/queueDivisor, maxWindowBytes)
 }
 

@@ -9,7 +9,7 @@ import (
 
 // A read barrier waits for announced states only. So a state that a quorum has fsynced waits for the remaining
 // replicas before it is announced: their barriers then wait for one message, and not for a disk or a write queue.
-// These timeouts end that wait. They affect only latency. See journal/storm-scheduling.md.
+// These timeouts, each plus a round trip, end that wait. They affect only latency. See journal/storm-scheduling.md.
 const (
 	// stallTimeout is how long a peer may send nothing at all after a probe or a forward. Once it has passed, no write
 	// waits for the peer until its next message.
@@ -29,10 +29,14 @@ type stall struct {
 }
 
 // expectMessage starts stallTimeout. A running one is kept, or steady sends to a paused peer would postpone it forever.
-func (s *stall) expectMessage(now time.Duration) {
-	if s.stallDeadline == 0 {
-		s.stallDeadline = now + stallTimeout
+func (n *Node) expectMessage(p *peer) {
+	if p.stallDeadline == 0 {
+		p.stallDeadline = n.GetTime() + stallTimeout + n.getAllowedRoundTrip(p)
 	}
+}
+
+func (n *Node) getAnnounceDeadline() time.Duration {
+	return n.GetTime() + announceTimeout + n.quorumRoundTrip
 }
 
 // writtenHead is a state that this node has fsynced, and whose announcement may be waiting for a peer.
@@ -98,7 +102,8 @@ func (n *Node) expireAnnouncements(now time.Duration) {
 	}
 	hasNewSkip := false
 	for _, p := range n.peers {
-		isSkipped := p.stallDeadline != 0 && now >= p.stallDeadline || now < p.slowUntil || now >= p.responsiveUntil
+		isSkipped := p.stallDeadline != 0 && now >= p.stallDeadline || now < p.slowUntil || now >= p.responsiveUntil ||
+			p.isSlow
 		hasNewSkip = hasNewSkip || isSkipped && !p.isSkipped
 		p.isSkipped = isSkipped
 	}
@@ -112,7 +117,7 @@ func (n *Node) expireAnnouncements(now time.Duration) {
 	n.unannounced = n.unannounced[expiredCount:]
 	for _, written := range expired {
 		if written.isAwaited() && written.head == written.store.local.head { // It has no quorum yet.
-			written.deadline = now + announceTimeout
+			written.deadline = n.getAnnounceDeadline()
 			n.unannounced = append(n.unannounced, written)
 		}
 	}

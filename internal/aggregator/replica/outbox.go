@@ -3,12 +3,16 @@ package replica
 import (
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/replica/latency"
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// maxProbesInFlight lets a barrier start its round trip at once, unless that many are under way. Beyond it, queries
-// share a probe, and a paused peer gets only heartbeats.
-const maxProbesInFlight = 3
+// A barrier starts its round trip at once, unless minProbesInFlight are under way, and one more for each probeSpacing
+// of the peer's distance. Beyond that, queries share a probe, and a paused peer gets only heartbeats.
+const (
+	minProbesInFlight = 3
+	probeSpacing      = 2 * time.Millisecond
+)
 
 // batchInterval is the least time between two unrequested messages to a peer at one priority while writes are in
 // progress here. An idle node sends at once. See journal/peer-batching.md.
@@ -24,11 +28,12 @@ type outbox struct {
 	forwards    [wire.PriorityCount][]*wire.Delta
 	nextBatchAt time.Duration
 
-	probeIDs    [maxProbesInFlight]uint64 // The last probes sent, ascending.
+	probes      latency.Probes
+	lastProbeID uint64
 	probeSentAt time.Duration
 }
 
-func (o *outbox) getLastProbeID() uint64 { return o.probeIDs[maxProbesInFlight-1] }
+func (o *outbox) getLastProbeID() uint64 { return o.lastProbeID }
 
 // sendToPeer stamps message with the incarnation and the catalog, without which the receiver may not count it (R1).
 func (n *Node) sendToPeer(p *peer, priority wire.Priority, message *wire.PeerMessage) {
@@ -39,7 +44,7 @@ func (n *Node) sendToPeer(p *peer, priority wire.Priority, message *wire.PeerMes
 
 // forwardDelta queues a gateway's delta for the next batch to p.
 func (n *Node) forwardDelta(p *peer, priority wire.Priority, delta *wire.Delta) {
-	p.expectMessage(n.GetTime())
+	n.expectMessage(p)
 	p.forwards[priority] = append(p.forwards[priority], delta)
 }
 
@@ -78,19 +83,27 @@ func (n *Node) sendProbe(p *peer) {
 		probe.KnownIncarnation, probe.KnownSequence = p.incarnation, p.sequence
 	}
 	n.nextProbeID++
-	copy(p.probeIDs[:], p.probeIDs[1:])
-	p.probeIDs[maxProbesInFlight-1], p.probeSentAt = probe.Id, n.GetTime()
-	p.expectMessage(p.probeSentAt)
+	p.lastProbeID, p.probeSentAt = probe.Id, n.GetTime()
+	p.probes.AddProbe(probe.Id, p.probeSentAt)
+	n.expectMessage(p)
 	n.sendToPeer(p, wire.PriorityLive, &wire.PeerMessage{Body: &wire.PeerMessage_Probe{Probe: probe}})
 }
 
 // requestReplies probes each fellow replica whose last probe is older than minProbeID.
 func (n *Node) requestReplies(minProbeID uint64) {
 	for _, p := range n.peers {
-		if p.sharesShard && p.getLastProbeID() < minProbeID && p.hasReplied(p.probeIDs[0]) {
+		if p.sharesShard && p.getLastProbeID() < minProbeID && p.hasReport && n.canSendProbe(p) {
 			n.sendProbe(p)
 		}
 	}
+}
+
+// canSendProbe spaces the probes to a distant peer. A burst would use them all, and the next barrier would wait a whole
+// round trip for its turn.
+func (n *Node) canSendProbe(p *peer) bool {
+	roundTrip, extraCount := p.probes.GetMinRoundTrip(), p.probes.GetPendingCount()-minProbesInFlight
+	spacing := max(probeSpacing, roundTrip/(latency.MaxPendingProbes-minProbesInFlight))
+	return extraCount < 0 || extraCount < int(roundTrip/spacing) && n.GetTime() >= p.probeSentAt+spacing
 }
 
 // sendStatus completes status with what has changed after its FromSequence, and subscribes p to later changes.
@@ -109,6 +122,7 @@ func (n *Node) sendStatus(p *peer, status *wire.Status) {
 		status.State = n.buildReportedState()
 	}
 	status.ToSequence = n.sequence
+	status.DelayMs, status.IsSlow = uint32(n.detector.GetDelay()/time.Millisecond)+1, n.IsSlow()
 	p.sentSequence, p.isSubscribed = n.sequence, p.sharesShard
 	n.sendToPeer(p, wire.PriorityLive, &wire.PeerMessage{
 		Body: &wire.PeerMessage_Status{Status: status}, Forwards: p.takeForwards(wire.PriorityLive),

@@ -8,11 +8,8 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-const (
-	heartbeatInterval = 100 * time.Millisecond
-	// responseTimeout is how long a peer counts as responsive after its last reply to a probe.
-	responseTimeout = 600 * time.Millisecond
-)
+// responseTimeout is how long a peer counts as responsive after its last reply to a probe.
+const responseTimeout = 600 * time.Millisecond
 
 // peer holds another aggregator's report, and its subscription to this node's changes.
 type peer struct {
@@ -24,6 +21,10 @@ type peer struct {
 	promptProbeSentAt time.Duration
 	// avoidedUntil is when fetches stop preferring other sources, after one has given up on the peer.
 	avoidedUntil time.Duration
+	watchedUntil time.Duration
+	// reportedDelay and isSlow are from the peer's last status; see delay.go.
+	reportedDelay time.Duration
+	isSlow        bool
 
 	// The report is the peer's entries and state as of sequence.
 	//
@@ -51,6 +52,7 @@ func (n *Node) loadPeers() {
 		p := &peer{id: aggregator.ID, repliedAt: now, responsiveUntil: now + responseTimeout}
 		if previous := n.getPeer(p.id); previous != nil {
 			p.repliedAt, p.hasEverReplied = previous.repliedAt, previous.hasEverReplied
+			p.probes = previous.probes
 		}
 		if p.id != n.ID {
 			peers = append(peers, p)
@@ -148,6 +150,7 @@ func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
 		}
 		p.hasReport, p.incarnation = true, incarnation
 	}
+	p.reportedDelay, p.isSlow = time.Duration(status.DelayMs)*time.Millisecond, status.IsSlow
 	if status.FromSequence > p.sequence {
 		if p.hasReplied(p.getLastProbeID()) {
 			n.sendProbe(p) // A status was lost.
@@ -159,8 +162,9 @@ func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
 		p.repliedProbeID = max(p.repliedProbeID, status.ProbeId)
 		p.repliedAt, p.hasEverReplied = n.GetTime(), true
 		p.responsiveUntil = p.repliedAt + responseTimeout
-		if status.ProbeId == p.getLastProbeID() && p.repliedAt-p.probeSentAt < stallTimeout {
-			p.promptProbeSentAt = p.probeSentAt
+		sentAt, isKnown := p.probes.RecordReply(status.ProbeId, p.repliedAt)
+		if isKnown && p.repliedAt-sentAt < stallTimeout+n.getAllowedRoundTrip(p) {
+			p.promptProbeSentAt = sentAt
 		}
 	}
 	if status.ToSequence <= p.sequence {

@@ -17,8 +17,10 @@ const (
 	fetchTimeout      = time.Second
 	maxFetchDoublings = 5
 	// A replica that fails in a storm leaves a window of deltas on one survivor only, and barriers wait for their repair.
-	// So each small repair of a ready store allows fetchCountStep more fetches at once. A large one, which may be a
-	// store's whole history, restores minFetchCount.
+	// So each small repair allows fetchCountStep more fetches at once. A large one, or a store's whole history, restores
+	// minFetchCount. Each fetchSpacing of the distance to a quorum adds one to maxFetchCount, up to maxDistantFetchCount.
+	fetchSpacing                 = 200 * time.Microsecond
+	maxDistantFetchCount         = 512
 	minFetchCount, maxFetchCount = 16, 128
 	fetchCountStep               = 8
 	smallRepairBytes             = 128 << 10
@@ -40,8 +42,9 @@ func (n *Node) scheduleFetch(s *store) {
 
 // resizeFetchWindow follows the arrival of a repair of size bytes for s.
 func (n *Node) resizeFetchWindow(s *store, size int) {
-	n.extraFetchCount = min(n.extraFetchCount+fetchCountStep, maxFetchCount-minFetchCount)
-	if size > smallRepairBytes || !s.local.isReady {
+	maxCount := min(maxFetchCount+int(n.quorumRoundTrip/fetchSpacing), maxDistantFetchCount)
+	n.extraFetchCount = min(n.extraFetchCount+fetchCountStep, maxCount-minFetchCount)
+	if size > smallRepairBytes || !s.local.isReady && s.summary == nil {
 		n.extraFetchCount = 0
 	}
 }

@@ -135,6 +135,10 @@ func (n *Node) advanceRequest(session *Session) {
 	// Without a ready quorum elsewhere, the request waits here: every replica would refuse it alike.
 	case !s.local.isReady && s.shard.isQuorum(responsive&s.selectReady()):
 		n.refuseRequest(session, wire.Refusal_UNAVAILABLE, "this aggregator is recovering the store")
+	case n.shouldRedirect(s, r):
+		s.nextRedirectAt = n.GetTime() + redirectInterval
+		n.counters.RedirectedPushes++
+		n.refuseRequest(session, wire.Refusal_UNAVAILABLE, "this aggregator is much slower than the other replicas")
 	case r.message.GetPush() != nil:
 		n.advancePush(s, r)
 	case r.message.GetClaim() != nil:

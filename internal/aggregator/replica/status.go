@@ -16,6 +16,8 @@ type Counters struct {
 	Fetches          uint64
 	// ShedPushes counts the pushes refused because the queue was full.
 	ShedPushes uint64
+	// RedirectedPushes counts those refused because the node was slow.
+	RedirectedPushes uint64
 }
 
 // GetCounters returns the node's counters.

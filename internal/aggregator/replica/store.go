@@ -48,6 +48,7 @@ type store struct {
 	mustRetryWrite   bool // The disk failed; wait for the next maintenance.
 	queued           []queuedDelta
 	recent           []recentDelta // The last deltas applied, oldest first.
+	nextRedirectAt   time.Duration
 	sessions         []*Session
 
 	isFetchScheduled bool

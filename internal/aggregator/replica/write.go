@@ -153,7 +153,7 @@ func (n *Node) finishWrite(s *store, err error) {
 	if head != s.local.head {
 		s.summary, s.uncommitted, s.repairDeadline = summary, append(s.uncommitted, summary), 0
 		s.forkState = forkState{}
-		n.unannounced = append(n.unannounced, writtenHead{s, head, n.GetTime() + announceTimeout})
+		n.unannounced = append(n.unannounced, writtenHead{s, head, n.getAnnounceDeadline()})
 	}
 	n.updateLocalEntry(s, func(e *entry) { e.head, e.promise = head, promise })
 	n.advanceStore(s)

@@ -45,7 +45,7 @@ type Executor interface {
 	PrepareIncomingShards() (missingCount int)
 }
 
-// Config holds the dependencies of NewHandler. Every field is required.
+// Config holds the dependencies of NewHandler. Every field but IsSlow is required.
 type Config struct {
 	Node     Node
 	Executor Executor
@@ -55,8 +55,10 @@ type Config struct {
 	Register *register.Register
 	// GetStatus returns the body of GET /v1/status.
 	GetStatus func() any
-	Tokens    *access.Authenticator
-	Audit     *audit.Log
+	// IsSlow selects the responses with model.SlowHeader.
+	IsSlow func() bool
+	Tokens *access.Authenticator
+	Audit  *audit.Log
 	// Registry is served at /metrics. NewHandler adds the query, store and process metrics to it.
 	Registry *prometheus.Registry
 }
@@ -90,7 +92,12 @@ func NewHandler(config Config) http.Handler {
 		mux.Handle("OPTIONS "+path, allowAnyOrigin(http.HandlerFunc(servePreflight)))
 	}
 	web.RegisterRoutes(mux, h.listOrigins)
-	return mux
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if h.IsSlow != nil && h.IsSlow() {
+			writer.Header().Set(model.SlowHeader, "?1")
+		}
+		mux.ServeHTTP(writer, request)
+	})
 }
 
 func (h *handler) listRoutes() []route {
@@ -122,7 +129,8 @@ func (h *handler) listRoutes() []route {
 func allowAnyOrigin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
-		writer.Header().Set("Access-Control-Expose-Headers", "ETag, Server-Timing, Content-Disposition, Retry-After")
+		writer.Header().Set("Access-Control-Expose-Headers",
+			"ETag, Server-Timing, Content-Disposition, Retry-After, "+model.SlowHeader)
 		next.ServeHTTP(writer, request)
 	})
 }

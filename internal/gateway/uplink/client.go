@@ -5,6 +5,7 @@ package uplink
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -78,6 +79,8 @@ type Client struct {
 
 	// Run owns these fields, which outlive a connection.
 	timeouts                       timeoutPolicy
+	overload                       overloadBackoff
+	failback                       failback
 	request                        *request
 	catalogDownload, replyDownload transport.Assembler
 	// replicaIDs is Welcome.replica_ids of the last welcome. After a restart any aggregator supplies it again.
@@ -184,7 +187,14 @@ func (c *Client) Run(ctx context.Context) error {
 			if ctx.Err() != nil {
 				return nil
 			}
+			if errors.Is(err, errFailback) {
+				backoff, failedID = 0, ""
+				break
+			}
 			c.setStatus(aggregator.ID, err)
+			if errors.Is(err, transport.ErrHandshakeShed) && !c.awaitRetry(ctx, c.overload.drawDelay()) {
+				return nil
+			}
 			if grpcstatus.Code(err) == codes.PermissionDenied && c.config.OnRevoked != nil {
 				c.config.OnRevoked()
 			}
@@ -211,14 +221,21 @@ func (c *Client) Run(ctx context.Context) error {
 		if wasOffline && c.hasDialed.Load() {
 			backoff = min(backoff, minBackoff)
 		}
-		select {
-		case <-ctx.Done():
+		if !c.awaitRetry(ctx, backoff/2+rand.N(backoff/2+1)) {
 			return nil
-		case <-c.reconnect:
-		case <-time.After(backoff/2 + rand.N(backoff/2+1)):
 		}
 		backoff = min(max(2*backoff, minBackoff), maxBackoff)
 	}
+}
+
+// awaitRetry waits for delay or Reconnect, and returns false if ctx has ended.
+func (c *Client) awaitRetry(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-c.reconnect:
+	case <-time.After(delay):
+	}
+	return ctx.Err() == nil
 }
 
 // listAggregators returns the store's replicas, rotated by store so that a region spreads over all of them. One

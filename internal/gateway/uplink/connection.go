@@ -175,6 +175,9 @@ func (c *connection) exchangeMessages(clientContext context.Context) error {
 			return context.Cause(ctx)
 		case <-changed:
 		case <-heartbeats:
+			if c.shouldFailBack() {
+				return errFailback
+			}
 			c.keepStandby(clientContext)
 			c.sendHello()
 		case <-c.retryTimer:

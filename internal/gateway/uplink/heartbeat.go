@@ -55,6 +55,7 @@ func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Durati
 		c.config.OnWelcome(!c.hasWelcome)
 	}
 	c.hasWelcome, c.isAwaitingWelcome, c.timeouts.replyDelay = true, false, replyDelay
+	c.overload = overloadBackoff{}
 	if c.config.OnCentralTime != nil {
 		c.config.OnCentralTime(time.Unix(welcome.UnixTime, 0))
 	}

@@ -82,6 +82,18 @@ func TestFailoverNeedsNoHandshake(t *testing.T) {
 	})
 }
 
+func TestGatewayReturnsToItsFirstReplica(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		client, _, log := f.startLoggedGateway()
+		log.closeConnection(0)
+		time.Sleep(12 * time.Minute)
+		log.expectAggregators("after the return and a heartbeat", 0, 1, 0, 1)
+		if count := f.nodes[0].GetStatus().GatewaySessionCount; count != 1 || !client.GetStatus().IsConnected {
+			f.Errorf("agg-0 has %d sessions and the gateway has the status %+v, expected 1", count, client.GetStatus())
+		}
+	})
+}
+
 func TestStandbyConnectionEndsAtRevocation(t *testing.T) {
 	for _, revoked := range []string{"stores/S1", "aggregators/agg-1"} {
 		runFixture(t, func(f *fixture) {

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/replica/latency"
+)
+
+// Each replica measures its delay, the time that it needs to hear from a quorum, and reports that in its statuses. It
+// then judges itself, by the others' last reports: a verdict of theirs would have to cross the link that is slow.
+// These rules affect only latency. See journal/slow-nodes.md and journal/sites.md.
+const (
+	// delayCheckInterval is the period of updateDelay.
+	delayCheckInterval = 3 * TickInterval
+	// redirectInterval is the least time between two redirects of one store. It covers a gateway's attempts at all other
+	// replicas, so one that reaches only this replica still syncs.
+	redirectInterval = time.Minute
+	// maxRedirectedBytes keeps a push whose upload, on a store's slow link, may have taken longer than this node will.
+	maxRedirectedBytes = 128 << 10
+
+	unknownDelay = time.Duration(math.MaxInt64)
+)
+
+// delayState holds the results of the last updateDelay.
+type delayState struct {
+	detector       latency.Detector
+	delayCheckedAt time.Duration
+	// quorumRoundTrip is the distance to the nearest responsive quorum, without queues, for the shard with the longest.
+	quorumRoundTrip time.Duration
+	// cannotAnswer means that the node is recovering, or has no responsive quorum.
+	cannotAnswer bool
+}
+
+// findQuorumDelay returns the least delay within which members of candidates are a quorum, or unknownDelay. This node
+// has none.
+func (sh *shard) findQuorumDelay(candidates memberSet, getDelay func(*peer) time.Duration) time.Duration {
+	least := unknownDelay
+	for _, m := range sh.members {
+		var limit time.Duration
+		if m.peer != nil {
+			limit = getDelay(m.peer)
+		}
+		within := sh.selectSelfAndPeers(func(p *peer) bool { return getDelay(p) <= limit })
+		if limit < least && sh.isQuorum(candidates&within) {
+			least = limit
+		}
+	}
+	return least
+}
+
+func (n *Node) updateDelay(now time.Duration) {
+	// A process that is stopped most of the time sees short round trips while it runs, but late ticks.
+	delay := now - n.delayCheckedAt - delayCheckInterval
+	if delay < 0 {
+		return
+	}
+	var otherDelay time.Duration
+	n.delayCheckedAt, n.quorumRoundTrip, n.cannotAnswer = now, 0, !n.IsServing()
+	for _, sh := range n.heldShards {
+		responsive := n.selectResponsive(sh)
+		others := responsive & sh.selectMembers(func(m *member) bool { return m.peer != nil && m.unreadyCount == 0 })
+		otherDelay = max(otherDelay, sh.findQuorumDelay(others, func(p *peer) time.Duration {
+			return cmp.Or(p.reportedDelay, unknownDelay)
+		}))
+		if !sh.isQuorum(responsive) {
+			n.cannotAnswer = true
+			continue
+		}
+		delay = max(delay, sh.findQuorumDelay(responsive, func(p *peer) time.Duration { return p.probes.GetDelay(now) }))
+		n.quorumRoundTrip = max(n.quorumRoundTrip, sh.findQuorumDelay(responsive, func(p *peer) time.Duration {
+			return p.probes.GetMinRoundTrip()
+		}))
+	}
+	n.detector.AddSample(delay, now)
+	n.detector.CompareDelay(otherDelay, otherDelay != unknownDelay && len(n.heldShards) > 0, now)
+}
+
+// IsSlow reports whether another aggregator would probably answer a query much sooner.
+func (n *Node) IsSlow() bool { return n.cannotAnswer || n.detector.IsSlow(n.GetTime()) }
+
+// getAllowedRoundTrip returns what the timeouts for p add for its distance. Writes do not wait for a peer that is much
+// farther away than a quorum.
+func (n *Node) getAllowedRoundTrip(p *peer) time.Duration {
+	const maxDistanceFactor = 3
+	return min(p.probes.GetMinRoundTrip(), maxDistanceFactor*n.quorumRoundTrip)
+}
+
+// shouldRedirect reports whether the gateway should send r to a faster replica. A repeated push counts once, so this
+// node may already have written it.
+func (n *Node) shouldRedirect(s *store, r *request) bool {
+	now := n.GetTime()
+	return n.detector.IsConfirmedSlow(now) && r.message.GetPush() != nil && r.size <= maxRedirectedBytes &&
+		now >= s.nextRedirectAt
+}
