@@ -106,6 +106,8 @@ func (h *handler) listRoutes() []route {
 		{"POST /v1/batch", permitAnalyst, h.admitQueries(h.answerBatch)},
 		{"POST /v1/export", permitAnalyst, h.admitQueries(h.answerExport)},
 		{basicAuthPattern, permitAnalyst, h.admitQueries(h.answerExport)},
+		{"POST /v1/estimates/stock-outs", permitAnalyst, h.admitQueries(h.answerStockOuts)},
+		{"POST /v1/estimates/hourly-sales", permitAnalyst, h.admitQueries(h.answerHourlyEstimates)},
 		{"GET /v1/status", permitWholeChainAnalyst, h.serveStatus},
 		{"GET /v1/catalog", permitAnalyst, h.admitRequests(h.serveDimensions)},
 		{"GET /v1/replica/totals", permitWholeChainAnalyst, h.serveReplicaTotals},
