@@ -93,7 +93,6 @@ func checkHourlyEstimate(p *page) {
 
 func checkClosedDays(p *page) {
 	p.openPage("compare=none")
-	p.waitForText("#total-sales", "≈")
 	p.waitForText("#closed-days", "Mon 4 Jan to Sat 9 Jan 2027: sales 13,380.00.")
 	p.click("#closed-days button")
 	p.waitForText("#total-sales", "Sales 13,380.00")
@@ -114,7 +113,7 @@ func checkSpellings(p *page) {
 
 func checkRefusal(p *page) {
 	p.openPage("from=1970-01-01")
-	p.waitForText("#connection", "The page cannot show this choice of dates and filters. For your operator Remove")
-	p.click("#connection a")
+	p.waitForText("[role=alert]", "The page cannot show this choice of dates and filters. For your operator Remove")
+	p.click("[role=alert] a")
 	p.waitForElement("#total-sales")
 }

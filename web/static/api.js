@@ -89,6 +89,12 @@ export async function sendRequest(options, signal = new AbortController().signal
   throw new Error(body?.error?.message ?? `The server answered with HTTP status ${status}.`, { cause: status });
 }
 
+/** @param {string} message The server's text, which quotes an unknown id first. */
+export function explainInvalidQuery(message) {
+  const [id] = message.match(/"[^"]*"/) ?? [];
+  return `The page cannot show ${id ? `the choice ${id}` : 'this choice of dates and filters'}.`;
+}
+
 /**
  * Returns one sentence for the analyst about an error of sendRequest, and the server's own text for the operator.
  * @param {Error} failure
@@ -96,7 +102,7 @@ export async function sendRequest(options, signal = new AbortController().signal
 function explainFailure({ message, cause }) {
   if (!cause) return { error: message, detail: '' };
   const sentences = {
-    400: 'The page cannot show this choice of dates and filters.',
+    400: explainInvalidQuery(message),
     403: 'Your token does not cover these stores.',
   };
   return { error: sentences[/** @type {400} */ (cause)] ?? 'The servers cannot answer right now.', detail: message };

@@ -92,8 +92,8 @@ export function ResourceAlert({ resource: { error, detail, isRefused, loadedAt, 
   const retryButton = html`<button onClick=${reload}>Retry</button>`;
   return html`<div id="connection" class="alert" role="alert">
     <span>${time && html`<strong>Not updated since ${time}. </strong>`}${error}</span>
-    ${detail && html`<details><summary>For your operator</summary>${detail}</details>`}
-    ${isRefused && location.search ? html`<a href=${location.pathname}>Remove all choices</a>` : retryButton}
+    ${detail && html`<${ServerText}>${detail}<//>`}
+    ${isRefused && location.search ? html`<${ResetLink} />` : retryButton}
   </div>`;
 }
 
@@ -111,6 +111,11 @@ export function PageLink({ page, updateView, children }) {
   const href = `?${applyChanges(location.search, { page })}`;
   return html`<a id=${`${page || 'sales'}-link`} href=${href} onClick=${openPage}>${children}</a>`;
 }
+
+/** @param {{ children: Markup }} props */
+export const ServerText = ({ children }) => html`<details><summary>For your operator</summary>${children}</details>`;
+
+export const ResetLink = () => html`<a href=${location.pathname}>Remove all choices</a>`;
 
 /** @param {{ children: Markup }} props */
 export const EmptyState = ({ children }) => html`<p class="empty-state">${children}</p>`;

@@ -1,7 +1,7 @@
 // The signed-in page: one view, one batch, and the panels that show its answer.
 
 import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
-import { setToken, useResource } from './api.js';
+import { explainInvalidQuery, setToken, useResource } from './api.js';
 import { CoverageBanner } from './banner.js';
 import { decodeBatch } from './batch.js';
 import {
@@ -14,7 +14,7 @@ import {
   pickHierarchy,
 } from './catalog.js';
 import { ClosedDays } from './closed.js';
-import { Alert, ResourceAlert, StickyBar } from './controls.js';
+import { Alert, ResetLink, ResourceAlert, ServerText, StickyBar } from './controls.js';
 import { hasProblem, isExpected, UNAVAILABLE_CAUSE } from './coverage.js';
 import { PAGE_URL, preferAggregators, rotateAggregators, setAggregators } from './failover.js';
 import { stepRange } from './grains.js';
@@ -116,7 +116,11 @@ function checkFilter({ scope: { filter }, catalog, updateView }, hierarchy) {
 /** @param {PanelProps} props */
 function CheckedPanels(props) {
   const { error } = props.results.totals;
-  if (error) return html`<${Alert}>${error.message}<//>`;
+  if (error) {
+    return html`<${Alert}>
+      <span>${explainInvalidQuery(error.message)}</span><${ServerText}>${error.message}<//><${ResetLink} />
+    <//>`;
+  }
   const checks = [LOCATIONS, PRODUCTS].map((hierarchy) => checkFilter(props, hierarchy));
   return html`${checks.map(({ alert }) => alert)}
     ${!checks.some(({ isEmpty }) => isEmpty) && html`<${Panels} ...${props} />`}`;

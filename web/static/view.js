@@ -54,8 +54,6 @@ export const CHOICES = {
   refund_basis: ['sale_date', 'return_date'],
   series: ['chart', 'table'],
   bounds: ['hidden', 'shown'],
-  estimate: ['hidden', 'shown'],
-  stock_outs: ['automatic', 'shown'],
   location_rank: ['value', 'gain', 'loss'],
   product_rank: ['value', 'gain', 'loss'],
   heat_order: ['value', 'coverage'],
@@ -71,6 +69,8 @@ const TEXTS = [
   'coverage_search',
   'heat_page',
   'page',
+  'estimate',
+  'stock_outs',
   'health_problem',
   'health_search',
 ];

@@ -23,6 +23,7 @@ func TestEachBodyIsReadAtItsLimitAndRefusedPastIt(t *testing.T) {
 	})
 	limits := map[string]int{
 		"POST /v1/query": maxQueryBytes, "POST /v1/batch": maxQueryBytes, "POST /v1/export": maxQueryBytes,
+		"POST /v1/estimates/stock-outs": maxQueryBytes, "POST /v1/estimates/hourly-sales": maxQueryBytes,
 		"PUT /v1/admin/catalog": chain.MaxCatalogBytes, "POST /v1/admin/backup": maxBackupRequestBytes,
 		"PUT /v1/admin/record": chain.MaxCatalogBytes, "POST /v1/admin/record/offer": chain.MaxCatalogBytes,
 		"POST /v1/admin/record/recover": chain.MaxCatalogBytes,
