@@ -681,7 +681,10 @@ type ReplicaState struct {
 	// By store code.
 	Conflicts map[uint32]*Conflict `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The sender has fsynced conflicts.
-	IsSaved       bool `protobuf:"varint,3,opt,name=is_saved,json=isSaved,proto3" json:"is_saved,omitempty"`
+	IsSaved bool `protobuf:"varint,3,opt,name=is_saved,json=isSaved,proto3" json:"is_saved,omitempty"`
+	// By aggregator id, the incarnation of each report that the sender holds from a fellow member of a shard with five
+	// replicas or more. It is never saved.
+	Incarnations  map[string]uint64 `protobuf:"bytes,4,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +738,13 @@ func (x *ReplicaState) GetIsSaved() bool {
 		return x.IsSaved
 	}
 	return false
+}
+
+func (x *ReplicaState) GetIncarnations() map[string]uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
 }
 
 // Exclusion is a replica's part in the exclusion of silent replicas from one shard. Both lists hold aggregator ids.
@@ -1137,16 +1147,20 @@ const file_peer_proto_rawDesc = "" +
 	"\aentries\x18\x03 \x03(\v2\x12.storesum.v1.EntryR\aentries\x12\x19\n" +
 	"\bprobe_id\x18\x04 \x01(\x04R\aprobeId\x12+\n" +
 	"\x11probe_incarnation\x18\x05 \x01(\x06R\x10probeIncarnation\x12/\n" +
-	"\x05state\x18\x06 \x01(\v2\x19.storesum.v1.ReplicaStateR\x05state\"\xfe\x01\n" +
+	"\x05state\x18\x06 \x01(\v2\x19.storesum.v1.ReplicaStateR\x05state\"\x90\x03\n" +
 	"\fReplicaState\x126\n" +
 	"\n" +
 	"exclusions\x18\x01 \x03(\v2\x16.storesum.v1.ExclusionR\n" +
 	"exclusions\x12F\n" +
 	"\tconflicts\x18\x02 \x03(\v2(.storesum.v1.ReplicaState.ConflictsEntryR\tconflicts\x12\x19\n" +
-	"\bis_saved\x18\x03 \x01(\bR\aisSaved\x1aS\n" +
+	"\bis_saved\x18\x03 \x01(\bR\aisSaved\x12O\n" +
+	"\fincarnations\x18\x04 \x03(\v2+.storesum.v1.ReplicaState.IncarnationsEntryR\fincarnations\x1aS\n" +
 	"\x0eConflictsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.storesum.v1.ConflictR\x05value:\x028\x01\"\xd2\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.storesum.v1.ConflictR\x05value:\x028\x01\x1a?\n" +
+	"\x11IncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xd2\x01\n" +
 	"\tExclusion\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1c.storesum.v1.Exclusion.PhaseR\x05phase\x12\x17\n" +
@@ -1197,7 +1211,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_peer_proto_goTypes = []any{
 	(Exclusion_Phase)(0),          // 0: storesum.v1.Exclusion.Phase
 	(*Payload)(nil),               // 1: storesum.v1.Payload
@@ -1211,44 +1225,46 @@ var file_peer_proto_goTypes = []any{
 	(*Fetch)(nil),                 // 9: storesum.v1.Fetch
 	(*RegisterReport_Record)(nil), // 10: storesum.v1.RegisterReport.Record
 	nil,                           // 11: storesum.v1.ReplicaState.ConflictsEntry
-	(*Delta)(nil),                 // 12: storesum.v1.Delta
-	(*Manifest)(nil),              // 13: storesum.v1.Manifest
-	(*Conflict)(nil),              // 14: storesum.v1.Conflict
-	(*Fragment)(nil),              // 15: storesum.v1.Fragment
-	(*FleetRequest)(nil),          // 16: storesum.v1.FleetRequest
-	(*Progress)(nil),              // 17: storesum.v1.Progress
-	(*FleetReply)(nil),            // 18: storesum.v1.FleetReply
+	nil,                           // 12: storesum.v1.ReplicaState.IncarnationsEntry
+	(*Delta)(nil),                 // 13: storesum.v1.Delta
+	(*Manifest)(nil),              // 14: storesum.v1.Manifest
+	(*Conflict)(nil),              // 15: storesum.v1.Conflict
+	(*Fragment)(nil),              // 16: storesum.v1.Fragment
+	(*FleetRequest)(nil),          // 17: storesum.v1.FleetRequest
+	(*Progress)(nil),              // 18: storesum.v1.Progress
+	(*FleetReply)(nil),            // 19: storesum.v1.FleetReply
 }
 var file_peer_proto_depIdxs = []int32{
 	4,  // 0: storesum.v1.PeerMessage.probe:type_name -> storesum.v1.Probe
 	5,  // 1: storesum.v1.PeerMessage.status:type_name -> storesum.v1.Status
-	12, // 2: storesum.v1.PeerMessage.forward:type_name -> storesum.v1.Delta
+	13, // 2: storesum.v1.PeerMessage.forward:type_name -> storesum.v1.Delta
 	9,  // 3: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
-	12, // 4: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
+	13, // 4: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
 	3,  // 5: storesum.v1.PeerMessage.register_report:type_name -> storesum.v1.RegisterReport
-	12, // 6: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
+	13, // 6: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
 	10, // 7: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
 	10, // 8: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
 	8,  // 9: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
 	6,  // 10: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
 	7,  // 11: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
 	11, // 12: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
-	0,  // 13: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
-	13, // 14: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
-	14, // 15: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
-	2,  // 16: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
-	15, // 17: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
-	1,  // 18: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
-	16, // 19: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
-	1,  // 20: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
-	17, // 21: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
-	1,  // 22: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
-	18, // 23: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 13: storesum.v1.ReplicaState.incarnations:type_name -> storesum.v1.ReplicaState.IncarnationsEntry
+	0,  // 14: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
+	14, // 15: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
+	15, // 16: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
+	2,  // 17: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
+	16, // 18: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
+	1,  // 19: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
+	17, // 20: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
+	1,  // 21: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
+	18, // 22: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
+	1,  // 23: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
+	19, // 24: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
+	21, // [21:25] is the sub-list for method output_type
+	17, // [17:21] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1274,7 +1290,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,10 @@ func (n *Node) advanceClaim(s *store, r *request) {
 		n.refuseRequest(r.session, wire.Refusal_UNAVAILABLE, fmt.Sprintf("epoch %d was claimed concurrently", promised))
 		return
 	}
+	if n.hasLostVoters(s, r.promise) {
+		n.startClaim(s, r, promised+1)
+		return
+	}
 	// The claimant is part of the comparison, since two replicas can choose one epoch for different claims.
 	voters := s.selectEntries(func(e *entry) bool { return e.isReady && e.promise == r.promise })
 	if n.isRepairOverdue(s) {
@@ -48,6 +52,14 @@ func (n *Node) advanceClaim(s *store, r *request) {
 	}
 	grant := &wire.Grant{Epoch: r.promise.Epoch, Newest: s.summary, Unanimous: s.isUnanimous(voters)}
 	n.replyToRequest(r.session, &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Grant{Grant: grant}})
+}
+
+// hasLostVoters reports whether promise lacks a quorum only because some replicas adopted its epoch while they were
+// recovering, and so without the claimant. They can vote for the next epoch.
+func (n *Node) hasLostVoters(s *store, promise crdt.Promise) bool {
+	abstainers := s.selectEntries(func(e *entry) bool { return e.promise == crdt.Promise{Epoch: promise.Epoch} })
+	available := s.selectReady() & n.selectResponsive(s.shard)
+	return s.shard.isWriteQuorum(available) && !s.shard.isWriteQuorum(available&^abstainers)
 }
 
 // isPromisedTo reports whether this replica has promised epoch to the same claimant, and a new epoch would gain no

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/storesum/storesum/internal/wire"
@@ -70,10 +71,11 @@ func (n *Node) getExclusionInputs(sh *shard) exclusionInputs {
 	inputs.fresh = sh.selectSelfAndPeers(func(p *peer) bool { return p.hasReplied(sh.minProbeID) })
 	inputs.isMerged = local.isActive() && sh.isSetPrepared(inputs.fresh) && sh.advanceMergedCount()
 
-	responsive := n.selectResponsive(sh)
-	recent := sh.selectSelfAndPeers(func(p *peer) bool { return now < p.repliedAt+exclusionTimeout })
+	// A joining replica is outside every in-sync set until its move ends.
+	responsive := sh.current & n.selectResponsive(sh)
+	recent := sh.current & sh.selectSelfAndPeers(func(p *peer) bool { return now < p.repliedAt+exclusionTimeout })
 	// Each member must be either responsive or silent for exclusionTimeout. One in between may be restarting.
-	if !sh.isMoving() && recent != sh.current && recent == responsive && sh.isQuorum(recent) {
+	if recent != sh.current && recent == responsive && sh.canBeInSync(recent) {
 		// The others stay bound for as long as this replica cannot erase its saved set, so it tries the disk first.
 		if local.phase != wire.Exclusion_NONE || now < n.state.checkedUntil {
 			inputs.candidate = recent
@@ -82,8 +84,8 @@ func (n *Node) getExclusionInputs(sh *shard) exclusionInputs {
 		}
 	}
 	switch {
-	case sh.isMoving() || local.isBound() && !sh.isQuorum(local.inSync):
-		inputs.needed = ^memberSet(0) // No exclusion outlives the replica set that it was made in.
+	case !sh.canBeInSync(cmp.Or(local.inSync, local.saved)):
+		inputs.needed = ^memberSet(0) // The set was made under another placement.
 	case (responsive | sh.lost).includes(local.inSync):
 		inputs.needed = responsive // A cancellation that could not finish would only give up the commit.
 		isCommitted := local.phase == wire.Exclusion_COMMITTED || sh.findCommittedSet() == local.inSync

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -230,34 +228,17 @@ func (s modelState) selectVoters() (voters, others memberSet) {
 // searchStates visits every reachable state breadth first. It returns the shortest trace after which a read quorum
 // misses a write that a quorum had voted for, or nil.
 func (m model) searchStates() (stateCount int, trace []string) {
-	type step struct {
-		state       modelState
-		parentIndex int32
-		actor       uint8
-		action      string
+	isViolation := func(state modelState) bool {
+		_, others := state.selectVoters()
+		return state.isDecided && others.hasMajorityOf(modelAll)
 	}
-	steps, visited := []step{{}}, map[modelState]bool{{}: true}
-	for index := 0; index < len(steps); index++ {
-		state := steps[index].state
-		if _, others := state.selectVoters(); state.isDecided && others.hasMajorityOf(modelAll) {
-			for ; index > 0; index = int(steps[index].parentIndex) {
-				trace = append(trace, fmt.Sprint(steps[index].actor, " ", steps[index].action))
-			}
-			slices.Reverse(trace)
-			return len(steps), trace
-		}
-		for self := range modelSize {
-			m.expandReplica(state, self, func(action string, next modelState) {
-				voters, _ := next.selectVoters()
-				next.isDecided = next.isDecided || voters.hasMajorityOf(modelAll)
-				if next != state && !visited[next] {
-					visited[next] = true
-					steps = append(steps, step{next, int32(index), uint8(self), action})
-				}
-			})
-		}
-	}
-	return len(steps), nil
+	return searchStates(modelSize, isViolation, func(state modelState, self int, emit func(string, modelState)) {
+		m.expandReplica(state, self, func(action string, next modelState) {
+			voters, _ := next.selectVoters()
+			next.isDecided = next.isDecided || voters.hasMajorityOf(modelAll)
+			emit(action, next)
+		})
+	})
 }
 
 var oneSet, allSets = []memberSet{0b011}, []memberSet{0b011, 0b101, 0b110}

@@ -35,6 +35,8 @@ type peer struct {
 	sequence    uint64
 	minProbeID  uint64
 	state       *wire.ReplicaState
+	// isIncarnationListed means that Q1 applies to a shard that this node shares with the peer.
+	isIncarnationListed bool
 
 	repliedProbeID uint64
 	outbox
@@ -123,7 +125,8 @@ func (n *Node) HandlePeerMessage(nodeID string, message *wire.PeerMessage) {
 // discardReport discards everything known about p, and asks for it again. Until the reply, p has zero entries, which
 // are not ready and so count toward no ack, claim or barrier.
 func (n *Node) discardReport(p *peer) {
-	p.hasReport, p.sequence, p.minProbeID, p.state = false, 0, n.nextProbeID, nil
+	n.setReportPresence(p, false)
+	p.sequence, p.minProbeID, p.state = 0, n.nextProbeID, nil
 	for _, sh := range n.heldShards {
 		m := sh.getMember(p)
 		if m == nil {
@@ -131,6 +134,7 @@ func (n *Node) discardReport(p *peer) {
 		}
 		m.unreadyCount, m.requirements = len(sh.stores), nil
 		sh.exclusions[m.index], sh.mergedCount = exclusion{}, 0
+		sh.updateUnconfirmed()
 		for _, s := range sh.stores {
 			*s.entries[m.index] = entry{}
 		}
@@ -146,7 +150,8 @@ func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
 		if !isReply || status.FromSequence != 0 {
 			return
 		}
-		p.hasReport, p.incarnation = true, incarnation
+		p.incarnation = incarnation
+		n.setReportPresence(p, true)
 	}
 	if status.FromSequence > p.sequence {
 		if p.hasReplied(p.getLastProbeID()) {

@@ -46,19 +46,11 @@ func (n *Node) startIncarnation() {
 //
 // Invariant R2: a ready replica holds every head and promise that an earlier incarnation of it voted for in a quorum.
 // A disk can be old without looking it, so the disk proves nothing. But whoever counted such a vote held the same
-// head or promise, so it is enough to have merged from every peer or, by E2, from the in-sync set.
+// head or promise, so it is enough to have merged from every peer or, by E2, from the in-sync set. By Q1, a ready quorum
+// is enough too.
 func (n *Node) recoverStore(s *store) {
 	sh := s.shard
-	if !n.canRecover(sh) || s.hasRivalAtHead() {
-		return
-	}
-	merged := s.selectMerged()
-	required := (sh.current | sh.next) &^ sh.lost
-	if !sh.current.has(sh.self.index) && (merged & s.selectReady()).hasMajorityOf(sh.current) {
-		required &= sh.next // For a joining replica, a ready majority stands in for the one that is leaving.
-	}
-	sources, isAllowed := sh.selectRecoverySources(required)
-	if !isAllowed || !merged.includes(sources) {
+	if !n.canRecover(sh) || s.hasRivalAtHead() || !s.hasMergedReadyQuorum() && !s.hasMergedRequired() {
 		return
 	}
 	if n.state.conflicts[s.code] != nil && !n.state.isSaved() {
@@ -70,6 +62,29 @@ func (n *Node) recoverStore(s *store) {
 		return
 	}
 	n.updateLocalEntry(s, func(e *entry) { e.isReady, e.announced, e.lostEpoch = true, e.head, e.getMinEpoch() })
+}
+
+// hasMergedReadyQuorum reports whether s holds all that a quorum of ready peers does. That shares a member with each
+// quorum in which this replica has voted, and by Q1 and R2 that member holds the vote. An exclusion can remain from an
+// earlier catalog. By E2, a ready quorum without one proves that no member relies on it.
+func (s *store) hasMergedReadyQuorum() bool {
+	sh := s.shard
+	unbound := sh.selectExclusions(func(e exclusion) bool { return e == exclusion{} })
+	return sh.hasQuorumRecovery() && unbound.has(sh.self.index) && sh.isQuorum(s.selectMerged()&s.selectReady()&unbound)
+}
+
+// hasMergedRequired reports whether s holds all that every peer does, or else the in-sync set, ready or not.
+func (s *store) hasMergedRequired() bool {
+	sh, merged, ready := s.shard, s.selectMerged(), s.selectReady()
+	required := (sh.current | sh.next) &^ sh.lost
+	if !sh.current.has(sh.self.index) && (merged & ready).hasMajorityOf(sh.current) {
+		required &= sh.next // For a joining replica, a ready majority stands in for the one that is leaving.
+	}
+	sources, isAllowed := sh.selectRecoverySources(required)
+	if !isAllowed || !merged.includes(sources) {
+		return false
+	}
+	return sh.areConcurrent(sources &^ ready)
 }
 
 // selectMerged returns this node, and the peers that have reported no newer head or promise than it has fsynced. A peer

@@ -1,23 +1,11 @@
 package replica
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 )
-
-// memberSet is a bit set over shard.members.
-type memberSet uint64
-
-func (s memberSet) has(index int) bool { return s>>index&1 != 0 }
-
-func (s memberSet) includes(other memberSet) bool { return other&^s == 0 }
-
-func (s memberSet) hasMajorityOf(set memberSet) bool {
-	return 2*bits.OnesCount64(uint64(s&set)) > bits.OnesCount64(uint64(set))
-}
 
 // shard is a set of stores with the same replicas, of which this node is one.
 type shard struct {
@@ -25,8 +13,7 @@ type shard struct {
 	stores  []*store
 	members []*member
 	self    *member
-	// current and next are equal unless the shard is moving.
-	current, next memberSet
+	quorumTable
 	// lost holds the members that the operator has declared gone for good.
 	lost memberSet
 	// isSuspended means that R3 allows no read or write.
@@ -80,6 +67,7 @@ func (n *Node) newShard(code chain.ShardCode, placed chain.Shard) *shard {
 		}
 	}
 	sh.current, sh.next = sh.selectIDs(placed.Replicas), sh.selectIDs(placed.GetFinalReplicas())
+	n.selectRecoveryRule(sh)
 	sh.lost = sh.selectMembers(func(m *member) bool { return n.catalog.GetAggregator(m.id).Lost })
 	sh.exclusionTable = exclusionTable{sh.self.index, make([]exclusion, len(sh.members))}
 	sh.isSuspended = sh.hasSoleReplica() && n.isOutdated()
@@ -123,13 +111,6 @@ func (sh *shard) listIDs(set memberSet) (ids []string) {
 
 func (sh *shard) selectReported() memberSet {
 	return sh.selectSelfAndPeers(func(p *peer) bool { return p.hasReport })
-}
-
-func (sh *shard) isMoving() bool { return sh.current != sh.next }
-
-// isQuorum needs both majorities while the shard moves, so that it intersects the quorums before and after the move.
-func (sh *shard) isQuorum(set memberSet) bool {
-	return set.hasMajorityOf(sh.current) && set.hasMajorityOf(sh.next)
 }
 
 func (sh *shard) getMember(p *peer) *member {

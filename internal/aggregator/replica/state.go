@@ -31,7 +31,9 @@ func (n *Node) recordStateChange() {
 }
 
 func (n *Node) buildReportedState() *wire.ReplicaState {
-	state := &wire.ReplicaState{Conflicts: maps.Clone(n.state.conflicts), IsSaved: n.state.isSaved()}
+	state := &wire.ReplicaState{
+		Conflicts: maps.Clone(n.state.conflicts), IsSaved: n.state.isSaved(), Incarnations: n.listIncarnations(),
+	}
 	for _, sh := range n.heldShards {
 		if local := sh.getLocal(); local != (exclusion{}) {
 			state.Exclusions = append(state.Exclusions, sh.encodeExclusion(local))
@@ -77,7 +79,7 @@ func (n *Node) setPeerState(p *peer, state *wire.ReplicaState) (changed []*store
 	p.state, n.areExclusionsDue = state, true
 	for _, sh := range n.heldShards {
 		m, reported := sh.getMember(p), sh.decodeExclusion(state)
-		if m != nil && sh.exclusions[m.index] != reported {
+		if m != nil && (sh.updateUnconfirmed() || sh.exclusions[m.index] != reported) {
 			sh.exclusions[m.index] = reported
 			changed = append(changed, sh.stores...)
 		}

@@ -61,9 +61,11 @@ func (n *Node) ListShards() []ShardStatus {
 		}
 		local := sh.getLocal()
 		if local.phase == wire.Exclusion_COMMITTED && n.state.isSaved() || local.phase == wire.Exclusion_CANCELLING {
-			status.Excluded = sh.listIDs(^local.inSync)
+			status.Excluded = sh.listIDs(sh.current &^ local.inSync)
 		}
-		if responsive := n.selectResponsive(sh); !sh.isWriteQuorum(responsive) && !n.isOutdated() {
+		responsive := n.selectResponsive(sh)
+		isJoiningQuorum := !sh.current.has(sh.self.index) && sh.isQuorum(responsive) // An in-sync set writes without it.
+		if !sh.isWriteQuorum(responsive) && !isJoiningQuorum && !n.isOutdated() {
 			status.WritesWaitFor = sh.listIDs(^(responsive | sh.lost))
 		} else if sh.hasSoleReplica() && !n.isStartConfirmed && !n.isOutdated() {
 			status.WritesWaitFor = n.listUnheardPeers()

@@ -34,7 +34,7 @@ type Node interface {
 	GetConflicts() *replica.Conflicts
 	GetRestoredStores() replica.RestoredStores
 	ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error)
-	IsServing() bool
+	ConfirmReadiness() bool
 	AwaitReadBarrier(ctx context.Context, placementNumber uint64, shards []chain.ShardCode) ([]chain.StoreCode, error)
 }
 
@@ -136,8 +136,9 @@ func servePreflight(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (h *handler) checkReady() error {
-	if !h.Node.IsServing() {
-		return fmt.Errorf("aggregator %s has not caught up with its peers; GET /v1/status lists its shards", h.Node.GetID())
+	if !h.Node.ConfirmReadiness() {
+		return fmt.Errorf("aggregator %s has not caught up with its peers, or has no quorum; GET /v1/status lists its shards",
+			h.Node.GetID())
 	}
 	return nil
 }

@@ -132,6 +132,9 @@ func (g *gateway) sendNextRequest() {
 	if delta := request.GetPush(); delta != nil {
 		g.world.recordPush(g, delta)
 	}
+	if request.GetClaim() != nil {
+		g.world.recordEvent("claim", g.id, g.connection.target.id)
+	}
 	g.request, g.deadline = request, g.world.now+replyTimeout
 	c = g.connection
 	g.callAggregator(func(node *replica.Node) {

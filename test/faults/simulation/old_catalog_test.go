@@ -51,7 +51,7 @@ func (w *world) moveShard(code int, next []string) (images []nodeImage) {
 // earlier revisions, one at a time and while stores write. No link is cut, since a sole replica that meets no peer
 // cannot tell that its disk is old.
 func runGrowthSeed(seed uint64) *world {
-	w := newWorld(rand.New(rand.NewPCG(seed, 1)), 1, true)
+	w := newWorld(rand.New(rand.NewPCG(seed, 1)), getCatalogs()[1], true)
 	isWriting := true
 	w.scheduleRepeatedly(time.Second, func() bool {
 		if isWriting {

@@ -2,8 +2,11 @@ package simulation
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"testing"
+	"time"
 
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -105,4 +108,32 @@ func (w *world) advanceMove() bool {
 		p.runStep(func() { p.node.StartBarrier(catalog.Placement.Number, shards, countBarrier) })
 	}
 	return true
+}
+
+// moveFromExcluded does what automatic repair does, with no timeout: it replaces a replica as soon as it is excluded.
+func (w *world) moveFromExcluded() bool {
+	for code, shard := range w.catalog.Placement.Shards {
+		inSync := w.drawAggregator().getSavedSet(chain.ShardCode(code))
+		index := slices.IndexFunc(shard.Replicas, func(id string) bool { return !slices.Contains(inSync, id) })
+		if inSync != nil && index >= 0 && w.findMovingShard() < 0 && !w.isHealed {
+			w.recordEvent("repair started", code, shard.Replicas[index])
+			w.startMove(code, index)
+		}
+	}
+	return !w.isHealed
+}
+
+func TestPromisesHoldDuringMovesFromExcludedReplicas(t *testing.T) {
+	runSeeds(t, func(seed uint64) *scheduler {
+		w := newWorld(rand.New(rand.NewPCG(seed, 8)), getCatalogs()[3], false)
+		w.runFaults(func(w *world) {
+			w.exclusionFaultUntil = time.Duration(w.random.IntN(2)) * 5 * time.Second // Else the replica returns at once.
+			w.scheduleRepeatedly(300*time.Millisecond, w.moveFromExcluded)
+			w.scheduleRepeatedly(20*time.Second, func() bool {
+				w.cutLinks(w.drawAggregator(), w.gateways[0], w.now+4*time.Second+w.drawDuration(8*time.Second))
+				return !w.isHealed
+			})
+		})
+		return w.scheduler
+	}, "ack", "answer", "repair started", "move finished", "move cancelled")
 }

@@ -20,8 +20,8 @@ var plantedBugs = []plantedBug{
 	{"no recovery at start", "recovery.go", "!isAllowed || !merged.includes(sources)", "!isAllowed && sources == 0"},
 	{"publish without a quorum", "commit.go", " || !s.shard.isQuorum(announcers)", ""},
 	{"a push ignores a later promise", "push.go", "case promised > head.Epoch:", "case false:"},
-	{"a move needs only the old majority", "shard.go", " && set.hasMajorityOf(sh.next)", ""},
-	{"a move needs only the new majority", "shard.go", "set.hasMajorityOf(sh.current) && ", ""},
+	{"a move needs only the old majority", "quorum.go", " && set.hasMajorityOf(sh.next)", ""},
+	{"a move needs only the new majority", "quorum.go", "set.hasMajorityOf(sh.current) && ", ""},
 	{
 		"a peer's entries survive its restart", "peer.go",
 		"*s.entries[m.index] = entry{}", "if s.entries[m.index].isReady { m.unreadyCount-- }",
@@ -36,6 +36,11 @@ var plantedBugs = []plantedBug{
 	{"votes count an excluded replica", "exclusion_rules.go", "return set & e.inSync", "return set"},
 	{"an exclusion ends without the others' agreement", "exclusion_rules.go", "if e.isBound() {", "if e.isActive() {"},
 	{"a conflict is confirmed before it is saved", "conflict.go", "s.shard.isWriteQuorum(savers)", "true || savers != 0"},
+}
+
+var plantedQuorumBugs = []plantedBug{
+	{"votes of any incarnations count together", "quorum.go", "return member == 0 ||", "return true ||"},
+	{"a quorum of sources need not be ready", "recovery.go", "&s.selectReady()&unbound", "&unbound"},
 }
 
 var plantedRegisterBugs = []plantedBug{
@@ -56,6 +61,10 @@ var failurePattern = regexp.MustCompile(`seed \d+: at .*`)
 // TestPlantedBugsAreCaught requires the seeds of TestPromisesHoldUnderFaults to fail on a build with each bug.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	requireFailures(t, "TestPromisesHoldUnderFaults", plantedBugs)
+}
+
+func TestPlantedQuorumBugsAreCaught(t *testing.T) {
+	requireFailures(t, "TestPromisesHoldWithFiveReplicas", plantedQuorumBugs)
 }
 
 func TestPlantedRegisterBugsAreCaught(t *testing.T) {

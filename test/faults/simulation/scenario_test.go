@@ -16,7 +16,7 @@ import (
 
 // TestScenarios runs the scripts in testdata; -rewrite updates their results. They concern store 0, whose gateway is
 // g0 and whose replicas are a, b and c. Aggregator d is a spare, and a second gateway is g3. The checks of the random
-// simulation apply throughout.
+// simulation apply throughout. The scripts for invariant Q1 have five replicas, a to e.
 //
 // Each line of a "run" block is one step, and the block's result is the state after them.
 //
@@ -34,7 +34,11 @@ import (
 //	declare-lost NODE      mark an aggregator as gone for good
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		w := newWorld(rand.New(rand.NewPCG(0, 1)), 3, true)
+		catalog := getCatalogs()[3]
+		if strings.HasPrefix(path, "testdata/q1-") {
+			catalog = getCatalogs()[5]
+		}
+		w := newWorld(rand.New(rand.NewPCG(0, 1)), catalog, true)
 		w.gateways[0].connectTo(w.aggregators[0])
 		w.runUntil(time.Second)
 		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {

@@ -45,11 +45,8 @@ func (w *world) getAggregator(id string) *aggregator {
 func (w *world) drawAggregator() *aggregator { return w.aggregators[w.random.IntN(len(w.aggregators))] }
 
 // newWorld starts the aggregators, the gateways, the analysts and the operator.
-func newWorld(random *rand.Rand, replicationFactor int, isScripted bool) *world {
-	w := &world{
-		scheduler: newScheduler(random), catalog: getCatalogs()[replicationFactor], till: till{now: startTime},
-		isScripted: isScripted,
-	}
+func newWorld(random *rand.Rand, catalog *chain.Catalog, isScripted bool) *world {
+	w := &world{scheduler: newScheduler(random), catalog: catalog, till: till{now: startTime}, isScripted: isScripted}
 	for _, node := range w.catalog.Aggregators {
 		w.aggregators = append(w.aggregators, newAggregator(w, node.ID))
 	}
@@ -96,9 +93,15 @@ func (w *world) checkExactReplay() {
 func runSeed(seed uint64) *world { return runWorkload(seed, func(*world) {}) }
 
 // runWorkload runs a seed with the additional activity that start schedules.
-func runWorkload(seed uint64, start func(*world)) (w *world) {
+func runWorkload(seed uint64, start func(*world)) *world {
 	random := rand.New(rand.NewPCG(seed, 1))
-	w = newWorld(random, []int{3, 3, 3, 5}[random.IntN(4)], false)
+	w := newWorld(random, getCatalogs()[[]int{3, 3, 3, 5}[random.IntN(4)]], false)
+	w.runFaults(start)
+	return w
+}
+
+// runFaults calls start, injects random faults, and then requires convergence.
+func (w *world) runFaults(start func(*world)) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.reportFailure("panic: %v\n%s", cause, debug.Stack())
@@ -116,7 +119,6 @@ func runWorkload(seed uint64, start func(*world)) (w *world) {
 	if w.failure == nil {
 		w.checkExactReplay()
 	}
-	return w
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+// readinessCheck is a wait for replies to probes that were sent after its start. IsServing alone is stale on a node
+// that was paused or cut off: its peers may have excluded it since their last reports.
+type readinessCheck struct {
+	startedAt  time.Duration
+	minProbeID uint64
+	done       func(isConfirmed bool)
+}
+
+// ConfirmReadiness calls done with whether, in each shard that the node serves, a quorum has reported since the
+// call and counts on the node. Another replica may be stopped only then. Unlike a barrier, it waits for no write.
+func (n *Node) ConfirmReadiness(done func(isConfirmed bool)) {
+	n.readinessChecks = append(n.readinessChecks, readinessCheck{n.GetTime(), n.nextProbeID, done})
+}
+
+func (n *Node) advanceReadinessChecks() {
+	n.readinessChecks = slices.DeleteFunc(n.readinessChecks, func(check readinessCheck) bool {
+		n.requestReplies(check.minProbeID)
+		index := slices.IndexFunc(n.heldShards, func(sh *shard) bool { return !check.isConfirmed(sh) })
+		age := n.GetTime() - check.startedAt
+		if index >= 0 && age < barrierTimeout && (age < noQuorumTimeout || n.hasReadyQuorum(n.heldShards[index])) {
+			return false
+		}
+		check.done(index < 0 && n.IsServing())
+		return true
+	})
+}
+
+func (c readinessCheck) isConfirmed(sh *shard) bool {
+	fresh := sh.selectSelfAndPeers(func(p *peer) bool { return p.hasReplied(c.minProbeID) })
+	// A proposal counts too, since its next step may already be under way.
+	excluders := sh.selectExclusions(func(e exclusion) bool { return e.inSync != 0 && !e.inSync.has(sh.self.index) })
+	return !sh.current.has(sh.self.index) || fresh&excluders == 0 && sh.isQuorum(fresh)
+}
