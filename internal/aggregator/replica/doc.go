@@ -36,7 +36,8 @@
 //  2. It draws a new incarnation. A peer that sees it discards the node's earlier entries (discardReport).
 //  3. The node fetches each newer state, and adopts each higher promise, that a peer reports (startQueuedWrite).
 //  4. A store is ready once no peer has anything newer (recoverStore). That needs every peer, unless the others had
-//     excluded the missing one, and have since voted for nothing that depends on it (exclusion_rules.go).
+//     excluded the missing one, and have since voted for nothing that depends on it (exclusion_rules.go). Five
+//     replicas exclude nobody, since a ready quorum of peers is enough for them (quorum.go).
 //
 // # Invariants
 //
@@ -53,6 +54,7 @@
 //	R2         recovery.go          a ready replica has forgotten no vote
 //	R3         outdated.go          a sole replica does not decide under a catalog that it knows to be old
 //	R4         fork.go              a restored state yields only to one that has its days
+//	Q1         quorum.go            no quorum mixes a lost vote with one from after its recovery
 //	E1, E2     exclusion_rules.go   no decision depends on an excluded replica
 //	F1, F2     conflict.go          a fenced gateway's dates are a gap
 package replica

@@ -26,8 +26,8 @@ func (w *world) runSkippedCounter() {
 	nodes := slices.Clone(w.aggregators[:5])
 	w.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	counter, voter, witness, g := nodes[0], nodes[1], nodes[2], w.gateways[store]
-	runPartition := func(side ...*aggregator) {
-		until := w.now + 50*time.Millisecond + w.drawDuration(400*time.Millisecond)
+	runPartition := func(minDuration time.Duration, side ...*aggregator) {
+		until := w.now + minDuration + w.drawDuration(200*time.Millisecond)
 		for _, a := range side {
 			for _, other := range nodes {
 				if !slices.Contains(side, other) {
@@ -40,14 +40,15 @@ func (w *world) runSkippedCounter() {
 	}
 	w.runUntil(time.Second)
 	w.recordEvent("counter skipped", counter.id, voter.id, witness.id)
+	runPartition(700*time.Millisecond, counter, voter, witness) // The counter then waits for no other promise.
 	g.connectTo(counter)
 	g.startProcess()
-	runPartition(counter, voter)
+	runPartition(100*time.Millisecond, counter, voter)
 	w.runScript("wipe " + voter.id + "; start " + voter.id)
-	runPartition(counter)
+	runPartition(100*time.Millisecond, counter)
 	second := w.addGateway(store, g.disk.copyDisk())
 	second.connectTo(nodes[3])
-	runPartition(counter, witness)
+	runPartition(time.Second, counter, witness)
 	g.onlyTarget, second.onlyTarget = nil, nil
 	w.isScripted, w.lossRate, w.delayRate = false, lossRate, delayRate
 }
@@ -67,7 +68,7 @@ func (w *world) signCatalog() {
 	w.catalog.Format = chain.CatalogFormat
 }
 
-func TestFiveReplicasBlockNoWriteWhileAtMostTwoAreDownOrRecovering(t *testing.T) {
+func TestFiveReplicasBlockNoWriteWhileAtMostTwoAreDownOrCatchingUp(t *testing.T) {
 	runSeeds(t, func(seed uint64) *scheduler {
 		w := newWorld(rand.New(rand.NewPCG(seed, 7)), getCatalogs()[5], true)
 		w.runUntil(time.Second)
@@ -88,9 +89,11 @@ func (a *aggregator) isServing() bool {
 	return a.isRunning() && a.process.node.ListShards()[0].UnreadyCount == 0
 }
 
-// toggleReplica starts a if it is stopped, or fails it if three other replicas of shard 0 are serving.
+// toggleReplica starts a if it is stopped, or fails it if three other replicas of shard 0 have caught up.
 func (w *world) toggleReplica(a *aggregator) {
-	others := slices.DeleteFunc(slices.Clone(w.aggregators[:5]), func(o *aggregator) bool { return o == a || !o.isServing() })
+	others := slices.DeleteFunc(slices.Clone(w.aggregators[:5]), func(other *aggregator) bool {
+		return other == a || !other.isServing() || !matchHead(0, w.history[0].newest)(other)
+	})
 	if !a.isRunning() || len(others) < 3 {
 		a.startProcess()
 		return
@@ -117,7 +120,7 @@ func (w *world) requireAck(g *gateway) {
 			g.connectTo(w.aggregators[w.random.IntN(5)])
 		}
 		if w.runUntil(w.now + 100*time.Millisecond); w.now > deadline {
-			w.reportFailure("%s has no ack within %s", g.id, timeout)
+			w.reportFailure("%s has no ack from %s within %s", g.id, g.onlyTarget.id, timeout)
 		}
 	}
 }
