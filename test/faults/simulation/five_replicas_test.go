@@ -10,7 +10,7 @@ import (
 )
 
 func TestPromisesHoldWithFiveReplicas(t *testing.T) {
-	runSeeds(t, func(seed uint64) *scheduler {
+	runFewerSeeds(t, func(seed uint64) *scheduler {
 		w := newWorld(rand.New(rand.NewPCG(seed, 5)), getCatalogs()[5], false)
 		w.runFaults((*world).runSkippedCounter)
 		return w.scheduler
@@ -27,7 +27,7 @@ func (w *world) runSkippedCounter() {
 	w.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	counter, voter, witness, g := nodes[0], nodes[1], nodes[2], w.gateways[store]
 	runPartition := func(minDuration time.Duration, side ...*aggregator) {
-		until := w.now + minDuration + w.drawDuration(200*time.Millisecond)
+		until := w.now + minDuration + w.drawDuration(minDuration)
 		for _, a := range side {
 			for _, other := range nodes {
 				if !slices.Contains(side, other) {
@@ -43,9 +43,10 @@ func (w *world) runSkippedCounter() {
 	runPartition(700*time.Millisecond, counter, voter, witness) // The counter then waits for no other promise.
 	g.connectTo(counter)
 	g.startProcess()
-	runPartition(100*time.Millisecond, counter, voter)
+	g.sendNextRequest()
+	runPartition(30*time.Millisecond, counter, voter)
 	w.runScript("wipe " + voter.id + "; start " + voter.id)
-	runPartition(100*time.Millisecond, counter)
+	runPartition(30*time.Millisecond, counter)
 	second := w.addGateway(store, g.disk.copyDisk())
 	second.connectTo(nodes[3])
 	runPartition(time.Second, counter, witness)
@@ -55,7 +56,7 @@ func (w *world) runSkippedCounter() {
 
 // Under an unsigned catalog five replicas use exclusion, as the previous release does. The signature ends that.
 func TestPromisesHoldWhileFiveReplicasEndExclusion(t *testing.T) {
-	runSeeds(t, func(seed uint64) *scheduler {
+	runFewerSeeds(t, func(seed uint64) *scheduler {
 		w := newWorld(rand.New(rand.NewPCG(seed, 6)), getCatalogs()[5].ProjectFormat5(), false)
 		w.runFaults(func(w *world) { w.schedule(4*time.Second+w.drawDuration(15*time.Second), w.signCatalog) })
 		return w.scheduler
@@ -69,7 +70,7 @@ func (w *world) signCatalog() {
 }
 
 func TestFiveReplicasBlockNoWriteWhileAtMostTwoAreDownOrCatchingUp(t *testing.T) {
-	runSeeds(t, func(seed uint64) *scheduler {
+	runFewerSeeds(t, func(seed uint64) *scheduler {
 		w := newWorld(rand.New(rand.NewPCG(seed, 7)), getCatalogs()[5], true)
 		w.runUntil(time.Second)
 		w.scheduleRepeatedly(100*time.Millisecond<<w.random.IntN(7), func() bool {

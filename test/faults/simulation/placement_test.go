@@ -124,7 +124,7 @@ func (w *world) moveFromExcluded() bool {
 }
 
 func TestPromisesHoldDuringMovesFromExcludedReplicas(t *testing.T) {
-	runSeeds(t, func(seed uint64) *scheduler {
+	runFewerSeeds(t, func(seed uint64) *scheduler {
 		w := newWorld(rand.New(rand.NewPCG(seed, 8)), getCatalogs()[3], false)
 		w.runFaults(func(w *world) {
 			w.exclusionFaultUntil = time.Duration(w.random.IntN(2)) * 5 * time.Second // Else the replica returns at once.

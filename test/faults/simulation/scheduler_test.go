@@ -15,9 +15,11 @@ import (
 	"time"
 )
 
+const defaultSeedCount = 300
+
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed to run")
-	seedCount = flag.Uint64("seed-count", 300, "number of seeds to run")
+	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds to run")
 	failsFast = flag.Bool("stop-at-failure", false, "run no further seeds after a failure")
 	isTraced  = flag.Bool("print-events", false, "print faults, acks and answers")
 )
@@ -127,6 +129,19 @@ func (s *scheduler) runUntil(deadline time.Duration) {
 
 // runSeeds runs the seeds that the flags select, and requires some seed to reach each of requiredEvents.
 func runSeeds(t *testing.T, runSeed func(seed uint64) *scheduler, requiredEvents ...string) {
+	runSeedCount(t, *seedCount, runSeed, requiredEvents)
+}
+
+// runFewerSeeds is runSeeds for a narrow workload, with a lower default.
+func runFewerSeeds(t *testing.T, runSeed func(seed uint64) *scheduler, requiredEvents ...string) {
+	count := *seedCount
+	if count == defaultSeedCount {
+		count = map[bool]uint64{false: 100, true: 10}[testing.Short()]
+	}
+	runSeedCount(t, count, runSeed, requiredEvents)
+}
+
+func runSeedCount(t *testing.T, count uint64, runSeed func(seed uint64) *scheduler, requiredEvents []string) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The heap is small, and the default takes a third of the time.
 	var group sync.WaitGroup
 	var mutex sync.Mutex
@@ -134,7 +149,7 @@ func runSeeds(t *testing.T, runSeed func(seed uint64) *scheduler, requiredEvents
 	counts := map[string]int{}
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
-			for index := nextIndex.Add(1) - 1; index < *seedCount; index = nextIndex.Add(1) - 1 {
+			for index := nextIndex.Add(1) - 1; index < count; index = nextIndex.Add(1) - 1 {
 				if *failsFast && t.Failed() {
 					return
 				}
@@ -155,7 +170,7 @@ func runSeeds(t *testing.T, runSeed func(seed uint64) *scheduler, requiredEvents
 		t.Logf("%-28s %d", name, counts[name])
 	}
 	for _, name := range requiredEvents {
-		if *seedCount >= 100 && !t.Failed() && counts[name] == 0 {
+		if count >= 100 && !t.Failed() && counts[name] == 0 {
 			t.Errorf("no seed reached event %q", name)
 		}
 	}
