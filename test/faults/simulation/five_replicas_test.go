@@ -45,7 +45,7 @@ func (w *world) runSkippedCounter() {
 	g.startProcess()
 	g.sendNextRequest()
 	runPartition(30*time.Millisecond, counter, voter)
-	w.runScript("wipe " + voter.id + "; start " + voter.id)
+	w.schedule(0, func() { w.runScript("wipe " + voter.id + "; start " + voter.id) }) // Within the next partition.
 	runPartition(30*time.Millisecond, counter)
 	second := w.addGateway(store, g.disk.copyDisk())
 	second.connectTo(nodes[3])
