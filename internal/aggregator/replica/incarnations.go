@@ -28,8 +28,8 @@ func (n *Node) setReportPresence(p *peer, hasReport bool) {
 	p.hasReport = hasReport
 }
 
-// listIncarnations returns wire.ReplicaState.Incarnations. It omits a peer without a report, whose last message may have
-// been a delayed one.
+// listIncarnations returns wire.ReplicaState.Incarnations. It omits a peer without a report, whose last message may
+// have been a delayed one.
 func (n *Node) listIncarnations() map[string]uint64 {
 	incarnations := map[string]uint64{}
 	for _, p := range n.peers {

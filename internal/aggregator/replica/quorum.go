@@ -10,7 +10,8 @@ import "math/bits"
 // quorum cast its vote before it helped any other member to recover, and passes the vote on when it does. Otherwise
 // the peer that a recovery skipped could add a lost vote to one that was cast after the recovery.
 
-// minQuorumRecoveryCount is the lowest number of replicas of which a majority remains without a restarted and a dead one.
+// minQuorumRecoveryCount is the lowest number of replicas of which a majority remains without a restarted and a dead
+// one.
 const minQuorumRecoveryCount = 5
 
 // memberSet is a bit set over shard.members.
@@ -74,7 +75,8 @@ func (t *quorumTable) areConcurrent(set memberSet) bool {
 }
 
 // canBeInSync reports whether set may be an in-sync set. It must intersect every quorum. None of its members may be
-// leaving, because one that left while committed could recover an old disk, under the old catalog, to an outdated state.
+// leaving, because one that left while committed could recover an old disk, under the old catalog, to an outdated
+// state.
 func (t *quorumTable) canBeInSync(set memberSet) bool {
 	return !t.hasQuorumRecovery() && (t.current & t.next).includes(set) && t.hasMajorities(set)
 }

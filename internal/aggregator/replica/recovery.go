@@ -46,8 +46,8 @@ func (n *Node) startIncarnation() {
 //
 // Invariant R2: a ready replica holds every head and promise that an earlier incarnation of it voted for in a quorum.
 // A disk can be old without looking it, so the disk proves nothing. But whoever counted such a vote held the same
-// head or promise, so it is enough to have merged from every peer or, by E2, from the in-sync set. By Q1, a ready quorum
-// is enough too.
+// head or promise, so it is enough to have merged from every peer or, by E2, from the in-sync set. By Q1, a ready
+// quorum is enough too.
 func (n *Node) recoverStore(s *store) {
 	sh := s.shard
 	if !n.canRecover(sh) || s.hasRivalAtHead() || !s.hasMergedReadyQuorum() && !s.hasMergedRequired() {

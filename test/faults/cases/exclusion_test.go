@@ -151,3 +151,18 @@ func TestRollingUpgradeOfAggregators(t *testing.T) {
 	}
 	f.requireOracleTotals()
 }
+
+func TestReplicaCanBeStoppedOnceAResumedOneIsReady(t *testing.T) {
+	f := startFixture(t, fixtureOptions{})
+	resumed := f.Aggregators[2]
+	resumed.Pause()
+	f.waitForExclusion(f.Aggregators[:2], resumed.ID)
+	resumed.Resume()
+	f.requireNoError(resumed.WaitUntilReady(f.ctx))
+	f.Aggregators[0].Kill()
+	f.sellAndSync(2)
+	f.requireOracleTotals()
+
+	f.Aggregators[1].Pause()
+	f.requireUnready(resumed.Node)
+}

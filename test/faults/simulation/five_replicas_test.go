@@ -17,8 +17,9 @@ func TestPromisesHoldWithFiveReplicas(t *testing.T) {
 	}, "ack", "answer", "counter skipped", "aggregator old disk", "aggregator empty disk", "move finished")
 }
 
-// runSkippedCounter aims at Q1. A counter collects one replica's promise to a claimant. That replica then loses its disk,
-// and recovers without the counter, which next meets a witness of that recovery. A second claimant asks the other three.
+// runSkippedCounter aims at Q1. A counter collects one replica's promise to a claimant. That replica then loses its
+// disk, and recovers without the counter, which next meets a witness of that recovery. A second claimant asks the other
+// three.
 func (w *world) runSkippedCounter() {
 	const store = 2 // It is in shard 0, and is not tillStore.
 	lossRate, delayRate := w.lossRate, w.delayRate
