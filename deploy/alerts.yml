@@ -49,6 +49,19 @@ groups:
         annotations:
           summary: "Writes on {{ $labels.instance }} wait for {{ $labels.peer }}"
           action: Start it, or remove it with --lost if its disk is gone. Stores keep recording, and appear disconnected.
+      - alert: StoresumRepairBlocked
+        expr: storesum_repair_blocked_shards > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No aggregator can replace a failed peer of {{ $labels.instance }}"
+          action: Start the failed node, or a spare with free space in its zone.
+      - alert: StoresumAggregatorReplaced
+        expr: max(storesum_replaced_aggregators) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster has moved the shards of a failed aggregator
+          action: Add that aggregator again or remove it, so that the spare is free for the next failure.
       - alert: StoresumReplicaBehind
         expr: min_over_time(storesum_replica_behind_stores[5m]) > 0 or max_over_time(storesum_replica_ready[10m]) == 0
         for: 1m

@@ -668,6 +668,8 @@ components:
         certificate_expiry: {type: string, format: date-time}
         writes_wait_for: {$ref: "#/components/schemas/IDs"}
         disk_failing: {type: boolean, description: "The last write failed, or none has ended for 10 s."}
+        replaced: {$ref: "#/components/schemas/IDs"}
+        repair_blocked_shard_count: {type: integer, description: Shards with a failed replica that no aggregator can replace.}
         forked_stores:
           type: array
           items: {type: string}

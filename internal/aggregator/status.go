@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/replica"
@@ -41,6 +40,10 @@ type Status struct {
 	// NewerGatewayRevision is the highest chain revision that a gateway has reported, if it is above ChainRevision.
 	NewerGatewayRevision uint64        `json:"newer_gateway_revision,omitempty"`
 	Catalog              CatalogStatus `json:"catalog"`
+	// ReplacedIDs is chain.Catalog.ListReplaced.
+	ReplacedIDs []string `json:"replaced,omitempty"`
+	// RepairBlockedShardCount counts the node's shards with a failed replica that no aggregator can replace.
+	RepairBlockedShardCount int `json:"repair_blocked_shard_count,omitempty"`
 
 	counters replica.Counters
 }
@@ -101,6 +104,7 @@ func (n *Node) GetStatus() Status {
 	status := n.buildCoreStatus()
 	// The disk is read after IsReady, so a ready node reports no store that it has fetched from a peer.
 	status.RestoredStoreCount, status.Catalog = n.countRestoredStores(), n.buildCatalogStatus()
+	status.ReplacedIDs, status.RepairBlockedShardCount = n.GetCatalog().ListReplaced(), n.repair.CountBlockedShards()
 	return status
 }
 
@@ -213,9 +217,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendShed("push", "memory", status.counters.ShedPushes+c.node.uploads.refusedCount.Load())
 	sendShed("restore", "memory", c.node.downloads.refusedCount.Load())
 	sendShed("handshake", "cpu", c.node.shedHandshakeCount.Load())
-	var fileSystem unix.Statfs_t
-	if unix.Statfs(c.node.config.DataDirectory, &fileSystem) == nil {
-		sendGauge("disk_available_bytes", "Free space on the data directory's file system.",
-			float64(fileSystem.Bavail)*float64(fileSystem.Bsize))
+	sendGauge("replaced_aggregators", "Listed aggregators whose shards the cluster has moved away by itself.",
+		float64(len(status.ReplacedIDs)))
+	sendGauge("repair_blocked_shards", "Shards with a failed replica that no aggregator can replace.",
+		float64(status.RepairBlockedShardCount))
+	if availableBytes, err := c.node.measureAvailableBytes(); err == nil {
+		sendGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(availableBytes))
 	}
 }

@@ -106,7 +106,7 @@ func (c *Catalog) Clone() *Catalog {
 	clone.Products = slices.Clone(c.Products)
 	clone.Stores = slices.Clone(c.Stores)
 	clone.Aggregators = slices.Clone(c.Aggregators)
-	clone.Placement.Shards = slices.Clone(c.Placement.Shards)
+	clone.Placement = c.Placement.Clone()
 	clone.TimeZones = slices.Clone(c.TimeZones)
 	clone.RevokedSerials = slices.Clone(c.RevokedSerials)
 	clone.AnalystTokens = slices.Clone(c.AnalystTokens)

@@ -27,6 +27,7 @@ func (c *Catalog) ProjectFormat5() *Catalog {
 	projected := c.Clone()
 	projected.Format, projected.Currency, projected.Format6Sections = CatalogFormat-1, "", Format6Sections{}
 	projected.BoundsFrom = 0
+	projected.Placement.Replaced = nil
 	for index := range projected.Aggregators {
 		projected.Aggregators[index].Spare = false
 	}

@@ -87,13 +87,27 @@ func (c *Catalog) listPlacementStores(firstNewCode int) []placement.Store {
 	return stores
 }
 
-// listPlacementNodes treats the host of a node without a zone as its zone, which separates replicas by machine.
+// GetZone treats the host of a node without a zone as its zone, which separates replicas by machine.
+func (a *Aggregator) GetZone() string {
+	host, _, _ := net.SplitHostPort(a.SyncAddress)
+	return cmp.Or(a.Zone, host)
+}
+
+// listPlacementNodes returns the aggregators that a rebalance uses. So that it undoes no automatic repair, it omits the
+// replaced ones, and keeps the spares that hold shards for as long as a regular node is replaced.
 func (c *Catalog) listPlacementNodes() (nodes []placement.Node) {
+	replacedIDs := slices.DeleteFunc(c.ListReplaced(), func(id string) bool { return c.GetAggregator(id).Spare })
+	var replaced []placement.Node
 	for _, aggregator := range c.Aggregators {
-		if !aggregator.Leaving && !aggregator.Spare {
-			host, _, _ := net.SplitHostPort(aggregator.SyncAddress)
-			nodes = append(nodes, placement.Node{ID: aggregator.ID, Zone: cmp.Or(aggregator.Zone, host)})
+		switch node := (placement.Node{ID: aggregator.ID, Zone: aggregator.GetZone()}); {
+		case slices.Contains(replacedIDs, node.ID):
+			replaced = append(replaced, node)
+		case !aggregator.Leaving && (!aggregator.Spare || len(replacedIDs) > 0 && c.keepsShards(node.ID)):
+			nodes = append(nodes, node)
 		}
+	}
+	if len(nodes) < c.ReplicationFactor { // The chain file has dropped a replacement, or raised the factor.
+		return append(nodes, replaced...)
 	}
 	return nodes
 }

@@ -31,11 +31,18 @@ func (o *Operator) Apply(ctx context.Context, chainFilePath string) error {
 		if aggregator.Leaving {
 			o.printLine("%s is not in the chain file but still holds shards; run storesum cluster remove-aggregator",
 				aggregator.ID)
-		} else if !next.HoldsShards(aggregator.ID) {
+		} else if slices.Contains(next.ListReplaced(), aggregator.ID) {
+			o.printReplacement(aggregator.ID)
+		} else if !next.HoldsShards(aggregator.ID) && !aggregator.Spare {
 			o.printLine("%s holds no shard; run storesum cluster add-aggregator", aggregator.ID)
 		}
 	}
 	return nil
+}
+
+func (o *Operator) printReplacement(id string) {
+	o.printLine("%s was silent for replace_after, and stays replaced. To use it again, run storesum cluster "+
+		"add-aggregator %[1]s; otherwise remove it", id)
 }
 
 // applyFile commits the compiled chain file, as adjust has changed it, and writes the bundles that it changes.

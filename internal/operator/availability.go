@@ -12,8 +12,9 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// A replica that starts without a shard's history waits for every other replica of that shard, and none is excluded
-// from a shard that is new or moving. So the operator's commands keep such shards from depending on a silent node.
+// A replica that starts without a shard's history waits for every other replica of that shard, and none that stays is
+// excluded from a shard that is new or moving. So the operator's commands keep such shards from depending on a silent
+// node.
 
 // stallCheckInterval is the time between two checks of a move, both of which must find a shard stalled.
 const stallCheckInterval = 2 * time.Second
@@ -91,22 +92,29 @@ func (o *Operator) checkNewShards(ctx context.Context, installed, next *chain.Ca
 }
 
 // waitForStalledMoves returns the moving shards that stay without a quorum while a node of their Next is silent, or
-// nil once ctx ends.
-func (o *Operator) waitForStalledMoves(ctx context.Context, catalog *chain.Catalog) []chain.ShardCode {
+// nil once ctx ends. It fails if an aggregator has a later placement, under which no barrier of this one would pass.
+func (o *Operator) waitForStalledMoves(ctx context.Context, catalog *chain.Catalog) ([]chain.ShardCode, error) {
 	var previous []chain.ShardCode
 	for ctx.Err() == nil {
 		interval, cancel := context.WithTimeout(ctx, stallCheckInterval)
-		current := listStalledMoves(catalog, o.fetchReplicaStatuses(interval, catalog.Aggregators))
+		statuses := o.fetchReplicaStatuses(interval, catalog.Aggregators)
+		for _, status := range statuses {
+			if status.PlacementNumber > catalog.Placement.Number {
+				cancel()
+				return nil, newPlacementChangeError(catalog.Placement.Number, status.PlacementNumber)
+			}
+		}
+		current := listStalledMoves(catalog, statuses)
 		stalled := slices.DeleteFunc(previous, func(code chain.ShardCode) bool { return !slices.Contains(current, code) })
 		if len(stalled) > 0 {
 			cancel()
-			return stalled
+			return stalled, nil
 		}
 		<-interval.Done()
 		cancel()
 		previous = current
 	}
-	return nil
+	return nil, nil
 }
 
 // listStalledMoves judges by the current replicas, since a joining one has no quorum until it has copied the shard.

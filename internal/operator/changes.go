@@ -264,6 +264,7 @@ func (c *changeList) compareSettings() {
 		time.Weekday(before.WeekStart).String(), time.Weekday(after.WeekStart).String())
 	c.compareValue(periodsChanged, "fiscal_calendar", before.Fiscal, after.Fiscal)
 	c.compareValue(placementChanged, "replication_factor", before.ReplicationFactor, after.ReplicationFactor)
+	c.compareValue(placementChanged, "replace_after", before.FormatReplaceAfter(), after.FormatReplaceAfter())
 	c.compareValue(formatChanged, "format", before.Format, after.Format)
 }
 
@@ -282,6 +283,7 @@ func (c *changeList) compareAggregators() {
 			c.compareValue(addressChanged, after.ID+" sync_address", before.SyncAddress, after.SyncAddress)
 			c.compareValue(addressChanged, after.ID+" http_address", before.HTTPAddress, after.HTTPAddress)
 			c.compareValue(placementChanged, after.ID+" zone", before.Zone, after.Zone)
+			c.compareValue(placementChanged, after.ID+" spare", before.Spare, after.Spare)
 		}
 	}
 }

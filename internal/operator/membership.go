@@ -73,6 +73,12 @@ func (o *Operator) changeMembership(
 		if err := cmp.Or(err, markLost(next, change, responsiveIDs), checkAddresses(next)); err != nil {
 			return err
 		}
+		// A responsive node that has kept some of its shards needs no confirmation.
+		replacedIDs := next.ListReplaced()
+		next.Placement.Replaced = slices.DeleteFunc(next.Placement.Replaced, func(id string) bool {
+			return slices.Contains(change.AddedIDs, id) || next.GetAggregator(id) == nil ||
+				slices.Contains(responsiveIDs, id) && !slices.Contains(replacedIDs, id)
+		})
 		targets, err = planTargets(next)
 		return err
 	})
@@ -179,6 +185,9 @@ func (o *Operator) dropDrainedAggregators(ctx context.Context) error {
 		if next.GetAggregator(aggregator.ID) == nil {
 			o.printLine("%s is removed and its certificate is revoked; it can be shut down", aggregator.ID)
 		}
+	}
+	for _, id := range next.ListReplaced() {
+		o.printReplacement(id)
 	}
 	o.printLine("placement %d is complete", next.Placement.Number)
 	return nil

@@ -59,11 +59,15 @@ func (o *Operator) moveShards(ctx context.Context, targets [][]string) error {
 func (o *Operator) commitPlacement(ctx context.Context, edited chain.Placement) error {
 	return o.editCatalog(ctx, func(next *chain.Catalog) error {
 		if next.Placement.Number != edited.Number {
-			return fmt.Errorf("another command has changed placement %d to %d", edited.Number, next.Placement.Number)
+			return newPlacementChangeError(edited.Number, next.Placement.Number)
 		}
-		next.Placement = chain.Placement{Number: edited.Number + 1, Shards: edited.Shards}
+		next.Placement.Number, next.Placement.Shards = edited.Number+1, edited.Shards
 		return nil
 	})
+}
+
+func newPlacementChangeError(expected, actual uint64) error {
+	return fmt.Errorf("another command or an automatic repair has changed placement %d to %d", expected, actual)
 }
 
 // finishStep completes the moves in progress, if any, or cancels them where they have stalled.
@@ -73,16 +77,17 @@ func (o *Operator) finishStep(ctx context.Context) error {
 	if shardCount == 0 {
 		return nil
 	}
-	waitContext, stopWaiting := context.WithCancel(ctx)
+	waitContext, stopWaiting := context.WithCancelCause(ctx)
 	stalls := make(chan []chain.ShardCode, 1)
 	go func() {
-		defer stopWaiting()
-		stalls <- o.waitForStalledMoves(waitContext, current)
+		stalled, err := o.waitForStalledMoves(waitContext, current)
+		stopWaiting(err)
+		stalls <- stalled
 	}()
 	err := o.waitForAll(waitContext, members, "catch up", func(aggregator chain.Aggregator) error {
 		return o.cluster.passBarrier(waitContext, aggregator, current)
 	})
-	stopWaiting()
+	stopWaiting(nil)
 	if stalled := <-stalls; err != nil && len(stalled) > 0 {
 		return o.cancelStalledMoves(ctx, stalled)
 	} else if err != nil {
@@ -161,7 +166,7 @@ func (o *Operator) waitForAll(
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("waiting for %s to %s: %w", pending[0].ID, goal, ctx.Err())
+			return fmt.Errorf("waiting for %s to %s: %w", pending[0].ID, goal, context.Cause(ctx))
 		case <-time.After(o.pollInterval):
 		}
 	}

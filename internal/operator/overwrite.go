@@ -78,6 +78,7 @@ func listFileValues(catalog *chain.Catalog) fileValues {
 			values.addFields("aggregator "+aggregator.ID, aggregator)
 		}
 	}
+	values["replace_after"] = catalog.FormatReplaceAfter()
 	settings := *catalog
 	settings.Format, settings.Revision, settings.Format6Sections = 0, 0, chain.Format6Sections{}
 	settings.Stores, settings.Products, settings.Regions, settings.Departments = nil, nil, nil, nil

@@ -88,6 +88,11 @@ func (l *Link) Call(ctx context.Context, request *wire.Payload) ([]byte, error) 
 	return response.GetData(), err
 }
 
+// CallRepair asks for the peer's part in the replacement of a failed aggregator.
+func (l *Link) CallRepair(ctx context.Context, request *wire.RepairRequest) (*wire.RepairReport, error) {
+	return l.callClient.CallRepair(ctx, request)
+}
+
 // CallFleet sends a request about enrolment tokens or store health.
 func (l *Link) CallFleet(ctx context.Context, request *wire.FleetRequest) (*wire.FleetReply, error) {
 	return l.callClient.CallFleet(ctx, request)

@@ -75,7 +75,123 @@ func (x Exclusion_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Exclusion_Phase.Descriptor instead.
 func (Exclusion_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6, 0}
+	return file_peer_proto_rawDescGZIP(), []int{8, 0}
+}
+
+// RepairRequest fails at a node with another placement.
+type RepairRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	PlacementNumber uint64                 `protobuf:"varint,1,opt,name=placement_number,json=placementNumber,proto3" json:"placement_number,omitempty"`
+	Shards          []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RepairRequest) Reset() {
+	*x = RepairRequest{}
+	mi := &file_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairRequest) ProtoMessage() {}
+
+func (x *RepairRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
+func (*RepairRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RepairRequest) GetPlacementNumber() uint64 {
+	if x != nil {
+		return x.PlacementNumber
+	}
+	return 0
+}
+
+func (x *RepairRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type RepairReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The requested shards on which a read barrier has passed.
+	CaughtUpShards []uint32 `protobuf:"varint,1,rep,packed,name=caught_up_shards,json=caughtUpShards,proto3" json:"caught_up_shards,omitempty"`
+	// By aggregator id, the time since the last reply of each unresponsive peer.
+	SilenceMilliseconds map[string]int64 `protobuf:"bytes,2,rep,name=silence_milliseconds,json=silenceMilliseconds,proto3" json:"silence_milliseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Free disk space, or 0 if the disk is failing.
+	AvailableBytes uint64 `protobuf:"varint,3,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RepairReport) Reset() {
+	*x = RepairReport{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairReport) ProtoMessage() {}
+
+func (x *RepairReport) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairReport.ProtoReflect.Descriptor instead.
+func (*RepairReport) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RepairReport) GetCaughtUpShards() []uint32 {
+	if x != nil {
+		return x.CaughtUpShards
+	}
+	return nil
+}
+
+func (x *RepairReport) GetSilenceMilliseconds() map[string]int64 {
+	if x != nil {
+		return x.SilenceMilliseconds
+	}
+	return nil
+}
+
+func (x *RepairReport) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
 }
 
 type Payload struct {
@@ -90,7 +206,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -102,7 +218,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,7 +231,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{0}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Payload) GetData() []byte {
@@ -171,7 +287,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +299,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +312,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerMessage) GetIncarnation() uint64 {
@@ -407,7 +523,7 @@ type RegisterReport struct {
 
 func (x *RegisterReport) Reset() {
 	*x = RegisterReport{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +535,7 @@ func (x *RegisterReport) String() string {
 func (*RegisterReport) ProtoMessage() {}
 
 func (x *RegisterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +548,7 @@ func (x *RegisterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterReport.ProtoReflect.Descriptor instead.
 func (*RegisterReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegisterReport) GetRecord() *RegisterReport_Record {
@@ -538,7 +654,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +666,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +679,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -604,7 +720,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +732,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +745,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Status) GetFromSequence() uint64 {
@@ -691,7 +807,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +819,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +832,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaState) GetExclusions() []*Exclusion {
@@ -762,7 +878,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +890,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +903,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Exclusion) GetShard() uint32 {
@@ -841,7 +957,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +969,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +982,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetStore() uint32 {
@@ -952,7 +1068,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1080,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1093,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fetch) GetStore() uint32 {
@@ -1021,7 +1137,7 @@ type RegisterReport_Record struct {
 
 func (x *RegisterReport_Record) Reset() {
 	*x = RegisterReport_Record{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1149,7 @@ func (x *RegisterReport_Record) String() string {
 func (*RegisterReport_Record) ProtoMessage() {}
 
 func (x *RegisterReport_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1162,7 @@ func (x *RegisterReport_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterReport_Record.ProtoReflect.Descriptor instead.
 func (*RegisterReport_Record) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2, 0}
+	return file_peer_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *RegisterReport_Record) GetHeaderRevision() uint64 {
@@ -1089,7 +1205,17 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"i\n" +
+	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"R\n" +
+	"\rRepairRequest\x12)\n" +
+	"\x10placement_number\x18\x01 \x01(\x04R\x0fplacementNumber\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x90\x02\n" +
+	"\fRepairReport\x12(\n" +
+	"\x10caught_up_shards\x18\x01 \x03(\rR\x0ecaughtUpShards\x12e\n" +
+	"\x14silence_milliseconds\x18\x02 \x03(\v22.storesum.v1.RepairReport.SilenceMillisecondsEntryR\x13silenceMilliseconds\x12'\n" +
+	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\x1aF\n" +
+	"\x18SilenceMillisecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"i\n" +
 	"\aPayload\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12%\n" +
 	"\x0echain_revision\x18\x02 \x01(\x04R\rchainRevision\x12#\n" +
@@ -1191,12 +1317,14 @@ const file_peer_proto_rawDesc = "" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x121\n" +
 	"\bmanifest\x18\x03 \x01(\v2\x15.storesum.v1.ManifestR\bmanifest\x12\x1d\n" +
 	"\n" +
-	"from_epoch\x18\x04 \x01(\x04R\tfromEpoch2\xf3\x01\n" +
+	"from_epoch\x18\x04 \x01(\x04R\tfromEpoch2\xb8\x02\n" +
 	"\x04Peer\x128\n" +
 	"\x04Send\x12\x18.storesum.v1.PeerMessage\x1a\x14.storesum.v1.Payload(\x01\x12<\n" +
 	"\bTransfer\x12\x15.storesum.v1.Fragment\x1a\x15.storesum.v1.Progress(\x010\x01\x122\n" +
 	"\x04Call\x12\x14.storesum.v1.Payload\x1a\x14.storesum.v1.Payload\x12?\n" +
-	"\tCallFleet\x12\x19.storesum.v1.FleetRequest\x1a\x17.storesum.v1.FleetReplyB,Z*github.com/storesum/storesum/internal/wireb\x06proto3"
+	"\tCallFleet\x12\x19.storesum.v1.FleetRequest\x1a\x17.storesum.v1.FleetReply\x12C\n" +
+	"\n" +
+	"CallRepair\x12\x1a.storesum.v1.RepairRequest\x1a\x19.storesum.v1.RepairReportB,Z*github.com/storesum/storesum/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1211,60 +1339,66 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_peer_proto_goTypes = []any{
 	(Exclusion_Phase)(0),          // 0: storesum.v1.Exclusion.Phase
-	(*Payload)(nil),               // 1: storesum.v1.Payload
-	(*PeerMessage)(nil),           // 2: storesum.v1.PeerMessage
-	(*RegisterReport)(nil),        // 3: storesum.v1.RegisterReport
-	(*Probe)(nil),                 // 4: storesum.v1.Probe
-	(*Status)(nil),                // 5: storesum.v1.Status
-	(*ReplicaState)(nil),          // 6: storesum.v1.ReplicaState
-	(*Exclusion)(nil),             // 7: storesum.v1.Exclusion
-	(*Entry)(nil),                 // 8: storesum.v1.Entry
-	(*Fetch)(nil),                 // 9: storesum.v1.Fetch
-	(*RegisterReport_Record)(nil), // 10: storesum.v1.RegisterReport.Record
-	nil,                           // 11: storesum.v1.ReplicaState.ConflictsEntry
-	nil,                           // 12: storesum.v1.ReplicaState.IncarnationsEntry
-	(*Delta)(nil),                 // 13: storesum.v1.Delta
-	(*Manifest)(nil),              // 14: storesum.v1.Manifest
-	(*Conflict)(nil),              // 15: storesum.v1.Conflict
-	(*Fragment)(nil),              // 16: storesum.v1.Fragment
-	(*FleetRequest)(nil),          // 17: storesum.v1.FleetRequest
-	(*Progress)(nil),              // 18: storesum.v1.Progress
-	(*FleetReply)(nil),            // 19: storesum.v1.FleetReply
+	(*RepairRequest)(nil),         // 1: storesum.v1.RepairRequest
+	(*RepairReport)(nil),          // 2: storesum.v1.RepairReport
+	(*Payload)(nil),               // 3: storesum.v1.Payload
+	(*PeerMessage)(nil),           // 4: storesum.v1.PeerMessage
+	(*RegisterReport)(nil),        // 5: storesum.v1.RegisterReport
+	(*Probe)(nil),                 // 6: storesum.v1.Probe
+	(*Status)(nil),                // 7: storesum.v1.Status
+	(*ReplicaState)(nil),          // 8: storesum.v1.ReplicaState
+	(*Exclusion)(nil),             // 9: storesum.v1.Exclusion
+	(*Entry)(nil),                 // 10: storesum.v1.Entry
+	(*Fetch)(nil),                 // 11: storesum.v1.Fetch
+	nil,                           // 12: storesum.v1.RepairReport.SilenceMillisecondsEntry
+	(*RegisterReport_Record)(nil), // 13: storesum.v1.RegisterReport.Record
+	nil,                           // 14: storesum.v1.ReplicaState.ConflictsEntry
+	nil,                           // 15: storesum.v1.ReplicaState.IncarnationsEntry
+	(*Delta)(nil),                 // 16: storesum.v1.Delta
+	(*Manifest)(nil),              // 17: storesum.v1.Manifest
+	(*Conflict)(nil),              // 18: storesum.v1.Conflict
+	(*Fragment)(nil),              // 19: storesum.v1.Fragment
+	(*FleetRequest)(nil),          // 20: storesum.v1.FleetRequest
+	(*Progress)(nil),              // 21: storesum.v1.Progress
+	(*FleetReply)(nil),            // 22: storesum.v1.FleetReply
 }
 var file_peer_proto_depIdxs = []int32{
-	4,  // 0: storesum.v1.PeerMessage.probe:type_name -> storesum.v1.Probe
-	5,  // 1: storesum.v1.PeerMessage.status:type_name -> storesum.v1.Status
-	13, // 2: storesum.v1.PeerMessage.forward:type_name -> storesum.v1.Delta
-	9,  // 3: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
-	13, // 4: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
-	3,  // 5: storesum.v1.PeerMessage.register_report:type_name -> storesum.v1.RegisterReport
-	13, // 6: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
-	10, // 7: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
-	10, // 8: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
-	8,  // 9: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
-	6,  // 10: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
-	7,  // 11: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
-	11, // 12: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
-	12, // 13: storesum.v1.ReplicaState.incarnations:type_name -> storesum.v1.ReplicaState.IncarnationsEntry
-	0,  // 14: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
-	14, // 15: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
-	15, // 16: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
-	2,  // 17: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
-	16, // 18: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
-	1,  // 19: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
-	17, // 20: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
-	1,  // 21: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
-	18, // 22: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
-	1,  // 23: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
-	19, // 24: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
-	21, // [21:25] is the sub-list for method output_type
-	17, // [17:21] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 0: storesum.v1.RepairReport.silence_milliseconds:type_name -> storesum.v1.RepairReport.SilenceMillisecondsEntry
+	6,  // 1: storesum.v1.PeerMessage.probe:type_name -> storesum.v1.Probe
+	7,  // 2: storesum.v1.PeerMessage.status:type_name -> storesum.v1.Status
+	16, // 3: storesum.v1.PeerMessage.forward:type_name -> storesum.v1.Delta
+	11, // 4: storesum.v1.PeerMessage.fetch:type_name -> storesum.v1.Fetch
+	16, // 5: storesum.v1.PeerMessage.repair:type_name -> storesum.v1.Delta
+	5,  // 6: storesum.v1.PeerMessage.register_report:type_name -> storesum.v1.RegisterReport
+	16, // 7: storesum.v1.PeerMessage.forwards:type_name -> storesum.v1.Delta
+	13, // 8: storesum.v1.RegisterReport.record:type_name -> storesum.v1.RegisterReport.Record
+	13, // 9: storesum.v1.RegisterReport.proposal:type_name -> storesum.v1.RegisterReport.Record
+	10, // 10: storesum.v1.Status.entries:type_name -> storesum.v1.Entry
+	8,  // 11: storesum.v1.Status.state:type_name -> storesum.v1.ReplicaState
+	9,  // 12: storesum.v1.ReplicaState.exclusions:type_name -> storesum.v1.Exclusion
+	14, // 13: storesum.v1.ReplicaState.conflicts:type_name -> storesum.v1.ReplicaState.ConflictsEntry
+	15, // 14: storesum.v1.ReplicaState.incarnations:type_name -> storesum.v1.ReplicaState.IncarnationsEntry
+	0,  // 15: storesum.v1.Exclusion.phase:type_name -> storesum.v1.Exclusion.Phase
+	17, // 16: storesum.v1.Fetch.manifest:type_name -> storesum.v1.Manifest
+	18, // 17: storesum.v1.ReplicaState.ConflictsEntry.value:type_name -> storesum.v1.Conflict
+	4,  // 18: storesum.v1.Peer.Send:input_type -> storesum.v1.PeerMessage
+	19, // 19: storesum.v1.Peer.Transfer:input_type -> storesum.v1.Fragment
+	3,  // 20: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
+	20, // 21: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
+	1,  // 22: storesum.v1.Peer.CallRepair:input_type -> storesum.v1.RepairRequest
+	3,  // 23: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
+	21, // 24: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
+	3,  // 25: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
+	22, // 26: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
+	2,  // 27: storesum.v1.Peer.CallRepair:output_type -> storesum.v1.RepairReport
+	23, // [23:28] is the sub-list for method output_type
+	18, // [18:23] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1274,7 +1408,7 @@ func file_peer_proto_init() {
 	}
 	file_fleet_proto_init()
 	file_state_proto_init()
-	file_peer_proto_msgTypes[1].OneofWrappers = []any{
+	file_peer_proto_msgTypes[3].OneofWrappers = []any{
 		(*PeerMessage_Probe)(nil),
 		(*PeerMessage_Status)(nil),
 		(*PeerMessage_Forward)(nil),
@@ -1290,7 +1424,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,10 +21,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_Send_FullMethodName      = "/storesum.v1.Peer/Send"
-	Peer_Transfer_FullMethodName  = "/storesum.v1.Peer/Transfer"
-	Peer_Call_FullMethodName      = "/storesum.v1.Peer/Call"
-	Peer_CallFleet_FullMethodName = "/storesum.v1.Peer/CallFleet"
+	Peer_Send_FullMethodName       = "/storesum.v1.Peer/Send"
+	Peer_Transfer_FullMethodName   = "/storesum.v1.Peer/Transfer"
+	Peer_Call_FullMethodName       = "/storesum.v1.Peer/Call"
+	Peer_CallFleet_FullMethodName  = "/storesum.v1.Peer/CallFleet"
+	Peer_CallRepair_FullMethodName = "/storesum.v1.Peer/CallRepair"
 )
 
 // PeerClient is the client API for Peer service.
@@ -40,6 +41,8 @@ type PeerClient interface {
 	Call(ctx context.Context, in *Payload, opts ...grpc.CallOption) (*Payload, error)
 	// Enrolment tokens and store health.
 	CallFleet(ctx context.Context, in *FleetRequest, opts ...grpc.CallOption) (*FleetReply, error)
+	// The automatic replacement of a failed aggregator.
+	CallRepair(ctx context.Context, in *RepairRequest, opts ...grpc.CallOption) (*RepairReport, error)
 }
 
 type peerClient struct {
@@ -96,6 +99,16 @@ func (c *peerClient) CallFleet(ctx context.Context, in *FleetRequest, opts ...gr
 	return out, nil
 }
 
+func (c *peerClient) CallRepair(ctx context.Context, in *RepairRequest, opts ...grpc.CallOption) (*RepairReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RepairReport)
+	err := c.cc.Invoke(ctx, Peer_CallRepair_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -109,6 +122,8 @@ type PeerServer interface {
 	Call(context.Context, *Payload) (*Payload, error)
 	// Enrolment tokens and store health.
 	CallFleet(context.Context, *FleetRequest) (*FleetReply, error)
+	// The automatic replacement of a failed aggregator.
+	CallRepair(context.Context, *RepairRequest) (*RepairReport, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -130,6 +145,9 @@ func (UnimplementedPeerServer) Call(context.Context, *Payload) (*Payload, error)
 }
 func (UnimplementedPeerServer) CallFleet(context.Context, *FleetRequest) (*FleetReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method CallFleet not implemented")
+}
+func (UnimplementedPeerServer) CallRepair(context.Context, *RepairRequest) (*RepairReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method CallRepair not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -202,6 +220,24 @@ func _Peer_CallFleet_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_CallRepair_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RepairRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).CallRepair(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_CallRepair_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).CallRepair(ctx, req.(*RepairRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -216,6 +252,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CallFleet",
 			Handler:    _Peer_CallFleet_Handler,
+		},
+		{
+			MethodName: "CallRepair",
+			Handler:    _Peer_CallRepair_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1,6 +1,10 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/chain"
+)
 
 // quorumRecoveryFormat is the first catalog format whose readers all keep Q1. Nodes count each other only under one
 // format, so no quorum mixes the two rules during an upgrade.
@@ -9,7 +13,7 @@ const quorumRecoveryFormat = 6
 // selectRecoveryRule enables Q1 for sh if it has enough replicas.
 func (n *Node) selectRecoveryRule(sh *shard) {
 	replicaCount := max(sh.current.countMembers(), sh.next.countMembers())
-	if replicaCount < minQuorumRecoveryCount || n.catalog.Format < quorumRecoveryFormat {
+	if replicaCount < chain.QuorumRecoveryCount || n.catalog.Format < quorumRecoveryFormat {
 		return
 	}
 	sh.unconfirmed = make([]memberSet, len(sh.members))

@@ -10,10 +10,6 @@ import "math/bits"
 // quorum cast its vote before it helped any other member to recover, and passes the vote on when it does. Otherwise
 // the peer that a recovery skipped could add a lost vote to one that was cast after the recovery.
 
-// minQuorumRecoveryCount is the lowest number of replicas of which a majority remains without a restarted and a dead
-// one.
-const minQuorumRecoveryCount = 5
-
 // memberSet is a bit set over shard.members.
 type memberSet uint64
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
@@ -36,6 +37,18 @@ func (n *Node) IsServing() bool {
 }
 
 func (sh *shard) isRecovering() bool { return sh.self.unreadyCount > 0 || sh.selectExcluders() != 0 }
+
+// ListSilences returns, by id, the time since the last reply of each peer that is not responsive. A
+// peer that has never replied counts from this node's start.
+func (n *Node) ListSilences() map[string]time.Duration {
+	silences := map[string]time.Duration{}
+	for _, p := range n.peers {
+		if !n.IsPeerResponsive(p.id) {
+			silences[p.id] = n.GetTime() - p.repliedAt
+		}
+	}
+	return silences
+}
 
 // ShardStatus describes one shard of which this node is a replica.
 type ShardStatus struct {

@@ -151,11 +151,18 @@ func (r *StatusReport) WriteTable(writer io.Writer) (unhealthyCount int) {
 	}
 	writeSection("URL\tAGGREGATOR\tREADY\tREVISION\tPLACEMENT\tSHARDS\tNO QUORUM\tMOVING\tSTORES\tUNREADY\tBEHIND\t"+
 		"GATEWAYS\tSOFTWARE\tSILENT PEERS", r.Aggregators, describeAggregator)
+	var replacedIDs []string
 	for _, node := range r.Aggregators {
 		var status aggregatorStatus
 		if json.Unmarshal(node.Status, &status) == nil {
 			status.writeWarnings(writer, r.ChainRevision)
+			replacedIDs = append(replacedIDs, status.ReplacedIDs...)
 		}
+	}
+	slices.Sort(replacedIDs)
+	for _, id := range slices.Compact(replacedIDs) {
+		fmt.Fprintf(writer, "%s: it was silent for replace_after, so other aggregators take its shards. Run storesum "+
+			"cluster add-aggregator %[1]s, or remove it.\n\n", id)
 	}
 	writeSection("URL\tSTORE\tCONNECTED\tVERSION\tACKED", r.Gateways, describeGateway)
 	return unhealthyCount
@@ -173,6 +180,8 @@ type aggregatorStatus struct {
 	WritesWaitFor       []string  `json:"writes_wait_for"`
 	IsDiskFailing       bool      `json:"disk_failing"`
 	ForkedStores        []string  `json:"forked_stores"`
+	ReplacedIDs         []string  `json:"replaced"`
+	BlockedShardCount   int       `json:"repair_blocked_shard_count"`
 	// NewerGatewayRevision is 0 unless it is above ChainRevision.
 	NewerGatewayRevision uint64 `json:"newer_gateway_revision"`
 	Catalog              struct {
@@ -256,6 +265,10 @@ func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64)
 	if count := s.Catalog.MissingStoreCount; count > 0 {
 		fmt.Fprintf(writer, "%s: its catalog lacks the entries of %d stores. Connect their gateways, or see "+
 			"docs/backup.md.\n\n", s.Node, count)
+	}
+	if s.BlockedShardCount > 0 {
+		fmt.Fprintf(writer, "%s: no aggregator can replace the failed replica of %d shards. Start that replica, or a spare "+
+			"with free space in its zone.\n\n", s.Node, s.BlockedShardCount)
 	}
 	if s.IsDiskFailing {
 		fmt.Fprintf(writer, "%s: its disk is full, failing or hung. Free space, or restart the node on an empty disk.\n\n",

@@ -44,6 +44,8 @@ type fixtureOptions struct {
 	correctionWindowDays int    // Default 30.
 	replicationFactor    int    // Default 3.
 	binary               string // Default clustertest.GetBinary.
+	// spareCount adds spares to aggregatorCount, which is then required, and selects the shortest replace_after.
+	spareCount int
 	// useProxy routes all sync and peer traffic through fixture.proxy. Otherwise each gateway has a Link.
 	useProxy bool
 	// hasManualAggregatorClock starts the aggregators at startTime too.
@@ -76,6 +78,10 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 		file.Stores = append(file.Stores, chain.FileStore{
 			ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC", Opened: formatDate(0),
 		})
+	}
+	for index := 0; options.spareCount > 0 && index < options.aggregatorCount+options.spareCount; index++ {
+		entry := chain.FileAggregator{ID: fmt.Sprint("agg-", index), Spare: index >= options.aggregatorCount}
+		file.Aggregators, file.ReplaceAfter = append(file.Aggregators, entry), "5s"
 	}
 	var aggregatorClock time.Time
 	if options.hasManualAggregatorClock {

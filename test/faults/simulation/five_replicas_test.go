@@ -12,6 +12,7 @@ import (
 func TestPromisesHoldWithFiveReplicas(t *testing.T) {
 	runFewerSeeds(t, func(seed uint64) *scheduler {
 		w := newWorld(rand.New(rand.NewPCG(seed, 5)), getCatalogs()[5], false)
+		w.finishesAsRepair = true
 		w.runFaults((*world).runSkippedCounter)
 		return w.scheduler
 	}, "ack", "answer", "counter skipped", "aggregator old disk", "aggregator empty disk", "move finished")

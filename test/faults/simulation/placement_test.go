@@ -92,19 +92,19 @@ func (w *world) advanceMove() bool {
 	if code < 0 {
 		return true
 	}
-	next, passedCount := catalog.Placement.Shards[code].Next, 0
-	countBarrier := func(unavailable []chain.StoreCode, err error) {
-		if err == nil && len(unavailable) == 0 {
-			passedCount++
+	shard, hasPassed := catalog.Placement.Shards[code], map[string]bool{}
+	for _, id := range shard.Next {
+		countBarrier := func(unavailable []chain.StoreCode, err error) {
+			if err == nil && len(unavailable) == 0 {
+				hasPassed[id] = true
+			}
+			isRepaired := w.finishesAsRepair && shard.CanFinishMove(func(id string) bool { return hasPassed[id] })
+			if (len(hasPassed) == len(shard.Next) || isRepaired) && w.catalog == catalog {
+				w.recordEvent("move finished", code)
+				w.setShard(code, chain.Shard{Replicas: shard.Next})
+			}
 		}
-		if passedCount == len(next) && w.catalog == catalog {
-			w.recordEvent("move finished", code)
-			w.setShard(code, chain.Shard{Replicas: next})
-		}
-	}
-	shards := []chain.ShardCode{chain.ShardCode(code)}
-	for _, id := range next {
-		p := w.getAggregator(id).process
+		p, shards := w.getAggregator(id).process, []chain.ShardCode{chain.ShardCode(code)}
 		p.runStep(func() { p.node.StartBarrier(catalog.Placement.Number, shards, countBarrier) })
 	}
 	return true

@@ -20,8 +20,8 @@ var plantedBugs = []plantedBug{
 	{"no recovery at start", "recovery.go", "!isAllowed || !merged.includes(sources)", "!isAllowed && sources == 0"},
 	{"publish without a quorum", "commit.go", " || !s.shard.isQuorum(announcers)", ""},
 	{"a push ignores a later promise", "push.go", "case promised > head.Epoch:", "case false:"},
-	{"a move needs only the old majority", "quorum.go", " && set.hasMajorityOf(sh.next)", ""},
-	{"a move needs only the new majority", "quorum.go", "set.hasMajorityOf(sh.current) && ", ""},
+	{"a move needs only the old majority", "quorum.go", " && set.hasMajorityOf(t.next)", ""},
+	{"a move needs only the new majority", "quorum.go", "set.hasMajorityOf(t.current) && ", ""},
 	{
 		"a peer's entries survive its restart", "peer.go",
 		"*s.entries[m.index] = entry{}", "if s.entries[m.index].isReady { m.unreadyCount-- }",

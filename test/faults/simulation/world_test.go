@@ -34,6 +34,7 @@ type world struct {
 	history     [storeCount]storeHistory
 	till        till
 
+	finishesAsRepair    bool          // Moves end by the rule of automatic repair, which skips silent replicas.
 	isScripted          bool          // No random faults and no random sales.
 	exclusionFaultUntil time.Duration // The end of the last injectFaultAfterExclusion.
 }

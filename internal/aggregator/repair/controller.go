@@ -1,0 +1,130 @@
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/register"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+const (
+	checkInterval = 500 * time.Millisecond
+	// blockedInterval replaces checkInterval while no node qualifies for some shard.
+	blockedInterval = 5 * time.Second
+	// reportTimeout covers a read barrier's timeout and a round trip.
+	reportTimeout = 3 * time.Second
+)
+
+// Node is the part of an aggregator that the Controller uses.
+type Node interface {
+	GetID() string
+	GetRegister() *register.Register
+	// ListSilences returns, by id, the time since the last reply of each peer that is not responsive.
+	ListSilences() map[string]time.Duration
+	// FetchRepairReport asks the aggregator nodeID, which may be this one.
+	FetchRepairReport(ctx context.Context, nodeID string, request *wire.RepairRequest) (*wire.RepairReport, error)
+	// MeasureStoreBytes returns the mean disk space of the stores that the node holds.
+	MeasureStoreBytes() uint64
+}
+
+// Controller repairs the shards of which its node is a replica. It sends nothing while all their members respond.
+type Controller struct {
+	Node   Node
+	Logger *slog.Logger
+
+	blockedCount atomic.Int64
+}
+
+// CountBlockedShards returns the number of shards that have a failed replica, and no node to replace it.
+func (c *Controller) CountBlockedShards() int { return int(c.blockedCount.Load()) }
+
+// Run returns when ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	for interval := checkInterval; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+		blocked := c.runStep(ctx)
+		if previous := c.blockedCount.Swap(int64(len(blocked))); previous == 0 && len(blocked) > 0 {
+			c.Logger.Error("no aggregator can replace a failed one; start a spare with free space in its zone",
+				"shards", blocked)
+		}
+		interval = checkInterval
+		if len(blocked) > 0 {
+			interval = blockedInterval
+		}
+	}
+}
+
+func (c *Controller) runStep(ctx context.Context) (blockedShards []chain.ShardCode) {
+	status, silences := c.Node.GetRegister().GetStatus(), c.Node.ListSilences()
+	catalog := status.Catalog
+	shards := listAffectedShards(catalog, c.Node.GetID(), silences)
+	if len(shards) == 0 || status.Snapshot == nil || !status.HasQuorum {
+		return nil
+	}
+	p := planner{catalog: catalog, storeBytes: c.Node.MeasureStoreBytes()}
+	p.reports = c.fetchReports(ctx, catalog, shards, silences)
+	p.planStep(shards)
+	if len(p.changedShards) == 0 {
+		return p.blockedShards
+	}
+	p.next.Number++
+	if err := c.Node.GetRegister().CommitPlacement(ctx, status.Value, p.next); err != nil {
+		c.Logger.Info("a step of a repair was not committed", "error", err) // Usually another replica was first.
+	} else {
+		c.Logger.Warn("committed a step of a repair", "placement_number", p.next.Number, "replaced", p.next.Replaced,
+			"shards", p.changedShards)
+	}
+	return p.blockedShards
+}
+
+// listAffectedShards returns the shards of nodeID that are being repaired, or have a member that has failed.
+func listAffectedShards(
+	catalog *chain.Catalog, nodeID string, silences map[string]time.Duration,
+) (shards []chain.ShardCode) {
+	timeout, isEnabled := catalog.GetReplaceAfter()
+	hasFailed := func(id string) bool { return isEnabled && silences[id] >= timeout }
+	for code := range chain.ShardCode(len(catalog.Placement.Shards)) {
+		shard := catalog.Placement.Shards[code]
+		if slices.Contains(shard.Replicas, nodeID) &&
+			(catalog.Placement.IsRepairing(code) || slices.ContainsFunc(shard.ListMembers(), hasFailed)) {
+			shards = append(shards, code)
+		}
+	}
+	return shards
+}
+
+// fetchReports skips the silent aggregators, so that a dead one adds no timeout to each step.
+func (c *Controller) fetchReports(
+	ctx context.Context, catalog *chain.Catalog, shards []chain.ShardCode, silences map[string]time.Duration,
+) map[string]*wire.RepairReport {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	request := &wire.RepairRequest{PlacementNumber: catalog.Placement.Number, Shards: shards}
+	reports := map[string]*wire.RepairReport{}
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	for _, aggregator := range catalog.Aggregators {
+		if silences[aggregator.ID] >= reportTimeout {
+			continue
+		}
+		group.Go(func() {
+			if report, err := c.Node.FetchRepairReport(ctx, aggregator.ID, request); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				reports[aggregator.ID] = report
+			}
+		})
+	}
+	group.Wait()
+	return reports
+}
