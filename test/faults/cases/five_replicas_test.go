@@ -45,5 +45,6 @@ func TestRollingUpgradeOfFiveReplicas(t *testing.T) {
 		}
 	}
 	f.applyChain()
+	f.stores[0].Binary = clustertest.GetBinary(t) // Its bundle now has the signed catalog.
 	f.restartBesideDeadReplica()
 }
