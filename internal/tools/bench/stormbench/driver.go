@@ -32,6 +32,8 @@ type Target struct {
 	DebugAddresses []string
 	// injectFault, unless nil, is called shortly after the storm starts.
 	injectFault func()
+	// waitForRepair, unless nil, prolongs the window until it returns.
+	waitForRepair func(ctx context.Context, faultTime time.Time) error
 	// prepareRename is nil unless the aggregators are local.
 	prepareRename func() (applyChain func(context.Context) error, err error)
 }

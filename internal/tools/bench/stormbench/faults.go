@@ -17,6 +17,8 @@ const (
 	FaultNone  = "none"
 	FaultKill  = "kill"
 	FaultPause = "pause"
+	// FaultReplace is FaultKill for good, in a chain with a spare.
+	FaultReplace = "replace"
 	// FaultThrottle stops the process for throttledTime after each runningTime.
 	FaultThrottle = "throttle"
 	// FaultDelay and FaultNarrow change the links to the other aggregators; see linkFaults.
@@ -25,7 +27,7 @@ const (
 )
 
 // Faults lists the values of LocalOptions.Fault.
-var Faults = []string{FaultNone, FaultKill, FaultPause, FaultThrottle, FaultDelay, FaultNarrow}
+var Faults = []string{FaultNone, FaultKill, FaultPause, FaultReplace, FaultThrottle, FaultDelay, FaultNarrow}
 
 const throttledTime, runningTime = 90 * time.Millisecond, 10 * time.Millisecond
 
@@ -49,7 +51,7 @@ func (l *Local) forEachFaultyNode(action func(*localcluster.Node)) {
 
 func (l *Local) injectFault() {
 	switch l.report.Fault {
-	case FaultKill:
+	case FaultKill, FaultReplace:
 		l.forEachFaultyNode((*localcluster.Node).Kill)
 	case FaultPause:
 		l.forEachFaultyNode((*localcluster.Node).Pause)

@@ -85,6 +85,9 @@ type LocalReport struct {
 	RestartMs        float64 `json:"restart_ms,omitempty"`
 	RebuildMs        float64 `json:"rebuild_ms,omitempty"`
 	RebuildMBPerS    float64 `json:"rebuild_mb_per_s,omitempty"`
+	// ReplacedMs and ReplacedSumsMs count from the end of replace_after.
+	ReplacedMs     float64 `json:"replaced_ms,omitempty"`
+	ReplacedSumsMs float64 `json:"replaced_sums_ms,omitempty"`
 }
 
 // Latencies summarizes a set of durations. Percentiles use the nearest rank, so under 100 samples P99Ms is the maximum.

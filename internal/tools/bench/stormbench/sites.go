@@ -26,6 +26,9 @@ func (o *LocalOptions) hasSites() bool { return len(o.SiteRoundTrips) > 0 }
 // listAggregators returns the chain file's aggregators, without addresses.
 func (o *LocalOptions) listAggregators() []chain.FileAggregator {
 	aggregators := make([]chain.FileAggregator, o.Aggregators)
+	if o.Fault == FaultReplace {
+		aggregators = append(aggregators, chain.FileAggregator{Spare: true})
+	}
 	for index := range aggregators {
 		aggregators[index].ID = workload.FormatAggregatorID(index)
 		if o.hasSites() {
