@@ -30,7 +30,8 @@ func (c *Catalog) FormatReplaceAfter() string {
 
 // parseReplaceAfter converts File.ReplaceAfter to Catalog.ReplaceAfterSeconds.
 func parseReplaceAfter(text string) (seconds int64, isValid bool) {
-	switch text = strings.ToLower(strings.ReplaceAll(text, " ", "")); text {
+	text = strings.ToLower(strings.ReplaceAll(text, " ", ""))
+	switch text {
 	case "":
 		return 0, true
 	case "never":

@@ -122,7 +122,8 @@ func (w *world) requireAck(g *gateway) {
 		for g.onlyTarget == nil || !g.onlyTarget.isServing() {
 			g.connectTo(w.aggregators[w.random.IntN(5)])
 		}
-		if w.runUntil(w.now + 100*time.Millisecond); w.now > deadline {
+		w.runUntil(w.now + 100*time.Millisecond)
+		if w.now > deadline {
 			w.reportFailure("%s has no ack from %s within %s", g.id, g.onlyTarget.id, timeout)
 		}
 	}
