@@ -76,7 +76,8 @@ type compiler struct {
 
 func (c *compiler) compileSettings() {
 	file, catalog := c.file, c.catalog
-	catalog.ReplicationFactor = cmp.Or(file.ReplicationFactor, min(defaultReplicationFactor, file.countRegularAggregators()))
+	catalog.ReplicationFactor = cmp.Or(file.ReplicationFactor,
+		min(defaultReplicationFactor, file.countRegularAggregators()))
 	catalog.ReplaceAfterSeconds, _ = parseReplaceAfter(file.ReplaceAfter)
 	catalog.CorrectionWindowDays = cmp.Or(file.CorrectionWindowDays, defaultCorrectionWindowDays)
 	lowestRetentionDays, previousRetentionDays := catalog.GetLowestRetentionDays(), catalog.HourlyRetentionDays
