@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
+
+	"github.com/storesum/storesum/internal/memo"
 )
 
 // BatchRequest is the body of POST /v1/batch.
@@ -39,6 +41,9 @@ type Batch struct {
 type revisionDirectory struct {
 	*Directory
 	revision uint64
+	// gapLists holds expanded gaps by their packed form. At 24,000 stores a list takes up to megabytes, which is more than
+	// the rest of a batch, and it is the same for each refresh of a page and for most pages of one range.
+	gapLists memo.Cache[gapList]
 }
 
 // QueryBatch runs queries on one snapshot, with the failover of Query. previous is nil, or an earlier answer to the

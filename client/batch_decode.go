@@ -160,7 +160,7 @@ func (b *Batch) decodeReply(text []byte, directory *revisionDirectory) (*revisio
 		return nil, err
 	}
 	if ids := reply.StoreIDs; ids != nil {
-		directory = &revisionDirectory{NewDirectory(ids, make([]uint32, len(ids))), reply.ChainRevision}
+		directory = &revisionDirectory{Directory: NewDirectory(ids, make([]uint32, len(ids))), revision: reply.ChainRevision}
 	}
 	if directory.Directory == nil || directory.revision != reply.ChainRevision {
 		return nil, fmt.Errorf("the reply lacks the store_ids of chain revision %d", reply.ChainRevision)
@@ -169,7 +169,7 @@ func (b *Batch) decodeReply(text []byte, directory *revisionDirectory) (*revisio
 	if reply.PackedStores != nil {
 		decodeShared, decodeColumns = reply.unpackShared, (*batchEntry).unpackColumns
 	}
-	shared, err := decodeShared(directory.Directory)
+	shared, err := decodeShared(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -190,7 +190,7 @@ func (b *Batch) decodeReply(text []byte, directory *revisionDirectory) (*revisio
 }
 
 // decodeShared returns the part of a Result that all queries share.
-func (r *batchReply) decodeShared(directory *Directory) (Result, error) {
+func (r *batchReply) decodeShared(directory *revisionDirectory) (Result, error) {
 	if !r.hasValidRanges(len(directory.GetStoreIDs())) {
 		return Result{}, errors.New("a store set does not have ascending ranges of the codes of store_ids")
 	}
@@ -210,17 +210,20 @@ func (r *batchReply) decodeShared(directory *Directory) (Result, error) {
 	if stores.Count() != len(r.Versions) || len(coverage.BehindSince) != coverage.Behind.Count() {
 		return Result{}, errors.New("a store set does not match versions or behind_since")
 	}
-	return Result{Versions: packVersions(stores, r.Versions), Coverage: coverage}, nil
+	return Result{Versions: directory.packVersions(stores, r.Versions), Coverage: coverage}, nil
 }
 
 // packVersions returns the only segment of a Result. versions is aligned with stores.
-func packVersions(stores StoreSet, versions []int64) []VersionSegment {
-	segment := VersionSegment{Stores: make([]uint32, 0, len(versions)), Packed: make([]byte, 0, 2*len(versions))}
-	segment.Stores = slices.AppendSeq(segment.Stores, stores.IterateCodes())
-	for _, version := range versions {
-		segment.Packed = binary.AppendUvarint(segment.Packed, uint64(version))
+func (d *revisionDirectory) packVersions(stores StoreSet, versions []int64) []VersionSegment {
+	var codes []uint32 // Nil stands for every store.
+	if len(versions) < len(d.GetStoreIDs()) {
+		codes = slices.AppendSeq(make([]uint32, 0, len(versions)), stores.IterateCodes())
 	}
-	return []VersionSegment{segment}
+	packed := make([]byte, 0, 2*len(versions))
+	for _, version := range versions {
+		packed = binary.AppendUvarint(packed, uint64(version))
+	}
+	return []VersionSegment{{Stores: codes, Packed: packed}}
 }
 
 func (r *batchReply) hasValidRanges(storeCount int) bool {

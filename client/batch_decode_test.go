@@ -39,7 +39,9 @@ func buildBatchReply(storeCount, dayCount int) []byte {
 // BenchmarkReadBatch times the decoding of a batch's versions and coverage.
 func BenchmarkReadBatch(b *testing.B) {
 	const storeCount = 24_000
-	known := &revisionDirectory{NewDirectory(make([]string, storeCount), make([]uint32, storeCount)), 1}
+	known := &revisionDirectory{
+		Directory: NewDirectory(make([]string, storeCount), make([]uint32, storeCount)), revision: 1,
+	}
 	header := http.Header{"Content-Encoding": {"gzip"}}
 	for _, dayCount := range []int{1, 28, 364} {
 		body := buildBatchReply(storeCount, dayCount)

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/storesum/storesum/internal/encoding"
@@ -19,22 +21,25 @@ type packedDimension struct {
 }
 
 // unpackShared returns the versions and the coverage that all queries share.
-func (r *batchReply) unpackShared(directory *Directory) (Result, error) {
+func (r *batchReply) unpackShared(directory *revisionDirectory) (Result, error) {
 	d, storeIDs := encoding.NewDecoder(r.PackedStores), directory.GetStoreIDs()
 	var stores StoreSet
 	var c Coverage
 	for _, set := range []*StoreSet{&stores, &c.Behind, &c.Withholding, &c.PostedLate, &c.Unavailable} {
 		*set = unpackStoreSet(&d, len(storeIDs))
 	}
-	versions := make([]int64, stores.Count())
+	pooled := versionBufferPool.Get().(*[]int64)
+	defer versionBufferPool.Put(pooled)
+	*pooled = slices.Grow((*pooled)[:0], len(storeIDs))
+	versions := (*pooled)[:min(stores.Count(), len(storeIDs))] // Only a malformed set has more stores.
 	d.ReadIntegers(versions, nil)
 	c.BehindSince = append(c.BehindSince, make([]int64, c.Behind.Count())...)
 	d.ReadIntegers(c.BehindSince, nil)
-	groups := unpackGaps(&d, r.GapReasons, len(storeIDs))
-	if d.Err() != nil {
-		return Result{}, fmt.Errorf("packed_stores is malformed: %w", d.Err())
+	list := directory.getGapList(d.ReadFixed(d.Len()), r.GapReasons)
+	if err := cmp.Or(d.Err(), list.err); err != nil {
+		return Result{}, fmt.Errorf("packed_stores is malformed: %w", err)
 	}
-	c.Gaps, c.UnverifiedDays = expandGaps(groups, storeIDs), r.Coverage.UnverifiedDays
+	c.Gaps, c.UnverifiedDays = list.gaps, r.Coverage.UnverifiedDays
 	if r.PackedCaveats != nil {
 		d = encoding.NewDecoder(r.PackedCaveats)
 		for _, set := range c.IterateCaveatSets() {
@@ -44,7 +49,28 @@ func (r *batchReply) unpackShared(directory *Directory) (Result, error) {
 			return Result{}, fmt.Errorf("packed_caveats is malformed: %w", d.Err())
 		}
 	}
-	return Result{Versions: packVersions(stores, versions), Coverage: c}, nil
+	return Result{Versions: directory.packVersions(stores, versions), Coverage: c}, nil
+}
+
+var versionBufferPool = sync.Pool{New: func() any { return new([]int64) }}
+
+// gapList is the outcome of decoding the gaps of packed_stores.
+type gapList struct {
+	gaps []Gap
+	err  error
+}
+
+func (d *revisionDirectory) getGapList(packed []byte, reasons []string) gapList {
+	const gapBytes = 64
+	return d.gapLists.GetValue(append(fmt.Appendf(nil, "%q", reasons), packed...), func() (gapList, int) {
+		decoder := encoding.NewDecoder(packed)
+		groups := unpackGaps(&decoder, reasons, len(d.GetStoreIDs()))
+		if decoder.Err() != nil {
+			return gapList{err: decoder.Err()}, 0
+		}
+		gaps := expandGaps(groups, d.GetStoreIDs())
+		return gapList{gaps: gaps}, gapBytes * len(gaps)
+	})
 }
 
 func unpackStoreSet(d *encoding.Decoder, storeCount int) (stores StoreSet) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/encoding"
@@ -180,11 +181,25 @@ func (r *reader) readCoverage(storeCount int) Coverage {
 	}
 	r.Check(coverage.BehindSince == nil || len(coverage.BehindSince) == coverage.Behind.Count(),
 		"behind_since count differs from behind count")
-	for range r.ReadCount(r.Len() / 4) {
-		coverage.Gaps = append(coverage.Gaps, Gap{r.ReadString(), r.ReadString(), r.ReadString(), r.ReadString()})
-	}
+	coverage.Gaps = r.readGaps()
 	coverage.PendingReturnStoreCount = r.ReadCount(math.MaxInt32)
 	return coverage
+}
+
+// readGaps shares each field with the previous gap if it is equal, as most dates and reasons are.
+func (r *reader) readGaps() (gaps []Gap) {
+	var gap Gap
+	gapCount := r.ReadCount(r.Len() / 4)
+	gaps = slices.Grow(gaps, gapCount)
+	for range gapCount {
+		for _, field := range [...]*string{&gap.Store, &gap.From, &gap.To, &gap.Reason} {
+			if text := r.ReadBytes(); string(text) != *field {
+				*field = string(text)
+			}
+		}
+		gaps = append(gaps, gap)
+	}
+	return gaps
 }
 
 func (r *reader) readCaveats(storeCount int) (caveats Caveats) {

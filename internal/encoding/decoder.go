@@ -53,6 +53,10 @@ func (d *Decoder) ReadFixed(size int) []byte {
 
 // ReadUvarint reads an unsigned varint.
 func (d *Decoder) ReadUvarint() uint64 {
+	if input := d.input; len(input) > 0 && input[0] < 0x80 {
+		d.input = input[1:]
+		return uint64(input[0])
+	}
 	value, size := binary.Uvarint(d.input)
 	if d.Check(size > 0, "invalid varint") {
 		d.input = d.input[size:]

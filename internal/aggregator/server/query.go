@@ -91,7 +91,8 @@ func (l *queryList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		return json.UnmarshalDecode(decoder, (*[]model.Query)(l))
 	}
 	_, err := decoder.ReadToken()
-	for *l = nil; err == nil && decoder.PeekKind() != ']'; {
+	const pageQueryCount = 8
+	for *l = make(queryList, 0, pageQueryCount); err == nil && decoder.PeekKind() != ']'; {
 		if len(*l) == query.MaxBatchSize {
 			return fmt.Errorf("queries has more than %d entries", query.MaxBatchSize)
 		}

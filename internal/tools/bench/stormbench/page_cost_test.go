@@ -6,20 +6,27 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"fmt"
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 )
 
 var (
-	pageCostBinary  = flag.String("binary", "", "the storesum executable of BenchmarkPageCost, if not this tree's")
-	pageCostProfile = flag.String("profile-dir", "", "a directory for its aggregators' CPU profiles, by mix")
+	pageCostBinary          = flag.String("binary", "", "the storesum executable of BenchmarkPageCost, if not this tree's")
+	pageCostMixes           = flag.String("mixes", "pages,explore", "its mixes; the last one gives the chain file")
+	pageCostProfileDuration = flag.Duration("profile-duration", 5*time.Second, "the length of its CPU profiles")
+	pageCostProfile         = flag.String("profile-dir", "", "a directory for its aggregators' CPU profiles, by mix")
 )
 
 func readOwnCPUTime() time.Duration {
@@ -31,11 +38,12 @@ func readOwnCPUTime() time.Duration {
 // BenchmarkPageCost sends the pages of each mix one at a time to idle aggregators. It reports their CPU
 // time and the client's, and the compressed size of the replies. Run it with -benchtime 1000x.
 func BenchmarkPageCost(b *testing.B) {
+	mixes := strings.Split(*pageCostMixes, ",")
 	local := startIdleCluster(b, func(options *Options, localOptions *LocalOptions) {
-		options.Mix, options.Binary, localOptions.CoresPerAggregator = workload.ExploreMix, *pageCostBinary, 0
-		options.ProfileDirectory, options.ProfileDuration = *pageCostProfile, 5*time.Second
+		options.Mix, options.Binary, localOptions.CoresPerAggregator = mixes[len(mixes)-1], *pageCostBinary, 0
+		options.ProfileDirectory, options.ProfileDuration = *pageCostProfile, *pageCostProfileDuration
 	})
-	for _, mix := range []string{workload.PageMix, workload.ExploreMix} {
+	for _, mix := range mixes {
 		local.options.Mix, local.options.ProfileDirectory = mix, filepath.Join(*pageCostProfile, mix)
 		b.Run(mix, local.measurePageCost)
 	}
@@ -98,4 +106,37 @@ func (l *Local) measurePageCost(b *testing.B) {
 	for unit, rank := range map[string]float64{"p50-B": 0.5, "p99-B": 0.99} {
 		b.ReportMetric(float64(bodySizes[int(math.Ceil(rank*float64(b.N)))-1]), unit)
 	}
+}
+
+// BenchmarkPollCost is BenchmarkPageCost for managers' polls that get a 304, from 8 closed loops.
+func BenchmarkPollCost(b *testing.B) {
+	const pageCount, loopCount = 200, 8
+	local := startIdleCluster(b, func(options *Options, localOptions *LocalOptions) {
+		options.Mix, options.Binary, localOptions.CoresPerAggregator = workload.ManagerMix, *pageCostBinary, 0
+		options.ProfileDirectory, options.ProfileDuration = *pageCostProfile, 4*time.Second
+	})
+	pages, batches := local.listPages(pageCount), make([]*client.Batch, pageCount)
+	for index, page := range pages {
+		batch, err := local.sender.analyst.QueryBatch(b.Context(), page, nil)
+		if err != nil {
+			b.Fatal(err)
+		}
+		batches[index] = batch
+	}
+	var loops errgroup.Group
+	loops.SetLimit(loopCount)
+	reportCPU := local.startCPUMeasurement(b)
+	for index := 0; b.Loop(); index = (index + 1) % pageCount {
+		loops.Go(func() error {
+			batch, err := local.sender.analyst.QueryBatch(b.Context(), pages[index], batches[index])
+			if err == nil && !batch.IsUnchanged {
+				return fmt.Errorf("page %d has changed", index)
+			}
+			return err
+		})
+	}
+	if err := loops.Wait(); err != nil {
+		b.Fatal(err)
+	}
+	reportCPU("poll")
 }

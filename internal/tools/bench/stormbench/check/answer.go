@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -110,6 +111,7 @@ func newTable(result *client.Result) table {
 // Recorder turns results into Answers. The zero value is ready, and is safe for concurrent use.
 type Recorder struct {
 	versionLists sync.Map // xxh3.Uint128 to *client.Result
+	codeLists    sync.Map // uint64 to []uint32
 }
 
 // Record returns the Answer for result, which it does not retain.
@@ -175,19 +177,25 @@ func replaceNull(value int64) int64 {
 	return value
 }
 
+// internVersions returns the one copy of result's version list. In a storm nearly every answer has another list, so the
+// lists share their store codes.
 func (r *Recorder) internVersions(result *client.Result) *client.Result {
 	var encoded []byte
-	for _, segment := range result.Versions {
-		encoded = binary.LittleEndian.AppendUint32(encoded, segment.Shard)
-		encoded = binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(segment.Packed))
-		for _, store := range segment.Stores {
-			encoded = binary.LittleEndian.AppendUint32(encoded, store)
+	segments := slices.Clone(result.Versions)
+	for index, segment := range segments {
+		codeBytes := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(segment.Stores))), 4*len(segment.Stores))
+		codesHash := xxh3.Hash(codeBytes)
+		if len(segment.Stores) > 0 {
+			codes, _ := r.codeLists.LoadOrStore(codesHash, segment.Stores)
+			segments[index].Stores = codes.([]uint32)
+		}
+		for _, word := range [...]uint64{uint64(segment.Shard), xxh3.Hash(segment.Packed), codesHash} {
+			encoded = binary.LittleEndian.AppendUint64(encoded, word)
 		}
 	}
 	key := xxh3.Hash128(encoded)
 	list, found := r.versionLists.Load(key)
 	if !found {
-		segments := slices.Clone(result.Versions)
 		for index := range segments {
 			segments[index].Packed = slices.Clone(segments[index].Packed) // The original may pin the whole response.
 		}
