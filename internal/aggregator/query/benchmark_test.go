@@ -35,6 +35,7 @@ var (
 	benchmarkSlowPage  = flag.Duration("slow-page", time.Hour, "CPU time from which BenchmarkPage prints a page")
 	benchmarkPageText  = flag.String("page-text", "", "limits BenchmarkPage to the pages whose description has this text")
 	benchmarkRestarts  = flag.Int("unverified-weeks", 0, "number of weeks in which every store has an unverified day")
+	benchmarkShardSize = flag.Int("stores-per-shard", 0, "if not 0, gives a small chain the shards of a larger one")
 	benchmarkDirectory = flag.String("history-dir", "", "keeps the history between runs with the same flags")
 )
 
@@ -61,6 +62,9 @@ func loadBenchmarkChain(b *testing.B) benchmarkChain {
 	requireSuccess(err)
 	catalog := model.Catalog
 	placeShards(catalog, 1, len(catalog.Placement.Shards), func(code int) int { return int(catalog.Stores[code].Shard) })
+	if size := *benchmarkShardSize; size > 0 {
+		placeShards(catalog, 1, (len(catalog.Stores)+size-1)/size, func(code int) int { return code / size })
+	}
 	source, directory := cmp.Or(*benchmarkDirectory, filepath.Join(b.TempDir(), "history")), b.TempDir()
 	buildSummary := func(store chain.StoreCode) *wire.Summary {
 		summary := model.BuildSummary(store, model.GetVersion(), 0)
