@@ -32,6 +32,7 @@ var (
 	benchmarkStores    = flag.Int("stores", 240, "store count of the benchmarks")
 	benchmarkDays      = flag.Int("days", 30, "days of history of the benchmarks")
 	benchmarkBaskets   = flag.Int("baskets-per-store", 16700, "mean baskets per store-day of the benchmarks")
+	benchmarkReturns   = flag.Int("returns", 20, "late returns in each release of the benchmarks")
 	benchmarkSlowPage  = flag.Duration("slow-page", time.Hour, "CPU time from which BenchmarkPage prints a page")
 	benchmarkPageText  = flag.String("page-text", "", "limits BenchmarkPage to the pages whose description has this text")
 	benchmarkRestarts  = flag.Int("unverified-weeks", 0, "number of weeks in which every store has an unverified day")
@@ -54,7 +55,7 @@ func loadBenchmarkChain(b *testing.B) benchmarkChain {
 		}
 	}
 	model, err := workload.NewStandaloneModel(workload.Shape{
-		Mix: workload.ExploreMix, ReturnsPerRelease: 20, History: workload.History{
+		Mix: workload.ExploreMix, ReturnsPerRelease: *benchmarkReturns, History: workload.History{
 			Stores: *benchmarkStores, Days: *benchmarkDays, Cells: workload.FoldedCells,
 			BasketsPerStore: *benchmarkBaskets, CellMultiplier: 1, Seed: 1,
 		},

@@ -10,6 +10,14 @@ type Bitmap []uint64
 
 func countWords(bitCount int) int { return (bitCount + 63) / 64 }
 
+// AppendFirstIndexes appends the words of the set of the indexes below count.
+func AppendFirstIndexes(b Bitmap, count int) Bitmap {
+	for b = slices.Grow(b, countWords(count)); count > 0; count -= 64 {
+		b = append(b, 1<<min(64, count)-1)
+	}
+	return b
+}
+
 func (b Bitmap) getWord(index int) uint64 {
 	if uint(index) < uint(len(b)) {
 		return b[index]

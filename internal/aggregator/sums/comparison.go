@@ -2,6 +2,7 @@ package sums
 
 import (
 	"errors"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -57,18 +58,38 @@ const (
 )
 
 // Comparison pairs each store-day of a range with the same store's day Offset days earlier. It holds only bitmaps, and
-// takes about 100 ns for each day, so each batch computes its own. It is safe for concurrent use.
+// takes about 100 ns for each day and 200 stores. It is immutable.
 type Comparison struct {
-	Offset    cell.Day
-	Days      cell.DayRange
+	Offset cell.Day
+	Days   cell.DayRange
+	// prepared holds the days before first, if there are any. The other fields hold the rest.
+	prepared  *Comparison
+	first     cell.Day
 	wordCount int
 	words     Bitmap
 	// unfinished holds, by day, the other pairs with their known slots, which are hourly.
 	unfinished     [][]slotStores
-	unfinishedDays cell.DayRange // It contains the days that have such pairs.
-	// hours holds, by calendar and then by day, the hourly slots of the later day.
-	calendars []Bitmap
-	hours     [][]block.SlotSet
+	unfinishedDays cell.DayRange // It contains the days that have such pairs, prepared ones included.
+	// hours holds, by element of timeline.calendars and then by day, the hourly slots of the later day.
+	hours [][]block.SlotSet
+}
+
+// getHolder returns the comparison whose fields hold day.
+func (c *Comparison) getHolder(day cell.Day) *Comparison {
+	if day < c.first {
+		return c.prepared
+	}
+	return c
+}
+
+// splitDays yields the parts of days that have one holder.
+func (c *Comparison) splitDays(days cell.DayRange) iter.Seq2[*Comparison, cell.DayRange] {
+	return func(yield func(*Comparison, cell.DayRange) bool) {
+		before := cell.DayRange{First: days.First, Last: min(days.Last, c.first-1)}
+		if (before.First > before.Last || yield(c.prepared, before)) && max(days.First, c.first) <= days.Last {
+			yield(c, cell.DayRange{First: max(days.First, c.first), Last: days.Last})
+		}
+	}
 }
 
 // getLeftOut returns the stores whose whole pair is of the kind Missing or Unpaired.
@@ -83,9 +104,19 @@ func (c *Comparison) getStores(day cell.Day, bitmap int) Bitmap {
 	return c.getFrom(day, bitmap)[:c.wordCount]
 }
 
-// getFrom returns words that start with a bitmap of day, which is followed by the same bitmap of each later day.
+// getFrom returns words that start with a bitmap of day, which is followed by the same bitmap of each later day of its
+// holder.
 func (c *Comparison) getFrom(day cell.Day, bitmap int) Bitmap {
-	return c.words[(bitmap*len(c.unfinished)+int(day-c.Days.First))*c.wordCount:]
+	c = c.getHolder(day)
+	return c.words[(bitmap*len(c.unfinished)+int(day-c.first))*c.wordCount:]
+}
+
+func (c *Comparison) getUnfinished(day cell.Day) []slotStores {
+	if !c.unfinishedDays.Contains(day) {
+		return nil
+	}
+	c = c.getHolder(day)
+	return c.unfinished[day-c.first]
 }
 
 // FindLeftOutStores returns those of stores with sales in a pair of days that is wholly Missing, and those with
@@ -94,20 +125,22 @@ func (c *Comparison) FindLeftOutStores(
 	days cell.DayRange, stores Bitmap, isDue func(store int, day cell.Day) bool,
 ) (missing, unpaired Bitmap) {
 	missing, unpaired = make(Bitmap, c.wordCount), make(Bitmap, c.wordCount)
-	unknown := c.getFrom(days.First, omittedStores)
-	known, paired := c.getFrom(days.First, KnownHours), c.getFrom(days.First, PairedHours)
-	for word := range missing {
-		undecided := stores.getWord(word)
-		for day, index := days.First, word; day <= days.Last; day, index = day+1, index+c.wordCount {
-			unpaired[word] |= known[index] &^ paired[index]
-			for members := unknown[index] & undecided; members != 0; members &= members - 1 {
-				if store := 64*word + bits.TrailingZeros64(members); isDue(store, day) {
-					missing.Add(store)
+	for _, days := range c.splitDays(days) {
+		unknown := c.getFrom(days.First, omittedStores)
+		known, paired := c.getFrom(days.First, KnownHours), c.getFrom(days.First, PairedHours)
+		for word := range missing {
+			undecided := stores.getWord(word) &^ missing[word]
+			for day, index := days.First, word; day <= days.Last; day, index = day+1, index+c.wordCount {
+				unpaired[word] |= known[index] &^ paired[index]
+				for members := unknown[index] & undecided; members != 0; members &= members - 1 {
+					if store := 64*word + bits.TrailingZeros64(members); isDue(store, day) {
+						missing.Add(store)
+					}
 				}
+				undecided &^= unknown[index]
 			}
-			undecided &^= unknown[index]
+			unpaired[word] &= stores.getWord(word)
 		}
-		unpaired[word] &= stores.getWord(word)
 	}
 	return missing, unpaired
 }
@@ -115,7 +148,7 @@ func (c *Comparison) FindLeftOutStores(
 // setUnfinished sets the unfinished pairs of day, which is later than those of earlier calls.
 func (c *Comparison) setUnfinished(day cell.Day, groups []slotStores) {
 	if len(groups) > 0 {
-		c.unfinished[day-c.Days.First] = groups
+		c.unfinished[day-c.first] = groups
 		c.unfinishedDays = cell.DayRange{First: min(c.unfinishedDays.First, day), Last: day}
 	}
 }
@@ -165,15 +198,44 @@ func (c *dayCursor) moveTo(day cell.Day) (*dayStates, error) {
 	return c.states.getStates(c.entry, day), nil
 }
 
-// Compare returns the pairs of days with an offset. The offset 0 pairs each day with itself, and takes it as known.
+// Compare returns the pairs of at least days with an offset. The offset 0 pairs each day with itself, and takes it as
+// known. The ranges of a preset share one comparison for each snapshot.
 func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, error) {
-	all, dayCount := s.Schema.listAllStores(), days.CountDays()
-	c := &Comparison{
-		Offset: offset, Days: days, wordCount: len(all), words: make(Bitmap, dayCount*bitmapsPerDay*len(all)),
-		unfinished: make([][]slotStores, dayCount), unfinishedDays: cell.DayRange{First: days.Last + 1, Last: days.First - 1},
+	index := s.findPreparedOffset(offset)
+	if index < 0 || days.First < s.prepared.comparisons[index].Days.First {
+		return s.buildComparison(days, offset, nil)
 	}
-	c.addCalendars(s.Schema)
-	first := s.copyPreparedDays(c)
+	prepared, shared := s.prepared.comparisons[index], &s.derived.comparisons[index]
+	if c := shared.Load(); c != nil && days.Last <= c.Days.Last {
+		return c, nil
+	}
+	isShared := days.Last <= prepared.Days.Last && prepared.Days.Last < s.preparedEnd+PeriodDays
+	if isShared {
+		days = prepared.Days
+	}
+	c, err := s.buildComparison(days, offset, prepared)
+	if isShared && err == nil && !shared.CompareAndSwap(nil, c) {
+		c = shared.Load()
+	}
+	return c, err
+}
+
+// buildComparison takes the first of days from prepared, which may be nil, as far as that is valid.
+func (s *Snapshot) buildComparison(days cell.DayRange, offset cell.Day, prepared *Comparison) (*Comparison, error) {
+	all, first := s.Schema.listAllStores(), days.First
+	c := &Comparison{Offset: offset, Days: days, wordCount: len(all), unfinishedDays: cell.DayRange{First: endOfDays}}
+	if prepared != nil && first < min(s.preparedEnd, prepared.Days.Last+1) {
+		first = min(s.preparedEnd, prepared.Days.Last+1, days.Last+1)
+		c.prepared = prepared
+		if unfinished := prepared.unfinishedDays; unfinished.First < first {
+			c.unfinishedDays = cell.DayRange{First: unfinished.First, Last: min(unfinished.Last, first-1)}
+		}
+	}
+	dayCount := int(days.Last + 1 - first)
+	c.first, c.words, c.unfinished = first, make(Bitmap, dayCount*bitmapsPerDay*len(all)), make([][]slotStores, dayCount)
+	for _, group := range s.states.calendars {
+		c.hours = append(c.hours, group.ListDaySlots(cell.DayRange{First: first, Last: days.Last}))
+	}
 	later, earlier := s.newDayCursor(first), s.newDayCursor(first-offset)
 	allKnown, awaiting := &dayStates{whole: all, comparable: all}, make(Bitmap, len(all))
 	// Each replica expires hours at its own checkpoint, so no answer may use those that are merely still there.
@@ -207,11 +269,11 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 			hourly := make(Bitmap, len(all)).setDifference(all, laterExpired)
 			hourly.setDifference(hourly, earlierExpired).setDifference(hourly, awaiting)
 			c.setUnfinished(day, pairUnfinishedStores(laterStates, earlierStates, hourly))
-			for _, group := range c.unfinished[day-days.First] {
+			for _, group := range c.getUnfinished(day) {
 				missing.setDifference(missing, group.stores)
 			}
 		}
-		words, stride := c.words[int(day-days.First)*len(all):], dayCount*len(all)
+		words, stride := c.words[int(day-first)*len(all):], dayCount*len(all)
 		for word := range all {
 			laterSales, earlierSales := later.hasSales[word]&^missing[word], earlier.hasSales[word]&^missing[word]
 			paired := laterSales & earlierSales & laterStates.comparable.getWord(word) & earlierStates.comparable.getWord(word)
@@ -246,16 +308,4 @@ func pairUnfinishedStores(later, earlier *dayStates, stores Bitmap) (groups []sl
 		}
 	}
 	return groups
-}
-
-func (c *Comparison) addCalendars(schema *Schema) {
-	var distinct []Calendar
-	for store, calendar := range schema.Calendars {
-		index := slices.Index(distinct, calendar)
-		if index < 0 {
-			index, distinct, c.calendars = len(distinct), append(distinct, calendar), append(c.calendars, nil)
-			c.hours = append(c.hours, calendar.ListDaySlots(c.Days))
-		}
-		c.calendars[index].Add(store)
-	}
 }

@@ -85,7 +85,7 @@ func (x *exceptionIndex) takeDays(
 	for remaining := days; remaining != 0; remaining &= remaining - 1 {
 		index := remaining.getFirst()
 		day := first + cell.Day(index)
-		if c.unfinishedDays.Contains(day) && len(c.unfinished[day-c.Days.First]) > 0 {
+		if len(c.getUnfinished(day)) > 0 {
 			continue
 		}
 		var indexed, others uint64

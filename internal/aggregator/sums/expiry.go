@@ -50,14 +50,13 @@ func (s *Snapshot) CopyWithRetention(now int64) *Snapshot {
 	if s.Schema.HourlyRetentionDays == 0 {
 		return s
 	}
-	result := *s
-	result.firstHourlyDay = convertToDay(now) - 1 - s.Schema.HourlyRetentionDays // As in the merge policy of storage.
-	if s.prepared != nil {
-		for _, pair := range s.prepared.hourlyPairs {
-			if pair[0] < result.firstHourlyDay {
-				result.preparedEnd = min(result.preparedEnd, pair[1])
-			}
-		}
+	firstHourlyDay := convertToDay(now) - 1 - s.Schema.HourlyRetentionDays // As in the merge policy of storage.
+	if last := s.derived.withRetention.Load(); last != nil && last.firstHourlyDay == firstHourlyDay {
+		return last
 	}
+	result := *s
+	result.firstHourlyDay = firstHourlyDay
+	result.finishChanges()
+	s.derived.withRetention.Store(&result)
 	return &result
 }

@@ -12,16 +12,24 @@ import (
 // each lane of axis.
 func (r *Reader) CountPairs(output *Vector, c *Comparison, days cell.DayRange, stores Bitmap, axis Axis) {
 	r.startRead(output, stores, nil, axis)
+	first := days.First
+	for holder, days := range c.splitDays(days) {
+		r.addPairCounts(holder, days, days.First-first)
+	}
+}
+
+// addPairCounts adds days of their holder c. They start at the day firstDay of the read.
+func (r *Reader) addPairCounts(c *Comparison, days cell.DayRange, firstDay cell.Day) {
 	selected, group := r.bitmaps.allocate(), r.bitmaps.allocate()
-	for calendar, members := range c.calendars {
-		if selected.setIntersection(r.stores, members).isEmpty() {
+	for calendar, members := range r.states.calendars {
+		if selected.setIntersection(r.stores, members.stores).isEmpty() {
 			continue
 		}
-		hours := c.hours[calendar][days.First-c.Days.First:][:days.CountDays()]
-		for _, measure := range output.measures {
+		hours := c.hours[calendar][days.First-c.first:][:days.CountDays()]
+		for _, measure := range r.output.measures {
 			counter := pairCounter{
-				axis: axis, sums: output.Sums[measure], selected: selected, selectedCount: selected.Count(),
-				countsHours: measure < PairedDays,
+				axis: r.axis, sums: r.output.Sums[measure][r.getDayLane(firstDay):],
+				selected: selected, selectedCount: selected.Count(), countsHours: measure < PairedDays,
 			}
 			whole, counted := c.getFrom(days.First, wholeStores), c.getFrom(days.First, measure)
 			for index, slots := range hours {
@@ -29,7 +37,7 @@ func (r *Reader) CountPairs(output *Vector, c *Comparison, days cell.DayRange, s
 				counter.addPairs(index, slots, whole[first:], counted[first:])
 			}
 			for day := max(days.First, c.unfinishedDays.First); day <= min(days.Last, c.unfinishedDays.Last); day++ {
-				for _, unfinished := range c.unfinished[day-c.Days.First] {
+				for _, unfinished := range c.getUnfinished(day) {
 					group.setIntersection(selected, unfinished.stores)
 					counter.addPairs(int(day-days.First), hours[day-days.First]&unfinished.slots, group, c.getFrom(day, measure))
 				}

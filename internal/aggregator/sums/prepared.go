@@ -35,8 +35,10 @@ func (p Presets) GetDays(offset cell.Day) cell.DayRange {
 type preparation struct {
 	presets Presets
 	// origin has no Cells, which would keep old layers of storage alive.
-	origin      Snapshot
-	comparisons map[cell.Day]*Comparison
+	origin Snapshot
+	// comparisons is aligned with offsets.
+	offsets     []cell.Day
+	comparisons []*Comparison
 	totals      map[sourceKey]*runningTotals
 	// hourlyPairs lists the earlier and the later day of each pair that is compared by hour. Retention ends that, and
 	// changes no period.
@@ -56,15 +58,16 @@ func (s *Snapshot) HasChanged(days cell.DayRange) bool { return s.preparedEnd <=
 // Prepare computes the comparisons of presets, their indexes of exceptions and their running totals, for the shard's
 // current and later snapshots. It builds the bases that they need.
 func (s *Shard) Prepare(presets Presets) error {
-	p := &preparation{presets: presets, origin: *s.snapshot.Load(), comparisons: map[cell.Day]*Comparison{}}
+	p := &preparation{presets: presets, origin: *s.snapshot.Load()}
 	p.origin.prepared, p.origin.preparedEnd = nil, 0
 	var sides []Source
-	for _, offset := range append(slices.Sorted(maps.Keys(presets)), 0) {
+	p.offsets = append(slices.Sorted(maps.Keys(presets)), 0)
+	for _, offset := range p.offsets {
 		c, err := p.origin.Compare(presets.GetDays(offset), offset)
 		if err != nil {
 			return err
 		}
-		p.comparisons[offset] = c
+		p.comparisons = append(p.comparisons, c)
 		if offset != 0 {
 			sides = append(sides, Source{Comparison: c}, Source{Comparison: c, IsEarlier: true})
 		}
@@ -86,7 +89,7 @@ func (s *Shard) Prepare(presets Presets) error {
 	}
 	p.origin.prepared = p
 	p.origin.preparedEnd = p.origin.findPreparedEnd()
-	p.origin.Cells = nil
+	p.origin.Cells, p.origin.derived = nil, nil
 	runAtNormalPriority(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -105,7 +108,7 @@ func (s *Snapshot) findPreparedEnd() cell.Day {
 	origin := &s.prepared.origin
 	end := min(findFirstChange(origin.periods, s.periods), origin.states.findFirstChange(&s.states))
 	for _, pair := range s.prepared.hourlyPairs {
-		if pair[1] < end && (s.hasExpiredStores(pair[0]) || s.hasExpiredStores(pair[1])) {
+		if pair[1] < end && (pair[0] < s.firstHourlyDay || s.hasExpiredStores(pair[0]) || s.hasExpiredStores(pair[1])) {
 			end = pair[1]
 		}
 	}
@@ -130,21 +133,10 @@ func findFirstChange(old, current []*period) cell.Day {
 	return endOfDays
 }
 
-// copyPreparedDays fills in the first days of c, as far as they are prepared, and returns the day after those.
-func (s *Snapshot) copyPreparedDays(c *Comparison) cell.Day {
-	if s.preparedEnd <= c.Days.First {
-		return c.Days.First
+// findPreparedOffset returns an index into preparation.offsets, or -1.
+func (s *Snapshot) findPreparedOffset(offset cell.Day) int {
+	if s.preparedEnd == 0 {
+		return -1
 	}
-	source := s.prepared.comparisons[c.Offset]
-	if source == nil || !source.Days.Contains(c.Days.First) {
-		return c.Days.First
-	}
-	days := cell.DayRange{First: c.Days.First, Last: min(c.Days.Last, source.Days.Last, s.preparedEnd-1)}
-	for bitmap := range bitmapsPerDay {
-		copy(c.getFrom(days.First, bitmap)[:days.CountDays()*c.wordCount], source.getFrom(days.First, bitmap))
-	}
-	for day := max(days.First, source.unfinishedDays.First); day <= min(days.Last, source.unfinishedDays.Last); day++ {
-		c.setUnfinished(day, source.unfinished[day-source.Days.First])
-	}
-	return days.Last + 1
+	return slices.Index(s.prepared.offsets, offset)
 }

@@ -38,6 +38,17 @@ func (f *fixture) releaseHour(store int, endHour int64) {
 	f.publish(store, changes, summary)
 }
 
+// listPairs returns all that c holds for each of days.
+func listPairs(c *Comparison, days cell.DayRange) (values []any) {
+	for day := days.First; day <= days.Last; day++ {
+		for bitmap := range bitmapsPerDay {
+			values = append(values, c.getStores(day, bitmap))
+		}
+		values = append(values, c.getUnfinished(day), c.getHolder(day).hours[0][day-c.getHolder(day).first])
+	}
+	return values
+}
+
 // checkPrepared checks the end of the preparation, and that it changes no comparison and no sum.
 func (f *fixture) checkPrepared(s *Snapshot, expectedEnd cell.Day) {
 	f.Helper()
@@ -46,12 +57,12 @@ func (f *fixture) checkPrepared(s *Snapshot, expectedEnd cell.Day) {
 	}
 	unprepared := *s
 	unprepared.prepared, unprepared.preparedEnd = nil, 0
-	for offset := range s.prepared.comparisons {
+	for _, offset := range s.prepared.offsets {
 		days := cell.DayRange{First: today - cell.Day(f.IntN(40)), Last: today + 1}
 		actual, actualError := s.Compare(days, offset)
 		expected, expectedError := unprepared.Compare(days, offset)
 		f.requireSuccess(errors.Join(actualError, expectedError))
-		if !reflect.DeepEqual(actual, expected) {
+		if !reflect.DeepEqual(listPairs(actual, days), listPairs(expected, days)) {
 			f.Fatalf("the comparison of %v with the offset %d differs from an unprepared one", days, offset)
 		}
 	}

@@ -112,13 +112,7 @@ func (s *Schema) CountSingleStores(stores Bitmap) int {
 	return c.added.Count() + c.subtracted.Count()
 }
 
-func (s *Schema) listAllStores() Bitmap {
-	stores := make(Bitmap, countWords(len(s.Stores)))
-	for word := range stores {
-		stores[word] = 1<<min(64, len(s.Stores)-64*word) - 1
-	}
-	return stores
-}
+func (s *Schema) listAllStores() Bitmap { return AppendFirstIndexes(nil, len(s.Stores)) }
 
 // findSet returns the row of the store's class, or 0 if it has none.
 func findSet(classes []Bitmap, store int) int {

@@ -96,8 +96,26 @@ type Snapshot struct {
 	// prepared is nil or valid before preparedEnd, which is 0 if it is nil.
 	prepared    *preparation
 	preparedEnd cell.Day
-	// firstHourlyDay is 0 unless CopyWithRetention sets it.
+	// firstHourlyDay is 0 unless CopyWithRetention sets it, and chainTime unless CopyAtTime does.
 	firstHourlyDay cell.Day
+	chainTime      int64
+	derived        *derivedState
+}
+
+// derivedState holds what all reads of one snapshot need. The first of them computes it.
+type derivedState struct {
+	// comparisons is aligned with preparation.comparisons.
+	comparisons []atomic.Pointer[Comparison]
+	// These are the last results of CopyAtTime and CopyWithRetention.
+	atTime, withRetention atomic.Pointer[Snapshot]
+}
+
+// finishChanges must follow the last change of a new snapshot or a copy.
+func (s *Snapshot) finishChanges() {
+	s.preparedEnd, s.derived = s.findPreparedEnd(), &derivedState{}
+	if s.prepared != nil {
+		s.derived.comparisons = make([]atomic.Pointer[Comparison], len(s.prepared.comparisons))
+	}
 }
 
 func (s *Snapshot) findPeriod(day cell.Day) (index int, found bool) {
@@ -200,7 +218,7 @@ func (s *Shard) Advance(source SnapshotSource, isRecovering bool) *Snapshot {
 
 // publish makes next the current snapshot. The caller holds the mutex.
 func (s *Shard) publish(next *Snapshot) {
-	next.preparedEnd = next.findPreparedEnd()
+	next.finishChanges()
 	s.snapshot.Store(next)
 }
 

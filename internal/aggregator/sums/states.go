@@ -84,11 +84,39 @@ func (t *timeline) getStates(entry int, day cell.Day) *dayStates {
 type timeline struct {
 	starts []cell.Day
 	states []*dayStates
-	weekly []weeklyClosure
+	*storeGroups
+}
+
+// storeGroups holds what a timeline derives from the schema alone.
+type storeGroups struct {
+	weekly    []weeklyClosure
+	calendars []calendarStores
+	// closed has the stores with a closed date.
+	closed Bitmap
+}
+
+type calendarStores struct {
+	Calendar
+	stores Bitmap
+}
+
+func groupStores(schema *Schema) *storeGroups {
+	g := &storeGroups{weekly: listWeeklyClosures(schema.Stores)}
+	for store, calendar := range schema.Calendars {
+		index := slices.IndexFunc(g.calendars, func(other calendarStores) bool { return other.Calendar == calendar })
+		if index < 0 {
+			index, g.calendars = len(g.calendars), append(g.calendars, calendarStores{Calendar: calendar})
+		}
+		g.calendars[index].stores.Add(store)
+		if closed := schema.Stores[store].Closed; closed != nil && *closed != cell.MaxDay {
+			g.closed.Add(store)
+		}
+	}
+	return g
 }
 
 func (t *timeline) clone() timeline {
-	return timeline{slices.Clone(t.starts), slices.Clone(t.states), t.weekly}
+	return timeline{slices.Clone(t.starts), slices.Clone(t.states), t.storeGroups}
 }
 
 // findEntry returns the index of the entry of day, which is not negative.
@@ -167,7 +195,7 @@ func (s *Shard) advanceStates(old, next *Snapshot) {
 		next.states = old.states.clone()
 	}
 	if !isSameSchema {
-		next.states.weekly = listWeeklyClosures(next.Schema.Stores)
+		next.states.storeGroups = groupStores(next.Schema)
 	}
 	for store := range next.Schema.Stores {
 		if store == len(s.runs) {
@@ -192,24 +220,23 @@ func (s *Snapshot) CopyWithGap(store int, gap *wire.Gap) *Snapshot {
 	history.summary.Gaps = append(history.summary.Gaps, gap)
 	result.states = s.states.clone()
 	result.states.replaceRuns(store, oldRuns, history.listRuns())
-	result.preparedEnd = result.findPreparedEnd()
+	result.finishChanges()
 	return &result
 }
 
 // CopyAtTime returns the snapshot in which the days after a store's closed date are known only up to the Unix time now.
 // Otherwise a total comparison would count such a store's whole earlier day against a day that has just begun.
 func (s *Snapshot) CopyAtTime(now int64) *Snapshot {
-	isClosed := func(store *chain.Store) bool { return store.Closed != nil }
-	if !slices.ContainsFunc(s.Schema.Stores, isClosed) {
+	if len(s.states.closed) == 0 {
 		return s
 	}
+	if last := s.derived.atTime.Load(); last != nil && last.chainTime == now {
+		return last
+	}
 	result := *s
-	result.states = s.states.clone()
-	for index, store := range s.Schema.Stores {
-		if !isClosed(store) || *store.Closed == cell.MaxDay {
-			continue
-		}
-		calendar, day := s.Schema.Calendars[index], max(*store.Closed+1, convertToDay(now)-maxZoneDays)
+	result.states, result.chainTime = s.states.clone(), now
+	for index := range s.states.closed.IterateStores {
+		calendar, day := s.Schema.Calendars[index], max(*s.Schema.Stores[index].Closed+1, convertToDay(now)-maxZoneDays)
 		for day < cell.MaxDay && calendar.GetDayEnd(day) <= now {
 			day++
 		}
@@ -217,6 +244,7 @@ func (s *Snapshot) CopyAtTime(now int64) *Snapshot {
 		current := stateRun{day, dayState{known: calendar.ListSlots(day, now)}}
 		result.states.replaceRuns(index, []stateRun{whole}, []stateRun{whole, current, {first: day + 1}})
 	}
-	result.preparedEnd = result.findPreparedEnd()
+	result.finishChanges()
+	s.derived.atTime.Store(&result)
 	return &result
 }

@@ -35,6 +35,26 @@ type Vector struct {
 
 // Reset gives the vector length zeros for each of measures, and keeps its memory.
 func (v *Vector) Reset(measures block.MeasureSet, length int) {
+	v.resize(measures, length)
+	clear(v.buffer)
+}
+
+// ResetStores is Reset for a read of stores under ByStore. It leaves the lanes of other stores undefined.
+func (v *Vector) ResetStores(measures block.MeasureSet, stores Bitmap, storeCount, width int) {
+	const maxSparseShare = 8 // Clearing one lane takes as long as clearing this many in a run.
+	if stores.Count()*maxSparseShare > storeCount {
+		v.Reset(measures, storeCount*width)
+		return
+	}
+	v.resize(measures, storeCount*width)
+	for store := range stores.IterateStores {
+		for _, measure := range v.measures {
+			clear(v.Sums[measure][store*width:][:width])
+		}
+	}
+}
+
+func (v *Vector) resize(measures block.MeasureSet, length int) {
 	v.set, v.measures, v.Sums = measures, v.measures[:0], [block.MeasureCount][]int64{}
 	for measure := range block.MeasureCount {
 		if measures.Has(measure) {
@@ -42,7 +62,6 @@ func (v *Vector) Reset(measures block.MeasureSet, length int) {
 		}
 	}
 	v.buffer = slices.Grow(v.buffer[:0], length*len(v.measures))[:length*len(v.measures)]
-	clear(v.buffer)
 	for index, measure := range v.measures {
 		v.Sums[measure] = v.buffer[index*length : (index+1)*length]
 	}
@@ -50,7 +69,7 @@ func (v *Vector) Reset(measures block.MeasureSet, length int) {
 
 // CopyFrom makes v equal to other, which has at least one measure.
 func (v *Vector) CopyFrom(other *Vector) {
-	v.Reset(other.set, len(other.buffer)/len(other.measures))
+	v.resize(other.set, len(other.buffer)/len(other.measures))
 	copy(v.buffer, other.buffer)
 }
 

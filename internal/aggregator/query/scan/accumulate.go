@@ -88,7 +88,10 @@ func (p *Plan) planRoutes(columns *sums.ColumnList) routes {
 func (w *tableWriter) addSide(destination side) {
 	p, vector, columns := w.plan, w.scanner.vector, w.scanner.columns
 	offset := p.sideOffsets[destination]
-	for lane := 0; lane < len(w.records) && offset >= 0; lane++ {
+	if offset < 0 {
+		return
+	}
+	for lane := range w.scanner.lanes.IterateStores {
 		first := lane * columns.Width
 		if vector.IsRangeZero(first, columns.Width) {
 			continue
@@ -179,7 +182,10 @@ func (w *tableWriter) addUndated(destination side) {
 	offset := p.sideOffsets[destination]
 	for position := 0; position < len(p.targets) && p.Spec.HasBounds && offset >= 0; position++ {
 		target := &p.targets[position]
-		for lane := 0; lane < len(w.records) && w.scanner.undatedColumns.GetIndex(target.column) >= 0; lane++ {
+		if w.scanner.undatedColumns.GetIndex(target.column) < 0 {
+			continue
+		}
+		for lane := range w.scanner.lanes.IterateStores {
 			index := lane*w.scanner.columns.Width + w.scanner.columns.GetIndex(target.column)
 			switch {
 			case w.scanner.vector.IsZero(index):
@@ -202,8 +208,8 @@ func (w *tableWriter) addPairCounts(comparison int) {
 		return
 	}
 	offset := w.plan.pairCountsOffset + comparison*w.plan.pairCountWidth
-	for lane, knownCount := range w.scanner.vector.Sums[sums.KnownHours] {
-		if knownCount == 0 || w.findRecord(lane) == nil {
+	for lane := range w.scanner.lanes.IterateStores {
+		if w.scanner.vector.Sums[sums.KnownHours][lane] == 0 || w.findRecord(lane) == nil {
 			continue
 		}
 		for count := range w.plan.pairCountWidth {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
@@ -49,6 +50,8 @@ type Scanner struct {
 	step          Task
 	vector, spare *sums.Vector
 	laneCount     int
+	// lanes has those of them that are read.
+	lanes sums.Bitmap
 	// pairs holds, for each part of the step, a comparison for each of counted.pairOffsets.
 	pairs []*sums.Comparison
 }
@@ -109,6 +112,11 @@ func (s *Scanner) RunTask(t *Task) error {
 			sums.NoAxis: 1, sums.ByDay: days.CountDays(), sums.BySlot: sums.SlotCount,
 			sums.ByStore: t.parts[0].input.Stores.StoreCount,
 		}[t.axis]
+		if t.axis == sums.ByStore {
+			s.lanes = append(s.lanes[:0], t.parts[0].Stores...)
+		} else {
+			s.lanes = sums.AppendFirstIndexes(s.lanes[:0], s.laneCount)
+		}
 		for index := range s.writers {
 			s.writers[index].startStep(s.getClass(index, &t.parts[0]))
 		}
@@ -117,6 +125,10 @@ func (s *Scanner) RunTask(t *Task) error {
 		}
 	}
 	return nil
+}
+
+func (s *Scanner) resetVector(measures block.MeasureSet, width int) {
+	s.vector.ResetStores(measures, s.lanes, s.laneCount, width)
 }
 
 func (s *Scanner) prefetchHours(t *Task) {
@@ -145,7 +157,7 @@ func (s *Scanner) scanSides() error {
 			continue
 		}
 		source := sums.Source{Days: s.step.days, IsEarlier: true, Sign: 1}
-		s.vector.Reset(s.measures, s.laneCount*s.columns.Width)
+		s.resetVector(s.measures, s.columns.Width)
 		if err := s.readParts(source, comparison, s.columns); err != nil {
 			return err
 		}
@@ -154,7 +166,7 @@ func (s *Scanner) scanSides() error {
 		}
 	}
 	for comparison := range s.counted.pairOffsets {
-		s.vector.Reset(1<<s.counted.pairCountWidth-1, s.laneCount)
+		s.resetVector(1<<s.counted.pairCountWidth-1, 1)
 		for index, part := range s.step.parts {
 			s.reader.Snapshot = part.input.Snapshot
 			s.reader.CountPairs(s.vector, s.getPairs(index, comparison), s.step.days, part.Stores, s.step.axis)
@@ -169,7 +181,7 @@ func (s *Scanner) scanSides() error {
 // scanLaterDays adds sideAll, and the later sides of each comparison, which all start from its sums.
 func (s *Scanner) scanLaterDays() error {
 	source := sums.Source{Days: s.step.days, Sign: 1}
-	s.vector.Reset(s.measures, s.laneCount*s.columns.Width)
+	s.resetVector(s.measures, s.columns.Width)
 	err := s.readParts(source, 0, s.columns)
 	s.addSide(sideAll)
 	for comparison := 0; comparison < len(s.counted.offsets) && err == nil; comparison++ {
@@ -217,7 +229,7 @@ func (s *Scanner) scanUndated(source sums.Source, comparison int, kind sums.Kind
 	if !hasCells {
 		return nil
 	}
-	s.vector.Reset(s.measures, s.laneCount*s.columns.Width)
+	s.resetVector(s.measures, s.columns.Width)
 	err := s.readParts(source, comparison, s.undatedColumns)
 	for index := range s.writers {
 		s.writers[index].addUndated(destination)
