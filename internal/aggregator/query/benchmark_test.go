@@ -29,15 +29,16 @@ import (
 )
 
 var (
-	benchmarkStores    = flag.Int("stores", 240, "store count of the benchmarks")
-	benchmarkDays      = flag.Int("days", 30, "days of history of the benchmarks")
-	benchmarkBaskets   = flag.Int("baskets-per-store", 16700, "mean baskets per store-day of the benchmarks")
-	benchmarkReturns   = flag.Int("returns", 20, "late returns in each release of the benchmarks")
-	benchmarkSlowPage  = flag.Duration("slow-page", time.Hour, "CPU time from which BenchmarkPage prints a page")
-	benchmarkPageText  = flag.String("page-text", "", "limits BenchmarkPage to the pages whose description has this text")
-	benchmarkRestarts  = flag.Int("unverified-weeks", 0, "number of weeks in which every store has an unverified day")
-	benchmarkShardSize = flag.Int("stores-per-shard", 0, "if not 0, gives a small chain the shards of a larger one")
-	benchmarkDirectory = flag.String("history-dir", "", "keeps the history between runs with the same flags")
+	benchmarkStores     = flag.Int("stores", 240, "store count of the benchmarks")
+	benchmarkDays       = flag.Int("days", 30, "days of history of the benchmarks")
+	benchmarkBaskets    = flag.Int("baskets-per-store", 16700, "mean baskets per store-day of the benchmarks")
+	benchmarkReturns    = flag.Int("returns", 20, "late returns in each release of the benchmarks")
+	benchmarkDrainPages = flag.Int("drain-pages", 251, "number of pages during one storm in BenchmarkPage")
+	benchmarkSlowPage   = flag.Duration("slow-page", time.Hour, "CPU time from which BenchmarkPage prints a page")
+	benchmarkPageText   = flag.String("page-text", "", "limits BenchmarkPage to the pages whose description has this text")
+	benchmarkRestarts   = flag.Int("unverified-weeks", 0, "number of weeks in which every store has an unverified day")
+	benchmarkShardSize  = flag.Int("stores-per-shard", 0, "if not 0, gives a small chain the shards of a larger one")
+	benchmarkDirectory  = flag.String("history-dir", "", "keeps the history between runs with the same flags")
 )
 
 const benchmarkToday = workload.StormDay
@@ -180,13 +181,14 @@ func BenchmarkPage(b *testing.B) {
 		b.Run(mix, func(b *testing.B) { runPages(b, mix, func(int) {}) })
 	}
 	b.Run("drain", func(b *testing.B) {
-		const groupCount = 251 // A prime, so that each group has stores of every shard.
+		groupCount := *benchmarkDrainPages | 1 // Odd, so that each group has stores of other shards.
 		var advanceTime time.Duration
+		fmt.Printf("the maintenance after a storm took %s of CPU time\n", c.maintainSums())
 		runPages(b, workload.PageMix, func(index int) {
 			c.publishHours(index%groupCount, groupCount, 1)
 			advanceTime += measureCPUTime(c.nodes[0].AdvanceSums)
 		})
-		b.ReportMetric(advanceTime.Seconds()*1000*groupCount/float64(b.N), "advance-ms/storm")
+		b.ReportMetric(advanceTime.Seconds()*1000*float64(groupCount)/float64(b.N), "advance-ms/storm")
 	})
 }
 

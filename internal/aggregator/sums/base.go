@@ -193,7 +193,7 @@ func (h *baseHeader) countSectionBytes() (byteCount int) {
 // setSections divides data, which is the file after its header.
 func (b *base) setSections(data []byte) {
 	for index, size := range b.SectionSizes {
-		b.sections[index], data = pageArray{data[:size], b.getSeed(section(index))}, data[size:]
+		b.sections[index], data = pageArray{data: data[:size], seed: b.getSeed(section(index))}, data[size:]
 	}
 }
 

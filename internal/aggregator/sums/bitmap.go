@@ -57,6 +57,24 @@ func (b Bitmap) Count() (count int) {
 	return count
 }
 
+func (b Bitmap) containsAll(other Bitmap) bool {
+	for index, word := range other {
+		if word&^b.getWord(index) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (b Bitmap) overlaps(other Bitmap) bool {
+	for index := range min(len(b), len(other)) {
+		if b[index]&other[index] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (b Bitmap) isEmpty() bool {
 	var union uint64
 	for _, word := range b {

@@ -53,7 +53,12 @@ func (c *Columns) NewList(measures []block.MeasureSet) *ColumnList {
 }
 
 // listAll returns a list whose indexes are its columns.
-func (c *Columns) listAll() *ColumnList { return c.listFirst(Column(c.GetCount())) }
+func (c *Columns) listAll() *ColumnList {
+	if c.allColumns.Load() == nil {
+		c.allColumns.Store(c.listFirst(Column(c.GetCount())))
+	}
+	return c.allColumns.Load()
+}
 
 // listFirst returns the list of the columns before end, with every measure.
 func (c *Columns) listFirst(end Column) *ColumnList {

@@ -3,6 +3,7 @@ package sums
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -33,6 +34,8 @@ type Columns struct {
 	Fingerprint uint64
 	// members holds, by folded product, the categories that it may contain.
 	members [][]cell.Product
+	// allColumns caches the result of listAll.
+	allColumns atomic.Pointer[ColumnList]
 }
 
 // ProductColumns lists the columns that contain a product, apart from AllProducts.

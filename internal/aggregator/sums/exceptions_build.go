@@ -110,6 +110,6 @@ func (r *Reader) fillExceptions(x *exceptionIndex) {
 		}
 		encoder.addPages(&staging, list.Width)
 	}
-	encoder.addColumnPages(&rows, list)
-	x.pages = encoder.takeArray()
+	encoder.addColumnPages(&rows, list, ascendingPositions)
+	x.pages = encoder.takeTrustedArray()
 }

@@ -95,9 +95,13 @@ func (f *fixture) addStores(count int) {
 	}
 	f.db.SetCatalog(f.catalog)
 	f.schema = &Schema{Columns: NewColumns(f.catalog), LateWindow: time.Hour, Classes: make([]Bitmap, 2)}
+	f.schema.Groups = make([]Bitmap, 1)
 	for store := range f.catalog.Stores {
 		f.schema.Stores = append(f.schema.Stores, &f.catalog.Stores[store])
 		f.schema.Calendars = append(f.schema.Calendars, utcCalendar{})
+		if store%3 == 0 {
+			f.schema.Groups[0].Add(store)
+		}
 		if store%5 < 4 {
 			f.schema.Classes[store%2].Add(store)
 		}

@@ -3,6 +3,7 @@ package sums
 import (
 	"errors"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -29,23 +30,50 @@ type correction struct {
 // wholeDay follows the slots as an index of liveDay.sets.
 const wholeDay = SlotCount
 
-// liveDay holds the sums of all other changes. Each row may be nil.
+// liveDay holds the sums of all other changes. Each row may be empty.
 type liveDay struct {
 	// stores has those with changes.
 	stores   Bitmap
 	occupied Occupancy
 	// hasSales replaces the base's for those stores.
 	hasSales Bitmap
-	// storeRows has whole days, by store index. Single stores' slots are read from storage.
-	storeRows []*liveRow
+	// storeRows has whole days, by word and bit of a Bitmap. Single stores' slots are read from storage.
+	storeRows []*[64]liveRow
 	// sets is indexed by slot and then by findSet, so its row 0 has only the stores without a class.
-	sets [SlotCount + 1][]*liveRow
+	sets [SlotCount + 1][]liveRow
 }
 
-// liveRow is an encoded row.
+// liveRow is an encoded row. It is empty if columns is nil.
 type liveRow struct {
+	// leading repeats the columns before the products, up to the last that is not zero. Most reads need only a few of
+	// those from each of hundreds of rows, and then take one cache miss for each and no decoding.
+	leading []block.Values
 	pages   pageArray
 	columns *Columns
+}
+
+var emptyLiveRows [64]liveRow
+
+// getStoreRows returns the rows of one word of a Bitmap. l may be nil. Each change of a store replaces its pages.
+func (l *liveDay) getStoreRows(word int) *[64]liveRow {
+	if l == nil || word >= len(l.storeRows) || l.storeRows[word] == nil {
+		return &emptyLiveRows
+	}
+	return l.storeRows[word]
+}
+
+// hasSameRows reports whether none of stores has changed between l and other, which follow the same base.
+func (l *liveDay) hasSameRows(other *liveDay, stores Bitmap) bool {
+	for word := 0; word < len(stores) && l != other; word++ {
+		rows, otherRows := l.getStoreRows(word), other.getStoreRows(word)
+		for members := stores[word]; members != 0 && rows != otherRows; members &= members - 1 {
+			a, b := rows[bits.TrailingZeros64(members)].pages.data, otherRows[bits.TrailingZeros64(members)].pages.data
+			if len(a) != len(b) || len(a) > 0 && &a[0] != &b[0] {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // appendCorrections appends the rows of a change if all of them are corrections.
@@ -76,8 +104,6 @@ func appendCorrections(corrections []correction, change storage.StoreChange) (_ 
 type overlayEditor struct {
 	cells  *storage.ShardSnapshot
 	schema *Schema
-	// allColumns lists every column of schema.
-	allColumns *ColumnList
 
 	cellReader block.CellReader
 	encoder    pageEncoder
@@ -118,13 +144,16 @@ func (e *overlayEditor) addChanges(p *period, day cell.Day, changes []storage.St
 	if overlay.live != nil {
 		*live = *overlay.live
 	}
-	live.storeRows = growCopy(live.storeRows, len(e.schema.Stores))
+	live.storeRows = growCopy(live.storeRows, countWords(len(e.schema.Stores)))
 	overlay.live, e.setRows = live, map[[2]int]row{}
 	slices.SortStableFunc(others, func(a, b storage.StoreChange) int { return a.StoreIndex - b.StoreIndex })
-	for len(others) > 0 {
+	for copiedWord := -1; len(others) > 0; {
 		count := 1
 		for count < len(others) && others[count].StoreIndex == others[0].StoreIndex {
 			count++
+		}
+		if word := others[0].StoreIndex / 64; word != copiedWord {
+			live.storeRows[word], copiedWord = new(*live.getStoreRows(word)), word
 		}
 		if err := e.addStoreChanges(p, day, others[:count]); err != nil {
 			return err
@@ -137,7 +166,7 @@ func (e *overlayEditor) addChanges(p *period, day cell.Day, changes []storage.St
 		if key[0] != wholeDay {
 			e.schema.Columns.finishRow(change)
 		}
-		(*rows)[key[1]] = e.addToRow((*rows)[key[1]], change)
+		(*rows)[key[1]] = e.addToRow(&(*rows)[key[1]], change)
 		clear(change)
 		e.spareRows = append(e.spareRows, change)
 	}
@@ -222,7 +251,8 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 	columns.addExcludedSales(e.storeRow, e.oldBreakdown, -1)
 	columns.addExcludedSales(e.storeRow, e.newBreakdown, 1)
 	e.getSetRow(wholeDay, set).add(e.storeRow)
-	live.storeRows[store] = e.addToRow(live.storeRows[store], e.storeRow)
+	liveRow := &live.storeRows[store/64][store%64]
+	*liveRow = e.addToRow(liveRow, e.storeRow)
 	live.stores = live.stores.copyWith(store, true)
 	live.occupied.addStore(store, occupied)
 	live.hasSales = live.hasSales.copyWith(store, hasAnySales)
@@ -245,15 +275,12 @@ func (e *overlayEditor) readStoreDay(store int, day cell.Day) (bool, error) {
 	return hasSales(&total), err
 }
 
-// addToRow returns the sum of old, which may be nil, and a finished row.
-func (e *overlayEditor) addToRow(old *liveRow, change row) *liveRow {
-	columns := e.schema.Columns
-	if e.allColumns == nil || e.allColumns.all != columns {
-		e.allColumns = columns.listAll()
-	}
-	e.vector.Reset(block.AllMeasures, e.allColumns.Width)
-	if old != nil {
-		plan := e.allColumns.getPlan(old.columns)
+// addToRow returns the sum of old and a finished row.
+func (e *overlayEditor) addToRow(old *liveRow, change row) liveRow {
+	columns, list := e.schema.Columns, e.schema.Columns.listAll()
+	e.vector.Reset(block.AllMeasures, list.Width)
+	if old.columns != nil {
+		plan := list.getPlan(old.columns)
 		for index := range plan.pages {
 			read := &plan.pages[index]
 			page(old.pages.findPage(read.page)[checksumSize:]).addColumns(&e.vector, 0, read, 1)
@@ -269,6 +296,16 @@ func (e *overlayEditor) addToRow(old *liveRow, change row) *liveRow {
 		}
 	}
 	e.encoder.isDense = true
-	e.encoder.addPages(&e.vector, e.allColumns.Width)
-	return &liveRow{e.encoder.takeArray(), columns}
+	e.encoder.addPages(&e.vector, list.Width)
+	end := int(columns.FirstProduct)
+	for end > 0 && e.vector.IsZero(end-1) {
+		end--
+	}
+	leading := make([]block.Values, end)
+	for measure := range sums {
+		for column, value := range sums[measure][:end] {
+			leading[column][measure] = value
+		}
+	}
+	return liveRow{leading, e.encoder.takeTrustedArray(), columns}
 }

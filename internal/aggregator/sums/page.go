@@ -38,6 +38,8 @@ type pageArray struct {
 	data []byte
 	// seed is added to each checksum with the page's index, so that a valid page in the wrong position fails too.
 	seed uint32
+	// isTrusted is set if data has never been in a file. Reads then skip the checksums.
+	isTrusted bool
 }
 
 // findPage returns the unverified bytes of a page, or nil if the directory is damaged.
@@ -60,6 +62,9 @@ type pageBuffer [maxPageSize + pagePadding]byte
 func (a *pageArray) verifyPage(data []byte, index int, buffer *pageBuffer) (content page, isValid bool) {
 	if data == nil {
 		return nil, false
+	}
+	if a.isTrusted {
+		return data[checksumSize:], true
 	}
 	data = buffer[:copy(buffer[:], data)]
 	content = data[checksumSize:]
@@ -199,25 +204,37 @@ func (e *pageEncoder) addPage(input *Vector, index int) {
 	}
 }
 
-// addPages appends the pages of input's first laneCount lanes, a multiple of pageLanes.
+// addPages appends the pages of input's laneCount lanes, which are one or a multiple of pageLanes.
 func (e *pageEncoder) addPages(input *Vector, laneCount int) {
+	if laneCount == 1 {
+		e.staging.Reset(block.AllMeasures, pageLanes)
+		e.staging.addValues(0, (*block.Values)(input.buffer), 1)
+		input = &e.staging
+	}
 	for index := 0; index < laneCount; index += pageLanes {
 		e.addPage(input, index)
 	}
 }
 
 // addColumnPages appends, for each pageLanes lanes of input, a page for each of the columns of list, whose indexes are
-// its columns.
-func (e *pageEncoder) addColumnPages(input *Vector, list *ColumnList) {
+// its columns. Lane l of a page has the one at positions[l] among those lanes.
+func (e *pageEncoder) addColumnPages(input *Vector, list *ColumnList, positions *lanePositions) {
+	const batchColumnCount = 8 // They share a cache line.
 	for first := 0; first < len(input.Sums[0]); first += pageLanes * list.Width {
-		for column := range list.columns {
-			e.staging.Reset(block.AllMeasures, pageLanes)
+		for column := 0; column < len(list.columns); column += batchColumnCount {
+			count := min(batchColumnCount, len(list.columns)-column)
+			e.staging.Reset(block.AllMeasures, count*pageLanes)
 			for measure, sums := range &input.Sums {
-				for lane, index := 0, first+column; lane < pageLanes && index < len(sums); lane, index = lane+1, index+list.Width {
-					e.staging.Sums[measure][lane] = sums[index]
+				staging := e.staging.Sums[measure]
+				for lane, position := range positions {
+					if index := first + int(position)*list.Width + column; index < len(sums) {
+						for offset, value := range sums[index : index+count] {
+							staging[offset*pageLanes+lane] = value
+						}
+					}
 				}
 			}
-			e.addPage(&e.staging, 0)
+			e.addPages(&e.staging, count*pageLanes)
 		}
 	}
 }
@@ -278,7 +295,12 @@ func (e *pageEncoder) appendArray(output []byte) []byte {
 // takeArray returns the pages on the heap, and starts the next array.
 func (e *pageEncoder) takeArray() pageArray {
 	defer e.reset(e.seed)
-	return pageArray{e.appendArray(make([]byte, 0, e.getArraySize())), e.seed}
+	return pageArray{data: e.appendArray(make([]byte, 0, e.getArraySize())), seed: e.seed}
+}
+
+// takeTrustedArray is takeArray for pages that stay on the heap.
+func (e *pageEncoder) takeTrustedArray() pageArray {
+	return pageArray{data: e.takeArray().data, isTrusted: true}
 }
 
 func (e *pageEncoder) getArraySize() int {

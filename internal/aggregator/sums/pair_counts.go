@@ -10,12 +10,12 @@ import (
 
 // CountPairs adds the pairs of stores on days to output, which has the measures from KnownHours on, and one index for
 // each lane of axis.
-func (r *Reader) CountPairs(output *Vector, c *Comparison, days cell.DayRange, stores Bitmap, axis Axis) {
-	r.startRead(output, stores, nil, axis)
-	first := days.First
-	for holder, days := range c.splitDays(days) {
-		r.addPairCounts(holder, days, days.First-first)
+func (r *Reader) CountPairs(output *Vector, c *Comparison, days cell.DayRange, stores Bitmap, axis Axis) error {
+	var columns *ColumnList
+	if r.prepared != nil {
+		columns = r.prepared.countColumns
 	}
+	return r.Add(output, Source{Kind: countedPairs, Comparison: c, Days: days, Sign: 1}, stores, columns, axis)
 }
 
 // addPairCounts adds days of their holder c. They start at the day firstDay of the read.
@@ -28,7 +28,7 @@ func (r *Reader) addPairCounts(c *Comparison, days cell.DayRange, firstDay cell.
 		hours := c.hours[calendar][days.First-c.first:][:days.CountDays()]
 		for _, measure := range r.output.measures {
 			counter := pairCounter{
-				axis: r.axis, sums: r.output.Sums[measure][r.getDayLane(firstDay):],
+				axis: r.axis, dayStride: r.dayStride, sums: r.output.Sums[measure][r.getDayLane(firstDay):],
 				selected: selected, selectedCount: selected.Count(), countsHours: measure < PairedDays,
 			}
 			whole, counted := c.getFrom(days.First, wholeStores), c.getFrom(days.First, measure)
@@ -55,6 +55,7 @@ func (r *Reader) addPairCounts(c *Comparison, days cell.DayRange, firstDay cell.
 // pairCounter counts one measure of the pairs of stores that have one calendar.
 type pairCounter struct {
 	axis          Axis
+	dayStride     int
 	sums          []int64
 	selected      Bitmap
 	selectedCount int
@@ -83,7 +84,7 @@ func (c *pairCounter) addPairs(dayIndex int, hours block.SlotSet, stores, counte
 		c.sums[dayIndex] += weight * int64(count)
 	case c.axis == BySlot:
 		for ; hours != 0; hours &= hours - 1 {
-			c.sums[hours.GetFirst()] += int64(count)
+			c.sums[dayIndex*c.dayStride+hours.GetFirst()] += int64(count)
 		}
 	default:
 		var flip uint64

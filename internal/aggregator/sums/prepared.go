@@ -2,7 +2,10 @@ package sums
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -28,21 +31,97 @@ func (p Presets) GetDays(offset cell.Day) cell.DayRange {
 }
 
 // preparation holds what was computed in the background from one snapshot, its origin, to shorten the reads of later
-// ones. It is immutable. No result depends on it, and no read changes it.
+// ones. No result depends on it. What it holds follows from the presets and the schema, and never from a query.
 //
 // Invariant: on the days before Snapshot.preparedEnd, a snapshot differs from the origin only by appended corrections.
-// Reads use nothing of the preparation from that day on.
+// Reads use no comparison and no running total of the preparation from that day on.
 type preparation struct {
 	presets Presets
 	// origin has no Cells, which would keep old layers of storage alive.
 	origin Snapshot
-	// comparisons is aligned with offsets.
+	// comparisons is aligned with offsets, the first of which is 0.
 	offsets     []cell.Day
 	comparisons []*Comparison
-	totals      map[sourceKey]*runningTotals
+	// cohorts lists the sets of stores that have sums: the whole shard, Schema.Classes and Schema.Groups, each without
+	// the hidden stores.
+	cohorts []Bitmap
+	// sources is indexed by findSourceIndex. An element may be nil.
+	sources []*preparedSource
+	// countColumns is the one column of a source of the kind countedPairs.
+	countColumns *ColumnList
 	// hourlyPairs lists the earlier and the later day of each pair that is compared by hour. Retention ends that, and
 	// changes no period.
 	hourlyPairs [][2]cell.Day
+}
+
+// preparedSource holds the sums of a source, whose Days are those of its comparison.
+type preparedSource struct {
+	runningTotals
+	Source
+	// recent is indexed by cohort, by day of recentDays, and then by wholeDayLayout or hoursLayout.
+	recentDays cell.DayRange
+	recent     [][][2]atomic.Pointer[daySums]
+}
+
+// findSourceIndex returns -1 if the offset of source is not prepared.
+func (p *preparation) findSourceIndex(source *Source) int {
+	if source.Kind == Everything && !source.IsEarlier {
+		return 0
+	}
+	side := 2 * slices.Index(p.offsets, source.Comparison.Offset)
+	if source.IsEarlier {
+		side++
+	}
+	return max(side*int(kindCount)+int(source.Kind), -1)
+}
+
+// findPreparedSource returns nil if source has no valid prepared sums.
+func (s *Snapshot) findPreparedSource(source *Source) *preparedSource {
+	if s.preparedEnd == 0 {
+		return nil
+	}
+	if index := s.prepared.findSourceIndex(source); index >= 0 {
+		return s.prepared.sources[index]
+	}
+	return nil
+}
+
+// findPreparedOffset returns an index into preparation.offsets, or -1.
+func (s *Snapshot) findPreparedOffset(offset cell.Day) int {
+	if s.preparedEnd == 0 {
+		return -1
+	}
+	return slices.Index(s.prepared.offsets, offset)
+}
+
+// cohortSet has a bit for each of some disjoint cohorts.
+type cohortSet uint32
+
+// noCohort stands for stores that have no prepared sums together.
+const noCohort = 32
+
+// getFirst returns noCohort if s is empty.
+func (s cohortSet) getFirst() int { return bits.TrailingZeros32(uint32(s)) }
+
+// findCohorts returns the cohorts whose union is stores, or none if stores is neither a cohort nor a union of classes.
+func (p *preparation) findCohorts(stores Bitmap) (classes cohortSet) {
+	storeCount, coveredCount := stores.Count(), 0
+	for index, cohort := range p.cohorts {
+		if !stores.containsAll(cohort) {
+			continue
+		}
+		count := cohort.Count()
+		if count == storeCount {
+			return 1 << index
+		}
+		if 0 < index && index <= len(p.origin.Schema.Classes) {
+			classes, coveredCount = classes|1<<index, coveredCount+count
+		}
+	}
+	if coveredCount < storeCount {
+		return 0
+	}
+	return classes
 }
 
 // IsPrepared reports whether Prepare would add nothing to the snapshot.
@@ -52,44 +131,36 @@ func (s *Snapshot) IsPrepared(presets Presets) bool {
 		maps.EqualFunc(p.presets, presets, slices.Equal)
 }
 
-// HasChanged reports whether one of days has more than corrections that the preparation lacks.
-func (s *Snapshot) HasChanged(days cell.DayRange) bool { return s.preparedEnd <= days.Last }
-
-// Prepare computes the comparisons of presets, their indexes of exceptions and their running totals, for the shard's
-// current and later snapshots. It builds the bases that they need.
+// Prepare computes the sums of presets for the shard's current and later snapshots. It starts from the last
+// preparation, so its cost follows the changes since. It builds the bases that it needs.
 func (s *Shard) Prepare(presets Presets) error {
-	p := &preparation{presets: presets, origin: *s.snapshot.Load()}
-	p.origin.prepared, p.origin.preparedEnd = nil, 0
-	var sides []Source
-	p.offsets = append(slices.Sorted(maps.Keys(presets)), 0)
+	origin := s.snapshot.Load()
+	p := &preparation{
+		presets: presets, origin: *origin, offsets: append([]cell.Day{0}, slices.Sorted(maps.Keys(presets))...),
+		countColumns: origin.Schema.Columns.listFirst(AllProducts + 1),
+	}
+	all := origin.Schema.listAllStores()
+	for _, stores := range slices.Concat([]Bitmap{all}, origin.Schema.Classes, origin.Schema.Groups) {
+		p.cohorts = append(p.cohorts, make(Bitmap, len(all)).setDifference(stores, origin.hidden))
+	}
 	for _, offset := range p.offsets {
-		c, err := p.origin.Compare(presets.GetDays(offset), offset)
+		c, err := origin.buildComparison(presets.GetDays(offset), offset, nil)
 		if err != nil {
 			return err
 		}
 		p.comparisons = append(p.comparisons, c)
-		if offset != 0 {
-			sides = append(sides, Source{Comparison: c}, Source{Comparison: c, IsEarlier: true})
-		}
 		for index, groups := range c.unfinished {
 			if day := c.Days.First + cell.Day(index); len(groups) > 0 {
 				p.hourlyPairs = append(p.hourlyPairs, [2]cell.Day{day - offset, day})
 			}
 		}
 	}
-	r := NewReader(func() error { return nil })
-	defer r.Close()
-	r.Snapshot = &p.origin
-	err := r.indexExceptions(sides)
-	if err == nil {
-		p.totals, err = r.buildRunningTotals(presets, sides)
-	}
-	if err != nil {
+	if err := p.buildSources(origin); err != nil {
 		return err
 	}
 	p.origin.prepared = p
 	p.origin.preparedEnd = p.origin.findPreparedEnd()
-	p.origin.Cells, p.origin.derived = nil, nil
+	p.origin.Cells, p.origin.derived, p.origin.leftOutCorrections = nil, nil, nil
 	runAtNormalPriority(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -98,6 +169,70 @@ func (s *Shard) Prepare(presets Presets) error {
 		s.publish(&next)
 	})
 	return nil
+}
+
+// buildSources sets p.sources with ordinary reads of origin, which use its own preparation where that is valid.
+func (p *preparation) buildSources(origin *Snapshot) error {
+	b := newSourceBuilder(origin, p)
+	defer b.close()
+	var sides []Source
+	for _, c := range p.comparisons {
+		sides = append(sides, Source{Comparison: c}, Source{Comparison: c, IsEarlier: true})
+	}
+	b.failure = b.indexExceptions(sides[2:])
+	for _, source := range sides {
+		source.Days = source.Comparison.Days
+		for source.Kind = range kindCount {
+			var prepared *preparedSource
+			if source.isDistinct() && b.failure == nil {
+				prepared = &preparedSource{runningTotals: b.buildTotals(source), Source: source}
+				b.buildRecentDays(prepared)
+			}
+			p.sources = append(p.sources, prepared)
+		}
+	}
+	return b.failure
+}
+
+// isDistinct reports whether a scan reads s, and s is the one to prepare among those with the same sums.
+func (s *Source) isDistinct() bool {
+	if s.Kind == countedPairs {
+		return !s.IsEarlier
+	}
+	return (s.Kind == Everything && !s.IsEarlier) == (s.Comparison.Offset == 0)
+}
+
+// sourceBuilder computes the sources of a preparation.
+type sourceBuilder struct {
+	*Reader
+	target  *preparation
+	vector  Vector
+	encoder pageEncoder
+	// failure is the first error of a read, after which the sums are invalid.
+	failure error
+}
+
+var sourceBuilderPool = sync.Pool{New: func() any { return new(sourceBuilder) }}
+
+func newSourceBuilder(snapshot *Snapshot, target *preparation) *sourceBuilder {
+	b := sourceBuilderPool.Get().(*sourceBuilder)
+	b.Reader, b.target = NewReader(func() error { return nil }), target
+	b.Snapshot, b.isBuilding = snapshot, true
+	return b
+}
+
+func (b *sourceBuilder) close() {
+	b.Close()
+	b.Reader, b.target, b.failure, b.encoder.isDense = nil, nil, nil, false
+	sourceBuilderPool.Put(b)
+}
+
+// addSource adds days of source to b.vector.
+func (b *sourceBuilder) addSource(source Source, days cell.DayRange, cohort int, columns *ColumnList, axis Axis) {
+	source.Days, source.Sign = days, 1
+	if b.failure == nil {
+		b.failure = b.Add(&b.vector, source, b.target.cohorts[cohort], columns, axis)
+	}
 }
 
 // findPreparedEnd returns the first day on which s differs from the origin of s.prepared by more than corrections.
@@ -131,12 +266,4 @@ func findFirstChange(old, current []*period) cell.Day {
 		return rest[0].first
 	}
 	return endOfDays
-}
-
-// findPreparedOffset returns an index into preparation.offsets, or -1.
-func (s *Snapshot) findPreparedOffset(offset cell.Day) int {
-	if s.preparedEnd == 0 {
-		return -1
-	}
-	return slices.Index(s.prepared.offsets, offset)
 }

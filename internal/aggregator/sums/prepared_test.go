@@ -133,7 +133,7 @@ func TestRetentionEndsAPreparedComparisonByHour(t *testing.T) {
 
 func TestLongRangeReadsFewPagesOfRunningTotals(t *testing.T) {
 	f := newPreparedFixture(t, 10)
-	r, days := NewReader(f.Context().Err), cell.DayRange{First: firstDay, Last: today}
+	r, days := NewReader(f.Context().Err), cell.DayRange{First: firstDay, Last: today - 1}
 	defer r.Close()
 	r.Snapshot = f.advance()
 	comparison, err := r.Compare(days, 7)

@@ -127,54 +127,47 @@ func (r *Reader) addOverlayDay(overlay *overlayDay, stores Bitmap, lane int, sig
 		c := r.newCover()
 		r.coverStores(&c, r.period.classes, stores, live.stores)
 		r.addLiveSets(live.sets[wholeDay], c.sets, lane, sign)
-		for store := range c.added.IterateStores {
-			r.addLiveRow(live.storeRows[store], r.getFirstIndex(lane, store), sign)
-		}
-		for store := range c.subtracted.IterateStores {
-			r.addLiveRow(live.storeRows[store], r.getFirstIndex(lane, store), -sign)
-		}
+		r.addLiveStores(live, c.added, lane, sign)
+		r.addLiveStores(live, c.subtracted, lane, -sign)
 	}
-	if r.output.set&refundMeasures != 0 {
-		r.addCorrections(overlay.corrections, slotStores{block.AllSlots, stores}, lane, sign)
-	}
+	r.addCorrections(overlay.corrections, slotStores{block.AllSlots, stores}, lane, sign)
 }
 
-// addCorrections adds those of corrections that are in part.
-func (r *Reader) addCorrections(corrections []correction, part slotStores, lane int, sign int64) {
-	if len(corrections) == 0 || part.stores.isEmpty() {
-		return
-	}
-	targets := r.columns.getTargets()
-	for position := range corrections {
-		c := &corrections[position]
-		if part.stores[c.store/64]>>(c.store%64)&1 != 0 && targets.find(c).isRead && part.slots.Has(int(c.slot)) {
-			r.addCorrection(c, targets.find(c), lane, sign)
+// addLiveStores adds the rows of stores, each of which has one.
+func (r *Reader) addLiveStores(live *liveDay, stores Bitmap, lane int, sign int64) {
+	for word, members := range stores {
+		rows := live.getStoreRows(word)
+		for bit := range (Bitmap{members}).IterateStores { // This lets the cache misses of the rows overlap.
+			for _, column := range r.columns.columns {
+				if int(column) >= len(rows[bit].leading) || r.columns.isWide {
+					break
+				}
+				r.prefetchSum += rows[bit].leading[column][0]
+			}
+		}
+		for bit := range (Bitmap{members}).IterateStores {
+			r.addLiveRow(&rows[bit], r.getFirstIndex(lane, 64*word+bit), sign)
 		}
 	}
 }
 
 // addLiveSets adds the sets of a cover. The whole shard is the sum of all of rows.
-func (r *Reader) addLiveSets(rows []*liveRow, sets uint8, lane int, sign int64) {
-	for set, row := range rows {
-		if row != nil && (sets|sets>>set)&1 != 0 {
+func (r *Reader) addLiveSets(rows []liveRow, sets uint8, lane int, sign int64) {
+	for set := range rows {
+		if row := &rows[set]; (sets|sets>>set)&1 != 0 && row.columns != nil {
 			r.addLiveRow(row, lane*r.columns.Width, sign)
 		}
 	}
 }
 
 func (r *Reader) addLiveRow(row *liveRow, firstIndex int, sign int64) {
-	r.queueRow(&row.pages, 0, r.getPlan(row.columns), firstIndex, sign)
-}
-
-func (r *Reader) addCorrection(c *correction, target *productTarget, lane int, sign int64) {
-	firstIndex := r.getFirstIndex(lane, int(c.store))
-	cents, units := r.output.Sums[cell.RefundCents], r.output.Sums[cell.RefundUnits]
-	for _, index := range &target.indexes {
-		if index >= 0 && cents != nil {
-			cents[firstIndex+int(index)] += sign * int64(c.refundCents)
-		}
-		if index >= 0 && units != nil {
-			units[firstIndex+int(index)] += sign * int64(c.refundUnits)
+	reads, leadingPageCount := r.getPlan(row.columns).pages, countPages(int(row.columns.FirstProduct))
+	for ; len(reads) > 0 && reads[0].firstIndex < 0 && reads[0].page < leadingPageCount; reads = reads[1:] {
+		for _, term := range reads[0].terms {
+			if int(term.stored) < len(row.leading) {
+				r.output.addValues(firstIndex+int(term.index), &row.leading[term.stored], sign)
+			}
 		}
 	}
+	r.queuePages(&row.pages, 0, reads, firstIndex, sign)
 }

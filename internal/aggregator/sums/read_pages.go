@@ -24,6 +24,8 @@ type pipeline struct {
 	scratch   Vector
 	isSumming bool
 	pageCopy  *pageBuffer
+	// prefetchSum keeps the compiler from removing loads whose only purpose is to fill the cache.
+	prefetchSum int64
 }
 
 // pageRequest is a read of one page, by row if row is not nil, and otherwise by column.
@@ -81,9 +83,13 @@ func (r *Reader) queuePage(pages *pageArray, index int, sign int64) *pageRequest
 }
 
 func (r *Reader) queueRow(pages *pageArray, firstPage int, plan *readPlan, firstIndex int, sign int64) {
-	for position := range plan.pages {
-		request := r.queuePage(pages, firstPage+plan.pages[position].page, sign)
-		request.row, request.lanes.first = &plan.pages[position], firstIndex
+	r.queuePages(pages, firstPage, plan.pages, firstIndex, sign)
+}
+
+func (r *Reader) queuePages(pages *pageArray, firstPage int, reads []pageRead, firstIndex int, sign int64) {
+	for position := range reads {
+		request := r.queuePage(pages, firstPage+reads[position].page, sign)
+		request.row, request.lanes.first = &reads[position], firstIndex
 	}
 }
 

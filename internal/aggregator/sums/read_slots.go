@@ -194,12 +194,14 @@ func (r *Reader) newHourTargets(slots block.SlotSet, lane int) laneTargets {
 	return laneTargets{added: added, first: lane * width, stride: r.getSlotLane(0, 1) * width, positions: hourPositions}
 }
 
-// hourPositions is the inverse of getHoursLane.
-var hourPositions = newLanePositions(func(lane int) int { return (lane + SlotCount - 1) % SlotCount })
+// hourPositions is the inverse of getHoursLane. The later lanes have positions after the last slot.
+var hourPositions = newLanePositions(func(lane int) int {
+	return lane/SlotCount*SlotCount + (lane+SlotCount-1)%SlotCount
+})
 
 func (r *Reader) getSlotLane(lane, slot int) int {
 	if r.axis == BySlot {
-		return slot
+		return lane + slot
 	}
 	return lane
 }

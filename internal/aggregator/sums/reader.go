@@ -21,6 +21,8 @@ const (
 	BySlot
 	// ByStore has a lane for each store of the shard.
 	ByStore
+	// ByDayAndSlot has the lanes of BySlot for each day of the source.
+	ByDayAndSlot
 )
 
 // Reader adds sums of a Snapshot to vectors, and keeps its buffers between calls. It is not safe for concurrent use.
@@ -33,7 +35,14 @@ type Reader struct {
 	output  *Vector
 	stores  Bitmap
 	columns *ColumnList
-	axis    Axis
+	// axis is BySlot for ByDayAndSlot too. dayStride is the distance between the lanes of two days.
+	axis      Axis
+	dayStride int
+	// source is nil or holds the prepared sums of the read, and cohort is that of stores.
+	source *preparedSource
+	cohort int
+	// isBuilding is set in a sourceBuilder, whose reads do not start another.
+	isBuilding bool
 	// period, base and plan are those that are being read.
 	period *period
 	base   *base
@@ -76,7 +85,10 @@ func (r *Reader) Close() {
 
 func (r *Reader) startRead(output *Vector, stores Bitmap, columns *ColumnList, axis Axis) {
 	r.bitmaps.size, r.bitmaps.wordCount = 0, countWords(len(r.Schema.Stores))
-	r.output, r.axis, r.err = output, axis, nil
+	r.output, r.axis, r.dayStride, r.err = output, axis, [...]int{ByDay: 1, ByDayAndSlot: SlotCount}[axis], nil
+	if axis == ByDayAndSlot {
+		r.axis = BySlot
+	}
 	r.decoded, r.located, r.isSumming = r.queued, r.queued, false
 	r.storeRows = storeRows{tables: r.storeRows.tables[:0], stores: r.newCover()}
 	r.setHours, r.cells.pending = setHoursQueue{firstPages: r.setHours.firstPages[:0]}, cellScan{}
@@ -87,31 +99,49 @@ func (r *Reader) startRead(output *Vector, stores Bitmap, columns *ColumnList, a
 }
 
 func (r *Reader) getDayLane(dayIndex cell.Day) int {
-	if r.axis == ByDay {
-		return int(dayIndex)
-	}
-	return 0
+	return int(dayIndex) * r.dayStride
 }
 
 // Add adds the sums of source over stores to output, which has columns.Width indexes for each lane of axis. It can fail
 // with storage.ErrDamaged or ErrRebuilding.
 func (r *Reader) Add(output *Vector, source Source, stores Bitmap, columns *ColumnList, axis Axis) error {
-	r.startRead(output, stores, columns, axis)
-	days := source.findDays()
-	if days.First > days.Last || r.stores.isEmpty() {
+	if !source.HasCells() {
 		return nil
 	}
+	r.startRead(output, stores, columns, axis)
+	if r.stores.isEmpty() {
+		return nil
+	}
+	days := source.Days
+	var cohorts cohortSet
+	r.source = r.findPreparedSource(&source)
+	if r.source != nil && axis != ByStore {
+		cohorts = r.prepared.findCohorts(r.stores)
+	}
 	r.finishRead(func() {
-		added := r.addRunningTotals(&source, days)
-		r.addPeriods(&source, cell.DayRange{First: days.First, Last: added.First - 1})
-		r.addPeriods(&source, cell.DayRange{First: added.Last + 1, Last: days.Last})
+		for isFirst := true; isFirst || cohorts != 0; isFirst, cohorts = false, cohorts&(cohorts-1) {
+			r.cohort = cohorts.getFirst()
+			if r.cohort != noCohort {
+				r.stores = r.prepared.cohorts[r.cohort]
+			}
+			added := r.addRunningTotals(&source, days)
+			r.addPeriods(&source, cell.DayRange{First: days.First, Last: added.First - 1})
+			r.addPeriods(&source, cell.DayRange{First: added.Last + 1, Last: days.Last})
+		}
 	})
 	return r.err
 }
 
 // addPeriods adds some of the days of source, which may be none.
 func (r *Reader) addPeriods(source *Source, days cell.DayRange) {
+	days = source.findDays(days)
 	if days.First > days.Last {
+		return
+	}
+	if source.Kind == countedPairs {
+		for holder, days := range source.Comparison.splitDays(days) {
+			r.addPairCounts(holder, days, days.First-source.Days.First)
+		}
 		return
 	}
 	days = days.Shift(-source.getShift())
@@ -142,9 +172,10 @@ func (r *Reader) finishRead(queuePages func()) {
 // addPeriod adds the cells of source on some days of r.period.
 func (r *Reader) addPeriod(source *Source, days daySet) {
 	bitmapsSize := r.bitmaps.size
+	days = r.addRecentDays(source, days)
 	if r.axis == BySlot {
 		r.addHours(source, days)
-	} else {
+	} else if days != 0 {
 		r.addDays(source, days&r.base.StoredDays, days&r.period.changedDays)
 	}
 	r.flushSetHours()
@@ -220,7 +251,7 @@ func (r *Reader) addOtherDays(
 func (r *Reader) addHours(source *Source, days daySet) {
 	for ; days != 0; days &= days - 1 {
 		laterDay := r.period.first + cell.Day(days.getFirst()) + source.getShift()
-		r.addSlots(days.getFirst(), r.listParts(source, laterDay), 0, source.Sign)
+		r.addSlots(days.getFirst(), r.listParts(source, laterDay), r.getDayLane(laterDay-source.Days.First), source.Sign)
 	}
 }
 

@@ -55,7 +55,10 @@ func (f *fixture) sumNaively(s *Snapshot, source Source, stores Bitmap, axis Axi
 			if key := [2]int{int(day), int(c.Product)}; !isCounted[key] {
 				isCounted[key], values[OwnDays] = true, 1
 			}
-			lane := [...]int{ByDay: int(day - source.Days.First), BySlot: getTableSlot(slot), ByStore: store}[axis]
+			lane := [...]int{
+				ByDay: int(day - source.Days.First), BySlot: getTableSlot(slot), ByStore: store,
+				ByDayAndSlot: int(day-source.Days.First)*SlotCount + getTableSlot(slot),
+			}[axis]
 			if slots[day].Has(slot) {
 				rows[lane][columns.getCellColumn(int(c.Product), slot)].Add(&values)
 			}
@@ -75,8 +78,11 @@ func (f *fixture) checkRandomRead(s *Snapshot) {
 	f.requireSuccess(err)
 	source := Source{Kind(f.IntN(5)), comparison, f.IntN(2) == 0, days, -1}
 	var stores Bitmap
-	for store, percent := range slices.Repeat([]int{[...]int{100, 100, 95, 50, 3, -1}[f.IntN(6)]}, len(s.Schema.Stores)) {
-		if f.IntN(100) < percent || percent < 0 && s.Schema.Classes[1].Contains(store) {
+	percent := [...]int{100, 100, 95, 50, 3, -1, -1}[f.IntN(7)]
+	cohorts := [][]Bitmap{s.Schema.Classes[1:], s.Schema.Classes, s.Schema.Groups}[f.IntN(3)]
+	for store := range s.Schema.Stores {
+		isMember := slices.ContainsFunc(cohorts, func(cohort Bitmap) bool { return cohort.Contains(store) })
+		if f.IntN(100) < percent || percent < 0 && isMember {
 			stores.Add(store)
 		}
 	}
@@ -92,11 +98,11 @@ func (f *fixture) checkRandomRead(s *Snapshot) {
 	for _, column := range listed {
 		columnMeasures[column] = block.MeasureSet(f.Uint32()|f.Uint32()) | 1<<cell.SalesCents
 	}
-	axis, list := Axis(f.IntN(4)), columns.NewList(columnMeasures)
-	laneCount := [...]int{1, days.CountDays(), SlotCount, len(s.Schema.Stores)}[axis]
+	axis, list := Axis(f.IntN(5)), columns.NewList(columnMeasures)
+	laneCount := [...]int{1, days.CountDays(), SlotCount, len(s.Schema.Stores), days.CountDays() * SlotCount}[axis]
 	// Each axis has only one of the two counts.
 	measures := (block.MeasureSet(f.Uint32()) | 1<<cell.RefundCents) &^ (1 << OwnCells)
-	if axis == BySlot {
+	if axis == BySlot || axis == ByDayAndSlot {
 		measures = measures&^(1<<OwnDays) | 1<<OwnCells
 	}
 	var output Vector

@@ -10,8 +10,11 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// MaxClasses is the largest length of Schema.Classes.
-const MaxClasses = 6
+// The largest lengths of Schema.Classes and Schema.Groups.
+const (
+	MaxClasses = 6
+	MaxGroups  = 4
+)
 
 // Calendar gives the business days of a store. Times are Unix seconds.
 type Calendar interface {
@@ -40,6 +43,8 @@ type Schema struct {
 	// Classes lists disjoint sets of stores that filters often select together. A base has a row for each, and keeps the
 	// classes that it was built with, so they affect only speed.
 	Classes []Bitmap
+	// Groups lists other such sets, which may overlap. Only a preparation has sums of them.
+	Groups []Bitmap
 }
 
 // cover expresses a set of stores in rows: some sets, plus some stores, minus others.
@@ -84,24 +89,6 @@ func (c *cover) findCover(classes []Bitmap, stores, occupied Bitmap) {
 		c.added[word] &^= covered
 		c.subtracted[word] &= covered
 	}
-}
-
-// findClasses returns a bit for each of the classes whose union is stores, or 0 if stores is no such union.
-func (s *Schema) findClasses(stores Bitmap) (classes uint8) {
-	remainingCount := stores.Count()
-	for index, class := range s.Classes {
-		var outside uint64
-		for word, members := range class {
-			outside |= members &^ stores.getWord(word)
-		}
-		if outside == 0 {
-			classes, remainingCount = classes|1<<index, remainingCount-class.Count()
-		}
-	}
-	if remainingCount > 0 {
-		return 0
-	}
-	return classes
 }
 
 // CountSingleStores returns the number of stores that a sum over stores reads one by one, beside whole classes.

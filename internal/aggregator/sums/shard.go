@@ -96,6 +96,9 @@ type Snapshot struct {
 	// prepared is nil or valid before preparedEnd, which is 0 if it is nil.
 	prepared    *preparation
 	preparedEnd cell.Day
+	// leftOutCorrections holds, for each of prepared.sources of the kind Missing or Unpaired, the corrections before
+	// preparedEnd that its running totals lack. They are about one in a hundred, so no read has to search for them.
+	leftOutCorrections [][]datedCorrection
 	// firstHourlyDay is 0 unless CopyWithRetention sets it, and chainTime unless CopyAtTime does.
 	firstHourlyDay cell.Day
 	chainTime      int64
@@ -219,6 +222,7 @@ func (s *Shard) Advance(source SnapshotSource, isRecovering bool) *Snapshot {
 // publish makes next the current snapshot. The caller holds the mutex.
 func (s *Shard) publish(next *Snapshot) {
 	next.finishChanges()
+	next.advanceLeftOutCorrections(s.snapshot.Load())
 	s.snapshot.Store(next)
 }
 

@@ -1,6 +1,8 @@
 package sums
 
 import (
+	"slices"
+
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -23,31 +25,31 @@ func (s *Source) getShift() cell.Day {
 	return 0
 }
 
-// findDays returns the part of Days on which the kind may have cells.
-func (s *Source) findDays() cell.DayRange {
-	days := s.Days
-	if s.Kind == Undated || s.Kind == PairedUndated {
-		unfinished := s.Comparison.unfinishedDays
-		days = cell.DayRange{First: max(days.First, unfinished.First), Last: min(days.Last, unfinished.Last)}
+// noDays is an empty range that starts after, and ends before, every other.
+var noDays = cell.DayRange{First: endOfDays, Last: -1}
+
+// intersectDays returns noDays if a and b have no day in common.
+func intersectDays(a, b cell.DayRange) cell.DayRange {
+	if !a.Overlaps(b) {
+		return noDays
+	}
+	return cell.DayRange{First: max(a.First, b.First), Last: min(a.Last, b.Last)}
+}
+
+// findDays returns the part of days on which the kind may have cells.
+func (s *Source) findDays(days cell.DayRange) cell.DayRange {
+	isUndated := s.Kind == Undated || s.Kind == PairedUndated
+	if isUndated {
+		days = intersectDays(days, s.Comparison.unfinishedDays)
+	}
+	if (isUndated || s.Kind == Missing) && !s.IsEarlier {
+		days = intersectDays(days, s.Comparison.cutDays)
 	}
 	return days
 }
 
 // HasCells reports whether source may have cells. It reads nothing.
-func (s *Source) HasCells() bool { return s.findDays().First <= s.findDays().Last }
-
-// sourceKey identifies a Source apart from its days and sign.
-type sourceKey struct {
-	comparedSide
-	kind Kind
-}
-
-func (s *Source) getKey() sourceKey {
-	if s.Kind == Everything && !s.IsEarlier {
-		return sourceKey{}
-	}
-	return sourceKey{comparedSide{s.Comparison.Offset, s.IsEarlier}, s.Kind}
-}
+func (s *Source) HasCells() bool { return s.findDays(s.Days).CountDays() > 0 }
 
 // listParts returns the slots of each store that source has on one day.
 func (r *Reader) listParts(source *Source, laterDay cell.Day) []slotStores {
@@ -55,7 +57,8 @@ func (r *Reader) listParts(source *Source, laterDay cell.Day) []slotStores {
 	for position := 0; position < len(parts) && source.Kind == Missing; position++ {
 		parts[position].slots = block.AllSlots &^ parts[position].slots
 	}
-	r.parts = append(parts, slotStores{block.AllSlots, whole})
+	isEmpty := func(part slotStores) bool { return part.stores.isEmpty() }
+	r.parts = slices.DeleteFunc(append(parts, slotStores{block.AllSlots, whole}), isEmpty)
 	return r.parts
 }
 
@@ -82,7 +85,11 @@ func (r *Reader) selectCells(source *Source, laterDay cell.Day) (whole Bitmap, p
 		case Undated:
 			part.slots = undatedSlots
 		}
-		parts = append(parts, part)
+		if len(parts) > 0 && parts[0].slots == part.slots {
+			parts[0].stores.addAll(part.stores)
+		} else {
+			parts = append(parts, part)
+		}
 	}
 	r.parts = parts
 	return whole, parts

@@ -54,7 +54,25 @@ func (l *Layout) buildSchema(codes []chain.StoreCode) *sums.Schema {
 	for _, name := range slices.SortedFunc(maps.Keys(l.Attributes), compareAttributes) {
 		splitClasses(func(code chain.StoreCode) uint32 { return l.Attributes[name].Ranks[code] })
 	}
+	schema.Groups = l.listLargestGroups(codes)
 	return schema
+}
+
+// listLargestGroups returns the members among codes of the store groups that have the most of them.
+func (l *Layout) listLargestGroups(codes []chain.StoreCode) (groups []sums.Bitmap) {
+	for _, group := range l.Catalog.StoreGroups {
+		var members sums.Bitmap
+		for _, code := range group.Stores {
+			if index := int(l.StoreLayouts[code].IndexInShard); index < len(codes) && codes[index] == code {
+				members.Add(index)
+			}
+		}
+		if members.Count() >= minClassSize {
+			groups = append(groups, members)
+		}
+	}
+	slices.SortStableFunc(groups, func(a, b sums.Bitmap) int { return b.Count() - a.Count() })
+	return groups[:min(len(groups), sums.MaxGroups)]
 }
 
 // HasSameStores reports whether snapshot exists and has the stores that the layout gives its shard.

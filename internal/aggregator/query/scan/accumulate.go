@@ -97,7 +97,8 @@ func (w *tableWriter) addSide(destination side) {
 			continue
 		}
 		record := w.findRecord(lane)
-		if p.isHourly && lane == int(cell.NoSlot) && (record == nil || p.dimensions&layout.HourDimensions != 0) {
+		isWithoutHour := p.isHourly && lane%sums.SlotCount == int(cell.NoSlot)
+		if isWithoutHour && (record == nil || p.dimensions&layout.HourDimensions != 0) {
 			w.addWithoutHour(record, destination, first)
 		} else if record != nil {
 			for _, t := range w.transfers {
@@ -156,12 +157,14 @@ func (w *tableWriter) addToEachHour(target *columnTarget, sideOffset, index int)
 	if !p.Spec.HasBounds || target.group == storeFootfallGroup {
 		return
 	}
+	dayIndex := index / w.scanner.columns.Width / sums.SlotCount
+	day := w.scanner.step.days.First + cell.Day(dayIndex)
 	switch {
 	case p.dimensions.Has(layout.DimensionUTCHour):
-		slots = p.slots & w.class.Calendar.GetHours(w.scanner.step.days.First).Slots
+		slots = p.slots & w.class.Calendar.GetHours(day).Slots
 	case p.dimensions.Has(layout.DimensionHour):
 		// A repeated hour shares its record, but the extra hours of a day before a calendar change have the next date.
-		hours := w.class.Calendar.GetHours(w.scanner.step.days.First)
+		hours := w.class.Calendar.GetHours(day)
 		for slot := cell.HoursPerDay; slot < len(hours.LocalStart); slot++ {
 			if hours.LocalStart[slot] != hours.LocalStart[slot-cell.HoursPerDay] {
 				slots |= p.slots & (1 << slot)
@@ -171,7 +174,7 @@ func (w *tableWriter) addToEachHour(target *columnTarget, sideOffset, index int)
 		slots &= -slots // All hours share one record.
 	}
 	for ; slots&block.HourSlots != 0; slots &= slots - 1 {
-		record := w.findRecord(bits.TrailingZeros64(uint64(slots)))
+		record := w.findRecord(dayIndex*sums.SlotCount + bits.TrailingZeros64(uint64(slots)))
 		w.addInputs(record[p.getHiddenOffset(0)+sideOffset:], p.getInputs(target), index)
 	}
 }
@@ -227,10 +230,10 @@ func (w *tableWriter) findRecord(lane int) []int64 {
 		if member := step.parts[0].input.Stores.FindMember(int32(lane)); member != nil {
 			*record = w.table.getRecord(w.getDayBucket(step.days.First), member.Group)
 		}
-	case step.axis != sums.BySlot:
+	case !w.plan.isHourly:
 		*record = w.table.getRecord(w.getDayBucket(step.days.First+cell.Day(lane)), w.class.Group)
-	case w.plan.slots.Has(lane):
-		*record = w.table.getRecord(w.getHourBucket(cell.Slot(lane)), w.class.Group)
+	case w.plan.slots.Has(lane % sums.SlotCount):
+		*record = w.table.getRecord(w.getHourBucket(lane), w.class.Group)
 	}
 	return *record
 }
@@ -246,8 +249,9 @@ func (w *tableWriter) getDayBucket(day cell.Day) *timeBucket {
 	return w.dayBuckets[position]
 }
 
-func (w *tableWriter) getHourBucket(slot cell.Slot) *timeBucket {
-	key := calendarDay{w.class.Calendar, w.scanner.step.days.First}
+func (w *tableWriter) getHourBucket(lane int) *timeBucket {
+	key := calendarDay{w.class.Calendar, w.scanner.step.days.First + cell.Day(lane/sums.SlotCount)}
+	slot := cell.Slot(lane % sums.SlotCount)
 	if w.hourBuckets == nil {
 		w.hourBuckets = map[calendarDay]*[sums.SlotCount]*timeBucket{}
 	}

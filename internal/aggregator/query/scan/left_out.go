@@ -12,7 +12,9 @@ func (p *Plan) AddLeftOutStores(leftOut *[2]model.LeftOutStores, input *ShardInp
 	// A day counts once its first hour is released or overdue.
 	isDue := func(store int, day cell.Day) bool {
 		lastHour := max(released[store], p.Spec.OverdueThrough) - cell.SecondsPerHour
-		return day <= p.layout.StoreLayouts[codes[store]].GetDay(lastHour)
+		const maxZoneDays = 3 // A day that is this far before the UTC date has begun under any calendar.
+		return int64(day+maxZoneDays)*cell.SecondsPerDay < lastHour ||
+			day <= p.layout.StoreLayouts[codes[store]].GetDay(lastHour)
 	}
 	days := p.findDays([]ShardInput{*input})
 	for index := 0; index < len(p.offsets) && days.First <= days.Last; index++ {

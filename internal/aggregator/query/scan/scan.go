@@ -96,13 +96,15 @@ func (s *Scanner) RunTask(t *Task) error {
 			s.pairs = append(s.pairs, comparison)
 		}
 	}
-	if t.axis == sums.BySlot {
+	if p.isHourly {
 		s.prefetchHours(t)
 	}
 	for days := &s.step.days; days.First <= t.days.Last; days.First = days.Last + 1 {
 		switch {
 		case t.axis == sums.ByDay:
 			days.Last = min(t.days.Last, days.First+cell.Day(maxVectorLength/(s.columns.Width+1)))
+		case t.axis == sums.ByDayAndSlot:
+			days.Last = min(t.days.Last, days.First+cell.Day(maxVectorLength/(sums.SlotCount*s.columns.Width+1)))
 		case p.dimensions&layout.DailyDimensions != 0:
 			days.Last = days.First
 		default:
@@ -110,7 +112,8 @@ func (s *Scanner) RunTask(t *Task) error {
 		}
 		s.laneCount = [...]int{
 			sums.NoAxis: 1, sums.ByDay: days.CountDays(), sums.BySlot: sums.SlotCount,
-			sums.ByStore: t.parts[0].input.Stores.StoreCount,
+			sums.ByDayAndSlot: days.CountDays() * sums.SlotCount,
+			sums.ByStore:      t.parts[0].input.Stores.StoreCount,
 		}[t.axis]
 		if t.axis == sums.ByStore {
 			s.lanes = append(s.lanes[:0], t.parts[0].Stores...)
@@ -169,7 +172,10 @@ func (s *Scanner) scanSides() error {
 		s.resetVector(1<<s.counted.pairCountWidth-1, 1)
 		for index, part := range s.step.parts {
 			s.reader.Snapshot = part.input.Snapshot
-			s.reader.CountPairs(s.vector, s.getPairs(index, comparison), s.step.days, part.Stores, s.step.axis)
+			err := s.reader.CountPairs(s.vector, s.getPairs(index, comparison), s.step.days, part.Stores, s.step.axis)
+			if err != nil {
+				return err
+			}
 		}
 		for index := range s.writers {
 			s.writers[index].addPairCounts(comparison)

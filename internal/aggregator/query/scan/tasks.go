@@ -62,6 +62,8 @@ func (p *Plan) chooseAxis(stores *layout.ShardSelection, days cell.DayRange) (su
 	isSeries := p.dimensions&layout.DailyDimensions != 0 ||
 		len(p.periodStarts) > 1 && days.CountDays() <= maxDailyPeriodDays*len(p.periodStarts)
 	switch count := len(stores.Classes); {
+	case p.isHourly && p.dimensions&layout.DailyDimensions != 0:
+		return sums.ByDayAndSlot, stores.Classes
 	case p.isHourly:
 		return sums.BySlot, stores.Classes
 	case count > maxSeparateClasses && (!isSeries || 4*count > stores.StoreCount):
@@ -82,7 +84,8 @@ func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.
 	switch axis {
 	case sums.ByDay:
 		stepCount, laneCount = 1, dayCount
-	case sums.BySlot:
+	case sums.BySlot, sums.ByDayAndSlot:
+		axis = sums.BySlot
 		laneCount = cell.HoursPerDay
 	case sums.ByStore:
 		laneCount = of.input.Stores.StoreCount
@@ -97,10 +100,6 @@ func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.
 	// A comparison leaves out about one store-day in a hundred, on each side.
 	shape.DayCount, shape.SingleCount = 1, of.Stores.Count()
 	leftOutCost := (g.columns.EstimateRead(shape)/100 + pairingCost) * time.Duration(2*len(p.offsets)*dayCount)
-	// In a storm, up to half of a shard's stores are an hour ahead of the others, and are cut one by one.
-	if snapshot := of.input.Snapshot; snapshot != nil && snapshot.HasChanged(days) {
-		leftOutCost += g.columns.EstimateRead(shape) * time.Duration(len(p.offsets))
-	}
 	return stepCost*time.Duration(stepCount*(1+len(p.offsets))) + leftOutCost
 }
 
