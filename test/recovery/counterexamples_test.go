@@ -33,13 +33,19 @@ func TestVoidedConflictSurvivesLogDamageAndAShuffledReplay(t *testing.T) {
 	checkSeed(t, 206890)
 }
 
+// The rejected void of an exchange would raise the refund of another day's void.
+func TestUnflaggedDayHasItsRefundsPaid(t *testing.T) {
+	checkSeed(t, 408707)
+}
+
 func TestRecoveryLeavesNoFlagWithoutACause(t *testing.T) {
-	t.Run("seed_209012", func(t *testing.T) { checkSeed(t, 209012) })
+	for _, seed := range []uint64{200445, 209012, 209884, 300306, 502459} {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) { checkSeed(t, seed) })
+	}
+	// journal/signed-balance.md has each cause.
 	for seed, symptom := range map[uint64]string{
-		200445: "flag_without_fault: days [1] have UNVERIFIED",
-		209884: "flag_without_fault: days [1] have UNVERIFIED",
-		300306: "flag_after_whole_replay: flags [UNVERIFIED:[14]]",
 		301464: "flag_without_fault: days [1] have GATEWAY_REPLACED",
+		504176: "flag_after_whole_replay: flags [CONTROL_TOTAL_MISMATCH:[3]",
 	} {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			if knownbug.ExpectFailure(t, regexp.QuoteMeta(symptom)) {
@@ -48,4 +54,12 @@ func TestRecoveryLeavesNoFlagWithoutACause(t *testing.T) {
 			checkSeed(t, seed)
 		})
 	}
+}
+
+// The count omits a lane that is offline. Its two late sales then stand for two that the replay lacks.
+func TestCountThatOmitsALaneProvesNoDay(t *testing.T) {
+	if knownbug.ExpectFailure(t, regexp.QuoteMeta("wrong_sales: days [11 12]")) {
+		return
+	}
+	checkSeed(t, 509233)
 }

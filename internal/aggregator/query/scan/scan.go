@@ -168,6 +168,9 @@ func (s *Scanner) scanSides() error {
 			return err
 		}
 	}
+	if err := s.scanWeeks(); err != nil {
+		return err
+	}
 	for comparison := range s.counted.pairOffsets {
 		s.resetVector(1<<s.counted.pairCountWidth-1, 1)
 		for index, part := range s.step.parts {
