@@ -2,6 +2,7 @@ package block
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -92,16 +93,7 @@ func (b *Block) AddCells(grid *Grid) error {
 	if err := b.AddRange(&grid.Hours, hoursRegion, productLimit); err != nil {
 		return err
 	}
-	if !b.HasGroups(planesRegion, (uint32(cell.NoSlot)+1)*planeStride) {
-		return nil
-	}
-	var g group
-	var buffer [Lanes]Row
-	return b.visitGroups(&g, planesRegion, getPlaneStart(uint32(cell.NoSlot)+1), func() {
-		for _, row := range g.appendCellRows(buffer[:0]) {
-			grid.add(row.Key, &row.Values)
-		}
-	})
+	return b.visitPartitionPlanes(func(row Row) { grid.add(row.Key, &row.Values) })
 }
 
 // AddSlotTotals adds the totals over all products to sums, indexed by slot or RefundsPaidSlot.
@@ -117,27 +109,55 @@ func (b *Block) AddSlotTotals(sums *Sums) error {
 	return b.AddRange(sums, slotTotalsRegion, slotGroupCount)
 }
 
-// AddProductSlots adds the ViewPartition cells of one product to sums, indexed by slot.
-func (b *Block) AddProductSlots(sums *Sums, product int) error {
+// AddProductSlots adds the ViewPartition cells of each of products, which ascend, to its element of sums, indexed by
+// slot. It verifies each page once.
+func (b *Block) AddProductSlots(sums []Sums, products []int) error {
+	addRow := func(key Key, values *Values) {
+		if index, found := slices.BinarySearch(products, key.GetProduct()); found && key.getPlane() <= uint32(cell.NoSlot) {
+			sums[index].Add(int(key.getPlane()), values)
+		}
+	}
 	if b.rows != nil {
 		for key, row := range b.listRows {
-			if key.GetProduct() == product && key.getPlane() <= uint32(cell.NoSlot) {
-				sums.Add(int(key.getPlane()), row)
-			}
+			addRow(key, row)
 		}
 		return nil
 	}
-	if err := b.AddRange(sums, hoursRegion+uint32(product), 1); err != nil {
+	var p page
+	var err error
+	for index := 0; index < len(products) && err == nil; index++ {
+		id := hoursRegion + uint32(products[index])
+		if p.data == nil || p.lastGroup < id {
+			pageIndex := b.findPage(id)
+			if !b.hasPageBefore(pageIndex, id+1) {
+				continue
+			}
+			p, err = b.readPage(pageIndex)
+		}
+		if err == nil {
+			sums[index].growGroups(1)
+			err = p.add(sums[index].groups[:1], id, sums[index].Measures)
+		}
+	}
+	if err != nil {
 		return err
 	}
-	for plane := range b.listPlanes(uint32(cell.NoSlot) + 1) {
-		var values Values
-		if err := b.addPlaneValue(&values, plane, product); err != nil {
-			return err
-		}
-		sums.Add(int(plane), &values)
+	return b.visitPartitionPlanes(func(row Row) { addRow(row.Key, &row.Values) })
+}
+
+// visitPartitionPlanes visits the ViewPartition cells of an encoded block that cover at most one day, and are not in
+// hoursRegion.
+func (b *Block) visitPartitionPlanes(visit func(Row)) error {
+	if !b.HasGroups(planesRegion, (uint32(cell.NoSlot)+1)*planeStride) {
+		return nil
 	}
-	return nil
+	var g group
+	var buffer [Lanes]Row
+	return b.visitGroups(&g, planesRegion, getPlaneStart(uint32(cell.NoSlot)+1), func() {
+		for _, row := range g.appendCellRows(buffer[:0]) {
+			visit(row)
+		}
+	})
 }
 
 func (b *Block) addPlaneValue(values *Values, plane uint32, product int) error {

@@ -112,7 +112,7 @@ func isSamePart(a, b slotStores) bool { return a.slots == b.slots && slices.Equa
 // hasSameCells reports whether the stores of d have the same cells under base and overlay, apart from corrections.
 func (d *daySums) hasSameCells(base *lazyBase, overlay *overlayDay) bool {
 	hasChanged := func(part slotStores) bool { return !overlay.live.hasSameRows(d.overlay.live, part.stores) }
-	return d.base == base && !slices.ContainsFunc(d.parts, hasChanged)
+	return d.base == base && (d.overlay.live == overlay.live || !slices.ContainsFunc(d.parts, hasChanged))
 }
 
 // addRecentDays adds those of days of r.period that have usable daySums, and returns the others.

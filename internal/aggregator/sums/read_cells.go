@@ -165,8 +165,8 @@ func (s *cellScan) addBlock(input *block.Block) (err error) {
 	if s.readsAll && err == nil {
 		return input.AddCells(&c.grid)
 	}
-	for index := 0; index < len(s.products) && err == nil; index++ {
-		err = input.AddProductSlots(&c.lookups[index], s.products[index])
+	if len(s.products) > 0 && err == nil {
+		err = input.AddProductSlots(c.lookups, s.products)
 	}
 	return err
 }

@@ -77,6 +77,17 @@ func (b *builder) addWeek(day cell.Day, index int) error {
 	return nil
 }
 
+// MayHaveWeek reports whether AddWeek may add anything for firstDay. It reads nothing.
+func (s *Snapshot) MayHaveWeek(firstDay cell.Day) bool {
+	index, found := s.findPeriod(firstDay)
+	if !found {
+		return false
+	}
+	p := s.periods[index]
+	b := p.base.getIfBuilt()
+	return b == nil || b.Weeks[firstDay-p.first].Table.IsStored || p.days[firstDay-p.first].live != nil
+}
+
 // AddWeek adds to output the weekly breakdowns of stores that start on firstDay. They go only to the columns of single
 // products, so columns must not stand for a product by its department. axis is ByStore, or NoAxis for the given lane.
 // It fails as Add does.

@@ -54,6 +54,8 @@ type routes struct {
 	// transfers has those for the lane's record, and totalTargets those for the table's totals.
 	transfers    []transfer
 	totalTargets []*columnTarget
+	// undatedTargets lists those that sums.Undated can have.
+	undatedTargets []*columnTarget
 }
 
 // transfer adds the sum at index in a lane to the accumulator at position in the record's first side.
@@ -62,10 +64,10 @@ type transfer struct {
 	index, position int32
 }
 
-func (p *Plan) planRoutes(columns *sums.ColumnList) routes {
+func (p *Plan) planRoutes(c *columnPlan) routes {
 	r := routes{transfers: make([]transfer, 0, len(p.targets)*p.sideWidth)}
 	addTransfers := func(target *columnTarget, offset int) {
-		index := int32(columns.GetIndex(target.column))
+		index := int32(c.columns.GetIndex(target.column))
 		for _, in := range p.getInputs(target) {
 			r.transfers = append(r.transfers, transfer{in.source, index, int32(offset + in.position)})
 		}
@@ -76,6 +78,9 @@ func (p *Plan) planRoutes(columns *sums.ColumnList) routes {
 			r.totalTargets = append(r.totalTargets, target)
 		} else {
 			addTransfers(target, int(target.group)*p.groupWidth)
+		}
+		if p.Spec.HasBounds && c.undatedColumns.GetIndex(target.column) >= 0 {
+			r.undatedTargets = append(r.undatedTargets, target)
 		}
 		if target.hiddenGroup != 0 {
 			addTransfers(target, p.getHiddenOffset(target.hiddenGroup))
@@ -183,11 +188,8 @@ func (w *tableWriter) addToEachHour(target *columnTarget, sideOffset, index int)
 func (w *tableWriter) addUndated(destination side) {
 	p := w.plan
 	offset := p.sideOffsets[destination]
-	for position := 0; position < len(p.targets) && p.Spec.HasBounds && offset >= 0; position++ {
-		target := &p.targets[position]
-		if w.scanner.undatedColumns.GetIndex(target.column) < 0 {
-			continue
-		}
+	for position := 0; position < len(w.undatedTargets) && offset >= 0; position++ {
+		target := w.undatedTargets[position]
 		for lane := range w.scanner.lanes.IterateStores {
 			index := lane*w.scanner.columns.Width + w.scanner.columns.GetIndex(target.column)
 			switch {

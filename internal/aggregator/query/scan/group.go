@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -15,17 +16,22 @@ type Group struct {
 	// Indexes has the position of each plan in the argument of GroupPlans.
 	Indexes []int
 	// plans differ only in products and measures, and in the store group to which each shard goes.
-	plans  []*Plan
-	routes []routes // Aligned with plans.
+	plans []*Plan
+	*columnPlan
 
-	columns, undatedColumns *sums.ColumnList
-	measures                block.MeasureSet
+	measures block.MeasureSet
 	// sides has a bit for each side that a plan needs, and boundedSides for each that a plan needs bounds of.
 	sides, boundedSides uint16
 	// counted is the plan that counts the most pairs. The pairOffsets and pair counts of the others are prefixes of its.
 	counted *Plan
 	// hasWeeks is set if a plan uses the weekly breakdowns.
 	hasWeeks bool
+}
+
+// columnPlan says which columns a group reads, and where they go. Groups with the same products and records share it.
+type columnPlan struct {
+	columns, undatedColumns *sums.ColumnList
+	routes                  []routes // Aligned with Group.plans.
 }
 
 // GroupPlans divides plans into groups. It leaves out nil plans.
@@ -60,11 +66,12 @@ func (p *Plan) readsSameRows(other *Plan) bool {
 }
 
 func (g *Group) planReads() {
-	columns := g.plans[0].layout.Columns
-	measures := make([]block.MeasureSet, columns.GetCount())
+	key := append(make([]byte, 0, 256), 0) // No key of a productPlan starts with 0.
 	for _, p := range g.plans {
-		for _, target := range p.targets {
-			measures[target.column] |= p.inputMeasures
+		key = append(binary.AppendUvarint(key, uint64(len(p.productKey))), p.productKey...)
+		key = append(key, byte(p.inputMeasures))
+		for _, offset := range p.sideOffsets {
+			key = binary.AppendVarint(key, int64(offset))
 		}
 		g.measures |= p.inputMeasures
 		g.hasWeeks = g.hasWeeks || p.usesWeeks()
@@ -80,13 +87,25 @@ func (g *Group) planReads() {
 			g.counted = p
 		}
 	}
-	g.columns = columns.NewList(measures)
+	g.columnPlan = g.plans[0].layout.ProductPlans.GetValue(key, g.buildColumnPlan).(*columnPlan)
+}
+
+func (g *Group) buildColumnPlan() (_ any, byteCount int) {
+	const columnBytes, transferBytes = 96, 16
+	columns := g.plans[0].layout.Columns
+	measures := make([]block.MeasureSet, columns.GetCount())
 	for _, p := range g.plans {
-		g.routes = append(g.routes, p.planRoutes(g.columns))
+		for _, target := range p.targets {
+			measures[target.column] |= p.inputMeasures
+		}
 	}
-	if g.boundedSides != 0 {
-		g.undatedColumns = g.columns.SelectUndated()
+	c := &columnPlan{columns: columns.NewList(measures)}
+	c.undatedColumns = c.columns.SelectUndated()
+	for index, p := range g.plans {
+		c.routes = append(c.routes, p.planRoutes(c))
+		byteCount += transferBytes * cap(c.routes[index].transfers)
 	}
+	return c, byteCount + columnBytes*len(measures)
 }
 
 func (g *Group) needsSide(s side) bool { return g.sides>>s&1 != 0 }

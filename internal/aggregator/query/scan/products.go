@@ -16,6 +16,8 @@ import (
 // dimensions. A hidden group has no rows: it sums folded cells that may belong to some product groups, for their
 // bounds.
 type productPlan struct {
+	// productKey determines the other fields.
+	productKey       []byte
 	hasProductFilter bool
 	// hasProducts is set if the query has a product dimension or filter.
 	hasProducts bool
@@ -80,6 +82,7 @@ func (p *Plan) planProducts() {
 	p.productPlan = p.layout.ProductPlans.GetValue(key, func() (any, int) {
 		// This plan has no field that the key lacks.
 		shared := &Plan{layout: p.layout, Spec: spec, dimensions: layout.DimensionSet(spec.Dimensions)}
+		shared.productKey = key
 		shared.buildProductPlan()
 		return shared.productPlan,
 			groupBytes*cap(shared.productGroups) + targetBytes*cap(shared.targets) + 4*len(shared.categoryGroups)

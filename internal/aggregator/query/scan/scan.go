@@ -231,9 +231,9 @@ func (s *Scanner) scanNestedSides(source sums.Source, comparison int, likeForLik
 func (s *Scanner) scanUndated(source sums.Source, comparison int, kind sums.Kind, destination side) error {
 	source.Kind, source.Sign = kind, 1
 	hasCells := false
-	for index := 0; index < len(s.step.parts) && s.boundedSides>>destination&1 != 0; index++ {
+	for index := 0; index < len(s.step.parts) && s.boundedSides>>destination&1 != 0 && !hasCells; index++ {
 		source.Comparison = s.getPairs(index, comparison)
-		hasCells = hasCells || source.HasCells()
+		hasCells = source.HasCells()
 	}
 	if !hasCells {
 		return nil

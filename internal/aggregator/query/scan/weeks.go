@@ -68,7 +68,7 @@ func (s *Scanner) scanWeeks() error {
 // scanWeeklySide reads the weeks that start in the step, and that go to a single row.
 func (s *Scanner) scanWeeklySide(weekly weeklySide, comparison int) error {
 	p, days := s.plans[0], s.step.days
-	s.vector.Reset(s.measures, s.laneCount*s.columns.Width)
+	s.resetVector(s.measures, s.columns.Width)
 	firstWeek := cell.GetWeek(p.layout.Catalog.GetWeekStart(days.First + cell.DaysPerWeek - 1))
 	for week := firstWeek; week.First <= days.Last; week = week.Shift(cell.DaysPerWeek) {
 		for index := 0; index < len(s.step.parts) && week.Last <= p.getPeriod(week.First).Last; index++ {
@@ -90,16 +90,18 @@ func (s *Scanner) readWeek(of *part, week cell.DayRange, weekly weeklySide, comp
 	if axis == sums.ByDay {
 		axis, lane = sums.NoAxis, int(week.First-s.step.days.First)
 	}
+	if weekly.isEarlier {
+		firstDay -= s.counted.offsets[comparison]
+	}
+	if !of.input.Snapshot.MayHaveWeek(firstDay) {
+		return nil
+	}
 	if weekly.statistic != statisticValue {
-		offset := s.counted.offsets[comparison]
-		pairs, err := of.input.getComparison(week, offset)
+		pairs, err := of.input.getComparison(week, s.counted.offsets[comparison])
 		if err != nil {
 			return err
 		}
 		stores = pairs.SelectWholeWeek(stores, week, weekly.leftOut)
-		if weekly.isEarlier {
-			firstDay -= offset
-		}
 	}
 	s.reader.Snapshot = of.input.Snapshot
 	return s.reader.AddWeek(s.vector, firstDay, stores, s.columns, axis, lane)
