@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/replica"
@@ -34,6 +33,8 @@ type Status struct {
 	WritesWaitFor []string `json:"writes_wait_for,omitempty"`
 	// IsDiskFailing means that the node's last write failed, or that its writes do not end.
 	IsDiskFailing bool `json:"disk_failing,omitempty"`
+	// IsSlow means that the node sends queries and gateways to the other replicas.
+	IsSlow bool `json:"slow,omitempty"`
 	// ForkedStores lists the stores whose restored state has days that the other replicas lack.
 	ForkedStores []string `json:"forked_stores,omitempty"`
 	// RestoredStoreCount counts the node's stores whose gateways have not synced since a restore.
@@ -41,6 +42,10 @@ type Status struct {
 	// NewerGatewayRevision is the highest chain revision that a gateway has reported, if it is above ChainRevision.
 	NewerGatewayRevision uint64        `json:"newer_gateway_revision,omitempty"`
 	Catalog              CatalogStatus `json:"catalog"`
+	// ReplacedIDs is chain.Catalog.ListReplaced.
+	ReplacedIDs []string `json:"replaced,omitempty"`
+	// RepairBlockedShardCount counts the node's shards with a failed replica that no aggregator can replace.
+	RepairBlockedShardCount int `json:"repair_blocked_shard_count,omitempty"`
 
 	counters replica.Counters
 }
@@ -101,6 +106,7 @@ func (n *Node) GetStatus() Status {
 	status := n.buildCoreStatus()
 	// The disk is read after IsReady, so a ready node reports no store that it has fetched from a peer.
 	status.RestoredStoreCount, status.Catalog = n.countRestoredStores(), n.buildCatalogStatus()
+	status.ReplacedIDs, status.RepairBlockedShardCount = n.GetCatalog().ListReplaced(), n.repair.CountBlockedShards()
 	return status
 }
 
@@ -126,7 +132,7 @@ func (n *Node) buildCoreStatus() Status {
 		GatewaySessionCount: n.sessions.countOpen(),
 		Peers:               []PeerStatus{}, Shards: []ShardStatus{}, counters: n.core.GetCounters(),
 		CatalogFormat: chain.CatalogFormat, CertificateExpiry: n.config.Bundle.GetCertificateExpiry(),
-		IsDiskFailing: n.core.IsDiskFailing(),
+		IsDiskFailing: n.core.IsDiskFailing(), IsSlow: n.core.IsSlow(),
 	}
 	if revision := n.sessions.highestRevision.Load(); revision > n.active.Load().getGatewayVersion().revision {
 		status.NewerGatewayRevision = revision
@@ -184,6 +190,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge("replica_ready", "1 if the node has recovered every store that it holds.", indicator[status.IsReady])
 	sendGauge("replica_disk_failing", "1 if the last write failed, or writes do not end.", indicator[status.IsDiskFailing])
+	sendGauge("replica_slow", "1 if the node lacks a quorum, or is much slower than its peers.", indicator[status.IsSlow])
 	sendGauge("replica_behind_stores", "Stores for which a peer has a newer state.", float64(behindCount))
 	sendGauge("replica_unready_stores", "Stores that the node has not yet recovered.", float64(unreadyCount))
 	sendGauge("catalog_incomplete", "1 if the catalog has a fork, or has lost its central sections or a store's entry.",
@@ -206,6 +213,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		status.counters.DigestMismatches)
 	sendCounter("replica_disk_failures_total", "Writes that the disk failed.", status.counters.DiskFailures)
 	sendCounter("replica_fetches_total", "Anti-entropy requests sent.", status.counters.Fetches)
+	sendCounter("replica_redirects_total", "Pushes sent to a faster replica.", status.counters.RedirectedPushes)
 	sendShed := func(work, resource string, count uint64) {
 		labels := prometheus.Labels{"work": work, "resource": resource}
 		sendMetric(prometheus.CounterValue, "shed_total", budget.ShedHelp, float64(count), labels)
@@ -213,9 +221,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendShed("push", "memory", status.counters.ShedPushes+c.node.uploads.refusedCount.Load())
 	sendShed("restore", "memory", c.node.downloads.refusedCount.Load())
 	sendShed("handshake", "cpu", c.node.shedHandshakeCount.Load())
-	var fileSystem unix.Statfs_t
-	if unix.Statfs(c.node.config.DataDirectory, &fileSystem) == nil {
-		sendGauge("disk_available_bytes", "Free space on the data directory's file system.",
-			float64(fileSystem.Bavail)*float64(fileSystem.Bsize))
+	sendGauge("replaced_aggregators", "Listed aggregators whose shards the cluster has moved away by itself.",
+		float64(len(status.ReplacedIDs)))
+	sendGauge("repair_blocked_shards", "Shards with a failed replica that no aggregator can replace.",
+		float64(status.RepairBlockedShardCount))
+	if availableBytes, err := c.node.measureAvailableBytes(); err == nil {
+		sendGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(availableBytes))
 	}
 }

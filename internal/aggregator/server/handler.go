@@ -34,7 +34,7 @@ type Node interface {
 	GetConflicts() *replica.Conflicts
 	GetRestoredStores() replica.RestoredStores
 	ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error)
-	IsServing() bool
+	ConfirmReadiness() bool
 	AwaitReadBarrier(ctx context.Context, placementNumber uint64, shards []chain.ShardCode) ([]chain.StoreCode, error)
 }
 
@@ -45,7 +45,7 @@ type Executor interface {
 	PrepareIncomingShards() (missingCount int)
 }
 
-// Config holds the dependencies of NewHandler. Every field is required.
+// Config holds the dependencies of NewHandler. Every field but IsSlow is required.
 type Config struct {
 	Node     Node
 	Executor Executor
@@ -55,8 +55,10 @@ type Config struct {
 	Register *register.Register
 	// GetStatus returns the body of GET /v1/status.
 	GetStatus func() any
-	Tokens    *access.Authenticator
-	Audit     *audit.Log
+	// IsSlow selects the responses with model.SlowHeader.
+	IsSlow func() bool
+	Tokens *access.Authenticator
+	Audit  *audit.Log
 	// Registry is served at /metrics. NewHandler adds the query, store and process metrics to it.
 	Registry *prometheus.Registry
 }
@@ -90,7 +92,12 @@ func NewHandler(config Config) http.Handler {
 		mux.Handle("OPTIONS "+path, allowAnyOrigin(http.HandlerFunc(servePreflight)))
 	}
 	web.RegisterRoutes(mux, h.listOrigins)
-	return mux
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if h.IsSlow != nil && h.IsSlow() {
+			writer.Header().Set(model.SlowHeader, "?1")
+		}
+		mux.ServeHTTP(writer, request)
+	})
 }
 
 func (h *handler) listRoutes() []route {
@@ -99,6 +106,8 @@ func (h *handler) listRoutes() []route {
 		{"POST /v1/batch", permitAnalyst, h.admitQueries(h.answerBatch)},
 		{"POST /v1/export", permitAnalyst, h.admitQueries(h.answerExport)},
 		{basicAuthPattern, permitAnalyst, h.admitQueries(h.answerExport)},
+		{"POST /v1/estimates/stock-outs", permitAnalyst, h.admitQueries(h.answerStockOuts)},
+		{"POST /v1/estimates/hourly-sales", permitAnalyst, h.admitQueries(h.answerHourlyEstimates)},
 		{"GET /v1/status", permitWholeChainAnalyst, h.serveStatus},
 		{"GET /v1/catalog", permitAnalyst, h.admitRequests(h.serveDimensions)},
 		{"GET /v1/replica/totals", permitWholeChainAnalyst, h.serveReplicaTotals},
@@ -122,7 +131,8 @@ func (h *handler) listRoutes() []route {
 func allowAnyOrigin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
-		writer.Header().Set("Access-Control-Expose-Headers", "ETag, Server-Timing, Content-Disposition, Retry-After")
+		writer.Header().Set("Access-Control-Expose-Headers",
+			"ETag, Server-Timing, Content-Disposition, Retry-After, "+model.SlowHeader)
 		next.ServeHTTP(writer, request)
 	})
 }
@@ -136,8 +146,9 @@ func servePreflight(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (h *handler) checkReady() error {
-	if !h.Node.IsServing() {
-		return fmt.Errorf("aggregator %s has not caught up with its peers; GET /v1/status lists its shards", h.Node.GetID())
+	if !h.Node.ConfirmReadiness() {
+		return fmt.Errorf("aggregator %s has not caught up with its peers, or has no quorum; GET /v1/status lists its shards",
+			h.Node.GetID())
 	}
 	return nil
 }
