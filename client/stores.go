@@ -23,6 +23,8 @@ const (
 	ProblemUnfinished = "unfinished"
 	// ProblemCertificate means that the certificate expires within 60 days, or that its renewal fails.
 	ProblemCertificate = "certificate"
+	// ProblemOneCopy means that a store with lanes confirms sales which only one of its machines has.
+	ProblemOneCopy = "one_copy"
 )
 
 // StoreList is the reply of GET /v1/stores.

@@ -154,7 +154,8 @@ func (p *gatewayProcess) startMember(ctx context.Context) (*standby.Supervisor, 
 	case err != nil || peerURL.Host == "" || peerURL.Scheme != "http" && peerURL.Scheme != "https":
 		return nil, fmt.Errorf("--peer is %q; expected a URL such as https://gateway-b.example.com:7600", p.options.peerURL)
 	case p.options.takeoverTimeout < minTakeoverTimeout:
-		return nil, fmt.Errorf("--takeover-timeout is %v; expected at least %v", p.options.takeoverTimeout, minTakeoverTimeout)
+		return nil, fmt.Errorf("--takeover-timeout is %v; expected at least %v",
+			p.options.takeoverTimeout, minTakeoverTimeout)
 	case len(p.config.Catalog.Stores[0].Lanes) == 0:
 		return nil, fmt.Errorf("--peer needs lanes, whose outboxes supply the standby, and store %s has none in chain "+
 			"revision %d; add them, and let this gateway sync once or give it a new bundle",

@@ -808,7 +808,7 @@ components:
         region: {type: string}
         problems:
           type: array
-          items: {type: string, enum: [unavailable, restored, never_connected, disconnected, behind, revoked, gaps, unfinished, certificate]}
+          items: {type: string, enum: [unavailable, restored, never_connected, disconnected, behind, revoked, gaps, unfinished, certificate, one_copy]}
         connected: {type: boolean}
         last_contact: {type: string, format: date-time, description: The minute of the last heartbeat.}
         version: {type: integer, description: The newest on a responding replica. It passes no read barrier.}

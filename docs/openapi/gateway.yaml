@@ -28,6 +28,7 @@ paths:
         - {name: restart, in: query, schema: {type: boolean}, description: The batch starts at the outbox's oldest line.}
         - {name: since, in: query, schema: {type: string, format: date-time}, description: The start of the lane's claim.}
         - {name: through, in: query, schema: {type: string, format: date-time}, description: The end of the lane's claim.}
+        - {name: except, in: query, schema: {type: string}, description: "Spans that the claim omits, as MS-MS,MS-MS."}
         - {name: copies, in: query, schema: {type: integer, enum: [1, 2]}, description: The copies of a sale at its reply.}
       requestBody:
         required: true

@@ -164,6 +164,7 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 		days.First = min(days.First, e.getDay(e.state.EarliestTime))
 	}
 	lostDays := slices.Clone(a.suspectDays)
+	lostDays.removeAll(e.state.Lanes.SettledDays)
 	for _, reason := range lossReasons {
 		lostDays.addAll(e.draft.gaps[reason])
 	}

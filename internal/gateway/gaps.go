@@ -76,12 +76,12 @@ func (e *engine) refreshCoverage() {
 	for _, reason := range lossReasons {
 		e.draft.gaps[reason].removeAll(e.state.VerifiedDays)
 	}
+	e.refreshRecordingSince()
 	e.refreshLaneCoverage()
 	e.addWaitingGaps()
 	e.rejected.forgetReconciledOriginals(e.listReconciledDays())
 	e.rejected.forgetEvictedDays(e.listReconciledDays())
 	e.listRejectedDays()
-	e.refreshRecordingSince()
 	e.draft.gaps[wire.Gap_NO_TRANSACTIONS], e.draft.silentClosures = e.classifySilence()
 }
 

@@ -108,7 +108,8 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 		adopted.gaps[wire.Gap_NO_TRANSACTIONS], adopted.silentClosures))
 	lanes.SettledDays = slices.Clone(lanes.CoveredDays)
 	lanes.SettledDays.remove(adopted.revisableSince, cell.MaxDay)
-	lanes.SettledDays.removeAll(slices.Concat(slices.Concat(adopted.gaps[:]...), listFlaggedDays(a.base), a.suspectDays))
+	lanes.SettledDays.removeAll(slices.Concat(slices.Concat(adopted.gaps[:]...), listFlaggedDays(a.base),
+		adopted.listUnreleasedDays(), e.state.DroppedDays))
 	// A replay brings the rejected transactions again, so it accounts for the entries that are gone.
 	replayedDays := e.selectLaneDays(e.getReplayStart(), e.getDay(lanes.LossTime))
 	var evictedDays daySet

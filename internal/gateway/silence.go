@@ -119,7 +119,8 @@ func (e *engine) classifySilence() (gapDays, closureDays daySet) {
 
 // findSilentDays returns the days of the silent runs, before the released-through time, in which the store usually has
 // minUsualCount transactions. Until its history has that many in all, it returns each whole silent day. It skips
-// ExplainedDays and those for which isExpected is false. It reads only the state, so late transactions revise it.
+// ExplainedDays, those that the lanes cover, and those for which isExpected is false. It reads only the state, so late
+// transactions revise it.
 func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays daySet) {
 	if len(e.state.Activity) == 0 {
 		return nil
@@ -145,7 +146,7 @@ func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays dayS
 	for day := slices.Min(slices.Collect(maps.Keys(e.state.Activity))); day <= lastDay; day++ {
 		counts := e.state.Activity[day]
 		switch {
-		case !isExpected(day) || e.state.ExplainedDays.contains(day):
+		case !isExpected(day) || e.state.ExplainedDays.contains(day) || e.isCoveredUntil(day, through):
 			if counts != nil {
 				run = silentRun{}
 			}

@@ -27,7 +27,7 @@ type Cursor struct {
 	// ClaimTime is the gateway's clock at the last claim, in Unix milliseconds. The lane confirmed each later line after
 	// it. It is 0 from a restart until the next claim, since the lines between the two can be of any age.
 	ClaimTime int64 `json:"claim_time,omitempty"`
-	// Spans are ascending, and neither overlap nor touch. The gateway has each transaction that the lane confirmed in them.
+	// Spans are ascending, and neither overlap nor touch. The gateway has all that the lane confirmed in them.
 	Spans []Span `json:"spans,omitempty"`
 	// CopyCount is that of the last batch.
 	CopyCount int `json:"copies,omitempty"`

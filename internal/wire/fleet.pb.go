@@ -267,7 +267,7 @@ type GatewayInfo struct {
 	RenewalError      string `protobuf:"bytes,5,opt,name=renewal_error,json=renewalError,proto3" json:"renewal_error,omitempty"`
 	// The newest catalog format that the gateway reads. Absent means 2.
 	CatalogFormat uint32 `protobuf:"varint,6,opt,name=catalog_format,json=catalogFormat,proto3" json:"catalog_format,omitempty"`
-	// The number of the store's machines that save a transaction before it is confirmed: 1 or 2. Absent means 1.
+	// The number of the store's machines, up to 2, that a transaction now reaches. Absent for a store without lanes.
 	CopyCount     uint32 `protobuf:"varint,7,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -53,9 +53,8 @@ type failoverRunner struct {
 	faultRate, pushLossRate float64
 	maxReceiptCount         int
 	losesOutboxes           bool
-	// hasLongGroup is set once late postings have joined flagged days that are more than a correction window apart. The
-	// outboxes need not reach back to the first.
-	hasLongGroup bool
+	// exceedsReplay is set once mayExceedReplay has held.
+	exceedsReplay bool
 	// written has the transactions that the writer of some saved version had received.
 	written map[*transaction]bool
 	// observedCells has each value of an hour's cell in any push, even one that was refused or lost.

@@ -45,6 +45,7 @@ func (r *failoverRunner) observePush(push *wire.Delta) {
 func (r *failoverRunner) checkWrittenVersion(m *machine, current *version) {
 	previous := r.latest
 	r.latest = current
+	r.exceedsReplay = r.exceedsReplay || mayExceedReplay(previous, r.now)
 	if r.trace != nil {
 		r.writeTrace("    %s, version %d of %s: %s", formatTime(r.now), current.summary.Version, m.name,
 			current.formatChanges(previous))
@@ -66,6 +67,17 @@ func (r *failoverRunner) checkWrittenVersion(m *machine, current *version) {
 	r.checkExactDays(m, current)
 }
 
+// mayExceedReplay reports whether a flag of v may need older transactions than a replay has at now: late postings have
+// joined its day to a distant one, or the store has been offline for days.
+func mayExceedReplay(v *version, now time.Duration) bool {
+	isLong := func(group daySet) bool {
+		days := group.listDays()
+		return group&v.flaggedDays != 0 && days[len(days)-1]-days[0] > windowDays
+	}
+	age := startTime.Add(now).Sub(time.Unix(v.summary.GetReleasedThrough(), 0))
+	return slices.ContainsFunc(v.groups, isLong) || v.daysByFlag["UNVERIFIED"] != 0 && age > maxOutage+maxStepInterval
+}
+
 // checkExactDays requires each transaction of an exact day, even one that never reached m. Of the other days, whose
 // refunds revise it, only what a writer has received can count.
 func (r *failoverRunner) checkExactDays(m *machine, current *version) {
@@ -75,8 +87,6 @@ func (r *failoverRunner) checkExactDays(m *machine, current *version) {
 		return !r.written[t] && !exactDays.contains(getDay(t.Time))
 	}))
 	for _, group := range current.groups {
-		days := group.listDays()
-		r.hasLongGroup = r.hasLongGroup || group&current.flaggedDays != 0 && days[len(days)-1]-days[0] > windowDays
 		if current.isExact(group) {
 			r.counters["exact_day_checks"] += bits.OnesCount64(uint64(group))
 			requireNoError(checkExactGroup(group, current.sumDays(group), expected.sumDays(group), exactDays))
@@ -101,7 +111,7 @@ func (r *failoverRunner) finishHistory() {
 	case days&^r.latest.finalDays != 0:
 		requireNoError(newViolation("withheld_after_settle", "%s", r.latest.formatCoverage()))
 	case days&r.latest.flaggedDays == 0:
-	case r.counters[string(faultLostOutbox)] == 0 && !r.hasLongGroup:
+	case r.counters[string(faultLostOutbox)] == 0 && !r.exceedsReplay:
 		requireNoError(newViolation("flag_after_whole_replay", "%s", r.latest.formatCoverage()))
 	default:
 		r.counters["histories_with_final_flag"]++

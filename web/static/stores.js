@@ -24,6 +24,7 @@ const PROBLEMS = {
   gaps: 'Gaps',
   unfinished: 'Closed with unfinished days',
   certificate: 'Certificate',
+  one_copy: 'One copy',
 };
 const REPLAY_STEP = "Replay these days from the tills' journal, and send their control totals.";
 /** @type {Record<string, string>} The next step for a key of PROBLEMS, or for a gap's reason. */
@@ -38,6 +39,9 @@ const NEXT_STEPS = {
   unfinished: 'Connect its gateway, and leave it connected until its last day has closed.',
   certificate:
     'Correct the cause under Certificate, or run "storesum cluster renew --store" and install the new bundle.',
+  one_copy: 'New sales are on only one machine of the store. Check its other machine, and each till with an outbox.',
+  missing_lane: `Start the till or relay that the gateway's status lists as silent. If its disk is lost, import the
+    tills' journal of these days with their control totals.`,
   no_transactions: `If the store was shut, add a closure to the chain file. Otherwise check the tills. ${REPLAY_STEP}`,
   control_total_mismatch: 'Send the missing transactions, or corrected control totals.',
   rejected_transactions: 'Correct the transactions that the gateway has rejected, and send them again.',

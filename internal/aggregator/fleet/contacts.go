@@ -55,6 +55,7 @@ func truncateInfo(info *wire.GatewayInfo) *wire.GatewayInfo {
 	return &wire.GatewayInfo{
 		Software:          fmt.Sprintf("%.64s", info.Software),
 		CatalogFormat:     info.CatalogFormat,
+		CopyCount:         info.CopyCount,
 		CertificateExpiry: info.CertificateExpiry,
 		CertificateIssuer: fmt.Sprintf("%.128s", info.CertificateIssuer),
 		IsSelfRenewing:    info.IsSelfRenewing,

@@ -239,6 +239,7 @@ func (s storeState) listProblems(now time.Time) []string {
 	addProblem(client.ProblemGaps, len(s.summary.GetGaps()) > 0)
 	addProblem(client.ProblemUnfinished, s.findUnfinishedDays(now).From != "")
 	addProblem(client.ProblemCertificate, s.needsCertificate(now) && (isExpiring || info.GetRenewalError() != ""))
+	addProblem(client.ProblemOneCopy, s.isConnected && info.GetCopyCount() == 1)
 	return problems
 }
 

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/gateway/uplink"
+	"github.com/storesum/storesum/internal/lane"
+	"github.com/storesum/storesum/internal/tools/simulate"
+)
+
+// testOutbox is one lane's outbox, in memory.
+type testOutbox struct {
+	laneID, id string
+	lines      []simulate.Transaction
+	since      time.Duration
+}
+
+// laneStore is a testStore with the lanes "a" and "b".
+type laneStore struct {
+	*testStore
+	a, b *testOutbox
+}
+
+func newLaneStore(t testing.TB) *laneStore {
+	s := &laneStore{newTestStore(t), &testOutbox{laneID: "a", id: "a1"}, &testOutbox{laneID: "b", id: "b1"}}
+	s.setLanes(chain.Lane{ID: "a"}, chain.Lane{ID: "b"})
+	return s
+}
+
+func (s *laneStore) setLanes(lanes ...chain.Lane) {
+	s.config.Catalog = s.config.Catalog.Clone()
+	s.config.Catalog.Stores[0].Lanes = lanes
+	s.requireNoError(s.SetCatalog(s.config.Catalog))
+}
+
+// deliverThrough sends what the gateway lacks of o, with a claim up to through.
+func (s *laneStore) deliverThrough(o *testOutbox, through time.Time) LaneReport {
+	s.t.Helper()
+	report, err := s.IngestLane(lane.Header{Lane: o.laneID}, nil)
+	s.requireNoError(err)
+	header := lane.Header{Lane: o.laneID, Outbox: o.id, IsRestart: true, Since: testStart.Add(o.since), Through: through}
+	if report.Lane.Outbox == o.id {
+		header.First, header.IsRestart = report.Lane.NextSequence, false
+	}
+	report, err = s.IngestLane(header, encodeLines(s.t, o.lines[header.First:]))
+	if err != nil || report.IsOutOfSequence {
+		s.t.Fatalf("IngestLane(%+v) = %+v, %v", header, report, err)
+	}
+	return report
+}
+
+// sendThrough adds transactions to o, and delivers it.
+func (s *laneStore) sendThrough(o *testOutbox, transactions ...simulate.Transaction) LaneReport {
+	s.t.Helper()
+	o.lines = append(o.lines, transactions...)
+	return s.deliverThrough(o, s.clock.now)
+}
+
+// reportUntil advances the clock, and runs a release after each of outboxes has reported.
+func (s *laneStore) reportUntil(sinceStart time.Duration, outboxes ...*testOutbox) {
+	s.t.Helper()
+	s.clock.now = testStart.Add(sinceStart)
+	for _, o := range outboxes {
+		s.sendThrough(o)
+	}
+	s.advanceTo(sinceStart)
+}
+
+// tradeInBothLanes gives each lane 20 sales in the hour that starts at sinceStart, and releases it.
+func (s *laneStore) tradeInBothLanes(sinceStart time.Duration) {
+	s.t.Helper()
+	for _, o := range []*testOutbox{s.a, s.b} {
+		o.lines = append(o.lines, newSales(o.laneID+sinceStart.String(), 20, sinceStart)...)
+	}
+	s.reportUntil(sinceStart+90*time.Minute, s.a, s.b)
+}
+
+// syncAsNewProcess runs the sync protocol from its claim on.
+func (s *laneStore) syncAsNewProcess() {
+	s.t.Helper()
+	s.epoch++
+	s.runProtocol(uplink.NewProtocol(0, s.Gateway, s.epoch))
+}
+
+// requireHealed requires that the outboxes alone make every day exact.
+func (s *laneStore) requireHealed() {
+	s.t.Helper()
+	s.reportUntil(s.clock.now.Sub(testStart).Truncate(oneDay)+oneDay+time.Hour, s.a, s.b)
+	s.settle()
+	s.syncAsNewProcess()
+	if expected := sumTransactions(slices.Concat(s.a.lines, s.b.lines)); s.sumCentral(cell.ViewPartition) != expected {
+		s.t.Errorf("the central totals are %+v, expected %+v", s.sumCentral(cell.ViewPartition), expected)
+	}
+	s.requireGaps("")
+	s.requireUnverifiedDays("")
+}
