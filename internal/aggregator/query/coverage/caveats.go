@@ -133,9 +133,10 @@ func (v *View) listUnreportedCaveats(scope *layout.Scope) (caveats []layout.Cave
 
 // addFlaggedStores adds to list the stores of scope that have flag in any of its ranges, and reports whether one has.
 func (v *View) addFlaggedStores(list *model.StoreSet, scope *layout.Scope, flag layout.DayFlag) (found bool) {
-	for stores, flagged := range v.iterateFlaggedStores(scope.Selection, flag, scope.Ranges) {
+	for _, stores := range scope.Selection.Shards {
+		flagged := v.findFlaggedStores(stores, flag, scope.Ranges)
 		addCodes(list, flagged, v.layout.Shards[stores.Code].Stores)
-		found = true
+		found = found || flagged != nil
 	}
 	return found
 }

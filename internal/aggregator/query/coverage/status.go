@@ -37,8 +37,9 @@ type Status struct {
 	*querypb.ShardStatus
 	gaps gapList
 	// releasedCounts counts the stores that enter the median, by the time up to which they have released.
-	releasedCounts []releasedCount
-	getCohorts     func() *statusCohorts
+	releasedCounts    []releasedCount
+	getCohorts        func() *statusCohorts
+	getUnreceivedDays func() []cohort[cell.DayRange]
 	// GetPackedVersions returns the whole shard's model.VersionSegment.Packed.
 	GetPackedVersions func() []byte
 	// GetEncoding returns the encoded ShardStatus and its fingerprint, which is not 0.
@@ -235,7 +236,7 @@ func findFirstRecordedDay(store *layout.Store, snapshot *storage.ShardSnapshot, 
 
 func computeFingerprint(encoded []byte) uint64 { return max(1, xxh3.Hash(encoded)) }
 
-// indexStatus derives releasedCounts, getCohorts and GetPackedVersions.
+// indexStatus derives releasedCounts, getCohorts, getUnreceivedDays and GetPackedVersions.
 func indexStatus(l *layout.Layout, shard chain.ShardCode, status *Status) {
 	for index, released := range status.ReleasedThrough {
 		// A store that has sent nothing, or has released its last trading day, says nothing about the time.
@@ -250,6 +251,9 @@ func indexStatus(l *layout.Layout, shard chain.ShardCode, status *Status) {
 		}
 	}
 	status.getCohorts = sync.OnceValue(func() *statusCohorts { return newStatusCohorts(status) })
+	status.getUnreceivedDays = sync.OnceValue(func() []cohort[cell.DayRange] {
+		return listUnreceivedDays(l, shard, status)
+	})
 	status.GetPackedVersions = sync.OnceValue(func() []byte {
 		packed := make([]byte, 0, 2*len(status.Versions))
 		for _, version := range status.Versions {

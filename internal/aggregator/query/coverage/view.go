@@ -1,7 +1,6 @@
 package coverage
 
 import (
-	"iter"
 	"slices"
 	"sync"
 
@@ -9,6 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 )
 
 // View implements layout.Doubts on one status of each shard. It reads no clock, so all nodes find the same.
@@ -24,133 +24,122 @@ func (t *Tracker) NewView(statuses []*Status, unavailable model.StoreSet) *View 
 	return &View{t.layout, statuses, unavailable, sync.OnceValue(func() *gapIndex { return t.getGapIndex(statuses) })}
 }
 
-// FindFlaggedGroups implements layout.Doubts.
-func (v *View) FindFlaggedGroups(
-	selection *layout.Selection, flag layout.DayFlag, ranges []cell.DayRange,
-) (groups sums.Bitmap) {
-	remainingCount := len(selection.GroupStores)
-	for stores, flagged := range v.iterateFlaggedStores(selection, flag, ranges) {
-		for index := range flagged.IterateStores {
-			if group := int(stores.FindMember(int32(index)).Group); !groups.Contains(group) {
-				groups.Add(group)
-				remainingCount--
+// NewFlagTest implements layout.Doubts. It reads a shard only when a call needs it, so the cost of a ranking by store
+// follows its rows.
+func (v *View) NewFlagTest(selection *layout.Selection, flag layout.DayFlag, ranges []cell.DayRange) layout.FlagTest {
+	hasFlag := func(stores *layout.ShardSelection) bool { return v.findFlaggedStores(stores, flag, ranges) != nil }
+	switch {
+	case !slices.ContainsFunc(selection.Shards, hasFlag):
+		return nil
+	case len(selection.GroupStores) == 1:
+		return func(int) bool { return true }
+	case len(selection.GroupStores) == selection.StoreSet.Count():
+		flagged, isRead := make([]sums.Bitmap, len(v.statuses)), make([]bool, len(v.statuses))
+		return func(group int) bool {
+			store := &v.layout.StoreLayouts[selection.GroupStores[group]]
+			if shard := store.Shard; !isRead[shard] {
+				flagged[shard], isRead[shard] = v.findFlaggedStores(selection.FindShard(shard), flag, ranges), true
 			}
-			if remainingCount == 0 {
-				return groups
-			}
+			return flagged[store.Shard].Contains(int(store.IndexInShard))
 		}
 	}
-	return groups
+	var groups sums.Bitmap
+	unread := selection.Shards
+	return func(group int) bool {
+		for ; len(unread) > 0 && !groups.Contains(group); unread = unread[1:] {
+			for index := range v.findFlaggedStores(unread[0], flag, ranges).IterateStores {
+				groups.Add(int(unread[0].FindMember(int32(index)).Group))
+			}
+		}
+		return groups.Contains(group)
+	}
 }
 
-// iterateFlaggedStores yields each shard in which selected stores have flag on a day of ranges, with those stores. The
-// bitmap is valid until the next shard. An unavailable store has layout.FlagMissing on every day, and no other flag.
-func (v *View) iterateFlaggedStores(
-	selection *layout.Selection, flag layout.DayFlag, ranges []cell.DayRange,
-) iter.Seq2[*layout.ShardSelection, sums.Bitmap] {
-	return func(yield func(*layout.ShardSelection, sums.Bitmap) bool) {
-		var flagged sums.Bitmap
-		var latestEnd int64
+// findFlaggedStores returns those of stores that have flag on a day of ranges, or nil. An unavailable store has
+// layout.FlagMissing on every day, and no other flag.
+func (v *View) findFlaggedStores(
+	stores *layout.ShardSelection, flag layout.DayFlag, ranges []cell.DayRange,
+) sums.Bitmap {
+	var words [16]uint64 // Most results are empty, and then need no allocation.
+	flagged, status := append(sums.Bitmap(words[:0]), stores.All...), v.statuses[stores.Code]
+	clear(flagged)
+	var available sums.Bitmap
+	if status != nil {
+		available = v.layout.RemoveStores(stores, v.unavailable).All
+		for _, days := range ranges {
+			v.addShardStores(flagged, stores.Code, flag, days)
+		}
+	}
+	var union uint64
+	for index, selected := range stores.All {
+		var availableWord uint64
+		if index < len(available) {
+			availableWord = available[index]
+		}
+		flagged[index] &= availableWord
 		if flag == layout.FlagMissing {
-			latestEnd = computeLatestEnd(selection.Calendars, ranges)
+			flagged[index] |= selected &^ availableWord
 		}
-		for _, stores := range selection.Shards {
-			flagged = append(flagged[:0], make(sums.Bitmap, len(stores.All))...)
-			var available sums.Bitmap
-			if v.statuses[stores.Code] != nil {
-				available = v.layout.RemoveStores(stores, v.unavailable).All
-				for _, days := range ranges {
-					v.addShardStores(flagged, stores, flag, days, latestEnd)
-				}
-			}
-			for index, selected := range stores.All {
-				var availableWord uint64
-				if index < len(available) {
-					availableWord = available[index]
-				}
-				flagged[index] &= availableWord
-				if flag == layout.FlagMissing {
-					flagged[index] |= selected &^ availableWord
-				}
-			}
-			if slices.ContainsFunc(flagged, func(word uint64) bool { return word != 0 }) && !yield(stores, flagged) {
-				return
-			}
-		}
+		union |= flagged[index]
 	}
-}
-
-// computeLatestEnd returns the Unix time by which ranges have ended in all of calendars.
-func computeLatestEnd(calendars []*layout.Calendar, ranges []cell.DayRange) (end int64) {
-	var last cell.Day
-	for _, days := range ranges {
-		last = max(last, days.Last)
+	if union == 0 {
+		return nil
 	}
-	for _, calendar := range calendars {
-		end = max(end, calendar.ComputeDayEnd(last))
-	}
-	return end
+	return append(sums.Bitmap(nil), flagged...)
 }
 
 // addShardStores adds to flagged the stores of a shard with a status that have flag on any of days.
-func (v *View) addShardStores(
-	flagged sums.Bitmap, stores *layout.ShardSelection, flag layout.DayFlag, days cell.DayRange, latestEnd int64,
-) {
-	switch status := v.statuses[stores.Code]; flag {
+func (v *View) addShardStores(flagged sums.Bitmap, shard chain.ShardCode, flag layout.DayFlag, days cell.DayRange) {
+	switch status := v.statuses[shard]; flag {
 	case layout.FlagUnverified:
 		status.gaps.getCaveatIndex().unverified.addStores(flagged, days)
 	case layout.FlagUnallocatedReplay:
 		status.gaps.getCaveatIndex().unallocatedReplay.addStores(flagged, days)
 	case layout.FlagSilent:
-		v.getGapIndex().shards[stores.Code].silent.addStores(flagged, days)
+		v.getGapIndex().shards[shard].silent.addStores(flagged, days)
 	case layout.FlagMissing:
-		v.getGapIndex().shards[stores.Code].missing.addStores(flagged, days)
-		for _, c := range status.getCohorts().withholding {
+		v.getGapIndex().shards[shard].missing.addStores(flagged, days)
+		for _, c := range status.getUnreceivedDays() {
 			if c.value.Overlaps(days) {
 				addWords(flagged, c.stores)
 			}
 		}
-		v.addUnreleasedStores(flagged, stores, days, latestEnd)
-		v.addUnrecordedStores(flagged, stores, days)
 	}
 }
 
-// isExpected is false for a store that was removed before it sent anything.
-func (v *View) isExpected(stores *layout.ShardSelection, index int) bool {
-	status, code := v.statuses[stores.Code], v.layout.Shards[stores.Code].Stores[index]
-	return status.ReleasedThrough[index] != 0 || !isRemovedAndEmpty(v.layout, code, cell.Day(status.FirstDays[index]))
-}
-
-// addUnreleasedStores adds the stores that have an hour of days still to release. days end by the Unix time latestEnd.
-func (v *View) addUnreleasedStores(
-	flagged sums.Bitmap, stores *layout.ShardSelection, days cell.DayRange, latestEnd int64,
-) {
-	for _, c := range v.statuses[stores.Code].getCohorts().released {
-		if c.value >= latestEnd {
-			continue
-		}
-		for index := range c.iterateSelected(stores) {
-			store := &v.layout.StoreLayouts[v.layout.Shards[stores.Code].Stores[index]]
-			if !flagged.Contains(index) && v.isExpected(stores, index) &&
-				days.Overlaps(cell.DayRange{First: max(store.Opened, store.GetDay(c.value)), Last: store.Closed}) {
-				flagged.Add(index)
+// listUnreceivedDays returns the stores of each range of days that is withheld, is not yet released, or had trade
+// before the recording began.
+func listUnreceivedDays(l *layout.Layout, shard chain.ShardCode, status *Status) []cohort[cell.DayRange] {
+	// Stores with equal inputs have equal ranges, and most stores of a schedule class have equal inputs.
+	type inputs struct {
+		released         int64
+		firstDay, opened cell.Day
+		isSet            bool
+	}
+	lastInputs, lastRanges := make([]inputs, l.ScheduleClassCount), make([][]cell.DayRange, l.ScheduleClassCount)
+	return append(listCohorts(func(yield func(int, cell.DayRange) bool) {
+		for index, code := range l.Shards[shard].Stores {
+			schedule := l.Shards[shard].Schedules[index]
+			current := inputs{status.ReleasedThrough[index], cell.Day(status.FirstDays[index]), schedule.Opened, true}
+			if current.released == 0 && isRemovedAndEmpty(l, code, current.firstDay) {
+				continue
+			}
+			ranges := &lastRanges[schedule.Class]
+			if lastInputs[schedule.Class] != current {
+				lastInputs[schedule.Class], *ranges = current, (*ranges)[:0]
+				store := &l.StoreLayouts[code]
+				if first := max(store.Opened, store.GetDay(current.released)); first <= store.Closed {
+					*ranges = append(*ranges, cell.DayRange{First: first, Last: store.Closed})
+				}
+				visitTradingParts(l, code, gapKey{first: store.Opened, last: current.firstDay - 1}, func(part gapKey) {
+					*ranges = append(*ranges, cell.DayRange{First: part.first, Last: part.last})
+				})
+			}
+			for _, days := range *ranges {
+				if !yield(index, days) {
+					return
+				}
 			}
 		}
-	}
-}
-
-// addUnrecordedStores adds the stores that traded on any of days before their recording began.
-func (v *View) addUnrecordedStores(flagged sums.Bitmap, stores *layout.ShardSelection, days cell.DayRange) {
-	for _, c := range v.statuses[stores.Code].getCohorts().firstDays {
-		unrecorded := gapKey{first: days.First, last: min(days.Last, cell.Day(c.value)-1)}
-		if unrecorded.first > unrecorded.last {
-			continue
-		}
-		for index := range c.iterateSelected(stores) {
-			code := v.layout.Shards[stores.Code].Stores[index]
-			if !flagged.Contains(index) && v.isExpected(stores, index) {
-				visitTradingParts(v.layout, code, unrecorded, func(gapKey) { flagged.Add(index) })
-			}
-		}
-	}
+	}), status.getCohorts().withholding...)
 }

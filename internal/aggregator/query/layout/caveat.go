@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -23,8 +22,8 @@ const (
 // Doubts says what the sums of a set of snapshots do not prove. Package coverage implements it, and package scan
 // applies it to rows.
 type Doubts interface {
-	// FindFlaggedGroups returns the groups of selection in which a store has flag on a day of ranges, or nil.
-	FindFlaggedGroups(selection *Selection, flag DayFlag, ranges []cell.DayRange) sums.Bitmap
+	// NewFlagTest returns nil if no store of selection has flag on a day of ranges.
+	NewFlagTest(selection *Selection, flag DayFlag, ranges []cell.DayRange) FlagTest
 	// ListProductCaveats returns the caveats of the available stores of scope, other than those that are a DayFlag.
 	ListProductCaveats(scope *Scope) []Caveat
 }
@@ -40,3 +39,6 @@ type Caveat struct {
 	IsUnconditional bool
 	CompleteMembers uint64
 }
+
+// FlagTest reports whether a store of one group of a Selection has a flag. It is not safe for concurrent use.
+type FlagTest func(group int) bool

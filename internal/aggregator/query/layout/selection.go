@@ -268,7 +268,7 @@ func (s *ShardSelection) filterMembers(keep func(StoreMember) bool) *ShardSelect
 
 // RemoveStores returns stores without those in removed.
 func (l *Layout) RemoveStores(stores *ShardSelection, removed model.StoreSet) *ShardSelection {
-	if len(removed.Intersect(l.Shards[stores.Code].StoreSet)) == 0 {
+	if len(removed) == 0 || len(removed.Intersect(l.Shards[stores.Code].StoreSet)) == 0 {
 		return stores
 	}
 	codes := l.Shards[stores.Code].Stores

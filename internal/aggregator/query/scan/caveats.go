@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
-	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -28,7 +27,7 @@ type caveatIndex [][]layout.Caveat
 // SetDoubts qualifies the rows of t. It consults doubts only where a value depends on them.
 func (t *Table) SetDoubts(doubts layout.Doubts) {
 	p := t.plan
-	t.doubts, t.flaggedGroups = doubts, map[flaggedDays]sums.Bitmap{}
+	t.doubts, t.flagTests = doubts, map[flaggedDays]layout.FlagTest{}
 	t.testedFlags, t.presentFlags = 0, 0
 	clear(t.lastFlagLookups[:])
 	t.getReportedCaveats = sync.OnceValue(func() caveatIndex {

@@ -2,7 +2,6 @@ package scan
 
 import (
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
-	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -18,43 +17,43 @@ func (t *Table) hasFlag(key *rowKey, flag layout.DayFlag, offset cell.Day) bool 
 	if !t.hasFlagInScope(flag) {
 		return false
 	}
-	groups := t.getFlaggedGroups(key.bucket, flag, offset)
-	return len(groups) > 0 && (key.bucket == nil || groups.Contains(key.storeGroup))
+	isFlagged := t.getFlagTest(key.bucket, flag, offset)
+	return isFlagged != nil && (key.bucket == nil || isFlagged(key.storeGroup))
 }
 
 // hasFlagInScope reports whether a selected store has flag in any of the query's ranges.
 func (t *Table) hasFlagInScope(flag layout.DayFlag) bool {
 	if t.testedFlags>>flag&1 == 0 && t.doubts != nil {
 		t.testedFlags |= 1 << flag
-		if len(t.doubts.FindFlaggedGroups(t.plan.Selection, flag, t.plan.Ranges)) > 0 {
+		if t.doubts.NewFlagTest(t.plan.Selection, flag, t.plan.Ranges) != nil {
 			t.presentFlags |= 1 << flag
 		}
 	}
 	return t.presentFlags>>flag&1 != 0
 }
 
-// flagLookup is the last call of getFlaggedGroups with one flag. Consecutive rows mostly share their bucket.
+// flagLookup is the last call of getFlagTest with one flag. Consecutive rows mostly share their bucket.
 type flagLookup struct {
 	bucket *timeBucket
 	offset cell.Day
 	isSet  bool
-	groups sums.Bitmap
+	test   layout.FlagTest
 }
 
-func (t *Table) getFlaggedGroups(bucket *timeBucket, flag layout.DayFlag, offset cell.Day) sums.Bitmap {
+func (t *Table) getFlagTest(bucket *timeBucket, flag layout.DayFlag, offset cell.Day) layout.FlagTest {
 	last := &t.lastFlagLookups[flag]
 	if last.isSet && last.bucket == bucket && last.offset == offset {
-		return last.groups
+		return last.test
 	}
 	days, step := t.plan.findBucketDays(bucket)
 	key := flaggedDays{days.Shift(-offset), step, flag}
-	groups, found := t.flaggedGroups[key]
+	test, found := t.flagTests[key]
 	if !found {
-		groups = t.doubts.FindFlaggedGroups(t.plan.Selection, flag, key.listRanges())
-		t.flaggedGroups[key] = groups
+		test = t.doubts.NewFlagTest(t.plan.Selection, flag, key.listRanges())
+		t.flagTests[key] = test
 	}
-	*last = flagLookup{bucket, offset, true, groups}
-	return groups
+	*last = flagLookup{bucket, offset, true, test}
+	return test
 }
 
 func (f flaggedDays) listRanges() (ranges []cell.DayRange) {

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
-	"github.com/storesum/storesum/internal/aggregator/sums"
 )
 
 // pageSize is the number of accumulators in a page, unless one record needs more.
@@ -26,7 +25,7 @@ type Table struct {
 	// SetDoubts sets doubts, and the caches of it.
 	doubts                    layout.Doubts
 	getReportedCaveats        func() caveatIndex
-	flaggedGroups             map[flaggedDays]sums.Bitmap
+	flagTests                 map[flaggedDays]layout.FlagTest
 	lastFlagLookups           [layout.DayFlagCount]flagLookup
 	testedFlags, presentFlags uint8
 	// splitGroups caches the shares that isSplit computes, by the caveat's kind and product.
