@@ -49,12 +49,15 @@ func (r *batchRun) listVersions() (stores model.StoreSet, versions []uint64) {
 		firstPositions[index+1] = firstPositions[index] + bits.OnesCount64(word)
 	}
 	versions = make([]uint64, firstPositions[len(stores)])
+	isWholeChain := len(versions) == len(r.revision.StoreLayouts)
 	for shard, status := range r.statuses {
 		if status.Status == nil {
 			continue
 		}
 		for index, code := range r.revision.Shards[shard].Stores {
-			if stores.Contains(code) {
+			if isWholeChain {
+				versions[code] = status.Versions[index]
+			} else if stores.Contains(code) {
 				versions[firstPositions[code/64]+bits.OnesCount64(stores[code/64]&(1<<(code%64)-1))] = status.Versions[index]
 			}
 		}

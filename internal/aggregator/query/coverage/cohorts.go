@@ -19,13 +19,37 @@ type cohort[T comparable] struct {
 // statusCohorts divides the stores of a Status by each of its coverage inputs.
 type statusCohorts struct {
 	released    []cohort[int64]
-	firstDays   []cohort[int32]
+	recordings  []cohort[recordingStart]
 	withholding []cohort[cell.DayRange]
 }
 
-func newStatusCohorts(status *Status) *statusCohorts {
+// recordingStart determines the trading days of a store that precede its recording.
+type recordingStart struct {
+	firstDay cell.Day
+	// schedule, whose classes start at 1, is zero if the store has recorded since it opened.
+	schedule layout.StoreSchedule
+	// ownIndex is 1 + the index of a store without a version or a record, which is a cohort of its own.
+	ownIndex int32
+}
+
+func newStatusCohorts(shard *layout.Shard, status *Status) *statusCohorts {
 	return &statusCohorts{
-		listCohorts(slices.All(status.ReleasedThrough)), listCohorts(slices.All(status.FirstDays)),
+		listCohorts(slices.All(status.ReleasedThrough)),
+		listCohorts(func(yield func(int, recordingStart) bool) {
+			for index, firstDay := range status.FirstDays {
+				start := recordingStart{firstDay: cell.Day(firstDay)}
+				if start.firstDay > shard.Schedules[index].Opened {
+					start.schedule = shard.Schedules[index]
+					start.schedule.Class++
+				}
+				if start.firstDay == noRecordedDay || status.Versions[index] == 0 {
+					start.ownIndex = int32(index) + 1
+				}
+				if !yield(index, start) {
+					return
+				}
+			}
+		}),
 		listCohorts(func(yield func(int, cell.DayRange) bool) {
 			for days := range iterateRanges(status.Withholding, withholdingWidth, cell.MaxDay) {
 				if !yield(int(days.storeIndex), cell.DayRange{First: days.first, Last: days.last}) {

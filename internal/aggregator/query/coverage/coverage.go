@@ -7,6 +7,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -41,12 +42,12 @@ func (t *Tracker) ComputeCoverage(
 ) StoreLists {
 	lists, view := StoreLists{Unavailable: unavailable}, t.NewView(statuses, unavailable)
 	gaps := gapCollector{
-		index: t.getGapIndex(statuses), first: cell.MaxDay, beforeRecording: map[gapKey]*model.StoreSet{},
+		index: t.getGapIndex(statuses), first: cell.MaxDay, beforeRecording: map[gapKey]shardSets{},
 	}
 	for _, a := range answers {
 		gaps.first = min(gaps.first, a.Scope.First)
 	}
-	hasInexactDay := make([]bool, len(answers))
+	hasInexactDay, withholding := make([]bool, len(answers)), make(shardSets, len(statuses))
 	for index := range answers {
 		a, result := &answers[index], answers[index].Result
 		sameIndex := slices.IndexFunc(answers[:index], func(other Answer) bool { return a.Scope.HasSameScope(&other.Scope) })
@@ -56,7 +57,7 @@ func (t *Tracker) ComputeCoverage(
 		} else {
 			builder := coverageBuilder{
 				layout: t.layout, statuses: statuses, unavailable: unavailable, scope: &a.Scope, now: now,
-				lists: &lists, gaps: &gaps,
+				lists: &lists, gaps: &gaps, withholding: withholding,
 			}
 			result.Status, result.Coverage = builder.coverScope()
 			isUnverified := view.addFlaggedStores(&lists.Unverified, &a.Scope, layout.FlagUnverified)
@@ -71,8 +72,9 @@ func (t *Tracker) ComputeCoverage(
 		result.IsExact = result.Status == model.StatusComplete && !hasInexactDay[index] &&
 			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated
 	}
+	lists.Withholding = withholding.toStoreSet(t.layout)
 	lists.UnverifiedDays = view.listUnverifiedDays(answers, lists.Unverified)
-	lists.BehindSince, lists.Gaps = make([]int64, 0, lists.Behind.Count()), gaps.listGroups()
+	lists.BehindSince, lists.Gaps = make([]int64, 0, lists.Behind.Count()), gaps.listGroups(t.layout)
 	for code := range lists.Behind.IterateCodes() {
 		store := &t.layout.StoreLayouts[code]
 		released := statuses[store.Shard].ReleasedThrough[store.IndexInShard]
@@ -90,6 +92,7 @@ type coverageBuilder struct {
 	now         ChainTime
 	lists       *StoreLists
 	gaps        *gapCollector
+	withholding shardSets
 	// zones is indexed by Calendar.Index.
 	zones []zoneTimes
 	// lastRangeEnd and lastOverdueEnd are the latest over zones.
@@ -179,11 +182,6 @@ func (b *coverageBuilder) computeZones(calendars []*layout.Calendar) {
 	}
 }
 
-func (b *coverageBuilder) listStore(list *model.StoreSet, code chain.StoreCode) {
-	list.Add(code)
-	b.hasListedStore = true
-}
-
 func (b *coverageBuilder) addBehindStores(stores *layout.ShardSelection, status *Status) {
 	shard := &b.layout.Shards[stores.Code]
 	for _, c := range status.getCohorts().released {
@@ -207,7 +205,8 @@ func (b *coverageBuilder) addBehindStores(stores *layout.ShardSelection, status 
 				*last = b.findProgress(code, released)
 			}
 			if last.isBehind {
-				b.listStore(&b.lists.Behind, code)
+				b.lists.Behind.Add(code)
+				b.hasListedStore = true
 			} else {
 				b.hasCurrentStore, b.firstUnreleased = true, min(b.firstUnreleased, last.unreleased)
 			}
@@ -235,21 +234,17 @@ func isRemovedAndEmpty(l *layout.Layout, code chain.StoreCode, firstRecordedDay 
 }
 
 func (b *coverageBuilder) addWithholdingStores(stores *layout.ShardSelection, status *Status) {
-	codes, selected := b.layout.Shards[stores.Code].Stores, make([]uint64, len(stores.All))
 	for _, c := range status.getCohorts().withholding {
-		overlapsDays := func(days cell.DayRange) bool { return c.value.First <= days.Last && days.First <= c.value.Last }
-		if slices.ContainsFunc(b.scope.Ranges, overlapsDays) {
-			for index := range min(len(c.stores), len(selected)) {
-				selected[index] |= c.stores[index] & stores.All[index]
-				b.hasListedStore = b.hasListedStore || selected[index] != 0
-			}
+		if slices.ContainsFunc(b.scope.Ranges, c.value.Overlaps) {
+			b.hasListedStore = b.withholding.addStores(stores, c.stores) || b.hasListedStore
 		}
 	}
-	addCodes(&b.lists.Withholding, selected, codes)
-	for _, index := range status.UndatedReturns {
-		if b.scope.RefundsByReturnDate && stores.FindMember(index) != nil {
-			b.listStore(&b.lists.Withholding, codes[index])
+	if b.scope.RefundsByReturnDate {
+		var undated sums.Bitmap
+		for _, index := range status.UndatedReturns {
+			undated.Add(int(index))
 		}
+		b.hasListedStore = b.withholding.addStores(stores, undated) || b.hasListedStore
 	}
 	for _, index := range status.PendingReturns {
 		if stores.FindMember(index) != nil {

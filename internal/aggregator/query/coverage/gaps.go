@@ -66,7 +66,7 @@ type gapCollector struct {
 	scopes []*gapScope
 	// first is the earliest day of any query. The days before a store's recording are listed from it.
 	first           cell.Day
-	beforeRecording map[gapKey]*model.StoreSet
+	beforeRecording map[gapKey]shardSets
 	// codes is the storage of the results of listStoresInScope.
 	codes []chain.StoreCode
 }
@@ -92,9 +92,9 @@ func (b *coverageBuilder) newGapScope() *gapScope {
 
 func (b *coverageBuilder) addGapsBeforeRecording(stores *layout.ShardSelection, status *Status) {
 	shard := &b.layout.Shards[stores.Code]
-	for _, c := range status.getCohorts().firstDays {
+	for _, c := range status.getCohorts().recordings {
 		for index := range c.iterateSelected(stores) {
-			code, firstDay := shard.Stores[index], cell.Day(c.value)
+			code, firstDay := shard.Stores[index], c.value.firstDay
 			b.firstRecordedDay = min(b.firstRecordedDay, firstDay)
 			if firstDay <= b.scope.First {
 				break
@@ -108,8 +108,10 @@ func (b *coverageBuilder) addGapsBeforeRecording(stores *layout.ShardSelection, 
 				firstDay = b.layout.StoreLayouts[code].GetDay(b.now.getPlausibleRelease(status.ReleasedThrough[index]))
 			}
 			for _, group := range b.findUnrecordedDays(code, shard.Schedules[index], firstDay) {
-				b.listStore(group, code)
+				group.addStores(stores, c.stores)
+				b.hasListedStore = true
 			}
+			break // One store stands for its cohort.
 		}
 	}
 }
@@ -117,13 +119,13 @@ func (b *coverageBuilder) addGapsBeforeRecording(stores *layout.ShardSelection, 
 // unrecordedDays holds the entries of gapCollector.beforeRecording that a store without records in days belongs to.
 type unrecordedDays struct {
 	days   gapKey
-	groups []*model.StoreSet
+	groups []shardSets
 }
 
 // findUnrecordedDays returns the groups of the trading days before firstDay that the range overlaps.
 func (b *coverageBuilder) findUnrecordedDays(
 	code chain.StoreCode, schedule layout.StoreSchedule, firstDay cell.Day,
-) []*model.StoreSet {
+) []shardSets {
 	if b.unrecordedDays == nil {
 		b.unrecordedDays = make([]unrecordedDays, b.layout.ScheduleClassCount)
 	}
@@ -136,7 +138,7 @@ func (b *coverageBuilder) findUnrecordedDays(
 	visitTradingParts(b.layout, code, days, func(part gapKey) {
 		if b.layout.Catalog.Stores[code].SkipWeeklyClosures(max(part.first, b.scope.First)) <= min(part.last, b.scope.Last) {
 			if b.gaps.beforeRecording[part] == nil {
-				b.gaps.beforeRecording[part] = new(model.StoreSet)
+				b.gaps.beforeRecording[part] = make(shardSets, len(b.statuses))
 			}
 			last.groups = append(last.groups, b.gaps.beforeRecording[part])
 		}
@@ -145,7 +147,7 @@ func (b *coverageBuilder) findUnrecordedDays(
 }
 
 // listGroups returns the groups in order of their dates.
-func (c *gapCollector) listGroups() (groups []GapGroup) {
+func (c *gapCollector) listGroups(l *layout.Layout) (groups []GapGroup) {
 	groupCount := len(c.beforeRecording)
 	for index := range c.index.groups {
 		gap := c.index.groups[index].getKey()
@@ -161,7 +163,7 @@ func (c *gapCollector) listGroups() (groups []GapGroup) {
 		}
 	}
 	for gap, stores := range c.beforeRecording {
-		groups = append(groups, newGapGroup(gap, *stores))
+		groups = append(groups, newGapGroup(gap, stores.toStoreSet(l)))
 	}
 	if len(c.beforeRecording) > 0 {
 		slices.SortFunc(groups, compareGapGroups)

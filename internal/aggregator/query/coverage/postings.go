@@ -11,7 +11,6 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -113,19 +112,6 @@ func (p *LatePostings) AddShard(
 	}
 	addCodes(&p.Stores, marked, cells.GetStoreCodes())
 	return nil
-}
-
-// addCodes adds the stores with storeIndexes to target. codes holds their shard's stores, ascending.
-func addCodes(target *model.StoreSet, storeIndexes sums.Bitmap, codes []chain.StoreCode) {
-	for wordIndex, word := range slices.Backward(storeIndexes) {
-		if word != 0 {
-			target.Add(codes[64*wordIndex+bits.Len64(word)-1]) // The highest code, so that target grows at most once.
-		}
-		for words := *target; word != 0; word &= word - 1 {
-			code := codes[64*wordIndex+bits.TrailingZeros64(word)]
-			words[code/64] |= 1 << (code % 64)
-		}
-	}
 }
 
 // addSpanCells adds the multi-day cells, which only gateways without a day close release. Each is booked on its last

@@ -250,7 +250,7 @@ func indexStatus(l *layout.Layout, shard chain.ShardCode, status *Status) {
 			status.releasedCounts[position].count++
 		}
 	}
-	status.getCohorts = sync.OnceValue(func() *statusCohorts { return newStatusCohorts(status) })
+	status.getCohorts = sync.OnceValue(func() *statusCohorts { return newStatusCohorts(&l.Shards[shard], status) })
 	status.getUnreceivedDays = sync.OnceValue(func() []cohort[cell.DayRange] {
 		return listUnreceivedDays(l, shard, status)
 	})
