@@ -90,11 +90,11 @@ func (b *Budget) awaitPause() (busyDuration time.Duration) {
 	return busyDuration
 }
 
-// HasInteractiveRequests reports whether an interactive request or sub-query is in progress.
-func (b *Budget) HasInteractiveRequests() bool {
+// CountInteractiveRequests returns the number of interactive requests and sub-queries in progress.
+func (b *Budget) CountInteractiveRequests() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.interactiveCount > 0
+	return b.interactiveCount
 }
 
 // IsShedding reports whether the node has just refused a request for lack of CPU time.

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/pace"
@@ -124,7 +125,7 @@ func (n *Node) fillWindow(priority wire.Priority, windowBytes int) {
 	queue := &n.pushQueues[priority]
 	for queue.waitingBytes > 0 && queue.admittedBytes < windowBytes {
 		now := n.GetTime()
-		if !queue.pacer.IsDue(now) && n.HasQueries != nil && n.HasQueries() {
+		if !queue.pacer.IsDue(now) && n.hasBusyQueries(now) {
 			return
 		}
 		if len(queue.sweep) == 0 {
@@ -143,6 +144,14 @@ func (n *Node) fillWindow(priority wire.Priority, windowBytes int) {
 			n.advanceRequest(r.session)
 		}
 	}
+}
+
+// hasBusyQueries reports whether a query needs the cores. One whose barrier is still crossing to another site does not.
+func (n *Node) hasBusyQueries(now time.Duration) bool {
+	waitingCount := len(n.barriers) - sort.Search(len(n.barriers), func(index int) bool {
+		return n.barriers[index].startedAt+n.quorumRoundTrip > now+TickInterval
+	})
+	return n.CountQueries != nil && n.CountQueries() > waitingCount
 }
 
 // releaseAdmission takes r out of the window. A queued r stays in its queue, which skips it, because a removal from the

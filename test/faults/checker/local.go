@@ -43,6 +43,8 @@ type LocalOptions struct {
 	FaultCount int
 	// HasSites puts the aggregators in three distant zones, and HasSlowNodes adds a phase; see sites.go.
 	HasSites, HasSlowNodes bool
+	// HasRepair adds a spare, and replaces the phase of membership commands with automatic repair; see repair.go.
+	HasRepair bool
 }
 
 // localRun is a session on processes that the checker starts and injects faults into.
@@ -82,8 +84,9 @@ func recordLocalHistory(ctx context.Context, options LocalOptions) (*History, *R
 	if err := yaml.Unmarshal(chainFile, &clusterOptions.Chain); err != nil {
 		return nil, nil, err
 	}
-	if options.HasSites {
-		clusterOptions.Chain.Aggregators = listSiteAggregators()
+	clusterOptions.Chain.Aggregators = listAggregators(options.HasSites)
+	if options.HasRepair {
+		enableRepair(clusterOptions.Chain)
 	}
 	cluster, err := localcluster.New(ctx, clusterOptions)
 	if err != nil {
@@ -167,10 +170,17 @@ func (r *localRun) startAggregator(ctx context.Context, aggregator *localcluster
 
 // injectFaults cycles through the phases, and requires progress after each.
 func (r *localRun) injectFaults(ctx context.Context) error {
+	changeMembers := r.changeMembership
+	if r.options.HasRepair {
+		changeMembers = r.runRepair
+	}
 	phases := []func(context.Context) error{
 		r.runStaleMajorityFault, r.editCatalog, r.runRounds, r.editFromCopies, r.editCatalog, r.runDoubleFault,
-		r.editFromCopies, r.changeMembership, r.runCentralRestore, r.editFromCopies,
+		r.editFromCopies, changeMembers, r.runCentralRestore, r.editFromCopies,
 		r.editCatalog, r.runRounds, r.runMinorityFault,
+	}
+	if r.options.HasRepair {
+		phases = slices.Insert(phases, 1, r.runRepair)
 	}
 	if r.options.HasSlowNodes {
 		phases = slices.Insert(phases, 2, r.runSlowNodeFaults)

@@ -20,9 +20,13 @@ var siteRoundTrips = []time.Duration{1: 30 * time.Millisecond, 2: 50 * time.Mill
 
 const localRoundTrip = 200 * time.Microsecond
 
-func listSiteAggregators() (aggregators []chain.FileAggregator) {
+func listAggregators(hasSites bool) []chain.FileAggregator {
+	aggregators := make([]chain.FileAggregator, len(siteNames))
 	for index, zone := range siteNames {
-		aggregators = append(aggregators, chain.FileAggregator{ID: fmt.Sprintf("agg-%d", index), Zone: zone})
+		aggregators[index].ID = fmt.Sprintf("agg-%d", index)
+		if hasSites {
+			aggregators[index].Zone = zone
+		}
 	}
 	return aggregators
 }
