@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,9 +13,8 @@ import (
 // minQuietDuration is the time without a publication after which a shard probably has none during the next barrier.
 const minQuietDuration = 15 * time.Millisecond
 
-// earlyScan is a scan that overlaps the read barrier's round trip. Its sums count only for those shards in which the
-// barrier then allows the same cells and conflicts, so it changes no guarantee. Sums are linear, so any other shard's
-// are subtracted again. It leaves out the few shards that a storm is changing, which are also the costliest to read.
+// earlyScan is a scan that overlaps the read barrier's round trip. Its sums count only if the barrier then allows the
+// same cells and conflicts in every shard, so it changes no guarantee. That is unlikely in a storm, which has none.
 type earlyScan struct {
 	*execution
 	group  conc.WaitGroup
@@ -34,12 +32,10 @@ func (x *execution) startEarlyScan(ctx context.Context, shards []chain.ShardCode
 		return early
 	}
 	result, err := x.takeScanSnapshots(shards)
-	if err != nil {
-		return early // The attempt after the barrier meets the error again.
+	isChanging := func(status reportedStatus) bool { return time.Since(status.snapshot.AdvanceTime) < minQuietDuration }
+	if err != nil || slices.ContainsFunc(result.statuses, isChanging) {
+		return early // The attempt after the barrier meets any error again.
 	}
-	result.statuses = slices.DeleteFunc(result.statuses, func(status reportedStatus) bool {
-		return time.Since(status.snapshot.AdvanceTime) < minQuietDuration
-	})
 	ctx, early.cancel = context.WithCancel(ctx)
 	early.result = result
 	early.group.Go(func() { early.err = x.scanSnapshots(ctx, result) })
@@ -53,44 +49,14 @@ func (e *earlyScan) stop() {
 
 // completeScan sets the sums of allowed from its snapshots.
 func (e *earlyScan) completeScan(ctx context.Context, allowed *shardResult) error {
-	var outdated, current shardResult
-	var scanned []reportedStatus
-	if e.result != nil {
-		scanned = e.revision.indexStatuses(e.result.statuses)
+	isSame := func(old, current reportedStatus) bool {
+		return old.snapshot.Cells == current.snapshot.Cells && old.HasSameConflicts(current.Status)
 	}
-	for index := 0; index < len(allowed.statuses) && scanned != nil; index++ {
-		status := allowed.statuses[index]
-		switch old := scanned[status.shard]; {
-		case old.snapshot == nil:
-			current.statuses = append(current.statuses, status)
-		case old.snapshot.Cells != status.snapshot.Cells || !old.HasSameConflicts(status.Status):
-			outdated.statuses, current.statuses = append(outdated.statuses, old), append(current.statuses, status)
-		}
-	}
-	if scanned == nil || len(allowed.unavailable) > 0 ||
-		len(current.statuses)+len(outdated.statuses) >= len(allowed.statuses) {
+	if e.result == nil || len(allowed.unavailable) > 0 || !slices.EqualFunc(e.result.statuses, allowed.statuses, isSame) {
 		e.stop()
 		return e.scanSnapshots(ctx, allowed)
 	}
-	if len(current.statuses) == 0 {
-		e.group.Wait()
-		allowed.sums, allowed.queueTime = e.result.sums, e.result.queueTime
-		return e.err
-	}
-	var outdatedError error
-	e.group.Go(func() { outdatedError = e.scanSnapshots(ctx, &outdated) })
-	err := e.scanSnapshots(ctx, &current)
 	e.group.Wait()
-	if err := cmp.Or(err, outdatedError, e.err); err != nil {
-		return err
-	}
-	allowed.sums, allowed.queueTime = e.result.sums, max(current.queueTime, outdated.queueTime)
-	for index := range allowed.sums {
-		if table := outdated.sums[index].table; table != nil {
-			table.Negate()
-		}
-		allowed.sums[index].merge(outdated.sums[index])
-		allowed.sums[index].merge(current.sums[index])
-	}
-	return e.findPostings(allowed) // They are sets, which cannot be subtracted.
+	allowed.sums, allowed.queueTime = e.result.sums, e.result.queueTime
+	return e.err
 }

@@ -126,8 +126,12 @@ func (s *Snapshot) CountStoredDays(
 	axis Axis, days cell.DayRange, offsets []cell.Day, stores Bitmap, columns *ColumnList,
 ) int {
 	lacksTotals := func(offset cell.Day) bool { return s.findPreparedOffset(offset) < 0 }
-	if s.preparedEnd <= days.First || slices.ContainsFunc(offsets, lacksTotals) ||
-		s.prepared.sources[0].chooseArray(axis, days.CountDays(), s.prepared.findCohorts(stores).getFirst(), columns) == nil {
+	if s.preparedEnd <= days.First || slices.ContainsFunc(offsets, lacksTotals) {
+		return days.CountDays()
+	}
+	everything, cohort := s.prepared.sources[0], s.prepared.findCohorts(stores).getFirst()
+	hasDaySums := axis != ByStore && cohort != noCohort && everything.recentDays.Contains(days.First)
+	if !hasDaySums && everything.chooseArray(axis, days.CountDays(), cohort, columns) == nil {
 		return days.CountDays()
 	}
 	return min(days.CountDays(), max(int(days.Last-s.preparedEnd), 1))

@@ -94,36 +94,3 @@ func (r *Reader) selectCells(source *Source, laterDay cell.Day) (whole Bitmap, p
 	r.parts = parts
 	return whole, parts
 }
-
-// Subset says which cells of its days a Side has.
-type Subset uint8
-
-// Each subset is the one before it, minus the Kind with its number.
-const (
-	AllCells Subset = iota
-	// KnownCells are those of the total comparison.
-	KnownCells
-	// PairedCells are those that are compared like for like.
-	PairedCells
-)
-
-// Side is one side of a comparison. The zero value is all cells of the later days, which need no comparison.
-type Side struct {
-	Offset    cell.Day
-	IsEarlier bool
-	Subset    Subset
-}
-
-// AddSide is Add for a whole side.
-func (r *Reader) AddSide(
-	output *Vector, side Side, days cell.DayRange, stores Bitmap, columns *ColumnList, axis Axis,
-) (err error) {
-	source := Source{IsEarlier: side.IsEarlier, Days: days, Sign: 1}
-	if side.IsEarlier || side.Subset != AllCells {
-		source.Comparison, err = r.Compare(days, side.Offset)
-	}
-	for ; source.Kind <= Kind(side.Subset) && err == nil; source.Kind, source.Sign = source.Kind+1, -1 {
-		err = r.Add(output, source, stores, columns, axis)
-	}
-	return err
-}

@@ -228,6 +228,8 @@ func (w *tableWriter) findRecord(lane int) []int64 {
 	step, record := &w.scanner.step, &w.records[lane]
 	switch {
 	case *record != nil:
+	case step.isPruned:
+		*record = w.table.getPrunedRecord()
 	case step.axis == sums.ByStore:
 		if member := step.parts[0].input.Stores.FindMember(int32(lane)); member != nil {
 			*record = w.table.getRecord(w.getDayBucket(step.days.First), member.Group)

@@ -85,6 +85,9 @@ const maxVectorLength = 1 << 14
 
 // RunTask adds the sums that t reads to the tables.
 func (s *Scanner) RunTask(t *Task) error {
+	if t.ranking != nil {
+		return s.runRankedTask(t)
+	}
 	p := s.plans[0]
 	s.step, s.pairs = *t, s.pairs[:0]
 	for _, part := range t.parts {

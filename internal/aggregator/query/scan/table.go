@@ -132,11 +132,16 @@ func (t *Table) ReleaseRecords() {
 	t.pages, t.buckets = nil, nil
 }
 
-// Negate changes the sign of every accumulator, so that Merge subtracts t.
-func (t *Table) Negate() {
-	for _, values := range append([][]int64{t.totals}, t.pages...) {
-		for index := range values {
-			values[index] = -values[index]
+// subtractRecordsFromTotals prepares the totals for a scan of all stores into the pruned record, which adds the stores
+// that have records a second time.
+func (t *Table) subtractRecordsFromTotals() {
+	clear(t.totals)
+	pruned := t.getPrunedRecord()
+	for _, page := range t.pages {
+		for record := range slices.Chunk(page, len(pruned)) {
+			for index, value := range record {
+				pruned[index] -= value
+			}
 		}
 	}
 }

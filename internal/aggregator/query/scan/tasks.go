@@ -32,6 +32,10 @@ type Task struct {
 	axis  sums.Axis
 	days  cell.DayRange
 	parts []part
+	// ranking is set in the only task of a group that is scanned by key.
+	ranking *ranking
+	// isPruned means that the sums go to Table.getPrunedRecord.
+	isPruned bool
 }
 
 // part is one class of a shard's selected stores or, under sums.ByStore, all of them.
@@ -84,8 +88,9 @@ func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.
 	switch axis {
 	case sums.ByDay:
 		stepCount, laneCount = 1, dayCount
-	case sums.BySlot, sums.ByDayAndSlot:
-		axis = sums.BySlot
+	case sums.ByDayAndSlot:
+		axis, stepCount, laneCount = sums.BySlot, 1, dayCount*cell.HoursPerDay
+	case sums.BySlot:
 		laneCount = cell.HoursPerDay
 	case sums.ByStore:
 		laneCount = of.input.Stores.StoreCount
@@ -124,6 +129,10 @@ func (p *Plan) findDays(inputs []ShardInput) cell.DayRange {
 // It splits a part whose cost is over maxTaskCost.
 func (g *Group) ListTasks(inputs []ShardInput, maxTaskCost time.Duration) (tasks []Task, total time.Duration) {
 	days := g.plans[0].findDays(inputs)
+	// That task cannot be split, but takes a fraction of the time of those that it replaces.
+	if ranked := g.buildRankedTask(inputs, days); ranked.ranking != nil && ranked.Cost/2 <= maxTaskCost {
+		return []Task{ranked}, ranked.Cost
+	}
 	// lastTasks holds, by class, the index of the task that may take more parts.
 	lastTasks := map[layout.StoreClass]int{}
 	for index := 0; index < len(inputs) && days.First <= days.Last; index++ {
@@ -131,16 +140,17 @@ func (g *Group) ListTasks(inputs []ShardInput, maxTaskCost time.Duration) (tasks
 		for _, class := range classes {
 			next := part{&inputs[index], class}
 			cost := g.estimatePart(axis, days, &next)
+			task := Task{Cost: cost, axis: axis, days: days, parts: []part{next}}
 			total += cost
 			last, found := lastTasks[class.StoreClass]
 			switch {
 			case cost > maxTaskCost:
-				tasks = appendByDays(tasks, Task{cost, axis, days, []part{next}}, int(cost/maxTaskCost+1))
+				tasks = appendByDays(tasks, task, int(cost/maxTaskCost+1))
 			case found && axis != sums.ByStore && tasks[last].axis == axis && tasks[last].Cost < MinTaskCost &&
 				g.hasSameRecords(&tasks[last].parts[0], &next):
 				tasks[last].Cost, tasks[last].parts = tasks[last].Cost+cost, append(tasks[last].parts, next)
 			default:
-				lastTasks[class.StoreClass], tasks = len(tasks), append(tasks, Task{cost, axis, days, []part{next}})
+				lastTasks[class.StoreClass], tasks = len(tasks), append(tasks, task)
 			}
 		}
 	}
@@ -156,7 +166,7 @@ func appendByDays(tasks []Task, whole Task, taskCount int) []Task {
 	for first := whole.days.First; first <= whole.days.Last; first += cell.Day(dayCount) {
 		days := cell.DayRange{First: first, Last: min(whole.days.Last, first+cell.Day(dayCount)-1)}
 		cost := whole.Cost * time.Duration(days.CountDays()) / time.Duration(whole.days.CountDays())
-		tasks = append(tasks, Task{cost, whole.axis, days, whole.parts})
+		tasks = append(tasks, Task{Cost: cost, axis: whole.axis, days: days, parts: whole.parts})
 	}
 	return tasks
 }

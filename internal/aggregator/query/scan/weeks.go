@@ -65,17 +65,10 @@ func (s *Scanner) scanWeeks() error {
 	return err
 }
 
-// scanWeeklySide reads the weeks that start in the step, and that go to a single row.
 func (s *Scanner) scanWeeklySide(weekly weeklySide, comparison int) error {
-	p, days := s.plans[0], s.step.days
 	s.resetVector(s.measures, s.columns.Width)
-	firstWeek := cell.GetWeek(p.layout.Catalog.GetWeekStart(days.First + cell.DaysPerWeek - 1))
-	for week := firstWeek; week.First <= days.Last; week = week.Shift(cell.DaysPerWeek) {
-		for index := 0; index < len(s.step.parts) && week.Last <= p.getPeriod(week.First).Last; index++ {
-			if err := s.readWeek(&s.step.parts[index], week, weekly, comparison); err != nil {
-				return err
-			}
-		}
+	if err := s.readWeeks(weekly, comparison, s.columns); err != nil {
+		return err
 	}
 	for index := range s.writers {
 		if w := &s.writers[index]; w.plan.usesWeeks() {
@@ -85,7 +78,23 @@ func (s *Scanner) scanWeeklySide(weekly weeklySide, comparison int) error {
 	return s.checkLimits()
 }
 
-func (s *Scanner) readWeek(of *part, week cell.DayRange, weekly weeklySide, comparison int) error {
+// readWeeks adds to the vector the weeks that start in the step, and that go to a single row.
+func (s *Scanner) readWeeks(weekly weeklySide, comparison int, columns *sums.ColumnList) error {
+	p, days := s.plans[0], s.step.days
+	firstWeek := cell.GetWeek(p.layout.Catalog.GetWeekStart(days.First + cell.DaysPerWeek - 1))
+	for week := firstWeek; week.First <= days.Last; week = week.Shift(cell.DaysPerWeek) {
+		for index := 0; index < len(s.step.parts) && week.Last <= p.getPeriod(week.First).Last; index++ {
+			if err := s.readWeek(&s.step.parts[index], week, weekly, comparison, columns); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Scanner) readWeek(
+	of *part, week cell.DayRange, weekly weeklySide, comparison int, columns *sums.ColumnList,
+) error {
 	stores, firstDay, axis, lane := of.Stores, week.First, s.step.axis, 0
 	if axis == sums.ByDay {
 		axis, lane = sums.NoAxis, int(week.First-s.step.days.First)
@@ -104,5 +113,5 @@ func (s *Scanner) readWeek(of *part, week cell.DayRange, weekly weeklySide, comp
 		stores = pairs.SelectWholeWeek(stores, week, weekly.leftOut)
 	}
 	s.reader.Snapshot = of.input.Snapshot
-	return s.reader.AddWeek(s.vector, firstDay, stores, s.columns, axis, lane)
+	return s.reader.AddWeek(s.vector, firstDay, stores, columns, axis, lane)
 }
