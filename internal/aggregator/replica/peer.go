@@ -36,6 +36,8 @@ type peer struct {
 	sequence    uint64
 	minProbeID  uint64
 	state       *wire.ReplicaState
+	// isIncarnationListed means that Q1 applies to a shard that this node shares with the peer.
+	isIncarnationListed bool
 
 	repliedProbeID uint64
 	outbox
@@ -125,7 +127,8 @@ func (n *Node) HandlePeerMessage(nodeID string, message *wire.PeerMessage) {
 // discardReport discards everything known about p, and asks for it again. Until the reply, p has zero entries, which
 // are not ready and so count toward no ack, claim or barrier.
 func (n *Node) discardReport(p *peer) {
-	p.hasReport, p.sequence, p.minProbeID, p.state = false, 0, n.nextProbeID, nil
+	n.setReportPresence(p, false)
+	p.sequence, p.minProbeID, p.state = 0, n.nextProbeID, nil
 	for _, sh := range n.heldShards {
 		m := sh.getMember(p)
 		if m == nil {
@@ -133,6 +136,7 @@ func (n *Node) discardReport(p *peer) {
 		}
 		m.unreadyCount, m.requirements = len(sh.stores), nil
 		sh.exclusions[m.index], sh.mergedCount = exclusion{}, 0
+		sh.updateUnconfirmed()
 		for _, s := range sh.stores {
 			*s.entries[m.index] = entry{}
 		}
@@ -148,7 +152,8 @@ func (n *Node) handleStatus(p *peer, incarnation uint64, status *wire.Status) {
 		if !isReply || status.FromSequence != 0 {
 			return
 		}
-		p.hasReport, p.incarnation = true, incarnation
+		p.incarnation = incarnation
+		n.setReportPresence(p, true)
 	}
 	p.reportedDelay, p.isSlow = time.Duration(status.DelayMs)*time.Millisecond, status.IsSlow
 	if status.FromSequence > p.sequence {
