@@ -2,6 +2,7 @@ package sums
 
 import (
 	"errors"
+	"maps"
 	"reflect"
 	"testing"
 
@@ -148,6 +149,46 @@ func TestLongRangeReadsFewPagesOfRunningTotals(t *testing.T) {
 			if pageCount := r.queued - start; pageCount != 1 {
 				t.Errorf("axis %d, kind %d: read %d pages, expected 1", axis, kind, pageCount)
 			}
+		}
+	}
+}
+
+// Reads of the newer snapshot move the sums of today forward, past those that the older one needs.
+func TestOlderSnapshotsReadTheSumsOfRecentDaysOfNewerOnes(t *testing.T) {
+	f := newPreparedFixture(t, 70)
+	for _, store := range f.Perm(len(f.cells))[:12] {
+		older, oldCells := f.advance(), maps.Clone(f.cells[store])
+		f.releaseHour(store, 4+f.Int64N(3))
+		f.checkReads(40)
+		f.cells[store], oldCells = oldCells, f.cells[store]
+		for range 40 {
+			f.checkRandomRead(older)
+		}
+		f.cells[store] = oldCells
+	}
+}
+
+func TestPreparedPairCountsEqualThoseOfTheBitmaps(t *testing.T) {
+	f := newPreparedFixture(t, 70)
+	f.releaseHour(5, 5)
+	prepared, r := f.advance(), NewReader(f.Context().Err)
+	defer r.Close()
+	unprepared := *prepared
+	unprepared.prepared, unprepared.preparedEnd = nil, 0
+	for range 300 {
+		days := cell.DayRange{First: firstDay + cell.Day(f.IntN(2)*f.IntN(35)), Last: today - cell.Day(f.IntN(3))}
+		cohorts := append([]Bitmap{{f.Uint64()}}, prepared.prepared.cohorts...)
+		stores, axis := cohorts[f.IntN(len(cohorts))], Axis(f.IntN(5))
+		var outputs [2]Vector
+		for index, snapshot := range []*Snapshot{prepared, &unprepared} {
+			r.Snapshot = snapshot
+			comparison, err := r.Compare(days, 7)
+			f.requireSuccess(err)
+			outputs[index].Reset(1<<pairMeasureCount-1, days.CountDays()*SlotCount)
+			f.requireSuccess(r.CountPairs(&outputs[index], comparison, days, stores, axis))
+		}
+		if !reflect.DeepEqual(outputs[0].Sums, outputs[1].Sums) {
+			t.Fatalf("the counts of the stores %x on %v under axis %d differ from unprepared ones", stores, days, axis)
 		}
 	}
 }

@@ -1,0 +1,38 @@
+package query
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/storesum/storesum/client/model"
+)
+
+// A query without a limit reads every store in full, and is itself checked by TestQueriesMatchReference.
+func TestTopStoresAreTheFirstRowsOfTheWholeOrder(t *testing.T) {
+	t.Parallel()
+	keys := []string{
+		"sales_cents", "units", "refund_cents", "footfall", "net_cents", "average_basket_cents", "return_rate_bp",
+	}
+	for _, seed := range []uint64{4, 6, 14} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			g := newGenerator(t, seed)
+			for _, node := range g.nodes {
+				node.longScanCost = defaultLongScanCost
+			}
+			g.publishHistory()
+			g.rebuildSums(0)
+			g.publishChanges(false)
+			for range 150 {
+				query := g.drawQuery()
+				query.GroupBy, query.Filter.HourOfDay = []string{model.DimensionStore}, nil
+				query.OrderBy = pick(g, "", "-") + pick(g, keys...)
+				whole := g.execute(0, query)
+				query.Offset, query.Limit = pick(g, 0, 0, 2), pick(g, 1, 2, 5)
+				top, rows := g.execute(0, query), formatRows(whole)
+				rows = rows[min(len(rows), query.Offset):min(len(rows), query.Offset+query.Limit)]
+				assertEqual(t, fmt.Sprint(formatRows(top), formatTotals(top)), fmt.Sprint(rows, formatTotals(whole)))
+			}
+		})
+	}
+}
