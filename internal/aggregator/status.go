@@ -202,6 +202,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge("stores_with_gaps", "Stores in this node's shards that have a gap that is not cleared.", float64(gapCount))
 	sendGauge("stores_unfinished", "Closed stores in this node's shards that have unreleased or withheld days.",
 		float64(unfinishedCount))
+	sendGauge("stores_with_one_copy", "Stores with lanes, connected to this node, whose new sales are on one machine.",
+		float64(c.node.fleet.CountOneCopyStores()))
 	sendGauge("last_backup_timestamp_seconds", "When storesum backup last reported a success to this node, or 0.",
 		float64(c.node.fleet.GetBackupTime()))
 	sendGauge("store_certificate_earliest_expiry_timestamp_seconds",

@@ -180,3 +180,17 @@ func TestTakeoverWhileOfflineKeepsTheCellsOfUnsentDays(t *testing.T) {
 		t.Errorf("the cells of day 2 are %v, expected those without a takeover, %v", actual, expected)
 	}
 }
+
+func TestSignOffOnAnOldDiskIsNoEvidence(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	s.deliverThrough(s.b, testStart.Add(9*oneDay))
+	snapshot := s.disk.CopyFiles()
+	s.sendThrough(s.b, newReturn("refund", s.b.lines[0].ID, oneDay+10*time.Hour, 100))
+	s.reportUntil(oneDay+12*time.Hour, s.a, s.b)
+	s.syncAsNewProcess()
+	s.replaceDisk(snapshot)
+	s.syncAsNewProcess()
+	s.reportUntil(3*oneDay, s.a)
+	s.requireUnverifiedDays("0..1")
+	s.requireHealed()
+}

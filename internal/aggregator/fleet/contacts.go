@@ -81,6 +81,17 @@ func (s *Service) listLiveSessions() (sessions []*Session) {
 	return sessions
 }
 
+// CountOneCopyStores returns the number of stores that are connected to this node and report one copy.
+func (s *Service) CountOneCopyStores() int {
+	sessions, contacts, stores := s.listLiveSessions(), s.listContacts(), map[chain.StoreCode]bool{}
+	for _, session := range sessions {
+		if contacts[session.store].GetInfo().GetCopyCount() == 1 {
+			stores[session.store] = true
+		}
+	}
+	return len(stores)
+}
+
 func (s *Service) listContacts() map[chain.StoreCode]*wire.Contact {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
