@@ -164,6 +164,7 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 		days.First = min(days.First, e.getDay(e.state.EarliestTime))
 	}
 	lostDays := slices.Clone(a.suspectDays)
+	lostDays.removeAll(e.state.Lanes.SettledDays)
 	for _, reason := range lossReasons {
 		lostDays.addAll(e.draft.gaps[reason])
 	}
@@ -184,7 +185,7 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 		}
 	}
 	hasRecord := func(day cell.Day) bool {
-		return e.state.Received[day].TransactionCount > 0 && !e.state.Lanes.isSettled(day)
+		return e.state.Received[day].TransactionCount > 0 && !e.state.Lanes.SettledDays.contains(day)
 	}
 	current.MarkRecorded(hasRecord, func(day cell.Day) bool {
 		_, isDeleted := e.state.Deleted[day]

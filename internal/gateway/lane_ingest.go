@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -34,6 +35,8 @@ type laneBatch struct {
 	header          lane.Header
 	reply           lane.Reply
 	isOutOfSequence bool
+	// claimTime ends the batch's correction window. Since then, another gateway may have accepted its lines.
+	claimTime time.Time
 }
 
 // IngestLane is Ingest for a batch of an outbox.
@@ -77,10 +80,10 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 	member.report = IngestReport{Rejected: []Rejection{}}
 	if cursor.Accepts(header) {
 		if lanes.ReplayStart == 0 {
-			dayCount := replayWindowCount*e.catalog.CorrectionWindowDays + replayMarginDays
-			lanes.ReplayStart = max(e.getDay(reading.getEarliest().Unix())-cell.Day(dayCount), 1)
+			lanes.ReplayStart = e.getReplayStart()
 		}
-		member.isReplay = header.IsRestart || cursor.IsReplaying
+		member.isReplay = header.IsRestart || cursor.ClaimTime == 0
+		member.lane.claimTime = time.UnixMilli(cursor.ClaimTime)
 		linkedIDs, err = e.ingestBatch(member, reading)
 		cursor = cursor.Advance(header, len(member.lines), reading.getLatest())
 		changed := laneCursors{map[string]lane.Cursor{header.Lane: cursor}, lanes.ReplayStart}
@@ -95,6 +98,11 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 		TillsRetry: e.store.TillsRetry,
 	}
 	return linkedIDs, err
+}
+
+func (s *session) getReplayStart() cell.Day {
+	dayCount := replayWindowCount*s.catalog.CorrectionWindowDays + replayMarginDays
+	return max(s.getDay(s.clock.readTime().getEarliest().Unix())-cell.Day(dayCount), 1)
 }
 
 // laneCursors is part of a checkpoint and, with one cursor, the payload of a link.KindLaneCursor record.
@@ -126,10 +134,6 @@ func (e *engine) isObsolete(line *pos.Line) bool {
 		return false
 	}
 	day := e.getDay(line.Time.Unix())
-	return day < e.state.Lanes.ReplayStart || e.isRawDataDeleted(day, line.Time.Unix()) && !e.isAwaited(day)
-}
-
-// isAwaited reports whether day is listed as lacking a lane, which may therefore change it at any age.
-func (e *engine) isAwaited(day cell.Day) bool {
-	return e.draft.gaps[wire.Gap_MISSING_LANE].contains(day)
+	return day < e.state.Lanes.ReplayStart ||
+		e.isRawDataDeleted(day, line.Time.Unix()) && !e.draft.gaps[wire.Gap_MISSING_LANE].contains(day)
 }

@@ -86,12 +86,14 @@ export const Alert = ({ children }) => html`<div class="alert" role="alert">${ch
  * The reason why a resource is not current, with the time of what is still shown.
  * @param {{ resource: ReturnType<typeof import('./api.js').useResource> }} props
  */
-export function ResourceAlert({ resource: { error, loadedAt, reload } }) {
+export function ResourceAlert({ resource: { error, detail, isRefused, loadedAt, reload } }) {
   if (!error) return null;
   const time = loadedAt?.toLocaleString('en-GB', { dateStyle: 'medium', timeStyle: 'medium' });
+  const retryButton = html`<button onClick=${reload}>Retry</button>`;
   return html`<div id="connection" class="alert" role="alert">
     <span>${time && html`<strong>Not updated since ${time}. </strong>`}${error}</span>
-    <button onClick=${reload}>Retry</button>
+    ${detail && html`<${ServerText}>${detail}<//>`}
+    ${isRefused && location.search ? html`<${ResetLink} />` : retryButton}
   </div>`;
 }
 
@@ -109,6 +111,11 @@ export function PageLink({ page, updateView, children }) {
   const href = `?${applyChanges(location.search, { page })}`;
   return html`<a id=${`${page || 'sales'}-link`} href=${href} onClick=${openPage}>${children}</a>`;
 }
+
+/** @param {{ children: Markup }} props */
+export const ServerText = ({ children }) => html`<details><summary>For your operator</summary>${children}</details>`;
+
+export const ResetLink = () => html`<a href=${location.pathname}>Remove all choices</a>`;
 
 /** @param {{ children: Markup }} props */
 export const EmptyState = ({ children }) => html`<p class="empty-state">${children}</p>`;

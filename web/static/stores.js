@@ -24,6 +24,7 @@ const PROBLEMS = {
   gaps: 'Gaps',
   unfinished: 'Closed with unfinished days',
   certificate: 'Certificate',
+  one_copy: 'One copy',
 };
 const REPLAY_STEP = "Replay these days from the tills' journal, and send their control totals.";
 /** @type {Record<string, string>} The next step for a key of PROBLEMS, or for a gap's reason. */
@@ -38,6 +39,9 @@ const NEXT_STEPS = {
   unfinished: 'Connect its gateway, and leave it connected until its last day has closed.',
   certificate:
     'Correct the cause under Certificate, or run "storesum cluster renew --store" and install the new bundle.',
+  one_copy: 'New sales are on only one machine of the store. Check its other machine, and each till with an outbox.',
+  missing_lane: `Start the till or relay that the gateway's status lists as silent. If its disk is lost, import the
+    tills' journal of these days with their control totals.`,
   no_transactions: `If the store was shut, add a closure to the chain file. Otherwise check the tills. ${REPLAY_STEP}`,
   control_total_mismatch: 'Send the missing transactions, or corrected control totals.',
   rejected_transactions: 'Correct the transactions that the gateway has rejected, and send them again.',
@@ -141,10 +145,13 @@ function StoreRow(props) {
   </tr>`;
 }
 
-/** @param {{ stores: StoreHealth[], catalog: Catalog, onClear: (gap: StoreGap) => void }} props */
-function StoreTable({ stores, catalog, onClear }) {
-  const [problem, setProblem] = useState('');
-  const [search, setSearch] = useState('');
+/** @param {PageProps & { stores: StoreHealth[], onClear: (gap: StoreGap) => void }} props */
+function StoreTable({ stores, catalog, view, updateView, onClear }) {
+  const { health_problem: problem, health_search: search } = view.options;
+  /** @param {string} health_problem */
+  const setProblem = (health_problem) => updateView({ health_problem });
+  /** @param {string} health_search */
+  const setSearch = (health_search) => updateView({ health_search }, 'health_search');
   const [rowLimit, setRowLimit] = useState(PAGE_SIZE);
   /** @param {string} name */
   const selectStores = (name) => stores.filter(({ problems }) => !name || problems.includes(name));
@@ -200,8 +207,10 @@ function ClearingOutcome({ gap, error, stores }) {
   </div>`;
 }
 
-/** @param {{ catalog: Catalog, updateView: UpdateView }} props */
-export function StoresPage({ catalog, updateView }) {
+/** @typedef {{ catalog: Catalog, view: View, updateView: UpdateView }} PageProps */
+
+/** @param {PageProps} props */
+export function StoresPage({ catalog, view, updateView }) {
   /** @type {ReturnType<typeof useResource<StoreList>>} */
   const resource = useResource('v1/stores', undefined, REFRESH_INTERVAL_MS);
   const { data, reload } = resource;
@@ -236,6 +245,6 @@ export function StoresPage({ catalog, updateView }) {
       ${silenceNotice && html`<${Alert}>${silenceNotice}<//>`}
     <//>
     <main aria-busy=${!data}>
-      ${data && html`<${StoreTable} stores=${data.stores} catalog=${catalog} onClear=${clearGap} />`}
+      ${data && html`<${StoreTable} stores=${data.stores} ...${{ catalog, view, updateView }} onClear=${clearGap} />`}
     </main>`;
 }

@@ -55,6 +55,7 @@ func truncateInfo(info *wire.GatewayInfo) *wire.GatewayInfo {
 	return &wire.GatewayInfo{
 		Software:          fmt.Sprintf("%.64s", info.Software),
 		CatalogFormat:     info.CatalogFormat,
+		CopyCount:         info.CopyCount,
 		CertificateExpiry: info.CertificateExpiry,
 		CertificateIssuer: fmt.Sprintf("%.128s", info.CertificateIssuer),
 		IsSelfRenewing:    info.IsSelfRenewing,
@@ -78,6 +79,17 @@ func (s *Service) listLiveSessions() (sessions []*Session) {
 		}
 	}
 	return sessions
+}
+
+// CountOneCopyStores returns the number of stores that are connected to this node and report one copy.
+func (s *Service) CountOneCopyStores() int {
+	sessions, contacts, stores := s.listLiveSessions(), s.listContacts(), map[chain.StoreCode]bool{}
+	for _, session := range sessions {
+		if contacts[session.store].GetInfo().GetCopyCount() == 1 {
+			stores[session.store] = true
+		}
+	}
+	return len(stores)
 }
 
 func (s *Service) listContacts() map[chain.StoreCode]*wire.Contact {

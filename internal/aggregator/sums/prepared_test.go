@@ -2,6 +2,7 @@ package sums
 
 import (
 	"errors"
+	"maps"
 	"reflect"
 	"testing"
 
@@ -38,6 +39,17 @@ func (f *fixture) releaseHour(store int, endHour int64) {
 	f.publish(store, changes, summary)
 }
 
+// listPairs returns all that c holds for each of days.
+func listPairs(c *Comparison, days cell.DayRange) (values []any) {
+	for day := days.First; day <= days.Last; day++ {
+		for bitmap := range bitmapsPerDay {
+			values = append(values, c.getStores(day, bitmap))
+		}
+		values = append(values, c.getUnfinished(day), c.getHolder(day).hours[0][day-c.getHolder(day).first])
+	}
+	return values
+}
+
 // checkPrepared checks the end of the preparation, and that it changes no comparison and no sum.
 func (f *fixture) checkPrepared(s *Snapshot, expectedEnd cell.Day) {
 	f.Helper()
@@ -46,12 +58,12 @@ func (f *fixture) checkPrepared(s *Snapshot, expectedEnd cell.Day) {
 	}
 	unprepared := *s
 	unprepared.prepared, unprepared.preparedEnd = nil, 0
-	for offset := range s.prepared.comparisons {
+	for _, offset := range s.prepared.offsets {
 		days := cell.DayRange{First: today - cell.Day(f.IntN(40)), Last: today + 1}
 		actual, actualError := s.Compare(days, offset)
 		expected, expectedError := unprepared.Compare(days, offset)
 		f.requireSuccess(errors.Join(actualError, expectedError))
-		if !reflect.DeepEqual(actual, expected) {
+		if !reflect.DeepEqual(listPairs(actual, days), listPairs(expected, days)) {
 			f.Fatalf("the comparison of %v with the offset %d differs from an unprepared one", days, offset)
 		}
 	}
@@ -122,7 +134,7 @@ func TestRetentionEndsAPreparedComparisonByHour(t *testing.T) {
 
 func TestLongRangeReadsFewPagesOfRunningTotals(t *testing.T) {
 	f := newPreparedFixture(t, 10)
-	r, days := NewReader(f.Context().Err), cell.DayRange{First: firstDay, Last: today}
+	r, days := NewReader(f.Context().Err), cell.DayRange{First: firstDay, Last: today - 1}
 	defer r.Close()
 	r.Snapshot = f.advance()
 	comparison, err := r.Compare(days, 7)
@@ -137,6 +149,46 @@ func TestLongRangeReadsFewPagesOfRunningTotals(t *testing.T) {
 			if pageCount := r.queued - start; pageCount != 1 {
 				t.Errorf("axis %d, kind %d: read %d pages, expected 1", axis, kind, pageCount)
 			}
+		}
+	}
+}
+
+// Reads of the newer snapshot move the sums of today forward, past those that the older one needs.
+func TestOlderSnapshotsReadTheSumsOfRecentDaysOfNewerOnes(t *testing.T) {
+	f := newPreparedFixture(t, 70)
+	for _, store := range f.Perm(len(f.cells))[:12] {
+		older, oldCells := f.advance(), maps.Clone(f.cells[store])
+		f.releaseHour(store, 4+f.Int64N(3))
+		f.checkReads(40)
+		f.cells[store], oldCells = oldCells, f.cells[store]
+		for range 40 {
+			f.checkRandomRead(older)
+		}
+		f.cells[store] = oldCells
+	}
+}
+
+func TestPreparedPairCountsEqualThoseOfTheBitmaps(t *testing.T) {
+	f := newPreparedFixture(t, 70)
+	f.releaseHour(5, 5)
+	prepared, r := f.advance(), NewReader(f.Context().Err)
+	defer r.Close()
+	unprepared := *prepared
+	unprepared.prepared, unprepared.preparedEnd = nil, 0
+	for range 300 {
+		days := cell.DayRange{First: firstDay + cell.Day(f.IntN(2)*f.IntN(35)), Last: today - cell.Day(f.IntN(3))}
+		cohorts := append([]Bitmap{{f.Uint64()}}, prepared.prepared.cohorts...)
+		stores, axis := cohorts[f.IntN(len(cohorts))], Axis(f.IntN(5))
+		var outputs [2]Vector
+		for index, snapshot := range []*Snapshot{prepared, &unprepared} {
+			r.Snapshot = snapshot
+			comparison, err := r.Compare(days, 7)
+			f.requireSuccess(err)
+			outputs[index].Reset(1<<pairMeasureCount-1, days.CountDays()*SlotCount)
+			f.requireSuccess(r.CountPairs(&outputs[index], comparison, days, stores, axis))
+		}
+		if !reflect.DeepEqual(outputs[0].Sums, outputs[1].Sums) {
+			t.Fatalf("the counts of the stores %x on %v under axis %d differ from unprepared ones", stores, days, axis)
 		}
 	}
 }

@@ -2,8 +2,11 @@ package simulation
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"testing"
+	"time"
 
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -89,20 +92,48 @@ func (w *world) advanceMove() bool {
 	if code < 0 {
 		return true
 	}
-	next, passedCount := catalog.Placement.Shards[code].Next, 0
-	countBarrier := func(unavailable []chain.StoreCode, err error) {
-		if err == nil && len(unavailable) == 0 {
-			passedCount++
+	shard, hasPassed := catalog.Placement.Shards[code], map[string]bool{}
+	for _, id := range shard.Next {
+		countBarrier := func(unavailable []chain.StoreCode, err error) {
+			if err == nil && len(unavailable) == 0 {
+				hasPassed[id] = true
+			}
+			isRepaired := w.finishesAsRepair && shard.CanFinishMove(func(id string) bool { return hasPassed[id] })
+			if (len(hasPassed) == len(shard.Next) || isRepaired) && w.catalog == catalog {
+				w.recordEvent("move finished", code)
+				w.setShard(code, chain.Shard{Replicas: shard.Next})
+			}
 		}
-		if passedCount == len(next) && w.catalog == catalog {
-			w.recordEvent("move finished", code)
-			w.setShard(code, chain.Shard{Replicas: next})
-		}
-	}
-	shards := []chain.ShardCode{chain.ShardCode(code)}
-	for _, id := range next {
-		p := w.getAggregator(id).process
+		p, shards := w.getAggregator(id).process, []chain.ShardCode{chain.ShardCode(code)}
 		p.runStep(func() { p.node.StartBarrier(catalog.Placement.Number, shards, countBarrier) })
 	}
 	return true
+}
+
+// moveFromExcluded does what automatic repair does, with no timeout: it replaces a replica as soon as it is excluded.
+func (w *world) moveFromExcluded() bool {
+	for code, shard := range w.catalog.Placement.Shards {
+		inSync := w.drawAggregator().getSavedSet(chain.ShardCode(code))
+		index := slices.IndexFunc(shard.Replicas, func(id string) bool { return !slices.Contains(inSync, id) })
+		if inSync != nil && index >= 0 && w.findMovingShard() < 0 && !w.isHealed {
+			w.recordEvent("repair started", code, shard.Replicas[index])
+			w.startMove(code, index)
+		}
+	}
+	return !w.isHealed
+}
+
+func TestPromisesHoldDuringMovesFromExcludedReplicas(t *testing.T) {
+	runFewerSeeds(t, func(seed uint64) *scheduler {
+		w := newWorld(rand.New(rand.NewPCG(seed, 8)), getCatalogs()[3], false)
+		w.runFaults(func(w *world) {
+			w.exclusionFaultUntil = time.Duration(w.random.IntN(2)) * 5 * time.Second // Else the replica returns at once.
+			w.scheduleRepeatedly(300*time.Millisecond, w.moveFromExcluded)
+			w.scheduleRepeatedly(20*time.Second, func() bool {
+				w.cutLinks(w.drawAggregator(), w.gateways[0], w.now+4*time.Second+w.drawDuration(8*time.Second))
+				return !w.isHealed
+			})
+		})
+		return w.scheduler
+	}, "ack", "answer", "repair started", "move finished", "move cancelled")
 }

@@ -54,6 +54,8 @@ type routes struct {
 	// transfers has those for the lane's record, and totalTargets those for the table's totals.
 	transfers    []transfer
 	totalTargets []*columnTarget
+	// undatedTargets lists those that sums.Undated can have.
+	undatedTargets []*columnTarget
 }
 
 // transfer adds the sum at index in a lane to the accumulator at position in the record's first side.
@@ -62,10 +64,10 @@ type transfer struct {
 	index, position int32
 }
 
-func (p *Plan) planRoutes(columns *sums.ColumnList) routes {
+func (p *Plan) planRoutes(c *columnPlan) routes {
 	r := routes{transfers: make([]transfer, 0, len(p.targets)*p.sideWidth)}
 	addTransfers := func(target *columnTarget, offset int) {
-		index := int32(columns.GetIndex(target.column))
+		index := int32(c.columns.GetIndex(target.column))
 		for _, in := range p.getInputs(target) {
 			r.transfers = append(r.transfers, transfer{in.source, index, int32(offset + in.position)})
 		}
@@ -76,6 +78,9 @@ func (p *Plan) planRoutes(columns *sums.ColumnList) routes {
 			r.totalTargets = append(r.totalTargets, target)
 		} else {
 			addTransfers(target, int(target.group)*p.groupWidth)
+		}
+		if p.Spec.HasBounds && c.undatedColumns.GetIndex(target.column) >= 0 {
+			r.undatedTargets = append(r.undatedTargets, target)
 		}
 		if target.hiddenGroup != 0 {
 			addTransfers(target, p.getHiddenOffset(target.hiddenGroup))
@@ -88,13 +93,17 @@ func (p *Plan) planRoutes(columns *sums.ColumnList) routes {
 func (w *tableWriter) addSide(destination side) {
 	p, vector, columns := w.plan, w.scanner.vector, w.scanner.columns
 	offset := p.sideOffsets[destination]
-	for lane := 0; lane < len(w.records) && offset >= 0; lane++ {
+	if offset < 0 {
+		return
+	}
+	for lane := range w.scanner.lanes.IterateStores {
 		first := lane * columns.Width
 		if vector.IsRangeZero(first, columns.Width) {
 			continue
 		}
 		record := w.findRecord(lane)
-		if p.isHourly && lane == int(cell.NoSlot) && (record == nil || p.dimensions&layout.HourDimensions != 0) {
+		isWithoutHour := p.isHourly && lane%sums.SlotCount == int(cell.NoSlot)
+		if isWithoutHour && (record == nil || p.dimensions&layout.HourDimensions != 0) {
 			w.addWithoutHour(record, destination, first)
 		} else if record != nil {
 			for _, t := range w.transfers {
@@ -153,12 +162,14 @@ func (w *tableWriter) addToEachHour(target *columnTarget, sideOffset, index int)
 	if !p.Spec.HasBounds || target.group == storeFootfallGroup {
 		return
 	}
+	dayIndex := index / w.scanner.columns.Width / sums.SlotCount
+	day := w.scanner.step.days.First + cell.Day(dayIndex)
 	switch {
 	case p.dimensions.Has(layout.DimensionUTCHour):
-		slots = p.slots & w.class.Calendar.GetHours(w.scanner.step.days.First).Slots
+		slots = p.slots & w.class.Calendar.GetHours(day).Slots
 	case p.dimensions.Has(layout.DimensionHour):
 		// A repeated hour shares its record, but the extra hours of a day before a calendar change have the next date.
-		hours := w.class.Calendar.GetHours(w.scanner.step.days.First)
+		hours := w.class.Calendar.GetHours(day)
 		for slot := cell.HoursPerDay; slot < len(hours.LocalStart); slot++ {
 			if hours.LocalStart[slot] != hours.LocalStart[slot-cell.HoursPerDay] {
 				slots |= p.slots & (1 << slot)
@@ -168,7 +179,7 @@ func (w *tableWriter) addToEachHour(target *columnTarget, sideOffset, index int)
 		slots &= -slots // All hours share one record.
 	}
 	for ; slots&block.HourSlots != 0; slots &= slots - 1 {
-		record := w.findRecord(bits.TrailingZeros64(uint64(slots)))
+		record := w.findRecord(dayIndex*sums.SlotCount + bits.TrailingZeros64(uint64(slots)))
 		w.addInputs(record[p.getHiddenOffset(0)+sideOffset:], p.getInputs(target), index)
 	}
 }
@@ -177,9 +188,9 @@ func (w *tableWriter) addToEachHour(target *columnTarget, sideOffset, index int)
 func (w *tableWriter) addUndated(destination side) {
 	p := w.plan
 	offset := p.sideOffsets[destination]
-	for position := 0; position < len(p.targets) && p.Spec.HasBounds && offset >= 0; position++ {
-		target := &p.targets[position]
-		for lane := 0; lane < len(w.records) && w.scanner.undatedColumns.GetIndex(target.column) >= 0; lane++ {
+	for position := 0; position < len(w.undatedTargets) && offset >= 0; position++ {
+		target := w.undatedTargets[position]
+		for lane := range w.scanner.lanes.IterateStores {
 			index := lane*w.scanner.columns.Width + w.scanner.columns.GetIndex(target.column)
 			switch {
 			case w.scanner.vector.IsZero(index):
@@ -202,8 +213,8 @@ func (w *tableWriter) addPairCounts(comparison int) {
 		return
 	}
 	offset := w.plan.pairCountsOffset + comparison*w.plan.pairCountWidth
-	for lane, knownCount := range w.scanner.vector.Sums[sums.KnownHours] {
-		if knownCount == 0 || w.findRecord(lane) == nil {
+	for lane := range w.scanner.lanes.IterateStores {
+		if w.scanner.vector.Sums[sums.KnownHours][lane] == 0 || w.findRecord(lane) == nil {
 			continue
 		}
 		for count := range w.plan.pairCountWidth {
@@ -217,14 +228,16 @@ func (w *tableWriter) findRecord(lane int) []int64 {
 	step, record := &w.scanner.step, &w.records[lane]
 	switch {
 	case *record != nil:
+	case step.isPruned:
+		*record = w.table.getPrunedRecord()
 	case step.axis == sums.ByStore:
 		if member := step.parts[0].input.Stores.FindMember(int32(lane)); member != nil {
 			*record = w.table.getRecord(w.getDayBucket(step.days.First), member.Group)
 		}
-	case step.axis != sums.BySlot:
+	case !w.plan.isHourly:
 		*record = w.table.getRecord(w.getDayBucket(step.days.First+cell.Day(lane)), w.class.Group)
-	case w.plan.slots.Has(lane):
-		*record = w.table.getRecord(w.getHourBucket(cell.Slot(lane)), w.class.Group)
+	case w.plan.slots.Has(lane % sums.SlotCount):
+		*record = w.table.getRecord(w.getHourBucket(lane), w.class.Group)
 	}
 	return *record
 }
@@ -240,8 +253,9 @@ func (w *tableWriter) getDayBucket(day cell.Day) *timeBucket {
 	return w.dayBuckets[position]
 }
 
-func (w *tableWriter) getHourBucket(slot cell.Slot) *timeBucket {
-	key := calendarDay{w.class.Calendar, w.scanner.step.days.First}
+func (w *tableWriter) getHourBucket(lane int) *timeBucket {
+	key := calendarDay{w.class.Calendar, w.scanner.step.days.First + cell.Day(lane/sums.SlotCount)}
+	slot := cell.Slot(lane % sums.SlotCount)
 	if w.hourBuckets == nil {
 		w.hourBuckets = map[calendarDay]*[sums.SlotCount]*timeBucket{}
 	}

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
-	"github.com/storesum/storesum/internal/aggregator/sums"
 )
 
 // pageSize is the number of accumulators in a page, unless one record needs more.
@@ -26,7 +25,7 @@ type Table struct {
 	// SetDoubts sets doubts, and the caches of it.
 	doubts                    layout.Doubts
 	getReportedCaveats        func() caveatIndex
-	flaggedGroups             map[flaggedDays]sums.Bitmap
+	flagTests                 map[flaggedDays]layout.FlagTest
 	lastFlagLookups           [layout.DayFlagCount]flagLookup
 	testedFlags, presentFlags uint8
 	// splitGroups caches the shares that isSplit computes, by the caveat's kind and product.
@@ -132,11 +131,16 @@ func (t *Table) ReleaseRecords() {
 	t.pages, t.buckets = nil, nil
 }
 
-// Negate changes the sign of every accumulator, so that Merge subtracts t.
-func (t *Table) Negate() {
-	for _, values := range append([][]int64{t.totals}, t.pages...) {
-		for index := range values {
-			values[index] = -values[index]
+// subtractRecordsFromTotals prepares the totals for a scan of all stores into the pruned record, which adds the stores
+// that have records a second time.
+func (t *Table) subtractRecordsFromTotals() {
+	clear(t.totals)
+	pruned := t.getPrunedRecord()
+	for _, page := range t.pages {
+		for record := range slices.Chunk(page, len(pruned)) {
+			for index, value := range record {
+				pruned[index] -= value
+			}
 		}
 	}
 }

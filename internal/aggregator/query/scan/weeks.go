@@ -65,17 +65,10 @@ func (s *Scanner) scanWeeks() error {
 	return err
 }
 
-// scanWeeklySide reads the weeks that start in the step, and that go to a single row.
 func (s *Scanner) scanWeeklySide(weekly weeklySide, comparison int) error {
-	p, days := s.plans[0], s.step.days
-	s.vector.Reset(s.measures, s.laneCount*s.columns.Width)
-	firstWeek := cell.GetWeek(p.layout.Catalog.GetWeekStart(days.First + cell.DaysPerWeek - 1))
-	for week := firstWeek; week.First <= days.Last; week = week.Shift(cell.DaysPerWeek) {
-		for index := 0; index < len(s.step.parts) && week.Last <= p.getPeriod(week.First).Last; index++ {
-			if err := s.readWeek(&s.step.parts[index], week, weekly, comparison); err != nil {
-				return err
-			}
-		}
+	s.resetVector(s.measures, s.columns.Width)
+	if err := s.readWeeks(weekly, comparison, s.columns); err != nil {
+		return err
 	}
 	for index := range s.writers {
 		if w := &s.writers[index]; w.plan.usesWeeks() {
@@ -85,22 +78,40 @@ func (s *Scanner) scanWeeklySide(weekly weeklySide, comparison int) error {
 	return s.checkLimits()
 }
 
-func (s *Scanner) readWeek(of *part, week cell.DayRange, weekly weeklySide, comparison int) error {
+// readWeeks adds to the vector the weeks that start in the step, and that go to a single row.
+func (s *Scanner) readWeeks(weekly weeklySide, comparison int, columns *sums.ColumnList) error {
+	p, days := s.plans[0], s.step.days
+	firstWeek := cell.GetWeek(p.layout.Catalog.GetWeekStart(days.First + cell.DaysPerWeek - 1))
+	for week := firstWeek; week.First <= days.Last; week = week.Shift(cell.DaysPerWeek) {
+		for index := 0; index < len(s.step.parts) && week.Last <= p.getPeriod(week.First).Last; index++ {
+			if err := s.readWeek(&s.step.parts[index], week, weekly, comparison, columns); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Scanner) readWeek(
+	of *part, week cell.DayRange, weekly weeklySide, comparison int, columns *sums.ColumnList,
+) error {
 	stores, firstDay, axis, lane := of.Stores, week.First, s.step.axis, 0
 	if axis == sums.ByDay {
 		axis, lane = sums.NoAxis, int(week.First-s.step.days.First)
 	}
+	if weekly.isEarlier {
+		firstDay -= s.counted.offsets[comparison]
+	}
+	if !of.input.Snapshot.MayHaveWeek(firstDay) {
+		return nil
+	}
 	if weekly.statistic != statisticValue {
-		offset := s.counted.offsets[comparison]
-		pairs, err := of.input.getComparison(week, offset)
+		pairs, err := of.input.getComparison(week, s.counted.offsets[comparison])
 		if err != nil {
 			return err
 		}
 		stores = pairs.SelectWholeWeek(stores, week, weekly.leftOut)
-		if weekly.isEarlier {
-			firstDay -= offset
-		}
 	}
 	s.reader.Snapshot = of.input.Snapshot
-	return s.reader.AddWeek(s.vector, firstDay, stores, s.columns, axis, lane)
+	return s.reader.AddWeek(s.vector, firstDay, stores, columns, axis, lane)
 }
