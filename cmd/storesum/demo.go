@@ -37,7 +37,7 @@ and prints the dashboard URL. Ctrl-C stops every process.`,
 		},
 	}
 	addClusterFlags(command, &options.ClusterOptions, demo.DefaultStoreCount, 0)
-	command.Flags().IntVar(&options.DayCount, "days", 0, "days to replay (default 15, or 3 above 24 stores)")
+	command.Flags().IntVar(&options.DayCount, "days", 0, "days to replay (default 15 to 21, or 3 above 24 stores)")
 	command.Flags().BoolVar(&options.KillAggregator, "kill-aggregator", false,
 		"kill and restart one aggregator during the replay")
 	command.Flags().BoolVar(&options.Exit, "exit", false, "exit after the check, with status 1 on any mismatch")

@@ -157,6 +157,9 @@ func checkRankingByBounds(p *page) {
 	p.openPage("from=2027-01-13&region=north&product_level=category&product_rank=gain")
 	p.waitForValue(rankedIDs, "[skyr")
 	p.waitForText(selectRow("product", "skyr")+" [data-column=change] .favorable", "≥ +")
+	p.waitForCount("#product .ranked tbody [data-column=change] .neutral", 0)
+	p.openPage("from=2027-01-13&region=north&product_level=category&product_sort=-change")
+	p.waitForValue(rankedIDs, "[skyr")
 	p.openPage("range=today&region=north&location_level=store&location_rank=gain")
 	p.waitForText(selectRow("location", "N1")+" [data-column=change] .neutral", "≈ +10.0%")
 	p.waitForCount("#location .uncertain", 0)
@@ -222,6 +225,7 @@ func checkNullBounds(p *page) {
 		{"_change_bp", "1000, null, null", "neutral ≈ +10.0%"},
 		{"_change_bp", "null, 4600, null", "favorable ≥ +46.0%"},
 		{"_change_bp", "null, -10000, -2000", "unfavorable ≤ -20.0%"},
+		{"_share_bp", "5000, 1000, 77590", "≈ 50.0% at least 10.0%"},
 		{"_share_bp", "null, 0, 1200", "– up to 12.0%"},
 	} {
 		script := fmt.Sprintf(`

@@ -24,6 +24,7 @@ import {
   formatShare,
   getRankedSign,
   isBounded,
+  lacksBounds,
   MEASURES,
   readFigure,
 } from './measures.js';
@@ -146,14 +147,22 @@ function BoardTable(props) {
     [...rows].flatMap(([id, row]) =>
       id && !stoppedSales.has(id) && isListed(readFigure(row ?? {}, sortColumn), row ?? {}) ? buildItem(id, row) : [],
     );
+  /**
+   * A percent change also lacks bounds if its base may be negative. Its amount then has some, and proves no direction.
+   * @type {(change: Figure, row: Row) => number}
+   */
+  function getDirection(change, row) {
+    const amount = readFigure(row, { ...sortColumn, statistic: '_total_change' });
+    return lacksBounds(change) && !lacksBounds(amount) ? 0 : getRankedSign(change);
+  }
   /** @param {Row} row A change between two folded sides has no bounds, since either can be negative. */
   const isFolded = (row) => !row[scope.measure.column] && hasAmount(row, scope.measure);
   const items = [
     ...[...stoppedSales.keys()].map((id) => buildItem(id, rows.get(id))),
-    ...listItems((change) => rank === 'value' || getRankedSign(change) === (rank === 'gain' ? 1 : -1)),
+    ...listItems((change, row) => rank === 'value' || getDirection(change, row) === (rank === 'gain' ? 1 : -1)),
   ];
   const uncertainItems = listItems(
-    (change, row) => rank !== 'value' && (isBounded(change) || isFolded(row)) && !getRankedSign(change),
+    (change, row) => rank !== 'value' && (isBounded(change) || isFolded(row)) && !getDirection(change, row),
   );
   const tableProps = { scope, label: capitalizeText(levelName), columns: board.columns };
   const showMore = () => updateView({ store_limit: String(result.rows.length * STORE_LIMIT_FACTOR) });

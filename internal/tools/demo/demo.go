@@ -16,9 +16,9 @@ import (
 const (
 	// DefaultStoreCount is the size of the default chain.
 	DefaultStoreCount = 12
-	// A chain of up to smallStoreCount stores replays enough days to compare a week with the week before.
+	// A chain of up to smallStoreCount stores replays enough days to compare last week with the week before.
 	smallStoreCount    = 24
-	smallChainDayCount = 15
+	smallChainDayCount = 21
 	largeChainDayCount = 3
 	// The default basket rate spreads basketBudget over all store-days, within these limits.
 	basketBudget     = 540_000
@@ -49,7 +49,9 @@ func Run(ctx context.Context, options Options) error {
 	if options.DayCount == 0 {
 		options.DayCount = largeChainDayCount
 		if options.Chain.StoreCount <= smallStoreCount {
-			options.DayCount = smallChainDayCount
+			// The stores' date is up to a day before that in UTC.
+			weekday := time.Now().UTC().Add(-12 * time.Hour).Weekday()
+			options.DayCount = smallChainDayCount - int(time.Saturday-weekday)
 		}
 	}
 	hasProfileSizes := options.Chain.Profile == simulate.Grocery &&
