@@ -152,7 +152,7 @@ func (m MemoryCells) Apply(cells []cell.Cell) {
 // FoldedSums holds a store's released amounts by the detail that they have kept.
 type FoldedSums struct{ All, WithHour, WithCategory, WithHourAndCategory int64 }
 
-// SumMeasure returns the sums of one measure. WithCategory is at day grain, and so includes the breakdowns.
+// SumMeasure returns the sums of one measure. WithCategory is at day grain, and so includes the daily breakdowns.
 func (m MemoryCells) SumMeasure(catalog *chain.Catalog, measure cell.Measure) (sums FoldedSums) {
 	for _, cells := range m {
 		for _, c := range cells {
@@ -164,7 +164,7 @@ func (m MemoryCells) SumMeasure(catalog *chain.Catalog, measure cell.Measure) (s
 			}
 			addIf(c.View == cell.ViewPartition, &sums.All)
 			addIf(hasHour, &sums.WithHour)
-			addIf(hasCategory, &sums.WithCategory)
+			addIf(hasCategory && !c.View.IsWeekly(), &sums.WithCategory)
 			addIf(hasHour && hasCategory, &sums.WithHourAndCategory)
 		}
 	}

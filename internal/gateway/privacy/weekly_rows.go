@@ -91,7 +91,10 @@ func (r *run) deferCategories(day cell.Day, t *table) {
 		}
 		folded.addRow(row)
 		for _, member := range r.catalog.Products[row.key.Product].Members {
-			mayBeFolded[member] = mayBeFolded[member] || !r.hasDailyColumn(row.key.Day, member)
+			// After a move between departments, deferred lines would go to another table than row.
+			if r.getParent(member) == row.key.Product && !r.hasDailyColumn(row.key.Day, member) {
+				mayBeFolded[member] = true
+			}
 		}
 	}
 	for index, lines := range t.groupLines(getColumn) {

@@ -88,7 +88,7 @@ func (t *table) addCell(chain *catalog, q *query, store *catalogStore, key cellK
 	if key.product >= len(chain.Products) {
 		key.product = 0 // The gateway has a later chain revision than the answer.
 	}
-	if key.view == viewWeeklyOut {
+	if key.view == viewWeeklyOut || chain.Products[key.product].ID == "" {
 		values.baskets = 0 // That measure concerns only the bounds.
 	}
 	amounts, isRead := q.getAmounts(key, values)

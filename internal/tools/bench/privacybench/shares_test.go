@@ -11,7 +11,8 @@ import (
 )
 
 func TestCategorySharesMeetTargets(t *testing.T) {
-	targets := []Shares{{16700, 0.83, 0.99, 0.64, 0}, {3000, 0.37, 0.94, 0.62, 0}, {1000, 0.05, 0.85, 0.3, 0}}
+	// The smallest store defers about 1% of its sales from a daily column to the weekly breakdown.
+	targets := []Shares{{16700, 0.83, 0.99, 0.64, 0}, {3000, 0.37, 0.94, 0.62, 0}, {1000, 0.05, 0.845, 0.3, 0}}
 	for _, target := range targets {
 		options := Options{Seed: 1, DayCount: 7, BasketsPerDay: target.BasketsPerDay, IdentifiedShare: 0.85}
 		actual, err := MeasureShares(t.Context(), options)
