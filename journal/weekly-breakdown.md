@@ -41,3 +41,29 @@ Queries use the table only over whole weeks. Using every whole week inside any r
 
 - The first rule used the table only if the range had ended, so an answer for explicit dates depended on the aggregator's clock. Now only a range of over six weeks does.
 - The fault checker's model read the third measure of a category's outgoing cell as baskets, and reported 13 wrong footfalls. The aggregators were right.
+
+## Results
+
+Without the core rows, the rank test fails at its 29th history. With them it passes 24,000, of which 4,572 have a weekly table; 485 of those have a restore, and 296 a retracted hourly cell.
+
+`storesum bench categories`: 12 stores on real processes, with the [limit on negative parts](negative-limit.md).
+
+| | Sales in categories bounded within 2% |
+|---|---|
+| The chain's single days | 42% to 46% |
+| The week, without deferral (seed 300) | 78.5% |
+| The week (seed 300) | 95.0% |
+| The week, six new seeds, three with a coupon category | 92.9% to 95.1% |
+| The same command on lines resampled from "The Complete Journey", two seeds | 94.3%, 94.9% |
+
+Costs, on a loaded machine:
+
+- Deferral lowers the share of sales with a daily category from 85.7% to 85.0% at 1,000 reference baskets.
+- At 2,400 stores with synthetic weekly cells, a table of last week's categories with one comparison takes 1.1 ms of CPU, and 0.4 ms without those cells. Three weeks take 2.3 and 1.2 ms.
+  Each of five sides reads its left-out stores again. Deriving each side from the one before it, as the daily sums do, should halve the difference, and is not built.
+- Each close certifies a second graph, for the core rows. Its time was not measured.
+
+## Open
+
+- Refunds have no weekly table, and a returned basket is one total in the day cell. So a category's net sales stay loosely bounded, even where its sales are exact.
+- A caveat of a daily rest still removes a week's bounds, even if the weekly table has resolved that rest.

@@ -18,7 +18,7 @@ export const STORE_STATES = {
   replayed: 'Lacks categories',
   posted_late: 'Posted late',
   withholding: 'Day still open',
-  current: 'Up to date',
+  current: 'Nothing overdue',
 };
 const SEVERITY = Object.keys(STORE_STATES);
 

@@ -36,7 +36,7 @@ type storeCells struct {
 	// usual holds, by hour of day, the categories in descending order of baskets.
 	usual [cell.HoursPerDay][]usualSales
 	// current holds, by the label of a local hour, the categories that have a cell.
-	current map[string][]string
+	current map[string]map[string]bool
 }
 
 // ListStockOuts finds the categories that have lacked an hourly cell for longer than chance explains.
@@ -105,7 +105,7 @@ func (s *selection) readStoreCells(filter model.Filter) (stores map[string]*stor
 	}
 	stores = map[string]*storeCells{}
 	for _, store := range filter.Store {
-		stores[store] = &storeCells{current: map[string][]string{}}
+		stores[store] = &storeCells{current: map[string]map[string]bool{}}
 	}
 	visitCells := func(days cell.DayRange, hourDimension string, visit func(*storeCells, string, usualSales)) error {
 		query := buildQuery(days, filter, model.DimensionStore, model.DimensionCategory, hourDimension)
@@ -133,7 +133,10 @@ func (s *selection) readStoreCells(filter model.Filter) (stores map[string]*stor
 		return nil, err
 	}
 	return stores, visitCells(s.days, model.DimensionHour, func(cells *storeCells, label string, u usualSales) {
-		cells.current[label] = append(cells.current[label], u.category)
+		if cells.current[label] == nil {
+			cells.current[label] = map[string]bool{}
+		}
+		cells.current[label][u.category] = true
 	})
 }
 
@@ -166,7 +169,7 @@ func (c *storeCells) findStockOuts(minShoppers int) (stockOuts []model.StockOut)
 			a.logChance += math.Log(computeChanceBelow(minShoppers, demandMargin*ratio*float64(minShoppers)))
 			absences[u.category] = a
 		}
-		for _, category := range current {
+		for category := range current {
 			delete(absences, category)
 		}
 	}
@@ -180,10 +183,10 @@ func (c *storeCells) findStockOuts(minShoppers int) (stockOuts []model.StockOut)
 
 // findThresholdBaskets returns the usual baskets of a category that just reached the privacy threshold in an hour whose
 // cells are those of current. A category that is missing although it outranks most of those does not raise it.
-func findThresholdBaskets(usual []usualSales, current []string) float64 {
+func findThresholdBaskets(usual []usualSales, current map[string]bool) float64 {
 	var ranks []int
 	for rank, u := range usual {
-		if slices.Contains(current, u.category) {
+		if current[u.category] {
 			ranks = append(ranks, rank)
 		}
 	}

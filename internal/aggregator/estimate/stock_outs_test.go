@@ -26,9 +26,13 @@ func TestStockOutNeedsMoreThanChance(t *testing.T) {
 		"milk eggs,milk eggs,milk eggs,milk eggs": "[]",
 		"milk eggs tea,milk,milk,milk":            "[]", // The store is quiet, or has few identified shoppers.
 	} {
-		cells := &storeCells{current: map[string][]string{}}
+		cells := &storeCells{current: map[string]map[string]bool{}}
 		for index, categories := range strings.Split(hours, ",") {
-			cells.current[fmt.Sprint("2027-01-07T", 10+index)] = strings.Fields(categories)
+			current := map[string]bool{}
+			for category := range strings.FieldsSeq(categories) {
+				current[category] = true
+			}
+			cells.current[fmt.Sprint("2027-01-07T", 10+index)] = current
 			cells.usual[10+index] = []usualSales{
 				{"jam", 2000, 20, 1}, {"tea", 10_000, 100, 5}, {"milk", 56_000, 560, 7}, {"eggs", 30_800, 308, 7},
 			}
