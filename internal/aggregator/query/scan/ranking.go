@@ -2,11 +2,11 @@ package scan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
@@ -42,9 +42,11 @@ func (g *Group) planRanking() *ranking {
 			r.operand = m
 		}
 	}
-	if column != (outputColumn{measure: r.measure}) || r.measure.describesFolding() ||
-		r.measure == measureComparedCount || p.positions[r.operand] < 0 {
+	if column != (outputColumn{measure: r.measure}) || r.measure.describesFolding() || r.measure == measureComparedCount {
 		return nil
+	}
+	if p.positions[r.operand] < 0 {
+		r.measure = measureAverageBasket // A department has no footfall, so that, like this ratio of it, is null.
 	}
 	rowPlan := *p
 	rowPlan.productKey = append([]byte{0}, p.productKey...)
@@ -91,28 +93,42 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 
 // rankedStore is a store's value, as far as the first step knows it.
 type rankedStore struct {
-	key         uint64
+	key uint64
+	// rank, in Layout.Stores, breaks ties.
+	rank        uint32
 	part, index int32
+}
+
+func compareStores(a, b rankedStore) int {
+	return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.rank, b.rank))
 }
 
 // candidateFinder collects the stores that can be among the first limit rows.
 type candidateFinder struct {
 	limit int
-	// best holds the first of the stores whose value is known. cutoff is the key of the last that can still be needed.
+	// best holds the first of the stores whose value is known. cutoff is the last that can still be needed.
 	best   []rankedStore
-	cutoff uint64
+	cutoff rankedStore
 	// sales and operands hold the current part's accumulators, by store index.
 	sales, operands []int64
 }
 
 var candidateFinderPool = sync.Pool{New: func() any { return new(candidateFinder) }}
 
-// dropWorstStores keeps the first f.limit of f.best, and those that tie with the last of them.
+// dropWorstStores keeps the first f.limit of f.best.
 func (f *candidateFinder) dropWorstStores() {
 	if len(f.best) >= f.limit {
-		slices.SortFunc(f.best, func(a, b rankedStore) int { return cmp.Compare(a.key, b.key) })
-		f.cutoff = f.best[f.limit-1].key
-		f.best = slices.DeleteFunc(f.best, func(store rankedStore) bool { return store.key > f.cutoff })
+		slices.SortFunc(f.best, compareStores)
+		f.best, f.cutoff = f.best[:f.limit], f.best[f.limit-1]
+	}
+}
+
+func (f *candidateFinder) addStore(store rankedStore) {
+	if compareStores(store, f.cutoff) < 0 {
+		f.best = append(f.best, store)
+	}
+	if len(f.best) == 2*f.limit {
+		f.dropWorstStores()
 	}
 }
 
@@ -135,9 +151,13 @@ func (s *Scanner) runRankedTask(t *Task) error {
 func (s *Scanner) findCandidates(t *Task) ([]sums.Bitmap, error) {
 	top, f := s.plans[0].Spec.Top, candidateFinderPool.Get().(*candidateFinder)
 	defer candidateFinderPool.Put(f)
-	f.limit, f.best, f.cutoff = int(top.Limit), f.best[:0], getSortKey(model.Null, false)
+	f.limit, f.best, f.cutoff = int(top.Limit), f.best[:0], rankedStore{key: math.MaxUint64, rank: math.MaxUint32}
+	rankStore := func(key uint64, position, store int) rankedStore {
+		group := t.parts[position].input.Stores.FindMember(int32(store)).Group
+		return rankedStore{key, s.plans[0].Selection.GroupRanks[group], int32(position), int32(store)}
+	}
 	// A store without these sums has no row, a null or the value of zeros. candidates starts with those stores.
-	candidates, maxCount := make([]sums.Bitmap, len(t.parts)), 2*f.limit
+	candidates := make([]sums.Bitmap, len(t.parts))
 	for position := range t.parts {
 		if err := s.readKeys(t, position, f); err != nil {
 			return nil, err
@@ -147,19 +167,19 @@ func (s *Scanner) findCandidates(t *Task) ([]sums.Bitmap, error) {
 			sales, operand := f.sales[store], f.operands[store]
 			if sales|operand == 0 {
 				candidates[position].Add(store)
-			} else if key := getSortKey(t.ranking.computeValue(sales, operand), top.Descending); key <= f.cutoff {
-				f.best = append(f.best, rankedStore{key, int32(position), int32(store)})
+			} else if key := getSortKey(t.ranking.computeValue(sales, operand), top.Descending); key <= f.cutoff.key {
+				f.addStore(rankStore(key, position, store))
 			}
-		}
-		if len(f.best) > maxCount {
-			f.dropWorstStores()
-			maxCount = 2 * len(f.best)
 		}
 	}
 	f.dropWorstStores()
-	if getSortKey(t.ranking.computeValue(0, 0), top.Descending) > f.cutoff {
-		for _, stores := range candidates {
-			clear(stores)
+	zeroKey := getSortKey(t.ranking.computeValue(0, 0), top.Descending)
+	for position, stores := range candidates {
+		candidates[position] = nil
+		for store := range stores.IterateStores {
+			if zeroKey <= f.cutoff.key && compareStores(rankStore(zeroKey, position, store), f.cutoff) < 0 {
+				candidates[position].Add(store)
+			}
 		}
 	}
 	for _, store := range f.best {
