@@ -28,13 +28,13 @@ type Caveat_Kind int32
 
 const (
 	Caveat_KIND_UNSPECIFIED Caveat_Kind = 0
-	// A folded partition cell has a category with negative sales or units in some hour.
+	// The categories with negative sales or units in an hour of a folded partition cell exceed cell.GetNegativeLimit.
 	Caveat_NEGATIVE_HOURLY_CATEGORY Caveat_Kind = 1
 	// The same over the whole day, in what the daily breakdown leaves folded.
 	Caveat_NEGATIVE_DAILY_CATEGORY Caveat_Kind = 2
 	// The day cell has an hour with negative sales or units.
 	Caveat_NEGATIVE_HOUR Caveat_Kind = 3
-	// A folded cell has a negative refund, by sale date or by return date.
+	// A folded cell has negative refunds, by sale date or by return date. Linked ones count only beyond that limit.
 	Caveat_NEGATIVE_REFUND      Caveat_Kind = 4
 	Caveat_NEGATIVE_REFUND_PAID Caveat_Kind = 5
 	// Lines of this category may be under "unknown", because the gateway's catalog lacked it.
