@@ -53,5 +53,7 @@ The goal of 3 s is missed, and the stores are not the cause: they finish 0.2 to 
 **Overlapping the command's steps.** Both YAML passes now run beside the check of the cluster's record, and only one of the six records is built. On a loaded machine without stores, that took the command from 2.8 and 3.0 s to 2.4 to 2.8 s.
 Its timeline is then 0.34 s to open the directory, 0.45 to parse, 0.3 to compile, 0.2 to list the changes, 0.14 to sign, 0.35 to commit and 0.46 to save. Two guesses failed: `reflect.DeepEqual` before
 formatting a change took 0.56 s against 0.12, because it walks each time zone's rules; and writing the entries' JSON by hand saved only 0.07 s.
+On the idle machine, with 30 days and a 12 s window, alternating runs took 4.6, 3.2 and 3.6 s in the command before, and 4.3, 2.9 and 2.7 s after. Every store had the catalog after 4.7, 3.5 and 3.6 s before,
+and 5.3, 3.6 and 3.5 s after, so the goal is still missed. The later commit also paces ingest, which may be why the stores finish later; that was not traced.
 
 **Tried and reverted: keeping the query layout when only store names change.** A profile showed a fifth of an aggregator's CPU preparing its sums again. With the layout kept, three runs took 3.9, 4.1 and 6.5 s, which is no gain. The pages' p99 was 614 to 801 ms, against 151 to 234 ms before and 104 to 144 ms after the revert. The cause was not traced. An edit of tokens or replicas keeps the layout too, and was not measured.

@@ -130,8 +130,9 @@ func (c *Comparison) getUnfinished(day cell.Day) []slotStores {
 
 // FindLeftOutStores returns those of stores with sales in a pair of days that is wholly Missing, and those with
 // sales in one that is Unpaired. isDue must be false from a store's first day that has not begun, which is not missing.
+// It is true for every store before dueBefore.
 func (c *Comparison) FindLeftOutStores(
-	days cell.DayRange, stores Bitmap, isDue func(store int, day cell.Day) bool,
+	days cell.DayRange, stores Bitmap, dueBefore cell.Day, isDue func(store int, day cell.Day) bool,
 ) (missing, unpaired Bitmap) {
 	missing, unpaired = make(Bitmap, c.wordCount), make(Bitmap, c.wordCount)
 	for _, days := range c.splitDays(days) {
@@ -141,7 +142,10 @@ func (c *Comparison) FindLeftOutStores(
 			undecided := stores.getWord(word) &^ missing[word]
 			for day, index := days.First, word; day <= days.Last; day, index = day+1, index+c.wordCount {
 				unpaired[word] |= known[index] &^ paired[index]
-				for members := unknown[index] & undecided; members != 0; members &= members - 1 {
+				if day < dueBefore {
+					missing[word] |= unknown[index] & undecided
+				}
+				for members := unknown[index] & undecided &^ missing[word]; members != 0; members &= members - 1 {
 					if store := 64*word + bits.TrailingZeros64(members); isDue(store, day) {
 						missing.Add(store)
 					}

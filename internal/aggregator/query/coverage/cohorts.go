@@ -1,9 +1,11 @@
 package coverage
 
 import (
+	"cmp"
 	"iter"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
@@ -19,7 +21,6 @@ type cohort[T comparable] struct {
 // statusCohorts divides the stores of a Status by each of its coverage inputs.
 type statusCohorts struct {
 	released    []cohort[int64]
-	recordings  []cohort[recordingStart]
 	withholding []cohort[cell.DayRange]
 }
 
@@ -32,25 +33,10 @@ type recordingStart struct {
 	ownIndex int32
 }
 
-func newStatusCohorts(shard *layout.Shard, status *Status) *statusCohorts {
+func newStatusCohorts(status *Status) *statusCohorts {
 	return &statusCohorts{
-		listCohorts(slices.All(status.ReleasedThrough)),
-		listCohorts(func(yield func(int, recordingStart) bool) {
-			for index, firstDay := range status.FirstDays {
-				start := recordingStart{firstDay: cell.Day(firstDay)}
-				if start.firstDay > shard.Schedules[index].Opened {
-					start.schedule = shard.Schedules[index]
-					start.schedule.Class++
-				}
-				if start.firstDay == noRecordedDay || status.Versions[index] == 0 {
-					start.ownIndex = int32(index) + 1
-				}
-				if !yield(index, start) {
-					return
-				}
-			}
-		}),
-		listCohorts(func(yield func(int, cell.DayRange) bool) {
+		listCohorts(len(status.Versions), slices.All(status.ReleasedThrough)),
+		listCohorts(len(status.Versions), func(yield func(int, cell.DayRange) bool) {
 			for days := range iterateRanges(status.Withholding, withholdingWidth, cell.MaxDay) {
 				if !yield(int(days.storeIndex), cell.DayRange{First: days.first, Last: days.last}) {
 					return
@@ -60,19 +46,94 @@ func newStatusCohorts(shard *layout.Shard, status *Status) *statusCohorts {
 	}
 }
 
-// listCohorts groups store indexes by their values.
-func listCohorts[T comparable](values iter.Seq2[int, T]) (cohorts []cohort[T]) {
-	positions, position := map[T]int{}, 0
-	for storeIndex, value := range values {
-		if len(cohorts) == 0 || cohorts[position].value != value {
-			var found bool
-			position, found = positions[value]
-			if !found {
-				position, positions[value] = len(cohorts), len(cohorts)
-				cohorts = append(cohorts, cohort[T]{value: value})
+// hasSameRecordings reports whether listRecordings gives the same for both statuses.
+func (s *Status) hasSameRecordings(other *Status) bool {
+	return slices.Equal(s.FirstDays, other.FirstDays) &&
+		slices.EqualFunc(s.Versions, other.Versions, func(a, b uint64) bool { return (a == 0) == (b == 0) })
+}
+
+func listRecordings(shard *layout.Shard, firstDays []int32, versions []uint64) []cohort[recordingStart] {
+	return listCohorts(len(versions), func(yield func(int, recordingStart) bool) {
+		for index, firstDay := range firstDays {
+			start := recordingStart{firstDay: cell.Day(firstDay)}
+			if start.firstDay > shard.Schedules[index].Opened {
+				start.schedule = shard.Schedules[index]
+				start.schedule.Class++
+			}
+			if start.firstDay == noRecordedDay || versions[index] == 0 {
+				start.ownIndex = int32(index) + 1
+			}
+			if !yield(index, start) {
+				return
 			}
 		}
-		cohorts[position].stores.Add(storeIndex)
+	})
+}
+
+// listUnreceivedDays returns the stores of each range of days that is not yet released, had trade before the recording
+// began, or is withheld. A store that was removed before it sent anything has no such day.
+func listUnreceivedDays(l *layout.Layout, shard *layout.Shard, status *Status) (unreceived []cohort[cell.DayRange]) {
+	isExpected := func(index int) bool {
+		return status.ReleasedThrough[index] != 0 ||
+			!isRemovedAndEmpty(l, shard.Stores[index], cell.Day(status.FirstDays[index]))
+	}
+	for _, c := range status.getCohorts().released {
+		// The stores of a schedule class share their range, unless one opens after its last release.
+		positions, earliestDay := make([]int, l.ScheduleClassCount), cell.GetDay(time.Unix(c.value, 0).UTC())-2
+		for index := range c.stores.IterateStores {
+			position := &positions[shard.Schedules[index].Class] // 1 + the index in unreceived.
+			if shard.Schedules[index].Opened > earliestDay {
+				position = new(int)
+			}
+			if *position == 0 {
+				store := &l.StoreLayouts[shard.Stores[index]]
+				days := cell.DayRange{First: max(store.Opened, store.GetDay(c.value)), Last: store.Closed}
+				*position = 1 + slices.IndexFunc(unreceived, func(c cohort[cell.DayRange]) bool { return c.value == days })
+				if *position == 0 {
+					unreceived, *position = append(unreceived, newCohort(days, len(shard.Stores))), len(unreceived)+1
+				}
+			}
+			if target := &unreceived[*position-1]; target.value.First <= target.value.Last && isExpected(index) {
+				target.stores.Add(index)
+			}
+		}
+	}
+	for _, c := range status.getRecordings() {
+		for index := range c.stores.IterateStores {
+			if c.value.schedule.Class > 0 && isExpected(index) {
+				days := gapKey{first: c.value.schedule.Opened, last: c.value.firstDay - 1}
+				visitTradingParts(l, shard.Stores[index], days, func(part gapKey) {
+					days := cell.DayRange{First: part.first, Last: part.last}
+					unreceived = append(unreceived, cohort[cell.DayRange]{days, c.stores})
+				})
+			}
+			break // One store stands for its cohort.
+		}
+	}
+	return append(unreceived, status.getCohorts().withholding...)
+}
+
+func newCohort[T comparable](value T, storeCount int) cohort[T] {
+	return cohort[T]{value, make(sums.Bitmap, (storeCount+63)/64)}
+}
+
+// listCohorts groups store indexes by their values.
+func listCohorts[T comparable](storeCount int, values iter.Seq2[int, T]) (cohorts []cohort[T]) {
+	const searchedCount = 8 // Nearly all stores are in the first cohorts, where a search is faster than a map.
+	laterPositions := map[T]int{}
+	for storeIndex, value := range values {
+		position := 0
+		for position < min(len(cohorts), searchedCount) && cohorts[position].value != value {
+			position++
+		}
+		if position == searchedCount {
+			position = cmp.Or(laterPositions[value], len(cohorts))
+			laterPositions[value] = position
+		}
+		if position == len(cohorts) {
+			cohorts = append(cohorts, newCohort(value, storeCount))
+		}
+		cohorts[position].stores[storeIndex/64] |= 1 << (storeIndex % 64)
 	}
 	return cohorts
 }

@@ -51,7 +51,7 @@ func runCoverageBenchmarks(b *testing.B, unverifiedDayCount int32) {
 			}
 		}
 		statuses = append(statuses, &Status{ShardStatus: message, gaps: newGapList(gaps, caveats)})
-		indexStatus(l, shard, statuses[shard])
+		indexStatus(l, shard, statuses[shard], nil)
 	}
 	for name, spec := range map[string]*querypb.Spec{
 		"past": {FirstDay: today - 4, LastDay: today - 2}, "today": {FirstDay: today, LastDay: today},

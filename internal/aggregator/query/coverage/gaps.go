@@ -92,7 +92,7 @@ func (b *coverageBuilder) newGapScope() *gapScope {
 
 func (b *coverageBuilder) addGapsBeforeRecording(stores *layout.ShardSelection, status *Status) {
 	shard := &b.layout.Shards[stores.Code]
-	for _, c := range status.getCohorts().recordings {
+	for _, c := range status.getRecordings() {
 		for index := range c.iterateSelected(stores) {
 			code, firstDay := shard.Stores[index], c.value.firstDay
 			b.firstRecordedDay = min(b.firstRecordedDay, firstDay)

@@ -39,6 +39,7 @@ type Status struct {
 	// releasedCounts counts the stores that enter the median, by the time up to which they have released.
 	releasedCounts    []releasedCount
 	getCohorts        func() *statusCohorts
+	getRecordings     func() []cohort[recordingStart]
 	getUnreceivedDays func() []cohort[cell.DayRange]
 	// GetPackedVersions returns the whole shard's model.VersionSegment.Packed.
 	GetPackedVersions func() []byte
@@ -159,7 +160,7 @@ func (t *Tracker) GetLocalStatus(
 		encoded, _ := proto.Marshal(status.ShardStatus) // A message without strings always encodes.
 		return encoded, computeFingerprint(encoded)
 	})
-	indexStatus(l, shard, status)
+	indexStatus(l, shard, status, previous)
 	t.localStatuses[shard].Store(status)
 	return status
 }
@@ -236,8 +237,8 @@ func findFirstRecordedDay(store *layout.Store, snapshot *storage.ShardSnapshot, 
 
 func computeFingerprint(encoded []byte) uint64 { return max(1, xxh3.Hash(encoded)) }
 
-// indexStatus derives releasedCounts, getCohorts, getUnreceivedDays and GetPackedVersions.
-func indexStatus(l *layout.Layout, shard chain.ShardCode, status *Status) {
+// indexStatus derives the fields that local and remote statuses share. previous may be nil.
+func indexStatus(l *layout.Layout, shard chain.ShardCode, status, previous *Status) {
 	for index, released := range status.ReleasedThrough {
 		// A store that has sent nothing, or has released its last trading day, says nothing about the time.
 		if released <= 0 || released >= l.StoreLayouts[l.Shards[shard].Stores[index]].ClosedAt {
@@ -250,9 +251,16 @@ func indexStatus(l *layout.Layout, shard chain.ShardCode, status *Status) {
 			status.releasedCounts[position].count++
 		}
 	}
-	status.getCohorts = sync.OnceValue(func() *statusCohorts { return newStatusCohorts(&l.Shards[shard], status) })
+	status.getCohorts = sync.OnceValue(func() *statusCohorts { return newStatusCohorts(status) })
+	if firstDays, versions := status.FirstDays, status.Versions; previous != nil && status.hasSameRecordings(previous) {
+		status.getRecordings = previous.getRecordings
+	} else {
+		status.getRecordings = sync.OnceValue(func() []cohort[recordingStart] {
+			return listRecordings(&l.Shards[shard], firstDays, versions)
+		})
+	}
 	status.getUnreceivedDays = sync.OnceValue(func() []cohort[cell.DayRange] {
-		return listUnreceivedDays(l, shard, status)
+		return listUnreceivedDays(l, &l.Shards[shard], status)
 	})
 	status.GetPackedVersions = sync.OnceValue(func() []byte {
 		packed := make([]byte, 0, 2*len(status.Versions))

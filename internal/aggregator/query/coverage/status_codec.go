@@ -49,7 +49,7 @@ func DecodeStatus(
 	if !isValid {
 		return nil, errMalformedStatus
 	}
-	indexStatus(l, shard, status)
+	indexStatus(l, shard, status, known)
 	return status, nil
 }
 

@@ -12,17 +12,17 @@ func (p *Plan) AddLeftOutStores(leftOut *[2]model.LeftOutStores, input *ShardInp
 	// A day counts once its first hour is released or overdue.
 	isDue := func(store int, day cell.Day) bool {
 		lastHour := max(released[store], p.Spec.OverdueThrough) - cell.SecondsPerHour
-		const maxZoneDays = 3 // A day that is this far before the UTC date has begun under any calendar.
-		return int64(day+maxZoneDays)*cell.SecondsPerDay < lastHour ||
-			day <= p.layout.StoreLayouts[codes[store]].GetDay(lastHour)
+		return day <= p.layout.StoreLayouts[codes[store]].GetDay(lastHour)
 	}
+	const maxZoneDays = 3 // A day that is this far before the UTC date has begun under any calendar.
+	dueBefore := cell.Day((p.Spec.OverdueThrough-cell.SecondsPerHour)/cell.SecondsPerDay) - maxZoneDays + 1
 	days := p.findDays([]ShardInput{*input})
 	for index := 0; index < len(p.offsets) && days.First <= days.Last; index++ {
 		comparison, err := input.getComparison(days, p.offsets[index])
 		if err != nil {
 			return err
 		}
-		missing, unpaired := comparison.FindLeftOutStores(days, input.Stores.All, isDue)
+		missing, unpaired := comparison.FindLeftOutStores(days, input.Stores.All, dueBefore, isDue)
 		for store := range missing.IterateStores {
 			leftOut[index].Uncompared.Add(codes[store])
 		}
