@@ -151,3 +151,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a damaged file, and rebuilt its state"
           action: Check the disk, send the control totals of the days that are gaps, and restart the gateway to end this alert.
+      - alert: StoresumRelayHasOneCopy
+        expr: storesum_relay_copies < 2
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} confirms sales that only its own disk has"
+          action: Read peer_error in the relay's /v1/status, and restart or replace the other machine.

@@ -63,7 +63,7 @@ func (s *laneStore) encodeSales(start, end int) string {
 	return lines.String()
 }
 
-func (s *laneStore) sendLines(machine *localcluster.Machine, lines string) (report client.IngestReport, isDelivered bool) {
+func (s *laneStore) sendLines(machine *localcluster.Machine, lines string) (_ client.IngestReport, isDelivered bool) {
 	var reply struct {
 		client.IngestReport
 		Delivered bool
@@ -105,7 +105,8 @@ func TestStoreFailoverLosesNothing(t *testing.T) {
 		Binary: clustertest.GetBinary(t), Directory: t.TempDir(), Seed: 1, FaultCount: 6, TillCount: 20,
 		BasketsPerDay: 2000, LatencySampleCount: 20, Progress: t.Output(),
 	})
-	if err := errors.Join(err, report.Check()); err != nil || report.ConfirmedCount < 1000 || len(report.FaultCounts) != 6 {
+	err = errors.Join(err, report.Check())
+	if err != nil || report.ConfirmedCount < 1000 || len(report.FaultCounts) != 6 {
 		t.Fatalf("%v; the report is %+v", err, report)
 	}
 }
@@ -152,7 +153,8 @@ func TestRelayAnswersLikeAGatewayAndRevealsNoBasket(t *testing.T) {
 	var reply []byte
 	s.requireSuccess(err, client.NewGateway(a.TillAddress, a.Gateway.POSToken).Call(s.ctx, http.MethodPost,
 		"/v1/days/"+s.dayStart.Format(time.DateOnly)+"/close", map[string]int{"footfall": 601}, &reply))
-	if !strings.Contains(string(reply), `"differing_fields":["footfall"]`) || strings.Contains(string(reply), "differences") {
+	if !strings.Contains(string(reply), `"differing_fields":["footfall"]`) ||
+		strings.Contains(string(reply), "differences") {
 		t.Errorf("the day close returned %s, expected the reply to a remote caller", reply)
 	}
 }

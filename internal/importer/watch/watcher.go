@@ -205,9 +205,12 @@ func (w *Watcher) saveReceipts(ctx context.Context, file *watchedFile, isFinishe
 		// The end of a file is no receipt, so it cannot be recognized in another.
 		if strings.HasPrefix(key, annotationPrefix) {
 			delete(w.unsaved, key)
+			delete(file.unsaved, key)
 		}
 	}
-	file.unsaved, file.problem = map[string]time.Time{}, nil
+	if err == nil || file.unsaved == nil { // A file that has become unreadable may still have its receipts.
+		file.unsaved, file.problem = map[string]time.Time{}, nil
+	}
 	if err != nil {
 		file.problem = fmt.Errorf("%s: %s", file.name, strings.TrimPrefix(err.Error(), file.name+": "))
 		file.unsaved[file.getVersion()+"/previous"] = storeTime.Add(-24 * time.Hour) // A nightly export has the day before.
