@@ -32,7 +32,7 @@ func TestNoPrefixOfAJournalGivesHalfAReceipt(t *testing.T) {
 	encoder := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder()
 	for name, content := range map[string]string{
 		"csv": readSample("till.csv"), "jsonl": journalLines,
-		"poslog":            regexp.MustCompile(`.*VoidFlag.*`).ReplaceAllString(readSample("till.xml"), ""),
+		"poslog":            regexp.MustCompile(`.*VoidFlag.*Bread.*`).ReplaceAllString(readSample("till.xml"), ""),
 		"utf-16":            must(encoder.String(readSample("till.csv"))),
 		"quoted line break": strings.ReplaceAll(readSample("till.csv"), "tok1", "\"tok\n1\""),
 	} {

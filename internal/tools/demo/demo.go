@@ -63,6 +63,7 @@ func Run(ctx context.Context, options Options) error {
 	end := time.Now().Truncate(time.Second)
 	// 03:00 UTC precedes midnight in every simulated zone, so all stores start on the same business day.
 	start := end.UTC().AddDate(0, 0, -options.DayCount).Truncate(24 * time.Hour).Add(3 * time.Hour)
+	options.hasPair = options.Chain.StoreCount > 1
 	return runSession(ctx, options.ClusterOptions, start, func(s *session) error {
 		var meanBasketCount float64
 		for _, store := range s.Stores {
@@ -105,6 +106,9 @@ func (s *session) replayUntil(ctx context.Context, end time.Time, killAggregator
 		if s.Now.Day() != previousDay {
 			s.printProgress("  %s  %9d transactions", s.Now.Format(time.DateOnly), s.CountUploads())
 		}
+	}
+	if err := s.replayFailover(ctx); err != nil {
+		return err
 	}
 	if err := s.replayOutage(ctx); err != nil {
 		return err

@@ -31,7 +31,9 @@ const (
 // Store connects one simulated store's tills to its gateway and its oracle. It is not safe for concurrent use.
 type Store struct {
 	simulate.Store
+	// Gateway is the active one of pair, which is nil for a store with one machine.
 	Gateway *localcluster.Gateway
+	pair    *localcluster.Pair
 	Oracle  *oracle.Store
 	// UploadCount is the number of transactions sent, duplicates included.
 	UploadCount int
@@ -60,7 +62,12 @@ func (s *Store) Upload(ctx context.Context, end time.Time) error {
 	}
 	s.unsent = append(s.unsent, transactions...)
 	s.UploadCount += len(transactions)
-	if err := SendTransactions(ctx, s.Gateway.Client, s.unsent); err != nil {
+	target := s.Gateway.Client
+	if s.pair != nil {
+		target = client.NewGateway(s.pair.Machines[s.UploadCount%2].TillAddress, s.Gateway.POSToken)
+		defer target.Close()
+	}
+	if err := SendTransactions(ctx, target, s.unsent); err != nil {
 		return fmt.Errorf("store %s: %w", s.ID, err)
 	}
 	s.unsent = nil
@@ -72,7 +79,7 @@ func (s *Store) Advance(ctx context.Context, end time.Time) error {
 	if err := s.Upload(ctx, end); err != nil {
 		return err
 	}
-	if _, err := s.Gateway.SetClock(ctx, end); err != nil {
+	if err := s.setClock(ctx, end); err != nil {
 		return fmt.Errorf("store %s: %w", s.ID, err)
 	}
 	return s.verifyFirstDay(ctx, end)

@@ -31,6 +31,8 @@ type ClusterOptions struct {
 	Chain     simulate.Options
 	// Progress receives progress messages.
 	Progress io.Writer
+	// hasPair gives the last store two machines.
+	hasPair bool
 }
 
 // session is a running cluster with its replay.
@@ -65,8 +67,12 @@ func runSession(ctx context.Context, options ClusterOptions, start time.Time, ru
 	fmt.Fprintf(options.Progress, "Starting 3 aggregators and %d gateways in %s\n", len(chain.Stores), directory)
 	startContext, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	file, lastIndex := chain.BuildFile(), len(chain.Stores)-1
+	if options.hasPair {
+		file.Stores[lastIndex].Lanes = localcluster.PairLanes
+	}
 	cluster, err := localcluster.New(startContext, localcluster.Options{
-		Binary: options.Binary, Directory: directory, Chain: chain.BuildFile(), ManualClock: start, UseLinks: true,
+		Binary: options.Binary, Directory: directory, Chain: file, ManualClock: start, UseLinks: true,
 		AggregatorClock: start,
 	})
 	if err != nil {
@@ -77,13 +83,19 @@ func runSession(ctx context.Context, options ClusterOptions, start time.Time, ru
 		// Each gateway would otherwise size its runtime for the whole machine.
 		gateway.Environment = []string{"GOMAXPROCS=" + cmp.Or(os.Getenv("GOMAXPROCS"), "2")}
 	}
+	replay := NewReplay(cluster, chain, start)
+	if options.hasPair {
+		if err := replay.Stores[lastIndex].startPair(startContext, cluster); err != nil {
+			return err
+		}
+	}
 	if err := cluster.Start(startContext); err != nil {
 		return err
 	}
 	analyst := client.NewAnalyst(cluster.ListHTTPAddresses(), cluster.AnalystToken)
 	defer analyst.Close()
 	return run(&session{
-		Replay: NewReplay(cluster, chain, start), analyst: analyst, progress: log.New(options.Progress, "", 0),
+		Replay: replay, analyst: analyst, progress: log.New(options.Progress, "", 0),
 		hasVeryLateUploads: options.Chain.VeryLateShare > 0,
 	})
 }

@@ -1,0 +1,47 @@
+# Two copies of a sale, with two machines and no quorum
+
+## Problem
+
+A gateway's disk was the only copy of what it had confirmed. Unmodified tills keep no journal that can be replayed. With two machines, either must confirm sales alone, so there is no majority.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One relay on a second machine, with the gateway's log as the other copy | Not built. The gateway keeps only hashes of shopper ids, so it cannot refill a wiped relay, and tills have one address. |
+| Each relay mirrors the other's log, and reads it back after a wipe | Not built. It needs an endpoint that returns baskets, and a rolled-back log that has reused positions needs a merge anyway. |
+| **One outbox each, replicated as a grow-only set** | Built. A version vector, with one writer for each process start, says what to push. Wipes, rollbacks and damage are all a smaller vector. The gateway gets each sale twice, which doubles a replay. |
+
+## Proving that a lost disk had no only copy
+
+A dead machine and a partitioned one that still sells look alike. A relay therefore confirms nothing alone within a lease of its start or of its peer's last probe. A peer that has seen a grant
+or a refused connection in every lease has a proof. A machine without power refuses nothing, so the most common real failure has no proof: its days need control totals, or `--trust-peer-silence`.
+That flag is off because it turns a partition followed by a disk loss into a loss without a flag. A third witness would end the doubt, but the aggregators are out of reach while the store is offline.
+
+## What failed
+
+Runs of `bench store-failover`, seed 1, with all processes on 3 cores of a busy machine. None lost or doubled a transaction.
+
+| Version | Faults | False loss flags | Inexact days | Longest till wait |
+|---|---|---|---|---|
+| The proof is evaluated when the copy back ends. Lease 800 ms, tills time out after 1 s. | 18 | 1 | 2 of 2 | 1,215 ms |
+| The proof is evaluated for the peer's start, and saved at the first contact. | 120 | 0 | 0 of 7 | 2,837 ms |
+| Lease 600 ms, tills time out after 400 ms | 200 | 3 | 12 of 12 | 1,236 ms |
+
+- A till with a timeout of 1 s waits over 2 s whenever two faults follow each other, whatever the relays do. The lease and the timeout changed together, so their shares are not measured.
+- The three flags came from counting the uptime from after the log was read, which took a second by then.
+- One flagged span kept every earlier day unverified after the next takeover, since a lost refund could belong to any of them.
+- The first design raised the claim's `since` after a loss. That would also have made every earlier day `missing_lane`, so claims now list exceptions.
+- The random histories of `replicator_test.go` found a rollback that went unnoticed because the peer had lost its last observation in a power loss. The observation now includes the entries that the peer holds.
+- Deleting a segment to make room could fail, because the deletion's own state record took that room.
+
+## Latency
+
+The local fsync, the peer's and the gateway's run at once: an entry is readable as soon as it is staged. A crash can then leave a receiver ahead, which is handled as a rollback. The serial order was not measured here.
+
+| Run | Direct p50, p99 | Relay p50, p99 |
+|---|---|---|
+| 1,000 requests | 1.46, 4.77 ms | 2.37, 7.10 ms |
+| 3,000 requests, on a busier disk | 1.45, 12.82 ms | 3.20, 20.20 ms |
+
+A sale with one copy gets 200 with `"copies": 1`, not 202: the released Go client takes 202 for an error, and would resend forever.
