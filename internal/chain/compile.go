@@ -42,7 +42,7 @@ func compileAt(file *File, previous *Catalog, now time.Time) (*Catalog, error) {
 	if err := c.toError(); err != nil {
 		return nil, err
 	}
-	c.catalog.placeNewStores(existingStoreCount)
+	c.catalog.placeNewStores(existingStoreCount, file.PlannedAggregators)
 	if !c.catalog.Equal(previous) {
 		c.catalog.Revision++
 	}

@@ -26,6 +26,7 @@ type File struct {
 	Closures    []FileClosure    `yaml:"closures,omitempty"`
 
 	ReplicationFactor           int                `yaml:"replication_factor,omitempty"`
+	PlannedAggregators          int                `yaml:"planned_aggregators,omitempty"`
 	ReplaceAfter                string             `yaml:"replace_after,omitempty"`
 	CorrectionWindowDays        int                `yaml:"correction_window_days,omitempty"`
 	EarlierHourlyRetentionDays  int                `yaml:"earlier_hourly_retention_days,omitempty"`

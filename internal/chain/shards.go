@@ -48,8 +48,9 @@ func (s Shard) GetFinalReplicas() []string {
 	return s.Replicas
 }
 
-// placeNewStores gives a shard to each store from firstNewCode onward, and replicas to each new shard.
-func (c *Catalog) placeNewStores(firstNewCode int) {
+// placeNewStores gives a shard to each store from firstNewCode onward, and replicas to each new shard. A store never
+// changes its shard, so the shards are small enough for plannedNodeCount nodes too.
+func (c *Catalog) placeNewStores(firstNewCode, plannedNodeCount int) {
 	if firstNewCode == len(c.Stores) {
 		return
 	}
@@ -59,7 +60,8 @@ func (c *Catalog) placeNewStores(firstNewCode int) {
 		nodes = c.listPlacementNodes()
 	}
 	stores := c.listPlacementStores(firstNewCode)
-	shards := placement.AssignStores(stores, len(c.Placement.Shards), len(nodes), c.ReplicationFactor)
+	nodeCount := max(len(nodes), plannedNodeCount)
+	shards := placement.AssignStores(stores, len(c.Placement.Shards), nodeCount, c.ReplicationFactor)
 	for code, store := range stores {
 		c.Stores[code].Shard = ShardCode(store.Shard)
 	}

@@ -182,6 +182,7 @@ func (v *validator) checkSettings() {
 	f := v.file
 	windowDays := cmp.Or(f.CorrectionWindowDays, defaultCorrectionWindowDays)
 	v.checkInteger(keyPath{"replication_factor"}, f.ReplicationFactor, 1, max(1, f.countRegularAggregators()))
+	v.checkInteger(keyPath{"planned_aggregators"}, f.PlannedAggregators, 1, maxAggregators)
 	if _, isValid := parseReplaceAfter(f.ReplaceAfter); !isValid {
 		v.reportProblem(keyPath{"replace_after"}, "is %q; expected never, or whole seconds from %s, such as 90s, 30m or 2h",
 			f.ReplaceAfter, minReplaceAfter)
