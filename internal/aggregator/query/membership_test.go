@@ -79,3 +79,19 @@ func TestIncomingShardIsBuiltOnlyAfterItsCopy(t *testing.T) {
 	assertEqual(t, node.router.rankLocalNode(), rankLocal)
 	assertEqual(t, node.PrepareIncomingShards(), 0)
 }
+
+func TestMoveToAnEmptyNodeWaitsForSumsOnlyInTheNextStep(t *testing.T) {
+	c, _ := newLoadedCluster(t, 5)
+	countMissing := func(replicas, next []string) int {
+		catalog := c.catalog.Clone()
+		for code := range catalog.Placement.Shards {
+			catalog.Placement.Shards[code] = chain.Shard{Replicas: replicas, Next: next}
+		}
+		c.nodes[0].catalog.Store(catalog)
+		return c.nodes[0].PrepareIncomingShards()
+	}
+	joined := []string{"node-0", "node-1", "node-2"}
+	assertEqual(t, countMissing([]string{"node-1", "node-2", "node-3"}, joined), 0)
+	assertEqual(t, countMissing([]string{"node-1"}, []string{"node-0"}) > 0, true)
+	assertEqual(t, countMissing(joined, []string{"node-0", "node-1", "node-4"}) > 0, true)
+}

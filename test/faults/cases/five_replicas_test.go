@@ -1,9 +1,14 @@
 package cases
 
 import (
+	"flag"
+	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
@@ -47,4 +52,42 @@ func TestRollingUpgradeOfFiveReplicas(t *testing.T) {
 	f.applyChain()
 	f.stores[0].Binary = clustertest.GetBinary(t) // Its bundle now has the signed catalog.
 	f.restartBesideDeadReplica()
+}
+
+var replicaFaultCount = flag.Int("replica-fault-count", 6, "faults of TestRandomFaultsBlockNoWriteOfFiveReplicas")
+
+// Each fault follows the first /readyz success of the replica that has returned, while another one is still down.
+func TestRandomFaultsBlockNoWriteOfFiveReplicas(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	const faultsPerChain = 12 // Within testTimeout.
+	for seed := 0; seed*faultsPerChain < *replicaFaultCount; seed++ {
+		t.Run("", func(t *testing.T) {
+			f := startFixture(t, fixtureOptions{storeCount: 4, aggregatorCount: 5, replicationFactor: 5})
+			random, nodes := rand.New(rand.NewPCG(uint64(seed), 5)), slices.Clone(f.Aggregators)
+			var longest time.Duration
+			for range min(faultsPerChain, *replicaFaultCount-seed*faultsPerChain) {
+				failed, next := random.IntN(2), 2+random.IntN(3) // Only nodes[0] and nodes[1] are ever down.
+				f.endFault(nodes[failed])
+				nodes[failed], nodes[next] = nodes[next], nodes[failed]
+				[]func(){nodes[failed].Kill, nodes[failed].Pause}[random.IntN(2)]()
+				start := time.Now()
+				f.sellAndSync(1)
+				longest = max(longest, time.Since(start))
+			}
+			t.Logf("the slowest hour of sales was acked after %s", longest)
+			f.endFault(nodes[0])
+			f.endFault(nodes[1])
+			f.requireOracleTotals()
+		})
+	}
+}
+
+func (f *fixture) endFault(aggregator *localcluster.Aggregator) {
+	f.t.Helper()
+	if aggregator.GetPID() == 0 {
+		f.requireNoError(aggregator.Start())
+	}
+	aggregator.Resume()
+	f.requireNoError(aggregator.WaitUntilReady(f.ctx))
 }

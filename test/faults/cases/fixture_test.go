@@ -38,12 +38,13 @@ func formatDate(dayOffset int) string {
 }
 
 type fixtureOptions struct {
-	tillsRetry           bool
-	storeCount           int    // Default 2.
-	aggregatorCount      int    // Default 3.
-	correctionWindowDays int    // Default 30.
-	replicationFactor    int    // Default 3.
-	binary               string // Default clustertest.GetBinary.
+	tillsRetry             bool
+	storeCount             int    // Default 2.
+	aggregatorCount        int    // Default 3.
+	correctionWindowDays   int    // Default 30.
+	replicationFactor      int    // Default 3.
+	binary                 string // Default clustertest.GetBinary.
+	plannedAggregatorCount int
 	// spareCount adds spares to aggregatorCount, which is then required, and selects the shortest replace_after.
 	spareCount int
 	// useProxy routes all sync and peer traffic through fixture.proxy. Otherwise each gateway has a Link.
@@ -71,6 +72,7 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 		TillsRetry:  options.tillsRetry,
 	}
 	file.CorrectionWindowDays, file.ReplicationFactor = options.correctionWindowDays, options.replicationFactor
+	file.PlannedAggregators = options.plannedAggregatorCount
 	for index, id := range categoryIDs {
 		file.Categories = append(file.Categories, chain.FileCategory{ID: id, Department: file.Departments[index%2].ID})
 	}
