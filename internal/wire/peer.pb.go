@@ -518,6 +518,7 @@ type RegisterReport struct {
 	// For each fork that the sender has recorded, as PeerMessage.header_digest.
 	ForkDigests   []uint64 `protobuf:"fixed64,13,rep,packed,name=fork_digests,json=forkDigests,proto3" json:"fork_digests,omitempty"`
 	NeedsReply    bool     `protobuf:"varint,14,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
+	Incarnations  []uint64 `protobuf:"fixed64,15,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +649,13 @@ func (x *RegisterReport) GetNeedsReply() bool {
 		return x.NeedsReply
 	}
 	return false
+}
+
+func (x *RegisterReport) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
 }
 
 // Probe asks for the entries that changed after known_sequence of known_incarnation.
@@ -1264,7 +1272,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x10accepts_forwards\x18\x0f \x01(\bR\x0facceptsForwards\x12)\n" +
 	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersionB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
-	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\x9f\x05\n" +
+	"J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xc3\x05\n" +
 	"\x0eRegisterReport\x12:\n" +
 	"\x06record\x18\x01 \x01(\v2\".storesum.v1.RegisterReport.RecordR\x06record\x12'\n" +
 	"\x0fpromised_number\x18\x02 \x01(\x04R\x0epromisedNumber\x12\x1f\n" +
@@ -1283,7 +1291,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x06origin\x18\f \x01(\x10R\x06origin\x12!\n" +
 	"\ffork_digests\x18\r \x03(\x06R\vforkDigests\x12\x1f\n" +
 	"\vneeds_reply\x18\x0e \x01(\bR\n" +
-	"needsReply\x1a\x99\x01\n" +
+	"needsReply\x12\"\n" +
+	"\fincarnations\x18\x0f \x03(\x06R\fincarnations\x1a\x99\x01\n" +
 	"\x06Record\x12'\n" +
 	"\x0fheader_revision\x18\x01 \x01(\x04R\x0eheaderRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +

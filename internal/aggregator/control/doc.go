@@ -32,4 +32,5 @@
 //	K3  record.go    any two quorums of a record intersect, and a value has one first record
 //	K4  request.go   an acknowledged value is installed on a majority
 //	K5  learning.go  a node installs only a descendant of its value
+//	K6  quorum.go    no quorum mixes a lost vote with one from after its recovery
 package control

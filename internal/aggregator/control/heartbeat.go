@@ -24,7 +24,7 @@ func areNeighbours(firstIndex, secondIndex, nodeCount int) bool {
 // isSettled reports whether p is no neighbour, and neither node has anything to learn from the other.
 func (n *Node[V]) isSettled(p *peer) bool {
 	return !p.isNeighbour && n.sentReport.IsReady && p.report.IsReady && n.isResponsive(p) && n.sharesRecord(p) &&
-		n.state.includes(p.report.Vote) && p.report.includes(n.state.Vote) &&
+		n.state.includes(p.report.Vote) && p.report.includes(n.state.Vote) && p.isConfirmed() &&
 		!slices.Contains(n.state.Record.Excluded, p.id)
 }
 

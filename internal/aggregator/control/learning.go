@@ -53,6 +53,7 @@ func (n *Node[V]) installRecord(record Record, value V) error {
 func (n *Node[V]) setRecord(record Record, value V) {
 	var none V
 	n.value, n.state, n.proposed, n.round = value, State{Record: record}, none, round{}
+	n.isRecordRecovered = false
 	n.postponeMaintenance(0)
 	n.loadPeers()
 	for _, r := range n.requests {

@@ -1,9 +1,6 @@
 package control
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // TickInterval is how often the owner calls Node.Advance while nothing else happens.
 const TickInterval = 25 * time.Millisecond
@@ -44,11 +41,13 @@ type Node[V Value[V]] struct {
 	proposed, received V
 
 	peers []*peer
-	// incarnation identifies this process. A peer's report counts for recovery only if it echoes nonce.
-	incarnation, nonce uint64
-	reportCount        uint64
+	// incarnation identifies this process.
+	incarnation uint64
+	reportCount uint64
 	// isRecovered means that the node is ready under every later record (K2).
 	isRecovered bool
+	// isRecordRecovered means that hasMergedMajority has held under the present record.
+	isRecordRecovered bool
 	// sentReport is the report that every peer has been sent.
 	sentReport     Report
 	nextRotationAt time.Duration
@@ -60,7 +59,7 @@ type Node[V Value[V]] struct {
 // NewNode returns a node that recovers from its peers before it votes. state and proposed are the last arguments of
 // Host.SaveState, or zero. They are ignored if they belong to another value.
 func NewNode[V Value[V]](config Config[V], value V, state State, proposed V) *Node[V] {
-	n := &Node[V]{Config: config, incarnation: config.GetRandom(), nonce: config.GetRandom()}
+	n := &Node[V]{Config: config, incarnation: config.GetRandom()}
 	n.setRecord(Record{Version: value.GetVersion()}, value)
 	if state.Record.Version == value.GetVersion() {
 		n.state, n.proposed = state, proposed
@@ -93,7 +92,7 @@ type Status struct {
 // GetStatus returns the node's Status.
 func (n *Node[V]) GetStatus() Status {
 	status := Status{
-		IsReady: n.isReady(), IsExcluded: slices.Contains(n.state.Record.Excluded, n.ID),
+		IsReady: n.isReady(), IsExcluded: n.isExcluded(n.ID),
 		HasQuorum: n.hasQuorum(n.isResponsive),
 	}
 	for _, p := range n.peers {

@@ -22,6 +22,8 @@ type Report struct {
 	// EchoedNonce is the Nonce of the receiver's last report. It proves that this report is the later one.
 	Nonce       uint64 `json:"nonce"`
 	EchoedNonce uint64 `json:"echoed_nonce,omitempty"`
+	// Incarnations has those that the sender has confirmed, ascending. It is empty without a vote to which K6 applies.
+	Incarnations []uint64 `json:"incarnations,omitempty"`
 	// NeedsReply asks for a report, which a receiver that finds the sender settled would not send by itself.
 	NeedsReply bool `json:"needs_reply,omitempty"`
 }
@@ -34,8 +36,9 @@ type peer struct {
 	// presumedAt is when the peer was last settled; see heartbeat.go.
 	presumedAt  time.Duration
 	isNeighbour bool
-	// isMerged means that this node holds all that the peer held at some time after this node drew its nonce.
+	// isMerged means that this node holds all that the peer held at some time after this node drew a nonce.
 	isMerged bool
+	nonce    uint64
 
 	reportSentAt time.Duration
 	isReportDue  bool
@@ -51,7 +54,7 @@ func (n *Node[V]) loadPeers() {
 		if p := n.getPeer(id); p != nil {
 			peers = append(peers, p)
 		} else if id != n.ID {
-			peers = append(peers, &peer{id: id, heardAt: n.GetTime(), isReportDue: true})
+			peers = append(peers, &peer{id: id, heardAt: n.GetTime(), isReportDue: true, nonce: n.GetRandom()})
 		}
 	}
 	n.peers = peers
@@ -81,15 +84,20 @@ func (n *Node[V]) HandleReport(nodeID string, report Report) {
 	if report.Incarnation != p.report.Incarnation && !report.IsReady && !n.isReady() {
 		n.restartRecovery()
 	}
+	if report.Incarnation != p.report.Incarnation && p.report.Incarnation != 0 {
+		n.renewNonce(p) // K6.
+	}
 	hasNewValue := report.Record.Version != p.report.Record.Version && report.Record.Version != n.state.Record.Version
 	p.isReportDue = p.isReportDue || report.Nonce != p.report.Nonce || hasNewValue
 	p.report, p.heardAt = report, n.GetTime()
 	p.isReportDue = p.isReportDue || report.NeedsReply && n.isSettled(p)
 }
 
+func (n *Node[V]) renewNonce(p *peer) { p.nonce, p.isReportDue = n.GetRandom(), true }
+
 // HandleContact notes that messages pass between this node and nodeID, so that a recovery need not wait for its timer.
 func (n *Node[V]) HandleContact(nodeID string) {
-	if p := n.getPeer(nodeID); p != nil && !p.isMerged && p.report.EchoedNonce != n.nonce {
+	if p := n.getPeer(nodeID); p != nil && !p.isMerged && !p.isConfirmed() {
 		p.isReportDue = true
 	}
 }
@@ -99,15 +107,16 @@ func (n *Node[V]) sendReports() {
 	n.reportCount++
 	now, previous := n.GetTime(), n.sentReport
 	report := Report{
-		State: n.state, IsReady: n.isReady(), Incarnation: n.incarnation, Index: n.reportCount, Nonce: n.nonce,
+		State: n.state, IsReady: n.isReady(), Incarnation: n.incarnation, Index: n.reportCount,
+		Incarnations: n.listIncarnations(),
 	}
-	hasChanged := report.IsReady != previous.IsReady || report.Nonce != previous.Nonce ||
+	hasChanged := report.IsReady != previous.IsReady || !slices.Equal(report.Incarnations, previous.Incarnations) ||
 		report.Record.Compare(previous.Record) != 0 || !previous.includes(report.Vote)
 	n.sentReport = report
 	n.scheduleHeartbeats(now)
 	for _, p := range n.peers {
 		if hasChanged || p.isReportDue {
-			report.NeedsReply = !p.isNeighbour && !n.isSettled(p)
+			report.Nonce, report.NeedsReply = p.nonce, !p.isNeighbour && !n.isSettled(p)
 			report.EchoedNonce, p.isReportDue, p.reportSentAt = p.report.Nonce, false, now
 			n.Host.SendReport(p.id, report)
 		}

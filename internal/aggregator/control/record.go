@@ -39,7 +39,8 @@ type Record struct {
 	Version Version `json:"version"`
 	// Sequence counts the changes of Excluded under Version.
 	Sequence uint64 `json:"sequence,omitempty"`
-	// Excluded lists silent members. They do not vote on the successor, so a restarted node need not wait for them.
+	// Excluded lists silent members. Among fewer than five, they do not vote on the successor, so a restarted node need
+	// not wait for them.
 	Excluded []string `json:"excluded,omitempty"`
 }
 
@@ -49,7 +50,12 @@ func (r Record) Compare(other Record) int {
 }
 
 func (n *Node[V]) isVoter(id string) bool {
-	return slices.Contains(n.value.ListMembers(), id) && !slices.Contains(n.state.Record.Excluded, id)
+	return slices.Contains(n.value.ListMembers(), id) && !n.isExcluded(id)
+}
+
+// isExcluded reports whether the member id has lost its vote.
+func (n *Node[V]) isExcluded(id string) bool {
+	return slices.Contains(n.state.Record.Excluded, id) && !n.hasQuorumRecovery()
 }
 
 func (n *Node[V]) isMajority(count int) bool { return 2*count > len(n.value.ListMembers()) }
@@ -57,13 +63,13 @@ func (n *Node[V]) isMajority(count int) bool { return 2*count > len(n.value.List
 // hasQuorum reports whether this node and the peers for which hasVoted is true are a quorum. Only a ready voter under
 // the same record counts.
 func (n *Node[V]) hasQuorum(hasVoted func(*peer) bool) bool {
-	count := 1
-	for _, p := range n.peers {
-		if n.isVoter(p.id) && p.report.IsReady && n.sharesRecord(p) && hasVoted(p) {
-			count++
-		}
-	}
-	return n.isVoter(n.ID) && n.isReady() && n.isMajority(count)
+	return n.isVoter(n.ID) && n.isReady() && n.isMajority(1+len(n.listVoters(hasVoted)))
+}
+
+func (n *Node[V]) listVoters(hasVoted func(*peer) bool) []*peer {
+	return slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
+		return !n.isVoter(p.id) || !p.report.IsReady || !n.sharesRecord(p) || !hasVoted(p)
+	})
 }
 
 func (n *Node[V]) sharesRecord(p *peer) bool { return p.report.Record.Compare(n.state.Record) == 0 }
@@ -73,7 +79,8 @@ func (n *Node[V]) planExclusion() (Record, bool) {
 	current := n.state.Record
 	next := Record{Version: current.Version, Sequence: current.Sequence + 1}
 	for _, p := range n.peers {
-		isSilent := n.GetTime() >= n.getAliveTime(p)+exclusionTimeout || !n.isVoter(p.id) && !n.isResponsive(p)
+		isSilent := n.GetTime() >= n.getAliveTime(p)+exclusionTimeout ||
+			slices.Contains(current.Excluded, p.id) && !n.isResponsive(p)
 		if isSilent && slices.Contains(n.value.ListMembers(), p.id) {
 			next.Excluded = append(next.Excluded, p.id)
 		}

@@ -37,11 +37,11 @@ func (n *Node[V]) advanceRound() {
 	}
 	ballot := n.round.ballot
 	hasPromised := func(p *peer) bool { return p.report.Promised == ballot && n.state.includes(p.report.Vote) }
-	if n.state.Accepted != ballot && n.hasQuorum(hasPromised) {
+	if n.state.Accepted != ballot && n.hasVotes(hasPromised) {
 		n.propose()
 	}
 	hasAccepted := func(p *peer) bool { return p.report.Accepted == ballot && p.report.Promised == ballot }
-	if n.state.Accepted == ballot && n.hasQuorum(hasAccepted) {
+	if n.state.Accepted == ballot && n.hasVotes(hasAccepted) {
 		value, _ := n.findValue(n.state.Proposal.Version)
 		if n.installRecord(n.state.Proposal, value) != nil {
 			n.abandonRound()

@@ -52,11 +52,15 @@ func (n *Node[V]) joinVotes() {
 		n.saveVote(vote)
 	}
 	for _, p := range n.peers {
-		isJoined := n.state.includes(p.report.Vote) || !n.isVoter(n.ID) && !p.report.hasProposal()
-		isHeld := p.report.Record.Compare(n.state.Record) < 0 || n.sharesRecord(p) && isJoined
-		p.isMerged = p.isMerged || isHeld && p.report.EchoedNonce == n.nonce
+		isHeld := p.report.Record.Compare(n.state.Record) < 0 || n.sharesRecord(p) && n.hasJoinedVote(p)
+		p.isMerged = p.isMerged || isHeld && p.isConfirmed()
 	}
+	n.isRecordRecovered = n.isRecordRecovered || !n.isRecovered && n.hasMergedMajority()
 	n.isRecovered = n.isRecovered || n.isReady() && !n.state.hasProposal()
+}
+
+func (n *Node[V]) hasJoinedVote(p *peer) bool {
+	return n.state.includes(p.report.Vote) || !n.isVoter(n.ID) && !p.report.hasProposal()
 }
 
 // saveVote reports whether vote is fsynced. After a failure the node keeps its earlier vote.
@@ -77,17 +81,19 @@ func (n *Node[V]) saveVote(vote Vote) bool {
 //
 // Invariant K2: a ready node holds every vote that an earlier incarnation of it cast under its record. A disk can be
 // old without looking it, so it proves nothing. But each vote was first saved by its proposer, which is a voter, and
-// this node has since merged the state of every voter. If none of them had a proposal, the record had no successor when
-// this process started, so no earlier incarnation can have voted under a later record (isRecovered).
+// this node has since merged the state of every voter, or of a ready majority (K6). If none of them had a proposal, the
+// record had no successor when this process started, so no earlier incarnation can have voted under a later record
+// (isRecovered).
 func (n *Node[V]) isReady() bool {
-	return n.isRecovered || !slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.isMerged && n.isVoter(p.id) })
+	isAwaited := func(p *peer) bool { return !p.isMerged && n.isVoter(p.id) }
+	return n.isRecovered || n.isRecordRecovered || !slices.ContainsFunc(n.peers, isAwaited)
 }
 
 // restartRecovery asks every peer again, because one is recovering too. That one may be a proposer that has lost its
 // disk, after its round had reached a peer that this node has already merged.
 func (n *Node[V]) restartRecovery() {
-	n.nonce = n.GetRandom()
 	for _, p := range n.peers {
+		n.renewNonce(p)
 		p.isMerged = false
 	}
 }

@@ -91,7 +91,7 @@ func encodeReport(report control.Report) *wire.RegisterReport {
 		PromisedNumber: report.Promised.Number, PromisedId: report.Promised.ID,
 		AcceptedNumber: report.Accepted.Number, AcceptedId: report.Accepted.ID,
 		Incarnation: report.Incarnation, Index: report.Index, Nonce: report.Nonce, EchoedNonce: report.EchoedNonce,
-		NeedsReply: report.NeedsReply,
+		NeedsReply: report.NeedsReply, Incarnations: report.Incarnations,
 	}
 }
 
@@ -103,6 +103,7 @@ func decodeReport(encoded *wire.RegisterReport) control.Report {
 	report := control.Report{
 		IsReady: encoded.Ready, Incarnation: encoded.Incarnation, Index: encoded.Index,
 		Nonce: encoded.Nonce, EchoedNonce: encoded.EchoedNonce, NeedsReply: encoded.NeedsReply,
+		Incarnations: encoded.Incarnations,
 	}
 	report.Record, report.Proposal = decodeRecord(encoded.Record), decodeRecord(encoded.Proposal)
 	report.Promised = control.Ballot{Number: encoded.PromisedNumber, ID: encoded.PromisedId}

@@ -45,11 +45,11 @@ var plantedQuorumBugs = []plantedBug{
 
 var plantedRegisterBugs = []plantedBug{
 	{"a restarted node votes at once", "../control/vote.go", "!p.isMerged && n.isVoter(p.id)", "false"},
-	{"recovery counts a delayed report", "../control/vote.go", " && p.report.EchoedNonce == n.nonce", ""},
+	{"recovery counts a delayed report", "../control/vote.go", " && p.isConfirmed()", ""},
 	{"a proposer ignores an accepted proposal", "../control/round.go", "if !vote.hasProposal() {", "if true {"},
-	{"a proposer skips the promises", "../control/round.go", "n.hasQuorum(hasPromised)", "hasPromised != nil"},
+	{"a proposer skips the promises", "../control/round.go", "n.hasVotes(hasPromised)", "hasPromised != nil"},
 	{"a promise counts before its proposal is joined", "../control/round.go", " && n.state.includes(p.report.Vote)", ""},
-	{"a proposal needs no quorum", "../control/round.go", "n.hasQuorum(hasAccepted)", "hasAccepted != nil"},
+	{"a proposal needs no quorum", "../control/round.go", "n.hasVotes(hasAccepted)", "hasAccepted != nil"},
 	{"half of the members are a quorum", "../control/record.go", "2*count > len", "2*count >= len"},
 	{"the expected version is ignored", "../control/request.go", "r.expected != n.state.Record.Version", "false"},
 	{"an ack precedes the majority", "../control/request.go", "n.isMajority(memberCount)", "memberCount >= 0"},
