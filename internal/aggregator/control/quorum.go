@@ -61,7 +61,8 @@ func dropUnconfirmed(voters []*peer) []*peer {
 
 // hasVotes is hasQuorum under K6.
 func (n *Node[V]) hasVotes(hasVoted func(*peer) bool) bool {
-	return n.hasQuorum(hasVoted) && (!n.hasQuorumRecovery() || n.isMajority(1+len(dropUnconfirmed(n.listVoters(hasVoted)))))
+	return n.hasQuorum(hasVoted) &&
+		(!n.hasQuorumRecovery() || n.isMajority(1+len(dropUnconfirmed(n.listVoters(hasVoted)))))
 }
 
 // hasMergedMajority reports whether this node holds the votes of a ready majority under its record. That shares a voter
