@@ -20,6 +20,13 @@ import (
 // quorumTimeout is how long a command waits for a quorum, as when the aggregators have just started.
 const quorumTimeout = 10 * time.Second
 
+// Each fetch of a record starts a round of the register, and concurrent rounds preempt each other. So only
+// concurrentFetchCount fetches start in each fetchStagger.
+const (
+	concurrentFetchCount = 3
+	fetchStagger         = 500 * time.Millisecond
+)
+
 // record is the cluster's catalog record, as one aggregator has reported it.
 type record struct {
 	// Content.Catalog has the record's revision and placement, which can be later than the signed ones.
@@ -91,6 +98,12 @@ func (c *cluster) fetchRecords(
 	defer cancel()
 	var mutex sync.Mutex
 	_, failures, err = callAll(ctx, aggregators, func(aggregator chain.Aggregator) error {
+		delay := fetchStagger * time.Duration(slices.Index(aggregators, aggregator)/concurrentFetchCount)
+		select {
+		case <-requestContext.Done():
+			return requestContext.Err()
+		case <-time.After(delay):
+		}
 		r, err := c.fetchRecord(requestContext, aggregator)
 		if err != nil {
 			return err
