@@ -49,3 +49,11 @@ at the same time, and becomes ready without an acked write. Unready sources must
 
 A lease on the last reply is not enough, because a resumed process first reads the replies that queued during its pause. Each request now waits for a quorum's
 replies to a later probe, which carry any exclusion. That costs one round trip, and a node without a quorum is no longer ready.
+
+## The register
+
+I first left the catalog's register on exclusion, since it carries no write. On real processes, with one replica down and each fault following the first `/readyz` success of the other,
+1 of 20 chains (12 faults each) then had a node that never became ready. I attributed that to the register, from its rules: an excluded member fails `/readyz`, and only a quorum without it can readmit it.
+No automatic repair could commit either. From five members on, the register now has the same rule (K6 in `control/quorum.go`), and `excluded` only records who is silent.
+After that, 720 faults on 60 chains blocked no write, and the slowest hour of sales was acked in 1.5 s (`-replica-fault-count 720`, four loaded cores).
+K6 has a scripted test and the register's simulation, but no exhaustive search.

@@ -1,0 +1,27 @@
+# Automatic repair
+
+## Problem
+
+Nothing replaced a dead node. The operator's `replace-aggregator --lost` took 171 s at 600 stores and 1,100 days, of which the copy took 12 s. The rest was sums, built on half the cores while the move waited.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who acts | Every surviving replica of the shard. Each step is a compare-and-swap, so the second one fails harmlessly. | The lowest responsive id: one node with a full disk would stop all repairs, and it need not probe the failed node often. |
+| When a node has failed | A majority of the shard's replicas reports `replace_after` of silence. | One observer: a broken link or its own pause would move data. |
+| How it leaves | An ordinary joint move. | `lost`: it asserts that the node never runs again, which a timer cannot know. |
+| What records it | `placement.replaced`, which needs no signature. | Nothing: a rebalance would move shards back to the dead node, and the aggregators could not tell their moves from an operator's. |
+| A node returns during the move | The move finishes, and the node is the next spare. | Cancelling: a node that flaps would restart the copy each time. |
+| A zone is lost | No zone gets more replicas than the fullest had, so nothing may move. | A second replica in a surviving zone: its loss would later take the majority. |
+| When the move ends | When the cells are copied. Missing sums then block reads there, so they are built on all cores while other replicas answer. | After the sums. An operator's move to a serving node still waits, since nothing is at risk then. |
+
+## Exclusion during the move
+
+A move used to cancel every exclusion, and `--lost` made up for that. Without `lost`, a survivor that restarted during the copy would have waited for the dead node: repair would have made three replicas less available.
+An in-sync set now stays if none of its members leaves and it is a majority of both replica sets. The reason for cancelling was a committed member that leaves, which this still excludes.
+A learner phase before the joint one would have shortened that window without closing it, at the price of a third revision. It was not built.
+
+With five replicas, a move ends without a second dead member. Otherwise two failures and one spare would repair nothing.
+
+## Measured

@@ -1,0 +1,31 @@
+# Growing from 3 aggregators to 48, and 100,000 stores
+
+## Problem
+
+A replica group needs a shard, and shards never split. 2,400 stores in 12 regions on three nodes have 12 shards, so 12 of 48 nodes would stay empty. And a chain had at most 65,535 stores.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Split a shard in place | Not built. A store's shard is fixed in the signed headers, in the merge of forks, in every segment's directory, and in backups. A gateway of the previous release refuses a catalog that changes it. An old disk would have to convert at its start. |
+| 64 shards for every chain | A page pays for each shard, and the reference chain would have five times as many. Not built. |
+| `planned_aggregators` sizes new shards | Chosen. It does not help an existing chain that needs more groups than it has shards, without new stores. |
+
+New stores already got new shards. From 2,400 stores on three nodes to 48 nodes (`TestChainGrowsFromThreeAggregatorsTo48`):
+
+| Stores at the end | `planned_aggregators` | Shards | Fullest node over the mean |
+|---|---|---|---|
+| 2,400 | 48 | 72 | 1.11 |
+| 24,000 | Not set | 12, then 48 | 1.00 |
+| 100,000 | Not set | 12, then 60 | 1.08 |
+
+## On real processes
+
+`TestChainGrowsFromThreeAggregators -grown-node-count 48` failed twice on four cores, with no quorum for the catalog although no node was silent. I first blamed exclusions under overload, and the register's
+[quorum recovery](quorum-recovery.md) did not help. Each command read the record from all aggregators at once, and each read is a Paxos round, so 48 proposers preempted each other.
+With three reads every 500 ms, the test passes in 43 s, under queries.
+
+## 100,000 stores
+
+No file or message has a 16-bit store code. Layers, overlays, exception pages and selections have 16-bit indexes within a shard, which holds at most a 48th of the chain. The limit is now 131,071.
