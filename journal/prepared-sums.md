@@ -37,18 +37,18 @@ Sums stay by shard, so a snapshot is still the unit of the barrier, of pinning a
 |---|---|
 | A comparison refers to its prepared days, once for each snapshot; a step by store visits only its members | Page 7.3 to 6.8 ms, drain 8.3 to 7.2, custom views 7.6 to 6.5 |
 | Totals for classes, store groups and pair counts, ending yesterday; sums of recent days that name their cells; left-out corrections listed by the write path | Page 6.8 to 4.3 ms. The drain's median did not move until the next row. |
-| Live rows repeat their leading columns undecoded, and a loop touches 64 rows before adding them | Reading all stores' live rows: 1.85 to 0.91 s in 2,501 pages. Without the first loop, 1.83: one miss for each row, none overlapping. |
-| Column plans are shared between queries | `queueTasks` 22 to 11 µs a shard |
+| Live rows repeat their leading columns undecoded, and a loop touches 64 rows before adding them | Reading all stores' live rows: 1.85 to 0.91 s in 2,501 pages. Without that loop, 1.83 in a noisy run: the rows' cache misses did not overlap. |
 | All of the above but the first, idle | Page 6.9 to 4.7 ms, drain 8.8 to 5.8, custom views 8.4 to 6.8 |
-| [Ranking by key](ranking-by-key.md) | Scan 9.2 to 6.7 s in 2,501 pages |
+| [Ranking by key](ranking-by-key.md) | Page 4.8 to 3.8 ms, drain 6.0 to 5.4 |
 | A preparation reads from the last one, and keeps unchanged sources | After a storm, 0.12 s a shard instead of 0.25 |
 
-Reading several days by hour at once, skipping the checksums of pages that were never in a file, and verifying a block's page once for all products were not measured alone.
+Sharing column plans between queries, reading several days by hour at once, skipping the checksums of pages that were never in a file, and verifying a block's page once for all products were not measured alone.
 
 The sums of a recent day list the store-hours that they cover, so they cannot be outdated: a read of any snapshot adds the difference. The first read after a release stores the result.
 That is the upkeep that the write path would do, but it is batched, skips the offsets that nobody reads, and is not in the barrier.
 
 It costs memory and start-up time. The first preparation takes 1.1 s a shard instead of 0.25, and the heap has 440 MB instead of 265 for 12 shards.
+So a catalog edit that changes no store, cohort or product now keeps the preparation.
 
 ## What failed
 

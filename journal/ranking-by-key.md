@@ -6,10 +6,11 @@ That was 36% of a scan, and most of the building of rows. [Prepared sums](prepar
 The scan now has three steps: the key of every store, all sums of the candidates, and the sums of all stores together, from which the candidates are subtracted.
 The table then equals a pruned one, so neither the sub-query's format nor the building of rows changed.
 
-| In a drain of 2,501 pages | Before | After |
+| Two runs side by side, in ms | Before | After |
 |---|---|---|
-| Scan | 9.2 s | 6.7 s |
-| Page, mean; median | 3.9; 2.7 ms | 3.2; 2.2 ms |
+| Page, mean | 5.2, 4.3 | 4.1, 3.5 |
+| Page, p99 | 22.7, 17.5 | 12.8, 12.7 |
+| Drain, mean | 6.4, 5.7 | 5.7, 5.0 |
 
 - A store without the key's sums has no row, a null or a zero, which only its doubts decide. It is a candidate if a zero would be.
 - At first every tie with the last row was a candidate. Ratios that are null for all stores, such as a department's average basket, then read the whole chain. Ties now follow the stores' order.

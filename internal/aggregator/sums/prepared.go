@@ -3,6 +3,7 @@ package sums
 import (
 	"maps"
 	"math/bits"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,8 @@ type preparation struct {
 	// hourlyPairs lists the earlier and the later day of each pair that is compared by hour. Retention ends that, and
 	// changes no period.
 	hourlyPairs [][2]cell.Day
+	// fittingSchema is the last one that fitsSchema has accepted.
+	fittingSchema atomic.Pointer[Schema]
 }
 
 // preparedSource holds the sums of a source, whose Days are those of its comparison.
@@ -237,7 +240,7 @@ func (b *sourceBuilder) addSource(source Source, days cell.DayRange, cohort int,
 
 // findPreparedEnd returns the first day on which s differs from the origin of s.prepared by more than corrections.
 func (s *Snapshot) findPreparedEnd() cell.Day {
-	if s.prepared == nil || s.prepared.origin.Schema != s.Schema || !slices.Equal(s.prepared.origin.hidden, s.hidden) {
+	if s.prepared == nil || !s.prepared.fitsSchema(s) || !slices.Equal(s.prepared.origin.hidden, s.hidden) {
 		return 0
 	}
 	origin := &s.prepared.origin
@@ -248,6 +251,28 @@ func (s *Snapshot) findPreparedEnd() cell.Day {
 		}
 	}
 	return end
+}
+
+// fitsSchema reports whether the schema of s gives the origin's sums on each day with the same states and cells. Most
+// edits of a catalog, such as a new name, leave that so.
+func (p *preparation) fitsSchema(s *Snapshot) bool {
+	old, current := p.origin.Schema, s.Schema
+	if old == current || p.fittingSchema.Load() == current {
+		return true
+	}
+	days := p.comparisons[0].Days
+	hasSameHours := func(a, b calendarStores) bool {
+		return slices.Equal(a.stores, b.stores) && slices.Equal(a.ListDaySlots(days), b.ListDaySlots(days))
+	}
+	fits := old.Columns.Fingerprint == current.Columns.Fingerprint &&
+		old.HourlyRetentionDays == current.HourlyRetentionDays && old.FirstRetainedDay == current.FirstRetainedDay &&
+		reflect.DeepEqual(old.Classes, current.Classes) && reflect.DeepEqual(old.Groups, current.Groups) &&
+		reflect.DeepEqual(p.origin.states.weekly, s.states.weekly) &&
+		slices.EqualFunc(p.origin.states.calendars, s.states.calendars, hasSameHours)
+	if fits {
+		p.fittingSchema.Store(current)
+	}
+	return fits
 }
 
 // findFirstChange returns the first day that has another base or other live rows, or else endOfDays.

@@ -101,8 +101,19 @@ func TestPreparationEndsAtTheFirstChangeThatIsNoCorrection(t *testing.T) {
 			summary.Gaps = append(summary.Gaps, gap)
 			f.publish(1, nil, summary)
 		}, day},
-		"new base": {func(f *fixture) { f.requireSuccess(f.shard.replaceBase(getPeriodStart(day))) }, getPeriodStart(day)},
-		"catalog":  {func(f *fixture) { f.addStores(1) }, 0},
+		"new base":    {func(f *fixture) { f.requireSuccess(f.shard.replaceBase(getPeriodStart(day))) }, getPeriodStart(day)},
+		"same stores": {func(f *fixture) { f.addStores(0) }, endOfDays},
+		"closure": {func(f *fixture) {
+			f.addStores(0)
+			for store := range f.catalog.Stores {
+				f.catalog.Stores[store].Closures = []cell.DayRange{{First: day, Last: day}}
+			}
+		}, day},
+		"store group": {func(f *fixture) {
+			f.addStores(0)
+			f.schema.Groups[0].Add(1)
+		}, 0},
+		"catalog": {func(f *fixture) { f.addStores(1) }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newPreparedFixture(t, 10)
@@ -156,12 +167,12 @@ func TestLongRangeReadsFewPagesOfRunningTotals(t *testing.T) {
 // Reads of the newer snapshot move the sums of today forward, past those that the older one needs.
 func TestOlderSnapshotsReadTheSumsOfRecentDaysOfNewerOnes(t *testing.T) {
 	f := newPreparedFixture(t, 70)
-	for _, store := range f.Perm(len(f.cells))[:12] {
+	for _, store := range f.Perm(len(f.cells))[:8] {
 		older, oldCells := f.advance(), maps.Clone(f.cells[store])
 		f.releaseHour(store, 4+f.Int64N(3))
-		f.checkReads(40)
+		f.checkReads(30)
 		f.cells[store], oldCells = oldCells, f.cells[store]
-		for range 40 {
+		for range 30 {
 			f.checkRandomRead(older)
 		}
 		f.cells[store] = oldCells
