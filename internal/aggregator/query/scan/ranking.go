@@ -79,7 +79,8 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 	for _, input := range inputs {
 		storeCount += len(input.Stores.Members)
 	}
-	if limit := int(g.plans[0].Spec.Top.GetLimit()); storeCount > 2*limit && days.First <= days.Last {
+	const maxLimit = 4096 // candidateFinder inserts into a sorted list.
+	if limit := int(g.plans[0].Spec.Top.GetLimit()); storeCount > 2*limit && limit <= maxLimit && days.First <= days.Last {
 		t.ranking = g.planRanking()
 	}
 	for index := 0; index < len(inputs) && t.ranking != nil; index++ {
@@ -106,7 +107,7 @@ func compareStores(a, b rankedStore) int {
 // candidateFinder collects the stores that can be among the first limit rows.
 type candidateFinder struct {
 	limit int
-	// best holds the first of the stores whose value is known. cutoff is the last that can still be needed.
+	// best holds the first of the stores whose value is known, in order. cutoff is the last, once it has limit.
 	best   []rankedStore
 	cutoff rankedStore
 	// sales and operands hold the current part's accumulators, by store index.
@@ -115,20 +116,12 @@ type candidateFinder struct {
 
 var candidateFinderPool = sync.Pool{New: func() any { return new(candidateFinder) }}
 
-// dropWorstStores keeps the first f.limit of f.best.
-func (f *candidateFinder) dropWorstStores() {
-	if len(f.best) >= f.limit {
-		slices.SortFunc(f.best, compareStores)
-		f.best, f.cutoff = f.best[:f.limit], f.best[f.limit-1]
-	}
-}
-
 func (f *candidateFinder) addStore(store rankedStore) {
-	if compareStores(store, f.cutoff) < 0 {
-		f.best = append(f.best, store)
+	if position, _ := slices.BinarySearchFunc(f.best, store, compareStores); position < f.limit {
+		f.best = slices.Insert(f.best[:min(len(f.best), f.limit-1)], position, store)
 	}
-	if len(f.best) == 2*f.limit {
-		f.dropWorstStores()
+	if len(f.best) == f.limit {
+		f.cutoff = f.best[f.limit-1]
 	}
 }
 
@@ -172,7 +165,6 @@ func (s *Scanner) findCandidates(t *Task) ([]sums.Bitmap, error) {
 			}
 		}
 	}
-	f.dropWorstStores()
 	zeroKey := getSortKey(t.ranking.computeValue(0, 0), top.Descending)
 	for position, stores := range candidates {
 		candidates[position] = nil
