@@ -50,6 +50,9 @@ That is the upkeep that the write path would do, but it is batched, skips the of
 It costs memory and start-up time. The first preparation takes 1.1 s a shard instead of 0.25, and the heap has 440 MB instead of 265 for 12 shards.
 So a catalog edit that changes no store, cohort or product now keeps the preparation.
 
+At 2,400 stores with 375 days and 1,000 baskets, which we had not tuned to, everything together gains less: page 4.9 to 4.0 ms, custom views 7.9 to 6.9, drain 8.2 to 5.3, and its p99 39 to 16.
+The heap grows from 277 to 533 MB, and the first preparation from 3 to 17 s of CPU. The one after a storm still takes 3 s there.
+
 ## What failed
 
 | Attempt | Result |
