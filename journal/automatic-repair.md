@@ -25,3 +25,12 @@ A learner phase before the joint one would have shortened that window without cl
 With five replicas, a move ends without a second dead member. Otherwise two failures and one spare would repair nothing.
 
 ## Measured
+
+`storesum bench storm-hour --fault replace --rate 214 --check-every 50`, one run on an idle machine of 32 cores, with 4 for each aggregator: 2,400 stores, 400 days, 3.5 billion cells. The times are from its progress log.
+
+| From the end of `replace_after` | Seconds |
+|---|---|
+| The spare is a replica (target 180) | 188 |
+| It has its sums | At most 216 |
+
+The page p99 was 53 ms, one request was refused beside 8,093 answers, and the 161 checked answers were right. The copy now takes most of the time, and was not profiled. Nor was the refusal traced; each step of a move re-forms the quorums.
