@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	firstDate = "2027-01-04"
+	// firstDate is in the past, because aggregators distrust a store that has released hours of their future.
+	firstDate = "2025-01-06"
 	// The simulated clock advances by clockStep in each tickInterval, so a day takes 48 s, and a large store's tills
 	// send several hundred transactions a second.
 	tickInterval = 50 * time.Millisecond
