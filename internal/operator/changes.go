@@ -88,11 +88,15 @@ func (c *changeList) compareValue(kind, subject string, before, after any) {
 }
 
 func formatValue(value any) string {
-	encoded, _ := json.Marshal(value) // Every part of a catalog encodes.
-	if slices.Contains([]string{"null", `""`, "[]", "{}"}, string(encoded)) {
+	var output strings.Builder
+	encoder := json.NewEncoder(&output)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(value) // Every part of a catalog encodes.
+	encoded := strings.TrimSpace(output.String())
+	if slices.Contains([]string{"null", `""`, "[]", "{}"}, encoded) {
 		return "none"
 	}
-	return string(encoded)
+	return encoded
 }
 
 // compareStore takes a nil before for a new store.
@@ -264,6 +268,7 @@ func (c *changeList) compareSettings() {
 		time.Weekday(before.WeekStart).String(), time.Weekday(after.WeekStart).String())
 	c.compareValue(periodsChanged, "fiscal_calendar", before.Fiscal, after.Fiscal)
 	c.compareValue(placementChanged, "replication_factor", before.ReplicationFactor, after.ReplicationFactor)
+	c.compareValue(placementChanged, "replace_after", before.FormatReplaceAfter(), after.FormatReplaceAfter())
 	c.compareValue(formatChanged, "format", before.Format, after.Format)
 }
 
@@ -282,6 +287,7 @@ func (c *changeList) compareAggregators() {
 			c.compareValue(addressChanged, after.ID+" sync_address", before.SyncAddress, after.SyncAddress)
 			c.compareValue(addressChanged, after.ID+" http_address", before.HTTPAddress, after.HTTPAddress)
 			c.compareValue(placementChanged, after.ID+" zone", before.Zone, after.Zone)
+			c.compareValue(placementChanged, after.ID+" spare", before.Spare, after.Spare)
 		}
 	}
 }

@@ -62,7 +62,18 @@ export const CHOICES = {
 };
 const DATES = ['from', 'to', 'heat_day'];
 const BOARD_TEXTS = ['level', 'search', 'sort'].flatMap((name) => [`location_${name}`, `product_${name}`]);
-const TEXTS = [...BOARD_TEXTS, 'store_limit', 'control', 'coverage_search', 'heat_page', 'page'];
+const TEXTS = [
+  ...BOARD_TEXTS,
+  'store_limit',
+  'control',
+  'coverage_search',
+  'heat_page',
+  'page',
+  'estimate',
+  'stock_outs',
+  'health_problem',
+  'health_search',
+];
 const OPTIONS = [...Object.keys(CHOICES), ...DATES, ...TEXTS];
 const FILTERS = ['store_group', 'region', 'store', 'department', 'category'];
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
@@ -39,6 +40,18 @@ func (n *Node) IsServing() bool {
 
 func (sh *shard) isRecovering() bool { return sh.self.unreadyCount > 0 || sh.selectExcluders() != 0 }
 
+// ListSilences returns, by id, the time since the last reply of each peer that is not responsive. A
+// peer that has never replied counts from this node's start.
+func (n *Node) ListSilences() map[string]time.Duration {
+	silences := map[string]time.Duration{}
+	for _, p := range n.peers {
+		if !n.IsPeerResponsive(p.id) {
+			silences[p.id] = n.GetTime() - p.repliedAt
+		}
+	}
+	return silences
+}
+
 // ShardStatus describes one shard of which this node is a replica.
 type ShardStatus struct {
 	Code       chain.ShardCode
@@ -63,9 +76,11 @@ func (n *Node) ListShards() []ShardStatus {
 		}
 		local := sh.getLocal()
 		if local.phase == wire.Exclusion_COMMITTED && n.state.isSaved() || local.phase == wire.Exclusion_CANCELLING {
-			status.Excluded = sh.listIDs(^local.inSync)
+			status.Excluded = sh.listIDs(sh.current &^ local.inSync)
 		}
-		if responsive := n.selectResponsive(sh); !sh.isWriteQuorum(responsive) && !n.isOutdated() {
+		responsive := n.selectResponsive(sh)
+		isJoiningQuorum := !sh.current.has(sh.self.index) && sh.isQuorum(responsive) // An in-sync set writes without it.
+		if !sh.isWriteQuorum(responsive) && !isJoiningQuorum && !n.isOutdated() {
 			status.WritesWaitFor = sh.listIDs(^(responsive | sh.lost))
 		} else if sh.hasSoleReplica() && !n.isStartConfirmed && !n.isOutdated() {
 			status.WritesWaitFor = n.listUnheardPeers()

@@ -34,7 +34,7 @@ type Node interface {
 	GetConflicts() *replica.Conflicts
 	GetRestoredStores() replica.RestoredStores
 	ReadDelta(store chain.StoreCode, fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error)
-	IsServing() bool
+	ConfirmReadiness() bool
 	AwaitReadBarrier(ctx context.Context, placementNumber uint64, shards []chain.ShardCode) ([]chain.StoreCode, error)
 }
 
@@ -106,6 +106,8 @@ func (h *handler) listRoutes() []route {
 		{"POST /v1/batch", permitAnalyst, h.admitQueries(h.answerBatch)},
 		{"POST /v1/export", permitAnalyst, h.admitQueries(h.answerExport)},
 		{basicAuthPattern, permitAnalyst, h.admitQueries(h.answerExport)},
+		{"POST /v1/estimates/stock-outs", permitAnalyst, h.admitQueries(h.answerStockOuts)},
+		{"POST /v1/estimates/hourly-sales", permitAnalyst, h.admitQueries(h.answerHourlyEstimates)},
 		{"GET /v1/status", permitWholeChainAnalyst, h.serveStatus},
 		{"GET /v1/catalog", permitAnalyst, h.admitRequests(h.serveDimensions)},
 		{"GET /v1/replica/totals", permitWholeChainAnalyst, h.serveReplicaTotals},
@@ -144,8 +146,9 @@ func servePreflight(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (h *handler) checkReady() error {
-	if !h.Node.IsServing() {
-		return fmt.Errorf("aggregator %s has not caught up with its peers; GET /v1/status lists its shards", h.Node.GetID())
+	if !h.Node.ConfirmReadiness() {
+		return fmt.Errorf("aggregator %s has not caught up with its peers, or has no quorum; GET /v1/status lists its shards",
+			h.Node.GetID())
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ const (
 	FaultNone  = "none"
 	FaultKill  = "kill"
 	FaultPause = "pause"
+	// FaultReplace is FaultKill for good, in a chain with a spare.
+	FaultReplace = "replace"
 	// FaultThrottle is localcluster.Node.Throttle.
 	FaultThrottle = "throttle"
 	// FaultDelay and FaultNarrow change the links to the other aggregators; see linkFaults.
@@ -23,7 +25,7 @@ const (
 )
 
 // Faults lists the values of LocalOptions.Fault.
-var Faults = []string{FaultNone, FaultKill, FaultPause, FaultThrottle, FaultDelay, FaultNarrow}
+var Faults = []string{FaultNone, FaultKill, FaultPause, FaultReplace, FaultThrottle, FaultDelay, FaultNarrow}
 
 var linkFaults = map[string]shaper.Shape{
 	FaultDelay:  {RoundTrip: 400 * time.Millisecond},
@@ -45,7 +47,7 @@ func (l *Local) forEachFaultyNode(action func(*localcluster.Node)) {
 
 func (l *Local) injectFault() {
 	switch l.report.Fault {
-	case FaultKill:
+	case FaultKill, FaultReplace:
 		l.forEachFaultyNode((*localcluster.Node).Kill)
 	case FaultPause:
 		l.forEachFaultyNode((*localcluster.Node).Pause)
