@@ -46,6 +46,12 @@ func (b *base) hasSameShape(other *base) bool {
 // uncachedPageFactor is about the cost of a page from the disk, in pages from memory, if several share a block.
 const uncachedPageFactor = 50
 
+const (
+	cacheLineSums = 8
+	// stridedPageFactor is about the cost of a page whose lanes each go to another cache line, in pages by row.
+	stridedPageFactor = 2
+)
+
 func (t signedTable) hasUncachedRows() bool {
 	return t.RowsSection == rowsSection && t.base.hasUncachedRows.Load()
 }
@@ -61,6 +67,9 @@ func (r *Reader) flushStoreRows() {
 	for word, added := range q.stores.added {
 		storeCount := bits.OnesCount64(added | q.stores.subtracted[word])
 		rowCost, columnCost = rowCost+storeCount*len(plan.pages), columnCost+min(storeCount, 1)*len(plan.terms)
+	}
+	if r.axis == ByStore && r.columns.Width >= cacheLineSums {
+		columnCost *= stridedPageFactor
 	}
 	if slices.ContainsFunc(q.tables, signedTable.hasUncachedRows) {
 		rowCost *= uncachedPageFactor
