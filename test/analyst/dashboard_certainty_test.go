@@ -90,6 +90,7 @@ func TestDashboardClaimsOnlyWhatIsProved(t *testing.T) {
 		{"excluded sales", checkExcludedSales},
 		{"folded side", checkFoldedSide},
 		{"moved sales", checkMovedSales},
+		{"one store ranks no other", checkOneStorePage},
 		{"incomplete tooltip", checkIncompleteTooltip},
 		{"null bounds", checkNullBounds},
 		{"rows without bounds", checkUnboundedRows},
@@ -195,6 +196,14 @@ func checkMovedSales(p *page) {
 	p.waitForText("#series", "posted on another day")
 	p.waitForText(selectRow("location", "S1"), "Posted late or zero")
 	p.waitForHeatCell("S1", 9, "moved")
+}
+
+func checkOneStorePage(p *page) {
+	p.openPage("from=2027-01-09&store=N1")
+	p.waitForElement(selectRow("location", "N1"))
+	p.waitForValue(`document.querySelectorAll("#location tbody tr").length`, "1")
+	p.click("#other-stores")
+	p.waitForElement(selectRow("location", "N2"))
 }
 
 func checkIncompleteTooltip(p *page) {

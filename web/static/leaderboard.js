@@ -48,7 +48,9 @@ const MAX_SHIFTED_CATEGORIES = 20;
 function selectMember({ hierarchy, board, scope, catalog, updateView }, level, id) {
   const { name, parent, child } = hierarchy;
   if (level === child && !board.searchText) {
-    updateView({ [child]: scope.filter[child]?.join() === id ? '' : id });
+    const selectedID = scope.filter[child]?.join() === id ? '' : id;
+    const listsChain = hierarchy === LOCATIONS && Object.keys(pickHierarchy(board.filter, hierarchy)).length === 0;
+    updateView({ [child]: selectedID, ...(listsChain && { other_stores: selectedID && 'shown' }) });
     return;
   }
   updateView({
@@ -275,6 +277,8 @@ export function Leaderboard(props) {
   const foldingNote = html`<p class="note">
     A gray change with ≈ may come from folding alone, above all in a small row.<${HelpButton} topic="bounds" />
   </p>`;
+  const otherStoresButton = html`<button id="other-stores"
+    onClick=${() => updateView({ other_stores: 'shown', location_level: child })}>Compare with other stores</button>`;
   // The panel keeps its controls, since another level may have the measure.
   const notice = explainUndefinedBoard(scope, hierarchy, board.level);
   return html`<${Panel} id=${name} title=${`${scope.measure.label} by ${formatDimension(board.level)}`}
@@ -288,6 +292,7 @@ export function Leaderboard(props) {
     </div>
     ${board.searchText && html`<${ParentMatches} ...${props} board=${board} />`}
     ${notice ? html`<${EmptyState}>${notice}<//>` : html`<${BoardTable} ...${props} board=${board} />`}
+    ${board.hidesOtherStores && otherStoresButton}
     ${[-1, 1].map((sign) => html`<${ShiftedCategories} ...${props} board=${board} sign=${sign} />`)}
     ${canBeFolded && board.sortColumn.comparison && foldingNote}
   <//>`;

@@ -105,6 +105,10 @@ export const listLevels = (catalog, hierarchy) => [
   ...(hierarchy === LOCATIONS ? catalog.attributeDimensions : []),
 ];
 
+/** @param {Filter} filter */
+const selectsOnlyOneStore = (filter) =>
+  filter.store?.length === 1 && Object.keys(pickHierarchy(filter, LOCATIONS)).length === 1;
+
 /**
  * Resolves a leaderboard's level, filter, columns and order.
  * @param {Scope} scope
@@ -116,17 +120,24 @@ export function resolveBoard(scope, catalog, hierarchy) {
   const { options } = scope;
   const searchText = options[`${name}_search`].trim();
   const selectedLevel = listLevels(catalog, hierarchy).find((level) => level === options[`${name}_level`]);
-  const level = searchText ? child : (selectedLevel ?? parent);
+  // A page of one store reads no other, so that only this store's releases change it.
+  const hidesOtherStores =
+    hierarchy === LOCATIONS &&
+    selectsOnlyOneStore(scope.filter) &&
+    (selectedLevel ?? child) === child &&
+    !searchText &&
+    !options.other_stores;
+  const level = searchText || hidesOtherStores ? child : (selectedLevel ?? parent);
 
-  // A board ignores the selection at and below its level, so that siblings stay listed.
-  const filter = pickDimensions(scope.filter, (dimension) => dimension !== level && dimension !== child);
+  // Any other board ignores the selection at and below its level, so that siblings stay listed.
+  const filter = pickDimensions(scope.filter, (dimension) => hidesOtherStores || ![level, child].includes(dimension));
   const namedMembers = searchText ? searchMembers(catalog, child, searchText) : null;
   const matches = namedMembers?.filter(compileFilter(filter, hierarchy));
   if (matches) filter[child] = matches.slice(0, MAX_SEARCH_MATCHES).map((member) => member.id);
   const outsideCount = (namedMembers?.length ?? 0) - (matches?.length ?? 0);
 
   // The share of a search result would be its share of the matches.
-  const columns = listTableColumns(scope, level).filter(({ id }) => !searchText || id !== 'share');
+  const columns = listTableColumns(scope, level).filter(({ id }) => id !== 'share' || !filter[child]);
   const rank = scope.comparisons.length > 0 ? options[`${name}_rank`] : 'value';
   const sort = { gain: '-change', loss: 'change' }[rank] ?? options[`${name}_sort`];
   const sortColumn = columns.find(({ id }) => id === sort.replace(/^-/, '')) ?? columns[0];
@@ -145,6 +156,7 @@ export function resolveBoard(scope, catalog, hierarchy) {
     searchText,
     matchCount: matches?.length,
     outsideCount,
+    hidesOtherStores,
   };
 }
 

@@ -65,6 +65,7 @@ const BOARD_TEXTS = ['level', 'search', 'sort'].flatMap((name) => [`location_${n
 const TEXTS = [
   ...BOARD_TEXTS,
   'store_limit',
+  'other_stores',
   'control',
   'coverage_search',
   'heat_page',

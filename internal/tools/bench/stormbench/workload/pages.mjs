@@ -16,7 +16,7 @@ const DEFAULT_CHANGE_PROBABILITY = 0.1;
 const LOCATION_DRILLS = [
   [0.6, {}],
   [0.2, { region: 'id', location_level: 'store' }],
-  [0.08, { store: 'id', location_level: 'store' }],
+  [0.08, { store: 'id', location_level: 'store', other_stores: 'shown' }],
   [0.03, { store: ['id', 'id', 'id', 'id', 'id'], location_level: 'store' }],
   [0.05, { 'attribute.format': 'id' }],
   [0.03, { store_group: 'test', control: 'control' }],
@@ -32,9 +32,9 @@ const PRODUCT_DRILLS = [
 const EXPLORE_LOCATION_DRILLS = [
   [0.2, {}],
   [0.1, { region: 'id', location_level: 'store' }],
-  [0.05, { store: 'id', location_level: 'store' }],
-  [0.2, { store: 'list' }],
-  [0.1, { store: 'list', location_level: 'store' }],
+  [0.05, { store: 'id', location_level: 'store', other_stores: 'shown' }],
+  [0.2, { store: 'list', other_stores: 'shown' }],
+  [0.1, { store: 'list', location_level: 'store', other_stores: 'shown' }],
   [0.15, { 'attribute.format': 'id', 'attribute.banner': 'id' }],
   [0.05, { 'attribute.format': 'id', location_level: 'attribute.banner' }],
   [0.07, { store_group: 'test' }],
