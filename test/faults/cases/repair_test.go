@@ -100,3 +100,19 @@ func TestTwoOfFiveReplicasAreReplaced(t *testing.T) {
 	f.sellAndSync(1)
 	f.requireOracleTotals()
 }
+
+func TestServingAggregatorsReplaceDeadOne(t *testing.T) {
+	skipIfShort(t)
+	f := startFixture(t, fixtureOptions{storeCount: 4, aggregatorCount: 4})
+	f.Chain.ReplaceAfter = "5s"
+	f.applyChain()
+	f.sellAndSync(2)
+	f.Aggregators[0].Kill()
+	for _, survivor := range f.Aggregators[1:] {
+		f.waitForReplicas(survivor, 1, 2, 3)
+	}
+	f.waitForExclusion(f.Aggregators[1:])
+	f.Aggregators[1].Kill()
+	f.sellAndSync(1)
+	f.requireOracleTotals()
+}
