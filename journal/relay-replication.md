@@ -27,9 +27,12 @@ Runs of `bench store-failover`, seed 1, with all processes on 3 cores of a busy 
 | The proof is evaluated when the copy back ends. Lease 800 ms, tills time out after 1 s. | 18 | 1 | 2 of 2 | 1,215 ms |
 | The proof is evaluated for the peer's start, and saved at the first contact. | 120 | 0 | 0 of 7 | 2,837 ms |
 | Lease 600 ms, tills time out after 400 ms | 200 | 3 | 12 of 12 | 1,236 ms |
+| The uptime counts from before the log is read. | 200 | 0 | 12 of 12 | 1,059 ms |
 
 - A till with a timeout of 1 s waits over 2 s whenever two faults follow each other, whatever the relays do. The lease and the timeout changed together, so their shares are not measured.
 - The three flags came from counting the uptime from after the log was read, which took a second by then.
+- The last run had two other causes. Its simulated dates passed the aggregators' clock, so the store counted as `behind`. And the first failover came while the day of the installation was open: no outbox
+  covers that day, and it joined a group of late postings, which kept two more days flagged. The benchmark now uses past dates, and installs the store a day earlier. The gateway still has the second behaviour.
 - One flagged span kept every earlier day unverified after the next takeover, since a lost refund could belong to any of them.
 - The first design raised the claim's `since` after a loss. That would also have made every earlier day `missing_lane`, so claims now list exceptions.
 - The random histories of `replicator_test.go` found a rollback that went unnoticed because the peer had lost its last observation in a power loss. The observation now includes the entries that the peer holds.

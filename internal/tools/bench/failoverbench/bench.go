@@ -117,7 +117,8 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	}
 	b.store = b.chain.Stores[faultStoreIndex]
 	b.expected = oracle.NewStore(b.store.Location)
-	b.now.Store(new(b.store.GetDayStart(b.firstDay)))
+	// No outbox covers the day of the installation, so only control totals could prove it. It closes before the faults.
+	b.now.Store(new(b.store.GetDayStart(b.firstDay - 1)))
 	file := b.chain.BuildFile()
 	file.Stores[faultStoreIndex].Lanes, file.Stores[relayStoreIndex].Lanes = localcluster.PairLanes, localcluster.PairLanes
 	file.Stores[faultStoreIndex].TillsRetry = new(true)
@@ -161,7 +162,12 @@ func (b *benchmark) startStores(ctx context.Context, cluster *localcluster.Clust
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	return b.pair.Start(ctx)
+	if err := b.pair.Start(ctx); err != nil {
+		return err
+	}
+	b.now.Store(new(b.store.GetDayStart(b.firstDay)))
+	_, err = b.passTime(ctx, *b.now.Load())
+	return err
 }
 
 // runWorkload returns once the faults have ended and every transaction is confirmed.

@@ -32,7 +32,7 @@ func (b *benchmark) measureLatency(
 	if err := errors.Join(direct.Restart(startContext), pair.Start(startContext)); err != nil {
 		return err
 	}
-	sales := b.chain.GenerateExactSales(faultStoreIndex, b.firstDay, b.LatencySampleCount)
+	sales := b.chain.GenerateExactSales(faultStoreIndex, b.firstDay-1, b.LatencySampleCount)
 	directTimes, relayTimes := make([]time.Duration, len(sales)), make([]time.Duration, len(sales))
 	group, ctx := errgroup.WithContext(ctx)
 	runTill := func(tillIndex int, target *client.Gateway, durations []time.Duration) error {
