@@ -1,7 +1,6 @@
 package link
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -13,20 +12,21 @@ import (
 // constant there for every refund without a receipt, and an index entry for each would cost quadratic time.
 const MaxIndexedCount = 256
 
-// HashID returns the key of a transaction's own id in the id index.
+// HashID returns the key of a transaction's own id in the id index. The keys derived from it differ only in the low 4
+// bits, so the index answers all lookups for a new sale from the same cache lines.
 func HashID[T string | []byte](id T) uint64 { return xxh3.HashString(string(id)) }
 
 // GetVoidKey returns the key of the voids of the transaction whose own key is idHash.
-func GetVoidKey(idHash uint64) uint64 { return ^idHash }
+func GetVoidKey(idHash uint64) uint64 { return idHash ^ 1 }
 
 // GetReturnKey returns the key of the returns of the sale whose own key is idHash.
-func GetReturnKey(idHash uint64) uint64 { return bits.RotateLeft64(idHash, 32) }
+func GetReturnKey(idHash uint64) uint64 { return idHash ^ 2 }
 
 // getDerivedKey returns the key of the derived records whose original's own key is idHash.
-func getDerivedKey(idHash uint64) uint64 { return ^GetReturnKey(idHash) }
+func getDerivedKey(idHash uint64) uint64 { return idHash ^ 3 }
 
 // getRenamedKey returns the key of the conflicts that were resubmitted with a suffix to the id whose key is idHash.
-func getRenamedKey(idHash uint64) uint64 { return bits.RotateLeft64(idHash, 16) }
+func getRenamedKey(idHash uint64) uint64 { return idHash ^ 4 }
 
 // getPartKey returns the key of the parts, dated at unixTime, of the receipt whose own key is idHash. Without the time,
 // all ids such as lane3/123 would share one key.
