@@ -4,13 +4,15 @@ package catalogfile
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/signed"
@@ -137,18 +139,54 @@ func ReadContent(path string) (Content, error) {
 	return content, err
 }
 
-func readFile(path string) (content Content, data []byte, err error) {
+// fileEnvelope is the outer object of a catalog file.
+type fileEnvelope struct {
+	Checksum uint32         `json:"crc32c"`
+	IsSigned bool           `json:"is_signed"`
+	Catalog  jsontext.Value `json:"catalog"`
+}
+
+// lenientSyntax accepts what encoding/json does, which takes several times as long to skip a value.
+var lenientSyntax = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+
+func readEnvelope(path string) (envelope fileEnvelope, data []byte, err error) {
 	data, err = os.ReadFile(path)
+	if err == nil && (json.Unmarshal(data, &envelope, lenientSyntax) != nil ||
+		crc32.Checksum(envelope.Catalog, encoding.CRCTable) != envelope.Checksum) {
+		err = fmt.Errorf("%s is damaged or was edited: checksum mismatch", path)
+	}
+	return envelope, data, err
+}
+
+// ReadShared is Read for a client, which needs the aggregators and the revocations. It may omit the stores and the
+// central sections, which are nearly all of a large chain's file.
+func ReadShared(path string) (*chain.Catalog, error) {
+	envelope, _, err := readEnvelope(path)
+	if err != nil {
+		return nil, err
+	}
+	if !envelope.IsSigned {
+		return Read(path)
+	}
+	var parts struct {
+		signed.Update
+		Entries jsontext.Value `json:"entries"`
+		Central jsontext.Value `json:"central"`
+	}
+	if err := json.Unmarshal(envelope.Catalog, &parts, lenientSyntax); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	snapshot, err := signed.NewSnapshot(&parts.Update, nil)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return snapshot.BuildSections(), nil
+}
+
+func readFile(path string) (content Content, data []byte, err error) {
+	envelope, data, err := readEnvelope(path)
 	if err != nil {
 		return Content{}, nil, err
-	}
-	var envelope struct {
-		Checksum uint32          `json:"crc32c"`
-		IsSigned bool            `json:"is_signed"`
-		Catalog  json.RawMessage `json:"catalog"`
-	}
-	if json.Unmarshal(data, &envelope) != nil || crc32.Checksum(envelope.Catalog, encoding.CRCTable) != envelope.Checksum {
-		return Content{}, nil, fmt.Errorf("%s is damaged or was edited: checksum mismatch", path)
 	}
 	if envelope.IsSigned {
 		content, err = decodeSigned(envelope.Catalog)

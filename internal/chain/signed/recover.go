@@ -42,14 +42,14 @@ func MergeSnapshots(base *Snapshot, others ...*Snapshot) (*Merge, error) {
 		return compareHeaders(a.history.findLastSharedChange(), b.history.findLastSharedChange())
 	})
 	m := &Merge{branches: branches, union: buildUnion(branches)}
-	m.Catalog = m.union.buildSections()
+	m.Catalog = m.union.BuildSections()
 	catalog := m.Catalog
 	catalog.Regions = baseCatalog.Regions
 	catalog.Departments, catalog.Products = baseCatalog.Departments, baseCatalog.Products
 	catalog.Aggregators, catalog.Placement = baseCatalog.Aggregators, baseCatalog.Placement
 	catalog.AnalystTokens, catalog.StoreGroups = baseCatalog.AnalystTokens, baseCatalog.StoreGroups
 	for _, branch := range branches {
-		m.mergeSections(branch.buildSections())
+		m.mergeSections(branch.BuildSections())
 		m.IsCentralMissing = m.IsCentralMissing || !branch.HasCentral()
 	}
 	catalog.ClosureRules = slices.Clone(catalog.ClosureRules)

@@ -126,7 +126,7 @@ func (s *Snapshot) BuildCatalog() (*chain.Catalog, error) {
 	if len(s.entries) == 0 {
 		return nil, errors.New("the catalog has no store entry")
 	}
-	catalog := s.buildSections()
+	catalog := s.BuildSections()
 	catalog.IsCentralMissing, catalog.OmittedPromises = !s.HasCentral(), s.history.listOmittedPromises()
 	catalog.Stores = make([]chain.Store, s.Head().StoreCount)
 	isListed := make(map[string]bool, len(catalog.Stores))
@@ -148,13 +148,13 @@ func (s *Snapshot) BuildStoreCatalog() (*chain.Catalog, error) {
 	if len(s.entries) != 1 || s.entries[0].isStale {
 		return nil, fmt.Errorf("revision %d lacks the current entry of exactly one store", s.Head().Revision)
 	}
-	catalog := s.ForStore(s.entries[0].store.Code).buildSections()
+	catalog := s.ForStore(s.entries[0].store.Code).BuildSections()
 	catalog.Stores = []chain.Store{s.entries[0].store}
 	return catalog, catalog.Resolve()
 }
 
-// buildSections returns the catalog without its stores.
-func (s *Snapshot) buildSections() *chain.Catalog {
+// BuildSections returns the catalog without its stores.
+func (s *Snapshot) BuildSections() *chain.Catalog {
 	catalog := s.shared.value.Catalog
 	catalog.Revision, catalog.MinEpoch, catalog.Placement = s.Head().Revision, s.Head().MinEpoch, s.placement.value
 	catalog.RevokedSerials, catalog.RevokedTokenDigests = s.history.listRevocations()

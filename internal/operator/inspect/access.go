@@ -68,7 +68,7 @@ func (a *Access) OpenNodes(includeAggregators bool, timeout time.Duration) (node
 
 func (a *Access) resolveAggregators() (addresses []string, token string, options []client.Option, err error) {
 	addresses, token = a.AggregatorAddresses, a.Token
-	catalog, err := a.ReadCatalog()
+	catalog, err := a.readCatalogWith(catalogfile.ReadShared)
 	if err != nil {
 		return nil, "", nil, err
 	}
@@ -94,11 +94,13 @@ func (a *Access) resolveAggregators() (addresses []string, token string, options
 }
 
 // ReadCatalog returns the catalog in Directory. It is empty if there is none, or if StoreBundle replaces Directory.
-func (a *Access) ReadCatalog() (*chain.Catalog, error) {
+func (a *Access) ReadCatalog() (*chain.Catalog, error) { return a.readCatalogWith(catalogfile.Read) }
+
+func (a *Access) readCatalogWith(readFile func(path string) (*chain.Catalog, error)) (*chain.Catalog, error) {
 	if a.StoreBundle != "" {
 		return &chain.Catalog{}, nil
 	}
-	catalog, err := catalogfile.Read(filepath.Join(a.Directory, catalogfile.FileName))
+	catalog, err := readFile(filepath.Join(a.Directory, catalogfile.FileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return &chain.Catalog{}, nil
 	}
