@@ -10,9 +10,8 @@ import (
 const (
 	// ingestIdleDelay is the time without a request after which ingest may use half of the cores.
 	ingestIdleDelay = time.Second
-	// After a wait of maxIngestWait for a permit, in which the node was never idle, it may too, for ingestIdleDelay, if
-	// requests are being refused. The holder then shares its core with many threads, and gateways would time out. Without
-	// refusals a long wait only shows a long queue, and more permits would take their cores from the pages.
+	// After a wait of maxIngestWait for a permit, in which the node was never idle, it may too, for ingestIdleDelay. The
+	// holder then shares its core with many threads, and gateways would time out.
 	maxIngestWait = 100 * time.Millisecond
 	// maxIngestPause is the longest that ingest waits for requests. It is under the time after which peers take a replica
 	// for stalled.
@@ -43,9 +42,7 @@ func (b *Budget) acquireIngestPermit(orderTime time.Time) (release func()) {
 	b.ingestPermits.setCapacity(max(1, b.GetPermitCount(Interactive)/coresPerPermit))
 	_ = b.ingestPermits.acquirePermit(context.Background(), orderTime) // It fails only if its context ends.
 	if busyDuration := b.awaitPause(); min(busyDuration, time.Since(arrival)) > maxIngestWait {
-		if b.IsShedding() {
-			b.lastLongIngestWaitTime.Store(time.Now().UnixNano())
-		}
+		b.lastLongIngestWaitTime.Store(time.Now().UnixNano())
 		cores.ReportOverload()
 	}
 	lease := time.AfterFunc(leaseDuration, b.ingestPermits.releasePermit)
