@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+func TestPushesArePacedOnlyWhileQueriesAreInProgress(t *testing.T) {
+	const storeCount = 4000
+	drainTime := drainTimes[wire.PriorityLive]
+	for hasQueries, expected := range map[bool]time.Duration{false: 0, true: drainTime} {
+		s := newStalledNode(storeCount)
+		s.node.HasQueries, s.node.MaxQueuedPushBytes = func() bool { return hasQueries }, 1<<30
+		for store := range chain.StoreCode(storeCount) {
+			s.sendPush(store, nil)
+		}
+		for index := range storeCount {
+			for index == len(s.operations) && s.now < time.Minute {
+				s.now += TickInterval
+				s.node.Flush()
+			}
+			s.operations[index](crdt.ErrInvalid) // A refusal frees the window without a publication.
+			s.node.Flush()
+		}
+		if s.now > expected || s.now < expected*9/10 {
+			t.Errorf("with hasQueries=%t the queue drained in %s, expected just under %s", hasQueries, s.now, expected)
+		}
+	}
+}
+
+func TestSmallPushAfterAnOutageIsBacklog(t *testing.T) {
+	n, session := &Node{}, &Session{store: &store{summary: &wire.Summary{ReleasedThrough: 3600}}}
+	for hourCount, expected := range map[int64]wire.Priority{1: wire.PriorityLive, 9: wire.PriorityBacklog} {
+		push := &wire.GatewayMessage_Push{Push: &wire.Delta{Summary: &wire.Summary{ReleasedThrough: 3600 * (1 + hourCount)}}}
+		if n.selectQueue(&request{session: session, message: &wire.GatewayMessage{Body: push}}) != &n.pushQueues[expected] {
+			t.Errorf("a push of %d hours is not in the queue of priority %v", hourCount, expected)
+		}
+	}
+}
