@@ -43,5 +43,16 @@ No encoder has a hot spot, and none was changed. `Table.copyAccumulators` and `t
 
 We expected the added index lookups to explain the fall from 200,000 to 152,000 transactions a second. In a profile they are 18% of the time under the gateway's mutex, the fold 25%, the shopper's HMAC 11% and the category lookup 10%.
 Half of the lookups' time is the cache miss in the Bloom filter, once for each of a sale's keys.
-`GOGC=400` gave 178,000 against 155,000 and 170,000, for 55 MB more at the peak, and 1,000 gave no more, so the collector is not the cause either. Nothing was changed.
-The next steps are to derive an id's keys so that they share one filter word, and to move the HMAC and the category lookup into the parallel parse.
+An id's derived keys now differ only in their low bits, so they share one filter word. The profile bounds that gain at 7%.
+
+| Collector's percentage in bulk | Thousand a second | Peak, MB |
+|---|---|---|
+| 200, kept | 170, 155, 162 | 104 to 114 |
+| 400 | 178, 165, 190 | 160 to 176 |
+| 1,000 | 179, 182, 189 | 304 to 350 |
+
+A tenth more speed is not worth half as much memory again on a store's machine. The next step is to move the HMAC and the category lookup into the parallel parse.
+
+## The CLI
+
+`storesum query` by region took 51 to 59 ms, where `curl` took 11 to 18: it decoded every store of `catalog.json` to find the addresses. It now decodes only the shared sections. A total took 47 and 70 ms before, and 35 and 32 after.

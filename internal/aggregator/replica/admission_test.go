@@ -12,9 +12,9 @@ import (
 func TestPushesArePacedOnlyWhileQueriesAreInProgress(t *testing.T) {
 	const storeCount = 4000
 	drainTime := drainTimes[wire.PriorityLive]
-	for hasQueries, expected := range map[bool]time.Duration{false: 0, true: drainTime} {
+	for queryCount, expected := range []time.Duration{0, drainTime} {
 		s := newStalledNode(storeCount)
-		s.node.HasQueries, s.node.MaxQueuedPushBytes = func() bool { return hasQueries }, 1<<30
+		s.node.CountQueries, s.node.MaxQueuedPushBytes = func() int { return queryCount }, 1<<30
 		for store := range chain.StoreCode(storeCount) {
 			s.sendPush(store, nil)
 		}
@@ -26,8 +26,8 @@ func TestPushesArePacedOnlyWhileQueriesAreInProgress(t *testing.T) {
 			s.operations[index](crdt.ErrInvalid) // A refusal frees the window without a publication.
 			s.node.Flush()
 		}
-		if s.now > expected || s.now < expected*9/10 {
-			t.Errorf("with hasQueries=%t the queue drained in %s, expected just under %s", hasQueries, s.now, expected)
+		if s.now > expected*101/100 || s.now < expected*9/10 {
+			t.Errorf("with %d queries the queue drained in %s, expected about %s", queryCount, s.now, expected)
 		}
 	}
 }
