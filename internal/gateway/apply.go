@@ -19,7 +19,10 @@ func (e *engine) applyRecord(r *link.Record) error {
 	e.state.LatestTime = max(e.state.LatestTime, r.Time)
 	e.state.EarliestTime = minNonzero(e.state.EarliestTime, r.Time)
 	e.countActivity(r)
-	e.countLateBuyer(r)
+	isSettled := e.state.Lanes.SettledDays.contains(r.Day)
+	if !isSettled {
+		e.countLateBuyer(r)
+	}
 	switch {
 	case len(r.Lines) == 0:
 	case e.belongsInBalance(r, sale):
@@ -32,7 +35,7 @@ func (e *engine) applyRecord(r *link.Record) error {
 	}
 	// The void of a return changes the day of that return, whatever its own time.
 	isLate := r.Time < e.draft.releasedThrough || r.Kind == link.KindReturnVoid && r.Day < e.getDay(r.Time)
-	if len(r.Lines) > 0 && isLate && !e.state.Lanes.SettledDays.contains(r.Day) {
+	if len(r.Lines) > 0 && isLate && !isSettled {
 		e.lateDays.add(r.Day, r.Day)
 	}
 	e.addToTotals(e.state.Received, r)

@@ -152,6 +152,10 @@ func TestTakeoverFlagsOnlyTheWindowWhileALaneIsSilent(t *testing.T) {
 	s.syncAsNewProcess()
 	s.replaceDisk(nil)
 	s.syncAsNewProcess()
+	s.sendThrough(s.a)
+	if withheld := daySet(s.GetStatus().Withholding); withheld.contains(getTestDay(8)) {
+		t.Errorf("during the replay, %v are withheld; expected no day before the correction window", withheld)
+	}
 	s.reportUntil(40*oneDay+12*time.Hour, s.a)
 	s.requireUnverifiedDays("9..40")
 	if s.hasGapOnDay(8) {
