@@ -20,6 +20,11 @@ func (r *localRun) editCatalog(ctx context.Context) error {
 		return err
 	}
 	previousRevision := max(previous.Revision, r.revisionLog.getAckedRevision())
+	for _, member := range r.members {
+		if r.options.HasRepair { // A repair commits revisions that no output directory has.
+			previousRevision = max(previousRevision, r.answerLog.getNewestRevision(member.ID))
+		}
+	}
 	kind, target := r.editStoresOrProducts()
 	if err := writeChainFile(r.cluster.ChainPath, r.cluster.Chain); err != nil {
 		return err

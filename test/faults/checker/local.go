@@ -111,6 +111,7 @@ func recordLocalHistory(ctx context.Context, options LocalOptions) (*History, *R
 		return nil, nil, err
 	}
 	if err := run.injectFaults(ctx); err != nil {
+		run.faultLog.Println("the faults end early:", err)
 		run.report.addViolation(checkProgress, "%v", err)
 	}
 	history := run.finishRun(ctx, cancel)
@@ -191,6 +192,11 @@ func (r *localRun) injectFaults(ctx context.Context) error {
 		}
 		if err := phases[index%len(phases)](ctx); err != nil {
 			return err
+		}
+		if r.options.HasRepair {
+			if _, err := r.waitForRepairs(ctx); err != nil {
+				return err
+			}
 		}
 	}
 }

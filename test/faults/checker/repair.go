@@ -44,14 +44,19 @@ func (r *localRun) listShardHolders(ctx context.Context, silent *localcluster.Ag
 	return ids, nil
 }
 
-// runRepair silences a replica whose zone has an aggregator without shards, and requires its replacement with no
-// command. The replaced node then returns, and is the next spare.
-func (r *localRun) runRepair(ctx context.Context) error {
-	var holderIDs []string
-	err := cmp.Or(waitUntilReady(ctx, r.members...), waitUntil(ctx, func() (err error) {
+// waitForRepairs requires that each repair that has started also ends, and returns the ids of all replicas.
+func (r *localRun) waitForRepairs(ctx context.Context) (holderIDs []string, err error) {
+	err = cmp.Or(waitUntilReady(ctx, r.members...), waitUntil(ctx, func() (err error) {
 		holderIDs, err = r.listShardHolders(ctx, nil)
 		return err
 	}))
+	return holderIDs, err
+}
+
+// runRepair silences a replica whose zone has an aggregator without shards, and requires its replacement with no
+// command. The replaced node then returns, and is the next spare.
+func (r *localRun) runRepair(ctx context.Context) error {
+	holderIDs, err := r.waitForRepairs(ctx)
 	index := slices.IndexFunc(r.members, func(holder *localcluster.Aggregator) bool {
 		return slices.Contains(holderIDs, holder.ID) && slices.ContainsFunc(r.members, func(m *localcluster.Aggregator) bool {
 			return !slices.Contains(holderIDs, m.ID) && r.zones[m.ID] == r.zones[holder.ID]
