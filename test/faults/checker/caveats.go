@@ -24,7 +24,8 @@ func (m *storeModel) hasCaveatCause(state *storeState, caveat *wire.Caveat) bool
 	case wire.Caveat_UNLINKED_RETURNS, wire.Caveat_LOST_RETURNS:
 		return false // Only earlier releases write these.
 	case wire.Caveat_UNVERIFIED:
-		return m.hasCauses(state, caveat, causeFirstDay, causeDowntime, causeLostRefunds, causeRejection, causeReplay)
+		return m.hasCauses(state, caveat,
+			causeFirstDay, causeDowntime, causeLostRefunds, causeLostVoids, causeRejection, causeReplay)
 	case wire.Caveat_UNALLOCATED_REPLAY:
 		return m.hasCauses(state, caveat, causeLostSales)
 	case wire.Caveat_NEGATIVE_REFUND, wire.Caveat_NEGATIVE_REFUND_PAID:

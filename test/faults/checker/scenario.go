@@ -91,11 +91,16 @@ func (t *till) recoverFromLoss(ctx context.Context, requiredVersion uint64) erro
 	firstLostDay := t.scenarioFirstDay - maxLateDayCount
 	t.addCause(cause{Kind: causeLostSales, StartedAt: t.scenarioStartedAt, AllowedDays: newDaySpan(firstLostDay, lastDay)})
 	// A lost refund can be of a sale of the window before it, and a later refund can be of a lost sale. A fenced
-	// gateway reports the days of its returns' sales as lost too. A lost void of a return reaches one window further.
+	// gateway reports the days of its returns' sales as lost too.
+	firstRevisableDay := t.scenarioFirstDay - maxReturnDayCount - correctionWindowDays
 	t.addCause(cause{
 		Kind: causeLostRefunds, StartedAt: t.scenarioStartedAt, RequiredVersion: requiredVersion,
-		AllowedDays:  newDaySpan(t.scenarioFirstDay-maxReturnDayCount-2*correctionWindowDays, lastDay+recoveryDayCount),
+		AllowedDays:  newDaySpan(firstRevisableDay, lastDay+recoveryDayCount),
 		RequiredDays: newDaySpan(t.restartDay-correctionWindowDays+1, t.restartDay-1),
+	})
+	t.addCause(cause{
+		Kind: causeLostVoids, StartedAt: t.scenarioStartedAt,
+		AllowedDays: newDaySpan(firstRevisableDay-correctionWindowDays, firstRevisableDay),
 	})
 	for _, sent := range t.Batches {
 		sent.UnverifiedVersion = cmp.Or(sent.UnverifiedVersion, requiredVersion)

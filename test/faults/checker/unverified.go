@@ -21,8 +21,10 @@ const (
 	causeDowntime    = "downtime"
 	causeLostSales   = "lost sales"
 	causeLostRefunds = "lost refunds"
-	causeRejection   = "rejection"
-	causeReplay      = "replay"
+	// causeLostVoids allows only the days that have had refunds, which a lost void of a return would reverse.
+	causeLostVoids = "lost voids"
+	causeRejection = "rejection"
+	causeReplay    = "replay"
 )
 
 // cause is an event after which a gateway cannot know that it has each transaction of some days exactly once.
@@ -69,12 +71,25 @@ func (m *storeModel) hasCauses(state *storeState, caveat *wire.Caveat, kinds ...
 		linked := findLinkedDays(state.summary, day)
 		if !slices.ContainsFunc(m.Causes, func(next cause) bool {
 			return slices.Contains(kinds, next.Kind) && next.StartedAt.Before(state.firstSeenAt) &&
-				next.AllowedDays.From <= linked.To && linked.From <= next.AllowedDays.To
+				next.AllowedDays.From <= linked.To && linked.From <= next.AllowedDays.To &&
+				(next.Kind != causeLostVoids || m.hasHadRefunds(linked))
 		}) {
 			return false
 		}
 	}
 	return true
+}
+
+// hasHadRefunds reports whether some version has refunds on one of days, by sale date.
+func (m *storeModel) hasHadRefunds(days daySpan) bool {
+	for _, state := range m.states {
+		for day := days.From; day <= days.To; day++ {
+			if sum := state.sumView(int(day), viewPartition); sum.RefundCents|sum.RefundUnits != 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // hasEvidence reports whether control totals of day were sent after start, and before state left the store.
