@@ -8,7 +8,7 @@ const (
 	// rotationInterval separates the probes of all peers without heartbeats together, which take turns.
 	rotationInterval = 400 * time.Millisecond
 	// watchDuration is how long a peer gets heartbeats after it was last in use.
-	watchDuration = time.Second
+	watchDuration = heartbeatInterval
 )
 
 // PeerHealth is what routing needs to know of another aggregator. Without heartbeats, it can be one rotation old.
