@@ -118,7 +118,7 @@ func (c benchmarkChain) maintainSums() time.Duration {
 		node.AdvanceSums()
 		time.Sleep(4 * time.Second) // No task is deferred once the shards are quiet.
 		for isPending := true; isPending; isPending = testutil.ToFloat64(node.metrics.pendingSums) > 0 {
-			if err := node.maintainShards(c.t.Context(), node.getRevision()); err != nil {
+			if err := node.maintainShards(c.t.Context(), node.getRevision(), node.readMaintenanceTime()); err != nil {
 				c.t.Fatal(err)
 			}
 		}

@@ -63,7 +63,7 @@ func TestIncomingShardIsBuiltOnlyAfterItsCopy(t *testing.T) {
 	node := c.nodes[0]
 	runMaintenance := func() {
 		node.AdvanceSums()
-		assertEqual(t, node.maintainShards(t.Context(), node.getRevision()), nil)
+		assertEqual(t, node.maintainShards(t.Context(), node.getRevision(), node.readMaintenanceTime()), nil)
 	}
 	runMaintenance()
 	buildCount := c.countBuilds()
