@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"reflect"
 	"slices"
@@ -68,9 +69,24 @@ func (f *fixture) readReports(aggregator *localcluster.Aggregator) (reports []re
 		if len(result.Rows) == 0 {
 			f.t.Fatalf("%s has no rows for %s", aggregator.ID, query)
 		}
+		if aggregator.Binary == f.previous.binary {
+			result.addNegativeLimits()
+		}
 		reports = append(reports, result)
 	}
 	return reports
+}
+
+// addNegativeLimits gives the bounds of an earlier release the margin that the current one must add to them.
+func (r report) addNegativeLimits() {
+	for _, row := range append(slices.Clip(r.Rows), r.Total) {
+		value, _ := row["sales_cents"].(float64)
+		low, hasLow := row["sales_cents_low"].(float64)
+		if high, hasHigh := row["sales_cents_high"].(float64); hasLow && hasHigh {
+			margin := math.Floor((high - value) / 2)
+			row["sales_cents_low"], row["sales_cents_high"] = low-margin, high+margin
+		}
+	}
 }
 
 // expectUnverifiedComparison edits the reports of a release whose caveats of lost returns now make their days
