@@ -11,6 +11,8 @@ const (
 	MaxSignOff = 31 * 24 * time.Hour
 	// maxSpanCount bounds a cursor. Dropping the oldest span can only make a day missing.
 	maxSpanCount = 16
+	// MaxExceptCount bounds Header.Except, so that a cursor holds all of one claim.
+	MaxExceptCount = maxSpanCount - 1
 )
 
 // Span is the time from Since until Through, in Unix milliseconds.
@@ -22,9 +24,10 @@ type Span struct {
 // Cursor is what a gateway knows of one lane. Its JSON encoding preserves it, and the zero value knows nothing.
 type Cursor struct {
 	Position
-	// IsReplaying is set from a restart until the next claim. The lines between the two can be repeats of any age.
-	IsReplaying bool `json:"is_replaying,omitempty"`
-	// Spans are ascending, and neither overlap nor touch. The gateway has each transaction that the lane confirmed in them.
+	// ClaimTime is the gateway's clock at the last claim, in Unix milliseconds. The lane confirmed each later line after
+	// it. It is 0 from a restart until the next claim, since the lines between the two can be of any age.
+	ClaimTime int64 `json:"claim_time,omitempty"`
+	// Spans are ascending, and neither overlap nor touch. The gateway has all that the lane confirmed in them.
 	Spans []Span `json:"spans,omitempty"`
 	// CopyCount is that of the last batch.
 	CopyCount int `json:"copies,omitempty"`
@@ -39,13 +42,20 @@ func (c Cursor) Accepts(header Header) bool {
 // Advance returns the cursor after an accepted batch of lineCount lines. now is the gateway's clock.
 func (c Cursor) Advance(header Header, lineCount int, now time.Time) Cursor {
 	c.Position, c.CopyCount = Position{header.Outbox, header.First + uint64(lineCount)}, header.CopyCount
+	c.Spans = cutSpans(c.Spans, now.UnixMilli()) // A lane that sends is no longer signed off.
+	if header.IsRestart {
+		c.ClaimTime = 0
+	}
 	if header.Through.IsZero() {
-		c.IsReplaying = c.IsReplaying || header.IsRestart
-		c.Spans = cutSpans(c.Spans, now.UnixMilli()) // A lane that sends is no longer signed off.
 		return c
 	}
 	claim := Span{header.Since.UnixMilli(), min(header.Through.UnixMilli(), now.Add(MaxSignOff).UnixMilli())}
-	c.IsReplaying, c.Spans = false, addSpan(cutSpans(c.Spans, now.UnixMilli()), claim)
+	c.ClaimTime = now.UnixMilli()
+	for _, excepted := range slices.SortedFunc(slices.Values(header.Except), compareSpans) {
+		c.Spans = addSpan(c.Spans, Span{claim.Since, min(claim.Through, excepted.Since)})
+		claim.Since = max(claim.Since, excepted.Through)
+	}
+	c.Spans = addSpan(c.Spans, claim)
 	return c
 }
 
@@ -63,6 +73,8 @@ func (c Cursor) GetThrough() time.Time {
 	}
 	return time.UnixMilli(c.Spans[len(c.Spans)-1].Through).UTC()
 }
+
+func compareSpans(a, b Span) int { return cmp.Compare(a.Since, b.Since) }
 
 // cutSpans returns a copy of spans without the time after end.
 func cutSpans(spans []Span, end int64) (kept []Span) {
@@ -88,6 +100,6 @@ func addSpan(spans []Span, added Span) []Span {
 		}
 	}
 	apart = append(apart, added)
-	slices.SortFunc(apart, func(a, b Span) int { return cmp.Compare(a.Since, b.Since) })
+	slices.SortFunc(apart, compareSpans)
 	return apart[max(len(apart)-maxSpanCount, 0):]
 }

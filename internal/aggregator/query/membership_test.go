@@ -63,7 +63,7 @@ func TestIncomingShardIsBuiltOnlyAfterItsCopy(t *testing.T) {
 	node := c.nodes[0]
 	runMaintenance := func() {
 		node.AdvanceSums()
-		assertEqual(t, node.maintainShards(t.Context(), node.getRevision()), nil)
+		assertEqual(t, node.maintainShards(t.Context(), node.getRevision(), node.readMaintenanceTime()), nil)
 	}
 	runMaintenance()
 	buildCount := c.countBuilds()
@@ -78,4 +78,20 @@ func TestIncomingShardIsBuiltOnlyAfterItsCopy(t *testing.T) {
 	runMaintenance()
 	assertEqual(t, node.router.rankLocalNode(), rankLocal)
 	assertEqual(t, node.PrepareIncomingShards(), 0)
+}
+
+func TestMoveToAnEmptyNodeWaitsForSumsOnlyInTheNextStep(t *testing.T) {
+	c, _ := newLoadedCluster(t, 5)
+	countMissing := func(replicas, next []string) int {
+		catalog := c.catalog.Clone()
+		for code := range catalog.Placement.Shards {
+			catalog.Placement.Shards[code] = chain.Shard{Replicas: replicas, Next: next}
+		}
+		c.nodes[0].catalog.Store(catalog)
+		return c.nodes[0].PrepareIncomingShards()
+	}
+	joined := []string{"node-0", "node-1", "node-2"}
+	assertEqual(t, countMissing([]string{"node-1", "node-2", "node-3"}, joined), 0)
+	assertEqual(t, countMissing([]string{"node-1"}, []string{"node-0"}) > 0, true)
+	assertEqual(t, countMissing(joined, []string{"node-0", "node-1", "node-4"}) > 0, true)
 }
