@@ -24,6 +24,8 @@ The last three were each compared with a build that has the first.
 | | Store by hour | 167, 179, 176 | 170, 177, 167 | |
 
 The choice of layout counted only pages. But a page by column holds 64 stores, and under `ByStore` each of its values goes to another cache line of the vector.
+A second comparison, with both builds running at once, gave 473, 265, 251 against 448, 243, 217 for store by category, and 52, 31, 48 against 30, 19, 21 for a fifth of the categories.
+Pages lost nothing: 5.0, 4.5 against 4.3, 4.1 for presets, and 9.2, 7.3 against 7.8, 7.6 for custom views.
 
 The prefetch cut the copying of pages from 1.55 to 0.87 s of the profile. It reads each directory entry twice, and the whole query gained only 5%, which is within the noise.
 We guessed that mispredicted branches and reloaded slice headers made listing and adding slow. Both guesses were wrong.
