@@ -47,6 +47,7 @@ The other ten, and later ones, were flags that never ended:
 
 Before the last rule, the seeds 1000 to 1999 (3.6 million transactions, 168,629 versions, 4,036 fencings, 3,912 lost outboxes) had no wrong amount and no privacy violation.
 Ten kept an extra flag, and 460 one that the test allows: after a lost outbox, a chain of postings longer than the window, or days offline in mid-recovery.
+With it, the seeds 2000 to 2499 had no wrong amount and no privacy violation either. Five kept an extra flag: 2076, 2144, 2350, 2422 and 2462.
 
 ## Cost
 
@@ -55,5 +56,7 @@ Ten kept an extra flag, and 460 one that the test allows: after a lost outbox, a
 ## Open
 
 - Log damage on a day near the start of the replay can leave that day unverified (seeds 1322, 1482, 1920). The likely cause is that the partial log gives it a balance, and its refunds' originals are out of reach.
+- In one run of 200 faults on real processes, the day before the store's first sale joined the group of two later days. No lane claimed it, so all three stayed flagged.
+  The suspected cause is `queueUnbookedRefunds`, which guesses the earliest suspect day without cells as a day of payment.
 - An import into a covered day loses its unverified mark at once, since the lanes are taken to be every source.
 - The histories have no central loss, conflict or malformed line. Directed tests cover a central backup and a rejection.
