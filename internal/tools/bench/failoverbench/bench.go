@@ -3,6 +3,7 @@
 package failoverbench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/client"
@@ -213,7 +215,7 @@ func (b *benchmark) generateSales(ctx context.Context, queues []chan receipt, ha
 	}
 	feed := b.chain.NewFeed(faultStoreIndex, *b.now.Load())
 	b.now.Store(new(b.now.Load().Add(12 * time.Hour))) // A short run has traffic too.
-	for tick, receiptCount := 0, 0; ; tick++ {
+	for tick := 0; ; tick++ {
 		now, step := *b.now.Load(), clockStep
 		if haveFaultsEnded.Load() {
 			dayEnd := b.store.GetDayStart(b.firstDay + cell.Day(len(b.listDates(now))) + 1)
@@ -229,13 +231,15 @@ func (b *benchmark) generateSales(ctx context.Context, queues []chan receipt, ha
 				b.voidCount[added.Time.Format(time.DateOnly)]++
 			}
 		}
-		for ; len(transactions) > 0; receiptCount++ {
+		for len(transactions) > 0 {
 			size := 1
-			if len(transactions) > 1 && transactions[1].Type == client.TypeVoid {
+			if len(transactions) > 1 && transactions[1].OriginalID == transactions[0].ID {
 				size = 2
 			}
+			// One till has a sale, its void and their repeats, so that no void overtakes its sale.
+			hash := xxh3.HashString(cmp.Or(transactions[0].OriginalID, transactions[0].ID))
 			select {
-			case queues[receiptCount%len(queues)] <- receipt{transactions[:size], time.Now()}:
+			case queues[hash%uint64(len(queues))] <- receipt{transactions[:size], time.Now()}:
 			case <-ctx.Done():
 			}
 			transactions = transactions[size:]
