@@ -159,9 +159,9 @@ func (o *Operator) signRecovery(holders []catalogfile.Content, options RecoverOp
 	next := merge.Catalog
 	next.Revision = revision
 	// The aggregators can have moved shards since the last header.
-	if inForce := holders[0].Catalog; inForce.Placement.Number > next.Placement.Number &&
-		slices.Equal(inForce.Aggregators, next.Aggregators) && len(inForce.Placement.Shards) == len(next.Placement.Shards) {
-		next.Placement = inForce.Placement
+	copyLaterPlacement(next, holders[0].Catalog)
+	if options.Backup != nil && holders[0] == o.directory.Content { // No aggregator has responded.
+		copyLaterPlacement(next, options.Backup.Catalog)
 	}
 	next.Aggregators, err = readAddresses(options.ChainFilePath, next.Aggregators)
 	if err != nil {
@@ -191,6 +191,13 @@ func (o *Operator) signRecovery(holders []catalogfile.Content, options RecoverOp
 	}
 	recovered.Catalog, err = recovered.Snapshot.BuildCatalog()
 	return recovered, err
+}
+
+func copyLaterPlacement(target, source *chain.Catalog) {
+	if source.Placement.Number > target.Placement.Number && slices.Equal(source.Aggregators, target.Aggregators) &&
+		len(source.Placement.Shards) == len(target.Placement.Shards) {
+		target.Placement = source.Placement
+	}
 }
 
 // listStoreIDs returns the first ids of the stores that match, for a message.

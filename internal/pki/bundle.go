@@ -120,6 +120,14 @@ func (b *Bundle) GetRootKey() *ecdsa.PublicKey {
 	return b.certificate.getCurrent().root.PublicKey.(*ecdsa.PublicKey)
 }
 
+// GetInstalledDirectory returns the bundle's directory, or "" if that is in the output directory, where no node writes.
+func (b *Bundle) GetInstalledDirectory() string {
+	if isInOutputDirectory(b.directory) {
+		return ""
+	}
+	return b.directory
+}
+
 // SaveSnapshot replaces the catalog file of an aggregator's bundle, unless that is in the output directory, where the
 // operator's commands keep it current. It leaves Content as it was loaded. Callers serialize calls.
 func (b *Bundle) SaveSnapshot(snapshot *signed.Snapshot) error {

@@ -96,7 +96,7 @@ func (r *Register) buildSuccessor(current *Value, update *signed.Update) (*Value
 	case current.Snapshot.Includes(snapshot):
 		return current, nil
 	case snapshot.HeadHash() == current.Snapshot.HeadHash():
-		return current.buildAdoption(snapshot)
+		return current.buildAdoption(snapshot, 0)
 	}
 	next, err := newSignedValue(snapshot, nil)
 	if err != nil {
@@ -166,6 +166,9 @@ func (r *Register) installValue(
 ) (*catalogapi.CommitResult, error) {
 	return runTask(ctx, r, func(finish func(*catalogapi.CommitResult, error)) {
 		next, err := build(r.content.Value)
+		if err == nil {
+			next, err = r.content.keepLaterPlacement(next)
+		}
 		if err == nil {
 			err = r.content.CheckSuccessor(next)
 		}

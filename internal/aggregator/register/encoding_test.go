@@ -10,7 +10,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	defer directory.Close()
 	base, err := newSignedValue(directory.Snapshot, nil)
 	requireNoError(f, err)
-	next, err := base.buildAdoption(base.Snapshot)
+	next, err := base.buildAdoption(base.Snapshot, 0)
 	requireNoError(f, err)
 	seed, err := json.Marshal(&message{Installed: encodeValue(next, base)})
 	requireNoError(f, err)

@@ -34,18 +34,26 @@ type savedVote struct {
 }
 
 func (r *Register) writeFile(name string, content any) error {
+	return writePath(filepath.Join(r.config.DataDirectory, name), content)
+}
+
+func writePath(path string, content any) error {
 	encoded, err := json.Marshal(content)
 	if err != nil {
 		return err
 	}
-	return vfs.ReplaceFile(filepath.Join(r.config.DataDirectory, name), fileFormat.Encode(encoded))
+	return vfs.ReplaceFile(path, fileFormat.Encode(encoded))
 }
 
-// readFile treats a damaged file as a missing one. That is an old disk, from which the node recovers anyway.
 func (r *Register) readFile(name string, content any) {
-	data, err := os.ReadFile(filepath.Join(r.config.DataDirectory, name))
+	r.readPath(filepath.Join(r.config.DataDirectory, name), content)
+}
+
+// readPath treats a damaged file as a missing one. That is an old disk, from which the node recovers anyway.
+func (r *Register) readPath(path string, content any) {
+	data, err := os.ReadFile(path)
 	if err == nil {
-		data, err = fileFormat.Decode(name, data)
+		data, err = fileFormat.Decode(path, data)
 	}
 	if err == nil {
 		err = json.Unmarshal(data, content)
@@ -67,11 +75,17 @@ func (r *Register) loadValue() (*Value, error) {
 		return nil, err
 	}
 	newest, err := selectNewest(current, bundle)
+	if err == nil {
+		newest, err = r.selectNewestPlacement(current, newest)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s does not belong to this bundle: %w", directory, err)
 	}
 	if newest == current && isIntact {
 		return newest, nil
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
 	}
 	return newest, r.saveValue(newest, current)
 }
@@ -83,6 +97,30 @@ func (r *Register) buildSavedValue(saved catalogfile.Content) (*Value, error) {
 	var parts map[signed.Hash]*unsignedPart
 	r.readFile(unsignedFile, &parts)
 	return newSignedValue(saved.Snapshot, parts[saved.Snapshot.Digest()])
+}
+
+// selectNewestPlacement returns newest with the last placement that the bundle or saved has recorded.
+func (r *Register) selectNewestPlacement(saved, newest *Value) (*Value, error) {
+	var parts map[signed.Hash]*unsignedPart
+	snapshot := r.config.Bundle.Snapshot
+	if directory := r.config.Bundle.GetInstalledDirectory(); directory != "" && snapshot != nil {
+		r.readPath(filepath.Join(directory, unsignedFile), &parts)
+	}
+	if len(parts) == 0 || parts[snapshot.Digest()] == nil {
+		return saved.keepLaterPlacement(newest)
+	}
+	bundled, err := newSignedValue(snapshot, parts[snapshot.Digest()])
+	if err != nil {
+		return nil, err
+	}
+	if bundled.version.Compare(newest.version) > 0 && bundled.supersedes(newest.Snapshot) {
+		return saved.keepLaterPlacement(bundled)
+	}
+	newest, err = saved.keepLaterPlacement(newest)
+	if err != nil {
+		return nil, err
+	}
+	return bundled.keepLaterPlacement(newest)
 }
 
 // selectNewest returns current unless bundle is later. Open offers a signed bundle in any case, which records a fork.
@@ -123,15 +161,24 @@ func (r *Register) saveValue(value, previous *Value) error {
 // saveInBundle lets the catalog outlive the data directory. It never replaces an object that value lacks.
 func (r *Register) saveInBundle(value *Value) {
 	snapshot, held := value.Snapshot, r.bundleSnapshot
-	if snapshot == nil || held != nil && (held.Includes(snapshot) || !value.supersedes(held)) {
+	if snapshot == nil || held != nil && !value.supersedes(held) {
 		return
 	}
-	if err := r.config.Bundle.SaveSnapshot(snapshot); err != nil {
+	var err error
+	if !held.Includes(snapshot) {
+		if err = r.config.Bundle.SaveSnapshot(snapshot); err == nil {
+			r.bundleSnapshot = snapshot
+		}
+	}
+	directory, part := r.config.Bundle.GetInstalledDirectory(), value.getUnsignedPart()
+	if err == nil && directory != "" && part != nil {
+		parts := map[signed.Hash]*unsignedPart{r.bundleSnapshot.Digest(): part}
+		err = writePath(filepath.Join(directory, unsignedFile), parts)
+	}
+	if err != nil {
 		r.config.Logger.Warn("cannot save the catalog in the bundle, so a loss of every data directory would leave its "+
 			"revocations only with the gateways; make --bundle writable and restart", "error", err)
-		return
 	}
-	r.bundleSnapshot = snapshot
 }
 
 func (h host) SaveState(state control.State, proposed *Value) error {

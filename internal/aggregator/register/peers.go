@@ -141,6 +141,10 @@ func (r *Register) handleObjects(data []byte) error {
 		} else if isFork(r.content.Snapshot, value.Snapshot) {
 			return r.recordFork(value.Snapshot)
 		}
+		value, err = r.content.keepLaterPlacement(value)
+		if err != nil {
+			return err
+		}
 		return r.core.InstallValue(value)
 	case m.Offered != nil:
 		snapshot, err := r.verifyWholeUpdate(m.Offered)

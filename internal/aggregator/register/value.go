@@ -127,14 +127,26 @@ func (v *Value) buildDescendant(snapshot *signed.Snapshot) (*Value, error) {
 	return newSignedValue(joined, nil)
 }
 
+// keepLaterPlacement returns next, or its successor with the placement of v if the aggregators have committed that
+// after the one of next. A header that is signed without a quorum may lack their repairs, and to undo a repair would
+// delete the copies that it has made.
+func (v *Value) keepLaterPlacement(next *Value) (*Value, error) {
+	if v.getUnsignedPart() == nil || v.Snapshot == nil || !next.Snapshot.Contains(v.Snapshot.HeadHash()) ||
+		v.Catalog.Placement.Number <= next.Catalog.Placement.Number {
+		return next, nil
+	}
+	return v.buildAdoption(next.Snapshot, next.Catalog.Revision)
+}
+
 // buildAdoption returns the successor with joined, which includes v.Snapshot. A shard keeps its replicas unless one has
 // been removed: they may hold acked or restored data, which only a move carries to the replicas that were signed.
-func (v *Value) buildAdoption(joined *signed.Snapshot) (*Value, error) {
+// Its revision also exceeds usedRevision.
+func (v *Value) buildAdoption(joined *signed.Snapshot, usedRevision uint64) (*Value, error) {
 	catalog, err := joined.BuildCatalog()
 	if err != nil {
 		return nil, err
 	}
-	part := &unsignedPart{max(v.Catalog.Revision, catalog.Revision) + 1, v.Catalog.Clone().Placement}
+	part := &unsignedPart{max(v.Catalog.Revision, catalog.Revision, usedRevision) + 1, v.Catalog.Clone().Placement}
 	isRemoved := func(id string) bool { return catalog.GetAggregator(id) == nil }
 	for code, shard := range catalog.Placement.Shards {
 		if code == len(part.Placement.Shards) {

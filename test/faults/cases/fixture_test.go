@@ -101,6 +101,7 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 	}
 	if options.useProxy {
 		f.proxy = startProxy(f)
+		f.proxy.ForwardsSubqueries.Store(options.spareCount > 0)
 	}
 	return f
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
@@ -21,11 +24,13 @@ import (
 type MessageFilter func(sourceID, targetID string, message proto.Message) bool
 
 // Proxy terminates TLS in front of each aggregator, with the cluster's own bundles, and filters single messages. It
-// joins fragments, so a filter sees whole messages. It forwards no sub-queries.
+// joins fragments, so a filter sees whole messages.
 type Proxy struct {
 	// Bundles holds the bundle of each node, and Addresses the proxy's address for each aggregator, by id.
 	Bundles   map[string]*pki.Bundle
 	Addresses map[string]string
+	// ForwardsSubqueries is false at first, so that each aggregator answers only from its own replica.
+	ForwardsSubqueries atomic.Bool
 
 	mutex  sync.Mutex
 	filter MessageFilter
@@ -186,6 +191,33 @@ func (h *proxyHandler) Transfer(downstream wire.Peer_TransferServer) error {
 	return h.forwardToPeer(downstream.Context(), func(send func(*wire.PeerMessage) error) error {
 		return new(transport.Link).ReceiveTransfers(downstream, send)
 	})
+}
+
+func (h *proxyHandler) CallRepair(ctx context.Context, request *wire.RepairRequest) (*wire.RepairReport, error) {
+	return forwardCall(ctx, h, wire.PeerClient.CallRepair, request)
+}
+
+func (h *proxyHandler) Call(ctx context.Context, request *wire.Payload) (*wire.Payload, error) {
+	if !h.ForwardsSubqueries.Load() {
+		return h.UnimplementedPeerServer.Call(ctx, request)
+	}
+	return forwardCall(ctx, h, wire.PeerClient.Call, request)
+}
+
+// forwardCall filters the request of a unary RPC, and not its reply.
+func forwardCall[Request proto.Message, Reply any](
+	ctx context.Context, h *proxyHandler,
+	call func(wire.PeerClient, context.Context, Request, ...grpc.CallOption) (*Reply, error), request Request,
+) (*Reply, error) {
+	sourceID, connection, err := h.dialTarget(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	if !h.shouldDeliver(sourceID, h.target.ID, request) {
+		return nil, status.Error(codes.Unavailable, "the filter has dropped the request")
+	}
+	return call(wire.NewPeerClient(connection), ctx, request)
 }
 
 // forwardToPeer passes relay a function that filters a message, and sends it on the target's live queue.
