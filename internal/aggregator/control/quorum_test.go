@@ -40,3 +40,18 @@ func TestLostPromiseDoesNotCountWithALaterOne(t *testing.T) {
 		t.Error("the proposer has counted the promise that node 01 has lost")
 	}
 }
+
+func TestDelayedReportsOfAMajorityEndNoRecovery(t *testing.T) {
+	c := newIdleCluster(5)
+	c.restartEmpty("00")
+	restarted := c.nodes["00"]
+	for _, id := range c.ids[1:4] {
+		report := c.nodes[id].sentReport
+		report.EchoedNonce = c.nodes[id].getPeer("00").report.Nonce
+		restarted.HandleReport(id, report)
+	}
+	restarted.Advance()
+	if restarted.isReady() {
+		t.Error("node 00 has recovered from reports that precede its start")
+	}
+}

@@ -166,7 +166,8 @@ func (r *Register) saveInBundle(value *Value) {
 	}
 	var err error
 	if !held.Includes(snapshot) {
-		if err = r.config.Bundle.SaveSnapshot(snapshot); err == nil {
+		err = r.config.Bundle.SaveSnapshot(snapshot)
+		if err == nil {
 			r.bundleSnapshot = snapshot
 		}
 	}

@@ -95,13 +95,11 @@ func listRepairFaults() map[string]func(*repairRun) {
 }
 
 func TestFaultAtEachStageOfARepairLosesNothing(t *testing.T) {
-	skipIfShort(t)
+	skipUnlessAllRepairCases(t)
 	t.Parallel()
 	for stage, reachStage := range repairStages {
 		for fault, injectFault := range listRepairFaults() {
-			if name := stage + "/" + fault; *runsAllRepairCases || name == "copying/survivor on old disk" {
-				t.Run(name, func(t *testing.T) { runRepairCase(t, reachStage, injectFault) })
-			}
+			t.Run(stage+"/"+fault, func(t *testing.T) { runRepairCase(t, reachStage, injectFault) })
 		}
 	}
 }
@@ -171,15 +169,18 @@ func startStalledRepair(t *testing.T) *fixture {
 
 // See journal/repair-review.md.
 func TestRepairFinishesAfterASurvivorRestartsAtItsStart(t *testing.T) {
-	skipUnlessAllRepairCases(t)
+	skipIfShort(t)
+	t.Parallel()
 	if knownbug.ExpectFailure(t, `Next:\[agg-1 agg-2 agg-3\].*expected replicas`) {
 		return
 	}
-	f := startStalledRepair(t)
-	ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
-	defer cancel()
-	f.ctx = ctx
-	f.waitForReplicas(f.Aggregators[3], 1, 2, 3)
+	t.Run("intact disk", func(t *testing.T) {
+		f := startStalledRepair(t)
+		ctx, cancel := context.WithTimeout(f.ctx, 4*time.Second)
+		defer cancel()
+		f.ctx = ctx
+		f.waitForReplicas(f.Aggregators[3], 1, 2, 3)
+	})
 }
 
 func TestRemovalOfTheLostAggregatorEndsAStalledRepair(t *testing.T) {
