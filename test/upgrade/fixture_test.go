@@ -230,10 +230,9 @@ func (f *fixture) tradeAndCompare(stepCount int) {
 }
 
 // applyChainFile runs cluster apply with the current f.Chain.
-func (f *fixture) applyChainFile(binary string, flags ...string) {
+func (f *fixture) applyChainFile(binary string) {
 	f.t.Helper()
 	content, err := yaml.Marshal(f.Chain)
 	requireNoError(f.t, errors.Join(err, os.WriteFile(f.ChainPath, content, 0o600)))
-	arguments := []string{"cluster", "apply", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory}
-	f.runCommand(binary, append(arguments, flags...)...)
+	f.runCommand(binary, "cluster", "apply", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory)
 }

@@ -59,7 +59,8 @@ func (s *session) checkClosedDay(ctx context.Context, store *Store, date string,
 		return fmt.Errorf("the closed day has status %s, with coverage %+v", result.Status, result.Coverage)
 	case result.Coverage.Unverified.Count() > 0 && !isSparse:
 		return fmt.Errorf("the closed day is unverified, with coverage %+v", result.Coverage)
-	case isPostedLate && !isSparse && !s.hasVeryLateUploads && store.pair == nil: // A takeover can post a small correction late.
+	// A takeover can post a small correction late.
+	case isPostedLate && !isSparse && !s.hasVeryLateUploads && store.pair == nil:
 		return fmt.Errorf("the day is listed as posted late, although every upload came within %s", closeDelay)
 	case isComplete && actual == expected:
 		sum.ExactCount++
