@@ -67,7 +67,7 @@ func (r *localRun) runDiskLoss(ctx context.Context, t *till, isCopy bool) error 
 	if err := t.gateway.waitUntilAcked(ctx, ackedVersion+1); err != nil {
 		return err
 	}
-	return t.recoverFromLoss(ctx, lostVersion+1)
+	return t.recoverFromLoss(ctx, lostVersion+1, false)
 }
 
 // runAlternatingClone records the same hours on an offline disk and then on its connected clone, with different
@@ -113,7 +113,7 @@ func (r *localRun) runAlternatingClone(ctx context.Context, t *till) error {
 	if err := t.gateway.waitUntilAcked(ctx, cloneVersion+1); err != nil {
 		return err
 	}
-	return t.recoverFromLoss(ctx, cloneVersion+1)
+	return t.recoverFromLoss(ctx, cloneVersion+1, false)
 }
 
 // runTwoGateways trades on two gateways at once, and then keeps the disk of either.
@@ -146,7 +146,7 @@ func (r *localRun) runTwoGateways(ctx context.Context, t *till, isCopy bool) err
 	if err := t.gateway.waitUntilAcked(ctx, ackedVersion); err != nil {
 		return err
 	}
-	return t.recoverFromLoss(ctx, r.network.capture.getAckedVersion(t.store.ID)+1)
+	return t.recoverFromLoss(ctx, r.network.capture.getAckedVersion(t.store.ID)+1, true)
 }
 
 // tradeOnBothGateways requires that one gateway is fenced, and that a majority saves the dates of its sales.

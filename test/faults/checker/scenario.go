@@ -86,13 +86,15 @@ func runStoppedClock(ctx context.Context, t *till) error {
 }
 
 // recoverFromLoss ends a scenario in which a disk was lost or fenced. requiredVersion is the first that knows of it.
-func (t *till) recoverFromLoss(ctx context.Context, requiredVersion uint64) error {
+func (t *till) recoverFromLoss(ctx context.Context, requiredVersion uint64, wasFenced bool) error {
 	lastDay, _ := getStepHour(t.getStep() - 1)
 	firstLostDay := t.scenarioFirstDay - maxLateDayCount
 	t.addCause(cause{Kind: causeLostSales, StartedAt: t.scenarioStartedAt, AllowedDays: newDaySpan(firstLostDay, lastDay)})
-	// A lost refund can be of a sale of the window before it, and a later refund can be of a lost sale. A fenced
-	// gateway reports the days of its returns' sales as lost too.
-	firstRevisableDay := t.scenarioFirstDay - maxReturnDayCount - correctionWindowDays
+	// A lost refund can be of a sale of the window before it, and a later refund can be of a lost sale.
+	firstRevisableDay := t.scenarioFirstDay - correctionWindowDays
+	if wasFenced { // A fenced gateway reports the days of its returns' sales as lost too.
+		firstRevisableDay -= maxReturnDayCount
+	}
 	t.addCause(cause{
 		Kind: causeLostRefunds, StartedAt: t.scenarioStartedAt, RequiredVersion: requiredVersion,
 		AllowedDays:  newDaySpan(firstRevisableDay, lastDay+recoveryDayCount),
@@ -100,7 +102,7 @@ func (t *till) recoverFromLoss(ctx context.Context, requiredVersion uint64) erro
 	})
 	t.addCause(cause{
 		Kind: causeLostVoids, StartedAt: t.scenarioStartedAt,
-		AllowedDays: newDaySpan(firstRevisableDay-correctionWindowDays, firstRevisableDay),
+		AllowedDays: newDaySpan(firstRevisableDay-correctionWindowDays, firstRevisableDay-1),
 	})
 	for _, sent := range t.Batches {
 		sent.UnverifiedVersion = cmp.Or(sent.UnverifiedVersion, requiredVersion)

@@ -72,7 +72,7 @@ func (m *storeModel) hasCauses(state *storeState, caveat *wire.Caveat, kinds ...
 		if !slices.ContainsFunc(m.Causes, func(next cause) bool {
 			return slices.Contains(kinds, next.Kind) && next.StartedAt.Before(state.firstSeenAt) &&
 				next.AllowedDays.From <= linked.To && linked.From <= next.AllowedDays.To &&
-				(next.Kind != causeLostVoids || m.hasHadRefunds(linked))
+				(next.Kind != causeLostVoids || m.hasHadRefunds(linked, state.getVersion()))
 		}) {
 			return false
 		}
@@ -80,9 +80,12 @@ func (m *storeModel) hasCauses(state *storeState, caveat *wire.Caveat, kinds ...
 	return true
 }
 
-// hasHadRefunds reports whether some version has refunds on one of days, by sale date.
-func (m *storeModel) hasHadRefunds(days daySpan) bool {
-	for _, state := range m.states {
+// hasHadRefunds reports whether some version up to lastVersion has refunds on one of days, by sale date.
+func (m *storeModel) hasHadRefunds(days daySpan, lastVersion uint64) bool {
+	for version, state := range m.states {
+		if version > lastVersion {
+			continue
+		}
 		for day := days.From; day <= days.To; day++ {
 			if sum := state.sumView(int(day), viewPartition); sum.RefundCents|sum.RefundUnits != 0 {
 				return true
