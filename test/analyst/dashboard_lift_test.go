@@ -1,6 +1,8 @@
 package analyst_test
 
 import (
+	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -35,10 +37,28 @@ func checkLiftExport(p *page) {
 	p.waitForValue(`document.querySelector("#lift [data-id=sales] .lift")?.innerText`, "+20.0%")
 	requireSubstrings(p.t, p.downloadCSV("lift"), ",20.00,20.00,20.00,")
 	p.openPage(reportWeek + "&store_group=promotion&control=control&category=milk&category=skyr&bounds=shown")
-	p.waitForText("#lift [data-id=sales] .lift", "≈ +20.0% +9.7% to +31.2%")
-	requireSubstrings(p.t, p.downloadCSV("lift"), ",20.00,9.73,31.24,", "May lack folded amounts")
+	low, high := computeMilkAndSkyrLiftBounds()
+	p.waitForText("#lift [data-id=sales] .lift", fmt.Sprintf("≈ +20.0%% %+.1f%% to %+.1f%%", low, high))
+	requireSubstrings(p.t, p.downloadCSV("lift"), fmt.Sprintf(",20.00,%.2f,%.2f,", low, high), "May lack folded amounts")
 	p.click("#lift .export-menu button")
 	p.waitForValue("document.querySelector('#lift textarea').value", "&control=control")
+}
+
+// computeMilkAndSkyrLiftBounds derives the bounds of the lift, in percent, from buildHourSales and docs/queries.md.
+// The weekly breakdown makes N1 and S1 exact. The comparison omits a day of N2, which therefore has daily bounds.
+func computeMilkAndSkyrLiftBounds() (low, high float64) {
+	const (
+		testGrowth, controlGrowth = 1.32, 1.1
+		// These are the sales of one store-day of the earlier week. Quark is folded with skyr, which is under the threshold.
+		milkSales, quarkSales, skyrSales = 4 * 60.0, 4 * 5.0, 4 * 1.0
+		knownSales, foldedSales          = 7*(milkSales+skyrSales) + 6*milkSales, 6 * (quarkSales + skyrSales)
+		controlLow, controlHigh          = knownSales - foldedSales/2, knownSales + foldedSales + foldedSales/2
+	)
+	computeLift := func(growth float64) float64 {
+		roundedGrowth := math.Round(growth*10_000) / 10_000 // The API reports a change in basis points.
+		return 100 * (testGrowth/roundedGrowth - 1)
+	}
+	return computeLift(controlGrowth * controlHigh / controlLow), computeLift(controlGrowth * controlLow / controlHigh)
 }
 
 // checkLiftAPI runs on the chain of startIncompleteChain, whose store group has the store GAP.

@@ -195,7 +195,8 @@ func checkTaggedCells(t *testing.T, state observedState) {
 		if key.View == cell.ViewBreakdownOut || key.View == cell.ViewWeeklyOut {
 			values[cell.SalesCents], values[cell.Units] = -values[cell.SalesCents], -values[cell.Units]
 		}
-		if key.View == cell.ViewWeeklyOut && values[cell.SalesCents] == 0 && values[cell.Units] == 0 {
+		exclusionValues := cell.Values{cell.ExclusionChange: values[cell.ExclusionChange], cell.Shoppers: minShoppers}
+		if key.View == cell.ViewWeeklyOut && values == exclusionValues {
 			continue // It has only cell.ExclusionChange, which follows from the other cells.
 		}
 		count := countTaggedShoppers(values[cell.SalesCents], values[cell.Units])

@@ -143,22 +143,49 @@ func TestRetentionEndsAPreparedComparisonByHour(t *testing.T) {
 	f.checkPrepared(f.advance(), endOfDays)
 }
 
-func TestLongRangeReadsFewPagesOfRunningTotals(t *testing.T) {
-	f := newPreparedFixture(t, 10)
-	r, days := NewReader(f.Context().Err), cell.DayRange{First: firstDay, Last: today - 1}
+// countPagesRead returns the number of pages that a read of all stores queues, from firstDay through lastDay.
+func (f *fixture) countPagesRead(lastDay cell.Day, kind Kind, axis Axis) int {
+	r, days := NewReader(f.Context().Err), cell.DayRange{First: firstDay, Last: lastDay}
 	defer r.Close()
 	r.Snapshot = f.advance()
 	comparison, err := r.Compare(days, 7)
 	f.requireSuccess(err)
 	list := r.Schema.Columns.listFirst(AllProducts + 1)
-	for axis, laneCount := range map[Axis]int{NoAxis: 1, ByDay: days.CountDays(), ByStore: len(f.cells)} {
+	var output Vector
+	output.Reset(block.AllMeasures, map[Axis]int{NoAxis: 1, ByDay: days.CountDays(), ByStore: len(f.cells)}[axis])
+	f.requireSuccess(r.Add(&output, Source{kind, comparison, true, days, 1}, r.Schema.listAllStores(), list, axis))
+	return int(r.queued)
+}
+
+func TestLongRangeReadsFewPagesOfRunningTotals(t *testing.T) {
+	f := newPreparedFixture(t, 10)
+	for _, axis := range []Axis{NoAxis, ByDay, ByStore} {
 		for kind := Everything; kind <= Unpaired; kind++ {
-			var output Vector
-			output.Reset(block.AllMeasures, laneCount)
-			start := r.queued
-			f.requireSuccess(r.Add(&output, Source{kind, comparison, true, days, 1}, r.Schema.listAllStores(), list, axis))
-			if pageCount := r.queued - start; pageCount != 1 {
+			if pageCount := f.countPagesRead(today-1, kind, axis); pageCount != 1 {
 				t.Errorf("axis %d, kind %d: read %d pages, expected 1", axis, kind, pageCount)
+			}
+		}
+	}
+}
+
+// The running totals end yesterday, so today adds the page of one day to theirs.
+func TestRangeThatEndsTodayReadsFewPages(t *testing.T) {
+	const tradingHourCount = 6 // Of a day of the fixture's history.
+	for _, storeCount := range []int{10, 70} {
+		f := newPreparedFixture(t, storeCount)
+		for _, axis := range []Axis{NoAxis, ByDay, ByStore} {
+			for kind := Everything; kind <= Unpaired; kind++ {
+				maxPageCount := 2
+				if axis == ByStore {
+					if kind != Everything {
+						maxPageCount += tradingHourCount // ByStore has no daySums, so it may read each hour that has cells.
+					}
+					maxPageCount *= countPages(storeCount)
+				}
+				if pageCount := f.countPagesRead(today, kind, axis); pageCount < 2 || pageCount > maxPageCount {
+					t.Errorf("%d stores, axis %d, kind %d: read %d pages, expected 2 to %d",
+						storeCount, axis, kind, pageCount, maxPageCount)
+				}
 			}
 		}
 	}
