@@ -90,10 +90,11 @@ func (t *till) recoverFromLoss(ctx context.Context, requiredVersion uint64, wasF
 	lastDay, _ := getStepHour(t.getStep() - 1)
 	firstLostDay := t.scenarioFirstDay - maxLateDayCount
 	t.addCause(cause{Kind: causeLostSales, StartedAt: t.scenarioStartedAt, AllowedDays: newDaySpan(firstLostDay, lastDay)})
-	// A lost refund can be of a sale of the window before it, and a later refund can be of a lost sale.
-	firstRevisableDay := t.scenarioFirstDay - correctionWindowDays
+	// A lost refund can be of a sale of the window before it, and a later refund can be of a lost sale. Raw data is
+	// deleted a day at a time, so revisable_since is the day before that window.
+	firstRevisableDay := t.scenarioFirstDay - correctionWindowDays - 1
 	if wasFenced { // A fenced gateway reports the days of its returns' sales as lost too.
-		firstRevisableDay -= maxReturnDayCount
+		firstRevisableDay = t.scenarioFirstDay - maxReturnDayCount - correctionWindowDays
 	}
 	t.addCause(cause{
 		Kind: causeLostRefunds, StartedAt: t.scenarioStartedAt, RequiredVersion: requiredVersion,
