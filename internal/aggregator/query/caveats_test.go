@@ -158,3 +158,24 @@ func checkCouponSetsNoCaveat(t *testing.T, couponCents int64) {
 		t.Error("the cells are equal, but only one store has a caveat")
 	}
 }
+
+// A refund's total is subject to the limit on negative parts, even if it is the total of one basket.
+func TestCaveatsDoNotShowThatAVoidedBasketHadALargeCoupon(t *testing.T) {
+	if knownbug.ExpectFailure(t, `the voided totals are equal`) {
+		return
+	}
+	f := newGatewayFixture(t, 2)
+	f.advanceClock("01 10:10")
+	sales := slices.Concat(f.buildSales(20, "01 10:10", buildLine("milk", 500)),
+		f.buildSales(1, "01 10:10", buildLine("milk", 751), buildLine("coupon", -251)))
+	f.sendTransactions(0, sales)
+	f.sendTransactions(1, sales)
+	f.advanceClock("02 07:10")
+	for code, sale := range []client.Transaction{sales[20], sales[0]} {
+		f.sendTransactions(code, []client.Transaction{buildRefund(client.TypeVoid, sale)})
+	}
+	f.advanceClock("03 07:10")
+	if first, second := len(f.listCaveats(0)), len(f.listCaveats(1)); first != second {
+		t.Errorf("the voided totals are equal, but the stores have %d and %d caveats", first, second)
+	}
+}
