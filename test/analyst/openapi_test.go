@@ -268,6 +268,9 @@ func checkAlertMetrics(t *testing.T, aggregatorMetrics, gatewayAddress string) {
 		t.Error("alerts.yml names no metric")
 	}
 	for _, name := range names {
+		if strings.HasPrefix(name, "storesum_relay_") {
+			continue // e2e.TestRelayExportsTheMetricsOfItsAlerts has a running relay.
+		}
 		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(aggregatorMetrics + string(gatewayMetrics)) {
 			t.Errorf("alerts.yml uses %s, which no node exports", name)
 		}

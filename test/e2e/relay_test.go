@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -24,10 +26,11 @@ import (
 type laneStore struct {
 	*testing.T
 	*localcluster.Cluster
-	ctx      context.Context
-	dayStart time.Time
-	sales    []simulate.Transaction
-	pair     *localcluster.Pair
+	ctx          context.Context
+	dayStart     time.Time
+	sales        []simulate.Transaction
+	nextDaySales []simulate.Transaction
+	pair         *localcluster.Pair
 }
 
 func newLaneStore(t *testing.T) *laneStore {
@@ -36,6 +39,7 @@ func newLaneStore(t *testing.T) *laneStore {
 	s := &laneStore{T: t, ctx: newContext(t), dayStart: chain.Stores[0].GetDayStart(day)}
 	file := chain.BuildFile()
 	file.Stores[0].Lanes, s.sales = localcluster.PairLanes, chain.GenerateExactSales(0, day, 600)
+	s.nextDaySales = chain.GenerateExactSales(0, day+1, 100)
 	s.Cluster = clustertest.New(t, localcluster.Options{Chain: file, AggregatorCount: 1, ManualClock: s.dayStart})
 	s.requireSuccess(s.StartAggregators(s.ctx))
 	return s
@@ -74,11 +78,13 @@ func (s *laneStore) sendLines(machine *localcluster.Machine, lines string) (_ cl
 	return reply.IngestReport, reply.Delivered
 }
 
-// requireClosedDay lets the day close, and waits for its footfall with a gap for reason or, without one, as exact.
-func (s *laneStore) requireClosedDay(footfall int64, reason string) {
+// requireClosedDays lets dayCount days close, and waits for their footfall with a gap of the first for reason or,
+// without one, as exact.
+func (s *laneStore) requireClosedDays(dayCount int, footfall int64, reason string) {
 	s.Helper()
+	lastDayStart := s.dayStart.AddDate(0, 0, dayCount-1)
 	if s.pair != nil {
-		_, err := s.pair.SetClock(s.ctx, s.dayStart.Add(31*time.Hour))
+		_, err := s.pair.SetClock(s.ctx, lastDayStart.Add(31*time.Hour))
 		s.requireSuccess(err)
 	}
 	analyst, date := client.NewAnalyst(s.ListHTTPAddresses(), s.AnalystToken), s.dayStart.Format(time.DateOnly)
@@ -86,11 +92,13 @@ func (s *laneStore) requireClosedDay(footfall int64, reason string) {
 	ctx, cancel := context.WithTimeout(s.ctx, 30*time.Second)
 	defer cancel()
 	s.requireSuccess(localcluster.WaitUntil(ctx, func() error {
-		result, err := analyst.Query(ctx, &client.Query{From: date, To: date})
+		result, err := analyst.Query(ctx, &client.Query{From: date, To: lastDayStart.Format(time.DateOnly)})
 		if err != nil {
 			return err
 		}
-		hasGap := slices.ContainsFunc(result.Coverage.Gaps, func(gap client.Gap) bool { return gap.Reason == reason })
+		hasGap := slices.ContainsFunc(result.Coverage.Gaps, func(gap client.Gap) bool {
+			return gap.Reason == reason && gap.From <= date
+		})
 		if result.GetTotal("footfall") != footfall || result.IsExact == hasGap || hasGap != (reason != "") {
 			return fmt.Errorf("the footfall is %d with coverage %+v, expected %d and the gap %q",
 				result.GetTotal("footfall"), result.Coverage, footfall, reason)
@@ -125,7 +133,12 @@ func TestLossOfASalesOnlyCopyFlagsItsDay(t *testing.T) {
 	s.requireSuccess(a.Relay.Wipe(), a.Gateway.Wipe())
 	s.pair.SetPartitioned(false)
 	s.requireSuccess(s.pair.Start(s.ctx))
-	s.requireClosedDay(599, "missing_lane")
+	// What the lost gateway had held back of its released hours is posted late, beside the next day's shoppers.
+	_, err = s.pair.SetClock(s.ctx, s.dayStart.Add(31*time.Hour))
+	s.requireSuccess(err)
+	s.sales = s.nextDaySales
+	s.sendLines(b, s.encodeSales(0, 100))
+	s.requireClosedDays(2, 699, "missing_lane")
 }
 
 func TestRelayAnswersLikeAGatewayAndRevealsNoBasket(t *testing.T) {
@@ -159,12 +172,32 @@ func TestRelayAnswersLikeAGatewayAndRevealsNoBasket(t *testing.T) {
 	}
 }
 
+func TestRelayExportsTheMetricsOfItsAlerts(t *testing.T) {
+	s := newLaneStore(t)
+	machine, _ := s.startPair()
+	response, err := http.Get("http://" + machine.TillAddress + "/metrics")
+	s.requireSuccess(err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	rules, rulesErr := os.ReadFile("../../deploy/alerts.yml")
+	s.requireSuccess(err, rulesErr)
+	names := regexp.MustCompile(`storesum_relay_\w+`).FindAllString(string(rules), -1)
+	if len(names) == 0 {
+		t.Error("alerts.yml names no metric of a relay")
+	}
+	for _, name := range names {
+		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).Match(metrics) {
+			t.Errorf("alerts.yml uses %s, which no relay exports", name)
+		}
+	}
+}
+
 func TestRelayRecordsAWatchedFileAndFlagsItsBadLine(t *testing.T) {
 	s, directory := newLaneStore(t), t.TempDir()
 	content := s.encodeSales(0, 300) + "{\"id\":7}\n" + s.encodeSales(200, 600)
 	s.requireSuccess(os.WriteFile(filepath.Join(directory, "journal"), []byte(content), 0o600))
 	s.startPair("--watch-directory", directory)
-	s.requireClosedDay(600, "rejected_transactions")
+	s.requireClosedDays(1, 600, "rejected_transactions")
 }
 
 func TestOutboxesRefillAWipedGateway(t *testing.T) {
@@ -192,5 +225,5 @@ func TestOutboxesRefillAWipedGateway(t *testing.T) {
 	runTill("b", nil)
 	_, err = gateway.SetClock(s.ctx, s.dayStart.Add(31*time.Hour))
 	s.requireSuccess(err)
-	s.requireClosedDay(600, "")
+	s.requireClosedDays(1, 600, "")
 }
