@@ -158,7 +158,7 @@ func (p *gatewayProcess) startMember(ctx context.Context) (*standby.Supervisor, 
 			p.options.takeoverTimeout, minTakeoverTimeout)
 	case len(p.config.Catalog.Stores[0].Lanes) == 0:
 		return nil, fmt.Errorf("--peer needs lanes, whose outboxes supply the standby, and store %s has none in chain "+
-			"revision %d; add them, and let this gateway sync once or give it a new bundle",
+			"revision %d; add them, and copy the store's current catalog.json into the bundle",
 			p.bundle.ID, p.config.Catalog.Revision)
 	}
 	epoch, err := gateway.ReadEpoch(p.config)
