@@ -186,10 +186,10 @@ func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err 
 func (r *replicator) observeFailure(sentAt time.Time, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		r.witness.Observe(sentAt, time.Now())
-	} else if r.config.TrustsPeerSilence && !isRefusal(err) && r.witness.HasEverything(sentAt) {
+	if r.config.TrustsPeerSilence && !isRefusal(err) && r.witness.HasEverything(sentAt) {
 		r.witness.Reset(time.Now())
+	} else if errors.Is(err, syscall.ECONNREFUSED) {
+		r.witness.Observe(sentAt, time.Now())
 	}
 }
 

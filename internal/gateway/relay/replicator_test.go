@@ -257,3 +257,19 @@ func TestRollingRestartIsNoDowntime(t *testing.T) {
 		}
 	})
 }
+
+// A machine that boots refuses the connection attempt that began while it was silent.
+func TestRefusedConnectionAfterSilenceIsWitnessedOnlyIfSilenceIsTrusted(t *testing.T) {
+	for _, trustsPeerSilence := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := &replicator{config: Config{TrustsPeerSilence: trustsPeerSilence}}
+			sentAt := time.Now()
+			r.witness.Reset(sentAt)
+			time.Sleep(2 * lease.Duration)
+			r.observeFailure(sentAt, syscall.ECONNREFUSED)
+			if actual := r.witness.HasEverything(time.Now()); actual != trustsPeerSilence {
+				t.Errorf("HasEverything is %t; expected TrustsPeerSilence, which is %t", actual, trustsPeerSilence)
+			}
+		})
+	}
+}
