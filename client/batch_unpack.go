@@ -10,7 +10,7 @@ import (
 	"github.com/storesum/storesum/internal/encoding"
 )
 
-// This file decodes the members of format=packed. See docs/formats/batch.md.
+// This file decodes the members of format=packed. See docs/internals/formats/batch.md.
 
 // maxGapDay is 9999-12-31, in days since 1970.
 const maxGapDay = 2_932_896

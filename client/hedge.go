@@ -26,7 +26,7 @@ const (
 
 // call runs one request with failover and hedging. A request is hedged when its node is silent or reports
 // that it is slow, never for its own duration: a node that is busy with a long query still answers a probe.
-// See journal/client-hedging.md.
+// See journal/decisions/client-hedging.md.
 type call[T any] struct {
 	analyst *Analyst
 	send    func(context.Context, *replica) (T, error)

@@ -123,7 +123,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
-          action: Renew it as docs/certificates.md describes.
+          action: Renew it as docs/operators/certificates.md describes.
       - alert: StoresumStoreCertificateExpiring
         expr: min(storesum_store_certificate_earliest_expiry_timestamp_seconds) - time() < 60 * 86400
         for: 1h

@@ -1,4 +1,4 @@
-# An example chain file. docs/chain-file.md describes every key.
+# An example chain file. docs/reference/chain-file.md describes every key.
 regions:
   - {id: north, name: North}
   - {id: south, name: South}

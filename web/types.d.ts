@@ -1,4 +1,4 @@
-// The types that the JSDoc comments in static/ share. docs/openapi/aggregator.yaml defines the API's fields.
+// The types that the JSDoc comments in static/ share. docs/reference/openapi/aggregator.yaml defines the API's fields.
 
 /** Inclusive business dates. */
 type DayRange = { from: string; to: string };

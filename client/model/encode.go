@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// BinaryMediaTypeV3 is the Accept and Content-Type value of the encoding in docs/formats/result.md.
+	// BinaryMediaTypeV3 is the Accept and Content-Type value of the encoding in docs/internals/formats/result.md.
 	BinaryMediaTypeV3 = "application/vnd.storesum.result.v3"
 	// BinaryMediaTypeV2 is that of the encoding without Caveats.
 	BinaryMediaTypeV2 = "application/vnd.storesum.result.v2"

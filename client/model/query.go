@@ -26,7 +26,8 @@ const (
 	DimensionAttributePrefix = "attribute."
 )
 
-// The measures that a result has unless Query.Measures selects others. docs/queries.md lists the optional ones.
+// The measures that a result has unless Query.Measures selects others. docs/reference/queries.md lists the optional
+// ones.
 const (
 	MeasureSalesCents  = "sales_cents"
 	MeasureUnits       = "units"

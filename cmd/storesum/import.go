@@ -36,7 +36,7 @@ An imported day is exact only with --totals or --trust-files; otherwise it is un
 from its totals is refused. --totals without files verifies the days of earlier imports.
 
 The exit status is 1 if a receipt was rejected or a day differs; everything else is recorded.
-docs/import-mapping.md describes the mapping file.`,
+docs/reference/import-mapping.md describes the mapping file.`,
 		Example: `  storesum import --bundle bundles/stores/S0001 --mapping till.yaml --dry-run january.csv
   storesum import --bundle bundles/stores/S0001 --mapping till.yaml --gateway 127.0.0.1:7600 \
     --totals daily-reports.csv january.csv`,

@@ -1,4 +1,4 @@
-# Shopify: the orders export. See docs/import-mapping.md.
+# Shopify: the orders export. See docs/reference/import-mapping.md.
 shopper_id: loyalty
 receipt_scope: store
 # Set these two for your chain. An online order has no location. The export has no category, so map each SKU.

@@ -1,4 +1,4 @@
-# Square: the "Items Detail CSV" of the transactions report. See docs/import-mapping.md.
+# Square: the "Items Detail CSV" of the transactions report. See docs/reference/import-mapping.md.
 shopper_id: loyalty
 # A refund has the Transaction ID of its sale, so the time is part of the id.
 receipt_scope: time

@@ -1,4 +1,4 @@
-# Toast: ItemSelectionDetails.csv. See docs/import-mapping.md.
+# Toast: ItemSelectionDetails.csv. See docs/reference/import-mapping.md.
 # The export has no refunds and no shopper ids, so the chain file needs privacy.anonymous_baskets: distinct.
 shopper_id: none
 receipt_scope: store

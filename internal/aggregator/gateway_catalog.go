@@ -1,6 +1,6 @@
 package aggregator
 
-// A gateway gets the objects that its header lacks. See journal/catalog-distribution.md.
+// A gateway gets the objects that its header lacks. See journal/decisions/catalog-distribution.md.
 
 import (
 	"context"

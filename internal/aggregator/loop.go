@@ -8,7 +8,7 @@ import (
 )
 
 // One goroutine feeds the core. If each caller took the mutex instead, every handover would wait for the scheduler, and
-// an overloaded node would handle one message per time slice. See journal/ingest-overload.md.
+// an overloaded node would handle one message per time slice. See journal/decisions/ingest-overload.md.
 const (
 	// maxQueuedUpdates is room for the barriers, peer messages and disk results of many time slices.
 	maxQueuedUpdates = 4096

@@ -10,7 +10,7 @@ import (
 
 // A gateway that times out or is refused dials the next replica, and the handshake costs more than its push. So that
 // overload cannot feed itself, a busy aggregator keeps its gateways: it shows that it is alive, and sends few away.
-// See journal/ingest-overload.md.
+// See journal/decisions/ingest-overload.md.
 const (
 	// A request without an answer gets a pending message after the reply delay, so that its gateway can soon tell a busy
 	// aggregator from a paused one. The delay grows with each storesPerReplyDelay gateways, as a storm's length does.

@@ -11,7 +11,7 @@ var ErrMalformedRows = errors.New("malformed cell rows")
 
 const dayKeyMask = 1<<48 - 1
 
-// AppendRows appends the row encoding (docs/formats/sync.md) of cells, which must share one Day and be
+// AppendRows appends the row encoding (docs/internals/formats/sync.md) of cells, which must share one Day and be
 // strictly ascending by Compare.
 func AppendRows(output []byte, cells []Cell) []byte {
 	var next uint64

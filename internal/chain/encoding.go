@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// CatalogFormat is the newest version of the encoding in docs/formats/catalog.md. Earlier ones lack some fields.
+	// CatalogFormat is the newest version of the encoding in docs/internals/formats/catalog.md. Earlier ones lack some
+	// fields.
 	CatalogFormat = 6
 	// MaxCatalogBytes is the largest encoded catalog.
 	MaxCatalogBytes = 64 << 20

@@ -11,7 +11,7 @@ import (
 const backgroundNiceness = 10
 
 // LowerPriority lets the kernel run other threads ahead of the calling goroutine, until it ends. The goroutine stays
-// locked to its thread, so the thread ends with it. See journal/scale-out.md.
+// locked to its thread, so the thread ends with it. See journal/decisions/scale-out.md.
 func LowerPriority() {
 	runtime.LockOSThread()
 	// A failure only leaves the priority unchanged.

@@ -25,7 +25,7 @@ func getOrigin(predictor int64) int64 {
 }
 
 // AppendIntegers appends values as differences from their predictors, without their count. A value's predictor is the
-// same element of base or, if base is nil, the value before it. docs/formats/batch.md has the format.
+// same element of base or, if base is nil, the value before it. docs/internals/formats/batch.md has the format.
 func AppendIntegers[T int64 | uint64](output []byte, values, base []T) []byte {
 	var runLength uint64
 	var predictor T

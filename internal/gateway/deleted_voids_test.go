@@ -54,7 +54,7 @@ func TestRestoreDoesNotRefundADeletedVoidThatALostDiskCancelled(t *testing.T) {
 	s.requireRecordedNet(netCents)
 }
 
-// See journal/bug-deleted-void-counts-twice.md.
+// See journal/bugs/voids.md#deleted-void-counts-twice.
 func TestRestoreDoesNotRefundAVoidThatAnEarlierReleaseDeleted(t *testing.T) {
 	s, netCents := newStoreWithDeletedReplayedVoid(t)
 	totals := s.engine.state.Deleted[getTestDay(1)]
@@ -112,7 +112,7 @@ func requireNetAfterLostVoid(t *testing.T, isReplayLate bool, injectFault func(*
 	s.requireRecordedNet(sumTransactions(append(sales[1:], replayed[3:]...)).SalesCents)
 }
 
-// See journal/bug-lost-void-becomes-offset.md.
+// See journal/bugs/gateway-recovery.md#lost-void-becomes-offset.
 func TestRestoreAfterLogDamageKeepsTheVoidOfADeletedSale(t *testing.T) {
 	requireNetAfterLostVoidOfDeletedSale(t, func(s *testStore, _ map[string][]byte) {
 		files := s.disk.CopyFiles()
@@ -130,7 +130,7 @@ func TestReplayOnAnOldBackupKeepsTheVoidOfADeletedSale(t *testing.T) {
 	requireNetAfterLostVoidOfDeletedSale(t, (*testStore).replaceDisk)
 }
 
-// See journal/bug-cancelled-sale-on-old-backup.md.
+// See journal/bugs/gateway-recovery.md#cancelled-sale-on-old-backup.
 func TestReplayOnAnOldBackupDoesNotCountADeletedCancelledSale(t *testing.T) {
 	replayCancellationOnOldBackup(t, false).requireRecordedNet(2000)
 }

@@ -22,7 +22,7 @@ func (s *testStore) measureCentralChange(sinceStart time.Duration) oracle.Totals
 	}
 }
 
-// See journal/bug-forced-release-shows-few-shoppers.md.
+// See journal/bugs/privacy.md#forced-release-shows-few-shoppers.
 func TestQuietStoreRevealsNoTotalOfFewShoppers(t *testing.T) {
 	if knownbug.ExpectFailure(t, `the totals changed by 1 baskets`) {
 		return
@@ -33,7 +33,7 @@ func TestQuietStoreRevealsNoTotalOfFewShoppers(t *testing.T) {
 	}
 }
 
-// See journal/bug-single-refund-is-readable.md.
+// See journal/bugs/privacy.md#single-refund-is-readable.
 func TestSingleRefundIsNotReadable(t *testing.T) {
 	if knownbug.ExpectFailure(t, `the refunds changed by 4217 cents`) {
 		return

@@ -1,6 +1,6 @@
 package gateway
 
-// A day is a gap for one of three kinds of evidence. See "Gaps" in docs/coverage.md.
+// A day is a gap for one of three kinds of evidence. See "Gaps" in docs/concepts/coverage.md.
 //
 //   - Silence (silence.go), missing lanes (lane_coverage.go) and control total mismatches (close.go) are derived from
 //     the state at each run.

@@ -1,6 +1,6 @@
 package gateway
 
-// What the lanes' cursors show about days. See docs/lanes.md.
+// What the lanes' cursors show about days. See docs/integrators/lanes.md.
 
 import (
 	"cmp"

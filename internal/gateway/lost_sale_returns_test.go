@@ -99,7 +99,7 @@ func TestControlTotalsEndTheCaveatOfAGapDayBeforeTheWindow(t *testing.T) {
 	s.requireRefunds(20, "7")
 }
 
-// See journal/bug-return-of-lost-sale-is-exact.md.
+// See journal/bugs/gateway-recovery.md#return-of-lost-sale-is-exact.
 func TestRebuildKeepsAClearedLossOfAStoreWithoutRefunds(t *testing.T) {
 	s := newTestStore(t)
 	s.requireCaveatOfClearedLoss()

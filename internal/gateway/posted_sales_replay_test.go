@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// See journal/bug-unreplayed-joined-day-becomes-refund.md.
+// See journal/bugs/gateway-recovery.md#unreplayed-joined-day-becomes-refund.
 func TestReplayThatOmitsAJoinedDayAddsNoRefund(t *testing.T) {
 	const noon = 12 * time.Hour
 	s := newTestStore(t)

@@ -139,7 +139,7 @@ func newStoreWithDamageAfterAnOffset(t *testing.T) (*testStore, []simulate.Trans
 	return s, append(journal, newSales("earlier", 60, 0)...)
 }
 
-// See journal/bug-replay-after-restore-and-damage-falls-short.md.
+// See journal/bugs/gateway-recovery.md#replay-after-restore-and-damage-falls-short.
 func TestReplayAfterARestoreAndLogDamageKeepsNetSales(t *testing.T) {
 	s, journal := newStoreWithDamageAfterAnOffset(t)
 	s.advanceTo(33 * oneDay)

@@ -9,7 +9,8 @@ import (
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
-// TestRestoreProcedureEndsExact follows "Restore" in docs/gateway.md. The history is longer than the replay.
+// TestRestoreProcedureEndsExact follows "Restore" in docs/integrators/gateway.md. The history is longer than the
+// replay.
 func TestRestoreProcedureEndsExact(t *testing.T) {
 	const lossOffset = 70
 	for seed := range uint64(2) {

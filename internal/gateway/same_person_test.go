@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
-// See journal/bug-one-person-counts-as-several-shoppers.md.
+// See journal/bugs/privacy.md#one-person-counts-as-several-shoppers.
 
 // requireNoHourlyCell requires that sales, which are from under 10 people, get no hourly cell.
 func (s *testStore) requireNoHourlyCell(sales ...[]simulate.Transaction) {

@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// See journal/bug-removed-closure-hides-outage.md.
+// See journal/bugs/coverage.md#removed-closure-hides-outage.
 func TestNewDiskKeepsTheControlTotalsOfARemovedClosure(t *testing.T) {
 	s := newTestStore(t)
 	closure := cell.DayRange{First: getTestDay(2), Last: getTestDay(2)}

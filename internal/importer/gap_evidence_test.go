@@ -53,7 +53,7 @@ func TestInterruptedImportMakesAGapOfTheDayThatAnUnsentVoidRevises(t *testing.T)
 	s.checkImport("200", "", "shopper_id: none", content)
 }
 
-// See journal/bug-import-gaps-that-need-a-resolve.md.
+// See journal/bugs/import-gaps.md#gaps-that-need-a-resolve.
 func TestCorrectionEndsAGapAfterAChangeOfReceiptScope(t *testing.T) {
 	content := expandRows("H|A:milk,1,1.00,sale|B:milk,1,2.00,sale|C:milk,1,4.00,sale|")
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
@@ -62,7 +62,7 @@ func TestCorrectionEndsAGapAfterAChangeOfReceiptScope(t *testing.T) {
 		content+"1,9,2027-01-04 18:00,,milk,1,8.00,sale\n")
 }
 
-// See journal/bug-import-shifted-time-is-a-stray-row.md.
+// See journal/bugs/import.md#shifted-time-is-a-stray-row.
 func TestExportWithoutARowWithAShiftedTimeDoesNotEndItsGap(t *testing.T) {
 	content := expandRows("H|A:milk,1,1.00,sale|")
 	s, mapping := newTestStore(t, testCatalog), readSample("cases/till.yaml")
@@ -88,7 +88,7 @@ func TestSpreadsheetErrorAsAnOriginalLeavesAReturnUnlinked(t *testing.T) {
 	checkFiles(t, "{0 0 100 1 0}", "", mapping, flagHeader+expandRows("A:milk,1,1.00,return,#N/A|"))
 }
 
-// See journal/bug-import-error-value-is-an-id.md.
+// See journal/bugs/import.md#error-value-is-an-id.
 func TestSpreadsheetErrorIsNoOtherStore(t *testing.T) {
 	mapping := readSample("cases/till.yaml") + "  store: Extra\nstores: {Main: " + testCatalog.Stores[0].ID + "}\n"
 	newTestStore(t, testCatalog).checkImport("100 2027-01-04", "#N/A", mapping,

@@ -35,7 +35,7 @@ const (
 	typeReprint = "reprint"
 )
 
-// Mapping describes a chain's till exports. docs/import-mapping.md explains each key.
+// Mapping describes a chain's till exports. docs/reference/import-mapping.md explains each key.
 type Mapping struct {
 	ShopperID string `yaml:"shopper_id"`
 	// Stores and Categories translate the till's values to ids of the chain file.

@@ -78,7 +78,7 @@ func TestPOSLogVoidWithAMappedReasonAndItemsIsNoSale(t *testing.T) {
 		formatTransaction(1, "", "", items)+formatTransaction(2, "", "", items+formatLink("Storno", 1, "2027-01-04")))
 }
 
-// See journal/bug-import-gaps-that-need-a-resolve.md.
+// See journal/bugs/import-gaps.md#gaps-that-need-a-resolve.
 func TestPOSLogControlVoidOfASuspendedSaleIsNoGap(t *testing.T) {
 	void := formatTransaction(2, "", "", formatLink("Voided", 1, "2027-01-04"))
 	s := newTestStore(t, testCatalog).withTotals("2027-01-04,0,0,0")

@@ -1,5 +1,5 @@
 // Package lane is the protocol between an outbox and a gateway, and the gateway's cursor for each lane. It does no I/O
-// and reads no clock. See docs/lanes.md. Its invariants are:
+// and reads no clock. See docs/integrators/lanes.md. Its invariants are:
 //
 //  1. A cursor moves only by compare-and-swap or by a restart, so the gateway has every line of the outbox from that
 //     restart up to the cursor.

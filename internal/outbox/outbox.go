@@ -1,6 +1,6 @@
 // Package outbox is a lane's durable, bounded and encrypted queue of transaction lines, and their delivery to the
 // store's gateways. A line stays after its delivery, so that a gateway on an empty or old disk gets it again.
-// See docs/formats/outbox.md.
+// See docs/internals/formats/outbox.md.
 package outbox
 
 import (

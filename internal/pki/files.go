@@ -16,7 +16,7 @@ const (
 )
 
 // writeIfChanged replaces an existing file atomically. It does not sync: a rerun of init repairs a bundle file, and
-// vfs.ReplaceFile makes init 2 to 3 times as slow (journal/enrolment.md).
+// vfs.ReplaceFile makes init 2 to 3 times as slow (journal/decisions/enrolment.md).
 func writeIfChanged(path string, data []byte) error {
 	existing, err := os.ReadFile(path)
 	switch {

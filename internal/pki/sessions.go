@@ -3,7 +3,7 @@ package pki
 import "crypto/tls"
 
 // syncKeyExchange is post-quantum like Go's default, X25519MLKEM768, and costs an aggregator less: Go has assembly for
-// P-256. See journal/ingest-cost.md.
+// P-256. See journal/decisions/ingest-cost.md.
 const syncKeyExchange = tls.SecP256r1MLKEM768
 
 // sessionCache lets a gateway resume its TLS session with one aggregator, which saves both the certificates and their

@@ -12,7 +12,8 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// A large message travels as fragments, and its receiver keeps them across connections. See docs/formats/sync.md.
+// A large message travels as fragments, and its receiver keeps them across connections. See
+// docs/internals/formats/sync.md.
 const (
 	// FragmentBytes is the size of the largest whole message, and of a fragment, between a gateway and an aggregator.
 	FragmentBytes = 4 << 10

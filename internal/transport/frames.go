@@ -20,7 +20,8 @@ import (
 )
 
 // A gateway's stream is a sequence of frames directly on TLS. Compared with gRPC, that saves a round trip, three
-// goroutines and most packets of each connection. See docs/formats/sync.md and journal/storm-cost.md.
+// goroutines and most packets of each connection. See docs/internals/formats/sync.md and
+// journal/decisions/storm-cost.md.
 const (
 	frameProtocol = "storesum/1"
 	// A frame's header is a status code in one byte, and the length of the content in three. The content is a message if

@@ -4,7 +4,7 @@
 // 	protoc        v3.21.12
 // source: backup.proto
 
-// Messages between storesum backup and a replica. See docs/formats/backup.md.
+// Messages between storesum backup and a replica. See docs/internals/formats/backup.md.
 
 package wire
 

@@ -4,7 +4,7 @@
 // 	protoc        v3.21.12
 // source: fleet.proto
 
-// Certificates and health of the stores' gateways. See docs/formats/fleet.md.
+// Certificates and health of the stores' gateways. See docs/internals/formats/fleet.md.
 
 package wire
 

@@ -4,7 +4,7 @@
 // 	protoc        v3.21.12
 // source: peer.proto
 
-// The protocol between aggregators. See docs/formats/sync.md.
+// The protocol between aggregators. See docs/internals/formats/sync.md.
 
 package wire
 
@@ -475,7 +475,7 @@ type PeerMessage_Catalog struct {
 }
 
 type PeerMessage_Register struct {
-	// Signed objects for the catalog's register; see docs/formats/register.md.
+	// Signed objects for the catalog's register; see docs/internals/formats/register.md.
 	Register []byte `protobuf:"bytes,11,opt,name=register,proto3,oneof"`
 }
 

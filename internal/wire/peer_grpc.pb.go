@@ -4,7 +4,7 @@
 // - protoc             v3.21.12
 // source: peer.proto
 
-// The protocol between aggregators. See docs/formats/sync.md.
+// The protocol between aggregators. See docs/internals/formats/sync.md.
 
 package wire
 

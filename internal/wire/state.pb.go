@@ -4,7 +4,7 @@
 // 	protoc        v3.21.12
 // source: state.proto
 
-// The replicated state of one store. See docs/formats/sync.md.
+// The replicated state of one store. See docs/internals/formats/sync.md.
 
 package wire
 

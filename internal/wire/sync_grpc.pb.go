@@ -4,7 +4,7 @@
 // - protoc             v3.21.12
 // source: sync.proto
 
-// The protocol between a gateway and an aggregator. See docs/formats/sync.md.
+// The protocol between a gateway and an aggregator. See docs/internals/formats/sync.md.
 
 package wire
 

@@ -2,7 +2,7 @@ package wire
 
 import "fmt"
 
-// A release runs beside the previous one, and beside no older one. See docs/formats/sync.md.
+// A release runs beside the previous one, and beside no older one. See docs/internals/formats/sync.md.
 const (
 	// ProtocolVersion names the meaning of all messages between nodes. It rises with any change that a receiver must not
 	// ignore.

@@ -44,8 +44,9 @@ func checkLiftExport(p *page) {
 	p.waitForValue("document.querySelector('#lift textarea').value", "&control=control")
 }
 
-// computeMilkAndSkyrLiftBounds derives the bounds of the lift, in percent, from buildHourSales and docs/queries.md.
-// The weekly breakdown makes N1 and S1 exact. The comparison omits a day of N2, which therefore has daily bounds.
+// computeMilkAndSkyrLiftBounds derives the bounds of the lift, in percent, from buildHourSales and
+// docs/reference/queries.md. The weekly breakdown makes N1 and S1 exact. The comparison omits a day of N2, which
+// therefore has daily bounds.
 func computeMilkAndSkyrLiftBounds() (low, high float64) {
 	const (
 		testGrowth, controlGrowth = 1.32, 1.1

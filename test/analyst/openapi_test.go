@@ -38,7 +38,7 @@ type checkedServer struct {
 }
 
 func loadDocument(t *testing.T) *openapi3.T {
-	document, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi/aggregator.yaml")
+	document, err := openapi3.NewLoader().LoadFromFile("../../docs/reference/openapi/aggregator.yaml")
 	requireNoError(t, err)
 	requireNoError(t, document.Validate(t.Context()))
 	// The published schemas allow for later fields. Closing them here makes an undocumented field fail the test.

@@ -56,7 +56,7 @@ func TestDocumentedTestsExist(t *testing.T) {
 		}
 	}
 	for path, markdown := range readSourceFiles(t, ".md") {
-		if filepath.Base(filepath.Dir(path)) == "journal" {
+		if strings.Contains(path, "/journal/") {
 			continue
 		}
 		for _, match := range testReferencePattern.FindAllStringSubmatch(string(markdown), -1) {

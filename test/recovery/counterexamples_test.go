@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/knownbug"
 )
 
-// These seeds are outside the default range. journal/signed-balance.md describes their histories.
+// These seeds are outside the default range. journal/decisions/signed-balance.md describes their histories.
 
 func checkSeed(t *testing.T, seed uint64) {
 	t.Helper()
@@ -42,7 +42,7 @@ func TestRecoveryLeavesNoFlagWithoutACause(t *testing.T) {
 	for _, seed := range []uint64{200445, 209012, 209884, 300306, 502459} {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) { checkSeed(t, seed) })
 	}
-	// journal/signed-balance.md has each cause.
+	// journal/decisions/signed-balance.md has each cause.
 	for seed, symptom := range map[uint64]string{
 		301464: "flag_without_fault: days [1] have GATEWAY_REPLACED",
 		504176: "flag_after_whole_replay: flags [CONTROL_TOTAL_MISMATCH:[3]",

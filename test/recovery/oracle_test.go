@@ -25,8 +25,8 @@ type expectedDay struct {
 	transactionCount int64
 }
 
-// oracle computes the effects of a set of transactions from docs/gateway.md. It has no state, so neither the order of
-// arrival nor a fault can change its result.
+// oracle computes the effects of a set of transactions from docs/integrators/gateway.md. It has no state, so neither
+// the order of arrival nor a fault can change its result.
 type oracle [maxDay + 1]expectedDay
 
 func computeOracle(transactions []*transaction) *oracle {

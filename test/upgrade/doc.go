@@ -1,2 +1,2 @@
-// Package upgrade tests docs/upgrading.md on real processes, starting from each released commit.
+// Package upgrade tests docs/operators/upgrading.md on real processes, starting from each released commit.
 package upgrade

@@ -1,4 +1,4 @@
-// Converts a reply of POST /v1/batch?format=packed to the plain form. docs/formats/batch.md has the format.
+// Converts a reply of POST /v1/batch?format=packed to the plain form. docs/internals/formats/batch.md has the format.
 
 const DAY_MS = 86_400_000;
 const MAX_PREDICTOR = 2 ** 50;

@@ -1,5 +1,5 @@
 // Package audit logs who asked an aggregator for what. A request only appends to a queue, which one goroutine encodes
-// and writes. docs/access.md describes the file.
+// and writes. docs/operators/access.md describes the file.
 package audit
 
 import (

@@ -168,7 +168,7 @@ var goldenRows = []Row{
 	{makeKey(breakdownOutPlane, 0), Values{-500, -2, 0, 10, 0, 0, 0, 1}},
 }
 
-// TestEncodingIsStable pins the example in docs/formats/block.md.
+// TestEncodingIsStable pins the example in docs/internals/formats/block.md.
 func TestEncodingIsStable(t *testing.T) {
 	const expected = "bdc520a003000000" + // Directory checksum and page count.
 		"0000000000000000220000001caad48c" + "0220000002200000450000003eca82c5" + "00100510001005105300000069c40f27" +

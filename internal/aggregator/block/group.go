@@ -8,7 +8,7 @@ import (
 )
 
 // A group starts with a 24-bit header: its size in bytes, flags for the optional fields, and the distance from
-// the previous group's id. See docs/formats/block.md.
+// the previous group's id. See docs/internals/formats/block.md.
 const (
 	groupHeaderSize = 3
 	groupSizeMask   = 1<<11 - 1

@@ -24,7 +24,7 @@ const (
 // gateway. Those take under a millisecond. A quarter of the cores have a permit, and the network and the log then take
 // as much again, so a read finds an idle core in a storm. While there are no reads, half have one. A holder that blocks
 // or computes for longer than leaseDuration loses its permit, so neither a large delta nor a stalled disk or connection
-// delays the others. See journal/ingest-slots.md.
+// delays the others. See journal/decisions/ingest-slots.md.
 func (b *Budget) AcquireIngestPermit() (release func()) { return b.acquireIngestPermit(time.Now()) }
 
 // AcquireJoinPermit is AcquireIngestPermit for a join. Read barriers can be waiting for that, so it goes ahead of the

@@ -153,7 +153,7 @@ func (r *Reservation) acquireInOrder(ctx context.Context, class Class, orderTime
 		if class == Interactive && !cores.HasSpareProcessors() {
 			// The holders occupy all processors, so the other requests would wait in the runtime's queue, where no backlog is
 			// seen and the read barrier waits behind them. This lets them reach the permits' queue first.
-			// See journal/hedge-collapse.md.
+			// See journal/decisions/hedge-collapse.md.
 			runtime.Gosched()
 			permit.start = time.Now()
 		}

@@ -7,7 +7,7 @@ import (
 
 // An idle node's traffic must not grow with the cluster. So a node exchanges heartbeats only with its neighbours in the
 // ring of all nodes, and presumes that a settled peer runs. The neighbours of a silent member start a round to exclude
-// it, which unsettles it at every node. See journal/idle-cost.md.
+// it, which unsettles it at every node. See journal/decisions/idle-cost.md.
 const (
 	heartbeatInterval = 400 * time.Millisecond
 	// recoveryInterval replaces heartbeatInterval while this node's recovery waits for the peer.

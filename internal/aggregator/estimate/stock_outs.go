@@ -12,7 +12,8 @@ import (
 )
 
 // A request reads each hour of maxCheckedStores and maxCheckedCategories. Less popular categories have too few shoppers
-// in an hour for their absence to mean anything. journal/stock-outs.md has the measurements behind the other two.
+// in an hour for their absence to mean anything. journal/decisions/stock-outs.md has the measurements behind the other
+// two.
 const (
 	maxCheckedStores, maxCheckedCategories = 200, 100
 	// demandMargin scales the expected shoppers, since demand varies between days by more than chance.

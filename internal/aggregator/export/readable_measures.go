@@ -40,7 +40,7 @@ var (
 	boundHeaders = map[string]string{"_low": ": lower bound", "_high": ": upper bound"}
 )
 
-// measureName holds the consecutive parts of a measure column's name, which docs/queries.md defines.
+// measureName holds the consecutive parts of a measure column's name, which docs/reference/queries.md defines.
 type measureName struct{ measure, statistic, bound, comparison string }
 
 func parseMeasureName(text string) (name measureName) {

@@ -21,7 +21,8 @@ const (
 	base64ChunkBytes = 48 << 10
 )
 
-// packedEncoder appends the members that format=packed has in place of the plain ones. See docs/formats/batch.md.
+// packedEncoder appends the members that format=packed has in place of the plain ones. See
+// docs/internals/formats/batch.md.
 type packedEncoder struct {
 	stream *textstream.Stream
 	// scratch holds the bytes of one member before base64.

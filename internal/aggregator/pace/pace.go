@@ -1,5 +1,5 @@
 // Package pace spreads a burst of queued work over a deadline. It has no clock and no I/O.
-// See journal/ingest-pacing.md.
+// See journal/decisions/ingest-pacing.md.
 package pace
 
 import "time"

@@ -1,5 +1,6 @@
 // Package query answers analysts' queries. A Coordinator validates a batch of queries, has one replica of each selected
-// shard sum one snapshot, and merges the sums into rows, versions and coverage. docs/queries.md defines the semantics.
+// shard sum one snapshot, and merges the sums into rows, versions and coverage. docs/reference/queries.md defines the
+// semantics.
 //
 // This package has the coordination, and three packages below it have the computation:
 //

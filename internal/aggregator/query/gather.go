@@ -24,7 +24,7 @@ const (
 	// maxHedgeBacklog is the local backlog above which the peers are presumed overloaded too, so a hedge only adds load.
 	maxHedgeBacklog = 100 * time.Millisecond
 	// barrierHedgeDelay is the wait for the local barrier after which any attempt is late. Its hedge still needs a
-	// token, since an overload delays the barriers of all nodes. See journal/hedge-collapse.md.
+	// token, since an overload delays the barriers of all nodes. See journal/decisions/hedge-collapse.md.
 	barrierHedgeDelay = 250 * time.Millisecond
 	// peerHedgeDelay, plus several times the scan's estimate, is the same for a peer that still answers heartbeats.
 	peerHedgeDelay = 2 * time.Second

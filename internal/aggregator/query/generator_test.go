@@ -269,7 +269,7 @@ var (
 	ratioMeasures = []string{"average_basket_cents", "return_rate_bp", "own_cell_rate_bp"}
 )
 
-// listColumnNames returns, ascending, every column that docs/queries.md defines for the comparisons of query.
+// listColumnNames returns, ascending, every column that docs/reference/queries.md defines for the comparisons of query.
 func listColumnNames(query *model.Query) (names []string) {
 	addColumns := func(measures []string, comparison string, statistics ...string) {
 		for _, measure := range measures {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// formatVersion is the first byte of each request and response. See docs/formats/subquery.md.
+	// formatVersion is the first byte of each request and response. See docs/internals/formats/subquery.md.
 	formatVersion = 2
 	// codeRevisionMismatch is the Refusal.Code of errRevisionMismatch.
 	codeRevisionMismatch = "revision_mismatch"

@@ -15,7 +15,8 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// reference evaluates a query cell by cell, from the text of docs/queries.md. It shares no code with the engine.
+// reference evaluates a query cell by cell, from the text of docs/reference/queries.md. It shares no code with the
+// engine.
 type reference struct {
 	cluster     *testCluster
 	query       *model.Query

@@ -17,7 +17,7 @@ import (
 	"github.com/storesum/storesum/internal/vfs"
 )
 
-// The files beside catalog.json; see docs/formats/register.md.
+// The files beside catalog.json; see docs/internals/formats/register.md.
 const (
 	fileFormat = encoding.Format("SSREGST1")
 

@@ -12,7 +12,7 @@ import (
 
 // minWindowBytes bounds the pushes that are being replicated. It is wide enough to keep the cores, the disk and the
 // network busy together. Its purpose is to keep the replicas close to each other in the order of their writes: a push
-// is acked when the last of them has written it. See journal/peer-batching.md.
+// is acked when the last of them has written it. See journal/decisions/peer-batching.md.
 var minWindowBytes = [wire.PriorityCount]int{wire.PriorityLive: 160 << 10, wire.PriorityBacklog: 160 << 10}
 
 // drainTimes is how long a queue may take while queries are in progress. Without any, it drains as fast as it can.
@@ -40,7 +40,7 @@ const (
 // the window would shrink for good.
 type pushQueue struct {
 	// sweep is sorted by shard, and is admitted before arrivals, which then become the next sweep. A publication thus
-	// changes few shards, and their stores share its snapshots and sums. See journal/storm-cost.md.
+	// changes few shards, and their stores share its snapshots and sums. See journal/decisions/storm-cost.md.
 	sweep, arrivals             []*request
 	waitingBytes, admittedBytes int
 	pacer                       pace.Pacer
@@ -103,7 +103,7 @@ func (n *Node) admitPushes() {
 
 // widenWindows runs at each tick. A push stays in the window for two round trips, so the window holds minWindowBytes
 // for each tick of that time. It opens at the same rate: a burst would delay the probes behind it, and the acks would
-// repeat it in each round. See journal/sites.md.
+// repeat it in each round. See journal/decisions/sites.md.
 func (n *Node) widenWindows() {
 	for priority := range n.pushQueues {
 		queue, stepBytes := &n.pushQueues[priority], minWindowBytes[priority]

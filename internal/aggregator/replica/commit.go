@@ -9,7 +9,8 @@ import (
 
 // A read barrier waits for announced states only. So a state that a quorum has fsynced waits for the remaining
 // replicas before it is announced: their barriers then wait for one message, and not for a disk or a write queue.
-// These timeouts, each plus a round trip, end that wait. They affect only latency. See journal/storm-scheduling.md.
+// These timeouts, each plus a round trip, end that wait. They affect only latency. See
+// journal/decisions/storm-scheduling.md.
 const (
 	// stallTimeout is how long a peer may send nothing at all after a probe or a forward. Once it has passed, no write
 	// waits for the peer until its next message.

@@ -10,7 +10,7 @@ import (
 
 // Each replica measures its delay, the time that it needs to hear from a quorum, and reports that in its statuses. It
 // then judges itself, by the others' last reports: a verdict of theirs would have to cross the link that is slow.
-// These rules affect only latency. See journal/slow-nodes.md and journal/sites.md.
+// These rules affect only latency. See journal/decisions/slow-nodes.md and journal/decisions/sites.md.
 const (
 	// delayCheckInterval is the period of updateDelay.
 	delayCheckInterval = 3 * TickInterval

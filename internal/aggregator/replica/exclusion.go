@@ -8,7 +8,7 @@ import (
 )
 
 // exclusionTimeout is how long a replica is silent before the others exclude it. It is longer than an ordinary restart
-// of a process, because writes stop if another replica dies during an exclusion. See journal/exclusion.md.
+// of a process, because writes stop if another replica dies during an exclusion. See journal/decisions/exclusion.md.
 const exclusionTimeout = 3 * time.Second
 
 // exclusionProgress is the state with which a shard runs the rules of exclusion_rules.go.

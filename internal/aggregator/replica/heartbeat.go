@@ -2,7 +2,7 @@ package replica
 
 import "time"
 
-// An idle node's traffic must not grow with the cluster. See journal/idle-cost.md.
+// An idle node's traffic must not grow with the cluster. See journal/decisions/idle-cost.md.
 const (
 	heartbeatInterval = 100 * time.Millisecond
 	// rotationInterval separates the probes of all peers without heartbeats together, which take turns.

@@ -15,7 +15,7 @@ const (
 )
 
 // batchInterval is the least time between two unrequested messages to a peer at one priority while writes are in
-// progress here. An idle node sends at once. See journal/peer-batching.md.
+// progress here. An idle node sends at once. See journal/decisions/peer-batching.md.
 const batchInterval = 2 * time.Millisecond
 
 // outbox is what this node has sent to one peer, and what it still has to.

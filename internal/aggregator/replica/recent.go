@@ -28,7 +28,7 @@ type recentDelta struct {
 func (d recentDelta) getCostBytes() int { return cap(d.encoded) + recentOverheadBytes }
 
 // rememberDelta caches a delta that is now durable here. A peer that has missed it then gets the few changed cells,
-// and not the whole of each day that a late return touched. See journal/anti-entropy-cost.md.
+// and not the whole of each day that a late return touched. See journal/decisions/anti-entropy-cost.md.
 //
 // Expired days are served from storage, in the encoding in which a peer accepts them whatever its retention.
 func (n *Node) rememberDelta(s *store, delta *wire.Delta) {

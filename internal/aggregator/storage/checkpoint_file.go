@@ -13,7 +13,7 @@ import (
 	"github.com/storesum/storesum/internal/vfs"
 )
 
-// directoryFormat is the version of the checkpoint and WAL formats. See docs/formats/checkpoint.md.
+// directoryFormat is the version of the checkpoint and WAL formats. See docs/internals/formats/checkpoint.md.
 const directoryFormat = 1
 
 // checkpointFileNames lists the two copies of the checkpoint in the order in which they are written and read.

@@ -8,7 +8,7 @@ import (
 )
 
 // A late return looks up its old cell, and a storm has returns in almost every store-day of the correction window. From
-// the page cache that takes 0.2 s, and from the disk 8 s. See journal/ingest-cost.md.
+// the page cache that takes 0.2 s, and from the disk 8 s. See journal/decisions/ingest-cost.md.
 const (
 	correctionCacheDelay    = time.Second // After a start, so that recovery has the disk first.
 	correctionCacheInterval = 30 * time.Second

@@ -1,5 +1,5 @@
 // Package storage keeps an aggregator's replicas of store states durable, and serves immutable snapshots of them.
-// See docs/storage.md.
+// See docs/internals/storage.md.
 package storage
 
 import (

@@ -8,7 +8,8 @@ import (
 )
 
 // Segments are mapped without the kernel's readahead, which can read a whole file for one cell. The parts that are read
-// in bulk are prefetched instead, and assumed to stay in the page cache for prefetchInterval. See journal/scale-out.md.
+// in bulk are prefetched instead, and assumed to stay in the page cache for prefetchInterval. See
+// journal/decisions/scale-out.md.
 const prefetchInterval = time.Minute
 
 var processStart = time.Now()

@@ -16,7 +16,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// The first byte of a WAL record. See docs/formats/wal.md.
+// The first byte of a WAL record. See docs/internals/formats/wal.md.
 const (
 	stateRecordKind   = 1
 	controlRecordKind = 2

@@ -12,7 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// See docs/formats/replica-state.md.
+// See docs/internals/formats/replica-state.md.
 const (
 	replicaStateName                   = "replica"
 	replicaStateFormat encoding.Format = "SSREPLS1"

@@ -13,7 +13,7 @@ import (
 	"github.com/storesum/storesum/internal/vfs"
 )
 
-// A segment file is a header, a directory of fixed-size entries, and tables. See docs/formats/segment.md.
+// A segment file is a header, a directory of fixed-size entries, and tables. See docs/internals/formats/segment.md.
 const (
 	segmentDirectoryName = "segments"
 	segmentMagic         = "storesum-segment\x01"

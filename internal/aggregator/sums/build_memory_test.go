@@ -61,7 +61,7 @@ func TestBuildsThatFillTheirMemoryRunOneAtATime(t *testing.T) {
 	})
 }
 
-// See journal/bug-sum-builds-exceed-memory-limit.md.
+// See journal/bugs/storage.md#sum-builds-exceed-memory-limit.
 func TestBuildOfAFewCellsTakesLittleMemory(t *testing.T) {
 	f := newWideFixture(t, 50)
 	var before, after runtime.MemStats

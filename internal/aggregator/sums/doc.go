@@ -1,5 +1,5 @@
 // Package sums keeps the sums of a shard's cells that queries read, so that a read costs what its rows cost, whatever
-// its range, stores and comparison. All of it is derived from storage. docs/sums.md has a worked example.
+// its range, stores and comparison. All of it is derived from storage. docs/internals/sums.md has a worked example.
 //
 // Days are divided into periods of 16. For every row, column and day, in every Snapshot:
 //

@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// TestDocumentedExample pins the example in docs/sums.md.
+// TestDocumentedExample pins the example in docs/internals/sums.md.
 func TestDocumentedExample(t *testing.T) {
 	const (
 		storeA, storeB, storeC              = 0, 1, 2

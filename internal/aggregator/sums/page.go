@@ -10,7 +10,7 @@ import (
 )
 
 // A page holds every measure of pageLanes consecutive sums, each measure at one bit width. A read of one lane or one
-// measure therefore decodes nothing else. See docs/formats/sums.md.
+// measure therefore decodes nothing else. See docs/internals/formats/sums.md.
 const (
 	pageLanes    = 64
 	checksumSize = 4

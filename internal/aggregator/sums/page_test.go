@@ -60,7 +60,7 @@ func TestEveryWidthRoundTripsInEveryKernel(t *testing.T) {
 	}
 }
 
-// TestPageEncodingIsStable pins the example in docs/formats/sums.md.
+// TestPageEncodingIsStable pins the example in docs/internals/formats/sums.md.
 func TestPageEncodingIsStable(t *testing.T) {
 	var input Vector
 	input.Reset(block.AllMeasures, pageLanes)

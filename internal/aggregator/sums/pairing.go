@@ -77,7 +77,8 @@ func (s *Snapshot) findFirstSalesDay(store int) cell.Day {
 // hasSales takes the measures of storage.
 func hasSales(total *block.Values) bool { return total[cell.SalesCents]|total[cell.Footfall] != 0 }
 
-// describeDay holds the rules of docs/queries.md. listChangeDays must list each day on which its result can change.
+// describeDay holds the rules of docs/reference/queries.md. listChangeDays must list each day on which its result can
+// change.
 func (h *storeHistory) describeDay(day cell.Day) dayState {
 	if opened := h.store.Opened; opened != nil && day < *opened {
 		return dayState{known: block.AllSlots}

@@ -65,7 +65,7 @@ func countGroups(shards []Shard) int {
 	return len(groups)
 }
 
-// Run with -v for the figures in journal/placement-balance.md.
+// Run with -v for the figures in journal/decisions/placement-balance.md.
 func TestInitialPlacementIsBalanced(t *testing.T) {
 	for _, test := range []struct{ storeCount, regionCount, nodeCount int }{
 		{200, 4, 6}, {2400, 12, 4}, {2400, 12, 6}, {2400, 12, 12}, {2400, 300, 6},

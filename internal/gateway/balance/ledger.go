@@ -1,5 +1,5 @@
 // Package balance corrects cells that a gateway has adopted without their transactions. It does no I/O and reads no
-// clock. See docs/gateway-recovery.md. Its invariants are:
+// clock. See docs/internals/gateway-recovery.md. Its invariants are:
 //
 //  1. For each group of days and each measure, cells + pending + balance = the effects of the log. So once the log is
 //     whole, releasing the balance is exact, whatever was released before.

@@ -1,5 +1,6 @@
 // Package cellstore keeps a store's released cells with the version that last changed each. Days live in one file each.
-// Recent changes live in an overlay, which the gateway's checkpoint makes durable. See docs/formats/gateway-cells.md.
+// Recent changes live in an overlay, which the gateway's checkpoint makes durable. See
+// docs/internals/formats/gateway-cells.md.
 package cellstore
 
 import (

@@ -1,5 +1,5 @@
 // Package footprint keeps a gateway process small at a store's real load, without slowing bulk uploads. It changes
-// process-wide runtime settings. See journal/gateway-throughput-and-memory.md.
+// process-wide runtime settings. See journal/decisions/gateway-throughput-and-memory.md.
 package footprint
 
 import (

@@ -11,7 +11,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/txlog"
 )
 
-// Kind is the first byte of a log record. See docs/formats/gateway-log.md.
+// Kind is the first byte of a log record. See docs/internals/formats/gateway-log.md.
 type Kind byte
 
 // The kinds of log records.

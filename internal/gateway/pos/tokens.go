@@ -13,7 +13,7 @@ import (
 
 // tokenizer splits one line of JSON into delimiters and values. It reads positive integers and plain ASCII strings
 // itself, and passes every other value to the library. With the library for every token, a line takes 1.7 times as
-// long, which limits bulk ingest (journal/gateway-throughput-and-memory.md).
+// long, which limits bulk ingest (journal/decisions/gateway-throughput-and-memory.md).
 type tokenizer struct {
 	text   []byte
 	offset int

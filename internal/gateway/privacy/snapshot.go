@@ -19,7 +19,7 @@ const snapshotVersion = 5
 // ErrMalformedSnapshot reports input that AppendSnapshot cannot have produced under the catalog.
 var ErrMalformedSnapshot = errors.New("malformed fold snapshot")
 
-// AppendSnapshot appends the whole state of the Buffer (docs/formats/fold-snapshot.md). The result holds
+// AppendSnapshot appends the whole state of the Buffer (docs/internals/formats/fold-snapshot.md). The result holds
 // shopper hashes and withheld amounts, and has no checksum of its own.
 func (b *Buffer) AppendSnapshot(output []byte) []byte {
 	c := &snapshotCodec{Buffer: b, version: snapshotVersion, output: append(output, snapshotVersion)}

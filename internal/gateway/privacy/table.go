@@ -8,8 +8,8 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
-// The work on a table is linear in its lines. A step is about one visit of an edge. journal/folding-off-the-lock.md has
-// the steps that real tables need.
+// The work on a table is linear in its lines. A step is about one visit of an edge.
+// journal/decisions/folding-off-the-lock.md has the steps that real tables need.
 const (
 	baseStepLimit    = 50_000_000
 	stepLimitPerLine = 400

@@ -1,5 +1,5 @@
 // Package relay serves a gateway's POS endpoint from an outbox, for tills that have none. Two relays replicate to each
-// other, so a confirmed transaction survives the loss of either machine. See docs/relay.md.
+// other, so a confirmed transaction survives the loss of either machine. See docs/integrators/relay.md.
 package relay
 
 import (
@@ -42,7 +42,7 @@ type Config struct {
 	// TrustsPeerSilence asserts that no till reaches a peer that this relay cannot reach. With it, the days between a
 	// machine's silent death and its replacement are exact without control totals. It is off because a partition that
 	// ends in a disk loss would then lose sales with no flag. Set it if the tills and both machines share one switch.
-	// See journal/relay-replication.md.
+	// See journal/decisions/relay-replication.md.
 	TrustsPeerSilence bool
 	// HasFileSource is set if tills write files, which can be lost with this machine before the relay has read them.
 	HasFileSource bool

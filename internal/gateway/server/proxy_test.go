@@ -10,7 +10,8 @@ import (
 	"github.com/storesum/storesum/client"
 )
 
-// A TCP proxy adds no header, and connects from the store's machine. See journal/bug-tcp-proxy-makes-callers-local.md.
+// A TCP proxy adds no header, and connects from the store's machine. See
+// journal/bugs/access.md#tcp-proxy-makes-callers-local.
 func TestCallerBehindATCPProxyGetsNoWithheldTotals(t *testing.T) {
 	s := newTestServer(t)
 	s.call("pos", transactionsPattern, strings.NewReader(formatSales(1)))

@@ -29,7 +29,7 @@ func TestRemoteCallerResolvesARejectionBySequence(t *testing.T) {
 	}
 }
 
-// See journal/bug-remote-caller-confirms-a-receipt-id.md.
+// See journal/bugs/access.md#remote-caller-confirms-a-receipt-id.
 func TestRemoteCallerCannotConfirmAReceiptID(t *testing.T) {
 	if knownbug.ExpectFailure(t, `the reply to a right guess is .*"conflict"`) {
 		return

@@ -1,4 +1,4 @@
-// Package server is the gateway's HTTP API. docs/openapi/gateway.yaml describes it.
+// Package server is the gateway's HTTP API. docs/reference/openapi/gateway.yaml describes it.
 package server
 
 import (

@@ -229,7 +229,7 @@ func checkSchema(t *testing.T, spec specNode, path string, reference, value any)
 }
 
 func TestOpenAPIFileMatchesRoutesAndReplies(t *testing.T) {
-	content, err := os.ReadFile("../../../docs/openapi/gateway.yaml")
+	content, err := os.ReadFile("../../../docs/reference/openapi/gateway.yaml")
 	var spec specNode
 	if err != nil || yaml.Unmarshal(content, &spec) != nil {
 		t.Fatalf("the OpenAPI file is not readable: %v", err)

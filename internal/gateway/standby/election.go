@@ -1,4 +1,4 @@
-// Package standby decides which of a store's two gateways is active. See docs/lanes.md.
+// Package standby decides which of a store's two gateways is active. See docs/integrators/lanes.md.
 //
 // No result depends on that decision: the aggregators' epochs admit one writer, and the outboxes supply whichever
 // gateway is active. It only keeps one gateway running, and adoptions rare. So it needs no quorum, and works offline.

@@ -1,5 +1,5 @@
 // Package txlog is the gateway's append-only record log: checksummed records in segment files, and an independent
-// high-water mark that tells a torn tail from lost data. See docs/formats/gateway-log.md.
+// high-water mark that tells a torn tail from lost data. See docs/internals/formats/gateway-log.md.
 package txlog
 
 import (

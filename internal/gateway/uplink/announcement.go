@@ -2,7 +2,7 @@ package uplink
 
 // An aggregator can see a push that it never saves. A successor that folded the same transactions again could differ
 // from it by one basket. So the gateway of a store with lanes first has a majority save how far its cells reach, and
-// only then sends them. The successor may fold everything after that time. See journal/standby-gateway.md.
+// only then sends them. The successor may fold everything after that time. See journal/decisions/standby-gateway.md.
 
 import (
 	"cmp"

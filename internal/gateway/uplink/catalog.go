@@ -63,7 +63,8 @@ func (c *Client) decodeCatalog(welcome *wire.Welcome) (content catalogfile.Conte
 	store := c.config.Catalog.Stores[0]
 	content.Snapshot = snapshot.ForStore(store.Code)
 	if !content.Snapshot.HasCurrentEntry(store.ID) {
-		return content, errors.New("store " + store.ID + " has lost its code to another store; see docs/backup.md")
+		return content, errors.New("store " + store.ID +
+			" has lost its code to another store; see docs/operators/backup.md")
 	}
 	content.Catalog, err = content.Snapshot.BuildStoreCatalog()
 	return content, err

@@ -6,7 +6,7 @@ import (
 )
 
 // The limit of the wait after a shed handshake starts at minOverloadBackoff and doubles. At maxOverloadBackoff, 100,000
-// gateways offer 3,300 handshakes a second, about what one core computes. See journal/mass-reconnect.md.
+// gateways offer 3,300 handshakes a second, about what one core computes. See journal/decisions/mass-reconnect.md.
 const minOverloadBackoff, maxOverloadBackoff = 2 * time.Second, time.Minute
 
 // overloadBackoff spreads the handshakes of a mass reconnect over as much time as they need. The zero value has seen

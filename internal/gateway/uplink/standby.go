@@ -15,7 +15,7 @@ type endpoint struct {
 }
 
 // keepStandby connects, unless it has, to the replica that the gateway would fail over to, and sends nothing. When an
-// aggregator fails, its gateways then cost the survivors no handshakes. See journal/storm-cost.md.
+// aggregator fails, its gateways then cost the survivors no handshakes. See journal/decisions/storm-cost.md.
 func (c *connection) keepStandby(ctx context.Context) {
 	replicas := c.listAggregators(false)
 	index := slices.IndexFunc(replicas, func(replica chain.Aggregator) bool { return replica.ID != c.aggregatorID })

@@ -1,5 +1,5 @@
 // Package backup copies the central data of a running chain into a directory, and restores aggregators from it.
-// See docs/backup.md and docs/formats/backup.md.
+// See docs/operators/backup.md and docs/internals/formats/backup.md.
 package backup
 
 import (

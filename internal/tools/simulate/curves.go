@@ -27,7 +27,7 @@ var popularityKnots = []knot{
 }
 
 // popularityExponent flattens the curve slightly, so that folding matches the reference shares
-// (journal/simulation.md).
+// (journal/decisions/simulation.md).
 const popularityExponent = 0.9
 
 // The line count of a basket is 1 plus a negative binomial variate with these parameters (mean 9.4 in all).

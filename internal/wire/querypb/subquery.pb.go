@@ -4,7 +4,7 @@
 // 	protoc        v3.21.12
 // source: subquery.proto
 
-// See docs/formats/subquery.md.
+// See docs/internals/formats/subquery.md.
 
 package querypb
 

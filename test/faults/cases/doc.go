@@ -1,3 +1,3 @@
-// Package cases injects named faults into real aggregator and gateway processes. docs/promises.md maps each
+// Package cases injects named faults into real aggregator and gateway processes. docs/internals/promises.md maps each
 // promise to its tests.
 package cases

@@ -74,7 +74,7 @@ func TestRemovedStoreThatTheOldBundlesLackIsExpected(t *testing.T) {
 	f.requireChainStatus(0, "partial")
 }
 
-// The bundles are installed again from the output directory. See journal/bug-apply-erases-history-mark.md.
+// The bundles are installed again from the output directory. See journal/bugs/catalog.md#apply-erases-history-mark.
 func TestStoreRemovedAfterALossWithoutConfirmationIsExpected(t *testing.T) {
 	runRemovalAroundALoss(startFixture(t, fixtureOptions{}), false, "apply")
 }

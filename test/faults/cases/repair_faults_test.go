@@ -167,7 +167,7 @@ func startStalledRepair(t *testing.T) *fixture {
 	return f
 }
 
-// See journal/repair-review.md.
+// See journal/decisions/repair-review.md.
 func TestRepairFinishesAfterASurvivorRestartsAtItsStart(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()

@@ -47,7 +47,7 @@ func TestMinEpochRisesWithTheAgeOfABackup(t *testing.T) {
 	}
 }
 
-// No bundle keeps the first restore. See journal/bug-second-restore-lowers-version.md.
+// No bundle keeps the first restore. See journal/bugs/central-restore.md#second-restore-lowers-version.
 func TestVersionRisesAtAnImmediateSecondRestore(t *testing.T) {
 	_, s := startTradingStore(t, getTime(0, 10))
 	runTwoRestores(s)

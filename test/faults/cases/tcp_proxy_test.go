@@ -46,7 +46,7 @@ func TestOperatorBehindATCPProxyListsNoReceipts(t *testing.T) {
 	f.requireNoError(err)
 }
 
-// Only the data directory then has the local token. See journal/bug-tcp-proxy-makes-callers-local.md.
+// Only the data directory then has the local token. See journal/bugs/access.md#tcp-proxy-makes-callers-local.
 func TestOperatorBehindATCPProxyListsNoReceiptsOfAGatewayInTheOutputDirectory(t *testing.T) {
 	f := startFixture(t, fixtureOptions{storeCount: 1, aggregatorCount: 1})
 	f.requireOperatorIsRemote(f.stores[0])

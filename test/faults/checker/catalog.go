@@ -21,7 +21,7 @@ const (
 	secondsPerDay        = 24 * 60 * 60
 )
 
-// catalog is the part of docs/formats/catalog.md that the checker needs.
+// catalog is the part of docs/internals/formats/catalog.md that the checker needs.
 type catalog struct {
 	WeekStart   time.Weekday `json:"week_start"`
 	Revision    uint64
@@ -160,7 +160,7 @@ func (s *catalogStore) getDayHour(instant time.Time) (day, hour int) {
 	return (int(local.Unix()) + offset) / secondsPerDay, local.Hour()
 }
 
-// getSlot returns the slot of an instant, as docs/formats/sync.md defines it, and the end of that hour.
+// getSlot returns the slot of an instant, as docs/internals/formats/sync.md defines it, and the end of that hour.
 func (s *catalogStore) getSlot(instant time.Time) (slot int, hourEnd time.Time) {
 	local := instant.In(s.location)
 	start := local.Add(-time.Duration(local.Minute()*60+local.Second()) * time.Second)

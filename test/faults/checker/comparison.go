@@ -28,7 +28,7 @@ func listComparisonColumns(comparisonCount int) []string {
 	return columns
 }
 
-// comparedDay is a store-day's row in the table under "Comparison" in docs/queries.md.
+// comparedDay is a store-day's row in the table under "Comparison" in docs/reference/queries.md.
 type comparedDay struct {
 	// endRank is the getSlotRank of the first slot that is not counted. Only a closed day counts slotWholeDays.
 	endRank       int

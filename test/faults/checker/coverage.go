@@ -53,7 +53,8 @@ func readsCaveat(q *query, states map[*catalogStore]*storeState) bool {
 	return false
 }
 
-// checkStatus compares status and is_exact with the causes that the answer lists, as docs/coverage.md defines them.
+// checkStatus compares status and is_exact with the causes that the answer lists, as docs/concepts/coverage.md defines
+// them.
 func checkStatus(source *answer, unallocated measures, hasCaveat bool) error {
 	listed := source.Coverage
 	hasClearedGap := slices.ContainsFunc(listed.Gaps, func(next gap) bool { return isCleared(next.Reason) })

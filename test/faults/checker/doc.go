@@ -1,4 +1,4 @@
-// Package checker is a black-box test of storesum's promises; see docs/fault-checker.md.
+// Package checker is a black-box test of storesum's promises; see docs/internals/fault-checker.md.
 //
 // It records what tills, analysts and the sync protocol send and receive while real processes fail, and then checks
 // that history against its own model. It was written from the documentation alone. It imports only the process

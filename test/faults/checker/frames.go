@@ -10,7 +10,7 @@ const (
 	http2DataFrame     = 0
 	grpcHeaderLength   = 5
 
-	// The ALPN protocols and the frame header, from "Frames" in docs/formats/sync.md.
+	// The ALPN protocols and the frame header, from "Frames" in docs/internals/formats/sync.md.
 	http2Protocol     = "h2"
 	frameProtocol     = "storesum/1"
 	frameHeaderLength = 4

@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// The reasons and limits of "Gaps" in docs/coverage.md.
+// The reasons and limits of "Gaps" in docs/concepts/coverage.md.
 const (
 	reasonBeforeRecording = "before_recording"
 	reasonSilence         = "no_transactions"
@@ -121,8 +121,8 @@ func (m *storeModel) checkSilence() {
 	}
 }
 
-// listSilentDays follows "Silence" in docs/coverage.md. It omits the rule for a whole silent day of a new store,
-// because the workload has none.
+// listSilentDays follows "Silence" in docs/concepts/coverage.md. It omits the rule for a whole silent day of a new
+// store, because the workload has none.
 func (m *storeModel) listSilentDays(counts hourlyCounts, state *storeState) (silentDays []date) {
 	var runDays []date
 	runUsualCount, earlierCount := 0, 0

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// ledger applies "Transactions" and "Voids" in docs/gateway.md to a store's batches, in the order of their arrival.
-// The workload voids a transaction either in its own batch or, for a sale, after its release. So the record alone says
-// whether a void cancels or refunds.
+// ledger applies "Transactions" and "Voids" in docs/integrators/gateway.md to a store's batches, in the order of their
+// arrival. The workload voids a transaction either in its own batch or, for a sale, after its release. So the record
+// alone says whether a void cancels or refunds.
 type ledger struct {
 	originals map[string]transaction
 	// voids has the earliest void of each original. returned has the sum of each sale's linked returns.

@@ -20,7 +20,8 @@ const (
 	maxInterruptDelay = 700 * time.Millisecond
 )
 
-// changeMembership runs one procedure of docs/operations.md, interrupts and resumes it, and injects faults meanwhile.
+// changeMembership runs one procedure of docs/operators/operations.md, interrupts and resumes it, and injects faults
+// meanwhile.
 func (r *localRun) changeMembership(ctx context.Context) error {
 	kind, arguments, joining, err := r.editChainFile()
 	if err != nil {

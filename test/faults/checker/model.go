@@ -83,7 +83,7 @@ func getDimension(chain *catalog, name string, store *catalogStore, key cellKey)
 	return ""
 }
 
-// addCell follows "Folded cells" and "Footfall" in docs/queries.md.
+// addCell follows "Folded cells" and "Footfall" in docs/reference/queries.md.
 func (t *table) addCell(chain *catalog, q *query, store *catalogStore, key cellKey, values cellValues) {
 	if key.product >= len(chain.Products) {
 		key.product = 0 // The gateway has a later chain revision than the answer.

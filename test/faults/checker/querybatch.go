@@ -17,7 +17,7 @@ type queryBatch struct {
 	answers   []answer
 }
 
-// storeRanges is the StoreSet schema of docs/openapi/aggregator.yaml.
+// storeRanges is the StoreSet schema of docs/reference/openapi/aggregator.yaml.
 type storeRanges [][2]int
 
 type batchReply struct {

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// The names of the checks. docs/fault-checker.md maps them to the promises.
+// The names of the checks. docs/internals/fault-checker.md maps them to the promises.
 const (
 	checkExactlyOnce  = "exactly_once"
 	checkAgreement    = "agreement"

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// resolveDays follows "Restore" in docs/gateway.md, and requires that no gap remains through lastDay. No unverified day
-// may remain either, except at the store that clears its gaps, whose replays are partial.
+// resolveDays follows "Restore" in docs/integrators/gateway.md, and requires that no gap remains through lastDay. No
+// unverified day may remain either, except at the store that clears its gaps, whose replays are partial.
 func (t *till) resolveDays(ctx context.Context, firstReplayedDay, lastDay int) (err error) {
 	if t.store.clearsGaps() {
 		err = errors.Join(t.clearGaps(ctx, lastDay), t.sendControlTotals(ctx, firstReplayedDay, lastDay))

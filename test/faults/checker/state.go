@@ -13,7 +13,7 @@ import (
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// The views and the slot of whole days, from docs/formats/sync.md.
+// The views and the slot of whole days, from docs/internals/formats/sync.md.
 const (
 	viewPartition    = 0
 	viewBreakdownIn  = 1
@@ -51,7 +51,7 @@ type storeState struct {
 	sentDays []int // The days in the delta. No other day differs from the previous version.
 }
 
-// decodeRows applies the "Cell rows" encoding of docs/formats/sync.md to cells.
+// decodeRows applies the "Cell rows" encoding of docs/internals/formats/sync.md to cells.
 func decodeRows(day int, data []byte, cells dayCells) error {
 	for nextKey := uint64(0); len(data) > 0; {
 		gap, length := binary.Uvarint(data)

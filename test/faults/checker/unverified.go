@@ -15,7 +15,7 @@ func newDaySpan(first, last int) daySpan { return daySpan{date(first), date(last
 
 func (s daySpan) containsDay(day int) bool { return int(s.From) <= day && day <= int(s.To) }
 
-// The kinds of cause, from "Unverified days" in docs/coverage.md.
+// The kinds of cause, from "Unverified days" in docs/concepts/coverage.md.
 const (
 	causeFirstDay    = "first day"
 	causeDowntime    = "downtime"

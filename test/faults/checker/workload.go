@@ -29,7 +29,7 @@ const typeSale, typeReturn, typeVoid = "sale", "return", "void"
 // initialClock precedes firstDay's first sale in every time zone.
 var initialClock = time.Unix(firstDay*secondsPerDay, 0).Add(-time.Hour).UTC()
 
-// measures is the Measures schema of docs/openapi/gateway.yaml.
+// measures is the Measures schema of docs/reference/openapi/gateway.yaml.
 type measures struct {
 	SalesCents  int64 `json:"sales_cents"`
 	Units       int64 `json:"units"`

@@ -9,7 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/knownbug"
 )
 
-// The disk lists no other aggregator, and none reaches it. See journal/bug-old-disk-answers-alone.md.
+// The disk lists no other aggregator, and none reaches it. See journal/bugs/replication.md#old-disk-answers-alone.
 func TestIsolatedDiskOfSingleAggregatorChainAnswersNothing(t *testing.T) {
 	if knownbug.ExpectFailure(t, `agg-0 answers version 0 after version 1`) {
 		return

@@ -2,7 +2,7 @@ package latency
 
 import "time"
 
-// See journal/slow-nodes.md.
+// See journal/decisions/slow-nodes.md.
 const (
 	// A replica is slow while its delay is over slowFactor times that of the others, plus slowMargin. The factor spares
 	// the farthest of three sites and a cluster that is busy throughout. The margin is above the scheduler's time slice.

@@ -55,7 +55,7 @@ type Options struct {
 	Progress io.Writer
 }
 
-// Report is the result of Run. docs/relay.md defines its fields.
+// Report is the result of Run. docs/integrators/relay.md defines its fields.
 type Report struct {
 	FaultCount      int     `json:"fault_count"`
 	LostCount       int     `json:"lost_count"`

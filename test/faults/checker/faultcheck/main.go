@@ -1,4 +1,4 @@
-// Command faultcheck runs the black-box checker; see docs/fault-checker.md.
+// Command faultcheck runs the black-box checker; see docs/internals/fault-checker.md.
 package main
 
 import (

@@ -1,0 +1,206 @@
+# Journal
+
+Why storesum is built as it is: each problem, every option with its figures, the failed attempts and the wrong guesses.
+An entry describes the code of its time. The [manual](../docs) describes today's.
+
+- A design decision is one file in `decisions/`, with a line in the index below.
+- A bug is one section of its subsystem's file in `bugs/`: symptom, cause, fix, cost and test. Code cites it as `journal/bugs/FILE.md#heading`.
+
+## Bugs
+
+- [Access and certificates](bugs/access.md)
+- [Catalog and cluster commands](bugs/catalog.md)
+- [Central backup and restore](bugs/central-restore.md)
+- [Dashboard](bugs/dashboard.md)
+- [Exports](bugs/export.md)
+- [Gaps and coverage](bugs/coverage.md)
+- [Gateway ingest](bugs/gateway.md)
+- [Gateway recovery and fencing](bugs/gateway-recovery.md)
+- [Go client](bugs/client.md)
+- [Import](bugs/import.md)
+- [Import: gaps and coverage](bugs/import-gaps.md)
+- [POSLog import](bugs/poslog.md)
+- [Privacy and folding](bugs/privacy.md)
+- [Queries and bounds](bugs/query.md)
+- [Replication and transport](bugs/replication.md)
+- [Storage and sums](bugs/storage.md)
+- [Tests and benchmarks](bugs/testing.md)
+- [Voids, returns and conflicts](bugs/voids.md)
+
+## Decisions
+
+### Queries
+
+- [One request for a page](decisions/batch-request.md)
+- [No bound for an unknown amount](decisions/bounds-of-unknown-amounts.md)
+- [Hedging in the analyst client](decisions/client-hedging.md)
+- [Comparisons that show only real changes](decisions/fair-comparisons.md)
+- [The cost of a page outside the scan](decisions/fixed-page-cost.md)
+- [Folding without the ingest lock, in bounded time](decisions/folding-off-the-lock.md)
+- [The collapse of an overloaded node without spare processors](decisions/hedge-collapse.md)
+- [Long queries and extracts](decisions/long-queries-and-extracts.md)
+- [The page of one store](decisions/one-store-page.md)
+- [One budget per node](decisions/overload-budget.md)
+- [Major faults, shared scans and a quarter of the cores](decisions/page-cache-and-shared-scans.md)
+- [What a page costs outside the scan](decisions/page-cost-outside-the-scan.md)
+- [The page's failover](decisions/page-failover.md)
+- [Rounding percentages once](decisions/page-percentages.md)
+- [Cutting the storm's cost between peers](decisions/peer-batching.md)
+- [The query engine](decisions/query-engine.md)
+- [Routing, hedging and admission of queries](decisions/query-scheduling.md)
+- [Ranking stores by their sort key](decisions/ranking-by-key.md)
+- [Replayed sales in comparisons](decisions/replayed-sales-in-comparisons.md)
+- [Retention in comparisons](decisions/retention-in-comparisons.md)
+- [Bounds of a row, and what a comparison leaves out](decisions/row-bounds.md)
+- [Single queries on the sums](decisions/single-queries.md)
+- [A cheaper storm: frames, a standby connection and sweeps](decisions/storm-cost.md)
+- [What set the dashboard p99 in a storm](decisions/storm-scheduling.md)
+- [Sending every store's version with every answer](decisions/version-list.md)
+
+### Storage and sums
+
+- [Column codec and scan kernels](decisions/column-codec.md)
+- [One file system layer](decisions/one-file-system.md)
+- [Prepared sums that last through a storm](decisions/prepared-sums.md)
+- [Upgrading a directory in mid-quarantine](decisions/quarantine-migration.md)
+- [Rollups for the dashboard](decisions/rollups.md)
+- [Start-up time and the gateway's resident size](decisions/startup.md)
+- [Stored sums in place of rollups](decisions/stored-sums.md)
+- [Torn WAL writes and the damage alert](decisions/torn-wal-writes.md)
+
+### Replication and ingest
+
+- [Anti-entropy by whole days was too expensive in a storm](decisions/anti-entropy-cost.md)
+- [Replication: one version per store, majority fsync, and a read barrier](decisions/delta-crdt-replication.md)
+- [Restarting a replica while another is dead](decisions/exclusion.md)
+- [Idle traffic in a large cluster](decisions/idle-cost.md)
+- [Cutting the cost of a storm](decisions/ingest-cost.md)
+- [Leaving a paused replica fast, and a busy one never](decisions/ingest-overload.md)
+- [Pacing ingest while pages wait](decisions/ingest-pacing.md)
+- [Keeping cores free for reads in a storm](decisions/ingest-slots.md)
+- [Mass reconnect](decisions/mass-reconnect.md)
+- [One protocol version, and only the previous release beside this one](decisions/protocol-version.md)
+- [Recovery from a quorum, with five replicas](decisions/quorum-recovery.md)
+- [Resuming large transfers](decisions/resumable-transfers.md)
+- [Leaving a slow node](decisions/slow-nodes.md)
+- [Stall timeouts and send buffers](decisions/stall-timeouts-and-send-buffers.md)
+
+### Catalog, placement and repair
+
+- [Automatic repair](decisions/automatic-repair.md)
+- [Backup and restore](decisions/backup.md)
+- [How the catalog travels to and from gateways](decisions/catalog-distribution.md)
+- [The register that holds the catalog](decisions/catalog-register.md)
+- [Placement balance](decisions/placement-balance.md)
+- [Why the placement map needs no Raft](decisions/placement-without-consensus.md)
+- [Independent check of automatic repair, five replicas and prepared sums](decisions/repair-review.md)
+- [Growing from 3 aggregators to 48, and 100,000 stores](decisions/shard-count.md)
+- [The signed objects of the catalog](decisions/signed-catalog.md)
+- [A restore is a signed generation](decisions/signed-restore.md)
+- [Windows, probes and timeouts across sites](decisions/sites.md)
+- [Stable codes and folded member lists](decisions/stable-codes.md)
+- [Several operators, and stale chain files](decisions/stale-chain-files.md)
+- [Time zone rules travel in the catalog](decisions/time-zone-rules.md)
+- [The upgrade order](decisions/upgrade-order.md)
+
+### Gateway
+
+- [A fenced gateway's sales must not vanish from complete answers](decisions/fenced-gateways.md)
+- [Gateway durability: a log, a checkpoint per release, and recovery as the only error path](decisions/gateway-durability.md)
+- [A gateway refuses the input that it used to ignore](decisions/gateway-ignored-input.md)
+- [Restoring a gateway: release the excess, never the records](decisions/gateway-restore.md)
+- [Gateway throughput and memory](decisions/gateway-throughput-and-memory.md)
+- [Lane cursors as evidence](decisions/lane-cursors.md)
+- [The links of voids and returns are a package](decisions/link-package.md)
+- [Two copies of a sale, with two machines and no quorum](decisions/relay-replication.md)
+- [A second reading of the signed balance](decisions/signed-balance-review.md)
+- [The signed balance, and its property test](decisions/signed-balance.md)
+- [The standby gateway, and what it may fold](decisions/standby-gateway.md)
+- [Voids in any order](decisions/voids.md)
+
+### Coverage
+
+- [Finishing a dead store's days from the centre](decisions/central-clearing.md)
+- [Coverage by cohort](decisions/coverage-by-cohort.md)
+- [Gaps from evidence, not from heuristics](decisions/coverage-by-evidence.md)
+- [What `complete` and `behind` mean](decisions/coverage.md)
+- [A downtime and a first day are exact only on evidence](decisions/downtime-and-first-day.md)
+- [No lost sale without a gap](decisions/gateway-coverage.md)
+- [Unverified days in answers](decisions/unverified-in-answers.md)
+
+### Privacy
+
+- [Store-days as sums of layers](decisions/additive-layers.md)
+- [Complete categories](decisions/complete-categories.md)
+- [Daily breakdown: what to give up when a cut is too small](decisions/daily-breakdown.md)
+- [Closing the day, and booking each amount on one day](decisions/day-close.md)
+- [Folding each category's first shoppers](decisions/first-shoppers.md)
+- [Independent review of the folding rules](decisions/folding-review.md)
+- [Folding: state, rules and speed](decisions/folding.md)
+- [A fixed limit on negative parts](decisions/negative-limit.md)
+- [Returned baskets and remote settles](decisions/returned-baskets-and-remote-settles.md)
+- [Shopper hashes: a key that stays in the store, and one hash a person](decisions/shopper-key.md)
+- [Small-cell suppression and differencing across releases](decisions/small-cell-suppression.md)
+- [A weekly breakdown, and where its cells live](decisions/weekly-breakdown.md)
+
+### Access and certificates
+
+- [Named analyst tokens, regions and the audit log](decisions/analyst-tokens.md)
+- [Enrolment and renewal: where the signing key lives](decisions/enrolment.md)
+- [What a token sees, and where it goes](decisions/token-confinement.md)
+
+### Dashboard, exports and estimates
+
+- [Store versions in a short CSV export](decisions/csv-field-limit.md)
+- [One batch per dashboard view](decisions/dashboard-batch.md)
+- [What the dashboard may claim](decisions/dashboard.md)
+- [Export libraries and the gateway's memory](decisions/export-libraries.md)
+- [Hourly estimates, and figures beside an open day](decisions/hourly-estimates.md)
+- [The lift's export, and steps of a range to date](decisions/lift-export.md)
+- [Readable exports](decisions/readable-exports.md)
+- [Finding stock-outs in released cells](decisions/stock-outs.md)
+- [Store health and gap clearing from the centre](decisions/store-health.md)
+
+### Import
+
+- [An import closes its days in one request](decisions/import-close-in-one-request.md)
+- [The currency of an import](decisions/import-currency.md)
+- [An imported day is exact only on evidence](decisions/import-exact-on-evidence.md)
+- [What ends the gap of an import's rejection](decisions/import-gaps-end-on-evidence.md)
+- [Counting an imported receipt once](decisions/import-identity.md)
+- [Which period of an import is misdated](decisions/import-misdated-receipts.md)
+- [Importing net sales](decisions/import-net-sales.md)
+- [POSLog values that are not understood](decisions/import-poslog-unknown-values.md)
+- [Import speed](decisions/import-speed.md)
+- [Importing till exports](decisions/import.md)
+- [Reading files that tills are still writing](decisions/watched-files.md)
+
+### Benchmarks and figures
+
+- [The baseline commit](decisions/baseline.md)
+- [Design of the storm-hour benchmark](decisions/benchmark-design.md)
+- [The explore mix, and an oracle that checks every answer](decisions/explore-mix.md)
+- [Figures of the first release](decisions/first-release-figures.md)
+- [Cost of the fourth release's fixes](decisions/fourth-release-figures.md)
+- [24,000 stores on virtual machines](decisions/large-chain-on-vms.md)
+- [The cost of a page outside the scan, at 24,000 stores](decisions/large-chain-pages.md)
+- [The storm hour sends the dashboard's own pages](decisions/page-benchmark.md)
+- [Fan-out or a copy of the whole chain](decisions/scale-out-designs.md)
+- [Scale-out on separate machines](decisions/scale-out.md)
+- [Figures of the second release](decisions/second-release-figures.md)
+
+### Testing
+
+- [Checking unverified days and concurrent edits from outside](decisions/checking-unverified-days.md)
+- [Named fault cases](decisions/fault-cases.md)
+- [Teaching the fault checker voids, other returns, coupons, closures, clock changes and central restores](decisions/fault-checker-corrections.md)
+- [Extending the black-box checker to the day close and to forks](decisions/fault-checker-forks.md)
+- [Teaching the fault checker frames, shared scans and bounds](decisions/fault-checker-frames-and-bounds.md)
+- [Teaching the fault checker the gap rules, comparisons and stored sums](decisions/fault-checker-gaps.md)
+- [The black-box fault checker](decisions/fault-checker.md)
+- [Flaky tests](decisions/flaky-tests.md)
+- [Running 1,000 real processes on one machine](decisions/local-cluster.md)
+- [Catching every planted bug in the default run](decisions/planted-bugs.md)
+- [Simulating the protocol, and what it found](decisions/protocol-simulation.md)
+- [Synthetic baskets and the oracle](decisions/simulation.md)
+- [A test suite that passes on any machine and at any hour](decisions/test-suite.md)

@@ -1,13 +1,0 @@
-# The Go client read absent totals as 0
-
-- **Found by** an independent reviewer (a model).
-- **Symptom.** A program on the store's machine, with a copy of `admin.token` from before the gateway added its suffix, got `Recorded`
-  and `Withheld` of 0 from `GetTotals`, and no error.
-- **Cause.** The gateway omits both fields for such a caller, and the client could not tell it from one on another machine.
-- **Fix.** The reply has `local_token_directory`, and `GetTotals` then returns an error that names it. `verify` calls `GetReleasedTotals`.
-- **Cost.** Such a program that needs only `Released` must call `GetReleasedTotals` once it is rebuilt.
-- **Open.** A program that was built with an earlier client still reads 0.
-- **Attempt, undone.** The gateway answered 403 unless the request had `?view=released`. That fixed the earlier client too. But the
-  earlier `verify`, and each script that reads only `released` through a tunnel, send the same bytes, and they would all have stopped working.
-- **Test.** `server.TestLocalProgramWithAnEarlierTokenGetsNoZeroTotals`;
-  `server.TestEarlierGoClientWithAnEarlierTokenGetsNoZeroTotals` (expected to fail).
