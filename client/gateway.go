@@ -97,7 +97,7 @@ type GatewayTotals struct {
 	IsAllReleased bool `json:"all_released"`
 }
 
-// GatewayCells is the reply of GET /v1/cells. docs/integrators/gateway.md describes the JSON object of a cell.
+// GatewayCells is the reply of GET /v1/cells. docs/reference/gateway.md describes the JSON object of a cell.
 type GatewayCells struct {
 	Version uint64            `json:"version"`
 	Cells   []json.RawMessage `json:"cells"`

@@ -7,12 +7,14 @@ groups:
         expr: increase(storesum_audit_dropped_records_total[15m]) > 0
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregators-disk-is-full-or-damaged
           summary: "{{ $labels.instance }} answers queries that its audit log lacks; check its disk"
       - alert: StoresumStoreBehind
         expr: storesum_stores_behind > 0
         for: 30m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#a-store-has-a-problem
           summary: "{{ $value }} open stores on {{ $labels.instance }} have released nothing for over 2 hours"
           action: The dashboard and "storesum query" name them. Check their links; they keep recording while offline.
       - alert: StoresumStoresHaveGaps
@@ -20,6 +22,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#a-store-has-a-problem
           summary: "{{ $value }} stores on {{ $labels.instance }} have days that may lack sales"
           action: '"storesum status" gives the stores, days and reasons.'
       - alert: StoresumClosedStoreUnfinished
@@ -27,6 +30,7 @@ groups:
         for: 1d
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#a-store-has-a-problem
           summary: "{{ $value }} closed stores on {{ $labels.instance }} keep the chain's totals partial"
           action: Connect each gateway once more, or clear the days that "storesum status" lists.
       - alert: StoresumCatalogIncomplete
@@ -34,6 +38,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
+          runbook: docs/operators/runbook.md#the-chain-cannot-be-edited
           summary: "The catalog of {{ $labels.instance }} has a fork, or has lost some of its objects"
           action: Run storesum cluster recover.
       - alert: StoresumBackupOld
@@ -41,12 +46,14 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#a-certificate-or-backup-is-overdue
           summary: '"storesum backup" has not succeeded for over 2 days'
       - alert: StoresumWritesWaiting
         expr: storesum_writes_wait_for_peer == 1
         for: 1m
         labels: {severity: critical}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregator-is-down-or-behind
           summary: "Writes on {{ $labels.instance }} wait for {{ $labels.peer }}"
           action: Start it, or remove it with --lost if its disk is gone. Stores keep recording, and appear disconnected.
       - alert: StoresumRepairBlocked
@@ -54,12 +61,14 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregator-is-down-or-behind
           summary: "No aggregator can replace a failed peer of {{ $labels.instance }}"
           action: Start the failed node, or a spare with free space in its zone.
       - alert: StoresumAggregatorReplaced
         expr: max(storesum_replaced_aggregators) > 0
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregator-is-down-or-behind
           summary: The cluster has moved the shards of a failed aggregator
           action: Add that aggregator again or remove it, so that the spare is free for the next failure.
       - alert: StoresumReplicaBehind
@@ -67,6 +76,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregator-is-down-or-behind
           summary: "{{ $labels.instance }} has not caught up with its peers"
           action: Run "storesum status". A restarted replica waits for every peer that is not excluded.
       - alert: StoresumAggregatorDown
@@ -74,17 +84,20 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregator-is-down-or-behind
           summary: "{{ $labels.instance }} does not answer; a second failure would stop its shards"
       - alert: StoresumPeerUnresponsive
         expr: storesum_peer_responsive == 0
         for: 2m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregator-is-down-or-behind
           summary: "{{ $labels.instance }} cannot reach {{ $labels.peer }}"
       - alert: StoresumDigestMismatch
         expr: increase(storesum_replica_digest_mismatches_total[15m]) > 0
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregators-disk-is-full-or-damaged
           summary: "{{ $labels.instance }} refused a delta that did not match its digest"
           action: The replica repairs itself. Confirm with "storesum verify"; unless a gateway was restored, check the disk and memory.
       - alert: StoresumDiskLow
@@ -92,11 +105,13 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregators-disk-is-full-or-damaged
           summary: "{{ $labels.instance }} has under 5 GB of disk space, or will have none within 3 days"
       - alert: StoresumDiskFailing
         expr: increase(storesum_replica_disk_failures_total[5m]) > 0 or storesum_replica_disk_failing == 1
         labels: {severity: critical}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregators-disk-is-full-or-damaged
           summary: "{{ $labels.instance }} cannot write to its data directory"
       - alert: StoresumStorageDamaged
         # Damage that a start finds is counted before the first scrape, so increase() alone misses it.
@@ -105,23 +120,27 @@ groups:
           or storesum_storage_damage_total > 0 and on (instance) time() - process_start_time_seconds < 3600
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregators-disk-is-full-or-damaged
           summary: "{{ $labels.instance }} found damaged data"
           action: The replica fetches it again from a peer. Check the disk.
       - alert: StoresumSumsDamaged
         expr: increase(storesum_sums_damage_total[15m]) > 0
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregators-disk-is-full-or-damaged
           summary: "{{ $labels.instance }} read a damaged file of sums"
           action: The node rebuilds it from its cells. Check the disk.
       - alert: StoresumCheckpointFailing
         expr: increase(storesum_storage_checkpoint_failures_total[15m]) > 0
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#an-aggregators-disk-is-full-or-damaged
           summary: "{{ $labels.instance }} cannot write a checkpoint; its writes stop when the WAL is full"
       - alert: StoresumCertificateExpiring
         expr: storesum_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#a-certificate-or-backup-is-overdue
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
           action: Renew it as docs/operators/certificates.md describes.
       - alert: StoresumStoreCertificateExpiring
@@ -129,6 +148,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#a-certificate-or-backup-is-overdue
           summary: "A store's certificate expires in {{ $value | humanizeDuration }}"
           action: '"storesum status" names the stores, and says why a renewal fails.'
       - alert: StoresumQueriesRefused
@@ -136,6 +156,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
+          runbook: docs/operators/runbook.md#queries-are-refused
           summary: "{{ $labels.instance }} refuses queries as {{ $labels.outcome }}"
 
   - name: storesum-gateway
@@ -144,11 +165,13 @@ groups:
         expr: increase(storesum_gateway_write_failures_total[5m]) > 0
         labels: {severity: critical}
         annotations:
+          runbook: docs/operators/runbook.md#a-store-has-a-problem
           summary: "{{ $labels.instance }} cannot save sales; its tills must retry"
       - alert: StoresumGatewayRebuilt
         expr: storesum_gateway_rebuilds_total > 0
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#a-store-has-a-problem
           summary: "{{ $labels.instance }} found a damaged file, and rebuilt its state"
           action: Check the disk, send the control totals of the days that are gaps, and restart the gateway to end this alert.
       - alert: StoresumRelayHasOneCopy
@@ -156,5 +179,6 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
+          runbook: docs/operators/runbook.md#a-store-has-a-problem
           summary: "{{ $labels.instance }} confirms sales that only its own disk has"
           action: Read peer_error in the relay's /v1/status, and restart or replace the other machine.

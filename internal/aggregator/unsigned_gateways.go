@@ -59,7 +59,7 @@ func (s *gatewaySession) checkProducts(active *activeCatalog) error {
 		return nil
 	}
 	return fmt.Errorf("the gateway's chain revision %d has other category codes than revision %d of aggregator %s; "+
-		"run storesum cluster apply or, after a restore, see docs/operators/backup.md",
+		"run storesum cluster apply or, after a restore, see docs/operators/restore.md",
 		hello.GetHello(), revision, s.node.GetID())
 }
 

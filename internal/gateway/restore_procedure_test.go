@@ -9,7 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
-// TestRestoreProcedureEndsExact follows "Restore" in docs/integrators/gateway.md. The history is longer than the
+// TestRestoreProcedureEndsExact follows docs/operators/recover-store.md. The history is longer than the
 // replay.
 func TestRestoreProcedureEndsExact(t *testing.T) {
 	const lossOffset = 70

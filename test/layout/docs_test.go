@@ -15,6 +15,7 @@ var (
 	anchorPunctuationPattern = regexp.MustCompile(`[^\w -]`)
 	testReferencePattern     = regexp.MustCompile("`((?:\\w+\\.)?(?:Test|Fuzz|Benchmark)[A-Z]\\w*)`")
 	testDeclarationPattern   = regexp.MustCompile(`(?m)^func ((?:Test|Fuzz|Benchmark)\w+)\(`)
+	runbookAnnotationPattern = regexp.MustCompile(`runbook: docs/operators/runbook\.md#(\S+)`)
 )
 
 // listAnchors returns the URL fragments that GitHub derives from the headings of markdown.
@@ -63,6 +64,41 @@ func TestDocumentedTestsExist(t *testing.T) {
 			if !isDeclared[match[1]] {
 				t.Errorf("%s names %s, which is not declared", path, match[1])
 			}
+		}
+	}
+}
+
+// A link to a directory, such as the formats, lists its pages too.
+func TestManualIndexListsEveryPage(t *testing.T) {
+	const manualDirectory, indexPath = "../../docs/", "../../docs/README.md"
+	markdownByPath := readSourceFiles(t, ".md")
+	isListed := map[string]bool{indexPath: true}
+	for _, match := range relativeLinkPattern.FindAllStringSubmatch(string(markdownByPath[indexPath]), -1) {
+		isListed[filepath.Join(manualDirectory, match[1])] = true
+	}
+	for path := range markdownByPath {
+		if strings.HasPrefix(path, manualDirectory) && !isListed[path] && !isListed[filepath.Dir(path)] {
+			t.Errorf("%s has no link to %s", indexPath, path)
+		}
+	}
+}
+
+func TestEveryAlertLeadsToARunbookEntry(t *testing.T) {
+	sourceByPath := readSourceFiles(t, ".md", ".yml")
+	sectionByAnchor := map[string]string{}
+	for section := range strings.SplitSeq(string(sourceByPath["../../docs/operators/runbook.md"]), "\n## ") {
+		sectionByAnchor[listAnchors([]byte("## " + section))[0]] = section
+	}
+	rules := strings.Split(string(sourceByPath["../../deploy/alerts.yml"]), "- alert: ")[1:]
+	if len(rules) == 0 {
+		t.Fatal("deploy/alerts.yml has no alert")
+	}
+	for _, rule := range rules {
+		name, _, _ := strings.Cut(rule, "\n")
+		match := runbookAnnotationPattern.FindStringSubmatch(rule)
+		if match == nil || !strings.Contains(sectionByAnchor[match[1]], "`"+name+"`") {
+			t.Errorf("alert %s needs an annotation \"runbook: docs/operators/runbook.md#SECTION\", "+
+				"and that section must name it", name)
 		}
 	}
 }

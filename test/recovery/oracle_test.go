@@ -25,7 +25,7 @@ type expectedDay struct {
 	transactionCount int64
 }
 
-// oracle computes the effects of a set of transactions from docs/integrators/gateway.md. It has no state, so neither
+// oracle computes the effects of a set of transactions from docs/reference/gateway.md. It has no state, so neither
 // the order of arrival nor a fault can change its result.
 type oracle [maxDay + 1]expectedDay
 

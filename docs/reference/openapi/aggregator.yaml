@@ -54,7 +54,7 @@ paths:
           application/json: {schema: {$ref: "#/components/schemas/EstimateRequest"}}
       responses:
         "200":
-          description: See docs/analysts/estimates.md.
+          description: See docs/reference/estimates.md.
           content:
             application/json: {schema: {$ref: "#/components/schemas/StockOuts"}}
         "400": {$ref: "#/components/responses/Error"}
@@ -72,7 +72,7 @@ paths:
           application/json: {schema: {$ref: "#/components/schemas/EstimateRequest"}}
       responses:
         "200":
-          description: See docs/analysts/estimates.md.
+          description: See docs/reference/estimates.md.
           content:
             application/json: {schema: {$ref: "#/components/schemas/HourlyEstimates"}}
         "400": {$ref: "#/components/responses/Error"}

@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: storesum gateway
   version: "1"
-  description: The API of one store's gateway, for tills and the store's operator. See docs/integrators/gateway.md. Under /v1, an unknown or repeated query parameter gets 400.
+  description: The API of one store's gateway, for tills and the store's operator. See docs/reference/gateway.md. Under /v1, an unknown or repeated query parameter gets 400.
 servers:
   - url: http://127.0.0.1:7600
     description: Plain HTTP on a loopback address, TLS on any other.

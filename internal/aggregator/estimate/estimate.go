@@ -1,6 +1,6 @@
 // Package estimate derives figures that are probable, not certain, from the results of ordinary queries. It reads
 // nothing else, so it discloses nothing new, and no query result ever includes an estimate. See
-// docs/analysts/estimates.md.
+// docs/reference/estimates.md.
 package estimate
 
 import (

@@ -1,6 +1,6 @@
 // Package export writes query results as CSV, xlsx and Parquet. Each has two layouts: the raw one has the result's own
 // ids and integers, and the readable one has names, amounts and dates. The format JSON delegates to package jsonreply.
-// See docs/analysts/exports.md.
+// See docs/reference/export-layouts.md.
 package export
 
 import (

@@ -64,7 +64,7 @@ func (c *Client) decodeCatalog(welcome *wire.Welcome) (content catalogfile.Conte
 	content.Snapshot = snapshot.ForStore(store.Code)
 	if !content.Snapshot.HasCurrentEntry(store.ID) {
 		return content, errors.New("store " + store.ID +
-			" has lost its code to another store; see docs/operators/backup.md")
+			" has lost its code to another store; see docs/operators/recover-catalog.md")
 	}
 	content.Catalog, err = content.Snapshot.BuildStoreCatalog()
 	return content, err

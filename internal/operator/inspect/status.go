@@ -264,7 +264,7 @@ func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64)
 	}
 	if count := s.Catalog.MissingStoreCount; count > 0 {
 		fmt.Fprintf(writer, "%s: its catalog lacks the entries of %d stores. Connect their gateways, or see "+
-			"docs/operators/backup.md.\n\n", s.Node, count)
+			"docs/operators/restore.md.\n\n", s.Node, count)
 	}
 	if s.BlockedShardCount > 0 {
 		fmt.Fprintf(writer, "%s: no aggregator can replace the failed replica of %d shards. Start that replica, or a spare "+

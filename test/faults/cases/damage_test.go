@@ -191,8 +191,8 @@ func selectEnds(names []string) (ends []string) {
 	return ends
 }
 
-// This is the procedure in docs/integrators/gateway.md. A gateway has no peers, so it must list each day that needs the
-// till's journal.
+// This is the procedure in docs/operators/recover-store.md. A gateway has no peers, so it must list each day that needs
+// the till's journal.
 func TestEachGatewayFileIsRebuiltOrReplayed(t *testing.T) {
 	t.Parallel()
 	for name, damage := range fileDamages {

@@ -131,7 +131,8 @@ func TestRestoredGatewayRecordsOfflinePastCentralVersion(t *testing.T) {
 	})
 }
 
-// This is the procedure in docs/operators/operations.md. The old gateway is stolen rather than dead, and keeps dialing.
+// This is the procedure in docs/operators/recover-store.md. The old gateway is stolen rather than dead, and keeps
+// dialing.
 func TestReplaceGatewayCommandAndJournalReplay(t *testing.T) {
 	f := startFixture(t, fixtureOptions{storeCount: 1})
 	s := f.stores[0]

@@ -160,7 +160,7 @@ func TestOutdatedBundlesCatchUpWithAppliedChain(t *testing.T) {
 	f.requireMilkOracle()
 }
 
-// This is the procedure in docs/operators/operations.md. The gateway has no address overrides, and keeps its first
+// This is the procedure in docs/operators/change-chain.md. The gateway has no address overrides, and keeps its first
 // bundle.
 func TestAggregatorAddressesChangeOneAtATime(t *testing.T) {
 	f := startFixture(t, fixtureOptions{storeCount: 1})
@@ -209,7 +209,7 @@ func (f *fixture) reserveAddress() string {
 	return address
 }
 
-// This is the procedure in docs/operators/operations.md.
+// This is the procedure in docs/operators/access.md.
 func TestTokensRotate(t *testing.T) {
 	f := startFixture(t, fixtureOptions{storeCount: 1})
 	s := f.stores[0]

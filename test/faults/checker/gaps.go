@@ -121,8 +121,8 @@ func (m *storeModel) checkSilence() {
 	}
 }
 
-// listSilentDays follows "Silence" in docs/concepts/coverage.md. It omits the rule for a whole silent day of a new
-// store, because the workload has none.
+// listSilentDays follows "Silence" in docs/reference/coverage-rules.md. It omits the rule for a whole silent day of a
+// new store, because the workload has none.
 func (m *storeModel) listSilentDays(counts hourlyCounts, state *storeState) (silentDays []date) {
 	var runDays []date
 	runUsualCount, earlierCount := 0, 0

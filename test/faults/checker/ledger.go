@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// ledger applies "Transactions" and "Voids" in docs/integrators/gateway.md to a store's batches, in the order of their
+// ledger applies "Transactions" and "Voids" in docs/reference/gateway.md to a store's batches, in the order of their
 // arrival. The workload voids a transaction either in its own batch or, for a sale, after its release. So the record
 // alone says whether a void cancels or refunds.
 type ledger struct {

@@ -20,7 +20,7 @@ const (
 	maxInterruptDelay = 700 * time.Millisecond
 )
 
-// changeMembership runs one procedure of docs/operators/operations.md, interrupts and resumes it, and injects faults
+// changeMembership runs one procedure of docs/operators/aggregators.md, interrupts and resumes it, and injects faults
 // meanwhile.
 func (r *localRun) changeMembership(ctx context.Context) error {
 	kind, arguments, joining, err := r.editChainFile()

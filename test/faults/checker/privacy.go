@@ -148,7 +148,7 @@ func (t *releaseTracker) canHoldSale(key cellKey, group *lineGroup) bool {
 	return group.isSale() && t.canFoldInto(key, group)
 }
 
-// canFoldInto follows "Folding" in docs/concepts/privacy.md, for sales and unlinked returns.
+// canFoldInto follows docs/internals/folding.md, for sales and unlinked returns.
 func (t *releaseTracker) canFoldInto(key cellKey, group *lineGroup) bool {
 	if key.view == viewRefundsPaid || !t.catalog.mayContain(key.product, group.category) {
 		return false
@@ -169,7 +169,7 @@ func (t *releaseTracker) canFoldInto(key cellKey, group *lineGroup) bool {
 	return group.day <= key.day || t.state.getVersion() > t.LastUnforcedVersion
 }
 
-// canHoldRefund follows "Refunds" in docs/concepts/privacy.md.
+// canHoldRefund follows "Refunds" in docs/internals/folding.md.
 func (t *releaseTracker) canHoldRefund(key cellKey, group *lineGroup) bool {
 	if group.isSale() {
 		return false

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// resolveDays follows "Restore" in docs/integrators/gateway.md, and requires that no gap remains through lastDay. No
+// resolveDays follows docs/operators/recover-store.md, and requires that no gap remains through lastDay. No
 // unverified day may remain either, except at the store that clears its gaps, whose replays are partial.
 func (t *till) resolveDays(ctx context.Context, firstReplayedDay, lastDay int) (err error) {
 	if t.store.clearsGaps() {

@@ -15,7 +15,7 @@ import (
 )
 
 // runCentralRestore takes a backup under load, loses every aggregator's disk after later acks and answers, and follows
-// "Restore" in docs/operators/backup.md. One store reconnects late, so that readers would see the backup's version of
+// docs/operators/restore.md. One store reconnects late, so that readers would see the backup's version of
 // it.
 func (r *localRun) runCentralRestore(ctx context.Context) error {
 	backupDirectory := filepath.Join(r.options.Directory, "backups")

@@ -112,7 +112,7 @@ func (t *till) recoverFromLoss(ctx context.Context, requiredVersion uint64, wasF
 }
 
 // recoverByReplay first trades until the affected days have closed centrally, so that queries can see what they lack.
-// It then follows "Restore" in docs/integrators/gateway.md. If isWhole, the replay starts a window before the first
+// It then follows docs/operators/recover-store.md. If isWhole, the replay starts a window before the first
 // listed day.
 func (t *till) recoverByReplay(ctx context.Context, isWhole bool) error {
 	for _, stepCount := range []int{hoursPerDay + 1, 2} {

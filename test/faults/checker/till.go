@@ -130,7 +130,7 @@ func (t *till) recordHour(ctx context.Context, gateway *gatewayClient, step int)
 	}
 	t.session.report.addEvents("transactions", len(next.Transactions))
 	if t.needsReplay {
-		return nil // The totals are unknown, and docs/integrators/gateway.md allows only replays of whole days.
+		return nil // The totals are unknown, and docs/operators/recover-store.md replays only whole days.
 	}
 	if t.random.IntN(4) == 0 {
 		earlier := t.Batches[len(t.Batches)-1-t.random.IntN(min(len(t.Batches), 4*hoursPerDay))]

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// This file follows "Weekly breakdown" in docs/concepts/privacy.md and "Whole weeks" in docs/reference/queries.md.
+// This file follows "Weekly breakdown" in docs/internals/folding.md and "Whole weeks" in docs/reference/queries.md.
 
 const (
 	viewWeeklyIn  = 4
