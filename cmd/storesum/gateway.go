@@ -170,7 +170,7 @@ func (p *gatewayProcess) startMember(ctx context.Context) (*standby.Supervisor, 
 		POSToken: p.bundle.POSToken, AdminToken: p.bundle.AdminToken, LocalSuffix: p.bundle.LocalSuffix,
 		Metrics: p.metrics, GetState: p.member.GetState, SetManualClock: p.member.SetManualClock,
 	})
-	transport := &http.Transport{TLSClientConfig: p.bundle.BuildPeerTLS(p.config.Catalog.RevokedSerials)}
+	transport := &http.Transport{TLSClientConfig: p.bundle.BuildPeerTLS()}
 	peer := standby.Peer{
 		URL: peerURL.JoinPath("v1", "role").String(), POSToken: p.bundle.POSToken, Client: &http.Client{Transport: transport},
 	}

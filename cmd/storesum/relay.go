@@ -2,16 +2,19 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/relay"
 	"github.com/storesum/storesum/internal/gateway/server"
@@ -86,19 +89,12 @@ func buildRelayConfig(options relayOptions, storeBundle *pki.Bundle) (config rel
 	if err != nil {
 		return config, fmt.Errorf("--key-file: %w", err)
 	}
-	retentionDays := int(options.retentionDays)
-	if retentionDays == 0 {
-		retentionDays = 3*storeBundle.Catalog.CorrectionWindowDays + 8
-	}
 	config = relay.Config{
 		Lane: options.lane, TrustsPeerSilence: options.trustsPeerSilence, HasFileSource: options.watch.Directory != "",
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("store", storeBundle.ID, "lane", options.lane),
-		Outbox: outbox.Config{
-			Key: bytes.TrimSpace(key), MaxBytes: int64(options.maxMebibytes) << 20,
-			Retention: time.Duration(retentionDays) * 24 * time.Hour,
-		},
+		Outbox: outbox.Config{Key: bytes.TrimSpace(key), MaxBytes: int64(options.maxMebibytes) << 20},
 	}
-	withTLS := client.WithTLS(storeBundle.BuildPeerTLS(storeBundle.Catalog.RevokedSerials))
+	withTLS := client.WithTLS(storeBundle.BuildPeerTLS())
 	for _, address := range options.gatewayAddresses {
 		config.Gateways = append(config.Gateways, client.NewGateway(address, storeBundle.POSToken, withTLS))
 	}
@@ -137,9 +133,14 @@ func runRelay(ctx context.Context, options relayOptions) (err error) {
 		return fmt.Errorf("open %s: %w", options.dataDirectory, err)
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
-	var sources []func(context.Context) error
+	follower, err := followCatalog(options, storeBundle, node)
+	if err != nil {
+		return err
+	}
+	sources := []func(context.Context) error{follower.Run}
 	if options.watch.Directory != "" {
-		options.watch.Options.Catalog, options.watch.Logger = storeBundle.Catalog, config.Logger
+		options.watch.Options.Catalog, options.watch.Logger = follower.GetCatalog(), config.Logger
+		options.watch.RefreshCatalog = follower.Refresh
 		watcher, err := newWatcher(options, node)
 		if err != nil {
 			return fmt.Errorf("--watch-directory: %w", err)
@@ -155,6 +156,25 @@ func runRelay(ctx context.Context, options relayOptions) (err error) {
 	config.Logger.Info("relay listening", "address", listener.Addr())
 	serve := func(ctx context.Context) error { return httpapi.Serve(ctx, listener, handler, config.Logger) }
 	return node.Run(ctx, append(sources, serve)...)
+}
+
+// followCatalog keeps the revocations of storeBundle and the retention of node current.
+func followCatalog(options relayOptions, storeBundle *pki.Bundle, node *relay.Relay) (*relay.CatalogFollower, error) {
+	follower, err := relay.OpenCatalogFollower(filepath.Join(options.dataDirectory, "catalog"), storeBundle.Catalog)
+	if err != nil {
+		return nil, err
+	}
+	for _, address := range options.gatewayAddresses {
+		follower.Gateways = append(follower.Gateways,
+			client.NewGateway(address, storeBundle.AdminToken, client.WithTLS(storeBundle.BuildPeerTLS())))
+	}
+	follower.OnChange = func(catalog *chain.Catalog) {
+		storeBundle.SetRevokedSerials(catalog.RevokedSerials)
+		dayCount := cmp.Or(int(options.retentionDays), 3*catalog.CorrectionWindowDays+8)
+		node.SetRetention(time.Duration(dayCount) * 24 * time.Hour)
+	}
+	follower.OnChange(follower.GetCatalog())
+	return follower, nil
 }
 
 func newWatcher(options relayOptions, node *relay.Relay) (_ *watch.Watcher, err error) {

@@ -95,7 +95,7 @@ func (e *engine) ingestLaneBatch(member *batch, reading clockReading) (linkedIDs
 	}
 	member.lane.reply = lane.Reply{
 		Lane: cursor.Position, Time: reading.getLatest().UTC(), CorrectionWindowDays: e.catalog.CorrectionWindowDays,
-		TillsRetry: e.store.TillsRetry,
+		TillsRetry: e.store.TillsRetry, ChainRevision: e.catalog.Revision,
 	}
 	return linkedIDs, err
 }

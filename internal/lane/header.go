@@ -61,6 +61,7 @@ type Reply struct {
 	Lane                 Position  `json:"lane"`
 	Time                 time.Time `json:"time"`
 	CorrectionWindowDays int       `json:"correction_window_days"`
+	ChainRevision        uint64    `json:"chain_revision"`
 	// TillsRetry is the store's tills_retry. Without it, a relay must not claim a time in which no relay was running.
 	TillsRetry bool `json:"tills_retry"`
 	// DuplicateLines has the 1-based numbers of the batch's lines that were recorded before.

@@ -205,7 +205,11 @@ func (s *Sender) serveGateway(ctx context.Context, index int) {
 		if err != nil {
 			cursor, status.Appended, delay, retryDelay = nil, nil, retryDelay, min(2*retryDelay, maxRetryDelay)
 		} else {
-			cursor, retryDelay = &report.Reply, minRetryDelay
+			if cursor != nil {
+				retryDelay = minRetryDelay
+			}
+			cursor = &report.Reply
+			s.outbox.RaiseChainRevision(report.ChainRevision)
 		}
 		if err != nil || isDrained {
 			select {
@@ -243,6 +247,11 @@ func (s *Sender) buildHeader(cursor lane.Position) (header lane.Header, entries 
 func (s *Sender) sendBatch(
 	ctx context.Context, gateway Gateway, previous lane.Reply,
 ) (report Report, isDrained bool, err error) {
+	// A former standby would count the categories of later revisions as unknown. Its first sync updates it.
+	if latest := s.outbox.RaiseChainRevision(previous.ChainRevision); latest > previous.ChainRevision {
+		return report, false, fmt.Errorf("the gateway has chain revision %d, and gets no transaction until it has %d",
+			previous.ChainRevision, latest)
+	}
 	// The claim's time is read before the entries, so each line that was confirmed until then is among them.
 	s.mutex.Lock()
 	round, signOffTime, signOffSequence := s.requestedRound, s.signOffTime, s.signOffSequence

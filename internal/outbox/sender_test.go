@@ -19,10 +19,11 @@ import (
 
 // fakeGateway has a real lane.Cursor. With random, it drops a third of the requests and of the replies.
 type fakeGateway struct {
-	mutex  sync.Mutex
-	cursor lane.Cursor
-	lines  []string
-	random *rand.Rand
+	mutex         sync.Mutex
+	cursor        lane.Cursor
+	lines         []string
+	random        *rand.Rand
+	chainRevision uint64
 }
 
 func (g *fakeGateway) Call(_ context.Context, _, path string, request, response any) error {
@@ -42,7 +43,7 @@ func (g *fakeGateway) Call(_ context.Context, _, path string, request, response 
 	if g.random != nil && g.random.IntN(3) == 0 {
 		return errors.New("the reply is dropped")
 	}
-	response.(*Report).Lane = g.cursor.Position
+	response.(*Report).Reply = lane.Reply{Lane: g.cursor.Position, ChainRevision: g.chainRevision}
 	return nil
 }
 
@@ -129,4 +130,25 @@ func TestSignOffLastsUntilTheNextLine(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestGatewayWithAnEarlierCatalogGetsNoLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := runSender(t, nil, &fakeGateway{chainRevision: 2}, func(f *fixture, _ *Sender) {
+			f.requireSuccess(f.appendLines("a"))
+		})
+		standby := &fakeGateway{chainRevision: 1}
+		runSender(t, files, standby, func(*fixture, *Sender) {
+			time.Sleep(time.Minute)
+			standby.mutex.Lock()
+			defer standby.mutex.Unlock()
+			if len(standby.lines) > 0 {
+				t.Errorf("the gateway recorded %v under revision 1", standby.lines)
+			}
+			standby.chainRevision = 2
+		})
+		if len(standby.lines) != 1 {
+			t.Errorf("the gateway has %v under revision 2, expected one line", standby.lines)
+		}
+	})
 }

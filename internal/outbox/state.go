@@ -47,6 +47,8 @@ type state struct {
 	// count as written by Salvage.Incarnation.
 	Salvage     Cursor            `json:"salvage"`
 	Annotations map[string][]byte `json:"annotations"`
+	// ChainRevision is the highest that any gateway of the store has reported.
+	ChainRevision uint64 `json:"chain_revision,omitzero"`
 }
 
 func (s *state) encodeRecord() ([]byte, error) {

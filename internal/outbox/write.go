@@ -94,6 +94,19 @@ func (o *Outbox) StageAnnotation(name string, value []byte) {
 	}
 }
 
+// RaiseChainRevision saves a gateway's chain revision, and returns the highest so far.
+func (o *Outbox) RaiseChainRevision(revision uint64) uint64 {
+	o.mutex.Lock()
+	if latest := o.state.ChainRevision; revision <= latest {
+		o.mutex.Unlock()
+		return latest
+	}
+	o.state.ChainRevision, o.isStateChanged = revision, true
+	o.mutex.Unlock()
+	_ = o.Commit() // An error is in o.failure.
+	return revision
+}
+
 // StageCoverage replaces the time for which the outbox has every line that it has not deleted.
 func (o *Outbox) StageCoverage(coverage Coverage) {
 	o.mutex.Lock()
@@ -181,6 +194,13 @@ func (o *Outbox) commitStaged(shouldRoll bool) (err error) {
 		o.tail[0], o.tail = Entry{}, o.tail[1:]
 	}
 	return nil
+}
+
+// SetRetention replaces Config.Retention.
+func (o *Outbox) SetRetention(retention time.Duration) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.config.Retention = retention
 }
 
 // DeleteExpired deletes the delivered entries that are older than Config.Retention, a segment at a time.

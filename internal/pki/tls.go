@@ -52,7 +52,7 @@ func (b *Bundle) buildClientTLS(aggregatorID string, onExpired func(time.Time)) 
 	}
 }
 
-// SetRevokedSerials makes later sync client handshakes refuse those certificates. Call it with each new catalog.
+// SetRevokedSerials makes later client handshakes refuse those certificates. Call it with each new catalog.
 func (b *Bundle) SetRevokedSerials(serials []string) { b.revokedSerials.Store(&serials) }
 
 func (b *Bundle) verifyAggregator(certificate *x509.Certificate, aggregatorID string, onExpired func(time.Time)) error {
@@ -93,9 +93,11 @@ func BuildHTTPClientTLS(roots *x509.CertPool, revokedSerials []string) *tls.Conf
 	}}
 }
 
-// BuildPeerTLS returns the configuration for calling the HTTP address of the store's other gateway.
-func (b *Bundle) BuildPeerTLS(revokedSerials []string) *tls.Config {
-	return BuildHTTPClientTLS(b.roots, revokedSerials)
+// BuildPeerTLS returns the configuration for calling the HTTP address of the store's other machine.
+func (b *Bundle) BuildPeerTLS() *tls.Config {
+	return &tls.Config{RootCAs: b.roots, VerifyConnection: func(state tls.ConnectionState) error {
+		return BuildHTTPClientTLS(b.roots, *b.revokedSerials.Load()).VerifyConnection(state)
+	}}
 }
 
 // ListenHTTP listens on address: in plain text if it is a loopback address, and with TLS otherwise.

@@ -245,6 +245,8 @@ paths:
   /v1/catalog:
     get:
       summary: The store's part of the current chain revision
+      parameters:
+        - {name: after, in: query, schema: {type: integer}, description: The reply is empty unless the revision is higher.}
       responses:
         "200":
           description: The catalog.
@@ -252,7 +254,6 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [catalog]
                 properties:
                   catalog: {type: string, contentEncoding: base64, description: In the format of a bundle's catalog.}
         default: {$ref: "#/components/responses/Error"}
@@ -463,6 +464,7 @@ components:
                 properties: {outbox: {type: string}, next_sequence: {type: integer}}
               time: {type: string, format: date-time, description: The gateway's clock.}
               correction_window_days: {type: integer}
+              chain_revision: {type: integer, description: Send nothing to a gateway whose revision is below another's.}
               tills_retry: {type: boolean}
               duplicate_lines: {type: array, items: {type: integer}}
               rejected:

@@ -97,6 +97,9 @@ func Open(config Config) (r *Relay, err error) {
 	return r, nil
 }
 
+// SetRetention replaces the outbox's retention.
+func (r *Relay) SetRetention(retention time.Duration) { r.outbox.SetRetention(retention) }
+
 // Close closes the outbox. It follows Run.
 func (r *Relay) Close() error { return r.outbox.Close() }
 

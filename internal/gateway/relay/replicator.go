@@ -35,6 +35,7 @@ type push struct {
 	// A receiver with another incarnation than ReceiverIncarnation saves nothing, and replies with its vector.
 	ReceiverIncarnation uint64         `json:"receiver_incarnation"`
 	Entries             []outbox.Entry `json:"entries,omitempty"`
+	ChainRevision       uint64         `json:"chain_revision"`
 	// Recovery is set if the receiver is not known to be reconciled, and with Entries has all of the sender's outbox.
 	Recovery *recovery `json:"recovery,omitempty"`
 }
@@ -170,7 +171,7 @@ func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err 
 	status := r.outbox.GetStatus()
 	first, entries, err := r.outbox.Read(r.replicatedSequence)
 	end = first + uint64(len(entries))
-	isDrained = end >= status.NextSequence
+	isDrained, request.ChainRevision = end >= status.NextSequence, r.outbox.RaiseChainRevision(0)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	request.Entries = slices.DeleteFunc(entries, func(entry outbox.Entry) bool {
@@ -239,6 +240,7 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 	if request.ReceiverIncarnation != reply.Incarnation {
 		reply.Vector, request.Entries, request.Recovery = r.outbox.GetVector(), nil, nil
 	}
+	r.outbox.RaiseChainRevision(request.ChainRevision)
 	if err := r.outbox.StageCopies(request.Entries); err != nil {
 		return reply, err
 	}

@@ -28,6 +28,7 @@ type fileID struct{ device, inode uint64 }
 
 // watchedFile is a file that is in the directory, or has left it unfinished.
 type watchedFile struct {
+	id   fileID
 	name string
 	// handle still reads a file that has been deleted or moved away. It is nil for some finished files.
 	handle     *os.File
@@ -39,6 +40,8 @@ type watchedFile struct {
 	// readVersion and finishedVersion are the versions that were last read, and last saved whole.
 	readVersion, finishedVersion string
 	wasReadAsFinished            bool
+	// readRevision is that of the catalog of the last read.
+	readRevision uint64
 	// unsaved has what the last read left out, by receipt id or problem.
 	unsaved map[string]time.Time
 	problem error
@@ -115,7 +118,7 @@ func (w *Watcher) listFile(name string, annotations map[string][]byte, now time.
 	id := getFileID(info)
 	file := w.files[id]
 	if file == nil || file.handle == nil && file.name != name { // The inode of a closed file can have been reused.
-		file = &watchedFile{name: name, isPresent: true}
+		file = &watchedFile{id: id, name: name, isPresent: true}
 	}
 	file.applyInfo(name, info, true, now)
 	if version := file.getVersion(); annotations[version] != nil {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/importer"
 )
 
@@ -53,6 +54,8 @@ type Config struct {
 	IdleTimeout time.Duration
 	Options     importer.Options
 	Logger      *slog.Logger
+	// RefreshCatalog returns the catalog that replaces Options.Catalog. No file is read while it fails.
+	RefreshCatalog func(context.Context) (*chain.Catalog, error)
 }
 
 // unsavedItem is a receipt that may grow, or a part of a file that cannot be read yet.
@@ -76,17 +79,17 @@ type Watcher struct {
 	through time.Time
 }
 
-// New checks config, and stops the claims of sink until the first poll.
+// New checks config, and stops the claims of sink until the first poll. Each poll checks the mapping, which can name a
+// category that only a later catalog has.
 func New(config Config, sink Sink) (*Watcher, error) {
 	if _, err := filepath.Match(config.Pattern, ""); err != nil || config.IdleTimeout <= 0 {
 		return nil, fmt.Errorf("the pattern %q is malformed, or the idle timeout %s is not positive",
 			config.Pattern, config.IdleTimeout)
 	}
 	_, directoryError := os.ReadDir(config.Directory)
-	_, mappingError := importer.ReadJournal(context.Background(), "", nil, false, time.Time{}, config.Options)
 	sink.SetSourceStatus(time.Time{}, nil)
 	w := &Watcher{Config: config, sink: sink, files: map[fileID]*watchedFile{}, unsaved: map[string]unsavedItem{}}
-	return w, errors.Join(directoryError, mappingError)
+	return w, directoryError
 }
 
 // Run polls until ctx ends.
@@ -135,6 +138,15 @@ func (w *Watcher) pollDirectory(ctx context.Context, now, storeTime time.Time) e
 		w.saved, w.previouslySaved, w.periodStart = map[uint64]bool{}, w.saved, now
 	}
 	listError := w.listFiles(now)
+	// The sizes are read first, so the catalog is no older than any row.
+	catalog, err := w.RefreshCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	w.Options.Catalog = catalog
+	if _, err := importer.ReadJournal(ctx, "", nil, false, storeTime, w.Options); err != nil {
+		return err
+	}
 	files, obsolete := w.listInOrder(), w.sink.GetAnnotations()
 	for index, file := range files {
 		if err := w.readFile(ctx, file, now, storeTime); err != nil {
@@ -147,6 +159,7 @@ func (w *Watcher) pollDirectory(ctx context.Context, now, storeTime time.Time) e
 			file.closeHandle()
 		}
 		delete(obsolete, file.finishedVersion)
+		delete(obsolete, file.getProgressName())
 	}
 	for name := range obsolete {
 		if strings.HasPrefix(name, annotationPrefix) && listError == nil {
@@ -171,11 +184,12 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, now, storeTim
 	}
 	isClosed := idleTime >= max(gapDelay, w.IdleTimeout) || file.isRotated && idleTime >= rotationDelay
 	isFinished := isClosed || idleTime >= w.IdleTimeout
-	if version != file.readVersion || isFinished != file.wasReadAsFinished {
+	revision := w.Options.Catalog.Revision
+	if version != file.readVersion || isFinished != file.wasReadAsFinished || revision != file.readRevision {
 		if err := w.saveReceipts(ctx, file, isFinished, storeTime); err != nil {
 			return err
 		}
-		file.readVersion, file.wasReadAsFinished = version, isFinished
+		file.readVersion, file.wasReadAsFinished, file.readRevision = version, isFinished, revision
 	}
 	if !isClosed && (!isFinished || len(file.unsaved) > 0) {
 		return nil
@@ -196,6 +210,9 @@ func (w *Watcher) saveReceipts(ctx context.Context, file *watchedFile, isFinishe
 	var journal importer.Journal
 	content, err := file.readContent()
 	if err == nil {
+		if file.readRevision != w.Options.Catalog.Revision {
+			w.recallProgress(ctx, file, content, storeTime)
+		}
 		journal, err = importer.ReadJournal(ctx, file.name, content, isFinished, storeTime, w.Options)
 	}
 	if ctx.Err() != nil {
@@ -236,6 +253,9 @@ func (w *Watcher) saveReceipts(ctx context.Context, file *watchedFile, isFinishe
 			maps.Copy(w.saved, hashes)
 			batch, batchBytes, hashes = nil, 0, map[uint64]bool{}
 		}
+	}
+	if err == nil {
+		w.sink.StageAnnotation(file.getProgressName(), w.encodeProgress(content))
 	}
 	if err != nil || journal.HasPartialRecord {
 		file.unsaved[file.getVersion()] = cmp.Or(latest, storeTime)

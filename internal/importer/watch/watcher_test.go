@@ -46,6 +46,13 @@ type fixture struct {
 	mutex   sync.Mutex
 	saved   []string // NUMBER:CENTS, or "gap".
 	through time.Time
+	catalog *chain.Catalog
+}
+
+func (f *fixture) getCatalog(context.Context) (*chain.Catalog, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.catalog, nil
 }
 
 func (f *fixture) GetTime() time.Time                { return time.Now() }
@@ -96,8 +103,9 @@ func (f *fixture) startWatcher() {
 	catalog, catalogError := chain.Compile(file, nil)
 	mapping, err := importer.ReadMapping(f.getPath(".mapping"))
 	f.requireSuccess(catalogError, err)
-	options := importer.Options{Catalog: catalog.ForStore(0), Mapping: mapping}
-	watcher, err := New(Config{f.directory, "*", idleTimeout, options, slog.New(slog.DiscardHandler)}, f)
+	f.catalog = catalog.ForStore(0)
+	options := importer.Options{Catalog: f.catalog, Mapping: mapping}
+	watcher, err := New(Config{f.directory, "*", idleTimeout, options, slog.New(slog.DiscardHandler), f.getCatalog}, f)
 	f.requireSuccess(err)
 	ctx, cancel := context.WithCancel(f.Context())
 	result := make(chan error, 1)

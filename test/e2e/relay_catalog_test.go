@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/tools/localcluster"
+)
+
+func TestWatchedFileNamesACategoryThatTheBundleLacks(t *testing.T) {
+	s, directory := newLaneStore(t), t.TempDir()
+	mappingPath := filepath.Join(directory, ".mapping")
+	s.requireSuccess(os.WriteFile(mappingPath, []byte("shopper_id: loyalty\ncolumns: {lane: Lane, receipt: Receipt, "+
+		"time: Time, loyalty: Card, category: Category, quantity: Units, amount: Amount}\n"), 0o600))
+	a, _ := s.startPair("--watch-directory", directory, "--mapping", mappingPath)
+	catalogPath := filepath.Join(a.Relay.BundleDirectory, "catalog.json")
+	installed, err := os.ReadFile(catalogPath)
+	s.Chain.Categories = append(s.Chain.Categories,
+		chain.FileCategory{ID: "c-new", Name: "Garden Gnomes", Department: s.Chain.Categories[0].Department})
+	s.requireSuccess(err, s.ApplyChain(s.ctx), os.WriteFile(catalogPath, installed, 0o600))
+	active, err := s.pair.SetClock(s.ctx, s.dayStart.Add(10*time.Hour))
+	s.requireSuccess(err)
+	s.requireSuccess(localcluster.WaitUntil(s.ctx, func() error {
+		var status struct {
+			ChainRevision uint64 `json:"chain_revision"`
+		}
+		err := active.Gateway.Client.Call(s.ctx, http.MethodGet, "/v1/status", nil, &status)
+		if err != nil || status.ChainRevision != 2 {
+			return fmt.Errorf("the gateway lacks revision 2: %w", err)
+		}
+		return nil
+	}))
+	content, path := "Lane,Receipt,Time,Card,Category,Units,Amount\n", filepath.Join(directory, "journal.csv")
+	for number := range 101 { // The last receipt is of the next day.
+		content += fmt.Sprintf("1,%d,%s,%d,Garden Gnomes,1,1.00\n", number+1,
+			s.dayStart.Add(10*time.Hour).AddDate(0, 0, number/100).Format(time.RFC3339), 7100+37*number)
+	}
+	s.requireSuccess(os.WriteFile(path, []byte(content), 0o600))
+	s.requireClosedDays(1, 100, "")
+	analyst, date := client.NewAnalyst(s.ListHTTPAddresses(), s.AnalystToken), s.dayStart.Format(time.DateOnly)
+	defer analyst.Close()
+	result, err := analyst.Query(s.ctx,
+		&client.Query{From: date, To: date, Filter: client.Filter{Category: []string{"c-new"}}})
+	s.requireSuccess(err)
+	if cents := result.GetTotal("sales_cents"); cents != 10000 {
+		t.Errorf("the new category has %d cents, expected 10000", cents)
+	}
+}
