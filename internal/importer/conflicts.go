@@ -11,7 +11,8 @@ import (
 // The remedies of a conflict with a recorded receipt.
 const (
 	remedyChanged = "to keep the recorded one, import its export again or, if an earlier release read this one so, name " +
-		`the rejection in POST /v1/rejected/resolve; to replace it, see "Conflicts" in docs/integrators/import-rejections.md`
+		`the rejection in POST /v1/rejected/resolve; to replace it, see "Conflicts" in ` +
+		"docs/integrators/import-rejections.md"
 	remedyTakenID = "if the till reuses numbers, map columns.business_date or narrow receipt_scope, and import both " +
 		`receipts in one command; if it is the same receipt, see "Conflicts" in docs/integrators/import-rejections.md`
 	remedySimilar = "if it is the same receipt, restore the earlier mapping or export; otherwise pass --no-id-check"

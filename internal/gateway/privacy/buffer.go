@@ -1,6 +1,6 @@
 // Package privacy decides what may leave a store. It folds raw transactions into cells that each cover at least
-// k = privacy.min_shoppers distinct shoppers, as docs/concepts/privacy.md describes. It does no I/O and reads no clock.
-// No decision depends on a unit count, or on more of an amount than whether it nets to zero.
+// k = privacy.min_shoppers distinct shoppers, as docs/internals/folding.md describes. It does no I/O and reads no
+// clock. No decision depends on a unit count, or on more of an amount than whether it nets to zero.
 package privacy
 
 import (
