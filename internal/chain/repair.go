@@ -82,3 +82,14 @@ func (c *Catalog) ListReplaced() []string {
 func (c *Catalog) keepsShards(id string) bool {
 	return slices.ContainsFunc(c.Placement.Shards, func(s Shard) bool { return slices.Contains(s.GetFinalReplicas(), id) })
 }
+
+// CountLargestZone returns the highest number of the aggregators ids that share a zone.
+func (c *Catalog) CountLargestZone(ids []string) (largest int) {
+	counts := map[string]int{}
+	for _, id := range ids {
+		zone := c.GetAggregator(id).GetZone()
+		counts[zone]++
+		largest = max(largest, counts[zone])
+	}
+	return largest
+}

@@ -145,14 +145,14 @@ func (p *planner) selectTarget(code chain.ShardCode, failedID string) (targetID 
 		heldCount, plannedCount := p.countStores(node.ID)
 		incomingCount := plannedCount - heldCount + p.storeCounts[code]
 		// A zone that gained a second replica would take the shard's majority along when it fails.
-		zoneCount := p.countLargestZone(replaceID(replicas, failedID, node.ID))
-		if zoneCount > p.countLargestZone(replicas) ||
+		zoneCount := p.catalog.CountLargestZone(replaceID(replicas, failedID, node.ID))
+		if zoneCount > p.catalog.CountLargestZone(replicas) ||
 			p.reports[node.ID].AvailableBytes <= spaceFactor*p.storeBytes*incomingCount {
 			continue
 		}
-		rank := []uint64{0, zoneCount}
+		rank := []uint64{0, uint64(zoneCount)}
 		if heldCount > 0 {
-			rank = []uint64{1, zoneCount, plannedCount}
+			rank = []uint64{1, uint64(zoneCount), plannedCount}
 		}
 		if targetID == "" || slices.Compare(rank, bestRank) < 0 {
 			targetID, bestRank = node.ID, rank
@@ -172,15 +172,4 @@ func (p *planner) countStores(id string) (heldCount, plannedCount uint64) {
 		}
 	}
 	return heldCount, plannedCount
-}
-
-// countLargestZone returns the highest number of ids that share a zone.
-func (p *planner) countLargestZone(ids []string) (largest uint64) {
-	counts := map[string]uint64{}
-	for _, id := range ids {
-		zone := p.catalog.GetAggregator(id).GetZone()
-		counts[zone]++
-		largest = max(largest, counts[zone])
-	}
-	return largest
 }

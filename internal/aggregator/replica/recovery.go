@@ -53,6 +53,9 @@ func (n *Node) recoverStore(s *store) {
 	if !n.canRecover(sh) || s.hasRivalAtHead() || !s.hasMergedReadyQuorum() && !s.hasMergedRequired() {
 		return
 	}
+	if !sh.hasSoleReplica() && !n.confirmPlacement(sh) {
+		return
+	}
 	if n.state.conflicts[s.code] != nil && !n.state.isSaved() {
 		return // An earlier incarnation may have confirmed it.
 	}

@@ -18,6 +18,8 @@ type shard struct {
 	lost memberSet
 	// isSuspended means that R3 allows no read or write.
 	isSuspended bool
+	// isPlacementConfirmed means that R5 has held under this catalog.
+	isPlacementConfirmed bool
 	// forkedStores holds the unready stores that R4 keeps from recovering.
 	forkedStores map[chain.StoreCode]bool
 	exclusionProgress

@@ -84,6 +84,8 @@ func (n *Node) ListShards() []ShardStatus {
 			status.WritesWaitFor = sh.listIDs(^(responsive | sh.lost))
 		} else if sh.hasSoleReplica() && !n.isStartConfirmed && !n.isOutdated() {
 			status.WritesWaitFor = n.listUnheardPeers()
+		} else if !sh.hasSoleReplica() && status.UnreadyCount > 0 && !n.confirmPlacement(sh) {
+			status.WritesWaitFor = n.listUnreportedPeers()
 		}
 		for _, s := range sh.stores {
 			if s.isBehind() {

@@ -59,7 +59,6 @@ func TestRestoreOfBackupFromAfterARepair(t *testing.T) {
 }
 
 func TestRestoreOfBackupFromBeforeARepair(t *testing.T) {
-	skipUnlessAllRepairCases(t)
 	f := startWithRetiredStore(t, 1)
 	backups := newBackupDirectory(f)
 	backups.createBackup()
@@ -71,7 +70,6 @@ func TestRestoreOfBackupFromBeforeARepair(t *testing.T) {
 }
 
 func TestRecoveryWithStoppedAggregatorsKeepsRepairs(t *testing.T) {
-	skipUnlessAllRepairCases(t)
 	f := startWithRetiredStore(t, 3)
 	f.runRepairs(3)
 	for _, node := range f.Aggregators[:3] {
@@ -87,7 +85,12 @@ func TestRecoveryWithStoppedAggregatorsKeepsRepairs(t *testing.T) {
 }
 
 func TestReplacedAggregatorsOnEmptyDisksFormNoQuorum(t *testing.T) {
-	skipUnlessAllRepairCases(t)
+	t.Parallel()
+	t.Run("bundles with the repairs", func(t *testing.T) { runReplacedAggregators(t, func(*fixture) {}) })
+	t.Run("new bundles", func(t *testing.T) { runReplacedAggregators(t, (*fixture).copyAggregatorBundles) })
+}
+
+func runReplacedAggregators(t *testing.T, prepareBundles func(*fixture)) {
 	f := startWithRetiredStore(t, 2)
 	f.runRepairs(2)
 	f.requireRetiredAndTradingStores()
@@ -96,6 +99,7 @@ func TestReplacedAggregatorsOnEmptyDisksFormNoQuorum(t *testing.T) {
 	for _, node := range f.Aggregators[:3] {
 		f.requireNoError(node.Wipe())
 	}
+	prepareBundles(f)
 	for _, node := range f.Aggregators[:3] {
 		f.requireNoError(node.Start())
 	}
