@@ -12,6 +12,7 @@ type nodeList struct{ ids []string }
 
 func (*nodeList) GetVersion() Version            { return Version{Revision: 1} }
 func (l *nodeList) ListNodes() []string          { return l.ids }
+func (l *nodeList) ListExcluded() []string       { return nil }
 func (l *nodeList) ListMembers() []string        { return l.ids }
 func (*nodeList) CheckSuccessor(*nodeList) error { return nil }
 

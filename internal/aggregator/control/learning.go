@@ -3,7 +3,7 @@ package control
 // InstallValue installs a value that is already committed, or that the holder of the root key imposes. It needs no
 // quorum, and does nothing unless value has a later Version.
 func (n *Node[V]) InstallValue(value V) error {
-	return n.installRecord(Record{Version: value.GetVersion()}, value)
+	return n.installRecord(BuildFirstRecord(value), value)
 }
 
 // learnRecords installs each later record that a peer has installed, if this node holds its value.
@@ -37,7 +37,7 @@ func (n *Node[V]) installRecord(record Record, value V) error {
 		if err := n.Host.SaveValue(value); err != nil {
 			return err
 		}
-		n.setRecord(Record{Version: record.Version}, value)
+		n.setRecord(BuildFirstRecord(value), value)
 	}
 	if record.Compare(n.state.Record) > 0 {
 		var none V

@@ -60,7 +60,7 @@ type Node[V Value[V]] struct {
 // Host.SaveState, or zero. They are ignored if they belong to another value.
 func NewNode[V Value[V]](config Config[V], value V, state State, proposed V) *Node[V] {
 	n := &Node[V]{Config: config, incarnation: config.GetRandom()}
-	n.setRecord(Record{Version: value.GetVersion()}, value)
+	n.setRecord(BuildFirstRecord(value), value)
 	if state.Record.Version == value.GetVersion() {
 		n.state, n.proposed = state, proposed
 	}
@@ -87,13 +87,15 @@ type Status struct {
 	HasQuorum bool
 	// SilentIDs lists the voters that have not reported recently.
 	SilentIDs []string
+	// ExcludedIDs is Record.Excluded.
+	ExcludedIDs []string
 }
 
 // GetStatus returns the node's Status.
 func (n *Node[V]) GetStatus() Status {
 	status := Status{
 		IsReady: n.isReady(), IsExcluded: n.isExcluded(n.ID),
-		HasQuorum: n.hasQuorum(n.isResponsive),
+		HasQuorum: n.hasQuorum(n.isResponsive), ExcludedIDs: n.state.Record.Excluded,
 	}
 	for _, p := range n.peers {
 		if n.isVoter(p.id) && !n.isResponsive(p) {

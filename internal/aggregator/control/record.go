@@ -12,6 +12,8 @@ type Value[V any] interface {
 	// ListNodes returns the ids of all nodes that hold the register, and ListMembers those that vote.
 	ListNodes() []string
 	ListMembers() []string
+	// ListExcluded returns the nodes whose exclusion continues under this value. GetVersion depends on them.
+	ListExcluded() []string
 	// CheckSuccessor returns an error unless next has every signed edit of this value.
 	CheckSuccessor(next V) error
 }
@@ -33,8 +35,8 @@ func (v Version) Compare(other Version) int {
 // Record is one committed state of the register.
 //
 // Invariant K3: a quorum is a majority of all members, none of them excluded, so any two quorums of a record intersect.
-// A value's first record has Sequence 0 and excludes nobody. So a node that gets the bare value, as from its bundle,
-// votes in the same instance as the nodes that committed it.
+// A value determines its first record. So a node that gets the bare value, as from its bundle, votes in the same
+// instance as the nodes that committed it.
 type Record struct {
 	Version Version `json:"version"`
 	// Sequence counts the changes of Excluded under Version.
@@ -42,6 +44,17 @@ type Record struct {
 	// Excluded lists silent members. Among fewer than five, they do not vote on the successor, so a restarted node need
 	// not wait for them.
 	Excluded []string `json:"excluded,omitempty"`
+}
+
+// BuildFirstRecord returns the record with which value is installed.
+func BuildFirstRecord[V Value[V]](value V) Record {
+	record, memberIDs := Record{Version: value.GetVersion()}, value.ListMembers()
+	for _, id := range memberIDs {
+		if slices.Contains(value.ListExcluded(), id) && 2*(len(record.Excluded)+1) < len(memberIDs) {
+			record.Excluded = append(record.Excluded, id)
+		}
+	}
+	return record
 }
 
 // Compare orders records as they were committed.

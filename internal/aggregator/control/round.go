@@ -112,7 +112,7 @@ func (n *Node[V]) selectProposal() Record {
 	for _, r := range n.requests {
 		if r.isChange() && !r.isCommitted {
 			n.received = r.value
-			return Record{Version: r.value.GetVersion()}
+			return BuildFirstRecord(r.value)
 		}
 	}
 	next, isNeeded := n.planExclusion()

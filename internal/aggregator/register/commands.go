@@ -106,8 +106,10 @@ func (r *Register) buildSuccessor(current *Value, update *signed.Update) (*Value
 }
 
 // CommitPlacement changes the placement of the signed value expected, if the register holds that. It needs no key.
+// Exclusions continue, so a member that restarts during a repair never waits for the node that is being replaced.
 func (r *Register) CommitPlacement(ctx context.Context, expected *Value, placement chain.Placement) error {
-	next, err := newSignedValue(expected.Snapshot, &unsignedPart{expected.Catalog.Revision + 1, placement})
+	part := &unsignedPart{expected.Catalog.Revision + 1, placement, r.GetStatus().ExcludedIDs}
+	next, err := newSignedValue(expected.Snapshot, part)
 	if err == nil {
 		err = expected.Catalog.CheckSuccessor(next.Catalog)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/storesum/storesum/internal/aggregator/control"
 	"github.com/storesum/storesum/internal/chain"
@@ -22,12 +23,15 @@ type Value struct {
 
 	version            control.Version
 	nodeIDs, memberIDs []string
+	excludedIDs        []string
 }
 
 // unsignedPart is the part of a Value that aggregators can change without the root key.
 type unsignedPart struct {
 	Revision  uint64          `json:"revision"`
 	Placement chain.Placement `json:"placement"`
+	// Excluded has the members that were excluded when the placement was proposed.
+	Excluded []string `json:"excluded,omitempty"`
 }
 
 // newValue takes the bytes that, with the revisions, identify the value.
@@ -60,8 +64,9 @@ func newUnsignedValue(catalog *chain.Catalog) (*Value, error) {
 // newSignedValue takes the revision and the placement from part, or from the head if part is nil.
 func newSignedValue(snapshot *signed.Snapshot, part *unsignedPart) (*Value, error) {
 	catalog, err := snapshot.BuildCatalog()
+	var excludedIDs []string
 	if err == nil && part != nil {
-		catalog.Revision, catalog.Placement = part.Revision, part.Placement
+		catalog.Revision, catalog.Placement, excludedIDs = part.Revision, part.Placement, part.Excluded
 		err = catalog.Validate()
 	}
 	if err != nil {
@@ -73,7 +78,9 @@ func newSignedValue(snapshot *signed.Snapshot, part *unsignedPart) (*Value, erro
 		content = snapshot.Digest()
 	}
 	placement, err := json.Marshal(catalog.Placement)
-	return newValue(snapshot, catalog, append(content[:], placement...)), err
+	value := newValue(snapshot, catalog, slices.Concat(content[:], placement, []byte(strings.Join(excludedIDs, ","))))
+	value.excludedIDs = excludedIDs
+	return value, err
 }
 
 // getUnsignedPart returns nil if the value is as its head was signed.
@@ -81,7 +88,7 @@ func (v *Value) getUnsignedPart() *unsignedPart {
 	if v.version.Revision == v.version.HeaderRevision {
 		return nil
 	}
-	return &unsignedPart{v.Catalog.Revision, v.Catalog.Placement}
+	return &unsignedPart{v.Catalog.Revision, v.Catalog.Placement, v.excludedIDs}
 }
 
 // GetVersion implements control.Value.
@@ -92,6 +99,9 @@ func (v *Value) ListNodes() []string { return v.nodeIDs }
 
 // ListMembers implements control.Value.
 func (v *Value) ListMembers() []string { return v.memberIDs }
+
+// ListExcluded implements control.Value.
+func (v *Value) ListExcluded() []string { return v.excludedIDs }
 
 func (v *Value) getTag() string { return fmt.Sprintf("%d-%s", v.version.Revision, v.version.Hash) }
 
@@ -146,7 +156,7 @@ func (v *Value) buildAdoption(joined *signed.Snapshot, usedRevision uint64) (*Va
 	if err != nil {
 		return nil, err
 	}
-	part := &unsignedPart{max(v.Catalog.Revision, catalog.Revision, usedRevision) + 1, v.Catalog.Clone().Placement}
+	part := &unsignedPart{max(v.Catalog.Revision, catalog.Revision, usedRevision) + 1, v.Catalog.Clone().Placement, nil}
 	isRemoved := func(id string) bool { return catalog.GetAggregator(id) == nil }
 	for code, shard := range catalog.Placement.Shards {
 		if code == len(part.Placement.Shards) {

@@ -3,7 +3,6 @@ package cases
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"net/http"
 	"slices"
@@ -13,18 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/aggregator"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/wire"
 )
-
-var runsAllRepairCases = flag.Bool("all-repair-cases", false, "run the long cases of automatic repair")
-
-func skipUnlessAllRepairCases(t *testing.T) {
-	if !*runsAllRepairCases {
-		t.Skip("needs -all-repair-cases")
-	}
-}
 
 // repairRun is a chain under load, in which spare replaces failed.
 type repairRun struct {
@@ -95,7 +85,7 @@ func listRepairFaults() map[string]func(*repairRun) {
 }
 
 func TestFaultAtEachStageOfARepairLosesNothing(t *testing.T) {
-	skipUnlessAllRepairCases(t)
+	skipIfShort(t)
 	t.Parallel()
 	for stage, reachStage := range repairStages {
 		for fault, injectFault := range listRepairFaults() {
@@ -115,7 +105,6 @@ func runRepairCase(t *testing.T, reachStage, injectFault func(*repairRun)) {
 	f.waitForNewAcks()
 	r.failed.Kill()
 	reachStage(r)
-	time.Sleep(time.Second) // TestRepairFinishesAfterASurvivorRestartsAtItsStart covers an earlier fault.
 	injectFault(r)
 	f.waitForNewAcks()
 	f.proxy.SetFilter(nil)
@@ -129,7 +118,7 @@ func runRepairCase(t *testing.T, reachStage, injectFault func(*repairRun)) {
 }
 
 func TestPartitionLongerThanReplaceAfterLosesNothing(t *testing.T) {
-	skipUnlessAllRepairCases(t)
+	skipIfShort(t)
 	f := startFixture(t, fixtureOptions{aggregatorCount: 3, spareCount: 1, useProxy: true})
 	isolated, stopLoad := f.Aggregators[0], f.startLoad()
 	f.waitForNewAcks()
@@ -148,9 +137,9 @@ func TestPartitionLongerThanReplaceAfterLosesNothing(t *testing.T) {
 	f.requireOracleTotals()
 }
 
-// startStalledRepair restarts a survivor after a repair's first commit, before the register has excluded the dead node
-// again.
-func startStalledRepair(t *testing.T) *fixture {
+// The filter drops each round after the repair's first commit, so none can exclude the dead node again.
+func TestRepairFinishesAfterASurvivorRestartsAtItsStart(t *testing.T) {
+	skipIfShort(t)
 	f := startFixture(t, fixtureOptions{aggregatorCount: 3, spareCount: 1, useProxy: true})
 	f.sellAndSync(1)
 	f.proxy.SetFilter(func(_, _ string, message proto.Message) bool {
@@ -164,29 +153,18 @@ func startStalledRepair(t *testing.T) *fixture {
 	f.proxy.SetFilter(nil)
 	f.requireNoError(f.Aggregators[1].Restart(f.ctx))
 	f.sellAndSync(1)
-	return f
-}
-
-// See journal/decisions/repair-review.md.
-func TestRepairFinishesAfterASurvivorRestartsAtItsStart(t *testing.T) {
-	skipIfShort(t)
-	t.Parallel()
-	if knownbug.ExpectFailure(t, `Next:\[agg-1 agg-2 agg-3\].*expected replicas`) {
-		return
-	}
-	t.Run("intact disk", func(t *testing.T) {
-		f := startStalledRepair(t)
-		ctx, cancel := context.WithTimeout(f.ctx, 4*time.Second)
-		defer cancel()
-		f.ctx = ctx
-		f.waitForReplicas(f.Aggregators[3], 1, 2, 3)
-	})
+	ctx, cancel := context.WithTimeout(f.ctx, 4*time.Second)
+	defer cancel()
+	f.ctx = ctx
+	f.waitForReplicas(f.Aggregators[3], 1, 2, 3)
 }
 
 func TestRemovalOfTheLostAggregatorEndsAStalledRepair(t *testing.T) {
-	skipUnlessAllRepairCases(t)
-	f := startStalledRepair(t)
-	t.Log(f.tryCommand("status", "--chain-dir", f.BundleDirectory))
+	skipIfShort(t)
+	f := startFixture(t, fixtureOptions{aggregatorCount: 3, spareCount: 1, useProxy: true})
+	f.sellAndSync(1)
+	f.Aggregators[0].Kill()
+	repairStages["copied"](&repairRun{fixture: f, spare: f.Aggregators[3]})
 	f.Chain.Aggregators = f.Chain.Aggregators[1:]
 	f.Chain.Aggregators[2].Spare = false
 	f.runOnEditedChain("remove-aggregator", f.Aggregators[0].ID, "--lost")
@@ -195,7 +173,7 @@ func TestRemovalOfTheLostAggregatorEndsAStalledRepair(t *testing.T) {
 }
 
 func TestSecondSpareReplacesOneThatDiesWhileCopying(t *testing.T) {
-	skipUnlessAllRepairCases(t)
+	skipIfShort(t)
 	f := startFixture(t, fixtureOptions{aggregatorCount: 3, spareCount: 2, useProxy: true})
 	stopLoad := f.startLoad()
 	f.Aggregators[0].Kill()
@@ -208,7 +186,7 @@ func TestSecondSpareReplacesOneThatDiesWhileCopying(t *testing.T) {
 }
 
 func TestFiveAggregatorsKeepEachEditThroughLostDisksAndARepair(t *testing.T) {
-	skipUnlessAllRepairCases(t)
+	skipIfShort(t)
 	f := startFixture(t, fixtureOptions{aggregatorCount: 5, replicationFactor: 5, spareCount: 1})
 	f.installAggregatorBundles()
 	r, oldOutput := &repairRun{fixture: f, oldDisks: map[string]string{}}, f.copyDirectory(f.BundleDirectory)

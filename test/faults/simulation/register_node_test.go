@@ -15,6 +15,7 @@ type modelCatalog struct {
 	// headers has one bit for each signed edit that the catalog includes.
 	headers            *big.Int
 	nodeIDs, memberIDs []string
+	excludedIDs        []string
 }
 
 var (
@@ -25,6 +26,7 @@ var (
 func (c *modelCatalog) GetVersion() control.Version { return c.version }
 func (c *modelCatalog) ListNodes() []string         { return c.nodeIDs }
 func (c *modelCatalog) ListMembers() []string       { return c.memberIDs }
+func (c *modelCatalog) ListExcluded() []string      { return c.excludedIDs }
 
 func (c *modelCatalog) CheckSuccessor(next *modelCatalog) error {
 	if !next.includes(c) {
@@ -40,6 +42,7 @@ func (c *modelCatalog) includes(other *modelCatalog) bool {
 // buildUnsignedChild returns the next revision under the same header, as an aggregator can commit it.
 func (w *registerWorld) buildUnsignedChild(parent *modelCatalog) *modelCatalog {
 	child := *parent
+	child.excludedIDs = nil
 	child.version.Revision++
 	child.version.Hash = strconv.FormatUint(w.random.Uint64(), 16)
 	return &child
@@ -69,7 +72,7 @@ func (d registerDisk) getRecord() control.Record {
 	if d.state.Record.Version == d.catalog.version {
 		return d.state.Record
 	}
-	return control.Record{Version: d.catalog.version}
+	return control.BuildFirstRecord(d.catalog)
 }
 
 // registerNode is an aggregator. It implements control.Host.

@@ -95,6 +95,7 @@ func (w *registerWorld) startEdit(index int, base *modelCatalog) {
 		next, name = w.buildUnsignedChild(base), "placement change"
 		spareIndex := w.random.IntN(len(base.nodeIDs))
 		next.memberIDs = slices.Delete(slices.Clone(base.nodeIDs), spareIndex, spareIndex+1)
+		next.excludedIDs = w.newest.Excluded
 	}
 	n := w.drawNode()
 	w.schedule(w.drawLatency(), func() {
