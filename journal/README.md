@@ -88,6 +88,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 ### Catalog, placement and repair
 
 - [Automatic repair](decisions/automatic-repair.md)
+- [Recovery under a placement that a shard has left](decisions/outdated-placement.md)
 - [Backup and restore](decisions/backup.md)
 - [How the catalog travels to and from gateways](decisions/catalog-distribution.md)
 - [The register that holds the catalog](decisions/catalog-register.md)

@@ -1,6 +1,6 @@
 # Independent check of automatic repair, five replicas and prepared sums
 
-The reviewer had written none of these. The tests are in `test/faults/cases`; `-all-repair-cases` and `-ranking-hour-count` select the long runs.
+The reviewer had written none of these. The tests are in `test/faults/cases`; `-ranking-hour-count` selects the long run.
 In the repair tests, a monitor queries every aggregator each 20 ms, and checks each answer against all earlier acks and answers. Under load, each of two stores sells an hour each 150 ms.
 
 | Promise | Check on real processes | Result |
@@ -30,13 +30,17 @@ The shards then returned to the replaced nodes, and the new replicas dropped the
 The first rule has a risk, which was argued and not tested. If a total loss has forgotten repairs, and a node that has them returns much later, it imposes its placement without a move.
 That drops data only if a shard's two replica sets are disjoint, which takes three repairs of it after the last backup and signed edit.
 
-## Open: a repair can wait for the dead node
+## A repair could wait for the dead node
 
 Each commit starts a record that excludes nobody (K3), and a further round excludes the dead member again. Among fewer than five members, a survivor that restarts in between must merge the dead one's vote.
 The move and all edits then wait, while writes continue. `status` shows moving shards, and not the cause. `remove-aggregator --lost` ends the wait.
-The first run of the stages hit this in three cases, because it restarted the survivor as soon as the move was visible. They now wait a second, and `TestRepairFinishesAfterASurvivorRestartsAtItsStart` holds the window open, as a known bug.
+The first run of the stages hit this in three cases, because it restarted the survivor as soon as the move was visible. They then waited a second, and `TestRepairFinishesAfterASurvivorRestartsAtItsStart` held the window open.
 
 A node that is being replaced could stop being a member. That closes the window, but the register would then lose its quorum if that node returned and a survivor died during the copy, which takes minutes. It was not built.
+Nor was a first record that excludes every node in `placement.replaced`: each later commit would exclude a returned node again, beside a survivor that may have died.
+
+The fix: a repair's value names the members that were excluded when it was proposed, and its hash covers them. The first record is still a function of the value, so K3 holds, and a node that returns is included by the usual round.
+The stages no longer wait a second. A signed edit still ends the exclusions, and its command waits for the next round.
 
 ## Second reading
 

@@ -35,7 +35,8 @@ func (n *Node) mayHaveMovedToUnreported(sh *shard) bool {
 	replicaCount, zoneCounts := 0, map[string]int{}
 	for _, id := range n.listUnreportedPeers() {
 		zone := n.catalog.GetAggregator(id).GetZone()
-		if zoneCounts[zone]++; zoneCounts[zone] <= zoneLimit {
+		zoneCounts[zone]++
+		if zoneCounts[zone] <= zoneLimit {
 			replicaCount++
 		}
 	}

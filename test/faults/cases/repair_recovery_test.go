@@ -1,7 +1,9 @@
 package cases
 
 import (
+	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -107,5 +109,23 @@ func runReplacedAggregators(t *testing.T, prepareBundles func(*fixture)) {
 	f.requireUnready(f.Aggregators[2].Node)
 	f.Aggregators[3].Resume()
 	f.Aggregators[4].Resume()
+	f.requireRetiredAndTradingStores()
+}
+
+func TestRemovalOfSilentSparesEndsTheWaitOfAStart(t *testing.T) {
+	f := startWithRetiredStore(t, 2)
+	f.stopAggregators()
+	for _, node := range f.Aggregators[:3] {
+		f.requireNoError(node.Start())
+	}
+	f.waitUntil(func() error {
+		output, _ := f.tryCommand("status", "--chain-dir", f.BundleDirectory)
+		if !strings.Contains(output, "agg-3 or agg-4") {
+			return fmt.Errorf("status does not name the silent spares:\n%s", output)
+		}
+		return nil
+	})
+	f.Chain.Aggregators = f.Chain.Aggregators[:3]
+	f.applyChain()
 	f.requireRetiredAndTradingStores()
 }
