@@ -216,6 +216,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendCounter("replica_disk_failures_total", "Writes that the disk failed.", status.counters.DiskFailures)
 	sendCounter("replica_fetches_total", "Anti-entropy requests sent.", status.counters.Fetches)
 	sendCounter("replica_redirects_total", "Pushes sent to a faster replica.", status.counters.RedirectedPushes)
+	sendCounter("replica_exclusions_total", "Exclusions of a shard's silent replica.", status.counters.Exclusions)
 	sendShed := func(work, resource string, count uint64) {
 		labels := prometheus.Labels{"work": work, "resource": resource}
 		sendMetric(prometheus.CounterValue, "shed_total", budget.ShedHelp, float64(count), labels)

@@ -59,6 +59,9 @@ func (n *Node) setExclusion(sh *shard, next exclusion) {
 		inSync := sh.listIDs(next.selectCounted(sh.current | sh.next))
 		n.Logger.Warn("in-sync replicas changed", "shard", sh.code, "in_sync", inSync)
 	}
+	if next.isBound() && !sh.getLocal().isBound() {
+		n.counters.Exclusions++
+	}
 	sh.exclusions[sh.self.index] = next
 	// Only what peers report after this change may justify the next one; see isSetPrepared.
 	sh.minProbeID, sh.mergedCount = n.nextProbeID, 0

@@ -19,6 +19,8 @@ type Counters struct {
 	ShedPushes uint64
 	// RedirectedPushes counts those refused because the node was slow.
 	RedirectedPushes uint64
+	// Exclusions counts, over all shards, the in-sync sets that the node has prepared.
+	Exclusions uint64
 }
 
 // GetCounters returns the node's counters.

@@ -72,6 +72,8 @@ type Report struct {
 	CheckedAnswerCount  int     `json:"checked_answer_count"`
 	WrongAnswerCount    int     `json:"wrong_answer_count"`
 	RefusedCount        int     `json:"refused_count"`
+	ExclusionCount      int     `json:"exclusion_count"`
+	ShedHandshakeCount  int     `json:"shed_handshake_count"`
 }
 
 // LocalReport holds what only a run on one machine has.
