@@ -38,6 +38,7 @@ type CatalogReply = {
   fiscal_periods: FiscalPeriod[];
   aggregators: { id: string; url: string }[];
   token_regions?: string[];
+  token_stores?: string[];
   token_is_operator?: boolean;
   regions: Member[];
   stores: Store[];

@@ -87,7 +87,7 @@ func TestEarlierFormatKeepsItsBytesAndUpgrades(t *testing.T) {
 			t.Errorf("encoding is %s, expected %s", encoded, released)
 		}
 		next := mustCompile(t, exampleFile+"business_day_start_hour_changes: [{from: 2027-03-01, hour: 4}]", catalog)
-		if next.Format != CatalogFormat || next.Revision != catalog.Revision+1 {
+		if next.Format != SignedFormat || next.Revision != catalog.Revision+1 {
 			t.Errorf("format %d, revision %d; expected the next revision in the current format", next.Format, next.Revision)
 		}
 	}

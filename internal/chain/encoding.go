@@ -10,7 +10,9 @@ import (
 const (
 	// CatalogFormat is the newest version of the encoding in docs/internals/formats/catalog.md. Earlier ones lack some
 	// fields.
-	CatalogFormat = 6
+	CatalogFormat = 7
+	// SignedFormat is the first signed version. A catalog keeps it until it needs a field of a later one.
+	SignedFormat = 6
 	// MaxCatalogBytes is the largest encoded catalog.
 	MaxCatalogBytes = 64 << 20
 
@@ -22,7 +24,7 @@ const (
 // EncodeCatalog returns the catalog as JSON. Equal catalogs have equal encodings.
 func EncodeCatalog(catalog *Catalog) ([]byte, error) {
 	stored := *catalog
-	if catalog.Format >= CatalogFormat {
+	if catalog.Format >= SignedFormat {
 		stored.Stores = slices.Clone(catalog.Stores)
 		for index := range stored.Stores {
 			stored.Stores[index].Closures, stored.Stores[index].WeeklyClosures = nil, nil
@@ -52,7 +54,7 @@ func (c *Catalog) Resolve() error {
 		return fmt.Errorf("catalog has format %d; this build reads formats 1 to %d", c.Format, CatalogFormat)
 	}
 	err := c.bindTimeZones()
-	if err == nil && c.Format == CatalogFormat {
+	if err == nil && c.Format >= SignedFormat {
 		err = c.ExpandClosures()
 	}
 	if err != nil {

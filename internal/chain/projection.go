@@ -12,7 +12,7 @@ func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone TimeZone) bool {
 		return !scoped.Stores[0].Calendar.UsesTimeZone(zone.Name)
 	})
-	if c.Format < CatalogFormat {
+	if c.Format < SignedFormat {
 		scoped.EarlierHourlyRetentionDays, scoped.FirstRetainedDay = 0, 0
 		scoped.Stores[0].Clearings, scoped.Stores[0].AcceptedEpoch, scoped.Stores[0].FormerRegions = nil, 0, nil
 	}
@@ -21,12 +21,13 @@ func (c *Catalog) ForStore(code StoreCode) *Catalog {
 
 // ProjectFormat5 returns the catalog as the previous release reads it: with expanded closures.
 func (c *Catalog) ProjectFormat5() *Catalog {
-	if c.Format < CatalogFormat {
+	if c.Format < SignedFormat {
 		return c
 	}
 	projected := c.Clone()
-	projected.Format, projected.Currency, projected.Format6Sections = CatalogFormat-1, "", Format6Sections{}
+	projected.Format, projected.Currency, projected.Format6Sections = SignedFormat-1, "", Format6Sections{}
 	projected.BoundsFrom = 0
+	projected.AnalystTokens = slices.DeleteFunc(projected.AnalystTokens, AnalystToken.needsFormat7)
 	projected.Placement.Replaced = nil
 	for index := range projected.Aggregators {
 		projected.Aggregators[index].Spare = false
@@ -38,12 +39,17 @@ func (c *Catalog) ProjectFormat5() *Catalog {
 	return projected
 }
 
-// UpgradeFormat converts a clone of a catalog to CatalogFormat, with the same meaning.
+// UpgradeFormat converts a clone of a catalog to the lowest signed format that has its fields, with the same meaning.
+// It never lowers the format.
 func (c *Catalog) UpgradeFormat() error {
-	if c.Format == CatalogFormat {
+	previousFormat := c.Format
+	c.Format = max(c.Format, SignedFormat)
+	if slices.ContainsFunc(c.AnalystTokens, AnalystToken.needsFormat7) {
+		c.Format = CatalogFormat
+	}
+	if previousFormat >= SignedFormat {
 		return nil
 	}
-	c.Format = CatalogFormat
 	for index := range c.Stores {
 		store := &c.Stores[index]
 		store.OwnClosures = store.listExpandedClosures()
@@ -58,7 +64,7 @@ func (c *Catalog) UpgradeFormat() error {
 
 // HasSameContent reports whether c, a compiled successor of previous, differs from it at most in its format.
 func (c *Catalog) HasSameContent(previous *Catalog) bool {
-	if previous.Format == CatalogFormat {
+	if previous.Format >= SignedFormat {
 		return c.Revision == previous.Revision
 	}
 	// Under an earlier format, the encoding has the expanded closures in place of the rules.

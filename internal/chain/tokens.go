@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 )
@@ -23,11 +24,20 @@ type AnalystToken struct {
 	// Name is unique among the tokens that are not revoked.
 	Name   string `json:"name"`
 	Digest string `json:"digest"` // See HashToken.
-	// Regions lists the ids of the regions whose stores the token may see. Empty permits all.
-	Regions []string `json:"regions,omitempty"`
+	Grant
 	Created cell.Day `json:"created"`
 	Revoked bool     `json:"revoked,omitempty"`
+	// Expires is the first instant at which the token is refused, or zero.
+	Expires time.Time `json:"expires,omitzero"`
 }
+
+// HasExpired reports whether the token has an expiry that now has reached.
+func (t AnalystToken) HasExpired(now time.Time) bool {
+	return !t.Expires.IsZero() && !now.Before(t.Expires)
+}
+
+// needsFormat7 reports whether a reader of an earlier format would miss a limit of the token.
+func (t AnalystToken) needsFormat7() bool { return len(t.Stores) > 0 || !t.Expires.IsZero() }
 
 // HashToken returns the hexadecimal SHA-256 of a token. A token has 128 random bits, so it needs no salt.
 func HashToken(token string) string {
@@ -57,6 +67,7 @@ func (c *Catalog) validateTokens() error {
 			return fmt.Errorf("token name %q is in use", token.Name)
 		}
 		isNameInUse[token.Name] = true
+		// Stores are not checked, because a loss can replace the id of a store with a placeholder.
 		for _, id := range token.Regions {
 			if !slices.ContainsFunc(c.Regions, func(region Named) bool { return region.ID == id }) {
 				return fmt.Errorf("token %q has the unknown region %q", token.Name, id)

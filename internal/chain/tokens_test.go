@@ -1,6 +1,9 @@
 package chain
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestTokensSurviveCompilationAndStayRevoked(t *testing.T) {
 	catalog := mustCompile(t, exampleFile, nil)
@@ -18,5 +21,18 @@ func TestTokensSurviveCompilationAndStayRevoked(t *testing.T) {
 		next.Revision++
 		editCatalog(next)
 		expectError(t, catalog.CheckSuccessor(next), expected)
+	}
+}
+
+func TestNoEarlierFormatHasALimitedToken(t *testing.T) {
+	for _, token := range []AnalystToken{{Grant: Grant{Stores: []string{"S1"}}}, {Expires: time.Unix(1, 0)}} {
+		catalog := mustCompile(t, exampleFile, nil)
+		catalog.AnalystTokens = []AnalystToken{token}
+		if err := catalog.UpgradeFormat(); err != nil || catalog.Format != 7 {
+			t.Errorf("token %+v gives format %d and error %v, expected format 7", token, catalog.Format, err)
+		}
+		if tokens := catalog.ProjectFormat5().AnalystTokens; len(tokens) > 0 {
+			t.Errorf("format 5 has the tokens %+v", tokens)
+		}
 	}
 }

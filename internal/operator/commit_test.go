@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,7 +44,7 @@ func (m *mockCluster) revokeSharedToken() error {
 
 func (m *mockCluster) addToken(name string) error {
 	return m.runProcedure(func(o *Operator) error {
-		_, err := o.AddToken(m.t.Context(), name, nil)
+		_, err := o.AddToken(m.t.Context(), name, chain.Grant{}, time.Time{})
 		return err
 	})
 }
@@ -58,7 +59,7 @@ func TestConcurrentOperatorsKeepEachOthersEdits(t *testing.T) {
 		o, err := Open(directory, io.Discard)
 		requireNoError(t, err)
 		group.Go(func() error {
-			_, err := o.AddToken(t.Context(), fmt.Sprint("analyst-", index), nil)
+			_, err := o.AddToken(t.Context(), fmt.Sprint("analyst-", index), chain.Grant{}, time.Time{})
 			return errors.Join(err, o.Close())
 		})
 	}

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -15,22 +17,26 @@ import (
 	"github.com/storesum/storesum/internal/pki"
 )
 
-// AddToken publishes a new analyst token and returns it. Only its digest is stored.
-func (o *Operator) AddToken(ctx context.Context, name string, regions []string) (token string, err error) {
+// AddToken publishes a new analyst token and returns it. Only its digest is stored. A zero expiry means never.
+func (o *Operator) AddToken(
+	ctx context.Context, name string, grant chain.Grant, expiry time.Time,
+) (token string, err error) {
 	token = rand.Text()
 	return token, o.editCatalog(ctx, func(next *chain.Catalog) error {
 		if next.FindToken(name) != nil {
 			return fmt.Errorf("token %q exists; to replace it, revoke it first", name)
 		}
-		appendToken(next, name, token, regions)
+		if err := grant.CheckIDs(chain.NewIndex(next)); err != nil {
+			return fmt.Errorf("token %q %w", name, err)
+		}
+		appendToken(next, token, chain.AnalystToken{Name: name, Grant: grant, Expires: expiry.UTC()})
 		return nil
 	})
 }
 
-func appendToken(next *chain.Catalog, name, token string, regions []string) {
-	next.AnalystTokens = append(next.AnalystTokens, chain.AnalystToken{
-		Name: name, Digest: chain.HashToken(token), Regions: regions, Created: cell.GetDay(time.Now().UTC()),
-	})
+func appendToken(next *chain.Catalog, token string, entry chain.AnalystToken) {
+	entry.Digest, entry.Created = chain.HashToken(token), cell.GetDay(time.Now().UTC())
+	next.AnalystTokens = append(next.AnalystTokens, entry)
 }
 
 // RevokeToken revokes the token with name. If that is the output directory's, it gives the directory a new one, which
@@ -70,7 +76,7 @@ func (o *Operator) revokeToken(next *chain.Catalog, name, replacement string) er
 		if token := next.FindToken(chain.DirectoryTokenName); token != nil {
 			token.Revoked = true
 		}
-		appendToken(next, chain.DirectoryTokenName, replacement, nil)
+		appendToken(next, replacement, chain.AnalystToken{Name: chain.DirectoryTokenName})
 	}
 	return nil
 }
@@ -81,11 +87,43 @@ func (o *Operator) ReportTokens(ctx context.Context) error {
 	catalog := o.directory.Catalog
 	states := map[bool]string{false: "active", true: "revoked"}
 	table := tabwriter.NewWriter(o.output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tSTATE\tCREATED\tREGIONS")
-	fmt.Fprintf(table, "%s\t%s\t-\t(all)\n", chain.SharedTokenName, states[catalog.SharedTokenRevoked])
+	fmt.Fprintln(table, "NAME\tSTATE\tCREATED\tREGIONS\tSTORES\tEXPIRES")
+	fmt.Fprintf(table, "%s\t%s\t-\t(all)\t-\tnever\n", chain.SharedTokenName, states[catalog.SharedTokenRevoked])
 	for _, token := range catalog.AnalystTokens {
-		regions := cmp.Or(strings.Join(token.Regions, ", "), "(all)")
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", token.Name, states[token.Revoked], token.Created, regions)
+		state, regions, expiry := states[token.Revoked], cmp.Or(strings.Join(token.Regions, ", "), "-"), "never"
+		if !token.Revoked && token.HasExpired(time.Now()) {
+			state = "expired"
+		}
+		if token.IsWholeChain() {
+			regions = "(all)"
+		}
+		if !token.Expires.IsZero() {
+			expiry = token.Expires.Format(time.RFC3339)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n",
+			token.Name, state, token.Created, regions, cmp.Or(strings.Join(token.Stores, ", "), "-"), expiry)
 	}
 	return table.Flush()
+}
+
+// ParseExpiry returns the end of a lifetime such as 90d or 12h, the end of a UTC date, or an RFC 3339 time.
+func ParseExpiry(text string, now time.Time) (time.Time, error) {
+	var expiry time.Time
+	dayText, hasDays := strings.CutSuffix(text, "d")
+	if dayCount, err := strconv.ParseUint(dayText, 10, 16); hasDays && err == nil {
+		expiry = now.UTC().AddDate(0, 0, int(dayCount))
+	} else if lifetime, err := time.ParseDuration(text); err == nil {
+		expiry = now.Add(lifetime)
+	} else if date, err := time.Parse(time.DateOnly, text); err == nil {
+		expiry = date.AddDate(0, 0, 1)
+	} else if instant, err := time.Parse(time.RFC3339, text); err == nil {
+		expiry = instant
+	} else {
+		return expiry, errors.New("expected a lifetime such as 90d or 12h, a date as YYYY-MM-DD, or an RFC 3339 time")
+	}
+	expiry = expiry.UTC().Truncate(time.Second)
+	if !expiry.After(now) || expiry.Year() > 9999 {
+		return expiry, fmt.Errorf("%s is not between now and the year 9999", expiry.Format(time.RFC3339))
+	}
+	return expiry, nil
 }

@@ -140,24 +140,29 @@ export function isTradingDuring(store, { from, to }) {
 export function describeFilter(catalog, filter) {
   const order = Object.keys(catalog.members);
   const selections = Object.entries(filter).sort(([a], [b]) => order.indexOf(a) - order.indexOf(b));
-  return selections.map(([dimension, ids]) => {
-    const names = ids.slice(0, 2).map((id) => getName(catalog, dimension, id));
-    return { dimension, text: names.join(', ') + (ids.length > 2 ? ` and ${ids.length - 2} more` : '') };
-  });
+  return selections.map(([dimension, ids]) => ({ dimension, text: formatNames(catalog, dimension, ids) }));
+}
+
+/** @type {(catalog: Catalog, dimension: string, ids: string[]) => string} */
+function formatNames(catalog, dimension, ids) {
+  const names = ids.slice(0, 2).map((id) => getName(catalog, dimension, id));
+  return names.join(', ') + (ids.length > 2 ? ` and ${ids.length - 2} more` : '');
 }
 
 /**
- * Returns the names of the regions that the token is limited to, or an empty string for the whole chain.
+ * Returns the names of the regions and stores that the token is limited to, or an empty string for the whole chain.
  * @param {Catalog} catalog
  */
-export const formatTokenRegions = (catalog) =>
-  (catalog.token_regions ?? []).map((id) => getName(catalog, 'region', id)).join(', ');
+export function formatTokenScope(catalog) {
+  const regionNames = (catalog.token_regions ?? []).map((id) => getName(catalog, 'region', id));
+  return [...regionNames, formatNames(catalog, 'store', catalog.token_stores ?? [])].filter(Boolean).join(', ');
+}
 
 /**
- * Returns filter as one line. The token's regions apply, and are named, unless filter has its own.
+ * Returns filter as one line. The token's scope is named, unless filter replaces it with a part of it.
  * @type {(catalog: Catalog, filter: Filter) => string}
  */
-export const formatFilter = (catalog, filter) =>
-  [filter.region ? '' : formatTokenRegions(catalog), ...describeFilter(catalog, filter).map(({ text }) => text)]
-    .filter(Boolean)
-    .join(' · ');
+export function formatFilter(catalog, filter) {
+  const scopeText = filter[catalog.token_stores ? 'store' : 'region'] ? '' : formatTokenScope(catalog);
+  return [scopeText, ...describeFilter(catalog, filter).map(({ text }) => text)].filter(Boolean).join(' · ');
+}

@@ -5,7 +5,7 @@ import {
   compileFilter,
   describeFilter,
   formatDimension,
-  formatTokenRegions,
+  formatTokenScope,
   getHierarchy,
   LOCATIONS,
   pickDimensions,
@@ -73,8 +73,8 @@ function MemberPicker({ hierarchy, scope: { filter }, catalog, updateView }) {
 export function FilterPath(props) {
   const { hierarchy, scope, catalog, updateView } = props;
   const { name, rootLabel } = hierarchy;
-  const regionText = hierarchy === LOCATIONS && formatTokenRegions(catalog);
-  const rootText = regionText ? `Stores in ${regionText}` : rootLabel;
+  const scopeText = hierarchy === LOCATIONS && formatTokenScope(catalog);
+  const rootText = scopeText ? `${catalog.token_stores ? 'Your stores:' : 'Stores in'} ${scopeText}` : rootLabel;
   const selections = describeFilter(catalog, pickHierarchy(scope.filter, hierarchy));
 
   /** @type {(text: string, index: number) => Markup} */

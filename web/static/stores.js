@@ -2,7 +2,7 @@
 
 import { useState } from 'preact/hooks';
 import { isRefusal, sendRequest, setToken, useResource } from './api.js';
-import { compileSearch, formatTokenRegions, getName } from './catalog.js';
+import { compileSearch, formatTokenScope, getName } from './catalog.js';
 import { Alert, EmptyState, PageLink, ResourceAlert, SearchBox, Segments, StickyBar } from './controls.js';
 import { formatDay, formatRange, overlapsRange } from './dates.js';
 import { html } from './html.js';
@@ -163,14 +163,14 @@ function StoreTable({ stores, catalog, view, updateView, onClear }) {
     matchesNames(store, name, region, getName(catalog, 'region', region), software),
   );
   rows.sort((a, b) => getSeverityRank(a) - getSeverityRank(b));
-  const regionText = formatTokenRegions(catalog);
+  const scopeText = formatTokenScope(catalog);
   const connectedCount = stores.filter(({ connected }) => connected).length;
   /** @param {StoreHealth} health */
   const renderRow = (health) => html`<${StoreRow} key=${health.store} ...${{ health, catalog, onClear }} />`;
   return html`<section id="store-health" class="card panel" tabindex="-1">
     <header>
       <hgroup>
-        <h2>Store health${regionText && `: ${regionText}`}</h2>
+        <h2>Store health${scopeText && `: ${scopeText}`}</h2>
         <p class="note">${formatInteger(connectedCount)} of ${formatCount(stores.length, 'store')} connected.
           Times are in your time zone.${!catalog.token_is_operator && ' The next steps are for your operator.'}</p>
       </hgroup>

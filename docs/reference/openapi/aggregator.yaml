@@ -700,6 +700,10 @@ components:
           type: array
           items: {type: string}
           description: The ids of the regions that the token is limited to. It is absent for the whole chain.
+        token_stores:
+          type: array
+          items: {type: string}
+          description: The ids of the stores that a limited token may see besides those of token_regions.
         token_is_operator: {type: boolean, description: Present only with the operator token.}
         currency_decimals: {type: integer, description: The digits of the minor unit.}
         latest_day:

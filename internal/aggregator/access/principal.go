@@ -68,9 +68,9 @@ func (a *Authenticator) CheckAvailable(principal *Principal) error {
 	switch {
 	case principal.IsOperator() || a.CheckCatalogComplete == nil:
 		return nil
-	case principal.GetScope().hasUnknownRegions:
+	case principal.GetScope().hasUnknownStores:
 		return refusal.New(refusal.Unavailable, "the aggregators have lost the last edit of some stores, whose regions "+
-			"are unknown until their gateways connect or the operator runs storesum cluster apply")
+			"or ids are unknown until their gateways connect or the operator runs storesum cluster apply")
 	}
 	return a.CheckCatalogComplete()
 }
@@ -86,7 +86,7 @@ func (a *Authenticator) buildIndex(catalog *chain.Catalog, revocations *pki.Revo
 	index := &tokenIndex{catalog: catalog, revocations: revocations, principals: map[string]*Principal{}}
 	for _, token := range append(tokens, catalog.AnalystTokens...) {
 		token.Revoked = token.Revoked || slices.Contains(revocations.TokenDigests, token.Digest)
-		getScope := sync.OnceValue(func() *Scope { return newScope(catalog, token.Regions) })
+		getScope := sync.OnceValue(func() *Scope { return newScope(catalog, token.Grant) })
 		index.principals[token.Digest] = &Principal{token, getScope}
 	}
 	return index

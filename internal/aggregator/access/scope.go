@@ -16,39 +16,47 @@ import (
 	"github.com/storesum/storesum/internal/refusal"
 )
 
-// Scope is the part of one chain revision that a token may see. A token with regions sees a chain of only their
+// Scope is the part of one chain revision that a token may see. A limited token sees a chain of only its
 // stores, numbered from 0 in the catalog's order, so that no client needs to know about scopes. It is immutable.
 type Scope struct {
 	Catalog *chain.Catalog
-	// TagMask is XORed into a batch's tag, because equal queries have other store codes in another scope.
+	// TagMask is XORed into a batch's tag, because equal queries have other store codes in another scope. Scopes with
+	// equal masks add the same filter to a query.
 	TagMask uint64
 
 	// The fields below are zero for the whole chain.
-	regions   []string
+	grant     chain.Grant
 	directory *model.Directory
 	// labels holds the values that the visible stores have, by dimension of stores.
 	labels map[string]map[string]bool
-	// hasUnknownRegions means that a store outside the scope has lost its current entry, which may have moved it inside.
-	hasUnknownRegions bool
+	// hasUnknownStores means that a store outside the scope has lost its current entry, by which it may be inside.
+	hasUnknownStores bool
 }
 
-func newScope(catalog *chain.Catalog, regions []string) *Scope {
-	s := &Scope{Catalog: catalog, regions: regions}
+func newScope(catalog *chain.Catalog, grant chain.Grant) *Scope {
+	s := &Scope{Catalog: catalog, grant: grant}
 	if s.IsWholeChain() {
 		return s
 	}
 	s.labels = map[string]map[string]bool{}
-	for _, id := range regions {
+	for _, id := range grant.Regions {
 		s.addLabel(model.DimensionRegion, id)
 	}
-	var storeIDs []string
-	for code, store := range catalog.Stores {
-		if !s.HasStore(&catalog.Stores[code]) {
-			s.hasUnknownRegions = s.hasUnknownRegions || store.IsMissing
+	for _, id := range grant.Stores {
+		s.addLabel(model.DimensionStore, id)
+	}
+	storeIDs := []string{} // As a filter, nil would select every store.
+	for code := range catalog.Stores {
+		store := &catalog.Stores[code]
+		if !s.isInGrantedRegion(store) && !s.HasStoreID(store.ID) {
+			s.hasUnknownStores = s.hasUnknownStores || store.HasPlaceholderID() || store.IsMissing && len(grant.Regions) > 0
 			continue
 		}
 		storeIDs = append(storeIDs, store.ID)
 		s.addLabel(model.DimensionStore, store.ID)
+		if !store.HasPlaceholderID() {
+			s.addLabel(model.DimensionRegion, catalog.Regions[store.Region].ID)
+		}
 		for name, value := range store.Attributes {
 			s.addLabel(model.DimensionAttributePrefix+name, value)
 		}
@@ -58,9 +66,21 @@ func newScope(catalog *chain.Catalog, regions []string) *Scope {
 			s.addLabel(model.DimensionStoreGroup, group.ID)
 		}
 	}
-	s.directory = model.NewDirectory(storeIDs, make([]uint32, len(storeIDs)))
-	s.TagMask = xxh3.HashString(strings.Join(regions, "\n"))
+	s.directory = model.NewDirectory(slices.Clip(storeIDs), make([]uint32, len(storeIDs)))
+	if len(grant.Stores) > 0 {
+		s.TagMask = xxh3.HashString("stores\n" + strings.Join(storeIDs, "\n"))
+	} else {
+		s.TagMask = xxh3.HashString(strings.Join(grant.Regions, "\n"))
+	}
 	return s
+}
+
+// isInGrantedRegion counts a placeholder if the grant has only regions: it may be in any, and reveals nothing.
+func (s *Scope) isInGrantedRegion(store *chain.Store) bool {
+	if store.HasPlaceholderID() {
+		return len(s.grant.Stores) == 0
+	}
+	return slices.Contains(s.grant.Regions, s.Catalog.Regions[store.Region].ID)
 }
 
 func (s *Scope) addLabel(dimension, label string) {
@@ -71,25 +91,27 @@ func (s *Scope) addLabel(dimension, label string) {
 }
 
 // IsWholeChain reports whether every store is visible.
-func (s *Scope) IsWholeChain() bool { return len(s.regions) == 0 }
+func (s *Scope) IsWholeChain() bool { return s.grant.IsWholeChain() }
 
-// HasRegion reports whether the stores of the region with id are visible.
-func (s *Scope) HasRegion(id string) bool { return s.IsWholeChain() || slices.Contains(s.regions, id) }
-
-// HasStore reports whether a store is visible. It may be of a later revision, since region codes never change. A
-// placeholder may be in any region, and reveals nothing.
-func (s *Scope) HasStore(store *chain.Store) bool {
-	regions := s.Catalog.Regions
-	return s.IsWholeChain() || store.HasPlaceholderID() ||
-		store.Region < len(regions) && s.HasRegion(regions[store.Region].ID)
+// HasRegion reports whether the name of the region with id is visible. Some of its stores may not be.
+func (s *Scope) HasRegion(id string) bool {
+	return s.IsWholeChain() || s.labels[model.DimensionRegion][id]
 }
+
+// HasStoreID reports whether the store with id is visible. It is the only test of that.
+func (s *Scope) HasStoreID(id string) bool {
+	return s.IsWholeChain() || s.labels[model.DimensionStore][id]
+}
+
+// HasStore is HasStoreID for a store of any revision.
+func (s *Scope) HasStore(store *chain.Store) bool { return s.HasStoreID(store.ID) }
 
 // RestrictContext returns the context for the scope's queries, whose answers then depend on no other store.
 func (s *Scope) RestrictContext(ctx context.Context) context.Context {
 	if s.IsWholeChain() {
 		return ctx
 	}
-	return query.WithVisibleRegions(ctx, s.regions)
+	return query.WithVisibleStores(ctx, query.VisibleStores{Key: s.TagMask, HasStore: s.HasStore})
 }
 
 // RestrictQuery makes request select only visible stores. It refuses one that names a region, store, group, attribute
@@ -113,8 +135,12 @@ func (s *Scope) RestrictQuery(request *model.Query) error {
 			err = s.checkAttribute(name)
 		}
 	}
-	if err == nil && filter.Region == nil {
-		filter.Region = s.regions
+	switch hasStores := len(s.grant.Stores) > 0; {
+	case err != nil:
+	case hasStores && filter.Store == nil:
+		filter.Store = s.directory.GetStoreIDs()
+	case !hasStores && filter.Region == nil:
+		filter.Region = s.grant.Regions
 	}
 	return err
 }
@@ -136,7 +162,11 @@ func (s *Scope) checkAttribute(name string) error {
 }
 
 func (s *Scope) newForbiddenError(dimension, id string) error {
-	return refusal.New(refusal.Forbidden, "%.200s %.200q is outside the token's regions %q", dimension, id, s.regions)
+	if len(s.grant.Stores) > 0 {
+		return refusal.New(refusal.Forbidden, "%.200s %.200q is outside the token's stores", dimension, id)
+	}
+	return refusal.New(refusal.Forbidden,
+		"%.200s %.200q is outside the token's regions %q", dimension, id, s.grant.Regions)
 }
 
 // removeUnusedLabels drops the dictionary entries that no row uses. They are the whole chain's, and an encoding may
@@ -231,7 +261,7 @@ func (s *Scope) convertCode(code chain.StoreCode) uint32 {
 	id := s.Catalog.Stores[code].ID
 	visibleCode, isVisible := s.directory.GetStoreCode(id)
 	if !isVisible {
-		panic("the result of a query with filter.region names store " + id + " of another region")
+		panic("the result of a restricted query has a store outside the scope")
 	}
 	return visibleCode
 }

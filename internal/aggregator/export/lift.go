@@ -64,7 +64,7 @@ func NewLift(test model.Query, controlGroup string) (*Lift, error) {
 func (l *Lift) Check() error {
 	isSelected := map[string]bool{}
 	for index, result := range l.Results {
-		ids := result.ListStoreIDs(collectSelectedStores(result))
+		ids := ListSelectedStores(result)
 		if len(ids) == 0 {
 			return refusal.New(refusal.Invalid, "no %s store matches the filter", strings.ToLower(sideNames[index]))
 		}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/storesum/storesum/client/model"
 )
 
 // This file finds filters that exclude each other, as they do after a store or a category has moved.
@@ -22,7 +24,7 @@ func (b *readableBuilder) checkFilters() (note string, isEmpty bool) {
 	}
 	filter := &b.query.Filter
 	if len(filter.Store)+len(filter.Region)+len(filter.StoreGroup)+len(filter.Attribute) > 0 {
-		checkList("store", filter.Store, b.result.ListStoreIDs(collectSelectedStores(b.result)))
+		checkList("store", filter.Store, ListSelectedStores(b.result))
 	}
 	if len(filter.Category) > 0 && len(filter.Department) > 0 {
 		var selectedIDs []string
@@ -32,4 +34,9 @@ func (b *readableBuilder) checkFilters() (note string, isEmpty bool) {
 		checkList("category", filter.Category, selectedIDs)
 	}
 	return strings.Join(notes, "; "), isEmpty
+}
+
+// ListSelectedStores returns the ids of the stores that pass the filters of the query of result.
+func ListSelectedStores(result *model.Result) []string {
+	return result.ListStoreIDs(collectSelectedStores(result))
 }

@@ -49,8 +49,8 @@ type batchRun struct {
 	queries     []model.Query
 	entries     []batchEntry
 	now         time.Time
-	regionIDs   []string // See WithVisibleRegions.
-	clock       *int64   // See getClock.
+	visible     VisibleStores
+	clock       *int64 // See getClock.
 	today       *cell.Day
 	start       time.Time
 	timing      model.Timing
@@ -83,7 +83,7 @@ func (c *Coordinator) planBatch(
 	ctx context.Context, reservation *budget.Reservation, queries []model.Query,
 ) (*batchRun, error) {
 	r := c.newBatchRun(reservation, queries)
-	r.regionIDs, _ = ctx.Value(regionsKey{}).([]string)
+	r.visible, _ = ctx.Value(visibleStoresKey{}).(VisibleStores)
 	return r, r.runWithPermit(ctx, budget.Interactive, func() {
 		for index := range queries {
 			r.entries[index] = r.planEntry(&queries[index])
@@ -96,7 +96,7 @@ func (c *Coordinator) planBatch(
 
 // readClock returns the chain's time before any snapshot of the batch is fixed, in Unix seconds.
 func (r *batchRun) readClock() int64 {
-	unread := batchRun{Coordinator: r.Coordinator, revision: r.revision, now: r.now, regionIDs: r.regionIDs}
+	unread := batchRun{Coordinator: r.Coordinator, revision: r.revision, now: r.now, visible: r.visible}
 	unread.statuses = r.revision.indexStatuses(nil)
 	return unread.readChainTime(context.Background()).GetLatest() // It waits for at most statusTimeout.
 }
@@ -112,7 +112,7 @@ func (r *batchRun) getClock() int64 {
 // getToday returns the day that named ranges count from. It is the same for the whole batch.
 func (r *batchRun) getToday() cell.Day {
 	if r.today == nil {
-		r.today = new(r.revision.getToday(time.Unix(r.getClock(), 0), r.regionIDs...))
+		r.today = new(r.revision.getToday(time.Unix(r.getClock(), 0), r.visible))
 	}
 	return *r.today
 }

@@ -20,18 +20,25 @@ const (
 	statusTimeout = 200 * time.Millisecond
 )
 
-type regionsKey struct{}
+// VisibleStores is the part of the chain that a caller may see. The zero value is the whole chain.
+type VisibleStores struct {
+	// Key differs between two parts that have different stores under one catalog.
+	Key      uint64
+	HasStore func(*chain.Store) bool
+}
 
-// WithVisibleRegions returns a context for a caller who may see only some regions. Its queries take today from their
-// stores' calendars, and the time from the aggregator's clock alone: the median would show the others' outages. A
+type visibleStoresKey struct{}
+
+// WithVisibleStores returns a context for a caller who may see only some stores. Its queries take today from their
+// calendars, and the time from the aggregator's clock alone: the median would show the others' outages. A
 // median of the visible stores would let a small region's wrong clock set the time, whereas a slow aggregator only
 // makes answers partial.
-func WithVisibleRegions(ctx context.Context, regionIDs []string) context.Context {
-	return context.WithValue(ctx, regionsKey{}, regionIDs)
+func WithVisibleStores(ctx context.Context, visible VisibleStores) context.Context {
+	return context.WithValue(ctx, visibleStoresKey{}, visible)
 }
 
 func (r *batchRun) readChainTime(ctx context.Context) coverage.ChainTime {
-	if len(r.regionIDs) > 0 {
+	if r.visible.HasStore != nil {
 		return coverage.NewClockOnlyTime(r.now)
 	}
 	return coverage.NewChainTime(r.now, r.listChainStatuses(ctx))

@@ -74,10 +74,10 @@ func hasSameContent(a, b chain.Catalog) bool {
 }
 
 // getToday caches Catalog.GetToday, which reads every store's calendar.
-func (l *revisionState) getToday(now time.Time, regionIDs ...string) cell.Day {
+func (l *revisionState) getToday(now time.Time, visible VisibleStores) cell.Day {
 	now = now.Truncate(15 * time.Minute) // Every time zone's days end on a multiple of it.
-	return l.todayCache.GetValue(fmt.Appendf(nil, "%d %q", now.Unix(), regionIDs), func() (cell.Day, int) {
-		return l.Catalog.GetToday(now, regionIDs...), 0
+	return l.todayCache.GetValue(fmt.Appendf(nil, "%d %d", now.Unix(), visible.Key), func() (cell.Day, int) {
+		return l.Catalog.GetToday(now, visible.HasStore), 0
 	})
 }
 

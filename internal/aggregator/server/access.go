@@ -9,6 +9,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/access"
 	"github.com/storesum/storesum/internal/aggregator/audit"
+	"github.com/storesum/storesum/internal/aggregator/export"
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/httpapi"
@@ -19,10 +20,10 @@ import (
 type permission int
 
 const (
-	// permitAnalyst is for a route that applies the token's scope.
-	permitAnalyst permission = iota
+	permitOperator permission = iota
 	permitWholeChainAnalyst
-	permitOperator
+	// permitAnalyst is for a route that applies the token's scope. TestNoRouteShowsAnotherStore needs examples of it.
+	permitAnalyst
 )
 
 // basicAuthPattern is the only route that accepts Basic authentication. A browser resends such credentials by itself,
@@ -103,10 +104,12 @@ func checkPermission(principal *access.Principal, route route) error {
 	switch {
 	case principal.Revoked:
 		return errRevokedToken
+	case principal.HasExpired(time.Now()): // Not Clock, which the operator can set back.
+		return refusal.New(refusal.Unauthorized, "the token expired at %s", principal.Expires.UTC().Format(time.RFC3339))
 	case route.permission == permitOperator && !principal.IsOperator():
 		return refusal.New(refusal.Forbidden, "%s requires the operator token", route.pattern)
-	case route.permission == permitWholeChainAnalyst && len(principal.Regions) > 0:
-		return refusal.New(refusal.Forbidden, "%s requires a token for all regions", route.pattern)
+	case route.permission != permitAnalyst && !principal.IsWholeChain():
+		return refusal.New(refusal.Forbidden, "%s requires a token for all stores", route.pattern)
 	}
 	return nil
 }
@@ -120,7 +123,7 @@ func needsConfirmedCatalog(principal *access.Principal, route route) bool {
 	return !principal.IsOperator() && (readsOwnCopy || !isDirectoryToken)
 }
 
-// executeInScope restricts queries to the caller's regions and calls execute. It returns the scope under the revision
+// executeInScope restricts queries to the caller's stores and calls execute. It returns the scope under the revision
 // in force afterwards: a node with an old catalog learns of a revocation no later than in its read barrier.
 func (h *handler) executeInScope(
 	e *exchange, queries []model.Query, execute func(context.Context) error,
@@ -129,17 +132,21 @@ func (h *handler) executeInScope(
 	if len(queries) <= query.MaxBatchSize {
 		c.record.Queries = queries
 	}
+	scope := c.GetScope()
 	for index := range queries {
-		if err := c.GetScope().RestrictQuery(&queries[index]); err != nil {
+		if err := scope.RestrictQuery(&queries[index]); err != nil {
 			return nil, err
 		}
 	}
-	if err := execute(c.GetScope().RestrictContext(e.request.Context())); err != nil {
+	if err := execute(scope.RestrictContext(e.request.Context())); err != nil {
 		return nil, err
 	}
 	c.Principal = h.Tokens.FindPrincipal(c.token) // No revision removes a token.
 	if c.Revoked {
 		return nil, errRevokedToken
+	}
+	if c.GetScope().TagMask != scope.TagMask {
+		return nil, refusal.New(refusal.Unavailable, "the token's stores changed during the query; retry")
 	}
 	return c.GetScope(), h.Tokens.CheckAvailable(c.Principal)
 }
@@ -153,6 +160,10 @@ func (h *handler) executeQuery(e *exchange, request *model.Query) (result *model
 	})
 	if err != nil {
 		return nil, err
+	}
+	if request.Filter.Store == nil && queries[0].Filter.Store != nil {
+		// An export would otherwise report the token's other stores as excluded by a contradictory filter.
+		queries[0].Filter.Store = export.ListSelectedStores(result)
 	}
 	*request = queries[0]
 	e.getCaller().record.RowCount = result.RowCount

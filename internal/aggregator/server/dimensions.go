@@ -30,6 +30,7 @@ type dimensionsReply struct {
 	FiscalPeriods        []fiscalPeriod           `json:"fiscal_periods"`
 	Aggregators          []aggregatorEndpoint     `json:"aggregators"`
 	TokenRegions         []string                 `json:"token_regions,omitempty"`
+	TokenStores          []string                 `json:"token_stores,omitempty"`
 	TokenIsOperator      bool                     `json:"token_is_operator,omitempty"`
 	Regions              []chain.Named            `json:"regions"`
 	Stores               []storeMember            `json:"stores"` // Indexed by store code.
@@ -74,9 +75,10 @@ func (h *handler) serveDimensions(e *exchange) error {
 	snapshots, catalog := listHeldSnapshots(h.Node)
 	scope, now := e.getCaller().GetScope(), h.Clock.GetTime()
 	progress := restrictProgress(listProgress(snapshots, catalog), scope, now)
-	reply := buildDimensionsReply(catalog, progress, now, e.getCaller().Regions...)
+	reply := buildDimensionsReply(catalog, progress, now, scope.HasStore)
 	reply.restrictToScope(scope)
-	reply.TokenRegions, reply.TokenIsOperator = e.getCaller().Regions, e.getCaller().IsOperator()
+	reply.TokenRegions, reply.TokenStores = e.getCaller().Regions, e.getCaller().Stores
+	reply.TokenIsOperator = e.getCaller().IsOperator()
 	return e.writeTaggedJSON(reply)
 }
 
@@ -94,10 +96,10 @@ func restrictProgress(progress []storeProgress, scope *access.Scope, now time.Ti
 	return visible
 }
 
-// restrictToScope removes the other regions, their stores, and the store groups that only those stores are in.
+// restrictToScope removes the other stores, and the regions and store groups that only those stores are in.
 func (r *dimensionsReply) restrictToScope(scope *access.Scope) {
 	r.Regions = slices.DeleteFunc(slices.Clone(r.Regions), func(n chain.Named) bool { return !scope.HasRegion(n.ID) })
-	r.Stores = slices.DeleteFunc(r.Stores, func(store storeMember) bool { return !scope.HasRegion(store.Region) })
+	r.Stores = slices.DeleteFunc(r.Stores, func(store storeMember) bool { return !scope.HasStoreID(store.ID) })
 	hasStore := map[string]bool{}
 	for _, store := range r.Stores {
 		for _, id := range store.Groups {
@@ -108,9 +110,9 @@ func (r *dimensionsReply) restrictToScope(scope *access.Scope) {
 }
 
 func buildDimensionsReply(
-	catalog *chain.Catalog, progress []storeProgress, now time.Time, regionIDs ...string,
+	catalog *chain.Catalog, progress []storeProgress, now time.Time, isVisible func(*chain.Store) bool,
 ) dimensionsReply {
-	today, latestDay := findCurrentDays(catalog, progress, now, regionIDs)
+	today, latestDay := findCurrentDays(catalog, progress, now, isVisible)
 	reply := dimensionsReply{
 		ChainRevision:        catalog.Revision,
 		MinShoppers:          catalog.Privacy.MinShoppers,
@@ -209,15 +211,15 @@ func listProgress(snapshots []*storage.ShardSnapshot, catalog *chain.Catalog) (p
 // findCurrentDays returns the chain's business date, and the last date up to it for which a store has released an
 // hour, or nil. latestDay is not the median store's, which would hide the days of a majority outage.
 func findCurrentDays(
-	catalog *chain.Catalog, progress []storeProgress, now time.Time, regionIDs []string,
+	catalog *chain.Catalog, progress []storeProgress, now time.Time, isVisible func(*chain.Store) bool,
 ) (today cell.Day, latestDay *cell.Day) {
 	progress = slices.DeleteFunc(progress, func(p storeProgress) bool { return p.releasedThrough == 0 })
 	if len(progress) == 0 {
-		return catalog.GetToday(now, regionIDs...), nil
+		return catalog.GetToday(now, isVisible), nil
 	}
 	slices.SortFunc(progress, func(a, b storeProgress) int { return cmp.Compare(a.releasedThrough, b.releasedThrough) })
 	median, latest := progress[len(progress)/2], progress[len(progress)-1]
-	today = catalog.GetToday(time.Unix(max(now.Unix(), median.releasedThrough), 0), regionIDs...)
+	today = catalog.GetToday(time.Unix(max(now.Unix(), median.releasedThrough), 0), isVisible)
 	day, _ := latest.store.Calendar.GetSlot(time.Unix(latest.releasedThrough-1, 0))
 	return today, new(min(day, today))
 }

@@ -31,7 +31,7 @@ func TestLatestDayAndTodaySurviveOutagesAndFastClocks(t *testing.T) {
 		for code, offset := range test.releaseOffsetDays {
 			progress = append(progress, storeProgress{&catalog.Stores[code], now.AddDate(0, 0, offset).Unix()})
 		}
-		reply := buildDimensionsReply(catalog, progress, now)
+		reply := buildDimensionsReply(catalog, progress, now, nil)
 		if actual := fmt.Sprint(reply.Ranges["today"].Last, reply.LatestDay); actual != test.expected {
 			t.Errorf("%s: today and latest_day are %s, expected %s", name, actual, test.expected)
 		}
@@ -40,7 +40,7 @@ func TestLatestDayAndTodaySurviveOutagesAndFastClocks(t *testing.T) {
 
 func TestFiscalPeriodsAreWholeAndContiguous(t *testing.T) {
 	catalog := buildUTCCatalog(1)
-	periods := buildDimensionsReply(catalog, nil, time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)).FiscalPeriods
+	periods := buildDimensionsReply(catalog, nil, time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC), nil).FiscalPeriods
 	if len(periods) < 25*12 {
 		t.Fatalf("%d periods, expected at least 25 years", len(periods))
 	}

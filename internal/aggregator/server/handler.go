@@ -100,6 +100,14 @@ func NewHandler(config Config) http.Handler {
 	})
 }
 
+// ListPatterns returns the method and path of each route that needs a token.
+func ListPatterns() (patterns []string) {
+	for _, route := range new(handler).listRoutes() {
+		patterns = append(patterns, route.pattern)
+	}
+	return patterns
+}
+
 func (h *handler) listRoutes() []route {
 	return []route{
 		{"POST /v1/query", permitAnalyst, h.admitQueries(h.answerQuery)},

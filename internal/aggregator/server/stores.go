@@ -12,7 +12,7 @@ import (
 
 func (h *handler) serveStores(e *exchange) error {
 	list, scope := h.Fleet.ListStores(e.request.Context()), e.getCaller().GetScope()
-	isHidden := func(store client.StoreHealth) bool { return !scope.HasRegion(store.Region) }
+	isHidden := func(store client.StoreHealth) bool { return !scope.HasStoreID(store.Store) }
 	list.Stores = slices.DeleteFunc(list.Stores, isHidden)
 	if err := h.markBehindStores(e, list.Stores); err != nil {
 		return err

@@ -39,7 +39,7 @@ func (s *Snapshot) ComputeZoneDigest() (digest uint64) {
 // BuildStoreUpdateSince returns what a gateway with headerHash and zoneDigest lacks of s, a result of ForStore with an
 // entry, beyond the BuildUpdateSince of WithoutStores.
 func (s *Snapshot) BuildStoreUpdateSince(headerHash Hash, zoneDigest uint64) *Update {
-	update := s.setStoreObjects(&Update{Format: chain.CatalogFormat})
+	update := s.setStoreObjects(&Update{Format: chain.SignedFormat})
 	if !s.listEditsSince(headerHash)[s.entries[0].EditID] {
 		update.Entries = nil
 	}

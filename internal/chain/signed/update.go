@@ -108,7 +108,7 @@ func (s *Snapshot) listEditsSince(hash Hash) map[string]bool {
 
 // startUpdate returns the objects that every holder needs to get from the header held to the head.
 func (s *Snapshot) startUpdate(held *decodedHeader) *Update {
-	update := &Update{Format: chain.CatalogFormat}
+	update := &Update{Format: chain.SignedFormat}
 	for _, header := range s.listHeadersSince(held.hash) {
 		update.Headers = append(update.Headers, header.signed)
 	}
@@ -129,8 +129,8 @@ func NewSnapshot(update *Update, key *ecdsa.PublicKey) (*Snapshot, error) {
 // Apply verifies the objects of update, and returns them with those of s that they do not replace. s is nil for a whole
 // update. A nil key skips the signatures, for a holder's own disk. The error is ErrFork if update and s have forked.
 func (s *Snapshot) Apply(update *Update, key *ecdsa.PublicKey) (*Snapshot, error) {
-	if format := cmp.Or(update, &Update{}).Format; format != chain.CatalogFormat {
-		return nil, fmt.Errorf("the signed catalog has format %d; this build reads format %d", format, chain.CatalogFormat)
+	if format := cmp.Or(update, &Update{}).Format; format != chain.SignedFormat {
+		return nil, fmt.Errorf("the signed catalog has format %d; this build reads format %d", format, chain.SignedFormat)
 	}
 	var headers []*decodedHeader
 	next := &Snapshot{}

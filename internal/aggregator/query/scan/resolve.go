@@ -149,7 +149,8 @@ func newAttributeError(l *layout.Layout, field, name string) error {
 		field, name, slices.Sorted(maps.Keys(l.Attributes)))
 }
 
-// checkDisjointGroups returns an error if a store of the selected regions is in two of the selected groups.
+// checkDisjointGroups returns an error if a store that passes filter.region and filter.store is in two of the selected
+// groups. Those filters hold the limits of the token, so the error names no store that the caller may not see.
 func checkDisjointGroups(l *layout.Layout, spec *querypb.Spec) error {
 	groups := spec.StoreGroups
 	if len(groups) == 0 {
@@ -158,7 +159,8 @@ func checkDisjointGroups(l *layout.Layout, spec *querypb.Spec) error {
 	for position, group := range groups {
 		for _, code := range l.Catalog.StoreGroups[group].Stores {
 			other := l.FindStoreGroup(groups[:position], code)
-			if other != model.NullCode && layout.PassesFilter(spec.Regions, uint32(l.Catalog.Stores[code].Region)) {
+			if other != model.NullCode && layout.PassesFilter(spec.Stores, code) &&
+				layout.PassesFilter(spec.Regions, uint32(l.Catalog.Stores[code].Region)) {
 				return newInvalidError("group_by has store_group, but store %q is in both %q and %q; query each group alone",
 					l.Catalog.Stores[code].ID, l.StoreGroups.Labels[other], l.Catalog.StoreGroups[group].ID)
 			}
