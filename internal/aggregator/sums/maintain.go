@@ -10,7 +10,8 @@ import (
 // An overlay's weight is about the nanoseconds that it adds to a read of its whole period.
 const (
 	correctionWeight = 1
-	liveRowWeight    = 16
+	liveRowWeight    = 1
+	liveStoreWeight  = 15
 	// A period gets a new base at this weight for each store, which is two or three hours of late returns.
 	maxWeightPerStore = 24
 	minMaxWeight      = 1024
@@ -84,7 +85,10 @@ func (s *Snapshot) needsNewBase(p *period, b *base) (isNeeded, isUrgent bool) {
 	for _, day := range &p.days {
 		weight += correctionWeight * len(day.corrections)
 		if day.live != nil {
-			weight += liveRowWeight * day.live.stores.Count()
+			weight += liveStoreWeight * day.live.stores.Count()
+			for _, log := range day.live.storeLogs {
+				weight += liveRowWeight * int(log.byColumn.counts[AllProducts])
+			}
 		}
 	}
 	expected := s.shard.listDetails(p.first)

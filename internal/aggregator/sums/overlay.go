@@ -3,7 +3,6 @@ package sums
 import (
 	"errors"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -37,40 +36,31 @@ type liveDay struct {
 	occupied Occupancy
 	// hasSales replaces the base's for those stores.
 	hasSales Bitmap
-	// storeRows has whole days, by word and bit of a Bitmap. Single stores' slots are read from storage.
-	storeRows []*[64]liveRow
+	// storeLogs has whole days, in an element for each schema. Single stores' slots are read from storage.
+	storeLogs []liveStores
 	// sets is indexed by slot and then by findSet, so its row 0 has only the stores without a class.
 	sets [SlotCount + 1][]liveRow
 }
 
 // liveRow is an encoded row. It is empty if columns is nil.
 type liveRow struct {
-	// leading repeats the columns before the products, up to the last that is not zero. Most reads need only a few of
-	// those from each of hundreds of rows, and then take one cache miss for each and no decoding.
-	leading []block.Values
 	pages   pageArray
 	columns *Columns
 }
 
-var emptyLiveRows [64]liveRow
-
-// getStoreRows returns the rows of one word of a Bitmap. l may be nil. Each change of a store replaces its pages.
-func (l *liveDay) getStoreRows(word int) *[64]liveRow {
-	if l == nil || word >= len(l.storeRows) || l.storeRows[word] == nil {
-		return &emptyLiveRows
+// countEntries returns a number that grows with each change of store. l may be nil.
+func (l *liveDay) countEntries(store int) (count int) {
+	for index := 0; l != nil && index < len(l.storeLogs); index++ {
+		count += len(l.storeLogs[index].byStore.getList(store))
 	}
-	return l.storeRows[word]
+	return count
 }
 
 // hasSameRows reports whether none of stores has changed between l and other, which follow the same base.
 func (l *liveDay) hasSameRows(other *liveDay, stores Bitmap) bool {
-	for word := 0; word < len(stores) && l != other; word++ {
-		rows, otherRows := l.getStoreRows(word), other.getStoreRows(word)
-		for members := stores[word]; members != 0 && rows != otherRows; members &= members - 1 {
-			a, b := rows[bits.TrailingZeros64(members)].pages.data, otherRows[bits.TrailingZeros64(members)].pages.data
-			if len(a) != len(b) || len(a) > 0 && &a[0] != &b[0] {
-				return false
-			}
+	for store := range stores.IterateStores {
+		if l.countEntries(store) != other.countEntries(store) {
+			return false
 		}
 	}
 	return true
@@ -144,16 +134,13 @@ func (e *overlayEditor) addChanges(p *period, day cell.Day, changes []storage.St
 	if overlay.live != nil {
 		*live = *overlay.live
 	}
-	live.storeRows = growCopy(live.storeRows, countWords(len(e.schema.Stores)))
+	live.storeLogs = extendLiveStores(live.storeLogs, e.schema)
 	overlay.live, e.setRows = live, map[[2]int]row{}
 	slices.SortStableFunc(others, func(a, b storage.StoreChange) int { return a.StoreIndex - b.StoreIndex })
-	for copiedWord := -1; len(others) > 0; {
+	for len(others) > 0 {
 		count := 1
 		for count < len(others) && others[count].StoreIndex == others[0].StoreIndex {
 			count++
-		}
-		if word := others[0].StoreIndex / 64; word != copiedWord {
-			live.storeRows[word], copiedWord = new(*live.getStoreRows(word)), word
 		}
 		if err := e.addStoreChanges(p, day, others[:count]); err != nil {
 			return err
@@ -251,8 +238,7 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 	columns.addExcludedSales(e.storeRow, e.oldBreakdown, -1)
 	columns.addExcludedSales(e.storeRow, e.newBreakdown, 1)
 	e.getSetRow(wholeDay, set).add(e.storeRow)
-	liveRow := &live.storeRows[store/64][store%64]
-	*liveRow = e.addToRow(liveRow, e.storeRow)
+	live.storeLogs[len(live.storeLogs)-1].appendRow(store, e.storeRow)
 	live.stores = live.stores.copyWith(store, true)
 	live.occupied.addStore(store, occupied)
 	live.hasSales = live.hasSales.copyWith(store, hasAnySales)
@@ -297,15 +283,5 @@ func (e *overlayEditor) addToRow(old *liveRow, change row) liveRow {
 	}
 	e.encoder.isDense = true
 	e.encoder.addPages(&e.vector, list.Width)
-	end := int(columns.FirstProduct)
-	for end > 0 && e.vector.IsZero(end-1) {
-		end--
-	}
-	leading := make([]block.Values, end)
-	for measure := range sums {
-		for column, value := range sums[measure][:end] {
-			leading[column][measure] = value
-		}
-	}
-	return liveRow{leading, e.encoder.takeTrustedArray(), columns}
+	return liveRow{e.encoder.takeTrustedArray(), columns}
 }

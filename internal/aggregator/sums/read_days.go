@@ -133,41 +133,11 @@ func (r *Reader) addOverlayDay(overlay *overlayDay, stores Bitmap, lane int, sig
 	r.addCorrections(overlay.corrections, slotStores{block.AllSlots, stores}, lane, sign)
 }
 
-// addLiveStores adds the rows of stores, each of which has one.
-func (r *Reader) addLiveStores(live *liveDay, stores Bitmap, lane int, sign int64) {
-	for word, members := range stores {
-		rows := live.getStoreRows(word)
-		for bit := range (Bitmap{members}).IterateStores { // This lets the cache misses of the rows overlap.
-			for _, column := range r.columns.columns {
-				if int(column) >= len(rows[bit].leading) || r.columns.isWide {
-					break
-				}
-				r.prefetchSum += rows[bit].leading[column][0]
-			}
-		}
-		for bit := range (Bitmap{members}).IterateStores {
-			r.addLiveRow(&rows[bit], r.getFirstIndex(lane, 64*word+bit), sign)
-		}
-	}
-}
-
 // addLiveSets adds the sets of a cover. The whole shard is the sum of all of rows.
 func (r *Reader) addLiveSets(rows []liveRow, sets uint8, lane int, sign int64) {
 	for set := range rows {
 		if row := &rows[set]; (sets|sets>>set)&1 != 0 && row.columns != nil {
-			r.addLiveRow(row, lane*r.columns.Width, sign)
+			r.queueRow(&row.pages, 0, r.getPlan(row.columns), lane*r.columns.Width, sign)
 		}
 	}
-}
-
-func (r *Reader) addLiveRow(row *liveRow, firstIndex int, sign int64) {
-	reads, leadingPageCount := r.getPlan(row.columns).pages, countPages(int(row.columns.FirstProduct))
-	for ; len(reads) > 0 && reads[0].firstIndex < 0 && reads[0].page < leadingPageCount; reads = reads[1:] {
-		for _, term := range reads[0].terms {
-			if int(term.stored) < len(row.leading) {
-				r.output.addValues(firstIndex+int(term.index), &row.leading[term.stored], sign)
-			}
-		}
-	}
-	r.queuePages(&row.pages, 0, reads, firstIndex, sign)
 }

@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"math"
 	"math/bits"
 )
 
@@ -174,6 +175,10 @@ func (r *Reader) addColumnPage(content page, request *pageRequest) {
 	sign := request.sign * int64(term.sign)
 	if bits.OnesCount64(lanes.added|lanes.subtracted) <= maxSingleLanes {
 		content.addSingleLanes(r.output, lanes, term, sign)
+		return
+	}
+	if lanes.added == math.MaxUint64 && lanes.stride == 1 && lanes.positions == ascendingPositions {
+		content.addLanes(r.output, term.measures, lanes.first, sign)
 		return
 	}
 	if !r.isSumming {

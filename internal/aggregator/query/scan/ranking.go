@@ -1,10 +1,7 @@
 package scan
 
 import (
-	"cmp"
-	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -25,6 +22,8 @@ type ranking struct {
 	// operand is the accumulated measure that the key is computed from, beside measureSales.
 	operand  measure
 	measures block.MeasureSet
+	// These are the transfers of keyPlan that go to the two accumulators.
+	salesTransfers, operandTransfers []transfer
 }
 
 // planRanking returns nil unless the order of the group's rows follows from the cells of the range alone. A bound or a
@@ -53,24 +52,37 @@ func (g *Group) planRanking() *ranking {
 	rowPlan.targets = slices.DeleteFunc(slices.Clone(p.targets), func(t columnTarget) bool { return t.group != 0 })
 	r.keyPlan = GroupPlans([]*Plan{&rowPlan})[0].columnPlan
 	for _, t := range r.keyPlan.routes[0].transfers {
-		if int(t.position) == p.positions[measureSales] || int(t.position) == p.positions[r.operand] {
-			r.measures |= 1 << t.source
+		if int(t.position) == p.positions[measureSales] {
+			r.salesTransfers, r.measures = append(r.salesTransfers, t), r.measures|1<<t.source
+		}
+		if int(t.position) == p.positions[r.operand] {
+			r.operandTransfers, r.measures = append(r.operandTransfers, t), r.measures|1<<t.source
 		}
 	}
 	return r
 }
 
-// computeValue returns the result of rowBlock.evaluateSide for a row that has cells.
-func (r *ranking) computeValue(sales, operand int64) int64 {
+// computeKeys sets keys to the sort keys of the results of rowBlock.evaluateSide, for rows that have cells.
+func (r *ranking) computeKeys(keys []uint64, sales, operands []int64, isDescending bool) {
+	sales, operands = sales[:len(keys)], operands[:len(keys)]
 	switch r.measure {
 	case measureNet:
-		return sales - operand
+		for index := range keys {
+			keys[index] = getSortKey(sales[index]-operands[index], isDescending)
+		}
 	case measureAverageBasket:
-		return divideValues(sales, operand, ratioPrecision)
+		for index := range keys {
+			keys[index] = getSortKey(divideValues(sales[index], operands[index], ratioPrecision), isDescending)
+		}
 	case measureReturnRate:
-		return divideValues(operand, sales, basisPoints*ratioPrecision)
+		for index := range keys {
+			keys[index] = getSortKey(divideValues(operands[index], sales[index], basisPoints*ratioPrecision), isDescending)
+		}
+	default:
+		for index := range keys {
+			keys[index] = getSortKey(operands[index], isDescending)
+		}
 	}
-	return operand
 }
 
 // buildRankedTask returns the one task that scans inputs by key. Its ranking is nil if that would save nothing.
@@ -79,8 +91,7 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 	for _, input := range inputs {
 		storeCount += len(input.Stores.Members)
 	}
-	const maxLimit = 4096 // candidateFinder inserts into a sorted list.
-	if limit := int(g.plans[0].Spec.Top.GetLimit()); storeCount > 2*limit && limit <= maxLimit && days.First <= days.Last {
+	if storeCount > 2*int(g.plans[0].Spec.Top.GetLimit()) && days.First <= days.Last {
 		t.ranking = g.planRanking()
 	}
 	for index := 0; index < len(inputs) && t.ranking != nil; index++ {
@@ -90,39 +101,6 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 		t.Cost += g.estimatePart(sums.ByStore, days, &next) / time.Duration(1+len(g.plans[0].offsets))
 	}
 	return t
-}
-
-// rankedStore is a store's value, as far as the first step knows it.
-type rankedStore struct {
-	key uint64
-	// rank, in Layout.Stores, breaks ties.
-	rank        uint32
-	part, index int32
-}
-
-func compareStores(a, b rankedStore) int {
-	return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.rank, b.rank))
-}
-
-// candidateFinder collects the stores that can be among the first limit rows.
-type candidateFinder struct {
-	limit int
-	// best holds the first of the stores whose value is known, in order. cutoff is the last, once it has limit.
-	best   []rankedStore
-	cutoff rankedStore
-	// sales and operands hold the current part's accumulators, by store index.
-	sales, operands []int64
-}
-
-var candidateFinderPool = sync.Pool{New: func() any { return new(candidateFinder) }}
-
-func (f *candidateFinder) addStore(store rankedStore) {
-	if position, _ := slices.BinarySearchFunc(f.best, store, compareStores); position < f.limit {
-		f.best = slices.Insert(f.best[:min(len(f.best), f.limit-1)], position, store)
-	}
-	if len(f.best) == f.limit {
-		f.cutoff = f.best[f.limit-1]
-	}
 }
 
 func (s *Scanner) runRankedTask(t *Task) error {
@@ -144,64 +122,43 @@ func (s *Scanner) runRankedTask(t *Task) error {
 func (s *Scanner) findCandidates(t *Task) ([]sums.Bitmap, error) {
 	top, f := s.plans[0].Spec.Top, candidateFinderPool.Get().(*candidateFinder)
 	defer candidateFinderPool.Put(f)
-	f.limit, f.best, f.cutoff = int(top.Limit), f.best[:0], rankedStore{key: math.MaxUint64, rank: math.MaxUint32}
-	rankStore := func(key uint64, position, store int) rankedStore {
-		group := t.parts[position].input.Stores.FindMember(int32(store)).Group
-		return rankedStore{key, s.plans[0].Selection.GroupRanks[group], int32(position), int32(store)}
-	}
-	// A store without these sums has no row, a null or the value of zeros. candidates starts with those stores.
-	candidates := make([]sums.Bitmap, len(t.parts))
+	f.reset(int(top.Limit))
 	for position := range t.parts {
-		if err := s.readKeys(t, position, f); err != nil {
+		sales, operands, err := s.readKeys(t, position)
+		if err != nil {
 			return nil, err
 		}
-		candidates[position] = make(sums.Bitmap, len(t.parts[position].Stores))
-		for store := range t.parts[position].Stores.IterateStores {
-			sales, operand := f.sales[store], f.operands[store]
-			if sales|operand == 0 {
-				candidates[position].Add(store)
-			} else if key := getSortKey(t.ranking.computeValue(sales, operand), top.Descending); key <= f.cutoff.key {
-				f.addStore(rankStore(key, position, store))
-			}
-		}
+		f.keys = slices.Grow(f.keys[:0], len(sales))[:len(sales)]
+		t.ranking.computeKeys(f.keys, sales, operands, top.Descending)
+		// A store without these sums has no row, a null or the value of zeros.
+		f.addPart(position, t.parts[position].Stores, func(store int) bool { return sales[store]|operands[store] != 0 })
 	}
-	zeroKey := getSortKey(t.ranking.computeValue(0, 0), top.Descending)
-	for position, stores := range candidates {
-		candidates[position] = nil
-		for store := range stores.IterateStores {
-			if zeroKey <= f.cutoff.key && compareStores(rankStore(zeroKey, position, store), f.cutoff) < 0 {
-				candidates[position].Add(store)
-			}
-		}
-	}
-	for _, store := range f.best {
-		candidates[store.part].Add(int(store.index))
-	}
-	return candidates, nil
+	return f.listCandidates(len(t.parts), func(position, store int32) uint32 {
+		return s.plans[0].Selection.GroupRanks[t.parts[position].input.Stores.FindMember(store).Group]
+	}), nil
 }
 
-// readKeys sets f.sales and f.operands for the stores of one part of t.
-func (s *Scanner) readKeys(t *Task, position int, f *candidateFinder) error {
-	p, r, of := s.plans[0], t.ranking, &t.parts[position]
+// readKeys returns the accumulators of the key for the stores of one part of t, by store index.
+func (s *Scanner) readKeys(t *Task, position int) (sales, operands []int64, err error) {
+	r, of := t.ranking, &t.parts[position]
 	columns, storeCount := r.keyPlan.columns, of.input.Stores.StoreCount
 	s.step, s.reader.Snapshot = Task{axis: sums.ByStore, days: t.days, parts: t.parts[position:][:1]}, of.input.Snapshot
 	s.vector.Reset(r.measures, storeCount*columns.Width)
-	err := s.reader.Add(s.vector, sums.Source{Days: t.days, Sign: 1}, of.Stores, columns, sums.ByStore)
+	err = s.reader.Add(s.vector, sums.Source{Days: t.days, Sign: 1}, of.Stores, columns, sums.ByStore)
 	if err == nil && s.hasWeeks {
 		err = s.readWeeks(weeklySide{statistic: statisticValue}, 0, columns)
 	}
-	sumTransfers := func(values []int64, m measure) []int64 {
-		values = append(values[:0], make([]int64, storeCount)...)
-		for _, transfer := range r.keyPlan.routes[0].transfers {
-			if int(transfer.position) == p.positions[m] {
-				source := s.vector.Sums[transfer.source][transfer.index:]
-				for store := range values {
-					values[store] += source[store*columns.Width]
-				}
+	if len(r.salesTransfers) == 1 && len(r.operandTransfers) == 1 && columns.Width == 1 {
+		return s.vector.Sums[r.salesTransfers[0].source], s.vector.Sums[r.operandTransfers[0].source], err
+	}
+	s.spare.Reset(0b11, storeCount)
+	for index, transfers := range [...][]transfer{r.salesTransfers, r.operandTransfers} {
+		for _, transfer := range transfers {
+			values, source := s.spare.Sums[index], s.vector.Sums[transfer.source][transfer.index:]
+			for store := range values {
+				values[store] += source[store*columns.Width]
 			}
 		}
-		return values
 	}
-	f.sales, f.operands = sumTransfers(f.sales, measureSales), sumTransfers(f.operands, r.operand)
-	return err
+	return s.spare.Sums[0], s.spare.Sums[1], err
 }
