@@ -138,6 +138,8 @@ type baseHeader struct {
 	DayStores, HasSales [PeriodDays]Bitmap
 	BySlot              [PeriodDays][SlotCount]table
 	Occupied            [PeriodDays]Occupancy
+	// Spans needs HasClassHours.
+	Spans [PeriodDays / spanDays]hourSpan
 	// Weeks is indexed by a week's first day.
 	Weeks [PeriodDays]weekTable
 }

@@ -33,6 +33,9 @@ type builder struct {
 	setHours   hourRows
 	storeHours matrix
 	breakdown  breakdown
+	// spanHours sums one store's span, and shardHours those of all.
+	spanHours, shardHours hourSums
+	codec                 block.Codec
 	// cellSlots holds, by product, the slots that have a cell on one store-day. firstCells is by store.
 	cellSlots  []block.SlotSet
 	firstCells [][]firstCell
@@ -88,6 +91,11 @@ func (b *builder) buildBase(
 			if err := errors.Join(b.addDay(day, index), b.addWeek(day, index)); err != nil {
 				return nil, nil, err
 			}
+		}
+	}
+	if optional.hasClassHours {
+		if err := b.addSpans(first); err != nil {
+			return nil, nil, err
 		}
 	}
 	b.header.Total = b.addTable(b.total, mainSection)

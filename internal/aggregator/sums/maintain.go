@@ -96,7 +96,7 @@ func (s *Snapshot) needsNewBase(p *period, b *base) (isNeeded, isUrgent bool) {
 	// Detail days move on daily. The old ones go when a new one comes, or when the last has left the period.
 	hasOtherDetails := (expected.days&^b.DetailDays)&b.StoredDays != 0 ||
 		expected.days == 0 && b.DetailDays&b.StoredDays != 0 ||
-		expected.hasClassHours != b.HasClassHours && len(b.Classes) > 0 && b.StoredDays != 0
+		expected.hasClassHours != b.HasClassHours && b.StoredDays != 0
 	isNeeded = weight > maxWeight || isUnsaved || hasOtherDetails || listExpiredDays(s.Cells, p.first) != b.ExpiredDays
 	return isNeeded, weight > urgentFactor*maxWeight
 }

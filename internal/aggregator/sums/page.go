@@ -43,10 +43,12 @@ type pageArray struct {
 }
 
 // findPage returns the unverified bytes of a page, or nil if the directory is damaged.
-func (a *pageArray) findPage(index int) []byte {
+func (a *pageArray) findPage(index int) []byte { return a.findEntry(index, maxPageSize) }
+
+func (a *pageArray) findEntry(index, maxSize int) []byte {
 	offsets := binary.LittleEndian.Uint64(a.data[4*index:])
 	start, end := int(uint32(offsets)), int(offsets>>32)
-	if start+checksumSize > end || end > len(a.data)-pagePadding || end-start > maxPageSize {
+	if start+checksumSize > end || end > len(a.data)-pagePadding || end-start > maxSize {
 		return nil
 	}
 	return a.data[start:end]
@@ -67,8 +69,11 @@ func (a *pageArray) verifyPage(data []byte, index int, buffer *pageBuffer) (cont
 		return data[checksumSize:], true
 	}
 	data = buffer[:copy(buffer[:], data)]
-	content = data[checksumSize:]
-	return content, binary.LittleEndian.Uint32(data) == block.ComputeChecksum(content)+a.seed+uint32(index)
+	return data[checksumSize:], a.hasChecksum(data, index)
+}
+
+func (a *pageArray) hasChecksum(data []byte, index int) bool {
+	return binary.LittleEndian.Uint32(data) == block.ComputeChecksum(data[checksumSize:])+a.seed+uint32(index)
 }
 
 func decodeWidth(code byte) (width int, bias int64) {
@@ -196,8 +201,12 @@ func (e *pageEncoder) addPage(input *Vector, index int) {
 			e.data[start+checksumSize+1+measure] |= sparseFlag
 		}
 	}
-	checksum := block.ComputeChecksum(e.data[start+checksumSize:]) + e.seed + uint32(len(e.ends))
-	binary.LittleEndian.PutUint32(e.data[start:], checksum)
+	e.finishPage(start, e.data[start+checksumSize:])
+}
+
+// finishPage ends the page from start on, and gives it the checksum of content.
+func (e *pageEncoder) finishPage(start int, content []byte) {
+	binary.LittleEndian.PutUint32(e.data[start:], block.ComputeChecksum(content)+e.seed+uint32(len(e.ends)))
 	e.ends = append(e.ends, uint32(e.chunkedSize+len(e.data)))
 	if len(e.data) >= chunkSize {
 		e.finishChunk()

@@ -19,10 +19,10 @@ type cellReader struct {
 	stores Bitmap
 
 	// pending is the scan whose sums are in the accumulators, if its Reader is not nil.
-	pending   cellScan
-	reads     []cellRead
-	grid      block.Grid
-	totals    block.Sums
+	pending cellScan
+	reads   []cellRead
+	hourSums
+	blockCopy block.CopyBuffer
 	lookups   []block.Sums
 	cellSlots []block.SlotSet
 	reader    block.CellReader
@@ -81,16 +81,24 @@ func (r *Reader) addCells(day cell.Day, lane int, sign int64) {
 	for _, read := range c.reads {
 		r.Cells.PrefetchIfUncached(read.store, day)
 	}
-	compare := func(a, b cellRead) int { return cmp.Or(cmp.Compare(a.slots, b.slots), cmp.Compare(a.sign, b.sign)) }
-	slices.SortStableFunc(c.reads, compare)
+	slices.SortStableFunc(c.reads, compareReads)
 	for index := 0; index < len(c.reads) && r.err == nil; index++ {
-		read, scan := c.reads[index], &c.pending
-		if scan.Reader == nil || scan.lane != lane || compare(read, scan.cellRead) != 0 || r.axis == ByStore {
-			r.flushCells()
-			r.startCellScan(read, lane)
-		}
-		r.err = errors.Join(scan.addStoreDay(read.store, day), r.checkLimits())
+		r.err = errors.Join(r.joinCellScan(c.reads[index], lane).addStoreDay(c.reads[index].store, day), r.checkLimits())
 	}
+}
+
+func compareReads(a, b cellRead) int {
+	return cmp.Or(cmp.Compare(a.slots, b.slots), cmp.Compare(a.sign, b.sign))
+}
+
+// joinCellScan returns the pending scan, after replacing it unless it can take read.
+func (r *Reader) joinCellScan(read cellRead, lane int) *cellScan {
+	scan := &r.cells.pending
+	if scan.Reader == nil || scan.lane != lane || compareReads(read, scan.cellRead) != 0 || r.axis == ByStore {
+		r.flushCells()
+		r.startCellScan(read, lane)
+	}
+	return scan
 }
 
 // flushCells adds the sums of the pending scan to the output.
@@ -132,10 +140,7 @@ func (r *Reader) startCellScan(first cellRead, lane int) {
 	if measures.Has(Transactions) {
 		measures |= 1 << cell.Footfall
 	}
-	c.grid.WholeDay = block.Values{}
-	for _, sums := range [...]*block.Sums{&c.totals, &c.grid.Hours, &c.grid.RepeatedHours} {
-		resetSums(sums, measures)
-	}
+	c.hourSums.reset(measures)
 	c.lookups = slices.Grow(c.lookups[:0], maxProductLookups)[:min(len(s.products), maxProductLookups)]
 	for index := range c.lookups {
 		resetSums(&c.lookups[index], measures)

@@ -10,6 +10,10 @@ import (
 // tableSlots has the slots that have sums.
 const tableSlots block.SlotSet = 1<<SlotCount - 1
 
+// maxDetailStores is the number of stores up to which a detail day's rows of many products and slots are faster to read
+// than their cells, which share one accumulator.
+const maxDetailStores = 16
+
 // addSlots adds some slots of one day of the period, without the breakdown. No store is in two of parts. Under BySlot,
 // each slot has its own lane.
 //
@@ -53,7 +57,9 @@ func (r *Reader) addSlots(dayIndex int, parts []slotStores, lane int, sign int64
 		if hasExpiredStores {
 			c.setSingleStores(stores, occupied)
 		}
-		if !hasExpiredStores && (b.DetailDays.has(dayIndex) || r.hasStoreHours(same)) {
+		isFasterFromCells := r.axis == BySlot && len(r.getPlan(b.Columns).terms) > maxProductLookups &&
+			c.added.Count()+c.subtracted.Count() > maxDetailStores
+		if !hasExpiredStores && (b.DetailDays.has(dayIndex) && !isFasterFromCells || r.hasStoreHours(same)) {
 			r.cells.takeStores(&c, changed, same)
 		} else {
 			r.cells.takeStores(&c, occupied, same)
@@ -77,9 +83,9 @@ func (r *Reader) listHourClasses(dayIndex int) []Bitmap {
 	return r.period.classes
 }
 
-// PrefetchHours starts to read from the disk the cells that reads of days under BySlot will need. Those take one day at
-// a time, and would wait for the disk on each.
-func (r *Reader) PrefetchHours(days cell.DayRange, stores Bitmap, columns *ColumnList) {
+// PrefetchHours starts to read from the disk the cells that reads of days under axis will need. Those take one day at a
+// time, and would wait for the disk on each.
+func (r *Reader) PrefetchHours(days cell.DayRange, stores Bitmap, columns *ColumnList, axis Axis) {
 	r.startRead(nil, stores, columns, BySlot)
 	c := r.newCover()
 	for _, r.period = range r.listPeriods(days) {
@@ -87,12 +93,15 @@ func (r *Reader) PrefetchHours(days cell.DayRange, stores Bitmap, columns *Colum
 		if r.base == nil || r.getPlan(r.base.Columns).isBasic {
 			continue
 		}
-		for remaining := r.base.StoredDays &^ r.base.DetailDays; remaining != 0; remaining &= remaining - 1 {
+		remaining := r.base.StoredDays & r.period.selectDays(days)
+		for _, span := range r.base.Spans {
+			if axis == BySlot && span.isShorterThan(remaining) {
+				remaining ^= span.Days
+			}
+		}
+		for remaining &^= r.base.DetailDays; remaining != 0; remaining &= remaining - 1 {
 			index := remaining.getFirst()
 			day := r.period.first + cell.Day(index)
-			if !days.Contains(day) {
-				continue
-			}
 			c.findCover(r.listHourClasses(index), r.stores, r.base.DayStores[index])
 			c.added.addAll(c.subtracted)
 			for store := range c.added.IterateStores {

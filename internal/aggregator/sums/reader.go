@@ -251,6 +251,9 @@ func (r *Reader) addOtherDays(
 
 // addHours is addPeriod under BySlot.
 func (r *Reader) addHours(source *Source, days daySet) {
+	if source.Kind == Everything && r.dayStride == 0 && !r.output.set.Has(OwnDays) && !r.getPlan(r.base.Columns).isBasic {
+		days = r.addSpans(days, source.Sign)
+	}
 	for ; days != 0; days &= days - 1 {
 		laterDay := r.period.first + cell.Day(days.getFirst()) + source.getShift()
 		r.addSlots(days.getFirst(), r.listParts(source, laterDay), r.getDayLane(laterDay-source.Days.First), source.Sign)

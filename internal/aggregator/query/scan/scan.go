@@ -140,10 +140,10 @@ func (s *Scanner) resetVector(measures block.MeasureSet, width int) {
 func (s *Scanner) prefetchHours(t *Task) {
 	for _, part := range t.parts {
 		s.reader.Snapshot = part.input.Snapshot
-		s.reader.PrefetchHours(t.days, part.Stores, s.columns)
+		s.reader.PrefetchHours(t.days, part.Stores, s.columns, t.axis)
 		for _, offset := range s.counted.offsets {
 			earlier := t.days.Shift(-offset)
-			s.reader.PrefetchHours(earlier, part.Stores, s.columns)
+			s.reader.PrefetchHours(earlier, part.Stores, s.columns, t.axis)
 		}
 	}
 }

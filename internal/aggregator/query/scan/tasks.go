@@ -91,7 +91,8 @@ func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.
 	case sums.ByDayAndSlot:
 		axis, stepCount, laneCount = sums.BySlot, 1, dayCount*cell.HoursPerDay
 	case sums.BySlot:
-		laneCount = cell.HoursPerDay
+		// Sums of several days replace most single ones.
+		laneCount, dayCount = cell.HoursPerDay, min(dayCount, max(dayCount/3, cell.DaysPerWeek*stepCount))
 	case sums.ByStore:
 		laneCount = of.input.Stores.StoreCount
 	}
@@ -163,8 +164,12 @@ func appendByDays(tasks []Task, whole Task, taskCount int) []Task {
 	if whole.axis != sums.BySlot && whole.axis != sums.ByDay {
 		dayCount = max(dayCount, 4*sums.PeriodDays) // Each task pays for the single days at both of its ends.
 	}
-	for first := whole.days.First; first <= whole.days.Last; first += cell.Day(dayCount) {
-		days := cell.DayRange{First: first, Last: min(whole.days.Last, first+cell.Day(dayCount)-1)}
+	for days := whole.days; days.First <= whole.days.Last; days.First = days.Last + 1 {
+		days.Last = days.First + cell.Day(dayCount) - 1
+		if whole.axis == sums.BySlot {
+			days.Last |= sums.PeriodDays - 1 // A period has sums of several days.
+		}
+		days.Last = min(days.Last, whole.days.Last)
 		cost := whole.Cost * time.Duration(days.CountDays()) / time.Duration(whole.days.CountDays())
 		tasks = append(tasks, Task{Cost: cost, axis: whole.axis, days: days, parts: whole.parts})
 	}
