@@ -2,6 +2,7 @@ package block
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/storesum/storesum/internal/cell"
@@ -93,7 +94,7 @@ func (b *Block) AddCells(grid *Grid) error {
 	if err := b.AddRange(&grid.Hours, hoursRegion, productLimit); err != nil {
 		return err
 	}
-	return b.visitPartitionPlanes(func(row Row) { grid.add(row.Key, &row.Values) })
+	return b.visitPartitionPlanes(nil, func(key Key, values Values) { grid.add(key, &values) })
 }
 
 // AddSlotTotals adds the totals over all products to sums, indexed by slot or RefundsPaidSlot.
@@ -112,14 +113,14 @@ func (b *Block) AddSlotTotals(sums *Sums) error {
 // AddProductSlots adds the ViewPartition cells of each of products, which ascend, to its element of sums, indexed by
 // slot. It verifies each page once.
 func (b *Block) AddProductSlots(sums []Sums, products []int) error {
-	addRow := func(key Key, values *Values) {
+	addRow := func(key Key, values Values) {
 		if index, found := slices.BinarySearch(products, key.GetProduct()); found && key.getPlane() <= uint32(cell.NoSlot) {
-			sums[index].Add(int(key.getPlane()), values)
+			sums[index].Add(int(key.getPlane()), &values)
 		}
 	}
 	if b.rows != nil {
 		for key, row := range b.listRows {
-			addRow(key, row)
+			addRow(key, *row)
 		}
 		return nil
 	}
@@ -142,20 +143,30 @@ func (b *Block) AddProductSlots(sums []Sums, products []int) error {
 	if err != nil {
 		return err
 	}
-	return b.visitPartitionPlanes(func(row Row) { addRow(row.Key, &row.Values) })
+	return b.visitPartitionPlanes(products, addRow)
 }
 
 // visitPartitionPlanes visits the ViewPartition cells of an encoded block that cover at most one day, and are not in
-// hoursRegion.
-func (b *Block) visitPartitionPlanes(visit func(Row)) error {
+// hoursRegion. It skips the products that products lacks, unless that is nil.
+func (b *Block) visitPartitionPlanes(products []int, visit func(Key, Values)) error {
 	if !b.HasGroups(planesRegion, (uint32(cell.NoSlot)+1)*planeStride) {
 		return nil
 	}
 	var g group
-	var buffer [Lanes]Row
 	return b.visitGroups(&g, planesRegion, getPlaneStart(uint32(cell.NoSlot)+1), func() {
-		for _, row := range g.appendCellRows(buffer[:0]) {
-			visit(row)
+		first, lanes := int(g.id%planeStride)*Lanes, uint32(allLanes)
+		if products != nil {
+			position, _ := slices.BinarySearch(products, first)
+			for lanes = 0; position < len(products) && products[position] < first+Lanes; position++ {
+				lanes |= 1 << (products[position] - first)
+			}
+		}
+		for lanes &= g.laneMask; lanes != 0; lanes &= lanes - 1 {
+			var values Values
+			lane := bits.TrailingZeros32(lanes)
+			g.readLane(lane, &values)
+			values[cell.Shoppers] = values[cell.Baskets] - g.columns[cell.Shoppers].getValue(g.data, getRank(g.laneMask, lane))
+			visit(makeKey((g.id-planesRegion)/planeStride, first+lane), values)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"math/bits"
 	"slices"
 	"sync/atomic"
 
@@ -14,137 +15,146 @@ type liveEntry struct {
 	values [OwnCells]int32
 }
 
-// addTo adds measures of e to output.
-func (e *liveEntry) addTo(output *Vector, index int, measures block.MeasureSet, sign int64) {
-	sign <<= 32 * (e.key & 1)
-	for _, measure := range output.measures {
-		if measure < len(e.values) && measures.Has(measure) {
-			output.Sums[measure][index] += sign * int64(e.values[measure])
-		}
-	}
-}
-
-// entryLists holds append-only lists. All versions share arrays, and each reads only the first counts of its entries.
-type entryLists struct {
-	arrays []atomic.Pointer[[]liveEntry]
-	counts []int32
-}
-
-func newEntryLists(listCount int) entryLists {
-	return entryLists{make([]atomic.Pointer[[]liveEntry], listCount), make([]int32, listCount)}
-}
-
-func (l *entryLists) getList(index int) []liveEntry {
-	if index >= len(l.counts) || l.counts[index] == 0 {
-		return nil
-	}
-	return (*l.arrays[index].Load())[:l.counts[index]]
-}
-
-func (l *entryLists) appendValues(index, key int, values *block.Values) {
-	low, high := liveEntry{key: uint32(2 * key)}, liveEntry{key: uint32(2*key + 1)}
+func appendEntries(entries []liveEntry, column int, values *block.Values) []liveEntry {
+	low, high := liveEntry{key: uint32(2 * column)}, liveEntry{key: uint32(2*column + 1)}
 	var highBits int32
 	for measure := range low.values {
 		low.values[measure] = int32(values[measure])
 		high.values[measure] = int32((values[measure] - int64(low.values[measure])) >> 32)
 		highBits |= high.values[measure]
 	}
-	old := l.getList(index)
-	list := append(old, low)
 	if highBits != 0 {
-		list = append(list, high)
+		return append(entries, low, high)
 	}
-	if cap(list) != cap(old) {
-		l.arrays[index].Store(new(list))
-	}
-	l.counts[index] = int32(len(list))
+	return append(entries, low)
+}
+
+// changedRow holds one publication's changes of a store, ascending by column. It is immutable.
+type changedRow struct {
+	entries  []liveEntry
+	previous *changedRow
+	// sequence is the number of earlier rows of all stores.
+	sequence int
 }
 
 // liveStores holds changes of single stores' whole days twice, so that both one column of all stores and all columns of
-// one store are sequential reads.
+// one store are sequential reads. Successors append to its arrays, so it reads only up to its own counts.
 type liveStores struct {
-	columns           *Columns
-	byColumn, byStore entryLists
-	entryCount        int
+	columns *Columns
+	// byColumn is replaced whenever one of its arrays is. columnLengths has their lengths.
+	byColumn             [][]liveEntry
+	columnLengths        []int32
+	lastRows             []atomic.Pointer[changedRow]
+	rowCount, entryCount int
 }
 
 // extendLiveStores returns a successor of logs whose last element takes the rows of schema.
 func extendLiveStores(logs []liveStores, schema *Schema) []liveStores {
-	logs = slices.Clone(logs)
+	logs, columnCount := slices.Clone(logs), schema.Columns.GetCount()
 	if count := len(logs); count > 0 {
 		last := &logs[count-1]
-		if last.columns.Fingerprint == schema.Columns.Fingerprint && len(last.byStore.counts) == len(schema.Stores) {
-			last.byColumn.counts, last.byStore.counts = slices.Clone(last.byColumn.counts), slices.Clone(last.byStore.counts)
+		if last.columns.Fingerprint == schema.Columns.Fingerprint && len(last.lastRows) == len(schema.Stores) {
+			last.columnLengths = slices.Clone(last.columnLengths)
 			return logs
 		}
 	}
-	byColumn, byStore := newEntryLists(schema.Columns.GetCount()), newEntryLists(len(schema.Stores))
-	return append(logs, liveStores{columns: schema.Columns, byColumn: byColumn, byStore: byStore})
+	return append(logs, liveStores{
+		columns: schema.Columns, byColumn: make([][]liveEntry, columnCount), columnLengths: make([]int32, columnCount),
+		lastRows: make([]atomic.Pointer[changedRow], len(schema.Stores)),
+	})
 }
 
-// appendRow appends the finished row of a store's changes. Each row has an entry in AllProducts, so those count them.
-func (l *liveStores) appendRow(store int, changes row) {
+// appendRow appends the finished row of a store's changes. It overwrites buffer.
+func (l *liveStores) appendRow(store int, changes row, buffer *[]liveEntry) {
+	entries, isShared := (*buffer)[:0], true
 	for column := range changes {
-		if values := &changes[column]; !values.IsEmpty() || Column(column) == AllProducts {
-			l.byColumn.appendValues(column, store, values)
-			l.byStore.appendValues(store, column, values)
-			l.entryCount++
+		if !changes[column].IsEmpty() {
+			entries = appendEntries(entries, column, &changes[column])
 		}
 	}
+	for _, entry := range entries {
+		column := entry.key >> 1
+		length := int(l.columnLengths[column])
+		if length == len(l.byColumn[column]) {
+			if isShared {
+				l.byColumn, isShared = slices.Clone(l.byColumn), false
+			}
+			// This leaves room for a row of each store, at the column's rate so far.
+			l.byColumn[column] = growCopy(l.byColumn[column], length+8+max(length/2, length*len(l.lastRows)/max(l.rowCount, 1)))
+		}
+		entry.key = uint32(2*store) | entry.key&1
+		l.byColumn[column][length] = entry
+		l.columnLengths[column]++
+	}
+	l.lastRows[store].Store(&changedRow{slices.Clone(entries), l.findLastRow(store), l.rowCount})
+	*buffer, l.rowCount, l.entryCount = entries, l.rowCount+1, l.entryCount+len(entries)
 }
 
-// addLiveStores adds the changes of stores, each of which has some, from the lists with fewer entries to visit.
+func (l *liveStores) findLastRow(store int) *changedRow {
+	last := l.lastRows[store].Load()
+	for last != nil && last.sequence >= l.rowCount {
+		last = last.previous
+	}
+	return last
+}
+
+// rowLookupCost is the time of the cache misses that lead to a changedRow, in sequential entries.
+const rowLookupCost = 48
+
+// addLiveStores adds the changes of stores, each of which has some, by row or by column, whichever costs less.
 func (r *Reader) addLiveStores(live *liveDay, stores Bitmap, lane int, sign int64) {
 	storeCount := stores.Count()
 	for index := 0; index < len(live.storeLogs) && storeCount > 0; index++ {
-		log, columnEntryCount := &live.storeLogs[index], 0
-		terms := r.getPlan(log.columns).terms
-		for _, term := range terms {
-			columnEntryCount += int(log.byColumn.counts[term.stored])
+		log, columnCost := &live.storeLogs[index], 0
+		plan, rowCost := r.getPlan(log.columns), log.rowCount*rowLookupCost
+		for _, term := range plan.terms {
+			columnCost += int(log.columnLengths[term.stored])
 		}
-		if storeCount*log.entryCount < columnEntryCount*live.stores.Count() {
-			for store := range stores.IterateStores {
-				r.addStoreEntries(log.byStore.getList(store), terms, r.getFirstIndex(lane, store), sign)
+		if plan.hasProducts {
+			rowCost += log.entryCount
+		}
+		if storeCount*rowCost >= columnCost*live.stores.Count() {
+			for _, term := range plan.terms {
+				entries := log.byColumn[term.stored][:log.columnLengths[term.stored]]
+				r.addColumnEntries(entries, term, stores, lane, sign*int64(term.sign))
 			}
 			continue
 		}
-		for _, term := range terms {
-			r.addColumnEntries(log.byColumn.getList(int(term.stored)), term, stores, lane, sign*int64(term.sign))
+		for store := range stores.IterateStores {
+			if store >= len(log.lastRows) {
+				break
+			}
+			for changed := log.findLastRow(store); changed != nil; changed = changed.previous {
+				r.addRowEntries(changed.entries, plan.terms, r.getFirstIndex(lane, store), sign)
+			}
 		}
 	}
 }
 
 func (r *Reader) addColumnEntries(entries []liveEntry, term columnTerm, stores Bitmap, lane int, sign int64) {
 	first, stride := r.getFirstIndex(lane, 0)+int(term.index), r.getFirstIndex(0, 1)
-	for _, measure := range r.output.measures {
-		if measure >= OwnCells || !term.measures.Has(measure) {
-			continue
-		}
-		sums := r.output.Sums[measure][first:]
-		for index := range entries {
-			if e := &entries[index]; stores[e.key>>7]>>(e.key>>1&63)&1 != 0 {
-				sums[int(e.key>>1)*stride] += sign * int64(e.values[measure]) << (e.key << 5 & 32)
-			}
+	for index := range entries {
+		if e := &entries[index]; stores[e.key>>7]>>(e.key>>1&63)&1 != 0 {
+			e.addTo(r.output, first+int(e.key>>1)*stride, term.measures, sign)
 		}
 	}
 }
 
-// addStoreEntries merges the ascending columns of each row in entries with terms.
-func (r *Reader) addStoreEntries(entries []liveEntry, terms []columnTerm, firstIndex int, sign int64) {
-	position := 0
-	for index := range entries {
-		column := Column(entries[index].key >> 1)
-		if column == AllProducts {
-			position = 0
+// addRowEntries merges entries with terms.
+func (r *Reader) addRowEntries(entries []liveEntry, terms []columnTerm, firstIndex int, sign int64) {
+	for _, term := range terms {
+		for len(entries) > 0 && Column(entries[0].key>>1) < term.stored {
+			entries = entries[1:]
 		}
-		for position < len(terms) && terms[position].stored < column {
-			position++
-		}
-		for _, term := range terms[position:] {
-			if term.stored != column {
-				break
-			}
+		for index := 0; index < len(entries) && Column(entries[index].key>>1) == term.stored; index++ {
 			entries[index].addTo(r.output, firstIndex+int(term.index), term.measures, sign*int64(term.sign))
 		}
+	}
+}
+
+func (e *liveEntry) addTo(output *Vector, index int, measures block.MeasureSet, sign int64) {
+	for measures &= output.set &^ (1 << OwnCells); measures != 0; measures &= measures - 1 {
+		measure := bits.TrailingZeros8(uint8(measures))
+		output.Sums[measure][index] += sign * int64(e.values[measure]) << (e.key << 5 & 32)
 	}
 }

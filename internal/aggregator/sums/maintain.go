@@ -87,7 +87,7 @@ func (s *Snapshot) needsNewBase(p *period, b *base) (isNeeded, isUrgent bool) {
 		if day.live != nil {
 			weight += liveStoreWeight * day.live.stores.Count()
 			for _, log := range day.live.storeLogs {
-				weight += liveRowWeight * int(log.byColumn.counts[AllProducts])
+				weight += liveRowWeight * log.rowCount
 			}
 		}
 	}

@@ -51,7 +51,9 @@ type liveRow struct {
 // countEntries returns a number that grows with each change of store. l may be nil.
 func (l *liveDay) countEntries(store int) (count int) {
 	for index := 0; l != nil && index < len(l.storeLogs); index++ {
-		count += len(l.storeLogs[index].byStore.getList(store))
+		if log := &l.storeLogs[index]; store < len(log.lastRows) && log.findLastRow(store) != nil {
+			count += 1 + log.findLastRow(store).sequence
+		}
 	}
 	return count
 }
@@ -99,6 +101,7 @@ type overlayEditor struct {
 	encoder    pageEncoder
 	vector     Vector
 	storeRow   row
+	entries    []liveEntry
 	// setRows holds the day's changes by slot and set. spareRows are all zero.
 	setRows   map[[2]int]row
 	spareRows []row
@@ -238,7 +241,7 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 	columns.addExcludedSales(e.storeRow, e.oldBreakdown, -1)
 	columns.addExcludedSales(e.storeRow, e.newBreakdown, 1)
 	e.getSetRow(wholeDay, set).add(e.storeRow)
-	live.storeLogs[len(live.storeLogs)-1].appendRow(store, e.storeRow)
+	live.storeLogs[len(live.storeLogs)-1].appendRow(store, e.storeRow, &e.entries)
 	live.stores = live.stores.copyWith(store, true)
 	live.occupied.addStore(store, occupied)
 	live.hasSales = live.hasSales.copyWith(store, hasAnySales)

@@ -86,6 +86,9 @@ func (r *Reader) listHourClasses(dayIndex int) []Bitmap {
 // PrefetchHours starts to read from the disk the cells that reads of days under axis will need. Those take one day at a
 // time, and would wait for the disk on each.
 func (r *Reader) PrefetchHours(days cell.DayRange, stores Bitmap, columns *ColumnList, axis Axis) {
+	if days.CountDays() == 1 {
+		return // The read itself starts them all at once.
+	}
 	r.startRead(nil, stores, columns, BySlot)
 	c := r.newCover()
 	for _, r.period = range r.listPeriods(days) {

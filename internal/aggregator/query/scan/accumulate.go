@@ -15,7 +15,7 @@ type tableWriter struct {
 	plan    *Plan
 	table   *Table
 	*routes
-	// class is that of the step's stores, and records caches the record of each of its lanes.
+	// class is that of the step's stores, and records caches the record of each of its lanes, unless those are stores.
 	class   layout.StoreClass
 	records [][]int64
 	// dayBuckets, by day of the range, and hourBuckets cache the table's buckets.
@@ -29,7 +29,9 @@ type calendarDay struct {
 }
 
 func (w *tableWriter) startStep(class layout.StoreClass) {
-	w.class, w.records = class, append(w.records[:0], make([][]int64, w.scanner.laneCount)...)
+	if w.class = class; w.scanner.step.axis != sums.ByStore {
+		w.records = append(w.records[:0], make([][]int64, w.scanner.laneCount)...)
+	}
 }
 
 // getInputs returns the measures to add from a target's column.
@@ -200,7 +202,7 @@ func (w *tableWriter) addUndated(destination side) {
 			case w.findRecord(lane) == nil:
 				continue
 			case target.group != storeFootfallGroup:
-				w.addInputs(w.records[lane][p.getHiddenOffset(0)+offset:], p.getInputs(target), index)
+				w.addInputs(w.findRecord(lane)[p.getHiddenOffset(0)+offset:], p.getInputs(target), index)
 			}
 			w.addOverlap(w.table.getUndated(), target, destination, index)
 		}
@@ -217,23 +219,24 @@ func (w *tableWriter) addPairCounts(comparison int) {
 		if w.scanner.vector.Sums[sums.KnownHours][lane] == 0 || w.findRecord(lane) == nil {
 			continue
 		}
-		for count := range w.plan.pairCountWidth {
-			w.records[lane][offset+count] += w.scanner.vector.Sums[count][lane]
+		counts := w.findRecord(lane)[offset:][:w.plan.pairCountWidth]
+		for count := range counts {
+			counts[count] += w.scanner.vector.Sums[count][lane]
 		}
 	}
 }
 
 // findRecord returns the record of one lane of the step, or nil if the lane is not inside the filter.
 func (w *tableWriter) findRecord(lane int) []int64 {
-	step, record := &w.scanner.step, &w.records[lane]
+	step := &w.scanner.step
+	if step.axis == sums.ByStore {
+		return w.table.getRecord(w.getDayBucket(step.days.First), step.parts[0].input.Stores.FindMember(int32(lane)).Group)
+	}
+	record := &w.records[lane]
 	switch {
 	case *record != nil:
 	case step.isPruned:
 		*record = w.table.getPrunedRecord()
-	case step.axis == sums.ByStore:
-		if member := step.parts[0].input.Stores.FindMember(int32(lane)); member != nil {
-			*record = w.table.getRecord(w.getDayBucket(step.days.First), member.Group)
-		}
 	case !w.plan.isHourly:
 		*record = w.table.getRecord(w.getDayBucket(step.days.First+cell.Day(lane)), w.class.Group)
 	case w.plan.slots.Has(lane % sums.SlotCount):
