@@ -5,7 +5,8 @@ import "github.com/storesum/storesum/internal/cell"
 // EncodeGrid appends a block whose AddCells adds grid, and whose AddSlotTotals adds totals, apart from Shoppers.
 func (c *Codec) EncodeGrid(output []byte, grid *Grid, totals *Sums) []byte {
 	addLane := func(id uint32, lane int, values Values) {
-		if values.DiscardShoppers(); !values.IsEmpty() {
+		values.DiscardShoppers()
+		if !values.IsEmpty() {
 			c.table.Add(id, lane, &values)
 		}
 	}

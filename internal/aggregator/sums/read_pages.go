@@ -25,8 +25,6 @@ type pipeline struct {
 	scratch   Vector
 	isSumming bool
 	pageCopy  *pageBuffer
-	// prefetchSum keeps the compiler from removing loads whose only purpose is to fill the cache.
-	prefetchSum int64
 }
 
 // pageRequest is a read of one page, by row if row is not nil, and otherwise by column.

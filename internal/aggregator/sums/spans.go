@@ -44,7 +44,8 @@ func (b *builder) addSpans(first cell.Day) (err error) {
 	_, lastDay := b.cells.GetDayRange()
 	for position := range h.Spans {
 		days := h.StoredDays &^ h.ExpiredDays & ((1<<spanDays - 1) << (position * spanDays))
-		if days &= 1<<max(lastDay-first, 0) - 1; days.count() <= spanCost {
+		days &= 1<<max(lastDay-first, 0) - 1
+		if !h.HasClassHours || days.count() <= spanCost {
 			continue
 		}
 		h.Spans[position] = hourSpan{days, b.countPages(hoursSection)}

@@ -29,7 +29,8 @@ type calendarDay struct {
 }
 
 func (w *tableWriter) startStep(class layout.StoreClass) {
-	if w.class = class; w.scanner.step.axis != sums.ByStore {
+	w.class = class
+	if w.scanner.step.axis != sums.ByStore {
 		w.records = append(w.records[:0], make([][]int64, w.scanner.laneCount)...)
 	}
 }
