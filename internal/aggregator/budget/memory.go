@@ -32,6 +32,8 @@ func LimitMemory() (MemoryShares, error) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(total / 2))
 	}
+	const maxHugePageBytes = 4 << 30
+	adviseHugePages(int(min(debug.SetMemoryLimit(-1)/2, int64(total/4), maxHugePageBytes)))
 	if os.Getenv("GOGC") == "" {
 		keepHeapHeadroom(0)
 	}
