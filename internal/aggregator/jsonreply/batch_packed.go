@@ -67,11 +67,7 @@ func (e *packedEncoder) appendStores(buffer []byte, batch *query.Batch) []byte {
 		for _, field := range [...]int64{first - previousDay, last - first, int64(reasonIndex), int64(len(group.Stores))} {
 			e.scratch = binary.AppendUvarint(e.scratch, uint64(field))
 		}
-		previousDay = first
-		nextCode := uint32(0)
-		for _, code := range group.Stores {
-			e.scratch, nextCode = binary.AppendUvarint(e.scratch, uint64(code-nextCode)), code+1
-		}
+		e.scratch, previousDay = group.AppendPackedStores(e.scratch), first
 	}
 	buffer = e.appendScratch(append(buffer, `,"packed_stores":`...))
 	buffer = appendStrings(append(buffer, `,"gap_reasons":`...), e.stream, reasons)

@@ -30,6 +30,7 @@ type Batch struct {
 	ChainRevision uint64
 	Directory     *model.Directory
 	// Stores holds the available stores that any query selects, and Versions their versions by ascending code.
+	// Batches share Versions, so the caller must not modify it.
 	Stores   model.StoreSet
 	Versions []uint64
 	// StoreLists is the union over the queries.
@@ -276,12 +277,13 @@ func (r *batchRun) buildResults(ctx context.Context, entries []*batchEntry, sums
 		class = budget.Bulk
 	}
 	err := r.runWithPermit(ctx, class, func() {
+		view := r.revision.newView(r.statuses, r.unavailable)
 		for index, entry := range entries {
 			t := sums[index].table
 			if t == nil {
 				t = scan.NewTable(entry.plan, entry.memory)
 			}
-			r.revision.setCaveats(t, r.statuses, r.unavailable)
+			t.SetDoubts(view)
 			entry.postings, entry.leftOut, entry.err = sums[index].postings, sums[index].leftOut, sums[index].err
 			if entry.err == nil {
 				entry.result, entry.err = scan.BuildResult(t, entry.output)

@@ -132,11 +132,12 @@ func (x *execution) buildResponse(request *querypb.Request, result *shardResult)
 			response.GapLists[index] = status.GetEncodedGaps()
 		}
 	}
+	view := x.revision.newView(x.revision.indexStatuses(result.statuses), result.unavailable)
 	for index, sums := range result.sums {
 		message := &querypb.Sums{PostedLateStores: sums.postings.Stores, IsPostedAcross: sums.postings.IsAcrossRangeEnd}
 		message.LeftOut = encodeLeftOutStores(sums.leftOut[:len(x.jobs[index].plan.Ranges)-1])
 		if sums.err == nil && sums.table != nil {
-			x.revision.setCaveats(sums.table, x.revision.indexStatuses(result.statuses), result.unavailable)
+			sums.table.SetDoubts(view)
 			sums.table.PruneRecords()
 			message.Table, sums.err = scan.EncodeTable(sums.table)
 			sums.table.ReleaseRecords()

@@ -29,6 +29,7 @@ type revisionState struct {
 	remoteShards    []remoteShard // By shard code.
 	pinnedSnapshots sync.Map      // pinKey to reportedStatus.
 	todayCache      layout.Cache[cell.Day]
+	chainVersions   atomic.Pointer[chainVersions]
 	// missingStores lists the stores that have lost their catalog entry. No query answers for them.
 	missingStores []chain.StoreCode
 	// settleTime is zero for the revision that the node started with.

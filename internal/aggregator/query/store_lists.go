@@ -3,7 +3,6 @@ package query
 import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
-	"github.com/storesum/storesum/internal/aggregator/query/scan"
 )
 
 // listStatuses returns, by shard, the statuses of the batch's snapshots, and nil for the shards that it has not read.
@@ -17,9 +16,9 @@ func unwrapStatuses(reported []reportedStatus) []*coverage.Status {
 	return statuses
 }
 
-// setCaveats qualifies the rows of t with the statuses of its snapshots, which are indexed by shard.
-func (l *revisionState) setCaveats(t *scan.Table, statuses []reportedStatus, unavailable model.StoreSet) {
-	t.SetDoubts(l.tracker.NewView(unwrapStatuses(statuses), unavailable))
+// newView returns what qualifies the rows from the snapshots of statuses, which are indexed by shard.
+func (l *revisionState) newView(statuses []reportedStatus, unavailable model.StoreSet) *coverage.View {
+	return l.tracker.NewView(unwrapStatuses(statuses), unavailable)
 }
 
 // ComputeCoverage sets the coverage of each result, and returns the union of their store lists.

@@ -2,9 +2,10 @@ package query
 
 import (
 	"encoding/binary"
-	"math/bits"
+	"slices"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -43,24 +44,40 @@ func (r *batchRun) listVersions() (stores model.StoreSet, versions []uint64) {
 	for len(stores) > 0 && stores[len(stores)-1] == 0 {
 		stores = stores[:len(stores)-1]
 	}
-	// firstPositions holds the number of stores before each word.
-	firstPositions := make([]int, len(stores)+1)
-	for index, word := range stores {
-		firstPositions[index+1] = firstPositions[index] + bits.OnesCount64(word)
+	if stores.Count() == len(r.revision.StoreLayouts) {
+		return stores, r.revision.listChainVersions(r.listStatuses())
 	}
-	versions = make([]uint64, firstPositions[len(stores)])
-	isWholeChain := len(versions) == len(r.revision.StoreLayouts)
-	for shard, status := range r.statuses {
-		if status.Status == nil {
-			continue
-		}
-		for index, code := range r.revision.Shards[shard].Stores {
-			if isWholeChain {
+	versions = make([]uint64, 0, stores.Count())
+	for code := range stores.IterateCodes() {
+		store := &r.revision.StoreLayouts[code]
+		versions = append(versions, r.statuses[store.Shard].Versions[store.IndexInShard])
+	}
+	return stores, versions
+}
+
+// chainVersions holds the versions of all stores by code, and by shard the statuses that they are from. It is
+// immutable.
+type chainVersions struct {
+	statuses []*coverage.Status
+	versions []uint64
+}
+
+// listChainVersions reads only the shards that have changed since the last call. Batches share its result.
+func (l *revisionState) listChainVersions(statuses []*coverage.Status) []uint64 {
+	last := l.chainVersions.Load()
+	if last == nil {
+		last = &chainVersions{make([]*coverage.Status, len(statuses)), make([]uint64, len(l.StoreLayouts))}
+	} else if slices.Equal(last.statuses, statuses) {
+		return last.versions
+	}
+	versions := slices.Clone(last.versions)
+	for shard, status := range statuses {
+		if status != last.statuses[shard] {
+			for index, code := range l.Shards[shard].Stores {
 				versions[code] = status.Versions[index]
-			} else if stores.Contains(code) {
-				versions[firstPositions[code/64]+bits.OnesCount64(stores[code/64]&(1<<(code%64)-1))] = status.Versions[index]
 			}
 		}
 	}
-	return stores, versions
+	l.chainVersions.Store(&chainVersions{statuses, versions})
+	return versions
 }

@@ -96,7 +96,7 @@ func appendCaveats(entries []int32, storeIndex int32, caveats ...*wire.Caveat) [
 func (v *View) ListProductCaveats(scope *layout.Scope) (caveats []layout.Caveat) {
 	caveats = v.listUnreportedCaveats(scope)
 	for _, stores := range scope.Selection.Shards {
-		if v.statuses[stores.Code] == nil {
+		if !v.hasCaveats || v.statuses[stores.Code] == nil {
 			continue
 		}
 		for entry := range slices.Chunk(v.statuses[stores.Code].gaps.getCaveatIndex().productCaveats, caveatWidth) {

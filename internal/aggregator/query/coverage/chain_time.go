@@ -53,7 +53,7 @@ func NewClockOnlyTime(now time.Time) ChainTime {
 // NewChainTime returns the time at now of a chain whose shards have statuses. It skips those that are nil.
 func NewChainTime(now time.Time, statuses []*Status) ChainTime {
 	clock := now.Truncate(releaseAllowance).Unix()
-	var counts []releasedCount
+	counts := make([]releasedCount, 0, 512) // Enough to stay on the stack.
 	for _, status := range statuses {
 		if status != nil {
 			counts = append(counts, status.releasedCounts...)

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/aggregator/sums"
@@ -33,9 +32,18 @@ type recordingStart struct {
 	ownIndex int32
 }
 
-func newStatusCohorts(status *Status) *statusCohorts {
+// newStatusCohorts expects no release of a store that was removed before it sent anything. A gateway that has released
+// anything can have recorded sales since.
+func newStatusCohorts(l *layout.Layout, shard *layout.Shard, status *Status) *statusCohorts {
 	return &statusCohorts{
-		listCohorts(len(status.Versions), slices.All(status.ReleasedThrough)),
+		listCohorts(len(status.Versions), func(yield func(int, int64) bool) {
+			for index, released := range status.ReleasedThrough {
+				isExpected := released != 0 || !isRemovedAndEmpty(l, shard.Stores[index], cell.Day(status.FirstDays[index]))
+				if isExpected && !yield(index, released) {
+					return
+				}
+			}
+		}),
 		listCohorts(len(status.Versions), func(yield func(int, cell.DayRange) bool) {
 			for days := range iterateRanges(status.Withholding, withholdingWidth, cell.MaxDay) {
 				if !yield(int(days.storeIndex), cell.DayRange{First: days.first, Last: days.last}) {
@@ -78,23 +86,14 @@ func listUnreceivedDays(l *layout.Layout, shard *layout.Shard, status *Status) (
 			!isRemovedAndEmpty(l, shard.Stores[index], cell.Day(status.FirstDays[index]))
 	}
 	for _, c := range status.getCohorts().released {
-		// The stores of a schedule class share their range, unless one opens after its last release.
-		positions, earliestDay := make([]int, l.ScheduleClassCount), cell.GetDay(time.Unix(c.value, 0).UTC())-2
-		for index := range c.stores.IterateStores {
-			position := &positions[shard.Schedules[index].Class] // 1 + the index in unreceived.
-			if shard.Schedules[index].Opened > earliestDay {
-				position = new(int)
-			}
-			if *position == 0 {
-				store := &l.StoreLayouts[shard.Stores[index]]
-				days := cell.DayRange{First: max(store.Opened, store.GetDay(c.value)), Last: store.Closed}
-				*position = 1 + slices.IndexFunc(unreceived, func(c cohort[cell.DayRange]) bool { return c.value == days })
-				if *position == 0 {
-					unreceived, *position = append(unreceived, newCohort(days, len(shard.Stores))), len(unreceived)+1
-				}
-			}
-			if target := &unreceived[*position-1]; target.value.First <= target.value.Last && isExpected(index) {
-				target.stores.Add(index)
+		for index, stores := range shard.IterateSchedules(c.stores, c.stores) {
+			store := &l.StoreLayouts[shard.Stores[index]]
+			days := cell.DayRange{First: max(store.Opened, store.GetDay(c.value)), Last: store.Closed}
+			position := slices.IndexFunc(unreceived, func(c cohort[cell.DayRange]) bool { return c.value == days })
+			if position >= 0 {
+				addWords(unreceived[position].stores, stores)
+			} else if days.First <= days.Last {
+				unreceived = append(unreceived, cohort[cell.DayRange]{days, slices.Clone(stores)})
 			}
 		}
 	}

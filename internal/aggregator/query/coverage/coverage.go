@@ -47,7 +47,8 @@ func (t *Tracker) ComputeCoverage(
 	for _, a := range answers {
 		gaps.first = min(gaps.first, a.Scope.First)
 	}
-	hasInexactDay, withholding := make([]bool, len(answers)), make(shardSets, len(statuses))
+	hasInexactDay := make([]bool, len(answers))
+	behind, withholding := make(shardSets, len(statuses)), make(shardSets, len(statuses))
 	for index := range answers {
 		a, result := &answers[index], answers[index].Result
 		sameIndex := slices.IndexFunc(answers[:index], func(other Answer) bool { return a.Scope.HasSameScope(&other.Scope) })
@@ -57,7 +58,7 @@ func (t *Tracker) ComputeCoverage(
 		} else {
 			builder := coverageBuilder{
 				layout: t.layout, statuses: statuses, unavailable: unavailable, scope: &a.Scope, now: now,
-				lists: &lists, gaps: &gaps, withholding: withholding,
+				gaps: &gaps, behind: behind, withholding: withholding,
 			}
 			result.Status, result.Coverage = builder.coverScope()
 			isUnverified := view.addFlaggedStores(&lists.Unverified, &a.Scope, layout.FlagUnverified)
@@ -72,9 +73,9 @@ func (t *Tracker) ComputeCoverage(
 		result.IsExact = result.Status == model.StatusComplete && !hasInexactDay[index] &&
 			!a.Postings.IsAcrossRangeEnd && !a.HasUnallocated
 	}
-	lists.Withholding = withholding.toStoreSet(t.layout)
+	lists.Behind, lists.Withholding = behind.toStoreSet(t.layout), withholding.toStoreSet(t.layout)
 	lists.UnverifiedDays = view.listUnverifiedDays(answers, lists.Unverified)
-	lists.BehindSince, lists.Gaps = make([]int64, 0, lists.Behind.Count()), gaps.listGroups(t.layout)
+	lists.BehindSince, lists.Gaps = make([]int64, 0, lists.Behind.Count()), gaps.listGroups(t)
 	for code := range lists.Behind.IterateCodes() {
 		store := &t.layout.StoreLayouts[code]
 		released := statuses[store.Shard].ReleasedThrough[store.IndexInShard]
@@ -90,9 +91,9 @@ type coverageBuilder struct {
 	unavailable model.StoreSet
 	scope       *layout.Scope
 	now         ChainTime
-	lists       *StoreLists
 	gaps        *gapCollector
-	withholding shardSets
+
+	behind, withholding shardSets
 	// zones is indexed by Calendar.Index.
 	zones []zoneTimes
 	// lastRangeEnd and lastOverdueEnd are the latest over zones.
@@ -107,16 +108,6 @@ type coverageBuilder struct {
 	pendingReturnCount int
 	// unrecordedDays is indexed by StoreSchedule.Class, and holds the last result of findUnrecordedDays.
 	unrecordedDays []unrecordedDays
-	// progress is indexed by StoreSchedule.Class, and holds the last result of findProgress.
-	progress []releaseProgress
-}
-
-// releaseProgress describes the stores of one StoreSchedule that have released up to one time.
-type releaseProgress struct {
-	// released is that time, and unreleased the first time of a range that they lack, or never.
-	released, unreleased int64
-	opened               cell.Day
-	isSet, isBehind      bool
 }
 
 // zoneTimes holds the Unix times that coverage needs from one calendar.
@@ -186,37 +177,25 @@ func (b *coverageBuilder) addBehindStores(stores *layout.ShardSelection, status 
 	shard := &b.layout.Shards[stores.Code]
 	for _, c := range status.getCohorts().released {
 		released := b.now.getPlausibleRelease(c.value)
-		for index := range c.iterateSelected(stores) {
+		for index, part := range shard.IterateSchedules(c.stores, stores.All) {
 			// Most cohorts are current in every zone and cannot lower firstUnreleased.
 			if released >= min(b.lastRangeEnd, max(b.lastOverdueEnd, b.firstUnreleased)) {
 				b.hasCurrentStore = true
 				break
 			}
-			code, schedule := shard.Stores[index], shard.Schedules[index]
-			// A gateway that has released anything can have recorded sales since.
-			if c.value == 0 && isRemovedAndEmpty(b.layout, code, cell.Day(status.FirstDays[index])) {
-				continue
-			}
-			if b.progress == nil {
-				b.progress = make([]releaseProgress, b.layout.ScheduleClassCount)
-			}
-			last := &b.progress[schedule.Class]
-			if !last.isSet || last.released != released || last.opened != schedule.Opened {
-				*last = b.findProgress(code, released)
-			}
-			if last.isBehind {
-				b.lists.Behind.Add(code)
-				b.hasListedStore = true
+			if unreleased, isBehind := b.findProgress(shard.Stores[index], released); isBehind {
+				b.hasListedStore = b.behind.addStores(stores, part)
 			} else {
-				b.hasCurrentStore, b.firstUnreleased = true, min(b.firstUnreleased, last.unreleased)
+				b.hasCurrentStore, b.firstUnreleased = true, min(b.firstUnreleased, unreleased)
 			}
 		}
 	}
 }
 
-// findProgress expects a release of every hour from the store's opened to its closed date. A closure explains why an
-// hour has no sales, but only its release shows that it has none.
-func (b *coverageBuilder) findProgress(code chain.StoreCode, released int64) releaseProgress {
+// findProgress returns the first time of a range that the store lacks, or never. It expects a release of every hour
+// from the store's opened to its closed date. A closure explains why an hour has no sales, but only its release shows
+// that it has none.
+func (b *coverageBuilder) findProgress(code chain.StoreCode, released int64) (unreleased int64, isBehind bool) {
 	store := &b.layout.StoreLayouts[code]
 	zone, unreleased := &b.zones[store.Calendar.Index], int64(never)
 	for _, times := range zone.ranges {
@@ -224,7 +203,7 @@ func (b *coverageBuilder) findProgress(code chain.StoreCode, released int64) rel
 			unreleased = min(unreleased, start)
 		}
 	}
-	return releaseProgress{released, unreleased, store.Opened, true, unreleased < zone.overdueEnd}
+	return unreleased, unreleased < zone.overdueEnd
 }
 
 // isRemovedAndEmpty reports whether the store was removed without a record of sales, as after a mistyped id.

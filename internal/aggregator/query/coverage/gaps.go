@@ -2,6 +2,8 @@ package coverage
 
 import (
 	"cmp"
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -22,6 +24,20 @@ type GapGroup struct {
 	From, To, Reason string
 	Days             cell.DayRange
 	reason           wire.Gap_Reason
+	// packedStores is nil, or the output of AppendPackedStores.
+	packedStores []byte
+}
+
+// AppendPackedStores appends, as a varint for each store, the number of codes skipped since the previous one.
+func (g *GapGroup) AppendPackedStores(output []byte) []byte {
+	if g.packedStores != nil {
+		return append(output, g.packedStores...)
+	}
+	var nextCode chain.StoreCode
+	for _, code := range g.Stores {
+		output, nextCode = binary.AppendUvarint(output, uint64(code-nextCode)), code+1
+	}
+	return output
 }
 
 type gapKey struct {
@@ -38,7 +54,19 @@ func newGapGroup(gap gapKey, stores model.StoreSet) GapGroup {
 	}
 	days := cell.DayRange{First: gap.first, Last: gap.last}
 	codes := slices.AppendSeq(make([]chain.StoreCode, 0, stores.Count()), stores.IterateCodes())
-	return GapGroup{codes, gap.first.String(), gap.last.String(), reason, days, gap.reason}
+	group := GapGroup{codes, gap.first.String(), gap.last.String(), reason, days, gap.reason, nil}
+	group.packedStores = group.AppendPackedStores(nil)
+	return group
+}
+
+// getGapGroup shares a group among batches. Every store is in that of a comparison with a year before the history.
+func (t *Tracker) getGapGroup(gap gapKey, stores shardSets) GapGroup {
+	codes := stores.toStoreSet(t.layout)
+	key, _ := binary.Append(fmt.Append(nil, gap), binary.LittleEndian, []uint64(codes)) // A []uint64 always encodes.
+	return t.gapGroups.GetValue(key, func() (GapGroup, int) {
+		const bytesPerStore = 6
+		return newGapGroup(gap, codes), bytesPerStore * codes.Count()
+	})
 }
 
 func (g *GapGroup) getKey() gapKey { return gapKey{g.Days.First, g.Days.Last, g.reason} }
@@ -73,10 +101,13 @@ type gapCollector struct {
 
 // hasGap reports whether a store of scope has reported a gap in its range: a cleared one, or else any other.
 func (x *gapIndex) hasGap(scope *gapScope, isCleared bool) bool {
-	return slices.ContainsFunc(x.groups, func(group GapGroup) bool {
-		return group.reason.IsCleared() == isCleared && scope.overlapsGap(group.getKey()) &&
-			slices.ContainsFunc(group.Stores, scope.stores.Contains)
-	})
+	for index := range x.groups {
+		if group := &x.groups[index]; scope.overlapsGap(group.getKey()) && group.reason.IsCleared() == isCleared &&
+			slices.ContainsFunc(group.Stores, scope.stores.Contains) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *coverageBuilder) newGapScope() *gapScope {
@@ -96,7 +127,7 @@ func (b *coverageBuilder) addGapsBeforeRecording(stores *layout.ShardSelection, 
 		for index := range c.iterateSelected(stores) {
 			code, firstDay := shard.Stores[index], c.value.firstDay
 			b.firstRecordedDay = min(b.firstRecordedDay, firstDay)
-			if firstDay <= b.scope.First {
+			if firstDay <= b.scope.First || c.value.schedule.Class == 0 {
 				break
 			}
 			// Only a clearing gives a released time to a store without a version, and its gaps then list those days.
@@ -147,7 +178,7 @@ func (b *coverageBuilder) findUnrecordedDays(
 }
 
 // listGroups returns the groups in order of their dates.
-func (c *gapCollector) listGroups(l *layout.Layout) (groups []GapGroup) {
+func (c *gapCollector) listGroups(t *Tracker) (groups []GapGroup) {
 	groupCount := len(c.beforeRecording)
 	for index := range c.index.groups {
 		gap := c.index.groups[index].getKey()
@@ -159,11 +190,13 @@ func (c *gapCollector) listGroups(l *layout.Layout) (groups []GapGroup) {
 	for index := range c.index.groups {
 		if stores := c.listStoresInScope(&c.index.groups[index]); len(stores) > 0 {
 			groups = append(groups, c.index.groups[index])
-			groups[len(groups)-1].Stores = stores
+			if group := &groups[len(groups)-1]; len(stores) < len(group.Stores) {
+				group.Stores, group.packedStores = stores, nil
+			}
 		}
 	}
 	for gap, stores := range c.beforeRecording {
-		groups = append(groups, newGapGroup(gap, stores.toStoreSet(l)))
+		groups = append(groups, t.getGapGroup(gap, stores))
 	}
 	if len(c.beforeRecording) > 0 {
 		slices.SortFunc(groups, compareGapGroups)

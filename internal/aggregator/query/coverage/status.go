@@ -241,7 +241,7 @@ func computeFingerprint(encoded []byte) uint64 { return max(1, xxh3.Hash(encoded
 func indexStatus(l *layout.Layout, shard chain.ShardCode, status, previous *Status) {
 	for index, released := range status.ReleasedThrough {
 		// A store that has sent nothing, or has released its last trading day, says nothing about the time.
-		if released <= 0 || released >= l.StoreLayouts[l.Shards[shard].Stores[index]].ClosedAt {
+		if released <= 0 || released >= l.ClosedAtByClass[l.Shards[shard].Schedules[index].Class] {
 			continue
 		}
 		position := slices.IndexFunc(status.releasedCounts, func(c releasedCount) bool { return c.released == released })
@@ -251,7 +251,7 @@ func indexStatus(l *layout.Layout, shard chain.ShardCode, status, previous *Stat
 			status.releasedCounts[position].count++
 		}
 	}
-	status.getCohorts = sync.OnceValue(func() *statusCohorts { return newStatusCohorts(status) })
+	status.getCohorts = sync.OnceValue(func() *statusCohorts { return newStatusCohorts(l, &l.Shards[shard], status) })
 	if firstDays, versions := status.FirstDays, status.Versions; previous != nil && status.hasSameRecordings(previous) {
 		status.getRecordings = previous.getRecordings
 	} else {

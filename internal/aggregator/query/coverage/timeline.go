@@ -18,14 +18,17 @@ type timeline struct {
 // newTimeline returns the union of ranges, which may overlap.
 func newTimeline(ranges []storeRange) (t timeline) {
 	var starts sums.Bitmap
+	wordCount := 0
 	for _, r := range ranges {
+		wordCount = max(wordCount, int(r.storeIndex)/64+1)
 		starts.Add(int(min(max(r.first, 0), cell.MaxDay)))
 		starts.Add(int(min(max(r.last, 0), cell.MaxDay)) + 1)
 	}
 	for day := range starts.IterateStores {
 		t.starts = append(t.starts, cell.Day(day))
 	}
-	t.stores = make([]sums.Bitmap, len(t.starts))
+	// Contiguous bitmaps let a lookup stream through memory.
+	t.stores = slices.Collect(slices.Chunk(make(sums.Bitmap, len(t.starts)*wordCount), max(1, wordCount)))
 	for _, r := range ranges {
 		index, _ := slices.BinarySearch(t.starts, r.first)
 		for ; index+1 < len(t.starts) && t.starts[index] <= r.last; index++ {

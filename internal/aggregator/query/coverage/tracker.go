@@ -12,6 +12,7 @@ type Tracker struct {
 	layout        *layout.Layout
 	localStatuses []atomic.Pointer[Status] // By shard code.
 	gapIndex      atomic.Pointer[gapIndex]
+	gapGroups     layout.Cache[GapGroup]
 }
 
 // NewTracker returns a Tracker with empty caches.

@@ -17,11 +17,19 @@ type View struct {
 	statuses    []*Status
 	unavailable model.StoreSet
 	getGapIndex func() *gapIndex
+	hasCaveats  bool
 }
 
 // NewView takes statuses by shard. A store without one counts as unavailable.
 func (t *Tracker) NewView(statuses []*Status, unavailable model.StoreSet) *View {
-	return &View{t.layout, statuses, unavailable, sync.OnceValue(func() *gapIndex { return t.getGapIndex(statuses) })}
+	return &View{
+		t.layout, statuses, unavailable, sync.OnceValue(func() *gapIndex { return t.getGapIndex(statuses) }),
+		slices.ContainsFunc(statuses, func(s *Status) bool { return s != nil && len(s.gaps.caveats) > 0 }),
+	}
+}
+
+func (v *View) mayHaveFlag(flag layout.DayFlag) bool {
+	return v.hasCaveats || flag == layout.FlagMissing || flag == layout.FlagSilent
 }
 
 // NewFlagTest implements layout.Doubts. It reads a shard only when a call needs it, so the cost of a ranking by store
@@ -29,7 +37,7 @@ func (t *Tracker) NewView(statuses []*Status, unavailable model.StoreSet) *View 
 func (v *View) NewFlagTest(selection *layout.Selection, flag layout.DayFlag, ranges []cell.DayRange) layout.FlagTest {
 	hasFlag := func(stores *layout.ShardSelection) bool { return v.findFlaggedStores(stores, flag, ranges) != nil }
 	switch {
-	case !slices.ContainsFunc(selection.Shards, hasFlag):
+	case !v.mayHaveFlag(flag), !slices.ContainsFunc(selection.Shards, hasFlag):
 		return nil
 	case len(selection.GroupStores) == 1:
 		return func(int) bool { return true }
@@ -47,8 +55,15 @@ func (v *View) NewFlagTest(selection *layout.Selection, flag layout.DayFlag, ran
 	unread := selection.Shards
 	return func(group int) bool {
 		for ; len(unread) > 0 && !groups.Contains(group); unread = unread[1:] {
-			for index := range v.findFlaggedStores(unread[0], flag, ranges).IterateStores {
-				groups.Add(int(unread[0].FindMember(int32(index)).Group))
+			classes := unread[0].Classes
+			if len(classes) == 1 && groups.Contains(int(classes[0].Group)) {
+				continue
+			}
+			flagged := v.findFlaggedStores(unread[0], flag, ranges)
+			for index := 0; index < len(classes) && flagged != nil; index++ {
+				if hasCommonStore(flagged, classes[index].Stores) {
+					groups.Add(int(classes[index].Group))
+				}
 			}
 		}
 		return groups.Contains(group)
@@ -60,6 +75,9 @@ func (v *View) NewFlagTest(selection *layout.Selection, flag layout.DayFlag, ran
 func (v *View) findFlaggedStores(
 	stores *layout.ShardSelection, flag layout.DayFlag, ranges []cell.DayRange,
 ) sums.Bitmap {
+	if !v.mayHaveFlag(flag) {
+		return nil
+	}
 	var words [16]uint64 // Most results are empty, and then need no allocation.
 	flagged, status := append(sums.Bitmap(words[:0]), stores.All...), v.statuses[stores.Code]
 	clear(flagged)
@@ -105,4 +123,13 @@ func (v *View) addShardStores(flagged sums.Bitmap, shard chain.ShardCode, flag l
 			}
 		}
 	}
+}
+
+func hasCommonStore(a, b sums.Bitmap) bool {
+	for index := range min(len(a), len(b)) {
+		if a[index]&b[index] != 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -2,6 +2,7 @@ package layout
 
 import (
 	"encoding/json"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -26,6 +27,8 @@ type Layout struct {
 	StoreLayouts       []Store // By store code.
 	Shards             []Shard // By shard code.
 	ScheduleClassCount int
+	// ClosedAtByClass holds the Store.ClosedAt of each StoreSchedule.Class.
+	ClosedAtByClass []int64
 	// FirstClosedDay is the earliest Store.Closed.
 	FirstClosedDay cell.Day
 	// CategoryOrder lists the categories by id.
@@ -72,6 +75,44 @@ type Shard struct {
 	StoreSet  model.StoreSet
 	Stores    []chain.StoreCode
 	Schema    *sums.Schema
+
+	storesBySchedule map[StoreSchedule]sums.Bitmap
+}
+
+// IterateSchedules divides the store indexes that are in both sets by StoreSchedule. It yields the first of each part,
+// and the part, which is valid until the next step.
+func (s *Shard) IterateSchedules(stores, selected sums.Bitmap) iter.Seq2[int, sums.Bitmap] {
+	return func(yield func(int, sums.Bitmap) bool) {
+		wordCount := min(len(stores), len(selected))
+		var visited, part sums.Bitmap
+		for first := range wordCount {
+			for word := stores[first] & selected[first]; word != 0; word &^= visited[first] {
+				if visited == nil {
+					visited = make(sums.Bitmap, 2*wordCount)
+					part = visited[wordCount:]
+				}
+				if index := 64*first + bits.TrailingZeros64(word); !visited.Contains(index) {
+					for position, same := range s.storesBySchedule[s.Schedules[index]][:wordCount] {
+						part[position] = same & stores[position] & selected[position]
+						visited[position] |= same
+					}
+					if !yield(index, part) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func (s *Shard) indexSchedules() {
+	s.storesBySchedule = map[StoreSchedule]sums.Bitmap{}
+	for index, schedule := range s.Schedules {
+		if s.storesBySchedule[schedule] == nil {
+			s.storesBySchedule[schedule] = make(sums.Bitmap, (len(s.Stores)+63)/64)
+		}
+		s.storesBySchedule[schedule][index/64] |= 1 << (index % 64)
+	}
 }
 
 // New returns the layout of catalog.
@@ -174,11 +215,15 @@ func (l *Layout) addStores() {
 		closures, _ := json.Marshal([]any{entry.Calendar.Index, entry.Closed, store.Closures, store.WeeklyClosures})
 		if _, found := scheduleClasses[string(closures)]; !found {
 			scheduleClasses[string(closures)] = int32(len(scheduleClasses))
+			l.ClosedAtByClass = append(l.ClosedAtByClass, entry.ClosedAt)
 		}
 		shard.Schedules = append(shard.Schedules, StoreSchedule{entry.Opened, scheduleClasses[string(closures)]})
 		shard.Stores = append(shard.Stores, store.Code)
 		shard.StoreSet.Add(store.Code)
 		l.StoreLayouts[code], storeIDs[code], storeShards[code] = entry, store.ID, store.Shard
+	}
+	for shard := range l.Shards {
+		l.Shards[shard].indexSchedules()
 	}
 	l.Directory, l.ScheduleClassCount = model.NewDirectory(storeIDs, storeShards), len(scheduleClasses)
 }

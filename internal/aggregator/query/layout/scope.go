@@ -51,7 +51,6 @@ func (l *Layout) getSelection(spec *querypb.Spec) *Selection {
 
 // HasSameScope reports whether both have the same stores, ranges and refund basis, and so the same coverage.
 func (s *Scope) HasSameScope(other *Scope) bool {
-	hasSameStores := func(a, b *ShardSelection) bool { return a.Code == b.Code && slices.Equal(a.All, b.All) }
 	return slices.Equal(s.Ranges, other.Ranges) && s.RefundsByReturnDate == other.RefundsByReturnDate &&
-		slices.EqualFunc(s.Selection.Shards, other.Selection.Shards, hasSameStores)
+		(s.Selection == other.Selection || slices.Equal(s.Selection.StoreSet, other.Selection.StoreSet))
 }

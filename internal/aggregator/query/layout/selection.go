@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -23,6 +22,8 @@ type Selection struct {
 	GroupRanks []uint32
 	// Calendars lists the distinct calendars of the stores.
 	Calendars []*Calendar
+
+	shardsByCode []*ShardSelection
 }
 
 // ShardSelection is the part of a Selection in one shard.
@@ -157,6 +158,7 @@ func (l *Layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *S
 			result.Calendars = append(result.Calendars, entry.Calendar)
 		}
 	}
+	result.shardsByCode = slices.Clone(shards)
 	result.Shards = slices.DeleteFunc(shards, func(shard *ShardSelection) bool { return shard == nil })
 	for _, shard := range result.Shards {
 		shard.indexMembers()
@@ -166,13 +168,10 @@ func (l *Layout) buildSelection(stores []chain.StoreCode, spec *querypb.Spec) *S
 
 // FindShard returns the selected stores of a shard, or nil if there are none.
 func (s *Selection) FindShard(code chain.ShardCode) *ShardSelection {
-	index, found := slices.BinarySearchFunc(s.Shards, code, func(shard *ShardSelection, code chain.ShardCode) int {
-		return cmp.Compare(shard.Code, code)
-	})
-	if !found {
+	if int(code) >= len(s.shardsByCode) {
 		return nil
 	}
-	return s.Shards[index]
+	return s.shardsByCode[code]
 }
 
 func (s *ShardSelection) IsWhole() bool { return len(s.Members) == s.StoreCount }

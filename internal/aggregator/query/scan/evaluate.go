@@ -199,6 +199,7 @@ func (b *rowBlock) computeColumns(values []int64, columns []outputColumn, rows [
 	}
 	block, needsBlock := newRowBlock(b.table, b), slices.ContainsFunc(columns, needsEvaluation)
 	defer block.release()
+	block.needsBounds = slices.ContainsFunc(columns, func(c outputColumn) bool { return c.bound != boundNone })
 	for start := 0; start < len(rows); start += maxBlockRows {
 		blockRows := rows[start:min(start+maxBlockRows, len(rows))]
 		if needsBlock {

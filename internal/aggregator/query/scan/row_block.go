@@ -23,6 +23,8 @@ type rowSums struct {
 	hasFootfall bool
 	// isCategory is set if the sums are those of one category.
 	isCategory bool
+	// These bit sets of sides cache rowBlock.hasUnknownAmounts, which is the same for all measures.
+	testedSides, unknownSides uint16
 	rowKey
 }
 
@@ -33,6 +35,8 @@ type rowBlock struct {
 	// total is nil in the total, which is a block of one row.
 	total *rowBlock
 	rows  []rowSums
+	// needsBounds is false if only the values of the intervals are read.
+	needsBounds bool
 	// buckets holds those of the table in order. Only the total has it.
 	buckets []*timeBucket
 	// Most columns share their operands. These bit sets of sides say which elements of sides are valid.
@@ -51,7 +55,7 @@ var (
 
 func newRowBlock(t *Table, total *rowBlock) *rowBlock {
 	b := rowBlockPool.Get().(*rowBlock)
-	b.Plan, b.table, b.total = t.plan, t, total
+	b.Plan, b.table, b.total, b.needsBounds = t.plan, t, total, true
 	return b
 }
 
@@ -91,6 +95,7 @@ func (b *rowBlock) loadRows(rows []row) {
 		r, record, groupIndex := &b.rows[index], b.table.resolveAddress(rows[index].address), rows[index].groups[axisProduct]
 		group := &p.productGroups[groupIndex]
 		r.own, r.pairCounts = record[int(groupIndex)*p.groupWidth:], record[p.pairCountsOffset:]
+		r.testedSides, r.unknownSides = 0, 0
 		r.hasFootfall, r.isCategory = !group.isFolded, p.hasCategoryRows && !group.isFolded
 		r.rowKey = rowKey{b.total.buckets[rows[index].groups[axisTime]], int(rows[index].groups[axisStore]), int(groupIndex)}
 		if !p.Spec.HasBounds || group.isFolded {

@@ -113,16 +113,12 @@ func BuildResult(t *Table, output *Presentation) (*model.Result, error) {
 // listRows stops early, with an incomplete total, once it has more than maxListedRows.
 func listRows(t *Table, buckets []*timeBucket) *rowList {
 	p, l := t.plan, rowListPool.Get().(*rowList)
-	var accumulatorCount int
-	for _, page := range t.pages {
-		accumulatorCount += len(page)
-	}
 	l.own = append(l.own[:0], make([]int64, p.groupWidth)...)
 	l.pairCounts = append(l.pairCounts[:0], make([]int64, p.recordSize-p.pairCountsOffset)...)
 	if pruned := t.getPrunedRecord(); len(pruned) > 0 {
 		l.addRecord(pruned, t, nil, row{}) // The next statement drops its rows.
 	}
-	l.rows = slices.Grow(l.rows[:0], min(accumulatorCount/max(1, p.recordSize)*len(p.productGroups), MaxRows))
+	l.rows = slices.Grow(l.rows[:0], min(t.countAccumulators()/max(1, p.recordSize)*len(p.productGroups), MaxRows))
 	for timeGroup, bucket := range buckets {
 		for storeGroup, address := range bucket.records {
 			if address != 0 && len(l.rows) <= maxListedRows {

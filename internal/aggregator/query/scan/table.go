@@ -121,6 +121,13 @@ func (t *Table) allocateRecord() recordAddress {
 	return address
 }
 
+func (t *Table) countAccumulators() (count int) {
+	for _, page := range t.pages {
+		count += len(page)
+	}
+	return count
+}
+
 // ReleaseRecords recycles the records of t. Only its totals may be used afterward.
 func (t *Table) ReleaseRecords() {
 	for _, page := range t.pages {

@@ -16,7 +16,8 @@ var errMalformedTable = errors.New("malformed table in a sub-query response")
 // EncodeTable returns the message of t, or a refusal if its records exceed maxResponseBytes.
 func EncodeTable(t *Table) (*querypb.Table, error) {
 	message := &querypb.Table{Totals: t.totals}
-	var buffer []byte
+	const usualBytesPerValue = 3
+	buffer := make([]byte, 0, min(usualBytesPerValue*t.countAccumulators(), maxResponseBytes))
 	for _, bucket := range t.sortBuckets() {
 		encoded, start := &querypb.TimeBucket{Key: bucket.key[:]}, len(buffer)
 		for group, address := range bucket.records {

@@ -176,22 +176,36 @@ func (b *rowBlock) removeFalseBounds(results []interval, m measure, stat statist
 	if !b.Spec.HasBounds || m.describesFolding() {
 		return
 	}
-	s := getSide(stat, comparison)
-	for index := range results {
-		r, result := &b.rows[index], &results[index]
-		f := figure{
+	s, mayBeUnbounded := getSide(stat, comparison), b.table.mayHaveCaveats()
+	isUnbounded := func(r *rowSums) bool {
+		return b.table.isUnbounded(figure{
 			rowKey: &r.rowKey, isRefund: m == measureRefundCents || m == measureRefundUnits,
 			isFootfall: m == measureFootfall && !r.isCategory,
 			offset:     b.getSideOffset(stat, comparison), isCompared: s != sideAll,
 			isCutByHour:    s != sideAll && b.mayBeCutByHour(r, stat, comparison),
 			hasFoldedSales: r.hidden[b.sideOffsets[s]+b.positions[measureSales]] != 0,
+		})
+	}
+	for index := range results {
+		r, result := &b.rows[index], &results[index]
+		if !b.needsBounds && !b.isEmpty(r, m, s) {
+			continue
 		}
+		if r.testedSides>>s&1 == 0 && b.hasUnknownAmounts(r, stat, comparison) {
+			r.unknownSides |= 1 << s
+		}
+		r.testedSides |= 1 << s
 		switch {
-		case !b.hasUnknownAmounts(r, stat, comparison) && !b.table.isUnbounded(f):
+		case r.unknownSides>>s&1 == 0 && (!mayBeUnbounded || !isUnbounded(r)):
 		case b.isEmpty(r, m, s):
 			*result = nullInterval
 		default:
 			result.low, result.high = model.Null, model.Null
 		}
 	}
+}
+
+// mayHaveCaveats is false if isUnbounded is false for every figure.
+func (t *Table) mayHaveCaveats() bool {
+	return t.getReportedCaveats() != nil || t.hasFlagInScope(layout.FlagUnallocatedReplay)
 }
