@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ const (
 	// slowNodeLoad is the number of pending queries that each other node has before a slow one gets any. Under overload,
 	// its capacity is needed.
 	slowNodeLoad = 16
+	// loadReportLifetime lets a node that was avoided for its load get a query again, and so report anew.
+	loadReportLifetime = 50 * time.Millisecond
 )
 
 // replica is one aggregator with what the client has observed of its health.
@@ -43,7 +46,14 @@ type replica struct {
 	roundTrip    roundTripEstimate
 	isDown       bool // Cleared when /readyz succeeds.
 	// isSlow means that the last successful response had model.SlowHeader.
-	isSlow atomic.Bool
+	isSlow     atomic.Bool
+	loadReport atomic.Pointer[loadReport]
+}
+
+// loadReport is the value of a model.LoadHeader.
+type loadReport struct {
+	requestCount int
+	receiveTime  time.Time
 }
 
 func (r *replica) sendRequest(
@@ -52,16 +62,24 @@ func (r *replica) sendRequest(
 	response, err := r.Endpoint.sendRequest(ctx, method, path, header, body)
 	if err == nil {
 		r.isSlow.Store(response.Header.Get(model.SlowHeader) != "")
+		if count, err := strconv.ParseUint(response.Header.Get(model.LoadHeader), 10, 16); err == nil {
+			r.loadReport.Store(&loadReport{int(count), time.Now()})
+		}
 	}
 	return response, err
 }
 
-// getLoad returns the number of queries that a new one would wait behind.
+// getLoad estimates the number of queries that a new one would wait behind. Only the node knows its peers' sub-queries,
+// of which the survivors of a failed replica have the most.
 func (r *replica) getLoad() int {
-	if r.isSlow.Load() {
-		return r.GetPendingCount() + slowNodeLoad
+	load := r.GetPendingCount()
+	if report := r.loadReport.Load(); report != nil && time.Since(report.receiveTime) < loadReportLifetime {
+		load += report.requestCount
 	}
-	return r.GetPendingCount()
+	if r.isSlow.Load() {
+		load += slowNodeLoad
+	}
+	return load
 }
 
 // recordResponse notes that the node is alive if err is nil or a refusal.

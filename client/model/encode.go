@@ -18,6 +18,8 @@ const (
 	DirectoryHeader = "Storesum-Directory"
 	// SlowHeader is in each response of an aggregator that is much slower than the other replicas of its shards.
 	SlowHeader = "Storesum-Slow"
+	// LoadHeader is the number of other requests and sub-queries that the aggregator had in progress when a query arrived.
+	LoadHeader = "Storesum-Load"
 
 	binaryMagic, binaryMagicV2 = "SSR\x03", "SSR\x02"
 )

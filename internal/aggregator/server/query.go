@@ -46,6 +46,7 @@ const (
 // admitRequests returns a handler that calls serve within the node's budget.
 func (h *handler) admitRequests(serve func(*exchange) error) httpapi.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
+		writer.Header().Set(model.LoadHeader, strconv.Itoa(h.Budget.CountInteractiveRequests()))
 		reservation, err := h.Budget.AdmitRequest()
 		if err != nil {
 			return err
