@@ -187,6 +187,12 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	}
 	server.callEndpoint("GET /v1/export?from=2027-01-08&format=parquet", analyst, "", 200)
 	server.callEndpoint("POST /v1/export?format=xlsx", analyst, "{"+dates+"}", 200)
+	reply, _ = server.callEndpoint("GET /v1/changes?cursor=", analyst, "", 200)
+	requireSubstrings(t, reply, `"has_more":false`, `"behind"`, `"fiscal_week":"FY2026-W49"`)
+	server.callEndpoint("POST /v1/changes", analyst, "", 200)
+	for _, parameters := range []string{"cursor=abc", "since=1", "page_bytes=0", "cursor=&cursor="} {
+		server.callEndpoint("GET /v1/changes?"+parameters, analyst, "", 400)
+	}
 	server.callEndpoint("POST /v1/query?format=pdf", analyst, "{"+dates+"}", 400)
 	server.callEndpoint("POST /v1/query", analyst, strings.Repeat(" ", 8<<20+1), 413)
 

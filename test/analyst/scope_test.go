@@ -66,6 +66,8 @@ func listScopedRequests() map[string][]scopedRequest {
 		"POST /v1/estimates/stock-outs":   {{"", milk, 200, `"store_count":1`}, {"", otherStore, 403, outside}},
 		"POST /v1/estimates/hourly-sales": {{"", milk, 200, "6000"}, {"", otherStore, 403, outside}},
 		"GET /v1/catalog":                 {{"", "", 200, `"token_stores":["N2"]`}},
+		"GET /v1/changes":                 {{"", "", 200, `"store":"N2","day":"2027-01-08"`}},
+		"POST /v1/changes":                {{"", "cursor=", 200, "Oak Street"}},
 		"GET /v1/stores":                  {{"", "", 200, "Oak Street"}},
 	}
 }

@@ -168,6 +168,32 @@ paths:
         "401": {$ref: "#/components/responses/Error"}
         "403": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
+  /v1/changes:
+    get:
+      operationId: getChanges
+      summary: Get the next page of store-days that differ from what a cursor describes. See docs/reference/changes.md.
+      parameters:
+        - {name: cursor, in: query, allowEmptyValue: true, schema: {type: string}, description: That of the last page. An empty one starts with all history.}
+        - {name: page_bytes, in: query, schema: {type: integer, minimum: 1}, description: Lowers the page's target size from 2 MiB of the binary encoding.}
+      responses:
+        "200": {$ref: "#/components/responses/Changes"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+    post:
+      operationId: postChanges
+      summary: The same, for a cursor that is too long for a URL
+      requestBody:
+        content:
+          application/x-www-form-urlencoded:
+            schema: {type: object, properties: {cursor: {type: string}, page_bytes: {type: integer, minimum: 1}}}
+      responses:
+        "200": {$ref: "#/components/responses/Changes"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
   /v1/stores:
     get:
       operationId: listStores
@@ -374,6 +400,11 @@ components:
   headers:
     ServerTiming: {description: "The durations queue, barrier, scan and encode, in milliseconds.", schema: {type: string}}
   responses:
+    Changes:
+      description: One page. Save all of it, with its cursor, in one transaction.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Changes"}}
+        application/vnd.storesum.changes.v1: {schema: {type: string, format: binary}}
     Error:
       description: A refusal. docs/reference/api.md lists the codes.
       content:
@@ -904,3 +935,103 @@ components:
       required: [placement_number]
       properties: {placement_number: {type: integer, minimum: 0}}
     Clock: {type: object, required: [time], properties: {time: {type: string, format: date-time}}}
+    Changes:
+      type: object
+      required: [cursor, has_more]
+      properties:
+        cursor: {type: string}
+        has_more: {type: boolean}
+        dimensions: {$ref: "#/components/schemas/ChangeDimensions"}
+        deleted_stores: {$ref: "#/components/schemas/IDs"}
+        unavailable: {$ref: "#/components/schemas/IDs"}
+        store_days: {type: array, items: {$ref: "#/components/schemas/StoreDay"}}
+    StoreDay:
+      type: object
+      description: It replaces everything for its store and day.
+      required: [store, day, version, is_complete, is_exact, are_hours_exact, are_categories_exact, sales_cents, units, refund_cents, refund_units, footfall, refund_paid_cents, refund_paid_units]
+      properties:
+        store: {type: string}
+        day: {$ref: "#/components/schemas/Date"}
+        version: {type: integer, format: int64}
+        is_deleted: {type: boolean}
+        is_complete: {type: boolean}
+        is_exact: {type: boolean}
+        are_hours_exact: {type: boolean}
+        are_categories_exact: {type: boolean}
+        signals: {type: array, items: {type: string}}
+        sales_cents: {type: integer, format: int64}
+        units: {type: integer, format: int64}
+        refund_cents: {type: integer, format: int64}
+        refund_units: {type: integer, format: int64}
+        footfall: {type: integer, format: int64}
+        refund_paid_cents: {type: integer, format: int64}
+        refund_paid_units: {type: integer, format: int64}
+        hours: {type: array, items: {$ref: "#/components/schemas/StoreHour"}}
+        categories: {type: array, items: {$ref: "#/components/schemas/CategoryRow"}}
+        week_adjustments: {type: array, items: {$ref: "#/components/schemas/CategoryRow"}}
+    StoreHour:
+      type: object
+      description: The amounts without an hour have neither hour nor utc_hour.
+      required: [sales_cents, units, refund_cents, refund_units, footfall]
+      properties:
+        hour: {type: string}
+        utc_hour: {type: string}
+        sales_cents: {type: integer, format: int64}
+        units: {type: integer, format: int64}
+        refund_cents: {type: integer, format: int64}
+        refund_units: {type: integer, format: int64}
+        footfall: {type: integer, format: int64}
+        categories: {type: array, items: {$ref: "#/components/schemas/CategoryRow"}}
+    CategoryRow:
+      type: object
+      required: [category_key, sales_cents, units, refund_cents, refund_units]
+      properties:
+        category_key: {type: integer}
+        may_lack_folded: {type: boolean}
+        sales_cents: {type: integer, format: int64}
+        units: {type: integer, format: int64}
+        refund_cents: {type: integer, format: int64}
+        refund_units: {type: integer, format: int64}
+    ChangeDimensions:
+      type: object
+      required: [currency_decimals, categories, calendar]
+      properties:
+        currency: {type: string}
+        currency_decimals: {type: integer}
+        stores: {type: array, items: {$ref: "#/components/schemas/StoreDimension"}}
+        categories: {type: array, items: {$ref: "#/components/schemas/CategoryDimension"}}
+        calendar: {type: array, items: {$ref: "#/components/schemas/CalendarDay"}}
+    StoreDimension:
+      type: object
+      required: [store, store_name, region, region_name]
+      properties:
+        store: {type: string}
+        store_name: {type: string}
+        region: {type: string}
+        region_name: {type: string}
+        opened: {type: string}
+        closed: {type: string}
+        attributes: {type: object, additionalProperties: {type: string}}
+        store_groups: {type: object, additionalProperties: {type: string}, description: Names by id.}
+    CategoryDimension:
+      type: object
+      description: A folded set has no category.
+      required: [category_key]
+      properties:
+        category_key: {type: integer}
+        category: {type: string}
+        category_name: {type: string}
+        department: {type: string}
+        department_name: {type: string}
+    CalendarDay:
+      type: object
+      required: [day, week, month, day_of_week, fiscal_week, fiscal_period, fiscal_quarter, fiscal_year]
+      properties:
+        day: {type: string}
+        week: {type: string}
+        month: {type: string}
+        day_of_week: {type: string}
+        fiscal_week: {type: string}
+        fiscal_period: {type: string}
+        fiscal_quarter: {type: string}
+        fiscal_year: {type: string}

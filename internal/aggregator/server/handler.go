@@ -14,6 +14,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/access"
 	"github.com/storesum/storesum/internal/aggregator/audit"
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/changes"
 	"github.com/storesum/storesum/internal/aggregator/fleet"
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/register"
@@ -49,6 +50,7 @@ type Executor interface {
 type Config struct {
 	Node     Node
 	Executor Executor
+	Changes  *changes.Service
 	Budget   *budget.Budget
 	Clock    *Clock
 	Fleet    *fleet.Service
@@ -116,6 +118,8 @@ func (h *handler) listRoutes() []route {
 		{basicAuthPattern, permitAnalyst, h.admitQueries(h.answerExport)},
 		{"POST /v1/estimates/stock-outs", permitAnalyst, h.admitQueries(h.answerStockOuts)},
 		{"POST /v1/estimates/hourly-sales", permitAnalyst, h.admitQueries(h.answerHourlyEstimates)},
+		{"GET /v1/changes", permitAnalyst, h.admitRequests(h.serveChanges)},
+		{"POST /v1/changes", permitAnalyst, h.admitRequests(h.serveChanges)},
 		{"GET /v1/status", permitWholeChainAnalyst, h.serveStatus},
 		{"GET /v1/catalog", permitAnalyst, h.admitRequests(h.serveDimensions)},
 		{"GET /v1/replica/totals", permitWholeChainAnalyst, h.serveReplicaTotals},

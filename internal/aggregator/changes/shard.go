@@ -1,0 +1,247 @@
+package changes
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/query/coverage"
+	"github.com/storesum/storesum/internal/aggregator/replica"
+	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+var errRevisionChanged = refusal.New(refusal.Unavailable, "the chain revision is changing; retry")
+
+// shardRequest asks a replica for the changes of some stores of one shard.
+type shardRequest struct {
+	Revision uint64
+	Shard    chain.ShardCode
+	Time     coverage.ChainTime
+	// FirstDay is the day from which a store without data has rows.
+	FirstDay cell.Day
+	// The replica starts no further store after TargetBytes or MaxDuration, and no further day after twice TargetBytes.
+	TargetBytes int
+	MaxDuration time.Duration
+	Stores      []storeCursor
+}
+
+type shardResponse struct {
+	// Stores replaces a prefix of the request's.
+	Stores []storeCursor
+	// FinishedCount is the number of them that have no further change.
+	FinishedCount int
+	// StoreDays holds the results of model.AppendStoreDay.
+	StoreDays               []byte
+	StoreDayCount, RowCount int
+	Duration                time.Duration
+}
+
+// shardReader answers one shardRequest from one snapshot.
+type shardReader struct {
+	*shardRequest
+	*revision
+	tracker     *coverage.Tracker
+	snapshot    *storage.ShardSnapshot
+	conflicts   *replica.Conflicts
+	statuses    []*coverage.Status // By shard, with only that of the snapshot.
+	unavailable model.StoreSet
+	expiredEnd  cell.Day
+	rows        rowBuilder
+	response    shardResponse
+}
+
+// readLocalShard has the guarantees of a query: it passes the read barrier, and reads no store that a query could not.
+func (s *Service) readLocalShard(
+	ctx context.Context, reservation *budget.Reservation, current *revision, request *shardRequest,
+) (*shardResponse, error) {
+	catalog := current.layout.Catalog
+	unavailable, err := s.Node.AwaitReadBarrier(ctx, catalog.Placement.Number, []chain.ShardCode{request.Shard})
+	if err != nil {
+		return nil, err
+	}
+	r := &shardReader{
+		shardRequest: request, revision: current, tracker: current.trackers[request.Shard],
+		conflicts: s.Node.GetConflicts(), statuses: make([]*coverage.Status, len(current.trackers)),
+		rows: rowBuilder{catalog: catalog},
+	}
+	for _, code := range unavailable {
+		r.unavailable.Add(code)
+	}
+	for code := range s.Node.GetRestoredStores() {
+		r.unavailable.Add(code)
+	}
+	// A newer revision may have moved the shard away and emptied it after the barrier.
+	r.snapshot = s.Node.GetSnapshot(request.Shard)
+	if s.Node.GetCatalog() != catalog || !current.layout.HasSameStores(request.Shard, r.snapshot) {
+		return nil, errRevisionChanged
+	}
+	r.statuses[r.Shard] = r.tracker.GetLocalStatus(r.Shard, r.snapshot, r.conflicts)
+	if day, found := r.snapshot.FindExpiredDay(0, cell.MaxDay); found {
+		r.expiredEnd = day + 1
+	}
+	if err := s.runBulk(ctx, reservation, r.readStores); err != nil {
+		return nil, err
+	}
+	return &r.response, nil
+}
+
+func (r *shardReader) readStores() error {
+	start, response := time.Now(), &r.response
+	for _, store := range r.Stores {
+		code, found := r.layout.Directory.GetStoreCode(store.ID)
+		if !found || r.layout.StoreLayouts[code].Shard != r.Shard {
+			return errRevisionChanged
+		}
+		isFinished, err := r.readStore(code, &store)
+		response.Stores, response.Duration = append(response.Stores, store), time.Since(start)
+		if err != nil || !isFinished {
+			return err
+		}
+		response.FinishedCount++
+		if len(response.StoreDays) >= r.TargetBytes || response.Duration >= r.MaxDuration {
+			break
+		}
+	}
+	return nil
+}
+
+// stateInputs holds everything besides the catalog that a storeState depends on. A summary is immutable, and names one
+// content of its store.
+type stateInputs struct {
+	summary   *wire.Summary
+	conflicts *replica.Conflicts
+	time      coverage.ChainTime
+	firstDay  cell.Day
+}
+
+// cachedState lets a page skip an unchanged store without reading its days.
+type cachedState struct {
+	inputs stateInputs
+	state  storeState
+}
+
+// readStore appends the changed days of one store, and advances its cursor past them.
+func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFinished bool, err error) {
+	entry := &r.layout.StoreLayouts[code]
+	store.IsUnavailable = r.unavailable.Contains(code) || r.layout.Catalog.Stores[code].IsMissing ||
+		r.snapshot.IsDamaged(int(entry.IndexInShard))
+	if store.IsUnavailable {
+		end := min(entry.GetDay(r.Time.GetLatest()), entry.Closed) + 1
+		for day := store.addPlaceholders(max(r.FirstDay, entry.Opened), end); day < end; day++ {
+			placeholder := model.StoreDay{Store: store.ID, Day: day.String()}
+			setCoverage(&placeholder, flagPartial|flagInexact|flagUnavailable)
+			r.appendStoreDay(&placeholder)
+		}
+		return true, nil
+	}
+	inputs := stateInputs{r.snapshot.GetSummary(int(entry.IndexInShard)), r.conflicts, r.Time, r.FirstDay}
+	expiredEnd := max(r.expiredEnd, store.Segments[0].State.ExpiredEnd)
+	if cached := r.states[code].Load(); cached != nil && cached.inputs == inputs && len(store.Segments) == 1 {
+		state := cached.state
+		if state.ExpiredEnd = expiredEnd; reflect.DeepEqual(&state, &store.Segments[0].State) {
+			return true, nil
+		}
+	}
+	h, err := r.readHistory(code, inputs.summary)
+	if err != nil {
+		return false, err
+	}
+	h.ExpiredEnd = expiredEnd
+	r.states[code].Store(&cachedState{inputs, h.storeState})
+	for index, day := range store.findChanges(h) {
+		if index > 0 && len(r.response.StoreDays) >= 2*r.TargetBytes {
+			store.advanceTo(&h.storeState, day)
+			return false, nil
+		}
+		if err := r.readStoreDay(code, h, day); err != nil {
+			return false, err
+		}
+	}
+	store.advanceTo(&h.storeState, endOfDays)
+	return true, nil
+}
+
+// readHistory gives a store a row for each day from FirstDay to today within its dates, and for any other day with
+// cells or a signal.
+func (r *shardReader) readHistory(code chain.StoreCode, summary *wire.Summary) (h *history, err error) {
+	entry := &r.layout.StoreLayouts[code]
+	h = &history{hashCalendar: func(first, end cell.Day) uint64 { return r.hashCalendar(entry.Calendar, first, end) }}
+	h.Epoch, h.Version, h.WriterHash = summary.GetEpoch(), summary.GetVersion(), uint32(summary.GetWriter())
+	if summary != nil { // Otherwise the snapshot may hold cells that it must not show.
+		if h.days, err = r.snapshot.ListStoreDays(int(entry.IndexInShard)); err != nil {
+			return nil, err
+		}
+		if h.spanHash, err = r.snapshot.HashSpanCells(int(entry.IndexInShard)); err != nil {
+			return nil, err
+		}
+	}
+	stored := cell.DayRange{First: cell.MaxDay}
+	for _, day := range h.days {
+		if day.Digest != 0 {
+			stored = cell.DayRange{First: min(stored.First, day.Day), Last: day.Day}
+		}
+	}
+	today := min(entry.GetDay(r.Time.GetLatest()), cell.MaxDay)
+	days := cell.DayRange{First: min(r.FirstDay, stored.First), Last: max(today, stored.Last)}
+	if h.runs, err = r.listRuns(code, days); err != nil {
+		return nil, err
+	}
+	h.First, h.End = days.First, days.Last+1
+	h.trimDays(min(entry.Opened, stored.First), max(entry.Closed, stored.Last)+1)
+	h.WindowStart = max(0, h.End-openDayCount-cell.Day(r.layout.Catalog.CorrectionWindowDays))
+	h.summarize()
+	return h, nil
+}
+
+// trimDays drops the days before first and from end on, as far as they have none of storeFlags.
+func (h *history) trimDays(first, end cell.Day) {
+	for h.First < min(first, h.End) && findFlags(h.runs, h.First)&storeFlags == 0 {
+		h.First++
+	}
+	for h.End > max(end, h.First) && findFlags(h.runs, h.End-1)&storeFlags == 0 {
+		h.End--
+	}
+	if h.First >= h.End {
+		h.First, h.End, h.runs = 0, 0, nil
+		return
+	}
+	firstRun := run{h.First, findFlags(h.runs, h.First)}
+	isOutside := func(r run) bool { return r.First <= h.First || r.First >= h.End }
+	h.runs = slices.Insert(slices.DeleteFunc(h.runs, isOutside), 0, firstRun)
+}
+
+func (r *shardReader) readStoreDay(code chain.StoreCode, h *history, day cell.Day) (err error) {
+	entry := &r.layout.StoreLayouts[code]
+	target := model.StoreDay{
+		Store: r.layout.Catalog.Stores[code].ID, Day: day.String(), Version: h.Version,
+		IsDeleted: day < h.First || day >= h.End,
+	}
+	if !target.IsDeleted {
+		setCoverage(&target, findFlags(h.runs, day))
+		if r.rows.cells = r.rows.cells[:0]; len(h.days) > 0 {
+			if r.rows.cells, err = r.snapshot.ReadBookedRows(r.rows.cells, int(entry.IndexInShard), day); err != nil {
+				return err
+			}
+		}
+		if day < h.ExpiredEnd {
+			r.rows.cells, target.Signals = block.SumHours(r.rows.cells), append(target.Signals, model.SignalHoursExpired)
+		}
+		r.rows.addRows(&target, day, entry.Calendar)
+	}
+	r.appendStoreDay(&target)
+	return nil
+}
+
+func (r *shardReader) appendStoreDay(day *model.StoreDay) {
+	r.response.StoreDays = model.AppendStoreDay(r.response.StoreDays, day)
+	r.response.StoreDayCount++
+	r.response.RowCount += day.CountRows()
+}
