@@ -161,7 +161,7 @@ func TestSustainedOverloadShedsClientsThenSubqueriesButNoLaterRound(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		b := New(1, nil)
 		holder, _ := b.AdmitRequest()
-		b.meanCost, b.burstDeadline = 10*time.Millisecond, time.Now()
+		b.meanCost, b.burstStart = 10*time.Millisecond, time.Time{}
 		permit, _ := holder.TryAcquirePermit(Interactive)
 		defer permit.Release()
 		ctx, cancel := context.WithCancel(t.Context())
@@ -221,6 +221,32 @@ func TestCancelledWaiterKeepsNoPermit(t *testing.T) {
 			permit.Release()
 			cancel()
 			time.Sleep(time.Millisecond)
+		}
+	})
+}
+
+func TestSmallBacklogCountsAsBurstForLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1, nil)
+		holder, _ := b.AdmitRequest()
+		b.meanCost = 50 * time.Millisecond
+		permit, _ := holder.TryAcquirePermit(Interactive)
+		defer permit.Release()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range 2 { // The first gets the permit when the holder's lease ends, and the second stays queued.
+			go func() {
+				queued, _ := holder.AcquirePermit(ctx, Interactive)
+				<-ctx.Done()
+				queued.Release()
+			}()
+		}
+		time.Sleep(3 * time.Second)
+		if _, err := b.AdmitRequest(); err != nil {
+			t.Errorf("AdmitRequest with a backlog of 50 ms for 3 s: %v", err)
+		}
+		if _, err := b.AdmitRequest(); err == nil {
+			t.Error("AdmitRequest succeeded with a backlog of 100 ms after 3 s")
 		}
 	})
 }

@@ -35,18 +35,22 @@ func LimitMemory() (MemoryShares, error) {
 	const maxHugePageBytes = 4 << 30
 	adviseHugePages(int(min(debug.SetMemoryLimit(-1)/2, int64(total/4), maxHugePageBytes)))
 	if os.Getenv("GOGC") == "" {
+		heapHeadroomBytes = min(max(minHeapHeadroomBytes, total/8), maxHeapHeadroomBytes)
 		keepHeapHeadroom(0)
 	}
 	return MemoryShares{HeapBytes: int(debug.SetMemoryLimit(-1)), PageCacheBytes: int(total / 100 * 65)}, nil
 }
 
+const minHeapHeadroomBytes, maxHeapHeadroomBytes = 640 << 20, 3 << 30
+
 // heapHeadroomBytes is the least growth of the heap between two collections, unless that is over three times the live
-// heap. A collection takes every idle core from the pages, and with less room each storm would have one or two.
-const heapHeadroomBytes = 640 << 20
+// heap. A collection scans every gateway's connection, and one within a storm decides the pages' tail latency.
+var heapHeadroomBytes uint64 = minHeapHeadroomBytes
 
 // keepHeapHeadroom adjusts the collector's percentage, which is oldPercent, now and after each later collection.
 func keepHeapHeadroom(oldPercent int) {
-	const minLiveBytes, defaultPercent = heapHeadroomBytes / 3, 100
+	const defaultPercent = 100
+	minLiveBytes := heapHeadroomBytes / 3
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	percent := max(defaultPercent, int(100*heapHeadroomBytes/max(samples[0].Value.Uint64(), minLiveBytes)))

@@ -12,6 +12,8 @@ import (
 const (
 	minProbesInFlight = 3
 	probeSpacing      = 2 * time.Millisecond
+	// With busyQueryCount queries in progress, probes are probeSpacing apart: a barrier would wait for a core anyway.
+	busyQueryCount = 6
 )
 
 // batchInterval is the least time between two unrequested messages to a peer at one priority while writes are in
@@ -101,6 +103,9 @@ func (n *Node) requestReplies(minProbeID uint64) {
 // canSendProbe spaces the probes to a distant peer. A burst would use them all, and the next barrier would wait a whole
 // round trip for its turn.
 func (n *Node) canSendProbe(p *peer) bool {
+	if n.GetTime() < p.probeSentAt+probeSpacing && n.CountQueries != nil && n.CountQueries() >= busyQueryCount {
+		return false
+	}
 	roundTrip, extraCount := p.probes.GetMinRoundTrip(), p.probes.GetPendingCount()-minProbesInFlight
 	spacing := max(probeSpacing, roundTrip/(latency.MaxPendingProbes-minProbesInFlight))
 	return extraCount < 0 || extraCount < int(roundTrip/spacing) && n.GetTime() >= p.probeSentAt+spacing
