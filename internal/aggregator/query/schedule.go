@@ -13,6 +13,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/query/coverage"
 	"github.com/storesum/storesum/internal/aggregator/query/scan"
+	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -94,9 +95,9 @@ func (x *execution) scanSnapshots(ctx context.Context, result *shardResult) erro
 // queueTasks plans the reads of each job, and sets its element of jobInputs.
 func (x *execution) queueTasks(result *shardResult, jobInputs [][]scan.ShardInput, short, long *workQueue) error {
 	comparisons, snapshots := make([]scan.ComparisonCache, len(result.statuses)), x.applyChainTime(result)
-	plans := x.listPlans()
+	plans, views := x.listPlans(), x.listViews(snapshots)
 	for jobIndex, j := range x.jobs {
-		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, snapshots, comparisons)
+		sums, inputs := &result.sums[jobIndex], x.listShardInputs(j.plan, snapshots, comparisons, views)
 		jobInputs[jobIndex] = inputs
 		for index := range inputs {
 			if sums.err == nil {
@@ -131,17 +132,23 @@ func (x *execution) applyChainTime(result *shardResult) *shardResult {
 	if chainTime == 0 && overdueThrough == 0 {
 		return result
 	}
-	// overdueThrough trails the coordinator's clock by up to 75 minutes. The rest allows for the other replicas' clocks.
-	const clockMargin = 2 * cell.SecondsPerHour
+	x.lastChainTime.Store(chainTime)
+	x.lastOverdue.Store(overdueThrough)
 	snapshots := &shardResult{statuses: slices.Clone(result.statuses), unavailable: result.unavailable}
 	for position, status := range result.statuses {
-		snapshot := status.snapshot
-		if chainTime != 0 {
-			snapshot = snapshot.CopyAtTime(chainTime)
-		}
-		snapshots.statuses[position].snapshot = snapshot.CopyWithRetention(overdueThrough + clockMargin)
+		snapshots.statuses[position].snapshot = copyAtTimes(status.snapshot, chainTime, overdueThrough)
 	}
 	return snapshots
+}
+
+// copyAtTimes applies the times of a querypb.Spec, which may be 0, to snapshot.
+func copyAtTimes(snapshot *sums.Snapshot, chainTime, overdueThrough int64) *sums.Snapshot {
+	// overdueThrough trails the coordinator's clock by up to 75 minutes. The rest allows for the other replicas' clocks.
+	const clockMargin = 2 * cell.SecondsPerHour
+	if chainTime != 0 {
+		snapshot = snapshot.CopyAtTime(chainTime)
+	}
+	return snapshot.CopyWithRetention(overdueThrough + clockMargin)
 }
 
 // findPostings sets the late postings of each job.
@@ -169,13 +176,13 @@ func (x *execution) findPostings(result *shardResult) error {
 
 // listShardInputs returns those of snapshots that p selects, without the unavailable stores.
 func (x *execution) listShardInputs(
-	p *scan.Plan, snapshots *shardResult, comparisons []scan.ComparisonCache,
+	p *scan.Plan, snapshots *shardResult, comparisons []scan.ComparisonCache, views []*sums.View,
 ) []scan.ShardInput {
 	inputs := make([]scan.ShardInput, 0, min(len(snapshots.statuses), len(p.Selection.Shards)))
 	for index, status := range snapshots.statuses {
 		if stores := p.Selection.FindShard(status.shard); stores != nil {
 			inputs = append(inputs, scan.ShardInput{
-				Snapshot: status.snapshot, Comparisons: &comparisons[index],
+				Snapshot: status.snapshot, Comparisons: &comparisons[index], View: views[index],
 				Stores: x.revision.RemoveStores(stores, snapshots.unavailable),
 			})
 		}

@@ -34,8 +34,8 @@ type Columns struct {
 	Fingerprint uint64
 	// members holds, by folded product, the categories that it may contain.
 	members [][]cell.Product
-	// allColumns caches the result of listAll.
-	allColumns atomic.Pointer[ColumnList]
+	// These cache the results of listAll and GetCountColumns.
+	allColumns, countColumns atomic.Pointer[ColumnList]
 }
 
 // ProductColumns lists the columns that contain a product, apart from AllProducts.

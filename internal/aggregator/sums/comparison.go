@@ -3,7 +3,6 @@ package sums
 import (
 	"iter"
 	"math/bits"
-	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
@@ -24,14 +23,14 @@ const (
 	Undated
 	// PairedUndated has those of them that are not in a pair of the kind Unpaired.
 	PairedUndated
-	// countedPairs has no cells, but the measures of Reader.CountPairs in one column.
-	countedPairs
+	// CountedPairs has no cells, but the measures from KnownHours on, in Columns.GetCountColumns.
+	CountedPairs
 	kindCount
 )
 
 const undatedSlots block.SlotSet = 1<<cell.NoSlot | 1<<block.RefundsPaidSlot
 
-// The measures of Reader.CountPairs. They count the pairs that are known and have sales on either day.
+// The measures of CountedPairs. They count the pairs that are known and have sales on either day.
 const (
 	// KnownHours counts the store-hours that are known on both days.
 	KnownHours cell.Measure = iota
@@ -64,8 +63,6 @@ const (
 type Comparison struct {
 	Offset cell.Day
 	Days   cell.DayRange
-	// id is unique in the process.
-	id uint64
 	// cutDays contains the later days that have cells in a slot that is not known, prepared ones included. A store's
 	// release is usually all that it has, so today is seldom among them.
 	cutDays cell.DayRange
@@ -80,8 +77,6 @@ type Comparison struct {
 	// hours holds, by element of timeline.calendars and then by day, the hourly slots of the later day.
 	hours [][]block.SlotSet
 }
-
-var lastComparisonID atomic.Uint64
 
 // getHolder returns the comparison whose fields hold day.
 func (c *Comparison) getHolder(day cell.Day) *Comparison {

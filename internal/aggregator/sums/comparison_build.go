@@ -102,9 +102,7 @@ func (s *Snapshot) Compare(days cell.DayRange, offset cell.Day) (*Comparison, er
 // buildComparison takes the first of days from prepared, which may be nil, as far as that is valid.
 func (s *Snapshot) buildComparison(days cell.DayRange, offset cell.Day, prepared *Comparison) (*Comparison, error) {
 	all, first := s.Schema.listAllStores(), days.First
-	c := &Comparison{
-		Offset: offset, Days: days, id: lastComparisonID.Add(1), wordCount: len(all), unfinishedDays: noDays, cutDays: noDays,
-	}
+	c := &Comparison{Offset: offset, Days: days, wordCount: len(all), unfinishedDays: noDays, cutDays: noDays}
 	if prepared != nil && first < min(s.preparedEnd, prepared.Days.Last+1) {
 		first = min(s.preparedEnd, prepared.Days.Last+1, days.Last+1)
 		c.prepared = prepared

@@ -51,6 +51,9 @@ type fixture struct {
 	schema    *Schema
 	cells     []map[cell.Key]cell.Values
 	summaries []*wire.Summary
+	// group is nil until maintain builds it. Its cohorts are the shard, its classes and storeGroup.
+	group      *Group
+	storeGroup Bitmap
 }
 
 func newFixture(t *testing.T, seed uint64, storeCount int) *fixture {
@@ -95,12 +98,12 @@ func (f *fixture) addStores(count int) {
 	}
 	f.db.SetCatalog(f.catalog)
 	f.schema = &Schema{Columns: NewColumns(f.catalog), LateWindow: time.Hour, Classes: make([]Bitmap, 2)}
-	f.schema.Groups = make([]Bitmap, 1)
+	f.storeGroup = nil
 	for store := range f.catalog.Stores {
 		f.schema.Stores = append(f.schema.Stores, &f.catalog.Stores[store])
 		f.schema.Calendars = append(f.schema.Calendars, utcCalendar{})
 		if store%3 == 0 {
-			f.schema.Groups[0].Add(store)
+			f.storeGroup.Add(store)
 		}
 		if store%5 < 4 {
 			f.schema.Classes[store%2].Add(store)
@@ -118,7 +121,45 @@ func (f *fixture) maintain() {
 	for _, task := range f.shard.ListTasks(time.Now().Add(time.Hour)) {
 		f.requireSuccess(task.Run())
 	}
-	f.requireSuccess(f.shard.Prepare(Presets{7: {{First: firstDay, Last: today}, {First: today - 6, Last: today}}}))
+	presets := Presets{7: {{First: firstDay, Last: today}, {First: today - 6, Last: today}, {First: today, Last: today}}}
+	f.requireSuccess(f.shard.Prepare(presets))
+	f.buildGroup(presets)
+}
+
+func (f *fixture) buildGroup(presets Presets) {
+	group, tasks, err := PlanGroup([]*Snapshot{f.advance()}, []Cohort{
+		{Stores: []Bitmap{f.schema.listAllStores()}, HasSeries: true, HasProducts: true},
+		{Stores: []Bitmap{f.storeGroup}, HasSeries: true},
+		{Stores: f.schema.Classes[:1], HasProducts: true},
+		{Stores: f.schema.Classes[1:], HasSeries: true, HasProducts: true},
+	}, presets)
+	f.requireSuccess(err)
+	for _, task := range tasks {
+		f.requireSuccess(task.Run())
+	}
+	f.group = group
+}
+
+// newView returns nil if there is no valid group.
+func (f *fixture) newView(s *Snapshot) *View {
+	if f.group == nil {
+		return nil
+	}
+	return f.group.NewView([]*Snapshot{s}, []cell.Day{7, 35})
+}
+
+// addSource reads like a scan: from view, which may be nil, and what that lacks from s.
+func (f *fixture) addSource(
+	output *Vector, s *Snapshot, view *View, source Source, stores Bitmap, columns *ColumnList, axis Axis,
+) (pageCount int) {
+	r := NewReader(f.Context().Err)
+	defer r.Close()
+	r.Snapshot = s
+	cohorts := view.FindCohorts(maps.All(map[*Snapshot]Bitmap{s: stores}))
+	for _, days := range r.AddCohorts(output, source, source.Comparison.Offset, cohorts, columns, axis) {
+		f.requireSuccess(r.AddDays(output, source, days, stores, columns, axis))
+	}
+	return int(r.queued)
 }
 
 // release publishes a store's next version: new cells on days, late returns, retractions, and another summary.

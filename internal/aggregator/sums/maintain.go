@@ -116,7 +116,8 @@ func (s *Shard) replaceBase(first cell.Day) error {
 		s.editPeriod(start.periods[index], func(next *Snapshot) {
 			p := &period{first: first, classes: b.Classes, base: newBuiltBase(b)}
 			changes, isSuccessor := next.Cells.ListChanges(start.Cells)
-			if isSuccessor && next.Schema == start.Schema && next.addPeriodChanges(p, changes, maxOverlayChangeBytes) {
+			if isSuccessor && next.Schema == start.Schema &&
+				next.addPeriodChanges(p, changes, maxOverlayChangeBytes, &changeLog{}) {
 				next.setPeriod(p)
 			}
 		})

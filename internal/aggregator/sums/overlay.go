@@ -96,12 +96,14 @@ func appendCorrections(corrections []correction, change storage.StoreChange) (_ 
 type overlayEditor struct {
 	cells  *storage.ShardSnapshot
 	schema *Schema
+	log    *changeLog
 
 	cellReader block.CellReader
 	encoder    pageEncoder
 	vector     Vector
 	storeRow   row
 	entries    []liveEntry
+	loggedRow  rowChange
 	// setRows holds the day's changes by slot and set. spareRows are all zero.
 	setRows   map[[2]int]row
 	spareRows []row
@@ -125,6 +127,7 @@ func (e *overlayEditor) addChanges(p *period, day cell.Day, changes []storage.St
 		}
 		for _, c := range overlay.corrections[count:] {
 			p.hasUnknownProducts = p.hasUnknownProducts || int(c.product) >= len(e.schema.Columns.Products)
+			e.logCorrection(day, c)
 		}
 	}
 	if len(others) == 0 {
@@ -153,9 +156,6 @@ func (e *overlayEditor) addChanges(p *period, day cell.Day, changes []storage.St
 	for key, change := range e.setRows {
 		rows := &live.sets[key[0]]
 		*rows = growCopy(*rows, 1+len(p.classes))
-		if key[0] != wholeDay {
-			e.schema.Columns.finishRow(change)
-		}
 		(*rows)[key[1]] = e.addToRow(&(*rows)[key[1]], change)
 		clear(change)
 		e.spareRows = append(e.spareRows, change)
@@ -172,13 +172,16 @@ func growCopy[T any](values []T, length int) []T {
 func (e *overlayEditor) getSetRow(slot, set int) row {
 	key := [2]int{slot, set}
 	if e.setRows[key] == nil {
-		var spare row
-		if last := len(e.spareRows) - 1; last >= 0 {
-			spare, e.spareRows = e.spareRows[last], e.spareRows[:last]
-		}
-		e.setRows[key] = append(spare[:0], make(row, e.schema.Columns.GetCount())...)
+		e.setRows[key] = e.takeSpareRow()
 	}
 	return e.setRows[key]
+}
+
+func (e *overlayEditor) takeSpareRow() (spare row) {
+	if last := len(e.spareRows) - 1; last >= 0 {
+		spare, e.spareRows = e.spareRows[last], e.spareRows[:last]
+	}
+	return slices.Grow(spare[:0], e.schema.Columns.GetCount())[:e.schema.Columns.GetCount()]
 }
 
 // addStoreChanges adds the changes of one store to its live row, and to setRows.
@@ -194,7 +197,7 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 	set := findSet(p.classes, store)
 	getSlotRow := func(slot int) row {
 		if slotRows[slot] == nil {
-			slotRows[slot] = e.getSetRow(slot, set)
+			slotRows[slot] = e.takeSpareRow()
 		}
 		return slotRows[slot]
 	}
@@ -245,6 +248,7 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 	live.stores = live.stores.copyWith(store, true)
 	live.occupied.addStore(store, occupied)
 	live.hasSales = live.hasSales.copyWith(store, hasAnySales)
+	e.logStoreChanges(store, set, day, &slotRows)
 	return nil
 }
 

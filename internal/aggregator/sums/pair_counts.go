@@ -8,18 +8,16 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// CountPairs adds the pairs of stores on days to output, which has the measures from KnownHours on, and one index for
-// each lane of axis.
-func (r *Reader) CountPairs(output *Vector, c *Comparison, days cell.DayRange, stores Bitmap, axis Axis) error {
-	var columns *ColumnList
-	if r.prepared != nil {
-		columns = r.prepared.countColumns
+// GetCountColumns returns the columns of a source of the kind CountedPairs: one index for each lane.
+func (c *Columns) GetCountColumns() *ColumnList {
+	if c.countColumns.Load() == nil {
+		c.countColumns.Store(c.listFirst(AllProducts + 1))
 	}
-	return r.Add(output, Source{Kind: countedPairs, Comparison: c, Days: days, Sign: 1}, stores, columns, axis)
+	return c.countColumns.Load()
 }
 
 // addPairCounts adds days of their holder c. They start at the day firstDay of the read.
-func (r *Reader) addPairCounts(c *Comparison, days cell.DayRange, firstDay cell.Day) {
+func (r *Reader) addPairCounts(c *Comparison, days cell.DayRange, firstDay cell.Day, sign int64) {
 	selected, group := r.bitmaps.allocate(), r.bitmaps.allocate()
 	for calendar, members := range r.states.calendars {
 		if selected.setIntersection(r.stores, members.stores).isEmpty() {
@@ -29,7 +27,7 @@ func (r *Reader) addPairCounts(c *Comparison, days cell.DayRange, firstDay cell.
 		for _, measure := range r.output.measures {
 			counter := pairCounter{
 				axis: r.axis, dayStride: r.dayStride, sums: r.output.Sums[measure][r.getDayLane(firstDay):],
-				selected: selected, selectedCount: selected.Count(), countsHours: measure < PairedDays,
+				selected: selected, selectedCount: selected.Count(), countsHours: measure < PairedDays, sign: sign,
 			}
 			whole, counted := c.getFrom(days.First, wholeStores), c.getFrom(days.First, measure)
 			for index, slots := range hours {
@@ -60,6 +58,7 @@ type pairCounter struct {
 	selected      Bitmap
 	selectedCount int
 	countsHours   bool
+	sign          int64
 	// common is added to every selected store under ByStore, so that a day costs only its exceptions.
 	common int64
 }
@@ -76,7 +75,7 @@ func (c *pairCounter) addPairs(dayIndex int, hours block.SlotSet, stores, counte
 	if !c.countsHours {
 		weight = min(weight, 1)
 	}
-	switch {
+	switch weight *= c.sign; {
 	case count == 0:
 	case c.axis == NoAxis:
 		c.sums[0] += weight * int64(count)
@@ -84,7 +83,7 @@ func (c *pairCounter) addPairs(dayIndex int, hours block.SlotSet, stores, counte
 		c.sums[dayIndex] += weight * int64(count)
 	case c.axis == BySlot:
 		for ; hours != 0; hours &= hours - 1 {
-			c.sums[dayIndex*c.dayStride+hours.GetFirst()] += int64(count)
+			c.sums[dayIndex*c.dayStride+hours.GetFirst()] += c.sign * int64(count)
 		}
 	default:
 		var flip uint64

@@ -2,7 +2,6 @@ package sums
 
 import (
 	"maps"
-	"math/bits"
 	"reflect"
 	"slices"
 	"sync"
@@ -43,12 +42,9 @@ type preparation struct {
 	// comparisons is aligned with offsets, the first of which is 0.
 	offsets     []cell.Day
 	comparisons []*Comparison
-	// cohorts lists the sets of stores that have sums: the whole shard, Schema.Classes and Schema.Groups, each without
-	// the hidden stores.
-	cohorts []Bitmap
 	// sources is indexed by findSourceIndex. An element may be nil.
 	sources []*preparedSource
-	// countColumns is the one column of a source of the kind countedPairs.
+	// countColumns is the one column of a source of the kind CountedPairs.
 	countColumns *ColumnList
 	// hourlyPairs lists the earlier and the later day of each pair that is compared by hour. Retention ends that, and
 	// changes no period.
@@ -61,9 +57,6 @@ type preparation struct {
 type preparedSource struct {
 	runningTotals
 	Source
-	// recent is indexed by cohort, by day of recentDays, and then by wholeDayLayout or hoursLayout.
-	recentDays cell.DayRange
-	recent     [][][2]atomic.Pointer[daySums]
 }
 
 // findSourceIndex returns -1 if the offset of source is not prepared.
@@ -97,36 +90,6 @@ func (s *Snapshot) findPreparedOffset(offset cell.Day) int {
 	return slices.Index(s.prepared.offsets, offset)
 }
 
-// cohortSet has a bit for each of some disjoint cohorts.
-type cohortSet uint32
-
-// noCohort stands for stores that have no prepared sums together.
-const noCohort = 32
-
-// getFirst returns noCohort if s is empty.
-func (s cohortSet) getFirst() int { return bits.TrailingZeros32(uint32(s)) }
-
-// findCohorts returns the cohorts whose union is stores, or none if stores is neither a cohort nor a union of classes.
-func (p *preparation) findCohorts(stores Bitmap) (classes cohortSet) {
-	storeCount, coveredCount := stores.Count(), 0
-	for index, cohort := range p.cohorts {
-		if !stores.containsAll(cohort) {
-			continue
-		}
-		count := cohort.Count()
-		if count == storeCount {
-			return 1 << index
-		}
-		if 0 < index && index <= len(p.origin.Schema.Classes) {
-			classes, coveredCount = classes|1<<index, coveredCount+count
-		}
-	}
-	if coveredCount < storeCount {
-		return 0
-	}
-	return classes
-}
-
 // IsPrepared reports whether Prepare would add nothing to the snapshot.
 func (s *Snapshot) IsPrepared(presets Presets) bool {
 	p := s.prepared
@@ -141,10 +104,6 @@ func (s *Shard) Prepare(presets Presets) error {
 	p := &preparation{
 		presets: presets, origin: *origin, offsets: append([]cell.Day{0}, slices.Sorted(maps.Keys(presets))...),
 		countColumns: origin.Schema.Columns.listFirst(AllProducts + 1),
-	}
-	all := origin.Schema.listAllStores()
-	for _, stores := range slices.Concat([]Bitmap{all}, origin.Schema.Classes, origin.Schema.Groups) {
-		p.cohorts = append(p.cohorts, make(Bitmap, len(all)).setDifference(stores, origin.hidden))
 	}
 	for _, offset := range p.offsets {
 		c, err := origin.buildComparison(presets.GetDays(offset), offset, nil)
@@ -189,7 +148,6 @@ func (p *preparation) buildSources(origin *Snapshot) error {
 			var prepared *preparedSource
 			if source.isDistinct() && b.failure == nil {
 				prepared = &preparedSource{runningTotals: b.buildTotals(source), Source: source}
-				b.buildRecentDays(prepared)
 			}
 			p.sources = append(p.sources, prepared)
 		}
@@ -199,7 +157,7 @@ func (p *preparation) buildSources(origin *Snapshot) error {
 
 // isDistinct reports whether a scan reads s, and s is the one to prepare among those with the same sums.
 func (s *Source) isDistinct() bool {
-	if s.Kind == countedPairs {
+	if s.Kind == CountedPairs {
 		return !s.IsEarlier
 	}
 	return (s.Kind == Everything && !s.IsEarlier) == (s.Comparison.Offset == 0)
@@ -220,21 +178,21 @@ var sourceBuilderPool = sync.Pool{New: func() any { return new(sourceBuilder) }}
 func newSourceBuilder(snapshot *Snapshot, target *preparation) *sourceBuilder {
 	b := sourceBuilderPool.Get().(*sourceBuilder)
 	b.Reader, b.target = NewReader(func() error { return nil }), target
-	b.Snapshot, b.isBuilding = snapshot, true
+	b.Snapshot = snapshot
 	return b
 }
 
 func (b *sourceBuilder) close() {
 	b.Close()
-	b.Reader, b.target, b.failure, b.encoder.isDense = nil, nil, nil, false
+	b.Reader, b.target, b.failure = nil, nil, nil
 	sourceBuilderPool.Put(b)
 }
 
 // addSource adds days of source to b.vector.
-func (b *sourceBuilder) addSource(source Source, days cell.DayRange, cohort int, columns *ColumnList, axis Axis) {
+func (b *sourceBuilder) addSource(source Source, days cell.DayRange, columns *ColumnList, axis Axis) {
 	source.Days, source.Sign = days, 1
 	if b.failure == nil {
-		b.failure = b.Add(&b.vector, source, b.target.cohorts[cohort], columns, axis)
+		b.failure = b.Add(&b.vector, source, b.Schema.listAllStores(), columns, axis)
 	}
 }
 
@@ -260,19 +218,22 @@ func (p *preparation) fitsSchema(s *Snapshot) bool {
 	if old == current || p.fittingSchema.Load() == current {
 		return true
 	}
-	days := p.comparisons[0].Days
-	hasSameHours := func(a, b calendarStores) bool {
-		return slices.Equal(a.stores, b.stores) && slices.Equal(a.ListDaySlots(days), b.ListDaySlots(days))
-	}
-	fits := old.Columns.Fingerprint == current.Columns.Fingerprint &&
+	fits := p.origin.hasSameColumnsAndHours(s, p.comparisons[0].Days) &&
 		old.HourlyRetentionDays == current.HourlyRetentionDays && old.FirstRetainedDay == current.FirstRetainedDay &&
-		reflect.DeepEqual(old.Classes, current.Classes) && reflect.DeepEqual(old.Groups, current.Groups) &&
-		reflect.DeepEqual(p.origin.states.weekly, s.states.weekly) &&
-		slices.EqualFunc(p.origin.states.calendars, s.states.calendars, hasSameHours)
+		reflect.DeepEqual(p.origin.states.weekly, s.states.weekly)
 	if fits {
 		p.fittingSchema.Store(current)
 	}
 	return fits
+}
+
+// hasSameColumnsAndHours reports whether other has the same columns, and the same stores with the same hours on days.
+func (s *Snapshot) hasSameColumnsAndHours(other *Snapshot, days cell.DayRange) bool {
+	hasSameHours := func(a, b calendarStores) bool {
+		return slices.Equal(a.stores, b.stores) && slices.Equal(a.ListDaySlots(days), b.ListDaySlots(days))
+	}
+	return s.Schema.Columns.Fingerprint == other.Schema.Columns.Fingerprint &&
+		slices.EqualFunc(s.states.calendars, other.states.calendars, hasSameHours)
 }
 
 // findFirstChange returns the first day that has another base or other live rows, or else endOfDays.

@@ -2,7 +2,6 @@ package sums
 
 import (
 	"errors"
-	"maps"
 	"reflect"
 	"testing"
 
@@ -109,10 +108,6 @@ func TestPreparationEndsAtTheFirstChangeThatIsNoCorrection(t *testing.T) {
 				f.catalog.Stores[store].Closures = []cell.DayRange{{First: day, Last: day}}
 			}
 		}, day},
-		"store group": {func(f *fixture) {
-			f.addStores(0)
-			f.schema.Groups[0].Add(1)
-		}, 0},
 		"catalog": {func(f *fixture) { f.addStores(1) }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -121,6 +116,9 @@ func TestPreparationEndsAtTheFirstChangeThatIsNoCorrection(t *testing.T) {
 			snapshot := f.advance()
 			f.checkPrepared(snapshot, test.expectedEnd)
 			f.checkReads(100)
+			if f.group.IsOutdated() != (test.expectedEnd == 0) {
+				t.Errorf("Group.IsOutdated is %t", f.group.IsOutdated())
+			}
 			if isPrepared := snapshot.IsPrepared(snapshot.prepared.presets); isPrepared != (test.expectedEnd == endOfDays) {
 				t.Errorf("IsPrepared is %t", isPrepared)
 			}
@@ -145,30 +143,32 @@ func TestRetentionEndsAPreparedComparisonByHour(t *testing.T) {
 
 // countPagesRead returns the number of pages that a read of all stores queues, from firstDay through lastDay.
 func (f *fixture) countPagesRead(lastDay cell.Day, kind Kind, axis Axis) int {
-	r, days := NewReader(f.Context().Err), cell.DayRange{First: firstDay, Last: lastDay}
-	defer r.Close()
-	r.Snapshot = f.advance()
-	comparison, err := r.Compare(days, 7)
+	s, days := f.advance(), cell.DayRange{First: firstDay, Last: lastDay}
+	comparison, err := s.Compare(days, 7)
 	f.requireSuccess(err)
-	list := r.Schema.Columns.listFirst(AllProducts + 1)
+	list := s.Schema.Columns.listFirst(AllProducts + 1)
 	var output Vector
 	output.Reset(block.AllMeasures, map[Axis]int{NoAxis: 1, ByDay: days.CountDays(), ByStore: len(f.cells)}[axis])
-	f.requireSuccess(r.Add(&output, Source{kind, comparison, true, days, 1}, r.Schema.listAllStores(), list, axis))
-	return int(r.queued)
+	source := Source{kind, comparison, true, days, 1}
+	return f.addSource(&output, s, f.newView(s), source, s.Schema.listAllStores(), list, axis)
 }
 
 func TestLongRangeReadsFewPagesOfRunningTotals(t *testing.T) {
 	f := newPreparedFixture(t, 10)
 	for _, axis := range []Axis{NoAxis, ByDay, ByStore} {
 		for kind := Everything; kind <= Unpaired; kind++ {
-			if pageCount := f.countPagesRead(today-1, kind, axis); pageCount != 1 {
-				t.Errorf("axis %d, kind %d: read %d pages, expected 1", axis, kind, pageCount)
+			expected := 1
+			if axis == NoAxis {
+				expected = 2 // The totals of a cohort end today.
+			}
+			if pageCount := f.countPagesRead(today-1, kind, axis); pageCount != expected {
+				t.Errorf("axis %d, kind %d: read %d pages, expected %d", axis, kind, pageCount, expected)
 			}
 		}
 	}
 }
 
-// The running totals end yesterday, so today adds the page of one day to theirs.
+// The running totals by store end yesterday, so today adds the page of one day to theirs.
 func TestRangeThatEndsTodayReadsFewPages(t *testing.T) {
 	const tradingHourCount = 6 // Of a day of the fixture's history.
 	for _, storeCount := range []int{10, 70} {
@@ -178,55 +178,15 @@ func TestRangeThatEndsTodayReadsFewPages(t *testing.T) {
 				maxPageCount := 2
 				if axis == ByStore {
 					if kind != Everything {
-						maxPageCount += tradingHourCount // ByStore has no daySums, so it may read each hour that has cells.
+						maxPageCount += tradingHourCount // ByStore has no cohort, so it may read each hour that has cells.
 					}
 					maxPageCount *= countPages(storeCount)
 				}
-				if pageCount := f.countPagesRead(today, kind, axis); pageCount < 2 || pageCount > maxPageCount {
-					t.Errorf("%d stores, axis %d, kind %d: read %d pages, expected 2 to %d",
+				if pageCount := f.countPagesRead(today, kind, axis); pageCount < 1 || pageCount > maxPageCount {
+					t.Errorf("%d stores, axis %d, kind %d: read %d pages, expected 1 to %d",
 						storeCount, axis, kind, pageCount, maxPageCount)
 				}
 			}
-		}
-	}
-}
-
-// Reads of the newer snapshot move the sums of today forward, past those that the older one needs.
-func TestOlderSnapshotsReadTheSumsOfRecentDaysOfNewerOnes(t *testing.T) {
-	f := newPreparedFixture(t, 70)
-	for _, store := range f.Perm(len(f.cells))[:8] {
-		older, oldCells := f.advance(), maps.Clone(f.cells[store])
-		f.releaseHour(store, 4+f.Int64N(3))
-		f.checkReads(30)
-		f.cells[store], oldCells = oldCells, f.cells[store]
-		for range 30 {
-			f.checkRandomRead(older)
-		}
-		f.cells[store] = oldCells
-	}
-}
-
-func TestPreparedPairCountsEqualThoseOfTheBitmaps(t *testing.T) {
-	f := newPreparedFixture(t, 70)
-	f.releaseHour(5, 5)
-	prepared, r := f.advance(), NewReader(f.Context().Err)
-	defer r.Close()
-	unprepared := *prepared
-	unprepared.prepared, unprepared.preparedEnd = nil, 0
-	for range 300 {
-		days := cell.DayRange{First: firstDay + cell.Day(f.IntN(2)*f.IntN(35)), Last: today - cell.Day(f.IntN(3))}
-		cohorts := append([]Bitmap{{f.Uint64()}}, prepared.prepared.cohorts...)
-		stores, axis := cohorts[f.IntN(len(cohorts))], Axis(f.IntN(5))
-		var outputs [2]Vector
-		for index, snapshot := range []*Snapshot{prepared, &unprepared} {
-			r.Snapshot = snapshot
-			comparison, err := r.Compare(days, 7)
-			f.requireSuccess(err)
-			outputs[index].Reset(1<<pairMeasureCount-1, days.CountDays()*SlotCount)
-			f.requireSuccess(r.CountPairs(&outputs[index], comparison, days, stores, axis))
-		}
-		if !reflect.DeepEqual(outputs[0].Sums, outputs[1].Sums) {
-			t.Fatalf("the counts of the stores %x on %v under axis %d differ from unprepared ones", stores, days, axis)
 		}
 	}
 }

@@ -38,11 +38,8 @@ type Reader struct {
 	// axis is BySlot for ByDayAndSlot too. dayStride is the distance between the lanes of two days.
 	axis      Axis
 	dayStride int
-	// source is nil or holds the prepared sums of the read, and cohort is that of stores.
+	// source is nil or holds the prepared sums of the read.
 	source *preparedSource
-	cohort int
-	// isBuilding is set in a sourceBuilder, whose reads do not start another.
-	isBuilding bool
 	// period, base and plan are those that are being read.
 	period *period
 	base   *base
@@ -86,15 +83,19 @@ func (r *Reader) Close() {
 }
 
 func (r *Reader) startRead(output *Vector, stores Bitmap, columns *ColumnList, axis Axis) {
+	r.setOutput(output, columns, axis)
 	r.bitmaps.size, r.bitmaps.wordCount = 0, countWords(len(r.Schema.Stores))
+	r.storeRows = storeRows{tables: r.storeRows.tables[:0], stores: r.newCover()}
+	r.setHours, r.cells.pending = setHoursQueue{firstPages: r.setHours.firstPages[:0]}, cellScan{}
+	r.stores = r.bitmaps.allocate().setDifference(stores, r.hidden)
+}
+
+func (r *Reader) setOutput(output *Vector, columns *ColumnList, axis Axis) {
 	r.output, r.axis, r.dayStride, r.err = output, axis, [...]int{ByDay: 1, ByDayAndSlot: SlotCount}[axis], nil
 	if axis == ByDayAndSlot {
 		r.axis = BySlot
 	}
 	r.decoded, r.located, r.isSumming = r.queued, r.queued, false
-	r.storeRows = storeRows{tables: r.storeRows.tables[:0], stores: r.newCover()}
-	r.setHours, r.cells.pending = setHoursQueue{firstPages: r.setHours.firstPages[:0]}, cellScan{}
-	r.stores = r.bitmaps.allocate().setDifference(stores, r.hidden)
 	if r.columns != columns {
 		r.columns, r.plan = columns, nil
 	}
@@ -107,29 +108,25 @@ func (r *Reader) getDayLane(dayIndex cell.Day) int {
 // Add adds the sums of source over stores to output, which has columns.Width indexes for each lane of axis. It can fail
 // with storage.ErrDamaged or ErrRebuilding.
 func (r *Reader) Add(output *Vector, source Source, stores Bitmap, columns *ColumnList, axis Axis) error {
-	if !source.HasCells() {
+	return r.AddDays(output, source, source.Days, stores, columns, axis)
+}
+
+// AddDays is Add for some of the days of source, which may be none. It keeps their lanes.
+func (r *Reader) AddDays(
+	output *Vector, source Source, days cell.DayRange, stores Bitmap, columns *ColumnList, axis Axis,
+) error {
+	if days.First > days.Last || !source.HasCells() {
 		return nil
 	}
 	r.startRead(output, stores, columns, axis)
 	if r.stores.isEmpty() {
 		return nil
 	}
-	days := source.Days
-	var cohorts cohortSet
 	r.source = r.findPreparedSource(&source)
-	if r.source != nil && axis != ByStore {
-		cohorts = r.prepared.findCohorts(r.stores)
-	}
 	r.finishRead(func() {
-		for isFirst := true; isFirst || cohorts != 0; isFirst, cohorts = false, cohorts&(cohorts-1) {
-			r.cohort = cohorts.getFirst()
-			if r.cohort != noCohort {
-				r.stores = r.prepared.cohorts[r.cohort]
-			}
-			added := r.addRunningTotals(&source, days)
-			r.addPeriods(&source, cell.DayRange{First: days.First, Last: added.First - 1})
-			r.addPeriods(&source, cell.DayRange{First: added.Last + 1, Last: days.Last})
-		}
+		added := r.addRunningTotals(&source, days)
+		r.addPeriods(&source, cell.DayRange{First: days.First, Last: added.First - 1})
+		r.addPeriods(&source, cell.DayRange{First: added.Last + 1, Last: days.Last})
 	})
 	return r.err
 }
@@ -140,9 +137,9 @@ func (r *Reader) addPeriods(source *Source, days cell.DayRange) {
 	if days.First > days.Last {
 		return
 	}
-	if source.Kind == countedPairs {
+	if source.Kind == CountedPairs {
 		for holder, days := range source.Comparison.splitDays(days) {
-			r.addPairCounts(holder, days, days.First-source.Days.First)
+			r.addPairCounts(holder, days, days.First-source.Days.First, source.Sign)
 		}
 		return
 	}
@@ -174,7 +171,6 @@ func (r *Reader) finishRead(queuePages func()) {
 // addPeriod adds the cells of source on some days of r.period.
 func (r *Reader) addPeriod(source *Source, days daySet) {
 	bitmapsSize := r.bitmaps.size
-	days = r.addRecentDays(source, days)
 	if r.axis == BySlot {
 		r.addHours(source, days)
 	} else if days != 0 {

@@ -71,7 +71,7 @@ func (f *fixture) sumNaively(s *Snapshot, source Source, stores Bitmap, axis Axi
 }
 
 // checkRandomRead compares one read, of any shape, with a sum of the plain cells.
-func (f *fixture) checkRandomRead(s *Snapshot) {
+func (f *fixture) checkRandomRead(s *Snapshot, view *View) {
 	first := [...]cell.Day{today, today - 6, firstDay - 3, firstDay + cell.Day(f.IntN(40))}[f.IntN(4)]
 	days := cell.DayRange{First: first, Last: first + [...]cell.Day{0, 6, 20, 50}[f.IntN(4)]}
 	comparison, err := s.Compare(days, [...]cell.Day{7, 7, 1, 30}[f.IntN(4)])
@@ -79,7 +79,7 @@ func (f *fixture) checkRandomRead(s *Snapshot) {
 	source := Source{Kind(f.IntN(5)), comparison, f.IntN(2) == 0, days, -1}
 	var stores Bitmap
 	percent := [...]int{100, 100, 95, 50, 3, -1, -1}[f.IntN(7)]
-	cohorts := [][]Bitmap{s.Schema.Classes[1:], s.Schema.Classes, s.Schema.Groups}[f.IntN(3)]
+	cohorts := [][]Bitmap{s.Schema.Classes[1:], s.Schema.Classes, {f.storeGroup}}[f.IntN(3)]
 	for store := range s.Schema.Stores {
 		isMember := slices.ContainsFunc(cohorts, func(cohort Bitmap) bool { return cohort.Contains(store) })
 		if f.IntN(100) < percent || percent < 0 && isMember {
@@ -107,10 +107,7 @@ func (f *fixture) checkRandomRead(s *Snapshot) {
 	}
 	var output Vector
 	output.Reset(measures, laneCount*list.Width)
-	reader := NewReader(f.Context().Err)
-	defer reader.Close()
-	reader.Snapshot = s
-	f.requireSuccess(reader.Add(&output, source, stores, list, axis))
+	f.addSource(&output, s, view, source, stores, list, axis)
 	for lane, expected := range f.sumNaively(s, source, stores, axis, laneCount) {
 		for _, column := range listed {
 			index := lane*list.Width + list.GetIndex(column)
@@ -127,8 +124,12 @@ func (f *fixture) checkRandomRead(s *Snapshot) {
 func (f *fixture) checkReads(count int) {
 	snapshot := f.advance()
 	f.requireSuccess(snapshot.CheckInvariants())
+	view := f.newView(snapshot)
 	for range count {
-		f.checkRandomRead(snapshot)
+		f.checkRandomRead(snapshot, nil)
+		if view != nil {
+			f.checkRandomRead(snapshot, view)
+		}
 	}
 }
 

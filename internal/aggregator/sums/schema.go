@@ -10,11 +10,8 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// The largest lengths of Schema.Classes and Schema.Groups.
-const (
-	MaxClasses = 6
-	MaxGroups  = 4
-)
+// MaxClasses is the largest length of Schema.Classes.
+const MaxClasses = 6
 
 // Calendar gives the business days of a store. Times are Unix seconds.
 type Calendar interface {
@@ -43,8 +40,6 @@ type Schema struct {
 	// Classes lists disjoint sets of stores that filters often select together. A base has a row for each, and keeps the
 	// classes that it was built with, so they affect only speed.
 	Classes []Bitmap
-	// Groups lists other such sets, which may overlap. Only a preparation has sums of them.
-	Groups []Bitmap
 }
 
 // cover expresses a set of stores in rows: some sets, plus some stores, minus others.

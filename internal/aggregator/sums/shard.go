@@ -88,6 +88,8 @@ type Snapshot struct {
 	// AdvanceTime is when the sums moved to Cells.
 	AdvanceTime time.Time
 	shard       *Shard
+	// log lists the changes that led to Cells.
+	log *changeLog
 	// periods has each period with cells, ascending.
 	periods []*period
 	states  timeline
@@ -192,7 +194,7 @@ func (s *Shard) Advance(source SnapshotSource, isRecovering bool) *Snapshot {
 	if cells == nil || old != nil && old.Cells == cells && old.Schema == schema {
 		return old
 	}
-	next := &Snapshot{Cells: cells, Schema: schema, AdvanceTime: time.Now(), shard: s}
+	next := &Snapshot{Cells: cells, Schema: schema, AdvanceTime: time.Now(), shard: s, log: &changeLog{}}
 	for store := range schema.Stores {
 		if cells.IsHidden(store) {
 			next.hidden.Add(store)
@@ -210,11 +212,16 @@ func (s *Shard) Advance(source SnapshotSource, isRecovering bool) *Snapshot {
 		next.addChanges(changes, isRecovering)
 	} else {
 		next.openPeriods()
+		next.log.isIncomplete = true
 	}
 	if len(changes) > 0 {
 		s.changeTime = time.Now()
 	}
 	s.advanceStates(old, next)
+	if old != nil {
+		next.log.sequence = old.log.sequence + 1
+		old.log.next.Store(next.log)
+	}
 	s.publish(next)
 	return next
 }
@@ -275,6 +282,7 @@ func (s *Snapshot) resetOutdatedPeriods(old *Schema, changes map[cell.Day]storag
 		}
 		if isOutdated {
 			s.resetPeriod(p.first)
+			s.log.isIncomplete = true
 			for day := range cell.Day(PeriodDays) {
 				delete(changes, p.first+day)
 			}
@@ -302,8 +310,9 @@ func (s *Snapshot) addChanges(changes map[cell.Day]storage.DayChanges, isRecover
 			maxBytes = maxRecoveryChangeBytes
 		}
 		// Resetting a base that nothing has begun to build is free, and releases the older snapshot that it holds.
-		if isRecovering && !p.base.isStarted.Load() || !s.addPeriodChanges(&p, changes, maxBytes) {
+		if isRecovering && !p.base.isStarted.Load() || !s.addPeriodChanges(&p, changes, maxBytes, s.log) {
 			s.resetPeriod(first)
+			s.log.isIncomplete = true
 		} else {
 			s.setPeriod(&p)
 		}
@@ -313,7 +322,9 @@ func (s *Snapshot) addChanges(changes map[cell.Day]storage.DayChanges, isRecover
 var editorPool = sync.Pool{New: func() any { return new(overlayEditor) }}
 
 // addPeriodChanges adds those of changes that are in p, or returns false if only a new base can include them.
-func (s *Snapshot) addPeriodChanges(p *period, changes map[cell.Day]storage.DayChanges, maxBytes int) bool {
+func (s *Snapshot) addPeriodChanges(
+	p *period, changes map[cell.Day]storage.DayChanges, maxBytes int, log *changeLog,
+) bool {
 	var days [PeriodDays]storage.DayChanges
 	for index := range days {
 		days[index] = changes[p.first+cell.Day(index)]
@@ -325,13 +336,13 @@ func (s *Snapshot) addPeriodChanges(p *period, changes map[cell.Day]storage.DayC
 		}
 	}
 	editor := editorPool.Get().(*overlayEditor)
-	editor.cells, editor.schema = s.Cells, s.Schema
+	editor.cells, editor.schema, editor.log = s.Cells, s.Schema, log
 	for index, day := range days {
 		if len(day.Stores) > 0 && editor.addChanges(p, p.first+cell.Day(index), day.Stores) != nil {
 			return false // The build meets damage in storage again, and reports it.
 		}
 	}
-	editor.cells = nil
+	editor.cells, editor.log = nil, nil
 	editorPool.Put(editor)
 	return true
 }

@@ -47,32 +47,17 @@ func (l *Layout) buildSchema(codes []chain.StoreCode) *sums.Schema {
 		}
 	}
 	splitClasses(func(code chain.StoreCode) uint32 { return uint32(l.Catalog.Stores[code].Region) })
-	// An attribute with few values has large classes, which save the most.
-	compareAttributes := func(a, b string) int {
-		return cmp.Or(len(l.Attributes[a].Labels)-len(l.Attributes[b].Labels), cmp.Compare(a, b))
-	}
-	for _, name := range slices.SortedFunc(maps.Keys(l.Attributes), compareAttributes) {
+	for _, name := range l.sortAttributes() {
 		splitClasses(func(code chain.StoreCode) uint32 { return l.Attributes[name].Ranks[code] })
 	}
-	schema.Groups = l.listLargestGroups(codes)
 	return schema
 }
 
-// listLargestGroups returns the members among codes of the store groups that have the most of them.
-func (l *Layout) listLargestGroups(codes []chain.StoreCode) (groups []sums.Bitmap) {
-	for _, group := range l.Catalog.StoreGroups {
-		var members sums.Bitmap
-		for _, code := range group.Stores {
-			if index := int(l.StoreLayouts[code].IndexInShard); index < len(codes) && codes[index] == code {
-				members.Add(index)
-			}
-		}
-		if members.Count() >= minClassSize {
-			groups = append(groups, members)
-		}
-	}
-	slices.SortStableFunc(groups, func(a, b sums.Bitmap) int { return b.Count() - a.Count() })
-	return groups[:min(len(groups), sums.MaxGroups)]
+// sortAttributes returns their names, ascending by the number of values. The sums of larger sets save more.
+func (l *Layout) sortAttributes() []string {
+	return slices.SortedFunc(maps.Keys(l.Attributes), func(a, b string) int {
+		return cmp.Or(len(l.Attributes[a].Labels)-len(l.Attributes[b].Labels), cmp.Compare(a, b))
+	})
 }
 
 // HasSameStores reports whether snapshot exists and has the stores that the layout gives its shard.

@@ -3,6 +3,7 @@ package scan
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ type ShardInput struct {
 	Snapshot    *sums.Snapshot
 	Stores      *layout.ShardSelection
 	Comparisons *ComparisonCache
+	// View is nil, or has the sums of the shard's replica group in Snapshot.
+	View *sums.View
 }
 
 // ComparisonCache shares one shard's comparisons among the queries of an execution. It is safe for concurrent use.
@@ -50,10 +53,11 @@ type Scanner struct {
 	step          Task
 	vector, spare *sums.Vector
 	laneCount     int
+	taskDays      cell.DayRange
 	// lanes has those of them that are read.
 	lanes sums.Bitmap
-	// pairs holds, for each part of the step, a comparison for each of counted.pairOffsets.
-	pairs []*sums.Comparison
+	// cohorts is empty, or has the stores of the step.
+	cohorts sums.CohortSet
 }
 
 var vectorPool = sync.Pool{New: func() any { return new(sums.Vector) }}
@@ -88,18 +92,24 @@ func (s *Scanner) RunTask(t *Task) error {
 	if t.ranking != nil {
 		return s.runRankedTask(t)
 	}
-	p := s.plans[0]
-	s.step, s.pairs = *t, s.pairs[:0]
-	for _, part := range t.parts {
-		for _, offset := range s.counted.pairOffsets {
-			comparison, err := part.input.getComparison(t.days, offset)
-			if err != nil {
-				return err
-			}
-			s.pairs = append(s.pairs, comparison)
+	for _, parts := range splitByView(t.parts) {
+		task := *t
+		task.parts = parts
+		if err := s.runSteps(&task); err != nil {
+			return err
 		}
 	}
-	if p.isHourly {
+	return nil
+}
+
+// runSteps is RunTask for parts of one replica group.
+func (s *Scanner) runSteps(t *Task) error {
+	p := s.plans[0]
+	s.step, s.taskDays, s.cohorts = *t, t.days, sums.CohortSet{}
+	if t.axis != sums.ByStore {
+		s.cohorts = findCohorts(t.parts)
+	}
+	if p.isHourly && !s.cohorts.HasAllSums(t.days, s.counted.offsets, s.columns, t.axis) {
 		s.prefetchHours(t)
 	}
 	for days := &s.step.days; days.First <= t.days.Last; days.First = days.Last + 1 {
@@ -148,11 +158,6 @@ func (s *Scanner) prefetchHours(t *Task) {
 	}
 }
 
-// getPairs returns the comparison of one part of the step, for an index into counted.pairOffsets.
-func (s *Scanner) getPairs(partIndex, comparison int) *sums.Comparison {
-	return s.pairs[partIndex*len(s.counted.pairOffsets)+comparison]
-}
-
 // scanSides adds the step's sums to every side, and counts its pairs.
 func (s *Scanner) scanSides() error {
 	if err := s.scanLaterDays(); err != nil {
@@ -176,12 +181,9 @@ func (s *Scanner) scanSides() error {
 	}
 	for comparison := range s.counted.pairOffsets {
 		s.resetVector(1<<s.counted.pairCountWidth-1, 1)
-		for index, part := range s.step.parts {
-			s.reader.Snapshot = part.input.Snapshot
-			err := s.reader.CountPairs(s.vector, s.getPairs(index, comparison), s.step.days, part.Stores, s.step.axis)
-			if err != nil {
-				return err
-			}
+		source := sums.Source{Kind: sums.CountedPairs, Days: s.step.days, Sign: 1}
+		if err := s.readParts(source, comparison, s.counted.layout.Columns.GetCountColumns()); err != nil {
+			return err
 		}
 		for index := range s.writers {
 			s.writers[index].addPairCounts(comparison)
@@ -233,12 +235,7 @@ func (s *Scanner) scanNestedSides(source sums.Source, comparison int, likeForLik
 // scanUndated adds the cells without an hour that the comparison of an unfinished day leaves out to a side's bounds.
 func (s *Scanner) scanUndated(source sums.Source, comparison int, kind sums.Kind, destination side) error {
 	source.Kind, source.Sign = kind, 1
-	hasCells := false
-	for index := 0; index < len(s.step.parts) && s.boundedSides>>destination&1 != 0 && !hasCells; index++ {
-		source.Comparison = s.getPairs(index, comparison)
-		hasCells = source.HasCells()
-	}
-	if !hasCells {
+	if s.boundedSides>>destination&1 == 0 || s.cohorts.IsEmpty() && !s.mayHaveCells(source, comparison) {
 		return nil
 	}
 	s.resetVector(s.measures, s.columns.Width)
@@ -249,18 +246,35 @@ func (s *Scanner) scanUndated(source sums.Source, comparison int, kind sums.Kind
 	return err
 }
 
-// readParts adds source to the vector, for each part of the step.
-func (s *Scanner) readParts(source sums.Source, comparison int, columns *sums.ColumnList) error {
-	for index, part := range s.step.parts {
-		if len(s.counted.offsets) > 0 {
-			source.Comparison = s.getPairs(index, comparison)
-		}
-		s.reader.Snapshot = part.input.Snapshot
-		if err := s.reader.Add(s.vector, source, part.Stores, columns, s.step.axis); err != nil {
-			return err
+// mayHaveCells reports whether source may have cells in a part of the step.
+func (s *Scanner) mayHaveCells(source sums.Source, comparison int) bool {
+	return slices.ContainsFunc(s.step.parts, func(p part) bool {
+		var err error
+		source.Comparison, err = p.input.getComparison(s.taskDays, s.counted.pairOffsets[comparison])
+		return err != nil || source.HasCells() // The read reports the error.
+	})
+}
+
+// readParts adds source to the vector, for an index into counted.pairOffsets. It reads from each part of the step only
+// the days that the cohorts lack.
+func (s *Scanner) readParts(source sums.Source, comparison int, columns *sums.ColumnList) (err error) {
+	var offset cell.Day
+	isCompared := source.Kind != sums.Everything || source.IsEarlier
+	if isCompared {
+		offset = s.counted.pairOffsets[comparison]
+	}
+	for _, days := range s.reader.AddCohorts(s.vector, source, offset, s.cohorts, columns, s.step.axis) {
+		for index := 0; index < len(s.step.parts) && days.First <= days.Last && err == nil; index++ {
+			part := &s.step.parts[index]
+			if isCompared {
+				source.Comparison, err = part.input.getComparison(s.taskDays, offset)
+			}
+			if s.reader.Snapshot = part.input.Snapshot; err == nil {
+				err = s.reader.AddDays(s.vector, source, days, part.Stores, columns, s.step.axis)
+			}
 		}
 	}
-	return nil
+	return err
 }
 
 func (s *Scanner) addSide(destination side) {

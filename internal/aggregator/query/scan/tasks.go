@@ -78,10 +78,10 @@ func (p *Plan) chooseAxis(stores *layout.ShardSelection, days cell.DayRange) (su
 	return sums.NoAxis, stores.Classes
 }
 
-// estimatePart returns the CPU time of one part of a task.
-func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.Duration {
-	p, dayCount := g.plans[0], days.CountDays()
-	stepCount, laneCount := min(dayCount, len(p.periodStarts)), 1
+// countSteps estimates the number of steps of a task, and of the lanes of each.
+func (p *Plan) countSteps(axis sums.Axis, days cell.DayRange, of *part) (stepCount, laneCount int) {
+	dayCount := days.CountDays()
+	stepCount, laneCount = min(dayCount, len(p.periodStarts)), 1
 	if p.dimensions&layout.DailyDimensions != 0 {
 		stepCount = dayCount
 	}
@@ -89,15 +89,25 @@ func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.
 	case sums.ByDay:
 		stepCount, laneCount = 1, dayCount
 	case sums.ByDayAndSlot:
-		axis, stepCount, laneCount = sums.BySlot, 1, dayCount*cell.HoursPerDay
+		stepCount, laneCount = 1, dayCount*cell.HoursPerDay
 	case sums.BySlot:
 		// Sums of several days replace most single ones.
 		laneCount, dayCount = cell.HoursPerDay, min(dayCount, max(dayCount/3, cell.DaysPerWeek*stepCount))
 	case sums.ByStore:
 		laneCount = of.input.Stores.StoreCount
 	}
+	return stepCount, laneCount
+}
+
+// estimatePart returns the CPU time of one part of a task.
+func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.Duration {
+	p, dayCount := g.plans[0], days.CountDays()
+	stepCount, laneCount := p.countSteps(axis, days, of)
+	if axis == sums.ByDayAndSlot {
+		axis = sums.BySlot
+	}
 	if snapshot := of.input.Snapshot; snapshot != nil && stepCount == 1 {
-		dayCount = snapshot.CountStoredDays(axis, days, p.offsets, of.Stores, g.columns)
+		dayCount = snapshot.CountStoredDays(axis, days, p.offsets, g.columns)
 	}
 	shape := sums.ReadShape{
 		Axis: axis, DayCount: dayCount / stepCount, ShardSize: of.input.Stores.StoreCount, SingleCount: of.SingleCount,
@@ -134,26 +144,11 @@ func (g *Group) ListTasks(inputs []ShardInput, maxTaskCost time.Duration) (tasks
 	if ranked := g.buildRankedTask(inputs, days); ranked.ranking != nil && ranked.Cost/2 <= maxTaskCost {
 		return []Task{ranked}, ranked.Cost
 	}
-	// lastTasks holds, by class, the index of the task that may take more parts.
-	lastTasks := map[layout.StoreClass]int{}
-	for index := 0; index < len(inputs) && days.First <= days.Last; index++ {
-		axis, classes := g.plans[0].chooseAxis(inputs[index].Stores, days)
-		for _, class := range classes {
-			next := part{&inputs[index], class}
-			cost := g.estimatePart(axis, days, &next)
-			task := Task{Cost: cost, axis: axis, days: days, parts: []part{next}}
-			total += cost
-			last, found := lastTasks[class.StoreClass]
-			switch {
-			case cost > maxTaskCost:
-				tasks = appendByDays(tasks, task, int(cost/maxTaskCost+1))
-			case found && axis != sums.ByStore && tasks[last].axis == axis && tasks[last].Cost < MinTaskCost &&
-				g.hasSameRecords(&tasks[last].parts[0], &next):
-				tasks[last].Cost, tasks[last].parts = tasks[last].Cost+cost, append(tasks[last].parts, next)
-			default:
-				lastTasks[class.StoreClass], tasks = len(tasks), append(tasks, task)
-			}
-		}
+	for _, whole := range g.listClassTasks(inputs, days) {
+		tasks = g.appendClassTask(tasks, whole, maxTaskCost)
+	}
+	for index := range tasks {
+		total += tasks[index].Cost
 	}
 	return tasks, total
 }

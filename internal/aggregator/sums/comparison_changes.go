@@ -1,0 +1,80 @@
+package sums
+
+import (
+	"iter"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// pairState decides which cells of one store's pair of days each Kind has.
+type pairState struct {
+	known    block.SlotSet
+	isPaired bool
+}
+
+func (c *Comparison) getPair(laterDay cell.Day, store int) pairState {
+	state := pairState{isPaired: c.getStores(laterDay, PairedHours).Contains(store)}
+	if c.getStores(laterDay, wholeStores).Contains(store) {
+		state.known = block.AllSlots
+		return state
+	}
+	for _, group := range c.getUnfinished(laterDay) {
+		if group.stores.Contains(store) {
+			state.known = group.slots
+		}
+	}
+	return state
+}
+
+// selectSlots returns the slots of a kind other than Everything.
+func (p pairState) selectSlots(kind Kind) block.SlotSet {
+	switch {
+	case kind == Missing:
+		return block.AllSlots &^ p.known
+	case kind == Unpaired && !p.isPaired:
+		return p.known
+	case p.known != 0 && (kind == Undated || kind == PairedUndated && p.isPaired):
+		return undatedSlots &^ p.known
+	}
+	return 0
+}
+
+// listChangedPairs yields those of days on which some stores have another pairState or other counts in old, with those
+// stores. Both comparisons cover days, and have the same stores. The bitmap is valid until the next iteration.
+func (c *Comparison) listChangedPairs(old *Comparison, days cell.DayRange) iter.Seq2[cell.Day, Bitmap] {
+	return func(yield func(cell.Day, Bitmap) bool) {
+		if c.prepared == old.prepared {
+			days.First = max(days.First, min(c.first, old.first))
+		}
+		changed := make(Bitmap, c.wordCount)
+		for day := days.First; day <= days.Last; day++ {
+			clear(changed)
+			for bitmap := range wholeStores + 1 {
+				before := old.getStores(day, bitmap)
+				for word, after := range c.getStores(day, bitmap) {
+					changed[word] |= before[word] ^ after
+				}
+			}
+			addRegroupedStores(changed, c.getUnfinished(day), old.getUnfinished(day))
+			addRegroupedStores(changed, old.getUnfinished(day), c.getUnfinished(day))
+			if !changed.isEmpty() && !yield(day, changed) {
+				return
+			}
+		}
+	}
+}
+
+// addRegroupedStores adds to output the stores of groups that others does not have with the same slots.
+func addRegroupedStores(output Bitmap, groups, others []slotStores) {
+	for _, group := range groups {
+		for word, members := range group.stores {
+			for _, other := range others {
+				if other.slots == group.slots {
+					members &^= other.stores[word]
+				}
+			}
+			output[word] |= members
+		}
+	}
+}

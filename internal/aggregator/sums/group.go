@@ -1,0 +1,238 @@
+package sums
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// Cohort is a set of stores whose sums a Group holds.
+type Cohort struct {
+	// Stores is aligned with the group's shards.
+	Stores []Bitmap
+	// HasSeries adds the sums by day and by hour to the totals. HasProducts adds the columns of products to both.
+	HasSeries, HasProducts bool
+}
+
+// Group holds the sums of the presets' sources over several shards, for each cohort. It is safe for concurrent use.
+//
+// Invariant: for each offset, the encoded sums plus the changed rows equal the result of Reader.Add over that offset's
+// positions. A View moves the positions to its own snapshots, so no result depends on where they were.
+type Group struct {
+	columns *Columns
+	cohorts []groupCohort
+	// firstWords holds the index of each shard's first word in groupCohort.members, and then their length.
+	firstWords []int
+	// memberships lists the distinct sets of cohorts that a store is in. storeMemberships has an index into it, by shard
+	// and store.
+	memberships      []Bitmap
+	storeMemberships [][]int32
+	// offsets starts with the offset 0, which has only the kind Everything. That serves both sides of all comparisons.
+	offsets []*offsetSums
+	// isOutdated is set once a move has failed. The group is then of no further use.
+	isOutdated atomic.Bool
+}
+
+type groupCohort struct {
+	Cohort
+	// members is the concatenation of Stores.
+	members     Bitmap
+	memberCount int
+}
+
+// position is the state of one shard that an offsetSums includes. comparison is nil for the offset 0.
+type position struct {
+	*Snapshot
+	comparison *Comparison
+}
+
+// offsetSums holds the sources of one offset.
+type offsetSums struct {
+	offset  cell.Day
+	sources []*sourceSums
+	// moveMutex orders the moves, and guards positions. Reads go on while a move finds its changes.
+	moveMutex sync.Mutex
+	positions []position
+	// mutex guards each cohortSums.changedRows. Writing lastMove takes both mutexes.
+	mutex    sync.RWMutex
+	lastMove *move
+}
+
+// move lists the changes of one step of an offsetSums. A view subtracts those after its own.
+type move struct {
+	changes []sourceChange
+	next    *move
+}
+
+// sourceSums holds the sums of one kind and side.
+type sourceSums struct {
+	kind      Kind
+	isEarlier bool
+	// bounds ascends from days.First to days.Last+1, and so divides days into segments.
+	days   cell.DayRange
+	bounds []cell.Day
+	// hourlyDays ascends.
+	hourlyDays []cell.Day
+	cohorts    []cohortSums
+}
+
+// cohortSums holds the sums of a source and a cohort. An array without data is zero.
+type cohortSums struct {
+	columns *ColumnList
+	// totals has the row of the days from each bound on. series has each pageLanes days by column, and hours each of
+	// hourlyDays. They are immutable.
+	totals, series, hours []pageArray
+	// changedRows holds the changes since the build: by segment, then by day, and then by hourly day and slot. It and its
+	// elements are nil until they change.
+	changedRows []*changedRow
+}
+
+// changedRow is a rowChange that is updated in place.
+type changedRow struct {
+	// positions holds, by column, 1 + its position, or 0.
+	positions []int32
+	rowChange
+}
+
+func (s *sourceSums) getDayRow(day cell.Day) int { return len(s.bounds) + int(day-s.days.First) }
+
+func (s *sourceSums) getHourRow(hourlyIndex int) int {
+	return s.getDayRow(s.days.Last+1) + hourlyIndex*SlotCount
+}
+
+// applyChange adds change to the rows of each of cohorts.
+func (s *sourceSums) applyChange(change *sourceChange, cohorts Bitmap) {
+	nextSegment, _ := slices.BinarySearch(s.bounds, change.day+1)
+	hourlyIndex, isHourly := slices.BinarySearch(s.hourlyDays, change.day)
+	for cohort := range cohorts.IterateStores {
+		c := &s.cohorts[cohort]
+		if !change.isOnlyHourly {
+			c.addToRow(nextSegment-1, change)
+		}
+		if c.series != nil && !change.isOnlyHourly {
+			c.addToRow(s.getDayRow(change.day), change)
+		}
+		if c.series != nil && isHourly && change.slot < SlotCount {
+			c.addToRow(s.getHourRow(hourlyIndex)+change.slot, change)
+		}
+	}
+}
+
+func (c *cohortSums) addToRow(index int, change *sourceChange) {
+	if missingCount := index + 1 - len(c.changedRows); missingCount > 0 {
+		c.changedRows = append(c.changedRows, make([]*changedRow, missingCount)...)
+	}
+	if c.changedRows[index] == nil {
+		c.changedRows[index] = &changedRow{positions: make([]int32, len(c.columns.columns))}
+	}
+	r := c.changedRows[index]
+	for position, column := range change.columns {
+		if int(column) >= len(r.positions) {
+			continue
+		}
+		if r.positions[column] == 0 {
+			r.appendColumn(column, block.Values{})
+			r.positions[column] = int32(len(r.columns))
+		}
+		addSigned(&r.values[r.positions[column]-1], &change.values[position], change.sign)
+	}
+}
+
+// IsOutdated reports whether the group must be rebuilt, because a shard has changed in a way that it cannot follow.
+func (g *Group) IsOutdated() bool { return g.isOutdated.Load() }
+
+// View holds the sums of a Group in one snapshot of some of its shards. It is safe for concurrent use, and stays valid
+// while other views move the group.
+type View struct {
+	group     *Group
+	snapshots []*Snapshot
+	offsets   []offsetView
+}
+
+type offsetView struct {
+	*offsetSums
+	// move is the last one that the view includes. reversals leads from there to those of its snapshots that are older.
+	move      *move
+	reversals []sourceChange
+}
+
+// NewView moves the sums of the offset 0, and of those of offsets that the group has, to snapshots. That is aligned
+// with its shards, and has nil for those that will not be read. The result is nil if the group is outdated.
+func (g *Group) NewView(snapshots []*Snapshot, offsets []cell.Day) *View {
+	v := &View{group: g, snapshots: snapshots}
+	for _, sums := range g.offsets {
+		if g.IsOutdated() {
+			return nil
+		}
+		if sums.offset != 0 && !slices.Contains(offsets, sums.offset) {
+			continue
+		}
+		view, err := sums.moveTo(g, snapshots)
+		if err != nil { // If the cause is damage, the read of the shard itself reports it.
+			g.isOutdated.CompareAndSwap(false, !errors.Is(err, errSnapshotTooOld))
+			return nil
+		}
+		v.offsets = append(v.offsets, view)
+	}
+	return v
+}
+
+// findSource returns nil if the view lacks that source. Otherwise it converts source.Days to the days of the result.
+func (v *View) findSource(source *Source, offset cell.Day) (*offsetView, *sourceSums) {
+	if source.Kind == Everything {
+		if source.IsEarlier {
+			source.Days = source.Days.Shift(-offset)
+		}
+		return &v.offsets[0], v.offsets[0].sources[0]
+	}
+	for index := range v.offsets {
+		for _, s := range v.offsets[index].sources {
+			if v.offsets[index].offset == offset && s.kind == source.Kind && s.isEarlier == source.IsEarlier {
+				return &v.offsets[index], s
+			}
+		}
+	}
+	return nil, nil
+}
+
+// CohortSet is some disjoint cohorts of a View. The zero value is empty.
+type CohortSet struct {
+	view    *View
+	cohorts Bitmap
+}
+
+// IsEmpty reports whether the set has no cohort.
+func (s CohortSet) IsEmpty() bool { return s.view == nil }
+
+// FindCohorts returns the cohorts whose union is the stores of parts, or else the empty set. The parts are disjoint,
+// and have snapshots of v, which may be nil.
+func (v *View) FindCohorts(parts iter.Seq2[*Snapshot, Bitmap]) CohortSet {
+	if v == nil {
+		return CohortSet{}
+	}
+	g, result, count := v.group, CohortSet{view: v}, 0
+	remaining := make(Bitmap, g.firstWords[len(v.snapshots)])
+	for snapshot, stores := range parts {
+		remaining[g.firstWords[slices.Index(v.snapshots, snapshot)]:].addAll(stores)
+		count += stores.Count()
+	}
+	for _, minCount := range [...]int{count, 1} {
+		for index := range g.cohorts {
+			c := &g.cohorts[index]
+			if c.memberCount < minCount || c.memberCount > count || !remaining.containsAll(c.members) {
+				continue
+			}
+			result.cohorts.Add(index)
+			if count -= c.memberCount; count == 0 {
+				return result
+			}
+			remaining.setDifference(remaining, c.members)
+		}
+	}
+	return CohortSet{}
+}
