@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"testing"
@@ -38,6 +40,8 @@ var (
 	benchmarkPageText   = flag.String("page-text", "", "limits BenchmarkPage to the pages whose description has this text")
 	benchmarkRestarts   = flag.Int("unverified-weeks", 0, "number of weeks in which every store has an unverified day")
 	benchmarkShardSize  = flag.Int("stores-per-shard", 0, "if not 0, gives a small chain the shards of a larger one")
+	benchmarkCohorts    = flag.Bool("only-cohorts", false, "removes the queries by store or of store lists from each page")
+	benchmarkChainMix   = flag.String("chain-mix", workload.ExploreMix, "mix whose attributes and groups the chain has")
 	benchmarkDirectory  = flag.String("history-dir", "", "keeps the history between runs with the same flags")
 )
 
@@ -56,7 +60,7 @@ func loadBenchmarkChain(b *testing.B) benchmarkChain {
 		}
 	}
 	model, err := workload.NewStandaloneModel(workload.Shape{
-		Mix: workload.ExploreMix, ReturnsPerRelease: *benchmarkReturns, History: workload.History{
+		Mix: *benchmarkChainMix, ReturnsPerRelease: *benchmarkReturns, History: workload.History{
 			Stores: *benchmarkStores, Days: *benchmarkDays, Cells: workload.FoldedCells,
 			BasketsPerStore: *benchmarkBaskets, CellMultiplier: 1, Seed: 1,
 		},
@@ -136,6 +140,9 @@ func measureCPUTime(work func()) time.Duration {
 }
 
 func (c benchmarkChain) executePage(page *workload.Query) {
+	if len(page.Batch) == 0 {
+		return
+	}
 	reservation, _ := c.nodes[0].budget.AdmitRequest() // An idle node admits it.
 	defer reservation.Release()
 	batch, err := c.nodes[0].ExecuteBatch(c.t.Context(), reservation, page.Batch, 0)
@@ -165,7 +172,13 @@ func BenchmarkPage(b *testing.B) {
 			for !strings.Contains(page.Describe(), *benchmarkPageText) {
 				page = schedule.BuildDashboardQuery()
 			}
-			duration := measureCPUTime(func() { c.executePage(page) })
+			page.Batch = slices.DeleteFunc(page.Batch, func(q model.Query) bool {
+				return *benchmarkCohorts && (slices.Contains(q.GroupBy, "store") || len(q.Filter.Store) > 0)
+			})
+			var duration time.Duration
+			pprof.Do(b.Context(), pprof.Labels("page", b.Name()), func(context.Context) {
+				duration = measureCPUTime(func() { c.executePage(page) })
+			})
 			durations, total = append(durations, duration), total+duration
 			if duration > *benchmarkSlowPage {
 				fmt.Println(duration, page.Describe())
@@ -177,18 +190,24 @@ func BenchmarkPage(b *testing.B) {
 		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
 	}
 	c.publishHours(0, 1, 1) // Most pages are read beside the changes of an hour.
+	c.nodes[0].AdvanceSums()
+	c.nodes[0].advanceGroups()
 	for _, mix := range []string{workload.PageMix, workload.ExploreMix} {
 		b.Run(mix, func(b *testing.B) { runPages(b, mix, func(int) {}) })
 	}
 	b.Run("drain", func(b *testing.B) {
 		groupCount := *benchmarkDrainPages | 1 // Odd, so that each group has stores of other shards.
-		var advanceTime time.Duration
+		var advanceTime, followTime time.Duration
 		fmt.Printf("the maintenance after a storm took %s of CPU time\n", c.maintainSums())
 		runPages(b, workload.PageMix, func(index int) {
 			c.publishHours(index%groupCount, groupCount, 1)
 			advanceTime += measureCPUTime(c.nodes[0].AdvanceSums)
+			if index%125 == 0 { // That is maintenanceInterval at 500 pages a second.
+				followTime += measureCPUTime(c.nodes[0].advanceGroups)
+			}
 		})
 		b.ReportMetric(advanceTime.Seconds()*1000*float64(groupCount)/float64(b.N), "advance-ms/storm")
+		b.ReportMetric(followTime.Seconds()*1000*float64(groupCount)/float64(b.N), "follow-ms/storm")
 	})
 }
 

@@ -16,9 +16,6 @@ import (
 	"github.com/storesum/storesum/internal/cores"
 )
 
-// followInterval bounds the publications that a query must apply to the sums of an offset that few others read.
-const followInterval = 50 * time.Millisecond
-
 // replicaGroup holds the sums of the shards that have the same replicas. A scan reads all of them or none, apart from
 // those that its filters leave out.
 type replicaGroup struct {
@@ -92,15 +89,19 @@ func (c *Coordinator) buildGroup(ctx context.Context, l *revisionState, g *repli
 // followPublications moves every offset of each group to the current snapshots, until ctx ends. That also releases the
 // older snapshots. It has the normal thread priority, because queries wait for its locks.
 func (c *Coordinator) followPublications(ctx context.Context) {
-	for ctx.Err() == nil {
-		for _, g := range c.getGroups() {
-			c.advanceGroup(&g)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(maintenanceInterval):
+			c.advanceGroups()
 		}
-		if c.getQuietDuration() > stormGap {
-			time.Sleep(maintenanceInterval)
-		} else {
-			time.Sleep(followInterval)
-		}
+	}
+}
+
+func (c *Coordinator) advanceGroups() {
+	for _, g := range c.getGroups() {
+		c.advanceGroup(&g)
 	}
 }
 
@@ -108,6 +109,7 @@ func (c *Coordinator) advanceGroup(g *replicaGroup) {
 	for offset := range g.presets {
 		g.NewView(c.takeGroupSnapshots(c.getRevision(), g.shards), []cell.Day{offset})
 	}
+	g.ApplyMoves()
 }
 
 // takeGroupSnapshots returns the snapshots of shards that the next scan will probably read. Any of them may be nil.

@@ -132,7 +132,13 @@ func (x *execution) applyChainTime(result *shardResult) *shardResult {
 	if chainTime == 0 && overdueThrough == 0 {
 		return result
 	}
-	x.lastChainTime.Store(chainTime)
+	// Repeating the time of the last scan, where that changes no result, saves two moves of each replica group.
+	lastTime := x.lastChainTime.Load()
+	isAffected := func(j job) bool { return mayBeOpen(j.plan.Last, time.Unix(lastTime, 0)) }
+	if chainTime == 0 && !slices.ContainsFunc(x.jobs, isAffected) {
+		chainTime = lastTime
+	}
+	x.lastChainTime.Store(cmp.Or(chainTime, lastTime))
 	x.lastOverdue.Store(overdueThrough)
 	snapshots := &shardResult{statuses: slices.Clone(result.statuses), unavailable: result.unavailable}
 	for position, status := range result.statuses {

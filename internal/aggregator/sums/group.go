@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -21,8 +20,8 @@ type Cohort struct {
 
 // Group holds the sums of the presets' sources over several shards, for each cohort. It is safe for concurrent use.
 //
-// Invariant: for each offset, the encoded sums plus the changed rows equal the result of Reader.Add over that offset's
-// positions. A View moves the positions to its own snapshots, so no result depends on where they were.
+// Invariant: for each offset, the encoded sums plus those of all moves equal the result of Reader.Add over that
+// offset's positions. A View moves the positions to its own snapshots, so no result depends on where they were.
 type Group struct {
 	columns *Columns
 	cohorts []groupCohort
@@ -55,22 +54,31 @@ type position struct {
 type offsetSums struct {
 	offset  cell.Day
 	sources []*sourceSums
-	// moveMutex orders the moves, and guards positions. Reads go on while a move finds its changes.
-	moveMutex sync.Mutex
+	// mutex orders the moves, and guards the fields below. No read takes it.
+	mutex     sync.Mutex
 	positions []position
-	// mutex guards each cohortSums.changedRows. Writing lastMove takes both mutexes.
-	mutex    sync.RWMutex
-	lastMove *move
+	lastMove  *move
+	// appliedSequence is that of the last move that Group.ApplyMoves has found.
+	appliedSequence uint64
 }
 
-// move lists the changes of one step of an offsetSums. A view subtracts those after its own.
+// sourceChanges is indexed by sourceSums.index.
+type sourceChanges [2*CountedPairs - 1][]sourceChange
+
+func (c *sourceChanges) add(s *sourceSums, change sourceChange) {
+	c[s.index] = append(c[s.index], change)
+}
+
+// move lists the changes of one step of an offsetSums.
 type move struct {
-	changes []sourceChange
-	next    *move
+	sequence uint64
+	changes  sourceChanges
+	next     *move
 }
 
 // sourceSums holds the sums of one kind and side.
 type sourceSums struct {
+	index     int // In offsetSums.sources.
 	kind      Kind
 	isEarlier bool
 	// bounds ascends from days.First to days.Last+1, and so divides days into segments.
@@ -87,60 +95,7 @@ type cohortSums struct {
 	// totals has the row of the days from each bound on. series has each pageLanes days by column, and hours each of
 	// hourlyDays. They are immutable.
 	totals, series, hours []pageArray
-	// changedRows holds the changes since the build: by segment, then by day, and then by hourly day and slot. It and its
-	// elements are nil until they change.
-	changedRows []*changedRow
-}
-
-// changedRow is a rowChange that is updated in place.
-type changedRow struct {
-	// positions holds, by column, 1 + its position, or 0.
-	positions []int32
-	rowChange
-}
-
-func (s *sourceSums) getDayRow(day cell.Day) int { return len(s.bounds) + int(day-s.days.First) }
-
-func (s *sourceSums) getHourRow(hourlyIndex int) int {
-	return s.getDayRow(s.days.Last+1) + hourlyIndex*SlotCount
-}
-
-// applyChange adds change to the rows of each of cohorts.
-func (s *sourceSums) applyChange(change *sourceChange, cohorts Bitmap) {
-	nextSegment, _ := slices.BinarySearch(s.bounds, change.day+1)
-	hourlyIndex, isHourly := slices.BinarySearch(s.hourlyDays, change.day)
-	for cohort := range cohorts.IterateStores {
-		c := &s.cohorts[cohort]
-		if !change.isOnlyHourly {
-			c.addToRow(nextSegment-1, change)
-		}
-		if c.series != nil && !change.isOnlyHourly {
-			c.addToRow(s.getDayRow(change.day), change)
-		}
-		if c.series != nil && isHourly && change.slot < SlotCount {
-			c.addToRow(s.getHourRow(hourlyIndex)+change.slot, change)
-		}
-	}
-}
-
-func (c *cohortSums) addToRow(index int, change *sourceChange) {
-	if missingCount := index + 1 - len(c.changedRows); missingCount > 0 {
-		c.changedRows = append(c.changedRows, make([]*changedRow, missingCount)...)
-	}
-	if c.changedRows[index] == nil {
-		c.changedRows[index] = &changedRow{positions: make([]int32, len(c.columns.columns))}
-	}
-	r := c.changedRows[index]
-	for position, column := range change.columns {
-		if int(column) >= len(r.positions) {
-			continue
-		}
-		if r.positions[column] == 0 {
-			r.appendColumn(column, block.Values{})
-			r.positions[column] = int32(len(r.columns))
-		}
-		addSigned(&r.values[r.positions[column]-1], &change.values[position], change.sign)
-	}
+	changed               [grainCount]changedSums
 }
 
 // IsOutdated reports whether the group must be rebuilt, because a shard has changed in a way that it cannot follow.
@@ -158,7 +113,7 @@ type offsetView struct {
 	*offsetSums
 	// move is the last one that the view includes. reversals leads from there to those of its snapshots that are older.
 	move      *move
-	reversals []sourceChange
+	reversals sourceChanges
 }
 
 // NewView moves the sums of the offset 0, and of those of offsets that the group has, to snapshots. That is aligned

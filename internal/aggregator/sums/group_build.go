@@ -33,8 +33,9 @@ func PlanGroup(snapshots []*Snapshot, cohorts []Cohort, presets Presets) (_ *Gro
 			}
 			sums.positions = append(sums.positions, origin)
 		}
-		for _, source := range sums.sources {
-			tasks = append(tasks, g.planCohortSums(source, sums.positions)...)
+		for index, source := range sums.sources {
+			source.index = index
+			tasks = append(tasks, g.planCohortSums(source, sums)...)
 		}
 		g.offsets = append(g.offsets, sums)
 	}
@@ -108,7 +109,7 @@ func planSources(presets Presets, offset, firstStored cell.Day) (sources []*sour
 	return append(sources, &s)
 }
 
-func (g *Group) planCohortSums(s *sourceSums, origins []position) (tasks []Task) {
+func (g *Group) planCohortSums(s *sourceSums, o *offsetSums) (tasks []Task) {
 	s.cohorts = make([]cohortSums, len(g.cohorts))
 	leading := g.columns.listFirst(g.columns.FirstProduct)
 	if s.kind == CountedPairs {
@@ -120,10 +121,13 @@ func (g *Group) planCohortSums(s *sourceSums, origins []position) (tasks []Task)
 		if cohort.HasProducts && s.kind <= Unpaired {
 			sums.columns = g.columns.listAll()
 		}
+		for grain := range cohort.countGrains() {
+			sums.changed[grain].applied = o.lastMove
+		}
 		tasks = append(tasks, Task{Run: func() error {
 			b := cohortBuilderPool.Get().(*cohortBuilder)
 			defer cohortBuilderPool.Put(b)
-			return b.buildSums(sums, s, cohort, origins)
+			return b.buildSums(sums, s, cohort, o.positions)
 		}})
 	}
 	return tasks

@@ -18,10 +18,9 @@ var (
 	errSnapshotTooOld = errors.New("the sums of a group cannot be reverted to an older snapshot")
 )
 
-// sourceChange is a change of one source, for the cohorts of one element of Group.memberships.
+// sourceChange is a change of one source, for each of some cohorts.
 type sourceChange struct {
-	source     *sourceSums
-	membership int32
+	cohorts Bitmap
 	// day is the later day of the pair. slot is that of a cellChange.
 	day  cell.Day
 	slot int
@@ -40,16 +39,16 @@ func (o *offsetSums) findPosition(snapshot *Snapshot) (result position, err erro
 
 // moveTo returns the view of snapshots. No position moves to older cells, since later views would have to undo that.
 func (o *offsetSums) moveTo(g *Group, snapshots []*Snapshot) (offsetView, error) {
-	o.moveMutex.Lock()
-	defer o.moveMutex.Unlock()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	view := offsetView{offsetSums: o, move: o.lastMove}
 	isCurrent := func(p position, snapshot *Snapshot) bool { return snapshot == nil || snapshot == p.Snapshot }
 	if slices.EqualFunc(o.positions, snapshots, isCurrent) {
 		return view, nil
 	}
-	f := newChangeFinder(o)
+	f := newChangeFinder(g, o)
 	defer f.close()
-	var changes []sourceChange
+	var changes sourceChanges
 	positions := slices.Clone(o.positions)
 	for shard, snapshot := range snapshots {
 		if isCurrent(positions[shard], snapshot) {
@@ -72,14 +71,8 @@ func (o *offsetSums) moveTo(g *Group, snapshots []*Snapshot) (offsetView, error)
 		positions[shard] = target
 	}
 	o.positions = positions
-	if len(changes) > 0 {
-		o.mutex.Lock()
-		defer o.mutex.Unlock()
-		for index := range changes {
-			change := &changes[index]
-			change.source.applyChange(change, g.memberships[change.membership])
-		}
-		view.move = &move{changes: changes}
+	if slices.ContainsFunc(changes[:], func(list []sourceChange) bool { return len(list) > 0 }) {
+		view.move = &move{sequence: o.lastMove.sequence + 1, changes: changes}
 		o.lastMove.next, o.lastMove = view.move, view.move
 	}
 	return view, nil
@@ -88,11 +81,12 @@ func (o *offsetSums) moveTo(g *Group, snapshots []*Snapshot) (offsetView, error)
 // changeFinder lists the changes of the sources of one offset.
 type changeFinder struct {
 	*offsetSums
+	group  *Group
 	reader *Reader
 	// memberships is that of the shard, and the others are the arguments of appendChanges.
 	memberships  []int32
 	older, newer position
-	output       *[]sourceChange
+	output       *sourceChanges
 	sign         int64
 	// err is the first failure of a read.
 	err error
@@ -103,9 +97,9 @@ type changeFinder struct {
 
 var changeFinderPool = sync.Pool{New: func() any { return new(changeFinder) }}
 
-func newChangeFinder(o *offsetSums) *changeFinder {
+func newChangeFinder(g *Group, o *offsetSums) *changeFinder {
 	f := changeFinderPool.Get().(*changeFinder)
-	f.offsetSums, f.reader = o, NewReader(func() error { return nil })
+	f.group, f.offsetSums, f.reader = g, o, NewReader(func() error { return nil })
 	return f
 }
 
@@ -119,7 +113,7 @@ func (f *changeFinder) close() {
 }
 
 // appendChanges appends sign times the changes from older to newer.
-func (f *changeFinder) appendChanges(output *[]sourceChange, older, newer position, sign int64) error {
+func (f *changeFinder) appendChanges(output *sourceChanges, older, newer position, sign int64) error {
 	if older.shard != newer.shard || !slices.Equal(older.hidden, newer.hidden) ||
 		older.Schema != newer.Schema && !older.hasSameColumnsAndHours(newer.Snapshot, f.sources[0].days) {
 		return errUnknownChanges
@@ -152,7 +146,7 @@ func (f *changeFinder) appendCellChange(c *cellChange) {
 		day := c.day + f.getShift(s)
 		if s.days.Contains(day) &&
 			(s.kind == Everything || f.newer.comparison.getPair(day, c.store).selectSlots(s.kind).Has(c.slot)) {
-			*f.output = append(*f.output, sourceChange{s, f.memberships[c.store], day, c.slot, false, f.sign, c.rowChange})
+			f.output.add(s, sourceChange{f.group.memberships[f.memberships[c.store]], day, c.slot, false, f.sign, c.rowChange})
 		}
 	}
 }
@@ -178,28 +172,28 @@ func (f *changeFinder) appendPairChanges() {
 		}
 		for key, stores := range batches {
 			for _, s := range f.sources {
-				change := sourceChange{source: s, membership: key.membership, day: day, sign: f.sign}
+				change := sourceChange{cohorts: f.group.memberships[key.membership], day: day, sign: f.sign}
 				if s.kind == CountedPairs {
-					f.appendCounts(change, stores)
+					f.appendCounts(s, change, stores)
 					continue
 				}
 				before, after := key.older.selectSlots(s.kind), key.newer.selectSlots(s.kind)
-				f.appendSlots(change, slotStores{after &^ before, stores})
+				f.appendSlots(s, change, slotStores{after &^ before, stores})
 				change.sign = -f.sign
-				f.appendSlots(change, slotStores{before &^ after, stores})
+				f.appendSlots(s, change, slotStores{before &^ after, stores})
 			}
 		}
 	}
 }
 
 // appendSlots appends change with the older cells of part.
-func (f *changeFinder) appendSlots(change sourceChange, part slotStores) {
+func (f *changeFinder) appendSlots(s *sourceSums, change sourceChange, part slotStores) {
 	if part.slots == 0 {
 		return
 	}
-	r, day, list := f.reader, change.day-f.getShift(change.source), f.older.Schema.Columns.listAll()
+	r, day, list := f.reader, change.day-f.getShift(s), f.older.Schema.Columns.listAll()
 	r.Snapshot = f.older.Snapshot
-	_, isHourly := slices.BinarySearch(change.source.hourlyDays, change.day)
+	_, isHourly := slices.BinarySearch(s.hourlyDays, change.day)
 	readSlots := func(slots block.SlotSet, axis Axis, sign int64) block.SlotSet {
 		occupied, err := r.addDaySlots(&f.vector, day, slotStores{slots, part.stores}, axis, sign)
 		f.err = cmp.Or(f.err, err)
@@ -209,14 +203,14 @@ func (f *changeFinder) appendSlots(change sourceChange, part slotStores) {
 		whole := Source{Days: cell.DayRange{First: day, Last: day}, Sign: 1}
 		f.err = cmp.Or(f.err, r.Add(&f.vector, whole, part.stores, list, NoAxis))
 		readSlots(block.AllSlots&^part.slots, NoAxis, -1)
-		f.appendLane(change, block.BreakdownSlot, list.Width)
+		f.appendLane(s, change, block.BreakdownSlot, list.Width)
 		change.isOnlyHourly = true
 	} else if !isHourly && readSlots(part.slots, NoAxis, 1) != 0 {
-		f.appendLane(change, block.BreakdownSlot, list.Width)
+		f.appendLane(s, change, block.BreakdownSlot, list.Width)
 	}
 	if isHourly {
 		for slots := readSlots(part.slots, BySlot, 1); slots != 0; slots &= slots - 1 {
-			f.appendLane(change, slots.GetFirst(), list.Width)
+			f.appendLane(s, change, slots.GetFirst(), list.Width)
 		}
 	}
 }
@@ -249,27 +243,27 @@ func (r *Reader) addDaySlots(
 }
 
 // appendCounts appends change with the newer counts of the pairs of stores, minus the older ones.
-func (f *changeFinder) appendCounts(change sourceChange, stores Bitmap) {
+func (f *changeFinder) appendCounts(s *sourceSums, change sourceChange, stores Bitmap) {
 	readDifference := func(axis Axis) {
 		for side, p := range [...]position{f.newer, f.older} {
 			days := cell.DayRange{First: change.day, Last: change.day}
 			source := Source{Kind: CountedPairs, Comparison: p.comparison, Days: days, Sign: int64(1 - 2*side)}
 			f.reader.Snapshot = p.Snapshot
-			f.err = cmp.Or(f.err, f.reader.Add(&f.vector, source, stores, change.source.cohorts[0].columns, axis))
+			f.err = cmp.Or(f.err, f.reader.Add(&f.vector, source, stores, s.cohorts[0].columns, axis))
 		}
 	}
 	readDifference(NoAxis)
-	f.appendLane(change, block.BreakdownSlot, 1)
-	if _, change.isOnlyHourly = slices.BinarySearch(change.source.hourlyDays, change.day); change.isOnlyHourly {
+	f.appendLane(s, change, block.BreakdownSlot, 1)
+	if _, change.isOnlyHourly = slices.BinarySearch(s.hourlyDays, change.day); change.isOnlyHourly {
 		readDifference(BySlot)
 		for slot := range SlotCount {
-			f.appendLane(change, slot, 1)
+			f.appendLane(s, change, slot, 1)
 		}
 	}
 }
 
 // appendLane moves the lane of slot from f.vector to change, and appends that. block.BreakdownSlot has lane 0.
-func (f *changeFinder) appendLane(change sourceChange, slot, width int) {
+func (f *changeFinder) appendLane(s *sourceSums, change sourceChange, slot, width int) {
 	first, sums := slot%block.BreakdownSlot*width, &f.vector.Sums
 	s0, s1, s2, s3 := sums[0][first:][:width], sums[1][first:][:width], sums[2][first:][:width], sums[3][first:][:width]
 	s4, s5, s6, s7 := sums[4][first:][:width], sums[5][first:][:width], sums[6][first:][:width], sums[7][first:][:width]
@@ -281,6 +275,6 @@ func (f *changeFinder) appendLane(change sourceChange, slot, width int) {
 	}
 	if len(f.row.columns) > 0 {
 		change.slot, change.rowChange = slot, f.row.takeCopy()
-		*f.output = append(*f.output, change)
+		f.output.add(s, change)
 	}
 }

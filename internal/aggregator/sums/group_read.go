@@ -1,8 +1,10 @@
 package sums
 
 import (
+	"math/bits"
 	"slices"
 
+	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
 )
 
@@ -70,21 +72,10 @@ func (r *Reader) AddCohorts(
 		return [...]cell.DayRange{requested, noDays}
 	}
 	r.setOutput(output, columns, axis)
-	read := cohortRead{r, s, r.getPlan(set.view.group.columns), source.Days.First, source.Sign}
-	for cohort := range set.cohorts.IterateStores {
-		read.visitSums(&s.cohorts[cohort], days, read.queueEncoded)
+	read := cohortRead{r, s, view, r.getPlan(set.view.group.columns), source.Days.First, source.Sign, 0}
+	for read.cohort = range set.cohorts.IterateStores {
+		read.addCohort(days)
 	}
-	view.mutex.RLock()
-	defer view.mutex.RUnlock()
-	for cohort := range set.cohorts.IterateStores {
-		if c := &s.cohorts[cohort]; c.changedRows != nil {
-			read.visitSums(c, days, read.addChangedRows)
-		}
-	}
-	for later := view.move.next; later != nil; later = later.next {
-		read.addChanges(later.changes, set, days, -source.Sign)
-	}
-	read.addChanges(view.reversals, set, days, source.Sign)
 	r.drainPipeline()
 	days = days.Shift(requested.First - source.Days.First)
 	return [...]cell.DayRange{{First: requested.First, Last: days.First - 1}, {First: days.Last + 1, Last: requested.Last}}
@@ -94,121 +85,131 @@ func (r *Reader) AddCohorts(
 type cohortRead struct {
 	*Reader
 	sums     *sourceSums
+	view     *offsetView
 	plan     *readPlan
 	firstDay cell.Day
 	sign     int64
+	cohort   int
 }
 
-// grain selects the totals, the series or the hours of a cohortSums.
-type grain int
+// rowRange is a half-open range of the rows of one grain. The first goes to the output's lane.
+type rowRange struct {
+	grain            grain
+	first, end, lane int
+}
 
-const (
-	segmentGrain grain = iota
-	dayGrain
-	hourGrain
-)
-
-// visitSums divides days into half-open ranges of segments, of days from sourceSums.days.First on, and of hourly days.
-func (r *cohortRead) visitSums(c *cohortSums, days cell.DayRange, visit func(c *cohortSums, g grain, first, end int)) {
+func (r *cohortRead) addCohort(days cell.DayRange) {
 	s := r.sums
-	visitDays := func(first, end cell.Day) {
+	addDays := func(first, end cell.Day) {
 		if first < end {
-			visit(c, dayGrain, int(first-s.days.First), int(end-s.days.First))
+			r.addRows(rowRange{dayGrain, int(first - s.days.First), int(end - s.days.First), r.getDayLane(first - r.firstDay)})
 		}
 	}
 	if r.axis == BySlot {
 		first, _ := slices.BinarySearch(s.hourlyDays, days.First)
-		visit(c, hourGrain, first, first+days.CountDays())
+		end := first + days.CountDays()
+		r.addRows(rowRange{hourGrain, first * pageLanes, end * pageLanes, r.getDayLane(days.First - r.firstDay)})
 	} else if first, end := s.findSegments(days); r.axis == NoAxis && first < end {
-		visitDays(days.First, s.bounds[first])
-		visit(c, segmentGrain, first, end)
-		visitDays(s.bounds[end], days.Last+1)
+		addDays(days.First, s.bounds[first])
+		r.addRows(rowRange{segmentGrain, first, end, 0})
+		addDays(s.bounds[end], days.Last+1)
 	} else {
-		visitDays(days.First, days.Last+1)
+		addDays(days.First, days.Last+1)
 	}
 }
 
-func (r *cohortRead) queueEncoded(c *cohortSums, g grain, first, end int) {
-	queueColumns := func(pages *pageArray, lanes laneTargets) {
-		if pages.data != nil {
-			r.queueColumns(pages, []signedPage{{0, r.sign}}, r.plan, &lanes)
+// locateTable returns which of a table's rows are in rows. Its row i goes to the output's index first + i*stride.
+func (r *cohortRead) locateTable(rows rowRange, table int) (selected uint64, first, stride int) {
+	start, width := table*pageLanes, r.columns.Width
+	if rows.grain == hourGrain {
+		return uint64(tableSlots), (rows.lane + (table-rows.first/pageLanes)*r.dayStride) * width, width
+	}
+	selected = uint64(1)<<(rows.end-start) - uint64(1)<<max(rows.first-start, 0)
+	return selected, (rows.lane + (start-rows.first)*r.dayStride) * width, r.dayStride * width
+}
+
+func (r *cohortRead) addRows(rows rowRange) {
+	r.queueEncodedRows(rows)
+	c := &r.sums.cohorts[r.cohort].changed[rows.grain]
+	c.mutex.RLock()
+	if c.applied.sequence < r.view.move.sequence {
+		c.mutex.RUnlock()
+		r.sums.applyMoves(r.cohort, rows.grain, r.view.move)
+		c.mutex.RLock()
+	}
+	defer c.mutex.RUnlock()
+	for table := rows.first / pageLanes; table < min(countPages(rows.end), len(c.tables)); table++ {
+		if t := &c.tables[table]; t.columns != nil {
+			r.addLaneTable(t, rows, table)
 		}
 	}
-	switch width := r.columns.Width; g {
-	case segmentGrain:
-		for side, bound := range [...]int{first, end} {
+	for m := r.view.move; m != c.applied; m = m.next {
+		r.addChanges(&m.next.changes, rows, -r.sign)
+	}
+	r.addChanges(&r.view.reversals, rows, r.sign)
+}
+
+func (r *cohortRead) queueEncodedRows(rows rowRange) {
+	c := &r.sums.cohorts[r.cohort]
+	if rows.grain == segmentGrain {
+		for side, bound := range [...]int{rows.first, rows.end} {
 			if c.totals[bound].data != nil {
 				r.queueRow(&c.totals[bound], 0, r.plan, 0, r.sign*int64(1-2*side))
 			}
 		}
-	case dayGrain:
-		for start := first &^ (pageLanes - 1); start < end; start += pageLanes {
-			added := uint64(1)<<(end-start) - uint64(1)<<max(first-start, 0)
-			lane := r.getDayLane(r.sums.days.First + cell.Day(start) - r.firstDay)
-			lanes := laneTargets{added, 0, lane * width, r.dayStride * width, ascendingPositions}
-			queueColumns(&c.series[start/pageLanes], lanes)
-		}
-	case hourGrain:
-		for index := first; index < end; index++ {
-			queueColumns(&c.hours[index], r.newHourTargets(tableSlots, r.getDayLane(r.sums.hourlyDays[index]-r.firstDay)))
-		}
-	}
-}
-
-func (r *cohortRead) addChangedRows(c *cohortSums, g grain, first, end int) {
-	s, lane, stride := r.sums, 0, 0
-	addRows := func(first, count int) {
-		for index := first; index < min(first+count, len(c.changedRows)); index++ {
-			if row := c.changedRows[index]; row != nil {
-				r.addChangedRow(row, (lane+stride*(index-first))*r.columns.Width)
-			}
-		}
-	}
-	switch g {
-	case segmentGrain:
-		addRows(first, end-first)
-	case dayGrain:
-		day := s.days.First + cell.Day(first)
-		lane, stride = r.getDayLane(day-r.firstDay), r.dayStride
-		addRows(s.getDayRow(day), end-first)
-	case hourGrain:
-		for index := first; index < end; index++ {
-			lane, stride = r.getDayLane(s.hourlyDays[index]-r.firstDay), 1
-			addRows(s.getHourRow(index), SlotCount)
-		}
-	}
-}
-
-// addChangedRow iterates over the columns of row or over those of the read, whichever are fewer.
-func (r *cohortRead) addChangedRow(row *changedRow, firstIndex int) {
-	if len(row.columns) < len(r.columns.columns) {
-		r.addRowChange(&row.rowChange, firstIndex, r.sign)
 		return
 	}
+	for table := rows.first / pageLanes; table < countPages(rows.end); table++ {
+		arrays, lanes := c.series, laneTargets{positions: ascendingPositions}
+		lanes.added, lanes.first, lanes.stride = r.locateTable(rows, table)
+		if rows.grain == hourGrain {
+			arrays, lanes.positions = c.hours, hourPositions
+		}
+		if arrays[table].data != nil {
+			r.queueColumns(&arrays[table], []signedPage{{0, r.sign}}, r.plan, &lanes)
+		}
+	}
+}
+
+func (r *cohortRead) addLaneTable(t *laneTable, rows rowRange, table int) {
+	selected, first, stride := r.locateTable(rows, table)
 	for _, column := range r.columns.columns {
-		if position := row.positions[column]; position != 0 {
-			r.output.addValues(firstIndex+r.columns.GetIndex(column), &row.values[position-1], r.sign)
-		}
-	}
-}
-
-func (r *cohortRead) addRowChange(row *rowChange, firstIndex int, sign int64) {
-	for position, column := range row.columns {
-		if index := r.columns.GetIndex(column); index >= 0 {
-			r.output.addValues(firstIndex+index, &row.values[position], sign)
-		}
-	}
-}
-
-// addChanges adds those of changes that are in the read's source, set and days.
-func (r *cohortRead) addChanges(changes []sourceChange, set CohortSet, days cell.DayRange, sign int64) {
-	for index := range changes {
-		c := &changes[index]
-		if c.source != r.sums || !days.Contains(c.day) || !set.view.group.memberships[c.membership].overlaps(set.cohorts) {
+		run := &t.columns[column]
+		lanes := run.lanes & selected
+		if lanes == 0 {
 			continue
 		}
-		if r.axis == BySlot && c.slot < SlotCount || r.axis != BySlot && !c.isOnlyHourly {
-			r.addRowChange(&c.rowChange, r.getSlotLane(r.getDayLane(c.day-r.firstDay), c.slot)*r.columns.Width, sign*c.sign)
+		index := first + r.columns.GetIndex(column)
+		values := t.values[run.findPosition(bits.TrailingZeros64(lanes)):][:bits.OnesCount64(lanes)]
+		if stride == 0 {
+			var total block.Values
+			for position := range values {
+				total.Add(&values[position])
+			}
+			r.output.addValues(index, &total, r.sign)
+			continue
+		}
+		for position := range values {
+			r.output.addValues(index+stride*bits.TrailingZeros64(lanes), &values[position], r.sign)
+			lanes &= lanes - 1
+		}
+	}
+}
+
+// addChanges adds those of changes that are in the read's source, cohort and rows.
+func (r *cohortRead) addChanges(changes *sourceChanges, rows rowRange, sign int64) {
+	for index := range changes[r.sums.index] {
+		c := &changes[r.sums.index][index]
+		if !c.cohorts.Contains(r.cohort) {
+			continue
+		}
+		if row := r.sums.findRow(c, rows.grain); rows.first <= row && row < rows.end {
+			_, first, stride := r.locateTable(rows, row/pageLanes)
+			for position, column := range c.columns {
+				if offset := r.columns.GetIndex(column); offset >= 0 {
+					r.output.addValues(first+row%pageLanes*stride+offset, &c.values[position], sign*c.sign)
+				}
+			}
 		}
 	}
 }

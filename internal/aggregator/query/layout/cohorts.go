@@ -13,23 +13,22 @@ const (
 	maxSeriesCohorts = 24
 	maxGroupCohorts  = 4
 	maxCohorts       = 192
-	// maxCohortAttributes is the number of attributes whose values are cohorts.
-	maxCohortAttributes = 2
 	// maxCohortColumns is the number of columns up to which every cohort has products, and not only the first.
 	maxCohortColumns = 2048
 )
 
 // ListCohorts returns the sets of the stores of shards that filters and dimensions often select: all of them, each
-// value of the attributes with the fewest, the largest store groups, each region, and each region's part of the others.
+// value of the attributes of the classes, the largest store groups, each region, and each region's part of the others.
 func (l *Layout) ListCohorts(shards []chain.ShardCode) (cohorts []sums.Cohort) {
 	var all []chain.StoreCode
 	for _, shard := range shards {
 		all = append(all, l.Shards[shard].Stores...)
 	}
 	sets := [][]chain.StoreCode{all}
-	names := l.sortAttributes()
-	for _, name := range names[:min(len(names), maxCohortAttributes)] {
-		if values := l.Attributes[name]; len(values.Labels) <= sums.MaxClasses {
+	classCount := 1
+	for _, name := range l.sortAttributes() {
+		values := l.Attributes[name]
+		if classCount = min(classCount*len(values.Labels), maxCohorts); classCount <= sums.MaxClasses {
 			sets = append(sets, splitStores(all, func(code chain.StoreCode) uint32 { return values.Ranks[code] })...)
 		}
 	}
