@@ -69,7 +69,8 @@ func (g *generator) rebuildSums(nodeIndex int) {
 
 // prepareGroups keeps the groups that are not outdated, so they follow all later publications.
 func (g *generator) prepareGroups(nodeIndex int) {
-	node, days := g.nodes[nodeIndex], []cell.DayRange{{First: g.first, Last: g.last}, {First: g.last - 6, Last: g.last + 2}}
+	node := g.nodes[nodeIndex]
+	days := []cell.DayRange{{First: g.first, Last: g.last}, {First: g.last - 6, Last: g.last + 2}}
 	l, presets := node.getRevision(), sums.Presets{1: days, 7: days, 28: days}
 	assertEqual(g.t, node.prepareGroups(g.t.Context(), l, node.listHeldShards(l), presets), nil)
 }

@@ -183,7 +183,8 @@ func (v *View) FindCohorts(parts iter.Seq2[*Snapshot, Bitmap]) CohortSet {
 				continue
 			}
 			result.cohorts.Add(index)
-			if count -= c.memberCount; count == 0 {
+			count -= c.memberCount
+			if count == 0 {
 				return result
 			}
 			remaining.setDifference(remaining, c.members)

@@ -2,6 +2,7 @@ package sums
 
 import (
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -18,7 +19,7 @@ const (
 	grainCount
 )
 
-// changedSums holds the changes of one source, cohort and grain since the build, through the move that was last applied.
+// changedSums holds the changes of one source, cohort and grain since the build, through the last applied move.
 // Applying every move to every cohort at once would take a cache miss for each value, so a read applies only its own
 // moves, and Group.ApplyMoves applies many to one cohort after another.
 type changedSums struct {
@@ -43,7 +44,23 @@ type laneRun struct {
 
 func (r *laneRun) countLanes() int { return bits.OnesCount64(r.lanes) }
 
-func (r *laneRun) findPosition(lane int) int { return r.start + bits.OnesCount64(r.lanes&(1<<lane-1)) }
+func (r *laneRun) findPosition(lane int) int {
+	return r.start + bits.OnesCount64(r.lanes&(1<<(lane&63)-1))
+}
+
+// prefetchLane makes the cache misses of one lane of columns overlap.
+func (t *laneTable) prefetchLane(columns []Column, lane int) {
+	var sum uint64
+	for _, column := range columns {
+		sum += t.columns[min(int(column), len(t.columns)-1)].lanes
+	}
+	for _, column := range columns {
+		if position := t.columns[min(int(column), len(t.columns)-1)].findPosition(lane); position < len(t.values) {
+			sum += uint64(t.values[position][0])
+		}
+	}
+	runtime.KeepAlive(sum)
+}
 
 // insertLane adds a zero to run.
 func (t *laneTable) insertLane(run *laneRun, lane int) {
@@ -122,6 +139,7 @@ func (c *changedSums) addToRow(row int, change *sourceChange, columnCount int) {
 	if t.columns == nil {
 		t.columns = make([]laneRun, columnCount)
 	}
+	t.prefetchLane(change.columns, lane)
 	for position, column := range change.columns {
 		if int(column) >= len(t.columns) {
 			continue
@@ -140,6 +158,9 @@ func (g *Group) ApplyMoves() {
 		o.mutex.Lock()
 		last, isApplied := o.lastMove, o.lastMove.sequence == o.appliedSequence
 		o.appliedSequence = last.sequence
+		if g.IsOutdated() {
+			o.positions = nil // They would keep every later changeLog alive.
+		}
 		o.mutex.Unlock()
 		for index := 0; index < len(o.sources) && !isApplied; index++ {
 			for cohort := range g.cohorts {

@@ -31,7 +31,8 @@ type sourceChange struct {
 }
 
 func (o *offsetSums) findPosition(snapshot *Snapshot) (result position, err error) {
-	if result.Snapshot = snapshot; o.offset != 0 {
+	result.Snapshot = snapshot
+	if o.offset != 0 {
 		result.comparison, err = snapshot.Compare(o.sources[0].days, o.offset)
 	}
 	return result, err
@@ -42,6 +43,9 @@ func (o *offsetSums) moveTo(g *Group, snapshots []*Snapshot) (offsetView, error)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	view := offsetView{offsetSums: o, move: o.lastMove}
+	if o.positions == nil {
+		return view, errUnknownChanges
+	}
 	isCurrent := func(p position, snapshot *Snapshot) bool { return snapshot == nil || snapshot == p.Snapshot }
 	if slices.EqualFunc(o.positions, snapshots, isCurrent) {
 		return view, nil
@@ -120,7 +124,8 @@ func (f *changeFinder) appendChanges(output *sourceChanges, older, newer positio
 	}
 	f.output, f.older, f.newer, f.sign = output, older, newer, sign
 	for entry := older.log; entry != newer.log; {
-		if entry = entry.next.Load(); entry.isIncomplete {
+		entry = entry.next.Load()
+		if entry.isIncomplete {
 			return errUnknownChanges
 		}
 		for index := range entry.changes {
@@ -225,12 +230,14 @@ func (r *Reader) addDaySlots(
 	}
 	r.startRead(output, part.stores, r.Schema.Columns.listAll(), axis)
 	r.period = r.periods[position]
-	if r.base, r.err = r.period.base.get(); r.err != nil {
+	r.base, r.err = r.period.base.get()
+	if r.err != nil {
 		return 0, r.err
 	}
 	dayIndex, occupied, changed := int(day-r.period.first), r.bitmaps.allocate(), r.bitmaps.allocate()
 	for remaining := part.slots & tableSlots; remaining != 0; remaining &= remaining - 1 {
-		if r.findOccupiedStores(dayIndex, remaining&-remaining, occupied, changed); occupied.overlaps(r.stores) {
+		r.findOccupiedStores(dayIndex, remaining&-remaining, occupied, changed)
+		if occupied.overlaps(r.stores) {
 			slots |= remaining & -remaining
 		}
 	}
@@ -254,7 +261,8 @@ func (f *changeFinder) appendCounts(s *sourceSums, change sourceChange, stores B
 	}
 	readDifference(NoAxis)
 	f.appendLane(s, change, block.BreakdownSlot, 1)
-	if _, change.isOnlyHourly = slices.BinarySearch(s.hourlyDays, change.day); change.isOnlyHourly {
+	_, change.isOnlyHourly = slices.BinarySearch(s.hourlyDays, change.day)
+	if change.isOnlyHourly {
 		readDifference(BySlot)
 		for slot := range SlotCount {
 			f.appendLane(s, change, slot, 1)

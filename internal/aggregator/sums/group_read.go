@@ -173,6 +173,7 @@ func (r *cohortRead) queueEncodedRows(rows rowRange) {
 
 func (r *cohortRead) addLaneTable(t *laneTable, rows rowRange, table int) {
 	selected, first, stride := r.locateTable(rows, table)
+	t.prefetchLane(r.columns.columns, bits.TrailingZeros64(selected))
 	for _, column := range r.columns.columns {
 		run := &t.columns[column]
 		lanes := run.lanes & selected

@@ -48,26 +48,6 @@ type liveRow struct {
 	columns *Columns
 }
 
-// countEntries returns a number that grows with each change of store. l may be nil.
-func (l *liveDay) countEntries(store int) (count int) {
-	for index := 0; l != nil && index < len(l.storeLogs); index++ {
-		if log := &l.storeLogs[index]; store < len(log.lastRows) && log.findLastRow(store) != nil {
-			count += 1 + log.findLastRow(store).sequence
-		}
-	}
-	return count
-}
-
-// hasSameRows reports whether none of stores has changed between l and other, which follow the same base.
-func (l *liveDay) hasSameRows(other *liveDay, stores Bitmap) bool {
-	for store := range stores.IterateStores {
-		if l.countEntries(store) != other.countEntries(store) {
-			return false
-		}
-	}
-	return true
-}
-
 // appendCorrections appends the rows of a change if all of them are corrections.
 func appendCorrections(corrections []correction, change storage.StoreChange) (_ []correction, isAppended bool) {
 	rows := change.Block.GetRows()

@@ -75,7 +75,8 @@ func (c *pairCounter) addPairs(dayIndex int, hours block.SlotSet, stores, counte
 	if !c.countsHours {
 		weight = min(weight, 1)
 	}
-	switch weight *= c.sign; {
+	weight *= c.sign
+	switch {
 	case count == 0:
 	case c.axis == NoAxis:
 		c.sums[0] += weight * int64(count)

@@ -122,7 +122,7 @@ func (s *Shard) Prepare(presets Presets) error {
 	}
 	p.origin.prepared = p
 	p.origin.preparedEnd = p.origin.findPreparedEnd()
-	p.origin.Cells, p.origin.derived, p.origin.leftOutCorrections = nil, nil, nil
+	p.origin.Cells, p.origin.log, p.origin.derived, p.origin.leftOutCorrections = nil, nil, nil, nil
 	runAtNormalPriority(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -28,7 +28,8 @@ func (l *Layout) ListCohorts(shards []chain.ShardCode) (cohorts []sums.Cohort) {
 	classCount := 1
 	for _, name := range l.sortAttributes() {
 		values := l.Attributes[name]
-		if classCount = min(classCount*len(values.Labels), maxCohorts); classCount <= sums.MaxClasses {
+		classCount = min(classCount*len(values.Labels), maxCohorts)
+		if classCount <= sums.MaxClasses {
 			sets = append(sets, splitStores(all, func(code chain.StoreCode) uint32 { return values.Ranks[code] })...)
 		}
 	}

@@ -61,7 +61,10 @@ func (p *Plan) hasOneRecordPerShard() bool {
 }
 
 func (p *Plan) readsSameRows(other *Plan) bool {
-	return slices.Equal(p.Ranges, other.Ranges) && p.hasOneRecordPerShard() && other.hasOneRecordPerShard() &&
+	// A list of stores is read by shard anyway. Other plans would read their columns for each cohort of the finer one.
+	hasSameCohorts := len(p.Spec.Stores) > 0 || len(p.Selection.GroupStores) == len(other.Selection.GroupStores)
+	return hasSameCohorts &&
+		slices.Equal(p.Ranges, other.Ranges) && p.hasOneRecordPerShard() && other.hasOneRecordPerShard() &&
 		slices.Equal(p.Selection.StoreSet, other.Selection.StoreSet)
 }
 

@@ -269,7 +269,8 @@ func (s *Scanner) readParts(source sums.Source, comparison int, columns *sums.Co
 			if isCompared {
 				source.Comparison, err = part.input.getComparison(s.taskDays, offset)
 			}
-			if s.reader.Snapshot = part.input.Snapshot; err == nil {
+			s.reader.Snapshot = part.input.Snapshot
+			if err == nil {
 				err = s.reader.AddDays(s.vector, source, days, part.Stores, columns, s.step.axis)
 			}
 		}

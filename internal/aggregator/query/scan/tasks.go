@@ -91,8 +91,7 @@ func (p *Plan) countSteps(axis sums.Axis, days cell.DayRange, of *part) (stepCou
 	case sums.ByDayAndSlot:
 		stepCount, laneCount = 1, dayCount*cell.HoursPerDay
 	case sums.BySlot:
-		// Sums of several days replace most single ones.
-		laneCount, dayCount = cell.HoursPerDay, min(dayCount, max(dayCount/3, cell.DaysPerWeek*stepCount))
+		laneCount = cell.HoursPerDay
 	case sums.ByStore:
 		laneCount = of.input.Stores.StoreCount
 	}
@@ -103,7 +102,11 @@ func (p *Plan) countSteps(axis sums.Axis, days cell.DayRange, of *part) (stepCou
 func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.Duration {
 	p, dayCount := g.plans[0], days.CountDays()
 	stepCount, laneCount := p.countSteps(axis, days, of)
-	if axis == sums.ByDayAndSlot {
+	switch axis {
+	case sums.BySlot:
+		// Sums of several days replace most single ones.
+		dayCount = min(dayCount, max(dayCount/3, cell.DaysPerWeek*stepCount))
+	case sums.ByDayAndSlot:
 		axis = sums.BySlot
 	}
 	if snapshot := of.input.Snapshot; snapshot != nil && stepCount == 1 {
