@@ -39,6 +39,10 @@ func init() {
 		cobra.ExactArgs(1), func(ctx context.Context, o *operator.Operator, names []string) error {
 			return o.RevokeToken(ctx, names[0])
 		})
+	addClusterCommand("revoke-user NAME", "End the current sessions and access tokens of a user of the identity provider",
+		cobra.ExactArgs(1), func(ctx context.Context, o *operator.Operator, names []string) error {
+			return o.RevokeUser(ctx, names[0])
+		})
 	addClusterCommand("list-tokens", "List the analyst tokens", cobra.NoArgs,
 		func(ctx context.Context, o *operator.Operator, _ []string) error { return o.ReportTokens(ctx) })
 }

@@ -34,7 +34,7 @@ func compileAt(file *File, previous *Catalog, now time.Time) (*Catalog, error) {
 	existingStoreCount := len(previous.Stores)
 	c.compileStores()
 	c.compileStoreGroups()
-	if err := cmp.Or(c.compileClosures(), c.compileTimeZones()); err != nil {
+	if err := cmp.Or(c.compileClosures(), c.compileTimeZones(), c.catalog.UpgradeFormat()); err != nil {
 		return nil, err
 	}
 	c.checkCalendars(previous)
@@ -94,7 +94,7 @@ func (c *compiler) compileSettings() {
 	if 0 < previousRetentionDays && previousRetentionDays < catalog.HourlyRetentionDays {
 		catalog.FirstRetainedDay = max(catalog.FirstRetainedDay, cell.GetDay(c.now.UTC())-cell.Day(previousRetentionDays))
 	}
-	catalog.LateWindowHours = file.LateWindowHours
+	catalog.LateWindowHours, catalog.SignIn = file.LateWindowHours, file.SignIn
 	catalog.Currency, catalog.CurrencyDecimals = strings.ToUpper(file.Currency), file.CurrencyDecimals
 	catalog.BoundsFrom = *cmp.Or(parseOptionalDay(file.BoundsFrom), new(cell.Day))
 	catalog.Fiscal = FiscalCalendar{

@@ -114,6 +114,7 @@ func (c *Catalog) Clone() *Catalog {
 	clone.RevokedSerials = slices.Clone(c.RevokedSerials)
 	clone.AnalystTokens = slices.Clone(c.AnalystTokens)
 	clone.RevokedTokenDigests = slices.Clone(c.RevokedTokenDigests)
+	clone.RevokedUsers = slices.Clone(c.RevokedUsers)
 	clone.Certificates = slices.Clone(c.Certificates)
 	return &clone
 }

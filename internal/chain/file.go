@@ -24,6 +24,7 @@ type File struct {
 	Aggregators []FileAggregator `yaml:"aggregators"`
 	StoreGroups []FileStoreGroup `yaml:"store_groups,omitempty"`
 	Closures    []FileClosure    `yaml:"closures,omitempty"`
+	SignIn      *SignIn          `yaml:"sign_in,omitempty"`
 
 	ReplicationFactor           int                `yaml:"replication_factor,omitempty"`
 	PlannedAggregators          int                `yaml:"planned_aggregators,omitempty"`

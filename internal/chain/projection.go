@@ -8,7 +8,7 @@ func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	scoped := *c
 	scoped.Stores = []Store{*c.GetStore(code)}
 	scoped.StoreGroups, scoped.AnalystTokens, scoped.Certificates, scoped.IsCentralMissing = nil, nil, nil, false
-	scoped.OmittedPromises = nil
+	scoped.OmittedPromises, scoped.UserSections = nil, UserSections{}
 	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone TimeZone) bool {
 		return !scoped.Stores[0].Calendar.UsesTimeZone(zone.Name)
 	})
@@ -26,7 +26,7 @@ func (c *Catalog) ProjectFormat5() *Catalog {
 	}
 	projected := c.Clone()
 	projected.Format, projected.Currency, projected.Format6Sections = SignedFormat-1, "", Format6Sections{}
-	projected.BoundsFrom = 0
+	projected.BoundsFrom, projected.UserSections = 0, UserSections{}
 	projected.AnalystTokens = slices.DeleteFunc(projected.AnalystTokens, AnalystToken.needsFormat7)
 	projected.Placement.Replaced = nil
 	for index := range projected.Aggregators {
@@ -44,7 +44,7 @@ func (c *Catalog) ProjectFormat5() *Catalog {
 func (c *Catalog) UpgradeFormat() error {
 	previousFormat := c.Format
 	c.Format = max(c.Format, SignedFormat)
-	if slices.ContainsFunc(c.AnalystTokens, AnalystToken.needsFormat7) {
+	if c.SignIn != nil || len(c.RevokedUsers) > 0 || slices.ContainsFunc(c.AnalystTokens, AnalystToken.needsFormat7) {
 		c.Format = CatalogFormat
 	}
 	if previousFormat >= SignedFormat {

@@ -62,6 +62,7 @@ func (v *validator) validate() error {
 	stores := v.checkStores(regions)
 	v.checkStoreGroups(stores)
 	v.checkClosures(regions, stores)
+	v.checkSignIn(regions, stores)
 	v.checkAggregators()
 	v.checkSettings()
 	return v.toError()

@@ -37,6 +37,7 @@ const (
 	currencyChanged  = "Currency. The dashboard and readable exports rescale all history; stored amounts stay"
 	labelChanged     = "Names, regions and departments. Only labels change"
 	issuerChanged    = "New issuers. Copy each issuer.pem into its aggregator's bundle (no restart is needed)"
+	signInChanged    = "Sign-in. A change of groups also applies to current sessions"
 	formatChanged    = "Catalog format. No aggregator can return to an earlier release"
 )
 
@@ -70,6 +71,7 @@ func listChanges(before, after *chain.Catalog) *changeList {
 	c.compareLabels()
 	c.compareTimeZones()
 	c.compareSettings()
+	c.compareSignIn()
 	c.compareAggregators()
 	return c
 }

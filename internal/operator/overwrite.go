@@ -85,6 +85,8 @@ func listFileValues(catalog *chain.Catalog) fileValues {
 	settings.StoreGroups, settings.Aggregators, settings.TimeZones, settings.Placement = nil, nil, nil, chain.Placement{}
 	settings.RevokedSerials, settings.AnalystTokens, settings.SharedTokenRevoked = nil, nil, false
 	settings.EarlierHourlyRetentionDays, settings.FirstRetainedDay, settings.Privacy.EarlierMinShoppers = 0, 0, 0
+	values.addFields("sign_in", catalog.SignIn)
+	settings.UserSections = chain.UserSections{}
 	values.addFields("", settings)
 	return values
 }

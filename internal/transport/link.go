@@ -93,6 +93,11 @@ func (l *Link) CallRepair(ctx context.Context, request *wire.RepairRequest) (*wi
 	return l.callClient.CallRepair(ctx, request)
 }
 
+// ExchangeUserData sends and requests sign-outs and store lists.
+func (l *Link) ExchangeUserData(ctx context.Context, request *wire.UserData) (*wire.UserData, error) {
+	return l.callClient.ExchangeUserData(ctx, request)
+}
+
 // CallFleet sends a request about enrolment tokens or store health.
 func (l *Link) CallFleet(ctx context.Context, request *wire.FleetRequest) (*wire.FleetReply, error) {
 	return l.callClient.CallFleet(ctx, request)

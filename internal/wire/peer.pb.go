@@ -9,11 +9,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1239,7 +1240,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\"R\n" +
+	"peer.proto\x12\vstoresum.v1\x1a\vfleet.proto\x1a\vstate.proto\x1a\x0fuser_data.proto\"R\n" +
 	"\rRepairRequest\x12)\n" +
 	"\x10placement_number\x18\x01 \x01(\x04R\x0fplacementNumber\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x90\x02\n" +
@@ -1356,14 +1357,15 @@ const file_peer_proto_rawDesc = "" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x121\n" +
 	"\bmanifest\x18\x03 \x01(\v2\x15.storesum.v1.ManifestR\bmanifest\x12\x1d\n" +
 	"\n" +
-	"from_epoch\x18\x04 \x01(\x04R\tfromEpoch2\xb8\x02\n" +
+	"from_epoch\x18\x04 \x01(\x04R\tfromEpoch2\xfa\x02\n" +
 	"\x04Peer\x128\n" +
 	"\x04Send\x12\x18.storesum.v1.PeerMessage\x1a\x14.storesum.v1.Payload(\x01\x12<\n" +
 	"\bTransfer\x12\x15.storesum.v1.Fragment\x1a\x15.storesum.v1.Progress(\x010\x01\x122\n" +
 	"\x04Call\x12\x14.storesum.v1.Payload\x1a\x14.storesum.v1.Payload\x12?\n" +
 	"\tCallFleet\x12\x19.storesum.v1.FleetRequest\x1a\x17.storesum.v1.FleetReply\x12C\n" +
 	"\n" +
-	"CallRepair\x12\x1a.storesum.v1.RepairRequest\x1a\x19.storesum.v1.RepairReportB,Z*github.com/storesum/storesum/internal/wireb\x06proto3"
+	"CallRepair\x12\x1a.storesum.v1.RepairRequest\x1a\x19.storesum.v1.RepairReport\x12@\n" +
+	"\x10ExchangeUserData\x12\x15.storesum.v1.UserData\x1a\x15.storesum.v1.UserDataB,Z*github.com/storesum/storesum/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1401,8 +1403,9 @@ var file_peer_proto_goTypes = []any{
 	(*Conflict)(nil),              // 18: storesum.v1.Conflict
 	(*Fragment)(nil),              // 19: storesum.v1.Fragment
 	(*FleetRequest)(nil),          // 20: storesum.v1.FleetRequest
-	(*Progress)(nil),              // 21: storesum.v1.Progress
-	(*FleetReply)(nil),            // 22: storesum.v1.FleetReply
+	(*UserData)(nil),              // 21: storesum.v1.UserData
+	(*Progress)(nil),              // 22: storesum.v1.Progress
+	(*FleetReply)(nil),            // 23: storesum.v1.FleetReply
 }
 var file_peer_proto_depIdxs = []int32{
 	12, // 0: storesum.v1.RepairReport.silence_milliseconds:type_name -> storesum.v1.RepairReport.SilenceMillisecondsEntry
@@ -1428,13 +1431,15 @@ var file_peer_proto_depIdxs = []int32{
 	3,  // 20: storesum.v1.Peer.Call:input_type -> storesum.v1.Payload
 	20, // 21: storesum.v1.Peer.CallFleet:input_type -> storesum.v1.FleetRequest
 	1,  // 22: storesum.v1.Peer.CallRepair:input_type -> storesum.v1.RepairRequest
-	3,  // 23: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
-	21, // 24: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
-	3,  // 25: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
-	22, // 26: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
-	2,  // 27: storesum.v1.Peer.CallRepair:output_type -> storesum.v1.RepairReport
-	23, // [23:28] is the sub-list for method output_type
-	18, // [18:23] is the sub-list for method input_type
+	21, // 23: storesum.v1.Peer.ExchangeUserData:input_type -> storesum.v1.UserData
+	3,  // 24: storesum.v1.Peer.Send:output_type -> storesum.v1.Payload
+	22, // 25: storesum.v1.Peer.Transfer:output_type -> storesum.v1.Progress
+	3,  // 26: storesum.v1.Peer.Call:output_type -> storesum.v1.Payload
+	23, // 27: storesum.v1.Peer.CallFleet:output_type -> storesum.v1.FleetReply
+	2,  // 28: storesum.v1.Peer.CallRepair:output_type -> storesum.v1.RepairReport
+	21, // 29: storesum.v1.Peer.ExchangeUserData:output_type -> storesum.v1.UserData
+	24, // [24:30] is the sub-list for method output_type
+	18, // [18:24] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1447,6 +1452,7 @@ func file_peer_proto_init() {
 	}
 	file_fleet_proto_init()
 	file_state_proto_init()
+	file_user_data_proto_init()
 	file_peer_proto_msgTypes[3].OneofWrappers = []any{
 		(*PeerMessage_Probe)(nil),
 		(*PeerMessage_Status)(nil),

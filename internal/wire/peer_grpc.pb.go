@@ -10,6 +10,7 @@ package wire
 
 import (
 	context "context"
+
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -21,11 +22,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_Send_FullMethodName       = "/storesum.v1.Peer/Send"
-	Peer_Transfer_FullMethodName   = "/storesum.v1.Peer/Transfer"
-	Peer_Call_FullMethodName       = "/storesum.v1.Peer/Call"
-	Peer_CallFleet_FullMethodName  = "/storesum.v1.Peer/CallFleet"
-	Peer_CallRepair_FullMethodName = "/storesum.v1.Peer/CallRepair"
+	Peer_Send_FullMethodName             = "/storesum.v1.Peer/Send"
+	Peer_Transfer_FullMethodName         = "/storesum.v1.Peer/Transfer"
+	Peer_Call_FullMethodName             = "/storesum.v1.Peer/Call"
+	Peer_CallFleet_FullMethodName        = "/storesum.v1.Peer/CallFleet"
+	Peer_CallRepair_FullMethodName       = "/storesum.v1.Peer/CallRepair"
+	Peer_ExchangeUserData_FullMethodName = "/storesum.v1.Peer/ExchangeUserData"
 )
 
 // PeerClient is the client API for Peer service.
@@ -43,6 +45,8 @@ type PeerClient interface {
 	CallFleet(ctx context.Context, in *FleetRequest, opts ...grpc.CallOption) (*FleetReply, error)
 	// The automatic replacement of a failed aggregator.
 	CallRepair(ctx context.Context, in *RepairRequest, opts ...grpc.CallOption) (*RepairReport, error)
+	// Sign-outs and store lists.
+	ExchangeUserData(ctx context.Context, in *UserData, opts ...grpc.CallOption) (*UserData, error)
 }
 
 type peerClient struct {
@@ -109,6 +113,16 @@ func (c *peerClient) CallRepair(ctx context.Context, in *RepairRequest, opts ...
 	return out, nil
 }
 
+func (c *peerClient) ExchangeUserData(ctx context.Context, in *UserData, opts ...grpc.CallOption) (*UserData, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UserData)
+	err := c.cc.Invoke(ctx, Peer_ExchangeUserData_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -124,6 +138,8 @@ type PeerServer interface {
 	CallFleet(context.Context, *FleetRequest) (*FleetReply, error)
 	// The automatic replacement of a failed aggregator.
 	CallRepair(context.Context, *RepairRequest) (*RepairReport, error)
+	// Sign-outs and store lists.
+	ExchangeUserData(context.Context, *UserData) (*UserData, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -148,6 +164,9 @@ func (UnimplementedPeerServer) CallFleet(context.Context, *FleetRequest) (*Fleet
 }
 func (UnimplementedPeerServer) CallRepair(context.Context, *RepairRequest) (*RepairReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method CallRepair not implemented")
+}
+func (UnimplementedPeerServer) ExchangeUserData(context.Context, *UserData) (*UserData, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeUserData not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -238,6 +257,24 @@ func _Peer_CallRepair_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_ExchangeUserData_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UserData)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ExchangeUserData(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ExchangeUserData_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ExchangeUserData(ctx, req.(*UserData))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -256,6 +293,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CallRepair",
 			Handler:    _Peer_CallRepair_Handler,
+		},
+		{
+			MethodName: "ExchangeUserData",
+			Handler:    _Peer_ExchangeUserData_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -27,7 +27,7 @@ import (
 )
 
 // openTrustingPage opens a browser that has imported the root at rootPath, as its user would.
-func openTrustingPage(t *testing.T, rootPath string) *page {
+func openTrustingPage(t *testing.T, rootPath string, options ...chromedp.ExecAllocatorOption) *page {
 	if _, err := exec.LookPath("certutil"); err != nil {
 		t.Skip("certutil is not on PATH")
 	}
@@ -41,7 +41,7 @@ func openTrustingPage(t *testing.T, rootPath string) *page {
 			t.Fatalf("certutil %s: %v: %s", arguments, err, output)
 		}
 	}
-	return openPage(t, chromedp.Env("HOME="+homeDirectory))
+	return openPage(t, append(options, chromedp.Env("HOME="+homeDirectory))...)
 }
 
 func issueCertificate(t *testing.T, signer tls.Certificate, template *x509.Certificate) tls.Certificate {

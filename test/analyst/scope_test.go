@@ -65,6 +65,10 @@ func listScopedRequests() map[string][]scopedRequest {
 		},
 		"POST /v1/estimates/stock-outs":   {{"", milk, 200, `"store_count":1`}, {"", otherStore, 403, outside}},
 		"POST /v1/estimates/hourly-sales": {{"", milk, 200, "6000"}, {"", otherStore, 403, outside}},
+		"GET /v1/sign-in":                 {{"", "", 200, `"is_enabled":false`}},
+		"POST /v1/sign-in/start":          {{"", "{}", 404, "no sign_in"}},
+		"POST /v1/sign-in/finish":         {{"", "{}", 404, "no sign_in"}},
+		"POST /v1/sign-out":               {{"", "{}", 400, "no session token"}},
 		"GET /v1/catalog":                 {{"", "", 200, `"token_stores":["N2"]`}},
 		"GET /v1/changes":                 {{"", "", 200, `"store":"N2","day":"2027-01-08"`}},
 		"POST /v1/changes":                {{"", "cursor=", 200, "Oak Street"}},
@@ -141,6 +145,9 @@ func TestTokenExpires(t *testing.T) {
 	valid := f.runCommand(0, "cluster add-token auditor --expires 1h")
 	time.Sleep(2 * time.Second)
 	for _, pattern := range server.ListPatterns() {
+		if strings.Contains(pattern, "/v1/sign-in") { // It takes no token.
+			continue
+		}
 		reply, _ := f.sendRequest(expiring, pattern, "", http.StatusUnauthorized)
 		requireSubstrings(t, reply, "the token expired at")
 	}

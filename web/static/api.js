@@ -17,12 +17,12 @@ export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? '';
 
 /**
  * Stores the token for this tab, or removes it if it is empty. reason is shown on the sign-in form.
- * @type {(token: string, reason?: string) => void}
+ * @type {(token: string, reason?: string, serverText?: string) => void}
  */
-export function setToken(token, reason = '') {
+export function setToken(token, reason = '', serverText = '') {
   if (token) sessionStorage.setItem(TOKEN_KEY, token);
   else sessionStorage.removeItem(TOKEN_KEY);
-  dispatchEvent(new CustomEvent(SESSION_EVENT, { detail: reason }));
+  dispatchEvent(new CustomEvent(SESSION_EVENT, { detail: { reason, serverText } }));
 }
 
 /** Moves a #token=... fragment out of the URL, so that a copied link does not contain it. */
@@ -73,8 +73,8 @@ export async function sendRequest(options, signal = new AbortController().signal
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
   const [fetchReply, requestSignal] = [prepareRequest(options), AbortSignal.any([signal, controller.signal])];
-  // The operator's endpoints accept no other origin than their own.
-  const reply = await (options.path.startsWith('v1/admin/')
+  // The operator's endpoints accept no other origin than their own, and a provider redeems a code only once.
+  const reply = await (/^v1\/(admin|sign-in)\//.test(options.path)
     ? fetchReply(PAGE_URL, requestSignal, () => {})
     : raceAggregators(fetchReply, options.maxSilenceMs ?? DEFAULT_MAX_SILENCE_MS, requestSignal));
   clearTimeout(timer);
@@ -83,9 +83,14 @@ export async function sendRequest(options, signal = new AbortController().signal
 
   const { status } = reply.response;
   if (status < 400) return reply;
-  // Of the page's headers, only a pasted token can be too large.
-  if (status === 401 || status === 431) setToken('', 'The server did not accept that token.');
   const body = await new Response(reply.content).json().catch(() => null);
+  // Of the page's headers, only a pasted token can be too large.
+  if ((status === 401 || status === 431) && getToken()) {
+    const reason = getToken().startsWith('session')
+      ? 'Your session has ended.'
+      : 'The server did not accept that token.';
+    setToken('', reason, body?.error?.message);
+  }
   throw new Error(body?.error?.message ?? `The server answered with HTTP status ${status}.`, { cause: status });
 }
 

@@ -1,7 +1,7 @@
 // The signed-in page: one view, one batch, and the panels that show its answer.
 
 import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
-import { explainInvalidQuery, setToken, useResource } from './api.js';
+import { explainInvalidQuery, useResource } from './api.js';
 import { CoverageBanner } from './banner.js';
 import { decodeBatch } from './batch.js';
 import {
@@ -28,6 +28,7 @@ import { MEASURES, setCurrencyDecimals } from './measures.js';
 import { unpackBatch } from './packed.js';
 import { buildQueries, encodeBatch, getPanelScope } from './queries.js';
 import { SeriesPanel } from './series.js';
+import { signOut } from './signin.js';
 import { StockOutPanel } from './stockouts.js';
 import { StoresPage } from './stores.js';
 import { Brand, FilterBar, Toolbar } from './toolbar.js';
@@ -234,7 +235,7 @@ export function Dashboard() {
   }, [resource.data]);
   if (!catalog) {
     return html`<header class="toolbar">
-        <${Brand} /><div class="toolbar-end"><button class="plain" onClick=${() => setToken('')}>Sign out</button></div>
+        <${Brand} /><div class="toolbar-end"><button class="plain" onClick=${signOut}>Sign out</button></div>
       </header>
       <${ResourceAlert} resource=${resource} />`;
   }

@@ -68,8 +68,8 @@ function RefreshLink({ query, catalog }) {
     <summary>Refreshable link</summary>
     <textarea readonly rows="4" aria-label="Link" value=${buildLink(query, rangeName)} onFocus=${selectText} />
     <p class="note">
-      It always shows ${rangeText.toLowerCase()}. In Excel, choose Data, From Web and Basic, with any user name and your
-      token as the password.
+      It always shows ${rangeText.toLowerCase()}. In Excel, choose Data, From Web and Basic, with any user name and a
+      token from your operator as the password.
     </p>
   </details>`;
 }

@@ -1,12 +1,13 @@
 // The store health page: each store's connection, software, certificate and gaps, as the aggregators see them.
 
 import { useState } from 'preact/hooks';
-import { isRefusal, sendRequest, setToken, useResource } from './api.js';
+import { isRefusal, sendRequest, useResource } from './api.js';
 import { compileSearch, formatTokenScope, getName } from './catalog.js';
 import { Alert, EmptyState, PageLink, ResourceAlert, SearchBox, Segments, StickyBar } from './controls.js';
 import { formatDay, formatRange, overlapsRange } from './dates.js';
 import { html } from './html.js';
 import { formatCount, formatInteger } from './measures.js';
+import { signOut } from './signin.js';
 import { Brand } from './toolbar.js';
 
 const REFRESH_INTERVAL_MS = 15_000;
@@ -236,7 +237,7 @@ export function StoresPage({ catalog, view, updateView }) {
       <${Brand} />
       <div class="toolbar-end">
         <${PageLink} page="" updateView=${updateView}>Sales<//>
-        <button class="plain" onClick=${() => setToken('')}>Sign out</button>
+        <button class="plain" id="sign-out" onClick=${signOut}>Sign out</button>
       </div>
     </header>
     <${StickyBar}>

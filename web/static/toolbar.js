@@ -1,5 +1,4 @@
 import { useLayoutEffect, useRef, useState } from 'preact/hooks';
-import { setToken } from './api.js';
 import { LOCATIONS, PRODUCTS } from './catalog.js';
 import { PageLink, Select, Stepper } from './controls.js';
 import { formatRange } from './dates.js';
@@ -7,6 +6,7 @@ import { FilterPath } from './filters.js';
 import { nameRange, stepRange } from './grains.js';
 import { HelpButton } from './help.js';
 import { html } from './html.js';
+import { signOut } from './signin.js';
 import { COMPARISONS, checkRange, NAMED_RANGES, ROLLING_RANGES } from './view.js';
 
 // A date input reports a complete date after each keystroke, such as the 2nd on the way to the 29th.
@@ -97,7 +97,7 @@ export function Toolbar(props) {
         onClick=${() => updateView({ live: isLive ? 'off' : 'on' })}>${isLive ? liveText : 'Paused'}</button>
       <${PageLink} page="stores" updateView=${updateView}>Stores<//>
       <button class="plain" popovertarget="help">Help</button>
-      <button class="plain" id="sign-out" onClick=${() => setToken('')}>Sign out</button>
+      <button class="plain" id="sign-out" onClick=${signOut}>Sign out</button>
     </div>
   </header>`;
 }

@@ -4,10 +4,14 @@ package access
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/signin"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/refusal"
 )
@@ -17,14 +21,20 @@ type Principal struct {
 	chain.AnalystToken
 	// GetScope returns the same Scope on each call.
 	GetScope func() *Scope
+	// User is set for a user of the identity provider.
+	User *signin.Identity
+	// denial refuses each request.
+	denial error
 }
 
 // IsOperator reports whether the token is the operator's.
 func (p *Principal) IsOperator() bool { return p.Name == chain.OperatorTokenName }
 
-// Authenticator resolves the bundle's two tokens, and those of the current catalog. It is safe for concurrent use.
+// Authenticator resolves the bundle's two tokens, those of the current catalog, and those of the provider's users. It
+// is safe for concurrent use.
 type Authenticator struct {
 	SharedToken, OperatorToken string
+	SignIn                     *signin.Service
 	// GetCatalog returns the same pointer until the chain revision changes.
 	GetCatalog func() *chain.Catalog
 	// ConfirmCatalog is false while the catalog may lack a revocation. It may wait for a newer one.
@@ -42,14 +52,34 @@ type tokenIndex struct {
 	revocations *pki.Revocations
 	// principals is keyed by digest, so the duration of a look-up reveals nothing about a token.
 	principals map[string]*Principal
+	users      userCache
 }
 
 var noRevocations pki.Revocations
 
-// FindPrincipal returns the holder of token, which may be revoked, or nil if the token is unknown.
-func (a *Authenticator) FindPrincipal(token string) *Principal {
+var (
+	errUnknownToken = httpapi.NewUnauthorizedError("analyst or operator")
+	errRevokedToken = refusal.New(refusal.Unauthorized, "the token is revoked; ask the operator for a new one")
+)
+
+// Authenticate returns a refusal unless token is valid now. If it knows the holder, it returns her even then.
+func (a *Authenticator) Authenticate(ctx context.Context, token string) (*Principal, error) {
+	principal, err := a.findPrincipal(ctx, token)
+	switch {
+	case err != nil:
+	case principal.denial != nil:
+		err = principal.denial
+	case principal.HasExpired(time.Now()):
+		err = refusal.New(refusal.Unauthorized, "the token expired at %s", principal.Expires.UTC().Format(time.RFC3339))
+	case principal.User != nil && principal.User.SessionID != "":
+		err = a.SignIn.CheckSession(principal.User.SessionID)
+	}
+	return principal, err
+}
+
+func (a *Authenticator) findPrincipal(ctx context.Context, token string) (*Principal, error) {
 	if token == "" {
-		return nil
+		return nil, errUnknownToken
 	}
 	index, catalog := a.index.Load(), a.GetCatalog()
 	revocations := &noRevocations
@@ -60,7 +90,14 @@ func (a *Authenticator) FindPrincipal(token string) *Principal {
 		index = a.buildIndex(catalog, revocations)
 		a.index.Store(index)
 	}
-	return index.principals[chain.HashToken(token)]
+	digest := chain.HashToken(token)
+	if principal := index.principals[digest]; principal != nil {
+		return principal, nil
+	}
+	if isJWT := strings.Contains(token, "."); !isJWT || catalog.SignIn == nil {
+		return nil, errUnknownToken
+	}
+	return a.findUser(ctx, index, token, digest)
 }
 
 // CheckAvailable returns a refusal while a loss has left it unknown what principal may see.
@@ -85,9 +122,12 @@ func (a *Authenticator) buildIndex(catalog *chain.Catalog, revocations *pki.Revo
 	}
 	index := &tokenIndex{catalog: catalog, revocations: revocations, principals: map[string]*Principal{}}
 	for _, token := range append(tokens, catalog.AnalystTokens...) {
-		token.Revoked = token.Revoked || slices.Contains(revocations.TokenDigests, token.Digest)
 		getScope := sync.OnceValue(func() *Scope { return newScope(catalog, token.Grant) })
-		index.principals[token.Digest] = &Principal{token, getScope}
+		principal := &Principal{AnalystToken: token, GetScope: getScope}
+		if token.Revoked || slices.Contains(revocations.TokenDigests, token.Digest) {
+			principal.denial = errRevokedToken
+		}
+		index.principals[token.Digest] = principal
 	}
 	return index
 }

@@ -32,7 +32,7 @@ func TestLostStoreIDMakesItsTokenUnavailable(t *testing.T) {
 	tokens := newTestAuthenticator(chain.Grant{Stores: []string{"S7"}})
 	store := &tokens.GetCatalog().Stores[7]
 	store.ID, store.IsMissing = chain.FormatPlaceholderID(7), true
-	principal, query := tokens.FindPrincipal("secret"), model.Query{}
+	principal, query := mustAuthenticate(t, tokens, "secret"), model.Query{}
 	if err := tokens.CheckAvailable(principal); refusal.GetCode(err) != refusal.Unavailable {
 		t.Errorf("CheckAvailable returned %v, expected the code unavailable", err)
 	}
@@ -55,10 +55,7 @@ func timeAuthorization(b *testing.B, tokens *Authenticator, token string) {
 	for b.Loop() {
 		var principal *Principal
 		for range 3 {
-			principal = tokens.FindPrincipal(token)
-			if principal.HasExpired(time.Now()) {
-				b.Fatal("the token has expired")
-			}
+			principal = mustAuthenticate(b, tokens, token)
 		}
 		for range 8 {
 			if err := principal.GetScope().RestrictQuery(&model.Query{}); err != nil {
@@ -66,4 +63,12 @@ func timeAuthorization(b *testing.B, tokens *Authenticator, token string) {
 			}
 		}
 	}
+}
+
+func mustAuthenticate(t testing.TB, tokens *Authenticator, token string) *Principal {
+	principal, err := tokens.Authenticate(t.Context(), token)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return principal
 }

@@ -49,6 +49,9 @@ type Record struct {
 	// Token is the token's name.
 	Token   string `json:"token"`
 	Address string `json:"address"`
+	// Subject identifies a user of the identity provider, and Session one sign-in to the dashboard.
+	Subject string `json:"subject,omitempty"`
+	Session string `json:"session,omitempty"`
 	// Endpoint is the method and path.
 	Endpoint string `json:"endpoint"`
 	Format   string `json:"format,omitempty"`

@@ -71,6 +71,7 @@ func hasSameContent(a, b chain.Catalog) bool {
 	hasSameShards := len(a.Placement.Shards) == len(b.Placement.Shards)
 	a.Revision, a.Aggregators, a.Placement, a.RevokedSerials = b.Revision, b.Aggregators, b.Placement, b.RevokedSerials
 	a.AnalystTokens, a.RevokedTokenDigests, a.Certificates = b.AnalystTokens, b.RevokedTokenDigests, b.Certificates
+	a.UserSections = b.UserSections
 	return hasSameShards && reflect.DeepEqual(&a, &b)
 }
 

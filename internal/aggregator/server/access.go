@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -24,6 +25,8 @@ const (
 	permitWholeChainAnalyst
 	// permitAnalyst is for a route that applies the token's scope. TestNoRouteShowsAnotherStore needs examples of it.
 	permitAnalyst
+	// permitAnyone needs no token.
+	permitAnyone
 )
 
 // basicAuthPattern is the only route that accepts Basic authentication. A browser resends such credentials by itself,
@@ -43,6 +46,9 @@ func (e *exchange) getCaller() *caller { return e.request.Context().Value(caller
 
 // authorizeRequests returns a handler that checks the token, and logs each request whose token is known.
 func (h *handler) authorizeRequests(route route) httpapi.HandlerFunc {
+	if route.permission == permitAnyone {
+		return route.serve
+	}
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		c := &caller{token: httpapi.GetBearerToken(request)}
 		challenge := "Bearer"
@@ -52,7 +58,6 @@ func (h *handler) authorizeRequests(route route) httpapi.HandlerFunc {
 				c.token = password
 			}
 		}
-		c.Principal = h.Tokens.FindPrincipal(c.token)
 		err := h.serveCaller(c, route, writer, request)
 		if refusal.GetCode(err) == refusal.Unauthorized {
 			writer.Header().Set("WWW-Authenticate", challenge)
@@ -62,15 +67,21 @@ func (h *handler) authorizeRequests(route route) httpapi.HandlerFunc {
 }
 
 func (h *handler) serveCaller(c *caller, route route, writer http.ResponseWriter, request *http.Request) error {
+	err := h.authenticateCaller(request.Context(), c)
 	if c.Principal == nil {
-		return httpapi.NewUnauthorizedError("analyst or operator")
+		return err
 	}
 	// The outcome stays "cancelled" if the reply is aborted, which is a panic.
 	c.record = audit.Record{
 		Time: time.Now().UTC(), Token: c.Name, Address: request.RemoteAddr, Endpoint: route.pattern, Outcome: "cancelled",
 	}
+	if c.User != nil {
+		c.record.Subject, c.record.Session = c.User.Subject, c.User.SessionID
+	}
 	defer h.Audit.Append(&c.record)
-	err := checkPermission(c.Principal, route)
+	if err == nil {
+		err = checkPermission(c.Principal, route)
+	}
 	if err == nil && needsConfirmedCatalog(c.Principal, route) {
 		err = h.confirmCaller(request.Context(), c, route)
 	}
@@ -94,18 +105,21 @@ func (h *handler) confirmCaller(ctx context.Context, c *caller, route route) err
 		return refusal.New(refusal.Unavailable,
 			"aggregator %s reaches no majority, so it may lack a revocation of the token; ask another one", h.Node.GetID())
 	}
-	c.Principal = h.Tokens.FindPrincipal(c.token) // No revision removes a token.
+	if err := h.authenticateCaller(ctx, c); err != nil {
+		return err
+	}
 	return checkPermission(c.Principal, route)
 }
 
-var errRevokedToken = refusal.New(refusal.Unauthorized, "the token is revoked; ask the operator for a new one")
+// authenticateCaller sets the principal of c under the current catalog.
+func (h *handler) authenticateCaller(ctx context.Context, c *caller) error {
+	principal, err := h.Tokens.Authenticate(ctx, c.token)
+	c.Principal = cmp.Or(principal, c.Principal)
+	return err
+}
 
 func checkPermission(principal *access.Principal, route route) error {
 	switch {
-	case principal.Revoked:
-		return errRevokedToken
-	case principal.HasExpired(time.Now()): // Not Clock, which the operator can set back.
-		return refusal.New(refusal.Unauthorized, "the token expired at %s", principal.Expires.UTC().Format(time.RFC3339))
 	case route.permission == permitOperator && !principal.IsOperator():
 		return refusal.New(refusal.Forbidden, "%s requires the operator token", route.pattern)
 	case route.permission != permitAnalyst && !principal.IsWholeChain():
@@ -141,9 +155,8 @@ func (h *handler) executeInScope(
 	if err := execute(scope.RestrictContext(e.request.Context())); err != nil {
 		return nil, err
 	}
-	c.Principal = h.Tokens.FindPrincipal(c.token) // No revision removes a token.
-	if c.Revoked {
-		return nil, errRevokedToken
+	if err := h.authenticateCaller(e.request.Context(), c); err != nil {
+		return nil, err
 	}
 	if c.GetScope().TagMask != scope.TagMask {
 		return nil, refusal.New(refusal.Unavailable, "the token's stores changed during the query; retry")

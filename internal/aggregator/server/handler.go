@@ -102,7 +102,7 @@ func NewHandler(config Config) http.Handler {
 	})
 }
 
-// ListPatterns returns the method and path of each route that needs a token.
+// ListPatterns returns the method and path of each route under /v1.
 func ListPatterns() (patterns []string) {
 	for _, route := range new(handler).listRoutes() {
 		patterns = append(patterns, route.pattern)
@@ -124,6 +124,10 @@ func (h *handler) listRoutes() []route {
 		{"GET /v1/catalog", permitAnalyst, h.admitRequests(h.serveDimensions)},
 		{"GET /v1/replica/totals", permitWholeChainAnalyst, h.serveReplicaTotals},
 		{"GET /v1/stores", permitAnalyst, h.admitRequests(h.serveStores)},
+		{"GET /v1/sign-in", permitAnyone, h.serveSignInStatus},
+		{"POST /v1/sign-in/start", permitAnyone, h.startSignIn},
+		{"POST /v1/sign-in/finish", permitAnyone, h.finishSignIn},
+		{"POST /v1/sign-out", permitAnalyst, h.admitRequests(h.signOut)},
 		{"POST /v1/admin/gaps/clear", permitOperator, h.clearGaps},
 		{"GET /v1/admin/catalog", permitOperator, h.serveCatalog},
 		{"PUT /v1/admin/catalog", permitOperator, h.admitRequests(h.installCatalog)},

@@ -86,6 +86,7 @@ func extractShared(catalog *chain.Catalog) chain.Catalog {
 	shared.Revision, shared.MinEpoch, shared.RevokedSerials, shared.RevokedTokenDigests = 0, 0, nil, nil
 	shared.Placement, shared.Stores, shared.TimeZones, shared.OmittedPromises = chain.Placement{}, nil, nil, nil
 	shared.StoreGroups, shared.AnalystTokens, shared.Certificates, shared.IsCentralMissing = nil, nil, nil, false
+	shared.UserSections = chain.UserSections{}
 	return shared
 }
 
@@ -94,6 +95,7 @@ type centralSections struct {
 	StoreGroups   []chain.StoreGroup   `json:"store_groups,omitempty"`
 	AnalystTokens []chain.AnalystToken `json:"analyst_tokens,omitempty"`
 	Certificates  []chain.Certificate  `json:"certificates,omitempty"`
+	chain.UserSections
 }
 
 // Entry is one encoded chain.Store, as the header with EditID has signed it.

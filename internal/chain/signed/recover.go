@@ -48,6 +48,7 @@ func MergeSnapshots(base *Snapshot, others ...*Snapshot) (*Merge, error) {
 	catalog.Departments, catalog.Products = baseCatalog.Departments, baseCatalog.Products
 	catalog.Aggregators, catalog.Placement = baseCatalog.Aggregators, baseCatalog.Placement
 	catalog.AnalystTokens, catalog.StoreGroups = baseCatalog.AnalystTokens, baseCatalog.StoreGroups
+	catalog.UserSections = baseCatalog.UserSections
 	for _, branch := range branches {
 		m.mergeSections(branch.BuildSections())
 		m.IsCentralMissing = m.IsCentralMissing || !branch.HasCentral()
@@ -141,6 +142,7 @@ func (m *Merge) mergeSections(other *chain.Catalog) {
 	}
 	catalog.SharedTokenRevoked = catalog.SharedTokenRevoked || other.SharedTokenRevoked
 	catalog.Certificates = append(catalog.Certificates, listAdditions(catalog.Certificates, other.Certificates)...)
+	catalog.RevokedUsers = append(catalog.RevokedUsers, listAdditions(catalog.RevokedUsers, other.RevokedUsers)...)
 	catalog.MinEpoch = max(catalog.MinEpoch, other.MinEpoch)
 	catalog.MergeLimits(other)
 }

@@ -113,7 +113,7 @@ func splitSections(base *Snapshot, next *chain.Catalog) *Snapshot {
 	}
 	child := &Snapshot{
 		shared: newObject(shared), placement: newObject(next.Placement),
-		central: newObject(centralSections{next.StoreGroups, next.AnalystTokens, next.Certificates}),
+		central: newObject(centralSections{next.StoreGroups, next.AnalystTokens, next.Certificates, next.UserSections}),
 	}
 	child.addZones(zones)
 	return child

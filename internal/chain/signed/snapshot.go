@@ -163,6 +163,7 @@ func (s *Snapshot) BuildSections() *chain.Catalog {
 	}
 	if s.central != nil {
 		catalog.StoreGroups, catalog.Certificates = s.central.value.StoreGroups, s.central.value.Certificates
+		catalog.UserSections = s.central.value.UserSections
 		for _, token := range s.central.value.AnalystTokens {
 			token.Revoked = token.Revoked || slices.Contains(catalog.RevokedTokenDigests, token.Digest)
 			catalog.AnalystTokens = append(catalog.AnalystTokens, token)

@@ -1,0 +1,117 @@
+package userdata
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+const (
+	peerTimeout = 2 * time.Second
+	// maxStaleness is how long a replica that passes ConfirmRecent can lack a write. A refresh starts after refreshAge, so
+	// that steady requests never wait for one.
+	maxStaleness    = 3 * time.Second
+	refreshAge      = time.Second
+	catchUpInterval = 250 * time.Millisecond
+	idleInterval    = 10 * time.Second
+)
+
+// Put returns nil once a majority has saved entry, or one that replaces it. After an error it may still take effect.
+func (t *Table) Put(key string, entry *wire.UserEntry) error {
+	entries := Entries{key: entry}
+	if err := t.mergeEntries(entries, false); err != nil {
+		return err
+	}
+	return t.exchangeEntries(entries)
+}
+
+// ConfirmCurrent returns nil once GetEntries has every Put that succeeded before the call.
+func (t *Table) ConfirmCurrent() error { return t.exchangeEntries(nil) }
+
+// ConfirmRecent is ConfirmCurrent for the writes that are older than maxStaleness.
+func (t *Table) ConfirmRecent() error {
+	age := time.Since(*t.confirmTime.Load())
+	if age < refreshAge {
+		return nil
+	}
+	result := t.startRefresh()
+	if age < maxStaleness {
+		return nil
+	}
+	return (<-result).Err
+}
+
+func (t *Table) startRefresh() <-chan singleflight.Result {
+	return t.refresh.DoChan("", func() (any, error) { return nil, t.ConfirmCurrent() })
+}
+
+// Run repairs this replica until ctx ends.
+func (t *Table) Run(ctx context.Context) {
+	for {
+		t.startRefresh() // The next round retries after a failure.
+		interval := idleInterval
+		if !t.state.Load().HasCaughtUp {
+			interval = catchUpInterval
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+	}
+}
+
+// listVoters returns the aggregators that hold shards.
+func listVoters(catalog *chain.Catalog) map[string]bool {
+	voters := map[string]bool{}
+	for _, shard := range catalog.Placement.Shards {
+		for _, id := range shard.Replicas {
+			if !catalog.GetAggregator(id).Lost {
+				voters[id] = true
+			}
+		}
+	}
+	return voters
+}
+
+// exchangeEntries sends entries to every peer and merges their replies. It returns after those of a majority of the
+// voters. A replica without its file may have lost writes that it had confirmed, so it counts only for other such
+// replicas, as in a new chain, until it has read from a majority without itself.
+func (t *Table) exchangeEntries(entries Entries) error {
+	start, catalog, state, ownID := time.Now(), t.node.GetCatalog(), t.state.Load(), t.node.GetID()
+	voters, request := listVoters(catalog), &wire.UserData{Digest: state.Digest, Entries: entries}
+	votes, pendingCount := make(chan bool, len(catalog.Aggregators)), 0
+	for _, peer := range catalog.Aggregators {
+		if peer.ID == ownID || peer.Lost {
+			continue
+		}
+		pendingCount++
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), peerTimeout)
+			defer cancel()
+			reply, err := t.node.ExchangeUserData(ctx, peer.ID, request)
+			votes <- err == nil && t.mergeEntries(reply.Entries, false) == nil && voters[peer.ID] &&
+				(reply.HasCaughtUp || !state.HasCaughtUp)
+		}()
+	}
+	missingCount := len(voters)/2 + 1
+	if voters[ownID] && (state.HasCaughtUp || missingCount == len(voters)) {
+		missingCount--
+	}
+	for ; missingCount > 0 && pendingCount > 0; pendingCount-- {
+		if <-votes {
+			missingCount--
+		}
+	}
+	if missingCount > 0 {
+		return refusal.New(refusal.Unavailable,
+			"aggregator %s reaches no majority for sign-outs and store lists; ask another one", ownID)
+	}
+	t.confirmTime.Store(&start)
+	return t.mergeEntries(nil, true)
+}

@@ -1,0 +1,103 @@
+package userdata
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/wire"
+)
+
+// testNode is one of three aggregators. tables has those that are up, by id.
+type testNode struct {
+	id     string
+	tables *sync.Map
+}
+
+func (n testNode) GetID() string { return n.id }
+
+func (testNode) GetCatalog() *chain.Catalog {
+	return &chain.Catalog{
+		Aggregators: []chain.Aggregator{{ID: "a"}, {ID: "b"}, {ID: "c"}, {ID: "spare"}},
+		Placement:   chain.Placement{Shards: []chain.Shard{{Replicas: []string{"a", "b", "c"}}}},
+	}
+}
+
+func (n testNode) ExchangeUserData(_ context.Context, id string, request *wire.UserData) (*wire.UserData, error) {
+	if table, isUp := n.tables.Load(id); isUp {
+		return table.(*Table).HandleExchange(request)
+	}
+	return nil, net.ErrClosed
+}
+
+func openTable(t *testing.T, tables *sync.Map, id, path string) *Table {
+	table, err := Open(testNode{id, tables}, path, slog.New(slog.DiscardHandler))
+	requireOutcome(t, err, true)
+	t.Cleanup(func() { table.Close() })
+	tables.Store(id, table)
+	return table
+}
+
+func requireOutcome(t *testing.T, err error, expectsSuccess bool) {
+	t.Helper()
+	synctest.Wait()
+	if (err == nil) != expectsSuccess {
+		t.Fatalf("error %v, expected success: %t", err, expectsSuccess)
+	}
+}
+
+func TestConfirmedWriteSurvivesALostDiskAndARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tables, pathB := &sync.Map{}, t.TempDir()
+		a, b, c := openTable(t, tables, "a", t.TempDir()), openTable(t, tables, "b", pathB),
+			openTable(t, tables, "c", t.TempDir())
+		for _, table := range []*Table{a, b, c} {
+			requireOutcome(t, table.ConfirmCurrent(), true)
+		}
+		tables.Delete("c")
+		requireOutcome(t, a.Put("key", &wire.UserEntry{Value: []byte("value")}), true)
+
+		tables.Clear()
+		time.Sleep(maxStaleness)
+		requireOutcome(t, c.ConfirmRecent(), false)
+		requireOutcome(t, c.Put("other", &wire.UserEntry{}), false)
+
+		// The empty and the outdated replica are a majority, but neither has the write.
+		tables.Store("c", c)
+		a = openTable(t, tables, "a", t.TempDir())
+		requireOutcome(t, a.ConfirmRecent(), false)
+		requireOutcome(t, c.ConfirmRecent(), false)
+
+		requireOutcome(t, b.Close(), true)
+		openTable(t, tables, "b", pathB)
+		for _, table := range []*Table{a, c} {
+			requireOutcome(t, table.ConfirmRecent(), true)
+			if value := table.GetEntries()["key"].GetValue(); string(value) != "value" {
+				t.Errorf("replica %s has the value %q", table.node.GetID(), value)
+			}
+		}
+	})
+}
+
+func TestTombstoneReplacesEveryValueUntilItExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tables := &sync.Map{}
+		a, b := openTable(t, tables, "a", t.TempDir()), openTable(t, tables, "b", t.TempDir())
+		openTable(t, tables, "c", t.TempDir())
+		requireOutcome(t, a.Put("key", &wire.UserEntry{Expiry: time.Now().Add(time.Hour).Unix()}), true)
+		requireOutcome(t, b.Put("key", &wire.UserEntry{Value: []byte("value")}), true)
+		if entry := a.GetEntries()["key"]; entry == nil || len(entry.Value) > 0 {
+			t.Errorf("the entry is %v, expected a tombstone", entry)
+		}
+		time.Sleep(2 * time.Hour)
+		requireOutcome(t, a.Put("other", &wire.UserEntry{}), true)
+		if entries := b.GetEntries(); len(entries) != 1 {
+			t.Errorf("the entries are %v, expected only the key other", entries)
+		}
+	})
+}

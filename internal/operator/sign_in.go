@@ -1,0 +1,46 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/storesum/storesum/internal/chain"
+)
+
+// RevokeUser ends the sessions and access tokens that user, a name or a subject of the provider, has now.
+func (o *Operator) RevokeUser(ctx context.Context, user string) error {
+	user = strings.TrimSpace(user)
+	if user == "" {
+		return errors.New("the user is empty; pass a name or a subject from the audit log")
+	}
+	return o.editCatalog(ctx, func(next *chain.Catalog) error {
+		if next.SignIn == nil {
+			return errors.New("the chain has no sign_in section; for a token, use storesum cluster revoke-token")
+		}
+		next.RevokedUsers = append(next.RevokedUsers, chain.UserRevocation{User: user, Time: time.Now().UTC()})
+		return nil
+	})
+}
+
+func (c *changeList) compareSignIn() {
+	var settings [2]chain.SignIn
+	groups := map[string][2]*chain.SignInGroup{}
+	for side, catalog := range []*chain.Catalog{c.before, c.after} {
+		settings[side] = *cmp.Or(catalog.SignIn, &chain.SignIn{})
+		for _, group := range settings[side].Groups {
+			sides := groups[group.ID]
+			sides[side] = &group
+			groups[group.ID] = sides
+		}
+		settings[side].Groups = nil
+	}
+	c.compareValue(signInChanged, "sign_in", settings[0], settings[1])
+	for _, id := range slices.Sorted(maps.Keys(groups)) {
+		c.compareValue(signInChanged, "group "+id, groups[id][0], groups[id][1])
+	}
+}
