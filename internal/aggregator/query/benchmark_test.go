@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
@@ -154,6 +155,9 @@ func (c benchmarkChain) executePage(page *workload.Query) {
 // BenchmarkPage measures the CPU time of both mixes of pages, without a barrier, a network or encoding. The drain runs
 // a page after each group of stores has released an hour with its late returns, and times their publication too.
 func BenchmarkPage(b *testing.B) {
+	if _, err := budget.LimitMemory(); err != nil { // It also sets up the heap as in a node.
+		b.Fatal(err)
+	}
 	c := loadBenchmarkChain(b)
 	buildTime := c.maintainSums()
 	var memory runtime.MemStats

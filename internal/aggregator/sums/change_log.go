@@ -8,20 +8,43 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// rowChange holds some columns of a finished row. The others are zero.
-type rowChange struct {
-	columns []Column
-	values  []block.Values
+// rowChange holds some columns of a finished row, in half the bytes of block.Values. The other columns are zero.
+type rowChange []columnChange
+
+// columnChange adds values << shift to a column. A column with larger values has a second one, whose shift is 32.
+type columnChange struct {
+	// key is twice the column, plus 1 for the shift.
+	key    uint32
+	values [block.MeasureCount]int32
 }
 
-func (r *rowChange) appendColumn(column Column, values block.Values) {
-	r.columns, r.values = append(r.columns, column), append(r.values, values)
+func (c *columnChange) getColumn() Column { return Column(c.key >> 1) }
+
+func (c *columnChange) addTo(v *block.Values, sign int64) {
+	f, w := sign<<(c.key<<5&32), &c.values
+	v[0], v[1], v[2], v[3] = v[0]+f*int64(w[0]), v[1]+f*int64(w[1]), v[2]+f*int64(w[2]), v[3]+f*int64(w[3])
+	v[4], v[5], v[6], v[7] = v[4]+f*int64(w[4]), v[5]+f*int64(w[5]), v[6]+f*int64(w[6]), v[7]+f*int64(w[7])
+}
+
+func (r *rowChange) appendColumn(column Column, values *block.Values) {
+	*r = append(*r, columnChange{key: uint32(2 * column)})
+	low, highBits := &(*r)[len(*r)-1].values, int64(0)
+	for measure, value := range values {
+		low[measure], highBits = int32(value), highBits|(value-int64(int32(value)))
+	}
+	if highBits != 0 {
+		high := columnChange{key: uint32(2*column + 1)}
+		for measure, value := range values {
+			high.values[measure] = int32((value - int64(int32(value))) >> 32)
+		}
+		*r = append(*r, high)
+	}
 }
 
 // takeCopy returns a copy without spare capacity, and empties r.
 func (r *rowChange) takeCopy() rowChange {
-	result := rowChange{slices.Clone(r.columns), slices.Clone(r.values)}
-	r.columns, r.values = r.columns[:0], r.values[:0]
+	result := slices.Clone(*r)
+	*r = (*r)[:0]
 	return result
 }
 
@@ -47,11 +70,11 @@ type changeLog struct {
 func (e *overlayEditor) logRow(store int, day cell.Day, slot int, r row) rowChange {
 	for column := range r {
 		if !r[column].IsEmpty() {
-			e.loggedRow.appendColumn(Column(column), r[column])
+			e.loggedRow.appendColumn(Column(column), &r[column])
 		}
 	}
 	change := cellChange{store, slot, day, e.loggedRow.takeCopy()}
-	if len(change.columns) > 0 {
+	if len(change.rowChange) > 0 {
 		e.log.changes = append(e.log.changes, change)
 	}
 	return change.rowChange
@@ -66,9 +89,11 @@ func (e *overlayEditor) logCorrection(day cell.Day, c correction) {
 	if slot != block.BreakdownSlot {
 		slot = getTableSlot(slot)
 	}
-	values := []block.Values{{cell.RefundCents: int64(c.refundCents), cell.RefundUnits: int64(c.refundUnits)}}
-	row := rowChange{changed, slices.Repeat(values, len(changed))}
-	e.log.changes = append(e.log.changes, cellChange{int(c.store), slot, day, row})
+	for _, column := range changed {
+		values := block.Values{cell.RefundCents: int64(c.refundCents), cell.RefundUnits: int64(c.refundUnits)}
+		e.loggedRow.appendColumn(column, &values)
+	}
+	e.log.changes = append(e.log.changes, cellChange{int(c.store), slot, day, e.loggedRow.takeCopy()})
 }
 
 // logStoreChanges finishes and logs a store's changes by slot, adds them to its set's, and recycles slotRows. It
@@ -80,17 +105,13 @@ func (e *overlayEditor) logStoreChanges(store, set int, day cell.Day, slotRows *
 		}
 		e.schema.Columns.finishRow(r)
 		change, setRow := e.logRow(store, day, slot, r), e.getSetRow(slot, set)
-		for position, column := range change.columns {
-			setRow[column].Add(&change.values[position])
-			addSigned(&e.storeRow[column], &change.values[position], -1)
+		for index := range change {
+			column := change[index].getColumn()
+			setRow[column].Add(&r[column])
+			change[index].addTo(&e.storeRow[column], -1)
 			r[column], e.storeRow[column][OwnCells] = block.Values{}, 0
 		}
 		e.spareRows = append(e.spareRows, r)
 	}
 	e.logRow(store, day, block.BreakdownSlot, e.storeRow)
-}
-
-func addSigned(v, other *block.Values, sign int64) {
-	v[0], v[1], v[2], v[3] = v[0]+sign*other[0], v[1]+sign*other[1], v[2]+sign*other[2], v[3]+sign*other[3]
-	v[4], v[5], v[6], v[7] = v[4]+sign*other[4], v[5]+sign*other[5], v[6]+sign*other[6], v[7]+sign*other[7]
 }

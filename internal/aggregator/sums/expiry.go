@@ -56,7 +56,12 @@ func (s *Snapshot) CopyWithRetention(now int64) *Snapshot {
 	}
 	result := *s
 	result.firstHourlyDay = firstHourlyDay
-	result.finishChanges()
+	for index := 0; s.prepared != nil && index < len(s.prepared.hourlyPairs); index++ {
+		if pair := s.prepared.hourlyPairs[index]; pair[0] < firstHourlyDay {
+			result.preparedEnd = min(result.preparedEnd, pair[1])
+		}
+	}
+	result.finishChanges(result.preparedEnd)
 	s.derived.withRetention.Store(&result)
 	return &result
 }

@@ -81,7 +81,7 @@ type sourceSums struct {
 	index     int // In offsetSums.sources.
 	kind      Kind
 	isEarlier bool
-	// bounds ascends from days.First to days.Last+1, and so divides days into segments.
+	// bounds ascends from days.First to days.Last+1, and so divides days into segments. The last has one day.
 	days   cell.DayRange
 	bounds []cell.Day
 	// hourlyDays ascends.

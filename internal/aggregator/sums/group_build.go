@@ -94,6 +94,7 @@ func planSources(presets Presets, offset, firstStored cell.Day) (sources []*sour
 			addRanges(ranges, shift)
 		}
 	}
+	s.bounds = append(s.bounds, slices.Max(s.bounds)-1)
 	slices.Sort(s.bounds)
 	slices.Sort(s.hourlyDays)
 	s.bounds, s.hourlyDays = slices.Compact(s.bounds), slices.Compact(s.hourlyDays)

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 )
@@ -48,18 +49,25 @@ func (r *laneRun) findPosition(lane int) int {
 	return r.start + bits.OnesCount64(r.lanes&(1<<(lane&63)-1))
 }
 
-// prefetchLane makes the cache misses of one lane of columns overlap.
-func (t *laneTable) prefetchLane(columns []Column, lane int) {
+// prefetchLane makes the cache misses of one lane of count columns overlap.
+func (t *laneTable) prefetchLane(lane, count int, getColumn func(index int) Column) {
 	var sum uint64
-	for _, column := range columns {
-		sum += t.columns[min(int(column), len(t.columns)-1)].lanes
+	for index := range count {
+		sum += t.columns[min(int(getColumn(index)), len(t.columns)-1)].lanes
 	}
-	for _, column := range columns {
-		if position := t.columns[min(int(column), len(t.columns)-1)].findPosition(lane); position < len(t.values) {
+	for index := range count {
+		if position := t.columns[min(int(getColumn(index)), len(t.columns)-1)].findPosition(lane); position < len(t.values) {
 			sum += uint64(t.values[position][0])
 		}
 	}
 	runtime.KeepAlive(sum)
+}
+
+// prefetchElements starts to load elements into the cache.
+func prefetchElements[T any](elements []T) {
+	if len(elements) > 0 {
+		prefetchLines(unsafe.Slice((*byte)(unsafe.Pointer(&elements[0])), uintptr(len(elements))*unsafe.Sizeof(elements[0])))
+	}
 }
 
 // insertLane adds a zero to run.
@@ -103,6 +111,7 @@ func (s *sourceSums) findRow(change *sourceChange, g grain) int {
 			return index*pageLanes + change.slot
 		}
 	case change.isOnlyHourly:
+	case g == dayGrain && change.day == s.days.Last: // Most changes are of today, which is a segment by itself.
 	case g == dayGrain:
 		return int(change.day - s.days.First)
 	default:
@@ -117,15 +126,36 @@ func (s *sourceSums) applyMoves(cohort int, g grain, last *move) {
 	c := &s.cohorts[cohort].changed[g]
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	type rowUpdate struct {
+		*sourceChange
+		row int
+	}
+	// The changes of a batch are fetched together.
+	batch := make([]rowUpdate, 0, 16)
+	applyBatch := func() {
+		for _, update := range batch {
+			c.addToRow(update.row, update.sourceChange, len(s.cohorts[cohort].columns.columns))
+		}
+		batch = batch[:0]
+	}
 	for c.applied.sequence < last.sequence {
 		c.applied = c.applied.next
 		changes := c.applied.changes[s.index]
 		for index := range changes {
-			if change := &changes[index]; change.cohorts.Contains(cohort) {
-				c.addToRow(s.findRow(change, g), change, len(s.cohorts[cohort].columns.columns))
+			change := &changes[index]
+			if !change.cohorts.Contains(cohort) {
+				continue
+			}
+			if row := s.findRow(change, g); row >= 0 {
+				prefetchElements(change.rowChange)
+				batch = append(batch, rowUpdate{change, row})
+			}
+			if len(batch) == cap(batch) {
+				applyBatch()
 			}
 		}
 	}
+	applyBatch()
 }
 
 func (c *changedSums) addToRow(row int, change *sourceChange, columnCount int) {
@@ -139,8 +169,10 @@ func (c *changedSums) addToRow(row int, change *sourceChange, columnCount int) {
 	if t.columns == nil {
 		t.columns = make([]laneRun, columnCount)
 	}
-	t.prefetchLane(change.columns, lane)
-	for position, column := range change.columns {
+	entries := change.rowChange
+	t.prefetchLane(lane, len(entries), func(index int) Column { return entries[index].getColumn() })
+	for index := range entries {
+		column := entries[index].getColumn()
 		if int(column) >= len(t.columns) {
 			continue
 		}
@@ -148,7 +180,7 @@ func (c *changedSums) addToRow(row int, change *sourceChange, columnCount int) {
 		if run.lanes>>lane&1 == 0 {
 			t.insertLane(run, lane)
 		}
-		addSigned(&t.values[run.findPosition(lane)], &change.values[position], change.sign)
+		entries[index].addTo(&t.values[run.findPosition(lane)], change.sign)
 	}
 }
 

@@ -265,7 +265,9 @@ func (f *changeFinder) appendCounts(s *sourceSums, change sourceChange, stores B
 	if change.isOnlyHourly {
 		readDifference(BySlot)
 		for slot := range SlotCount {
-			f.appendLane(s, change, slot, 1)
+			if !f.vector.IsZero(slot) {
+				f.appendLane(s, change, slot, 1)
+			}
 		}
 	}
 }
@@ -277,11 +279,11 @@ func (f *changeFinder) appendLane(s *sourceSums, change sourceChange, slot, widt
 	s4, s5, s6, s7 := sums[4][first:][:width], sums[5][first:][:width], sums[6][first:][:width], sums[7][first:][:width]
 	for c := range s0 {
 		if s0[c]|s1[c]|s2[c]|s3[c]|s4[c]|s5[c]|s6[c]|s7[c] != 0 {
-			f.row.appendColumn(Column(c), block.Values{s0[c], s1[c], s2[c], s3[c], s4[c], s5[c], s6[c], s7[c]})
+			f.row.appendColumn(Column(c), &block.Values{s0[c], s1[c], s2[c], s3[c], s4[c], s5[c], s6[c], s7[c]})
 			s0[c], s1[c], s2[c], s3[c], s4[c], s5[c], s6[c], s7[c] = 0, 0, 0, 0, 0, 0, 0, 0
 		}
 	}
-	if len(f.row.columns) > 0 {
+	if len(f.row) > 0 {
 		change.slot, change.rowChange = slot, f.row.takeCopy()
 		f.output.add(s, change)
 	}

@@ -101,6 +101,10 @@ type rowRange struct {
 func (r *cohortRead) addCohort(days cell.DayRange) {
 	s := r.sums
 	addDays := func(first, end cell.Day) {
+		if first < end && end > s.days.Last { // See findRow.
+			end--
+			r.addRows(rowRange{segmentGrain, len(s.bounds) - 2, len(s.bounds) - 1, r.getDayLane(end - r.firstDay)})
+		}
 		if first < end {
 			r.addRows(rowRange{dayGrain, int(first - s.days.First), int(end - s.days.First), r.getDayLane(first - r.firstDay)})
 		}
@@ -154,7 +158,7 @@ func (r *cohortRead) queueEncodedRows(rows rowRange) {
 	if rows.grain == segmentGrain {
 		for side, bound := range [...]int{rows.first, rows.end} {
 			if c.totals[bound].data != nil {
-				r.queueRow(&c.totals[bound], 0, r.plan, 0, r.sign*int64(1-2*side))
+				r.queueRow(&c.totals[bound], 0, r.plan, rows.lane*r.columns.Width, r.sign*int64(1-2*side))
 			}
 		}
 		return
@@ -173,8 +177,9 @@ func (r *cohortRead) queueEncodedRows(rows rowRange) {
 
 func (r *cohortRead) addLaneTable(t *laneTable, rows rowRange, table int) {
 	selected, first, stride := r.locateTable(rows, table)
-	t.prefetchLane(r.columns.columns, bits.TrailingZeros64(selected))
-	for _, column := range r.columns.columns {
+	columns := r.columns.columns
+	t.prefetchLane(bits.TrailingZeros64(selected), len(columns), func(index int) Column { return columns[index] })
+	for _, column := range columns {
 		run := &t.columns[column]
 		lanes := run.lanes & selected
 		if lanes == 0 {
@@ -206,9 +211,11 @@ func (r *cohortRead) addChanges(changes *sourceChanges, rows rowRange, sign int6
 		}
 		if row := r.sums.findRow(c, rows.grain); rows.first <= row && row < rows.end {
 			_, first, stride := r.locateTable(rows, row/pageLanes)
-			for position, column := range c.columns {
-				if offset := r.columns.GetIndex(column); offset >= 0 {
-					r.output.addValues(first+row%pageLanes*stride+offset, &c.values[position], sign*c.sign)
+			for _, entry := range c.rowChange {
+				if offset := r.columns.GetIndex(entry.getColumn()); offset >= 0 {
+					var values block.Values
+					entry.addTo(&values, c.sign)
+					r.output.addValues(first+row%pageLanes*stride+offset, &values, sign)
 				}
 			}
 		}

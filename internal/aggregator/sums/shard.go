@@ -61,9 +61,9 @@ type derivedState struct {
 	atTime, withRetention atomic.Pointer[Snapshot]
 }
 
-// finishChanges must follow the last change of a new snapshot or a copy.
-func (s *Snapshot) finishChanges() {
-	s.preparedEnd, s.derived = s.findPreparedEnd(), &derivedState{}
+// finishChanges must follow the last change of a new snapshot or a copy. preparedEnd is at most findPreparedEnd.
+func (s *Snapshot) finishChanges(preparedEnd cell.Day) {
+	s.preparedEnd, s.derived = preparedEnd, &derivedState{}
 	if s.prepared != nil {
 		s.derived.comparisons = make([]atomic.Pointer[Comparison], len(s.prepared.comparisons))
 	}
@@ -174,7 +174,7 @@ func (s *Shard) Advance(source SnapshotSource, isRecovering bool) *Snapshot {
 
 // publish makes next the current snapshot. The caller holds the mutex.
 func (s *Shard) publish(next *Snapshot) {
-	next.finishChanges()
+	next.finishChanges(next.findPreparedEnd())
 	next.advanceLeftOutCorrections(s.snapshot.Load())
 	s.snapshot.Store(next)
 }

@@ -220,7 +220,7 @@ func (s *Snapshot) CopyWithGap(store int, gap *wire.Gap) *Snapshot {
 	history.summary.Gaps = append(history.summary.Gaps, gap)
 	result.states = s.states.clone()
 	result.states.replaceRuns(store, oldRuns, history.listRuns())
-	result.finishChanges()
+	result.finishChanges(result.findPreparedEnd())
 	return &result
 }
 
@@ -243,8 +243,9 @@ func (s *Snapshot) CopyAtTime(now int64) *Snapshot {
 		whole := stateRun{dayState: dayState{known: block.AllSlots}}
 		current := stateRun{day, dayState{known: calendar.ListSlots(day, now)}}
 		result.states.replaceRuns(index, []stateRun{whole}, []stateRun{whole, current, {first: day + 1}})
+		result.preparedEnd = min(result.preparedEnd, day)
 	}
-	result.finishChanges()
+	result.finishChanges(result.preparedEnd)
 	s.derived.atTime.Store(&result)
 	return &result
 }
