@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"math/bits"
 	"slices"
 	"sync/atomic"
 
@@ -13,7 +14,7 @@ type rowChange []columnChange
 
 // columnChange adds values << shift to a column. A column with larger values has a second one, whose shift is 32.
 type columnChange struct {
-	// key is twice the column, plus 1 for the shift.
+	// key is twice the column or, in liveStores.byColumn, twice the store, plus 1 for the shift.
 	key    uint32
 	values [block.MeasureCount]int32
 }
@@ -24,6 +25,13 @@ func (c *columnChange) addTo(v *block.Values, sign int64) {
 	f, w := sign<<(c.key<<5&32), &c.values
 	v[0], v[1], v[2], v[3] = v[0]+f*int64(w[0]), v[1]+f*int64(w[1]), v[2]+f*int64(w[2]), v[3]+f*int64(w[3])
 	v[4], v[5], v[6], v[7] = v[4]+f*int64(w[4]), v[5]+f*int64(w[5]), v[6]+f*int64(w[6]), v[7]+f*int64(w[7])
+}
+
+func (c *columnChange) addToVector(output *Vector, index int, measures block.MeasureSet, sign int64) {
+	for measures &= output.set; measures != 0; measures &= measures - 1 {
+		measure := bits.TrailingZeros8(uint8(measures))
+		output.Sums[measure][index] += sign * int64(c.values[measure]) << (c.key << 5 & 32)
+	}
 }
 
 func (r *rowChange) appendColumn(column Column, values *block.Values) {
@@ -66,18 +74,27 @@ type changeLog struct {
 	next         atomic.Pointer[changeLog]
 }
 
-// logRow logs a finished row, unless it is zero.
-func (e *overlayEditor) logRow(store int, day cell.Day, slot int, r row) rowChange {
-	for column := range r {
+// compressRow returns the columns of r that are not zero, ascending.
+func (e *overlayEditor) compressRow(r row) rowChange {
+	for column := range e.changedColumns.IterateStores {
 		if !r[column].IsEmpty() {
 			e.loggedRow.appendColumn(Column(column), &r[column])
 		}
 	}
-	change := cellChange{store, slot, day, e.loggedRow.takeCopy()}
-	if len(change.rowChange) > 0 {
-		e.log.changes = append(e.log.changes, change)
+	return e.loggedRow.takeCopy()
+}
+
+// logRow logs a finished row, unless it is zero, and recycles it.
+func (e *overlayEditor) logRow(store int, day cell.Day, slot int, r row) rowChange {
+	change := e.compressRow(r)
+	if len(change) > 0 {
+		e.log.changes = append(e.log.changes, cellChange{store, slot, day, change})
 	}
-	return change.rowChange
+	for index := range change {
+		r[change[index].getColumn()] = block.Values{}
+	}
+	e.spareRows = append(e.spareRows, r)
+	return change
 }
 
 func (e *overlayEditor) logCorrection(day cell.Day, c correction) {
@@ -94,24 +111,4 @@ func (e *overlayEditor) logCorrection(day cell.Day, c correction) {
 		e.loggedRow.appendColumn(column, &values)
 	}
 	e.log.changes = append(e.log.changes, cellChange{int(c.store), slot, day, e.loggedRow.takeCopy()})
-}
-
-// logStoreChanges finishes and logs a store's changes by slot, adds them to its set's, and recycles slotRows. It
-// overwrites e.storeRow, which has the finished changes of the whole day.
-func (e *overlayEditor) logStoreChanges(store, set int, day cell.Day, slotRows *[SlotCount]row) {
-	for slot, r := range slotRows {
-		if r == nil {
-			continue
-		}
-		e.schema.Columns.finishRow(r)
-		change, setRow := e.logRow(store, day, slot, r), e.getSetRow(slot, set)
-		for index := range change {
-			column := change[index].getColumn()
-			setRow[column].Add(&r[column])
-			change[index].addTo(&e.storeRow[column], -1)
-			r[column], e.storeRow[column][OwnCells] = block.Values{}, 0
-		}
-		e.spareRows = append(e.spareRows, r)
-	}
-	e.logRow(store, day, block.BreakdownSlot, e.storeRow)
 }

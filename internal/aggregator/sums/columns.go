@@ -119,9 +119,12 @@ func (c *Columns) canRead(stored *Columns) bool {
 // storage and with OwnDays. Columns.finishRow then gives it the measures of a sum and the larger columns.
 type row []block.Values
 
-func (c *Columns) finishRow(r row) {
+func (c *Columns) finishRow(r row) { c.finishColumns(r, AppendFirstIndexes(make(Bitmap, 0, 32), c.GetCount())) }
+
+// finishColumns is finishRow for a row whose products outside columns are zero.
+func (c *Columns) finishColumns(r row, columns Bitmap) {
 	finishFirstColumns(r)
-	for index := range c.Products {
+	for index := range columns[min(int(c.FirstProduct)/pageLanes, len(columns)):].IterateStores {
 		product := &c.Products[index]
 		if values := &r[product.Own]; product.Own != AnyCategory && !values.IsEmpty() {
 			finishValues(values, product.IsFolded, &r[AllProducts])

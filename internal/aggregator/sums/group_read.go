@@ -213,9 +213,7 @@ func (r *cohortRead) addChanges(changes *sourceChanges, rows rowRange, sign int6
 			_, first, stride := r.locateTable(rows, row/pageLanes)
 			for _, entry := range c.rowChange {
 				if offset := r.columns.GetIndex(entry.getColumn()); offset >= 0 {
-					var values block.Values
-					entry.addTo(&values, c.sign)
-					r.output.addValues(first+row%pageLanes*stride+offset, &values, sign)
+					entry.addToVector(r.output, first+row%pageLanes*stride+offset, block.AllMeasures, sign*c.sign)
 				}
 			}
 		}

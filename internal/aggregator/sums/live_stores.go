@@ -1,37 +1,13 @@
 package sums
 
 import (
-	"math/bits"
 	"slices"
 	"sync/atomic"
-
-	"github.com/storesum/storesum/internal/aggregator/block"
 )
-
-// liveEntry is a change of one column of one store's whole day. It has no pointer, and two fill a cache line.
-type liveEntry struct {
-	// key is twice the store or the column, plus 1 if values are the high halves of those of the entry before it.
-	key    uint32
-	values [OwnCells]int32
-}
-
-func appendEntries(entries []liveEntry, column int, values *block.Values) []liveEntry {
-	low, high := liveEntry{key: uint32(2 * column)}, liveEntry{key: uint32(2*column + 1)}
-	var highBits int32
-	for measure := range low.values {
-		low.values[measure] = int32(values[measure])
-		high.values[measure] = int32((values[measure] - int64(low.values[measure])) >> 32)
-		highBits |= high.values[measure]
-	}
-	if highBits != 0 {
-		return append(entries, low, high)
-	}
-	return append(entries, low)
-}
 
 // changedRow holds one publication's changes of a store, ascending by column. It is immutable.
 type changedRow struct {
-	entries  []liveEntry
+	entries  []columnChange
 	previous *changedRow
 	// sequence is the number of earlier rows of all stores.
 	sequence int
@@ -42,7 +18,7 @@ type changedRow struct {
 type liveStores struct {
 	columns *Columns
 	// byColumn is replaced whenever one of its arrays is. columnLengths has their lengths.
-	byColumn             [][]liveEntry
+	byColumn             [][]columnChange
 	columnLengths        []int32
 	lastRows             []atomic.Pointer[changedRow]
 	rowCount, entryCount int
@@ -59,19 +35,14 @@ func extendLiveStores(logs []liveStores, schema *Schema) []liveStores {
 		}
 	}
 	return append(logs, liveStores{
-		columns: schema.Columns, byColumn: make([][]liveEntry, columnCount), columnLengths: make([]int32, columnCount),
+		columns: schema.Columns, byColumn: make([][]columnChange, columnCount), columnLengths: make([]int32, columnCount),
 		lastRows: make([]atomic.Pointer[changedRow], len(schema.Stores)),
 	})
 }
 
-// appendRow appends the finished row of a store's changes. It overwrites buffer.
-func (l *liveStores) appendRow(store int, changes row, buffer *[]liveEntry) {
-	entries, isShared := (*buffer)[:0], true
-	for column := range changes {
-		if !changes[column].IsEmpty() {
-			entries = appendEntries(entries, column, &changes[column])
-		}
-	}
+// appendRow appends a store's changes, whose columns ascend.
+func (l *liveStores) appendRow(store int, entries rowChange) {
+	isShared := true
 	for _, entry := range entries {
 		column := entry.key >> 1
 		length := int(l.columnLengths[column])
@@ -86,8 +57,8 @@ func (l *liveStores) appendRow(store int, changes row, buffer *[]liveEntry) {
 		l.byColumn[column][length] = entry
 		l.columnLengths[column]++
 	}
-	l.lastRows[store].Store(&changedRow{slices.Clone(entries), l.findLastRow(store), l.rowCount})
-	*buffer, l.rowCount, l.entryCount = entries, l.rowCount+1, l.entryCount+len(entries)
+	l.lastRows[store].Store(&changedRow{entries, l.findLastRow(store), l.rowCount})
+	l.rowCount, l.entryCount = l.rowCount+1, l.entryCount+len(entries)
 }
 
 func (l *liveStores) findLastRow(store int) *changedRow {
@@ -131,30 +102,23 @@ func (r *Reader) addLiveStores(live *liveDay, stores Bitmap, lane int, sign int6
 	}
 }
 
-func (r *Reader) addColumnEntries(entries []liveEntry, term columnTerm, stores Bitmap, lane int, sign int64) {
+func (r *Reader) addColumnEntries(entries []columnChange, term columnTerm, stores Bitmap, lane int, sign int64) {
 	first, stride := r.getFirstIndex(lane, 0)+int(term.index), r.getFirstIndex(0, 1)
 	for index := range entries {
 		if e := &entries[index]; stores[e.key>>7]>>(e.key>>1&63)&1 != 0 {
-			e.addTo(r.output, first+int(e.key>>1)*stride, term.measures, sign)
+			e.addToVector(r.output, first+int(e.key>>1)*stride, term.measures, sign)
 		}
 	}
 }
 
 // addRowEntries merges entries with terms.
-func (r *Reader) addRowEntries(entries []liveEntry, terms []columnTerm, firstIndex int, sign int64) {
+func (r *Reader) addRowEntries(entries []columnChange, terms []columnTerm, firstIndex int, sign int64) {
 	for _, term := range terms {
 		for len(entries) > 0 && Column(entries[0].key>>1) < term.stored {
 			entries = entries[1:]
 		}
 		for index := 0; index < len(entries) && Column(entries[index].key>>1) == term.stored; index++ {
-			entries[index].addTo(r.output, firstIndex+int(term.index), term.measures, sign*int64(term.sign))
+			entries[index].addToVector(r.output, firstIndex+int(term.index), term.measures, sign*int64(term.sign))
 		}
-	}
-}
-
-func (e *liveEntry) addTo(output *Vector, index int, measures block.MeasureSet, sign int64) {
-	for measures &= output.set &^ (1 << OwnCells); measures != 0; measures &= measures - 1 {
-		measure := bits.TrailingZeros8(uint8(measures))
-		output.Sums[measure][index] += sign * int64(e.values[measure]) << (e.key << 5 & 32)
 	}
 }

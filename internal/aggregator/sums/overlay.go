@@ -42,12 +42,6 @@ type liveDay struct {
 	sets [SlotCount + 1][]liveRow
 }
 
-// liveRow is an encoded row. It is empty if columns is nil.
-type liveRow struct {
-	pages   pageArray
-	columns *Columns
-}
-
 // appendCorrections appends the rows of a change if all of them are corrections.
 func appendCorrections(corrections []correction, change storage.StoreChange) (_ []correction, isAppended bool) {
 	rows := change.Block.GetRows()
@@ -81,12 +75,10 @@ type overlayEditor struct {
 	cellReader block.CellReader
 	encoder    pageEncoder
 	vector     Vector
-	storeRow   row
-	entries    []liveEntry
 	loggedRow  rowChange
-	// setRows holds the day's changes by slot and set. spareRows are all zero.
-	setRows   map[[2]int]row
-	spareRows []row
+	// changedColumns has at least those that are not zero in the rows of one store. spareRows are all zero.
+	changedColumns Bitmap
+	spareRows      []row
 	// oldSlots and newSlots hold, by product, the slots with a cell before and after a store's changes.
 	oldSlots, newSlots []block.SlotSet
 	// oldBreakdown and newBreakdown are those before and after a store's changes.
@@ -121,7 +113,7 @@ func (e *overlayEditor) addChanges(p *period, day cell.Day, changes []storage.St
 		*live = *overlay.live
 	}
 	live.storeLogs = extendLiveStores(live.storeLogs, e.schema)
-	overlay.live, e.setRows = live, map[[2]int]row{}
+	overlay.live = live
 	slices.SortStableFunc(others, func(a, b storage.StoreChange) int { return a.StoreIndex - b.StoreIndex })
 	for len(others) > 0 {
 		count := 1
@@ -133,13 +125,6 @@ func (e *overlayEditor) addChanges(p *period, day cell.Day, changes []storage.St
 		}
 		others = others[count:]
 	}
-	for key, change := range e.setRows {
-		rows := &live.sets[key[0]]
-		*rows = growCopy(*rows, 1+len(p.classes))
-		(*rows)[key[1]] = e.addToRow(&(*rows)[key[1]], change)
-		clear(change)
-		e.spareRows = append(e.spareRows, change)
-	}
 	return nil
 }
 
@@ -149,14 +134,6 @@ func growCopy[T any](values []T, length int) []T {
 	return result
 }
 
-func (e *overlayEditor) getSetRow(slot, set int) row {
-	key := [2]int{slot, set}
-	if e.setRows[key] == nil {
-		e.setRows[key] = e.takeSpareRow()
-	}
-	return e.setRows[key]
-}
-
 func (e *overlayEditor) takeSpareRow() (spare row) {
 	if last := len(e.spareRows) - 1; last >= 0 {
 		spare, e.spareRows = e.spareRows[last], e.spareRows[:last]
@@ -164,14 +141,15 @@ func (e *overlayEditor) takeSpareRow() (spare row) {
 	return slices.Grow(spare[:0], e.schema.Columns.GetCount())[:e.schema.Columns.GetCount()]
 }
 
-// addStoreChanges adds the changes of one store to its live row, and to setRows.
+// addStoreChanges adds the changes of one store to the live rows of the store and of its set, and logs them.
 func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []storage.StoreChange) error {
 	columns, store, live := e.schema.Columns, changes[0].StoreIndex, p.days[day-p.first].live
 	hasAnySales, err := e.readStoreDay(store, day)
 	if err != nil {
 		return err
 	}
-	e.storeRow = append(e.storeRow[:0], make(row, columns.GetCount())...)
+	storeRow := e.takeSpareRow()
+	e.changedColumns = AppendFirstIndexes(e.changedColumns[:0], int(firstDepartment))
 	e.oldSlots, e.oldBreakdown = append(e.oldSlots[:0], e.newSlots...), append(e.oldBreakdown[:0], e.newBreakdown...)
 	var slotRows [SlotCount]row
 	set := findSet(p.classes, store)
@@ -186,12 +164,14 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 		err := e.cellReader.VisitCells(change.Block, block.AllSlots, func(product, slot int, values *block.Values) {
 			column := columns.getCellColumn(product, slot)
 			occupied |= 1 << slot
+			e.changedColumns.Add(int(column))
+			e.changedColumns.Add(int(columns.getProduct(product).Department))
 			if slot != block.BreakdownSlot {
 				getSlotRow(getTableSlot(slot))[column].Add(values)
 			}
 			e.oldBreakdown.addCell(columns, product, slot, values, -1)
 			values[OwnCells] = 0
-			e.storeRow[column].Add(values)
+			storeRow[column].Add(values)
 			p.hasUnknownProducts = p.hasUnknownProducts || product >= len(columns.Products)
 		})
 		if err == nil {
@@ -203,11 +183,13 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 	}
 	startHour := e.schema.Calendars[store].GetStartHour(day)
 	for product, old := range e.oldSlots {
-		current, column := e.newSlots[product], columns.Products[product].Own
-		if old == current || columns.Products[product].IsFolded {
+		if old == e.newSlots[product] || columns.Products[product].IsFolded {
 			continue
 		}
-		e.storeRow[column][OwnDays] = int64(min(current, 1)) - int64(min(old, 1))
+		current, column := e.newSlots[product], columns.Products[product].Own
+		storeRow[column][OwnDays] = int64(min(current, 1)) - int64(min(old, 1))
+		e.changedColumns.Add(int(column))
+		e.changedColumns.Add(int(columns.Products[product].Department))
 		oldFirst, hadHour := findFirstSlot(old, startHour)
 		first, hasHour := findFirstSlot(current, startHour)
 		// The day can move to a slot whose cells have not changed, and whose sums in the base are then outdated too.
@@ -220,15 +202,32 @@ func (e *overlayEditor) addStoreChanges(p *period, day cell.Day, changes []stora
 			occupied |= 1 << first
 		}
 	}
-	columns.finishRow(e.storeRow)
-	columns.addExcludedSales(e.storeRow, e.oldBreakdown, -1)
-	columns.addExcludedSales(e.storeRow, e.newBreakdown, 1)
-	e.getSetRow(wholeDay, set).add(e.storeRow)
-	live.storeLogs[len(live.storeLogs)-1].appendRow(store, e.storeRow, &e.entries)
+	columns.finishColumns(storeRow, e.changedColumns)
+	if !slices.Equal(e.oldBreakdown, e.newBreakdown) {
+		e.changedColumns = AppendFirstIndexes(e.changedColumns[:0], columns.GetCount())
+		columns.addExcludedSales(storeRow, e.oldBreakdown, -1)
+		columns.addExcludedSales(storeRow, e.newBreakdown, 1)
+	}
+	change := e.compressRow(storeRow)
+	e.addToSet(&live.sets[wholeDay], set, change)
+	live.storeLogs[len(live.storeLogs)-1].appendRow(store, change)
 	live.stores = live.stores.copyWith(store, true)
 	live.occupied.addStore(store, occupied)
 	live.hasSales = live.hasSales.copyWith(store, hasAnySales)
-	e.logStoreChanges(store, set, day, &slotRows)
+	for slot, slotRow := range slotRows {
+		if slotRow == nil {
+			continue
+		}
+		columns.finishColumns(slotRow, e.changedColumns)
+		change := e.logRow(store, day, slot, slotRow)
+		e.addToSet(&live.sets[slot], set, change)
+		for index := range change {
+			remainder := &storeRow[change[index].getColumn()]
+			change[index].addTo(remainder, -1)
+			remainder[OwnCells] = 0
+		}
+	}
+	e.logRow(store, day, block.BreakdownSlot, storeRow)
 	return nil
 }
 
@@ -246,29 +245,4 @@ func (e *overlayEditor) readStoreDay(store int, day cell.Day) (bool, error) {
 			e.cellReader.VisitCells(input, 1<<block.BreakdownSlot, addCell))
 	})
 	return hasSales(&total), err
-}
-
-// addToRow returns the sum of old and a finished row.
-func (e *overlayEditor) addToRow(old *liveRow, change row) liveRow {
-	columns, list := e.schema.Columns, e.schema.Columns.listAll()
-	e.vector.Reset(block.AllMeasures, list.Width)
-	if old.columns != nil {
-		plan := list.getPlan(old.columns)
-		for index := range plan.pages {
-			read := &plan.pages[index]
-			page(old.pages.findPage(read.page)[checksumSize:]).addColumns(&e.vector, 0, read, 1)
-		}
-	}
-	sums := &e.vector.Sums
-	for column := range change {
-		if v := &change[column]; !v.IsEmpty() {
-			sums[0][column], sums[1][column] = sums[0][column]+v[0], sums[1][column]+v[1]
-			sums[2][column], sums[3][column] = sums[2][column]+v[2], sums[3][column]+v[3]
-			sums[4][column], sums[5][column] = sums[4][column]+v[4], sums[5][column]+v[5]
-			sums[6][column], sums[7][column] = sums[6][column]+v[6], sums[7][column]+v[7]
-		}
-	}
-	e.encoder.isDense = true
-	e.encoder.addPages(&e.vector, list.Width)
-	return liveRow{e.encoder.takeTrustedArray(), columns}
 }

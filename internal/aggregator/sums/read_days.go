@@ -132,12 +132,3 @@ func (r *Reader) addOverlayDay(overlay *overlayDay, stores Bitmap, lane int, sig
 	}
 	r.addCorrections(overlay.corrections, slotStores{block.AllSlots, stores}, lane, sign)
 }
-
-// addLiveSets adds the sets of a cover. The whole shard is the sum of all of rows.
-func (r *Reader) addLiveSets(rows []liveRow, sets uint8, lane int, sign int64) {
-	for set := range rows {
-		if row := &rows[set]; (sets|sets>>set)&1 != 0 && row.columns != nil {
-			r.queueRow(&row.pages, 0, r.getPlan(row.columns), lane*r.columns.Width, sign)
-		}
-	}
-}
