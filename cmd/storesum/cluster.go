@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,7 @@ func addClusterCommand(use, summary string, check cobra.PositionalArgs, procedur
 	var outputDirectory string
 	command := &cobra.Command{Use: use, Short: summary, Args: check}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		debug.SetGCPercent(400) // Nearly all that a command allocates stays live: the catalogs and the parsed chain file.
 		o, err := operator.Open(outputDirectory, command.OutOrStdout())
 		if err != nil {
 			return err

@@ -18,10 +18,10 @@ import (
 
 const (
 	// An edit is announced at broadcastBytesPerSecond. A session counts as at least minSessionBytes, for its system call
-	// and its wake-ups, which makes 8,192 sessions a second.
+	// and its wake-ups, which makes 16,384 sessions a second.
 	broadcastBytesPerSecond = 32 << 20
-	minSessionBytes         = 4 << 10
-	minBroadcastBurstBytes  = 32 * minSessionBytes
+	minSessionBytes         = 2 << 10
+	minBroadcastBurstBytes  = 64 * minSessionBytes
 	// maxCachedUpdates bounds the headers for which an update stays encoded. Most gateways hold one of a few.
 	maxCachedUpdates = 16
 )

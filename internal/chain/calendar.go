@@ -31,6 +31,14 @@ type CalendarRule struct {
 	location *time.Location // Set by Catalog.bindTimeZones.
 }
 
+// Equal reports whether both calendars have the same encoding.
+func (c Calendar) Equal(other Calendar) bool {
+	return slices.EqualFunc(c, other, func(a, b CalendarRule) bool {
+		a.location = b.location
+		return a == b
+	})
+}
+
 // Hour is the interval [Start, End) of one slot. It is shorter than an hour where an offset change cuts it.
 type Hour struct {
 	Slot       cell.Slot

@@ -153,8 +153,8 @@ func (c Calendar) FindChangedDay(next Calendar, firstDay cell.Day, now time.Time
 	for _, rule := range slices.Concat(c, next) {
 		day := max(rule.From, firstDay)
 		before, after := c.getRule(day), next.getRule(day)
-		hasBegun := min(c.getDayStart(day), next.getDayStart(day)) <= now.Unix()
-		if hasBegun && (before.TimeZone != after.TimeZone || before.StartHour != after.StartHour) {
+		isChanged := before.TimeZone != after.TimeZone || before.StartHour != after.StartHour
+		if isChanged && min(c.getDayStart(day), next.getDayStart(day)) <= now.Unix() {
 			return day, true
 		}
 	}

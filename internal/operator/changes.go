@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -84,7 +85,7 @@ func (c *changeList) addChange(kind, format string, arguments ...any) {
 }
 
 func (c *changeList) compareValue(kind, subject string, before, after any) {
-	if formatValue(before) != formatValue(after) {
+	if !reflect.DeepEqual(before, after) && formatValue(before) != formatValue(after) {
 		c.addChange(kind, "%s: %s -> %s", subject, formatValue(before), formatValue(after))
 	}
 }
@@ -122,7 +123,9 @@ func (c *changeList) compareStore(before, after *chain.Store) {
 		c.compareValue(storeRegrouped, id+" attributes", before.Attributes, after.Attributes)
 		c.compareValue(tradingDaysChanged, id+" opened", before.Opened, after.Opened)
 		c.compareValue(tradingDaysChanged, id+" closed", before.Closed, after.Closed)
-		c.compareValue(calendarChanged, id, before.Calendar, after.Calendar)
+		if !before.Calendar.Equal(after.Calendar) { // reflect.DeepEqual would walk the rules of each time zone.
+			c.compareValue(calendarChanged, id, before.Calendar, after.Calendar)
+		}
 		c.compareValue(settingChanged, id+" tills_retry", before.TillsRetry, after.TillsRetry)
 		c.compareValue(settingChanged, id+" lanes", before.Lanes, after.Lanes)
 		c.compareValue(hostsChanged, id, before.GatewayHosts, after.GatewayHosts)

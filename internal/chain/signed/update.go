@@ -3,12 +3,14 @@ package signed
 import (
 	"cmp"
 	"crypto/ecdsa"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"runtime"
 	"slices"
 
+	jsonv2 "github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/internal/chain"
@@ -25,8 +27,28 @@ type Update struct {
 	Entries   []Entry           `json:"entries,omitempty"` // Ascending by code.
 }
 
-// Encode returns the update as JSON.
-func (u *Update) Encode() []byte { return encodeJSON(u) }
+// Encode returns the update as JSON. It copies the entries, which are valid JSON and most of a large update, because
+// json.Marshal would parse each one again.
+func (u *Update) Encode() []byte {
+	sections := *u
+	sections.Entries = nil
+	encoded := encodeJSON(&sections)
+	if len(u.Entries) == 0 {
+		return encoded
+	}
+	const entryOverheadBytes = 160
+	size := 0
+	for _, entry := range u.Entries {
+		size += len(entry.Store) + entryOverheadBytes
+	}
+	encoded = append(slices.Grow(encoded[:len(encoded)-1], size), `,"entries":[`...)
+	for _, entry := range u.Entries {
+		encoded = append(append(encoded, `{"store":`...), entry.Store...)
+		encoded = append(append(encoded, `,"edit_id":`...), encodeJSON(entry.EditID)...)
+		encoded = append(base64.StdEncoding.AppendEncode(append(encoded, `,"signature":"`...), entry.Signature), `"},`...)
+	}
+	return append(encoded[:len(encoded)-1], "]}"...)
+}
 
 // IsEmpty reports whether the update has no object.
 func (u *Update) IsEmpty() bool {
@@ -39,7 +61,7 @@ func DecodeUpdate(data []byte) (*Update, error) {
 		return nil, err
 	}
 	update := &Update{}
-	if err := json.Unmarshal(data, update); err != nil {
+	if err := jsonv2.Unmarshal(data, update); err != nil {
 		return nil, fmt.Errorf("decode catalog: %w", err)
 	}
 	return update, nil
@@ -245,7 +267,7 @@ func (s *Snapshot) decodeEntry(entry Entry, held *decodedEntry, key *ecdsa.Publi
 		*decoded = *held
 	} else if !verifyHash(entry.computeHash(), entry.Signature, key) {
 		return nil, fmt.Errorf("the store entry %.80q is not signed by the chain's root key", entry.Store)
-	} else if err := json.Unmarshal(entry.Store, &decoded.store); err != nil {
+	} else if err := jsonv2.Unmarshal(entry.Store, &decoded.store); err != nil {
 		return nil, fmt.Errorf("decode a store entry: %w", err)
 	}
 	decoded.isStale = !s.history.isCurrent(decoded)
