@@ -156,26 +156,17 @@ func (c *csvReceipt) summarizeRepeats(voidStyle string) (minRepeatedCents, itemC
 }
 
 // rejectDiscountedRepeats rejects the receipts whose items reach the subtotal without a repeated row, unless discount
-// rows state the excess. Proration would hide such a copy from every daily total, and keep its units. The repeats count
-// if the till routinely writes equal rows, which only receipts whose subtotals need them can prove.
+// rows state the excess. Proration would hide such a copy from every daily total, and keep its units. A two-for-one
+// offer gives the same bytes, so only the mapping can say that the row counts.
 func (e *csvExport) rejectDiscountedRepeats(voidStyle string) {
-	var doubtful []*csvReceipt
-	provenCount := 0
 	for _, c := range e.receipts {
-		if _, hasSubtotal := c.totals[columnSubtotal]; !hasSubtotal || c.err != nil || c.hasLineNumbers() {
+		_, hasSubtotal := c.totals[columnSubtotal]
+		if !hasSubtotal || c.err != nil || c.hasLineNumbers() || c.isExchange() { // applyTotals checks an exchange.
 			continue
 		}
 		minRepeatedCents, itemCents, discountCents := c.summarizeRepeats(voidStyle)
-		switch excessCents := itemCents - c.totals.getMagnitude(columnSubtotal); {
-		case minRepeatedCents == 0, excessCents < 0, c.isExchange(): // applyTotals allows an exchange no excess.
-		case excessCents < minRepeatedCents || excessCents == discountCents:
-			provenCount++
-		default:
-			doubtful = append(doubtful, c)
-		}
-	}
-	if provenCount*rareRowRatio <= len(e.receipts) {
-		for _, c := range doubtful {
+		excessCents := itemCents - c.totals.getMagnitude(columnSubtotal)
+		if minRepeatedCents != 0 && excessCents >= minRepeatedCents && excessCents != discountCents {
 			c.setError(errDiscountedRepeat)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // checkUndecidable requires contents, which equal a valid export of other sales, to be refused under the true totals of
@@ -172,9 +171,6 @@ func TestOverlapInsideAReceiptWithASubtotalKeepsItsUnits(t *testing.T) {
 
 // The second row of A is a copy. The file equals that of TestTwoForOneBesideOtherEqualRows, in which it is a free unit.
 func TestOverlapOfATillWithEqualRowsAndSubtotalsKeepsItsUnits(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the day is exact with 4 units`) {
-		return
-	}
 	s := newTestStore(t, testCatalog).withTotals("2027-01-04,900,0,2")
 	report := must(s.importFiles(readSample("cases/till.yaml")+"  subtotal: Extra", flagHeader+expandRows(
 		strings.Repeat("A:milk,1,3.00,sale,3.00|", 2)+strings.Repeat("B:milk,1,3.00,sale,6.00|", 2))))

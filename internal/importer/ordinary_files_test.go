@@ -66,8 +66,10 @@ func TestBusyLanesAreNoRepeatsOfEachOther(t *testing.T) {
 }
 
 func TestTwoForOneBesideOtherEqualRows(t *testing.T) {
-	checkFiles(t, "{900 4 0 0 2}", "", readSample("cases/till.yaml")+"  subtotal: Extra", flagHeader+expandRows(
-		strings.Repeat("A:milk,1,3.00,sale,3.00|", 2)+strings.Repeat("B:milk,1,3.00,sale,6.00|", 2)))
+	mapping, content := readSample("cases/till.yaml")+"  subtotal: Extra", flagHeader+expandRows(
+		strings.Repeat("A:milk,1,3.00,sale,3.00|", 2)+strings.Repeat("B:milk,1,3.00,sale,6.00|", 2))
+	checkFiles(t, "{600 2 0 0 1}", "set writes_equal_rows: true", mapping, content)
+	checkFiles(t, "{900 4 0 0 2}", "", mapping+"\nwrites_equal_rows: true", content)
 }
 
 func TestDecimalQuantityShowsAThousandsComma(t *testing.T) {

@@ -591,6 +591,10 @@ It so rejected valid receipts (`TestVoidedAndReturnedRowsAreNoExcessOverTheSubto
 the same totals (`TestOverlapOfATillWithEqualRowsAndSubtotalsKeepsItsUnits`). So does a repeated row with an amount of 0.
 Only a unit count in the totals file could tell them apart.
 
+**Later: the first option after all.** The file's proof was a heuristic that removed a doubt, and it left a wrong unit
+count on an exact day. It is deleted. Such a till now needs `writes_equal_rows`, which the rejection names. No other test
+or sample file changed. A repeated row of amount 0 still counts: rejecting it would refuse every receipt with two free bags.
+
 ## Reports shopper id
 
 - **Found by** an independent tester (a model). A row that had lost a field put its loyalty number in the id of its
