@@ -29,6 +29,10 @@ func readWholeReceipts(t *testing.T, content string, isFinished bool) (receipts 
 }
 
 func TestNoPrefixOfAJournalGivesHalfAReceipt(t *testing.T) {
+	stepBytes := 1
+	if testing.Short() {
+		stepBytes = 29
+	}
 	encoder := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder()
 	for name, content := range map[string]string{
 		"csv": readSample("till.csv"), "jsonl": journalLines,
@@ -50,7 +54,7 @@ func TestNoPrefixOfAJournalGivesHalfAReceipt(t *testing.T) {
 			t.Fatalf("%s: the finished file gives %v and %v, but an import %v", name, receipts, err, expected)
 		}
 		maxCount := 0
-		for size := range len(content) {
+		for size := (len(content) - 1) % stepBytes; size < len(content); size += stepBytes {
 			receipts, _ := readWholeReceipts(t, content[:size], false) // An error saves nothing.
 			maxCount = max(maxCount, len(receipts))
 			for _, receipt := range receipts {

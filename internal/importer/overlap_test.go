@@ -104,6 +104,10 @@ func TestNumberedOverlapCountsOnceOrIsRejected(t *testing.T) {
 	describeRows := func(letters, mappingLine string) string {
 		return describeImport(t, readLineMapping()+mappingLine, flagHeader+expandRows(expandLetters(letters)))
 	}
+	maxRowCount := 5
+	if testing.Short() {
+		maxRowCount = 3
+	}
 	for pending := []string{"1"}; len(pending) > 0; pending = pending[1:] {
 		letters := pending[0]
 		expected := describeRows(letters, "writes_equal_rows: true")
@@ -126,7 +130,7 @@ func TestNumberedOverlapCountsOnceOrIsRejected(t *testing.T) {
 			}
 		}
 		for _, next := range "2duB" {
-			if len(letters) < 5 && (next == 'd' || next == 'u' || !strings.ContainsRune(letters, next)) {
+			if len(letters) < maxRowCount && (next == 'd' || next == 'u' || !strings.ContainsRune(letters, next)) {
 				pending = append(pending, letters+string(next))
 			}
 		}
