@@ -113,6 +113,7 @@ func TestClearingIsAtomic(t *testing.T) {
 }
 
 func TestBatchWithManyRejectionsIsAtomic(t *testing.T) {
+	t.Parallel()
 	s := newTestStore(t)
 	s.sendForCodes(false, newVoid("void", "a-0", time.Minute))
 	// The changes of the rejected list exceed one log record.

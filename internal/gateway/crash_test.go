@@ -131,6 +131,7 @@ func TestFailureAtEveryWriteOfTheFirstStart(t *testing.T) {
 }
 
 func TestPowerLossAtEveryWriteOfARestoreOrRebuild(t *testing.T) {
+	t.Parallel()
 	source := newTestStore(t)
 	journal := newSales("a", 30, time.Hour)
 	source.send(journal...)

@@ -28,6 +28,7 @@ func (s *testStore) requireRefundsBySaleDay(expectedCents ...int64) {
 }
 
 func TestUnreleasedReturnOfADroppedDayRevisesTheDayOfItsSale(t *testing.T) {
+	t.Parallel()
 	for _, releasedCents := range []int64{0, 30} {
 		for _, isCheckpointed := range []bool{true, false} {
 			for _, damagedDays := range [][]int{{2}, {0}, {2, 2}} {

@@ -40,6 +40,7 @@ func (s *testStore) damageDayFiles(offsets ...int) {
 }
 
 func TestDroppedDaysKeepEachRefundOnce(t *testing.T) {
+	t.Parallel()
 	for _, offsets := range [][]int{{0}, {1}, {2}, {3}, {1, 3}} {
 		for _, isCentralLost := range []bool{true, false} {
 			t.Run(fmt.Sprint(offsets, isCentralLost), func(t *testing.T) {
@@ -68,6 +69,7 @@ func TestDroppedDaysKeepEachRefundOnce(t *testing.T) {
 }
 
 func TestDroppedDayWithoutRawDataChangesNoLaterRefund(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []int{1, 2} {
 		s := newStoreWithRefundsAcrossDays(t)
 		s.advanceTo(40 * oneDay)
@@ -112,6 +114,7 @@ func TestDroppedDayKeepsTheGapOfEarlierAndLaterLogDamage(t *testing.T) {
 }
 
 func TestControlTotalsDoNotEndTheGapOfADroppedDayWithoutRawData(t *testing.T) {
+	t.Parallel()
 	s := newStoreWithRefundsAcrossDays(t)
 	s.advanceTo(40 * oneDay)
 	s.syncCentral()

@@ -236,6 +236,7 @@ func TestNoShopperIDReachesTheDisk(t *testing.T) {
 }
 
 func TestHistoryImportCountsOnce(t *testing.T) {
+	t.Parallel()
 	s := newTestStore(t)
 	history := s.newFeed(2, 100).ReadUntil(testStart.Add(40 * oneDay))
 	s.advanceTo(100 * oneDay)
@@ -262,6 +263,7 @@ func TestHistoryImportCountsOnce(t *testing.T) {
 }
 
 func TestLargeImportReleasesAsItGoesAndFoldsEachDayWhole(t *testing.T) {
+	t.Parallel()
 	s := newTestStore(t)
 	s.advanceTo(100 * oneDay)
 	first, second := newSales("a", maxBacklogCount-5, time.Hour), newSales("b", 20, oneDay)

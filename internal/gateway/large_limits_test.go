@@ -13,6 +13,7 @@ import (
 // These tests fill the gateway's state directly, since a till would need minutes and gigabytes to reach each limit.
 
 func TestCellsAreListedUpToTheirLimitAndRefusedPastIt(t *testing.T) {
+	t.Parallel()
 	s := newTestStore(t)
 	const productCount, slotCount = 500, 20
 	cells := make([]cell.Cell, 500_000+1)
@@ -48,6 +49,7 @@ func (s *testStore) requireOneMoreSale() {
 }
 
 func TestSaleIsRefusedPastTheLimitOfUnreleasedTransactions(t *testing.T) {
+	t.Parallel()
 	s := newTestStore(t)
 	refund := &basket.Transaction{Day: getTestDay(0), ReceivedAt: testStart, Lines: []basket.Line{{AmountCents: 1}}}
 	for range 3_000_000 - 1 {

@@ -192,6 +192,7 @@ func (s *testStore) requireBoundedWork(transactions ...simulate.Transaction) {
 }
 
 func TestVoidOfManyPartsTakesLinearTime(t *testing.T) {
+	t.Parallel()
 	s := newTestStore(t)
 	receipt := []simulate.Transaction{newSale("s", 0, 1), newVoid("v", "s", 0)}
 	for number := 2; number <= 10_000; number++ {
@@ -270,6 +271,7 @@ func newRandomJournal(random *rand.Rand) (journal []simulate.Transaction) {
 }
 
 func TestTotalsDoNotDependOnOrderBatchingOrCatalogEdits(t *testing.T) {
+	t.Parallel()
 	base := newTestStore(t)
 	base.tradeOnDay(0)
 	base.tradeOnDay(10)

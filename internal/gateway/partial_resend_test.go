@@ -88,6 +88,7 @@ func newStoreWithDeletedDays(t *testing.T) (s *testStore, sums []cell.Values) {
 }
 
 func TestDamagedDayDuringAPartialResendKeepsTheOtherUnsentDays(t *testing.T) {
+	t.Parallel()
 	s, sums := newStoreWithDeletedDays(t)
 	expectedTotals := s.getRecorded()
 	s.sendPartialVersion(6)
@@ -112,6 +113,7 @@ func TestDamagedDayDuringAPartialResendKeepsTheOtherUnsentDays(t *testing.T) {
 }
 
 func TestRebuildKeepsAnUnsentDayThatChangedAfterThePartialVersion(t *testing.T) {
+	t.Parallel()
 	s, _ := newStoreWithDeletedDays(t)
 	s.replaceDisk(nil) // An adopted day has no raw data, and still accepts history.
 	s.syncCentral()

@@ -67,6 +67,7 @@ func TestLostSaleThatAwaitedPostingIsAGap(t *testing.T) {
 }
 
 func TestHistoryInReverseOrderIsFoldedAsItArrives(t *testing.T) {
+	t.Parallel()
 	const dayCount, salesPerDay = 6, maxBacklogCount / 5
 	s := newTestStore(t)
 	for day := range time.Duration(dayCount) {

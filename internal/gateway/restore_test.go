@@ -39,6 +39,7 @@ func (s *testStore) requireBetween(all []simulate.Transaction) {
 }
 
 func TestEmptyDiskReleasesNewSalesAndReplayMakesTheDayExact(t *testing.T) {
+	t.Parallel()
 	for _, isReplayedOffline := range []bool{false, true} {
 		s := newTestStore(t)
 		feed := s.newFeed(4, 2000)
@@ -156,6 +157,7 @@ func TestReplayedVoidsKeepTheirOutcome(t *testing.T) {
 }
 
 func TestOldDiskNeedsNoReplayOfTheDaysThatItHas(t *testing.T) {
+	t.Parallel()
 	s := newTestStore(t)
 	feed := s.newFeed(5, 300)
 	journal := s.runFeed(feed, 6*time.Hour, 35*oneDay+6*time.Hour)
@@ -173,6 +175,7 @@ func TestOldDiskNeedsNoReplayOfTheDaysThatItHas(t *testing.T) {
 }
 
 func TestRestoredDiskThatStaysOfflinePastTheWindowLosesNothing(t *testing.T) {
+	t.Parallel()
 	s := newTestStore(t)
 	feed := s.newFeed(6, 200)
 	journal := s.runFeed(feed, 6*time.Hour, 2*oneDay+6*time.Hour)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestWaitingVoidSurvivesTheReuseOfItsID(t *testing.T) {
+	t.Parallel()
 	type list = []simulate.Transaction
 	for name, test := range map[string]struct {
 		others        list

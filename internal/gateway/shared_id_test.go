@@ -45,10 +45,12 @@ func newReceiptsWithSharedID(
 }
 
 func TestVoidsOfASharedIDHaveOneResultInAnyOrderOfArrival(t *testing.T) {
+	t.Parallel()
 	requireOneResultForSharedID(t, 2*time.Hour)
 }
 
 func TestVoidOfASharedIDPrefersAnEarlierConflictToALaterOwner(t *testing.T) {
+	t.Parallel()
 	requireOneResultForSharedID(t, clockTolerance/2)
 }
 

@@ -63,6 +63,7 @@ func TestTransactionsDuringReleaseSurviveEveryFailure(t *testing.T) {
 }
 
 func TestTillsRunBesideReleases(t *testing.T) {
+	t.Parallel()
 	s := newTestStore(t)
 	var tills sync.WaitGroup
 	sent := make([][]simulate.Transaction, 4)

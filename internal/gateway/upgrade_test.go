@@ -140,6 +140,7 @@ func TestRespelledShopperCountsOnce(t *testing.T) {
 }
 
 func TestNewKeyHasTagOfNoEarlierHash(t *testing.T) {
+	t.Parallel()
 	s := newTestStore(t)
 	files := s.loadVersion1()
 	previous, tags := newShopperHasher(s.config.PreviousShopperKey, nil), map[basket.Shopper]bool{}

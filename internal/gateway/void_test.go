@@ -61,6 +61,7 @@ func listPermutations[T any](items []T) (permutations [][]T) {
 }
 
 func TestVoidsHaveOneResultInAnyOrderOfArrival(t *testing.T) {
+	t.Parallel()
 	background := newSales("a", 20, 0)
 	for name, test := range listVoidCases() {
 		expected := sumTransactions(background)
@@ -118,6 +119,7 @@ func (s *testStore) requireVoidResult(sent []simulate.Transaction, expected orac
 
 // A power loss keeps any prefix of a batch's records, and the till then sends the batch again.
 func TestRetryCompletesAnInterruptedVoid(t *testing.T) {
+	t.Parallel()
 	background := newSales("a", 20, 0)
 	for name, test := range listVoidCases() {
 		expected := sumTransactions(background)

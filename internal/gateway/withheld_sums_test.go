@@ -27,6 +27,7 @@ func (s *testStore) tradeAnonymously(firstOffset, lastOffset int) (journal []sim
 }
 
 func TestDamagedCheckpointKeepsSalesThatAreWithheldPastTheWindow(t *testing.T) {
+	t.Parallel()
 	for _, crashPoint := range []string{"none", "before the copy", "before the deletion"} {
 		for _, hasReleasedDay := range []bool{false, true} {
 			t.Run(fmt.Sprint(crashPoint, " hasReleasedDay=", hasReleasedDay), func(t *testing.T) {
