@@ -9,6 +9,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/measures"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -17,11 +18,6 @@ const basisPoints = 10_000
 // liftMeasures are the rows of a lift's table, which are those of the dashboard's.
 var liftMeasures = []string{
 	"sales_cents", "refund_cents", "net_cents", "footfall", "average_basket_cents", "return_rate_bp",
-}
-
-// ratioOperands holds the dividend and the divisor of each ratio in liftMeasures.
-var ratioOperands = map[string][2]string{
-	"average_basket_cents": {"sales_cents", "footfall"}, "return_rate_bp": {"refund_cents", "sales_cents"},
 }
 
 var sideNames = [2]string{"Test", "Control"}
@@ -166,8 +162,9 @@ func getGrowth(result *model.Result, measure, bound string) float64 {
 		return 1 + change/basisPoints // It is NaN for a null, which equals nothing.
 	}
 	getFactor := func(operand string) float64 { return getTotal(operand+"_current") / getTotal(operand+"_previous") }
-	if operands, isRatio := ratioOperands[measure]; isRatio {
-		return getFactor(operands[0]) / getFactor(operands[1])
+	if id, _ := measures.FindByName(measure); measures.Definitions[id].Kind == measures.KindRatio {
+		operands := measures.Definitions[id].Operands
+		return getFactor(measures.Definitions[operands[0]].Name) / getFactor(measures.Definitions[operands[1]].Name)
 	}
 	return getFactor(measure)
 }

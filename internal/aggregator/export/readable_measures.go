@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/storesum/storesum/client/model"
+	"github.com/storesum/storesum/internal/measures"
 )
 
 // percentDecimals turns basis points into percent.
@@ -18,13 +19,7 @@ const maxUnmarkedWidth = 0.02
 
 // The parts of a measure column's header, by the parts of its name. EARLIER stands for the comparison's offset.
 var (
-	measureHeaders = map[string]string{
-		"sales_cents": "Sales", "units": "Units", "refund_cents": "Returns", "refund_units": "Returned units",
-		"footfall": "Footfall", "net_cents": "Net sales", "average_basket_cents": "Average basket",
-		"return_rate_bp": "Return rate (%)", "folded_sales_cents": "Folded sales", "own_cell_count": "Own cells",
-		"own_cell_rate_bp": "Own cell rate (%)",
-		"compared_count":   "Store-hours compared with EARLIER",
-	}
+	measureHeaders   = buildMeasureHeaders()
 	statisticHeaders = map[string]string{
 		"":                 "",
 		"_share_bp":        " share (%)",
@@ -39,6 +34,17 @@ var (
 	}
 	boundHeaders = map[string]string{"_low": ": lower bound", "_high": ": upper bound"}
 )
+
+func buildMeasureHeaders() map[string]string {
+	headers := map[string]string{"compared_count": "Store-hours compared with EARLIER"}
+	for _, definition := range measures.Definitions {
+		headers[definition.Name] = definition.Label
+		if definition.Unit == measures.UnitRate {
+			headers[definition.Name] += " (%)"
+		}
+	}
+	return headers
+}
 
 // measureName holds the consecutive parts of a measure column's name, which docs/reference/queries.md defines.
 type measureName struct{ measure, statistic, bound, comparison string }
@@ -94,12 +100,17 @@ func (n measureName) getDecimals(currencyDecimals int) int {
 }
 
 func (n measureName) isRatio() bool {
-	return n.measure == "average_basket_cents" || strings.HasSuffix(n.measure, "_bp")
+	id, found := measures.FindByName(n.measure)
+	return found && !id.IsAdditive()
 }
 
-func (n measureName) hasReturns() bool {
-	return slices.Contains([]string{"refund_cents", "refund_units", "net_cents", "return_rate_bp"}, n.measure)
+// hasInput reports whether the measure is computed from any of inputs.
+func (n measureName) hasInput(inputs measures.Set) bool {
+	id, found := measures.FindByName(n.measure)
+	return found && id.GetInputs()&inputs != 0
 }
+
+func (n measureName) hasReturns() bool { return n.hasInput(measures.Returns) }
 
 // canLackFoldedAmounts is false for a bound, and for the measures that describe the released cells themselves.
 func (n measureName) canLackFoldedAmounts() bool {

@@ -7,56 +7,51 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/measures"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
-// measure is an index into measureNames. Those below accumulatedMeasureCount are summed during the scan. Their
-// values, and that of measureOwnCellRate, are bit positions in querypb.Spec.
-type measure int8
+// measure is a measures.ID, or measureComparedCount. Those below accumulatedMeasureCount are summed during the scan.
+type measure measures.ID
 
 const (
-	measureSales measure = iota
-	measureUnits
-	measureRefundCents
-	measureRefundUnits
-	measureFootfall
-	measureFoldedSales
-	measureOwnCells
-	measureNet
-	measureAverageBasket
-	measureReturnRate
-	measureOwnCellRate
-	measureComparedCount
+	measureSales         = measure(measures.Sales)
+	measureUnits         = measure(measures.Units)
+	measureRefundCents   = measure(measures.RefundCents)
+	measureRefundUnits   = measure(measures.RefundUnits)
+	measureFootfall      = measure(measures.Footfall)
+	measureFoldedSales   = measure(measures.FoldedSales)
+	measureOwnCells      = measure(measures.OwnCells)
+	measureNet           = measure(measures.Net)
+	measureAverageBasket = measure(measures.AverageBasket)
+	measureReturnRate    = measure(measures.ReturnRate)
+	measureOwnCellRate   = measure(measures.OwnCellRate)
+	measureComparedCount = measure(measures.Count)
 
 	accumulatedMeasureCount = measureNet
 	standardMeasureCount    = measureFoldedSales
 )
 
-var measureNames = []string{
-	model.MeasureSalesCents, model.MeasureUnits, model.MeasureRefundCents, model.MeasureRefundUnits,
-	model.MeasureFootfall, "folded_sales_cents", "own_cell_count", "net_cents", "average_basket_cents",
-	"return_rate_bp", "own_cell_rate_bp", "compared_count",
-}
+var measureNames = append(measures.ListNames(), "compared_count")
 
-// getInputs returns the bit set of the accumulated measures that m is computed from, apart from measureSales.
+// getInputs returns the bits of querypb.Spec.Measures that m needs.
 func (m measure) getInputs() uint32 {
 	switch m {
-	case measureNet, measureReturnRate:
-		return 1 << measureRefundCents
-	case measureAverageBasket:
-		return 1 << measureFootfall
 	case measureOwnCellRate:
 		return 1<<measureOwnCells | 1<<measureOwnCellRate
 	case measureComparedCount:
 		return 0
 	}
-	return 1 << m
+	return uint32(measures.ID(m).GetInputs())
 }
 
-// describesFolding reports whether m is about the released cells themselves, so that folding cannot make it inexact.
-func (m measure) describesFolding() bool {
-	return m == measureFoldedSales || m == measureOwnCells || m == measureOwnCellRate
+func (m measure) hasKind(kind measures.Kind) bool {
+	return m < measureComparedCount && measures.Definitions[m].Kind == kind
 }
+
+func (m measure) describesFolding() bool { return m.hasKind(measures.KindFolding) }
+
+func (m measure) isAdditive() bool { return m == measureComparedCount || measures.ID(m).IsAdditive() }
 
 // statistic is an index into statisticSuffixes. Those before statisticChange are the sum over one side.
 type statistic int8
@@ -145,7 +140,7 @@ func (c outputColumn) isDefined() bool {
 	if c.measure == measureComparedCount {
 		return c.statistic == statisticValue && c.bound == boundNone
 	}
-	return (c.comparison == 0 || c.needsComparison()) && (c.measure <= measureNet || c.statistic != statisticShare)
+	return (c.comparison == 0 || c.needsComparison()) && (c.measure.isAdditive() || c.statistic != statisticShare)
 }
 
 var getColumnsByName = sync.OnceValue(func() map[string]outputColumn {

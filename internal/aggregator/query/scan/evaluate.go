@@ -7,6 +7,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/measures"
 )
 
 // ratioPrecision is the factor by which ratios are finer than their columns, so that rounding affects neither their
@@ -23,8 +24,7 @@ const minOwnSalesRatio = 50
 
 // isRounded reports whether the results of evaluateColumn are ratioPrecision times the column's values.
 func (c outputColumn) isRounded() bool {
-	isRatio := c.measure == measureAverageBasket || c.measure == measureReturnRate || c.measure == measureOwnCellRate
-	return isRatio && c.statistic != statisticRelativeChange && c.statistic != statisticRelativeTotalChange
+	return !c.measure.isAdditive() && c.statistic != statisticRelativeChange && c.statistic != statisticRelativeTotalChange
 }
 
 // countStoreDays returns the divisor of measureOwnCellRate for a statistic before statisticChange.
@@ -59,22 +59,22 @@ func (b *rowBlock) evaluateSide(m measure, stat statistic, comparison int) []int
 		return results
 	}
 	b.knownSides[m] |= 1 << s
-	getOperand := func(operand measure) []interval { return b.evaluateSide(operand, stat, comparison) }
+	getOperand := func(index int) []interval {
+		return b.evaluateSide(measure(measures.Definitions[m].Operands[index]), stat, comparison)
+	}
 	switch {
 	case !b.needsSide(s):
 		fillIntervals(results, nullInterval)
-	case m == measureNet:
-		refunds := getOperand(measureRefundCents)
-		subtractIntervals(results, getOperand(measureSales), refunds)
-		for index, refund := range refunds {
-			if results[index].value == model.Null && refund.value != model.Null && refund.value != 0 {
-				results[index].value = -refund.value // The row has a cell, so it counts toward the total.
+	case m.hasKind(measures.KindDifference):
+		subtrahends := getOperand(1)
+		subtractIntervals(results, getOperand(0), subtrahends)
+		for index, subtrahend := range subtrahends {
+			if results[index].value == model.Null && subtrahend.value != model.Null && subtrahend.value != 0 {
+				results[index].value = -subtrahend.value // The row has a cell, so it counts toward the total.
 			}
 		}
-	case m == measureAverageBasket:
-		divideIntervals(results, getOperand(measureSales), getOperand(measureFootfall), ratioPrecision)
-	case m == measureReturnRate:
-		divideIntervals(results, getOperand(measureRefundCents), getOperand(measureSales), basisPoints*ratioPrecision)
+	case m.hasKind(measures.KindRatio):
+		divideIntervals(results, getOperand(0), getOperand(1), measures.Definitions[m].Unit.GetScale()*ratioPrecision)
 	case m == measureOwnCellRate:
 		for index := range results {
 			results[index] = nullInterval

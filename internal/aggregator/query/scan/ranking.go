@@ -41,8 +41,8 @@ func (g *Group) planRanking() *ranking {
 			r.operand = m
 		}
 	}
-	if column != (outputColumn{measure: r.measure}) || r.measure.describesFolding() || r.measure == measureComparedCount {
-		return nil
+	if column != (outputColumn{measure: r.measure}) || r.measure.describesFolding() || r.measure > measureReturnRate {
+		return nil // computeKeys has no loop for the later measures.
 	}
 	if p.positions[r.operand] < 0 {
 		r.measure = measureAverageBasket // A department has no footfall, so that, like this ratio of it, is null.
