@@ -119,7 +119,9 @@ func (c *Columns) canRead(stored *Columns) bool {
 // storage and with OwnDays. Columns.finishRow then gives it the measures of a sum and the larger columns.
 type row []block.Values
 
-func (c *Columns) finishRow(r row) { c.finishColumns(r, AppendFirstIndexes(make(Bitmap, 0, 32), c.GetCount())) }
+func (c *Columns) finishRow(r row) {
+	c.finishColumns(r, AppendFirstIndexes(make(Bitmap, 0, 32), c.GetCount()))
+}
 
 // finishColumns is finishRow for a row whose products outside columns are zero.
 func (c *Columns) finishColumns(r row, columns Bitmap) {
