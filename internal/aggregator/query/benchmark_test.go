@@ -196,7 +196,7 @@ func BenchmarkPage(b *testing.B) {
 	c.publishHours(0, 1, 1) // Most pages are read beside the changes of an hour.
 	c.nodes[0].AdvanceSums()
 	c.nodes[0].advanceGroups()
-	for _, mix := range []string{workload.PageMix, workload.ExploreMix} {
+	for _, mix := range slices.Compact([]string{workload.PageMix, *benchmarkChainMix}) {
 		b.Run(mix, func(b *testing.B) { runPages(b, mix, func(int) {}) })
 	}
 	b.Run("drain", func(b *testing.B) {

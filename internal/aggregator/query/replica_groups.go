@@ -75,6 +75,8 @@ func (c *Coordinator) buildGroup(ctx context.Context, l *revisionState, g *repli
 	if slices.Contains(snapshots, nil) {
 		return nil
 	}
+	c.metrics.pendingSums.Inc()
+	defer c.metrics.pendingSums.Dec()
 	group, tasks, err := sums.PlanGroup(snapshots, cohorts, presets)
 	if err == nil {
 		err = runTasks(ctx, tasks, budget.Bulk, max(1, cores.GetCount()/2))

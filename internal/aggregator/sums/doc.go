@@ -7,11 +7,11 @@
 //
 // A base is an immutable mapped file (base.go, build.go). Live rows and corrections hold what was published after it
 // was built (overlay.go); Shard.Advance maintains them, and Shard.ListTasks replaces them with a new base once they are
-// large. A Reader leaves no state for a range or a list of stores. A read goes through:
+// large. A Reader leaves no state for a range or a list of stores. A Group (group.go) has the sums of usual sets of
+// stores over several shards, and follows their changes (change_log.go). Every other read goes through:
 //
 //	running_totals.go              the days for which a usual comparison has prepared sums (prepared.go)
 //	corrections.go                 the refunds that those lack
-//	day_sums.go                    the prepared sums of recent days, and the releases since
 //	reader.go, source.go           the stores of each other day that a Source has
 //	read_days.go, read_slots.go    the rows that sum to those, for whole days and for some hours
 //	exceptions.go                  a shorter way to the few store-days that a usual comparison leaves out
