@@ -62,6 +62,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Column codec and scan kernels](decisions/column-codec.md)
 - [One file system layer](decisions/one-file-system.md)
 - [Prepared sums that last through a storm](decisions/prepared-sums.md)
+- [Sums for a whole replica group](decisions/group-sums.md)
 - [Upgrading a directory in mid-quarantine](decisions/quarantine-migration.md)
 - [Rollups for the dashboard](decisions/rollups.md)
 - [Start-up time and the gateway's resident size](decisions/startup.md)

@@ -17,6 +17,8 @@ for the 1% in left-out cells, counted pairs day by day, and copied its compariso
 
 ## Sums for the whole replica group: not built
 
+[They were built later](group-sums.md), and replaced the cohorts, series and recent days of this entry.
+
 The plan was one set of finished sides for all shards of a node. We measured its parts on single shards first:
 
 | Measured | |

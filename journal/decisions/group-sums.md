@@ -1,0 +1,79 @@
+# Sums for a whole replica group
+
+## Problem
+
+After [prepared sums](prepared-sums.md), a scan took 220 µs for each of a node's 24 shards, and more in a drain. For 1,000 pages a second at 24,000 stores, the reads of
+cohorts (the chain, regions, attribute values, store groups) may take 0.4 ms a node. No function was hot: a comparison was nine reads of each shard.
+
+Unless marked idle, figures come from one run of this on a shared machine with a load average of 5 to 45. The same binary gave 2.0 and 2.7 ms there, so only large differences count.
+
+```sh
+go test ./internal/aggregator/query -run '^$' -bench Page -cpu 1 -benchtime 1803x -drain-pages 601 -only-cohorts \
+  -stores 6000 -stores-per-shard 500 -days 100 -baskets-per-store 1667 -returns 2 -chain-mix pages
+```
+
+That is 12 shards and ten releases for each page. Parts of a page are from its CPU profile, with `-tagfocus page=drain`.
+
+## The hardware
+
+We had assumed 100 ns for a cache miss, and a few for a miss that overlaps others. Measured over 512 MB on these virtual machines, in ns for each line:
+
+| | Dependent | Independent loads | Independent additions of 64 bytes | Sequential |
+|---|---|---|---|---|
+| Pages of 4 kB | 502 | 45 | 129 | 5 |
+| Huge pages | 267 | 14 | 65 | 2 |
+
+So the cost of the upkeep is its number of scattered lines. Our estimate of 30 µs for a release was ten times too low for the first version.
+
+## Designs that we did not build
+
+| Design | Why not, all *estimated* |
+|---|---|
+| Immutable versions, copied on write | A release touches most chunks of dozens of rows of 38 kB. |
+| Dense arrays for all days and hours | Over 100 MB for each cohort. Encoded pages take a sixth, so only the changes are flat. |
+| Updating every side in the write path | It would lengthen the read barrier, and still need a difference between two snapshots: the chain's time and conflicts change the pairs without a publication. |
+| One lock from the snapshots to the last read | A scan yields its permit between tasks. |
+
+## What we built
+
+Each kind of cells is a set of slots of each store-day, if the breakdown's slot stands for the whole day minus the other slots. Between two snapshots a source then changes by
+the older cells of the slots that entered or left it, plus the logged changes in its newer slots. That one rule covers releases, corrections, closing days, gaps, backlogs and retention,
+in both directions. So a scan moves the sums to its own snapshots, and the barrier, pinning and hedges did not change.
+
+| Step | Applying changes, in a page | In the background, for a release | Scan of cohorts in the drain |
+|---|---|---|---|
+| Each move updates all cohorts at once. This run had the explore mix's chain, with more cohorts. | 1.8 ms | 139 µs | 4.5 ms: slower than the whole page before, at 4.0 |
+| A read updates only its cohort, and the rest follows in batches; changes are stored by column | 0.65 ms | 87 µs | 2.7 ms |
+| Loading a row's lines before adding to them | 0.76 ms, in whole pages: no gain | 118 µs | |
+| 32-bit changes that are prefetched in batches; no second row for today; copies of a snapshot derive `preparedEnd`; huge pages. Not measured apart. | 0.54 ms | 61 µs | 2.2 ms |
+
+| Other changes | Gain |
+|---|---|
+| The write path keeps a release sparse, and encodes a set's row at every twelfth change | 96 to 70 µs for a release |
+| Cohorts only for the attributes that make the classes; another one reads every store's rows in the build | The build took 33 s with two attributes and large store groups, and 8 s with one and small groups. |
+
+Whole pages on an idle machine, one run each, at 2,400 stores with 375 days and 1,000 baskets, which we had not tuned to:
+
+| | Before | After |
+|---|---|---|
+| Page: mean; p99 | 2.46; 9.2 ms | 1.80; 7.0 ms |
+| Page in a drain, with 20 late returns a release | 3.96; 15.2 ms | 3.91; 13.0 ms |
+| A storm's write path; background moves; preparation afterward | 237; 0; 2,002 ms | 261; 132; 217 ms |
+| Heap | 414 MB | 490 MB |
+| Preparation after a start, in CPU time | 7.6 s | 13.3 s |
+
+At 24,000 stores through a storm and a kill, with a window of 8 s, one run held 560 pages a second at a p99 of 94 ms. An earlier commit held about 310, but other work lies between the two.
+
+## A failure: no group when the storm began
+
+One run at 700 pages a second collapsed, and its profile had no read of a group. We had let a storm defer the build, like a shard's preparation. But each preparation restarted
+the deferral, so continuous publications kept a node from building at all, and `storesum_query_rollups_pending` did not count the build. Nothing defers it now, and the metric counts it.
+
+That run also shows the design's cost. Without a group, a scan is slower than it was before groups, since shards no longer have sums of cohorts. A node is in that state
+after a start, a new store or category, or a release of over 8 MiB, until the build ends. Letting a group take a new store or column, or leave out one shard, would remove most of that.
+
+## Distance to the roofline
+
+A quiet scan of cohorts takes about 1.1 ms, of which 0.36 reads the sums. In a drain it takes 2.2 ms against the goal of 0.4: 0.54 applies changes, 0.46 finds them,
+0.26 reads, 0.22 reads shards for what no cohort has, and the rest plans and fills tables. A release changes 55 columns of eight sources in about five rows each.
+At 14 ns a line that is 31 µs, against 115 now. Untried: adding a large backlog of changes to one vector before the rows, and deriving the later side of an offset that has no history.
