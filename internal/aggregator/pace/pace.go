@@ -7,8 +7,8 @@ import "time"
 // Quantum is the period whose work becomes due at once, so that it shares messages, fsyncs and publications.
 const Quantum = 16 * time.Millisecond
 
-// minBytesPerSecond keeps ordinary traffic, and the storm of a small chain, from waiting for the deadline.
-const minBytesPerSecond = 3 << 20
+// minPeakBytes keeps ordinary traffic, and the storm of a small chain, from waiting for the deadline.
+const minPeakBytes = 3400 << 10
 
 // Pacer decides when the next entry of one queue is due. The zero value is ready.
 //
@@ -29,7 +29,7 @@ func (p *Pacer) IsDue(now time.Duration) bool { return p.dueTime < now.Truncate(
 func (p *Pacer) RecordEntry(now, drainTime time.Duration, costBytes, remainingBytes int) {
 	p.peakBytes = max(p.peakBytes, costBytes+remainingBytes)
 	if p.IsDue(now) {
-		bytesPerSecond := max(minBytesPerSecond, float64(p.peakBytes)/drainTime.Seconds())
+		bytesPerSecond := float64(max(minPeakBytes, p.peakBytes)) / drainTime.Seconds()
 		duration := time.Duration(float64(costBytes) / bytesPerSecond * float64(time.Second))
 		// A caller that was not scheduled for a few quanta may catch up.
 		const maxLag = 3 * Quantum

@@ -41,7 +41,7 @@ func (r *batchRun) readChainTime(ctx context.Context) coverage.ChainTime {
 	if r.visible.HasStore != nil {
 		return coverage.NewClockOnlyTime(r.now)
 	}
-	return coverage.NewChainTime(r.now, r.listChainStatuses(ctx))
+	return r.revision.tracker.GetChainTime(r.now, r.listChainStatuses(ctx))
 }
 
 // listChainStatuses returns a status for each shard, or nil where none is known. The median is over the whole chain, so

@@ -21,8 +21,13 @@ func (x *execution) findLeftOutStores(result *shardResult, jobInputs [][]scan.Sh
 			}
 			continue
 		}
+		if len(j.plan.Ranges) == 1 {
+			continue
+		}
+		dueBefore := j.plan.FindFirstDayNotDue()
 		for _, input := range jobInputs[jobIndex] {
-			if err := j.plan.AddLeftOutStores(leftOut, &input, statuses[input.Stores.Code].ReleasedThrough); err != nil {
+			released := statuses[input.Stores.Code].ReleasedThrough
+			if err := j.plan.AddLeftOutStores(leftOut, &input, released, dueBefore); err != nil {
 				return err
 			}
 		}

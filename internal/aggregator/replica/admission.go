@@ -21,6 +21,8 @@ var drainTimes = [wire.PriorityCount]time.Duration{
 }
 
 const (
+	// backlogSlowdown moves the backlog out of a storm's peak, which lasts while live pushes wait.
+	backlogSlowdown = 8
 	// maxLiveAdvance is the most released time that a live push covers. A store that sends more was offline.
 	maxLiveAdvance = 3 * time.Hour
 	// pushOverheadBytes is the fixed work and memory of a push, as the bytes of cells that cost the same.
@@ -122,7 +124,10 @@ func getLiveWindowBytes(waitingBytes int) int {
 // fillWindow admits the next push while less than windowBytes is admitted. It ignores that push's size, or one larger
 // than the window would wait forever. While queries are in progress, it admits only the pushes that are due.
 func (n *Node) fillWindow(priority wire.Priority, windowBytes int) {
-	queue := &n.pushQueues[priority]
+	queue, drainTime := &n.pushQueues[priority], drainTimes[priority]
+	if priority == wire.PriorityBacklog && n.pushQueues[wire.PriorityLive].waitingBytes > 0 {
+		drainTime *= backlogSlowdown
+	}
 	for queue.waitingBytes > 0 && queue.admittedBytes < windowBytes {
 		now := n.GetTime()
 		if !queue.pacer.IsDue(now) && n.hasBusyQueries(now) {
@@ -139,7 +144,7 @@ func (n *Node) fillWindow(priority wire.Priority, windowBytes int) {
 		queue.waitingBytes -= r.getCostBytes()
 		if r.admission == admissionQueued {
 			r.admission, r.admittedAt = admissionGranted, now
-			queue.pacer.RecordEntry(now, drainTimes[priority], r.getCostBytes(), queue.waitingBytes)
+			queue.pacer.RecordEntry(now, drainTime, r.getCostBytes(), queue.waitingBytes)
 			queue.admittedBytes += r.getCostBytes()
 			n.advanceRequest(r.session)
 		}

@@ -135,7 +135,7 @@ func (v *View) listUnreportedCaveats(scope *layout.Scope) (caveats []layout.Cave
 func (v *View) addFlaggedStores(list *model.StoreSet, scope *layout.Scope, flag layout.DayFlag) (found bool) {
 	for _, stores := range scope.Selection.Shards {
 		flagged := v.findFlaggedStores(stores, flag, scope.Ranges)
-		addCodes(list, flagged, v.layout.Shards[stores.Code].Stores)
+		v.layout.Shards[stores.Code].AddCodes(list, flagged)
 		found = found || flagged != nil
 	}
 	return found

@@ -50,16 +50,40 @@ func NewClockOnlyTime(now time.Time) ChainTime {
 	return ChainTime{now.Truncate(releaseAllowance).Unix(), now.Add(-releaseAllowance).Truncate(time.Hour).Unix()}
 }
 
+// chainMedians is the result of findMedians for statuses.
+type chainMedians struct {
+	statuses     []*Status
+	lower, upper int64
+}
+
+// GetChainTime is NewChainTime, with the medians of the last call if statuses has not changed. It retains statuses.
+func (t *Tracker) GetChainTime(now time.Time, statuses []*Status) ChainTime {
+	medians := t.medians.Load()
+	if medians == nil || !slices.Equal(medians.statuses, statuses) {
+		medians = newChainMedians(statuses)
+		t.medians.Store(medians)
+	}
+	return medians.computeChainTime(now)
+}
+
 // NewChainTime returns the time at now of a chain whose shards have statuses. It skips those that are nil.
 func NewChainTime(now time.Time, statuses []*Status) ChainTime {
-	clock := now.Truncate(releaseAllowance).Unix()
-	counts := make([]releasedCount, 0, 512) // Enough to stay on the stack.
+	return newChainMedians(statuses).computeChainTime(now)
+}
+
+func newChainMedians(statuses []*Status) *chainMedians {
+	counts := make([]releasedCount, 0, 4*len(statuses))
 	for _, status := range statuses {
 		if status != nil {
 			counts = append(counts, status.releasedCounts...)
 		}
 	}
 	lower, upper := findMedians(counts)
+	return &chainMedians{statuses, lower, upper}
+}
+
+func (m *chainMedians) computeChainTime(now time.Time) ChainTime {
+	clock, lower, upper := now.Truncate(releaseAllowance).Unix(), m.lower, m.upper
 	// Of two middle stores the later one counts, unless the aggregator's clock confirms only the earlier one.
 	if upper > clock+maxLeadSeconds && max(lower-clock, clock-lower) <= maxLeadSeconds {
 		return ChainTime{clock, lower}

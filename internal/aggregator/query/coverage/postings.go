@@ -110,7 +110,7 @@ func (p *LatePostings) AddShard(
 			return err
 		}
 	}
-	addCodes(&p.Stores, marked, cells.GetStoreCodes())
+	status.shard.AddCodes(&p.Stores, marked)
 	return nil
 }
 

@@ -51,6 +51,7 @@ type Status struct {
 	// source is weak so that an idle node does not retain an old snapshot.
 	source          weak.Pointer[storage.ShardSnapshot]
 	conflicts       *replica.Conflicts
+	shard           *layout.Shard
 	summaries       []*wire.Summary // By store index.
 	getPostingIndex func() *postingIndex
 	// DamagedStores lists the stores that await repair.
@@ -104,8 +105,10 @@ func (s *Status) HasSameConflicts(other *Status) bool { return s.conflicts == ot
 func (t *Tracker) GetLocalStatus(
 	shard chain.ShardCode, snapshot *storage.ShardSnapshot, conflicts *replica.Conflicts,
 ) *Status {
-	l := t.layout
-	codes, previous := l.Shards[shard].Stores, t.localStatuses[shard].Load()
+	cached := &t.localStatuses[shard]
+	cached.mutex.Lock() // The queries that one publication releases from their barriers would each build the status.
+	defer cached.mutex.Unlock()
+	l, codes, previous := t.layout, t.layout.Shards[shard].Stores, cached.status
 	if previous != nil && previous.source.Value() == snapshot && previous.conflicts == conflicts {
 		return previous
 	}
@@ -113,7 +116,7 @@ func (t *Tracker) GetLocalStatus(
 		Versions: snapshot.GetVersions(), ReleasedThrough: make([]int64, len(codes)), FirstDays: make([]int32, len(codes)),
 		Withholding: make([]int32, 0, withholdingWidth*len(codes)),
 	}}
-	status.summaries = make([]*wire.Summary, len(codes))
+	status.shard, status.summaries = &l.Shards[shard], make([]*wire.Summary, len(codes))
 	canCopy := previous != nil && previous.conflicts == conflicts
 	if canCopy {
 		status.gaps.entries = make([]int32, 0, len(previous.gaps.entries))
@@ -161,7 +164,7 @@ func (t *Tracker) GetLocalStatus(
 		return encoded, computeFingerprint(encoded)
 	})
 	indexStatus(l, shard, status, previous)
-	t.localStatuses[shard].Store(status)
+	cached.status = status
 	return status
 }
 

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
@@ -10,14 +11,20 @@ import (
 // of gaps, and updates both incrementally. It is safe for concurrent use.
 type Tracker struct {
 	layout        *layout.Layout
-	localStatuses []atomic.Pointer[Status] // By shard code.
+	localStatuses []localStatus // By shard code.
 	gapIndex      atomic.Pointer[gapIndex]
+	medians       atomic.Pointer[chainMedians]
 	gapGroups     layout.Cache[GapGroup]
+}
+
+type localStatus struct {
+	mutex  sync.Mutex
+	status *Status
 }
 
 // NewTracker returns a Tracker with empty caches.
 func NewTracker(l *layout.Layout) *Tracker {
-	t := &Tracker{layout: l, localStatuses: make([]atomic.Pointer[Status], len(l.Shards))}
+	t := &Tracker{layout: l, localStatuses: make([]localStatus, len(l.Shards))}
 	t.gapIndex.Store(&gapIndex{shards: make([]shardGaps, len(l.Shards))})
 	return t
 }

@@ -2,7 +2,6 @@ package layout
 
 import (
 	"encoding/json"
-	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -23,6 +22,8 @@ type Layout struct {
 	regions, Stores, StoreGroups, Departments, Categories Dictionary
 	// Attributes has the values of each store attribute, with ranks by store code.
 	Attributes map[string]Dictionary
+	// storesByValue lists, for each attribute and rank, the stores that may have that value.
+	storesByValue map[string][][]chain.StoreCode
 
 	StoreLayouts       []Store // By store code.
 	Shards             []Shard // By shard code.
@@ -60,59 +61,6 @@ type Store struct {
 	OpenedAt, ClosedAt int64
 	// Calendar gives the store's hours in UTC. localCalendar gives the same local labels, and is shared across time zones.
 	Calendar, localCalendar *Calendar
-}
-
-// StoreSchedule is equal for stores that trade at the same times.
-type StoreSchedule struct {
-	Opened cell.Day
-	// Class numbers the distinct combinations of calendar, closing day and closures, below Layout.ScheduleClassCount.
-	Class int32
-}
-
-// Shard holds the stores of one shard.
-type Shard struct {
-	Schedules []StoreSchedule // By store index.
-	StoreSet  model.StoreSet
-	Stores    []chain.StoreCode
-	Schema    *sums.Schema
-
-	storesBySchedule map[StoreSchedule]sums.Bitmap
-}
-
-// IterateSchedules divides the store indexes that are in both sets by StoreSchedule. It yields the first of each part,
-// and the part, which is valid until the next step.
-func (s *Shard) IterateSchedules(stores, selected sums.Bitmap) iter.Seq2[int, sums.Bitmap] {
-	return func(yield func(int, sums.Bitmap) bool) {
-		wordCount := min(len(stores), len(selected))
-		var visited, part sums.Bitmap
-		for first := range wordCount {
-			for word := stores[first] & selected[first]; word != 0; word &^= visited[first] {
-				if visited == nil {
-					visited = make(sums.Bitmap, 2*wordCount)
-					part = visited[wordCount:]
-				}
-				if index := 64*first + bits.TrailingZeros64(word); !visited.Contains(index) {
-					for position, same := range s.storesBySchedule[s.Schedules[index]][:wordCount] {
-						part[position] = same & stores[position] & selected[position]
-						visited[position] |= same
-					}
-					if !yield(index, part) {
-						return
-					}
-				}
-			}
-		}
-	}
-}
-
-func (s *Shard) indexSchedules() {
-	s.storesBySchedule = map[StoreSchedule]sums.Bitmap{}
-	for index, schedule := range s.Schedules {
-		if s.storesBySchedule[schedule] == nil {
-			s.storesBySchedule[schedule] = make(sums.Bitmap, (len(s.Stores)+63)/64)
-		}
-		s.storesBySchedule[schedule][index/64] |= 1 << (index % 64)
-	}
 }
 
 // New returns the layout of catalog.
@@ -160,15 +108,30 @@ func newDictionary[T any](entries []T, getID func(*T) string) Dictionary {
 func (d Dictionary) FindRank(label string) (int, bool) { return slices.BinarySearch(d.Labels, label) }
 
 func (l *Layout) addAttributes() {
-	l.Attributes = map[string]Dictionary{}
+	l.Attributes, l.storesByValue = map[string]Dictionary{}, map[string][][]chain.StoreCode{}
 	for code := range l.Catalog.Stores {
 		for name := range l.Catalog.Stores[code].Attributes {
 			if !l.HasAttribute(name) {
 				getValue := func(store *chain.Store) string { return store.Attributes[name] }
 				l.Attributes[name] = newDictionary(l.Catalog.Stores, getValue)
+				l.storesByValue[name] = l.listStoresByValue(l.Attributes[name])
 			}
 		}
 	}
+}
+
+func (l *Layout) listStoresByValue(values Dictionary) [][]chain.StoreCode {
+	lists := make([][]chain.StoreCode, len(values.Labels))
+	for code, rank := range values.Ranks {
+		if l.Catalog.Stores[code].IsMissing {
+			for rank := range lists {
+				lists[rank] = append(lists[rank], chain.StoreCode(code))
+			}
+		} else if rank != model.NullCode {
+			lists[rank] = append(lists[rank], chain.StoreCode(code))
+		}
+	}
+	return lists
 }
 
 func (l *Layout) addStores() {

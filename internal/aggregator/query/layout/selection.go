@@ -70,11 +70,17 @@ func (l *Layout) listSelectedStores(spec *querypb.Spec) []chain.StoreCode {
 		}
 	}
 	codes := slices.Clone(spec.Stores)
+	singleValueIndex := slices.IndexFunc(spec.AttributeFilters, func(filter *querypb.AttributeFilter) bool {
+		return len(filter.Values) == 1 && filter.Values[0] < uint32(len(l.storesByValue[filter.Name]))
+	})
 	switch {
 	case len(spec.StoreGroups) > 0 && len(codes) > 0:
 		codes = slices.DeleteFunc(codes, func(code chain.StoreCode) bool { return !grouped.Contains(code) })
 	case len(spec.StoreGroups) > 0:
 		codes = slices.AppendSeq(make([]chain.StoreCode, 0, grouped.Count()), grouped.IterateCodes())
+	case len(codes) == 0 && singleValueIndex >= 0:
+		filter := spec.AttributeFilters[singleValueIndex]
+		codes = slices.Clone(l.storesByValue[filter.Name][filter.Values[0]])
 	case len(codes) == 0:
 		codes = make([]chain.StoreCode, len(l.StoreLayouts))
 		for code := range codes {

@@ -1,21 +1,23 @@
 package scan
 
 import (
+	"time"
+
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 )
 
 // AddLeftOutStores adds to leftOut the stores of input of which each comparison leaves out sales. released holds, by
-// store index, the Unix time up to which each has released.
-func (p *Plan) AddLeftOutStores(leftOut *[2]model.LeftOutStores, input *ShardInput, released []int64) error {
-	codes := p.layout.Shards[input.Stores.Code].Stores
+// store index, the Unix time up to which each has released. dueBefore is the result of FindFirstDayNotDue.
+func (p *Plan) AddLeftOutStores(
+	leftOut *[2]model.LeftOutStores, input *ShardInput, released []int64, dueBefore cell.Day,
+) error {
+	shard := &p.layout.Shards[input.Stores.Code]
 	// A day counts once its first hour is released or overdue.
 	isDue := func(store int, day cell.Day) bool {
 		lastHour := max(released[store], p.Spec.OverdueThrough) - cell.SecondsPerHour
-		return day <= p.layout.StoreLayouts[codes[store]].GetDay(lastHour)
+		return day <= p.layout.StoreLayouts[shard.Stores[store]].GetDay(lastHour)
 	}
-	const maxZoneDays = 3 // A day that is this far before the UTC date has begun under any calendar.
-	dueBefore := cell.Day((p.Spec.OverdueThrough-cell.SecondsPerHour)/cell.SecondsPerDay) - maxZoneDays + 1
 	days := p.findDays([]ShardInput{*input})
 	for index := 0; index < len(p.offsets) && days.First <= days.Last; index++ {
 		comparison, err := input.getComparison(days, p.offsets[index])
@@ -23,12 +25,18 @@ func (p *Plan) AddLeftOutStores(leftOut *[2]model.LeftOutStores, input *ShardInp
 			return err
 		}
 		missing, unpaired := comparison.FindLeftOutStores(days, input.Stores.All, dueBefore, isDue)
-		for store := range missing.IterateStores {
-			leftOut[index].Uncompared.Add(codes[store])
-		}
-		for store := range unpaired.IterateStores {
-			leftOut[index].NotLikeForLike.Add(codes[store])
-		}
+		shard.AddCodes(&leftOut[index].Uncompared, missing)
+		shard.AddCodes(&leftOut[index].NotLikeForLike, unpaired)
 	}
 	return nil
+}
+
+// FindFirstDayNotDue returns the first day whose first hour is not yet overdue in every selected store.
+func (p *Plan) FindFirstDayNotDue() cell.Day {
+	lastDue := cell.MaxDay
+	for _, calendar := range p.Selection.Calendars {
+		day, _ := calendar.Rules.GetSlot(time.Unix(p.Spec.OverdueThrough-cell.SecondsPerHour, 0))
+		lastDue = min(lastDue, day)
+	}
+	return lastDue + 1
 }
