@@ -122,7 +122,12 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			continue
 		case isRejected:
 			rejected.Line, rejected.ID = line.Number, line.ID+member.idSuffixes[line.Number]
-			report.Rejected = append(report.Rejected, *rejected)
+			// Lanes are not ordered among each other, and a void that only waits needs nothing more from its till.
+			if rejected.lacksOriginal && member.lane != nil {
+				report.Accepted++
+			} else {
+				report.Rejected = append(report.Rejected, *rejected)
+			}
 			e.saveRejection(line, rejected, arrived, resubmitted)
 			continue
 		case err != nil:

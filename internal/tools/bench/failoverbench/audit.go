@@ -120,6 +120,7 @@ func (b *benchmark) auditStore(ctx context.Context) (err error) {
 	}
 	b.report.DuplicateCount = len(recorded) - len(isRecorded)
 	b.report.ConfirmedCount, b.report.SingleCopyCount = len(b.history.confirmedIDs), b.history.singleCopyCount
+	b.report.BetweenFaultsCount, b.report.AvoidableCount = b.history.betweenFaultsCount, b.history.avoidableCount
 	b.report.TillWaitMS = measure.Summarize(b.history.waits, measure.ToMilliseconds)
 	b.report.MaxTillWaitMS = b.report.TillWaitMS.Max
 	return b.auditDays(ctx, dates)

@@ -3,7 +3,6 @@
 package failoverbench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +66,8 @@ type Report struct {
 	OfflineFaultCount  int                 `json:"offline_fault_count"`
 	ConfirmedCount     int                 `json:"confirmed_count"`
 	SingleCopyCount    int                 `json:"single_copy_count"`
+	AvoidableCount     int                 `json:"single_copy_between_faults_count"`
+	BetweenFaultsCount int                 `json:"confirmed_between_faults_count"`
 	ClosedDayCount     int                 `json:"closed_day_count"`
 	PostedLateDayCount int                 `json:"posted_late_day_count"`
 	ExactAnswerCount   int                 `json:"exact_answer_count"`
@@ -119,8 +120,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	}
 	b.store = b.chain.Stores[faultStoreIndex]
 	b.expected = oracle.NewStore(b.store.Location)
-	// No outbox covers the day of the installation, so only control totals could prove it. It closes before the faults.
-	b.now.Store(new(b.store.GetDayStart(b.firstDay - 1)))
+	b.now.Store(new(b.store.GetDayStart(b.firstDay)))
 	file := b.chain.BuildFile()
 	file.Stores[faultStoreIndex].Lanes, file.Stores[relayStoreIndex].Lanes = localcluster.PairLanes, localcluster.PairLanes
 	file.Stores[faultStoreIndex].TillsRetry = new(true)
@@ -164,12 +164,7 @@ func (b *benchmark) startStores(ctx context.Context, cluster *localcluster.Clust
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	if err := b.pair.Start(ctx); err != nil {
-		return err
-	}
-	b.now.Store(new(b.store.GetDayStart(b.firstDay)))
-	_, err = b.passTime(ctx, *b.now.Load())
-	return err
+	return b.pair.Start(ctx)
 }
 
 // runWorkload returns once the faults have ended and every transaction is confirmed.
@@ -231,18 +226,11 @@ func (b *benchmark) generateSales(ctx context.Context, queues []chan receipt, ha
 				b.voidCount[added.Time.Format(time.DateOnly)]++
 			}
 		}
-		for len(transactions) > 0 {
-			size := 1
-			if len(transactions) > 1 && transactions[1].OriginalID == transactions[0].ID {
-				size = 2
-			}
-			// One till has a sale, its void and their repeats, so that no void overtakes its sale.
-			hash := xxh3.HashString(cmp.Or(transactions[0].OriginalID, transactions[0].ID))
-			select {
-			case queues[hash%uint64(len(queues))] <- receipt{transactions[:size], time.Now()}:
+		for _, transaction := range transactions {
+			select { // A void or return usually has another till than its sale, and can overtake it.
+			case queues[xxh3.HashString(transaction.ID)%uint64(len(queues))] <- receipt{transaction.Transaction, time.Now()}:
 			case <-ctx.Done():
 			}
-			transactions = transactions[size:]
 		}
 		if tick%10 == 0 {
 			b.checkAnswers(ctx)

@@ -49,7 +49,9 @@ func (b *benchmark) injectFaults(ctx context.Context) error {
 		fmt.Fprintf(b.Progress, "%s fault %d of %d: %s of machine %s for %s at %s, offline: %t\n",
 			time.Now().Format("15:04:05.000"), index+1, b.FaultCount, kind, localcluster.PairLanes[machineIndex].ID,
 			duration, b.now.Load().Format(time.DateTime), b.isOffline)
+		b.history.isInFault.Store(true)
 		err := b.injectFault(ctx, kind, b.pair.Machines[machineIndex], duration)
+		b.history.isInFault.Store(false)
 		if err == nil {
 			err = errors.Join(sleep(ctx, time.Duration(random.Int64N(int64(maxFaultInterval)))), b.checkRunning())
 		}

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/tools/localcluster"
-	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 const (
@@ -21,10 +21,9 @@ const (
 	maxQueuedCount = 1024
 )
 
-// receipt is a transaction with its void, if any.
 type receipt struct {
-	transactions []simulate.Transaction
-	readyAt      time.Time
+	client.Transaction
+	readyAt time.Time
 }
 
 // history is what the tills got back.
@@ -32,6 +31,9 @@ type history struct {
 	mutex           sync.Mutex
 	confirmedIDs    map[string]bool
 	singleCopyCount int
+	// No second copy is possible while isInFault is set. avoidableCount of the other betweenFaultsCount had none either.
+	isInFault                          atomic.Bool
+	betweenFaultsCount, avoidableCount int
 	// waits has the time from each receipt's creation to its confirmation.
 	waits []time.Duration
 }
@@ -52,9 +54,7 @@ func (h *history) runTill(ctx context.Context, pair *localcluster.Pair, tillInde
 		}
 		var batch []client.Transaction
 		for _, receipt := range receipts {
-			for _, transaction := range receipt.transactions {
-				batch = append(batch, transaction.Transaction)
-			}
+			batch = append(batch, receipt.Transaction)
 		}
 		if time.Now().After(preferAt) {
 			relayIndex = tillIndex // Half of the tills prefer each relay, so both have traffic in a partition.
@@ -83,11 +83,11 @@ func (h *history) recordConfirmation(receipts []receipt, copyCount int) {
 	defer h.mutex.Unlock()
 	for _, receipt := range receipts {
 		h.waits = append(h.waits, time.Since(receipt.readyAt))
-		for _, transaction := range receipt.transactions {
-			h.confirmedIDs[transaction.ID] = true
-		}
-		if copyCount < 2 {
-			h.singleCopyCount += len(receipt.transactions)
+		h.confirmedIDs[receipt.ID] = true
+		h.singleCopyCount += 2 - copyCount
+		if !h.isInFault.Load() {
+			h.betweenFaultsCount++
+			h.avoidableCount += 2 - copyCount
 		}
 	}
 }
