@@ -31,6 +31,7 @@ type relayOptions struct {
 	bundleDirectory, dataDirectory, keyPath string
 	lane, listenAddress, peerAddress        string
 	gatewayAddresses                        []string
+	runtimeDirectory                        string
 	manualClock                             string
 	maxMebibytes                            uint32
 	retentionDays                           uint16
@@ -50,6 +51,8 @@ func init() {
 	flags := command.Flags()
 	flags.StringVar(&options.bundleDirectory, "bundle", "", "the store's bundle directory")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for the outbox; it may be empty or old")
+	flags.StringVar(&options.runtimeDirectory, "runtime-dir", "",
+		"directory in memory, as under /run; without it, every loss of --data-dir flags its days")
 	flags.StringVar(&options.keyPath, "key-file", "",
 		"file with a secret that both relays share, as from openssl rand -hex 32")
 	flags.StringVar(&options.lane, "lane", "", "this relay's lane, from the store's lanes in the chain file")
@@ -94,6 +97,8 @@ func buildRelayConfig(options relayOptions, storeBundle *pki.Bundle) (config rel
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("store", storeBundle.ID, "lane", options.lane),
 		Outbox: outbox.Config{Key: bytes.TrimSpace(key), MaxBytes: int64(options.maxMebibytes) << 20},
 	}
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Only Linux has one.
+	config.RuntimeDirectory, config.BootID = options.runtimeDirectory, string(bootID)
 	withTLS := client.WithTLS(storeBundle.BuildPeerTLS())
 	for _, address := range options.gatewayAddresses {
 		config.Gateways = append(config.Gateways, client.NewGateway(address, storeBundle.POSToken, withTLS))

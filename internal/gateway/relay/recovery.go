@@ -5,7 +5,7 @@ package relay
 
 import (
 	"context"
-	"slices"
+	"strconv"
 	"time"
 
 	"github.com/storesum/storesum/internal/outbox"
@@ -14,6 +14,9 @@ import (
 const (
 	uptimeAnnotation = "running_at"
 	uptimeInterval   = time.Minute
+	// isolationAnnotation is "true" while the relay runs and would confirm a transaction with one copy.
+	isolationAnnotation = "is_isolated"
+	isolationInterval   = 250 * time.Millisecond
 )
 
 // peerState is what a reconciled relay reports of itself.
@@ -22,6 +25,8 @@ type peerState struct {
 	Coverage outbox.Coverage `json:"coverage"`
 	// Time is rounded down to a minute, so that an idle peer's state is seldom saved.
 	Time time.Time `json:"time"`
+	// RunningAt is the uptime that its disk has, which shows a rollback of an idle relay.
+	RunningAt time.Time `json:"running_at"`
 }
 
 // observation is what a relay saves of its peer.
@@ -42,21 +47,41 @@ type downtime struct {
 // recovery is the evidence for a relay that has just started.
 type recovery struct {
 	observation
+	// Vector also has the entries that the sender has deleted.
+	Vector outbox.Vector `json:"vector"`
 	// Downtime is the sender's. It is nil if the sender was running before the receiver stopped.
 	Downtime *downtime `json:"downtime,omitempty"`
 }
 
-// correctCoverage returns the coverage of a relay that has all of the sender's entries. A directory that lacks what the
-// sender last saw of it is empty, old or damaged.
-func (e recovery) correctCoverage(
-	coverage outbox.Coverage, hasCursor func(outbox.Cursor) bool, own downtime,
-) outbox.Coverage {
-	if e.Cursor.Incarnation != 0 && !hasCursor(e.Cursor) {
+// correctCoverage returns the coverage of a relay that has all of the peer's entries. It needs the mutex.
+func (r *replicator) correctCoverage(e recovery) outbox.Coverage {
+	coverage, lossStart := r.outbox.GetStatus().Coverage, e.WitnessedAt
+	// A directory that lacks what the peer last saw of it is empty, old or damaged.
+	isRolledBack := e.Cursor.Incarnation != 0 && (!r.outbox.HasCursor(e.Cursor) || r.downtime.Start.Before(e.RunningAt))
+	if isRolledBack {
 		coverage = e.Coverage
-		if !hasCursor(e.WitnessedStart) {
-			coverage.Losses = outbox.AppendSpan(coverage.Losses, e.WitnessedAt, own.End)
-		}
 	}
+	if r.watermark.IsComplete { // The peer may not have seen the last reconciliation.
+		coverage = r.watermark.Coverage.TrimBefore(coverage.Since)
+	}
+	switch {
+	case r.watermark.hasLostEntry(r.outbox.GetVector(), e.Vector), isRolledBack && r.config.HasFileSource:
+	case r.watermark.IsComplete, r.config.TrustsPeerSilence && r.outbox.HasCursor(e.WitnessedStart):
+		return coverage
+	case isRolledBack:
+	case r.wasIsolated: // A power loss leaves the same disk as the return to a snapshot of that instant.
+		lossStart = r.downtime.Start
+	default:
+		return coverage
+	}
+	r.config.Logger.Warn("this disk may be empty, old or damaged, and transactions with one copy may be lost; "+
+		"their days need control totals", "from", lossStart, "to", r.downtime.End)
+	coverage.Losses = outbox.AppendSpan(coverage.Losses, lossStart, r.downtime.End)
+	return coverage
+}
+
+// addDowntime returns coverage without the time in which both relays were down.
+func (e recovery) addDowntime(coverage outbox.Coverage, own downtime) outbox.Coverage {
 	if e.Downtime == nil {
 		return coverage
 	}
@@ -71,9 +96,9 @@ func (e recovery) correctCoverage(
 
 // buildRecovery needs the mutex.
 func (r *replicator) buildRecovery() recovery {
-	evidence := recovery{observation: r.lastSeen}
+	evidence := recovery{observation: r.lastSeen, Vector: r.outbox.GetVector()}
 	// The peer's entries are durable before the observation that follows them.
-	evidence.Cursor.Sequence = max(evidence.Cursor.Sequence, r.outbox.GetVector()[evidence.Cursor.Incarnation])
+	evidence.Cursor.Sequence = max(evidence.Cursor.Sequence, evidence.Vector[evidence.Cursor.Incarnation])
 	if !r.hasSeenPeer {
 		evidence.Downtime = &r.downtime
 	}
@@ -82,20 +107,18 @@ func (r *replicator) buildRecovery() recovery {
 
 // reconcile needs the mutex.
 func (r *replicator) reconcile(evidence recovery) error {
-	if r.config.HasFileSource {
-		evidence.WitnessedStart = outbox.Cursor{}
-	}
-	coverage := evidence.correctCoverage(r.outbox.GetStatus().Coverage, r.outbox.HasCursor, r.downtime)
-	if !slices.Equal(coverage.Losses, evidence.Coverage.Losses) && evidence.Cursor.Incarnation != 0 {
-		r.config.Logger.Warn("this disk is empty, old or damaged, and transactions with one copy may be lost; "+
-			"their days need control totals", "from", evidence.WitnessedAt, "to", r.downtime.End)
-	}
+	coverage := evidence.addDowntime(r.correctCoverage(evidence), r.downtime)
+	vector, now := r.outbox.GetVector(), r.config.Outbox.GetTime()
 	r.config.Logger.Info("the outbox has all of the peer's transactions", "since", coverage.Since)
 	r.outbox.StageCoverage(coverage)
-	stageUptime(r.outbox, r.config.Outbox.GetTime())
+	stageUptime(r.outbox, now)
 	if err := r.outbox.Commit(); err != nil {
 		return err
 	}
+	if err := r.watermark.recordReconciliation(vector, coverage); err != nil {
+		return err
+	}
+	r.savedUptime.Store(&now)
 	r.isReconciled = true
 	r.onChange()
 	return nil
@@ -121,19 +144,41 @@ func recordDowntime(queue *outbox.Outbox, own downtime) error {
 	return queue.Commit()
 }
 
-// recordUptime stages the time in each uptimeInterval, and when ctx ends.
-func (r *Relay) recordUptime(ctx context.Context) {
-	for ctx.Err() == nil {
+// recordUptime saves the time in each uptimeInterval, and whether the relay is isolated whenever that changes. It
+// stages both when ctx ends.
+func (r *Relay) recordUptime(ctx context.Context) error {
+	for savedAt, wasIsolated := time.Now(), r.replicator != nil && r.replicator.wasIsolated; ctx.Err() == nil; {
 		select {
-		case <-time.After(uptimeInterval):
+		case <-time.After(isolationInterval):
 		case <-ctx.Done():
 		}
-		isReconciled := true
+		isReconciled, copyCount := true, 0
 		if r.replicator != nil {
-			isReconciled, _ = r.replicator.getReplication()
+			isReconciled, copyCount = r.replicator.getReplication()
 		}
+		// The isolation of an earlier process stays recorded until a reconciliation has accounted for it.
+		isIsolated := copyCount == 1 && ctx.Err() == nil || !isReconciled && r.replicator.wasIsolated
+		if isIsolated == wasIsolated && time.Since(savedAt) < uptimeInterval && ctx.Err() == nil {
+			continue
+		}
+		now := r.config.Outbox.GetTime()
 		if isReconciled {
-			stageUptime(r.outbox, r.config.Outbox.GetTime())
+			stageUptime(r.outbox, now)
 		}
+		stageIsolation(r.outbox, isIsolated)
+		if ctx.Err() != nil {
+			break
+		} else if err := r.outbox.Commit(); err != nil {
+			return err
+		}
+		if isReconciled && r.replicator != nil {
+			r.replicator.savedUptime.Store(&now)
+		}
+		savedAt, wasIsolated = time.Now(), isIsolated
 	}
+	return nil
+}
+
+func stageIsolation(queue *outbox.Outbox, isIsolated bool) {
+	queue.StageAnnotation(isolationAnnotation, strconv.AppendBool(nil, isIsolated))
 }

@@ -44,6 +44,9 @@ type Config struct {
 	// ends in a disk loss would then lose sales with no flag. Set it if the tills and both machines share one switch.
 	// See journal/decisions/relay-replication.md.
 	TrustsPeerSilence bool
+	// RuntimeDirectory is outside every backup and snapshot, and BootID changes at each boot. Without both, the relay
+	// has no watermark.
+	RuntimeDirectory, BootID string
 	// HasFileSource is set if tills write files, which can be lost with this machine before the relay has read them.
 	HasFileSource bool
 	// ManualTime, unless zero, starts a simulated clock.
@@ -101,10 +104,17 @@ func Open(config Config) (r *Relay, err error) {
 func (r *Relay) SetRetention(retention time.Duration) { r.outbox.SetRetention(retention) }
 
 // Close closes the outbox. It follows Run.
-func (r *Relay) Close() error { return r.outbox.Close() }
+func (r *Relay) Close() error {
+	if r.replicator == nil {
+		return r.outbox.Close()
+	}
+	r.replicator.watermark.mutex.Lock()
+	defer r.replicator.watermark.mutex.Unlock()
+	return errors.Join(r.outbox.Close(), r.replicator.watermark.closeFile())
+}
 
 // Run replicates and delivers, and runs each of sources, until ctx ends or one of them or the disk fails. Only sources
-// may call SaveBatch. The relay's address must already accept connections, since its peer takes a refusal as evidence.
+// may call SaveBatch.
 func (r *Relay) Run(ctx context.Context, sources ...func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	if r.replicator != nil {
@@ -112,7 +122,7 @@ func (r *Relay) Run(ctx context.Context, sources ...func(context.Context) error)
 		group.Go(func() error { r.replicator.run(ctx); return nil })
 	}
 	group.Go(func() error { return r.sender.Run(ctx) })
-	group.Go(func() error { r.recordUptime(ctx); return nil })
+	group.Go(func() error { return r.recordUptime(ctx) })
 	for _, source := range sources {
 		group.Go(func() error { return source(ctx) })
 	}
@@ -144,6 +154,11 @@ func (r *Relay) SaveBatch(body []byte) (reply IngestReply, err error) {
 	copyCount := 1
 	if r.replicator != nil {
 		copyCount = r.replicator.waitForCopies(end, replicationTimeout+time.Duration(len(lines))*timeoutPerLine)
+	}
+	if r.replicator != nil && len(lines) > 0 {
+		if err := r.replicator.watermark.recordConfirmation(end); err != nil {
+			return reply, err
+		}
 	}
 	expectsReport := !r.reports.isStalled.Load() && r.sender.CheckConnection() == nil
 	if !expectsReport {

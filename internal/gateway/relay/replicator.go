@@ -3,12 +3,11 @@ package relay
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"maps"
 	"net/http"
 	"slices"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"github.com/storesum/storesum/internal/gateway/relay/lease"
@@ -53,9 +52,13 @@ type pushReply struct {
 
 // replicator keeps the outboxes of two relays equal as sets: each pushes what the other's vector lacks.
 type replicator struct {
-	config   Config
-	outbox   *outbox.Outbox
-	downtime downtime
+	config    Config
+	outbox    *outbox.Outbox
+	downtime  downtime
+	watermark *watermark
+	// wasIsolated is the isolationAnnotation at the start.
+	wasIsolated bool
+	savedUptime atomic.Pointer[time.Time]
 	// openedAt is by the system clock, like all times of the lease.
 	openedAt time.Time
 	// peerRestarted holds a value after a push from an unknown incarnation.
@@ -88,9 +91,14 @@ type replicator struct {
 func newReplicator(
 	config Config, queue *outbox.Outbox, lastDowntime downtime, openedAt time.Time,
 ) (*replicator, error) {
+	mark, err := openWatermark(config.RuntimeDirectory, config.BootID, queue.GetIncarnation())
+	if err != nil {
+		return nil, err
+	}
 	r := &replicator{
 		config: config, outbox: queue, downtime: lastDowntime, progressed: make(chan struct{}),
-		openedAt: openedAt, peerRestarted: make(chan struct{}, 1),
+		openedAt: openedAt, peerRestarted: make(chan struct{}, 1), watermark: mark,
+		wasIsolated: string(queue.GetAnnotations()[isolationAnnotation]) == "true",
 	}
 	if saved := queue.GetAnnotations()[peerAnnotation]; saved != nil {
 		return r, json.Unmarshal(saved, &r.lastSeen)
@@ -159,14 +167,17 @@ func (r *replicator) pushEntries(ctx context.Context) (isDrained bool, err error
 
 // buildPush returns the next request, and the sequence number before which the peer then has everything.
 func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err error) {
-	// Only this goroutine writes peerIncarnation and replicatedSequence.
+	// Only this goroutine writes peerIncarnation, isPeerReconciled and replicatedSequence.
 	request = push{Lane: r.config.Lane, Incarnation: r.outbox.GetIncarnation(), ReceiverIncarnation: r.peerIncarnation}
 	if r.peerIncarnation == 0 || r.lastError != nil {
 		return request, r.replicatedSequence, false, nil // A backlog is not read again for each failing probe.
 	}
 	// The witness speaks only for the entries that the outbox has by then.
+	var evidence recovery
 	r.mutex.Lock()
-	evidence := r.buildRecovery()
+	if !r.isPeerReconciled {
+		evidence = r.buildRecovery()
+	}
 	r.mutex.Unlock()
 	status := r.outbox.GetStatus()
 	first, entries, err := r.outbox.Read(r.replicatedSequence)
@@ -184,13 +195,12 @@ func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err 
 	return request, end, isDrained, err
 }
 
+// observeFailure takes a refused connection for silence, since a firewall refuses those of a running peer.
 func (r *replicator) observeFailure(sentAt time.Time, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.config.TrustsPeerSilence && !isRefusal(err) && r.witness.HasEverything(sentAt) {
 		r.witness.Reset(time.Now())
-	} else if errors.Is(err, syscall.ECONNREFUSED) {
-		r.witness.Observe(sentAt, time.Now())
 	}
 }
 
@@ -220,7 +230,8 @@ func (r *replicator) applyReply(sentAt time.Time, reply pushReply, end uint64, i
 	}
 	r.isCurrent = hasEverything && r.isReconciled && end >= r.singleCopySequence
 	if reply.State != nil {
-		needsCommit = reply.State.Cursor.Incarnation != r.lastSeen.Cursor.Incarnation
+		needsCommit = reply.State.Cursor.Incarnation != r.lastSeen.Cursor.Incarnation ||
+			!reply.State.RunningAt.Equal(r.lastSeen.RunningAt)
 		r.lastSeen.peerState, r.lastSeen.WitnessedStart, r.hasSeenPeer = *reply.State, outbox.Cursor{}, true
 		if hasEverything {
 			r.lastSeen.WitnessedAt = reply.State.Time
@@ -264,7 +275,8 @@ func (r *replicator) receivePush(request push) (reply pushReply, err error) {
 	}
 	if status := r.outbox.GetStatus(); r.isReconciled {
 		cursor := outbox.Cursor{Incarnation: reply.Incarnation, Sequence: status.CommittedSequence}
-		reply.State = &peerState{cursor, status.Coverage, r.config.Outbox.GetTime().Truncate(time.Minute)}
+		now := r.config.Outbox.GetTime().Truncate(time.Minute)
+		reply.State = &peerState{cursor, status.Coverage, now, *r.savedUptime.Load()}
 	}
 	reply.HasLease = r.grantor.Grant(time.Now())
 	return reply, nil
@@ -289,7 +301,7 @@ func (r *replicator) waitForCopies(end uint64, timeout time.Duration) int {
 		if isOverdue {
 			remaining = r.grantor.GetRemaining(time.Now())
 		}
-		if remaining <= 0 {
+		if remaining <= 0 || isOverdue && !r.config.TrustsPeerSilence { // Only that option relies on the lease.
 			r.singleCopySequence = max(r.singleCopySequence, end)
 			return 1
 		}

@@ -32,7 +32,9 @@ type machine struct {
 	stop   func()
 	// isUnreachable makes the peer's requests to this machine time out.
 	isUnreachable atomic.Bool
-	sales         []sale
+	// isRefusing is a firewall that refuses them.
+	isRefusing atomic.Bool
+	sales      []sale
 }
 
 type sale struct {
@@ -51,7 +53,7 @@ func (m *machine) Call(ctx context.Context, _, _ string, request, response any) 
 	relay := m.relay.Load()
 	if ctx.Err() != nil {
 		return ctx.Err()
-	} else if relay == nil {
+	} else if relay == nil || m.isRefusing.Load() {
 		return syscall.ECONNREFUSED
 	}
 	body, _ := json.Marshal(request)
@@ -81,6 +83,12 @@ func (m *machine) startRelay(files map[string][]byte) {
 
 // cutPower returns what the disk keeps.
 func (m *machine) cutPower() map[string][]byte {
+	m.config.BootID += "+"
+	return m.killRelay()
+}
+
+// killRelay is cutPower without a reboot.
+func (m *machine) killRelay() map[string][]byte {
 	synctest.Wait()
 	files := m.disk.CopyAfterPowerLoss(nil)
 	if m.relay.Swap(nil) != nil {
@@ -133,6 +141,7 @@ func runPair(t *testing.T, trustsPeerSilence bool, test func(t *testing.T, a, b 
 			m.config = Config{
 				Lane: "ab"[index : index+1], Peer: pair[1-index], Outbox: outbox.Config{Key: make([]byte, 32)},
 				Logger: slog.New(slog.DiscardHandler), TrustsPeerSilence: trustsPeerSilence,
+				RuntimeDirectory: t.TempDir(), BootID: "boot",
 			}
 			m.startRelay(nil)
 			defer m.cutPower()
@@ -199,7 +208,9 @@ func injectFaults(random *rand.Rand, pair []*machine) (downAt []time.Time) {
 		case m.relay.Load() == nil && m == victim && action < 4:
 			m.startRelay(oldDisks[random.IntN(2)])
 		case m.relay.Load() == nil:
-			m.startRelay(m.cutPower())
+			m.startRelay(m.killRelay())
+		case action == 1 && len(m.sales)%2 == 0:
+			m.killRelay()
 		case action == 1:
 			m.cutPower()
 		default:
@@ -227,7 +238,10 @@ func TestWipedRelayRegainsItsCoverageOnlyOnEvidence(t *testing.T) {
 			copyCounts := []int{a.saveSale()}
 			time.Sleep(2 * time.Minute)
 			a.isUnreachable.Store(test.isSilent)
-			a.cutPower()
+			a.killRelay()
+			if test.isSilent {
+				a.cutPower()
+			}
 			copyCounts = append(copyCounts, b.saveSale())
 			time.Sleep(time.Minute)
 			a.startRelay(nil)

@@ -67,6 +67,7 @@ func (c *Cluster) AddPair(gateway *Gateway, hasProxies bool) (*Pair, error) {
 			arguments := []string{
 				"relay", "--lane", PairLanes[index].ID, "--key-file", keyPath, "--listen", machine.Relay.HTTPAddress,
 				"--peer", other.relayAddress, "--gateway", machine.Gateway.HTTPAddress, "--gateway", other.gatewayAddress,
+				"--runtime-dir", machine.getRuntimeDirectory(),
 			}
 			if instant := machine.Gateway.manualClock.Load(); !instant.IsZero() {
 				arguments = append(arguments, "--manual-clock", instant.Format(time.RFC3339))
@@ -121,9 +122,15 @@ func (m *Machine) Start(ctx context.Context) error {
 // ListNodes returns the machine's two processes.
 func (m *Machine) ListNodes() []*Node { return []*Node{m.Relay, m.Gateway.Node} }
 
-// Kill kills both processes. Their ports then refuse connections, unless isSilent is set and the Pair has proxies.
+func (m *Machine) getRuntimeDirectory() string { return m.Relay.DataDirectory + ".run" }
+
+// Kill kills both processes, whose ports then refuse connections. With isSilent it is a power loss: the relay's runtime
+// directory is lost, and the ports of a Pair with proxies refuse nothing.
 func (m *Machine) Kill(isSilent bool) {
 	m.Relay.Kill()
+	if isSilent {
+		_ = os.RemoveAll(m.getRuntimeDirectory()) // It is in the cluster's own directory.
+	}
 	for _, proxy := range m.proxies {
 		if !isSilent {
 			proxy.stopListening()

@@ -2,10 +2,9 @@
 // disk lost none. It does no I/O and reads no clock. The proof has two halves:
 //
 //  1. A Grantor confirms nothing with one copy within Duration of its start, or of a grant.
-//  2. A Witness that has seen a grant or a refused connection in every Duration knows that the peer was always either
-//     bound by rule 1 or not running.
+//  2. A Witness that has seen a grant in every Duration knows that the peer was always bound by rule 1.
 //
-// Silence proves nothing: a dead machine looks like one that still serves tills behind a partition.
+// Silence counts only on the operator's assertion: a dead machine looks like one that serves tills behind a partition.
 package lease
 
 import "time"
@@ -47,7 +46,7 @@ type Witness struct {
 	lastSentAt time.Time
 }
 
-// Observe records a request that was sent at sentAt, and had a grant or a refused connection by now.
+// Observe records a request that was sent at sentAt, and had a grant by now.
 func (w *Witness) Observe(sentAt, now time.Time) {
 	if w.HasEverything(now) {
 		w.lastSentAt = sentAt
