@@ -34,6 +34,7 @@ func (e *engine) adoptCells(a adoption) error {
 	e.buffer.AddPostedLate(a.base.PostedLate)
 	e.adoptCaveats(a.base)
 	e.adoptLaneCoverage(a)
+	a.suspectDays.removeAll(e.state.Lanes.SettledDays)
 	e.draft.gaps[a.reason].addAll(a.suspectDays)
 	e.draft.recordedThrough, e.needsCheckpoint = a.base.RecordedThrough, true
 	e.state.Recovery = recovery{
@@ -47,6 +48,10 @@ func (e *engine) adoptCells(a adoption) error {
 		return err
 	}
 	e.openLedger(a, sums)
+	if err := e.findUnreleasedSlots(); err != nil {
+		return err
+	}
+	e.state.Recovery.Reserves = e.findLostReserves(a.base)
 
 	maps.DeleteFunc(e.state.Activity, func(day cell.Day, _ *hourlyCounts) bool { return e.state.Deleted[day].IDSum == 0 })
 	for day, totals := range e.state.Received { // The log has no evicted void.
@@ -102,7 +107,6 @@ func (e *engine) openLedger(a adoption, sums map[cell.Day]balance.Amounts) {
 		}
 	}
 	e.queueUnbookedRefunds(a, sums, total.Refunds.Subtract(total.Paid))
-	current.Reserves = e.findLostReserves(a.base)
 }
 
 // sumCellsByDay also joins the days of each multi-day cell, and adds the cells' magnitudes to the state.
@@ -135,6 +139,7 @@ func (e *engine) queueUnbookedRefunds(a adoption, sums map[cell.Day]balance.Amou
 	}
 	paidDay, candidates := e.getDay(e.state.Recovery.Horizon), newDraft(a.base).withholding
 	candidates.addAll(a.suspectDays)
+	candidates.remove(0, e.state.Recovery.FirstDay-1)
 	for day := range candidates.iterateDays {
 		if _, hasCells := sums[day]; !hasCells {
 			paidDay = min(paidDay, day)
@@ -164,7 +169,6 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 		days.First = min(days.First, e.getDay(e.state.EarliestTime))
 	}
 	lostDays := slices.Clone(a.suspectDays)
-	lostDays.removeAll(e.state.Lanes.SettledDays)
 	for _, reason := range lossReasons {
 		lostDays.addAll(e.draft.gaps[reason])
 	}
@@ -173,14 +177,15 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 	}
 	revisableSince := e.getFirstRevisableDay(a.base.ReleasedThrough) // Without a version, every day is in doubt.
 	revisableSince = min(cmp.Or(adopted.revisableSince, revisableSince), revisableSince)
-	flaggedDays := daySet{{First: revisableSince, Last: days.Last}}
-	flaggedDays.addAll(slices.Concat(lostDays, adopted.listUnreleasedDays(), e.listDaysRevisableAtQuarantine()))
-	flaggedDays.addAll(slices.Concat(listFlaggedDays(a.base), adopted.gaps[wire.Gap_MISSING_LANE]))
+	var inexactDays daySet
+	inexactDays.addAll(slices.Concat(lostDays, adopted.listUnreleasedDays(), e.listDaysRevisableAtQuarantine()))
+	current.MarkReleased(func(day cell.Day) bool { return !inexactDays.contains(day) })
+	inexactDays.addAll(slices.Concat(listFlaggedDays(a.base), adopted.gaps[wire.Gap_MISSING_LANE]))
 	for day := days.First; day <= days.Last; day++ {
 		if !e.isWholeDespiteQuarantine(day) {
 			current.MarkUnproven(day)
 		}
-		if flaggedDays.contains(day) {
+		if day >= revisableSince || inexactDays.contains(day) {
 			current.FlagDay(day)
 		}
 	}

@@ -44,7 +44,7 @@ func (e *engine) applyRecord(r *link.Record) error {
 
 func (e *engine) addToFold(r, sale *link.Record) {
 	counted := r.Transaction
-	counted.IsTotalOnly = e.state.Recovery.Exposure.contains(r) || e.cells.IsExpired(r.Day)
+	counted.IsTotalOnly = e.state.Recovery.mustLeaveInDayTotal(r) || e.cells.IsExpired(r.Day)
 	counted.Shopper = e.shoppers.selectCounted(r.Shopper, e.catalog.Privacy.DistinctAnonymous)
 	switch {
 	case r.Kind == link.KindSale:

@@ -157,6 +157,9 @@ func (e *engine) prepareCloses(days []cell.Day, sent map[cell.Day]ControlTotals,
 			e.state.RemoteTotals.countChange(today, day)
 		}
 		e.rejected.acceptControlTotals(day, sent[day])
+		if sent[day] != (ControlTotals{}) {
+			e.state.Recovery.OutdatedTotalDays.remove(day, day)
+		}
 		if sent[day].SalesCents != nil || sent[day].Footfall != nil { // If they differ, the day is a gap for that reason.
 			e.state.ExplainedDays.add(day, day)
 		}

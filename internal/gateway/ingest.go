@@ -136,6 +136,7 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 			member.countDuplicate(&report, line)
 		default:
 			report.Accepted++
+			e.discardOutdatedEvidence(member, saved.Day)
 			if !member.isHistory {
 				e.markFirstLiveDay(saved.Day)
 			}

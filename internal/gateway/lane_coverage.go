@@ -45,6 +45,10 @@ func (e *engine) isCoveredUntil(day cell.Day, limit int64) bool {
 // hasLaneEvidence reports whether the log has each transaction of day that another disk can have had. What a lane
 // confirms after the loss reaches this disk as on any day, so the day need not have ended.
 func (e *engine) hasLaneEvidence(day cell.Day) bool {
+	// A day that precedes the recording even after a whole replay is in no outbox and no cell, and is a gap as such.
+	if firstDay := e.getDay(e.draft.recordingSince); day < firstDay && day < e.getDay(e.state.EarliestTime) {
+		return e.hasLanes(day) && e.hasLaneEvidence(firstDay)
+	}
 	_, isDeleted := e.state.Deleted[day]
 	if isDeleted || !e.isCoveredUntil(day, e.state.Lanes.LossTime) || e.cells.IsExpired(day) {
 		return false

@@ -3,6 +3,8 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
 func TestVoidThatOvertakesItsSaleInAnotherLaneIsAccepted(t *testing.T) {
@@ -10,9 +12,7 @@ func TestVoidThatOvertakesItsSaleInAnotherLaneIsAccepted(t *testing.T) {
 	if report := s.sendThrough(s.b, newVoid("void", "sale", oneDay+10*time.Hour)); report.Accepted != 1 {
 		t.Errorf("the report is %+v, expected an accepted void", report)
 	}
-	if !s.hasGapOnDay(1) {
-		t.Error("day 1 is no gap while its void lacks the sale")
-	}
+	s.restart(s.disk.CopyAfterPowerLoss(nil))
 	s.sendThrough(s.a, newSale("sale", oneDay+10*time.Hour, 700))
 	s.reportUntil(2*oneDay+12*time.Hour, s.a, s.b)
 	s.requireGaps("")
@@ -32,4 +32,29 @@ func TestTakeoverBeforeTheFirstSaleLeavesNoFlag(t *testing.T) {
 	s.replaceDisk(nil)
 	s.syncAsNewProcess()
 	s.requireHealed()
+}
+
+func (s *laneStore) takeOverAt(sinceStart time.Duration) {
+	s.replaceDisk(nil)
+	s.syncAsNewProcess()
+	s.reportUntil(sinceStart, s.a, s.b)
+	s.syncAsNewProcess()
+}
+
+func TestTakeoversAfterTheLastSalePostNothingLate(t *testing.T) {
+	for hourCount := range time.Duration(4) {
+		s := newSyncedLaneStore(t)
+		for hour := range hourCount {
+			s.tradeInBothLanes(oneDay + (11+2*hour)*time.Hour)
+			s.syncAsNewProcess()
+		}
+		for hour := range time.Duration(3) {
+			s.takeOverAt(oneDay + (20+hour)*time.Hour)
+		}
+		s.reportUntil(2*oneDay+9*time.Hour, s.a, s.b)
+		s.syncAsNewProcess()
+		if cents := s.sumCentralDay(1)[cell.SalesCents]; cents != 4000*int64(hourCount+1) {
+			t.Errorf("day 1 has %d cents of %d hours; the postings are %v", cents, hourCount+1, s.central.Summary.PostedLate)
+		}
+	}
 }

@@ -20,13 +20,44 @@ type lostReserve struct {
 	IsCorrected bool `json:"is_corrected,omitempty"`
 }
 
+// findUnreleasedSlots finds the hours without a cell, of each day whose sales can only be in its own hourly cells.
+// Their sales need no correction, so they keep their shoppers.
+func (e *engine) findUnreleasedSlots() error {
+	current := &e.state.Recovery
+	current.UnreleasedSlots = map[cell.Day]uint64{}
+	var excludedDays daySet
+	excludedDays.addAll(slices.Concat(e.listPossiblyOutdatedDays(), e.buffer.ListPostedRanges()))
+	for _, info := range e.cells.ListDays() {
+		_, isDeleted := e.state.Deleted[info.Day]
+		_, isArchived := current.Archived[info.Day]
+		if isDeleted || isArchived || !e.hasLanes(info.Day) || excludedDays.contains(info.Day) ||
+			e.state.Lanes.SettledDays.contains(info.Day) || len(current.ListGroupDays(info.Day)) > 1 {
+			continue
+		}
+		cells, err := e.cells.ReadDay(info.Day)
+		if err != nil {
+			return err
+		}
+		var releasedSlots uint64
+		for _, c := range cells {
+			if c.View == cell.ViewPartition {
+				releasedSlots |= 1 << c.Slot
+			}
+		}
+		if releasedSlots>>cell.NoSlot == 0 {
+			current.UnreleasedSlots[info.Day] = ^releasedSlots
+		}
+	}
+	return nil
+}
+
 // findLostReserves returns, by day, the reserves of base whose whole hours belong in the balance.
 func (e *engine) findLostReserves(base *wire.Summary) map[cell.Day]lostReserve {
-	reserves := map[cell.Day]lostReserve{}
+	current, reserves := &e.state.Recovery, map[cell.Day]lostReserve{}
 	for _, hourStart := range base.ReservedHours {
 		day, slot := e.store.Calendar.GetSlot(time.Unix(hourStart, 0))
 		_, hourEnd := e.store.Calendar.GetSlotBounds(day, slot)
-		if e.state.Recovery.SaleDays.contains(day) && hourEnd.Unix()-1 <= e.state.Recovery.Horizon {
+		if current.SaleDays.contains(day) && !current.isUnreleased(day, slot) && hourEnd.Unix()-1 <= current.Horizon {
 			reserves[day] = lostReserve{Slot: slot}
 		}
 	}
@@ -48,6 +79,17 @@ func (e *engine) addToReserve(day cell.Day) {
 	} else if found {
 		reserves[day] = lostReserve{Slot: reserve.Slot, IsCorrected: true}
 	}
+}
+
+// listLostReserveHours returns the start of each lost reserve that is still in no cell, for this gateway's successor.
+func (e *engine) listLostReserveHours() (hourStarts []int64) {
+	for day, reserve := range e.state.Recovery.Reserves {
+		if !reserve.IsCorrected && !e.state.Recovery.IsProven(day) || e.buffer.HasSalesCorrection(day) {
+			start, _ := e.store.Calendar.GetSlotBounds(day, reserve.Slot)
+			hourStarts = append(hourStarts, start.Unix())
+		}
+	}
+	return hourStarts
 }
 
 // listReplayedReserves returns the days whose pending correction includes their whole reserve.

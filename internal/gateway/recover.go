@@ -260,7 +260,8 @@ func (e *engine) salvageLog(lost []txlog.Range, dropped daySet) error {
 	}
 	previousDay := e.getDay(e.clock.now.Unix())
 	if len(lost) > 0 && e.draft.releasedThrough > 0 {
-		openDay := e.getDay(e.draft.releasedThrough)
+		// In the first grace period, the released time precedes the recording.
+		openDay := e.getDay(max(e.draft.releasedThrough, e.state.EmptyStart))
 		lastTime := min(e.draft.releasedThrough+cell.SecondsPerHour, e.clock.readTime().getLatest().Unix())
 		suspectDays.add(openDay, max(openDay, e.getDay(lastTime)))
 	}

@@ -27,6 +27,8 @@ type recovery struct {
 	Horizon  int64    `json:"horizon,omitempty"`
 	// SaleDays are the days of which they can hold a sale. One of any other day keeps its shopper, and so its day.
 	SaleDays daySet `json:"sale_days,omitempty"`
+	// UnreleasedSlots has, for some of SaleDays, a bit for each hour of which they hold no sale.
+	UnreleasedSlots map[cell.Day]uint64 `json:"unreleased_slots,omitempty"`
 	// LogStart is the start of the log at the adoption. A replay may bring the transactions before it again.
 	LogStart txlog.Position `json:"log_start,omitempty"`
 	// IsLogApplied is set once the adoption has applied the log. ArrivalCount counts the balance's transactions since.
@@ -39,6 +41,8 @@ type recovery struct {
 	// Exposure bounds the transactions that a lost gateway may have sent in versions that the central tier never saved.
 	Exposure exposure                 `json:"exposure,omitzero"`
 	Reserves map[cell.Day]lostReserve `json:"reserves,omitempty"`
+	// OutdatedTotalDays have gained a transaction that may be newer than their control totals.
+	OutdatedTotalDays daySet `json:"outdated_total_days,omitempty"`
 	// UnallocatedDays have sales that have lost their hour and category since the adoption.
 	UnallocatedDays daySet `json:"unallocated_days,omitempty"`
 }
@@ -55,7 +59,17 @@ func (x exposure) contains(r *link.Record) bool { return r.Time < x.Before && x.
 
 // mayHold reports whether the adopted cells can hold the effect of r. Only its date decides.
 func (c *recovery) mayHold(r *link.Record) bool {
-	return r.Time <= c.Horizon && r.Day >= c.FirstDay && (r.Kind != link.KindSale || c.SaleDays.contains(r.Day))
+	return r.Time <= c.Horizon && r.Day >= c.FirstDay &&
+		(r.Kind != link.KindSale || c.SaleDays.contains(r.Day) && !c.isUnreleased(r.Day, r.Slot))
+}
+
+func (c *recovery) isUnreleased(day cell.Day, slot cell.Slot) bool {
+	return c.UnreleasedSlots[day]>>slot&1 != 0
+}
+
+// mustLeaveInDayTotal reports whether another disk may have folded the hour of r.
+func (c *recovery) mustLeaveInDayTotal(r *link.Record) bool {
+	return c.Exposure.contains(r) || r.Time <= c.Horizon && c.isUnreleased(r.Day, r.Slot)
 }
 
 // joinRange records that the adopted cells can have a sale of any of days on any other.
@@ -116,9 +130,10 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 		received := e.state.Received[day]
 		_, isDeleted := e.state.Deleted[day]
 		return balance.DayFacts{
-			HasEvidence: !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
-			SaleCount:   received.Sales[cell.Footfall] + received.Cancellations.Count,
-			IsFinal:     isFinal(day), IsDeleted: isDeleted || received.EvictedVoidCount > 0,
+			HasEvidence:  !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
+			SaleCount:    received.Sales[cell.Footfall] + received.Cancellations.Count,
+			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),
+			IsFinal:      isFinal(day), IsDeleted: isDeleted || received.EvictedVoidCount > 0,
 			HasUnlinkedReturn: received.UnlinkedCount > 0,
 			HasUnlinkedVoid:   !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day]+received.EvictedVoidCount > 0,
 		}
@@ -142,9 +157,26 @@ func (e *engine) addWaitingGaps() {
 // lanes' cursors are evidence. So is the chain file's closure, for a day with no transaction and no gap.
 func (e *engine) hasEvidence(day cell.Day, waitingVoidCount int64) bool {
 	if totals := e.state.ControlTotals[day]; totals.canVerify() {
-		return e.compareControlTotals(day, waitingVoidCount) == nil
+		return !e.state.Recovery.OutdatedTotalDays.contains(day) && e.compareControlTotals(day, waitingVoidCount) == nil
 	}
 	return e.hasLaneEvidence(day) || !e.hasLossGap(day) && e.state.Activity[day] == nil && !e.store.IsTradingDay(day)
+}
+
+// discardOutdatedEvidence follows a new transaction of day from member.
+func (e *engine) discardOutdatedEvidence(member *batch, day cell.Day) {
+	if member.lane != nil || member.isResubmission {
+		return
+	}
+	if settledDays := &e.state.Lanes.SettledDays; settledDays.contains(day) { // An import can be new to the cells.
+		settledDays.remove(day, day)
+		e.needsCheckpoint = true
+	}
+	// Totals that omit an offline till must not agree because its late sales happen to equal the lost ones.
+	if current := &e.state.Recovery; !member.isHistory && !current.IsProven(day) &&
+		e.state.ControlTotals[day].canVerify() && !current.OutdatedTotalDays.contains(day) {
+		current.OutdatedTotalDays.add(day, day)
+		e.needsCheckpoint = true
+	}
 }
 
 // countWaitingVoids returns, by their own days, the voids in the rejected list that lack only their originals.

@@ -69,7 +69,8 @@ func (e *engine) runRelease(options privacy.RunOptions) error {
 	}
 	status := e.buffer.GetStatus(time.Unix(e.draft.releasedThrough, 0))
 	e.draft.withholding, e.draft.hasPendingReturns, e.draft.postedLate = nil, status.HasPendingReturns, status.PostedLate
-	e.draft.reservedHours = status.ReservedHours
+	reservedHours := append(e.listLostReserveHours(), status.ReservedHours...)
+	e.draft.reservedHours = slices.Compact(slices.Sorted(slices.Values(reservedHours)))
 	// Raw data is deleted a day at a time, so a refund can still be linked to a sale of the day before the window.
 	e.draft.revisableSince = min(max(e.getFirstRevisableDay(e.draft.releasedThrough)-1, 0),
 		e.buffer.GetEarliestPendingDay())

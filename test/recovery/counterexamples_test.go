@@ -39,7 +39,7 @@ func TestUnflaggedDayHasItsRefundsPaid(t *testing.T) {
 }
 
 func TestRecoveryLeavesNoFlagWithoutACause(t *testing.T) {
-	for _, seed := range []uint64{200445, 209012, 209884, 300306, 502459} {
+	for _, seed := range []uint64{200445, 209012, 209884, 300306, 502459, 604872, 608219} {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) { checkSeed(t, seed) })
 	}
 	// journal/decisions/signed-balance.md has each cause.
@@ -58,8 +58,11 @@ func TestRecoveryLeavesNoFlagWithoutACause(t *testing.T) {
 
 // The count omits a lane that is offline. Its two late sales then stand for two that the replay lacks.
 func TestCountThatOmitsALaneProvesNoDay(t *testing.T) {
-	if knownbug.ExpectFailure(t, regexp.QuoteMeta("wrong_sales: days [11 12]")) {
-		return
-	}
 	checkSeed(t, 509233)
+	checkSeed(t, 600566) // Here their amounts are equal too.
+}
+
+// The only flagged day that can take a remainder precedes the reversible day to which it belongs.
+func TestRemainderOnAnEarlierDayKeepsReversibleDaysFlagged(t *testing.T) {
+	checkSeed(t, 609987)
 }

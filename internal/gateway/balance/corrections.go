@@ -17,6 +17,8 @@ type DayFacts struct {
 	IsFinal bool
 	// IsDeleted is set if raw data of the day has been deleted since the adoption.
 	IsDeleted bool
+	// IsPartlyLost is set if the cells have all of the day, and the log may have lost any of its records, such as a void.
+	IsPartlyLost bool
 	// HasUnlinkedReturn and HasUnlinkedVoid are set if such a transaction names an original that the log lacks.
 	HasUnlinkedReturn, HasUnlinkedVoid bool
 }
@@ -86,7 +88,9 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 	for _, g := range l.Groups {
 		// The log has a sale or a refund that the cells lack, such as imported history.
 		hasNewRefund := g.Balance.Paid.Cents > 0 && (g.HasArrival || g.HasRecord)
-		if g.Balance.Footfall > 0 || hasNewRefund && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
+		hasNewSale := g.Balance.Footfall > 0 &&
+			slices.ContainsFunc(g.Days, func(day cell.Day) bool { return !getFacts(day).IsPartlyLost })
+		if hasNewSale || hasNewRefund && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
 			r.flagGroup(g)
 		}
 		if g.IsFlagged || r.isKnown(g) {
@@ -179,7 +183,9 @@ func (r *reconciliation) awaitsOriginal(day cell.Day) bool {
 // correctSalesAndPaid books the refunds paid on their own day by sale date too, so both bases keep the same sum.
 func (r *reconciliation) correctSalesAndPaid(g *group) {
 	r.corrections.takeIfCertain(g, g.Balance.SelectSales())
-	if r.isFinal(g) && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
+	// Released cells can lack a return of the log because they have its void, which may be of any later day.
+	mayLackVoid := g.WasReleased && !g.HasArrival && g.getLastDay() < r.wholeSince
+	if r.isFinal(g) && !mayLackVoid && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
 		r.corrections.takeIfCertain(g, g.Balance.selectPaid())
 	}
 }
@@ -199,6 +205,12 @@ func (r *reconciliation) correctSaleDates() {
 	}
 	if source != nil {
 		r.corrections.takeFromBalance(source, remainder)
+		// The remainder may be that of a reversible day, which an earlier source would leave without a flag.
+		for _, day := range r.ReversibleDays {
+			if g := r.ensureGroup(day); !remainder.Refunds.IsZero() && day > source.getLastDay() && !r.isKnown(g) {
+				r.flagGroup(g)
+			}
+		}
 	}
 	for _, g := range known {
 		if source == nil && !remainder.Refunds.IsZero() && !g.Balance.Refunds.IsZero() {

@@ -64,6 +64,8 @@ type group struct {
 	HasArrival bool `json:"has_arrival,omitempty"`
 	// HasRecord is set if the log had a transaction at the adoption, and retention had deleted none of its day.
 	HasRecord bool `json:"has_record,omitempty"`
+	// WasReleased is set if the adopted version had every day closed, with nothing withheld or lost.
+	WasReleased bool `json:"was_released,omitempty"`
 }
 
 func (g *group) getLastDay() cell.Day { return g.Days[len(g.Days)-1] }
@@ -151,6 +153,13 @@ func (l *Ledger) MarkRecorded(hasRecord, isDeleted func(cell.Day) bool) {
 	}
 }
 
+// MarkReleased sets WasReleased.
+func (l *Ledger) MarkReleased(isReleased func(cell.Day) bool) {
+	for _, g := range l.Groups {
+		g.WasReleased = !slices.ContainsFunc(g.Days, func(day cell.Day) bool { return !isReleased(day) })
+	}
+}
+
 // AddVoid records that a void of voidDay refunds a sale of saleDay.
 func (l *Ledger) AddVoid(voidDay, saleDay cell.Day) {
 	if earlier, found := l.VoidedDays[voidDay]; l.findGroup(saleDay) == nil || found && earlier <= saleDay {
@@ -216,8 +225,12 @@ func (l *Ledger) ListUnverifiedDays() []cell.Day {
 // for the original of a void.
 func (l *Ledger) ListWaitingDays() (days []cell.Day) {
 	for _, g := range l.Groups {
-		awaitsOwnEvidence := !g.isProven() && g.Balance != (Amounts{Refunds: g.Balance.Refunds})
-		if (g.HasArrival || g.HasRecord) && (awaitsOwnEvidence || g.IsFlagged && g.Balance.Paid.Cents > 0) {
+		waiting := g.Balance.SelectSales()
+		if g.HasArrival || !g.WasReleased { // Otherwise the cells have had each of the log's refunds.
+			waiting.Paid = g.Balance.Paid
+		}
+		awaitsOwnEvidence := !g.isProven() && waiting != (Amounts{})
+		if (g.HasArrival || g.HasRecord) && (awaitsOwnEvidence || g.IsFlagged && waiting.Paid.Cents > 0) {
 			days = append(days, g.Days...)
 		}
 	}
