@@ -72,8 +72,8 @@ func init() {
 	flags.StringVar(&options.watch.Directory, "watch-directory", "",
 		"directory in which tills append and rotate JSON Lines, CSV or POSLog files")
 	flags.StringVar(&options.watch.Pattern, "watch-pattern", "*", "shell pattern of the names to read in that directory")
-	flags.DurationVar(&options.watch.IdleTimeout, "watch-idle-timeout", 15*time.Minute,
-		"time without a change after which the last receipts of a CSV file are whole")
+	flags.DurationVar(&options.watch.IdleTimeout, "watch-idle-timeout", 0,
+		"assert that no till pauses this long inside a CSV receipt (default: a lane's last one waits for the night)")
 	flags.StringVar(&options.mappingPath, "mapping", "", "mapping file, required for CSV and POSLog")
 	for _, name := range []string{"bundle", "data-dir", "key-file", "lane"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))

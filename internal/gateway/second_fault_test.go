@@ -12,7 +12,7 @@ import (
 
 func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterARebuild(t *testing.T) {
 	s, journal := requireAwaitedReplayAfterFault(t, (*testStore).rebuild)
-	s.send(journal...)
+	s.sendForCodes(true, journal...) // Totals that precede a replay are evidence only if it is sent as history.
 	s.requireRefunds(0, "900")
 	if s.hasGapOnDay(0) || s.hasGapOnDay(1) {
 		t.Errorf("gaps after the replay are %q, expected none on days 0 and 1", s.formatGaps())

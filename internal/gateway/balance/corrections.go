@@ -184,7 +184,7 @@ func (r *reconciliation) awaitsOriginal(day cell.Day) bool {
 func (r *reconciliation) correctSalesAndPaid(g *group) {
 	r.corrections.takeIfCertain(g, g.Balance.SelectSales())
 	// Released cells can lack a return of the log because they have its void, which may be of any later day.
-	mayLackVoid := g.WasReleased && !g.HasArrival && g.getLastDay() < r.wholeSince
+	mayLackVoid := g.WasReleased && !g.HasArrival && g.Balance.Paid.Cents > 0 && g.getLastDay() < r.wholeSince
 	if r.isFinal(g) && !mayLackVoid && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
 		r.corrections.takeIfCertain(g, g.Balance.selectPaid())
 	}

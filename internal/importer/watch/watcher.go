@@ -30,6 +30,8 @@ const (
 	rotationDelay = 5 * time.Second
 	// gapDelay is how long a file that stays cut or unreadable holds back the claim, as a till that is off for the night.
 	gapDelay = 24 * time.Hour
+	// dayEndMargin is the least idle time of a file that its day's close finishes, and precedes that close.
+	dayEndMargin = time.Hour
 	// A receipt is remembered for one or two periods after it was last read. The gateway recognizes a later repeat.
 	memoryPeriod  = 24 * time.Hour
 	maxBatchBytes = 4 << 20
@@ -50,7 +52,9 @@ type Sink interface {
 // Config holds the parameters of New.
 type Config struct {
 	Directory, Pattern string
-	// IdleTimeout is the time without a change after which a file is finished.
+	// IdleTimeout, unless 0, asserts that no till pauses that long inside a receipt. An idle lane's last receipt then
+	// counts within it, and its day is no gap meanwhile. It is off because a longer pause would record half a receipt.
+	// Set it for tills that write each receipt at once. See journal/decisions/watched-files.md.
 	IdleTimeout time.Duration
 	Options     importer.Options
 	Logger      *slog.Logger
@@ -82,8 +86,8 @@ type Watcher struct {
 // New checks config, and stops the claims of sink until the first poll. Each poll checks the mapping, which can name a
 // category that only a later catalog has.
 func New(config Config, sink Sink) (*Watcher, error) {
-	if _, err := filepath.Match(config.Pattern, ""); err != nil || config.IdleTimeout <= 0 {
-		return nil, fmt.Errorf("the pattern %q is malformed, or the idle timeout %s is not positive",
+	if _, err := filepath.Match(config.Pattern, ""); err != nil || config.IdleTimeout < 0 {
+		return nil, fmt.Errorf("the pattern %q is malformed, or the idle timeout %s is negative",
 			config.Pattern, config.IdleTimeout)
 	}
 	_, directoryError := os.ReadDir(config.Directory)
@@ -167,7 +171,7 @@ func (w *Watcher) pollDirectory(ctx context.Context, now, storeTime time.Time) e
 		}
 	}
 	for key, item := range w.unsaved {
-		if now.Sub(item.lastListedAt) >= w.IdleTimeout {
+		if now.Sub(item.lastListedAt) >= cmp.Or(w.IdleTimeout, dayEndMargin) {
 			if err := w.reportGap(key, item.time, "an unfinished receipt is no longer in any file"); err != nil {
 				return err
 			}
@@ -183,7 +187,7 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, now, storeTim
 		return nil
 	}
 	isClosed := idleTime >= max(gapDelay, w.IdleTimeout) || file.isRotated && idleTime >= rotationDelay
-	isFinished := isClosed || idleTime >= w.IdleTimeout
+	isFinished := isClosed || w.hasEnded(file, idleTime, storeTime)
 	revision := w.Options.Catalog.Revision
 	if version != file.readVersion || isFinished != file.wasReadAsFinished || revision != file.readRevision {
 		if err := w.saveReceipts(ctx, file, isFinished, storeTime); err != nil {
@@ -204,6 +208,21 @@ func (w *Watcher) readFile(ctx context.Context, file *watchedFile, now, storeTim
 		w.sink.StageAnnotation(version, []byte{1})
 	}
 	return nil
+}
+
+// hasEnded reports whether no till can still be writing a receipt of file: the close of its business day is near.
+func (w *Watcher) hasEnded(file *watchedFile, idleTime time.Duration, storeTime time.Time) bool {
+	if w.IdleTimeout != 0 {
+		return idleTime >= w.IdleTimeout
+	}
+	calendar, delay := w.Options.Catalog.Stores[0].Calendar, w.Options.Catalog.GetLateWindow()-dayEndMargin
+	for _, instant := range file.unsaved {
+		day, _ := calendar.GetSlot(instant)
+		if _, dayEnd := calendar.GetDayBounds(day); storeTime.Before(dayEnd.Add(max(delay, dayEndMargin))) {
+			return false
+		}
+	}
+	return idleTime >= dayEndMargin
 }
 
 func (w *Watcher) saveReceipts(ctx context.Context, file *watchedFile, isFinished bool, storeTime time.Time) error {

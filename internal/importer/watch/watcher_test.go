@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +43,8 @@ type fixture struct {
 	directory   string
 	annotations map[string][]byte
 	stop        func()
+	clockLead   atomic.Int64
+	idleTimeout time.Duration
 
 	mutex   sync.Mutex
 	saved   []string // NUMBER:CENTS, or "gap".
@@ -55,7 +58,7 @@ func (f *fixture) getCatalog(context.Context) (*chain.Catalog, error) {
 	return f.catalog, nil
 }
 
-func (f *fixture) GetTime() time.Time                { return time.Now() }
+func (f *fixture) GetTime() time.Time                { return time.Now().Add(time.Duration(f.clockLead.Load())) }
 func (f *fixture) GetAnnotations() map[string][]byte { return maps.Clone(f.annotations) }
 
 func (f *fixture) StageAnnotation(name string, value []byte) { f.annotations[name] = value }
@@ -105,7 +108,7 @@ func (f *fixture) startWatcher() {
 	f.requireSuccess(catalogError, err)
 	f.catalog = catalog.ForStore(0)
 	options := importer.Options{Catalog: f.catalog, Mapping: mapping}
-	watcher, err := New(Config{f.directory, "*", idleTimeout, options, slog.New(slog.DiscardHandler), f.getCatalog}, f)
+	watcher, err := New(Config{f.directory, "*", f.idleTimeout, options, slog.New(slog.DiscardHandler), f.getCatalog}, f)
 	f.requireSuccess(err)
 	ctx, cancel := context.WithCancel(f.Context())
 	result := make(chan error, 1)
@@ -129,7 +132,7 @@ func (f *fixture) requireSaved(duration time.Duration, expected string, isCovere
 func runWatcher(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(saleTime.Add(time.Hour)))
-		f := &fixture{T: t, directory: t.TempDir(), annotations: map[string][]byte{}}
+		f := &fixture{T: t, directory: t.TempDir(), annotations: map[string][]byte{}, idleTimeout: idleTimeout}
 		f.appendText(".mapping", mappingText)
 		f.appendText("journal", header+formatRows(1, 1, 2))
 		f.startWatcher()
@@ -183,5 +186,18 @@ func TestWhatCannotBeSavedBecomesAGap(t *testing.T) {
 		f.requireSaved(2*idleTimeout, "", false)
 		f.requireSuccess(os.Remove(f.getPath("notes")))
 		f.requireSaved(rotationDelay, "gap gap", true)
+	})
+}
+
+func TestPauseInsideAReceiptRecordsNoHalf(t *testing.T) {
+	runWatcher(t, func(f *fixture) {
+		f.stop()
+		f.idleTimeout = 0
+		f.startWatcher()
+		f.requireSaved(dayEndMargin, "", false)
+		f.appendText("journal", formatRows(2, 3))
+		f.requireSaved(0, "2:200", false)
+		f.clockLead.Store(int64(48 * time.Hour))
+		f.requireSaved(dayEndMargin, "3:100", true)
 	})
 }
