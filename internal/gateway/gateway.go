@@ -40,6 +40,7 @@ type Config struct {
 
 // session is the state of one process, which outlives any engine.
 type session struct {
+	preparer           atomic.Pointer[preparer]
 	directory          vfs.Directory
 	logger             *slog.Logger
 	clock              trustedClock
@@ -251,7 +252,8 @@ func (g *Gateway) Ingest(lines []pos.Line, isHistory bool) (IngestReport, error)
 }
 
 func (g *Gateway) saveBatch(own *batch) error {
-	own.err = errNotCommitted
+	own.err, own.preparer = errNotCommitted, g.preparer.Load()
+	own.prepared = own.preparer.prepareLines(own.lines)
 	g.queueMutex.Lock()
 	g.queue = append(g.queue, own)
 	g.queueMutex.Unlock()

@@ -39,6 +39,9 @@ type IngestReport struct {
 type batch struct {
 	lines     []pos.Line
 	isHistory bool
+	// prepared is nil, or aligned with lines.
+	prepared []preparedLine
+	preparer *preparer
 	// isResubmission is set if the lines' numbers are sequences in the rejected list.
 	isResubmission bool
 	// idSuffixes has, by line number, what to append to the id of a resubmitted conflict.
@@ -100,6 +103,9 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 	}
 	arrived := &arrival{reading, member.isHistory || member.isReplay, member.lane != nil, windowEnd.Add(-e.getWindow())}
 	report := IngestReport{Rejected: []Rejection{}}
+	if member.preparer != e.refreshPreparer() {
+		member.prepared = nil
+	}
 	var scratch link.Record
 	var unblockedVoids []int64
 	// A void that precedes its original gets a second try at the end of the queue.
@@ -114,7 +120,11 @@ func (e *engine) ingestBatch(member *batch, reading clockReading) (linkedIDs []s
 		if member.isResubmission {
 			resubmitted = e.rejected.getEntry(int64(line.Number))
 		}
-		saved, err := e.ingestLine(line, member.idSuffixes[line.Number], &scratch, arrived)
+		var prepared preparedLine
+		if index < len(member.prepared) {
+			prepared = member.prepared[index]
+		}
+		saved, err := e.ingestLine(line, prepared, member.idSuffixes[line.Number], &scratch, arrived)
 		rejected, isRejected := errors.AsType[*Rejection](err)
 		switch {
 		case isRejected && rejected.lacksOriginal && index < len(member.lines):
@@ -186,17 +196,22 @@ func (b *batch) countDuplicate(report *IngestReport, line *pos.Line) {
 // ingestLine records one line, with idSuffix after its id. It returns added, which it fills in, or else the record that
 // the line repeats. A *Rejection error changes nothing.
 func (e *engine) ingestLine(
-	line *pos.Line, idSuffix string, added *link.Record, arrived *arrival,
+	line *pos.Line, prepared preparedLine, idSuffix string, added *link.Record, arrived *arrival,
 ) (*link.Record, error) {
 	line.CheckCurrency(e.catalog.Currency)
 	if line.Err != nil {
 		return nil, e.addOriginalDay(newRejection(CodeInvalid, "%v", line.Err), &line.Transaction)
 	}
-	transaction := e.shoppers.hashTransaction(line.Transaction)
+	transaction := line.Transaction
+	if prepared.shopper != basket.Anonymous {
+		transaction.Shopper, transaction.ShopperID = prepared.shopper, ""
+	} else {
+		transaction = e.shoppers.hashTransaction(transaction)
+	}
 	if existing, err := e.findRepeated(&transaction, idSuffix); existing != nil || err != nil {
 		return existing, err
 	}
-	e.fillRecord(added, &transaction, arrived.now)
+	e.fillRecord(added, &transaction, prepared.lines, arrived.now)
 	added.ID, added.SuffixBytes = line.ID+idSuffix, len(idSuffix)
 	if rejected := e.checkTime(added, line.Time, arrived); rejected != nil {
 		return nil, rejected
@@ -273,7 +288,7 @@ func (e *engine) checkLinks(added *link.Record) error {
 }
 
 // fillRecord sets r to transaction, not yet linked to its original, and reuses the memory of r.Lines.
-func (e *engine) fillRecord(r *link.Record, transaction *pos.Transaction, now time.Time) {
+func (e *engine) fillRecord(r *link.Record, transaction *pos.Transaction, resolved []basket.Line, now time.Time) {
 	*r = link.Record{
 		Kind: link.KindSale, ID: transaction.ID, ContentHash: transaction.HashContent(), Time: transaction.Time.Unix(),
 		Transaction: basket.Transaction{Shopper: transaction.Shopper, ReceivedAt: now, Lines: r.Lines[:0]},
@@ -285,10 +300,7 @@ func (e *engine) fillRecord(r *link.Record, transaction *pos.Transaction, now ti
 		r.Kind, r.OriginalID = link.KindVoid, transaction.OriginalID
 	}
 	r.Day, r.Slot = e.store.Calendar.GetSlot(transaction.Time)
-	for _, item := range transaction.Items {
-		category := e.index.ResolveCategory(item.Category)
-		r.Lines = append(r.Lines, basket.Line{Category: category, Units: item.Units, AmountCents: item.AmountCents})
-	}
+	r.Lines = appendResolvedLines(append(r.Lines, resolved...), e.index, transaction.Items[len(resolved):])
 }
 
 // checkTime applies the store's dates and the correction window. While clocks disagree, a time that suits any passes.
