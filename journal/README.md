@@ -115,6 +115,9 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Lane cursors as evidence](decisions/lane-cursors.md)
 - [The links of voids and returns are a package](decisions/link-package.md)
 - [Two copies of a sale, with two machines and no quorum](decisions/relay-replication.md)
+- [A relay's watermark](decisions/relay-watermark.md)
+- [Flags and late postings after a takeover](decisions/takeover-flags.md)
+- [Work outside the gateway's mutex](decisions/gateway-ingest-speed.md)
 - [A second reading of the signed balance](decisions/signed-balance-review.md)
 - [The signed balance, and its property test](decisions/signed-balance.md)
 - [The standby gateway, and what it may fold](decisions/standby-gateway.md)

@@ -72,3 +72,5 @@ The two refund bases differ correctly while a return is pending. The shopper che
   Five end with `CONTROL_TOTAL_MISMATCH`, and one with a wrong refund. Their causes are not traced.
 - A load script on real processes passes on five of six seeds, where the previous release passed on one. The sixth has one wrong comparison of a closed store, not traced.
 - The histories have no damaged day file and no stale central copy.
+
+The seeds 209884 and 509233 have since been [fixed](takeover-flags.md).

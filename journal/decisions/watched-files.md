@@ -20,3 +20,14 @@ A test reads every prefix of a file in each format, and requires that each saved
 A rejection travels as an invalid transaction, not as a report to the gateway, since only what is in an outbox survives a failover.
 
 One wrong guess: a file that became unreadable dropped its unfinished receipts, which then timed out as gaps although the till completed them. They now stay with the file.
+
+## The idle timeout
+
+A default of 15 minutes recorded half a receipt after a longer pause. A lane's last receipt now waits until an hour before its day closes, and the timeout is an assertion.
+The cost is that the open day is `missing_lane` while a lane is idle. Waiting for the next morning's first receipt was not built: every day would close with a gap, and then post one sale late.
+
+## The catalog
+
+Files were read under the bundle's catalog, so a later category that a file gave by name counted as `unknown` in an exact answer. The relay now asks the gateways before each poll, and saves the result.
+Leaving names to the gateway was not built: the lines would differ from an import's, and conflict with them. Another catalog can encode a saved receipt differently, so each file's saved prefix is an annotation.
+A former standby had the same error, since it recorded its replay before its first sync. An outbox now sends nothing to a gateway below the highest revision that it or its peer has seen.

@@ -1,0 +1,37 @@
+# Flags and late postings after a takeover
+
+## Two cases that the benchmark had avoided
+
+- A void that reached the gateway before its sale was reported as rejected, although it was kept and took effect. Lanes have no order, so a lane's is now accepted.
+- A version from the first grace period lists the previous day as open. A takeover made that day a gap that no outbox covers, and `queueUnbookedRefunds` could choose it, which joined it to later days.
+  It now chooses no day before the recording, and such a day has evidence once the first recorded one has. A first day that the lanes cover only in part still needs control totals.
+
+## Late postings
+
+A trace of 80 faults had 5 of 5 days with postings, and pending corrections of up to 1,900 baskets. A correction has no shoppers, so it needs new ones on its own day, and a takeover after closing time has none.
+
+| Change | Reason |
+|---|---|
+| A sale of an hour without a cell is folded with its shopper, into the day total. | No adopted cell can hold it, if the day has no day cell or posting. |
+| A version lists a lost reserve until its correction leaves. | A second takeover lost the proof of its shoppers. |
+
+They were not measured apart. A day with a day cell, or a cancellation in the reserve's hour, can still post late. Counting baskets proves no shoppers, since thousands are anonymous.
+
+## One copy
+
+A fault lasts 1.75 s on average and the next follows after 0.3 s, so a second copy is impossible for about 85% of the time. The report now counts the sales between faults apart.
+
+## Histories
+
+The seeds 600000 to 609999 had four violations, two of them wrong answers.
+
+| Seed | Cause | Rule now |
+|---|---|---|
+| 509233, 600566 | Totals omitted an offline till, whose late sales then equalled the lost ones, in 600566 even in cents. We had thought that no rule could see this; the order of arrival does. | Totals that precede a live transaction of an unproven day are no evidence. |
+| 609987 | The only flagged day that could take a remainder preceded the reversible day to which it belonged. | That reversible day is flagged. |
+| 604872 | Log damage in the first grace period made a gap of the day before the recording. | Suspect days start with the recording. |
+| 608219 | The test's model missed that a gateway adopts its own cells while offline. | The model allows a replay's days to be flagged then. |
+| 209884 | An old disk had a return without its void, and refunded it again. | A released day's refunds rise only once the later days are proven. It stays unverified, since an unsent return gives the same balance. |
+| Failovers 2076, 2144, 2350, 2422, 2462 | Log damage flagged settled days that were beyond the outboxes' reach. | A settled day is no suspect, and its partial log shows no new sale. |
+
+301464 and 504176 still keep a needless gap.
