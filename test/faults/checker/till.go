@@ -206,7 +206,11 @@ func (t *till) postTransactions(ctx context.Context, gateway *gatewayClient, sen
 		Rejected             []rejection
 	}
 	body := encodeTransactions(sent)
-	path := "/v1/transactions?history=" + strconv.FormatBool(isReplay && t.needsReplay && !t.store.clearsGaps())
+	// Late postings can link the first day of a partial replay to one before the correction window.
+	windowStart := gateway.clock.Add(-correctionWindowDays * 24 * time.Hour)
+	hasOld := slices.ContainsFunc(sent, func(entry transaction) bool { return entry.Time.Before(windowStart) })
+	isHistory := isReplay && t.needsReplay && (hasOld || !t.store.clearsGaps())
+	path := "/v1/transactions?history=" + strconv.FormatBool(isHistory)
 	isAbandoned := t.random.IntN(6) == 0
 	if isAbandoned {
 		// The till abandons a request and retries at once, possibly while the gateway is still saving the first one.
