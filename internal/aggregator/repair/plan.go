@@ -119,17 +119,29 @@ func (p *planner) advanceMove(code chain.ShardCode) {
 	shard := p.next.Shards[code]
 	isRepair := p.catalog.Placement.IsRepairing(code)
 	failedIDs := p.listFailed(shard, shard.Next)
-	hasCaughtUp := func(id string) bool { return matchCaughtUp(code)(p.reports[id]) }
 	mayCatchUp := func(id string) bool {
 		isSilentTarget := !slices.Contains(shard.Replicas, id) && p.isSilent(shard, id, targetTimeout)
 		return !slices.Contains(failedIDs, id) && !isSilentTarget
 	}
 	switch {
-	case isRepair && shard.CanFinishMove(hasCaughtUp):
+	case isRepair && p.canFinishGroup(shard):
 		p.setShard(code, chain.Shard{Replicas: shard.Next})
 	case isRepair && !shard.CanFinishMove(mayCatchUp), !isRepair && len(failedIDs) > 0:
 		p.setShard(code, chain.Shard{Replicas: shard.Replicas})
 	}
+}
+
+// canFinishGroup reports whether every shard that makes the same move as moving can finish it. They finish in one step:
+// each step re-forms the quorums, and a target with a finished shard would build its sums instead of copying the rest.
+func (p *planner) canFinishGroup(moving chain.Shard) bool {
+	for code, shard := range p.catalog.Placement.Shards {
+		hasCaughtUp := func(id string) bool { return matchCaughtUp(chain.ShardCode(code))(p.reports[id]) }
+		isSameMove := slices.Equal(shard.Replicas, moving.Replicas) && slices.Equal(shard.Next, moving.Next)
+		if isSameMove && !shard.CanFinishMove(hasCaughtUp) {
+			return false
+		}
+	}
+	return true
 }
 
 // selectTarget returns the node that replaces failedID in a shard, or "". The first choice is a node that held nothing,

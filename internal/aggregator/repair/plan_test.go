@@ -81,6 +81,8 @@ func TestPlanStep(t *testing.T) {
 		{"replace_after is never", "1111", "abc", "c", "abc", func(p *planner) { p.catalog.ReplaceAfterSeconds = -1 }},
 		{"a repair waits for the copy", "1111", "abc>abd", "c", "abc>abd", markCopying},
 		{"a repair finishes", "1111", "abc>abd", "c", "abd", markReplaced},
+		{"shards with one target finish together", "11111", "abc>abd abc>abd abc>abe", "c", "abc>abd abc>abd abe",
+			func(p *planner) { markReplaced(p); p.reports["d"].CaughtUpShards = []chain.ShardCode{0} }},
 		{"a repair finishes although the node is back", "1111", "abc>abd", "", "abd", markReplaced},
 		{"a failed target cancels a repair", "1111", "abc>abd", "cd", "abc", markReplaced},
 		{"a failed survivor of three cancels a repair", "1111", "abc>abd", "b", "abc", markReplaced},

@@ -40,6 +40,12 @@ func (n *Node) IsServing() bool {
 	})
 }
 
+// HasServedShard reports whether queries may read some shard from the node.
+func (n *Node) HasServedShard() bool {
+	isReplica := func(sh *shard) bool { return sh.current.has(sh.self.index) }
+	return n.IsServing() && slices.ContainsFunc(n.heldShards, isReplica)
+}
+
 func (sh *shard) isRecovering() bool { return sh.self.unreadyCount > 0 || sh.selectExcluders() != 0 }
 
 // ListSilences returns, by id, the time since the last reply of each peer that is not responsive. A
