@@ -34,3 +34,25 @@ With five replicas, a move ends without a second dead member. Otherwise two fail
 | It has its sums | At most 216 |
 
 The page p99 was 53 ms, one request was refused beside 8,093 answers, and the 161 checked answers were right. The copy now takes most of the time, and was not profiled. Nor was the refusal traced; each step of a move re-forms the quorums.
+
+## The copy's cores
+
+A profile of the spare at 240 stores and 200 days, on a loaded machine, gave 9.4 CPU s to validating the copied cells and over 14.8 s to sums. The code showed two causes of a slow copy.
+
+| Cause | Change |
+|---|---|
+| A node with only incoming shards counted as serving, so the copy had a quarter to half of its cores. | It has all of them. |
+| Each shard finished by itself. Its sums then competed with the other shards' copy, and each step re-formed the quorums. | Shards that make the same move finish in one step. The first ones therefore finish later. |
+
+**Neither change is timed**, and the refusal is not traced. Repeat the run above.
+
+## Fault checker with sites, slow nodes and repair
+
+Three clusters ran at a time, on five cores.
+
+| Seeds | Result |
+|---|---|
+| 1013 to 1015 | They had failed `progress` while 48 other aggregators started on their four cores. Without that load none did, which fits starvation but does not prove it. 1013 and 1015 passed. |
+| 1014 | An error of the checker. Late postings linked a partial replay to a day 32 days back, and it omitted `history=true`, so the gateway answered `too_old` as documented. |
+| 1021 to 1026 | 1,305 faults passed. |
+| 1031 to 1036, after the changes above | Five passed, with 1,047 faults. In 1034, reliable store S2 had a `NEGATIVE_DAILY_CATEGORY` caveat for day 21031 and product 11, for which the model knows no cause. Not diagnosed. |

@@ -19,18 +19,14 @@ TLS discards a session ticket after an alert, so the gateway keeps it explicitly
 
 In the model of `TestOverloadBackoffDrainsAMassReconnect`, 60,000 gateways and 3,000 handshakes a second finish within 120 s, with under 240,000 shed. That is a model, and no measurement.
 
-## The open question
+## Measured
 
-Do 60,000 stores drain within 2 minutes, with no healthy node excluded? It has not been run since these changes. One machine cannot answer it: twelve aggregators of 4 cores need 48,
-and the stores' side of the handshakes needs about 40 more.
-
-Use 12 aggregator machines of 4 cores and 7 load machines of 8, with `ulimit -n 65536`. Prepare them as in [bench/README.md](../../bench/README.md#on-several-machines), with these flags, and run on each load machine N from 0 to 6:
+We expected that one machine could not run 60,000 stores, and planned 19. That was wrong. One run on an idle machine of 32 cores:
 
 ```sh
-data_flags="--stores 60000 --days 8 --baskets-per-store 300"
-rate=$([ "$N" = 0 ] && echo 200 || echo 0)
-storesum bench storm-hour drive $data_flags --init-dir init --offline-stores 59500 --returns 0 --rate "$rate" \
-  --store-machines 6 --machine-number "$N" --storm-time "$storm_time" --json
+storesum bench storm-hour --stores 60000 --days 8 --baskets-per-store 300 --offline-stores 59500 --returns 0 \
+  --aggregators 9 --cores 2 --check-every 2000
 ```
 
-It passes if machine 0 reports `drain_ms` under 120,000, and no `GET /v1/status`, polled each second, lists a replica under `excluded`. Also record `storesum_shed_total{work="handshake"}` and `storesum_replica_redirects_total`.
+58,526 stores reconnected at once, and drained in 20.2 s (target 120). Their acks took 7.1 s at the median, and 12.5 s at p99. No replica was excluded, and 30,304 handshakes were shed.
+No page was refused, but their p99 was 1.1 s. Versions never fell in 2,899 answers; the oracle saw only one of them, which was right.

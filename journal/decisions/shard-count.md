@@ -20,6 +20,16 @@ New stores already got new shards. From 2,400 stores on three nodes to 48 nodes 
 | 24,000 | Not set | 12, then 48 | 1.00 |
 | 100,000 | Not set | 12, then 60 | 1.08 |
 
+## Design of a split, not built
+
+1. A signed header gives a shard's stores two new codes, with the parent's current replicas, and leaves the parent empty. No code is reused, so no sums or caches of the parent can be taken for a child's. Ordinary moves follow.
+2. The replicas' state is per store, and needs only the parent's exclusion copied to the children. An adoption must place them on the parent's committed replicas, not on the signed ones. A merge of forks must keep one branch's split.
+3. Segments are indexed by a store's index in its shard. A child links the parent's files with an index map, in one checkpoint of a new format, and recomputes its span totals. An old disk or a backup does the same when it opens.
+4. Each replica builds the children's sums before the commit. Otherwise all would build at once.
+5. Layouts, sub-queries and clients' version directories assume that a store keeps its shard, and must be discarded at a split. Gateways of 0.4.0 refuse such a catalog, so the command must wait for their upgrade.
+
+An error in step 3 or 5 gives one store's cells to another, so the simulation and the fault checker need splits first.
+
 ## On real processes
 
 `TestChainGrowsFromThreeAggregators -grown-node-count 48` failed twice on four cores, with no quorum for the catalog although no node was silent. I first blamed exclusions under overload, and the register's

@@ -29,7 +29,8 @@ Within one site the minimum is under a tick, and every value stays as it was.
 | No fault, 8 s window: page p99, ms; drain, s; visible, s | 71; 2.69; 1.43 | 64; 1.52; 0.83 | |
 
 Visible stayed over 1 s. The likely cause is [ingest pacing](ingest-pacing.md), which spreads the live queue over 1.1 s while any query is in progress; across sites one always is, although it only
-waits for the network. Such a query no longer counts. That last change is not yet measured on the idle machine.
+waits for the network. Such a query no longer counts. Three later runs with a killed site, which include other changes too, gave a page p99 of 82.7, 83.7 and 83.1 ms,
+a drain of 0.62, 0.52 and 0.66 s, visible in 0.36, 0.41 and 0.42 s, and a return in 1.18, 1.79 and 1.29 s. Nothing was refused, and the 470 checked answers were right.
 
 ## Not built
 
