@@ -88,7 +88,8 @@ func DecodeChanges(data []byte) (*Changes, error) {
 	for index := range page.StoreDays {
 		decodeStoreDay(&decoder, &page.StoreDays[index])
 	}
-	if decoder.Check(!decoder.HasMore(), "trailing bytes"); decoder.Err() != nil {
+	decoder.Check(!decoder.HasMore(), "trailing bytes")
+	if decoder.Err() != nil {
 		return nil, fmt.Errorf("malformed page of changes: %w", decoder.Err())
 	}
 	return page, nil
@@ -134,7 +135,8 @@ func decodeCategoryRows(decoder *encoding.Decoder) []CategoryRow {
 	for index := range rows {
 		row, head := &rows[index], decoder.ReadUvarint()
 		step := head >> categoryKeyShift
-		if key += step; key > math.MaxUint16 || step == 0 && index > 0 {
+		key += step
+		if key > math.MaxUint16 || step == 0 && index > 0 {
 			decoder.Check(false, "category keys do not ascend within 16 bits")
 			return nil
 		}

@@ -108,7 +108,8 @@ func (b *rowBuilder) markCoveredRows(rows []model.CategoryRow) {
 	clear(b.isCovered)
 	for index := 0; index < len(rows) && !coversAll; index++ {
 		key := int(rows[index].CategoryKey)
-		if coversAll = key == int(cell.RestOfStore) || key >= len(products); !coversAll {
+		coversAll = key == int(cell.RestOfStore) || key >= len(products)
+		if !coversAll {
 			for _, member := range products[key].Members {
 				b.isCovered[member] = true
 			}

@@ -95,10 +95,12 @@ func (s *Service) ReadPage(
 	}
 	catalog, statuses := s.ListChainStatuses(ctx)
 	err := s.runBulk(ctx, reservation, func() (err error) {
-		if b.revision = s.getRevision(); b.layout.Catalog != catalog || catalog.IsDrained(s.Node.GetID()) {
+		b.revision = s.getRevision()
+		if b.layout.Catalog != catalog || catalog.IsDrained(s.Node.GetID()) {
 			return errRevisionChanged
 		}
-		if b.cursor, err = decodeCursor(text, reservation.ReserveBytes); err != nil {
+		b.cursor, err = decodeCursor(text, reservation.ReserveBytes)
+		if err != nil {
 			return err
 		}
 		if text != "" && b.chainID != catalog.ChainID {

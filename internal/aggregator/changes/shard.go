@@ -146,7 +146,8 @@ func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFin
 	expiredEnd := max(r.expiredEnd, store.Segments[0].State.ExpiredEnd)
 	if cached := r.states[code].Load(); cached != nil && cached.inputs == inputs && len(store.Segments) == 1 {
 		state := cached.state
-		if state.ExpiredEnd = expiredEnd; reflect.DeepEqual(&state, &store.Segments[0].State) {
+		state.ExpiredEnd = expiredEnd
+		if reflect.DeepEqual(&state, &store.Segments[0].State) {
 			return true, nil
 		}
 	}
@@ -176,10 +177,12 @@ func (r *shardReader) readHistory(code chain.StoreCode, summary *wire.Summary) (
 	h = &history{hashCalendar: func(first, end cell.Day) uint64 { return r.hashCalendar(entry.Calendar, first, end) }}
 	h.Epoch, h.Version, h.WriterHash = summary.GetEpoch(), summary.GetVersion(), uint32(summary.GetWriter())
 	if summary != nil { // Otherwise the snapshot may hold cells that it must not show.
-		if h.days, err = r.snapshot.ListStoreDays(int(entry.IndexInShard)); err != nil {
+		h.days, err = r.snapshot.ListStoreDays(int(entry.IndexInShard))
+		if err != nil {
 			return nil, err
 		}
-		if h.spanHash, err = r.snapshot.HashSpanCells(int(entry.IndexInShard)); err != nil {
+		h.spanHash, err = r.snapshot.HashSpanCells(int(entry.IndexInShard))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -191,7 +194,8 @@ func (r *shardReader) readHistory(code chain.StoreCode, summary *wire.Summary) (
 	}
 	today := min(entry.GetDay(r.Time.GetLatest()), cell.MaxDay)
 	days := cell.DayRange{First: min(r.FirstDay, stored.First), Last: max(today, stored.Last)}
-	if h.runs, err = r.listRuns(code, days); err != nil {
+	h.runs, err = r.listRuns(code, days)
+	if err != nil {
 		return nil, err
 	}
 	h.First, h.End = days.First, days.Last+1
@@ -226,8 +230,10 @@ func (r *shardReader) readStoreDay(code chain.StoreCode, h *history, day cell.Da
 	}
 	if !target.IsDeleted {
 		setCoverage(&target, findFlags(h.runs, day))
-		if r.rows.cells = r.rows.cells[:0]; len(h.days) > 0 {
-			if r.rows.cells, err = r.snapshot.ReadBookedRows(r.rows.cells, int(entry.IndexInShard), day); err != nil {
+		r.rows.cells = r.rows.cells[:0]
+		if len(h.days) > 0 {
+			r.rows.cells, err = r.snapshot.ReadBookedRows(r.rows.cells, int(entry.IndexInShard), day)
+			if err != nil {
 				return err
 			}
 		}

@@ -164,7 +164,8 @@ func (c *storeCursor) advanceTo(state *storeState, end cell.Day) {
 func (c *storeCursor) addPlaceholders(first, end cell.Day) cell.Day {
 	segments := slices.Clone(c.Segments)
 	last := &segments[len(segments)-1]
-	switch first = max(first, last.From, last.State.End); {
+	first = max(first, last.From, last.State.End)
+	switch {
 	case first >= end:
 	case first == last.From || last.State.First == last.State.End:
 		last.State = storeState{First: first, End: end}

@@ -84,7 +84,8 @@ func (e *exchange) readChangesParameters() (cursor string, pageBytes int, err er
 		case name != "page_bytes":
 			return "", 0, httpapi.NewInvalidError("parameter %.40q is unknown; use cursor and page_bytes", name)
 		default:
-			if pageBytes, err = strconv.Atoi(values[0]); err != nil || pageBytes < 1 {
+			pageBytes, err = strconv.Atoi(values[0])
+			if err != nil || pageBytes < 1 {
 				return "", 0, httpapi.NewInvalidError("page_bytes is %.40q; expected a positive integer", values[0])
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/access"
 	"github.com/storesum/storesum/internal/aggregator/audit"
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/aggregator/changes"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -26,7 +27,7 @@ func TestEachBodyIsReadAtItsLimitAndRefusedPastIt(t *testing.T) {
 		"POST /v1/estimates/stock-outs": maxQueryBytes, "POST /v1/estimates/hourly-sales": maxQueryBytes,
 		"PUT /v1/admin/catalog": chain.MaxCatalogBytes, "POST /v1/admin/backup": maxBackupRequestBytes,
 		"PUT /v1/admin/record": chain.MaxCatalogBytes, "POST /v1/admin/record/offer": chain.MaxCatalogBytes,
-		"POST /v1/admin/record/recover": chain.MaxCatalogBytes,
+		"POST /v1/admin/record/recover": chain.MaxCatalogBytes, "POST /v1/changes": changes.MaxCursorBytes,
 	}
 	for _, route := range (&handler{}).listRoutes() {
 		method, path, _ := strings.Cut(route.pattern, " ")
