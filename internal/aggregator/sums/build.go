@@ -20,12 +20,14 @@ type builder struct {
 	cellReader block.CellReader
 	weekReader weekReader
 	encoders   [sectionCount]pageEncoder
-	staging    Vector
+	// staging and pending, which holds a range of the columns of sparse rows, are empty between uses.
+	staging pendingPage
+	pending []pendingPage
 	// current holds the stores' rows of the table that is being built, and total those of the period. series holds the
 	// rows of each set and day.
 	current, total, series []sparseRow
-	// sets holds the sets' rows of the last encoded table, and transposed a range of the columns of sparse rows.
-	sets, transposed matrix
+	// sets holds the sets' rows of the last encoded table.
+	sets matrix
 	// denseRow is empty between uses.
 	denseRow row
 	// setHours has a row for each set and column, and storeHours for each store and column before firstDepartment. Blocks
@@ -82,7 +84,6 @@ func (b *builder) buildBase(
 	for index := range sectionCount {
 		b.encoders[index].reset(b.header.getSeed(index))
 	}
-	b.staging.Reset(block.AllMeasures, pageLanes)
 	b.total, b.series = resetRows(b.total, len(schema.Stores)), resetRows(b.series, b.countSets()*PeriodDays)
 	b.denseRow = append(b.denseRow[:0], make(row, schema.Columns.GetCount())...)
 	b.firstCells = slices.Grow(b.firstCells[:0], len(schema.Stores))[:len(schema.Stores)]
@@ -246,7 +247,8 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 			kinds[slot].categories[OwnDays]++
 		}
 	}
-	for slot := range SlotCount {
+	for slots := occupied&block.HourSlots | 1<<cell.NoSlot; slots != 0; slots &= slots - 1 {
+		slot := slots.GetFirst()
 		first := kinds[slot].first[:]
 		finishFirstColumns(first)
 		finishValues(&kinds[slot].folded, true, &first[AllProducts])
@@ -266,9 +268,7 @@ func (b *builder) sumStoreDay(store int, day cell.Day, index int) error {
 		h.HasSales[index].Add(store)
 	}
 	b.current[store].moveFrom(dayRow)
-	b.current[store].addTo(dayRow)
-	b.total[store].addTo(dayRow)
-	b.total[store].moveFrom(dayRow)
+	b.total[store].addRow(&b.current[store])
 	return nil
 }
 

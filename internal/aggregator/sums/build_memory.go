@@ -70,6 +70,33 @@ func (s *sparseRow) addTo(dense row) {
 	}
 }
 
+// addRow adds other to s in place, from the last column down.
+func (s *sparseRow) addRow(other *sparseRow) {
+	source, length := 0, len(s.columns)
+	for _, column := range other.columns {
+		for source < len(s.columns) && s.columns[source] < column {
+			source++
+		}
+		if source == len(s.columns) || s.columns[source] != column {
+			length++
+		}
+	}
+	source = len(s.columns) - 1
+	s.columns, s.values = slices.Grow(s.columns, length-source-1)[:length], slices.Grow(s.values, length-source-1)[:length]
+	for index, target := len(other.columns)-1, length-1; index >= 0; target-- {
+		if source < 0 || s.columns[source] < other.columns[index] {
+			s.columns[target], s.values[target] = other.columns[index], block.Values{}
+		} else {
+			s.columns[target], s.values[target] = s.columns[source], s.values[source]
+			source--
+		}
+		if s.columns[target] == other.columns[index] {
+			s.values[target].Add(&other.values[index])
+			index--
+		}
+	}
+}
+
 // hourRow has a lane for each slot; see getHoursLane.
 type hourRow [SlotCount]block.Values
 

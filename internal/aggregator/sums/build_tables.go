@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
@@ -12,9 +13,7 @@ func (b *builder) addTable(stores []sparseRow, storeRows section) table {
 	b.sets.reset(b.countSets(), len(b.denseRow))
 	for store := range stores {
 		stores[store].addTo(b.sets.getRow(findSet(b.schema.Classes, store)))
-		stores[store].addTo(b.denseRow)
-		b.addPages(storeRows, b.denseRow)
-		clear(b.denseRow)
+		b.addSparseRow(storeRows, &stores[store])
 	}
 	for set := 1; set < b.countSets(); set++ {
 		b.sets.getRow(0).add(b.sets.getRow(set))
@@ -27,20 +26,47 @@ func (b *builder) addTable(stores []sparseRow, storeRows section) table {
 	return t
 }
 
+func (b *builder) addSparseRow(output section, r *sparseRow) {
+	end := 0
+	for page := range Column(countPages(len(b.denseRow))) {
+		start, lanes := end, uint64(0)
+		for ; end < len(r.columns) && r.columns[end] < (page+1)*pageLanes; end++ {
+			lanes |= 1 << (r.columns[end] & (pageLanes - 1))
+		}
+		b.encoders[output].addLanes(lanes, r.values[start:end])
+	}
+}
+
+// pendingPage holds the arguments of pageEncoder.addLanes.
+type pendingPage struct {
+	values [pageLanes]block.Values
+	lanes  uint64
+}
+
+func (p *pendingPage) appendLane(lane int, values *block.Values) {
+	p.values[bits.OnesCount64(p.lanes)%pageLanes] = *values
+	p.lanes |= 1 << (lane & (pageLanes - 1))
+}
+
+func (p *pendingPage) flushTo(encoder *pageEncoder) {
+	encoder.addLanes(p.lanes, p.values[:bits.OnesCount64(p.lanes)])
+	p.lanes = 0
+}
+
 // addTransposed encodes each column of rows, with a lane for each row.
 func (b *builder) addTransposed(rows []sparseRow) {
 	const batchColumnCount = 16
-	remaining := slices.Clone(rows)
+	positions, wordCount := make([]int, len(rows)), countPages(len(rows))
+	b.pending = slices.Grow(b.pending[:0], batchColumnCount*wordCount)[:batchColumnCount*wordCount]
 	for first := 0; first < len(b.denseRow); first += batchColumnCount {
-		b.transposed.reset(min(batchColumnCount, len(b.denseRow)-first), len(rows))
-		for lane := range remaining {
-			for r := &remaining[lane]; len(r.columns) > 0 && int(r.columns[0]) < first+batchColumnCount; {
-				b.transposed.getRow(int(r.columns[0]) - first)[lane] = r.values[0]
-				r.columns, r.values = r.columns[1:], r.values[1:]
+		for lane, position := range positions {
+			for r := &rows[lane]; position < len(r.columns) && int(r.columns[position]) < first+batchColumnCount; position++ {
+				b.pending[(int(r.columns[position])-first)*wordCount+lane/pageLanes].appendLane(lane, &r.values[position])
 			}
+			positions[lane] = position
 		}
-		for column := range slices.Chunk(b.transposed.values, max(len(rows), 1)) {
-			b.addPages(mainSection, column)
+		for index := range min(batchColumnCount, len(b.denseRow)-first) * wordCount {
+			b.pending[index].flushTo(&b.encoders[mainSection])
 		}
 	}
 }
@@ -49,17 +75,12 @@ func (b *builder) countPages(s section) int32 { return int32(len(b.encoders[s].e
 
 // addPages encodes values, with a lane for each.
 func (b *builder) addPages(output section, values []block.Values) {
-	laneCount := len(values)
-	staging := (*[block.MeasureCount * pageLanes]int64)(b.staging.buffer)
-	for first := 0; first < laneCount; first += pageLanes {
-		if laneCount-first < pageLanes {
-			clear(staging[:])
+	for page := range slices.Chunk(values, pageLanes) {
+		for lane := range page {
+			if !page[lane].IsEmpty() {
+				b.staging.appendLane(lane, &page[lane])
+			}
 		}
-		for lane := range min(pageLanes, laneCount-first) {
-			v, s := &values[first+lane], staging[lane&(pageLanes-1):]
-			s[7*pageLanes], s[6*pageLanes], s[5*pageLanes], s[4*pageLanes] = v[7], v[6], v[5], v[4]
-			s[3*pageLanes], s[2*pageLanes], s[pageLanes], s[0] = v[3], v[2], v[1], v[0]
-		}
-		b.encoders[output].addPage(&b.staging, 0)
+		b.staging.flushTo(&b.encoders[output])
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+	"slices"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
 	"github.com/storesum/storesum/internal/cell"
@@ -158,6 +159,8 @@ type pageEncoder struct {
 	chunkedSize         int
 	data                []byte
 	staging             Vector
+	gathered            [pageLanes]block.Values
+	fields              [pageLanes]int64
 }
 
 // chunkSize bounds each copy of an encoder's pages. The runtime cannot preempt a copy, and one of megabytes into fresh
@@ -180,25 +183,39 @@ func (e *pageEncoder) finishChunk() {
 
 // addPage appends the page of input's lanes from index on. input has every measure.
 func (e *pageEncoder) addPage(input *Vector, index int) {
-	var header [checksumSize + pageHeaderSize]byte
-	widthCodes, laneCount := header[checksumSize+1:], 0
-	for measure, sums := range &input.Sums {
-		lanes := (*[pageLanes]int64)(sums[index:])
-		widthCodes[measure] = chooseWidth(lanes)
-		if widthCodes[measure] != 0 {
-			end := pageLanes
-			for end > laneCount && lanes[end-1] == 0 {
-				end--
-			}
-			laneCount = end
-		}
+	var m [block.MeasureCount]*[pageLanes]int64
+	for measure := range m {
+		m[measure] = (*[pageLanes]int64)(input.Sums[measure][index:])
 	}
-	start, octetCount := len(e.data), (laneCount+7)/8
-	header[checksumSize] = byte(octetCount)
-	e.data = append(e.data, header[:checksumSize+min(octetCount, 1)*pageHeaderSize]...)
-	for measure, code := range widthCodes {
-		if code != 0 && e.appendFields(input.Sums[measure][index:index+8*octetCount], code) {
-			e.data[start+checksumSize+1+measure] |= sparseFlag
+	lanes, count := uint64(0), 0
+	for lane := range pageLanes {
+		v := &e.gathered[count%pageLanes]
+		v[0], v[1], v[2], v[3] = m[0][lane], m[1][lane], m[2][lane], m[3][lane]
+		v[4], v[5], v[6], v[7] = m[4][lane], m[5][lane], m[6][lane], m[7][lane]
+		isPresent := testNonZero(v[0] | v[1] | v[2] | v[3] | v[4] | v[5] | v[6] | v[7])
+		lanes, count = lanes|isPresent<<lane, count+int(isPresent)
+	}
+	e.addLanes(lanes, e.gathered[:count])
+}
+
+// testNonZero returns 1 unless value is 0, without a branch.
+func testNonZero(value int64) uint64 { return uint64(value|-value) >> 63 }
+
+// addLanes appends the page that has an element of values in each of lanes. Its time follows their number.
+func (e *pageEncoder) addLanes(lanes uint64, values []block.Values) {
+	start, octetCount := len(e.data), (bits.Len64(lanes)+7)/8
+	header := [checksumSize + pageHeaderSize]byte{checksumSize: byte(octetCount)}
+	e.data = append(slices.Grow(e.data, maxPageSize+pagePadding), header[:]...)
+	e.data = e.data[:start+checksumSize+min(octetCount, 1)*pageHeaderSize]
+	var u0, u1, u2, u3, u4, u5, u6, u7 int64 // An array would not stay in registers.
+	for index := range values {
+		v := &values[index]
+		u0, u1, u2, u3, u4, u5, u6, u7 = u0|v[0], u1|v[1], u2|v[2], u3|v[3], u4|v[4], u5|v[5], u6|v[6], u7|v[7]
+	}
+	for measure, union := range [...]int64{u0, u1, u2, u3, u4, u5, u6, u7} {
+		if union != 0 {
+			code := e.appendFields(lanes, values, measure, chooseWidth(values, measure, union))
+			e.data[start+checksumSize+1+measure] = code
 		}
 	}
 	e.finishPage(start, e.data[start+checksumSize:])
@@ -248,17 +265,13 @@ func (e *pageEncoder) addColumnPages(input *Vector, list *ColumnList, positions 
 	}
 }
 
-// chooseWidth returns the width byte of values.
-func chooseWidth(values *[pageLanes]int64) byte {
-	var union int64
-	for lane := 0; lane < pageLanes; lane += 4 {
-		union |= values[lane] | values[lane+1] | values[lane+2] | values[lane+3]
-	}
+// chooseWidth returns the width byte of one measure of values, whose bitwise or is union.
+func chooseWidth(values []block.Values, measure cell.Measure, union int64) byte {
 	width, flag := bits.Len64(uint64(union)), byte(0)
 	if union < 0 {
 		union = 0
-		for _, value := range values {
-			union |= value ^ value>>63
+		for index := range values {
+			union |= values[index][measure] ^ values[index][measure]>>63
 		}
 		width, flag = bits.Len64(uint64(union))+1, biasedFlag
 	}
@@ -268,24 +281,28 @@ func chooseWidth(values *[pageLanes]int64) byte {
 	return byte(width) | flag
 }
 
-// appendFields appends one measure. It is sparse if that saves an eighth, since the dense form is faster to read.
-func (e *pageEncoder) appendFields(values []int64, widthCode byte) (isSparse bool) {
+// appendFields appends one measure, and returns its final width byte. It is sparse if that saves an eighth, since the
+// dense form is faster to read.
+func (e *pageEncoder) appendFields(lanes uint64, values []block.Values, measure cell.Measure, widthCode byte) byte {
 	width, bias := decodeWidth(widthCode)
-	if !e.isDense {
-		var present [pageLanes]int64
-		lanes, count := uint64(0), 0
-		for lane, value := range values {
-			isPresent := uint64(value|-value) >> 63
-			present[count&(pageLanes-1)], lanes, count = value, lanes|isPresent<<lane, count+int(isPresent)
-		}
-		isSparse = 8*(len(values)+count*width) <= 7*len(values)*width
-		if isSparse {
-			e.data = binary.LittleEndian.AppendUint64(e.data, lanes)[:len(e.data)+len(values)/8]
-			values = present[:count]
-		}
+	laneCount, present, count := (bits.Len64(lanes)+7)&^7, uint64(0), 0
+	for index := range values {
+		value := values[index][measure&(block.MeasureCount-1)]
+		e.fields[count&(pageLanes-1)] = value
+		present, count, lanes = present|lanes&-lanes&-testNonZero(value), count+int(testNonZero(value)), lanes&(lanes-1)
 	}
-	e.data = block.AppendBits(e.data, values, -bias, width)
-	return isSparse
+	if !e.isDense && 8*(laneCount+count*width) <= 7*laneCount*width {
+		e.data = binary.LittleEndian.AppendUint64(e.data, present)[:len(e.data)+laneCount/8]
+		e.data = block.AppendBits(e.data, e.fields[:count], -bias, width)
+		return widthCode | sparseFlag
+	}
+	for lane := laneCount - 1; lane >= count; lane-- { // This moves each field to its lane.
+		isPresent := int64(present >> lane & 1)
+		count -= int(isPresent)
+		e.fields[lane] = e.fields[count&(pageLanes-1)] & -isPresent
+	}
+	e.data = block.AppendBits(e.data, e.fields[:laneCount], -bias, width)
+	return widthCode
 }
 
 // appendArray appends the directory, the pages and the padding. The caller checks that they are under 4 GiB.
