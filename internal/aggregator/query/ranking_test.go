@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -23,10 +24,15 @@ func TestTopStoresAreTheFirstRowsOfTheWholeOrder(t *testing.T) {
 			g.publishHistory()
 			g.rebuildSums(0)
 			g.publishChanges(false)
-			for range 150 {
+			for range 400 {
 				query := g.drawQuery()
 				query.GroupBy, query.Filter.HourOfDay = []string{model.DimensionStore}, nil
-				query.OrderBy = pick(g, "", "-") + pick(g, keys...)
+				query.OrderBy, query.RefundBasis = pick(g, keys...), cmp.Or(query.RefundBasis, "sale_date")
+				if query.CompareDays != 0 {
+					query.OrderBy += pick(g, "", "_change", "_change_bp", "_change_bp", "_previous", "_current_total",
+						"_total_change", "_total_change_bp")
+				}
+				query.OrderBy = fmt.Sprintf(pick(g, "%s", "-%s", "%s_high", "-%s_low"), query.OrderBy)
 				whole := g.execute(0, query)
 				query.Offset, query.Limit = pick(g, 0, 0, 2), pick(g, 1, 2, 5)
 				top, rows := g.execute(0, query), formatRows(whole)

@@ -32,68 +32,83 @@ func (h smallestKeys) replaceLargest(key uint64) {
 	h[index] = key
 }
 
-// rankedStore is a store's sort key. Unless isExact is set, its row may also be later in the order, or absent.
+// rankedPart holds the sort keys of one shard, by store index.
+type rankedPart struct {
+	keys []uint64
+	// isCertain is set for the stores whose row exists, and comes no later than their key says.
+	isCertain []bool
+	// candidates has those of stores that the last call of findCandidates has added to scanned.
+	stores, candidates, scanned sums.Bitmap
+}
+
 type rankedStore struct {
 	key         uint64
 	part, index int32
-	isExact     bool
+	isCertain   bool
 }
 
-// candidateFinder collects the stores of all of a node's parts that can be among the first rows.
+// candidateFinder selects the stores of all of a node's shards that can be among the first rows.
 type candidateFinder struct {
-	best smallestKeys
-	// stores has each store whose key was not over the cutoff when it was added.
+	parts []rankedPart
+	best  smallestKeys
+	// stores has each store whose key was not over the cutoff when it was visited.
 	stores []rankedStore
-	// keys holds those of the current part, by store index.
-	keys []uint64
 }
 
 var candidateFinderPool = sync.Pool{New: func() any { return new(candidateFinder) }}
 
-func (f *candidateFinder) reset(limit int) {
+// findCutoff returns the key of the last of the first limit certain rows, and sets f.stores.
+func (f *candidateFinder) findCutoff(limit int) uint64 {
 	f.best.reset(limit)
 	f.stores = f.stores[:0]
-}
-
-// addPart adds stores with their f.keys.
-func (f *candidateFinder) addPart(part int, stores sums.Bitmap, isExact func(store int) bool) {
-	cutoff := f.best[0]
-	for store, key := range f.keys {
-		if key > cutoff || !stores.Contains(store) {
-			continue
-		}
-		f.stores = append(f.stores, rankedStore{key, int32(part), int32(store), isExact(store)})
-		if key < cutoff && f.stores[len(f.stores)-1].isExact {
-			f.best.replaceLargest(key)
-			cutoff = f.best[0]
+	for position := range f.parts {
+		of, cutoff := &f.parts[position], f.best[0]
+		of.candidates = of.candidates[:0]
+		for store, key := range of.keys {
+			if key > cutoff || !of.stores.Contains(store) {
+				continue
+			}
+			f.stores = append(f.stores, rankedStore{key, int32(position), int32(store), of.isCertain[store]})
+			if key < cutoff && of.isCertain[store] {
+				f.best.replaceLargest(key)
+				cutoff = f.best[0]
+			}
 		}
 	}
+	return f.best[0]
 }
 
-// listCandidates returns those of each part. Stores that tie with the last row follow getRank.
-func (f *candidateFinder) listCandidates(partCount int, getRank func(part, store int32) uint32) []sums.Bitmap {
-	candidates, cutoff, tiedRowCount, ties := make([]sums.Bitmap, partCount), f.best[0], len(f.best), f.stores[:0]
+// findCandidates sets those of each part. Stores that tie with the last row follow getRank.
+func (f *candidateFinder) findCandidates(limit int, getRank func(part, store int32) uint32) {
+	cutoff := f.findCutoff(limit)
+	ties := f.stores[:0]
 	for _, store := range f.stores {
 		if store.key == cutoff {
 			store.key = uint64(getRank(store.part, store.index))
 			ties = append(ties, store)
 		} else if store.key < cutoff {
-			candidates[store.part].Add(int(store.index))
-			if store.isExact {
-				tiedRowCount--
+			f.addCandidate(store)
+			if store.isCertain {
+				limit--
 			}
 		}
 	}
-	f.best.reset(tiedRowCount)
+	f.best.reset(limit)
 	for _, store := range ties {
-		if store.isExact && store.key < f.best[0] {
+		if store.isCertain && store.key < f.best[0] {
 			f.best.replaceLargest(store.key)
 		}
 	}
 	for _, store := range ties {
 		if store.key <= f.best[0] {
-			candidates[store.part].Add(int(store.index))
+			f.addCandidate(store)
 		}
 	}
-	return candidates
+}
+
+func (f *candidateFinder) addCandidate(store rankedStore) {
+	if of := &f.parts[store.part]; !of.scanned.Contains(int(store.index)) {
+		of.scanned.Add(int(store.index))
+		of.candidates.Add(int(store.index))
+	}
 }

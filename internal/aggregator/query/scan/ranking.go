@@ -10,24 +10,27 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// A query for the top stores is scanned in three steps. The first reads only the sort key of every store. The second
-// reads all sums of the candidates, which are the stores that can be among the top rows. The third reads the sums of
-// all stores together, which leaves the table as PruneRecords would.
+// A query for the top stores is scanned in three steps. The first reads only the operands of every store's sort key.
+// The second reads all sums of the candidates, which are the stores that can be among the top rows. The third reads
+// the sums of all stores together, which leaves the table as PruneRecords would.
+//
+// Invariant: no row comes earlier than its key says. Doubts and folded cells can make its value null, and a lower bound
+// is at most its value. Where that can move a row, the second step evaluates the candidates, and repeats once.
 
 // ranking says how a group reads its sort keys.
 type ranking struct {
 	// keyPlan reads the columns of a store's row, without those of its bounds.
 	keyPlan *columnPlan
-	measure measure
+	outputColumn
+	isDescending bool
 	// operand is the accumulated measure that the key is computed from, beside measureSales.
 	operand  measure
 	measures block.MeasureSet
-	// These are the transfers of keyPlan that go to the two accumulators.
-	salesTransfers, operandTransfers []transfer
+	// transfers holds those of keyPlan that go to measureSales, and to operand.
+	transfers [2][]transfer
 }
 
-// planRanking returns nil unless the order of the group's rows follows from the cells of the range alone. A bound or a
-// change also depends on each store's doubts.
+// planRanking returns nil unless keys can have the invariant.
 func (g *Group) planRanking() *ranking {
 	p := g.plans[0]
 	if p.Spec.Top == nil || len(g.plans) > 1 || p.dimensions != 1<<layout.DimensionStore ||
@@ -35,14 +38,15 @@ func (g *Group) planRanking() *ranking {
 		return nil
 	}
 	column := getColumnsByName()[p.Spec.Top.Column]
-	r := &ranking{measure: column.measure}
+	r := &ranking{outputColumn: column, isDescending: p.Spec.Top.Descending}
 	for m := range accumulatedMeasureCount {
 		if column.measure.getInputs()>>m&1 != 0 {
 			r.operand = m
 		}
 	}
-	if column != (outputColumn{measure: r.measure}) || r.measure.describesFolding() || r.measure > measureReturnRate {
-		return nil // computeKeys has no loop for the later measures.
+	if r.bound != boundNone && (r.bound == boundLow) != r.isDescending ||
+		r.measure.describesFolding() || r.measure > measureReturnRate {
+		return nil // computeValues has no loop for the later measures.
 	}
 	if p.positions[r.operand] < 0 {
 		r.measure = measureAverageBasket // A department has no footfall, so that, like this ratio of it, is null.
@@ -52,37 +56,13 @@ func (g *Group) planRanking() *ranking {
 	rowPlan.targets = slices.DeleteFunc(slices.Clone(p.targets), func(t columnTarget) bool { return t.group != 0 })
 	r.keyPlan = GroupPlans([]*Plan{&rowPlan})[0].columnPlan
 	for _, t := range r.keyPlan.routes[0].transfers {
-		if int(t.position) == p.positions[measureSales] {
-			r.salesTransfers, r.measures = append(r.salesTransfers, t), r.measures|1<<t.source
-		}
-		if int(t.position) == p.positions[r.operand] {
-			r.operandTransfers, r.measures = append(r.operandTransfers, t), r.measures|1<<t.source
+		for index, m := range [...]measure{measureSales, r.operand} {
+			if int(t.position) == p.positions[m] {
+				r.transfers[index], r.measures = append(r.transfers[index], t), r.measures|1<<t.source
+			}
 		}
 	}
 	return r
-}
-
-// computeKeys sets keys to the sort keys of the results of rowBlock.evaluateSide, for rows that have cells.
-func (r *ranking) computeKeys(keys []uint64, sales, operands []int64, isDescending bool) {
-	sales, operands = sales[:len(keys)], operands[:len(keys)]
-	switch r.measure {
-	case measureNet:
-		for index := range keys {
-			keys[index] = getSortKey(sales[index]-operands[index], isDescending)
-		}
-	case measureAverageBasket:
-		for index := range keys {
-			keys[index] = getSortKey(divideValues(sales[index], operands[index], ratioPrecision), isDescending)
-		}
-	case measureReturnRate:
-		for index := range keys {
-			keys[index] = getSortKey(divideValues(operands[index], sales[index], basisPoints*ratioPrecision), isDescending)
-		}
-	default:
-		for index := range keys {
-			keys[index] = getSortKey(operands[index], isDescending)
-		}
-	}
 }
 
 // buildRankedTask returns the one task that scans inputs by key. Its ranking is nil if that would save nothing.
@@ -104,12 +84,18 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 }
 
 func (s *Scanner) runRankedTask(t *Task) error {
-	candidates, err := s.findCandidates(t)
-	for index := 0; index < len(t.parts) && err == nil; index++ {
-		if count := candidates[index].Count(); count > 0 {
-			parts := []part{{t.parts[index].input, layout.ClassStores{Stores: candidates[index], SingleCount: count}}}
-			err = s.RunTask(&Task{axis: sums.ByStore, days: t.days, parts: parts})
+	f := candidateFinderPool.Get().(*candidateFinder)
+	defer candidateFinderPool.Put(f)
+	f.parts = slices.Grow(f.parts[:0], len(t.parts))[:len(t.parts)]
+	for position := range t.parts {
+		if err := s.readKeys(t, position, &f.parts[position]); err != nil {
+			return err
 		}
+	}
+	err := s.scanCandidates(t, f)
+	if err == nil && t.ranking.outputColumn != (outputColumn{measure: t.ranking.measure}) {
+		s.evaluateCandidates(t, f)
+		err = s.scanCandidates(t, f)
 	}
 	if err != nil {
 		return err
@@ -118,47 +104,45 @@ func (s *Scanner) runRankedTask(t *Task) error {
 	return s.RunTask(&Task{axis: sums.NoAxis, days: t.days, parts: t.parts, isPruned: true})
 }
 
-// findCandidates returns those of each part of t.
-func (s *Scanner) findCandidates(t *Task) ([]sums.Bitmap, error) {
-	top, f := s.plans[0].Spec.Top, candidateFinderPool.Get().(*candidateFinder)
-	defer candidateFinderPool.Put(f)
-	f.reset(int(top.Limit))
-	for position := range t.parts {
-		sales, operands, err := s.readKeys(t, position)
-		if err != nil {
-			return nil, err
-		}
-		f.keys = slices.Grow(f.keys[:0], len(sales))[:len(sales)]
-		t.ranking.computeKeys(f.keys, sales, operands, top.Descending)
-		// A store without these sums has no row, a null or the value of zeros.
-		f.addPart(position, t.parts[position].Stores, func(store int) bool { return sales[store]|operands[store] != 0 })
-	}
-	return f.listCandidates(len(t.parts), func(position, store int32) uint32 {
+// scanCandidates reads all sums of the candidates that have not been read.
+func (s *Scanner) scanCandidates(t *Task, f *candidateFinder) (err error) {
+	f.findCandidates(int(s.plans[0].Spec.Top.Limit), func(position, store int32) uint32 {
 		return s.plans[0].Selection.GroupRanks[t.parts[position].input.Stores.FindMember(store).Group]
-	}), nil
+	})
+	for position := 0; position < len(t.parts) && err == nil; position++ {
+		if stores := f.parts[position].candidates; len(stores) > 0 {
+			parts := []part{{t.parts[position].input, layout.ClassStores{Stores: stores, SingleCount: stores.Count()}}}
+			err = s.RunTask(&Task{axis: sums.ByStore, days: t.days, parts: parts})
+		}
+	}
+	return err
 }
 
-// readKeys returns the accumulators of the key for the stores of one part of t, by store index.
-func (s *Scanner) readKeys(t *Task, position int) (sales, operands []int64, err error) {
-	r, of := t.ranking, &t.parts[position]
-	columns, storeCount := r.keyPlan.columns, of.input.Stores.StoreCount
-	s.step, s.reader.Snapshot = Task{axis: sums.ByStore, days: t.days, parts: t.parts[position:][:1]}, of.input.Snapshot
-	s.vector.Reset(r.measures, storeCount*columns.Width)
-	err = s.reader.Add(s.vector, sums.Source{Days: t.days, Sign: 1}, of.Stores, columns, sums.ByStore)
-	if err == nil && s.hasWeeks {
-		err = s.readWeeks(weeklySide{statistic: statisticValue}, 0, columns)
-	}
-	if len(r.salesTransfers) == 1 && len(r.operandTransfers) == 1 && columns.Width == 1 {
-		return s.vector.Sums[r.salesTransfers[0].source], s.vector.Sums[r.operandTransfers[0].source], err
-	}
-	s.spare.Reset(0b11, storeCount)
-	for index, transfers := range [...][]transfer{r.salesTransfers, r.operandTransfers} {
-		for _, transfer := range transfers {
-			values, source := s.spare.Sums[index], s.vector.Sums[transfer.source][transfer.index:]
-			for store := range values {
-				values[store] += source[store*columns.Width]
+// evaluateCandidates gives each store that has been read the last key that any doubts could give it. They can remove
+// both bounds of a side, which leaves the row's value, and the value of a side only if it has no sales.
+func (s *Scanner) evaluateCandidates(t *Task, f *candidateFinder) {
+	p, r, table := s.plans[0], t.ranking, s.writers[0].table
+	list, lastKeys := listRows(table, table.sortBuckets()), map[uint32]uint64{}
+	defer list.release()
+	current, previous := r.statistic.getOperands()
+	for _, b := range slices.Compact([]bound{boundNone, r.bound}) {
+		for index, value := range list.computeOrderValues(outputColumn{r.measure, r.statistic, r.comparison, b}) {
+			record, group := table.resolveAddress(list.rows[index].address), list.rows[index].groups[axisStore]
+			if p.hasAmounts(record, measureSales, getSide(current, r.comparison)) &&
+				p.hasAmounts(record, measureSales, getSide(previous, r.comparison)) {
+				lastKeys[group] = max(lastKeys[group], getSortKey(value, r.isDescending))
 			}
 		}
 	}
-	return s.spare.Sums[0], s.spare.Sums[1], err
+	for position := range f.parts {
+		of := &f.parts[position]
+		for store, key := range of.keys {
+			of.isCertain[store] = of.isCertain[store] && key == nullKey
+		}
+		for store := range of.scanned.IterateStores {
+			if key, found := lastKeys[t.parts[position].input.Stores.FindMember(int32(store)).Group]; found {
+				of.keys[store], of.isCertain[store] = key, true
+			}
+		}
+	}
 }

@@ -1,0 +1,125 @@
+package scan
+
+import (
+	"math"
+	"slices"
+
+	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/cell"
+)
+
+// nullKey is the sort key of model.Null.
+const nullKey = math.MaxUint64
+
+// readKeys sets output from one part of t. It takes each store with sales as certain.
+func (s *Scanner) readKeys(t *Task, position int, output *rankedPart) error {
+	r, storeCount := t.ranking, t.parts[position].input.Stores.StoreCount
+	s.step = Task{axis: sums.ByStore, days: t.days, parts: t.parts[position:][:1]}
+	s.taskDays, s.cohorts = t.days, sums.CohortSet{}
+	*output = rankedPart{
+		stores: t.parts[position].Stores, candidates: output.candidates, scanned: output.scanned[:0],
+		keys:      slices.Grow(output.keys[:0], storeCount)[:storeCount],
+		isCertain: append(output.isCertain[:0], make([]bool, storeCount)...),
+	}
+	s.spare.Reset(0b1111, storeCount)
+	values, bases := s.spare.Sums[2], s.spare.Sums[3]
+	current, previous := r.statistic.getOperands()
+	err := s.readSide(r, current, values, output.isCertain)
+	if previous != current && err == nil {
+		err = s.readSide(r, previous, bases, output.isCertain)
+		isRelative := r.statistic == statisticRelativeChange || r.statistic == statisticRelativeTotalChange
+		for store, base := range bases {
+			if isRelative {
+				values[store], base = divideValues(values[store], base, basisPoints), basisPoints
+			}
+			values[store] = subtractValues(values[store], base)
+		}
+	}
+	for store, value := range values {
+		output.keys[store] = getSortKey(value, r.isDescending)
+	}
+	if r.bound == boundNone || err != nil {
+		return err
+	}
+	// A row without a value can have any bound, unless none of its hours is compared.
+	count := [...]cell.Measure{statisticCurrent: sums.PairedHours, statisticPreviousTotal: sums.KnownHours}[current]
+	if current != statisticValue {
+		s.vector.Reset(1<<count, storeCount)
+		source := sums.Source{Kind: sums.CountedPairs, Days: t.days, Sign: 1}
+		err = s.readParts(source, r.comparison, s.counted.layout.Columns.GetCountColumns())
+	}
+	for store, key := range output.keys {
+		if key == nullKey && (current == statisticValue || s.vector.Sums[count][store] != 0) {
+			output.keys[store], output.isCertain[store] = 0, false
+		}
+	}
+	return err
+}
+
+// readSide sets values to the results of rowBlock.evaluateSide for the step's stores, as if each had cells. It sets
+// hasRow for those that have.
+func (s *Scanner) readSide(r *ranking, stat statistic, values []int64, hasRow []bool) (err error) {
+	definition, columns := weeklySide{statistic: statisticValue}, r.keyPlan.columns
+	for _, compared := range comparedWeeklySides {
+		if compared.statistic == stat {
+			definition = compared
+		}
+	}
+	s.vector.Reset(r.measures, len(values)*columns.Width)
+	if s.hasWeeks && (stat == statisticValue || s.counted.offsets[r.comparison]%cell.DaysPerWeek == 0) {
+		err = s.readWeeks(definition, r.comparison, columns)
+	}
+	var sales, operands []int64
+	source := sums.Source{Days: s.step.days, IsEarlier: definition.isEarlier, Sign: 1}
+	for ; source.Kind <= definition.leftOut && err == nil; source.Kind, source.Sign = source.Kind+1, -1 {
+		err = s.readParts(source, r.comparison, columns)
+		if isSideAll := source.Kind == sums.Everything && !source.IsEarlier && !s.hasWeeks; isSideAll ||
+			source.Kind == definition.leftOut {
+			sales, operands = s.sumTransfers(r, 0), s.sumTransfers(r, 1)
+			for store := range hasRow {
+				if sales[store]|operands[store] != 0 {
+					hasRow[store] = true
+				}
+			}
+		}
+	}
+	if err == nil {
+		r.computeValues(values, sales, operands)
+	}
+	return err
+}
+
+// sumTransfers returns the accumulator of an element of r.transfers, by store index.
+func (s *Scanner) sumTransfers(r *ranking, index int) []int64 {
+	values, width := s.spare.Sums[index], r.keyPlan.columns.Width
+	if len(r.transfers[index]) == 1 && width == 1 {
+		return s.vector.Sums[r.transfers[index][0].source]
+	}
+	clear(values)
+	for _, transfer := range r.transfers[index] {
+		source := s.vector.Sums[transfer.source][transfer.index:]
+		for store := range values {
+			values[store] += source[store*width]
+		}
+	}
+	return values
+}
+
+func (r *ranking) computeValues(values, sales, operands []int64) {
+	switch r.measure {
+	case measureNet:
+		for store := range values {
+			values[store] = sales[store] - operands[store]
+		}
+	case measureAverageBasket:
+		for store := range values {
+			values[store] = divideValues(sales[store], operands[store], ratioPrecision)
+		}
+	case measureReturnRate:
+		for store := range values {
+			values[store] = divideValues(operands[store], sales[store], basisPoints*ratioPrecision)
+		}
+	default:
+		copy(values, operands)
+	}
+}
