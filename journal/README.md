@@ -49,6 +49,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [The query engine](decisions/query-engine.md)
 - [Routing, hedging and admission of queries](decisions/query-scheduling.md)
 - [Ranking stores by their sort key](decisions/ranking-by-key.md)
+- [Reads by store: live lists, spans and the build](decisions/reads-by-store.md)
 - [Replayed sales in comparisons](decisions/replayed-sales-in-comparisons.md)
 - [Retention in comparisons](decisions/retention-in-comparisons.md)
 - [Bounds of a row, and what a comparison leaves out](decisions/row-bounds.md)

@@ -27,7 +27,7 @@ const (
 	// sectionSeedStep exceeds the number of pages in a section, each of which takes at least 8 bytes.
 	sectionSeedStep = 1 << 29
 
-	baseFormat encoding.Format = "SSBASE_5"
+	baseFormat encoding.Format = "SSBASE_6"
 )
 
 // daySet has bit i for day i of a period.
