@@ -36,6 +36,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Hedging in the analyst client](decisions/client-hedging.md)
 - [Comparisons that show only real changes](decisions/fair-comparisons.md)
 - [The cost of a page outside the scan](decisions/fixed-page-cost.md)
+- [A page's path in the large storm](decisions/page-path.md)
 - [Folding without the ingest lock, in bounded time](decisions/folding-off-the-lock.md)
 - [The collapse of an overloaded node without spare processors](decisions/hedge-collapse.md)
 - [Long queries and extracts](decisions/long-queries-and-extracts.md)
