@@ -69,23 +69,29 @@ func writeParquet(writer io.Writer, s *sheet) error {
 	return file.Close()
 }
 
-// orderedGroup keeps the order of its fields, which parquet.Group sorts by name.
-type orderedGroup struct {
+// OrderedGroup keeps the order of its fields, which parquet.Group sorts by name.
+type OrderedGroup struct {
 	parquet.Group
 	fields []parquet.Field
 }
 
-func (g orderedGroup) Fields() []parquet.Field { return g.fields }
+// Fields implements parquet.Node.
+func (g OrderedGroup) Fields() []parquet.Field { return g.fields }
+
+// AddNullableField appends a field.
+func (g *OrderedGroup) AddNullableField(name string, node parquet.Node) {
+	g.fields = append(g.fields, parquet.Group{name: parquet.Optional(node)}.Fields()...)
+}
 
 func buildParquetSchema(s *sheet) *parquet.Schema {
-	var root orderedGroup
+	var root OrderedGroup
 	for index := range s.columns {
 		c := &s.columns[index]
 		node := parquet.Encoded(c.getParquetType(), &parquet.Plain)
 		if c.valueType != typeNumber {
 			node = parquet.Encoded(node, &parquet.RLEDictionary)
 		}
-		root.fields = append(root.fields, parquet.Group{c.name: parquet.Optional(node)}.Fields()...)
+		root.AddNullableField(c.name, node)
 	}
 	return parquet.NewSchema("storesum", root)
 }
