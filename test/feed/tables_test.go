@@ -1,0 +1,103 @@
+//go:build linux
+
+package feed_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+)
+
+func TestTablesFollowRestoresAndScopes(t *testing.T) {
+	t.Parallel()
+	_, postgres := startPostgres(t)
+	warehouses, f := []warehouse{postgres, newParquetWarehouse(t)}, startFixture(t)
+	f.catchUp(warehouses...)
+	f.requireRows(warehouses, "SELECT store FROM store_days WHERE sales_cents IS NULL AND NOT is_complete", "N1", "N2", "S1")
+	f.requireRows(warehouses, "SELECT store_name || region_name FROM stores WHERE store = 'N1'", quotedText+"North\uFFFD")
+
+	for range 5 {
+		f.tradeHours(48, f.Gateways...)
+	}
+	f.waitUntilAcked(f.Gateways...)
+	backupDirectory := t.TempDir()
+	f.runCommand("backup", "--to", backupDirectory)
+	f.tradeHours(48, f.Gateways...)
+	f.waitUntilAcked(f.Gateways...)
+	f.catchUp(warehouses...)
+	f.requireEqualToQueries(warehouses...)
+	// The comparison has covered each kind of row.
+	f.requireRows(warehouses, `SELECT 'weekly' FROM storesum_week_adjustments
+		UNION SELECT 'no hour' FROM store_hours WHERE hour IS NULL AND sales_cents > 0
+		UNION SELECT 'repeated hour' FROM store_hours GROUP BY store, day, hour HAVING count(*) > 1
+		UNION SELECT 'folded' FROM category_days WHERE category IS NULL AND department IS NOT NULL
+		UNION SELECT 'exact' FROM category_hours WHERE is_exact AND category = 'milk'`,
+		"weekly", "no hour", "repeated hour", "folded", "exact")
+
+	// The tables keep an unavailable store's figures. They fall to the backup's once the operator accepts the loss.
+	f.Gateways[2].Kill()
+	f.restoreAggregators(backupDirectory)
+	f.tradeHours(24, f.Gateways[:2]...)
+	f.waitUntilAcked(f.Gateways[:2]...)
+	for _, w := range warehouses {
+		f.requireCommandFailure(`1 unavailable stores, such as "S1"`, append(w.arguments, "--once", "--timeout=2s")...)
+	}
+	f.requireRows(warehouses, "SELECT store FROM stores WHERE is_unavailable", "S1")
+	const lastDays = `SELECT concat_ws(' ', day, CAST(sales_cents > 0 AS text), signals) FROM store_days
+		WHERE store = 'S1' AND day IN ('2025-11-05', '2025-11-07')`
+	f.requireRows(warehouses, lastDays, "2025-11-05 true ", "2025-11-07 unavailable")
+	f.runCommand("cluster", "clear-gaps", "S1", "--from", "2025-10-01")
+	f.catchUp(warehouses...)
+	f.requireRows(warehouses, lastDays, "2025-11-05 behind", "2025-11-07 not_ended,behind")
+	f.requireEqualToQueries(warehouses...)
+
+	// A narrower token deletes the other stores, and a wider one brings them back.
+	tokenPath := filepath.Join(t.TempDir(), "token")
+	f.requireNoError(os.WriteFile(tokenPath, []byte(f.runCommand("cluster", "add-token", "ann", "--store", "N2")), 0o600))
+	for _, w := range warehouses {
+		f.runCommand(append(w.arguments, "--once", "--token-file", tokenPath)...)
+	}
+	f.requireRows(warehouses, `SELECT store FROM stores UNION SELECT store FROM store_days
+		UNION SELECT store FROM store_groups UNION SELECT store FROM category_hours`, "N2")
+	f.requireRows(warehouses[:1],
+		"SELECT 'orphan' FROM storesum_category_hours WHERE day_id NOT IN (SELECT day_id FROM storesum_days)")
+	f.catchUp(warehouses...)
+	f.requireEqualToQueries(warehouses...)
+	f.runCommand("cluster", "revoke-token", "ann")
+	f.requireCommandFailure("revoked", append(postgres.arguments, "--token-file", tokenPath)...)
+}
+
+func TestFeedRefusesAnotherOwnersDestination(t *testing.T) {
+	t.Parallel()
+	server, postgres := startPostgres(t)
+	parquet, f := newParquetWarehouse(t), startFixture(t)
+	f.requireCommandFailure("pass --postgres URL or --parquet DIRECTORY", "feed")
+	f.requireCommandFailure("--postgres", "feed", "--postgres", "postgres://127.0.0.1:port")
+	f.requireCommandFailure(`database "absent" does not exist`, "feed", "--postgres", server.URL+"&dbname=absent")
+
+	f.requireRows([]warehouse{postgres}, "CREATE VIEW store_days AS SELECT 'kept' AS note")
+	f.requireCommandFailure(`"store_days" already exists`, postgres.arguments...)
+	f.requireRows([]warehouse{postgres}, "CREATE SCHEMA sales")
+	postgres.arguments[2] += "&search_path=sales"
+	f.catchUp(postgres)
+	f.requireRows([]warehouse{postgres}, "SELECT note FROM store_days UNION SELECT store FROM sales.store_days",
+		"kept", "N1", "N2", "S1")
+
+	running := f.startFeed(parquet)
+	f.waitUntil(func() error {
+		_, err := parquet.queryTexts("FROM feed_status")
+		return err
+	})
+	f.requireCommandFailure("locked by another process", parquet.arguments...)
+	f.requireNoError(running.command.Process.Signal(syscall.SIGTERM))
+	f.requireNoError(running.command.Wait())
+	foreign := t.TempDir()
+	f.requireNoError(os.WriteFile(filepath.Join(foreign, "manifest.json"), []byte(`{"name":"other"}`), 0o600))
+	f.requireCommandFailure("use an empty directory", "feed", "--parquet", foreign)
+
+	otherChain := startFixture(t)
+	for _, w := range []warehouse{postgres, parquet} {
+		otherChain.requireCommandFailure("another chain", w.arguments...)
+	}
+}
