@@ -39,8 +39,8 @@ CREATE OR REPLACE VIEW category_weeks AS
 SELECT f.store, s.region, f.week, f.category_key, c.department, c.category,
   f.sales_cents, f.units, f.refund_cents, f.refund_units, f.sales_cents - f.refund_cents AS net_cents,
   CASE WHEN c.category IS NULL THEN f.sales_cents ELSE 0 END AS folded_sales_cents,
-  w.is_complete,
-  w.is_exact AND NOT bool_or(c.department IS NULL) OVER (PARTITION BY f.store, f.week)
+  w.has_every_day AND w.is_complete AS is_complete,
+  w.has_every_day AND w.is_exact AND NOT bool_or(c.department IS NULL) OVER (PARTITION BY f.store, f.week)
     AND (c.category IS NULL OR NOT bool_or(c.category IS NULL) OVER (PARTITION BY f.store, f.week, c.department))
     AS is_exact
 FROM (
@@ -54,8 +54,10 @@ FROM (
   GROUP BY d.store, k.week, r.category_key
   HAVING sum(r.sales_cents) <> 0 OR sum(r.units) <> 0 OR sum(r.refund_cents) <> 0 OR sum(r.refund_units) <> 0
 ) f JOIN (
-  SELECT d.store, k.week, bool_and(d.is_complete) AS is_complete, bool_and(d.are_categories_exact) AS is_exact
-  FROM storesum_days d JOIN calendar k ON k.day = d.day GROUP BY d.store, k.week
+  SELECT d.store, k.week, bool_and(d.is_complete) AS is_complete, bool_and(d.are_categories_exact) AS is_exact,
+    min(d.day) <= greatest(k.week, s.opened) AND max(d.day) >= least(k.week + 6, s.closed) AS has_every_day
+  FROM storesum_days d JOIN calendar k ON k.day = d.day LEFT JOIN storesum_stores s ON s.store = d.store
+  GROUP BY d.store, k.week, s.opened, s.closed
 ) w ON w.store = f.store AND w.week = f.week
 LEFT JOIN storesum_stores s ON s.store = f.store
 LEFT JOIN categories c ON c.category_key = f.category_key;

@@ -105,15 +105,14 @@ func TestPagesHaveOnlyChangedStoreDays(t *testing.T) {
 	f.waitUntilAcked(f.Gateways...)
 	c.requireChanges("N1 2025-10-30", "N2 2025-10-30", "S1 2025-10-30")
 
-	// A store releases returns in batches of 10 shoppers. The last return of one sends its sale's day, and today.
-	returns := f.buildReturns(store.ID, 10, func(int) int { return 2000 })
-	for _, batch := range [][]client.Transaction{returns[:9], returns[9:]} {
-		f.sendTransactions(store, batch)
+	// A store withholds returns until it has a batch of them, which then sends the day of their sales.
+	for batchIndex, returnCount := range []int{1, 40} {
+		f.sendTransactions(store, f.buildReturns(store.ID, returnCount, func(int) int { return 1700 }))
 		f.advanceClocks(1, f.Gateways...)
 		f.waitUntilAcked(f.Gateways...)
 		keys := slices.DeleteFunc(c.requireConvergence(), func(key string) bool { return key[3:] == "2025-10-30" })
-		if expected := []string{"S1 2025-10-26"}[len(batch)/9:]; !slices.Equal(keys, expected) {
-			t.Fatalf("%d returns send the closed days %q, expected %q", len(batch), keys, expected)
+		if expected := []string{"S1 2025-10-26"}[:batchIndex]; !slices.Equal(keys, expected) {
+			t.Fatalf("%d returns send the closed days %q, expected %q", returnCount, keys, expected)
 		}
 	}
 
@@ -146,7 +145,8 @@ func TestCursorFollowsChangesWithoutAStoreVersion(t *testing.T) {
 	c.requireConvergence()
 	c.requireSignal("S1 2025-10-30", "behind")
 
-	f.Chain.Stores = append(f.Chain.Stores, chain.FileStore{ID: "N3", Region: "north", TimeZone: "UTC", Opened: "2025-10-28"})
+	f.Chain.Stores = append(f.Chain.Stores,
+		chain.FileStore{ID: "N3", Region: "north", TimeZone: "UTC", Opened: "2025-10-28"})
 	f.requireNoError(f.ApplyChain(t.Context()))
 	c.requireChanges("N3 2025-10-28", "N3 2025-10-29", "N3 2025-10-30", "N3 2025-10-31")
 	f.Chain.Stores[3].Opened, f.Chain.Stores[3].Closed = "2025-10-29", "2025-10-30"

@@ -14,7 +14,8 @@ func TestTablesFollowRestoresAndScopes(t *testing.T) {
 	_, postgres := startPostgres(t)
 	warehouses, f := []warehouse{postgres, newParquetWarehouse(t)}, startFixture(t)
 	f.catchUp(warehouses...)
-	f.requireRows(warehouses, "SELECT store FROM store_days WHERE sales_cents IS NULL AND NOT is_complete", "N1", "N2", "S1")
+	f.requireRows(warehouses, "SELECT store FROM store_days WHERE sales_cents IS NULL AND NOT is_complete",
+		"N1", "N2", "S1")
 	f.requireRows(warehouses, "SELECT store_name || region_name FROM stores WHERE store = 'N1'", quotedText+"North\uFFFD")
 
 	for range 5 {

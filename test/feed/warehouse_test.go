@@ -119,7 +119,7 @@ func (f *fixture) requireEqualToQueries(warehouses ...warehouse) {
 		}
 		var labels, totals []string
 		for _, dimension := range query.GroupBy {
-			labels = append(labels, fmt.Sprintf("coalesce(CAST(%s AS text), '')", cmp.Or(labelExpressions[dimension], dimension)))
+			labels = append(labels, "coalesce(CAST("+cmp.Or(labelExpressions[dimension], dimension)+" AS text), '')")
 		}
 		for measure := range strings.FieldsSeq(sums.measures) {
 			totals = append(totals, "coalesce(sum("+measure+"), 0)")

@@ -48,7 +48,7 @@ func (b *rowBuilder) addRows(target *model.StoreDay, day cell.Day, calendar *lay
 		case key.View == cell.ViewPartition:
 			b.addHour(target, key, cells[:count], calendar)
 			fallthrough
-		default:
+		case cells[0].Key.IsBreakdown():
 			b.daily = addByProduct(b.daily, cells[:count])
 		}
 		cells = cells[count:]

@@ -100,7 +100,8 @@ func (r *feedRun) measureRelease(fleet *storehost.Fleet) time.Duration {
 		_, err := fleet.RunStorm(r.b.Context(), request)
 		return err
 	})
-	connected := slices.DeleteFunc(slices.Clone(r.Model.Profiles), func(p workload.Profile) bool { return p.IsDisconnected })
+	connected := slices.DeleteFunc(slices.Clone(r.Model.Profiles),
+		func(p workload.Profile) bool { return p.IsDisconnected })
 	statement := fmt.Sprintf("SELECT count(*) FROM store_days WHERE day = '%s' AND version >= %d",
 		r.Model.GetReleaseDay(r.round.Storm), r.round.Storm)
 	for ; r.queryInteger(statement) < int64(len(connected)); time.Sleep(200 * time.Millisecond) {
