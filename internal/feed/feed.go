@@ -95,7 +95,8 @@ func (f *Feed) copyPages(ctx context.Context) error {
 		return f.fetchPages(fetchContext, cursor, pages)
 	})
 	for page := range pages {
-		if err = f.applyPage(ctx, page); err != nil {
+		err = f.applyPage(ctx, page)
+		if err != nil {
 			break
 		}
 	}
@@ -119,7 +120,8 @@ func (f *Feed) fetchPages(ctx context.Context, cursor string, pages chan<- *clie
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		switch cursor = page.Cursor; {
+		cursor = page.Cursor
+		switch {
 		case page.HasMore:
 		case f.Once && len(page.Unavailable) > 0:
 			return fmt.Errorf("the tables are current apart from %d unavailable stores, such as %q",

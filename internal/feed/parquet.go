@@ -139,7 +139,8 @@ func (d *parquetDestination) ApplyPage(ctx context.Context, page *model.Changes)
 		d.manifest.CaughtUpAt, isDue = time.Now().UTC(), isDue || d.openBatch != nil || d.manifest.LastFile != lastFile
 	}
 	if err == nil && isDue {
-		if err = d.commitBatch(); err == nil {
+		err = d.commitBatch()
+		if err == nil {
 			err = d.compactBatches(ctx)
 		}
 	}
@@ -164,7 +165,8 @@ func (d *parquetDestination) writeDimensions(page *model.Changes) error {
 			return err
 		}
 		f.rows.writeDimension(t, page)
-		if err = f.close(); err == nil && len(d.manifest.Files[t.name]) > 0 {
+		err = f.close()
+		if err == nil && len(d.manifest.Files[t.name]) > 0 {
 			err = d.retireFile(t, d.manifest.Files[t.name][0])
 		}
 		if err != nil {
@@ -230,7 +232,8 @@ func (d *parquetDestination) commitBatch() (err error) {
 	for _, f := range d.files {
 		err = cmp.Or(err, f.close())
 	}
-	if d.openBatch, d.files = nil, nil; err != nil {
+	d.openBatch, d.files = nil, nil
+	if err != nil {
 		return err
 	}
 	return d.commitManifest()

@@ -37,7 +37,8 @@ func (d *parquetDestination) selectSources() (sources []*batch) {
 			sources = append(sources, b)
 		case b.rowCount < maxBatchRows/mergeWidth:
 			tier := bits.Len64(uint64(b.rowCount)/valueBatchSize) / mergeWidthBits
-			if tiers[tier] = append(tiers[tier], b); len(tiers[tier]) == mergeWidth {
+			tiers[tier] = append(tiers[tier], b)
+			if len(tiers[tier]) == mergeWidth {
 				sources = append(sources, tiers[tier]...)
 			}
 		}

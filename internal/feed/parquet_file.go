@@ -31,7 +31,7 @@ var parquetTypes = map[columnType]parquet.Node{
 type parquetFile struct {
 	rows                  rowWriter
 	file                  *os.File
-	writer                *parquet.Writer
+	writer                *parquet.GenericWriter[any]
 	columns               [][]parquet.Value
 	columnIndex, rowCount int
 	err                   error
@@ -47,7 +47,7 @@ func createParquetFile(path string, t *table) (*parquetFile, error) {
 		root.AddNullableField(c.name, parquetTypes[c.valueType])
 	}
 	f := &parquetFile{file: file, columns: make([][]parquet.Value, len(t.columns))}
-	f.writer = parquet.NewWriter(file, parquet.NewSchema(t.name, root), parquet.Compression(&parquet.Snappy))
+	f.writer = parquet.NewGenericWriter[any](file, parquet.NewSchema(t.name, root), parquet.Compression(&parquet.Snappy))
 	f.rows.valueEncoder = f
 	return f, nil
 }
@@ -65,8 +65,10 @@ func (f *parquetFile) addValue(value parquet.Value) {
 		value = value.Level(0, 1, f.columnIndex)
 	}
 	f.columns[f.columnIndex] = append(f.columns[f.columnIndex], value)
-	if f.columnIndex++; f.columnIndex == len(f.columns) {
-		if f.columnIndex, f.rowCount = 0, f.rowCount+1; f.rowCount%valueBatchSize == 0 {
+	f.columnIndex++
+	if f.columnIndex == len(f.columns) {
+		f.columnIndex, f.rowCount = 0, f.rowCount+1
+		if f.rowCount%valueBatchSize == 0 {
 			f.flushValues()
 		}
 	}

@@ -28,8 +28,8 @@ const (
 
 var errCursorMoved = errors.New("another feed has moved the cursor, or the database has lost transactions")
 
-// postgresDestination commits each page with its cursor, on the condition that the saved cursor is the one that the page
-// follows. So any number of feeds can run on one database.
+// postgresDestination commits each page with its cursor, on the condition that the saved cursor is the one that the
+// page follows. So any number of feeds can run on one database.
 type postgresDestination struct {
 	config     *pgx.ConnConfig
 	connection *pgx.Conn
@@ -77,7 +77,8 @@ func (d *postgresDestination) runTransaction(ctx context.Context, run func(pgx.T
 
 func (d *postgresDestination) LoadCursor(ctx context.Context) (cursor string, err error) {
 	if d.connection == nil || d.connection.IsClosed() {
-		if d.connection, err = pgx.ConnectConfig(ctx, d.config); err != nil {
+		d.connection, err = pgx.ConnectConfig(ctx, d.config)
+		if err != nil {
 			return "", classifyError(err)
 		}
 	}

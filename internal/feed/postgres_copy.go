@@ -34,7 +34,8 @@ func (e *copyEncoder) startField(length uint32) []byte {
 		_, _ = e.output.Write(e.row) // Flush reports a failure.
 		e.row = binary.BigEndian.AppendUint16(e.row[:0], uint16(e.columnCount))
 	}
-	if e.columnIndex++; e.columnIndex == e.columnCount {
+	e.columnIndex++
+	if e.columnIndex == e.columnCount {
 		e.columnIndex = 0
 	}
 	return binary.BigEndian.AppendUint32(e.row, length)
@@ -43,7 +44,8 @@ func (e *copyEncoder) startField(length uint32) []byte {
 func (e *copyEncoder) addNull() { e.row = e.startField(math.MaxUint32) }
 
 func (e *copyEncoder) addBoolean(value bool) {
-	if e.row = append(e.startField(1), 0); value {
+	e.row = append(e.startField(1), 0)
+	if value {
 		e.row[len(e.row)-1] = 1
 	}
 }

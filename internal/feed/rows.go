@@ -148,7 +148,8 @@ func (w *rowWriter) writePart(dayID int64, p part) {
 		localHour, utcHour = w.parseTime("2006-01-02T15", p.hour.Hour), w.parseTime(time.RFC3339, p.hour.UTCHour)
 	}
 	startRow := func(amounts *model.Amounts) {
-		switch w.addBigint(dayID); {
+		w.addBigint(dayID)
+		switch {
 		case p.hour == nil:
 		case p.hour.Hour == "":
 			w.addNull()

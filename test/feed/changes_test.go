@@ -38,7 +38,8 @@ func (c *consumer) readPage() (keys []string, isCaughtUp bool) {
 	for _, day := range page.StoreDays {
 		key := day.Store + " " + day.Day
 		day.Version, keys = 0, append(keys, key)
-		if c.days[key] = day; day.IsDeleted {
+		c.days[key] = day
+		if day.IsDeleted {
 			delete(c.days, key)
 		}
 	}
@@ -50,7 +51,8 @@ func (c *consumer) readAllPages() (keys []string) {
 	for start, isCaughtUp := time.Now(), false; !isCaughtUp; {
 		var pageKeys []string
 		pageKeys, isCaughtUp = c.readPage()
-		if keys = append(keys, pageKeys...); time.Since(start) > waitTimeout {
+		keys = append(keys, pageKeys...)
+		if time.Since(start) > waitTimeout {
 			c.t.Fatalf("the consumer has not caught up within %s", waitTimeout)
 		}
 	}
@@ -123,6 +125,7 @@ func TestPagesHaveOnlyChangedStoreDays(t *testing.T) {
 	departing := f.Aggregators[1]
 	f.Chain.Categories[0].Department, f.Chain.Aggregators = "bakery", slices.Delete(f.Chain.Aggregators, 1, 2)
 	f.Aggregators = slices.Delete(f.Aggregators, 1, 2)
+	f.requireNoError(f.WriteChainFile())
 	f.requireNoError(f.RunOnChainFile(t.Context(), "cluster", "remove-aggregator", departing.ID))
 	departing.Kill()
 	c.requireChanges()
@@ -154,7 +157,9 @@ func TestCursorFollowsChangesWithoutAStoreVersion(t *testing.T) {
 	c.requireChanges("N3 2025-10-28", "N3 2025-10-31")
 
 	f.Gateways[2].Kill()
-	f.waitUntil(f.buildCommand("cluster", "clear-gaps", "S1", "--from", "2025-10-27", "--to", "2025-10-28").Run)
+	f.waitUntil(func() error {
+		return f.buildCommand("cluster", "clear-gaps", "S1", "--from", "2025-10-27", "--to", "2025-10-28").Run()
+	})
 	c.requireChanges("S1 2025-10-27", "S1 2025-10-28")
 	c.requireSignal("S1 2025-10-28", "cleared")
 

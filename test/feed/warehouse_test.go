@@ -57,7 +57,8 @@ func (f *fixture) requireRows(warehouses []warehouse, statement string, expected
 	for _, w := range warehouses {
 		actual, err := w.queryTexts(statement)
 		f.requireNoError(err)
-		if slices.Sort(actual); !slices.Equal(actual, expected) {
+		slices.Sort(actual)
+		if !slices.Equal(actual, expected) {
 			f.t.Fatalf("%v has %d rows, expected %d\nsurplus: %q\nmissing: %q",
 				w.arguments, len(actual), len(expected), listDifference(actual, expected), listDifference(expected, actual))
 		}
@@ -136,7 +137,8 @@ func formatRows(prefix int, result *client.Result) (rows []string) {
 	for index := range result.RowCount {
 		row := fmt.Sprint(prefix)
 		for _, column := range result.Dimensions {
-			if row += "|"; column.Codes[index] != client.NullCode {
+			row += "|"
+			if column.Codes[index] != client.NullCode {
 				row += column.Labels[column.Codes[index]]
 			}
 		}
