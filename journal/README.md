@@ -167,6 +167,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Hourly estimates, and figures beside an open day](decisions/hourly-estimates.md)
 - [The lift's export, and steps of a range to date](decisions/lift-export.md)
 - [Readable exports](decisions/readable-exports.md)
+- [The change feed](decisions/change-feed.md)
 - [Finding stock-outs in released cells](decisions/stock-outs.md)
 - [Store health and gap clearing from the centre](decisions/store-health.md)
 
