@@ -69,6 +69,9 @@ At 24,000 stores through a storm and a kill, with a window of 8 s, one run held 
 One run at 700 pages a second collapsed, and its profile had no read of a group. We had let a storm defer the build, like a shard's preparation. But each preparation restarted
 the deferral, so continuous publications kept a node from building at all, and `storesum_query_rollups_pending` did not count the build. Nothing defers it now, and the metric counts it.
 
+We inferred that cause from the code. The next run at that rate used the groups and had no wrong checked answer, but still refused 500 requests. Its CPUs waited 134 s for a busy host.
+Of 35 s of CPU in its first 2 s, the write path took 2.6, finding changes 2.0 and applying them 2.8.
+
 That run also shows the design's cost. Without a group, a scan is slower than it was before groups, since shards no longer have sums of cohorts. A node is in that state
 after a start, a new store or category, or a release of over 8 MiB, until the build ends. Letting a group take a new store or column, or leave out one shard, would remove most of that.
 
