@@ -228,7 +228,7 @@ func (s *Scope) RestrictBatch(batch *query.Batch) error {
 		if err := s.renumberStores(batch.ChainRevision, &stores); err != nil {
 			return err
 		}
-		batch.Gaps[index].Stores = slices.Collect(stores.IterateCodes())
+		batch.Gaps[index].SetStores(slices.Collect(stores.IterateCodes()))
 	}
 	return s.renumberCoverage(batch.ChainRevision, &batch.Caveats,
 		&batch.Stores, &batch.Behind, &batch.Withholding, &batch.PostedLate, &batch.Unavailable)

@@ -28,6 +28,9 @@ type GapGroup struct {
 	packedStores []byte
 }
 
+// SetStores replaces Stores, and drops their cached encoding.
+func (g *GapGroup) SetStores(stores []uint32) { g.Stores, g.packedStores = stores, nil }
+
 // AppendPackedStores appends, as a varint for each store, the number of codes skipped since the previous one.
 func (g *GapGroup) AppendPackedStores(output []byte) []byte {
 	if g.packedStores != nil {
@@ -191,7 +194,7 @@ func (c *gapCollector) listGroups(t *Tracker) (groups []GapGroup) {
 		if stores := c.listStoresInScope(&c.index.groups[index]); len(stores) > 0 {
 			groups = append(groups, c.index.groups[index])
 			if group := &groups[len(groups)-1]; len(stores) < len(group.Stores) {
-				group.Stores, group.packedStores = stores, nil
+				group.SetStores(stores)
 			}
 		}
 	}
