@@ -155,6 +155,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Named analyst tokens, regions and the audit log](decisions/analyst-tokens.md)
 - [Enrolment and renewal: where the signing key lives](decisions/enrolment.md)
 - [Tokens for single stores, and tokens that expire](decisions/store-tokens.md)
+- [Analysts' own store lists](decisions/store-lists.md)
 - [Single sign-on](decisions/single-sign-on.md)
 - [What a token sees, and where it goes](decisions/token-confinement.md)
 

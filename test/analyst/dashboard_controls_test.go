@@ -194,6 +194,6 @@ func checkOneConditionalBatch(p *page) {
 	p.waitForValue(`'[' + performance.getEntriesByType('resource').filter(({ name }) => name.includes('/v1/'))
 		.filter(({ responseStatus }) => responseStatus !== 204)
 		.map(({ name, responseStatus }) => new URL(name).pathname.split('/').pop() + ' ' + responseStatus)`,
-		"[catalog 200,batch 200,batch 304")
+		"[catalog 200,batch 200,store-lists 200,batch 304")
 	p.waitForText("#total-sales", "13,502.72")
 }

@@ -16,6 +16,8 @@ import (
 // hiddenPattern matches the ids, names and attributes that a token for only the store N2 must never receive.
 var hiddenPattern = regexp.MustCompile(`\b(N1|S1)\b|injected|Mill Park|[Ss]outh|express|pilot`)
 
+const hiddenList = `{"id":"list:0123456789abcdef","name":"pilot","stores":["N1","N2"],"is_shared":true}`
+
 // scopedRequest is a request of that token. Its reply must have the status and the text expected.
 type scopedRequest struct {
 	parameters, body string
@@ -65,6 +67,9 @@ func listScopedRequests() map[string][]scopedRequest {
 		},
 		"POST /v1/estimates/stock-outs":   {{"", milk, 200, `"store_count":1`}, {"", otherStore, 403, outside}},
 		"POST /v1/estimates/hourly-sales": {{"", milk, 200, "6000"}, {"", otherStore, 403, outside}},
+		"GET /v1/store-lists":             {{"?id=list:0123456789abcdef", "", 200, `"lists":[]`}},
+		"POST /v1/store-lists":            {{"", hiddenList, 400, "not the id"}},
+		"POST /v1/store-lists/delete":     {{"", `{"id":"list:0123456789abcdef"}`, 403, "only its owner"}},
 		"GET /v1/sign-in":                 {{"", "", 200, `"is_enabled":false`}},
 		"POST /v1/sign-in/start":          {{"", "{}", 404, "no sign_in"}},
 		"POST /v1/sign-in/finish":         {{"", "{}", 404, "no sign_in"}},
@@ -90,6 +95,7 @@ func TestNoRouteShowsAnotherStore(t *testing.T) {
 	token := f.runCommand(0, "cluster add-token manager --store N2 --expires 90d")
 	requireSubstrings(t, f.runCommand(1, "cluster add-token eve --store="), `unknown store ""`)
 
+	f.sendRequest(f.AnalystToken, "POST /v1/store-lists", hiddenList, http.StatusOK)
 	requests := listScopedRequests()
 	for _, pattern := range server.ListPatterns() {
 		if requests[pattern] == nil {

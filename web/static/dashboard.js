@@ -24,6 +24,7 @@ import { html } from './html.js';
 import { isKeyboardCaptured } from './input.js';
 import { Leaderboard } from './leaderboard.js';
 import { LiftPanel } from './lift.js';
+import { addListsAsGroups, ListMenu, LostListsAlert, useStoreLists } from './lists.js';
 import { MEASURES, setCurrencyDecimals } from './measures.js';
 import { unpackBatch } from './packed.js';
 import { buildQueries, encodeBatch, getPanelScope } from './queries.js';
@@ -188,8 +189,11 @@ function useAnswer(scope, catalog) {
   };
 }
 
-/** @param {{ view: View, updateView: UpdateView, catalog: Catalog, reloadCatalog: () => void }} props */
-function Report({ view, updateView, catalog, reloadCatalog }) {
+/**
+ * @param {{ view: View, updateView: UpdateView, catalog: Catalog, reloadCatalog: () => void,
+ *   listState: import('./lists.js').ListState }} props
+ */
+function Report({ view, updateView, catalog, reloadCatalog, listState }) {
   const scope = useMemo(() => resolveView(view, catalog), [view, catalog]);
   const props = { scope, catalog, updateView };
   useShortcuts(props);
@@ -212,7 +216,10 @@ function Report({ view, updateView, catalog, reloadCatalog }) {
     The page ignores these unknown parameters of its address: ${unknownParameters.join(', ')}<//>`;
   const content = rangeError ? html`<${Alert}>${rangeError}<//>` : panels;
   return html`<${Toolbar} ...${props} isStale=${Boolean(resource.error)} />
-    <${StickyBar}><${FilterBar} ...${props} /><${ResourceAlert} resource=${resource} /><//>
+    <${StickyBar}>
+      <${FilterBar} ...${props}><${ListMenu} ...${props} listState=${listState} /><//>
+      <${ResourceAlert} resource=${resource} /><${LostListsAlert} listState=${listState} />
+    <//>
     <main tabindex="-1" aria-busy=${isLoading}>
       ${isOutdated && html`<${Alert}>Your last choice has not loaded. These are the figures from before it.<//>`}
       ${unknownParameters.length > 0 && unknownAlert}${invalidParameters.length > 0 ? invalidAlert : content}
@@ -225,20 +232,21 @@ export function Dashboard() {
   const isLive = view.options.live === 'on' || view.options.page === 'stores';
   /** @type {ReturnType<typeof useResource<CatalogReply>>} */
   const resource = useResource('v1/catalog', undefined, isLive ? CATALOG_INTERVAL_MS : 0);
+  const listState = useStoreLists(view, Boolean(resource.data), isLive ? CATALOG_INTERVAL_MS : 0);
   const catalog = useMemo(() => {
     // This precedes the first batch, which an effect of Report sends. Until there is a catalog, the aggregators of an
     // earlier sign-in are tried only after the page's own, since one of them may have left the chain.
     if (resource.data) setAggregators(resource.data.aggregators);
     else preferAggregators([PAGE_URL]);
     setCurrencyDecimals(resource.data?.currency_decimals);
-    return resource.data && indexCatalog(resource.data);
-  }, [resource.data]);
-  if (!catalog) {
+    return resource.data && indexCatalog(addListsAsGroups(resource.data, listState.lists));
+  }, [resource.data, listState.lists.map(({ id }) => id).join()]);
+  if (!catalog || listState.isNeeded) {
     return html`<header class="toolbar">
         <${Brand} /><div class="toolbar-end"><button class="plain" onClick=${signOut}>Sign out</button></div>
       </header>
-      <${ResourceAlert} resource=${resource} />`;
+      <${ResourceAlert} resource=${catalog ? listState : resource} />`;
   }
   if (view.options.page === 'stores') return html`<${StoresPage} ...${{ catalog, view, updateView }} />`;
-  return html`<${Report} view=${view} updateView=${updateView} catalog=${catalog} reloadCatalog=${resource.reload} />`;
+  return html`<${Report} ...${{ view, updateView, catalog, listState }} reloadCatalog=${resource.reload} />`;
 }

@@ -104,7 +104,7 @@ export function Toolbar(props) {
 
 /**
  * The filter and dates of every figure. It stays visible while the page scrolls.
- * @param {ControlProps} props
+ * @param {ControlProps & { children: Markup }} props
  */
 export function FilterBar(props) {
   const { scope, catalog, updateView } = props;
@@ -118,6 +118,7 @@ export function FilterBar(props) {
     <${FilterPath} ...${props} hierarchy=${LOCATIONS} />
     <${FilterPath} ...${props} hierarchy=${PRODUCTS} />
     ${groups.length > 0 && controlSelect}
+    ${props.children}
     <span class="bounds-switch">
       <label>
         <input type="checkbox" name="bounds" checked=${showsBounds}

@@ -148,6 +148,9 @@ func (h *handler) executeInScope(
 	}
 	scope := c.GetScope()
 	for index := range queries {
+		if err := h.StoreLists.ResolveFilter(scope, &queries[index].Filter); err != nil {
+			return nil, err
+		}
 		if err := scope.RestrictQuery(&queries[index]); err != nil {
 			return nil, err
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/register"
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/aggregator/storelist"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogapi"
 	"github.com/storesum/storesum/internal/httpapi"
@@ -48,13 +49,14 @@ type Executor interface {
 
 // Config holds the dependencies of NewHandler. Every field but IsSlow is required.
 type Config struct {
-	Node     Node
-	Executor Executor
-	Changes  *changes.Service
-	Budget   *budget.Budget
-	Clock    *Clock
-	Fleet    *fleet.Service
-	Register *register.Register
+	Node       Node
+	Executor   Executor
+	Changes    *changes.Service
+	Budget     *budget.Budget
+	Clock      *Clock
+	Fleet      *fleet.Service
+	Register   *register.Register
+	StoreLists *storelist.Service
 	// GetStatus returns the body of GET /v1/status.
 	GetStatus func() any
 	// IsSlow selects the responses with model.SlowHeader.
@@ -124,6 +126,9 @@ func (h *handler) listRoutes() []route {
 		{"GET /v1/catalog", permitAnalyst, h.admitRequests(h.serveDimensions)},
 		{"GET /v1/replica/totals", permitWholeChainAnalyst, h.serveReplicaTotals},
 		{"GET /v1/stores", permitAnalyst, h.admitRequests(h.serveStores)},
+		{"GET /v1/store-lists", permitAnalyst, h.admitRequests(h.serveStoreLists)},
+		{"POST /v1/store-lists", permitAnalyst, h.admitRequests(h.saveStoreList)},
+		{"POST /v1/store-lists/delete", permitAnalyst, h.admitRequests(h.deleteStoreList)},
 		{"GET /v1/sign-in", permitAnyone, h.serveSignInStatus},
 		{"POST /v1/sign-in/start", permitAnyone, h.startSignIn},
 		{"POST /v1/sign-in/finish", permitAnyone, h.finishSignIn},

@@ -10,6 +10,9 @@ import (
 	"github.com/storesum/storesum/internal/refusal"
 )
 
+// maxSignInBytes fits an authorization code that is itself an encrypted token.
+const maxSignInBytes = 16 << 10
+
 func (h *handler) serveSignInStatus(writer http.ResponseWriter, _ *http.Request) error {
 	return httpapi.WriteJSON(writer, map[string]bool{"is_enabled": h.Node.GetCatalog().SignIn != nil})
 }
@@ -18,8 +21,8 @@ func (h *handler) serveSignInStatus(writer http.ResponseWriter, _ *http.Request)
 func (h *handler) decodeSignInRequest(
 	writer http.ResponseWriter, request *http.Request, body any,
 ) (*chain.SignIn, error) {
-	request.Body = io.NopCloser(httpapi.GuardBody(writer, request, maxControlBytes, stallTimeout))
-	if err := httpapi.DecodeJSON(writer, request, maxControlBytes, body); err != nil {
+	request.Body = io.NopCloser(httpapi.GuardBody(writer, request, maxSignInBytes, stallTimeout))
+	if err := httpapi.DecodeJSON(writer, request, maxSignInBytes, body); err != nil {
 		return nil, err
 	}
 	settings := h.Node.GetCatalog().SignIn
