@@ -225,6 +225,21 @@
   and faults.log has no line for that.
 - **Test.** `TestUploadStartsAfterARewindThatFillsTheConnection` in test/faults/links.
 
+## Announcement retracts acked cells
+
+**In a store with lanes, an announcement at a lagging replica removed cells that a majority had saved.**
+
+- **Found by** a model that read the code. It suspected only unacked pushes; the test lost acked cells too.
+- **Cause.** An announcement has no blocks, so it diverges at a replica that lacks the last push. The gateway then gave that replica's days a new, highest version, and the other replicas followed it.
+  The days counted as withheld, and the next push returned them. A gateway that died in between left its successor a state without them.
+  After an ack it needs a replica whose repair is overdue; after a lost ack, only a failover and a release.
+- **Fix.** Only a replica that has granted or acked on this connection may define an announcement's days. At any other the gateway claims a new epoch, whose grant includes every ack (invariant C2).
+- **Rejected.** Resending the last push: it is gone after its ack, and the source keeps no old values. Sending the current cells: that breaks the announcement's promise.
+  Always claiming: days that survive damage without a summary would diverge after every grant.
+- **Cost.** One epoch, and perhaps a jump of the versions, when a push is lost and another release precedes the retry. As at a restart, a push that only a minority held at the grant can be outranked until the next push.
+- **Why no test saw it.** The simulation's stores have no lanes, and the recovery model has one central state.
+- **Test.** `uplink.TestAnnouncementAtLaggingReplicaKeepsTheCellsOfTheMajority`
+
 ## Writes wait for dead survivor
 
 **Writes wait although a majority is up (open).**

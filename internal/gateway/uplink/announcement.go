@@ -6,11 +6,15 @@ package uplink
 
 import (
 	"cmp"
+	"errors"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/wire"
 )
+
+// errReplicaMayLag makes the gateway claim a new epoch, whose grant comes from a replica with the majority's state.
+var errReplicaMayLag = errors.New("the replica lacks the last pushed version, which a majority may have")
 
 // AnnouncingSource is a source that may keep the promise of Summary.announced_through.
 type AnnouncingSource interface {
@@ -58,6 +62,10 @@ func (p *Protocol) announceDelta(delta *wire.Delta) (isReplaced bool, err error)
 		delta.Summary.Version, err = source.ReserveVersion(delta.Summary.Digest)
 		return true, err
 	}
-	// The replica lacks the exposed version. It keeps its days, and those that differ count as withheld.
+	// The replica lacks the exposed version, which the source cannot read again. The announcement therefore has the
+	// replica's days, and outranks every earlier version: those days must include all that a majority has saved.
+	if !p.isReplicaCurrent {
+		return true, errReplicaMayLag
+	}
 	return true, p.cutDelta(delta, len(delta.Blocks))
 }

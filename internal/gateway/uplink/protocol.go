@@ -70,6 +70,8 @@ type Protocol struct {
 	isWaiting   bool
 	isConfirmed bool           // A push has been acked.
 	manifest    *wire.Manifest // The replica's, after it reported divergence.
+	// isReplicaCurrent is set by a grant or an ack: the replica then lacks no state that a majority has saved.
+	isReplicaCurrent bool
 }
 
 // NewProtocol returns the protocol state of one gateway process. claimant is random and not 0.
@@ -79,11 +81,11 @@ func NewProtocol(store chain.StoreCode, source crdt.Source, claimant uint64) *Pr
 
 // Reset starts a new connection. Its first push is sent even if it is empty, to detect replicas that lost their disks.
 func (p *Protocol) Reset() {
-	p.isWaiting, p.isConfirmed, p.manifest = false, false, nil
+	p.isWaiting, p.isConfirmed, p.isReplicaCurrent, p.manifest = false, false, false, nil
 }
 
 // Resume starts a new connection on which the owner repeats the outstanding request.
-func (p *Protocol) Resume() { p.isConfirmed = false }
+func (p *Protocol) Resume() { p.isConfirmed, p.isReplicaCurrent = false, false }
 
 // AssumePushDelivered abandons the outstanding push, and starts the next one from its version. That saves sending a
 // large push again when only its ack was lost. A replica that lacks it answers with a rewind.
@@ -145,10 +147,12 @@ func (p *Protocol) PollRequest() (*wire.GatewayMessage, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read delta from version %d: %w", p.fromVersion, err)
 		}
-		if err := p.prepareDelta(delta); err != nil {
+		if err := p.prepareDelta(delta); errors.Is(err, errReplicaMayLag) {
+			p.epoch, p.manifest = 0, nil
+		} else if err != nil {
 			return nil, err
 		}
-		if p.detectRebuild() {
+		if p.detectRebuild() || p.epoch == 0 {
 			return p.PollRequest()
 		}
 		delta.Store, delta.Summary.Epoch, delta.Summary.Writer = p.store, p.epoch, p.claimant
@@ -183,7 +187,7 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 	p.isWaiting = false
 	switch body := message.Body.(type) {
 	case *wire.AggregatorMessage_Grant:
-		p.grant = body.Grant
+		p.grant, p.isReplicaCurrent = body.Grant, true
 		return p.applyGrant()
 	case *wire.AggregatorMessage_State:
 		if !p.needsCentralManifest {
@@ -191,7 +195,7 @@ func (p *Protocol) HandleMessage(message *wire.AggregatorMessage) error {
 		}
 		p.saveCentralManifest(body.State)
 	case *wire.AggregatorMessage_Ack:
-		p.announcedThrough = p.sentAnnouncement
+		p.announcedThrough, p.isReplicaCurrent = p.sentAnnouncement, true
 		if p.isSentAnnouncement {
 			p.supersededCount = 0
 			return nil
