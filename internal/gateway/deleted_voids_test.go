@@ -8,7 +8,6 @@ import (
 
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/txlog"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -136,9 +135,6 @@ func TestReplayOnAnOldBackupDoesNotCountADeletedCancelledSale(t *testing.T) {
 }
 
 func TestLateReplayOnAnOldBackupDoesNotCountADeletedCancelledSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, `SalesCents:2500 .* expected net sales of 2000 cents`) {
-		return
-	}
 	replayCancellationOnOldBackup(t, true).requireRecordedNet(2000)
 }
 

@@ -128,8 +128,9 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 	isFinal, waitingVoidCounts := e.buffer.PlanFinalDays(options), e.countWaitingVoids()
 	getFacts := func(day cell.Day) balance.DayFacts {
 		received := e.state.Received[day]
-		_, isDeleted := e.state.Deleted[day]
+		deleted, isDeleted := e.state.Deleted[day]
 		return balance.DayFacts{
+			DeletedSales: toSalesAmounts(deleted.Sales),
 			HasEvidence:  !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
 			SaleCount:    received.Sales[cell.Footfall] + received.Cancellations.Count,
 			IsPartlyLost: len(e.state.LostRanges) > 0 && e.state.Lanes.SettledDays.contains(day),

@@ -17,6 +17,8 @@ type DayFacts struct {
 	IsFinal bool
 	// IsDeleted is set if raw data of the day has been deleted since the adoption.
 	IsDeleted bool
+	// DeletedSales sums the sales among that data.
+	DeletedSales Amounts
 	// IsPartlyLost is set if the cells have all of the day, and the log may have lost any of its records, such as a void.
 	IsPartlyLost bool
 	// HasUnlinkedReturn and HasUnlinkedVoid are set if such a transaction names an original that the log lacks.
@@ -180,9 +182,28 @@ func (r *reconciliation) awaitsOriginal(day cell.Day) bool {
 	return r.getFacts(day).HasUnlinkedVoid && r.mayLackOriginals(day)
 }
 
+// selectCertainSales returns the balance of sales of g, less the deleted sales that a void may have cancelled. That
+// void can no longer find its sale, so an excess up to their sum may be a sale that the cells rightly lack.
+func (r *reconciliation) selectCertainSales(g *group) Amounts {
+	sales := g.Balance.SelectSales()
+	var cancellable Amounts
+	for _, day := range g.Days {
+		if !g.isProven() || r.awaitsOriginal(day) {
+			cancellable = cancellable.Add(r.getFacts(day).DeletedSales)
+		}
+	}
+	if sales.Footfall <= 0 || cancellable.Footfall <= 0 {
+		return sales
+	}
+	if certain := sales.Subtract(cancellable); !certain.hasNegativeMeasure() {
+		return certain
+	}
+	return Amounts{}
+}
+
 // correctSalesAndPaid books the refunds paid on their own day by sale date too, so both bases keep the same sum.
 func (r *reconciliation) correctSalesAndPaid(g *group) {
-	r.corrections.takeIfCertain(g, g.Balance.SelectSales())
+	r.corrections.takeIfCertain(g, r.selectCertainSales(g))
 	// Released cells can lack a return of the log because they have its void, which may be of any later day.
 	mayLackVoid := g.WasReleased && !g.HasArrival && g.Balance.Paid.Cents > 0 && g.getLastDay() < r.wholeSince
 	if r.isFinal(g) && !mayLackVoid && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
