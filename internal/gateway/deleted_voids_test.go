@@ -143,6 +143,7 @@ func TestLateReplayOnAnOldBackupFlagsADeletedCancelledSale(t *testing.T) {
 }
 
 // replayCancellationOnOldBackup restores a backup that has a sale without its void, and replays the rest of that day.
+// A late replay has a release before the void.
 func replayCancellationOnOldBackup(t *testing.T, isReplayLate bool) *testStore {
 	const noon = 12 * time.Hour
 	s := newTestStore(t)
@@ -163,7 +164,11 @@ func replayCancellationOnOldBackup(t *testing.T, isReplayLate bool) *testStore {
 	if isReplayLate {
 		s.advanceUntilDeleted("cancelled")
 	}
-	s.sendForCodes(true, append(sales, void)...)
+	s.sendForCodes(true, sales...)
+	if isReplayLate {
+		s.settle()
+	}
+	s.sendForCodes(true, void)
 	s.closeWithCounts(append(sales, void, newSale("cancelled", noon, 500)), 0, 0)
 	s.settle()
 	return s

@@ -68,7 +68,16 @@ func (e *engine) checkReusedID(added *link.Record) error {
 	records, err := e.links.FindVoidRecords(added.ID)
 	isUnrelated := func(r *link.Record) bool { return r.IsUndo || r.HasOwnLines() || link.PrecedesOriginal(r, added) }
 	records = slices.DeleteFunc(records, isUnrelated)
-	if err == nil && len(records) > 0 && !e.mayReplayLostOriginal(added, records) {
+	if err != nil || len(records) == 0 {
+		return err
+	}
+	// A replay in another order gives a conflict's suffix to another transaction, and the void follows its original.
+	originals, err := e.links.ListOriginals(added.ID[:len(added.ID)-added.SuffixBytes])
+	meant := link.SelectOriginal(append(originals, added), records[0].Time)
+	if added.SuffixBytes == 0 || meant == nil {
+		meant = added
+	}
+	if err == nil && !e.mayReplayLostOriginal(meant, records) && !e.mayReplayLostOriginal(added, records) {
 		return newRejection(CodeConflict, "id %q belongs to an earlier transaction, which is voided; "+
 			"ids must be unique within the store, such as lane-date-sequence", added.ID)
 	}

@@ -35,13 +35,13 @@
 
 ## Cancelled sale on old backup
 
-**A cancelled sale counts after the restore of an old backup (partly open).**
+**A cancelled sale counts after the restore of an old backup.**
 
 - **Found by** an independent tester (a model), with random faults on real processes and a window of 4 days. Net sales were 3,280 cents high, in a partial answer.
 - **Cause.** The backup has a sale that the lost disk later cancelled, so the adopted cells have neither it nor its void. The restored disk deletes the sale's raw data, and the replayed void then finds no original. The sale stays in the deleted sums, and becomes an excess once the rest of its day is replayed.
 - **Rejected, by reading.** Withholding each excess of a partly deleted day would lose the sales that only the backup has. Keeping raw data until a replay would keep baskets past the window, without a bound.
-- **Test.** `gateway.TestReplayOnAnOldBackupDoesNotCountADeletedCancelledSale`, expected to fail
-- **Later.** The marked test passes under [the signed balance](../decisions/signed-balance.md), but a replay after one more correction window is still open (`gateway.TestLateReplayOnAnOldBackupDoesNotCountADeletedCancelledSale`).
+- **Test.** `gateway.TestReplayOnAnOldBackupDoesNotCountADeletedCancelledSale`
+- **Later.** The marked test passes under [the signed balance](../decisions/signed-balance.md). A replay after one more correction window (`gateway.TestLateReplayOnAnOldBackupDoesNotCountADeletedCancelledSale`) needed one more rule: while a group is unproven, or a void of it lacks its original, an excess counts only beyond the sum of its sales that were deleted since the adoption. The objection above does not apply, since the sales that only the backup has leave at the adoption, a window before any deletion. The cost: up to that sum of replayed sales waits, on a day that is a gap. Holding back the largest deleted sale for each void would be tighter, but keeps one basket's amount past the window.
 
 ## Checkpoint damage loses withheld sums
 

@@ -30,8 +30,8 @@ The seeds 600000 to 609999 had four violations, two of them wrong answers.
 | 509233, 600566 | Totals omitted an offline till, whose late sales then equalled the lost ones, in 600566 even in cents. We had thought that no rule could see this; the order of arrival does. | Totals that precede a live transaction of an unproven day are no evidence. |
 | 609987 | The only flagged day that could take a remainder preceded the reversible day to which it belonged. | That reversible day is flagged. |
 | 604872 | Log damage in the first grace period made a gap of the day before the recording. | Suspect days start with the recording. |
-| 608219 | The test's model missed that a gateway adopts its own cells while offline. | The model allows a replay's days to be flagged then. |
+| 608219 | The test's model missed that a gateway adopts its own cells while offline. | The model dates that adoption at the start. A first correction allowed flags on any replay before the next sync, which was looser than needed. |
 | 209884 | An old disk had a return without its void, and refunded it again. | A released day's refunds rise only once the later days are proven. It stays unverified, since an unsent return gives the same balance. |
 | Failovers 2076, 2144, 2350, 2422, 2462 | Log damage flagged settled days that were beyond the outboxes' reach. | A settled day is no suspect, and its partial log shows no new sale. |
-
-301464 and 504176 still keep a needless gap.
+| 504176 | A shuffled replay gave a conflict's suffix to the other sale. That id still had the void of its deleted owner, so it was refused. | The id is free if the void means a replayed original of the same sent id. |
+| 301464 | Both checkpoints were lost, and with them the sums of a day's deleted sales. | None: the flag has a cause. The log had 9 sales and the cells 10, which one deleted sale explains as well as two deleted and one unsent. The model now allows it on exactly the partly deleted days. A third copy of those sums in the log was rejected by reading: after a later adoption it is outdated, and would count sales twice. |

@@ -2,10 +2,7 @@ package recovery
 
 import (
 	"fmt"
-	"regexp"
 	"testing"
-
-	"github.com/storesum/storesum/internal/knownbug"
 )
 
 // These seeds are outside the default range. journal/decisions/signed-balance.md describes their histories.
@@ -39,20 +36,8 @@ func TestUnflaggedDayHasItsRefundsPaid(t *testing.T) {
 }
 
 func TestRecoveryLeavesNoFlagWithoutACause(t *testing.T) {
-	for _, seed := range []uint64{200445, 209012, 209884, 300306, 502459, 604872, 608219} {
+	for _, seed := range []uint64{200445, 209012, 209884, 300306, 301464, 502459, 504176, 604872, 608219} {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) { checkSeed(t, seed) })
-	}
-	// journal/decisions/signed-balance.md has each cause.
-	for seed, symptom := range map[uint64]string{
-		301464: "flag_without_fault: days [1] have GATEWAY_REPLACED",
-		504176: "flag_after_whole_replay: flags [CONTROL_TOTAL_MISMATCH:[3]",
-	} {
-		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
-			if knownbug.ExpectFailure(t, regexp.QuoteMeta(symptom)) {
-				return
-			}
-			checkSeed(t, seed)
-		})
 	}
 }
 

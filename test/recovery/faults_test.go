@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -92,14 +93,31 @@ func (r *runner) failDisk(s step, random *rand.Rand) (isInjected bool) {
 	case faultCheckpointDamage:
 		isInjected = r.damageFile(files, "checkpoint", random)
 		r.damageFile(files, "released", random)
+		r.affectedDays |= r.listPartlyDeletedDays()
 	default:
 		isInjected = true
 	}
 	if isInjected {
+		if s.action != faultEmptyDisk && s.action != faultOldDisk { // The gateway adopts its own cells at the start.
+			r.adoptedDays |= newDaySet(0, getDay(r.now))
+		}
 		r.startGateway(files, s.action == faultRebuild)
 		r.awaitsAdoption, r.replayTime, r.replaySeed = true, r.now+s.duration, s.seed
 	}
 	return isInjected
+}
+
+// listPartlyDeletedDays returns the days of which the log has some transactions and lacks others. Only the checkpoint
+// has the sums of the deleted ones, without which they can hide an unsent transaction from a comparison with the cells.
+func (r *runner) listPartlyDeletedDays() (days daySet) {
+	for _, day := range newDaySet(0, getDay(r.now-window)).listDays() {
+		page := requireValue(r.gateway.ListTransactions([]cell.Day{toDate(day)}, 0))
+		retainedCount := int64(len(page.Transactions))
+		if retainedCount > 0 && retainedCount < r.getOracle(len(r.journal))[day].transactionCount {
+			days |= newDaySet(day, day)
+		}
+	}
+	return days
 }
 
 // damageFile removes, truncates or corrupts one of the files whose names have prefix, if there is one.

@@ -107,9 +107,6 @@ func (r *runner) requireTotals(days daySet) {
 // replayDays sends share of the journal of days, one batch a day. seed selects the transactions and their order.
 func (r *runner) replayDays(days daySet, share float64, seed uint64) {
 	r.affectedDays |= days & r.adoptedDays // Until its totals arrive, a replay may have new transactions.
-	if r.awaitsAdoption {                  // After log damage, a gateway adopts its own cells while it is offline.
-		r.affectedDays |= days
-	}
 	batches := make([][]*transaction, maxDay+1)
 	for _, t := range r.journal {
 		// The selection of one transaction does not depend on the others, which shrinking removes.
