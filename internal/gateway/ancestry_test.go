@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // tradeDays sells to 20 shoppers at noon of each day from firstOffset to lastOffset, and then closes the last day.

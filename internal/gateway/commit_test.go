@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // describeState returns what a commit of transactions or a clearing can change.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/tools/oracle"
 	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 var offlineBaskets = flag.Int("offline-baskets", 100, "baskets a day in TestOfflineThenCatchUp; a real store has 16700")

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/gateway/basket"
-	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // newStoreWithDeletedReplayedVoid returns a store that has deleted a replayed void with lines. The lost disk had

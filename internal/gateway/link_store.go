@@ -6,7 +6,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/link"
-	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // linkStore adapts the engine to link.Store.

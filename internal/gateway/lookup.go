@@ -9,8 +9,8 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/gateway/pos"
-	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // pageRecordCount bounds the records that one call of ListTransactions reads while tills wait.

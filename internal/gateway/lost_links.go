@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/gateway/link"
-	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // restoreLostLinks derives every link again after log damage. Control totals count only the tills' transactions, so

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/gateway/link"
-	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 func TestReplayRepairsAnyDamagedRecordOfALink(t *testing.T) {

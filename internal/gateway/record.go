@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"github.com/storesum/storesum/internal/gateway/link"
-	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // scanRecords visits the transactions in positions that are not orphaned. The record is valid only during the call.

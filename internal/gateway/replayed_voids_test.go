@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // newStoreWithLostVoid loses the disk after a void has refunded a released sale, and before that refund's release. The

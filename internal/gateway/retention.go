@@ -7,7 +7,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/link"
-	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // segmentSummary is what outlives a log segment, and what decides when it may be deleted.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/gateway/txlog"
 	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // tradeAnonymously records 20 sales and a return without shoppers on each of the days.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // blockBytes is the size at which a block ends, and so about the most that a read skips.

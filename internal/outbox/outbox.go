@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/encoding"
-	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/txlog"
 	"github.com/storesum/storesum/internal/vfs"
 )
 

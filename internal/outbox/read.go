@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // The limits of one Read. The entry that reaches maxReadBytes is included.

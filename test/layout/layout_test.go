@@ -23,6 +23,7 @@ func TestTiersDoNotImportEachOtherOrTools(t *testing.T) {
 		"chain":      sharedRule,
 		"wire":       sharedRule,
 		"vfs":        sharedRule,
+		"txlog":      sharedRule,
 		"pki":        sharedRule,
 		"transport":  sharedRule,
 		"httpapi":    sharedRule,
@@ -35,10 +36,6 @@ func TestTiersDoNotImportEachOtherOrTools(t *testing.T) {
 			t.Fatalf("list the dependencies of %s: %v", tree, err)
 		}
 		for dependency := range strings.FieldsSeq(string(output)) {
-			// Both tiers import the client, whose outbox needs the record log. That cannot decode a transaction.
-			if dependency == internalPrefix+"gateway/txlog" {
-				continue
-			}
 			for _, forbidden := range forbiddenTrees {
 				if strings.HasPrefix(dependency+"/", internalPrefix+forbidden+"/") {
 					t.Errorf("%s depends on %s", tree, dependency)

@@ -9,7 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/idindex"
-	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 const oneDay = 24 * time.Hour

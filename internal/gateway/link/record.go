@@ -8,7 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/gateway/basket"
-	"github.com/storesum/storesum/internal/gateway/txlog"
+	"github.com/storesum/storesum/internal/txlog"
 )
 
 // Kind is the first byte of a log record. See docs/internals/formats/gateway-log.md.

@@ -1,5 +1,5 @@
-// Package txlog is the gateway's append-only record log: checksummed records in segment files, and an independent
-// high-water mark that tells a torn tail from lost data. See docs/internals/formats/gateway-log.md.
+// Package txlog is the append-only log of a gateway or an outbox: checksummed records in segment files, and an
+// independent high-water mark that tells a torn tail from lost data. See docs/internals/formats/gateway-log.md.
 package txlog
 
 import (
