@@ -71,7 +71,7 @@ func (c *comparison) runComparison(ctx context.Context, options stormbench.Optio
 			options.Stores, maxStores, options.Days, maxDays, c.directory)
 	}
 	options.Cells, options.ReturnsPerRelease, options.OfflineStores = workload.DenseCells, 0, options.Stores/4
-	options.IsTidy = true
+	options.IsUniform = true
 	options.Rate, options.Window, options.Binary = 0, time.Second, filepath.Join(c.directory, "bin", productName)
 	c.model, err = workload.NewStandaloneModel(options.Shape)
 	if err != nil {

@@ -7,13 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/operator/inspect"
-	"github.com/storesum/storesum/internal/pki"
 )
 
 // addAccessFlags adds the flags that every client command has.
 func addAccessFlags(command *cobra.Command) *inspect.Access {
-	access := &inspect.Access{Token: os.Getenv("STORESUM_TOKEN"), TokenFileName: pki.AnalystTokenFile}
+	access := &inspect.Access{Token: os.Getenv("STORESUM_TOKEN"), TokenFileName: bundle.AnalystTokenFile}
 	addChainDirectoryFlag(command, &access.Directory)
 	command.Flags().StringVar(&access.CAPath, "ca-file", "",
 		"certificate of the chain's authority (default: ca.pem in --chain-dir)")

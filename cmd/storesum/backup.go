@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/operator/backup"
-	"github.com/storesum/storesum/internal/pki"
 )
 
 func init() {
@@ -22,7 +22,7 @@ func init() {
 	}
 	var options backup.Options
 	access := addAccessFlags(command)
-	access.TokenFileName = pki.OperatorTokenFile
+	access.TokenFileName = bundle.OperatorTokenFile
 	addAggregatorFlags(command, access)
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "to", "", "directory of this chain's backups")

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/storehost"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
@@ -69,7 +69,7 @@ func (f *stormHourFlags) addDataFlags(flags *pflag.FlagSet) {
 		"mean baskets per store-day, for folded cells")
 	flags.IntVar(&o.CellMultiplier, "cell-multiplier", o.CellMultiplier,
 		"multiplies the categories and the baskets, and so the cells")
-	flags.BoolVar(&o.IsTidy, "tidy", false, "one time zone, and no gaps, openings, closings or stalled stores")
+	flags.BoolVar(&o.IsUniform, "tidy", false, "one time zone, and no gaps, openings, closings or stalled stores")
 	flags.StringVar(&o.Mix, "mix", o.Mix, "pages (the dashboard's presets), "+
 		"managers (its polls for one store or district, with districts in the chain file), "+
 		"explore (its custom dates and store lists, with 50 store groups in the chain file) or queries (Q1 to Q5)")
@@ -169,7 +169,7 @@ func (f *stormHourFlags) newChainCommand() *cobra.Command {
 					return fmt.Errorf("argument %q must be SYNC_ADDRESS,HTTP_ADDRESS, "+
 						"such as agg-0.example.com:7400,agg-0.example.com:7500", argument)
 				}
-				file.Aggregators = append(file.Aggregators, chain.FileAggregator{
+				file.Aggregators = append(file.Aggregators, chainfile.FileAggregator{
 					ID: workload.FormatAggregatorID(index), SyncAddress: syncAddress, HTTPAddress: httpAddress,
 				})
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/operator"
 	"github.com/storesum/storesum/internal/pki"
@@ -68,7 +69,7 @@ func addCertificateCommands() {
 	var storeIDs, aggregatorIDs []string
 	var withinDays int
 	listNodes := func() []pki.Node {
-		nodes := pki.ListStores(storeIDs)
+		nodes := bundle.ListStores(storeIDs)
 		for _, id := range aggregatorIDs {
 			nodes = append(nodes, pki.Node{IsAggregator: true, ID: id})
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/enrolment"
@@ -25,7 +26,6 @@ import (
 	"github.com/storesum/storesum/internal/gateway/server"
 	"github.com/storesum/storesum/internal/gateway/standby"
 	"github.com/storesum/storesum/internal/httpapi"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/vfs"
 )
 
@@ -69,7 +69,7 @@ func init() {
 
 func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 	footprint.LimitRuntime()
-	storeBundle, err := pki.Load(options.bundleDirectory)
+	storeBundle, err := bundle.Load(options.bundleDirectory)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func runGateway(ctx context.Context, options gatewayOptions) (err error) {
 	}
 	defer directory.Close()
 	if err := storeBundle.EnsureLocalSuffix(options.dataDirectory); err != nil {
-		logger.Warn("cannot save the local "+pki.AdminTokenFile+" in both --bundle and --data-dir; "+
+		logger.Warn("cannot save the local "+bundle.AdminTokenFile+" in both --bundle and --data-dir; "+
 			"local programs need the one that was saved", "error", err)
 	}
 	content, err := catalogfile.LoadForGateway(options.dataDirectory, storeBundle.Content)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/enrolment"
@@ -17,7 +18,6 @@ import (
 	"github.com/storesum/storesum/internal/gateway/server"
 	"github.com/storesum/storesum/internal/gateway/standby"
 	"github.com/storesum/storesum/internal/gateway/uplink"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -25,7 +25,7 @@ import (
 type gatewayProcess struct {
 	options gatewayOptions
 	config  gateway.Config
-	bundle  *pki.Bundle
+	bundle  *bundle.Bundle
 	renewer *enrolment.Renewer
 	// getTuner starts the tuner, whose settings would slow the first recovery.
 	getTuner func() *footprint.GCTuner
@@ -85,7 +85,7 @@ func (p *gatewayProcess) buildUplink(node *gateway.Gateway, content catalogfile.
 	return uplink.New(uplink.Config{
 		Source: node, Bundle: p.bundle, Catalog: content.Catalog, Snapshot: content.Snapshot,
 		AddressOverrides: p.options.aggregatorAddresses, Logger: p.config.Logger,
-		OnRevoked: p.renewer.HandleRevocation, OnWelcome: node.ObserveWelcome,
+		OnRevoked: p.renewer.HandleRevocation, OnHelloResponse: node.ObserveHelloResponse,
 		GetInfo: func() *wire.GatewayInfo {
 			info := p.renewer.GetInfo()
 			if status := node.GetStatus(); len(status.Lanes) > 0 {

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/term"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/importer"
 	"github.com/storesum/storesum/internal/operator/inspect"
-	"github.com/storesum/storesum/internal/pki"
 )
 
 type importFlags struct {
@@ -74,7 +74,7 @@ func (f *importFlags) runImport(command *cobra.Command, paths []string) error {
 		return errors.New("import does not take - for standard input, since it reads its input twice; save it to a file")
 	}
 	delayFirstCollection()
-	store, err := pki.Load(f.bundleDirectory)
+	store, err := bundle.Load(f.bundleDirectory)
 	if err != nil {
 		return err
 	}

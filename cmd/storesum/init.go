@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
 )
 
 func init() {
@@ -18,7 +18,7 @@ func init() {
 			"DIR holds the chain's private keys: keep it secret and back it up.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			catalog, err := pki.Init(chainFilePath, outputDirectory)
+			catalog, err := bundle.Init(chainFilePath, outputDirectory)
 			if err != nil {
 				return err
 			}

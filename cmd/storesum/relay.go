@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/relay"
@@ -23,7 +24,6 @@ import (
 	"github.com/storesum/storesum/internal/importer/watch"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/outbox"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/vfs"
 )
 
@@ -81,7 +81,7 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
-func buildRelayConfig(options relayOptions, storeBundle *pki.Bundle) (config relay.Config, err error) {
+func buildRelayConfig(options relayOptions, storeBundle *bundle.Bundle) (config relay.Config, err error) {
 	if err := lane.CheckID(options.lane); err != nil {
 		return config, fmt.Errorf("--lane %w", err)
 	}
@@ -116,7 +116,7 @@ func buildRelayConfig(options relayOptions, storeBundle *pki.Bundle) (config rel
 }
 
 func runRelay(ctx context.Context, options relayOptions) (err error) {
-	storeBundle, err := pki.Load(options.bundleDirectory)
+	storeBundle, err := bundle.Load(options.bundleDirectory)
 	if err != nil {
 		return err
 	}
@@ -164,7 +164,11 @@ func runRelay(ctx context.Context, options relayOptions) (err error) {
 }
 
 // followCatalog keeps the revocations of storeBundle and the retention of node current.
-func followCatalog(options relayOptions, storeBundle *pki.Bundle, node *relay.Relay) (*relay.CatalogFollower, error) {
+func followCatalog(
+	options relayOptions,
+	storeBundle *bundle.Bundle,
+	node *relay.Relay,
+) (*relay.CatalogFollower, error) {
 	follower, err := relay.OpenCatalogFollower(filepath.Join(options.dataDirectory, "catalog"), storeBundle.Catalog)
 	if err != nil {
 		return nil, err

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/operator"
 	"github.com/storesum/storesum/internal/operator/backup"
-	"github.com/storesum/storesum/internal/pki"
 )
 
 func init() {
@@ -42,7 +42,7 @@ func init() {
 			return fmt.Errorf("set --catalog, because the backup and the bundle may lack a revocation: %w",
 				backup.ErrNotRecovered)
 		}
-		nodeBundle, err := pki.Load(*bundleDirectory)
+		nodeBundle, err := bundle.Load(*bundleDirectory)
 		if err != nil {
 			return err
 		}
@@ -50,7 +50,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		if directory := filepath.Dir(*catalogPath); !options.SkipsRecovery && pki.IsOutputDirectory(directory) {
+		if directory := filepath.Dir(*catalogPath); !options.SkipsRecovery && bundle.IsOutputDirectory(directory) {
 			if err := recoverForRestore(command, directory, selected); err != nil {
 				return err
 			}

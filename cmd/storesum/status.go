@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
 )
 
 func init() {
@@ -32,7 +32,7 @@ func init() {
 			return err
 		}
 		if len(nodes.Aggregators) > 0 {
-			access.TokenFileName = pki.OperatorTokenFile
+			access.TokenFileName = bundle.OperatorTokenFile
 			if endpoints, err := access.OpenAggregators(); err == nil { // An analyst's directory has no such file.
 				nodes.OperatorAggregators = endpoints
 			}

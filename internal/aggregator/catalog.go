@@ -12,9 +12,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/internal/aggregator/register"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/signed"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/transport"
 )
 
@@ -36,7 +36,7 @@ type activeCatalog struct {
 	// productDigests is catalog.ListProductDigests.
 	productDigests []chain.ProductDigest
 	// revocations also has those of the forks and of the bundle.
-	revocations *pki.Revocations
+	revocations *bundle.Revocations
 	// tokenRefusal is the result of buildTokenRefusal.
 	tokenRefusal error
 	updates      updateCache

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/register"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/pki"
@@ -14,9 +15,9 @@ import (
 
 // listRevocations returns the union of all that the node knows. No two credentials share a serial or a digest, so a
 // fork's revocations hold under every catalog.
-func (n *Node) listRevocations(content register.Content) *pki.Revocations {
+func (n *Node) listRevocations(content register.Content) *bundle.Revocations {
 	saved := n.config.Bundle.GetRevocations()
-	revocations := &pki.Revocations{
+	revocations := &bundle.Revocations{
 		Serials:       slices.Concat(saved.Serials, content.Catalog.RevokedSerials),
 		TokenDigests:  slices.Concat(saved.TokenDigests, content.Catalog.RevokedTokenDigests),
 		SharedDigests: slices.Clone(saved.SharedDigests),
@@ -33,7 +34,7 @@ func (n *Node) listRevocations(content register.Content) *pki.Revocations {
 }
 
 // GetRevocations returns the revoked credentials. The pointer changes with them.
-func (n *Node) GetRevocations() *pki.Revocations { return n.active.Load().revocations }
+func (n *Node) GetRevocations() *bundle.Revocations { return n.active.Load().revocations }
 
 func (v *activeCatalog) isRevoked(identity pki.Identity) bool {
 	return identity.IsRevoked(v.revocations.Serials)

@@ -56,10 +56,10 @@ func (v *activeCatalog) listUnsignedReplicas(store chain.StoreCode) []string {
 	return nil
 }
 
-// commonUpdate is what all holders of one header lack. welcome is the encoded message that carries only it.
+// commonUpdate is what all holders of one header lack. hello response is the encoded message that carries only it.
 type commonUpdate struct {
-	encoded []byte
-	welcome *transport.Outgoing
+	encoded       []byte
+	helloResponse *transport.Outgoing
 }
 
 // updateCache holds the updates to one head, by the header that they start from. The zero value is empty.
@@ -78,7 +78,9 @@ func (v *activeCatalog) getCommonUpdate(held signed.Hash) (commonUpdate, error) 
 		}
 		encodeOnce = sync.OnceValues(func() (update commonUpdate, err error) {
 			update.encoded = v.snapshot.WithoutStores().BuildUpdateSince(held).Encode()
-			update.welcome, err = transport.NewOutgoing(wrapWelcome(&wire.Welcome{CommonUpdate: update.encoded}))
+			update.helloResponse, err = transport.NewOutgoing(
+				wrapHelloResponse(&wire.HelloResponse{CommonUpdate: update.encoded}),
+			)
 			return update, err
 		})
 		cache.byHeader[held] = encodeOnce
@@ -109,22 +111,22 @@ func (s *gatewaySession) sendCatalog(active *activeCatalog) error {
 		if err != nil {
 			return err
 		}
-		return s.sendResumably(wrapWelcome(&wire.Welcome{Catalog: encoded}))
+		return s.sendResumably(wrapHelloResponse(&wire.HelloResponse{Catalog: encoded}))
 	}
 	common, err := active.getCommonUpdate(held)
 	if err != nil {
 		return err
 	}
-	welcome, snapshot := &wire.Welcome{}, active.snapshot.ForStore(s.store)
+	helloResponse, snapshot := &wire.HelloResponse{}, active.snapshot.ForStore(s.store)
 	if update := snapshot.BuildStoreUpdateSince(held, s.heldZoneDigest); !update.IsEmpty() {
-		welcome.StoreUpdate = update.Encode()
+		helloResponse.StoreUpdate = update.Encode()
 	}
 	s.heldZoneDigest = snapshot.ComputeZoneDigest()
-	if common.welcome.GetSize()+proto.Size(wrapWelcome(welcome)) <= transport.FragmentBytes {
-		welcome.CommonUpdate = common.encoded
-		return s.stream.Send(wrapWelcome(welcome))
+	if common.helloResponse.GetSize()+proto.Size(wrapHelloResponse(helloResponse)) <= transport.FragmentBytes {
+		helloResponse.CommonUpdate = common.encoded
+		return s.stream.Send(wrapHelloResponse(helloResponse))
 	}
-	outgoing, err := common.welcome.MergeMessage(wrapWelcome(welcome))
+	outgoing, err := common.helloResponse.MergeMessage(wrapHelloResponse(helloResponse))
 	if err != nil {
 		return err
 	}
@@ -166,7 +168,7 @@ func (n *Node) runBroadcasts(ctx context.Context) {
 				if limiter.WaitN(ctx, sessionBytes) != nil {
 					return
 				}
-				session.queueWelcome()
+				session.queueHelloResponse()
 			}
 		}
 		previous = active

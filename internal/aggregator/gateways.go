@@ -100,7 +100,7 @@ func (s *gatewaySession) receiveRequests() error {
 		if refusal, err := s.buildCatalogRefusal(request); err != nil {
 			return err
 		} else if refusal != nil {
-			s.queueWelcome() // The gateway gets the catalog before the refusal, even if no broadcast has reached it.
+			s.queueHelloResponse() // The gateway gets the catalog before the refusal, even if no broadcast has reached it.
 			s.queueReply(refusal)
 			continue
 		}
@@ -126,7 +126,7 @@ func (s *gatewaySession) recordHello(hello *wire.GatewayMessage) {
 		s.node.sessions.recordRevision(hello.GetHello())
 	}
 	s.presence.RecordHello(hello.Info)
-	s.queueWelcome()
+	s.queueHelloResponse()
 }
 
 // receiveRequest receives one message. It returns nil unless that is, or completes, a request for the core.
@@ -190,11 +190,11 @@ func (s *gatewaySession) queueReply(reply *wire.AggregatorMessage) {
 	}
 }
 
-// queueWelcome queues a placeholder, which sendWelcome fills with the time and catalog of that moment.
-func (s *gatewaySession) queueWelcome() { s.queueReply(wrapWelcome(&wire.Welcome{})) }
+// queueHelloResponse queues a placeholder, which sendHelloResponse fills with the time and catalog of that moment.
+func (s *gatewaySession) queueHelloResponse() { s.queueReply(wrapHelloResponse(&wire.HelloResponse{})) }
 
-func wrapWelcome(welcome *wire.Welcome) *wire.AggregatorMessage {
-	return &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Welcome{Welcome: welcome}}
+func wrapHelloResponse(helloResponse *wire.HelloResponse) *wire.AggregatorMessage {
+	return &wire.AggregatorMessage{Body: &wire.AggregatorMessage_HelloResponse{HelloResponse: helloResponse}}
 }
 
 func (s *gatewaySession) sendReplies(ctx context.Context) (err error) {
@@ -217,8 +217,8 @@ func (s *gatewaySession) sendReply(ctx context.Context, reply *wire.AggregatorMe
 	if s.isRevoked() {
 		return errRevoked
 	}
-	if reply.GetWelcome() != nil {
-		return s.sendWelcome()
+	if reply.GetHelloResponse() != nil {
+		return s.sendHelloResponse()
 	}
 	if reply.GetClearGaps() != nil {
 		return s.stream.Send(reply)
@@ -252,18 +252,19 @@ func (s *gatewaySession) sendRestoredState(ctx context.Context, reply *wire.Aggr
 	}
 }
 
-// sendWelcome sends a newer catalog as a second welcome without the time, so that its encoding never changes.
-func (s *gatewaySession) sendWelcome() error {
+// sendHelloResponse sends a newer catalog as a second hello response without the time, so that its encoding never
+// changes.
+func (s *gatewaySession) sendHelloResponse() error {
 	active := s.node.active.Load()
-	if err := active.checkEntry(s.store); err != nil { // A welcome without a catalog would confirm the gateway's.
+	if err := active.checkEntry(s.store); err != nil { // A hello response without a catalog would confirm the gateway's.
 		return err
 	}
-	welcome := wrapWelcome(&wire.Welcome{
+	helloResponse := wrapHelloResponse(&wire.HelloResponse{
 		UnixTime: time.Now().Unix(), Upload: s.node.uploads.getProgress(s.identity.ID), ProtocolVersion: wire.ProtocolVersion,
 		ReplicaIds: active.listUnsignedReplicas(s.store),
 	})
-	welcome.NextMessageMs = uint32(s.node.getReplyDelay().Milliseconds())
-	if err := s.stream.Send(welcome); err != nil || !s.lacksCatalog(active) {
+	helloResponse.NextMessageMs = uint32(s.node.getReplyDelay().Milliseconds())
+	if err := s.stream.Send(helloResponse); err != nil || !s.lacksCatalog(active) {
 		return err
 	}
 	return s.sendCatalog(active)

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/wire"
@@ -23,7 +24,7 @@ func findMinPushRevision(previous, active *activeCatalog) uint64 {
 	}
 	earlier := previous.catalog
 	isSameProduct := func(a, b chain.Product) bool { return a.Retired == b.Retired }
-	isSameRule := func(a, b chain.CalendarRule) bool {
+	isSameRule := func(a, b calendar.CalendarRule) bool {
 		return a.From == b.From && a.TimeZone == b.TimeZone && a.StartHour == b.StartHour
 	}
 	isSameCalendar := func(a, b chain.Store) bool { return slices.EqualFunc(a.Calendar, b.Calendar, isSameRule) }

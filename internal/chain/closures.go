@@ -12,8 +12,8 @@ import (
 // maxExpandedClosures bounds the time and memory that ExpandClosures takes for a decoded catalog.
 const maxExpandedClosures = 1 << 24
 
-// everyDay, as the Weekday of a closure rule, stands for all days of its range.
-const everyDay time.Weekday = -1
+// EveryDay, as the Weekday of a closure rule, stands for all days of its range.
+const EveryDay time.Weekday = -1
 
 // ClosureRule closes the stores of Regions or, if that is empty, every store.
 type ClosureRule struct {
@@ -64,7 +64,7 @@ func (s *Store) setClosures(parts []WeeklyClosure) {
 	s.Closures, s.WeeklyClosures = nil, nil
 	for _, part := range parts {
 		switch lastIndex := len(s.Closures) - 1; {
-		case part.Weekday != everyDay:
+		case part.Weekday != EveryDay:
 			s.WeeklyClosures = append(s.WeeklyClosures, part)
 		case lastIndex >= 0 && s.Closures[lastIndex].Last+1 >= part.First:
 			s.Closures[lastIndex].Last = max(s.Closures[lastIndex].Last, part.Last)
@@ -74,11 +74,11 @@ func (s *Store) setClosures(parts []WeeklyClosure) {
 	}
 }
 
-// listExpandedClosures returns Closures and WeeklyClosures as a value for OwnClosures.
-func (s *Store) listExpandedClosures() []WeeklyClosure {
+// ListExpandedClosures returns Closures and WeeklyClosures as a value for OwnClosures.
+func (s *Store) ListExpandedClosures() []WeeklyClosure {
 	parts := slices.Clone(s.WeeklyClosures)
 	for _, days := range s.Closures {
-		parts = append(parts, WeeklyClosure{days, everyDay})
+		parts = append(parts, WeeklyClosure{days, EveryDay})
 	}
 	return parts
 }
@@ -97,7 +97,7 @@ func keepCertainDays(
 				other.Last = min(other.Last, former.Last)
 				kept = appendCommonDays(kept, part, other)
 			}
-			kept = appendCommonDays(kept, part, WeeklyClosure{laterDays, everyDay})
+			kept = appendCommonDays(kept, part, WeeklyClosure{laterDays, EveryDay})
 		}
 		parts = kept
 	}
@@ -107,7 +107,7 @@ func keepCertainDays(
 func appendCommonDays(parts []WeeklyClosure, a, b WeeklyClosure) []WeeklyClosure {
 	days := cell.DayRange{First: max(a.First, b.First), Last: min(a.Last, b.Last)}
 	common := WeeklyClosure{days, max(a.Weekday, b.Weekday)}
-	isDisjoint := days.Last < days.First || a.Weekday != b.Weekday && min(a.Weekday, b.Weekday) != everyDay
+	isDisjoint := days.Last < days.First || a.Weekday != b.Weekday && min(a.Weekday, b.Weekday) != EveryDay
 	if isDisjoint || slices.Contains(parts, common) {
 		return parts
 	}

@@ -18,7 +18,7 @@ const (
 
 	// maxListEntries bounds the memory of decoding, since a list entry of 2 bytes can decode to a whole Store.
 	maxListEntries = 1 << 20
-	maxProducts    = 1<<16 - productSlack
+	MaxProducts    = 1<<16 - productSlack
 )
 
 // EncodeCatalog returns the catalog as JSON. Equal catalogs have equal encodings.
@@ -53,7 +53,7 @@ func (c *Catalog) Resolve() error {
 	if c.Format < 1 || c.Format > CatalogFormat {
 		return fmt.Errorf("catalog has format %d; this build reads formats 1 to %d", c.Format, CatalogFormat)
 	}
-	err := c.bindTimeZones()
+	err := c.BindTimeZones()
 	if err == nil && c.Format >= SignedFormat {
 		err = c.ExpandClosures()
 	}

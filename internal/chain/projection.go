@@ -1,6 +1,10 @@
 package chain
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/storesum/storesum/internal/calendar"
+)
 
 // ForStore returns the catalog that a gateway holds: the same revision, with only its own store and time zones, and
 // without the central sections.
@@ -9,7 +13,7 @@ func (c *Catalog) ForStore(code StoreCode) *Catalog {
 	scoped.Stores = []Store{*c.GetStore(code)}
 	scoped.StoreGroups, scoped.AnalystTokens, scoped.Certificates, scoped.IsCentralMissing = nil, nil, nil, false
 	scoped.OmittedPromises, scoped.UserSections = nil, UserSections{}
-	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone TimeZone) bool {
+	scoped.TimeZones = slices.DeleteFunc(slices.Clone(c.TimeZones), func(zone calendar.TimeZone) bool {
 		return !scoped.Stores[0].Calendar.UsesTimeZone(zone.Name)
 	})
 	if c.Format < SignedFormat {
@@ -52,14 +56,14 @@ func (c *Catalog) UpgradeFormat() error {
 	}
 	for index := range c.Stores {
 		store := &c.Stores[index]
-		store.OwnClosures = store.listExpandedClosures()
+		store.OwnClosures = store.ListExpandedClosures()
 		for _, rule := range store.Calendar { // Format 1 has no time zones.
-			if !slices.ContainsFunc(c.TimeZones, func(zone TimeZone) bool { return zone.Name == rule.TimeZone }) {
-				c.TimeZones = append(c.TimeZones, TimeZone{Name: rule.TimeZone}.replaceOffsets(0, rule.getLocation()))
+			if !slices.ContainsFunc(c.TimeZones, func(zone calendar.TimeZone) bool { return zone.Name == rule.TimeZone }) {
+				c.TimeZones = append(c.TimeZones, calendar.TimeZone{Name: rule.TimeZone}.ReplaceOffsets(0, rule.GetLocation()))
 			}
 		}
 	}
-	return c.bindTimeZones()
+	return c.BindTimeZones()
 }
 
 // HasSameContent reports whether c, a compiled successor of previous, differs from it at most in its format.

@@ -3,14 +3,13 @@ package chain
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 )
 
 const (
 	defaultReplaceAfter = 30 * time.Minute
-	// minReplaceAfter exceeds the timeouts after which the replicas and the register exclude a silent node.
-	minReplaceAfter = 5 * time.Second
+	// MinReplaceAfter exceeds the timeouts after which the replicas and the register exclude a silent node.
+	MinReplaceAfter = 5 * time.Second
 	// QuorumRecoveryCount is the lowest number of replicas of which a majority remains without a restarted and a dead one.
 	QuorumRecoveryCount = 5
 )
@@ -26,29 +25,6 @@ func (c *Catalog) FormatReplaceAfter() string {
 		return timeout.String()
 	}
 	return "never"
-}
-
-// parseReplaceAfter converts File.ReplaceAfter to Catalog.ReplaceAfterSeconds.
-func parseReplaceAfter(text string) (seconds int64, isValid bool) {
-	text = strings.ToLower(strings.ReplaceAll(text, " ", ""))
-	switch text {
-	case "":
-		return 0, true
-	case "never":
-		return -1, true
-	}
-	timeout, err := time.ParseDuration(text)
-	return int64(timeout / time.Second), err == nil && timeout >= minReplaceAfter && timeout%time.Second == 0
-}
-
-// countRegularAggregators returns the number of aggregators that are not spares.
-func (f *File) countRegularAggregators() (count int) {
-	for _, aggregator := range f.Aggregators {
-		if !aggregator.Spare {
-			count++
-		}
-	}
-	return count
 }
 
 // IsRepairing reports whether a shard is moving away from a node of Replaced. The aggregators finish such a move.

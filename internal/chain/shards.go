@@ -48,9 +48,9 @@ func (s Shard) GetFinalReplicas() []string {
 	return s.Replicas
 }
 
-// placeNewStores gives a shard to each store from firstNewCode onward, and replicas to each new shard. A store never
+// PlaceNewStores gives a shard to each store from firstNewCode onward, and replicas to each new shard. A store never
 // changes its shard, so the shards are small enough for plannedNodeCount nodes too.
-func (c *Catalog) placeNewStores(firstNewCode, plannedNodeCount int) {
+func (c *Catalog) PlaceNewStores(firstNewCode, plannedNodeCount int) {
 	if firstNewCode == len(c.Stores) {
 		return
 	}

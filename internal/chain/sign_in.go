@@ -2,15 +2,14 @@ package chain
 
 import (
 	"cmp"
-	"net/url"
 	"slices"
 	"time"
 )
 
 const (
 	defaultSessionLifetime = "1h"
-	minSessionLifetime     = 5 * time.Second
-	maxSessionLifetime     = 7 * 24 * time.Hour
+	MinSessionLifetime     = 5 * time.Second
+	MaxSessionLifetime     = 7 * 24 * time.Hour
 )
 
 // SignIn is the sign_in section of the chain file and of the catalog: an OpenID Connect provider, and what its users
@@ -60,39 +59,4 @@ func (s *SignIn) FindGrant(groupIDs []string) (grant Grant, found bool) {
 	slices.Sort(grant.Regions)
 	slices.Sort(grant.Stores)
 	return Grant{slices.Compact(grant.Regions), slices.Compact(grant.Stores)}, !grant.IsWholeChain()
-}
-
-func (v *validator) checkSignIn(regions, stores map[string]bool) {
-	s, path := v.file.SignIn, keyPath{"sign_in"}
-	if s == nil {
-		return
-	}
-	if issuer, err := url.Parse(s.Issuer); err != nil || issuer.Scheme != "https" || issuer.Host == "" {
-		v.reportProblem(path.extend("issuer"), "%q is not an https URL", s.Issuer)
-	}
-	if s.ClientID == "" {
-		v.reportProblem(path.extend("client_id"), "is required")
-	} else if s.APIAudience == s.ClientID {
-		v.reportProblem(path.extend("api_audience"), "must differ from client_id, or ID tokens would outlast a sign-out")
-	}
-	if lifetime := s.GetSessionLifetime(); lifetime < minSessionLifetime || lifetime > maxSessionLifetime {
-		v.reportProblem(path.extend("session_lifetime"), "%q is not a duration from 5s to 168h", s.SessionLifetime)
-	}
-	if len(s.Groups) == 0 {
-		v.reportProblem(path.extend("groups"), "is required")
-	}
-	seen := map[string]bool{}
-	for index, group := range s.Groups {
-		path := path.extend("groups", index)
-		v.checkNamed(path, Named{ID: group.ID}, seen)
-		if group.HasAllStores != group.IsWholeChain() {
-			v.reportProblem(path, "needs either all_stores: true, or regions or stores")
-		}
-		for index, id := range group.Regions {
-			v.checkReference(path.extend("regions", index), id, "regions", regions)
-		}
-		for index, id := range group.Stores {
-			v.checkReference(path.extend("stores", index), id, "stores", stores)
-		}
-	}
 }

@@ -6,19 +6,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 )
 
 // Store is one store of the chain.
 type Store struct {
 	Named
-	Code     StoreCode `json:"code"`
-	Region   int       `json:"region"` // Index into Catalog.Regions.
-	Shard    ShardCode `json:"shard"`  // Permanent: shards move between aggregators, stores never move between shards.
-	Opened   *cell.Day `json:"opened,omitempty"`
-	Closed   *cell.Day `json:"closed,omitempty"` // The last trading day.
-	Calendar Calendar  `json:"calendar"`
-	Weight   float64   `json:"weight,omitempty"` // Relative load, for placement. Zero means 1.
+	Code     StoreCode         `json:"code"`
+	Region   int               `json:"region"` // Index into Catalog.Regions.
+	Shard    ShardCode         `json:"shard"`  // Permanent: shards move between aggregators, but stores keep their shard.
+	Opened   *cell.Day         `json:"opened,omitempty"`
+	Closed   *cell.Day         `json:"closed,omitempty"` // The last trading day.
+	Calendar calendar.Calendar `json:"calendar"`
+	Weight   float64           `json:"weight,omitempty"` // Relative load, for placement. Zero means 1.
 	// TillsRetry is the operator's assertion that every till resends each transaction until the gateway acknowledges it,
 	// so that a downtime of the gateway loses none.
 	TillsRetry bool `json:"tills_retry,omitempty"`
@@ -132,4 +133,10 @@ func (s *Store) SkipWeeklyClosures(day cell.Day) cell.Day {
 		day++
 	}
 	return day
+}
+
+// IsAfterRemoval reports whether day follows the store's last one, and the chain file no longer lists it. Its calendar
+// has then missed the chain's changes.
+func (s *Store) IsAfterRemoval(day cell.Day) bool {
+	return s.Removed && s.Closed != nil && day > *s.Closed
 }

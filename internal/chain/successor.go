@@ -3,6 +3,8 @@ package chain
 import (
 	"fmt"
 	"slices"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // CheckSuccessor returns an error unless next is c itself or a later revision of the same chain in which every code
@@ -100,4 +102,12 @@ func (c *Catalog) checkPlacementSuccessor(next *Catalog) error {
 		}
 	}
 	return nil
+}
+
+// isSubset reports whether the ascending list superset has every element of subset.
+func isSubset(subset, superset []cell.Product) bool {
+	return !slices.ContainsFunc(subset, func(product cell.Product) bool {
+		_, found := slices.BinarySearch(superset, product)
+		return !found
+	})
 }

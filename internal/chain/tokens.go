@@ -60,7 +60,7 @@ func (c *Catalog) validateTokens() error {
 		if token.Revoked {
 			continue
 		}
-		if err := checkID(token.Name); err != nil {
+		if err := CheckID(token.Name); err != nil {
 			return fmt.Errorf("token name %w", err)
 		}
 		if isNameInUse[token.Name] {

@@ -32,19 +32,19 @@ func (c *Catalog) validateSettings() error {
 		name                    string
 		value, minimum, maximum int
 	}{
-		{"privacy.min_shoppers", c.Privacy.MinShoppers, MinShoppersFloor, maxMinShoppers},
-		{"privacy.earlier_min_shoppers", c.Privacy.getLowestMinShoppers(), MinShoppersFloor, c.Privacy.MinShoppers},
-		{"replication_factor", c.ReplicationFactor, 1, maxAggregators},
-		{"correction_window_days", c.CorrectionWindowDays, 1, maxWindowDays},
+		{"privacy.min_shoppers", c.Privacy.MinShoppers, MinShoppersFloor, MaxMinShoppers},
+		{"privacy.earlier_min_shoppers", c.Privacy.GetLowestMinShoppers(), MinShoppersFloor, c.Privacy.MinShoppers},
+		{"replication_factor", c.ReplicationFactor, 1, MaxAggregators},
+		{"correction_window_days", c.CorrectionWindowDays, 1, MaxWindowDays},
 		{"hourly_retention_days", c.HourlyRetentionDays, 1, int(cell.MaxDay)},
 		{"earlier_hourly_retention_days", c.GetLowestRetentionDays(), 1, c.HourlyRetentionDays},
 		{"week_start", c.WeekStart, int(time.Sunday), int(time.Saturday)},
-		{"late_window_hours", c.getLateWindowHours(), 0, maxLateWindowHours},
-		{"currency_decimals", c.GetCurrencyDecimals(), 0, maxCurrencyDecimals},
+		{"late_window_hours", c.getLateWindowHours(), 0, MaxLateWindowHours},
+		{"currency_decimals", c.GetCurrencyDecimals(), 0, MaxCurrencyDecimals},
 		{"fiscal.end_month_index", c.Fiscal.EndMonthIndex, 0, int(time.December) - 1},
 		{"the store count", len(c.Stores), 1, MaxStores},
-		{"the product count", len(c.Products), 1, maxProducts},
-		{"the aggregator count", len(c.Aggregators), 1, 2 * maxAggregators},
+		{"the product count", len(c.Products), 1, MaxProducts},
+		{"the aggregator count", len(c.Aggregators), 1, 2 * MaxAggregators},
 		{"the shard count", len(c.Placement.Shards), 1, MaxStores},
 	} {
 		if setting.value < setting.minimum || setting.value > setting.maximum {
@@ -70,7 +70,7 @@ func checkUniqueIDs[Entry any](kind string, entries []Entry, getID func(Entry) s
 	seen := make(map[string]bool, len(entries))
 	for _, entry := range entries {
 		id := getID(entry)
-		if err := checkID(id); err != nil {
+		if err := CheckID(id); err != nil {
 			return fmt.Errorf("%s id %w", kind, err)
 		}
 		if seen[id] {
@@ -116,7 +116,7 @@ func (c *Catalog) validateStores() error {
 		}
 	}
 	for index, store := range c.Stores {
-		err := errors.Join(checkNodeID(store.ID), store.Calendar.validate())
+		err := errors.Join(CheckNodeID(store.ID), store.Calendar.Validate())
 		isUnknown := func(former FormerRegion) bool { return former.Region < 0 || former.Region >= len(c.Regions) }
 		switch {
 		case err != nil:
@@ -129,7 +129,7 @@ func (c *Catalog) validateStores() error {
 			return fmt.Errorf("store %q has an unknown region in former_regions", store.ID)
 		case int(store.Shard) >= len(c.Placement.Shards):
 			return fmt.Errorf("store %q has unknown shard %d", store.ID, store.Shard)
-		case store.Weight < 0 || store.Weight > maxWeight:
+		case store.Weight < 0 || store.Weight > MaxWeight:
 			return fmt.Errorf("store %q has invalid weight %v", store.ID, store.Weight)
 		}
 	}
@@ -138,7 +138,7 @@ func (c *Catalog) validateStores() error {
 
 func (c *Catalog) validatePlacement() error {
 	for _, aggregator := range c.Aggregators {
-		if err := checkNodeID(aggregator.ID); err != nil {
+		if err := CheckNodeID(aggregator.ID); err != nil {
 			return err
 		}
 	}
@@ -152,36 +152,6 @@ func (c *Catalog) validatePlacement() error {
 					return fmt.Errorf("shard %d has unknown or repeated aggregator %q", code, id)
 				}
 			}
-		}
-	}
-	return nil
-}
-
-func (c Calendar) validate() error {
-	if len(c) == 0 || c[0].From != 0 {
-		return errors.New("the calendar has no rule from 1970-01-01")
-	}
-	for index, rule := range c {
-		if rule.location == nil { // Otherwise the built-in database need not be opened.
-			if _, err := LoadLocation(rule.TimeZone); err != nil {
-				return err
-			}
-		}
-		if rule.StartHour < 0 || rule.StartHour >= cell.HoursPerDay || index > 0 && rule.From <= c[index-1].From {
-			return fmt.Errorf("the calendar rule from %s is out of order or has invalid start hour %d",
-				rule.From, rule.StartHour)
-		}
-	}
-	return c.checkDayLengths()
-}
-
-// checkDayLengths refuses a change of rule that makes the preceding day empty, or longer than its slots can describe.
-func (c Calendar) checkDayLengths() error {
-	for _, rule := range c[1:] {
-		start, end := c.GetDayBounds(rule.From - 1)
-		if length := end.Sub(start); length < time.Hour || length >= 2*cell.HoursPerDay*time.Hour {
-			return fmt.Errorf("the change on %s makes the previous business day last %v; expected 1 to 47 hours",
-				rule.From, length)
 		}
 	}
 	return nil

@@ -29,7 +29,7 @@ type savedDay struct {
 type tableEdit struct {
 	removedIDs, addedIDs []int64
 	removedNumbers       []int32
-	added                []part
+	added                []rowGroup
 }
 
 // pageEdit is the difference between a page and the database. A page has whole store-days, of which a release or a
@@ -114,7 +114,7 @@ func (e *pageEdit) replaceDay(old savedDay, day *model.StoreDay, newID int64) {
 	}
 }
 
-func (e *pageEdit) hashPart(p part) uint64 {
+func (e *pageEdit) hashPart(p rowGroup) uint64 {
 	input := e.hashInput[:0]
 	addRow := func(a *model.Amounts, other int64) {
 		for _, value := range [...]int64{a.SalesCents, a.Units, a.RefundCents, a.RefundUnits, other} {

@@ -97,24 +97,24 @@ func (w *rowWriter) writeDay(id int64, day *model.StoreDay) {
 // categoriesPerPart bounds the rows that PostgreSQL rewrites for one changed amount.
 const categoriesPerPart = 64
 
-// part is a few rows of one detail table and store-day. Its number stays the same when other rows come or go.
-type part struct {
+// rowGroup is a few rows of one detail table and store-day. Its number stays the same when other rows come or go.
+type rowGroup struct {
 	number int32
 	hour   *model.StoreHour // Nil in a table without hours.
 	rows   []model.CategoryRow
 }
 
 // iterateParts yields the parts of day in detailTables[tableIndex].
-func iterateParts(day *model.StoreDay, tableIndex int) iter.Seq[part] {
+func iterateParts(day *model.StoreDay, tableIndex int) iter.Seq[rowGroup] {
 	const partsPerHour = 1 << 16 / categoriesPerPart
-	return func(yield func(part) bool) {
+	return func(yield func(rowGroup) bool) {
 		yieldRows := func(firstNumber int32, hour *model.StoreHour, rows []model.CategoryRow) bool {
 			for count := 0; len(rows) > 0; rows, count = rows[count:], 0 {
 				number := rows[0].CategoryKey / categoriesPerPart
 				for count < len(rows) && rows[count].CategoryKey/categoriesPerPart == number {
 					count++
 				}
-				if !yield(part{firstNumber + int32(number), hour, rows[:count]}) {
+				if !yield(rowGroup{firstNumber + int32(number), hour, rows[:count]}) {
 					return false
 				}
 			}
@@ -132,7 +132,7 @@ func iterateParts(day *model.StoreDay, tableIndex int) iter.Seq[part] {
 					hourOfDay, _ = strconv.Atoi(digits) // writePart reports a malformed hour.
 				}
 				number = max(number+1, int32(hourOfDay)) // A repeated hour follows the others.
-				if tableIndex == hoursIndex && !yield(part{number: number, hour: hour}) ||
+				if tableIndex == hoursIndex && !yield(rowGroup{number: number, hour: hour}) ||
 					tableIndex == categoryHoursIndex && !yieldRows(number*partsPerHour, hour, hour.Categories) {
 					return
 				}
@@ -142,7 +142,7 @@ func iterateParts(day *model.StoreDay, tableIndex int) iter.Seq[part] {
 }
 
 // writePart writes the rows of p.
-func (w *rowWriter) writePart(dayID int64, p part) {
+func (w *rowWriter) writePart(dayID int64, p rowGroup) {
 	var localHour, utcHour time.Time
 	if p.hour != nil && p.hour.Hour != "" {
 		localHour, utcHour = w.parseTime("2006-01-02T15", p.hour.Hour), w.parseTime(time.RFC3339, p.hour.UTCHour)

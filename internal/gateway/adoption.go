@@ -35,13 +35,13 @@ func (e *engine) adoptCells(a adoption) error {
 	e.adoptCaveats(a.base)
 	e.adoptLaneCoverage(a)
 	a.suspectDays.removeAll(e.state.Lanes.SettledDays)
-	e.draft.gaps[a.reason].addAll(a.suspectDays)
-	e.draft.recordedThrough, e.needsCheckpoint = a.base.RecordedThrough, true
+	e.builder.gaps[a.reason].addAll(a.suspectDays)
+	e.builder.recordedThrough, e.needsCheckpoint = a.base.RecordedThrough, true
 	e.state.Recovery = recovery{
-		Reason: a.reason, Exposure: previous.Exposure, LogStart: e.state.Log.Start, Archived: previous.Archived,
+		Reason: a.reason, Quarantine: previous.Quarantine, LogStart: e.state.Log.Start, Archived: previous.Archived,
 	}
 	if a.reason == wire.Gap_GATEWAY_REPLACED {
-		e.extendExposure(a.base)
+		e.extendQuarantine(a.base)
 	}
 	sums, err := e.sumCellsByDay()
 	if err != nil {
@@ -137,7 +137,7 @@ func (e *engine) queueUnbookedRefunds(a adoption, sums map[cell.Day]balance.Amou
 	if unbooked.IsZero() {
 		return
 	}
-	paidDay, candidates := e.getDay(e.state.Recovery.Horizon), newDraft(a.base).withholding
+	paidDay, candidates := e.getDay(e.state.Recovery.Horizon), newSummaryBuilder(a.base).withholding
 	candidates.addAll(a.suspectDays)
 	candidates.remove(0, e.state.Recovery.FirstDay-1)
 	for day := range candidates.iterateDays {
@@ -162,7 +162,7 @@ func listFlaggedDays(summary *wire.Summary) (days daySet) {
 // markAdoptedDays makes every day up to the adoption unproven, and flags those that a lost transaction can have changed
 // or that were in doubt before. lastUnprovenDay is that of an earlier adoption on this disk.
 func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
-	current, adopted := &e.state.Recovery, newDraft(a.base)
+	current, adopted := &e.state.Recovery, newSummaryBuilder(a.base)
 	lastTime := max(e.clock.getStartTime().Add(clockTolerance).Unix(), current.Horizon, a.base.ReleasedThrough)
 	days := cell.DayRange{First: current.FirstDay, Last: max(e.getDay(lastTime), lastUnprovenDay)}
 	if e.state.EarliestTime != 0 {
@@ -170,7 +170,7 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 	}
 	lostDays := slices.Clone(a.suspectDays)
 	for _, reason := range lossReasons {
-		lostDays.addAll(e.draft.gaps[reason])
+		lostDays.addAll(e.builder.gaps[reason])
 	}
 	for _, suspect := range lostDays {
 		days = cell.DayRange{First: min(days.First, suspect.First), Last: max(days.Last, suspect.Last)}
@@ -200,7 +200,7 @@ func (e *engine) markAdoptedDays(a adoption, lastUnprovenDay cell.Day) error {
 	// An upgrade discards only the sums of the deleted transactions, so its other evidence holds, as does each mismatch.
 	maps.DeleteFunc(e.state.ControlTotals, func(day cell.Day, _ ControlTotals) bool {
 		_, isDeleted := e.state.Deleted[day]
-		return e.state.Quarantine == nil || isDeleted && !e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].contains(day)
+		return e.state.Quarantine == nil || isDeleted && !e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH].contains(day)
 	})
 	e.state.VerifiedDays = nil
 	e.postponeDeletion()

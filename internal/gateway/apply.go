@@ -34,7 +34,7 @@ func (e *engine) applyRecord(r *link.Record) error {
 		e.state.Recovery.AddVoid(r.Day, sale.Day)
 	}
 	// The void of a return changes the day of that return, whatever its own time.
-	isLate := r.Time < e.draft.releasedThrough || r.Kind == link.KindReturnVoid && r.Day < e.getDay(r.Time)
+	isLate := r.Time < e.builder.releasedThrough || r.Kind == link.KindReturnVoid && r.Day < e.getDay(r.Time)
 	if len(r.Lines) > 0 && isLate && !isSettled {
 		e.lateDays.add(r.Day, r.Day)
 	}
@@ -66,7 +66,7 @@ func (e *engine) addToFold(r, sale *link.Record) {
 	}
 	effect := r.GetEffect()
 	e.state.Recorded.Add(&effect)
-	if r.Time < e.draft.releasedThrough {
+	if r.Time < e.builder.releasedThrough {
 		e.backlogCount, e.backlogDay = e.backlogCount+1, r.Day
 	}
 }

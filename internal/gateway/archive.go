@@ -40,7 +40,7 @@ func (e *engine) recoverArchivedSales() {
 	for day, archived := range current.Archived {
 		switch deleted := archived.Subtract(e.state.Received[day].toAmounts()); {
 		case deleted.Footfall <= 0:
-		case archived.FirstSale > e.draft.recordedThrough: // No cell can hold them.
+		case archived.FirstSale > e.builder.recordedThrough: // No cell can hold them.
 			deleted.Refunds = deleted.Paid
 			current.AddCounted(day, deleted)
 			current.FlagDay(day)

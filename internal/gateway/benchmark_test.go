@@ -13,6 +13,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/vfs"
 )
@@ -35,21 +36,21 @@ type largeStore struct {
 }
 
 func newLargeStore(b *testing.B, shopperCount int) *largeStore {
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions:     []chain.Named{{ID: "north"}},
-		Stores:      []chain.FileStore{{ID: "S1", Region: "north", TimeZone: "UTC"}},
-		Aggregators: []chain.FileAggregator{{ID: "unused", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}},
+		Stores:      []chainfile.FileStore{{ID: "S1", Region: "north", TimeZone: "UTC"}},
+		Aggregators: []chainfile.FileAggregator{{ID: "unused", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}},
 	}
 	for index := range largeCategoryCount {
 		department := fmt.Sprint("d", index%largeDepartmentCount)
 		if index < largeDepartmentCount {
 			file.Departments = append(file.Departments, chain.Named{ID: department})
 		}
-		file.Categories = append(file.Categories, chain.FileCategory{ID: fmt.Sprint("c", index), Department: department})
+		file.Categories = append(file.Categories, chainfile.FileCategory{ID: fmt.Sprint("c", index), Department: department})
 	}
 	s := &largeStore{testStore: &testStore{t: b}, random: rand.New(rand.NewPCG(1, 2)), shopperCount: shopperCount}
 	s.categories = rand.NewZipf(s.random, 1.1, 5, largeCategoryCount-1)
-	catalog, err := chain.Compile(file, nil)
+	catalog, err := chainfile.Compile(file, nil)
 	s.requireNoError(err)
 	directory, err := vfs.Lock(b.TempDir())
 	s.requireNoError(err)

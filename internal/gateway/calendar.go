@@ -40,8 +40,8 @@ func (e *engine) listOutdatedCalendarDays() error {
 	}
 	caveat := privacy.Caveat{Kind: wire.Caveat_OUTDATED_CALENDAR}
 	e.state.Caveats = e.state.Caveats.join(caveatDays{caveat, days})
-	days.removeAll(e.draft.gaps[wire.Gap_CLEARED])
-	e.draft.gaps[wire.Gap_OUTDATED_CALENDAR].addAll(days)
+	days.removeAll(e.builder.gaps[wire.Gap_CLEARED])
+	e.builder.gaps[wire.Gap_OUTDATED_CALENDAR].addAll(days)
 	return e.refreshCaveats()
 }
 
@@ -49,6 +49,6 @@ func (e *engine) listOutdatedCalendarDays() error {
 // which the caveat keeps.
 func (e *engine) listPossiblyOutdatedDays() daySet {
 	days := e.listCaveatDays(wire.Caveat_OUTDATED_CALENDAR)
-	days.addAll(e.draft.gaps[wire.Gap_OUTDATED_CALENDAR])
+	days.addAll(e.builder.gaps[wire.Gap_OUTDATED_CALENDAR])
 	return days
 }

@@ -48,7 +48,7 @@ func TestDaysOfAnOutdatedCalendarAreAGapUntilAClearing(t *testing.T) {
 		_, err := s.ClearGaps(getTestDay(1), getTestDay(2))
 		s.requireNoError(err)
 		s.rebuild()
-		if len(s.engine.draft.gaps[wire.Gap_OUTDATED_CALENDAR]) > 0 {
+		if len(s.engine.builder.gaps[wire.Gap_OUTDATED_CALENDAR]) > 0 {
 			t.Errorf("gaps after a rebuild are %q, expected no outdated_calendar", s.formatGaps())
 		}
 	}

@@ -177,17 +177,17 @@ func (e *engine) addUnreportedCaveats() {
 	}
 }
 
-// refreshCaveats sets the draft's caveats.
+// refreshCaveats sets the builder's caveats.
 func (e *engine) refreshCaveats() error {
 	if err := e.markOutdatedDays(); err != nil {
 		return err
 	}
-	e.draft.caveats = nil
+	e.builder.caveats = nil
 	temporary := slices.Concat(
 		convertCaveats(e.buffer.ListOpenCaveats()), e.listRecoveryCaveats(), e.refreshUnverifiedCaveats())
 	for _, entry := range e.state.Caveats.join(temporary...) {
 		for _, days := range entry.Days {
-			e.draft.caveats = append(e.draft.caveats, &wire.Caveat{
+			e.builder.caveats = append(e.builder.caveats, &wire.Caveat{
 				First: int32(days.First), Last: int32(days.Last),
 				Kind: entry.Kind, Product: uint32(entry.Product), IsUnconditional: entry.IsUnconditional,
 				CompleteMembers: entry.CompleteMembers,

@@ -14,8 +14,8 @@ import (
 )
 
 func TestConfirmedCatalogLeavesNoCaveat(t *testing.T) {
-	// Each element says whether a welcome is the first of its connection.
-	for welcomes, expectedCount := range map[[2]bool]int{{true, false}: 0, {true, true}: 1} {
+	// Each element says whether a hello response is the first of its connection.
+	for helloResponses, expectedCount := range map[[2]bool]int{{true, false}: 0, {true, true}: 1} {
 		s := newTestStore(t)
 		sales := newSales("new", 12, 0)
 		for index := range sales {
@@ -24,15 +24,15 @@ func TestConfirmedCatalogLeavesNoCaveat(t *testing.T) {
 		s.send(sales...)
 		s.advanceTo(32 * time.Hour)
 		s.closeWithTotals(0, 1200, 0, 12)
-		for _, isFirst := range welcomes {
-			s.ObserveWelcome(isFirst)
+		for _, isFirst := range helloResponses {
+			s.ObserveHelloResponse(isFirst)
 		}
 		catalog := getTestCatalog().Clone()
 		catalog.Revision++
 		catalog.Products = append(catalog.Products, chain.Product{Named: chain.Named{ID: "kefir-new"}})
 		s.requireNoError(s.SetCatalog(catalog))
 		if caveats := s.GetSummary().Caveats; len(caveats) != expectedCount {
-			t.Errorf("welcomes %v give caveats %v, expected %d", welcomes, caveats, expectedCount)
+			t.Errorf("hello responses %v give caveats %v, expected %d", helloResponses, caveats, expectedCount)
 		}
 	}
 }

@@ -27,7 +27,7 @@ func TestCentralClearingDoesNotShowLateSale(t *testing.T) {
 			s.requireNoError(s.ClearListedGaps(&wire.DayRange{Last: int32(cell.MaxDay)}))
 		}
 		s.requireGaps("cleared_silence 4..4")
-		if !newDraft(s.published).withholding.contains(getTestDay(4)) {
+		if !newSummaryBuilder(s.published).withholding.contains(getTestDay(4)) {
 			t.Error("the cleared day looks complete before the next run")
 		}
 		return s.published

@@ -197,7 +197,7 @@ func (e *engine) compareControlTotals(day cell.Day, waitingVoidCount int64) map[
 func (e *engine) checkControlTotals() {
 	var verified daySet
 	waitingVoidCounts := e.countWaitingVoids()
-	mismatched := &e.draft.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH]
+	mismatched := &e.builder.gaps[wire.Gap_CONTROL_TOTAL_MISMATCH]
 	for day, totals := range e.state.ControlTotals {
 		if e.findControlDifferences(day, waitingVoidCounts[day]) != nil {
 			mismatched.add(day, day)

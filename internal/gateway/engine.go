@@ -47,9 +47,9 @@ type engine struct {
 	// lateDays have gained transactions in closed hours since the last run.
 	lateDays daySet
 
-	// summary is the last durable version, and is never modified. draft is the next one.
+	// summary is the last durable version, and is never modified. builder is the next one.
 	summary *wire.Summary
-	draft   draft
+	builder summaryBuilder
 
 	// loggedGaps are those of the log's last progress record, during a rebuild.
 	loggedGaps []*wire.Gap
@@ -63,8 +63,8 @@ type engine struct {
 	// lacksShopperIDs is the buffer's finding, for readers that do not wait for a run.
 	lacksShopperIDs bool
 
-	// logEndAtWelcome belongs to ObserveWelcome.
-	logEndAtWelcome txlog.Position
+	// logEndAtHelloResponse belongs to ObserveHelloResponse.
+	logEndAtHelloResponse txlog.Position
 
 	savedClock        time.Time
 	savedAckedVersion uint64
@@ -79,8 +79,9 @@ type engine struct {
 	encodeBuffer  []byte
 }
 
-// draft holds the fields of a wire.Summary that are neither derived nor numbered, in a form that is cheap to change.
-type draft struct {
+// summaryBuilder holds the fields of a wire.Summary that are neither derived nor numbered, in a form that is cheap to
+// change.
+type summaryBuilder struct {
 	releasedThrough   int64
 	recordedThrough   int64
 	recordingSince    int64
@@ -96,8 +97,8 @@ type draft struct {
 	gaps              [gapReasonCount]daySet
 }
 
-func newDraft(summary *wire.Summary) draft {
-	d := draft{
+func newSummaryBuilder(summary *wire.Summary) summaryBuilder {
+	d := summaryBuilder{
 		releasedThrough: summary.ReleasedThrough, recordedThrough: summary.RecordedThrough,
 		recordingSince: summary.RecordingSince, adoptedConflict: summary.AdoptedConflict, overdueDays: summary.OverdueDays,
 		hasPendingReturns: summary.HasPendingReturns, postedLate: summary.PostedLate, reservedHours: summary.ReservedHours,
@@ -111,14 +112,14 @@ func newDraft(summary *wire.Summary) draft {
 	return d
 }
 
-func (d *draft) addWithholding(ranges []*wire.DayRange) {
+func (d *summaryBuilder) addWithholding(ranges []*wire.DayRange) {
 	for _, days := range ranges {
 		d.withholding.add(cell.Day(days.First), cell.Day(days.Last))
 	}
 }
 
 // listUnreleasedDays returns the days before the released-through time that have, or may have, unreleased transactions.
-func (d *draft) listUnreleasedDays() daySet {
+func (d *summaryBuilder) listUnreleasedDays() daySet {
 	days := slices.Clone(d.withholding)
 	for _, day := range d.postedLate.GetAwaitingDays() {
 		days.add(cell.Day(day), cell.Day(day))
@@ -126,7 +127,7 @@ func (d *draft) listUnreleasedDays() daySet {
 	return days
 }
 
-func (d *draft) addGaps(gaps []*wire.Gap) {
+func (d *summaryBuilder) addGaps(gaps []*wire.Gap) {
 	for _, gap := range gaps {
 		reason := gap.Reason
 		// In an adopted state, RESTORED_BACKUP means that the disk which knew the later state is lost too.
@@ -144,20 +145,32 @@ func encodeRanges(set daySet) (ranges []*wire.DayRange) {
 	return ranges
 }
 
-// buildSummary returns the draft under the current version number.
+// buildSummary returns the builder under the current version number.
 func (e *engine) buildSummary() *wire.Summary {
 	summary := &wire.Summary{
-		Version: e.summary.Version, Digest: e.cells.GetDigest(), ChainRevision: e.catalog.Revision,
-		ReleasedThrough: e.draft.releasedThrough, RecordedThrough: e.draft.recordedThrough,
-		RecordingSince: e.draft.recordingSince, AdoptedConflict: e.draft.adoptedConflict, OverdueDays: e.draft.overdueDays,
-		HasPendingReturns: e.draft.hasPendingReturns, PostedLate: e.draft.postedLate, ReservedHours: e.draft.reservedHours,
-		Caveats: e.draft.caveats, RevisableSince: int32(e.draft.revisableSince),
+		Version:           e.summary.Version,
+		Digest:            e.cells.GetDigest(),
+		ChainRevision:     e.catalog.Revision,
+		ReleasedThrough:   e.builder.releasedThrough,
+		RecordedThrough:   e.builder.recordedThrough,
+		RecordingSince:    e.builder.recordingSince,
+		AdoptedConflict:   e.builder.adoptedConflict,
+		OverdueDays:       e.builder.overdueDays,
+		HasPendingReturns: e.builder.hasPendingReturns,
+		PostedLate:        e.builder.postedLate,
+		ReservedHours:     e.builder.reservedHours,
+		Caveats:           e.builder.caveats,
+		RevisableSince:    int32(e.builder.revisableSince),
 	}
-	e.draft.withholding.coalesceRanges(crdt.MaxSummaryRanges)
-	summary.Withholding, summary.SilentClosures = encodeRanges(e.draft.withholding), encodeRanges(e.draft.silentClosures)
+	e.builder.withholding.coalesceRanges(crdt.MaxSummaryRanges)
+	summary.Withholding, summary.SilentClosures = encodeRanges(
+		e.builder.withholding,
+	), encodeRanges(
+		e.builder.silentClosures,
+	)
 	for reason := range gapReasonCount {
-		e.draft.gaps[reason].coalesceRanges(maxRangesPerReason)
-		for _, days := range e.draft.gaps[reason] {
+		e.builder.gaps[reason].coalesceRanges(maxRangesPerReason)
+		for _, days := range e.builder.gaps[reason] {
 			summary.Gaps = append(summary.Gaps, &wire.Gap{First: int32(days.First), Last: int32(days.Last), Reason: reason})
 		}
 	}

@@ -5,7 +5,7 @@ package gateway
 //   - Silence (silence.go), missing lanes (lane_coverage.go) and control total mismatches (close.go) are derived from
 //     the state at each run.
 //   - Rejections are derived from the rejected list at each change of it.
-//   - The other losses are added to the draft when they are detected, and leave it only when control totals verify
+//   - The other losses are added to the builder when they are detected, and leave it only when control totals verify
 //     their day, or the operator clears it.
 
 import (
@@ -29,7 +29,7 @@ var lossReasons = []wire.Gap_Reason{
 
 func (e *engine) hasLossGap(day cell.Day) bool {
 	return slices.ContainsFunc(lossReasons, func(reason wire.Gap_Reason) bool {
-		return e.draft.gaps[reason].contains(day)
+		return e.builder.gaps[reason].contains(day)
 	})
 }
 
@@ -69,12 +69,12 @@ func (e *engine) refreshCoverage() {
 	e.refreshPreviousHashes()
 	e.needsCheckpoint = e.needsCheckpoint || len(e.state.LateBuyers) > 0
 	e.lateDays, e.state.LateBuyers = nil, nil
-	if agreed := e.clock.agreed; !agreed.IsZero() && e.draft.releasedThrough > agreed.Add(maxClockLead).Unix() {
-		e.draft.gaps[wire.Gap_WRONG_CLOCK].add(e.getDay(agreed.Unix()), e.getDay(e.draft.releasedThrough-1))
+	if agreed := e.clock.agreed; !agreed.IsZero() && e.builder.releasedThrough > agreed.Add(maxClockLead).Unix() {
+		e.builder.gaps[wire.Gap_WRONG_CLOCK].add(e.getDay(agreed.Unix()), e.getDay(e.builder.releasedThrough-1))
 	}
 	e.checkControlTotals()
 	for _, reason := range lossReasons {
-		e.draft.gaps[reason].removeAll(e.state.VerifiedDays)
+		e.builder.gaps[reason].removeAll(e.state.VerifiedDays)
 	}
 	e.refreshRecordingSince()
 	e.refreshLaneCoverage()
@@ -82,7 +82,7 @@ func (e *engine) refreshCoverage() {
 	e.rejected.forgetReconciledOriginals(e.listReconciledDays())
 	e.rejected.forgetEvictedDays(e.listReconciledDays())
 	e.listRejectedDays()
-	e.draft.gaps[wire.Gap_NO_TRANSACTIONS], e.draft.silentClosures = e.classifySilence()
+	e.builder.gaps[wire.Gap_NO_TRANSACTIONS], e.builder.silentClosures = e.classifySilence()
 }
 
 func (e *engine) refreshRecordingSince() {
@@ -94,7 +94,7 @@ func (e *engine) refreshRecordingSince() {
 	start, earliest := getHourStart(e.clock.getStartTime().Unix()), e.state.EarliestTime
 	if earliest == 0 && start != e.state.EmptyStart {
 		e.state.EmptyStart, e.needsCheckpoint = start, true
-	} else if earliest != 0 && (e.draft.recordingSince == 0 || earliest < e.draft.recordingSince) {
+	} else if earliest != 0 && (e.builder.recordingSince == 0 || earliest < e.builder.recordingSince) {
 		// The gateway would have recorded any earlier sale of the first day from its own start on.
 		start = cmp.Or(e.state.EmptyStart, start)
 		for _, downtime := range e.clock.downtimes {
@@ -108,15 +108,15 @@ func (e *engine) refreshRecordingSince() {
 	// An open day before the recording holds no sale. A successor of this gateway must not take it for a gap, nor an
 	// aggregator for the first recorded day.
 	lastUnrecordedDay := cell.MaxDay
-	if e.draft.recordingSince != 0 {
-		lastUnrecordedDay = e.getDay(e.draft.recordingSince) - 1
+	if e.builder.recordingSince != 0 {
+		lastUnrecordedDay = e.getDay(e.builder.recordingSince) - 1
 	}
-	e.draft.withholding.remove(0, lastUnrecordedDay)
+	e.builder.withholding.remove(0, lastUnrecordedDay)
 }
 
 // extendRecording lowers the summary's recording_since to unixTime.
 func (e *engine) extendRecording(unixTime int64) {
-	e.draft.recordingSince = minNonzero(e.draft.recordingSince, unixTime)
+	e.builder.recordingSince = minNonzero(e.builder.recordingSince, unixTime)
 }
 
 func (e *engine) extendRecordingToDay(day cell.Day) {
@@ -136,11 +136,11 @@ func minNonzero(a, b int64) int64 {
 // gap between runs needs it, or the day would look complete until the next run.
 // Earlier history ends the gap before the recording, so the same version lists the silent days that follow it.
 func (e *engine) listLateDays() {
-	e.draft.withholding.addAll(e.lateDays)
-	if e.draft.recordingSince != e.summary.RecordingSince {
+	e.builder.withholding.addAll(e.lateDays)
+	if e.builder.recordingSince != e.summary.RecordingSince {
 		gapDays, closureDays := e.classifySilence()
-		e.draft.gaps[wire.Gap_NO_TRANSACTIONS].addAll(gapDays)
-		e.draft.silentClosures.addAll(closureDays)
+		e.builder.gaps[wire.Gap_NO_TRANSACTIONS].addAll(gapDays)
+		e.builder.silentClosures.addAll(closureDays)
 	}
 }
 
@@ -171,7 +171,7 @@ func (e *engine) adoptCoverage(base *wire.Summary) error {
 			counts[hour] = max(counts[hour], footfalls[hour])
 		}
 	}
-	silentDays := newDraft(base).gaps[wire.Gap_NO_TRANSACTIONS]
+	silentDays := newSummaryBuilder(base).gaps[wire.Gap_NO_TRANSACTIONS]
 	if lastDay := e.getDay(base.ReleasedThrough) - 1; days[0].Day <= lastDay {
 		explained := daySet{{First: days[0].Day, Last: lastDay}}
 		explained.removeAll(silentDays)
@@ -182,18 +182,18 @@ func (e *engine) adoptCoverage(base *wire.Summary) error {
 			}
 		}
 	}
-	silentClosures := newDraft(base).silentClosures
+	silentClosures := newSummaryBuilder(base).silentClosures
 	e.state.ExplainedDays.removeAll(silentClosures)
 	e.state.AdoptedSilentDays.addAll(silentClosures)
-	e.draft.silentClosures.addAll(silentClosures)
+	e.builder.silentClosures.addAll(silentClosures)
 	return nil
 }
 
 // ReportSecondGateway lists as gaps the days for which, by an aggregator's report, a fenced gateway holds sales.
 func (g *Gateway) ReportSecondGateway(conflict *wire.Conflict) error {
 	_, err := g.updateState(func(e *engine) error {
-		if !proto.Equal(conflict, e.draft.adoptedConflict) {
-			e.draft.adoptedConflict = proto.CloneOf(conflict)
+		if !proto.Equal(conflict, e.builder.adoptedConflict) {
+			e.builder.adoptedConflict = proto.CloneOf(conflict)
 			return e.markPossiblyLost(daySet{crdt.ToDayRange(conflict)}, wire.Gap_SECOND_GATEWAY)
 		}
 		return nil
@@ -219,7 +219,7 @@ func (g *Gateway) ClearListedGaps(days *wire.DayRange) error {
 	_, err := g.updateState(func(e *engine) error {
 		for _, cleared := range e.clearGaps(crdt.ToDayRange(days)) {
 			e.rejected.clearDays(cleared)
-			e.draft.withholding.add(cleared.First, cleared.Last)
+			e.builder.withholding.add(cleared.First, cleared.Last)
 		}
 		return nil
 	})
@@ -237,12 +237,12 @@ func (e *engine) clearGaps(days cell.DayRange) (cleared daySet) {
 	if days.First > days.Last {
 		return nil
 	}
-	gaps := &e.draft.gaps
+	gaps := &e.builder.gaps
 	// The aggregators list the silence of a removed closure at once, so it can be cleared before the next run.
-	for day := range slices.Clone(e.draft.silentClosures).iterateDays {
+	for day := range slices.Clone(e.builder.silentClosures).iterateDays {
 		if e.store.IsTradingDay(day) {
 			gaps[wire.Gap_NO_TRANSACTIONS].add(day, day)
-			e.draft.silentClosures.remove(day, day)
+			e.builder.silentClosures.remove(day, day)
 		}
 	}
 	for reason := range gapReasonCount {

@@ -14,6 +14,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/tools/oracle"
@@ -26,8 +27,10 @@ const oneDay = 24 * time.Hour
 var getTestCatalog = sync.OnceValue(func() *chain.Catalog {
 	file := simulate.NewChain(simulate.Options{}).BuildFile()
 	file.Stores[0].TimeZone = "UTC"
-	file.Aggregators = []chain.FileAggregator{{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}}
-	catalog, err := chain.Compile(file, nil)
+	file.Aggregators = []chainfile.FileAggregator{
+		{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"},
+	}
+	catalog, err := chainfile.Compile(file, nil)
 	if err != nil {
 		panic(err)
 	}

@@ -224,7 +224,7 @@ func (e *engine) ingestLine(
 			"they could overflow the store's totals")
 	}
 	isEarliest := e.state.EarliestTime == 0 || added.Time < e.state.EarliestTime
-	if arrived.isHistory && !arrived.isFromLane && isEarliest && added.Day != e.getDay(e.draft.recordingSince) {
+	if arrived.isHistory && !arrived.isFromLane && isEarliest && added.Day != e.getDay(e.builder.recordingSince) {
 		e.extendRecordingToDay(added.Day) // An export has whole days.
 	}
 	return added, e.appendRecord(added)

@@ -46,24 +46,24 @@ func (e *engine) isCoveredUntil(day cell.Day, limit int64) bool {
 // confirms after the loss reaches this disk as on any day, so the day need not have ended.
 func (e *engine) hasLaneEvidence(day cell.Day) bool {
 	// A day that precedes the recording even after a whole replay is in no outbox and no cell, and is a gap as such.
-	if firstDay := e.getDay(e.draft.recordingSince); day < firstDay && day < e.getDay(e.state.EarliestTime) {
+	if firstDay := e.getDay(e.builder.recordingSince); day < firstDay && day < e.getDay(e.state.EarliestTime) {
 		return e.hasLanes(day) && e.hasLaneEvidence(firstDay)
 	}
 	_, isDeleted := e.state.Deleted[day]
 	if isDeleted || !e.isCoveredUntil(day, e.state.Lanes.LossTime) || e.cells.IsExpired(day) {
 		return false
 	}
-	return !e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS].contains(day) || !e.rejected.listEntryDays().contains(day)
+	return !e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS].contains(day) || !e.rejected.listEntryDays().contains(day)
 }
 
 // refreshLaneCoverage is the part of refreshCoverage that follows from the cursors.
 func (e *engine) refreshLaneCoverage() {
-	gaps, through := &e.draft.gaps, e.draft.releasedThrough
+	gaps, through := &e.builder.gaps, e.builder.releasedThrough
 	gaps[wire.Gap_MISSING_LANE] = nil
-	if len(e.store.Lanes) == 0 || e.draft.recordingSince == 0 {
+	if len(e.store.Lanes) == 0 || e.builder.recordingSince == 0 {
 		return
 	}
-	days := e.selectLaneDays(e.getDay(e.draft.recordingSince), e.getDay(through-1))
+	days := e.selectLaneDays(e.getDay(e.builder.recordingSince), e.getDay(through-1))
 	days.removeAll(e.state.Lanes.CoveredDays)
 	for day := range days.iterateDays {
 		switch isCovered := e.isCoveredUntil(day, through); {
@@ -102,7 +102,7 @@ func (e *engine) discardLaneClaims() {
 // adoptLaneCoverage takes over what the writer of the adopted version knew from its lanes. The outboxes start again if
 // this disk lacks any line that they have delivered to it.
 func (e *engine) adoptLaneCoverage(a adoption) {
-	lanes, adopted := &e.state.Lanes, newDraft(a.base)
+	lanes, adopted := &e.state.Lanes, newSummaryBuilder(a.base)
 	e.discardLaneClaims()
 	lanes.CoveredDays = nil
 	if a.base.RecordingSince != 0 {
@@ -123,9 +123,9 @@ func (e *engine) adoptLaneCoverage(a adoption) {
 		}
 	}
 	e.rejected.forgetEvictedDays(slices.Concat(evictedDays, lanes.SettledDays))
-	e.draft.gaps[cmp.Or(a.reason, wire.Gap_GATEWAY_REPLACED)].addAll(evictedDays)
+	e.builder.gaps[cmp.Or(a.reason, wire.Gap_GATEWAY_REPLACED)].addAll(evictedDays)
 	for _, reason := range laneLossReasons { // This disk's own doubts about those days are outdated.
-		e.draft.gaps[reason].removeAll(lanes.SettledDays)
+		e.builder.gaps[reason].removeAll(lanes.SettledDays)
 	}
 	if a.reason != wire.Gap_GATEWAY_REPLACED || len(e.state.Deleted)+len(evictedDays) > 0 {
 		lanes.laneCursors = laneCursors{}

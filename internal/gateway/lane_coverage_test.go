@@ -100,7 +100,7 @@ func TestLostOnlyCopyLeavesItsDayAGap(t *testing.T) {
 	s.replaceDisk(nil)
 	s.syncAsNewProcess()
 	s.reportUntil(4*oneDay, s.a, s.b)
-	if !s.engine.draft.gaps[wire.Gap_MISSING_LANE].contains(getTestDay(1)) || !s.isFlagged(0) || s.isFlagged(2) {
+	if !s.engine.builder.gaps[wire.Gap_MISSING_LANE].contains(getTestDay(1)) || !s.isFlagged(0) || s.isFlagged(2) {
 		t.Errorf("after a takeover, gaps are %q and unverified days %v", s.formatGaps(), s.GetStatus().Unverified)
 	}
 }

@@ -135,5 +135,5 @@ func (e *engine) isObsolete(line *pos.Line) bool {
 	}
 	day := e.getDay(line.Time.Unix())
 	return day < e.state.Lanes.ReplayStart ||
-		e.isRawDataDeleted(day, line.Time.Unix()) && !e.draft.gaps[wire.Gap_MISSING_LANE].contains(day)
+		e.isRawDataDeleted(day, line.Time.Unix()) && !e.builder.gaps[wire.Gap_MISSING_LANE].contains(day)
 }

@@ -15,8 +15,8 @@ type lateBuyers map[cell.Day]map[basket.Shopper]bool
 
 // countLateBuyer adds the shopper of r if r is a sale of an ended day.
 func (e *engine) countLateBuyer(r *link.Record) {
-	if r.Kind != link.KindSale || r.IsDerived() || r.Time >= e.draft.releasedThrough ||
-		len(e.state.LateBuyers[r.Day]) >= e.catalog.Privacy.MinShoppers || r.Day >= e.getDay(e.draft.releasedThrough) {
+	if r.Kind != link.KindSale || r.IsDerived() || r.Time >= e.builder.releasedThrough ||
+		len(e.state.LateBuyers[r.Day]) >= e.catalog.Privacy.MinShoppers || r.Day >= e.getDay(e.builder.releasedThrough) {
 		return
 	}
 	shopper := e.shoppers.selectCounted(r.Shopper, e.catalog.Privacy.DistinctAnonymous)
@@ -38,9 +38,9 @@ func (e *engine) countLateBuyer(r *link.Record) {
 // listLateUploads lists as withheld each recorded day with k late buyers. The days before the recording are a gap.
 func (e *engine) listLateUploads() {
 	for day, buyers := range e.state.LateBuyers {
-		since := e.draft.recordingSince
+		since := e.builder.recordingSince
 		if len(buyers) >= e.catalog.Privacy.MinShoppers && since != 0 && day >= e.getDay(since) {
-			e.draft.withholding.add(day, day)
+			e.builder.withholding.add(day, day)
 		}
 	}
 }

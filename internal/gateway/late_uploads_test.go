@@ -32,7 +32,10 @@ func TestLateSalesOfUnderTenBuyersCreateNoVersion(t *testing.T) {
 		t.Fatalf("the version is %d, expected %d", actual, version)
 	}
 	s.send(newSales("tenth", 10, 12*time.Hour)[9])
-	if days := newDraft(s.GetSummary()).withholding; !days.contains(getTestDay(0)) || days.contains(getTestDay(1)) {
+	if days := newSummaryBuilder(
+		s.GetSummary(),
+	).withholding; !days.contains(getTestDay(0)) ||
+		days.contains(getTestDay(1)) {
 		t.Errorf("withheld days are %v, expected day 0 and not day 1", days)
 	}
 }

@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/txlog"
 )
@@ -24,5 +24,5 @@ func (s linkStore) AppendRecord(r *link.Record) error { return s.appendRecord(r)
 func (s linkStore) IsSaleDeleted(r *link.Record) bool { return s.isSaleDeleted(r) }
 func (s linkStore) MayBeAdopted(r *link.Record) bool  { return s.state.Recovery.mayHold(r) }
 func (s linkStore) IsExpired(day cell.Day) bool       { return s.cells.IsExpired(day) }
-func (s linkStore) GetCalendar() chain.Calendar       { return s.store.Calendar }
+func (s linkStore) GetCalendar() calendar.Calendar    { return s.store.Calendar }
 func (s linkStore) GetWindow() time.Duration          { return s.getWindow() }

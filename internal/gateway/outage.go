@@ -40,7 +40,7 @@ func (e *engine) hasUnalignedOutage(day cell.Day, history *tradingHistory) bool 
 		return false
 	}
 	hours := e.store.Calendar.ListHours(day)
-	for index := 1; index < len(hours) && hours[index].End.Unix() <= e.draft.releasedThrough; index++ {
+	for index := 1; index < len(hours) && hours[index].End.Unix() <= e.builder.releasedThrough; index++ {
 		first, second := hours[index-1].Slot, hours[index].Slot
 		if max(first, second) >= cell.HoursPerDay || busy[first] == 0 || busy[second] == 0 {
 			continue

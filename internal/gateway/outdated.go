@@ -105,9 +105,9 @@ func (e *engine) reportOutdatedDays(cells []cell.Cell) {
 	e.state.Caveats = e.state.Caveats.join(added...)
 }
 
-// ObserveWelcome takes note of an aggregator's reply to a heartbeat. A newer catalog follows the welcome that announces
-// the time, so only the next welcome of the same connection shows that there was none.
-func (g *Gateway) ObserveWelcome(isFirstOfConnection bool) {
+// ObserveHelloResponse takes note of an aggregator's reply to a heartbeat. A newer catalog follows the hello response
+// that announces the time, so only the next hello response of the same connection shows that there was none.
+func (g *Gateway) ObserveHelloResponse(isFirstOfConnection bool) {
 	// It logs a failure, after which more lines count as unconfirmed.
 	_, _ = g.updateState(func(e *engine) error {
 		if e.hasOtherCategories() { // A start with a newer bundle.
@@ -116,9 +116,9 @@ func (g *Gateway) ObserveWelcome(isFirstOfConnection bool) {
 			}
 		}
 		if !isFirstOfConnection {
-			e.state.FirstUnconfirmed = max(e.state.FirstUnconfirmed, e.logEndAtWelcome)
+			e.state.FirstUnconfirmed = max(e.state.FirstUnconfirmed, e.logEndAtHelloResponse)
 		}
-		e.logEndAtWelcome = e.log.GetEnd()
+		e.logEndAtHelloResponse = e.log.GetEnd()
 		return nil
 	})
 }

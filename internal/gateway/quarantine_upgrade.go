@@ -17,8 +17,8 @@ type quarantine struct {
 	// Counted sums the adopted cells and the excess of the replays.
 	Counted dailyTotals `json:"counted"`
 	// IntactDays are those of which the log had exactly the adopted sums.
-	IntactDays daySet   `json:"intact_days"`
-	Exposure   exposure `json:"exposure"`
+	IntactDays daySet          `json:"intact_days"`
+	Quarantine quarantineRange `json:"exposure"`
 }
 
 // upgradeRecovery leaves a quarantine in the state if an adoption must follow.
@@ -33,8 +33,8 @@ func (e *engine) upgradeRecovery() {
 		e.state.Quarantine = &quarantine{}
 	case held == nil:
 	case isUnfinished || held.Horizon > e.state.DeletedThrough ||
-		len(e.draft.gaps[wire.Gap_GATEWAY_REPLACED])+len(e.draft.gaps[wire.Gap_DAMAGED_LOG]) > 0:
-		e.state.Recovery.Exposure = held.Exposure
+		len(e.builder.gaps[wire.Gap_GATEWAY_REPLACED])+len(e.builder.gaps[wire.Gap_DAMAGED_LOG]) > 0:
+		e.state.Recovery.Quarantine = held.Quarantine
 	default: // The adopted days have left the log, and accept no transaction, like any other day without raw data.
 		for day := range held.Counted {
 			e.state.Deleted.add(day, dayTotals{})

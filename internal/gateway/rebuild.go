@@ -58,7 +58,7 @@ func (e *engine) keepUnsentDays(central *wire.Delta) *wire.Delta {
 		central.Summary.Version >= e.summary.Version {
 		return central
 	}
-	unsentDays := newDraft(central.Summary).withholding
+	unsentDays := newSummaryBuilder(central.Summary).withholding
 	unsentDays.remove(e.getFirstRevisableDay(central.Summary.RecordedThrough), cell.MaxDay)
 	kept := &wire.Delta{Summary: &wire.Summary{Digest: central.Summary.Digest}, Blocks: slices.Clone(central.Blocks)}
 	for _, info := range e.cells.ListDays() {
@@ -88,9 +88,9 @@ func (e *engine) keepLoggedGaps() {
 		case gap.Reason.IsCleared():
 			e.state.ExplainedDays.add(days.First, days.Last)
 		case gap.Reason == wire.Gap_CONTROL_TOTAL_MISMATCH: // Its totals may be lost, and one other field must not end it.
-			e.draft.gaps[wire.Gap_DAMAGED_LOG].add(days.First, days.Last)
+			e.builder.gaps[wire.Gap_DAMAGED_LOG].add(days.First, days.Last)
 		}
-		e.draft.addGaps([]*wire.Gap{gap})
+		e.builder.addGaps([]*wire.Gap{gap})
 	}
 }
 

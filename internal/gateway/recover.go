@@ -116,7 +116,7 @@ func (e *engine) recoverState() error {
 	needsSalvage := len(newlyLost) > 0 || e.state.IsRebuilding || e.dayFileDamage != nil
 	switch {
 	case needsSalvage:
-		err = e.salvageLog(newlyLost, dropped)
+		err = e.recoverDamagedLog(newlyLost, dropped)
 	case e.state.Quarantine != nil:
 		err = e.adoptCells(adoption{base: e.summary})
 	default:
@@ -157,8 +157,8 @@ func (e *engine) openLog() (newlyLost []txlog.Range, err error) {
 		e.summary, e.needsCheckpoint = e.published, true // The log has lost versions that may have been sent.
 	}
 	e.clock.startFromSaved(e.savedClock, e.state.Downtimes)
-	e.draft, e.ackedVersion = newDraft(e.summary), max(e.ackedVersion, e.savedAckedVersion)
-	rejectedDays := &e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS]
+	e.builder, e.ackedVersion = newSummaryBuilder(e.summary), max(e.ackedVersion, e.savedAckedVersion)
+	rejectedDays := &e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS]
 	newlyLost = slices.DeleteFunc(slices.Clone(e.state.LostRanges), func(lost txlog.Range) bool {
 		return slices.ContainsFunc(known, func(r txlog.Range) bool { return r.Start <= lost.Start && lost.End <= r.End })
 	})
@@ -245,24 +245,24 @@ func (e *engine) indexRecord(position txlog.Position, payload []byte) error {
 	return e.decodeProgress(payload)
 }
 
-// salvageLog continues after committed records were lost. A lost transaction was either released, and a replay must
-// not count it again, or pending, and only a replay can recover it. That is the situation of a restored disk.
-func (e *engine) salvageLog(lost []txlog.Range, dropped daySet) error {
+// recoverDamagedLog continues after committed records were lost. A lost transaction was either released, and a replay
+// must not count it again, or pending, and only a replay can recover it. That is the situation of a restored disk.
+func (e *engine) recoverDamagedLog(lost []txlog.Range, dropped daySet) error {
 	var suspectDays daySet
 	hasLostRecords := len(lost) > 0
 	if hasLostRecords {
 		e.logger.Error("the log is damaged; intact transactions are kept, and the days that may lack some are "+
 			"listed as gaps", "lost_ranges", lost)
-		suspectDays = e.draft.listUnreleasedDays()
+		suspectDays = e.builder.listUnreleasedDays()
 		for _, day := range e.buffer.ListPendingDays() {
 			suspectDays.add(day, day)
 		}
 	}
 	previousDay := e.getDay(e.clock.now.Unix())
-	if len(lost) > 0 && e.draft.releasedThrough > 0 {
+	if len(lost) > 0 && e.builder.releasedThrough > 0 {
 		// In the first grace period, the released time precedes the recording.
-		openDay := e.getDay(max(e.draft.releasedThrough, e.state.EmptyStart))
-		lastTime := min(e.draft.releasedThrough+cell.SecondsPerHour, e.clock.readTime().getLatest().Unix())
+		openDay := e.getDay(max(e.builder.releasedThrough, e.state.EmptyStart))
+		lastTime := min(e.builder.releasedThrough+cell.SecondsPerHour, e.clock.readTime().getLatest().Unix())
 		suspectDays.add(openDay, max(openDay, e.getDay(lastTime)))
 	}
 	// Transactions arrive roughly in time order, so a lost one is most likely dated between its neighbors.
@@ -288,12 +288,12 @@ func (e *engine) salvageLog(lost []txlog.Range, dropped daySet) error {
 	e.state.IsRebuilding = false
 	suspectDays.addAll(dropped)
 	e.state.Quarantine = nil // The loss voids what an earlier release knew to be intact.
-	earlierGaps := slices.Clone(e.draft.gaps[wire.Gap_DAMAGED_LOG])
+	earlierGaps := slices.Clone(e.builder.gaps[wire.Gap_DAMAGED_LOG])
 	err = e.adoptCells(adoption{e.summary, suspectDays, wire.Gap_DAMAGED_LOG})
 	if hasLostRecords { // The other copy of a lost record may have been an unacked cell of a dropped day.
 		e.state.DroppedGaps = nil
 	} else if awaitsRestore {
-		addedGaps := slices.Clone(e.draft.gaps[wire.Gap_DAMAGED_LOG])
+		addedGaps := slices.Clone(e.builder.gaps[wire.Gap_DAMAGED_LOG])
 		addedGaps.removeAll(earlierGaps)
 		e.state.DroppedGaps.addAll(addedGaps)
 	}

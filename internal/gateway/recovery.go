@@ -38,24 +38,26 @@ type recovery struct {
 	RetainUntil int64 `json:"retain_until,omitempty"`
 	// Archived has the sales and the refunds paid of each day that had lost raw data to retention before an adoption.
 	Archived map[cell.Day]archivedDay `json:"archived,omitempty"`
-	// Exposure bounds the transactions that a lost gateway may have sent in versions that the central tier never saved.
-	Exposure exposure                 `json:"exposure,omitzero"`
-	Reserves map[cell.Day]lostReserve `json:"reserves,omitempty"`
+	// Quarantine bounds the transactions that a lost gateway may have sent in versions that the central tier never saved.
+	Quarantine quarantineRange          `json:"exposure,omitzero"`
+	Reserves   map[cell.Day]lostReserve `json:"reserves,omitempty"`
 	// OutdatedTotalDays have gained a transaction that may be newer than their control totals.
 	OutdatedTotalDays daySet `json:"outdated_total_days,omitempty"`
 	// UnallocatedDays have sales that have lost their hour and category since the adoption.
 	UnallocatedDays daySet `json:"unallocated_days,omitempty"`
 }
 
-// exposure is the transactions of Days that are dated before Before, in Unix seconds.
-type exposure struct {
+// quarantineRange is the transactions of Days that are dated before Before, in Unix seconds.
+type quarantineRange struct {
 	Days   daySet `json:"days"`
 	Before int64  `json:"before"`
 }
 
 // contains reports whether r must leave in a day total: a second fold of an hour that an observer has seen could differ
 // from the first by one basket.
-func (x exposure) contains(r *link.Record) bool { return r.Time < x.Before && x.Days.contains(r.Day) }
+func (x quarantineRange) contains(r *link.Record) bool {
+	return r.Time < x.Before && x.Days.contains(r.Day)
+}
 
 // mayHold reports whether the adopted cells can hold the effect of r. Only its date decides.
 func (c *recovery) mayHold(r *link.Record) bool {
@@ -69,7 +71,7 @@ func (c *recovery) isUnreleased(day cell.Day, slot cell.Slot) bool {
 
 // mustLeaveInDayTotal reports whether another disk may have folded the hour of r.
 func (c *recovery) mustLeaveInDayTotal(r *link.Record) bool {
-	return c.Exposure.contains(r) || r.Time <= c.Horizon && c.isUnreleased(r.Day, r.Slot)
+	return c.Quarantine.contains(r) || r.Time <= c.Horizon && c.isUnreleased(r.Day, r.Slot)
 }
 
 // joinRange records that the adopted cells can have a sale of any of days on any other.
@@ -148,8 +150,8 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 // addWaitingGaps makes gaps of the days with a saved transaction that may not count yet, verified or not.
 func (e *engine) addWaitingGaps() {
 	for _, day := range e.state.Recovery.ListWaitingDays() {
-		if !e.draft.gaps[wire.Gap_CLEARED].contains(day) {
-			e.draft.gaps[cmp.Or(e.state.Recovery.Reason, wire.Gap_GATEWAY_REPLACED)].add(day, day)
+		if !e.builder.gaps[wire.Gap_CLEARED].contains(day) {
+			e.builder.gaps[cmp.Or(e.state.Recovery.Reason, wire.Gap_GATEWAY_REPLACED)].add(day, day)
 		}
 	}
 }
@@ -225,12 +227,12 @@ func (e *engine) findBookingDay(day cell.Day) cell.Day {
 // markPossiblyLost makes gaps of days, of which another disk may have transactions. A refund among those would revise
 // any retained day of the correction window before them.
 func (e *engine) markPossiblyLost(days daySet, reason wire.Gap_Reason) error {
-	e.draft.gaps[reason].addAll(days)
+	e.builder.gaps[reason].addAll(days)
 	e.discardControlTotals(days)
 	e.discardLaneClaims()
 	for _, lost := range days {
-		firstSaleDay := max(lost.First-cell.Day(e.catalog.CorrectionWindowDays), e.getDay(e.draft.recordingSince))
-		if e.draft.recordingSince == 0 {
+		firstSaleDay := max(lost.First-cell.Day(e.catalog.CorrectionWindowDays), e.getDay(e.builder.recordingSince))
+		if e.builder.recordingSince == 0 {
 			firstSaleDay = lost.First
 		}
 		for day := min(firstSaleDay, lost.First); day <= lost.Last; day++ {

@@ -93,7 +93,7 @@ func TestLateBuyersCountAcrossARestart(t *testing.T) {
 	}
 	isListed := func() bool {
 		s.syncCentral()
-		return newDraft(s.central.Summary).withholding.contains(getTestDay(0))
+		return newSummaryBuilder(s.central.Summary).withholding.contains(getTestDay(0))
 	}
 	if isListed() {
 		t.Fatal("day 0 is listed with 9 late buyers, expected only with 10")

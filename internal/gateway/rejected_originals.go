@@ -42,7 +42,7 @@ func (e *engine) findRevisedDays(entry *RejectedEntry) error {
 	}
 	days, err := e.links.ListRevisedDays(id, entry.ReceiptID != "")
 	for _, day := range days {
-		if !slices.Contains(entry.RevisedDays, day) && !e.draft.gaps[wire.Gap_CLEARED].contains(day) {
+		if !slices.Contains(entry.RevisedDays, day) && !e.builder.gaps[wire.Gap_CLEARED].contains(day) {
 			entry.RevisedDays, e.rejected.needsSnapshot = append(entry.RevisedDays, day), true
 		}
 	}
@@ -52,7 +52,7 @@ func (e *engine) findRevisedDays(entry *RejectedEntry) error {
 // listRefundsOfRejectedSales returns the days with a refund whose unknown original may be a rejected transaction.
 func (e *engine) listRefundsOfRejectedSales() (days []cell.Day) {
 	waitingVoidCounts := e.countWaitingVoids()
-	for _, rejected := range e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] {
+	for _, rejected := range e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS] {
 		for day := rejected.Last + 1; day <= rejected.Last+cell.Day(e.catalog.CorrectionWindowDays); day++ {
 			received := e.state.Received[day]
 			if received.UnlinkedCount > 0 || !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day] > 0 {

@@ -109,7 +109,7 @@ func (e *engine) listRejectedDays() {
 	days.removeAll(e.listReconciledDays())
 	e.rejected.addOriginalDays(&days)
 	days.addAll(e.rejected.listVoidDays())
-	e.draft.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
+	e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS] = days
 }
 
 // evictRejections evicts the entries that were rejected before windowStart. One that a slow clock rejected stays while

@@ -63,21 +63,22 @@ func (e *engine) runRelease(options privacy.RunOptions) error {
 		return err
 	}
 	// After a settle or a close early in an hour, the previous hour stays released during its grace period.
-	previous := e.draft.releasedThrough
+	previous := e.builder.releasedThrough
 	if through.Unix() >= previous || previous > reading.now.Unix() {
-		e.draft.releasedThrough = through.Unix()
+		e.builder.releasedThrough = through.Unix()
 	}
-	status := e.buffer.GetStatus(time.Unix(e.draft.releasedThrough, 0))
-	e.draft.withholding, e.draft.hasPendingReturns, e.draft.postedLate = nil, status.HasPendingReturns, status.PostedLate
+	status := e.buffer.GetStatus(time.Unix(e.builder.releasedThrough, 0))
+	e.builder.withholding = nil
+	e.builder.hasPendingReturns, e.builder.postedLate = status.HasPendingReturns, status.PostedLate
 	reservedHours := append(e.listLostReserveHours(), status.ReservedHours...)
-	e.draft.reservedHours = slices.Compact(slices.Sorted(slices.Values(reservedHours)))
+	e.builder.reservedHours = slices.Compact(slices.Sorted(slices.Values(reservedHours)))
 	// Raw data is deleted a day at a time, so a refund can still be linked to a sale of the day before the window.
-	e.draft.revisableSince = min(max(e.getFirstRevisableDay(e.draft.releasedThrough)-1, 0),
+	e.builder.revisableSince = min(max(e.getFirstRevisableDay(e.builder.releasedThrough)-1, 0),
 		e.buffer.GetEarliestPendingDay())
 	for _, day := range status.WithheldDays {
-		e.draft.withholding.add(day, day)
+		e.builder.withholding.add(day, day)
 	}
-	e.draft.overdueDays = status.OverdueDays
+	e.builder.overdueDays = status.OverdueDays
 	if err := e.findRejectedOriginals(); err != nil {
 		return err
 	}
@@ -86,7 +87,7 @@ func (e *engine) runRelease(options privacy.RunOptions) error {
 		return err
 	}
 
-	if previous > 0 && e.getDay(e.draft.releasedThrough) > e.getDay(previous) {
+	if previous > 0 && e.getDay(e.builder.releasedThrough) > e.getDay(previous) {
 		if err := e.log.Roll(); err != nil {
 			return err
 		}
@@ -132,7 +133,7 @@ func (e *engine) foldPending(options privacy.RunOptions) (time.Time, error) {
 		return time.Time{}, err
 	}
 	if hasChanged {
-		e.draft.recordedThrough = max(e.draft.recordedThrough, e.coarsenLatestTime())
+		e.builder.recordedThrough = max(e.builder.recordedThrough, e.coarsenLatestTime())
 	}
 	e.needsCheckpoint = e.needsCheckpoint || len(released.Cells) > 0 || options.ClosesEarly()
 	e.addReleasedCaveats(&released)

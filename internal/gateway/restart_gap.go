@@ -28,11 +28,11 @@ func (g *Gateway) AddRestartGap() error {
 	_, err := g.updateState(func(e *engine) error {
 		e.readRunTime()
 		backupTime := e.state.UnverifiedSince
-		if backupTime == 0 || e.draft.recordingSince == 0 {
+		if backupTime == 0 || e.builder.recordingSince == 0 {
 			return nil
 		}
 		// The lost disk has accepted transactions of the whole correction window.
-		first := max(e.getFirstRevisableDay(backupTime), e.getDay(e.draft.recordingSince))
+		first := max(e.getFirstRevisableDay(backupTime), e.getDay(e.builder.recordingSince))
 		days := daySet{{First: first, Last: max(first, e.getDay(e.clock.getStartTime().Unix()))}}
 		return e.listPossiblyLostDays(days, "the aggregators have lost data, and cannot show that this disk is no backup")
 	})

@@ -141,7 +141,7 @@ func (e *engine) findSilentDays(isExpected func(cell.Day) bool) (silentDays dayS
 			silentDays.addAll(run.days)
 		}
 	}
-	through := e.draft.releasedThrough
+	through := e.builder.releasedThrough
 	lastDay := e.getDay(through)
 	for day := slices.Min(slices.Collect(maps.Keys(e.state.Activity))); day <= lastDay; day++ {
 		counts := e.state.Activity[day]

@@ -51,11 +51,21 @@ func (g *Gateway) GetStatus() Status {
 	reading := g.clock.readTime()
 	summary := g.published
 	status := Status{
-		Store: g.store.ID, Version: summary.Version, AckedVersion: g.ackedVersion, ChainRevision: g.catalog.Revision,
-		Time: reading.now.UTC(), IsClockConfirmed: reading.isConfirmed(),
-		ReleasedThrough: time.Unix(summary.ReleasedThrough, 0).UTC(), HasPendingReturns: summary.HasPendingReturns,
-		Withholding: append([]cell.DayRange{}, newDraft(summary).withholding...), Gaps: []Gap{}, Warnings: []string{},
-		Unverified: []cell.DayRange{}, Lanes: g.listLanes(reading.getLatest()),
+		Store:             g.store.ID,
+		Version:           summary.Version,
+		AckedVersion:      g.ackedVersion,
+		ChainRevision:     g.catalog.Revision,
+		Time:              reading.now.UTC(),
+		IsClockConfirmed:  reading.isConfirmed(),
+		ReleasedThrough:   time.Unix(summary.ReleasedThrough, 0).UTC(),
+		HasPendingReturns: summary.HasPendingReturns,
+		Withholding: append(
+			[]cell.DayRange{},
+			newSummaryBuilder(summary).withholding...),
+		Gaps:       []Gap{},
+		Warnings:   []string{},
+		Unverified: []cell.DayRange{},
+		Lanes:      g.listLanes(reading.getLatest()),
 	}
 	status.CopyCount = countCopies(status.Lanes)
 	for _, caveat := range summary.Caveats {

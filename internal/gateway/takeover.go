@@ -39,12 +39,12 @@ func (g *Gateway) SaveEpoch(epoch, writer uint64) error {
 // listFirstDayAsLost makes a gap of the day on which this disk began to record. The earlier days precede the recording.
 func (e *engine) listFirstDayAsLost() {
 	day := e.getDay(cmp.Or(e.state.EmptyStart, e.clock.getStartTime().Unix()))
-	e.draft.gaps[wire.Gap_GATEWAY_REPLACED].add(day, day)
+	e.builder.gaps[wire.Gap_GATEWAY_REPLACED].add(day, day)
 }
 
 // listSuspectDays returns the days for which the gateway that wrote central may have held unreleased transactions.
 func (e *engine) listSuspectDays(central *wire.Summary) daySet {
-	adopted := newDraft(central)
+	adopted := newSummaryBuilder(central)
 	days := adopted.listUnreleasedDays()
 	lastDay := e.getDay(e.clock.getStartTime().Unix())
 	firstDay := lastDay
@@ -55,11 +55,11 @@ func (e *engine) listSuspectDays(central *wire.Summary) daySet {
 	return days
 }
 
-// extendExposure adds what the writer of central may have sent in later versions. Without its promise, that is
+// extendQuarantine adds what the writer of central may have sent in later versions. Without its promise, that is
 // everything up to this process's start.
-func (e *engine) extendExposure(central *wire.Summary) {
-	exposed := &e.state.Recovery.Exposure
-	exposed.Days.addAll(e.draft.gaps[wire.Gap_GATEWAY_REPLACED])
+func (e *engine) extendQuarantine(central *wire.Summary) {
+	exposed := &e.state.Recovery.Quarantine
+	exposed.Days.addAll(e.builder.gaps[wire.Gap_GATEWAY_REPLACED])
 	if central.AnnouncedThrough == 0 {
 		exposed.Before = e.clock.getStartTime().Unix()
 		return
@@ -76,7 +76,7 @@ func (g *Gateway) GetExposedThrough() (unixTime int64, shouldAnnounce bool) {
 	if g.engine == nil {
 		return g.clock.getStartTime().Unix(), len(g.store.Lanes) > 0
 	}
-	return g.engine.state.Recovery.Exposure.Before - 1, len(g.store.Lanes) > 0
+	return g.engine.state.Recovery.Quarantine.Before - 1, len(g.store.Lanes) > 0
 }
 
 // ReadEpoch returns the epoch of a data directory that is not open, or 0 if it is damaged.
@@ -95,17 +95,17 @@ func ReadEpoch(config Config) (uint64, error) {
 // continueFromCentral restores from the version central, whose cells have been adopted.
 func (e *engine) continueFromCentral(central *wire.Summary) error {
 	// A dropped day is whole again, unless central lacks some of it, which the balance then shows.
-	e.draft.gaps[wire.Gap_DAMAGED_LOG].removeAll(e.state.DroppedGaps)
+	e.builder.gaps[wire.Gap_DAMAGED_LOG].removeAll(e.state.DroppedGaps)
 	e.state.DroppedDays, e.state.DroppedGaps, e.state.CopiedDays = nil, nil, nil
 	suspectDays := e.listSuspectDays(central)
 	// The totals behind an adopted mismatch are lost, so the agreement of one other field must not end its gap.
-	suspectDays.addAll(newDraft(central).gaps[wire.Gap_CONTROL_TOTAL_MISMATCH])
-	e.draft.addGaps(central.Gaps)
-	silentDays := newDraft(central).gaps[wire.Gap_NO_TRANSACTIONS]
+	suspectDays.addAll(newSummaryBuilder(central).gaps[wire.Gap_CONTROL_TOTAL_MISMATCH])
+	e.builder.addGaps(central.Gaps)
+	silentDays := newSummaryBuilder(central).gaps[wire.Gap_NO_TRANSACTIONS]
 	e.state.AdoptedSilentDays.addAll(silentDays)
 	e.state.ExplainedDays.removeAll(silentDays)
-	e.draft.adoptedConflict = central.AdoptedConflict
-	e.rejected.addEvictedDays(newDraft(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
+	e.builder.adoptedConflict = central.AdoptedConflict
+	e.rejected.addEvictedDays(newSummaryBuilder(central).gaps[wire.Gap_REJECTED_TRANSACTIONS])
 	e.logger.Warn("this disk is older than the central state; for the days listed as gaps, replay the tills' journals "+
 		"and send their control totals",
 		"central_version", central.Version, "days", suspectDays)

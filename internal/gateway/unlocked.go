@@ -11,8 +11,8 @@ import (
 // step makes, or nil. Outside Gateway.updateState, it just calls step.
 //
 // step has the buffer and the cell store to itself, and may read the catalog. It must use nothing else of the engine:
-// meanwhile, ingestDuringStep changes the log, the id index, the state and the draft. No version is created until step
-// has returned. If step fails or the process dies, recovery finds those transactions in the log like any others.
+// meanwhile, ingestDuringStep changes the log, the id index, the state and the builder. No version is created until
+// step has returned. If step fails or the process dies, recovery finds those transactions in the log like any others.
 func (e *engine) runUnlocked(options *privacy.RunOptions, step func() error) (err error) {
 	ingestMutex := e.ingestMutex // Only the mutex's holder may read the field, which commitWithRejected clears.
 	if ingestMutex == nil {

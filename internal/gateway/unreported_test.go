@@ -67,7 +67,7 @@ func requireLateSalesReported(t *testing.T, count int64) {
 	s.tradeOnDay(1)
 	s.send(newSales("late", int(count), time.Hour)...)
 	s.syncCentral()
-	reported := newDraft(s.central.Summary)
+	reported := newSummaryBuilder(s.central.Summary)
 	isListed := slices.ContainsFunc(append(reported.gaps[:], reported.listUnreleasedDays()),
 		func(days daySet) bool { return days.contains(getTestDay(0)) })
 	if cents := s.sumCentralDay(0)[cell.SalesCents]; cents != 2000+100*count && !isListed {

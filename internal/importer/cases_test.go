@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // caseCatalog has store S0001, which opened on 2026-01-01 in America/Chicago and starts its days at 04:00.
-var caseCatalog = must(chain.Compile(must(chain.ReadFile("testdata/cases/chain.yaml")), nil)).ForStore(0)
+var caseCatalog = must(chainfile.Compile(must(chainfile.ReadFile("testdata/cases/chain.yaml")), nil)).ForStore(0)
 
 // caseInput names a mapping and files in testdata/cases, separated by spaces. mappingEdit is a line to append to the
 // mapping, or OLD=>NEW.

@@ -60,15 +60,18 @@ func (e *entry) listEarlierTotals() []partTotal {
 
 // hasOtherOriginal reports whether a part of e names an original that no recorded part with its amount does.
 func (p *importPlan) hasOtherOriginal(e *entry, recorded *recordedReceipt) bool {
-	return slices.ContainsFunc(e.parts[:min(len(e.parts), len(recorded.originalIDs))], func(linked part) bool {
-		for index, id := range recorded.originalIDs {
-			if recorded.parts[index].amountCents == linked.amountCents && id != "" &&
-				(canBeSameID(id, linked.originalID) || id == p.translateOriginalID(linked.originalID)) {
-				return false
+	return slices.ContainsFunc(
+		e.parts[:min(len(e.parts), len(recorded.originalIDs))],
+		func(linked receiptTransaction) bool {
+			for index, id := range recorded.originalIDs {
+				if recorded.parts[index].amountCents == linked.amountCents && id != "" &&
+					(canBeSameID(id, linked.originalID) || id == p.translateOriginalID(linked.originalID)) {
+					return false
+				}
 			}
-		}
-		return linked.originalID != ""
-	})
+			return linked.originalID != ""
+		},
+	)
 }
 
 func describeParts(totals []partTotal, originalIDs []string) string {

@@ -36,7 +36,7 @@ type csvReader struct {
 
 	export         csvExport
 	truncation     truncationCheck
-	otherStoreRows map[string][]orphanRow
+	otherStoreRows map[string][]unassignedRow
 	// statedStores holds the values of other stores that an intact row has in its own field, not from its first row.
 	statedStores map[string]bool
 	// shortRows holds the rows that checkShortRow has made orphans, by file line.
@@ -56,7 +56,7 @@ func readCSV(s *source) (err error) {
 	}
 	r := &csvReader{
 		source: s, types: map[string]rowType{}, days: map[string]cell.Day{}, categoryIDs: map[[2]string]string{},
-		unmetConditions: map[*regexp.Regexp]map[string]bool{}, otherStoreRows: map[string][]orphanRow{},
+		unmetConditions: map[*regexp.Regexp]map[string]bool{}, otherStoreRows: map[string][]unassignedRow{},
 		shortRows: map[int]shortRow{}, statedStores: map[string]bool{},
 	}
 	r.getSeparator, r.hasOriginalTimes = sync.OnceValue(r.findSeparator), sync.OnceValue(r.findOriginalTime)

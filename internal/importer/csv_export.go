@@ -60,7 +60,7 @@ func (c *csvReceipt) extendTimes(instant, plainInstant time.Time) {
 // csvExport groups the rows of a file. Each header starts a section: a page, or one of several joined exports.
 type csvExport struct {
 	receipts []*csvReceipt
-	orphans  []orphanRow
+	orphans  []unassignedRow
 	// sectionReceipts holds the receipts of the current section by id.
 	sectionReceipts map[string]*csvReceipt
 

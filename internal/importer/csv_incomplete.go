@@ -21,8 +21,8 @@ const (
 	minDistinctiveLength = 4
 )
 
-// orphanRow is a row whose receipt cannot be determined. Its unreadable fields are zero.
-type orphanRow struct {
+// unassignedRow is a row whose receipt cannot be determined. Its unreadable fields are zero.
+type unassignedRow struct {
 	line           int
 	lane, number   string
 	time           time.Time
@@ -36,8 +36,8 @@ type orphanRow struct {
 }
 
 // buildOrphan describes the current row. With widthError, its fields may have shifted, and only a valid time is used.
-func (r *csvReader) buildOrphan(identity *rowIdentity, err, widthError error) orphanRow {
-	orphan := orphanRow{
+func (r *csvReader) buildOrphan(identity *rowIdentity, err, widthError error) unassignedRow {
+	orphan := unassignedRow{
 		line: r.line, time: identity.time, date: identity.date,
 		err: cmp.Or(widthError, err), previous: r.export.current,
 	}
@@ -67,7 +67,7 @@ type shortRow struct {
 
 // skipOtherStoresOrphans skips the invalid short rows whose store value is that of another store's intact row.
 func (r *csvReader) skipOtherStoresOrphans() {
-	r.export.orphans = slices.DeleteFunc(r.export.orphans, func(orphan orphanRow) bool {
+	r.export.orphans = slices.DeleteFunc(r.export.orphans, func(orphan unassignedRow) bool {
 		row, isShort := r.shortRows[orphan.line]
 		if !isShort || row.store == "" || !r.statedStores[row.store] {
 			return false
@@ -83,7 +83,7 @@ func (r *csvReader) skipOtherStoresOrphans() {
 // that starts or continues it, or whose rows all have the number and time of this store's receipts.
 func (r *csvReader) addDamagedStoreRows() {
 	e := &r.export
-	maps.DeleteFunc(r.otherStoreRows, func(_ string, rows []orphanRow) bool {
+	maps.DeleteFunc(r.otherStoreRows, func(_ string, rows []unassignedRow) bool {
 		return len(rows) > maxDamagedRowCount
 	})
 	if len(r.otherStoreRows) == 0 {
@@ -93,7 +93,7 @@ func (r *csvReader) addDamagedStoreRows() {
 	for _, value := range slices.Sorted(maps.Keys(r.otherStoreRows)) {
 		rows := r.otherStoreRows[value]
 		isRare, code := len(rows)*rareRowRatio <= len(e.receipts), normalizeCode(value)
-		isDamaged := isRare && !slices.ContainsFunc(rows, func(row orphanRow) bool {
+		isDamaged := isRare && !slices.ContainsFunc(rows, func(row unassignedRow) bool {
 			return !slices.ContainsFunc(receiptsByNumber[row.number], row.canBelongTo)
 		})
 		for alias, id := range r.storeAliases {
@@ -119,7 +119,7 @@ func (e *csvExport) groupByNumber() map[string][]*csvReceipt {
 }
 
 // canBelongTo reports whether no readable field of the row rules out c.
-func (o *orphanRow) canBelongTo(c *csvReceipt) bool {
+func (o *unassignedRow) canBelongTo(c *csvReceipt) bool {
 	if c == nil || o.lane != "" && o.lane != c.lane || o.number != "" && o.number != c.number {
 		return false
 	}

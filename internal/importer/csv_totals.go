@@ -34,8 +34,8 @@ func (r *csvReader) addTotals(current *csvReceipt) error {
 // getMagnitude returns the amount in a column, or 0. Tills differ in the signs of a refund's totals.
 func (t csvTotals) getMagnitude(c column) int64 { return getMagnitude(t[c]) }
 
-// totalReading is one way in which a receipt's total follows from its subtotal.
-type totalReading struct {
+// totalInterpretation is one way in which a receipt's total follows from its subtotal.
+type totalInterpretation struct {
 	isTaxIncluded bool
 	// outsideCents is the amount of the tips and gift cards that the total has and the subtotal lacks.
 	outsideCents int64
@@ -44,12 +44,15 @@ type totalReading struct {
 }
 
 // listReadings returns the readings that give the total. A discount may have waived the shipping.
-func (t csvTotals) listReadings(outsideOptions []int64) (readings []totalReading) {
+func (t csvTotals) listReadings(outsideOptions []int64) (readings []totalInterpretation) {
 	for _, shippingCents := range []int64{t.getMagnitude(columnShipping), 0} {
 		for _, outsideCents := range outsideOptions {
 			rest := t.getMagnitude(columnTotal) - t.getMagnitude(columnSubtotal) - shippingCents - outsideCents
 			if rest == 0 || rest == t.getMagnitude(columnTotalTax) {
-				readings = append(readings, totalReading{rest != t.getMagnitude(columnTotalTax), outsideCents, shippingCents})
+				readings = append(
+					readings,
+					totalInterpretation{rest != t.getMagnitude(columnTotalTax), outsideCents, shippingCents},
+				)
 			}
 		}
 	}
@@ -133,7 +136,7 @@ func (c *csvReceipt) checkRefundedAmount() error {
 }
 
 // computeItemTotal returns the part of the subtotal that pays for the items, whose prices sum to itemCents.
-func (c *csvReceipt) computeItemTotal(itemCents int64, mapping *Mapping) (int64, totalReading, error) {
+func (c *csvReceipt) computeItemTotal(itemCents int64, mapping *Mapping) (int64, totalInterpretation, error) {
 	var chargedCents int64
 	outsideOptions := []int64{0}
 	for _, line := range c.lines {
@@ -148,19 +151,21 @@ func (c *csvReceipt) computeItemTotal(itemCents int64, mapping *Mapping) (int64,
 	if !c.isExchange() {
 		discountedCents -= getMagnitude(c.sumKinds(kindDiscount))
 	}
-	reading := totalReading{isTaxIncluded: hasTax && *cmp.Or(mapping.PricesIncludeTax, new(false))}
+	reading := totalInterpretation{isTaxIncluded: hasTax && *cmp.Or(mapping.PricesIncludeTax, new(false))}
 	reading.shippingCents = c.totals.getMagnitude(columnShipping)
 	switch readings := c.totals.listReadings(outsideOptions); {
 	case hasTotal && readings != nil:
 		// The mapping rules out readings, and so does a subtotal that the items cannot reach.
-		for _, isPreferred := range []func(totalReading) bool{
-			func(other totalReading) bool {
+		for _, isPreferred := range []func(totalInterpretation) bool{
+			func(other totalInterpretation) bool {
 				return mapping.PricesIncludeTax != nil && other.isTaxIncluded == reading.isTaxIncluded
 			},
-			func(other totalReading) bool { return subtotalCents-chargedCents+other.outsideCents <= itemCents },
+			func(other totalInterpretation) bool {
+				return subtotalCents-chargedCents+other.outsideCents <= itemCents
+			},
 		} {
 			if slices.ContainsFunc(readings, isPreferred) {
-				readings = slices.DeleteFunc(readings, func(other totalReading) bool { return !isPreferred(other) })
+				readings = slices.DeleteFunc(readings, func(other totalInterpretation) bool { return !isPreferred(other) })
 			}
 		}
 		reading = readings[0]

@@ -26,7 +26,7 @@ type entry struct {
 	plainTime time.Time
 	rowSpan
 	// parts holds the transactions. It is empty for a receipt with no item. The first recordedPartCount are not sent.
-	parts             []part
+	parts             []receiptTransaction
 	recordedPartCount int
 	source            *source
 	fileLines         []int
@@ -57,8 +57,8 @@ type rowSpan struct {
 	lacksEndTime bool
 }
 
-// part is one transaction of an entry.
-type part struct {
+// receiptTransaction is one transaction of an entry.
+type receiptTransaction struct {
 	partTotal
 	originalID string
 	// encoded is the JSON line, without a line break.
@@ -114,7 +114,7 @@ func (e *entry) addPart(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	added := part{originalID: transaction.OriginalID, encoded: encoded}
+	added := receiptTransaction{originalID: transaction.OriginalID, encoded: encoded}
 	added.kind = transactionKinds[string(transaction.Type)]
 	for _, item := range transaction.Items {
 		added.amountCents += item.AmountCents

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -26,12 +27,12 @@ func must[T any](value T, err error) T {
 var testCatalog = func() *chain.Catalog {
 	file := simulate.NewChain(simulate.Options{}).BuildFile()
 	file.Categories = append(file.Categories,
-		chain.FileCategory{ID: "creme", Name: "Crème fraîche", Department: "dairy"})
+		chainfile.FileCategory{ID: "creme", Name: "Crème fraîche", Department: "dairy"})
 	file.Currency = "USD"
-	file.Aggregators = []chain.FileAggregator{
+	file.Aggregators = []chainfile.FileAggregator{
 		{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"},
 	}
-	return must(chain.Compile(file, nil)).ForStore(0)
+	return must(chainfile.Compile(file, nil)).ForStore(0)
 }()
 
 func readSample(name string) string {

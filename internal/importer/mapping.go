@@ -16,7 +16,7 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/unicode/norm"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/calendar"
 )
 
 const maxMappingBytes = 8 << 20
@@ -159,7 +159,7 @@ func parseMapping(input io.Reader) (*Mapping, error) {
 		problems = append(problems, fmt.Errorf("encoding is %q; expected a name such as windows-1252", m.Encoding))
 	}
 	if m.TimeZone != "" {
-		m.location, err = chain.LoadLocation(m.TimeZone)
+		m.location, err = calendar.LoadLocation(m.TimeZone)
 		if err != nil {
 			problems = append(problems, fmt.Errorf("time_zone needs a name such as UTC or America/Chicago: %w", err))
 		}

@@ -46,7 +46,7 @@ func (i *Import) omitVoidsOfEmptyReceipts() {
 			return o.reason == reasonVoidedLine || o.reason == reasonCancelled
 		})
 	}
-	hasEffect := func(p part) bool { return p.kind != kindVoid || !isEmpty[p.originalID] }
+	hasEffect := func(p receiptTransaction) bool { return p.kind != kindVoid || !isEmpty[p.originalID] }
 	i.entries = slices.DeleteFunc(i.entries, func(e *entry) bool {
 		if e.isReceipt() && !slices.ContainsFunc(e.parts, hasEffect) {
 			e.parts, i.emptyEntries = nil, append(i.emptyEntries, e)

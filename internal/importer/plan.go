@@ -136,7 +136,7 @@ func (p *importPlan) linkOriginals() error {
 	var linked []*entry
 	findUnvoidedHalf := p.newHalfFinder()
 	for _, e := range p.unsent {
-		index := slices.IndexFunc(e.parts, func(candidate part) bool {
+		index := slices.IndexFunc(e.parts, func(candidate receiptTransaction) bool {
 			id := candidate.originalID
 			return e.isReceipt() && id != "" && (isUnknown[id] || p.translateOriginalID(id) == "")
 		})
@@ -260,7 +260,9 @@ func (p *importPlan) getGatewayIDs(e *entry, index int) (id, originalID string) 
 
 // translateIDs returns e, or a copy whose transactions have the gateway's ids.
 func (p *importPlan) translateIDs(e *entry) (*entry, error) {
-	hasOtherOriginal := func(other part) bool { return p.translateOriginalID(other.originalID) != other.originalID }
+	hasOtherOriginal := func(other receiptTransaction) bool {
+		return p.translateOriginalID(other.originalID) != other.originalID
+	}
 	if !e.isReceipt() || p.gatewayIDs[e.id] == "" && !slices.ContainsFunc(e.parts, hasOtherOriginal) {
 		return e, nil
 	}

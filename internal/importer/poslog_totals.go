@@ -81,8 +81,8 @@ func (t posLogTotals) matchLines(lineCents int64) (taxCents int64, canBeAdded, c
 	return t.taxCents, true, true
 }
 
-// posLogReading is one way in which tills state the amounts of a transaction.
-type posLogReading struct {
+// amountInterpretation is one way in which tills state the amounts of a transaction.
+type amountInterpretation struct {
 	// discountFactor multiplies the Discount lines: 1, or -1 if they are those of returned items and reduce the refund,
 	// or 0 if they only repeat the reductions in the items' amounts.
 	discountFactor int64
@@ -95,7 +95,7 @@ type posLogReading struct {
 }
 
 // iterateReadings yields the readings that the transaction allows, the most usual first.
-func (c *posLogConverter) iterateReadings(yield func(posLogReading) bool) {
+func (c *posLogConverter) iterateReadings(yield func(amountInterpretation) bool) {
 	r, discountFactors := c.receipt, []int64{1}
 	if r.hasKind(kindReturn) && r.sumKinds(kindDiscount) < 0 {
 		discountFactors = []int64{1, -1}
@@ -109,8 +109,8 @@ func (c *posLogConverter) iterateReadings(yield func(posLogReading) bool) {
 	for _, isBeforeDiscount := range [...]bool{false, true} {
 		for _, discountFactor := range discountFactors {
 			for _, roundingCents := range [...]int64{0, -c.roundingCents, c.roundingCents} {
-				if !yield(posLogReading{discountFactor, isBeforeDiscount, true, roundingCents}) ||
-					!yield(posLogReading{discountFactor, isBeforeDiscount, false, roundingCents}) {
+				if !yield(amountInterpretation{discountFactor, isBeforeDiscount, true, roundingCents}) ||
+					!yield(amountInterpretation{discountFactor, isBeforeDiscount, false, roundingCents}) {
 					return
 				}
 			}
@@ -119,7 +119,7 @@ func (c *posLogConverter) iterateReadings(yield func(posLogReading) bool) {
 }
 
 // applyReading returns a copy of the receipt's lines with the amounts that reading gives them.
-func (c *posLogConverter) applyReading(reading posLogReading) []tillLine {
+func (c *posLogConverter) applyReading(reading amountInterpretation) []tillLine {
 	lines := slices.Clone(c.receipt.lines)
 	var residual, allocatedCents int64
 	for index, detail := range c.details {

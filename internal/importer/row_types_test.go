@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 func TestRepeatDoesNotEndTheGapOfAReusedNumber(t *testing.T) {
@@ -125,11 +125,11 @@ func TestTotalRowWithAReceiptNumberIsRejected(t *testing.T) {
 }
 
 func TestNameOfARetiredCategoryMatchesItsSuccessor(t *testing.T) {
-	file := must(chain.ReadFile("testdata/cases/chain.yaml"))
+	file := must(chainfile.ReadFile("testdata/cases/chain.yaml"))
 	file.Categories[0].Name = "Whole Milk"
-	installed := must(chain.Compile(file, nil))
+	installed := must(chainfile.Compile(file, nil))
 	file.Categories[0].ID = "c100"
-	s := must(newSettings(must(chain.Compile(file, installed)).ForStore(0), nil))
+	s := must(newSettings(must(chainfile.Compile(file, installed)).ForStore(0), nil))
 	if id := s.resolveCategory("whole milk"); id != "c100" {
 		t.Errorf("the category is %q, expected c100", id)
 	}

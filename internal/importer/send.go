@@ -235,7 +235,8 @@ func (s *sender) sendBatch(ctx context.Context, plan *importPlan, batch []*entry
 		isRejected[e], s.rejectedDates[s.getBusinessDay(e.time).String()] = true, true
 		s.report.Rejected = append(s.report.Rejected, e.buildRejection(rejection.Code, rejection.Message))
 		// A gateway lists no gap for the void of an unknown id, but an export's void can misspell a recorded one.
-		if rejection.Code != codeInvalid || !slices.ContainsFunc(e.parts, func(p part) bool { return p.kind == kindVoid }) {
+		if rejection.Code != codeInvalid ||
+			!slices.ContainsFunc(e.parts, func(p receiptTransaction) bool { return p.kind == kindVoid }) {
 			continue
 		}
 		record := e.buildRecord(rejection.Code, rejection.Message)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 const squareHeader = "Date,Time,Category,Item,Qty,Net Sales,Transaction ID,Location,Customer ID,Event Type\n"
@@ -202,10 +203,10 @@ func TestInterruptedImportLeavesItsUnsentDaysAsGaps(t *testing.T) {
 }
 
 func TestImportUsesTheGatewaysNewerCatalog(t *testing.T) {
-	file := must(chain.ReadFile("testdata/cases/chain.yaml"))
-	installed := must(chain.Compile(file, nil))
+	file := must(chainfile.ReadFile("testdata/cases/chain.yaml"))
+	installed := must(chainfile.Compile(file, nil))
 	file.CurrencyDecimals = new(0)
-	s := newTestStore(t, must(chain.Compile(file, installed)).ForStore(0))
+	s := newTestStore(t, must(chainfile.Compile(file, installed)).ForStore(0))
 	s.catalog = must(FetchCatalog(t.Context(), s.gateway, installed.ForStore(0)))
 	s.checkImport("3", "", readSample("cases/till.yaml"), readSample("cases/one_sale.csv"))
 }

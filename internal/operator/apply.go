@@ -12,9 +12,11 @@ import (
 	"sync"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/pki"
 )
@@ -22,7 +24,11 @@ import (
 // Apply compiles the chain file and sends the result to the aggregators, which pass it on to the gateways.
 // It moves no shard.
 func (o *Operator) Apply(ctx context.Context, chainFilePath string) error {
-	err := o.applyFile(ctx, chainFilePath, func(_ *chain.File, next *chain.Catalog) error { return checkAddresses(next) })
+	err := o.applyFile(
+		ctx,
+		chainFilePath,
+		func(_ *chainfile.File, next *chain.Catalog) error { return checkAddresses(next) },
+	)
 	if err != nil {
 		return err
 	}
@@ -47,12 +53,12 @@ func (o *Operator) printReplacement(id string) {
 
 // applyFile commits the compiled chain file, as adjust has changed it, and writes the bundles that it changes.
 func (o *Operator) applyFile(
-	ctx context.Context, chainFilePath string, adjust func(*chain.File, *chain.Catalog) error,
+	ctx context.Context, chainFilePath string, adjust func(*chainfile.File, *chain.Catalog) error,
 ) error {
 	// The file is parsed while the cluster's record is verified. Its error cancels the wait for that record.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	readFile := sync.OnceValues(func() (*chain.File, error) { return chain.ReadFile(chainFilePath) })
+	readFile := sync.OnceValues(func() (*chainfile.File, error) { return chainfile.ReadFile(chainFilePath) })
 	go func() {
 		if _, err := readFile(); err != nil {
 			cancel()
@@ -87,14 +93,14 @@ func (o *Operator) applyFile(
 // headers of next. If no store's does, it returns all nodes, so that a plain apply repairs every bundle.
 func listOutdatedBundles(applied catalogfile.Content, next *chain.Catalog) []pki.Node {
 	if ids := signed.ListChangedStores(applied.Snapshot, next); len(ids) > 0 {
-		return append(pki.ListAggregators(next), pki.ListStores(ids)...)
+		return append(bundle.ListAggregators(next), bundle.ListStores(ids)...)
 	}
-	return pki.ListNodes(next)
+	return bundle.ListNodes(next)
 }
 
 // PreviewChanges reports what Apply would change, and changes nothing.
 func (o *Operator) PreviewChanges(ctx context.Context, chainFilePath string) error {
-	file, fileErr := chain.ReadFile(chainFilePath)
+	file, fileErr := chainfile.ReadFile(chainFilePath)
 	applied, err := o.directory.ReadApplied()
 	if err := cmp.Or(fileErr, err); err != nil {
 		return err
@@ -121,11 +127,11 @@ func (o *Operator) PreviewChanges(ctx context.Context, chainFilePath string) err
 }
 
 // compileFile allocates no code while a gateway may hand back a store or category that the chain file lists.
-func compileFile(file *chain.File, path string, current *record) (*chain.Catalog, error) {
+func compileFile(file *chainfile.File, path string, current *record) (*chain.Catalog, error) {
 	if len(current.state.Unmerged) > 0 {
 		return nil, fmt.Errorf("nothing was changed: %w", signed.ErrFork)
 	}
-	next, err := chain.Compile(file, current.Catalog)
+	next, err := chainfile.Compile(file, current.Catalog)
 	if err != nil {
 		return nil, fmt.Errorf("chain file %s: %w", path, err)
 	}
@@ -151,7 +157,7 @@ func (o *Operator) reviewChanges(
 	for _, aggregator := range next.Aggregators {
 		node := pki.Node{IsAggregator: true, ID: aggregator.ID}
 		if installed.GetAggregator(node.ID) != nil && !isRevoked[node] && o.directory.NeedsIssuer(node.ID, next) {
-			changes.addChange(issuerChanged, "%s", filepath.Join(o.directory.GetBundlePath(node), pki.IssuerFile))
+			changes.addChange(issuerChanged, "%s", filepath.Join(o.directory.GetBundlePath(node), bundle.IssuerFile))
 		}
 	}
 	if len(changes.kinds) == 0 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/pki"
 )
 
@@ -17,7 +18,7 @@ func TestRenewKeepsTheBundleOfASelfRenewingStoreValid(t *testing.T) {
 		return o.directory.ReissueBundles([]pki.Node{{ID: "S0"}}, time.Now().AddDate(-3, 0, 0))
 	})
 	expectOutput(t, p.runClusterCommand("renew"), "no certificate expires")
-	bundle, err := pki.Load(original)
+	bundle, err := bundle.Load(original)
 	requireNoError(t, err)
 	if expiry := bundle.GetCertificateExpiry(); expiry.Before(time.Now()) {
 		t.Errorf("the output directory's certificate expired on %s", expiry)

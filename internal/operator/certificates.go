@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/pki"
 )
@@ -80,9 +81,9 @@ func (o *Operator) Renew(ctx context.Context, nodes []pki.Node) error {
 	o.refreshCache(ctx)
 	var paths []string
 	for _, node := range nodes {
-		paths = append(paths, filepath.Join(o.directory.GetBundlePath(node), pki.CertificateFile))
+		paths = append(paths, filepath.Join(o.directory.GetBundlePath(node), bundle.CertificateFile))
 		if o.directory.HasIssuer(node) {
-			paths = append(paths, filepath.Join(o.directory.GetBundlePath(node), pki.IssuerFile))
+			paths = append(paths, filepath.Join(o.directory.GetBundlePath(node), bundle.IssuerFile))
 		}
 	}
 	if err := o.directory.ReissueBundles(nodes, time.Now()); err != nil {
@@ -112,7 +113,7 @@ func (o *Operator) RenewExpiring(ctx context.Context, deadline time.Time) error 
 	}
 	isRevoked, expiringIDs := o.directory.ListRevokedNodes(), o.listExpiringAggregators(ctx, deadline)
 	var nodes, spareNodes []pki.Node
-	for _, node := range pki.ListNodes(o.directory.Catalog) {
+	for _, node := range bundle.ListNodes(o.directory.Catalog) {
 		bundleExpiry, _ := o.directory.ReadCertificateExpiry(node) // An unreadable certificate has the zero time.
 		expiry, isReported := reportedExpiries[node]
 		if !isReported {

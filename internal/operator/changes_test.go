@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 const changesChain = `regions: [{id: north}, {id: south}]
@@ -25,9 +27,9 @@ func compileText(t *testing.T, text string, previous *chain.Catalog) *chain.Cata
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "chain.yaml")
 	requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
-	file, err := chain.ReadFile(path)
+	file, err := chainfile.ReadFile(path)
 	requireNoError(t, err)
-	catalog, err := chain.Compile(file, previous)
+	catalog, err := chainfile.Compile(file, previous)
 	requireNoError(t, err)
 	return catalog
 }
@@ -77,7 +79,7 @@ func TestEachEditIsListedWithItsEffect(t *testing.T) {
 func TestTimeZoneRuleUpdateIsListed(t *testing.T) {
 	before := compileText(t, changesChain, nil)
 	zone := &before.TimeZones[0]
-	zone.Offsets = append(slices.Clone(zone.Offsets), chain.ZoneOffset{From: 4102444800, Seconds: 3600})
+	zone.Offsets = append(slices.Clone(zone.Offsets), calendar.ZoneOffset{From: 4102444800, Seconds: 3600})
 	expectOneChange(t, before, compileText(t, changesChain, before),
 		zoneRulesChanged, "UTC: the UTC offset first differs at 2100-01-01T00:00:00Z")
 }

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // cluster calls the aggregators' HTTP endpoints.
 type cluster struct {
-	directory  *pki.Directory
+	directory  *bundle.Directory
 	buildMutex sync.Mutex
 }
 

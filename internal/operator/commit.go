@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogapi"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
@@ -26,7 +27,7 @@ type catalogEdit func(current *record, next *chain.Catalog) ([]pki.Node, error)
 // proposal is a signed edit. Any node would adopt it, so it stays in memory until the cluster has committed it.
 type proposal struct {
 	catalogfile.Content
-	bundles []pki.PreparedBundle
+	bundles []bundle.PreparedBundle
 	// parentTag is the tag of the only record that it can replace.
 	parentTag string
 }
@@ -34,7 +35,7 @@ type proposal struct {
 // editCatalog is commitEdit for an edit that needs only the aggregators' bundles.
 func (o *Operator) editCatalog(ctx context.Context, edit func(next *chain.Catalog) error) error {
 	return o.commitEdit(ctx, func(_ *record, next *chain.Catalog) ([]pki.Node, error) {
-		return pki.ListAggregators(next), edit(next)
+		return bundle.ListAggregators(next), edit(next)
 	})
 }
 

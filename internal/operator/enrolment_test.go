@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/transport"
@@ -42,7 +43,7 @@ func TestTokenEnrolsOneGateway(t *testing.T) {
 	p := startProcesses(t)
 	token, directory := p.runClusterCommand("invite", "S0"), t.TempDir()
 
-	enrolment, err := pki.ParseEnrolment(token)
+	enrolment, err := bundle.ParseEnrolment(token)
 	requireNoError(t, err)
 	first := p.Aggregators[0]
 	connection, err := transport.NewGatewayClient(first.SyncAddress, enrolment.BuildSyncClientTLS(first.ID), nil)
@@ -69,7 +70,7 @@ func TestTokenEnrolsOneGateway(t *testing.T) {
 	p.waitForHealth("S0", func(client.StoreHealth) bool { return true })
 	expectError(t, p.enrolElsewhere(token), "already used")
 
-	if bundle, err := pki.Load(directory); err != nil || bundle.Snapshot == nil {
+	if bundle, err := bundle.Load(directory); err != nil || bundle.Snapshot == nil {
 		t.Fatalf("the enrolled bundle has no signed catalog: %v", err)
 	}
 	p.Gateways[0].BundleDirectory = directory
@@ -153,7 +154,7 @@ func TestStoreThatWasOfflineRenewsAndReportsFailures(t *testing.T) {
 	gateway.BundleDirectory = t.TempDir()
 	requireNoError(t, os.CopyFS(gateway.BundleDirectory, original))
 	for _, aggregator := range p.Aggregators {
-		requireNoError(t, os.Remove(filepath.Join(aggregator.BundleDirectory, pki.IssuerFile)))
+		requireNoError(t, os.Remove(filepath.Join(aggregator.BundleDirectory, bundle.IssuerFile)))
 	}
 	requireNoError(t, gateway.Restart(p.ctx))
 	health := p.waitForHealth("S0", func(health client.StoreHealth) bool {
@@ -180,7 +181,7 @@ func TestStoreOutlivesItsIssuer(t *testing.T) {
 	p := startProcesses(t)
 	gateway := p.Gateways[0]
 	for _, aggregator := range p.Aggregators[1:] {
-		requireNoError(t, os.Remove(filepath.Join(aggregator.BundleDirectory, pki.IssuerFile)))
+		requireNoError(t, os.Remove(filepath.Join(aggregator.BundleDirectory, bundle.IssuerFile)))
 	}
 	p.enrolGateway(gateway, p.runClusterCommand("invite", "S0"))
 	p.waitForHealth("S0", func(health client.StoreHealth) bool { return health.Certificate.Issuer == "agg-0" })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/pki"
@@ -32,7 +33,7 @@ func (o *Operator) ReplaceGateway(ctx context.Context, storeID string) error {
 	tokens, err := o.directory.CreateEnrolmentTokens([]string{storeID}, time.Now().AddDate(0, 0, DefaultTokenDays))
 	o.publishCertificates(ctx)
 	switch {
-	case errors.Is(err, pki.ErrAuthorityOutdated):
+	case errors.Is(err, bundle.ErrAuthorityOutdated):
 		o.printLine("copy %s to the new machine", bundlePath)
 	case err != nil:
 		return err

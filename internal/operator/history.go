@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -44,7 +45,7 @@ func (o *Operator) checkRecordedDays(ctx context.Context, installed, next *chain
 // hasNoSalesSinceRemoval reports whether a removed store has no cell that calendar, which differs from changedDay on,
 // would reinterpret. The day before keeps its hours unless it gets shorter.
 func (o *Operator) hasNoSalesSinceRemoval(
-	ctx context.Context, store *chain.Store, calendar chain.Calendar, changedDay cell.Day,
+	ctx context.Context, store *chain.Store, calendar calendar.Calendar, changedDay cell.Day,
 ) bool {
 	if !store.IsAfterRemoval(changedDay) {
 		return false

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
@@ -14,7 +15,7 @@ import (
 // gateway of an earlier release sends only those.
 func TestOnlyTheOwnerOfTheKeyRepeatsAnEnrolment(t *testing.T) {
 	p := startProcesses(t)
-	enrolment, err := pki.ParseEnrolment(p.runClusterCommand("invite", "S0"))
+	enrolment, err := bundle.ParseEnrolment(p.runClusterCommand("invite", "S0"))
 	requireNoError(t, err)
 	first := p.Aggregators[0]
 	connection, err := transport.NewGatewayClient(first.SyncAddress, enrolment.BuildSyncClientTLS(first.ID), nil)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
@@ -20,7 +20,7 @@ func TestIssuersOfTheSecondReleaseWorkUntilRenewed(t *testing.T) {
 	}
 	requireNoError(t, p.Start(p.ctx))
 	readIssuerYears := func() int {
-		path := filepath.Join(p.Aggregators[0].BundleDirectory, pki.IssuerFile)
+		path := filepath.Join(p.Aggregators[0].BundleDirectory, bundle.IssuerFile)
 		issuer, err := tls.LoadX509KeyPair(path, path)
 		requireNoError(t, err)
 		return int(time.Until(issuer.Leaf.NotAfter).Hours()/24+1) / 365
@@ -35,7 +35,12 @@ func TestIssuersOfTheSecondReleaseWorkUntilRenewed(t *testing.T) {
 	enrolStore(0)
 
 	for _, aggregator := range p.Aggregators {
-		expectOutput(t, p.runClusterCommand("renew", "--aggregator", aggregator.ID), pki.CertificateFile, pki.IssuerFile)
+		expectOutput(
+			t,
+			p.runClusterCommand("renew", "--aggregator", aggregator.ID),
+			bundle.CertificateFile,
+			bundle.IssuerFile,
+		)
 	}
 	if years := readIssuerYears(); years != 3 {
 		t.Errorf("the renewed issuer lasts %d years, expected 3", years)

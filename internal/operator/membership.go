@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/pki"
 )
 
@@ -61,7 +63,7 @@ func (o *Operator) changeMembership(
 ) error {
 	var responsiveIDs []string
 	var targets [][]string
-	err := o.applyFile(ctx, chainFilePath, func(file *chain.File, next *chain.Catalog) (err error) {
+	err := o.applyFile(ctx, chainFilePath, func(file *chainfile.File, next *chain.Catalog) (err error) {
 		if err := o.checkMembershipChange(file, next, change); err != nil {
 			return err
 		}
@@ -103,9 +105,9 @@ func (o *Operator) changeMembership(
 	return o.dropDrainedAggregators(ctx)
 }
 
-func (o *Operator) checkMembershipChange(file *chain.File, next *chain.Catalog, change MembershipChange) error {
+func (o *Operator) checkMembershipChange(file *chainfile.File, next *chain.Catalog, change MembershipChange) error {
 	isListed := func(id string) bool {
-		return slices.ContainsFunc(file.Aggregators, func(entry chain.FileAggregator) bool { return entry.ID == id })
+		return slices.ContainsFunc(file.Aggregators, func(entry chainfile.FileAggregator) bool { return entry.ID == id })
 	}
 	for _, id := range change.AddedIDs {
 		if !isListed(id) {
@@ -175,7 +177,7 @@ func (o *Operator) dropDrainedAggregators(ctx context.Context) error {
 	previous := o.directory.Catalog
 	err := o.commitEdit(ctx, func(_ *record, next *chain.Catalog) ([]pki.Node, error) {
 		next.DropDrainedAggregators()
-		return pki.ListNodes(next), nil
+		return bundle.ListNodes(next), nil
 	})
 	if err != nil {
 		return err

@@ -19,19 +19,20 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogapi"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/httpapi"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 // mockCluster serves the operator endpoints of several aggregators, and checks each revision against the move protocol.
 type mockCluster struct {
 	t                          *testing.T
-	file                       *chain.File
+	file                       *chainfile.File
 	chainPath, outputDirectory string
 	output                     strings.Builder
 	// releasedDay and withheldDay describe the store that a query selects.
@@ -61,16 +62,19 @@ type mockNode struct {
 func newMockCluster(t *testing.T, nodeCount int) *mockCluster {
 	directory := t.TempDir()
 	m := &mockCluster{
-		t: t, file: &chain.File{Regions: []chain.Named{{ID: "north"}}}, nodes: map[string]*mockNode{},
+		t: t, file: &chainfile.File{Regions: []chain.Named{{ID: "north"}}}, nodes: map[string]*mockNode{},
 		chainPath: filepath.Join(directory, "chain.yaml"), outputDirectory: filepath.Join(directory, "output"),
 	}
 	for index := range 8 {
-		m.file.Stores = append(m.file.Stores, chain.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
+		m.file.Stores = append(
+			m.file.Stores,
+			chainfile.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"},
+		)
 	}
 	for index := range nodeCount {
 		m.addNode(fmt.Sprint("agg-", index))
 	}
-	_, err := pki.Init(m.writeFile(), m.outputDirectory)
+	_, err := bundle.Init(m.writeFile(), m.outputDirectory)
 	requireNoError(t, err)
 	requireNoError(t, m.installSnapshot(m.readCache().Snapshot))
 	return m
@@ -115,14 +119,14 @@ func (m *mockCluster) addNode(id string) *mockNode {
 	m.nodes[id] = node
 	// The operator never dials a sync address.
 	syncAddress := fmt.Sprint("127.0.0.1:", len(m.file.Aggregators)+10*len(m.nodes))
-	m.file.Aggregators = append(m.file.Aggregators, chain.FileAggregator{
+	m.file.Aggregators = append(m.file.Aggregators, chainfile.FileAggregator{
 		ID: id, SyncAddress: syncAddress, HTTPAddress: server.Listener.Addr().String(),
 	})
 	return node
 }
 
 func (m *mockCluster) unlistNode(id string) {
-	m.file.Aggregators = slices.DeleteFunc(m.file.Aggregators, func(entry chain.FileAggregator) bool {
+	m.file.Aggregators = slices.DeleteFunc(m.file.Aggregators, func(entry chainfile.FileAggregator) bool {
 		return entry.ID == id
 	})
 }
@@ -148,7 +152,7 @@ func (m *mockCluster) serveRequest(node *mockNode, request *http.Request, body [
 	if m.onRequest != nil {
 		m.onRequest(path)
 	}
-	token, _ := pki.ReadToken(filepath.Join(m.outputDirectory, pki.OperatorTokenFile))
+	token, _ := bundle.ReadToken(filepath.Join(m.outputDirectory, bundle.OperatorTokenFile))
 	switch {
 	case node.isDown:
 		return nil, client.NewError(http.StatusServiceUnavailable, client.CodeUnavailable, "stopped")

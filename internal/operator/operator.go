@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
 )
 
 // Operator runs one procedure at a time on one output directory, which it locks until Close.
@@ -25,7 +25,7 @@ type Operator struct {
 	// Warnings receives the messages that must not mix with a command's output.
 	Warnings io.Writer
 
-	directory                   *pki.Directory
+	directory                   *bundle.Directory
 	cluster                     *cluster
 	output                      io.Writer
 	pollInterval, quorumTimeout time.Duration
@@ -33,7 +33,7 @@ type Operator struct {
 
 // Open returns an Operator that reports its progress to output.
 func Open(outputDirectory string, output io.Writer) (*Operator, error) {
-	directory, err := pki.OpenDirectory(outputDirectory)
+	directory, err := bundle.OpenDirectory(outputDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/bundle"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/pki"
 )
 
@@ -25,7 +26,7 @@ func (m *mockCluster) rebalanceShards(ctx context.Context, change MembershipChan
 
 // readSerial returns the serial number of the certificate in the bundle at path, relative to the output directory.
 func (m *mockCluster) readSerial(path string) string {
-	path = filepath.Join(m.outputDirectory, path, pki.CertificateFile)
+	path = filepath.Join(m.outputDirectory, path, bundle.CertificateFile)
 	certificate, err := tls.LoadX509KeyPair(path, path)
 	requireNoError(m.t, err)
 	return certificate.Leaf.SerialNumber.Text(16)
@@ -40,14 +41,14 @@ func TestApplyReachesResponsiveNodesAndMovesNothing(t *testing.T) {
 	before := m.newest
 	m.nodes["agg-2"].isDown = true
 	m.addNode("agg-3")
-	m.file.Stores = append(m.file.Stores, chain.FileStore{ID: "new", Region: "north", TimeZone: "UTC"})
+	m.file.Stores = append(m.file.Stores, chainfile.FileStore{ID: "new", Region: "north", TimeZone: "UTC"})
 	for range 2 {
 		requireNoError(t, m.applyFile())
 	}
 	if m.newest.Revision != 2 || !reflect.DeepEqual(m.newest.Placement, before.Placement) {
 		t.Errorf("unexpected catalog %+v", m.newest)
 	}
-	_, err := pki.Load(filepath.Join(m.outputDirectory, "stores", "new"))
+	_, err := bundle.Load(filepath.Join(m.outputDirectory, "stores", "new"))
 	requireNoError(t, err)
 }
 
@@ -188,6 +189,6 @@ func TestRenewExpiringSkipsRevokedNodes(t *testing.T) {
 	path := filepath.Join(m.outputDirectory, "stores", "S2")
 	requireNoError(t, os.RemoveAll(path))
 	requireNoError(t, m.applyFile())
-	_, err := pki.Load(path)
-	expectError(t, err, pki.CertificateFile)
+	_, err := bundle.Load(path)
+	expectError(t, err, bundle.CertificateFile)
 }

@@ -4,14 +4,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 func TestStaleChainFileUndoesNoEdit(t *testing.T) {
 	m := newMockCluster(t, 1)
 	swapDirectories, staleStores := m.copyOutputDirectory(), slices.Clone(m.file.Stores)
 	m.file.Stores[0].Name, m.file.Privacy.MinShoppers = "Renamed", 20
-	m.file.Stores = append(m.file.Stores, chain.FileStore{ID: "new", Region: "north", TimeZone: "UTC"})
+	m.file.Stores = append(m.file.Stores, chainfile.FileStore{ID: "new", Region: "north", TimeZone: "UTC"})
 	requireNoError(t, m.applyFile())
 	current := *m.file
 	swapDirectories()

@@ -16,6 +16,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
@@ -36,12 +37,12 @@ func startProcesses(t *testing.T) *processFixture {
 }
 
 func startProcessesOf(t *testing.T, binary string) *processFixture {
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions: []chain.Named{{ID: "north"}, {ID: "south"}}, Departments: []chain.Named{{ID: "dairy"}},
-		Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
+		Categories: []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
 	}
 	for index := range 4 {
-		file.Stores = append(file.Stores, chain.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
+		file.Stores = append(file.Stores, chainfile.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
 	}
 	cluster := clustertest.Start(t, localcluster.Options{Chain: file, Binary: binary})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -144,7 +145,7 @@ func (p *processFixture) runUnderLoad(procedure func(*Operator) error) {
 func (p *processFixture) startAggregators(ids ...string) {
 	firstNew := len(p.Aggregators)
 	for _, id := range ids {
-		_, err := p.AddAggregator(chain.FileAggregator{ID: id})
+		_, err := p.AddAggregator(chainfile.FileAggregator{ID: id})
 		requireNoError(p.t, err)
 	}
 	requireNoError(p.t, p.ApplyChain(p.ctx))
@@ -192,7 +193,7 @@ func TestNodeThatReceivesShardsPassesReadiness(t *testing.T) {
 	p.startAggregators("new-0")
 	p.runProcedure(func(o *Operator) error {
 		p.Aggregators[1].Kill() // The copy needs every next replica, so it cannot finish.
-		return o.applyFile(p.ctx, p.ChainPath, func(_ *chain.File, next *chain.Catalog) error {
+		return o.applyFile(p.ctx, p.ChainPath, func(_ *chainfile.File, next *chain.Catalog) error {
 			next.Placement.Shards[0].Next = []string{p.Aggregators[1].ID, p.Aggregators[2].ID, "new-0"}
 			next.Placement.Number++
 			return nil
@@ -215,7 +216,7 @@ func TestChainEditAndGatewayReplacement(t *testing.T) {
 	p := startProcesses(t)
 	requireNoError(t, p.sellBatch())
 	p.Chain.Stores[0].Region = "south"
-	p.Chain.Stores = append(p.Chain.Stores, chain.FileStore{ID: "opened", Region: "north", TimeZone: "UTC"})
+	p.Chain.Stores = append(p.Chain.Stores, chainfile.FileStore{ID: "opened", Region: "north", TimeZone: "UTC"})
 	p.runProcedure(func(o *Operator) error { return o.Apply(p.ctx, p.ChainPath) })
 	opened, err := p.AddGateway("opened")
 	requireNoError(t, err)

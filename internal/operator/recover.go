@@ -8,11 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/operator/backup"
-	"github.com/storesum/storesum/internal/pki"
 )
 
 // RecoverOptions names what Recover merges beside the output directory and the aggregators.
@@ -70,7 +71,7 @@ func readAddresses(path string, aggregators []chain.Aggregator) ([]chain.Aggrega
 	if path == "" {
 		return aggregators, nil
 	}
-	file, err := chain.ReadFile(path)
+	file, err := chainfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +175,7 @@ func (o *Operator) signRecovery(holders []catalogfile.Content, options RecoverOp
 		}
 	}
 	recovered := &proposal{}
-	recovered.bundles, err = o.directory.PrepareBundles(next, pki.ListAggregators(next))
+	recovered.bundles, err = o.directory.PrepareBundles(next, bundle.ListAggregators(next))
 	if err != nil {
 		return nil, err
 	}

@@ -4,10 +4,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/chain/signed"
-	"github.com/storesum/storesum/internal/pki"
 )
 
 // replaceSnapshot stands for the loss of every aggregator's disk, after which snapshot is what they have.
@@ -53,7 +53,7 @@ func TestApplyDoesNotUndoTheRevocationOfAFork(t *testing.T) {
 func TestLostStoreGetsNoSecondCode(t *testing.T) {
 	m := newMockCluster(t, 1)
 	first, swapDirectories := m.snapshot, m.copyOutputDirectory()
-	m.file.Stores = append(m.file.Stores, chain.FileStore{ID: "new", Region: "north", TimeZone: "UTC"})
+	m.file.Stores = append(m.file.Stores, chainfile.FileStore{ID: "new", Region: "north", TimeZone: "UTC"})
 	requireNoError(t, m.applyFile())
 	catalogPath := filepath.Join(m.outputDirectory, "stores", "new", catalogfile.FileName)
 	adopted, err := signed.Join(first, m.snapshot.ForStore(0))
@@ -75,7 +75,7 @@ func TestRecoverChangesAddressesWithoutAnAggregator(t *testing.T) {
 	m.nodes["agg-0"].isDown, m.file.Aggregators[0].SyncAddress = true, "127.0.0.1:99"
 	expectError(t, m.applyFile(), "no aggregator responded")
 	m.recoverCatalog(RecoverOptions{ChainFilePath: m.chainPath})
-	bundle, err := pki.Load(filepath.Join(m.outputDirectory, "aggregators", "agg-0"))
+	bundle, err := bundle.Load(filepath.Join(m.outputDirectory, "aggregators", "agg-0"))
 	requireNoError(t, err)
 	if address := bundle.Catalog.Aggregators[0].SyncAddress; address != "127.0.0.1:99" {
 		t.Errorf("the bundle has the address %s, expected the new one", address)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -78,7 +78,7 @@ func TestNewShardIsRefusedWhileItCouldNotRecover(t *testing.T) {
 	requireNoError(t, p.sellBatch())
 	p.Aggregators[1].Kill()
 	p.Aggregators[2].Kill()
-	p.Chain.Stores = append(p.Chain.Stores, chain.FileStore{ID: "new", Region: "south", TimeZone: "UTC", Weight: 100})
+	p.Chain.Stores = append(p.Chain.Stores, chainfile.FileStore{ID: "new", Region: "south", TimeZone: "UTC", Weight: 100})
 	p.runProcedure(func(o *Operator) error {
 		expectError(t, o.Apply(p.ctx, p.ChainPath), "would wait for agg-1, agg-2")
 		return nil

@@ -10,7 +10,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -137,7 +137,7 @@ func TestGapIsListedAndClearedCentrally(t *testing.T) {
 func TestMistypedStoreIDLeavesNoTrace(t *testing.T) {
 	p := startProcesses(t)
 	day, stores := p.sellOnPastDay(), p.Chain.Stores
-	applyStores := func(entries []chain.FileStore, flags ...string) (string, error) {
+	applyStores := func(entries []chainfile.FileStore, flags ...string) (string, error) {
 		p.Chain.Stores = entries
 		return p.tryClusterCommand(append([]string{"apply", "--chain", p.writeChainFile()}, flags...)...)
 	}
@@ -182,7 +182,7 @@ func TestMistypedStoreIDLeavesNoTrace(t *testing.T) {
 func TestRemovingSoldCategoryNeedsConfirmation(t *testing.T) {
 	p := startProcesses(t)
 	requireNoError(t, p.sellBatch())
-	p.Chain.Categories = []chain.FileCategory{{ID: "mlik", Department: "dairy"}}
+	p.Chain.Categories = []chainfile.FileCategory{{ID: "mlik", Department: "dairy"}}
 	p.writeChainFile()
 	_, err := p.tryClusterCommand("rebalance", "--chain", p.ChainPath)
 	expectError(t, err, "have data: category milk;")

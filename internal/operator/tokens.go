@@ -12,9 +12,9 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
 )
 
 // AddToken publishes a new analyst token and returns it. Only its digest is stored. A zero expiry means never.
@@ -54,8 +54,8 @@ func (o *Operator) RevokeToken(ctx context.Context, name string) error {
 	if err := o.directory.SaveAnalystToken(replacement); err != nil {
 		return err
 	}
-	o.printLine("%s in the output directory now has the new token %q", pki.AnalystTokenFile, chain.DirectoryTokenName)
-	return o.directory.WriteBundles(pki.ListAggregators(o.directory.Catalog))
+	o.printLine("%s in the output directory now has the new token %q", bundle.AnalystTokenFile, chain.DirectoryTokenName)
+	return o.directory.WriteBundles(bundle.ListAggregators(o.directory.Catalog))
 }
 
 func (o *Operator) revokeToken(next *chain.Catalog, name, replacement string) error {

@@ -1,3 +1,4 @@
+// Package pki creates and verifies the certificates of a chain, and defines the identities that they name.
 package pki
 
 import (
@@ -16,31 +17,31 @@ import (
 )
 
 const (
-	oneDay = 24 * time.Hour
-	// backdating admits a certificate on a machine whose clock is behind.
-	backdating        = 30 * oneDay
-	authorityValidity = 30 * 365 * oneDay
-	// maxServerLifetime is the most that Apple devices accept from NotBefore to NotAfter.
-	maxServerLifetime = 825 * oneDay
-	// bundleValidity applies to a certificate from the operator, and renewedValidity to one from an aggregator.
-	bundleValidity  = 2 * 365 * oneDay
-	renewedValidity = 365 * oneDay
-	// issuerValidity covers a certificate that an aggregator issues on the last day of its own.
-	issuerValidity = bundleValidity + renewedValidity
+	OneDay = 24 * time.Hour
+	// Backdating admits a certificate on a machine whose clock is behind.
+	Backdating        = 30 * OneDay
+	AuthorityValidity = 30 * 365 * OneDay
+	// MaxServerLifetime is the most that Apple devices accept from NotBefore to NotAfter.
+	MaxServerLifetime = 825 * OneDay
+	// BundleValidity applies to a certificate from the operator, and RenewedValidity to one from an aggregator.
+	BundleValidity  = 2 * 365 * OneDay
+	RenewedValidity = 365 * OneDay
+	// IssuerValidity covers a certificate that an aggregator issues on the last day of its own.
+	IssuerValidity = BundleValidity + RenewedValidity
 )
 
 var loopbackHosts = []string{"localhost", "127.0.0.1", "::1"}
 
-// credential is a certificate with its key and any issuer certificate. All keys are P-256, which browsers accept.
-type credential struct {
+// Credential is a certificate with its key and any issuer certificate. All keys are P-256, which browsers accept.
+type Credential struct {
 	tls.Certificate
-	// verifyChain sets these fields.
-	identity Identity
-	root     *x509.Certificate
+	// VerifyChain sets these fields.
+	Identity Identity
+	Root     *x509.Certificate
 }
 
-// generateKey cannot fail, because the system's random source does not.
-func generateKey() *ecdsa.PrivateKey {
+// GenerateKey cannot fail, because the system's random source does not.
+func GenerateKey() *ecdsa.PrivateKey {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		panic(err)
@@ -48,11 +49,11 @@ func generateKey() *ecdsa.PrivateKey {
 	return key
 }
 
-// buildNodeTemplate describes a certificate that serves for sync, and for HTTP on hosts.
-func buildNodeTemplate(node Node, hosts []string, now time.Time, validity time.Duration) *x509.Certificate {
+// BuildNodeTemplate describes a certificate that serves for sync, and for HTTP on hosts.
+func BuildNodeTemplate(node Node, hosts []string, now time.Time, validity time.Duration) *x509.Certificate {
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: node.ID, OrganizationalUnit: []string{node.getRole()}},
-		NotBefore: now.Add(-backdating), NotAfter: now.Add(validity),
+		Subject:   pkix.Name{CommonName: node.ID, OrganizationalUnit: []string{node.GetRole()}},
+		NotBefore: now.Add(-Backdating), NotAfter: now.Add(validity),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
@@ -66,8 +67,8 @@ func buildNodeTemplate(node Node, hosts []string, now time.Time, validity time.D
 	return template
 }
 
-// signKey returns the certificate that c issues for publicKey.
-func (c *credential) signKey(template *x509.Certificate, publicKey crypto.PublicKey) (*x509.Certificate, error) {
+// SignKey returns the certificate that c issues for publicKey.
+func (c *Credential) SignKey(template *x509.Certificate, publicKey crypto.PublicKey) (*x509.Certificate, error) {
 	encoded, err := x509.CreateCertificate(rand.Reader, template, c.Leaf, publicKey, c.PrivateKey)
 	if err != nil {
 		return nil, fmt.Errorf("issue a certificate for %q: %w", template.Subject, err)
@@ -75,34 +76,34 @@ func (c *credential) signKey(template *x509.Certificate, publicKey crypto.Public
 	return x509.ParseCertificate(encoded)
 }
 
-// issueCredential is signKey for a new key.
-func (c *credential) issueCredential(template *x509.Certificate) (*credential, error) {
-	key := generateKey()
-	certificate, err := c.signKey(template, key.Public())
+// IssueCredential is SignKey for a new key.
+func (c *Credential) IssueCredential(template *x509.Certificate) (*Credential, error) {
+	key := GenerateKey()
+	certificate, err := c.SignKey(template, key.Public())
 	if err != nil {
 		return nil, err
 	}
-	return newCredential(certificate, key), nil
+	return NewCredential(certificate, key), nil
 }
 
-func newCredential(certificate *x509.Certificate, key crypto.PrivateKey) *credential {
+func NewCredential(certificate *x509.Certificate, key crypto.PrivateKey) *Credential {
 	pair := tls.Certificate{Certificate: [][]byte{certificate.Raw}, Leaf: certificate, PrivateKey: key}
-	return &credential{Certificate: pair}
+	return &Credential{Certificate: pair}
 }
 
-// encodePEM returns the certificates and then the key.
-func (c *credential) encodePEM() []byte {
-	return append(encodeCertificates(c.Certificate.Certificate...), encodeKey(c.PrivateKey)...)
+// EncodePEM returns the certificates and then the key.
+func (c *Credential) EncodePEM() []byte {
+	return append(EncodeCertificates(c.Certificate.Certificate...), EncodeKey(c.PrivateKey)...)
 }
 
-func encodeCertificates(certificates ...[]byte) (encoded []byte) {
+func EncodeCertificates(certificates ...[]byte) (encoded []byte) {
 	for _, certificate := range certificates {
 		encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
 	}
 	return encoded
 }
 
-func encodeKey(key crypto.PrivateKey) []byte {
+func EncodeKey(key crypto.PrivateKey) []byte {
 	encoded, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		panic(err) // PKCS #8 covers each key that this package generates or parses.
@@ -110,46 +111,46 @@ func encodeKey(key crypto.PrivateKey) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded})
 }
 
-// readSigner reads the credential of the authority or of an issuer.
-func readSigner(path string) (*credential, error) {
+// ReadSigner reads the credential of the authority or of an issuer.
+func ReadSigner(path string) (*Credential, error) {
 	pair, err := tls.LoadX509KeyPair(path, path)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	return &credential{Certificate: pair}, nil
+	return &Credential{Certificate: pair}, nil
 }
 
-// readCredential accepts an expired certificate, because a gateway must record sales without a valid one.
-func readCredential(path string, roots *x509.CertPool) (*credential, error) {
-	loaded, err := readSigner(path)
+// ReadCredential accepts an expired certificate, because a gateway must record sales without a valid one.
+func ReadCredential(path string, roots *x509.CertPool) (*Credential, error) {
+	loaded, err := ReadSigner(path)
 	if err != nil {
 		return nil, err
 	}
-	if err := loaded.verifyChain(roots); err != nil {
-		return nil, fmt.Errorf("verify %s with %s: %w", path, AuthorityFile, err)
+	if err := loaded.VerifyChain(roots); err != nil {
+		return nil, fmt.Errorf("verify %s with ca.pem: %w", path, err)
 	}
 	return loaded, nil
 }
 
-// verifyChain verifies the certificates, whether or not they have expired, and sets identity and root.
-func (c *credential) verifyChain(roots *x509.CertPool) error {
+// VerifyChain verifies the certificates, whether or not they have expired, and sets identity and root.
+func (c *Credential) VerifyChain(roots *x509.CertPool) error {
 	issuers, err := x509.ParseCertificates(slices.Concat(c.Certificate.Certificate[1:]...))
 	if err != nil {
 		return err
 	}
 	chains, err := c.Leaf.Verify(x509.VerifyOptions{
-		Roots: roots, Intermediates: buildPool(issuers...), CurrentTime: c.Leaf.NotBefore,
+		Roots: roots, Intermediates: BuildPool(issuers...), CurrentTime: c.Leaf.NotBefore,
 		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})
 	if err != nil {
 		return err
 	}
-	c.root = chains[0][len(chains[0])-1]
-	c.identity, err = ParseIdentity(c.Leaf)
+	c.Root = chains[0][len(chains[0])-1]
+	c.Identity, err = ParseIdentity(c.Leaf)
 	return err
 }
 
-func buildPool(certificates ...*x509.Certificate) *x509.CertPool {
+func BuildPool(certificates ...*x509.Certificate) *x509.CertPool {
 	pool := x509.NewCertPool()
 	for _, certificate := range certificates {
 		pool.AddCert(certificate)
@@ -157,6 +158,6 @@ func buildPool(certificates ...*x509.Certificate) *x509.CertPool {
 	return pool
 }
 
-func (c *credential) coversHosts(hosts []string) bool {
+func (c *Credential) CoversHosts(hosts []string) bool {
 	return !slices.ContainsFunc(hosts, func(host string) bool { return c.Leaf.VerifyHostname(host) != nil })
 }

@@ -11,13 +11,13 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// issuerHosts holds the hosts for which an issuer must be able to sign, and those for which it must not.
-type issuerHosts struct{ permitted, excluded []string }
+// IssuerHosts holds the hosts for which an issuer must be able to sign, and those for which it must not.
+type IssuerHosts struct{ permitted, excluded []string }
 
-// listIssuerHosts permits the gateways' hosts and excludes the aggregators'. A name constraint covers subdomains too,
+// ListIssuerHosts permits the gateways' hosts and excludes the aggregators'. A name constraint covers subdomains too,
 // so it cannot exclude a host that a gateway has, or lies under.
-func listIssuerHosts(catalog *chain.Catalog) issuerHosts {
-	hosts := issuerHosts{permitted: slices.Clone(loopbackHosts)}
+func ListIssuerHosts(catalog *chain.Catalog) IssuerHosts {
+	hosts := IssuerHosts{permitted: slices.Clone(loopbackHosts)}
 	for _, store := range catalog.Stores {
 		hosts.permitted = append(hosts.permitted, store.GatewayHosts...)
 	}
@@ -32,11 +32,11 @@ func listIssuerHosts(catalog *chain.Catalog) issuerHosts {
 	return hosts
 }
 
-func (h issuerHosts) addConstraints(issuer *x509.Certificate) {
+func (h IssuerHosts) AddConstraints(issuer *x509.Certificate) {
 	issuer.PermittedDNSDomainsCritical = true // It marks the whole extension, as RFC 5280, 4.2.1.10, requires.
 	for _, host := range h.permitted {
 		switch address := net.ParseIP(host); {
-		case permitsHost(issuer, host):
+		case PermitsHost(issuer, host):
 		case address != nil:
 			issuer.PermittedIPRanges = append(issuer.PermittedIPRanges, getEnclosingNetwork(address))
 		default:
@@ -44,15 +44,15 @@ func (h issuerHosts) addConstraints(issuer *x509.Certificate) {
 		}
 	}
 	for _, host := range h.excluded {
-		if permitsHost(issuer, host) {
+		if PermitsHost(issuer, host) {
 			excludeHost(issuer, host)
 		}
 	}
 }
 
-// isEnforcedBy reports whether the name constraints of issuer permit and exclude the hosts.
-func (h issuerHosts) isEnforcedBy(issuer *x509.Certificate) bool {
-	isPermitted := func(host string) bool { return permitsHost(issuer, host) }
+// IsEnforcedBy reports whether the name constraints of issuer permit and exclude the hosts.
+func (h IssuerHosts) IsEnforcedBy(issuer *x509.Certificate) bool {
+	isPermitted := func(host string) bool { return PermitsHost(issuer, host) }
 	return !slices.ContainsFunc(h.excluded, isPermitted) &&
 		!slices.ContainsFunc(h.permitted, func(host string) bool { return !isPermitted(host) })
 }
@@ -65,7 +65,7 @@ func excludeHost(issuer *x509.Certificate, host string) {
 	}
 }
 
-func permitsHost(issuer *x509.Certificate, host string) bool {
+func PermitsHost(issuer *x509.Certificate, host string) bool {
 	return containsHost(issuer.PermittedDNSDomains, issuer.PermittedIPRanges, host) && !excludesHost(issuer, host)
 }
 

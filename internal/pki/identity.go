@@ -15,9 +15,9 @@ type Node struct {
 	ID           string
 }
 
-func (n Node) String() string { return fmt.Sprintf("%s %q", n.getRole(), n.ID) }
+func (n Node) String() string { return fmt.Sprintf("%s %q", n.GetRole(), n.ID) }
 
-func (n Node) getRole() string {
+func (n Node) GetRole() string {
 	if n.IsAggregator {
 		return subject.AggregatorRole
 	}

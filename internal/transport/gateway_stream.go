@@ -30,7 +30,7 @@ func OpenGatewayStream(ctx context.Context, address string, config *tls.Config, 
 	socket := &bufferedSocket{Conn: connection, isHandshaking: true}
 	config = config.Clone()
 	config.NextProtos = []string{frameProtocol}
-	tickets := &ticketKeeper{ClientSessionCache: config.ClientSessionCache, discardTicket: func() {}}
+	tickets := &retainingSessionCache{ClientSessionCache: config.ClientSessionCache, discardTicket: func() {}}
 	if config.ClientSessionCache != nil {
 		config.ClientSessionCache = tickets
 	}
@@ -55,15 +55,16 @@ func OpenGatewayStream(ctx context.Context, address string, config *tls.Config, 
 	return stream, nil
 }
 
-// ticketKeeper keeps the session ticket of a handshake that timed out or was shed. TLS discards it after any failure,
-// so an overloaded aggregator would get full handshakes, at twice the cost, from the gateways that it had kept waiting.
-type ticketKeeper struct {
+// retainingSessionCache keeps the session ticket of a handshake that timed out or was shed. TLS discards it after any
+// failure, so an overloaded aggregator would get full handshakes, at twice the cost, from the gateways that it had kept
+// waiting.
+type retainingSessionCache struct {
 	tls.ClientSessionCache
 	// discardTicket does what TLS has asked for.
 	discardTicket func()
 }
 
-func (k *ticketKeeper) Put(key string, session *tls.ClientSessionState) {
+func (k *retainingSessionCache) Put(key string, session *tls.ClientSessionState) {
 	if session == nil {
 		k.discardTicket = func() { k.ClientSessionCache.Put(key, nil) }
 	} else {

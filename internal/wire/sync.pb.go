@@ -279,7 +279,7 @@ type isGatewayMessage_Body interface {
 }
 
 type GatewayMessage_Hello struct {
-	// Sent first, then as a heartbeat. Holds the gateway's catalog revision. The reply is welcome.
+	// Sent first, then as a heartbeat. Holds the gateway's catalog revision. The reply is hello_response.
 	Hello uint64 `protobuf:"varint,2,opt,name=hello,proto3,oneof"`
 }
 
@@ -332,7 +332,7 @@ type AggregatorMessage struct {
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
-	//	*AggregatorMessage_Welcome
+	//	*AggregatorMessage_HelloResponse
 	//	*AggregatorMessage_Grant
 	//	*AggregatorMessage_Ack
 	//	*AggregatorMessage_Rewind
@@ -346,7 +346,7 @@ type AggregatorMessage struct {
 	//	*AggregatorMessage_Progress
 	//	*AggregatorMessage_ClearGaps
 	Body isAggregatorMessage_Body `protobuf_oneof:"body"`
-	// With pending: the next message follows within this time. With welcome: so does the first one for each request.
+	// With pending: the next message follows within this time. With hello_response: so does the first one for each request.
 	// 0 promises nothing.
 	NextMessageMs uint32 `protobuf:"varint,22,opt,name=next_message_ms,json=nextMessageMs,proto3" json:"next_message_ms,omitempty"`
 	// With ack: a conflict that the acked version has not adopted.
@@ -399,10 +399,10 @@ func (x *AggregatorMessage) GetBody() isAggregatorMessage_Body {
 	return nil
 }
 
-func (x *AggregatorMessage) GetWelcome() *Welcome {
+func (x *AggregatorMessage) GetHelloResponse() *HelloResponse {
 	if x != nil {
-		if x, ok := x.Body.(*AggregatorMessage_Welcome); ok {
-			return x.Welcome
+		if x, ok := x.Body.(*AggregatorMessage_HelloResponse); ok {
+			return x.HelloResponse
 		}
 	}
 	return nil
@@ -534,8 +534,8 @@ type isAggregatorMessage_Body interface {
 	isAggregatorMessage_Body()
 }
 
-type AggregatorMessage_Welcome struct {
-	Welcome *Welcome `protobuf:"bytes,2,opt,name=welcome,proto3,oneof"`
+type AggregatorMessage_HelloResponse struct {
+	HelloResponse *HelloResponse `protobuf:"bytes,2,opt,name=hello_response,json=helloResponse,proto3,oneof"`
 }
 
 type AggregatorMessage_Grant struct {
@@ -576,7 +576,7 @@ type AggregatorMessage_ConflictSaved struct {
 }
 
 type AggregatorMessage_HandBackRequest struct {
-	// Precedes the first welcome, and is repeated as a progress report. Requests before that welcome are discarded.
+	// Precedes the first hello_response, and is repeated as a progress report. Requests before that hello_response are discarded.
 	HandBackRequest *HandBackRequest `protobuf:"bytes,16,opt,name=hand_back_request,json=handBackRequest,proto3,oneof"`
 }
 
@@ -595,7 +595,7 @@ type AggregatorMessage_ClearGaps struct {
 	ClearGaps *DayRange `protobuf:"bytes,30,opt,name=clear_gaps,json=clearGaps,proto3,oneof"`
 }
 
-func (*AggregatorMessage_Welcome) isAggregatorMessage_Body() {}
+func (*AggregatorMessage_HelloResponse) isAggregatorMessage_Body() {}
 
 func (*AggregatorMessage_Grant) isAggregatorMessage_Body() {}
 
@@ -621,9 +621,9 @@ func (*AggregatorMessage_Progress) isAggregatorMessage_Body() {}
 
 func (*AggregatorMessage_ClearGaps) isAggregatorMessage_Body() {}
 
-type Welcome struct {
+type HelloResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 in a welcome that carries only a catalog.
+	// 0 in a hello_response that carries only a catalog.
 	UnixTime int64 `protobuf:"varint,1,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
 	// The store's unsigned catalog, if it is newer than the gateway's. Only for version 1, or if the chain is unsigned.
 	Catalog []byte `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
@@ -641,20 +641,20 @@ type Welcome struct {
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *Welcome) Reset() {
-	*x = Welcome{}
+func (x *HelloResponse) Reset() {
+	*x = HelloResponse{}
 	mi := &file_sync_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Welcome) String() string {
+func (x *HelloResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Welcome) ProtoMessage() {}
+func (*HelloResponse) ProtoMessage() {}
 
-func (x *Welcome) ProtoReflect() protoreflect.Message {
+func (x *HelloResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_sync_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -666,54 +666,54 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
-func (*Welcome) Descriptor() ([]byte, []int) {
+// Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
+func (*HelloResponse) Descriptor() ([]byte, []int) {
 	return file_sync_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Welcome) GetUnixTime() int64 {
+func (x *HelloResponse) GetUnixTime() int64 {
 	if x != nil {
 		return x.UnixTime
 	}
 	return 0
 }
 
-func (x *Welcome) GetCatalog() []byte {
+func (x *HelloResponse) GetCatalog() []byte {
 	if x != nil {
 		return x.Catalog
 	}
 	return nil
 }
 
-func (x *Welcome) GetUpload() *Progress {
+func (x *HelloResponse) GetUpload() *Progress {
 	if x != nil {
 		return x.Upload
 	}
 	return nil
 }
 
-func (x *Welcome) GetCommonUpdate() []byte {
+func (x *HelloResponse) GetCommonUpdate() []byte {
 	if x != nil {
 		return x.CommonUpdate
 	}
 	return nil
 }
 
-func (x *Welcome) GetStoreUpdate() []byte {
+func (x *HelloResponse) GetStoreUpdate() []byte {
 	if x != nil {
 		return x.StoreUpdate
 	}
 	return nil
 }
 
-func (x *Welcome) GetReplicaIds() []string {
+func (x *HelloResponse) GetReplicaIds() []string {
 	if x != nil {
 		return x.ReplicaIds
 	}
 	return nil
 }
 
-func (x *Welcome) GetProtocolVersion() uint32 {
+func (x *HelloResponse) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
 	}
@@ -987,11 +987,11 @@ const file_sync_proto_rawDesc = "" +
 	"\x0eproduct_digest\x18  \x01(\x06R\rproductDigest\x12#\n" +
 	"\rmember_digest\x18! \x01(\x06R\fmemberDigest\x12)\n" +
 	"\x10protocol_version\x18\x1d \x01(\rR\x0fprotocolVersionB\x06\n" +
-	"\x04bodyJ\x04\b\x06\x10\a\"\xed\x05\n" +
+	"\x04bodyJ\x04\b\x06\x10\a\"\x80\x06\n" +
 	"\x11AggregatorMessage\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x04R\trequestId\x120\n" +
-	"\awelcome\x18\x02 \x01(\v2\x14.storesum.v1.WelcomeH\x00R\awelcome\x12*\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12C\n" +
+	"\x0ehello_response\x18\x02 \x01(\v2\x1a.storesum.v1.HelloResponseH\x00R\rhelloResponse\x12*\n" +
 	"\x05grant\x18\x03 \x01(\v2\x12.storesum.v1.GrantH\x00R\x05grant\x12\x12\n" +
 	"\x03ack\x18\x04 \x01(\x04H\x00R\x03ack\x12\x18\n" +
 	"\x06rewind\x18\x05 \x01(\x04H\x00R\x06rewind\x123\n" +
@@ -1008,8 +1008,8 @@ const file_sync_proto_rawDesc = "" +
 	"\x0fnext_message_ms\x18\x16 \x01(\rR\rnextMessageMs\x121\n" +
 	"\bconflict\x18\x0f \x01(\v2\x15.storesum.v1.ConflictR\bconflictB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\v\"\x83\x02\n" +
-	"\aWelcome\x12\x1b\n" +
+	"\x10\v\"\x89\x02\n" +
+	"\rHelloResponse\x12\x1b\n" +
 	"\tunix_time\x18\x01 \x01(\x03R\bunixTime\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12-\n" +
 	"\x06upload\x18\x03 \x01(\v2\x15.storesum.v1.ProgressR\x06upload\x12#\n" +
@@ -1063,7 +1063,7 @@ var file_sync_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: storesum.v1.Refusal.Reason
 	(*GatewayMessage)(nil),     // 1: storesum.v1.GatewayMessage
 	(*AggregatorMessage)(nil),  // 2: storesum.v1.AggregatorMessage
-	(*Welcome)(nil),            // 3: storesum.v1.Welcome
+	(*HelloResponse)(nil),      // 3: storesum.v1.HelloResponse
 	(*HandBackRequest)(nil),    // 4: storesum.v1.HandBackRequest
 	(*Claim)(nil),              // 5: storesum.v1.Claim
 	(*Grant)(nil),              // 6: storesum.v1.Grant
@@ -1087,7 +1087,7 @@ var file_sync_proto_depIdxs = []int32{
 	11, // 4: storesum.v1.GatewayMessage.fragment:type_name -> storesum.v1.Fragment
 	12, // 5: storesum.v1.GatewayMessage.downloads:type_name -> storesum.v1.Progress
 	13, // 6: storesum.v1.GatewayMessage.info:type_name -> storesum.v1.GatewayInfo
-	3,  // 7: storesum.v1.AggregatorMessage.welcome:type_name -> storesum.v1.Welcome
+	3,  // 7: storesum.v1.AggregatorMessage.hello_response:type_name -> storesum.v1.HelloResponse
 	6,  // 8: storesum.v1.AggregatorMessage.grant:type_name -> storesum.v1.Grant
 	9,  // 9: storesum.v1.AggregatorMessage.diverged:type_name -> storesum.v1.Manifest
 	8,  // 10: storesum.v1.AggregatorMessage.state:type_name -> storesum.v1.Delta
@@ -1097,7 +1097,7 @@ var file_sync_proto_depIdxs = []int32{
 	12, // 14: storesum.v1.AggregatorMessage.progress:type_name -> storesum.v1.Progress
 	10, // 15: storesum.v1.AggregatorMessage.clear_gaps:type_name -> storesum.v1.DayRange
 	14, // 16: storesum.v1.AggregatorMessage.conflict:type_name -> storesum.v1.Conflict
-	12, // 17: storesum.v1.Welcome.upload:type_name -> storesum.v1.Progress
+	12, // 17: storesum.v1.HelloResponse.upload:type_name -> storesum.v1.Progress
 	12, // 18: storesum.v1.HandBackRequest.upload:type_name -> storesum.v1.Progress
 	15, // 19: storesum.v1.Grant.newest:type_name -> storesum.v1.Summary
 	0,  // 20: storesum.v1.Refusal.reason:type_name -> storesum.v1.Refusal.Reason
@@ -1129,7 +1129,7 @@ func file_sync_proto_init() {
 		(*GatewayMessage_Fragment)(nil),
 	}
 	file_sync_proto_msgTypes[1].OneofWrappers = []any{
-		(*AggregatorMessage_Welcome)(nil),
+		(*AggregatorMessage_HelloResponse)(nil),
 		(*AggregatorMessage_Grant)(nil),
 		(*AggregatorMessage_Ack)(nil),
 		(*AggregatorMessage_Rewind)(nil),

@@ -25,7 +25,7 @@ func (m *GatewayMessage) GetSenderVersion() uint32 {
 }
 
 // GetSenderVersion returns the protocol version of the aggregator that sent m.
-func (m *Welcome) GetSenderVersion() uint32 {
+func (m *HelloResponse) GetSenderVersion() uint32 {
 	return resolveVersion(m.GetProtocolVersion(), m.GetUpload() != nil)
 }
 

@@ -5,9 +5,9 @@ import "testing"
 func TestSenderVersionIsStatedOrRecognized(t *testing.T) {
 	type message interface{ GetSenderVersion() uint32 }
 	for expected, messages := range [][]message{
-		0: {&GatewayMessage{ProductDigest: 7}, &Welcome{UnixTime: 1}},
-		1: {&GatewayMessage{MemberDigest: 7}, &Welcome{Upload: &Progress{}}},
-		2: {&GatewayMessage{ProtocolVersion: 2, MemberDigest: 7}, &Welcome{ProtocolVersion: 2}},
+		0: {&GatewayMessage{ProductDigest: 7}, &HelloResponse{UnixTime: 1}},
+		1: {&GatewayMessage{MemberDigest: 7}, &HelloResponse{Upload: &Progress{}}},
+		2: {&GatewayMessage{ProtocolVersion: 2, MemberDigest: 7}, &HelloResponse{ProtocolVersion: 2}},
 	} {
 		for _, sent := range messages {
 			if actual := sent.GetSenderVersion(); actual != uint32(expected) {

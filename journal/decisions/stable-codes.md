@@ -36,4 +36,4 @@ changes no cell key. The cost is a looser bound: older folded cells count as pos
 
 24,000 stores and 500 categories, on a shared 32-core machine, one run each: the catalog is 2.8 MB and a store's is 24 kB.
 `storesum init` took 5.6 s, and 2.4 s to rerun; its output is 1.2 GB. `Calendar.GetSlot` takes 83 ns, and 2.9 µs within
-three days of a clock change, where it lists the day's hours (`go test ./internal/chain -bench GetSlot`).
+three days of a clock change, where it lists the day's hours (`go test ./internal/calendar -bench GetSlot`).

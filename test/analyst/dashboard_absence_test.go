@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -14,8 +14,8 @@ import (
 func TestDayWithMovedOrLostSalesIsNoZero(t *testing.T) {
 	t.Parallel()
 	p := openPage(t)
-	file := buildDashboardChain(chain.FileStore{ID: "SMALL", Region: "north", TimeZone: "UTC"},
-		chain.FileStore{ID: "LOST", Region: "north", TimeZone: "UTC"})
+	file := buildDashboardChain(chainfile.FileStore{ID: "SMALL", Region: "north", TimeZone: "UTC"},
+		chainfile.FileStore{ID: "LOST", Region: "north", TimeZone: "UTC"})
 	now := getInstant(9, 12, 0)
 	cluster := clustertest.Start(t, localcluster.Options{
 		Chain: file, AggregatorCount: 1, ManualClock: getInstant(6, 0, 10), AggregatorClock: now,
@@ -58,11 +58,11 @@ func TestDayWithMovedOrLostSalesIsNoZero(t *testing.T) {
 func TestDashboardLaysOutEachDayByItsOwnCalendarRule(t *testing.T) {
 	t.Parallel()
 	p := openPage(t)
-	file := buildDashboardChain(chain.FileStore{
+	file := buildDashboardChain(chainfile.FileStore{
 		ID: "S1", Region: "north", TimeZone: "UTC",
-		TimeZoneChanges: []chain.TimeZoneChange{{From: "2031-03-01", TimeZone: "Asia/Tokyo"}},
+		TimeZoneChanges: []chainfile.TimeZoneChange{{From: "2031-03-01", TimeZone: "Asia/Tokyo"}},
 	})
-	file.BusinessDayStartHourChanges = []chain.StartHourChange{
+	file.BusinessDayStartHourChanges = []chainfile.StartHourChange{
 		{From: "2027-01-08", Hour: 4}, {From: "2031-06-01", Hour: 6},
 	}
 	now := getInstant(9, 12, 10)

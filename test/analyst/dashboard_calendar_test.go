@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -19,10 +19,10 @@ func TestDashboardComparesWithAYearEarlier(t *testing.T) {
 	const firstDay, finalDay, offset = 4, 6, 364
 	p := openPage(t)
 	file := buildDashboardChain(
-		chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
-		chain.FileStore{ID: "N2", Region: "north", TimeZone: "America/Chicago"},
-		chain.FileStore{ID: "S1", Region: "south", TimeZone: "UTC", Opened: "2027-01-03"})
-	file.Closures = []chain.FileClosure{{From: "2026-01-09", To: "2027-01-02"}}
+		chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
+		chainfile.FileStore{ID: "N2", Region: "north", TimeZone: "America/Chicago"},
+		chainfile.FileStore{ID: "S1", Region: "south", TimeZone: "UTC", Opened: "2027-01-03"})
+	file.Closures = []chainfile.FileClosure{{From: "2026-01-09", To: "2027-01-02"}}
 	now := getInstant(finalDay+2, 14, 0)
 	options := localcluster.Options{Chain: file, ManualClock: getInstant(firstDay-offset-1, 12, 0), AggregatorClock: now}
 	cluster := clustertest.Start(t, options)

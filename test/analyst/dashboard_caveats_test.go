@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -16,8 +16,8 @@ func TestDashboardAndExportShowUnverifiedDays(t *testing.T) {
 	t.Parallel()
 	p := openPage(t)
 	file := buildDashboardChain(
-		chain.FileStore{ID: "A1", Region: "south", TimeZone: "UTC"},
-		chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
+		chainfile.FileStore{ID: "A1", Region: "south", TimeZone: "UTC"},
+		chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
 	now := getInstant(5, 12, 0)
 	options := localcluster.Options{Chain: file, ManualClock: getInstant(1, 0, 0), AggregatorClock: now}
 	cluster := clustertest.Start(t, options)
@@ -88,8 +88,8 @@ func checkUnverifiedOutput(f accessFixture) {
 // aggregators' time is now.
 func startSteadyChain(t *testing.T, now time.Time) *localcluster.Cluster {
 	file := buildDashboardChain(
-		chain.FileStore{ID: "N1", Region: "north", TimeZone: "Europe/Paris"},
-		chain.FileStore{ID: "N2", Name: "Oak Street", Region: "north", TimeZone: "Europe/Paris"})
+		chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "Europe/Paris"},
+		chainfile.FileStore{ID: "N2", Name: "Oak Street", Region: "north", TimeZone: "Europe/Paris"})
 	cluster := clustertest.Start(t,
 		localcluster.Options{Chain: file, ManualClock: getInstant(1, 0, 0), AggregatorClock: now})
 	for day := 1; day <= 8; day++ {
@@ -153,7 +153,7 @@ func TestHeatMapExportBoundsNoHourOfAStoppedStore(t *testing.T) {
 func TestDashboardNamesPendingReturns(t *testing.T) {
 	t.Parallel()
 	p := openPage(t)
-	file := buildDashboardChain(chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
+	file := buildDashboardChain(chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
 	now := getInstant(2, 12, 0)
 	cluster := clustertest.Start(t,
 		localcluster.Options{Chain: file, ManualClock: getInstant(1, 0, 0), AggregatorClock: now})

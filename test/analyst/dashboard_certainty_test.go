@@ -8,7 +8,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -35,10 +35,10 @@ func buildSales(instant time.Time, shopperCount int, category string, amountCent
 func startFoldingChain(t *testing.T) *localcluster.Cluster {
 	const today = 16
 	file := buildDashboardChain(
-		chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
-		chain.FileStore{ID: "N2", Name: "Oak Street", Region: "north", TimeZone: "UTC"},
-		chain.FileStore{ID: "S1", Name: "Mill Park", Region: "south", TimeZone: "UTC"})
-	file.StoreGroups = []chain.FileStoreGroup{{ID: "control", Stores: []string{"S1"}}}
+		chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
+		chainfile.FileStore{ID: "N2", Name: "Oak Street", Region: "north", TimeZone: "UTC"},
+		chainfile.FileStore{ID: "S1", Name: "Mill Park", Region: "south", TimeZone: "UTC"})
+	file.StoreGroups = []chainfile.FileStoreGroup{{ID: "control", Stores: []string{"S1"}}}
 	now := getInstant(today, 13, 20)
 	options := localcluster.Options{Chain: file, ManualClock: getInstant(1, 0, 0), AggregatorClock: now}
 	cluster := clustertest.Start(t, options)

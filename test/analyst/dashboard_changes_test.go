@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -15,7 +15,7 @@ import (
 // last 4 of its 21 days, bread is out of stock, and its buyers take quark instead.
 func startSteadyStore(t *testing.T) *localcluster.Cluster {
 	const lastDay = 21
-	file := buildDashboardChain(chain.FileStore{ID: "S1", Region: "south", TimeZone: "UTC"})
+	file := buildDashboardChain(chainfile.FileStore{ID: "S1", Region: "south", TimeZone: "UTC"})
 	file.CorrectionWindowDays = 7
 	cluster := clustertest.Start(t, localcluster.Options{
 		Chain: file, ManualClock: getInstant(1, 0, 0), AggregatorClock: getInstant(lastDay+1, 0, 10),

@@ -8,7 +8,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -19,8 +19,8 @@ import (
 func startStockOutChain(t *testing.T) *localcluster.Cluster {
 	const today = 10
 	file := buildDashboardChain(
-		chain.FileStore{ID: "N2", Name: "John’s Straße, Łódź", Region: "north", TimeZone: "UTC"},
-		chain.FileStore{ID: "S1", Name: "Mill Park", Region: "south", TimeZone: "UTC"})
+		chainfile.FileStore{ID: "N2", Name: "John’s Straße, Łódź", Region: "north", TimeZone: "UTC"},
+		chainfile.FileStore{ID: "S1", Name: "Mill Park", Region: "south", TimeZone: "UTC"})
 	now := getInstant(today, 14, 10)
 	options := localcluster.Options{Chain: file, ManualClock: getInstant(2, 0, 0), AggregatorClock: now}
 	cluster := clustertest.Start(t, options)

@@ -15,8 +15,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -84,7 +84,7 @@ func startTLSAggregators(t *testing.T, cluster *localcluster.Cluster) *page {
 		aggregator.ExtraArguments = []string{"--http-listen", "0.0.0.0:" + port} // A loopback listener has no TLS.
 	}
 	requireNoError(t, cluster.RecreateChain(t.Context()))
-	p := openTrustingPage(t, filepath.Join(cluster.BundleDirectory, pki.AnalystAuthorityFile))
+	p := openTrustingPage(t, filepath.Join(cluster.BundleDirectory, bundle.AnalystAuthorityFile))
 	for _, aggregator := range cluster.Aggregators {
 		requireNoError(t, aggregator.Start())
 	}
@@ -94,7 +94,7 @@ func startTLSAggregators(t *testing.T, cluster *localcluster.Cluster) *page {
 }
 
 func (p *page) waitUntilReadyOverTLS(cluster *localcluster.Cluster) {
-	roots, err := pki.ReadRoots(filepath.Join(cluster.BundleDirectory, pki.AnalystAuthorityFile))
+	roots, err := bundle.ReadRoots(filepath.Join(cluster.BundleDirectory, bundle.AnalystAuthorityFile))
 	requireNoError(p.t, err)
 	for _, aggregator := range cluster.Aggregators {
 		endpoint := client.NewAggregator("https://"+aggregator.HTTPAddress, "", client.WithTLS(&tls.Config{RootCAs: roots}))
@@ -107,8 +107,8 @@ func TestDashboardFailsOverWithTLS(t *testing.T) {
 	t.Parallel()
 	now := getInstant(5, 7, 0)
 	file := buildDashboardChain(
-		chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
-		chain.FileStore{ID: "S1", Region: "south", TimeZone: "UTC"})
+		chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
+		chainfile.FileStore{ID: "S1", Region: "south", TimeZone: "UTC"})
 	options := localcluster.Options{Chain: file, ManualClock: getInstant(4, 0, 0), AggregatorClock: now}
 	cluster := clustertest.New(t, options)
 	p := startTLSAggregators(t, cluster)
@@ -168,7 +168,7 @@ func TestDashboardFailsOverWithTLS(t *testing.T) {
 func TestDashboardDropsARemovedAggregator(t *testing.T) {
 	t.Parallel()
 	p := openPage(t)
-	file := buildDashboardChain(chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
+	file := buildDashboardChain(chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
 	cluster := clustertest.Start(t, localcluster.Options{Chain: file, AggregatorCount: 1, OmitGateways: true})
 	p.url = "http://" + cluster.Aggregators[0].HTTPAddress + "/"
 	p.openPage("") // Without a token, the page sends no request of its own.

@@ -12,9 +12,9 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -32,8 +32,8 @@ func (p *page) shortenRefreshIntervals() {
 // startTwoStores starts N1 and N2 in north, which sell 112.00 on January 4. The time is 07:00 on the 5th.
 func startTwoStores(t *testing.T) *localcluster.Cluster {
 	file := buildDashboardChain(
-		chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
-		chain.FileStore{ID: "N2", Region: "north", TimeZone: "UTC"})
+		chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
+		chainfile.FileStore{ID: "N2", Region: "north", TimeZone: "UTC"})
 	now := getInstant(5, 7, 0)
 	options := localcluster.Options{Chain: file, ManualClock: getInstant(4, 0, 0), AggregatorClock: now}
 	cluster := clustertest.Start(t, options)
@@ -154,7 +154,7 @@ func checkUnconfirmedClearing(p *page, cluster *localcluster.Cluster) {
 	gateway := cluster.Gateways[0]
 	rejections := []client.RejectedReceipt{{ID: "unreadable", Date: "2027-01-04"}}
 	requireNoError(p.t, gateway.Client.ReportRejections(p.ctx, rejections))
-	token, err := pki.ReadToken(filepath.Join(cluster.BundleDirectory, pki.OperatorTokenFile))
+	token, err := bundle.ReadToken(filepath.Join(cluster.BundleDirectory, bundle.OperatorTokenFile))
 	requireNoError(p.t, err)
 	p.openPage("page=stores#token=" + token)
 	p.waitForElement("[data-store=N1] button")

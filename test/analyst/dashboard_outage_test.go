@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -17,12 +17,12 @@ func TestDashboardDuringOutages(t *testing.T) {
 	t.Parallel()
 	p := openPage(t)
 	const hourCount, offlineHourCount = 72, 19
-	var stores []chain.FileStore
+	var stores []chainfile.FileStore
 	for index, zone := range []string{"UTC", "Asia/Kolkata"} {
-		stores = append(stores, chain.FileStore{ID: fmt.Sprint("N", index), Region: "north", TimeZone: zone})
+		stores = append(stores, chainfile.FileStore{ID: fmt.Sprint("N", index), Region: "north", TimeZone: zone})
 	}
 	for index := range 3 {
-		stores = append(stores, chain.FileStore{ID: fmt.Sprint("S", index), Region: "south", TimeZone: "UTC"})
+		stores = append(stores, chainfile.FileStore{ID: fmt.Sprint("S", index), Region: "south", TimeZone: "UTC"})
 	}
 	now := getInstant(8, 12, 20)
 	start := now.Truncate(time.Hour).Add(-hourCount * time.Hour)

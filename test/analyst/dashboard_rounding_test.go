@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -16,9 +16,9 @@ func TestDashboardRoundsPercentagesOnce(t *testing.T) {
 	t.Parallel()
 	p := openPage(t)
 	file := buildDashboardChain(
-		chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
-		chain.FileStore{ID: "S1", Region: "south", TimeZone: "UTC"})
-	file.Closures = []chain.FileClosure{{From: "2027-01-03", To: "2027-01-08"}}
+		chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"},
+		chainfile.FileStore{ID: "S1", Region: "south", TimeZone: "UTC"})
+	file.Closures = []chainfile.FileClosure{{From: "2027-01-03", To: "2027-01-08"}}
 	now := getInstant(10, 7, 0)
 	options := localcluster.Options{Chain: file, ManualClock: getInstant(1, 0, 0), AggregatorClock: now}
 	cluster := clustertest.Start(t, options)

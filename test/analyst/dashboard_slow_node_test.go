@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -12,7 +12,7 @@ import (
 func TestDashboardLeavesASlowAggregatorAndReturns(t *testing.T) {
 	t.Parallel()
 	p := openPage(t)
-	file := buildDashboardChain(chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
+	file := buildDashboardChain(chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
 	cluster := clustertest.Start(t, localcluster.Options{Chain: file, OmitGateways: true})
 	p.url = "http://" + cluster.Aggregators[0].HTTPAddress + "/"
 	p.openPage("") // Without a token, the page sends no request of its own.

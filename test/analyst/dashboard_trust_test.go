@@ -20,8 +20,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -58,7 +58,7 @@ func issueCertificate(t *testing.T, signer tls.Certificate, template *x509.Certi
 // The issuers of the second release exclude no host of an aggregator, and stay valid for 30 years.
 func TestBrowserWithAnalystRootRefusesEveryIssuer(t *testing.T) {
 	t.Parallel()
-	file := buildDashboardChain(chain.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
+	file := buildDashboardChain(chainfile.FileStore{ID: "N1", Region: "north", TimeZone: "UTC"})
 	directory := clustertest.New(t, localcluster.Options{Chain: file}).BundleDirectory
 	keyPath := filepath.Join(directory, "authority", "ca.key")
 	root, err := tls.LoadX509KeyPair(keyPath, keyPath)
@@ -78,11 +78,11 @@ func TestBrowserWithAnalystRootRefusesEveryIssuer(t *testing.T) {
 	defer server.Close()
 	navigate := chromedp.Navigate(strings.Replace(server.URL, "127.0.0.1", "agg-0.localhost", 1))
 
-	p := openTrustingPage(t, filepath.Join(directory, pki.AuthorityFile))
+	p := openTrustingPage(t, filepath.Join(directory, bundle.AuthorityFile))
 	p.runActions(navigate)
 	p.waitForText("p", "accepted")
 
-	p = openTrustingPage(t, filepath.Join(directory, pki.AnalystAuthorityFile))
+	p = openTrustingPage(t, filepath.Join(directory, bundle.AnalystAuthorityFile))
 	if err := chromedp.Do(p.ctx, navigate); err == nil || !strings.Contains(err.Error(), "ERR_CERT_") {
 		t.Errorf("the navigation returned %v, expected a certificate error", err)
 	}

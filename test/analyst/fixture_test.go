@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -30,15 +31,15 @@ func getInstant(day, hour, minute int) time.Time {
 // startChain starts 3 aggregators and 3 stores that trade from 09:00 to 13:00 on January 1 to 8.
 // Store S1 stops at the start of January 8, so it is behind until catchUpLateStore.
 func startChain(t testing.TB) *localcluster.Cluster {
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions: []chain.Named{{ID: "north", Name: "North"}, {ID: "south", Name: "<b>South</b>"}},
-		Stores: []chain.FileStore{
+		Stores: []chainfile.FileStore{
 			{ID: "N1", Name: markupName, Region: "north", TimeZone: "UTC"},
 			{ID: "N2", Name: "Oak Street", Region: "north", TimeZone: "UTC"},
 			{ID: "S1", Name: "Mill Park", Region: "south", TimeZone: "UTC"},
 		},
 		Departments: []chain.Named{{ID: "dairy", Name: "Dairy"}, {ID: "bakery", Name: "Bakery"}},
-		Categories: []chain.FileCategory{
+		Categories: []chainfile.FileCategory{
 			{ID: "milk", Name: "Milk", Department: "dairy"},
 			{ID: "kefir", Department: "dairy"}, {ID: "quark", Department: "dairy"},
 			{ID: formulaCategory, Name: "</script><i>Bread</i>", Department: "bakery"},

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -21,10 +21,10 @@ const incompleteRange = "from=2027-01-04&to=2027-01-06"
 //   - OFF is stopped, and STUCK is connected. Neither has released anything of the 6th.
 //   - SHUT has a closure from the 4th on, and NEW has never connected.
 func startIncompleteChain(t *testing.T) *localcluster.Cluster {
-	var stores []chain.FileStore
+	var stores []chainfile.FileStore
 	addStore := func(id, region, format string) {
 		attributes := map[string]string{"format": format}
-		stores = append(stores, chain.FileStore{ID: id, Region: region, TimeZone: "UTC", Attributes: attributes})
+		stores = append(stores, chainfile.FileStore{ID: id, Region: region, TimeZone: "UTC", Attributes: attributes})
 	}
 	for index := range ordinaryStoreCount {
 		addStore(fmt.Sprintf("S%02d", index), "north", "large")
@@ -33,8 +33,8 @@ func startIncompleteChain(t *testing.T) *localcluster.Cluster {
 		addStore(id, "south", "express")
 	}
 	file := buildDashboardChain(stores...)
-	file.StoreGroups = []chain.FileStoreGroup{{ID: "rejecting", Stores: []string{"GAP"}}}
-	file.Closures = []chain.FileClosure{{From: "2027-01-04", To: "2027-01-31", Stores: []string{"SHUT"}}}
+	file.StoreGroups = []chainfile.FileStoreGroup{{ID: "rejecting", Stores: []string{"GAP"}}}
+	file.Closures = []chainfile.FileClosure{{From: "2027-01-04", To: "2027-01-31", Stores: []string{"SHUT"}}}
 	now := getInstant(7, 8, 30)
 	options := localcluster.Options{Chain: file, ManualClock: getInstant(3, 8, 0), AggregatorClock: now}
 	cluster := clustertest.New(t, options)

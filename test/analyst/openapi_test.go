@@ -20,10 +20,11 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogapi"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -118,10 +119,10 @@ func (s *checkedServer) callRecordEndpoints(token string) {
 }
 
 // putUnsignedCatalog starts another aggregator, on an unsigned catalog as during a rolling upgrade.
-func (s *checkedServer) putUnsignedCatalog(file chain.File) {
+func (s *checkedServer) putUnsignedCatalog(file chainfile.File) {
 	file.Aggregators = nil
 	cluster := clustertest.New(s.t, localcluster.Options{Chain: &file, AggregatorCount: 1, OmitGateways: true})
-	bundle, err := pki.Load(cluster.Aggregators[0].BundleDirectory)
+	bundle, err := bundle.Load(cluster.Aggregators[0].BundleDirectory)
 	requireNoError(s.t, err)
 	requireNoError(s.t, catalogfile.Save(cluster.Aggregators[0].BundleDirectory, bundle.Catalog.ProjectFormat5()))
 	requireNoError(s.t, cluster.StartAggregators(s.t.Context()))
@@ -156,7 +157,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	t.Parallel()
 	cluster := startChain(t)
 	analyst := cluster.AnalystToken
-	operator, err := pki.ReadToken(filepath.Join(cluster.BundleDirectory, pki.OperatorTokenFile))
+	operator, err := bundle.ReadToken(filepath.Join(cluster.BundleDirectory, bundle.OperatorTokenFile))
 	requireNoError(t, err)
 	server := &checkedServer{t, loadDocument(t), cluster.Aggregators[0].HTTPAddress, "", map[*openapi3.Operation]bool{}}
 	const dates = `"from":"2027-01-08","to":"2027-01-08"`

@@ -13,6 +13,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 	"github.com/storesum/storesum/internal/tools/measure"
@@ -56,12 +57,12 @@ func postWithoutReading(t *testing.T, cluster *localcluster.Cluster, path, body 
 // startWideChain returns a chain with the sales of wideQuery.
 func startWideChain(t *testing.T) *localcluster.Cluster {
 	t.Setenv("GOMEMLIMIT", fmt.Sprint(memoryLimitMebibytes, "MiB"))
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions: []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "food"}},
-		Stores: []chain.FileStore{{ID: "N1", Region: "north", TimeZone: "UTC"}},
+		Stores: []chainfile.FileStore{{ID: "N1", Region: "north", TimeZone: "UTC"}},
 	}
 	for index := range wideCategoryCount {
-		file.Categories = append(file.Categories, chain.FileCategory{ID: fmt.Sprint("c", index), Department: "food"})
+		file.Categories = append(file.Categories, chainfile.FileCategory{ID: fmt.Sprint("c", index), Department: "food"})
 	}
 	options := localcluster.Options{Chain: file, AggregatorCount: 1, ManualClock: getInstant(6, 0, 0)}
 	cluster := clustertest.Start(t, options)

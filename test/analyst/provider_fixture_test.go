@@ -22,8 +22,9 @@ import (
 	"golang.org/x/oauth2/clientcredentials"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -42,12 +43,12 @@ func startSignInChain(t *testing.T) *signInFixture {
 		t.Skip("the provider is missing; run npm --prefix test/analyst/provider install")
 	}
 	file := buildDashboardChain(
-		chain.FileStore{ID: "N1", Name: "Elm Square", Region: "north", TimeZone: "UTC"},
-		chain.FileStore{ID: "N2", Name: "Oak Street", Region: "north", TimeZone: "UTC"},
-		chain.FileStore{ID: "S1", Name: "Mill Park", Region: "south", TimeZone: "UTC"})
+		chainfile.FileStore{ID: "N1", Name: "Elm Square", Region: "north", TimeZone: "UTC"},
+		chainfile.FileStore{ID: "N2", Name: "Oak Street", Region: "north", TimeZone: "UTC"},
+		chainfile.FileStore{ID: "S1", Name: "Mill Park", Region: "south", TimeZone: "UTC"})
 	cluster := clustertest.New(t, localcluster.Options{Chain: file, OmitGateways: true})
 	f := &signInFixture{accessFixture: accessFixture{t, cluster}}
-	f.rootPath = filepath.Join(f.BundleDirectory, pki.AnalystAuthorityFile)
+	f.rootPath = filepath.Join(f.BundleDirectory, bundle.AnalystAuthorityFile)
 	for index, aggregator := range f.Aggregators {
 		// Clients assume TLS for every host but "localhost", and a node serves it on every address but a loopback one.
 		_, port, _ := net.SplitHostPort(aggregator.HTTPAddress)

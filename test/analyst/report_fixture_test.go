@@ -7,17 +7,18 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
 // buildDashboardChain returns a chain whose names contain markup, which the page must show as text.
-func buildDashboardChain(stores ...chain.FileStore) *chain.File {
-	return &chain.File{
+func buildDashboardChain(stores ...chainfile.FileStore) *chainfile.File {
+	return &chainfile.File{
 		Regions:     []chain.Named{{ID: "north", Name: "North"}, {ID: "south", Name: "<b>South</b>"}},
 		Stores:      stores,
 		Departments: []chain.Named{{ID: "dairy", Name: "Dairy"}, {ID: "bakery", Name: "Bakery"}},
-		Categories: []chain.FileCategory{
+		Categories: []chainfile.FileCategory{
 			{ID: "milk", Name: "Prémium milk", Department: "dairy"},
 			{ID: "kefir", Department: "dairy"},
 			{ID: "quark", Department: "dairy"},
@@ -97,18 +98,18 @@ const reportWeek = "from=2024-01-28&to=2024-02-03"
 //   - On 2024-02-02, 12 shoppers return to S1 the milk that they bought on 2024-01-30, for 39.60.
 //   - The time is 07:00 on 2024-02-04.
 func startReportChain(t *testing.T) *localcluster.Cluster {
-	buildStore := func(id, name, region, format string) chain.FileStore {
+	buildStore := func(id, name, region, format string) chainfile.FileStore {
 		attributes := map[string]string{"format": format}
-		return chain.FileStore{ID: id, Name: name, Region: region, TimeZone: "UTC", Attributes: attributes}
+		return chainfile.FileStore{ID: id, Name: name, Region: region, TimeZone: "UTC", Attributes: attributes}
 	}
 	file := buildDashboardChain(
 		buildStore("N1", markupName, "north", "express"), buildStore("N2", "Oak Street", "north", "large"),
 		buildStore("N3", "Elm Square", "north", "large"), buildStore("S1", "Mill Park", "south", "express"))
-	file.StoreGroups = []chain.FileStoreGroup{
+	file.StoreGroups = []chainfile.FileStoreGroup{
 		{ID: "promotion", Name: "Promotion", Stores: []string{"N1"}},
 		{ID: "control", Name: "Control", Stores: []string{"N2", "S1"}},
 	}
-	file.Closures = []chain.FileClosure{
+	file.Closures = []chainfile.FileClosure{
 		{From: "2023-02-05", To: "2024-01-20"},
 		{From: "2024-02-01", Stores: []string{"N2", "N3"}},
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/aggregator/server"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // hiddenPattern matches the ids, names and attributes that a token for only the store N2 must never receive.
@@ -87,7 +87,7 @@ func TestNoRouteShowsAnotherStore(t *testing.T) {
 	for index, format := range []string{"express", "large", "express"} {
 		f.Chain.Stores[index].Attributes = map[string]string{"format": format}
 	}
-	f.Chain.StoreGroups = []chain.FileStoreGroup{
+	f.Chain.StoreGroups = []chainfile.FileStoreGroup{
 		{ID: "first", Stores: []string{"N1", "N2"}}, {ID: "second", Stores: []string{"N1", "N2", "S1"}},
 		{ID: "pilot", Stores: []string{"N1"}},
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
 )
 
 const listedHealthStores = `'[' + [...document.querySelectorAll('[data-store]')].map((row) => row.dataset.store) + ']'`
@@ -22,7 +22,7 @@ func TestStoreHealthPage(t *testing.T) {
 		requireNoError(t, err)
 	}
 	requireNoError(t, cluster.Gateways[2].Stop())
-	operatorToken, err := pki.ReadToken(filepath.Join(cluster.BundleDirectory, pki.OperatorTokenFile))
+	operatorToken, err := bundle.ReadToken(filepath.Join(cluster.BundleDirectory, bundle.OperatorTokenFile))
 	requireNoError(t, err)
 
 	openStores := func(token string) {

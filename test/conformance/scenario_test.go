@@ -18,7 +18,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -168,14 +168,17 @@ func (s *scenario) setClock(storeID, text string) reply {
 	return result
 }
 
-func (s *scenario) decodeChain(text string, file *chain.File) {
+func (s *scenario) decodeChain(text string, file *chainfile.File) {
 	decoder := yaml.NewDecoder(strings.NewReader(text))
 	decoder.KnownFields(true)
 	s.requireNoError(decoder.Decode(file))
 }
 
 func (s *scenario) createCluster(aggregatorCount, clock, overrides string) {
-	options := localcluster.Options{Chain: &chain.File{}, AggregatorCount: int(s.getInteger(json.Number(aggregatorCount)))}
+	options := localcluster.Options{
+		Chain:           &chainfile.File{},
+		AggregatorCount: int(s.getInteger(json.Number(aggregatorCount))),
+	}
 	s.decodeChain(defaultChain, options.Chain)
 	s.decodeChain(overrides, options.Chain)
 	if clock != "system" {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -37,9 +38,9 @@ const steadyDayCents = 100 * (30 + 12 + 40 + 25)
 
 // startSteadyChain starts a gateway for each of storeIDs. The idle stores have none, and only fill the shards.
 func startSteadyChain(t *testing.T, idleStoreCount int, storeIDs ...string) *steadyChain {
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions: []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}, {ID: "bakery"}},
-		Categories: []chain.FileCategory{
+		Categories: []chainfile.FileCategory{
 			{ID: "milk", Department: "dairy"}, {ID: "eggs", Department: "dairy"}, {ID: "bread", Department: "bakery"},
 		},
 	}
@@ -48,7 +49,7 @@ func startSteadyChain(t *testing.T, idleStoreCount int, storeIDs ...string) *ste
 		allIDs = append(allIDs, fmt.Sprint("idle", index))
 	}
 	for _, id := range allIDs {
-		file.Stores = append(file.Stores, chain.FileStore{ID: id, Region: "north", TimeZone: "UTC"})
+		file.Stores = append(file.Stores, chainfile.FileStore{ID: id, Region: "north", TimeZone: "UTC"})
 	}
 	start := getJanuaryTime(1, 0, 0)
 	c := &steadyChain{t: t, ctx: newContext(t), shoppers: steadyShoppers, categoryIDs: []string{"milk"}}

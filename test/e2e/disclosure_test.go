@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -35,13 +36,13 @@ func getJanuaryTime(day, hour, minute int) time.Time {
 
 func startDisclosureStore(t *testing.T, closedDate string) *disclosureStore {
 	s := &disclosureStore{t: t, ctx: newContext(t)}
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions: []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "food"}},
-		Stores: []chain.FileStore{{ID: "S1", Region: "north", TimeZone: "UTC", Closed: closedDate}},
+		Stores: []chainfile.FileStore{{ID: "S1", Region: "north", TimeZone: "UTC", Closed: closedDate}},
 	}
 	for index := range basketLineCount {
 		id := fmt.Sprint("category-", index)
-		file.Categories = append(file.Categories, chain.FileCategory{ID: id, Department: "food"})
+		file.Categories = append(file.Categories, chainfile.FileCategory{ID: id, Department: "food"})
 		s.lines = append(s.lines, client.Line{Category: id, Units: 1, AmountCents: 100})
 	}
 	s.cluster = clustertest.Start(t, localcluster.Options{

@@ -14,6 +14,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/importer"
 	"github.com/storesum/storesum/internal/tools/demo"
 	"github.com/storesum/storesum/internal/tools/localcluster"
@@ -59,7 +60,7 @@ func TestImportOfOldOverlappingFilesCountsOnce(t *testing.T) {
 	var expected oracle.Totals
 	requireNoError(t, json.Unmarshal(runCommand(t, "simulate", "--stores", "1", "--from", "2024-02-20", "--days", "45",
 		"--baskets-per-day", "300", "--output-dir", directory), &expected))
-	file, err := chain.ReadFile(filepath.Join(directory, "chain.yaml"))
+	file, err := chainfile.ReadFile(filepath.Join(directory, "chain.yaml"))
 	requireNoError(t, err)
 	cluster := clustertest.Start(t, localcluster.Options{Chain: file})
 	gateway, wholePath := cluster.Gateways[0], filepath.Join(directory, "S0001.jsonl")
@@ -85,11 +86,11 @@ func TestImportOfOldOverlappingFilesCountsOnce(t *testing.T) {
 func TestRealInvoicesReconcileWithoutASettle(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	cluster := clustertest.Start(t, localcluster.Options{AggregatorCount: 1, Chain: &chain.File{
+	cluster := clustertest.Start(t, localcluster.Options{AggregatorCount: 1, Chain: &chainfile.File{
 		Regions:     []chain.Named{{ID: "uk"}},
-		Stores:      []chain.FileStore{{ID: "online", Region: "uk", TimeZone: "Europe/London"}},
+		Stores:      []chainfile.FileStore{{ID: "online", Region: "uk", TimeZone: "Europe/London"}},
 		Departments: []chain.Named{{ID: "gifts"}},
-		Categories:  []chain.FileCategory{{ID: "22632", Department: "gifts"}},
+		Categories:  []chainfile.FileCategory{{ID: "22632", Department: "gifts"}},
 	}})
 	gateway := cluster.Gateways[0]
 	// The sums of Quantity and of Quantity * UnitPrice, computed by DuckDB with exact decimals.
@@ -123,7 +124,7 @@ func runImportSteps(t *testing.T, steps []importStep) {
 	t.Parallel()
 	const directory = importDataDirectory + "cases/"
 	ctx := newContext(t)
-	file, err := chain.ReadFile(directory + "chain.yaml")
+	file, err := chainfile.ReadFile(directory + "chain.yaml")
 	requireNoError(t, err)
 	clock := time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)
 	cluster := clustertest.Start(t, localcluster.Options{Chain: file, ManualClock: clock})
@@ -192,7 +193,7 @@ func TestImportReplaysADayAfterADiskLoss(t *testing.T) {
 func TestShopifyExportGivesNetSalesOfDistinctShoppers(t *testing.T) {
 	t.Parallel()
 	ctx := newContext(t)
-	file, err := chain.ReadFile(importDataDirectory + "cases/chain.yaml")
+	file, err := chainfile.ReadFile(importDataDirectory + "cases/chain.yaml")
 	requireNoError(t, err)
 	cluster := clustertest.Start(t, localcluster.Options{
 		Chain: file, ManualClock: time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC),

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/oracle"
 	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
@@ -244,7 +244,7 @@ func TestSimulatedTrafficSendsNoSmallCellOrIdentifier(t *testing.T) {
 	}
 	requireOracleTotals(ctx, t, replay)
 
-	storeBundle, err := pki.Load(gateway.BundleDirectory)
+	storeBundle, err := bundle.Load(gateway.BundleDirectory)
 	requireNoError(t, err)
 	transactions := simulate.NewChain(options).NewFeed(0, startTime).ReadUntil(replay.Now)
 	states := reconstructStates(t, tap.listMessages())
@@ -286,7 +286,7 @@ func TestSimulatedTrafficSendsNoSmallCellOrIdentifier(t *testing.T) {
 }
 
 // countRawShoppers returns the number of identified shoppers with a line that lies inside key.
-func countRawShoppers(transactions []simulate.Transaction, key cell.Key, storeBundle *pki.Bundle) int {
+func countRawShoppers(transactions []simulate.Transaction, key cell.Key, storeBundle *bundle.Bundle) int {
 	products := storeBundle.Catalog.Products
 	isInside := func(line simulate.Line) bool {
 		return key.Product == cell.RestOfStore || products[key.Product].ID == line.Category ||

@@ -19,6 +19,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -36,13 +37,13 @@ type regionRequest struct{ target, body, accept string }
 type regionReply struct{ status, tag, body string }
 
 func startRegionChain(t *testing.T, northStoreCount int) *regionChain {
-	file := &chain.File{
-		Departments: []chain.Named{{ID: "dairy"}}, Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
+	file := &chainfile.File{
+		Departments: []chain.Named{{ID: "dairy"}}, Categories: []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
 	}
 	addRegion := func(region, timeZone string, storeCount int) {
-		group := chain.FileStoreGroup{ID: region + "-group"}
+		group := chainfile.FileStoreGroup{ID: region + "-group"}
 		for index := range storeCount {
-			store := chain.FileStore{
+			store := chainfile.FileStore{
 				ID: fmt.Sprint(region, index), Region: region, TimeZone: timeZone,
 				Attributes: map[string]string{"format": region + "-format", region + "_only": "yes"},
 			}
@@ -199,11 +200,11 @@ func TestRegionTokenLearnsNothingOfOtherRegions(t *testing.T) {
 
 func TestExpiryInAnotherRegionRefusesNoQuery(t *testing.T) {
 	t.Parallel()
-	file := &chain.File{
+	file := &chainfile.File{
 		CorrectionWindowDays: 2, HourlyRetentionDays: 2,
 		Regions:     []chain.Named{{ID: "north"}, {ID: "south"}},
-		Departments: []chain.Named{{ID: "dairy"}}, Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
-		Stores: []chain.FileStore{ // The weights put the last two stores into one shard.
+		Departments: []chain.Named{{ID: "dairy"}}, Categories: []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
+		Stores: []chainfile.FileStore{ // The weights put the last two stores into one shard.
 			{ID: "north0", Region: "north", TimeZone: "UTC", Weight: 1000},
 			{ID: "north1", Region: "north", TimeZone: "UTC", Weight: 1},
 			{ID: "south0", Region: "south", TimeZone: "UTC", Weight: 1},

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -22,7 +22,7 @@ func TestWatchedFileNamesACategoryThatTheBundleLacks(t *testing.T) {
 	catalogPath := filepath.Join(a.Relay.BundleDirectory, "catalog.json")
 	installed, err := os.ReadFile(catalogPath)
 	s.Chain.Categories = append(s.Chain.Categories,
-		chain.FileCategory{ID: "c-new", Name: "Garden Gnomes", Department: s.Chain.Categories[0].Department})
+		chainfile.FileCategory{ID: "c-new", Name: "Garden Gnomes", Department: s.Chain.Categories[0].Department})
 	s.requireSuccess(err, s.ApplyChain(s.ctx), os.WriteFile(catalogPath, installed, 0o600))
 	active, err := s.pair.SetClock(s.ctx, s.dayStart.Add(10*time.Hour))
 	s.requireSuccess(err)

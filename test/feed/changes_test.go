@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // consumer follows the JSON pages of GET /v1/changes, each from the next aggregator.
@@ -149,7 +149,7 @@ func TestCursorFollowsChangesWithoutAStoreVersion(t *testing.T) {
 	c.requireSignal("S1 2025-10-30", "behind")
 
 	f.Chain.Stores = append(f.Chain.Stores,
-		chain.FileStore{ID: "N3", Region: "north", TimeZone: "UTC", Opened: "2025-10-28"})
+		chainfile.FileStore{ID: "N3", Region: "north", TimeZone: "UTC", Opened: "2025-10-28"})
 	f.requireNoError(f.ApplyChain(t.Context()))
 	c.requireChanges("N3 2025-10-28", "N3 2025-10-29", "N3 2025-10-30", "N3 2025-10-31")
 	f.Chain.Stores[3].Opened, f.Chain.Stores[3].Closed = "2025-10-29", "2025-10-30"
@@ -163,7 +163,7 @@ func TestCursorFollowsChangesWithoutAStoreVersion(t *testing.T) {
 	c.requireChanges("S1 2025-10-27", "S1 2025-10-28")
 	c.requireSignal("S1 2025-10-28", "cleared")
 
-	f.Chain.Closures = []chain.FileClosure{{From: "2025-11-03", To: "2025-11-20"}}
+	f.Chain.Closures = []chainfile.FileClosure{{From: "2025-11-03", To: "2025-11-20"}}
 	f.requireNoError(f.ApplyChain(t.Context()))
 	f.advanceClocks(21*24, others...)
 	f.waitUntilAcked(others...)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -45,21 +46,21 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T) *fixture {
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions: []chain.Named{{ID: "north", Name: "North\x00"}, {ID: quotedText}},
-		Stores: []chain.FileStore{
+		Stores: []chainfile.FileStore{
 			{ID: "N1", Name: quotedText, Region: "north", TimeZone: "America/New_York"},
 			{ID: "N2", Region: "north", TimeZone: "Asia/Kolkata", Attributes: map[string]string{"format": quotedText}},
 			{ID: "S1", Region: quotedText, TimeZone: "UTC"},
 		},
-		StoreGroups: []chain.FileStoreGroup{{ID: "pilot", Stores: []string{"N1", "S1"}}},
+		StoreGroups: []chainfile.FileStoreGroup{{ID: "pilot", Stores: []string{"N1", "S1"}}},
 		Departments: []chain.Named{{ID: "dairy"}, {ID: "bakery"}},
-		Categories:  []chain.FileCategory{{ID: "milk", Department: "dairy"}, {ID: quotedText, Department: "bakery"}},
+		Categories:  []chainfile.FileCategory{{ID: "milk", Department: "dairy"}, {ID: quotedText, Department: "bakery"}},
 		WeekStart:   "sunday", TillsRetry: true,
 	}
 	for index := range 80 {
 		file.Categories = append(file.Categories,
-			chain.FileCategory{ID: fmt.Sprint("c", index), Department: file.Departments[index%2].ID})
+			chainfile.FileCategory{ID: fmt.Sprint("c", index), Department: file.Departments[index%2].ID})
 	}
 	f := &fixture{t: t, random: rand.New(rand.NewPCG(1, 1)), now: startTime, returnable: map[string][]client.Transaction{}}
 	f.Cluster = clustertest.Start(t, localcluster.Options{

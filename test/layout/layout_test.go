@@ -23,6 +23,8 @@ func TestTiersDoNotImportEachOtherOrTools(t *testing.T) {
 		"chain":      sharedRule,
 		"wire":       sharedRule,
 		"vfs":        sharedRule,
+		"bundle":     sharedRule,
+		"calendar":   sharedRule,
 		"txlog":      sharedRule,
 		"pki":        sharedRule,
 		"transport":  sharedRule,

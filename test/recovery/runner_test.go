@@ -14,6 +14,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/uplink"
@@ -29,14 +30,14 @@ const (
 )
 
 var getCatalog = sync.OnceValue(func() *chain.Catalog {
-	catalog := requireValue(chain.Compile(&chain.File{
+	catalog := requireValue(chainfile.Compile(&chainfile.File{
 		Regions:     []chain.Named{{ID: "north"}},
-		Stores:      []chain.FileStore{{ID: "S1", Region: "north", TimeZone: "UTC"}},
+		Stores:      []chainfile.FileStore{{ID: "S1", Region: "north", TimeZone: "UTC"}},
 		Departments: []chain.Named{{ID: "dairy"}, {ID: "bakery"}},
-		Categories: []chain.FileCategory{
+		Categories: []chainfile.FileCategory{
 			{ID: "milk", Department: "dairy"}, {ID: "butter", Department: "dairy"}, {ID: "bread", Department: "bakery"},
 		},
-		Aggregators: []chain.FileAggregator{{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}},
+		Aggregators: []chainfile.FileAggregator{{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}},
 
 		CorrectionWindowDays: windowDays,
 	}, nil))

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/signin"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/httpapi"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -40,7 +40,7 @@ type Authenticator struct {
 	// ConfirmCatalog is false while the catalog may lack a revocation. It may wait for a newer one.
 	ConfirmCatalog func(context.Context) bool
 	// GetRevocations, if set, returns those that apply even if the catalog lacks them. It caches like GetCatalog.
-	GetRevocations func() *pki.Revocations
+	GetRevocations func() *bundle.Revocations
 	// CheckCatalogComplete, if set, returns a refusal while the catalog lacks something that answers depend on.
 	CheckCatalogComplete func() error
 
@@ -49,13 +49,13 @@ type Authenticator struct {
 
 type tokenIndex struct {
 	catalog     *chain.Catalog
-	revocations *pki.Revocations
+	revocations *bundle.Revocations
 	// principals is keyed by digest, so the duration of a look-up reveals nothing about a token.
 	principals map[string]*Principal
 	users      userCache
 }
 
-var noRevocations pki.Revocations
+var noRevocations bundle.Revocations
 
 var (
 	errUnknownToken = httpapi.NewUnauthorizedError("analyst or operator")
@@ -112,7 +112,7 @@ func (a *Authenticator) CheckAvailable(principal *Principal) error {
 	return a.CheckCatalogComplete()
 }
 
-func (a *Authenticator) buildIndex(catalog *chain.Catalog, revocations *pki.Revocations) *tokenIndex {
+func (a *Authenticator) buildIndex(catalog *chain.Catalog, revocations *bundle.Revocations) *tokenIndex {
 	sharedDigest := chain.HashToken(a.SharedToken)
 	isSharedRevoked := catalog.SharedTokenRevoked || slices.Contains(revocations.SharedDigests, sharedDigest)
 	// A later entry replaces an earlier one: once the shared token is revoked, the bundles hold a named token instead.

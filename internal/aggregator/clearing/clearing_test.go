@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
@@ -34,7 +35,7 @@ func TestClearingChangesOnlyItsOwnUnfinishedDays(t *testing.T) {
 		{16, 24, 7, "NO_TRANSACTIONS 5-12, DAMAGED_LOG 12-14, CLEARED 19-24, released 25"},
 	} {
 		store := &chain.Store{
-			Calendar: chain.Calendar{{TimeZone: "UTC"}}, Closures: []cell.DayRange{{First: 22, Last: 22}},
+			Calendar: calendar.Calendar{{TimeZone: "UTC"}}, Closures: []cell.DayRange{{First: 22, Last: 22}},
 			Clearings: []chain.Clearing{{DayRange: cell.DayRange{First: test.first, Last: test.last}, Version: test.version}},
 		}
 		adjusted, actual := AdjustSummary(summary, store), ""

@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/export"
 	"github.com/storesum/storesum/internal/aggregator/resulttest"
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -27,7 +28,7 @@ func buildReadableExample() readableExample {
 	result.Dimensions[2].Name, result.Dimensions[2].Labels = "hour", []string{"2027-01-07T07", "2027-01-07T14"}
 	return readableExample{query, result, &chain.Catalog{
 		Regions:     []chain.Named{{ID: "north"}},
-		Stores:      []chain.Store{{Named: chain.Named{ID: "S0"}, Calendar: chain.Calendar{{TimeZone: "UTC"}}}},
+		Stores:      []chain.Store{{Named: chain.Named{ID: "S0"}, Calendar: calendar.Calendar{{TimeZone: "UTC"}}}},
 		Departments: []chain.Department{{}},
 		Products: []chain.Product{
 			{}, {Named: chain.Named{ID: "milk", Name: "Crème, fraîche"}}, {Named: chain.Named{ID: "kefir", Name: "Kefir"}},

@@ -14,9 +14,9 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/encoding"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -33,7 +33,7 @@ type Node interface {
 	// EncodeStoreCatalog returns the catalog for a gateway of protocolVersion: either unsigned, or as a signed update.
 	EncodeStoreCatalog(store chain.StoreCode, protocolVersion uint32) (unsigned, update []byte, err error)
 	GetConflicts() *replica.Conflicts
-	GetRevocations() *pki.Revocations
+	GetRevocations() *bundle.Revocations
 	GetRestoredStores() replica.RestoredStores
 	GetSnapshot(chain.ShardCode) *storage.ShardSnapshot
 	// CallFleetPeer runs Service.HandleRequest on the aggregator nodeID.
@@ -43,7 +43,7 @@ type Node interface {
 // Service is one aggregator's part. Its methods are safe for concurrent use.
 type Service struct {
 	node      Node
-	bundle    *pki.Bundle
+	bundle    *bundle.Bundle
 	directory *vfs.LockedDirectory
 	logger    *slog.Logger
 	// fileMutex orders the writes that requests cause. It makes the first binding of a token the only one.
@@ -56,7 +56,7 @@ type Service struct {
 }
 
 // Open returns the service of the aggregator that has bundle. It keeps its files in the directory at path.
-func Open(node Node, bundle *pki.Bundle, path string, logger *slog.Logger) (*Service, error) {
+func Open(node Node, bundle *bundle.Bundle, path string, logger *slog.Logger) (*Service, error) {
 	directory, err := vfs.Lock(path)
 	if err != nil {
 		return nil, err

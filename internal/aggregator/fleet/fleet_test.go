@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/pki"
@@ -34,7 +35,7 @@ func newMockNode() *mockNode {
 }
 
 func (n *mockNode) openService(t *testing.T, id, path string) *Service {
-	service, err := Open(n, &pki.Bundle{ID: id}, path, slog.New(slog.DiscardHandler))
+	service, err := Open(n, &bundle.Bundle{ID: id}, path, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

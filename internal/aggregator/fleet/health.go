@@ -11,9 +11,9 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/aggregator/clearing"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -229,7 +229,7 @@ func (s storeState) listProblems(now time.Time) []string {
 	isMissing := !s.isConnected && !s.store.Removed && s.store.IsTradingDay(today)
 	hasConnected := s.contact != nil || s.summary.GetVersion() > 0
 	info := s.contact.GetInfo()
-	isExpiring := info.GetCertificateExpiry() < now.Add(pki.ExpiryWarning).Unix()
+	isExpiring := info.GetCertificateExpiry() < now.Add(bundle.ExpiryWarning).Unix()
 
 	addProblem(client.ProblemUnavailable, s.summary == nil)
 	addProblem(client.ProblemRestored, s.restoredEpoch > 0)

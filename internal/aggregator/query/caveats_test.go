@@ -6,7 +6,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -76,7 +76,7 @@ func TestCompleteCategoryKeepsItsBoundsBesideCoupons(t *testing.T) {
 }
 
 func TestUnselectedClosedStoreRemovesNoBound(t *testing.T) {
-	c := newSmallCluster(t, 1, func(file *chain.File) { file.Stores[1].Closed = "2021-01-01" })
+	c := newSmallCluster(t, 1, func(file *chainfile.File) { file.Stores[1].Closed = "2021-01-01" })
 	c.now = parseJanuaryTime(t, "08 18:10")
 	summary := buildRecordedSummary(t, afterClose)
 	summary.Caveats = []*wire.Caveat{
@@ -90,7 +90,7 @@ func TestUnselectedClosedStoreRemovesNoBound(t *testing.T) {
 
 // addKefir installs a catalog with a new category at the aggregators and then at the first store.
 func (f *gatewayFixture) addKefir() {
-	f.file.Categories = append(f.file.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+	f.file.Categories = append(f.file.Categories, chainfile.FileCategory{ID: "kefir", Department: "dairy"})
 	f.file.Aggregators = buildAggregators(len(f.nodes))
 	catalog := compileFile(f.t, f.file, f.catalog)
 	placeShards(catalog, len(f.nodes), len(f.gateways), func(code int) int { return code })

@@ -7,13 +7,14 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 // These tests require that zero, exact and complete are proven over every range that a query reads.
 
 func TestTopRowsByTotalChangeAreTheSameOnEveryNode(t *testing.T) {
-	c := newSmallCluster(t, 6, func(file *chain.File) {
+	c := newSmallCluster(t, 6, func(file *chainfile.File) {
 		for index := 1; index < len(file.Stores); index++ {
 			file.Stores[index].Opened = laterDay
 		}
@@ -32,7 +33,7 @@ func TestTopRowsByTotalChangeAreTheSameOnEveryNode(t *testing.T) {
 }
 
 func TestStoreIsBehindInTheComparedRange(t *testing.T) {
-	closeStore := func(file *chain.File) { file.Stores[0].Closed = "2027-01-04" }
+	closeStore := func(file *chainfile.File) { file.Stores[0].Closed = "2027-01-04" }
 	f := newCoverageFixture(t, closeStore, "07 14:20", "03 14:00", "07 14:00", "07 14:00", "07 14:00", "07 14:00")
 	query := buildJanuaryQuery(6, 6)
 	f.assertCoverage(query, "complete exact")
@@ -43,8 +44,8 @@ func TestStoreIsBehindInTheComparedRange(t *testing.T) {
 }
 
 func TestClosureDoesNotExcuseAnUnreleasedHour(t *testing.T) {
-	for _, closure := range []chain.FileClosure{{From: "2027-01-05"}, {Weekdays: []string{"tuesday"}}} {
-		addClosure := func(file *chain.File) { file.Closures = []chain.FileClosure{closure} }
+	for _, closure := range []chainfile.FileClosure{{From: "2027-01-05"}, {Weekdays: []string{"tuesday"}}} {
+		addClosure := func(file *chainfile.File) { file.Closures = []chainfile.FileClosure{closure} }
 		f := newCoverageFixture(t, addClosure, "07 14:20", "05 06:00", "07 14:00", "07 14:00", "07 14:00", "07 14:00")
 		f.assertCoverage(buildJanuaryQuery(5, 5), "partial behind=[S0]")
 		f.assertCoverage(buildJanuaryQuery(5, 5, "S1"), "complete exact")
@@ -54,13 +55,15 @@ func TestClosureDoesNotExcuseAnUnreleasedHour(t *testing.T) {
 func TestShutStoreCountsOnlyTheHoursThatHavePassed(t *testing.T) {
 	const noon = "2027-01-07T18:00:00Z"
 	for _, example := range []struct {
-		edit            func(*chain.File)
+		edit            func(*chainfile.File)
 		releasedThrough string
 	}{
-		{func(file *chain.File) { file.Stores[1].Closed = "2027-01-02" }, "2027-01-03T18:00:00Z"},
-		{func(file *chain.File) { file.Closures = []chain.FileClosure{{From: laterDay, Stores: []string{"S1"}}} }, noon},
-		{func(file *chain.File) {
-			file.Closures = []chain.FileClosure{{From: laterDay, Weekdays: []string{"thursday"}, Stores: []string{"S1"}}}
+		{func(file *chainfile.File) { file.Stores[1].Closed = "2027-01-02" }, "2027-01-03T18:00:00Z"},
+		{func(file *chainfile.File) {
+			file.Closures = []chainfile.FileClosure{{From: laterDay, Stores: []string{"S1"}}}
+		}, noon},
+		{func(file *chainfile.File) {
+			file.Closures = []chainfile.FileClosure{{From: laterDay, Weekdays: []string{"thursday"}, Stores: []string{"S1"}}}
 		}, noon},
 	} {
 		c := newSmallCluster(t, 5, example.edit)
@@ -153,8 +156,8 @@ func TestOpenDayIsComparedByLocalTime(t *testing.T) {
 }
 
 func TestExtraHoursOfALongDayHaveBounds(t *testing.T) {
-	c := newSmallCluster(t, 1, func(file *chain.File) {
-		file.BusinessDayStartHourChanges = []chain.StartHourChange{{From: "2027-01-08", Hour: 4}}
+	c := newSmallCluster(t, 1, func(file *chainfile.File) {
+		file.BusinessDayStartHourChanges = []chainfile.StartHourChange{{From: "2027-01-08", Hour: 4}}
 	})
 	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{
 		c.buildKey(laterDay, 26, "milk"): buildSale(10), c.buildKey(laterDay, cell.NoSlot, ""): buildSale(5),

@@ -9,6 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -54,7 +55,7 @@ func TestDayOfAFencedGatewayIsLeftOutBeforeAVersionListsIt(t *testing.T) {
 	assertRows(t, c.execute(0, query), "[-590 -590]")
 
 	// The conflict arrives after an early scan has started.
-	time.Sleep(minQuietDuration)
+	time.Sleep(minIdleDuration)
 	c.nodes[0].onBarrier = func() { c.conflicts = &replica.Conflicts{1: {First: day, Last: day}} }
 	assertRows(t, c.execute(0, query), "[10 10]")
 }
@@ -139,8 +140,8 @@ func TestFirstPartDayIsNotCompared(t *testing.T) {
 }
 
 func TestTotalChangeCountsShutStoresButNotOutages(t *testing.T) {
-	c := newSmallCluster(t, 1, func(file *chain.File) {
-		file.Closures = []chain.FileClosure{{From: laterDay, Stores: []string{"S1"}}}
+	c := newSmallCluster(t, 1, func(file *chainfile.File) {
+		file.Closures = []chainfile.FileClosure{{From: laterDay, Stores: []string{"S1"}}}
 	})
 	c.publishPair(0, buildRecordedSummary(t, afterClose), 100, 110)
 	c.publishPair(1, buildRecordedSummary(t, afterClose), 100, 0)
@@ -151,8 +152,8 @@ func TestTotalChangeCountsShutStoresButNotOutages(t *testing.T) {
 }
 
 func TestWeeklyReportOfTestAgainstControl(t *testing.T) {
-	c := newSmallCluster(t, 3, func(file *chain.File) {
-		file.StoreGroups = []chain.FileStoreGroup{
+	c := newSmallCluster(t, 3, func(file *chainfile.File) {
+		file.StoreGroups = []chainfile.FileStoreGroup{
 			{ID: "test", Stores: []string{"S0", "S1"}}, {ID: "control", Stores: []string{"S2"}},
 			{ID: "flagships", Stores: []string{"S1"}},
 		}
@@ -226,7 +227,7 @@ func TestOwnCellsOutsideTheComparedHoursDoNotCount(t *testing.T) {
 }
 
 func TestRangeWithoutHistoryIsNotCompared(t *testing.T) {
-	c := newSmallCluster(t, 1, func(file *chain.File) { file.Stores[0].Opened = "2027-01-02" })
+	c := newSmallCluster(t, 1, func(file *chainfile.File) { file.Stores[0].Opened = "2027-01-02" })
 	for code := range chain.StoreCode(2) {
 		summary := buildSummary(t, afterClose)
 		summary.RecordingSince = parseDay(t, "2027-01-02").Time().Unix()

@@ -9,6 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/replica"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func parseJanuaryTime(t testing.TB, text string) time.Time {
 }
 
 // newCoverageFixture sets the clock to now. Store i has recorded since 2 January, and released up to releases[i].
-func newCoverageFixture(t *testing.T, edit func(*chain.File), now string, releases ...string) coverageFixture {
+func newCoverageFixture(t *testing.T, edit func(*chainfile.File), now string, releases ...string) coverageFixture {
 	f := coverageFixture{newSmallCluster(t, 5, edit), t}
 	f.now = parseJanuaryTime(t, now)
 	for code, released := range releases {
@@ -58,7 +59,7 @@ func newCoverageFixture(t *testing.T, edit func(*chain.File), now string, releas
 }
 
 // newCurrentFixture returns a healthy chain at 14:20 UTC on 7 January.
-func newCurrentFixture(t *testing.T, edit func(*chain.File)) coverageFixture {
+func newCurrentFixture(t *testing.T, edit func(*chainfile.File)) coverageFixture {
 	return newCoverageFixture(t, edit, "07 14:20", "07 14:00", "07 14:00", "07 14:00", "07 14:00", "07 14:00")
 }
 
@@ -100,7 +101,7 @@ func TestMajorityOutageIsListedWhole(t *testing.T) {
 }
 
 func TestStoreIsBehindAfterTheAllowanceInItsOwnZone(t *testing.T) {
-	useHalfHourZone := func(file *chain.File) { file.Stores[0].TimeZone = "America/St_Johns" }
+	useHalfHourZone := func(file *chainfile.File) { file.Stores[0].TimeZone = "America/St_Johns" }
 	f := newCoverageFixture(t, useHalfHourZone, "07 14:14", "07 13:30", "07 13:00", "07 14:00", "07 14:00", "07 14:00")
 	today := buildJanuaryQuery(7, 7)
 	assertEqual(t, f.assertCoverage(today, "partial open").Coverage.Through, parseJanuaryTime(t, "07 13:00"))
@@ -134,7 +135,7 @@ func TestStoreWithAFastClockIsBehind(t *testing.T) {
 }
 
 func TestDaysBeforeRecordingAreGaps(t *testing.T) {
-	f := newCurrentFixture(t, func(file *chain.File) { file.Stores[1].Opened = "2027-01-02" })
+	f := newCurrentFixture(t, func(file *chainfile.File) { file.Stores[1].Opened = "2027-01-02" })
 	f.assertCoverage(buildJanuaryQuery(1, 1, "S0", "S1"),
 		"partial gaps=[{S0 2027-01-01 2027-01-01 before_recording}] no_data_before=2027-01-02")
 	f.assertCoverage(buildJanuaryQuery(2, 6), "complete exact")
@@ -148,7 +149,7 @@ func TestDaysBeforeRecordingAreGaps(t *testing.T) {
 }
 
 func TestStoreIsExpectedOnlyOnItsTradingDays(t *testing.T) {
-	setDates := func(file *chain.File) { file.Stores[0].Closed, file.Stores[3].Opened = "2027-01-04", "2027-01-09" }
+	setDates := func(file *chainfile.File) { file.Stores[0].Closed, file.Stores[3].Opened = "2027-01-04", "2027-01-09" }
 	f := newCoverageFixture(t, setDates, "07 14:20")
 	f.catalog.Stores[4].Removed = true
 	for code, released := range []string{"05 06:00", "04 06:00", "07 14:00"} {
@@ -168,7 +169,9 @@ func TestStoreIsExpectedOnlyOnItsTradingDays(t *testing.T) {
 }
 
 func TestStoreIsNotExpectedOnItsWeeklyClosure(t *testing.T) {
-	closeOnTuesdays := func(file *chain.File) { file.Closures = []chain.FileClosure{{Weekdays: []string{"tuesday"}}} }
+	closeOnTuesdays := func(file *chainfile.File) {
+		file.Closures = []chainfile.FileClosure{{Weekdays: []string{"tuesday"}}}
+	}
 	f := newCoverageFixture(t, closeOnTuesdays, "07 14:20")
 	silent := f.buildSummary("07 14:00")
 	silent.Gaps = []*wire.Gap{{First: f.getDay(4), Last: f.getDay(6), Reason: wire.Gap_NO_TRANSACTIONS}}

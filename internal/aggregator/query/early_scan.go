@@ -10,8 +10,8 @@ import (
 	"github.com/storesum/storesum/internal/chain"
 )
 
-// minQuietDuration is the time without a publication after which a shard probably has none during the next barrier.
-const minQuietDuration = 15 * time.Millisecond
+// minIdleDuration is the time without a publication after which a shard probably has none during the next barrier.
+const minIdleDuration = 15 * time.Millisecond
 
 // earlyScan is a scan that overlaps the read barrier's round trip. Its sums count only if the barrier then allows the
 // same cells and conflicts in every shard, so it changes no guarantee. That is unlikely in a storm, which has none.
@@ -32,7 +32,7 @@ func (x *execution) startEarlyScan(ctx context.Context, shards []chain.ShardCode
 		return early
 	}
 	result, err := x.takeScanSnapshots(shards)
-	isChanging := func(status reportedStatus) bool { return time.Since(status.snapshot.AdvanceTime) < minQuietDuration }
+	isChanging := func(status reportedStatus) bool { return time.Since(status.snapshot.AdvanceTime) < minIdleDuration }
 	if err != nil || slices.ContainsFunc(result.statuses, isChanging) {
 		return early // The attempt after the barrier meets any error again.
 	}

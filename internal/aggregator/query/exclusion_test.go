@@ -6,6 +6,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // publishBreakdown gives a store a closed laterDay with 100 of milk and 30 of eggs, all in one rest of dairy. Only milk
@@ -53,8 +54,8 @@ func TestCategoryWithAColumnIsOutsideTheExclusiveSales(t *testing.T) {
 
 // The sums are not rebuilt when a category moves, so its bounds must not depend on when they were built.
 func TestMovedCategoryKeepsItsBounds(t *testing.T) {
-	var file *chain.File
-	c := newSmallCluster(t, 1, func(f *chain.File) { file = f })
+	var file *chainfile.File
+	c := newSmallCluster(t, 1, func(f *chainfile.File) { file = f })
 	c.publishBreakdown(0, 30)
 	bakery := c.catalog.Departments[c.index.Departments["bakery"]].Rest
 	buildKey := func(slot cell.Slot, view cell.View) cell.Key {

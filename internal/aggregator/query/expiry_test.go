@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // Store S0 has expired hours, or no cells, in one shard with four stores that send the same day afterward.
@@ -73,8 +74,8 @@ func TestComparisonBeyondRetentionIsTheSameBeforeAndAfterExpiry(t *testing.T) {
 
 func TestComparisonAfterARaisedRetentionIsTheSameWithAndWithoutExpiry(t *testing.T) {
 	for _, isExpired := range []bool{true, false} {
-		var file *chain.File
-		c := newSmallCluster(t, 1, func(edited *chain.File) { file = edited })
+		var file *chainfile.File
+		c := newSmallCluster(t, 1, func(edited *chainfile.File) { file = edited })
 		c.publish(0, buildRecordedSummary(t, "2022-01-04T16:00:00Z"), cellMap{
 			c.buildKey("2020-01-06", 9, "milk"): buildSale(3), c.buildKey("2022-01-03", 9, "milk"): buildSale(10),
 			c.buildKey("2020-01-07", 9, "milk"): buildSale(3), c.buildKey("2022-01-04", 9, "milk"): buildSale(10),

@@ -24,6 +24,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/sums"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/vfs"
 	"github.com/storesum/storesum/internal/wire"
@@ -80,12 +81,12 @@ func parseDay(t testing.TB, text string) cell.Day {
 	return day
 }
 
-func compileFile(t testing.TB, file *chain.File, previous *chain.Catalog) *chain.Catalog {
+func compileFile(t testing.TB, file *chainfile.File, previous *chain.Catalog) *chain.Catalog {
 	t.Helper()
 	if file.Aggregators == nil {
 		file.Aggregators = buildAggregators(1)
 	}
-	catalog, err := chain.Compile(file, previous)
+	catalog, err := chainfile.Compile(file, previous)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,9 +94,9 @@ func compileFile(t testing.TB, file *chain.File, previous *chain.Catalog) *chain
 }
 
 // buildAggregators returns chain file entries whose addresses no test uses.
-func buildAggregators(count int) (aggregators []chain.FileAggregator) {
+func buildAggregators(count int) (aggregators []chainfile.FileAggregator) {
 	for index := range count {
-		aggregators = append(aggregators, chain.FileAggregator{
+		aggregators = append(aggregators, chainfile.FileAggregator{
 			ID: fmt.Sprint("node-", index), SyncAddress: fmt.Sprint(
 				"127.0.0.1:", 100+index,
 			), HTTPAddress: fmt.Sprint("127.0.0.1:", 200+index),

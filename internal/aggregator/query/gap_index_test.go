@@ -8,18 +8,19 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 // Statuses, peers' gap lists and the gap index are all updated incrementally. None may retain or lose an entry.
 func TestCoverageFollowsChangingSummaries(t *testing.T) {
 	const storeCount, nodeCount = 20, 5
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions: []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}},
-		Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
+		Categories: []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
 	}
 	for code := range storeCount {
-		store := chain.FileStore{ID: fmt.Sprintf("S%02d", code), Region: "north", TimeZone: "UTC"}
+		store := chainfile.FileStore{ID: fmt.Sprintf("S%02d", code), Region: "north", TimeZone: "UTC"}
 		file.Stores = append(file.Stores, store)
 	}
 	catalog := compileFile(t, file, nil)

@@ -13,6 +13,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
@@ -24,7 +25,7 @@ import (
 type gatewayFixture struct {
 	*testCluster
 	t        *testing.T
-	file     *chain.File
+	file     *chainfile.File
 	configs  []gateway.Config
 	gateways []*gateway.Gateway
 	// sentVersions is indexed by store code.
@@ -36,10 +37,10 @@ type gatewayFixture struct {
 
 func newGatewayFixture(t *testing.T, storeCount int) *gatewayFixture {
 	f := &gatewayFixture{t: t, sentVersions: make([]uint64, storeCount)}
-	f.testCluster = newSmallCluster(t, 5, func(file *chain.File) {
+	f.testCluster = newSmallCluster(t, 5, func(file *chainfile.File) {
 		f.file, file.Stores = file, file.Stores[:storeCount]
 		file.Categories = append(file.Categories,
-			chain.FileCategory{ID: "coupon", Department: "dairy"}, chain.FileCategory{ID: "cake", Department: "bakery"})
+			chainfile.FileCategory{ID: "coupon", Department: "dairy"}, chainfile.FileCategory{ID: "cake", Department: "bakery"})
 		for index := range file.Stores {
 			file.Stores[index].TimeZone, file.Stores[index].Opened = "UTC", "2027-01-01"
 		}

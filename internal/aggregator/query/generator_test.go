@@ -12,6 +12,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -19,7 +20,7 @@ import (
 type generator struct {
 	*rand.Rand
 	*testCluster
-	file         *chain.File
+	file         *chainfile.File
 	first, last  cell.Day
 	hasBreakdown map[[2]int]bool // By store code and day.
 	// isHealthy limits incomplete days to one store. Any of them removes the bounds of each row that includes it.
@@ -50,23 +51,23 @@ func newGeneratorWithNodes(t *testing.T, seed uint64, nodeCounts ...int) *genera
 	// Both periods have a change of clocks in Chicago and in Lord Howe (by half an hour).
 	g.first = parseDay(t, pick(g, "2026-10-01", "2026-03-05"))
 	g.last = g.first + [...]cell.Day{34, 140}[seed%2]
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions:              []chain.Named{{ID: "west"}, {ID: "east"}, {ID: "north"}},
 		Departments:          []chain.Named{{ID: "d2"}, {ID: "d0"}, {ID: "d1"}},
 		BusinessDayStartHour: pick(g, 0, 0, 4), WeekStart: pick(g, "sunday", "monday"),
-		StoreGroups: []chain.FileStoreGroup{{ID: "test"}, {ID: "control"}, {ID: "other"}},
+		StoreGroups: []chainfile.FileStoreGroup{{ID: "test"}, {ID: "control"}, {ID: "other"}},
 	}
 	categoryCount := pick(g, 6, 70)
 	if testing.Short() { // With the race detector, a query that builds larger sums can exceed queryTimeout.
 		categoryCount, g.last = 6, g.first+34
 	}
 	for _, index := range g.Perm(categoryCount) {
-		file.Categories = append(file.Categories, chain.FileCategory{
+		file.Categories = append(file.Categories, chainfile.FileCategory{
 			ID: fmt.Sprint("c", index), Department: fmt.Sprint("d", index%3),
 		})
 	}
 	for position, index := range g.Perm(24) {
-		store := chain.FileStore{ID: fmt.Sprint("S", index), Region: file.Regions[position/8].ID}
+		store := chainfile.FileStore{ID: fmt.Sprint("S", index), Region: file.Regions[position/8].ID}
 		store.TimeZone = "America/Chicago"
 		if g.IntN(4) == 0 {
 			store.Region = pick(g, file.Regions...).ID
@@ -84,7 +85,7 @@ func newGeneratorWithNodes(t *testing.T, seed uint64, nodeCounts ...int) *genera
 		group := &file.StoreGroups[position%len(file.StoreGroups)]
 		file.Stores, group.Stores = append(file.Stores, store), append(group.Stores, store.ID)
 	}
-	file.Closures = []chain.FileClosure{{From: g.pickDay().String()}, {From: g.last.String(), Stores: []string{"S1"}}}
+	file.Closures = []chainfile.FileClosure{{From: g.pickDay().String()}, {From: g.last.String(), Stores: []string{"S1"}}}
 	// The move leaves a folded product whose members are in two departments.
 	previous := compileFile(t, file, nil)
 	file.Categories[0].Department = file.Categories[1].Department

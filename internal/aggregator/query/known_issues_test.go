@@ -10,7 +10,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/internal/wire/querypb"
@@ -35,7 +35,7 @@ func TestBoundsContainUnreportedNegativeSalesBeyondTheLimit(t *testing.T) {
 
 func checkBoundsOfUnreportedNegativeSales(t *testing.T, boundsFrom string, couponCents int64) {
 	const eggCents = 300
-	c := newSmallCluster(t, 1, func(file *chain.File) { file.BoundsFrom = boundsFrom })
+	c := newSmallCluster(t, 1, func(file *chainfile.File) { file.BoundsFrom = boundsFrom })
 	c.publish(0, buildRecordedSummary(t, afterClose), cellMap{
 		c.buildKey(laterDay, cell.NoSlot, ""): buildSale(eggCents + couponCents),
 	})

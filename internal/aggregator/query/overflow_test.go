@@ -7,13 +7,14 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 func TestLargeSumsAreExactOrRefused(t *testing.T) {
 	const day, storeCount, salesCents = "2027-01-07", 300, cell.MaxStoreMagnitude - 1
-	c := newSmallCluster(t, 1, func(file *chain.File) {
+	c := newSmallCluster(t, 1, func(file *chainfile.File) {
 		for index := len(file.Stores); index < storeCount; index++ {
-			file.Stores = append(file.Stores, chain.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
+			file.Stores = append(file.Stores, chainfile.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
 		}
 	})
 	for code := range chain.StoreCode(storeCount) {

@@ -14,6 +14,7 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -70,15 +71,15 @@ func (g *generator) editCatalog() {
 	store, category := &file.Stores[g.IntN(len(file.Stores))], &file.Categories[g.IntN(len(file.Categories))]
 	switch id := fmt.Sprint("new", g.catalog.Revision); g.IntN(8) {
 	case 0:
-		file.Categories = append(file.Categories, chain.FileCategory{ID: id, Department: category.Department})
+		file.Categories = append(file.Categories, chainfile.FileCategory{ID: id, Department: category.Department})
 	case 1:
 		file.Departments, category.Department = append(file.Departments, chain.Named{ID: id}), id
 	case 2:
-		file.Stores = append(file.Stores, chain.FileStore{ID: id, Region: store.Region, TimeZone: "UTC"})
+		file.Stores = append(file.Stores, chainfile.FileStore{ID: id, Region: store.Region, TimeZone: "UTC"})
 	case 3:
 		store.Region, store.Attributes = pick(g, file.Regions...).ID, map[string]string{"format": id}
 	case 4:
-		file.Closures = append(file.Closures, chain.FileClosure{From: g.pickDay().String(), Stores: []string{store.ID}})
+		file.Closures = append(file.Closures, chainfile.FileClosure{From: g.pickDay().String(), Stores: []string{store.ID}})
 	default:
 		category.Department = pick(g, file.Departments...).ID
 	}

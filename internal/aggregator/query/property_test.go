@@ -70,7 +70,7 @@ func TestQueriesMatchReferenceWhenAStoreReleasesDuringTheBarrier(t *testing.T) {
 				query, code := g.drawQuery(), chain.StoreCode(g.IntN(len(g.stores)-1))
 				g.nodes[0].onBarrier = sync.OnceFunc(func() { g.advanceStore(code, []cell.Day{g.pickDay(), g.last}) })
 				if g.IntN(4) > 0 { // Otherwise the early scan leaves out the last query's shard.
-					time.Sleep(minQuietDuration)
+					time.Sleep(minIdleDuration)
 				}
 				g.checkQuery(query)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 var salesBounds = []string{"sales_cents", "sales_cents_low", "sales_cents_high"}
@@ -58,7 +59,7 @@ func TestNegativeCategoryWithABreakdownCellKeepsDailyBounds(t *testing.T) {
 func TestCategoryAddedDuringAnOutageIsNotExact(t *testing.T) {
 	f := newGatewayFixture(t, 2)
 	f.advanceClock("01 10:10")
-	f.file.Categories = append(f.file.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+	f.file.Categories = append(f.file.Categories, chainfile.FileCategory{ID: "kefir", Department: "dairy"})
 	f.file.Aggregators = buildAggregators(len(f.nodes))
 	catalog := compileFile(t, f.file, f.catalog)
 	placeShards(catalog, len(f.nodes), len(f.gateways), func(code int) int { return code })

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
@@ -91,10 +92,10 @@ func isWithheldDay(summary *wire.Summary, day cell.Day) bool {
 func selectPassedHours(store *chain.Store, day cell.Day, instant time.Time) keyFilter {
 	hours := store.Calendar.ListHours(day)
 	return func(key cell.Key) bool {
-		if index := slices.IndexFunc(hours, func(hour chain.Hour) bool { return hour.Slot == key.Slot }); index >= 0 {
+		if index := slices.IndexFunc(hours, func(hour calendar.Hour) bool { return hour.Slot == key.Slot }); index >= 0 {
 			return !hours[index].End.After(instant)
 		}
-		return key.Slot != cell.NoSlot && slices.ContainsFunc(hours, func(hour chain.Hour) bool {
+		return key.Slot != cell.NoSlot && slices.ContainsFunc(hours, func(hour calendar.Hour) bool {
 			return !hour.End.After(instant) &&
 				store.Calendar.FormatHour(day, hour.Slot) >= store.Calendar.FormatHour(day, key.Slot%cell.HoursPerDay)
 		})
@@ -216,7 +217,7 @@ func (r *reference) compareDay(store *chain.Store, days storeDays, day cell.Day,
 	isKnownNow, isOpenNow := r.describeDay(store, days, day)
 	isKnownBefore, isOpenBefore := r.describeDay(store, days, previous)
 	isKnown := func(key cell.Key) bool { return isKnownNow(key) && isKnownBefore(key) }
-	hours := slices.DeleteFunc(store.Calendar.ListHours(day), func(hour chain.Hour) bool {
+	hours := slices.DeleteFunc(store.Calendar.ListHours(day), func(hour calendar.Hour) bool {
 		return !isKnown(cell.Key{Slot: hour.Slot})
 	})
 	if len(hours) == 0 {
@@ -246,7 +247,7 @@ func (r *reference) compareDay(store *chain.Store, days storeDays, day cell.Day,
 }
 
 // countHours adds those of hours that are inside the filter to one count of their rows, and of the total.
-func (r *reference) countHours(store *chain.Store, day cell.Day, hours []chain.Hour, key [2]string) {
+func (r *reference) countHours(store *chain.Store, day cell.Day, hours []calendar.Hour, key [2]string) {
 	for _, hour := range hours {
 		if isInFilter(r.query.Filter.HourOfDay, hour.Slot.HourOfDay()) {
 			r.getHourCounts(placement{store: store, day: day, slot: hour.Slot})[key]++
@@ -256,7 +257,7 @@ func (r *reference) countHours(store *chain.Store, day cell.Day, hours []chain.H
 }
 
 // countStoreDay counts a store-day with sales on side: once, or in an hourly query once for each of hours.
-func (r *reference) countStoreDay(store *chain.Store, day cell.Day, hours []chain.Hour, side string) {
+func (r *reference) countStoreDay(store *chain.Store, day cell.Day, hours []calendar.Hour, side string) {
 	if !r.isHourly() {
 		hours = hours[:1]
 	}

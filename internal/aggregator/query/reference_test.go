@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -249,7 +250,7 @@ func (r *reference) listDestinations(p placement, isKnown bool) (destinations []
 
 // listSlots returns the hours that a cell of a whole day may contain. Local labels exist even for a skipped hour.
 func (r *reference) listSlots(p placement) (slots []cell.Slot) {
-	calendar := chain.Calendar{{TimeZone: "UTC"}}
+	calendar := calendar.Calendar{{TimeZone: "UTC"}}
 	if r.isGrouped("utc_hour") {
 		calendar = p.store.Calendar
 	}

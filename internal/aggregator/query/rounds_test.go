@@ -12,12 +12,17 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
 
 // A node without a quorum may have missed the revision that gives the filter some stores.
 func TestEmptySelectionNeedsAQuorum(t *testing.T) {
-	c := newSmallCluster(t, 1, func(file *chain.File) { file.Regions = append(file.Regions, chain.Named{ID: "south"}) })
+	c := newSmallCluster(
+		t,
+		1,
+		func(file *chainfile.File) { file.Regions = append(file.Regions, chain.Named{ID: "south"}) },
+	)
 	query := &model.Query{From: laterDay, To: laterDay, Filter: model.Filter{Region: []string{"south"}}}
 	c.nodes[0].unavailable.Store(chain.StoreCode(0), nil)
 	assertRows(t, c.execute(0, query))
@@ -62,8 +67,8 @@ func (n *earlierReleaseNode) CallPeer(ctx context.Context, id string, encoded []
 
 func TestComparisonDoesNotMixTheRulesOfTwoReleases(t *testing.T) {
 	for _, isCoordinatorEarlier := range []bool{false, true} {
-		c := newSmallCluster(t, 5, func(file *chain.File) {
-			file.Closures = []chain.FileClosure{{From: earlierDay, Stores: []string{"S1"}}}
+		c := newSmallCluster(t, 5, func(file *chainfile.File) {
+			file.Closures = []chainfile.FileClosure{{From: earlierDay, Stores: []string{"S1"}}}
 		})
 		c.now = parseJanuaryTime(t, "20 12:00")
 		c.publishPair(2, buildRecordedSummary(t, afterClose), 100, 110)
@@ -82,7 +87,11 @@ func clearField(message proto.Message, name protoreflect.Name) {
 }
 
 func TestEmptySelectionBesideAPartialQueryNeedsAQuorum(t *testing.T) {
-	c := newSmallCluster(t, 1, func(file *chain.File) { file.Regions = append(file.Regions, chain.Named{ID: "south"}) })
+	c := newSmallCluster(
+		t,
+		1,
+		func(file *chainfile.File) { file.Regions = append(file.Regions, chain.Named{ID: "south"}) },
+	)
 	queries := []model.Query{
 		{From: laterDay, To: laterDay, AllowPartial: true, Filter: model.Filter{Store: []string{"S0"}}},
 		{From: laterDay, To: laterDay, Filter: model.Filter{Region: []string{"south"}}},

@@ -13,20 +13,21 @@ import (
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/httpapi"
 	"github.com/storesum/storesum/internal/wire"
 )
 
 // newSmallCluster returns stores S0 to S4 in Chicago, each on its own shard. edit may change the chain file.
-func newSmallCluster(t testing.TB, nodeCount int, edit func(*chain.File)) *testCluster {
-	file := &chain.File{
+func newSmallCluster(t testing.TB, nodeCount int, edit func(*chainfile.File)) *testCluster {
+	file := &chainfile.File{
 		Regions: []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}, {ID: "bakery"}},
-		Categories: []chain.FileCategory{
+		Categories: []chainfile.FileCategory{
 			{ID: "milk", Department: "dairy"}, {ID: "eggs", Department: "dairy"}, {ID: "bread", Department: "bakery"},
 		},
 	}
 	for index := range 5 {
-		file.Stores = append(file.Stores, chain.FileStore{
+		file.Stores = append(file.Stores, chainfile.FileStore{
 			ID: fmt.Sprint("S", index), Region: "north", TimeZone: "America/Chicago",
 		})
 	}
@@ -107,7 +108,7 @@ func TestFoldedCellsGoToNullRowsOrUnallocated(t *testing.T) {
 }
 
 func TestHourLabels(t *testing.T) {
-	c := newSmallCluster(t, 1, func(file *chain.File) {
+	c := newSmallCluster(t, 1, func(file *chainfile.File) {
 		file.BusinessDayStartHour, file.Stores[1].TimeZone = 4, "Asia/Kolkata"
 	})
 	c.publish(0, &wire.Summary{}, map[cell.Key]cell.Values{
@@ -208,7 +209,7 @@ func TestHourLabelsWhenAFallBackCrossesTheDayStart(t *testing.T) {
 		timeZone, day, nextDay string
 		startHour              int
 	}{{"Pacific/Chatham", "2027-04-04", "2027-04-05", 3}, {"Antarctica/Troll", "2026-10-25", "2026-10-26", 2}} {
-		c := newSmallCluster(t, 1, func(file *chain.File) {
+		c := newSmallCluster(t, 1, func(file *chainfile.File) {
 			file.BusinessDayStartHour, file.Stores[0].TimeZone = test.startHour, test.timeZone
 		})
 		slot := cell.Slot(test.startHour - 1)

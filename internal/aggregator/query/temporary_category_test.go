@@ -5,12 +5,13 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // addAndDeleteKefir compiles two revisions. The gateway receives only the second.
 func (f *gatewayFixture) addAndDeleteKefir() {
 	f.file.Aggregators = buildAggregators(len(f.nodes))
-	f.file.Categories = append(f.file.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+	f.file.Categories = append(f.file.Categories, chainfile.FileCategory{ID: "kefir", Department: "dairy"})
 	listed := compileFile(f.t, f.file, f.catalog)
 	f.file.Categories = f.file.Categories[:len(f.file.Categories)-1]
 	catalog := compileFile(f.t, f.file, listed)
@@ -44,7 +45,7 @@ func TestCategoryListedAgainAndDeletedDuringAnOutageIsNotExact(t *testing.T) {
 func TestDeletedCategoryKeepsItsSalesUntilTheGatewayHasTheCatalog(t *testing.T) {
 	f := newGatewayFixture(t, 1)
 	f.file.Aggregators = buildAggregators(len(f.nodes))
-	f.file.Categories = slices.DeleteFunc(f.file.Categories, func(c chain.FileCategory) bool { return c.ID == "milk" })
+	f.file.Categories = slices.DeleteFunc(f.file.Categories, func(c chainfile.FileCategory) bool { return c.ID == "milk" })
 	catalog := compileFile(t, f.file, f.catalog)
 	placeShards(catalog, len(f.nodes), len(f.gateways), func(code int) int { return code })
 	f.installCatalog(catalog)

@@ -14,9 +14,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/signed"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/refusal"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -27,7 +27,7 @@ const storeCount = 50
 type fixture struct {
 	*testing.T
 	path      string
-	directory *pki.Directory
+	directory *bundle.Directory
 	nodes     [3]testNode
 	// maxMessageBytes is the size of the largest message.
 	maxMessageBytes atomic.Int64
@@ -53,7 +53,7 @@ func runFixture(t *testing.T, test func(*fixture)) {
 	})
 }
 
-func initDirectory(t testing.TB, path string) *pki.Directory {
+func initDirectory(t testing.TB, path string) *bundle.Directory {
 	text := "regions: [{id: north}]\ndepartments: [{id: food}]\ncategories: [{id: milk, department: food}]\naggregators:\n"
 	for index := range 3 {
 		text += fmt.Sprintf("- {id: a%d, sync_address: 'a%[1]d.test:1', http_address: 'a%[1]d.test:2'}\n", index)
@@ -64,9 +64,9 @@ func initDirectory(t testing.TB, path string) *pki.Directory {
 	}
 	chainPath := filepath.Join(t.TempDir(), "chain.yaml")
 	requireNoError(t, os.WriteFile(chainPath, []byte(text), 0o600))
-	_, err := pki.Init(chainPath, path)
+	_, err := bundle.Init(chainPath, path)
 	requireNoError(t, err)
-	directory, err := pki.OpenDirectory(path)
+	directory, err := bundle.OpenDirectory(path)
 	requireNoError(t, err)
 	return directory
 }
@@ -90,7 +90,7 @@ func (f *fixture) getRegister(index int) *Register { return f.nodes[index].Load(
 func (f *fixture) restartNode(index int) {
 	node := &f.nodes[index]
 	node.stop()
-	bundle, err := pki.Load(node.bundlePath)
+	bundle, err := bundle.Load(node.bundlePath)
 	requireNoError(f, err)
 	r, err := Open(Config{
 		Bundle: bundle, DataDirectory: node.dataDirectory, Logger: slog.New(slog.DiscardHandler),

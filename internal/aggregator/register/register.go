@@ -14,8 +14,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/storesum/storesum/internal/aggregator/control"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/signed"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -29,7 +29,7 @@ var errStopped = errors.New("the aggregator is stopping")
 
 // Config configures a Register. Every field is required.
 type Config struct {
-	Bundle        *pki.Bundle
+	Bundle        *bundle.Bundle
 	DataDirectory string
 	Logger        *slog.Logger
 	// Activate puts a durable change into force.

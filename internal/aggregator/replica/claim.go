@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -40,14 +41,14 @@ func (n *Node) advanceClaim(s *store, r *request) {
 	if n.isRepairOverdue(s) {
 		voters &^= s.selectAhead() // As if they had not answered. C2 holds for any quorum of voters.
 	}
-	if !voters.has(s.shard.self.index) || !s.shard.isWriteQuorum(voters) || voters&s.selectAhead() != 0 {
+	if !voters.Has(s.shard.self.index) || !s.shard.isWriteQuorum(voters) || voters&s.selectAhead() != 0 {
 		return
 	}
 	if r.quorumAt == 0 {
 		r.quorumAt = n.GetTime()
 	}
 	// The quorum is enough for safety. The wait is for unanimity, which spares the gateway a jump of its versions.
-	if !voters.includes(n.selectResponsive(s.shard)&s.selectReady()) && n.GetTime()-r.quorumAt < unanimityTimeout {
+	if !voters.Includes(n.selectResponsive(s.shard)&s.selectReady()) && n.GetTime()-r.quorumAt < unanimityTimeout {
 		return
 	}
 	grant := &wire.Grant{Epoch: r.promise.Epoch, Newest: s.summary, Unanimous: s.isUnanimous(voters)}
@@ -69,15 +70,15 @@ func (n *Node) isPromisedTo(s *store, claim *wire.Claim, epoch uint64) bool {
 	promise := crdt.Promise{Epoch: epoch, Claimant: claim.Claimant}
 	candidates := s.selectEntries(func(e *entry) bool { return e.promise == promise || e.getMinEpoch() < epoch })
 	return claim.Claimant != 0 && claim.MinEpoch <= epoch && s.local.promise == promise &&
-		candidates.includes(s.selectReady()&n.selectResponsive(s.shard))
+		candidates.Includes(s.selectReady()&n.selectResponsive(s.shard))
 }
 
 // isUnanimous reports whether no state newer than the local one can appear, so that the gateway may keep its
 // numbering. It is not enough that every replica has voted: a state that one of them has lost can come back with an
 // old disk or a delayed repair.
-func (s *store) isUnanimous(voters memberSet) bool {
+func (s *store) isUnanimous(voters quorum.Set) bool {
 	intact := s.selectEntries(func(e *entry) bool { return e.lostEpoch < max(1, s.local.head.Epoch) })
-	return voters&intact == s.shard.current|s.shard.next
+	return voters&intact == s.shard.Current|s.shard.Next
 }
 
 // startClaim fsyncs a promise of at least minEpoch. It waits for a ready quorum, because before that this node may not
@@ -89,7 +90,7 @@ func (n *Node) startClaim(s *store, r *request, minEpoch uint64) {
 	if promise.Epoch > crdt.MaxEpoch || promise.Claimant == 0 {
 		message := fmt.Sprintf("claimant is 0 or epoch %d is over %d", promise.Epoch, uint64(crdt.MaxEpoch))
 		n.refuseRequest(r.session, wire.Refusal_INVALID, message)
-	} else if s.local.isReady && s.canWrite() && s.shard.isQuorum(s.selectReady()) {
+	} else if s.local.isReady && s.canWrite() && s.shard.IsQuorum(s.selectReady()) {
 		r.promise = promise
 		n.savePromise(s, promise)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/crdt"
 )
 
@@ -54,12 +55,12 @@ func includesHead(later, head crdt.Head) bool {
 }
 
 // selectHolders returns the members that have fsynced head or a successor.
-func (s *store) selectHolders(head crdt.Head) memberSet {
+func (s *store) selectHolders(head crdt.Head) quorum.Set {
 	return s.selectEntries(func(e *entry) bool { return includesHead(e.head, head) })
 }
 
 // selectAnnouncers returns the members that have announced head or a successor.
-func (s *store) selectAnnouncers(head crdt.Head) memberSet {
+func (s *store) selectAnnouncers(head crdt.Head) quorum.Set {
 	return s.selectEntries(func(e *entry) bool { return includesHead(e.announced, head) })
 }
 
@@ -77,13 +78,13 @@ func (n *Node) announceHead(s *store) {
 		}
 		holders := s.selectHolders(head)
 		// By E1, an excluded holder does not count.
-		if !sh.isQuorum(sh.getLocal().selectCounted(holders)) {
+		if !sh.IsQuorum(sh.GetLocal().SelectCounted(holders)) {
 			continue
 		}
 		// Once any member has announced head, barriers wait for it, so a further delay would only slow them. An
 		// excluded replica never announces first: barriers would wait for a state that no other replica may announce.
 		awaited := s.selectReady() & sh.selectSelfAndPeers(func(p *peer) bool { return !p.isSkipped })
-		if s.selectAnnouncers(head) != 0 || holders.includes(awaited) && sh.isWriteQuorum(holders) {
+		if s.selectAnnouncers(head) != 0 || holders.Includes(awaited) && sh.isWriteQuorum(holders) {
 			n.updateLocalEntry(s, func(e *entry) { e.announced = head })
 			return
 		}
@@ -136,7 +137,7 @@ func (w writtenHead) markSlowPeers(now time.Duration) {
 	}
 	holders := w.store.selectHolders(w.head)
 	for _, m := range w.store.shard.members {
-		if m.peer != nil && !holders.has(m.index) && w.store.shard.isQuorum(holders) {
+		if m.peer != nil && !holders.Has(m.index) && w.store.shard.IsQuorum(holders) {
 			m.peer.slowUntil = now + slowPeerInterval
 		}
 	}
@@ -153,7 +154,7 @@ func (n *Node) commitHeads(s *store) {
 	for index, summary := range slices.Backward(s.uncommitted) {
 		head := crdt.GetHead(summary)
 		announcers := s.selectAnnouncers(head)
-		if !announcers.has(s.shard.self.index) || !s.shard.isQuorum(announcers) {
+		if !announcers.Has(s.shard.self.index) || !s.shard.IsQuorum(announcers) {
 			continue
 		}
 		s.uncommitted = slices.Delete(s.uncommitted, 0, index+1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/replica/latency"
+	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 )
 
 // Each replica measures its delay, the time that it needs to hear from a quorum, and reports that in its statuses. It
@@ -35,7 +36,7 @@ type delayState struct {
 
 // findQuorumDelay returns the least delay within which members of candidates are a quorum, or unknownDelay. This node
 // has none.
-func (sh *shard) findQuorumDelay(candidates memberSet, getDelay func(*peer) time.Duration) time.Duration {
+func (sh *shard) findQuorumDelay(candidates quorum.Set, getDelay func(*peer) time.Duration) time.Duration {
 	least := unknownDelay
 	for _, m := range sh.members {
 		var limit time.Duration
@@ -43,7 +44,7 @@ func (sh *shard) findQuorumDelay(candidates memberSet, getDelay func(*peer) time
 			limit = getDelay(m.peer)
 		}
 		within := sh.selectSelfAndPeers(func(p *peer) bool { return getDelay(p) <= limit })
-		if limit < least && sh.isQuorum(candidates&within) {
+		if limit < least && sh.IsQuorum(candidates&within) {
 			least = limit
 		}
 	}
@@ -64,7 +65,7 @@ func (n *Node) updateDelay(now time.Duration) {
 		otherDelay = max(otherDelay, sh.findQuorumDelay(others, func(p *peer) time.Duration {
 			return cmp.Or(p.reportedDelay, unknownDelay)
 		}))
-		if !sh.isQuorum(responsive) {
+		if !sh.IsQuorum(responsive) {
 			n.cannotAnswer = true
 			continue
 		}

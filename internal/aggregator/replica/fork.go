@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
@@ -64,7 +65,7 @@ func (s *store) needsNewClaim(epoch uint64) bool {
 }
 
 // selectSources returns the peers that are ahead with a state that R4 may allow.
-func (s *store) selectSources() memberSet {
+func (s *store) selectSources() quorum.Set {
 	return s.selectEntries(func(e *entry) bool {
 		return s.local.head.Less(e.head) && (s.local.isReady || !slices.Contains(s.rejectedHeads, e.head))
 	})

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -12,11 +13,11 @@ const quorumRecoveryFormat = 6
 
 // selectRecoveryRule enables Q1 for sh if it has enough replicas.
 func (n *Node) selectRecoveryRule(sh *shard) {
-	replicaCount := max(sh.current.countMembers(), sh.next.countMembers())
+	replicaCount := max(sh.Current.CountMembers(), sh.Next.CountMembers())
 	if replicaCount < chain.QuorumRecoveryCount || n.catalog.Format < quorumRecoveryFormat {
 		return
 	}
-	sh.unconfirmed = make([]memberSet, len(sh.members))
+	sh.Unconfirmed = make([]quorum.Set, len(sh.members))
 	for _, m := range sh.members {
 		if m.peer != nil {
 			m.peer.isIncarnationListed = true
@@ -44,17 +45,17 @@ func (n *Node) listIncarnations() map[string]uint64 {
 	return incarnations
 }
 
-// updateUnconfirmed recomputes quorumTable.unconfirmed from the peers' states, and reports whether it has changed. This
+// updateUnconfirmed recomputes Table.unconfirmed from the peers' states, and reports whether it has changed. This
 // node needs no confirmation: it holds the reports, and has had no later incarnation.
 func (sh *shard) updateUnconfirmed() bool {
-	previous := slices.Clone(sh.unconfirmed)
-	for index := range sh.unconfirmed {
+	previous := slices.Clone(sh.Unconfirmed)
+	for index := range sh.Unconfirmed {
 		if reporter := sh.members[index].peer; reporter != nil {
-			sh.unconfirmed[index] = ^sh.selectSelfAndPeers(func(p *peer) bool {
+			sh.Unconfirmed[index] = ^sh.selectSelfAndPeers(func(p *peer) bool {
 				incarnation, isListed := reporter.state.GetIncarnations()[p.id]
 				return p == reporter || p.hasReport && isListed && incarnation == p.incarnation
 			})
 		}
 	}
-	return !slices.Equal(previous, sh.unconfirmed)
+	return !slices.Equal(previous, sh.Unconfirmed)
 }

@@ -147,7 +147,7 @@ func (s *store) encodeEntry(receiver *member) *wire.Entry {
 		encoded.AnnouncedEpoch, encoded.AnnouncedVersion = e.announced.Epoch, e.announced.Version
 	}
 	// A promise is a vote only with its claimant. By E1, an excluded replica must not complete a claim with this one.
-	if s.shard.getLocal().selectCounted(1<<receiver.index) != 0 {
+	if s.shard.GetLocal().SelectCounted(1<<receiver.index) != 0 {
 		encoded.Claimant = e.promise.Claimant
 	}
 	return encoded

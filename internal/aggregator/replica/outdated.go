@@ -63,6 +63,9 @@ func (n *Node) IsCatalogConfirmed() bool {
 		return slices.ContainsFunc(n.peers, isRecent)
 	}
 	return slices.ContainsFunc(n.heldShards, func(sh *shard) bool {
-		return n.canRecover(sh) && sh.selectSelfAndPeers(isRecent).hasMajorityOf(sh.current)
+		return n.canRecover(sh) && sh.selectSelfAndPeers(isRecent).HasMajorityOf(sh.Current)
 	})
 }
+
+// ExpectsCatalog reports whether a peer has shown a newer catalog, which it is about to send.
+func (n *Node) ExpectsCatalog() bool { return n.isOutdated() }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/replica/exclusion"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -135,7 +136,7 @@ func (n *Node) discardReport(p *peer) {
 			continue
 		}
 		m.unreadyCount, m.requirements = len(sh.stores), nil
-		sh.exclusions[m.index], sh.mergedCount = exclusion{}, 0
+		sh.Exclusions[m.index], sh.mergedCount = exclusion.State{}, 0
 		sh.updateUnconfirmed()
 		for _, s := range sh.stores {
 			*s.entries[m.index] = entry{}

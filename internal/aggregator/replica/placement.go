@@ -24,14 +24,14 @@ func (n *Node) confirmPlacement(sh *shard) bool {
 // majority and, by E1, every member that has committed an exclusion.
 func (sh *shard) hasPlacementWitnesses() bool {
 	recovered := sh.selectMembers(func(m *member) bool { return m.unreadyCount < len(sh.stores) })
-	return recovered.has(sh.self.index) || !(^recovered).hasMajorityOf(sh.current) || sh.findCommittedSet() != 0
+	return recovered.Has(sh.self.index) || !(^recovered).HasMajorityOf(sh.Current) || sh.FindCommittedSet() != 0
 }
 
 // mayHaveMovedToUnreported reports whether all intact replicas of a later placement can be among the unreported
 // aggregators. A repair gives no zone more replicas than the fullest had, so a lost site counts as one replica.
 func (n *Node) mayHaveMovedToUnreported(sh *shard) bool {
-	zoneLimit := n.catalog.CountLargestZone(sh.listIDs(sh.current))
-	zoneLimit = max(zoneLimit, n.catalog.CountLargestZone(sh.listIDs(sh.next)))
+	zoneLimit := n.catalog.CountLargestZone(sh.listIDs(sh.Current))
+	zoneLimit = max(zoneLimit, n.catalog.CountLargestZone(sh.listIDs(sh.Next)))
 	replicaCount, zoneCounts := 0, map[string]int{}
 	for _, id := range n.listUnreportedPeers() {
 		zone := n.catalog.GetAggregator(id).GetZone()
@@ -40,7 +40,7 @@ func (n *Node) mayHaveMovedToUnreported(sh *shard) bool {
 			replicaCount++
 		}
 	}
-	return replicaCount >= countIntactReplicas(sh.next.countMembers())
+	return replicaCount >= countIntactReplicas(sh.Next.CountMembers())
 }
 
 // countIntactReplicas returns the least number of a shard's replicas that know of its last move: those that

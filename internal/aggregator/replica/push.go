@@ -43,7 +43,7 @@ func (n *Node) advancePush(s *store, r *request) {
 		n.fenceGateway(r, head.Epoch, fmt.Sprintf("another gateway has written in epoch %d", head.Epoch))
 	case errors.Is(order, crdt.ErrStale):
 		// Invariant W3: a push is acked only when a ready quorum has announced it, in entries that promise no later epoch.
-		if s.shard.isQuorum(s.selectAnnouncers(head) & s.selectReady()) {
+		if s.shard.IsQuorum(s.selectAnnouncers(head) & s.selectReady()) {
 			n.replyToRequest(r.session, &wire.AggregatorMessage{
 				Body: &wire.AggregatorMessage_Ack{Ack: head.Version}, Conflict: n.getUnadoptedConflict(s, delta.Summary),
 			})
@@ -88,7 +88,7 @@ func (n *Node) writePush(s *store, r *request) {
 	delta, priority := r.message.GetPush(), getPriority(r.size)
 	responsive := n.selectResponsive(s.shard) // The others fetch the state when they return.
 	for _, m := range s.shard.members {
-		if m.peer != nil && responsive.has(m.index) {
+		if m.peer != nil && responsive.Has(m.index) {
 			n.forwardDelta(m.peer, priority, delta)
 		}
 	}

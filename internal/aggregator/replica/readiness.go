@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"github.com/storesum/storesum/internal/aggregator/replica/exclusion"
 )
 
 // readinessCheck is a wait for replies to probes that were sent after its start. IsServing alone is stale on a node
@@ -35,6 +37,6 @@ func (n *Node) advanceReadinessChecks() {
 func (c readinessCheck) isConfirmed(sh *shard) bool {
 	fresh := sh.selectSelfAndPeers(func(p *peer) bool { return p.hasReplied(c.minProbeID) })
 	// A proposal counts too, since its next step may already be under way.
-	excluders := sh.selectExclusions(func(e exclusion) bool { return e.inSync != 0 && !e.inSync.has(sh.self.index) })
-	return !sh.current.has(sh.self.index) || fresh&excluders == 0 && sh.isQuorum(fresh)
+	excluders := sh.SelectExclusions(func(e exclusion.State) bool { return e.InSync != 0 && !e.InSync.Has(sh.self.index) })
+	return !sh.Current.Has(sh.self.index) || fresh&excluders == 0 && sh.IsQuorum(fresh)
 }

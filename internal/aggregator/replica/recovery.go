@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"github.com/storesum/storesum/internal/aggregator/replica/exclusion"
+	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 )
@@ -12,7 +14,7 @@ func (n *Node) HandleDamage(codes []chain.StoreCode) {
 		s := n.getStore(code)
 		if s != nil {
 			n.resetStore(s)
-			n.setExclusion(s.shard, s.shard.getLocal().getStateAfterDamage())
+			n.setExclusion(s.shard, s.shard.GetLocal().GetStateAfterDamage())
 		}
 	}
 	n.startIncarnation()
@@ -61,7 +63,7 @@ func (n *Node) recoverStore(s *store) {
 	}
 	// An earlier incarnation may have announced anything up to the recovered head. To announce it is a vote, under E1.
 	holders := s.selectEntries(func(e *entry) bool { return !e.head.Less(s.local.head) })
-	if local := sh.getLocal(); local.isBound() && !sh.isQuorum(local.selectCounted(holders)) {
+	if local := sh.GetLocal(); local.IsBound() && !sh.IsQuorum(local.SelectCounted(holders)) {
 		return
 	}
 	n.updateLocalEntry(s, func(e *entry) { e.isReady, e.announced, e.lostEpoch = true, e.head, e.getMinEpoch() })
@@ -72,27 +74,27 @@ func (n *Node) recoverStore(s *store) {
 // earlier catalog. By E2, a ready quorum without one proves that no member relies on it.
 func (s *store) hasMergedReadyQuorum() bool {
 	sh := s.shard
-	unbound := sh.selectExclusions(func(e exclusion) bool { return e == exclusion{} })
-	return sh.hasQuorumRecovery() && unbound.has(sh.self.index) && sh.isQuorum(s.selectMerged()&s.selectReady()&unbound)
+	unbound := sh.SelectExclusions(func(e exclusion.State) bool { return e == exclusion.State{} })
+	return sh.HasQuorumRecovery() && unbound.Has(sh.self.index) && sh.IsQuorum(s.selectMerged()&s.selectReady()&unbound)
 }
 
 // hasMergedRequired reports whether s holds all that every peer does, or else the in-sync set, ready or not.
 func (s *store) hasMergedRequired() bool {
 	sh, merged, ready := s.shard, s.selectMerged(), s.selectReady()
-	required := (sh.current | sh.next) &^ sh.lost
-	if !sh.current.has(sh.self.index) && (merged & ready).hasMajorityOf(sh.current) {
-		required &= sh.next // For a joining replica, a ready majority stands in for the one that is leaving.
+	required := (sh.Current | sh.Next) &^ sh.lost
+	if !sh.Current.Has(sh.self.index) && (merged & ready).HasMajorityOf(sh.Current) {
+		required &= sh.Next // For a joining replica, a ready majority stands in for the one that is leaving.
 	}
-	sources, isAllowed := sh.selectRecoverySources(required)
-	if !isAllowed || !merged.includes(sources) {
+	sources, isAllowed := sh.SelectRecoverySources(required)
+	if !isAllowed || !merged.Includes(sources) {
 		return false
 	}
-	return sh.areConcurrent(sources &^ ready)
+	return sh.AreConcurrent(sources &^ ready)
 }
 
 // selectMerged returns this node, and the peers that have reported no newer head or promise than it has fsynced. A peer
 // need not be ready, or a cluster whose nodes all start together would never recover.
-func (s *store) selectMerged() memberSet {
+func (s *store) selectMerged() quorum.Set {
 	return s.shard.selectReported() & s.selectEntries(func(e *entry) bool {
 		return !s.local.head.Less(e.head) && s.local.getMinEpoch() >= e.getMinEpoch()
 	})

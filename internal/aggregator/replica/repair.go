@@ -79,7 +79,7 @@ func (n *Node) startFetch(s *store) {
 		s.fetchCount == 0 {
 		sources = usual
 	}
-	candidates := slices.DeleteFunc(slices.Clone(s.shard.members), func(m *member) bool { return !sources.has(m.index) })
+	candidates := slices.DeleteFunc(slices.Clone(s.shard.members), func(m *member) bool { return !sources.Has(m.index) })
 	index := int(s.code)
 	if s.fetchCount > 0 {
 		index = 1 + slices.IndexFunc(candidates, func(m *member) bool { return m.peer == s.lastSource })

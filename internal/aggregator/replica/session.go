@@ -133,7 +133,7 @@ func (n *Node) advanceRequest(session *Session) {
 			n.refuseRequest(session, wire.Refusal_UNAVAILABLE, "this aggregator cannot reach an in-sync majority of replicas")
 		}
 	// Without a ready quorum elsewhere, the request waits here: every replica would refuse it alike.
-	case !s.local.isReady && s.shard.isQuorum(responsive&s.selectReady()):
+	case !s.local.isReady && s.shard.IsQuorum(responsive&s.selectReady()):
 		n.refuseRequest(session, wire.Refusal_UNAVAILABLE, "this aggregator is recovering the store")
 	case n.shouldRedirect(s, r):
 		s.nextRedirectAt = n.GetTime() + redirectInterval

@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 
+	"github.com/storesum/storesum/internal/aggregator/replica/exclusion"
+	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 )
@@ -13,9 +15,9 @@ type shard struct {
 	stores  []*store
 	members []*member
 	self    *member
-	quorumTable
+	quorum.Table
 	// lost holds the members that the operator has declared gone for good.
-	lost memberSet
+	lost quorum.Set
 	// isSuspended means that R3 allows no read or write.
 	isSuspended bool
 	// isPlacementConfirmed means that R5 has held under this catalog.
@@ -68,10 +70,10 @@ func (n *Node) newShard(code chain.ShardCode, placed chain.Shard) *shard {
 			m.peer.sharesShard = true
 		}
 	}
-	sh.current, sh.next = sh.selectIDs(placed.Replicas), sh.selectIDs(placed.GetFinalReplicas())
+	sh.Current, sh.Next = sh.selectIDs(placed.Replicas), sh.selectIDs(placed.GetFinalReplicas())
 	n.selectRecoveryRule(sh)
 	sh.lost = sh.selectMembers(func(m *member) bool { return n.catalog.GetAggregator(m.id).Lost })
-	sh.exclusionTable = exclusionTable{sh.self.index, make([]exclusion, len(sh.members))}
+	sh.Tracker = exclusion.Tracker{SelfIndex: sh.self.index, Exclusions: make([]exclusion.State, len(sh.members))}
 	sh.isSuspended = sh.hasSoleReplica() && n.isOutdated()
 	return sh
 }
@@ -85,7 +87,7 @@ func (sh *shard) addStore(s *store) {
 	sh.stores = append(sh.stores, s)
 }
 
-func (sh *shard) selectMembers(predicate func(*member) bool) (set memberSet) {
+func (sh *shard) selectMembers(predicate func(*member) bool) (set quorum.Set) {
 	for _, m := range sh.members {
 		if predicate(m) {
 			set |= 1 << m.index
@@ -94,24 +96,24 @@ func (sh *shard) selectMembers(predicate func(*member) bool) (set memberSet) {
 	return set
 }
 
-func (sh *shard) selectSelfAndPeers(predicate func(*peer) bool) memberSet {
+func (sh *shard) selectSelfAndPeers(predicate func(*peer) bool) quorum.Set {
 	return sh.selectMembers(func(m *member) bool { return m.peer == nil || predicate(m.peer) })
 }
 
-func (sh *shard) selectIDs(ids []string) memberSet {
+func (sh *shard) selectIDs(ids []string) quorum.Set {
 	return sh.selectMembers(func(m *member) bool { return slices.Contains(ids, m.id) })
 }
 
-func (sh *shard) listIDs(set memberSet) (ids []string) {
+func (sh *shard) listIDs(set quorum.Set) (ids []string) {
 	for _, m := range sh.members {
-		if set.has(m.index) {
+		if set.Has(m.index) {
 			ids = append(ids, m.id)
 		}
 	}
 	return ids
 }
 
-func (sh *shard) selectReported() memberSet {
+func (sh *shard) selectReported() quorum.Set {
 	return sh.selectSelfAndPeers(func(p *peer) bool { return p.hasReport })
 }
 
@@ -123,7 +125,7 @@ func (sh *shard) getMember(p *peer) *member {
 }
 
 // selectResponsive returns this node and the peers that have answered recently under its catalog.
-func (n *Node) selectResponsive(sh *shard) memberSet {
+func (n *Node) selectResponsive(sh *shard) quorum.Set {
 	now := n.GetTime()
 	return sh.selectSelfAndPeers(func(p *peer) bool { return p.hasReport && now < p.responsiveUntil })
 }

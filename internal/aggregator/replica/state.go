@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/replica/exclusion"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -35,31 +36,31 @@ func (n *Node) buildReportedState() *wire.ReplicaState {
 		Conflicts: maps.Clone(n.state.conflicts), IsSaved: n.state.isSaved(), Incarnations: n.listIncarnations(),
 	}
 	for _, sh := range n.heldShards {
-		if local := sh.getLocal(); local != (exclusion{}) {
+		if local := sh.GetLocal(); local != (exclusion.State{}) {
 			state.Exclusions = append(state.Exclusions, sh.encodeExclusion(local))
 		}
 	}
 	return state
 }
 
-func (sh *shard) encodeExclusion(e exclusion) *wire.Exclusion {
-	return &wire.Exclusion{Shard: sh.code, Phase: e.phase, InSync: sh.listIDs(e.inSync), Saved: sh.listIDs(e.saved)}
+func (sh *shard) encodeExclusion(e exclusion.State) *wire.Exclusion {
+	return &wire.Exclusion{Shard: sh.code, Phase: e.Phase, InSync: sh.listIDs(e.InSync), Saved: sh.listIDs(e.Saved)}
 }
 
-func (sh *shard) decodeExclusion(state *wire.ReplicaState) exclusion {
+func (sh *shard) decodeExclusion(state *wire.ReplicaState) exclusion.State {
 	index := slices.IndexFunc(state.GetExclusions(), func(e *wire.Exclusion) bool { return e.Shard == sh.code })
 	if index < 0 {
-		return exclusion{}
+		return exclusion.State{}
 	}
 	encoded := state.Exclusions[index]
-	return exclusion{encoded.Phase, sh.selectIDs(encoded.InSync), sh.selectIDs(encoded.Saved)}
+	return exclusion.State{Phase: encoded.Phase, InSync: sh.selectIDs(encoded.InSync), Saved: sh.selectIDs(encoded.Saved)}
 }
 
 // loadState takes this node's own state from the disk, or from under the previous catalog.
 func (n *Node) loadState(state *wire.ReplicaState) {
 	own := &wire.ReplicaState{Exclusions: slices.Concat(state.GetExclusions(), n.state.departed)}
 	for _, sh := range n.heldShards {
-		sh.exclusions[sh.self.index] = sh.decodeExclusion(own)
+		sh.Exclusions[sh.self.index] = sh.decodeExclusion(own)
 	}
 	n.state.departed = slices.DeleteFunc(own.Exclusions, func(e *wire.Exclusion) bool {
 		return len(e.Saved) == 0 || slices.ContainsFunc(n.heldShards, func(sh *shard) bool { return sh.code == e.Shard })
@@ -79,8 +80,8 @@ func (n *Node) setPeerState(p *peer, state *wire.ReplicaState) (changed []*store
 	p.state, n.areExclusionsDue = state, true
 	for _, sh := range n.heldShards {
 		m, reported := sh.getMember(p), sh.decodeExclusion(state)
-		if m != nil && (sh.updateUnconfirmed() || sh.exclusions[m.index] != reported) {
-			sh.exclusions[m.index] = reported
+		if m != nil && (sh.updateUnconfirmed() || sh.Exclusions[m.index] != reported) {
+			sh.Exclusions[m.index] = reported
 			changed = append(changed, sh.stores...)
 		}
 	}
@@ -101,8 +102,8 @@ func (n *Node) saveState() {
 	}
 	state := &wire.ReplicaState{Conflicts: maps.Clone(n.state.conflicts)}
 	for _, sh := range n.heldShards {
-		if saved := sh.getLocal().saved; saved != 0 && !sh.isErasing {
-			state.Exclusions = append(state.Exclusions, sh.encodeExclusion(exclusion{saved: saved}))
+		if saved := sh.GetLocal().Saved; saved != 0 && !sh.isErasing {
+			state.Exclusions = append(state.Exclusions, sh.encodeExclusion(exclusion.State{Saved: saved}))
 		}
 	}
 	hasChanges := n.state.isDirty
@@ -127,7 +128,7 @@ func (n *Node) finishSave(hasChanges bool, err error) {
 	n.recordStateChange()
 	for _, sh := range n.heldShards {
 		if sh.isErasing {
-			sh.isErasing, sh.exclusions[sh.self.index].saved = false, 0
+			sh.isErasing, sh.Exclusions[sh.self.index].Saved = false, 0
 			n.advanceShard(sh)
 		}
 	}

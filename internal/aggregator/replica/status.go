@@ -36,13 +36,13 @@ func (n *Node) IsReady() bool {
 // the forked stores, which wait for the restore of the next replica.
 func (n *Node) IsServing() bool {
 	return !n.lacksCatalogOfQuorum() && !slices.ContainsFunc(n.heldShards, func(sh *shard) bool {
-		return sh.current.has(sh.self.index) && (sh.self.unreadyCount > len(sh.forkedStores) || sh.selectExcluders() != 0)
+		return sh.Current.Has(sh.self.index) && (sh.self.unreadyCount > len(sh.forkedStores) || sh.selectExcluders() != 0)
 	})
 }
 
 // HasServedShard reports whether queries may read some shard from the node.
 func (n *Node) HasServedShard() bool {
-	isReplica := func(sh *shard) bool { return sh.current.has(sh.self.index) }
+	isReplica := func(sh *shard) bool { return sh.Current.Has(sh.self.index) }
 	return n.IsServing() && slices.ContainsFunc(n.heldShards, isReplica)
 }
 
@@ -82,12 +82,12 @@ func (n *Node) ListShards() []ShardStatus {
 		status := ShardStatus{
 			Code: sh.code, StoreCount: len(sh.stores), UnreadyCount: sh.self.unreadyCount, HasQuorum: n.hasReadyQuorum(sh),
 		}
-		local := sh.getLocal()
-		if local.phase == wire.Exclusion_COMMITTED && n.state.isSaved() || local.phase == wire.Exclusion_CANCELLING {
-			status.Excluded = sh.listIDs(sh.current &^ local.inSync)
+		local := sh.GetLocal()
+		if local.Phase == wire.Exclusion_COMMITTED && n.state.isSaved() || local.Phase == wire.Exclusion_CANCELLING {
+			status.Excluded = sh.listIDs(sh.Current &^ local.InSync)
 		}
 		responsive := n.selectResponsive(sh)
-		isJoiningQuorum := !sh.current.has(sh.self.index) && sh.isQuorum(responsive) // An in-sync set writes without it.
+		isJoiningQuorum := !sh.Current.Has(sh.self.index) && sh.IsQuorum(responsive) // An in-sync set writes without it.
 		if !sh.isWriteQuorum(responsive) && !isJoiningQuorum && !n.isOutdated() {
 			status.WritesWaitFor = sh.listIDs(^(responsive | sh.lost))
 		} else if sh.hasSoleReplica() && !n.isStartConfirmed && !n.isOutdated() {

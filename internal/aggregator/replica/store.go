@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"time"
 
+	"github.com/storesum/storesum/internal/aggregator/replica/quorum"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
@@ -138,16 +139,16 @@ func (n *Node) scheduleMaintenance(s *store) {
 	}
 }
 
-func (s *store) selectEntries(predicate func(*entry) bool) memberSet {
+func (s *store) selectEntries(predicate func(*entry) bool) quorum.Set {
 	return s.shard.selectMembers(func(m *member) bool { return predicate(s.entries[m.index]) })
 }
 
-func (s *store) selectReady() memberSet {
+func (s *store) selectReady() quorum.Set {
 	return s.selectEntries(func(e *entry) bool { return e.isReady })
 }
 
 // selectAhead returns the peers that have a newer state than this node.
-func (s *store) selectAhead() memberSet {
+func (s *store) selectAhead() quorum.Set {
 	return s.selectEntries(func(e *entry) bool { return s.local.head.Less(e.head) })
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/aggregator/access"
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -44,7 +45,7 @@ type storeMember struct {
 	Region         string                `json:"region"`
 	TimeZone       string                `json:"time_zone"`
 	StartHour      int                   `json:"start_hour,omitempty"`
-	Calendar       chain.Calendar        `json:"calendar,omitempty"` // Every rule, if there are several.
+	Calendar       calendar.Calendar     `json:"calendar,omitempty"` // Every rule, if there are several.
 	Opened         *cell.Day             `json:"opened,omitempty"`
 	Closed         *cell.Day             `json:"closed,omitempty"`
 	Closures       []cell.DayRange       `json:"closures,omitempty"`
@@ -128,7 +129,7 @@ func buildDimensionsReply(
 		reply.Ranges[name], _ = catalog.ResolveRange(name, today) // It fails only for an unknown name.
 	}
 	for _, store := range catalog.Stores {
-		rule, calendar := store.Calendar[0], chain.Calendar(nil)
+		rule, calendar := store.Calendar[0], calendar.Calendar(nil)
 		for _, change := range store.Calendar[1:] {
 			calendar = store.Calendar
 			if change.From <= today {

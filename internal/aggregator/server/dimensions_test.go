@@ -6,11 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/chain"
 )
 
 func buildUTCCatalog(storeCount int) *chain.Catalog {
-	store := chain.Store{Calendar: chain.Calendar{{TimeZone: "UTC"}}}
+	store := chain.Store{Calendar: calendar.Calendar{{TimeZone: "UTC"}}}
 	return &chain.Catalog{Regions: []chain.Named{{ID: "north"}}, Stores: slices.Repeat([]chain.Store{store}, storeCount)}
 }
 

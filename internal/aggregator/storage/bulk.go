@@ -142,7 +142,7 @@ func (l *bulkLoader) writeSegment(b *segmentBuilder, d *shardDay) error {
 		state.summary.Digest += digest
 		state.magnitudes.Add(&totals)
 		l.mutex.Unlock()
-		if err := b.addRows(storeIndex, part{version: state.summary.Version, digest: digest}, b.rows); err != nil {
+		if err := b.addRows(storeIndex, blockReference{version: state.summary.Version, digest: digest}, b.rows); err != nil {
 			return err
 		}
 	}

@@ -64,7 +64,7 @@ func (db *DB) dropDamagedDays(state visibility) (stores []chain.StoreCode) {
 func listStoresInSegments(d *shardDay, storeCount int) map[int]bool {
 	indexes := map[int]bool{}
 	for storeIndex := range storeCount {
-		var parts []part
+		var parts []blockReference
 		err := vfs.CatchFault(func() (err error) { parts, err = d.appendParts(nil, storeIndex, false); return err })
 		indexes[storeIndex] = err != nil || len(parts) > 0
 	}

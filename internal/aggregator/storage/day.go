@@ -34,20 +34,20 @@ type shardDay struct {
 // storeLayer is a published layer.
 type storeLayer struct {
 	storeIndex int32
-	part
+	blockReference
 }
 
 func compareDay(d *shardDay, day cell.Day) int { return cmp.Compare(d.day, day) }
 
 // addLayer changes a day that no snapshot holds yet.
 func (d *shardDay) addLayer(storeIndex int, l *layer) {
-	d.layers = append(d.layers, storeLayer{int32(storeIndex), l.part})
+	d.layers = append(d.layers, storeLayer{int32(storeIndex), l.blockReference})
 	d.layerStores = append(d.layerStores, uint16(storeIndex))
 	d.isExpired = d.isExpired || l.isExpired
 }
 
 // appendParts appends the parts of one store, oldest first. Without withBlocks, it reads only directory entries.
-func (d *shardDay) appendParts(parts []part, storeIndex int, withBlocks bool) ([]part, error) {
+func (d *shardDay) appendParts(parts []blockReference, storeIndex int, withBlocks bool) ([]blockReference, error) {
 	if withBlocks {
 		return d.appendPartsFor(parts, storeIndex, wholeBlockAccess, new(readBuffer))
 	}
@@ -65,7 +65,12 @@ const (
 )
 
 // appendPartsFor returns blocks that are valid until the next use of buffer, which entryAccess does not need.
-func (d *shardDay) appendPartsFor(parts []part, storeIndex int, use access, buffer *readBuffer) ([]part, error) {
+func (d *shardDay) appendPartsFor(
+	parts []blockReference,
+	storeIndex int,
+	use access,
+	buffer *readBuffer,
+) ([]blockReference, error) {
 	if use != entryAccess {
 		buffer.reset()
 	}
@@ -86,16 +91,16 @@ func (d *shardDay) appendPartsFor(parts []part, storeIndex int, use access, buff
 	}
 	for index, layerStore := range d.layerStores {
 		if int(layerStore) == storeIndex {
-			parts = append(parts, d.layers[index].part)
+			parts = append(parts, d.layers[index].blockReference)
 		}
 	}
 	return parts, nil
 }
 
 // describeParts returns the version, digest and expiry of the store-day that parts sum to.
-func describeParts(parts []part) (description part) {
+func describeParts(parts []blockReference) (description blockReference) {
 	for _, p := range parts {
-		description = part{version: p.version, digest: p.digest, isExpired: description.isExpired || p.isExpired}
+		description = blockReference{version: p.version, digest: p.digest, isExpired: description.isExpired || p.isExpired}
 	}
 	return description
 }
@@ -103,7 +108,7 @@ func describeParts(parts []part) (description part) {
 // workspace holds the buffers of one goroutine's operation.
 type workspace struct {
 	codec                              block.Codec
-	parts                              []part
+	parts                              []blockReference
 	buffer                             readBuffer
 	cells                              []cell.Cell
 	rows, oldRows, dayRows, mergedRows []block.Row
@@ -132,7 +137,7 @@ func resetSums(sums *block.Sums, measures block.MeasureSet) *block.Sums {
 }
 
 // readRows returns the rows of the store-day that parts sum to, in the memory of buffer.
-func (w *workspace) readRows(buffer []block.Row, parts []part) ([]block.Row, error) {
+func (w *workspace) readRows(buffer []block.Row, parts []blockReference) ([]block.Row, error) {
 	rows, err := w.appendSum(buffer[:0], parts)
 	if err == nil && describeParts(parts).isExpired {
 		rows = block.SumHours(rows)
@@ -141,7 +146,7 @@ func (w *workspace) readRows(buffer []block.Row, parts []part) ([]block.Row, err
 }
 
 // appendSum appends the sum of parts as a merge sort would. Parts with successive hours need no merging.
-func (w *workspace) appendSum(rows []block.Row, parts []part) (_ []block.Row, err error) {
+func (w *workspace) appendSum(rows []block.Row, parts []blockReference) (_ []block.Row, err error) {
 	switch len(parts) {
 	case 0:
 		return rows, nil

@@ -78,8 +78,8 @@ func (v *storeSnapshot) readDelta(
 	}
 	for _, info := range crdt.SelectDays(days, v.summary.Version, fromVersion, manifest) {
 		output := &wire.Block{Day: int32(info.Day), Version: info.Version, Replace: true, Encoding: encoding}
-		err := v.readParts(w, info.Day, wholeBlockAccess, func(parts []part) error {
-			oldCount := slices.IndexFunc(parts, func(p part) bool { return p.version > fromVersion })
+		err := v.readParts(w, info.Day, wholeBlockAccess, func(parts []blockReference) error {
+			oldCount := slices.IndexFunc(parts, func(p blockReference) bool { return p.version > fromVersion })
 			if manifest == nil && encoding == wire.Block_COLUMNS && oldCount > 0 && !describeParts(parts).isExpired {
 				return w.fillPatch(output, parts[:oldCount], parts[oldCount:])
 			}
@@ -98,7 +98,7 @@ func (v *storeSnapshot) readDelta(
 }
 
 // fillBlock sets the cells and expiry of output to the sum of parts.
-func (w *workspace) fillBlock(output *wire.Block, parts []part) (err error) {
+func (w *workspace) fillBlock(output *wire.Block, parts []blockReference) (err error) {
 	description := describeParts(parts)
 	if description.isExpired {
 		output.Expired, output.ExpiredDigest = true, description.digest
@@ -131,7 +131,7 @@ func verifyBlock(data []byte) error {
 
 // fillPatch sets output to the current values of the cells that newParts change. A cell that changed and changed
 // back within newParts is missing; a receiver that saw only the first change finds that by the digest.
-func (w *workspace) fillPatch(output *wire.Block, oldParts, newParts []part) (err error) {
+func (w *workspace) fillPatch(output *wire.Block, oldParts, newParts []blockReference) (err error) {
 	w.rows, err = w.readRows(w.rows, newParts)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -88,15 +89,15 @@ func TestEmptyReplicaAcceptsDayThatAnUnrecordedRetentionExpired(t *testing.T) {
 // requireAcceptedExpiry compiles a catalog for each of retentionDays, and pushes a day that expired after 400 days.
 func requireAcceptedExpiry(t *testing.T, earlierRetentionDays int, retentionDays ...int) {
 	push, empty := newReplicaWithHours(t).expireFirstDay(), newHarness(t, 1)
-	file := &chain.File{
-		Regions: []chain.Named{{ID: "north"}}, Stores: []chain.FileStore{{ID: "S0", Region: "north", TimeZone: "UTC"}},
-		Departments: []chain.Named{{ID: "dairy"}}, Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
-		Aggregators: []chain.FileAggregator{{ID: "a", SyncAddress: "a.invalid:1", HTTPAddress: "a.invalid:2"}},
+	file := &chainfile.File{
+		Regions: []chain.Named{{ID: "north"}}, Stores: []chainfile.FileStore{{ID: "S0", Region: "north", TimeZone: "UTC"}},
+		Departments: []chain.Named{{ID: "dairy"}}, Categories: []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
+		Aggregators: []chainfile.FileAggregator{{ID: "a", SyncAddress: "a.invalid:1", HTTPAddress: "a.invalid:2"}},
 	}
 	var catalog *chain.Catalog
 	for _, days := range retentionDays {
 		file.HourlyRetentionDays, file.EarlierHourlyRetentionDays = days, earlierRetentionDays
-		next, err := chain.Compile(file, catalog)
+		next, err := chainfile.Compile(file, catalog)
 		requireNoError(t, err)
 		catalog = next
 	}

@@ -4,7 +4,7 @@ import "github.com/storesum/storesum/internal/cell"
 
 // FindFirstDay returns the first readable day on which a store has cells.
 func (s *ShardSnapshot) FindFirstDay(storeIndex int) (cell.Day, bool) {
-	var parts []part
+	var parts []blockReference
 	for _, d := range s.days {
 		err := s.readDay(d, func() (err error) {
 			parts, err = d.appendParts(parts[:0], storeIndex, false)

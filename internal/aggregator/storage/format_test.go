@@ -108,7 +108,7 @@ func FuzzStage(f *testing.F) {
 		}
 		base.pending = []*stateRecord{record}
 		for _, info := range expected.ListDays() {
-			requireNoError(t, base.readParts(w, info.Day, wholeBlockAccess, func(parts []part) error {
+			requireNoError(t, base.readParts(w, info.Day, wholeBlockAccess, func(parts []blockReference) error {
 				rows, err := w.readRows(nil, parts)
 				if !describeParts(parts).isExpired && w.computeDigest(info.Day, rows) != info.Digest {
 					t.Errorf("day %s differs from the reference join", info.Day)

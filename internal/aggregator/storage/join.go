@@ -106,12 +106,12 @@ func (j *dayJoiner) joinDay(input *wire.Block) error {
 	if err != nil {
 		return fmt.Errorf("%w: day %s: %w", crdt.ErrInvalid, day, err)
 	}
-	var old part
+	var old blockReference
 	use := cellAccess
 	if input.Replace || len(j.rows) > maxPointLookups {
 		use = wholeBlockAccess
 	}
-	err = j.base.readParts(j.workspace, day, use, func(parts []part) (err error) {
+	err = j.base.readParts(j.workspace, day, use, func(parts []blockReference) (err error) {
 		old = describeParts(parts)
 		if input.Replace {
 			j.oldRows, err = j.readRows(j.oldRows, parts)
@@ -127,7 +127,11 @@ func (j *dayJoiner) joinDay(input *wire.Block) error {
 	}
 
 	l := layer{day: day}
-	l.part = part{version: input.Version, digest: inputDigest, isExpired: old.isExpired || input.Expired}
+	l.blockReference = blockReference{
+		version:   input.Version,
+		digest:    inputDigest,
+		isExpired: old.isExpired || input.Expired,
+	}
 	if input.Expired && !old.isExpired && !j.base.canExpire(input) {
 		if input.ExpiredDigest != old.digest || len(j.oldRows) == 0 && len(j.rows) > 0 {
 			return fmt.Errorf("%w: day %s is marked as expired, but is within hourly_retention_days=%d; if that was "+
@@ -162,8 +166,8 @@ func (j *dayJoiner) adoptNewDay(input *wire.Block) (isAdopted bool, err error) {
 	if input.Encoding != wire.Block_COLUMNS || input.Expired {
 		return false, nil
 	}
-	l := layer{day: cell.Day(input.Day), part: part{version: input.Version}}
-	err = j.base.readParts(j.workspace, l.day, entryAccess, func(parts []part) error {
+	l := layer{day: cell.Day(input.Day), blockReference: blockReference{version: input.Version}}
+	err = j.base.readParts(j.workspace, l.day, entryAccess, func(parts []blockReference) error {
 		isAdopted = len(parts) == 0
 		return nil
 	})

@@ -10,7 +10,7 @@ import (
 const maxPointLookups = 64
 
 // readPatchedRows fills oldRows with the rows of parts that have the keys of rows.
-func (w *workspace) readPatchedRows(parts []part) error {
+func (w *workspace) readPatchedRows(parts []blockReference) error {
 	w.oldRows = w.oldRows[:0]
 	if len(parts) == 0 {
 		return nil
@@ -46,7 +46,7 @@ func (w *workspace) readPatchedRows(parts []part) error {
 }
 
 // lookUpOldRows sets the values of oldRows from their keys.
-func (w *workspace) lookUpOldRows(parts []part) (err error) {
+func (w *workspace) lookUpOldRows(parts []blockReference) (err error) {
 	if len(w.oldRows) <= maxPointLookups {
 		for index := range w.oldRows {
 			for _, p := range parts {

@@ -33,8 +33,8 @@ var errMalformedRecord = errors.New("malformed WAL record")
 // magnitudes holds the sum of the absolute values of each measure over all cells of a store.
 type magnitudes = cell.Values
 
-// part is one term of a store-day: the day's rows are the sum of the blocks of its parts.
-type part struct {
+// blockReference is one term of a store-day: the day's rows are the sum of the blocks of its parts.
+type blockReference struct {
 	// version and digest describe the whole day, up to and including this part.
 	version, digest uint64
 	// isExpired means that the day's hourly rows, in this part and all others, count as summed by block.SumHours.
@@ -44,7 +44,7 @@ type part struct {
 
 // layer is a part that is in the WAL and not yet in a segment: the new rows minus the old rows of one delta.
 type layer struct {
-	part
+	blockReference
 	day      cell.Day
 	rowCount int
 	spanRows []block.Row

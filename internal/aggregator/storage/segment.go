@@ -93,7 +93,7 @@ func (s *segment) computeEntryChecksum(index int, entry []byte) uint32 {
 }
 
 // putEntry writes the directory entry of a part whose block is data[start:].
-func (s *segment) putEntry(data []byte, index, start int, p part) {
+func (s *segment) putEntry(data []byte, index, start int, p blockReference) {
 	flags := uint32(entryIsPresent)
 	if p.isExpired {
 		flags |= entryIsExpired
@@ -121,13 +121,13 @@ func (s *segment) sealDirectory(data []byte) {
 type fileExtent struct{ start, end int }
 
 // readEntry returns a directory entry's part, without its block, and the extent of that block.
-func (s *segment) readEntry(index int) (p part, extent fileExtent, isPresent bool, err error) {
+func (s *segment) readEntry(index int) (p blockReference, extent fileExtent, isPresent bool, err error) {
 	if err := s.checkData(); err != nil || index >= firstStoreEntry+s.StoreCount {
-		return part{}, extent, false, err
+		return blockReference{}, extent, false, err
 	}
 	data, m, err := s.readRange(getEntryOffset(index), getEntryOffset(index+1))
 	if err != nil {
-		return part{}, extent, false, err
+		return blockReference{}, extent, false, err
 	}
 	entry := append(make([]byte, 0, segmentEntrySize), data...)
 	runtime.KeepAlive(m)
@@ -135,9 +135,9 @@ func (s *segment) readEntry(index int) (p part, extent fileExtent, isPresent boo
 	flags, checksum := binary.LittleEndian.Uint32(entry[24:]), binary.LittleEndian.Uint32(entry[segmentEntrySize-4:])
 	if s.computeEntryChecksum(index, entry) != checksum || start > end || int(end) > s.Size {
 		err = fmt.Errorf("segment %s, directory entry %d: %w", s.getFileName(), index, block.ErrCorrupt)
-		return part{}, extent, false, err
+		return blockReference{}, extent, false, err
 	}
-	p = part{
+	p = blockReference{
 		version:   binary.LittleEndian.Uint64(entry[8:]),
 		digest:    binary.LittleEndian.Uint64(entry[16:]),
 		isExpired: flags&entryIsExpired != 0,

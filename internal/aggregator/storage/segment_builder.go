@@ -22,7 +22,7 @@ func (b *segmentBuilder) startSegment(s *segment) {
 }
 
 // addRows adds the part of the next store, ascending, and encodes rows as its block.
-func (b *segmentBuilder) addRows(storeIndex int, p part, rows []block.Row) (err error) {
+func (b *segmentBuilder) addRows(storeIndex int, p blockReference, rows []block.Row) (err error) {
 	b.blockData = slices.Grow(b.codec.Encode(b.blockData[:0], rows, block.ByProduct), block.Padding)
 	p.block, err = block.Parse(b.blockData)
 	if err != nil {
@@ -33,7 +33,7 @@ func (b *segmentBuilder) addRows(storeIndex int, p part, rows []block.Row) (err 
 }
 
 // addPart adds the part of the next store, ascending, and copies its block.
-func (b *segmentBuilder) addPart(storeIndex int, p part) {
+func (b *segmentBuilder) addPart(storeIndex int, p blockReference) {
 	start := len(b.data)
 	b.data = append(b.data, p.block.Bytes()...)
 	b.segment.putEntry(b.data, firstStoreEntry+storeIndex, start, p)

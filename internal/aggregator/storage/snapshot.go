@@ -87,7 +87,7 @@ func (s *ShardSnapshot) FindExpiredDay(first, last cell.Day) (cell.Day, bool) {
 
 // IsExpired reports whether retention has summed one store's hourly cells of day.
 func (s *ShardSnapshot) IsExpired(storeIndex int, day cell.Day) (bool, error) {
-	var parts []part
+	var parts []blockReference
 	err := s.readDays(day, day, func(d *shardDay) (err error) {
 		parts, err = d.appendPartsFor(nil, storeIndex, entryAccess, nil)
 		return err

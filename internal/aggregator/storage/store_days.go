@@ -40,7 +40,7 @@ func (s *ShardSnapshot) ReadBookedRows(buffer []block.Row, storeIndex int, day c
 	w := acquireWorkspace()
 	defer w.release()
 	store := storeSnapshot{snapshot: s, storeIndex: storeIndex}
-	err = store.readParts(w, day, wholeBlockAccess, func(parts []part) (err error) {
+	err = store.readParts(w, day, wholeBlockAccess, func(parts []blockReference) (err error) {
 		rows, err = w.readRows(buffer, parts)
 		return err
 	})

@@ -48,7 +48,12 @@ func (s storeState) rewindToSequence(maxSequence int64) storeState {
 
 // readParts calls read with the parts of one day, oldest first. They are valid during the call. An error from
 // read means damage.
-func (v *storeSnapshot) readParts(w *workspace, day cell.Day, use access, read func(parts []part) error) error {
+func (v *storeSnapshot) readParts(
+	w *workspace,
+	day cell.Day,
+	use access,
+	read func(parts []blockReference) error,
+) error {
 	d := v.snapshot.findDay(day)
 	if d == nil {
 		d = &shardDay{day: day}
@@ -60,7 +65,7 @@ func (v *storeSnapshot) readParts(w *workspace, day cell.Day, use access, read f
 		}
 		for _, record := range v.pending {
 			if l := record.findLayer(day); l != nil {
-				w.parts = append(w.parts, l.part)
+				w.parts = append(w.parts, l.blockReference)
 			}
 		}
 		return read(w.parts)
@@ -80,7 +85,7 @@ func (v *storeSnapshot) listDays(w *workspace) (infos []crdt.DayInfo, err error)
 	}
 	slices.Sort(days)
 	for _, day := range slices.Compact(days) {
-		err := v.readParts(w, day, entryAccess, func(parts []part) error {
+		err := v.readParts(w, day, entryAccess, func(parts []blockReference) error {
 			if description := describeParts(parts); len(parts) > 0 {
 				infos = append(infos, crdt.DayInfo{Day: day, Version: description.version, Digest: description.digest})
 			}
@@ -109,7 +114,7 @@ func (v *storeSnapshot) computeDigest(w *workspace) (digest uint64, err error) {
 func (v *storeSnapshot) computeMagnitudes(w *workspace) (total magnitudes, err error) {
 	days, err := v.listDays(w)
 	for index := 0; index < len(days) && err == nil; index++ {
-		err = v.readParts(w, days[index].Day, wholeBlockAccess, func(parts []part) (err error) {
+		err = v.readParts(w, days[index].Day, wholeBlockAccess, func(parts []blockReference) (err error) {
 			w.rows, err = w.readRows(w.rows, parts)
 			dayTotal, _ := sumMagnitudes(w.rows) // The day was in range when it was joined.
 			total.Add(&dayTotal)

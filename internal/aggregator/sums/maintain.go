@@ -15,9 +15,9 @@ const (
 	// A period gets a new base at this weight for each store, which is two or three hours of late returns.
 	maxWeightPerStore = 24
 	minMaxWeight      = 1024
-	// That waits until the shard has had no change for quietDuration, or until the weight is urgentFactor times as large.
-	quietDuration = 3 * time.Second
-	urgentFactor  = 4
+	// That waits until the shard has had no change for idleDuration, or until the weight is urgentFactor times as large.
+	idleDuration = 3 * time.Second
+	urgentFactor = 4
 )
 
 // SetDetailDays names the days that unfinished days are usually compared with. Their bases get every store's sums by
@@ -51,7 +51,7 @@ type Task struct {
 	First cell.Day
 	// IsBlocking means that a read of the period would have to do the work first.
 	IsBlocking bool
-	// IsDeferred means that the work is not due until the shard has been quiet for quietDuration.
+	// IsDeferred means that the work is not due until the shard has been quiet for idleDuration.
 	IsDeferred bool
 	Run        func() error
 }
@@ -59,7 +59,7 @@ type Task struct {
 // ListTasks returns the work that the current snapshot needs.
 func (s *Shard) ListTasks(now time.Time) (tasks []Task) {
 	s.mutex.Lock()
-	snapshot, isQuiet := s.snapshot.Load(), now.Sub(s.changeTime) > quietDuration
+	snapshot, isQuiet := s.snapshot.Load(), now.Sub(s.changeTime) > idleDuration
 	s.mutex.Unlock()
 	for _, p := range snapshot.periods {
 		task, isDone := Task{First: p.first, Run: func() error { return s.replaceBase(p.first) }}, p.base.isDone.Load()

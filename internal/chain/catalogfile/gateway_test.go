@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
@@ -17,8 +18,10 @@ import (
 func compileCatalog(t *testing.T) *chain.Catalog {
 	t.Helper()
 	file := simulate.NewChain(simulate.Options{StoreCount: 2}).BuildFile()
-	file.Aggregators = []chain.FileAggregator{{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}}
-	catalog, err := chain.Compile(file, nil)
+	file.Aggregators = []chainfile.FileAggregator{
+		{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"},
+	}
+	catalog, err := chainfile.Compile(file, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

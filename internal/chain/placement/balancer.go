@@ -9,8 +9,8 @@ import (
 // so that region's reconnection backlog, over the units.
 const regionPenalty = 2
 
-// unit is what a shard is assigned to: one node, or a whole replica group.
-type unit struct {
+// placementTarget is what a shard is assigned to: one node, or a whole replica group.
+type placementTarget struct {
 	nodeIDs []string
 	zone    string
 	load    float64
@@ -22,7 +22,7 @@ type unitRegion struct{ unit, region int }
 // Zone separation takes precedence.
 type balancer struct {
 	shards        []Shard
-	units         []unit
+	units         []placementTarget
 	unitsPerShard int
 	holders       [][]int // Indexes into units, by shard.
 	regionLoads   map[unitRegion]float64

@@ -47,12 +47,12 @@ func subtract(ids, excluded []string) []string {
 func assignReplicas(shards []Shard, nodes []Node, replicationFactor int, isMovable func(*Shard) bool) {
 	b := &balancer{shards: shards, unitsPerShard: 1, regionLoads: map[unitRegion]float64{}}
 	for _, group := range formGroups(shards, nodes, replicationFactor) {
-		b.units = append(b.units, unit{nodeIDs: group})
+		b.units = append(b.units, placementTarget{nodeIDs: group})
 	}
 	if b.units == nil {
 		b.unitsPerShard = replicationFactor
 		for _, node := range nodes {
-			b.units = append(b.units, unit{nodeIDs: []string{node.ID}, zone: node.Zone})
+			b.units = append(b.units, placementTarget{nodeIDs: []string{node.ID}, zone: node.Zone})
 		}
 	}
 	var movable []int

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/calendar"
 )
 
 // Join returns the later head of a and b, with the newest copy of each object that either has. It returns ErrFork if
@@ -50,10 +50,10 @@ func (s *Snapshot) addObjects(source *Snapshot) {
 }
 
 // addZones keeps a zone's stale rules until the current ones arrive. They differ only from a future date on.
-func (s *Snapshot) addZones(zones []*object[chain.TimeZone]) {
+func (s *Snapshot) addZones(zones []*object[calendar.TimeZone]) {
 	s.zones = slices.Clone(s.zones)
 	for _, zone := range zones {
-		index, found := slices.BinarySearchFunc(s.zones, zone, func(a, b *object[chain.TimeZone]) int {
+		index, found := slices.BinarySearchFunc(s.zones, zone, func(a, b *object[calendar.TimeZone]) int {
 			return strings.Compare(a.value.Name, b.value.Name)
 		})
 		if !found {

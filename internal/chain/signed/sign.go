@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -103,7 +104,7 @@ func splitSections(base *Snapshot, next *chain.Catalog) *Snapshot {
 		FormerTimeZoneHashes: slices.Clone(base.shared.value.FormerTimeZoneHashes),
 	}
 	maps.Copy(shared.TimeZoneHashes, base.shared.value.TimeZoneHashes) // A missing store may return with its zone.
-	var zones []*object[chain.TimeZone]
+	var zones []*object[calendar.TimeZone]
 	for _, rules := range next.TimeZones {
 		zone := newObject(rules)
 		if former, found := shared.TimeZoneHashes[rules.Name]; found && former != zone.hash {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -21,8 +22,8 @@ type Snapshot struct {
 	shared    *object[sharedSections]
 	placement *object[chain.Placement]
 	central   *object[centralSections]
-	zones     []*object[chain.TimeZone] // Ascending by name.
-	entries   []*decodedEntry           // Ascending by code.
+	zones     []*object[calendar.TimeZone] // Ascending by name.
+	entries   []*decodedEntry              // Ascending by code.
 }
 
 // Head returns the newest header, which the caller must not modify.
@@ -188,7 +189,7 @@ func (s *Snapshot) buildStore(code chain.StoreCode) (chain.Store, error) {
 	return buildPlaceholder(code, shard, s.entries[0].store.Calendar), nil
 }
 
-func buildPlaceholder(code chain.StoreCode, shard chain.ShardCode, calendar chain.Calendar) chain.Store {
+func buildPlaceholder(code chain.StoreCode, shard chain.ShardCode, calendar calendar.Calendar) chain.Store {
 	return chain.Store{
 		Named: chain.Named{ID: chain.FormatPlaceholderID(code)}, Code: code, Shard: shard, Calendar: calendar,
 		IsMissing: true,

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 const exampleFile = `regions: [{id: north}, {id: south}]
@@ -47,7 +48,7 @@ func signFile(parent *Snapshot, text string, edits ...func(*chain.Catalog)) *Sna
 	if parent != nil {
 		previous = requireValue(parent.BuildCatalog())
 	}
-	next := requireValue(chain.Compile(requireValue(chain.ParseFile([]byte(text))), previous))
+	next := requireValue(chainfile.Compile(requireValue(chainfile.ParseFile([]byte(text))), previous))
 	next.ChainID = "GOLDEN"
 	for _, edit := range edits {
 		edit(next)

@@ -13,6 +13,7 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/chain"
 )
 
@@ -77,7 +78,7 @@ func (s *Snapshot) BuildUpdate(base *Snapshot) *Update {
 		update.Central = s.central.encoded
 	}
 	for _, zone := range s.zones {
-		if !slices.ContainsFunc(base.zones, func(held *object[chain.TimeZone]) bool { return held.hash == zone.hash }) {
+		if !slices.ContainsFunc(base.zones, func(held *object[calendar.TimeZone]) bool { return held.hash == zone.hash }) {
 			update.TimeZones = append(update.TimeZones, zone.encoded)
 		}
 	}
@@ -208,13 +209,13 @@ func (s *Snapshot) decodeSections(update *Update) (err error) {
 	zoneHashes := slices.AppendSeq(slices.Clone(s.shared.value.FormerTimeZoneHashes),
 		maps.Values(s.shared.value.TimeZoneHashes))
 	for _, encoded := range update.TimeZones {
-		zone, err := decodeObject[chain.TimeZone]("time zone", encoded, func(hash Hash) bool {
+		zone, err := decodeObject[calendar.TimeZone]("time zone", encoded, func(hash Hash) bool {
 			return slices.Contains(zoneHashes, hash)
 		})
 		if err != nil {
 			return err
 		} else if zone != nil {
-			s.addZones([]*object[chain.TimeZone]{zone})
+			s.addZones([]*object[calendar.TimeZone]{zone})
 		}
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -22,7 +22,7 @@ const requestTimeout = 30 * time.Second
 // CreateBundle writes the bundle of the store that token names to directory, and returns the store's id.
 // addressOverrides replaces sync addresses, by aggregator id.
 func CreateBundle(ctx context.Context, token, directory string, addressOverrides map[string]string) (string, error) {
-	enrolment, err := pki.ParseEnrolment(token)
+	enrolment, err := bundle.ParseEnrolment(token)
 	if err != nil {
 		return "", err
 	}
@@ -44,7 +44,7 @@ func CreateBundle(ctx context.Context, token, directory string, addressOverrides
 // aggregator id.
 func buildSender(
 	ctx context.Context, buildTLS func(aggregatorID string) *tls.Config, groups ...map[string]string,
-) pki.RequestSender {
+) bundle.RequestSender {
 	return func(request *wire.CertificateRequest) (*wire.CertificateReply, error) {
 		failures := []error{errors.New("no aggregator issued a certificate; it is safe to try again")}
 		for _, addresses := range groups {

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/buildinfo"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -23,7 +23,7 @@ const (
 // Renewer renews a store's certificate. Only an aggregator's message triggers it, so it ignores the store's own clock,
 // and does nothing while the store is offline.
 type Renewer struct {
-	bundle           *pki.Bundle
+	bundle           *bundle.Bundle
 	addressOverrides map[string]string
 	logger           *slog.Logger
 	triggers         chan struct{}
@@ -37,7 +37,7 @@ type Renewer struct {
 
 // NewRenewer returns a Renewer that does nothing until Run. addressOverrides replaces sync addresses, by aggregator id.
 func NewRenewer(
-	bundle *pki.Bundle, catalog *chain.Catalog, addressOverrides map[string]string, logger *slog.Logger,
+	bundle *bundle.Bundle, catalog *chain.Catalog, addressOverrides map[string]string, logger *slog.Logger,
 ) *Renewer {
 	r := &Renewer{bundle: bundle, addressOverrides: addressOverrides, logger: logger, triggers: make(chan struct{}, 1)}
 	r.catalog.Store(catalog)
@@ -122,17 +122,17 @@ func (r *Renewer) Run(ctx context.Context, onAttempt func()) {
 }
 
 // listIssuerAddresses returns sync addresses by aggregator id. A removed aggregator does not learn that its issuer is
-// revoked, so the leaving ones and refusedID, whose certificate was refused, are doubtful.
-func (r *Renewer) listIssuerAddresses(refusedID string) (trusted, doubtful map[string]string) {
-	trusted, doubtful = map[string]string{}, map[string]string{}
+// revoked, so the leaving ones and refusedID, whose certificate was refused, are suspect.
+func (r *Renewer) listIssuerAddresses(refusedID string) (trusted, suspect map[string]string) {
+	trusted, suspect = map[string]string{}, map[string]string{}
 	for _, aggregator := range r.catalog.Load().Aggregators {
 		addresses := trusted
 		if aggregator.Leaving || aggregator.ID == refusedID {
-			addresses = doubtful
+			addresses = suspect
 		}
 		addresses[aggregator.ID] = cmp.Or(r.addressOverrides[aggregator.ID], aggregator.SyncAddress)
 	}
-	return trusted, doubtful
+	return trusted, suspect
 }
 
 func (r *Renewer) renewCertificate(ctx context.Context) {
@@ -140,8 +140,8 @@ func (r *Renewer) renewCertificate(ctx context.Context) {
 	if r.isRefused.Swap(false) {
 		refusedID = r.bundle.GetIdentity().IssuerID
 	}
-	trusted, doubtful := r.listIssuerAddresses(refusedID)
-	if err := r.bundle.RenewCertificate(buildSender(ctx, r.bundle.BuildSyncClientTLS, trusted, doubtful)); err != nil {
+	trusted, suspect := r.listIssuerAddresses(refusedID)
+	if err := r.bundle.RenewCertificate(buildSender(ctx, r.bundle.BuildSyncClientTLS, trusted, suspect)); err != nil {
 		r.lastError.Store(&err)
 		r.logger.Warn("cannot renew the certificate", "expiry", r.bundle.GetIdentity().Expiry, "error", err)
 		return

@@ -9,8 +9,8 @@ package link
 import (
 	"time"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/txlog"
 )
 
@@ -41,7 +41,7 @@ type Store interface {
 	MayBeAdopted(r *Record) bool
 	// IsExpired reports whether the hourly cells of day are gone, so that no refund can revise them.
 	IsExpired(day cell.Day) bool
-	GetCalendar() chain.Calendar
+	GetCalendar() calendar.Calendar
 	// GetWindow returns the length of the correction window.
 	GetWindow() time.Duration
 }

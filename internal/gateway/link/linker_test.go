@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/idindex"
 	"github.com/storesum/storesum/internal/txlog"
@@ -15,8 +15,8 @@ import (
 const oneDay = 24 * time.Hour
 
 var (
-	saleTime = time.Date(2027, 1, 4, 10, 0, 0, 0, time.UTC)
-	calendar = chain.Calendar{{TimeZone: "UTC"}}
+	saleTime      = time.Date(2027, 1, 4, 10, 0, 0, 0, time.UTC)
+	storeCalendar = calendar.Calendar{{TimeZone: "UTC"}}
 )
 
 // totals sums the effects of all records. Refunds are split by whether they revise a sale.
@@ -29,12 +29,12 @@ type memoryStore struct {
 	payloads [][]byte
 }
 
-func (*memoryStore) IsOrphaned(*Record) bool     { return false }
-func (*memoryStore) IsSaleDeleted(*Record) bool  { return false }
-func (*memoryStore) MayBeAdopted(*Record) bool   { return false }
-func (*memoryStore) IsExpired(cell.Day) bool     { return false }
-func (*memoryStore) GetCalendar() chain.Calendar { return calendar }
-func (*memoryStore) GetWindow() time.Duration    { return 30 * oneDay }
+func (*memoryStore) IsOrphaned(*Record) bool        { return false }
+func (*memoryStore) IsSaleDeleted(*Record) bool     { return false }
+func (*memoryStore) MayBeAdopted(*Record) bool      { return false }
+func (*memoryStore) IsExpired(cell.Day) bool        { return false }
+func (*memoryStore) GetCalendar() calendar.Calendar { return storeCalendar }
+func (*memoryStore) GetWindow() time.Duration       { return 30 * oneDay }
 
 func (s *memoryStore) ReadRecord(position txlog.Position) (*Record, error) {
 	r := &Record{}
@@ -73,7 +73,7 @@ func requireNoError(t *testing.T, err error) {
 
 func newRecord(kind Kind, id, originalID string, delay time.Duration, cents int64) Record {
 	r := Record{Kind: kind, ID: id, OriginalID: originalID, Time: saleTime.Add(delay).Unix()}
-	r.Day, r.Slot = calendar.GetSlot(saleTime.Add(delay))
+	r.Day, r.Slot = storeCalendar.GetSlot(saleTime.Add(delay))
 	if cents != 0 {
 		r.Lines = []basket.Line{{Category: 1, AmountCents: cents}}
 	}

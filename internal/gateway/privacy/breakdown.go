@@ -30,13 +30,13 @@ func getBreakdownKey(day cell.Day, view cell.View, product cell.Product) cell.Ke
 // recordFoldedRow keeps the sales of p for the daily breakdown. Sales posted from another day stay in the row: if they
 // were left out, the cell minus the row would be their total. They keep their categories, since one line without any
 // would widen the bounds of all. They lose their slot, so that their refunds keep to the day cell.
-func (r *run) recordFoldedRow(p *part) {
+func (r *run) recordFoldedRow(p *lineGroup) {
 	if !r.isCategory(p.key.Product) {
 		r.foldedRows = append(r.foldedRows, r.newFoldedRow(p))
 	}
 }
 
-func (r *run) newFoldedRow(p *part) foldedRow {
+func (r *run) newFoldedRow(p *lineGroup) foldedRow {
 	row := foldedRow{key: p.key, lastSequence: r.lastSequence, lines: make([]foldedLine, 0, len(p.items))}
 	for _, i := range p.items {
 		added := foldedLine{

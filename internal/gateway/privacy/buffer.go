@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/basket"
@@ -18,7 +19,7 @@ import (
 type Buffer struct {
 	catalog    *chain.Catalog
 	closedDate *cell.Day // chain.Store.Closed.
-	calendar   chain.Calendar
+	calendar   calendar.Calendar
 
 	sales []entry // Ascending by sequence.
 	// others holds unlinked returns, adjustments and the sums of expired transactions.

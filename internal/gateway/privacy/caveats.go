@@ -164,7 +164,7 @@ type hourlyCategory struct {
 
 // addPartCaveats adds those caveats of a released part that no later breakdown can end. An unlinked return and its
 // reversal in one part cancel out.
-func (r *run) addPartCaveats(p *part) {
+func (r *run) addPartCaveats(p *lineGroup) {
 	var hasNegativeLine bool
 	refunds := map[hourlyCategory]basket.Amount{}
 	for _, i := range p.items {

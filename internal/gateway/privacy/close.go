@@ -25,7 +25,7 @@ func (c *carryover) addItems(items []item) {
 	}
 }
 
-// releaseSales releases each day's sales, oldest first. An open day keeps a reserve. A final day books its leftover in
+// releaseSales releases each day's sales, oldest first. An open day keeps a reserve. A final day books its remainder in
 // its day cell, or else passes it on to the next day that closes with k shoppers.
 func (r *run) releaseSales() {
 	plans := r.planDays(false)
@@ -35,18 +35,18 @@ func (r *run) releaseSales() {
 	for _, plan := range plans {
 		switch {
 		case !r.isFinal(plan.day):
-			r.poolLeftover(plan)
+			r.poolRemainder(plan)
 			r.holdReserve(plan)
 		case !r.isForced && r.previouslyClosed.contains(plan.day) && r.hasSales(plan.day):
 			// A day that has closed before takes no other day's sales.
-			if !r.bookLeftover(plan, carryover{}) {
-				carried.addItems(plan.leftover)
+			if !r.bookRemainder(plan, carryover{}) {
+				carried.addItems(plan.remainder)
 			}
-		case r.bookLeftover(plan, carried):
+		case r.bookRemainder(plan, carried):
 			carried = carryover{}
 			r.postingDays = append(r.postingDays, plan.day)
 		default:
-			carried.addItems(plan.leftover)
+			carried.addItems(plan.remainder)
 		}
 	}
 	if r.IsSettle && len(carried.items) > 0 {
@@ -65,9 +65,9 @@ func (r *run) releaseSales() {
 // join them in the day cell at the close. It takes the smallest part of the latest hour, because comparisons stop
 // before an hour that lacks a part.
 func (r *run) holdReserve(plan *dayPlan) {
-	r.shoppers.countItems(plan.leftover)
+	r.shoppers.countItems(plan.remainder)
 	r.shoppers.addItems(plan.open)
-	reserve, others := r.takeParts(plan.parts, func(a, b *part) int {
+	reserve, others := r.takeParts(plan.parts, func(a, b *lineGroup) int {
 		return cmp.Or(r.getHourStart(b.key).Compare(r.getHourStart(a.key)), r.compareSizes(a, b))
 	})
 	plan.parts = others
@@ -88,31 +88,31 @@ func (r *run) getHourStart(key cell.Key) time.Time {
 	return start
 }
 
-// bookLeftover plans the day's leftover and posted for the day cell, with the day's smallest part if they have under
+// bookRemainder plans the day's remainder and posted for the day cell, with the day's smallest part if they have under
 // k shoppers. If they cannot reach k, and no forced release lets the day's cells cover them, it reports false and
 // changes nothing.
-func (r *run) bookLeftover(plan *dayPlan, posted carryover) bool {
-	if len(plan.leftover)+len(posted.items) == 0 {
+func (r *run) bookRemainder(plan *dayPlan, posted carryover) bool {
+	if len(plan.remainder)+len(posted.items) == 0 {
 		return true
 	}
 	r.shoppers.countSums(posted.sums)
-	r.shoppers.addItems(plan.leftover)
+	r.shoppers.addItems(plan.remainder)
 	if r.shoppers.count < r.minShoppers && slices.Contains(r.replayedReserves, plan.day) {
-		reserve := &part{getDayKey(plan.day), slices.Concat(posted.items, plan.leftover), r.minShoppers, true}
-		plan.parts, plan.leftover = append(plan.parts, reserve), nil
+		reserve := &lineGroup{getDayKey(plan.day), slices.Concat(posted.items, plan.remainder), r.minShoppers, true}
+		plan.parts, plan.remainder = append(plan.parts, reserve), nil
 		return true
 	}
 	absorbed, others := r.takeParts(plan.parts, r.compareSizes)
 	switch {
 	case r.shoppers.count >= r.minShoppers:
-		items := slices.Concat(posted.items, plan.leftover, listPartItems(absorbed))
+		items := slices.Concat(posted.items, plan.remainder, listPartItems(absorbed))
 		plan.parts = append(others, r.newPart(getDayKey(plan.day), items))
 	case r.isForced && (len(plan.parts) > 0 || r.hasSales(plan.day)):
-		plan.forced = slices.Concat(plan.forced, posted.items, plan.leftover)
+		plan.forced = slices.Concat(plan.forced, posted.items, plan.remainder)
 	default:
 		return false
 	}
-	plan.leftover = nil
+	plan.remainder = nil
 	return true
 }
 
@@ -132,7 +132,7 @@ func (r *run) releaseSalesParts(plan *dayPlan) {
 // creditHourlyFootfall credits all of an hour's pending baskets to its largest hourly part, which a forced release is
 // least likely to retract. The baskets of an hour without such a part keep their footfall for a day cell.
 func (r *run) creditHourlyFootfall(plan *dayPlan) {
-	var largestParts [cell.NoSlot + 1]*part
+	var largestParts [cell.NoSlot + 1]*lineGroup
 	for _, p := range plan.parts {
 		largest := largestParts[p.key.Slot]
 		if p.key.Slot != cell.NoSlot && (largest == nil || p.shopperCount > largest.shopperCount) {

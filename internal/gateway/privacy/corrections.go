@@ -8,7 +8,7 @@ import (
 )
 
 // AddCorrection records signed amounts of day that belong to no known shopper, hour or category. values has the sales,
-// the footfall and the refunds by sale date, which count as a leftover of day, and paid the refunds by return date.
+// the footfall and the refunds by sale date, which count as a remainder of day, and paid the refunds by return date.
 func (b *Buffer) AddCorrection(day cell.Day, values cell.Values, paid basket.Amount) {
 	b.addToCorrection(day, false, basket.GetSales(values), values[cell.Footfall])
 	b.addToCorrection(day, true, basket.GetRefunds(values), 0)

@@ -48,7 +48,7 @@ func (f *firstShoppers) addRow(row foldedRow) {
 }
 
 // addParts adds the lines of those parts that are folded.
-func (f *firstShoppers) addParts(parts []*part) {
+func (f *firstShoppers) addParts(parts []*lineGroup) {
 	for _, p := range parts {
 		if f == nil || f.isCategory(p.key.Product) {
 			continue
@@ -91,10 +91,10 @@ func (r *run) canFormPart(product cell.Product, items []item, first *firstShoppe
 }
 
 // unfoldFinalDays gives a final day all its hourly categories if it has no folded row and each of them has k shoppers.
-// Such a day has no hidden table for first shoppers to protect. Nothing changes if any final day has a leftover, which
+// Such a day has no hidden table for first shoppers to protect. Nothing changes if any final day has a remainder, which
 // could be posted to another day and be folded there with a single category.
 func (r *run) unfoldFinalDays(plans []*dayPlan) {
-	if slices.ContainsFunc(plans, func(plan *dayPlan) bool { return r.isFinal(plan.day) && len(plan.leftover) > 0 }) {
+	if slices.ContainsFunc(plans, func(plan *dayPlan) bool { return r.isFinal(plan.day) && len(plan.remainder) > 0 }) {
 		return
 	}
 	for _, plan := range plans {
@@ -109,7 +109,7 @@ func (r *run) unfoldFinalDays(plans []*dayPlan) {
 }
 
 // splitByCategory returns a part for each hour and category of parts, ascending by key, or nil if one is under k.
-func (r *run) splitByCategory(parts []*part) (split []*part) {
+func (r *run) splitByCategory(parts []*lineGroup) (split []*lineGroup) {
 	for _, p := range parts {
 		if r.isCategory(p.key.Product) {
 			split = append(split, p)
@@ -126,6 +126,6 @@ func (r *run) splitByCategory(parts []*part) (split []*part) {
 			split = append(split, added)
 		}
 	}
-	slices.SortFunc(split, func(a, b *part) int { return cell.Compare(cell.Cell{Key: a.key}, cell.Cell{Key: b.key}) })
+	slices.SortFunc(split, func(a, b *lineGroup) int { return cell.Compare(cell.Cell{Key: a.key}, cell.Cell{Key: b.key}) })
 	return split
 }

@@ -18,7 +18,7 @@ func (r *run) forceRemainder(day cell.Day, items []item) {
 	}
 	r.releasePart(remainder)
 	r.caveats.addRows(r.newFoldedRow(remainder))
-	r.recordRoutes([]*part{remainder})
+	r.recordRoutes([]*lineGroup{remainder})
 }
 
 // bookOnNearestDay plans carried, which no later day with pending sales took, for the nearest day with sales.
@@ -38,7 +38,7 @@ func (r *run) bookOnNearestDay(plans []*dayPlan, carried carryover) []*dayPlan {
 		r.bookInSpanCell(carried)
 		return plans
 	}
-	r.bookLeftover(byDay[day], carried)
+	r.bookRemainder(byDay[day], carried)
 	if slices.Contains(plans, byDay[day]) {
 		return plans
 	}

@@ -10,25 +10,26 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
 // compileCatalog returns one store with departments d0 to d2, each with three categories such as d0c0.
 func compileCatalog(t testing.TB, minShoppers int, timeZone string) *chain.Catalog {
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions:     []chain.Named{{ID: "north"}},
-		Stores:      []chain.FileStore{{ID: "S1", Region: "north", TimeZone: timeZone}},
-		Aggregators: []chain.FileAggregator{{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}},
+		Stores:      []chainfile.FileStore{{ID: "S1", Region: "north", TimeZone: timeZone}},
+		Aggregators: []chainfile.FileAggregator{{ID: "agg-0", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}},
 	}
 	for department := range 3 {
 		id := fmt.Sprintf("d%d", department)
 		file.Departments = append(file.Departments, chain.Named{ID: id})
 		for category := range 3 {
-			added := chain.FileCategory{ID: fmt.Sprintf("%sc%d", id, category), Department: id}
+			added := chainfile.FileCategory{ID: fmt.Sprintf("%sc%d", id, category), Department: id}
 			file.Categories = append(file.Categories, added)
 		}
 	}
-	catalog, err := chain.Compile(file, nil)
+	catalog, err := chainfile.Compile(file, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -46,7 +46,7 @@ func TestPropertiesHoldOnRandomHistories(t *testing.T) {
 	}
 	t.Log(caseCounts)
 	for _, name := range []string{
-		"disclosed leftover", "retracted line", "line posted to a later day", "line posted to an earlier day",
+		"disclosed remainder", "retracted line", "line posted to a later day", "line posted to an earlier day",
 		"line awaiting posting", "breakdown line", "hourly unlinked return",
 		"refund in an hourly cell", "refund in a breakdown", "refund in a day cell", "batch of an open day",
 		"store under k", "exact hourly footfall", "exact closed day", "complete category", "shared rest of store",
@@ -78,7 +78,7 @@ type checker struct {
 	// wasFinal marks the days with sales that a run has seen closed, or has forced.
 	wasFinal          map[cell.Day]bool
 	previous, current lineKeys
-	// isDisclosed marks the lines of the leftovers that were rightly released under k.
+	// isDisclosed marks the lines of the remainders that were rightly released under k.
 	isDisclosed map[*rawLine]bool
 	// exclusiveSales holds the last cell.ExclusiveSales of each folded column.
 	exclusiveSales map[cell.Key]int64

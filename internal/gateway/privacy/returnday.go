@@ -8,26 +8,26 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 )
 
-// releaseUnlinkedReturns folds unlinked returns like sales. A final day's leftover needs no reserve: it shows neither a
-// category nor an hour, so all of the day's shoppers cover it.
+// releaseUnlinkedReturns folds unlinked returns like sales. A final day's remainder needs no reserve: it shows neither
+// a category nor an hour, so all of the day's shoppers cover it.
 func (r *run) releaseUnlinkedReturns() {
 	plans := r.planDays(true)
 	for _, plan := range plans {
-		r.poolLeftover(plan)
+		r.poolRemainder(plan)
 		for _, p := range plan.parts {
 			r.releasePart(p)
 		}
 	}
-	// The leftovers come second, since a later day's part may be the only cell that covers them.
+	// The remainders come second, since a later day's part may be the only cell that covers them.
 	for _, plan := range plans {
 		if !r.isFinal(plan.day) { // A correction does not wait, since its counterpart on another day leaves now.
-			plan.leftover = slices.DeleteFunc(plan.leftover, func(i item) bool { return !i.entry.isCorrection() })
+			plan.remainder = slices.DeleteFunc(plan.remainder, func(i item) bool { return !i.entry.isCorrection() })
 		}
-		if len(plan.leftover) == 0 {
+		if len(plan.remainder) == 0 {
 			continue
 		}
 		if day, found := r.findRefundDay(plan.day); found {
-			r.releasePart(&part{key: getDayKey(day), items: plan.leftover, shopperCount: r.countDayShoppers(day)})
+			r.releasePart(&lineGroup{key: getDayKey(day), items: plan.remainder, shopperCount: r.countDayShoppers(day)})
 		}
 	}
 	r.others = removeReleasedLines(r.others)

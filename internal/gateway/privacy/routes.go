@@ -71,7 +71,7 @@ func (r *route) getKey(sold hour, target routeTarget) cell.Key {
 }
 
 // recordRoutes appends one route to each hour that has sales in parts.
-func (b *Buffer) recordRoutes(parts []*part) {
+func (b *Buffer) recordRoutes(parts []*lineGroup) {
 	added := map[hour]*route{}
 	for _, p := range parts {
 		previousHour, previousCategory := hour{slot: cell.NoSlot}, cell.RestOfStore

@@ -5,15 +5,17 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 func TestStepLimitFoldsMore(t *testing.T) {
 	file := simulate.NewChain(simulate.Options{}).BuildFile()
-	file.Aggregators = []chain.FileAggregator{{ID: "unused", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}}
-	catalog, err := chain.Compile(file, nil)
+	file.Aggregators = []chainfile.FileAggregator{
+		{ID: "unused", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"},
+	}
+	catalog, err := chainfile.Compile(file, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -113,7 +113,7 @@ func (c *checker) checkWeeklyViews(v *version) {
 		}
 		c.require(hasNegativeLine || cents >= foldedCents[key], "%+v allows %d of %d cents", key, cents, foldedCents[key])
 		key.View = cell.ViewWeeklyIn
-		c.require(v.cells[key] == nil || cents == 0 || c.hasRestores || c.caseCounts["disclosed leftover"] > 0,
+		c.require(v.cells[key] == nil || cents == 0 || c.hasRestores || c.caseCounts["disclosed remainder"] > 0,
 			"%+v leaves %d cents possible, expected 0", key, cents)
 	}
 }

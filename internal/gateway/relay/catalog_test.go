@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/outbox"
 )
 
@@ -24,8 +25,8 @@ func (g *catalogGateway) Call(_ context.Context, _, _ string, _, response any) e
 }
 
 func TestFollowerSavesTheLatestCatalogAndNeedsOneReply(t *testing.T) {
-	file, readError := chain.ReadFile("../../importer/testdata/cases/chain.yaml")
-	compiled, err := chain.Compile(file, nil)
+	file, readError := chainfile.ReadFile("../../importer/testdata/cases/chain.yaml")
+	compiled, err := chainfile.Compile(file, nil)
 	if err := errors.Join(readError, err); err != nil {
 		t.Fatal(err)
 	}

@@ -19,7 +19,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/gateway"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/standby"
@@ -51,9 +51,9 @@ func openTestServer(t *testing.T, isRebuild bool) *testServer {
 			t.Fatal(err)
 		}
 	}
-	file, err := chain.ParseFile([]byte(testChain))
+	file, err := chainfile.ParseFile([]byte(testChain))
 	requireNoError(err)
-	catalog, err := chain.Compile(file, nil)
+	catalog, err := chainfile.Compile(file, nil)
 	requireNoError(err)
 	directory, err := vfs.Lock(t.TempDir())
 	requireNoError(err)

@@ -21,8 +21,8 @@ func (c *Client) describeCatalog(hello *wire.GatewayMessage) {
 	hello.ProductCount, hello.ProductDigest, hello.MemberDigest = uint32(count), digests[count].IDs, digests[count].Members
 }
 
-func (c *connection) installCatalog(welcome *wire.Welcome) error {
-	received, err := c.decodeCatalog(welcome)
+func (c *connection) installCatalog(helloResponse *wire.HelloResponse) error {
+	received, err := c.decodeCatalog(helloResponse)
 	if err != nil || received.Catalog == nil {
 		return err
 	}
@@ -44,15 +44,15 @@ func (c *connection) installCatalog(welcome *wire.Welcome) error {
 	return nil
 }
 
-// decodeCatalog returns the zero Content if welcome has no catalog.
-func (c *Client) decodeCatalog(welcome *wire.Welcome) (content catalogfile.Content, err error) {
-	if len(welcome.CommonUpdate) == 0 {
-		if len(welcome.Catalog) > 0 {
-			content.Catalog, err = chain.DecodeCatalog(welcome.Catalog)
+// decodeCatalog returns the zero Content if hello response has no catalog.
+func (c *Client) decodeCatalog(helloResponse *wire.HelloResponse) (content catalogfile.Content, err error) {
+	if len(helloResponse.CommonUpdate) == 0 {
+		if len(helloResponse.Catalog) > 0 {
+			content.Catalog, err = chain.DecodeCatalog(helloResponse.Catalog)
 		}
 		return content, err
 	}
-	update, err := signed.DecodeSplitUpdate(welcome.CommonUpdate, welcome.StoreUpdate)
+	update, err := signed.DecodeSplitUpdate(helloResponse.CommonUpdate, helloResponse.StoreUpdate)
 	if err != nil {
 		return content, err
 	}
@@ -70,8 +70,8 @@ func (c *Client) decodeCatalog(welcome *wire.Welcome) (content catalogfile.Conte
 	return content, err
 }
 
-// listReplicaIDs prefers the last welcome's list to the catalog's. The list is unsigned, so it can only select among
-// the catalog's aggregators.
+// listReplicaIDs prefers the last hello response's list to the catalog's. The list is unsigned, so it can only select
+// among the catalog's aggregators.
 func (c *Client) listReplicaIDs() []string {
 	catalog := c.config.Catalog
 	isUnknown := func(id string) bool { return catalog.GetAggregator(id) == nil }
@@ -87,9 +87,9 @@ type handBack struct {
 	attempt
 }
 
-// continueHandBack sends what the window allows. The aggregator discards every request until its welcome.
+// continueHandBack sends what the window allows. The aggregator discards every request until its hello response.
 func (c *connection) continueHandBack(request *wire.HandBackRequest) error {
-	if c.config.Snapshot == nil || c.hasWelcome {
+	if c.config.Snapshot == nil || c.hasHelloResponse {
 		return errors.New("the aggregator has sent an unexpected request for the signed catalog")
 	}
 	if c.handBack == nil {

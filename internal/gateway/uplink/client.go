@@ -16,11 +16,11 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/crdt"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -33,7 +33,7 @@ const (
 // Config configures a Client. Source, Bundle and Catalog are required.
 type Config struct {
 	Source crdt.Source
-	Bundle *pki.Bundle
+	Bundle *bundle.Bundle
 	// Catalog is the newest store-scoped catalog that the gateway has.
 	Catalog *chain.Catalog
 	// Snapshot has the signed objects of Catalog. It is nil if that is unsigned.
@@ -45,9 +45,9 @@ type Config struct {
 	OnCatalog func(current, next catalogfile.Content) error
 	// OnCentralTime receives an aggregator's clock, on connection and then periodically.
 	OnCentralTime func(time.Time)
-	// OnWelcome is called for each reply to a heartbeat, before any catalog that follows it.
-	OnWelcome func(isFirstOfConnection bool)
-	OnAck     func(version uint64)
+	// OnHelloResponse is called for each reply to a heartbeat, before any catalog that follows it.
+	OnHelloResponse func(isFirstOfConnection bool)
+	OnAck           func(version uint64)
 	// OnConflict adds the dates of a fenced gateway's sales to the store's gaps, and sets Summary.AdoptedConflict.
 	// Each ack repeats the call until then.
 	OnConflict func(*wire.Conflict)
@@ -83,7 +83,8 @@ type Client struct {
 	failback                       failback
 	request                        *request
 	catalogDownload, replyDownload transport.Assembler
-	// replicaIDs is Welcome.replica_ids of the last welcome. After a restart any aggregator supplies it again.
+	// replicaIDs is HelloResponse.replica_ids of the last hello response. After a restart any aggregator supplies it
+	// again.
 	replicaIDs []string
 	// hasProgressed means that the last connection carried part of a transfer.
 	hasProgressed bool

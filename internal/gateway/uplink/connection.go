@@ -37,11 +37,11 @@ type connection struct {
 	// isStandby means that the goroutine that opened the stream in advance has ended.
 	isStandby atomic.Bool
 
-	helloSentAt                   time.Time
-	isAwaitingWelcome, hasWelcome bool
+	helloSentAt                               time.Time
+	isAwaitingHelloResponse, hasHelloResponse bool
 	// sentInfo is the last GatewayInfo that this connection carried.
 	sentInfo *wire.GatewayInfo
-	// heldUpload is what the last welcome said that the aggregator has of an upload.
+	// heldUpload is what the last hello response said that the aggregator has of an upload.
 	heldUpload *wire.Progress
 	// hasRestartedUpload means that this aggregator was the supposed holder, and had nothing.
 	hasRestartedUpload bool
@@ -50,7 +50,7 @@ type connection struct {
 	wasPushRejected bool
 	// attempt is nil until the request is sent on this connection.
 	attempt *attempt
-	// handBack is set from a request for the signed catalog until the first welcome.
+	// handBack is set from a request for the signed catalog until the first hello response.
 	handBack *handBack
 	// retryTimer is set while an overloaded aggregator has asked for a delay.
 	retryTimer <-chan time.Time
@@ -137,7 +137,7 @@ func (c *connection) readCentralTime(notAfter time.Time) error {
 	if err != nil {
 		return err
 	}
-	centralTime := time.Unix(message.GetWelcome().GetUnixTime(), 0).UTC()
+	centralTime := time.Unix(message.GetHelloResponse().GetUnixTime(), 0).UTC()
 	if centralTime.Unix() <= 0 || centralTime.After(notAfter) {
 		return fmt.Errorf("the aggregator's certificate expired at %s; renew it", notAfter.Format(time.RFC3339))
 	}
@@ -164,7 +164,7 @@ func (c *connection) exchangeMessages(clientContext context.Context) error {
 		c.watchdog.setTimeout(c.getTimeout())
 		_ = c.stream.Flush() // Recv reports the cause of a broken stream.
 		changed, heartbeats := c.changed, c.heartbeat.C
-		if c.request != nil || c.isAwaitingWelcome {
+		if c.request != nil || c.isAwaitingHelloResponse {
 			heartbeats = nil
 		}
 		if c.request != nil {
@@ -217,13 +217,13 @@ func (c *connection) getTimeout() time.Duration {
 	switch a := c.attempt; {
 	case c.handBack != nil:
 		return c.timeouts.getTimeout(connectTimeout, 0, transport.MinWindowBytes)
-	case !c.hasWelcome:
+	case !c.hasHelloResponse:
 		return c.timeouts.getConnectTimeout()
 	case a != nil:
 		// The aggregator reports progress at least once per MinWindowBytes.
 		byteCount := min(a.sentOffset-a.confirmedOffset, transport.MinWindowBytes)
 		return c.timeouts.getTimeout(replyTimeout, a.promisedDelay, byteCount) + a.extraTimeout
-	case c.isAwaitingWelcome:
+	case c.isAwaitingHelloResponse:
 		return c.timeouts.getTimeout(connectTimeout, 0, 0)
 	}
 	return 0
@@ -244,8 +244,8 @@ func (c *connection) handleMessage(message *wire.AggregatorMessage) (err error) 
 	promisedDelay := time.Duration(message.NextMessageMs) * time.Millisecond
 	retryDelay := time.Duration(message.GetRefusal().GetRetryAfterMs()) * time.Millisecond
 	switch {
-	case message.GetWelcome() != nil:
-		return c.handleWelcome(message.GetWelcome(), promisedDelay)
+	case message.GetHelloResponse() != nil:
+		return c.handleHelloResponse(message.GetHelloResponse(), promisedDelay)
 	case message.GetHandBackRequest() != nil:
 		return c.continueHandBack(message.GetHandBackRequest())
 	case message.GetClearGaps() != nil && c.config.OnClearGaps != nil:

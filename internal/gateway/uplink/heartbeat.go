@@ -12,7 +12,7 @@ import (
 const heartbeatInterval = 20 * time.Second
 
 func (c *connection) sendHello() {
-	c.isAwaitingWelcome, c.helloSentAt = true, time.Now()
+	c.isAwaitingHelloResponse, c.helloSentAt = true, time.Now()
 	c.heartbeat.Reset(heartbeatInterval)
 	hello := &wire.GatewayMessage{
 		Body:      &wire.GatewayMessage_Hello{Hello: c.config.Catalog.Revision},
@@ -35,31 +35,31 @@ func (c *connection) takeChangedInfo() *wire.GatewayInfo {
 	return info
 }
 
-func (c *connection) handleWelcome(welcome *wire.Welcome, replyDelay time.Duration) error {
-	if err := c.installCatalog(welcome); err != nil {
+func (c *connection) handleHelloResponse(helloResponse *wire.HelloResponse, replyDelay time.Duration) error {
+	if err := c.installCatalog(helloResponse); err != nil {
 		return fmt.Errorf("install the aggregator's catalog: %w", err)
 	}
-	if welcome.UnixTime == 0 {
+	if helloResponse.UnixTime == 0 {
 		return nil
 	}
 	// An older aggregator would ignore the caveats that it does not know, and call their days exact.
-	err := wire.CheckVersion("aggregator "+c.aggregatorID, welcome.GetSenderVersion(), wire.ProtocolVersion)
+	err := wire.CheckVersion("aggregator "+c.aggregatorID, helloResponse.GetSenderVersion(), wire.ProtocolVersion)
 	if err != nil {
 		return err
 	}
 	roundTrip := time.Since(c.helloSentAt)
-	if !c.hasWelcome || roundTrip < c.timeouts.roundTrip {
+	if !c.hasHelloResponse || roundTrip < c.timeouts.roundTrip {
 		c.timeouts.roundTrip = roundTrip
 	}
-	if c.config.OnWelcome != nil {
-		c.config.OnWelcome(!c.hasWelcome)
+	if c.config.OnHelloResponse != nil {
+		c.config.OnHelloResponse(!c.hasHelloResponse)
 	}
-	c.hasWelcome, c.isAwaitingWelcome, c.timeouts.replyDelay = true, false, replyDelay
+	c.hasHelloResponse, c.isAwaitingHelloResponse, c.timeouts.replyDelay = true, false, replyDelay
 	c.overload = overloadBackoff{}
 	if c.config.OnCentralTime != nil {
-		c.config.OnCentralTime(time.Unix(welcome.UnixTime, 0))
+		c.config.OnCentralTime(time.Unix(helloResponse.UnixTime, 0))
 	}
-	c.heldUpload, c.protocol.centralTime = welcome.Upload, welcome.UnixTime
-	c.handBack, c.handBackHolderID, c.replicaIDs = nil, "", welcome.ReplicaIds
+	c.heldUpload, c.protocol.centralTime = helloResponse.Upload, helloResponse.UnixTime
+	c.handBack, c.handBackHolderID, c.replicaIDs = nil, "", helloResponse.ReplicaIds
 	return c.planResumption()
 }

@@ -48,7 +48,7 @@ type Protocol struct {
 	reportedDays *wire.DayRange
 	// sentThrough is the ReleasedThrough of the last push, and heldThrough that of the last grant or acked push.
 	sentThrough, heldThrough int64
-	// centralTime is the clock of the last welcome, in Unix seconds, or 0.
+	// centralTime is the clock of the last hello response, in Unix seconds, or 0.
 	centralTime int64
 	// beganHistory is set if this process was granted an epoch over no state, which a central loss may have caused.
 	// distrustsAcks is set if a loss is certain.

@@ -84,8 +84,8 @@ func (c *connection) advanceRequest() error {
 		}
 		c.request.followsRejection = c.wasPushRejected
 	}
-	// A welcome says which fragments the aggregator has.
-	if c.attempt == nil && (c.retryTimer != nil || c.isAwaitingWelcome && c.request.wasSent) {
+	// A hello response says which fragments the aggregator has.
+	if c.attempt == nil && (c.retryTimer != nil || c.isAwaitingHelloResponse && c.request.wasSent) {
 		return nil
 	}
 	if c.attempt == nil {
@@ -118,7 +118,7 @@ func (c *connection) sendFragments(a *attempt, upload *transport.Outgoing, reque
 	}
 }
 
-// planResumption decides, after a welcome, how to continue a request that an earlier connection left unanswered.
+// planResumption decides, after a hello response, how to continue a request that an earlier connection left unanswered.
 func (c *connection) planResumption() error {
 	r := c.request
 	if r == nil || c.attempt != nil || !r.wasSent {

@@ -19,8 +19,8 @@ const (
 	timeoutsPerDoubling = 3
 	maxTimeoutDoublings = 3
 
-	// bytesPerRoundTrip is about the size of a hello and its welcome with all headers. A link that carried them within
-	// a round trip carries at least as much in each further one.
+	// bytesPerRoundTrip is about the size of a hello and its hello response with all headers. A link that carried them
+	// within a round trip carries at least as much in each further one.
 	bytesPerRoundTrip = 512
 	handshakeBytes    = 6 << 10
 	// handshakeDelayFactor times the promised reply delay covers a storm's queue of handshakes.
@@ -33,7 +33,7 @@ var errTimeout = errors.New("no reply before the timeout")
 type timeoutPolicy struct {
 	// timeoutCount counts the timeouts since the last ack.
 	timeoutCount int
-	// roundTrip is the shortest time from a hello to its welcome on the latest connection.
+	// roundTrip is the shortest time from a hello to its hello response on the latest connection.
 	roundTrip time.Duration
 	// replyDelay is how soon that aggregator promised to react to a request, or 0.
 	replyDelay time.Duration

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/importer"
 )
@@ -101,9 +102,9 @@ func (f *fixture) appendText(name, text string) {
 }
 
 func (f *fixture) startWatcher() {
-	file, err := chain.ReadFile("../testdata/cases/chain.yaml")
+	file, err := chainfile.ReadFile("../testdata/cases/chain.yaml")
 	f.requireSuccess(err)
-	catalog, catalogError := chain.Compile(file, nil)
+	catalog, catalogError := chainfile.Compile(file, nil)
 	mapping, err := importer.ReadMapping(f.getPath(".mapping"))
 	f.requireSuccess(catalogError, err)
 	f.catalog = catalog.ForStore(0)

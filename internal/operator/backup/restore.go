@@ -10,6 +10,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/clearing"
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/crdt"
@@ -46,7 +47,7 @@ func (b *Backup) ComputeMinEpoch(catalog *chain.Catalog, now time.Time) (uint64,
 // Restore writes and checks the shards of one aggregator in a data directory that has none, and returns their stores.
 // After a failure or a crash, the directory still has none. It only reads the backup.
 func (b *Backup) Restore(
-	bundle *pki.Bundle, options RestoreOptions, dataDirectory string,
+	bundle *bundle.Bundle, options RestoreOptions, dataDirectory string,
 ) (stores []chain.StoreCode, err error) {
 	catalog, isRetired := options.Catalog, b.listRetiredStores(options.Catalog)
 	if err := b.checkCatalog(bundle, options.Content); err != nil {
@@ -116,13 +117,13 @@ func (b *Backup) Restore(
 func (b *Backup) listRetiredStores(catalog *chain.Catalog) map[pki.Node]bool {
 	var issued []pki.Identity
 	for _, certificate := range catalog.Certificates {
-		issued = append(issued, pki.DescribeCertificate(certificate))
+		issued = append(issued, bundle.DescribeCertificate(certificate))
 	}
-	return pki.ListRevokedNodes(issued, b.Catalog.RevokedSerials)
+	return bundle.ListRevokedNodes(issued, b.Catalog.RevokedSerials)
 }
 
 // checkCatalog requires that catalog descends from the backup's and the bundle's, and has the bundle's aggregator.
-func (b *Backup) checkCatalog(bundle *pki.Bundle, content catalogfile.Content) error {
+func (b *Backup) checkCatalog(bundle *bundle.Bundle, content catalogfile.Content) error {
 	if !bundle.IsAggregator {
 		return fmt.Errorf("the bundle belongs to store %s and not to an aggregator", bundle.ID)
 	}

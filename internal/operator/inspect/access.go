@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/pki"
@@ -84,7 +85,7 @@ func (a *Access) resolveAggregators() (addresses []string, token string, options
 		}
 	}
 	if token == "" || a.TokenPath != "" {
-		token, err = pki.ReadToken(cmp.Or(a.TokenPath, filepath.Join(a.Directory, a.TokenFileName)))
+		token, err = bundle.ReadToken(cmp.Or(a.TokenPath, filepath.Join(a.Directory, a.TokenFileName)))
 		if err != nil {
 			return nil, "", nil, fmt.Errorf("no token: set --chain-dir, --token-file or STORESUM_TOKEN (%w)", err)
 		}
@@ -109,11 +110,13 @@ func (a *Access) readCatalogWith(readFile func(path string) (*chain.Catalog, err
 
 // loadTLS returns a configuration that trusts the chain's authority or, if there is no ca.pem, the system's.
 func (a *Access) loadTLS(catalog *chain.Catalog) (*tls.Config, error) {
-	roots, err := pki.ReadRoots(cmp.Or(a.CAPath, filepath.Join(cmp.Or(a.StoreBundle, a.Directory), pki.AuthorityFile)))
+	roots, err := bundle.ReadRoots(
+		cmp.Or(a.CAPath, filepath.Join(cmp.Or(a.StoreBundle, a.Directory), bundle.AuthorityFile)),
+	)
 	if a.CAPath == "" && errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return pki.BuildHTTPClientTLS(roots, catalog.RevokedSerials), err
+	return bundle.BuildHTTPClientTLS(roots, catalog.RevokedSerials), err
 }
 
 func (a *Access) openStores() (stores []Store, err error) {
@@ -132,7 +135,7 @@ func (a *Access) openStores() (stores []Store, err error) {
 	var logins []gatewayLogin
 	for _, entry := range entries {
 		directory := cmp.Or(a.StoreBundle, filepath.Join(a.Directory, "stores", entry.storeID))
-		token, err := pki.ReadToken(filepath.Join(directory, pki.AdminTokenFile))
+		token, err := bundle.ReadToken(filepath.Join(directory, bundle.AdminTokenFile))
 		if err != nil {
 			return nil, fmt.Errorf("no admin token for store %q: check the store id and --chain-dir or --bundle (%w)",
 				entry.storeID, err)
@@ -175,7 +178,7 @@ func (l gatewayLogin) findLocalSuffix(ctx context.Context) (string, error) {
 	if err := gateway.Call(ctx, http.MethodGet, "/v1/status", nil, &status); err != nil || status.Directory == "" {
 		return "", err
 	}
-	return pki.ReadLocalSuffix(status.Directory, l.token), nil
+	return bundle.ReadLocalSuffix(status.Directory, l.token), nil
 }
 
 func (a *Access) listGatewayEntries() (entries []gatewayEntry, err error) {

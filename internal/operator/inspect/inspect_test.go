@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/httpapi"
-	"github.com/storesum/storesum/internal/pki"
 )
 
 func writeFile(t testing.TB, content string) string {
@@ -58,14 +58,14 @@ func FuzzParseGatewayEntry(f *testing.F) {
 
 func TestGatewayOverTLSIsVerifiedByStoreID(t *testing.T) {
 	directory := t.TempDir()
-	_, err := pki.Init(writeFile(t, `
+	_, err := bundle.Init(writeFile(t, `
 regions: [{id: r}]
 stores: [{id: S1, region: r, time_zone: UTC}, {id: S2, region: r, time_zone: UTC}]
 aggregators: [{id: a, sync_address: "127.0.0.1:1", http_address: "127.0.0.1:2"}]`), directory)
 	if err != nil {
 		t.Fatal(err)
 	}
-	store, err := pki.Load(filepath.Join(directory, "stores", "S1"))
+	store, err := bundle.Load(filepath.Join(directory, "stores", "S1"))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
 )
 
 // maxConcurrentRequests bounds the nodes that are contacted at once.
@@ -286,7 +286,7 @@ func (s *aggregatorStatus) writeWarnings(writer io.Writer, chainRevision uint64)
 		fmt.Fprintf(writer, "%s: writes wait for %s. Start it, or remove it with --lost if its disk is gone. "+
 			"Until then stores keep recording, and appear disconnected.\n\n", s.Node, strings.Join(s.WritesWaitFor, " or "))
 	}
-	if s.expiresWithin(pki.ExpiryWarning) {
+	if s.expiresWithin(bundle.ExpiryWarning) {
 		verb := "expires"
 		if s.expiresWithin(0) {
 			verb = "expired"

@@ -13,7 +13,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/operator/inspect"
 	"github.com/storesum/storesum/internal/tools/oracle"
 	"github.com/storesum/storesum/internal/tools/simulate"
@@ -62,7 +62,7 @@ type simulation struct {
 func (s *simulation) writeFiles(ctx context.Context) error {
 	file := s.chain.BuildFile()
 	for index := range 3 {
-		file.Aggregators = append(file.Aggregators, chain.FileAggregator{
+		file.Aggregators = append(file.Aggregators, chainfile.FileAggregator{
 			ID:          fmt.Sprintf("agg-%d", index),
 			SyncAddress: fmt.Sprintf("127.0.0.1:%d", 7400+index),
 			HTTPAddress: fmt.Sprintf("127.0.0.1:%d", 7500+index),

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
 )
 
 // SetAggregatorClock sets the manual clock of each aggregator that answers within a second. A restart resumes from
@@ -21,7 +21,7 @@ func (c *Cluster) SetAggregatorClock(ctx context.Context, instant time.Time) err
 		return nil
 	}
 	c.aggregatorClock.Store(&instant)
-	token, err := pki.ReadToken(filepath.Join(c.BundleDirectory, pki.OperatorTokenFile))
+	token, err := bundle.ReadToken(filepath.Join(c.BundleDirectory, bundle.OperatorTokenFile))
 	if err != nil {
 		return err
 	}

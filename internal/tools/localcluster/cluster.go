@@ -20,8 +20,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // startConcurrency bounds the gateways that start at once.
@@ -34,7 +34,7 @@ type Options struct {
 	// Directory receives chain.yaml, bundles/, data/ and logs/.
 	Directory string
 	// Chain is the chain file. New gives its aggregators free addresses, or adds AggregatorCount if it has none.
-	Chain *chain.File
+	Chain *chainfile.File
 	// AggregatorCount defaults to 3.
 	AggregatorCount int
 	// ManualClock, unless zero, is the first time of each gateway's manual clock.
@@ -59,7 +59,7 @@ type Cluster struct {
 	Aggregators []*Aggregator
 	Gateways    []*Gateway
 	// Chain is the chain file with its addresses. After a change, RecreateChain or ApplyChain writes it to ChainPath.
-	Chain     *chain.File
+	Chain     *chainfile.File
 	ChainPath string
 	// BundleDirectory is the output directory of storesum init.
 	BundleDirectory string
@@ -95,7 +95,7 @@ func (c *Cluster) initializeChain(ctx context.Context) (err error) {
 	entries := slices.Clone(c.Chain.Aggregators)
 	if len(entries) == 0 {
 		for index := range cmp.Or(c.options.AggregatorCount, 3) {
-			entries = append(entries, chain.FileAggregator{ID: fmt.Sprintf("agg-%d", index)})
+			entries = append(entries, chainfile.FileAggregator{ID: fmt.Sprintf("agg-%d", index)})
 		}
 	}
 	c.Chain.Aggregators = nil
@@ -107,7 +107,7 @@ func (c *Cluster) initializeChain(ctx context.Context) (err error) {
 	if err := c.RunInit(ctx); err != nil {
 		return err
 	}
-	c.AnalystToken, err = pki.ReadToken(filepath.Join(c.BundleDirectory, pki.AnalystTokenFile))
+	c.AnalystToken, err = bundle.ReadToken(filepath.Join(c.BundleDirectory, bundle.AnalystTokenFile))
 	if err != nil || c.options.OmitGateways {
 		return err
 	}
@@ -125,7 +125,7 @@ func (c *Cluster) RunInit(ctx context.Context) error { return c.runChainCommand(
 // RecreateChain replaces a chain of which no node has started with a new one from Chain. It keeps the tokens.
 func (c *Cluster) RecreateChain(ctx context.Context) error {
 	for _, name := range []string{
-		"authority", "catalog.json", "catalog.backup.json", pki.AuthorityFile, pki.AnalystAuthorityFile,
+		"authority", "catalog.json", "catalog.backup.json", bundle.AuthorityFile, bundle.AnalystAuthorityFile,
 	} {
 		if err := os.RemoveAll(filepath.Join(c.BundleDirectory, name)); err != nil {
 			return err
@@ -168,7 +168,7 @@ func (c *Cluster) RunOnChainFile(ctx context.Context, arguments ...string) error
 }
 
 // AddAggregator appends entry, with free addresses, to Chain and Aggregators. RecreateChain or ApplyChain follows.
-func (c *Cluster) AddAggregator(entry chain.FileAggregator) (*Aggregator, error) {
+func (c *Cluster) AddAggregator(entry chainfile.FileAggregator) (*Aggregator, error) {
 	node, err := c.newNode("aggregators", entry.ID)
 	if err != nil {
 		return nil, err
@@ -193,11 +193,11 @@ func (c *Cluster) AddGateway(storeID string) (*Gateway, error) {
 	gateway := &Gateway{Node: node, AggregatorAddresses: map[string]string{}}
 	node.buildArguments, node.prepareStart = gateway.listArguments, gateway.adoptLocalSuffix
 	gateway.manualClock.Store(&c.options.ManualClock)
-	gateway.POSToken, err = pki.ReadToken(filepath.Join(node.BundleDirectory, pki.POSTokenFile))
+	gateway.POSToken, err = bundle.ReadToken(filepath.Join(node.BundleDirectory, bundle.POSTokenFile))
 	if err != nil {
 		return nil, err
 	}
-	gateway.AdminToken, err = pki.ReadToken(filepath.Join(node.BundleDirectory, pki.AdminTokenFile))
+	gateway.AdminToken, err = bundle.ReadToken(filepath.Join(node.BundleDirectory, bundle.AdminTokenFile))
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
 )
 
 // Gateway is one store's gateway process.
@@ -52,7 +52,7 @@ func (g *Gateway) Settle(ctx context.Context) (uint64, error) {
 
 // adoptLocalSuffix makes Client a local caller of the next process.
 func (g *Gateway) adoptLocalSuffix() error {
-	bundle, err := pki.Load(g.BundleDirectory)
+	bundle, err := bundle.Load(g.BundleDirectory)
 	if err != nil {
 		return nil //nolint:nilerr // The process reports a bundle that does not load.
 	}

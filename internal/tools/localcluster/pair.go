@@ -14,11 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // PairLanes are the lanes that the chain file must list for the store of a Pair.
-var PairLanes = []chain.FileLane{{ID: "a"}, {ID: "b"}}
+var PairLanes = []chainfile.FileLane{{ID: "a"}, {ID: "b"}}
 
 // Pair is a store with two machines, each of which runs a gateway and a relay.
 type Pair struct {

@@ -9,7 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/calendar"
 )
 
 // Profile selects the kind of baskets.
@@ -123,7 +123,7 @@ func NewChain(options Options) *Chain {
 
 	locations := make([]*time.Location, len(c.Regions))
 	for index, region := range c.Regions {
-		location, err := chain.LoadLocation(region.TimeZone)
+		location, err := calendar.LoadLocation(region.TimeZone)
 		if err != nil {
 			panic(err) // The zone database is embedded.
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 var (
@@ -14,8 +15,8 @@ var (
 )
 
 // BuildFile returns the chain file, without aggregators.
-func (c *Chain) BuildFile() *chain.File {
-	file := &chain.File{}
+func (c *Chain) BuildFile() *chainfile.File {
+	file := &chainfile.File{}
 	for _, region := range c.Regions {
 		file.Regions = append(file.Regions, chain.Named{ID: region.ID, Name: region.Name})
 	}
@@ -28,14 +29,14 @@ func (c *Chain) BuildFile() *chain.File {
 	}
 	for index, store := range c.Stores {
 		banner := storeBanners[index/len(c.Regions)%len(storeBanners)]
-		file.Stores = append(file.Stores, chain.FileStore{
+		file.Stores = append(file.Stores, chainfile.FileStore{
 			ID: store.ID, Name: store.Name, Region: store.Region, TimeZone: store.Location.String(),
 			Attributes: map[string]string{"format": formats[store.ID], "banner": banner},
 		})
 	}
 	// Each group takes every third store by size, so that the groups are alike.
 	for index, name := range storeGroups[:min(len(storeGroups), len(c.Stores))] {
-		group := chain.FileStoreGroup{ID: name.ID, Name: name.Name}
+		group := chainfile.FileStoreGroup{ID: name.ID, Name: name.Name}
 		for rank := index; rank < len(storesBySize); rank += 3 {
 			group.Stores = append(group.Stores, storesBySize[rank].ID)
 		}
@@ -45,7 +46,7 @@ func (c *Chain) BuildFile() *chain.File {
 		file.Departments = append(file.Departments, chain.Named{ID: department.ID, Name: department.Name})
 	}
 	for _, category := range c.Categories {
-		entry := chain.FileCategory{ID: category.ID, Name: category.Name, Department: category.Department}
+		entry := chainfile.FileCategory{ID: category.ID, Name: category.Name, Department: category.Department}
 		file.Categories = append(file.Categories, entry)
 	}
 	return file

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
@@ -115,7 +116,7 @@ func TestRevokedCertificateIsRefusedUntilRenewal(t *testing.T) {
 	}
 }
 
-func (f *fixture) requireRevoked(store *pki.Bundle, aggregator *localcluster.Aggregator) {
+func (f *fixture) requireRevoked(store *bundle.Bundle, aggregator *localcluster.Aggregator) {
 	f.t.Helper()
 	claim := &wire.GatewayMessage{Body: &wire.GatewayMessage_Claim{Claim: &wire.Claim{Claimant: 1}}}
 	if reply, err := f.sendRequest(store, aggregator, claim); status.Code(err) != codes.PermissionDenied {
@@ -127,11 +128,11 @@ func TestCertificateThatExpiredOfflineIsRenewedWithoutRestart(t *testing.T) {
 	f := startFixture(t, fixtureOptions{storeCount: 1})
 	s := f.stores[0]
 	f.sellAndSync(2)
-	directory, err := pki.OpenDirectory(f.BundleDirectory)
+	directory, err := bundle.OpenDirectory(f.BundleDirectory)
 	f.requireNoError(err)
 	f.requireNoError(directory.ReissueBundles([]pki.Node{{ID: s.ID}}, time.Now().AddDate(-6, 0, 0)))
 	f.requireNoError(directory.Close())
-	issuedPath := filepath.Join(s.BundleDirectory, pki.CertificateFile)
+	issuedPath := filepath.Join(s.BundleDirectory, bundle.CertificateFile)
 	s.BundleDirectory = f.copyDirectory(s.BundleDirectory)
 	f.requireNoError(s.Restart(f.ctx))
 	s.sellDays(2)
@@ -143,7 +144,7 @@ func TestCertificateThatExpiredOfflineIsRenewedWithoutRestart(t *testing.T) {
 	}
 	certificate, err := os.ReadFile(issuedPath)
 	f.requireNoError(err)
-	f.requireNoError(os.WriteFile(filepath.Join(s.BundleDirectory, pki.CertificateFile), certificate, 0o600))
+	f.requireNoError(os.WriteFile(filepath.Join(s.BundleDirectory, bundle.CertificateFile), certificate, 0o600))
 	f.requireOracleTotals()
 }
 

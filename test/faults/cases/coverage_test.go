@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -255,7 +255,7 @@ func TestSilentDaysAreGapsUntilAWeeklyClosureExplainsThem(t *testing.T) {
 	for _, dayOffset := range []int{13, 20, 27} {
 		s.requireAckedDay(dayOffset, "partial no_transactions")
 	}
-	f.Chain.Closures = []chain.FileClosure{{Weekdays: []string{getTime(6, 0).Weekday().String()}}}
+	f.Chain.Closures = []chainfile.FileClosure{{Weekdays: []string{getTime(6, 0).Weekday().String()}}}
 	f.applyChain()
 	s.requireDay(6, "exact")
 	s.waitForStatus("on the new catalog", func(status gatewayStatus) bool {

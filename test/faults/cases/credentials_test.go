@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/pki"
 )
 
 // startTokenCounter serves HTTPS with the certificate of a bundle, and counts the requests that carry a token.
@@ -53,7 +53,7 @@ func TestNoClientSendsATokenToAnotherRoleOrARevokedNode(t *testing.T) {
 		"settle", "--bundle", s.BundleDirectory, "--gateway", aggregatorURL)
 
 	// A program passes only the roots.
-	roots, err := pki.ReadRoots(filepath.Join(f.BundleDirectory, pki.AuthorityFile))
+	roots, err := bundle.ReadRoots(filepath.Join(f.BundleDirectory, bundle.AuthorityFile))
 	f.requireNoError(err)
 	trustChain := client.WithTLS(&tls.Config{RootCAs: roots})
 	analyst := client.NewAnalyst([]string{storeURL}, f.AnalystToken, trustChain)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
@@ -56,7 +56,7 @@ func TestEarlierGatewayWithOtherCategoryCodesIsRefused(t *testing.T) {
 	applyCategories := func(ids ...string) {
 		f.Chain.Categories = slices.Clone(categories)
 		for _, id := range ids {
-			f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: id, Department: categories[0].Department})
+			f.Chain.Categories = append(f.Chain.Categories, chainfile.FileCategory{ID: id, Department: categories[0].Department})
 		}
 		f.applyChain()
 	}

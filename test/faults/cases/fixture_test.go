@@ -17,6 +17,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -66,7 +67,7 @@ type fixture struct {
 // newFixture returns a chain whose nodes are not started, and marks the test as parallel.
 func newFixture(t *testing.T, options fixtureOptions) *fixture {
 	t.Parallel()
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions:     []chain.Named{{ID: "north"}, {ID: "south"}},
 		Departments: []chain.Named{{ID: "dairy"}, {ID: "bakery"}},
 		TillsRetry:  options.tillsRetry,
@@ -74,15 +75,15 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 	file.CorrectionWindowDays, file.ReplicationFactor = options.correctionWindowDays, options.replicationFactor
 	file.PlannedAggregators = options.plannedAggregatorCount
 	for index, id := range categoryIDs {
-		file.Categories = append(file.Categories, chain.FileCategory{ID: id, Department: file.Departments[index%2].ID})
+		file.Categories = append(file.Categories, chainfile.FileCategory{ID: id, Department: file.Departments[index%2].ID})
 	}
 	for index := range cmp.Or(options.storeCount, 2) {
-		file.Stores = append(file.Stores, chain.FileStore{
+		file.Stores = append(file.Stores, chainfile.FileStore{
 			ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC", Opened: formatDate(0),
 		})
 	}
 	for index := 0; options.spareCount > 0 && index < options.aggregatorCount+options.spareCount; index++ {
-		entry := chain.FileAggregator{ID: fmt.Sprint("agg-", index), Spare: index >= options.aggregatorCount}
+		entry := chainfile.FileAggregator{ID: fmt.Sprint("agg-", index), Spare: index >= options.aggregatorCount}
 		file.Aggregators, file.ReplaceAfter = append(file.Aggregators, entry), "5s"
 	}
 	var aggregatorClock time.Time

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/aggregator"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 var grownNodeCount = flag.Int("grown-node-count", 6, "aggregators at the end of TestChainGrowsFromThreeAggregators")
@@ -19,7 +19,7 @@ func TestChainGrowsFromThreeAggregators(t *testing.T) {
 	f.startMonitor()
 	f.sellAndSync(2)
 	for index := 3; index < *grownNodeCount; index++ {
-		_, err := f.AddAggregator(chain.FileAggregator{ID: fmt.Sprint("agg-", index)})
+		_, err := f.AddAggregator(chainfile.FileAggregator{ID: fmt.Sprint("agg-", index)})
 		f.requireNoError(err)
 	}
 	f.applyChain()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // readAdoptedCatalog returns the newest catalog on an aggregator's disk.
@@ -24,8 +25,8 @@ func (f *fixture) readAdoptedCatalog() *chain.Catalog {
 func TestGatewayHandsBackALostCategory(t *testing.T) {
 	f, s := startTradingStore(t, getTime(0, 12))
 	f.startOnEmptyDisksWithOldBundles(func() {
-		s.applyEdits(func(file *chain.File) {
-			file.Categories = append(file.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+		s.applyEdits(func(file *chainfile.File) {
+			file.Categories = append(file.Categories, chainfile.FileCategory{ID: "kefir", Department: "dairy"})
 		})
 	})
 	s.requireSyncWithKefir()
@@ -57,7 +58,7 @@ func TestGatewayWithAStaleEntryIsRefusedUntilRecover(t *testing.T) {
 	current, stale := f.stores[0], f.stores[1]
 	stale.Link.Cut()
 	f.startOnEmptyDisksWithOldBundles(func() {
-		current.applyEdits(func(file *chain.File) { file.Stores[1].Name = "Renamed" })
+		current.applyEdits(func(file *chainfile.File) { file.Stores[1].Name = "Renamed" })
 	})
 	current.recordHours(1)
 	current.waitUntilAcked()

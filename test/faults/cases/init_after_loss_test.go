@@ -7,9 +7,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
@@ -65,21 +66,21 @@ func TestStoreThatInitRemovesAfterALossIsExpected(t *testing.T) {
 func TestRepeatedRelistingOfAnEarlierReleaseKeepsTheProductCodes(t *testing.T) {
 	binary := filepath.Join(clustertest.BuildRelease(t, clustertest.InterimCommit), "storesum")
 	f := newFixture(t, fixtureOptions{storeCount: 1})
-	runInit := func(categories []chain.FileCategory) {
+	runInit := func(categories []chainfile.FileCategory) {
 		f.Chain.Categories = categories
 		f.writeChainFile()
 		f.requireNoError(exec.CommandContext(f.ctx, binary,
 			"init", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory).Run())
 	}
 	// The chain is that release's from its start, and keeps the fixture's tokens.
-	for _, name := range []string{catalogfile.FileName, "catalog.backup.json", "authority", pki.AuthorityFile} {
+	for _, name := range []string{catalogfile.FileName, "catalog.backup.json", "authority", bundle.AuthorityFile} {
 		f.requireNoError(os.RemoveAll(filepath.Join(f.BundleDirectory, name)))
 	}
 	original := f.Chain.Categories
 	runInit(original)
 	oldOutput := f.copyDirectory(f.BundleDirectory)
 	runInit(original[1:])
-	runInit(append(original, chain.FileCategory{ID: "kefir", Department: "dairy"}))
+	runInit(append(original, chainfile.FileCategory{ID: "kefir", Department: "dairy"}))
 	expected := f.readCommittedCatalog().ListProductDigests()
 	f.requireNoError(f.StartAggregators(f.ctx))
 	f.applyChain()

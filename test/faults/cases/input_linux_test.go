@@ -23,10 +23,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/gateway/server"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/measure"
 	"github.com/storesum/storesum/internal/transport"
@@ -97,7 +97,7 @@ func TestBadHTTPInputIsRefusedInBoundedMemory(t *testing.T) {
 	s, aggregator := f.stores[0], f.Aggregators[0]
 	f.sellAndSync(2)
 	f.requireOracleTotals()
-	operatorToken, err := pki.ReadToken(filepath.Join(f.BundleDirectory, pki.OperatorTokenFile))
+	operatorToken, err := bundle.ReadToken(filepath.Join(f.BundleDirectory, bundle.OperatorTokenFile))
 	f.requireNoError(err)
 
 	const listBytes = 8 << 20

@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 func TestRestoreTakesTheCatalogOfTheBackup(t *testing.T) {
@@ -48,9 +49,9 @@ func TestRestoreTakesACopyOfTheRecoveredCatalog(t *testing.T) {
 
 // Compiling the last chain file against revision 1 would swap the two categories' codes.
 func TestRecoverKeepsTheCategoryCodesOfAGateway(t *testing.T) {
-	prependCategory := func(id string) func(*chain.File) {
-		return func(file *chain.File) {
-			file.Categories = slices.Insert(file.Categories, 0, chain.FileCategory{ID: id, Department: "dairy"})
+	prependCategory := func(id string) func(*chainfile.File) {
+		return func(file *chainfile.File) {
+			file.Categories = slices.Insert(file.Categories, 0, chainfile.FileCategory{ID: id, Department: "dairy"})
 		}
 	}
 	f, s := startWithLostEdits(t, prependCategory("kefir"), prependCategory("apples"))
@@ -75,7 +76,7 @@ func (d backupDirectory) restoreWithOutputDirectory(oldOutput string) {
 }
 
 // applyEdits applies each of edits to a chain at revision 1, and waits until the gateway has them all.
-func (s *store) applyEdits(edits ...func(*chain.File)) {
+func (s *store) applyEdits(edits ...func(*chainfile.File)) {
 	for _, edit := range edits {
 		edit(s.fixture.Chain)
 		s.fixture.applyChain()
@@ -98,7 +99,7 @@ func (s *store) recoverFork() (output string) {
 }
 
 // startWithLostEdits returns a chain that was restored at revision 1, and has recovered edits from its gateway.
-func startWithLostEdits(t *testing.T, edits ...func(*chain.File)) (*fixture, *store) {
+func startWithLostEdits(t *testing.T, edits ...func(*chainfile.File)) (*fixture, *store) {
 	f, s := startTradingStore(t, getTime(0, 12))
 	backups, oldOutput := newBackupDirectory(f), f.copyDirectory(f.BundleDirectory)
 	backups.createBackup()
@@ -108,11 +109,11 @@ func startWithLostEdits(t *testing.T, edits ...func(*chain.File)) (*fixture, *st
 	return f, s
 }
 
-func renameRegion(file *chain.File) { file.Regions[0].Name += "x" }
+func renameRegion(file *chainfile.File) { file.Regions[0].Name += "x" }
 
 func TestGatewayThatIsAheadOfAnOlderOutputDirectoryGetsItsEdits(t *testing.T) {
 	f, s := startWithLostEdits(t, renameRegion, renameRegion, renameRegion)
-	f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+	f.Chain.Categories = append(f.Chain.Categories, chainfile.FileCategory{ID: "kefir", Department: "dairy"})
 	f.applyChain()
 	s.requireSyncWithKefir()
 }
@@ -120,9 +121,9 @@ func TestGatewayThatIsAheadOfAnOlderOutputDirectoryGetsItsEdits(t *testing.T) {
 // The lost region keeps its code in the gateway's catalog, although the chain file no longer lists it.
 func TestGatewaySyncsAfterALostRegion(t *testing.T) {
 	f, s := startWithLostEdits(t,
-		func(file *chain.File) { file.Regions = append(file.Regions, chain.Named{ID: "islands"}) })
+		func(file *chainfile.File) { file.Regions = append(file.Regions, chain.Named{ID: "islands"}) })
 	f.Chain.Regions = f.Chain.Regions[:len(f.Chain.Regions)-1]
-	f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+	f.Chain.Categories = append(f.Chain.Categories, chainfile.FileCategory{ID: "kefir", Department: "dairy"})
 	f.applyChain()
 	s.requireSyncWithKefir()
 }
@@ -152,7 +153,7 @@ func editOnEmptyAggregators(s *store, lostRevision uint64) {
 	f := s.fixture
 	oldOutput := f.copyDirectory(f.BundleDirectory)
 	f.startOnEmptyDisksWithOldBundles(func() {
-		s.applyEdits(slices.Repeat([]func(*chain.File){renameRegion}, int(lostRevision-1))...)
+		s.applyEdits(slices.Repeat([]func(*chainfile.File){renameRegion}, int(lostRevision-1))...)
 		s.Kill()
 		f.replaceOutputDirectory(oldOutput)
 	})
@@ -171,27 +172,27 @@ func requireRefusalUntilApply(t *testing.T, lostRevision uint64) {
 		t.Fatal("the gateway has synced without the new min_shoppers")
 	}
 	s.recoverFork()
-	f.Chain.Categories = append(f.Chain.Categories, chain.FileCategory{ID: "kefir", Department: "dairy"})
+	f.Chain.Categories = append(f.Chain.Categories, chainfile.FileCategory{ID: "kefir", Department: "dairy"})
 	f.applyChain()
 	s.requireSyncWithKefir()
 }
 
 // Both catalogs have revision 2 and equal ids, so only member_digest differs.
 func TestGatewayWithOtherMembersIsRefused(t *testing.T) {
-	requireProductRefusal(t, func(file *chain.File, index int) { file.Categories[2*index].Department = "bakery" })
+	requireProductRefusal(t, func(file *chainfile.File, index int) { file.Categories[2*index].Department = "bakery" })
 }
 
 // Both catalogs have revision 2 and equal members, so only product_digest differs.
 func TestGatewayWithOtherCategoryIDsIsRefused(t *testing.T) {
-	requireProductRefusal(t, func(file *chain.File, index int) {
+	requireProductRefusal(t, func(file *chainfile.File, index int) {
 		id := []string{"kefir", "apples"}[index]
-		file.Categories = append(file.Categories, chain.FileCategory{ID: id, Department: "dairy"})
+		file.Categories = append(file.Categories, chainfile.FileCategory{ID: id, Department: "dairy"})
 	})
 }
 
 // requireProductRefusal gives the gateway the edit with index 0, and the aggregators that with index 1, under one
 // revision.
-func requireProductRefusal(t *testing.T, edit func(file *chain.File, index int)) {
+func requireProductRefusal(t *testing.T, edit func(file *chainfile.File, index int)) {
 	f, s := startTradingStore(t, getTime(0, 12))
 	oldOutput, categories := f.copyDirectory(f.BundleDirectory), slices.Clone(f.Chain.Categories)
 	f.startOnEmptyDisksWithOldBundles(func() {
@@ -225,8 +226,8 @@ func requireProductRefusal(t *testing.T, edit func(file *chain.File, index int))
 }
 
 func TestGatewaySyncsAfterALostMoveOfACategory(t *testing.T) {
-	moveTo := func(department string) func(*chain.File) {
-		return func(file *chain.File) { file.Categories[0].Department = department }
+	moveTo := func(department string) func(*chainfile.File) {
+		return func(file *chainfile.File) { file.Categories[0].Department = department }
 	}
 	f, s := startWithLostEdits(t, moveTo("bakery"), moveTo("dairy"))
 	renameRegion(f.Chain)

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
@@ -37,7 +38,7 @@ func TestStatusWarnsOfAnAggregatorsCertificate(t *testing.T) {
 	f := startFixture(t, fixtureOptions{aggregatorCount: 1})
 	aggregator := f.Aggregators[0]
 	reissueCertificate := func(remainingDays int) {
-		directory, err := pki.OpenDirectory(f.BundleDirectory)
+		directory, err := bundle.OpenDirectory(f.BundleDirectory)
 		f.requireNoError(err)
 		defer directory.Close()
 		nodes := []pki.Node{{IsAggregator: true, ID: aggregator.ID}}

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -26,8 +26,8 @@ func (f *fixture) editChain() {
 	slices.Reverse(file.Regions)
 	slices.Reverse(file.Categories)
 	slices.Reverse(file.Stores)
-	file.Categories = slices.Insert(file.Categories, 0, chain.FileCategory{ID: "butter", Department: "dairy"})
-	file.Stores = slices.Insert(file.Stores, 0, chain.FileStore{ID: "opened", Region: "north", TimeZone: "UTC"})
+	file.Categories = slices.Insert(file.Categories, 0, chainfile.FileCategory{ID: "butter", Department: "dairy"})
+	file.Stores = slices.Insert(file.Stores, 0, chainfile.FileStore{ID: "opened", Region: "north", TimeZone: "UTC"})
 }
 
 // requireRegion requires the aggregator's next answer to put s in the region that its chain_revision gives it.
@@ -214,9 +214,9 @@ func TestTokensRotate(t *testing.T) {
 	f := startFixture(t, fixtureOptions{storeCount: 1})
 	s := f.stores[0]
 	f.sellAndSync(1)
-	analystPath := filepath.Join(f.BundleDirectory, pki.AnalystTokenFile)
-	posPath := filepath.Join(s.BundleDirectory, pki.POSTokenFile)
-	for _, path := range []string{analystPath, posPath, filepath.Join(f.BundleDirectory, pki.OperatorTokenFile)} {
+	analystPath := filepath.Join(f.BundleDirectory, bundle.AnalystTokenFile)
+	posPath := filepath.Join(s.BundleDirectory, bundle.POSTokenFile)
+	for _, path := range []string{analystPath, posPath, filepath.Join(f.BundleDirectory, bundle.OperatorTokenFile)} {
 		f.requireNoError(os.Remove(path))
 	}
 	f.requireNoError(f.RunInit(f.ctx))
@@ -228,9 +228,9 @@ func TestTokensRotate(t *testing.T) {
 	f.requireRefusal(f.callEndpoint(s.Node, s.POSToken, http.MethodPost, "/v1/transactions", []byte{}, nil),
 		http.StatusUnauthorized, client.CodeUnauthorized)
 
-	f.AnalystToken, err = pki.ReadToken(analystPath)
+	f.AnalystToken, err = bundle.ReadToken(analystPath)
 	f.requireNoError(err)
-	s.POSToken, err = pki.ReadToken(posPath)
+	s.POSToken, err = bundle.ReadToken(posPath)
 	f.requireNoError(err)
 	f.requireNoError(f.callEndpoint(s.Node, s.POSToken, http.MethodPost, "/v1/transactions", []byte{}, nil))
 	f.editChain()
@@ -246,7 +246,7 @@ func TestCommandsReachWildcardListenersOverTLS(t *testing.T) {
 	wildcardAddress := strings.Replace(aggregator.HTTPAddress, "127.0.0.1", "0.0.0.0", 1)
 	aggregator.ExtraArguments = []string{"--http-listen", wildcardAddress}
 	s.ExtraArguments = []string{"--listen", strings.TrimPrefix(s.HTTPAddress, "127.0.0.1")}
-	roots, err := pki.ReadRoots(filepath.Join(f.BundleDirectory, pki.AuthorityFile))
+	roots, err := bundle.ReadRoots(filepath.Join(f.BundleDirectory, bundle.AuthorityFile))
 	f.requireNoError(err)
 	for _, node := range f.ListNodes() {
 		f.requireNoError(node.Start())

@@ -8,22 +8,22 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/wire"
 )
 
-func (f *fixture) loadBundle(directory string) *pki.Bundle {
+func (f *fixture) loadBundle(directory string) *bundle.Bundle {
 	f.t.Helper()
-	loaded, err := pki.Load(directory)
+	loaded, err := bundle.Load(directory)
 	f.requireNoError(err)
 	return loaded
 }
 
 // dialAggregator bypasses the fixture's proxy and links.
-func dialAggregator(caller *pki.Bundle, target *localcluster.Aggregator) (*grpc.ClientConn, error) {
+func dialAggregator(caller *bundle.Bundle, target *localcluster.Aggregator) (*grpc.ClientConn, error) {
 	return dialWithConfig(caller.BuildSyncClientTLS(target.ID), target)
 }
 
@@ -31,7 +31,7 @@ func dialWithConfig(config *tls.Config, target *localcluster.Aggregator) (*grpc.
 	return grpc.NewClient("passthrough:///"+target.SyncAddress, grpc.WithTransportCredentials(credentials.NewTLS(config)))
 }
 
-func (f *fixture) openConnection(caller *pki.Bundle, target *localcluster.Aggregator) *grpc.ClientConn {
+func (f *fixture) openConnection(caller *bundle.Bundle, target *localcluster.Aggregator) *grpc.ClientConn {
 	f.t.Helper()
 	connection, err := dialAggregator(caller, target)
 	f.requireNoError(err)
@@ -41,7 +41,7 @@ func (f *fixture) openConnection(caller *pki.Bundle, target *localcluster.Aggreg
 
 // sendRequest sends one request of the sync protocol on a new connection, and returns the final reply.
 func (f *fixture) sendRequest(
-	caller *pki.Bundle, target *localcluster.Aggregator, request *wire.GatewayMessage,
+	caller *bundle.Bundle, target *localcluster.Aggregator, request *wire.GatewayMessage,
 ) (*wire.AggregatorMessage, error) {
 	connection, err := dialAggregator(caller, target)
 	if err != nil {
@@ -61,7 +61,7 @@ func (f *fixture) exchangeRequest(
 	_ = stream.Send(&wire.GatewayMessage{Body: &wire.GatewayMessage_Hello{}, ProtocolVersion: wire.ProtocolVersion})
 	_ = stream.Send(request) // Recv reports the cause of a broken stream.
 	for {
-		if reply, err := stream.Recv(); err != nil || !reply.GetPending() && reply.GetWelcome() == nil {
+		if reply, err := stream.Recv(); err != nil || !reply.GetPending() && reply.GetHelloResponse() == nil {
 			return reply, err
 		}
 	}
@@ -69,7 +69,7 @@ func (f *fixture) exchangeRequest(
 
 // waitForReply repeats request until the aggregator is available.
 func (f *fixture) waitForReply(
-	caller *pki.Bundle, target *localcluster.Aggregator, request *wire.GatewayMessage,
+	caller *bundle.Bundle, target *localcluster.Aggregator, request *wire.GatewayMessage,
 ) (reply *wire.AggregatorMessage) {
 	f.t.Helper()
 	f.waitUntil(func() (err error) {
@@ -89,7 +89,7 @@ func buildPush(delta *wire.Delta) *wire.GatewayMessage {
 // scriptedStore speaks the sync protocol for a store whose gateway is not running, so that a test chooses the cells.
 type scriptedStore struct {
 	*store
-	bundle *pki.Bundle
+	bundle *bundle.Bundle
 	source *crdttest.Source
 	epoch  uint64
 }

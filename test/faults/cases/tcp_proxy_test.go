@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -18,7 +18,7 @@ func (f *fixture) requireOperatorIsRemote(s *store) {
 	defer link.Close()
 	address, err := link.AddProxy(s.HTTPAddress)
 	f.requireNoError(err)
-	token, err := pki.ReadToken(filepath.Join(f.BundleDirectory, "stores", s.ID, pki.AdminTokenFile))
+	token, err := bundle.ReadToken(filepath.Join(f.BundleDirectory, "stores", s.ID, bundle.AdminTokenFile))
 	f.requireNoError(err)
 	operator := client.NewGateway(address, token)
 	defer operator.Close()
@@ -33,12 +33,12 @@ func TestOperatorBehindATCPProxyListsNoReceipts(t *testing.T) {
 	s := f.stores[0]
 	s.Kill()
 	// The gateway process, and not the fixture, must be the first to load the copy.
-	bundle := f.copyDirectory(s.BundleDirectory)
-	s.ExtraArguments = append(s.ExtraArguments, "--bundle", bundle)
+	bundlePath := f.copyDirectory(s.BundleDirectory)
+	s.ExtraArguments = append(s.ExtraArguments, "--bundlePath", bundlePath)
 	f.requireNoError(s.Restart(f.ctx))
 	f.requireOperatorIsRemote(s)
 
-	token, err := pki.ReadToken(filepath.Join(bundle, pki.AdminTokenFile))
+	token, err := bundle.ReadToken(filepath.Join(bundlePath, bundle.AdminTokenFile))
 	f.requireNoError(err)
 	f.requireNoError(s.Wipe())
 	f.requireNoError(s.Restart(f.ctx))
@@ -59,7 +59,7 @@ func TestCommandsAtTheStoreStayLocalWithoutTheSuffixInTheBundle(t *testing.T) {
 	issuedToken, _, _ := strings.Cut(s.AdminToken, ".local-")
 	s.BundleDirectory = f.copyDirectory(s.BundleDirectory)
 	f.requireNoError(s.Restart(f.ctx))
-	tokenPath := filepath.Join(s.BundleDirectory, pki.AdminTokenFile)
+	tokenPath := filepath.Join(s.BundleDirectory, bundle.AdminTokenFile)
 	f.requireNoError(os.WriteFile(tokenPath, []byte(issuedToken+"\n"), 0o600))
 	s.recordHours(1)
 
@@ -71,7 +71,7 @@ func TestCommandsAtTheStoreStayLocalWithoutTheSuffixInTheBundle(t *testing.T) {
 	}
 
 	f.requireNoError(s.Restart(f.ctx))
-	token, err := pki.ReadToken(tokenPath)
+	token, err := bundle.ReadToken(tokenPath)
 	f.requireNoError(err)
 	_, err = client.NewGateway(s.HTTPAddress, token).ListTransactions(f.ctx, []string{formatDate(0)})
 	f.requireNoError(err)

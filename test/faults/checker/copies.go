@@ -11,7 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -34,13 +34,13 @@ func (r *localRun) copyOutputDirectory() (err error) {
 	return err
 }
 
-func (c directoryCopy) setName(file *chain.File, name string) {
+func (c directoryCopy) setName(file *chainfile.File, name string) {
 	*[copyCount]*string{&file.Stores[0].Name, &file.Categories[0].Name}[c.index] = name
 }
 
 // writeChainFile replaces the copy's chain file by the one at sourcePath, with name as its edit.
 func (c directoryCopy) writeChainFile(sourcePath, name string) error {
-	var file chain.File
+	var file chainfile.File
 	content, err := os.ReadFile(sourcePath)
 	if err := errors.Join(err, yaml.Unmarshal(content, &file)); err != nil {
 		return err

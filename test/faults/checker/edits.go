@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // additionCount bounds the added categories, and the added stores. More categories would leave cells undecided.
@@ -77,7 +78,7 @@ func (r *localRun) editStoresOrProducts() (kind, target string) {
 		file.Stores = append(file.Stores, store)
 		return "store_addition", store.ID
 	case index%3 == 2 && index/3 < additionCount:
-		category := chain.FileCategory{ID: fmt.Sprintf("added-%d", index/3), Department: department}
+		category := chainfile.FileCategory{ID: fmt.Sprintf("added-%d", index/3), Department: department}
 		file.Categories = append(file.Categories, category)
 		return "category_addition", category.ID
 	}

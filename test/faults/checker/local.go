@@ -16,7 +16,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -124,7 +124,7 @@ func (r *localRun) startCluster(ctx context.Context, faultLog io.Writer) (err er
 		gatewayAddresses[gateway.ID] = gateway.HTTPAddress
 		// A suffix in the bundle keeps the till a local caller on each of the store's disks.
 		localToken := []byte(gateway.AdminToken + ".local-" + strings.Repeat("A", 26))
-		if err := os.WriteFile(filepath.Join(gateway.BundleDirectory, pki.AdminTokenFile), localToken, 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(gateway.BundleDirectory, bundle.AdminTokenFile), localToken, 0o600); err != nil {
 			return err
 		}
 	}

@@ -10,8 +10,8 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
@@ -38,7 +38,7 @@ func (r *localRun) changeMembership(ctx context.Context) error {
 	go func() { commandResult <- r.runClusterCommand(commandContext, arguments, interruptDelays) }()
 	if joining != nil {
 		err := localcluster.WaitUntil(commandContext, func() error {
-			_, err := pki.Load(joining.BundleDirectory)
+			_, err := bundle.Load(joining.BundleDirectory)
 			return err
 		})
 		if err != nil {
@@ -73,11 +73,11 @@ func (r *localRun) editChainFile() (kind string, arguments []string, joining *lo
 	if kind != "add-aggregator" {
 		r.departing = r.pickMember()
 		arguments = append(arguments, r.departing.ID)
-		isDeparting := func(entry chain.FileAggregator) bool { return entry.ID == r.departing.ID }
+		isDeparting := func(entry chainfile.FileAggregator) bool { return entry.ID == r.departing.ID }
 		r.cluster.Chain.Aggregators = slices.DeleteFunc(r.cluster.Chain.Aggregators, isDeparting)
 	}
 	if kind != "remove-aggregator" {
-		entry := chain.FileAggregator{ID: fmt.Sprintf("new-%d", r.changeCount), Zone: r.pickJoiningZone()}
+		entry := chainfile.FileAggregator{ID: fmt.Sprintf("new-%d", r.changeCount), Zone: r.pickJoiningZone()}
 		joining, err = r.cluster.AddAggregator(entry)
 		if err != nil {
 			return "", nil, nil, err
@@ -91,7 +91,7 @@ func (r *localRun) editChainFile() (kind string, arguments []string, joining *lo
 	return kind, arguments, joining, writeChainFile(r.cluster.ChainPath, r.cluster.Chain)
 }
 
-func writeChainFile(path string, file *chain.File) error {
+func writeChainFile(path string, file *chainfile.File) error {
 	content, err := yaml.Marshal(file)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/pki"
 )
 
@@ -31,7 +32,7 @@ type network struct {
 	shapers sync.Map
 
 	mutex   sync.Mutex
-	bundles map[pki.Node]*pki.Bundle
+	bundles map[pki.Node]*bundle.Bundle
 	// The counts allow overlapping faults. A stalled link delivers late; a cut link closes its connections.
 	stallCounts, cutCounts, resetCounts map[link]int
 	connections                         map[net.Conn]link
@@ -39,13 +40,13 @@ type network struct {
 
 func newNetwork(bundleDirectory string, capture *capture) *network {
 	return &network{
-		bundleDirectory: bundleDirectory, capture: capture, bundles: map[pki.Node]*pki.Bundle{},
+		bundleDirectory: bundleDirectory, capture: capture, bundles: map[pki.Node]*bundle.Bundle{},
 		stallCounts: map[link]int{}, cutCounts: map[link]int{}, resetCounts: map[link]int{},
 		connections: map[net.Conn]link{},
 	}
 }
 
-func (n *network) loadBundle(node pki.Node) (*pki.Bundle, error) {
+func (n *network) loadBundle(node pki.Node) (*bundle.Bundle, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if loaded := n.bundles[node]; loaded != nil {
@@ -55,7 +56,7 @@ func (n *network) loadBundle(node pki.Node) (*pki.Bundle, error) {
 	if node.IsAggregator {
 		kind = "aggregators"
 	}
-	loaded, err := pki.Load(filepath.Join(n.bundleDirectory, kind, node.ID))
+	loaded, err := bundle.Load(filepath.Join(n.bundleDirectory, kind, node.ID))
 	if err == nil {
 		n.bundles[node] = loaded
 	}

@@ -7,15 +7,15 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
 // enableRepair adds a spare in the first aggregator's zone. replace_after is as short as the silence of
 // runDoubleFault, so repairs also start, and lose their cause, in the other phases.
-func enableRepair(file *chain.File) {
+func enableRepair(file *chainfile.File) {
 	file.ReplaceAfter = exclusionDelay.String()
-	file.Aggregators = append(file.Aggregators, chain.FileAggregator{
+	file.Aggregators = append(file.Aggregators, chainfile.FileAggregator{
 		ID: "spare", Zone: file.Aggregators[0].Zone, Spare: true,
 	})
 }

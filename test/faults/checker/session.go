@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 )
@@ -60,9 +61,9 @@ func newSession(
 	faultLog io.Writer,
 ) (*session, error) {
 	chain, catalogErr := readCatalog(bundleDirectory)
-	roots, rootsErr := pki.ReadRoots(filepath.Join(bundleDirectory, pki.AuthorityFile))
-	analystToken, tokenErr := pki.ReadToken(filepath.Join(bundleDirectory, pki.AnalystTokenFile))
-	operatorToken, operatorErr := pki.ReadToken(filepath.Join(bundleDirectory, "operator.token"))
+	roots, rootsErr := bundle.ReadRoots(filepath.Join(bundleDirectory, bundle.AuthorityFile))
+	analystToken, tokenErr := bundle.ReadToken(filepath.Join(bundleDirectory, bundle.AnalystTokenFile))
+	operatorToken, operatorErr := bundle.ReadToken(filepath.Join(bundleDirectory, "operator.token"))
 	if err := errors.Join(catalogErr, rootsErr, tokenErr, operatorErr); err != nil {
 		return nil, err
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/shaper"
 )
@@ -20,8 +20,8 @@ var siteRoundTrips = []time.Duration{1: 30 * time.Millisecond, 2: 50 * time.Mill
 
 const localRoundTrip = 200 * time.Microsecond
 
-func listAggregators(hasSites bool) []chain.FileAggregator {
-	aggregators := make([]chain.FileAggregator, len(siteNames))
+func listAggregators(hasSites bool) []chainfile.FileAggregator {
+	aggregators := make([]chainfile.FileAggregator, len(siteNames))
 	for index, zone := range siteNames {
 		aggregators[index].ID = fmt.Sprintf("agg-%d", index)
 		if hasSites {

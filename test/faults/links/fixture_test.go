@@ -21,12 +21,13 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator"
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/chain/signed"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/shaper"
 	"github.com/storesum/storesum/internal/transport"
 )
@@ -62,7 +63,7 @@ func runFixture(t *testing.T, test func(*fixture)) {
 		for index := range aggregatorCount {
 			f.listeners[formatAddress(index)] = bufconn.Listen(64 << 10)
 		}
-		_, err := pki.Init(f.writeChainFile(categoryCount), f.directory)
+		_, err := bundle.Init(f.writeChainFile(categoryCount), f.directory)
 		f.requireNoError(err)
 		test(f)
 	})
@@ -92,16 +93,16 @@ func (f *fixture) writeChainFile(categoryCount int) string {
 
 // compileCategories returns the bundles' catalog with categoryCount categories, under the next revision.
 func (f *fixture) compileCategories(categoryCount int) *chain.Catalog {
-	file, err := chain.ReadFile(f.writeChainFile(categoryCount))
+	file, err := chainfile.ReadFile(f.writeChainFile(categoryCount))
 	f.requireNoError(err)
-	catalog, err := chain.Compile(file, f.loadBundle("aggregators/agg-0").Catalog)
+	catalog, err := chainfile.Compile(file, f.loadBundle("aggregators/agg-0").Catalog)
 	f.requireNoError(err)
 	return catalog
 }
 
 // signCatalog returns catalog as a child of the last one that it has signed with a lower revision, or of the bundles'.
 func (f *fixture) signCatalog(catalog *chain.Catalog) *signed.Snapshot {
-	directory, err := pki.OpenDirectory(f.directory)
+	directory, err := bundle.OpenDirectory(f.directory)
 	f.requireNoError(err)
 	defer directory.Close()
 	parent := directory.Snapshot
@@ -122,8 +123,8 @@ func (f *fixture) installCatalog(index int, catalog *chain.Catalog) {
 	f.requireNoError(err)
 }
 
-func (f *fixture) loadBundle(path string) *pki.Bundle {
-	bundle, err := pki.Load(filepath.Join(f.directory, path))
+func (f *fixture) loadBundle(path string) *bundle.Bundle {
+	bundle, err := bundle.Load(filepath.Join(f.directory, path))
 	f.requireNoError(err)
 	return bundle
 }

@@ -45,10 +45,10 @@ func TestGatewayRefusesACatalogWithoutTheRootSignature(t *testing.T) {
 		f.requireNoError(err)
 		update := f.signCatalog(catalog).WithoutStores().BuildUpdate(nil).Encode()
 		f.startScriptedAggregator(func(request *wire.GatewayMessage) *wire.AggregatorMessage {
-			reply := buildWelcome(time.Now())
-			reply.GetWelcome().Catalog = unsigned
+			reply := buildHelloResponse(time.Now())
+			reply.GetHelloResponse().Catalog = unsigned
 			if request.GetClaim() != nil {
-				reply.GetWelcome().CommonUpdate = bytes.ReplaceAll(update, []byte(`"revision":2`), []byte(`"revision":3`))
+				reply.GetHelloResponse().CommonUpdate = bytes.ReplaceAll(update, []byte(`"revision":2`), []byte(`"revision":3`))
 			}
 			return reply
 		})

@@ -53,28 +53,32 @@ func TestGatewaysWithOneHeaderUploadItInTurn(t *testing.T) {
 		const streamCount = 12
 		f.startAggregators(nil)
 		lost := f.signCatalog(f.compileCategories(categoryCount + 1))
-		var requestCount, welcomeCount atomic.Int32
+		var requestCount, helloResponseCount atomic.Int32
 		for range streamCount { // None of them answers a request.
 			stream := f.sendRequests(newSignedHello(lost))
 			f.workers.Go(func() {
 				for reply, err := stream.Recv(); err == nil; reply, err = stream.Recv() {
 					if reply.GetHandBackRequest() != nil {
 						requestCount.Add(1)
-					} else if reply.GetWelcome() != nil {
-						welcomeCount.Add(1)
+					} else if reply.GetHelloResponse() != nil {
+						helloResponseCount.Add(1)
 					}
 				}
 			})
 		}
 		time.Sleep(2 * time.Second)
-		if requestCount.Load() != 2 || welcomeCount.Load() != 0 {
-			f.Fatalf("got %d requests and %d welcomes in 2 s, expected 2 and 0", requestCount.Load(), welcomeCount.Load())
+		if requestCount.Load() != 2 || helloResponseCount.Load() != 0 {
+			f.Fatalf(
+				"got %d requests and %d hello responses in 2 s, expected 2 and 0",
+				requestCount.Load(),
+				helloResponseCount.Load(),
+			)
 		}
 		f.requireNoError(f.nodes[0].OfferSnapshot(f.ctx, lost.ForStore(0)))
 		time.Sleep(10 * time.Second)
-		if requestCount.Load() != 2 || welcomeCount.Load() != streamCount-2 {
-			f.Errorf("got %d requests and %d welcomes, expected 2 and %d",
-				requestCount.Load(), welcomeCount.Load(), streamCount-2)
+		if requestCount.Load() != 2 || helloResponseCount.Load() != streamCount-2 {
+			f.Errorf("got %d requests and %d hello responses, expected 2 and %d",
+				requestCount.Load(), helloResponseCount.Load(), streamCount-2)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/crdt/crdttest"
 	"github.com/storesum/storesum/internal/gateway/uplink"
 	"github.com/storesum/storesum/internal/pki"
@@ -35,9 +36,13 @@ func (a *scriptedAggregator) Connect(stream wire.Sync_ConnectServer) error {
 	}
 }
 
-func buildWelcome(now time.Time) *wire.AggregatorMessage {
-	welcome := &wire.Welcome{UnixTime: now.Unix(), Upload: &wire.Progress{}, ProtocolVersion: wire.ProtocolVersion}
-	return &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Welcome{Welcome: welcome}}
+func buildHelloResponse(now time.Time) *wire.AggregatorMessage {
+	helloResponse := &wire.HelloResponse{
+		UnixTime:        now.Unix(),
+		Upload:          &wire.Progress{},
+		ProtocolVersion: wire.ProtocolVersion,
+	}
+	return &wire.AggregatorMessage{Body: &wire.AggregatorMessage_HelloResponse{HelloResponse: helloResponse}}
 }
 
 func buildRefusal(refusal *wire.Refusal) *wire.AggregatorMessage {
@@ -47,7 +52,7 @@ func buildRefusal(refusal *wire.Refusal) *wire.AggregatorMessage {
 func buildDefaultReply(request *wire.GatewayMessage) *wire.AggregatorMessage {
 	switch body := request.Body.(type) {
 	case *wire.GatewayMessage_Hello:
-		return buildWelcome(time.Now())
+		return buildHelloResponse(time.Now())
 	case *wire.GatewayMessage_Claim:
 		return &wire.AggregatorMessage{Body: &wire.AggregatorMessage_Grant{Grant: &wire.Grant{Epoch: 1}}}
 	case *wire.GatewayMessage_Push:
@@ -94,7 +99,7 @@ func TestGatewayRepeatsPushAfterTheRequestedDelay(t *testing.T) {
 func TestExpiredAggregatorGivesOnlyTheTime(t *testing.T) {
 	for offset, expectedAdvice := range map[time.Duration]string{-time.Hour: "system clock", time.Hour: "renew it"} {
 		runFixture(t, func(f *fixture) {
-			directory, err := pki.OpenDirectory(f.directory)
+			directory, err := bundle.OpenDirectory(f.directory)
 			f.requireNoError(err)
 			defer directory.Close()
 			nodes := []pki.Node{{IsAggregator: true, ID: "agg-0"}}
@@ -104,7 +109,7 @@ func TestExpiredAggregatorGivesOnlyTheTime(t *testing.T) {
 				if request.GetHello() == 0 {
 					f.Errorf("the gateway sent %v", request)
 				}
-				return buildWelcome(centralTime)
+				return buildHelloResponse(centralTime)
 			})
 			heardTimes := make(chan time.Time, 10)
 			client, _ := f.startGateway(uplink.Config{

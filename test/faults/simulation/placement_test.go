@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // getCatalogs returns the initial catalog for each replication factor.
@@ -20,20 +21,20 @@ var getCatalogs = sync.OnceValue(func() map[int]*chain.Catalog {
 
 // buildCatalog places two shards on all but one of replicationFactor+1 aggregators, which are named a, b, c and so on.
 func buildCatalog(replicationFactor int) *chain.Catalog {
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions:     []chain.Named{{ID: "north"}},
 		Departments: []chain.Named{{ID: "dairy"}},
-		Categories:  []chain.FileCategory{{ID: "milk", Department: "dairy"}},
+		Categories:  []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
 	}
 	ids := []string{"a", "b", "c", "d", "e", "f"}[:replicationFactor+1]
 	for _, id := range ids {
-		node := chain.FileAggregator{ID: id, SyncAddress: id + ".invalid:7400", HTTPAddress: id + ".invalid:7500"}
+		node := chainfile.FileAggregator{ID: id, SyncAddress: id + ".invalid:7400", HTTPAddress: id + ".invalid:7500"}
 		file.Aggregators = append(file.Aggregators, node)
 	}
 	for code := range storeCount {
-		file.Stores = append(file.Stores, chain.FileStore{ID: fmt.Sprint("S", code), Region: "north", TimeZone: "UTC"})
+		file.Stores = append(file.Stores, chainfile.FileStore{ID: fmt.Sprint("S", code), Region: "north", TimeZone: "UTC"})
 	}
-	catalog, err := chain.Compile(file, nil)
+	catalog, err := chainfile.Compile(file, nil)
 	if err != nil {
 		panic(err)
 	}

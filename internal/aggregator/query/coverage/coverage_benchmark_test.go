@@ -9,6 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/wire"
 	"github.com/storesum/storesum/internal/wire/querypb"
 )
@@ -21,15 +22,15 @@ func BenchmarkCoverage(b *testing.B) {
 }
 
 func runCoverageBenchmarks(b *testing.B, unverifiedDayCount int32) {
-	file := &chain.File{
-		Aggregators: []chain.FileAggregator{{ID: "a", SyncAddress: "127.0.0.1:100", HTTPAddress: "127.0.0.1:200"}},
+	file := &chainfile.File{
+		Aggregators: []chainfile.FileAggregator{{ID: "a", SyncAddress: "127.0.0.1:100", HTTPAddress: "127.0.0.1:200"}},
 		Regions:     []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}},
-		Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
+		Categories: []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
 	}
 	for index := range 24_000 {
-		file.Stores = append(file.Stores, chain.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
+		file.Stores = append(file.Stores, chainfile.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
 	}
-	catalog, err := chain.Compile(file, nil)
+	catalog, err := chainfile.Compile(file, nil)
 	if err != nil {
 		b.Fatal(err)
 	}

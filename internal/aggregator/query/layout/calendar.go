@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/storesum/storesum/internal/aggregator/block"
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
 )
 
 const (
@@ -37,7 +37,7 @@ func (c *calendarCache) reserveBytes(byteCount int64) {
 
 // Calendar is a chain.Calendar that several stores share, with a cache of the days that scans have read.
 type Calendar struct {
-	Rules chain.Calendar
+	Rules calendar.Calendar
 	Index int
 	cache *calendarCache
 	days  sync.Map // cell.Day to *DayHours.
@@ -55,7 +55,7 @@ type DayHours struct {
 
 // removeTimeZone returns rules in UTC if they name one time zone, since local labels then do not depend on it.
 // The exception is a fall-back across the day's start, after which one slot has another date than in UTC.
-func removeTimeZone(rules chain.Calendar) chain.Calendar {
+func removeTimeZone(rules calendar.Calendar) calendar.Calendar {
 	if rules.HasFallBackAcrossDayStart() {
 		return rules
 	}
@@ -91,7 +91,7 @@ func (c *Calendar) GetHours(day cell.Day) *DayHours {
 		case hours.Slots.Has(int(slot)):
 		case slot < cell.HoursPerDay:
 			utcStart, _ := c.Rules.GetSlotBounds(day, slot)
-			localStart, _ := chain.Calendar{{TimeZone: "UTC", StartHour: c.GetStartHour(day)}}.GetSlotBounds(day, slot)
+			localStart, _ := calendar.Calendar{{TimeZone: "UTC", StartHour: c.GetStartHour(day)}}.GetSlotBounds(day, slot)
 			hours.UTCStart[slot], hours.LocalStart[slot] = utcStart.Unix(), localStart.Unix()
 		default:
 			hour := slot - cell.HoursPerDay

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -22,7 +23,7 @@ func TestCalendarsShareOneBoundedCache(t *testing.T) {
 		Placement: chain.Placement{Shards: make([]chain.Shard, 1)},
 	}
 	for code := range chain.StoreCode(2) {
-		calendar := chain.Calendar{{TimeZone: fmt.Sprintf("Etc/GMT+%d", code+1)}}
+		calendar := calendar.Calendar{{TimeZone: fmt.Sprintf("Etc/GMT+%d", code+1)}}
 		catalog.Stores = append(catalog.Stores, chain.Store{Code: code, Calendar: calendar})
 	}
 	l, startBytes := New(catalog), readHeapBytes()

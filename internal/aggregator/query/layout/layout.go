@@ -9,6 +9,7 @@ import (
 
 	"github.com/storesum/storesum/client/model"
 	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 )
@@ -138,8 +139,8 @@ func (l *Layout) addStores() {
 	stores := l.Catalog.Stores
 	l.StoreLayouts, l.FirstClosedDay = make([]Store, len(stores)), cell.MaxDay
 	l.Shards = make([]Shard, len(l.Catalog.Placement.Shards))
-	calendarsByFirstRule, cache := map[chain.CalendarRule][]*Calendar{}, &calendarCache{}
-	internCalendar := func(rules chain.Calendar) *Calendar {
+	calendarsByFirstRule, cache := map[calendar.CalendarRule][]*Calendar{}, &calendarCache{}
+	internCalendar := func(rules calendar.Calendar) *Calendar {
 		for _, c := range calendarsByFirstRule[rules[0]] {
 			if slices.Equal(c.Rules, rules) {
 				return c

@@ -36,7 +36,7 @@ func (w *tableWriter) startStep(class layout.StoreClass) {
 }
 
 // getInputs returns the measures to add from a target's column.
-func (p *Plan) getInputs(target *columnTarget) []input {
+func (p *Plan) getInputs(target *columnTarget) []measureBinding {
 	switch {
 	case target.isCategory:
 		return p.categoryInputs
@@ -46,7 +46,7 @@ func (p *Plan) getInputs(target *columnTarget) []input {
 	return p.inputs
 }
 
-func (w *tableWriter) addInputs(accumulators []int64, inputs []input, index int) {
+func (w *tableWriter) addInputs(accumulators []int64, inputs []measureBinding, index int) {
 	for _, in := range inputs {
 		accumulators[in.position] += w.scanner.vector.Sums[in.source][index]
 	}
@@ -93,7 +93,7 @@ func (p *Plan) planRoutes(c *columnPlan) routes {
 }
 
 // addSide adds the vector to one side of the table, if the plan needs that side.
-func (w *tableWriter) addSide(destination side) {
+func (w *tableWriter) addSide(destination comparisonOperand) {
 	p, vector, columns := w.plan, w.scanner.vector, w.scanner.columns
 	offset := p.sideOffsets[destination]
 	if offset < 0 {
@@ -120,7 +120,7 @@ func (w *tableWriter) addSide(destination side) {
 }
 
 // addToTotals adds the sums of a target that has no product group, from a lane that is inside the filter.
-func (w *tableWriter) addToTotals(target *columnTarget, destination side, index int) {
+func (w *tableWriter) addToTotals(target *columnTarget, destination comparisonOperand, index int) {
 	if target.group == storeFootfallGroup {
 		w.table.getStoreFootfall(destination)[0] += w.scanner.vector.Sums[sums.Transactions][index]
 	} else {
@@ -130,7 +130,7 @@ func (w *tableWriter) addToTotals(target *columnTarget, destination side, index 
 
 // addWithoutHour adds the lane of the cells without an hour, which starts at first, in a query by hour. record is nil
 // under a filter of hours.
-func (w *tableWriter) addWithoutHour(record []int64, destination side, first int) {
+func (w *tableWriter) addWithoutHour(record []int64, destination comparisonOperand, first int) {
 	p := w.plan
 	for position := range p.targets {
 		target, offset := &p.targets[position], p.sideOffsets[destination]
@@ -151,7 +151,7 @@ func (w *tableWriter) addWithoutHour(record []int64, destination side, first int
 }
 
 // addOverlap adds sums that may be partly inside the query to one of the table's totals.
-func (w *tableWriter) addOverlap(total []int64, target *columnTarget, destination side, index int) {
+func (w *tableWriter) addOverlap(total []int64, target *columnTarget, destination comparisonOperand, index int) {
 	if target.group == storeFootfallGroup {
 		w.table.getStoreFootfall(destination)[1] += w.scanner.vector.Sums[sums.Transactions][index]
 	} else {
@@ -188,7 +188,7 @@ func (w *tableWriter) addToEachHour(target *columnTarget, sideOffset, index int)
 }
 
 // addUndated adds a vector of sums.Undated to the bounds of one side.
-func (w *tableWriter) addUndated(destination side) {
+func (w *tableWriter) addUndated(destination comparisonOperand) {
 	p := w.plan
 	offset := p.sideOffsets[destination]
 	for position := 0; position < len(w.undatedTargets) && offset >= 0; position++ {

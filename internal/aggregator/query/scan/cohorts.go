@@ -13,7 +13,7 @@ import (
 const cohortTaskCost = 20 * time.Microsecond
 
 // findCohorts returns the cohorts that consist of the stores of parts, which are all in one replica group.
-func findCohorts(parts []part) sums.CohortSet {
+func findCohorts(parts []scanPartition) sums.CohortSet {
 	return parts[0].input.View.FindCohorts(func(yield func(*sums.Snapshot, sums.Bitmap) bool) {
 		for _, part := range parts {
 			if !yield(part.input.Snapshot, part.Stores) {
@@ -24,15 +24,15 @@ func findCohorts(parts []part) sums.CohortSet {
 }
 
 // splitByView returns the parts of each replica group.
-func splitByView(parts []part) (result [][]part) {
+func splitByView(parts []scanPartition) (result [][]scanPartition) {
 	for len(parts) > 0 {
 		view := parts[0].input.View
-		hasOtherView := func(p part) bool { return p.input.View != view }
+		hasOtherView := func(p scanPartition) bool { return p.input.View != view }
 		if !slices.ContainsFunc(parts, hasOtherView) {
 			return append(result, parts)
 		}
 		result = append(result, slices.DeleteFunc(slices.Clone(parts), hasOtherView))
-		parts = slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return !hasOtherView(p) })
+		parts = slices.DeleteFunc(slices.Clone(parts), func(p scanPartition) bool { return !hasOtherView(p) })
 	}
 	return result
 }
@@ -47,12 +47,12 @@ func (g *Group) listClassTasks(inputs []ShardInput, days cell.DayRange) (tasks [
 	for index := 0; index < len(inputs) && days.First <= days.Last; index++ {
 		axis, classes := g.plans[0].chooseAxis(inputs[index].Stores, days)
 		for _, class := range classes {
-			next, key := part{&inputs[index], class}, classKey{class.StoreClass, inputs[index].View}
+			next, key := scanPartition{&inputs[index], class}, classKey{class.StoreClass, inputs[index].View}
 			if last, found := lastTasks[key]; found && axis != sums.ByStore && axis == tasks[last].axis &&
 				g.hasSameRecords(&tasks[last].parts[0], &next) {
 				tasks[last].parts = append(tasks[last].parts, next)
 			} else {
-				lastTasks[key], tasks = len(tasks), append(tasks, Task{axis: axis, days: days, parts: []part{next}})
+				lastTasks[key], tasks = len(tasks), append(tasks, Task{axis: axis, days: days, parts: []scanPartition{next}})
 			}
 		}
 	}

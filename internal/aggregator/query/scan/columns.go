@@ -88,22 +88,22 @@ var (
 	comparisonSuffixes = [...]string{"", "_2"}
 )
 
-// side selects the cells that an accumulator sums. Its value is a bit position in querypb.Spec.
-type side int
+// comparisonOperand selects the cells that an accumulator sums. Its value is a bit position in querypb.Spec.
+type comparisonOperand int
 
 const (
 	// sideAll has every cell of the range. The sides of each comparison follow, in the order of their statistics.
-	sideAll            side = 0
-	sidesPerComparison      = int(statisticPreviousTotal)
-	sideCount               = side(1 + len(comparisonSuffixes)*sidesPerComparison)
+	sideAll            comparisonOperand = 0
+	sidesPerComparison                   = int(statisticPreviousTotal)
+	sideCount                            = comparisonOperand(1 + len(comparisonSuffixes)*sidesPerComparison)
 )
 
 // getSide returns the side that a statistic before statisticChange sums.
-func getSide(s statistic, comparison int) side {
+func getSide(s statistic, comparison int) comparisonOperand {
 	if s == statisticValue {
 		return sideAll
 	}
-	return side(comparison*sidesPerComparison + int(s))
+	return comparisonOperand(comparison*sidesPerComparison + int(s))
 }
 
 // getOperands returns the statistics that s is computed from. They are equal unless s is a change.

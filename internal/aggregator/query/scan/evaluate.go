@@ -100,7 +100,7 @@ func (b *rowBlock) evaluateSide(m measure, stat statistic, comparison int) []int
 }
 
 // sumMeasure sets results to an accumulated measure of one side, whether or not the rows have cells on it.
-func (b *rowBlock) sumMeasure(results []interval, m measure, s side) {
+func (b *rowBlock) sumMeasure(results []interval, m measure, s comparisonOperand) {
 	position, salesPosition := b.sideOffsets[s]+b.positions[m], b.sideOffsets[s]+b.positions[measureSales]
 	switch rows := b.rows[:len(results)]; {
 	case m == measureFootfall && b.total == nil && b.needsStoreFootfall:

@@ -111,4 +111,4 @@ func (g *Group) buildColumnPlan() (_ any, byteCount int) {
 	return c, byteCount + columnBytes*len(measures)
 }
 
-func (g *Group) needsSide(s side) bool { return g.sides>>s&1 != 0 }
+func (g *Group) needsSide(s comparisonOperand) bool { return g.sides>>s&1 != 0 }

@@ -9,6 +9,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/refusal"
 )
 
@@ -40,11 +41,11 @@ func TestMemoryLimits(t *testing.T) {
 }
 
 func TestResultOverRowLimitIsRefused(t *testing.T) {
-	catalog, err := chain.Compile(&chain.File{
-		Aggregators: []chain.FileAggregator{{ID: "a", SyncAddress: "127.0.0.1:100", HTTPAddress: "127.0.0.1:200"}},
+	catalog, err := chainfile.Compile(&chainfile.File{
+		Aggregators: []chainfile.FileAggregator{{ID: "a", SyncAddress: "127.0.0.1:100", HTTPAddress: "127.0.0.1:200"}},
 		Regions:     []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}},
-		Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
-		Stores:     []chain.FileStore{{ID: "S0", Region: "north", TimeZone: "UTC"}},
+		Categories: []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
+		Stores:     []chainfile.FileStore{{ID: "S0", Region: "north", TimeZone: "UTC"}},
 	}, nil)
 	if err != nil {
 		t.Fatal(err)

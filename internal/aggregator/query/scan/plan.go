@@ -48,12 +48,12 @@ type recordLayout struct {
 	pairCountWidth int
 	// categoryInputs lists the measures to add from a category's column, refundsPaidInputs those from sums.RefundsPaid,
 	// and inputs those from the others.
-	inputs, categoryInputs, refundsPaidInputs []input
+	inputs, categoryInputs, refundsPaidInputs []measureBinding
 	inputMeasures                             block.MeasureSet
 }
 
-// input adds one measure of the sums to the accumulator at position.
-type input struct {
+// measureBinding adds one measure of the sums to the accumulator at position.
+type measureBinding struct {
 	source   cell.Measure
 	position int
 }
@@ -84,7 +84,7 @@ func (p *Plan) needsRefunds() bool {
 
 func (p *Plan) hasHourFilter() bool { return p.slots != block.AllSlots }
 
-func (p *Plan) needsSide(s side) bool { return p.sideOffsets[s] >= 0 }
+func (p *Plan) needsSide(s comparisonOperand) bool { return p.sideOffsets[s] >= 0 }
 
 func (p *Plan) planRecords() {
 	sources := [accumulatedMeasureCount]cell.Measure{
@@ -111,7 +111,7 @@ func (p *Plan) planRecords() {
 		if p.Spec.RefundsByReturnDate && (m == measureRefundCents || m == measureRefundUnits) {
 			inputs = &p.refundsPaidInputs
 		}
-		*inputs = append(*inputs, input{sources[m], p.positions[m]})
+		*inputs = append(*inputs, measureBinding{sources[m], p.positions[m]})
 	}
 	p.planExcludedSales()
 	for s := range sideCount {

@@ -76,7 +76,7 @@ func (g *Group) buildRankedTask(inputs []ShardInput, days cell.DayRange) Task {
 	}
 	for index := 0; index < len(inputs) && t.ranking != nil; index++ {
 		stores := inputs[index].Stores
-		next := part{&inputs[index], layout.ClassStores{Stores: stores.All, SingleCount: len(stores.Members)}}
+		next := scanPartition{&inputs[index], layout.ClassStores{Stores: stores.All, SingleCount: len(stores.Members)}}
 		t.parts = append(t.parts, next)
 		t.Cost += g.estimatePart(sums.ByStore, days, &next) / time.Duration(1+len(g.plans[0].offsets))
 	}
@@ -111,7 +111,7 @@ func (s *Scanner) scanCandidates(t *Task, f *candidateFinder) (err error) {
 	})
 	for position := 0; position < len(t.parts) && err == nil; position++ {
 		if stores := f.parts[position].candidates; len(stores) > 0 {
-			parts := []part{{t.parts[position].input, layout.ClassStores{Stores: stores, SingleCount: stores.Count()}}}
+			parts := []scanPartition{{t.parts[position].input, layout.ClassStores{Stores: stores, SingleCount: stores.Count()}}}
 			err = s.RunTask(&Task{axis: sums.ByStore, days: t.days, parts: parts})
 		}
 	}

@@ -137,14 +137,14 @@ const (
 
 // hasAmounts reports whether sums, a row's own or hidden ones, have sales or the accumulated measure m on a side. The
 // other measures do not count, so that no column depends on which others a query has.
-func (p *Plan) hasAmounts(sums []int64, m measure, s side) bool {
+func (p *Plan) hasAmounts(sums []int64, m measure, s comparisonOperand) bool {
 	side := sums[p.sideOffsets[s]:]
 	return side[p.positions[measureSales]] != 0 || m != measureOwnCells && p.positions[m] >= 0 && side[p.positions[m]] != 0
 }
 
 // isEmpty reports whether r has no cell for m on a side. Over the whole range, the total always has a value, and so
 // has each row with any amount, whether or not the query has a comparison.
-func (b *rowBlock) isEmpty(r *rowSums, m measure, s side) bool {
+func (b *rowBlock) isEmpty(r *rowSums, m measure, s comparisonOperand) bool {
 	if s == sideAll {
 		return b.total != nil && isZero(r.own[:b.amountWidth])
 	}

@@ -12,21 +12,22 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/budget"
 	"github.com/storesum/storesum/internal/aggregator/query/layout"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 // The table has several blocks of rows, nearly all of them tied, and its stores are not in the order of their ids.
 func TestPruningKeepsTheFirstRowsOfATie(t *testing.T) {
 	const storeCount = 3*maxBlockRows + 5
-	file := &chain.File{
-		Aggregators: []chain.FileAggregator{{ID: "a", SyncAddress: "127.0.0.1:100", HTTPAddress: "127.0.0.1:200"}},
+	file := &chainfile.File{
+		Aggregators: []chainfile.FileAggregator{{ID: "a", SyncAddress: "127.0.0.1:100", HTTPAddress: "127.0.0.1:200"}},
 		Regions:     []chain.Named{{ID: "r0"}, {ID: "r1"}}, Departments: []chain.Named{{ID: "dairy"}},
-		Categories: []chain.FileCategory{{ID: "milk", Department: "dairy"}},
+		Categories: []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
 	}
 	for index := range storeCount {
 		id, region := fmt.Sprintf("S%03d", index*37%storeCount), fmt.Sprint("r", index%2)
-		file.Stores = append(file.Stores, chain.FileStore{ID: id, Region: region, TimeZone: "UTC"})
+		file.Stores = append(file.Stores, chainfile.FileStore{ID: id, Region: region, TimeZone: "UTC"})
 	}
-	catalog, err := chain.Compile(file, nil)
+	catalog, err := chainfile.Compile(file, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

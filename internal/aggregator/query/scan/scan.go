@@ -233,7 +233,7 @@ func (s *Scanner) scanNestedSides(source sums.Source, comparison int, likeForLik
 }
 
 // scanUndated adds the cells without an hour that the comparison of an unfinished day leaves out to a side's bounds.
-func (s *Scanner) scanUndated(source sums.Source, comparison int, kind sums.Kind, destination side) error {
+func (s *Scanner) scanUndated(source sums.Source, comparison int, kind sums.Kind, destination comparisonOperand) error {
 	source.Kind, source.Sign = kind, 1
 	if s.boundedSides>>destination&1 == 0 || s.cohorts.IsEmpty() && !s.mayHaveCells(source, comparison) {
 		return nil
@@ -248,7 +248,7 @@ func (s *Scanner) scanUndated(source sums.Source, comparison int, kind sums.Kind
 
 // mayHaveCells reports whether source may have cells in a part of the step.
 func (s *Scanner) mayHaveCells(source sums.Source, comparison int) bool {
-	return slices.ContainsFunc(s.step.parts, func(p part) bool {
+	return slices.ContainsFunc(s.step.parts, func(p scanPartition) bool {
 		var err error
 		source.Comparison, err = p.input.getComparison(s.taskDays, s.counted.pairOffsets[comparison])
 		return err != nil || source.HasCells() // The read reports the error.
@@ -278,7 +278,7 @@ func (s *Scanner) readParts(source sums.Source, comparison int, columns *sums.Co
 	return err
 }
 
-func (s *Scanner) addSide(destination side) {
+func (s *Scanner) addSide(destination comparisonOperand) {
 	for index := range s.writers {
 		s.writers[index].addSide(destination)
 	}

@@ -59,7 +59,9 @@ func (t *Table) getUndated() []int64 { return t.totals[t.plan.groupWidth:][:t.pl
 
 // getStoreFootfall returns a side's footfall over all products: in the cells inside the query, and in those that may
 // be.
-func (t *Table) getStoreFootfall(s side) []int64 { return t.totals[2*t.plan.groupWidth+2*int(s):][:2] }
+func (t *Table) getStoreFootfall(s comparisonOperand) []int64 {
+	return t.totals[2*t.plan.groupWidth+2*int(s):][:2]
+}
 
 // getPrunedRecord returns the sum of the records that PruneRecords has removed. It is empty if the plan does not prune.
 func (t *Table) getPrunedRecord() []int64 { return t.totals[2*t.plan.groupWidth+2*int(sideCount):] }

@@ -31,28 +31,28 @@ type Task struct {
 	Cost  time.Duration
 	axis  sums.Axis
 	days  cell.DayRange
-	parts []part
+	parts []scanPartition
 	// ranking is set in the only task of a group that is scanned by key.
 	ranking *ranking
 	// isPruned means that the sums go to Table.getPrunedRecord.
 	isPruned bool
 }
 
-// part is one class of a shard's selected stores or, under sums.ByStore, all of them.
-type part struct {
+// scanPartition is one class of a shard's selected stores or, under sums.ByStore, all of them.
+type scanPartition struct {
 	input *ShardInput
 	layout.ClassStores
 }
 
 // getClass returns the class of a part in the plan at index.
-func (g *Group) getClass(index int, of *part) layout.StoreClass {
+func (g *Group) getClass(index int, of *scanPartition) layout.StoreClass {
 	if index == 0 {
 		return of.StoreClass
 	}
 	return g.plans[index].Selection.FindShard(of.input.Stores.Code).Classes[0].StoreClass
 }
 
-func (g *Group) hasSameRecords(a, b *part) bool {
+func (g *Group) hasSameRecords(a, b *scanPartition) bool {
 	for index := range g.plans {
 		if g.getClass(index, a) != g.getClass(index, b) {
 			return false
@@ -79,7 +79,7 @@ func (p *Plan) chooseAxis(stores *layout.ShardSelection, days cell.DayRange) (su
 }
 
 // countSteps estimates the number of steps of a task, and of the lanes of each.
-func (p *Plan) countSteps(axis sums.Axis, days cell.DayRange, of *part) (stepCount, laneCount int) {
+func (p *Plan) countSteps(axis sums.Axis, days cell.DayRange, of *scanPartition) (stepCount, laneCount int) {
 	dayCount := days.CountDays()
 	stepCount, laneCount = min(dayCount, len(p.periodStarts)), 1
 	if p.dimensions&layout.DailyDimensions != 0 {
@@ -99,7 +99,7 @@ func (p *Plan) countSteps(axis sums.Axis, days cell.DayRange, of *part) (stepCou
 }
 
 // estimatePart returns the CPU time of one part of a task.
-func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *part) time.Duration {
+func (g *Group) estimatePart(axis sums.Axis, days cell.DayRange, of *scanPartition) time.Duration {
 	p, dayCount := g.plans[0], days.CountDays()
 	stepCount, laneCount := p.countSteps(axis, days, of)
 	switch axis {

@@ -93,7 +93,7 @@ func (s *Scanner) readWeeks(weekly weeklySide, comparison int, columns *sums.Col
 }
 
 func (s *Scanner) readWeek(
-	of *part, week cell.DayRange, weekly weeklySide, comparison int, columns *sums.ColumnList,
+	of *scanPartition, week cell.DayRange, weekly weeklySide, comparison int, columns *sums.ColumnList,
 ) error {
 	stores, firstDay, axis, lane := of.Stores, week.First, s.step.axis, 0
 	if axis == sums.ByDay {

@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/tools/simulate"
-	"github.com/zeebo/xxh3"
 )
 
 // store is a privacy.Buffer with its released cells and its source of transactions.
@@ -19,7 +22,7 @@ type store struct {
 	source   *simulate.Chain
 	feed     *simulate.Feed
 	catalog  *chain.Catalog
-	calendar chain.Calendar
+	calendar calendar.Calendar
 	index    *chain.Index
 	buffer   *privacy.Buffer
 	released privacy.MemoryCells
@@ -38,8 +41,10 @@ func newStore(options Options) (*store, error) {
 		Seed: options.Seed, BasketsPerDay: options.BasketsPerDay, IdentifiedShare: options.IdentifiedShare,
 	})
 	file := source.BuildFile()
-	file.Aggregators = []chain.FileAggregator{{ID: "unused", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"}}
-	catalog, err := chain.Compile(file, nil)
+	file.Aggregators = []chainfile.FileAggregator{
+		{ID: "unused", SyncAddress: "127.0.0.1:7400", HTTPAddress: "127.0.0.1:7500"},
+	}
+	catalog, err := chainfile.Compile(file, nil)
 	if err != nil {
 		return nil, fmt.Errorf("compile the simulated chain: %w", err)
 	}

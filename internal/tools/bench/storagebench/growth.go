@@ -59,7 +59,7 @@ type growthRun struct {
 func MeasureGrowth(
 	ctx context.Context, history workload.History, directory string, sampleDays []int, report func(GrowthSample),
 ) (err error) {
-	history.IsTidy = true
+	history.IsUniform = true
 	model, err := workload.NewStandaloneModel(workload.Shape{History: history})
 	if err != nil {
 		return err
@@ -156,7 +156,7 @@ func (r *growthRun) buildDelta(store chain.StoreCode, day cell.Day, release int)
 	}
 }
 
-// addSpanCell inserts the two-day cell that a real store's leftovers form on most days, unless cells has it.
+// addSpanCell inserts the two-day cell that a real store's remainders form on most days, unless cells has it.
 func addSpanCell(cells []cell.Cell, day cell.Day) []cell.Cell {
 	span := cell.Cell{
 		Key:    cell.Key{Day: day, Span: 1, Slot: cell.NoSlot},

@@ -14,9 +14,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/check"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/storehost"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
@@ -60,8 +60,8 @@ func newDriver(options Options, target Target) (*Driver, error) {
 		return nil, fmt.Errorf("scenario=%s needs local aggregators", ScenarioRename)
 	}
 	catalog, catalogError := catalogfile.Read(filepath.Join(target.InitDirectory, catalogfile.FileName))
-	token, tokenError := pki.ReadToken(filepath.Join(target.InitDirectory, pki.AnalystTokenFile))
-	roots, rootsError := pki.ReadRoots(filepath.Join(target.InitDirectory, pki.AuthorityFile))
+	token, tokenError := bundle.ReadToken(filepath.Join(target.InitDirectory, bundle.AnalystTokenFile))
+	roots, rootsError := bundle.ReadRoots(filepath.Join(target.InitDirectory, bundle.AuthorityFile))
 	err := cmp.Or(catalogError, tokenError, rootsError)
 	if err != nil {
 		return nil, fmt.Errorf("expected the output directory of storesum init: %w", err)

@@ -19,9 +19,9 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/query"
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/aggregator/sums"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 	"github.com/storesum/storesum/internal/tools/measure"
 	"github.com/storesum/storesum/internal/vfs"
@@ -155,7 +155,7 @@ func holdsShard(catalog *chain.Catalog, aggregatorID string, shard chain.ShardCo
 // Prepare writes the history of the shards that one aggregator holds into its new data directory, and returns the
 // directory's size in bytes.
 func Prepare(history workload.History, bundleDirectory, dataDirectory string) (int64, error) {
-	loaded, err := pki.Load(bundleDirectory)
+	loaded, err := bundle.Load(bundleDirectory)
 	if err != nil {
 		return 0, err
 	}

@@ -54,7 +54,7 @@ func TestOracleAgreesOnTotalComparisons(t *testing.T) {
 func TestOracleChecksARankingByABound(t *testing.T) {
 	t.Parallel()
 	options, localOptions := buildTestOptions(t)
-	options.IsTidy = true
+	options.IsUniform = true
 	local, err := StartLocal(t.Context(), options, localOptions)
 	if err != nil {
 		t.Fatal(err)

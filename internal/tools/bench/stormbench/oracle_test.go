@@ -54,7 +54,7 @@ func TestOracleAgreesOnAClosedStore(t *testing.T) {
 func TestOracleRejectsWrongPages(t *testing.T) {
 	t.Parallel()
 	options, localOptions := buildTestOptions(t)
-	options.IsTidy = true
+	options.IsUniform = true
 	local, err := StartLocal(t.Context(), options, localOptions)
 	if err != nil {
 		t.Fatal(err)

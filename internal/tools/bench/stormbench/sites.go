@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/shaper"
@@ -24,10 +24,10 @@ type peerLink struct {
 func (o *LocalOptions) hasSites() bool { return len(o.SiteRoundTrips) > 0 }
 
 // listAggregators returns the chain file's aggregators, without addresses.
-func (o *LocalOptions) listAggregators() []chain.FileAggregator {
-	aggregators := make([]chain.FileAggregator, o.Aggregators)
+func (o *LocalOptions) listAggregators() []chainfile.FileAggregator {
+	aggregators := make([]chainfile.FileAggregator, o.Aggregators)
 	if o.Fault == FaultReplace {
-		aggregators = append(aggregators, chain.FileAggregator{Spare: true})
+		aggregators = append(aggregators, chainfile.FileAggregator{Spare: true})
 	}
 	for index := range aggregators {
 		aggregators[index].ID = workload.FormatAggregatorID(index)

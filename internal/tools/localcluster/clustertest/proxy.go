@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/aggregator/budget"
-	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/transport"
 	"github.com/storesum/storesum/internal/wire"
@@ -27,7 +27,7 @@ type MessageFilter func(sourceID, targetID string, message proto.Message) bool
 // joins fragments, so a filter sees whole messages.
 type Proxy struct {
 	// Bundles holds the bundle of each node, and Addresses the proxy's address for each aggregator, by id.
-	Bundles   map[string]*pki.Bundle
+	Bundles   map[string]*bundle.Bundle
 	Addresses map[string]string
 	// ForwardsSubqueries is false at first, so that each aggregator answers only from its own replica.
 	ForwardsSubqueries atomic.Bool
@@ -39,7 +39,7 @@ type Proxy struct {
 // StartProxy starts a proxy that runs until the test ends. The caller points nodes at its Addresses. onListen,
 // unless it is nil, gets those before the bundles are loaded, and so may recreate the chain.
 func StartProxy(t testing.TB, cluster *localcluster.Cluster, onListen func(addresses map[string]string)) *Proxy {
-	p := &Proxy{Bundles: map[string]*pki.Bundle{}, Addresses: map[string]string{}}
+	p := &Proxy{Bundles: map[string]*bundle.Bundle{}, Addresses: map[string]string{}}
 	listeners := map[string]net.Listener{}
 	for _, aggregator := range cluster.Aggregators {
 		listener, err := net.Listen("tcp4", "127.0.0.1:0")
@@ -52,7 +52,7 @@ func StartProxy(t testing.TB, cluster *localcluster.Cluster, onListen func(addre
 		onListen(p.Addresses)
 	}
 	for _, node := range cluster.ListNodes() {
-		bundle, err := pki.Load(node.BundleDirectory)
+		bundle, err := bundle.Load(node.BundleDirectory)
 		if err != nil {
 			t.Fatal(err)
 		}

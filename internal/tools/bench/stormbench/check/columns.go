@@ -47,7 +47,7 @@ func (i interval) divide(divisor interval, scale float64) interval {
 	return interval{math.Floor(scale * low), math.Ceil(scale * high), i.mayBeNull}
 }
 
-func (e *evaluation) predictMeasure(measure string, key uint64, s side) interval {
+func (e *evaluation) predictMeasure(measure string, key uint64, s comparisonOperand) interval {
 	expected := e.getSide(s)
 	figures := expected.rows[key]
 	if key == totalKey {
@@ -73,7 +73,7 @@ func (e *evaluation) predictMeasure(measure string, key uint64, s side) interval
 }
 
 // mayLackOwnCells reports whether a category's side may have too few cells of its own for a change or a share.
-func (e *evaluation) mayLackOwnCells(s side, key uint64) bool {
+func (e *evaluation) mayLackOwnCells(s comparisonOperand, key uint64) bool {
 	own := e.getSide(s).ownDays[key]
 	return own.count == 0 || 100*own.count < minOwnDayPercent*e.storeDayCounts[own.groupKey]
 }
@@ -81,28 +81,28 @@ func (e *evaluation) mayLackOwnCells(s side, key uint64) bool {
 // predictValue takes the submatches of getColumnPattern.
 func (e *evaluation) predictValue(column []string, key uint64) interval {
 	measure, statistic := column[1], column[2]
-	current := side{compareDays: e.query.CompareDays}
+	current := comparisonOperand{compareDays: e.query.CompareDays}
 	if column[3] != "" {
 		current.compareDays = e.query.AlsoCompareDays
 	}
 	current.isLikeForLike = slices.Contains([]string{"_current", "_previous", "_change", "_change_bp"}, statistic)
 	previous := current
 	previous.isPrevious = true
-	predict := func(s side) interval { return e.predictMeasure(measure, key, s) }
-	predictOperand := func(s side, key uint64) interval {
+	predict := func(s comparisonOperand) interval { return e.predictMeasure(measure, key, s) }
+	predictOperand := func(s comparisonOperand, key uint64) interval {
 		value := e.predictMeasure(measure, key, s)
 		value.mayBeNull = value.mayBeNull || e.hasCategoryRows() && e.mayLackOwnCells(s, key)
 		return value
 	}
 	switch statistic {
 	case "":
-		return predict(side{})
+		return predict(comparisonOperand{})
 	case "_share_bp":
 		if e.query.Filter.Category == nil {
-			return predict(side{}).divide(e.predictMeasure(measure, totalKey, side{}), basisPoints)
+			return predict(comparisonOperand{}).divide(e.predictMeasure(measure, totalKey, comparisonOperand{}), basisPoints)
 		}
-		total := predictOperand(side{}, totalKey)
-		share := predictOperand(side{}, key).divide(total, basisPoints)
+		total := predictOperand(comparisonOperand{}, totalKey)
+		share := predictOperand(comparisonOperand{}, key).divide(total, basisPoints)
 		share.mayBeNull = share.mayBeNull || total.mayBeNull
 		return share
 	case "_current":
@@ -184,7 +184,7 @@ func (e *evaluation) compareRowSet(actual *table) error {
 	}
 	valueColumn := strings.NewReplacer("_low", "", "_high", "").Replace(orderColumn)
 	column, skippedCount := getColumnPattern().FindStringSubmatch(valueColumn), 0
-	for key, figures := range e.getSide(side{}).rows {
+	for key, figures := range e.getSide(comparisonOperand{}).rows {
 		if isPresent[key] || figures[salesIndex] == 0 {
 			continue
 		}

@@ -96,7 +96,7 @@ type evaluation struct {
 	roles             []productRole
 	roleIndexes       []int
 	totalFootfallRule footfallRule
-	sides             map[side]*expectation
+	sides             map[comparisonOperand]*expectation
 
 	// uses and terms are indexed by template*hourCountLimit + hourCount. terms caches listTerms.
 	uses  *sparseArray[templateUse]
@@ -109,7 +109,7 @@ type evaluation struct {
 func (o *Oracle) newEvaluation(query *client.Query, stores []*timeline) *evaluation {
 	useCount := len(o.model.Templates) * hourCountLimit
 	e := &evaluation{
-		Oracle: o, query: query, storeGroups: map[uint64][]*timeline{}, sides: map[side]*expectation{},
+		Oracle: o, query: query, storeGroups: map[uint64][]*timeline{}, sides: map[comparisonOperand]*expectation{},
 		uses: newSparseArray[templateUse](useCount), terms: make([][]term, useCount),
 	}
 	e.assignRoles()
@@ -203,7 +203,7 @@ func (e *evaluation) getSumIndex(product cell.Product, slot cell.Slot) int {
 }
 
 // getSide returns one side of the answer, which it evaluates on first use.
-func (e *evaluation) getSide(s side) *expectation {
+func (e *evaluation) getSide(s comparisonOperand) *expectation {
 	if e.sides[s] != nil {
 		return e.sides[s]
 	}
@@ -231,7 +231,12 @@ func (e *evaluation) getSide(s side) *expectation {
 
 // addStoreDays counts the templates of a store's days in uses, and adds their late refunds to sums. refunds starts at
 // the source of the first day, and the result after that of the last.
-func (e *evaluation) addStoreDays(s side, store *timeline, days cell.DayRange, refunds []lateRefund) []lateRefund {
+func (e *evaluation) addStoreDays(
+	s comparisonOperand,
+	store *timeline,
+	days cell.DayRange,
+	refunds []lateRefund,
+) []lateRefund {
 	for day := days.First; day <= days.Last; day++ {
 		source, hourCount := s.selectHours(store, day, e.now)
 		for index := 0; hourCount > 0 && index < int(source.templateCount); index++ {

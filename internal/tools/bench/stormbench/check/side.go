@@ -6,8 +6,8 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 )
 
-// side selects the store-hours that a sum covers. The zero value covers everything released in the range.
-type side struct {
+// comparisonOperand selects the store-hours that a sum covers. The zero value covers everything released in the range.
+type comparisonOperand struct {
 	// compareDays, unless 0, keeps only the hours that are known both on a day and that many days earlier.
 	compareDays int
 	// isPrevious sums the earlier day of each pair.
@@ -17,7 +17,7 @@ type side struct {
 }
 
 // getSourceDay returns the day whose cells count under day.
-func (s side) getSourceDay(day cell.Day) cell.Day {
+func (s comparisonOperand) getSourceDay(day cell.Day) cell.Day {
 	if s.isPrevious {
 		return day - cell.Day(s.compareDays)
 	}
@@ -26,7 +26,11 @@ func (s side) getSourceDay(day cell.Day) cell.Day {
 
 // selectHours returns the source day of day, and how many of its hours count at the chain time now. hoursPerDay
 // includes the whole-day cells.
-func (s side) selectHours(store *timeline, day cell.Day, now time.Time) (source *storeDay, hourCount uint8) {
+func (s comparisonOperand) selectHours(
+	store *timeline,
+	day cell.Day,
+	now time.Time,
+) (source *storeDay, hourCount uint8) {
 	current := store.getDay(day)
 	if s.compareDays == 0 {
 		return current, current.releasedHours

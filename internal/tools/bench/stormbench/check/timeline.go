@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/storesum/storesum/internal/calendar"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/tools/bench/stormbench/workload"
@@ -20,7 +21,7 @@ type storeVersion struct {
 type timeline struct {
 	storeVersion
 	profile  *workload.Profile
-	calendar chain.Calendar
+	calendar calendar.Calendar
 	// openDay is the business date of the first hour that the version lacks, which starts at releasedThrough.
 	openDay         cell.Day
 	releasedThrough time.Time

@@ -112,7 +112,7 @@ func (o *Oracle) newQueryCheck(query *client.Query, result *client.Result, maxVe
 	}
 	listedCount := len(slices.DeleteFunc(versions, func(version uint64) bool { return version == 0 }))
 	e := o.newEvaluation(query, stores)
-	expected := e.getSide(side{}).computeSummary()
+	expected := e.getSide(comparisonOperand{}).computeSummary()
 	return func(answer *Answer) error {
 		if query.Limit > 0 {
 			if err := e.compareColumns(&answer.tables[0]); err != nil {

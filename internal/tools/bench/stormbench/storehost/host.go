@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
 	"github.com/storesum/storesum/internal/gateway/uplink"
-	"github.com/storesum/storesum/internal/pki"
 	"github.com/storesum/storesum/internal/tools/shaper"
 )
 
@@ -169,7 +169,7 @@ func (h *Host) Prepare(request *PrepareRequest, _ *struct{}) error {
 }
 
 func (h *Host) startStore(script *Script, shape shaper.Shape) (*store, error) {
-	loaded, err := pki.Load(script.BundleDirectory)
+	loaded, err := bundle.Load(script.BundleDirectory)
 	if err != nil {
 		return nil, err
 	}

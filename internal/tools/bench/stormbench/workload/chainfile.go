@@ -6,6 +6,7 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -32,7 +33,7 @@ func (h History) newSimulatedChain() *simulate.Chain {
 }
 
 // BuildChainFile returns the benchmark's chain, without aggregators. Regions hold consecutive stores.
-func (s Shape) BuildChainFile() *chain.File {
+func (s Shape) BuildChainFile() *chainfile.File {
 	file := s.buildBaseChainFile()
 	switch s.Mix {
 	case ExploreMix:
@@ -44,9 +45,9 @@ func (s Shape) BuildChainFile() *chain.File {
 }
 
 // buildBaseChainFile returns all of the chain that the history depends on.
-func (h History) buildBaseChainFile() *chain.File {
+func (h History) buildBaseChainFile() *chainfile.File {
 	simulated := h.newSimulatedChain()
-	file := &chain.File{HourlyRetentionDays: hourlyRetentionDays}
+	file := &chainfile.File{HourlyRetentionDays: hourlyRetentionDays}
 	for index := range min(maxRegionCount, h.Stores) {
 		file.Regions = append(file.Regions, chain.Named{ID: fmt.Sprintf("region-%02d", index)})
 	}
@@ -55,7 +56,7 @@ func (h History) buildBaseChainFile() *chain.File {
 		addStore(file, h.getRegionIndex(index), weight, profile)
 	}
 	for index, id := range storeGroupIDs[:min(len(storeGroupIDs), h.Stores)] {
-		group := chain.FileStoreGroup{ID: id}
+		group := chainfile.FileStoreGroup{ID: id}
 		for storeIndex := index; storeIndex < h.Stores; storeIndex += storeGroupStride {
 			group.Stores = append(group.Stores, file.Stores[storeIndex].ID)
 		}
@@ -66,7 +67,7 @@ func (h History) buildBaseChainFile() *chain.File {
 			file.Departments = append(file.Departments, chain.Named{ID: formatCopyID(department.ID, copyIndex)})
 		}
 		for _, category := range simulated.Categories {
-			file.Categories = append(file.Categories, chain.FileCategory{
+			file.Categories = append(file.Categories, chainfile.FileCategory{
 				ID: formatCopyID(category.ID, copyIndex), Department: formatCopyID(category.Department, copyIndex),
 			})
 		}
@@ -74,9 +75,9 @@ func (h History) buildBaseChainFile() *chain.File {
 	return file
 }
 
-func addStore(file *chain.File, regionIndex int, weight float64, profile Profile) {
+func addStore(file *chainfile.File, regionIndex int, weight float64, profile Profile) {
 	format := StoreFormats[min(int(weight*1.5), len(StoreFormats)-1)]
-	store := chain.FileStore{
+	store := chainfile.FileStore{
 		ID: fmt.Sprintf("S%05d", len(file.Stores)), Region: file.Regions[regionIndex].ID, TimeZone: profile.timeZone,
 		Weight: weight, Attributes: map[string]string{FormatAttribute: format},
 	}
@@ -88,7 +89,7 @@ func addStore(file *chain.File, regionIndex int, weight float64, profile Profile
 	}
 	if profile.hasClosure {
 		if file.Closures == nil {
-			file.Closures = []chain.FileClosure{{From: closureDay.String()}}
+			file.Closures = []chainfile.FileClosure{{From: closureDay.String()}}
 		}
 		file.Closures[0].Stores = append(file.Closures[0].Stores, store.ID)
 	}
@@ -98,7 +99,7 @@ func addStore(file *chain.File, regionIndex int, weight float64, profile Profile
 // CompileCatalog returns the first revision of the benchmark's chain, with a fixed ChainID and with placeholder
 // addresses for aggregators agg-0, agg-1, ...
 func (s Shape) CompileCatalog(aggregatorCount int) (*chain.Catalog, error) {
-	aggregators := make([]chain.FileAggregator, aggregatorCount)
+	aggregators := make([]chainfile.FileAggregator, aggregatorCount)
 	for index := range aggregators {
 		aggregators[index].ID = FormatAggregatorID(index)
 	}
@@ -106,13 +107,13 @@ func (s Shape) CompileCatalog(aggregatorCount int) (*chain.Catalog, error) {
 }
 
 // CompileCatalogFor is CompileCatalog with the ids and zones of aggregators.
-func (s Shape) CompileCatalogFor(aggregators []chain.FileAggregator) (*chain.Catalog, error) {
+func (s Shape) CompileCatalogFor(aggregators []chainfile.FileAggregator) (*chain.Catalog, error) {
 	file := s.BuildChainFile()
 	for _, entry := range aggregators {
 		entry.SyncAddress, entry.HTTPAddress = entry.ID+".invalid:1", entry.ID+".invalid:2"
 		file.Aggregators = append(file.Aggregators, entry)
 	}
-	catalog, err := chain.Compile(file, nil)
+	catalog, err := chainfile.Compile(file, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 const (
@@ -28,13 +28,13 @@ const (
 var getExploreTemplates = sync.OnceValue(func() []pageTemplate { return readTemplates(ExploreMix) })
 
 // addExploreDimensions adds the attribute and the overlapping store groups that only ExploreMix has.
-func (h History) addExploreDimensions(file *chain.File) {
+func (h History) addExploreDimensions(file *chainfile.File) {
 	random := h.newRandom(streamExploreChain, 0, 0)
 	for _, store := range file.Stores {
 		store.Attributes[bannerAttribute] = fmt.Sprintf("banner-%d", random.IntN(bannerCount))
 	}
 	for index := len(file.StoreGroups); index < exploreGroupCount; index++ {
-		group := chain.FileStoreGroup{ID: fmt.Sprintf("group-%02d", index)}
+		group := chainfile.FileStoreGroup{ID: fmt.Sprintf("group-%02d", index)}
 		for _, store := range h.sampleStoreList(random) {
 			group.Stores = append(group.Stores, file.Stores[store].ID)
 		}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 var getManagerTemplates = sync.OnceValue(func() []pageTemplate { return readTemplates(ManagerMix) })
 
 // addDistricts adds the attribute that only ManagerMix has.
-func addDistricts(file *chain.File) {
+func addDistricts(file *chainfile.File) {
 	storeCounts := map[string]int{}
 	for _, store := range file.Stores {
 		store.Attributes[districtAttribute] = fmt.Sprintf("%s-%03d", store.Region,

@@ -78,7 +78,7 @@ func (h History) buildProfiles() []Profile {
 	for rank, storeIndex := range random.Perm(h.Stores) {
 		profile := &profiles[storeIndex]
 		profile.TradingDays.Last, profile.timeZone = cell.MaxDay, "UTC"
-		if h.IsTidy {
+		if h.IsUniform {
 			continue
 		}
 		regionIndex := h.getRegionIndex(storeIndex)

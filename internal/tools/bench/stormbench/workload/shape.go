@@ -45,8 +45,8 @@ type History struct {
 	// CellMultiplier multiplies the 500 categories and the baskets, and so the cells.
 	CellMultiplier int    `json:"cell_multiplier"`
 	Seed           uint64 `json:"seed"`
-	// IsTidy puts all stores in UTC, with no gap, closure, opening, closing, late posting or stalled store.
-	IsTidy bool `json:"tidy"`
+	// IsUniform puts all stores in UTC, with no gap, closure, opening, closing, late posting or stalled store.
+	IsUniform bool `json:"tidy"`
 }
 
 // Shape determines the chain file, the history and all later releases.

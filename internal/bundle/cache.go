@@ -1,0 +1,99 @@
+package bundle
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/pki"
+	"github.com/storesum/storesum/internal/vfs"
+)
+
+// appliedCatalogFile, in the output directory, is the catalog as of the directory's last use of a chain file. It exists
+// only while the cached catalog is a later one.
+const appliedCatalogFile = "applied-catalog.json"
+
+// GetSigner returns the root key.
+func (d *Directory) GetSigner() crypto.Signer { return d.authority.PrivateKey.(crypto.Signer) }
+
+// GetRootKey returns the key that verifies the chain's signed catalogs.
+func (d *Directory) GetRootKey() *ecdsa.PublicKey {
+	return d.authority.Leaf.PublicKey.(*ecdsa.PublicKey)
+}
+
+// SaveCache durably makes content the directory's Content. Every node adopts a later signed catalog, so the caller
+// passes only one that the cluster has committed, or that recovers it.
+func (d *Directory) SaveCache(content catalogfile.Content) error {
+	isChanged := content.Snapshot != d.Snapshot || content.Snapshot == nil && !content.Catalog.Equal(d.Catalog)
+	if appliedPath := filepath.Join(d.path, appliedCatalogFile); isChanged && isMissing(appliedPath) {
+		data, err := d.Encode()
+		if err == nil {
+			err = vfs.ReplaceFile(appliedPath, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if isChanged {
+		if err := content.Save(d.path); err != nil {
+			return err
+		}
+	}
+	d.Content = content
+	d.authority.learnIssued(content.Catalog.Certificates)
+	return nil
+}
+
+// ReadApplied returns the Content as of the last MarkApplied, or of Init.
+func (d *Directory) ReadApplied() (catalogfile.Content, error) {
+	content, err := catalogfile.ReadContent(filepath.Join(d.path, appliedCatalogFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.Content, nil
+	} else if err != nil {
+		return content, fmt.Errorf("%w; delete it, and check the next edit with --dry-run", err)
+	}
+	return content, nil
+}
+
+// MarkApplied records that the operator's chain file and the bundles match the directory's Content.
+func (d *Directory) MarkApplied() error {
+	return os.RemoveAll(filepath.Join(d.path, appliedCatalogFile))
+}
+
+// AddCertificates appends to catalog.Certificates those that only this copy of the directory knows.
+func (d *Directory) AddCertificates(catalog *chain.Catalog) {
+	isListed := make(map[string]bool, len(catalog.Certificates))
+	for _, certificate := range catalog.Certificates {
+		isListed[certificate.Serial] = true
+	}
+	for _, issued := range d.authority.issued.Certificates {
+		if !isListed[issued.Serial] {
+			catalog.Certificates = append(catalog.Certificates,
+				chain.Certificate{IsAggregator: issued.IsAggregator, ID: issued.ID, Serial: issued.Serial})
+		}
+	}
+}
+
+// learnIssued adds the certificates that other copies of the directory have issued.
+func (a *authority) learnIssued(certificates []chain.Certificate) {
+	isKnown := make(map[string]bool, len(a.issued.Certificates))
+	for _, issued := range a.issued.Certificates {
+		isKnown[issued.Serial] = true
+	}
+	for _, certificate := range certificates {
+		if !isKnown[certificate.Serial] {
+			a.issued.Certificates = append(a.issued.Certificates, DescribeCertificate(certificate))
+		}
+	}
+}
+
+// DescribeCertificate returns the Identity of a certificate that a catalog lists.
+func DescribeCertificate(certificate chain.Certificate) pki.Identity {
+	return pki.Identity{IsAggregator: certificate.IsAggregator, ID: certificate.ID, Serial: certificate.Serial}
+}
