@@ -55,8 +55,10 @@ func (p *Protocol) announceDelta(delta *wire.Delta) (isReplaced bool, err error)
 		p.exposed = proto.CloneOf(delta.Summary)
 		return false, nil
 	}
-	delta.Summary = proto.CloneOf(cmp.Or(p.exposed, &wire.Summary{ChainRevision: delta.Summary.ChainRevision}))
-	delta.Summary.AnnouncedThrough = through
+	// An aggregator refuses an outdated revision because of its cells. This version has no new one.
+	revision := delta.Summary.ChainRevision
+	delta.Summary = proto.CloneOf(cmp.Or(p.exposed, &wire.Summary{}))
+	delta.Summary.AnnouncedThrough, delta.Summary.ChainRevision = through, revision
 	if p.manifest == nil {
 		delta.Blocks = nil
 		delta.Summary.Version, err = source.ReserveVersion(delta.Summary.Digest)

@@ -14,7 +14,24 @@ import (
 // announcingSource needs an announcement after each call of releaseDay.
 type announcingSource struct {
 	partialSource
-	exposedThrough int64
+	exposedThrough  int64
+	chainRevision   uint64
+	reservedVersion uint64
+}
+
+func (s *announcingSource) ReserveVersion(digest uint64) (_ uint64, err error) {
+	s.reservedVersion, err = s.partialSource.ReserveVersion(digest)
+	return s.reservedVersion, err
+}
+
+func (s *announcingSource) HasVersion(version, digest uint64) bool {
+	return version == s.reservedVersion || s.partialSource.HasVersion(version, digest)
+}
+
+func (s *announcingSource) ReadDelta(fromVersion uint64, manifest *wire.Manifest) (*wire.Delta, error) {
+	delta, err := s.partialSource.ReadDelta(fromVersion, manifest)
+	delta.Summary.ChainRevision = s.chainRevision
+	return delta, err
 }
 
 func (s *announcingSource) GetExposedThrough() (int64, bool) { return s.exposedThrough, true }
@@ -56,6 +73,9 @@ func (r *replicaPair) answerRequest() *wire.AggregatorMessage {
 	}
 	if len(request.GetPush().GetBlocks()) > 0 && r.announcedThrough < r.source.exposedThrough {
 		r.t.Fatalf("cells were sent with announced_through %d, expected %d", r.announcedThrough, r.source.exposedThrough)
+	}
+	if revision := request.GetPush().GetSummary().GetChainRevision(); revision != r.source.chainRevision {
+		r.t.Fatalf("the push has chain revision %d, expected %d", revision, r.source.chainRevision)
 	}
 	r.connected, err = r.connected.Join(request.GetPush())
 	switch {
@@ -144,4 +164,30 @@ func TestAnnouncementKeepsDaysThatNoSummaryDescribes(t *testing.T) {
 	if r.epoch > 2 {
 		t.Errorf("epoch is %d, expected at most 2", r.epoch)
 	}
+}
+
+// An aggregator refuses every push of an outdated revision, so the gateway could never send its next release.
+func TestAnnouncementHasTheCurrentChainRevision(t *testing.T) {
+	r := newReplicaPair(t)
+	for day := range cell.Day(2) {
+		r.source.chainRevision++
+		r.source.releaseDay(day + 1)
+		r.syncSource()
+	}
+}
+
+func TestRestartAfterAnAnnouncementSendsTheAnnouncedCells(t *testing.T) {
+	r := newReplicaPair(t)
+	r.source.releaseDay(1)
+	r.syncSource()
+	r.source.releaseDay(2)
+	r.answerRequest() // The announcement.
+	r.protocol = NewProtocol(0, r.source, 2)
+	for reply := r.answerRequest(); reply != nil; reply = r.answerRequest() {
+		if reply.GetDiverged() != nil {
+			t.Fatalf("a push diverged from version %d", r.connected.Summary.Version)
+		}
+		r.deliverReply(reply)
+	}
+	r.syncSource()
 }

@@ -130,7 +130,11 @@ func (p *Protocol) applyGrant() error {
 			return fmt.Errorf("start epoch %d: %w", grant.Epoch, err)
 		}
 	}
-	return p.startEpoch(grant.Epoch, newest)
+	fromVersion := newest.GetVersion()
+	if newest.GetAnnouncedThrough() != 0 { // An announcement is numbered after the release whose cells it lacks.
+		fromVersion = min(fromVersion, p.source.GetAckedVersion())
+	}
+	return p.startEpoch(grant.Epoch, newest, fromVersion)
 }
 
 // listUnverifiedRestart makes a gap if newest cannot show that this process has started on the store's latest disk,
@@ -168,17 +172,17 @@ func (p *Protocol) adoptState(central *wire.Delta) error {
 		return fmt.Errorf("restore version %d: %w", head.Version, err)
 	}
 	p.isRestoring, p.isForked, p.followsRestore, p.adopted = false, false, false, adopted
-	return p.startEpoch(grant.Epoch, central.Summary)
+	return p.startEpoch(grant.Epoch, central.Summary, head.Version)
 }
 
-func (p *Protocol) startEpoch(epoch uint64, central *wire.Summary) error {
+func (p *Protocol) startEpoch(epoch uint64, central *wire.Summary, fromVersion uint64) error {
 	if store, hasEpoch := p.source.(EpochStore); hasEpoch {
 		if err := store.SaveEpoch(epoch, p.claimant); err != nil {
 			return fmt.Errorf("start epoch %d: %w", epoch, err)
 		}
 	}
 	p.grant, p.heldThrough = nil, p.source.GetSummary().GetReleasedThrough()
-	p.epoch, p.previousEpoch, p.fromVersion, p.supersededCount = epoch, epoch, central.GetVersion(), 0
+	p.epoch, p.previousEpoch, p.fromVersion, p.supersededCount = epoch, epoch, fromVersion, 0
 	p.announcer = announcer{exposed: central}
 	return nil
 }
