@@ -55,4 +55,8 @@ Three clusters ran at a time, on five cores.
 | 1013 to 1015 | They had failed `progress` while 48 other aggregators started on their four cores. Without that load none did, which fits starvation but does not prove it. 1013 and 1015 passed. |
 | 1014 | An error of the checker. Late postings linked a partial replay to a day 32 days back, and it omitted `history=true`, so the gateway answered `too_old` as documented. |
 | 1021 to 1026 | 1,305 faults passed. |
-| 1031 to 1036, after the changes above | Five passed, with 1,047 faults. In 1034, reliable store S2 had a `NEGATIVE_DAILY_CATEGORY` caveat for day 21031 and product 11, for which the model knows no cause. Not diagnosed. |
+| 1031 to 1036, after the changes above | Five passed, with 1,047 faults. 1034 reported a `NEGATIVE_DAILY_CATEGORY` caveat without a cause, which was an error of the checker. |
+
+The caveat of 1034 was on a Sunday without coupons. The gateway's disk showed that the same version had released that week's table, with a rest of the caveat's department, and the week had two coupon days.
+A weekly rest and its caveat are both on the week's first day, and the checker looked for a negative line only on that day. It now also accepts one that it has traced into that very weekly cell.
+Late postings usually mark the Sunday too, which may be why other seeds passed. The workload depends on timing, so the seed's later pass (200 faults) proves little by itself.

@@ -33,9 +33,18 @@ func (m *storeModel) hasCaveatCause(state *storeState, caveat *wire.Caveat) bool
 	case wire.Caveat_OUTDATED_CATALOG:
 		return true // checkStatus does not accept it.
 	default:
-		return m.store.isUnreliable() ||
-			m.mayBookNegativeLine(state, int(caveat.GetFirst())) && m.mayBookNegativeLine(state, int(caveat.GetLast()))
+		hasCause := func(day int32) bool {
+			return m.mayBookNegativeLine(state, int(day)) || m.hasNegativeWeeklyRest(state, caveat, int(day))
+		}
+		return m.store.isUnreliable() || hasCause(caveat.GetFirst()) && hasCause(caveat.GetLast())
 	}
+}
+
+// hasNegativeWeeklyRest reports whether caveat describes a weekly rest of department on firstDay to which state, or an
+// earlier version, has added a negative sale line. The line itself may be of any day of that week.
+func (m *storeModel) hasNegativeWeeklyRest(state *storeState, caveat *wire.Caveat, firstDay int) bool {
+	version, exists := m.firstNegativeVersions[cellKey{firstDay, viewWeeklyIn, slotWholeDays, int(caveat.GetProduct())}]
+	return exists && version <= state.getVersion() && caveat.GetKind() == wire.Caveat_NEGATIVE_DAILY_CATEGORY
 }
 
 // mayBookNegativeLine reports whether day has a negative sale line or a late posting in state.

@@ -139,6 +139,9 @@ func (t *releaseTracker) attributeChange(
 	added, err := findSubset(candidates, change)
 	for _, group := range added {
 		group.cells[key.view] = &key
+		if group.negativeCents < 0 && t.firstNegativeVersions[key] == 0 {
+			t.firstNegativeVersions[key] = t.state.getVersion()
+		}
 	}
 	t.contents[key] = append(t.contents[key], added...)
 	return added, err

@@ -23,6 +23,8 @@ type storeModel struct {
 	states      map[uint64]*storeState // By version, with the empty version 0.
 	// evidenceTimes has, by day, the times at which its control totals were sent.
 	evidenceTimes map[int][]time.Time
+	// firstNegativeVersions has, by cell, the first version in which checkReleases found a negative line in it.
+	firstNegativeVersions map[cellKey]uint64
 }
 
 func newStoreModel(report *Report, chain *catalog, store *catalogStore, record storeRecord) *storeModel {
@@ -30,7 +32,7 @@ func newStoreModel(report *Report, chain *catalog, store *catalogStore, record s
 		storeRecord: record, report: report, catalog: chain, store: store,
 		groupsByDay:   groupLines(chain, store, record.Batches),
 		states:        map[uint64]*storeState{0: {days: map[int]dayCells{}}},
-		evidenceTimes: map[int][]time.Time{},
+		evidenceTimes: map[int][]time.Time{}, firstNegativeVersions: map[cellKey]uint64{},
 	}
 	for _, sent := range record.Resolutions {
 		if !sent.IsClearing {
