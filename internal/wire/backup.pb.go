@@ -23,12 +23,13 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// BackupRequest has either shards, for which the replica passes a read barrier, or fetches.
+// BackupRequest has one of shards, for which the replica passes a read barrier, fetches and reads_user_data.
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChainRevision uint64                 `protobuf:"varint,1,opt,name=chain_revision,json=chainRevision,proto3" json:"chain_revision,omitempty"`
 	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Fetches       []*BackupFetch         `protobuf:"bytes,4,rep,name=fetches,proto3" json:"fetches,omitempty"`
+	ReadsUserData bool                   `protobuf:"varint,5,opt,name=reads_user_data,json=readsUserData,proto3" json:"reads_user_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +83,13 @@ func (x *BackupRequest) GetFetches() []*BackupFetch {
 		return x.Fetches
 	}
 	return nil
+}
+
+func (x *BackupRequest) GetReadsUserData() bool {
+	if x != nil {
+		return x.ReadsUserData
+	}
+	return false
 }
 
 type BackupFetch struct {
@@ -156,8 +164,10 @@ type BackupResponse struct {
 	Conflicts map[uint32]*Conflict `protobuf:"bytes,4,rep,name=conflicts,proto3" json:"conflicts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By store code: the promised epoch of each store that is unavailable after a restore.
 	RestoredEpochs map[uint32]uint64 `protobuf:"bytes,5,rep,name=restored_epochs,json=restoredEpochs,proto3" json:"restored_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// All entries. has_caught_up says that they include every write confirmed before the request. 0.4.0 omits the field.
+	UserData      *UserData `protobuf:"bytes,6,opt,name=user_data,json=userData,proto3" json:"user_data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupResponse) Reset() {
@@ -225,6 +235,13 @@ func (x *BackupResponse) GetRestoredEpochs() map[uint32]uint64 {
 	return nil
 }
 
+func (x *BackupResponse) GetUserData() *UserData {
+	if x != nil {
+		return x.UserData
+	}
+	return nil
+}
+
 type ShardVersions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By store index.
@@ -274,21 +291,23 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\vstoresum.v1\x1a\vstate.proto\"\x88\x01\n" +
+	"\fbackup.proto\x12\vstoresum.v1\x1a\vstate.proto\x1a\x0fuser_data.proto\"\xb0\x01\n" +
 	"\rBackupRequest\x12%\n" +
 	"\x0echain_revision\x18\x01 \x01(\x04R\rchainRevision\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x122\n" +
-	"\afetches\x18\x04 \x03(\v2\x18.storesum.v1.BackupFetchR\afetchesJ\x04\b\x03\x10\x04\"y\n" +
+	"\afetches\x18\x04 \x03(\v2\x18.storesum.v1.BackupFetchR\afetches\x12&\n" +
+	"\x0freads_user_data\x18\x05 \x01(\bR\rreadsUserDataJ\x04\b\x03\x10\x04\"y\n" +
 	"\vBackupFetch\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12!\n" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x121\n" +
-	"\bmanifest\x18\x03 \x01(\v2\x15.storesum.v1.ManifestR\bmanifest\"\xc7\x04\n" +
+	"\bmanifest\x18\x03 \x01(\v2\x15.storesum.v1.ManifestR\bmanifest\"\xfb\x04\n" +
 	"\x0eBackupResponse\x12E\n" +
 	"\bversions\x18\x01 \x03(\v2).storesum.v1.BackupResponse.VersionsEntryR\bversions\x12*\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x12.storesum.v1.DeltaR\x06deltas\x12-\n" +
 	"\x12unavailable_stores\x18\x03 \x03(\rR\x11unavailableStores\x12H\n" +
 	"\tconflicts\x18\x04 \x03(\v2*.storesum.v1.BackupResponse.ConflictsEntryR\tconflicts\x12X\n" +
-	"\x0frestored_epochs\x18\x05 \x03(\v2/.storesum.v1.BackupResponse.RestoredEpochsEntryR\x0erestoredEpochs\x1aW\n" +
+	"\x0frestored_epochs\x18\x05 \x03(\v2/.storesum.v1.BackupResponse.RestoredEpochsEntryR\x0erestoredEpochs\x122\n" +
+	"\tuser_data\x18\x06 \x01(\v2\x15.storesum.v1.UserDataR\buserData\x1aW\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.storesum.v1.ShardVersionsR\x05value:\x028\x01\x1aS\n" +
@@ -324,22 +343,24 @@ var file_backup_proto_goTypes = []any{
 	nil,                    // 6: storesum.v1.BackupResponse.RestoredEpochsEntry
 	(*Manifest)(nil),       // 7: storesum.v1.Manifest
 	(*Delta)(nil),          // 8: storesum.v1.Delta
-	(*Conflict)(nil),       // 9: storesum.v1.Conflict
+	(*UserData)(nil),       // 9: storesum.v1.UserData
+	(*Conflict)(nil),       // 10: storesum.v1.Conflict
 }
 var file_backup_proto_depIdxs = []int32{
-	1, // 0: storesum.v1.BackupRequest.fetches:type_name -> storesum.v1.BackupFetch
-	7, // 1: storesum.v1.BackupFetch.manifest:type_name -> storesum.v1.Manifest
-	4, // 2: storesum.v1.BackupResponse.versions:type_name -> storesum.v1.BackupResponse.VersionsEntry
-	8, // 3: storesum.v1.BackupResponse.deltas:type_name -> storesum.v1.Delta
-	5, // 4: storesum.v1.BackupResponse.conflicts:type_name -> storesum.v1.BackupResponse.ConflictsEntry
-	6, // 5: storesum.v1.BackupResponse.restored_epochs:type_name -> storesum.v1.BackupResponse.RestoredEpochsEntry
-	3, // 6: storesum.v1.BackupResponse.VersionsEntry.value:type_name -> storesum.v1.ShardVersions
-	9, // 7: storesum.v1.BackupResponse.ConflictsEntry.value:type_name -> storesum.v1.Conflict
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: storesum.v1.BackupRequest.fetches:type_name -> storesum.v1.BackupFetch
+	7,  // 1: storesum.v1.BackupFetch.manifest:type_name -> storesum.v1.Manifest
+	4,  // 2: storesum.v1.BackupResponse.versions:type_name -> storesum.v1.BackupResponse.VersionsEntry
+	8,  // 3: storesum.v1.BackupResponse.deltas:type_name -> storesum.v1.Delta
+	5,  // 4: storesum.v1.BackupResponse.conflicts:type_name -> storesum.v1.BackupResponse.ConflictsEntry
+	6,  // 5: storesum.v1.BackupResponse.restored_epochs:type_name -> storesum.v1.BackupResponse.RestoredEpochsEntry
+	9,  // 6: storesum.v1.BackupResponse.user_data:type_name -> storesum.v1.UserData
+	3,  // 7: storesum.v1.BackupResponse.VersionsEntry.value:type_name -> storesum.v1.ShardVersions
+	10, // 8: storesum.v1.BackupResponse.ConflictsEntry.value:type_name -> storesum.v1.Conflict
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -348,6 +369,7 @@ func file_backup_proto_init() {
 		return
 	}
 	file_state_proto_init()
+	file_user_data_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

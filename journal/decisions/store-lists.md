@@ -15,7 +15,14 @@ Each test or control group needed the operator to edit the chain file.
 
 Lists are immutable. Edits would need versions, and last-writer-wins would lose one silently; a link would also change its meaning.
 
-The table is not in backups, whose format was left alone. The browser keeps a copy of its user's lists instead. An id with neither a value nor a tombstone
+The first version left the table out of backups and relied on the browser's copy. That loses every list made through the API, and any whose
+owner has changed her browser, although nothing can recompute them. A backup now has the table. It is read through a new field of the backup request, not
+a new route, because the previous release then answers with an empty reply instead of an error that looks like an outage. Each backup joins its
+predecessor's entries, since rotation would otherwise delete the last copy 14 days after an unnoticed loss. A restored replica counts as not caught up.
+Failing the backup without the table's majority was tried and dropped: two restored nodes of three have no such majority, nor has a half-upgraded
+chain, and the cells would have gone without a backup. It joins every reachable replica instead, and warns.
+
+For lists newer than the backup, the browser still keeps a copy. An id with neither a value nor a tombstone
 is a loss, which the page reports and repairs under the same id. A query of an unknown list is an error, never an empty selection.
 
 The server rewrites a list to `filter.store` just before it applies the token's scope, so exports and lifts needed no change, and neither did the query engine.

@@ -1,12 +1,17 @@
 package analyst_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
 func TestStoreListsFollowOwnersAndScopes(t *testing.T) {
@@ -87,4 +92,67 @@ func TestDashboardSavesUsesAndRestoresStoreLists(t *testing.T) {
 
 	p.waitForValue(fmt.Sprintf("location.hash = 'token=%s'", f.runCommand(0, "cluster add-token bob")), "")
 	p.waitForText("#lift", "Lift over Rest (shared)", "+20.0%")
+}
+
+func TestBackupRestoresStoreLists(t *testing.T) {
+	t.Parallel()
+	f, backupDirectory := accessFixture{t, startChain(t)}, t.TempDir()
+	formatID := func(name string) string { return "list:0123456789abcdef-" + name }
+	saveList := func(name string) {
+		body := fmt.Sprintf(`{"id":%q,"name":%q,"stores":["N2"]}`, formatID(name), name)
+		f.sendRequest(f.AnalystToken, "POST /v1/store-lists", body, 200)
+	}
+	stopAggregators := func(editDisk func(*localcluster.Aggregator)) {
+		for _, aggregator := range f.Aggregators {
+			aggregator.Kill()
+			editDisk(aggregator)
+		}
+	}
+	startAggregators := func() {
+		requireNoError(t, f.StartAggregators(t.Context()))
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		defer cancel()
+		for _, address := range f.ListHTTPAddresses() { // /readyz covers only the shards.
+			endpoint := client.NewAggregator(address, f.AnalystToken)
+			defer endpoint.Close()
+			requireNoError(t, localcluster.WaitUntil(ctx, func() error {
+				return endpoint.Call(ctx, "GET", "/v1/store-lists", nil, nil)
+			}))
+		}
+	}
+	backup := "backup --chain-dir . --to " + backupDirectory
+	saveList("lost")
+	f.runCommand(0, backup)
+
+	// The next backup keeps the list that every aggregator has lost, and needs only two of them.
+	stopAggregators(func(aggregator *localcluster.Aggregator) {
+		requireNoError(t, os.RemoveAll(filepath.Join(aggregator.DataDirectory, "user-data")))
+	})
+	startAggregators()
+	saveList("deleted")
+	f.runCommand(0, backup)
+	f.Aggregators[2].Kill()
+	f.sendRequest(f.AnalystToken, "POST /v1/store-lists/delete", `{"id":"`+formatID("deleted")+`"}`, 200)
+	saveList("newest")
+	f.runCommand(0, backup)
+
+	formatRestore := func(aggregator *localcluster.Aggregator, dataDirectory string) string {
+		return fmt.Sprintf("restore --from %s --catalog catalog.json --bundle %s --data-dir %s",
+			backupDirectory, aggregator.BundleDirectory, dataDirectory)
+	}
+	stopAggregators(func(aggregator *localcluster.Aggregator) { requireNoError(t, aggregator.Wipe()) })
+	for _, aggregator := range f.Aggregators {
+		f.runCommand(0, formatRestore(aggregator, aggregator.DataDirectory))
+	}
+	startAggregators()
+	reply, _ := f.sendRequest(f.AnalystToken, "GET /v1/store-lists?id="+formatID("deleted"), "", 200)
+	requireSubstrings(t, reply, `"name":"lost","stores":["N2"]`, `"name":"newest","stores":["N2"]`, `"unknown_ids":[]`)
+	if strings.Contains(reply, "deleted") {
+		t.Errorf("the restored lists include a deleted one: %s", reply)
+	}
+
+	paths, err := filepath.Glob(filepath.Join(backupDirectory, "000003-*", "user-data"))
+	requireNoError(t, err)
+	requireNoError(t, os.Truncate(paths[0], 0))
+	requireSubstrings(t, f.runCommand(1, formatRestore(f.Aggregators[0], t.TempDir())), "user-data is damaged")
 }

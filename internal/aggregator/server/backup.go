@@ -35,7 +35,7 @@ func (h *handler) serveBackupRead(e *exchange) error {
 	if len(body) == 0 || body[0] != wire.BackupFormatByte || proto.Unmarshal(body[1:], request) != nil {
 		return httpapi.NewInvalidError("the body is not a request of this release's storesum backup")
 	}
-	response, err := readForBackup(e.request.Context(), h.Node, request)
+	response, err := h.readForBackup(e.request.Context(), request)
 	if err != nil {
 		return refusal.New(refusal.Unavailable, "%v", err)
 	}
@@ -45,13 +45,17 @@ func (h *handler) serveBackupRead(e *exchange) error {
 }
 
 // readForBackup returns the encoded wire.BackupResponse.
-func readForBackup(ctx context.Context, node Node, request *wire.BackupRequest) (encoded []byte, err error) {
+func (h *handler) readForBackup(ctx context.Context, request *wire.BackupRequest) (encoded []byte, err error) {
+	node := h.Node
 	response, catalog := &wire.BackupResponse{}, node.GetCatalog()
 	switch {
 	case request.ChainRevision != catalog.Revision:
 		err = errBackupRevision
 	case len(request.Shards) > 0:
 		err = addVersions(ctx, node, request, response)
+	case request.ReadsUserData:
+		isCurrent := h.StoreLists.Table.ConfirmCurrent() == nil
+		response.UserData = &wire.UserData{Entries: h.StoreLists.Table.GetEntries(), HasCaughtUp: isCurrent}
 	default:
 		response.Deltas, err = readVisibleDeltas(node, catalog, request.Fetches)
 	}

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,8 +28,9 @@ import (
 )
 
 const (
-	fileName                   = "entries"
-	fileFormat encoding.Format = "SSUSERS\x01"
+	directoryName                 = "user-data"
+	fileName                      = "entries"
+	fileFormat    encoding.Format = "SSUSERS\x01"
 )
 
 // Entries maps keys to entries. An entry is immutable.
@@ -55,9 +57,9 @@ type Table struct {
 	refresh     singleflight.Group
 }
 
-// Open returns the table in the directory at path.
-func Open(node Node, path string, logger *slog.Logger) (*Table, error) {
-	directory, err := vfs.Lock(path)
+// Open returns the table in an aggregator's dataDirectory.
+func Open(node Node, dataDirectory string, logger *slog.Logger) (*Table, error) {
+	directory, err := vfs.Lock(filepath.Join(dataDirectory, directoryName))
 	if err != nil {
 		return nil, err
 	}
@@ -76,6 +78,16 @@ func Open(node Node, path string, logger *slog.Logger) (*Table, error) {
 	t.state.Store(saved)
 	t.confirmTime.Store(new(time.Time))
 	return t, nil
+}
+
+// Restore merges the entries of a backup into the table of a stopped aggregator. The replica may lack later writes, so
+// it has to catch up like an empty one.
+func Restore(dataDirectory string, entries Entries) error {
+	t, err := Open(nil, dataDirectory, slog.Default())
+	if err != nil {
+		return err
+	}
+	return errors.Join(t.saveState(Merge(t.GetEntries(), entries)), t.Close())
 }
 
 // Close releases the directory.
@@ -112,15 +124,10 @@ func replacesEntry(offered, held *wire.UserEntry) bool {
 	return cmp.Or(bytes.Compare(offered.Value, held.Value), cmp.Compare(offered.Expiry, held.Expiry)) > 0
 }
 
-func (t *Table) mergeEntries(offered Entries, hasCaughtUp bool) error {
-	if len(offered) == 0 && (!hasCaughtUp || t.state.Load().HasCaughtUp) { // Expired entries wait for the next write.
-		return nil
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	previous, now := t.state.Load(), time.Now().Unix()
-	next := &wire.UserData{Entries: Entries{}, HasCaughtUp: hasCaughtUp || previous.HasCaughtUp}
-	maps.Copy(next.Entries, previous.Entries)
+// Merge returns the join of held and offered with its digest, without expired entries.
+func Merge(held, offered Entries) *wire.UserData {
+	next, now := &wire.UserData{Entries: Entries{}}, time.Now().Unix()
+	maps.Copy(next.Entries, held)
 	for key, entry := range offered {
 		if replacesEntry(entry, next.Entries[key]) {
 			next.Entries[key] = entry
@@ -135,6 +142,18 @@ func (t *Table) mergeEntries(offered Entries, hasCaughtUp bool) error {
 			next.Digest += xxh3.Hash(encoded)
 		}
 	}
+	return next
+}
+
+func (t *Table) mergeEntries(offered Entries, hasCaughtUp bool) error {
+	if len(offered) == 0 && (!hasCaughtUp || t.state.Load().HasCaughtUp) { // Expired entries wait for the next write.
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := t.state.Load()
+	next := Merge(previous.Entries, offered)
+	next.HasCaughtUp = hasCaughtUp || previous.HasCaughtUp
 	if next.Digest == previous.Digest && next.HasCaughtUp == previous.HasCaughtUp {
 		return nil
 	}

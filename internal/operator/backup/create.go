@@ -139,6 +139,12 @@ func writeBackup(
 		return nil, err
 	}
 	defer f.db.Close()
+	// A retry can install a catalog with more shards or revocations, so it must precede the read of the shards.
+	// The previous entries keep the store lists that the aggregators have lost. A deleted list has a tombstone.
+	result.userEntries, err = f.fetchUserEntries(ctx, previous.userEntries)
+	if err != nil {
+		return nil, err
+	}
 	if err := f.fetchShards(ctx); err != nil {
 		return nil, err
 	}

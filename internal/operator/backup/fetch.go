@@ -42,8 +42,10 @@ func (f *fetcher) fetchShards(ctx context.Context) error {
 	// A retry can install a catalog with more shards.
 	for shard := chain.ShardCode(0); int(shard) < len(f.catalog.Placement.Shards); shard++ {
 		revokedCount := len(f.catalog.RevokedSerials)
-		if err := f.fetchShardWithRetries(ctx, shard); err != nil {
-			return fmt.Errorf("shard %d: %w", shard, err)
+		fetch := func(attempt int) error { return f.fetchShard(ctx, shard, attempt) }
+		replicaCount := len(f.catalog.Placement.Shards[shard].Replicas)
+		if err := f.fetchWithRetries(ctx, fmt.Sprint("shard ", shard), replicaCount, fetch); err != nil {
+			return err
 		}
 		// A restore takes the state of a store that the backup's catalog revokes for final, so it must be read after that.
 		if len(f.catalog.RevokedSerials) > revokedCount {
@@ -53,26 +55,30 @@ func (f *fetcher) fetchShards(ctx context.Context) error {
 	return nil
 }
 
-// fetchShardWithRetries tries each replica once, and then goes on until RetryTimeout after the first failure.
-func (f *fetcher) fetchShardWithRetries(ctx context.Context, shard chain.ShardCode) error {
-	err := f.fetchShard(ctx, shard, 0)
+// fetchWithRetries makes minAttempts, and then goes on until RetryTimeout after the first failure.
+func (f *fetcher) fetchWithRetries(
+	ctx context.Context, subject string, minAttempts int, fetch func(attempt int) error,
+) error {
+	err := fetch(0)
 	deadline := time.Now().Add(f.options.RetryTimeout)
-	replicaCount := len(f.catalog.Placement.Shards[shard].Replicas)
 	for attempt := 1; err != nil && ctx.Err() == nil; attempt++ {
-		if attempt >= replicaCount && time.Now().After(deadline) {
+		if attempt >= minAttempts && time.Now().After(deadline) {
 			break
 		}
-		if attempt < replicaCount {
-			f.options.Logger.Warn("retrying a shard", "shard", shard, "error", err)
+		if attempt < minAttempts {
+			f.options.Logger.Warn("retrying a read", "subject", subject, "error", err)
 		}
 		time.Sleep(retryDelay)
 		err = f.discoverNodes(ctx)
 		if err == nil {
 			f.db.SetCatalog(f.catalog)
-			err = f.fetchShard(ctx, shard, attempt)
+			err = fetch(attempt)
 		}
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%s: %w", subject, err)
+	}
+	return nil
 }
 
 // fetchShard passes a read barrier on one replica, and copies each store at the version found there or a later one.

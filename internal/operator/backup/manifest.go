@@ -14,6 +14,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/aggregator/userdata"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
@@ -28,6 +29,8 @@ const (
 	manifestFormat encoding.Format = "SSBCKUP1"
 	// signedCatalogName has the signed objects of the backup's catalog.
 	signedCatalogName = "signed-catalog.json"
+	// userDataName has a wire.UserData.
+	userDataName = "user-data"
 	// storageName is the storage directory of a backup, and of an aggregator's data directory.
 	storageName = "storage"
 	// incompleteName is the directory that a backup or a restore writes, and renames once it is complete.
@@ -42,6 +45,7 @@ type Backup struct {
 	Path string
 	catalogfile.Content
 	Manifest
+	userEntries userdata.Entries
 }
 
 // Manifest describes what a backup's other files must hold.
@@ -51,6 +55,8 @@ type Manifest struct {
 	CatalogHash uint64    `json:"catalog_hash"`
 	// SignedCatalogHash is 0 if the chain was unsigned.
 	SignedCatalogHash uint64 `json:"signed_catalog_hash,omitempty"`
+	// UserDataHash is 0 in a backup of an earlier release.
+	UserDataHash uint64 `json:"user_data_hash,omitempty"`
 	// Generation and Origin identify the cluster's history. One of them changes with each recovery and each total loss.
 	Generation uint64 `json:"generation,omitempty"`
 	Origin     string `json:"origin,omitempty"`
@@ -78,6 +84,9 @@ func Open(path string) (*Backup, error) {
 	err = b.readManifest()
 	if err == nil {
 		err = b.readCatalog()
+	}
+	if err == nil {
+		err = b.readUserData()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is not an intact backup: %w", path, err)
@@ -147,6 +156,9 @@ func (b *Backup) writeManifest() error {
 	if err == nil && b.Snapshot != nil {
 		b.Generation = b.Snapshot.Head().Generation
 		b.SignedCatalogHash, err = b.writeFile(signedCatalogName, b.Snapshot.BuildUpdate(nil).Encode())
+	}
+	if err == nil {
+		err = b.writeUserData()
 	}
 	if err != nil {
 		return err

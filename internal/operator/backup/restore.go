@@ -10,6 +10,7 @@ import (
 
 	"github.com/storesum/storesum/internal/aggregator/clearing"
 	"github.com/storesum/storesum/internal/aggregator/storage"
+	"github.com/storesum/storesum/internal/aggregator/userdata"
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
@@ -105,6 +106,9 @@ func (b *Backup) Restore(
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was restored from %s: %w", b.Path, err)
+	}
+	if err := userdata.Restore(dataDirectory, b.userEntries); err != nil {
+		return nil, err
 	}
 	if err := options.Save(dataDirectory); err != nil {
 		return nil, err
