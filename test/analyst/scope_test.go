@@ -1,6 +1,7 @@
 package analyst_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -51,6 +52,7 @@ func listScopedRequests() map[string][]scopedRequest {
 			{"", `{` + lastDayDates + `,"filter":{"region":["south"]}}`, 403, outside},
 			{"", `{` + lastDayDates + `,"filter":{"store_group":["pilot"]}}`, 403, outside},
 			{"", `{` + lastDayDates + `,"filter":{"attribute":{"format":["express"]}}}`, 403, outside},
+			{"", `{` + lastDayDates + `,"filter":{"store_group":["list:0123456789abcdef"]}}`, 400, outside},
 			{"", `{` + lastDayDates + `,"min_versions":{"N1":1}}`, 403, outside},
 		},
 		"POST /v1/batch": {
@@ -64,6 +66,7 @@ func listScopedRequests() map[string][]scopedRequest {
 			{"?from=2027-01-08&group_by=region&compare_days=7", "", 200, "Oak Street"},
 			{"?from=2027-01-08&compare_days=7&control=first", "", 400, "N2"},
 			{"?from=2027-01-08&compare_days=7&control=pilot", "", 403, outside},
+			{"?from=2027-01-08&compare_days=7&control=list:0123456789abcdef", "", 400, outside},
 		},
 		"POST /v1/estimates/stock-outs":   {{"", milk, 200, `"store_count":1`}, {"", otherStore, 403, outside}},
 		"POST /v1/estimates/hourly-sales": {{"", milk, 200, "6000"}, {"", otherStore, 403, outside}},
@@ -120,6 +123,23 @@ func TestNoRouteShowsAnotherStore(t *testing.T) {
 	reply, _ := f.sendRequest(token, "POST /v1/query", byStore, http.StatusOK, "Accept", client.BinaryMediaTypeV2)
 	if strings.Contains(reply, "N1") || !strings.Contains(reply, "N2") {
 		t.Errorf("the binary result is %q, expected only N2", reply)
+	}
+
+	const changesMediaType = "application/vnd.storesum.changes.v1"
+	reply, _ = f.sendRequest(token, "GET /v1/changes", "", http.StatusOK, "Accept", changesMediaType)
+	if hiddenPattern.MatchString(reply) || !strings.Contains(reply, "Oak Street") {
+		t.Errorf("the binary changes are %q, expected only Oak Street", reply)
+	}
+	// A cursor of the whole chain lists its stores, as that of a token that has since been narrowed does. The reply
+	// repeats their ids for deletion, and has nothing else of them.
+	var page struct{ Cursor string }
+	reply, _ = f.sendRequest(f.AnalystToken, "GET /v1/changes", "", http.StatusOK)
+	requireNoError(t, json.Unmarshal([]byte(reply), &page))
+	reply, _ = f.sendRequest(token, "POST /v1/changes", "cursor="+page.Cursor, http.StatusOK)
+	requireNoError(t, json.Unmarshal([]byte(reply), &page))
+	reply = strings.NewReplacer(page.Cursor, "", `"deleted_stores":["N1","S1"]`, "").Replace(reply)
+	if hiddenPattern.MatchString(reply) {
+		t.Errorf("the changes after a cursor of the whole chain are %q, expected only N2", reply)
 	}
 
 	mixed := f.runCommand(0, "cluster add-token area --store N2 --region south")
