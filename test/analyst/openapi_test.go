@@ -20,6 +20,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/aggregator/server"
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/catalogapi"
@@ -33,9 +34,14 @@ import (
 type checkedServer struct {
 	t         *testing.T
 	document  *openapi3.T
-	address   string
+	baseURL   string
+	client    *http.Client
 	recordTag string // For If-Match.
 	succeeded map[*openapi3.Operation]bool
+}
+
+func newCheckedServer(t *testing.T, baseURL string, httpClient *http.Client) *checkedServer {
+	return &checkedServer{t, loadDocument(t), baseURL, httpClient, "", map[*openapi3.Operation]bool{}}
 }
 
 func loadDocument(t *testing.T) *openapi3.T {
@@ -67,7 +73,7 @@ func (s *checkedServer) callEndpoint(target, token, body string, expectedStatus 
 	t := s.t
 	t.Helper()
 	method, path, _ := strings.Cut(target, " ")
-	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+s.address+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(t.Context(), method, s.baseURL+path, strings.NewReader(body))
 	requireNoError(t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}}
 	if path == catalogapi.RecordPath {
@@ -90,7 +96,7 @@ func (s *checkedServer) callEndpoint(target, token, body string, expectedStatus 
 		requireNoError(t, openapi3filter.ValidateRequest(t.Context(), input))
 		s.succeeded[input.Route.Operation] = true
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := s.client.Do(request)
 	requireNoError(t, err)
 	defer response.Body.Close()
 	reply, err := io.ReadAll(response.Body)
@@ -127,7 +133,7 @@ func (s *checkedServer) putUnsignedCatalog(file chainfile.File) {
 	requireNoError(s.t, catalogfile.Save(cluster.Aggregators[0].BundleDirectory, bundle.Catalog.ProjectFormat5()))
 	requireNoError(s.t, cluster.StartAggregators(s.t.Context()))
 	unsigned := *s
-	unsigned.address = cluster.Aggregators[0].HTTPAddress
+	unsigned.baseURL = "http://" + cluster.Aggregators[0].HTTPAddress
 	encoded, _ := unsigned.callEndpoint("GET /v1/admin/catalog", bundle.OperatorToken, "", 200)
 	unsigned.callEndpoint("PUT /v1/admin/catalog", bundle.OperatorToken, encoded, 200)
 }
@@ -153,13 +159,23 @@ func TestOpenAPIHasEveryQueryField(t *testing.T) {
 	}
 }
 
+func TestOpenAPIHasEveryRoute(t *testing.T) {
+	paths := loadDocument(t).Paths
+	for _, pattern := range server.ListPatterns() {
+		method, path, _ := strings.Cut(pattern, " ")
+		if item := paths.Find(path); item == nil || item.GetOperation(method) == nil {
+			t.Errorf("the OpenAPI file lacks %s", pattern)
+		}
+	}
+}
+
 func TestServerMatchesOpenAPI(t *testing.T) {
 	t.Parallel()
 	cluster := startChain(t)
 	analyst := cluster.AnalystToken
 	operator, err := bundle.ReadToken(filepath.Join(cluster.BundleDirectory, bundle.OperatorTokenFile))
 	requireNoError(t, err)
-	server := &checkedServer{t, loadDocument(t), cluster.Aggregators[0].HTTPAddress, "", map[*openapi3.Operation]bool{}}
+	server := newCheckedServer(t, "http://"+cluster.Aggregators[0].HTTPAddress, http.DefaultClient)
 	const dates = `"from":"2027-01-08","to":"2027-01-08"`
 
 	properties := server.document.Components.Schemas["Query"].Value.Properties
@@ -216,6 +232,13 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 		server.callEndpoint(target, analyst, `{"range":"last_8_days","filter":{"category":["milk"]}}`, 400)
 		server.callEndpoint(target, analyst, `{"range":"today","filter":{"category":["milk"],"hour_of_day":[9]}}`, 400)
 	}
+	const listID = `"id":"list:0123456789abcdef"`
+	server.callEndpoint("POST /v1/store-lists", analyst, `{`+listID+`,"name":"Pilot","stores":["N1"]}`, 200)
+	server.callEndpoint("POST /v1/store-lists", analyst, `{`+listID+`,"name":"Other","stores":["N1"]}`, 409)
+	reply, _ = server.callEndpoint("GET /v1/store-lists?id=list:0", analyst, "", 200)
+	requireSubstrings(t, reply, "Pilot", `"unknown_ids":["list:0"]`)
+	server.callEndpoint("POST /v1/store-lists/delete", analyst, `{`+listID+`}`, 200)
+	server.callEndpoint("GET /v1/sign-in", "", "", 200)
 	server.callEndpoint("POST /v1/admin/gaps/clear", operator, `{"store":"N1",`+dates+`}`, 200)
 	server.callEndpoint("POST /v1/admin/gaps/clear", operator, `{"store":"X9",`+dates+`}`, 400)
 	encoded, _ := server.callEndpoint("GET /v1/admin/catalog", operator, "", 200)
@@ -239,7 +262,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 
 	for path, item := range server.document.Paths.Map() {
 		for method, operation := range item.Operations() {
-			if !server.succeeded[operation] {
+			if !server.succeeded[operation] && !slices.Contains(providerPaths, path) {
 				t.Errorf("no successful request covers %s %s", method, path)
 			}
 			if operation.Security == nil || len(*operation.Security) > 0 {

@@ -1,8 +1,12 @@
 package analyst_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/cookiejar"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -120,4 +124,45 @@ func TestAPIAcceptsAccessTokensOfTheProvider(t *testing.T) {
 	f.waitForReplies(token, "[N2]", f.urls[:2]...)
 	f.runCommand(0, "cluster revoke-user report-job")
 	f.waitForReplies(token, "unauthorized: the operator has revoked", f.urls[:2]...)
+}
+
+// providerPaths succeed only with a provider, so TestSignInMatchesOpenAPI covers them for TestServerMatchesOpenAPI.
+var providerPaths = []string{"/v1/sign-in/start", "/v1/sign-in/finish", "/v1/sign-out"}
+
+func TestSignInMatchesOpenAPI(t *testing.T) {
+	t.Parallel()
+	f := startSignInChain(t)
+	jar, err := cookiejar.New(nil)
+	requireNoError(t, err)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: f.tlsConfig}, Jar: jar}
+	defer httpClient.CloseIdleConnections()
+	server := newCheckedServer(t, strings.TrimSuffix(f.urls[0], "/"), httpClient)
+	var replies struct{ URL, Verifier, Token string }
+	postJSON := func(path, body string) {
+		reply, _ := server.callEndpoint("POST "+path, "", body, 200)
+		requireNoError(t, json.Unmarshal([]byte(reply), &replies))
+	}
+	getFinalURL := func(response *http.Response, err error) *url.URL {
+		requireNoError(t, err)
+		requireNoError(t, response.Body.Close())
+		return response.Request.URL
+	}
+	postJSON("/v1/sign-in/start", fmt.Sprintf(`{"redirect_uri":%q}`, f.urls[0]))
+	location := getFinalURL(httpClient.Get(replies.URL)) //nolint:bodyclose // getFinalURL closes it.
+	for _, prompt := range []string{"login", "consent"} {
+		form := url.Values{"prompt": {prompt}, "login": {"ann+office"}, "password": {"password"}}
+		location = getFinalURL(httpClient.PostForm(location.String(), form)) //nolint:bodyclose // As above.
+	}
+	callback := fmt.Sprintf(`{"redirect_uri":%q,"code":%q,"verifier":%q}`,
+		f.urls[0], location.Query().Get("code"), replies.Verifier)
+	postJSON("/v1/sign-in/finish", callback)
+	server.callEndpoint("POST /v1/sign-out", replies.Token, "{}", 204)
+	server.callEndpoint("POST /v1/sign-out", replies.Token, "{}", 401)
+	server.callEndpoint("POST /v1/sign-out", f.AnalystToken, "{}", 400)
+	server.callEndpoint("POST /v1/sign-in/finish", "", callback, 401) // A code works once.
+	for _, path := range providerPaths {
+		if !server.succeeded[server.document.Paths.Find(path).Post] {
+			t.Errorf("no successful request covers POST %s", path)
+		}
+	}
 }

@@ -203,6 +203,108 @@ paths:
         "304": {description: The list still has the entity tag in If-None-Match.}
         "401": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Error"}
+  /v1/store-lists:
+    get:
+      operationId: listStoreLists
+      summary: Get the caller's own store lists, the shared ones and those of each id
+      parameters: [{name: id, in: query, schema: {type: array, items: {type: string}}}]
+      responses:
+        "200":
+          description: The lists that have only the token's stores, by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedStoreLists"}}}
+        "304": {description: The reply still has the entity tag in If-None-Match.}
+        "401": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+    post:
+      operationId: saveStoreList
+      summary: Save an immutable store list
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewStoreList"}}}
+      responses:
+        "200":
+          description: A majority has saved it. Repeating the request is harmless.
+          content: {application/json: {schema: {type: object}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/store-lists/delete:
+    post:
+      operationId: deleteStoreList
+      summary: Delete a store list, as its owner or the operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+      responses:
+        "200":
+          description: A majority has saved the deletion.
+          content: {application/json: {schema: {type: object}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/sign-in:
+    get:
+      operationId: getSignInStatus
+      summary: Tell whether the chain has single sign-on
+      security: []
+      responses:
+        "200":
+          description: The setting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInStatus"}}}
+  /v1/sign-in/start:
+    post:
+      operationId: startSignIn
+      summary: Start an authorization code flow with PKCE
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignInRequest"}}}
+      responses:
+        "200":
+          description: The client keeps state and verifier, and opens url.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInAttempt"}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/sign-in/finish:
+    post:
+      operationId: finishSignIn
+      summary: Exchange the provider's authorization code for a session
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignInCallback"}}}
+      responses:
+        "200":
+          description: The session.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/sign-out:
+    post:
+      operationId: signOut
+      summary: End the session of the bearer token
+      security: [{analystToken: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "204": {description: A majority has saved the sign-out.}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "403": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
   /v1/admin/gaps/clear:
     post:
       operationId: clearGaps
@@ -394,7 +496,10 @@ paths:
 
 components:
   securitySchemes:
-    analystToken: {type: http, scheme: bearer, description: A named token or the content of analyst.token.}
+    analystToken:
+      type: http
+      scheme: bearer
+      description: A named token, the content of analyst.token, a session's token or the provider's access token.
     basicToken: {type: http, scheme: basic, description: Any user name with a token as the password.}
     operatorToken: {type: http, scheme: bearer, description: The content of operator.token.}
   headers:
@@ -1035,3 +1140,46 @@ components:
         fiscal_period: {type: string}
         fiscal_quarter: {type: string}
         fiscal_year: {type: string}
+    NewStoreList:
+      type: object
+      required: [id, name, stores]
+      properties:
+        id: {type: string, pattern: "^list:[A-Za-z0-9-]{16,64}$", description: Chosen at random by the client.}
+        name: {type: string, description: 1 to 200 bytes.}
+        stores: {type: array, minItems: 1, items: {type: string}}
+        is_shared: {type: boolean, description: Offer it to every analyst who may see all of its stores.}
+    SavedStoreLists:
+      type: object
+      required: [lists, unknown_ids, owner_key]
+      properties:
+        lists:
+          type: array
+          items:
+            type: object
+            required: [id, name, stores, is_shared, owner, is_own]
+            properties:
+              id: {type: string, description: A value for filter.store_group and control.}
+              name: {type: string}
+              stores: {type: array, items: {type: string}}
+              is_shared: {type: boolean}
+              owner: {type: string}
+              is_own: {type: boolean}
+        unknown_ids: {type: array, items: {type: string}, description: Requested ids that are neither saved nor deleted.}
+        owner_key: {type: string, description: Identifies the caller as an owner.}
+    SignInStatus: {type: object, required: [is_enabled], properties: {is_enabled: {type: boolean}}}
+    SignInRequest: {type: object, required: [redirect_uri], properties: {redirect_uri: {type: string}}}
+    SignInAttempt:
+      type: object
+      required: [url, state, verifier]
+      properties: {url: {type: string}, state: {type: string}, verifier: {type: string}}
+    SignInCallback:
+      type: object
+      required: [redirect_uri, code, verifier]
+      properties: {redirect_uri: {type: string}, code: {type: string}, verifier: {type: string}}
+    Session:
+      type: object
+      required: [token, expires_in]
+      properties:
+        token: {type: string, description: A bearer token.}
+        expires_in: {type: integer, description: In seconds.}
+        sign_out_url: {type: string, description: "Ends the provider's own session, if it offers that."}
