@@ -14,6 +14,7 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/bundle"
 	"github.com/storesum/storesum/internal/importer"
+	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/operator/inspect"
 )
 
@@ -99,7 +100,7 @@ func (f *importFlags) runImport(command *cobra.Command, paths []string) error {
 		}
 	}
 	if f.mappingPath != "" {
-		options.Mapping, err = importer.ReadMapping(f.mappingPath)
+		options.Mapping, err = mapping.ReadFile(f.mappingPath)
 		if err != nil {
 			return err
 		}

@@ -20,7 +20,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/relay"
 	"github.com/storesum/storesum/internal/gateway/server"
 	"github.com/storesum/storesum/internal/httpapi"
-	"github.com/storesum/storesum/internal/importer"
+	"github.com/storesum/storesum/internal/importer/mapping"
 	"github.com/storesum/storesum/internal/importer/watch"
 	"github.com/storesum/storesum/internal/lane"
 	"github.com/storesum/storesum/internal/outbox"
@@ -188,7 +188,7 @@ func followCatalog(
 
 func newWatcher(options relayOptions, node *relay.Relay) (_ *watch.Watcher, err error) {
 	if options.mappingPath != "" {
-		options.watch.Options.Mapping, err = importer.ReadMapping(options.mappingPath)
+		options.watch.Options.Mapping, err = mapping.ReadFile(options.mappingPath)
 		if err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain/chainfile"
+	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
 // caseCatalog has store S0001, which opened on 2026-01-01 in America/Chicago and starts its days at 04:00.
@@ -26,7 +27,7 @@ func readCase(t *testing.T, input caseInput) (*Import, error) {
 	for index, name := range names {
 		names[index] = filepath.Join("testdata/cases", name)
 	}
-	mapping := must(parseMapping(strings.NewReader(mappingText)))
+	mapping := must(mapping.Parse(strings.NewReader(mappingText)))
 	catalog := *caseCatalog
 	catalog.CurrencyDecimals = mapping.CurrencyDecimals
 	return Read(t.Context(), names[1:], Options{Catalog: &catalog, Mapping: mapping})
@@ -112,7 +113,7 @@ func TestDateKeysGiveTheBusinessDayAndHour(t *testing.T) {
 		{"business_date.yaml business_date.csv", " date:=> business_date:"}: "2027-01-04 1",
 		{"till.yaml utc_times.csv", "time_zone: UTC"}:                       "2027-01-03 3",
 	} {
-		day, slot := caseCatalog.Stores[0].Calendar.GetSlot(must(readCase(t, input)).entries[0].time)
+		day, slot := caseCatalog.Stores[0].Calendar.GetSlot(must(readCase(t, input)).entries[0].Time)
 		if actual := fmt.Sprint(day, slot.HourOfDay()); actual != expected {
 			t.Errorf("%v: got %s, expected %s", input, actual, expected)
 		}
@@ -121,7 +122,7 @@ func TestDateKeysGiveTheBusinessDayAndHour(t *testing.T) {
 
 func TestLinkToAnotherStoreIsDropped(t *testing.T) {
 	result := must(readCase(t, caseInput{names: "poslog.yaml other_store_link.xml"}))
-	if refund := result.entries[1].parts[0]; refund.originalID != "" || refund.amountCents != 5000 {
-		t.Errorf("the return is %s, expected 5000 cents and no original_id", refund.encoded)
+	if refund := result.entries[1].Parts[0]; refund.OriginalID != "" || refund.AmountCents != 5000 {
+		t.Errorf("the return is %s, expected 5000 cents and no original_id", refund.Encoded)
 	}
 }

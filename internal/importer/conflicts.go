@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 // The remedies of a conflict with a recorded receipt.
@@ -19,26 +21,26 @@ const (
 )
 
 // addMatched compares e with the recorded receipt that has its number and time.
-func (p *importPlan) addMatched(e *entry, recorded *recordedReceipt) {
-	if recorded.id != e.id {
-		p.gatewayIDs[e.id] = recorded.id
+func (p *importPlan) addMatched(e *receipt.Entry, recorded *recordedReceipt) {
+	if recorded.id != e.ID {
+		p.gatewayIDs[e.ID] = recorded.id
 	}
-	totals := e.listTotals()
+	totals := e.ListTotals()
 	switch {
 	case p.hasOtherOriginal(e, recorded):
 		p.rejectConflict(e, recorded, remedyChanged)
 	case recorded.hasTotals(totals):
 		p.duplicates = append(p.duplicates, e)
-	case recorded.hasTotals(e.listEarlierTotals()):
+	case recorded.hasTotals(e.ListEarlierTotals()):
 		p.duplicates = append(p.duplicates, e)
 		if !slices.Contains(p.report.Warnings, warningEarlierUnits) {
 			p.report.Warnings = append(p.report.Warnings, warningEarlierUnits)
 		}
 	// A later export can add a return to a recorded receipt.
-	case recorded.time.Unix() == e.time.Unix() &&
+	case recorded.time.Unix() == e.Time.Unix() &&
 		slices.Equal(recorded.parts, totals[:min(len(recorded.parts), len(totals))]):
 		extended := *e
-		extended.recordedPartCount = len(recorded.parts)
+		extended.RecordedPartCount = len(recorded.parts)
 		p.unsent = append(p.unsent, &extended)
 	default:
 		p.rejectConflict(e, recorded, remedyChanged)
@@ -47,37 +49,26 @@ func (p *importPlan) addMatched(e *entry, recorded *recordedReceipt) {
 
 const warningEarlierUnits = "receipts that an earlier release recorded keep the units of each item's last Quantity"
 
-// listEarlierTotals returns the totals that earlier releases recorded, which read an item's last Quantity.
-func (e *entry) listEarlierTotals() []partTotal {
-	totals := e.listTotals()
-	for kind, units := range e.earlierUnitDifferences {
-		if index := slices.IndexFunc(totals, func(t partTotal) bool { return t.kind == lineKind(kind) }); index >= 0 {
-			totals[index].units += units
-		}
-	}
-	return totals
-}
-
 // hasOtherOriginal reports whether a part of e names an original that no recorded part with its amount does.
-func (p *importPlan) hasOtherOriginal(e *entry, recorded *recordedReceipt) bool {
+func (p *importPlan) hasOtherOriginal(e *receipt.Entry, recorded *recordedReceipt) bool {
 	return slices.ContainsFunc(
-		e.parts[:min(len(e.parts), len(recorded.originalIDs))],
-		func(linked receiptTransaction) bool {
+		e.Parts[:min(len(e.Parts), len(recorded.originalIDs))],
+		func(linked receipt.Transaction) bool {
 			for index, id := range recorded.originalIDs {
-				if recorded.parts[index].amountCents == linked.amountCents && id != "" &&
-					(canBeSameID(id, linked.originalID) || id == p.translateOriginalID(linked.originalID)) {
+				if recorded.parts[index].AmountCents == linked.AmountCents && id != "" &&
+					(receipt.CanBeSameID(id, linked.OriginalID) || id == p.translateOriginalID(linked.OriginalID)) {
 					return false
 				}
 			}
-			return linked.originalID != ""
+			return linked.OriginalID != ""
 		},
 	)
 }
 
-func describeParts(totals []partTotal, originalIDs []string) string {
+func describeParts(totals []receipt.PartTotal, originalIDs []string) string {
 	var texts []string
 	for _, total := range totals {
-		texts = append(texts, fmt.Sprintf("%d minor units and a quantity of %d", total.amountCents, total.units))
+		texts = append(texts, fmt.Sprintf("%d minor units and a quantity of %d", total.AmountCents, total.Units))
 	}
 	for _, id := range slices.Compact(slices.Clone(originalIDs)) {
 		if id != "" {
@@ -87,20 +78,20 @@ func describeParts(totals []partTotal, originalIDs []string) string {
 	return cmp.Or(strings.Join(texts, ", "), "no item")
 }
 
-func (p *importPlan) rejectConflict(e *entry, recorded *recordedReceipt, remedy string) {
+func (p *importPlan) rejectConflict(e *receipt.Entry, recorded *recordedReceipt, remedy string) {
 	p.addConflict(e, recorded, fmt.Sprintf(
 		"the receipt is already recorded as %q, at %s with %s, and this copy has %s; %s", recorded.id,
-		recorded.time.In(e.time.Location()).Format(time.RFC3339), describeParts(recorded.parts, recorded.originalIDs),
-		describeParts(e.listTotals(), e.originalIDs), remedy))
+		recorded.time.In(e.Time.Location()).Format(time.RFC3339), describeParts(recorded.parts, recorded.originalIDs),
+		describeParts(e.ListTotals(), e.OriginalIDs), remedy))
 }
 
 // addConflict also makes gaps of the days of recorded and its originals, since either receipt can be the wrong one.
-func (p *importPlan) addConflict(e *entry, recorded *recordedReceipt, message string) {
+func (p *importPlan) addConflict(e *receipt.Entry, recorded *recordedReceipt, message string) {
 	both := *e
-	both.originalIDs = slices.DeleteFunc(slices.Concat(e.originalIDs, recorded.originalIDs),
+	both.OriginalIDs = slices.DeleteFunc(slices.Concat(e.OriginalIDs, recorded.originalIDs),
 		func(id string) bool { return id == "" })
-	rejection := both.buildRecord(codeConflict, message)
-	rejection.recordedDay = p.getBusinessDay(recorded.time)
-	rejection.isOutsideTotals = rejection.isOutsideTotals || p.hasOtherOriginal(e, recorded)
+	rejection := both.BuildRecord(receipt.CodeConflict, message)
+	rejection.RecordedDay = p.GetBusinessDay(recorded.time)
+	rejection.IsOutsideTotals = rejection.IsOutsideTotals || p.hasOtherOriginal(e, recorded)
 	p.allRejections = append(p.allRejections, rejection)
 }

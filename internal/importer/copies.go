@@ -3,38 +3,41 @@ package importer
 import (
 	"fmt"
 	"slices"
+
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 // removeCopies keeps the first entry with each id. If the copies of a receipt differ, or one is invalid or has no item
 // left, it rejects them all, since any of them may be the outdated or incomplete one.
 func (i *Import) removeCopies() {
-	firstEntries, otherCopies := make(map[string]*entry, len(i.entries)), map[string]Rejection{}
+	firstEntries, otherCopies := make(map[string]*receipt.Entry, len(i.entries)), map[string]receipt.Rejection{}
 	for _, rejection := range i.rejections {
 		otherCopies[rejection.ID] = rejection.Rejection
 	}
 	for _, e := range slices.Concat(i.entries, i.emptyEntries) {
-		first := firstEntries[e.id]
-		if first == nil || first.isPredecessor(e.time) {
-			firstEntries[e.id] = e
-		} else if first.contentHash != e.contentHash && !e.isPredecessor(first.time) {
-			otherCopies[e.id] = Rejection{File: e.source.path, Lines: e.fileLines}
+		first := firstEntries[e.ID]
+		if first == nil || first.IsPredecessor(e.Time) {
+			firstEntries[e.ID] = e
+		} else if first.ContentHash != e.ContentHash && !e.IsPredecessor(first.Time) {
+			otherCopies[e.ID] = receipt.Rejection{File: e.Source.Path, Lines: e.FileLines}
 		}
 	}
-	isRemoved := func(e *entry) bool {
-		first := firstEntries[e.id]
-		other, hasOtherCopy := otherCopies[e.id]
+	isRemoved := func(e *receipt.Entry) bool {
+		first := firstEntries[e.ID]
+		other, hasOtherCopy := otherCopies[e.ID]
 		switch {
-		case e.isPredecessor(first.time):
+		case e.IsPredecessor(first.Time):
 			return false
-		case hasOtherCopy && e.isReceipt():
-			i.rejections = append(i.rejections, e.buildRecord(codeConflict, fmt.Sprintf(
+		case hasOtherCopy && e.IsReceipt():
+			i.rejections = append(i.rejections, e.BuildRecord(receipt.CodeConflict, fmt.Sprintf(
 				"%s:%d and %s:%d have this id with other content; keep only the latest copy, or put all rows of "+
 					"the receipt in one file, or narrow receipt_scope if they are two receipts",
-				first.source.path, first.fileLines[0], other.File, other.Lines[0])))
-		case e.contentHash != first.contentHash:
+				first.Source.Path, first.FileLines[0], other.File, other.Lines[0])))
+		case e.ContentHash != first.ContentHash:
 			i.conflictingLines = append(i.conflictingLines, e)
 		case e != first:
-			i.report.Duplicates += len(e.parts)
+			i.report.Duplicates += len(e.Parts)
 		default:
 			return false
 		}
@@ -46,51 +49,51 @@ func (i *Import) removeCopies() {
 // removeCopiesWithoutSeconds removes the receipts of an export without seconds whose id under receipt_scope: time is
 // that of another copy without its seconds. It rejects those that have other totals.
 func (i *Import) removeCopiesWithoutSeconds() {
-	if i.mapping.ReceiptScope != scopeTime {
+	if i.Mapping.ReceiptScope != mapping.ScopeTime {
 		return
 	}
-	getKey := func(e *entry) receiptKey {
-		key := parseID(e.id)
-		return receiptKey{lane: key.lane, number: key.number}
+	getKey := func(e *receipt.Entry) receipt.Key {
+		key := receipt.ParseID(e.ID)
+		return receipt.Key{Lane: key.Lane, Number: key.Number}
 	}
-	hasWholeMinuteEntry, exactEntries := map[int64]bool{}, map[receiptKey][]*entry{}
+	hasWholeMinuteEntry, exactEntries := map[int64]bool{}, map[receipt.Key][]*receipt.Entry{}
 	for _, e := range i.entries {
-		if isWholeMinute(e.time) {
-			hasWholeMinuteEntry[e.time.Unix()/secondsPerMinute] = true
+		if mapping.IsWholeMinute(e.Time) {
+			hasWholeMinuteEntry[e.Time.Unix()/mapping.SecondsPerMinute] = true
 		}
 	}
 	for _, e := range slices.Concat(i.entries, i.emptyEntries) {
-		minute := e.time.Unix() / secondsPerMinute
-		if e.isReceipt() && !isWholeMinute(e.time) && (hasWholeMinuteEntry[minute] || hasWholeMinuteEntry[minute+1]) {
+		minute := e.Time.Unix() / mapping.SecondsPerMinute
+		if e.IsReceipt() && !mapping.IsWholeMinute(e.Time) && (hasWholeMinuteEntry[minute] || hasWholeMinuteEntry[minute+1]) {
 			exactEntries[getKey(e)] = append(exactEntries[getKey(e)], e)
 		}
 	}
-	findExactCopy := func(e *entry) (found *entry, isEqual bool) {
-		if !e.isReceipt() || !isWholeMinute(e.time) {
+	findExactCopy := func(e *receipt.Entry) (found *receipt.Entry, isEqual bool) {
+		if !e.IsReceipt() || !mapping.IsWholeMinute(e.Time) {
 			return nil, false
 		}
 		for _, exact := range exactEntries[getKey(e)] {
-			if !isEqual && canBeSameTime(e.time, exact.time) {
-				found, isEqual = exact, slices.Equal(e.listTotals(), exact.listTotals())
+			if !isEqual && mapping.CanBeSameTime(e.Time, exact.Time) {
+				found, isEqual = exact, slices.Equal(e.ListTotals(), exact.ListTotals())
 			}
 		}
 		return found, isEqual
 	}
 	// In an export with seconds, one such pair is two receipts. Several suggest exports joined without a header.
-	pairCount := len(selectEntries(i.entries, func(e *entry) bool {
+	pairCount := len(selectEntries(i.entries, func(e *receipt.Entry) bool {
 		_, isEqual := findExactCopy(e)
-		return isEqual && !e.lacksSeconds
+		return isEqual && !e.LacksSeconds
 	}))
-	i.entries = slices.DeleteFunc(i.entries, func(e *entry) bool {
+	i.entries = slices.DeleteFunc(i.entries, func(e *receipt.Entry) bool {
 		switch exact, isEqual := findExactCopy(e); {
-		case exact == nil, !e.lacksSeconds && (!isEqual || pairCount == 1):
+		case exact == nil, !e.LacksSeconds && (!isEqual || pairCount == 1):
 			return false
-		case e.lacksSeconds && isEqual:
-			i.report.Duplicates += len(e.parts)
+		case e.LacksSeconds && isEqual:
+			i.report.Duplicates += len(e.Parts)
 		default:
-			i.rejections = append(i.rejections, e.buildRecord(codeConflict, fmt.Sprintf(
+			i.rejections = append(i.rejections, e.BuildRecord(receipt.CodeConflict, fmt.Sprintf(
 				"%s:%d may be this receipt with the seconds of its time; keep that copy, or change this time by a "+
-					"second if they are two receipts", exact.source.path, exact.fileLines[0])))
+					"second if they are two receipts", exact.Source.Path, exact.FileLines[0])))
 		}
 		return true
 	})

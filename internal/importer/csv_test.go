@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
 const tillHeader = "Lane,Receipt,Time,Shopper,Category,Qty,Amount,Type\n"
@@ -90,12 +92,12 @@ func TestOriginalTimeIsConvertedToTheStoresDate(t *testing.T) {
 func TestNormalizeNumber(t *testing.T) {
 	for _, spelling := range []string{"1001", "001001", "1001.0", "1001,00", "1,001", "'1001", `="01001"`,
 		"1.001e+03"} {
-		if actual := normalizeNumber(spelling); actual != "1001" {
+		if actual := mapping.NormalizeNumber(spelling); actual != "1001" {
 			t.Errorf("normalizeNumber(%q) = %q, expected 1001", spelling, actual)
 		}
 	}
 	for _, id := range []string{"", "0", "1.001", "1001.5", "A001", "1.5e+00", "12e5"} {
-		if actual := normalizeNumber(id); actual != id {
+		if actual := mapping.NormalizeNumber(id); actual != id {
 			t.Errorf("normalizeNumber(%q) = %q, expected no change", id, actual)
 		}
 	}
@@ -123,7 +125,7 @@ func TestCurrencies(t *testing.T) {
 }
 
 func TestDecimalsAreThoseOfTheChain(t *testing.T) {
-	catalog, mapping := *caseCatalog, must(ReadMapping("testdata/cases/till.yaml"))
+	catalog, mapping := *caseCatalog, must(mapping.ReadFile("testdata/cases/till.yaml"))
 	catalog.CurrencyDecimals = new(0)
 	result, err := Read(t.Context(), []string{"testdata/cases/one_sale.csv"}, Options{Catalog: &catalog, Mapping: mapping})
 	totals, messages := runDryRun(t, result, err)

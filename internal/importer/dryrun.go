@@ -14,6 +14,7 @@ import (
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/gateway/privacy"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 // lowIdentifiedShare is the share of baskets with a shopper id under which a dry run explains the setting.
@@ -63,27 +64,27 @@ func (i *Import) DryRun(ctx context.Context, onProgress func(int)) (*Report, err
 	report.Accepted = countParts(entries)
 	for _, e := range i.conflictingLines {
 		report.Rejected = append(report.Rejected,
-			e.buildRejection(codeConflict, "an earlier transaction has this id and other content"))
+			e.BuildRejection(receipt.CodeConflict, "an earlier transaction has this id and other content"))
 	}
 	report.setTotals(plan, entries)
 	p := &preview{
 		Import: i,
-		buffer: privacy.NewBuffer(i.catalog, i.store.Code), released: privacy.MemoryCells{},
+		buffer: privacy.NewBuffer(i.Catalog, i.Store.Code), released: privacy.MemoryCells{},
 	}
 	for index, e := range entries {
-		if err := cmp.Or(ctx.Err(), p.addSale(e.parts[0].encoded, uint64(index+1))); err != nil {
+		if err := cmp.Or(ctx.Err(), p.addSale(e.Parts[0].Encoded, uint64(index+1))); err != nil {
 			return nil, err
 		}
-		onProgress(len(e.parts))
+		onProgress(len(e.Parts))
 	}
 	if len(entries) > 0 {
 		// The last day must close for its category breakdown to be released.
-		_, dayEnd := i.store.Calendar.GetDayBounds(i.getBusinessDay(entries[len(entries)-1].time))
-		if err := p.runRelease(dayEnd.Add(i.catalog.GetLateWindow()+privacy.GracePeriod), true); err != nil {
+		_, dayEnd := i.Store.Calendar.GetDayBounds(i.GetBusinessDay(entries[len(entries)-1].Time))
+		if err := p.runRelease(dayEnd.Add(i.Catalog.GetLateWindow()+privacy.GracePeriod), true); err != nil {
 			return nil, err
 		}
 	}
-	report.Folding = measureFolding(i.catalog, p.released, p.salesCents)
+	report.Folding = measureFolding(i.Catalog, p.released, p.salesCents)
 	return report, nil
 }
 
@@ -96,7 +97,7 @@ type preview struct {
 }
 
 func (p *preview) addSale(encoded []byte, sequence uint64) error {
-	transaction, err := parseTransaction(encoded)
+	transaction, err := receipt.ParseTransaction(encoded)
 	if err != nil || transaction.Type != pos.Sale {
 		return err
 	}
@@ -109,9 +110,9 @@ func (p *preview) addSale(encoded []byte, sequence uint64) error {
 		Sequence: sequence, Shopper: transaction.Shopper, ReceivedAt: transaction.Time,
 		Lines: make([]basket.Line, len(transaction.Items)),
 	}
-	sale.Day, sale.Slot = p.store.Calendar.GetSlot(transaction.Time)
+	sale.Day, sale.Slot = p.Store.Calendar.GetSlot(transaction.Time)
 	for index, item := range transaction.Items {
-		category := p.index.ResolveCategory(item.Category)
+		category := p.Index.ResolveCategory(item.Category)
 		sale.Lines[index] = basket.Line{Category: category, Units: item.Units, AmountCents: item.AmountCents}
 		p.salesCents += item.AmountCents
 	}
@@ -121,7 +122,7 @@ func (p *preview) addSale(encoded []byte, sequence uint64) error {
 
 func (p *preview) runRelease(now time.Time, isForced bool) error {
 	release, err := p.buffer.Run(privacy.RunOptions{Now: now, IsSettle: isForced}, p.released)
-	p.buffer.Prune(cell.GetDay(now) - cell.Day(p.catalog.CorrectionWindowDays))
+	p.buffer.Prune(cell.GetDay(now) - cell.Day(p.Catalog.CorrectionWindowDays))
 	p.released.Apply(release.Cells)
 	return err
 }

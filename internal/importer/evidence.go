@@ -14,14 +14,20 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/dayreport"
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
-var transactionTypes = [...]string{kindSale: client.TypeSale, kindReturn: client.TypeReturn, kindVoid: client.TypeVoid}
+var transactionTypes = [...]string{
+	mapping.KindSale:   client.TypeSale,
+	mapping.KindReturn: client.TypeReturn,
+	mapping.KindVoid:   client.TypeVoid,
+}
 
 // listLinkedDates returns the dates of the unsent entries. If hasEvidence is set, it adds those of the duplicates, and
 // those on which any of them can have an original or a void.
 func (p *importPlan) listLinkedDates(hasEvidence bool) []string {
-	days, window := map[cell.Day]bool{}, cell.Day(p.catalog.CorrectionWindowDays)
+	days, window := map[cell.Day]bool{}, cell.Day(p.Catalog.CorrectionWindowDays)
 	entries := slices.Concat(p.unsent, p.duplicates)
 	if !hasEvidence {
 		entries, window = p.unsent, 0
@@ -34,23 +40,23 @@ func (p *importPlan) listLinkedDates(hasEvidence bool) []string {
 	return formatDates(days)
 }
 
-func countPartsByDay(entries []*entry) map[cell.Day]int64 {
+func countPartsByDay(entries []*receipt.Entry) map[cell.Day]int64 {
 	counts := map[cell.Day]int64{}
 	for _, e := range entries {
-		counts[e.getDay()] += int64(len(e.parts))
+		counts[e.GetDay()] += int64(len(e.Parts))
 	}
 	return counts
 }
 
 // describeParts returns the transactions of entries as the gateway would list them.
-func (p *importPlan) describeParts(entries []*entry) []client.RecordedTransaction {
+func (p *importPlan) describeParts(entries []*receipt.Entry) []client.RecordedTransaction {
 	transactions := make([]client.RecordedTransaction, 0, len(entries))
 	for _, e := range entries {
-		for index, added := range e.parts {
+		for index, added := range e.Parts {
 			id, originalID := p.getGatewayIDs(e, index)
 			transactions = append(transactions, client.RecordedTransaction{
-				ID: id, Type: transactionTypes[added.kind], Time: e.time,
-				OriginalID: &originalID, Units: added.units, AmountCents: added.amountCents,
+				ID: id, Type: transactionTypes[added.Kind], Time: e.Time,
+				OriginalID: &originalID, Units: added.Units, AmountCents: added.AmountCents,
 			})
 		}
 	}
@@ -65,7 +71,7 @@ func (p *importPlan) sumDays(recorded []client.RecordedTransaction) (before, aft
 	}
 	added := slices.DeleteFunc(p.describeParts(p.unsent),
 		func(t client.RecordedTransaction) bool { return isRecorded[t.ID] })
-	return dayreport.SumDays(recorded, p.getBusinessDay), dayreport.SumDays(append(added, recorded...), p.getBusinessDay)
+	return dayreport.SumDays(recorded, p.GetBusinessDay), dayreport.SumDays(append(added, recorded...), p.GetBusinessDay)
 }
 
 // addTrustedTotals gives totals to each day of the files that has none. The operator asserts that the
@@ -94,15 +100,15 @@ func (p *importPlan) refuseDifferingDays(before, after dayreport.Days) (refusals
 			delete(p.totals, day)
 		}
 	}
-	hasRefusedDay := func(e *entry) bool { return isRefused[e.getDay()] }
+	hasRefusedDay := func(e *receipt.Entry) bool { return isRefused[e.GetDay()] }
 	p.refused = selectEntries(p.unsent, hasRefusedDay)
 	p.unsent = slices.DeleteFunc(p.unsent, hasRefusedDay)
 	// Without the first line with its id, the gateway would record a conflicting one.
 	refusedIDs := map[string]bool{}
 	for _, e := range p.refused {
-		refusedIDs[e.id] = true
+		refusedIDs[e.ID] = true
 	}
-	p.conflictingLines = selectEntries(p.conflictingLines, func(e *entry) bool { return !refusedIDs[e.id] })
+	p.conflictingLines = selectEntries(p.conflictingLines, func(e *receipt.Entry) bool { return !refusedIDs[e.ID] })
 	return refusals
 }
 

@@ -7,14 +7,11 @@ package importer
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,32 +19,20 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/importer/dayreport"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 const (
-	reportIDPrefix = "import:"
 	// maxReportCount bounds the reports of single rejections, since the gateway keeps a limited number. Past it, the
 	// rejections of a file share one id.
 	maxReportCount = 2000
 )
 
-// formatReportID returns the id of a report. The gateway stores it, so the hashes must not change between releases.
-func formatReportID(hash uint64) string { return fmt.Sprintf("%s%016x", reportIDPrefix, hash) }
-
-// hashIdentity hashes the id of e and the times of its first and last rows. Without an id or a time it hashes the
-// position in the file, which equals no valid receipt's hash.
-func (e *entry) hashIdentity() uint64 {
-	if e.id == "" || e.time.IsZero() {
-		return xxh3.HashString(fmt.Sprint(e.source.path, e.fileLines[:1], e.time.Unix()))
-	}
-	return xxh3.HashStringSeed(e.id, uint64(e.time.Unix())+uint64(e.duration/time.Second)<<40)
-}
-
 // hashDays returns, for each business day, a hash of the ids and times of all its entries.
 func (i *Import) hashDays() map[cell.Day]uint64 {
 	hashes := map[cell.Day]uint64{}
 	for _, e := range i.entries {
-		hashes[e.getDay()] -= e.hashIdentity() // A sum would equal the hash of a day's only entry.
+		hashes[e.GetDay()] -= e.HashIdentity() // A sum would equal the hash of a day's only entry.
 	}
 	return hashes
 }
@@ -55,33 +40,29 @@ func (i *Import) hashDays() map[cell.Day]uint64 {
 // reportSet maps each report, without its message, to that message.
 type reportSet map[client.RejectedReceipt]string
 
-// add reports r for day. The gateway also lists the day of each of originalIDs, once it has that transaction.
-func (s reportSet) add(r *rejectedRecord, day cell.Day, originalIDs []string, message string) {
+// add reports r for day. The gateway also lists the day of each of OriginalIDs, once it has that transaction.
+func (s reportSet) add(r *receipt.RejectedRecord, day cell.Day, originalIDs []string, message string) {
 	if len(originalIDs) == 0 {
 		originalIDs = []string{""}
 	}
 	for _, id := range originalIDs {
-		report := client.RejectedReceipt{ID: r.reportID, Date: day.String()}
+		report := client.RejectedReceipt{ID: r.ReportID, Date: day.String()}
 		if id != "" && len(id) <= pos.MaxIDBytes {
-			report.OriginalID, report.IsVoid = id, r.isOutsideTotals
+			report.OriginalID, report.IsVoid = id, r.IsOutsideTotals
 		}
 		s[report] = cmp.Or(s[report], message)
 	}
 }
 
-func (r *rejectedRecord) formatReportMessage() string {
-	return fmt.Sprintf("storesum import rejected line %d of %.100s", r.Lines[0], filepath.Base(r.File))
-}
-
 // listOriginalIDs returns the gateway's ids of the originals of r, except those that are known to be on a day for
 // which isReported is true.
-func (p *importPlan) listOriginalIDs(r *rejectedRecord, isReported func(cell.Day) bool) (ids []string) {
-	for _, id := range r.originalIDs {
+func (p *importPlan) listOriginalIDs(r *receipt.RejectedRecord, isReported func(cell.Day) bool) (ids []string) {
+	for _, id := range r.OriginalIDs {
 		gatewayID := cmp.Or(p.translateOriginalID(id), id)
-		day, _ := parseID(id).getDay()
+		day, _ := receipt.ParseID(id).GetDay()
 		day = cmp.Or(p.getEntryDays()[id], day)
 		if recorded := p.recorded.byID[gatewayID]; recorded != nil {
-			day = p.getBusinessDay(recorded.time)
+			day = p.GetBusinessDay(recorded.time)
 		}
 		if !isReported(day) {
 			ids = append(ids, gatewayID)
@@ -95,12 +76,12 @@ func (p *importPlan) buildRejectionReports(today cell.Day) reportSet {
 	single, byFile, listDays := reportSet{}, reportSet{}, p.newDayLister(today)
 	for _, r := range p.allRejections {
 		merged := r
-		merged.reportID = formatReportID(xxh3.HashString(r.File + p.allRejections[0].reportID))
+		merged.ReportID = receipt.FormatReportID(xxh3.HashString(r.File + p.allRejections[0].ReportID))
 		for _, day := range listDays(&r) {
 			originalIDs := p.listOriginalIDs(&r, func(originalDay cell.Day) bool { return originalDay == day })
-			byFile.add(&merged, day, originalIDs, r.formatReportMessage())
+			byFile.add(&merged, day, originalIDs, r.FormatReportMessage())
 			if len(single) <= maxReportCount {
-				single.add(&r, day, originalIDs, r.formatReportMessage())
+				single.add(&r, day, originalIDs, r.FormatReportMessage())
 			}
 		}
 	}
@@ -112,15 +93,15 @@ func (p *importPlan) buildRejectionReports(today cell.Day) reportSet {
 
 // buildDayReports returns a report for each day of entries, which are valid and not recorded. An import that has the
 // same receipts on that day resolves it. A void of another day's receipt has its own, since totals do not end that.
-func (p *importPlan) buildDayReports(entries []*entry, message string) reportSet {
+func (p *importPlan) buildDayReports(entries []*receipt.Entry, message string) reportSet {
 	reports, counts, hashDays := reportSet{}, countPartsByDay(entries), sync.OnceValue(p.hashDays)
 	for day := range counts {
-		reports.add(&rejectedRecord{reportID: formatReportID(hashDays()[day])}, day, nil, message)
+		reports.add(&receipt.RejectedRecord{ReportID: receipt.FormatReportID(hashDays()[day])}, day, nil, message)
 	}
-	for _, e := range selectEntries(entries, func(e *entry) bool { return e.originalIDs != nil }) {
-		r := e.buildRecord(codeReported, "")
+	for _, e := range selectEntries(entries, func(e *receipt.Entry) bool { return e.OriginalIDs != nil }) {
+		r := e.BuildRecord(receipt.CodeReported, "")
 		if ids := p.listOriginalIDs(&r, func(day cell.Day) bool { return counts[day] > 0 }); ids != nil {
-			reports.add(&r, e.getDay(), ids, message)
+			reports.add(&r, e.GetDay(), ids, message)
 		}
 	}
 	return reports
@@ -140,7 +121,7 @@ func (s *sender) sendReports(ctx context.Context, reports reportSet) error {
 // days it has verified.
 func (s *sender) resolveReports(ctx context.Context, plan *importPlan) error {
 	rejected, err := s.gateway.ListRejected(ctx)
-	rejected = slices.DeleteFunc(rejected, func(r client.RejectedEntry) bool { return r.Code != codeReported })
+	rejected = slices.DeleteFunc(rejected, func(r client.RejectedEntry) bool { return r.Code != receipt.CodeReported })
 	if err != nil || len(rejected) == 0 {
 		return err
 	}
@@ -151,20 +132,20 @@ func (s *sender) resolveReports(ctx context.Context, plan *importPlan) error {
 		day, _ := cell.ParseDay(r.Day)
 		_, hasCount := plan.totals[day][dayreport.TransactionCount] // It counts the voids that the amounts can omit.
 		_, isVerified := slices.BinarySearch(s.report.VerifiedDays, r.Day)
-		isCovered := hasCount || strings.HasPrefix(r.ID, reportIDPrefix) && !r.IsMalformedVoid
+		isCovered := hasCount || strings.HasPrefix(r.ID, receipt.ReportIDPrefix) && !r.IsMalformedVoid
 		if isVerified && isCovered && !s.rejectedDates[r.Day] {
 			sequences = append(sequences, r.Sequence)
 		}
 	}
 	var ids []string
 	addHash := func(day cell.Day, hash uint64) {
-		if id := formatReportID(hash); !s.reportedIDs[id] && (isListed[id] || s.isRemote && isListed[day.String()]) {
+		if id := receipt.FormatReportID(hash); !s.reportedIDs[id] && (isListed[id] || s.isRemote && isListed[day.String()]) {
 			ids = append(ids, id)
 		}
 	}
 	// The gateway has its own entry for a transaction that it has rejected.
 	for _, e := range slices.Concat(plan.duplicates, plan.unsent, s.emptyEntries) {
-		addHash(e.getDay(), e.hashIdentity())
+		addHash(e.GetDay(), e.HashIdentity())
 	}
 	for day, hash := range s.hashDays() {
 		addHash(day, hash)

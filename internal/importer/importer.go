@@ -13,7 +13,10 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/importer/csvfile"
 	"github.com/storesum/storesum/internal/importer/dayreport"
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 // Options configures Read.
@@ -21,7 +24,7 @@ type Options struct {
 	// Catalog is the catalog of the store's bundle.
 	Catalog *chain.Catalog
 	// Mapping may be nil for JSON Lines.
-	Mapping *Mapping
+	Mapping *mapping.Mapping
 	// Format is jsonl, csv or poslog. If it is empty, each file's first character selects the format.
 	Format string
 	// TotalsPath names the file with the tills' daily reports, or is empty.
@@ -30,17 +33,17 @@ type Options struct {
 
 // Import holds the transactions of some files.
 type Import struct {
-	*settings
-	sources []*source
-	// entries is in the order of compareEntries, which does not depend on the order of the files or their rows.
+	*mapping.Settings
+	sources []*receipt.Source
+	// entries is in the order of CompareEntries, which does not depend on the order of the files or their rows.
 	// Their ids are distinct.
-	entries []*entry
+	entries []*receipt.Entry
 	// emptyEntries holds the receipts that have no item.
-	emptyEntries []*entry
-	rejections   []rejectedRecord
+	emptyEntries []*receipt.Entry
+	rejections   []receipt.RejectedRecord
 	// conflictingLines holds the JSON lines that reuse the id of an entry. The gateway rejects them and keeps them for
 	// a resubmission.
-	conflictingLines []*entry
+	conflictingLines []*receipt.Entry
 	// statedTotals holds the rows of the totals file, and is nil without one.
 	statedTotals map[cell.Day]dayreport.Totals
 	// plausibleDays is set by rejectImplausibleDates.
@@ -52,21 +55,21 @@ type Import struct {
 // Read parses the files at paths. It fails, before anything is recorded, if a file is unreadable as a whole.
 // Bad rows go to the report instead.
 func Read(ctx context.Context, paths []string, options Options) (*Import, error) {
-	shared, err := newSettings(options.Catalog, options.Mapping)
+	shared, err := mapping.NewSettings(options.Catalog, options.Mapping)
 	if err != nil {
 		return nil, err
 	}
-	sources := make([]*source, len(paths))
+	sources := make([]*receipt.Source, len(paths))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	totalsFile := newSource(ctx, shared, options.TotalsPath)
+	totalsFile := receipt.NewSource(ctx, shared, options.TotalsPath)
 	if options.TotalsPath != "" {
-		group.Go(func() error { return totalsFile.readFile(readTotals) })
+		group.Go(func() error { return totalsFile.ReadFile(csvfile.ReadTotals) })
 	}
 	for index, path := range paths {
-		sources[index] = newSource(ctx, shared, path)
+		sources[index] = receipt.NewSource(ctx, shared, path)
 		group.Go(func() error {
-			return sources[index].readFile(func(s *source) error { return s.readExport(options.Format) })
+			return sources[index].ReadFile(func(s *receipt.Source) error { return readExport(s, options.Format) })
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -75,11 +78,11 @@ func Read(ctx context.Context, paths []string, options Options) (*Import, error)
 	return combineSources(shared, sources, totalsFile)
 }
 
-func combineSources(shared *settings, sources []*source, totalsFile *source) (*Import, error) {
-	if err := cmp.Or(checkOneCurrency(append(sources, totalsFile)), shared.checkOwnStoreValues(sources)); err != nil {
+func combineSources(shared *mapping.Settings, sources []*receipt.Source, totalsFile *receipt.Source) (*Import, error) {
+	if err := cmp.Or(checkOneCurrency(append(sources, totalsFile)), checkOwnStoreValues(shared, sources)); err != nil {
 		return nil, err
 	}
-	i := &Import{settings: shared, sources: sources, statedTotals: totalsFile.totals}
+	i := &Import{Settings: shared, sources: sources, statedTotals: totalsFile.Totals}
 	for _, s := range sources {
 		i.addSource(s)
 	}
@@ -89,7 +92,7 @@ func combineSources(shared *settings, sources []*source, totalsFile *source) (*I
 	if err := i.checkChainCurrency(); err != nil {
 		i.report.Warnings = append(i.report.Warnings, err.Error())
 	}
-	slices.SortStableFunc(i.entries, compareEntries)
+	slices.SortStableFunc(i.entries, receipt.CompareEntries)
 	i.removeCopies()
 	i.removeCopiesWithoutSeconds()
 	i.omitVoidsOfEmptyReceipts()
@@ -100,28 +103,28 @@ func combineSources(shared *settings, sources []*source, totalsFile *source) (*I
 // CountTransactions returns the number of distinct transactions in the files.
 func (i *Import) CountTransactions() int { return countParts(i.entries) }
 
-func countParts(entries []*entry) (count int) {
+func countParts(entries []*receipt.Entry) (count int) {
 	for _, e := range entries {
-		count += len(e.parts) - e.recordedPartCount
+		count += len(e.Parts) - e.RecordedPartCount
 	}
 	return count
 }
 
-func (i *Import) addSource(s *source) {
-	for _, e := range s.entries {
-		if len(e.parts) > 0 {
+func (i *Import) addSource(s *receipt.Source) {
+	for _, e := range s.Entries {
+		if len(e.Parts) > 0 {
 			i.entries = append(i.entries, e)
 		} else {
 			i.emptyEntries = append(i.emptyEntries, e)
 		}
 	}
-	i.rejections = append(i.rejections, s.rejections...)
-	for value, isOwn := range s.storeMatches {
+	i.rejections = append(i.rejections, s.Rejections...)
+	for value, isOwn := range s.StoreMatches {
 		if !isOwn {
 			i.report.OtherStores = append(i.report.OtherStores, value)
 		}
 	}
-	for _, warning := range s.warnings {
-		i.report.Warnings = append(i.report.Warnings, s.path+": "+warning)
+	for _, warning := range s.Warnings {
+		i.report.Warnings = append(i.report.Warnings, s.Path+": "+warning)
 	}
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/chain/chainfile"
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
 	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
@@ -40,7 +42,7 @@ func readSample(name string) string {
 }
 
 func readContent(t testing.TB, mappingText string, contents ...string) (*Import, error) {
-	mapping, err := parseMapping(strings.NewReader(mappingText))
+	mapping, err := mapping.Parse(strings.NewReader(mappingText))
 	if err != nil {
 		return nil, err
 	}
@@ -64,8 +66,8 @@ func describeImport(t testing.TB, mappingText, content string) string {
 	var description strings.Builder
 	compactor := strings.NewReplacer(`"category":`, "", `"units":`, "", `"amount_cents":`, "", `"`, "")
 	for _, e := range result.entries {
-		for _, p := range e.parts {
-			fmt.Fprintln(&description, compactor.Replace(string(p.encoded)))
+		for _, p := range e.Parts {
+			fmt.Fprintln(&description, compactor.Replace(string(p.Encoded)))
 		}
 	}
 	for _, rejection := range result.rejections {
@@ -179,7 +181,7 @@ func TestCSVRulesAndErrors(t *testing.T) {
 		{"missing lane", "shopper_id: none\n" + columns + "}", header, "columns.lane is required"},
 		{"missing shopper kind", columns + "}", header, "shopper_id is missing"},
 		{"unlisted target", unique + "}\ncategories: {a: b}", header, `"b", which is not a category`},
-		{"oversized row", unique + "}", header + strings.Repeat("x", 2*maxRecordBytes), "exceeds the limit"},
+		{"oversized row", unique + "}", header + strings.Repeat("x", 2*receipt.MaxRecordBytes), "exceeds the limit"},
 		{"JSON array", unique + "}", "[\n{}\n]", "one transaction per line"},
 		{"cut JSON", unique + "}", `{"id":"1","type":"sa`, "has been cut"},
 		{"JSON without amount", unique + "}", "\n" + `{"id":"1","type":"sale","time":"2025-01-13T12:00:00Z",` +
@@ -219,7 +221,7 @@ func TestPOSLog(t *testing.T) {
 func TestParseAmountRefusesAmbiguousText(t *testing.T) {
 	for _, text := range []string{"", "-", "3,49", "1,23,4", "1e3", "--1", "(1", "12 34", "1.2.3", "3.49 CR", "50¢",
 		"999999999999", "0,420", "12K", "3.49 ABC", "$3.49 EUR", "3.3000001"} {
-		if amount, err := parseAmount(text, 2); err == nil {
+		if amount, err := mapping.ParseAmount(text, 2); err == nil {
 			t.Errorf("parseAmount(%q) = %d, expected an error", text, amount)
 		}
 	}
@@ -232,7 +234,7 @@ func TestParseAmountForms(t *testing.T) {
 		10:   "0.09999999999999964",
 	} {
 		for text := range strings.SplitSeq(texts, "|") {
-			if actual, err := parseAmount(text, 2); actual != expected || err != nil {
+			if actual, err := mapping.ParseAmount(text, 2); actual != expected || err != nil {
 				t.Errorf("parseAmount(%q) = %d, %v; expected %d", text, actual, err, expected)
 			}
 		}
@@ -244,8 +246,8 @@ func FuzzParseAmount(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		amount, err := parseAmount(text, 2)
-		if _, fraction, _ := strings.Cut(text, "."); err != nil || len(fraction) > maxExactDigits {
+		amount, err := mapping.ParseAmount(text, 2)
+		if _, fraction, _ := strings.Cut(text, "."); err != nil || len(fraction) > mapping.MaxExactDigits {
 			return
 		}
 		digits := slices.DeleteFunc([]byte(text),
@@ -268,8 +270,8 @@ func FuzzRead(f *testing.F) {
 			return
 		}
 		for _, e := range result.entries {
-			if strings.Contains(string(e.parts[0].encoded), "\n") || e.id == "" {
-				t.Errorf("invalid transaction %q", e.parts[0].encoded)
+			if strings.Contains(string(e.Parts[0].Encoded), "\n") || e.ID == "" {
+				t.Errorf("invalid transaction %q", e.Parts[0].Encoded)
 			}
 		}
 	})

@@ -14,6 +14,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/poslog"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 // JournalReceipt is one receipt of a Journal.
@@ -40,17 +43,17 @@ type Journal struct {
 func ReadJournal(
 	ctx context.Context, path string, content []byte, isFinished bool, now time.Time, options Options,
 ) (journal Journal, err error) {
-	shared, err := newSettings(options.Catalog, options.Mapping)
+	shared, err := mapping.NewSettings(options.Catalog, options.Mapping)
 	if err != nil {
 		return journal, err
 	}
-	s := newSource(ctx, shared, path)
-	s.file, s.isGrowing = bytes.NewReader(content), true
-	text, err := io.ReadAll(s.openBytes())
+	s := receipt.NewSource(ctx, shared, path)
+	s.File, s.IsGrowing = bytes.NewReader(content), true
+	text, err := io.ReadAll(s.OpenBytes())
 	if err != nil || len(bytes.TrimSpace(text)) == 0 {
 		return journal, err
 	}
-	format, err := s.detectFormat()
+	format, err := s.DetectFormat()
 	if err != nil {
 		return journal, err
 	}
@@ -59,17 +62,17 @@ func ReadJournal(
 	if end == 0 {
 		return journal, nil
 	}
-	s.file = bytes.NewReader(text[:end])
+	s.File = bytes.NewReader(text[:end])
 	if !bytes.Equal(text, content) { // A byte order mark has selected the encoding.
-		s.file = bytes.NewReader(append([]byte("\ufeff"), text[:end]...))
+		s.File = bytes.NewReader(append([]byte("\ufeff"), text[:end]...))
 	}
-	if err := s.readContent(func(s *source) error { return s.readExport(format) }); err != nil {
+	if err := s.ReadContent(func(s *receipt.Source) error { return readExport(s, format) }); err != nil {
 		return journal, err
 	}
-	if s.dateOrder != "" && s.mapping.DateOrder == "" {
+	if s.DateOrder != "" && s.Mapping.DateOrder == "" {
 		return journal, errors.New("the mapping needs date_order, since the rows so far do not prove the order of a date")
 	}
-	i, err := combineSources(shared, []*source{s}, newSource(ctx, shared, ""))
+	i, err := combineSources(shared, []*receipt.Source{s}, receipt.NewSource(ctx, shared, ""))
 	if err != nil {
 		return journal, err
 	}
@@ -84,7 +87,7 @@ func ReadJournal(
 func findLastRecordEnd(format string, text []byte, isFinished bool) (end int) {
 	if format == "poslog" {
 		for size := -1; size != 0; end += size {
-			size, _, _ = splitMarkup(text[end:], false) // It never fails.
+			size, _, _ = poslog.SplitMarkup(text[end:], false) // It never fails.
 		}
 		return end
 	}
@@ -98,23 +101,23 @@ func findLastRecordEnd(format string, text []byte, isFinished bool) (end int) {
 func (i *Import) listJournalReceipts(mayGrow bool, now time.Time) (receipts []JournalReceipt) {
 	var fileLines [][]int
 	for _, e := range slices.Concat(i.entries, i.conflictingLines, i.emptyEntries) {
-		receipt := JournalReceipt{ID: e.id, Time: e.time}
-		for _, p := range e.parts {
-			receipt.Lines = append(receipt.Lines, p.encoded)
+		receipt := JournalReceipt{ID: e.ID, Time: e.Time}
+		for _, p := range e.Parts {
+			receipt.Lines = append(receipt.Lines, p.Encoded)
 		}
-		receipts, fileLines = append(receipts, receipt), append(fileLines, e.fileLines)
+		receipts, fileLines = append(receipts, receipt), append(fileLines, e.FileLines)
 	}
-	listDays := i.newDayLister(i.getBusinessDay(now))
+	listDays := i.newDayLister(i.GetBusinessDay(now))
 	for _, r := range i.rejections {
-		receipt := JournalReceipt{ID: r.ID, Time: cmp.Or(r.time, now)}
+		receipt := JournalReceipt{ID: r.ID, Time: cmp.Or(r.Time, now)}
 		// The message can quote a shopper id from a shifted column.
 		receipt.Problem = fmt.Sprintf("line %d is rejected as %s; storesum import --dry-run gives the reason",
 			r.Lines[0], r.Code)
 		for _, day := range listDays(&r) {
-			start, _ := i.store.Calendar.GetDayBounds(day)
-			receipt.Lines = append(receipt.Lines, EncodeGapLine(r.reportID, "", start))
-			for _, originalID := range r.originalIDs {
-				receipt.Lines = append(receipt.Lines, EncodeGapLine(r.reportID, originalID, receipt.Time))
+			start, _ := i.Store.Calendar.GetDayBounds(day)
+			receipt.Lines = append(receipt.Lines, EncodeGapLine(r.ReportID, "", start))
+			for _, originalID := range r.OriginalIDs {
+				receipt.Lines = append(receipt.Lines, EncodeGapLine(r.ReportID, originalID, receipt.Time))
 			}
 		}
 		receipts, fileLines = append(receipts, receipt), append(fileLines, r.Lines)
@@ -137,7 +140,7 @@ func markGrowingReceipts(receipts []JournalReceipt, fileLines [][]int) {
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(fileLines[a][0], fileLines[b][0]) })
 	lastByLane, lastStart, isInterleaved := map[string]int{}, 0, false
 	for _, index := range order {
-		lane := parseID(receipts[index].ID).lane
+		lane := receipt.ParseID(receipts[index].ID).Lane
 		previous, hasPrevious := lastByLane[lane]
 		lastByLane[lane], lastStart = index, fileLines[index][0]
 		isInterleaved = isInterleaved || hasPrevious && slices.Max(fileLines[previous]) > lastStart
@@ -152,10 +155,10 @@ func markGrowingReceipts(receipts []JournalReceipt, fileLines [][]int) {
 }
 
 // EncodeGapLine returns an invalid transaction, which makes a gateway list the day of instant as a gap, and that of
-// originalID unless it is empty. Unlike a report, it stays in an outbox, so the gap survives a failover.
+// OriginalID unless it is empty. Unlike a report, it stays in an outbox, so the gap survives a failover.
 func EncodeGapLine(cause, originalID string, instant time.Time) []byte {
 	transaction := client.Transaction{
-		ID:   formatReportID(xxh3.HashStringSeed(cause+originalID, uint64(instant.Unix()))),
+		ID:   receipt.FormatReportID(xxh3.HashStringSeed(cause+originalID, uint64(instant.Unix()))),
 		Type: client.TypeSale, Time: instant.UTC(), Lines: []client.Line{{AmountCents: 1 << 62}},
 	}
 	if originalID != "" {

@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
 const journalLines = `{"id":"1","type":"sale","time":"2025-01-13T09:00:00Z","lines":[{"category":"milk","units":1,` +
 	`"amount_cents":100}]}` + "\r\n" + `{"id":"2","type":"void","original_id":"1","time":"2025-01-13T09:01:00Z"}`
 
-var journalOptions = Options{Catalog: testCatalog, Mapping: must(ReadMapping("testdata/till.yaml"))}
+var journalOptions = Options{Catalog: testCatalog, Mapping: must(mapping.ReadFile("testdata/till.yaml"))}
 
 // readWholeReceipts returns the receipts of content that a relay would save.
 func readWholeReceipts(t *testing.T, content string, isFinished bool) (receipts []string, err error) {
@@ -45,8 +47,8 @@ func TestNoPrefixOfAJournalGivesHalfAReceipt(t *testing.T) {
 			readSample("till.yaml"), content))
 		for _, e := range whole.entries {
 			var encoded []byte
-			for _, p := range e.parts {
-				encoded = append(encoded, p.encoded...)
+			for _, p := range e.Parts {
+				encoded = append(encoded, p.Encoded...)
 			}
 			expected = append(expected, string(encoded))
 		}

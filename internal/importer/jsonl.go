@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
-func readJSONLines(s *source) error {
-	scanner := bufio.NewScanner(s.openBytes())
-	scanner.Buffer(nil, maxRecordBytes)
+func readJSONLines(s *receipt.Source) error {
+	scanner := bufio.NewScanner(s.OpenBytes())
+	scanner.Buffer(nil, receipt.MaxRecordBytes)
 	var texts [][]byte
 	var fileLines []int
 	line := 1
@@ -25,7 +27,7 @@ func readJSONLines(s *source) error {
 			return fmt.Errorf("line %d is a comment or starts a JSON array or an indented object; "+
 				"expected one transaction per line", line)
 		}
-		if err := s.countLines(max(1, bytes.Count(text, []byte("{"))-1)); err != nil {
+		if err := s.CountLines(max(1, bytes.Count(text, []byte("{"))-1)); err != nil {
 			return err
 		}
 		texts, fileLines = append(texts, bytes.Clone(text)), append(fileLines, line)
@@ -33,15 +35,15 @@ func readJSONLines(s *source) error {
 	last := len(texts) - 1
 	switch {
 	case errors.Is(scanner.Err(), bufio.ErrTooLong):
-		return fmt.Errorf("line %d exceeds the limit of %d bytes", line, maxRecordBytes)
+		return fmt.Errorf("line %d exceeds the limit of %d bytes", line, receipt.MaxRecordBytes)
 	case scanner.Err() != nil:
 		return scanner.Err()
 	case last >= 0 && isTruncatedJSON(texts[last]):
 		return fmt.Errorf("the file ends inside line %d, so it has been cut; export or copy it again", fileLines[last])
 	}
-	s.addEntries(len(texts), func(index int) (*entry, error) {
-		e := &entry{source: s, fileLines: fileLines[index : index+1]}
-		return e, e.addPart(texts[index])
+	s.AddEntries(len(texts), func(index int) (*receipt.Entry, error) {
+		e := &receipt.Entry{Source: s, FileLines: fileLines[index : index+1]}
+		return e, e.AddPart(texts[index])
 	})
 	return nil
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/client"
+	"github.com/storesum/storesum/internal/importer/csvfile"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 var ledgerSeedCount = flag.Int("ledger-seed-count", 40, "the seeds of each format in the tests that call runLedgers")
@@ -64,9 +66,9 @@ func (l *ledgerRun) hasLinks() bool { return l.style.format != "square" }
 // exportRange returns ledger[first:end] as two overlapping exports, in two files or joined in one. Unless isClean is
 // set, the overlap can be too small to be evident, and a joined file can have page headers.
 func (l *ledgerRun) exportRange(first, end, damageRate int, isEdited, isClean bool) []string {
-	middle, overlapLength := (first+end)/2, minOverlapLength
+	middle, overlapLength := (first+end)/2, csvfile.MinOverlapLength
 	if !isClean && !isEdited {
-		overlapLength = 1 + l.random.IntN(minOverlapLength+1)
+		overlapLength = 1 + l.random.IntN(csvfile.MinOverlapLength+1)
 	}
 	header, earlier := l.formatRange(first, middle+overlapLength, damageRate)
 	if isEdited {
@@ -74,7 +76,7 @@ func (l *ledgerRun) exportRange(first, end, damageRate int, isEdited, isClean bo
 	}
 	_, later := l.formatRange(middle, end, damageRate)
 	isEvident := l.style.format == "csv" || l.style.hasLineNumbers || header == "" ||
-		l.ledger[middle+overlapLength-1].time.Sub(l.ledger[middle].time) > maxConcurrentSpan
+		l.ledger[middle+overlapLength-1].time.Sub(l.ledger[middle].time) > csvfile.MaxConcurrentSpan
 	switch join := l.random.IntN(4); {
 	case join == 0 && (isEvident || !isClean):
 		return []string{header + earlier + header + later}
@@ -107,13 +109,13 @@ func (l *ledgerRun) runImport(mappingText string, files []string) *Report {
 func (l *ledgerRun) checkDays() []string {
 	gapDates, expected, netCents := l.listGapDates(), map[string][]string{}, int64(0)
 	for _, r := range l.exported {
-		originalKey := receiptKey{}
+		originalKey := receipt.Key{}
 		if r.original != nil && l.hasLinks() {
-			originalKey = parseID(r.original.formatID())
+			originalKey = receipt.ParseID(r.original.formatID())
 		}
 		expected[r.date] = append(expected[r.date],
-			fmt.Sprintln(r.time.Unix(), r.kind, len(r.amounts), r.sumAmounts(), originalKey.lane, originalKey.number))
-		netCents += getNetCents(transactionKinds[r.kind], r.sumAmounts())
+			fmt.Sprintln(r.time.Unix(), r.kind, len(r.amounts), r.sumAmounts(), originalKey.Lane, originalKey.Number))
+		netCents += receipt.GetNetCents(receipt.TransactionKinds[r.kind], r.sumAmounts())
 		if r.kind == client.TypeVoid {
 			original := l.exported[slices.Index(l.ledger, r.original)]
 			netCents -= original.sumAmounts()
@@ -122,9 +124,9 @@ func (l *ledgerRun) checkDays() []string {
 	for _, date := range []string{"2027-01-02", "2027-01-03", "2027-01-04", "2027-01-05", "2027-01-06"} {
 		var actual []string
 		for _, t := range must(l.gateway.ListTransactions(l.Context(), []string{date})) {
-			originalKey := parseID(*t.OriginalID) // Its date depends on the mapping.
+			originalKey := receipt.ParseID(*t.OriginalID) // Its date depends on the mapping.
 			actual = append(actual,
-				fmt.Sprintln(t.Time.Unix(), t.Type, t.Units, t.AmountCents, originalKey.lane, originalKey.number))
+				fmt.Sprintln(t.Time.Unix(), t.Type, t.Units, t.AmountCents, originalKey.Lane, originalKey.Number))
 		}
 		slices.Sort(actual)
 		slices.Sort(expected[date])

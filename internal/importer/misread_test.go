@@ -3,6 +3,8 @@ package importer
 import (
 	"strings"
 	"testing"
+
+	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
 const noTotals = "{0 0 0 0 0}"
@@ -65,7 +67,7 @@ func TestPointOfACurrencyMarkIsNoDecimalPoint(t *testing.T) {
 	for text, expected := range map[string]int64{
 		"Rs.250": 25000, "-kr.25": -2500, "Rs. 1,250.50": 125050, "$.50": 50, "USD.50": 0, "USD .50": 50,
 	} {
-		if actual, err := parseAmount(text, 2); actual != expected || (err != nil) != (expected == 0) {
+		if actual, err := mapping.ParseAmount(text, 2); actual != expected || (err != nil) != (expected == 0) {
 			t.Errorf("an amount was misread: parseAmount(%q) = %d, %v; expected %d", text, actual, err, expected)
 		}
 	}

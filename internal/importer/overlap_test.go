@@ -153,7 +153,7 @@ func TestDamagedRowRejectsItsReceiptAcrossPagesAndWrongClocks(t *testing.T) {
 	shifted := reset(other) + "1,2027-01-04 10:00:20,,milk,1,1.00,sale\n" + reset(later)
 	for _, rows := range []string{last + shifted, shifted + last} {
 		if result := must(readContent(t, readSample("cases/till.yaml"), tillHeader+rows)); len(result.entries) != 0 {
-			t.Errorf("%s is valid without its shifted row", result.entries[0].id)
+			t.Errorf("%s is valid without its shifted row", result.entries[0].ID)
 		}
 	}
 }

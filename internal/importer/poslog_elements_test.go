@@ -47,7 +47,7 @@ func TestPOSLogLinkIsDatedByItsTime(t *testing.T) {
 		} {
 			result := must(newTestStore(t, caseCatalog).readFiles("shopper_id: none",
 				formatTransaction(6, header, "", body+link)))
-			if id := result.entries[0].parts[0].originalID; id != expected {
+			if id := result.entries[0].Parts[0].OriginalID; id != expected {
 				t.Errorf("%s with %q: original_id is %q, expected %s", reason, header, id, expected)
 			}
 		}

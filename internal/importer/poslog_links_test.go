@@ -45,7 +45,7 @@ func TestPOSLogReturnLinkNeedsNoReason(t *testing.T) {
 	} {
 		result := must(readContent(t, "shopper_id: none",
 			formatTransaction(2, "", "", formatItem("Return", "milk", "1.00", "")+links)))
-		if id := result.entries[0].parts[0].originalID; id != expectedID {
+		if id := result.entries[0].Parts[0].OriginalID; id != expectedID {
 			t.Errorf("%s: original_id is %q, expected %q", links, id, expectedID)
 		}
 	}

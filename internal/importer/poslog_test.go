@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/charmap"
+
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 func formatItem(element, category, amount, children string) string {
@@ -139,6 +141,6 @@ func TestTransactionBoundaries(t *testing.T) {
 	checkDescription(t, "wrapper", mapping,
 		replace("<Transaction>", "<Day><Transaction>", "</Transaction>",
 			"</Transaction></Day>"), "<Day> contains transactions")
-	checkDescription(t, "oversized", mapping, "<POSLog><Transaction>"+strings.Repeat("<a/>", maxRecordBytes),
+	checkDescription(t, "oversized", mapping, "<POSLog><Transaction>"+strings.Repeat("<a/>", receipt.MaxRecordBytes),
 		"exceeds the limit")
 }

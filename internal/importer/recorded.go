@@ -10,15 +10,17 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 // recordedReceipt is a receipt that the gateway has.
 type recordedReceipt struct {
 	id    string
-	key   receiptKey
+	key   receipt.Key
 	time  time.Time
-	parts []partTotal
-	// originalIDs has the link of each part.
+	parts []receipt.PartTotal
+	// OriginalIDs has the link of each part.
 	originalIDs []string
 	// isMatched is set once an entry of the import is known to be this receipt.
 	isMatched bool
@@ -37,7 +39,7 @@ type recordedSet struct {
 	byID     map[string]*recordedReceipt
 	byMinute map[int64][]*recordedReceipt
 	byNumber map[numberDay][]*recordedReceipt
-	// hasExactNumber holds the UTC days that have a receipt number that no spreadsheet has rounded.
+	// HasExactNumber holds the UTC days that have a receipt number that no spreadsheet has rounded.
 	hasExactNumber map[cell.Day]bool
 	hasSeconds     bool
 }
@@ -50,14 +52,17 @@ func joinParts(transactions []client.RecordedTransaction) (receipts []*recordedR
 	})
 	byID := make(map[string]*recordedReceipt, len(transactions))
 	for _, t := range transactions {
-		recorded := byID[getBaseID(t.ID)]
+		recorded := byID[receipt.GetBaseID(t.ID)]
 		if recorded == nil || t.Type == client.TypeSale || // Only the first part is a sale.
-			t.ID != formatPartID(recorded.id, len(recorded.parts)) || !t.Time.Equal(recorded.time) {
+			t.ID != receipt.FormatPartID(recorded.id, len(recorded.parts)) || !t.Time.Equal(recorded.time) {
 			recorded = &recordedReceipt{id: t.ID, time: t.Time}
 			byID[t.ID] = recorded
 			receipts = append(receipts, recorded)
 		}
-		recorded.parts = append(recorded.parts, partTotal{transactionKinds[t.Type], t.AmountCents, t.Units})
+		recorded.parts = append(
+			recorded.parts,
+			receipt.PartTotal{Kind: receipt.TransactionKinds[t.Type], AmountCents: t.AmountCents, Units: t.Units},
+		)
 		recorded.originalIDs = append(recorded.originalIDs, *t.OriginalID)
 	}
 	return receipts
@@ -69,28 +74,28 @@ func newRecordedSet(transactions []client.RecordedTransaction) *recordedSet {
 		byNumber: map[numberDay][]*recordedReceipt{}, hasExactNumber: map[cell.Day]bool{},
 	}
 	for _, r := range joinParts(transactions) {
-		r.key, set.byID[r.id] = parseID(r.id), r
+		r.key, set.byID[r.id] = receipt.ParseID(r.id), r
 		set.indexReceipt(r)
-		if strings.ContainsAny(r.id, respellingCharacters) {
-			set.byID[r.key.formatID()] = cmp.Or(set.byID[r.key.formatID()], r)
+		if strings.ContainsAny(r.id, mapping.RespellingCharacters) {
+			set.byID[r.key.FormatID()] = cmp.Or(set.byID[r.key.FormatID()], r)
 		}
 	}
 	return set
 }
 
 func (s *recordedSet) indexReceipt(r *recordedReceipt) {
-	minute, number := r.time.Unix()/secondsPerMinute, numberDay{r.key.number, cell.GetDay(r.time.UTC())}
+	minute, number := r.time.Unix()/mapping.SecondsPerMinute, numberDay{r.key.Number, cell.GetDay(r.time.UTC())}
 	s.byMinute[minute], s.byNumber[number] = append(s.byMinute[minute], r), append(s.byNumber[number], r)
-	s.hasExactNumber[number.day] = s.hasExactNumber[number.day] || isExactLongNumber(number.number)
-	s.hasSeconds = s.hasSeconds || !isWholeMinute(r.time)
+	s.hasExactNumber[number.day] = s.hasExactNumber[number.day] || receipt.IsExactLongNumber(number.number)
+	s.hasSeconds = s.hasSeconds || !mapping.IsWholeMinute(r.time)
 }
 
 // listUnmatched returns the unmatched receipts whose time can be instant.
 func (s *recordedSet) listUnmatched(instant time.Time) (receipts []*recordedReceipt) {
-	minute := instant.Unix() / secondsPerMinute
+	minute := instant.Unix() / mapping.SecondsPerMinute
 	for _, nearMinute := range [...]int64{minute, minute - 1, minute + 1} {
 		for _, r := range s.byMinute[nearMinute] {
-			if !r.isMatched && canBeSameTime(r.time, instant) {
+			if !r.isMatched && mapping.CanBeSameTime(r.time, instant) {
 				receipts = append(receipts, r)
 			}
 		}
@@ -114,27 +119,27 @@ func (s *sender) listComparedTransactions(ctx context.Context) ([]client.Recorde
 	recorded, err := s.listTransactions(ctx, s.listRelevantDates(s.emptyEntries))
 	isEmpty := map[string]bool{}
 	for _, e := range s.emptyEntries {
-		isEmpty[e.id] = true
+		isEmpty[e.ID] = true
 	}
 	return slices.DeleteFunc(recorded, func(t client.RecordedTransaction) bool { return !isEmpty[t.ID] }), err
 }
 
 // listRelevantDates returns the business dates on which entries, or their originals, can be recorded.
-func (i *Import) listRelevantDates(entries []*entry) []string {
+func (i *Import) listRelevantDates(entries []*receipt.Entry) []string {
 	days := map[cell.Day]bool{}
 	for _, e := range entries {
-		if !e.isReceipt() {
+		if !e.IsReceipt() {
 			continue
 		}
-		for _, instant := range e.listPossibleTimes() {
-			day := i.getBusinessDay(instant)
+		for _, instant := range e.ListPossibleTimes() {
+			day := i.GetBusinessDay(instant)
 			days[day-1], days[day], days[day+1] = true, true, true
 		}
-		for _, p := range e.parts {
-			if p.originalID == "" {
+		for _, p := range e.Parts {
+			if p.OriginalID == "" {
 				continue
 			}
-			if day, hasDay := parseID(p.originalID).getDay(); hasDay {
+			if day, hasDay := receipt.ParseID(p.OriginalID).GetDay(); hasDay {
 				days[day-1], days[day], days[day+1] = true, true, true
 			}
 		}
@@ -152,19 +157,11 @@ func formatDates(days map[cell.Day]bool) (dates []string) {
 	return dates
 }
 
-func (e *entry) listTotals() []partTotal {
-	totals := make([]partTotal, len(e.parts))
-	for index, p := range e.parts {
-		totals[index] = p.partTotal
-	}
-	return totals
-}
-
 // hasTotals reports whether the receipt's parts are totals, in any order.
-func (r *recordedReceipt) hasTotals(totals []partTotal) bool {
-	compareTotals := func(a, b partTotal) int {
-		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.amountCents, b.amountCents),
-			cmp.Compare(a.units, b.units))
+func (r *recordedReceipt) hasTotals(totals []receipt.PartTotal) bool {
+	compareTotals := func(a, b receipt.PartTotal) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.AmountCents, b.AmountCents),
+			cmp.Compare(a.Units, b.Units))
 	}
 	return slices.Equal(slices.SortedFunc(slices.Values(r.parts), compareTotals),
 		slices.SortedFunc(slices.Values(totals), compareTotals))
@@ -172,16 +169,16 @@ func (r *recordedReceipt) hasTotals(totals []partTotal) bool {
 
 // findRenamed returns the unmatched receipt that has the number and time of e, and its lane if both have one. Unless
 // isSameSecond is set, one of the times may have lost its seconds.
-func (s *recordedSet) findRenamed(e *entry, isSameSecond bool) (found *recordedReceipt) {
-	for _, r := range s.listUnmatched(e.time) {
-		key := parseID(e.id)
+func (s *recordedSet) findRenamed(e *receipt.Entry, isSameSecond bool) (found *recordedReceipt) {
+	for _, r := range s.listUnmatched(e.Time) {
+		key := receipt.ParseID(e.ID)
 		// A number that is a whole id can itself look like a lane and a date.
-		isSameNumber := key.number == r.id || r.key.number == e.id ||
-			key.number == r.key.number && canBeSameLane(key.lane, r.key.lane)
-		if !isSameNumber || isSameSecond && r.time.Unix() != e.time.Unix() {
+		isSameNumber := key.Number == r.id || r.key.Number == e.ID ||
+			key.Number == r.key.Number && receipt.CanBeSameLane(key.Lane, r.key.Lane)
+		if !isSameNumber || isSameSecond && r.time.Unix() != e.Time.Unix() {
 			continue
 		}
-		if r.hasTotals(e.listTotals()) {
+		if r.hasTotals(e.ListTotals()) {
 			return r
 		}
 		found = r
@@ -191,21 +188,21 @@ func (s *recordedSet) findRenamed(e *entry, isSameSecond bool) (found *recordedR
 
 // matchEntries returns, by id, the recorded receipt that has the number and time of each entry. An id alone is no
 // match, since another mapping can have given it to another receipt.
-func (s *recordedSet) matchEntries(entries []*entry) map[string]*recordedReceipt {
+func (s *recordedSet) matchEntries(entries []*receipt.Entry) map[string]*recordedReceipt {
 	matches := map[string]*recordedReceipt{}
-	for _, findReceipt := range []func(*entry) *recordedReceipt{
-		func(e *entry) *recordedReceipt { return s.byID[e.id] },
-		func(e *entry) *recordedReceipt { return s.findRenamed(e, true) },
-		func(e *entry) *recordedReceipt { return s.findRenamed(e, false) },
+	for _, findReceipt := range []func(*receipt.Entry) *recordedReceipt{
+		func(e *receipt.Entry) *recordedReceipt { return s.byID[e.ID] },
+		func(e *receipt.Entry) *recordedReceipt { return s.findRenamed(e, true) },
+		func(e *receipt.Entry) *recordedReceipt { return s.findRenamed(e, false) },
 	} {
 		for _, e := range entries {
-			if !e.isReceipt() || matches[e.id] != nil || len(s.byID) == 0 {
+			if !e.IsReceipt() || matches[e.ID] != nil || len(s.byID) == 0 {
 				continue
 			}
-			if recorded := findReceipt(e); recorded != nil && canBeSameTime(recorded.time, e.time) {
+			if recorded := findReceipt(e); recorded != nil && mapping.CanBeSameTime(recorded.time, e.Time) {
 				// A receipt without its seconds can be several receipts of e's file, which all conflict with it.
-				recorded.isMatched = recorded.time.Unix() == e.time.Unix() || recorded.hasTotals(e.listTotals())
-				matches[e.id] = recorded
+				recorded.isMatched = recorded.time.Unix() == e.Time.Unix() || recorded.hasTotals(e.ListTotals())
+				matches[e.ID] = recorded
 			}
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/importer/dayreport"
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 // maxPrintedCount bounds each list in the text form of a Report.
@@ -34,9 +36,9 @@ type Report struct {
 	// SkippedCents sums the readable amounts of those records, by the same reasons.
 	SkippedCents map[string]int64 `json:"skipped_cents"`
 	// OtherStores holds the till's values for the stores whose records were skipped, so that a misspelling shows.
-	OtherStores []string    `json:"other_stores"`
-	Rejected    []Rejection `json:"rejected"`
-	Warnings    []string    `json:"warnings"`
+	OtherStores []string            `json:"other_stores"`
+	Rejected    []receipt.Rejection `json:"rejected"`
+	Warnings    []string            `json:"warnings"`
 	// ClosedDays holds the business dates that the import closed.
 	ClosedDays []string `json:"closed_days"`
 	// VerifiedDays holds the dates whose totals agree, and UnverifiedDays those that are not exact for lack of totals.
@@ -77,24 +79,12 @@ func (m Mismatch) String() string {
 	return fmt.Sprintf("%s %s: %s", m.Date, outcome, strings.Join(fields, "; "))
 }
 
-// Rejection describes the rows of one receipt or transaction that was not recorded.
-type Rejection struct {
-	File string `json:"file"`
-	// Lines holds the 1-based line number of each row.
-	Lines   []int  `json:"lines"`
-	ID      string `json:"id,omitempty"`
-	Code    string `json:"code"`
-	Message string `json:"message"`
-	// AmountCents is the sales less the refunds of the rows, as far as their amounts are readable.
-	AmountCents int64 `json:"amount_cents"`
-}
-
 // newReport returns the report of an import that has recorded nothing yet.
-func (i *Import) newReport(rejections []rejectedRecord) *Report {
+func (i *Import) newReport(rejections []receipt.RejectedRecord) *Report {
 	report := &Report{
 		Duplicates: i.report.Duplicates, Skipped: i.report.Skipped, SkippedCents: i.report.SkippedCents,
 		Warnings:          append([]string{}, i.report.Warnings...),
-		UnknownCategories: map[string]int{}, Rejected: []Rejection{}, Voids: []string{}, ClosedDays: []string{},
+		UnknownCategories: map[string]int{}, Rejected: []receipt.Rejection{}, Voids: []string{}, ClosedDays: []string{},
 		VerifiedDays: []string{}, UnverifiedDays: []string{}, Mismatches: []Mismatch{},
 	}
 	report.OtherStores = slices.Compact(append([]string{}, slices.Sorted(slices.Values(i.report.OtherStores))...))
@@ -105,7 +95,7 @@ func (i *Import) newReport(rejections []rejectedRecord) *Report {
 }
 
 // setTotals sums the entries of plan that the gateway has.
-func (r *Report) setTotals(plan *importPlan, entries []*entry) {
+func (r *Report) setTotals(plan *importPlan, entries []*receipt.Entry) {
 	addTransaction := func(t *client.RecordedTransaction, sign int64) {
 		if t.Type == client.TypeSale {
 			r.Totals.SalesCents += sign * t.AmountCents
@@ -136,10 +126,10 @@ func (r *Report) setTotals(plan *importPlan, entries []*entry) {
 	}
 	identifiedCount := 0
 	for _, e := range entries {
-		if id, _ := plan.getGatewayIDs(e, 0); e.isIdentified && e.parts[0].kind == kindSale && !isCancelled[id] {
+		if id, _ := plan.getGatewayIDs(e, 0); e.IsIdentified && e.Parts[0].Kind == mapping.KindSale && !isCancelled[id] {
 			identifiedCount++
 		}
-		for _, category := range e.unknownCategories {
+		for _, category := range e.UnknownCategories {
 			r.UnknownCategories[category]++
 		}
 	}
@@ -183,7 +173,7 @@ func (r *Report) WriteText(output io.Writer) {
 		"  or repeat this import with --trust-files if its files have whole days.")
 	writeList(output, r.Mismatches, Mismatch.String)
 	writeList(output, r.Warnings, func(warning string) string { return "Warning: " + warning })
-	writeList(output, r.Rejected, func(rejection Rejection) string {
+	writeList(output, r.Rejected, func(rejection receipt.Rejection) string {
 		return fmt.Sprintf("Rejected %s:%d (id %q, %s): %s",
 			rejection.File, rejection.Lines[0], rejection.ID, rejection.Code, rejection.Message)
 	})

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/storesum/storesum/internal/chain/chainfile"
+	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
 func TestRepeatDoesNotEndTheGapOfAReusedNumber(t *testing.T) {
@@ -129,8 +130,8 @@ func TestNameOfARetiredCategoryMatchesItsSuccessor(t *testing.T) {
 	file.Categories[0].Name = "Whole Milk"
 	installed := must(chainfile.Compile(file, nil))
 	file.Categories[0].ID = "c100"
-	s := must(newSettings(must(chainfile.Compile(file, installed)).ForStore(0), nil))
-	if id := s.resolveCategory("whole milk"); id != "c100" {
+	s := must(mapping.NewSettings(must(chainfile.Compile(file, installed)).ForStore(0), nil))
+	if id := s.ResolveCategory("whole milk"); id != "c100" {
 		t.Errorf("the category is %q, expected c100", id)
 	}
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
 )
 
 const (
@@ -62,7 +64,7 @@ type sender struct {
 	status  gatewayStatus
 	report  *Report
 	// saved holds the entries that the gateway has.
-	saved []*entry
+	saved []*receipt.Entry
 	// rejectedDates holds the business dates that have a rejection or are refused, and reportedIDs their reports.
 	rejectedDates, reportedIDs map[string]bool
 	// isRemote is set if the gateway lists neither transactions nor ids to this caller.
@@ -102,7 +104,7 @@ func (i *Import) Send(ctx context.Context, gateway *client.Gateway, options Send
 
 func (s *sender) hasEvidence() bool { return s.TrustsFiles || s.statedTotals != nil }
 
-func (s *sender) getToday() cell.Day { return s.getBusinessDay(s.status.Time) }
+func (s *sender) getToday() cell.Day { return s.GetBusinessDay(s.status.Time) }
 
 // checkGateway sets status and isRemote, and fails if the import could make a day exact without evidence there.
 func (s *sender) checkGateway(ctx context.Context) error {
@@ -120,7 +122,7 @@ func (s *sender) checkGateway(ctx context.Context) error {
 	switch {
 	case !s.isRemote:
 		return err
-	case !s.SkipsIDCheck && slices.ContainsFunc(slices.Concat(s.entries, s.emptyEntries), (*entry).isReceipt):
+	case !s.SkipsIDCheck && slices.ContainsFunc(slices.Concat(s.entries, s.emptyEntries), (*receipt.Entry).IsReceipt):
 		return fmt.Errorf("list the recorded receipts: %w; run the import on the gateway's machine, or pass --totals "+
 			"and --no-id-check if the mapping and the spelling of ids are those of earlier imports", err)
 	case !s.hasEvidence():
@@ -191,15 +193,15 @@ func (s *sender) listTransactions(ctx context.Context, dates []string) (recorded
 	return recorded, err
 }
 
-func (s *sender) getBatchLength(entries []*entry) int {
+func (s *sender) getBatchLength(entries []*receipt.Entry) int {
 	byteCount, partCount := 0, 0
 	for index, e := range entries {
 		if byteCount >= maxBatchBytes || partCount >= maxBatchCount ||
-			byteCount >= targetBatchBytes && s.getBusinessDay(e.time) != s.getBusinessDay(entries[index-1].time) {
+			byteCount >= targetBatchBytes && s.GetBusinessDay(e.Time) != s.GetBusinessDay(entries[index-1].Time) {
 			return index
 		}
-		for _, p := range e.parts {
-			byteCount += len(p.encoded) + 1
+		for _, p := range e.Parts {
+			byteCount += len(p.Encoded) + 1
 			partCount++
 		}
 	}
@@ -207,17 +209,17 @@ func (s *sender) getBatchLength(entries []*entry) int {
 }
 
 // sendBatch sends a batch as history if it may be older than the correction window, by the gateway's clock.
-func (s *sender) sendBatch(ctx context.Context, plan *importPlan, batch []*entry) error {
+func (s *sender) sendBatch(ctx context.Context, plan *importPlan, batch []*receipt.Entry) error {
 	var lines [][]byte
-	var lineEntries []*entry
+	var lineEntries []*receipt.Entry
 	for _, e := range batch {
-		s.report.Duplicates += e.recordedPartCount
-		for _, p := range e.parts[e.recordedPartCount:] {
-			lines, lineEntries = append(lines, p.encoded), append(lineEntries, e)
+		s.report.Duplicates += e.RecordedPartCount
+		for _, p := range e.Parts[e.RecordedPartCount:] {
+			lines, lineEntries = append(lines, p.Encoded), append(lineEntries, e)
 		}
 	}
 	path, body := "/v1/transactions", bytes.Join(lines, []byte("\n"))
-	s.isHistory = s.isHistory || batch[0].time.Before(s.status.Time.AddDate(0, 0, 1-s.catalog.CorrectionWindowDays))
+	s.isHistory = s.isHistory || batch[0].Time.Before(s.status.Time.AddDate(0, 0, 1-s.Catalog.CorrectionWindowDays))
 	if s.isHistory {
 		path += "?history=true"
 	}
@@ -228,21 +230,21 @@ func (s *sender) sendBatch(ctx context.Context, plan *importPlan, batch []*entry
 	}
 	s.report.Accepted += reply.Accepted
 	s.report.Duplicates += reply.Duplicates
-	isRejected := map[*entry]bool{}
+	isRejected := map[*receipt.Entry]bool{}
 	voidReports := reportSet{}
 	for _, rejection := range reply.Rejected {
 		e := lineEntries[rejection.Line-1]
-		isRejected[e], s.rejectedDates[s.getBusinessDay(e.time).String()] = true, true
-		s.report.Rejected = append(s.report.Rejected, e.buildRejection(rejection.Code, rejection.Message))
+		isRejected[e], s.rejectedDates[s.GetBusinessDay(e.Time).String()] = true, true
+		s.report.Rejected = append(s.report.Rejected, e.BuildRejection(rejection.Code, rejection.Message))
 		// A gateway lists no gap for the void of an unknown id, but an export's void can misspell a recorded one.
-		if rejection.Code != codeInvalid ||
-			!slices.ContainsFunc(e.parts, func(p receiptTransaction) bool { return p.kind == kindVoid }) {
+		if rejection.Code != receipt.CodeInvalid ||
+			!slices.ContainsFunc(e.Parts, func(p receipt.Transaction) bool { return p.Kind == mapping.KindVoid }) {
 			continue
 		}
-		record := e.buildRecord(rejection.Code, rejection.Message)
-		record.reportID = rejection.ID // The gateway resolves that id when the original arrives.
-		originalIDs := plan.listOriginalIDs(&record, func(day cell.Day) bool { return day == e.getDay() })
-		voidReports.add(&record, e.getDay(), originalIDs, record.formatReportMessage())
+		record := e.BuildRecord(rejection.Code, rejection.Message)
+		record.ReportID = rejection.ID // The gateway resolves that id when the original arrives.
+		originalIDs := plan.listOriginalIDs(&record, func(day cell.Day) bool { return day == e.GetDay() })
+		voidReports.add(&record, e.GetDay(), originalIDs, record.FormatReportMessage())
 	}
 	for _, e := range batch {
 		if !isRejected[e] {

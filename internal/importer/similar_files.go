@@ -1,30 +1,36 @@
 package importer
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/storesum/storesum/internal/importer/receipt"
+)
 
 // fileCopy is a receipt of another file of the import.
 type fileCopy struct {
-	entry   *entry
+	entry   *receipt.Entry
 	receipt *recordedReceipt
 }
 
 // findFileCopies returns another file's receipt that each entry probably repeats under another time zone or number.
 // The files share a mapping, so different lanes are different tills.
-func (i *Import) findFileCopies() map[*entry]fileCopy {
-	entriesBySource := map[*source][]*entry{}
-	for _, e := range selectEntries(i.entries, (*entry).isReceipt) {
-		entriesBySource[e.source] = append(entriesBySource[e.source], e)
+func (i *Import) findFileCopies() map[*receipt.Entry]fileCopy {
+	entriesBySource := map[*receipt.Source][]*receipt.Entry{}
+	for _, e := range selectEntries(i.entries, (*receipt.Entry).IsReceipt) {
+		entriesBySource[e.Source] = append(entriesBySource[e.Source], e)
 	}
 	if len(entriesBySource) < 2 {
 		return nil
 	}
-	set, entriesByReceipt, receipts := newRecordedSet(nil), map[*recordedReceipt]*entry{}, map[*entry]*recordedReceipt{}
-	for _, e := range selectEntries(i.entries, (*entry).isReceipt) {
-		r := &recordedReceipt{id: e.id, key: parseID(e.id), time: e.time, parts: e.listTotals()}
+	set, entriesByReceipt, receipts := newRecordedSet(
+		nil,
+	), map[*recordedReceipt]*receipt.Entry{}, map[*receipt.Entry]*recordedReceipt{}
+	for _, e := range selectEntries(i.entries, (*receipt.Entry).IsReceipt) {
+		r := &recordedReceipt{id: e.ID, key: receipt.ParseID(e.ID), time: e.Time, parts: e.ListTotals()}
 		entriesByReceipt[r], receipts[e] = e, r
 		set.indexReceipt(r)
 	}
-	copies := map[*entry]fileCopy{}
+	copies := map[*receipt.Entry]fileCopy{}
 	for _, s := range i.sources {
 		entries := entriesBySource[s]
 		for _, e := range entries { // findSimilar skips matched receipts, and so the file's own.
@@ -32,16 +38,17 @@ func (i *Import) findFileCopies() map[*entry]fileCopy {
 		}
 		similar, amounts := set.findSimilar(entries), map[int64]bool{}
 		for e, r := range similar {
-			if !canBeSameLane(receipts[e].key.lane, r.key.lane) {
+			if !receipt.CanBeSameLane(receipts[e].key.Lane, r.key.Lane) {
 				delete(similar, e)
 			} else if r.hasTotals(receipts[e].parts) {
-				amounts[r.parts[0].amountCents] = true
+				amounts[r.parts[0].AmountCents] = true
 			}
 		}
 		for _, e := range entries {
 			receipts[e].isMatched = false
 			r := similar[e]
-			if r != nil && (len(amounts) >= minCoincidentAmountCount || isRoundingOf(receipts[e].key.number, r.key.number)) {
+			if r != nil &&
+				(len(amounts) >= minCoincidentAmountCount || receipt.IsRoundingOf(receipts[e].key.Number, r.key.Number)) {
 				other := entriesByReceipt[r]
 				copies[e], copies[other] = fileCopy{other, r}, fileCopy{e, receipts[e]}
 			}
@@ -51,8 +58,8 @@ func (i *Import) findFileCopies() map[*entry]fileCopy {
 }
 
 // rejectFileCopy rejects e, since either copy can be the wrong one.
-func (p *importPlan) rejectFileCopy(e *entry, other fileCopy) {
+func (p *importPlan) rejectFileCopy(e *receipt.Entry, other fileCopy) {
 	p.addConflict(e, other.receipt, fmt.Sprintf("%s:%d may be this receipt under another id, after a change of the time "+
 		"zone or the number; import only one of the exports, or pass --no-id-check if they are two receipts",
-		other.entry.source.path, other.entry.fileLines[0]))
+		other.entry.Source.Path, other.entry.FileLines[0]))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
 // testStore is a gateway whose till overwrites its exports, so that every import has the same paths.
@@ -61,7 +62,7 @@ func (s *testStore) readFiles(mappingText string, contents ...string) (*Import, 
 	for index, content := range contents {
 		paths = append(paths, writeFile(fmt.Sprint("export-", index), content))
 	}
-	options := Options{Catalog: s.catalog, Mapping: must(parseMapping(strings.NewReader(mappingText)))}
+	options := Options{Catalog: s.catalog, Mapping: must(mapping.Parse(strings.NewReader(mappingText)))}
 	if s.totalsFile != "" {
 		options.TotalsPath = writeFile("totals", s.totalsFile)
 	}

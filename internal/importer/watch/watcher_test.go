@@ -19,6 +19,7 @@ import (
 	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/importer"
+	"github.com/storesum/storesum/internal/importer/mapping"
 )
 
 const (
@@ -105,7 +106,7 @@ func (f *fixture) startWatcher() {
 	file, err := chainfile.ReadFile("../testdata/cases/chain.yaml")
 	f.requireSuccess(err)
 	catalog, catalogError := chainfile.Compile(file, nil)
-	mapping, err := importer.ReadMapping(f.getPath(".mapping"))
+	mapping, err := mapping.ReadFile(f.getPath(".mapping"))
 	f.requireSuccess(catalogError, err)
 	f.catalog = catalog.ForStore(0)
 	options := importer.Options{Catalog: f.catalog, Mapping: mapping}

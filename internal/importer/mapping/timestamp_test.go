@@ -1,0 +1,26 @@
+package mapping
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+)
+
+func TestParseTimestampReadsLocalizedMeridiems(t *testing.T) {
+	for expected, texts := range map[string]string{
+		"14:05:00": "2:05 p. m.|2:05\u00a0p.\u00a0m.|2:05 P.M.|2:05:00 p.m|2:05pm|2:05 nachm.|2:05 μ.μ.|2:05 μμ|2:05 م|" +
+			"下午2:05|午後 2:05|오후 2:05:00|ÖS 2:05|PM 2:05",
+		"00:05:00": "12:05 a. m.|12:05 vorm.|12:05 π.μ.|12:05 ص|上午 12:05|午前0:05|오전 12:05|12:05 öö",
+	} {
+		for text := range strings.SplitSeq(texts, "|") {
+			parsed, err := ParseTimestamp("3/2/2025 "+text, func(date string) (cell.Day, error) {
+				return ParseDate(date, orderDayFirst)
+			})
+			if actual := parsed.Written.Format(time.DateTime); actual != "2025-02-03 "+expected {
+				t.Errorf("%q gives %s, %v; expected %s", text, actual, err, expected)
+			}
+		}
+	}
+}

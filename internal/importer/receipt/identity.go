@@ -1,0 +1,118 @@
+package receipt
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/importer/mapping"
+)
+
+// spreadsheetDigitCount is the number of significant digits that a spreadsheet keeps.
+const spreadsheetDigitCount = 15
+
+// These are the layouts of Key.date and Key.TimeOfDay.
+const IDDateLayout, TimeOfDayLayout = "20060102", "T150405"
+
+var (
+	// roundedPattern matches an id that Excel has rounded. R and Python write a lowercase e, and only if it is exact.
+	roundedPattern = regexp.MustCompile(`^\d(?:[.,]\d+)?E\+\d+$`)
+	// idPattern captures the lane, date, time of day and number of an id that FormatID wrote with a date.
+	idPattern = regexp.MustCompile(`^(?:(.+?)-)??((?:19|20|21)\d\d[01]\d[0-3]\d)(T\d{6})?-(.+)$`)
+)
+
+// Key holds the fields of a transaction id. A field outside the mapping's receipt_scope is empty.
+type Key struct{ Lane, Date, TimeOfDay, Number string }
+
+// NewKey returns the key of a receipt whose number is unique only within scope.
+func NewKey(scope, lane string, day cell.Day, number string) Key {
+	key := Key{Number: mapping.NormalizeNumber(number)}
+	if scope != mapping.ScopeStore {
+		key.Date = day.Time().Format(IDDateLayout)
+	}
+	if scope != mapping.ScopeStore && scope != mapping.ScopeDay {
+		key.Lane = mapping.NormalizeNumber(lane)
+	}
+	return key
+}
+
+func (k Key) FormatID() string {
+	switch {
+	case k.Date == "":
+		return strings.Clone(k.Number)
+	case k.Lane == "":
+		return k.Date + k.TimeOfDay + "-" + k.Number
+	}
+	return k.Lane + "-" + k.Date + k.TimeOfDay + "-" + k.Number
+}
+
+// GetDay returns the key's date, or false if it has none.
+func (k Key) GetDay() (cell.Day, bool) {
+	date, err := time.Parse(IDDateLayout, k.Date)
+	return cell.GetDay(date), err == nil
+}
+
+// ParseID is the inverse of FormatID. It normalizes an id that was recorded in another spelling.
+func ParseID(id string) Key {
+	if base, isMarked := strings.CutSuffix(id, mapping.SplitMark); isMarked && GetBaseID(base) != "" {
+		id = base
+	}
+	match := idPattern.FindStringSubmatch(id)
+	if match == nil {
+		return Key{Number: mapping.NormalizeNumber(id)}
+	}
+	return Key{mapping.NormalizeNumber(match[1]), match[2], match[3], mapping.NormalizeNumber(match[4])}
+}
+
+// FormatPartID returns the id of a receipt's transaction: ID, ID/2, ID/3 and so on.
+func FormatPartID(receiptID string, index int) string {
+	if index == 0 {
+		return receiptID
+	}
+	return receiptID + "/" + strconv.Itoa(index+1)
+}
+
+// GetBaseID returns the receipt of which id can be a later part, or "".
+func GetBaseID(id string) string {
+	index := strings.LastIndexByte(id, '/')
+	if index < 0 || !mapping.IsDigits(id[index+1:]) {
+		return ""
+	}
+	return id[:index]
+}
+
+func CheckNotRounded(columnName, id string) error {
+	if strings.Contains(id, "E+") && roundedPattern.MatchString(id) {
+		return fmt.Errorf("column %q has %q, which a spreadsheet has rounded; export it as text", columnName, id)
+	}
+	return nil
+}
+
+// IsPossiblyRounded reports whether a spreadsheet may have replaced the last digits of number with zeros.
+func IsPossiblyRounded(number string) bool {
+	return len(number) > spreadsheetDigitCount && mapping.IsDigits(number) &&
+		strings.Trim(number[spreadsheetDigitCount:], "0") == ""
+}
+
+// IsExactLongNumber reports whether number has a digit that a spreadsheet would have replaced with a zero.
+func IsExactLongNumber(number string) bool {
+	return len(number) > spreadsheetDigitCount && mapping.IsDigits(number) && !IsPossiblyRounded(number)
+}
+
+// CanBeSameLane compares the lanes of two keys, either of which may be outside its receipt_scope.
+func CanBeSameLane(a, b string) bool { return a == b || a == "" || b == "" }
+
+// CanBeSameID compares two ids in the fields that both of their receipt_scopes have.
+func CanBeSameID(a, b string) bool {
+	x, y := ParseID(a), ParseID(b)
+	return x.Number == y.Number && CanBeSameLane(x.Lane, y.Lane) && (x.Date == y.Date || x.Date == "" || y.Date == "")
+}
+
+// IsRoundingOf reports whether a spreadsheet may have turned exact into rounded.
+func IsRoundingOf(rounded, exact string) bool {
+	const prefixLength = spreadsheetDigitCount - 1
+	return IsPossiblyRounded(rounded) && len(rounded) == len(exact) && rounded[:prefixLength] == exact[:prefixLength]
+}

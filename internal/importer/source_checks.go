@@ -1,0 +1,83 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/storesum/storesum/internal/importer/mapping"
+	"github.com/storesum/storesum/internal/importer/receipt"
+)
+
+// checkOwnStoreValues fails if a file has the store's chain id, which the mapping does not list, and the mapping gives
+// the store a value that differs from it only in digits. The tills then have their own numbering, in which that id is
+// any store.
+func checkOwnStoreValues(s *mapping.Settings, sources []*receipt.Source) error {
+	const digits = "0123456789"
+	ownCode, hasOwnCode, mappedValue := mapping.NormalizeCode(s.Store.ID), false, ""
+	for _, file := range sources {
+		for value := range file.StoreMatches {
+			hasOwnCode = hasOwnCode || mapping.NormalizeCode(value) == ownCode
+		}
+	}
+	if !hasOwnCode || s.IsOwnIDMapped {
+		return nil
+	}
+	for value, id := range s.Mapping.Stores {
+		code := mapping.NormalizeCode(value)
+		if id == s.Store.ID && code != "" && strings.Trim(code, digits) == strings.Trim(ownCode, digits) {
+			mappedValue = max(mappedValue, value)
+		}
+	}
+	if mappedValue == "" {
+		return nil
+	}
+	return fmt.Errorf("the tills call this store %q, so their %[2]q can be another store; add %[2]q to stores in the "+
+		"mapping, with the chain's id of that store", mappedValue, s.Store.ID)
+}
+
+// checkOneCurrency refuses an import whose receipts are in several currencies, since they cannot be summed.
+func checkOneCurrency(sources []*receipt.Source) error {
+	paths := map[string]string{}
+	for _, s := range sources {
+		for mark, isAllowed := range s.Currencies {
+			if isAllowed {
+				paths[mark] = s.Path
+			}
+		}
+	}
+	marks := slices.Sorted(maps.Keys(paths))
+	for index, mark := range marks {
+		for _, other := range marks[:index] {
+			if !mapping.CanBeSameCurrency(mark, other) {
+				return fmt.Errorf("%s has amounts in %.20s, and %s in %.20s; convert them, or set currency in the "+
+					"mapping to reject the receipts in other currencies", paths[other], other, paths[mark], mark)
+			}
+		}
+	}
+	return nil
+}
+
+// checkChainCurrency fails if the mapping or an export names a currency and the chain file does not. An import sees one
+// store, so nothing then shows that the other stores' amounts can be added to its own.
+func (i *Import) checkChainCurrency() error {
+	mark := i.Currency
+	for _, s := range i.sources {
+		mark = cmp.Or(mark, cmp.Or(slices.Sorted(maps.Keys(s.Currencies))...))
+	}
+	if mark == "" || i.Catalog.Currency != "" {
+		return nil
+	}
+	return fmt.Errorf("the amounts are in %.20s and the chain file names no currency, so their days cannot be verified; "+
+		"add a line such as currency: USD to the chain file, and run storesum cluster apply", mark)
+}
+
+// checkTaxFlags judges the flags of all files together, since a file of one transaction can have only zero-rated items.
+func (i *Import) checkTaxFlags() error {
+	if !slices.ContainsFunc(i.entries, func(e *receipt.Entry) bool { return e.Tax.IsIncluded }) {
+		return nil
+	}
+	return receipt.RequireStatedTax(i.entries)
+}
