@@ -139,8 +139,8 @@ func TestRespelledShopperCountsOnce(t *testing.T) {
 	}
 }
 
+// The test replaces rand.Reader, so it must not run in parallel.
 func TestNewKeyHasTagOfNoEarlierHash(t *testing.T) {
-	t.Parallel()
 	s := newTestStore(t)
 	files := s.loadVersion1()
 	previous, tags := newShopperHasher(s.config.PreviousShopperKey, nil), map[basket.Shopper]bool{}
@@ -149,7 +149,8 @@ func TestNewKeyHasTagOfNoEarlierHash(t *testing.T) {
 		tags[previous.computeHash(previous.mac, sale.Shopper)&keyTagMask] = true
 	}
 	collidingKey := make([]byte, shopperKeyBytes)
-	for counter := uint64(0); !tags[newShopperHasher(collidingKey, nil).keyTag]; counter++ {
+	const firstCollision = 493914 // A search from 0 takes seconds.
+	for counter := uint64(firstCollision); !tags[newShopperHasher(collidingKey, nil).keyTag]; counter++ {
 		binary.LittleEndian.PutUint64(collidingKey, counter)
 	}
 	systemReader := rand.Reader

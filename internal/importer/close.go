@@ -59,9 +59,15 @@ func (s *sender) describeInexactDays(ctx context.Context, days []cell.Day) error
 	}
 	var warnings []string
 	for _, day := range slices.Compact(slices.Sorted(slices.Values(days))) {
-		_, isVerified := slices.BinarySearch(s.report.VerifiedDays, day.String())
+		index, isVerified := slices.BinarySearch(s.report.VerifiedDays, day.String())
 		if slices.ContainsFunc(s.status.Unverified, func(marked cell.DayRange) bool { return marked.Contains(day) }) {
 			s.report.UnverifiedDays = append(s.report.UnverifiedDays, day.String())
+			if isVerified { // After a loss, a day's totals count only once every day that can revise it has agreed too.
+				s.report.VerifiedDays = slices.Delete(s.report.VerifiedDays, index, index+1)
+				warnings = append(warnings, day.String()+" agrees with its totals and stays unverified, because the gateway "+
+					"is recovering from a loss; import each other day that it lists with --totals, the day of the recovery "+
+					"once it has ended")
+			}
 		}
 		for _, gap := range s.status.Gaps {
 			switch {

@@ -110,11 +110,20 @@ func TestRealInvoicesReconcileWithoutASettle(t *testing.T) {
 	}
 }
 
+// diskLoss says whether the gateway loses its disk, and whether the days after 4 January then get their totals.
+type diskLoss int
+
+const (
+	noLoss diskLoss = iota
+	lossWithLaterTotals
+	lossWithoutLaterTotals
+)
+
 // importStep is one import of files in testdata/cases, and the answer for 2027-01-04 after it.
 type importStep struct {
 	// totalsRow has sales_cents, refund_cents and footfall, or is "" for an import without --totals.
 	arguments, totalsRow string
-	followsDiskLoss      bool
+	precedingLoss        diskLoss
 	expectedOutput       string
 	// expectedResult has the exit status, and the answer's status, is_exact and sales_cents.
 	expectedResult string
@@ -131,7 +140,7 @@ func runImportSteps(t *testing.T, steps []importStep) {
 	gateway, analyst := cluster.Gateways[0], client.NewAnalyst(cluster.ListHTTPAddresses(), cluster.AnalystToken)
 	defer analyst.Close()
 	for _, step := range steps {
-		if step.followsDiskLoss {
+		if step.precedingLoss != noLoss {
 			gateway.Kill()
 			requireNoError(t, gateway.Wipe())
 			requireNoError(t, gateway.Restart(ctx))
@@ -140,7 +149,7 @@ func runImportSteps(t *testing.T, steps []importStep) {
 			// Each day up to the loss needs totals too, since it could have a refund of 4 January.
 			clock = clock.AddDate(0, 0, 1)
 			_, err = gateway.SetClock(ctx, clock)
-			for day := 5; day < clock.Day() && err == nil; day++ {
+			for day := 5; step.precedingLoss == lossWithLaterTotals && day < clock.Day() && err == nil; day++ {
 				_, err = gateway.Client.CloseDay(ctx, fmt.Sprintf("2027-01-%02d", day), &client.ControlTotals{})
 			}
 			requireNoError(t, err)
@@ -168,25 +177,32 @@ func runImportSteps(t *testing.T, steps []importStep) {
 
 func TestRejectedReceiptMakesItsDayPartialUntilItIsCorrected(t *testing.T) {
 	runImportSteps(t, []importStep{
-		{"ten_shoppers.csv empty_lane.csv", "", false, `"Lane" is empty`, "1 partial false 1000"},
-		{"ten_shoppers.csv empty_lane_corrected.csv", "", false, "stays a gap", "0 partial false 1500"},
-		{"", "1500,0,11", false, "Verified days: 1", "0 complete true 1500"},
+		{"ten_shoppers.csv empty_lane.csv", "", noLoss, `"Lane" is empty`, "1 partial false 1000"},
+		{"ten_shoppers.csv empty_lane_corrected.csv", "", noLoss, "stays a gap", "0 partial false 1500"},
+		{"", "1500,0,11", noLoss, "Verified days: 1", "0 complete true 1500"},
 	})
 }
 
 func TestImportedDayIsExactOnlyWithItsTotals(t *testing.T) {
 	runImportSteps(t, []importStep{
-		{"ten_shoppers.csv", "1100,0,10", false, "sales_cents is 1000, expected 1100 (-100)", "1 partial false 0"},
-		{"ten_shoppers.csv", "", false, "storesum import --totals FILE", "0 complete false 1000"},
-		{"", "1000,0,10", false, "Verified days: 1", "0 complete true 1000"},
+		{"ten_shoppers.csv", "1100,0,10", noLoss, "sales_cents is 1000, expected 1100 (-100)", "1 partial false 0"},
+		{"ten_shoppers.csv", "", noLoss, "storesum import --totals FILE", "0 complete false 1000"},
+		{"", "1000,0,10", noLoss, "Verified days: 1", "0 complete true 1000"},
 	})
 }
 
 func TestImportReplaysADayAfterADiskLoss(t *testing.T) {
 	runImportSteps(t, []importStep{
-		{"--trust-files ten_shoppers.csv", "", false, "Verified days: 1", "0 complete true 1000"},
-		{"ten_shoppers.csv", "1000,0,10", true, "10 accepted", "0 complete true 1000"},
-		{"--trust-files ten_shoppers.csv", "", true, "10 accepted", "0 complete true 1000"},
+		{"--trust-files ten_shoppers.csv", "", noLoss, "Verified days: 1", "0 complete true 1000"},
+		{"ten_shoppers.csv", "1000,0,10", lossWithLaterTotals, "10 accepted", "0 complete true 1000"},
+		{"--trust-files ten_shoppers.csv", "", lossWithLaterTotals, "10 accepted", "0 complete true 1000"},
+	})
+}
+
+func TestImportSaysWhyAgreeingTotalsVerifyNoDayDuringARecovery(t *testing.T) {
+	runImportSteps(t, []importStep{
+		{"--trust-files ten_shoppers.csv", "", noLoss, "Verified days: 1", "0 complete true 1000"},
+		{"ten_shoppers.csv", "1000,0,10", lossWithoutLaterTotals, "is recovering from a loss", "0 complete false 1000"},
 	})
 }
 
