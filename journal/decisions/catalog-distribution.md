@@ -56,4 +56,6 @@ formatting a change took 0.56 s against 0.12, because it walks each time zone's 
 On the idle machine, with 30 days and a 12 s window, alternating runs took 4.6, 3.2 and 3.6 s in the command before, and 4.3, 2.9 and 2.7 s after. Every store had the catalog after 4.7, 3.5 and 3.6 s before,
 and 5.3, 3.6 and 3.5 s after, so the goal is still missed. The later commit also paces ingest, which may be why the stores finish later; that was not traced.
 
+**Saving without parsing again.** The command and each aggregator parsed every store entry again for each copy of the catalog that they saved. Without that, the command took 2.3 s instead of 3.3 on a loaded machine without stores.
+
 **Tried and reverted: keeping the query layout when only store names change.** A profile showed a fifth of an aggregator's CPU preparing its sums again. With the layout kept, three runs took 3.9, 4.1 and 6.5 s, which is no gain. The pages' p99 was 614 to 801 ms, against 151 to 234 ms before and 104 to 144 ms after the revert. The cause was not traced. An edit of tokens or replicas keeps the layout too, and was not measured.
