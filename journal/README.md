@@ -137,6 +137,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 
 ### Privacy
 
+- [Door counts, margin and the plan: not shipped](decisions/door-counts.md)
 - [Store-days as sums of layers](decisions/additive-layers.md)
 - [Complete categories](decisions/complete-categories.md)
 - [Daily breakdown: what to give up when a cut is too small](decisions/daily-breakdown.md)
@@ -215,3 +216,4 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Simulating the protocol, and what it found](decisions/protocol-simulation.md)
 - [Synthetic baskets and the oracle](decisions/simulation.md)
 - [A test suite that passes on any machine and at any hour](decisions/test-suite.md)
+- [Package layout and names](decisions/package-layout.md)

@@ -6,8 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 var localCaller = CloseOptions{IsCallerLocal: true}
@@ -163,5 +167,48 @@ func TestControlTotalsMayCountAVoidAfterMidnightOnEitherDay(t *testing.T) {
 				t.Errorf("isReleased %v, refund_cents %d: %+v", isReleased, refundCents, result)
 			}
 		}
+	}
+}
+
+// See journal/bugs/coverage.md#removed-closure-hides-outage.
+func TestNewDiskKeepsTheControlTotalsOfARemovedClosure(t *testing.T) {
+	s := newTestStore(t)
+	closure := cell.DayRange{First: getTestDay(2), Last: getTestDay(2)}
+	s.editStore(func(store *chain.Store) { store.Closures = []cell.DayRange{closure} })
+	s.tradePattern("TTmT")
+	_, err := s.CloseDay(closure.First, ControlTotals{Footfall: new(int64(salesByKind['m'][0]))}, CloseOptions{})
+	s.requireNoError(err)
+	s.advanceTo(4*oneDay + 7*time.Hour)
+	s.syncCentral()
+	s.replaceDisk(nil)
+	s.syncCentral()
+	s.editStore(func(store *chain.Store) { store.Closures = nil })
+	s.advanceTo(4*oneDay + 9*time.Hour)
+	s.requireGaps("gateway_replaced 4..4")
+}
+
+func TestCentralClearingDoesNotShowLateSale(t *testing.T) {
+	clearAfter := func(lateSaleCount int) *wire.Summary {
+		s := newTestStore(t)
+		for _, offset := range []time.Duration{0, 1, 2, 3, 5} {
+			s.advanceTo(offset*oneDay + time.Hour)
+			s.send(newSales(fmt.Sprint(offset), 30, offset*oneDay+time.Hour)...)
+		}
+		s.advanceTo(6*oneDay + time.Hour)
+		s.requireGaps("no_transactions 4..4")
+		for index := range lateSaleCount {
+			s.send(newSales(fmt.Sprint("late", index), 1, time.Duration(4-index)*oneDay+time.Hour)...)
+		}
+		for range 2 {
+			s.requireNoError(s.ClearListedGaps(&wire.DayRange{Last: int32(cell.MaxDay)}))
+		}
+		s.requireGaps("cleared_silence 4..4")
+		if !newSummaryBuilder(s.published).withholding.contains(getTestDay(4)) {
+			t.Error("the cleared day looks complete before the next run")
+		}
+		return s.published
+	}
+	if quiet, late := clearAfter(0), clearAfter(2); !proto.Equal(quiet, late) {
+		t.Errorf("late sales changed the summary from %v to %v", quiet, late)
 	}
 }

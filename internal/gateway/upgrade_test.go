@@ -19,9 +19,11 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain/catalogfile"
+	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/basket"
 	"github.com/storesum/storesum/internal/tools/oracle"
 	"github.com/storesum/storesum/internal/tools/simulate"
+	"github.com/storesum/storesum/internal/wire"
 )
 
 // version1Totals is what the gateway that wrote testdata/directory-v1.zip reported as recorded before it was killed.
@@ -179,5 +181,29 @@ func TestVersion3LinksKeepTheirMeaning(t *testing.T) {
 		s.send(newVoid("a", "other", oneDay), newVoid("b", "late", 2*oneDay), newVoid("c", "d0-1", 2*oneDay),
 			newReturn("d", "s-0", oneDay+time.Hour, 9), newSale("missing", oneDay, 500))
 		s.requireNetByDay(map[int]int64{0: 1900, 1: 2000, 2: 2000})
+	}
+}
+
+func TestUpgradeMarksTheDaysOfAGatewayThatReportedNoCaveats(t *testing.T) {
+	for version, expected := range map[int][]cell.DayRange{3: {{First: getTestDay(0), Last: getTestDay(1)}}, 6: nil} {
+		s := newTestStore(t)
+		s.tradeOnDay(0)
+		s.tradeOnDay(1)
+		_, err := s.updateState(func(e *engine) error {
+			e.state.Version, e.needsCheckpoint = version, true
+			return nil
+		})
+		s.requireNoError(err)
+		s.restart(s.disk.CopyAfterPowerLoss(nil))
+		s.tradeOnDay(2)
+		var actual []cell.DayRange
+		for _, caveat := range s.engine.summary.Caveats {
+			if caveat.Kind == wire.Caveat_NEGATIVE_DAILY_CATEGORY && caveat.IsUnconditional {
+				actual = append(actual, crdt.ToDayRange(caveat))
+			}
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("state version %d gives caveats on %v, expected %v", version, actual, expected)
+		}
 	}
 }

@@ -3,9 +3,11 @@ package cases
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -143,4 +145,25 @@ func TestRestartOnFullFileSystem(t *testing.T) {
 	f.requireNoError(s.WaitUntilReady(f.ctx))
 	s.sendTransactions(s.journal)
 	f.requireOracleTotals()
+}
+
+func TestStatusNamesAFullDisk(t *testing.T) {
+	f := startFixture(t, fixtureOptions{storeCount: 1})
+	full := f.Aggregators[1]
+	freeDisk := f.fillDisk(full.Node)
+	f.sellAndSync(1)
+	f.waitUntil(func() error {
+		output, err := f.tryCommand("status", "--chain-dir", f.BundleDirectory)
+		if err == nil || !strings.Contains(output, full.ID+": its disk is full") {
+			return fmt.Errorf("status passes, or does not name %s:\n%s", full.ID, output)
+		}
+		return nil
+	})
+	freeDisk()
+	f.waitUntil(func() error {
+		if output, _ := f.tryCommand("status", "--chain-dir", f.BundleDirectory); strings.Contains(output, "its disk") {
+			return fmt.Errorf("status still names a disk:\n%s", output)
+		}
+		return nil
+	})
 }

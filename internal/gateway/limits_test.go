@@ -2,12 +2,16 @@ package gateway
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/pos"
 	"github.com/storesum/storesum/internal/refusal"
+	"github.com/storesum/storesum/internal/tools/simulate"
 )
 
 // These tests fill the gateway's state directly, since a till would need minutes and gigabytes to reach each limit.
@@ -62,4 +66,49 @@ func TestSaleIsRefusedPastTheLimitOfTheLog(t *testing.T) {
 	s := newTestStore(t)
 	s.engine.state.Log.Start = s.engine.log.GetEnd() - 32<<30
 	s.requireOneMoreSale()
+}
+
+func TestRupiahStoreRecordsForTenYears(t *testing.T) {
+	const dailyCents = 16_700 * 200_000 * 100
+	s := newTestStore(t)
+	sales := newSales("day", 3650, time.Hour)
+	for index := range sales {
+		sales[index].Lines[0].AmountCents = dailyCents
+	}
+	s.send(sales...)
+	s.requireExact(sales)
+}
+
+func TestOverflowRejectionDoesNotDependOnWithheldSales(t *testing.T) {
+	probe := func(withheldCents int64) string {
+		s := newTestStore(t)
+		s.send(newSale("withheld", 0, withheldCents))
+		var replies []Rejection
+		for index, lastCents := range []int64{pos.MaxItemMagnitude, pos.MaxItemMagnitude - 200} {
+			huge := newSale(fmt.Sprint("probe", index), 0, pos.MaxItemMagnitude)
+			huge.Lines = append(huge.Lines, simulate.Line{Category: getCategory(0), AmountCents: lastCents})
+			report, err := s.Ingest(encodeLines(t, []simulate.Transaction{huge}), false)
+			s.requireNoError(err)
+			replies = append(replies, report.Rejected...)
+		}
+		return fmt.Sprint(replies)
+	}
+	if small, large := probe(731), probe(26549); small != large || small == "[]" {
+		t.Errorf("one withheld basket changed the replies from %s to %s", small, large)
+	}
+}
+
+func TestVoidCoversThePartsAfterAMissingOne(t *testing.T) {
+	for _, order := range listPermutations([]simulate.Transaction{
+		newSale("x", 0, 700), newSale("x/3", 0, 30), newReturn("x/12", "", 0, 5), newVoid("v", "x", time.Minute),
+	}) {
+		s := newTestStore(t)
+		s.tradeOnDay(0)
+		s.send(newSale("x/345", time.Second, 1), newSale("x/04", 0, 1), newSale("x/y", 0, 1)) // These are no parts.
+		for _, transaction := range order {
+			s.sendForCodes(false, transaction)
+			s.restart(s.disk.CopyAfterPowerLoss(nil))
+		}
+		s.requireRecordedNet(2003)
+	}
 }

@@ -1,13 +1,20 @@
 package cases
 
 import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain/chainfile"
+	"github.com/storesum/storesum/internal/tools/localcluster"
 	"github.com/storesum/storesum/internal/tools/localcluster/clustertest"
 )
 
@@ -130,4 +137,138 @@ func TestGatewayWaitsForTheUpgradeOfItsAggregators(t *testing.T) {
 	})
 	f.upgradeAggregatorsTogether()
 	f.requireOracleTotals()
+}
+
+func TestCatalogIsSignedOnlyOnceEveryAggregatorIsUpgraded(t *testing.T) {
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildPreviousBinary(t)})
+	for _, aggregator := range f.Aggregators {
+		f.requireCommandFailure(aggregator.ID+": it runs an earlier release",
+			"cluster", "apply", "--chain", f.ChainPath, "--chain-dir", f.BundleDirectory)
+		f.upgradeNode(aggregator.Node)
+	}
+	f.runCommand("init", "--chain", f.ChainPath, "--output-dir", f.BundleDirectory)
+	f.applyChain()
+	if f.loadBundle(f.stores[0].BundleDirectory).Snapshot == nil {
+		t.Error("the store's bundle has no signed catalog")
+	}
+}
+
+func TestBackupOfThePreviousReleaseRestoresWhole(t *testing.T) {
+	binary := buildPreviousBinary(t)
+	f := startFixture(t, fixtureOptions{binary: binary})
+	backups := newBackupDirectory(f)
+	f.sellAndSync(30)
+	f.requireNoError(exec.CommandContext(f.ctx, binary, backups.buildBackupArguments()...).Run())
+	for _, aggregator := range f.Aggregators {
+		aggregator.Kill()
+		aggregator.Binary = clustertest.GetBinary(t)
+	}
+	backups.restoreAggregators(f.Aggregators...)
+	f.upgradeNode(f.stores[0].Node)
+	f.sellAndSync(1)
+	f.requireAckedState()
+	f.runCommand("verify", "--chain-dir", f.BundleDirectory, "--backup", backups.path)
+	backups.createBackup()
+}
+
+func buildPreviousBinary(t *testing.T) string {
+	return buildBinary(t, clustertest.PreviousCommit)
+}
+
+func (f *fixture) upgradeNode(node *localcluster.Node) {
+	node.Binary = clustertest.GetBinary(f.t)
+	f.requireNoError(node.Restart(f.ctx))
+}
+
+func (f *fixture) upgradeAggregatorsTogether() {
+	for _, aggregator := range f.Aggregators {
+		aggregator.Kill()
+		aggregator.Binary = clustertest.GetBinary(f.t)
+	}
+	f.requireNoError(f.StartAggregators(f.ctx))
+}
+
+func TestUpgradedGatewayKeepsItsGapsAndUsualHours(t *testing.T) {
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildBinary(t, clustertest.SecondCommit)})
+	s := f.stores[0]
+	s.tradeUntil(getTime(3, 14))
+	s.sellUntil(getTime(5, 0))
+	s.advanceClock(0)
+	s.closeDay(3)
+	s.tradeUntil(getTime(5, 12))
+	requireOldDays := func() {
+		s.requireAckedDay(2, "exact")
+		s.requireDay(3, "partial control_total_mismatch")
+		s.requireDay(4, "partial no_transactions")
+	}
+	requireOldDays()
+
+	f.upgradeAggregatorsTogether()
+	f.upgradeNode(s.Node)
+	s.sellUntil(getTime(5, 14))
+	s.tradeUntil(getTime(7, 7))
+	requireOldDays()
+	s.requireDay(5, "partial no_transactions")
+	s.requireDay(6, "exact")
+
+	f.requireNoError(s.Client.Call(f.ctx, http.MethodDelete,
+		fmt.Sprintf("/v1/gaps?from=%s&to=%[1]s", formatDate(5)), nil, nil))
+	s.requireAckedDay(5, "complete cleared_silence")
+	requireOldDays()
+}
+
+func TestGatewayOfTheFirstReleaseIsRefusedAndKeepsRecording(t *testing.T) {
+	binary := buildBinary(t, clustertest.FirstCommit)
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: binary})
+	s := f.stores[0]
+	f.sellAndSync(2)
+	f.upgradeAggregatorsTogether()
+	s.recordHours(2)
+	s.waitForStatus("refused", func(status gatewayStatus) bool {
+		return strings.Contains(status.SyncError, "upgrade the gateway")
+	})
+	s.recordHours(2)
+	f.upgradeNode(s.Node)
+	f.requireOracleTotals()
+}
+
+// The second release compares a day with late postings, and later releases leave it out. So a current node answers
+// nothing with such peers.
+func TestComparisonIsTheSameBesideTheSecondRelease(t *testing.T) {
+	f := startFixture(t, fixtureOptions{storeCount: 1, binary: buildBinary(t, clustertest.SecondCommit)})
+	s := f.stores[0]
+	s.tradeUntil(getTime(2, 7))
+	s.now = getTime(0, 12)
+	s.sendTransactions(s.generateHour()[:1])
+	s.now = getTime(2, 7)
+	s.tradeUntil(getTime(4, 7))
+	s.waitUntilAcked()
+	query := client.Query{From: formatDate(2), To: formatDate(2), CompareDays: 1, Columns: []string{"sales_cents_current"}}
+	var result struct{ Total map[string]int64 }
+	runQuery := func(node *localcluster.Node) error {
+		return f.callEndpoint(node, f.AnalystToken, http.MethodPost, "/v1/query", query, &result)
+	}
+
+	upgraded := f.Aggregators[0]
+	upgraded.Kill()
+	upgraded.Binary = clustertest.GetBinary(t)
+	f.requireNoError(upgraded.Start())
+	f.waitUntil(func() error {
+		log, err := os.ReadFile(upgraded.LogPath)
+		for _, peer := range f.Aggregators[1:] {
+			if !strings.Contains(string(log), "upgrade aggregator "+peer.ID) {
+				return errors.Join(err, errors.New("the log has no refusal of "+peer.ID))
+			}
+		}
+		return nil
+	})
+	f.requireRefusal(runQuery(upgraded.Node), http.StatusServiceUnavailable, client.CodeUnavailable)
+
+	f.upgradeAggregatorsTogether()
+	for _, aggregator := range f.Aggregators {
+		f.waitUntil(func() error { return runQuery(aggregator.Node) })
+		if cents := result.Total["sales_cents_current"]; cents != 0 {
+			t.Errorf("%s compares %d cents, expected 0", aggregator.ID, cents)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package cases
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -132,4 +133,136 @@ func TestRepeatedClaimsUseOneEpoch(t *testing.T) {
 		}
 		s.epoch = epoch
 	}
+}
+
+// startWithMiddayFork returns a backup of day 0, and a gateway that has since continued from a copy of that day's noon,
+// against empty aggregators, beyond the backup's version.
+func startWithMiddayFork(t *testing.T) (backupDirectory, *store) {
+	f, s := startTradingStore(t, getTime(0, 12))
+	backups, oldDisk := newBackupDirectory(f), f.backUpDisk(s.Node)
+	s.tradeUntil(getTime(1, 7))
+	s.waitUntilAcked()
+	backups.createBackup()
+	f.replaceDisk(s.Node, oldDisk)
+	f.startOnEmptyDisks()
+	s.returnable = nil
+	s.restartAtTillTime()
+	s.waitUntilAcked()
+	s.tradeUntil(getTime(3, 7))
+	s.waitUntilAcked()
+	return backups, s
+}
+
+func TestBackupKeepsAnAfternoonThatAnOldGatewayDiskLacks(t *testing.T) {
+	backups, _ := startWithMiddayFork(t)
+	backups.requireCommandFailure("newer state of store S0", backups.buildBackupArguments("--keep", "1")...)
+	backups.requireCommandFailure("S0: lost: the replicas have fewer sales on "+formatDate(0),
+		"verify", "--chain-dir", backups.BundleDirectory, "--backup", backups.path, "--wait", "1s")
+}
+
+func TestOldGatewayDiskAdoptsARestoredAfternoon(t *testing.T) {
+	backups, s := startWithMiddayFork(t)
+	backups.restoreAggregators(backups.Aggregators...)
+	s.requireRestoredDay(0)
+}
+
+func TestVerifyPassesForADayOfOnlyReturns(t *testing.T) {
+	f, s := startTradingStore(t, getTime(1, 12).Add(-6*time.Hour))
+	backups := newBackupDirectory(f)
+	s.now = getTime(1, 12)
+	s.advanceClock(0)
+	s.returnFirstSales()
+	s.now = getTime(2, 7)
+	s.advanceClock(0)
+	s.waitUntilAcked()
+	backups.createBackup()
+	s.tradeUntil(getTime(2, 12))
+	s.waitUntilAcked()
+	f.runCommand("verify", "--chain-dir", f.BundleDirectory, "--backup", backups.path, "--wait", "2s")
+}
+
+func TestEarlierGatewayCannotReplaceARestoredHistory(t *testing.T) {
+	backups, s := supersedeHistory(startEarlierGateway(t, getTime(1, 7)))
+	f := backups.fixture
+	f.requireNoError(s.Wipe())
+	f.startOnEmptyDisks()
+	s.returnable = nil
+	s.restartAtTillTime()
+	s.waitUntilAcked()
+	s.tradeUntil(s.now.Add(2 * oneDay))
+	s.waitUntilAcked()
+	backups.restoreAggregators(f.Aggregators...)
+	s.restartAtTillTime()
+	s.requireRestoredDay(0)
+}
+
+// returnFirstSales returns the store's first 30 returnable sales, without telling the oracle.
+func (s *store) returnFirstSales() []client.Transaction {
+	var returns []client.Transaction
+	for _, sale := range s.returnable[:30] {
+		returns = append(returns, client.Transaction{
+			ID: "return-" + sale.ID, Type: client.TypeReturn, Time: s.now, OriginalID: sale.ID, Shopper: sale.Shopper,
+			Lines: sale.Lines,
+		})
+	}
+	_, err := s.Client.SendTransactions(s.fixture.ctx, returns)
+	s.fixture.requireNoError(err)
+	s.returnable = nil
+	return returns
+}
+
+func TestBackupKeepsRefundsThatAnOldGatewayDiskLacks(t *testing.T) {
+	f, s := startTradingStore(t, getTime(1, 12))
+	backups, oldDisk := newBackupDirectory(f), f.backUpDisk(s.Node)
+	s.returnFirstSales()
+	s.advanceClock(3 * time.Hour)
+	s.waitUntilAcked()
+	backups.createBackup()
+	f.replaceDisk(s.Node, oldDisk)
+	f.startOnEmptyDisks()
+	s.restartAtTillTime()
+	s.waitUntilAcked()
+	s.tradeUntil(getTime(3, 7))
+	s.waitUntilAcked()
+	for range 2 {
+		backups.createBackup("--keep", "1")
+	}
+	if paths := backups.listFiles("*"); len(paths) != 2 || !strings.Contains(paths[0], "000001-") {
+		t.Errorf("the directory holds %v, expected the backup with the refunds and the newest", paths)
+	}
+}
+
+func TestBackupPassesAfterReturnsOfAGapDayAreVoided(t *testing.T) {
+	f, s := startTradingStore(t, getTime(0, 12))
+	backups := newBackupDirectory(f)
+	returns := s.returnFirstSales()
+	s.tradeUntil(getTime(0, 15))
+	s.waitUntilAcked()
+	backups.createBackup()
+	transactions := []client.Transaction{{ID: "no-lines", Type: client.TypeSale, Time: s.now}} // It makes the gap.
+	for _, original := range returns {
+		transactions = append(transactions, client.Transaction{
+			ID: "void-" + original.ID, Type: client.TypeVoid, OriginalID: original.ID, Time: s.now,
+		})
+	}
+	_, err := s.Client.SendTransactions(f.ctx, transactions)
+	f.requireNoError(err)
+	s.tradeUntil(getTime(0, 17))
+	s.waitUntilAcked()
+	backups.createBackup()
+}
+
+func TestVerifyFindsDaysThatAnOldGatewayDiskLacks(t *testing.T) {
+	backups, _ := startWithForkedGateway(t)
+	backups.requireCommandFailure("S0: lost: the replicas have fewer sales on "+formatDate(1),
+		"verify", "--chain-dir", backups.BundleDirectory, "--backup", backups.path, "--wait", "1s")
+}
+
+func TestVerifyPassesForDescendantOfTheBackup(t *testing.T) {
+	f, s := startTradingStore(t, getTime(1, 12))
+	backups := newBackupDirectory(f)
+	backups.createBackup()
+	s.tradeUntil(getTime(2, 12))
+	s.waitUntilAcked()
+	f.runCommand("verify", "--chain-dir", f.BundleDirectory, "--backup", backups.path)
 }
