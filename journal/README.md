@@ -195,6 +195,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Figures of the first release](decisions/first-release-figures.md)
 - [Cost of the fourth release's fixes](decisions/fourth-release-figures.md)
 - [24,000 stores on virtual machines](decisions/large-chain-on-vms.md)
+- [Group sums on virtual machines](decisions/group-sums-on-vms.md)
 - [The cost of a page outside the scan, at 24,000 stores](decisions/large-chain-pages.md)
 - [The storm hour sends the dashboard's own pages](decisions/page-benchmark.md)
 - [Fan-out or a copy of the whole chain](decisions/scale-out-designs.md)
