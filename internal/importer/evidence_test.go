@@ -61,6 +61,15 @@ func TestJoinedExportsOfTwoTimeZonesCountOnce(t *testing.T) {
 		readReadyMapping("square"), formatSquareExport("10")+formatSquareExport("11"))
 }
 
+// The repeated row of amount 0 equals a second free item, and no daily total counts units.
+func TestRepeatedFreeRowCountsOnlyIfTheMappingSaysSo(t *testing.T) {
+	mapping := readSample("cases/till.yaml")
+	content := flagHeader + expandRows("A:milk,1,3.00,sale,1|A:bread,1,0.00,sale,2|A:bread,1,0.00,sale,2|")
+	checkFiles(t, noTotals, "equal rows with an amount of 0", mapping, content)
+	checkFiles(t, "{300 3 0 0 1}", "", mapping+"writes_equal_rows: true", content)
+	checkFiles(t, "{300 2 0 0 1}", "", readLineMapping(), content)
+}
+
 const (
 	firstDaySale  = "1,1,2027-01-03 10:00,,milk,1,3.00,sale,,,\n"
 	nextDaySale   = "1,1,2027-01-04 10:00,,milk,1,5.00,sale,,,\n"

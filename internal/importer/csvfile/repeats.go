@@ -21,6 +21,8 @@ var (
 		"remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
 	errDiscountedRepeat = errors.New("the items exceed the subtotal by a repeated row or more, as after a discount or " +
 		"overlapping exports; remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
+	errFreeRepeat = errors.New("the receipt has equal rows with an amount of 0, as free items or by overlapping " +
+		"exports; remove the copies, or set writes_equal_rows: true in the mapping if each row counts")
 )
 
 // numberedRow is a row of a file with a line column. In a valid receipt it has the index of its line and its hash.
@@ -66,6 +68,7 @@ func (e *csvExport) resolveRepeatedRows(mapping *mapping.Mapping) {
 	if !mapping.WritesEqualRows {
 		e.rejectDiscountedRepeats(mapping.VoidStyle)
 		e.rejectEqualRows()
+		e.rejectFreeRepeats()
 	}
 }
 
@@ -170,6 +173,27 @@ func (e *csvExport) rejectDiscountedRepeats(voidStyle string) {
 		excessCents := itemCents - c.totals.getMagnitude(mapping.ColumnSubtotal)
 		if minRepeatedCents != 0 && excessCents >= minRepeatedCents && excessCents != discountCents {
 			c.SetError(errDiscountedRepeat)
+		}
+	}
+}
+
+// rejectFreeRepeats rejects the unnumbered receipts that repeat a row with units and no amount. No daily total shows
+// such a copy. Two free items give the same bytes, so only the mapping can say that the row counts.
+func (e *csvExport) rejectFreeRepeats() {
+	isSeen := map[uint64]bool{}
+	for _, c := range e.receipts {
+		if c.Err != nil || c.hasLineNumbers() {
+			continue
+		}
+		clear(isSeen)
+		hashes := c.getComparedHashes()
+		for index, line := range c.Lines {
+			if line.AmountCents == 0 && line.Units != 0 && line.IsCounted() {
+				if isSeen[hashes[index]] {
+					c.SetError(errFreeRepeat)
+				}
+				isSeen[hashes[index]] = true
+			}
 		}
 	}
 }
