@@ -19,6 +19,20 @@ func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterARebuild(t *testing.T) {
 	}
 }
 
+func TestLiveReplayAfterARebuildIsExactOnceItsTotalsAreResent(t *testing.T) {
+	s, journal := requireAwaitedReplayAfterFault(t, (*testStore).rebuild)
+	s.send(journal...)
+	s.settle()
+	if !s.hasGapOnDay(1) && !s.listUnverifiedDays().contains(getTestDay(1)) {
+		t.Error("totals that precede a live replay have verified day 1")
+	}
+	s.closeWithTotals(1, s.getTillTotals(journal, 1).SalesCents, 400, 20)
+	s.requireRefunds(0, "900")
+	if s.hasGapOnDay(0) || s.hasGapOnDay(1) {
+		t.Errorf("gaps after the totals are %q, expected none on days 0 and 1", s.formatGaps())
+	}
+}
+
 func TestVoidThatAwaitsAReplayKeepsItsSalesDayAGapAfterADiskLoss(t *testing.T) {
 	requireAwaitedReplayAfterFault(t, (*testStore).loseDiskAndReplayFirstDay)
 }

@@ -24,11 +24,12 @@ func TestTopStoresAreTheFirstRowsOfTheWholeOrder(t *testing.T) {
 			g.publishHistory()
 			g.rebuildSums(0)
 			g.publishChanges(false)
-			for range 400 {
+			for range 500 {
 				query := g.drawQuery()
 				query.GroupBy, query.Filter.HourOfDay = []string{model.DimensionStore}, nil
-				query.OrderBy, query.RefundBasis = pick(g, keys...), cmp.Or(query.RefundBasis, "sale_date")
-				if query.CompareDays != 0 {
+				query.OrderBy = pick(g, keys...)
+				if query.CompareDays != 0 && g.IntN(4) > 0 { // An order by a change of returns needs a stated basis.
+					query.RefundBasis = cmp.Or(query.RefundBasis, "sale_date")
 					query.OrderBy += pick(g, "", "_change", "_change_bp", "_change_bp", "_previous", "_current_total",
 						"_total_change", "_total_change_bp")
 				}

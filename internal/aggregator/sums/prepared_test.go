@@ -176,7 +176,9 @@ func TestRangeThatEndsTodayReadsFewPages(t *testing.T) {
 		for _, axis := range []Axis{NoAxis, ByDay, ByStore} {
 			for kind := Everything; kind <= Unpaired; kind++ {
 				maxPageCount := 2
-				if axis == ByStore {
+				if axis == NoAxis && kind != Everything {
+					maxPageCount = 1 // The totals of a cohort end today.
+				} else if axis == ByStore {
 					if kind != Everything {
 						maxPageCount += tradingHourCount // ByStore has no cohort, so it may read each hour that has cells.
 					}
