@@ -184,6 +184,7 @@ func (e *engine) getNextVersion() uint64 { return max(e.summary.Version+1, e.min
 // changed summary share one log write; changed cells need a checkpoint, which saves them atomically with the buffer.
 func (e *engine) commitChanges() (hasWritten bool, err error) {
 	e.markDowntimes()
+	e.recordRestart()
 	summary := e.buildSummary()
 	isNewVersion := e.minVersion > 0 || !proto.Equal(summary, e.summary)
 	hasNewGaps := isNewVersion && !slices.EqualFunc(listUnderivedGaps(summary), listUnderivedGaps(e.summary),

@@ -44,7 +44,7 @@ func (e *engine) releaseIfDue() error {
 // readRunTime reads the clock, and passes its downtimes to the buffer, which needs them to judge that time.
 func (e *engine) readRunTime() clockReading {
 	reading := e.clock.readTime()
-	e.recordMissedRelease()
+	e.recordRestart()
 	e.clock.downtimes = e.buffer.SetDowntimes(e.clock.downtimes)
 	if !slices.Equal(e.state.Downtimes, e.clock.downtimes) {
 		e.state.Downtimes, e.needsCheckpoint = slices.Clone(e.clock.downtimes), true

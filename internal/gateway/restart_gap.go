@@ -4,26 +4,19 @@ package gateway
 // later versions reveal a backup. After they have lost those, the doubt is a gap.
 
 import (
-	"slices"
-	"time"
-
-	"github.com/storesum/storesum/internal/gateway/privacy"
 	"github.com/storesum/storesum/internal/wire"
 )
 
-// recordMissedRelease notes the first new downtime since the last claim in which an hourly release was due.
-func (e *engine) recordMissedRelease() {
-	calendar := e.store.Calendar
-	for _, downtime := range e.clock.downtimes {
-		_, hourEnd := calendar.GetSlotBounds(calendar.GetSlot(time.Unix(downtime.Start, 0).Add(-privacy.GracePeriod)))
-		isMissed := hourEnd.Add(privacy.GracePeriod).Unix() <= downtime.End
-		if isMissed && !e.hasClaimed && e.state.UnverifiedSince == 0 && !slices.Contains(e.state.Downtimes, downtime) {
-			e.state.UnverifiedSince, e.needsCheckpoint = downtime.Start, true
-		}
+// recordRestart saves the start of the first restart since the last claim. No restart is too short to be the return
+// to a snapshot. It precedes each release, which can delete raw data, and each commit, which can replace the saved
+// time from which the restart follows.
+func (e *engine) recordRestart() {
+	if start := e.clock.restart.Start; start != 0 && !e.hasClaimed && e.state.UnverifiedSince == 0 {
+		e.state.UnverifiedSince, e.needsCheckpoint = start, true
 	}
 }
 
-// AddRestartGap implements uplink.EpochStore. It does nothing after a restart between two releases.
+// AddRestartGap implements uplink.EpochStore.
 func (g *Gateway) AddRestartGap() error {
 	_, err := g.updateState(func(e *engine) error {
 		e.readRunTime()

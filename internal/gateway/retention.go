@@ -39,7 +39,7 @@ func (e *engine) deleteExpired(windowStart time.Time) error {
 	e.buffer.Prune(e.getDay(windowStart.Unix()))
 	// The clock is confirmed now, and may have been ahead at the loss.
 	e.state.Recovery.RetainUntil = min(e.state.Recovery.RetainUntil, e.clock.now.Add(e.getWindow()).Unix())
-	// A replay may follow a loss, and until its next claim a disk that has missed a release may be an old one.
+	// A replay may follow a loss, and until its next claim a disk that has restarted may be an old one.
 	if e.clock.now.Unix() < e.state.Recovery.RetainUntil || e.state.UnverifiedSince != 0 {
 		return nil
 	}

@@ -133,10 +133,15 @@ func (g *Gateway) ListOpenHourDays(summary *wire.Summary) []int32 {
 }
 
 // listOpenHourDays needs g.mutex.
-func (g *Gateway) listOpenHourDays(summary *wire.Summary) []int32 {
-	if g.engine == nil || g.engine.state.LatestTime < max(summary.ReleasedThrough, 1) {
+func (g *Gateway) listOpenHourDays(summary *wire.Summary) (days []int32) {
+	if g.engine == nil {
 		return nil
 	}
-	latestTime := g.engine.state.LatestTime
-	return []int32{int32(g.getDay(cmp.Or(summary.ReleasedThrough, latestTime))), int32(g.getDay(latestTime))}
+	if late := g.engine.lateDays; len(late) > 0 {
+		days = append(days, int32(late[0].First), int32(late[len(late)-1].Last))
+	}
+	if latestTime := g.engine.state.LatestTime; latestTime >= max(summary.ReleasedThrough, 1) {
+		days = append(days, int32(g.getDay(cmp.Or(summary.ReleasedThrough, latestTime))), int32(g.getDay(latestTime)))
+	}
+	return days
 }

@@ -53,7 +53,7 @@ type checkpointState struct {
 	// FirstUnsent is the first version that was created after a start and before any claim since, or 0. Another copy of
 	// the disk may have sent other content under that number and the later ones.
 	FirstUnsent uint64 `json:"first_unsent,omitempty"`
-	// UnverifiedSince is the start, in Unix seconds, of the first downtime since the last claim that missed a release.
+	// UnverifiedSince is the start, in Unix seconds, of the first restart since the last claim.
 	UnverifiedSince int64 `json:"unverified_since,omitempty"`
 	// AdoptedVersion is the last central version that a restore adopted. The cells descend from it and its ancestors.
 	AdoptedVersion uint64 `json:"adopted_version,omitempty"`

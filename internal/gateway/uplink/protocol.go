@@ -21,7 +21,8 @@ const maxSupersededCount = 6
 
 // OpenHourSource is a crdt.Source that saves transactions before a version reflects them.
 type OpenHourSource interface {
-	// ListOpenHourDays returns the dates that bound the transactions from summary.ReleasedThrough on, or nil.
+	// ListOpenHourDays returns dates that bound the transactions that are dated from summary.ReleasedThrough on, or
+	// have arrived since the last release. It returns nil if there are none.
 	ListOpenHourDays(summary *wire.Summary) []int32
 }
 
