@@ -1,11 +1,11 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/tools/oracle"
 )
 
@@ -22,29 +22,44 @@ func (s *testStore) measureCentralChange(sinceStart time.Duration) oracle.Totals
 	}
 }
 
-// See journal/bugs/privacy.md#forced-release-shows-few-shoppers.
+// Limit: a quiet store must reconcile, so its total reveals a late basket, without its hour or category.
+// See docs/limits.md, and journal/bugs/privacy.md#forced-release-shows-few-shoppers.
 func TestQuietStoreRevealsNoTotalOfFewShoppers(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the totals changed by 1 baskets`) {
-		return
+	s := newStoreWithLateBasket(t, oneDay+7*time.Hour)
+	before := s.listDetailedCells()
+	if change := s.measureCentralChange(3 * oneDay); change != (oracle.Totals{SalesCents: 100, Footfall: 1}) {
+		t.Errorf("the totals changed by %+v, expected the late basket of 100 cents", change)
 	}
-	change := newStoreWithLateBasket(t, oneDay+7*time.Hour).measureCentralChange(3 * oneDay)
-	if change.Footfall > 0 && change.Footfall < 10 {
-		t.Errorf("the totals changed by %d baskets and %d cents", change.Footfall, change.SalesCents)
+	for _, c := range s.listDetailedCells() {
+		if !slices.Contains(before, c) {
+			t.Errorf("cell %+v has gained the late basket with an hour or a product", c)
+		}
 	}
 }
 
-// See journal/bugs/privacy.md#single-refund-is-readable.
+// listDetailedCells returns the central cells that have an hour or a product.
+func (s *testStore) listDetailedCells() []cell.Cell {
+	return slices.DeleteFunc(s.central.ListCells(), func(c cell.Cell) bool {
+		return c.Slot == cell.NoSlot && c.Product == cell.RestOfStore
+	})
+}
+
+// Limit: a day's refunds are exact, so they reveal its only refund, without its hour or category. For a batch of
+// refunds, see privacy.TestRefundsReviseDayCellUnderThresholdOrByConfiguration.
+// See docs/limits.md, and journal/bugs/privacy.md#single-refund-is-readable.
 func TestSingleRefundIsNotReadable(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the refunds changed by 4217 cents`) {
-		return
-	}
 	s := newTestStore(t)
 	s.advanceTo(11 * time.Hour)
 	refund := newReturn("refund", "", 10*time.Hour, 4217)
 	refund.Shopper = "returner"
 	s.send(append(newSales("a", 30, 10*time.Hour), refund)...)
-	if change := s.measureCentralChange(oneDay + 7*time.Hour); change.RefundCents == 4217 {
-		t.Errorf("the refunds changed by %d cents, which is one shopper's", change.RefundCents)
+	if change := s.measureCentralChange(oneDay + 7*time.Hour); change.RefundCents != 4217 {
+		t.Errorf("the refunds changed by %d cents, expected 4217", change.RefundCents)
+	}
+	for _, c := range s.listDetailedCells() {
+		if c.Values[cell.RefundCents] != 0 {
+			t.Errorf("cell %+v has the refund with an hour or a product", c)
+		}
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/gateway/uplink"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -111,9 +110,6 @@ func TestFencedGatewayReportsTheDayOfItsOpenHour(t *testing.T) {
 }
 
 func TestFencedGatewayReportsALateSaleBeforeTheNextRelease(t *testing.T) {
-	if knownbug.ExpectFailure(t, `expected them to contain 2027-01-05`) {
-		return
-	}
 	const morning = 5*oneDay + 9*time.Hour + 30*time.Minute
 	requireFencedDay(t, morning, morning, oneDay+9*time.Hour)
 }

@@ -29,7 +29,7 @@ func TestCoveredDaysNeedNoControlTotals(t *testing.T) {
 	s.requireUnverifiedDays("")
 }
 
-// Each of these histories is a known issue in a store without lanes.
+// Without lanes, each of these histories needs a replay or control totals.
 func TestOutboxesHealLossesThatNothingElseShows(t *testing.T) {
 	const now = oneDay + 10*time.Hour
 	for name, injectFault := range map[string]func(s *laneStore){

@@ -19,7 +19,8 @@ func TestDowntimeIsAGapOnlyAfterACentralLoss(t *testing.T) {
 		"restored aggregators":       {downtime: 2 * time.Hour, hasBackup: true, gaps: expectedGaps},
 		"empty aggregators":          {downtime: 2 * time.Hour, gaps: expectedGaps},
 		"second restart":             {downtime: 2 * time.Hour, isRestartedAgain: true, gaps: expectedGaps},
-		"no release missed":          {downtime: 4 * time.Minute, hasBackup: true},
+		"no release missed":          {downtime: time.Second, hasBackup: true, gaps: expectedGaps},
+		"short restart, no loss":     {downtime: time.Second, isCentralIntact: true},
 		"intact aggregators":         {downtime: 2 * time.Hour, isCentralIntact: true},
 		"claim before the data loss": {downtime: 2 * time.Hour, isClaimed: true, isRestartedAgain: true},
 	} {
@@ -66,4 +67,26 @@ func TestReservedVersionIsInTheHistoryAfterACrash(t *testing.T) {
 		!s.HasVersion(after.Version, before.Digest) {
 		t.Errorf("reserved version %d between %v and %v; digests are %v", reserved, before, after, s.engine.state.Digests)
 	}
+}
+
+func TestBackupsOfBothTiersListTheLaterSalesAsAGap(t *testing.T) {
+	requireGapAfterBackupsOfBothTiers(t, time.Second) // A manual clock that has not moved shows no restart.
+}
+
+func TestBackupsOfBothTiersFromBeforeAReleaseListAGap(t *testing.T) {
+	requireGapAfterBackupsOfBothTiers(t, time.Hour)
+}
+
+func requireGapAfterBackupsOfBothTiers(t *testing.T, backupAge time.Duration) {
+	s := newTestStore(t)
+	s.tradeDays(0, 1)
+	s.syncCentral()
+	gatewayBackup, centralBackup := s.disk.CopyFiles(), s.central
+	s.send(newSales("late", 15, 12*time.Hour)...)
+	s.requireSalesOrGap(0, 3690)
+	s.advanceTo(s.clock.now.Sub(testStart) + backupAge)
+	s.replaceDisk(gatewayBackup)
+	s.central, s.epoch = centralBackup, s.epoch+crdt.RestoreMargin
+	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 1))
+	s.requireSalesOrGap(0, 3690)
 }

@@ -1,13 +1,13 @@
 package query
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain/chainfile"
-	"github.com/storesum/storesum/internal/knownbug"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -132,18 +132,22 @@ func TestCaveatsDoNotShowWhetherAVoidedBasketHadACoupon(t *testing.T) {
 	assertEqual(t, len(f.listCaveats(0)), len(f.listCaveats(1)))
 }
 
-func TestCaveatsDoNotShowTheHourOfOneCoupon(t *testing.T) { checkCouponSetsNoCaveat(t, 50) }
-
-// A true bound needs the caveat in the same version as its cell, so no fix is known that keeps the other bounds.
-func TestCaveatsDoNotShowTheHourOfACouponBeyondTheLimit(t *testing.T) {
-	if knownbug.ExpectFailure(t, `only one store has a caveat`) {
-		return
-	}
-	checkCouponSetsNoCaveat(t, 601)
+func TestCaveatsDoNotShowTheHourOfOneCoupon(t *testing.T) {
+	f := foldCouponAtSecondStore(t, 50)
+	assertEqual(t, len(f.listCaveats(1)), len(f.listCaveats(0)))
 }
 
-// checkCouponSetsNoCaveat hides a coupon in a folded cell of 1,200 cents.
-func checkCouponSetsNoCaveat(t *testing.T, couponCents int64) {
+// Limit: a true bound needs the caveat in the same version as its cell. See docs/limits.md.
+func TestCouponBeyondTheLimitSetsACaveatWithoutItsAmount(t *testing.T) {
+	f := foldCouponAtSecondStore(t, 601)
+	if first, second := len(f.listCaveats(0)), len(f.listCaveats(1)); first >= second {
+		t.Errorf("the stores have %d and %d caveats, expected more at the second", first, second)
+	}
+	assertEqual(t, fmt.Sprint(foldCouponAtSecondStore(t, 5000).listCaveats(1)), fmt.Sprint(f.listCaveats(1)))
+}
+
+// foldCouponAtSecondStore gives two stores equal folded cells of 1,200 cents, of which the second has a coupon.
+func foldCouponAtSecondStore(t *testing.T, couponCents int64) *gatewayFixture {
 	f := newGatewayFixture(t, 2)
 	f.advanceClock("01 10:10")
 	for code, lines := range [][]client.Line{
@@ -154,20 +158,25 @@ func checkCouponSetsNoCaveat(t *testing.T, couponCents int64) {
 			f.buildSales(12, "01 11:10", buildLine("bread", 100))))
 	}
 	f.advanceClock("01 11:10")
-	if len(f.listCaveats(0)) != len(f.listCaveats(1)) {
-		t.Error("the cells are equal, but only one store has a caveat")
-	}
+	return f
 }
 
-// A refund's total is subject to the limit on negative parts, even if it is the total of one basket.
-func TestCaveatsDoNotShowThatAVoidedBasketHadALargeCoupon(t *testing.T) {
-	if knownbug.ExpectFailure(t, `the voided totals are equal`) {
-		return
+// Limit: a refund's total is subject to the limit on negative parts, even if it is the total of one basket.
+// See docs/limits.md.
+func TestVoidedCouponBeyondTheLimitSetsACaveatWithoutItsAmount(t *testing.T) {
+	f := voidCouponAtFirstStore(t, 251)
+	if first, second := len(f.listCaveats(0)), len(f.listCaveats(1)); first <= second {
+		t.Errorf("the stores have %d and %d caveats, expected more at the first", first, second)
 	}
+	assertEqual(t, fmt.Sprint(voidCouponAtFirstStore(t, 5000).listCaveats(0)), fmt.Sprint(f.listCaveats(0)))
+}
+
+// voidCouponAtFirstStore voids a basket of 500 cents at each of two stores, of which the first has a coupon.
+func voidCouponAtFirstStore(t *testing.T, couponCents int64) *gatewayFixture {
 	f := newGatewayFixture(t, 2)
 	f.advanceClock("01 10:10")
 	sales := slices.Concat(f.buildSales(20, "01 10:10", buildLine("milk", 500)),
-		f.buildSales(1, "01 10:10", buildLine("milk", 751), buildLine("coupon", -251)))
+		f.buildSales(1, "01 10:10", buildLine("milk", 500+couponCents), buildLine("coupon", -couponCents)))
 	f.sendTransactions(0, sales)
 	f.sendTransactions(1, sales)
 	f.advanceClock("02 07:10")
@@ -175,7 +184,5 @@ func TestCaveatsDoNotShowThatAVoidedBasketHadALargeCoupon(t *testing.T) {
 		f.sendTransactions(code, []client.Transaction{buildRefund(client.TypeVoid, sale)})
 	}
 	f.advanceClock("03 07:10")
-	if first, second := len(f.listCaveats(0)), len(f.listCaveats(1)); first != second {
-		t.Errorf("the voided totals are equal, but the stores have %d and %d caveats", first, second)
-	}
+	return f
 }

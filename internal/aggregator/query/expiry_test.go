@@ -92,3 +92,21 @@ func TestComparisonAfterARaisedRetentionIsTheSameWithAndWithoutExpiry(t *testing
 		assertRows(t, c.execute(0, query), "[10 3]")
 	}
 }
+
+// Each replica expires the hours at its own checkpoint. The answer is partial, since the store is behind.
+func TestComparisonOfADayThatStaysOpenUntilItExpiresDoesNotChange(t *testing.T) {
+	c := newSmallCluster(t, 1, nil)
+	placeShards(c.catalog, 1, 1, func(int) int { return 0 })
+	c = newTestCluster(t, t.TempDir(), c.catalog, 1)
+	c.publish(0, buildRecordedSummary(t, "2020-01-14T16:00:00Z"), cellMap{
+		c.buildKey("2020-01-07", 9, "milk"): buildSale(3), c.buildKey("2020-01-14", 9, "milk"): buildSale(10),
+	})
+	for code := range uint32(4) {
+		c.publish(1+code, buildRecordedSummary(t, "2022-01-04T16:00:00Z"), nil)
+	}
+	query := buildComparison("sales_cents_previous")
+	query.From, query.To = "2020-01-14", "2020-01-14"
+	expected := formatTotals(c.execute(0, query))
+	assertEqual(t, errors.Join(c.db.Checkpoint(), c.db.Checkpoint()), nil)
+	assertEqual(t, formatTotals(c.execute(0, query)), expected)
+}

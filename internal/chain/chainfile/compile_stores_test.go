@@ -67,3 +67,16 @@ func TestTillsRetryAndCurrencyReachTheGateway(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreCountPastItsLimitIsRefused(t *testing.T) {
+	file, err := ParseFile([]byte(exampleFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index := len(file.Stores); index <= MaxStores; index++ {
+		file.Stores = append(file.Stores, file.Stores[0])
+		file.Stores[index].ID = fmt.Sprint("extra-", index)
+	}
+	_, err = Compile(file, nil)
+	expectError(t, err, "has 131072 entries; expected 1 to 131071")
+}

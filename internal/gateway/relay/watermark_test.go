@@ -100,3 +100,30 @@ func TestShutdownAndPowerLossOfBothMachinesAreNoLoss(t *testing.T) {
 		}
 	})
 }
+
+// Limit: the reboot on a snapshot of a stopped relay equals a start after the night. See docs/limits.md.
+func TestRebootOnASnapshotOfAStoppedRelayHidesOnlySalesWithOneCopy(t *testing.T) {
+	for _, hasPeer := range []bool{false, true} {
+		runPair(t, false, func(t *testing.T, a, b *machine) {
+			a.saveSale()
+			snapshot := a.cutPower()
+			if !hasPeer {
+				b.cutPower()
+			}
+			a.startRelay(snapshot)
+			time.Sleep(time.Second)
+			a.saveSale()
+			a.cutPower()
+			if !hasPeer {
+				b.startRelay(b.cutPower())
+			}
+			a.startRelay(snapshot)
+			requireTwoCopies(t, a, b)
+			last := a.sales[1]
+			if (last.copyCount == 2) != hasPeer || a.hasSale(last) != hasPeer || !hasPeer && !a.isCovered(last.time, true) {
+				t.Errorf("hasPeer=%t: %+v is kept: %t, and covered: %t", hasPeer, last, a.hasSale(last),
+					a.isCovered(last.time, true))
+			}
+		})
+	}
+}
