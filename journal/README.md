@@ -5,6 +5,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 
 - A design decision is one file in `decisions/`, with a line in the index below.
 - A bug is one section of its subsystem's file in `bugs/`: symptom, cause, fix, cost and test. Code cites it as `journal/bugs/FILE.md#heading`.
+- Many bugs that an entry calls open or expected to fail are now [limits with a passing test](decisions/inherent-limits.md). Changed tests have had a [second reading](decisions/second-reading-of-tests.md).
 
 ## Bugs
 

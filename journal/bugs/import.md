@@ -594,6 +594,7 @@ Only a unit count in the totals file could tell them apart.
 **Later: the first option after all.** The file's proof was a heuristic that removed a doubt, and it left a wrong unit
 count on an exact day. It is deleted. Such a till now needs `writes_equal_rows`, which the rejection names. No other test
 or sample file changed. A repeated row of amount 0 still counts: rejecting it would refuse every receipt with two free bags.
+A [second reading](../decisions/inherent-limits.md) put it under the same rule.
 
 ## Reports shopper id
 

@@ -73,7 +73,7 @@ func TestStoreCountPastItsLimitIsRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for index := len(file.Stores); index <= MaxStores; index++ {
+	for index := len(file.Stores); index <= chain.MaxStores; index++ {
 		file.Stores = append(file.Stores, file.Stores[0])
 		file.Stores[index].ID = fmt.Sprint("extra-", index)
 	}

@@ -1,0 +1,33 @@
+# A second reading of changed tests
+
+## Problem
+
+When a fault test is wrong, its replacement must be as strict, and someone else must check that. A reader (a model) who wrote none of them compared each changed test and promise since 50a2ed04 with its predecessor.
+Added `t.Parallel` calls, moved paths and new cases need no verdict.
+
+## Verdicts
+
+| Change | As strict? | Reason, or repair |
+|---|---|---|
+| The recovery model allowed flags on every replayed day before an adoption had synced (seed 608219). | No | Deleted. The model now dates the adoption of a gateway's own cells at its start, where it happens. |
+| It allows flags on partly deleted days after the loss of both checkpoints (seed 301464). | Looser, and right | One deleted sale, and two beside an unsent one, give the same disk and cells. No check of an amount changed. |
+| The ranking test forced `refund_basis`. | No | The default basis was never ranked. It is again. |
+| A long range may read two pages, not one, and one that ends today may read one. | No | The totals now end today, so the cost moved between the two. The gain was not pinned, and now is. The total of all sales reads two pages in both. |
+| A replay after a rebuild is sent as history. | No | The live replay had lost its test. `TestLiveReplayAfterARebuildIsExactOnceItsTotalsAreResent` has it. The new rule only adds a flag. |
+| The case "store group" of the preparation was removed. | Yes | A cohort is now found by its members, so a changed group matches none. Random reads with nearly equal sets check that. |
+| The test of older snapshots was replaced. | Yes | It has three seeds, late changes and pair counts too. |
+| `TestLossOfASalesOnlyCopyFlagsItsDay` sums two days. | Yes | The old one forbade a documented late posting. The footfall is still exact, and the gap must begin on the first day. |
+| A wiped relay keeps its coverage only without a reboot. | Yes | The old expectation was unsafe behind a firewall. Sixteen histories pin the new one. |
+| A power loss with one copy flags that time. | Weaker promise, and right | It equals the return to a snapshot: see [the limits](inherent-limits.md). |
+| Replicas that start together wait for silent aggregators. | Weaker promise, and right | They answered version 0 before. |
+| The stalled repair is held by a proxy filter, the repair test lost its mark, and the stages lost a wait of 1 s. | Yes | The steps and the limit of 4 s are the same, and all cases now run without a flag. |
+| The checker's replay is history if it leaves the window. | Yes | The manual demands that, and no check changed. |
+| The subtotal's test lost its mark, and two-for-one offers need `writes_equal_rows`. | Yes | The unmarked test passes on any rejection, but the other pins that rejection's cause. |
+| The count that omits a lane, the late replay of a cancelled sale and seed 504176 lost their marks. | Yes | The product changed, and the first two gained a case. |
+| Two importer tests sample under `-short`. | Yes | CI runs them whole without the race detector. |
+| The overload test sets the burst's start, not its deadline. | Yes | A small backlog is refused later, which a new test pins. |
+| 719cb97c trusts a silence that ends in a refused connection. | Yes | Only under `--trust-peer-silence`, whose assertion covers it. Both settings are tested. |
+| a2fabd78 copies the catalog into a pair's bundle. | Yes | It changes a message and a procedure. No test runs that step. |
+| 8af86999 keeps repairs through a header without a quorum. | Yes | It removes no check. Its bundle record was not enough, which [a later rule](outdated-placement.md) fixes. |
+
+Nobody else has read the tests that this reader changed for [the limits](inherent-limits.md). One of them now restarts a second later, since a manual clock that stands still shows no restart.
