@@ -20,14 +20,14 @@ func (s *testStore) sumCentralDay(offset int) (sum cell.Values) {
 	return sum
 }
 
-// requireSalesOrGap settles, and requires that a day has expectedCents of sales or is a gap or unverified.
-func (s *testStore) requireSalesOrGap(offset int, expectedCents int64) {
+// requireSalesOrGap settles, and requires that day 0 has expectedCents of sales or is a gap or unverified.
+func (s *testStore) requireSalesOrGap(expectedCents int64) {
 	s.t.Helper()
 	s.settle()
 	s.syncCentral()
-	isGap := s.hasGapOnDay(offset) || s.listUnverifiedDays().contains(getTestDay(offset))
-	if cents := s.sumCentralDay(offset)[cell.SalesCents]; cents != expectedCents && !isGap {
-		s.t.Fatalf("day %d is no gap, and has %d of %d cents", offset, cents, expectedCents)
+	isGap := s.hasGapOnDay(0) || s.listUnverifiedDays().contains(getTestDay(0))
+	if cents := s.sumCentralDay(0)[cell.SalesCents]; cents != expectedCents && !isGap {
+		s.t.Fatalf("day 0 is no gap, and has %d of %d cents", cents, expectedCents)
 	}
 }
 
@@ -38,7 +38,7 @@ func TestLateSalesThatAreLostWithTheDiskMakeAGap(t *testing.T) {
 	s.send(newSales("late", 15, 12*time.Hour)...)
 	s.replaceDisk(nil)
 	s.syncCentral()
-	s.requireSalesOrGap(0, 3690)
+	s.requireSalesOrGap(3690)
 }
 
 func TestReplayBooksTheLostReserveOnItsOwnDay(t *testing.T) {
@@ -58,7 +58,7 @@ func TestReplayBooksTheLostReserveOnItsOwnDay(t *testing.T) {
 	s.send(journal...)
 	s.closeDaysWithTotals(journal)
 	s.tradeDays(1, 1)
-	s.requireSalesOrGap(0, 4200)
+	s.requireSalesOrGap(4200)
 }
 
 func TestReplayedReturnRevisesTheDayOfItsSale(t *testing.T) {

@@ -83,10 +83,10 @@ func requireGapAfterBackupsOfBothTiers(t *testing.T, backupAge time.Duration) {
 	s.syncCentral()
 	gatewayBackup, centralBackup := s.disk.CopyFiles(), s.central
 	s.send(newSales("late", 15, 12*time.Hour)...)
-	s.requireSalesOrGap(0, 3690)
+	s.requireSalesOrGap(3690)
 	s.advanceTo(s.clock.now.Sub(testStart) + backupAge)
 	s.replaceDisk(gatewayBackup)
 	s.central, s.epoch = centralBackup, s.epoch+crdt.RestoreMargin
 	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 1))
-	s.requireSalesOrGap(0, 3690)
+	s.requireSalesOrGap(3690)
 }

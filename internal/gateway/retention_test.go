@@ -80,13 +80,13 @@ func TestLoweredWindowHidesNoLostLateSales(t *testing.T) {
 	s.syncCentral()
 	gatewayBackup, centralBackup := s.disk.CopyFiles(), s.central
 	s.send(newSales("late", 15, 12*time.Hour)...)
-	s.requireSalesOrGap(0, 3690)
+	s.requireSalesOrGap(3690)
 	s.setCorrectionWindow(7)
 	s.advanceTo(s.clock.now.Sub(testStart) + time.Hour)
 	s.replaceDisk(gatewayBackup)
 	s.central, s.epoch = centralBackup, s.epoch+crdt.RestoreMargin
 	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 1))
-	s.requireSalesOrGap(0, 3690)
+	s.requireSalesOrGap(3690)
 }
 
 // newStoreWithUnreleasedReturn withholds a return, paid on day 12, of a sale of day 1.

@@ -100,7 +100,7 @@ func TestFileBackupsOfBothTiersListTheLaterSalesAsAGap(t *testing.T) {
 	s.syncCentral()
 	files, central := s.disk.CopyFiles(), s.central
 	s.send(late...)
-	s.requireSalesOrGap(0, 3690)
+	s.requireSalesOrGap(3690)
 	s.startOnFileCopy(files)
 	s.central, s.epoch = central, s.epoch+crdt.RestoreMargin
 	s.runProtocol(uplink.NewProtocol(0, s.Gateway, 1))

@@ -1,7 +1,7 @@
 package gateway
 
-// These tests pin a limit in docs/limits.md: each input equals that of ten people, so it gets an hourly cell. Their names
-// are those in the README of 0.4.0. See journal/bugs/privacy.md#one-person-counts-as-several-shoppers.
+// These tests pin a limit in docs/limits.md: each input equals that of ten people, so it gets an hourly cell. Their
+// names are from the README of 0.4.0. See journal/bugs/privacy.md#one-person-counts-as-several-shoppers.
 
 import (
 	"slices"

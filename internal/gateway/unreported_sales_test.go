@@ -1,7 +1,7 @@
 package gateway
 
-// These tests pin the limits in docs/limits.md on sales that the aggregators lack, each with its remedy. A name that the
-// README of 0.4.0 lists is kept, although it states the property that no rule can provide.
+// These tests pin the limits in docs/limits.md on sales that the aggregators lack, each with its remedy. A name that
+// the README of 0.4.0 lists is kept, although it states the property that no rule can provide.
 
 import (
 	"fmt"
