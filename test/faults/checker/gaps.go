@@ -46,7 +46,7 @@ func (m *storeModel) checkGapTransitions(states []*storeState) {
 		for _, listed := range previous.summary.GetGaps() {
 			isLoss := listed.GetReason() == wire.Gap_GATEWAY_REPLACED || listed.GetReason() == wire.Gap_SECOND_GATEWAY
 			for day := int(listed.GetFirst()); day <= int(listed.GetLast()); day++ {
-				mustStay := isCleared(formatReason(listed)) || isLoss && !m.hasResolution(state, day, false)
+				mustStay := isCleared(formatReason(listed)) || isLoss && !m.store.isPaired() && !m.hasResolution(state, day, false)
 				if mustStay && !containsDay(state.summary.GetGaps(), day) {
 					m.addViolation(checkGaps, "version %d ends the %s gap of %s", version, formatReason(listed), date(day))
 				}

@@ -45,6 +45,8 @@ type LocalOptions struct {
 	HasSites, HasSlowNodes bool
 	// HasRepair adds a spare, and replaces the phase of membership commands with automatic repair; see repair.go.
 	HasRepair bool
+	// HasPair adds a store with two relays and a standby gateway; see pair.go.
+	HasPair bool
 }
 
 // localRun is a session on processes that the checker starts and injects faults into.
@@ -87,6 +89,9 @@ func recordLocalHistory(ctx context.Context, options LocalOptions) (*History, *R
 	clusterOptions.Chain.Aggregators = listAggregators(options.HasSites)
 	if options.HasRepair {
 		enableRepair(clusterOptions.Chain)
+	}
+	if options.HasPair {
+		addPairedStore(clusterOptions.Chain)
 	}
 	cluster, err := localcluster.New(ctx, clusterOptions)
 	if err != nil {
@@ -143,6 +148,11 @@ func (r *localRun) startCluster(ctx context.Context, faultLog io.Writer) (err er
 	}
 	startContext, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
+	if r.options.HasPair {
+		if err := r.startPair(startContext); err != nil {
+			return err
+		}
+	}
 	if err := r.cluster.StartGateways(startContext); err != nil {
 		return err
 	}
@@ -202,7 +212,7 @@ func (r *localRun) injectFaults(ctx context.Context) error {
 }
 
 func (r *localRun) checkLogs() error {
-	for _, node := range r.cluster.ListNodes() {
+	for _, node := range r.listNodes() {
 		for _, path := range []string{node.LogPath, node.LogPath + secondLogSuffix} {
 			content, err := os.ReadFile(path)
 			if err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -34,6 +34,9 @@ func (t *till) resolveDays(ctx context.Context, firstReplayedDay, lastDay int) (
 // resolveOldGaps precedes a scenario. A late sale makes a day differ from its earlier control totals, and a new disk
 // cannot verify such a day unless the replay reaches it. A central restore can postpone scenarios for longer than that.
 func (t *till) resolveOldGaps(ctx context.Context) error {
+	if t.pair != nil {
+		return nil
+	}
 	if t.store.clearsGaps() {
 		return nil
 	}

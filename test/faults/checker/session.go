@@ -151,6 +151,9 @@ func (s *session) startTill(ctx context.Context, source *till, scenarios []scena
 }
 
 func (s *session) runTill(ctx context.Context, source *till, scenarios []scenario, scenarioIndex int) error {
+	if source.pair != nil {
+		scenarios = listPairScenarios()
+	}
 	for ; !s.isLoadStopped.Load(); scenarioIndex++ {
 		if err := source.runSteps(ctx, 1+source.random.IntN(3*hoursPerDay), source.gateway); err != nil {
 			return err

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/storesum/storesum/internal/tools/localcluster"
 )
 
 // maxBatchDuration is about the time in which a gateway saves a batch.
@@ -30,6 +32,7 @@ type till struct {
 	session   *session
 	corrector *corrector
 	gateway   *gatewayClient
+	pair      *localcluster.Pair // Nil unless the store is paired.
 	// completedStepCount and lastVersion are read by other goroutines.
 	completedStepCount atomic.Int64
 	lastVersion        atomic.Uint64
@@ -95,6 +98,9 @@ func (t *till) waitUntilStepIsDue(ctx context.Context) {
 
 // recordHour advances the gateway's clock into the hour of step, and sends that hour's transactions.
 func (t *till) recordHour(ctx context.Context, gateway *gatewayClient, step int) error {
+	if t.pair != nil {
+		return t.recordPairedHour(ctx, step)
+	}
 	if err := t.advanceClock(ctx, gateway, step); err != nil {
 		return err
 	}
@@ -124,11 +130,7 @@ func (t *till) recordHour(ctx context.Context, gateway *gatewayClient, step int)
 		return err
 	}
 	gateway.unreleasedBatches = append(gateway.unreleasedBatches, next)
-	for _, entry := range t.ledger.applyBatch(next.Transactions) {
-		t.effects = append(t.effects, entry)
-		t.totals.add(entry.sumTotals())
-	}
-	t.session.report.addEvents("transactions", len(next.Transactions))
+	t.applyConfirmedBatch(next)
 	if t.needsReplay {
 		return nil // The totals are unknown, and docs/operators/recover-store.md replays only whole days.
 	}
@@ -149,6 +151,14 @@ func (t *till) recordHour(ctx context.Context, gateway *gatewayClient, step int)
 	return t.readCells(ctx, day-t.random.IntN(3))
 }
 
+func (t *till) applyConfirmedBatch(confirmed *batch) {
+	for _, entry := range t.ledger.applyBatch(confirmed.Transactions) {
+		t.effects = append(t.effects, entry)
+		t.totals.add(entry.sumTotals())
+	}
+	t.session.report.addEvents("transactions", len(confirmed.Transactions))
+}
+
 func (t *till) getStepTime(step int) time.Time {
 	day, hour := getStepHour(step)
 	return t.store.getTime(day, hour, 30)
@@ -164,6 +174,9 @@ func (t *till) advanceClock(ctx context.Context, gateway *gatewayClient, step in
 }
 
 func (t *till) setClock(ctx context.Context, gateway *gatewayClient, instant time.Time) error {
+	if t.pair != nil {
+		return t.setPairedClock(ctx, instant)
+	}
 	t.savedClock.Store(nil)
 	sentAt := time.Now()
 	if err := t.requestVersion(ctx, gateway, http.MethodPost, "/v1/clock", encodeClock(instant)); err != nil {
@@ -312,6 +325,9 @@ func (t *till) settleStore(ctx context.Context, firstReplayedDay, lastDay int) e
 	}
 	for _, settled := range t.Batches {
 		settled.LateRequiredVersion = min(settled.LateRequiredVersion, t.gateway.version)
+	}
+	if t.pair != nil {
+		return t.readTotals(ctx)
 	}
 	if err := t.resolveDays(ctx, firstReplayedDay, lastDay); err != nil {
 		return err
