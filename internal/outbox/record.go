@@ -3,6 +3,7 @@ package outbox
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/storesum/storesum/internal/encoding"
@@ -26,11 +27,11 @@ const (
 // Entry is one line of a batch. Writer and Counter identify it in every outbox that has a copy.
 type Entry struct {
 	// Writer is the incarnation that accepted the line from a till, and Counter its sequence number there, plus 1.
-	Writer  uint64 `json:"writer"`
-	Counter uint64 `json:"counter"`
+	Writer  uint64
+	Counter uint64
 	// Time is no earlier than the line's arrival, in Unix seconds. Retention counts from it.
-	Time       int64  `json:"time"`
-	Ciphertext []byte `json:"ciphertext"`
+	Time       int64
+	Ciphertext []byte
 }
 
 func encodeEntry(entry Entry) []byte {
@@ -49,6 +50,31 @@ func decodeEntry(record []byte) (Entry, error) {
 		return entry, fmt.Errorf("an outbox entry is %w: %w", encoding.ErrDamaged, err)
 	}
 	return entry, nil
+}
+
+// AppendEntries appends the record of each entry to output, after its length.
+func AppendEntries(output []byte, entries []Entry) []byte {
+	output = slices.Grow(output, int(countEntryBytes(entries...)))
+	for _, entry := range entries {
+		output = encoding.AppendBytes(output, encodeEntry(entry))
+	}
+	return output
+}
+
+// DecodeEntries reads the rest of decoder, which AppendEntries wrote. The entries alias its input.
+func DecodeEntries(decoder *encoding.Decoder) (entries []Entry, err error) {
+	for decoder.HasMore() {
+		record := decoder.ReadBytes()
+		if !decoder.Check(len(record) > 0 && record[0] == kindEntry, "a record is not an entry") {
+			break
+		}
+		entry, err := decodeEntry(record)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, decoder.Err()
 }
 
 // appendRecord buffers record in log, and returns the position of its first fragment.

@@ -255,8 +255,8 @@ func (r *Relay) ReceivePush(body []byte) (any, error) {
 	if r.replicator == nil {
 		return nil, refusal.New(refusal.Conflict, "the relay of lane %s has no --peer", r.config.Lane)
 	}
-	var request push
-	if err := json.Unmarshal(body, &request); err != nil {
+	request, err := decodePush(body)
+	if err != nil {
 		return nil, refusal.New(refusal.Invalid, "the push is malformed: %v", err)
 	}
 	return r.replicator.receivePush(request)

@@ -20,35 +20,15 @@ const (
 	PeerPath = "/v1/peer"
 	// probeInterval leaves room for several late probes in one lease.Duration.
 	probeInterval = 100 * time.Millisecond
-	pushTimeout   = 5 * time.Second
+	// Each push costs a round trip and an fsync, so a backlog leaves in few large ones.
+	maxPushBytes = 4 << 20
+	// A push times out after pushTimeout, plus timeoutPerByte for its body.
+	pushTimeout    = 5 * time.Second
+	timeoutPerByte = 2 * time.Microsecond
 	// replicationTimeout is how long a till waits for the second copy before the relay stops granting leases.
 	replicationTimeout = 200 * time.Millisecond
 	peerAnnotation     = "peer"
 )
-
-// push is the body of POST /v1/peer. Transactions only ever travel in requests, to the configured peer, so no endpoint
-// of a relay returns one.
-type push struct {
-	Lane        string `json:"lane"`
-	Incarnation uint64 `json:"incarnation"`
-	// A receiver with another incarnation than ReceiverIncarnation saves nothing, and replies with its vector.
-	ReceiverIncarnation uint64         `json:"receiver_incarnation"`
-	Entries             []outbox.Entry `json:"entries,omitempty"`
-	ChainRevision       uint64         `json:"chain_revision"`
-	// Recovery is set if the receiver is not known to be reconciled, and with Entries has all of the sender's outbox.
-	Recovery *recovery `json:"recovery,omitempty"`
-}
-
-type pushReply struct {
-	Incarnation uint64        `json:"incarnation"`
-	Vector      outbox.Vector `json:"vector,omitempty"`
-	Uptime      time.Duration `json:"uptime_ns"`
-	// State is nil until the receiver is reconciled.
-	State    *peerState `json:"state,omitempty"`
-	HasLease bool       `json:"has_lease"`
-	// IsReplicated means that the sender has every transaction that the receiver has confirmed.
-	IsReplicated bool `json:"is_replicated"`
-}
 
 // replicator keeps the outboxes of two relays equal as sets: each pushes what the other's vector lacks.
 type replicator struct {
@@ -148,11 +128,15 @@ func (r *replicator) pushEntries(ctx context.Context) (isDrained bool, err error
 	if err != nil {
 		return false, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
+	body, err := request.encodeBody()
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, pushTimeout+time.Duration(len(body))*timeoutPerByte)
 	defer cancel()
 	var reply pushReply
 	sentAt := time.Now()
-	if err := r.config.Peer.Call(ctx, http.MethodPost, PeerPath, request, &reply); err != nil {
+	if err := r.config.Peer.Call(ctx, http.MethodPost, PeerPath, body, &reply); err != nil {
 		r.observeFailure(sentAt, err)
 		return false, err
 	}
@@ -180,8 +164,7 @@ func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err 
 	}
 	r.mutex.Unlock()
 	status := r.outbox.GetStatus()
-	first, entries, err := r.outbox.Read(r.replicatedSequence)
-	end = first + uint64(len(entries))
+	entries, end, err := r.readBacklog(status.NextSequence)
 	isDrained, request.ChainRevision = end >= status.NextSequence, r.outbox.RaiseChainRevision(0)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -193,6 +176,22 @@ func (r *replicator) buildPush() (request push, end uint64, isDrained bool, err 
 		request.Recovery = &evidence
 	}
 	return request, end, isDrained, err
+}
+
+// readBacklog returns about maxPushBytes of the entries from replicatedSequence on, or at least those before limit.
+// end follows the last one.
+func (r *replicator) readBacklog(limit uint64) (entries []outbox.Entry, end uint64, err error) {
+	end = r.replicatedSequence
+	for byteCount := 0; ; {
+		first, read, err := r.outbox.Read(end)
+		entries, end = append(entries, read...), first+uint64(len(read))
+		for _, entry := range read {
+			byteCount += len(entry.Ciphertext)
+		}
+		if err != nil || len(read) == 0 || end >= limit || byteCount >= maxPushBytes {
+			return entries, end, err
+		}
+	}
 }
 
 // observeFailure takes a refused connection for silence, since a firewall refuses those of a running peer.

@@ -56,9 +56,8 @@ func (m *machine) Call(ctx context.Context, _, _ string, request, response any) 
 	} else if relay == nil || m.isRefusing.Load() {
 		return syscall.ECONNREFUSED
 	}
-	body, _ := json.Marshal(request)
-	reply, err := relay.ReceivePush(body)
-	body, _ = json.Marshal(reply)
+	reply, err := relay.ReceivePush(request.([]byte))
+	body, _ := json.Marshal(reply)
 	return errors.Join(err, json.Unmarshal(body, response))
 }
 
