@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/gateway/balance"
 	"github.com/storesum/storesum/internal/gateway/link"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -40,7 +41,8 @@ func (e *engine) findUnreleasedSlots() error {
 		}
 		var releasedSlots uint64
 		for _, c := range cells {
-			if c.View == cell.ViewPartition {
+			// A day cell usually has only refunds until the close.
+			if c.View == cell.ViewPartition && (c.Slot != cell.NoSlot || toSalesAmounts(c.Values) != balance.Amounts{}) {
 				releasedSlots |= 1 << c.Slot
 			}
 		}

@@ -157,4 +157,7 @@ func (r *runner) recordAdoption() {
 		}
 	}
 	r.adoptedDays, r.awaitsAdoption = newDaySet(0, today), false
+	if through := r.latest.summary.GetReleasedThrough(); through != 0 && through < startTime.Unix() {
+		r.hasGapBeforeStart = true
+	}
 }

@@ -20,6 +20,9 @@ import (
 type operator struct {
 	malformed                    []*transaction
 	hasConflict, hasEarlyRestart bool
+	// hasGapBeforeStart is set by the adoption of a version from the first grace period. That version cannot show that
+	// the store had no sale in the last hour of day -1, so that day needs control totals like any other gap.
+	hasGapBeforeStart bool
 	// replayTime is when the whole replay is due, or 0.
 	replayTime time.Duration
 	replaySeed uint64
@@ -87,6 +90,9 @@ func (r *runner) runOperator() {
 		r.replayDays(newDaySet(0, maxDay), 1, r.replaySeed)
 		r.replayTime, r.unclosedDays = 0, r.unclosedDays|r.adoptedDays
 		r.counters["whole_replays"]++
+		if r.hasGapBeforeStart {
+			r.sendTotals(-1, `{"transaction_count":0}`)
+		}
 	}
 	r.resubmitConflicts()
 	if r.hasDailyCloses && r.sentTotals[getDay(r.now)-1] == "" {

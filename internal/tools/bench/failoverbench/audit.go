@@ -147,6 +147,7 @@ func (b *benchmark) auditDays(ctx context.Context, dates []string) error {
 		isPostedLate := coverage.PostedLate.Count() > 0
 		if isPostedLate {
 			b.report.PostedLateDayCount++
+			b.report.PostedLateCount += max(-answer.excessFootfall, 0)
 			postedLate.excessCents += answer.excessCents
 			postedLate.excessUnits += answer.excessUnits
 		} else {

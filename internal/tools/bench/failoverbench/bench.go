@@ -70,11 +70,14 @@ type Report struct {
 	BetweenFaultsCount int                 `json:"confirmed_between_faults_count"`
 	ClosedDayCount     int                 `json:"closed_day_count"`
 	PostedLateDayCount int                 `json:"posted_late_day_count"`
+	PostedLateCount    int64               `json:"posted_late_basket_count"`
 	ExactAnswerCount   int                 `json:"exact_answer_count"`
 	WrongAnswerCount   int                 `json:"wrong_answer_count"`
 	TillWaitMS         measure.Percentiles `json:"till_wait_ms"`
 	DirectMS           measure.Percentiles `json:"direct_ms"`
 	RelayMS            measure.Percentiles `json:"relay_ms"`
+	// MaxReplicationWaitMS is the longest wait for two copies before the loss of a disk.
+	MaxReplicationWaitMS float64 `json:"max_replication_wait_ms"`
 	// Problems describes the inexact days and the first wrong answers.
 	Problems []string `json:"problems,omitempty"`
 }
@@ -203,18 +206,22 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 	return group.Wait()
 }
 
-// generateSales advances the clock and queues the sales, until the end of the day on which the faults end.
+// generateSales advances the clock and queues the sales, until the end of the day after the last fault. A late posting
+// needs that day's shoppers.
 func (b *benchmark) generateSales(ctx context.Context, queues []chan receipt, haveFaultsEnded *atomic.Bool) error {
 	for _, queue := range queues {
 		defer close(queue)
 	}
 	feed := b.chain.NewFeed(faultStoreIndex, *b.now.Load())
 	b.now.Store(new(b.now.Load().Add(12 * time.Hour))) // A short run has traffic too.
+	var end time.Time
 	for tick := 0; ; tick++ {
 		now, step := *b.now.Load(), clockStep
-		if haveFaultsEnded.Load() {
-			dayEnd := b.store.GetDayStart(b.firstDay + cell.Day(len(b.listDates(now))) + 1)
-			step = min(10*clockStep, dayEnd.Sub(now)-time.Second)
+		if end.IsZero() && haveFaultsEnded.Load() {
+			end = b.store.GetDayStart(b.firstDay + cell.Day(len(b.listDates(now))) + 2)
+		}
+		if !end.IsZero() {
+			step = min(10*clockStep, end.Sub(now)-time.Second)
 		}
 		if step <= 0 {
 			return nil

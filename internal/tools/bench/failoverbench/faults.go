@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/storesum/storesum/internal/tools/localcluster"
+	"github.com/storesum/storesum/internal/tools/measure"
 )
 
 const (
@@ -108,7 +109,10 @@ func (b *benchmark) injectFault(
 		defer b.pair.SetPartitioned(false)
 		return sleep(ctx, duration)
 	case faultWipe, faultRollback:
-		if err := b.pair.WaitUntilReplicated(ctx); err != nil {
+		start := time.Now()
+		err := b.pair.WaitUntilReplicated(ctx)
+		b.report.MaxReplicationWaitMS = max(b.report.MaxReplicationWaitMS, measure.ToMilliseconds(time.Since(start)))
+		if err != nil {
 			return err
 		}
 	}
