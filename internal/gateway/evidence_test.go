@@ -110,6 +110,10 @@ func TestPartialUploadEndsNoAdoptedSilence(t *testing.T) {
 	s.settle()
 	s.requireGaps("gateway_replaced 5..5, no_transactions 3..3")
 	sendHours(3, 12)
+	s.requireGaps("gateway_replaced 5..5, no_transactions 3..3")
+	_, err := s.CloseDay(getTestDay(3), ControlTotals{TransactionCount: new(int64(96))}, localCaller)
+	s.requireNoError(err)
+	s.requireGaps("gateway_replaced 5..5")
 	s.closeWithTotals(3, 9600, 0, 96)
 	s.requireGaps("gateway_replaced 5..5")
 }

@@ -103,6 +103,7 @@ func (e *engine) classifySilence() (gapDays, closureDays daySet) {
 	})
 	adoptedDays := slices.Clone(e.state.AdoptedSilentDays)
 	adoptedDays.removeAll(e.state.ExplainedDays)
+	adoptedDays.removeAll(e.state.VerifiedDays) // The log has them whole, so findSilentDays decides.
 	candidateDays := slices.Clone(adoptedDays)
 	if hasClosure {
 		candidateDays.addAll(e.findSilentDays(func(cell.Day) bool { return true }))
