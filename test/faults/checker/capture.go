@@ -137,7 +137,8 @@ func (c *connectionRecorder) decodeRequest(data []byte) *wire.Fragment {
 		if delta.FromVersion < restored.GetVersion() && delta.GetSummary().GetEpoch() > restored.GetEpoch() {
 			sent.RestoredVersion = restored.Version
 		}
-		c.mayDiverge = delta.FromVersion > 0 && (sent.RestoredVersion > 0 || c.isRestoreOutdated(delta))
+		c.mayDiverge = delta.FromVersion > 0 && (sent.RestoredVersion > 0 || c.isRestoreOutdated(delta)) ||
+			c.isAnnouncement(delta)
 		c.pushes[c.caller.ID] = append(c.pushes[c.caller.ID], sent)
 		c.summaries[c.caller.ID] = delta.GetSummary()
 	}

@@ -71,7 +71,8 @@ func (m *storeModel) rebuildStates() {
 	for _, sent := range m.decodePushes() {
 		version, baseVersion := sent.Summary.Version, uint64(noVersion)
 		for candidate := range m.states {
-			if sent.FromVersion <= candidate && candidate <= version {
+			hasCells := !mayBeAnnouncement(sent.Delta) || m.states[candidate].summary.GetDigest() == sent.Summary.Digest
+			if sent.FromVersion <= candidate && candidate <= version && hasCells {
 				baseVersion = min(baseVersion, candidate)
 			}
 		}
