@@ -72,7 +72,7 @@ func (e *engine) refreshLaneCoverage() {
 			e.state.ExplainedDays.add(day, day)
 			e.needsCheckpoint = true
 		case isCovered, e.state.VerifiedDays.contains(day), gaps[wire.Gap_CLEARED].contains(day):
-		case e.store.IsTradingDay(day) || e.state.Activity[day] != nil:
+		case e.store.IsWithinDates(day) || e.state.Activity[day] != nil: // A store can trade despite a closure.
 			gaps[wire.Gap_MISSING_LANE].add(day, day)
 		}
 	}

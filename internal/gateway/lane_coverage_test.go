@@ -29,6 +29,17 @@ func TestCoveredDaysNeedNoControlTotals(t *testing.T) {
 	s.requireUnverifiedDays("")
 }
 
+func TestSilentLaneIsMissingOnAClosure(t *testing.T) {
+	s := newSyncedLaneStore(t)
+	closure := cell.DayRange{First: getTestDay(2), Last: getTestDay(2)}
+	s.editStore(func(store *chain.Store) { store.Closures = []cell.DayRange{closure} })
+	s.reportUntil(2*oneDay, s.a, s.b)
+	s.reportUntil(2*oneDay+12*time.Hour, s.a)
+	s.requireGaps("missing_lane 2..2")
+	s.reportUntil(3*oneDay+2*time.Hour, s.a, s.b)
+	s.requireGaps("")
+}
+
 // Without lanes, each of these histories needs a replay or control totals.
 func TestOutboxesHealLossesThatNothingElseShows(t *testing.T) {
 	const now = oneDay + 10*time.Hour
