@@ -49,12 +49,12 @@ func readManifest(directory string) (*manifest, error) {
 			return nil, permanentError{fmt.Errorf("%s has a %s but no %s; use an empty directory",
 				directory, viewsName, manifestName)}
 		}
-		return &manifest{Format: schemaFormat, Files: map[string][]int64{}}, nil
+		return &manifest{Format: parquetFormat, Files: map[string][]int64{}}, nil
 	case err != nil:
 		return nil, err
-	case json.Unmarshal(encoded, m) != nil || m.Format != schemaFormat || m.Files[daysTable.name] == nil:
+	case json.Unmarshal(encoded, m) != nil || m.Format != parquetFormat || m.Files[daysTable.name] == nil:
 		return nil, permanentError{fmt.Errorf("%s is not a manifest of format %d; use an empty directory",
-			path, schemaFormat)}
+			path, parquetFormat)}
 	}
 	return m, nil
 }

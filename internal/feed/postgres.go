@@ -90,8 +90,9 @@ func (d *postgresDestination) LoadCursor(ctx context.Context) (cursor string, er
 		}
 		var format int
 		err := transaction.QueryRow(ctx, "SELECT format, cursor FROM storesum_feed").Scan(&format, &d.cursor)
-		if err == nil && format != schemaFormat {
-			return permanentError{fmt.Errorf("the tables have format %d; this release writes %d", format, schemaFormat)}
+		if err == nil && format != postgresFormat {
+			return permanentError{fmt.Errorf("the tables have format %d, expected %d; use an empty schema",
+				format, postgresFormat)}
 		}
 		return err
 	})
@@ -110,7 +111,7 @@ func createTables(ctx context.Context, transaction pgx.Tx) error {
 		return err
 	}
 	var script strings.Builder
-	for _, t := range slices.Concat(factTables, dimensionTables, []*table{unavailableTable}) {
+	for _, t := range slices.Concat(postgresDetailTables[:], dimensionTables, []*table{daysTable, unavailableTable}) {
 		var definitions []string
 		for _, c := range t.columns {
 			definitions = append(definitions, c.name+" "+string(c.valueType))
@@ -120,8 +121,11 @@ func createTables(ctx context.Context, transaction pgx.Tx) error {
 	for _, t := range []*table{daysTable, storesTable, categoriesTable, calendarTable, unavailableTable} {
 		fmt.Fprintf(&script, "ALTER TABLE %s ADD PRIMARY KEY (%s);\n", t.name, t.columns[0].name)
 	}
-	for _, t := range detailTables {
-		fmt.Fprintf(&script, "CREATE INDEX ON %s (day_id, part);\n", t.name)
+	for index, t := range postgresDetailTables {
+		fmt.Fprintf(&script, "ALTER TABLE %s ADD PRIMARY KEY (day_id, part);\n", t.name)
+		if t != detailTables[index] {
+			script.WriteString(formatArrayView(detailTables[index], t))
+		}
 	}
 	fmt.Fprintf(&script, `CREATE UNIQUE INDEX ON storesum_days (store, day);
 		CREATE INDEX ON storesum_days (day);
@@ -130,7 +134,7 @@ func createTables(ctx context.Context, transaction pgx.Tx) error {
 		CREATE TABLE storesum_feed (format integer, cursor text, next_day_id bigint, caught_up_at timestamptz);
 		ALTER TABLE storesum_feed ALTER cursor SET STORAGE EXTERNAL;
 		INSERT INTO storesum_feed VALUES (%d, '', 1, NULL);
-		CREATE VIEW feed_status AS SELECT caught_up_at FROM storesum_feed;`, schemaFormat)
+		CREATE VIEW feed_status AS SELECT caught_up_at FROM storesum_feed;`, postgresFormat)
 	_, err = transaction.Exec(ctx, script.String()+strings.ReplaceAll(viewsSQL, "CREATE OR REPLACE", "CREATE"))
 	return err
 }
@@ -168,7 +172,7 @@ func replaceDimensions(ctx context.Context, transaction pgx.Tx, page *model.Chan
 		if _, err := transaction.Exec(ctx, "DELETE FROM "+t.name); err != nil { // TRUNCATE would wait for readers.
 			return err
 		}
-		if err := copyRows(ctx, transaction, t, func(w *rowWriter) { w.writeDimension(t, page) }); err != nil {
+		if err := copyRows(ctx, transaction, t, func(w *copyWriter) { w.writeDimension(t, page) }); err != nil {
 			return err
 		}
 	}

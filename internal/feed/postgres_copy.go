@@ -66,14 +66,20 @@ func (e *copyEncoder) addTime(instant time.Time) {
 	e.addBigint(instant.UnixMicro() - int64(postgresEpoch)*cell.SecondsPerDay*1e6)
 }
 
+// copyWriter is a rowWriter that can also write arrays.
+type copyWriter struct {
+	rowWriter
+	encoder *copyEncoder
+}
+
 // copyRows adds to t the rows that write produces. The server inserts them meanwhile.
-func copyRows(ctx context.Context, transaction pgx.Tx, t *table, write func(*rowWriter)) error {
+func copyRows(ctx context.Context, transaction pgx.Tx, t *table, write func(*copyWriter)) error {
 	const bufferBytes = 64 << 10
 	reader, writer := io.Pipe()
 	var producer errgroup.Group
 	producer.Go(func() error {
 		encoder := &copyEncoder{bufio.NewWriterSize(writer, bufferBytes), []byte(copyHeader), len(t.columns), 0}
-		rows := rowWriter{valueEncoder: encoder}
+		rows := copyWriter{rowWriter{valueEncoder: encoder}, encoder}
 		write(&rows)
 		_, _ = encoder.output.Write(append(encoder.row, copyTrailer...))
 		return writer.CloseWithError(cmp.Or(rows.err, encoder.output.Flush()))

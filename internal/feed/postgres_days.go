@@ -140,7 +140,7 @@ func (e *pageEdit) hashPart(p rowGroup) uint64 {
 
 func (e *pageEdit) execute(ctx context.Context, transaction pgx.Tx) error {
 	var batch pgx.Batch
-	for index, t := range detailTables {
+	for index, t := range postgresDetailTables {
 		batch.Queue("DELETE FROM "+t.name+` f USING unnest($1::bigint[], $2::integer[]) k (day_id, part)
 			WHERE f.day_id = k.day_id AND f.part = k.part`, e.tables[index].removedIDs, e.tables[index].removedNumbers)
 	}
@@ -150,15 +150,15 @@ func (e *pageEdit) execute(ctx context.Context, transaction pgx.Tx) error {
 	if err := transaction.SendBatch(ctx, &batch).Close(); err != nil {
 		return err
 	}
-	err := copyRows(ctx, transaction, daysTable, func(w *rowWriter) {
+	err := copyRows(ctx, transaction, daysTable, func(w *copyWriter) {
 		for index, day := range e.addedDays {
 			w.writeDay(e.addedIDs[index], day)
 		}
 	})
 	for tableIndex := 0; tableIndex < len(detailTables) && err == nil; tableIndex++ {
-		err = copyRows(ctx, transaction, detailTables[tableIndex], func(w *rowWriter) {
+		err = copyRows(ctx, transaction, postgresDetailTables[tableIndex], func(w *copyWriter) {
 			for index, p := range e.tables[tableIndex].added {
-				w.writePart(e.tables[tableIndex].addedIDs[index], p)
+				w.writeTuple(e.tables[tableIndex].addedIDs[index], p)
 			}
 		})
 	}

@@ -94,7 +94,7 @@ func (w *rowWriter) writeDay(id int64, day *model.StoreDay) {
 	}
 }
 
-// categoriesPerPart bounds the rows that PostgreSQL rewrites for one changed amount.
+// categoriesPerPart bounds the rows that PostgreSQL rewrites for one changed amount, and fits 3 parts in its page.
 const categoriesPerPart = 64
 
 // rowGroup is a few rows of one detail table and store-day. Its number stays the same when other rows come or go.
@@ -141,23 +141,40 @@ func iterateParts(day *model.StoreDay, tableIndex int) iter.Seq[rowGroup] {
 	}
 }
 
+// rowPrefix holds the first columns of a detail table, which all rows of a part share.
+type rowPrefix struct {
+	dayID              int64
+	hour               *model.StoreHour
+	localHour, utcHour time.Time
+}
+
+func (w *rowWriter) parseRowPrefix(dayID int64, p rowGroup) *rowPrefix {
+	prefix := &rowPrefix{dayID: dayID, hour: p.hour}
+	if p.hour != nil && p.hour.Hour != "" {
+		prefix.localHour = w.parseTime("2006-01-02T15", p.hour.Hour)
+		prefix.utcHour = w.parseTime(time.RFC3339, p.hour.UTCHour)
+	}
+	return prefix
+}
+
+func (w *rowWriter) addRowPrefix(prefix *rowPrefix) {
+	w.addBigint(prefix.dayID)
+	switch {
+	case prefix.hour == nil:
+	case prefix.hour.Hour == "":
+		w.addNull()
+		w.addNull()
+	default:
+		w.addTime(prefix.localHour)
+		w.addTime(prefix.utcHour)
+	}
+}
+
 // writePart writes the rows of p.
 func (w *rowWriter) writePart(dayID int64, p rowGroup) {
-	var localHour, utcHour time.Time
-	if p.hour != nil && p.hour.Hour != "" {
-		localHour, utcHour = w.parseTime("2006-01-02T15", p.hour.Hour), w.parseTime(time.RFC3339, p.hour.UTCHour)
-	}
+	prefix := w.parseRowPrefix(dayID, p)
 	startRow := func(amounts *model.Amounts) {
-		w.addBigint(dayID)
-		switch {
-		case p.hour == nil:
-		case p.hour.Hour == "":
-			w.addNull()
-			w.addNull()
-		default:
-			w.addTime(localHour)
-			w.addTime(utcHour)
-		}
+		w.addRowPrefix(prefix)
 		w.addAmounts(amounts)
 	}
 	if p.rows == nil {

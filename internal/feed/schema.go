@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-// schemaFormat versions the stored tables of both destinations.
-const schemaFormat = 1
+// These version the stored tables of each destination.
+const parquetFormat, postgresFormat = 1, 2
 
 // viewsSQL defines the analysts' tables on the stored ones, in the dialect that PostgreSQL and DuckDB share.
 //
@@ -49,12 +49,12 @@ func listColumns(valueType columnType, names string) (columns []column) {
 }
 
 var (
-	amountColumns   = listColumns(typeBigint, "sales_cents units refund_cents refund_units")
-	idColumns       = listColumns(typeBigint, "day_id")
-	partColumns     = listColumns(typeInteger, "part")
-	hourColumns     = []column{{"hour", typeLocalTime}, {"utc_hour", typeUTCTime}}
-	categoryColumns = slices.Concat(amountColumns, partColumns,
-		[]column{{"category_key", typeInteger}, {"may_lack_folded", typeBoolean}})
+	amountColumns      = listColumns(typeBigint, "sales_cents units refund_cents refund_units")
+	idColumns          = listColumns(typeBigint, "day_id")
+	partColumns        = listColumns(typeInteger, "part")
+	hourColumns        = []column{{"hour", typeLocalTime}, {"utc_hour", typeUTCTime}}
+	categoryKeyColumns = []column{{"category_key", typeInteger}, {"may_lack_folded", typeBoolean}}
+	categoryColumns    = slices.Concat(amountColumns, partColumns, categoryKeyColumns)
 
 	// daysTable has one row for each store-day. A detail row names its store-day and its category only by key, so neither
 	// a change of coverage nor a catalog edit rewrites it.

@@ -74,17 +74,17 @@ func (f *fixture) CallPeer(ctx context.Context, _ string, request []byte) ([]byt
 
 // newFixture returns a chain at noon after dayCount days, on each of which each store has sold 100 cents at 9:00.
 func newFixture(t testing.TB, dayCount cell.Day) *fixture {
-	file := &chain.File{
+	file := &chainfile.File{
 		Regions: []chain.Named{{ID: "north"}}, Departments: []chain.Named{{ID: "dairy"}},
-		Categories:           []chain.FileCategory{{ID: "milk", Department: "dairy"}},
+		Categories:           []chainfile.FileCategory{{ID: "milk", Department: "dairy"}},
 		CorrectionWindowDays: 5, HourlyRetentionDays: 100,
 	}
 	f := &fixture{t: t, today: firstDay + dayCount}
 	var shards []chain.Shard
 	for index := range f.services {
 		id := fmt.Sprint("node-", index)
-		file.Stores = append(file.Stores, chain.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
-		file.Aggregators = append(file.Aggregators, chain.FileAggregator{
+		file.Stores = append(file.Stores, chainfile.FileStore{ID: fmt.Sprint("S", index), Region: "north", TimeZone: "UTC"})
+		file.Aggregators = append(file.Aggregators, chainfile.FileAggregator{
 			ID: id, SyncAddress: fmt.Sprint("127.0.0.1:", 100+index), HTTPAddress: fmt.Sprint("127.0.0.1:", 200+index),
 		})
 		shards = append(shards, chain.Shard{Replicas: []string{id}})
@@ -93,7 +93,7 @@ func newFixture(t testing.TB, dayCount cell.Day) *fixture {
 		}
 	}
 	var err error
-	f.catalog, err = chain.Compile(file, nil)
+	f.catalog, err = chainfile.Compile(file, nil)
 	f.requireNoError(err)
 	f.catalog.Placement.Shards, f.catalog.Stores[0].Shard, f.catalog.Stores[1].Shard = shards, 0, 1
 	f.db, err = storage.Open(t.TempDir(), storage.Options{Catalog: f.catalog, DisableWorkers: true})
