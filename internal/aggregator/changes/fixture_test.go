@@ -18,6 +18,7 @@ import (
 	"github.com/storesum/storesum/internal/aggregator/storage"
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
+	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -59,7 +60,9 @@ func (f *fixture) IsPeerResponsive(string) bool            { return !f.isPeerUnr
 
 var noConflicts = &replica.Conflicts{}
 
-func (f *fixture) GetSnapshot(shard chain.ShardCode) *storage.ShardSnapshot { return f.db.GetSnapshot(shard) }
+func (f *fixture) GetSnapshot(shard chain.ShardCode) *storage.ShardSnapshot {
+	return f.db.GetSnapshot(shard)
+}
 
 func (*fixture) AwaitReadBarrier(context.Context, uint64, []chain.ShardCode) ([]chain.StoreCode, error) {
 	return nil, nil
@@ -183,7 +186,9 @@ func formatKey(store string, dayIndex int) string {
 	return store + " " + (firstDay + cell.Day(dayIndex)).String()
 }
 
-func (f *fixture) newConsumer() *consumer { return &consumer{fixture: f, days: map[string]model.StoreDay{}} }
+func (f *fixture) newConsumer() *consumer {
+	return &consumer{fixture: f, days: map[string]model.StoreDay{}}
+}
 
 func (c *consumer) readPage() (keys []string, err error) {
 	reservation, err := c.services[0].Budget.AdmitRequest()

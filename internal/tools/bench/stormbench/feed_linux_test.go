@@ -3,10 +3,13 @@ package stormbench
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,18 +45,22 @@ func (r *feedRun) queryInteger(statement string) int64 {
 	return value
 }
 
-func (r *feedRun) startFeed(arguments ...string) *exec.Cmd {
+func (r *feedRun) startFeed(log io.Writer, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(r.b.Context(), r.options.Binary,
 		append([]string{"feed", "--chain-dir", r.cluster.BundleDirectory}, arguments...)...)
-	command.Stderr = os.Stderr
+	command.Stderr = log
 	r.requireNoError(command.Start())
 	return command
 }
 
-// loadOnce returns the duration and the peak resident set of a feed with --once. It samples that peak, since the one
-// that wait4 reports includes this process's from before the exec.
-func (r *feedRun) loadOnce(arguments ...string) (seconds, peakMegabytes float64) {
-	start, command, exited := time.Now(), r.startFeed(append(arguments, "--once")...), make(chan error)
+var loggedRowCountPattern = regexp.MustCompile(` rows=(\d+)`)
+
+// loadOnce returns the duration, the peak resident set and the rows of a feed with --once. It samples that peak, since
+// the one that wait4 reports includes this process's from before the exec.
+func (r *feedRun) loadOnce(arguments ...string) (seconds, peakMegabytes, rowCount float64) {
+	var log strings.Builder
+	start, exited := time.Now(), make(chan error)
+	command := r.startFeed(io.MultiWriter(os.Stderr, &log), append(arguments, "--once")...)
 	process, err := procfs.NewProc(command.Process.Pid)
 	r.requireNoError(err)
 	go func() { exited <- command.Wait() }()
@@ -61,7 +68,11 @@ func (r *feedRun) loadOnce(arguments ...string) (seconds, peakMegabytes float64)
 		select {
 		case err := <-exited:
 			r.requireNoError(err)
-			return time.Since(start).Seconds(), peakMegabytes
+			for _, match := range loggedRowCountPattern.FindAllStringSubmatch(log.String(), -1) {
+				count, _ := strconv.ParseFloat(match[1], 64) // It has only digits.
+				rowCount += count
+			}
+			return time.Since(start).Seconds(), peakMegabytes, rowCount
 		case <-time.After(20 * time.Millisecond):
 			status, _ := process.NewStatus() // It is zero once the process has exited.
 			peakMegabytes = max(peakMegabytes, float64(status.VmHWM)/1e6)
@@ -91,15 +102,17 @@ func (r *feedRun) measurePages(phase string, work func()) {
 	r.b.ReportMetric(SummarizeLatencies(latencies).P99Ms, phase+"-page-p99-ms")
 }
 
+func (r *feedRun) releaseHour(fleet *storehost.Fleet, start time.Time) error {
+	request := storehost.StormRequest{Start: start, HasBurst: true, SingleInterval: SingleInterval}
+	_, err := fleet.RunStorm(r.b.Context(), request)
+	return err
+}
+
 // measureRelease returns the time from the start of every store's release until PostgreSQL has them all.
 func (r *feedRun) measureRelease(fleet *storehost.Fleet) time.Duration {
 	var stores errgroup.Group
 	start := time.Now().Add(time.Second)
-	stores.Go(func() error {
-		request := storehost.StormRequest{Start: start, HasBurst: true, SingleInterval: SingleInterval}
-		_, err := fleet.RunStorm(r.b.Context(), request)
-		return err
-	})
+	stores.Go(func() error { return r.releaseHour(fleet, start) })
 	connected := slices.DeleteFunc(slices.Clone(r.Model.Profiles),
 		func(p workload.Profile) bool { return p.IsDisconnected })
 	statement := fmt.Sprintf("SELECT count(*) FROM store_days WHERE day = '%s' AND version >= %d",
@@ -127,44 +140,58 @@ func (r *feedRun) requireEqualTotals() {
 	}
 }
 
-// BenchmarkFeed measures the first load of storesum feed, one hour's release, and the pages meanwhile.
-func BenchmarkFeed(b *testing.B) {
+// startFeedRun returns a cluster whose stores are connected.
+func startFeedRun(b *testing.B) (*feedRun, *storehost.Fleet) {
 	r := &feedRun{b: b, Local: startIdleCluster(b, func(options *Options, local *LocalOptions) {
 		options.OfflineStores, options.CheckEvery = 0, 1<<30
 		// Under the real clock, every store would have a row for each day since the history's end.
 		local.AggregatorFlags = append(local.AggregatorFlags, "--manual-clock", workload.StormDay.Time().Format(time.RFC3339))
 	})}
-	r.server = postgrestest.Start(b, "shared_buffers=2GB", "max_wal_size=4GB")
 	versions, err := r.readVersions(b.Context())
 	r.requireNoError(err)
 	fleet, err := r.startStores(b.Context(), versions, &Report{})
 	r.requireNoError(errors.Join(err, r.waitForSums(b.Context())))
-	defer fleet.Close()
+	b.Cleanup(func() { fleet.Close() })
+	b.ReportMetric(0, "ns/op")
+	return r, fleet
+}
 
+// measureFirstLoad reports the speed and memory of a first load, and the pages before, during and after it.
+func (r *feedRun) measureFirstLoad(arguments ...string) (rowCount float64) {
 	var seconds, peakMegabytes float64
 	r.measurePages("before", func() { time.Sleep(r.options.Window / 2) })
-	r.measurePages("load", func() { seconds, peakMegabytes = r.loadOnce("--postgres", r.server.URL) })
+	r.measurePages("load", func() { seconds, peakMegabytes, rowCount = r.loadOnce(arguments...) })
 	r.measurePages("after", func() { time.Sleep(r.options.Window / 2) })
-	rowCount := float64(r.queryInteger("SELECT sum(row_count) FROM storesum_days"))
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(rowCount, "rows")
-	b.ReportMetric(rowCount/seconds, "postgres-rows/s")
-	b.ReportMetric(peakMegabytes, "postgres-feed-MB")
-	b.ReportMetric(float64(r.queryInteger("pg_database_size('postgres')"))/rowCount, "postgres-B/row")
+	r.b.ReportMetric(rowCount, "rows")
+	r.b.ReportMetric(rowCount/seconds, "rows/s")
+	r.b.ReportMetric(peakMegabytes, "feed-MB")
+	return rowCount
+}
 
-	directory := b.TempDir()
-	r.measurePages("parquet-load", func() { seconds, peakMegabytes = r.loadOnce("--parquet", directory) })
-	byteCount, err := measure.SumFileSizes(directory)
-	r.requireNoError(err)
-	b.ReportMetric(rowCount/seconds, "parquet-rows/s")
-	b.ReportMetric(peakMegabytes, "parquet-feed-MB")
-	b.ReportMetric(float64(byteCount)/rowCount, "parquet-B/row")
+// BenchmarkPostgresFeed measures the first load of storesum feed, one hour's release, and the pages meanwhile.
+func BenchmarkPostgresFeed(b *testing.B) {
+	r, fleet := startFeedRun(b)
+	r.server = postgrestest.Start(b, "shared_buffers=2GB", "max_wal_size=4GB")
+	rowCount := r.measureFirstLoad("--postgres", r.server.URL)
+	b.ReportMetric(float64(r.queryInteger("pg_database_size('postgres')"))/rowCount, "B/row")
 
-	feed := r.startFeed("--postgres", r.server.URL)
-	b.ReportMetric(r.measureRelease(fleet).Seconds(), "postgres-release-s")
+	feed := r.startFeed(os.Stderr, "--postgres", r.server.URL)
+	r.measurePages("release", func() { b.ReportMetric(r.measureRelease(fleet).Seconds(), "release-s") })
 	_, _ = feed.Process.Kill(), feed.Wait()
-	seconds, _ = r.loadOnce("--parquet", directory)
-	b.ReportMetric(seconds, "parquet-release-s")
 	r.loadOnce("--postgres", r.server.URL)
 	r.requireEqualTotals()
+}
+
+// BenchmarkParquetFeed measures the same for Parquet. Its release starts when the aggregators have it.
+func BenchmarkParquetFeed(b *testing.B) {
+	r, fleet := startFeedRun(b)
+	directory := b.TempDir()
+	rowCount := r.measureFirstLoad("--parquet", directory)
+	byteCount, err := measure.SumFileSizes(directory)
+	r.requireNoError(err)
+	b.ReportMetric(float64(byteCount)/rowCount, "B/row")
+
+	r.requireNoError(r.releaseHour(fleet, time.Now()))
+	seconds, _, _ := r.loadOnce("--parquet", directory)
+	b.ReportMetric(seconds, "release-s")
 }
