@@ -113,4 +113,9 @@ func TestTablesEqualQueriesAfterKills(t *testing.T) {
 	}
 	f.catchUp(warehouses...)
 	f.requireEqualToQueries(warehouses...)
+	// The comparison has covered each event.
+	f.requireRows(warehouses, `SELECT 'late return' FROM store_days WHERE day = '2025-10-25' AND refund_cents > 0
+		UNION SELECT 'moved to ' || department FROM category_days WHERE category = 'c0'
+		UNION SELECT 'lost day' FROM store_days WHERE store = 'S1' AND signals LIKE '%gateway_replaced%'`,
+		"late return", "moved to bakery", "lost day")
 }

@@ -69,6 +69,36 @@ func TestTablesFollowRestoresAndScopes(t *testing.T) {
 	f.requireCommandFailure("revoked", append(postgres.arguments, "--token-file", tokenPath)...)
 }
 
+func TestExpiryDeletesHourlyRows(t *testing.T) {
+	t.Parallel()
+	_, postgres := startPostgres(t)
+	warehouses, f := []warehouse{postgres, newParquetWarehouse(t)}, startFixture(t)
+	f.tradeHours(6*24, f.Gateways...)
+	f.waitUntilAcked(f.Gateways...)
+	f.catchUp(warehouses...)
+	const firstDayWithHours = `SELECT store || ' ' || min(day) FROM store_hours WHERE hour IS NOT NULL GROUP BY store
+		UNION SELECT store || ' ' || min(day) FROM category_hours WHERE hour IS NOT NULL GROUP BY store`
+	f.requireRows(warehouses, firstDayWithHours, "N1 2025-10-25", "N2 2025-10-25", "S1 2025-10-25")
+	const dailySums = `SELECT concat_ws(' ', store, day, category_key, sum(sales_cents), sum(refund_units)) FROM (
+		SELECT store, day, category_key, sales_cents, refund_units FROM category_days
+		UNION ALL SELECT store, day, -1, sales_cents, refund_units FROM category_hours
+		UNION ALL SELECT store, day, -2, sales_cents, footfall FROM store_hours) r GROUP BY store, day, category_key`
+	expected, err := postgres.queryTexts(dailySums)
+	f.requireNoError(err)
+
+	f.Chain.CorrectionWindowDays, f.Chain.HourlyRetentionDays = 2, 3
+	f.requireNoError(f.ApplyChain(t.Context()))
+	// A day expires at a checkpoint, which a node with so little data delays by an hour. A backup is one.
+	backupDirectory := t.TempDir()
+	f.runCommand("backup", "--to", backupDirectory)
+	f.restoreAggregators(backupDirectory)
+	f.waitUntilAcked(f.Gateways...)
+	f.catchUp(warehouses...)
+	f.requireRows(warehouses, firstDayWithHours, "N1 2025-10-27", "N2 2025-10-27", "S1 2025-10-27")
+	f.requireRows(warehouses, "SELECT store FROM category_hours WHERE day < '2025-10-27' AND is_exact")
+	f.requireRows(warehouses, dailySums, expected...)
+}
+
 func TestFeedRefusesAnotherOwnersDestination(t *testing.T) {
 	t.Parallel()
 	server, postgres := startPostgres(t)
