@@ -159,6 +159,7 @@ An entry describes the code of its time. The [manual](../docs) describes today's
 - [Tokens for single stores, and tokens that expire](decisions/store-tokens.md)
 - [Analysts' own store lists](decisions/store-lists.md)
 - [Single sign-on](decisions/single-sign-on.md)
+- [The image, the chart and the Debian package](decisions/packaging.md)
 - [What a token sees, and where it goes](decisions/token-confinement.md)
 
 ### Dashboard, exports and estimates
