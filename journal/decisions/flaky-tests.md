@@ -46,3 +46,8 @@ To find others I built the tests and the binary with a `go build -overlay` of th
 
 `TestEarlierAggregatorListsARestoredStoreAsAGap` failed once on busy cores, after 93 s, in `storesum restore`. It compiled commit bba488e three times after its fixture's 90 s timeout had started.
 That run's log is gone, so the cause is inferred from the duration. It now compiles once, before the fixture starts, as the other tests of earlier releases do. The timeout is unchanged.
+
+## A paused process that still answers
+
+`TestReplicaCanBeStoppedOnceAResumedOneIsReady` once saw `/readyz` succeed beside a killed and a paused peer. SIGSTOP stops a process only when the thread that receives it is scheduled, and the other threads run until then.
+With 16 busy loops on its two cores, an aggregator answered 159 of 300 requests that followed the signal. `localcluster.Node.Pause` now waits for the stop, which took up to 75 ms, and none of 300 was answered.

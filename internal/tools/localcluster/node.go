@@ -114,8 +114,14 @@ func (n *Node) Stop() error {
 	}
 }
 
-// Pause sends SIGSTOP.
-func (n *Node) Pause() { n.sendSignal(syscall.SIGSTOP) }
+// Pause sends SIGSTOP, and waits until the process has stopped. The signal is asynchronous: the other threads keep
+// answering until the one that receives it is scheduled. The deadline covers a concurrent Resume.
+func (n *Node) Pause() {
+	p, deadline := n.sendSignal(syscall.SIGSTOP), time.Now().Add(stopTimeout)
+	for p.isRunning() && !isStopped(p.command.Process.Pid) && time.Now().Before(deadline) {
+		time.Sleep(time.Millisecond)
+	}
+}
 
 // Resume sends SIGCONT.
 func (n *Node) Resume() { n.sendSignal(syscall.SIGCONT) }

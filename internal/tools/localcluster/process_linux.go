@@ -24,3 +24,9 @@ func configureChild(command *exec.Cmd, cpus []int) error {
 	}
 	return nil
 }
+
+// isStopped reports whether every thread of the child pid has stopped.
+func isStopped(pid int) bool {
+	var info unix.Siginfo
+	return unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, nil) == nil && info.Signo != 0
+}

@@ -14,3 +14,6 @@ func configureChild(_ *exec.Cmd, cpus []int) error {
 	}
 	return nil
 }
+
+// isStopped assumes that SIGSTOP has taken effect, since waitid is not portable.
+func isStopped(int) bool { return true }

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -11,18 +12,18 @@ const throttledTime, runningTime = 90 * time.Millisecond, 10 * time.Millisecond
 // Throttle pauses the process for throttledTime after each runningTime, as a small CPU quota does, until stop is
 // called. It continues across restarts.
 func (n *Node) Throttle() (stop func()) {
-	var isStopped atomic.Bool
+	var hasEnded atomic.Bool
 	var group sync.WaitGroup
 	group.Go(func() {
-		for !isStopped.Load() {
-			n.Pause()
+		for !hasEnded.Load() {
+			n.sendSignal(syscall.SIGSTOP)
 			time.Sleep(throttledTime)
 			n.Resume()
 			time.Sleep(runningTime)
 		}
 	})
 	return func() {
-		isStopped.Store(true)
+		hasEnded.Store(true)
 		group.Wait()
 	}
 }
