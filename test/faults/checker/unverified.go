@@ -107,11 +107,19 @@ func (m *storeModel) findOpenCause(state *storeState, day int) *cause {
 	for index := range m.Causes {
 		next := &m.Causes[index]
 		if next.RequiredDays.containsDay(day) && state.getVersion() >= next.RequiredVersion &&
-			!m.hasEvidence(state, day, next.StartedAt) {
+			!m.hasEvidence(state, day, next.StartedAt) && (next.Kind != causeDowntime || !m.isEmptyClosure(state, day)) {
 			return next
 		}
 	}
 	return nil
+}
+
+// isEmptyClosure reports whether the store was shut on day, and state precedes the release after that day's first late
+// transaction. A downtime does not mark such a day.
+func (m *storeModel) isEmptyClosure(state *storeState, day int) bool {
+	return slices.Contains(m.ShutDays, day) && !slices.ContainsFunc(m.groupsByDay[day], func(group *lineGroup) bool {
+		return group.batch.LateRequiredVersion <= state.getVersion()
+	})
 }
 
 // checkRequiredDays requires that each cause marks its days in state, and that only evidence ends the mark.

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"testing"
 
 	"github.com/storesum/storesum/internal/wire"
 )
@@ -63,4 +64,26 @@ var plantedUnverifiedErrors = []plantedError{
 			wrong.Coverage.UnverifiedDays = nil
 		}
 	}},
+}
+
+func TestDowntimeMarksAShutDayOnlyAfterItsFirstTransaction(t *testing.T) {
+	const day, lateVersion = firstDay + 1, 5
+	for name, test := range map[string]struct {
+		kind       string
+		shutDays   []int
+		version    uint64
+		isRequired bool
+	}{
+		"shut day before the late sale": {causeDowntime, []int{day}, lateVersion - 1, false},
+		"shut day with the late sale":   {causeDowntime, []int{day}, lateVersion, true},
+		"trading day":                   {causeDowntime, nil, lateVersion - 1, true},
+		"lost disk on a shut day":       {causeLostRefunds, []int{day}, lateVersion - 1, true},
+	} {
+		model := &storeModel{groupsByDay: map[int]lineSet{day: {{batch: &batch{LateRequiredVersion: lateVersion}}}}}
+		model.ShutDays, model.Causes = test.shutDays, []cause{{Kind: test.kind, RequiredDays: newDaySpan(day, day)}}
+		state := &storeState{summary: &wire.Summary{Version: test.version}}
+		if isRequired := model.findOpenCause(state, day) != nil; isRequired != test.isRequired {
+			t.Errorf("%s: findOpenCause found a cause: %t, expected %t", name, isRequired, test.isRequired)
+		}
+	}
 }
