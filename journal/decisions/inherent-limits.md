@@ -24,7 +24,7 @@ The costs of the fixes:
 
 My first version recorded the restart only at a commit. The release at a start precedes that, and deleted raw data that a replay could need. An unrelated marked test showed it, by passing.
 
-Two more rows, a count that omitted a lane and a row that a subtotal hid, had been called inherent and were fixed by others. So were a late replay of a cancelled sale and two needless flags, which had been called bugs.
+Two more rows, a count that omitted a lane and a row that a subtotal hid, had been called inherent and were fixed by others. Of the remaining bugs, others fixed a late replay of a cancelled sale and one needless flag. A second flag [proved necessary](second-reading-of-tests.md).
 
 ## Arguments that hold
 

@@ -26,6 +26,9 @@ Added `t.Parallel` calls, moved paths and new cases need no verdict.
 | The count that omits a lane, the late replay of a cancelled sale and seed 504176 lost their marks. | Yes | The product changed, and the first two gained a case. |
 | Two importer tests sample under `-short`. | Yes | CI runs them whole without the race detector. |
 | The overload test sets the burst's start, not its deadline. | Yes | A small backlog is refused later, which a new test pins. |
+| The checker accepts the caveat of a weekly rest on a first day without coupons (seed 1034). | Looser, and right | It must have traced a negative line into that very cell. Four cases pin what it still refuses. |
+| It requires no downtime mark on a shut day before that day's first sale (seed 9001). | Looser, and right | That is the documented rule. The mark is required from the sale's release on. |
+| 8d4f55cb claims an epoch before an announcement at a replica that may lag. | Yes | A gateway that another has superseded is still fenced by that grant, so the claim cannot take the store back. |
 | 719cb97c trusts a silence that ends in a refused connection. | Yes | Only under `--trust-peer-silence`, whose assertion covers it. Both settings are tested. |
 | a2fabd78 copies the catalog into a pair's bundle. | Yes | It changes a message and a procedure. No test runs that step. |
 | 8af86999 keeps repairs through a header without a quorum. | Yes | It removes no check. Its bundle record was not enough, which [a later rule](outdated-placement.md) fixes. |
