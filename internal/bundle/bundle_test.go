@@ -135,8 +135,9 @@ func TestBundlesHoldOnlyTheirOwnSecrets(t *testing.T) {
 			}
 		}
 	}
-	if strings.Contains(files["stores/agg-0/catalog.json"], "S1") || files["stores/S1/pos.token"] == "" ||
-		files[AnalystTokenFile] == "" {
+	const quotedID = `"S1"` // The bare id also occurs by chance in base64 signatures.
+	if strings.Contains(files["stores/agg-0/catalog.json"], quotedID) || files["stores/S1/pos.token"] == "" ||
+		!strings.Contains(files["stores/S1/catalog.json"], quotedID) || files[AnalystTokenFile] == "" {
 		t.Error("a store's catalog names another store, or a token is missing")
 	}
 }
