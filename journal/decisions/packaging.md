@@ -29,6 +29,7 @@ The image takes Mozilla's roots from Debian's directory, not the machine's merge
 
 Linting shows little, and rewriting ports and paths for loopback would test other arguments than those shipped, without TLS. The test therefore gives each machine a network namespace and a chroot, and
 runs the rendered arguments and the units' commands unchanged, as their users. Public names resolve only at the stores, and Service names only in the pods. It takes 12 to 22 s on 2 shared cores with a warm Go cache.
+A misspelt unit setting fails it. Dropping the `/tmp` volume at first did not, because a small workbook needs no temporary file; the test now writes there.
 
 Once, by hand, the chart went to kube-apiserver and kube-controller-manager 1.34.3 without nodes. Strict validation and the `restricted` level passed, pods and claims were created, `helm upgrade` restarted
 nothing, a deleted pod got the new image, and uninstalling kept the claims. It also showed that `dataSize` cannot change. That is not in CI, since it adds large downloads and runs no pod.

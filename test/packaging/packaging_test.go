@@ -152,22 +152,23 @@ func TestChainRunsFromTheImageChartAndPackage(t *testing.T) {
 		f.tlsConfig, "https://single.example.com:7600/v1/transactions", f.readToken("stores/single/pos.token"), sales, "",
 	})
 	requireNoError(t, machines["single"].settleStore())
-	buildQuery := func(p *pod, path, expected string) request {
+	buildQuery := func(p *pod) request {
 		const format = `{"from":%q,"to":%q,"measures":["sales_cents"]}`
 		now := time.Now().UTC()
 		query := fmt.Sprintf(format, now.AddDate(0, 0, -1).Format(time.DateOnly), now.Format(time.DateOnly))
-		url := "https://" + p.id + ".example.com:7500" + path
-		return request{f.tlsConfig, url, f.readToken("analyst.token"), query, expected}
+		url := "https://" + p.id + ".example.com:7500/v1/query"
+		return request{f.tlsConfig, url, f.readToken("analyst.token"), query, `"total":{"sales_cents":4000`}
 	}
-	const expectedTotal = `"total":{"sales_cents":4000`
 	waitUntil(t, func() error {
 		errorA, errorB := machines["a"].settleStore(), machines["b"].settleStore()
 		if errorA != nil && errorB != nil { // The standby refuses.
 			return errors.Join(errorA, errorB)
 		}
-		return pods[0].checkReply(buildQuery(pods[0], "/v1/query", expectedTotal))
+		return pods[0].checkReply(buildQuery(pods[0]))
 	})
-	requireNoError(t, pods[0].checkReply(buildQuery(pods[0], "/v1/export?format=xlsx", "xl/workbook.xml")))
+	// Only a large workbook needs the temporary directory, so another command writes there.
+	requireNoError(t, pods[0].runCommand(
+		strings.Fields("/usr/bin/storesum simulate --stores 1 --days 1 --baskets-per-day 10 --output-dir /tmp/sample")...))
 
 	// The pods restart one at a time, as in an upgrade, and the last one has lost its data volume.
 	for index, p := range pods {
@@ -177,7 +178,7 @@ func TestChainRunsFromTheImageChartAndPackage(t *testing.T) {
 		}
 		p.startContainers()
 		p.waitForProbes(f.tlsConfig)
-		p.waitForReply(buildQuery(p, "/v1/query", expectedTotal))
+		p.waitForReply(buildQuery(p))
 	}
 
 	store := machines["single"]
