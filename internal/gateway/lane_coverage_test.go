@@ -8,6 +8,7 @@ import (
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/crdt"
+	"github.com/storesum/storesum/internal/tools/simulate"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -27,6 +28,27 @@ func TestCoveredDaysNeedNoControlTotals(t *testing.T) {
 	s.reportUntil(3*oneDay+2*time.Hour, s.a, s.b)
 	s.requireGaps("")
 	s.requireUnverifiedDays("")
+}
+
+func TestRefundOfASaleThatALaneLacksIsUnverified(t *testing.T) {
+	const saleTime, refundTime = oneDay + 12*time.Hour, 2*oneDay + 9*time.Hour
+	for name, refund := range map[string]simulate.Transaction{
+		"void": newVoid("refund", "lost", refundTime), "return": newReturn("refund", "lost", refundTime, 100),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSyncedLaneStore(t)
+			s.b.since = saleTime + time.Hour // Its outbox was lost.
+			s.b.lines, s.b.id = nil, "new"
+			s.tradeInBothLanes(refundTime)
+			s.sendThrough(s.a, refund)
+			s.reportUntil(3*oneDay+7*time.Hour, s.a, s.b)
+			s.requireGaps("missing_lane 1..1")
+			s.requireUnverifiedDays("2..2")
+			s.sendThrough(s.a, newSale("lost", saleTime, 100))
+			s.reportUntil(3*oneDay+9*time.Hour, s.a, s.b)
+			s.requireUnverifiedDays("")
+		})
+	}
 }
 
 func TestSilentLaneIsMissingOnAClosure(t *testing.T) {

@@ -284,7 +284,7 @@ func (e *engine) getFirstRevisableDay(unixTime int64) cell.Day {
 
 func (e *engine) listRecoveryCaveats() (entries []caveatDays) {
 	var unverifiedDays daySet
-	for _, day := range append(e.state.Recovery.ListUnverifiedDays(), e.listRefundsOfRejectedSales()...) {
+	for _, day := range append(e.state.Recovery.ListUnverifiedDays(), e.listRefundsOfMissingSales()...) {
 		unverifiedDays.add(day, day)
 	}
 	for kind, days := range map[wire.Caveat_Kind]daySet{

@@ -49,11 +49,12 @@ func (e *engine) findRevisedDays(entry *RejectedEntry) error {
 	return err
 }
 
-// listRefundsOfRejectedSales returns the days with a refund whose unknown original may be a rejected transaction.
-func (e *engine) listRefundsOfRejectedSales() (days []cell.Day) {
-	waitingVoidCounts := e.countWaitingVoids()
-	for _, rejected := range e.builder.gaps[wire.Gap_REJECTED_TRANSACTIONS] {
-		for day := rejected.Last + 1; day <= rejected.Last+cell.Day(e.catalog.CorrectionWindowDays); day++ {
+// listRefundsOfMissingSales returns the days with a refund whose unknown original may be a rejected transaction, or one
+// that a lane has not delivered.
+func (e *engine) listRefundsOfMissingSales() (days []cell.Day) {
+	waitingVoidCounts, gaps := e.countWaitingVoids(), &e.builder.gaps
+	for _, missing := range slices.Concat(gaps[wire.Gap_REJECTED_TRANSACTIONS], gaps[wire.Gap_MISSING_LANE]) {
+		for day := missing.Last + 1; day <= missing.Last+cell.Day(e.catalog.CorrectionWindowDays); day++ {
 			received := e.state.Received[day]
 			if received.UnlinkedCount > 0 || !received.UnlinkedVoids.IsZero() || waitingVoidCounts[day] > 0 {
 				days = append(days, day)
