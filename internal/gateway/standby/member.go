@@ -28,6 +28,8 @@ type Member struct {
 	service      *Service
 	state        State
 	isRefreshing bool
+	// isActivated is set from before a service starts until it stops.
+	isActivated bool
 }
 
 // NewMember returns a standby. epoch is that of its disk, and manualTime is zero for the system clock.
@@ -70,13 +72,16 @@ func (m *Member) refreshState(service *Service) {
 
 // SetRole starts or stops the service.
 func (m *Member) SetRole(ctx context.Context, role Role) (err error) {
-	state := m.GetState()
-	if state.Role == role {
+	if m.GetState().Role == role {
 		return nil
 	}
+	m.mutex.Lock()
+	manualTime := m.state.Time
+	m.isActivated = role == Active
+	m.mutex.Unlock()
 	previous, next := m.service, (*Service)(nil)
 	if role == Active {
-		next, err = m.start(ctx, state.Time)
+		next, err = m.start(ctx, manualTime)
 		if err != nil {
 			return err
 		}
@@ -97,6 +102,9 @@ func (m *Member) SetManualClock(now time.Time) error {
 	defer m.mutex.Unlock()
 	if m.state.Time.IsZero() {
 		return refusal.New(refusal.Conflict, "the gateway was started without --manual-clock")
+	}
+	if m.isActivated {
+		return refusal.New(refusal.Unavailable, "the gateway is taking over with an earlier time; repeat the request")
 	}
 	m.advanceManualClock(now)
 	return nil

@@ -38,7 +38,7 @@ func (s Supervisor) Run(ctx context.Context) error {
 			s.Logger.Warn("the other gateway does not answer", "error", err)
 		}
 		if err == nil {
-			_ = s.Member.SetManualClock(peer.Time) // It fails only with the system clock.
+			_ = s.Member.SetManualClock(peer.Time) // Only a standby with a manual clock needs it.
 		}
 		if role := election.DecideRole(own, peer, time.Since(lastPollTime)); role != own.Role {
 			s.Logger.Info("changing role", "role", role, "fenced", own.IsFenced, "peer_answers", err == nil)

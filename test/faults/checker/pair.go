@@ -76,10 +76,12 @@ func (t *till) recordPairedHour(ctx context.Context, step int) error {
 		cancel()
 	}
 	for _, machine := range t.pair.Machines {
-		clockContext, cancel := context.WithTimeout(ctx, t.session.stepInterval)
-		version, _ := machine.Gateway.SetClock(clockContext, t.gateway.clock)
-		cancel()
-		t.lastVersion.Store(max(version, t.lastVersion.Load()))
+		if machine == t.stoppedMachine {
+			continue
+		}
+		if err := t.setMachineClock(ctx, machine); err != nil {
+			return err
+		}
 	}
 	t.catalog = t.session.newestCatalog.Load()
 	t.corrector.catalog = t.catalog
@@ -92,6 +94,27 @@ func (t *till) recordPairedHour(ctx context.Context, step int) error {
 		index = 1 - index
 		return t.postToRelay(ctx, t.pair.Machines[index], next.Transactions)
 	})
+}
+
+// setMachineClock precedes each delivery to the gateway of machine, which would reject sales over a day ahead of it.
+func (t *till) setMachineClock(ctx context.Context, machine *localcluster.Machine) error {
+	return waitUntil(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		version, err := machine.Gateway.SetClock(ctx, t.gateway.clock)
+		t.lastVersion.Store(max(version, t.lastVersion.Load()))
+		return err
+	})
+}
+
+// resumeMachine ends a pause. No relay reaches the gateway until it has the time, as it would from a system clock.
+func (t *till) resumeMachine(ctx context.Context, machine *localcluster.Machine) error {
+	t.pair.SetPartitioned(true)
+	defer t.pair.SetPartitioned(false)
+	defer machine.Relay.Resume()
+	machine.Gateway.Resume()
+	t.stoppedMachine = nil
+	return t.setMachineClock(ctx, machine)
 }
 
 func (t *till) postToRelay(ctx context.Context, machine *localcluster.Machine, sent []transaction) error {
@@ -159,8 +182,9 @@ func (t *till) runPairFault(ctx context.Context, kind string) (err error) {
 		return err
 	case "pair_pause", "pair_rollback":
 		visitNodes(func(node *localcluster.Node) error { node.Pause(); return node.TakeSnapshot(ctx) })
+		t.stoppedMachine = machine
 		runTrading()
-		visitNodes(func(node *localcluster.Node) error { node.Resume(); return nil })
+		err = errors.Join(err, t.resumeMachine(ctx, machine))
 		if kind == "pair_pause" {
 			return err
 		}
@@ -168,7 +192,9 @@ func (t *till) runPairFault(ctx context.Context, kind string) (err error) {
 	}
 	err = errors.Join(err, t.pair.WaitUntilReplicated(ctx))
 	machine.Kill(false)
+	t.stoppedMachine = machine
 	runTrading()
+	t.stoppedMachine = nil
 	switch kind {
 	case "pair_wipe":
 		visitNodes((*localcluster.Node).Wipe)

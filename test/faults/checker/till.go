@@ -32,7 +32,9 @@ type till struct {
 	session   *session
 	corrector *corrector
 	gateway   *gatewayClient
-	pair      *localcluster.Pair // Nil unless the store is paired.
+	// pair is nil unless the store is paired. stoppedMachine is its paused or killed machine, or nil.
+	pair           *localcluster.Pair
+	stoppedMachine *localcluster.Machine
 	// completedStepCount and lastVersion are read by other goroutines.
 	completedStepCount atomic.Int64
 	lastVersion        atomic.Uint64
