@@ -188,7 +188,7 @@ func TestCorrectedJumpDelaysNoLaterClose(t *testing.T) {
 	}
 	clock.elapsed = oneDay + 6*time.Hour + 5*time.Minute
 	s.requireReleasedThrough(oneDay + 6*time.Hour)
-	if withholding := s.GetStatus().Withholding; len(withholding) > 0 {
+	if withholding := s.GetStatus().Withholding; daySet(withholding).contains(getTestDay(0)) {
 		t.Errorf("days %v are open after their late window", withholding)
 	}
 }
@@ -205,7 +205,8 @@ func TestLateWindowCountsOnlyRunningTime(t *testing.T) {
 		clock.elapsed += 5 * time.Minute
 		s.requireReleasedThrough(oneDay + time.Duration(8+hour)*time.Hour)
 		summary := s.GetSummary()
-		if isOpen := hour < 6; (len(summary.Withholding) > 0) != isOpen || (summary.OverdueDays != nil) != isOpen {
+		isWithheld := newSummaryBuilder(summary).withholding.contains(getTestDay(0))
+		if isOpen := hour < 6; isWithheld != isOpen || (summary.OverdueDays != nil) != isOpen {
 			t.Fatalf("%d hours after the start, the summary is %v", hour, summary)
 		}
 		clock.elapsed += 55 * time.Minute

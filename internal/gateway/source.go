@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/crdt"
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/refusal"
@@ -130,6 +131,14 @@ func (g *Gateway) ListOpenHourDays(summary *wire.Summary) []int32 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.listOpenHourDays(summary)
+}
+
+// IsEmptyCurrentDay implements uplink.OpenHourSource.
+func (g *Gateway) IsEmptyCurrentDay(summary *wire.Summary, day int32) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.engine != nil && cell.Day(day) == g.getDay(summary.ReleasedThrough) &&
+		g.getDay(g.engine.state.LatestTime) < cell.Day(day)
 }
 
 // listOpenHourDays needs g.mutex.

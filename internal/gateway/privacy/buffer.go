@@ -17,9 +17,9 @@ import (
 // Buffer holds one store's unreleased lines. It retains no argument, and every category passed to it must be in its
 // catalog. It is not safe for concurrent use, except as DeferArrivals describes.
 type Buffer struct {
-	catalog    *chain.Catalog
-	closedDate *cell.Day // chain.Store.Closed.
-	calendar   calendar.Calendar
+	catalog  *chain.Catalog
+	store    *chain.Store
+	calendar calendar.Calendar
 
 	sales []entry // Ascending by sequence.
 	// others holds unlinked returns, adjustments and the sums of expired transactions.
@@ -44,9 +44,10 @@ type Buffer struct {
 	lastRunAt      int64  // Unix seconds; 0 before the first run.
 	lacksIDs       bool
 	// reservedHours is Status.ReservedHours, and minorAwaitingDays has the days whose sales that await posting are few.
-	// Each run computes both anew, so no snapshot has them.
+	// Each run computes these and isLastRunSettle anew, so no snapshot has them.
 	reservedHours     []int64
 	minorAwaitingDays []cell.Day
+	isLastRunSettle   bool
 	// replayedReserves belongs to SetReplayedReserves.
 	replayedReserves []cell.Day
 	// isSettled is set from a settle until the next transaction.
@@ -72,14 +73,15 @@ type entry struct {
 	isWithheld bool
 	// awaitsPosting is set if the last run left the entry, of a closed day with released sales, for the next close.
 	awaitsPosting bool
-	// hidesNegativeLine is set if the entry's only line is the sum of several, of which one may be negative.
-	hidesNegativeLine bool
-	shopperIndex      int32 // Valid during a run only.
-	sequence          uint64
-	shopper           basket.Shopper
-	receivedAt        int64
-	footfall          int64
-	lines             []line // Ascending by product, without duplicates.
+	// hidesSigns is set if the entry's only line is a total. Its caveats must not depend on the signs of the lines that it
+	// sums, or they would show whether one basket had a coupon.
+	hidesSigns   bool
+	shopperIndex int32 // Valid during a run only.
+	sequence     uint64
+	shopper      basket.Shopper
+	receivedAt   int64
+	footfall     int64
+	lines        []line // Ascending by product, without duplicates.
 }
 
 // line is the sum of one transaction's lines in one category.
@@ -107,7 +109,7 @@ func (e *entry) getValues(l *line) cell.Values {
 func (e *entry) reduceToTotal() {
 	var total basket.Amount
 	for _, l := range e.lines {
-		total, e.hidesNegativeLine = total.Add(l.Amount), e.hidesNegativeLine || isNegative(l.Amount)
+		total, e.hidesSigns = total.Add(l.Amount), true
 	}
 	e.slot, e.lines = cell.NoSlot, []line{{product: cell.RestOfStore, Amount: total}}
 }
@@ -124,7 +126,7 @@ func NewBuffer(catalog *chain.Catalog, store chain.StoreCode) *Buffer {
 
 // SetCatalog installs a later revision of the catalog. It applies to pending lines too.
 func (b *Buffer) SetCatalog(catalog *chain.Catalog, store chain.StoreCode) {
-	b.catalog, b.calendar, b.closedDate = catalog, catalog.GetStore(store).Calendar, catalog.GetStore(store).Closed
+	b.catalog, b.store, b.calendar = catalog, catalog.GetStore(store), catalog.GetStore(store).Calendar
 }
 
 // AddSale records a sale. It panics unless sale.Sequence exceeds that of every earlier sale.

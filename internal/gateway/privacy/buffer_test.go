@@ -70,7 +70,7 @@ func TestExpiredSalesAreReducedToSums(t *testing.T) {
 	if size := len(s.buffer.AppendSnapshot(nil)); size > 200 || s.buffer.GetEarliestPendingDay() <= cell.MaxDay {
 		t.Fatalf("the snapshot has %d bytes, and raw data from %s is needed", size, s.buffer.GetEarliestPendingDay())
 	}
-	s.expectStatus("withheld [7] posted [] crossed []")
+	s.expectStatus("withheld [7 20] posted [] crossed []")
 	s.buffer, s.isAnonymous = restartBuffer(t, s.buffer, s.catalog), false
 	s.addSales(6, "20 10:00", "d0c0")
 	s.settleStore()

@@ -168,7 +168,7 @@ func (r *run) addPartCaveats(p *lineGroup) {
 	var hasNegativeLine bool
 	refunds := map[hourlyCategory]basket.Amount{}
 	for _, i := range p.items {
-		switch isMixed := i.entry.hidesNegativeLine; {
+		switch isMixed := i.entry.hidesSigns; {
 		case i.entry.isReturn && isMixed:
 			r.addRefundCaveats(p.key, i.entry.day)
 		case i.entry.isReturn:

@@ -43,7 +43,7 @@ func TestEarlyCloseReleasesReserveAndSurvivesRestart(t *testing.T) {
 	s.buffer = restartBuffer(t, s.buffer, s.catalog)
 	s.addSales(1, "7 23:00", "d2c0")
 	s.advanceClock("8 01:05")
-	s.expectStatus("withheld [] posted [7] crossed [7]")
+	s.expectStatus("withheld [8] posted [7] crossed [7]")
 }
 
 func TestSettledDayClosesAtItsEndUnlessItTradesAgain(t *testing.T) {
@@ -69,7 +69,7 @@ func TestSaleAfterCloseIsBookedOnNextDayThatCloses(t *testing.T) {
 	s.expectStatus("withheld [9] posted [7] crossed [7 8]")
 	s.addReturns(1, "9 21:05", late, "d0c0")
 	s.advanceClock("10 06:05")
-	s.expectStatus("withheld [] posted [7 9] crossed [7 8]")
+	s.expectStatus("withheld [10] posted [7 9] crossed [7 8]")
 	s.expectCells(cell.ViewPartition,
 		"7T20 d0c0 sales=2000 footfall=31", "7T20 d1c0 sales=1100",
 		"8T20 d0c0 sales=2000 footfall=31", "8T20 d1c0 sales=1100", "8T9 sales=1000 footfall=10",
@@ -91,11 +91,11 @@ func TestDaysUnderThresholdAreBookedWhereTheyReachIt(t *testing.T) {
 		s.advanceClock(day + " 10:00")
 		s.addSales(4, day+" 10:00", "d0c0")
 	}
-	s.expectStatus("withheld [7 8] posted [] crossed []")
+	s.expectStatus("withheld [7 8 11] posted [] crossed []")
 	s.advanceClock("12 06:05")
 	s.expectCells(cell.ViewPartition, "11 sales=1200 footfall=12")
 	s.expectCells(cell.ViewBreakdownIn, "11 d0c0 sales=1200")
-	s.expectStatus("withheld [] posted [7 8 11] crossed [7 8 9 10]")
+	s.expectStatus("withheld [12] posted [7 8 11] crossed [7 8 9 10]")
 }
 
 func TestForcedReleaseBooksRemainderOnItsOwnDay(t *testing.T) {
@@ -116,7 +116,7 @@ func TestOnlySettleBooksOnEarlierDay(t *testing.T) {
 	s.advanceClock("8 10:00")
 	s.addSales(3, "8 10:00", "d0c0")
 	s.advanceClock("11 10:00")
-	s.expectStatus("withheld [8] posted [] crossed []")
+	s.expectStatus("withheld [8 11] posted [] crossed []")
 	s.settleStore()
 	s.expectCells(cell.ViewPartition, "7T20 d0c0 sales=2000 footfall=31", "7 sales=1400 footfall=3")
 	s.expectStatus("withheld [] posted [7 8] crossed [7]")
@@ -128,5 +128,5 @@ func TestArrivingDayIsLeftWhole(t *testing.T) {
 	s.addSales(10, "2 10:00", "d0c0")
 	s.runBuffer(privacy.RunOptions{Now: s.now, ArrivingDay: new(getJanuaryDay(2))})
 	s.expectCells(cell.ViewPartition, "3T10 d0c0 sales=1000 footfall=10")
-	s.expectStatus("withheld [2 6] posted [] crossed []")
+	s.expectStatus("withheld [2 6 7] posted [] crossed []")
 }

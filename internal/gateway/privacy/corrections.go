@@ -29,7 +29,7 @@ func (b *Buffer) addToCorrection(day cell.Day, isReturn bool, added basket.Amoun
 	}
 	if !added.IsZero() || footfall != 0 {
 		b.others = append(b.others, entry{
-			hour: hour{day, cell.NoSlot}, isReturn: isReturn, isWithheld: true, hidesNegativeLine: true,
+			hour: hour{day, cell.NoSlot}, isReturn: isReturn, isWithheld: true, hidesSigns: true,
 			receivedAt: max(b.lastReceivedAt, b.lastRunAt), footfall: footfall, lines: []line{{Amount: added}},
 		})
 	}

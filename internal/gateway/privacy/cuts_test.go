@@ -2,7 +2,6 @@ package privacy_test
 
 import (
 	"maps"
-	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,83 +9,8 @@ import (
 
 	"github.com/storesum/storesum/internal/cell"
 	"github.com/storesum/storesum/internal/gateway/basket"
+	"github.com/storesum/storesum/internal/gateway/privacy/privacytest"
 )
-
-// The check in this file knows nothing of graphs or paths. Each published sum is a 0/1 vector over the raw lines.
-// Some linear combination of them involves only a set S of shoppers exactly if deleting S's lines lowers the rank.
-
-const modulus = 1<<31 - 1
-
-// reduceRows returns a basis of the row space of matrix, modulo the prime modulus.
-func reduceRows(matrix [][]int64) (basis [][]int64) {
-	var pivots []int
-	for _, original := range matrix {
-		row := slices.Clone(original)
-		for index, pivot := range pivots {
-			if factor := row[pivot]; factor != 0 {
-				for column, value := range basis[index] {
-					row[column] = (row[column] + (modulus-factor)*value) % modulus
-				}
-			}
-		}
-		if pivot := slices.IndexFunc(row, func(value int64) bool { return value != 0 }); pivot >= 0 {
-			inverse := new(big.Int).ModInverse(big.NewInt(row[pivot]), big.NewInt(modulus)).Int64()
-			for column := range row {
-				row[column] = row[column] * inverse % modulus
-			}
-			basis, pivots = append(basis, row), append(pivots, pivot)
-		}
-	}
-	return basis
-}
-
-// findExposedShoppers returns a set of fewer than minShoppers shoppers that, with the anonymous lines, holds all
-// lines of some non-zero combination of sums. shoppers gives the shopper of each column.
-func findExposedShoppers(
-	sums [][]int64, shoppers []basket.Shopper, minShoppers int,
-) (exposed []basket.Shopper, found bool) {
-	basis := reduceRows(sums)
-	identified := slices.Compact(slices.Sorted(slices.Values(shoppers)))
-	identified = slices.DeleteFunc(identified, func(s basket.Shopper) bool { return s == basket.Anonymous })
-	var searchSubsets func(candidates []basket.Shopper) bool
-	searchSubsets = func(candidates []basket.Shopper) bool {
-		if len(exposed) == min(minShoppers-1, len(identified)) {
-			remaining := make([][]int64, len(basis))
-			for column, shopper := range shoppers {
-				if shopper != basket.Anonymous && !slices.Contains(exposed, shopper) {
-					for row := range basis {
-						remaining[row] = append(remaining[row], basis[row][column])
-					}
-				}
-			}
-			return len(reduceRows(remaining)) < len(basis)
-		}
-		for index, shopper := range candidates {
-			exposed = append(exposed, shopper)
-			if searchSubsets(candidates[index+1:]) {
-				return true
-			}
-			exposed = exposed[:len(exposed)-1]
-		}
-		return false
-	}
-	found = searchSubsets(identified)
-	return exposed, found
-}
-
-func TestRankCheckFindsCutThatThresholdsMiss(t *testing.T) {
-	// Both rows and both columns have 3 shoppers or more, but row 1 minus column 1 is shopper 4's line.
-	shoppers := []basket.Shopper{1, 2, 3, 4, 5, 6, 7}
-	rows := [][]int64{{1, 1, 1, 1, 0, 0, 0}, {0, 0, 0, 0, 1, 1, 1}}
-	columns := [][]int64{{1, 1, 1, 0, 0, 0, 0}, {0, 0, 0, 1, 1, 1, 1}}
-	if exposed, found := findExposedShoppers(rows, shoppers, 3); found {
-		t.Errorf("the rows alone expose shoppers %v", exposed)
-	}
-	exposed, found := findExposedShoppers(slices.Concat(rows, columns), shoppers, 3)
-	if !found || !slices.Contains(exposed, 4) {
-		t.Errorf("exposed shoppers are %v, expected a set with shopper 4", exposed)
-	}
-}
 
 // lineSets collects distinct sets of lines as 0/1 vectors.
 type lineSets map[string][]int64
@@ -143,7 +67,7 @@ func (c *checker) checkCombinations() {
 	}
 	sales, refunds := c.listObservedSets()
 	for name, sets := range map[string]lineSets{"buyers": sales, "returners": refunds} {
-		exposed, found := findExposedShoppers(slices.Collect(maps.Values(sets)), shoppers, c.minShoppers)
+		exposed, found := privacytest.FindExposedShoppers(slices.Collect(maps.Values(sets)), shoppers, c.minShoppers)
 		c.require(!found, "a combination covers only the %s %v, with k=%d", name, exposed, c.minShoppers)
 	}
 }

@@ -32,7 +32,7 @@ func TestPostedSalesKeepTheirOwnHoursInCaveats(t *testing.T) {
 		s.buffer.AddSale(s.buildLine(positiveTime, 5000))
 		s.advanceClock("9 06:04")
 		release := s.runBuffer(privacy.RunOptions{Now: s.parseTime("9 06:05")})
-		s.expectStatus("withheld [] posted [7 8] crossed [7]")
+		s.expectStatus("withheld [9] posted [7 8] crossed [7]")
 		for _, kind := range []wire.Caveat_Kind{wire.Caveat_NEGATIVE_HOUR, wire.Caveat_NEGATIVE_HOURLY_CATEGORY} {
 			if actual := hasCaveat(release, kind, 8); actual != isExpected {
 				t.Errorf("with the positive line at %s, caveat %v is %t, expected %t", positiveTime, kind, actual, isExpected)
@@ -50,7 +50,7 @@ func TestPostedNegativeRefundHasCaveatOnBookingDay(t *testing.T) {
 		s.addTradingDay("8")
 		s.advanceClock("9 06:04")
 		release := s.runBuffer(privacy.RunOptions{Now: s.parseTime("9 06:05")})
-		s.expectStatus("withheld [] posted [7 8] crossed [7]")
+		s.expectStatus("withheld [9] posted [7 8] crossed [7]")
 		if actual := hasCaveat(release, wire.Caveat_NEGATIVE_REFUND_PAID, 8); actual != isExpected {
 			t.Errorf("with a refund of %d cents, the caveat is %t, expected %t", refundCents, actual, isExpected)
 		}

@@ -52,10 +52,10 @@ func TestRefundOnDayUnderThresholdIsPostedLateByReturnDay(t *testing.T) {
 	s.advanceClock("9 10:00")
 	s.addReturns(1, "9 10:00", sale, "d0c0")
 	s.addTradingDay("10")
-	s.expectStatus("withheld [9] posted [] crossed []")
+	s.expectStatus("withheld [9 10] posted [] crossed []")
 	s.advanceClock("11 06:05")
 	s.expectCells(cell.ViewRefundsPaid, "10 refunds=100")
-	s.expectStatus("withheld [] posted [9 10] crossed [9]")
+	s.expectStatus("withheld [11] posted [9 10] crossed [9]")
 }
 
 func TestRefundOfFoldedSaleGoesUnderItsDailyCategory(t *testing.T) {

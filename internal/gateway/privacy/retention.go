@@ -40,14 +40,13 @@ func (b *Buffer) sumExpiredEntries(day cell.Day) {
 			indexes[key] = len(sums)
 			sums = append(sums, entry{
 				hour: hour{e.day, cell.NoSlot}, isReturn: e.isReturn, isWithheld: true, shopper: key.shopper,
-				lines: []line{{product: cell.RestOfStore}},
+				hidesSigns: true, lines: []line{{product: cell.RestOfStore}},
 			})
 		}
 		sum := &sums[indexes[key]]
 		sum.footfall += e.footfall
 		for _, l := range e.lines {
 			sum.lines[0].Amount = sum.lines[0].Add(l.Amount)
-			sum.hidesNegativeLine = sum.hidesNegativeLine || e.hidesNegativeLine || isNegative(l.Amount)
 		}
 	}
 	b.sales = slices.DeleteFunc(b.sales, isExpired)

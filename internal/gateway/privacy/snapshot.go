@@ -160,7 +160,7 @@ func (c *snapshotCodec) codeEntry(e *entry) {
 	if c.version == 1 {
 		e.day = c.postings.addRange(cell.DayRange{First: e.day, Last: c.readSpanEnd(e.day)})
 	}
-	c.codeFlags(&e.isReturn, &e.isPartlyReleased, &e.isWithheld, &e.awaitsPosting, &e.hidesNegativeLine)
+	c.codeFlags(&e.isReturn, &e.isPartlyReleased, &e.isWithheld, &e.awaitsPosting, &e.hidesSigns)
 	c.codeSequence(&e.sequence)
 	c.codeShopper(&e.shopper)
 	c.codeSigned(&e.receivedAt, &e.footfall)

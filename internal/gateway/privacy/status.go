@@ -12,8 +12,8 @@ import (
 
 // Status describes what a Buffer holds back. It has no amount and no count, and may leave the store.
 type Status struct {
-	// WithheldDays lists, ascending, the ended days that are still open, and the days with unreleased amounts in
-	// closed hours. Sales that await the next close are in PostedLate instead.
+	// WithheldDays lists, ascending, the ended days that are still open, the current one until it has released sales,
+	// and the days with unreleased amounts in closed hours. Sales that await the next close are in PostedLate instead.
 	WithheldDays []cell.Day
 	// ReservedHours has, ascending, the Unix start time of each hour of which an open day's reserve holds a part.
 	ReservedHours []int64
@@ -33,7 +33,7 @@ func (b *Buffer) GetStatus(releasedThrough time.Time) Status {
 	firstUndueDay, _ := b.calendar.GetSlot(time.Unix(b.lastRunAt, 0).Add(-b.catalog.GetLateWindow() - GracePeriod))
 	var overdue *wire.DayRange
 	// No sale is accepted after the store's closed date, so a later day is withheld only for the entries that it has.
-	lastOpenDay := min(today-1, *cmp.Or(b.closedDate, &today))
+	lastOpenDay := min(today-1, *cmp.Or(b.store.Closed, &today))
 	for day := max(closed.last+1, 0); day <= lastOpenDay; day++ {
 		if closed.contains(day) {
 			continue
@@ -43,6 +43,9 @@ func (b *Buffer) GetStatus(releasedThrough time.Time) Status {
 			overdue = cmp.Or(overdue, &wire.DayRange{First: int32(day)})
 			overdue.Last = int32(day)
 		}
+	}
+	if b.store.IsTradingDay(today) && b.awaitsFirstSales(today, releasedThrough) {
+		isWithheld[today] = true
 	}
 	for e := range b.iterateEntries {
 		switch {
@@ -68,6 +71,15 @@ func (b *Buffer) GetStatus(releasedThrough time.Time) Status {
 		OverdueDays:       overdue,
 		HasPendingReturns: len(refundDays) > 0,
 	}
+}
+
+// awaitsFirstSales reports whether today has an hour before releasedThrough, but neither released sales nor a settle.
+// It is then listed with or without entries, or the list would show the hour of its first basket.
+func (b *Buffer) awaitsFirstSales(today cell.Day, releasedThrough time.Time) bool {
+	todayStart, _ := b.calendar.GetDayBounds(today)
+	isSettled := b.isLastRunSettle || b.isSettled && b.lastReceivedAt >= todayStart.Unix()
+	return releasedThrough.After(todayStart) && !isSettled &&
+		!slices.ContainsFunc(b.foldedRows, func(row foldedRow) bool { return row.key.Day == today })
 }
 
 // GetWithheld returns recorded minus released, in sales, refunds and footfall. The result must not leave the store.

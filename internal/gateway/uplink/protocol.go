@@ -24,6 +24,8 @@ type OpenHourSource interface {
 	// ListOpenHourDays returns dates that bound the transactions that are dated from summary.ReleasedThrough on, or
 	// have arrived since the last release. It returns nil if there are none.
 	ListOpenHourDays(summary *wire.Summary) []int32
+	// IsEmptyCurrentDay reports whether summary withholds day only to hide that it has no transaction yet.
+	IsEmptyCurrentDay(summary *wire.Summary, day int32) bool
 }
 
 // Protocol is the gateway's side of the sync protocol, without network or clock. Its owner calls Reset for each new
@@ -254,7 +256,13 @@ func (p *Protocol) getUnackedDays() (*wire.DayRange, error) {
 		days = append(days, block.Day)
 	}
 	for _, withheld := range delta.Summary.Withholding {
-		days = append(days, withheld.First, withheld.Last)
+		last := withheld.Last
+		if source, hasOpenHour := p.source.(OpenHourSource); hasOpenHour && source.IsEmptyCurrentDay(delta.Summary, last) {
+			last--
+		}
+		if withheld.First <= last {
+			days = append(days, withheld.First, last)
+		}
 	}
 	for _, gap := range delta.Summary.Gaps {
 		if p.adopted != nil && gap.Reason == wire.Gap_GATEWAY_REPLACED { // A replayed sale may change no cell.
