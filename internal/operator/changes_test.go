@@ -55,7 +55,7 @@ func TestEachEditIsListedWithItsEffect(t *testing.T) {
 		{setting, "closures: [{from: 2030-12-25}]", tradingDaysChanged, "closure 2030-12-25 to 2030-12-25: add S1, S2"},
 		{store, store + " time_zone_changes: [{from: 2100-01-01, time_zone: Europe/Paris}],", calendarChanged, "Paris"},
 		{store, store + " gateway_hosts: [10.0.0.1],", hostsChanged, "10.0.0.1"},
-		{store, store + " name: Oak Street,", labelChanged, "Oak Street"},
+		{store, store + " name: Oak & Elm,", labelChanged, "Oak & Elm"},
 		{"{id: north}", "{id: north}, {id: east}", labelChanged, "region east: new"},
 		{"{id: milk,", "{id: kefir, department: dairy}, {id: milk,", categoryAdded, "kefir"},
 		{"{id: milk, department: dairy},", "", categoryRemoved, "milk"},

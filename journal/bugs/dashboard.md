@@ -70,6 +70,28 @@
 - **Cost:** None.
 - **Test:** TestDashboardFollowsOperations/sign-in_after_a_failover, in test/analyst.
 
+## Share order ties
+
+**An order by share was mostly alphabetical in a large chain.**
+
+- **Cause:** The API rounds a share to basis points before it orders, so at 24,000 stores nearly all are 0 or 1.
+- **Fix:** The page orders by the amount, which has the same order unless the total is negative. The API is unchanged, and its reference says so: a second sort key would have touched the ranking and both of its reference models.
+- **Test:** TestDashboard/shares, in test/analyst.
+
+## Silence blamed on folding
+
+**A cleared silence read "Too few shoppers".**
+
+- **Found by** an independent tester (a model), in Chromium. A first test cleared the gap at the gateway, and passed.
+- **Cause:** A clearing through an aggregator lists its days as withheld until the next release, to hide late sales. The page took every withheld day for a thin one.
+- **Fix:** It says that a cleared day stays open until the next release. Any other empty open day has "no sales, or too few shoppers".
+- **Test:** `analyst.TestClearedSilenceIsNotBlamedOnFolding`
+
+## Heat map cut at 1,280 px
+
+An earlier fix narrowed the padding, and passed on the tests' small figures. With the demo's stores, which have a sign and four digits in every hour, the table still needed 1,259 px of 1,206.
+Its figures are now 10 px under a width of 1,400. TestDashboard/laptop_width fills a row with such figures.
+
 ## Small faults
 
 **Small faults of the dashboard.**

@@ -3,6 +3,7 @@ package analyst_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/storesum/storesum/client"
 	"github.com/storesum/storesum/internal/chain/chainfile"
@@ -52,6 +53,29 @@ func TestDayWithMovedOrLostSalesIsNoZero(t *testing.T) {
 	p.openPage("from=2027-01-07&compare=none&store=LOST")
 	p.waitForText("#total-sales", "Sales Lost or zero")
 	p.waitForHeatCell("LOST", 9, "cleared")
+}
+
+func TestClearedSilenceIsNotBlamedOnFolding(t *testing.T) {
+	t.Parallel()
+	p, now := openPage(t), getInstant(11, 12, 0)
+	cluster := startSteadyChain(t, now)
+	recordSteadyDay(t, cluster.Gateways[0], 9)
+	for _, gateway := range cluster.Gateways {
+		recordSteadyDay(t, gateway, 10)
+	}
+	for _, gateway := range cluster.Gateways {
+		releaseThrough(t, gateway, now)
+	}
+	accessFixture{t, cluster}.runCommand(0, "cluster clear-gaps N2 --from 2027-01-09 --to 2027-01-09")
+	p.signIn(cluster)
+	for _, search := range []string{"compare=none", "compare=7", "category=milk"} {
+		p.openPage("from=2027-01-09&store=N2&" + search)
+		p.waitForText("#series", "a cleared day stays open until the store's next release")
+	}
+	releaseThrough(t, cluster.Gateways[1], now.Add(time.Hour))
+	p.openPage("from=2027-01-09&store=N2&compare=none")
+	p.waitForText("#series", "Nothing was recorded on these dates")
+	p.waitForText("#total-sales", "Sales 0.00")
 }
 
 // Days start at 00:00, at 04:00 from January 8, and at 06:00 in another zone from 2031.

@@ -22,6 +22,8 @@ func TestDashboardWithIncompleteStores(t *testing.T) {
 		{"steps to date", checkStepsToDate},
 		{"phone", checkPhoneText},
 		{"heat map pages", checkHeatMapPages},
+		{"long leaderboard", checkLongLeaderboard},
+		{"export of problems", checkExportOfProblems},
 		{"store health", checkBehindStoreHealth},
 		{"region token", func(p *page) { checkRegionToken(p, cluster) }},
 		{"cleared gap", func(p *page) { checkClearedGap(p, cluster) }},
@@ -39,10 +41,23 @@ func checkExportedAbsences(p *page) {
 		p.t.Errorf("a store without a row is called folded:\n%s", content)
 	}
 
-	// The ordinary stores have reported the morning of the 7th, and sold nothing.
+	// The ordinary stores have reported the morning of the 7th, and do not show whether a few shoppers came.
 	p.openPage("from=2027-01-07&compare=none&location_level=store&category=bread")
-	p.waitForText(selectRow("location", "S00"), "S00 0.00")
-	requireSubstrings(p.t, p.downloadCSV("location"), "\nS00,S00,0.00,0.00,")
+	p.waitForText(selectRow("location", "S00"), "S00 Folded or zero")
+	requireSubstrings(p.t, p.downloadCSV("location"), "\nS00,S00,,,")
+
+	// They sold nothing before 09:00 on the 6th, which has closed.
+	p.openPage("from=2027-01-06&compare=none")
+	p.waitForHeatCell("S00", 3, "zero")
+}
+
+func checkExportOfProblems(p *page) {
+	p.openPage("from=2027-01-06&compare=none&heat_order=coverage&coverage=open")
+	p.waitForText("#store-table tbody", "S00 North Nothing overdue")
+	p.waitForHeatCell("OFF", 9, "missing")
+	if content := p.downloadCSV("heat"); strings.Contains(content, "\nS00,") || !strings.Contains(content, "\nOFF,") {
+		p.t.Errorf("the export has other stores than those with problems:\n%s", content)
+	}
 }
 
 func checkExportedRowStatuses(p *page) {
@@ -50,7 +65,7 @@ func checkExportedRowStatuses(p *page) {
 		p.openPage("from=2027-01-04&to=2027-01-07&compare=none&location_level=" + level)
 		p.waitForText("#location", member+" 4 incomplete")
 		requireSubstrings(p.t, p.downloadCSV("location"),
-			",partial,Range not ended,partial,", ",partial,4 stores incomplete;")
+			",partial,20 stores with a day still open; Range not ended,partial,", ",partial,4 stores incomplete;")
 	}
 	p.openPage("from=2027-01-04&to=2027-01-07&compare=none&grain=day&store=GAP&store=OPEN")
 	var rows []string
@@ -61,7 +76,7 @@ func checkExportedRowStatuses(p *page) {
 2027-01-04,224.00,partial,All received,complete
 2027-01-05,224.00,partial,1 store incomplete,partial
 2027-01-06,224.00,partial,All received,complete
-2027-01-07,`, "partial,1 store with a day still open; Range not ended,partial")
+2027-01-07,`, "partial,2 stores with a day still open; Range not ended,partial")
 
 	p.openPage(incompleteRange + "&heat_day=2027-01-05")
 	requireSubstrings(p.t, p.downloadCSV("heat"), "\nS00,S00,9,112.00,112.00,112.00,partial,All received,,complete,",
@@ -98,6 +113,8 @@ func checkRegionToken(p *page, cluster *localcluster.Cluster) {
 	requireSubstrings(p.t, content, ",complete,Region: North,")
 	p.click("#stores-link")
 	p.waitForText("#store-health h2", "Store health: North")
+	p.openPage(incompleteRange + "&store_group=rejecting")
+	p.waitForText("[role=alert]", "For your operator Remove all choices")
 }
 
 func checkExportedTimes(f accessFixture) {

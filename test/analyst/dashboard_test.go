@@ -40,6 +40,12 @@ func TestDashboard(t *testing.T) {
 		{"export", checkExport},
 		{"one conditional batch", checkOneConditionalBatch},
 		{"phone", checkPhone},
+		{"focused heading", checkFocusedHeadingOnPhone},
+		{"laptop width", checkLaptopWidth},
+		{"rank numbers", checkRankNumbers},
+		{"shares", checkShares},
+		{"unreachable servers", checkUnreachableServers},
+		{"oversized token", checkOversizedToken},
 	})
 }
 
@@ -134,6 +140,10 @@ func checkRefundBasis(p *page) {
 	p.waitForText("#total-net", "≈ 264.00 204.60 to 283.80")
 	p.openPage("from=2024-02-02&refund_basis=return_date&store=S1&category=milk&category=skyr") // Skyr is folded.
 	p.waitForText("#total-net", "≈ 264.00 191.40 to 323.40")
+
+	p.openPage(reportWeek + "&category=milk")
+	p.click("#comparison-note summary")
+	p.waitForText("#comparison-note", "These products' returns are still arriving")
 }
 
 func checkLift(p *page) {
@@ -153,6 +163,8 @@ func checkLift(p *page) {
 	p.waitForText("#lift", "Lift over Promotion Sun 28", "Test, 1 store <b>South</b>", "+10.0% 4,139.52 +32.0%")
 	p.openPage(reportWeek + "&store=S1&region=south&control=promotion")
 	p.waitForText("#lift", "No store of the control group matches")
+	p.openPage(reportWeek + "&store_group=promotion&control=control&compare=both")
+	p.waitForText("#lift", `For the lift from a year earlier, choose "Compare with a year earlier"`)
 }
 
 func checkFoldedFigures(p *page) {
@@ -174,6 +186,19 @@ func checkFoldedFigures(p *page) {
 	p.runActions(chromedp.Focus(chromedp.CSS(".chart")), chromedp.KeyEvent(kb.Home+strings.Repeat(kb.ArrowRight, 10)))
 	p.waitForText(".tooltip", "Tue 30 Jan 2024, 10:00 Folded")
 	p.waitForValue(`/100\.0%/.test(document.querySelector('.tooltip').innerText)`, "false")
+}
+
+func checkShares(p *page) {
+	// The bounds of kefir's hourly figures would give shares of over 100%.
+	p.openPage("from=2024-01-30&category=skyr&category=kefir&location_level=store&bounds=shown")
+	p.waitForAll("#location tbody [data-column=share]", `!/\d{3}\.\d%|-\d/.test(e.innerText)`)
+
+	// Among thousands of stores, most shares round to the same basis points.
+	p.openPage(reportWeek + "&location_level=store&location_sort=share")
+	p.waitForValue(listedStores, "[N2,N3,S1,N1]")
+	p.click("#location .export-menu button")
+	p.click("#location .export-menu summary")
+	p.waitForValue("decodeURIComponent(document.querySelector('#location textarea').value) + '&'", "order_by=sales_cents&")
 }
 
 func checkStartOfRecording(p *page) {

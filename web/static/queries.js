@@ -211,10 +211,12 @@ function buildBoardQuery(scope, catalog, hierarchy) {
   if (matchCount === 0) return null;
   const names = listColumnNames(columns, scope.hasProductFilter || hierarchy === PRODUCTS);
   names.push(...listColumnNames(listOwnRateFields(scope, level), false));
+  // Shares are rounded to basis points, so those of thousands of stores tie. Their amounts have the same order.
+  const orderField = sortColumn.statistic === '_share_bp' ? { measure: sortColumn.measure } : sortColumn;
   return {
     ...buildComparedQuery(scope, filter, names),
     group_by: [level],
-    order_by: (isAscending ? '' : '-') + getColumnName(sortColumn, sortBound),
+    order_by: (isAscending ? '' : '-') + getColumnName(orderField, sortBound),
     limit: level === 'store' ? parseCount(scope.options.store_limit) || DEFAULT_STORE_LIMIT : undefined,
   };
 }

@@ -4,7 +4,7 @@ import { useMemo } from 'preact/hooks';
 import { SLOW_REFRESH_INTERVAL_MS, useResource } from './api.js';
 import { Chart, classifyBand, getPlottedValue, isUnfinished } from './chart.js';
 import { EmptyState, Legend, Panel, Segments, Select } from './controls.js';
-import { classifyAbsence, UNAVAILABLE_CAUSE } from './coverage.js';
+import { classifyAbsence, selectStores, UNAVAILABLE_CAUSE } from './coverage.js';
 import { formatDay } from './dates.js';
 import { FigureTable, hasAmount } from './figures.js';
 import { GRAINS, isGrainAvailable } from './grains.js';
@@ -20,13 +20,22 @@ const EMPTY_MESSAGES = {
   unavailable: `Unavailable. ${UNAVAILABLE_CAUSE}`,
   missing: 'Nothing has been received for these dates.',
   unrecorded: 'No data for these dates.',
-  folded: 'Too few shoppers so far to show anything.',
+  folded: 'Nothing to show so far: no sales, or too few shoppers.',
   cleared: 'Nothing counts on these dates. Their sales, if any, were lost, and the operator has accepted that.',
   moved: 'Nothing counts on these dates. Their sales, if any, were posted on another day.',
   unverified: 'Nothing was recorded on these dates, which are not yet checked against till totals.',
   zero: 'Nothing was recorded on these dates.',
   closed: 'Closed on these dates.',
 };
+const JUST_CLEARED_MESSAGE = "Nothing to show so far: a cleared day stays open until the store's next release.";
+
+/** @type {(stores: StoreCoverage[], series: Result) => string} Says why the range has no amount. */
+function explainEmptyRange(stores, series) {
+  const absence = classifyAbsence(stores, series);
+  const openStores = selectStores(stores, 'withholding');
+  const isJustCleared = openStores.length > 0 && openStores.every(({ states }) => states.includes('cleared'));
+  return absence === 'folded' && isJustCleared ? JUST_CLEARED_MESSAGE : EMPTY_MESSAGES[absence];
+}
 
 /** @typedef {PanelProps & { points: Point[], hourlessRow?: Row, onSelect?: (point: Point) => void }} SeriesProps */
 
@@ -73,7 +82,7 @@ function SeriesTable({ scope, points, hourlessRow, results: { series }, stores, 
 
 /** @param {SeriesProps} props */
 function SeriesChart(props) {
-  const { scope, results, onSelect, updateView } = props;
+  const { scope, results, stores, onSelect, updateView } = props;
   const { points, problem } = useEstimates(props);
   const { measure, comparisons } = scope;
   const [previousText, secondText] = comparisons.map((comparison) => {
@@ -97,7 +106,9 @@ function SeriesChart(props) {
     Another ${formatExact(hourlessAmount, measure)} has no hour, and is not drawn.<${HelpButton} topic="folded" />
   </span>`;
   const isAllFolded = bands.has('folded') && !points.some((point) => getPlottedValue(point, { measure }));
-  const foldedText = `Too few shoppers in any one ${scope.grain === 'hour' ? 'hour. Try "By day".' : 'day.'}`;
+  const foldedText = hasAmount(results.totals.total, MEASURES.sales)
+    ? `Too few shoppers in any one ${scope.grain === 'hour' ? 'hour. Try "By day".' : 'day.'}`
+    : explainEmptyRange(stores, results.series);
   const isEstimated = scope.options.estimate === 'shown';
   const estimateButton = html`<span class="note">${problem} <button id="estimate" aria-pressed=${isEstimated}
     onClick=${() => updateView({ estimate: isEstimated ? '' : 'shown' })}>Estimate the folded hours</button></span>`;
@@ -119,8 +130,7 @@ function SeriesBody(props) {
   const points = useMemo(() => listPoints(props), [series, stores]);
   if (series.rows.length === 0 && !hasAmount(totals.total, scope.measure)) {
     const firstDay = series.no_data_before ?? '';
-    const message =
-      firstDay > scope.to ? `No data before ${formatDay(firstDay)}.` : EMPTY_MESSAGES[classifyAbsence(stores, series)];
+    const message = firstDay > scope.to ? `No data before ${formatDay(firstDay)}.` : explainEmptyRange(stores, series);
     return html`<${EmptyState}>${message}<//>`;
   }
   /** @param {Point} point */
