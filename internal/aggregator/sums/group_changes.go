@@ -49,14 +49,14 @@ func (r *laneRun) findPosition(lane int) int {
 	return r.start + bits.OnesCount64(r.lanes&(1<<(lane&63)-1))
 }
 
-// prefetchLane makes the cache misses of one lane of count columns overlap.
-func (t *laneTable) prefetchLane(lane, count int, getColumn func(index int) Column) {
+// prefetchLane makes the cache misses of one lane of columns overlap.
+func (t *laneTable) prefetchLane(lane int, columns []Column) {
 	var sum uint64
-	for index := range count {
-		sum += t.columns[min(int(getColumn(index)), len(t.columns)-1)].lanes
+	for _, column := range columns {
+		sum += t.columns[column].lanes
 	}
-	for index := range count {
-		if position := t.columns[min(int(getColumn(index)), len(t.columns)-1)].findPosition(lane); position < len(t.values) {
+	for _, column := range columns {
+		if position := t.columns[column].findPosition(lane); position < len(t.values) {
 			sum += uint64(t.values[position][0])
 		}
 	}
@@ -126,61 +126,104 @@ func (s *sourceSums) applyMoves(cohort int, g grain, last *move) {
 	c := &s.cohorts[cohort].changed[g]
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	type rowUpdate struct {
-		*sourceChange
-		row int
-	}
-	// The changes of a batch are fetched together.
-	batch := make([]rowUpdate, 0, 16)
-	applyBatch := func() {
-		for _, update := range batch {
-			c.addToRow(update.row, update.sourceChange, len(s.cohorts[cohort].columns.columns))
-		}
-		batch = batch[:0]
-	}
+	m := rowMergerPool.Get().(*rowMerger)
 	for c.applied.sequence < last.sequence {
 		c.applied = c.applied.next
 		changes := c.applied.changes[s.index]
 		for index := range changes {
-			change := &changes[index]
-			if !change.cohorts.Contains(cohort) {
-				continue
-			}
-			if row := s.findRow(change, g); row >= 0 {
-				prefetchElements(change.rowChange)
-				batch = append(batch, rowUpdate{change, row})
-			}
-			if len(batch) == cap(batch) {
-				applyBatch()
+			if change := &changes[index]; change.cohorts.Contains(cohort) {
+				m.addChange(s.findRow(change, g), change)
 			}
 		}
 	}
-	applyBatch()
+	m.flushRows(c, len(s.cohorts[cohort].columns.columns))
+	rowMergerPool.Put(m)
 }
 
-func (c *changedSums) addToRow(row int, change *sourceChange, columnCount int) {
+// rowMerger sums the changes of each row in a dense vector, so a laneTable gets one update for each changed column.
+// Most releases of a storm change the same few rows. See journal/decisions/group-sums.md.
+type rowMerger struct {
+	// changes is indexed by row, and rows lists its elements that are not empty.
+	changes [][]*sourceChange
+	rows    []int
+	// sums is zero between two rows. changed and columns both have the columns that a row has changed.
+	sums    []block.Values
+	changed Bitmap
+	columns []Column
+}
+
+var rowMergerPool = sync.Pool{New: func() any { return new(rowMerger) }}
+
+// addChange ignores a negative row.
+func (m *rowMerger) addChange(row int, change *sourceChange) {
 	if row < 0 {
 		return
 	}
-	for len(c.tables) <= row/pageLanes {
-		c.tables = append(c.tables, laneTable{})
+	if row >= len(m.changes) {
+		m.changes = growCopy(m.changes, row+pageLanes)
 	}
-	t, lane := &c.tables[row/pageLanes], row%pageLanes
-	if t.columns == nil {
-		t.columns = make([]laneRun, columnCount)
+	if len(m.changes[row]) == 0 {
+		m.rows = append(m.rows, row)
 	}
-	entries := change.rowChange
-	t.prefetchLane(lane, len(entries), func(index int) Column { return entries[index].getColumn() })
+	m.changes[row] = append(m.changes[row], change)
+}
+
+// flushRows adds the first columnCount columns of all changes to c, and empties m.
+func (m *rowMerger) flushRows(c *changedSums, columnCount int) {
+	if len(m.sums) < columnCount {
+		m.sums, m.changed = make([]block.Values, columnCount), make(Bitmap, countWords(columnCount))
+	}
+	for _, row := range m.rows {
+		m.sumChanges(m.changes[row], m.sums[:columnCount])
+		clear(m.changes[row])
+		m.changes[row] = m.changes[row][:0]
+		for len(c.tables) <= row/pageLanes {
+			c.tables = append(c.tables, laneTable{})
+		}
+		t, lane := &c.tables[row/pageLanes], row%pageLanes
+		if t.columns == nil {
+			t.columns = make([]laneRun, columnCount)
+		}
+		t.prefetchLane(lane, m.columns)
+		for _, column := range m.columns {
+			run := &t.columns[column]
+			if run.lanes>>lane&1 == 0 {
+				t.insertLane(run, lane)
+			}
+			t.values[run.findPosition(lane)].Add(&m.sums[column])
+			m.sums[column] = block.Values{}
+		}
+	}
+	m.rows = m.rows[:0]
+}
+
+// sumChanges adds changes to sums, and sets m.columns.
+func (m *rowMerger) sumChanges(changes []*sourceChange, sums []block.Values) {
+	const prefetchDistance = 4
+	for _, change := range changes[:min(prefetchDistance, len(changes))] {
+		prefetchElements(change.rowChange)
+	}
+	for position, change := range changes {
+		if position+prefetchDistance < len(changes) {
+			prefetchElements(changes[position+prefetchDistance].rowChange)
+		}
+		addColumnChanges(sums, m.changed, change.rowChange, change.sign)
+	}
+	m.columns = m.columns[:0]
+	for column := range m.changed.IterateStores {
+		m.columns = append(m.columns, Column(column))
+	}
+	clear(m.changed)
+}
+
+// addColumnChangesPortably adds sign, which is 1 or -1, times entries to sums, and their columns to changed. It ignores
+// the columns that sums lacks.
+func addColumnChangesPortably(sums []block.Values, changed Bitmap, entries rowChange, sign int64) {
 	for index := range entries {
-		column := entries[index].getColumn()
-		if int(column) >= len(t.columns) {
-			continue
+		if column := int(entries[index].getColumn()); column < len(sums) {
+			entries[index].addTo(&sums[column], sign)
+			changed[column/64] |= 1 << (column % 64)
 		}
-		run := &t.columns[column]
-		if run.lanes>>lane&1 == 0 {
-			t.insertLane(run, lane)
-		}
-		entries[index].addTo(&t.values[run.findPosition(lane)], change.sign)
 	}
 }
 

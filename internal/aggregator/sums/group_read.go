@@ -178,7 +178,7 @@ func (r *cohortRead) queueEncodedRows(rows rowRange) {
 func (r *cohortRead) addLaneTable(t *laneTable, rows rowRange, table int) {
 	selected, first, stride := r.locateTable(rows, table)
 	columns := r.columns.columns
-	t.prefetchLane(bits.TrailingZeros64(selected), len(columns), func(index int) Column { return columns[index] })
+	t.prefetchLane(bits.TrailingZeros64(selected), columns)
 	for _, column := range columns {
 		run := &t.columns[column]
 		lanes := run.lanes & selected

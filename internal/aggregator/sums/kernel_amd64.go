@@ -2,7 +2,11 @@
 
 package sums
 
-import "golang.org/x/sys/cpu"
+import (
+	"golang.org/x/sys/cpu"
+
+	"github.com/storesum/storesum/internal/aggregator/block"
+)
 
 // octetLayout locates the 8 fields of an octet of one width. The assembly kernel depends on the offsets of its fields.
 type octetLayout struct {
@@ -42,6 +46,20 @@ func addFields(sums []int64, fields []byte, width int, bias, sign int64) {
 //
 //go:noescape
 func addFieldsAVX2(sums *int64, fields *byte, octetCount int, layout *octetLayout, flip, constant int64)
+
+// addColumnChanges is addColumnChangesPortably.
+func addColumnChanges(sums []block.Values, changed Bitmap, entries rowChange, sign int64) {
+	if !cpu.X86.HasAVX2 {
+		addColumnChangesPortably(sums, changed, entries, sign)
+		return
+	}
+	addColumnChangesAVX2(sums, changed[:countWords(len(sums))], entries, sign>>1)
+}
+
+// addColumnChangesAVX2 adds (value ^ flip) - flip for each value of entries.
+//
+//go:noescape
+func addColumnChangesAVX2(sums []block.Values, changed Bitmap, entries rowChange, flip int64)
 
 // prefetchLines starts to load data into the cache. It cannot fault.
 //

@@ -47,6 +47,53 @@ octet:
 	VZEROUPPER
 	RET
 
+// func addColumnChangesAVX2(sums []block.Values, changed Bitmap, entries rowChange, flip int64)
+TEXT ·addColumnChangesAVX2(SB), NOSPLIT, $0-80
+	MOVQ         sums_base+0(FP), DI
+	MOVQ         sums_len+8(FP), R8
+	MOVQ         changed_base+24(FP), R9
+	MOVQ         entries_base+48(FP), SI
+	MOVQ         entries_len+56(FP), CX
+	VPBROADCASTQ flip+72(FP), Y7
+	JMP          test
+
+entry:
+	MOVL      columnChange_key(SI), AX
+	MOVL      AX, BX
+	SHRL      $1, AX
+	CMPQ      AX, R8
+	JAE       next
+	ANDL      $1, BX
+	SHLL      $5, BX
+	VMOVQ     BX, X2
+	MOVQ      AX, DX
+	SHRQ      $6, DX
+	MOVQ      (R9)(DX*8), BX
+	BTSQ      AX, BX
+	MOVQ      BX, (R9)(DX*8)
+	SHLQ      $6, AX
+	VPMOVSXDQ columnChange_values(SI), Y0
+	VPMOVSXDQ (columnChange_values+16)(SI), Y1
+	VPSLLQ    X2, Y0, Y0
+	VPSLLQ    X2, Y1, Y1
+	VPXOR     Y7, Y0, Y0
+	VPXOR     Y7, Y1, Y1
+	VPSUBQ    Y7, Y0, Y0
+	VPSUBQ    Y7, Y1, Y1
+	VPADDQ    (DI)(AX*1), Y0, Y0
+	VPADDQ    32(DI)(AX*1), Y1, Y1
+	VMOVDQU   Y0, (DI)(AX*1)
+	VMOVDQU   Y1, 32(DI)(AX*1)
+
+next:
+	ADDQ $columnChange__size, SI
+
+test:
+	DECQ CX
+	JGE  entry
+	VZEROUPPER
+	RET
+
 // func prefetchLines(data []byte)
 TEXT ·prefetchLines(SB), NOSPLIT, $0-24
 	MOVQ data_base+0(FP), SI
