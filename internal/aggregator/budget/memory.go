@@ -62,7 +62,7 @@ func keepHeapHeadroom(oldPercent int) {
 }
 
 // minEarlyCollectionInterval keeps CollectEarly from adding to the collections of a busy node.
-const minEarlyCollectionInterval = 5 * time.Second
+const minEarlyCollectionInterval = 2 * time.Second
 
 // CollectEarly runs the garbage collector if isNeeded is set, or the heap has used a third of its headroom. Calling it
 // while no store is releasing leaves the rest to the next storm, which then needs no collection.

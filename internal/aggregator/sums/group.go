@@ -164,6 +164,8 @@ type CohortSet struct {
 // IsEmpty reports whether the set has no cohort.
 func (s CohortSet) IsEmpty() bool { return s.view == nil }
 
+var wordBufferPool = sync.Pool{New: func() any { return new(Bitmap) }}
+
 // FindCohorts returns the cohorts whose union is the stores of parts, or else the empty set. The parts are disjoint,
 // and have snapshots of v, which may be nil.
 func (v *View) FindCohorts(parts iter.Seq2[*Snapshot, Bitmap]) CohortSet {
@@ -171,7 +173,10 @@ func (v *View) FindCohorts(parts iter.Seq2[*Snapshot, Bitmap]) CohortSet {
 		return CohortSet{}
 	}
 	g, result, count := v.group, CohortSet{view: v}, 0
-	remaining := make(Bitmap, g.firstWords[len(v.snapshots)])
+	buffer := wordBufferPool.Get().(*Bitmap)
+	defer wordBufferPool.Put(buffer)
+	*buffer = append((*buffer)[:0], make(Bitmap, g.firstWords[len(v.snapshots)])...)
+	remaining := *buffer
 	for snapshot, stores := range parts {
 		remaining[g.firstWords[slices.Index(v.snapshots, snapshot)]:].addAll(stores)
 		count += stores.Count()

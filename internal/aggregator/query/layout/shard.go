@@ -59,6 +59,9 @@ func (s *Shard) IterateSchedules(stores, selected sums.Bitmap) iter.Seq2[int, su
 // them or, if nearly all are there, for each of the others.
 func (s *Shard) AddCodes(target *model.StoreSet, storeIndexes sums.Bitmap) {
 	const maxAbsentCount = 96
+	if cap(*target) < len(s.StoreSet) && storeIndexes.Count() > 0 {
+		*target = slices.Grow(*target, len(s.StoreSet)+1-len(*target))
+	}
 	if count := storeIndexes.Count(); count < max(len(s.StoreSet)/2+1, len(s.Stores)-maxAbsentCount) {
 		for wordIndex, word := range slices.Backward(storeIndexes) {
 			if word != 0 {

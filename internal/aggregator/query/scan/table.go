@@ -13,6 +13,12 @@ const pageSize = 1 << 13
 
 var pagePool = sync.Pool{New: func() any { return new([pageSize]int64) }}
 
+// minPooledGroups is the number of store groups from which a bucket is recycled. A ranking has a group for every store,
+// although few of them have a record.
+const minPooledGroups = 1 << 8
+
+var largeBucketPool = sync.Pool{New: func() any { return new(timeBucket) }}
+
 // Table holds the sums of a query, or of a part of its shards, as one record for each time bucket and store group that
 // has cells. It is not safe for concurrent use.
 type Table struct {
@@ -80,7 +86,12 @@ func (t *Table) getBucket(key timeKey) *timeBucket {
 		const bucketOverheadBytes = 160
 		groupCount := len(t.plan.Selection.GroupStores)
 		t.memory.addBytes(bucketOverheadBytes + 4*groupCount)
-		bucket = &timeBucket{key: key, records: make([]recordAddress, groupCount)}
+		if groupCount >= minPooledGroups {
+			bucket = largeBucketPool.Get().(*timeBucket)
+		} else {
+			bucket = &timeBucket{}
+		}
+		bucket.key, bucket.records = key, append(bucket.records[:0], make([]recordAddress, groupCount)...)
 		t.buckets[key] = bucket
 	}
 	return bucket
@@ -137,7 +148,16 @@ func (t *Table) ReleaseRecords() {
 			pagePool.Put((*[pageSize]int64)(page[:pageSize]))
 		}
 	}
+	for _, bucket := range t.buckets {
+		bucket.release()
+	}
 	t.pages, t.buckets = nil, nil
+}
+
+func (b *timeBucket) release() {
+	if len(b.records) >= minPooledGroups {
+		largeBucketPool.Put(b)
+	}
 }
 
 // subtractRecordsFromTotals prepares the totals for a scan of all stores into the pruned record, which adds the stores
@@ -172,6 +192,9 @@ func (t *Table) Merge(other *Table) {
 			default:
 				addVector(t.resolveAddress(target.records[group]), other.resolveAddress(address))
 			}
+		}
+		if target != source {
+			source.release()
 		}
 	}
 }

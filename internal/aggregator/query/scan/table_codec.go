@@ -3,6 +3,7 @@ package scan
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/storesum/storesum/internal/encoding"
 	"github.com/storesum/storesum/internal/wire/querypb"
@@ -19,7 +20,7 @@ func EncodeTable(t *Table) (*querypb.Table, error) {
 	const usualBytesPerValue = 3
 	buffer := make([]byte, 0, min(usualBytesPerValue*t.countAccumulators(), maxResponseBytes))
 	for _, bucket := range t.sortBuckets() {
-		encoded, start := &querypb.TimeBucket{Key: bucket.key[:]}, len(buffer)
+		encoded, start := &querypb.TimeBucket{Key: slices.Clone(bucket.key[:])}, len(buffer) // The message outlives t.
 		for group, address := range bucket.records {
 			if address == 0 {
 				continue
