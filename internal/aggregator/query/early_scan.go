@@ -11,7 +11,8 @@ import (
 )
 
 // minIdleDuration is the time without a publication after which a shard probably has none during the next barrier.
-const minIdleDuration = 15 * time.Millisecond
+// A busy node requires minBusyIdleDuration: its barriers are longer, and a discarded scan delays other requests.
+const minIdleDuration, minBusyIdleDuration = 15 * time.Millisecond, 200 * time.Millisecond
 
 // earlyScan is a scan that overlaps the read barrier's round trip. Its sums count only if the barrier then allows the
 // same cells and conflicts in every shard, so it changes no guarantee. That is unlikely in a storm, which has none.
@@ -29,6 +30,9 @@ func (x *execution) startEarlyScan(ctx context.Context, shards []chain.ShardCode
 	// a query's memory limit, so none of them may be large.
 	if x.skipsScan || x.pinned != nil || !x.node.IsServing() || x.budget.GetBacklog() > 0 ||
 		slices.ContainsFunc(x.jobs, func(j job) bool { return j.plan.MayBeLarge() }) {
+		return early
+	}
+	if x.getIdleDuration() < minBusyIdleDuration && x.budget.CountInteractiveRequests() > 2 {
 		return early
 	}
 	result, err := x.takeScanSnapshots(shards)
