@@ -18,6 +18,8 @@ const (
 	maxIngestPause = 24 * time.Millisecond
 	// joinLead is how much earlier than a join a gateway's step must have arrived to go before it.
 	joinLead = 200 * time.Millisecond
+	// busyHandshakeInterval leaves handshakes a twentieth of a core.
+	busyHandshakeInterval = 8 * time.Millisecond
 )
 
 // AcquireIngestPermit waits, in order of arrival, for the right to compute a handshake's flight or a read from a
@@ -50,6 +52,23 @@ func (b *Budget) acquireIngestPermit(orderTime time.Time) (release func()) {
 		if lease.Stop() {
 			b.ingestPermits.releasePermit()
 		}
+	}
+}
+
+// SetLiveBurst records whether the releases of many connected stores are queued.
+func (b *Budget) SetLiveBurst(hasLiveBurst bool) { b.hasLiveBurst.Store(hasLiveBurst) }
+
+// IsAtPeak reports whether requests compete with a live burst. Work that no request and no connected store needs then
+// waits. See journal/decisions/page-path.md.
+func (b *Budget) IsAtPeak() bool {
+	return b.hasLiveBurst.Load() && b.CountInteractiveRequests() >= max(2, b.GetPermitCount(Interactive)/2)
+}
+
+// PaceHandshake delays a gateway's new handshake at a peak. A connected store fails over to its standby connection, so
+// nearly all handshakes are those of stores that were offline.
+func (b *Budget) PaceHandshake() {
+	if b.IsAtPeak() {
+		time.Sleep(busyHandshakeInterval)
 	}
 }
 

@@ -129,3 +129,25 @@ func TestLongWaitOnAnIdleNodeGivesIngestNoMoreCores(t *testing.T) {
 		}
 	})
 }
+
+func TestHandshakesArePacedOnlyWhileRequestsCompeteWithALiveBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(4, nil)
+		for requestCount := range 3 {
+			for _, hasLiveBurst := range []bool{false, true} {
+				start, expected := time.Now(), time.Duration(0)
+				if hasLiveBurst && requestCount == 2 {
+					expected = busyHandshakeInterval
+				}
+				b.SetLiveBurst(hasLiveBurst)
+				b.PaceHandshake()
+				if delay := time.Since(start); delay != expected {
+					t.Errorf("%d requests, hasLiveBurst %t: delay %s, expected %s", requestCount, hasLiveBurst, delay, expected)
+				}
+			}
+			if _, err := b.AdmitRequest(); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}

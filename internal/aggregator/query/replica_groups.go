@@ -16,6 +16,9 @@ import (
 	"github.com/storesum/storesum/internal/cores"
 )
 
+// maxFollowInterval is how long a peak may defer followPublications.
+const maxFollowInterval = 2 * time.Second
+
 // replicaGroup holds the sums of the shards that have the same replicas. A scan reads all of them or none, apart from
 // those that its filters leave out.
 type replicaGroup struct {
@@ -91,12 +94,16 @@ func (c *Coordinator) buildGroup(ctx context.Context, l *revisionState, g *repli
 // followPublications moves every offset of each group to the current snapshots, until ctx ends. That also releases the
 // older snapshots. It has the normal thread priority, because queries wait for its locks.
 func (c *Coordinator) followPublications(ctx context.Context) {
-	for {
+	for advanceTime := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(maintenanceInterval):
+		}
+		// A read applies the changes that it needs. The others cost less after the peak, in larger batches.
+		if !c.budget.IsAtPeak() || time.Since(advanceTime) > maxFollowInterval {
 			c.advanceGroups()
+			advanceTime = time.Now()
 		}
 	}
 }

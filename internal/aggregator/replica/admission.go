@@ -17,12 +17,14 @@ var minWindowBytes = [wire.PriorityCount]int{wire.PriorityLive: 160 << 10, wire.
 
 // drainTimes is how long a queue may take while queries are in progress. Without any, it drains as fast as it can.
 var drainTimes = [wire.PriorityCount]time.Duration{
-	wire.PriorityLive: 1100 * time.Millisecond, wire.PriorityBacklog: 4 * time.Second,
+	wire.PriorityLive: 1400 * time.Millisecond, wire.PriorityBacklog: 5 * time.Second,
 }
 
 const (
 	// backlogSlowdown moves the backlog out of a storm's peak, which lasts while live pushes wait.
 	backlogSlowdown = 8
+	// minLiveBurstBytes is about 50 releases.
+	minLiveBurstBytes = 256 << 10
 	// maxLiveAdvance is the most released time that a live push covers. A store that sends more was offline.
 	maxLiveAdvance = 3 * time.Hour
 	// pushOverheadBytes is the fixed work and memory of a push, as the bytes of cells that cost the same.
@@ -149,6 +151,11 @@ func (n *Node) fillWindow(priority wire.Priority, windowBytes int) {
 			n.advanceRequest(r.session)
 		}
 	}
+}
+
+// HasLiveBurst reports whether the pushes of many current stores are waiting for admission.
+func (n *Node) HasLiveBurst() bool {
+	return n.pushQueues[wire.PriorityLive].waitingBytes >= minLiveBurstBytes
 }
 
 // hasBusyQueries reports whether a query needs the cores. One whose barrier is still crossing to another site does not.

@@ -18,6 +18,9 @@ func TestPushesArePacedOnlyWhileQueriesAreInProgress(t *testing.T) {
 		for store := range chain.StoreCode(storeCount) {
 			s.sendPush(store, nil)
 		}
+		if !s.node.HasLiveBurst() {
+			t.Errorf("HasLiveBurst is false with %d queued pushes", storeCount)
+		}
 		for index := range storeCount {
 			for index == len(s.operations) && s.now < time.Minute {
 				s.now += TickInterval
@@ -25,6 +28,9 @@ func TestPushesArePacedOnlyWhileQueriesAreInProgress(t *testing.T) {
 			}
 			s.operations[index](crdt.ErrInvalid) // A refusal frees the window without a publication.
 			s.node.Flush()
+		}
+		if s.node.HasLiveBurst() {
+			t.Error("HasLiveBurst is true with an empty queue")
 		}
 		if s.now > expected*101/100 || s.now < expected*9/10 {
 			t.Errorf("with %d queries the queue drained in %s, expected about %s", queryCount, s.now, expected)

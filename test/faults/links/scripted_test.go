@@ -64,7 +64,7 @@ func buildDefaultReply(request *wire.GatewayMessage) *wire.AggregatorMessage {
 func (f *fixture) startScriptedAggregator(overrideReply func(*wire.GatewayMessage) *wire.AggregatorMessage) {
 	config := f.loadBundle("aggregators/agg-0").BuildSyncServerTLS()
 	f.workers.Go(func() {
-		transport.Serve(f.ctx, f.listeners[formatAddress(0)], config, budget.New(2, nil).AcquireIngestPermit,
+		transport.Serve(f.ctx, f.listeners[formatAddress(0)], config, budget.New(2, nil),
 			&scriptedAggregator{overrideReply: overrideReply}, wire.UnimplementedPeerServer{}, func(net.Addr, error) {})
 	})
 }

@@ -60,8 +60,8 @@ func StartProxy(t testing.TB, cluster *localcluster.Cluster, onListen func(addre
 	}
 	for _, aggregator := range cluster.Aggregators {
 		listener, handler := listeners[aggregator.ID], &proxyHandler{Proxy: p, target: aggregator}
-		config, acquirePermit := p.Bundles[aggregator.ID].BuildSyncServerTLS(), budget.New(2, nil).AcquireIngestPermit
-		go transport.Serve(t.Context(), listener, config, acquirePermit, handler, handler, func(net.Addr, error) {})
+		config, ingestBudget := p.Bundles[aggregator.ID].BuildSyncServerTLS(), budget.New(2, nil)
+		go transport.Serve(t.Context(), listener, config, ingestBudget, handler, handler, func(net.Addr, error) {})
 	}
 	return p
 }
