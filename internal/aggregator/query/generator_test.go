@@ -25,6 +25,8 @@ type generator struct {
 	hasBreakdown map[[2]int]bool // By store code and day.
 	// isHealthy limits incomplete days to one store. Any of them removes the bounds of each row that includes it.
 	isHealthy bool
+	// hasOnlyKnownProducts keeps store 5 from sending the products of a later catalog.
+	hasOnlyKnownProducts bool
 }
 
 func pick[T any](g *generator, values ...T) T { return values[g.IntN(len(values))] }
@@ -183,7 +185,7 @@ func (g *generator) advanceStore(code chain.StoreCode, days []cell.Day) {
 	}
 	for _, day := range days {
 		if g.IntN(15) != 0 {
-			g.drawDay(changes, store, day, code == 5)
+			g.drawDay(changes, store, day, code == 5 && !g.hasOnlyKnownProducts)
 		}
 	}
 	releasedDay := g.last - pick[cell.Day](g, 0, 0, 0, 0, 0, 0, 1, 9)

@@ -81,8 +81,12 @@ func (c *Coordinator) buildGroup(ctx context.Context, l *revisionState, g *repli
 	c.metrics.pendingSums.Inc()
 	defer c.metrics.pendingSums.Dec()
 	group, tasks, err := sums.PlanGroup(snapshots, cohorts, presets)
+	class := budget.Bulk
+	if g.Group == nil { // Scans are then slow, and at a low priority they would starve the build that ends that.
+		class = budget.Interactive
+	}
 	if err == nil {
-		err = runTasks(ctx, tasks, budget.Bulk, max(1, cores.GetCount()/2))
+		err = runTasks(ctx, tasks, class, max(1, cores.GetCount()/2))
 	}
 	if err == nil && ctx.Err() == nil {
 		*g = replicaGroup{group, g.shards, presets, l.Layout, cohorts}

@@ -115,6 +115,13 @@ func (c *Columns) canRead(stored *Columns) bool {
 	return true
 }
 
+// extends reports whether c only appends products to old, so that each column of old keeps its number and its sums.
+func (c *Columns) extends(old *Columns) bool {
+	hasSameColumns := func(a, b ProductColumns) bool { return a.Own == b.Own && a.Department == b.Department }
+	return c.Fingerprint == old.Fingerprint || c.FirstProduct == old.FirstProduct && c.canRead(old) &&
+		slices.EqualFunc(c.Products[:len(old.Products)], old.Products, hasSameColumns)
+}
+
 // row holds one store's or one set's sums, by column. It first collects cells under getCellColumn, with the measures of
 // storage and with OwnDays. Columns.finishRow then gives it the measures of a sum and the larger columns.
 type row []block.Values

@@ -41,7 +41,8 @@ func (p pairState) selectSlots(kind Kind) block.SlotSet {
 }
 
 // listChangedPairs yields those of days on which some stores have another pairState or other counts in old, with those
-// stores. Both comparisons cover days, and have the same stores. The bitmap is valid until the next iteration.
+// stores. Both comparisons cover days, and c has at least the stores of old. The bitmap is valid until the next
+// iteration.
 func (c *Comparison) listChangedPairs(old *Comparison, days cell.DayRange) iter.Seq2[cell.Day, Bitmap] {
 	return func(yield func(cell.Day, Bitmap) bool) {
 		if c.prepared == old.prepared {
@@ -53,7 +54,7 @@ func (c *Comparison) listChangedPairs(old *Comparison, days cell.DayRange) iter.
 			for bitmap := range wholeStores + 1 {
 				before := old.getStores(day, bitmap)
 				for word, after := range c.getStores(day, bitmap) {
-					changed[word] |= before[word] ^ after
+					changed[word] |= before.getWord(word) ^ after
 				}
 			}
 			addRegroupedStores(changed, c.getUnfinished(day), old.getUnfinished(day))
@@ -71,7 +72,7 @@ func addRegroupedStores(output Bitmap, groups, others []slotStores) {
 		for word, members := range group.stores {
 			for _, other := range others {
 				if other.slots == group.slots {
-					members &^= other.stores[word]
+					members &^= other.stores.getWord(word)
 				}
 			}
 			output[word] |= members

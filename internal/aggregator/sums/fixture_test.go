@@ -156,9 +156,13 @@ func (f *fixture) addSource(
 	defer r.Close()
 	r.Snapshot = s
 	cohorts := view.FindCohorts(maps.All(map[*Snapshot]Bitmap{s: stores}))
-	for _, days := range r.AddCohorts(output, source, source.Comparison.Offset, cohorts, columns, axis) {
-		f.requireSuccess(r.AddDays(output, source, days, stores, columns, axis))
-	}
+	added := r.AddCohorts(output, source, source.Comparison.Offset, cohorts, columns, axis)
+	before, after := source.Days, source.Days
+	before.Last, after.First = added.First-1, added.Last+1
+	f.requireSuccess(errors.Join(
+		r.AddDays(output, source, before, stores, columns, axis), r.AddDays(output, source, after, stores, columns, axis),
+		r.AddDays(output, source, added, cohorts.FindNewStores(s, stores), columns, axis),
+	))
 	return int(r.queued)
 }
 
@@ -175,7 +179,7 @@ func (f *fixture) release(store int, days ...cell.Day) {
 	}
 	for _, day := range days {
 		for range f.IntN(40) % 7 {
-			key := cell.Key{Day: day, Slot: cell.Slot(f.IntN(6)), Product: cell.Product(f.IntN(productCount))}
+			key := cell.Key{Day: day, Slot: cell.Slot(f.IntN(6)), Product: cell.Product(f.IntN(len(f.catalog.Products)))}
 			if f.IntN(12) == 0 {
 				key = cell.Key{Day: day, Slot: cell.NoSlot, View: cell.ViewRefundsPaid * cell.View(f.IntN(2))}
 			}

@@ -3,6 +3,7 @@ package sums
 import (
 	"errors"
 	"iter"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,11 +23,15 @@ type Cohort struct {
 //
 // Invariant: for each offset, the encoded sums plus those of all moves equal the result of Reader.Add over that
 // offset's positions. A View moves the positions to its own snapshots, so no result depends on where they were.
+//
+// A group outlives new products, which have sums only in its moves, and new stores, which none of its cohorts has.
 type Group struct {
 	columns *Columns
 	cohorts []groupCohort
 	// firstWords holds the index of each shard's first word in groupCohort.members, and then their length.
 	firstWords []int
+	// shardStores holds the stores that each shard had at the build.
+	shardStores []Bitmap
 	// memberships lists the distinct sets of cohorts that a store is in. storeMemberships has an index into it, by shard
 	// and store.
 	memberships      []Bitmap
@@ -72,8 +77,10 @@ func (c *sourceChanges) add(s *sourceSums, change sourceChange) {
 // move lists the changes of one step of an offsetSums.
 type move struct {
 	sequence uint64
-	changes  sourceChanges
-	next     *move
+	// columnCount is above each column of this move and of the earlier ones.
+	columnCount int
+	changes     sourceChanges
+	next        *move
 }
 
 // sourceSums holds the sums of one kind and side.
@@ -91,7 +98,9 @@ type sourceSums struct {
 
 // cohortSums holds the sums of a source and a cohort. An array without data is zero.
 type cohortSums struct {
-	columns *ColumnList
+	// columns has those of the encoded arrays. hasProducts means that changed has every column of a later schema too.
+	columns     *ColumnList
+	hasProducts bool
 	// totals has the row of the days from each bound on. series has each pageLanes days by column, and hours each of
 	// hourlyDays. They are immutable.
 	totals, series, hours []pageArray
@@ -164,10 +173,23 @@ type CohortSet struct {
 // IsEmpty reports whether the set has no cohort.
 func (s CohortSet) IsEmpty() bool { return s.view == nil }
 
+// FindNewStores returns those of a part's stores that its shard has gained since the group's build. The result is nil if
+// there are none, or the set is empty.
+func (s CohortSet) FindNewStores(snapshot *Snapshot, stores Bitmap) Bitmap {
+	if s.IsEmpty() {
+		return nil
+	}
+	known := s.view.group.shardStores[slices.Index(s.view.snapshots, snapshot)]
+	if known.containsAll(stores) {
+		return nil
+	}
+	return make(Bitmap, len(stores)).setDifference(stores, known)
+}
+
 var wordBufferPool = sync.Pool{New: func() any { return new(Bitmap) }}
 
-// FindCohorts returns the cohorts whose union is the stores of parts, or else the empty set. The parts are disjoint,
-// and have snapshots of v, which may be nil.
+// FindCohorts returns the cohorts whose union is the stores of parts, apart from those of FindNewStores, or else the
+// empty set. The parts are disjoint, and have snapshots of v, which may be nil.
 func (v *View) FindCohorts(parts iter.Seq2[*Snapshot, Bitmap]) CohortSet {
 	if v == nil {
 		return CohortSet{}
@@ -178,8 +200,12 @@ func (v *View) FindCohorts(parts iter.Seq2[*Snapshot, Bitmap]) CohortSet {
 	*buffer = append((*buffer)[:0], make(Bitmap, g.firstWords[len(v.snapshots)])...)
 	remaining := *buffer
 	for snapshot, stores := range parts {
-		remaining[g.firstWords[slices.Index(v.snapshots, snapshot)]:].addAll(stores)
-		count += stores.Count()
+		shard := slices.Index(v.snapshots, snapshot)
+		for word, members := range g.shardStores[shard] {
+			members &= stores.getWord(word)
+			remaining[g.firstWords[shard]+word] |= members
+			count += bits.OnesCount64(members)
+		}
 	}
 	for _, minCount := range [...]int{count, 1} {
 		for index := range g.cohorts {

@@ -19,6 +19,7 @@ func PlanGroup(snapshots []*Snapshot, cohorts []Cohort, presets Presets) (_ *Gro
 	g, firstStored := &Group{columns: snapshots[0].Schema.Columns, firstWords: []int{0}}, endOfDays
 	for shard, snapshot := range snapshots {
 		g.firstWords = append(g.firstWords, g.firstWords[shard]+countWords(len(snapshot.Schema.Stores)))
+		g.shardStores = append(g.shardStores, snapshot.Schema.listAllStores())
 		if first, last := snapshot.Cells.GetDayRange(); first <= last {
 			firstStored = min(firstStored, first)
 		}
@@ -120,7 +121,7 @@ func (g *Group) planCohortSums(s *sourceSums, o *offsetSums) (tasks []Task) {
 		cohort, sums := &g.cohorts[index].Cohort, &s.cohorts[index]
 		sums.columns = leading
 		if cohort.HasProducts && s.kind <= Unpaired {
-			sums.columns = g.columns.listAll()
+			sums.columns, sums.hasProducts = g.columns.listAll(), true
 		}
 		for grain := range cohort.countGrains() {
 			sums.changed[grain].applied = o.lastMove

@@ -136,7 +136,11 @@ func (s *sourceSums) applyMoves(cohort int, g grain, last *move) {
 			}
 		}
 	}
-	m.flushRows(c, len(s.cohorts[cohort].columns.columns))
+	columnCount := len(s.cohorts[cohort].columns.columns)
+	if s.cohorts[cohort].hasProducts {
+		columnCount = max(columnCount, last.columnCount)
+	}
+	m.flushRows(c, columnCount)
 	rowMergerPool.Put(m)
 }
 
@@ -181,8 +185,8 @@ func (m *rowMerger) flushRows(c *changedSums, columnCount int) {
 			c.tables = append(c.tables, laneTable{})
 		}
 		t, lane := &c.tables[row/pageLanes], row%pageLanes
-		if t.columns == nil {
-			t.columns = make([]laneRun, columnCount)
+		if len(t.columns) < columnCount {
+			t.columns = growCopy(t.columns, columnCount)
 		}
 		t.prefetchLane(lane, m.columns)
 		for _, column := range m.columns {

@@ -53,7 +53,7 @@ func (o *offsetSums) moveTo(g *Group, snapshots []*Snapshot) (offsetView, error)
 	f := newChangeFinder(g, o)
 	defer f.close()
 	var changes sourceChanges
-	positions := slices.Clone(o.positions)
+	positions, columnCount := slices.Clone(o.positions), o.lastMove.columnCount
 	for shard, snapshot := range snapshots {
 		if isCurrent(positions[shard], snapshot) {
 			continue
@@ -75,8 +75,11 @@ func (o *offsetSums) moveTo(g *Group, snapshots []*Snapshot) (offsetView, error)
 		positions[shard] = target
 	}
 	o.positions = positions
+	for _, p := range positions {
+		columnCount = max(columnCount, p.Schema.Columns.GetCount())
+	}
 	if slices.ContainsFunc(changes[:], func(list []sourceChange) bool { return len(list) > 0 }) {
-		view.move = &move{sequence: o.lastMove.sequence + 1, changes: changes}
+		view.move = &move{sequence: o.lastMove.sequence + 1, columnCount: columnCount, changes: changes}
 		o.lastMove.next, o.lastMove = view.move, view.move
 	}
 	return view, nil
@@ -119,7 +122,8 @@ func (f *changeFinder) close() {
 // appendChanges appends sign times the changes from older to newer.
 func (f *changeFinder) appendChanges(output *sourceChanges, older, newer position, sign int64) error {
 	if older.shard != newer.shard || !slices.Equal(older.hidden, newer.hidden) ||
-		older.Schema != newer.Schema && !older.hasSameColumnsAndHours(newer.Snapshot, f.sources[0].days) {
+		len(older.Schema.Stores) < len(f.memberships) || older.Schema.Columns.GetCount() < f.group.columns.GetCount() ||
+		older.Schema != newer.Schema && !newer.extendsSchema(older.Snapshot, f.sources[0].days) {
 		return errUnknownChanges
 	}
 	f.output, f.older, f.newer, f.sign = output, older, newer, sign
@@ -147,6 +151,9 @@ func (f *changeFinder) getShift(s *sourceSums) cell.Day {
 }
 
 func (f *changeFinder) appendCellChange(c *cellChange) {
+	if c.store >= len(f.memberships) {
+		return
+	}
 	for _, s := range f.sources {
 		day := c.day + f.getShift(s)
 		if s.days.Contains(day) &&
@@ -170,6 +177,9 @@ func (f *changeFinder) appendPairChanges() {
 	for day, changed := range newer.listChangedPairs(older, f.sources[0].days) {
 		batches := map[pairChange]Bitmap{}
 		for store := range changed.IterateStores {
+			if store >= len(f.memberships) {
+				break
+			}
 			key := pairChange{f.memberships[store], older.getPair(day, store), newer.getPair(day, store)}
 			stores := batches[key]
 			stores.Add(store)

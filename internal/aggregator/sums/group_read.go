@@ -17,7 +17,7 @@ func (s *sourceSums) findDays(set CohortSet, days cell.DayRange, columns *Column
 	for cohort := range set.cohorts.IterateStores {
 		c := &s.cohorts[cohort]
 		hasSeries = hasSeries && c.series != nil
-		if !columns.isBefore(Column(len(c.columns.columns))) {
+		if !c.hasProducts && !columns.isBefore(Column(len(c.columns.columns))) {
 			return noDays
 		}
 	}
@@ -58,18 +58,18 @@ func (set CohortSet) HasAllSums(days cell.DayRange, offsets []cell.Day, columns 
 }
 
 // AddCohorts is Add for the stores of set, in a comparison with offset. It ignores source.Comparison. It returns the
-// days that it has not added, which the caller reads from each shard. Both ranges may be empty.
+// days that it has added, which may be the empty range after source.Days. The caller reads the others from each shard.
 func (r *Reader) AddCohorts(
 	output *Vector, source Source, offset cell.Day, set CohortSet, columns *ColumnList, axis Axis,
-) [2]cell.DayRange {
-	requested := source.Days
+) cell.DayRange {
+	requested, none := source.Days, cell.DayRange{First: source.Days.Last + 1, Last: source.Days.Last}
 	if set.IsEmpty() {
-		return [...]cell.DayRange{requested, noDays}
+		return none
 	}
 	view, s := set.view.findSource(&source, offset)
 	days := s.findDays(set, source.Days, columns, axis)
 	if days.First > days.Last {
-		return [...]cell.DayRange{requested, noDays}
+		return none
 	}
 	r.setOutput(output, columns, axis)
 	read := cohortRead{r, s, view, r.getPlan(set.view.group.columns), source.Days.First, source.Sign, 0}
@@ -77,8 +77,7 @@ func (r *Reader) AddCohorts(
 		read.addCohort(days)
 	}
 	r.drainPipeline()
-	days = days.Shift(requested.First - source.Days.First)
-	return [...]cell.DayRange{{First: requested.First, Last: days.First - 1}, {First: days.Last + 1, Last: requested.Last}}
+	return days.Shift(requested.First - source.Days.First)
 }
 
 // cohortRead is one call of AddCohorts. firstDay is that of the output's first lane.
@@ -177,7 +176,8 @@ func (r *cohortRead) queueEncodedRows(rows rowRange) {
 
 func (r *cohortRead) addLaneTable(t *laneTable, rows rowRange, table int) {
 	selected, first, stride := r.locateTable(rows, table)
-	columns := r.columns.columns
+	columnCount, _ := slices.BinarySearch(r.columns.columns, Column(len(t.columns)))
+	columns := r.columns.columns[:columnCount]
 	t.prefetchLane(bits.TrailingZeros64(selected), columns)
 	for _, column := range columns {
 		run := &t.columns[column]

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/storesum/storesum/internal/cell"
+	"github.com/storesum/storesum/internal/chain"
 	"github.com/storesum/storesum/internal/wire"
 )
 
@@ -92,5 +94,39 @@ func TestGroupFollowsRetention(t *testing.T) {
 	f.checkPairCounts(f.advance(), f.newView(f.advance()), 35, 100)
 	if f.group.IsOutdated() {
 		t.Error("retention has outdated the group")
+	}
+}
+
+// The new stores and products cross the end of a word and of a page.
+func TestGroupFollowsNewStoresAndProducts(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, seed, 62)
+			f.releaseHistory()
+			f.maintain()
+			for round := range 6 {
+				if round%3 != 0 {
+					f.catalog = new(*f.catalog)
+					category := chain.Product{Named: chain.Named{ID: "category"}, Department: round % 2}
+					f.catalog.Products = slices.Concat(f.catalog.Products, slices.Repeat([]chain.Product{category}, 16))
+				}
+				f.addStores(2 * (1 - round%2))
+				if s := f.advance(); round == 1 && s.preparedEnd == 0 {
+					t.Error("new products have invalidated the preparation")
+				}
+				for _, store := range append(f.Perm(len(f.cells))[:8], len(f.cells)-1) {
+					f.release(store, today, today-7, today-cell.Day(f.IntN(30)))
+					f.checkView(f.advance(), f.newView(f.advance()))
+				}
+				all := maps.All(map[*Snapshot]Bitmap{f.advance(): f.schema.listAllStores()})
+				if !f.newView(f.advance()).FindCohorts(all).HasAllSums(
+					cell.DayRange{First: today - 6, Last: today}, []cell.Day{7}, f.schema.Columns.listAll(), ByDay,
+				) {
+					t.Fatalf("the group does not serve all stores and columns in round %d", round)
+				}
+				f.requireSuccess(f.shard.Prepare(f.advance().prepared.presets))
+			}
+		})
 	}
 }

@@ -218,7 +218,7 @@ func (p *preparation) fitsSchema(s *Snapshot) bool {
 	if old == current || p.fittingSchema.Load() == current {
 		return true
 	}
-	fits := p.origin.hasSameColumnsAndHours(s, p.comparisons[0].Days) &&
+	fits := len(old.Stores) == len(current.Stores) && s.extendsSchema(&p.origin, p.comparisons[0].Days) &&
 		old.HourlyRetentionDays == current.HourlyRetentionDays && old.FirstRetainedDay == current.FirstRetainedDay &&
 		reflect.DeepEqual(p.origin.states.weekly, s.states.weekly)
 	if fits {
@@ -227,13 +227,14 @@ func (p *preparation) fitsSchema(s *Snapshot) bool {
 	return fits
 }
 
-// hasSameColumnsAndHours reports whether other has the same columns, and the same stores with the same hours on days.
-func (s *Snapshot) hasSameColumnsAndHours(other *Snapshot, days cell.DayRange) bool {
+// extendsSchema reports whether s has the columns of old, and its stores with the same hours on days. Both may be
+// followed by new ones.
+func (s *Snapshot) extendsSchema(old *Snapshot, days cell.DayRange) bool {
 	hasSameHours := func(a, b calendarStores) bool {
-		return slices.Equal(a.stores, b.stores) && slices.Equal(a.ListDaySlots(days), b.ListDaySlots(days))
+		return a.stores.containsAll(b.stores) && slices.Equal(a.ListDaySlots(days), b.ListDaySlots(days))
 	}
-	return s.Schema.Columns.Fingerprint == other.Schema.Columns.Fingerprint &&
-		slices.EqualFunc(s.states.calendars, other.states.calendars, hasSameHours)
+	calendars := s.states.calendars[:min(len(s.states.calendars), len(old.states.calendars))]
+	return s.Schema.Columns.extends(old.Schema.Columns) && slices.EqualFunc(calendars, old.states.calendars, hasSameHours)
 }
 
 // findFirstChange returns the first day that has another base or other live rows, or else endOfDays.

@@ -3,6 +3,7 @@ package sums
 import (
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -108,7 +109,13 @@ func TestPreparationEndsAtTheFirstChangeThatIsNoCorrection(t *testing.T) {
 				f.catalog.Stores[store].Closures = []cell.DayRange{{First: day, Last: day}}
 			}
 		}, day},
-		"catalog": {func(f *fixture) { f.addStores(1) }, 0},
+		"new store": {func(f *fixture) { f.addStores(1) }, 0},
+		"moved product": {func(f *fixture) {
+			f.catalog = new(*f.catalog)
+			f.catalog.Products = slices.Clone(f.catalog.Products)
+			f.catalog.Products[5].Department = 0
+			f.addStores(0)
+		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newPreparedFixture(t, 10)
@@ -116,7 +123,7 @@ func TestPreparationEndsAtTheFirstChangeThatIsNoCorrection(t *testing.T) {
 			snapshot := f.advance()
 			f.checkPrepared(snapshot, test.expectedEnd)
 			f.checkReads(100)
-			if f.group.IsOutdated() != (test.expectedEnd == 0) {
+			if f.group.IsOutdated() != (name == "moved product") {
 				t.Errorf("Group.IsOutdated is %t", f.group.IsOutdated())
 			}
 			if isPrepared := snapshot.IsPrepared(snapshot.prepared.presets); isPrepared != (test.expectedEnd == endOfDays) {

@@ -86,12 +86,12 @@ func (f *fixture) checkRandomRead(s *Snapshot, view *View) {
 			stores.Add(store)
 		}
 	}
-	columns, product := s.Schema.Columns, cell.Product(2+f.IntN(productCount-2))
+	columns, product := s.Schema.Columns, cell.Product(2+f.IntN(len(f.catalog.Products)-2))
 	listed := [][]Column{
 		{AllProducts, RefundsPaid}, {GetDepartmentColumn(0), AnyCategory},
 		{columns.GetProductColumn(product), AnyCategory}, {},
 	}[f.IntN(4)]
-	for code := range cell.Product(productCount * (1 - min(len(listed), 1))) {
+	for code := range cell.Product(len(columns.Products) * (1 - min(len(listed), 1))) {
 		listed = append(listed, columns.GetProductColumn(code))
 	}
 	columnMeasures := make([]block.MeasureSet, columns.GetCount())

@@ -23,6 +23,17 @@ func findCohorts(parts []scanPartition) sums.CohortSet {
 	})
 }
 
+// listNewParts returns the stores of parts that are newer than cohorts.
+func listNewParts(cohorts sums.CohortSet, parts []scanPartition) (newParts []scanPartition) {
+	for _, part := range parts {
+		part.Stores = cohorts.FindNewStores(part.input.Snapshot, part.Stores)
+		if part.Stores != nil {
+			newParts = append(newParts, part)
+		}
+	}
+	return newParts
+}
+
 // splitByView returns the parts of each replica group.
 func splitByView(parts []scanPartition) (result [][]scanPartition) {
 	for len(parts) > 0 {

@@ -56,8 +56,9 @@ type Scanner struct {
 	taskDays      cell.DayRange
 	// lanes has those of them that are read.
 	lanes sums.Bitmap
-	// cohorts is empty, or has the stores of the step.
-	cohorts sums.CohortSet
+	// cohorts is empty, or has the stores of the step other than those of newParts.
+	cohorts  sums.CohortSet
+	newParts []scanPartition
 }
 
 var vectorPool = sync.Pool{New: func() any { return new(sums.Vector) }}
@@ -109,6 +110,7 @@ func (s *Scanner) runSteps(t *Task) error {
 	if t.axis != sums.ByStore {
 		s.cohorts = findCohorts(t.parts)
 	}
+	s.newParts = listNewParts(s.cohorts, t.parts)
 	if p.isHourly && !s.cohorts.HasAllSums(t.days, s.counted.offsets, s.columns, t.axis) {
 		s.prefetchHours(t)
 	}
@@ -256,16 +258,16 @@ func (s *Scanner) mayHaveCells(source sums.Source, comparison int) bool {
 }
 
 // readParts adds source to the vector, for an index into counted.pairOffsets. It reads from each part of the step only
-// the days that the cohorts lack.
+// the days and stores that the cohorts lack.
 func (s *Scanner) readParts(source sums.Source, comparison int, columns *sums.ColumnList) (err error) {
 	var offset cell.Day
 	isCompared := source.Kind != sums.Everything || source.IsEarlier
 	if isCompared {
 		offset = s.counted.pairOffsets[comparison]
 	}
-	for _, days := range s.reader.AddCohorts(s.vector, source, offset, s.cohorts, columns, s.step.axis) {
-		for index := 0; index < len(s.step.parts) && days.First <= days.Last && err == nil; index++ {
-			part := &s.step.parts[index]
+	readDays := func(parts []scanPartition, days cell.DayRange) {
+		for index := 0; index < len(parts) && days.First <= days.Last && err == nil; index++ {
+			part := &parts[index]
 			if isCompared {
 				source.Comparison, err = part.input.getComparison(s.taskDays, offset)
 			}
@@ -275,6 +277,10 @@ func (s *Scanner) readParts(source sums.Source, comparison int, columns *sums.Co
 			}
 		}
 	}
+	added := s.reader.AddCohorts(s.vector, source, offset, s.cohorts, columns, s.step.axis)
+	readDays(s.step.parts, cell.DayRange{First: source.Days.First, Last: added.First - 1})
+	readDays(s.newParts, added)
+	readDays(s.step.parts, cell.DayRange{First: added.Last + 1, Last: source.Days.Last})
 	return err
 }
 
