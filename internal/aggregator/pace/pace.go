@@ -8,7 +8,7 @@ import "time"
 const Quantum = 16 * time.Millisecond
 
 // minPeakBytes keeps ordinary traffic, and the storm of a small chain, from waiting for the deadline.
-const minPeakBytes = 4300 << 10
+const minPeakBytes = 4000 << 10
 
 // Pacer decides when the next entry of one queue is due. The zero value is ready.
 //

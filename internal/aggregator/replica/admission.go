@@ -17,7 +17,7 @@ var minWindowBytes = [wire.PriorityCount]int{wire.PriorityLive: 160 << 10, wire.
 
 // drainTimes is how long a queue may take while queries are in progress. Without any, it drains as fast as it can.
 var drainTimes = [wire.PriorityCount]time.Duration{
-	wire.PriorityLive: 1400 * time.Millisecond, wire.PriorityBacklog: 5 * time.Second,
+	wire.PriorityLive: 1300 * time.Millisecond, wire.PriorityBacklog: 7 * time.Second,
 }
 
 const (
