@@ -81,9 +81,11 @@ func (c *Coordinator) buildGroup(ctx context.Context, l *revisionState, g *repli
 	c.metrics.pendingSums.Inc()
 	defer c.metrics.pendingSums.Dec()
 	group, tasks, err := sums.PlanGroup(snapshots, cohorts, presets)
-	class := budget.Bulk
-	if g.Group == nil { // Scans are then slow, and at a low priority they would starve the build that ends that.
-		class = budget.Interactive
+	// Without a usable group scans are slow, and at a low priority they would starve the build that ends that.
+	class := budget.Interactive
+	isUsable := func(old replicaGroup) bool { return slices.Equal(old.shards, g.shards) && !old.IsOutdated() }
+	if slices.ContainsFunc(c.getGroups(), isUsable) {
+		class = budget.Bulk
 	}
 	if err == nil {
 		err = runTasks(ctx, tasks, class, max(1, cores.GetCount()/2))

@@ -173,8 +173,8 @@ type CohortSet struct {
 // IsEmpty reports whether the set has no cohort.
 func (s CohortSet) IsEmpty() bool { return s.view == nil }
 
-// FindNewStores returns those of a part's stores that its shard has gained since the group's build. The result is nil if
-// there are none, or the set is empty.
+// FindNewStores returns those of a part's stores that its shard has gained since the group's build. The result is nil
+// if there are none, or the set is empty.
 func (s CohortSet) FindNewStores(snapshot *Snapshot, stores Bitmap) Bitmap {
 	if s.IsEmpty() {
 		return nil
