@@ -26,6 +26,16 @@ type laneState struct {
 	SettledDays daySet `json:"settled_days,omitempty"`
 }
 
+// hasClaim reports whether some lane has delivered all that it has since the last loss.
+func (s *laneState) hasClaim() bool {
+	for _, cursor := range s.Cursors {
+		if len(cursor.Spans) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *session) hasLanes(day cell.Day) bool {
 	return slices.ContainsFunc(s.store.Lanes, func(listed chain.Lane) bool { return listed.IsExpected(day) })
 }

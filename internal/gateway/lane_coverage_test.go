@@ -51,6 +51,27 @@ func TestRefundOfASaleThatALaneLacksIsUnverified(t *testing.T) {
 	}
 }
 
+func TestReleaseWithinAReplayCountsNoCancelledSale(t *testing.T) {
+	const saleTime = oneDay + 11*time.Hour
+	s := newSyncedLaneStore(t)
+	s.sendThrough(s.a, s.b.lines...) // Like a relay, it has every sale.
+	s.sendThrough(s.a, newSales("kept", 20, saleTime)...)
+	s.sendThrough(s.a, newSale("cancelled", saleTime, 500), newVoid("void", "cancelled", saleTime))
+	s.reportUntil(2*oneDay+7*time.Hour, s.a, s.b)
+	s.syncAsNewProcess()
+	s.replaceDisk(nil)
+	s.syncAsNewProcess()
+	lines := s.a.lines
+	s.a.lines = lines[:len(lines)-1]
+	s.deliverThrough(s.a, time.Time{})
+	s.advanceTo(2*oneDay + 9*time.Hour)
+	s.requireRecordedNet(10000)
+	s.a.lines = lines
+	s.reportUntil(2*oneDay+11*time.Hour, s.a, s.b)
+	s.requireGaps("")
+	s.requireRecordedNet(10000)
+}
+
 func TestSilentLaneIsMissingOnAClosure(t *testing.T) {
 	s := newSyncedLaneStore(t)
 	closure := cell.DayRange{First: getTestDay(2), Last: getTestDay(2)}

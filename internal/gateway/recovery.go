@@ -132,6 +132,7 @@ func (e *engine) reconcileBalance(options privacy.RunOptions) {
 		received := e.state.Received[day]
 		deleted, isDeleted := e.state.Deleted[day]
 		return balance.DayFacts{
+			AwaitsReplay: e.hasLanes(day) && !e.state.Lanes.hasClaim(),
 			DeletedSales: toSalesAmounts(deleted.Sales),
 			HasEvidence:  !e.state.Recovery.IsProven(day) && e.hasEvidence(day, waitingVoidCounts[day]),
 			SaleCount:    received.Sales[cell.Footfall] + received.Cancellations.Count,

@@ -11,6 +11,8 @@ import (
 type DayFacts struct {
 	// HasEvidence is set if the tills' own record of the day agrees with the log.
 	HasEvidence bool
+	// AwaitsReplay is set while a replay that needs no operator has yet to end. It can stop between a sale and its void.
+	AwaitsReplay bool
 	// SaleCount counts the log's sales, including the cancelled ones.
 	SaleCount int64
 	// IsFinal is set if the day's refunds can leave in this release.
@@ -95,7 +97,8 @@ func (l *Ledger) Reconcile(getFacts func(cell.Day) DayFacts, windowDays int) (_ 
 		if hasNewSale || hasNewRefund && !slices.ContainsFunc(g.Days, r.awaitsOriginal) {
 			r.flagGroup(g)
 		}
-		if g.IsFlagged || r.isKnown(g) {
+		awaitsReplay := slices.ContainsFunc(g.UnprovenDays, func(day cell.Day) bool { return getFacts(day).AwaitsReplay })
+		if g.IsFlagged && !awaitsReplay || r.isKnown(g) {
 			r.correctSalesAndPaid(g)
 		}
 	}
