@@ -54,6 +54,8 @@ type connectionRecorder struct {
 	fencedDays     *wire.DayRange // Of the outstanding request.
 	mayDiverge     bool           // The last push is a patch whose base may differ at the replica.
 	lastFragmentID uint64
+	lastPush       []byte
+	manifestDigest *uint64 // For push.BaseDigest of the next push.
 }
 
 // newParsers returns the parsers that record the two directions of a connection with the ALPN protocol.
@@ -138,7 +140,11 @@ func (c *connectionRecorder) decodeRequest(data []byte) *wire.Fragment {
 			sent.RestoredVersion = restored.Version
 		}
 		c.mayDiverge = delta.FromVersion > 0 && (sent.RestoredVersion > 0 || c.isRestoreOutdated(delta)) ||
-			c.isAnnouncement(delta)
+			c.dependsOnAnnouncement(delta)
+		if delta.FromVersion == 0 {
+			sent.BaseDigest = c.manifestDigest
+		}
+		c.lastPush, c.manifestDigest = encoded, nil
 		c.pushes[c.caller.ID] = append(c.pushes[c.caller.ID], sent)
 		c.summaries[c.caller.ID] = delta.GetSummary()
 	}
@@ -171,6 +177,7 @@ func (c *connectionRecorder) decodeReply(data []byte) *wire.Fragment {
 	}
 	if message.GetDiverged() != nil {
 		c.report.addEvents("manifest_repairs", 1)
+		c.recordDivergence(message.GetDiverged())
 	}
 	if state := message.GetState(); state != nil {
 		c.restored[c.caller.ID] = state.Summary

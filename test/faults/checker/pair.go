@@ -8,14 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/storesum/storesum/internal/chain/chainfile"
 	"github.com/storesum/storesum/internal/tools/localcluster"
-	"github.com/storesum/storesum/internal/wire"
 )
 
 const (
@@ -33,26 +29,6 @@ func addPairedStore(file *chainfile.File) {
 }
 
 func (s *catalogStore) isPaired() bool { return s.Attributes["recovery"] == "lanes" }
-
-// mayBeAnnouncement reports whether delta is of a store with lanes and has no cell. Such a delta joins only a state
-// that has its digest.
-func mayBeAnnouncement(delta *wire.Delta) bool {
-	return delta.GetSummary().GetAnnouncedThrough() != 0 && len(delta.Blocks) == 0
-}
-
-// isAnnouncement reports whether delta only repeats the digest of an earlier push, which a lagging replica may lack.
-func (c *connectionRecorder) isAnnouncement(delta *wire.Delta) bool {
-	if !mayBeAnnouncement(delta) {
-		return false
-	}
-	for _, sent := range slices.Backward(c.pushes[c.caller.ID]) {
-		var earlier wire.Delta
-		if proto.Unmarshal(sent.Delta, &earlier) == nil && earlier.GetSummary().GetDigest() == delta.Summary.Digest {
-			return true
-		}
-	}
-	return false
-}
 
 // startPair starts the last store. It precedes the start of the other gateways.
 func (r *localRun) startPair(ctx context.Context) (err error) {

@@ -46,7 +46,10 @@ func newStoreModel(report *Report, chain *catalog, store *catalogStore, record s
 
 type decodedPush struct {
 	*wire.Delta
-	seenAt time.Time
+	seenAt     time.Time
+	isDiverged bool
+	// baseDigest, unless nil, is that of the only states that the delta joins.
+	baseDigest *uint64
 }
 
 // decodePushes returns the deltas in the order of the join: by epoch, then by version.
@@ -57,8 +60,13 @@ func (m *storeModel) decodePushes() (pushes []decodedPush) {
 			m.addViolation(checkProtocol, "a delta has no summary (error: %v)", err)
 			continue
 		}
-		delta.FromVersion = max(delta.FromVersion, sent.RestoredVersion)
-		pushes = append(pushes, decodedPush{delta, sent.SeenAt})
+		if sent.BaseDigest == nil {
+			delta.FromVersion = max(delta.FromVersion, sent.RestoredVersion)
+		}
+		if sent.BaseDigest == nil && mayBeAnnouncement(delta) {
+			sent.BaseDigest = &delta.Summary.Digest
+		}
+		pushes = append(pushes, decodedPush{delta, sent.SeenAt, sent.IsDiverged, sent.BaseDigest})
 	}
 	slices.SortStableFunc(pushes, func(a, b decodedPush) int {
 		return cmp.Or(cmp.Compare(a.Summary.Epoch, b.Summary.Epoch), cmp.Compare(a.Summary.Version, b.Summary.Version))
@@ -71,7 +79,7 @@ func (m *storeModel) rebuildStates() {
 	for _, sent := range m.decodePushes() {
 		version, baseVersion := sent.Summary.Version, uint64(noVersion)
 		for candidate := range m.states {
-			hasCells := !mayBeAnnouncement(sent.Delta) || m.states[candidate].summary.GetDigest() == sent.Summary.Digest
+			hasCells := sent.baseDigest == nil || m.states[candidate].summary.GetDigest() == *sent.baseDigest
 			if sent.FromVersion <= candidate && candidate <= version && hasCells {
 				baseVersion = min(baseVersion, candidate)
 			}
@@ -83,7 +91,7 @@ func (m *storeModel) rebuildStates() {
 		}
 		m.checkReportedShoppers(next)
 		// Without a base, no replica can join the delta, so it defines no state. Its cells have still left.
-		if baseVersion != noVersion {
+		if baseVersion != noVersion && !sent.isDiverged {
 			m.addState(next)
 		}
 	}
