@@ -73,3 +73,8 @@ Not covered: returns in the replayed histories, two gateways that run at once, a
 
 It cannot be fixed. Baskets of milk 500, and of milk 500 + X with a coupon of -X, can give equal cells for any X, and their voids equal refunds. Only a null bound of refunds is true for both. So either the caveat depends on X,
 or every released void removes the chain's bounds of refunds and net sales. A limit taken from the day's sales fails, since another line can offset X there.
+
+### Checks of the tests, and of the cost
+
+With `mustLeaveInDayTotal` disabled, the rank test fails within 100 seeds. After both fixes, `bench categories` on real processes gave 95.3% (seed 9402) and 94.8% (9403, `--coupon-category`) of sales within 2%,
+against 94.5% before them (9401), with no null bound. `bench privacy` at 85% identified did not change.

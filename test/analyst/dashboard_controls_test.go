@@ -110,6 +110,14 @@ func checkSorting(p *page) {
 	p.waitForValue(listedStores, "[N1,S1]")
 	p.click("#location .more")
 	p.waitForValue(listedStores, "[N1,S1,N2,N3]")
+
+	// The aggregator puts a change that has only a bound last. The page sorts it by that bound.
+	p.runScript(`void import('./static/leaderboard.js').then(({ sortAsShown }) => {
+		const rows = [{ change: 9000 }, { change: 100 }, { change: null, change_low: 6310, change_high: null }];
+		const board = { rank: 'value', sortColumn: { measure: { column: 'change' }, comparison: { suffix: '' } } };
+		window.sorted = sortAsShown({ rows: rows.map((row, index) => ({ row, index })) }, board).map(({ index }) => index);
+	})`)
+	p.waitForValue("window.sorted", "0,2,1")
 }
 
 func checkDateInputs(p *page) {

@@ -136,9 +136,12 @@ func findDifference(first, second []observedPush) string {
 	return ""
 }
 
-// runLoneScenarios calls check for each scenario, without a lane and with one.
+// runLoneScenarios calls check for each scenario, without a lane and with one. -short runs a sixth of them.
 func runLoneScenarios(t *testing.T, check func(*testing.T, *chain.Catalog, loneHistory)) {
 	for index, scenario := range loneScenarios {
+		if testing.Short() && index%6 != 0 {
+			continue
+		}
 		for _, hasLane := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, lane %t", scenario.name, hasLane), func(t *testing.T) {
 				t.Parallel()

@@ -101,7 +101,7 @@ const explainUndefinedBoard = (scope, hierarchy, level) =>
  * only a bound last.
  * @type {(result: Result, board: BoardProps['board']) => Result['rows']}
  */
-function sortAsShown({ rows }, { rank, sortColumn, isAscending }) {
+export function sortAsShown({ rows }, { rank, sortColumn, isAscending }) {
   if (rank !== 'value' || !sortColumn.comparison) return rows;
   /** @param {{ row: Row }} entry */
   function getKey({ row }) {
