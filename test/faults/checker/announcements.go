@@ -17,7 +17,7 @@ func mayBeAnnouncement(delta *wire.Delta) bool {
 	return delta.GetSummary().GetAnnouncedThrough() != 0 && len(delta.Blocks) == 0
 }
 
-// dependsOnAnnouncement reports whether delta only repeats the digest of an earlier push, or starts from such a version.
+// dependsOnAnnouncement reports whether delta only repeats the digest of an earlier push, or starts from such a push.
 func (c *connectionRecorder) dependsOnAnnouncement(delta *wire.Delta) bool {
 	if delta.GetSummary().GetAnnouncedThrough() == 0 {
 		return false

@@ -58,8 +58,8 @@ type push struct {
 	// RestoredVersion is 0 unless the delta starts before a central version that a restore has adopted. Such a delta is
 	// complete only from that version on, because the earlier versions were written by another disk.
 	RestoredVersion uint64
-	// In a store with lanes, IsDiverged marks a delta that a replica could not join. BaseDigest, unless nil, is that of the
-	// replica's state, whose differing days the delta replaces.
+	// In a store with lanes, IsDiverged marks a delta that a replica could not join. BaseDigest, unless nil, is that of
+	// the replica's state, whose differing days the delta replaces.
 	IsDiverged bool    `json:",omitempty"`
 	BaseDigest *uint64 `json:",omitempty"`
 }
