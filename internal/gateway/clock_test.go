@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/storesum/storesum/internal/cell"
 )
 
 // fakeClock is a wall clock that can jump.
@@ -188,7 +190,9 @@ func TestCorrectedJumpDelaysNoLaterClose(t *testing.T) {
 	}
 	clock.elapsed = oneDay + 6*time.Hour + 5*time.Minute
 	s.requireReleasedThrough(oneDay + 6*time.Hour)
-	if withholding := s.GetStatus().Withholding; daySet(withholding).contains(getTestDay(0)) {
+	if withholding := s.GetStatus().Withholding; slices.ContainsFunc(withholding, func(days cell.DayRange) bool {
+		return days != cell.DayRange{First: getTestDay(1), Last: getTestDay(1)} // Today is always withheld.
+	}) {
 		t.Errorf("days %v are open after their late window", withholding)
 	}
 }

@@ -29,6 +29,12 @@ Added `t.Parallel` calls, moved paths and new cases need no verdict.
 | The checker accepts the caveat of a weekly rest on a first day without coupons (seed 1034). | Looser, and right | It must have traced a negative line into that very cell. Four cases pin what it still refuses. |
 | It requires no downtime mark on a shut day before that day's first sale (seed 9001). | Looser, and right | That is the documented rule. The mark is required from the sale's release on. |
 | 8d4f55cb claims an epoch before an announcement at a replica that may lag. | Yes | A gateway that another has superseded is still fenced by that grant, so the claim cannot take the store back. |
+| Today is withheld before its first basket, so expected lists gain that day. | All but one | They are still exact strings. The test of a corrected clock jump had stopped checking future days, and checks them again. |
+| The failover benchmark trades one more day after its last fault (seed 7101). | Yes | The audit had counted a documented late posting as lost. The extra day is audited too. |
+| The recovery model sends totals for the day before its start (seed 800032). | Yes | Only after the adoption of a version that cannot cover that day. No assertion changed. |
+| The checker lets an announcement diverge, and joins it only to a state with its digest. | Yes | It applies only to stores with lanes, which it did not run before. Diverged cells are still checked for privacy. |
+| A replica group's sums survive a new store. | Yes | Reads are still compared with the cells, and a moved product now pins the outdating. |
+| A store's catalog is searched for another store's quoted id. | Yes | The bare id occurred in signatures by chance. The search must now succeed in the store's own catalog. |
 | 719cb97c trusts a silence that ends in a refused connection. | Yes | Only under `--trust-peer-silence`, whose assertion covers it. Both settings are tested. |
 | a2fabd78 copies the catalog into a pair's bundle. | Yes | It changes a message and a procedure. No test runs that step. |
 | 8af86999 keeps repairs through a header without a quorum. | Yes | It removes no check. Its bundle record was not enough, which [a later rule](outdated-placement.md) fixes. |
