@@ -42,6 +42,7 @@ func (o *Operator) editCatalog(ctx context.Context, edit func(next *chain.Catalo
 // commitEdit commits edit by compare-and-swap, and then writes the result to the output directory.
 func (o *Operator) commitEdit(ctx context.Context, edit catalogEdit) error {
 	var undecided []*proposal
+	var hadQuorum bool // At the last proposal.
 	for deadline := time.Now().Add(commitTimeout); ; time.Sleep(rand.N(o.pollInterval)) {
 		current, err := o.syncCache(ctx, o.quorumTimeout)
 		if err == nil && current.state.IsCommitted {
@@ -52,6 +53,13 @@ func (o *Operator) commitEdit(ctx context.Context, edit catalogEdit) error {
 				}
 			}
 			undecided = slices.DeleteFunc(undecided, func(sent *proposal) bool { return sent.parentTag != current.state.Tag })
+		}
+		// Only a quorum decides a proposal. An unconfirmed record may have it, and edit would then conflict with itself.
+		if err == nil && hadQuorum && !current.state.IsCommitted {
+			if time.Now().Before(deadline) {
+				continue
+			}
+			err = fmt.Errorf("no quorum has confirmed the catalog within %s", commitTimeout)
 		}
 		var proposed *proposal
 		if err == nil {
@@ -72,7 +80,7 @@ func (o *Operator) commitEdit(ctx context.Context, edit catalogEdit) error {
 			return fmt.Errorf("the edit may still be committed; rerun the command: %w", err)
 		}
 		// Even a conflict leaves the outcome open: the HTTP client resends a request whose connection has failed.
-		undecided = append(undecided, proposed)
+		undecided, hadQuorum = append(undecided, proposed), current.state.IsCommitted
 	}
 }
 

@@ -76,6 +76,20 @@ func TestEditWhoseReplyIsLostCommitsOnce(t *testing.T) {
 	m.expectRevision(2)
 }
 
+func TestEditWhoseReplyIsLostWaitsForTheQuorumToReturn(t *testing.T) {
+	m := newMockCluster(t, 3)
+	m.losesReply = true
+	laterRequestCount := 0
+	m.onRequest = func(string) {
+		if !m.losesReply {
+			laterRequestCount++
+			m.nodes["agg-1"].isDown, m.nodes["agg-2"].isDown = laterRequestCount < 10, laterRequestCount < 10
+		}
+	}
+	requireNoError(t, m.addToken("auditor"))
+	m.expectRevision(2)
+}
+
 func TestAnyCopyRevokesTheCertificatesOfAnother(t *testing.T) {
 	m := newMockCluster(t, 1)
 	swapDirectories, nodes := m.copyOutputDirectory(), []pki.Node{{ID: "S1"}}
