@@ -4,6 +4,7 @@ import (
 	"context"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/storesum/storesum/client/model"
@@ -54,9 +55,17 @@ type shardReader struct {
 	statuses    []*coverage.Status // By shard, with only that of the snapshot.
 	unavailable model.StoreSet
 	expiredEnd  cell.Day
-	rows        rowBuilder
 	response    shardResponse
+	*readBuffers
 }
+
+// readBuffers are pooled, since their growth would be most of a page's garbage, and a collection delays queries.
+type readBuffers struct {
+	rows      rowBuilder
+	storeDays []byte
+}
+
+var bufferPool = sync.Pool{New: func() any { return &readBuffers{} }}
 
 // readLocalShard has the guarantees of a query: it passes the read barrier, and reads no store that a query could not.
 func (s *Service) readLocalShard(
@@ -70,7 +79,6 @@ func (s *Service) readLocalShard(
 	r := &shardReader{
 		shardRequest: request, revision: current, tracker: current.trackers[request.Shard],
 		conflicts: s.Node.GetConflicts(), statuses: make([]*coverage.Status, len(current.trackers)),
-		rows: rowBuilder{catalog: catalog},
 	}
 	for _, code := range unavailable {
 		r.unavailable.Add(code)
@@ -95,6 +103,12 @@ func (s *Service) readLocalShard(
 
 func (r *shardReader) readStores() error {
 	start, response := time.Now(), &r.response
+	r.readBuffers = bufferPool.Get().(*readBuffers)
+	r.rows.catalog, r.storeDays = r.layout.Catalog, r.storeDays[:0]
+	defer func() {
+		response.StoreDays = slices.Clone(r.storeDays)
+		bufferPool.Put(r.readBuffers)
+	}()
 	for _, store := range r.Stores {
 		code, found := r.layout.Directory.GetStoreCode(store.ID)
 		if !found || r.layout.StoreLayouts[code].Shard != r.Shard {
@@ -106,7 +120,7 @@ func (r *shardReader) readStores() error {
 			return err
 		}
 		response.FinishedCount++
-		if len(response.StoreDays) >= r.TargetBytes || response.Duration >= r.MaxDuration {
+		if len(r.storeDays) >= r.TargetBytes || response.Duration >= r.MaxDuration {
 			break
 		}
 	}
@@ -158,7 +172,7 @@ func (r *shardReader) readStore(code chain.StoreCode, store *storeCursor) (isFin
 	h.ExpiredEnd = expiredEnd
 	r.states[code].Store(&cachedState{inputs, h.storeState})
 	for index, day := range store.findChanges(h) {
-		if index > 0 && len(r.response.StoreDays) >= 2*r.TargetBytes {
+		if index > 0 && len(r.storeDays) >= 2*r.TargetBytes {
 			store.advanceTo(&h.storeState, day)
 			return false, nil
 		}
@@ -247,7 +261,7 @@ func (r *shardReader) readStoreDay(code chain.StoreCode, h *history, day cell.Da
 }
 
 func (r *shardReader) appendStoreDay(day *model.StoreDay) {
-	r.response.StoreDays = model.AppendStoreDay(r.response.StoreDays, day)
+	r.storeDays = model.AppendStoreDay(r.storeDays, day)
 	r.response.StoreDayCount++
 	r.response.RowCount += day.CountRows()
 }

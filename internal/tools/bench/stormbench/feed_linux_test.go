@@ -156,12 +156,11 @@ func startFeedRun(b *testing.B) (*feedRun, *storehost.Fleet) {
 	return r, fleet
 }
 
-// measureFirstLoad reports the speed and memory of a first load, and the pages before, during and after it.
+// measureFirstLoad reports the speed and memory of a first load, and the pages before and during it.
 func (r *feedRun) measureFirstLoad(arguments ...string) (rowCount float64) {
 	var seconds, peakMegabytes float64
 	r.measurePages("before", func() { time.Sleep(r.options.Window / 2) })
 	r.measurePages("load", func() { seconds, peakMegabytes, rowCount = r.loadOnce(arguments...) })
-	r.measurePages("after", func() { time.Sleep(r.options.Window / 2) })
 	r.b.ReportMetric(rowCount, "rows")
 	r.b.ReportMetric(rowCount/seconds, "rows/s")
 	r.b.ReportMetric(peakMegabytes, "feed-MB")
@@ -180,6 +179,16 @@ func BenchmarkPostgresFeed(b *testing.B) {
 	_, _ = feed.Process.Kill(), feed.Wait()
 	r.loadOnce("--postgres", r.server.URL)
 	r.requireEqualTotals()
+}
+
+// BenchmarkReleaseWithoutFeed is the baseline of the pages during a release, which delays them by itself.
+func BenchmarkReleaseWithoutFeed(b *testing.B) {
+	r, fleet := startFeedRun(b)
+	r.measurePages("release", func() {
+		start := time.Now().Add(time.Second)
+		r.requireNoError(r.releaseHour(fleet, start))
+		time.Sleep(time.Until(start.Add(r.options.Window)))
+	})
 }
 
 // BenchmarkParquetFeed measures the same for Parquet. Its release starts when the aggregators have it.
