@@ -1,0 +1,23 @@
+# What a paired store in the fault checker found
+
+The histories of `test/recovery` have one replica and no catalog edit, and `bench store-failover` has no central fault. So lanes had never met a lagging replica, a restore or an edit.
+`faultcheck local --pair` adds that store. Its first version never passed, and was thought to be a flaw of the checker. Five of its eight failures were the product's.
+
+## Product
+
+| Symptom | Cause | Rule now |
+|---|---|---|
+| After a category move, the store never synced again. | An announcement repeated the last summary with its chain revision, which the aggregators refuse. Any store with lanes had this. | It has the current revision. It shows no new cell. |
+| A push after a restart diverged. | An announcement is numbered after the release whose cells it lacks, and the push started from that number. | It starts from the acked version. |
+| A day had no sales and no flag. | A silent lane was no gap on a closure, and the store traded despite it. | It is a gap on any day within the store's dates. |
+| One basket too many, and an old day posted late | A release fell between a replayed sale and its void, and took that excess. | An unproven correction waits until one lane has ended its replay. Waiting for all lanes would hold it for as long as one till is broken. |
+| An exact day lacked a refund (found by the independent recorder). | Its void awaited a sale that an earlier `missing_lane` day had lost. Only rejections flagged such a day. | Missing lanes do too. Silence does not: one shut day would make a month of days with other stores' returns inexact. |
+
+The same runs showed that a count alone verified a day, and left its adopted silence for ever. That silence now ends when its day is verified.
+
+## Checker
+
+- An announcement has no cells, so it diverges at a lagging replica, and so can a patch from one after a restore. Both are repaired by manifest. Giving the pending cells a later version would avoid the second,
+  but would rewrite the day files at each release. The checker now joins such pushes to the state with the right digest.
+- A manual clock stops in a pause, and was lost during a takeover, so correct sales were `future_time`. The till now sets it before any delivery.
+- The ledger still assumes that a void reaches the gateway together with its sale. An outbox can split them after 2,048 lines, and a release between the two then gives a refund, with the same net sales. No run has shown it.
